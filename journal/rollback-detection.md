@@ -1,0 +1,34 @@
+# How far rollback detection goes
+
+## Problem
+
+I9 says that a rolled-back disk takes no part until it is rebuilt. A disk cannot know that it is old, so detection needs a witness: a peer or the
+controller that saw a higher log sequence. In 24 of 10,000 simulation seeds a node restarted on an older disk while every such witness was
+unreachable, and served after `witnessTimeout` (1 s).
+
+With voters A, X and Y: A and X commit an entry that Y lacks, A is rolled back, and X is unreachable. A and Y now see exactly what they would see if
+A had only crashed and the entry had never existed. No rule can serve in the second case and wait in the first.
+
+## Options
+
+None but the first was built. The costs are from reading the protocol, not from measurements.
+
+| Option | What it detects | Cost |
+|---|---|---|
+| **Wait for the controller, and 1 s for the peers** (chosen) | Every rollback that the controller or any reachable neighbor saw. Neighbors hear a heartbeat every 100 ms, and the controller a report several times a second | None |
+| Wait for every voter of the shard | Also those that only an unreachable voter saw | A node that restarts during a link outage keeps its shards down until the link returns |
+| The same, but a node logs that it has detached from a silent peer, and attaches again only after the controller has stored that log position | The same | Long outages work again. A node and a peer that fail together, or a node that is down when the link fails, still need an operator. The controller is on the path of every reconnection |
+| A restarted replica's vote counts only in a unanimous election | Also the loss of the last batch, which no witness can have seen: a leader sends an entry before its own sync | After a site-wide power loss, one machine that does not boot keeps all its shards down, although each has a majority |
+
+The waiting options turn ordinary double faults into outages that need an operator, and those are the faults that the product exists for. What they add
+needs three things at once: a rollback, so short or so isolated that neither the controller nor a reachable neighbor saw past it; a commit in that interval
+which the third voter lacks; and the loss of the only other holder. A restored snapshot is older than 100 ms. A shorter rollback is a disk that ignores
+`fdatasync`, which Raft excludes as well. Promotion has the same boundary: its report lists the restarted nodes whose disks it assumes intact.
+
+## Consequences
+
+- `docs/guarantees.md` states the boundary as a limit of I9.
+- The simulation treats a rollback that no reachable witness saw as an empty disk (`isRollbackUndetectable`), and counts it. That first hid a possible
+  failure of the controller's own check, so `TestControllerAloneExposesRollback` covers it separately.
+- If disks that drop their write cache must be tolerated, build the last option, with a flag in the log for a clean shutdown and an operator command that
+  waives the wait. The middle two are not worth building, because they leave the last batch open.
