@@ -23,6 +23,7 @@ import (
 
 const (
 	keyPathPrefix     = "/v1/kv/"
+	scanPath          = "/v1/scan"
 	readHeaderTimeout = 5 * time.Second
 	idleTimeout       = 2 * time.Minute
 )
@@ -70,7 +71,7 @@ func (s *Server) newHTTPHandler() http.Handler {
 		mux.Handle("/dashboard/", s.options.Dashboard)
 	}
 	mux.Handle("/v1/status", route{http.MethodGet: s.serveStatus})
-	mux.Handle("/v1/scan", route{http.MethodGet: s.forwardTo(serveScan)})
+	mux.Handle(scanPath, route{http.MethodGet: s.forwardTo(serveScan)})
 	mux.Handle("/v1/txn", route{http.MethodPost: s.forwardTo(serveTransaction)})
 	mux.Handle("/v1/batch", route{http.MethodPost: s.forwardTo(serveBatch)})
 	keyRoute := route{

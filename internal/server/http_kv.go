@@ -17,6 +17,7 @@ import (
 )
 
 const (
+	headerPrefix           = "Twinkv-"
 	headerIfMatch          = "If-Match"
 	headerIfNoneMatch      = "If-None-Match"
 	headerIdempotencyKey   = "Idempotency-Key"
@@ -38,11 +39,8 @@ type exchange struct {
 // forwardTo adapts a handler that needs the embedded client.
 func (s *Server) forwardTo(handle func(*exchange) error) handlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) error {
-		for _, name := range [...]string{headerIfMatch, headerIfNoneMatch, headerIdempotencyKey, headerRequireBothSites, headerTimeout} {
-			// An empty condition or request ID, as from an unset shell variable, must not be ignored.
-			if values := request.Header[name]; len(values) > 1 || len(values) == 1 && values[0] == "" {
-				return fmt.Errorf("header %s=%.64q, expected one non-empty value", name, values)
-			}
+		if err := validateRequest(request); err != nil {
+			return err
 		}
 		embedded, err := s.forwarder.getClient()
 		if err != nil {
@@ -63,6 +61,30 @@ func (s *Server) forwardTo(handle func(*exchange) error) handlerFunc {
 		defer memory.releaseAll()
 		return handle(&exchange{writer: writer, request: request, client: embedded, ctx: ctx, memory: memory})
 	}
+}
+
+// validateRequest refuses a query or a header that the handlers would ignore, although it changes the
+// meaning of the request.
+func validateRequest(request *http.Request) error {
+	if request.URL.Path != scanPath && (request.URL.RawQuery != "" || request.URL.ForceQuery) {
+		return fmt.Errorf(`query=%.64q, expected none; encode "?" in a key as %%3F, and pass options as headers`, "?"+request.URL.RawQuery)
+	}
+	for name, values := range request.Header {
+		switch name {
+		case headerIfMatch, headerIfNoneMatch, headerIdempotencyKey, headerRequireBothSites, headerTimeout:
+			// An empty condition or request ID, as from an unset shell variable, must not be ignored.
+			if len(values) != 1 || values[0] == "" {
+				return fmt.Errorf("header %s=%.64q, expected one non-empty value", name, values)
+			}
+		case "Content-Range", "If-Unmodified-Since":
+			return fmt.Errorf("header %s is not supported", name)
+		default:
+			if strings.HasPrefix(name, headerPrefix) {
+				return fmt.Errorf("header %.64q is unknown, expected %s or %s", name, headerRequireBothSites, headerTimeout)
+			}
+		}
+	}
+	return nil
 }
 
 func (e *exchange) getKey() []byte { return []byte(e.request.URL.Path[len(keyPathPrefix):]) }
@@ -206,8 +228,11 @@ func parseScanQuery(rawQuery string) (options client.ScanOptions, err error) {
 	if err != nil {
 		return options, fmt.Errorf("parse the query: %w", err)
 	}
-	for name := range query {
-		switch text := query.Get(name); name {
+	for name, values := range query {
+		if len(values) > 1 {
+			return options, fmt.Errorf("query parameter %.64q has %d values, expected one", name, len(values))
+		}
+		switch text := values[0]; name {
 		case "prefix":
 			options.Prefix = []byte(text)
 		case "cursor":
