@@ -108,13 +108,17 @@ func decodeDocument(data []byte, document any) error {
 		return err
 	}
 	data = bytes.TrimPrefix(data, []byte("\ufeff")) // Windows tools write a byte order mark.
+	if bytes.HasPrefix(data, []byte("\xff\xfe")) || bytes.HasPrefix(data, []byte("\xfe\xff")) {
+		return errors.New("invalid JSON document: it has the byte order mark of UTF-16, expected UTF-8")
+	}
 	elementCount := 0
 	countElement := json.UnmarshalFromFunc(func(*jsontext.Decoder, listElement) error {
 		elementCount++
 		// ErrUnsupported continues with the default decoding.
 		return cmp.Or(command.CheckLimit("element count", elementCount, maxElementCount), errors.ErrUnsupported)
 	})
-	err := json.Unmarshal(data, document, json.RejectUnknownMembers(true), json.WithUnmarshalers(countElement))
+	err := json.Unmarshal(data, document, json.RejectUnknownMembers(true),
+		json.WithUnmarshalers(json.JoinUnmarshalers(json.UnmarshalFromFunc(rejectNull), countElement)))
 	if failure, found := errors.AsType[*json.SemanticError](err); found {
 		// Its own text names Go types, and can quote a value.
 		cause := cmp.Or(failure.Err, fmt.Errorf("unexpected JSON kind=%s", failure.JSONKind))
@@ -124,6 +128,15 @@ func decodeDocument(data []byte, document any) error {
 		return fmt.Errorf("invalid JSON document: %w", err)
 	}
 	return nil
+}
+
+// rejectNull keeps a missing variable, as in "if_version": null, from making a write unconditional. A list
+// of conditions may be null, which is how Go encodes a nil slice.
+func rejectNull(decoder *jsontext.Decoder, target any) error {
+	if _, isList := target.(*[]condition); !isList && decoder.PeekKind() == 'n' {
+		return errors.New("unexpected null, expected a value or no such field")
+	}
+	return errors.ErrUnsupported
 }
 
 // listElement marks the types that maxElementCount counts.

@@ -22,6 +22,8 @@ func TestInvalidDocumentsNameTheCause(t *testing.T) {
 		"{\"request_id\":\"\xff\"}":    "invalid UTF-8",
 		`{"writes": [{"key": "\ud800", "value": ""}]}`:                  "surrogate",
 		`{"writes": [{"key": "\udc00\ud800", "value": ""}]}`:            "surrogate",
+		`{"require_both_sites": null}`:                                  `"/require_both_sites": unexpected null`,
+		"\xff\xfe{\x00}\x00":                                            "UTF-16",
 		`{"writes": [{"key": "a"}]}`:                                    `writes[0]: expected exactly one of "value"`,
 		`{"writes": [{"key": "a", "key_base64": "YQ==", "value": ""}]}`: `writes[0]: expected exactly one of "key"`,
 		`{"writes": [{"key": "a", "value": "", "delete": true}]}`:       "a delete takes no value",
@@ -35,6 +37,13 @@ func TestInvalidDocumentsNameTheCause(t *testing.T) {
 	for _, operation := range []string{`{}`, `{"get": {"key": "a"}, "delete": {"key": "a"}}`} {
 		_, err := DecodeBatch([]byte(`{"operations": [` + operation + `]}`))
 		require.ErrorContains(t, err, `operations[0]: expected exactly one of "get"`)
+	}
+}
+
+func TestNullOptionsAreRefused(t *testing.T) {
+	for _, name := range []string{"if_version", "if_absent", "request_id", "require_both_sites"} {
+		_, err := DecodeBatch([]byte(`{"operations": [{"put": {"key": "a", "value": "1", "` + name + `": null}}]}`))
+		require.ErrorContains(t, err, `"/operations/0/put/`+name+`": unexpected null`)
 	}
 }
 
