@@ -16,6 +16,8 @@ import (
 	"github.com/puvela/twinkv/internal/topology"
 )
 
+const dryRunDetail = "changed nothing; the controller checks the constraints only without --dry-run"
+
 func init() { registerCommand(newSettingsCommand, newMaintenanceCommand) }
 
 func newSettingsCommand(globals *globalFlags) *cobra.Command {
@@ -72,7 +74,7 @@ func newSettingsSetCommand(globals *globalFlags) *cobra.Command {
 			fmt.Fprintln(command.ErrOrStderr(), "change:", change)
 		}
 		if *dryRun {
-			return nil
+			return globals.printResult(command, &twinkvv1.OperationResponse{Detail: dryRunDetail}, func(t *table) { t.addRow(dryRunDetail) })
 		}
 		return runOperation(globals, command, func(ctx context.Context, admin twinkvv1.AdminClient) (*twinkvv1.OperationResponse, error) {
 			return admin.UpdateSettings(ctx, &twinkvv1.UpdateSettingsRequest{Settings: update})

@@ -1,0 +1,39 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"net"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+)
+
+// statusOnlyAdmin fails every call but GetStatus.
+type statusOnlyAdmin struct {
+	twinkvv1.UnimplementedAdminServer
+}
+
+func (statusOnlyAdmin) GetStatus(context.Context, *twinkvv1.GetStatusRequest) (*twinkvv1.Status, error) {
+	return &twinkvv1.Status{Settings: &twinkvv1.Settings{}}, nil
+}
+
+func TestSettingsDryRunPrintsJSON(t *testing.T) {
+	t.Setenv(configVariable, "")
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	server := grpc.NewServer()
+	twinkvv1.RegisterAdminServer(server, statusOnlyAdmin{})
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(server.Stop)
+
+	var stdout, stderr strings.Builder
+	arguments := strings.Fields("settings set --async-after 3s --dry-run -o json --endpoints " + listener.Addr().String())
+	require.Equal(t, exitSuccess, RunCommand(t.Context(), arguments, nil, &stdout, &stderr), stderr.String())
+	require.True(t, json.Valid([]byte(stdout.String())), "stdout=%q", stdout.String())
+	require.Contains(t, stdout.String(), `"changed": false`)
+}
