@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -47,6 +48,8 @@ func (f *backupFlags) buildOptions(command *cobra.Command) (backup.Options, erro
 	switch {
 	case err != nil || options.BytesPerSecond < 0 || rateLimit > 0 && rateLimit < 1<<10:
 		return options, newUsageError("--rate-limit=%s: must be 0, or a size of at least 1KiB", f.rateLimit)
+	case strings.Contains(f.rateLimit, ","): // ParseBytes ignores commas, which would turn 1,5MiB into 15 MiB.
+		return options, newUsageError("--rate-limit=%s: must not contain a comma; write a fraction as 1.5MiB", f.rateLimit)
 	case options.Concurrency < 1 || options.Concurrency > maxBackupConcurrency:
 		return options, newUsageError("--concurrency=%d: must be from 1 to %d", options.Concurrency, maxBackupConcurrency)
 	case options.RetryTimeout < 0:

@@ -81,6 +81,9 @@ func (r *configReport) checkFile(name string) error {
 		return err
 	}
 	if cluster == nil {
+		if name != "" {
+			return fmt.Errorf("--name=%q: %s is a client file, expected the cluster file", name, r.Path)
+		}
 		r.Summary = fmt.Sprintf("client file with %d endpoints, %s", len(client.Endpoints), describeSecurity(client.Security))
 		endpoints, err := rpc.LoadEndpoints(client, security.Files{})
 		if err != nil {

@@ -118,7 +118,7 @@ func (p *scanPrinter) printItems(items []client.Item) error {
 		}
 		buffer.Truncate(buffer.Len() - len("\n"))
 	}
-	_, err := buffer.WriteTo(p.command.OutOrStdout())
+	_, err := p.command.OutOrStdout().Write(escapeJSONControls(buffer.Bytes()))
 	return err
 }
 

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -31,13 +33,27 @@ func TestKeyValueOutputAndExitCodes(t *testing.T) {
 	checkCommand("NODE batch", `{"operations": [{"get": {"key": "absent"}}, {"get": {"key": "{t}a"}}]}`, exitSuccess, `0 +not_found.*\n1 +found +1000001 +one`)
 	checkCommand("NODE batch", `{"operations": [{"delete": {"key": "{t}a", "if_absent": true}}]}`, exitConditionFailed, `\|twinkv: operations\[0\]`)
 
+	checkCommand("NODE put {c}a \u009b2J\x7f\u00a9", "", exitSuccess, "sync")
+	checkCommand("NODE get {c}a -o json", "", exitSuccess, `"\\u009b2J\\u007f\x{a9}"`)
+	checkCommand("NODE scan {c} -o json", "", exitSuccess, `"\\u009b2J\\u007f\x{a9}"`)
+	checkCommand("NODE put a --value-file \x1b[2J", "", exitUsage, `open \\x1b\[2J`)
+
 	checkCommand("NODE txn", `{"write": []}`, exitUsage, `"/write": unknown`)
 	checkCommand("NODE put a", "", exitUsage, "accepts 2 arg")
 	checkCommand("NODE put a b --request-id=", "", exitUsage, "--request-id")
+	checkCommand("NODE get a --identity=", "", exitUsage, "--identity: must not be empty")
+	checkCommand("get a --endpoints=", "", exitUsage, "--endpoints: must not be empty")
+	checkCommand("NODE scan {t} --cursor= --config=", "", exitSuccess, "one")
+	checkCommand("NODE get a --dial-timeout=-1s", "", exitUsage, "--dial-timeout=-1s: must be positive")
+	checkCommand("backup verify absent --rate-limit=1,5MiB", "", exitUsage, "--rate-limit=1,5MiB: must not contain a comma")
 	checkCommand("NODE get a -o yaml", "", exitUsage, `"yaml".*expected table or json`)
 	checkCommand("dev upp", "", exitUsage, `unknown command "upp"`)
 	checkCommand("get a", "", exitUsage, configVariable)
 	checkCommand("get a --dial-timeout 200ms --endpoints "+node.Addresses.Stream, "", exitUnreachable, node.Addresses.Stream)
+
+	clientPath := filepath.Join(t.TempDir(), "client.toml")
+	require.NoError(t, os.WriteFile(clientPath, []byte(`endpoints = ["`+node.Addresses.GRPC+`"]`), 0o600))
+	checkCommand("config check --name east-1 "+clientPath, "", exitUsage, "is a client file")
 
 	node.RefuseAll(command.CodeOverloaded)
 	checkCommand("NODE put a b", "", exitFailure, `overloaded \(not-applied\)`)

@@ -39,9 +39,6 @@ func (s *writeSession) commitTransaction(transaction *client.Transaction) error 
 		client.IfVersion(s.ifVersion)(transaction)
 	}
 	if s.command.Flags().Changed("request-id") {
-		if s.requestID == "" {
-			return newUsageError("--request-id: must not be empty")
-		}
 		if len(transaction.RequestID) > 0 && string(transaction.RequestID) != s.requestID {
 			return newUsageError("--request-id=%q differs from the document's request_id=%q", s.requestID, transaction.RequestID)
 		}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"text/tabwriter"
+	"unicode"
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -56,7 +58,28 @@ func printJSON(writer io.Writer, value any) error {
 		return err
 	}
 	// This indents large values several times faster than encoding/json, and undoes its HTML escapes.
-	return jsontext.NewEncoder(writer, jsontext.WithIndent("  ")).WriteValue(encoded)
+	var buffer bytes.Buffer
+	if err := jsontext.NewEncoder(&buffer, jsontext.WithIndent("  ")).WriteValue(encoded); err != nil {
+		return err
+	}
+	_, err = writer.Write(escapeJSONControls(buffer.Bytes()))
+	return err
+}
+
+// escapeJSONControls escapes U+007F to U+009F, the control characters that JSON allows in a string.
+func escapeJSONControls(document []byte) []byte {
+	if bytes.IndexByte(document, 0x7F) < 0 && bytes.IndexByte(document, 0xC2) < 0 { // 0xC2 starts U+0080 to U+00BF.
+		return document
+	}
+	escaped := make([]byte, 0, len(document))
+	for _, character := range string(document) {
+		if character >= 0x7F && unicode.IsControl(character) {
+			escaped = fmt.Appendf(escaped, `\u%04x`, character)
+		} else {
+			escaped = utf8.AppendRune(escaped, character)
+		}
+	}
+	return escaped
 }
 
 // table aligns the cells of consecutive rows.
@@ -77,4 +100,17 @@ func quoteUnprintable(text string) string {
 		return text
 	}
 	return strconv.Quote(text)
+}
+
+// escapeControls is quoteUnprintable for a message of several lines, which keeps its line ends and tabs.
+func escapeControls(message string) string {
+	var escaped strings.Builder
+	for _, character := range message { // An invalid byte becomes U+FFFD.
+		if character == '\n' || character == '\t' || strconv.IsPrint(character) {
+			escaped.WriteRune(character)
+		} else {
+			escaped.WriteString(strings.Trim(strconv.QuoteRune(character), "'"))
+		}
+	}
+	return escaped.String()
 }

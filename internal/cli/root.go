@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 )
 
 const configVariable = "TWINKV_CONFIG"
@@ -46,7 +47,7 @@ func RunCommand(ctx context.Context, arguments []string, stdin io.Reader, stdout
 	if err == nil {
 		return exitSuccess
 	}
-	_, _ = fmt.Fprintln(stderr, "twinkv:", err)
+	_, _ = fmt.Fprintln(stderr, "twinkv:", escapeControls(err.Error()))
 	if !started {
 		_, _ = fmt.Fprintf(stderr, "Run '%s --help' for usage.\n", command.CommandPath())
 		return exitUsage
@@ -79,6 +80,9 @@ func newRootCommand() *cobra.Command {
 func trackExecution(command *cobra.Command, started *bool) {
 	if run := command.RunE; run != nil {
 		command.RunE = func(command *cobra.Command, arguments []string) error {
+			if err := validateFlags(command.Flags()); err != nil {
+				return err
+			}
 			*started = true
 			return run(command, arguments)
 		}
@@ -89,6 +93,23 @@ func trackExecution(command *cobra.Command, started *bool) {
 	for _, child := range command.Commands() {
 		trackExecution(child, started)
 	}
+}
+
+// validateFlags refuses a --dial-timeout that has already expired, and empty values. An unset shell variable
+// would otherwise select the default, such as the cluster of TWINKV_CONFIG for --endpoints.
+func validateFlags(flags *pflag.FlagSet) (err error) {
+	if timeout, _ := flags.GetDuration("dial-timeout"); timeout <= 0 { // Every command inherits the flag.
+		return fmt.Errorf("--dial-timeout=%s: must be positive", timeout)
+	}
+	flags.Visit(func(flag *pflag.Flag) {
+		list, isList := flag.Value.(pflag.SliceValue)
+		isEmpty := flag.Value.String() == "" || isList && len(list.GetSlice()) == 0
+		// An empty --config overrides TWINKV_CONFIG, and an empty --cursor selects the first page.
+		if isEmpty && flag.Name != "config" && flag.Name != "cursor" {
+			err = fmt.Errorf("--%s: must not be empty", flag.Name)
+		}
+	})
+	return err
 }
 
 // getConfigPath returns --config or TWINKV_CONFIG.
