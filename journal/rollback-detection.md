@@ -9,7 +9,22 @@ unreachable, and served after `witnessTimeout` (1 s).
 With voters A, X and Y: A and X commit an entry that Y lacks, A is rolled back, and X is unreachable. A and Y now see exactly what they would see if
 A had only crashed and the entry had never existed. No rule can serve in the second case and wait in the first.
 
-## Options
+## The last batch
+
+Seed 11,009 then lost a committed entry although its other holder was reachable. A leader sends an entry before its own sync, and counts its own
+acknowledgment without sending another frame. Nobody has a witness of that batch. The rolled-back leader restarted before its followers had elected a
+successor, and the lagging follower's vote arrived first. The wrong assumption was that every promise of a disk travels in a frame.
+
+| Option | Cost |
+|---|---|
+| Send a frame after each sync and before the client's answer, as the controllers do | One more packet per round and peer on the write path, and it may be lost |
+| Every election needs all reachable voters | A voter that reaches only one of the others can never win |
+| **A restarted leader votes only for a log at least as long as those of the voters that it hears** (chosen) | One cross-site round trip in the first election, and only if no successor exists yet |
+
+The disk is not rebuilt in this case, and need not be: the entry returns by ordinary replication, as after a crash before the sync.
+`TestLeaderThatLostItsLastBatchDefersToLongerLog` loses an acknowledged write without the comparison.
+
+## Options for an unreachable holder
 
 None but the first was built. The costs are from reading the protocol, not from measurements.
 
@@ -18,7 +33,7 @@ None but the first was built. The costs are from reading the protocol, not from 
 | **Wait for the controller, and 1 s for the peers** (chosen) | Every rollback that the controller or any reachable neighbor saw. Neighbors hear a heartbeat every 100 ms, and the controller a report several times a second | None |
 | Wait for every voter of the shard | Also those that only an unreachable voter saw | A node that restarts during a link outage keeps its shards down until the link returns |
 | The same, but a node logs that it has detached from a silent peer, and attaches again only after the controller has stored that log position | The same | Long outages work again. A node and a peer that fail together, or a node that is down when the link fails, still need an operator. The controller is on the path of every reconnection |
-| A restarted replica's vote counts only in a unanimous election | Also the loss of the last batch, which no witness can have seen: a leader sends an entry before its own sync | After a site-wide power loss, one machine that does not boot keeps all its shards down, although each has a majority |
+| A restarted replica's vote counts only in a unanimous election | Also a lost last batch whose other holder is unreachable | After a site-wide power loss, one machine that does not boot keeps all its shards down, although each has a majority |
 
 The waiting options turn ordinary double faults into outages that need an operator, and those are the faults that the product exists for. What they add
 needs three things at once: a rollback, so short or so isolated that neither the controller nor a reachable neighbor saw past it; a commit in that interval

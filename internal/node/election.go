@@ -82,7 +82,7 @@ func (r *replica) observePreVote(from base.ReplicaID) {
 func (r *replica) preemptCampaign(request *raft.Message) {
 	last := r.group.GetLastID()
 	isFirstElection := last.Term == r.group.GetTerm() && request.Term == last.Term
-	isAhead := raft.EntryID{Index: request.Index, Term: request.LogTerm}.IsBehind(last)
+	isAhead := request.GetEntryID().IsBehind(last)
 	if isFirstElection && isAhead && !r.hasReachableLeader() && !r.node.isDiskStalled() {
 		r.group.Campaign()
 	}

@@ -112,7 +112,9 @@ func (n *Node) recoverReplicas(logged map[base.ShardID]*LoggedReplica) error {
 				ErrRebuildRequired, shard, applied[shard].Index, required)
 		}
 		replica.Applied = applied[shard]
-		n.addReplica(shard, replica.ID, replica.InitialState)
+		if r := n.addReplica(shard, replica.ID, replica.InitialState); r.group.GetHardState().Vote == replica.ID {
+			r.comparison = &logComparison{}
+		}
 	}
 	return cleanup.Commit()
 }

@@ -14,6 +14,8 @@ type replica struct {
 	node *Node
 	// leadership is nil unless the replica leads.
 	leadership *leadership
+	// comparison is set from a restart until the shard has a leader, if the replica may have led it.
+	comparison *logComparison
 	// config is the latest configuration when the replica was last flushed.
 	config *raft.Config
 	// timerAt is when a replica that does not lead next campaigns, and inquiryAt when it asks about its removal.
@@ -113,7 +115,7 @@ func (r *replica) RequestCatchUp() { r.node.catchUp.Start(r.shard) }
 
 // step delivers a Raft message.
 func (r *replica) step(message *raft.Message) {
-	if r.isInstalling || !r.node.isServing {
+	if r.isInstalling || !r.node.isServing || r.comparison != nil && !r.admitElectionMessage(message) {
 		return
 	}
 	term := r.group.GetTerm()
@@ -124,6 +126,9 @@ func (r *replica) step(message *raft.Message) {
 		r.node.findPeer(message.From.GetNode()).acknowledgedAt = r.node.now
 	}
 	r.group.Step(message)
+	if r.comparison != nil && r.group.GetLeader() != 0 {
+		r.comparison = nil
+	}
 	if r.group.GetTerm() != term {
 		r.postponeCampaign()
 	} else if message.Type == raft.MessagePreVote {

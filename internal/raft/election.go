@@ -61,7 +61,8 @@ func (g *Group) requestVotes(messageType MessageType) {
 	}
 }
 
-func (m *Message) getEntryID() EntryID { return EntryID{Index: m.Index, Term: m.LogTerm} }
+// GetEntryID returns Index and LogTerm.
+func (m *Message) GetEntryID() EntryID { return EntryID{Index: m.Index, Term: m.LogTerm} }
 
 func (g *Group) handlePreVote(request *Message) {
 	if request.From == g.leader {
@@ -74,7 +75,10 @@ func (g *Group) handlePreVote(request *Message) {
 	}
 	response := Message{
 		Type: MessagePreVoteResponse, To: request.From, Index: request.Index, LogTerm: request.LogTerm,
-		Reject: hasLeader || request.getEntryID().IsBehind(g.log.getLastID()),
+		Reject: hasLeader || request.GetEntryID().IsBehind(g.log.getLastID()),
+	}
+	if last := g.log.getLastID(); response.Reject {
+		response.Index, response.LogTerm = last.Index, last.Term
 	}
 	if g.state.Vote == request.From {
 		g.sendAfterSync(response)
@@ -87,7 +91,7 @@ func (g *Group) handlePreVote(request *Message) {
 func (g *Group) handleVote(request *Message) {
 	response := Message{Type: MessageVoteResponse, To: request.From, Index: request.Index, LogTerm: request.LogTerm}
 	canVote := g.state.Vote == request.From || g.state.Vote == 0 && g.leader == 0
-	if !canVote || request.getEntryID().IsBehind(g.log.getLastID()) {
+	if !canVote || request.GetEntryID().IsBehind(g.log.getLastID()) {
 		response.Reject = true
 		g.send(response)
 		return
@@ -104,7 +108,7 @@ func (g *Group) handleVote(request *Message) {
 // grant for the current last entry: a candidate that crashed before its sync can campaign for the same term
 // again with a shorter log, and a delayed grant does not apply to that log.
 func (g *Group) recordGrant(grants *[]base.ReplicaID, response *Message) bool {
-	if response.Reject || response.getEntryID() != g.log.getLastID() || slices.Contains(*grants, response.From) {
+	if response.Reject || response.GetEntryID() != g.log.getLastID() || slices.Contains(*grants, response.From) {
 		return false
 	}
 	*grants = append(*grants, response.From)

@@ -38,7 +38,7 @@ func (g *Group) stepFromLeader(message *Message) {
 }
 
 func (g *Group) handleAppend(message *Message) {
-	previous, entries := g.skipCommitted(message.getEntryID(), message.Entries)
+	previous, entries := g.skipCommitted(message.GetEntryID(), message.Entries)
 	if previous.Index < g.state.Commit {
 		g.sendAfterSync(Message{Type: MessageAppendResponse, To: message.From, Index: g.state.Commit})
 		return

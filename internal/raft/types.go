@@ -109,7 +109,7 @@ const (
 	MessageCatchUp
 	// MessagePreVote asks whether a log that ends at (Index, LogTerm) could win the term after Term.
 	MessagePreVote
-	// MessagePreVoteResponse echoes Index and LogTerm.
+	// MessagePreVoteResponse echoes Index and LogTerm. A rejection has the sender's last entry instead.
 	MessagePreVoteResponse
 	// MessageVote requests a vote in Term for a log that ends at (Index, LogTerm).
 	MessageVote

@@ -99,3 +99,27 @@ func TestQueuedReadPrecedesDeletionOfItsReplica(t *testing.T) {
 		clear(a.HungQueues)
 	})
 }
+
+// A leader sends an entry before its own sync, so no frame shows that its disk held the entry.
+func TestLeaderThatLostItsLastBatchDefersToLongerLog(t *testing.T) {
+	for name, areFollowersConnected := range map[string]bool{"connected followers": true, "separated followers": false} {
+		t.Run(name, func(t *testing.T) {
+			runSchedule(t, func(c *Cluster, a, b, s, _ *Process) {
+				c.RunFor(time.Second)
+				backup, write := a.CopyDisk(), c.NewPut(0, 0)
+				c.RunOperations(time.Second, write)
+				require.Less(t, b.GetGroup(0).GetLastID().Index, s.GetGroup(0).GetLastID().Index, "only A and S must hold the write")
+				a.RestoreDisk(backup)
+				heal := func() {}
+				if !areFollowersConnected {
+					heal = c.Network.Block([]*Process{b}, []*Process{s})
+				}
+				a.Start()
+				c.RunOperations(2*time.Second, c.NewGet(0, 0), c.NewPut(0, 1))
+				require.Empty(t, a.Quarantined, "no witness must expose the rollback")
+				heal()
+				c.Converge()
+			})
+		})
+	}
+}
