@@ -67,7 +67,7 @@ func (f *devFlags) bindAction(action devAction) func(*cobra.Command, []string) e
 		ctx, cancel := context.WithTimeout(command.Context(), f.timeout)
 		defer cancel()
 		err = action(ctx, command, cluster, arguments)
-		if errors.Is(err, devcluster.ErrUnknownTarget) {
+		if errors.Is(err, devcluster.ErrUnknownTarget) || errors.Is(err, devcluster.ErrInvalidArgument) {
 			return attachExitCode(exitUsage, err)
 		}
 		return err

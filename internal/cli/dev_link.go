@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -83,8 +84,8 @@ func newDevGrayCommand(flags *devFlags) *cobra.Command {
 func newDevBandwidthCommand(flags *devFlags) *cobra.Command {
 	var megabits float64
 	command := newDevFaultCommand(flags, "bandwidth", "Change the bandwidth without telling the cluster", func(ctx context.Context, cluster *devcluster.Cluster) error {
-		if !(megabits > 0) {
-			return newUsageError("--mbit=%v: must be positive", megabits)
+		if !(megabits > 0) || math.IsInf(megabits, 0) {
+			return newUsageError("--mbit=%v: must be positive and finite", megabits)
 		}
 		return cluster.SetLinkBandwidth(ctx, megabits)
 	})

@@ -16,7 +16,7 @@ import (
 	"github.com/puvela/twinkv/internal/topology"
 )
 
-const dryRunDetail = "changed nothing; the controller checks the constraints only without --dry-run"
+const dryRunDetail = "changed nothing; the settings are valid"
 
 func init() { registerCommand(newSettingsCommand, newMaintenanceCommand) }
 
@@ -70,6 +70,9 @@ func newSettingsSetCommand(globals *globalFlags) *cobra.Command {
 		}
 		next := proto.CloneOf(current.Settings)
 		proto.Merge(next, update)
+		if err := controlpb.ValidateSettings(next); err != nil {
+			return attachExitCode(exitUsage, err)
+		}
 		for _, change := range controlpb.DescribeSettingsChange(current.Settings, next) {
 			fmt.Fprintln(command.ErrOrStderr(), "change:", change)
 		}

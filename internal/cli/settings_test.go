@@ -11,6 +11,8 @@ import (
 	"google.golang.org/grpc"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controlpb"
+	"github.com/puvela/twinkv/internal/topology"
 )
 
 // statusOnlyAdmin fails every call but GetStatus.
@@ -19,10 +21,10 @@ type statusOnlyAdmin struct {
 }
 
 func (statusOnlyAdmin) GetStatus(context.Context, *twinkvv1.GetStatusRequest) (*twinkvv1.Status, error) {
-	return &twinkvv1.Status{Settings: &twinkvv1.Settings{}}, nil
+	return &twinkvv1.Status{Settings: controlpb.EncodeSettings(topology.MakeDefaultSettings())}, nil
 }
 
-func TestSettingsDryRunPrintsJSON(t *testing.T) {
+func TestSettingsDryRunChecksConstraints(t *testing.T) {
 	t.Setenv(configVariable, "")
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
@@ -36,4 +38,7 @@ func TestSettingsDryRunPrintsJSON(t *testing.T) {
 	require.Equal(t, exitSuccess, RunCommand(t.Context(), arguments, nil, &stdout, &stderr), stderr.String())
 	require.True(t, json.Valid([]byte(stdout.String())), "stdout=%q", stdout.String())
 	require.Contains(t, stdout.String(), `"changed": false`)
+
+	require.Equal(t, exitUsage, RunCommand(t.Context(), append(arguments, "--max-write-stall=2s"), nil, &stdout, &stderr))
+	require.Contains(t, stderr.String(), "async_after_ms=3000")
 }

@@ -51,6 +51,12 @@ func FuzzDecodeCommand(f *testing.F) {
 	})
 }
 
+// The encoding omits the value of a delete, so only the sender can refuse it.
+func TestValidateCommandRefusesDeleteWithValue(t *testing.T) {
+	_, err := ValidateCommand(&Command{Writes: []Write{{Key: []byte("a"), Value: []byte("b"), Delete: true}}}, 1)
+	require.ErrorIs(t, err, ErrInvalid)
+}
+
 func TestValidateRequest(t *testing.T) {
 	const shardCount = 20_000
 	key, otherKey := []byte("{a}x"), []byte("{b}x")

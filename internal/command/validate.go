@@ -36,6 +36,9 @@ func ValidateCommand(command *Command, shardCount int) (base.ShardID, error) {
 		if err == nil && index > 0 {
 			err = checkShard(write.Key, shard, shardCount)
 		}
+		if err == nil && write.Delete && len(write.Value) > 0 {
+			err = fmt.Errorf("%w: write index=%d is a delete with a value", ErrInvalid, index)
+		}
 		if err == nil {
 			err = CheckLimit("value size", len(write.Value), MaxValueSize)
 		}

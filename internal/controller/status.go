@@ -73,7 +73,7 @@ func (l *leader) fillEstimate(result *twinkvv1.CatchUpStatus) {
 	}
 	result.Outpaced = l.catchUp.isOutpaced()
 	if rate >= 1 && !result.Outpaced {
-		result.EstimatedSeconds = min(float64(result.RemainingBytes)/rate, maxSettingsTime.Seconds())
+		result.EstimatedSeconds = min(float64(result.RemainingBytes)/rate, controlpb.MaxSettingsDuration.Seconds())
 		result.EstimatedFinish = timestamppb.New(l.environment.GetWallTime().Add(time.Duration(result.EstimatedSeconds * float64(time.Second))))
 	}
 }

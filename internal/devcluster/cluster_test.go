@@ -83,6 +83,15 @@ func TestDetachedClusterLifeCycle(t *testing.T) {
 	require.Len(t, remaining, 1)
 }
 
+func TestInvalidLinkFaultIsUsageError(t *testing.T) {
+	directory := t.TempDir()
+	stopAfterTest(t, directory)
+	requireSuccess(t, runDev(t, directory, append([]string{"up", "--detach"}, smallShape...)...))
+	for _, arguments := range [][]string{{"cut", "--nodes=absent"}, {"cut", "--from=north"}, {"gray", "--p99=-1s"}, {"bandwidth", "--mbit=inf"}} {
+		require.Equal(t, 2, runDev(t, directory, append([]string{"link"}, arguments...)...).ExitCode, arguments)
+	}
+}
+
 func TestNoProcessOutlivesAKilledOwner(t *testing.T) {
 	directory := t.TempDir()
 	stopAfterTest(t, directory)

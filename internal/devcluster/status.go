@@ -20,6 +20,9 @@ const (
 	statusTimeout  = 3 * time.Second
 )
 
+// ErrInvalidArgument means that a process refused the content of a request, such as a link fault.
+var ErrInvalidArgument = errors.New("invalid argument")
+
 // sendRequest returns the body of a 200 response. It ignores proxy variables and keeps no connection.
 func sendRequest(ctx context.Context, tlsConfig *tls.Config, method, url string, body io.Reader) ([]byte, error) {
 	request, err := http.NewRequestWithContext(ctx, method, url, body)
@@ -32,6 +35,9 @@ func sendRequest(ctx context.Context, tlsConfig *tls.Config, method, url string,
 	}
 	defer response.Body.Close()
 	content, err := io.ReadAll(response.Body)
+	if err == nil && response.StatusCode == http.StatusBadRequest {
+		return nil, fmt.Errorf("%w: %s", ErrInvalidArgument, strings.TrimSpace(string(content)))
+	}
 	if err == nil && response.StatusCode != http.StatusOK {
 		return nil, errors.New(strings.TrimSpace(string(content)))
 	}
