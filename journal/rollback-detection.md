@@ -19,10 +19,13 @@ successor, and the lagging follower's vote arrived first. The wrong assumption w
 |---|---|
 | Send a frame after each sync and before the client's answer, as the controllers do | One more packet per round and peer on the write path, and it may be lost |
 | Every election needs all reachable voters | A voter that reaches only one of the others can never win |
-| **A restarted leader votes only for a log at least as long as those of the voters that it hears** (chosen) | One cross-site round trip in the first election, and only if no successor exists yet |
+| **A restarted replica votes only for a log at least as long as those of the voters that it hears** (chosen) | One cross-site round trip in the first election, and only if no successor exists yet |
 
 The disk is not rebuilt in this case, and need not be: the entry returns by ordinary replication, as after a crash before the sync.
-`TestLeaderThatLostItsLastBatchDefersToLongerLog` loses an acknowledged write without the comparison.
+
+The first version compared only after a leader's restart. A follower has the same gap if its leader crashes before saving the witness, and a script
+lost a write that way too. The first version also dropped pre-vote requests, which would deadlock three replicas that all wait for answers. Granting them
+instead let the shorter log raise the term until the wait had expired. They are now rejected, with the last entry. `TestLeaderThatLostItsLastBatchDefersToLongerLog` and its counterpart for a follower fail without the comparison.
 
 ## Options for an unreachable holder
 

@@ -112,9 +112,8 @@ func (n *Node) recoverReplicas(logged map[base.ShardID]*LoggedReplica) error {
 				ErrRebuildRequired, shard, applied[shard].Index, required)
 		}
 		replica.Applied = applied[shard]
-		if r := n.addReplica(shard, replica.ID, replica.InitialState); r.group.GetHardState().Vote == replica.ID {
-			r.comparison = &logComparison{}
-		}
+		r := n.addReplica(shard, replica.ID, replica.InitialState)
+		r.comparison = &logComparison{previousVote: r.group.GetHardState().Vote}
 	}
 	return cleanup.Commit()
 }

@@ -14,7 +14,7 @@ type replica struct {
 	node *Node
 	// leadership is nil unless the replica leads.
 	leadership *leadership
-	// comparison is set from a restart until the shard has a leader, if the replica may have led it.
+	// comparison is set from a restart until the shard has a leader.
 	comparison *logComparison
 	// config is the latest configuration when the replica was last flushed.
 	config *raft.Config
@@ -115,7 +115,7 @@ func (r *replica) RequestCatchUp() { r.node.catchUp.Start(r.shard) }
 
 // step delivers a Raft message.
 func (r *replica) step(message *raft.Message) {
-	if r.isInstalling || !r.node.isServing || r.comparison != nil && !r.admitElectionMessage(message) {
+	if r.isInstalling || !r.node.isServing || r.comparison != nil && !r.admitMessage(message) {
 		return
 	}
 	term := r.group.GetTerm()

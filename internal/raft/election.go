@@ -73,13 +73,18 @@ func (g *Group) handlePreVote(request *Message) {
 		hasLeader = g.HasReachableQuorum()
 		g.ProbeMember(request.From) // Tells the sender who leads.
 	}
-	response := Message{
-		Type: MessagePreVoteResponse, To: request.From, Index: request.Index, LogTerm: request.LogTerm,
-		Reject: hasLeader || request.GetEntryID().IsBehind(g.log.getLastID()),
+	if hasLeader || request.GetEntryID().IsBehind(g.log.getLastID()) {
+		g.RejectPreVote(request)
+	} else {
+		g.answerPreVote(request, request.GetEntryID(), false)
 	}
-	if last := g.log.getLastID(); response.Reject {
-		response.Index, response.LogTerm = last.Index, last.Term
-	}
+}
+
+// RejectPreVote answers request with the replica's last entry. The Host may call it instead of Step.
+func (g *Group) RejectPreVote(request *Message) { g.answerPreVote(request, g.log.getLastID(), true) }
+
+func (g *Group) answerPreVote(request *Message, entry EntryID, isRejected bool) {
+	response := Message{Type: MessagePreVoteResponse, To: request.From, Index: entry.Index, LogTerm: entry.Term, Reject: isRejected}
 	if g.state.Vote == request.From {
 		g.sendAfterSync(response)
 	} else {

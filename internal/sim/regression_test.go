@@ -123,3 +123,23 @@ func TestLeaderThatLostItsLastBatchDefersToLongerLog(t *testing.T) {
 		})
 	}
 }
+
+// A leader saves its witness of a follower with its next batch, so a crash can erase the only one.
+func TestFollowerThatLostItsLastBatchDefersToLongerLog(t *testing.T) {
+	runSchedule(t, func(c *Cluster, a, b, s, _ *Process) {
+		backup := s.CopyDisk()
+		c.RunOperations(time.Second, c.NewPut(0, 0))
+		require.Less(t, b.GetGroup(0).GetLastID().Index, s.GetGroup(0).GetLastID().Index, "only A and S must hold the write")
+		a.Kill()
+		s.RestoreDisk(backup)
+		s.store.isBanned = false // No process can expose the rollback. The other checks still apply.
+		heal := c.Network.Block([]*Process{a}, []*Process{b})
+		a.DiskLatency = 200 * time.Millisecond // B campaigns before A can win.
+		a.Start()
+		s.Start()
+		c.RunOperations(5*time.Second, c.NewGet(0, 0), c.NewPut(0, 1))
+		require.Empty(t, s.Quarantined, "no witness must expose the rollback")
+		a.DiskLatency = 0
+		heal()
+	})
+}
