@@ -55,7 +55,9 @@ func (p *puller) stageChunk(t *transfer, answer *result) {
 		case err != nil:
 			p.logger.Warn("refused a snapshot chunk", "shard", t.shard, "source", staged.node, "error", err)
 			p.abortInstall(t)
-			p.excludeLater(t)
+			// t.source may have changed, or be nil, since the chunk arrived.
+			t.excludedNodes = append(t.excludedNodes, staged.node)
+			p.postpone(t)
 		case chunk.isLast:
 			p.switchState(t, answer.term)
 		}

@@ -53,9 +53,9 @@ func (p *Process) serveNode(ctx context.Context, machineLoop *loop.Loop, storePa
 	if err != nil {
 		return err
 	}
-	defer listeners.Close()
 	defer context.AfterFunc(ctx, func() { handOver(context.WithoutCancel(ctx), machineLoop, machine) })()
 	err = machineLoop.Run(machine)
+	listeners.Close() // First, so that a task on a hung disk holds no client.
 	machineLoop.WaitForTasks()
 	return err
 }
