@@ -54,22 +54,45 @@ func (d *driver) promoteAfterOutage(mode string) {
 
 func (d *driver) promoteRunningPrimary() { d.followRunbook(PromotionRequest{Evidence: EvidenceNone}) }
 
+// promoteAcrossCutLink fences a running primary site, in sync or in async, that cannot hear of the promotion.
+func (d *driver) promoteAcrossCutLink() {
+	var report *record.Promotion
+	d.separateSites(func() {
+		d.sleepUpTo(2 * d.getAsyncAfter())
+		report = d.promoteAndWait(PromotionRequest{Evidence: EvidenceNone})
+		d.sleepFor(d.getAsyncAfter())
+	})
+	d.rejoinOldSite(report)
+}
+
 func (d *driver) promoteWithMissingNode() {
 	name := d.chooseProcess(d.healthy.SecondarySite, roleStorage).Name
 	d.followRunbook(PromotionRequest{Evidence: EvidenceStateID, StoppedAt: d.stopPrimarySite(name), ExpectedVerdict: record.VerdictPossibleDataLoss}, name)
 }
 
-// followRunbook promotes, exports, and rejoins the old site and lateNodes, on their old disks or on empty ones.
 func (d *driver) followRunbook(request PromotionRequest, lateNodes ...string) {
+	d.rejoinOldSite(d.promoteAndWait(request), lateNodes...)
+}
+
+// promoteAndWait returns the report once every shard serves, or nil if the driver has stopped.
+func (d *driver) promoteAndWait(request PromotionRequest) *record.Promotion {
 	request.ClusterName = d.healthy.ClusterName
 	report, err := d.PromoteSecondary(d.ctx, request)
 	if d.checkError(err); err != nil {
-		return
+		return nil
 	}
 	d.Logger.Info("promoted", "verdict", report.Verdict, "last_state_id", report.LastStateID, "possibly_missing_state_ids", report.PossiblyMissingStateIDs)
 	d.waitForStatus("every shard serving", func(current status) bool {
 		return current.PrimarySite == d.healthy.SecondarySite && current.ServingShardCount == current.ShardCount
 	})
+	return report
+}
+
+// rejoinOldSite exports the dropped writes, and rejoins the old site and lateNodes, on their old disks or on empty ones.
+func (d *driver) rejoinOldSite(report *record.Promotion, lateNodes ...string) {
+	if report == nil {
+		return
+	}
 	oldSite := d.healthy.PrimarySite
 	d.runDev("kill", oldSite)
 	if report.Verdict == record.VerdictPossibleDataLoss {

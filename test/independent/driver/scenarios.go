@@ -52,6 +52,7 @@ var scenarios = map[string]func(*driver){
 	"promote-sync-recover":    func(d *driver) { d.promoteAfterOutage("sync-recover") },
 	"promote-first-sync":      func(d *driver) { d.promoteAfterOutage("sync") },
 	"promote-running-primary": (*driver).promoteRunningPrimary,
+	"promote-across-cut-link": (*driver).promoteAcrossCutLink,
 	"promote-missing-node":    (*driver).promoteWithMissingNode,
 }
 
