@@ -93,7 +93,7 @@ func (a *Agent) advanceCalls(now env.Instant) env.Instant {
 	return next
 }
 
-func (a *Agent) receiveAdminResponse(message *controlpb.AdminResponse) {
+func (a *Agent) receiveAdminResponse(message *controlpb.AdminResponse, isSenderFenced bool) {
 	index := slices.IndexFunc(a.calls, func(call *adminCall) bool { return call.message.Id == message.Id })
 	if index < 0 {
 		return
@@ -107,6 +107,8 @@ func (a *Agent) receiveAdminResponse(message *controlpb.AdminResponse) {
 	response, err := message.Response.UnmarshalNew()
 	if err != nil {
 		err = status.Errorf(codes.Internal, "decode the controller's response: %v", err)
+	} else if isSenderFenced {
+		controlpb.MarkStale(response)
 	}
 	call.done(response, err)
 }

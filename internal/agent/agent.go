@@ -100,7 +100,7 @@ func (a *Agent) ReceiveFrame(header wire.Header, payload []byte) {
 	case envelope.Directive != nil:
 		err = a.receiveDirective(&header, &identity, envelope.Directive)
 	case envelope.AdminResponse != nil:
-		a.receiveAdminResponse(envelope.AdminResponse)
+		a.receiveAdminResponse(envelope.AdminResponse, identity.Fenced && header.Generation == identity.Generation)
 	}
 	if err != nil {
 		a.options.Logger.Warn("dropped a control frame", "from", header.From, "error", err)

@@ -58,7 +58,7 @@ func watchStatus(globals *globalFlags, command *cobra.Command, current *twinkvv1
 func describeStatus(current *twinkvv1.Status) string {
 	line := fmt.Sprintf("%s  %-12s state=%d primary=%s", time.Now().Format(time.TimeOnly), current.Mode, current.StateId, current.PrimarySite)
 	if current.Stale {
-		return line + "  STALE: " + current.Source + " reaches no controller leader"
+		return line + "  STALE: " + current.Source + " is fenced or reaches no controller leader"
 	}
 	line += fmt.Sprintf(" serving=%d/%d lagging=%d writes/s=%.0f p99=%.1fms",
 		current.ServingShardCount, current.ShardCount, current.LaggingShardCount, current.WritesPerSecond, current.WriteP99Ms)
@@ -158,7 +158,7 @@ func describeCatchUp(catchUp *twinkvv1.CatchUpStatus) string {
 
 func warnIfStale(command *cobra.Command, isStale bool) {
 	if isStale {
-		fmt.Fprintln(command.ErrOrStderr(), "twinkv: no controller leader is reachable, so this list may be out of date")
+		fmt.Fprintln(command.ErrOrStderr(), "twinkv: no controller leader is reachable, or the site is fenced, so this list may be out of date")
 	}
 }
 

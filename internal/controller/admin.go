@@ -69,6 +69,9 @@ func (l *leader) receiveRequest(received *operation) {
 }
 
 func (c *Controller) sendAdminResponse(to base.NodeID, id uint64, response proto.Message, err error) {
+	if c.state.stored.GetRoles().GetFenced() {
+		controlpb.MarkStale(response)
+	}
 	message := &controlpb.AdminResponse{Id: id}
 	if err == nil {
 		message.Response, err = anypb.New(response)

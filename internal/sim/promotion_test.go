@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/base"
@@ -118,6 +119,20 @@ func TestFenceStopsReachablePrimary(t *testing.T) {
 		report, _ := c.Promote(noEvidence)
 		requireVerdict(t, report)
 		require.True(t, report.Fence.PrimaryComplete)
+	})
+}
+
+func TestFencedSiteMarksItsStatusStale(t *testing.T) {
+	runDisasterTest(t, func(c *Cluster) {
+		heal := c.Network.CutLink()
+		c.Promote(noEvidence)
+		for range 2 { // Before and after the controllers learn of the fence.
+			var status *twinkvv1.Status
+			c.GetSiteNodes(east)[0].SubmitAdmin(&twinkvv1.GetStatusRequest{}, func(response proto.Message, _ error) { status, _ = response.(*twinkvv1.Status) })
+			c.RunFor(2 * time.Second)
+			require.True(t, status.GetStale(), "status=%v", status)
+		}
+		heal()
 	})
 }
 

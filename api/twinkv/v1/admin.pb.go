@@ -71,10 +71,10 @@ type Status struct {
 	// Set exactly when degraded_reasons is not empty.
 	Degraded        bool     `protobuf:"varint,7,opt,name=degraded,proto3" json:"degraded,omitempty"`
 	DegradedReasons []string `protobuf:"bytes,8,rep,name=degraded_reasons,json=degradedReasons,proto3" json:"degraded_reasons,omitempty"`
-	// Set when no controller answered. Only mode, state_id and generation are then current on the
-	// answering node; the other fields date from observed_at.
+	// Set when no controller answered, or when the generation is fenced. The fields are then only the
+	// last knowledge of source, and the cluster may be in another state.
 	Stale bool `protobuf:"varint,9,opt,name=stale,proto3" json:"stale,omitempty"`
-	// The name of the controller leader, or of the storage node if stale is set.
+	// The name of the controller leader, or of the storage node if none answered.
 	Source     string                 `protobuf:"bytes,10,opt,name=source,proto3" json:"source,omitempty"`
 	ObservedAt *timestamppb.Timestamp `protobuf:"bytes,11,opt,name=observed_at,json=observedAt,proto3" json:"observed_at,omitempty"`
 	ShardCount uint32                 `protobuf:"varint,12,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
