@@ -7,6 +7,9 @@ const (
 	maxMessageSize = 256 << 10
 	// windowSize is the size of a flow control window. At most two windows are unacknowledged per member.
 	windowSize = 1 << 20
+	// maxUnpacedBacklogSize bounds the committed entries that a returning member gets at once if no commit waits for
+	// it. All shards of its node return together, and their sum would delay the leader's other traffic.
+	maxUnpacedBacklogSize = 4 << 10
 	// catchUpRetryInterval is the number of Retry calls between two MessageCatchUp to one member.
 	catchUpRetryInterval = 5
 )
@@ -88,13 +91,30 @@ func (g *Group) replicateEntries(member *peer) {
 }
 
 // needsCatchUp reports whether the member must pull its next entries. Besides entries that are not in
-// memory, that covers a backlog for the other site that no commit waits for, which the Host must pace.
+// memory, that covers a backlog that no commit waits for, which the Host must pace.
 func (g *Group) needsCatchUp(member *peer) bool {
 	if member.next <= g.log.previous.Index {
 		return true
 	}
-	return member.State == ProgressProbe && member.Site != g.leadership.site && member.next <= g.state.Commit &&
-		g.host.GetStateID() != 0 && !g.IsTwoSiteRuleActive()
+	if member.State != ProgressProbe || member.next > g.state.Commit || g.host.GetStateID() == 0 {
+		return false
+	}
+	if member.Site != g.leadership.site && !g.IsTwoSiteRuleActive() {
+		return true
+	}
+	unpaced, _ := limitSize(g.log.getRange(member.next-1, g.state.Commit), maxUnpacedBacklogSize)
+	return member.next+base.LogIndex(len(unpaced)) <= g.state.Commit && g.canCommitWithoutProbes()
+}
+
+// canCommitWithoutProbes reports whether the leader and the reachable members that it pipelines to satisfy the commit rule.
+func (g *Group) canCommitWithoutProbes() bool {
+	var values memberValues
+	for i := range g.leadership.peers {
+		if member := &g.leadership.peers[i]; member.ID == g.id || member.State == ProgressReplicate && g.host.IsReachable(member.ID) {
+			values[i] = 1
+		}
+	}
+	return g.GetConfig().computeCommitIndex(&values, g.IsTwoSiteRuleActive()) == 1
 }
 
 // sendAppend sends one message with entries from member.next up to through.

@@ -66,6 +66,7 @@ func runCommand(t *testing.T, r *testReplica, command string, arguments []string
 		"fail":     func() { r.isIsolated, r.isSuspected = true, true },
 		"heal":     func() { r.isIsolated, r.isSuspected = false, false },
 		"propose":  func() { _, err = group.Propose([]byte("value"), 0) },
+		"bulk":     func() { _, err = group.Propose(make([]byte, maxUnpacedBacklogSize), 0) },
 		"marker":   func() { err = group.ProposeMarker(r.stateID) },
 		"transfer": func() { err = group.TransferLeadership(getOther().id) },
 		"probe":    func() { group.ProbeMember(getOther().id) },
