@@ -45,7 +45,9 @@ func newForwarder(self topology.Node, tlsSource security.ConfigSource, backend B
 // updateTopology reports whether the node has a topology.
 func (f *forwarder) updateTopology() bool {
 	if current := f.backend.GetTopology(); current != nil {
-		f.router.SetTopology(current, f.backend.GetSettings().MaxWriteStall)
+		// A node is busiest just after an outage, when its forwarded requests expire, and their answers have
+		// another hop to go. So it keeps a tenth of the window, besides the margin of every Router.
+		f.router.SetTopology(current, f.backend.GetSettings().MaxWriteStall*9/10)
 	}
 	return f.router.GetTopology() != nil
 }
