@@ -35,10 +35,34 @@ data in batches, spent 0.2 there. The difference is the clients' packets, about 
 
 A real network card is cheaper than a tunnel, so nothing was changed for this.
 
+## The stall after a restart
+
+One of five restarts of a killed primary node stalled its shards for 2.4 s. A later series had two of five, at 1.2 and 1.5 s, and 735 refused writes.
+
+The first guess was that the node took its shards back while it was still applying its log. That was wrong: the clients' timelines put the stall within
+100 ms of the node's return, 5 s before any hand-back, and it hit the partner's shards too. One machine showed only 73 ms at the same load, but 0.3 to 1.1 s
+at fifteen times the load.
+
+Flow control was per shard, and only a backlog for the other site was paced. After 15 s the partner therefore sent 42 MB for 1,333 shards at once, ahead of its
+writes and heartbeats. We infer that it then lost its leaderships to the node that had just returned, which logged an overload 1.2 s after its start.
+
+A member now pulls a backlog above 4 KiB if the other members can commit without it. Four 4-core machines at 4,000 writes/s, the node down for 15 s, both
+builds on both sets of machines:
+
+| | Longest write in each of eight restarts | Longest write at the kills |
+|---|---|---|
+| Before | 1,483, 1,440, 1,047, 900, 574 and 535 ms; twice below 70 ms | 345 to 425 ms |
+| After | 72 ms; seven times below 70 ms | 353 to 445 ms |
+
+## Deadlines on a saturated machine
+
+With five nodes on each 2-core machine, the independent check saw two gRPC calls end after 10.7 s, although their deadline was 9 s. Both expired just after
+a partition had healed, when a local status request also took 1.4 s. We have no profile; CPU starvation is likely, and a sleeping `io_submit` is possible.
+No timer works without a processor, so the change is slack: forwarded requests now end at 8.1 s. The Go client keeps 9 s, because its longest call was 9.5 s
+and it has to outlast a promotion.
+
 ## Still open
 
 - Write p99 during unthrottled catch-up is 2.3 times that of quiet sync. The run's own baseline, taken just after a bulk load, was higher than either,
   which would have made the ratio look met. A run with a quiet baseline is needed.
-- One of five restarts of a killed primary node stalled its shards for 2.4 s while it took them back. The others took 0.15 to 0.86 s. A guess: a member counts as
-  current by its log, while it may still be applying a backlog and rebuilding its request ID filters.
 - `twinkv verify` reads only 30 to 50 MB/s a node. The likely cause is that a shard's values are spread over many blob files, and read one at a time.
