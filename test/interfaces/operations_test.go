@@ -84,6 +84,7 @@ func TestOperations(t *testing.T) {
 	runChecks(t, connectDrivers(t, cluster, "west-1"), map[string]func(checker){
 		"single key": checkSingleKey, "conditions": checkConditions, "request ID": checkRequestID, "transaction": checkTransaction,
 		"batch": checkBatch, "scan": checkScan, "limits": checkLimits,
+		"transaction count limits": checkTransactionCountLimits, "batch count limit": checkBatchCountLimit,
 	})
 
 	drivers := connectDrivers(t, cluster, "east-1")
@@ -235,6 +236,46 @@ func checkLimits(c checker) {
 	result, err := c.Commit(c.t.Context(), &client.Transaction{Writes: []client.Write{{Key: key, Value: value[:1000_000]}, write, write, write}})
 	require.NoError(c.t, err)
 	c.requireValue(key, write.Value, result.Version)
+}
+
+// operationCountLimit is the figure in docs/api.md, so that a change of client.MaxOperationCount fails these checks.
+const operationCountLimit = 10_000
+
+func checkTransactionCountLimits(c checker) {
+	var conditions []client.Condition
+	var writes []client.Write
+	for index := range operationCountLimit + 1 {
+		key := c.makeKey(fmt.Sprint("{count}", index))
+		conditions, writes = append(conditions, client.Condition{Key: key}), append(writes, client.Write{Key: key, Value: key})
+	}
+	_, err := c.Commit(c.t.Context(), &client.Transaction{Writes: writes})
+	require.Contains(c.t, c.requireRefusal(client.CodeLimitExceeded, err).Message, "write count=10001")
+	_, err = c.Commit(c.t.Context(), &client.Transaction{Conditions: conditions, Writes: writes[:1]})
+	require.Contains(c.t, c.requireRefusal(client.CodeLimitExceeded, err).Message, "condition count=10001")
+	require.Empty(c.t, c.scanKeys(c.makeKey("{count}"), 1000))
+
+	_, err = c.Commit(c.t.Context(), &client.Transaction{Conditions: conditions[1:], Writes: writes[1:]})
+	require.NoError(c.t, err)
+	require.Len(c.t, c.scanKeys(c.makeKey("{count}"), 1000), operationCountLimit)
+}
+
+func checkBatchCountLimit(c checker) {
+	var operations []client.Operation
+	for index := range operationCountLimit + 1 {
+		key := c.makeKey(fmt.Sprint("{count}", index))
+		operations = append(operations, client.Operation{Transaction: client.NewPut(key, key)})
+	}
+	_, err := c.RunBatch(c.t.Context(), operations)
+	require.Contains(c.t, c.requireRefusal(client.CodeLimitExceeded, err).Message, "operation count=10001")
+	require.Empty(c.t, c.scanKeys(c.makeKey("{count}"), 1000))
+
+	results, err := c.RunBatch(c.t.Context(), operations[1:])
+	require.NoError(c.t, err)
+	require.Len(c.t, results, operationCountLimit)
+	for _, result := range results {
+		require.NoError(c.t, result.Err)
+	}
+	require.Len(c.t, c.scanKeys(c.makeKey("{count}"), 1000), operationCountLimit)
 }
 
 func checkWritesWithoutSecondary(c checker) {

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controlpb"
 	"github.com/puvela/twinkv/internal/devcluster"
 	"github.com/puvela/twinkv/internal/devcluster/devtest"
 	"github.com/puvela/twinkv/internal/topology"
@@ -168,4 +169,53 @@ func TestSecondaryAnswersWithoutPrimary(t *testing.T) {
 	require.NotContains(t, f.runCommand("status"), "64 of 64 serving")
 	require.Contains(t, f.runCommand("history"), "to 5000000000")
 	f.requireRefusal(3, "no controller leader answered", "maintenance", "start")
+}
+
+func (f *fixture) countOperatorEvents() (count int) {
+	f.t.Helper()
+	for _, event := range runJSON[[]map[string]any](f, "history") {
+		if event["kind"] == controlpb.EventOperator {
+			count++
+		}
+	}
+	return count
+}
+
+// requireNoChange runs a command that must succeed without a change or an audit event.
+func (f *fixture) requireNoChange(arguments ...string) {
+	f.t.Helper()
+	eventCount := f.countOperatorEvents()
+	require.Equal(f.t, false, runJSON[map[string]any](f, arguments...)["changed"], arguments)
+	require.Equal(f.t, eventCount, f.countOperatorEvents(), arguments)
+}
+
+func TestRepeatedCommandsChangeNothing(t *testing.T) {
+	runUnderLoad(t, func(f *fixture) {
+		name, err := f.cluster.AddNode(f.ctx, "east")
+		require.NoError(t, err)
+		f.requireNoChange("node", "add", name, "--config", f.cluster.GetClusterConfigPath())
+		f.requireNoChange("dr", "confirm-no-promotion", "dev")
+		f.requireNoChange("dr", "rejoin")
+		for _, arguments := range [][]string{
+			{"settings", "set", "--link-budget-percent", "50"},
+			{"maintenance", "start", "--no-wait"},
+			{"maintenance", "end"},
+			{"node", "drain", name, "--no-wait"},
+			{"node", "drain", name, "--cancel"},
+			{"node", "drain", name},
+			{"node", "remove", name},
+			{"dr", "switchover", "--to", "west", "--no-wait"},
+		} {
+			if slices.Contains(arguments, "switchover") {
+				f.waitUntilSettled()
+			}
+			eventCount := f.countOperatorEvents()
+			require.Equal(t, true, runJSON[map[string]any](f, arguments...)["changed"], arguments)
+			require.Equal(t, eventCount+1, f.countOperatorEvents(), arguments)
+			f.requireNoChange(arguments...)
+		}
+		f.waitUntilSettled()
+		f.requireNoChange("dr", "switchover", "--to", "west")
+		require.Equal(t, "west", runJSON[map[string]any](f, "status")["primary_site"])
+	})
 }

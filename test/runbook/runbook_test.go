@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"os"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -115,7 +116,9 @@ func TestPrimaryLossWithUnavailableShards(t *testing.T) {
 	f.requireRefusal(2, "--confirm-exported is required", "dr", "readmit", shard.SecondaryVoter)
 	f.waitForStatus(func(status *twinkvv1.Status) bool { return status.Generation == 2 })
 	require.Contains(t, f.runSection("Start it and readmit it", "LATE_NODE="+shard.SecondaryVoter), "0 remain unavailable")
+	require.Contains(t, f.runSection("Start it and readmit it"), "0 remain unavailable")
 	f.runSection("4. Rejoin the old site")
+	require.Contains(t, f.runSection("4. Rejoin the old site"), "may already join")
 	f.verifyLoad(stored.PossiblyMissing...)
 }
 
@@ -139,6 +142,8 @@ func TestMajorityLoss(t *testing.T) {
 	require.Contains(t, f.runSection("1. List the shards", "DEAD_NODES="+shard.Leader+","+shard.PrimaryVoter), "dry run")
 	require.Contains(t, f.runSection("2. Force them"), "forced a recovery")
 	require.NotEmpty(t, f.readReport("recovery-report.json").Shards)
+	require.Equal(t, 1, strings.Count(f.runSection("2. Force them"), "forced a recovery"))
+	require.Empty(t, f.readReport("recovery-report.json").Shards)
 	f.waitForStatus(func(status *twinkvv1.Status) bool {
 		return status.Mode == "sync" && status.ServingShardCount == status.ShardCount && status.LaggingShardCount+status.UnsettledShardCount == 0
 	})
