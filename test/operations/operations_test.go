@@ -171,10 +171,11 @@ func TestSecondaryAnswersWithoutPrimary(t *testing.T) {
 	f.requireRefusal(3, "no controller leader answered", "maintenance", "start")
 }
 
+// countOperatorEvents omits the controller's own events, such as the end of a switchover, which can arrive at any time.
 func (f *fixture) countOperatorEvents() (count int) {
 	f.t.Helper()
 	for _, event := range runJSON[[]map[string]any](f, "history") {
-		if event["kind"] == controlpb.EventOperator {
+		if event["kind"] == controlpb.EventOperator && event["actor"] != "controller" {
 			count++
 		}
 	}
