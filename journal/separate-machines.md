@@ -61,8 +61,11 @@ a partition had healed, when a local status request also took 1.4 s. We have no 
 No timer works without a processor, so the change is slack: forwarded requests now end at 8.1 s. The Go client keeps 9 s, because its longest call was 9.5 s
 and it has to outlast a promotion.
 
+The repeated check passed, but with eight calls at 10.13 s, inside its tolerance: the same machine was 2.0 s late. The slack absorbs the stall and does not remove it.
+
 ## Still open
 
-- Write p99 during unthrottled catch-up is 2.3 times that of quiet sync. The run's own baseline, taken just after a bulk load, was higher than either,
-  which would have made the ratio look met. A run with a quiet baseline is needed.
+- Write p99 during unthrottled catch-up was 2.3 and 1.6 times that of quiet sync in two runs. Each run's own baseline, taken after a bulk load, was higher than
+  either, which would have made the ratio look met. A pause of 60 s is not enough for the compactions to end.
+- The stall of a saturated machine after a heal needs a profile.
 - `twinkv verify` reads only 30 to 50 MB/s a node. The likely cause is that a shard's values are spread over many blob files, and read one at a time.
