@@ -91,7 +91,7 @@ runs gave 6.0 to 6.6 s, so it was reverted. During the drain the run queue has 5
 writes, their flushes and the checkpoints of 30 nodes compete for a machine that is 60% busy already. A 256 MiB cache needs no flush in that time, and gave 4.7 to 5.0 s.
 
 That state is bistable, and depends on the host. Later series on two machines gave 5.2 to 8.3 s with either cache. With 34 MiB caches three of six runs
-never recovered: nodes stopped answering pings, the clients retried 250,000 writes, and requests took over 20 s. With 256 MiB none of six collapsed. A client
+never recovered: nodes stopped answering pings, the clients retried 250,000 writes, and requests took over 20 s. With 256 MiB none of six collapsed, though one was overloaded before the cut and refused 117,400 writes. A client
 that limits its retries to a node that answers no ping is the next thing to try.
 
 A ten-minute run on a host that withheld 5 of the 32 processors had a p99 of 574 ms, and one `transactions` run had 10,768 failures and a stall of 5.1 s. Both were
