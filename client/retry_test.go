@@ -88,6 +88,20 @@ func TestSlowLeaderIsNotAbandoned(t *testing.T) {
 	require.Equal(t, int64(1), cluster.Nodes[0].RequestCount.Load())
 }
 
+func TestSlowCallbackIsNotSilence(t *testing.T) {
+	cluster, connected := startCluster(t, client.Options{})
+	second := make(chan (<-chan error))
+	connected.SubmitTransaction(client.NewPut(key, value), 0, func(client.WriteResult, error) {
+		done := submitPut(connected, 0)
+		time.Sleep(2 * time.Second) // The second response waits in the socket for three times the silence limit.
+		second <- done
+	})
+	require.NoError(t, <-<-second)
+	for index, expected := range []int64{2, 0, 0, 0} {
+		require.Equal(t, expected, cluster.Nodes[index].RequestCount.Load(), "node index=%d", index)
+	}
+}
+
 func TestSilenceIsNoticedDespiteShortTimeouts(t *testing.T) {
 	cluster, connected := startCluster(t, client.Options{})
 	require.NoError(t, <-submitPut(connected, 0))

@@ -142,7 +142,7 @@ func (c *connection) checkProgress(now time.Duration) bool {
 	c.mutex.Lock()
 	waiting := c.unansweredCount > 0
 	c.silentSweepCount++
-	if !waiting || c.client.TakeReceived() {
+	if !waiting || !c.client.CheckSilence() {
 		c.silentSweepCount = 0
 	}
 	silentSweepCount, silenceLimit := c.silentSweepCount, failureSweepCount

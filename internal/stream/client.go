@@ -15,8 +15,9 @@ import (
 
 // Client is the client's end of one connection. Its methods are safe for concurrent use.
 type Client struct {
-	writer   *frameWriter
-	received atomic.Bool
+	writer *frameWriter
+	// received is set when bytes arrive. isDelivering is set while Respond runs, and so nothing is read.
+	received, isDelivering atomic.Bool
 }
 
 // NewClient returns a Client that queues requests until Run starts.
@@ -29,11 +30,12 @@ func (c *Client) SendRequest(request *command.Request) {
 	c.writer.unlockAndSend()
 }
 
-// SendPing asks the server for a sign of liveness, which TakeReceived then reports.
+// SendPing asks the server for a sign of liveness, which CheckSilence then reports.
 func (c *Client) SendPing() { c.writer.sendEmptyFrame(kindPing, 0) }
 
-// TakeReceived reports whether any byte has arrived since the previous call.
-func (c *Client) TakeReceived() bool { return c.received.Swap(false) }
+// CheckSilence reports whether the Client waits for the server, and no byte has arrived since the previous
+// call. A slow Responder is not silence: the server's answers may be waiting in the socket.
+func (c *Client) CheckSilence() bool { return !c.received.Swap(false) && !c.isDelivering.Load() }
 
 // ExchangeHello verifies that a live server with the same protocol version is at the other end of
 // connection. Closing connection interrupts it.
@@ -85,7 +87,9 @@ func (c *Client) readResponses(connection net.Conn, responder command.Responder)
 		if err := readResponse(reader, header.payloadSize, &response); err != nil {
 			return err
 		}
+		c.isDelivering.Store(true)
 		responder.Respond(header.tag, &response)
+		c.isDelivering.Store(false)
 		clear(response.Page.Items)
 	}
 }
