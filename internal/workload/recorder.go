@@ -3,7 +3,6 @@ package workload
 import (
 	"cmp"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
@@ -50,9 +49,8 @@ func (s *shardState) recordWrite(scheduled, end time.Duration, hasFailed bool) {
 	s.failingSince, s.isFailing, s.hasFailed = scheduled, hasFailed, s.hasFailed || hasFailed
 }
 
-// recorder accumulates the results of a run. mutex guards all of its fields.
+// recorder accumulates the results of a run, on one goroutine.
 type recorder struct {
-	mutex   sync.Mutex
 	options *Options
 	history *history.History
 	report  Report
@@ -83,11 +81,9 @@ func newRecorder(options *Options, space *keySpace) *recorder {
 	return r
 }
 
-func (r *recorder) recordRequest(request *request, failure error) {
-	record := &request.records[len(request.records)-1]
+func (r *recorder) recordRequest(request *request) {
+	record, failure := &request.records[len(request.records)-1], request.failure
 	latency := record.Return - request.scheduled
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
 	if r.history != nil {
 		for _, record := range request.records {
 			r.history.Append(record)
@@ -158,14 +154,10 @@ func (r *recorder) recordInInterval(record *history.Record, latency time.Duratio
 	}
 }
 
-// closeInterval ends the current interval of the timeline. It must not be called concurrently with itself.
+// closeInterval ends the current interval of the timeline.
 func (r *recorder) closeInterval(elapsed time.Duration) Interval {
-	interval, writes, reads := Interval{StateIDs: []base.StateID{}}, newLatencies(), newLatencies()
-	r.mutex.Lock()
-	interval, r.interval = r.interval, interval
-	writes, r.intervalWrites = r.intervalWrites, writes
-	reads, r.intervalReads = r.intervalReads, reads
-	r.mutex.Unlock()
+	interval, writes, reads := r.interval, r.intervalWrites, r.intervalReads
+	r.interval, r.intervalWrites, r.intervalReads = Interval{StateIDs: []base.StateID{}}, newLatencies(), newLatencies()
 	interval.EndSeconds = elapsed.Round(time.Millisecond).Seconds()
 	interval.WriteP50, interval.WriteP99, interval.WriteMax = writes.getPercentile(50), writes.getPercentile(99), writes.getPercentile(100)
 	interval.ReadP99 = reads.getPercentile(99)

@@ -27,6 +27,7 @@ type request struct {
 	shard          base.ShardID
 	scheduled      time.Duration
 	records        []history.Record
+	failure        error
 	onGet          func(client.Item, error)
 	onWrite        func(client.WriteResult, error)
 }
@@ -96,7 +97,7 @@ func (q *request) finishWrite(result client.WriteResult, err error) {
 	q.finishRequest(err)
 }
 
-// finishRequest records the operation. A failed condition and an absent key are answers, not failures.
+// finishRequest queues the operation for the recorder. A failed condition and an absent key are answers, not failures.
 func (q *request) finishRequest(failure error) {
 	run := q.run
 	call, now, generation := q.records[0].Call, run.GetElapsed(), base.Generation(q.client.GetGeneration())
@@ -105,11 +106,20 @@ func (q *request) finishRequest(failure error) {
 		record.Call, record.Return, record.Generation = call, now, generation
 		run.space.rememberVersion(record)
 	}
-	run.recorder.recordRequest(q, failure)
-	q.run, q.client = nil, nil
-	requestPool.Put(q)
+	q.failure = failure
+	run.finished <- q
 	if run.window != nil {
 		<-run.window
 	}
 	run.inFlight.Done()
+}
+
+// recordFinishedRequests passes the queued operations to the recorder.
+func (r *Run) recordFinishedRequests() {
+	for range len(r.finished) {
+		finished := <-r.finished
+		r.recorder.recordRequest(finished)
+		finished.run, finished.client, finished.failure = nil, nil, nil
+		requestPool.Put(finished)
+	}
 }

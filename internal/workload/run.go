@@ -26,6 +26,11 @@ const (
 	// minPacingSleep bounds a generator's wake-ups per second. maxPacingSleep bounds its delay in stopping.
 	minPacingSleep = 100 * time.Microsecond
 	maxPacingSleep = 20 * time.Millisecond
+
+	// Callbacks queue their results, because a lock around the recorder would delay the answers behind them.
+	// The recorder polls the queue, which saves a wake-up per operation. maxFinishedCount holds the backlog of a link cut.
+	recordingInterval = 5 * time.Millisecond
+	maxFinishedCount  = 1 << 19
 )
 
 // Options configure a Run.
@@ -71,6 +76,7 @@ type Run struct {
 	recorder *recorder
 	start    time.Time
 	window   chan struct{} // One element per operation in flight; nil in an open loop.
+	finished chan *request
 	inFlight sync.WaitGroup
 	cancel   context.CancelFunc
 	done     chan struct{}
@@ -85,7 +91,7 @@ func Start(ctx context.Context, clients []Client, options Options) (*Run, error)
 	if len(clients) == 0 {
 		return nil, errors.New("at least one client is required")
 	}
-	run := &Run{options: options, clients: clients, done: make(chan struct{})}
+	run := &Run{options: options, clients: clients, finished: make(chan *request, maxFinishedCount), done: make(chan struct{})}
 	run.space = newKeySpace(options.Spec, clients[0].GetShardCount())
 	run.recorder = newRecorder(&options, run.space)
 	ctx, run.cancel = context.WithCancel(ctx)
@@ -119,15 +125,18 @@ func (r *Run) superviseLoad(ctx context.Context) {
 		r.inFlight.Wait()
 		close(drained)
 	}()
-	ticker := time.NewTicker(time.Second)
-	defer ticker.Stop()
+	recordingTicks, intervalTicks := time.Tick(recordingInterval), time.Tick(time.Second)
 	for {
 		select {
-		case <-ticker.C:
+		case <-recordingTicks:
+			r.recordFinishedRequests()
+		case <-intervalTicks:
+			r.recordFinishedRequests()
 			if interval := r.recorder.closeInterval(r.GetElapsed()); r.options.OnInterval != nil {
 				r.options.OnInterval(interval)
 			}
 		case <-drained:
+			r.recordFinishedRequests()
 			r.report = r.recorder.buildReport(r.start, r.GetElapsed(), readProcessCPU()-startCPU)
 			return
 		}
