@@ -24,13 +24,11 @@ func DialStream(ctx context.Context, self *topology.Node, target topology.Node, 
 		preface.From = self.ID
 	}
 	var stream net.Conn
-	err = runHandshake(ctx, conn, handshakeTimeout, func() (err error) {
-		blocking, err := newBlockingSocket(conn)
-		if err != nil {
+	err = runHandshake(ctx, conn, handshakeTimeout, func() error {
+		return runPaced(conn, self != nil && source != nil, func(socket net.Conn) (err error) {
+			stream, err = requestConnection(socket, preface, source, target.Addresses.Stream)
 			return err
-		}
-		stream, err = requestConnection(blocking, preface, source, target.Addresses.Stream)
-		return err
+		})
 	})
 	if err != nil {
 		return nil, fmt.Errorf("stream handshake with %s: %w", address, err)
@@ -69,14 +67,12 @@ func ListenStream(self topology.Node, credentials *security.Credentials) (net.Li
 }
 
 func (l *streamListener) acceptClient(conn *net.TCPConn) {
-	var stream net.Conn
-	err := runHandshake(l.ctx, conn, handshakeTimeout, func() (err error) {
-		blocking, err := newBlockingSocket(conn)
-		if err != nil {
+	var stream net.Conn = conn
+	err := runHandshake(l.ctx, conn, handshakeTimeout, func() error {
+		return runPaced(conn, l.credentials != nil, func(socket net.Conn) (err error) {
+			stream, _, err = answerConnection(socket, l.credentials, security.RoleRead, l.checkPreface)
 			return err
-		}
-		stream, _, err = answerConnection(blocking, l.credentials, security.RoleRead, l.checkPreface)
-		return err
+		})
 	})
 	if err == nil {
 		select {
