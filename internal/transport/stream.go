@@ -24,11 +24,13 @@ func DialStream(ctx context.Context, self *topology.Node, target topology.Node, 
 		preface.From = self.ID
 	}
 	var stream net.Conn
-	err = runHandshake(ctx, conn, handshakeTimeout, func() error {
-		return runPaced(conn, self != nil && source != nil, func(socket net.Conn) (err error) {
-			stream, err = requestConnection(socket, preface, source, target.Addresses.Stream)
+	err = runHandshake(ctx, conn, handshakeTimeout, func() (err error) {
+		blocking, err := newBlockingSocket(conn)
+		if err != nil {
 			return err
-		})
+		}
+		stream, err = requestConnection(blocking, preface, source, target.Addresses.Stream)
+		return err
 	})
 	if err != nil {
 		return nil, fmt.Errorf("stream handshake with %s: %w", address, err)
@@ -67,12 +69,14 @@ func ListenStream(self topology.Node, credentials *security.Credentials) (net.Li
 }
 
 func (l *streamListener) acceptClient(conn *net.TCPConn) {
-	var stream net.Conn = conn
-	err := runHandshake(l.ctx, conn, handshakeTimeout, func() error {
-		return runPaced(conn, l.credentials != nil, func(socket net.Conn) (err error) {
-			stream, _, err = answerConnection(socket, l.credentials, security.RoleRead, l.checkPreface)
+	var stream net.Conn
+	err := runHandshake(l.ctx, conn, handshakeTimeout, func() (err error) {
+		blocking, err := newBlockingSocket(conn)
+		if err != nil {
 			return err
-		})
+		}
+		stream, _, err = answerConnection(blocking, l.credentials, security.RoleRead, l.checkPreface)
+		return err
 	})
 	if err == nil {
 		select {
