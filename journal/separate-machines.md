@@ -63,9 +63,17 @@ and it has to outlast a promotion.
 
 The repeated check passed, but with eight calls at 10.13 s, inside its tolerance: the same machine was 2.0 s late. The slack absorbs the stall and does not remove it.
 
+A profile of that fault then confirmed the starvation. For about 2 s after the heal the machine has no idle time. The tunnel and the host take up to half of it, and each
+node gets 0.2 cores. A third of a node's time is TLS, because its forwarder reconnects to the other nodes while they reconnect to it. Runnable goroutines
+wait up to 0.63 s, and an answer needs several of them in turn. Sampling the threads ten times a second found none asleep in `io_submit`.
+
+Commit 5312d5b let only one stream handshake compute at a time, so that other goroutines would not queue behind all of them. The slowest `/healthz` after each of four heals
+went from 0.47 to 0.63 s to 0.39 to 0.64 s, which is no gain, and it was removed. Fewer or cheaper handshakes would have to come from forwarding over the
+peer connections, or from session resumption. The next check's longest forwarded call was 9.3 s, by chance rather than through a change.
+
 ## Still open
 
 - Write p99 during unthrottled catch-up was 2.3 and 1.6 times that of quiet sync in two runs. Each run's own baseline, taken after a bulk load, was higher than
   either, which would have made the ratio look met. A pause of 60 s is not enough for the compactions to end.
-- The stall of a saturated machine after a heal needs a profile.
+- Scale-out from 12 to 60 nodes was 89%, 104% and 80% of linear on three sets of machines, so one run does not settle it.
 - `twinkv verify` reads only 30 to 50 MB/s a node. The likely cause is that a shard's values are spread over many blob files, and read one at a time.

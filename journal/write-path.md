@@ -90,12 +90,27 @@ The logs showed write stalls in Pebble, so memtables were allowed 128 MiB instea
 runs gave 6.0 to 6.6 s, so it was reverted. During the drain the run queue has 50 to 70 threads, and single apply tasks take up to 0.5 s. The 240,000 delayed
 writes, their flushes and the checkpoints of 30 nodes compete for a machine that is 60% busy already. A 256 MiB cache needs no flush in that time, and gave 4.7 to 5.0 s.
 
-That state is bistable, and depends on the host. Later series on two machines gave 5.2 to 8.3 s with either cache. With 34 MiB caches three of six runs
-never recovered: nodes stopped answering pings, the clients retried 250,000 writes, and requests took over 20 s. With 256 MiB none of six collapsed, though one was overloaded before the cut and refused 117,400 writes. A client
-that limits its retries to a node that answers no ping is the next thing to try.
+That explanation was wrong too. Later series gave 5.2 to 8.3 s with either cache, and about half of the runs with 34 MiB caches never recovered: the clients
+reported nodes that answered no ping, retried 250,000 writes, and requests took over 20 s. We blamed the machine, and planned to limit the retries.
 
-A ten-minute run on a host that withheld 5 of the 32 processors had a p99 of 574 ms, and one `transactions` run had 10,768 failures and a stall of 5.1 s. Both were
-of the commit before the final one. `bench/run.sh` does not keep the kinds of errors, so their cause is unknown.
+On 20 cores the collapse was easy to reproduce, and the servers' logs showed neither overload nor a suspected peer. Counters in the client showed the
+connections being abandoned in the second of the switch. A goroutine dump then had 1,576 of the 2,000 readers inside the load generator's callback,
+waiting for its one mutex. A reader that is in a callback reads nothing, and the client took that for the node's silence. It closed the connection
+with the answers in it and sent the writes again. Any application with a slow callback could have done the same to a healthy cluster.
+
+| Change, cumulative | Longest stall on 32 cores | On 20 cores | On 16 cores |
+|---|---|---|---|
+| None (7f3a4cd) | 5.6, 5.8 and 23 s | 25 and 6.6 s | 27 s |
+| Time in a callback is not silence (71769f2) | 5.2, 5.3, 5.6 and 5.7 s | 5.2 s | 5.5 s |
+| The generator queues its results instead of locking (f6b4e89) | 4.6 to 4.7 s in three runs that alternate with the row above; 4.4 to 4.6 s in three that alternate with the first | | |
+
+The first change ends the collapse, and was checked with the unchanged generator. The second is a correction of the measurement: the remaining 0.9 s
+were answers that waited behind the recorder. The lesson is to look at the client's goroutines before tuning the servers.
+
+The callback of an expired request still runs on the goroutine that checks the deadlines, so a slow one delays other requests' timeouts.
+
+A ten-minute run on a host that withheld 5 of the 32 processors had a p99 of 574 ms. Before 71769f2, one `transactions` run had 10,768 failures and one `hot-key`
+run 48,611. Their kinds were not kept, so their cause is unknown; `bench/run.sh` now prints them, and the three later runs of each had none.
 
 ## Not built
 
