@@ -38,6 +38,13 @@ func requireFailure(t *testing.T, err error, code client.Code, outcome client.Ou
 	return *failure
 }
 
+func requireRequestCounts(t *testing.T, cluster *servertest.Cluster, expectedCounts ...int64) {
+	t.Helper()
+	for index, expected := range expectedCounts {
+		require.Equal(t, expected, cluster.Nodes[index].RequestCount.Load(), "node index=%d", index)
+	}
+}
+
 func leaveUnanswered(*command.Request, executeFunc) *command.Response { return nil }
 
 // submitPut returns the error of an asynchronous put, which only the router's own deadline ends.
@@ -54,9 +61,7 @@ func TestLeaderHintIsRemembered(t *testing.T) {
 		_, err := connected.Put(t.Context(), key, value)
 		require.NoError(t, err)
 	}
-	for index, expected := range []int64{1, 0, 5, 0} {
-		require.Equal(t, expected, cluster.Nodes[index].RequestCount.Load(), "node index=%d", index)
-	}
+	requireRequestCounts(t, cluster, 1, 0, 5, 0)
 }
 
 func TestLostResponseIsReplayed(t *testing.T) {
@@ -97,9 +102,7 @@ func TestSlowCallbackIsNotSilence(t *testing.T) {
 		second <- done
 	})
 	require.NoError(t, <-<-second)
-	for index, expected := range []int64{2, 0, 0, 0} {
-		require.Equal(t, expected, cluster.Nodes[index].RequestCount.Load(), "node index=%d", index)
-	}
+	requireRequestCounts(t, cluster, 2, 0, 0, 0)
 }
 
 func TestSilenceIsNoticedDespiteShortTimeouts(t *testing.T) {
