@@ -76,4 +76,6 @@ peer connections, or from session resumption. The next check's longest forwarded
 - Write p99 during unthrottled catch-up was 2.3 and 1.6 times that of quiet sync in two runs. Each run's own baseline, taken after a bulk load, was higher than
   either, which would have made the ratio look met. A pause of 60 s is not enough for the compactions to end.
 - Scale-out from 12 to 60 nodes was 89%, 104% and 80% of linear on three sets of machines, so one run does not settle it.
+  A script error gave a fourth series 8,190, 4,095 and 2,730 writes in flight for each primary node, so it says nothing about scaling. It did show that
+  a closed loop far beyond the peak stalls single shards through refusals, for up to 8.8 s on 12 nodes.
 - `twinkv verify` reads only 30 to 50 MB/s a node. The likely cause is that a shard's values are spread over many blob files, and read one at a time.
