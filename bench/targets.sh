@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs the single-machine measurements of docs/performance.md, and prints one line for each.
+# Runs the single-machine measurements of docs/using/performance.md, and prints one line for each.
 #
 #   bench/targets.sh                   # all of them
 #   bench/targets.sh reference peak    # some

@@ -5,7 +5,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/puvela/twinkv/internal/router"
+	"github.com/puvela/twinkv/internal/net/router"
 )
 
 // submitCall starts call. A negative timeout has already expired.

@@ -19,11 +19,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/puvela/twinkv/internal/command"
-	"github.com/puvela/twinkv/internal/router"
-	"github.com/puvela/twinkv/internal/rpc"
-	"github.com/puvela/twinkv/internal/topology"
-	"github.com/puvela/twinkv/internal/transport"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/net/router"
+	"github.com/puvela/twinkv/internal/net/rpc"
+	"github.com/puvela/twinkv/internal/net/transport"
 )
 
 // The limits of a request. Sizes are in bytes.

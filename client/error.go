@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/puvela/twinkv/internal/command"
-	"github.com/puvela/twinkv/internal/router"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/net/router"
 )
 
 // Code is the cause of an [Error]. The gRPC and HTTP APIs use the same strings.

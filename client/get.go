@@ -5,9 +5,9 @@ import (
 	"context"
 	"time"
 
-	"github.com/puvela/twinkv/internal/base"
-	"github.com/puvela/twinkv/internal/command"
-	"github.com/puvela/twinkv/internal/router"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/net/router"
 )
 
 // Item is a key with its value. Version increases with every write of the key and is never reused.

@@ -4,8 +4,8 @@ import (
 	"crypto/tls"
 
 	"github.com/puvela/twinkv/internal/config"
-	"github.com/puvela/twinkv/internal/rpc"
-	"github.com/puvela/twinkv/internal/security"
+	"github.com/puvela/twinkv/internal/net/rpc"
+	"github.com/puvela/twinkv/internal/net/security"
 )
 
 // LoadOptions reads the endpoints and the security settings of a client.toml or a cluster file.

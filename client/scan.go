@@ -8,11 +8,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/puvela/twinkv/internal/base"
-	"github.com/puvela/twinkv/internal/codec"
-	"github.com/puvela/twinkv/internal/command"
-	"github.com/puvela/twinkv/internal/router"
-	"github.com/puvela/twinkv/internal/topology"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/codec"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/net/router"
 )
 
 const (

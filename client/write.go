@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/puvela/twinkv/internal/base"
-	"github.com/puvela/twinkv/internal/command"
-	"github.com/puvela/twinkv/internal/router"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/net/router"
 )
 
 // Mode is the cluster's replication mode.

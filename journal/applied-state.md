@@ -6,7 +6,7 @@ differences below 10% are noise.
 
 ## Pebble options
 
-`go test ./internal/kv -run '^$' -bench 'Apply/^insert$' -benchtime 1000000x`: 1,333 shards, 700 random bytes per value, a 34 MiB cache, before the write
+`go test ./internal/storage/kv -run '^$' -bench 'Apply/^insert$' -benchtime 1000000x`: 1,333 shards, 700 random bytes per value, a 34 MiB cache, before the write
 buffer existed. CPU includes flushes and compactions.
 
 | Change, alone | CPU µs per put, without and with | Bytes written per put | Kept |

@@ -24,10 +24,10 @@ belief, the source that it was compared with, and what changed. The review is mo
 | `DB.Flush` covers every earlier batch | It rotates the newest memtable and waits for that one |
 | A batch can be reused after `Commit` | `Batch.Reset` drops a buffer that the pipeline still holds |
 | Pebble reports damage in its manifest | False, and already handled: it treats an invalid record as the end. The flushed indexes in our log detect the lost state. The store's own flush count duplicated that check, and was removed |
-| Pebble reports damage in a blob file | False, and already handled: `event.go` panics. See `internal/kv/pebble_files.go` |
+| Pebble reports damage in a blob file | False, and already handled: `event.go` panics. See `internal/storage/kv/pebble_files.go` |
 | No gRPC handler uses the engine after `Server.Close` | `GracefulStop` waits for all handlers, also when `Stop` has closed their connections |
 | The tap handle may do our accounting | It runs on the connection's I/O goroutine and must not block. Ours takes only a mutex |
-| `tcpi_retransmits` and `tcpi_probes` describe the current stall, not the connection's history | They are `icsk_retransmits` and `icsk_probes_out`, not `total_retrans`. `internal/transport/blackhole_test.go` observes it |
+| `tcpi_retransmits` and `tcpi_probes` describe the current stall, not the connection's history | They are `icsk_retransmits` and `icsk_probes_out`, not `total_retrans`. `internal/net/transport/blackhole_test.go` observes it |
 
 ## Known and accepted
 

@@ -8,13 +8,13 @@ apply, reads, snapshots and membership separately, each behind a second commit i
 
 ## Measurement
 
-`go test ./internal/raft -run '^$' -bench Commit -count 3 -cpu 1`: 20,000 groups of three voters and a learner in
+`go test ./internal/protocol/raft -run '^$' -bench Commit -count 3 -cpu 1`: 20,000 groups of three voters and a learner in
 one process, one 700-byte write at a time on all four replicas through apply and compaction, with no encoding and
 no disk. AMD EPYC, shared with other jobs. etcd (v3.7.0, `RawNode` on `MemoryStorage`) is not ticked, which favors it.
 
 | | CPU per write, three runs | Allocations per write | Heap per idle replica |
 |---|---|---|---|
-| `internal/raft` | 3.5, 3.0, 2.8 µs | 4 (192 B) | 558 B |
+| `internal/protocol/raft` | 3.5, 3.0, 2.8 µs | 4 (192 B) | 558 B |
 | `go.etcd.io/raft/v3` | 29.9, 28.8, 30.4 µs | 191 (7.9 KB) | 2,830 B, with its storage |
 
 The four allocations are one log slot per replica. Keeping spare capacity would avoid them, but a used slot refers to

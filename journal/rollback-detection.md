@@ -45,7 +45,7 @@ which the third voter lacks; and the loss of the only other holder. A restored s
 
 ## Consequences
 
-- `docs/guarantees.md` states the boundary as a limit of I9.
+- `docs/using/guarantees.md` states the boundary as a limit of I9.
 - The simulation treats a rollback that no reachable witness saw as an empty disk (`isRollbackUndetectable`), and counts it. That first hid a possible
   failure of the controller's own check, so `TestControllerAloneExposesRollback` covers it separately.
 - If disks that drop their write cache must be tolerated, build the last option, with a flag in the log for a clean shutdown and an operator command that

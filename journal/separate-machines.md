@@ -1,7 +1,7 @@
 # First runs on separate machines
 
 Until now every measurement came from one machine. These runs used virtual machines on shared hosts, whose traffic passes through tunnels on their own
-cores: 11 machines for the lifecycle and power loss, and 70 for throughput and catch-up. The figures are in docs/performance.md. This file has what the
+cores: 11 machines for the lifecycle and power loss, and 70 for throughput and catch-up. The figures are in docs/using/performance.md. This file has what the
 runs found that one machine had not.
 
 ## What worked the first time

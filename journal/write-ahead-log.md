@@ -18,7 +18,7 @@ without renames, and keeps file creation out of `Append`.
 
 ## Direct or buffered writes
 
-`go test ./internal/disk -run '^$' -bench DurableWrite -benchtime 1000x`: 8 KiB writes to preallocated files, three alternating runs on a 32-vCPU
+`go test ./internal/storage/disk -run '^$' -bench DurableWrite -benchtime 1000x`: 8 KiB writes to preallocated files, three alternating runs on a 32-vCPU
 EPYC VM with one virtio disk, while other work kept the load average near 20.
 
 | Writers | Method | Writes/s | p50 ms | p99 ms | CPU µs per write |

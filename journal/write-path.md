@@ -2,7 +2,7 @@
 
 Figures are from 32-vCPU EPYC VMs with one virtio disk. "Quiet" runs had a machine to themselves, although its host had other tenants; they took 13 to 20 s.
 Runs marked "shared" used 8 cores of a busy machine, where only CPU per write is comparable. Most variants ran once or twice, so differences below 10%
-are noise. `docs/performance.md` has the repeated runs of the final code.
+are noise. `docs/using/performance.md` has the repeated runs of the final code.
 
 ## Roofline of the reference run
 
@@ -119,4 +119,4 @@ run 48,611. Their kinds were not kept, so their cause is unknown; `bench/run.sh`
 | Commit indexes only on the next append | At 3 writes/s per shard half of the messages would remain, and leaders would stay on the watch list four times as long |
 | Conditions evaluated once, by the leader, before the proposal | It would save three of four lookups, but adds a stage to every conditional write and fails on a shard with writes in flight |
 | A read's lookup in parallel with its ReadIndex round | Two of about ten stages. Not enough for 1 ms at 200,000 operations/s, where every stage queues |
-| Hedging across connections on a gray link | A gray link already loses no throughput (`docs/chaos.md`) |
+| Hedging across connections on a gray link | A gray link already loses no throughput (`docs/internals/chaos.md`) |

@@ -23,7 +23,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"github.com/puvela/twinkv/internal/disk"
+	"github.com/puvela/twinkv/internal/storage/disk"
 )
 
 const (

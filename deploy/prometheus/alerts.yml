@@ -1,5 +1,5 @@
 # Alert rules for one twinkv cluster, scraped as the job "twinkv". Every storage node exports the same
-# twinkv_cluster_* values, so the rules aggregate them. docs/monitoring.md says what to do for each alert.
+# twinkv_cluster_* values, so the rules aggregate them. docs/operating/monitoring.md says what to do for each alert.
 groups:
   - name: twinkv-cluster
     rules:

@@ -11,7 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
-	"github.com/puvela/twinkv/internal/rpc"
+	"github.com/puvela/twinkv/internal/net/rpc"
 )
 
 const (

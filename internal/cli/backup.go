@@ -12,9 +12,9 @@ import (
 	"google.golang.org/grpc"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
-	"github.com/puvela/twinkv/internal/backup"
-	"github.com/puvela/twinkv/internal/disk"
-	"github.com/puvela/twinkv/internal/rpc"
+	"github.com/puvela/twinkv/internal/net/rpc"
+	"github.com/puvela/twinkv/internal/ops/backup"
+	"github.com/puvela/twinkv/internal/storage/disk"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/puvela/twinkv/internal/workload"
+	"github.com/puvela/twinkv/internal/dev/workload"
 )
 
 // maxListedFindingCount bounds the violations and missing writes in a table. JSON output has all of them.

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/puvela/twinkv/internal/config"
-	"github.com/puvela/twinkv/internal/security"
+	"github.com/puvela/twinkv/internal/net/security"
 )
 
 func init() { registerCommand(newCertCommand) }

@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/puvela/twinkv/internal/chaos"
-	"github.com/puvela/twinkv/internal/workload"
+	"github.com/puvela/twinkv/internal/dev/chaos"
+	"github.com/puvela/twinkv/internal/dev/workload"
 )
 
 func init() { registerCommand(newChaosCommand) }

@@ -8,9 +8,9 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/puvela/twinkv/internal/demo"
-	"github.com/puvela/twinkv/internal/devcluster"
-	"github.com/puvela/twinkv/internal/workload"
+	"github.com/puvela/twinkv/internal/dev/demo"
+	"github.com/puvela/twinkv/internal/dev/devcluster"
+	"github.com/puvela/twinkv/internal/dev/workload"
 )
 
 func init() { registerCommand(newDemoCommand) }

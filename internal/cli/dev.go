@@ -10,7 +10,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/puvela/twinkv/internal/devcluster"
+	"github.com/puvela/twinkv/internal/dev/devcluster"
 )
 
 func init() { registerCommand(newDevCommand) }

@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/puvela/twinkv/internal/recovery"
-	"github.com/puvela/twinkv/internal/recoveryrpc"
+	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/server/failoverrpc"
 )
 
 // drSubcommands are the constructors of the commands under `twinkv dr`. Append to it in an init function.
@@ -36,7 +36,7 @@ type coordinatorFlags struct {
 
 func addCoordinatorFlags(command *cobra.Command, globals *globalFlags) *coordinatorFlags {
 	flags := &coordinatorFlags{globalFlags: globals}
-	command.Flags().DurationVar(&flags.probeTimeout, "probe-timeout", recovery.DefaultProbeTimeout, "silence after which a node counts as absent")
+	command.Flags().DurationVar(&flags.probeTimeout, "probe-timeout", failover.DefaultProbeTimeout, "silence after which a node counts as absent")
 	return flags
 }
 
@@ -45,7 +45,7 @@ func (f *coordinatorFlags) addOperatorFlag(command *cobra.Command) {
 	command.Flags().StringVar(&f.operator, "operator", "", "name for the report and the audit log (default: user@host)")
 }
 
-func (f *coordinatorFlags) newCoordinator(command *cobra.Command) (*recovery.Coordinator, error) {
+func (f *coordinatorFlags) newCoordinator(command *cobra.Command) (*failover.Coordinator, error) {
 	if f.probeTimeout <= 0 {
 		return nil, newUsageError("--probe-timeout=%s: must be positive", f.probeTimeout)
 	}
@@ -56,7 +56,7 @@ func (f *coordinatorFlags) newCoordinator(command *cobra.Command) (*recovery.Coo
 	if err != nil {
 		return nil, err
 	}
-	coordinator := recoveryrpc.NewCoordinator(command.Context(), endpoints, cmp.Or(f.operator, describeLocalUser()))
+	coordinator := failoverrpc.NewCoordinator(command.Context(), endpoints, cmp.Or(f.operator, describeLocalUser()))
 	coordinator.ProbeTimeout = f.probeTimeout
 	return coordinator, nil
 }
@@ -73,11 +73,11 @@ func describeLocalUser() string {
 // explainRecoveryError adds the exit code and the operator's next step.
 func explainRecoveryError(err error) error {
 	switch {
-	case errors.Is(err, recovery.ErrUnreachable):
+	case errors.Is(err, failover.ErrUnreachable):
 		return attachExitCode(exitUnreachable, err)
-	case errors.Is(err, recovery.ErrNotFenced):
+	case errors.Is(err, failover.ErrNotFenced):
 		return fmt.Errorf("%w\nRun 'twinkv dr fence' first", err)
-	case errors.Is(err, recovery.ErrNodesMissing):
+	case errors.Is(err, failover.ErrNodesMissing):
 		return fmt.Errorf("%w\nStart those nodes and run the command again, or pass --allow-missing-nodes if they are lost", err)
 	default:
 		return err

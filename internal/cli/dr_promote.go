@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
-	"github.com/puvela/twinkv/internal/base"
-	"github.com/puvela/twinkv/internal/recovery"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/failover"
 )
 
 // maxAffectedRowCount bounds the shards in a table. JSON output lists all of them.
@@ -31,7 +31,7 @@ func newFenceCommand(globals *globalFlags) *cobra.Command {
 	}
 	flags := addCoordinatorFlags(command, globals)
 	flags.addOperatorFlag(command)
-	var options recovery.FenceOptions
+	var options failover.FenceOptions
 	command.Flags().StringVar(&options.ClusterName, "confirm-primary-fenced", "", "the cluster's name, to confirm that no client can reach its primary site")
 	stoppedAt := command.Flags().String("primary-stopped-at", "", "RFC 3339 time by which the primary site had stopped")
 	highestAcked := command.Flags().Uint64("highest-acked-state-id", 0, "highest state ID in any acknowledgment that any client received")
@@ -75,7 +75,7 @@ func newPromoteCommand(globals *globalFlags) *cobra.Command {
 	}
 	flags := addCoordinatorFlags(command, globals)
 	flags.addOperatorFlag(command)
-	var options recovery.PromoteOptions
+	var options failover.PromoteOptions
 	command.Flags().BoolVar(&options.DryRun, "dry-run", false, "print the report and change nothing")
 	command.Flags().BoolVar(&options.AllowMissingNodes, "allow-missing-nodes", false, "proceed without nodes that stopped answering after the fence")
 	command.RunE = func(command *cobra.Command, _ []string) error {

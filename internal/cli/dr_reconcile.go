@@ -11,18 +11,18 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/puvela/twinkv/client"
-	"github.com/puvela/twinkv/internal/disk"
-	"github.com/puvela/twinkv/internal/kvjson"
-	"github.com/puvela/twinkv/internal/offline"
-	"github.com/puvela/twinkv/internal/reconcile"
+	"github.com/puvela/twinkv/internal/failover/reconcile"
+	"github.com/puvela/twinkv/internal/ops/offline"
+	"github.com/puvela/twinkv/internal/server/jsonapi"
+	"github.com/puvela/twinkv/internal/storage/disk"
 )
 
 func init() { drSubcommands = append(drSubcommands, newReconcileCommand) }
 
 // droppedWrite is one line of the export.
 type droppedWrite struct {
-	kvjson.Key
-	kvjson.Value
+	jsonapi.Key
+	jsonapi.Value
 	Delete          bool      `json:"delete"`
 	Version         uint64    `json:"version"`
 	Shard           uint32    `json:"shard"`
@@ -34,12 +34,12 @@ type droppedWrite struct {
 
 func makeDroppedWrite(write *reconcile.Write) droppedWrite {
 	line := droppedWrite{Delete: write.Delete, Version: uint64(write.Version), Shard: uint32(write.Shard), Time: write.Time, Committed: write.Committed}
-	item := kvjson.MakeItem(client.Item{Key: write.Key, Value: write.Value})
+	item := jsonapi.MakeItem(client.Item{Key: write.Key, Value: write.Value})
 	if line.Key = item.Key; !write.Delete {
 		line.Value = item.Value
 	}
 	if len(write.RequestID) > 0 {
-		line.RequestID, line.BinaryRequestID = kvjson.EncodeBytes(write.RequestID)
+		line.RequestID, line.BinaryRequestID = jsonapi.EncodeBytes(write.RequestID)
 	}
 	return line
 }

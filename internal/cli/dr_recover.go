@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
-	"github.com/puvela/twinkv/internal/recovery"
+	"github.com/puvela/twinkv/internal/failover"
 )
 
 func init() { drSubcommands = append(drSubcommands, newRecoverCommand, newReadmitCommand) }
@@ -22,7 +22,7 @@ func newRecoverCommand(globals *globalFlags) *cobra.Command {
 	}
 	flags := addCoordinatorFlags(command, globals)
 	flags.addOperatorFlag(command)
-	var options recovery.RecoverOptions
+	var options failover.RecoverOptions
 	command.Flags().StringSliceVar(&options.DeadNodes, "dead-nodes", nil, "storage nodes or sites that never return, separated by commas")
 	command.Flags().StringVar(&options.ClusterName, "confirm-nodes-dead", "", "the cluster's name, to confirm that no client can reach those nodes")
 	command.Flags().BoolVar(&options.DryRun, "dry-run", false, "print the report and change nothing")
@@ -69,7 +69,7 @@ func newReadmitCommand(globals *globalFlags) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		report, err := coordinator.ReadmitNodes(recovery.ReadmitOptions{Nodes: names, PlaceShards: func(request *twinkvv1.PlaceShardsRequest) error {
+		report, err := coordinator.ReadmitNodes(failover.ReadmitOptions{Nodes: names, PlaceShards: func(request *twinkvv1.PlaceShardsRequest) error {
 			_, err := callAdmin(globals, command, func(ctx context.Context, admin twinkvv1.AdminClient) (*twinkvv1.OperationResponse, error) {
 				return admin.PlaceShards(ctx, request)
 			})

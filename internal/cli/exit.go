@@ -5,7 +5,7 @@ import (
 	"fmt"
 )
 
-// The exit codes. docs/cli.md documents them.
+// The exit codes. docs/using/cli.md documents them.
 const (
 	exitSuccess         = 0
 	exitFailure         = 1 // The operation failed.

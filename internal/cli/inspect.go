@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/puvela/twinkv/internal/base"
-	"github.com/puvela/twinkv/internal/kv"
-	"github.com/puvela/twinkv/internal/offline"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/ops/offline"
+	"github.com/puvela/twinkv/internal/storage/kv"
 )
 
 func init() { registerCommand(newInspectCommand) }

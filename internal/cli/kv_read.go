@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/puvela/twinkv/client"
-	"github.com/puvela/twinkv/internal/kvjson"
+	"github.com/puvela/twinkv/internal/server/jsonapi"
 )
 
 var itemColumns = []any{"KEY", "VERSION", "VALUE"}
@@ -34,7 +34,7 @@ func newGetCommand(globals *globalFlags) *cobra.Command {
 				_, err = command.OutOrStdout().Write(item.Value)
 				return err
 			}
-			return globals.printResult(command, kvjson.MakeItem(item), func(rows *table) {
+			return globals.printResult(command, jsonapi.MakeItem(item), func(rows *table) {
 				rows.addRow(itemColumns...)
 				addItemRows(rows, item)
 			})
@@ -57,7 +57,7 @@ func newScanCommand(globals *globalFlags) *cobra.Command {
 		if *limit < 0 {
 			return newUsageError("--limit=%d: must not be negative", *limit)
 		}
-		cursor, err := kvjson.DecodeCursor(*cursorText)
+		cursor, err := jsonapi.DecodeCursor(*cursorText)
 		if err != nil {
 			return attachExitCode(exitUsage, err)
 		}
@@ -85,7 +85,7 @@ func newScanCommand(globals *globalFlags) *cobra.Command {
 }
 
 // scanPrinter prints a scan page by page, so that its size is not limited by memory. Its JSON is one
-// kvjson.ScanPage.
+// jsonapi.ScanPage.
 type scanPrinter struct {
 	*clientSession
 	itemCount int
@@ -113,7 +113,7 @@ func (p *scanPrinter) printItems(items []client.Item) error {
 		if precedingCount+index > 0 {
 			buffer.WriteString(",\n")
 		}
-		if err := encoder.Encode(kvjson.MakeItem(item)); err != nil {
+		if err := encoder.Encode(jsonapi.MakeItem(item)); err != nil {
 			return err
 		}
 		buffer.Truncate(buffer.Len() - len("\n"))
@@ -123,7 +123,7 @@ func (p *scanPrinter) printItems(items []client.Item) error {
 }
 
 func (p *scanPrinter) printEnd(cursor []byte) (err error) {
-	text := kvjson.EncodeCursor(cursor)
+	text := jsonapi.EncodeCursor(cursor)
 	if p.output == outputJSON {
 		_, err = fmt.Fprintf(p.command.OutOrStdout(), "\n], \"cursor\": %q}\n", text)
 	} else if cursor != nil {

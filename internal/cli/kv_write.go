@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/puvela/twinkv/client"
-	"github.com/puvela/twinkv/internal/kvjson"
+	"github.com/puvela/twinkv/internal/server/jsonapi"
 )
 
 // writeSession adds the flags that every write accepts.
@@ -50,7 +50,7 @@ func (s *writeSession) commitTransaction(transaction *client.Transaction) error 
 		if err != nil {
 			return err
 		}
-		return s.printResult(s.command, kvjson.WriteResult(result), func(rows *table) {
+		return s.printResult(s.command, jsonapi.WriteResult(result), func(rows *table) {
 			rows.addRow("VERSION", "SHARD", "STATE ID", "MODE", "BOTH SITES")
 			rows.addRow(result.Version, result.Shard, result.StateID, result.Mode, result.BothSites)
 		})
@@ -96,7 +96,7 @@ func newDeleteCommand(globals *globalFlags) *cobra.Command {
 
 // readDocument decodes the file that arguments names, or stdin.
 func readDocument[T any](session *clientSession, arguments []string, decode func([]byte) (T, error)) (document T, err error) {
-	data, err := session.readInput(append(arguments, "-")[0], kvjson.MaxDocumentSize)
+	data, err := session.readInput(append(arguments, "-")[0], jsonapi.MaxDocumentSize)
 	if err != nil {
 		return document, err
 	}
@@ -120,7 +120,7 @@ END`,
 	}
 	session := newWriteSession(globals, command)
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
-		transaction, err := readDocument(session.clientSession, arguments, kvjson.DecodeTransaction)
+		transaction, err := readDocument(session.clientSession, arguments, jsonapi.DecodeTransaction)
 		if err != nil {
 			return err
 		}
@@ -141,7 +141,7 @@ END`,
 	}
 	session := newClientSession(globals, command)
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
-		operations, err := readDocument(session, arguments, kvjson.DecodeBatch)
+		operations, err := readDocument(session, arguments, jsonapi.DecodeBatch)
 		if err != nil {
 			return err
 		}
@@ -150,7 +150,7 @@ END`,
 			if err != nil {
 				return err
 			}
-			err = globals.printResult(command, kvjson.MakeBatchResult(operations, results), func(rows *table) {
+			err = globals.printResult(command, jsonapi.MakeBatchResult(operations, results), func(rows *table) {
 				addBatchRows(rows, operations, results)
 			})
 			return cmp.Or(findBatchFailure(results), err)

@@ -9,8 +9,8 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/config"
-	"github.com/puvela/twinkv/internal/controlpb"
-	"github.com/puvela/twinkv/internal/pbjson"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/server/pbjson"
 )
 
 func init() {

@@ -16,7 +16,7 @@ import (
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/puvela/twinkv/internal/pbjson"
+	"github.com/puvela/twinkv/internal/server/pbjson"
 )
 
 // outputFormat is the value of --output.

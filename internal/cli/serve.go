@@ -7,9 +7,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/puvela/twinkv/internal/config"
+	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/daemon"
-	"github.com/puvela/twinkv/internal/security"
-	"github.com/puvela/twinkv/internal/topology"
+	"github.com/puvela/twinkv/internal/net/security"
 )
 
 func init() { registerCommand(newNodeCommand, newControllerCommand) }

@@ -11,8 +11,8 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
-	"github.com/puvela/twinkv/internal/controlpb"
-	"github.com/puvela/twinkv/internal/pbjson"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/server/pbjson"
 )
 
 func init() { registerCommand(newStatusCommand, newHistoryCommand, newShardCommand) }

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
-	"github.com/puvela/twinkv/internal/verify"
+	"github.com/puvela/twinkv/internal/ops/verify"
 )
 
 const (

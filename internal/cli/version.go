@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/puvela/twinkv/internal/wire"
+	"github.com/puvela/twinkv/internal/core/wire"
 )
 
 func init() { registerCommand(newVersionCommand) }

@@ -7,8 +7,8 @@ import (
 	"regexp"
 	"time"
 
-	"github.com/puvela/twinkv/internal/base"
-	"github.com/puvela/twinkv/internal/topology"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/topology"
 )
 
 // namePattern keeps names usable as file names, command arguments and certificate subjects.

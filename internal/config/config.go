@@ -10,8 +10,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/puvela/twinkv/internal/base"
-	"github.com/puvela/twinkv/internal/topology"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/topology"
 )
 
 // Defaults of the keys that a cluster file may omit.

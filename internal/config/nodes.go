@@ -12,8 +12,8 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/puvela/twinkv/internal/base"
-	"github.com/puvela/twinkv/internal/topology"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/topology"
 )
 
 // The ports of a process that has a host key and no address of its own.

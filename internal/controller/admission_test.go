@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
-	"github.com/puvela/twinkv/internal/base"
-	"github.com/puvela/twinkv/internal/sim"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/test/sim"
 )
 
 func isServing(p *sim.Process) bool { return p.GetNode() != nil && p.GetNode().IsServing() }

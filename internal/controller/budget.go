@@ -3,9 +3,9 @@ package controller
 import (
 	"time"
 
-	"github.com/puvela/twinkv/internal/base"
-	"github.com/puvela/twinkv/internal/budget"
-	"github.com/puvela/twinkv/internal/mode"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/protocol/budget"
+	"github.com/puvela/twinkv/internal/protocol/mode"
 )
 
 // replicaOverhead is the need of a replica whose backlog is not estimated yet.

@@ -8,10 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
-	"github.com/puvela/twinkv/internal/base"
-	"github.com/puvela/twinkv/internal/sim"
-	"github.com/puvela/twinkv/internal/topology"
-	"github.com/puvela/twinkv/internal/wire"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/wire"
+	"github.com/puvela/twinkv/test/sim"
 )
 
 func TestLeaderFailureDoesNotRestartLeaseWait(t *testing.T) {

@@ -5,12 +5,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/puvela/twinkv/internal/base"
-	"github.com/puvela/twinkv/internal/controlpb"
-	"github.com/puvela/twinkv/internal/env"
-	"github.com/puvela/twinkv/internal/mode"
-	"github.com/puvela/twinkv/internal/placement"
-	"github.com/puvela/twinkv/internal/topology"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/protocol/mode"
+	"github.com/puvela/twinkv/internal/protocol/placement"
 )
 
 // fillTimeout is how long a rejoin waits for the last nodes of a site, once most have joined.

@@ -11,10 +11,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
-	"github.com/puvela/twinkv/internal/base"
-	"github.com/puvela/twinkv/internal/controlpb"
-	"github.com/puvela/twinkv/internal/sim"
-	"github.com/puvela/twinkv/internal/topology"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/test/sim"
 )
 
 func isAssigned(c *sim.Cluster, p *sim.Process) bool {

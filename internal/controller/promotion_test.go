@@ -8,9 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
-	"github.com/puvela/twinkv/internal/base"
-	"github.com/puvela/twinkv/internal/recovery"
-	"github.com/puvela/twinkv/internal/sim"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/test/sim"
 )
 
 func describeHistory(c *sim.Cluster) (text string) {
@@ -75,7 +75,7 @@ func TestSiteLossDuringSwitchover(t *testing.T) {
 					}
 					report, lostWrites := c.Promote(evidence)
 					require.Empty(t, lostWrites)
-					require.Equal(t, recovery.VerdictNoDataLoss, report.Verdict, "%v", report)
+					require.Equal(t, failover.VerdictNoDataLoss, report.Verdict, "%v", report)
 					writeEveryShard(c)
 					c.Rejoin(lost)
 					c.StopClients()

@@ -8,10 +8,10 @@ import (
 	"google.golang.org/grpc/status"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
-	"github.com/puvela/twinkv/internal/base"
-	"github.com/puvela/twinkv/internal/controlpb"
-	"github.com/puvela/twinkv/internal/placement"
-	"github.com/puvela/twinkv/internal/topology"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/protocol/placement"
 )
 
 // placeShards gives unavailable shards a leader. It refuses a shard that is placed elsewhere, so two nodes

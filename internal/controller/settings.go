@@ -8,7 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
-	"github.com/puvela/twinkv/internal/controlpb"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
 )
 
 func (l *leader) updateSettings(update *twinkvv1.Settings) (*controlpb.Change, string, error) {

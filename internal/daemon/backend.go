@@ -7,21 +7,21 @@ import (
 	"google.golang.org/grpc"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
-	"github.com/puvela/twinkv/internal/admin"
-	"github.com/puvela/twinkv/internal/agent"
-	"github.com/puvela/twinkv/internal/backup"
-	"github.com/puvela/twinkv/internal/backup/backuppb"
-	"github.com/puvela/twinkv/internal/command"
-	"github.com/puvela/twinkv/internal/dashboard"
-	"github.com/puvela/twinkv/internal/loop"
-	"github.com/puvela/twinkv/internal/metrics"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/daemon/loop"
+	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/node"
-	"github.com/puvela/twinkv/internal/recovery"
-	"github.com/puvela/twinkv/internal/recoverypb"
-	"github.com/puvela/twinkv/internal/recoveryrpc"
+	"github.com/puvela/twinkv/internal/node/agent"
+	"github.com/puvela/twinkv/internal/ops/backup"
+	"github.com/puvela/twinkv/internal/ops/backup/backuppb"
+	"github.com/puvela/twinkv/internal/ops/verify"
+	"github.com/puvela/twinkv/internal/ops/verify/verifypb"
 	"github.com/puvela/twinkv/internal/server"
-	"github.com/puvela/twinkv/internal/verify"
-	"github.com/puvela/twinkv/internal/verify/verifypb"
+	"github.com/puvela/twinkv/internal/server/admin"
+	"github.com/puvela/twinkv/internal/server/dashboard"
+	"github.com/puvela/twinkv/internal/server/failoverrpc"
+	"github.com/puvela/twinkv/internal/server/metrics"
 )
 
 // maxQueuedRequestCount bounds the requests that wait for the node's thread.
@@ -54,8 +54,8 @@ func (p *Process) startServer(machineLoop *loop.Loop, machine *node.Node) (*serv
 		RegisterServices: func(grpcServer *grpc.Server) {
 			b.admin.Register(grpcServer)
 			page.Register(grpcServer)
-			recoveryrpc.RegisterService(grpcServer, p.Logger, func(ctx context.Context, request *recoverypb.Request) (recovery.Reply, error) {
-				return loop.Await(ctx, machineLoop, func(done func(recovery.Reply)) { machine.SubmitRecovery(request, done) })
+			failoverrpc.RegisterService(grpcServer, p.Logger, func(ctx context.Context, request *failoverpb.Request) (failover.Reply, error) {
+				return loop.Await(ctx, machineLoop, func(done func(failover.Reply)) { machine.SubmitRecovery(request, done) })
 			})
 			backuppb.RegisterBackupServer(grpcServer, &backup.Service{Loop: machineLoop, Node: machine})
 			verifypb.RegisterVerifierServer(grpcServer, &verify.Service{Loop: machineLoop, Node: machine})

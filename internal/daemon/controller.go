@@ -4,10 +4,10 @@ import (
 	"context"
 
 	"github.com/puvela/twinkv/internal/controller"
-	"github.com/puvela/twinkv/internal/disk"
-	"github.com/puvela/twinkv/internal/loop"
-	"github.com/puvela/twinkv/internal/metrics"
+	"github.com/puvela/twinkv/internal/daemon/loop"
 	"github.com/puvela/twinkv/internal/server"
+	"github.com/puvela/twinkv/internal/server/metrics"
+	"github.com/puvela/twinkv/internal/storage/disk"
 )
 
 // RunController runs a controller until ctx ends or the controller fails.

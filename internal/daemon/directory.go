@@ -8,21 +8,10 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/puvela/twinkv/internal/disk"
-	"github.com/puvela/twinkv/internal/kv"
-	"github.com/puvela/twinkv/internal/loop"
-)
-
-// The layout of a data directory. A rebuild renames StoreDirectory, so that it is atomic.
-const (
-	// StoreDirectory holds the current store.
-	StoreDirectory = "store"
-	// LogDirectory, inside a store, holds the write-ahead log.
-	LogDirectory = "wal"
-	// StateDirectory, inside a storage node's store, holds the applied state.
-	StateDirectory = "state"
-	// QuarantinePrefix starts the names of earlier stores. They are never deleted automatically.
-	QuarantinePrefix = "quarantine-"
+	"github.com/puvela/twinkv/internal/daemon/loop"
+	"github.com/puvela/twinkv/internal/storage/datadir"
+	"github.com/puvela/twinkv/internal/storage/disk"
+	"github.com/puvela/twinkv/internal/storage/kv"
 )
 
 // shutdownTimeout bounds the time from the stop of a machine until its store is closed. A call into a failed
@@ -36,7 +25,7 @@ type serveFunc func(ctx context.Context, machineLoop *loop.Loop, storePath strin
 // starts again with an empty one.
 func (p *Process) runWithRebuild(ctx context.Context, errRebuild error, serve serveFunc) error {
 	dataDirectory := p.Self.DataDirectory
-	storePath := filepath.Join(dataDirectory, StoreDirectory)
+	storePath := filepath.Join(dataDirectory, datadir.StoreDirectory)
 	for ctx.Err() == nil {
 		err := p.serveStore(ctx, storePath, serve)
 		if errors.Is(err, context.Canceled) {
@@ -45,7 +34,7 @@ func (p *Process) runWithRebuild(ctx context.Context, errRebuild error, serve se
 		if !errors.Is(err, errRebuild) {
 			return err
 		}
-		quarantinePath := filepath.Join(dataDirectory, QuarantinePrefix+time.Now().UTC().Format("20060102T150405.000Z"))
+		quarantinePath := filepath.Join(dataDirectory, datadir.QuarantinePrefix+time.Now().UTC().Format("20060102T150405.000Z"))
 		p.Logger.Error("moving the store aside and restarting empty", "cause", err, "path", quarantinePath)
 		if err := errors.Join(os.Rename(storePath, quarantinePath), disk.SyncPath(dataDirectory)); err != nil {
 			return fmt.Errorf("move the store to %s: %w", quarantinePath, err)
@@ -59,7 +48,7 @@ func (p *Process) runWithRebuild(ctx context.Context, errRebuild error, serve se
 
 // serveStore returns kv.ErrStillRunning, with the cause of the stop, if serve outlasts shutdownTimeout.
 func (p *Process) serveStore(ctx context.Context, storePath string, serve serveFunc) error {
-	log, err := disk.OpenDirectory(filepath.Join(storePath, LogDirectory))
+	log, err := disk.OpenDirectory(filepath.Join(storePath, datadir.LogDirectory))
 	if err != nil {
 		return err
 	}

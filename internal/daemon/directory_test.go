@@ -12,9 +12,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/config"
-	"github.com/puvela/twinkv/internal/disk"
-	"github.com/puvela/twinkv/internal/kv"
-	"github.com/puvela/twinkv/internal/loop"
+	"github.com/puvela/twinkv/internal/daemon/loop"
+	"github.com/puvela/twinkv/internal/storage/datadir"
+	"github.com/puvela/twinkv/internal/storage/disk"
+	"github.com/puvela/twinkv/internal/storage/kv"
 )
 
 var errTestRebuild = errors.New("rebuild")
@@ -26,7 +27,7 @@ func newTestProcess(t *testing.T) *Process {
 }
 
 func listQuarantinedFiles(t *testing.T, p *Process) []string {
-	paths, err := filepath.Glob(filepath.Join(p.Self.DataDirectory, QuarantinePrefix+"*", LogDirectory, "*"))
+	paths, err := filepath.Glob(filepath.Join(p.Self.DataDirectory, datadir.QuarantinePrefix+"*", datadir.LogDirectory, "*"))
 	require.NoError(t, err)
 	return paths
 }

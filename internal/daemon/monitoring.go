@@ -3,7 +3,7 @@ package daemon
 import (
 	"context"
 
-	"github.com/puvela/twinkv/internal/loop"
+	"github.com/puvela/twinkv/internal/daemon/loop"
 	"github.com/puvela/twinkv/internal/node"
 )
 

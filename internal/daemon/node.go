@@ -6,10 +6,11 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/puvela/twinkv/internal/disk"
-	"github.com/puvela/twinkv/internal/kv"
-	"github.com/puvela/twinkv/internal/loop"
+	"github.com/puvela/twinkv/internal/daemon/loop"
 	"github.com/puvela/twinkv/internal/node"
+	"github.com/puvela/twinkv/internal/storage/datadir"
+	"github.com/puvela/twinkv/internal/storage/disk"
+	"github.com/puvela/twinkv/internal/storage/kv"
 )
 
 const (
@@ -29,7 +30,7 @@ func RunNode(ctx context.Context, process *Process) error {
 }
 
 func (p *Process) serveNode(ctx context.Context, machineLoop *loop.Loop, storePath string, log disk.FS) (err error) {
-	engine, err := kv.OpenPebble(filepath.Join(storePath, StateDirectory), kv.PebbleOptions{
+	engine, err := kv.OpenPebble(filepath.Join(storePath, datadir.StateDirectory), kv.PebbleOptions{
 		CacheSize: p.Self.CacheSize, Logger: p.Logger, OnFailure: func(err error) { machineLoop.Stop(node.ClassifyStorageError(err)) },
 	})
 	if err != nil {

@@ -5,9 +5,9 @@ import (
 	"log/slog"
 
 	"github.com/puvela/twinkv/internal/config"
-	"github.com/puvela/twinkv/internal/loop"
-	"github.com/puvela/twinkv/internal/security"
-	"github.com/puvela/twinkv/internal/transport"
+	"github.com/puvela/twinkv/internal/daemon/loop"
+	"github.com/puvela/twinkv/internal/net/security"
+	"github.com/puvela/twinkv/internal/net/transport"
 )
 
 // Process describes one server of a cluster file.

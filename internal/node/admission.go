@@ -5,12 +5,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/puvela/twinkv/internal/agent"
-	"github.com/puvela/twinkv/internal/base"
-	"github.com/puvela/twinkv/internal/command"
-	"github.com/puvela/twinkv/internal/env"
-	"github.com/puvela/twinkv/internal/raft"
-	"github.com/puvela/twinkv/internal/topology"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/node/agent"
+	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
 // witnessTimeout is how long a restarted node waits for silent peers to compare its disk.

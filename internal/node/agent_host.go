@@ -4,11 +4,11 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/puvela/twinkv/internal/agent"
-	"github.com/puvela/twinkv/internal/base"
-	"github.com/puvela/twinkv/internal/membership"
-	"github.com/puvela/twinkv/internal/topology"
-	"github.com/puvela/twinkv/internal/wire"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/wire"
+	"github.com/puvela/twinkv/internal/node/agent"
+	"github.com/puvela/twinkv/internal/protocol/membership"
 )
 
 // agentHost is the Node as an agent.Host.

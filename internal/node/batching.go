@@ -3,7 +3,7 @@ package node
 import (
 	"time"
 
-	"github.com/puvela/twinkv/internal/env"
+	"github.com/puvela/twinkv/internal/core/env"
 )
 
 const (

@@ -4,12 +4,12 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/puvela/twinkv/internal/base"
-	"github.com/puvela/twinkv/internal/catchup"
-	"github.com/puvela/twinkv/internal/env"
-	"github.com/puvela/twinkv/internal/raft"
-	"github.com/puvela/twinkv/internal/topology"
-	"github.com/puvela/twinkv/internal/wire"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/wire"
+	"github.com/puvela/twinkv/internal/node/catchup"
+	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
 // maxCatchUpBacklogSize is the unapplied entry data of one queue above which the node stops pulling.

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/puvela/twinkv/internal/base"
-	"github.com/puvela/twinkv/internal/env"
-	"github.com/puvela/twinkv/internal/raft"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
 const (

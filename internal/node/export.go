@@ -1,9 +1,9 @@
 package node
 
 import (
-	"github.com/puvela/twinkv/internal/base"
-	"github.com/puvela/twinkv/internal/command"
-	"github.com/puvela/twinkv/internal/kv"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/storage/kv"
 )
 
 // CaptureShard is a linearizable read of a whole shard that this node leads. It calls deliver once on the

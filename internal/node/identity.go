@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/puvela/twinkv/internal/base"
-	"github.com/puvela/twinkv/internal/codec"
-	"github.com/puvela/twinkv/internal/env"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/codec"
+	"github.com/puvela/twinkv/internal/core/env"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/puvela/twinkv/internal/agent"
-	"github.com/puvela/twinkv/internal/base"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/node/agent"
 )
 
 // shardLag copies the lag of a led shard as of its last tick. Reading it from every Raft group would

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/puvela/twinkv/internal/env"
+	"github.com/puvela/twinkv/internal/core/env"
 )
 
 // queueModel is a first-in, first-out server behind a loadLimiter, in steps of one millisecond.

@@ -3,11 +3,11 @@ package node
 import (
 	"time"
 
-	"github.com/puvela/twinkv/internal/base"
-	"github.com/puvela/twinkv/internal/disk"
-	"github.com/puvela/twinkv/internal/env"
-	"github.com/puvela/twinkv/internal/raft"
-	"github.com/puvela/twinkv/internal/wal"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/disk"
+	"github.com/puvela/twinkv/internal/storage/wal"
 )
 
 const (

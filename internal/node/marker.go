@@ -1,8 +1,8 @@
 package node
 
 import (
-	"github.com/puvela/twinkv/internal/base"
-	"github.com/puvela/twinkv/internal/membership"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/protocol/membership"
 )
 
 // advanceMarker does a leader's part of sync-recover: it appends the recovery marker once the other

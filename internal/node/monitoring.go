@@ -3,8 +3,8 @@ package node
 import (
 	"time"
 
-	"github.com/puvela/twinkv/internal/agent"
-	"github.com/puvela/twinkv/internal/base"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/node/agent"
 )
 
 // WriteLatencyBounds are the upper bounds of the buckets of a LatencyHistogram.

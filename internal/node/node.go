@@ -7,18 +7,18 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/puvela/twinkv/internal/agent"
-	"github.com/puvela/twinkv/internal/base"
-	"github.com/puvela/twinkv/internal/catchup"
-	"github.com/puvela/twinkv/internal/command"
-	"github.com/puvela/twinkv/internal/env"
-	"github.com/puvela/twinkv/internal/kv"
-	"github.com/puvela/twinkv/internal/membership"
-	"github.com/puvela/twinkv/internal/raft"
-	"github.com/puvela/twinkv/internal/recovery"
-	"github.com/puvela/twinkv/internal/topology"
-	"github.com/puvela/twinkv/internal/wal"
-	"github.com/puvela/twinkv/internal/wire"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/wire"
+	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/node/agent"
+	"github.com/puvela/twinkv/internal/node/catchup"
+	"github.com/puvela/twinkv/internal/protocol/membership"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/kv"
+	"github.com/puvela/twinkv/internal/storage/wal"
 )
 
 // tickInterval is the resolution of every timer except those of batching.
@@ -52,7 +52,7 @@ type Node struct {
 	store       *kv.Store
 	agent       *agent.Agent
 	catchUp     *catchup.Manager
-	recovery    *recovery.Participant
+	recovery    *failover.Participant
 
 	now      env.Instant
 	lastTick env.Instant

@@ -7,15 +7,15 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/puvela/twinkv/internal/agent"
-	"github.com/puvela/twinkv/internal/base"
-	"github.com/puvela/twinkv/internal/catchup"
-	"github.com/puvela/twinkv/internal/disk"
-	"github.com/puvela/twinkv/internal/env"
-	"github.com/puvela/twinkv/internal/kv"
-	"github.com/puvela/twinkv/internal/raft"
-	"github.com/puvela/twinkv/internal/topology"
-	"github.com/puvela/twinkv/internal/wal"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/node/agent"
+	"github.com/puvela/twinkv/internal/node/catchup"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/disk"
+	"github.com/puvela/twinkv/internal/storage/kv"
+	"github.com/puvela/twinkv/internal/storage/wal"
 )
 
 const (

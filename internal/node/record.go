@@ -3,10 +3,10 @@ package node
 import (
 	"fmt"
 
-	"github.com/puvela/twinkv/internal/base"
-	"github.com/puvela/twinkv/internal/codec"
-	"github.com/puvela/twinkv/internal/disk"
-	"github.com/puvela/twinkv/internal/raft"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/codec"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/disk"
 )
 
 // logFormatVersion is the first byte of every write-ahead log batch. Records follow it.

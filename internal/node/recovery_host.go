@@ -6,21 +6,21 @@ import (
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
-	"github.com/puvela/twinkv/internal/agent"
-	"github.com/puvela/twinkv/internal/base"
-	"github.com/puvela/twinkv/internal/controlpb"
-	"github.com/puvela/twinkv/internal/recovery"
-	"github.com/puvela/twinkv/internal/recoverypb"
-	"github.com/puvela/twinkv/internal/topology"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/node/agent"
 )
 
-// recoveryHost is the Node as a recovery.Host.
+// recoveryHost is the Node as a failover.Host.
 type recoveryHost Node
 
 // openRecovery loads the recovery records. A promoted node keeps offering its promotion to the controllers,
 // which may not have heard of it before the restart.
 func (n *Node) openRecovery() (err error) {
-	if n.recovery, err = recovery.NewParticipant((*recoveryHost)(n)); err != nil {
+	if n.recovery, err = failover.NewParticipant((*recoveryHost)(n)); err != nil {
 		return fmt.Errorf("%w: %w", ErrRebuildRequired, err)
 	}
 	promotion, err := n.recovery.FindPromotion(n.identity.Generation)
@@ -31,7 +31,7 @@ func (n *Node) openRecovery() (err error) {
 }
 
 // SubmitRecovery starts one step of a forced recovery. It needs neither admission nor a controller.
-func (n *Node) SubmitRecovery(request *recoverypb.Request, done func(recovery.Reply)) {
+func (n *Node) SubmitRecovery(request *failoverpb.Request, done func(failover.Reply)) {
 	n.now = n.environment.GetInstant()
 	n.recovery.SubmitRequest(request, done)
 }
@@ -42,20 +42,20 @@ func (h *recoveryHost) SaveRecord(key string, value []byte, done func()) {
 	(*Node)(h).saveRecord(key, value, done)
 }
 
-func (h *recoveryHost) DescribeNode() *recoverypb.NodeState {
-	state := &recoverypb.NodeState{
+func (h *recoveryHost) DescribeNode() *failoverpb.NodeState {
+	state := &failoverpb.NodeState{
 		Name: h.options.Self.Name, ClusterName: h.options.ClusterName,
 		ClusterId: uint64(h.identity.ClusterID), Generation: uint32(h.identity.Generation), Store: uint32(h.identity.Store),
 		ActiveStateId: uint64(h.identity.StateID), PreparedStateId: uint64(h.agent.GetPreparedID()),
 		Admitted: h.isAdmitted, Fenced: h.savedIdentity.Fenced,
 	}
 	if lease := h.agent.GetLease(); lease.StateID != 0 {
-		state.Lease = &recoverypb.Lease{
+		state.Lease = &failoverpb.Lease{
 			StateId: uint64(lease.StateID), RequestedAt: timestamppb.New(lease.RequestedAt), Deadline: timestamppb.New(lease.Deadline),
 		}
 	}
 	if cluster, shardCount, siteNodes := h.agent.GetMembership(); cluster != nil {
-		state.Membership = recoverypb.EncodeMembership(cluster, shardCount, h.agent.GetSettings())
+		state.Membership = failoverpb.EncodeMembership(cluster, shardCount, h.agent.GetSettings())
 		state.SiteSet = &controlpb.NodeSet{Version: h.agent.GetSecondarySetVersion(), Nodes: controlpb.ConvertIDs[uint32](siteNodes)}
 	}
 	for _, p := range h.peers {
@@ -95,17 +95,17 @@ func (n *Node) afterInstalls(done func()) {
 	n.afterAllApplyQueues(func() { n.flushStore(func() { n.afterInstalls(done) }) })
 }
 
-func (h *recoveryHost) ListLogs() []recovery.ReplicaLog {
-	var logs []recovery.ReplicaLog
+func (h *recoveryHost) ListLogs() []failover.ReplicaLog {
+	var logs []failover.ReplicaLog
 	for r := range (*Node)(h).iterateReplicas {
-		if log, hasState := recovery.DescribeLog(r.shard, &r.group); hasState {
+		if log, hasState := failover.DescribeLog(r.shard, &r.group); hasState {
 			logs = append(logs, log)
 		}
 	}
 	return logs
 }
 
-func (h *recoveryHost) ForceShards(choices []*recovery.Choice, done func(error)) {
+func (h *recoveryHost) ForceShards(choices []*failover.Choice, done func(error)) {
 	n := (*Node)(h)
 	n.afterInstalls(func() {
 		err := n.forceReplicas(choices, n.topology)
@@ -114,7 +114,7 @@ func (h *recoveryHost) ForceShards(choices []*recovery.Choice, done func(error))
 }
 
 // forceReplicas forces the chosen replicas of this store.
-func (n *Node) forceReplicas(choices []*recovery.Choice, cluster *topology.Topology) error {
+func (n *Node) forceReplicas(choices []*failover.Choice, cluster *topology.Topology) error {
 	for shard, choice := range choices {
 		if choice == nil || choice.Log.ID.GetStore() != n.identity.Store {
 			continue
@@ -133,7 +133,7 @@ func (n *Node) forceReplicas(choices []*recovery.Choice, cluster *topology.Topol
 	return nil
 }
 
-func (h *recoveryHost) StartGeneration(promotion *agent.Promotion, choices []*recovery.Choice, done func(error)) {
+func (h *recoveryHost) StartGeneration(promotion *agent.Promotion, choices []*failover.Choice, done func(error)) {
 	n := (*Node)(h)
 	if err := n.forceReplicas(choices, promotion.Topology); err != nil {
 		done(err)

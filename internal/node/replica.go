@@ -3,10 +3,10 @@ package node
 import (
 	"math"
 
-	"github.com/puvela/twinkv/internal/base"
-	"github.com/puvela/twinkv/internal/command"
-	"github.com/puvela/twinkv/internal/env"
-	"github.com/puvela/twinkv/internal/raft"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
 // replica is one member of one shard's Raft group. It implements raft.Host.

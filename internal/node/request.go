@@ -3,9 +3,9 @@ package node
 import (
 	"slices"
 
-	"github.com/puvela/twinkv/internal/base"
-	"github.com/puvela/twinkv/internal/command"
-	"github.com/puvela/twinkv/internal/env"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/env"
 )
 
 // waiter is a client request that the node has accepted. Its responder is nil once it is answered.

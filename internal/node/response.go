@@ -3,9 +3,9 @@ package node
 import (
 	"fmt"
 
-	"github.com/puvela/twinkv/internal/base"
-	"github.com/puvela/twinkv/internal/command"
-	"github.com/puvela/twinkv/internal/raft"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
 // makeResponse returns the node's reusable response. Its state ID is read here, after the commit.

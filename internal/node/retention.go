@@ -1,9 +1,9 @@
 package node
 
 import (
-	"github.com/puvela/twinkv/internal/base"
-	"github.com/puvela/twinkv/internal/kv"
-	"github.com/puvela/twinkv/internal/raft"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/kv"
 )
 
 // compactLog frees the entries that are applied here and that every member holds.

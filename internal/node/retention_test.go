@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"github.com/puvela/twinkv/internal/base"
+	"github.com/puvela/twinkv/internal/core/base"
 )
 
 func TestShrinkArchivesTrimsFewestCompleteArchives(t *testing.T) {

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/puvela/twinkv/internal/base"
-	"github.com/puvela/twinkv/internal/raft"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
 const (

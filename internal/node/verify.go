@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/puvela/twinkv/internal/base"
-	"github.com/puvela/twinkv/internal/codec"
-	"github.com/puvela/twinkv/internal/kv"
-	"github.com/puvela/twinkv/internal/raft"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/codec"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/kv"
 )
 
 // maxVerificationCount bounds the verifications that run at once, and so the open snapshots.

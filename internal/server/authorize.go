@@ -14,8 +14,8 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/client"
-	"github.com/puvela/twinkv/internal/dashboard/dashboardpb"
-	"github.com/puvela/twinkv/internal/security"
+	"github.com/puvela/twinkv/internal/net/security"
+	"github.com/puvela/twinkv/internal/server/dashboard/dashboardpb"
 )
 
 // Each listener logs up to refusalLogBurst refusals at once, and refusalLogRate a second from then on.

@@ -8,7 +8,7 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"github.com/puvela/twinkv/client"
-	"github.com/puvela/twinkv/internal/command"
+	"github.com/puvela/twinkv/internal/core/command"
 )
 
 // The codes that only HTTP requests can have.

@@ -5,12 +5,12 @@ import (
 	"net"
 
 	"github.com/puvela/twinkv/client"
-	"github.com/puvela/twinkv/internal/base"
-	"github.com/puvela/twinkv/internal/router"
-	"github.com/puvela/twinkv/internal/security"
-	"github.com/puvela/twinkv/internal/stream"
-	"github.com/puvela/twinkv/internal/topology"
-	"github.com/puvela/twinkv/internal/transport"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/net/router"
+	"github.com/puvela/twinkv/internal/net/security"
+	"github.com/puvela/twinkv/internal/net/stream"
+	"github.com/puvela/twinkv/internal/net/transport"
 )
 
 // maxForwardedSize bounds the bytes of the requests that a node is forwarding.

@@ -9,12 +9,12 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/client"
-	"github.com/puvela/twinkv/internal/base"
-	"github.com/puvela/twinkv/internal/command"
-	"github.com/puvela/twinkv/internal/router"
-	"github.com/puvela/twinkv/internal/security"
-	"github.com/puvela/twinkv/internal/shardmap"
-	"github.com/puvela/twinkv/internal/topology"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/net/router"
+	"github.com/puvela/twinkv/internal/net/security"
+	"github.com/puvela/twinkv/internal/net/shardmap"
 )
 
 // kvService implements the KV service. convertCallError turns its errors into statuses.

@@ -15,7 +15,7 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/client"
-	"github.com/puvela/twinkv/internal/security"
+	"github.com/puvela/twinkv/internal/net/security"
 )
 
 // The gRPC library buffers a whole message before any handler sees it, and a whole response until the

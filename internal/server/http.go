@@ -16,9 +16,9 @@ import (
 	"time"
 
 	"github.com/puvela/twinkv/client"
-	"github.com/puvela/twinkv/internal/command"
-	"github.com/puvela/twinkv/internal/kvjson"
-	"github.com/puvela/twinkv/internal/pbjson"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/server/jsonapi"
+	"github.com/puvela/twinkv/internal/server/pbjson"
 )
 
 const (
@@ -124,7 +124,7 @@ func (e *exchange) readBody(name string, limit int) ([]byte, error) {
 }
 
 func writeError(writer http.ResponseWriter, failure *client.Error) {
-	writeJSON(writer, statusesByCode[failure.Code].http, kvjson.MakeError(failure))
+	writeJSON(writer, statusesByCode[failure.Code].http, jsonapi.MakeError(failure))
 }
 
 func writeJSON(writer http.ResponseWriter, status int, document any) {

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"github.com/puvela/twinkv/client"
-	"github.com/puvela/twinkv/internal/kvjson"
-	"github.com/puvela/twinkv/internal/router"
-	"github.com/puvela/twinkv/internal/security"
+	"github.com/puvela/twinkv/internal/net/router"
+	"github.com/puvela/twinkv/internal/net/security"
+	"github.com/puvela/twinkv/internal/server/jsonapi"
 )
 
 const (
@@ -144,11 +144,11 @@ func serveTransaction(e *exchange) error {
 	if err := e.rejectHeaders(headerIfMatch, headerIfNoneMatch); err != nil {
 		return err
 	}
-	body, err := e.readBody("document size", kvjson.MaxDocumentSize)
+	body, err := e.readBody("document size", jsonapi.MaxDocumentSize)
 	if err != nil {
 		return err
 	}
-	transaction, err := kvjson.DecodeTransaction(body)
+	transaction, err := jsonapi.DecodeTransaction(body)
 	if err != nil {
 		return err
 	}
@@ -177,7 +177,7 @@ func (e *exchange) commitTransaction(transaction *client.Transaction) error {
 	if result.Replayed {
 		e.writer.Header().Set(headerReplayed, "true")
 	}
-	writeJSON(e.writer, http.StatusOK, kvjson.WriteResult(result))
+	writeJSON(e.writer, http.StatusOK, jsonapi.WriteResult(result))
 	return nil
 }
 
@@ -185,11 +185,11 @@ func serveBatch(e *exchange) error {
 	if err := e.rejectHeaders(headerIfMatch, headerIfNoneMatch, headerIdempotencyKey, headerRequireBothSites); err != nil {
 		return err
 	}
-	body, err := e.readBody("document size", kvjson.MaxDocumentSize)
+	body, err := e.readBody("document size", jsonapi.MaxDocumentSize)
 	if err != nil {
 		return err
 	}
-	operations, err := kvjson.DecodeBatch(body)
+	operations, err := jsonapi.DecodeBatch(body)
 	if err != nil {
 		return err
 	}
@@ -201,7 +201,7 @@ func serveBatch(e *exchange) error {
 	if err != nil {
 		return err
 	}
-	writeJSON(e.writer, http.StatusOK, kvjson.MakeBatchResult(operations, results))
+	writeJSON(e.writer, http.StatusOK, jsonapi.MakeBatchResult(operations, results))
 	return nil
 }
 
@@ -219,7 +219,7 @@ func serveScan(e *exchange) error {
 			return err
 		}
 	}
-	writeJSON(e.writer, http.StatusOK, kvjson.MakeScanPage(page))
+	writeJSON(e.writer, http.StatusOK, jsonapi.MakeScanPage(page))
 	return nil
 }
 
@@ -236,7 +236,7 @@ func parseScanQuery(rawQuery string) (options client.ScanOptions, err error) {
 		case "prefix":
 			options.Prefix = []byte(text)
 		case "cursor":
-			options.Cursor, err = kvjson.DecodeCursor(text)
+			options.Cursor, err = jsonapi.DecodeCursor(text)
 		case "limit":
 			if options.Limit, err = strconv.Atoi(text); err != nil {
 				err = fmt.Errorf("limit=%.64q, expected an integer", text)

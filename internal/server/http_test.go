@@ -14,8 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/client"
-	"github.com/puvela/twinkv/internal/command"
-	"github.com/puvela/twinkv/internal/kvjson"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/server/jsonapi"
 	"github.com/puvela/twinkv/internal/server/servertest"
 )
 
@@ -42,7 +42,7 @@ func readResponse(t *testing.T, connection net.Conn) (status int, body string) {
 	return response.StatusCode, string(data)
 }
 
-func readFailure(t *testing.T, connection net.Conn, expectedStatus int) (failure kvjson.Error) {
+func readFailure(t *testing.T, connection net.Conn, expectedStatus int) (failure jsonapi.Error) {
 	status, body := readResponse(t, connection)
 	require.Equal(t, expectedStatus, status, body)
 	require.NoError(t, json.Unmarshal([]byte(body), &failure))
@@ -108,7 +108,7 @@ func TestHTTPTimeoutReturnsTheRequestID(t *testing.T) {
 func TestSlowHTTPUploadsAreBoundedAndTimeOut(t *testing.T) {
 	t.Parallel()
 	node := servertest.Start(t).Nodes[0]
-	head := fmt.Sprintf("POST /v1/txn\nExpect: 100-continue\nContent-Length: %d", kvjson.MaxDocumentSize)
+	head := fmt.Sprintf("POST /v1/txn\nExpect: 100-continue\nContent-Length: %d", jsonapi.MaxDocumentSize)
 	var stalled []net.Conn
 	for range 32 { // Together they reserve all 256 MiB.
 		connection := sendRaw(t, node, head, "")
@@ -142,7 +142,7 @@ func TestUnreadHTTPBatchesAreBounded(t *testing.T) {
 		totalSize, lastResponse = totalSize+response.ContentLength, response
 	}
 	require.Less(t, totalSize, int64(256<<20))
-	var result kvjson.BatchResult
+	var result jsonapi.BatchResult
 	require.NoError(t, json.NewDecoder(lastResponse.Body).Decode(&result))
 	// The gets of a batch run in no particular order, so any of them may receive the last free memory.
 	refusedCount := 0

@@ -9,8 +9,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/puvela/twinkv/client"
-	"github.com/puvela/twinkv/internal/command"
-	"github.com/puvela/twinkv/internal/security"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/net/security"
 )
 
 // maxScrapeCount bounds the concurrent requests for /metrics.

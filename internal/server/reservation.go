@@ -5,7 +5,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/puvela/twinkv/internal/kvjson"
+	"github.com/puvela/twinkv/internal/server/jsonapi"
 )
 
 // reservation is one request's share of the server's buffer memory. It is safe for concurrent use.
@@ -39,7 +39,7 @@ func (r *reservation) addValue(value []byte) error { return r.addBytes(int64(len
 
 // addJSONValue reserves a value, the encoder's buffer for it, and the copy that the encoder returns.
 func (r *reservation) addJSONValue(value []byte) error {
-	return r.addBytes(int64(len(value) + 3*kvjson.EstimateEncodedSize(value)))
+	return r.addBytes(int64(len(value) + 3*jsonapi.EstimateEncodedSize(value)))
 }
 
 func (r *reservation) releaseAll() {

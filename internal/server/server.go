@@ -21,10 +21,10 @@ import (
 	"google.golang.org/grpc"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
-	"github.com/puvela/twinkv/internal/security"
-	"github.com/puvela/twinkv/internal/stream"
-	"github.com/puvela/twinkv/internal/topology"
-	"github.com/puvela/twinkv/internal/transport"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/net/security"
+	"github.com/puvela/twinkv/internal/net/stream"
+	"github.com/puvela/twinkv/internal/net/transport"
 )
 
 const (

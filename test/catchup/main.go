@@ -1,5 +1,5 @@
 // Command catchup measures recovery from a link outage on a local cluster of real processes, and prints
-// one JSON document for each scenario. docs/catch-up.md explains the figures.
+// one JSON document for each scenario. docs/internals/catch-up.md explains the figures.
 package main
 
 import (
@@ -16,8 +16,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/puvela/twinkv/internal/devcluster"
-	"github.com/puvela/twinkv/internal/topology"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/dev/devcluster"
 )
 
 // The reference deployment, which --scale divides.

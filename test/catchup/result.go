@@ -3,9 +3,9 @@ package main
 import (
 	"slices"
 
-	"github.com/puvela/twinkv/internal/devcluster/link"
-	"github.com/puvela/twinkv/internal/verify"
-	"github.com/puvela/twinkv/internal/workload"
+	"github.com/puvela/twinkv/internal/dev/link"
+	"github.com/puvela/twinkv/internal/dev/workload"
+	"github.com/puvela/twinkv/internal/ops/verify"
 )
 
 // phase summarizes the foreground load of one phase.

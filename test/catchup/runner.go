@@ -13,11 +13,11 @@ import (
 	"google.golang.org/grpc"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
-	"github.com/puvela/twinkv/internal/devcluster"
-	"github.com/puvela/twinkv/internal/devcluster/link"
-	"github.com/puvela/twinkv/internal/rpc"
-	"github.com/puvela/twinkv/internal/verify"
-	"github.com/puvela/twinkv/internal/workload"
+	"github.com/puvela/twinkv/internal/dev/devcluster"
+	"github.com/puvela/twinkv/internal/dev/link"
+	"github.com/puvela/twinkv/internal/dev/workload"
+	"github.com/puvela/twinkv/internal/net/rpc"
+	"github.com/puvela/twinkv/internal/ops/verify"
 )
 
 const (

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
-	"github.com/puvela/twinkv/internal/devcluster"
-	"github.com/puvela/twinkv/internal/devcluster/link"
-	"github.com/puvela/twinkv/internal/topology"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/dev/devcluster"
+	"github.com/puvela/twinkv/internal/dev/link"
 )
 
 // scenario varies one outage and the recovery from it.

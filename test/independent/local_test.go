@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/puvela/twinkv/internal/devcluster/devtest"
+	"github.com/puvela/twinkv/internal/dev/devtest"
 	"github.com/puvela/twinkv/test/independent/checker"
 	"github.com/puvela/twinkv/test/independent/driver"
 	"github.com/puvela/twinkv/test/independent/record"

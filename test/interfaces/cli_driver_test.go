@@ -11,8 +11,8 @@ import (
 	"testing"
 
 	"github.com/puvela/twinkv/client"
-	"github.com/puvela/twinkv/internal/devcluster"
-	"github.com/puvela/twinkv/internal/devcluster/devtest"
+	"github.com/puvela/twinkv/internal/dev/devcluster"
+	"github.com/puvela/twinkv/internal/dev/devtest"
 )
 
 type cliDriver struct{ binaryPath, configPath string }

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/client"
-	"github.com/puvela/twinkv/internal/devcluster"
+	"github.com/puvela/twinkv/internal/dev/devcluster"
 )
 
 // driver is one interface, in the Go client's terms. Failures of the store are *client.Error.

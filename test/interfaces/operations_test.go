@@ -11,10 +11,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/client"
-	"github.com/puvela/twinkv/internal/devcluster"
-	"github.com/puvela/twinkv/internal/devcluster/devtest"
-	"github.com/puvela/twinkv/internal/devcluster/link"
-	"github.com/puvela/twinkv/internal/topology"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/dev/devcluster"
+	"github.com/puvela/twinkv/internal/dev/devtest"
+	"github.com/puvela/twinkv/internal/dev/link"
 )
 
 // checker drives one interface in one test, with keys of its own.
@@ -238,7 +238,7 @@ func checkLimits(c checker) {
 	c.requireValue(key, write.Value, result.Version)
 }
 
-// operationCountLimit is the figure in docs/api.md, so that a change of client.MaxOperationCount fails these checks.
+// operationCountLimit is the figure in docs/using/api.md, so that a change of client.MaxOperationCount fails these checks.
 const operationCountLimit = 10_000
 
 func checkTransactionCountLimits(c checker) {

@@ -10,10 +10,10 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/client"
-	"github.com/puvela/twinkv/internal/devcluster"
-	"github.com/puvela/twinkv/internal/devcluster/devtest"
-	"github.com/puvela/twinkv/internal/devcluster/link"
-	"github.com/puvela/twinkv/internal/topology"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/dev/devcluster"
+	"github.com/puvela/twinkv/internal/dev/devtest"
+	"github.com/puvela/twinkv/internal/dev/link"
 )
 
 func TestSingleSiteWriteCountSurvivesARestartAndFallsWithCatchUp(t *testing.T) {

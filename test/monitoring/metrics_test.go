@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/puvela/twinkv/internal/devcluster"
-	"github.com/puvela/twinkv/internal/devcluster/devtest"
+	"github.com/puvela/twinkv/internal/dev/devcluster"
+	"github.com/puvela/twinkv/internal/dev/devtest"
 )
 
 var metricNamePattern = regexp.MustCompile(`twinkv_[a-z_]*[a-z]\b`)
@@ -35,7 +35,7 @@ func TestMetricsMatchTheAlertsAndTheManual(t *testing.T) {
 	for _, name := range metricNamePattern.FindAllString(string(alerts), -1) {
 		require.Regexp(t, `\n`+name+`[ {]`, metrics)
 	}
-	manual, err := os.ReadFile("../../docs/monitoring.md")
+	manual, err := os.ReadFile("../../docs/operating/monitoring.md")
 	require.NoError(t, err)
 	for _, match := range regexp.MustCompile(`# TYPE (twinkv_\w+)`).FindAllStringSubmatch(metrics, -1) {
 		require.Contains(t, string(manual), "`"+match[1]+"`")

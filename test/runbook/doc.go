@@ -1,2 +1,2 @@
-// Package runbook executes the commands of docs/runbook-*.md against real server processes under load.
+// Package runbook executes the commands of docs/operating/runbook-*.md against real server processes under load.
 package runbook

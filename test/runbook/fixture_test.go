@@ -14,11 +14,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
-	"github.com/puvela/twinkv/internal/base"
-	"github.com/puvela/twinkv/internal/devcluster"
-	"github.com/puvela/twinkv/internal/devcluster/devtest"
-	"github.com/puvela/twinkv/internal/topology"
-	"github.com/puvela/twinkv/internal/workload"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/dev/devcluster"
+	"github.com/puvela/twinkv/internal/dev/devtest"
+	"github.com/puvela/twinkv/internal/dev/workload"
 )
 
 var (
@@ -41,7 +41,7 @@ type fixture struct {
 
 // readScripts returns the shell commands of a page by heading.
 func readScripts(t *testing.T, page string) map[string]string {
-	content, err := os.ReadFile(filepath.Join("..", "..", "docs", page))
+	content, err := os.ReadFile(filepath.Join("..", "..", "docs", "operating", page))
 	require.NoError(t, err)
 	scripts := map[string]string{}
 	for _, section := range headingPattern.Split(string(content), -1) {

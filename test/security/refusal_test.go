@@ -28,11 +28,11 @@ import (
 	"github.com/puvela/twinkv/client"
 	_ "github.com/puvela/twinkv/internal/cli" // Registers the descriptors of every service.
 	"github.com/puvela/twinkv/internal/config"
-	"github.com/puvela/twinkv/internal/devcluster"
-	"github.com/puvela/twinkv/internal/devcluster/devtest"
-	"github.com/puvela/twinkv/internal/rpc"
-	"github.com/puvela/twinkv/internal/security"
-	"github.com/puvela/twinkv/internal/transport"
+	"github.com/puvela/twinkv/internal/dev/devcluster"
+	"github.com/puvela/twinkv/internal/dev/devtest"
+	"github.com/puvela/twinkv/internal/net/rpc"
+	"github.com/puvela/twinkv/internal/net/security"
+	"github.com/puvela/twinkv/internal/net/transport"
 )
 
 // The certificates that each kind of endpoint must accept. It must refuse all others.

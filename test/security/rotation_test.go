@@ -15,10 +15,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/puvela/twinkv/client"
-	"github.com/puvela/twinkv/internal/devcluster"
-	"github.com/puvela/twinkv/internal/devcluster/devtest"
-	"github.com/puvela/twinkv/internal/rpc"
-	"github.com/puvela/twinkv/internal/security"
+	"github.com/puvela/twinkv/internal/dev/devcluster"
+	"github.com/puvela/twinkv/internal/dev/devtest"
+	"github.com/puvela/twinkv/internal/net/rpc"
+	"github.com/puvela/twinkv/internal/net/security"
 )
 
 // reloadDelay exceeds the time after which every process uses changed files for new connections.

@@ -1,0 +1,71 @@
+package controlpb
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/codec"
+	"github.com/puvela/twinkv/internal/core/topology"
+)
+
+// EncodeMembership returns an update with everything but the layouts of current.
+func EncodeMembership(current *topology.Topology) *TopologyUpdate {
+	update := &TopologyUpdate{
+		Version: current.Version, PrimarySite: uint32(current.PrimarySite),
+		SiteNames: current.SiteNames[:], ShardCount: uint32(len(current.Layouts)),
+	}
+	for index := range current.Nodes {
+		update.Nodes = append(update.Nodes, EncodeNode(&current.Nodes[index]))
+	}
+	return update
+}
+
+// EncodeTopology returns an update with all of current.
+func EncodeTopology(current *topology.Topology) *TopologyUpdate {
+	update := EncodeMembership(current)
+	update.Layouts = &LayoutChanges{Layouts: PackLayouts(current.Layouts)}
+	return update
+}
+
+// ApplyTo returns the topology that results from the update, and the shards whose layouts it names.
+// previous is unmodified. If the update is not a delta, previous gives only the cluster ID and the generation.
+func (u *TopologyUpdate) ApplyTo(previous *topology.Topology) (*topology.Topology, []base.ShardID, error) {
+	next := &topology.Topology{
+		ClusterID: previous.ClusterID, Generation: previous.Generation,
+		Version: u.GetVersion(), PrimarySite: DecodeSite(u.GetPrimarySite()),
+	}
+	copy(next.SiteNames[:], u.GetSiteNames())
+	if u.GetBaseVersion() != 0 {
+		next.Nodes, next.Layouts = previous.Nodes, previous.Layouts
+	}
+	if len(u.GetNodes()) > 0 {
+		next.Nodes = make([]topology.Node, len(u.GetNodes()))
+		for index, node := range u.GetNodes() {
+			next.Nodes[index] = DecodeNode(node)
+		}
+	}
+	var err error
+	next.Layouts, err = u.GetLayouts().ApplyTo(next.Layouts)
+	return next, ConvertIDs[base.ShardID](u.GetLayouts().GetShards()), err
+}
+
+// ApplyTo returns the layouts after the changes. previous is unmodified.
+func (c *LayoutChanges) ApplyTo(previous []topology.Layout) ([]topology.Layout, error) {
+	if c == nil {
+		return previous, nil
+	}
+	layouts, err := UnpackLayouts(c.Layouts)
+	if err != nil || len(c.Shards) == 0 {
+		return layouts, err
+	}
+	if len(layouts) != len(c.Shards) || int(slices.Max(c.Shards)) >= len(previous) {
+		return nil, fmt.Errorf("%w: %d layouts for %d shards up to shard=%d, with shard count=%d",
+			codec.ErrMalformed, len(layouts), len(c.Shards), slices.Max(c.Shards), len(previous))
+	}
+	next := slices.Clone(previous)
+	for index, shard := range c.Shards {
+		next[shard] = layouts[index]
+	}
+	return next, nil
+}

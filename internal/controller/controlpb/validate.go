@@ -1,0 +1,37 @@
+package controlpb
+
+import (
+	"fmt"
+	"time"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/core/topology"
+)
+
+const (
+	// MaxSettingsDuration bounds every duration in the settings.
+	MaxSettingsDuration = 30 * 24 * time.Hour
+	maxLinkBits         = 10_000_000_000_000
+)
+
+// ValidateSettings returns an error that names the first setting outside its range.
+func ValidateSettings(settings *twinkvv1.Settings) error {
+	for _, field := range []struct {
+		name                    string
+		value, minimum, maximum int64
+	}{
+		{"max_write_stall_ms", settings.MaxWriteStallMs, 1, MaxSettingsDuration.Milliseconds()},
+		{"async_after_ms", settings.AsyncAfterMs, topology.MinAsyncAfter.Milliseconds(), settings.MaxWriteStallMs - 1},
+		{"clock_margin_ms", settings.ClockMarginMs, 0, settings.AsyncAfterMs - 1},
+		{"recover_after_ms", settings.RecoverAfterMs, 0, MaxSettingsDuration.Milliseconds()},
+		{"repair_after_ms", settings.RepairAfterMs, 0, MaxSettingsDuration.Milliseconds()},
+		{"link_bits_per_second", settings.LinkBitsPerSecond, 1_000_000, maxLinkBits},
+		{"link_budget_percent", int64(settings.LinkBudgetPercent), 1, 100},
+	} {
+		if field.value < field.minimum || field.value > field.maximum {
+			return fmt.Errorf("%s=%d: must be from %d to %d (clock_margin < async_after < max_write_stall)",
+				field.name, field.value, field.minimum, field.maximum)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,83 @@
+package command
+
+import (
+	"encoding/binary"
+	"math/bits"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/codec"
+)
+
+// FormatVersion is the first byte of an encoded Command.
+const FormatVersion = 1
+
+// AppendCommand appends the encoding of command: FormatVersion, RequestID, Conditions, then Writes.
+func AppendCommand(buffer []byte, command *Command) []byte {
+	buffer = codec.AppendBytes(append(buffer, FormatVersion), command.RequestID)
+	buffer = codec.AppendUvarint(buffer, len(command.Conditions))
+	for _, condition := range command.Conditions {
+		buffer = codec.AppendUvarint(codec.AppendBytes(buffer, condition.Key), condition.Version)
+	}
+	buffer = codec.AppendUvarint(buffer, len(command.Writes))
+	for _, write := range command.Writes {
+		buffer = codec.AppendBool(codec.AppendBytes(buffer, write.Key), write.Delete)
+		if !write.Delete {
+			buffer = codec.AppendBytes(buffer, write.Value)
+		}
+	}
+	return buffer
+}
+
+// ComputeEncodedSize returns the number of bytes that AppendCommand appends.
+func ComputeEncodedSize(command *Command) int {
+	size := 1 + computeBytesSize(command.RequestID) +
+		computeUvarintSize(uint64(len(command.Conditions))) + computeUvarintSize(uint64(len(command.Writes)))
+	for _, condition := range command.Conditions {
+		size += computeBytesSize(condition.Key) + computeUvarintSize(uint64(condition.Version))
+	}
+	for _, write := range command.Writes {
+		size += computeBytesSize(write.Key) + 1
+		if !write.Delete {
+			size += computeBytesSize(write.Value)
+		}
+	}
+	return size
+}
+
+func computeUvarintSize(value uint64) int {
+	return min((bits.Len64(value|1)+6)/7, binary.MaxVarintLen64)
+}
+
+func computeBytesSize(value []byte) int { return computeUvarintSize(uint64(len(value))) + len(value) }
+
+// DecodeCommand overwrites command, reusing its Conditions and Writes. Every byte slice aliases data.
+func DecodeCommand(data []byte, command *Command) error {
+	reader := codec.MakeReader(data)
+	if reader.ReadUint8() != FormatVersion {
+		reader.Fail()
+	}
+	command.RequestID = reader.ReadBytes()
+	command.Conditions, command.Writes = command.Conditions[:0], command.Writes[:0]
+	for range readOperationCount(&reader) {
+		command.Conditions = append(command.Conditions,
+			Condition{Key: reader.ReadBytes(), Version: base.Version(reader.ReadUvarint())})
+	}
+	for range readOperationCount(&reader) {
+		write := Write{Key: reader.ReadBytes(), Delete: reader.ReadBool()}
+		if !write.Delete {
+			write.Value = reader.ReadBytes()
+		}
+		command.Writes = append(command.Writes, write)
+	}
+	return reader.Finish()
+}
+
+// readOperationCount bounds the memory that decoding allocates.
+func readOperationCount(reader *codec.Reader) int {
+	count := reader.ReadCount()
+	if count > MaxOperationCount {
+		reader.Fail()
+		return 0
+	}
+	return count
+}

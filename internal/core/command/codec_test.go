@@ -1,0 +1,90 @@
+package command
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/topology"
+)
+
+func generateCommand(t *rapid.T) Command {
+	data := rapid.SliceOfN(rapid.Byte(), 1, 200)
+	command := Command{RequestID: data.Draw(t, "requestID")}
+	for range rapid.IntRange(0, 3).Draw(t, "conditionCount") {
+		command.Conditions = append(command.Conditions, Condition{Key: data.Draw(t, "key"), Version: base.Version(rapid.Uint64().Draw(t, "version"))})
+	}
+	for range rapid.IntRange(0, 3).Draw(t, "writeCount") {
+		write := Write{Key: data.Draw(t, "key"), Delete: rapid.Bool().Draw(t, "delete")}
+		if !write.Delete {
+			write.Value = data.Draw(t, "value")
+		}
+		command.Writes = append(command.Writes, write)
+	}
+	return command
+}
+
+func TestCommandRoundTrip(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		expected := generateCommand(t)
+		encoded := AppendCommand(nil, &expected)
+		require.Len(t, encoded, ComputeEncodedSize(&expected))
+		var decoded Command
+		require.NoError(t, DecodeCommand(encoded, &decoded))
+		require.Equal(t, expected, decoded)
+		require.Error(t, DecodeCommand(encoded[:rapid.IntRange(0, len(encoded)-1).Draw(t, "truncatedSize")], &decoded))
+		require.Error(t, DecodeCommand(append(encoded, 0), &decoded))
+	})
+}
+
+func FuzzDecodeCommand(f *testing.F) {
+	f.Add(AppendCommand(nil, &Command{RequestID: []byte("id"), Conditions: []Condition{{Key: []byte("a")}}, Writes: []Write{{Key: []byte("a")}}}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var first, second Command
+		if DecodeCommand(data, &first) == nil {
+			require.NoError(t, DecodeCommand(AppendCommand(nil, &first), &second))
+			require.Equal(t, first, second)
+		}
+	})
+}
+
+// The encoding omits the value of a delete, so only the sender can refuse it.
+func TestValidateCommandRefusesDeleteWithValue(t *testing.T) {
+	_, err := ValidateCommand(&Command{Writes: []Write{{Key: []byte("a"), Value: []byte("b"), Delete: true}}}, 1)
+	require.ErrorIs(t, err, ErrInvalid)
+}
+
+func TestValidateRequest(t *testing.T) {
+	const shardCount = 20_000
+	key, otherKey := []byte("{a}x"), []byte("{b}x")
+	shard := topology.ComputeShard(key, shardCount)
+	makeWrite := func(command Command) Request { return Request{Shard: shard, Command: AppendCommand(nil, &command)} }
+	largest := Write{Key: append(key[:3:3], make([]byte, MaxKeySize-3)...), Value: make([]byte, MaxValueSize)}
+	for name, test := range map[string]struct {
+		request  Request
+		expected error
+	}{
+		"largest write":            {makeWrite(Command{RequestID: make([]byte, MaxRequestIDSize), Writes: []Write{largest}}), nil},
+		"no write":                 {makeWrite(Command{}), ErrInvalid},
+		"empty key":                {makeWrite(Command{Writes: []Write{{}}}), ErrInvalid},
+		"long key":                 {makeWrite(Command{Writes: []Write{{Key: append(bytes.Clone(largest.Key), 0)}}}), ErrLimitExceeded},
+		"long value":               {makeWrite(Command{Writes: []Write{{Key: key, Value: make([]byte, MaxValueSize+1)}}}), ErrLimitExceeded},
+		"long request ID":          {makeWrite(Command{RequestID: make([]byte, MaxRequestIDSize+1), Writes: []Write{{Key: key}}}), ErrLimitExceeded},
+		"large request":            {makeWrite(Command{Writes: []Write{largest, largest, largest, largest}}), ErrLimitExceeded},
+		"write in other shard":     {makeWrite(Command{Writes: []Write{{Key: key}, {Key: otherKey}}}), ErrInvalid},
+		"condition in other shard": {makeWrite(Command{Conditions: []Condition{{Key: otherKey}}, Writes: []Write{{Key: key}}}), ErrInvalid},
+		"misaddressed write":       {makeWrite(Command{Writes: []Write{{Key: otherKey}}}), ErrInvalid},
+		"empty command":            {Request{Command: []byte{}}, ErrInvalid},
+		"get":                      {Request{Shard: shard, Query: Query{Kind: QueryGet, Key: key}}, nil},
+		"misaddressed get":         {Request{Shard: shard, Query: Query{Kind: QueryGet, Key: otherKey}}, ErrInvalid},
+		"scan":                     {Request{Query: Query{Kind: QueryScan, Limit: MaxPageItemCount}}, nil},
+		"scan without limit":       {Request{Query: Query{Kind: QueryScan}}, ErrInvalid},
+		"unknown shard":            {Request{Shard: shardCount, Query: Query{Kind: QueryScan, Limit: 1}}, ErrInvalid},
+		"unknown query":            {Request{}, ErrInvalid},
+	} {
+		require.ErrorIs(t, ValidateRequest(&test.request, shardCount, &Command{}), test.expected, name)
+	}
+}

@@ -1,0 +1,95 @@
+// Package command defines the operations on one shard, as clients send them and as logs store them.
+package command
+
+import "github.com/puvela/twinkv/internal/core/base"
+
+// The limits of one request, in bytes.
+const (
+	MaxKeySize       = 4 << 10
+	MaxValueSize     = 1 << 20
+	MaxRequestSize   = 4 << 20
+	MaxRequestIDSize = 256
+)
+
+// Command is an atomic update of one shard: if all Conditions hold, all Writes are applied in order.
+// A put or a delete is a Command with one Write.
+type Command struct {
+	// RequestID makes retries idempotent within the shard. Empty disables deduplication.
+	RequestID  []byte
+	Conditions []Condition
+	Writes     []Write
+}
+
+// Condition requires that Key has Version. Version zero requires that Key is absent.
+type Condition struct {
+	Key     []byte
+	Version base.Version
+}
+
+// Write sets or deletes one key.
+type Write struct {
+	Key    []byte
+	Value  []byte
+	Delete bool
+}
+
+// Status is the deterministic outcome of a committed Command.
+type Status uint8
+
+const (
+	// StatusApplied means that every Write was applied.
+	StatusApplied Status = iota + 1
+	// StatusConditionFailed means that a Condition did not hold and nothing was written.
+	StatusConditionFailed
+	// StatusRequestIDReused means that RequestID belongs to a different Command and nothing was written.
+	StatusRequestIDReused
+)
+
+// Result is what applying a Command returns.
+type Result struct {
+	Status Status
+	// Replayed is set when an earlier Command with the same RequestID produced this Result.
+	Replayed bool
+	// FailedCondition is the index of the first Condition that did not hold.
+	FailedCondition int
+	// Version is that of the written keys, or the current version of the failed Condition's key.
+	Version base.Version
+}
+
+// QueryKind selects a read operation.
+type QueryKind uint8
+
+const (
+	// QueryGet reads Key.
+	QueryGet QueryKind = iota + 1
+	// QueryScan reads the keys with the prefix Key that sort after After, in order.
+	QueryScan
+)
+
+// The limits of one page of a scan. A page ends with the item that reaches MaxPageSize bytes.
+const (
+	MaxPageItemCount = 1000
+	MaxPageSize      = 1 << 20
+)
+
+// Query is a linearizable read of one shard.
+type Query struct {
+	Kind  QueryKind
+	Key   []byte
+	After []byte
+	Limit int
+}
+
+// Item is a key with its value. The Item of a QueryGet has no Key.
+type Item struct {
+	Key     []byte
+	Value   []byte
+	Version base.Version
+}
+
+// Page is the result of a Query. A QueryGet of an absent key has no Items.
+type Page struct {
+	Items []Item
+	// HasMore is set when a scan stopped at a limit.
+	HasMore bool
+}

@@ -1,0 +1,89 @@
+package command
+
+import (
+	"strconv"
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/base"
+)
+
+// Request is one attempt of one operation, addressed to the leader of Shard.
+type Request struct {
+	Shard base.ShardID
+	// Command is a validated, encoded Command. It is nil for a read. The node retains it as the data
+	// of a log entry, so the caller must not modify it afterwards.
+	Command []byte
+	Query   Query
+	// RequireBothSites withholds the acknowledgment until a voter in each site holds the write.
+	RequireBothSites bool
+	// Timeout is capped by the cluster's MaxWriteStall, which is also the meaning of zero.
+	Timeout time.Duration
+	// Tag is returned to Responder, which is called exactly once unless the process stops.
+	Tag       uint64
+	Responder Responder
+}
+
+// Responder receives the Response to a Request.
+type Responder interface {
+	// Respond runs on the node's thread and must not block. The Response is valid only during the
+	// call; the Items of its Page may be retained.
+	Respond(tag uint64, response *Response)
+}
+
+// Code classifies a Response.
+type Code uint8
+
+const (
+	// CodeOK means that Result or Page is valid.
+	CodeOK Code = iota
+	// CodeInvalid refuses a malformed request, or one that is beyond a limit.
+	CodeInvalid
+	// CodeNotLeader refuses a request for a shard that the node does not lead. Leader may be set.
+	CodeNotLeader
+	// CodeNoMajority refuses a request because a majority of the shard's voters is unreachable.
+	CodeNoMajority
+	// CodeNotServing refuses a request because the node is not admitted, or is fenced.
+	CodeNotServing
+	// CodeOverloaded refuses a request because a queue is full.
+	CodeOverloaded
+	// CodeSecondaryUnavailable refuses RequireBothSites because no secondary voter is replicating, or any
+	// write because its shard has been blocked for MaxWriteStall.
+	CodeSecondaryUnavailable
+	// CodeTimeout means that the request reached its timeout. A Command was appended to the log.
+	CodeTimeout
+	// CodeLeadershipLost means that a Command was appended to the log and the node then stopped leading.
+	CodeLeadershipLost
+	// CodeForbidden refuses a Command from a client whose certificate lacks the write role.
+	CodeForbidden
+	// CodeCount is the number of codes.
+	CodeCount
+)
+
+var codeNames = [CodeCount]string{
+	"ok", "invalid", "not_leader", "no_majority", "not_serving", "overloaded", "secondary_unavailable", "timeout", "leadership_lost", "forbidden",
+}
+
+func (c Code) String() string {
+	if c >= CodeCount {
+		return "code_" + strconv.Itoa(int(c))
+	}
+	return codeNames[c]
+}
+
+// IsOutcomeUnknown reports whether a Command that failed with this code may still be applied. Every
+// other failure guarantees that this attempt was never appended to a log.
+func (c Code) IsOutcomeUnknown() bool { return c == CodeTimeout || c == CodeLeadershipLost }
+
+// Response answers a Request.
+type Response struct {
+	Code   Code
+	Leader base.NodeID
+	// Generation, TopologyVersion and StateID are the node's own when it responds.
+	Generation      base.Generation
+	TopologyVersion uint64
+	StateID         base.StateID
+	// BothSites is set when a voter in each site holds the Command.
+	BothSites bool
+	Result    Result
+	Page      Page
+}

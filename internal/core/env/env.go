@@ -1,0 +1,107 @@
+// Package env is the boundary between deterministic state machines and the outside world.
+//
+// A storage node and a controller are each one Machine. A Machine is single-threaded: it starts no
+// goroutine, reads no clock and opens no socket, and it never depends on map iteration order. Package
+// loop drives it in production and package sim drives it from a seed.
+package env
+
+import (
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/topology"
+)
+
+// Instant is a reading of the process's monotonic clock. Readings are positive, so zero means unset.
+type Instant time.Duration
+
+// Never is later than every clock reading.
+const Never Instant = math.MaxInt64
+
+// Add returns the instant that is duration later.
+func (i Instant) Add(duration time.Duration) Instant { return i + Instant(duration) }
+
+// Sub returns the time from earlier to i.
+func (i Instant) Sub(earlier Instant) time.Duration { return time.Duration(i - earlier) }
+
+// Lane selects one of the connections between two processes. Lanes never queue behind each other.
+type Lane uint8
+
+const (
+	// LaneControl carries heartbeats and all traffic to and between controllers.
+	LaneControl Lane = iota
+	// LaneForeground carries the Raft messages of shards.
+	LaneForeground
+	// LaneBulk carries catch-up traffic.
+	LaneBulk
+	// LaneCount is the number of lanes.
+	LaneCount
+)
+
+// Queue names a sequence of tasks that run one at a time, in submission order.
+type Queue uint8
+
+const (
+	// QueueLog writes the write-ahead log.
+	QueueLog Queue = iota
+	// QueueFlush runs slow storage maintenance.
+	QueueFlush
+	// QueueBulk reads, compresses and decompresses catch-up data.
+	QueueBulk
+	// QueueApply is the first of the apply queues; apply worker i uses QueueApply + i.
+	QueueApply
+)
+
+// Task is blocking work that a Machine delegates.
+type Task interface {
+	// Run executes concurrently with the Machine, so it must not touch the Machine's state.
+	Run()
+	// Finish executes on the Machine's thread after Run, in submission order within a Queue.
+	Finish()
+}
+
+// Environment is everything that a Machine may use. Its methods never block.
+type Environment interface {
+	// GetInstant reads the monotonic clock.
+	GetInstant() Instant
+	// GetWallTime reads the wall clock, which may jump in either direction.
+	GetWallTime() time.Time
+	// GetRandom returns the Machine's only source of randomness.
+	GetRandom() *rand.Rand
+	// SetPeer makes a process addressable, or updates its addresses.
+	SetPeer(node topology.Node)
+	// SendFrame copies frame and sends it. A frame may be lost or delayed. Frames of one lane arrive
+	// in order, except around a reconnection.
+	SendFrame(to base.NodeID, lane Lane, frame []byte)
+	// SubmitTask appends task to queue. The Machine bounds the number of its outstanding tasks.
+	SubmitTask(queue Queue, task Task)
+	// Stop ends the Machine with cause. No frame is sent after it, and no further input is delivered.
+	Stop(cause error)
+}
+
+// Machine is a deterministic state machine.
+type Machine interface {
+	// ReceiveFrame delivers one frame. The Machine may retain frame; nothing else modifies it.
+	ReceiveFrame(lane Lane, frame []byte)
+	// Advance fires expired timers and flushes batched output. The driver calls it after every group
+	// of inputs (frames, finished tasks, direct method calls), and no later than the returned instant.
+	Advance() Instant
+}
+
+// RefusalReceiver is a Machine that detects a crashed process sooner than by its silence.
+type RefusalReceiver interface {
+	// ReceiveRefusal reports that the host of a process refused or reset a new connection. It is only a hint.
+	ReceiveRefusal(from base.NodeID)
+}
+
+// SubmitFunc submits a task that consists of two functions.
+func SubmitFunc(environment Environment, queue Queue, run, finish func()) {
+	environment.SubmitTask(queue, &funcTask{run: run, finish: finish})
+}
+
+type funcTask struct{ run, finish func() }
+
+func (t *funcTask) Run()    { t.run() }
+func (t *funcTask) Finish() { t.finish() }

@@ -1,0 +1,110 @@
+// Package topology describes which nodes exist and where each shard's replicas belong.
+package topology
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/puvela/twinkv/internal/core/base"
+)
+
+// Role is the kind of a server process.
+type Role uint8
+
+// The roles.
+const (
+	RoleStorage Role = iota + 1
+	RoleController
+)
+
+// NodeState says whether a node may hold replicas.
+type NodeState uint8
+
+const (
+	// NodeActive nodes may hold replicas.
+	NodeActive NodeState = iota
+	// NodeDraining nodes are having their replicas moved to other nodes.
+	NodeDraining
+	// NodeRemoved nodes have left the cluster. Their IDs are never reused.
+	NodeRemoved
+)
+
+// Addresses are the host:port pairs of a process. A controller has only Peer and HTTP.
+type Addresses struct {
+	Peer   string
+	Stream string
+	GRPC   string
+	HTTP   string
+	// CrossSitePeer and CrossSiteStream, when set, replace Peer and Stream for servers of the other site.
+	CrossSitePeer   string
+	CrossSiteStream string
+}
+
+// Node is one server process.
+type Node struct {
+	ID   base.NodeID
+	Name string
+	Role Role
+	Site base.SiteID
+	Rack string
+	// Epoch is the disk epoch of the node's current store. Every node starts with epoch 1.
+	Epoch     base.DiskEpoch
+	State     NodeState
+	Addresses Addresses
+}
+
+// GetStore returns the node's current store.
+func (n *Node) GetStore() base.StoreID { return base.MakeStoreID(n.ID, n.Epoch) }
+
+// The slots of a Layout.
+const (
+	SlotLeader = iota
+	SlotPrimaryVoter
+	SlotSecondaryVoter
+	SlotLearner
+	SlotCount
+)
+
+// Layout is the intended placement of one shard, by slot. A zero NodeID leaves the slot empty. The
+// shard's leader changes the Raft configuration step by step until it matches.
+type Layout [SlotCount]base.NodeID
+
+// Topology is an immutable snapshot of the controller's node table and shard map.
+type Topology struct {
+	ClusterID   base.ClusterID
+	Generation  base.Generation
+	Version     uint64 // Increases with every change within a generation.
+	PrimarySite base.SiteID
+	SiteNames   [base.SiteCount]string
+	Nodes       []Node   // Sorted by ID.
+	Layouts     []Layout // Indexed by ShardID.
+}
+
+// FindNode returns the node with the given ID, or nil.
+func (t *Topology) FindNode(id base.NodeID) *Node {
+	index, found := slices.BinarySearchFunc(t.Nodes, id, func(node Node, id base.NodeID) int {
+		return cmp.Compare(node.ID, id)
+	})
+	if !found {
+		return nil
+	}
+	return &t.Nodes[index]
+}
+
+// FindTag returns the text between the first '{' of key and the next '}', if there is any.
+func FindTag(key []byte) (tag []byte, found bool) {
+	_, rest, opened := bytes.Cut(key, []byte{'{'})
+	tag, _, closed := bytes.Cut(rest, []byte{'}'})
+	return tag, opened && closed && len(tag) > 0
+}
+
+// ComputeShard returns the shard of key: the hash of its tag if it has one, otherwise of the whole key.
+func ComputeShard(key []byte, shardCount int) base.ShardID {
+	if tag, found := FindTag(key); found {
+		key = tag
+	}
+	return base.ShardID(xxhash.Sum64(key) % uint64(shardCount))
+}

@@ -1,0 +1,109 @@
+package chaos
+
+import (
+	"slices"
+	"time"
+
+	"github.com/puvela/twinkv/internal/dev/devcluster"
+)
+
+// Scenario is a script of faults with the checks of its required result.
+type Scenario struct {
+	Name    string `json:"name"`
+	Summary string `json:"summary"`
+	// Duration is how long the fault, or the series of faults, lasts.
+	Duration     time.Duration `json:"duration_ns"`
+	NeedsRoot    bool          `json:"needs_root"`
+	MinNodeCount int           `json:"min_node_count"`
+
+	configure func(*devcluster.Options)
+	run       func(*trial)
+}
+
+// FindScenario returns the scenario with the given name, or nil.
+func FindScenario(name string) *Scenario {
+	if index := slices.IndexFunc(Scenarios, func(scenario Scenario) bool { return scenario.Name == name }); index >= 0 {
+		return &Scenarios[index]
+	}
+	return nil
+}
+
+// shortenHysteresis keeps a scenario with many relapses from waiting minutes for each recovery.
+func shortenHysteresis(options *devcluster.Options) { options.Settings.RecoverAfter = time.Second }
+
+const (
+	shortFault = 5 * time.Second
+	// longFault outlasts max_write_stall, so that requests which cannot succeed fail during it.
+	longFault = 15 * time.Second
+)
+
+// Scenarios lists every scenario.
+var Scenarios = []Scenario{
+	{Name: "random", Summary: "A seeded schedule of overlapping faults, then the loss of the primary site and a promotion",
+		Duration: time.Minute, configure: shortenHysteresis, run: runRandomSchedule},
+	{Name: "startup", Summary: "Every shard accepts a write within 30 s; idle CPU is within 20% of a cluster with 200 shards",
+		Duration: 10 * time.Second, run: runStartup},
+
+	{Name: "primary-kill", Summary: "A primary node is killed", Duration: shortFault, run: maskFault(nodeFault(killProcesses).applyTo(primarySite))},
+	{Name: "primary-pause", Summary: "A primary node is paused", Duration: shortFault, run: maskFault(nodeFault(pauseProcesses).applyTo(primarySite))},
+	{Name: "primary-disk-hang", Summary: "A primary node's disk hangs", Duration: shortFault, NeedsRoot: true, run: makeDiskHang(primarySite)},
+	{Name: "secondary-kill", Summary: "A secondary node is killed", Duration: shortFault, run: maskFault(nodeFault(killProcesses).applyTo(secondarySite))},
+	{Name: "secondary-pause", Summary: "A secondary node is paused", Duration: shortFault, run: maskFault(nodeFault(pauseProcesses).applyTo(secondarySite))},
+	{Name: "secondary-disk-hang", Summary: "A secondary node's disk hangs", Duration: shortFault, NeedsRoot: true, run: makeDiskHang(secondarySite)},
+	{Name: "secondary-slow", Summary: "A secondary node answers 100 ms late", Duration: 8 * time.Second, run: runSlowSecondary},
+	{Name: "one-per-site", Summary: "One node of each site is killed; only shards without a majority fail", Duration: longFault, run: runOnePerSite},
+	{Name: "no-majority", Summary: "No shard has a majority; requests fail explicitly and memory stays bounded", Duration: 2 * longFault, run: runNoMajority},
+	{Name: "controller-kill", Summary: "The controller leader is killed", Duration: shortFault,
+		run: maskFault(func(t *trial) func() { return killProcesses(t, t.findControllerLeader()) })},
+	{Name: "controllers-down", Summary: "All controllers are killed while the link is healthy", Duration: longFault,
+		run: maskFault(func(t *trial) func() {
+			return killProcesses(t, t.listNodes(devcluster.TargetAll, devcluster.RoleController)...)
+		})},
+	{Name: "cluster-kill", Summary: "Every process is killed at once", Duration: time.Second,
+		run: surviveFault(func(t *trial) func() { return killProcesses(t, devcluster.TargetAll) })},
+	{Name: "rolling-restart", Summary: "Every process is restarted gracefully, one at a time", run: runRollingRestart},
+	{Name: "node-loss", Summary: "A node of each site never returns; its replicas are rebuilt elsewhere", MinNodeCount: 6, run: runNodeLoss,
+		configure: func(options *devcluster.Options) { options.Settings.RepairAfter = shortFault }},
+
+	{Name: "link-cut", Summary: "The link is cut and healed: states 1, 2, 3 and 4, with no failed write", Duration: 3 * time.Second, run: runLinkCut},
+	{Name: "state-propagation", Summary: "Every node persists each new state within 100 ms", Duration: 3 * time.Second, run: runStatePropagation},
+	{Name: "flap-short", Summary: "The link is down for 3 s every minute", Duration: 10 * time.Minute, run: runShortFlap},
+	{Name: "flap-recovery", Summary: "The link is down for 3 s before and during sync-recover", run: runFlapDuringRecovery},
+	{Name: "flap-long", Summary: "The link is down for 8 s every minute", Duration: 15 * time.Minute, run: runLongFlap},
+	{Name: "gray-link", Summary: "The link's round trip has a p99 of 40 ms", Duration: longFault, run: runGrayLink},
+	{Name: "cut-from-primary", Summary: "The link discards what the primary site sends", Duration: longFault, run: surviveFault(makeOneWayCut(primarySite))},
+	{Name: "cut-from-secondary", Summary: "The link discards what the secondary site sends", Duration: longFault, run: surviveFault(makeOneWayCut(secondarySite))},
+	{Name: "partial-cut", Summary: "The link is cut for a quarter of each site's nodes", Duration: longFault, run: surviveFault(cutSomeNodes)},
+	{Name: "bandwidth-collapse", Summary: "The link's bandwidth falls to 1%", Duration: longFault, run: surviveFault(collapseBandwidth)},
+	{Name: "cut-controller-kill", Summary: "The link is cut five times, and the controller leader dies at a different moment of each switch",
+		configure: shortenHysteresis, run: runControllerKillDuringSwitch},
+
+	{Name: "empty-disk", Summary: "A node of each site returns with an empty disk", run: makeRebuild(wipeProcesses)},
+	{Name: "old-disk", Summary: "A node of each site returns with an old copy of its disk", run: makeRebuild(restoreOldDisk)},
+	{Name: "flipped-bits", Summary: "A node of each site returns with flipped bits in its files", run: makeRebuild(flipBits)},
+	{Name: "disk-full", Summary: "A primary node's disk fills", Duration: longFault, NeedsRoot: true, run: makeDiskFailure((*volume).fillSpace)},
+	{Name: "disk-error", Summary: "A primary node's writes and syncs fail with EIO", Duration: longFault, NeedsRoot: true, run: makeDiskFailure((*volume).failWrites)},
+	{Name: "power-loss", Summary: "The primary site, and then both sites, lose all unsynced data", Duration: time.Second, NeedsRoot: true,
+		configure: shortenHysteresis, run: runPowerLoss},
+
+	{Name: "overload", Summary: "Three times the peak load", Duration: 10 * time.Second, run: runOverload},
+	{Name: "reconnect", Summary: "2,000 connections close and open again at once, three times", Duration: 3 * time.Second, run: runReconnect},
+
+	{Name: "promote-sync", Summary: "The primary site is destroyed at the first instant of sync after a recovery: no data loss",
+		configure: shortenHysteresis, run: runPromotionInSync},
+	{Name: "promote-async", Summary: "The primary site is destroyed in async: the report names every missing write's state ID",
+		Duration: 3 * time.Second, run: runPromotionInAsync},
+	{Name: "promote-rejoin", Summary: "The primary site is destroyed in sync: no data loss, and an empty site rejoins and reaches sync",
+		configure: shortenHysteresis, run: runPromotionAndRejoin},
+	{Name: "promote-reconcile", Summary: "After a promotion in async, the old disks give every missing write, and the old primary acknowledges nothing",
+		Duration: 3 * time.Second, configure: shortenHysteresis, run: runReconciliation},
+	{Name: "promote-recover", Summary: "The primary site is destroyed in sync-recover", configure: shortenHysteresis, run: runPromotionInRecovery},
+	{Name: "promote-relapse", Summary: "The link fails again in sync-recover, and then the primary site is destroyed",
+		configure: shortenHysteresis, run: runPromotionAfterRelapse},
+	{Name: "promote-missing-node", Summary: "A secondary node dies, and then the primary site is destroyed", MinNodeCount: 6, run: runPromotionWithMissingNode},
+	{Name: "promote-interrupted", Summary: "The commands and secondary nodes are killed during the promotion; a rerun still proves no data loss",
+		run: runInterruptedPromotion},
+	{Name: "secondary-loss", Summary: "The secondary site is destroyed: no write fails, and an empty site reaches sync",
+		Duration: 8 * time.Second, configure: shortenHysteresis, run: runSecondaryLoss},
+	{Name: "switchover", Summary: "The sites exchange their roles and back, in sync, with a stall of at most 2 s", run: runSwitchover},
+}

@@ -1,0 +1,273 @@
+package devcluster
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+
+	"github.com/puvela/twinkv/internal/core/topology"
+)
+
+// Role is the kind of a process.
+type Role string
+
+// The roles.
+const (
+	RoleStorage    Role = "storage"
+	RoleController Role = "controller"
+	RoleLink       Role = "link"
+)
+
+// State says whether a process runs.
+type State string
+
+// The states.
+const (
+	StateRunning State = "running"
+	StatePaused  State = "paused"
+	StateStopped State = "stopped"
+)
+
+// ErrUnknownTarget means that a target names no process.
+var ErrUnknownTarget = errors.New("unknown target")
+
+// Process describes one process of the cluster.
+type Process struct {
+	Name string `json:"name"`
+	// Site is empty for the link emulator.
+	Site  string `json:"site"`
+	Role  Role   `json:"role"`
+	State State  `json:"state"`
+	// PID is zero if the process is stopped.
+	PID           int    `json:"pid"`
+	HTTPAddress   string `json:"http_address"`
+	GRPCAddress   string `json:"grpc_address"`
+	PeerAddress   string `json:"peer_address"`
+	DataDirectory string `json:"data_directory"`
+	LogPath       string `json:"log_path"`
+	// CPUSeconds is the user and system time since the process last started.
+	CPUSeconds float64 `json:"cpu_seconds"`
+	RSSBytes   int64   `json:"rss_bytes"`
+}
+
+// selectProcesses returns the static description of the targets: names of processes or sites, or TargetAll.
+func (c *Cluster) selectProcesses(targets []string) ([]Process, error) {
+	cluster, err := c.LoadConfig()
+	if err != nil {
+		return nil, err
+	}
+	var processes []Process
+	for _, node := range cluster.Nodes {
+		role := RoleStorage
+		if node.Role == topology.RoleController {
+			role = RoleController
+		}
+		processes = append(processes, Process{
+			Name: node.Name, Site: cluster.SiteNames[node.Site], Role: role, DataDirectory: node.DataDirectory,
+			HTTPAddress: node.Addresses.HTTP, GRPCAddress: node.Addresses.GRPC, PeerAddress: node.Addresses.Peer,
+		})
+	}
+	processes = append(processes, Process{Name: LinkName, Role: RoleLink, HTTPAddress: c.manifest.LinkControlAddress, PeerAddress: c.manifest.Link.Address})
+	for _, target := range targets {
+		if !slices.ContainsFunc(processes, func(process Process) bool { return process.matchTarget(target) }) {
+			return nil, fmt.Errorf("%w %q: expected %s, %s, %s or a name from `twinkv dev list`", ErrUnknownTarget, target, SiteEast, SiteWest, TargetAll)
+		}
+	}
+	return slices.DeleteFunc(processes, func(process Process) bool { return !slices.ContainsFunc(targets, process.matchTarget) }), nil
+}
+
+func (p *Process) matchTarget(target string) bool {
+	return target == p.Name || p.Role != RoleLink && (target == p.Site || target == TargetAll)
+}
+
+// ListProcesses returns the state and resource use of the targets, or of every process if there are none.
+func (c *Cluster) ListProcesses(targets ...string) ([]Process, error) {
+	if len(targets) == 0 {
+		targets = []string{TargetAll, LinkName}
+	}
+	processes, err := c.selectProcesses(targets)
+	if err != nil {
+		return nil, err
+	}
+	for i := range processes {
+		process := &processes[i]
+		process.State, process.LogPath = StateStopped, c.GetLogPath(process.Name)
+		handle, err := openProcess(c.getIdentityPath(process.Name))
+		if err != nil {
+			return nil, err
+		}
+		if handle == nil {
+			continue
+		}
+		handle.release()
+		process.State, process.PID = StateRunning, handle.stat.PID
+		if isPaused(handle.stat) {
+			process.State = StatePaused
+		}
+		process.CPUSeconds, process.RSSBytes = handle.stat.CPUTime(), int64(handle.stat.ResidentMemory())
+	}
+	return processes, nil
+}
+
+func isPaused(stat procfs.ProcStat) bool { return stat.State == "T" }
+
+// StartProcesses starts the targets that are stopped, and waits until they listen.
+func (c *Cluster) StartProcesses(ctx context.Context, targets ...string) error {
+	if len(targets) == 0 {
+		return nil
+	}
+	var started []Process
+	err := c.runLocked(func() error {
+		processes, err := c.ListProcesses(targets...)
+		if err != nil {
+			return err
+		}
+		started = slices.DeleteFunc(processes, func(process Process) bool { return process.State != StateStopped })
+		for _, process := range started {
+			if err := c.spawnServer(process); err != nil {
+				return fmt.Errorf("start %s: %w", process.Name, err)
+			}
+		}
+		return nil
+	})
+	for _, process := range started {
+		if err == nil {
+			err = c.waitUntilListening(ctx, process)
+		}
+	}
+	return err
+}
+
+func (c *Cluster) spawnServer(process Process) error {
+	log, err := os.OpenFile(process.LogPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	arguments, maxProcs := []string{"node", "--config", c.GetClusterConfigPath(), "--name", process.Name}, c.manifest.MaxProcs
+	switch process.Role {
+	case RoleController:
+		arguments[0], maxProcs = "controller", 2
+	case RoleLink:
+		arguments, maxProcs = []string{"dev", "link", "serve", "--dir", c.directory}, c.manifest.Link.LoopCount+2
+	}
+	command := exec.Command(c.manifest.BinaryPath, arguments...)
+	command.Dir, command.Stdout, command.Stderr = c.directory, log, log
+	command.Env = slices.Concat(os.Environ(), []string{fmt.Sprint("GOMAXPROCS=", maxProcs)}, c.manifest.Environment)
+	// A session of its own keeps the terminal's signals away. The link process outlives the owner, to
+	// stop the processes that others have started.
+	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	var owner processIdentity
+	if readJSON(c.getOwnerPath(), &owner) == nil && owner.PID == os.Getpid() && process.Role != RoleLink {
+		command.SysProcAttr.Pdeathsig = unix.SIGKILL
+	}
+	return spawnProcess(command, c.getIdentityPath(process.Name))
+}
+
+func (c *Cluster) waitUntilListening(ctx context.Context, process Process) error {
+	// A storage node opens its gRPC port only after it has recovered its disk.
+	address := cmp.Or(process.GRPCAddress, process.PeerAddress)
+	if process.Role == RoleLink {
+		address = process.HTTPAddress
+	}
+	err := pollUntil(ctx, 10*time.Millisecond, func() (bool, error) {
+		if conn, err := net.DialTimeout("tcp", address, time.Second); err == nil {
+			return true, conn.Close()
+		}
+		handle, err := openProcess(c.getIdentityPath(process.Name))
+		if handle == nil {
+			return false, errors.Join(err, c.describeExit(process.Name))
+		}
+		handle.release()
+		return false, nil
+	})
+	if err != nil {
+		return fmt.Errorf("wait until %s listens on %s: %w", process.Name, address, err)
+	}
+	return nil
+}
+
+func (c *Cluster) describeExit(name string) error {
+	return fmt.Errorf("%s has exited; %s ends with:\n%s", name, c.GetLogPath(name), c.ReadLogTail(name, 20))
+}
+
+// signalProcesses sends signals to the running targets at nearly the same instant, then calls wait for each.
+func (c *Cluster) signalProcesses(targets []string, wait func(*processHandle) error, signals ...unix.Signal) error {
+	processes, err := c.selectProcesses(targets)
+	if err != nil {
+		return err
+	}
+	var handles []*processHandle
+	for _, process := range processes {
+		handle, openErr := openProcess(c.getIdentityPath(process.Name))
+		if err = errors.Join(err, openErr); handle != nil {
+			defer handle.release()
+			// The link process calls this when its owner exits, and then exits by itself.
+			if handle.stat.PID != os.Getpid() {
+				handles = append(handles, handle)
+			}
+		}
+	}
+	for _, signal := range signals {
+		for _, handle := range handles {
+			err = errors.Join(err, handle.sendSignal(signal))
+		}
+	}
+	for _, handle := range handles {
+		err = errors.Join(err, wait(handle))
+	}
+	return err
+}
+
+func (c *Cluster) killLocked(ctx context.Context, targets []string) error {
+	return c.signalProcesses(targets, func(handle *processHandle) error { return handle.waitForExit(ctx) }, unix.SIGKILL)
+}
+
+// KillProcesses sends SIGKILL to the targets and waits until they are gone.
+func (c *Cluster) KillProcesses(ctx context.Context, targets ...string) error {
+	return c.runLocked(func() error { return c.killLocked(ctx, targets) })
+}
+
+// TerminateProcesses shuts the targets down gracefully and waits until they are gone.
+func (c *Cluster) TerminateProcesses(ctx context.Context, targets ...string) error {
+	return c.signalProcesses(targets, func(handle *processHandle) error { return handle.waitForExit(ctx) }, unix.SIGTERM, unix.SIGCONT)
+}
+
+// PauseProcesses sends SIGSTOP to the targets and waits until they have stopped.
+func (c *Cluster) PauseProcesses(ctx context.Context, targets ...string) error {
+	return c.signalProcesses(targets, func(handle *processHandle) error {
+		return pollUntil(ctx, time.Millisecond, func() (bool, error) {
+			_, stat, _ := identifyProcess(handle.stat.PID)
+			return isPaused(stat) || handle.pollExit(0), nil
+		})
+	}, unix.SIGSTOP)
+}
+
+// ResumeProcesses sends SIGCONT to the targets.
+func (c *Cluster) ResumeProcesses(_ context.Context, targets ...string) error {
+	return c.signalProcesses(targets, func(*processHandle) error { return nil }, unix.SIGCONT)
+}
+
+// WipeProcesses kills the targets and deletes their data directories.
+func (c *Cluster) WipeProcesses(ctx context.Context, targets ...string) error {
+	return c.runLocked(func() error {
+		if err := c.killLocked(ctx, targets); err != nil {
+			return err
+		}
+		processes, err := c.selectProcesses(targets)
+		for _, process := range processes {
+			err = errors.Join(err, os.RemoveAll(process.DataDirectory))
+		}
+		return err
+	})
+}

@@ -1,0 +1,86 @@
+// Package devtest gives end-to-end tests the twinkv binary and a running local cluster.
+package devtest
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os/exec"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/puvela/twinkv/internal/dev/devcluster"
+)
+
+const startTimeout = 2 * time.Minute
+
+// buildBinary leaves the executable in the Go build cache, where the tests of all packages share it.
+var buildBinary = sync.OnceValues(func() (string, error) {
+	output, err := exec.Command("go", "tool", "-n", "twinkv").Output()
+	if exitError, hasExited := errors.AsType[*exec.ExitError](err); hasExited {
+		err = fmt.Errorf("%w: %s", err, exitError.Stderr)
+	}
+	return strings.TrimSpace(string(output)), err
+})
+
+// GetBinaryPath builds the twinkv executable, once per test process.
+func GetBinaryPath(tb testing.TB) string {
+	tb.Helper()
+	path, err := buildBinary()
+	require.NoError(tb, err, "build twinkv")
+	return path
+}
+
+// StartCluster starts a cluster that stops with the test, and logs the end of each process's output
+// if the test fails. It defaults to 4 storage nodes and 64 shards, and skips the test under -short.
+func StartCluster(tb testing.TB, options devcluster.Options) *devcluster.Cluster {
+	tb.Helper()
+	if testing.Short() {
+		tb.Skip("-short excludes tests that start a cluster")
+	}
+	options.BinaryPath = cmp.Or(options.BinaryPath, GetBinaryPath(tb))
+	options.NodeCount = cmp.Or(options.NodeCount, 4)
+	options.ShardCount = cmp.Or(options.ShardCount, 64)
+	ctx, cancel := context.WithTimeout(tb.Context(), startTimeout)
+	defer cancel()
+	cluster, err := devcluster.Start(ctx, options)
+	require.NoError(tb, err)
+	tb.Cleanup(func() {
+		if tb.Failed() {
+			processes, _ := cluster.ListProcesses()
+			for _, process := range processes {
+				tb.Logf("%s is %s; its log ends with:\n%s", process.Name, process.State, cluster.ReadLogTail(process.Name, 25))
+			}
+		}
+		require.NoError(tb, cluster.Stop())
+	})
+	return cluster
+}
+
+// Result is the outcome of one command.
+type Result struct {
+	Stdout, Stderr string
+	ExitCode       int
+}
+
+// RunCommand runs twinkv with arguments. If cluster is not nil, TWINKV_CONFIG names its client file.
+func RunCommand(tb testing.TB, cluster *devcluster.Cluster, arguments ...string) Result {
+	tb.Helper()
+	command := exec.CommandContext(tb.Context(), GetBinaryPath(tb), arguments...)
+	if cluster != nil {
+		command.Env = append(command.Environ(), "TWINKV_CONFIG="+cluster.GetClientConfigPath())
+	}
+	var stdout, stderr bytes.Buffer
+	command.Stdout, command.Stderr = &stdout, &stderr
+	err := command.Run()
+	if _, hasExited := errors.AsType[*exec.ExitError](err); !hasExited {
+		require.NoError(tb, err)
+	}
+	return Result{Stdout: stdout.String(), Stderr: stderr.String(), ExitCode: command.ProcessState.ExitCode()}
+}

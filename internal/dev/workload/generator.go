@@ -1,0 +1,164 @@
+package workload
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+
+	"github.com/puvela/twinkv/client"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/dev/history"
+)
+
+// keySpace is the state that the generators of one run share.
+type keySpace struct {
+	spec       *Spec
+	dataset    history.Dataset
+	shardCount int
+	shardKeys  []history.KeyID // Indexed by shard; nil unless an operation has KeysShards.
+	// accountVersions holds the version that each account was last seen with; nil without KindCompareAndSwap.
+	accountVersions []atomic.Uint64
+
+	paymentCount, deletedPaymentCount, shardOperationCount atomic.Uint64
+}
+
+func newKeySpace(spec *Spec, shardCount int) *keySpace {
+	space := &keySpace{
+		spec: spec, shardCount: shardCount,
+		dataset: history.Dataset{RunID: rand.Uint64() >> 18, ValueSize: spec.ValueSize, Compressible: spec.Compressible},
+	}
+	if slices.ContainsFunc(spec.Operations, func(o Operation) bool { return o.Kind == KindCompareAndSwap }) {
+		space.accountVersions = make([]atomic.Uint64, spec.AccountCount)
+	}
+	if slices.ContainsFunc(spec.Operations, func(o Operation) bool { return o.Keys == KeysShards }) {
+		space.shardKeys = findShardKeys(&space.dataset, shardCount)
+	}
+	return space
+}
+
+func findShardKeys(dataset *history.Dataset, shardCount int) []history.KeyID {
+	keys := make([]history.KeyID, shardCount)
+	var name []byte
+	for serial, foundCount := uint64(0), 0; foundCount < shardCount; serial++ {
+		key := history.MakeKeyID(history.ClassShard, 0, serial)
+		name = dataset.AppendKey(name[:0], key)
+		if shard := topology.ComputeShard(name, shardCount); keys[shard] == 0 {
+			keys[shard] = key
+			foundCount++
+		}
+	}
+	return keys
+}
+
+// rememberVersion gives later compare-and-swap operations the version that record saw.
+func (s *keySpace) rememberVersion(record *history.Record) {
+	if s.accountVersions != nil && record.Key.GetClass() == history.ClassAccount && record.Outcome <= history.OutcomeConditionFailed {
+		version := record.Version
+		if record.Kind == history.KindDelete {
+			version = 0
+		}
+		s.accountVersions[record.Key.GetAccount()].Store(uint64(version))
+	}
+}
+
+// generator chooses operations and builds their requests. One goroutine owns it.
+type generator struct {
+	*keySpace
+	random      *rand.Rand
+	zipf        *rand.Zipf // nil for uniform accounts.
+	totalWeight int
+
+	// The request under construction. The client copies it, so the buffers are reused.
+	transaction client.Transaction
+	buffer      []byte
+}
+
+func newGenerator(space *keySpace, random *rand.Rand) *generator {
+	g := &generator{keySpace: space, random: random}
+	g.zipf = rand.NewZipf(random, space.spec.ZipfExponent, 1, uint64(space.spec.AccountCount-1))
+	g.transaction.RequireBothSites = space.spec.RequireBothSites
+	for _, operation := range space.spec.Operations {
+		g.totalWeight += int(operation.Weight)
+	}
+	return g
+}
+
+// chooseOperation returns an index into the operations of the Spec.
+func (g *generator) chooseOperation() (index int) {
+	for draw := g.random.IntN(g.totalWeight); draw >= int(g.spec.Operations[index].Weight); index++ {
+		draw -= int(g.spec.Operations[index].Weight)
+	}
+	return index
+}
+
+func (g *generator) chooseKey(operation *Operation) history.KeyID {
+	switch {
+	case operation.Keys == KeysAccounts && g.zipf != nil:
+		return history.MakeKeyID(history.ClassAccount, g.zipf.Uint64(), 0)
+	case operation.Keys == KeysAccounts:
+		return history.MakeKeyID(history.ClassAccount, g.random.Uint64N(uint64(g.spec.AccountCount)), 0)
+	case operation.Keys == KeysHot:
+		return history.MakeKeyID(history.ClassHot, 0, 0)
+	case operation.Keys == KeysShards:
+		return g.shardKeys[(g.shardOperationCount.Add(1)-1)%uint64(g.shardCount)]
+	case operation.Kind == KindGet:
+		return g.makePaymentKey(1 + g.random.Uint64N(max(1, g.paymentCount.Load())))
+	case operation.Kind == KindDelete:
+		return g.makePaymentKey(g.deletedPaymentCount.Add(1))
+	default:
+		return g.makePaymentKey(g.paymentCount.Add(1))
+	}
+}
+
+// makePaymentKey returns the key of the payment with an ordinal, which starts at 1.
+func (g *generator) makePaymentKey(ordinal uint64) history.KeyID {
+	if limit := uint64(g.spec.MaxPaymentID); limit != 0 {
+		ordinal = (ordinal-1)%limit + 1
+	}
+	return history.MakeKeyID(history.ClassPayment, 0, ordinal)
+}
+
+// appendRecords appends one record per key of a new operation. Only the last can have a condition.
+func (g *generator) appendRecords(records []history.Record, operation *Operation, write history.WriteID) []history.Record {
+	record := history.Record{Key: g.chooseKey(operation), Kind: history.KindPut, Write: write}
+	switch operation.Kind {
+	case KindGet:
+		record.Kind, record.Write = history.KindGet, 0
+	case KindDelete:
+		record.Kind = history.KindDelete
+	case KindPutIfAbsent:
+		record.Conditional = true
+	case KindCompareAndSwap:
+		record.Conditional, record.Expected = true, base.Version(g.accountVersions[record.Key.GetAccount()].Load())
+	case KindTransaction:
+		account := record.Key.GetAccount()
+		for _, class := range [...]history.KeyClass{history.ClassDebit, history.ClassCredit} {
+			record.Key = history.MakeKeyID(class, account, 0)
+			records = append(records, record)
+		}
+		record.Key, record.Conditional = history.MakeKeyID(history.ClassOutbox, account, uint64(write)), true
+	}
+	return append(records, record)
+}
+
+// buildTransaction returns the request for the records of a write. It is valid until the next call.
+func (g *generator) buildTransaction(records []history.Record) *client.Transaction {
+	transaction := &g.transaction
+	g.buffer, transaction.Writes, transaction.Conditions = g.buffer[:0], transaction.Writes[:0], transaction.Conditions[:0]
+	for index := range records {
+		record, keyStart := &records[index], len(g.buffer)
+		g.buffer = g.dataset.AppendKey(g.buffer, record.Key)
+		valueStart := len(g.buffer)
+		write := client.Write{Key: g.buffer[keyStart:], Delete: record.Kind == history.KindDelete}
+		if !write.Delete {
+			g.buffer = g.dataset.AppendValue(g.buffer, record.Key, record.Write)
+			write.Value = g.buffer[valueStart:]
+		}
+		transaction.Writes = append(transaction.Writes, write)
+		if record.Conditional {
+			transaction.Conditions = append(transaction.Conditions, client.Condition{Key: write.Key, Version: uint64(record.Expected)})
+		}
+	}
+	return transaction
+}

@@ -1,0 +1,125 @@
+package workload
+
+import (
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/puvela/twinkv/client"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/dev/history"
+)
+
+// Client is the part of client.Client that generates load.
+type Client interface {
+	SubmitGet(key []byte, timeout time.Duration, done func(client.Item, error))
+	SubmitTransaction(transaction *client.Transaction, timeout time.Duration, done func(client.WriteResult, error))
+	GetShardCount() int
+	GetGeneration() uint32
+}
+
+// request is one operation in flight. It is pooled with its callbacks, so an operation allocates nothing.
+type request struct {
+	run            *Run
+	client         Client
+	operationIndex int
+	shard          base.ShardID
+	scheduled      time.Duration
+	records        []history.Record
+	failure        error
+	onGet          func(client.Item, error)
+	onWrite        func(client.WriteResult, error)
+}
+
+var requestPool sync.Pool
+
+func acquireRequest() *request {
+	pooled, found := requestPool.Get().(*request)
+	if !found {
+		pooled = &request{}
+		pooled.onGet, pooled.onWrite = pooled.finishGet, pooled.finishWrite
+	}
+	return pooled
+}
+
+// submitOperation sends the operation with the given sequence number, which was due at scheduled.
+func (r *Run) submitOperation(g *generator, sequence uint64, scheduled time.Duration) {
+	next := acquireRequest()
+	next.run, next.scheduled, next.operationIndex = r, scheduled, g.chooseOperation()
+	next.client = r.clients[sequence%uint64(len(r.clients))]
+	next.records = g.appendRecords(next.records[:0], &g.spec.Operations[next.operationIndex], history.WriteID(sequence+1))
+	r.inFlight.Add(1)
+	if first := &next.records[0]; first.Kind == history.KindGet {
+		g.buffer = g.dataset.AppendKey(g.buffer[:0], first.Key)
+		first.Call = r.GetElapsed()
+		next.client.SubmitGet(g.buffer, r.options.Timeout, next.onGet)
+	} else {
+		transaction := g.buildTransaction(next.records)
+		next.shard = topology.ComputeShard(transaction.Writes[0].Key, g.shardCount)
+		first.Call = r.GetElapsed()
+		next.client.SubmitTransaction(transaction, r.options.Timeout, next.onWrite)
+	}
+}
+
+// fillGetResult completes the record of a get, and returns err unless it only means that the key is absent.
+func fillGetResult(record *history.Record, dataset *history.Dataset, item client.Item, err error) error {
+	switch {
+	case err == nil:
+		record.Version, record.Write = base.Version(item.Version), dataset.IdentifyValue(record.Key, item.Value)
+	case client.GetCode(err) != client.CodeNotFound:
+		record.Outcome = history.OutcomeNotApplied
+		return err
+	}
+	return nil
+}
+
+func (q *request) finishGet(item client.Item, err error) {
+	q.finishRequest(fillGetResult(&q.records[0], &q.run.space.dataset, item, err))
+}
+
+func (q *request) finishWrite(result client.WriteResult, err error) {
+	for index := range q.records {
+		switch record := &q.records[index]; {
+		case err == nil:
+			record.Version, record.StateID, record.BothSites = base.Version(result.Version), base.StateID(result.StateID), result.BothSites
+		case client.IsOutcomeUnknown(err):
+			record.Outcome = history.OutcomeUnknown
+		default:
+			record.Outcome = history.OutcomeNotApplied
+		}
+	}
+	if failure, found := errors.AsType[*client.Error](err); found && failure.Code == client.CodeConditionFailed {
+		conditional := &q.records[len(q.records)-1]
+		conditional.Outcome, conditional.Version, err = history.OutcomeConditionFailed, base.Version(failure.CurrentVersion), nil
+		conditional.BothSites = failure.Outcome == client.OutcomeNotApplied
+	}
+	q.finishRequest(err)
+}
+
+// finishRequest queues the operation for the recorder. A failed condition and an absent key are answers, not failures.
+func (q *request) finishRequest(failure error) {
+	run := q.run
+	call, now, generation := q.records[0].Call, run.GetElapsed(), base.Generation(q.client.GetGeneration())
+	for index := range q.records {
+		record := &q.records[index]
+		record.Call, record.Return, record.Generation = call, now, generation
+		run.space.rememberVersion(record)
+	}
+	q.failure = failure
+	run.finished <- q
+	if run.window != nil {
+		<-run.window
+	}
+	run.inFlight.Done()
+}
+
+// recordFinishedRequests passes the queued operations to the recorder.
+func (r *Run) recordFinishedRequests() {
+	for range len(r.finished) {
+		finished := <-r.finished
+		r.recorder.recordRequest(finished)
+		finished.run, finished.client, finished.failure = nil, nil, nil
+		requestPool.Put(finished)
+	}
+}

@@ -1,0 +1,263 @@
+package workload
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/puvela/twinkv/client"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/dev/history"
+)
+
+const testShardCount = 64
+
+// memoryClient is a correct store. intercept, if set, replaces the handling of a write.
+type memoryClient struct {
+	mutex     sync.Mutex
+	items     map[string]client.Item
+	version   uint64
+	intercept func(transaction *client.Transaction) (client.WriteResult, error)
+}
+
+func newMemoryClient() *memoryClient { return &memoryClient{items: map[string]client.Item{}} }
+
+func (m *memoryClient) GetShardCount() int    { return testShardCount }
+func (m *memoryClient) GetGeneration() uint32 { return 1 }
+
+func (m *memoryClient) SubmitGet(key []byte, _ time.Duration, done func(client.Item, error)) {
+	m.mutex.Lock()
+	item, found := m.items[string(key)]
+	m.mutex.Unlock()
+	if found {
+		go done(item, nil)
+	} else {
+		done(item, &client.Error{Code: client.CodeNotFound})
+	}
+}
+
+func (m *memoryClient) SubmitTransaction(transaction *client.Transaction, _ time.Duration, done func(client.WriteResult, error)) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.version++
+	handle := m.applyTransaction
+	if m.intercept != nil {
+		handle = m.intercept
+	}
+	result, err := handle(transaction)
+	go done(result, err)
+}
+
+func (m *memoryClient) applyTransaction(transaction *client.Transaction) (client.WriteResult, error) {
+	for _, condition := range transaction.Conditions {
+		if current := m.items[string(condition.Key)].Version; current != condition.Version {
+			return client.WriteResult{}, &client.Error{Code: client.CodeConditionFailed, CurrentVersion: current}
+		}
+	}
+	for _, write := range transaction.Writes {
+		if m.items[string(write.Key)] = (client.Item{Value: bytes.Clone(write.Value), Version: m.version}); write.Delete {
+			delete(m.items, string(write.Key))
+		}
+	}
+	return client.WriteResult{StateID: 1, BothSites: true, Version: m.version}, nil
+}
+
+// runWorkload runs 6,400 operations of a built-in workload, unless it has its own limit.
+func runWorkload(t *testing.T, store Client, name string, rate int) (*Report, *history.History) {
+	spec, err := LoadSpec(name)
+	require.NoError(t, err)
+	if spec.OperationsPerShard == 0 {
+		spec.OperationsPerShard = 100
+	}
+	run, err := Start(t.Context(), []Client{store}, Options{Spec: spec, Rate: rate, Concurrency: 64})
+	require.NoError(t, err)
+	return run.Wait()
+}
+
+func TestBuiltinWorkloadsPassOnCorrectStore(t *testing.T) {
+	for index, name := range ListBuiltinNames() {
+		t.Run(name, func(t *testing.T) {
+			store := newMemoryClient()
+			report, recorded := runWorkload(t, store, name, index%2*250_000)
+			expectedCount := 100 * testShardCount
+			if name == "every-shard" {
+				expectedCount = testShardCount
+			}
+			require.Equal(t, expectedCount, report.WriteCount+report.ReadCount+report.ConditionFailedCount)
+			require.Equal(t, testShardCount, report.WrittenShardCount)
+			require.Equal(t, 1.0, report.SyncFraction)
+			require.Zero(t, report.ErrorCount)
+			verification := Verify(t.Context(), store, recorded, VerifyOptions{})
+			require.NoError(t, verification.GetError())
+			require.GreaterOrEqual(t, verification.ReadBackCount, len(store.items))
+		})
+	}
+}
+
+func TestVerifyJudgesFaultyStores(t *testing.T) {
+	unknown := &client.Error{Code: client.CodeTimeout, Outcome: client.OutcomeUnknown}
+	refused := &client.Error{Code: client.CodeOverloaded, Outcome: client.OutcomeNotApplied}
+	for name, test := range map[string]struct {
+		edit      func(*client.Transaction)
+		failure   error
+		isCorrect bool
+	}{
+		"response lost":         {failure: unknown, isCorrect: true},
+		"request lost":          {edit: func(x *client.Transaction) { x.Writes = nil }, failure: unknown, isCorrect: true},
+		"refused":               {edit: func(x *client.Transaction) { x.Writes = nil }, failure: refused, isCorrect: true},
+		"refused but applied":   {failure: refused},
+		"acknowledged and lost": {edit: func(x *client.Transaction) { x.Writes = nil }},
+		"condition ignored":     {edit: func(x *client.Transaction) { x.Conditions = nil }},
+		"partial transaction":   {edit: func(x *client.Transaction) { x.Writes = x.Writes[len(x.Writes)-1:] }, failure: unknown},
+		"corrupt value": {edit: func(x *client.Transaction) {
+			if !x.Writes[0].Delete {
+				x.Writes[0].Value[600] ^= 1
+			}
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			store := newMemoryClient()
+			store.intercept = func(transaction *client.Transaction) (client.WriteResult, error) {
+				if store.version%5 != 0 {
+					return store.applyTransaction(transaction)
+				}
+				edited := *transaction
+				if test.edit != nil {
+					test.edit(&edited)
+				}
+				result, err := store.applyTransaction(&edited)
+				if test.failure != nil {
+					err = test.failure
+				}
+				return result, err
+			}
+			report, recorded := runWorkload(t, store, "mixed", 0)
+			require.Equal(t, test.failure != nil, report.ErrorCount > 0)
+			verification := Verify(t.Context(), store, recorded, VerifyOptions{})
+			require.Equal(t, test.isCorrect, verification.WrongAnswerCount == 0, verification.GetError())
+		})
+	}
+}
+
+func TestVerifyListsMissingWrites(t *testing.T) {
+	store := newMemoryClient()
+	_, recorded := runWorkload(t, store, "unique-records", 0)
+	key := string(recorded.Dataset.AppendKey(nil, history.MakeKeyID(history.ClassPayment, 0, 17)))
+	expected := history.MissingWrite{Key: key, Version: base.Version(store.items[key].Version), StateID: 1, BothSites: true}
+	delete(store.items, key)
+	verification := Verify(t.Context(), store, recorded, VerifyOptions{})
+	require.Equal(t, []history.MissingWrite{expected}, verification.MissingWrites)
+	require.ErrorContains(t, verification.GetError(), key)
+	require.NoError(t, Verify(t.Context(), nil, recorded, VerifyOptions{}).GetError())
+
+	canceled, cancel := context.WithCancel(t.Context())
+	cancel()
+	require.ErrorContains(t, Verify(canceled, store, recorded, VerifyOptions{}).GetError(), "unread_key_count=6400")
+}
+
+// A client that blocks the generator must not hide the delay of the operations that were due meanwhile.
+// overloadedClient refuses the first refusalCount gets.
+type overloadedClient struct {
+	*memoryClient
+	refusalCount int
+}
+
+func (c *overloadedClient) SubmitGet(key []byte, timeout time.Duration, done func(client.Item, error)) {
+	if c.refusalCount--; c.refusalCount >= 0 {
+		done(client.Item{}, &client.Error{Code: client.CodeOverloaded, Outcome: client.OutcomeNotApplied})
+		return
+	}
+	c.memoryClient.SubmitGet(key, timeout, done)
+}
+
+func TestVerifyRepeatsRefusedReads(t *testing.T) {
+	store := newMemoryClient()
+	_, recorded := runWorkload(t, store, "unique-records", 0)
+	result := Verify(t.Context(), &overloadedClient{store, 10_000}, recorded, VerifyOptions{})
+	require.Equal(t, 6400, result.ReadBackCount)
+	require.Zero(t, result.UnreadKeyCount)
+
+	result = Verify(t.Context(), &overloadedClient{store, 1 << 30}, recorded, VerifyOptions{})
+	require.Equal(t, 6400, result.UnreadKeyCount)
+	require.Contains(t, result.ReadBackError, "overloaded")
+}
+
+func TestLatencyCountsFromScheduledStart(t *testing.T) {
+	store := newMemoryClient()
+	store.intercept = func(transaction *client.Transaction) (client.WriteResult, error) {
+		if store.version == 1 {
+			time.Sleep(300 * time.Millisecond)
+		}
+		return store.applyTransaction(transaction)
+	}
+	report, _ := runWorkload(t, store, "reference", 64_000) // The last operation is due at 100 ms.
+	require.GreaterOrEqual(t, report.WriteP50, Milliseconds(200))
+	require.GreaterOrEqual(t, report.MaxStall, Milliseconds(300))
+}
+
+func TestStallLastsUntilShardAnswers(t *testing.T) {
+	var shard shardState
+	shard.recordWrite(10, 15, false)
+	shard.recordWrite(20, 21, true)
+	shard.recordWrite(30, 31, true)
+	shard.recordWrite(40, 42, false)
+	shard.recordWrite(100, 101, false)
+	require.Equal(t, shardState{stallStart: 20, stall: 22, failingSince: 100, hasFailed: true}, shard)
+}
+
+func TestReferenceKeysAreSkewed(t *testing.T) {
+	_, recorded := runWorkload(t, newMemoryClient(), "reference", 0)
+	counts := map[history.KeyID]int{}
+	for record := range recorded.IterateRecords() {
+		counts[record.Key]++
+	}
+	require.InDelta(t, 0.022*6400, counts[history.MakeKeyID(history.ClassAccount, 0, 0)], 60)
+	require.Equal(t, 1, counts[history.MakeKeyID(history.ClassPayment, 0, 4000)])
+}
+
+func TestParseSpecNamesMistakes(t *testing.T) {
+	const operation = "[[operation]]\r\nkind = 'put'\r\nkeys = 'payments'\r\nweight = 1\r\n"
+	spec, err := parseSpec([]byte("\ufeff" + operation))
+	require.NoError(t, err)
+	require.Equal(t, 700, spec.ValueSize)
+	for text, expected := range map[string]string{
+		"":                                  "[[operation]]",
+		"value_sise = 1\n" + operation:      "value_sise",
+		"value_size = 7\n" + operation:      "value_size=7",
+		"value_size = 'x'\n" + operation:    "value_size",
+		"zipf_exponent = nan\n" + operation: "zipf_exponent=NaN",
+		"[[operation]]\nkind = 'scan'":      `kind="scan"`,
+		"[[operation]]\nkind = 'transaction'\nkeys = 'shards'": `keys="shards"`,
+	} {
+		_, err := parseSpec([]byte(text))
+		require.ErrorContains(t, err, expected)
+	}
+	_, err = LoadSpec("absent")
+	require.ErrorContains(t, err, "reference")
+	require.True(t, slices.Contains(ListBuiltinNames(), "mixed"))
+}
+
+// discardClient acknowledges every write at once, so that a benchmark measures only the generator.
+type discardClient struct{ *memoryClient }
+
+func (discardClient) SubmitTransaction(_ *client.Transaction, _ time.Duration, done func(client.WriteResult, error)) {
+	done(client.WriteResult{StateID: 1, BothSites: true, Version: 1}, nil)
+}
+
+func BenchmarkReferenceRate(b *testing.B) {
+	spec, err := LoadSpec("reference")
+	require.NoError(b, err)
+	for b.Loop() {
+		run, err := Start(b.Context(), []Client{discardClient{}}, Options{Spec: spec, Rate: 60_000, Duration: 3 * time.Second})
+		require.NoError(b, err)
+		report, _ := run.Wait()
+		b.ReportMetric(report.ClientCPU, "cpu-µs/operation")
+		b.ReportMetric(float64(report.WriteP50), "p50-delay-ms")
+		b.ReportMetric(float64(report.SendDelayP99), "p99-delay-ms")
+	}
+}

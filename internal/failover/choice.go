@@ -1,0 +1,91 @@
+package failover
+
+import (
+	"fmt"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+)
+
+const (
+	// epochsPerGeneration reserves recovery epochs for the forced recoveries within a generation, so a
+	// promotion never reuses an epoch that only the old primary saw.
+	epochsPerGeneration = 16
+	// serialGap skips the serial numbers of members that the chosen log never heard about.
+	serialGap = 1 << 12
+)
+
+// Choice says how one shard is forced: the replica of Log appends a configuration whose voters are itself
+// and Partner, in a term that is higher than any before. No other log can then win an election.
+type Choice struct {
+	Log ReplicaLog
+	// Partner is the second best survivor, or zero.
+	Partner base.ReplicaID
+}
+
+func makeChoice(ranked []ReplicaLog) Choice {
+	choice := Choice{Log: ranked[0]}
+	if len(ranked) > 1 {
+		choice.Partner = ranked[1].ID
+	}
+	return choice
+}
+
+func computeFirstEpoch(generation base.Generation) uint32 {
+	return uint32(generation-1) * epochsPerGeneration
+}
+
+func (c *Choice) computeTerm(generation base.Generation) base.Term {
+	return base.MakeRecoveryTerm(max(computeFirstEpoch(generation), c.Log.GetLastID().Term.GetRecoveryEpoch()+1))
+}
+
+// IsVoter reports whether id is a voter of the forced configuration.
+func (c *Choice) IsVoter(id base.ReplicaID) bool { return id == c.Log.ID || id == c.Partner }
+
+// ForceGroup forces the chosen replica, unless that is already done. It fails if the log is not the
+// one that the choice was based on.
+func (c *Choice) ForceGroup(group *raft.Group, cluster *topology.Topology) error {
+	term := c.computeTerm(cluster.Generation)
+	if group.GetLastID().Term >= term {
+		return nil
+	}
+	if group.GetID() != c.Log.ID || group.GetLastID() != c.Log.GetLastID() {
+		return fmt.Errorf("shard=%d: replica=%s ends at %+v, expected replica=%s ending at %+v",
+			c.Log.Shard, group.GetID(), group.GetLastID(), c.Log.ID, c.Log.GetLastID())
+	}
+	config := &raft.Config{NextSerial: max(group.GetConfig().NextSerial, c.Partner.GetSerial()) + serialGap}
+	for _, id := range []base.ReplicaID{c.Log.ID, c.Partner} {
+		if node := cluster.FindNode(id.GetNode()); node != nil {
+			config.Members = append(config.Members, raft.Member{ID: id, Site: node.Site, Voter: true})
+		}
+	}
+	group.ForceConfig(term, config)
+	return nil
+}
+
+// addChoices appends choices to message, and returns it.
+func addChoices(message *failoverpb.Choices, choices []Choice) *failoverpb.Choices {
+	for _, choice := range choices {
+		message.Logs = appendLogs(message.Logs, []ReplicaLog{choice.Log})
+		message.Partners = append(message.Partners, uint64(choice.Partner))
+	}
+	return message
+}
+
+// DecodeChoices returns the choices by shard, with nil for a shard that has none.
+func DecodeChoices(message *failoverpb.Choices, shardCount int) ([]*Choice, error) {
+	logs, err := decodeLogs(message.GetLogs(), shardCount)
+	if err != nil {
+		return nil, err
+	}
+	if len(logs) != len(message.GetPartners()) {
+		return nil, fmt.Errorf("log count=%d differs from partner count=%d", len(logs), len(message.GetPartners()))
+	}
+	choices := make([]*Choice, shardCount)
+	for i, log := range logs {
+		choices[log.Shard] = &Choice{Log: log, Partner: base.ReplicaID(message.Partners[i])}
+	}
+	return choices, nil
+}

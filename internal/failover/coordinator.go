@@ -1,0 +1,276 @@
+package failover
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/failover/failoverpb"
+)
+
+const (
+	// DefaultProbeTimeout is the default of Coordinator.ProbeTimeout.
+	DefaultProbeTimeout = 2 * time.Second
+	// stepTimeout bounds a step on a node that has answered a probe.
+	stepTimeout = 30 * time.Second
+)
+
+var (
+	// ErrUnreachable reports that no storage node with a data directory answered.
+	ErrUnreachable = errors.New("no storage node of the cluster answered")
+	// ErrForbidden is a Caller's error for a node that refuses the operator's certificate.
+	ErrForbidden = errors.New("permission denied")
+	// ErrNoMajority reports that too few nodes of the secondary site took part in a step.
+	ErrNoMajority = errors.New("no majority of the secondary site's storage nodes")
+)
+
+// Caller reaches storage nodes.
+type Caller interface {
+	// CallNodes sends request to all nodes concurrently, and returns their replies in the same order.
+	CallNodes(nodes []topology.Node, request *failoverpb.Request, timeout time.Duration) []Reply
+}
+
+// Coordinator runs the operator's procedures. It keeps no state between them.
+type Coordinator struct {
+	Caller Caller
+	// Seeds are storage nodes to start from. They need only the fields that Caller uses.
+	Seeds []topology.Node
+	// Operator is the name for the report and the audit log.
+	Operator    string
+	GetWallTime func() time.Time
+	// ProbeTimeout is the silence after which a node counts as absent.
+	ProbeTimeout time.Duration
+}
+
+// respondent is a node with its latest response.
+type respondent struct {
+	topology.Node
+	State    *failoverpb.NodeState
+	Logs     []byte
+	Proposal *failoverpb.Proposal
+}
+
+func (r respondent) getStore() base.StoreID { return base.StoreID(r.State.GetStore()) }
+
+// clusterView is the result of probing every storage node.
+type clusterView struct {
+	// Topology is the newest that any node knows. It has no layouts.
+	*topology.Topology
+	name       string
+	shardCount int
+	settings   topology.Settings
+	// states has every node of this cluster that answered, whatever its generation and disk.
+	states map[base.NodeID]*failoverpb.NodeState
+}
+
+// probeCluster reads the states of the seeds, then of the other nodes that they know.
+func (c *Coordinator) probeCluster() (*clusterView, error) {
+	view := &clusterView{states: map[base.NodeID]*failoverpb.NodeState{}}
+	probed := slices.Clone(c.Seeds)
+	var lastError error
+	for targets := c.Seeds; len(targets) > 0; probed = append(probed, targets...) {
+		isSeedRound := view.Topology == nil
+		for _, reply := range c.Caller.CallNodes(targets, &failoverpb.Request{}, cmp.Or(c.ProbeTimeout, DefaultProbeTimeout)) {
+			if errors.Is(reply.Err, ErrForbidden) && isSeedRound {
+				return nil, reply.Err
+			}
+			lastError = cmp.Or(reply.Err, lastError)
+			if err := view.addState(reply.Response.GetState()); err != nil && isSeedRound {
+				return nil, err
+			}
+		}
+		if view.Topology == nil {
+			break
+		}
+		targets = slices.DeleteFunc(view.listNodes(), func(node topology.Node) bool {
+			return view.states[node.ID] != nil || slices.ContainsFunc(probed, func(other topology.Node) bool {
+				return other.Addresses.GRPC == node.Addresses.GRPC && (other.ID == 0 || other.ID == node.ID)
+			})
+		})
+	}
+	if view.Topology == nil {
+		return nil, errors.Join(fmt.Errorf("%w (endpoint count=%d)", ErrUnreachable, len(c.Seeds)), lastError)
+	}
+	c.dropRolledBackNodes(view)
+	return view, nil
+}
+
+// dropRolledBackNodes has each restarted node compare its disk with what the others remember of it, because
+// no controller has. A node that fails the comparison counts as silent.
+func (c *Coordinator) dropRolledBackNodes(view *clusterView) {
+	var restarted []topology.Node
+	request := &failoverpb.Request{}
+	for _, node := range view.listNodes() {
+		state := view.states[node.ID]
+		if state != nil && !state.Admitted {
+			restarted = append(restarted, node)
+		}
+		request.Witnesses = append(request.Witnesses, state.GetWitnesses()...)
+	}
+	if len(restarted) == 0 {
+		return
+	}
+	for i, reply := range c.Caller.CallNodes(restarted, request, cmp.Or(c.ProbeTimeout, DefaultProbeTimeout)) {
+		if reply.Err != nil || reply.Response.RolledBack {
+			delete(view.states, restarted[i].ID)
+		}
+	}
+}
+
+func (v *clusterView) addState(state *failoverpb.NodeState) error {
+	if state.GetClusterId() == 0 || state.Membership == nil {
+		return nil
+	}
+	cluster, err := failoverpb.DecodeTopology(state.Membership)
+	if err != nil {
+		return fmt.Errorf("node %s: %w", state.Name, err)
+	}
+	if v.Topology != nil && cluster.ClusterID != v.ClusterID {
+		return fmt.Errorf("the endpoints belong to different clusters: node %s has cluster ID=%x, another has %x", state.Name, cluster.ClusterID, v.ClusterID)
+	}
+	v.states[base.StoreID(state.Store).GetNode()] = state
+	if v.Topology == nil || cmp.Or(cmp.Compare(cluster.Generation, v.Generation), cmp.Compare(cluster.Version, v.Version)) > 0 {
+		v.Topology, v.name = cluster, state.ClusterName
+		v.shardCount, v.settings = int(state.Membership.Topology.GetShardCount()), controlpb.DecodeSettings(state.Membership.Settings)
+	}
+	return nil
+}
+
+// listNodes returns the storage nodes that have not been removed.
+func (v *clusterView) listNodes() []topology.Node {
+	return slices.DeleteFunc(slices.Clone(v.Nodes), func(node topology.Node) bool {
+		return node.Role != topology.RoleStorage || node.State == topology.NodeRemoved
+	})
+}
+
+func (v *clusterView) getSecondarySite() base.SiteID { return v.PrimarySite.GetOther() }
+
+// listIntact returns the nodes of sites that answered from their current disk, in the newest generation.
+func (v *clusterView) listIntact(sites ...base.SiteID) []respondent {
+	var intact []respondent
+	for _, node := range v.listNodes() {
+		found := respondent{Node: node, State: v.states[node.ID]}
+		if slices.Contains(sites, node.Site) && found.State.GetGeneration() == uint32(v.Generation) && found.getStore().GetEpoch() >= node.Epoch {
+			intact = append(intact, found)
+		}
+	}
+	return intact
+}
+
+// listMissing returns the names of the nodes of site that are not among present.
+func (v *clusterView) listMissing(site base.SiteID, present []respondent) []string {
+	var names []string
+	for _, node := range v.listNodes() {
+		if node.Site == site && !containsNode(present, node.ID) {
+			names = append(names, node.Name)
+		}
+	}
+	return names
+}
+
+func (v *clusterView) getNodeName(id base.NodeID) string {
+	if node := v.FindNode(id); node != nil {
+		return node.Name
+	}
+	return fmt.Sprintf("node ID %d", id)
+}
+
+// checkMajority fails unless present are a majority of the newest secondary node set that they know.
+func (v *clusterView) checkMajority(present []respondent, cause error) error {
+	var set *controlpb.NodeSet
+	for _, node := range present {
+		if node.State.SiteSet.GetVersion() > set.GetVersion() {
+			set = node.State.SiteSet
+		}
+	}
+	count := 0
+	for _, id := range set.GetNodes() {
+		if containsNode(present, base.NodeID(id)) {
+			count++
+		}
+	}
+	if 2*count > len(set.GetNodes()) {
+		return nil
+	}
+	site := v.getSecondarySite()
+	return errors.Join(fmt.Errorf("%w: %d nodes of site %s answered with an intact disk in generation %d; missing: %s",
+		ErrNoMajority, count, v.SiteNames[site], v.Generation, strings.Join(v.listMissing(site, present), ", ")), cause)
+}
+
+func containsNode(nodes []respondent, id base.NodeID) bool {
+	return slices.ContainsFunc(nodes, func(node respondent) bool { return node.ID == id })
+}
+
+func listNames(nodes []respondent) []string {
+	names := make([]string, len(nodes))
+	for i := range nodes {
+		names[i] = nodes[i].Name
+	}
+	return names
+}
+
+func listStates(nodes []respondent) []*failoverpb.NodeState {
+	states := make([]*failoverpb.NodeState, len(nodes))
+	for i := range nodes {
+		states[i] = nodes[i].State
+	}
+	return states
+}
+
+// runStep sends one step to targets. It returns those that executed it, and the errors of the others.
+func (c *Coordinator) runStep(view *clusterView, targets []respondent, request *failoverpb.Request) ([]respondent, error) {
+	request.ClusterId, request.Generation = uint64(view.ClusterID), cmp.Or(request.Generation, uint32(view.Generation))
+	nodes := make([]topology.Node, len(targets))
+	for i := range targets {
+		nodes[i] = targets[i].Node
+	}
+	var succeeded []respondent
+	var failures []error
+	for i, reply := range c.Caller.CallNodes(nodes, request, stepTimeout) {
+		answered := respondent{nodes[i], reply.Response.GetState(), reply.Response.GetLogs(), reply.Response.GetProposal()}
+		if reply.Err == nil && answered.getStore() != targets[i].getStore() {
+			reply.Err = fmt.Errorf("store=%s answered, expected %s", answered.getStore(), targets[i].getStore())
+		}
+		if reply.Err != nil {
+			failures = append(failures, fmt.Errorf("node %s: %w", nodes[i].Name, reply.Err))
+		} else {
+			succeeded = append(succeeded, answered)
+		}
+	}
+	return succeeded, errors.Join(failures...)
+}
+
+// readLogs returns the ranked logs of each shard on nodes, which must all answer in generation.
+func (c *Coordinator) readLogs(view *clusterView, nodes []respondent, generation uint32) ([][]ReplicaLog, error) {
+	nodes, err := c.runStep(view, nodes, &failoverpb.Request{Generation: generation, Step: &failoverpb.Request_Read{Read: &failoverpb.Read{Logs: true}}})
+	if err != nil {
+		return nil, err
+	}
+	return groupLogs(nodes, view.shardCount)
+}
+
+// groupLogs returns the ranked logs of each shard.
+func groupLogs(nodes []respondent, shardCount int) ([][]ReplicaLog, error) {
+	logsByShard := make([][]ReplicaLog, shardCount)
+	for _, node := range nodes {
+		logs, err := decodeLogs(node.Logs, shardCount)
+		if err != nil {
+			return nil, fmt.Errorf("node %s: %w", node.Name, err)
+		}
+		for _, log := range logs {
+			logsByShard[log.Shard] = append(logsByShard[log.Shard], log)
+		}
+	}
+	for _, logs := range logsByShard {
+		if len(logs) > 0 {
+			RankLogs(logs)
+		}
+	}
+	return logsByShard, nil
+}

@@ -1,0 +1,16 @@
+// Package failover implements forced recovery: the fence, the promotion of the secondary site, and the
+// recovery of shards that have lost their majority.
+//
+// A Coordinator runs the procedures in the operator's process. It reaches storage nodes only through a
+// Caller, so the simulation runs the same code as the CLI. A Participant is a storage node's half. The
+// choice of logs (log.go), the evidence (evidence.go) and the verdict (verdict.go) are pure functions.
+//
+// Guarantees:
+//   - Promotion needs a fence and a majority of the secondary site's storage nodes, but no controller.
+//   - One generation has one plan. A majority agrees on it by single-decree Paxos before any node acts
+//     on it, so a procedure can be rerun after a crash at any step, or concurrently.
+//   - Given true evidence, every acknowledged write that is absent after a promotion carries a state ID
+//     that the report names for its shard.
+//   - State IDs and key versions of the old generation are never reused.
+//   - A shard with no surviving replica stays unavailable. It never becomes empty.
+package failover

@@ -1,0 +1,122 @@
+package failover
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/failover/failoverpb"
+)
+
+// FenceOptions are the operator's confirmation. At most one kind of evidence is set.
+type FenceOptions struct {
+	ClusterName         string
+	PrimaryStoppedAt    time.Time
+	HighestAckedStateID base.StateID
+}
+
+// FencePrimary ends the current generation on every node that it reaches, and stores the confirmation on a
+// majority of the secondary site. It changes nothing unless that majority is reachable and agrees with the
+// evidence. After a promotion that no site has rejoined yet, it returns that promotion's fence.
+func (c *Coordinator) FencePrimary(options FenceOptions) (*twinkvv1.Fence, error) {
+	view, err := c.probeCluster()
+	if err != nil {
+		return nil, err
+	}
+	if options.ClusterName != view.name {
+		return nil, fmt.Errorf("the confirmation names cluster %q, but the endpoints belong to %q", options.ClusterName, view.name)
+	}
+	if view.resolveFencedSite(); view.isAwaitingRejoin() {
+		plan, _, err := c.readPlan(view)
+		return plan.GetReport().GetFence(), err
+	}
+	secondaries, primaries := view.listIntact(view.getSecondarySite()), view.listIntact(view.PrimarySite)
+	if err := view.checkMajority(secondaries, nil); err != nil {
+		return nil, err
+	}
+	fence := c.makeFence(view, secondaries, options)
+	if err := checkPrimaries(fence, primaries); err != nil {
+		return nil, err
+	}
+	notePrimaries(fence, view, primaries)
+	if _, err := evaluateEvidence(fence, listStates(secondaries), view.settings.ClockMargin); err != nil {
+		return nil, err
+	}
+
+	// A primary node that fails here counts as unreachable: the operator's confirmation covers it.
+	primaries, _ = c.runStep(view, primaries, &failoverpb.Request{Step: &failoverpb.Request_Fence{Fence: fence}})
+	fence = c.makeFence(view, secondaries, options)
+	notePrimaries(fence, view, primaries)
+	secondaries, err = c.runStep(view, secondaries, &failoverpb.Request{Step: &failoverpb.Request_Fence{Fence: fence}})
+	if err := view.checkMajority(secondaries, err); err != nil {
+		return nil, err
+	}
+	if _, err := evaluateEvidence(fence, listStates(secondaries), view.settings.ClockMargin); err != nil {
+		return nil, errors.Join(errors.New("the primary site is fenced, but promotion needs another fence with correct evidence"), err)
+	}
+	return fence, nil
+}
+
+// resolveFencedSite makes PrimarySite the site that is, or is to be, fenced. It differs from the nominal
+// primary only in a switchover, during which both sites have a node set and either one can be promoted.
+func (v *clusterView) resolveFencedSite() {
+	secondaries, primaries := v.listIntact(v.getSecondarySite()), v.listIntact(v.PrimarySite)
+	fence := findLatestFence(slices.Concat(secondaries, primaries))
+	if fence != nil && fence.FencedSite != v.SiteNames[v.PrimarySite] ||
+		fence == nil && len(secondaries) == 0 && v.checkMajority(primaries, nil) == nil {
+		v.PrimarySite = v.getSecondarySite()
+	}
+}
+
+func (c *Coordinator) makeFence(view *clusterView, secondaries []respondent, options FenceOptions) *twinkvv1.Fence {
+	previous := findLatestFence(secondaries)
+	fence := &twinkvv1.Fence{
+		ClusterName: view.name, Generation: uint32(view.Generation), FencedSite: view.SiteNames[view.PrimarySite],
+		Revision: previous.GetRevision() + 1, Operator: c.Operator, ConfirmedAt: timestamppb.New(c.GetWallTime()),
+		HighestAckedStateId: uint64(options.HighestAckedStateID), PrimaryStateId: previous.GetPrimaryStateId(),
+		SecondaryNodes: listNames(secondaries), MissingNodes: view.listMissing(view.getSecondarySite(), secondaries),
+	}
+	// A node stays expected once it has answered, so a repeated fence does not weaken the verdict unnoticed.
+	for _, name := range previous.GetSecondaryNodes() {
+		if !slices.Contains(fence.SecondaryNodes, name) {
+			fence.SecondaryNodes = append(fence.SecondaryNodes, name)
+		}
+	}
+	if !options.PrimaryStoppedAt.IsZero() {
+		fence.PrimaryStoppedAt = timestamppb.New(options.PrimaryStoppedAt)
+	}
+	return fence
+}
+
+// checkPrimaries refuses a stop time while a node of the primary site still serves.
+func checkPrimaries(fence *twinkvv1.Fence, primaries []respondent) error {
+	index := slices.IndexFunc(primaries, func(node respondent) bool { return node.State.Admitted && !node.State.Fenced })
+	if fence.PrimaryStoppedAt != nil && index >= 0 {
+		return fmt.Errorf("%w: a primary stop time is given, but node %s of the primary site is serving", ErrEvidenceRefused, primaries[index].Name)
+	}
+	return nil
+}
+
+func notePrimaries(fence *twinkvv1.Fence, view *clusterView, primaries []respondent) {
+	fence.PrimaryNodes, fence.PrimaryComplete = listNames(primaries), len(view.listMissing(view.PrimarySite, primaries)) == 0
+	for _, node := range primaries {
+		fence.PrimaryStateId = max(fence.PrimaryStateId, node.State.ActiveStateId)
+		fence.PrimaryComplete = fence.PrimaryComplete && node.State.Admitted && node.State.Fenced
+	}
+}
+
+// findLatestFence returns the confirmation with the highest revision, or nil.
+func findLatestFence(nodes []respondent) *twinkvv1.Fence {
+	var latest *twinkvv1.Fence
+	for _, node := range nodes {
+		if node.State.Fence.GetRevision() > latest.GetRevision() {
+			latest = node.State.Fence
+		}
+	}
+	return latest
+}

@@ -1,0 +1,123 @@
+package failover
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/codec"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+)
+
+// ReplicaLog describes the end of one replica's log.
+type ReplicaLog struct {
+	Shard base.ShardID
+	ID    base.ReplicaID
+	// Committed is the state at the replica's commit index. Its Config is never nil.
+	Committed raft.SnapshotMeta
+	// Tail holds the entries after Committed, without the data of commands.
+	Tail []raft.Entry
+}
+
+// DescribeLog returns the ReplicaLog of group. It returns false for a replica that holds no state yet.
+func DescribeLog(shard base.ShardID, group *raft.Group) (ReplicaLog, bool) {
+	log := ReplicaLog{Shard: shard, ID: group.GetID(), Committed: group.GetAppliedMeta()}
+	for _, entry := range group.GetEntries(log.Committed.Index+1, group.GetLastID().Index, math.MaxInt) {
+		if entry.Kind == raft.EntryNormal {
+			entry.Data = nil
+		}
+		log.Tail = append(log.Tail, entry)
+	}
+	log.advanceCommit(group.GetCommitIndex())
+	return log, log.Committed.Config != nil
+}
+
+// advanceCommit folds the entries up to index into Committed.
+func (l *ReplicaLog) advanceCommit(index base.LogIndex) {
+	for ; len(l.Tail) > 0 && l.Tail[0].Index <= index; l.Tail = l.Tail[1:] {
+		l.Committed.Advance(&l.Tail[0])
+	}
+}
+
+// computeLatest returns the state after the last entry, committed or not.
+func (l *ReplicaLog) computeLatest() raft.SnapshotMeta {
+	latest := *l
+	latest.advanceCommit(math.MaxUint64)
+	return latest.Committed
+}
+
+// GetLastID returns the ID of the last entry.
+func (l *ReplicaLog) GetLastID() raft.EntryID {
+	if len(l.Tail) == 0 {
+		return l.Committed.EntryID
+	}
+	return l.Tail[len(l.Tail)-1].GetID()
+}
+
+// HoldsEntry reports whether the log has id, which must not be below its commit index.
+func (l *ReplicaLog) HoldsEntry(id raft.EntryID) bool {
+	offset := id.Index - l.Committed.Index
+	return id == l.Committed.EntryID || offset > 0 && offset <= base.LogIndex(len(l.Tail)) && l.Tail[offset-1].Term == id.Term
+}
+
+// listMembers returns the members of every configuration from the commit index onward, with repetitions.
+func (l *ReplicaLog) listMembers() []raft.Member {
+	members := slices.Clone(l.Committed.Config.Members)
+	for i := range l.Tail {
+		if l.Tail[i].Kind == raft.EntryConfig {
+			members = append(members, l.Tail[i].DecodeConfig().Members...)
+		}
+	}
+	return members
+}
+
+// RankLogs sorts the surviving logs of one shard, best first, and raises the commit index of the best one
+// to the highest that any survivor knows.
+//
+// The best log has the highest (last term, last index) among those that hold that committed entry. The
+// restriction matters: a log can end in a higher term than a committed entry that it conflicts with.
+func RankLogs(logs []ReplicaLog) {
+	committed := slices.MaxFunc(logs, func(a, b ReplicaLog) int { return cmp.Compare(a.Committed.Index, b.Committed.Index) }).Committed.EntryID
+	slices.SortFunc(logs, func(a, b ReplicaLog) int {
+		if holds := a.HoldsEntry(committed); holds != b.HoldsEntry(committed) {
+			if holds {
+				return -1
+			}
+			return 1
+		}
+		lastA, lastB := a.GetLastID(), b.GetLastID()
+		return cmp.Or(cmp.Compare(lastB.Term, lastA.Term), cmp.Compare(lastB.Index, lastA.Index), cmp.Compare(a.ID.GetSerial(), b.ID.GetSerial()), cmp.Compare(a.ID, b.ID))
+	})
+	logs[0].advanceCommit(committed.Index)
+}
+
+func appendLogs(buffer []byte, logs []ReplicaLog) []byte {
+	for _, log := range logs {
+		buffer = raft.AppendReplicaID(codec.AppendUvarint(buffer, log.Shard), log.ID)
+		buffer = raft.AppendEntries(raft.AppendSnapshotMeta(buffer, log.Committed), log.Tail)
+	}
+	return buffer
+}
+
+// decodeLogs decodes the logs of a response or a plan. Their shards must be below shardCount.
+func decodeLogs(data []byte, shardCount int) ([]ReplicaLog, error) {
+	var logs []ReplicaLog
+	reader := codec.MakeReader(data)
+	for reader.GetRemaining() > 0 {
+		shard := reader.ReadUvarint()
+		log := ReplicaLog{
+			Shard: base.ShardID(shard), ID: raft.ReadReplicaID(&reader),
+			Committed: raft.ReadSnapshotMeta(&reader), Tail: raft.ReadEntries(&reader, nil),
+		}
+		if shard >= uint64(shardCount) || log.Committed.Config == nil || len(log.Tail) > 0 && log.Tail[0].Index != log.Committed.Index+1 {
+			reader.Fail()
+		}
+		logs = append(logs, log)
+	}
+	if err := reader.GetError(); err != nil {
+		return nil, fmt.Errorf("decode replica logs for shardCount=%d: %w", shardCount, err)
+	}
+	return logs, nil
+}

@@ -1,0 +1,155 @@
+package failover
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/failover/failoverpb"
+)
+
+// RecoverOptions configure RecoverShards.
+type RecoverOptions struct {
+	ClusterName string
+	// DeadNodes names storage nodes, or whole sites, whose disks never return.
+	DeadNodes []string
+	DryRun    bool
+	// RetireNodes makes the controller reject the current disks of nodes for good, and audits reason.
+	RetireNodes func(names []string, reason string) error
+}
+
+// RecoverShards forces every shard that has lost its majority. Every storage node must either answer or
+// be named as dead. It can be rerun after a crash, but two runs must not overlap.
+func (c *Coordinator) RecoverShards(options RecoverOptions) (*twinkvv1.ShardRecoveryReport, error) {
+	view, err := c.probeCluster()
+	if err != nil {
+		return nil, err
+	}
+	if options.ClusterName != view.name {
+		return nil, fmt.Errorf("the confirmation names cluster %q, but the endpoints belong to %q", options.ClusterName, view.name)
+	}
+	survivors := view.listIntact(0, 1)
+	deadNodes, err := view.resolveDeadNodes(options.DeadNodes, survivors)
+	if err != nil {
+		return nil, err
+	}
+	logsByShard, err := c.readLogs(view, survivors, uint32(view.Generation))
+	if err != nil {
+		return nil, err
+	}
+	report, choices, err := planRecovery(view, logsByShard)
+	if err != nil {
+		return nil, err
+	}
+	if report.DeadNodes, report.DryRun = deadNodes, options.DryRun; options.DryRun || len(report.Shards) == 0 {
+		return report, nil
+	}
+	if len(deadNodes) > 0 {
+		if err := options.RetireNodes(deadNodes, fmt.Sprintf("%s forced a recovery: %s. %s", c.Operator, report.Verdict, report.Summary)); err != nil {
+			return nil, fmt.Errorf("retire the dead nodes; no shard is forced yet: %w", err)
+		}
+	}
+	if _, err := c.runStep(view, survivors, &failoverpb.Request{Step: &failoverpb.Request_Force{Force: addChoices(&failoverpb.Choices{}, choices)}}); err != nil {
+		return nil, errors.Join(errors.New("some shards are not forced yet"), err)
+	}
+	return report, nil
+}
+
+// resolveDeadNodes returns the names of the dead nodes, which must be exactly those that do not answer.
+func (v *clusterView) resolveDeadNodes(names []string, survivors []respondent) ([]string, error) {
+	nodes := v.listNodes()
+	isNamed := func(node topology.Node, name string) bool { return name == node.Name || name == v.SiteNames[node.Site] }
+	for _, name := range names {
+		if !slices.ContainsFunc(nodes, func(node topology.Node) bool { return isNamed(node, name) }) {
+			return nil, fmt.Errorf("dead node %q is neither a storage node nor a site of cluster %q", name, v.name)
+		}
+	}
+	var dead, silent []string
+	for _, node := range nodes {
+		state := v.states[node.ID]
+		switch {
+		case slices.ContainsFunc(names, func(name string) bool { return isNamed(node, name) }):
+			// A node that returned with an empty disk holds no old replica, and needs no retirement.
+			if containsNode(survivors, node.ID) && state.AdmissionStateId == 0 {
+				return nil, fmt.Errorf("node %s is named as dead, but it answers with an intact disk", node.Name)
+			}
+			if !containsNode(survivors, node.ID) {
+				dead = append(dead, node.Name)
+			}
+		case containsNode(survivors, node.ID) && state.Fenced:
+			return nil, fmt.Errorf("node %s is fenced: finish the promotion first", node.Name)
+		case state == nil && (node.Site == v.PrimarySite || !v.isAwaitingRejoin()):
+			silent = append(silent, node.Name)
+		}
+	}
+	if len(silent) > 0 {
+		return nil, fmt.Errorf("these nodes do not answer and are not named as dead: %s", strings.Join(silent, ", "))
+	}
+	return dead, nil
+}
+
+func planRecovery(view *clusterView, logsByShard [][]ReplicaLog) (*twinkvv1.ShardRecoveryReport, []Choice, error) {
+	report := &twinkvv1.ShardRecoveryReport{Verdict: VerdictNoDataLoss, Summary: "No shard has lost its majority, so nothing is forced."}
+	var choices []Choice
+	for shard, logs := range logsByShard {
+		affected := describeShard(shard, logs)
+		if affected.Unavailable {
+			report.UnavailableShardCount++
+			report.Shards = append(report.Shards, affected)
+			continue
+		}
+		deadVoters, hasMajority := findDeadVoters(logs)
+		if hasMajority || canRecoverWithoutBest(logs) {
+			continue
+		}
+		choice := makeChoice(logs)
+		if choice.computeTerm(view.Generation).GetRecoveryEpoch() >= computeFirstEpoch(view.Generation+1) {
+			return nil, nil, fmt.Errorf("shard=%d has reached the limit of %d forced recoveries in generation %d", shard, epochsPerGeneration-1, view.Generation)
+		}
+		for _, id := range deadVoters {
+			affected.MissingMembers = append(affected.MissingMembers, view.getNodeName(id))
+		}
+		choices, report.Shards = append(choices, choice), append(report.Shards, affected)
+	}
+	if len(report.Shards) > 0 {
+		report.Verdict = VerdictPossibleDataLoss
+		report.Summary = fmt.Sprintf("%d of %d shards lost their majority, and may lack the last writes that only the dead nodes held. %d more have no surviving replica and are unavailable.",
+			len(choices), len(logsByShard), report.UnavailableShardCount)
+	}
+	return report, choices, nil
+}
+
+// findDeadVoters returns the voters in the best log's latest configuration that reported no log, and
+// whether the others are a majority of both of its voter sets.
+func findDeadVoters(ranked []ReplicaLog) (dead []base.NodeID, hasMajority bool) {
+	config := ranked[0].computeLatest().Config
+	// Each margin is the number of live voters less the number of dead ones.
+	var incomingMargin, outgoingMargin int
+	for _, member := range config.Members {
+		weight := 1
+		if !member.IsLearner() && !slices.ContainsFunc(ranked, func(log ReplicaLog) bool { return log.ID == member.ID }) {
+			weight, dead = -1, append(dead, member.ID.GetNode())
+		}
+		if member.Voter {
+			incomingMargin += weight
+		}
+		if member.OutgoingVoter {
+			outgoingMargin += weight
+		}
+	}
+	return dead, incomingMargin > 0 && (outgoingMargin > 0 || !config.IsJoint())
+}
+
+// canRecoverWithoutBest reports whether the other survivors are a majority of an earlier configuration.
+// They then elect a leader by themselves, which a forced configuration would conflict with.
+func canRecoverWithoutBest(ranked []ReplicaLog) bool {
+	if len(ranked) < 2 || ranked[1].GetLastID().Term.GetRecoveryEpoch() != ranked[0].GetLastID().Term.GetRecoveryEpoch() {
+		return false
+	}
+	_, hasMajority := findDeadVoters(ranked[1:])
+	return hasMajority
+}

@@ -1,0 +1,276 @@
+package failover
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/node/agent"
+)
+
+const (
+	participantKey = "recovery/participant"
+	proposalKey    = "recovery/proposal"
+	// maxQueuedRequestCount bounds the requests that wait for an earlier one.
+	maxQueuedRequestCount = 8
+)
+
+// Host is the storage node that a Participant belongs to. Records become durable in the order of the calls.
+type Host interface {
+	// DescribeNode returns the fields of the node's state that the Participant does not own.
+	DescribeNode() *failoverpb.NodeState
+	// IsRolledBack reports whether witness names this store and has seen a write that it lacks.
+	IsRolledBack(witness base.Witness) bool
+	SaveRecord(key string, value []byte, done func())
+	LoadRecord(key string) []byte
+	// Fence stops the node's part in its generation at once. It calls done when that and all logs are
+	// durable, and no log can change any more.
+	Fence(done func())
+	ListLogs() []ReplicaLog
+	// StartGeneration forces the chosen replicas, removes the replicas that are not voters of their choice,
+	// and then durably enters the promotion's generation and serves. It can be repeated after a crash.
+	StartGeneration(promotion *agent.Promotion, choices []*Choice, done func(error))
+	// ForceShards forces the chosen replicas, and calls done when that is durable.
+	ForceShards(choices []*Choice, done func(error))
+}
+
+// Reply is a node's answer to a request. Exactly one field is set.
+type Reply struct {
+	Response *failoverpb.Response
+	Err      error
+}
+
+// Participant executes a Coordinator's requests on the node's thread, one at a time. It is the acceptor
+// of the plan's Paxos instance, and answers only after what it promises is durable.
+type Participant struct {
+	host     Host
+	record   *failoverpb.ParticipantRecord
+	proposal *failoverpb.Proposal
+	// queue starts with the running request.
+	queue []queuedRequest
+}
+
+type queuedRequest struct {
+	request *failoverpb.Request
+	done    func(Reply)
+}
+
+// NewParticipant loads the Participant of host.
+func NewParticipant(host Host) (*Participant, error) {
+	p := &Participant{host: host, record: &failoverpb.ParticipantRecord{}, proposal: &failoverpb.Proposal{}}
+	err := errors.Join(proto.Unmarshal(host.LoadRecord(participantKey), p.record), proto.Unmarshal(host.LoadRecord(proposalKey), p.proposal))
+	if err != nil {
+		return nil, fmt.Errorf("decode the recovery records: %w", err)
+	}
+	return p, nil
+}
+
+// FindPromotion returns the promotion that started generation, or nil if the node took no part in it.
+func (p *Participant) FindPromotion(generation base.Generation) (*agent.Promotion, error) {
+	if generation == 0 || p.proposal.Generation != uint32(generation) {
+		return nil, nil
+	}
+	plan, err := p.proposal.UnpackPlan()
+	if err != nil {
+		return nil, err
+	}
+	return decodePromotion(plan)
+}
+
+func decodePromotion(plan *failoverpb.Plan) (*agent.Promotion, error) {
+	cluster, err := failoverpb.DecodeTopology(plan.Membership)
+	if err != nil {
+		return nil, fmt.Errorf("decode the plan's topology: %w", err)
+	}
+	report := plan.GetReport()
+	if len(cluster.Layouts) != plan.GetShardCount() || base.StateID(report.GetStateId()).GetMode() != base.ModeAsync {
+		return nil, fmt.Errorf("invalid plan: layout count=%d, shard count=%d, state ID=%d", len(cluster.Layouts), plan.GetShardCount(), report.GetStateId())
+	}
+	return &agent.Promotion{
+		Topology: cluster, Settings: controlpb.DecodeSettings(plan.Membership.Settings),
+		StateID: base.StateID(report.StateId), Time: report.PlannedAt.AsTime(),
+		Summary: fmt.Sprintf("%s fenced site %s and %s promoted site %s: %s. %s %s",
+			report.Fence.GetOperator(), report.Fence.GetFencedSite(), report.Operator, report.PromotedSite, report.Verdict, report.Summary, report.Evidence),
+	}, nil
+}
+
+// NoteAdmission records the state in which the store joined the cluster. The host calls it before the
+// admission becomes durable.
+func (p *Participant) NoteAdmission(admission agent.Admission) {
+	if p.record.AdmissionStateId != nil {
+		return
+	}
+	if p.record.AdmissionStateId = proto.Uint64(0); !admission.Bootstrap {
+		*p.record.AdmissionStateId = uint64(admission.StateID)
+	}
+	p.saveRecord(nil)
+}
+
+func (p *Participant) saveRecord(done func()) {
+	p.host.SaveRecord(participantKey, controlpb.Marshal(p.record), done)
+}
+
+// SubmitRequest calls done exactly once, unless the node stops.
+func (p *Participant) SubmitRequest(request *failoverpb.Request, done func(Reply)) {
+	switch {
+	case request.Step == nil:
+		isRolledBack := slices.ContainsFunc(request.Witnesses, func(witness *controlpb.Witness) bool {
+			return p.host.IsRolledBack(controlpb.DecodeWitness(witness))
+		})
+		done(Reply{Response: &failoverpb.Response{State: p.describeNode(), RolledBack: isRolledBack}})
+	case len(p.queue) > maxQueuedRequestCount:
+		done(Reply{Err: fmt.Errorf("%d earlier recovery requests wait for the disk", len(p.queue))})
+	default:
+		if p.queue = append(p.queue, queuedRequest{request, done}); len(p.queue) == 1 {
+			p.executeNext()
+		}
+	}
+}
+
+func (p *Participant) executeNext() {
+	next, response := p.queue[0], &failoverpb.Response{}
+	p.executeStep(next.request, response, func(err error) {
+		reply := Reply{Err: err}
+		if err == nil {
+			response.State, reply.Response = p.describeNode(), response
+		}
+		next.done(reply)
+		if p.queue = slices.Delete(p.queue, 0, 1); len(p.queue) > 0 {
+			p.executeNext()
+		}
+	})
+}
+
+func (p *Participant) describeNode() *failoverpb.NodeState {
+	state := p.host.DescribeNode()
+	state.AdmissionStateId, state.PromisedBallot = p.record.GetAdmissionStateId(), p.record.PromisedBallot
+	state.Promoted = state.Generation != 0 && p.proposal.Generation == state.Generation
+	if p.record.Fence.GetGeneration() == state.Generation {
+		state.Fence = p.record.Fence
+	}
+	return state
+}
+
+func (p *Participant) executeStep(request *failoverpb.Request, response *failoverpb.Response, done func(error)) {
+	state := p.describeNode()
+	if state.ClusterId == request.ClusterId && state.Promoted && request.GetActivate().GetGeneration() == p.proposal.Generation {
+		done(nil)
+		return
+	}
+	if state.ClusterId == 0 || state.ClusterId != request.ClusterId || state.Generation != request.Generation {
+		done(fmt.Errorf("the node has cluster ID=%x and generation=%d, expected %x and %d", state.ClusterId, state.Generation, request.ClusterId, request.Generation))
+		return
+	}
+	switch step := request.Step.(type) {
+	case *failoverpb.Request_Fence:
+		p.storeFence(state, step.Fence, done)
+	case *failoverpb.Request_Prepare:
+		p.prepareBallot(state, step.Prepare, response, done)
+	case *failoverpb.Request_Accept:
+		p.acceptProposal(state, step.Accept, done)
+	case *failoverpb.Request_Activate:
+		p.activateProposal(state, step.Activate, done)
+	case *failoverpb.Request_Read:
+		p.fillResponse(step.Read, response)
+		done(nil)
+	case *failoverpb.Request_Force:
+		p.forceShards(state, step.Force, done)
+	}
+}
+
+func (p *Participant) fillResponse(read *failoverpb.Read, response *failoverpb.Response) {
+	if read.GetLogs() {
+		response.Logs = appendLogs(nil, p.host.ListLogs())
+	}
+	if read.GetProposal() {
+		response.Proposal = p.proposal
+	}
+}
+
+func (p *Participant) storeFence(state *failoverpb.NodeState, fence *twinkvv1.Fence, done func(error)) {
+	if fence.GetClusterName() != state.ClusterName || fence.GetGeneration() != state.Generation {
+		done(fmt.Errorf("the fence names cluster %q and generation=%d, expected %q and %d",
+			fence.GetClusterName(), fence.GetGeneration(), state.ClusterName, state.Generation))
+		return
+	}
+	if state.Fence == nil || fence.Revision > state.Fence.Revision {
+		p.record.Fence = fence
+	}
+	// The record follows the host's own, so a node that has a confirmation is always fenced.
+	p.host.Fence(func() { p.saveRecord(func() { done(nil) }) })
+}
+
+func (p *Participant) prepareBallot(state *failoverpb.NodeState, prepare *failoverpb.Prepare, response *failoverpb.Response, done func(error)) {
+	// Each ballot is promised once, so two coordinators never both get a majority for it.
+	if prepare.GetBallot() <= p.record.PromisedBallot {
+		done(fmt.Errorf("ballot=%d is not above the promised ballot=%d: another promotion is running", prepare.GetBallot(), p.record.PromisedBallot))
+		return
+	}
+	p.record.PromisedBallot = prepare.Ballot
+	p.storeFence(state, prepare.Fence, func(err error) {
+		p.fillResponse(&failoverpb.Read{Logs: true, Proposal: true}, response)
+		done(err)
+	})
+}
+
+func checkProposal(state *failoverpb.NodeState, proposal *failoverpb.Proposal) error {
+	if state.Fence == nil || !state.Fenced || proposal.GetGeneration() != state.Generation+1 {
+		return fmt.Errorf("the plan for generation=%d needs a fence against the previous one; the node has generation=%d and fenced=%t",
+			proposal.GetGeneration(), state.Generation, state.Fenced)
+	}
+	return nil
+}
+
+func (p *Participant) acceptProposal(state *failoverpb.NodeState, proposal *failoverpb.Proposal, done func(error)) {
+	if err := checkProposal(state, proposal); err != nil {
+		done(err)
+	} else if proposal.Ballot != p.record.PromisedBallot {
+		done(fmt.Errorf("ballot=%d is not the promised ballot=%d: another promotion is running", proposal.Ballot, p.record.PromisedBallot))
+	} else {
+		p.proposal = proposal
+		p.host.SaveRecord(proposalKey, controlpb.Marshal(proposal), func() { done(nil) })
+	}
+}
+
+func (p *Participant) activateProposal(state *failoverpb.NodeState, proposal *failoverpb.Proposal, done func(error)) {
+	plan, err := proposal.UnpackPlan()
+	if err := errors.Join(checkProposal(state, proposal), err); err != nil {
+		done(err)
+		return
+	}
+	if !slices.Contains(plan.Stores, state.Store) {
+		done(fmt.Errorf("store=%s is not part of the plan", base.StoreID(state.Store)))
+		return
+	}
+	promotion, promotionError := decodePromotion(plan)
+	choices, choicesError := DecodeChoices(plan.Choices, plan.GetShardCount())
+	if err := errors.Join(promotionError, choicesError); err != nil {
+		done(err)
+		return
+	}
+	// Every ballot from the chosen one onward has the same plan.
+	if p.proposal.Generation != proposal.GetGeneration() || p.proposal.Ballot < proposal.Ballot {
+		p.proposal = proposal
+		p.host.SaveRecord(proposalKey, controlpb.Marshal(proposal), nil)
+	}
+	p.host.StartGeneration(promotion, choices, done)
+}
+
+func (p *Participant) forceShards(state *failoverpb.NodeState, message *failoverpb.Choices, done func(error)) {
+	if state.Fenced || !state.Admitted {
+		done(fmt.Errorf("the node does not serve: fenced=%t, admitted=%t", state.Fenced, state.Admitted))
+		return
+	}
+	choices, err := DecodeChoices(message, int(state.Membership.GetTopology().GetShardCount()))
+	if err != nil {
+		done(err)
+		return
+	}
+	p.host.ForceShards(choices, done)
+}

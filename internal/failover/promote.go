@@ -1,0 +1,242 @@
+package failover
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/failover/failoverpb"
+)
+
+var (
+	// ErrNotFenced refuses a promotion that no fence precedes.
+	ErrNotFenced = errors.New("the primary site is not fenced")
+	// ErrNodesMissing reports nodes that took part in an earlier step and no longer answer.
+	ErrNodesMissing = errors.New("nodes that took part in an earlier step do not answer")
+	// ErrNoPromotion reports that no reachable node took part in the promotion of the newest generation.
+	ErrNoPromotion = errors.New("no reachable node holds a promotion report for the current generation")
+)
+
+// PromoteOptions configure PromoteSecondary.
+type PromoteOptions struct {
+	// DryRun computes the report and changes nothing.
+	DryRun bool
+	// AllowMissingNodes proceeds without nodes that have stopped answering since the fence.
+	AllowMissingNodes bool
+}
+
+// PromoteSecondary makes the fenced secondary site the primary of a new generation. If an earlier run has
+// chosen a plan, it completes that plan and returns the same report.
+func (c *Coordinator) PromoteSecondary(options PromoteOptions) (*twinkvv1.PromotionReport, error) {
+	view, err := c.probeCluster()
+	if err != nil {
+		return nil, err
+	}
+	var proposal *failoverpb.Proposal
+	if view.resolveFencedSite(); view.isAwaitingRejoin() {
+		proposal, err = c.readProposal(view)
+	} else {
+		proposal, err = c.chooseProposal(view, options)
+	}
+	if err != nil {
+		return nil, err
+	}
+	plan, err := proposal.UnpackPlan()
+	if err != nil {
+		return nil, err
+	}
+	if plan.Report.DryRun = options.DryRun; options.DryRun {
+		return plan.Report, nil
+	}
+	if err := c.activateProposal(view, proposal, plan.Stores, options.AllowMissingNodes); err != nil {
+		return nil, err
+	}
+	return plan.Report, nil
+}
+
+// ReadPlan returns the plan that started the newest generation.
+func (c *Coordinator) ReadPlan() (*failoverpb.Plan, error) {
+	view, err := c.probeCluster()
+	if err != nil {
+		return nil, err
+	}
+	plan, _, err := c.readPlan(view)
+	return plan, err
+}
+
+func (c *Coordinator) readPlan(view *clusterView) (plan *failoverpb.Plan, ballot uint64, err error) {
+	proposal, err := c.readProposal(view)
+	if err == nil {
+		plan, err = proposal.UnpackPlan()
+	}
+	return plan, proposal.GetBallot(), err
+}
+
+func (v *clusterView) listPromoted() []respondent {
+	return slices.DeleteFunc(v.listIntact(0, 1), func(node respondent) bool { return !node.State.Promoted })
+}
+
+// isAwaitingRejoin reports whether the newest generation has only the site that was promoted.
+func (v *clusterView) isAwaitingRejoin() bool {
+	return len(v.listPromoted()) > 0 && len(v.listIntact(v.getSecondarySite())) == 0
+}
+
+func (c *Coordinator) readProposal(view *clusterView) (*failoverpb.Proposal, error) {
+	failures := []error{ErrNoPromotion}
+	for _, node := range view.listPromoted() {
+		answered, err := c.runStep(view, []respondent{node}, &failoverpb.Request{Step: &failoverpb.Request_Read{Read: &failoverpb.Read{Proposal: true}}})
+		if err == nil && answered[0].Proposal.GetGeneration() == uint32(view.Generation) {
+			return answered[0].Proposal, nil
+		}
+		failures = append(failures, err)
+	}
+	return nil, errors.Join(failures...)
+}
+
+// chooseProposal runs both phases of Paxos. The first also collects the logs.
+func (c *Coordinator) chooseProposal(view *clusterView, options PromoteOptions) (*failoverpb.Proposal, error) {
+	survivors := view.listIntact(view.getSecondarySite())
+	if err := view.checkMajority(survivors, nil); err != nil {
+		return nil, err
+	}
+	fence := findLatestFence(survivors)
+	if fence == nil {
+		return nil, fmt.Errorf("%w: no node of site %s holds a fence against generation %d", ErrNotFenced, view.SiteNames[view.getSecondarySite()], view.Generation)
+	}
+	proposal := &failoverpb.Proposal{Generation: uint32(view.Generation + 1)}
+	for _, node := range survivors {
+		proposal.Ballot = max(proposal.Ballot, node.State.PromisedBallot+1)
+	}
+	request := &failoverpb.Request{Step: &failoverpb.Request_Prepare{Prepare: &failoverpb.Prepare{Ballot: proposal.Ballot, Fence: fence}}}
+	if options.DryRun {
+		request.Step = &failoverpb.Request_Read{Read: &failoverpb.Read{Logs: true, Proposal: true}}
+	}
+	survivors, cause := c.runStep(view, survivors, request)
+	if err := view.checkMajority(survivors, cause); err != nil {
+		return nil, err
+	}
+	if accepted := findAcceptedProposal(survivors, proposal.Generation); accepted != nil {
+		proposal.PackedPlan = accepted.PackedPlan
+	} else {
+		names := listNames(survivors)
+		missing := slices.DeleteFunc(slices.Clone(fence.SecondaryNodes), func(name string) bool { return slices.Contains(names, name) })
+		if len(missing) > 0 && !options.AllowMissingNodes {
+			return nil, errors.Join(fmt.Errorf("%w: %s; nothing is promoted", ErrNodesMissing, strings.Join(missing, ", ")), cause)
+		}
+		plan, err := c.buildPlan(view, survivors)
+		if err != nil {
+			return nil, err
+		}
+		proposal = failoverpb.NewProposal(proposal.Ballot, plan)
+	}
+	if options.DryRun {
+		return proposal, nil
+	}
+	return proposal, view.checkMajority(c.runStep(view, survivors, &failoverpb.Request{Step: &failoverpb.Request_Accept{Accept: proposal}}))
+}
+
+// findAcceptedProposal returns the proposal for generation with the highest ballot, or nil.
+func findAcceptedProposal(nodes []respondent, generation uint32) *failoverpb.Proposal {
+	var latest *failoverpb.Proposal
+	for _, node := range nodes {
+		if node.Proposal.GetGeneration() == generation && node.Proposal.Ballot > latest.GetBallot() {
+			latest = node.Proposal
+		}
+	}
+	return latest
+}
+
+func (c *Coordinator) buildPlan(view *clusterView, survivors []respondent) (*failoverpb.Plan, error) {
+	fence := findLatestFence(survivors)
+	bounds, err := evaluateEvidence(fence, listStates(survivors), view.settings.ClockMargin)
+	if err != nil {
+		return nil, err
+	}
+	logsByShard, err := groupLogs(survivors, view.shardCount)
+	if err != nil {
+		return nil, err
+	}
+	facts := collectSiteFacts(view, survivors, bounds)
+	next := &topology.Topology{
+		ClusterID: view.ClusterID, Generation: view.Generation + 1, Version: 1, PrimarySite: facts.site,
+		SiteNames: view.SiteNames, Nodes: slices.Clone(view.Nodes), Layouts: make([]topology.Layout, view.shardCount),
+	}
+	var choices []Choice
+	for shard, logs := range logsByShard {
+		if len(logs) > 0 {
+			choice := makeChoice(logs)
+			next.Layouts[shard] = topology.Layout{topology.SlotLeader: choice.Log.ID.GetNode(), topology.SlotPrimaryVoter: choice.Partner.GetNode()}
+			choices = append(choices, choice)
+		}
+	}
+	for i := range next.Nodes {
+		if node := &next.Nodes[i]; node.Site != facts.site && node.Role == topology.RoleStorage {
+			node.Epoch += base.DiskEpochGap
+		}
+	}
+	report := facts.computeVerdict(logsByShard, view.getNodeName)
+	report.ClusterName, report.PromotedSite, report.Generation = view.name, view.SiteNames[facts.site], uint32(next.Generation)
+	report.StateId = uint64((bounds.highestUsed + 1).GetNextAsync())
+	report.Operator, report.PlannedAt, report.Fence = c.Operator, timestamppb.New(c.GetWallTime()), fence
+	report.MissingNodes = view.listMissing(facts.site, survivors)
+	plan := &failoverpb.Plan{Choices: addChoices(&failoverpb.Choices{}, choices), Report: report}
+	for _, node := range survivors {
+		next.FindNode(node.ID).Epoch = node.getStore().GetEpoch()
+		plan.Stores = append(plan.Stores, node.State.Store)
+		if !node.State.Admitted {
+			report.RestartedNodes = append(report.RestartedNodes, node.Name)
+		}
+	}
+	plan.Membership = failoverpb.EncodeMembership(next, view.shardCount, view.settings)
+	plan.Membership.Topology = controlpb.EncodeTopology(next)
+	return plan, nil
+}
+
+func collectSiteFacts(view *clusterView, survivors []respondent, bounds stateBounds) *siteFacts {
+	facts := &siteFacts{stateBounds: bounds, site: view.getSecondarySite(), stores: map[base.StoreID]bool{}}
+	for _, node := range survivors {
+		facts.stores[node.getStore()] = true
+		if admissionID := base.StateID(node.State.AdmissionStateId); admissionID != 0 {
+			facts.completeFrom = max(facts.completeFrom, admissionID+2)
+		}
+	}
+	// A removed node counts as missing here, because no survivor knows when its disk was last needed.
+	if slices.ContainsFunc(view.Nodes, func(node topology.Node) bool {
+		return node.Role == topology.RoleStorage && node.Site == facts.site && !containsNode(survivors, node.ID)
+	}) {
+		facts.completeFrom = noBound
+	}
+	return facts
+}
+
+// activateProposal starts the chosen plan on each of its stores that has not been replaced since. With
+// allowsMissing, up to half of them may fail to confirm.
+func (c *Coordinator) activateProposal(view *clusterView, proposal *failoverpb.Proposal, stores []uint32, allowsMissing bool) error {
+	var targets []respondent
+	var silent []string
+	for _, store := range stores {
+		node := view.FindNode(base.StoreID(store).GetNode())
+		state := view.states[node.ID]
+		switch {
+		case state.GetGeneration() == proposal.Generation, node.Epoch > base.StoreID(store).GetEpoch(), node.State == topology.NodeRemoved:
+		case state == nil:
+			silent = append(silent, node.Name)
+		default:
+			targets = append(targets, respondent{Node: *node, State: state})
+		}
+	}
+	request := &failoverpb.Request{Generation: proposal.Generation - 1, Step: &failoverpb.Request_Activate{Activate: proposal}}
+	activated, cause := c.runStep(view, targets, request)
+	pending := append(silent, listNames(slices.DeleteFunc(targets, func(node respondent) bool { return containsNode(activated, node.ID) }))...)
+	if len(pending) > 0 && (!allowsMissing || 2*len(pending) > len(stores)) {
+		return errors.Join(fmt.Errorf("%w: %s; the plan is final, but they have not confirmed generation %d", ErrNodesMissing, strings.Join(pending, ", "), proposal.GetGeneration()), cause)
+	}
+	return nil
+}

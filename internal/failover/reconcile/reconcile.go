@@ -1,0 +1,139 @@
+// Package reconcile lists the writes that a promotion dropped, from the stores of stopped nodes.
+//
+// For each shard it takes the best log among the stores, and exports the effective writes of the entries
+// that the promoted log does not have. If the stores include both primary voters of a shard, the export has
+// every acknowledged write that the shard lost. It may also have writes that were never acknowledged.
+// No store is modified.
+package reconcile
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/ops/offline"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+)
+
+// Write is one dropped write. Its slices are valid only during the call that it is passed to.
+type Write struct {
+	command.Write
+	Shard base.ShardID
+	// Version is the one that the write's acknowledgment carried.
+	Version   base.Version
+	RequestID []byte
+	// Time is the old leader's clock, in whole seconds. It is zero for a write that only the applied state held.
+	Time time.Time
+	// Committed is set if a store knew that the write had committed. Otherwise it may or may not have.
+	Committed bool
+}
+
+// Summary describes an export.
+type Summary struct {
+	// StoreCount counts the stores that were read, and IgnoredCount those of another cluster or generation.
+	StoreCount, IgnoredCount int
+	// Unreadable has one error for each store that could not be read.
+	Unreadable             []error
+	WriteCount, ShardCount int
+	// UncoveredShardCount counts the shards that the report lists and that no store holds.
+	UncoveredShardCount int
+	// CompactedShards no longer had all dropped entries. For that part, the export has only the latest
+	// value of each key, and no deletes.
+	CompactedShards []base.ShardID
+}
+
+// ExportWrites calls emit for each dropped write, in log order within a shard.
+func ExportWrites(plan *failoverpb.Plan, sources []offline.Source, emit func(*Write) error) (*Summary, error) {
+	choices, err := failover.DecodeChoices(plan.Choices, plan.GetShardCount())
+	if err != nil {
+		return nil, err
+	}
+	summary := &Summary{}
+	logsByShard, sourceIndexes := readLogs(plan, sources, summary)
+	for _, affected := range plan.Report.GetShards() {
+		if len(logsByShard[affected.Shard]) == 0 {
+			summary.UncoveredShardCount++
+		}
+	}
+	exportsBySource := make([][]*shardExport, len(sources))
+	for shard, logs := range logsByShard {
+		if len(logs) == 0 {
+			continue
+		}
+		failover.RankLogs(logs)
+		export := &shardExport{shard: base.ShardID(shard), commit: logs[0].Committed.Index, emit: emit}
+		if choices[shard] != nil {
+			export.retained = choices[shard].Log
+		}
+		if index := sourceIndexes[logs[0].ID.GetStore()]; !export.isRetained(logs[0].GetLastID()) {
+			exportsBySource[index] = append(exportsBySource[index], export)
+		}
+	}
+	for index, exports := range exportsBySource {
+		if len(exports) == 0 {
+			continue
+		}
+		if err := offline.VisitStore(sources[index], func(store *offline.Store) error { return runExports(store, exports, summary) }); err != nil {
+			return nil, fmt.Errorf("store %s: %w", sources[index].Name, err)
+		}
+	}
+	return summary, nil
+}
+
+// readLogs returns the logs of the stores that the promotion left behind, and the index of each one's source.
+func readLogs(plan *failoverpb.Plan, sources []offline.Source, summary *Summary) ([][]failover.ReplicaLog, map[base.StoreID]int) {
+	logsByShard, sourceIndexes := make([][]failover.ReplicaLog, plan.GetShardCount()), map[base.StoreID]int{}
+	for index, source := range sources {
+		err := offline.VisitStore(source, func(store *offline.Store) error {
+			identity := &store.Identity
+			if uint64(identity.ClusterID) != plan.Membership.ClusterId || uint32(identity.Generation)+1 != plan.Membership.Generation ||
+				slices.Contains(plan.Stores, uint32(identity.Store)) {
+				summary.IgnoredCount++
+				return nil
+			}
+			if previous, exists := sourceIndexes[identity.Store]; exists {
+				return fmt.Errorf("store=%s was already read from %s", identity.Store, sources[previous].Name)
+			}
+			sourceIndexes[identity.Store] = index
+			summary.StoreCount++
+			var failure error
+			for shard := range logsByShard {
+				group, err := store.LoadGroup(base.ShardID(shard))
+				if failure = errors.Join(failure, err); group != nil {
+					log, _ := failover.DescribeLog(base.ShardID(shard), group)
+					logsByShard[shard] = append(logsByShard[shard], log)
+				}
+			}
+			return failure
+		})
+		if err != nil {
+			summary.Unreadable = append(summary.Unreadable, fmt.Errorf("store %s: %w", source.Name, err))
+		}
+	}
+	return logsByShard, sourceIndexes
+}
+
+func runExports(store *offline.Store, exports []*shardExport, summary *Summary) error {
+	for _, export := range exports {
+		if err := export.run(store); err != nil {
+			return fmt.Errorf("shard=%d: %w", export.shard, err)
+		}
+		if summary.WriteCount += export.writeCount; export.writeCount > 0 {
+			summary.ShardCount++
+		}
+		if export.isCompacted {
+			summary.CompactedShards = append(summary.CompactedShards, export.shard)
+		}
+	}
+	return nil
+}
+
+// isRetained reports whether the promoted log has the entry id of a log from before the promotion.
+func (e *shardExport) isRetained(id raft.EntryID) bool {
+	return id.Index <= e.retained.Committed.Index || e.retained.HoldsEntry(id)
+}

@@ -1,0 +1,140 @@
+package reconcile
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/ops/offline"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/kv"
+)
+
+// readSize is the entry data that one read returns.
+const readSize = 4 << 20
+
+// shardExport exports one shard from the store with its best log.
+type shardExport struct {
+	shard base.ShardID
+	// retained is the promoted log. It is zero if no replica survived.
+	retained failover.ReplicaLog
+	// commit is the highest commit index in any store.
+	commit base.LogIndex
+	emit   func(*Write) error
+
+	state       *kv.Store
+	group       *raft.Group
+	writeCount  int
+	isCompacted bool
+}
+
+func (e *shardExport) run(store *offline.Store) (err error) {
+	if e.group, err = store.LoadGroup(e.shard); err != nil {
+		return err
+	}
+	e.state = store.State
+	state, _ := e.state.GetShardState(e.shard)
+	first, last := e.group.GetFirstIndex(), e.group.GetLastID().Index
+	if state.ArchiveFirst != 0 && state.ArchiveLast+1 >= first {
+		first = min(first, state.ArchiveFirst)
+	}
+	first = max(first, e.retained.Committed.Index+1)
+	previous, _, err := e.readEntries(first)
+	if err == nil && !e.isRetained(previous) {
+		err = e.exportState(previous)
+	}
+	// The commit index on disk is only a lower bound, so the whole log is applied.
+	if unapplied := e.group.GetEntries(state.Applied.Index+1, last, math.MaxInt); err == nil && len(unapplied) > 0 {
+		batch := e.state.NewBatch()
+		err = errors.Join(batch.Apply(e.shard, unapplied, nil), batch.Commit())
+	}
+	for err == nil && first <= last {
+		var entries []raft.Entry
+		_, entries, err = e.readEntries(first)
+		for i := 0; i < len(entries) && err == nil; i++ {
+			err = e.exportEntry(&entries[i])
+		}
+		first += base.LogIndex(len(entries))
+	}
+	return err
+}
+
+// readEntries returns the entries that start at from, with their predecessor. It returns at least one
+// unless from follows the last.
+func (e *shardExport) readEntries(from base.LogIndex) (raft.EntryID, []raft.Entry, error) {
+	if term, isLogged := e.group.GetEntryTerm(from - 1); isLogged {
+		return raft.EntryID{Index: from - 1, Term: term}, e.group.GetEntries(from, math.MaxUint64, readSize), nil
+	}
+	previous, entries, err := e.state.ReadArchive(e.shard, from, readSize)
+	if err == nil && len(entries) == 0 {
+		err = fmt.Errorf("the archive lacks index=%d", from)
+	}
+	return previous, entries, err
+}
+
+func (e *shardExport) exportEntry(entry *raft.Entry) error {
+	if entry.Kind != raft.EntryNormal || e.isRetained(entry.GetID()) {
+		return nil
+	}
+	hasEffect, err := e.state.HasEffect(e.shard, entry.Index)
+	if errors.Is(err, kv.ErrEffectUnknown) {
+		return e.exportCurrentWrites(entry)
+	}
+	if err != nil || !hasEffect {
+		return err
+	}
+	return e.exportWrites(entry, func(*command.Write) (bool, error) { return true, nil })
+}
+
+// exportCurrentWrites exports the writes of an entry with an unknown outcome that the applied state proves.
+func (e *shardExport) exportCurrentWrites(entry *raft.Entry) error {
+	e.isCompacted = true
+	return e.exportWrites(entry, func(write *command.Write) (bool, error) {
+		page, err := e.state.Query(e.shard, &command.Query{Kind: command.QueryGet, Key: write.Key})
+		return len(page.Items) > 0 && page.Items[0].Version == base.ComputeVersion(entry.Term, entry.Index), err
+	})
+}
+
+func (e *shardExport) exportWrites(entry *raft.Entry, isIncluded func(*command.Write) (bool, error)) error {
+	var decoded command.Command
+	err := command.DecodeCommand(entry.Data, &decoded)
+	for i := 0; i < len(decoded.Writes) && err == nil; i++ {
+		var included bool
+		if included, err = isIncluded(&decoded.Writes[i]); included && err == nil {
+			e.writeCount++
+			err = e.emit(&Write{
+				Write: decoded.Writes[i], Shard: e.shard, Version: base.ComputeVersion(entry.Term, entry.Index),
+				RequestID: decoded.RequestID, Time: time.Unix(int64(entry.Time), 0).UTC(), Committed: entry.Index <= e.commit,
+			})
+		}
+	}
+	return err
+}
+
+// exportState exports the keys that the entries up to through wrote and the promoted log may lack.
+func (e *shardExport) exportState(through raft.EntryID) error {
+	after := e.retained.Committed.EntryID
+	if last := e.retained.GetLastID(); last.Term == through.Term {
+		after = last // Within one term, the shorter log is a prefix of the longer.
+	}
+	e.isCompacted = through.Index > 1 // Index 1 is the empty initial state.
+	query := &command.Query{Kind: command.QueryScan}
+	for {
+		page, err := e.state.Query(e.shard, query)
+		for i := 0; i < len(page.Items) && err == nil; i++ {
+			item := &page.Items[i]
+			if item.Version > base.ComputeVersion(after.Term, after.Index) && item.Version <= base.ComputeVersion(through.Term, through.Index) {
+				e.writeCount++
+				err = e.emit(&Write{Write: command.Write{Key: item.Key, Value: item.Value}, Shard: e.shard, Version: item.Version, Committed: true})
+			}
+			query.After = item.Key
+		}
+		if err != nil || !page.HasMore {
+			return err
+		}
+	}
+}

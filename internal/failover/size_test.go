@@ -1,0 +1,42 @@
+package failover
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/puvela/twinkv/internal/config"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+)
+
+// A plan travels in one request, so that of the largest cluster must fit with every shard affected.
+func TestPlanFitsInOneRequest(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	logsByShard, choices := make([][]ReplicaLog, config.MaxShardCount), []Choice{}
+	cluster := &topology.Topology{}
+	for shard := range logsByShard {
+		voter := base.NodeID(150 + random.IntN(150))
+		log := ReplicaLog{Shard: base.ShardID(shard), ID: makeReplica(voter), Committed: raft.SnapshotMeta{
+			EntryID: raft.EntryID{Index: base.LogIndex(random.IntN(1 << 27)), Term: base.Term(1 + random.IntN(50))}, Config: makeConfig(voter, voter+1),
+		}}
+		for offset := range random.IntN(3) {
+			log.Tail = append(log.Tail, raft.Entry{Index: log.Committed.Index + base.LogIndex(1+offset), Term: log.Committed.Term, Time: 1_800_000_000 + random.Uint32N(2)})
+		}
+		cluster.Layouts = append(cluster.Layouts, topology.Layout{voter, voter + 1})
+		logsByShard[shard], choices = []ReplicaLog{log}, append(choices, Choice{Log: log, Partner: makeReplica(voter + 1)})
+	}
+	facts := siteFacts{stateBounds: stateBounds{last: 3, highestUsed: 5, highestAcked: 5}, site: secondarySite}
+	plan := &failoverpb.Plan{
+		Membership: &controlpb.MembershipRecord{Topology: controlpb.EncodeTopology(cluster)}, Choices: addChoices(&failoverpb.Choices{}, choices),
+		Report: facts.computeVerdict(logsByShard, func(base.NodeID) string { return "west-100" }),
+	}
+	size := len(failoverpb.NewProposal(1, plan).PackedPlan)
+	t.Logf("plan size=%d, packed size=%d", len(controlpb.Marshal(plan)), size)
+	require.Less(t, size, command.MaxRequestSize)
+}

@@ -1,0 +1,205 @@
+package router
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/net/stream"
+)
+
+// Silence is counted in sweeps, not in elapsed time, so a pause of this process condemns no node.
+const (
+	sweepInterval = 25 * time.Millisecond
+	// pingSweepCount is the silence, 200 ms, after which a connection that awaits an answer sends a ping.
+	pingSweepCount = 8
+	// failureSweepCount is the silence, 650 ms, after which such a connection is abandoned.
+	failureSweepCount = 26
+	// maxDialDoublingCount bounds the doubling of that limit, to 5.2 s, for a handshake that no Call waits
+	// for. With a fixed limit, a node whose handshakes are slow because of their number would never finish one.
+	maxDialDoublingCount = 3
+
+	noDeadline time.Duration = math.MaxInt64
+)
+
+var errSilent = errors.New("no answer to a ping or a handshake")
+
+// connection owns the Calls whose attempts are on one stream connection.
+type connection struct {
+	peer   *peer
+	client *stream.Client
+	// abort ends the connection asynchronously.
+	abort context.CancelCauseFunc
+
+	mutex   sync.Mutex
+	calls   map[uint64]*Call // By tag. Nil once the connection has ended.
+	lastTag uint64
+	// earliestDeadline is a lower bound for calls.
+	earliestDeadline time.Duration
+	// unansweredCount includes the handshake and the attempts of expired Calls.
+	unansweredCount  int
+	silentSweepCount int
+	// dialDoublingCount is zero once the handshake has ended.
+	dialDoublingCount int
+}
+
+// startConnection requires that the caller holds the mutex of owner.
+func startConnection(owner *peer, slot int) *connection {
+	ctx, abort := context.WithCancelCause(context.Background())
+	c := &connection{peer: owner, client: stream.NewClient(), abort: abort,
+		calls: map[uint64]*Call{}, earliestDeadline: noDeadline, unansweredCount: 1, dialDoublingCount: owner.dialDoublingCount}
+	owner.router.goroutines.Go(func() {
+		established, err := c.runStream(ctx)
+		abort(err)
+		c.retryCalls(slot, established, context.Cause(ctx))
+	})
+	return c
+}
+
+// runStream returns when the connection has ended. No request was sent unless established is set.
+func (c *connection) runStream(ctx context.Context) (established bool, err error) {
+	socket, err := c.peer.router.options.Dial(ctx, c.peer.node)
+	if err == nil {
+		context.AfterFunc(ctx, func() { _ = socket.Close() })
+		err = stream.ExchangeHello(socket, c.peer.clusterID)
+	}
+	c.peer.finishDial(err == nil, errors.Is(context.Cause(ctx), errSilent))
+	if err != nil {
+		return false, err
+	}
+	c.mutex.Lock()
+	c.unansweredCount--
+	c.silentSweepCount, c.dialDoublingCount = 0, 0
+	c.mutex.Unlock()
+	return true, c.client.Run(socket, c)
+}
+
+// retryCalls disposes of the Calls of an ended connection, in submission order.
+func (c *connection) retryCalls(slot int, established bool, err error) {
+	c.mutex.Lock()
+	calls := c.calls
+	c.calls = nil
+	suspect := c.unansweredCount > 0
+	c.peer.throttle.inFlightCount.Add(-int64(len(calls)))
+	c.mutex.Unlock()
+	c.peer.clearSlot(slot, suspect)
+	cause := fmt.Errorf("node=%s: %w", c.peer.node.Name, err)
+	for _, tag := range slices.Sorted(maps.Keys(calls)) {
+		calls[tag].endAttempt(established)
+		c.peer.router.retryCall(calls[tag], c.peer.node.ID, 0, cause)
+	}
+}
+
+func (c *connection) sendCall(call *Call) bool {
+	c.mutex.Lock()
+	if c.calls == nil {
+		c.mutex.Unlock()
+		return false
+	}
+	if c.unansweredCount == 0 {
+		c.silentSweepCount = 0
+	}
+	c.unansweredCount++
+	c.peer.throttle.inFlightCount.Add(1)
+	c.lastTag++
+	c.calls[c.lastTag] = call
+	c.earliestDeadline = min(c.earliestDeadline, call.deadline)
+	request := call.Request // Another goroutine may own call once mutex is released.
+	request.Tag = c.lastTag
+	c.mutex.Unlock()
+	c.client.SendRequest(&request)
+	c.peer.router.armSweep()
+	return true
+}
+
+// Respond implements command.Responder.
+func (c *connection) Respond(tag uint64, response *command.Response) {
+	c.mutex.Lock()
+	call := c.calls[tag]
+	delete(c.calls, tag)
+	c.unansweredCount--
+	c.mutex.Unlock()
+	if call == nil {
+		return
+	}
+	// A read that is refused before the node's state machine lacked memory for its page, which says nothing about the load.
+	if response.Code == command.CodeOverloaded && (response.Generation != 0 || call.Request.Command != nil) {
+		c.peer.throttle.observeRefusal(c.peer.router.getTime())
+	} else {
+		c.peer.throttle.observeAnswer()
+	}
+	c.peer.router.handleResponse(call, c.peer.node.ID, response)
+}
+
+// checkProgress expires Calls and measures silence. It reports whether the connection awaits an answer.
+func (c *connection) checkProgress(now time.Duration) bool {
+	c.mutex.Lock()
+	waiting := c.unansweredCount > 0
+	c.silentSweepCount++
+	if !waiting || !c.client.CheckSilence() {
+		c.silentSweepCount = 0
+	}
+	silentSweepCount, silenceLimit := c.silentSweepCount, failureSweepCount
+	if len(c.calls) == 0 {
+		silenceLimit <<= c.dialDoublingCount
+	} else if c.peer.throttle.isActive(now) {
+		silenceLimit *= 2 // Sending every Call again would add to the overload.
+	}
+	expired := c.takeExpiredCalls(now)
+	c.mutex.Unlock()
+	for _, call := range expired {
+		c.peer.router.finishCall(call, nil, ErrTimeout)
+	}
+	if silentSweepCount == pingSweepCount {
+		c.client.SendPing()
+	} else if silentSweepCount >= silenceLimit {
+		c.abort(errSilent)
+	}
+	return waiting
+}
+
+func (c *connection) takeExpiredCalls(now time.Duration) (expired []*Call) {
+	if now < c.earliestDeadline {
+		return nil
+	}
+	c.earliestDeadline = noDeadline
+	for tag, call := range c.calls {
+		if now >= call.deadline {
+			expired = append(expired, call)
+			delete(c.calls, tag)
+			c.peer.throttle.inFlightCount.Add(-1)
+		} else {
+			c.earliestDeadline = min(c.earliestDeadline, call.deadline)
+		}
+	}
+	return expired
+}
+
+// armSweep schedules sweepConnections unless it is scheduled.
+func (r *Router) armSweep() {
+	if !r.sweepArmed.Load() && r.sweepArmed.CompareAndSwap(false, true) {
+		r.sweepTimer.Reset(sweepInterval)
+	}
+}
+
+// sweepConnections repeats while any connection awaits an answer.
+func (r *Router) sweepConnections() {
+	r.sweepArmed.Store(false)
+	now := r.getTime()
+	for _, member := range r.table.Load().peers {
+		if member == nil {
+			continue
+		}
+		for index := range member.slots {
+			if open := member.slots[index].Load(); open != nil && open.checkProgress(now) {
+				r.armSweep()
+			}
+		}
+	}
+}

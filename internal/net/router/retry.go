@@ -1,0 +1,159 @@
+package router
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/base"
+)
+
+const (
+	minBackoff = 4 * time.Millisecond
+	maxBackoff = 50 * time.Millisecond
+	// probeSpacing stretches maxBackoff once more than 2,500 shards wait, as when a whole site is down,
+	// so that a Router sends at most about 50,000 probes a second.
+	probeSpacing = 20 * time.Microsecond
+	// A shard that has had no leader for long is probed at 1/outageDivisor of that time, up to
+	// maxOutageBackoff. Otherwise the probes of all clients starve the surviving site, and the clients' own
+	// deadline checks. An election is over before this exceeds maxBackoff.
+	outageDivisor    = 16
+	maxOutageBackoff = 500 * time.Millisecond
+)
+
+// retryQueues holds the Calls that wait for a leader. However many wait for one shard, only one of them,
+// the probe, is sent after each backoff. The others follow once a probe is not refused.
+type retryQueues struct {
+	router *Router
+	mutex  sync.Mutex
+	queues map[base.ShardID]*retryQueue
+}
+
+type retryQueue struct {
+	calls     []*Call
+	backoff   time.Duration
+	timer     *time.Timer
+	createdAt time.Duration
+	// nextProbe is when timer fires. A Call that would expire before then fails at once, while no attempt
+	// of it is in flight.
+	nextProbe time.Duration
+	// refused is set if a Call has arrived since the last probe.
+	refused bool
+}
+
+func (r *retryQueues) addCall(call *Call) {
+	shard := call.Request.Shard
+	r.mutex.Lock()
+	if r.router.closed.Load() {
+		r.mutex.Unlock()
+		r.router.finishCall(call, nil, ErrClosed)
+		return
+	}
+	queue := r.queues[shard]
+	if queue == nil {
+		now := r.router.getTime()
+		queue = &retryQueue{backoff: minBackoff, createdAt: now, nextProbe: now + minBackoff}
+		queue.timer = time.AfterFunc(minBackoff, func() { r.probeShard(shard, queue) })
+		r.queues[shard] = queue
+	}
+	call.hopCount, call.isProbe = 0, false
+	queue.refused = true
+	isExpiring := call.deadline <= queue.nextProbe
+	if !isExpiring {
+		queue.calls = append(queue.calls, call)
+	}
+	r.mutex.Unlock()
+	if isExpiring {
+		r.router.expireCall(call)
+	}
+}
+
+// probeShard runs when the backoff of queue has elapsed.
+func (r *retryQueues) probeShard(shard base.ShardID, queue *retryQueue) {
+	r.mutex.Lock()
+	if r.queues[shard] != queue {
+		r.mutex.Unlock()
+		return
+	}
+	backoffLimit := max(maxBackoff, time.Duration(len(r.queues))*probeSpacing)
+	wasRefused, now := queue.refused, r.router.getTime()
+	if !wasRefused && queue.backoff >= backoffLimit {
+		r.mutex.Unlock()
+		r.releaseShard(shard)
+		return
+	}
+	// The queue outlives an unanswered probe. If it started again at minBackoff, slow answers would cause
+	// more probes, which would slow the answers further.
+	backoffLimit = max(backoffLimit, min((now-queue.createdAt)/outageDivisor, maxOutageBackoff))
+	queue.refused, queue.backoff = false, min(2*queue.backoff, backoffLimit)
+	delay := queue.backoff - rand.N(queue.backoff/4)
+	queue.nextProbe = now + delay
+	queue.timer.Reset(delay)
+	expired := queue.takeExpiredCalls(queue.nextProbe)
+	// An unanswered probe may be waiting at a leader for the secondary site. Reads need not wait with it.
+	sendCount := len(queue.calls)
+	if wasRefused {
+		sendCount = min(1, sendCount)
+	}
+	sent := slices.Clone(queue.calls[:sendCount])
+	clear(queue.calls[:sendCount])
+	queue.calls = queue.calls[sendCount:]
+	r.mutex.Unlock()
+	if wasRefused {
+		r.router.options.RequestRefresh(0)
+	}
+	for _, call := range expired {
+		r.router.expireCall(call)
+	}
+	for _, call := range sent {
+		call.isProbe = wasRefused
+		r.router.dispatchCall(call, now)
+	}
+}
+
+// takeExpiredCalls removes the Calls that are canceled or whose deadline is not after limit.
+func (q *retryQueue) takeExpiredCalls(limit time.Duration) (expired []*Call) {
+	q.calls = slices.DeleteFunc(q.calls, func(call *Call) bool {
+		if call.deadline > limit && call.state.Load()&stateFinished == 0 {
+			return false
+		}
+		expired = append(expired, call)
+		return true
+	})
+	return expired
+}
+
+// releaseShard sends every Call that waits for shard.
+func (r *retryQueues) releaseShard(shard base.ShardID) {
+	r.mutex.Lock()
+	queue := r.queues[shard]
+	delete(r.queues, shard)
+	r.mutex.Unlock()
+	if queue != nil {
+		queue.timer.Stop()
+		for _, call := range queue.calls {
+			r.router.dispatchCall(call, r.router.getTime())
+		}
+	}
+}
+
+func (r *retryQueues) releaseAll() {
+	r.mutex.Lock()
+	shards := slices.Collect(maps.Keys(r.queues))
+	r.mutex.Unlock()
+	for _, shard := range shards {
+		r.releaseShard(shard)
+	}
+}
+
+// expireCall ends a Call that has no attempt in flight.
+func (r *Router) expireCall(call *Call) {
+	if call.cause == nil {
+		r.finishCall(call, nil, ErrUnavailable)
+		return
+	}
+	r.finishCall(call, nil, fmt.Errorf("%w: %w", ErrUnavailable, call.cause))
+}

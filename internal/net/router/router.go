@@ -1,0 +1,228 @@
+// Package router delivers requests to shard leaders over stream connections, and retries them.
+//
+// Every Call ends exactly once, within the cluster's MaxWriteStall, and its Outcome says whether any
+// attempt may have been appended to a log. A Response of an old generation is never accepted. There is no
+// goroutine or timer per Call, and an idle Router uses no CPU.
+package router
+
+import (
+	"context"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/topology"
+)
+
+// maxHopCount bounds the attempts that follow each other without a backoff.
+const maxHopCount = 3
+
+// NewClient wraps a Router in a *client.Client. Package client sets it, so that a server can embed a
+// client while the public API names no internal type.
+var NewClient func(*Router) any
+
+// Options configure a Router.
+type Options struct {
+	// Dial opens a stream connection.
+	Dial func(ctx context.Context, target topology.Node) (net.Conn, error)
+	// RequestRefresh asks for a call of SetTopology and must not block. source is a node that has a newer
+	// topology, or zero after a failure.
+	RequestRefresh func(source base.NodeID)
+	// ConnectionsPerNode is at least 1.
+	ConnectionsPerNode int
+	// MaxPendingSize bounds the bytes of unfinished Calls.
+	MaxPendingSize int64
+}
+
+// Router is safe for concurrent use. SetTopology must precede the first Submit.
+type Router struct {
+	options Options
+	start   time.Time
+
+	// mutex serializes SetTopology and Close.
+	mutex         sync.Mutex
+	table         atomic.Pointer[routingTable]
+	maxWriteStall atomic.Int64
+	closed        atomic.Bool
+
+	generation     atomic.Uint64
+	highestStateID atomic.Uint64
+	pendingSize    atomic.Int64
+
+	retries    retryQueues
+	sweepTimer *time.Timer
+	sweepArmed atomic.Bool
+	goroutines sync.WaitGroup
+}
+
+// New returns a Router with no topology.
+func New(options Options) *Router {
+	r := &Router{options: options, start: time.Now()}
+	r.retries = retryQueues{router: r, queues: map[base.ShardID]*retryQueue{}}
+	r.sweepTimer = time.AfterFunc(time.Hour, r.sweepConnections)
+	r.sweepTimer.Stop()
+	return r
+}
+
+// GetGeneration returns the highest generation of any topology or Response.
+func (r *Router) GetGeneration() base.Generation { return base.Generation(r.generation.Load()) }
+
+// GetHighestStateID returns the highest state ID of any Response.
+func (r *Router) GetHighestStateID() base.StateID { return base.StateID(r.highestStateID.Load()) }
+
+// GetMaxTimeout returns the longest timeout of a Call. It leaves time to notice the deadline within
+// MaxWriteStall, even while the retries of an outage keep the process busy.
+func (r *Router) GetMaxTimeout() time.Duration {
+	maxWriteStall := time.Duration(r.maxWriteStall.Load())
+	return max(maxWriteStall-max(4*sweepInterval, maxWriteStall/10), maxWriteStall/2)
+}
+
+// Submit starts call and never blocks. call.Handler may run before Submit returns.
+func (r *Router) Submit(call *Call) {
+	timeout := r.GetMaxTimeout()
+	if call.Request.Timeout > 0 {
+		timeout = min(timeout, call.Request.Timeout)
+	}
+	now := r.getTime()
+	call.deadline = now + timeout
+	if r.pendingSize.Add(call.getSize()) > r.options.MaxPendingSize {
+		r.finishCall(call, nil, ErrQueueFull)
+		return
+	}
+	r.dispatchCall(call, now)
+}
+
+// Close ends every Call with ErrClosed and waits for all goroutines. A Handler must not call it.
+func (r *Router) Close() {
+	r.mutex.Lock()
+	r.closed.Store(true)
+	r.mutex.Unlock()
+	if table := r.table.Load(); table != nil {
+		closePeers(table.peers)
+	}
+	r.retries.releaseAll()
+	r.goroutines.Wait()
+	r.sweepTimer.Stop()
+}
+
+func (r *Router) getTime() time.Duration { return time.Since(r.start) }
+
+// finishCall is the last use of call by its owner.
+func (r *Router) finishCall(call *Call, response *command.Response, err error) {
+	r.pendingSize.Add(-call.getSize())
+	call.deliverOutcome(response, err)
+}
+
+// dispatchCall starts an attempt at the shard's presumed leader.
+func (r *Router) dispatchCall(call *Call, now time.Duration) {
+	for {
+		if r.closed.Load() {
+			r.finishCall(call, nil, ErrClosed)
+			return
+		}
+		if now >= call.deadline {
+			r.expireCall(call)
+			return
+		}
+		target := r.table.Load().selectPeer(call.Request.Shard)
+		if target == nil {
+			call.setCause(errUnreachable)
+			r.retries.addCall(call)
+			return
+		}
+		// Only a retry can tell whether an earlier attempt was applied, so it is never refused here.
+		if call.state.Load()&stateMayBeAppended == 0 && target.throttle.shouldRefuse(now) {
+			r.finishCall(call, nil, ErrThrottled)
+			return
+		}
+		if call.state.Or(stateInFlight)&stateFinished != 0 {
+			r.finishCall(call, nil, nil)
+			return
+		}
+		call.Request.Timeout = call.deadline - now
+		if target.sendCall(call) {
+			return
+		}
+		call.endAttempt(false)
+	}
+}
+
+// handleResponse ends or retries call after source answered its attempt.
+func (r *Router) handleResponse(call *Call, source base.NodeID, response *command.Response) {
+	isCurrent := r.observeResponse(source, response)
+	var cause error
+	switch response.Code {
+	case command.CodeOK, command.CodeInvalid, command.CodeForbidden:
+	case command.CodeSecondaryUnavailable:
+		// An ordinary write is refused only while its shard is blocked, which a heal or a mode switch ends.
+		if !call.Request.RequireBothSites {
+			cause = ErrBlocked
+		}
+	case command.CodeOverloaded:
+		// A refusal is final unless only a retry can tell whether the write was applied.
+		if call.Request.Command != nil && call.state.Load()&stateMayBeAppended != 0 {
+			call.endAttempt(false)
+			call.setCause(errOverloaded)
+			r.retries.addCall(call)
+			return
+		}
+	case command.CodeNotLeader, command.CodeLeadershipLost:
+		cause = errNotLeader
+	case command.CodeNoMajority:
+		cause = ErrNoMajority
+	case command.CodeNotServing:
+		cause = errNotServing
+	default: // CodeTimeout, or a code of a later version, which proves nothing.
+		r.finishCall(call, nil, ErrTimeout)
+		return
+	}
+	if cause == nil && isCurrent {
+		if call.isProbe {
+			r.retries.releaseShard(call.Request.Shard)
+		}
+		r.finishCall(call, response, nil)
+		return
+	}
+	call.endAttempt(response.Code == command.CodeOK || response.Code.IsOutcomeUnknown())
+	if !isCurrent {
+		r.retryCall(call, source, 0, errOldGeneration)
+		return
+	}
+	r.retryCall(call, source, response.Leader, cause)
+}
+
+// observeResponse learns from response, and reports whether its generation is acceptable. A refusal that
+// precedes the node's state machine carries no generation.
+func (r *Router) observeResponse(source base.NodeID, response *command.Response) bool {
+	if response.Generation == 0 && response.Code != command.CodeOK {
+		return true
+	}
+	raiseValue(&r.highestStateID, uint64(response.StateID))
+	raiseValue(&r.generation, uint64(response.Generation))
+	if IsNewer(response.Generation, response.TopologyVersion, r.GetTopology()) {
+		r.options.RequestRefresh(source)
+	}
+	return response.Generation >= r.GetGeneration()
+}
+
+// retryCall redirects the shard away from source, to hint if that is usable, and schedules the next attempt.
+func (r *Router) retryCall(call *Call, source, hint base.NodeID, cause error) {
+	call.setCause(cause)
+	call.hopCount++
+	followedHint := r.table.Load().redirectShard(call.Request.Shard, source, hint)
+	// A hint that names an unreachable node means that no election has taken place yet.
+	if call.hopCount < maxHopCount && (followedHint || hint == 0) {
+		r.dispatchCall(call, r.getTime())
+	} else {
+		r.retries.addCall(call)
+	}
+}
+
+func raiseValue(target *atomic.Uint64, value uint64) {
+	for current := target.Load(); current < value && !target.CompareAndSwap(current, value); {
+		current = target.Load()
+	}
+}

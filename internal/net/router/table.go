@@ -1,0 +1,131 @@
+package router
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/topology"
+)
+
+// routingTable is one topology with what the Router has learned about its leaders.
+type routingTable struct {
+	topology *topology.Topology
+	// peers is indexed by NodeID, and has nil for every ID that is not a storage node.
+	peers []*peer
+	// targets holds the NodeID of each shard's presumed leader.
+	targets []atomic.Uint32
+}
+
+// IsNewer reports whether a topology with generation and version supersedes known.
+func IsNewer(generation base.Generation, version uint64, known *topology.Topology) bool {
+	return generation > known.Generation || generation == known.Generation && version > known.Version
+}
+
+// GetTopology returns the newest topology, or nil before SetTopology.
+func (r *Router) GetTopology() *topology.Topology {
+	if table := r.table.Load(); table != nil {
+		return table.topology
+	}
+	return nil
+}
+
+// SetTopology adopts next if it is newer, and maxWriteStall unless next is older. It ignores the topology
+// of another cluster.
+func (r *Router) SetTopology(next *topology.Topology, maxWriteStall time.Duration) {
+	if next != r.GetTopology() || int64(maxWriteStall) != r.maxWriteStall.Load() {
+		closePeers(r.replaceTable(next, maxWriteStall))
+	}
+}
+
+// replaceTable returns the peers that left the table.
+func (r *Router) replaceTable(next *topology.Topology, maxWriteStall time.Duration) []*peer {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	previous := r.table.Load()
+	if previous == nil {
+		previous = &routingTable{topology: &topology.Topology{ClusterID: next.ClusterID, Layouts: next.Layouts}}
+	}
+	known := previous.topology
+	if next.ClusterID != known.ClusterID || len(next.Layouts) != len(known.Layouts) || IsNewer(known.Generation, known.Version, next) {
+		return nil
+	}
+	r.maxWriteStall.Store(int64(maxWriteStall))
+	if r.closed.Load() || !IsNewer(next.Generation, next.Version, known) {
+		return nil
+	}
+	table := &routingTable{topology: next, targets: make([]atomic.Uint32, len(next.Layouts))}
+	for _, node := range next.Nodes {
+		if node.Role != topology.RoleStorage || node.State == topology.NodeRemoved {
+			continue
+		}
+		member := previous.findPeer(node.ID)
+		if member == nil || member.node.Addresses != node.Addresses {
+			member = newPeer(r, node, next.ClusterID)
+		}
+		table.peers = append(table.peers, make([]*peer, int(node.ID)-len(table.peers))...)
+		table.peers = append(table.peers, member)
+	}
+	for shard, layout := range next.Layouts {
+		target := uint32(layout[topology.SlotLeader])
+		if next.Generation == known.Generation && layout == known.Layouts[shard] {
+			target = previous.targets[shard].Load()
+		}
+		table.targets[shard].Store(target)
+	}
+	raiseValue(&r.generation, uint64(next.Generation))
+	r.table.Store(table)
+	return slices.DeleteFunc(slices.Clone(previous.peers), func(member *peer) bool {
+		return member == nil || member == table.findPeer(member.node.ID)
+	})
+}
+
+func (t *routingTable) findPeer(id base.NodeID) *peer {
+	if int(id) >= len(t.peers) {
+		return nil
+	}
+	return t.peers[id]
+}
+
+// findAvailablePeer returns nil for a node that is unknown or suspected.
+func (t *routingTable) findAvailablePeer(id base.NodeID) *peer {
+	if member := t.findPeer(id); member != nil && member.checkAvailable() {
+		return member
+	}
+	return nil
+}
+
+// selectPeer returns the shard's presumed leader or, if that is unavailable, another member or nil.
+func (t *routingTable) selectPeer(shard base.ShardID) *peer {
+	target := base.NodeID(t.targets[shard].Load())
+	if member := t.findAvailablePeer(target); member != nil {
+		return member
+	}
+	return t.advanceTarget(shard, target)
+}
+
+// redirectShard moves the shard's target from source to hint, or else to the next member. It reports
+// whether it followed hint.
+func (t *routingTable) redirectShard(shard base.ShardID, source, hint base.NodeID) bool {
+	if hint != source && t.findAvailablePeer(hint) != nil {
+		t.targets[shard].Store(uint32(hint))
+		return true
+	}
+	t.advanceTarget(shard, source)
+	return false
+}
+
+// advanceTarget returns the first available member after source in slot order, and makes it the target
+// unless another Call has already moved that.
+func (t *routingTable) advanceTarget(shard base.ShardID, source base.NodeID) *peer {
+	layout := &t.topology.Layouts[shard]
+	first := slices.Index(layout[:], source) + 1
+	for offset := range layout {
+		if member := t.findAvailablePeer(layout[(first+offset)%len(layout)]); member != nil {
+			t.targets[shard].CompareAndSwap(uint32(source), uint32(member.node.ID))
+			return member
+		}
+	}
+	return nil
+}

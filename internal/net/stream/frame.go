@@ -1,0 +1,157 @@
+// Package stream implements the Go client's batching protocol: pipelined requests and unordered
+// responses, matched by tag, over one connection. Frames that are produced close together share a write.
+//
+// A frame is its payload size (4 bytes), its kind (1 byte), a tag (8 bytes) and the payload. Each side
+// starts with a hello frame. The server answers every request exactly once while the connection lasts,
+// validates it first, and bounds the memory that each connection and all connections together hold.
+package stream
+
+import (
+	"encoding/binary"
+	"math"
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/codec"
+	"github.com/puvela/twinkv/internal/core/command"
+)
+
+const (
+	// protocolVersion is the tag of a hello frame.
+	protocolVersion = 1
+	headerSize      = 13
+	// maxPayloadSize leaves room for the fields around the largest Command or Page.
+	maxPayloadSize = command.MaxRequestSize + 1<<10
+)
+
+type frameKind uint8
+
+const (
+	// kindHello has the cluster ID as its payload from a client, and no payload from a server.
+	kindHello frameKind = iota + 1
+	// kindPing asks for a kindPong, which a server may also send unasked.
+	kindPing
+	kindPong
+	kindCommand
+	kindQuery
+	kindResponse
+)
+
+type frameHeader struct {
+	payloadSize int
+	kind        frameKind
+	tag         uint64
+}
+
+func decodeHeader(data []byte) frameHeader {
+	return frameHeader{
+		payloadSize: int(binary.LittleEndian.Uint32(data)),
+		kind:        frameKind(data[4]),
+		tag:         binary.LittleEndian.Uint64(data[5:]),
+	}
+}
+
+// appendHeader appends the header of a frame with no payload. setPayloadSize extends the frame.
+func appendHeader(buffer []byte, kind frameKind, tag uint64) []byte {
+	return codec.AppendUint64(append(buffer, 0, 0, 0, 0, byte(kind)), tag)
+}
+
+// setPayloadSize makes the frame at offset start end where buffer ends.
+func setPayloadSize(buffer []byte, start int) []byte {
+	binary.LittleEndian.PutUint32(buffer[start:], uint32(len(buffer)-start-headerSize))
+	return buffer
+}
+
+func appendClientHello(buffer []byte, clusterID base.ClusterID) []byte {
+	return setPayloadSize(codec.AppendUint64(appendHeader(buffer, kindHello, protocolVersion), clusterID), len(buffer))
+}
+
+func appendRequest(buffer []byte, request *command.Request) []byte {
+	start, kind := len(buffer), kindQuery
+	if request.Command != nil {
+		kind = kindCommand
+	}
+	buffer = codec.AppendUvarint(appendHeader(buffer, kind, request.Tag), request.Shard)
+	buffer = codec.AppendUvarint(buffer, (request.Timeout+time.Millisecond-1)/time.Millisecond)
+	if kind == kindCommand {
+		buffer = append(codec.AppendBool(buffer, request.RequireBothSites), request.Command...)
+	} else {
+		buffer = codec.AppendUvarint(append(buffer, byte(request.Query.Kind)), request.Query.Limit)
+		buffer = codec.AppendBytes(codec.AppendBytes(buffer, request.Query.Key), request.Query.After)
+	}
+	return setPayloadSize(buffer, start)
+}
+
+// decodeRequest returns a Request that aliases payload.
+func decodeRequest(header frameHeader, payload []byte) (command.Request, error) {
+	reader := codec.MakeReader(payload)
+	request := command.Request{
+		Tag:     header.tag,
+		Shard:   base.ShardID(readBounded(&reader, math.MaxUint32)),
+		Timeout: time.Duration(readBounded(&reader, math.MaxUint32)) * time.Millisecond,
+	}
+	if header.kind == kindCommand {
+		request.RequireBothSites = reader.ReadBool()
+		request.Command = reader.ReadFixed(reader.GetRemaining())
+	} else {
+		request.Query = command.Query{
+			Kind:  command.QueryKind(reader.ReadUint8()),
+			Limit: int(readBounded(&reader, math.MaxInt32)),
+			Key:   reader.ReadBytes(),
+			After: reader.ReadBytes(),
+		}
+	}
+	return request, reader.Finish()
+}
+
+func readBounded(reader *codec.Reader, limit uint64) uint64 {
+	value := reader.ReadUvarint()
+	if value > limit {
+		reader.Fail()
+		return 0
+	}
+	return value
+}
+
+func appendResponse(buffer []byte, tag uint64, response *command.Response) []byte {
+	start := len(buffer)
+	buffer = append(appendHeader(buffer, kindResponse, tag), byte(response.Code))
+	buffer = codec.AppendUvarint(buffer, response.Leader)
+	buffer = codec.AppendUvarint(buffer, response.Generation)
+	buffer = codec.AppendUvarint(buffer, response.TopologyVersion)
+	buffer = codec.AppendUvarint(buffer, response.StateID)
+	buffer = codec.AppendBool(buffer, response.BothSites)
+	buffer = codec.AppendBool(append(buffer, byte(response.Result.Status)), response.Result.Replayed)
+	buffer = codec.AppendUvarint(buffer, response.Result.FailedCondition)
+	buffer = codec.AppendUvarint(buffer, response.Result.Version)
+	buffer = codec.AppendUvarint(codec.AppendBool(buffer, response.Page.HasMore), len(response.Page.Items))
+	for _, item := range response.Page.Items {
+		buffer = codec.AppendUvarint(codec.AppendBytes(codec.AppendBytes(buffer, item.Key), item.Value), item.Version)
+	}
+	return setPayloadSize(buffer, start)
+}
+
+// decodeResponse overwrites response, reusing its Items, whose keys and values alias payload.
+func decodeResponse(payload []byte, response *command.Response) error {
+	reader := codec.MakeReader(payload)
+	*response = command.Response{
+		Code:            command.Code(reader.ReadUint8()),
+		Leader:          base.NodeID(readBounded(&reader, math.MaxUint16)),
+		Generation:      base.Generation(readBounded(&reader, math.MaxUint32)),
+		TopologyVersion: reader.ReadUvarint(),
+		StateID:         base.StateID(reader.ReadUvarint()),
+		BothSites:       reader.ReadBool(),
+		Result: command.Result{
+			Status:          command.Status(reader.ReadUint8()),
+			Replayed:        reader.ReadBool(),
+			FailedCondition: int(readBounded(&reader, command.MaxOperationCount)),
+			Version:         base.Version(reader.ReadUvarint()),
+		},
+		Page: command.Page{HasMore: reader.ReadBool(), Items: response.Page.Items[:0]},
+	}
+	for range readBounded(&reader, command.MaxPageItemCount) {
+		response.Page.Items = append(response.Page.Items,
+			command.Item{Key: reader.ReadBytes(), Value: reader.ReadBytes(), Version: base.Version(reader.ReadUvarint())})
+	}
+	return reader.Finish()
+}

@@ -1,0 +1,68 @@
+package stream
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+)
+
+func TestRequestRoundTrip(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		data := rapid.SliceOfN(rapid.Byte(), 1, 100)
+		expected := command.Request{
+			Tag: rapid.Uint64().Draw(t, "tag"), Shard: base.ShardID(rapid.Uint32().Draw(t, "shard")),
+			Timeout: time.Duration(rapid.Uint32().Draw(t, "timeout")) * time.Millisecond,
+		}
+		if rapid.Bool().Draw(t, "isWrite") {
+			expected.Command, expected.RequireBothSites = data.Draw(t, "command"), rapid.Bool().Draw(t, "requireBothSites")
+		} else {
+			expected.Query = command.Query{Kind: command.QueryScan, Key: data.Draw(t, "key"), After: data.Draw(t, "after"), Limit: rapid.IntRange(0, 5000).Draw(t, "limit")}
+		}
+		frame := appendRequest([]byte("earlier"), &expected)[len("earlier"):]
+		require.Equal(t, len(frame)-headerSize, decodeHeader(frame).payloadSize)
+		decoded, err := decodeRequest(decodeHeader(frame), frame[headerSize:])
+		require.NoError(t, err)
+		require.Equal(t, expected, decoded)
+	})
+}
+
+func TestResponseRoundTrip(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		expected := rapid.Make[command.Response]().Draw(t, "response")
+		expected.Result.FailedCondition = rapid.IntRange(0, command.MaxOperationCount).Draw(t, "failedCondition")
+		if len(expected.Page.Items) == 0 {
+			expected.Page.Items = nil
+			require.LessOrEqual(t, len(appendResponse(nil, 0, &expected))-headerSize, maxPlainResponseSize)
+		}
+		var decoded command.Response
+		require.NoError(t, decodeResponse(appendResponse(nil, 1, &expected)[headerSize:], &decoded))
+		require.Equal(t, expected, decoded)
+	})
+}
+
+func FuzzDecodeFrame(f *testing.F) {
+	f.Add(appendRequest(nil, &command.Request{Command: []byte("command")}))
+	f.Add(appendRequest(nil, &command.Request{Query: command.Query{Kind: command.QueryGet, Key: []byte("key")}}))
+	f.Add(appendResponse(nil, 1, &command.Response{Page: command.Page{Items: []command.Item{{Value: []byte("value")}}}}))
+	f.Fuzz(func(t *testing.T, frame []byte) {
+		if len(frame) < headerSize {
+			return
+		}
+		if first, err := decodeRequest(decodeHeader(frame), frame[headerSize:]); err == nil {
+			encoded := appendRequest(nil, &first)
+			second, err := decodeRequest(decodeHeader(encoded), encoded[headerSize:])
+			require.NoError(t, err)
+			require.Equal(t, first, second)
+		}
+		var first, second command.Response
+		if decodeResponse(frame[headerSize:], &first) == nil {
+			require.NoError(t, decodeResponse(appendResponse(nil, 0, &first)[headerSize:], &second))
+			require.Equal(t, first, second)
+		}
+	})
+}

@@ -1,0 +1,173 @@
+package stream
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/codec"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/net/security"
+)
+
+const (
+	// unreservedSize is what a connection may hold in each direction without reserving it from
+	// Server.memory, so that stalled connections cannot deny small requests to the others.
+	unreservedSize = 64 << 10
+	// maxPageBacklog is the unsent output beyond which a read is refused as overloaded.
+	maxPageBacklog = 64 << 20
+	// maxUnreservedBacklog is the unsent, unreserved output beyond which no further request is read.
+	maxUnreservedBacklog = 256 << 10
+	// unaskedPongInterval is how long a client may send without hearing anything. Its own ping may be
+	// queued behind large requests.
+	unaskedPongInterval = 200 * time.Millisecond
+	// maxRetainedOperationCount bounds the decoding scratch space that a connection keeps.
+	maxRetainedOperationCount = 64
+)
+
+// session is the server's end of one connection.
+type session struct {
+	server    *Server
+	clusterID base.ClusterID
+	canWrite  bool
+	reader    *frameReader
+	writer    *frameWriter
+
+	// The reading goroutine owns these fields.
+	batch           []command.Request
+	scratch         command.Command
+	silentSince     time.Time
+	lastWrittenSize int64
+}
+
+// serveSession returns when connection fails, is closed, or violates the protocol.
+func serveSession(server *Server, connection net.Conn) {
+	defer connection.Close()
+	clusterID, err := answerHello(connection, server.transferTimeout)
+	if err != nil {
+		return
+	}
+	s := &session{server: server, clusterID: clusterID, silentSince: time.Now()}
+	s.canWrite = security.GetConnectionCaller(connection).CheckRole(security.RoleWrite) == nil
+	s.reader = newFrameReader(connection, server.transferTimeout, s.noteReceived)
+	s.writer = newFrameWriter(server.memory)
+	var writers sync.WaitGroup
+	writers.Go(func() { s.writer.writeFrames(connection, server.transferTimeout) })
+	for s.readFrame() == nil {
+		if !s.reader.hasFrame() {
+			s.submitBatch()
+		}
+	}
+	s.writer.close()
+	_ = connection.Close()
+	writers.Wait()
+}
+
+// answerHello sends the server's version to a client of any version, so that it can name a mismatch.
+func answerHello(connection net.Conn, timeout time.Duration) (base.ClusterID, error) {
+	_ = connection.SetDeadline(time.Now().Add(timeout))
+	var data [headerSize + 8]byte
+	if _, err := io.ReadFull(connection, data[:]); err != nil {
+		return 0, err
+	}
+	if _, err := connection.Write(appendHeader(nil, kindHello, protocolVersion)); err != nil {
+		return 0, err
+	}
+	if header := decodeHeader(data[:]); header != (frameHeader{payloadSize: 8, kind: kindHello, tag: protocolVersion}) {
+		return 0, fmt.Errorf("%w: hello kind=%d version=%d", codec.ErrMalformed, header.kind, header.tag)
+	}
+	return base.ClusterID(binary.LittleEndian.Uint64(data[headerSize:])), connection.SetDeadline(time.Time{})
+}
+
+// noteReceived runs after each read from the connection, and applies backpressure to a client that does
+// not read its responses.
+func (s *session) noteReceived() {
+	writtenSize, now := s.writer.waitForBacklog(maxUnreservedBacklog), time.Now()
+	if writtenSize != s.lastWrittenSize {
+		s.lastWrittenSize, s.silentSince = writtenSize, now
+	} else if now.Sub(s.silentSince) > unaskedPongInterval {
+		s.silentSince = now
+		s.writer.sendEmptyFrame(kindPong, 0)
+	}
+}
+
+func (s *session) readFrame() error {
+	header, err := s.reader.readHeader()
+	switch {
+	case err != nil:
+		return err
+	case header == frameHeader{kind: kindPing}:
+		s.writer.sendEmptyFrame(kindPong, 0)
+		return nil
+	case header.kind != kindCommand && header.kind != kindQuery:
+		return fmt.Errorf("%w: frame kind=%d, expected a request", codec.ErrMalformed, header.kind)
+	case header.kind == kindCommand && !s.canWrite:
+		s.refuseRequest(header.tag, command.CodeForbidden)
+		return s.reader.discardPayload(header.payloadSize)
+	case header.payloadSize > unreservedSize:
+		if !s.server.memory.TryAcquire(int64(header.payloadSize)) {
+			s.refuseRequest(header.tag, command.CodeOverloaded)
+			return s.reader.discardPayload(header.payloadSize)
+		}
+		defer s.server.memory.Release(int64(header.payloadSize))
+	}
+	payload, err := s.reader.readPayload(header.payloadSize)
+	if err == nil {
+		s.addRequest(header, payload)
+	}
+	return err
+}
+
+func (s *session) addRequest(header frameHeader, payload []byte) {
+	current := s.server.backend.GetTopology()
+	if current == nil || current.ClusterID != s.clusterID {
+		s.refuseRequest(header.tag, command.CodeNotServing)
+		return
+	}
+	request, err := decodeRequest(header, payload)
+	if err == nil {
+		err = command.ValidateRequest(&request, len(current.Layouts), &s.scratch)
+	}
+	if len(payload) > unreservedSize || cap(s.scratch.Writes)+cap(s.scratch.Conditions) > maxRetainedOperationCount {
+		s.scratch = command.Command{}
+	}
+	if err != nil {
+		s.refuseRequest(header.tag, command.CodeInvalid)
+		return
+	}
+	request.Responder = s
+	s.batch = append(s.batch, request)
+}
+
+func (s *session) submitBatch() {
+	if len(s.batch) > 0 {
+		s.server.backend.SubmitRequests(s.batch)
+		clear(s.batch)
+		s.batch = s.batch[:0]
+	}
+}
+
+func (s *session) refuseRequest(tag uint64, code command.Code) {
+	s.Respond(tag, &command.Response{Code: code})
+}
+
+// Respond implements command.Responder. It refuses a read whose Page does not fit in memory.
+func (s *session) Respond(tag uint64, response *command.Response) {
+	var pageSize int64
+	for _, item := range response.Page.Items {
+		pageSize += int64(len(item.Key) + len(item.Value))
+	}
+	s.writer.lockBuffer()
+	if backlog := s.writer.getBacklog() + pageSize; pageSize > 0 && backlog > unreservedSize {
+		if backlog > maxPageBacklog || !s.writer.reserveMemory(pageSize) {
+			response = &command.Response{Code: command.CodeOverloaded}
+		}
+	}
+	s.writer.buffer = appendResponse(s.writer.buffer, tag, response)
+	s.writer.unlockAndSend()
+	s.server.responseCounts[response.Code].Add(1)
+}

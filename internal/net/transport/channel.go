@@ -1,0 +1,221 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/env"
+)
+
+const (
+	// queueLifetime is how long frames wait for a connection: they are dropped after 1 to 2 lifetimes.
+	queueLifetime = 500 * time.Millisecond
+	// retireTimeout is how long a replaced connection may still deliver frames.
+	retireTimeout = 2 * time.Second
+	// collisionWindow is the time within which two connections count as dialed simultaneously.
+	collisionWindow   = time.Second
+	minRedialInterval = 10 * time.Millisecond
+	maxRedialInterval = 200 * time.Millisecond
+)
+
+// maxBacklogSizes bounds the unsent bytes of each lane of a peer. One frame may exceed the bound.
+var maxBacklogSizes = [env.LaneCount]int{env.LaneControl: 8 << 20, env.LaneForeground: 32 << 20, env.LaneBulk: 32 << 20}
+
+// connection is an established peer connection. It carries frames in both directions.
+type connection struct {
+	socket *socket
+	// stream is socket, or TLS over it.
+	stream net.Conn
+	// isPreferred marks a connection that the node with the lower ID dialed.
+	isPreferred   bool
+	establishedAt time.Time
+}
+
+// channel is one lane of one peer.
+type channel struct {
+	transport *Transport
+	peer      *peer
+	lane      env.Lane
+
+	mutex   sync.Mutex // Guards the fields below.
+	current *connection
+	// isStalled stops writes to current and starts a dial. Whichever of the two answers first is kept.
+	isStalled bool
+	// needsCheck is set by a write, and cleared once the kernel reports it as acknowledged.
+	needsCheck bool
+	// oldQueue and queue hold encoded frames while there is no usable connection.
+	oldQueue, queue []byte
+	queueStartedAt  time.Time
+	cancelDial      context.CancelFunc
+	scratch         []byte
+}
+
+func (c *channel) isUsableLocked() bool { return c.current != nil && !c.isStalled }
+
+// sendFrame reports whether frame was written or queued.
+func (c *channel) sendFrame(frame []byte) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isUsableLocked() {
+		if c.current.socket.getBacklogSize() >= maxBacklogSizes[c.lane] {
+			return false
+		}
+		c.scratch = appendFrame(c.scratch, frame)
+		isWritten := c.writeLocked(c.scratch)
+		c.scratch = resetBuffer(c.scratch)
+		if isWritten {
+			return true
+		}
+	}
+	if len(c.oldQueue)+len(c.queue) >= maxBacklogSizes[c.lane] {
+		return false
+	}
+	if len(c.queue) == 0 {
+		c.queueStartedAt = time.Now()
+	}
+	c.queue = appendFrame(c.queue, frame)
+	c.startDialLocked()
+	return true
+}
+
+// writeLocked writes encoded frames to the current connection, and closes it if that fails.
+func (c *channel) writeLocked(frames []byte) bool {
+	c.needsCheck = true
+	c.current.socket.cork()
+	_, err := c.current.stream.Write(frames)
+	if errors.Join(err, c.current.socket.uncork()) == nil {
+		return true
+	}
+	_ = c.current.socket.Close()
+	c.current = nil
+	return false
+}
+
+// resumeLocked makes the current connection usable and writes the queued frames to it.
+func (c *channel) resumeLocked() {
+	c.isStalled = false
+	c.stopDialLocked()
+	if frames := append(c.oldQueue, c.queue...); len(frames) > 0 {
+		c.writeLocked(frames)
+	}
+	c.oldQueue, c.queue = nil, nil
+}
+
+// checkProgress expires queued frames and detects a connection that loses packets.
+func (c *channel) checkProgress(now time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if now.Sub(c.queueStartedAt) >= queueLifetime {
+		c.oldQueue, c.queue, c.queueStartedAt = c.queue, nil, now
+	}
+	if c.current == nil {
+		if len(c.oldQueue)+len(c.queue) == 0 {
+			c.stopDialLocked()
+		}
+		return
+	}
+	if !c.needsCheck {
+		return
+	}
+	state := readSocketState(c.current.socket.raw)
+	c.needsCheck = !state.isIdle
+	if state.isStalled {
+		c.isStalled = true
+		c.startDialLocked()
+	} else if c.isStalled {
+		c.resumeLocked()
+	}
+}
+
+// adoptConnection makes candidate the current connection, unless it lost a simultaneous dial. Both
+// sides apply the same rule, so they keep the same connection.
+func (c *channel) adoptConnection(candidate *connection) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	previous := c.current
+	switch {
+	case previous == nil:
+	case c.isStalled:
+		// A reset discards the unacknowledged bytes, which would otherwise arrive seconds late.
+		_ = previous.socket.SetLinger(0)
+		_ = previous.socket.Close()
+	case previous.isPreferred && !candidate.isPreferred && candidate.establishedAt.Sub(previous.establishedAt) < collisionWindow:
+		candidate.retire()
+		return
+	default:
+		previous.retire()
+	}
+	c.current = candidate
+	c.resumeLocked()
+}
+
+// retire ends the sending half. Frames in flight in either direction are still delivered.
+func (c *connection) retire() {
+	c.socket.closeWriteAfterDrain()
+	_ = c.socket.SetDeadline(time.Now().Add(retireTimeout))
+}
+
+// releaseConnection is called when nothing more can be read from closed.
+func (c *channel) releaseConnection(closed *connection) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.current == closed {
+		c.current, c.isStalled = nil, false
+	}
+	_ = closed.stream.Close()
+}
+
+// disconnect closes the current connection and ends a dial in progress.
+func (c *channel) disconnect() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.stopDialLocked()
+	if c.current != nil {
+		_ = c.current.socket.Close()
+		c.current, c.isStalled = nil, false
+	}
+}
+
+func (c *channel) startDialLocked() {
+	if c.cancelDial == nil {
+		ctx, cancel := context.WithCancel(c.transport.ctx)
+		c.cancelDial = cancel
+		c.transport.startGoroutine(func() { c.dialUntilConnected(ctx) })
+	}
+}
+
+func (c *channel) stopDialLocked() {
+	if c.cancelDial != nil {
+		c.cancelDial()
+		c.cancelDial = nil
+	}
+}
+
+func (c *channel) dialUntilConnected(ctx context.Context) {
+	timeout := firstHandshakeTimeout
+	for interval := minRedialInterval; ; interval = min(2*interval, maxRedialInterval) {
+		established, err := c.transport.dialPeer(ctx, c.peer, c.lane, timeout)
+		if err == nil {
+			c.transport.serveConnection(c, established)
+			return
+		}
+		if ctx.Err() != nil {
+			return
+		}
+		if errors.Is(err, context.DeadlineExceeded) {
+			timeout = handshakeTimeout
+		}
+		if onRefusal := c.transport.options.OnRefusal; onRefusal != nil && isProcessAbsent(err) {
+			onRefusal(c.peer.id)
+		}
+		c.transport.logDialFailure(c.peer, err)
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(interval):
+		}
+	}
+}

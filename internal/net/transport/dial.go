@@ -1,0 +1,91 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"syscall"
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/topology"
+)
+
+const (
+	// connectInterval is the time between connection attempts that get no answer. The kernel would
+	// wait 1 s, then 2 s, to repeat a lost SYN.
+	connectInterval = 100 * time.Millisecond
+	connectTimeout  = time.Second
+	// handshakeTimeout bounds the preface, the TLS handshake and the verdicts.
+	handshakeTimeout = 5 * time.Second
+	// firstHandshakeTimeout applies to a peer dial until one has timed out. It keeps a handshake that
+	// loses packets from waiting for TCP's backoff.
+	firstHandshakeTimeout = time.Second
+)
+
+// selectAddress returns crossSite if it is set and self is a server of the other site.
+func selectAddress(self, target *topology.Node, direct, crossSite string) string {
+	if self != nil && self.Site != target.Site && crossSite != "" {
+		return crossSite
+	}
+	return direct
+}
+
+// connectTCP starts a connection attempt every connectInterval until one succeeds, one fails with an
+// error other than its timeout, or ctx ends.
+func connectTCP(ctx context.Context, address string) (*net.TCPConn, error) {
+	type attempt struct {
+		conn net.Conn
+		err  error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results := make(chan attempt)
+	ticker := time.NewTicker(connectInterval)
+	defer ticker.Stop()
+	for {
+		go func() {
+			conn, err := (&net.Dialer{Timeout: connectTimeout}).DialContext(ctx, "tcp", address)
+			if netError, isNetError := errors.AsType[net.Error](err); isNetError && netError.Timeout() {
+				return
+			}
+			select {
+			case results <- attempt{conn, err}:
+			case <-ctx.Done():
+				if err == nil {
+					_ = conn.Close()
+				}
+			}
+		}()
+		select {
+		case result := <-results:
+			if result.err != nil {
+				return nil, result.err
+			}
+			return result.conn.(*net.TCPConn), nil
+		case <-ctx.Done():
+			return nil, &net.OpError{Op: "dial " + address, Net: "tcp", Err: ctx.Err()}
+		case <-ticker.C:
+		}
+	}
+}
+
+// isProcessAbsent reports whether a dial was refused, or was closed without an answer, as a proxy does.
+func isProcessAbsent(err error) bool {
+	return errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, io.EOF)
+}
+
+// runHandshake runs exchange on conn, and closes conn if exchange fails, ctx ends or timeout passes.
+func runHandshake(ctx context.Context, conn net.Conn, timeout time.Duration, exchange func() error) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	stop := context.AfterFunc(ctx, func() { _ = conn.Close() })
+	err := exchange()
+	if !stop() {
+		return ctx.Err()
+	}
+	if err != nil {
+		_ = conn.Close()
+	}
+	return err
+}

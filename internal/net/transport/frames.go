@@ -1,0 +1,65 @@
+package transport
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"io"
+
+	"github.com/puvela/twinkv/internal/core/wire"
+)
+
+const (
+	// lengthSize is the size of the little-endian length that precedes each frame.
+	lengthSize = 4
+	// readBufferSize is the most that one read returns. A longer frame is read into its own allocation.
+	readBufferSize = 64 << 10
+)
+
+func appendFrame(buffer, frame []byte) []byte {
+	return append(binary.LittleEndian.AppendUint32(buffer, uint32(len(frame))), frame...)
+}
+
+// getFrameEnd returns the size of the first frame of data with its length, which data must hold.
+func getFrameEnd(data []byte) int { return lengthSize + int(binary.LittleEndian.Uint32(data)) }
+
+// readFrames delivers frames until reader fails. The frames of one read share one allocation of
+// exactly their size, so a retained frame pins no unused buffer space.
+func readFrames(reader io.Reader, deliver func(frame []byte)) error {
+	buffer := make([]byte, readBufferSize)
+	for bufferedSize := 0; ; {
+		readSize, readErr := reader.Read(buffer[bufferedSize:])
+		rest := deliverCompleteFrames(buffer[:bufferedSize+readSize], deliver)
+		if readErr != nil {
+			return readErr
+		}
+		if len(rest) < lengthSize || getFrameEnd(rest) <= len(buffer) {
+			bufferedSize = copy(buffer, rest)
+			continue
+		}
+		frameSize := getFrameEnd(rest) - lengthSize
+		if frameSize > wire.MaxFrameSize {
+			return fmt.Errorf("frame size=%d exceeds MaxFrameSize=%d", frameSize, wire.MaxFrameSize)
+		}
+		frame := make([]byte, frameSize)
+		if _, err := io.ReadFull(reader, frame[copy(frame, rest[lengthSize:]):]); err != nil {
+			return err
+		}
+		deliver(frame)
+		bufferedSize = 0
+	}
+}
+
+// deliverCompleteFrames returns the part of data that follows its last complete frame.
+func deliverCompleteFrames(data []byte, deliver func(frame []byte)) (rest []byte) {
+	rest = data
+	for len(rest) >= lengthSize && getFrameEnd(rest) <= len(rest) {
+		rest = rest[getFrameEnd(rest):]
+	}
+	for frames := bytes.Clone(data[:len(data)-len(rest)]); len(frames) > 0; {
+		end := getFrameEnd(frames)
+		deliver(frames[lengthSize:end:end])
+		frames = frames[end:]
+	}
+	return rest
+}

@@ -1,0 +1,153 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/net/security"
+)
+
+// A peer handshake has three steps: the dialer's preface, the acceptor's verdict and the dialer's
+// confirmation. Without the last, an attempt that the dialer has abandoned could replace a working
+// connection when it arrives late.
+
+// acceptRetryInterval is the pause after a failed accept, which usually means no free descriptor.
+const acceptRetryInterval = 50 * time.Millisecond
+
+func listenTCP(address string) (*net.TCPListener, error) {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return listener.(*net.TCPListener), nil
+}
+
+// acceptConnections returns when listener is closed.
+func acceptConnections(listener *net.TCPListener, handle func(*net.TCPConn)) {
+	for {
+		conn, err := listener.AcceptTCP()
+		switch {
+		case err == nil:
+			handle(conn)
+		case errors.Is(err, net.ErrClosed):
+			return
+		default:
+			time.Sleep(acceptRetryInterval)
+		}
+	}
+}
+
+// requestConnection performs the dialer's first step and reads the verdict. It returns conn, or TLS
+// over it. With TLS, the server's certificate must cover the host of address.
+func requestConnection(conn net.Conn, preface Preface, source security.ConfigSource, address string) (net.Conn, error) {
+	preface.IsEncrypted = source != nil
+	if _, err := conn.Write(preface.Encode()); err != nil {
+		return nil, err
+	}
+	if source != nil {
+		conn = tls.Client(conn, source.MakeConfig(address))
+	}
+	return conn, readVerdict(conn)
+}
+
+// answerConnection reads a preface and sends the verdict of check and of the caller's role. It returns
+// conn, or TLS over it, which the caller must close even after an error.
+func answerConnection(conn net.Conn, credentials *security.Credentials, role security.Role, check func(Preface) error) (net.Conn, Preface, error) {
+	preface, err := ReadPreface(conn)
+	if err != nil {
+		return conn, preface, err
+	}
+	var refusal error
+	switch {
+	case credentials == nil && preface.IsEncrypted:
+		refusal = errors.New("this process does not use TLS")
+	case credentials != nil && !preface.IsEncrypted:
+		refusal = errors.New("this process requires TLS and a client certificate")
+	case credentials != nil:
+		encrypted := credentials.NewServerConn(conn)
+		if err := encrypted.Handshake(); err != nil {
+			return encrypted, preface, err
+		}
+		conn, refusal = encrypted, security.GetConnectionCaller(encrypted).CheckRole(role)
+	}
+	if refusal == nil {
+		refusal = check(preface)
+	}
+	return conn, preface, errors.Join(refusal, writeVerdict(conn, refusal))
+}
+
+func (t *Transport) dialPeer(ctx context.Context, target *peer, lane env.Lane, timeout time.Duration) (*connection, error) {
+	node := target.node.Load()
+	if node == nil {
+		return nil, fmt.Errorf("node ID=%d has no known address", target.id)
+	}
+	conn, err := connectTCP(ctx, t.getPeerAddress(node))
+	if err != nil {
+		return nil, err
+	}
+	preface := Preface{Lane: lane, From: t.options.Self.ID, To: node.ID, ClusterName: t.options.ClusterName}
+	established := &connection{isPreferred: preface.From < preface.To}
+	err = runHandshake(ctx, conn, timeout, func() (err error) {
+		if established.socket, err = newSocket(conn); err == nil {
+			established.stream, err = requestConnection(established.socket, preface, t.options.Credentials.GetConfigSource(), node.Addresses.Peer)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	// The confirmation commits both sides to the connection, so cancellation no longer applies.
+	if err := writeVerdict(established.stream, nil); err != nil {
+		_ = conn.Close()
+		return nil, err
+	}
+	established.establishedAt = time.Now()
+	return established, nil
+}
+
+func (t *Transport) acceptPeer(conn *net.TCPConn) {
+	var preface Preface
+	established := &connection{stream: conn}
+	err := runHandshake(t.ctx, conn, handshakeTimeout, func() (err error) {
+		if established.socket, err = newSocket(conn); err != nil {
+			return err
+		}
+		established.stream, preface, err = answerConnection(established.socket, t.options.Credentials, security.RoleNode, t.checkPreface)
+		if err != nil {
+			return err
+		}
+		return readVerdict(established.stream)
+	})
+	if err != nil {
+		_ = established.stream.Close()
+		if !errors.Is(err, io.EOF) && t.ctx.Err() == nil {
+			t.refusalLog.Do(func() {
+				t.options.Logger.Warn("peer handshake failed", "remote_address", conn.RemoteAddr().String(), "error", err)
+			})
+		}
+		return
+	}
+	established.isPreferred, established.establishedAt = preface.From < preface.To, time.Now()
+	t.serveConnection(&t.ensurePeer(preface.From).channels[preface.Lane], established)
+}
+
+func (t *Transport) checkPreface(preface Preface) error {
+	self := &t.options.Self
+	switch {
+	case preface.Lane == LaneStream:
+		return fmt.Errorf("%s is a peer_address, not a stream_address", self.Addresses.Peer)
+	case preface.ClusterName != t.options.ClusterName:
+		return fmt.Errorf("the connection is from cluster %q, and this is cluster %q", preface.ClusterName, t.options.ClusterName)
+	case preface.To != self.ID:
+		return fmt.Errorf("the connection is for node ID=%d, and this is node ID=%d", preface.To, self.ID)
+	case preface.From == 0:
+		return errors.New("the connection is from node ID=0")
+	}
+	return nil
+}

@@ -1,0 +1,217 @@
+// Package transport carries frames between server processes over TCP.
+//
+// Each lane of each pair of processes has one connection, which either side dials when it first has
+// something to send, and which both sides use. SendFrame never blocks and its queues are bounded, so
+// a frame may be lost. Frames are never duplicated or altered, and those of one lane arrive in order
+// except around a reconnection. A connection that loses packets is replaced as soon as a new one can
+// be established, without waiting for TCP's exponential backoff.
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/wire"
+	"github.com/puvela/twinkv/internal/net/security"
+)
+
+const (
+	// checkInterval is the period of the scan for stalled connections and expired frames.
+	checkInterval = 100 * time.Millisecond
+	// logInterval limits repeated warnings.
+	logInterval = 30 * time.Second
+)
+
+// Options configure a Transport.
+type Options struct {
+	Self        topology.Node
+	ClusterName string
+	// Credentials, if set, make every connection use mutual TLS and require the node role.
+	Credentials *security.Credentials
+	// Receive is called from one goroutine per connection and owns frame. While it blocks, that
+	// connection is not read. Close waits for it to return.
+	Receive func(lane env.Lane, frame []byte)
+	// OnRefusal, if set, is called when a dial finds no process at a peer's address. It must not block.
+	OnRefusal func(from base.NodeID)
+	Logger    *slog.Logger
+}
+
+// Statistics are cumulative counters, indexed by lane.
+type Statistics [env.LaneCount]struct {
+	// RefusedFrameCount counts frames dropped because of a full queue or an unknown peer.
+	RefusedFrameCount uint64
+	ConnectionCount   uint64
+}
+
+type laneCounters struct{ refusedFrames, connections atomic.Uint64 }
+
+// Transport is safe for concurrent use.
+type Transport struct {
+	options    Options
+	listener   *net.TCPListener
+	ctx        context.Context
+	cancel     context.CancelFunc
+	counters   [env.LaneCount]laneCounters
+	refusalLog rate.Sometimes
+
+	peersMutex sync.RWMutex
+	peers      map[base.NodeID]*peer
+
+	// goroutinesMutex orders the start of a goroutine before Close's wait.
+	goroutinesMutex sync.Mutex
+	goroutines      sync.WaitGroup
+}
+
+type peer struct {
+	id base.NodeID
+	// node is nil for a process that has connected but that SetPeer has not described.
+	node       atomic.Pointer[topology.Node]
+	channels   [env.LaneCount]channel
+	failureLog rate.Sometimes
+}
+
+// Listen accepts connections at the peer address of options.Self.
+func Listen(options Options) (*Transport, error) {
+	listener, err := listenTCP(options.Self.Addresses.Peer)
+	if err != nil {
+		return nil, fmt.Errorf("listen on peer_address: %w", err)
+	}
+	if options.Logger == nil {
+		options.Logger = slog.New(slog.DiscardHandler)
+	}
+	t := &Transport{options: options, listener: listener, peers: map[base.NodeID]*peer{}}
+	t.refusalLog.Interval = logInterval
+	t.ctx, t.cancel = context.WithCancel(context.Background())
+	t.startGoroutine(func() {
+		acceptConnections(listener, func(conn *net.TCPConn) { t.startGoroutine(func() { t.acceptPeer(conn) }) })
+	})
+	t.startGoroutine(t.checkChannels)
+	return t, nil
+}
+
+// GetAddress returns the address of the listener.
+func (t *Transport) GetAddress() string { return t.listener.Addr().String() }
+
+// SetPeer makes a process addressable, or updates its addresses.
+func (t *Transport) SetPeer(node topology.Node) {
+	target := t.ensurePeer(node.ID)
+	previous := target.node.Swap(&node)
+	if previous != nil && t.getPeerAddress(previous) != t.getPeerAddress(&node) {
+		for lane := range target.channels {
+			target.channels[lane].disconnect()
+		}
+	}
+}
+
+func (t *Transport) getPeerAddress(node *topology.Node) string {
+	return selectAddress(&t.options.Self, node, node.Addresses.Peer, node.Addresses.CrossSitePeer)
+}
+
+// SendFrame copies frame and sends it to a process that SetPeer has described or that has connected.
+func (t *Transport) SendFrame(to base.NodeID, lane env.Lane, frame []byte) {
+	if len(frame) > wire.MaxFrameSize {
+		panic(fmt.Sprintf("frame size=%d exceeds MaxFrameSize=%d", len(frame), wire.MaxFrameSize))
+	}
+	if target := t.findPeer(to); target == nil || !target.channels[lane].sendFrame(frame) {
+		t.counters[lane].refusedFrames.Add(1)
+	}
+}
+
+// GetStatistics returns the current counters.
+func (t *Transport) GetStatistics() (statistics Statistics) {
+	for lane := range statistics {
+		counters := &t.counters[lane]
+		statistics[lane].RefusedFrameCount = counters.refusedFrames.Load()
+		statistics[lane].ConnectionCount = counters.connections.Load()
+	}
+	return statistics
+}
+
+// Close closes the listener and every connection. Receive is not called after it returns.
+func (t *Transport) Close() {
+	t.goroutinesMutex.Lock()
+	t.cancel()
+	t.goroutinesMutex.Unlock()
+	_ = t.listener.Close()
+	t.goroutines.Wait()
+}
+
+func (t *Transport) startGoroutine(run func()) {
+	t.goroutinesMutex.Lock()
+	defer t.goroutinesMutex.Unlock()
+	if t.ctx.Err() == nil {
+		t.goroutines.Go(run)
+	}
+}
+
+func (t *Transport) findPeer(id base.NodeID) *peer {
+	t.peersMutex.RLock()
+	defer t.peersMutex.RUnlock()
+	return t.peers[id]
+}
+
+func (t *Transport) ensurePeer(id base.NodeID) *peer {
+	t.peersMutex.Lock()
+	defer t.peersMutex.Unlock()
+	if t.peers[id] == nil {
+		added := &peer{id: id}
+		added.failureLog.Interval = logInterval
+		for lane := range env.LaneCount {
+			added.channels[lane] = channel{transport: t, peer: added, lane: lane}
+		}
+		t.peers[id] = added
+	}
+	return t.peers[id]
+}
+
+func (t *Transport) checkChannels() {
+	ticker := time.NewTicker(checkInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-t.ctx.Done():
+			return
+		case now := <-ticker.C:
+			t.peersMutex.RLock()
+			for _, target := range t.peers {
+				for lane := range target.channels {
+					target.channels[lane].checkProgress(now)
+				}
+			}
+			t.peersMutex.RUnlock()
+		}
+	}
+}
+
+// serveConnection delivers the frames of established until it ends.
+func (t *Transport) serveConnection(c *channel, established *connection) {
+	defer context.AfterFunc(t.ctx, func() { _ = established.socket.Close() })()
+	t.counters[c.lane].connections.Add(1)
+	c.adoptConnection(established)
+	err := readFrames(established.stream, func(frame []byte) { t.options.Receive(c.lane, frame) })
+	c.releaseConnection(established)
+	t.options.Logger.Debug("peer connection ended", "peer_id", c.peer.id, "lane", c.lane, "error", err)
+}
+
+func (t *Transport) logDialFailure(target *peer, err error) {
+	level := slog.LevelDebug
+	if errors.Is(err, ErrRefused) || security.IsHandshakeRejection(err) {
+		level = slog.LevelWarn
+	}
+	if t.options.Logger.Enabled(t.ctx, level) {
+		target.failureLog.Do(func() {
+			t.options.Logger.Log(t.ctx, level, "cannot connect to peer", "peer_id", target.id, "error", err)
+		})
+	}
+}

@@ -1,0 +1,165 @@
+package agent
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/anypb"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/topology"
+)
+
+const (
+	maxCallCount = 256
+	// maxCallSize admits a PlaceShardsRequest that names every shard.
+	maxCallSize        = 640 << 10
+	callResendInterval = 250 * time.Millisecond
+	// queryTimeout covers the election of a controller leader.
+	queryTimeout     = time.Second
+	operationTimeout = 5 * time.Second
+	// leaderAbsence is the silence after which a query is answered without waiting for a leader.
+	leaderAbsence = 2 * time.Second
+)
+
+// adminCall is a request that waits for the controller leader.
+type adminCall struct {
+	request  proto.Message
+	message  *controlpb.AdminRequest
+	done     func(proto.Message, error)
+	resendAt env.Instant
+	deadline env.Instant
+}
+
+// SubmitAdmin forwards a request of the Admin service to the controller leader, and calls done once, on the
+// node's thread, with the response or a gRPC status error. Without a leader, status and shard lists are
+// answered from this node's last knowledge, and the history by any controller; all are then marked stale.
+func (a *Agent) SubmitAdmin(actor string, request proto.Message, done func(proto.Message, error)) {
+	packed, err := anypb.New(request)
+	switch {
+	case err != nil:
+		done(nil, status.Errorf(codes.InvalidArgument, "encode the request: %v", err))
+		return
+	case len(packed.Value) > maxCallSize:
+		done(nil, status.Errorf(codes.InvalidArgument, "request size=%d exceeds %d bytes", len(packed.Value), maxCallSize))
+		return
+	case len(a.calls) >= maxCallCount:
+		done(nil, status.Errorf(codes.ResourceExhausted, "%d operator requests are already waiting", len(a.calls)))
+		return
+	}
+	now, timeout := a.environment.GetInstant(), operationTimeout
+	switch request.(type) {
+	case *twinkvv1.GetStatusRequest, *twinkvv1.ListShardsRequest:
+		if timeout = queryTimeout; a.leader.node == 0 || now.Sub(a.leader.heardAt) > leaderAbsence {
+			timeout = 0
+		}
+	}
+	a.callSerial++
+	a.calls = append(a.calls, &adminCall{
+		request: request, done: done, deadline: now.Add(timeout),
+		message: &controlpb.AdminRequest{Id: a.callSerial, Actor: actor, Request: packed},
+	})
+}
+
+func (a *Agent) resendCalls() {
+	for _, call := range a.calls {
+		call.resendAt = 0
+	}
+}
+
+func (a *Agent) advanceCalls(now env.Instant) env.Instant {
+	next := env.Never
+	var expired []*adminCall
+	a.calls = slices.DeleteFunc(a.calls, func(call *adminCall) bool {
+		if now >= call.deadline {
+			expired = append(expired, call)
+			return true
+		}
+		if now >= call.resendAt {
+			call.resendAt, call.message.AllowStale = now.Add(callResendInterval), now.Sub(a.leader.heardAt) > leaderAbsence
+			a.sendEnvelope(now, &controlpb.Envelope{AdminRequest: call.message})
+		}
+		next = min(next, call.resendAt, call.deadline)
+		return false
+	})
+	for _, call := range expired {
+		call.done(a.answerLocally(call.request))
+	}
+	return next
+}
+
+func (a *Agent) receiveAdminResponse(message *controlpb.AdminResponse, isSenderFenced bool) {
+	index := slices.IndexFunc(a.calls, func(call *adminCall) bool { return call.message.Id == message.Id })
+	if index < 0 {
+		return
+	}
+	call := a.calls[index]
+	a.calls = slices.Delete(a.calls, index, index+1)
+	if message.Code != 0 {
+		call.done(nil, status.Error(codes.Code(message.Code), message.Message))
+		return
+	}
+	response, err := message.Response.UnmarshalNew()
+	if err != nil {
+		err = status.Errorf(codes.Internal, "decode the controller's response: %v", err)
+	} else if isSenderFenced {
+		controlpb.MarkStale(response)
+	}
+	call.done(response, err)
+}
+
+func (a *Agent) answerLocally(request proto.Message) (proto.Message, error) {
+	switch request.(type) {
+	case *twinkvv1.GetStatusRequest:
+		if a.topology != nil {
+			return a.GetLocalStatus(), nil
+		}
+		return nil, status.Errorf(codes.Unavailable, "no controller leader answers, and node %s has never been admitted", a.options.Self.Name)
+	case *twinkvv1.ListShardsRequest:
+		return &twinkvv1.ListShardsResponse{Stale: true, LaggingShardCount: a.lastStatus.GetLaggingShardCount()}, nil
+	default:
+		return nil, status.Error(codes.Unavailable, "no controller leader answered; an action may still take effect, and is safe to repeat")
+	}
+}
+
+// GetTopology returns the last known topology, or nil. Its Layouts are absent after a restart.
+func (a *Agent) GetTopology() *topology.Topology { return a.topology }
+
+// GetLocalStatus returns the node's last knowledge, marked stale. GetTopology must not be nil.
+func (a *Agent) GetLocalStatus() *twinkvv1.Status {
+	result := &twinkvv1.Status{Link: &twinkvv1.LinkStatus{}, CatchUp: &twinkvv1.CatchUpStatus{}}
+	if a.lastStatus != nil {
+		result = proto.CloneOf(a.lastStatus)
+	}
+	identity, current := a.host.GetIdentity(), a.topology
+	result.ClusterName, result.Stale, result.Source = a.options.ClusterName, true, a.options.Self.Name
+	result.Generation, result.ShardCount, result.Settings = uint32(current.Generation), uint32(a.shardCount), controlpb.EncodeSettings(a.settings)
+	result.PrimarySite, result.SecondarySite = current.SiteNames[current.PrimarySite], current.SiteNames[current.PrimarySite.GetOther()]
+	result.StateId, result.Mode, result.WaitingFor = uint64(identity.StateID), identity.StateID.GetMode().String(), "a controller leader"
+	result.Degraded, result.DegradedReasons = true, []string{"no controller leader is reachable from " + a.options.Self.Name}
+	if identity.Fenced {
+		result.DegradedReasons = append(result.DegradedReasons, "this generation is fenced")
+	}
+	peers := a.host.CollectReport().Peers
+	result.Link = &twinkvv1.LinkStatus{Up: a.summarizePeers(peers, a.options.Self.Site.GetOther()).LiveCount > 0}
+	for index := range current.Nodes {
+		node := &current.Nodes[index]
+		described := controlpb.DescribeNode(current, node)
+		if peerIndex := slices.IndexFunc(peers, func(peer PeerReport) bool { return peer.Node == node.ID }); peerIndex >= 0 {
+			described.Health = controlpb.HealthDown
+			if peers[peerIndex].Live {
+				described.Health = controlpb.HealthUp
+			}
+		}
+		if node.ID == identity.Node {
+			described.Health, described.StateId = controlpb.HealthUp, uint64(identity.StateID)
+		}
+		result.Nodes = append(result.Nodes, described)
+	}
+	return result
+}

@@ -1,0 +1,182 @@
+package agent
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/wire"
+	"github.com/puvela/twinkv/internal/protocol/mode"
+)
+
+// Agent is a storage node's connection to the controllers.
+type Agent struct {
+	environment env.Environment
+	host        Host
+	options     Options
+
+	leader controllerLeader
+	// poller last asked for a report. It may have joined the cluster after this node's last topology.
+	poller        base.NodeID
+	nextReportAt  env.Instant
+	challenge     uint64
+	refusal       string
+	admittedUnder base.Generation // zero until this process is admitted
+
+	// topology has no layouts, and version zero, from a restart until the first update.
+	topology        *topology.Topology
+	shardCount      int
+	settings        topology.Settings
+	settingsVersion uint64
+	catchUpBudget   int64
+
+	record        *controlpb.AgentRecord // the latest value; replaced, never modified
+	durableRecord *controlpb.AgentRecord
+	leaseRequests [leaseRequestCount]leaseRequest
+	leaseSerial   uint64
+
+	recoveredID    base.StateID
+	recoveredCount int // how much of the list for recoveredID the leader has
+	rates          rateMeter
+
+	promotion   *controlpb.Promotion // offered until a leader of its generation answers
+	nextOfferAt env.Instant
+
+	calls      []*adminCall
+	callSerial uint64
+	lastStatus *twinkvv1.Status
+}
+
+// controllerLeader is the sender of the last directive.
+type controllerLeader struct {
+	node       base.NodeID
+	generation base.Generation
+	term       uint64
+	heardAt    env.Instant
+	// isSuspected is set when a controller has asked for a report since heardAt.
+	isSuspected bool
+}
+
+// New returns the Agent of host. It reads the host's records, and sends nothing before Advance.
+func New(environment env.Environment, host Host, options Options) *Agent {
+	a := &Agent{
+		environment: environment, host: host, options: options,
+		settings: topology.MakeDefaultSettings(), callSerial: environment.GetRandom().Uint64() >> 1,
+	}
+	a.loadRecords()
+	a.registerControllers()
+	return a
+}
+
+// ReportNow makes the next Advance send a report.
+func (a *Agent) ReportNow() { a.nextReportAt = 0 }
+
+// Advance sends what is due and returns the next deadline.
+func (a *Agent) Advance() env.Instant {
+	now := a.environment.GetInstant()
+	if now >= a.nextReportAt {
+		a.nextReportAt = now.Add(a.sendReport(now))
+		a.offerPromotion(now)
+	}
+	return min(a.nextReportAt, a.advanceCalls(now))
+}
+
+// ReceiveFrame handles a control frame of any generation.
+func (a *Agent) ReceiveFrame(header wire.Header, payload []byte) {
+	identity := a.host.GetIdentity()
+	if identity.ClusterID != 0 && header.ClusterID != identity.ClusterID || header.Generation < identity.Generation {
+		return
+	}
+	var envelope controlpb.Envelope
+	err := proto.Unmarshal(payload, &envelope)
+	switch {
+	case err != nil:
+	case envelope.Directive != nil:
+		err = a.receiveDirective(&header, &identity, envelope.Directive)
+	case envelope.AdminResponse != nil:
+		a.receiveAdminResponse(envelope.AdminResponse, identity.Fenced && header.Generation == identity.Generation)
+	}
+	if err != nil {
+		a.options.Logger.Warn("dropped a control frame", "from", header.From, "error", err)
+	}
+}
+
+// getNodes returns the node table, or the cluster file's nodes before there is one.
+func (a *Agent) getNodes() []topology.Node {
+	if a.topology != nil {
+		return a.topology.Nodes
+	}
+	return a.options.Nodes
+}
+
+// listControllers returns the controllers of the node table, and those that only the cluster file has yet.
+func (a *Agent) listControllers() []topology.Node {
+	nodes := slices.Clone(a.getNodes())
+	for _, node := range a.options.Nodes {
+		if a.topology != nil && a.topology.FindNode(node.ID) == nil {
+			nodes = append(nodes, node)
+		}
+	}
+	return slices.DeleteFunc(nodes, func(node topology.Node) bool {
+		return node.Role != topology.RoleController || node.State == topology.NodeRemoved
+	})
+}
+
+func (a *Agent) registerControllers() {
+	for _, node := range a.listControllers() {
+		a.environment.SetPeer(node)
+	}
+}
+
+func (a *Agent) hasLeader(now env.Instant) bool {
+	return a.leader.node != 0 && !a.leader.isSuspected && now.Sub(a.leader.heardAt) < mode.ReportTimeout
+}
+
+// hasMissedAnswer reports whether the last report went unanswered. The node then asks for no lease: after a
+// one-way cut, grants that it cannot receive would only delay the switch to async.
+func (a *Agent) hasMissedAnswer(now env.Instant) bool {
+	return now.Sub(a.leader.heardAt) > mode.ReportInterval*3/2
+}
+
+// sendEnvelope sends to the controller leader, or to every controller if no leader has answered lately.
+func (a *Agent) sendEnvelope(now env.Instant, envelope *controlpb.Envelope) {
+	header := a.host.MakeHeader(wire.KindControl)
+	frame := wire.EncodeFrame(&header, controlpb.Marshal(envelope))
+	if a.hasLeader(now) {
+		a.environment.SendFrame(a.leader.node, env.LaneControl, frame)
+		return
+	}
+	controllers := a.listControllers()
+	for _, node := range controllers {
+		a.environment.SendFrame(node.ID, env.LaneControl, frame)
+	}
+	if a.poller != 0 && !slices.ContainsFunc(controllers, func(node topology.Node) bool { return node.ID == a.poller }) {
+		a.environment.SendFrame(a.poller, env.LaneControl, frame)
+	}
+}
+
+// followLeader adopts the sender of an answer to a report as the leader, unless a newer leader answers.
+func (a *Agent) followLeader(header *wire.Header, term uint64) bool {
+	now := a.environment.GetInstant()
+	next := controllerLeader{node: header.From.GetNode(), generation: header.Generation, term: term, heardAt: now}
+	isOlder := next.generation < a.leader.generation || next.generation == a.leader.generation && next.term < a.leader.term
+	if isOlder && now.Sub(a.leader.heardAt) < 2*time.Second {
+		return false
+	}
+	if next.node != a.leader.node || next.term != a.leader.term || next.generation != a.leader.generation {
+		a.recoveredCount = 0
+		a.ReportNow()
+		a.resendCalls()
+	}
+	if a.hasMissedAnswer(now) {
+		a.ReportNow()
+	}
+	a.leader = next
+	return true
+}

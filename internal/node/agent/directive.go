@@ -1,0 +1,153 @@
+package agent
+
+import (
+	"fmt"
+
+	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/codec"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/wire"
+)
+
+func (a *Agent) receiveDirective(header *wire.Header, identity *Identity, directive *controlpb.Directive) error {
+	if base.IncarnationID(directive.Incarnation) != identity.Incarnation {
+		// The sender has no report of this process, so the next one goes to every controller.
+		a.leader.isSuspected, a.poller = true, header.From.GetNode()
+		a.ReportNow()
+		return nil
+	}
+	if !a.followLeader(header, directive.Term) {
+		return nil
+	}
+	a.promotion = nil
+	if identity.Fenced && header.Generation == identity.Generation {
+		return nil
+	}
+	if directive.RebuildReason != "" {
+		a.host.Rebuild(directive.RebuildReason)
+		return nil
+	}
+	if witness := directive.Witness; witness.GetDiskId() == identity.DiskID && a.host.IsRolledBack(controlpb.DecodeWitness(witness)) {
+		a.host.Rebuild(fmt.Sprintf("the disk was rolled back: the controller saw it at sequence=%d", witness.Sequence))
+		return nil
+	}
+	a.noteAdmissionProgress(directive)
+	if directive.Summary != nil {
+		a.lastStatus = directive.Summary
+	}
+	if identity.Generation != 0 && header.Generation != identity.Generation {
+		return nil
+	}
+	if directive.Refusal == controlpb.RefusalRemoved {
+		a.host.Retire()
+	}
+	if a.admittedUnder != header.Generation && directive.Admission == nil {
+		return nil
+	}
+	if err := a.updateTopology(header, directive); err != nil {
+		return err
+	}
+	// The record precedes the admission in the log, so no admitted disk lacks the prepared state.
+	a.updateRecord(header, directive)
+	if a.admittedUnder != header.Generation {
+		return a.acceptAdmission(header, directive.Admission)
+	}
+	if header.StateID > identity.StateID {
+		a.host.AdoptStateID(header.StateID)
+	}
+	if header.StateID == a.recoveredID {
+		a.recoveredCount = int(directive.RecoveredCount)
+	}
+	a.setCatchUpBudget(directive.CatchUpBudget)
+	return nil
+}
+
+func (a *Agent) noteAdmissionProgress(directive *controlpb.Directive) {
+	if directive.Challenge != 0 && directive.Challenge != a.challenge {
+		a.challenge = directive.Challenge
+		a.ReportNow()
+	}
+	if directive.Refusal != a.refusal {
+		if a.refusal = directive.Refusal; a.refusal != "" {
+			a.options.Logger.Warn("the controller does not admit this node yet", "reason", a.refusal)
+		}
+	}
+}
+
+func (a *Agent) acceptAdmission(header *wire.Header, granted *controlpb.Admission) error {
+	if a.getTopologyVersion(header.Generation) == 0 || a.settingsVersion == 0 {
+		return nil // The directive with the topology was lost; the controller repeats it.
+	}
+	admission := Admission{
+		ClusterID: header.ClusterID, Generation: header.Generation, StateID: header.StateID,
+		Store: base.MakeStoreID(a.options.Self.ID, base.DiskEpoch(granted.Epoch)), Bootstrap: len(granted.BootstrapLayouts) > 0,
+	}
+	if admission.Bootstrap {
+		var err error
+		if admission.BootstrapLayouts, err = controlpb.UnpackLayouts(granted.BootstrapLayouts); err != nil {
+			return err
+		}
+	}
+	a.admittedUnder = header.Generation
+	a.host.Admit(admission)
+	a.ReportNow()
+	return nil
+}
+
+func (a *Agent) setCatchUpBudget(bytesPerSecond int64) {
+	if bytesPerSecond > 0 && bytesPerSecond != a.catchUpBudget {
+		a.catchUpBudget = bytesPerSecond
+		a.host.SetCatchUpBudget(bytesPerSecond)
+	}
+}
+
+// getTopologyVersion returns the version that a controller of generation may send a delta for, or zero.
+func (a *Agent) getTopologyVersion(generation base.Generation) uint64 {
+	if a.topology == nil || a.topology.Generation != generation || len(a.topology.Layouts) == 0 {
+		return 0
+	}
+	return a.topology.Version
+}
+
+// updateTopology applies the directive's settings and topology, and persists all of them but the layouts.
+func (a *Agent) updateTopology(header *wire.Header, directive *controlpb.Directive) error {
+	membershipChanged := false
+	if directive.Settings != nil && directive.SettingsVersion > a.settingsVersion {
+		a.settings, a.settingsVersion = controlpb.DecodeSettings(directive.Settings), directive.SettingsVersion
+		a.host.SetSettings(a.settings)
+		membershipChanged = true
+	}
+	update, version := directive.Topology, a.getTopologyVersion(header.Generation)
+	if update.GetVersion() > version && update.GetBaseVersion() <= version {
+		previous := a.topology
+		if update.BaseVersion == 0 {
+			previous = &topology.Topology{ClusterID: header.ClusterID, Generation: header.Generation}
+		}
+		next, changed, err := update.ApplyTo(previous)
+		if err != nil {
+			return err
+		}
+		if len(next.Layouts) == 0 || len(next.Layouts) != int(update.ShardCount) {
+			return fmt.Errorf("%w: topology has %d layouts, expected %d", codec.ErrMalformed, len(next.Layouts), update.ShardCount)
+		}
+		if len(update.Nodes) > 0 || len(changed) == 0 {
+			changed, membershipChanged = nil, true
+		}
+		// After a restart, a persisted version of 1 would let SetPromotion restore the layouts of the promotion.
+		membershipChanged = membershipChanged || version == 1
+		a.setTopology(next, changed)
+	}
+	if membershipChanged && a.topology != nil {
+		a.saveMembership()
+	}
+	return nil
+}
+
+func (a *Agent) setTopology(next *topology.Topology, changed []base.ShardID) {
+	a.topology, a.shardCount = next, len(next.Layouts)
+	if changed == nil {
+		a.registerControllers()
+	}
+	a.host.SetTopology(next, changed)
+}

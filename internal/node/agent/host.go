@@ -1,0 +1,147 @@
+// Package agent is a storage node's side of the controller protocol: admission, topology and state
+// updates, leases, reports and the forwarding of operator requests.
+//
+// An Agent is part of the node's state machine and runs on its thread. It acknowledges a prepared state,
+// a secondary node set or a lease only after the Host has made it durable. Its steady-state traffic does
+// not depend on the shard count.
+package agent
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/wire"
+)
+
+// Identity is what a node knows about itself from its own disk.
+type Identity struct {
+	Node base.NodeID
+	// DiskID is chosen at random when the data directory is created.
+	DiskID     uint64
+	ClusterID  base.ClusterID
+	Generation base.Generation
+	// Store has epoch 0 until the data directory is first admitted.
+	Store base.StoreID
+	// StateID is the active state, which is durable.
+	StateID     base.StateID
+	Incarnation base.IncarnationID
+	Sequence    base.LogSequence
+	Fenced      bool
+}
+
+// Admission allows the running process to vote, acknowledge and serve.
+type Admission struct {
+	ClusterID  base.ClusterID
+	Generation base.Generation
+	Store      base.StoreID
+	StateID    base.StateID
+	// Bootstrap is set for epoch 1 of generation 1: the node creates its initial replicas from
+	// BootstrapLayouts, unless it has already done so.
+	Bootstrap        bool
+	BootstrapLayouts []topology.Layout
+}
+
+// MaxLaggingCount bounds ShardReport.Lagging.
+const MaxLaggingCount = 32
+
+// LaggingShard is a shard that is not current in both sites.
+type LaggingShard struct {
+	Shard         base.ShardID
+	Reason        string
+	LagEntryCount uint64
+}
+
+// PeerReport is a node's view of another storage node.
+type PeerReport struct {
+	Node        base.NodeID
+	Live        bool
+	RoundTrip   time.Duration
+	SyncLatency time.Duration
+}
+
+// CatchUpReport describes the replicas of a node that pull data.
+type CatchUpReport struct {
+	ShardCount     int
+	RemainingBytes int64
+	// ReceivedBytes is cumulative and counts only cross-site traffic.
+	ReceivedBytes int64
+}
+
+// ShardReport summarizes a node's replicas. All counts but ReplicaCount cover only the shards that it leads.
+type ShardReport struct {
+	ReplicaCount int
+	LeaderCount  int
+	// ServingCount counts the leaders that have committed in their term and reach a quorum.
+	ServingCount int
+	// BlockedCount counts the shards in which an entry that a majority holds has waited 500 ms for the
+	// secondary site. A shard without a reachable majority is not blocked.
+	BlockedCount int
+	// LaggingCount counts the shards that are not current in both sites.
+	LaggingCount int
+	// UnsettledCount counts the shards whose configuration or leader differs from the Layout that was
+	// last passed to SetTopology.
+	UnsettledCount int
+	// Lagging has at most MaxLaggingCount elements, the furthest behind first.
+	Lagging []LaggingShard
+	// LagEntryCount counts the committed entries that no voter of the other site is known to hold.
+	LagEntryCount uint64
+	// RecoveredShards lists the shards whose marker for RecoveredStateID is committed and on every live
+	// learner. While RecoveredStateID is unchanged, the list only grows at its end.
+	RecoveredStateID base.StateID
+	RecoveredShards  []base.ShardID
+
+	Peers       []PeerReport
+	DiskStalled bool
+
+	// These counters are cumulative since the process started.
+	WriteCount               uint64
+	SyncWriteCount           uint64
+	SingleSiteWriteCount     uint64
+	ReadCount                uint64
+	CrossSiteForegroundBytes uint64
+	// WriteP50 and WriteP99 cover the last second.
+	WriteP50    time.Duration
+	WriteP99    time.Duration
+	ArchiveSize int64
+	CatchUp     CatchUpReport
+}
+
+// Host is the node that an Agent belongs to.
+type Host interface {
+	GetIdentity() Identity
+	MakeHeader(kind wire.Kind) wire.Header
+	// IsRolledBack compares a witness with the node's own history.
+	IsRolledBack(witness base.Witness) bool
+	// Rebuild stops the node, moves its directory aside and restarts it empty.
+	Rebuild(reason string)
+	// Retire ends the node's part in Raft for good.
+	Retire()
+	// Admit is called after SetTopology and SetSettings, once for each process and generation.
+	Admit(admission Admission)
+	// AdoptStateID persists and then activates a higher state, and calls Agent.ReportNow once it is durable.
+	AdoptStateID(id base.StateID)
+	// SetTopology replaces the topology. If changed is nil, any layout may have changed.
+	SetTopology(current *topology.Topology, changed []base.ShardID)
+	SetSettings(settings topology.Settings)
+	// SetCatchUpBudget sets the rate at which this node may pull data from the other site.
+	SetCatchUpBudget(bytesPerSecond int64)
+	// CollectReport takes time proportional to the number of active shards. The Agent does not retain
+	// the slices of the result.
+	CollectReport() ShardReport
+	// SaveRecord stores a small value that survives checkpoints; the last value of a key wins. If done
+	// is not nil, it runs once the value is durable.
+	SaveRecord(key string, value []byte, done func())
+	// LoadRecord returns the last durable value of key, or nil.
+	LoadRecord(key string) []byte
+}
+
+// Options configure an Agent.
+type Options struct {
+	Self        topology.Node
+	ClusterName string
+	// Nodes are the processes of the cluster file.
+	Nodes  []topology.Node
+	Logger *slog.Logger
+}

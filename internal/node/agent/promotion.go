@@ -1,0 +1,67 @@
+package agent
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/topology"
+)
+
+const offerInterval = 500 * time.Millisecond
+
+// Promotion is the result of a forced promotion, from which the controllers of the new primary site start.
+type Promotion struct {
+	// Topology has the new generation and primary site. A shard without a surviving replica has a zero Layout.
+	Topology *topology.Topology
+	Settings topology.Settings
+	// StateID is the async state that the generation starts in.
+	StateID base.StateID
+	Time    time.Time
+	// Summary is the text of the audit record.
+	Summary string
+}
+
+// SetPromotion adopts the topology of a new generation, and offers it to the controllers until a leader of
+// that generation answers. The host calls it once its Identity has the generation, and after each restart.
+func (a *Agent) SetPromotion(promotion *Promotion) {
+	generation := promotion.Topology.Generation
+	if a.topology != nil && a.topology.Generation > generation {
+		return
+	}
+	if a.record.Generation < uint32(generation) {
+		a.saveRecord(&controlpb.AgentRecord{Generation: uint32(generation)})
+	}
+	if a.topology == nil || a.topology.Generation < generation {
+		a.settings, a.settingsVersion, a.lastStatus = promotion.Settings, 0, nil
+		a.host.SetSettings(a.settings)
+		a.setTopology(promotion.Topology, nil)
+		a.saveMembership()
+	} else if len(a.topology.Layouts) == 0 && a.topology.Version <= promotion.Topology.Version {
+		a.host.SetSettings(a.settings)
+		a.setTopology(promotion.Topology, nil)
+	}
+	if a.leader.generation >= generation {
+		return
+	}
+	a.leader, a.challenge, a.nextOfferAt = controllerLeader{}, 0, 0
+	a.promotion = &controlpb.Promotion{
+		Topology: controlpb.EncodeTopology(promotion.Topology), Settings: controlpb.EncodeSettings(promotion.Settings),
+		Event: &twinkvv1.AuditEvent{
+			Time: timestamppb.New(promotion.Time), Kind: controlpb.EventPromotion, StateId: uint64(promotion.StateID),
+			Mode: promotion.StateID.GetMode().String(), Generation: uint32(generation), Actor: "operator", Detail: promotion.Summary,
+		},
+	}
+	a.ReportNow()
+}
+
+func (a *Agent) offerPromotion(now env.Instant) {
+	if a.promotion != nil && now >= a.nextOfferAt {
+		a.nextOfferAt = now.Add(offerInterval)
+		a.sendEnvelope(now, &controlpb.Envelope{Promotion: a.promotion})
+	}
+}

@@ -1,0 +1,133 @@
+package agent
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/wire"
+)
+
+const (
+	modeRecordKey       = "agent/mode"
+	membershipRecordKey = "agent/membership"
+	// leaseRequestCount is the number of recent lease requests whose grants are accepted.
+	leaseRequestCount = 16
+)
+
+// Lease is the controller's promise that no async state above StateID starts before Deadline. Its times are
+// on this node's wall clock. The zero value is no lease.
+type Lease struct {
+	StateID base.StateID
+	// RequestedAt is the last request that the other site granted, so that site was running after it. During a
+	// switchover, a controller of the node's own site extends only Deadline.
+	RequestedAt time.Time
+	Deadline    time.Time
+}
+
+type leaseRequest struct {
+	serial uint64
+	sentAt time.Time
+}
+
+// GetPreparedID returns the highest state that the node has prepared in its generation, or zero.
+func (a *Agent) GetPreparedID() base.StateID { return base.StateID(a.record.PreparedId) }
+
+// GetLease returns the last lease that the node was granted in its generation.
+func (a *Agent) GetLease() Lease {
+	if a.record.LeaseStateId == 0 {
+		return Lease{}
+	}
+	requestedAt := time.Unix(0, a.record.LeaseRequestedUnixNs)
+	return Lease{
+		StateID: base.StateID(a.record.LeaseStateId), RequestedAt: requestedAt,
+		Deadline: requestedAt.Add(time.Duration(a.record.LeaseNs)),
+	}
+}
+
+// GetMembership returns the last known topology, whose Layouts are absent after a restart, and the node set
+// of this node's site, which is empty in the primary site. The topology is nil before the first admission.
+func (a *Agent) GetMembership() (current *topology.Topology, shardCount int, secondaryNodes []base.NodeID) {
+	return a.topology, a.shardCount, controlpb.ConvertIDs[base.NodeID](a.record.Set.GetNodes())
+}
+
+// GetSecondarySetVersion orders the node sets that GetMembership returns on different nodes of one site.
+func (a *Agent) GetSecondarySetVersion() uint64 { return a.record.Set.GetVersion() }
+
+// GetSettings returns the last known settings.
+func (a *Agent) GetSettings() topology.Settings { return a.settings }
+
+// loadRecords restores what the node knew before a restart. The write-ahead log checksums both records.
+func (a *Agent) loadRecords() {
+	a.record = &controlpb.AgentRecord{}
+	var membership controlpb.MembershipRecord
+	a.loadRecord(modeRecordKey, a.record)
+	a.loadRecord(membershipRecordKey, &membership)
+	a.durableRecord = a.record
+	if membership.Topology != nil {
+		identity := &topology.Topology{ClusterID: base.ClusterID(membership.ClusterId), Generation: base.Generation(membership.Generation)}
+		a.topology, _, _ = membership.Topology.ApplyTo(identity) // Only layouts can be malformed, and it has none.
+		a.shardCount, a.settings = int(membership.Topology.ShardCount), controlpb.DecodeSettings(membership.Settings)
+	}
+}
+
+func (a *Agent) loadRecord(key string, record proto.Message) {
+	if err := proto.Unmarshal(a.host.LoadRecord(key), record); err != nil {
+		a.host.Rebuild("record " + key + " is malformed: " + err.Error())
+	}
+}
+
+func (a *Agent) saveMembership() {
+	membership := controlpb.EncodeMembership(a.topology)
+	membership.ShardCount = uint32(a.shardCount)
+	a.host.SaveRecord(membershipRecordKey, controlpb.Marshal(&controlpb.MembershipRecord{
+		ClusterId: uint64(a.topology.ClusterID), Generation: uint32(a.topology.Generation),
+		Topology: membership, Settings: controlpb.EncodeSettings(a.settings),
+	}), nil)
+}
+
+// updateRecord persists the prepared state, the node set and the lease of a directive.
+func (a *Agent) updateRecord(header *wire.Header, directive *controlpb.Directive) {
+	next := proto.CloneOf(a.record)
+	if next.Generation != uint32(header.Generation) {
+		next = &controlpb.AgentRecord{Generation: uint32(header.Generation)}
+	}
+	next.PreparedId = max(next.PreparedId, directive.PreparedId)
+	if directive.Set.GetVersion() > next.Set.GetVersion() {
+		next.Set = directive.Set
+	}
+	request := a.leaseRequests[directive.LeaseRequest%leaseRequestCount]
+	if directive.LeaseNs > 0 && request.serial == directive.LeaseRequest && uint64(header.StateID) >= next.LeaseStateId {
+		if grantor := a.topology.FindNode(header.From.GetNode()); grantor == nil || grantor.Site != a.options.Self.Site {
+			next.LeaseRequestedUnixNs = request.sentAt.UnixNano()
+		}
+		next.LeaseStateId, next.LeaseNs = uint64(header.StateID), request.sentAt.UnixNano()+directive.LeaseNs-next.LeaseRequestedUnixNs
+	}
+	if !proto.Equal(next, a.record) {
+		a.saveRecord(next)
+	}
+}
+
+func (a *Agent) saveRecord(next *controlpb.AgentRecord) {
+	a.record = next
+	a.host.SaveRecord(modeRecordKey, controlpb.Marshal(next), func() {
+		if next.PreparedId != a.durableRecord.PreparedId || next.Set.GetVersion() != a.durableRecord.Set.GetVersion() {
+			a.ReportNow()
+		}
+		a.durableRecord = next
+	})
+}
+
+// startLeaseRequest returns the serial number of a new request, or zero if the node needs no lease.
+func (a *Agent) startLeaseRequest(identity *Identity) uint64 {
+	if identity.Fenced || identity.StateID.GetMode() == base.ModeAsync || !slices.Contains(a.record.Set.GetNodes(), uint32(identity.Node)) {
+		return 0
+	}
+	a.leaseSerial++
+	a.leaseRequests[a.leaseSerial%leaseRequestCount] = leaseRequest{serial: a.leaseSerial, sentAt: a.environment.GetWallTime()}
+	return a.leaseSerial
+}

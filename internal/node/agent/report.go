@@ -1,0 +1,122 @@
+package agent
+
+import (
+	"cmp"
+	"time"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/protocol/mode"
+)
+
+const (
+	// fastReportInterval applies while a mode decision depends on this node's next report.
+	fastReportInterval = 50 * time.Millisecond
+	// maxRecoveredCount bounds the recovered shards in one report.
+	maxRecoveredCount = 8192
+	rateWindow        = time.Second
+)
+
+// sendReport sends one report and returns the time until the next.
+func (a *Agent) sendReport(now env.Instant) time.Duration {
+	identity := a.host.GetIdentity()
+	report := &controlpb.Report{
+		DiskId: identity.DiskID, Challenge: a.challenge, Fenced: identity.Fenced,
+		Admitted:        a.admittedUnder != 0 && a.admittedUnder == identity.Generation,
+		TopologyVersion: a.getTopologyVersion(cmp.Or(identity.Generation, a.leader.generation)), SettingsVersion: a.settingsVersion,
+	}
+	if record := a.durableRecord; record.Generation == uint32(identity.Generation) {
+		report.PreparedId, report.SetVersion = record.PreparedId, record.Set.GetVersion()
+	}
+	interval := mode.ReportInterval
+	if report.Admitted {
+		shards := a.host.CollectReport()
+		report.Load = a.summarizeLoad(now, &identity, &shards)
+		if !a.hasMissedAnswer(now) {
+			report.LeaseRequest = a.startLeaseRequest(&identity)
+		}
+		if a.addRecoveredShards(report, &identity, &shards) || shards.BlockedCount > 0 && a.hasLeader(now) {
+			interval = fastReportInterval
+		}
+	}
+	a.sendEnvelope(now, &controlpb.Envelope{Report: report})
+	return interval
+}
+
+// addRecoveredShards adds the recovered shards that the leader lacks, and reports whether there were any.
+func (a *Agent) addRecoveredShards(report *controlpb.Report, identity *Identity, shards *ShardReport) bool {
+	if identity.StateID.GetMode() != base.ModeSyncRecover || shards.RecoveredStateID != identity.StateID {
+		return false
+	}
+	if a.recoveredID != shards.RecoveredStateID {
+		a.recoveredID, a.recoveredCount = shards.RecoveredStateID, 0
+	}
+	offset := min(a.recoveredCount, len(shards.RecoveredShards))
+	added := shards.RecoveredShards[offset:min(offset+maxRecoveredCount, len(shards.RecoveredShards))]
+	report.RecoveredStateId, report.RecoveredOffset = uint64(a.recoveredID), uint32(offset)
+	report.RecoveredShards = controlpb.ConvertIDs[uint32](added)
+	return len(added) > 0 && a.hasLeader(a.environment.GetInstant())
+}
+
+func (a *Agent) summarizeLoad(now env.Instant, identity *Identity, shards *ShardReport) *controlpb.Load {
+	load := &controlpb.Load{
+		ReplicaCount: uint32(shards.ReplicaCount), LeaderCount: uint32(shards.LeaderCount), ServingCount: uint32(shards.ServingCount),
+		BlockedCount: uint32(shards.BlockedCount), LaggingCount: uint32(shards.LaggingCount), UnsettledCount: uint32(shards.UnsettledCount),
+		DiskStalled: shards.DiskStalled, WriteP50Ns: int64(shards.WriteP50), WriteP99Ns: int64(shards.WriteP99),
+		LocalPeers: a.summarizePeers(shards.Peers, a.options.Self.Site), RemotePeers: a.summarizePeers(shards.Peers, a.options.Self.Site.GetOther()),
+		LagEntryCount: shards.LagEntryCount,
+		ArchiveBytes:  shards.ArchiveSize, CatchUpCount: uint32(shards.CatchUp.ShardCount), CatchUpRemainingBytes: shards.CatchUp.RemainingBytes,
+	}
+	for _, shard := range shards.Lagging[:min(len(shards.Lagging), MaxLaggingCount)] {
+		load.Lagging = append(load.Lagging, &twinkvv1.LaggingShard{Shard: uint32(shard.Shard), Reason: shard.Reason, LagEntryCount: shard.LagEntryCount})
+	}
+	a.rates.fillLoad(now, identity.StateID, shards, load)
+	return load
+}
+
+func (a *Agent) summarizePeers(peers []PeerReport, site base.SiteID) *controlpb.PeerSummary {
+	summary := &controlpb.PeerSummary{}
+	var roundTrips, syncLatencies []time.Duration
+	for _, peer := range peers {
+		if node := a.topology.FindNode(peer.Node); node == nil || node.Site != site {
+			continue
+		}
+		summary.Count++
+		if peer.Live {
+			roundTrips, syncLatencies = append(roundTrips, peer.RoundTrip), append(syncLatencies, peer.SyncLatency)
+		}
+	}
+	summary.LiveCount = uint32(len(roundTrips))
+	summary.RoundTripNs, summary.SyncLatencyNs = int64(mode.ComputeMedian(roundTrips)), int64(mode.ComputeMedian(syncLatencies))
+	return summary
+}
+
+// rateMeter turns cumulative counters into rates.
+type rateMeter struct {
+	sampledAt env.Instant
+	counters  [5]uint64
+	rates     [5]float64
+	// singleSiteBase is the number of single-site writes when the node was last in sync mode.
+	singleSiteBase uint64
+}
+
+func (m *rateMeter) fillLoad(now env.Instant, stateID base.StateID, shards *ShardReport, load *controlpb.Load) {
+	counters := [...]uint64{shards.WriteCount, shards.SyncWriteCount, shards.ReadCount, shards.CrossSiteForegroundBytes, uint64(shards.CatchUp.ReceivedBytes)}
+	if m.sampledAt == 0 {
+		m.sampledAt, m.counters = now, counters
+	}
+	if elapsed := now.Sub(m.sampledAt); elapsed >= rateWindow {
+		for index, counter := range counters {
+			m.rates[index] = float64(counter-m.counters[index]) / elapsed.Seconds()
+		}
+		m.sampledAt, m.counters = now, counters
+	}
+	load.WriteRate, load.SyncWriteRate, load.ReadRate = m.rates[0], m.rates[1], m.rates[2]
+	load.ForegroundByteRate, load.CatchUpByteRate = m.rates[3], m.rates[4]
+	if stateID.GetMode() == base.ModeSync {
+		m.singleSiteBase = shards.SingleSiteWriteCount
+	}
+	load.SingleSiteWriteCount = shards.SingleSiteWriteCount - m.singleSiteBase
+}

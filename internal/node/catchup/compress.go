@@ -1,0 +1,73 @@
+package catchup
+
+import (
+	"fmt"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/puvela/twinkv/internal/core/codec"
+	"github.com/puvela/twinkv/internal/core/wire"
+)
+
+const (
+	// Compression pays if it saves at least 1/minSavingDivisor of a body.
+	minSavingDivisor = 32
+	minCompressSize  = 256
+	maxSkipCount     = 32
+)
+
+// EncodeAll and DecodeAll are deterministic and start no goroutines, so all Managers share the codecs.
+var (
+	getEncoder = sync.OnceValue(func() *zstd.Encoder {
+		return requireCodec(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
+			zstd.WithWindowSize(maxChunkSize), zstd.WithAllLitEntropyCompression(true)))
+	})
+	getDecoder = sync.OnceValue(func() *zstd.Decoder {
+		return requireCodec(zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(wire.MaxFrameSize)))
+	})
+)
+
+func requireCodec[T any](value T, err error) T {
+	if err != nil {
+		panic(fmt.Sprintf("invalid zstd options: %v", err))
+	}
+	return value
+}
+
+// compressor compresses response bodies, and backs off exponentially while that does not pay.
+type compressor struct {
+	backoffCount, skipCount int
+}
+
+// encodeResponse returns the payload of a response, compressed if that pays.
+func (c *compressor) encodeResponse(requestID uint64, body []byte) []byte {
+	if c.skipCount > 0 {
+		c.skipCount--
+	} else if len(body) >= minCompressSize {
+		payload := getEncoder().EncodeAll(body, makeEnvelope(kindCompressedResponse, requestID, len(body)))
+		if len(payload)-envelopeSize <= len(body)-len(body)/minSavingDivisor {
+			c.backoffCount = 0
+			return payload
+		}
+		c.backoffCount = min(2*c.backoffCount+1, maxSkipCount)
+		c.skipCount = c.backoffCount
+	}
+	return encodeRawResponse(requestID, body)
+}
+
+func encodeRawResponse(requestID uint64, body []byte) []byte {
+	return append(makeEnvelope(kindResponse, requestID, len(body)), body...)
+}
+
+// decompressBody returns the uncompressed body of a response, at most wire.MaxFrameSize bytes.
+func decompressBody(response envelope) ([]byte, error) {
+	if response.kind != kindCompressedResponse {
+		return response.body, nil
+	}
+	body, err := getDecoder().DecodeAll(response.body, nil)
+	if err != nil {
+		return nil, fmt.Errorf("%w: decompress response: %w", codec.ErrMalformed, err)
+	}
+	return body, nil
+}

@@ -1,0 +1,113 @@
+package catchup
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/codec"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/kv"
+)
+
+// install is a snapshot that is being staged beside the replica's state.
+type install struct {
+	node base.NodeID
+	meta raft.SnapshotMeta
+	// cursor is that of the next chunk.
+	cursor []byte
+
+	// These fields belong to the shard's apply queue.
+	writer *kv.Installer
+	err    error
+}
+
+// stageChunk writes a chunk that continues the staged snapshot or starts another one.
+func (p *puller) stageChunk(t *transfer, answer *result) {
+	chunk, staged := answer.chunk, t.install
+	switch {
+	case len(chunk.cursor) == 0:
+		p.abortInstall(t)
+		staged = &install{node: t.source.node, meta: chunk.meta}
+	case staged == nil || staged.meta.EntryID != chunk.meta.EntryID || !bytes.Equal(staged.cursor, chunk.cursor):
+		p.selectSource(t)
+		return
+	}
+	t.install, staged.cursor = staged, bytes.Clone(chunk.nextCursor)
+	p.noteProgress(t)
+	if chunk.isLast {
+		t.detach()
+		t.state, t.remainingSize = stateSwitching, 0
+	}
+	t.updateQueue()
+
+	var err error
+	p.bufferedSize += int64(len(chunk.data))
+	p.host.SubmitOrdered(t.shard, func() error {
+		if err = staged.writeChunk(p.store, t.shard, chunk.data); errors.Is(err, codec.ErrMalformed) || errors.Is(err, kv.ErrInstallEnded) {
+			return nil
+		}
+		return err
+	}, func() {
+		p.bufferedSize -= int64(len(chunk.data))
+		switch {
+		case t.install != staged:
+		case err != nil:
+			p.logger.Warn("refused a snapshot chunk", "shard", t.shard, "source", staged.node, "error", err)
+			p.abortInstall(t)
+			// t.source may have changed, or be nil, since the chunk arrived.
+			t.excludedNodes = append(t.excludedNodes, staged.node)
+			p.postpone(t)
+		case chunk.isLast:
+			p.switchState(t, answer.term)
+		}
+	})
+}
+
+// writeChunk runs on the shard's apply queue. After a failure it writes nothing more.
+func (i *install) writeChunk(store *kv.Store, shard base.ShardID, data []byte) error {
+	if i.err == nil && i.writer == nil {
+		i.writer, i.err = store.BeginInstall(shard)
+	}
+	if i.err == nil {
+		i.err = i.writer.WriteChunk(data)
+	}
+	return i.err
+}
+
+// switchState makes the staged snapshot the replica's state, unless the replica has overtaken it.
+// The entries that the source has committed since are pulled afterwards.
+func (p *puller) switchState(t *transfer, term base.Term) {
+	staged := t.install
+	view, exists := p.host.GetReplica(t.shard)
+	if !exists || view.Commit >= staged.meta.Index || !p.host.BeginInstall(t.shard) {
+		p.abortInstall(t)
+		p.postpone(t)
+		return
+	}
+	t.install = nil
+	p.host.SubmitOrdered(t.shard, func() error { return staged.writer.Commit(staged.meta) }, func() {
+		p.host.SubmitFlush(func() {
+			if t.state == stateRemoved {
+				return
+			}
+			t.trimmedNodes = nil
+			t.state, t.wakeAt = stateWaiting, 0
+			p.host.FinishInstall(t.shard, term, &staged.meta)
+		})
+	})
+}
+
+func (p *puller) abortInstall(t *transfer) {
+	staged := t.install
+	if staged == nil {
+		return
+	}
+	t.install = nil
+	p.host.SubmitOrdered(t.shard, func() error {
+		if staged.writer == nil {
+			return nil
+		}
+		return staged.writer.Abort()
+	}, func() {})
+}

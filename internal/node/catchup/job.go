@@ -1,0 +1,266 @@
+package catchup
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/kv"
+)
+
+const (
+	// entryOverhead is the typical size of an encoded entry without its data.
+	entryOverhead = 8
+	// sampleSize bytes of the in-memory log give the mean entry size for an estimate.
+	sampleSize = 8 << 10
+)
+
+// job serves one request in three stages. The node's thread plans each pull. The apply queues open
+// snapshots and confirm that entries are trimmed. env.QueueBulk reads, encodes and compresses.
+type job struct {
+	request *request
+	parts   []part
+	results []result // Parallel to parts.
+	// waitCount is the number of unfinished tasks on apply queues.
+	waitCount int
+}
+
+// part says where the data of one pull comes from: a session, else the archive, else memory.
+type part struct {
+	pull
+	memoryEntries []raft.Entry
+	isArchived    bool
+	session       *session
+	// isSessionNew means that session was opened for this request.
+	isSessionNew bool
+}
+
+func (s *server) startJob(owner *peer) {
+	if owner.job != nil || len(owner.queue) == 0 {
+		return
+	}
+	next := owner.queue[0]
+	started := &job{request: next, parts: make([]part, len(next.pulls)), results: make([]result, len(next.pulls)), waitCount: 1}
+	owner.job, owner.queue = started, owner.queue[1:]
+	for i := range next.pulls {
+		started.parts[i].pull = next.pulls[i]
+		s.planPull(owner, &started.parts[i], &started.results[i])
+	}
+	s.finishWait(owner)
+}
+
+func (s *server) planPull(owner *peer, planned *part, answer *result) {
+	view, exists := s.host.GetReplica(planned.shard)
+	if !exists {
+		answer.kind = resultAbsent
+		return
+	}
+	*answer = result{kind: resultStatus, isCrossing: s.isCrossing(planned.shard), term: view.Term, commit: view.Commit, retain: view.Retain}
+	if planned.isPipelined && !planned.isSnapshot {
+		planned.from = max(planned.from, owner.nextIndexes[planned.shard])
+	}
+	delete(owner.nextIndexes, planned.shard)
+	switch {
+	case planned.from > view.Commit:
+	case planned.isSnapshot:
+		s.planSnapshot(owner, planned, answer)
+	default:
+		s.planEntries(owner, planned, answer, &view)
+	}
+}
+
+func (s *server) planEntries(owner *peer, planned *part, answer *result, view *ReplicaView) {
+	memoryFrom := max(planned.from, view.FirstIndex)
+	previous, entries := s.host.GetMemoryEntries(planned.shard, memoryFrom, max(owner.job.request.sizeLimit, sampleSize))
+	answer.previous, planned.memoryEntries = previous, entries
+	answer.remainingSize = int64(computeEntriesSize(entries)) * int64(view.Commit+1-memoryFrom) / int64(max(len(entries), 1))
+	if memoryFrom == planned.from || planned.planArchive(s.store, answer, planned.from, memoryFrom) {
+		return
+	}
+	// Entries that have just left memory reach the archive through the apply queue.
+	s.submitOrdered(owner, planned.shard, func() error {
+		latestFrom := planned.from + planned.uncommittedCount
+		switch {
+		case planned.planArchive(s.store, answer, latestFrom, memoryFrom):
+		case memoryFrom <= latestFrom:
+			answer.kind, planned.from = resultEntries, memoryFrom
+		default:
+			answer.kind, answer.remainingSize, planned.memoryEntries = resultTrimmed, 0, nil
+		}
+		return nil
+	})
+}
+
+// planArchive selects the first archived entry from p.from to latestFrom, and reports whether there is one.
+func (p *part) planArchive(store *kv.Store, answer *result, latestFrom, memoryFrom base.LogIndex) bool {
+	state, _ := store.GetShardState(p.shard)
+	from := max(p.from, state.ArchiveFirst)
+	if from > min(latestFrom, state.ArchiveLast, memoryFrom-1) {
+		return false
+	}
+	meanSize := float64(state.ArchiveSize) / float64(state.ArchiveLast-state.ArchiveFirst+1)
+	answer.remainingSize += int64(meanSize * float64(memoryFrom-from))
+	p.from, p.isArchived = from, true
+	return true
+}
+
+// planSnapshot continues the session that the pull names, or else opens a new one. A new snapshot at
+// the same applied index has the same content, so a transfer can also resume in it.
+func (s *server) planSnapshot(owner *peer, planned *part, answer *result) {
+	existing := owner.takeSession(planned.shard)
+	switch {
+	case planned.isPipelined && existing == nil:
+		return
+	case planned.isPipelined:
+		planned.session = existing
+		return
+	case existing != nil && existing.reader.GetMeta().Index == planned.snapshotIndex:
+		planned.session, existing.cursor, existing.isFinished = existing, bytes.Clone(planned.cursor), false
+		return
+	}
+	s.closeSession(existing)
+	s.submitOrdered(owner, planned.shard, func() error {
+		if state, exists := s.store.GetShardState(planned.shard); !exists || state.Applied.Index == 0 {
+			*answer = result{kind: resultAbsent}
+			return nil
+		}
+		reader, err := s.store.OpenSnapshot(planned.shard)
+		if err != nil {
+			return fmt.Errorf("open snapshot of shard=%d: %w", planned.shard, err)
+		}
+		planned.session, planned.isSessionNew = &session{shard: planned.shard, reader: reader}, true
+		if reader.GetMeta().Index == planned.snapshotIndex {
+			planned.session.cursor = bytes.Clone(planned.cursor)
+		}
+		return nil
+	})
+}
+
+func (s *server) submitOrdered(owner *peer, shard base.ShardID, run func() error) {
+	owner.job.waitCount++
+	s.host.SubmitOrdered(shard, run, func() { s.finishWait(owner) })
+}
+
+// finishWait starts the last stage of the peer's job once no other task remains.
+func (s *server) finishWait(owner *peer) {
+	current := owner.job
+	if current.waitCount--; current.waitCount > 0 {
+		return
+	}
+	var payload []byte
+	var err error
+	env.SubmitFunc(s.environment, env.QueueBulk, func() {
+		var body []byte
+		if body, err = current.readBody(s.store); err != nil {
+			return
+		}
+		if owner.isRemote {
+			payload = owner.compressor.encodeResponse(current.request.id, body)
+		} else {
+			payload = encodeRawResponse(current.request.id, body)
+		}
+	}, func() {
+		if err != nil {
+			// The node handles a failed read like a failed apply.
+			s.host.SubmitOrdered(current.parts[0].shard, func() error { return err }, func() {})
+			return
+		}
+		s.host.SendBulk(owner.node, payload)
+		s.finishJob(owner)
+	})
+}
+
+// finishJob records where each pull ended, and starts the peer's next job.
+func (s *server) finishJob(owner *peer) {
+	for i := range owner.job.parts {
+		finished, answer := &owner.job.parts[i], &owner.job.results[i]
+		switch {
+		case finished.session == nil:
+			if len(answer.entries) > 0 || finished.isPipelined {
+				owner.nextIndexes[finished.shard] = finished.from + base.LogIndex(len(answer.entries))
+			}
+		case finished.isSessionNew && (answer.chunk == nil || answer.chunk.isLast):
+			s.closeSession(finished.session)
+		default:
+			s.keepSession(owner, finished.session)
+		}
+	}
+	owner.job = nil
+	s.startJob(owner)
+}
+
+// readBody fills the results with data until the size limit is used, and encodes them.
+func (j *job) readBody(store *kv.Store) ([]byte, error) {
+	usedSize := 0
+	for i := range j.parts {
+		read := j.parts[i].readEntries
+		if j.parts[i].session != nil {
+			read = j.parts[i].readChunk
+		}
+		size, err := read(store, &j.results[i], j.request.sizeLimit-usedSize, usedSize == 0)
+		if err != nil {
+			return nil, fmt.Errorf("read catch-up data of shard=%d: %w", j.parts[i].shard, err)
+		}
+		usedSize += size
+	}
+	return appendResults(make([]byte, 0, usedSize+resultOverhead*len(j.parts)), j.results), nil
+}
+
+// readEntries adds the entries that fit in freeSize. The first entry of a response need not fit.
+func (p *part) readEntries(store *kv.Store, answer *result, freeSize int, isFirst bool) (size int, err error) {
+	if freeSize <= 0 {
+		return 0, nil
+	}
+	entries := p.memoryEntries
+	if p.isArchived {
+		if answer.previous, entries, err = store.ReadArchive(p.shard, p.from, freeSize); err != nil {
+			return 0, err
+		}
+	}
+	for i := range entries {
+		entrySize := len(entries[i].Data) + entryOverhead
+		if size+entrySize > freeSize && (i > 0 || !isFirst) {
+			break
+		}
+		size += entrySize
+		answer.kind, answer.entries = resultEntries, entries[:i+1]
+	}
+	answer.remainingSize = max(answer.remainingSize-int64(size), 0)
+	return size, nil
+}
+
+// readChunk adds the session's next chunk, if it fits in freeSize or is the first of the response.
+func (p *part) readChunk(_ *kv.Store, answer *result, freeSize int, isFirst bool) (size int, err error) {
+	current := p.session
+	if freeSize > 0 && !current.isFinished {
+		chunk := &snapshotChunk{meta: current.reader.GetMeta(), cursor: current.cursor}
+		// ReadChunk includes the record that passes its limit, and both cursors.
+		dataLimit := max(freeSize-freeSize/8-2*chunkOverhead-4*len(chunk.cursor), 1)
+		if chunk.data, chunk.nextCursor, chunk.isLast, err = current.reader.ReadChunk(chunk.cursor, dataLimit); err != nil {
+			return 0, err
+		}
+		size = chunkOverhead + len(chunk.data) + len(chunk.cursor) + len(chunk.nextCursor)
+		if isFirst || size <= freeSize {
+			answer.kind, answer.chunk = resultSnapshot, chunk
+			current.cursor, current.isFinished = chunk.nextCursor, chunk.isLast
+			current.sentSize += int64(len(chunk.data))
+		}
+	}
+	if !current.isFinished {
+		// The estimate omits unflushed data, so a snapshot that exceeds it is assumed to go on.
+		answer.remainingSize = max(current.reader.GetEstimatedSize()-current.sentSize, current.sentSize/4, 1)
+	}
+	return size, nil
+}
+
+// chunkOverhead is the typical size of a snapshotChunk without its data and cursors.
+const chunkOverhead = 96
+
+func computeEntriesSize(entries []raft.Entry) (size int) {
+	for i := range entries {
+		size += len(entries[i].Data) + entryOverhead
+	}
+	return size
+}

@@ -1,0 +1,170 @@
+package catchup
+
+import (
+	"log/slog"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/kv"
+)
+
+// ReplicaView is the Raft state of one local replica.
+type ReplicaView struct {
+	ID, Leader     base.ReplicaID
+	Term           base.Term
+	Commit, Retain base.LogIndex
+	// LeaderCommit is the commit index in the last raft.MessageCatchUp that the replica received.
+	LeaderCommit base.LogIndex
+	// FirstIndex is the first entry in memory. LastIndex is the end of the log, committed or not.
+	FirstIndex, LastIndex base.LogIndex
+	// Config is the latest configuration. It is nil or has no members on an empty replica.
+	Config *raft.Config
+}
+
+// MakeReplicaView describes group.
+func MakeReplicaView(group *raft.Group) ReplicaView {
+	return ReplicaView{
+		ID: group.GetID(), Leader: group.GetLeader(), Term: group.GetTerm(),
+		Commit: group.GetCommitIndex(), Retain: group.GetRetainIndex(), LeaderCommit: group.GetCatchUpTarget(),
+		FirstIndex: group.GetFirstIndex(), LastIndex: group.GetLastID().Index, Config: group.GetConfig(),
+	}
+}
+
+// Host is the storage node. The Manager calls it on the node's thread, never from within Start.
+type Host interface {
+	GetReplica(base.ShardID) (ReplicaView, bool)
+	// GetTopology returns nil before the node is admitted.
+	GetTopology() *topology.Topology
+	IsReachable(base.StoreID) bool
+	// SendBulk sends payload as a wire.KindCatchUp frame on env.LaneBulk.
+	SendBulk(to base.NodeID, payload []byte)
+	// GetMemoryEntries returns committed entries, at least one if there is any. They stay valid and
+	// unmodified. It requires FirstIndex <= from <= Commit+1.
+	GetMemoryEntries(shard base.ShardID, from base.LogIndex, maxBytes int) (previous raft.EntryID, entries []raft.Entry)
+	// SubmitOrdered calls run on the shard's apply queue, after its earlier applies and archive
+	// writes, and then finish on the node's thread. An error stops the node.
+	SubmitOrdered(shard base.ShardID, run func() error, finish func())
+	// SubmitFlush calls finish after a kv.Store.Flush that started after the call.
+	SubmitFlush(finish func())
+	AppendCommitted(shard base.ShardID, term base.Term, retain base.LogIndex, previous raft.EntryID, entries []raft.Entry) error
+	// BeginInstall suspends the replica's Raft input and apply until FinishInstall. It returns false,
+	// and suspends nothing, if the replica is the leader.
+	BeginInstall(base.ShardID) bool
+	// FinishInstall resumes the replica, whose applied state is now durably that of meta.
+	FinishInstall(shard base.ShardID, term base.Term, meta *raft.SnapshotMeta)
+	FinishCatchUp(base.ShardID)
+	// IsBackpressured reports that the write-ahead log or the apply queues have a long backlog.
+	IsBackpressured() bool
+}
+
+// DefaultInSiteBytesPerSecond is the default of Options.InSiteBytesPerSecond.
+const DefaultInSiteBytesPerSecond = 128 << 20
+
+// Options configure a Manager.
+type Options struct {
+	Self   topology.Node
+	Logger *slog.Logger
+	// InSiteBytesPerSecond paces the pulls from the node's own site. Zero selects the default.
+	InSiteBytesPerSecond int64
+}
+
+// Report describes the node's pulls.
+type Report struct {
+	// ShardCount is the number of replicas that are catching up, from either site.
+	ShardCount int
+	// RemainingBytes estimates the bytes that still have to cross the link, after compression.
+	RemainingBytes int64
+	// ReceivedBytes counts the bytes of all cross-site responses so far.
+	ReceivedBytes int64
+}
+
+// dependencies are shared by the puller and the server.
+type dependencies struct {
+	environment env.Environment
+	host        Host
+	store       *kv.Store
+	self        topology.Node
+	logger      *slog.Logger
+}
+
+// isRemote reports whether node is in the other site.
+func (d *dependencies) isRemote(node base.NodeID) bool {
+	if current := d.host.GetTopology(); current != nil {
+		if found := current.FindNode(node); found != nil {
+			return found.Site != d.self.Site
+		}
+	}
+	return true
+}
+
+// Manager runs all transfers of one storage node. Its methods must be called on the node's thread.
+type Manager struct {
+	puller *puller
+	server *server
+	surge  surgeMeter
+}
+
+// New returns a Manager with the minimum cross-site budget.
+func New(environment env.Environment, host Host, store *kv.Store, options Options) *Manager {
+	if options.InSiteBytesPerSecond == 0 {
+		options.InSiteBytesPerSecond = DefaultInSiteBytesPerSecond
+	}
+	shared := dependencies{environment: environment, host: host, store: store, self: options.Self, logger: options.Logger}
+	puller := newPuller(shared, options.InSiteBytesPerSecond)
+	return &Manager{puller: puller, server: &server{dependencies: shared, isCrossing: puller.isCrossing}}
+}
+
+// Start begins to catch up the local replica of shard, unless it is catching up already.
+func (m *Manager) Start(shard base.ShardID) { m.puller.addTransfer(shard) }
+
+// Cancel ends the transfer of a replica that is being removed. The Manager makes no further Host
+// call for that transfer, FinishInstall included.
+func (m *Manager) Cancel(shard base.ShardID) {
+	if transfer := m.puller.transfersByShard[shard]; transfer != nil {
+		m.puller.removeTransfer(transfer)
+	}
+}
+
+// ReceiveFrame handles the payload of a wire.KindCatchUp frame, which it may retain.
+func (m *Manager) ReceiveFrame(from base.StoreID, payload []byte) {
+	envelope, err := decodeEnvelope(payload)
+	switch {
+	case err != nil:
+	case envelope.kind == kindRequest:
+		err = m.server.receiveRequest(from.GetNode(), envelope)
+	case envelope.kind == kindNotice:
+		err = m.puller.receiveNotice(from.GetNode(), envelope)
+	default:
+		m.puller.receiveResponse(from.GetNode(), envelope)
+	}
+	if err != nil {
+		m.puller.logger.Warn("dropped a catch-up frame", "from", from, "error", err)
+	}
+}
+
+// Advance fires timers and sends requests. It returns when it must be called again.
+func (m *Manager) Advance() env.Instant {
+	now := m.puller.environment.GetInstant()
+	return min(m.puller.advance(now), m.server.expirePeers(now))
+}
+
+// SetBudget sets the rate of cross-site pulls. A rate below MinBytesPerSecond is raised to it.
+func (m *Manager) SetBudget(bytesPerSecond int64) {
+	m.puller.remotePacer.setRate(m.puller.environment.GetInstant(), bytesPerSecond)
+}
+
+// ObserveForeground takes the size of a foreground frame that has arrived from the other site.
+func (m *Manager) ObserveForeground(now env.Instant, size int) {
+	limiter := &m.puller.remotePacer
+	if surgeSize := m.surge.measureSurge(now, size, limiter.rate); surgeSize > 0 {
+		limiter.charge(now, surgeSize)
+	}
+}
+
+// GetReport takes time in proportion to the number of transfers.
+func (m *Manager) GetReport() Report { return m.puller.makeReport() }
+
+// Close releases the open snapshots. No task of the node may be running, or run afterwards.
+func (m *Manager) Close() { m.server.closeSessions() }

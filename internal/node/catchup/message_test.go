@@ -1,0 +1,117 @@
+package catchup
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/codec"
+	"github.com/puvela/twinkv/internal/core/wire"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+)
+
+func makeSampleRequest() *request {
+	return &request{id: 7, sizeLimit: 4096, pulls: []pull{
+		{shard: 0, from: 2, uncommittedCount: 3, isPipelined: true},
+		{shard: 1, from: 1, isSnapshot: true, snapshotIndex: 9, cursor: []byte("cursor")},
+	}}
+}
+
+func makeSampleResults() []result {
+	config := &raft.Config{Members: []raft.Member{{ID: makeReplicaID(leaderNode), Voter: true}}, NextSerial: 2}
+	return []result{
+		{
+			kind: resultEntries, isCrossing: true, term: 3, commit: 9, retain: 4, remainingSize: 100,
+			previous: raft.EntryID{Index: 4, Term: 2}, entries: []raft.Entry{{Index: 5, Term: 3, Data: bytes.Repeat([]byte("data"), 200)}},
+		},
+		{kind: resultSnapshot, term: 3, commit: 9, chunk: &snapshotChunk{
+			meta:   raft.SnapshotMeta{EntryID: raft.EntryID{Index: 9, Term: 3}, Config: config},
+			cursor: []byte("a"), nextCursor: []byte("b"), data: []byte("records"),
+		}},
+	}
+}
+
+func TestMessagesRoundTrip(t *testing.T) {
+	message, err := decodeEnvelope(encodeRequest(makeSampleRequest()))
+	require.NoError(t, err)
+	decodedRequest, err := decodeRequest(message)
+	require.NoError(t, err)
+	require.Equal(t, makeSampleRequest(), decodedRequest)
+
+	message, err = decodeEnvelope(new(compressor).encodeResponse(7, appendResults(nil, makeSampleResults())))
+	require.NoError(t, err)
+	require.Equal(t, kindCompressedResponse, message.kind)
+	decodedResults, err := decodeResults(message, 2)
+	require.NoError(t, err)
+	require.Equal(t, makeSampleResults(), decodedResults)
+}
+
+func TestInvalidMessagesAreRefused(t *testing.T) {
+	payload := encodeRequest(makeSampleRequest())
+	payload[0]++
+	_, err := decodeEnvelope(payload)
+	require.ErrorContains(t, err, "version=2")
+
+	for _, invalid := range []*request{
+		{sizeLimit: maxChunkSize + 1},
+		{pulls: []pull{{shard: 1, from: 0}}},
+		{pulls: []pull{{shard: 1, from: 1}, {shard: 1, from: 1}}},
+	} {
+		_, err = decodeRequest(envelope{body: encodeRequest(invalid)[envelopeSize:]})
+		require.ErrorIs(t, err, codec.ErrMalformed)
+	}
+
+	oversized := getEncoder().EncodeAll(make([]byte, wire.MaxFrameSize+1), nil)
+	_, err = decompressBody(envelope{kind: kindCompressedResponse, body: oversized})
+	require.ErrorIs(t, err, codec.ErrMalformed)
+}
+
+func TestCompressionBacksOffAndResumes(t *testing.T) {
+	var adaptive compressor
+	incompressible := make([]byte, 4096)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(incompressible)
+	for range 100 {
+		require.EqualValues(t, kindResponse, adaptive.encodeResponse(1, incompressible)[1])
+	}
+	require.Equal(t, maxSkipCount, adaptive.backoffCount)
+	for range maxSkipCount {
+		adaptive.encodeResponse(1, make([]byte, 4096))
+	}
+	require.EqualValues(t, kindCompressedResponse, adaptive.encodeResponse(1, make([]byte, 4096))[1])
+}
+
+// FuzzDecodeResults checks that a response either is refused or survives another round trip.
+func FuzzDecodeResults(f *testing.F) {
+	body := appendResults(nil, makeSampleResults())
+	f.Add(encodeRawResponse(1, body))
+	f.Add(new(compressor).encodeResponse(1, body))
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		message, err := decodeEnvelope(payload)
+		var results []result
+		if err == nil {
+			results, err = decodeResults(message, 2)
+		}
+		if err != nil {
+			require.ErrorIs(t, err, codec.ErrMalformed)
+			return
+		}
+		decoded, err := decodeResults(envelope{kind: kindResponse, body: appendResults(nil, results)}, 2)
+		require.NoError(t, err)
+		require.Equal(t, results, decoded)
+	})
+}
+
+// FuzzServeRequest checks that no payload keeps a source from serving the next puller.
+func FuzzServeRequest(f *testing.F) {
+	f.Add(encodeRequest(makeSampleRequest()))
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		c, _ := newLaggingCluster(t, []int{6, 6})
+		c.nodes[leaderNode].manager.ReceiveFrame(base.MakeStoreID(voterNode, 1), payload)
+		c.startCatchUp(voterNode)
+		require.Less(t, c.requireCaughtUp(voterNode), time.Second)
+	})
+}

@@ -1,0 +1,33 @@
+package catchup
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/puvela/twinkv/internal/core/env"
+)
+
+// TestPausedNodeUsesItsBudget stops the node for the second half of every 100 ms.
+func TestPausedNodeUsesItsBudget(t *testing.T) {
+	const period, secondCount = env.Instant(100 * time.Millisecond), 10
+	var limiter pacer
+	start := env.Instant(time.Hour)
+	limiter.setRate(start, testBudget)
+	chunkSize, receivedSize := int64(limiter.getChunkSize()), int64(0)
+	for now := start; now.Sub(start) < secondCount*time.Second; {
+		if now%period >= period/2 {
+			now += period - now%period
+		}
+		if readyAt := limiter.computeReadyAt(now, chunkSize); readyAt > now {
+			now = readyAt
+			continue
+		}
+		limiter.reserve(chunkSize)
+		limiter.settle(now, chunkSize, chunkSize)
+		receivedSize += chunkSize
+	}
+	require.LessOrEqual(t, receivedSize, secondCount*testBudget+chunkSize)
+	require.Greater(t, receivedSize, int64(secondCount*testBudget*9/10))
+}

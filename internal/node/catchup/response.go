@@ -1,0 +1,148 @@
+package catchup
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/wire"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+)
+
+// ratioDecay is the weight of the earlier responses in the compression ratio.
+const ratioDecay = 0.98
+
+func (p *puller) receiveResponse(from base.NodeID, response envelope) {
+	sender := p.findSource(from)
+	if sender == nil {
+		return
+	}
+	now, wireSize := p.environment.GetInstant(), int64(wire.HeaderSize+envelopeSize+len(response.body))
+	if sender.isRemote {
+		p.receivedSize += wireSize
+	}
+	sender.progressAt = now
+	index := slices.IndexFunc(sender.requests, func(pending *pendingRequest) bool { return pending.id == response.requestID })
+	if index < 0 {
+		p.getPacer(sender.isRemote).charge(now, wireSize)
+		return
+	}
+	// A source answers in order, so the earlier requests or their responses were lost.
+	p.failRequests(now, sender, index)
+	pending := sender.requests[0]
+	sender.requests, sender.timeoutCount = sender.requests[1:], 0
+	p.getPacer(sender.isRemote).settle(now, pending.reservedSize, wireSize)
+
+	var results []result
+	var err error
+	p.bufferedSize += pending.reservedSize
+	env.SubmitFunc(p.environment, env.QueueBulk, func() {
+		results, err = decodeResults(response, len(pending.pulls))
+	}, func() {
+		p.bufferedSize -= pending.reservedSize
+		if err != nil {
+			p.logger.Warn("dropped a catch-up response", "source", sender.store, "error", err)
+		} else if sender.isRemote && !pending.isProbe {
+			p.recentWireSize = p.recentWireSize*ratioDecay + float64(wireSize)
+			p.recentDataSize = p.recentDataSize*ratioDecay + float64(computeDataSize(results))
+		}
+		for i, answered := range pending.pulls {
+			switch {
+			case answered.isObsolete():
+			case err != nil:
+				p.excludeLater(answered.transfer)
+			default:
+				answered.transfer.inFlightCount--
+				answered.transfer.inFlightSize -= answered.expectedSize
+				p.handleResult(answered.transfer, &results[i])
+			}
+		}
+	})
+}
+
+func computeDataSize(results []result) (size int) {
+	for i := range results {
+		size += computeEntriesSize(results[i].entries)
+		if chunk := results[i].chunk; chunk != nil {
+			size += len(chunk.data)
+		}
+	}
+	return size
+}
+
+func (p *puller) handleResult(t *transfer, answer *result) {
+	view, exists := p.host.GetReplica(t.shard)
+	if !exists || view.Leader == view.ID {
+		p.removeTransfer(t)
+		return
+	}
+	// The committed entries of a replica that missed a forced recovery may have been dropped by it.
+	if answer.commit > 0 && answer.term.GetRecoveryEpoch() < view.Term.GetRecoveryEpoch() {
+		p.excludeLater(t)
+		return
+	}
+	t.isProbed, t.remainingSize, t.sourceCommit = true, answer.remainingSize, answer.commit
+	if t.isSnapshot {
+		t.remainingSize = max(t.remainingSize, minSnapshotEstimate)
+	}
+	t.priority = max(t.priority, t.remainingSize)
+	if answer.kind == resultEntries {
+		if !p.appendEntries(t, &view, answer) {
+			return
+		}
+		view, _ = p.host.GetReplica(t.shard)
+	}
+	switch {
+	case view.Commit >= answer.commit:
+		p.handleExhaustedSource(t, &view, answer)
+	case answer.kind == resultTrimmed:
+		p.markTrimmed(t)
+	case answer.kind == resultSnapshot && t.isSnapshot:
+		p.stageChunk(t, answer)
+	default:
+		t.updateQueue()
+	}
+}
+
+// appendEntries passes the entries to Raft. If it returns false, it has rescheduled the transfer.
+func (p *puller) appendEntries(t *transfer, view *ReplicaView, answer *result) bool {
+	err := p.host.AppendCommitted(t.shard, answer.term, answer.retain, answer.previous, answer.entries)
+	switch {
+	case errors.Is(err, raft.ErrLogGap) && answer.previous.Index > view.LastIndex:
+		// The pipeline has lost a chunk, and starts again.
+		p.selectSource(t)
+		return false
+	case errors.Is(err, raft.ErrLogGap) && !t.isDivergent:
+		t.isDivergent = true
+		p.selectSource(t)
+		return false
+	case errors.Is(err, raft.ErrLogGap):
+		// The source skipped uncommitted entries of the replica, and they are not the committed ones.
+		p.markTrimmed(t)
+		return false
+	case err != nil:
+		p.logger.Warn("refused catch-up entries", "shard", t.shard, "source", t.source.store, "error", err)
+		p.excludeLater(t)
+		return false
+	}
+	if t.state == stateRemoved {
+		return false
+	}
+	p.abortInstall(t)
+	p.noteProgress(t)
+	return true
+}
+
+func (p *puller) noteProgress(t *transfer) {
+	t.pollInterval = 0
+	p.queueNotices(t)
+	if !t.source.isRemote {
+		t.stalledAt = 0
+	}
+}
+
+func (p *puller) markTrimmed(t *transfer) {
+	t.trimmedNodes = append(t.trimmedNodes, t.source.node)
+	p.selectSource(t)
+}

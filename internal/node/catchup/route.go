@@ -1,0 +1,155 @@
+package catchup
+
+import (
+	"slices"
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/topology"
+)
+
+// feederTimeout is how long a learner waits for a voter that is neither ahead of it nor pulling.
+const feederTimeout = 3 * time.Second
+
+// selectSource queues the transfer at the best source, or postpones it if there is none.
+//
+// The node's own site is preferred, even for a snapshot. Within a site, a source that may still have
+// the entries is preferred to one that is known to have trimmed them.
+func (p *puller) selectSource(t *transfer) {
+	t.detach()
+	view, exists := p.host.GetReplica(t.shard)
+	if !exists || view.Leader == view.ID {
+		p.removeTransfer(t)
+		return
+	}
+	var best *topology.Node
+	bestCost := 0
+	for _, candidate := range p.listCandidates(t, &view) {
+		cost := 0
+		if candidate.Site != p.self.Site {
+			cost += 2
+		}
+		if slices.Contains(t.trimmedNodes, candidate.ID) {
+			cost++
+		}
+		if best == nil || cost < bestCost {
+			best, bestCost = candidate, cost
+		}
+	}
+	if best == nil {
+		t.source, t.excludedNodes = nil, t.excludedNodes[:0]
+		p.postpone(t)
+		return
+	}
+	selected := p.getSource(best)
+	t.isSnapshot = view.Commit == 0 || slices.Contains(t.trimmedNodes, best.ID)
+	if selected != t.source || t.remainingSize == 0 {
+		t.isProbed = false
+	}
+	t.hasCrossed = t.hasCrossed || selected.isRemote
+	t.source, t.state, t.isNotified, t.refreshAt = selected, statePulling, false, p.computeRefreshInstant()
+	t.updateQueue()
+}
+
+// listCandidates returns the reachable nodes that may hold the shard, in order of preference: the
+// source of a partly staged snapshot, the leader, the members, and the nodes of the layout.
+func (p *puller) listCandidates(t *transfer, view *ReplicaView) []*topology.Node {
+	current := p.host.GetTopology()
+	if current == nil || int(t.shard) >= len(current.Layouts) {
+		return nil
+	}
+	candidates := make([]*topology.Node, 0, topology.SlotCount)
+	addCandidate := func(id base.NodeID) {
+		node := current.FindNode(id)
+		if node != nil && id != p.self.ID && !slices.Contains(candidates, node) &&
+			!slices.Contains(t.excludedNodes, id) && p.host.IsReachable(node.GetStore()) {
+			candidates = append(candidates, node)
+		}
+	}
+	if t.install != nil {
+		addCandidate(t.install.node)
+	}
+	addCandidate(view.Leader.GetNode())
+	if view.Config != nil {
+		for _, member := range view.Config.Members {
+			addCandidate(member.ID.GetNode())
+		}
+	}
+	for _, id := range current.Layouts[t.shard] {
+		addCandidate(id)
+	}
+	return candidates
+}
+
+// findFeeder returns the node of this site that the replica waits for instead of crossing the link, or
+// zero. A voter has none. A learner's is the site's voter, or else the node that the layout makes it.
+func (p *puller) findFeeder(shard base.ShardID, view *ReplicaView) base.NodeID {
+	var layout topology.Layout
+	if current := p.host.GetTopology(); current != nil && int(shard) < len(current.Layouts) {
+		layout = current.Layouts[shard]
+	}
+	if view.Config != nil {
+		if self := view.Config.FindMember(view.ID); self != nil && self.Voter {
+			return 0
+		}
+		// The layout's voter never waits: the voter in its configuration may be waiting for it.
+		for _, member := range view.Config.Members {
+			if member.Voter && member.Site == p.self.Site && member.ID.GetNode() != p.self.ID && layout[topology.SlotSecondaryVoter] != p.self.ID {
+				return member.ID.GetNode()
+			}
+		}
+	}
+	if layout[topology.SlotLearner] == p.self.ID {
+		return layout[topology.SlotSecondaryVoter]
+	}
+	return 0
+}
+
+// handleExhaustedSource decides what follows when the replica holds all that its source has.
+func (p *puller) handleExhaustedSource(t *transfer, view *ReplicaView, answer *result) {
+	now, node := p.environment.GetInstant(), t.source.node
+	t.remainingSize = 0
+	isFeeder := !t.source.isRemote && node == p.findFeeder(t.shard, view)
+	isCurrent := answer.kind != resultAbsent && !answer.isCrossing && view.Commit > 0 &&
+		(node == view.Leader.GetNode() || view.Commit >= view.LeaderCommit)
+	if t.stalledAt == 0 {
+		t.stalledAt = now
+	}
+	switch {
+	case isCurrent:
+		p.removeTransfer(t)
+		p.host.FinishCatchUp(t.shard)
+	case isFeeder && t.isNotified:
+		p.selectSource(t)
+	case isFeeder && answer.isCrossing:
+		t.detach()
+		t.wakeAt, t.stalledAt = p.computeJitteredInstant(p.computeNoticeTimeout()), 0
+	case isFeeder && now.Sub(t.stalledAt) < feederTimeout:
+		p.postpone(t)
+	default:
+		p.excludeSource(t)
+	}
+}
+
+func (p *puller) excludeSource(t *transfer) {
+	t.excludedNodes = append(t.excludedNodes, t.source.node)
+	p.selectSource(t)
+}
+
+// refreshTransfer sends a learner that crosses the link back to its feeder, which may have returned.
+// Any other transfer that is still queued probes again, because its backlog grows with new writes.
+func (p *puller) refreshTransfer(t *transfer) {
+	t.refreshAt = p.computeRefreshInstant()
+	view, _ := p.host.GetReplica(t.shard)
+	if feeder := p.findFeeder(t.shard, &view); t.source.isRemote && feeder != 0 {
+		if node := p.host.GetTopology().FindNode(feeder); node != nil && p.host.IsReachable(node.GetStore()) {
+			t.excludedNodes = t.excludedNodes[:0]
+			p.selectSource(t)
+			return
+		}
+	}
+	if t.inFlightCount == 0 && !t.isSnapshot {
+		t.isProbed = false
+		t.updateQueue()
+	}
+}

@@ -1,0 +1,274 @@
+package catchup
+
+import (
+	"container/heap"
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/topology"
+)
+
+const (
+	// maxRequestCount bounds the unanswered requests to one source, and so the pipeline of one shard.
+	maxRequestCount = 8
+	// A source that answers nothing for its timeout has lost its requests. The timeout then doubles.
+	minRequestTimeout = time.Second
+	maxTimeoutShift   = 4
+	// responseOverhead and resultOverhead bound the bytes of a response that are not data.
+	responseOverhead = 96
+	resultOverhead   = 32
+	// minSnapshotEstimate limits the snapshots that one request opens: an estimate omits unflushed data.
+	minSnapshotEstimate = 4 << 10
+	maxBufferedSize     = 32 << 20
+	backpressureDelay   = 2 * time.Millisecond
+)
+
+// source is a node that the puller has selected for some transfer.
+type source struct {
+	node        base.NodeID
+	store       base.StoreID
+	isRemote    bool
+	isReachable bool
+	queue       transferQueue
+	// requests are unanswered, oldest first. A source answers in order.
+	requests []*pendingRequest
+	// progressAt is the last response, or the first request after a pause.
+	progressAt   env.Instant
+	timeoutCount int // Consecutive.
+}
+
+type pendingRequest struct {
+	id           uint64
+	isProbe      bool
+	reservedSize int64
+	pulls        []pendingPull
+}
+
+type pendingPull struct {
+	transfer     *transfer
+	attempt      uint32
+	expectedSize int64
+}
+
+func (p pendingPull) isObsolete() bool { return p.attempt != p.transfer.attempt }
+
+// transferQueue is a heap of the transfers that can use another request. Probes come first, then staged
+// snapshots, which pin resources on both sides, then the largest backlog, which would finish last.
+type transferQueue []*transfer
+
+func (t *transfer) isBefore(other *transfer) bool {
+	switch {
+	case t.isProbed != other.isProbed:
+		return !t.isProbed
+	case (t.install == nil) != (other.install == nil):
+		return t.install != nil
+	case t.priority != other.priority:
+		return t.priority > other.priority
+	}
+	return t.shard < other.shard
+}
+
+func (q transferQueue) Len() int           { return len(q) }
+func (q transferQueue) Less(i, j int) bool { return q[i].isBefore(q[j]) }
+
+func (q transferQueue) Swap(i, j int) {
+	q[i], q[j] = q[j], q[i]
+	q[i].heapIndex, q[j].heapIndex = i, j
+}
+
+func (q *transferQueue) Push(element any) {
+	pushed := element.(*transfer)
+	pushed.heapIndex = len(*q)
+	*q = append(*q, pushed)
+}
+
+func (q *transferQueue) Pop() any {
+	lastIndex := len(*q) - 1
+	popped := (*q)[lastIndex]
+	(*q)[lastIndex], popped.heapIndex = nil, -1
+	*q = (*q)[:lastIndex]
+	return popped
+}
+
+// updateQueue must follow every change to the transfer that concerns its position in the queue.
+func (t *transfer) updateQueue() {
+	isReady := t.state == statePulling && (t.inFlightCount == 0 || t.isProbed && t.inFlightSize < t.remainingSize)
+	switch {
+	case isReady && t.heapIndex < 0:
+		heap.Push(&t.source.queue, t)
+	case isReady:
+		heap.Fix(&t.source.queue, t.heapIndex)
+	case t.heapIndex >= 0:
+		heap.Remove(&t.source.queue, t.heapIndex)
+	}
+}
+
+func (p *puller) findSource(node base.NodeID) *source {
+	for _, candidate := range p.sources {
+		if candidate.node == node {
+			return candidate
+		}
+	}
+	return nil
+}
+
+// getSource returns the source of a reachable node.
+func (p *puller) getSource(node *topology.Node) *source {
+	found := p.findSource(node.ID)
+	if found == nil {
+		found = &source{node: node.ID, isRemote: node.Site != p.self.Site, isReachable: true}
+		p.sources = append(p.sources, found)
+	}
+	found.store = node.GetStore()
+	p.setReachable(found, true)
+	return found
+}
+
+// setReachable refreshes every transfer when a node of this site returns, because its learners have
+// crossed the link meanwhile.
+func (p *puller) setReachable(target *source, isReachable bool) {
+	if isReachable && !target.isReachable && !target.isRemote {
+		for _, t := range p.transfers {
+			t.refreshAt = 0
+		}
+	}
+	target.isReachable = isReachable
+}
+
+func (p *puller) getPacer(isRemote bool) *pacer {
+	if isRemote {
+		return &p.remotePacer
+	}
+	return &p.inSitePacer
+}
+
+// sendRequests sends what one pacer allows, and returns when it may allow more.
+func (p *puller) sendRequests(now env.Instant, isRemote bool) env.Instant {
+	limiter := p.getPacer(isRemote)
+	for {
+		var best *source
+		for _, candidate := range p.sources {
+			if candidate.isRemote == isRemote && len(candidate.queue) > 0 && len(candidate.requests) < maxRequestCount &&
+				(best == nil || candidate.queue[0].isBefore(best.queue[0])) {
+				best = candidate
+			}
+		}
+		if best == nil {
+			return env.Never
+		}
+		if best.queue[0].isProbed && (p.bufferedSize >= maxBufferedSize || p.host.IsBackpressured()) {
+			return now.Add(backpressureDelay)
+		}
+		largestSize := int64(limiter.getChunkSize() + responseOverhead + resultOverhead*min(len(best.queue), maxPullCount))
+		if readyAt := limiter.computeReadyAt(now, largestSize); readyAt > now {
+			return readyAt
+		}
+		p.sendRequest(now, best, limiter)
+	}
+}
+
+// sendRequest sends either the queue's probes, or pulls from its head until they fill a chunk.
+func (p *puller) sendRequest(now env.Instant, target *source, limiter *pacer) {
+	p.nextRequestID++
+	message := request{id: p.nextRequestID}
+	pending := &pendingRequest{id: message.id, isProbe: !target.queue[0].isProbed}
+	if !pending.isProbe {
+		message.sizeLimit = limiter.getChunkSize()
+	}
+	freeSize := int64(message.sizeLimit)
+	for len(target.queue) > 0 && len(message.pulls) < maxPullCount {
+		t := target.queue[0]
+		if t.isProbed == pending.isProbe || t.isProbed && freeSize <= 0 {
+			break
+		}
+		// A shard that the next request can hold whole is not split, which would read its archive twice.
+		if unrequestedSize := t.remainingSize - t.inFlightSize; t.isProbed && unrequestedSize > freeSize && unrequestedSize <= int64(message.sizeLimit) {
+			break
+		}
+		view, exists := p.host.GetReplica(t.shard)
+		if !exists {
+			p.removeTransfer(t)
+			continue
+		}
+		// Afterwards the transfer has left the queue, or the chunk is full, so no shard is pulled twice.
+		expectedSize := min(max(t.remainingSize-t.inFlightSize, 1), freeSize)
+		freeSize -= expectedSize
+		message.pulls = append(message.pulls, t.makePull(&view))
+		pending.pulls = append(pending.pulls, pendingPull{transfer: t, attempt: t.attempt, expectedSize: expectedSize})
+		t.inFlightCount++
+		t.inFlightSize += expectedSize
+		t.updateQueue()
+	}
+	if len(message.pulls) == 0 {
+		return
+	}
+	pending.reservedSize = int64(message.sizeLimit + responseOverhead + resultOverhead*len(message.pulls))
+	limiter.reserve(pending.reservedSize)
+	if len(target.requests) == 0 {
+		target.progressAt = now
+	}
+	target.requests = append(target.requests, pending)
+	p.host.SendBulk(target.node, encodeRequest(&message))
+}
+
+func (t *transfer) makePull(view *ReplicaView) pull {
+	next := pull{
+		shard: t.shard, from: view.Commit + 1, uncommittedCount: view.LastIndex - view.Commit,
+		isPipelined: t.inFlightCount > 0, isSnapshot: t.isSnapshot,
+	}
+	switch {
+	case t.isSnapshot && t.install != nil:
+		next.snapshotIndex, next.cursor = t.install.meta.Index, t.install.cursor
+	case !t.isSnapshot && !t.isDivergent && t.isProbed && view.LastIndex < t.sourceCommit:
+		// The commit index is not durable, so after a restart much of the log only seems uncommitted.
+		next.from, next.uncommittedCount = view.LastIndex+1, 0
+	}
+	return next
+}
+
+// expireRequests fails the requests to unreachable and silent sources. It reports whether any remain.
+func (p *puller) expireRequests(now env.Instant) (isInFlight bool) {
+	for _, target := range p.sources {
+		p.setReachable(target, p.host.IsReachable(target.store))
+		if len(target.requests) == 0 {
+			continue
+		}
+		isTimedOut := now.Sub(target.progressAt) >= minRequestTimeout<<min(target.timeoutCount, maxTimeoutShift)
+		if isTimedOut {
+			target.timeoutCount++
+			p.logger.Warn("catch-up source timed out", "source", target.store, "timeout_count", target.timeoutCount)
+		}
+		if isTimedOut || !target.isReachable {
+			p.failRequests(now, target, len(target.requests))
+		}
+		if isTimedOut && target.timeoutCount > 1 {
+			for len(target.queue) > 0 {
+				p.excludeLater(target.queue[0])
+			}
+		}
+		isInFlight = isInFlight || len(target.requests) > 0
+	}
+	return isInFlight
+}
+
+// excludeLater makes the transfer prefer another source from the next sweep on.
+func (p *puller) excludeLater(t *transfer) {
+	t.excludedNodes = append(t.excludedNodes, t.source.node)
+	p.postpone(t)
+}
+
+// failRequests abandons the source's oldest requests. Their responses may have crossed the link, so
+// their reservations are not refunded.
+func (p *puller) failRequests(now env.Instant, target *source, count int) {
+	failed := target.requests[:count]
+	target.requests = target.requests[count:]
+	for _, pending := range failed {
+		p.getPacer(target.isRemote).settle(now, pending.reservedSize, pending.reservedSize)
+		for _, failedPull := range pending.pulls {
+			if !failedPull.isObsolete() {
+				p.selectSource(failedPull.transfer)
+			}
+		}
+	}
+}

@@ -1,0 +1,92 @@
+package backup
+
+import (
+	"bytes"
+	"io"
+	"math/rand/v2"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/puvela/twinkv/internal/ops/backup/backuppb"
+	"github.com/puvela/twinkv/internal/storage/disk"
+)
+
+var testOptions = Options{Concurrency: 2}
+
+// buildBackup writes an empty shard, and one with three items in separate responses.
+func buildBackup(t require.TestingT) (*disk.Memory, *manifest, []*backuppb.Item) {
+	var items []*backuppb.Item
+	for index := range 3 {
+		items = append(items, &backuppb.Item{Key: []byte(strconv.Itoa(index)), Value: bytes.Repeat([]byte{0xff}, 100*index), Version: 7})
+	}
+	directory := disk.NewMemory(rand.New(rand.NewPCG(1, 1)))
+	m := &manifest{Summary: Summary{FormatVersion: FormatVersion, ShardCount: 2}}
+	for shard, responses := range [][]*backuppb.ExportShardResponse{{{Index: 1}}, {{Index: 9, Items: items[:1]}, {Index: 9, Items: items[1:]}}} {
+		entry, err := writeShardFile(directory, shard, func() (response *backuppb.ExportShardResponse, err error) {
+			if len(responses) == 0 {
+				return nil, io.EOF
+			}
+			response, responses = responses[0], responses[1:]
+			return response, nil
+		})
+		require.NoError(t, err)
+		m.Shards = append(m.Shards, entry)
+	}
+	m.Totals = m.computeTotals()
+	require.NoError(t, writeManifest(directory, m))
+	return directory, m, items
+}
+
+func TestBackupSurvivesPowerLoss(t *testing.T) {
+	directory, m, expected := buildBackup(t)
+	directory.Crash()
+	summary, err := Verify(t.Context(), directory, testOptions)
+	require.NoError(t, err)
+	require.Equal(t, []int64{3, 303}, []int64{summary.KeyCount, summary.DataSize})
+	require.NoError(t, readShardFile(directory, 1, m.Shards[1], func(item *backuppb.Item) error {
+		require.True(t, proto.Equal(expected[0], item))
+		expected = expected[1:]
+		return nil
+	}))
+	require.Empty(t, expected)
+}
+
+func TestVerifyDetectsDamage(t *testing.T) {
+	original, m, _ := buildBackup(t)
+	name := makeShardFileName(1)
+	data, err := disk.ReadFile(original, name)
+	require.NoError(t, err)
+	damages := []func(*disk.Memory) error{
+		func(d *disk.Memory) error { return d.RemoveFile(name) },
+		func(d *disk.Memory) error { return d.RemoveFile(manifestName) },
+		func(d *disk.Memory) error { return disk.ReplaceFile(d, manifestName, []byte("{")) },
+		func(d *disk.Memory) error { return writeManifest(d, &manifest{m.Summary, m.Shards[:1]}) },
+		func(d *disk.Memory) error { return writeManifest(d, &manifest{m.Summary, make([]shardEntry, 2)}) },
+		func(d *disk.Memory) error { return disk.ReplaceFile(d, name, append(bytes.Clone(data), 0)) },
+	}
+	for offset := range data {
+		damages = append(damages,
+			func(d *disk.Memory) error { return disk.ReplaceFile(d, name, data[:offset]) },
+			func(d *disk.Memory) error {
+				d.FlipBit(name, int64(offset*8+offset%8))
+				return nil
+			})
+	}
+	for index, damage := range damages {
+		directory := original.Clone()
+		require.NoError(t, damage(directory))
+		_, err := Verify(t.Context(), directory, testOptions)
+		require.ErrorIs(t, err, ErrDamaged, "damage=%d", index)
+	}
+}
+
+func TestVerifyRefusesNewerFormat(t *testing.T) {
+	directory, m, _ := buildBackup(t)
+	m.FormatVersion++
+	require.NoError(t, writeManifest(directory, m))
+	_, err := Verify(t.Context(), directory, testOptions)
+	require.ErrorContains(t, err, "format_version=2")
+}

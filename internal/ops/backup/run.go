@@ -1,0 +1,98 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"github.com/puvela/twinkv/internal/core/command"
+)
+
+const (
+	minRetryDelay = 50 * time.Millisecond
+	maxRetryDelay = 2 * time.Second
+)
+
+// Options configures Create, Verify and Restore.
+type Options struct {
+	// Concurrency is the number of shard files in progress, at least 1.
+	Concurrency int
+	// BytesPerSecond limits the keys and values that are read from or written to the cluster. Zero means no limit.
+	BytesPerSecond int64
+	// RetryTimeout is how long a shard may stay unavailable before the operation fails.
+	RetryTimeout time.Duration
+	// ReportProgress, if not nil, is called after each shard file, on one goroutine at a time.
+	ReportProgress func(Progress)
+}
+
+// Progress counts the finished shard files of one phase: copied, verified or restored.
+type Progress struct {
+	Phase                     string
+	FinishedCount, ShardCount int
+	Totals
+}
+
+// runShards calls run for each shard, and stops at the first error.
+func (o *Options) runShards(ctx context.Context, phase string, shardCount int, run func(context.Context, int) (Totals, error)) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(o.Concurrency)
+	var mutex sync.Mutex
+	progress := Progress{Phase: phase, ShardCount: shardCount}
+	// Consecutive shards share their nodes, so that order would put the whole load on two of them.
+	for _, shard := range rand.Perm(shardCount) {
+		if groupContext.Err() != nil {
+			break
+		}
+		group.Go(func() error {
+			totals, err := run(groupContext, shard)
+			if err != nil {
+				return fmt.Errorf("shard=%d: %w", shard, err)
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			progress.FinishedCount++
+			if progress.add(totals); o.ReportProgress != nil {
+				o.ReportProgress(progress)
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return ctx.Err()
+}
+
+func (o *Options) makeLimiter() *rate.Limiter {
+	if o.BytesPerSecond == 0 {
+		return rate.NewLimiter(rate.Inf, 0)
+	}
+	return rate.NewLimiter(rate.Limit(o.BytesPerSecond), command.MaxRequestSize)
+}
+
+// retryAttempts repeats attempt while it fails with a retryable error, for RetryTimeout from the first failure.
+func (o *Options) retryAttempts(ctx context.Context, attempt func() (isRetryable bool, err error)) error {
+	var deadline time.Time
+	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+		isRetryable, err := attempt()
+		if err == nil || !isRetryable {
+			return err
+		}
+		if deadline.IsZero() {
+			deadline = time.Now().Add(o.RetryTimeout)
+		}
+		if time.Now().After(deadline) {
+			return fmt.Errorf("still failing after %s: %w", o.RetryTimeout, err)
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(delay):
+		}
+	}
+}

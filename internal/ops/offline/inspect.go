@@ -1,0 +1,145 @@
+package offline
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/kv"
+)
+
+// Report describes a Store.
+type Report struct {
+	Path         string           `json:"path"`
+	ClusterID    string           `json:"cluster_id"`
+	Generation   base.Generation  `json:"generation"`
+	NodeID       base.NodeID      `json:"node_id"`
+	DiskEpoch    base.DiskEpoch   `json:"disk_epoch"`
+	StateID      base.StateID     `json:"state_id"`
+	Fenced       bool             `json:"fenced"`
+	LastSequence base.LogSequence `json:"last_log_sequence"`
+	ArchiveSize  int64            `json:"archive_bytes"`
+	Replicas     []ReplicaReport  `json:"replicas"`
+}
+
+// ReplicaReport describes one replica.
+type ReplicaReport struct {
+	Shard   base.ShardID `json:"shard"`
+	Replica string       `json:"replica"`
+	Term    base.Term    `json:"term"`
+	// FlushedIndex is that of the applied state. CommitIndex is a lower bound: later entries may have committed.
+	FlushedIndex base.LogIndex `json:"flushed_index"`
+	CommitIndex  base.LogIndex `json:"commit_index"`
+	LastIndex    base.LogIndex `json:"last_index"`
+	ArchiveFirst base.LogIndex `json:"archive_first_index"`
+	ArchiveLast  base.LogIndex `json:"archive_last_index"`
+	// Members lists the latest configuration, with a learner in parentheses.
+	Members []string `json:"members"`
+	// Contents is set by InspectOptions.Verify.
+	Contents *Contents `json:"contents,omitempty"`
+}
+
+// Contents summarizes the keys of a replica at its LastIndex.
+type Contents struct {
+	KeyCount     int64  `json:"key_count"`
+	DataSize     int64  `json:"data_bytes"`
+	RequestCount int64  `json:"request_id_count"`
+	Checksum     string `json:"checksum"`
+}
+
+// InspectOptions configures Store.Inspect.
+type InspectOptions struct {
+	// Shards limits the replicas. Empty means all.
+	Shards []base.ShardID
+	// Verify reads all keys and archived entries, so that damage anywhere in them is an error.
+	Verify bool
+	// VisitSnapshot, if not nil, receives the state of each replica at its LastIndex.
+	VisitSnapshot func(base.ShardID, *kv.Snapshot) error
+}
+
+// Inspect describes the store. It can be called once, instead of LoadGroup.
+func (s *Store) Inspect(options InspectOptions) (*Report, error) {
+	report := &Report{
+		Path: s.name, ClusterID: fmt.Sprintf("%016x", s.Identity.ClusterID), Generation: s.Identity.Generation,
+		NodeID: s.Identity.Store.GetNode(), DiskEpoch: s.Identity.Store.GetEpoch(), StateID: s.Identity.StateID,
+		Fenced: s.Identity.Fenced, LastSequence: s.lastSequence, Replicas: []ReplicaReport{},
+	}
+	for _, shard := range slices.Sorted(maps.Keys(s.logged)) {
+		if len(options.Shards) > 0 && !slices.Contains(options.Shards, shard) {
+			continue
+		}
+		state, _ := s.State.GetShardState(shard)
+		if logged := s.logged[shard]; logged.ID != 0 && state.Applied.Index < logged.FlushedIndex {
+			return nil, fmt.Errorf("%w: shard=%d has applied index=%d, but the write-ahead log requires %d",
+				kv.ErrCorrupt, shard, state.Applied.Index, logged.FlushedIndex)
+		}
+		group, err := s.LoadGroup(shard)
+		if err != nil {
+			return nil, err
+		} else if group == nil {
+			continue
+		}
+		replica := describeReplica(state, group)
+		if options.Verify || options.VisitSnapshot != nil {
+			if replica.Contents, err = s.readContents(state, group, options); err != nil {
+				return nil, fmt.Errorf("shard=%d: %w", shard, err)
+			}
+		}
+		report.Replicas = append(report.Replicas, replica)
+		report.ArchiveSize += state.ArchiveSize
+	}
+	return report, nil
+}
+
+func describeReplica(state kv.ShardState, group *raft.Group) ReplicaReport {
+	replica := ReplicaReport{
+		Shard: state.Shard, Replica: group.GetID().String(), Term: group.GetTerm(),
+		FlushedIndex: state.Applied.Index, CommitIndex: group.GetCommitIndex(), LastIndex: group.GetLastID().Index,
+		ArchiveFirst: state.ArchiveFirst, ArchiveLast: state.ArchiveLast, Members: []string{},
+	}
+	for _, member := range group.GetConfig().Members {
+		name := member.ID.String()
+		if member.IsLearner() {
+			name = "(" + name + ")"
+		}
+		replica.Members = append(replica.Members, name)
+	}
+	return replica
+}
+
+// readContents applies the whole log in memory, because the commit index on disk lags, and reads the result.
+func (s *Store) readContents(state kv.ShardState, group *raft.Group, options InspectOptions) (*Contents, error) {
+	batch := s.State.NewBatch()
+	if err := batch.Apply(state.Shard, group.GetEntries(state.Applied.Index+1, group.GetLastID().Index, math.MaxInt), nil); err != nil {
+		return nil, err
+	}
+	if err := batch.Commit(); err != nil {
+		return nil, err
+	}
+	snapshot, err := s.State.OpenSnapshot(state.Shard)
+	if err != nil {
+		return nil, err
+	}
+	defer snapshot.Close()
+	if options.VisitSnapshot != nil {
+		err = options.VisitSnapshot(state.Shard, snapshot)
+	}
+	if err != nil || !options.Verify {
+		return nil, err
+	}
+	const readSize = 1 << 20
+	for next := state.ArchiveFirst; next != 0 && next <= state.ArchiveLast; {
+		_, entries, err := s.State.ReadArchive(state.Shard, next, readSize)
+		if err != nil {
+			return nil, err
+		} else if len(entries) == 0 {
+			return nil, fmt.Errorf("%w: archived index=%d is missing", kv.ErrCorrupt, next)
+		}
+		next += base.LogIndex(len(entries))
+	}
+	checksum, err := snapshot.ComputeChecksum()
+	return &Contents{checksum.KeyCount, checksum.DataSize, checksum.RequestCount, fmt.Sprintf("%016x", checksum.Hash)}, err
+}

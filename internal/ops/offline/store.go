@@ -1,0 +1,113 @@
+// Package offline reads the files of a stopped storage node. It never changes them.
+package offline
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/node"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/datadir"
+	"github.com/puvela/twinkv/internal/storage/disk"
+	"github.com/puvela/twinkv/internal/storage/kv"
+	"github.com/puvela/twinkv/internal/storage/wal"
+)
+
+// Source is the store of one stopped storage node.
+type Source struct {
+	Name string
+	// Open returns its write-ahead log and its applied state, and the function that closes both.
+	Open func() (log disk.FS, state kv.Engine, closeAll func(), err error)
+}
+
+// FindSources returns every storage node's store below the directories, current or quarantined.
+func FindSources(directories []string) ([]Source, error) {
+	var sources []Source
+	for _, root := range directories {
+		// The separator makes the walk follow a root that is a symbolic link.
+		err := filepath.WalkDir(root+string(filepath.Separator), func(path string, entry fs.DirEntry, err error) error {
+			if err != nil || !entry.IsDir() || !isDirectory(path, datadir.LogDirectory) || !isDirectory(path, datadir.StateDirectory) {
+				return err
+			}
+			sources = append(sources, Source{Name: filepath.Clean(path), Open: func() (disk.FS, kv.Engine, func(), error) { return openFiles(path) }})
+			return fs.SkipDir
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return sources, nil
+}
+
+func isDirectory(parent, name string) bool {
+	info, err := os.Stat(filepath.Join(parent, name))
+	return err == nil && info.IsDir()
+}
+
+func openFiles(path string) (disk.FS, kv.Engine, func(), error) {
+	directory, err := disk.OpenDirectoryReadOnly(filepath.Join(path, datadir.LogDirectory))
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	engine, err := kv.OpenPebble(filepath.Join(path, datadir.StateDirectory), kv.PebbleOptions{ReadOnly: true, Logger: slog.New(slog.DiscardHandler)})
+	if err != nil {
+		return nil, nil, nil, errors.Join(err, directory.Close())
+	}
+	return directory, engine, func() { _, _ = engine.Close(), directory.Close() }, nil
+}
+
+// Store is a Source in memory. Its changes never reach the files.
+type Store struct {
+	Identity node.Identity
+	State    *kv.Store
+
+	name         string
+	lastSequence base.LogSequence
+	logged       map[base.ShardID]*node.LoggedReplica
+}
+
+// VisitStore opens source for the duration of visit.
+func VisitStore(source Source, visit func(*Store) error) error {
+	directory, engine, closeAll, err := source.Open()
+	if err != nil {
+		return err
+	}
+	defer closeAll()
+	contents := node.NewLogContents()
+	log, err := wal.Open(directory, wal.Options{ReadOnly: true}, contents.ReplayBatch)
+	if err != nil {
+		return fmt.Errorf("open the write-ahead log: %w", err)
+	}
+	defer log.Close()
+	store := &Store{name: source.Name, lastSequence: log.GetLastSequence(), logged: contents.Replicas}
+	if log.GetLastSequence() == 0 {
+		return visit(store) // The node never wrote to it, so it belongs to no cluster.
+	}
+	if store.Identity, err = node.DecodeIdentity(contents.Records); err != nil {
+		return err
+	}
+	if store.State, err = kv.Open(kv.NewOverlayEngine(engine), kv.Options{}); err != nil {
+		return fmt.Errorf("open the applied state: %w", err)
+	}
+	return visit(store)
+}
+
+// LoadGroup returns the log of shard as the node would recover it, or nil if it has none. It can be
+// called once for each shard, and the group accepts no input.
+func (s *Store) LoadGroup(shard base.ShardID) (*raft.Group, error) {
+	logged := s.logged[shard]
+	state, exists := s.State.GetShardState(shard)
+	if !logged.OwnsAppliedState() || !exists {
+		return nil, nil
+	}
+	logged.Applied = state.Applied
+	if err := logged.Validate(); err != nil {
+		return nil, fmt.Errorf("shard=%d: %w", shard, err)
+	}
+	return raft.NewGroup(logged.ID, nil, logged.InitialState), nil
+}

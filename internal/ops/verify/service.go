@@ -1,0 +1,138 @@
+// Package verify compares the replicas of every shard while the cluster serves writes.
+//
+// All replicas of a shard are hashed at the same log index. The hash covers keys, values, versions and
+// deduplication records, so a missed delete changes it. A shard counts as matching only if every member
+// of its configuration at that index has answered.
+package verify
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/daemon/loop"
+	"github.com/puvela/twinkv/internal/node"
+	"github.com/puvela/twinkv/internal/ops/verify/verifypb"
+	"github.com/puvela/twinkv/internal/storage/kv"
+)
+
+const (
+	maxRoundShardCount = 4096
+	// MaxApplyTimeout is the highest value of Options.ApplyTimeout.
+	MaxApplyTimeout = time.Minute
+)
+
+// Service implements verifypb.VerifierServer on a storage node. It hashes on the calling goroutine, one
+// replica at a time, so a verification uses at most one core of each node.
+type Service struct {
+	verifypb.UnimplementedVerifierServer
+	Loop *loop.Loop
+	Node *node.Node
+}
+
+type capture struct {
+	shard    base.ShardID
+	snapshot *kv.Snapshot
+}
+
+// captureQueue passes snapshots from the apply workers to a call, and closes those that come too late.
+type captureQueue struct {
+	mutex    sync.Mutex // Guards isClosed and sends on captures.
+	isClosed bool
+	captures chan capture // Has room for every shard of the round.
+}
+
+func (q *captureQueue) addSnapshot(shard base.ShardID, snapshot *kv.Snapshot) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.isClosed {
+		_ = snapshot.Close()
+		return
+	}
+	q.captures <- capture{shard, snapshot}
+}
+
+func (q *captureQueue) closeSnapshots() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for q.isClosed = true; len(q.captures) > 0; {
+		_ = (<-q.captures).snapshot.Close()
+	}
+}
+
+// ComputeChecksums implements verifypb.VerifierServer.
+func (s *Service) ComputeChecksums(stream verifypb.Verifier_ComputeChecksumsServer) error {
+	ctx := stream.Context()
+	request, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	if len(request.Shards) > maxRoundShardCount || request.ApplyTimeoutMs < 1 || request.ApplyTimeoutMs > MaxApplyTimeout.Milliseconds() {
+		return status.Errorf(codes.InvalidArgument, "shard count=%d must be at most %d, and apply_timeout_ms=%d from 1 to %d",
+			len(request.Shards), maxRoundShardCount, request.ApplyTimeoutMs, MaxApplyTimeout.Milliseconds())
+	}
+	shards := make([]base.ShardID, len(request.Shards))
+	for i, shard := range request.Shards {
+		shards[i] = base.ShardID(shard)
+	}
+	queue := &captureQueue{captures: make(chan capture, len(shards))}
+	defer queue.closeSnapshots()
+	verification := &node.Verification{Token: request.Token, Deliver: queue.addSnapshot}
+	defer s.Loop.Post(func() { s.Node.EndVerification(verification) })
+
+	var replicaCount int
+	var startError error
+	if err := s.Loop.Call(ctx, func() { replicaCount, startError = s.Node.StartVerification(verification, shards) }); err != nil {
+		return status.Error(codes.Unavailable, err.Error())
+	} else if startError != nil {
+		return status.Error(codes.ResourceExhausted, startError.Error())
+	}
+	if err := stream.Send(&verifypb.ComputeChecksumsResponse{}); err != nil {
+		return err
+	}
+	if _, err := stream.Recv(); err != nil {
+		return err
+	}
+	s.Loop.Post(func() { s.Node.ProposeVerification(verification) })
+	response, err := hashCaptures(ctx, queue, replicaCount, time.Duration(request.ApplyTimeoutMs)*time.Millisecond)
+	if err != nil {
+		return err
+	}
+	return stream.Send(response)
+}
+
+// hashCaptures hashes up to replicaCount snapshots. After applyTimeout it waits for no further one.
+func hashCaptures(ctx context.Context, queue *captureQueue, replicaCount int, applyTimeout time.Duration) (*verifypb.ComputeChecksumsResponse, error) {
+	applyContext, cancel := context.WithTimeout(ctx, applyTimeout)
+	defer cancel()
+	response := &verifypb.ComputeChecksumsResponse{}
+	for len(response.Checksums) < replicaCount && ctx.Err() == nil && (applyContext.Err() == nil || len(queue.captures) > 0) {
+		select {
+		case <-applyContext.Done():
+		case captured := <-queue.captures:
+			checksum, err := hashCapture(captured)
+			if err != nil {
+				return nil, status.Errorf(codes.DataLoss, "read shard=%d: %v", captured.shard, err)
+			}
+			response.Checksums = append(response.Checksums, checksum)
+		}
+	}
+	return response, nil
+}
+
+func hashCapture(captured capture) (*verifypb.ReplicaChecksum, error) {
+	defer captured.snapshot.Close()
+	checksum, err := captured.snapshot.ComputeChecksum()
+	meta := captured.snapshot.GetMeta()
+	result := &verifypb.ReplicaChecksum{
+		Shard: uint32(captured.shard), Index: uint64(meta.Index), Hash: checksum.Hash, KeyCount: checksum.KeyCount, DataBytes: checksum.DataSize,
+	}
+	for _, member := range meta.Config.Members {
+		result.MemberNodes = append(result.MemberNodes, uint32(member.ID.GetNode()))
+	}
+	return result, err
+}

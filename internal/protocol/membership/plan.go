@@ -1,0 +1,208 @@
+// Package membership decides the next step that moves a shard's Raft group towards its layout.
+//
+// Learner swap, repair, drain, rejoin and switchover are all the result of one pure function. Each
+// step keeps a majority, changes the voters of one site only, and never lowers the number of voters
+// that can answer.
+package membership
+
+import (
+	"slices"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+)
+
+// Health is the leader's view of a store.
+type Health uint8
+
+const (
+	// Reachable stores exchange heartbeats with the leader and have a working disk.
+	Reachable Health = 1 << iota
+	// Steady stores have been Reachable for a moment and were heard from very recently. When a link
+	// fails or returns, the stores behind it change to and from Reachable at slightly different times;
+	// none of them is Steady in that interval.
+	Steady
+	// Stable stores have been Reachable and not Degraded for long enough to get their role back.
+	Stable
+	// Degraded stores are shutting down, or are much slower than another store of their site.
+	Degraded
+	// Replaced stores belong to a node that has since been admitted with another disk.
+	Replaced
+)
+
+// Has reports whether all of flags are set.
+func (h Health) Has(flags Health) bool { return h&flags == flags }
+
+func (h Health) isUsable() bool { return h.Has(Reachable) && !h.Has(Degraded) }
+
+// Member is a member of the latest configuration, as its leader sees it.
+type Member struct {
+	raft.Member
+	Health Health
+	// IsCurrent is set when the member replicates from the leader's memory with a small lag.
+	IsCurrent bool
+	// ReachesOtherSite is set when the member is in contact with a member in the opposite site.
+	ReachesOtherSite bool
+}
+
+// Target is a slot of the layout. Store is zero for an empty slot.
+type Target struct {
+	Store  base.StoreID
+	Site   base.SiteID
+	Health Health
+}
+
+// View is the input of PlanStep.
+type View struct {
+	Leader     base.ReplicaID
+	Members    []Member
+	NextSerial uint32
+	Targets    [topology.SlotCount]Target
+	// IsTwoSite is set while commits need a voter in each site.
+	IsTwoSite bool
+}
+
+// Step is a configuration change, a leadership transfer, or neither.
+type Step struct {
+	Config     *raft.Config
+	TransferTo base.ReplicaID
+	// IsUrgent is set when writes stall until the step is taken.
+	IsUrgent bool
+}
+
+// IsEmpty reports whether there is nothing to do until the View changes.
+func (s Step) IsEmpty() bool { return s.Config == nil && s.TransferTo == 0 }
+
+// PlanStep returns the next step.
+func PlanStep(view *View) Step {
+	if !slices.ContainsFunc(view.Members, func(m Member) bool { return m.ID == view.Leader && m.Voter }) {
+		return Step{} // Package raft hands over the leadership of a demoted leader.
+	}
+	if transfer := view.planTransfer(); transfer.IsUrgent {
+		return transfer
+	}
+	if slices.ContainsFunc(view.Members, func(m Member) bool { return m.OutgoingVoter }) {
+		return Step{}
+	}
+	leaderSite := view.findMember(view.Leader).Site
+	for _, site := range []base.SiteID{leaderSite.GetOther(), leaderSite} {
+		if step := view.planVoters(site); !step.IsEmpty() {
+			return step
+		}
+	}
+	for _, plan := range []func() Step{view.planTransfer, view.planRemoval, view.planAddition} {
+		if step := plan(); !step.IsEmpty() {
+			return step
+		}
+	}
+	return Step{}
+}
+
+// IsSettled reports whether the members, their roles and the leader all match the layout.
+func IsSettled(view *View) bool {
+	for i := range view.Members {
+		member := &view.Members[i]
+		slot := view.findSlot(member.ID)
+		if slot == topology.SlotCount || member.OutgoingVoter || member.Voter != (slot < topology.SlotLearner) {
+			return false
+		}
+	}
+	return len(view.Members) == view.countTargets(topology.SlotCount) && view.findSlot(view.Leader) == topology.SlotLeader
+}
+
+// HasMissingMember reports whether a reachable store of the layout is not a member yet.
+func HasMissingMember(view *View) bool { return view.findMissingTarget() != nil }
+
+// findSlot returns the slot of a member, or SlotCount if the layout omits it.
+func (v *View) findSlot(id base.ReplicaID) int {
+	for slot, target := range v.Targets {
+		if target.Store == id.GetStore() {
+			return slot
+		}
+	}
+	return topology.SlotCount
+}
+
+func (v *View) findMember(id base.ReplicaID) *Member {
+	return &v.Members[slices.IndexFunc(v.Members, func(m Member) bool { return m.ID == id })]
+}
+
+// countTargets counts the occupied slots below slotLimit.
+func (v *View) countTargets(slotLimit int) (count int) {
+	for _, target := range v.Targets[:slotLimit] {
+		if target.Store != 0 {
+			count++
+		}
+	}
+	return count
+}
+
+func (v *View) findMissingTarget() *Target {
+	for slot := range v.Targets {
+		target := &v.Targets[slot]
+		if target.Health.isUsable() && !slices.ContainsFunc(v.Members, func(m Member) bool { return m.ID.GetNode() == target.Store.GetNode() }) {
+			return target
+		}
+	}
+	return nil
+}
+
+// copyConfig returns the latest configuration without the member omitted.
+func (v *View) copyConfig(omitted base.ReplicaID) *raft.Config {
+	config := &raft.Config{NextSerial: v.NextSerial}
+	for i := range v.Members {
+		if v.Members[i].ID != omitted {
+			config.Members = append(config.Members, v.Members[i].Member)
+		}
+	}
+	return config
+}
+
+// reassignVoters returns the configuration whose voters satisfy isVoter.
+func (v *View) reassignVoters(isVoter func(raft.Member) bool) *raft.Config {
+	config := v.copyConfig(0)
+	for i, member := range config.Members {
+		config.Members[i].Voter = isVoter(member)
+	}
+	return config
+}
+
+func (v *View) planAddition() Step {
+	target := v.findMissingTarget()
+	if target == nil {
+		return Step{}
+	}
+	config := v.copyConfig(0)
+	config.Members = append(config.Members, raft.Member{ID: base.MakeReplicaID(target.Store, config.NextSerial), Site: target.Site})
+	config.NextSerial++
+	return Step{Config: config}
+}
+
+func (v *View) planRemoval() Step {
+	leaderSite := v.findMember(v.Leader).Site
+	for i := range v.Members {
+		member := &v.Members[i]
+		switch {
+		case v.findSlot(member.ID) < topology.SlotCount:
+		case !member.Voter && (!member.Health.Has(Reachable) || v.isSitePopulated(member.Site)):
+			return Step{Config: v.copyConfig(member.ID)}
+		// A replaced voter never answers again. Demoting the other site's voter under the two-site rule
+		// could not commit, and would prevent the learner swap.
+		case member.Voter && member.Health.Has(Replaced) && (member.Site == leaderSite || !v.IsTwoSite):
+			return Step{Config: v.reassignVoters(func(m raft.Member) bool { return m.Voter && m.ID != member.ID })}
+		}
+	}
+	return Step{}
+}
+
+// isSitePopulated reports whether every store that the layout has in site is a current member.
+func (v *View) isSitePopulated(site base.SiteID) bool {
+	for _, target := range v.Targets {
+		isCurrent := func(m Member) bool { return m.ID.GetStore() == target.Store && m.IsCurrent }
+		if target.Store != 0 && target.Site == site && !slices.ContainsFunc(v.Members, isCurrent) {
+			return false
+		}
+	}
+	return true
+}

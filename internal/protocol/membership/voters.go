@@ -1,0 +1,127 @@
+package membership
+
+import (
+	"slices"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+)
+
+// voterRank orders the members of one site by their fitness to vote; lower is better.
+type voterRank int
+
+const (
+	rankIntendedVoter voterRank = iota
+	rankUsableVoter
+	rankReadyLearner
+	rankDegradedVoter
+	rankDegradedLearner
+	rankUnreachableVoter
+	rankIneligible
+)
+
+func (v *View) rankVoter(member *Member) voterRank {
+	isIntended := v.findSlot(member.ID) < topology.SlotLearner
+	isReady := member.IsCurrent && member.Health.Has(Reachable|Steady)
+	switch usable := member.Health.isUsable(); {
+	case usable && isIntended && (member.Voter || isReady && member.Health.Has(Stable)):
+		return rankIntendedVoter
+	case usable && member.Voter:
+		return rankUsableVoter
+	case usable && isReady:
+		return rankReadyLearner
+	case member.Voter && member.Health.Has(Reachable):
+		return rankDegradedVoter
+	case isReady:
+		return rankDegradedLearner
+	case member.Voter:
+		return rankUnreachableVoter
+	default:
+		return rankIneligible
+	}
+}
+
+// chooseVoters returns the best members of site, as many as the layout has voters there.
+func (v *View) chooseVoters(site base.SiteID) []base.ReplicaID {
+	quota := 0
+	for _, target := range v.Targets[:topology.SlotLearner] {
+		if target.Store != 0 && target.Site == site {
+			quota++
+		}
+	}
+	var candidates []*Member
+	for i := range v.Members {
+		if member := &v.Members[i]; member.Site == site && v.rankVoter(member) != rankIneligible {
+			candidates = append(candidates, member)
+		}
+	}
+	slices.SortStableFunc(candidates, func(a, b *Member) int {
+		if order := int(v.rankVoter(a) - v.rankVoter(b)); order != 0 {
+			return order
+		}
+		return v.findSlot(a.ID) - v.findSlot(b.ID)
+	})
+	var chosen []base.ReplicaID
+	for _, member := range candidates[:min(quota, len(candidates))] {
+		chosen = append(chosen, member.ID)
+	}
+	return chosen
+}
+
+// planVoters changes the voters of site to the result of chooseVoters.
+func (v *View) planVoters(site base.SiteID) Step {
+	chosen := v.chooseVoters(site)
+	isVoter := func(m raft.Member) bool { return slices.Contains(chosen, m.ID) || m.Voter && m.Site != site }
+	var oldCount, newCount int
+	var isChanged, isUrgent bool
+	for i := range v.Members {
+		member := &v.Members[i]
+		if member.Voter {
+			oldCount++
+		}
+		if isVoter(member.Member) {
+			newCount++
+		}
+		isChanged = isChanged || member.Voter != isVoter(member.Member)
+		isUrgent = isUrgent || member.Voter && !isVoter(member.Member) && !member.Health.isUsable()
+	}
+	// A site gives up a voter only after the other site has gained one.
+	if !isChanged || newCount < min(oldCount, v.countTargets(topology.SlotLearner)) {
+		return Step{}
+	}
+	if !isVoter(v.findMember(v.Leader).Member) {
+		return Step{TransferTo: v.chooseSuccessor(func(m *Member) bool { return isVoter(m.Member) })}
+	}
+	return Step{Config: v.reassignVoters(isVoter), IsUrgent: isUrgent}
+}
+
+// chooseSuccessor returns the accepted voter with the lowest slot that can lead at once, or zero.
+func (v *View) chooseSuccessor(isAccepted func(*Member) bool) (successor base.ReplicaID) {
+	for i := range v.Members {
+		member := &v.Members[i]
+		isFit := member.ID != v.Leader && member.Voter && member.IsCurrent && member.Health.Has(Steady) && member.Health.isUsable()
+		if isFit && isAccepted(member) && (successor == 0 || v.findSlot(member.ID) < v.findSlot(successor)) {
+			successor = member.ID
+		}
+	}
+	return successor
+}
+
+// planTransfer moves leadership away from a leader that is degraded or alone in having lost the other
+// site, and otherwise towards the first slot of the layout.
+func (v *View) planTransfer() Step {
+	leader := v.findMember(v.Leader)
+	keepsContact := func(m *Member) bool { return m.ReachesOtherSite || !leader.ReachesOtherSite }
+	isNeeded := func(m *Member) bool {
+		return leader.Health.Has(Degraded) && keepsContact(m) || !leader.ReachesOtherSite && m.ReachesOtherSite
+	}
+	if successor := v.chooseSuccessor(isNeeded); successor != 0 {
+		return Step{TransferTo: successor, IsUrgent: true}
+	}
+	return Step{TransferTo: v.chooseSuccessor(func(m *Member) bool {
+		isBetterSite := m.Site != leader.Site && m.Site == v.Targets[topology.SlotLeader].Site
+		return keepsContact(m) && v.findSlot(m.ID) < v.findSlot(v.Leader) && (isBetterSite || m.Health.Has(Stable)) &&
+			v.findSlot(m.ID) < topology.SlotSecondaryVoter
+	})}
+}

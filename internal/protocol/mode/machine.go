@@ -1,0 +1,344 @@
+package mode
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/topology"
+)
+
+const (
+	// ReportInterval is the longest time between two reports of a storage node.
+	ReportInterval = 250 * time.Millisecond
+	// ReportTimeout is the age at which a report no longer counts.
+	ReportTimeout = 3 * ReportInterval
+	// settleTime is how long a new or resumed leader collects reports before it acts on them.
+	settleTime = 150 * time.Millisecond
+	// episodeGap is how long the secondary site must be usable to end an episode of impairment.
+	episodeGap      = time.Second
+	maxRecoverDelay = 5 * time.Minute
+	maxRelapseCount = 16
+	// relapseDecay is the time in sync that cancels one relapse.
+	relapseDecay = 2 * time.Minute
+)
+
+// Report is what an admitted storage node says about its current disk. The IDs and SetVersion are durable.
+type Report struct {
+	Site         base.SiteID
+	StateID      base.StateID
+	PreparedID   base.StateID
+	SetVersion   uint64
+	BlockedCount int
+	// RemotePeerCount is the number of the node's peers in the other site, of which LiveRemotePeerCount answer.
+	RemotePeerCount     int
+	LiveRemotePeerCount int
+}
+
+type timedReport struct {
+	Report
+	arrival env.Instant
+}
+
+// Input is what a decision depends on besides reports.
+type Input struct {
+	Now      env.Instant
+	State    State
+	Settings topology.Settings
+	// RemoteContact is the last time that any storage node of the other site was heard.
+	RemoteContact env.Instant
+	// TargetSets holds, sorted and by site, the nodes that each set should have.
+	TargetSets [base.SiteCount][]base.NodeID
+	// RemovedNodes are gone for good, so a change of a set does not wait for them.
+	RemovedNodes []base.NodeID
+}
+
+// Machine is the volatile part of the mode protocol during one controller leader's term.
+type Machine struct {
+	site      base.SiteID
+	grantor   *Grantor
+	reports   map[base.NodeID]timedReport
+	markers   markerSet
+	settledAt env.Instant
+
+	activeID     base.StateID // the state that the fields below refer to
+	granting     bool
+	preparedID   base.StateID
+	waitingFor   string
+	episodeStart env.Instant
+	lastImpaired env.Instant
+	stableSince  env.Instant
+	lastStable   env.Instant
+	decayStart   env.Instant
+
+	// leaseDuration has been the lease duration since leaseChangedAt.
+	leaseDuration  time.Duration
+	leaseChangedAt env.Instant
+}
+
+// NewMachine returns the Machine of a leader in site.
+func NewMachine(now env.Instant, site base.SiteID, shardCount int, grantor *Grantor) *Machine {
+	return &Machine{
+		site: site, grantor: grantor, reports: map[base.NodeID]timedReport{},
+		markers: markerSet{recovered: make([]bool, shardCount)}, settledAt: now.Add(settleTime),
+	}
+}
+
+// Resume tells the Machine that its process did not run for a while, so its reports are out of date.
+func (m *Machine) Resume(now env.Instant) { m.settledAt, m.granting = now.Add(settleTime), false }
+
+// ObserveReport replaces the report of node.
+func (m *Machine) ObserveReport(now env.Instant, node base.NodeID, report Report) {
+	m.reports[node] = timedReport{Report: report, arrival: now}
+}
+
+// ForgetNode discards the report of a node whose disk is replaced or unverified.
+func (m *Machine) ForgetNode(node base.NodeID) { delete(m.reports, node) }
+
+// ObserveRecovered records shards whose marker for the active state id is committed in both sites.
+func (m *Machine) ObserveRecovered(id base.StateID, shards []base.ShardID) { m.markers.add(id, shards) }
+
+// RequestLease passes a request to the Grantor, unless grants are suspended.
+func (m *Machine) RequestLease(now env.Instant, grant Grant) {
+	if m.granting {
+		m.grantor.RequestLease(now, grant)
+	}
+}
+
+// GetPreparedID returns the state that the members of the node sets should persist as prepared, or zero.
+func (m *Machine) GetPreparedID() base.StateID { return m.preparedID }
+
+// GetWaitingFor describes what the next mode change waits for.
+func (m *Machine) GetWaitingFor() string { return m.waitingFor }
+
+// AreSetsSettled reports whether each node set equals its target and a majority of its members has persisted it.
+func (m *Machine) AreSetsSettled(input *Input) bool {
+	for site, set := range input.State.Sets {
+		if !slices.Equal(set.Nodes, input.TargetSets[site]) || !m.isSetPersisted(set, input) {
+			return false
+		}
+	}
+	return true
+}
+
+// Decide returns the next State, or nil. If the active state differs, cause says why. The caller must apply
+// the result, and all other earlier changes, before it calls Decide again.
+func (m *Machine) Decide(input *Input) (next *State, cause string) {
+	if input.State.ActiveID != m.activeID {
+		m.activeID, m.preparedID = input.State.ActiveID, 0
+		m.stableSince, m.decayStart = 0, input.Now
+	}
+	if input.Settings.AsyncAfter != m.leaseDuration {
+		m.leaseDuration, m.leaseChangedAt = input.Settings.AsyncAfter, input.Now
+	}
+	if input.Now < m.settledAt {
+		return nil, ""
+	}
+	m.waitingFor = ""
+	if m.activeID.GetMode() == base.ModeAsync {
+		next, cause = m.decideRecovery(input)
+	} else if next, cause = m.decideAsync(input); next == nil {
+		next, cause = m.decideSync(input)
+	}
+	if next == nil {
+		next = m.decideUpkeep(input)
+	}
+	return next, cause
+}
+
+// decideAsync suspends grants while the secondary site is impaired, and leaves the two-site rule once
+// every lease has expired.
+func (m *Machine) decideAsync(input *Input) (*State, string) {
+	now, state := input.Now, input.State
+	cause := m.findImpairment(input)
+	inEpisode := m.lastImpaired != 0 && now.Sub(m.lastImpaired) < episodeGap
+	if cause != "" {
+		if !inEpisode {
+			m.episodeStart = now
+		}
+		m.lastImpaired = now
+	}
+	// Shards that unblock only briefly, for example with each leadership transfer, must not renew the leases forever.
+	m.granting = cause == "" && (!inEpisode || m.lastImpaired.Sub(m.episodeStart) < input.Settings.AsyncAfter)
+	if m.granting {
+		return nil, ""
+	}
+	m.grantor.DropRequests()
+	if cause == "" {
+		return nil, ""
+	}
+	if now <= m.grantor.GetExpiry(max(input.Settings.AsyncAfter, state.PreviousLease)) {
+		m.waitingFor = "the secondary site's leases to expire: " + cause
+		return nil, ""
+	}
+	state.ActiveID = state.ActiveID.GetNextAsync()
+	if !state.Maintenance {
+		state.RelapseCount = min(state.RelapseCount+1, maxRelapseCount)
+	}
+	return &state, cause
+}
+
+// findImpairment returns a reason to leave the two-site rule, or "".
+func (m *Machine) findImpairment(input *Input) string {
+	if input.State.Maintenance {
+		return "planned maintenance"
+	}
+	blockedCount, localCount, connected := 0, 0, input.Now.Sub(input.RemoteContact) < ReportTimeout
+	for _, report := range m.reports {
+		if input.Now.Sub(report.arrival) >= ReportTimeout {
+			continue
+		}
+		blockedCount += report.BlockedCount
+		if report.Site == m.site {
+			localCount++
+			connected = connected || report.LiveRemotePeerCount > 0
+		}
+	}
+	switch {
+	case localCount > 0 && !connected:
+		return "the secondary site is unreachable"
+	case blockedCount > 0:
+		return fmt.Sprintf("%d shards are blocked on the secondary site", blockedCount)
+	default:
+		return ""
+	}
+}
+
+// decideRecovery prepares and activates sync-recover once the secondary site has been stable for long enough.
+func (m *Machine) decideRecovery(input *Input) (*State, string) {
+	now, state := input.Now, input.State
+	m.granting = false
+	if state.Maintenance {
+		m.waitingFor = "the end of planned maintenance"
+		return nil, ""
+	}
+	if !m.isSecondaryStable(input) {
+		m.waitingFor = "a majority of the secondary site's storage nodes to be reachable"
+		return nil, ""
+	}
+	// A report still counts for ReportTimeout after an outage begins.
+	if m.stableSince == 0 || now.Sub(m.lastStable) >= input.Settings.AsyncAfter-ReportInterval {
+		m.stableSince = now
+	}
+	m.lastStable = now
+	delay := state.ComputeRecoverDelay(input.Settings.RecoverAfter)
+	if remaining := delay - now.Sub(m.stableSince); remaining > 0 {
+		m.waitingFor = fmt.Sprintf("the secondary site to stay stable for %s more of %s", remaining.Round(time.Second), delay)
+		return nil, ""
+	}
+	m.preparedID = state.ActiveID + 1
+	if !m.AreSetsSettled(input) || !state.hasMajorities(func(node base.NodeID) bool {
+		report := m.reports[node]
+		return report.PreparedID >= m.preparedID && report.SetVersion >= state.Sets[report.Site].Version
+	}) {
+		m.waitingFor = fmt.Sprintf("a majority of the secondary site's storage nodes to prepare state %d", m.preparedID)
+		return nil, ""
+	}
+	state.ActiveID++
+	return &state, fmt.Sprintf("the secondary site was stable for %s", delay)
+}
+
+// isSecondaryStable reports whether a majority of each node set answers, and most nodes of this site that
+// have remote peers reach one.
+func (m *Machine) isSecondaryStable(input *Input) bool {
+	isFresh := func(node base.NodeID) bool {
+		report, found := m.reports[node]
+		return found && input.Now.Sub(report.arrival) < ReportTimeout
+	}
+	connectedCount, isolatedCount := 0, 0
+	for node, report := range m.reports {
+		switch {
+		case report.Site != m.site || !isFresh(node):
+		case report.LiveRemotePeerCount > 0:
+			connectedCount++
+		case report.RemotePeerCount > 0:
+			isolatedCount++
+		}
+	}
+	return input.State.hasMajorities(isFresh) && connectedCount >= isolatedCount
+}
+
+// decideSync activates and confirms sync, and lets relapses decay.
+func (m *Machine) decideSync(input *Input) (*State, string) {
+	state := input.State
+	switch {
+	case !m.granting:
+		m.decayStart = input.Now
+	case state.ActiveID.GetMode() == base.ModeSyncRecover:
+		if missingCount := m.markers.countMissing(state.ActiveID); missingCount > 0 {
+			m.waitingFor = fmt.Sprintf("%d shards to commit their recovery marker in both sites", missingCount)
+			break
+		}
+		state.ActiveID++
+		return &state, "every shard committed its recovery marker in both sites"
+	case state.ConfirmedID != state.ActiveID:
+		if !state.hasMajorities(func(node base.NodeID) bool { return m.reports[node].StateID >= state.ActiveID }) {
+			m.waitingFor = fmt.Sprintf("a majority of the secondary site's storage nodes to persist state %d", state.ActiveID)
+			break
+		}
+		state.ConfirmedID = state.ActiveID
+		return &state, ""
+	case state.RelapseCount > 0 && input.Now.Sub(m.decayStart) >= relapseDecay:
+		state.RelapseCount--
+		m.decayStart = input.Now
+		return &state, ""
+	}
+	return nil, ""
+}
+
+// decideUpkeep changes a node set by one node, or forgets a lease duration whose grants have expired.
+func (m *Machine) decideUpkeep(input *Input) *State {
+	state := input.State
+	for site, set := range state.Sets {
+		target := input.TargetSets[site]
+		switch {
+		case slices.Equal(set.Nodes, target):
+		case len(target) == 0:
+			state.Sets[site] = NodeSet{Version: set.Version + 1}
+			return &state
+		case m.isSetPersisted(set, input):
+			state.Sets[site] = set.stepTowards(target)
+			return &state
+		}
+	}
+	if state.PreviousLease > 0 && input.Now.Sub(m.leaseChangedAt) > 2*state.PreviousLease {
+		state.PreviousLease = 0
+		return &state
+	}
+	return nil
+}
+
+func (m *Machine) isSetPersisted(set NodeSet, input *Input) bool {
+	return len(set.Nodes) == 0 || set.HasMajority(func(node base.NodeID) bool {
+		return m.reports[node].SetVersion >= set.Version || slices.Contains(input.RemovedNodes, node)
+	})
+}
+
+// markerSet tracks which shards have committed the marker of one sync-recover state.
+type markerSet struct {
+	id        base.StateID
+	recovered []bool
+	count     int
+}
+
+func (s *markerSet) add(id base.StateID, shards []base.ShardID) {
+	if id > s.id {
+		s.id, s.count = id, 0
+		clear(s.recovered)
+	}
+	for _, shard := range shards {
+		if id == s.id && int(shard) < len(s.recovered) && !s.recovered[shard] {
+			s.recovered[shard] = true
+			s.count++
+		}
+	}
+}
+
+func (s *markerSet) countMissing(id base.StateID) int {
+	if id != s.id {
+		return len(s.recovered)
+	}
+	return len(s.recovered) - s.count
+}

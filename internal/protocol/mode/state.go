@@ -1,0 +1,107 @@
+// Package mode decides the cluster's replication state. It performs no I/O and reads no clock.
+//
+// The controllers replicate a State. Their leader feeds node reports to a Machine, commits each State that
+// the Machine returns before it asks again, and grants leases through a Grantor. Under that protocol:
+//
+//   - State IDs only increase, along the cycle sync, async, sync-recover.
+//   - An async state is proposed only after every lease of this and all earlier leaders has expired.
+//   - A sync-recover state is proposed only after a majority of each node set has persisted it as prepared.
+//   - A sync state is proposed only after every shard has reported its recovery marker.
+//   - Any majority of the highest node set that its members hold intersects the majority that last prepared.
+package mode
+
+import (
+	"slices"
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/base"
+)
+
+// NodeSet is the set of a site's storage nodes that hold leases and prepared states, and of which a
+// promotion needs a majority.
+type NodeSet struct {
+	Version uint64
+	Nodes   []base.NodeID // Sorted.
+}
+
+// Contains reports whether node is a member.
+func (s NodeSet) Contains(node base.NodeID) bool { return slices.Contains(s.Nodes, node) }
+
+// HasMajority reports whether test holds for more than half of the nodes. It is false for an empty set.
+func (s NodeSet) HasMajority(test func(base.NodeID) bool) bool {
+	count := 0
+	for _, node := range s.Nodes {
+		if test(node) {
+			count++
+		}
+	}
+	return 2*count > len(s.Nodes)
+}
+
+// stepTowards returns the set that differs from s by one node and is closer to target. Additions come first.
+func (s NodeSet) stepTowards(target []base.NodeID) NodeSet {
+	next := NodeSet{Version: s.Version + 1, Nodes: slices.Clone(s.Nodes)}
+	for _, node := range target {
+		if index, found := slices.BinarySearch(next.Nodes, node); !found {
+			next.Nodes = slices.Insert(next.Nodes, index, node)
+			return next
+		}
+	}
+	index := slices.IndexFunc(next.Nodes, func(node base.NodeID) bool { return !slices.Contains(target, node) })
+	next.Nodes = slices.Delete(next.Nodes, index, index+1)
+	return next
+}
+
+// State is the replicated part of the mode protocol.
+type State struct {
+	ActiveID base.StateID
+	// ConfirmedID is the last sync state that a majority of each node set has persisted.
+	ConfirmedID base.StateID
+	// RelapseCount counts recent unplanned switches to async.
+	RelapseCount int
+	// Maintenance holds the cluster in async mode.
+	Maintenance bool
+	// PreviousLease is an earlier, longer lease duration whose grants may not have expired. Otherwise it is zero.
+	PreviousLease time.Duration
+	// Sets is indexed by site. The primary site's set is empty, except during a switchover.
+	Sets [base.SiteCount]NodeSet
+}
+
+// GetVisibleID returns the state that status shows: a sync state only once it is confirmed.
+func (s *State) GetVisibleID() base.StateID {
+	if s.ActiveID.GetMode() == base.ModeSync && s.ConfirmedID != s.ActiveID {
+		return s.ActiveID - 1
+	}
+	return s.ActiveID
+}
+
+// ChangeLease records that the lease duration changes from previous to next.
+func (s *State) ChangeLease(previous, next time.Duration) {
+	if next < previous {
+		s.PreviousLease = max(s.PreviousLease, previous)
+	}
+}
+
+// hasMajorities reports whether there is a node set, and test holds for a majority of each.
+func (s *State) hasMajorities(test func(base.NodeID) bool) bool {
+	found := false
+	for _, set := range s.Sets {
+		if len(set.Nodes) > 0 {
+			if !set.HasMajority(test) {
+				return false
+			}
+			found = true
+		}
+	}
+	return found
+}
+
+// ComputeRecoverDelay returns how long the secondary site must be stable before sync-recover starts.
+func (s *State) ComputeRecoverDelay(recoverAfter time.Duration) time.Duration {
+	limit := max(recoverAfter, maxRecoverDelay)
+	delay := recoverAfter
+	for count := 1; count < s.RelapseCount && delay < limit; count++ {
+		delay *= 2
+	}
+	return min(delay, limit)
+}

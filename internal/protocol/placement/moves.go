@@ -1,0 +1,213 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/topology"
+)
+
+const (
+	// MaxIncomingCount paces moves: it bounds the replicas that a node is assigned and has not finished copying.
+	MaxIncomingCount = 32
+	// maxLeaderMoveCount bounds the leader changes of one plan.
+	maxLeaderMoveCount = 64
+)
+
+// Node is the planner's view of a storage node.
+type Node struct {
+	ID   base.NodeID
+	Site base.SiteID
+	Rack string
+	IsUp bool
+	// IsLeaving is set if the node must hold no replica: it is draining, removed, retired or down for too long.
+	IsLeaving bool
+	// IsRetired is set if its shards were recovered by force, so that they can change without a majority.
+	IsRetired bool
+	// CurrentCount is the number of its replicas that are not catching up.
+	CurrentCount int
+}
+
+// Plan is the next batch of moves.
+type Plan struct {
+	Moves []Move
+	// RepairCount is the number of slots that are empty or on leaving nodes, before Moves.
+	RepairCount int
+	// IsBalancing is set if Moves evens out the load, or the pace defers such moves.
+	IsBalancing bool
+}
+
+type plannedNode struct {
+	Node
+	replicaCount int
+	leaderCount  int
+}
+
+func (n *plannedNode) hasCapacity() bool { return n.replicaCount-n.CurrentCount < MaxIncomingCount }
+
+type planner struct {
+	layouts     []topology.Layout
+	primarySite base.SiteID
+	nodes       map[base.NodeID]*plannedNode
+	staying     [base.SiteCount][]*plannedNode
+	moved       []bool
+	plan        Plan
+}
+
+// PlanMoves returns moves that each replace one replica of a shard or change its leader. It fills empty
+// slots and empties leaving nodes first. If nothing of that is left and balance is set, it separates racks
+// and evens out replicas and leaders. nodes must include every node that layouts names.
+func PlanMoves(layouts []topology.Layout, nodes []Node, primarySite base.SiteID, balance bool) Plan {
+	p := &planner{layouts: layouts, primarySite: primarySite, moved: make([]bool, len(layouts))}
+	// An empty slot behaves like a slot on a leaving node.
+	p.nodes = map[base.NodeID]*plannedNode{0: {Node: Node{IsLeaving: true}}}
+	for _, node := range nodes {
+		p.nodes[node.ID] = &plannedNode{Node: node}
+		if !node.IsLeaving {
+			p.staying[node.Site] = append(p.staying[node.Site], p.nodes[node.ID])
+			balance = balance && node.IsUp
+		}
+	}
+	for _, layout := range layouts {
+		p.countLayout(layout, 1)
+	}
+	p.visitSlots(p.repairSlot)
+	if balance && p.plan.RepairCount == 0 {
+		p.visitSlots(p.makeBalancer())
+		if !p.plan.IsBalancing {
+			p.balanceLeaders()
+		}
+	}
+	return p.plan
+}
+
+func (p *planner) countLayout(layout topology.Layout, change int) {
+	p.nodes[layout[topology.SlotLeader]].leaderCount += change
+	for _, node := range layout {
+		p.nodes[node].replicaCount += change
+	}
+}
+
+func (p *planner) getSite(slot int) base.SiteID {
+	if slot < topology.SlotSecondaryVoter {
+		return p.primarySite
+	}
+	return p.primarySite.GetOther()
+}
+
+// visitSlots visits each slot of a site in which the shard has a replica. mate is the site's other slot.
+func (p *planner) visitSlots(visit func(shard base.ShardID, slot int, holder, mate *plannedNode)) {
+	for shard, layout := range p.layouts {
+		for slot, node := range layout {
+			if node != 0 || layout[slot^1] != 0 {
+				visit(base.ShardID(shard), slot, p.nodes[node], p.nodes[layout[slot^1]])
+			}
+		}
+	}
+}
+
+func (p *planner) addMove(shard base.ShardID, layout topology.Layout) {
+	p.countLayout(p.layouts[shard], -1)
+	p.countLayout(layout, 1)
+	p.moved[shard] = true
+	p.plan.Moves = append(p.plan.Moves, Move{Shard: shard, Layout: layout})
+}
+
+func (p *planner) replaceNode(shard base.ShardID, slot int, target *plannedNode) {
+	layout := p.layouts[shard]
+	if slot == topology.SlotSecondaryVoter && layout[topology.SlotLearner] != 0 {
+		// The learner has the data, and it is one peer for the leader instead of one for each target.
+		layout[slot], slot = layout[topology.SlotLearner], topology.SlotLearner
+	}
+	layout[slot] = target.ID
+	p.addMove(shard, layout)
+}
+
+// findTarget returns the least loaded node of site that is accepted and has capacity. It also reports
+// whether any node is accepted.
+func (p *planner) findTarget(site base.SiteID, accept func(*plannedNode) bool) (target *plannedNode, exists bool) {
+	for _, node := range p.staying[site] {
+		if node.IsUp && accept(node) {
+			exists = true
+			if node.hasCapacity() && (target == nil || node.replicaCount < target.replicaCount) {
+				target = node
+			}
+		}
+	}
+	return target, exists
+}
+
+// canChange reports whether a shard probably has the majority that a membership change needs. A move that
+// cannot start would use its target's capacity indefinitely.
+func (p *planner) canChange(layout topology.Layout) bool {
+	memberCount, upCount := 0, 0
+	for _, id := range layout {
+		if node := p.nodes[id]; id != 0 && !node.IsRetired {
+			memberCount++
+			if node.IsUp {
+				upCount++
+			}
+		}
+	}
+	isDown := func(id base.NodeID) bool { return !p.nodes[id].IsUp && !p.nodes[id].IsRetired }
+	return upCount >= max(1, min(2, memberCount)) && (!isDown(layout[0]) || !isDown(layout[1]))
+}
+
+func (p *planner) repairSlot(shard base.ShardID, slot int, holder, mate *plannedNode) {
+	if !holder.IsLeaving {
+		return
+	}
+	p.plan.RepairCount++
+	if p.moved[shard] || !p.canChange(p.layouts[shard]) {
+		return
+	}
+	site := p.getSite(slot)
+	target, exists := p.findTarget(site, func(node *plannedNode) bool { return node != mate && node.Rack != mate.Rack })
+	if !exists {
+		target, _ = p.findTarget(site, func(node *plannedNode) bool { return node != mate })
+	}
+	if target != nil {
+		p.replaceNode(shard, slot, target)
+	}
+}
+
+// makeBalancer returns the visitor that separates racks, and moves replicas from nodes above their site's
+// mean to the nodes furthest below it while either is off by more than 2%.
+func (p *planner) makeBalancer() func(base.ShardID, int, *plannedNode, *plannedNode) {
+	var means, maxDeficits [base.SiteCount]float64
+	for site, nodes := range p.staying {
+		for _, node := range nodes {
+			means[site] += float64(node.replicaCount) / float64(len(nodes))
+		}
+		for _, node := range nodes {
+			maxDeficits[site] = max(maxDeficits[site], means[site]-float64(node.replicaCount))
+		}
+	}
+	return func(shard base.ShardID, slot int, holder, mate *plannedNode) {
+		site := p.getSite(slot)
+		excess, tolerance := float64(holder.replicaCount)-means[site], max(2, means[site]/50)
+		if p.moved[shard] || excess <= 0 && holder.Rack != mate.Rack {
+			return
+		}
+		target, exists := p.findTarget(site, func(node *plannedNode) bool {
+			deficit := means[site] - float64(node.replicaCount)
+			improves := deficit > 0 && deficit >= maxDeficits[site]/4 && max(excess, deficit) > tolerance
+			return node.Rack != mate.Rack && (improves || holder.Rack == mate.Rack)
+		})
+		p.plan.IsBalancing = p.plan.IsBalancing || exists
+		if target != nil {
+			p.replaceNode(shard, slot, target)
+		}
+	}
+}
+
+// balanceLeaders exchanges the roles within both pairs of a shard if its leader leads 5% more than its mate.
+func (p *planner) balanceLeaders() {
+	for shard, layout := range p.layouts {
+		leader, mate := p.nodes[layout[topology.SlotLeader]], p.nodes[layout[topology.SlotPrimaryVoter]]
+		if len(p.plan.Moves) < maxLeaderMoveCount && !slices.Contains(layout[:], 0) && leader.leaderCount-mate.leaderCount > max(2, leader.leaderCount/20) {
+			p.addMove(base.ShardID(shard), topology.Layout{layout[1], layout[0], layout[3], layout[2]})
+			p.plan.IsBalancing = true
+		}
+	}
+}

@@ -1,0 +1,219 @@
+package raft
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/codec"
+)
+
+const (
+	// minEncodedEntrySize is the size of an entry with one-byte fields and no data.
+	minEncodedEntrySize = 4
+	// maxLogIndex keeps index arithmetic on decoded values from overflowing.
+	maxLogIndex = 1 << 62
+)
+
+func readBounded(reader *codec.Reader, limit uint64) uint64 {
+	value := reader.ReadUvarint()
+	if value > limit {
+		reader.Fail()
+		return 0
+	}
+	return value
+}
+
+func readIndex(reader *codec.Reader) base.LogIndex {
+	return base.LogIndex(readBounded(reader, maxLogIndex))
+}
+
+// AppendReplicaID encodes id, typically in three bytes.
+func AppendReplicaID(buffer []byte, id base.ReplicaID) []byte {
+	buffer = codec.AppendUvarint(buffer, id.GetNode())
+	buffer = codec.AppendUvarint(buffer, id.GetStore().GetEpoch())
+	return codec.AppendUvarint(buffer, id.GetSerial())
+}
+
+// ReadReplicaID decodes what AppendReplicaID wrote.
+func ReadReplicaID(reader *codec.Reader) base.ReplicaID {
+	node := base.NodeID(readBounded(reader, math.MaxUint16))
+	epoch := base.DiskEpoch(readBounded(reader, math.MaxUint16))
+	return base.MakeReplicaID(base.MakeStoreID(node, epoch), uint32(readBounded(reader, math.MaxUint32)))
+}
+
+// AppendEntryID encodes id.
+func AppendEntryID(buffer []byte, id EntryID) []byte {
+	return codec.AppendUvarint(codec.AppendUvarint(buffer, id.Index), id.Term)
+}
+
+// ReadEntryID decodes what AppendEntryID wrote.
+func ReadEntryID(reader *codec.Reader) EntryID {
+	return EntryID{Index: readIndex(reader), Term: base.Term(reader.ReadUvarint())}
+}
+
+// AppendEntries encodes entries, whose indexes must be consecutive.
+func AppendEntries(buffer []byte, entries []Entry) []byte {
+	buffer = codec.AppendUvarint(buffer, len(entries))
+	if len(entries) > 0 {
+		buffer = codec.AppendUvarint(buffer, entries[0].Index)
+	}
+	for i := range entries {
+		entry := &entries[i]
+		buffer = codec.AppendUvarint(buffer, entry.Term)
+		buffer = codec.AppendUvarint(buffer, entry.Kind)
+		buffer = codec.AppendUvarint(buffer, entry.Time)
+		buffer = codec.AppendBytes(buffer, entry.Data)
+	}
+	return buffer
+}
+
+// ReadEntries decodes what AppendEntries wrote into reuse[:0]; reuse may be nil. Each Data aliases the
+// input. It validates the data of configurations and markers.
+func ReadEntries(reader *codec.Reader, reuse []Entry) []Entry {
+	count := int(readBounded(reader, uint64(reader.GetRemaining()/minEncodedEntrySize)))
+	if count == 0 {
+		return reuse[:0]
+	}
+	entries := slices.Grow(reuse[:0], count)
+	firstIndex := readIndex(reader)
+	for i := range count {
+		entry := Entry{
+			Index: firstIndex + base.LogIndex(i),
+			Term:  base.Term(reader.ReadUvarint()),
+			Kind:  EntryKind(readBounded(reader, uint64(entryKindCount-1))),
+			Time:  uint32(readBounded(reader, math.MaxUint32)),
+			Data:  reader.ReadBytes(),
+		}
+		if len(entry.Data) == 0 {
+			entry.Data = nil
+		}
+		if entry.Index == 0 || !entry.hasValidData() || reader.GetError() != nil {
+			reader.Fail()
+			return entries[:0]
+		}
+		entries = append(entries, entry)
+	}
+	return entries
+}
+
+func (e *Entry) hasValidData() bool {
+	reader := codec.MakeReader(e.Data)
+	switch e.Kind {
+	case EntryConfig:
+		return ReadConfig(&reader) != nil && reader.Finish() == nil
+	case EntryMarker:
+		reader.ReadUvarint()
+		return reader.Finish() == nil
+	default:
+		return true
+	}
+}
+
+// DecodeConfig returns the configuration of a valid EntryConfig.
+func (e *Entry) DecodeConfig() *Config {
+	reader := codec.MakeReader(e.Data)
+	config := ReadConfig(&reader)
+	if config == nil {
+		panic(fmt.Sprintf("entry index=%d term=%d holds no valid configuration", e.Index, e.Term))
+	}
+	return config
+}
+
+// DecodeMarker returns the state ID of a valid EntryMarker.
+func (e *Entry) DecodeMarker() base.StateID {
+	reader := codec.MakeReader(e.Data)
+	return base.StateID(reader.ReadUvarint())
+}
+
+// AppendConfig encodes config, which may be nil.
+func AppendConfig(buffer []byte, config *Config) []byte {
+	if config == nil || len(config.Members) == 0 {
+		return append(buffer, 0)
+	}
+	buffer = codec.AppendUvarint(buffer, len(config.Members))
+	for _, member := range config.Members {
+		buffer = AppendReplicaID(buffer, member.ID)
+		buffer = append(buffer, byte(member.Site))
+		buffer = codec.AppendBool(buffer, member.Voter)
+		buffer = codec.AppendBool(buffer, member.OutgoingVoter)
+	}
+	return codec.AppendUvarint(buffer, config.NextSerial)
+}
+
+// ReadConfig decodes and validates what AppendConfig wrote. It returns nil for an empty configuration
+// and on failure.
+func ReadConfig(reader *codec.Reader) *Config {
+	count := readBounded(reader, MaxMemberCount)
+	if count == 0 {
+		return nil
+	}
+	config := &Config{Members: make([]Member, count)}
+	for i := range config.Members {
+		config.Members[i] = Member{
+			ID: ReadReplicaID(reader), Site: base.SiteID(reader.ReadUint8()),
+			Voter: reader.ReadBool(), OutgoingVoter: reader.ReadBool(),
+		}
+	}
+	config.NextSerial = uint32(readBounded(reader, math.MaxUint32))
+	if reader.GetError() != nil || config.Validate() != nil {
+		reader.Fail()
+		return nil
+	}
+	return config
+}
+
+// AppendHardState encodes state.
+func AppendHardState(buffer []byte, state HardState) []byte {
+	buffer = AppendReplicaID(codec.AppendUvarint(buffer, state.Term), state.Vote)
+	return codec.AppendUvarint(buffer, state.Commit)
+}
+
+// ReadHardState decodes what AppendHardState wrote.
+func ReadHardState(reader *codec.Reader) HardState {
+	return HardState{Term: base.Term(reader.ReadUvarint()), Vote: ReadReplicaID(reader), Commit: readIndex(reader)}
+}
+
+// AppendSnapshotMeta encodes meta.
+func AppendSnapshotMeta(buffer []byte, meta SnapshotMeta) []byte {
+	return codec.AppendUvarint(AppendConfig(AppendEntryID(buffer, meta.EntryID), meta.Config), meta.Marker)
+}
+
+// ReadSnapshotMeta decodes what AppendSnapshotMeta wrote.
+func ReadSnapshotMeta(reader *codec.Reader) SnapshotMeta {
+	return SnapshotMeta{EntryID: ReadEntryID(reader), Config: ReadConfig(reader), Marker: base.StateID(reader.ReadUvarint())}
+}
+
+// AppendMessage encodes message.
+func AppendMessage(buffer []byte, message *Message) []byte {
+	buffer = codec.AppendBool(append(buffer, byte(message.Type)), message.Reject)
+	buffer = AppendReplicaID(AppendReplicaID(buffer, message.From), message.To)
+	buffer = codec.AppendUvarint(buffer, message.Term)
+	buffer = codec.AppendUvarint(buffer, message.Index)
+	buffer = codec.AppendUvarint(buffer, message.LogTerm)
+	buffer = codec.AppendUvarint(buffer, message.Commit)
+	buffer = codec.AppendUvarint(buffer, message.Retain)
+	buffer = codec.AppendUvarint(buffer, message.Context)
+	return AppendEntries(buffer, message.Entries)
+}
+
+// ReadMessage decodes what AppendMessage wrote. It reuses message.Entries, and each Data aliases the input.
+func ReadMessage(reader *codec.Reader, message *Message) {
+	*message = Message{
+		Type:    MessageType(readBounded(reader, uint64(messageTypeCount-1))),
+		Reject:  reader.ReadBool(),
+		From:    ReadReplicaID(reader),
+		To:      ReadReplicaID(reader),
+		Term:    base.Term(reader.ReadUvarint()),
+		Index:   readIndex(reader),
+		LogTerm: base.Term(reader.ReadUvarint()),
+		Commit:  readIndex(reader),
+		Retain:  readIndex(reader),
+		Context: reader.ReadUvarint(),
+		Entries: ReadEntries(reader, message.Entries),
+	}
+	if len(message.Entries) > 0 && message.Entries[0].Index != message.Index+1 {
+		reader.Fail()
+	}
+}

@@ -1,0 +1,163 @@
+package raft
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/puvela/twinkv/internal/core/base"
+)
+
+// MaxMemberCount bounds the size of a configuration.
+const MaxMemberCount = 16
+
+// Member is one replica of a group. A member that is neither kind of voter is a learner.
+type Member struct {
+	ID    base.ReplicaID
+	Site  base.SiteID
+	Voter bool
+	// OutgoingVoter is set only in a joint configuration, on every voter of the preceding one.
+	OutgoingVoter bool
+}
+
+// IsLearner reports whether the member belongs to neither voter set.
+func (m *Member) IsLearner() bool { return !m.Voter && !m.OutgoingVoter }
+
+// Config is the membership of a group. It is immutable and shared by pointer.
+type Config struct {
+	Members []Member
+	// NextSerial exceeds the serial number of every past and present member.
+	NextSerial uint32
+}
+
+// emptyConfig is the configuration of a replica that has not received its first snapshot.
+var emptyConfig = &Config{}
+
+// Clone returns a copy that the caller may modify until it is proposed.
+func (c *Config) Clone() *Config {
+	return &Config{Members: slices.Clone(c.Members), NextSerial: c.NextSerial}
+}
+
+// IsJoint reports whether decisions need a majority of two voter sets.
+func (c *Config) IsJoint() bool {
+	return slices.ContainsFunc(c.Members, func(member Member) bool { return member.OutgoingVoter })
+}
+
+// FindMember returns the member with id, or nil.
+func (c *Config) FindMember(id base.ReplicaID) *Member {
+	if index := c.findIndex(id); index >= 0 {
+		return &c.Members[index]
+	}
+	return nil
+}
+
+// FindNode returns the newest member on node, or nil.
+func (c *Config) FindNode(node base.NodeID) *Member {
+	var newest *Member
+	for i := range c.Members {
+		if member := &c.Members[i]; member.ID.GetNode() == node && (newest == nil || member.ID > newest.ID) {
+			newest = member
+		}
+	}
+	return newest
+}
+
+func (c *Config) findIndex(id base.ReplicaID) int {
+	for i := range c.Members {
+		if c.Members[i].ID == id {
+			return i
+		}
+	}
+	return -1
+}
+
+func (c *Config) hasVoter(id base.ReplicaID) bool {
+	member := c.FindMember(id)
+	return member != nil && !member.IsLearner()
+}
+
+// Validate returns ErrInvalidConfig unless c has a voter and its members are distinct and well formed.
+func (c *Config) Validate() error {
+	if len(c.Members) > MaxMemberCount {
+		return fmt.Errorf("%w: memberCount=%d exceeds %d", ErrInvalidConfig, len(c.Members), MaxMemberCount)
+	}
+	hasVoter := false
+	for i, member := range c.Members {
+		if member.ID == 0 || c.findIndex(member.ID) != i {
+			return fmt.Errorf("%w: member=%s is zero or duplicated", ErrInvalidConfig, member.ID)
+		}
+		if member.Site >= base.SiteCount {
+			return fmt.Errorf("%w: member=%s has site=%d", ErrInvalidConfig, member.ID, member.Site)
+		}
+		hasVoter = hasVoter || member.Voter
+	}
+	if !hasVoter {
+		return fmt.Errorf("%w: no voter", ErrInvalidConfig)
+	}
+	return nil
+}
+
+// leaveJoint returns the configuration that follows c, in which outgoing voters are learners.
+func (c *Config) leaveJoint() *Config {
+	next := c.Clone()
+	for i := range next.Members {
+		next.Members[i].OutgoingVoter = false
+	}
+	return next
+}
+
+// planChange returns the configuration to append in order to get from c, which is not joint, to target.
+// If the voter set changes, it is joint.
+func (c *Config) planChange(target *Config) (*Config, error) {
+	if err := target.Validate(); err != nil {
+		return nil, err
+	}
+	if target.NextSerial < c.NextSerial {
+		return nil, fmt.Errorf("%w: NextSerial=%d is below %d", ErrInvalidConfig, target.NextSerial, c.NextSerial)
+	}
+	changesVoters := false
+	for _, member := range c.Members {
+		next := target.FindMember(member.ID)
+		if next == nil && member.Voter {
+			return nil, fmt.Errorf("%w: voter=%s must become a learner before its removal", ErrInvalidConfig, member.ID)
+		}
+		if next != nil && next.Site != member.Site {
+			return nil, fmt.Errorf("%w: member=%s changes its site", ErrInvalidConfig, member.ID)
+		}
+		changesVoters = changesVoters || next != nil && next.Voter != member.Voter
+	}
+	planned := target.Clone()
+	for i := range planned.Members {
+		member := &planned.Members[i]
+		serial := member.ID.GetSerial()
+		if c.FindMember(member.ID) == nil && (member.Voter || serial < c.NextSerial || serial >= target.NextSerial) {
+			return nil, fmt.Errorf("%w: new member=%s must be a learner with a serial in [%d, %d)",
+				ErrInvalidConfig, member.ID, c.NextSerial, target.NextSerial)
+		}
+		member.OutgoingVoter = changesVoters && c.hasVoter(member.ID)
+	}
+	return planned, nil
+}
+
+// findSwapTarget returns the promoted learner if the only change from c to joint is that a voter and a
+// learner of one site exchange roles. Otherwise it returns nil.
+func (c *Config) findSwapTarget(joint *Config) *Member {
+	var promoted, demoted *Member
+	changeCount := 0
+	for i := range joint.Members {
+		member := &joint.Members[i]
+		if c.FindMember(member.ID) == nil {
+			return nil
+		}
+		if member.Voter && !member.OutgoingVoter {
+			promoted = member
+			changeCount++
+		} else if member.OutgoingVoter && !member.Voter {
+			demoted = member
+			changeCount++
+		}
+	}
+	if len(joint.Members) != len(c.Members) || changeCount != 2 || promoted == nil || demoted == nil || promoted.Site != demoted.Site {
+		return nil
+	}
+	return promoted
+}

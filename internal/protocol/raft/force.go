@@ -1,0 +1,20 @@
+package raft
+
+import (
+	"fmt"
+
+	"github.com/puvela/twinkv/internal/core/base"
+)
+
+// ForceConfig appends config as if the leader of term had proposed it, with no majority's consent. It is
+// unsafe: entries that committed without this replica are lost. The caller must ensure that the earlier
+// configuration can never commit again, and that no other replica is forced with the same term.
+func (g *Group) ForceConfig(term base.Term, config *Config) {
+	last := g.log.getLastID()
+	if term <= last.Term {
+		panic(fmt.Sprintf("replica=%s: forced term=%d does not exceed lastTerm=%d", g.id, term, last.Term))
+	}
+	g.becomeFollower(0)
+	g.observeTerm(term)
+	g.mergeEntries(last, []Entry{{Index: last.Index + 1, Term: term, Kind: EntryConfig, Data: AppendConfig(nil, config)}})
+}

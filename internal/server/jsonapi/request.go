@@ -1,0 +1,229 @@
+// Package jsonapi defines the JSON documents that the HTTP API and the CLI share.
+//
+// A key or a value that is valid UTF-8 appears as a string under "key" or "value". Any other appears
+// under "key_base64" or "value_base64". Decoding is strict: it never ignores or alters input.
+package jsonapi
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/puvela/twinkv/client"
+	"github.com/puvela/twinkv/internal/core/command"
+)
+
+// MaxDocumentSize bounds a request document. It holds client.MaxRequestSize bytes in base64.
+const MaxDocumentSize = 2 * client.MaxRequestSize
+
+// Key has exactly one of its fields.
+type Key struct {
+	Text   *string `json:"key,omitempty"`
+	Binary []byte  `json:"key_base64,omitempty"`
+}
+
+// Value has exactly one of its fields.
+type Value struct {
+	Text   *string `json:"value,omitempty"`
+	Binary []byte  `json:"value_base64,omitempty"`
+}
+
+type condition struct {
+	Key
+	Version uint64 `json:"version"`
+	Absent  bool   `json:"absent"`
+}
+
+type write struct {
+	Key
+	Value
+	Delete bool `json:"delete"`
+}
+
+type writeOptions struct {
+	RequestID        string `json:"request_id"`
+	RequireBothSites bool   `json:"require_both_sites"`
+}
+
+type transaction struct {
+	Conditions []condition `json:"conditions"`
+	Writes     []write     `json:"writes"`
+	writeOptions
+}
+
+type singleWrite struct {
+	Key
+	Value
+	IfVersion *uint64 `json:"if_version"`
+	IfAbsent  bool    `json:"if_absent"`
+	writeOptions
+}
+
+type operation struct {
+	Get         *Key         `json:"get"`
+	Put         *singleWrite `json:"put"`
+	Delete      *singleWrite `json:"delete"`
+	Transaction *transaction `json:"transaction"`
+}
+
+// DecodeTransaction parses a transaction document.
+func DecodeTransaction(data []byte) (*client.Transaction, error) {
+	var document transaction
+	if err := decodeDocument(data, &document); err != nil {
+		return nil, err
+	}
+	return document.convert()
+}
+
+// DecodeBatch parses a batch document.
+func DecodeBatch(data []byte) ([]client.Operation, error) {
+	var document struct {
+		Operations []operation `json:"operations"`
+	}
+	if err := decodeDocument(data, &document); err != nil {
+		return nil, err
+	}
+	operations := make([]client.Operation, len(document.Operations))
+	for index, element := range document.Operations {
+		var err error
+		if operations[index], err = element.convert(); err != nil {
+			return nil, fmt.Errorf("operations[%d]: %w", index, err)
+		}
+	}
+	return operations, nil
+}
+
+// maxElementCount bounds the conditions, writes and operations of a document, because each is far larger
+// in memory than its shortest text.
+const maxElementCount = 4 * client.MaxOperationCount
+
+// decodeDocument does not use encoding/json, which is several times slower on large values, replaces
+// invalid UTF-8, and accepts duplicate and wrongly capitalized names.
+func decodeDocument(data []byte, document any) error {
+	if err := command.CheckLimit("document size", len(data), MaxDocumentSize); err != nil {
+		return err
+	}
+	data = bytes.TrimPrefix(data, []byte("\ufeff")) // Windows tools write a byte order mark.
+	if bytes.HasPrefix(data, []byte("\xff\xfe")) || bytes.HasPrefix(data, []byte("\xfe\xff")) {
+		return errors.New("invalid JSON document: it has the byte order mark of UTF-16, expected UTF-8")
+	}
+	elementCount := 0
+	countElement := json.UnmarshalFromFunc(func(*jsontext.Decoder, listElement) error {
+		elementCount++
+		// ErrUnsupported continues with the default decoding.
+		return cmp.Or(command.CheckLimit("element count", elementCount, maxElementCount), errors.ErrUnsupported)
+	})
+	err := json.Unmarshal(data, document, json.RejectUnknownMembers(true),
+		json.WithUnmarshalers(json.JoinUnmarshalers(json.UnmarshalFromFunc(rejectNull), countElement)))
+	if failure, found := errors.AsType[*json.SemanticError](err); found {
+		// Its own text names Go types, and can quote a value.
+		cause := cmp.Or(failure.Err, fmt.Errorf("unexpected JSON kind=%s", failure.JSONKind))
+		return fmt.Errorf("invalid JSON document at %.128q: %w", failure.JSONPointer, cause)
+	}
+	if err != nil {
+		return fmt.Errorf("invalid JSON document: %w", err)
+	}
+	return nil
+}
+
+// rejectNull keeps a missing variable, as in "if_version": null, from making a write unconditional. A list
+// of conditions may be null, which is how Go encodes a nil slice.
+func rejectNull(decoder *jsontext.Decoder, target any) error {
+	if _, isList := target.(*[]condition); !isList && decoder.PeekKind() == 'n' {
+		return errors.New("unexpected null, expected a value or no such field")
+	}
+	return errors.ErrUnsupported
+}
+
+// listElement marks the types that maxElementCount counts.
+type listElement interface{ markListElement() }
+
+func (*condition) markListElement() {}
+func (*write) markListElement()     {}
+func (*operation) markListElement() {}
+
+func decodeBytes(name string, text *string, binary []byte) ([]byte, error) {
+	if (text == nil) == (binary == nil) {
+		return nil, fmt.Errorf("expected exactly one of %q and %q", name, name+"_base64")
+	}
+	if text != nil {
+		return []byte(*text), nil
+	}
+	return binary, nil
+}
+
+func (k Key) decodeKey() ([]byte, error) { return decodeBytes("key", k.Text, k.Binary) }
+
+func (w write) convert() (client.Write, error) {
+	key, err := w.decodeKey()
+	if err != nil {
+		return client.Write{}, err
+	}
+	if w.Delete {
+		if w.Value.Text != nil || w.Value.Binary != nil {
+			return client.Write{}, errors.New("a delete takes no value")
+		}
+		return client.Write{Key: key, Delete: true}, nil
+	}
+	value, err := decodeBytes("value", w.Value.Text, w.Value.Binary)
+	return client.Write{Key: key, Value: value}, err
+}
+
+func (o writeOptions) newTransaction() *client.Transaction {
+	return &client.Transaction{RequestID: []byte(o.RequestID), RequireBothSites: o.RequireBothSites}
+}
+
+func (t *transaction) convert() (*client.Transaction, error) {
+	result := t.newTransaction()
+	for index, element := range t.Conditions {
+		key, err := element.decodeKey()
+		if err == nil && element.Absent == (element.Version != 0) {
+			err = errors.New(`expected either a positive "version" or "absent": true`)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("conditions[%d]: %w", index, err)
+		}
+		result.Conditions = append(result.Conditions, client.Condition{Key: key, Version: element.Version})
+	}
+	for index, element := range t.Writes {
+		converted, err := element.convert()
+		if err != nil {
+			return nil, fmt.Errorf("writes[%d]: %w", index, err)
+		}
+		result.Writes = append(result.Writes, converted)
+	}
+	return result, nil
+}
+
+func (w *singleWrite) convert(isDelete bool) (*client.Transaction, error) {
+	converted, err := write{Key: w.Key, Value: w.Value, Delete: isDelete}.convert()
+	result := w.newTransaction()
+	result.Writes = []client.Write{converted}
+	if w.IfVersion != nil {
+		client.IfVersion(*w.IfVersion)(result)
+	}
+	if w.IfAbsent {
+		client.IfAbsent()(result)
+	}
+	return result, err
+}
+
+func (o operation) convert() (result client.Operation, err error) {
+	switch o {
+	case operation{}:
+	case operation{Get: o.Get}:
+		result.GetKey, err = o.Get.decodeKey()
+		return result, err
+	case operation{Put: o.Put}, operation{Delete: o.Delete}:
+		result.Transaction, err = cmp.Or(o.Put, o.Delete).convert(o.Delete != nil)
+		return result, err
+	case operation{Transaction: o.Transaction}:
+		result.Transaction, err = o.Transaction.convert()
+		return result, err
+	}
+	return result, errors.New(`expected exactly one of "get", "put", "delete" and "transaction"`)
+}

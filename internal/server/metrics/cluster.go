@@ -1,0 +1,39 @@
+package metrics
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/core/base"
+)
+
+// emitCluster exports the controller's summary, which is the same on every node.
+func emitCluster(output emitter, status *twinkvv1.Status) {
+	modes := describeMetric("cluster_mode", "1 for the reported replication mode, 0 for the others.", "mode")
+	for _, mode := range []base.Mode{base.ModeSync, base.ModeAsync, base.ModeSyncRecover} {
+		output <- prometheus.MustNewConstMetric(modes, prometheus.GaugeValue, convertFlag(mode.String() == status.Mode), mode.String())
+	}
+	output.emitGauge("cluster_state_id", "The reported state ID.", float64(status.StateId))
+	output.emitFlag("cluster_degraded", "Whether the status lists a reason for degradation.", status.Degraded)
+	output.emitFlag("cluster_maintenance", "Whether an operator holds the cluster in async mode.", status.Maintenance)
+	output.emitGauge("cluster_shards", "All shards.", float64(status.ShardCount))
+	output.emitGauge("cluster_serving_shards", "Shards with a leader that reaches a majority.", float64(status.ServingShardCount))
+	output.emitGauge("cluster_lagging_shards", "Shards that are not current in both sites.", float64(status.LaggingShardCount))
+	output.emitGauge("cluster_blocked_shards", "Shards whose writes wait for the secondary site.", float64(status.BlockedShardCount))
+	output.emitGauge("cluster_single_site_writes", "Upper bound of the acknowledged writes that are in one site only.", float64(status.SingleSiteWriteCount))
+	output.emitFlag("cluster_link_up", "Whether the controller leader hears a majority of the secondary site.", status.Link.GetUp())
+	output.emitGauge("cluster_link_round_trip_seconds", "Median round trip between the sites.", status.Link.GetRoundTripMs()/1000)
+	output.emitGauge("cluster_catch_up_remaining_bytes", "Data that lagging replicas have yet to pull.", float64(status.CatchUp.GetRemainingBytes()))
+	output.emitFlag("cluster_catch_up_outpaced", "Whether writes outpace catch-up.", status.CatchUp.GetOutpaced())
+
+	downCounts := map[string]int{"storage": 0, "controller": 0}
+	for _, node := range status.Nodes {
+		if node.State != "removed" && node.Health != "up" {
+			downCounts[node.Role]++
+		}
+	}
+	down := describeMetric("cluster_unhealthy_nodes", "Members of the cluster whose health is not up.", "role")
+	for role, count := range downCounts {
+		output <- prometheus.MustNewConstMetric(down, prometheus.GaugeValue, float64(count), role)
+	}
+}

@@ -1,0 +1,185 @@
+package kv
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/codec"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+)
+
+const (
+	// maxRunSize ends an archive record, so that reading a few entries does not decode many.
+	maxRunSize = 64 << 10
+	// maxPointDeleteCount keeps frequent small trims from creating range tombstones, which slow every read.
+	maxPointDeleteCount = 16
+)
+
+// archiveRun locates one archive record. The record holds offset, the ID of the preceding entry, and
+// the entries from first to last.
+type archiveRun struct {
+	first, last base.LogIndex
+	// offset is the shard's archiveEnd before the record was added.
+	offset int64
+}
+
+// Archive keeps applied entries, which follow previous, for replicas that lag. It skips the entries that
+// are not above ArchiveLast. If there is a gap after ArchiveLast, the archive restarts.
+func (b *Batch) Archive(shard base.ShardID, previous raft.EntryID, entries []raft.Entry) error {
+	handle, err := b.findHandle(shard)
+	if err != nil || len(entries) == 0 {
+		return err
+	}
+	first, last := entries[0].Index, entries[len(entries)-1].Index
+	if first != previous.Index+1 || last != previous.Index+base.LogIndex(len(entries)) || last > handle.Applied.Index {
+		return fmt.Errorf("shard=%d: cannot archive %d entries from index=%d to %d, with previous index=%d and applied index=%d",
+			shard, len(entries), first, last, previous.Index, handle.Applied.Index)
+	}
+	if last <= handle.ArchiveLast {
+		return nil
+	}
+	b.markChanged(handle)
+	if handle.ArchiveLast == 0 || previous.Index > handle.ArchiveLast {
+		b.discardArchive(handle)
+		handle.ArchiveFirst = first
+	} else if count := handle.ArchiveLast - previous.Index; count > 0 {
+		previous, entries = entries[count-1].GetID(), entries[count:]
+	}
+	for len(entries) > 0 {
+		count := 0
+		for size := 0; count < len(entries) && size < maxRunSize; count++ {
+			size += len(entries[count].Data) + 1
+		}
+		b.appendRun(handle, previous, entries[:count])
+		previous, entries = entries[count-1].GetID(), entries[count:]
+	}
+	return nil
+}
+
+func (b *Batch) appendRun(handle *shardHandle, previous raft.EntryID, entries []raft.Entry) {
+	run := archiveRun{first: previous.Index + 1, last: entries[len(entries)-1].Index, offset: handle.archiveEnd}
+	b.key = appendIndexKey(b.key[:0], kindArchive, handle.Shard, run.last)
+	b.value = raft.AppendEntries(raft.AppendEntryID(codec.AppendUvarint(b.value[:0], run.offset), previous), entries)
+	b.writes.Set(b.key, b.value, nil)
+	handle.uncommittedRuns = append(handle.uncommittedRuns, run)
+	handle.ArchiveLast = run.last
+	handle.ArchiveSize += int64(len(b.value))
+	handle.archiveEnd += int64(len(b.value))
+}
+
+func (b *Batch) discardArchive(handle *shardHandle) {
+	b.deleteIndexRange(kindArchive, handle.Shard, handle.ArchiveFirst, handle.ArchiveLast)
+	handle.ArchiveFirst, handle.ArchiveLast, handle.ArchiveSize, handle.archiveEnd = 0, 0, 0, 0
+	handle.uncommittedRuns = nil
+}
+
+// deleteIndexRange deletes the keys from first to last. It does nothing if first is zero.
+func (b *Batch) deleteIndexRange(kind keyKind, shard base.ShardID, first, last base.LogIndex) {
+	if first == 0 {
+		return
+	}
+	if last-first >= maxPointDeleteCount {
+		b.writes.DeleteRange(appendIndexKey(nil, kind, shard, first), appendIndexKey(nil, kind, shard, last+1))
+		return
+	}
+	for index := first; index <= last; index++ {
+		b.key = appendIndexKey(b.key[:0], kind, shard, index)
+		b.writes.Delete(b.key)
+	}
+}
+
+// TrimArchive drops the archived entries, and the records for HasEffect, up to and including through.
+// The owner must call it as the retain index advances, even if the archive is empty. It is cheap and
+// changes nothing when there is nothing to drop.
+func (b *Batch) TrimArchive(shard base.ShardID, through base.LogIndex) error {
+	handle, err := b.findHandle(shard)
+	if err != nil {
+		return err
+	}
+	if handle.noEffectFirst != 0 && through >= handle.noEffectFirst {
+		b.markChanged(handle)
+		handle.effectsKnownAfter = min(through, handle.noEffectLast)
+		b.deleteIndexRange(kindNoEffect, shard, handle.noEffectFirst, handle.effectsKnownAfter)
+		if handle.noEffectFirst = through + 1; through >= handle.noEffectLast {
+			handle.noEffectFirst, handle.noEffectLast = 0, 0
+		}
+	}
+	if handle.ArchiveFirst == 0 || through < handle.ArchiveFirst {
+		return nil
+	}
+	b.markChanged(handle)
+	if through >= handle.ArchiveLast {
+		b.discardArchive(handle)
+		return nil
+	}
+	offset, err := b.findRunOffset(handle, through+1)
+	if err != nil {
+		return err
+	}
+	b.deleteIndexRange(kindArchive, shard, handle.ArchiveFirst, through)
+	handle.ArchiveFirst, handle.ArchiveSize = through+1, handle.archiveEnd-offset
+	return nil
+}
+
+// findRunOffset returns the offset of the archive record that holds index.
+func (b *Batch) findRunOffset(handle *shardHandle, index base.LogIndex) (offset int64, err error) {
+	for _, run := range handle.uncommittedRuns {
+		if run.first <= index && index <= run.last {
+			return run.offset, nil
+		}
+	}
+	found := false
+	err = scanArchive(b.store.engine, handle.Shard, index, func(_, value []byte) (bool, error) {
+		reader := codec.MakeReader(value)
+		offset = int64(reader.ReadUvarint())
+		found = reader.GetError() == nil
+		return false, nil
+	})
+	if err == nil && !found {
+		err = fmt.Errorf("%w: shard=%d: archived index=%d is missing", ErrCorrupt, handle.Shard, index)
+	}
+	return offset, err
+}
+
+// scanArchive visits the archive records from the one that holds index.
+func scanArchive(reader Reader, shard base.ShardID, index base.LogIndex, visit func(key, value []byte) (bool, error)) error {
+	start := appendIndexKey(nil, kindArchive, shard, index)
+	return scanRange(reader, start, makePrefixEnd(start[:shardPrefixSize]), visit)
+}
+
+// ReadArchive returns consecutive archived entries that start at from and follow previous. It stops with
+// the entry whose data reaches maxBytes. It returns no entries if from is not archived, or if the shard
+// does not exist. It is safe on any goroutine.
+func (s *Store) ReadArchive(shard base.ShardID, from base.LogIndex, maxBytes int) (previous raft.EntryID, entries []raft.Entry, err error) {
+	if state, _ := s.GetShardState(shard); from < max(state.ArchiveFirst, 1) || from > state.ArchiveLast {
+		return previous, nil, nil
+	}
+	size := 0
+	err = scanArchive(s.engine, shard, from, func(key, value []byte) (bool, error) {
+		reader := codec.MakeReader(bytes.Clone(value))
+		reader.ReadUvarint()
+		runPrevious, run := raft.ReadEntryID(&reader), raft.ReadEntries(&reader, nil)
+		if reader.Finish() != nil {
+			return false, makeRecordError(key)
+		}
+		if runPrevious.Index >= from+base.LogIndex(len(entries)) {
+			return false, nil // A concurrent TrimArchive removed from.
+		}
+		if len(entries) == 0 {
+			previous = runPrevious
+		}
+		for _, entry := range run {
+			if entry.Index < from {
+				previous = entry.GetID()
+				continue
+			}
+			entries = append(entries, entry)
+			if size += max(len(entry.Data), 1); size >= maxBytes {
+				return false, nil
+			}
+		}
+		return true, nil
+	})
+	return previous, entries, err
+}

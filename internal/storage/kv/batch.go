@@ -1,0 +1,119 @@
+package kv
+
+import (
+	"fmt"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+)
+
+// Batch collects changes to any number of shards. It sees its own writes, and is reusable after Commit.
+type Batch struct {
+	store  *Store
+	writes WriteBatch
+	shards []*shardHandle // changed by this batch
+	// headers holds the keys that readHeader may look up, without the body of their values. Most batches
+	// never read, so it is indexed only on demand.
+	headers changeList
+
+	// Scratch space, to apply without allocating.
+	command    command.Command
+	key, value []byte
+	// prefetchSum has no meaning. It keeps the loads of Prefetch.
+	prefetchSum uint64
+}
+
+// NewBatch returns an empty Batch for use by one goroutine at a time.
+func (s *Store) NewBatch() *Batch { return &Batch{store: s, writes: s.engine.NewWriteBatch()} }
+
+// markChanged makes Commit write the record of the shard.
+func (b *Batch) markChanged(handle *shardHandle) {
+	if handle.batch == nil {
+		handle.batch, b.shards = b, append(b.shards, handle)
+	} else if handle.batch != b {
+		panic(fmt.Sprintf("shard=%d: another batch has uncommitted changes", handle.Shard))
+	}
+}
+
+func (b *Batch) findHandle(shard base.ShardID) (*shardHandle, error) {
+	handle := b.store.getHandle(shard)
+	return handle, handle.checkExists()
+}
+
+// CreateShard creates an empty shard that has applied the log up to meta.
+func (b *Batch) CreateShard(shard base.ShardID, meta raft.SnapshotMeta) error {
+	handle := b.store.getHandle(shard)
+	if handle.exists {
+		return fmt.Errorf("shard=%d already exists", shard)
+	}
+	b.markChanged(handle)
+	handle.shardRecord = shardRecord{
+		ShardState:        ShardState{Shard: shard, Applied: meta},
+		exists:            true,
+		clock:             makeClock(shard, b.store.windowSeconds),
+		effectsKnownAfter: meta.Index,
+	}
+	handle.resetFilters(&b.store.filterBudget)
+	return nil
+}
+
+// DeleteShard removes a shard, if it exists, and aborts its Installer.
+func (b *Batch) DeleteShard(shard base.ShardID) error {
+	handle := b.store.getHandle(shard)
+	b.markChanged(handle)
+	b.discardInstall(handle)
+	b.discardContents(handle)
+	handle.shardRecord = shardRecord{ShardState: ShardState{Shard: shard}}
+	handle.resetFilters(&b.store.filterBudget)
+	return nil
+}
+
+// discardContents deletes every record of the shard, except its shardRecord and a staged snapshot.
+func (b *Batch) discardContents(handle *shardHandle) {
+	if handle.exists {
+		deleteSlot(b.writes, handle.Shard, handle.slot)
+		deleteSlot(&b.headers, handle.Shard, handle.slot)
+		b.discardArchive(handle)
+		b.deleteIndexRange(kindNoEffect, handle.Shard, handle.noEffectFirst, handle.noEffectLast)
+	}
+}
+
+// Commit makes the changes visible atomically. They are durable after the next Store.Flush.
+func (b *Batch) Commit() error {
+	for _, handle := range b.shards {
+		b.key = appendShardPrefix(b.key[:0], kindShard, handle.Shard)
+		if handle.exists {
+			b.value = handle.appendTo(b.value[:0])
+			b.writes.Set(b.key, b.value, nil)
+		} else {
+			b.writes.Delete(b.key)
+		}
+	}
+	if err := b.writes.Commit(); err != nil {
+		return err
+	}
+	for _, handle := range b.shards {
+		handle.publishRecord()
+	}
+	b.shards = b.shards[:0]
+	b.headers.reset()
+	return nil
+}
+
+// setReadable stores header and body, and lets readHeader find header before Commit.
+func (b *Batch) setReadable(key, header, body []byte) {
+	b.writes.Set(key, header, body)
+	b.headers.Set(key, header, nil)
+}
+
+// readHeader returns up to maxSize bytes of the value of key, valid until b.value changes. It returns no
+// bytes for an absent key.
+func (b *Batch) readHeader(key []byte, maxSize int) (header []byte, err error) {
+	b.headers.updateIndex()
+	if header, _, isChanged := b.headers.find(key); isChanged {
+		return header, nil
+	}
+	b.value, _, err = b.store.engine.Get(key, b.value[:0], maxSize)
+	return b.value, err
+}

@@ -1,0 +1,98 @@
+package kv
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+)
+
+// The load of one node in a cluster of 60 nodes and 20,000 shards at 60,000 writes/s.
+const (
+	benchmarkShardCount = 1333
+	benchmarkRate       = 4000
+	benchmarkBatchCount = 16
+	benchmarkFlushCount = 100_000
+)
+
+func getProcessUsage(b *testing.B) (cpuTime time.Duration, writtenSize int64) {
+	var usage syscall.Rusage
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), usage.Oublock * 512
+}
+
+// BenchmarkApply includes flushes and compactions in its CPU time. Run it with -benchtime=1500000x.
+func BenchmarkApply(b *testing.B) {
+	for _, workload := range []string{"insert", "overwrite", "overwrite-uniform", "insert-if-absent"} {
+		b.Run(workload, func(b *testing.B) { runApplyBenchmark(b, workload) })
+	}
+}
+
+func runApplyBenchmark(b *testing.B, workload string) {
+	engine, err := OpenPebble(b.TempDir(), PebbleOptions{CacheSize: 34 << 20})
+	require.NoError(b, err)
+	defer engine.Close()
+	store, err := Open(engine, Options{})
+	require.NoError(b, err)
+	batch, indexes := store.NewBatch(), make([]base.LogIndex, benchmarkShardCount)
+	for shard := range base.ShardID(benchmarkShardCount) {
+		require.NoError(b, batch.CreateShard(shard, raft.SnapshotMeta{}))
+	}
+	source := rand.NewChaCha8([32]byte{})
+	random, pool := rand.New(source), make([]byte, 64<<20)
+	_, _ = source.Read(pool)
+	zipf := rand.NewZipf(random, 1.01, 1, 1e6)
+	put, entries := command.Command{RequestID: make([]byte, 16), Writes: make([]command.Write, 1)}, make([]raft.Entry, 1)
+	count, longestCommit := uint64(0), time.Duration(0)
+	startTime, startSize := getProcessUsage(b)
+	for b.Loop() {
+		count++
+		write, keyNumber := &put.Writes[0], count
+		switch workload {
+		case "overwrite":
+			keyNumber = zipf.Uint64()
+		case "overwrite-uniform":
+			keyNumber = random.Uint64N(100_000)
+		}
+		write.Key, write.Value = fmt.Appendf(write.Key[:0], "payment/%012d", keyNumber), pool[random.IntN(len(pool)-700):][:700]
+		if workload == "insert-if-absent" {
+			binary.BigEndian.PutUint64(write.Key[8:], random.Uint64())
+			put.Conditions = append(put.Conditions[:0], command.Condition{Key: write.Key})
+		}
+		binary.LittleEndian.PutUint64(put.RequestID, random.Uint64())
+		shard := base.ShardID(keyNumber * 0x9e3779b97f4a7c15 >> 32 % benchmarkShardCount)
+		indexes[shard]++
+		entries[0] = raft.Entry{
+			Index: indexes[shard], Term: 1, Kind: raft.EntryNormal, Time: uint32(count / benchmarkRate),
+			Data: command.AppendCommand(entries[0].Data[:0], &put),
+		}
+		if err = batch.Apply(shard, entries, nil); err == nil && count%benchmarkBatchCount == 0 {
+			commitStart := time.Now()
+			err = batch.Commit()
+			longestCommit = max(longestCommit, time.Since(commitStart))
+		}
+		if err == nil && count%benchmarkFlushCount == 0 {
+			err = store.Flush()
+		}
+		if err != nil {
+			b.Fatal(err)
+		}
+	}
+	endTime, endSize := getProcessUsage(b)
+	b.ReportMetric(float64((endTime-startTime).Microseconds())/float64(count), "cpu-µs/op")
+	b.ReportMetric(longestCommit.Seconds()*1000, "longest-commit-ms")
+	b.ReportMetric(float64(endSize-startSize)/float64(count), "written-B/op")
+	metrics := engine.(*pebbleEngine).db.Metrics()
+	if testing.Verbose() {
+		fmt.Println(metrics)
+	}
+	b.ReportMetric(float64(metrics.DiskSpaceUsage())/1e6, "disk-MB")
+}

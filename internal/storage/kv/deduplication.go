@@ -1,0 +1,173 @@
+package kv
+
+import (
+	"encoding/binary"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/codec"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+)
+
+const (
+	// periodCount is the number of periods whose request IDs are remembered, including the current one.
+	periodCount = 3
+	// rebuildStepCount is the number of records that one lookup adds to an incomplete filter.
+	rebuildStepCount = 512
+)
+
+// deduplicationClock measures a shard's time from its log, and divides it into periods. The records of a
+// period expire together, two whole periods after it ends.
+//
+// Time advances only by the difference between two consecutive commands of one term, so the offset between
+// two leaders' clocks has no effect. A negative difference counts as zero, and a positive one as at most
+// one step, a twentieth of the window. Two periods last the window plus two steps. So a record lasts for
+// the window despite one forward jump of any size, and each further jump costs it at most one step. On a
+// shard with less than one command per step, records last longer.
+type deduplicationClock struct {
+	lastTerm base.Term
+	lastTime uint32
+	period   uint32
+	// age is the number of seconds since the period started.
+	age uint32
+	// recordCounts is indexed by the number of periods before the current one.
+	recordCounts [periodCount]uint32
+}
+
+func computeStep(windowSeconds uint32) uint32 { return max(1, windowSeconds/20) }
+
+func computePeriodLength(windowSeconds uint32) uint32 {
+	return (windowSeconds+1)/2 + computeStep(windowSeconds)
+}
+
+// makeClock staggers the periods of different shards, so that their expiries are spread over time.
+func makeClock(shard base.ShardID, windowSeconds uint32) deduplicationClock {
+	return deduplicationClock{period: periodCount, age: uint32(shard) % computePeriodLength(windowSeconds)}
+}
+
+func (c *deduplicationClock) appendTo(buffer []byte) []byte {
+	buffer = codec.AppendUvarint(buffer, c.lastTerm)
+	for _, value := range [...]uint32{c.lastTime, c.period, c.age, c.recordCounts[0], c.recordCounts[1], c.recordCounts[2]} {
+		buffer = codec.AppendUvarint(buffer, value)
+	}
+	return buffer
+}
+
+func readClock(reader *codec.Reader) deduplicationClock {
+	c := deduplicationClock{lastTerm: base.Term(reader.ReadUvarint())}
+	for _, value := range [...]*uint32{&c.lastTime, &c.period, &c.age, &c.recordCounts[0], &c.recordCounts[1], &c.recordCounts[2]} {
+		*value = uint32(reader.ReadUvarint())
+	}
+	return c
+}
+
+func (b *Batch) advanceClock(handle *shardHandle, entry *raft.Entry) {
+	clock, window := &handle.clock, b.store.windowSeconds
+	if entry.Term == clock.lastTerm && entry.Time > clock.lastTime {
+		clock.age += min(entry.Time-clock.lastTime, computeStep(window))
+	}
+	clock.lastTerm, clock.lastTime = entry.Term, entry.Time
+	if clock.age < computePeriodLength(window) {
+		return
+	}
+	const oldest = periodCount - 1
+	if clock.recordCounts[oldest] > 0 {
+		deletePrefix(b.writes, appendPeriodPrefix(nil, handle.Shard, handle.slot, clock.period-oldest))
+	}
+	handle.filters[oldest].release(&b.store.filterBudget)
+	copy(handle.filters[1:], handle.filters[:])
+	copy(clock.recordCounts[1:], clock.recordCounts[:])
+	handle.filters[0] = requestFilter{expectedCount: clock.recordCounts[1]}
+	clock.period, clock.age, clock.recordCounts[0] = clock.period+1, 0, 0
+}
+
+// requestRecord is the first result of a request ID.
+type requestRecord struct {
+	// fingerprint is the hash of the encoded command.
+	fingerprint uint64
+	result      command.Result
+}
+
+func (r *requestRecord) appendTo(buffer []byte) []byte {
+	buffer = codec.AppendUvarint(codec.AppendUint64(buffer, r.fingerprint), r.result.Version)
+	if r.result.Status == command.StatusConditionFailed {
+		buffer = codec.AppendUvarint(buffer, r.result.FailedCondition)
+	}
+	return buffer
+}
+
+func decodeRequestRecord(data []byte) (requestRecord, error) {
+	reader := codec.MakeReader(data)
+	r := requestRecord{fingerprint: reader.ReadUint64()}
+	r.result = command.Result{Status: command.StatusApplied, Version: base.Version(reader.ReadUvarint())}
+	if reader.GetRemaining() > 0 {
+		r.result.Status, r.result.FailedCondition = command.StatusConditionFailed, int(reader.ReadUvarint())
+	}
+	return r, reader.Finish()
+}
+
+func (b *Batch) recordRequest(handle *shardHandle, requestID []byte, requestHash uint64, record requestRecord) {
+	b.key = append(appendPeriodPrefix(b.key[:0], handle.Shard, handle.slot, handle.clock.period), requestID...)
+	b.value = record.appendTo(b.value[:0])
+	b.setReadable(b.key, b.value, nil)
+	handle.clock.recordCounts[0]++
+	handle.filters[0].add(requestHash, &b.store.filterBudget)
+}
+
+func (b *Batch) findRequest(handle *shardHandle, requestID []byte, requestHash uint64) (requestRecord, bool, error) {
+	for distance := range uint32(periodCount) {
+		filter, period := &handle.filters[distance], handle.clock.period-distance
+		if filter.state == filterIncomplete {
+			if err := b.extendFilter(handle, filter, period); err != nil {
+				return requestRecord{}, false, err
+			}
+		}
+		if !filter.mayContain(requestHash) {
+			continue
+		}
+		b.key = append(appendPeriodPrefix(b.key[:0], handle.Shard, handle.slot, period), requestID...)
+		data, err := b.readHeader(b.key, versionSize+2*binary.MaxVarintLen64)
+		if err != nil {
+			return requestRecord{}, false, err
+		}
+		if len(data) > 0 {
+			record, err := decodeRequestRecord(data)
+			if err != nil {
+				return record, false, makeRecordError(b.key)
+			}
+			return record, true, nil
+		}
+	}
+	return requestRecord{}, false, nil
+}
+
+// resetFilters follows a restart, or a replacement of the shard's contents. The filters are then rebuilt
+// a step at a time by lookups, so neither startup nor any one command waits for all records.
+func (h *shardHandle) resetFilters(budget *filterBudget) {
+	for distance, count := range h.clock.recordCounts {
+		h.filters[distance].release(budget)
+		h.filters[distance] = requestFilter{expectedCount: count}
+		if count > 0 {
+			h.filters[distance].state = filterIncomplete
+		}
+	}
+}
+
+// extendFilter adds the next committed records of period to filter. recordRequest adds the newer ones.
+func (b *Batch) extendFilter(handle *shardHandle, filter *requestFilter, period uint32) error {
+	prefix := appendPeriodPrefix(nil, handle.Shard, handle.slot, period)
+	start, end := append(prefix, filter.nextRequestID...), makePrefixEnd(prefix)
+	filter.state, filter.nextRequestID = filterComplete, ""
+	remainingCount := rebuildStepCount
+	return b.store.engine.Scan(start, end, func(key, _ []byte) bool {
+		if remainingCount == 0 {
+			filter.state, filter.nextRequestID = filterIncomplete, string(key[len(prefix):])
+			return false
+		}
+		remainingCount--
+		filter.add(xxhash.Sum64(key[len(prefix):]), &b.store.filterBudget)
+		return filter.state != filterDisabled
+	})
+}

@@ -1,0 +1,116 @@
+package kv
+
+import (
+	"math/rand/v2"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+)
+
+// engineHarness restarts one kind of Engine.
+type engineHarness interface {
+	// crashEngine returns the engine after a power loss. The first call returns an empty engine.
+	crashEngine(t require.TestingT, random *rand.Rand) Engine
+	closeEngine(t require.TestingT)
+}
+
+var engineHarnesses = map[string]func(path string) engineHarness{
+	"memory":  func(string) engineHarness { return &memoryHarness{NewMemoryEngine()} },
+	"overlay": func(string) engineHarness { return &overlayHarness{NewMemoryEngine()} },
+	"pebble":  func(path string) engineHarness { return &pebbleHarness{path: path, files: vfs.NewCrashableMem()} },
+}
+
+type memoryHarness struct{ engine *MemoryEngine }
+
+func (h *memoryHarness) crashEngine(_ require.TestingT, random *rand.Rand) Engine {
+	h.engine.Crash(random)
+	return h.engine
+}
+
+func (*memoryHarness) closeEngine(require.TestingT) {}
+
+// overlayHarness moves all contents into the lower engine of a new overlay.
+type overlayHarness struct{ engine Engine }
+
+func (h *overlayHarness) crashEngine(t require.TestingT, _ *rand.Rand) Engine {
+	lower := NewMemoryEngine()
+	writes := lower.NewWriteBatch()
+	require.NoError(t, h.engine.Scan([]byte{0}, []byte{0xff}, func(key, value []byte) bool {
+		writes.Set(key, value, nil)
+		return true
+	}))
+	require.NoError(t, writes.Commit())
+	h.engine = NewOverlayEngine(lower)
+	return h.engine
+}
+
+func (*overlayHarness) closeEngine(require.TestingT) {}
+
+// pebbleHarness drops unsynced writes of Pebble's files. Its memtable is small enough to flush by itself.
+type pebbleHarness struct {
+	path   string
+	files  *vfs.MemFS
+	engine Engine
+}
+
+func (h *pebbleHarness) crashEngine(t require.TestingT, random *rand.Rand) Engine {
+	h.files = h.files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(2), RNG: random})
+	h.closeEngine(t)
+	var err error
+	h.engine, err = OpenPebble(h.path, PebbleOptions{CacheSize: 1 << 20, MemTableSize: 128 << 10, fileSystem: h.files})
+	require.NoError(t, err)
+	return h.engine
+}
+
+func (h *pebbleHarness) closeEngine(t require.TestingT) {
+	if engine := h.engine; engine != nil {
+		h.engine = nil
+		require.NoError(t, engine.Close())
+	}
+}
+
+func buildStore(t require.TestingT, engine Engine, options Options, shard base.ShardID, log []raft.Entry) *Store {
+	store, err := Open(engine, options)
+	require.NoError(t, err)
+	batch := store.NewBatch()
+	require.NoError(t, batch.CreateShard(shard, raft.SnapshotMeta{}))
+	require.NoError(t, batch.Apply(shard, log, nil))
+	require.NoError(t, batch.Commit())
+	return store
+}
+
+func makePut(index base.LogIndex, time uint32, requestID, key string, value []byte) raft.Entry {
+	put := command.Command{RequestID: []byte(requestID), Writes: []command.Write{{Key: []byte(key), Value: value}}}
+	return raft.Entry{Index: index, Term: 1, Kind: raft.EntryNormal, Time: time, Data: command.AppendCommand(nil, &put)}
+}
+
+func readChunks(t require.TestingT, snapshot *Snapshot, maxBytes int) (chunks [][]byte) {
+	var cursor []byte
+	for {
+		chunk, next, done, err := snapshot.ReadChunk(cursor, maxBytes)
+		require.NoError(t, err)
+		if chunks, cursor = append(chunks, chunk), next; done {
+			return chunks
+		}
+	}
+}
+
+// computeChecksum also closes snapshot.
+func computeChecksum(t require.TestingT, snapshot *Snapshot) Checksum {
+	checksum, err := snapshot.ComputeChecksum()
+	require.NoError(t, err)
+	require.NoError(t, snapshot.Close())
+	return checksum
+}
+
+func listKeys(t require.TestingT, reader Reader) (keys []string) {
+	require.NoError(t, reader.Scan([]byte{0}, []byte{0xff}, func(key, _ []byte) bool {
+		keys = append(keys, string(key))
+		return true
+	}))
+	return keys
+}

@@ -1,0 +1,123 @@
+package kv
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/codec"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+)
+
+// ErrInstallEnded reports an Installer that was committed or aborted. DeleteShard and a later
+// BeginInstall of the same shard also abort it.
+var ErrInstallEnded = errors.New("snapshot installation has ended")
+
+// Installer stages a snapshot beside the shard, which stays usable until Commit. No Batch may have
+// uncommitted changes to the shard during a call. An error that matches codec.ErrMalformed or
+// ErrInstallEnded changes nothing; any other is a failure of the engine.
+type Installer struct {
+	batch  *Batch
+	handle *shardHandle
+	slot   slotID
+	// header is set by the first chunk. cursor is that of the expected chunk, and empty after the last.
+	header *snapshotHeader
+	cursor []byte
+}
+
+// BeginInstall starts to replace the contents of shard, which need not exist.
+func (s *Store) BeginInstall(shard base.ShardID) (*Installer, error) {
+	batch, handle := s.NewBatch(), s.getHandle(shard)
+	batch.discardInstall(handle)
+	// A shard that is created meanwhile uses slot 0, like the record of one that does not exist.
+	handle.installer = &Installer{batch: batch, handle: handle, slot: 1 - handle.slot}
+	batch.writes.Set(appendSlotPrefix(nil, kindInstall, shard, handle.installer.slot), nil, nil)
+	return handle.installer, batch.Commit()
+}
+
+// WriteChunk stages the next chunk of Snapshot.ReadChunk. It does not retain data.
+func (i *Installer) WriteChunk(data []byte) error {
+	if i.handle.installer != i {
+		return ErrInstallEnded
+	}
+	decoded, err := decodeChunk(data)
+	if err != nil {
+		return err
+	}
+	shard, header, window := i.handle.Shard, decoded.header, i.batch.store.windowSeconds
+	if header.shard != shard || header.windowSeconds != window {
+		return fmt.Errorf("%w: chunk of shard=%d with a deduplication window of %ds, expected shard=%d and %ds",
+			codec.ErrMalformed, header.shard, header.windowSeconds, shard, window)
+	}
+	if !bytes.Equal(decoded.cursor, i.cursor) || i.header != nil && (*i.header != header || len(i.cursor) == 0) {
+		return fmt.Errorf("%w: shard=%d: chunk of the snapshot at index=%d does not follow the previous chunk",
+			codec.ErrMalformed, shard, header.id.Index)
+	}
+	i.header, i.cursor = &header, decoded.next
+	for _, record := range decoded.records {
+		i.batch.key = append(appendSlotPrefix(i.batch.key[:0], record.kind, shard, i.slot), record.key...)
+		i.batch.writes.Set(i.batch.key, record.value, nil)
+	}
+	return i.batch.Commit()
+}
+
+// Commit atomically replaces the shard by the staged snapshot, with an empty archive. It is durable after
+// the next Store.Flush.
+func (i *Installer) Commit(meta raft.SnapshotMeta) error {
+	handle, batch := i.handle, i.batch
+	if handle.installer != i {
+		return ErrInstallEnded
+	}
+	if i.header == nil || len(i.cursor) > 0 || i.header.id != meta.EntryID {
+		return fmt.Errorf("%w: shard=%d: the staged chunks are not the complete snapshot at index=%d",
+			codec.ErrMalformed, handle.Shard, meta.Index)
+	}
+	batch.markChanged(handle)
+	batch.discardContents(handle)
+	batch.writes.Delete(appendSlotPrefix(nil, kindInstall, handle.Shard, i.slot))
+	handle.installer, handle.shardRecord = nil, shardRecord{
+		ShardState:        ShardState{Shard: handle.Shard, Applied: meta},
+		exists:            true,
+		slot:              i.slot,
+		clock:             i.header.clock,
+		effectsKnownAfter: meta.Index,
+	}
+	handle.resetFilters(&batch.store.filterBudget)
+	return batch.Commit()
+}
+
+// Abort discards the staged chunks. It does nothing if the installation has ended.
+func (i *Installer) Abort() error {
+	if i.handle.installer != i {
+		return nil
+	}
+	i.batch.discardInstall(i.handle)
+	return i.batch.Commit()
+}
+
+func (b *Batch) discardInstall(handle *shardHandle) {
+	if handle.installer != nil {
+		deleteStagedSlot(b.writes, handle.Shard, handle.installer.slot)
+		deleteSlot(&b.headers, handle.Shard, handle.installer.slot)
+		handle.installer = nil
+	}
+}
+
+func deleteStagedSlot(writes WriteBatch, shard base.ShardID, slot slotID) {
+	deleteSlot(writes, shard, slot)
+	writes.Delete(appendSlotPrefix(nil, kindInstall, shard, slot))
+}
+
+// discardIncompleteInstalls deletes the snapshots that a previous process was staging.
+func discardIncompleteInstalls(reader Reader, writes WriteBatch) error {
+	prefix := []byte{byte(kindInstall)}
+	return scanRange(reader, prefix, makePrefixEnd(prefix), func(key, _ []byte) (bool, error) {
+		if len(key) != slotPrefixSize {
+			return false, makeRecordError(key)
+		}
+		deleteStagedSlot(writes, base.ShardID(binary.BigEndian.Uint32(key[1:])), slotID(key[shardPrefixSize]))
+		return true, nil
+	})
+}

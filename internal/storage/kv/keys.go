@@ -1,0 +1,101 @@
+package kv
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/puvela/twinkv/internal/core/base"
+)
+
+// keyKind is the first byte of an engine key. Kinds with different lifetimes are in separate ranges, so
+// that compacting one does not rewrite another. Integers in keys are big-endian.
+type keyKind byte
+
+const (
+	// kindArchive is followed by the shard and the last index of a run of entries.
+	kindArchive keyKind = 'a'
+	// kindData is followed by the shard, the slot and the user's key. The value is the version, then the
+	// user's value.
+	kindData keyKind = 'd'
+	// kindInstall is followed by the shard and a slot that holds an incomplete snapshot.
+	kindInstall keyKind = 'i'
+	// kindMetadata is the key of the storeRecord.
+	kindMetadata keyKind = 'm'
+	// kindNoEffect is followed by the shard and the index of a command that wrote nothing.
+	kindNoEffect keyKind = 'n'
+	// kindRequest is followed by the shard, the slot, the period and the request ID. The value is a requestRecord.
+	kindRequest keyKind = 'r'
+	// kindShard is followed by the shard. The value is a shardRecord.
+	kindShard keyKind = 's'
+)
+
+const (
+	shardPrefixSize = 5
+	slotPrefixSize  = shardPrefixSize + 1
+	periodSize      = 4
+	versionSize     = 8
+)
+
+// slotKinds are the kinds that a snapshot transfers, in key order.
+var slotKinds = [...]keyKind{kindData, kindRequest}
+
+// slotID selects one of a shard's two key ranges. A snapshot is staged in the one that is not in use.
+type slotID uint8
+
+func appendShardPrefix(buffer []byte, kind keyKind, shard base.ShardID) []byte {
+	return binary.BigEndian.AppendUint32(append(buffer, byte(kind)), uint32(shard))
+}
+
+func appendSlotPrefix(buffer []byte, kind keyKind, shard base.ShardID, slot slotID) []byte {
+	return append(appendShardPrefix(buffer, kind, shard), byte(slot))
+}
+
+func appendPeriodPrefix(buffer []byte, shard base.ShardID, slot slotID, period uint32) []byte {
+	return binary.BigEndian.AppendUint32(appendSlotPrefix(buffer, kindRequest, shard, slot), period)
+}
+
+func appendIndexKey(buffer []byte, kind keyKind, shard base.ShardID, index base.LogIndex) []byte {
+	return binary.BigEndian.AppendUint64(appendShardPrefix(buffer, kind, shard), uint64(index))
+}
+
+// makeSuccessor returns the lowest key above key.
+func makeSuccessor(key []byte) []byte { return append(key[:len(key):len(key)], 0) }
+
+// makePrefixEnd returns the lowest key above all keys with prefix, which starts with a keyKind.
+func makePrefixEnd(prefix []byte) []byte {
+	end := bytes.Clone(prefix)
+	for end[len(end)-1] == 0xff {
+		end = end[:len(end)-1]
+	}
+	end[len(end)-1]++
+	return end
+}
+
+func deletePrefix(writes Writer, prefix []byte) {
+	writes.DeleteRange(prefix, makePrefixEnd(prefix))
+}
+
+func deleteSlot(writes Writer, shard base.ShardID, slot slotID) {
+	for _, kind := range slotKinds {
+		deletePrefix(writes, appendSlotPrefix(nil, kind, shard, slot))
+	}
+}
+
+// scanRange is Reader.Scan with a visit function that may fail.
+func scanRange(reader Reader, start, end []byte, visit func(key, value []byte) (bool, error)) error {
+	var visitErr error
+	err := reader.Scan(start, end, func(key, value []byte) (proceed bool) {
+		proceed, visitErr = visit(key, value)
+		return proceed && visitErr == nil
+	})
+	if err != nil {
+		return err
+	}
+	return visitErr
+}
+
+// makeRecordError omits the user's part of key.
+func makeRecordError(key []byte) error {
+	return fmt.Errorf("%w: malformed record with key prefix %x", ErrCorrupt, key[:min(len(key), slotPrefixSize)])
+}

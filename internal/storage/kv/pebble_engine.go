@@ -1,0 +1,305 @@
+package kv
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/puvela/twinkv/internal/storage/disk"
+)
+
+// failedCallTimeout bounds OpenPebble and Close after a failure, which may have left Pebble's locks held.
+const failedCallTimeout = 5 * time.Second
+
+// ErrStillRunning reports that a failed engine has not stopped. Pebble may still create and delete files
+// by their path, so this process must not use that path again.
+var ErrStillRunning = errors.New("storage operations are still running")
+
+// pebbleEngine fails permanently at its first error: Pebble would retry a failed flush forever.
+type pebbleEngine struct {
+	pebbleReader
+	db        *pebble.DB
+	buffer    writeBuffer
+	pacer     *writePacer
+	lock      *disk.Directory
+	logger    *slog.Logger
+	onFailure func(error)
+
+	failure atomic.Pointer[error]
+	failed  chan struct{} // closed once failure is set
+	views   sync.Map      // the open *pebbleView values
+}
+
+// OpenPebble opens or creates a Pebble database in the directory path, with Pebble's own log disabled.
+func OpenPebble(path string, options PebbleOptions) (Engine, error) {
+	if err := options.applyDefaults(); err != nil {
+		return nil, err
+	}
+	openDirectory := disk.LockDirectory
+	if options.ReadOnly {
+		openDirectory = disk.OpenDirectoryReadOnly
+	}
+	lock, err := openDirectory(path)
+	if err != nil {
+		return nil, err
+	}
+	e := &pebbleEngine{lock: lock, logger: options.Logger, onFailure: options.OnFailure, failed: make(chan struct{})}
+	e.pacer = newWritePacer()
+	pebbleOptions := options.makePebbleOptions(e.pacer)
+	pebbleOptions.Logger = e
+	pebbleOptions.EventListener = &pebble.EventListener{
+		BackgroundError: func(err error) {
+			if !errors.Is(err, pebble.ErrCancelledCompaction) {
+				_ = e.recordFailure(err)
+			}
+		},
+		DataCorruption: func(info pebble.DataCorruptionInfo) {
+			_ = e.recordFailure(fmt.Errorf("%w: file %s: %w", ErrCorrupt, info.Path, info.Details))
+		},
+		WriteStallBegin: func(info pebble.WriteStallBeginInfo) {
+			e.pacer.recordOverload()
+			e.logger.Warn("storage engine stalls writes", "reason", info.Reason)
+		},
+	}
+	err = e.waitForCall(failedCallTimeout, func() (err error) {
+		if !options.ReadOnly {
+			if err := checkCrashReport(path); err != nil {
+				return err
+			}
+		}
+		e.db, err = pebble.Open(path, pebbleOptions)
+		return classifyOpenError(err)
+	})
+	if err != nil {
+		release := lock.Close
+		if !errors.Is(err, ErrStillRunning) && e.db != nil {
+			release = e.Close // Background work failed while Open succeeded.
+		}
+		return nil, errors.Join(fmt.Errorf("open %s: %w", path, err), release())
+	}
+	e.pebbleReader = pebbleReader{engine: e, source: e.db}
+	e.buffer.moveSize = int(options.MemTableSize / movesPerMemTable)
+	e.buffer.target = &pebbleBatch{engine: e, batch: e.db.NewBatch(pebble.WithMaxRetainedSizeBytes(2 * maxBufferGrowth * e.buffer.moveSize))}
+	return e, nil
+}
+
+// classifyOpenError marks damage that Pebble does not: a missing or truncated table, and an unreadable
+// manifest or options file. An error of the operating system, or a newer format, is not damage.
+func classifyOpenError(err error) error {
+	var errno syscall.Errno
+	if err == nil || strings.Contains(err.Error(), "unknown format major version") ||
+		errors.As(err, &errno) && !errors.Is(errno, fs.ErrNotExist) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", ErrCorrupt, err)
+}
+
+// waitForCall runs call, but stops waiting for it once the engine has been failed for timeout.
+func (e *pebbleEngine) waitForCall(timeout time.Duration, call func() error) error {
+	done := make(chan error, 1)
+	go func() { done <- call() }()
+	select {
+	case err := <-done:
+		return err
+	case <-e.failed:
+	}
+	select {
+	case <-done: //nolint:errcheck // The first failure is the cause.
+		return e.getFailure()
+	case <-time.After(timeout):
+		return fmt.Errorf("%w; %w", e.getFailure(), ErrStillRunning)
+	}
+}
+
+func (e *pebbleEngine) getFailure() error {
+	if failure := e.failure.Load(); failure != nil {
+		return *failure
+	}
+	return nil
+}
+
+// recordFailure returns the engine's first failure, or nil if err is nil and there was none.
+func (e *pebbleEngine) recordFailure(err error) error {
+	if err != nil {
+		if pebble.IsCorruptionError(err) && !errors.Is(err, ErrCorrupt) {
+			err = fmt.Errorf("%w: %w", ErrCorrupt, err)
+		}
+		if failure := fmt.Errorf("storage engine: %w", err); e.failure.CompareAndSwap(nil, &failure) {
+			close(e.failed)
+			go e.onFailure(failure)
+		}
+	}
+	return e.getFailure()
+}
+
+// Infof implements pebble.Logger.
+func (e *pebbleEngine) Infof(format string, arguments ...any) {
+	e.logger.Debug("storage engine event", "detail", fmt.Sprintf(format, arguments...))
+}
+
+// Errorf implements pebble.Logger.
+func (e *pebbleEngine) Errorf(format string, arguments ...any) {
+	e.logger.Error("storage engine error", "detail", fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf implements pebble.Logger. Pebble requires that it never returns.
+func (e *pebbleEngine) Fatalf(format string, arguments ...any) {
+	_ = e.recordFailure(fmt.Errorf(format, arguments...))
+	select {}
+}
+
+func (e *pebbleEngine) NewWriteBatch() WriteBatch { return &bufferedBatch{engine: e} }
+
+func (e *pebbleEngine) Get(key, buffer []byte, maxSize int) ([]byte, bool, error) {
+	if value, found, isChanged := e.buffer.get(key, buffer, maxSize); isChanged {
+		return value, found, e.getFailure()
+	}
+	if maxSize == wholeValue {
+		return e.pebbleReader.Get(key, buffer, maxSize)
+	}
+	return e.probeKey(key, buffer, maxSize)
+}
+
+// probeKey is Get for a condition or a request ID, whose key is usually absent. Pebble's own Get ignores the
+// Bloom filters of the last level, and so reads a data block for every absent key.
+func (e *pebbleEngine) probeKey(key, buffer []byte, maxSize int) (_ []byte, found bool, err error) {
+	defer e.recoverBlobPanic(&err)
+	iterator, err := e.db.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	if err != nil {
+		return buffer, false, e.recordFailure(err)
+	}
+	if found = iterator.SeekPrefixGE(key); found { // With the default comparer, the prefix is the whole key.
+		var value []byte
+		value, err = iterator.ValueAndErr()
+		buffer = append(buffer, value[:min(len(value), maxSize)]...)
+	}
+	return buffer, found, e.recordFailure(errors.Join(err, iterator.Close()))
+}
+
+func (e *pebbleEngine) Scan(start, end []byte, visit func(key, value []byte) bool) error {
+	if err := e.buffer.moveChanges(); err != nil {
+		return err
+	}
+	return e.pebbleReader.Scan(start, end, visit)
+}
+
+func (e *pebbleEngine) OpenView() View {
+	_ = e.buffer.moveChanges() // After a failure, every read of the view fails.
+	view := &pebbleView{pebbleReader{engine: e, source: e.db.NewSnapshot()}}
+	e.views.Store(view, nil)
+	return view
+}
+
+func (e *pebbleEngine) EstimateSize(start, end []byte) (int64, error) {
+	size, err := e.db.EstimateDiskUsage(start, end)
+	return int64(size), e.recordFailure(err)
+}
+
+func (e *pebbleEngine) Flush() error {
+	if err := e.getFailure(); err != nil {
+		return err
+	}
+	return e.recordFailure(e.waitForCall(0, func() error {
+		if err := e.buffer.moveChanges(); err != nil {
+			return err
+		}
+		return e.db.Flush()
+	}))
+}
+
+func (e *pebbleEngine) Close() error {
+	err := e.waitForCall(failedCallTimeout, func() (err error) {
+		// Pebble leaks a file reference when a blob file is damaged, and panics on that leak here.
+		defer func() {
+			if cause := recover(); cause != nil {
+				err = e.recordFailure(fmt.Errorf("close: %v", cause))
+			}
+		}()
+		e.buffer.moves.Wait()
+		for view := range e.views.Range {
+			err = errors.Join(err, view.(View).Close())
+		}
+		return errors.Join(err, e.db.Close())
+	})
+	return errors.Join(err, e.lock.Close())
+}
+
+type pebbleReader struct {
+	engine *pebbleEngine
+	source pebble.Reader
+}
+
+func (r *pebbleReader) Get(key, buffer []byte, maxSize int) (_ []byte, _ bool, err error) {
+	defer r.engine.recoverBlobPanic(&err)
+	value, closer, err := r.source.Get(key)
+	if err == pebble.ErrNotFound { //nolint:errorlint // Pebble returns it unwrapped, and this path is hot.
+		return buffer, false, r.engine.getFailure()
+	}
+	if err != nil {
+		return buffer, false, r.engine.recordFailure(err)
+	}
+	buffer = append(buffer, value[:min(len(value), maxSize)]...)
+	return buffer, true, r.engine.recordFailure(closer.Close())
+}
+
+func (r *pebbleReader) Scan(start, end []byte, visit func(key, value []byte) bool) (err error) {
+	defer r.engine.recoverBlobPanic(&err)
+	if bytes.Compare(start, end) >= 0 {
+		return nil
+	}
+	iterator, err := r.source.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
+	if err != nil {
+		return r.engine.recordFailure(err)
+	}
+	for valid := iterator.First(); valid; valid = iterator.Next() {
+		var value []byte
+		if value, err = iterator.ValueAndErr(); err != nil || !visit(iterator.Key(), value) {
+			break
+		}
+	}
+	return r.engine.recordFailure(errors.Join(err, iterator.Close()))
+}
+
+type pebbleView struct{ pebbleReader }
+
+func (v *pebbleView) Close() error {
+	if _, open := v.engine.views.LoadAndDelete(v); !open {
+		return nil
+	}
+	return v.source.Close()
+}
+
+// pebbleBatch ignores the errors of pebble.Batch, which only an indexed batch returns.
+type pebbleBatch struct {
+	engine *pebbleEngine
+	batch  *pebble.Batch
+}
+
+func (b *pebbleBatch) Set(key, header, body []byte) {
+	operation := b.batch.SetDeferred(len(key), len(header)+len(body))
+	copy(operation.Key, key)
+	copy(operation.Value[copy(operation.Value, header):], body)
+	_ = operation.Finish()
+}
+
+func (b *pebbleBatch) Delete(key []byte) { _ = b.batch.Delete(key, nil) }
+
+func (b *pebbleBatch) DeleteRange(start, end []byte) { _ = b.batch.DeleteRange(start, end, nil) }
+
+func (b *pebbleBatch) Commit() error {
+	defer b.batch.Reset()
+	if err := b.engine.getFailure(); err != nil || b.batch.Empty() {
+		return err
+	}
+	b.engine.pacer.recordChanges(b.batch.Len())
+	return b.engine.recordFailure(b.batch.Commit(pebble.NoSync))
+}

@@ -1,0 +1,81 @@
+package kv
+
+import (
+	"sync"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/codec"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+)
+
+// ShardState describes the committed state of one shard.
+type ShardState struct {
+	Shard   base.ShardID
+	Applied raft.SnapshotMeta
+	// ArchiveFirst and ArchiveLast are both zero when the archive is empty.
+	ArchiveFirst, ArchiveLast base.LogIndex
+	// ArchiveSize is the encoded size of the archived entries.
+	ArchiveSize int64
+}
+
+// shardRecord is written by every batch that changes a shard.
+type shardRecord struct {
+	ShardState
+	exists bool
+	slot   slotID
+	clock  deduplicationClock
+	// archiveEnd is the number of bytes archived since the archive was last empty.
+	archiveEnd int64
+	// All kindNoEffect records are from noEffectFirst to noEffectLast, which are both zero if there are none.
+	// They are complete for the indexes above effectsKnownAfter.
+	noEffectFirst, noEffectLast, effectsKnownAfter base.LogIndex
+}
+
+func (r *shardRecord) appendTo(buffer []byte) []byte {
+	buffer = r.clock.appendTo(raft.AppendSnapshotMeta(codec.AppendBool(buffer, r.slot == 1), r.Applied))
+	for _, index := range [...]base.LogIndex{r.ArchiveFirst, r.ArchiveLast, r.noEffectFirst, r.noEffectLast, r.effectsKnownAfter} {
+		buffer = codec.AppendUvarint(buffer, index)
+	}
+	return codec.AppendUvarint(codec.AppendUvarint(buffer, r.ArchiveSize), r.archiveEnd)
+}
+
+func decodeShardRecord(shard base.ShardID, data []byte) (shardRecord, error) {
+	reader, r := codec.MakeReader(data), shardRecord{exists: true}
+	if reader.ReadBool() {
+		r.slot = 1
+	}
+	r.Shard, r.Applied, r.clock = shard, raft.ReadSnapshotMeta(&reader), readClock(&reader)
+	for _, index := range [...]*base.LogIndex{&r.ArchiveFirst, &r.ArchiveLast, &r.noEffectFirst, &r.noEffectLast, &r.effectsKnownAfter} {
+		*index = base.LogIndex(reader.ReadUvarint())
+	}
+	r.ArchiveSize, r.archiveEnd = int64(reader.ReadUvarint()), int64(reader.ReadUvarint())
+	return r, reader.Finish()
+}
+
+// shardHandle is the in-memory state of one shard. Only the shard's goroutine uses the embedded record,
+// which includes uncommitted changes, and the other fields above mutex.
+type shardHandle struct {
+	shardRecord
+	filters [periodCount]requestFilter // indexed like clock.recordCounts
+	// batch holds uncommitted changes to the shard, if it is not nil.
+	batch *Batch
+	// uncommittedRuns describes the archive records in batch.
+	uncommittedRuns []archiveRun
+	installer       *Installer
+
+	mutex     sync.Mutex
+	committed shardRecord
+}
+
+func (h *shardHandle) getCommitted() shardRecord {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.committed
+}
+
+func (h *shardHandle) publishRecord() {
+	h.batch, h.uncommittedRuns = nil, nil
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.committed = h.shardRecord
+}

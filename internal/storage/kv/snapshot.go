@@ -1,0 +1,214 @@
+package kv
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"iter"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/codec"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+)
+
+// Snapshot is the state of one shard at one applied index: its keys and its deduplication records. Its
+// methods are safe on any goroutine. While it is open, the engine keeps the data that was overwritten.
+//
+// A chunk consists of FormatVersion, the snapshot's header (appendHeader), the cursor of the chunk, the
+// records (kind, key without the slot prefix, value), a zero byte, the next cursor, and an XXH64 of all
+// that. A cursor is the kind and key of a record. It is empty at the start and at the end.
+type Snapshot struct {
+	view          View
+	record        shardRecord
+	windowSeconds uint32
+	estimatedSize int64
+}
+
+// OpenSnapshot captures the committed state of shard.
+func (s *Store) OpenSnapshot(shard base.ShardID) (*Snapshot, error) {
+	record, err := s.findRecord(shard)
+	if err != nil {
+		return nil, err
+	}
+	snapshot := &Snapshot{record: record, windowSeconds: s.windowSeconds}
+	for _, kind := range slotKinds {
+		prefix := appendSlotPrefix(nil, kind, shard, record.slot)
+		size, err := s.engine.EstimateSize(prefix, makePrefixEnd(prefix))
+		if err != nil {
+			return nil, err
+		}
+		snapshot.estimatedSize += size
+	}
+	snapshot.view = s.engine.OpenView()
+	return snapshot, nil
+}
+
+// GetMeta returns the Raft state at the snapshot's index.
+func (s *Snapshot) GetMeta() raft.SnapshotMeta { return s.record.Applied }
+
+// GetEstimatedSize returns the approximate size on disk, which omits data that is not flushed yet.
+func (s *Snapshot) GetEstimatedSize() int64 { return s.estimatedSize }
+
+// Query reads the snapshot as Store.Query reads the shard.
+func (s *Snapshot) Query(query *command.Query) (command.Page, error) {
+	return runQuery(s.view, &s.record, query)
+}
+
+// IteratePages yields all items whose key has prefix, in order, in at least one page. It stops after an error.
+func (s *Snapshot) IteratePages(prefix []byte) iter.Seq2[[]command.Item, error] {
+	return func(yield func([]command.Item, error) bool) {
+		for query := (command.Query{Kind: command.QueryScan, Key: prefix}); ; {
+			page, err := s.Query(&query)
+			if !yield(page.Items, err) || err != nil || !page.HasMore {
+				return
+			}
+			query.After = page.Items[len(page.Items)-1].Key
+		}
+	}
+}
+
+// Close releases the snapshot. No other call may be in progress.
+func (s *Snapshot) Close() error { return s.view.Close() }
+
+// snapshotHeader identifies the snapshot that a chunk belongs to.
+type snapshotHeader struct {
+	shard         base.ShardID
+	id            raft.EntryID
+	windowSeconds uint32
+	clock         deduplicationClock
+}
+
+func (s *Snapshot) appendHeader(buffer []byte) []byte {
+	buffer = raft.AppendEntryID(codec.AppendUvarint(buffer, s.record.Shard), s.record.Applied.EntryID)
+	buffer = codec.AppendUvarint(buffer, s.windowSeconds)
+	return s.record.clock.appendTo(buffer)
+}
+
+func readSnapshotHeader(reader *codec.Reader) snapshotHeader {
+	return snapshotHeader{
+		shard:         base.ShardID(reader.ReadUvarint()),
+		id:            raft.ReadEntryID(reader),
+		windowSeconds: uint32(reader.ReadUvarint()),
+		clock:         readClock(reader),
+	}
+}
+
+// scanRecords visits the records from cursor on, with their keys relative to the slot.
+func (s *Snapshot) scanRecords(cursor []byte, visit func(kind keyKind, key, value []byte) bool) error {
+	for _, kind := range slotKinds {
+		prefix := appendSlotPrefix(nil, kind, s.record.Shard, s.record.slot)
+		start, proceed := prefix, true
+		if len(cursor) > 0 && keyKind(cursor[0]) > kind {
+			continue
+		} else if len(cursor) > 0 && keyKind(cursor[0]) == kind {
+			start = slices.Concat(prefix, cursor[1:])
+		}
+		err := s.view.Scan(start, makePrefixEnd(prefix), func(key, value []byte) bool {
+			proceed = visit(kind, key[slotPrefixSize:], value)
+			return proceed
+		})
+		if err != nil || !proceed {
+			return err
+		}
+	}
+	return nil
+}
+
+func appendRecord(buffer []byte, kind keyKind, key, value []byte) []byte {
+	return codec.AppendBytes(codec.AppendBytes(append(buffer, byte(kind)), key), value)
+}
+
+// ReadChunk returns the records from cursor, which is nil for the first chunk, through the one that reaches
+// maxBytes. Any cursor may be read again. Even an empty shard has one chunk.
+func (s *Snapshot) ReadChunk(cursor []byte, maxBytes int) (chunk, next []byte, done bool, err error) {
+	chunk = codec.AppendBytes(s.appendHeader([]byte{FormatVersion}), cursor)
+	headerSize := len(chunk)
+	err = s.scanRecords(cursor, func(kind keyKind, key, value []byte) bool {
+		if len(chunk)-headerSize >= max(maxBytes, 1) {
+			next = append([]byte{byte(kind)}, key...)
+			return false
+		}
+		chunk = appendRecord(chunk, kind, key, value)
+		return true
+	})
+	if err != nil {
+		return nil, nil, false, err
+	}
+	chunk = codec.AppendBytes(append(chunk, 0), next)
+	return codec.AppendUint64(chunk, xxhash.Sum64(chunk)), next, next == nil, nil
+}
+
+// Checksum summarizes a Snapshot. Replicas of a shard at the same applied index have equal checksums.
+type Checksum struct {
+	// Hash covers the applied entry ID, keys, values, versions and deduplication state.
+	Hash uint64
+	// KeyCount and DataSize count the user's keys, and the bytes of those keys and their values.
+	KeyCount, DataSize int64
+	// RequestCount counts the remembered request IDs.
+	RequestCount int64
+}
+
+// ComputeChecksum reads the whole snapshot.
+func (s *Snapshot) ComputeChecksum() (Checksum, error) {
+	var checksum Checksum
+	digest, buffer := xxhash.New(), s.appendHeader(nil)
+	_, _ = digest.Write(buffer)
+	err := s.scanRecords(nil, func(kind keyKind, key, value []byte) bool {
+		buffer = appendRecord(buffer[:0], kind, key, value)
+		_, _ = digest.Write(buffer)
+		if kind == kindData {
+			checksum.KeyCount++
+			checksum.DataSize += int64(len(key) + len(value) - versionSize)
+		} else {
+			checksum.RequestCount++
+		}
+		return true
+	})
+	checksum.Hash = digest.Sum64()
+	return checksum, err
+}
+
+// chunk is a decoded and validated chunk, which aliases its encoding.
+type chunk struct {
+	header       snapshotHeader
+	cursor, next []byte
+	records      []chunkRecord
+}
+
+type chunkRecord struct {
+	kind       keyKind
+	key, value []byte
+}
+
+func decodeChunk(data []byte) (chunk, error) {
+	end := len(data) - wordSize
+	if end < 1 || binary.LittleEndian.Uint64(data[end:]) != xxhash.Sum64(data[:end]) {
+		return chunk{}, fmt.Errorf("%w: snapshot chunk of %d bytes has an invalid checksum", codec.ErrMalformed, len(data))
+	}
+	if data[0] != FormatVersion {
+		return chunk{}, fmt.Errorf("%w: snapshot chunk has format version %d, expected %d", codec.ErrMalformed, data[0], FormatVersion)
+	}
+	reader := codec.MakeReader(data[1:end])
+	result := chunk{header: readSnapshotHeader(&reader), cursor: reader.ReadBytes()}
+	for kind := reader.ReadUint8(); kind != 0; kind = reader.ReadUint8() {
+		record := chunkRecord{keyKind(kind), reader.ReadBytes(), reader.ReadBytes()}
+		if !record.isValid(result.header.clock.period) {
+			reader.Fail()
+		}
+		result.records = append(result.records, record)
+	}
+	result.next = bytes.Clone(reader.ReadBytes())
+	return result, reader.Finish()
+}
+
+func (r *chunkRecord) isValid(period uint32) bool {
+	if r.kind == kindData {
+		return len(r.value) >= versionSize
+	}
+	_, err := decodeRequestRecord(r.value)
+	return r.kind == kindRequest && err == nil && len(r.key) > periodSize && period-binary.BigEndian.Uint32(r.key) < periodCount
+}

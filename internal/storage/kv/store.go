@@ -1,0 +1,142 @@
+package kv
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/codec"
+)
+
+const (
+	// FormatVersion is the version of all records, and of snapshot chunks.
+	FormatVersion = 1
+	// DefaultDeduplicationWindow is the default of Options.DeduplicationWindow.
+	DefaultDeduplicationWindow = 10 * time.Minute
+	defaultFilterMemorySize    = 128 << 20
+)
+
+// ErrEffectUnknown reports an entry whose outcome the store does not hold.
+var ErrEffectUnknown = errors.New("effect of entry is unknown")
+
+// ErrShardNotFound reports a shard that was never created, or was deleted.
+var ErrShardNotFound = errors.New("shard not found")
+
+// Options configures a Store. The zero value is valid.
+type Options struct {
+	// DeduplicationWindow must be the same on every node of a cluster, because results depend on it. It is
+	// fixed when the store is created. Zero means the stored value, or the default for a new store.
+	DeduplicationWindow time.Duration
+	// FilterMemorySize limits the filters that avoid an engine lookup for a new request ID, which need
+	// about 3 bytes per remembered ID. It affects only speed. The default is 128 MiB.
+	FilterMemorySize int64
+}
+
+// Store is the applied state of all shards of one node.
+type Store struct {
+	engine        Engine
+	windowSeconds uint32
+	filterBudget  filterBudget
+
+	shardTable
+}
+
+// Open loads the store in engine, or creates it. The caller keeps ownership of engine.
+func Open(engine Engine, options Options) (*Store, error) {
+	if window := options.DeduplicationWindow; window != 0 && (window < time.Second || window > 24*time.Hour) {
+		return nil, fmt.Errorf("DeduplicationWindow=%s: must be from 1s to 24h", window)
+	}
+	windowSeconds, err := loadWindow(engine, options.DeduplicationWindow)
+	if err != nil {
+		return nil, err
+	}
+	s := &Store{engine: engine, windowSeconds: windowSeconds}
+	s.filterBudget.remainingSize.Store(cmp.Or(options.FilterMemorySize, defaultFilterMemorySize))
+	prefix := []byte{byte(kindShard)}
+	err = scanRange(engine, prefix, makePrefixEnd(prefix), func(key, value []byte) (bool, error) {
+		if len(key) != shardPrefixSize {
+			return false, makeRecordError(key)
+		}
+		record, err := decodeShardRecord(base.ShardID(binary.BigEndian.Uint32(key[1:])), value)
+		if err != nil {
+			return false, makeRecordError(key)
+		}
+		handle := s.getHandle(record.Shard)
+		handle.shardRecord, handle.committed = record, record
+		handle.resetFilters(&s.filterBudget)
+		return true, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	writes := engine.NewWriteBatch()
+	writes.Set([]byte{byte(kindMetadata)}, codec.AppendUvarint([]byte{FormatVersion}, windowSeconds), nil)
+	if err := discardIncompleteInstalls(engine, writes); err != nil {
+		return nil, err
+	}
+	return s, writes.Commit()
+}
+
+// loadWindow returns the deduplication window in seconds. It follows FormatVersion in the kindMetadata record.
+func loadWindow(engine Engine, window time.Duration) (uint32, error) {
+	key := []byte{byte(kindMetadata)}
+	data, found, err := engine.Get(key, nil, wholeValue)
+	if err != nil {
+		return 0, err
+	}
+	if !found {
+		return uint32(cmp.Or(window, DefaultDeduplicationWindow) / time.Second), scanRange(engine, []byte{0}, []byte{0xff}, func(_, _ []byte) (bool, error) {
+			return false, fmt.Errorf("%w: the format record is missing", ErrCorrupt)
+		})
+	}
+	reader := codec.MakeReader(data)
+	if version := reader.ReadUvarint(); version != FormatVersion {
+		return 0, fmt.Errorf("applied state has format version %d; this program supports version %d", version, FormatVersion)
+	}
+	windowSeconds := uint32(reader.ReadUvarint())
+	if reader.Finish() != nil {
+		return 0, makeRecordError(key)
+	}
+	if window != 0 && uint32(window/time.Second) != windowSeconds {
+		return 0, fmt.Errorf("DeduplicationWindow=%s: the store was created with %ds", window, windowSeconds)
+	}
+	return windowSeconds, nil
+}
+
+// Flush makes every batch that was committed before the call durable. It is safe on any goroutine.
+//
+// Pebble silently reverts to an earlier flush if the end of its manifest is damaged. So the owner must
+// record the flushed indexes elsewhere, and compare them with LoadShards after a restart.
+func (s *Store) Flush() error { return s.engine.Flush() }
+
+// LoadShards returns the state of every shard, in order. It is safe on any goroutine.
+func (s *Store) LoadShards() ([]ShardState, error) {
+	var states []ShardState
+	for shard := range base.ShardID(len(s.getSlots())) {
+		if state, exists := s.GetShardState(shard); exists {
+			states = append(states, state)
+		}
+	}
+	return states, nil
+}
+
+// GetShardState returns the committed state of shard, from memory. It is safe on any goroutine.
+func (s *Store) GetShardState(shard base.ShardID) (ShardState, bool) {
+	record := s.getCommitted(shard)
+	return record.ShardState, record.exists
+}
+
+func (s *Store) findRecord(shard base.ShardID) (shardRecord, error) {
+	record := s.getCommitted(shard)
+	return record, record.checkExists()
+}
+
+func (r *shardRecord) checkExists() error {
+	if !r.exists {
+		return fmt.Errorf("%w: shard=%d", ErrShardNotFound, r.Shard)
+	}
+	return nil
+}

@@ -1,0 +1,164 @@
+// Package wal is a write-ahead log of opaque batches, with one durable write per batch.
+//
+// Open replays, in order, every batch whose Append succeeded and that was not released. It may also
+// replay released batches, and one last batch whose Append failed or was interrupted. It returns
+// ErrCorrupt for a flipped bit in any replayable batch, including the last, and for a missing or
+// truncated file. It cannot detect a rollback to an earlier valid state, which includes a device that
+// drops its last acknowledged write: that is the job of base.Witness.
+package wal
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/storage/disk"
+)
+
+const (
+	// MaxPayloadSize is the limit of one batch.
+	MaxPayloadSize = 64 << 20
+	// DefaultSegmentSize is the default of Options.SegmentSize.
+	DefaultSegmentSize = 8 << 20
+	// maxRetainedBufferSize limits the write buffer that is kept between appends.
+	maxRetainedBufferSize = 4 << 20
+)
+
+// ErrCorrupt reports damage in synced data, as opposed to a torn tail.
+var ErrCorrupt = errors.New("write-ahead log is corrupt")
+
+var (
+	errReadOnly = errors.New("write-ahead log is read-only")
+	errClosed   = errors.New("write-ahead log is closed")
+)
+
+// Options configures a Log.
+type Options struct {
+	// SegmentSize is the size that segments grow to. Zero means DefaultSegmentSize.
+	SegmentSize int64
+	// ReadOnly replays the log without changing any file.
+	ReadOnly bool
+}
+
+// Log is an open write-ahead log. One goroutine at a time may call Append. Every other method except
+// Close is safe at any time. After an I/O error, every later write returns that error.
+type Log struct {
+	directory    disk.FS
+	segmentSize  int64
+	lastSequence atomic.Uint64
+	buffer       []byte // owned by Append
+
+	// manifestMutex serializes changes to the list of segments, and is held during their I/O.
+	manifestMutex sync.Mutex
+
+	// mutex guards the fields below. It is never held during I/O.
+	mutex sync.Mutex
+	manifest
+	activeIndex int   // the segment of the last batch; the later ones are spare
+	offset      int64 // the end of the last batch
+	failure     error
+}
+
+// Open opens or creates the log in directory and calls replay, which may retain payload, for each batch.
+// Every replayed batch is durable when Open returns. The caller keeps ownership of directory.
+func Open(directory disk.FS, options Options, replay func(sequence base.LogSequence, payload []byte) error) (*Log, error) {
+	if options.SegmentSize < 0 {
+		return nil, fmt.Errorf("SegmentSize=%d: must not be negative", options.SegmentSize)
+	}
+	l := &Log{directory: directory, segmentSize: disk.RoundUpToBlock(cmp.Or(options.SegmentSize, DefaultSegmentSize))}
+	if err := l.recoverSegments(options.ReadOnly, replay); err != nil {
+		return nil, errors.Join(err, l.Close())
+	}
+	if options.ReadOnly {
+		l.failure = errReadOnly
+	}
+	return l, nil
+}
+
+// Append writes one batch, which is durable on return. It does not retain payload.
+func (l *Log) Append(payload []byte) (base.LogSequence, error) {
+	if len(payload) > MaxPayloadSize {
+		return 0, fmt.Errorf("payload of %d bytes exceeds the limit of %d", len(payload), MaxPayloadSize)
+	}
+	sequence, size := l.GetLastSequence()+1, computeBatchSize(len(payload))
+	buffer := l.getBuffer(size)
+	encodeBatch(buffer, sequence, payload)
+	for {
+		file, offset, err := l.reserveSpace(sequence, int64(size))
+		if err != nil {
+			return 0, err
+		}
+		if file == nil {
+			// Prepare was not called in time. A small segment keeps the stall short.
+			if err := l.addSpareSegment(initialSegmentSize); err != nil {
+				return 0, err
+			}
+			continue
+		}
+		if err := file.WriteDurably(buffer, offset); err != nil {
+			return 0, l.recordFailure(fmt.Errorf("write batch %d: %w", sequence, err))
+		}
+		l.lastSequence.Store(uint64(sequence))
+		return sequence, nil
+	}
+}
+
+func (l *Log) getBuffer(size int) []byte {
+	if size > maxRetainedBufferSize {
+		return disk.MakeAlignedBuffer(size)
+	}
+	if size > len(l.buffer) {
+		l.buffer = disk.MakeAlignedBuffer(min(2*size, maxRetainedBufferSize))
+	}
+	return l.buffer[:size]
+}
+
+// reserveSpace returns the position of the next batch, or a nil file if that needs a new segment.
+func (l *Log) reserveSpace(sequence base.LogSequence, size int64) (disk.File, int64, error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.failure != nil {
+		return nil, 0, l.failure
+	}
+	if l.offset > 0 && l.offset+size > l.segments[l.activeIndex].size {
+		if !l.hasSpareSegment() {
+			return nil, 0, nil
+		}
+		l.activeIndex++
+		l.offset = 0
+	}
+	active, offset := l.segments[l.activeIndex], l.offset
+	if offset == 0 {
+		active.firstSequence = sequence
+	}
+	l.offset += size
+	return active.file, offset, nil
+}
+
+func (l *Log) recordFailure(err error) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.failure == nil {
+		l.failure = err
+	}
+	return err
+}
+
+// GetLastSequence returns the sequence of the last durable batch, or zero for a new log.
+func (l *Log) GetLastSequence() base.LogSequence { return base.LogSequence(l.lastSequence.Load()) }
+
+// Close closes the files. No other call may be in progress.
+func (l *Log) Close() error {
+	var err error
+	for _, current := range l.segments {
+		if current.file != nil {
+			err = errors.Join(err, current.file.Close())
+			current.file = nil
+		}
+	}
+	l.failure = errClosed
+	return err
+}

@@ -1,0 +1,122 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/storage/disk"
+)
+
+const (
+	// initialSegmentSize keeps startup quick. Each prepared segment is twice the size of the largest one.
+	initialSegmentSize = 1 << 20
+	// maxSpareCount limits the released segments that are kept for reuse. It covers the longest log between
+	// two checkpoints, so that a node under steady load fills no new segment with zeros.
+	maxSpareCount = 64
+	// zeroingSize limits each write that fills a new segment, so that appends do not queue behind it.
+	zeroingSize = 512 << 10
+)
+
+// hasSpareSegment requires mutex.
+func (l *Log) hasSpareSegment() bool { return l.activeIndex+1 < len(l.segments) }
+
+// NeedsPrepare reports whether a quarter of the last segment is used.
+func (l *Log) NeedsPrepare() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.failure == nil && !l.hasSpareSegment() && l.offset >= l.segments[l.activeIndex].size/4
+}
+
+// Prepare creates the next segment, unless one is ready. Without it, Append has to.
+func (l *Log) Prepare() error { return l.addSpareSegment(l.segmentSize) }
+
+func (l *Log) addSpareSegment(maxSize int64) error {
+	l.manifestMutex.Lock()
+	defer l.manifestMutex.Unlock()
+	l.mutex.Lock()
+	next, ready, err := l.manifest, l.hasSpareSegment(), l.failure
+	l.mutex.Unlock()
+	if ready || err != nil {
+		return err
+	}
+	added := &segment{number: 1, size: initialSegmentSize}
+	for _, current := range next.segments {
+		added.number, added.size = max(added.number, current.number+1), max(added.size, 2*current.size)
+	}
+	added.size = min(added.size, maxSize, l.segmentSize)
+	if added.file, err = l.directory.CreateFile(added.getName()); err != nil {
+		return l.recordFailure(err)
+	}
+	next.segments = append(slices.Clone(next.segments), added)
+	if err = writeZeros(added.file, 0, added.size); err == nil {
+		// The file must be durable before a manifest that lists it.
+		err = l.directory.SyncDirectory()
+	}
+	if err == nil {
+		err = l.replaceManifest(next, 0)
+	}
+	if err != nil {
+		return l.recordFailure(errors.Join(fmt.Errorf("create segment %s: %w", added.getName(), err), added.file.Close()))
+	}
+	return nil
+}
+
+func writeZeros(file disk.File, start, end int64) error {
+	zeros := disk.MakeAlignedBuffer(int(min(zeroingSize, end-start)))
+	for ; start < end; start += zeroingSize {
+		if err := file.WriteDurably(zeros[:min(zeroingSize, end-start)], start); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// replaceManifest requires manifestMutex. Append uses a segment only after its position is durable.
+func (l *Log) replaceManifest(next manifest, releasedCount int) error {
+	if err := disk.ReplaceFile(l.directory, manifestName, next.encode()); err != nil {
+		return err
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.manifest = next
+	l.activeIndex -= releasedCount
+	return nil
+}
+
+// Release declares that the batches below before are no longer needed. It recycles or removes the
+// segments that hold no other batch. A recycled segment is not cleared: its sectors have old sequences.
+func (l *Log) Release(before base.LogSequence) error {
+	l.manifestMutex.Lock()
+	defer l.manifestMutex.Unlock()
+	l.mutex.Lock()
+	// A segment may already be reserved for a batch that is not durable yet.
+	before = min(before, l.GetLastSequence()+1)
+	segments, releasedCount, err := l.segments, 0, l.failure
+	for releasedCount < l.activeIndex && segments[releasedCount+1].firstSequence <= before {
+		releasedCount++
+	}
+	spareCount := len(segments) - l.activeIndex - 1
+	l.mutex.Unlock()
+	if releasedCount == 0 || err != nil {
+		return err
+	}
+	next := manifest{segments[releasedCount].firstSequence, slices.Clone(segments[releasedCount:])}
+	var removed []*segment
+	for _, released := range segments[:releasedCount] {
+		if released.size == l.segmentSize && spareCount < maxSpareCount {
+			next.segments = append(next.segments, released)
+			spareCount++
+		} else {
+			removed = append(removed, released)
+		}
+	}
+	if err := l.replaceManifest(next, releasedCount); err != nil {
+		return l.recordFailure(fmt.Errorf("release batches below %d: %w", before, err))
+	}
+	for _, released := range removed {
+		err = errors.Join(err, released.file.Close(), l.directory.RemoveFile(released.getName()))
+	}
+	return l.recordFailure(err)
+}

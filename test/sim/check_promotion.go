@@ -1,0 +1,142 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/failover/reconcile"
+	"github.com/puvela/twinkv/internal/ops/offline"
+	"github.com/puvela/twinkv/internal/storage/disk"
+	"github.com/puvela/twinkv/internal/storage/kv"
+)
+
+// LostWrite is an acknowledged write that a forced recovery dropped.
+type LostWrite struct {
+	Operation      *Operation
+	Acknowledgment *command.Response
+}
+
+// CheckPromotion verifies I5 and I8 for a finished promotion, and returns the writes that it dropped.
+func (c *Cluster) CheckPromotion(report *twinkvv1.PromotionReport) []LostWrite {
+	previous := base.Generation(report.Generation - 1)
+	if used := c.getGenerationRecord(previous).stateID; base.StateID(report.StateId) <= used {
+		c.Failf("I5: generation=%d starts with stateID=%d, but %d was used before", report.Generation, report.StateId, used)
+	}
+	lost := c.findLostWrites(report.Shards, func(response *command.Response) bool { return response.Generation == previous })
+	for _, write := range lost {
+		stateID, affected := uint64(write.Acknowledgment.StateID), findAffectedShard(report.Shards, write.Operation.Shard)
+		if !slices.Contains(affected.GetPossiblyMissingStateIds(), stateID) || !slices.Contains(report.PossiblyMissingStateIds, stateID) {
+			c.Failf("I8: a write acknowledged with stateID=%d and %+v is absent: %s\nreport: %v", stateID, write.Acknowledgment.Result, write.Operation, report)
+		}
+	}
+	c.counts["lost write"] += len(lost)
+	return lost
+}
+
+func findAffectedShard(shards []*twinkvv1.AffectedShard, shard base.ShardID) *twinkvv1.AffectedShard {
+	if index := slices.IndexFunc(shards, func(affected *twinkvv1.AffectedShard) bool { return affected.Shard == uint32(shard) }); index >= 0 {
+		return shards[index]
+	}
+	return nil
+}
+
+// findLostWrites repeats every earlier write with its request ID: a retained write replays its result.
+//
+// It then edits the history so that CheckHistory still applies. A lost write takes effect at its
+// repetition. An earlier read of an affected shard is dropped, because it may have seen a lost write.
+func (c *Cluster) findLostWrites(shards []*twinkvv1.AffectedShard, isEarlier func(*command.Response) bool) (lost []LostWrite) {
+	var originals, repetitions []*Operation
+	for _, operation := range c.Operations {
+		affected := findAffectedShard(shards, operation.Shard)
+		switch {
+		case operation.Response == nil || !isEarlier(operation.Response):
+		case !operation.IsWrite() && affected != nil:
+			operation.Response = nil
+		case operation.IsWrite() && affected.GetUnavailable():
+			lost = append(lost, LostWrite{operation, operation.Response})
+		case operation.IsWrite():
+			repetition := &Operation{Shard: operation.Shard, Command: operation.Command, request: command.Request{Shard: operation.Shard, Command: operation.request.Command}}
+			originals, repetitions = append(originals, operation), append(repetitions, repetition)
+		}
+	}
+	c.runInSequence(repetitions)
+	for i, original := range originals {
+		expected, actual := original.Response.Result, repetitions[i].Response.Result
+		if expected.Replayed = true; actual != expected {
+			lost = append(lost, LostWrite{original, original.Response})
+			original.Response, original.EndedAt = repetitions[i].Response, repetitions[i].EndedAt
+			if !actual.Replayed {
+				original.StartedAt = repetitions[i].StartedAt
+			}
+		}
+	}
+	return lost
+}
+
+// runInSequence runs operations one at a time within each shard, which keeps the history cheap to check.
+func (c *Cluster) runInSequence(operations []*Operation) {
+	worker, remaining := c.newClient(), len(operations)
+	var runNext func(queue []*Operation)
+	runNext = func(queue []*Operation) {
+		if len(queue) > 0 {
+			queue[0].StartedAt = c.now
+			worker.retryOperation(queue[0], func() bool { return true }, func() { remaining--; runNext(queue[1:]) })
+		}
+	}
+	for shard := range base.ShardID(c.Options.ShardCount) {
+		runNext(slices.DeleteFunc(slices.Clone(operations), func(operation *Operation) bool { return operation.Shard != shard }))
+	}
+	c.WaitUntil("every available shard to serve", 3*time.Minute, func() bool { return remaining == 0 })
+}
+
+// CheckExport verifies that reconciliation from the disks of the old primary site lists every lost write,
+// and no write that was retained.
+func (c *Cluster) CheckExport(site base.SiteID, lost []LostWrite) {
+	plan, err := c.NewCoordinator(nil).ReadPlan()
+	if err != nil {
+		c.Failf("read the plan: %v", err)
+	}
+	var sources []offline.Source
+	for _, p := range c.GetSiteNodes(site) {
+		sources = append(sources, offline.Source{Name: p.String(), Open: func() (disk.FS, kv.Engine, func(), error) {
+			return p.Storage.Log.Clone(), p.Storage.State.Clone(), func() {}, nil
+		}})
+	}
+	exported := map[string]bool{}
+	describe := func(write *command.Write, version base.Version) string {
+		return fmt.Sprintf("%s=%s delete=%t version=%d", write.Key, bytes.TrimSpace(write.Value), write.Delete, version)
+	}
+	summary, err := reconcile.ExportWrites(plan, sources, func(write *reconcile.Write) error {
+		exported[describe(&write.Write, write.Version)] = true
+		return nil
+	})
+	isDamaged := slices.ContainsFunc(c.GetSiteNodes(site), func(p *Process) bool { return p.isDamaged })
+	if err != nil || len(summary.Unreadable) > 0 && !isDamaged {
+		c.Failf("export the lost writes: %v %+v", err, summary)
+	}
+	checkWrites := func(operation *Operation, result command.Result, isExpected bool) {
+		for i := range operation.Command.Writes {
+			if text := describe(&operation.Command.Writes[i], result.Version); result.Status == command.StatusApplied && exported[text] != isExpected {
+				c.Failf("the export has %q: %t, expected %t; summary: %+v", text, exported[text], isExpected, summary)
+			}
+		}
+	}
+	for _, write := range lost {
+		if !isDamaged && !slices.Contains(summary.CompactedShards, write.Operation.Shard) {
+			checkWrites(write.Operation, write.Acknowledgment.Result, true)
+			c.counts["exported write"]++
+		}
+	}
+	for _, operation := range c.Operations {
+		isLost := slices.ContainsFunc(lost, func(write LostWrite) bool { return write.Operation == operation })
+		if operation.IsWrite() && operation.Response != nil && !isLost && !slices.Contains(summary.CompactedShards, operation.Shard) {
+			checkWrites(operation, operation.Response.Result, false)
+		}
+	}
+	c.counts["export from a compacted log"] += len(summary.CompactedShards)
+}

@@ -1,0 +1,256 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/wire"
+)
+
+// storeRecord is what has been seen of one admitted data directory.
+type storeRecord struct {
+	stateID base.StateID
+	// promisedSequence is the highest log sequence in a frame of Raft messages that reached a peer.
+	promisedSequence base.LogSequence
+	// promises has that sequence for each peer.
+	promises [maxProcessCount + 1]base.LogSequence
+	// witnesses marks the peers whose promises a rollback has lost.
+	witnesses [maxProcessCount + 1]bool
+	// isDamaged excuses the store from holding its data. isBanned is set if it has lost promises.
+	isDamaged, isBanned bool
+}
+
+type leaseRequestKey struct {
+	incarnation base.IncarnationID
+	serial      uint64
+}
+
+// generationRecord is what has been seen of one generation's mode protocol.
+type generationRecord struct {
+	stateID base.StateID
+	// leader sent the directive with the highest term, and that directive had directiveStateID.
+	leader           *Process
+	term             uint64
+	directiveStateID base.StateID
+	summary          *twinkvv1.Status
+	// asyncStarts and leaseDeadlines are in true time. They are keyed by the async state that starts or is delayed.
+	asyncStarts    map[base.StateID]time.Duration
+	leaseDeadlines map[base.StateID]time.Duration
+	leaseRequests  map[leaseRequestKey]time.Duration
+}
+
+func (c *Cluster) getGenerationRecord(generation base.Generation) *generationRecord {
+	if c.generations[generation] == nil {
+		c.generations[generation] = &generationRecord{
+			asyncStarts: map[base.StateID]time.Duration{}, leaseDeadlines: map[base.StateID]time.Duration{},
+			leaseRequests: map[leaseRequestKey]time.Duration{},
+		}
+	}
+	c.generation = max(c.generation, generation)
+	return c.generations[generation]
+}
+
+// GetStateID returns the highest state ID that any process has used in the newest generation.
+func (c *Cluster) GetStateID() base.StateID { return c.getGenerationRecord(c.generation).stateID }
+
+// GetSummary returns the last status that the newest controller leader sent to a node, or nil.
+func (c *Cluster) GetSummary() *twinkvv1.Status { return c.getGenerationRecord(c.generation).summary }
+
+// GetControllerLeader returns the controller that has sent a directive with the highest term, or nil.
+func (c *Cluster) GetControllerLeader() *Process { return c.getGenerationRecord(c.generation).leader }
+
+func (c *Cluster) isDamaged(store base.StoreID) bool {
+	return c.stores[store] != nil && c.stores[store].isDamaged
+}
+
+// checkRebuild verifies that a process discards only a directory that is damaged or has been superseded.
+func (c *Cluster) checkRebuild(p *Process, cause error) {
+	c.counts["rebuild"]++
+	if !p.isDamaged && !c.AllowsRebuilds {
+		c.Failf("%s discarded an intact disk: %v", p, cause)
+	}
+	if p.store != nil {
+		p.store.isDamaged, p.store.isBanned = true, true
+	}
+	p.isDamaged = true
+}
+
+func (c *Cluster) checkFrame(frame *Frame) {
+	header, from := &frame.Header, frame.From
+	isFromNode := from.Spec.Role == topology.RoleStorage
+	if isFromNode && header.From.GetEpoch() != 0 {
+		frame.store = c.checkNodeState(from, header.From, header.StateID)
+		if header.Kind == wire.KindShardMessages || header.Kind == wire.KindCatchUp {
+			c.checkParticipation(from)
+		}
+	}
+	if header.Kind == wire.KindCatchUp {
+		c.observeTransition(transitionCatchUp, frame.To)
+	}
+	if header.Generation == 0 {
+		return
+	}
+	record := c.getGenerationRecord(header.Generation)
+	if header.StateID > record.stateID {
+		c.checkActivation(record, frame)
+	}
+	if header.Kind != wire.KindControl || isFromNode == (frame.To.Spec.Role == topology.RoleStorage) {
+		return
+	}
+	var envelope controlpb.Envelope
+	if err := proto.Unmarshal(frame.Payload, &envelope); err != nil {
+		c.Failf("%s sent a malformed control frame: %v", from, err)
+	}
+	key := leaseRequestKey{header.Incarnation, envelope.Report.GetLeaseRequest()}
+	if _, found := record.leaseRequests[key]; !found && key.serial != 0 {
+		record.leaseRequests[key] = c.now
+	}
+	if envelope.Directive != nil {
+		c.checkDirective(record, frame, envelope.Directive)
+	}
+}
+
+// checkNodeState verifies a state ID that a storage node is using.
+func (c *Cluster) checkNodeState(p *Process, store base.StoreID, stateID base.StateID) *storeRecord {
+	if c.stores[store] == nil {
+		c.stores[store] = &storeRecord{}
+	}
+	p.store = c.stores[store]
+	if stateID < p.store.stateID && !p.store.isDamaged {
+		c.Failf("I5: the state ID of store=%s decreased from %d to %d", store, p.store.stateID, stateID)
+	}
+	if stateID > p.store.stateID {
+		// A flipped bit can make the log unreadable while the node runs. It is then rebuilt at its next start.
+		if image := p.InspectDisk(); image.Identity.StateID < stateID && (image.Sequence != 0 || !p.hasFlippedBit) {
+			c.Failf("I5: store=%s uses stateID=%d, but its disk has %d", store, stateID, image.Identity.StateID)
+		}
+		p.store.stateID = stateID
+	}
+	return p.store
+}
+
+func (c *Cluster) checkParticipation(p *Process) {
+	if p.store == nil || p.store.isBanned {
+		c.Failf("I9: %s takes part with a disk that is empty or rolled back", p)
+	}
+}
+
+// isRollbackUndetectable reports whether a rolled-back node has waited in vain for every peer that could
+// expose it. It cannot tell that from a restart while those peers are dead, after which it must serve.
+func (p *Process) isRollbackUndetectable() bool {
+	if p.store == nil || !slices.Contains(p.store.witnesses[:], true) || p.cluster.now-p.run.startedAt < time.Second {
+		return false
+	}
+	for id, isWitness := range p.store.witnesses {
+		if isWitness && p.run.hasHeardFrom[id] {
+			return false
+		}
+	}
+	return true
+}
+
+// checkActivation verifies the first use of a state ID.
+func (c *Cluster) checkActivation(record *generationRecord, frame *Frame) {
+	previous, stateID := record.stateID, frame.Header.StateID
+	record.stateID = stateID
+	c.observeTransition(transitionState, frame.From)
+	c.Logf("STATE %d (%s)", stateID, stateID.GetMode())
+	c.counts["state "+stateID.GetMode().String()]++
+	if previous == 0 {
+		return
+	}
+	if frame.From.Spec.Role != topology.RoleController {
+		c.Failf("I5: %s uses stateID=%d, which no controller has activated", frame.From, stateID)
+	}
+	if stateID != previous+1 && stateID != previous.GetNextAsync() {
+		c.Failf("I5: stateID=%d follows %d", stateID, previous)
+	}
+	switch stateID.GetMode() {
+	case base.ModeAsync:
+		record.asyncStarts[stateID] = c.now
+		c.checkLeases(record, stateID)
+	case base.ModeSyncRecover:
+		c.checkSecondaryMajority(frame.From, "prepared", stateID, func(image *DiskImage) bool {
+			return base.StateID(image.GetAgentRecord().PreparedId) >= stateID
+		})
+	default:
+		c.checkMarkers(stateID - 1)
+	}
+}
+
+func (c *Cluster) checkLeases(record *generationRecord, asyncID base.StateID) {
+	if start, found := record.asyncStarts[asyncID]; found && start < record.leaseDeadlines[asyncID] {
+		c.Failf("I6: async stateID=%d started at %s, but a lease is valid until %s", asyncID, start, record.leaseDeadlines[asyncID])
+	}
+}
+
+// checkSecondaryMajority verifies the disks of the site opposite to the controller's voters.
+func (c *Cluster) checkSecondaryMajority(controller *Process, action string, stateID base.StateID, holds func(*DiskImage) bool) {
+	secondary := controller.Spec.Site.GetOther()
+	if summary := c.GetSummary(); summary != nil && summary.PrimarySite == SiteNames[secondary] {
+		secondary = secondary.GetOther()
+	}
+	count := 0
+	for _, p := range c.GetSiteNodes(secondary) {
+		if p.isDamaged || holds(p.InspectDisk()) {
+			count++
+		}
+	}
+	if 2*count <= c.Options.NodeCount && !c.HasChangedNodes {
+		c.Failf("I5: only %d secondary nodes have %s stateID=%d", count, action, stateID)
+	}
+}
+
+func (c *Cluster) checkMarkers(markerID base.StateID) {
+	for shard := range base.ShardID(c.Options.ShardCount) {
+		isCommitted := false
+		for scope, record := range c.commits {
+			isCommitted = isCommitted || scope.shard == shard && record.marker >= markerID
+		}
+		isDurable := c.isHeldInBothSites(func(p *Process) bool {
+			group := p.InspectDisk().recoverGroup(shard)
+			if group == nil {
+				return false
+			}
+			marker, _ := group.GetMarker()
+			return marker >= markerID
+		})
+		if !isCommitted || !isDurable {
+			c.Failf("I7: sync follows stateID=%d, whose marker in shard=%d has committed=%t, inBothSites=%t", markerID, shard, isCommitted, isDurable)
+		}
+	}
+}
+
+func (c *Cluster) checkDirective(record *generationRecord, frame *Frame, directive *controlpb.Directive) {
+	stateID := frame.Header.StateID
+	if directive.LeaseNs > 0 {
+		sentAt := record.leaseRequests[leaseRequestKey{base.IncarnationID(directive.Incarnation), directive.LeaseRequest}]
+		asyncID := (stateID + 1).GetNextAsync()
+		record.leaseDeadlines[asyncID] = max(record.leaseDeadlines[asyncID], sentAt+time.Duration(directive.LeaseNs))
+		c.checkLeases(record, asyncID)
+		c.counts["lease"]++
+	}
+	if directive.Term < record.term {
+		return
+	}
+	if stateID < record.directiveStateID {
+		c.Failf("I5: controller %s announces stateID=%d after %d", frame.From, stateID, record.directiveStateID)
+	}
+	if directive.Term > record.term {
+		c.counts["controller election"]++
+	}
+	record.leader, record.term, record.directiveStateID = frame.From, directive.Term, stateID
+	if summary := directive.Summary; summary != nil {
+		shownID := base.StateID(summary.StateId)
+		if shownID > base.InitialStateID && shownID.GetMode() == base.ModeSync && summary.StateId != record.summary.GetStateId() {
+			c.checkSecondaryMajority(frame.From, "persisted", shownID, func(image *DiskImage) bool { return image.Identity.StateID >= shownID })
+		}
+		record.summary = summary
+	}
+}

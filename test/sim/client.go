@@ -1,0 +1,180 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/topology"
+)
+
+const (
+	// attemptTimeout is how long a client waits before it also tries another node.
+	attemptTimeout = 1500 * time.Millisecond
+	// operationTimeout is how long a client of the workload retries.
+	operationTimeout = 6 * time.Second
+	responseLossRate = 0.02
+)
+
+// client reaches every node whatever the partitions, and keeps using a leader until that one fails it.
+type client struct {
+	cluster *Cluster
+	targets []*Process
+	// versions holds the last version that the client has seen of each key, by shard.
+	versions [][KeyCount]base.Version
+	isActive bool
+}
+
+// GetKeyPrefix returns a hash tag that belongs to shard.
+func (c *Cluster) GetKeyPrefix(shard base.ShardID) []byte {
+	for tag := 0; ; tag++ {
+		if prefix := fmt.Appendf(nil, "{%d}", tag); topology.ComputeShard(prefix, c.Options.ShardCount) == shard {
+			return prefix
+		}
+	}
+}
+
+func (c *Cluster) newClient() *client {
+	return &client{cluster: c, targets: make([]*Process, c.Options.ShardCount), versions: make([][KeyCount]base.Version, c.Options.ShardCount)}
+}
+
+// StartClients starts count clients that each run random operations, on average one per interval.
+func (c *Cluster) StartClients(count int, interval time.Duration) {
+	for range count {
+		worker := c.newClient()
+		worker.isActive, c.clients = true, append(c.clients, worker)
+		worker.scheduleOperation(interval)
+	}
+}
+
+// StopClients ends the workload. Attempts that are in progress continue.
+func (c *Cluster) StopClients() {
+	for _, worker := range c.clients {
+		worker.isActive = false
+	}
+	c.clients = nil
+}
+
+func (w *client) scheduleOperation(interval time.Duration) {
+	c := w.cluster
+	c.Schedule(c.DrawDuration(0, 2*interval), func() {
+		if !w.isActive {
+			return
+		}
+		operation, deadline := w.drawOperation(), c.now+c.DrawDuration(0, operationTimeout)
+		w.retryOperation(operation, func() bool { return w.isActive && c.now < deadline }, func() {
+			w.observeVersions(operation)
+			w.scheduleOperation(interval)
+		})
+	})
+}
+
+func (w *client) drawOperation() *Operation {
+	c := w.cluster
+	// The last shards are nearly idle, which exercises the paths that no traffic repairs.
+	shard := base.ShardID(c.Random.IntN(1 + c.Random.IntN(c.Options.ShardCount)))
+	switch c.Random.IntN(6) {
+	case 0:
+		return c.NewGet(shard, c.Random.IntN(KeyCount))
+	case 1:
+		return c.NewScan(shard)
+	}
+	var update command.Command
+	for range c.Random.IntN(5) / 2 {
+		index := c.Random.IntN(KeyCount)
+		update.Conditions = append(update.Conditions, command.Condition{Key: c.GetKey(shard, index), Version: w.versions[shard][index]})
+	}
+	for range 1 + c.Random.IntN(2) {
+		write := command.Write{Key: c.GetKey(shard, c.Random.IntN(KeyCount)), Delete: c.DrawChance(0.1)}
+		if !write.Delete {
+			size := c.Random.IntN(700)
+			if c.DrawChance(c.Options.LargeValueRate) {
+				size = c.Random.IntN(400 << 10)
+			}
+			write.Value = append(fmt.Append(nil, len(c.Operations)), bytes.Repeat([]byte{' '}, size)...)
+		}
+		update.Writes = append(update.Writes, write)
+	}
+	operation := c.NewWrite(shard, update)
+	operation.request.RequireBothSites = c.DrawChance(0.1)
+	if c.DrawChance(0.1) {
+		operation.request.Timeout = c.DrawDuration(time.Millisecond, time.Second)
+	}
+	return operation
+}
+
+func (w *client) observeVersions(operation *Operation) {
+	if !operation.IsWrite() || operation.Response == nil {
+		return
+	}
+	versions, result := &w.versions[operation.Shard], operation.Response.Result
+	if result.Status == command.StatusConditionFailed {
+		versions[getKeyIndex(operation.Command.Conditions[result.FailedCondition].Key)] = result.Version
+		return
+	}
+	for _, write := range operation.Command.Writes {
+		versions[getKeyIndex(write.Key)] = result.Version
+	}
+}
+
+// retryOperation makes attempts until one succeeds or shouldRetry is false, and then calls done.
+func (w *client) retryOperation(operation *Operation, shouldRetry func() bool, done func()) {
+	c, target := w.cluster, &w.targets[operation.Shard]
+	if *target == nil {
+		*target = DrawItem(c, c.GetNodes())
+	}
+	isOver := false
+	endAttempt := func(next *Process, backoff time.Duration) {
+		if isOver {
+			return
+		}
+		if isOver, *target = true, next; operation.Response != nil || !shouldRetry() {
+			done()
+			return
+		}
+		c.Schedule(backoff, func() { w.retryOperation(operation, shouldRetry, done) })
+	}
+	if !(*target).IsRunning() {
+		endAttempt(nil, 10*time.Millisecond)
+		return
+	}
+	c.Schedule(attemptTimeout, func() { endAttempt(nil, 0) })
+	c.StartAttempt(*target, operation, func(attempt *Attempt) {
+		if w.isActive && c.DrawChance(responseLossRate) {
+			return
+		}
+		c.Schedule(c.DrawDuration(50*time.Microsecond, time.Millisecond), func() {
+			c.CompleteOperation(attempt)
+			switch response := attempt.Response; {
+			case response.Code == command.CodeOK:
+				endAttempt(attempt.Process, 0)
+			case response.Leader != 0:
+				endAttempt(c.GetProcess(response.Leader), 5*time.Millisecond)
+			default:
+				endAttempt(nil, c.DrawDuration(0, 60*time.Millisecond))
+			}
+		})
+	})
+}
+
+// RunOperations retries operations until all have succeeded, and fails the simulation after timeout.
+func (c *Cluster) RunOperations(timeout time.Duration, operations ...*Operation) {
+	worker, remaining := c.newClient(), len(operations)
+	for _, operation := range operations {
+		worker.retryOperation(operation, func() bool { return true }, func() { remaining-- })
+	}
+	c.WaitUntil(fmt.Sprintf("%d operations to succeed", len(operations)), timeout, func() bool { return remaining == 0 })
+}
+
+// ResolveOperations retries every write whose outcome is unknown, with its request ID.
+func (c *Cluster) ResolveOperations() {
+	var unresolved []*Operation
+	for _, operation := range c.Operations {
+		if operation.IsOutcomeUnknown() {
+			unresolved = append(unresolved, operation)
+		}
+	}
+	c.RunOperations(time.Minute, unresolved...)
+}

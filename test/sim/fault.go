@@ -1,0 +1,134 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/storage/disk"
+)
+
+// StopGracefully does what the daemon of a storage node does on SIGTERM. It advances time.
+func (p *Process) StopGracefully() {
+	c, machine := p.cluster, p.GetNode()
+	if machine == nil {
+		return
+	}
+	c.recordFault("graceful stop", p)
+	p.Call(machine.BeginShutdown)
+	c.RunUntil(3*time.Second, func() bool { return p.GetNode() != machine || !machine.HasVotingDuties() })
+	if p.GetNode() == machine {
+		p.Call(machine.Retire)
+		c.RunFor(20 * time.Millisecond)
+		p.endRun()
+	}
+}
+
+// Kill ends the process. Unsynced writes stay in the page cache.
+func (p *Process) Kill() {
+	p.cluster.recordFault("kill", p)
+	p.endRun()
+}
+
+// CutPower ends the process, and drops or tears its unsynced writes.
+func (p *Process) CutPower() {
+	p.cluster.recordFault("power loss", p)
+	p.endRun()
+	p.Storage.Log.Crash()
+	p.isPowerOff = true
+}
+
+// Pause suspends the machine and its tasks. Its clocks keep running.
+func (p *Process) Pause() {
+	if p.run != nil && !p.run.isPaused {
+		p.cluster.recordFault("pause", p)
+		p.run.isPaused, p.run.pausedAt = true, p.cluster.now
+	}
+}
+
+// Resume ends a pause.
+func (p *Process) Resume() {
+	if p.run != nil && p.run.isPaused {
+		p.cluster.Logf("resume %s", p)
+		p.run.resume()
+	}
+}
+
+// FailDisk makes every sync and every access to the applied state fail until the process stops.
+func (p *Process) FailDisk(includesState bool) {
+	if p.run == nil {
+		return
+	}
+	p.cluster.recordFault("disk error", p)
+	p.failOperations(0, func(operation disk.Operation) bool { return operation == disk.OperationSync })
+	if includesState {
+		p.Storage.State.SetFault(errInjected)
+	}
+}
+
+// failOperations fails the selected operations of the log's file system, except for the first skipCount.
+func (p *Process) failOperations(skipCount int, isSelected func(disk.Operation) bool) {
+	p.Storage.Log.SetFault(func(operation disk.Operation) error {
+		if isSelected(operation) {
+			if skipCount--; skipCount < 0 {
+				return errInjected
+			}
+		}
+		return nil
+	})
+}
+
+// WipeDisk ends the process and empties its directory.
+func (p *Process) WipeDisk() {
+	p.damageDisk("wipe", true)
+	p.replaceStorage(p.makeEmptyStorage())
+}
+
+// Backup is a copy of a directory.
+type Backup struct {
+	storage Storage
+	store   *storeRecord
+	// sequence is the last batch of the copied log.
+	sequence base.LogSequence
+}
+
+// CopyDisk returns a crash-consistent copy of the directory.
+func (p *Process) CopyDisk() Backup {
+	backup := Backup{storage: Storage{Log: p.Storage.Log.CloneSynced(), State: p.Storage.State.CloneFlushed()}, store: p.store}
+	if p.store != nil {
+		backup.sequence = p.InspectDisk().Sequence
+	}
+	return backup
+}
+
+// RestoreDisk ends the process and rolls its directory back to backup.
+func (p *Process) RestoreDisk(backup Backup) {
+	p.damageDisk("rollback", p.store != nil && (p.store != backup.store || p.store.promisedSequence > backup.sequence))
+	if p.store != nil && p.store == backup.store {
+		for id, sequence := range p.store.promises {
+			p.store.witnesses[id] = sequence > backup.sequence
+		}
+	}
+	p.replaceStorage(Storage{Log: backup.storage.Log.Clone(), State: backup.storage.State.Clone()})
+}
+
+// FlipDiskBit ends the process and inverts one bit of its log, which need not be in live data.
+func (p *Process) FlipDiskBit() {
+	p.damageDisk("bit flip", false)
+	p.Storage.Log.FlipRandomBit()
+	p.hasFlippedBit = true
+}
+
+func (p *Process) damageDisk(fault string, losesPromises bool) {
+	p.cluster.recordFault(fault, p)
+	p.endRun()
+	p.Storage.Log.Crash()
+	p.isDamaged = true
+	if p.store != nil {
+		p.store.isDamaged, p.store.isBanned = true, p.store.isBanned || losesPromises
+	}
+}
+
+func (c *Cluster) recordFault(fault string, target any) {
+	c.counts[fault]++
+	c.Logf("FAULT %s: %v", fault, target)
+}

@@ -1,0 +1,182 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"github.com/puvela/twinkv/internal/controller"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/node"
+	"github.com/puvela/twinkv/internal/storage/disk"
+	"github.com/puvela/twinkv/internal/storage/kv"
+)
+
+// errInjected is the error of every simulated I/O failure.
+var errInjected = errors.New("injected I/O error")
+
+// Storage is a data directory.
+type Storage struct {
+	Log *disk.Memory
+	// State is unused by a controller.
+	State *kv.MemoryEngine
+}
+
+// Process is a storage node or a controller, across its restarts.
+type Process struct {
+	Spec    topology.Node
+	Storage Storage
+	// Quarantined holds the directories that the process has moved aside, oldest first.
+	Quarantined []Storage
+	// WallOffset is the error of the wall clock. Changing it makes the clock jump.
+	WallOffset time.Duration
+	// DiskLatency is added to every task. Tasks of a queue in HungQueues do not complete.
+	DiskLatency time.Duration
+	HungQueues  map[env.Queue]bool
+
+	cluster *Cluster
+	random  *rand.Rand
+	run     *run // nil while the process is down
+	// image caches the synced contents of Storage, and isImageStale is set when they may have changed.
+	image        *DiskImage
+	isImageStale bool
+	// store describes the identity that the process last had.
+	store *storeRecord
+	// isDamaged is set once a fault has changed synced data of the process.
+	isDamaged bool
+	// hasFlippedBit is set from a bit flip until Storage is replaced.
+	hasFlippedBit bool
+	// isPowerOff is set while the host does not even refuse connections.
+	isPowerOff bool
+	// isHeldDown makes Start do nothing.
+	isHeldDown bool
+}
+
+func newProcess(c *Cluster, spec topology.Node) *Process {
+	p := &Process{Spec: spec, cluster: c, random: rand.New(rand.NewPCG(c.Options.Seed, uint64(spec.ID))), HungQueues: map[env.Queue]bool{}}
+	p.replaceStorage(p.makeEmptyStorage())
+	return p
+}
+
+func (p *Process) String() string { return p.Spec.Name }
+
+func (p *Process) makeEmptyStorage() Storage {
+	return Storage{Log: disk.NewMemory(p.random), State: kv.NewMemoryEngine()}
+}
+
+func (p *Process) replaceStorage(storage Storage) {
+	p.Storage, p.image, p.hasFlippedBit = storage, nil, false
+}
+
+// IsRunning reports whether the process is up, even if paused.
+func (p *Process) IsRunning() bool { return p.run != nil }
+
+// GetNode returns the machine of a running storage node, or nil. Change its state only inside Call.
+func (p *Process) GetNode() *node.Node {
+	if p.run == nil {
+		return nil
+	}
+	machine, _ := p.run.machine.(*node.Node)
+	return machine
+}
+
+// Call runs input on the machine's thread: at once, or when a pause ends. It does nothing if the process is down.
+func (p *Process) Call(input func()) {
+	if p.run != nil {
+		p.run.deliverInput(input)
+	}
+}
+
+// Start opens the process's directory, unless the process is running.
+func (p *Process) Start() {
+	if p.run != nil || p.isHeldDown {
+		return
+	}
+	c := p.cluster
+	c.Logf("start %s", p)
+	c.observeTransition(transitionStart, p)
+	r := newRun(p)
+	p.run, p.isImageStale, p.isPowerOff = r, true, false
+	var err error
+	if p.Spec.Role == topology.RoleStorage {
+		r.machine, err = node.Open(r, p.Storage.Log, p.Storage.State, node.Options{
+			Self: p.Spec, ClusterName: ClusterName, Nodes: c.listSpecs(), Logger: p.makeLogger(),
+			ApplyQueueCount: 2, CheckpointSize: c.Options.CheckpointSize, MaxArchiveSize: c.Options.MaxArchiveSize,
+		})
+	} else {
+		r.machine, err = controller.New(r, p.Storage.Log, controller.Options{
+			Self: p.Spec, ClusterName: ClusterName, Nodes: c.listSpecs(), SiteNames: SiteNames, Logger: p.makeLogger(),
+			ShardCount: c.Options.ShardCount, ScatterWidth: 2, Settings: c.Options.Settings,
+		})
+	}
+	if err != nil {
+		r.Stop(err)
+	}
+	r.scheduleAdvance(c.now)
+}
+
+// handleStop does what the daemon and its supervisor do when a machine stops itself.
+func (p *Process) handleStop(cause error) {
+	c := p.cluster
+	c.Logf("%s stopped: %v", p, cause)
+	p.endRun()
+	switch {
+	case errors.Is(cause, node.ErrRebuildRequired) || errors.Is(cause, controller.ErrRebuildRequired):
+		c.checkRebuild(p, cause)
+		p.Quarantined = append(p.Quarantined, p.Storage)
+		p.replaceStorage(p.makeEmptyStorage())
+		p.Start()
+	case errors.Is(cause, errInjected):
+		c.counts["stop on I/O error"]++
+		c.Schedule(c.DrawDuration(100*time.Millisecond, 3*time.Second), p.Start)
+	default:
+		c.Failf("%s stopped: %v", p, cause)
+	}
+}
+
+// endRun discards the process's memory, which includes the applied state that was not flushed.
+func (p *Process) endRun() {
+	if p.run == nil {
+		return
+	}
+	p.run.interruptTasks()
+	p.run.isStopped, p.run, p.isImageStale = true, nil, true
+	p.Storage.Log.SetFault(nil)
+	p.Storage.State.Crash(p.random)
+}
+
+// logWriter prefixes a process's log lines with the simulated time.
+type logWriter struct{ process *Process }
+
+func (w logWriter) Write(line []byte) (int, error) {
+	w.process.cluster.Logf("  %s %s", w.process, strings.TrimSpace(string(line)))
+	return len(line), nil
+}
+
+func (p *Process) makeLogger() *slog.Logger {
+	if p.cluster.Options.Log == nil {
+		return slog.New(slog.DiscardHandler)
+	}
+	return slog.New(slog.NewTextHandler(logWriter{p}, &slog.HandlerOptions{
+		Level: slog.LevelDebug,
+		ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
+			if attribute.Key == slog.TimeKey || attribute.Key == slog.LevelKey {
+				return slog.Attr{}
+			}
+			return attribute
+		},
+	}))
+}
+
+func (p *Process) describeProcess() string {
+	if p.GetNode() == nil {
+		return fmt.Sprintf("%s: down", p)
+	}
+	identity := p.GetNode().GetIdentity()
+	return fmt.Sprintf("%s: paused=%t serving=%t store=%s generation=%d stateID=%d",
+		p, p.run.isPaused, p.GetNode().IsServing(), identity.Store, identity.Generation, identity.StateID)
+}

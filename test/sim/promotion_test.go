@@ -1,0 +1,487 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/wire"
+	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+)
+
+const east, west base.SiteID = 0, 1
+
+var noEvidence = failover.FenceOptions{ClusterName: ClusterName}
+
+// TestRandomPromotions runs RunRandomPromotion for each seed. It takes the flags of TestRandomFaults.
+func TestRandomPromotions(t *testing.T) { runSeeds(t, RunRandomPromotion) }
+
+// runDisasterTest runs script on a settled cluster under load, and then checks rejoin and convergence.
+func runDisasterTest(t *testing.T, script func(c *Cluster)) {
+	t.Parallel()
+	runScenario(t, Options{Seed: 1}, func(c *Cluster) {
+		c.WaitUntilSettled()
+		c.StartClients(3, 100*time.Millisecond)
+		c.RunFor(time.Second)
+		script(c)
+		c.Network.Filter = nil
+		c.RestoreSite(west)
+		c.Rejoin(east)
+		c.Converge()
+	})
+}
+
+func requireVerdict(t *testing.T, report *twinkvv1.PromotionReport, missingIDs ...uint64) {
+	t.Helper()
+	expected := failover.VerdictNoDataLoss
+	if len(missingIDs) > 0 {
+		expected = failover.VerdictPossibleDataLoss
+	}
+	require.Equal(t, expected, report.Verdict, "%v", report)
+	require.Equal(t, missingIDs, report.PossiblyMissingStateIds, "%v", report)
+}
+
+func TestPromotionInSyncLosesNothing(t *testing.T) {
+	runDisasterTest(t, func(c *Cluster) {
+		evidence := c.DestroySite(east)
+		c.RunFor(time.Minute)
+		_, err := c.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{})
+		require.ErrorIs(t, err, failover.ErrNotFenced)
+		require.EqualValues(t, 1, c.GetStateID())
+		report, lost := c.Promote(evidence)
+		requireVerdict(t, report)
+		require.Empty(t, lost)
+		require.EqualValues(t, 5, report.StateId)
+		require.Empty(t, report.RestartedNodes)
+	})
+}
+
+func TestPromotionAtFirstInstantOfSync(t *testing.T) {
+	runDisasterTest(t, func(c *Cluster) {
+		heal := c.Network.CutLink()
+		c.waitForState(2)
+		heal()
+		c.WaitUntil("status to show sync", time.Minute, func() bool { return c.GetSummary().StateId == 4 })
+		report, _ := c.Promote(c.DestroySite(east))
+		requireVerdict(t, report)
+	})
+}
+
+func TestPromotionWithoutEvidenceProvesNothing(t *testing.T) {
+	runDisasterTest(t, func(c *Cluster) {
+		c.DestroySite(east)
+		report, _ := c.Promote(noEvidence)
+		requireVerdict(t, report, 2)
+	})
+}
+
+func TestPromotionAfterAsyncNamesItsState(t *testing.T) {
+	runDisasterTest(t, func(c *Cluster) {
+		defer c.Network.CutLink()()
+		c.waitForState(2)
+		c.RunFor(time.Minute) // Several checkpoints move the entries to the archive.
+		report, lost := c.Promote(c.DestroySite(east))
+		requireVerdict(t, report, 2)
+		require.Equal(t, "sync", report.LastMode)
+		require.Greater(t, len(lost), 100)
+		c.CheckExport(east, lost)
+		require.Zero(t, c.counts["export from a compacted log"])
+	})
+}
+
+func TestFenceRefusesContradictedEvidence(t *testing.T) {
+	runDisasterTest(t, func(c *Cluster) {
+		tooEarly := failover.FenceOptions{ClusterName: ClusterName, PrimaryStoppedAt: c.GetWallTime()}
+		_, err := c.NewCoordinator(nil).FencePrimary(tooEarly)
+		require.ErrorContains(t, err, "is serving")
+		c.RunFor(3 * time.Second)
+		evidence := c.DestroySite(east)
+		for _, refused := range []failover.FenceOptions{tooEarly, {ClusterName: ClusterName, HighestAckedStateID: 3}} {
+			_, err = c.NewCoordinator(nil).FencePrimary(refused)
+			require.ErrorIs(t, err, failover.ErrEvidenceRefused)
+		}
+		require.False(t, slices.ContainsFunc(c.GetNodes(), func(p *Process) bool { return p.InspectDisk().Identity.Fenced }))
+		c.Promote(evidence)
+	})
+}
+
+func TestFenceStopsReachablePrimary(t *testing.T) {
+	runDisasterTest(t, func(c *Cluster) {
+		report, _ := c.Promote(noEvidence)
+		requireVerdict(t, report)
+		require.True(t, report.Fence.PrimaryComplete)
+	})
+}
+
+func TestFencedSiteMarksItsStatusStale(t *testing.T) {
+	runDisasterTest(t, func(c *Cluster) {
+		heal := c.Network.CutLink()
+		c.Promote(noEvidence)
+		for range 2 { // Before and after the controllers learn of the fence.
+			var status *twinkvv1.Status
+			c.GetSiteNodes(east)[0].SubmitAdmin(&twinkvv1.GetStatusRequest{}, func(response proto.Message, _ error) { status, _ = response.(*twinkvv1.Status) })
+			c.RunFor(2 * time.Second)
+			require.True(t, status.GetStale(), "status=%v", status)
+		}
+		heal()
+	})
+}
+
+// Each fan-out of fence and promote is hit in turn by the death of the command, of one node and of the site.
+func TestPromotionSurvivesCrashAtEveryStep(t *testing.T) {
+	for _, victim := range []string{"command", "node", "site"} {
+		for step := range 7 {
+			t.Run(fmt.Sprint(victim, step), func(t *testing.T) {
+				t.Parallel()
+				runScenario(t, Options{Seed: uint64(step)}, func(c *Cluster) {
+					c.WaitUntilSettled()
+					c.StartClients(3, 50*time.Millisecond)
+					c.RunFor(time.Second)
+					evidence, stepCount := c.DestroySite(east), 0
+					coordinator := c.NewCoordinator(func(*failoverpb.Request) bool {
+						if stepCount++; stepCount-1 != step {
+							return false
+						}
+						for _, p := range map[string][]*Process{"node": c.GetSiteNodes(west)[:1], "site": c.GetSite(west)}[victim] {
+							c.Schedule(c.DrawDuration(0, 2*time.Millisecond), p.CutPower)
+						}
+						return victim == "command"
+					})
+					if _, err := coordinator.FencePrimary(evidence); err == nil && c.GetSiteNodes(west)[0].IsRunning() {
+						_, _ = coordinator.PromoteSecondary(failover.PromoteOptions{})
+					}
+					require.Greater(t, stepCount, step)
+					c.RunFor(time.Second)
+					c.RestoreSite(west)
+					report, _ := c.Promote(evidence)
+					requireVerdict(t, report)
+					require.EqualValues(t, 2, report.Generation)
+				})
+			})
+		}
+	}
+}
+
+func TestPromotionFailsIfNoNodeStartsPlan(t *testing.T) {
+	t.Parallel()
+	runScenario(t, Options{Seed: 1}, func(c *Cluster) {
+		c.WaitUntilSettled()
+		_, err := c.NewCoordinator(nil).FencePrimary(c.DestroySite(east))
+		require.NoError(t, err)
+		_, err = c.NewCoordinator(func(request *failoverpb.Request) bool {
+			if request.GetActivate() != nil {
+				c.DestroySite(west)
+			}
+			return false
+		}).PromoteSecondary(failover.PromoteOptions{AllowMissingNodes: true})
+		require.ErrorIs(t, err, failover.ErrNodesMissing)
+	})
+}
+
+// A majority has accepted a plan that no node has started. A rerun that reaches fewer nodes must keep it.
+func TestAcceptedPlanIsFinal(t *testing.T) {
+	t.Parallel()
+	runScenario(t, Options{Seed: 1}, func(c *Cluster) {
+		c.WaitUntilSettled()
+		c.RunFor(time.Second) // A new cluster has no leases yet, so a stop time would prove nothing.
+		_, err := c.NewCoordinator(nil).FencePrimary(c.DestroySite(east))
+		require.NoError(t, err)
+		absent := c.GetSiteNodes(west)[0]
+		absent.CutPower()
+		_, err = c.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{})
+		require.ErrorIs(t, err, failover.ErrNodesMissing)
+		absent.Start()
+		_, err = c.NewCoordinator(func(request *failoverpb.Request) bool {
+			if request.GetActivate() != nil {
+				c.DestroySite(west)
+			}
+			return false
+		}).PromoteSecondary(failover.PromoteOptions{})
+		require.ErrorIs(t, err, failover.ErrNodesMissing)
+		c.RunFor(time.Second) // The requests in flight are lost.
+		c.RestoreSite(west)
+		absent.CutPower()
+		report, err := c.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{AllowMissingNodes: true})
+		require.NoError(t, err)
+		requireVerdict(t, report)
+		absent.Start()
+		c.Promote(noEvidence)
+		c.Rejoin(east)
+		c.Converge()
+	})
+}
+
+// A secondary node restarts from an old copy of its disk while no controller can check it.
+func TestRolledBackNodeCountsAsMissing(t *testing.T) {
+	runDisasterTest(t, func(c *Cluster) {
+		p := c.GetLayout(0)[2]
+		backup := p.CopyDisk()
+		c.RunFor(2 * time.Second)
+		evidence := c.DestroySite(east)
+		_, err := c.NewCoordinator(nil).FencePrimary(evidence)
+		require.NoError(t, err)
+		p.RestoreDisk(backup)
+		p.Start()
+		report, err := c.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{AllowMissingNodes: true})
+		require.NoError(t, err)
+		requireVerdict(t, report, 1)
+		require.Equal(t, []string{p.Spec.Name}, report.MissingNodes)
+		c.CheckPromotion(report)
+	})
+}
+
+// runPromotionSchedule is runSchedule for a script that destroys the primary site and promotes.
+func runPromotionSchedule(t *testing.T, script func(c *Cluster, a, b, s, l *Process)) {
+	runSchedule(t, func(c *Cluster, a, b, s, l *Process) {
+		script(c, a, b, s, l)
+		c.Network.Filter = nil
+		c.RestoreSite(west)
+		c.Rejoin(east)
+	})
+}
+
+func (c *Cluster) findSpareSecondary(s, l *Process) *Process {
+	return c.SelectProcesses(func(p *Process) bool { return p.Spec.Site == west && p.GetNode() != nil && p != s && p != l })[0]
+}
+
+// In async, a new member replaces L without S or L hearing of it. The cluster returns to sync through the
+// new member, which dies with the primary. S and L must not prove no-data-loss from their configuration.
+func TestUnknownVoterDiesWithPrimary(t *testing.T) {
+	runPromotionSchedule(t, func(c *Cluster, a, _, s, l *Process) {
+		spare := c.findSpareSecondary(s, l)
+		c.RunAdmin(&twinkvv1.SetMaintenanceRequest{Enabled: true})
+		c.waitForState(2)
+		heal := c.Network.Block([]*Process{s, l}, c.GetNodes())
+		c.RunAdmin(&twinkvv1.DrainNodeRequest{Name: l.Spec.Name})
+		c.WaitUntil("the swap", time.Minute, func() bool { return isVoterIn(a.GetGroup(0), spare) })
+		c.RunAdmin(&twinkvv1.DrainNodeRequest{Name: l.Spec.Name, Cancel: true})
+		c.RunAdmin(&twinkvv1.SetMaintenanceRequest{})
+		c.WaitUntil("status to show sync", time.Minute, func() bool { return c.GetSummary().StateId == 4 })
+		c.RunOperations(time.Second, c.NewPut(0, 0))
+		evidence := c.DestroySite(east)
+		spare.holdDown()
+		require.Nil(t, s.GetGroup(0).GetConfig().FindNode(spare.Spec.ID))
+		heal()
+		report, lost := c.Promote(evidence)
+		requireVerdict(t, report, 2, 3, 4)
+		require.Len(t, lost, 1)
+	})
+}
+
+// L is swapped in without S hearing of it, and dies with the primary. S alone must not prove no-data-loss.
+func TestSwappedLearnerDiesWithPrimary(t *testing.T) {
+	runPromotionSchedule(t, func(c *Cluster, a, _, s, l *Process) {
+		heal := c.Network.Block([]*Process{s}, c.GetNodes())
+		write := c.NewPut(0, 0)
+		c.RunOperations(3*time.Second, write)
+		require.EqualValues(t, 1, write.Response.StateID)
+		require.True(t, isVoterIn(a.GetGroup(0), l))
+		evidence := c.DestroySite(east)
+		l.holdDown()
+		heal()
+		report, lost := c.Promote(evidence)
+		requireVerdict(t, report, 1)
+		require.Equal(t, []string{l.Spec.Name}, report.Shards[0].MissingMembers)
+		require.Len(t, lost, 1)
+	})
+}
+
+// S, a stale leader, appends the removal of L while its successor swaps L in. L dies with the primary. The
+// newest configuration on S omits L, and must not prove no-data-loss.
+func TestStaleLeaderRemovesSwappedLearner(t *testing.T) {
+	runPromotionSchedule(t, func(c *Cluster, a, _, s, l *Process) {
+		stale := s.GetGroup(0)
+		a.Call(func() { require.NoError(t, a.GetGroup(0).TransferLeadership(stale.GetID())) })
+		c.WaitUntil("the transfer", time.Second, stale.HasCommittedInTerm)
+		heal := c.Network.Block([]*Process{s}, c.GetNodes())
+		removal := *stale.GetConfig()
+		removal.Members = slices.DeleteFunc(slices.Clone(removal.Members), func(member raft.Member) bool { return member.IsLearner() })
+		s.Call(func() { require.NoError(t, stale.ProposeConfig(&removal)) })
+		c.SubmitAttempt(s, c.NewPut(0, 0)) // Makes the node write the log.
+		c.WaitUntil("the swap", 3*time.Second, func() bool { return isVoterIn(a.GetGroup(0), l) })
+		write := c.NewPut(0, 0)
+		c.RunOperations(3*time.Second, write)
+		require.EqualValues(t, 1, write.Response.StateID)
+		evidence := c.DestroySite(east)
+		l.holdDown()
+		require.Nil(t, stale.GetConfig().FindNode(l.Spec.ID))
+		heal()
+		report, lost := c.Promote(evidence)
+		requireVerdict(t, report, 1)
+		require.Equal(t, []string{l.Spec.Name}, report.Shards[0].MissingMembers)
+		require.Len(t, lost, 1)
+	})
+}
+
+// The secondary sees state 3. The primary activates 4, loses the link and commits under 5.
+func TestReportNamesStateAfterUnseenSync(t *testing.T) {
+	runPromotionSchedule(t, func(c *Cluster, _, _, _, _ *Process) {
+		heal := c.Network.CutLink()
+		c.waitForState(2)
+		c.Network.Filter = func(frame *Frame) bool { return frame.Header.StateID < 4 || frame.To.Spec.Site == east }
+		heal()
+		c.waitForState(4)
+		defer c.Network.CutLink()()
+		c.waitForState(5)
+		write := c.NewPut(0, 0)
+		c.RunOperations(10*time.Second, write)
+		require.EqualValues(t, 5, write.Response.StateID)
+		evidence := c.DestroySite(east)
+		c.Network.Filter = nil
+		report, lost := c.Promote(evidence)
+		require.EqualValues(t, 3, report.LastStateId)
+		require.Contains(t, report.PossiblyMissingStateIds, uint64(5))
+		require.NotContains(t, report.PossiblyMissingStateIds, uint64(4))
+		require.EqualValues(t, 8, report.StateId)
+		require.Len(t, lost, 1)
+	})
+}
+
+// An entry reaches only L, B overwrites it in async, and then L is promoted. The write takes effect, so
+// its client must have been told that its outcome is unknown.
+func TestPromotionRevivesOverwrittenEntry(t *testing.T) {
+	runPromotionSchedule(t, func(c *Cluster, a, b, s, l *Process) {
+		healVoters := c.Network.Block([]*Process{a}, []*Process{b, s})
+		c.Network.Filter = func(frame *Frame) bool {
+			return frame.Header.Kind != wire.KindShardMessages || (frame.From == a) == (frame.To == l)
+		}
+		write := c.SubmitAttempt(a, c.NewPut(0, 1))
+		c.WaitUntil("B to lead", 5*time.Second, func() bool { return b.GetGroup(0).HasCommittedInTerm() })
+		healLink := c.Network.CutLink()
+		healVoters()
+		c.waitForResponse(write)
+		c.waitForState(2)
+		evidence := c.DestroySite(east)
+		s.holdDown()
+		c.Network.Filter = nil
+		c.Promote(evidence)
+		healLink()
+		read := c.NewGet(0, 1)
+		c.RunOperations(5*time.Second, read)
+		require.Len(t, read.Response.Page.Items, 1)
+		require.True(t, write.Response.Code.IsOutcomeUnknown())
+	})
+}
+
+// The old primary restarts and reaches only the one secondary node that missed the fence.
+func TestRestartedPrimaryAcknowledgesNothing(t *testing.T) {
+	runPromotionSchedule(t, func(c *Cluster, a, b, s, _ *Process) {
+		s.holdDown()
+		c.Promote(c.DestroySite(east))
+		defer c.Network.Block(append(c.GetSite(east), s), c.SelectProcesses(func(p *Process) bool { return p.Spec.Site == west && p != s }))()
+		c.RestoreSite(east)
+		c.RestoreSite(west)
+		for range 30 {
+			c.RunFor(time.Second)
+			for _, p := range []*Process{a, b, s} {
+				require.Equal(t, command.CodeNotServing, c.SubmitAttempt(p, c.NewPut(0, 0)).Response.Code)
+			}
+		}
+	})
+}
+
+// Both secondary replicas of a shard miss the promotion. The shard stays unavailable until they return.
+func TestUnavailableShardContinuesAfterReadmission(t *testing.T) {
+	t.Parallel()
+	runScenario(t, Options{Seed: 1, NodeCount: 5, ShardCount: 8}, func(c *Cluster) {
+		c.WaitUntilSettled()
+		write, layout := c.NewPut(0, 0), c.GetLayout(0)
+		c.RunOperations(time.Second, write)
+		evidence := c.DestroySite(east)
+		layout[2].holdDown()
+		layout[3].holdDown()
+		report, _ := c.Promote(evidence)
+		require.True(t, findAffectedShard(report.Shards, 0).Unavailable)
+		c.RestoreSite(west)
+		c.RunFor(10 * time.Second)
+		require.Nil(t, c.FindLeader(0))
+
+		options := failover.ReadmitOptions{PlaceShards: func(request *twinkvv1.PlaceShardsRequest) error {
+			c.RunAdmin(request)
+			return nil
+		}}
+		for _, p := range []*Process{layout[2], layout[2], layout[3]} {
+			options.Nodes = []string{p.Spec.Name}
+			_, err := c.NewCoordinator(nil).ReadmitNodes(options)
+			require.NoError(t, err)
+		}
+		read := c.NewGet(0, 0)
+		c.RunOperations(5*time.Second, read)
+		require.Equal(t, write.Response.Result.Version, read.Response.Page.Items[0].Version)
+		c.Rejoin(east)
+		c.Converge()
+	})
+}
+
+func TestRecoverShardsWithoutMajority(t *testing.T) {
+	for name, slots := range map[string][]int{"both primary voters": {0, 1}, "one voter in each site": {0, 2}, "all voters": {0, 1, 2}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runScenario(t, Options{Seed: 1, NodeCount: 5}, func(c *Cluster) {
+				c.WaitUntilSettled()
+				c.StartClients(3, 50*time.Millisecond)
+				c.RunFor(time.Second)
+				options := failover.RecoverOptions{ClusterName: ClusterName, RetireNodes: func(names []string, reason string) error {
+					c.RunAdmin(&twinkvv1.RetireNodesRequest{Names: names, Reason: reason})
+					return nil
+				}}
+				layout := c.GetLayout(0)
+				options.DeadNodes = []string{layout[0].Spec.Name}
+				_, err := c.NewCoordinator(nil).RecoverShards(options)
+				require.ErrorContains(t, err, "answers with an intact disk")
+				for _, slot := range slots {
+					layout[slot].holdDown()
+				}
+				_, err = c.NewCoordinator(nil).RecoverShards(options)
+				require.ErrorContains(t, err, "not named as dead")
+				for _, slot := range slots {
+					options.DeadNodes = append(options.DeadNodes, layout[slot].Spec.Name)
+				}
+				c.RunFor(3 * time.Second)
+				earlier := map[*command.Response]bool{}
+				for _, operation := range c.Operations {
+					earlier[operation.Response] = true
+				}
+				report, err := c.NewCoordinator(nil).RecoverShards(options)
+				require.NoError(t, err)
+				require.NotNil(t, findAffectedShard(report.Shards, 0))
+				for _, write := range c.findLostWrites(report.Shards, func(response *command.Response) bool { return earlier[response] }) {
+					require.NotNil(t, findAffectedShard(report.Shards, write.Operation.Shard))
+				}
+				rerun, err := c.NewCoordinator(nil).RecoverShards(options)
+				require.NoError(t, err)
+				require.Empty(t, rerun.Shards)
+				c.AllowsRebuilds = true
+				c.RestoreSite(east)
+				c.RestoreSite(west)
+				c.Converge()
+			})
+		})
+	}
+}
+
+func TestEmptySiteReplacesSecondary(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		runScenario(t, Options{Seed: seed, NodeCount: 4, ShardCount: 8}, func(c *Cluster) {
+			c.WaitUntilSettled()
+			c.StartClients(3, 100*time.Millisecond)
+			c.RunFor(time.Second)
+			for _, p := range c.GetSite(west) {
+				p.WipeDisk()
+			}
+			c.RunFor(time.Duration(seed) * 3 * time.Second)
+			c.RestoreSite(west)
+			c.Converge()
+		})
+	}
+}

@@ -1,0 +1,145 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+)
+
+// Each test in this file is the schedule of a random seed that once failed, reduced to its cause. They are
+// scripts because any change to a machine changes what a seed does.
+
+func TestReplacedVoterIsDeletedAfterItReturns(t *testing.T) {
+	t.Parallel()
+	options := DrawOptions(0)
+	options.NodeCount, options.ShardCount, options.Settings.RepairAfter = 3, 1, 3*time.Second
+	runScenario(t, options, func(c *Cluster) {
+		c.WaitUntilSettled()
+		voter := c.GetLayout(0)[1]
+		voter.CutPower()
+		c.PollUntil("the repair", time.Minute, func() bool { return c.GetLayout(0)[1] != voter && c.IsSettled() })
+		voter.Start()
+		c.Converge()
+	})
+}
+
+func TestLearnerOfOverwrittenConfigIsDeleted(t *testing.T) {
+	runSchedule(t, func(c *Cluster, a, b, s, l *Process) {
+		spare := c.findSpareNode(a, b)
+		heal := c.Network.Block([]*Process{a, spare}, []*Process{b, s, l})
+		config := a.GetGroup(0).GetConfig()
+		learner := raft.Member{ID: base.MakeReplicaID(spare.Spec.GetStore(), config.NextSerial), Site: spare.Spec.Site}
+		orphan := &raft.Config{Members: append(slices.Clone(config.Members), learner), NextSerial: config.NextSerial + 1}
+		a.Call(func() { require.NoError(t, a.GetGroup(0).ProposeConfig(orphan)) })
+		c.SubmitAttempt(a, c.NewPut(0, 0)) // Makes the node send the entry.
+		c.WaitUntil("the learner", 2*time.Second, func() bool { return spare.GetGroup(0) != nil })
+		c.WaitUntil("a successor", 2*time.Second, b.GetGroup(0).HasCommittedInTerm)
+		heal()
+		c.WaitUntil("the deletion", 10*time.Second, func() bool { return spare.GetGroup(0) == nil })
+	})
+}
+
+func TestRemovedNodeStopsServing(t *testing.T) {
+	runSchedule(t, func(c *Cluster, _, _, _, l *Process) {
+		l.Pause()
+		c.RunAdmin(&twinkvv1.RemoveNodeRequest{Name: l.Spec.Name})
+		l.Resume()
+		c.WaitUntil("the removed node to stop", 5*time.Second, func() bool { return !l.GetNode().IsServing() })
+	})
+}
+
+func TestNodeFindsControllerLeaderAddedInItsAbsence(t *testing.T) {
+	runSchedule(t, func(c *Cluster, _, _, s, _ *Process) {
+		added := c.AddProcess(topology.RoleController, east)
+		heal := c.Network.Block([]*Process{s}, c.Processes)
+		c.RunAdmin(&twinkvv1.AddNodeRequest{Node: controlpb.EncodeSpec(&added.Spec)})
+		added.Start()
+		for _, p := range c.GetControllers()[:controllerCount] {
+			c.RunFor(3 * time.Second)
+			c.RunAdmin(&twinkvv1.RemoveNodeRequest{Name: p.Spec.Name})
+		}
+		c.WaitUntil("the new leader", time.Minute, func() bool { return c.GetControllerLeader() == added })
+		heal()
+		c.WaitUntil("the new topology", 5*time.Second, func() bool { return s.GetNode().GetTopology().FindNode(added.Spec.ID) != nil })
+	})
+}
+
+func TestIdleNodeRecoversFromSlowDisk(t *testing.T) {
+	runSchedule(t, func(c *Cluster, a, b, _, _ *Process) {
+		spare := c.findSpareNode(a, b)
+		spare.Kill()
+		spare.DiskLatency = 550 * time.Millisecond
+		spare.Start()
+		c.RunFor(4 * time.Second)
+		spare.DiskLatency = 0
+		c.RunAdmin(&twinkvv1.DrainNodeRequest{Name: b.Spec.Name})
+		c.PollUntil("the replacement", time.Minute, func() bool { return c.GetLayout(0)[1] == spare && c.IsSettled() })
+	})
+}
+
+func TestQueuedReadPrecedesDeletionOfItsReplica(t *testing.T) {
+	runSchedule(t, func(c *Cluster, a, _, _, _ *Process) {
+		a.HungQueues[env.QueueApply] = true
+		for range 2 { // The first read occupies the worker, and the second joins the next task.
+			c.SubmitAttempt(a, c.NewGet(0, 0))
+			c.RunFor(100 * time.Millisecond)
+		}
+		c.RunAdmin(&twinkvv1.DrainNodeRequest{Name: a.Spec.Name})
+		c.WaitUntil("the removal", time.Minute, func() bool { return a.GetGroup(0) == nil })
+		c.RunFor(100 * time.Millisecond)
+		clear(a.HungQueues)
+	})
+}
+
+// A leader sends an entry before its own sync, so no frame shows that its disk held the entry.
+func TestLeaderThatLostItsLastBatchDefersToLongerLog(t *testing.T) {
+	for name, areFollowersConnected := range map[string]bool{"connected followers": true, "separated followers": false} {
+		t.Run(name, func(t *testing.T) {
+			runSchedule(t, func(c *Cluster, a, b, s, _ *Process) {
+				c.RunFor(time.Second)
+				backup, write := a.CopyDisk(), c.NewPut(0, 0)
+				c.RunOperations(time.Second, write)
+				require.Less(t, b.GetGroup(0).GetLastID().Index, s.GetGroup(0).GetLastID().Index, "only A and S must hold the write")
+				a.RestoreDisk(backup)
+				heal := func() {}
+				if !areFollowersConnected {
+					heal = c.Network.Block([]*Process{b}, []*Process{s})
+				}
+				a.Start()
+				c.RunOperations(2*time.Second, c.NewGet(0, 0), c.NewPut(0, 1))
+				require.Empty(t, a.Quarantined, "no witness must expose the rollback")
+				heal()
+				c.Converge()
+			})
+		})
+	}
+}
+
+// A leader saves its witness of a follower with its next batch, so a crash can erase the only one.
+func TestFollowerThatLostItsLastBatchDefersToLongerLog(t *testing.T) {
+	runSchedule(t, func(c *Cluster, a, b, s, _ *Process) {
+		backup := s.CopyDisk()
+		c.RunOperations(time.Second, c.NewPut(0, 0))
+		require.Less(t, b.GetGroup(0).GetLastID().Index, s.GetGroup(0).GetLastID().Index, "only A and S must hold the write")
+		a.Kill()
+		s.RestoreDisk(backup)
+		s.store.isBanned = false // No process can expose the rollback. The other checks still apply.
+		heal := c.Network.Block([]*Process{a}, []*Process{b})
+		a.DiskLatency = 200 * time.Millisecond // B campaigns before A can win.
+		a.Start()
+		s.Start()
+		c.RunOperations(5*time.Second, c.NewGet(0, 0), c.NewPut(0, 1))
+		require.Empty(t, s.Quarantined, "no witness must expose the rollback")
+		a.DiskLatency = 0
+		heal()
+	})
+}

@@ -1,0 +1,206 @@
+package sim
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/node"
+	"github.com/puvela/twinkv/internal/storage/disk"
+)
+
+const (
+	never = time.Duration(math.MaxInt64)
+	// maxInputDelay is how long Advance may follow an input, so that it sometimes follows several.
+	maxInputDelay = 60 * time.Microsecond
+	// maxSpinCount bounds consecutive results of Advance that are already due.
+	maxSpinCount = 1000
+	// hangPollInterval is how often a hung task checks whether it may continue.
+	hangPollInterval = 20 * time.Millisecond
+	queueCount       = env.QueueApply + 2
+)
+
+// StartTime is the true wall time at which every simulation starts.
+var StartTime = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+// run is one execution of a Process. It implements env.Environment.
+type run struct {
+	process *Process
+	cluster *Cluster
+	machine env.Machine
+	// clockOffset makes the monotonic clocks of different runs unrelated.
+	clockOffset time.Duration
+	advanceAt   time.Duration
+	spinCount   int
+	isStopped   bool
+	startedAt   time.Duration
+	// hasHeardFrom marks the senders of the heartbeats that have arrived.
+	hasHeardFrom [maxProcessCount + 1]bool
+
+	isPaused       bool
+	pausedAt       time.Duration
+	pausedDuration time.Duration
+	deferred       []func()
+
+	// queues[q][0] is the task in progress; hasRun[q] is set between its Run and its Finish.
+	queues [queueCount][]env.Task
+	hasRun [queueCount]bool
+	shards []shardObservation
+}
+
+func newRun(p *Process) *run {
+	c := p.cluster
+	return &run{
+		process: p, cluster: c, startedAt: c.now, advanceAt: never, shards: make([]shardObservation, c.Options.ShardCount),
+		clockOffset: DrawItem(c, []time.Duration{time.Nanosecond, time.Second, time.Hour}) - c.now,
+	}
+}
+
+func (r *run) GetInstant() env.Instant { return env.Instant(r.cluster.now + r.clockOffset) }
+func (r *run) GetWallTime() time.Time  { return StartTime.Add(r.cluster.now + r.process.WallOffset) }
+func (r *run) GetRandom() *rand.Rand   { return r.process.random }
+func (r *run) SetPeer(topology.Node)   {}
+
+func (r *run) SendFrame(to base.NodeID, lane env.Lane, frame []byte) {
+	// This fault is outside the guarantees, so the run continues as if the disk were empty.
+	if machine := r.process.GetNode(); !r.isStopped && machine != nil && machine.IsServing() && r.process.isRollbackUndetectable() {
+		r.cluster.counts["undetectable rollback"]++
+		r.Stop(fmt.Errorf("%w: the simulation discards an undetectable rollback", node.ErrRebuildRequired))
+	}
+	if !r.isStopped {
+		r.cluster.Network.sendFrame(r.process, r.cluster.GetProcess(to), lane, slices.Clone(frame))
+	}
+}
+
+func (r *run) Stop(cause error) {
+	if r.isStopped {
+		return
+	}
+	r.isStopped = true
+	r.cluster.Schedule(0, func() {
+		if r.process.run == r {
+			r.process.handleStop(cause)
+		}
+	})
+}
+
+// execute runs action now, or after a pause.
+func (r *run) execute(action func()) {
+	if r.isPaused {
+		r.deferred = append(r.deferred, action)
+	} else if !r.isStopped {
+		action()
+	}
+}
+
+// resume runs the timer either before or after the inputs that arrived during the pause.
+func (r *run) resume() {
+	r.isPaused, r.pausedDuration = false, r.pausedDuration+r.cluster.now-r.pausedAt
+	deferred := r.deferred
+	r.deferred = nil
+	if r.cluster.DrawChance(0.5) {
+		r.execute(r.advance)
+	}
+	for _, action := range deferred {
+		r.execute(action)
+	}
+	r.advanceAt = never
+	r.scheduleAdvance(r.cluster.now)
+}
+
+func (r *run) deliverInput(input func()) {
+	r.execute(func() {
+		input()
+		r.cluster.checkCommits(r)
+		r.scheduleAdvance(r.cluster.now + r.cluster.DrawDuration(0, maxInputDelay))
+	})
+}
+
+func (r *run) scheduleAdvance(at time.Duration) {
+	if at >= r.advanceAt {
+		return
+	}
+	r.advanceAt = at
+	r.cluster.Schedule(at-r.cluster.now, func() {
+		if r.advanceAt == at && !r.isPaused && !r.isStopped {
+			r.advance()
+		}
+	})
+}
+
+func (r *run) advance() {
+	r.advanceAt = never
+	deadline := r.machine.Advance()
+	r.cluster.checkCommits(r)
+	if deadline > r.GetInstant() {
+		r.spinCount = 0
+	} else if r.spinCount++; r.spinCount > maxSpinCount {
+		r.cluster.Failf("%s: Advance returned a past deadline %d times in a row", r.process, r.spinCount)
+	}
+	if deadline != env.Never {
+		r.scheduleAdvance(r.cluster.now + max(deadline.Sub(r.GetInstant()), 0) + r.cluster.DrawDuration(time.Microsecond, maxInputDelay))
+	}
+}
+
+func (r *run) SubmitTask(queue env.Queue, task env.Task) {
+	if r.queues[queue] = append(r.queues[queue], task); len(r.queues[queue]) == 1 {
+		r.startTask(queue)
+	}
+}
+
+// drawTaskDelay returns half of the duration of a task.
+func (r *run) drawTaskDelay(queue env.Queue) time.Duration {
+	limit := 500 * time.Microsecond
+	if queue == env.QueueFlush || r.cluster.DrawChance(0.02) {
+		limit *= 20
+	}
+	return r.cluster.DrawDuration(10*time.Microsecond, limit) + r.process.DiskLatency/2
+}
+
+// scheduleTaskStep runs step after a delay, once the queue is not hung.
+func (r *run) scheduleTaskStep(queue env.Queue, delay time.Duration, step func()) {
+	r.cluster.Schedule(delay, func() {
+		if r.process.HungQueues[queue] && !r.isStopped {
+			r.scheduleTaskStep(queue, hangPollInterval, step)
+		} else {
+			step()
+		}
+	})
+}
+
+func (r *run) startTask(queue env.Queue) {
+	finish := func() {
+		task := r.queues[queue][0]
+		r.queues[queue], r.hasRun[queue] = r.queues[queue][1:], false
+		if len(r.queues[queue]) > 0 {
+			r.startTask(queue)
+		}
+		task.Finish()
+	}
+	r.scheduleTaskStep(queue, r.drawTaskDelay(queue), func() {
+		r.execute(func() {
+			r.queues[queue][0].Run()
+			r.hasRun[queue] = true
+			r.process.isImageStale = r.process.isImageStale || queue <= env.QueueFlush
+			r.scheduleTaskStep(queue, r.drawTaskDelay(queue), func() { r.deliverInput(finish) })
+		})
+	})
+}
+
+// interruptTasks runs the waiting disk tasks up to a random file operation, as a crash in their middle would.
+func (r *run) interruptTasks() {
+	for _, queue := range []env.Queue{env.QueueLog, env.QueueFlush} {
+		if len(r.queues[queue]) > 0 && !r.hasRun[queue] && !r.isStopped {
+			r.cluster.counts["interrupted write"]++
+			r.process.failOperations(r.cluster.Random.IntN(1+4*int(queue)), func(operation disk.Operation) bool {
+				return queue == env.QueueFlush || operation == disk.OperationSync
+			})
+			r.queues[queue][0].Run()
+		}
+	}
+}
