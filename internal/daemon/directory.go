@@ -11,7 +11,7 @@ import (
 	"github.com/puvela/twinkv/internal/daemon/loop"
 	"github.com/puvela/twinkv/internal/storage/datadir"
 	"github.com/puvela/twinkv/internal/storage/disk"
-	"github.com/puvela/twinkv/internal/storage/kv"
+	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
 // shutdownTimeout bounds the time from the stop of a machine until its store is closed. A call into a failed
@@ -39,14 +39,14 @@ func (p *Process) runWithRebuild(ctx context.Context, errRebuild error, serve se
 		if err := errors.Join(os.Rename(storePath, quarantinePath), disk.SyncPath(dataDirectory)); err != nil {
 			return fmt.Errorf("move the store to %s: %w", quarantinePath, err)
 		}
-		if errors.Is(err, kv.ErrStillRunning) {
+		if errors.Is(err, engine.ErrStillRunning) {
 			return fmt.Errorf("the rebuild continues at the next start of the process: %w", err)
 		}
 	}
 	return nil
 }
 
-// serveStore returns kv.ErrStillRunning, with the cause of the stop, if serve outlasts shutdownTimeout.
+// serveStore returns engine.ErrStillRunning, with the cause of the stop, if serve outlasts shutdownTimeout.
 func (p *Process) serveStore(ctx context.Context, storePath string, serve serveFunc) error {
 	log, err := disk.OpenDirectory(filepath.Join(storePath, datadir.LogDirectory))
 	if err != nil {
@@ -68,6 +68,6 @@ func (p *Process) serveStore(ctx context.Context, storePath string, serve serveF
 	case err := <-results:
 		return err
 	case <-time.After(shutdownTimeout):
-		return fmt.Errorf("%w; %w after %s", context.Cause(machineLoop.GetContext()), kv.ErrStillRunning, shutdownTimeout)
+		return fmt.Errorf("%w; %w after %s", context.Cause(machineLoop.GetContext()), engine.ErrStillRunning, shutdownTimeout)
 	}
 }

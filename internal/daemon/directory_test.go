@@ -15,7 +15,7 @@ import (
 	"github.com/puvela/twinkv/internal/daemon/loop"
 	"github.com/puvela/twinkv/internal/storage/datadir"
 	"github.com/puvela/twinkv/internal/storage/disk"
-	"github.com/puvela/twinkv/internal/storage/kv"
+	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
 var errTestRebuild = errors.New("rebuild")
@@ -58,7 +58,7 @@ func TestHungStorageCallEndsProcess(t *testing.T) {
 			return nil
 		})
 		require.ErrorIs(t, err, cause)
-		require.ErrorIs(t, err, kv.ErrStillRunning)
+		require.ErrorIs(t, err, engine.ErrStillRunning)
 		require.Len(t, listQuarantinedFiles(t, p), quarantinedCount)
 	}
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/puvela/twinkv/internal/node"
 	"github.com/puvela/twinkv/internal/storage/datadir"
 	"github.com/puvela/twinkv/internal/storage/disk"
-	"github.com/puvela/twinkv/internal/storage/kv"
+	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
 const (
@@ -30,18 +30,18 @@ func RunNode(ctx context.Context, process *Process) error {
 }
 
 func (p *Process) serveNode(ctx context.Context, machineLoop *loop.Loop, storePath string, log disk.FS) (err error) {
-	engine, err := kv.OpenPebble(filepath.Join(storePath, datadir.StateDirectory), kv.PebbleOptions{
+	database, err := engine.OpenPebble(filepath.Join(storePath, datadir.StateDirectory), engine.PebbleOptions{
 		CacheSize: p.Self.CacheSize, Logger: p.Logger, OnFailure: func(err error) { machineLoop.Stop(node.ClassifyStorageError(err)) },
 	})
 	if err != nil {
 		return node.ClassifyStorageError(err)
 	}
 	defer func() {
-		if closeError := engine.Close(); errors.Is(closeError, kv.ErrStillRunning) {
+		if closeError := database.Close(); errors.Is(closeError, engine.ErrStillRunning) {
 			err = errors.Join(err, closeError)
 		}
 	}()
-	machine, err := node.Open(machineLoop, log, engine, node.Options{
+	machine, err := node.Open(machineLoop, log, database, node.Options{
 		Self: p.Self.Node, ClusterName: p.Cluster.Name, Nodes: p.Cluster.GetNodes(), Logger: p.Logger,
 		ApplyQueueCount: p.Self.ApplyWorkerCount, MaxArchiveSize: p.Self.MaxArchiveSize,
 		CheckpointSize: int(min(max(p.Self.CacheSize/2, minCheckpointSize), maxCheckpointSize)),

@@ -14,6 +14,7 @@ import (
 	"github.com/puvela/twinkv/internal/node/catchup"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/disk"
+	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/kv"
 	"github.com/puvela/twinkv/internal/storage/wal"
 )
@@ -26,7 +27,7 @@ const (
 
 // Open recovers a node from its write-ahead log in fs and its applied state in engine. It blocks on
 // I/O. If both are empty, it creates a node with a new disk ID.
-func Open(environment env.Environment, fs disk.FS, engine kv.Engine, options Options) (*Node, error) {
+func Open(environment env.Environment, fs disk.FS, database engine.Engine, options Options) (*Node, error) {
 	options.ApplyQueueCount = cmp.Or(options.ApplyQueueCount, 1)
 	options.CheckpointSize = cmp.Or(options.CheckpointSize, defaultCheckpointSize)
 	options.MaxArchiveSize = cmp.Or(options.MaxArchiveSize, defaultMaxArchiveSize)
@@ -41,7 +42,7 @@ func Open(environment env.Environment, fs disk.FS, engine kv.Engine, options Opt
 		return nil, ClassifyStorageError(fmt.Errorf("open the write-ahead log: %w", err))
 	}
 	n.log = makeLogWriter(file)
-	if err := n.recoverState(engine, contents); err != nil {
+	if err := n.recoverState(database, contents); err != nil {
 		_ = file.Close() // The recovery error is the cause to report.
 		return nil, ClassifyStorageError(err)
 	}
@@ -59,8 +60,8 @@ func Open(environment env.Environment, fs disk.FS, engine kv.Engine, options Opt
 	return n, nil
 }
 
-func (n *Node) recoverState(engine kv.Engine, contents *LogContents) (err error) {
-	if n.store, err = kv.Open(engine, kv.Options{}); err != nil {
+func (n *Node) recoverState(database engine.Engine, contents *LogContents) (err error) {
+	if n.store, err = kv.Open(database, kv.Options{}); err != nil {
 		return fmt.Errorf("open the applied state: %w", err)
 	}
 	for i := range n.options.ApplyQueueCount {

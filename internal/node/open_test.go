@@ -12,6 +12,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/disk"
+	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/kv"
 	"github.com/puvela/twinkv/internal/storage/wal"
 )
@@ -47,7 +48,7 @@ type testStore struct {
 	t           testing.TB
 	environment *manualEnvironment
 	log         *disk.Memory
-	engine      *kv.MemoryEngine
+	engine      *engine.MemoryEngine
 }
 
 var testStoreID = base.MakeStoreID(1, 1)
@@ -55,7 +56,7 @@ var testStoreID = base.MakeStoreID(1, 1)
 // newTestStore returns a store that a node has opened once.
 func newTestStore(t testing.TB) *testStore {
 	random := rand.New(rand.NewPCG(1, 1))
-	s := &testStore{t, &manualEnvironment{now: env.Instant(time.Second), random: random}, disk.NewMemory(random), kv.NewMemoryEngine()}
+	s := &testStore{t, &manualEnvironment{now: env.Instant(time.Second), random: random}, disk.NewMemory(random), engine.NewMemoryEngine()}
 	require.NoError(t, s.openNode().Close())
 	return s
 }

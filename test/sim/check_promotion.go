@@ -12,7 +12,7 @@ import (
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/internal/ops/offline"
 	"github.com/puvela/twinkv/internal/storage/disk"
-	"github.com/puvela/twinkv/internal/storage/kv"
+	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
 // LostWrite is an acknowledged write that a forced recovery dropped.
@@ -103,7 +103,7 @@ func (c *Cluster) CheckExport(site base.SiteID, lost []LostWrite) {
 	}
 	var sources []offline.Source
 	for _, p := range c.GetSiteNodes(site) {
-		sources = append(sources, offline.Source{Name: p.String(), Open: func() (disk.FS, kv.Engine, func(), error) {
+		sources = append(sources, offline.Source{Name: p.String(), Open: func() (disk.FS, engine.Engine, func(), error) {
 			return p.Storage.Log.Clone(), p.Storage.State.Clone(), func() {}, nil
 		}})
 	}

@@ -13,7 +13,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/node"
 	"github.com/puvela/twinkv/internal/storage/disk"
-	"github.com/puvela/twinkv/internal/storage/kv"
+	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
 // errInjected is the error of every simulated I/O failure.
@@ -23,7 +23,7 @@ var errInjected = errors.New("injected I/O error")
 type Storage struct {
 	Log *disk.Memory
 	// State is unused by a controller.
-	State *kv.MemoryEngine
+	State *engine.MemoryEngine
 }
 
 // Process is a storage node or a controller, across its restarts.
@@ -65,7 +65,7 @@ func newProcess(c *Cluster, spec topology.Node) *Process {
 func (p *Process) String() string { return p.Spec.Name }
 
 func (p *Process) makeEmptyStorage() Storage {
-	return Storage{Log: disk.NewMemory(p.random), State: kv.NewMemoryEngine()}
+	return Storage{Log: disk.NewMemory(p.random), State: engine.NewMemoryEngine()}
 }
 
 func (p *Process) replaceStorage(storage Storage) {

@@ -35,6 +35,7 @@ import (
 	"github.com/puvela/twinkv/internal/ops/offline"
 	"github.com/puvela/twinkv/internal/storage/datadir"
 	"github.com/puvela/twinkv/internal/storage/disk"
+	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
 
@@ -187,10 +188,10 @@ func TestStoreFixturesHoldEveryKey(t *testing.T) {
 		}))
 		require.Equal(t, computeFixtureContents(), actual)
 
-		engine, err := kv.OpenPebble(filepath.Join(path, datadir.StoreDirectory, datadir.StateDirectory), kv.PebbleOptions{})
+		database, err := engine.OpenPebble(filepath.Join(path, datadir.StoreDirectory, datadir.StateDirectory), engine.PebbleOptions{})
 		require.NoError(t, err)
-		defer engine.Close()
-		machine, err := node.Open(loop.New(t.Context(), &lastFrameNetwork{}), openLogDirectory(t, path), engine,
+		defer database.Close()
+		machine, err := node.Open(loop.New(t.Context(), &lastFrameNetwork{}), openLogDirectory(t, path), database,
 			node.Options{Self: topology.Node{ID: report.NodeID}})
 		require.NoError(t, err)
 		defer machine.Close()

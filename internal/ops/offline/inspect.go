@@ -8,6 +8,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
 
@@ -74,7 +75,7 @@ func (s *Store) Inspect(options InspectOptions) (*Report, error) {
 		state, _ := s.State.GetShardState(shard)
 		if logged := s.logged[shard]; logged.ID != 0 && state.Applied.Index < logged.FlushedIndex {
 			return nil, fmt.Errorf("%w: shard=%d has applied index=%d, but the write-ahead log requires %d",
-				kv.ErrCorrupt, shard, state.Applied.Index, logged.FlushedIndex)
+				engine.ErrCorrupt, shard, state.Applied.Index, logged.FlushedIndex)
 		}
 		group, err := s.LoadGroup(shard)
 		if err != nil {
@@ -136,7 +137,7 @@ func (s *Store) readContents(state kv.ShardState, group *raft.Group, options Ins
 		if err != nil {
 			return nil, err
 		} else if len(entries) == 0 {
-			return nil, fmt.Errorf("%w: archived index=%d is missing", kv.ErrCorrupt, next)
+			return nil, fmt.Errorf("%w: archived index=%d is missing", engine.ErrCorrupt, next)
 		}
 		next += base.LogIndex(len(entries))
 	}

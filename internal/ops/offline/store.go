@@ -14,6 +14,7 @@ import (
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/datadir"
 	"github.com/puvela/twinkv/internal/storage/disk"
+	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/kv"
 	"github.com/puvela/twinkv/internal/storage/wal"
 )
@@ -22,7 +23,7 @@ import (
 type Source struct {
 	Name string
 	// Open returns its write-ahead log and its applied state, and the function that closes both.
-	Open func() (log disk.FS, state kv.Engine, closeAll func(), err error)
+	Open func() (log disk.FS, state engine.Engine, closeAll func(), err error)
 }
 
 // FindSources returns every storage node's store below the directories, current or quarantined.
@@ -34,7 +35,7 @@ func FindSources(directories []string) ([]Source, error) {
 			if err != nil || !entry.IsDir() || !isDirectory(path, datadir.LogDirectory) || !isDirectory(path, datadir.StateDirectory) {
 				return err
 			}
-			sources = append(sources, Source{Name: filepath.Clean(path), Open: func() (disk.FS, kv.Engine, func(), error) { return openFiles(path) }})
+			sources = append(sources, Source{Name: filepath.Clean(path), Open: func() (disk.FS, engine.Engine, func(), error) { return openFiles(path) }})
 			return fs.SkipDir
 		})
 		if err != nil {
@@ -49,16 +50,16 @@ func isDirectory(parent, name string) bool {
 	return err == nil && info.IsDir()
 }
 
-func openFiles(path string) (disk.FS, kv.Engine, func(), error) {
+func openFiles(path string) (disk.FS, engine.Engine, func(), error) {
 	directory, err := disk.OpenDirectoryReadOnly(filepath.Join(path, datadir.LogDirectory))
 	if err != nil {
 		return nil, nil, nil, err
 	}
-	engine, err := kv.OpenPebble(filepath.Join(path, datadir.StateDirectory), kv.PebbleOptions{ReadOnly: true, Logger: slog.New(slog.DiscardHandler)})
+	database, err := engine.OpenPebble(filepath.Join(path, datadir.StateDirectory), engine.PebbleOptions{ReadOnly: true, Logger: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		return nil, nil, nil, errors.Join(err, directory.Close())
 	}
-	return directory, engine, func() { _, _ = engine.Close(), directory.Close() }, nil
+	return directory, database, func() { _, _ = database.Close(), directory.Close() }, nil
 }
 
 // Store is a Source in memory. Its changes never reach the files.
@@ -73,7 +74,7 @@ type Store struct {
 
 // VisitStore opens source for the duration of visit.
 func VisitStore(source Source, visit func(*Store) error) error {
-	directory, engine, closeAll, err := source.Open()
+	directory, database, closeAll, err := source.Open()
 	if err != nil {
 		return err
 	}
@@ -91,7 +92,7 @@ func VisitStore(source Source, visit func(*Store) error) error {
 	if store.Identity, err = node.DecodeIdentity(contents.Records); err != nil {
 		return err
 	}
-	if store.State, err = kv.Open(kv.NewOverlayEngine(engine), kv.Options{}); err != nil {
+	if store.State, err = kv.Open(engine.NewOverlayEngine(database), kv.Options{}); err != nil {
 		return fmt.Errorf("open the applied state: %w", err)
 	}
 	return visit(store)

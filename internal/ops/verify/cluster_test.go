@@ -18,7 +18,7 @@ import (
 	"github.com/puvela/twinkv/internal/dev/workload"
 	"github.com/puvela/twinkv/internal/ops/verify"
 	"github.com/puvela/twinkv/internal/storage/datadir"
-	"github.com/puvela/twinkv/internal/storage/kv"
+	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
 func makeTestContext(t *testing.T) context.Context {
@@ -51,13 +51,13 @@ func runVerify(t *testing.T, cluster *devcluster.Cluster, expectedExitCode int, 
 
 // addStaleKey gives shard 7 of a stopped node a key that no other replica has, as a missed delete would.
 func addStaleKey(t *testing.T, process devcluster.Process) {
-	engine, err := kv.OpenPebble(filepath.Join(process.DataDirectory, datadir.StoreDirectory, datadir.StateDirectory), kv.PebbleOptions{})
+	database, err := engine.OpenPebble(filepath.Join(process.DataDirectory, datadir.StoreDirectory, datadir.StateDirectory), engine.PebbleOptions{})
 	require.NoError(t, err)
-	writes := engine.NewWriteBatch()
+	writes := database.NewWriteBatch()
 	writes.Set([]byte("d\x00\x00\x00\x07\x00stale"), []byte("\x02\x00\x00\x00\x00\x00\x00\x00"), []byte("value"))
 	require.NoError(t, writes.Commit())
-	require.NoError(t, engine.Flush())
-	require.NoError(t, engine.Close())
+	require.NoError(t, database.Flush())
+	require.NoError(t, database.Close())
 }
 
 func TestVerifyFindsAbsentAndDifferentReplicas(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
 const (
@@ -137,13 +138,13 @@ func (b *Batch) findRunOffset(handle *shardHandle, index base.LogIndex) (offset 
 		return false, nil
 	})
 	if err == nil && !found {
-		err = fmt.Errorf("%w: shard=%d: archived index=%d is missing", ErrCorrupt, handle.Shard, index)
+		err = fmt.Errorf("%w: shard=%d: archived index=%d is missing", engine.ErrCorrupt, handle.Shard, index)
 	}
 	return offset, err
 }
 
 // scanArchive visits the archive records from the one that holds index.
-func scanArchive(reader Reader, shard base.ShardID, index base.LogIndex, visit func(key, value []byte) (bool, error)) error {
+func scanArchive(reader engine.Reader, shard base.ShardID, index base.LogIndex, visit func(key, value []byte) (bool, error)) error {
 	start := appendIndexKey(nil, kindArchive, shard, index)
 	return scanRange(reader, start, makePrefixEnd(start[:shardPrefixSize]), visit)
 }

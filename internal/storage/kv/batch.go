@@ -6,16 +6,17 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
 // Batch collects changes to any number of shards. It sees its own writes, and is reusable after Commit.
 type Batch struct {
 	store  *Store
-	writes WriteBatch
+	writes engine.WriteBatch
 	shards []*shardHandle // changed by this batch
 	// headers holds the keys that readHeader may look up, without the body of their values. Most batches
 	// never read, so it is indexed only on demand.
-	headers changeList
+	headers engine.ChangeList
 
 	// Scratch space, to apply without allocating.
 	command    command.Command
@@ -97,7 +98,7 @@ func (b *Batch) Commit() error {
 		handle.publishRecord()
 	}
 	b.shards = b.shards[:0]
-	b.headers.reset()
+	b.headers.Reset()
 	return nil
 }
 
@@ -110,8 +111,8 @@ func (b *Batch) setReadable(key, header, body []byte) {
 // readHeader returns up to maxSize bytes of the value of key, valid until b.value changes. It returns no
 // bytes for an absent key.
 func (b *Batch) readHeader(key []byte, maxSize int) (header []byte, err error) {
-	b.headers.updateIndex()
-	if header, _, isChanged := b.headers.find(key); isChanged {
+	b.headers.UpdateIndex()
+	if header, _, isChanged := b.headers.Find(key); isChanged {
 		return header, nil
 	}
 	b.value, _, err = b.store.engine.Get(key, b.value[:0], maxSize)

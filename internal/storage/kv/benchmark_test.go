@@ -13,6 +13,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
 // The load of one node in a cluster of 60 nodes and 20,000 shards at 60,000 writes/s.
@@ -37,10 +38,10 @@ func BenchmarkApply(b *testing.B) {
 }
 
 func runApplyBenchmark(b *testing.B, workload string) {
-	engine, err := OpenPebble(b.TempDir(), PebbleOptions{CacheSize: 34 << 20})
+	database, err := engine.OpenPebble(b.TempDir(), engine.PebbleOptions{CacheSize: 34 << 20})
 	require.NoError(b, err)
-	defer engine.Close()
-	store, err := Open(engine, Options{})
+	defer database.Close()
+	store, err := Open(database, Options{})
 	require.NoError(b, err)
 	batch, indexes := store.NewBatch(), make([]base.LogIndex, benchmarkShardCount)
 	for shard := range base.ShardID(benchmarkShardCount) {
@@ -90,9 +91,7 @@ func runApplyBenchmark(b *testing.B, workload string) {
 	b.ReportMetric(float64((endTime-startTime).Microseconds())/float64(count), "cpu-µs/op")
 	b.ReportMetric(longestCommit.Seconds()*1000, "longest-commit-ms")
 	b.ReportMetric(float64(endSize-startSize)/float64(count), "written-B/op")
-	metrics := engine.(*pebbleEngine).db.Metrics()
-	if testing.Verbose() {
-		fmt.Println(metrics)
-	}
-	b.ReportMetric(float64(metrics.DiskSpaceUsage())/1e6, "disk-MB")
+	size, err := database.EstimateSize([]byte{0}, []byte{0xff})
+	require.NoError(b, err)
+	b.ReportMetric(float64(size)/1e6, "disk-MB")
 }

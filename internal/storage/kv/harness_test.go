@@ -9,24 +9,25 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
 // engineHarness restarts one kind of Engine.
 type engineHarness interface {
 	// crashEngine returns the engine after a power loss. The first call returns an empty engine.
-	crashEngine(t require.TestingT, random *rand.Rand) Engine
+	crashEngine(t require.TestingT, random *rand.Rand) engine.Engine
 	closeEngine(t require.TestingT)
 }
 
 var engineHarnesses = map[string]func(path string) engineHarness{
-	"memory":  func(string) engineHarness { return &memoryHarness{NewMemoryEngine()} },
-	"overlay": func(string) engineHarness { return &overlayHarness{NewMemoryEngine()} },
+	"memory":  func(string) engineHarness { return &memoryHarness{engine.NewMemoryEngine()} },
+	"overlay": func(string) engineHarness { return &overlayHarness{engine.NewMemoryEngine()} },
 	"pebble":  func(path string) engineHarness { return &pebbleHarness{path: path, files: vfs.NewCrashableMem()} },
 }
 
-type memoryHarness struct{ engine *MemoryEngine }
+type memoryHarness struct{ engine *engine.MemoryEngine }
 
-func (h *memoryHarness) crashEngine(_ require.TestingT, random *rand.Rand) Engine {
+func (h *memoryHarness) crashEngine(_ require.TestingT, random *rand.Rand) engine.Engine {
 	h.engine.Crash(random)
 	return h.engine
 }
@@ -34,17 +35,17 @@ func (h *memoryHarness) crashEngine(_ require.TestingT, random *rand.Rand) Engin
 func (*memoryHarness) closeEngine(require.TestingT) {}
 
 // overlayHarness moves all contents into the lower engine of a new overlay.
-type overlayHarness struct{ engine Engine }
+type overlayHarness struct{ engine engine.Engine }
 
-func (h *overlayHarness) crashEngine(t require.TestingT, _ *rand.Rand) Engine {
-	lower := NewMemoryEngine()
+func (h *overlayHarness) crashEngine(t require.TestingT, _ *rand.Rand) engine.Engine {
+	lower := engine.NewMemoryEngine()
 	writes := lower.NewWriteBatch()
 	require.NoError(t, h.engine.Scan([]byte{0}, []byte{0xff}, func(key, value []byte) bool {
 		writes.Set(key, value, nil)
 		return true
 	}))
 	require.NoError(t, writes.Commit())
-	h.engine = NewOverlayEngine(lower)
+	h.engine = engine.NewOverlayEngine(lower)
 	return h.engine
 }
 
@@ -54,27 +55,27 @@ func (*overlayHarness) closeEngine(require.TestingT) {}
 type pebbleHarness struct {
 	path   string
 	files  *vfs.MemFS
-	engine Engine
+	engine engine.Engine
 }
 
-func (h *pebbleHarness) crashEngine(t require.TestingT, random *rand.Rand) Engine {
+func (h *pebbleHarness) crashEngine(t require.TestingT, random *rand.Rand) engine.Engine {
 	h.files = h.files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(2), RNG: random})
 	h.closeEngine(t)
 	var err error
-	h.engine, err = OpenPebble(h.path, PebbleOptions{CacheSize: 1 << 20, MemTableSize: 128 << 10, fileSystem: h.files})
+	h.engine, err = engine.OpenPebble(h.path, engine.PebbleOptions{CacheSize: 1 << 20, MemTableSize: 128 << 10, FileSystem: h.files})
 	require.NoError(t, err)
 	return h.engine
 }
 
 func (h *pebbleHarness) closeEngine(t require.TestingT) {
-	if engine := h.engine; engine != nil {
+	if database := h.engine; database != nil {
 		h.engine = nil
-		require.NoError(t, engine.Close())
+		require.NoError(t, database.Close())
 	}
 }
 
-func buildStore(t require.TestingT, engine Engine, options Options, shard base.ShardID, log []raft.Entry) *Store {
-	store, err := Open(engine, options)
+func buildStore(t require.TestingT, database engine.Engine, options Options, shard base.ShardID, log []raft.Entry) *Store {
+	store, err := Open(database, options)
 	require.NoError(t, err)
 	batch := store.NewBatch()
 	require.NoError(t, batch.CreateShard(shard, raft.SnapshotMeta{}))
@@ -107,7 +108,7 @@ func computeChecksum(t require.TestingT, snapshot *Snapshot) Checksum {
 	return checksum
 }
 
-func listKeys(t require.TestingT, reader Reader) (keys []string) {
+func listKeys(t require.TestingT, reader engine.Reader) (keys []string) {
 	require.NoError(t, reader.Scan([]byte{0}, []byte{0xff}, func(key, _ []byte) bool {
 		keys = append(keys, string(key))
 		return true

@@ -9,6 +9,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
 // ErrInstallEnded reports an Installer that was committed or aborted. DeleteShard and a later
@@ -105,13 +106,13 @@ func (b *Batch) discardInstall(handle *shardHandle) {
 	}
 }
 
-func deleteStagedSlot(writes WriteBatch, shard base.ShardID, slot slotID) {
+func deleteStagedSlot(writes engine.WriteBatch, shard base.ShardID, slot slotID) {
 	deleteSlot(writes, shard, slot)
 	writes.Delete(appendSlotPrefix(nil, kindInstall, shard, slot))
 }
 
 // discardIncompleteInstalls deletes the snapshots that a previous process was staging.
-func discardIncompleteInstalls(reader Reader, writes WriteBatch) error {
+func discardIncompleteInstalls(reader engine.Reader, writes engine.WriteBatch) error {
 	prefix := []byte{byte(kindInstall)}
 	return scanRange(reader, prefix, makePrefixEnd(prefix), func(key, _ []byte) (bool, error) {
 		if len(key) != slotPrefixSize {

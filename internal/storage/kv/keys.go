@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
 // keyKind is the first byte of an engine key. Kinds with different lifetimes are in separate ranges, so
@@ -59,9 +60,6 @@ func appendIndexKey(buffer []byte, kind keyKind, shard base.ShardID, index base.
 	return binary.BigEndian.AppendUint64(appendShardPrefix(buffer, kind, shard), uint64(index))
 }
 
-// makeSuccessor returns the lowest key above key.
-func makeSuccessor(key []byte) []byte { return append(key[:len(key):len(key)], 0) }
-
 // makePrefixEnd returns the lowest key above all keys with prefix, which starts with a keyKind.
 func makePrefixEnd(prefix []byte) []byte {
 	end := bytes.Clone(prefix)
@@ -72,18 +70,18 @@ func makePrefixEnd(prefix []byte) []byte {
 	return end
 }
 
-func deletePrefix(writes Writer, prefix []byte) {
+func deletePrefix(writes engine.Writer, prefix []byte) {
 	writes.DeleteRange(prefix, makePrefixEnd(prefix))
 }
 
-func deleteSlot(writes Writer, shard base.ShardID, slot slotID) {
+func deleteSlot(writes engine.Writer, shard base.ShardID, slot slotID) {
 	for _, kind := range slotKinds {
 		deletePrefix(writes, appendSlotPrefix(nil, kind, shard, slot))
 	}
 }
 
 // scanRange is Reader.Scan with a visit function that may fail.
-func scanRange(reader Reader, start, end []byte, visit func(key, value []byte) (bool, error)) error {
+func scanRange(reader engine.Reader, start, end []byte, visit func(key, value []byte) (bool, error)) error {
 	var visitErr error
 	err := reader.Scan(start, end, func(key, value []byte) (proceed bool) {
 		proceed, visitErr = visit(key, value)
@@ -97,5 +95,5 @@ func scanRange(reader Reader, start, end []byte, visit func(key, value []byte) (
 
 // makeRecordError omits the user's part of key.
 func makeRecordError(key []byte) error {
-	return fmt.Errorf("%w: malformed record with key prefix %x", ErrCorrupt, key[:min(len(key), slotPrefixSize)])
+	return fmt.Errorf("%w: malformed record with key prefix %x", engine.ErrCorrupt, key[:min(len(key), slotPrefixSize)])
 }

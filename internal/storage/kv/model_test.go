@@ -14,6 +14,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
 const (
@@ -139,9 +140,9 @@ type storeModel struct {
 	candidates []modelState // the last flushed state, and each later committed one
 }
 
-func (m *storeModel) open(t *rapid.T, engine Engine) {
+func (m *storeModel) open(t *rapid.T, database engine.Engine) {
 	var err error
-	m.store, err = Open(engine, m.options)
+	m.store, err = Open(database, m.options)
 	require.NoError(t, err)
 	m.batch = m.store.NewBatch()
 }
@@ -208,7 +209,7 @@ func (m *storeModel) deleteShard(t *rapid.T) {
 
 // openReference returns a snapshot from another store, which applied the prefix in one batch.
 func (m *storeModel) openReference(t *rapid.T, shard base.ShardID, index int) *Snapshot {
-	store := buildStore(t, NewMemoryEngine(), m.options, shard, m.logs[shard][:index])
+	store := buildStore(t, engine.NewMemoryEngine(), m.options, shard, m.logs[shard][:index])
 	snapshot, err := store.OpenSnapshot(shard)
 	require.NoError(t, err)
 	return snapshot

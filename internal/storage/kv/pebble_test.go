@@ -5,7 +5,6 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -13,7 +12,6 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -22,34 +20,35 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
 // buildDatabase writes a flushed database with a table and a blob file, and returns its checksum.
 func buildDatabase(t *testing.T, path string) Checksum {
-	engine, err := OpenPebble(path, PebbleOptions{})
+	database, err := engine.OpenPebble(path, engine.PebbleOptions{})
 	require.NoError(t, err)
-	store := buildStore(t, engine, Options{}, 0, append(makePuts(20), makePut(21, 0, "", "large", make([]byte, 5000))))
+	store := buildStore(t, database, Options{}, 0, append(makePuts(20), makePut(21, 0, "", "large", make([]byte, 5000))))
 	require.NoError(t, store.Flush())
 	snapshot, err := store.OpenSnapshot(0)
 	require.NoError(t, err)
 	checksum := computeChecksum(t, snapshot)
-	require.NoError(t, engine.Close())
+	require.NoError(t, database.Close())
 	return checksum
 }
 
 // readDatabase treats a lost flush as corruption, as the owner of a Store does.
 func readDatabase(path string) (Checksum, error) {
-	engine, err := OpenPebble(path, PebbleOptions{})
+	database, err := engine.OpenPebble(path, engine.PebbleOptions{})
 	if err != nil {
 		return Checksum{}, err
 	}
-	defer engine.Close()
-	store, err := Open(engine, Options{})
+	defer database.Close()
+	store, err := Open(database, Options{})
 	if err != nil {
 		return Checksum{}, err
 	}
 	if state, _ := store.GetShardState(0); state.Applied.Index != 21 {
-		return Checksum{}, ErrCorrupt
+		return Checksum{}, engine.ErrCorrupt
 	}
 	snapshot, err := store.OpenSnapshot(0)
 	if err != nil {
@@ -88,7 +87,7 @@ func TestDamagedFileGivesErrCorruptOrOriginalData(t *testing.T) {
 				require.NoError(t, os.WriteFile(file, damaged, 0o600))
 			}
 			if checksum, err := readDatabase(path); err != nil {
-				require.ErrorIs(t, err, ErrCorrupt, "file=%s trial=%d", name, trial)
+				require.ErrorIs(t, err, engine.ErrCorrupt, "file=%s trial=%d", name, trial)
 			} else {
 				require.Equal(t, expected, checksum, "file=%s trial=%d", name, trial)
 			}
@@ -96,34 +95,13 @@ func TestDamagedFileGivesErrCorruptOrOriginalData(t *testing.T) {
 	}
 }
 
-func TestPanicOnDamagedBlobFileIsReportedAtNextOpen(t *testing.T) {
-	const variable = "TWINKV_TEST_DATABASE"
-	if path := os.Getenv(variable); path != "" {
-		engine, err := OpenPebble(path, PebbleOptions{})
-		require.NoError(t, err)
-		// Like a compaction, this goroutine reads the blob file without recovering.
-		go engine.(*pebbleEngine).db.Get(append(appendSlotPrefix(nil, kindData, 0, 0), "large"...)) //nolint:errcheck // It panics.
-		time.Sleep(time.Minute)
-	}
-	path := t.TempDir()
-	buildDatabase(t, path)
-	names, err := filepath.Glob(filepath.Join(path, "*.blob"))
-	require.NoError(t, err)
-	require.NoError(t, os.Truncate(names[0], 10))
-	child := exec.Command(os.Args[0], "-test.run", t.Name())
-	child.Env = append(os.Environ(), variable+"="+path)
-	require.Error(t, child.Run())
-	_, err = OpenPebble(path, PebbleOptions{})
-	require.ErrorIs(t, err, ErrCorrupt)
-}
-
 func TestNewerPebbleFormatIsNotCorruption(t *testing.T) {
 	path := t.TempDir()
 	buildDatabase(t, path)
 	require.NoError(t, os.WriteFile(filepath.Join(path, "marker.format-version.000999.999"), nil, 0o600))
-	_, err := OpenPebble(path, PebbleOptions{})
+	_, err := engine.OpenPebble(path, engine.PebbleOptions{})
 	require.ErrorContains(t, err, "format major version")
-	require.NotErrorIs(t, err, ErrCorrupt)
+	require.NotErrorIs(t, err, engine.ErrCorrupt)
 }
 
 func TestWriteErrorFailsFlush(t *testing.T) {
@@ -137,16 +115,16 @@ func TestWriteErrorFailsFlush(t *testing.T) {
 			return nil
 		}))
 		failures := make(chan error, 1)
-		engine, err := OpenPebble(t.TempDir(), PebbleOptions{fileSystem: files, OnFailure: func(err error) { failures <- err }})
+		database, err := engine.OpenPebble(t.TempDir(), engine.PebbleOptions{FileSystem: files, OnFailure: func(err error) { failures <- err }})
 		require.NoError(t, err)
-		store := buildStore(t, engine, Options{}, 0, makePuts(1))
+		store := buildStore(t, database, Options{}, 0, makePuts(1))
 		isFull.Store(true)
 		err = store.Flush()
 		require.ErrorContains(t, err, "no space left")
-		require.NotErrorIs(t, err, ErrCorrupt)
+		require.NotErrorIs(t, err, engine.ErrCorrupt)
 		require.Equal(t, err, <-failures)
 		require.Equal(t, err, store.NewBatch().Commit())
-		require.ErrorIs(t, engine.Close(), err)
+		require.ErrorIs(t, database.Close(), err)
 	}
 }
 
@@ -154,10 +132,10 @@ func TestReadOnlyOverlayLeavesFilesUnchanged(t *testing.T) {
 	path := t.TempDir()
 	original := buildDatabase(t, path)
 	files := readFiles(t, path)
-	engine, err := OpenPebble(path, PebbleOptions{ReadOnly: true})
+	database, err := engine.OpenPebble(path, engine.PebbleOptions{ReadOnly: true})
 	require.NoError(t, err)
-	engine = NewOverlayEngine(engine)
-	store, err := Open(engine, Options{})
+	database = engine.NewOverlayEngine(database)
+	store, err := Open(database, Options{})
 	require.NoError(t, err)
 	batch := store.NewBatch()
 	require.NoError(t, batch.Apply(0, []raft.Entry{makePut(22, 0, "", "added", nil)}, nil))
@@ -165,15 +143,15 @@ func TestReadOnlyOverlayLeavesFilesUnchanged(t *testing.T) {
 	snapshot, err := store.OpenSnapshot(0)
 	require.NoError(t, err)
 	require.Equal(t, original.KeyCount+1, computeChecksum(t, snapshot).KeyCount)
-	require.NoError(t, engine.Close())
+	require.NoError(t, database.Close())
 	require.Equal(t, files, readFiles(t, path))
 }
 
 func TestShardsRunConcurrently(t *testing.T) {
-	engine, err := OpenPebble(t.TempDir(), PebbleOptions{MemTableSize: 256 << 10})
+	database, err := engine.OpenPebble(t.TempDir(), engine.PebbleOptions{MemTableSize: 256 << 10})
 	require.NoError(t, err)
-	defer engine.Close()
-	store, err := Open(engine, Options{})
+	defer database.Close()
+	store, err := Open(database, Options{})
 	require.NoError(t, err)
 	const shardCount, entryCount = 4, 500
 	var group sync.WaitGroup

@@ -7,6 +7,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
 // Query reads the committed state of shard. The caller owns the returned Page.
@@ -18,12 +19,12 @@ func (s *Store) Query(shard base.ShardID, query *command.Query) (command.Page, e
 	return runQuery(s.engine, &record, query)
 }
 
-func runQuery(reader Reader, record *shardRecord, query *command.Query) (command.Page, error) {
+func runQuery(reader engine.Reader, record *shardRecord, query *command.Query) (command.Page, error) {
 	key := make([]byte, 0, slotPrefixSize+len(query.Key))
 	key = append(appendSlotPrefix(key, kindData, record.Shard, record.slot), query.Key...)
 	switch query.Kind {
 	case command.QueryGet:
-		stored, found, err := reader.Get(key, nil, wholeValue)
+		stored, found, err := reader.Get(key, nil, engine.WholeValue)
 		if err != nil || !found {
 			return command.Page{}, err
 		}
@@ -36,10 +37,10 @@ func runQuery(reader Reader, record *shardRecord, query *command.Query) (command
 	}
 }
 
-func scanPage(reader Reader, prefix []byte, query *command.Query) (page command.Page, err error) {
+func scanPage(reader engine.Reader, prefix []byte, query *command.Query) (page command.Page, err error) {
 	start := prefix
 	if len(query.After) > 0 && bytes.Compare(query.After, query.Key) >= 0 {
-		start = makeSuccessor(slices.Concat(prefix[:slotPrefixSize], query.After))
+		start = engine.MakeSuccessor(slices.Concat(prefix[:slotPrefixSize], query.After))
 	}
 	limit, pageSize := query.Limit, 0
 	if limit <= 0 || limit > command.MaxPageItemCount {

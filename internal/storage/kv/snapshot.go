@@ -13,6 +13,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
 // Snapshot is the state of one shard at one applied index: its keys and its deduplication records. Its
@@ -22,7 +23,7 @@ import (
 // records (kind, key without the slot prefix, value), a zero byte, the next cursor, and an XXH64 of all
 // that. A cursor is the kind and key of a record. It is empty at the start and at the end.
 type Snapshot struct {
-	view          View
+	view          engine.View
 	record        shardRecord
 	windowSeconds uint32
 	estimatedSize int64

@@ -9,6 +9,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
+	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
 const (
@@ -18,6 +19,9 @@ const (
 	DefaultDeduplicationWindow = 10 * time.Minute
 	defaultFilterMemorySize    = 128 << 20
 )
+
+// ErrCorrupt reports damage in the applied state.
+var ErrCorrupt = engine.ErrCorrupt
 
 // ErrEffectUnknown reports an entry whose outcome the store does not hold.
 var ErrEffectUnknown = errors.New("effect of entry is unknown")
@@ -37,7 +41,7 @@ type Options struct {
 
 // Store is the applied state of all shards of one node.
 type Store struct {
-	engine        Engine
+	engine        engine.Engine
 	windowSeconds uint32
 	filterBudget  filterBudget
 
@@ -45,18 +49,18 @@ type Store struct {
 }
 
 // Open loads the store in engine, or creates it. The caller keeps ownership of engine.
-func Open(engine Engine, options Options) (*Store, error) {
+func Open(database engine.Engine, options Options) (*Store, error) {
 	if window := options.DeduplicationWindow; window != 0 && (window < time.Second || window > 24*time.Hour) {
 		return nil, fmt.Errorf("DeduplicationWindow=%s: must be from 1s to 24h", window)
 	}
-	windowSeconds, err := loadWindow(engine, options.DeduplicationWindow)
+	windowSeconds, err := loadWindow(database, options.DeduplicationWindow)
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{engine: engine, windowSeconds: windowSeconds}
+	s := &Store{engine: database, windowSeconds: windowSeconds}
 	s.filterBudget.remainingSize.Store(cmp.Or(options.FilterMemorySize, defaultFilterMemorySize))
 	prefix := []byte{byte(kindShard)}
-	err = scanRange(engine, prefix, makePrefixEnd(prefix), func(key, value []byte) (bool, error) {
+	err = scanRange(database, prefix, makePrefixEnd(prefix), func(key, value []byte) (bool, error) {
 		if len(key) != shardPrefixSize {
 			return false, makeRecordError(key)
 		}
@@ -72,24 +76,24 @@ func Open(engine Engine, options Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	writes := engine.NewWriteBatch()
+	writes := database.NewWriteBatch()
 	writes.Set([]byte{byte(kindMetadata)}, codec.AppendUvarint([]byte{FormatVersion}, windowSeconds), nil)
-	if err := discardIncompleteInstalls(engine, writes); err != nil {
+	if err := discardIncompleteInstalls(database, writes); err != nil {
 		return nil, err
 	}
 	return s, writes.Commit()
 }
 
 // loadWindow returns the deduplication window in seconds. It follows FormatVersion in the kindMetadata record.
-func loadWindow(engine Engine, window time.Duration) (uint32, error) {
+func loadWindow(database engine.Engine, window time.Duration) (uint32, error) {
 	key := []byte{byte(kindMetadata)}
-	data, found, err := engine.Get(key, nil, wholeValue)
+	data, found, err := database.Get(key, nil, engine.WholeValue)
 	if err != nil {
 		return 0, err
 	}
 	if !found {
-		return uint32(cmp.Or(window, DefaultDeduplicationWindow) / time.Second), scanRange(engine, []byte{0}, []byte{0xff}, func(_, _ []byte) (bool, error) {
-			return false, fmt.Errorf("%w: the format record is missing", ErrCorrupt)
+		return uint32(cmp.Or(window, DefaultDeduplicationWindow) / time.Second), scanRange(database, []byte{0}, []byte{0xff}, func(_, _ []byte) (bool, error) {
+			return false, fmt.Errorf("%w: the format record is missing", engine.ErrCorrupt)
 		})
 	}
 	reader := codec.MakeReader(data)

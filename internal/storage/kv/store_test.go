@@ -13,6 +13,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
 func makePuts(count int) (log []raft.Entry) {
@@ -26,7 +27,7 @@ func makePuts(count int) (log []raft.Entry) {
 // jump changes each retry's term and time.
 func measureRetention(t *testing.T, shard base.ShardID, jump func(second int, entry *raft.Entry)) int {
 	entry := makePut(1, 1e9, "request", "key", nil)
-	batch := buildStore(t, NewMemoryEngine(), Options{}, shard, []raft.Entry{entry}).NewBatch()
+	batch := buildStore(t, engine.NewMemoryEngine(), Options{}, shard, []raft.Entry{entry}).NewBatch()
 	results := make([]command.Result, 1)
 	for second := 1; ; second++ {
 		entry.Index, entry.Time = entry.Index+1, entry.Time+1
@@ -68,7 +69,7 @@ func TestRequestIDLastsForWindowDespiteClockJumps(t *testing.T) {
 }
 
 type countingEngine struct {
-	Engine
+	engine.Engine
 	getCount int
 }
 
@@ -79,14 +80,14 @@ func (e *countingEngine) Get(key, buffer []byte, maxSize int) ([]byte, bool, err
 
 func TestFiltersAreRebuiltAfterRestart(t *testing.T) {
 	const count = 5000
-	engine, log := &countingEngine{Engine: NewMemoryEngine()}, makePuts(2*count)
-	buildStore(t, engine, Options{}, 0, log[:count])
-	store, err := Open(engine, Options{})
+	database, log := &countingEngine{Engine: engine.NewMemoryEngine()}, makePuts(2*count)
+	buildStore(t, database, Options{}, 0, log[:count])
+	store, err := Open(database, Options{})
 	require.NoError(t, err)
 	batch := store.NewBatch()
 	require.NoError(t, batch.Apply(0, log[count:], nil))
 	require.NoError(t, batch.Commit())
-	require.Less(t, engine.getCount, 2*count/50, "new request IDs must rarely reach the engine")
+	require.Less(t, database.getCount, 2*count/50, "new request IDs must rarely reach the engine")
 
 	for index := range log {
 		log[index].Index += 2 * count
@@ -101,30 +102,30 @@ func TestFiltersAreRebuiltAfterRestart(t *testing.T) {
 }
 
 func TestOpenRefusesIncompatibleStore(t *testing.T) {
-	engine := NewMemoryEngine()
-	require.NoError(t, buildStore(t, engine, Options{DeduplicationWindow: time.Minute}, 0, nil).Flush())
-	store, err := Open(engine, Options{})
+	database := engine.NewMemoryEngine()
+	require.NoError(t, buildStore(t, database, Options{DeduplicationWindow: time.Minute}, 0, nil).Flush())
+	store, err := Open(database, Options{})
 	require.NoError(t, err)
 	require.EqualValues(t, 60, store.windowSeconds)
-	_, err = Open(engine, Options{DeduplicationWindow: time.Hour})
+	_, err = Open(database, Options{DeduplicationWindow: time.Hour})
 	require.ErrorContains(t, err, "created with 60s")
 
-	writes := engine.NewWriteBatch()
+	writes := database.NewWriteBatch()
 	writes.Set([]byte{byte(kindMetadata)}, []byte{FormatVersion + 1}, nil)
 	require.NoError(t, writes.Commit())
-	_, err = Open(engine, Options{})
+	_, err = Open(database, Options{})
 	require.ErrorContains(t, err, "format version 2")
-	require.NotErrorIs(t, err, ErrCorrupt)
+	require.NotErrorIs(t, err, engine.ErrCorrupt)
 
 	writes.Delete([]byte{byte(kindMetadata)})
 	require.NoError(t, writes.Commit())
-	_, err = Open(engine, Options{})
-	require.ErrorIs(t, err, ErrCorrupt)
+	_, err = Open(database, Options{})
+	require.ErrorIs(t, err, engine.ErrCorrupt)
 }
 
 func TestBatchRefusesInvalidInput(t *testing.T) {
 	log := makePuts(3)
-	batch := buildStore(t, NewMemoryEngine(), Options{}, 0, log[:1]).NewBatch()
+	batch := buildStore(t, engine.NewMemoryEngine(), Options{}, 0, log[:1]).NewBatch()
 	require.ErrorContains(t, batch.Apply(0, log[2:], nil), "does not follow applied index=1")
 	require.ErrorIs(t, batch.Apply(1, log, nil), ErrShardNotFound)
 	require.ErrorIs(t, batch.Apply(0, []raft.Entry{{Index: 2, Kind: raft.EntryNormal, Data: []byte{99}}}, nil), codec.ErrMalformed)
@@ -135,14 +136,14 @@ func TestBatchRefusesInvalidInput(t *testing.T) {
 func TestScanStopsAtPageSize(t *testing.T) {
 	value := make([]byte, command.MaxPageSize/2)
 	log := []raft.Entry{makePut(1, 0, "", "a", value), makePut(2, 0, "", "b", value), makePut(3, 0, "", "c", value)}
-	page, err := buildStore(t, NewMemoryEngine(), Options{}, 0, log).Query(0, &command.Query{Kind: command.QueryScan, Limit: 10})
+	page, err := buildStore(t, engine.NewMemoryEngine(), Options{}, 0, log).Query(0, &command.Query{Kind: command.QueryScan, Limit: 10})
 	require.NoError(t, err)
 	require.Len(t, page.Items, 2)
 	require.True(t, page.HasMore)
 }
 
 func openTestSnapshot(t require.TestingT, shard base.ShardID, log []raft.Entry) *Snapshot {
-	snapshot, err := buildStore(t, NewMemoryEngine(), Options{}, shard, log).OpenSnapshot(shard)
+	snapshot, err := buildStore(t, engine.NewMemoryEngine(), Options{}, shard, log).OpenSnapshot(shard)
 	require.NoError(t, err)
 	return snapshot
 }
@@ -176,7 +177,7 @@ func TestInstallerAcceptsOnlyCompleteSnapshot(t *testing.T) {
 	snapshot := openTestSnapshot(t, 0, makePuts(2))
 	chunks := readChunks(t, snapshot, 1)
 	require.Len(t, chunks, 4)
-	store := buildStore(t, NewMemoryEngine(), Options{}, 0, nil)
+	store := buildStore(t, engine.NewMemoryEngine(), Options{}, 0, nil)
 	superseded, err := store.BeginInstall(0)
 	require.NoError(t, err)
 	installer, err := store.BeginInstall(0)
@@ -204,7 +205,7 @@ func FuzzWriteChunk(f *testing.F) {
 	chunk := readChunks(f, openTestSnapshot(f, 0, makePuts(3)), 1<<20)[0]
 	f.Add(chunk[:len(chunk)-wordSize])
 	f.Fuzz(func(t *testing.T, content []byte) {
-		store := buildStore(t, NewMemoryEngine(), Options{}, 0, nil)
+		store := buildStore(t, engine.NewMemoryEngine(), Options{}, 0, nil)
 		installer, err := store.BeginInstall(0)
 		require.NoError(t, err)
 		if err = installer.WriteChunk(codec.AppendUint64(content[:len(content):len(content)], xxhash.Sum64(content))); err == nil {

@@ -1,4 +1,4 @@
-package kv
+package engine
 
 import "sync"
 
@@ -17,16 +17,16 @@ type writeBuffer struct {
 	scratch   []sortItem
 
 	mutex          sync.RWMutex // Guards the fields below. During a move, nothing modifies moving.
-	active, moving changeList
+	active, moving ChangeList
 	isScheduled    bool
 }
 
 const maxBufferGrowth = 2
 
-func (b *writeBuffer) commit(changes *changeList) error {
+func (b *writeBuffer) commit(changes *ChangeList) error {
 	b.mutex.Lock()
 	changes.copyTo(&b.active)
-	b.active.updateIndex()
+	b.active.UpdateIndex()
 	size := len(b.active.data)
 	if size >= b.moveSize && !b.isScheduled {
 		b.isScheduled = true
@@ -50,7 +50,7 @@ func (b *writeBuffer) moveChanges() error {
 	err := b.target.Commit()
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.moving.reset()
+	b.moving.Reset()
 	return err
 }
 
@@ -58,23 +58,23 @@ func (b *writeBuffer) moveChanges() error {
 func (b *writeBuffer) get(key, buffer []byte, maxSize int) (result []byte, found, isChanged bool) {
 	b.mutex.RLock()
 	defer b.mutex.RUnlock()
-	value, found, isChanged := b.active.find(key)
+	value, found, isChanged := b.active.Find(key)
 	if !isChanged {
-		value, found, isChanged = b.moving.find(key)
+		value, found, isChanged = b.moving.Find(key)
 	}
 	return append(buffer, value[:min(len(value), maxSize)]...), found, isChanged
 }
 
 // bufferedBatch is the WriteBatch of a pebbleEngine.
 type bufferedBatch struct {
-	changeList
+	ChangeList
 	engine *pebbleEngine
 }
 
 func (b *bufferedBatch) Commit() error {
-	defer b.reset()
+	defer b.Reset()
 	if err := b.engine.getFailure(); err != nil {
 		return err
 	}
-	return b.engine.buffer.commit(&b.changeList)
+	return b.engine.buffer.commit(&b.ChangeList)
 }

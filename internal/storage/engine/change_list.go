@@ -1,4 +1,4 @@
-package kv
+package engine
 
 import (
 	"bytes"
@@ -24,8 +24,8 @@ type change struct {
 	isSuperseded bool
 }
 
-// changeList is a sequence of changes that can be searched by key. Appending touches only its end.
-type changeList struct {
+// ChangeList is a sequence of changes that can be searched by key. Appending touches only its end.
+type ChangeList struct {
 	data    []byte
 	changes []change
 	// lastByKey and rangeIndexes cover changes[:indexedCount].
@@ -49,20 +49,25 @@ func computePrefix(key []byte) uint64 {
 	return binary.BigEndian.Uint64(prefix[:])
 }
 
-func (l *changeList) add(kind changeKind, key, header, body []byte) {
+func (l *ChangeList) add(kind changeKind, key, header, body []byte) {
 	start := len(l.data)
 	l.data = append(append(append(l.data, key...), header...), body...)
 	l.changes = append(l.changes, change{kind: kind, keyStart: start, valueStart: start + len(key), end: len(l.data), prefix: computePrefix(key)})
 }
 
-func (l *changeList) Set(key, header, body []byte)  { l.add(changeSet, key, header, body) }
-func (l *changeList) Delete(key []byte)             { l.add(changeDelete, key, nil, nil) }
-func (l *changeList) DeleteRange(start, end []byte) { l.add(changeDeleteRange, start, end, nil) }
+// Set implements Writer.
+func (l *ChangeList) Set(key, header, body []byte) { l.add(changeSet, key, header, body) }
 
-func (l *changeList) getKey(c *change) []byte   { return l.data[c.keyStart:c.valueStart] }
-func (l *changeList) getValue(c *change) []byte { return l.data[c.valueStart:c.end] }
+// Delete implements Writer.
+func (l *ChangeList) Delete(key []byte) { l.add(changeDelete, key, nil, nil) }
 
-func (l *changeList) copyChange(c *change, target Writer) {
+// DeleteRange implements Writer.
+func (l *ChangeList) DeleteRange(start, end []byte) { l.add(changeDeleteRange, start, end, nil) }
+
+func (l *ChangeList) getKey(c *change) []byte   { return l.data[c.keyStart:c.valueStart] }
+func (l *ChangeList) getValue(c *change) []byte { return l.data[c.valueStart:c.end] }
+
+func (l *ChangeList) copyChange(c *change, target Writer) {
 	switch c.kind {
 	case changeSet:
 		target.Set(l.getKey(c), l.getValue(c), nil)
@@ -73,7 +78,7 @@ func (l *changeList) copyChange(c *change, target Writer) {
 	}
 }
 
-func (l *changeList) copyTo(target Writer) {
+func (l *ChangeList) copyTo(target Writer) {
 	for index := range l.changes {
 		l.copyChange(&l.changes[index], target)
 	}
@@ -86,7 +91,7 @@ type sortItem struct {
 
 // copySortedTo has the effect of copyTo. It omits superseded changes, and sorts those between two range
 // deletions by prefix. All changes must be indexed. It returns scratch for reuse.
-func (l *changeList) copySortedTo(target Writer, scratch []sortItem) []sortItem {
+func (l *ChangeList) copySortedTo(target Writer, scratch []sortItem) []sortItem {
 	copyRun := func() {
 		slices.SortFunc(scratch, func(a, b sortItem) int {
 			if a.prefix != b.prefix {
@@ -119,8 +124,8 @@ func (l *changeList) copySortedTo(target Writer, scratch []sortItem) []sortItem 
 	return scratch
 }
 
-// updateIndex makes all changes visible to find.
-func (l *changeList) updateIndex() {
+// UpdateIndex makes all changes visible to Find.
+func (l *ChangeList) UpdateIndex() {
 	l.lastByKey.reserve(len(l.changes))
 	for group := range slices.Chunk(l.changes[l.indexedCount:], prefetchCount) {
 		var hashes [prefetchCount]uint32
@@ -145,15 +150,15 @@ func (l *changeList) updateIndex() {
 	}
 }
 
-func (l *changeList) findSlot(key []byte, hash uint32) *indexSlot {
+func (l *ChangeList) findSlot(key []byte, hash uint32) *indexSlot {
 	return l.lastByKey.findSlot(hash, func(position uint32) bool {
 		c := &l.changes[position-1]
 		return c.valueStart-c.keyStart == len(key) && c.prefix == computePrefix(key) && (len(key) <= 8 || bytes.Equal(l.getKey(c), key))
 	})
 }
 
-// find reports whether an indexed change affects key, and if so whether key exists afterwards.
-func (l *changeList) find(key []byte) (value []byte, exists, isChanged bool) {
+// Find reports whether an indexed change affects key, and if so whether key exists afterwards.
+func (l *ChangeList) Find(key []byte) (value []byte, exists, isChanged bool) {
 	if l.indexedCount == 0 {
 		return nil, false, false
 	}
@@ -171,7 +176,8 @@ func (l *changeList) find(key []byte) (value []byte, exists, isChanged bool) {
 	return l.getValue(&l.changes[index]), l.changes[index].kind == changeSet, true
 }
 
-func (l *changeList) reset() {
+// Reset removes all changes and keeps the memory.
+func (l *ChangeList) Reset() {
 	l.lastByKey.reset(l.indexedCount)
 	l.data, l.changes, l.rangeIndexes, l.indexedCount = l.data[:0], l.changes[:0], l.rangeIndexes[:0], 0
 }

@@ -1,4 +1,4 @@
-package kv
+package engine
 
 import (
 	"bytes"
@@ -40,7 +40,7 @@ func (b *memoryBatch) Set(key, header, body []byte) {
 	b.mutations = append(b.mutations, mutation{key: bytes.Clone(key), value: slices.Concat(header, body)})
 }
 
-func (b *memoryBatch) Delete(key []byte) { b.DeleteRange(key, makeSuccessor(key)) }
+func (b *memoryBatch) Delete(key []byte) { b.DeleteRange(key, MakeSuccessor(key)) }
 
 func (b *memoryBatch) DeleteRange(start, end []byte) {
 	b.mutations = append(b.mutations, mutation{key: bytes.Clone(start), end: bytes.Clone(end)})

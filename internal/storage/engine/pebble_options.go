@@ -1,4 +1,4 @@
-package kv
+package engine
 
 import (
 	"cmp"
@@ -38,7 +38,8 @@ type PebbleOptions struct {
 	OnFailure func(error)
 	Logger    *slog.Logger
 
-	fileSystem vfs.FS // set by tests; nil means the operating system's
+	// FileSystem is set by tests. Nil means the operating system's.
+	FileSystem vfs.FS
 }
 
 func (o *PebbleOptions) applyDefaults() error {
@@ -56,7 +57,7 @@ func (o *PebbleOptions) applyDefaults() error {
 
 func (o *PebbleOptions) makePebbleOptions(pacer *writePacer) *pebble.Options {
 	options := &pebble.Options{
-		FS:                          bufferedFS{cmp.Or(o.fileSystem, vfs.Default), pacer},
+		FS:                          bufferedFS{cmp.Or(o.FileSystem, vfs.Default), pacer},
 		ReadOnly:                    o.ReadOnly,
 		DisableWAL:                  true,
 		FormatMajorVersion:          pebble.FormatValueSeparation,

@@ -1,4 +1,4 @@
-package kv
+package engine
 
 import (
 	"bytes"
@@ -23,7 +23,7 @@ type overlayEngine struct {
 
 // findDeletedRange returns the first deleted range that ends after key.
 func (e *overlayEngine) findDeletedRange(key []byte) (start, end []byte) {
-	e.deleted.current.AscendGreaterOrEqual(mutation{key: makeSuccessor(key)}, func(item mutation) bool {
+	e.deleted.current.AscendGreaterOrEqual(mutation{key: MakeSuccessor(key)}, func(item mutation) bool {
 		start, end = item.value, item.key
 		return false
 	})
@@ -55,7 +55,7 @@ func (e *overlayEngine) Scan(start, end []byte, visit func(key, value []byte) bo
 		})
 	}
 	err := e.Engine.Scan(start, end, func(key, value []byte) bool {
-		limit := makeSuccessor(key)
+		limit := MakeSuccessor(key)
 		visitUpper(limit)
 		start = limit
 		if proceed && !e.upper.current.Has(mutation{key: key}) && !e.isDeleted(key) {

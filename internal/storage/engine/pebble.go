@@ -1,4 +1,4 @@
-package kv
+package engine
 
 import (
 	"bytes"
@@ -163,7 +163,7 @@ func (e *pebbleEngine) Get(key, buffer []byte, maxSize int) ([]byte, bool, error
 	if value, found, isChanged := e.buffer.get(key, buffer, maxSize); isChanged {
 		return value, found, e.getFailure()
 	}
-	if maxSize == wholeValue {
+	if maxSize == WholeValue {
 		return e.pebbleReader.Get(key, buffer, maxSize)
 	}
 	return e.probeKey(key, buffer, maxSize)

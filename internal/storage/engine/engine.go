@@ -1,4 +1,6 @@
-package kv
+// Package engine provides the ordered key-value stores that hold applied state: Pebble on disk, a deterministic
+// one in memory, and an overlay that keeps changes away from a read-only one. It knows nothing about shards.
+package engine
 
 import (
 	"errors"
@@ -8,8 +10,8 @@ import (
 // ErrCorrupt reports damage in the applied state. The node's replicas must be rebuilt.
 var ErrCorrupt = errors.New("applied state is corrupt")
 
-// wholeValue is the maxSize of a Reader.Get that does not truncate.
-const wholeValue = math.MaxInt
+// WholeValue is the maxSize of a Reader.Get that does not truncate.
+const WholeValue = math.MaxInt
 
 // Reader reads an ordered key space. It is safe for concurrent use.
 type Reader interface {
@@ -53,3 +55,6 @@ type Engine interface {
 	// Close also closes every open View. It does not flush. No other call may be in progress.
 	Close() error
 }
+
+// MakeSuccessor returns the lowest key above key.
+func MakeSuccessor(key []byte) []byte { return append(key[:len(key):len(key)], 0) }
