@@ -120,7 +120,7 @@ func addMeasuredRows(t *table, current *twinkvv1.Status) {
 	if current.AwaitingRejoin {
 		t.addRow("In one site only", "all data")
 	} else {
-		t.addRow("In one site only", fmt.Sprintf("%d writes", current.SingleSiteWriteCount))
+		t.addRow("In one site only", fmt.Sprintf("%d writes", current.GetSingleSiteWriteCount()))
 	}
 	if text := describeCatchUp(current.CatchUp); text != "" {
 		t.addRow("Catch-up", text)

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/core/alarm"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
@@ -81,6 +82,8 @@ type Controller struct {
 
 	follower follower
 	founder  founder
+	// alarms concern this process.
+	alarms alarm.Set
 }
 
 // New opens the controller's log in directory. Only an error that wraps ErrRebuildRequired is recoverable.

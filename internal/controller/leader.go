@@ -8,6 +8,7 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/core/alarm"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
@@ -47,6 +48,8 @@ type leader struct {
 	throttle    budget.Throttle
 	witnessAt   env.Instant
 	summary     *twinkvv1.Status
+	// clusterAlarms concern the whole cluster. Each leader derives them again.
+	clusterAlarms alarm.Set
 
 	roundStarts [roundHistoryCount]env.Instant
 	timedRounds map[base.NodeID]uint64

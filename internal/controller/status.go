@@ -114,15 +114,18 @@ func (l *leader) buildStatus() *twinkvv1.Status {
 	l.addLoads(result)
 	l.fillEstimate(result.CatchUp)
 	result.DegradedReasons = append(l.listFaults(result), l.measureLink(result.Link)...)
+	result.Alarms = controlpb.EncodeAlarms("", l.clusterAlarms.List())
+	controlpb.CollectAlarms(result)
 	result.Degraded = len(result.DegradedReasons) > 0
 	return result
 }
 
 func (l *leader) addLoads(result *twinkvv1.Status) {
 	var lagEntryCount uint64
+	result.SingleSiteWriteCount = new(uint64)
 	for _, s := range l.iterateStorageNodes {
 		load := s.report.Load
-		result.SingleSiteWriteCount += s.earlierSingleSiteCount + load.GetSingleSiteWriteCount()
+		*result.SingleSiteWriteCount += s.earlierSingleSiteCount + load.GetSingleSiteWriteCount()
 		if !l.isUp(s) || load == nil {
 			continue
 		}
@@ -147,9 +150,9 @@ func (l *leader) addLoads(result *twinkvv1.Status) {
 		result.SyncFraction, result.WriteP50Ms, result.WriteP99Ms = result.SyncFraction/rate, result.WriteP50Ms/rate, result.WriteP99Ms/rate
 	}
 	if result.Mode == base.ModeSync.String() {
-		result.SingleSiteWriteCount = 0
+		*result.SingleSiteWriteCount = 0
 	} else if result.ServingShardCount == result.ShardCount {
-		result.SingleSiteWriteCount = min(result.SingleSiteWriteCount, lagEntryCount) // An entry holds at most one write.
+		*result.SingleSiteWriteCount = min(*result.SingleSiteWriteCount, lagEntryCount) // An entry holds at most one write.
 	}
 }
 
@@ -173,6 +176,7 @@ func (l *leader) describeNode(node *topology.Node) *twinkvv1.NodeStatus {
 	default:
 		result.Health = controlpb.HealthUp
 	}
+	result.Alarms = s.report.Alarms
 	load := s.report.Load
 	result.ReplicaCount, result.LeaderCount, result.LaggingShardCount = load.GetReplicaCount(), load.GetLeaderCount(), load.GetLaggingCount()
 	result.WritesPerSecond, result.WriteP99Ms = load.GetWriteRate(), convertToMilliseconds(time.Duration(load.GetWriteP99Ns()))
@@ -183,6 +187,7 @@ func (l *leader) describeController(node *topology.Node, result *twinkvv1.NodeSt
 	other, member := l.findPeer(node.ID), l.group.GetConfig().FindNode(node.ID)
 	switch {
 	case other == nil:
+		result.Alarms = controlpb.EncodeAlarms(node.Name, l.alarms.List())
 		result.ControllerRole, result.Health, result.StateId = "leader", controlpb.HealthUp, uint64(l.state.mode.ActiveID)
 		return
 	case member == nil || !l.isValidMember(member.ID):
@@ -193,6 +198,9 @@ func (l *leader) describeController(node *topology.Node, result *twinkvv1.NodeSt
 		result.ControllerRole = "voter"
 	}
 	result.StateId, result.LastContactMs = uint64(other.header.StateID), convertToMilliseconds(l.now.Sub(cmp.Or(other.heardAt, l.readyAt)))
+	if l.isLive(other) {
+		result.Alarms = other.last.Alarms
+	}
 	if l.isParticipating(other) && result.ControllerRole != "none" {
 		result.Health = controlpb.HealthUp
 	} else if l.isLive(other) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/puvela/twinkv/internal/core/alarm"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/wire"
@@ -40,6 +41,8 @@ func (h *agentHost) CollectReport() agent.ShardReport       { return (*Node)(h).
 func (h *agentHost) SaveRecord(key string, value []byte, done func()) {
 	(*Node)(h).saveRecord(key, value, done)
 }
+
+func (h *agentHost) GetAlarms() *alarm.Set { return &h.alarms }
 
 func (h *agentHost) Retire() { (*Node)(h).Retire() }
 

@@ -15,6 +15,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
@@ -95,7 +96,7 @@ func TestDashboardFollowsTheCluster(t *testing.T) {
 	require.NoError(t, cluster.CutLink(ctx, link.Cut{}))
 	putKey(t, cluster)
 	waitForStatus("east-1", func(status *twinkvv1.Status) bool {
-		return status.SingleSiteWriteCount == 1 && status.BlockedShardCount == 0
+		return status.GetSingleSiteWriteCount() == 1 && status.BlockedShardCount == 0
 	})
 	requirePageText(t, primaryURL, "Up to 1 acknowledged write in east only", "Secondary unreachable", "under 100 entries behind: 1<", "state 2")
 	requirePageText(t, secondaryURL, "The mode cannot be confirmed", "The last state known here is 1 (sync)")
@@ -129,7 +130,7 @@ func TestDashboardShowsMarkupAsText(t *testing.T) {
 	const markup = `<img src=x id=injected>`
 	status := &twinkvv1.Status{
 		ClusterName: markup, Mode: "sync-recover", StateId: 3, PrimarySite: markup, SecondarySite: "west", Source: markup, WaitingFor: markup,
-		Operation: markup, DegradedReasons: []string{markup}, ShardCount: 20_000, ServingShardCount: 20_000, SingleSiteWriteCount: 1234,
+		Operation: markup, DegradedReasons: []string{markup}, ShardCount: 20_000, ServingShardCount: 20_000, SingleSiteWriteCount: proto.Uint64(1234),
 		Nodes:         []*twinkvv1.NodeStatus{{Name: markup, Site: markup, Role: "storage", Health: "up"}},
 		History:       []*twinkvv1.ModeChange{{Time: timestamppb.Now(), Mode: "async", Cause: markup}},
 		LaggingShards: []*twinkvv1.LaggingShard{{Leader: markup, Reason: markup}},

@@ -36,7 +36,7 @@ func TestSingleSiteWriteCountSurvivesARestartAndFallsWithCatchUp(t *testing.T) {
 		_, err := connected.Put(ctx, fmt.Append(nil, index), nil)
 		require.NoError(t, err)
 	}
-	hasEveryWrite := func(status *twinkvv1.Status) bool { return status.SingleSiteWriteCount == writeCount }
+	hasEveryWrite := func(status *twinkvv1.Status) bool { return status.GetSingleSiteWriteCount() == writeCount }
 	waitForStatus(hasEveryWrite)
 
 	require.NoError(t, cluster.KillProcesses(ctx, "east-1"))
@@ -47,5 +47,5 @@ func TestSingleSiteWriteCountSurvivesARestartAndFallsWithCatchUp(t *testing.T) {
 	waitForStatus(hasEveryWrite)
 
 	require.NoError(t, cluster.HealLink(ctx))
-	waitForStatus(func(status *twinkvv1.Status) bool { return status.SingleSiteWriteCount == 0 })
+	waitForStatus(func(status *twinkvv1.Status) bool { return status.GetSingleSiteWriteCount() == 0 })
 }

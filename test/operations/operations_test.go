@@ -145,7 +145,7 @@ func TestMaintenanceAndReplacedSecondary(t *testing.T) {
 		require.NoError(t, f.cluster.KillProcesses(f.ctx, "west"))
 		require.NoError(t, f.cluster.WipeProcesses(f.ctx, "west"))
 		f.waitForStatus(func(status *twinkvv1.Status) bool {
-			return status.SingleSiteWriteCount > 0 && status.LaggingShardCount > 0 && !status.Link.Up
+			return status.GetSingleSiteWriteCount() > 0 && status.LaggingShardCount > 0 && !status.Link.Up
 		})
 		require.NotEmpty(t, runJSON[[]map[string]any](f, "shard", "list", "--lagging")[0]["reason"])
 		require.Regexp(t, `Mode +async, state 2`, f.runCommand("status"))

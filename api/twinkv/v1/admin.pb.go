@@ -22,6 +22,66 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// ShardCondition is the worst that holds for a shard. Status defines the terms.
+type ShardCondition int32
+
+const (
+	// No reachable leader serves the shard.
+	ShardCondition_SHARD_CONDITION_UNAVAILABLE ShardCondition = 0
+	ShardCondition_SHARD_CONDITION_HEALTHY     ShardCondition = 1
+	ShardCondition_SHARD_CONDITION_UNPROTECTED ShardCondition = 2
+	ShardCondition_SHARD_CONDITION_LAGGING     ShardCondition = 3
+	ShardCondition_SHARD_CONDITION_UNCONFIRMED ShardCondition = 4
+	ShardCondition_SHARD_CONDITION_BLOCKED     ShardCondition = 5
+)
+
+// Enum value maps for ShardCondition.
+var (
+	ShardCondition_name = map[int32]string{
+		0: "SHARD_CONDITION_UNAVAILABLE",
+		1: "SHARD_CONDITION_HEALTHY",
+		2: "SHARD_CONDITION_UNPROTECTED",
+		3: "SHARD_CONDITION_LAGGING",
+		4: "SHARD_CONDITION_UNCONFIRMED",
+		5: "SHARD_CONDITION_BLOCKED",
+	}
+	ShardCondition_value = map[string]int32{
+		"SHARD_CONDITION_UNAVAILABLE": 0,
+		"SHARD_CONDITION_HEALTHY":     1,
+		"SHARD_CONDITION_UNPROTECTED": 2,
+		"SHARD_CONDITION_LAGGING":     3,
+		"SHARD_CONDITION_UNCONFIRMED": 4,
+		"SHARD_CONDITION_BLOCKED":     5,
+	}
+)
+
+func (x ShardCondition) Enum() *ShardCondition {
+	p := new(ShardCondition)
+	*p = x
+	return p
+}
+
+func (x ShardCondition) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ShardCondition) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_twinkv_v1_admin_proto_enumTypes[0].Descriptor()
+}
+
+func (ShardCondition) Type() protoreflect.EnumType {
+	return &file_api_twinkv_v1_admin_proto_enumTypes[0]
+}
+
+func (x ShardCondition) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ShardCondition.Descriptor instead.
+func (ShardCondition) EnumDescriptor() ([]byte, []int) {
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{0}
+}
+
 type GetStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -71,8 +131,8 @@ type Status struct {
 	// Set exactly when degraded_reasons is not empty.
 	Degraded        bool     `protobuf:"varint,7,opt,name=degraded,proto3" json:"degraded,omitempty"`
 	DegradedReasons []string `protobuf:"bytes,8,rep,name=degraded_reasons,json=degradedReasons,proto3" json:"degraded_reasons,omitempty"`
-	// Set when no controller answered, or when the generation is fenced. The fields are then only the
-	// last knowledge of source, and the cluster may be in another state.
+	// Set when no controller answered, or when the generation is fenced. The cluster may then be in any later
+	// state: mode is the last knowledge of source, and all state IDs and measurements are unset.
 	Stale bool `protobuf:"varint,9,opt,name=stale,proto3" json:"stale,omitempty"`
 	// The name of the controller leader, or of the storage node if none answered.
 	Source     string                 `protobuf:"bytes,10,opt,name=source,proto3" json:"source,omitempty"`
@@ -101,12 +161,11 @@ type Status struct {
 	ReadsPerSecond  float64 `protobuf:"fixed64,23,opt,name=reads_per_second,json=readsPerSecond,proto3" json:"reads_per_second,omitempty"`
 	// The share of the last second's writes that were acknowledged in sync mode.
 	SyncFraction float64 `protobuf:"fixed64,24,opt,name=sync_fraction,json=syncFraction,proto3" json:"sync_fraction,omitempty"`
-	// The mean of the nodes' percentiles in the last second, weighted by their write rates.
+	// Percentiles over all nodes' writes of the last second. Zero if there was none.
 	WriteP50Ms float64 `protobuf:"fixed64,25,opt,name=write_p50_ms,json=writeP50Ms,proto3" json:"write_p50_ms,omitempty"`
 	WriteP99Ms float64 `protobuf:"fixed64,26,opt,name=write_p99_ms,json=writeP99Ms,proto3" json:"write_p99_ms,omitempty"`
-	// An upper bound of the acknowledged writes that the secondary site lacks. It is the lower of the writes
-	// acknowledged in one site since the cluster was last in sync, and the entries that are not yet replicated.
-	SingleSiteWriteCount uint64         `protobuf:"varint,27,opt,name=single_site_write_count,json=singleSiteWriteCount,proto3" json:"single_site_write_count,omitempty"`
+	// An upper bound of the acknowledged writes that the secondary site lacks. Absent if no bound is known.
+	SingleSiteWriteCount *uint64        `protobuf:"varint,27,opt,name=single_site_write_count,json=singleSiteWriteCount,proto3,oneof" json:"single_site_write_count,omitempty"`
 	Link                 *LinkStatus    `protobuf:"bytes,28,opt,name=link,proto3" json:"link,omitempty"`
 	CatchUp              *CatchUpStatus `protobuf:"bytes,29,opt,name=catch_up,json=catchUp,proto3" json:"catch_up,omitempty"`
 	// Set while an operator holds the cluster in async mode.
@@ -117,8 +176,24 @@ type Status struct {
 	// Set from a promotion until Rejoin.
 	AwaitingRejoin    bool `protobuf:"varint,33,opt,name=awaiting_rejoin,json=awaitingRejoin,proto3" json:"awaiting_rejoin,omitempty"`
 	SwitchoverRunning bool `protobuf:"varint,34,opt,name=switchover_running,json=switchoverRunning,proto3" json:"switchover_running,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Whether the data is safe, in one sentence.
+	Headline string `protobuf:"bytes,35,opt,name=headline,proto3" json:"headline,omitempty"`
+	// What the operator should do. Empty if nothing.
+	Advice string `protobuf:"bytes,36,opt,name=advice,proto3" json:"advice,omitempty"`
+	// One of ok, warning, critical and unknown.
+	Severity string `protobuf:"bytes,37,opt,name=severity,proto3" json:"severity,omitempty"`
+	// The alarms of the cluster and of every reachable process.
+	Alarms []*Alarm `protobuf:"bytes,38,rep,name=alarms,proto3" json:"alarms,omitempty"`
+	// Shards that no reachable leader serves: shard_count minus serving_shard_count.
+	UnavailableShardCount uint32 `protobuf:"varint,39,opt,name=unavailable_shard_count,json=unavailableShardCount,proto3" json:"unavailable_shard_count,omitempty"`
+	// Serving shards that one more dead node would stop.
+	UnprotectedShardCount uint32 `protobuf:"varint,40,opt,name=unprotected_shard_count,json=unprotectedShardCount,proto3" json:"unprotected_shard_count,omitempty"`
+	// Serving shards whose leader reaches no replica in the secondary site, so that no copy there is confirmed.
+	UnconfirmedShardCount uint32 `protobuf:"varint,41,opt,name=unconfirmed_shard_count,json=unconfirmedShardCount,proto3" json:"unconfirmed_shard_count,omitempty"`
+	// Set if this generation is fenced. It implies stale.
+	Fenced        bool `protobuf:"varint,42,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -334,8 +409,8 @@ func (x *Status) GetWriteP99Ms() float64 {
 }
 
 func (x *Status) GetSingleSiteWriteCount() uint64 {
-	if x != nil {
-		return x.SingleSiteWriteCount
+	if x != nil && x.SingleSiteWriteCount != nil {
+		return *x.SingleSiteWriteCount
 	}
 	return 0
 }
@@ -389,21 +464,142 @@ func (x *Status) GetSwitchoverRunning() bool {
 	return false
 }
 
+func (x *Status) GetHeadline() string {
+	if x != nil {
+		return x.Headline
+	}
+	return ""
+}
+
+func (x *Status) GetAdvice() string {
+	if x != nil {
+		return x.Advice
+	}
+	return ""
+}
+
+func (x *Status) GetSeverity() string {
+	if x != nil {
+		return x.Severity
+	}
+	return ""
+}
+
+func (x *Status) GetAlarms() []*Alarm {
+	if x != nil {
+		return x.Alarms
+	}
+	return nil
+}
+
+func (x *Status) GetUnavailableShardCount() uint32 {
+	if x != nil {
+		return x.UnavailableShardCount
+	}
+	return 0
+}
+
+func (x *Status) GetUnprotectedShardCount() uint32 {
+	if x != nil {
+		return x.UnprotectedShardCount
+	}
+	return 0
+}
+
+func (x *Status) GetUnconfirmedShardCount() uint32 {
+	if x != nil {
+		return x.UnconfirmedShardCount
+	}
+	return 0
+}
+
+func (x *Status) GetFenced() bool {
+	if x != nil {
+		return x.Fenced
+	}
+	return false
+}
+
+// Alarm is a condition that needs an operator's attention.
+type Alarm struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A constant such as disk-full.
+	Kind string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	// The name of the process that raised it. Empty if it concerns the whole cluster.
+	Node          string `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	Detail        string `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Alarm) Reset() {
+	*x = Alarm{}
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Alarm) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Alarm) ProtoMessage() {}
+
+func (x *Alarm) ProtoReflect() protoreflect.Message {
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Alarm.ProtoReflect.Descriptor instead.
+func (*Alarm) Descriptor() ([]byte, []int) {
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Alarm) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *Alarm) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *Alarm) GetDetail() string {
+	if x != nil {
+		return x.Detail
+	}
+	return ""
+}
+
 // LinkStatus describes the link between the sites.
 type LinkStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Whether the controller leader hears a majority of the secondary site's storage nodes.
+	// Whether state is up or degraded.
 	Up bool `protobuf:"varint,1,opt,name=up,proto3" json:"up,omitempty"`
 	// The median over cross-site node pairs.
 	RoundTripMs              float64 `protobuf:"fixed64,2,opt,name=round_trip_ms,json=roundTripMs,proto3" json:"round_trip_ms,omitempty"`
 	ForegroundBytesPerSecond float64 `protobuf:"fixed64,3,opt,name=foreground_bytes_per_second,json=foregroundBytesPerSecond,proto3" json:"foreground_bytes_per_second,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// One of up, degraded, one-way, down and unknown.
+	State         string `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LinkStatus) Reset() {
 	*x = LinkStatus{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[2]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -415,7 +611,7 @@ func (x *LinkStatus) String() string {
 func (*LinkStatus) ProtoMessage() {}
 
 func (x *LinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[2]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -428,7 +624,7 @@ func (x *LinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkStatus.ProtoReflect.Descriptor instead.
 func (*LinkStatus) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{2}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LinkStatus) GetUp() bool {
@@ -452,6 +648,13 @@ func (x *LinkStatus) GetForegroundBytesPerSecond() float64 {
 	return 0
 }
 
+func (x *LinkStatus) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
 // CatchUpStatus describes the transfer of data to lagging replicas.
 type CatchUpStatus struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
@@ -472,7 +675,7 @@ type CatchUpStatus struct {
 
 func (x *CatchUpStatus) Reset() {
 	*x = CatchUpStatus{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[3]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -484,7 +687,7 @@ func (x *CatchUpStatus) String() string {
 func (*CatchUpStatus) ProtoMessage() {}
 
 func (x *CatchUpStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[3]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -497,7 +700,7 @@ func (x *CatchUpStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUpStatus.ProtoReflect.Descriptor instead.
 func (*CatchUpStatus) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{3}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CatchUpStatus) GetReplicaCount() uint32 {
@@ -567,13 +770,14 @@ type NodeStatus struct {
 	Role string `protobuf:"bytes,5,opt,name=role,proto3" json:"role,omitempty"`
 	// One of active, draining and removed.
 	State string `protobuf:"bytes,6,opt,name=state,proto3" json:"state,omitempty"`
-	// One of up, down, joining, disk-stalled and unknown.
+	// One of up, down, joining, disk-stalled, one-way and unknown.
 	Health string `protobuf:"bytes,7,opt,name=health,proto3" json:"health,omitempty"`
 	// For a controller, one of leader, voter, learner and none.
 	ControllerRole string `protobuf:"bytes,8,opt,name=controller_role,json=controllerRole,proto3" json:"controller_role,omitempty"`
 	DiskEpoch      uint32 `protobuf:"varint,9,opt,name=disk_epoch,json=diskEpoch,proto3" json:"disk_epoch,omitempty"`
 	// The highest state ID that the node has persisted.
-	StateId           uint64  `protobuf:"varint,10,opt,name=state_id,json=stateId,proto3" json:"state_id,omitempty"`
+	StateId uint64 `protobuf:"varint,10,opt,name=state_id,json=stateId,proto3" json:"state_id,omitempty"`
+	// For a node that does not report its replicas, the number that the placement assigns to it.
 	ReplicaCount      uint32  `protobuf:"varint,11,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	LeaderCount       uint32  `protobuf:"varint,12,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
 	LaggingShardCount uint32  `protobuf:"varint,13,opt,name=lagging_shard_count,json=laggingShardCount,proto3" json:"lagging_shard_count,omitempty"`
@@ -585,14 +789,15 @@ type NodeStatus struct {
 	GrpcAddress   string  `protobuf:"bytes,18,opt,name=grpc_address,json=grpcAddress,proto3" json:"grpc_address,omitempty"`
 	HttpAddress   string  `protobuf:"bytes,19,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
 	// Set if the node is draining and no shard needs it any more.
-	Drained       bool `protobuf:"varint,20,opt,name=drained,proto3" json:"drained,omitempty"`
+	Drained       bool     `protobuf:"varint,20,opt,name=drained,proto3" json:"drained,omitempty"`
+	Alarms        []*Alarm `protobuf:"bytes,21,rep,name=alarms,proto3" json:"alarms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[4]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -604,7 +809,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[4]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -617,7 +822,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NodeStatus) GetId() uint32 {
@@ -760,6 +965,13 @@ func (x *NodeStatus) GetDrained() bool {
 	return false
 }
 
+func (x *NodeStatus) GetAlarms() []*Alarm {
+	if x != nil {
+		return x.Alarms
+	}
+	return nil
+}
+
 // ModeChange is the activation of one state.
 type ModeChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -773,7 +985,7 @@ type ModeChange struct {
 
 func (x *ModeChange) Reset() {
 	*x = ModeChange{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[5]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -785,7 +997,7 @@ func (x *ModeChange) String() string {
 func (*ModeChange) ProtoMessage() {}
 
 func (x *ModeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[5]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,7 +1010,7 @@ func (x *ModeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModeChange.ProtoReflect.Descriptor instead.
 func (*ModeChange) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ModeChange) GetTime() *timestamppb.Timestamp {
@@ -842,7 +1054,7 @@ type LaggingShard struct {
 
 func (x *LaggingShard) Reset() {
 	*x = LaggingShard{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[6]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -854,7 +1066,7 @@ func (x *LaggingShard) String() string {
 func (*LaggingShard) ProtoMessage() {}
 
 func (x *LaggingShard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[6]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -867,7 +1079,7 @@ func (x *LaggingShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaggingShard.ProtoReflect.Descriptor instead.
 func (*LaggingShard) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LaggingShard) GetShard() uint32 {
@@ -914,7 +1126,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[7]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -926,7 +1138,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[7]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -939,7 +1151,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Settings) GetMaxWriteStallMs() int64 {
@@ -999,7 +1211,7 @@ type GetHistoryRequest struct {
 
 func (x *GetHistoryRequest) Reset() {
 	*x = GetHistoryRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[8]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1011,7 +1223,7 @@ func (x *GetHistoryRequest) String() string {
 func (*GetHistoryRequest) ProtoMessage() {}
 
 func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[8]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1024,7 +1236,7 @@ func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryRequest.ProtoReflect.Descriptor instead.
 func (*GetHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 type GetHistoryResponse struct {
@@ -1039,7 +1251,7 @@ type GetHistoryResponse struct {
 
 func (x *GetHistoryResponse) Reset() {
 	*x = GetHistoryResponse{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[9]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1051,7 +1263,7 @@ func (x *GetHistoryResponse) String() string {
 func (*GetHistoryResponse) ProtoMessage() {}
 
 func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[9]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1064,7 +1276,7 @@ func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryResponse.ProtoReflect.Descriptor instead.
 func (*GetHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetHistoryResponse) GetEvents() []*AuditEvent {
@@ -1101,7 +1313,7 @@ type AuditEvent struct {
 
 func (x *AuditEvent) Reset() {
 	*x = AuditEvent{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[10]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1113,7 +1325,7 @@ func (x *AuditEvent) String() string {
 func (*AuditEvent) ProtoMessage() {}
 
 func (x *AuditEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[10]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1126,7 +1338,7 @@ func (x *AuditEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEvent.ProtoReflect.Descriptor instead.
 func (*AuditEvent) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AuditEvent) GetTime() *timestamppb.Timestamp {
@@ -1188,7 +1400,7 @@ type ListShardsRequest struct {
 
 func (x *ListShardsRequest) Reset() {
 	*x = ListShardsRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[11]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1412,7 @@ func (x *ListShardsRequest) String() string {
 func (*ListShardsRequest) ProtoMessage() {}
 
 func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[11]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1425,7 @@ func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardsRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListShardsRequest) GetLagging() bool {
@@ -1228,14 +1440,16 @@ type ListShardsResponse struct {
 	Shards            []*ShardStatus         `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
 	LaggingShardCount uint32                 `protobuf:"varint,2,opt,name=lagging_shard_count,json=laggingShardCount,proto3" json:"lagging_shard_count,omitempty"`
 	// Set if no controller answered.
-	Stale         bool `protobuf:"varint,3,opt,name=stale,proto3" json:"stale,omitempty"`
+	Stale bool `protobuf:"varint,3,opt,name=stale,proto3" json:"stale,omitempty"`
+	// The ShardCondition of each shard. Empty if stale.
+	Conditions    []ShardCondition `protobuf:"varint,4,rep,packed,name=conditions,proto3,enum=twinkv.v1.ShardCondition" json:"conditions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListShardsResponse) Reset() {
 	*x = ListShardsResponse{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[12]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1247,7 +1461,7 @@ func (x *ListShardsResponse) String() string {
 func (*ListShardsResponse) ProtoMessage() {}
 
 func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[12]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1260,7 +1474,7 @@ func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsResponse.ProtoReflect.Descriptor instead.
 func (*ListShardsResponse) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListShardsResponse) GetShards() []*ShardStatus {
@@ -1284,6 +1498,13 @@ func (x *ListShardsResponse) GetStale() bool {
 	return false
 }
 
+func (x *ListShardsResponse) GetConditions() []ShardCondition {
+	if x != nil {
+		return x.Conditions
+	}
+	return nil
+}
+
 // ShardStatus is the intended placement of one shard, by node name, and its lag.
 type ShardStatus struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -1301,7 +1522,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[13]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1313,7 +1534,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[13]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1326,7 +1547,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -1397,7 +1618,7 @@ type OperationResponse struct {
 
 func (x *OperationResponse) Reset() {
 	*x = OperationResponse{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[14]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1409,7 +1630,7 @@ func (x *OperationResponse) String() string {
 func (*OperationResponse) ProtoMessage() {}
 
 func (x *OperationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[14]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1422,7 +1643,7 @@ func (x *OperationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationResponse.ProtoReflect.Descriptor instead.
 func (*OperationResponse) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *OperationResponse) GetChanged() bool {
@@ -1461,7 +1682,7 @@ type NodeSpec struct {
 
 func (x *NodeSpec) Reset() {
 	*x = NodeSpec{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[15]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1473,7 +1694,7 @@ func (x *NodeSpec) String() string {
 func (*NodeSpec) ProtoMessage() {}
 
 func (x *NodeSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[15]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1486,7 +1707,7 @@ func (x *NodeSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSpec.ProtoReflect.Descriptor instead.
 func (*NodeSpec) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *NodeSpec) GetId() uint32 {
@@ -1575,7 +1796,7 @@ type AddNodeRequest struct {
 
 func (x *AddNodeRequest) Reset() {
 	*x = AddNodeRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[16]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1587,7 +1808,7 @@ func (x *AddNodeRequest) String() string {
 func (*AddNodeRequest) ProtoMessage() {}
 
 func (x *AddNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[16]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1600,7 +1821,7 @@ func (x *AddNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddNodeRequest.ProtoReflect.Descriptor instead.
 func (*AddNodeRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AddNodeRequest) GetNode() *NodeSpec {
@@ -1621,7 +1842,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[17]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1633,7 +1854,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[17]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1646,7 +1867,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DrainNodeRequest) GetName() string {
@@ -1672,7 +1893,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[18]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1684,7 +1905,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[18]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1697,7 +1918,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RemoveNodeRequest) GetName() string {
@@ -1718,7 +1939,7 @@ type RetireNodesRequest struct {
 
 func (x *RetireNodesRequest) Reset() {
 	*x = RetireNodesRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[19]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1730,7 +1951,7 @@ func (x *RetireNodesRequest) String() string {
 func (*RetireNodesRequest) ProtoMessage() {}
 
 func (x *RetireNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[19]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1743,7 +1964,7 @@ func (x *RetireNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireNodesRequest.ProtoReflect.Descriptor instead.
 func (*RetireNodesRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RetireNodesRequest) GetNames() []string {
@@ -1771,7 +1992,7 @@ type PlaceShardsRequest struct {
 
 func (x *PlaceShardsRequest) Reset() {
 	*x = PlaceShardsRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[20]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1783,7 +2004,7 @@ func (x *PlaceShardsRequest) String() string {
 func (*PlaceShardsRequest) ProtoMessage() {}
 
 func (x *PlaceShardsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[20]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1796,7 +2017,7 @@ func (x *PlaceShardsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlaceShardsRequest.ProtoReflect.Descriptor instead.
 func (*PlaceShardsRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PlaceShardsRequest) GetShards() []uint32 {
@@ -1822,7 +2043,7 @@ type SetMaintenanceRequest struct {
 
 func (x *SetMaintenanceRequest) Reset() {
 	*x = SetMaintenanceRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[21]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1834,7 +2055,7 @@ func (x *SetMaintenanceRequest) String() string {
 func (*SetMaintenanceRequest) ProtoMessage() {}
 
 func (x *SetMaintenanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[21]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1847,7 +2068,7 @@ func (x *SetMaintenanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaintenanceRequest.ProtoReflect.Descriptor instead.
 func (*SetMaintenanceRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SetMaintenanceRequest) GetEnabled() bool {
@@ -1867,7 +2088,7 @@ type UpdateSettingsRequest struct {
 
 func (x *UpdateSettingsRequest) Reset() {
 	*x = UpdateSettingsRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[22]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1879,7 +2100,7 @@ func (x *UpdateSettingsRequest) String() string {
 func (*UpdateSettingsRequest) ProtoMessage() {}
 
 func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[22]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1892,7 +2113,7 @@ func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *UpdateSettingsRequest) GetSettings() *Settings {
@@ -1912,7 +2133,7 @@ type SwitchoverRequest struct {
 
 func (x *SwitchoverRequest) Reset() {
 	*x = SwitchoverRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[23]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1924,7 +2145,7 @@ func (x *SwitchoverRequest) String() string {
 func (*SwitchoverRequest) ProtoMessage() {}
 
 func (x *SwitchoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[23]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1937,7 +2158,7 @@ func (x *SwitchoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchoverRequest.ProtoReflect.Descriptor instead.
 func (*SwitchoverRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SwitchoverRequest) GetSite() string {
@@ -1955,7 +2176,7 @@ type RejoinRequest struct {
 
 func (x *RejoinRequest) Reset() {
 	*x = RejoinRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[24]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1967,7 +2188,7 @@ func (x *RejoinRequest) String() string {
 func (*RejoinRequest) ProtoMessage() {}
 
 func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[24]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1980,7 +2201,7 @@ func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinRequest.ProtoReflect.Descriptor instead.
 func (*RejoinRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 type ConfirmNoPromotionRequest struct {
@@ -1992,7 +2213,7 @@ type ConfirmNoPromotionRequest struct {
 
 func (x *ConfirmNoPromotionRequest) Reset() {
 	*x = ConfirmNoPromotionRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[25]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2004,7 +2225,7 @@ func (x *ConfirmNoPromotionRequest) String() string {
 func (*ConfirmNoPromotionRequest) ProtoMessage() {}
 
 func (x *ConfirmNoPromotionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[25]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2017,7 +2238,7 @@ func (x *ConfirmNoPromotionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmNoPromotionRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmNoPromotionRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ConfirmNoPromotionRequest) GetClusterName() string {
@@ -2032,8 +2253,7 @@ var File_api_twinkv_v1_admin_proto protoreflect.FileDescriptor
 const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x19api/twinkv/v1/admin.proto\x12\ttwinkv.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xeb\n" +
-	"\n" +
+	"\x10GetStatusRequest\"\xc6\r\n" +
 	"\x06Status\x12!\n" +
 	"\fcluster_name\x18\x01 \x01(\tR\vclusterName\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\tR\x04mode\x12\x19\n" +
@@ -2068,20 +2288,34 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\fwrite_p50_ms\x18\x19 \x01(\x01R\n" +
 	"writeP50Ms\x12 \n" +
 	"\fwrite_p99_ms\x18\x1a \x01(\x01R\n" +
-	"writeP99Ms\x125\n" +
-	"\x17single_site_write_count\x18\x1b \x01(\x04R\x14singleSiteWriteCount\x12)\n" +
+	"writeP99Ms\x12:\n" +
+	"\x17single_site_write_count\x18\x1b \x01(\x04H\x00R\x14singleSiteWriteCount\x88\x01\x01\x12)\n" +
 	"\x04link\x18\x1c \x01(\v2\x15.twinkv.v1.LinkStatusR\x04link\x123\n" +
 	"\bcatch_up\x18\x1d \x01(\v2\x18.twinkv.v1.CatchUpStatusR\acatchUp\x12 \n" +
 	"\vmaintenance\x18\x1e \x01(\bR\vmaintenance\x12/\n" +
 	"\bsettings\x18\x1f \x01(\v2\x13.twinkv.v1.SettingsR\bsettings\x12\x1c\n" +
 	"\toperation\x18  \x01(\tR\toperation\x12'\n" +
 	"\x0fawaiting_rejoin\x18! \x01(\bR\x0eawaitingRejoin\x12-\n" +
-	"\x12switchover_running\x18\" \x01(\bR\x11switchoverRunning\"\x7f\n" +
+	"\x12switchover_running\x18\" \x01(\bR\x11switchoverRunning\x12\x1a\n" +
+	"\bheadline\x18# \x01(\tR\bheadline\x12\x16\n" +
+	"\x06advice\x18$ \x01(\tR\x06advice\x12\x1a\n" +
+	"\bseverity\x18% \x01(\tR\bseverity\x12(\n" +
+	"\x06alarms\x18& \x03(\v2\x10.twinkv.v1.AlarmR\x06alarms\x126\n" +
+	"\x17unavailable_shard_count\x18' \x01(\rR\x15unavailableShardCount\x126\n" +
+	"\x17unprotected_shard_count\x18( \x01(\rR\x15unprotectedShardCount\x126\n" +
+	"\x17unconfirmed_shard_count\x18) \x01(\rR\x15unconfirmedShardCount\x12\x16\n" +
+	"\x06fenced\x18* \x01(\bR\x06fencedB\x1a\n" +
+	"\x18_single_site_write_count\"G\n" +
+	"\x05Alarm\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
+	"\x04node\x18\x02 \x01(\tR\x04node\x12\x16\n" +
+	"\x06detail\x18\x03 \x01(\tR\x06detail\"\x95\x01\n" +
 	"\n" +
 	"LinkStatus\x12\x0e\n" +
 	"\x02up\x18\x01 \x01(\bR\x02up\x12\"\n" +
 	"\rround_trip_ms\x18\x02 \x01(\x01R\vroundTripMs\x12=\n" +
-	"\x1bforeground_bytes_per_second\x18\x03 \x01(\x01R\x18foregroundBytesPerSecond\"\xf3\x02\n" +
+	"\x1bforeground_bytes_per_second\x18\x03 \x01(\x01R\x18foregroundBytesPerSecond\x12\x14\n" +
+	"\x05state\x18\x04 \x01(\tR\x05state\"\xf3\x02\n" +
 	"\rCatchUpStatus\x12#\n" +
 	"\rreplica_count\x18\x01 \x01(\rR\freplicaCount\x12'\n" +
 	"\x0fremaining_bytes\x18\x02 \x01(\x04R\x0eremainingBytes\x12(\n" +
@@ -2090,7 +2324,7 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\x11estimated_seconds\x18\x05 \x01(\x01R\x10estimatedSeconds\x12E\n" +
 	"\x10estimated_finish\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x0festimatedFinish\x12\x1a\n" +
 	"\boutpaced\x18\a \x01(\bR\boutpaced\x12#\n" +
-	"\rarchive_bytes\x18\b \x01(\x04R\farchiveBytes\"\xee\x04\n" +
+	"\rarchive_bytes\x18\b \x01(\x04R\farchiveBytes\"\x98\x05\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
@@ -2115,7 +2349,8 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\fpeer_address\x18\x11 \x01(\tR\vpeerAddress\x12!\n" +
 	"\fgrpc_address\x18\x12 \x01(\tR\vgrpcAddress\x12!\n" +
 	"\fhttp_address\x18\x13 \x01(\tR\vhttpAddress\x12\x18\n" +
-	"\adrained\x18\x14 \x01(\bR\adrained\"\x81\x01\n" +
+	"\adrained\x18\x14 \x01(\bR\adrained\x12(\n" +
+	"\x06alarms\x18\x15 \x03(\v2\x10.twinkv.v1.AlarmR\x06alarms\"\x81\x01\n" +
 	"\n" +
 	"ModeChange\x12.\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x19\n" +
@@ -2151,11 +2386,14 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\x05actor\x18\x06 \x01(\tR\x05actor\x12\x16\n" +
 	"\x06detail\x18\a \x01(\tR\x06detail\"-\n" +
 	"\x11ListShardsRequest\x12\x18\n" +
-	"\alagging\x18\x01 \x01(\bR\alagging\"\x8a\x01\n" +
+	"\alagging\x18\x01 \x01(\bR\alagging\"\xc5\x01\n" +
 	"\x12ListShardsResponse\x12.\n" +
 	"\x06shards\x18\x01 \x03(\v2\x16.twinkv.v1.ShardStatusR\x06shards\x12.\n" +
 	"\x13lagging_shard_count\x18\x02 \x01(\rR\x11laggingShardCount\x12\x14\n" +
-	"\x05stale\x18\x03 \x01(\bR\x05stale\"\xfd\x01\n" +
+	"\x05stale\x18\x03 \x01(\bR\x05stale\x129\n" +
+	"\n" +
+	"conditions\x18\x04 \x03(\x0e2\x19.twinkv.v1.ShardConditionR\n" +
+	"conditions\"\xfd\x01\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12#\n" +
@@ -2202,7 +2440,14 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\x04site\x18\x01 \x01(\tR\x04site\"\x0f\n" +
 	"\rRejoinRequest\">\n" +
 	"\x19ConfirmNoPromotionRequest\x12!\n" +
-	"\fcluster_name\x18\x01 \x01(\tR\vclusterName2\xd2\a\n" +
+	"\fcluster_name\x18\x01 \x01(\tR\vclusterName*\xca\x01\n" +
+	"\x0eShardCondition\x12\x1f\n" +
+	"\x1bSHARD_CONDITION_UNAVAILABLE\x10\x00\x12\x1b\n" +
+	"\x17SHARD_CONDITION_HEALTHY\x10\x01\x12\x1f\n" +
+	"\x1bSHARD_CONDITION_UNPROTECTED\x10\x02\x12\x1b\n" +
+	"\x17SHARD_CONDITION_LAGGING\x10\x03\x12\x1f\n" +
+	"\x1bSHARD_CONDITION_UNCONFIRMED\x10\x04\x12\x1b\n" +
+	"\x17SHARD_CONDITION_BLOCKED\x10\x052\xd2\a\n" +
 	"\x05Admin\x12;\n" +
 	"\tGetStatus\x12\x1b.twinkv.v1.GetStatusRequest\x1a\x11.twinkv.v1.Status\x12I\n" +
 	"\n" +
@@ -2234,82 +2479,88 @@ func file_api_twinkv_v1_admin_proto_rawDescGZIP() []byte {
 	return file_api_twinkv_v1_admin_proto_rawDescData
 }
 
-var file_api_twinkv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_api_twinkv_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_api_twinkv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_api_twinkv_v1_admin_proto_goTypes = []any{
-	(*GetStatusRequest)(nil),          // 0: twinkv.v1.GetStatusRequest
-	(*Status)(nil),                    // 1: twinkv.v1.Status
-	(*LinkStatus)(nil),                // 2: twinkv.v1.LinkStatus
-	(*CatchUpStatus)(nil),             // 3: twinkv.v1.CatchUpStatus
-	(*NodeStatus)(nil),                // 4: twinkv.v1.NodeStatus
-	(*ModeChange)(nil),                // 5: twinkv.v1.ModeChange
-	(*LaggingShard)(nil),              // 6: twinkv.v1.LaggingShard
-	(*Settings)(nil),                  // 7: twinkv.v1.Settings
-	(*GetHistoryRequest)(nil),         // 8: twinkv.v1.GetHistoryRequest
-	(*GetHistoryResponse)(nil),        // 9: twinkv.v1.GetHistoryResponse
-	(*AuditEvent)(nil),                // 10: twinkv.v1.AuditEvent
-	(*ListShardsRequest)(nil),         // 11: twinkv.v1.ListShardsRequest
-	(*ListShardsResponse)(nil),        // 12: twinkv.v1.ListShardsResponse
-	(*ShardStatus)(nil),               // 13: twinkv.v1.ShardStatus
-	(*OperationResponse)(nil),         // 14: twinkv.v1.OperationResponse
-	(*NodeSpec)(nil),                  // 15: twinkv.v1.NodeSpec
-	(*AddNodeRequest)(nil),            // 16: twinkv.v1.AddNodeRequest
-	(*DrainNodeRequest)(nil),          // 17: twinkv.v1.DrainNodeRequest
-	(*RemoveNodeRequest)(nil),         // 18: twinkv.v1.RemoveNodeRequest
-	(*RetireNodesRequest)(nil),        // 19: twinkv.v1.RetireNodesRequest
-	(*PlaceShardsRequest)(nil),        // 20: twinkv.v1.PlaceShardsRequest
-	(*SetMaintenanceRequest)(nil),     // 21: twinkv.v1.SetMaintenanceRequest
-	(*UpdateSettingsRequest)(nil),     // 22: twinkv.v1.UpdateSettingsRequest
-	(*SwitchoverRequest)(nil),         // 23: twinkv.v1.SwitchoverRequest
-	(*RejoinRequest)(nil),             // 24: twinkv.v1.RejoinRequest
-	(*ConfirmNoPromotionRequest)(nil), // 25: twinkv.v1.ConfirmNoPromotionRequest
-	(*timestamppb.Timestamp)(nil),     // 26: google.protobuf.Timestamp
+	(ShardCondition)(0),               // 0: twinkv.v1.ShardCondition
+	(*GetStatusRequest)(nil),          // 1: twinkv.v1.GetStatusRequest
+	(*Status)(nil),                    // 2: twinkv.v1.Status
+	(*Alarm)(nil),                     // 3: twinkv.v1.Alarm
+	(*LinkStatus)(nil),                // 4: twinkv.v1.LinkStatus
+	(*CatchUpStatus)(nil),             // 5: twinkv.v1.CatchUpStatus
+	(*NodeStatus)(nil),                // 6: twinkv.v1.NodeStatus
+	(*ModeChange)(nil),                // 7: twinkv.v1.ModeChange
+	(*LaggingShard)(nil),              // 8: twinkv.v1.LaggingShard
+	(*Settings)(nil),                  // 9: twinkv.v1.Settings
+	(*GetHistoryRequest)(nil),         // 10: twinkv.v1.GetHistoryRequest
+	(*GetHistoryResponse)(nil),        // 11: twinkv.v1.GetHistoryResponse
+	(*AuditEvent)(nil),                // 12: twinkv.v1.AuditEvent
+	(*ListShardsRequest)(nil),         // 13: twinkv.v1.ListShardsRequest
+	(*ListShardsResponse)(nil),        // 14: twinkv.v1.ListShardsResponse
+	(*ShardStatus)(nil),               // 15: twinkv.v1.ShardStatus
+	(*OperationResponse)(nil),         // 16: twinkv.v1.OperationResponse
+	(*NodeSpec)(nil),                  // 17: twinkv.v1.NodeSpec
+	(*AddNodeRequest)(nil),            // 18: twinkv.v1.AddNodeRequest
+	(*DrainNodeRequest)(nil),          // 19: twinkv.v1.DrainNodeRequest
+	(*RemoveNodeRequest)(nil),         // 20: twinkv.v1.RemoveNodeRequest
+	(*RetireNodesRequest)(nil),        // 21: twinkv.v1.RetireNodesRequest
+	(*PlaceShardsRequest)(nil),        // 22: twinkv.v1.PlaceShardsRequest
+	(*SetMaintenanceRequest)(nil),     // 23: twinkv.v1.SetMaintenanceRequest
+	(*UpdateSettingsRequest)(nil),     // 24: twinkv.v1.UpdateSettingsRequest
+	(*SwitchoverRequest)(nil),         // 25: twinkv.v1.SwitchoverRequest
+	(*RejoinRequest)(nil),             // 26: twinkv.v1.RejoinRequest
+	(*ConfirmNoPromotionRequest)(nil), // 27: twinkv.v1.ConfirmNoPromotionRequest
+	(*timestamppb.Timestamp)(nil),     // 28: google.protobuf.Timestamp
 }
 var file_api_twinkv_v1_admin_proto_depIdxs = []int32{
-	26, // 0: twinkv.v1.Status.observed_at:type_name -> google.protobuf.Timestamp
-	6,  // 1: twinkv.v1.Status.lagging_shards:type_name -> twinkv.v1.LaggingShard
-	4,  // 2: twinkv.v1.Status.nodes:type_name -> twinkv.v1.NodeStatus
-	5,  // 3: twinkv.v1.Status.history:type_name -> twinkv.v1.ModeChange
-	2,  // 4: twinkv.v1.Status.link:type_name -> twinkv.v1.LinkStatus
-	3,  // 5: twinkv.v1.Status.catch_up:type_name -> twinkv.v1.CatchUpStatus
-	7,  // 6: twinkv.v1.Status.settings:type_name -> twinkv.v1.Settings
-	26, // 7: twinkv.v1.CatchUpStatus.estimated_finish:type_name -> google.protobuf.Timestamp
-	26, // 8: twinkv.v1.ModeChange.time:type_name -> google.protobuf.Timestamp
-	10, // 9: twinkv.v1.GetHistoryResponse.events:type_name -> twinkv.v1.AuditEvent
-	26, // 10: twinkv.v1.AuditEvent.time:type_name -> google.protobuf.Timestamp
-	13, // 11: twinkv.v1.ListShardsResponse.shards:type_name -> twinkv.v1.ShardStatus
-	15, // 12: twinkv.v1.AddNodeRequest.node:type_name -> twinkv.v1.NodeSpec
-	7,  // 13: twinkv.v1.UpdateSettingsRequest.settings:type_name -> twinkv.v1.Settings
-	0,  // 14: twinkv.v1.Admin.GetStatus:input_type -> twinkv.v1.GetStatusRequest
-	8,  // 15: twinkv.v1.Admin.GetHistory:input_type -> twinkv.v1.GetHistoryRequest
-	11, // 16: twinkv.v1.Admin.ListShards:input_type -> twinkv.v1.ListShardsRequest
-	16, // 17: twinkv.v1.Admin.AddNode:input_type -> twinkv.v1.AddNodeRequest
-	17, // 18: twinkv.v1.Admin.DrainNode:input_type -> twinkv.v1.DrainNodeRequest
-	18, // 19: twinkv.v1.Admin.RemoveNode:input_type -> twinkv.v1.RemoveNodeRequest
-	19, // 20: twinkv.v1.Admin.RetireNodes:input_type -> twinkv.v1.RetireNodesRequest
-	20, // 21: twinkv.v1.Admin.PlaceShards:input_type -> twinkv.v1.PlaceShardsRequest
-	21, // 22: twinkv.v1.Admin.SetMaintenance:input_type -> twinkv.v1.SetMaintenanceRequest
-	22, // 23: twinkv.v1.Admin.UpdateSettings:input_type -> twinkv.v1.UpdateSettingsRequest
-	23, // 24: twinkv.v1.Admin.Switchover:input_type -> twinkv.v1.SwitchoverRequest
-	24, // 25: twinkv.v1.Admin.Rejoin:input_type -> twinkv.v1.RejoinRequest
-	25, // 26: twinkv.v1.Admin.ConfirmNoPromotion:input_type -> twinkv.v1.ConfirmNoPromotionRequest
-	1,  // 27: twinkv.v1.Admin.GetStatus:output_type -> twinkv.v1.Status
-	9,  // 28: twinkv.v1.Admin.GetHistory:output_type -> twinkv.v1.GetHistoryResponse
-	12, // 29: twinkv.v1.Admin.ListShards:output_type -> twinkv.v1.ListShardsResponse
-	14, // 30: twinkv.v1.Admin.AddNode:output_type -> twinkv.v1.OperationResponse
-	14, // 31: twinkv.v1.Admin.DrainNode:output_type -> twinkv.v1.OperationResponse
-	14, // 32: twinkv.v1.Admin.RemoveNode:output_type -> twinkv.v1.OperationResponse
-	14, // 33: twinkv.v1.Admin.RetireNodes:output_type -> twinkv.v1.OperationResponse
-	14, // 34: twinkv.v1.Admin.PlaceShards:output_type -> twinkv.v1.OperationResponse
-	14, // 35: twinkv.v1.Admin.SetMaintenance:output_type -> twinkv.v1.OperationResponse
-	14, // 36: twinkv.v1.Admin.UpdateSettings:output_type -> twinkv.v1.OperationResponse
-	14, // 37: twinkv.v1.Admin.Switchover:output_type -> twinkv.v1.OperationResponse
-	14, // 38: twinkv.v1.Admin.Rejoin:output_type -> twinkv.v1.OperationResponse
-	14, // 39: twinkv.v1.Admin.ConfirmNoPromotion:output_type -> twinkv.v1.OperationResponse
-	27, // [27:40] is the sub-list for method output_type
-	14, // [14:27] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	28, // 0: twinkv.v1.Status.observed_at:type_name -> google.protobuf.Timestamp
+	8,  // 1: twinkv.v1.Status.lagging_shards:type_name -> twinkv.v1.LaggingShard
+	6,  // 2: twinkv.v1.Status.nodes:type_name -> twinkv.v1.NodeStatus
+	7,  // 3: twinkv.v1.Status.history:type_name -> twinkv.v1.ModeChange
+	4,  // 4: twinkv.v1.Status.link:type_name -> twinkv.v1.LinkStatus
+	5,  // 5: twinkv.v1.Status.catch_up:type_name -> twinkv.v1.CatchUpStatus
+	9,  // 6: twinkv.v1.Status.settings:type_name -> twinkv.v1.Settings
+	3,  // 7: twinkv.v1.Status.alarms:type_name -> twinkv.v1.Alarm
+	28, // 8: twinkv.v1.CatchUpStatus.estimated_finish:type_name -> google.protobuf.Timestamp
+	3,  // 9: twinkv.v1.NodeStatus.alarms:type_name -> twinkv.v1.Alarm
+	28, // 10: twinkv.v1.ModeChange.time:type_name -> google.protobuf.Timestamp
+	12, // 11: twinkv.v1.GetHistoryResponse.events:type_name -> twinkv.v1.AuditEvent
+	28, // 12: twinkv.v1.AuditEvent.time:type_name -> google.protobuf.Timestamp
+	15, // 13: twinkv.v1.ListShardsResponse.shards:type_name -> twinkv.v1.ShardStatus
+	0,  // 14: twinkv.v1.ListShardsResponse.conditions:type_name -> twinkv.v1.ShardCondition
+	17, // 15: twinkv.v1.AddNodeRequest.node:type_name -> twinkv.v1.NodeSpec
+	9,  // 16: twinkv.v1.UpdateSettingsRequest.settings:type_name -> twinkv.v1.Settings
+	1,  // 17: twinkv.v1.Admin.GetStatus:input_type -> twinkv.v1.GetStatusRequest
+	10, // 18: twinkv.v1.Admin.GetHistory:input_type -> twinkv.v1.GetHistoryRequest
+	13, // 19: twinkv.v1.Admin.ListShards:input_type -> twinkv.v1.ListShardsRequest
+	18, // 20: twinkv.v1.Admin.AddNode:input_type -> twinkv.v1.AddNodeRequest
+	19, // 21: twinkv.v1.Admin.DrainNode:input_type -> twinkv.v1.DrainNodeRequest
+	20, // 22: twinkv.v1.Admin.RemoveNode:input_type -> twinkv.v1.RemoveNodeRequest
+	21, // 23: twinkv.v1.Admin.RetireNodes:input_type -> twinkv.v1.RetireNodesRequest
+	22, // 24: twinkv.v1.Admin.PlaceShards:input_type -> twinkv.v1.PlaceShardsRequest
+	23, // 25: twinkv.v1.Admin.SetMaintenance:input_type -> twinkv.v1.SetMaintenanceRequest
+	24, // 26: twinkv.v1.Admin.UpdateSettings:input_type -> twinkv.v1.UpdateSettingsRequest
+	25, // 27: twinkv.v1.Admin.Switchover:input_type -> twinkv.v1.SwitchoverRequest
+	26, // 28: twinkv.v1.Admin.Rejoin:input_type -> twinkv.v1.RejoinRequest
+	27, // 29: twinkv.v1.Admin.ConfirmNoPromotion:input_type -> twinkv.v1.ConfirmNoPromotionRequest
+	2,  // 30: twinkv.v1.Admin.GetStatus:output_type -> twinkv.v1.Status
+	11, // 31: twinkv.v1.Admin.GetHistory:output_type -> twinkv.v1.GetHistoryResponse
+	14, // 32: twinkv.v1.Admin.ListShards:output_type -> twinkv.v1.ListShardsResponse
+	16, // 33: twinkv.v1.Admin.AddNode:output_type -> twinkv.v1.OperationResponse
+	16, // 34: twinkv.v1.Admin.DrainNode:output_type -> twinkv.v1.OperationResponse
+	16, // 35: twinkv.v1.Admin.RemoveNode:output_type -> twinkv.v1.OperationResponse
+	16, // 36: twinkv.v1.Admin.RetireNodes:output_type -> twinkv.v1.OperationResponse
+	16, // 37: twinkv.v1.Admin.PlaceShards:output_type -> twinkv.v1.OperationResponse
+	16, // 38: twinkv.v1.Admin.SetMaintenance:output_type -> twinkv.v1.OperationResponse
+	16, // 39: twinkv.v1.Admin.UpdateSettings:output_type -> twinkv.v1.OperationResponse
+	16, // 40: twinkv.v1.Admin.Switchover:output_type -> twinkv.v1.OperationResponse
+	16, // 41: twinkv.v1.Admin.Rejoin:output_type -> twinkv.v1.OperationResponse
+	16, // 42: twinkv.v1.Admin.ConfirmNoPromotion:output_type -> twinkv.v1.OperationResponse
+	30, // [30:43] is the sub-list for method output_type
+	17, // [17:30] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_api_twinkv_v1_admin_proto_init() }
@@ -2317,18 +2568,20 @@ func file_api_twinkv_v1_admin_proto_init() {
 	if File_api_twinkv_v1_admin_proto != nil {
 		return
 	}
+	file_api_twinkv_v1_admin_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_twinkv_v1_admin_proto_rawDesc), len(file_api_twinkv_v1_admin_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   26,
+			NumEnums:      1,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_api_twinkv_v1_admin_proto_goTypes,
 		DependencyIndexes: file_api_twinkv_v1_admin_proto_depIdxs,
+		EnumInfos:         file_api_twinkv_v1_admin_proto_enumTypes,
 		MessageInfos:      file_api_twinkv_v1_admin_proto_msgTypes,
 	}.Build()
 	File_api_twinkv_v1_admin_proto = out.File

@@ -124,12 +124,15 @@ type Report struct {
 	// Zero if the node asks for no lease.
 	LeaseRequest uint64 `protobuf:"varint,9,opt,name=lease_request,json=leaseRequest,proto3" json:"lease_request,omitempty"`
 	// The part of the node's list of recovered shards that starts at recovered_offset.
-	RecoveredStateId uint64   `protobuf:"varint,10,opt,name=recovered_state_id,json=recoveredStateId,proto3" json:"recovered_state_id,omitempty"`
-	RecoveredOffset  uint32   `protobuf:"varint,11,opt,name=recovered_offset,json=recoveredOffset,proto3" json:"recovered_offset,omitempty"`
-	RecoveredShards  []uint32 `protobuf:"varint,12,rep,packed,name=recovered_shards,json=recoveredShards,proto3" json:"recovered_shards,omitempty"`
-	Load             *Load    `protobuf:"bytes,13,opt,name=load,proto3" json:"load,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	RecoveredStateId uint64      `protobuf:"varint,10,opt,name=recovered_state_id,json=recoveredStateId,proto3" json:"recovered_state_id,omitempty"`
+	RecoveredOffset  uint32      `protobuf:"varint,11,opt,name=recovered_offset,json=recoveredOffset,proto3" json:"recovered_offset,omitempty"`
+	RecoveredShards  []uint32    `protobuf:"varint,12,rep,packed,name=recovered_shards,json=recoveredShards,proto3" json:"recovered_shards,omitempty"`
+	Load             *Load       `protobuf:"bytes,13,opt,name=load,proto3" json:"load,omitempty"`
+	Alarms           []*v1.Alarm `protobuf:"bytes,30,rep,name=alarms,proto3" json:"alarms,omitempty"`
+	// Set if no controller leader has answered the node lately.
+	Unanswered    bool `protobuf:"varint,31,opt,name=unanswered,proto3" json:"unanswered,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -253,6 +256,20 @@ func (x *Report) GetLoad() *Load {
 	return nil
 }
 
+func (x *Report) GetAlarms() []*v1.Alarm {
+	if x != nil {
+		return x.Alarms
+	}
+	return nil
+}
+
+func (x *Report) GetUnanswered() bool {
+	if x != nil {
+		return x.Unanswered
+	}
+	return false
+}
+
 // Load summarizes a node's replicas, traffic and peers. Rates cover about the last second.
 type Load struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -279,7 +296,13 @@ type Load struct {
 	CatchUpRemainingBytes int64   `protobuf:"varint,20,opt,name=catch_up_remaining_bytes,json=catchUpRemainingBytes,proto3" json:"catch_up_remaining_bytes,omitempty"`
 	CatchUpByteRate       float64 `protobuf:"fixed64,21,opt,name=catch_up_byte_rate,json=catchUpByteRate,proto3" json:"catch_up_byte_rate,omitempty"`
 	// Committed entries of the led shards that no voter of the other site is known to hold.
-	LagEntryCount uint64 `protobuf:"varint,22,opt,name=lag_entry_count,json=lagEntryCount,proto3" json:"lag_entry_count,omitempty"`
+	LagEntryCount    uint64 `protobuf:"varint,22,opt,name=lag_entry_count,json=lagEntryCount,proto3" json:"lag_entry_count,omitempty"`
+	UnprotectedCount uint32 `protobuf:"varint,23,opt,name=unprotected_count,json=unprotectedCount,proto3" json:"unprotected_count,omitempty"`
+	UnconfirmedCount uint32 `protobuf:"varint,24,opt,name=unconfirmed_count,json=unconfirmedCount,proto3" json:"unconfirmed_count,omitempty"`
+	// The buckets of the last second's write latencies that are not empty.
+	WriteLatencies []*LatencyBucket `protobuf:"bytes,25,rep,name=write_latencies,json=writeLatencies,proto3" json:"write_latencies,omitempty"`
+	// Set only while the version differs from Directive.conditions_version.
+	Conditions    *ShardConditions `protobuf:"bytes,26,opt,name=conditions,proto3" json:"conditions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -468,6 +491,147 @@ func (x *Load) GetLagEntryCount() uint64 {
 	return 0
 }
 
+func (x *Load) GetUnprotectedCount() uint32 {
+	if x != nil {
+		return x.UnprotectedCount
+	}
+	return 0
+}
+
+func (x *Load) GetUnconfirmedCount() uint32 {
+	if x != nil {
+		return x.UnconfirmedCount
+	}
+	return 0
+}
+
+func (x *Load) GetWriteLatencies() []*LatencyBucket {
+	if x != nil {
+		return x.WriteLatencies
+	}
+	return nil
+}
+
+func (x *Load) GetConditions() *ShardConditions {
+	if x != nil {
+		return x.Conditions
+	}
+	return nil
+}
+
+type LatencyBucket struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Microseconds  int64                  `protobuf:"varint,1,opt,name=microseconds,proto3" json:"microseconds,omitempty"`
+	Count         int64                  `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LatencyBucket) Reset() {
+	*x = LatencyBucket{}
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LatencyBucket) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LatencyBucket) ProtoMessage() {}
+
+func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LatencyBucket.ProtoReflect.Descriptor instead.
+func (*LatencyBucket) Descriptor() ([]byte, []int) {
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *LatencyBucket) GetMicroseconds() int64 {
+	if x != nil {
+		return x.Microseconds
+	}
+	return 0
+}
+
+func (x *LatencyBucket) GetCount() int64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+// ShardConditions lists the shards that a node serves as leader. The lists are parallel.
+type ShardConditions struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Shards        []uint32               `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	Conditions    []v1.ShardCondition    `protobuf:"varint,3,rep,packed,name=conditions,proto3,enum=twinkv.v1.ShardCondition" json:"conditions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardConditions) Reset() {
+	*x = ShardConditions{}
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardConditions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardConditions) ProtoMessage() {}
+
+func (x *ShardConditions) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardConditions.ProtoReflect.Descriptor instead.
+func (*ShardConditions) Descriptor() ([]byte, []int) {
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ShardConditions) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *ShardConditions) GetShards() []uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+func (x *ShardConditions) GetConditions() []v1.ShardCondition {
+	if x != nil {
+		return x.Conditions
+	}
+	return nil
+}
+
 // PeerSummary describes a node's peers in one site. The durations are medians over the live peers.
 type PeerSummary struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -481,7 +645,7 @@ type PeerSummary struct {
 
 func (x *PeerSummary) Reset() {
 	*x = PeerSummary{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[3]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -493,7 +657,7 @@ func (x *PeerSummary) String() string {
 func (*PeerSummary) ProtoMessage() {}
 
 func (x *PeerSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[3]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -506,7 +670,7 @@ func (x *PeerSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerSummary.ProtoReflect.Descriptor instead.
 func (*PeerSummary) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{3}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PeerSummary) GetCount() uint32 {
@@ -564,14 +728,16 @@ type Directive struct {
 	RecoveredCount uint32 `protobuf:"varint,15,opt,name=recovered_count,json=recoveredCount,proto3" json:"recovered_count,omitempty"`
 	CatchUpBudget  int64  `protobuf:"varint,16,opt,name=catch_up_budget,json=catchUpBudget,proto3" json:"catch_up_budget,omitempty"`
 	// The status without its lists of nodes and shards.
-	Summary       *v1.Status `protobuf:"bytes,17,opt,name=summary,proto3" json:"summary,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Summary *v1.Status `protobuf:"bytes,17,opt,name=summary,proto3" json:"summary,omitempty"`
+	// The version of the node's ShardConditions that this leader holds.
+	ConditionsVersion uint64 `protobuf:"varint,30,opt,name=conditions_version,json=conditionsVersion,proto3" json:"conditions_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Directive) Reset() {
 	*x = Directive{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[4]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -583,7 +749,7 @@ func (x *Directive) String() string {
 func (*Directive) ProtoMessage() {}
 
 func (x *Directive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[4]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -596,7 +762,7 @@ func (x *Directive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directive.ProtoReflect.Descriptor instead.
 func (*Directive) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{4}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Directive) GetTerm() uint64 {
@@ -718,6 +884,13 @@ func (x *Directive) GetSummary() *v1.Status {
 	return nil
 }
 
+func (x *Directive) GetConditionsVersion() uint64 {
+	if x != nil {
+		return x.ConditionsVersion
+	}
+	return 0
+}
+
 type Admission struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -729,7 +902,7 @@ type Admission struct {
 
 func (x *Admission) Reset() {
 	*x = Admission{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[5]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -741,7 +914,7 @@ func (x *Admission) String() string {
 func (*Admission) ProtoMessage() {}
 
 func (x *Admission) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[5]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -754,7 +927,7 @@ func (x *Admission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Admission.ProtoReflect.Descriptor instead.
 func (*Admission) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{5}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Admission) GetEpoch() uint32 {
@@ -788,7 +961,7 @@ type TopologyUpdate struct {
 
 func (x *TopologyUpdate) Reset() {
 	*x = TopologyUpdate{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[6]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -800,7 +973,7 @@ func (x *TopologyUpdate) String() string {
 func (*TopologyUpdate) ProtoMessage() {}
 
 func (x *TopologyUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[6]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -813,7 +986,7 @@ func (x *TopologyUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyUpdate.ProtoReflect.Descriptor instead.
 func (*TopologyUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{6}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TopologyUpdate) GetBaseVersion() uint64 {
@@ -878,7 +1051,7 @@ type Promotion struct {
 
 func (x *Promotion) Reset() {
 	*x = Promotion{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[7]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -890,7 +1063,7 @@ func (x *Promotion) String() string {
 func (*Promotion) ProtoMessage() {}
 
 func (x *Promotion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[7]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -903,7 +1076,7 @@ func (x *Promotion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promotion.ProtoReflect.Descriptor instead.
 func (*Promotion) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{7}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Promotion) GetTopology() *TopologyUpdate {
@@ -940,7 +1113,7 @@ type AdminRequest struct {
 
 func (x *AdminRequest) Reset() {
 	*x = AdminRequest{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[8]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -952,7 +1125,7 @@ func (x *AdminRequest) String() string {
 func (*AdminRequest) ProtoMessage() {}
 
 func (x *AdminRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[8]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -965,7 +1138,7 @@ func (x *AdminRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminRequest.ProtoReflect.Descriptor instead.
 func (*AdminRequest) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{8}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AdminRequest) GetId() uint64 {
@@ -1009,7 +1182,7 @@ type AdminResponse struct {
 
 func (x *AdminResponse) Reset() {
 	*x = AdminResponse{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[9]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1021,7 +1194,7 @@ func (x *AdminResponse) String() string {
 func (*AdminResponse) ProtoMessage() {}
 
 func (x *AdminResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[9]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1034,7 +1207,7 @@ func (x *AdminResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResponse.ProtoReflect.Descriptor instead.
 func (*AdminResponse) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{9}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AdminResponse) GetId() uint64 {
@@ -1096,14 +1269,15 @@ type PeerMessage struct {
 	// The last audit events of a controller whose generation has ended.
 	AuditTail []*v1.AuditEvent `protobuf:"bytes,17,rep,name=audit_tail,json=auditTail,proto3" json:"audit_tail,omitempty"`
 	// The length of the sender's audit log, which ranks the candidates for founding a group.
-	AuditCount    uint32 `protobuf:"varint,18,opt,name=audit_count,json=auditCount,proto3" json:"audit_count,omitempty"`
+	AuditCount    uint32      `protobuf:"varint,18,opt,name=audit_count,json=auditCount,proto3" json:"audit_count,omitempty"`
+	Alarms        []*v1.Alarm `protobuf:"bytes,30,rep,name=alarms,proto3" json:"alarms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PeerMessage) Reset() {
 	*x = PeerMessage{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[10]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1289,7 @@ func (x *PeerMessage) String() string {
 func (*PeerMessage) ProtoMessage() {}
 
 func (x *PeerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[10]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1302,7 @@ func (x *PeerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessage.ProtoReflect.Descriptor instead.
 func (*PeerMessage) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{10}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PeerMessage) GetDiskId() uint64 {
@@ -1257,6 +1431,13 @@ func (x *PeerMessage) GetAuditCount() uint32 {
 	return 0
 }
 
+func (x *PeerMessage) GetAlarms() []*v1.Alarm {
+	if x != nil {
+		return x.Alarms
+	}
+	return nil
+}
+
 // AgentRecord is what a storage node persists for the mode protocol.
 type AgentRecord struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
@@ -1272,7 +1453,7 @@ type AgentRecord struct {
 
 func (x *AgentRecord) Reset() {
 	*x = AgentRecord{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[11]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1284,7 +1465,7 @@ func (x *AgentRecord) String() string {
 func (*AgentRecord) ProtoMessage() {}
 
 func (x *AgentRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[11]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1297,7 +1478,7 @@ func (x *AgentRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentRecord.ProtoReflect.Descriptor instead.
 func (*AgentRecord) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{11}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AgentRecord) GetGeneration() uint32 {
@@ -1355,7 +1536,7 @@ type MembershipRecord struct {
 
 func (x *MembershipRecord) Reset() {
 	*x = MembershipRecord{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[12]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1367,7 +1548,7 @@ func (x *MembershipRecord) String() string {
 func (*MembershipRecord) ProtoMessage() {}
 
 func (x *MembershipRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[12]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1380,7 +1561,7 @@ func (x *MembershipRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipRecord.ProtoReflect.Descriptor instead.
 func (*MembershipRecord) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{12}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MembershipRecord) GetClusterId() uint64 {
@@ -1422,7 +1603,7 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\radmin_request\x18\x03 \x01(\v2\x1c.twinkv.control.AdminRequestR\fadminRequest\x12D\n" +
 	"\x0eadmin_response\x18\x04 \x01(\v2\x1d.twinkv.control.AdminResponseR\radminResponse\x12/\n" +
 	"\x04peer\x18\x05 \x01(\v2\x1b.twinkv.control.PeerMessageR\x04peer\x127\n" +
-	"\tpromotion\x18\x06 \x01(\v2\x19.twinkv.control.PromotionR\tpromotion\"\xde\x03\n" +
+	"\tpromotion\x18\x06 \x01(\v2\x19.twinkv.control.PromotionR\tpromotion\"\xa8\x04\n" +
 	"\x06Report\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x1a\n" +
 	"\badmitted\x18\x02 \x01(\bR\badmitted\x12\x1c\n" +
@@ -1439,7 +1620,11 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	" \x01(\x04R\x10recoveredStateId\x12)\n" +
 	"\x10recovered_offset\x18\v \x01(\rR\x0frecoveredOffset\x12)\n" +
 	"\x10recovered_shards\x18\f \x03(\rR\x0frecoveredShards\x12(\n" +
-	"\x04load\x18\r \x01(\v2\x14.twinkv.control.LoadR\x04load\"\xa4\a\n" +
+	"\x04load\x18\r \x01(\v2\x14.twinkv.control.LoadR\x04load\x12(\n" +
+	"\x06alarms\x18\x1e \x03(\v2\x10.twinkv.v1.AlarmR\x06alarms\x12\x1e\n" +
+	"\n" +
+	"unanswered\x18\x1f \x01(\bR\n" +
+	"unanswered\"\x87\t\n" +
 	"\x04Load\x12#\n" +
 	"\rreplica_count\x18\x01 \x01(\rR\freplicaCount\x12!\n" +
 	"\fleader_count\x18\x02 \x01(\rR\vleaderCount\x12#\n" +
@@ -1467,13 +1652,28 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\x0ecatch_up_count\x18\x13 \x01(\rR\fcatchUpCount\x127\n" +
 	"\x18catch_up_remaining_bytes\x18\x14 \x01(\x03R\x15catchUpRemainingBytes\x12+\n" +
 	"\x12catch_up_byte_rate\x18\x15 \x01(\x01R\x0fcatchUpByteRate\x12&\n" +
-	"\x0flag_entry_count\x18\x16 \x01(\x04R\rlagEntryCount\"\x8e\x01\n" +
+	"\x0flag_entry_count\x18\x16 \x01(\x04R\rlagEntryCount\x12+\n" +
+	"\x11unprotected_count\x18\x17 \x01(\rR\x10unprotectedCount\x12+\n" +
+	"\x11unconfirmed_count\x18\x18 \x01(\rR\x10unconfirmedCount\x12F\n" +
+	"\x0fwrite_latencies\x18\x19 \x03(\v2\x1d.twinkv.control.LatencyBucketR\x0ewriteLatencies\x12?\n" +
+	"\n" +
+	"conditions\x18\x1a \x01(\v2\x1f.twinkv.control.ShardConditionsR\n" +
+	"conditions\"I\n" +
+	"\rLatencyBucket\x12\"\n" +
+	"\fmicroseconds\x18\x01 \x01(\x03R\fmicroseconds\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\x03R\x05count\"~\n" +
+	"\x0fShardConditions\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
+	"\x06shards\x18\x02 \x03(\rR\x06shards\x129\n" +
+	"\n" +
+	"conditions\x18\x03 \x03(\x0e2\x19.twinkv.v1.ShardConditionR\n" +
+	"conditions\"\x8e\x01\n" +
 	"\vPeerSummary\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\x1d\n" +
 	"\n" +
 	"live_count\x18\x02 \x01(\rR\tliveCount\x12\"\n" +
 	"\rround_trip_ns\x18\x03 \x01(\x03R\vroundTripNs\x12&\n" +
-	"\x0fsync_latency_ns\x18\x04 \x01(\x03R\rsyncLatencyNs\"\xae\x05\n" +
+	"\x0fsync_latency_ns\x18\x04 \x01(\x03R\rsyncLatencyNs\"\xdd\x05\n" +
 	"\tDirective\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x121\n" +
@@ -1493,7 +1693,8 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\blease_ns\x18\x0e \x01(\x03R\aleaseNs\x12'\n" +
 	"\x0frecovered_count\x18\x0f \x01(\rR\x0erecoveredCount\x12&\n" +
 	"\x0fcatch_up_budget\x18\x10 \x01(\x03R\rcatchUpBudget\x12+\n" +
-	"\asummary\x18\x11 \x01(\v2\x11.twinkv.v1.StatusR\asummary\"N\n" +
+	"\asummary\x18\x11 \x01(\v2\x11.twinkv.v1.StatusR\asummary\x12-\n" +
+	"\x12conditions_version\x18\x1e \x01(\x04R\x11conditionsVersion\"N\n" +
 	"\tAdmission\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12+\n" +
 	"\x11bootstrap_layouts\x18\x02 \x01(\fR\x10bootstrapLayouts\"\x95\x02\n" +
@@ -1521,7 +1722,7 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\rR\x04code\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x120\n" +
-	"\bresponse\x18\x04 \x01(\v2\x14.google.protobuf.AnyR\bresponse\"\xa2\x05\n" +
+	"\bresponse\x18\x04 \x01(\v2\x14.google.protobuf.AnyR\bresponse\"\xcc\x05\n" +
 	"\vPeerMessage\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12 \n" +
@@ -1546,7 +1747,8 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\n" +
 	"audit_tail\x18\x11 \x03(\v2\x15.twinkv.v1.AuditEventR\tauditTail\x12\x1f\n" +
 	"\vaudit_count\x18\x12 \x01(\rR\n" +
-	"auditCountB\x0f\n" +
+	"auditCount\x12(\n" +
+	"\x06alarms\x18\x1e \x03(\v2\x10.twinkv.v1.AlarmR\x06alarmsB\x0f\n" +
 	"\r_grant_age_ns\"\xf1\x01\n" +
 	"\vAgentRecord\x12\x1e\n" +
 	"\n" +
@@ -1579,67 +1781,76 @@ func file_internal_controller_controlpb_control_proto_rawDescGZIP() []byte {
 	return file_internal_controller_controlpb_control_proto_rawDescData
 }
 
-var file_internal_controller_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_controller_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_controller_controlpb_control_proto_goTypes = []any{
 	(*Envelope)(nil),         // 0: twinkv.control.Envelope
 	(*Report)(nil),           // 1: twinkv.control.Report
 	(*Load)(nil),             // 2: twinkv.control.Load
-	(*PeerSummary)(nil),      // 3: twinkv.control.PeerSummary
-	(*Directive)(nil),        // 4: twinkv.control.Directive
-	(*Admission)(nil),        // 5: twinkv.control.Admission
-	(*TopologyUpdate)(nil),   // 6: twinkv.control.TopologyUpdate
-	(*Promotion)(nil),        // 7: twinkv.control.Promotion
-	(*AdminRequest)(nil),     // 8: twinkv.control.AdminRequest
-	(*AdminResponse)(nil),    // 9: twinkv.control.AdminResponse
-	(*PeerMessage)(nil),      // 10: twinkv.control.PeerMessage
-	(*AgentRecord)(nil),      // 11: twinkv.control.AgentRecord
-	(*MembershipRecord)(nil), // 12: twinkv.control.MembershipRecord
-	(*v1.LaggingShard)(nil),  // 13: twinkv.v1.LaggingShard
-	(*Witness)(nil),          // 14: twinkv.control.Witness
-	(*v1.Settings)(nil),      // 15: twinkv.v1.Settings
-	(*NodeSet)(nil),          // 16: twinkv.control.NodeSet
-	(*v1.Status)(nil),        // 17: twinkv.v1.Status
-	(*Node)(nil),             // 18: twinkv.control.Node
-	(*LayoutChanges)(nil),    // 19: twinkv.control.LayoutChanges
-	(*v1.AuditEvent)(nil),    // 20: twinkv.v1.AuditEvent
-	(*anypb.Any)(nil),        // 21: google.protobuf.Any
-	(*Snapshot)(nil),         // 22: twinkv.control.Snapshot
+	(*LatencyBucket)(nil),    // 3: twinkv.control.LatencyBucket
+	(*ShardConditions)(nil),  // 4: twinkv.control.ShardConditions
+	(*PeerSummary)(nil),      // 5: twinkv.control.PeerSummary
+	(*Directive)(nil),        // 6: twinkv.control.Directive
+	(*Admission)(nil),        // 7: twinkv.control.Admission
+	(*TopologyUpdate)(nil),   // 8: twinkv.control.TopologyUpdate
+	(*Promotion)(nil),        // 9: twinkv.control.Promotion
+	(*AdminRequest)(nil),     // 10: twinkv.control.AdminRequest
+	(*AdminResponse)(nil),    // 11: twinkv.control.AdminResponse
+	(*PeerMessage)(nil),      // 12: twinkv.control.PeerMessage
+	(*AgentRecord)(nil),      // 13: twinkv.control.AgentRecord
+	(*MembershipRecord)(nil), // 14: twinkv.control.MembershipRecord
+	(*v1.Alarm)(nil),         // 15: twinkv.v1.Alarm
+	(*v1.LaggingShard)(nil),  // 16: twinkv.v1.LaggingShard
+	(v1.ShardCondition)(0),   // 17: twinkv.v1.ShardCondition
+	(*Witness)(nil),          // 18: twinkv.control.Witness
+	(*v1.Settings)(nil),      // 19: twinkv.v1.Settings
+	(*NodeSet)(nil),          // 20: twinkv.control.NodeSet
+	(*v1.Status)(nil),        // 21: twinkv.v1.Status
+	(*Node)(nil),             // 22: twinkv.control.Node
+	(*LayoutChanges)(nil),    // 23: twinkv.control.LayoutChanges
+	(*v1.AuditEvent)(nil),    // 24: twinkv.v1.AuditEvent
+	(*anypb.Any)(nil),        // 25: google.protobuf.Any
+	(*Snapshot)(nil),         // 26: twinkv.control.Snapshot
 }
 var file_internal_controller_controlpb_control_proto_depIdxs = []int32{
 	1,  // 0: twinkv.control.Envelope.report:type_name -> twinkv.control.Report
-	4,  // 1: twinkv.control.Envelope.directive:type_name -> twinkv.control.Directive
-	8,  // 2: twinkv.control.Envelope.admin_request:type_name -> twinkv.control.AdminRequest
-	9,  // 3: twinkv.control.Envelope.admin_response:type_name -> twinkv.control.AdminResponse
-	10, // 4: twinkv.control.Envelope.peer:type_name -> twinkv.control.PeerMessage
-	7,  // 5: twinkv.control.Envelope.promotion:type_name -> twinkv.control.Promotion
+	6,  // 1: twinkv.control.Envelope.directive:type_name -> twinkv.control.Directive
+	10, // 2: twinkv.control.Envelope.admin_request:type_name -> twinkv.control.AdminRequest
+	11, // 3: twinkv.control.Envelope.admin_response:type_name -> twinkv.control.AdminResponse
+	12, // 4: twinkv.control.Envelope.peer:type_name -> twinkv.control.PeerMessage
+	9,  // 5: twinkv.control.Envelope.promotion:type_name -> twinkv.control.Promotion
 	2,  // 6: twinkv.control.Report.load:type_name -> twinkv.control.Load
-	13, // 7: twinkv.control.Load.lagging:type_name -> twinkv.v1.LaggingShard
-	3,  // 8: twinkv.control.Load.local_peers:type_name -> twinkv.control.PeerSummary
-	3,  // 9: twinkv.control.Load.remote_peers:type_name -> twinkv.control.PeerSummary
-	14, // 10: twinkv.control.Directive.witness:type_name -> twinkv.control.Witness
-	5,  // 11: twinkv.control.Directive.admission:type_name -> twinkv.control.Admission
-	6,  // 12: twinkv.control.Directive.topology:type_name -> twinkv.control.TopologyUpdate
-	15, // 13: twinkv.control.Directive.settings:type_name -> twinkv.v1.Settings
-	16, // 14: twinkv.control.Directive.set:type_name -> twinkv.control.NodeSet
-	17, // 15: twinkv.control.Directive.summary:type_name -> twinkv.v1.Status
-	18, // 16: twinkv.control.TopologyUpdate.nodes:type_name -> twinkv.control.Node
-	19, // 17: twinkv.control.TopologyUpdate.layouts:type_name -> twinkv.control.LayoutChanges
-	6,  // 18: twinkv.control.Promotion.topology:type_name -> twinkv.control.TopologyUpdate
-	15, // 19: twinkv.control.Promotion.settings:type_name -> twinkv.v1.Settings
-	20, // 20: twinkv.control.Promotion.event:type_name -> twinkv.v1.AuditEvent
-	21, // 21: twinkv.control.AdminRequest.request:type_name -> google.protobuf.Any
-	21, // 22: twinkv.control.AdminResponse.response:type_name -> google.protobuf.Any
-	14, // 23: twinkv.control.PeerMessage.witness:type_name -> twinkv.control.Witness
-	22, // 24: twinkv.control.PeerMessage.snapshot:type_name -> twinkv.control.Snapshot
-	20, // 25: twinkv.control.PeerMessage.audit_tail:type_name -> twinkv.v1.AuditEvent
-	16, // 26: twinkv.control.AgentRecord.set:type_name -> twinkv.control.NodeSet
-	6,  // 27: twinkv.control.MembershipRecord.topology:type_name -> twinkv.control.TopologyUpdate
-	15, // 28: twinkv.control.MembershipRecord.settings:type_name -> twinkv.v1.Settings
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	15, // 7: twinkv.control.Report.alarms:type_name -> twinkv.v1.Alarm
+	16, // 8: twinkv.control.Load.lagging:type_name -> twinkv.v1.LaggingShard
+	5,  // 9: twinkv.control.Load.local_peers:type_name -> twinkv.control.PeerSummary
+	5,  // 10: twinkv.control.Load.remote_peers:type_name -> twinkv.control.PeerSummary
+	3,  // 11: twinkv.control.Load.write_latencies:type_name -> twinkv.control.LatencyBucket
+	4,  // 12: twinkv.control.Load.conditions:type_name -> twinkv.control.ShardConditions
+	17, // 13: twinkv.control.ShardConditions.conditions:type_name -> twinkv.v1.ShardCondition
+	18, // 14: twinkv.control.Directive.witness:type_name -> twinkv.control.Witness
+	7,  // 15: twinkv.control.Directive.admission:type_name -> twinkv.control.Admission
+	8,  // 16: twinkv.control.Directive.topology:type_name -> twinkv.control.TopologyUpdate
+	19, // 17: twinkv.control.Directive.settings:type_name -> twinkv.v1.Settings
+	20, // 18: twinkv.control.Directive.set:type_name -> twinkv.control.NodeSet
+	21, // 19: twinkv.control.Directive.summary:type_name -> twinkv.v1.Status
+	22, // 20: twinkv.control.TopologyUpdate.nodes:type_name -> twinkv.control.Node
+	23, // 21: twinkv.control.TopologyUpdate.layouts:type_name -> twinkv.control.LayoutChanges
+	8,  // 22: twinkv.control.Promotion.topology:type_name -> twinkv.control.TopologyUpdate
+	19, // 23: twinkv.control.Promotion.settings:type_name -> twinkv.v1.Settings
+	24, // 24: twinkv.control.Promotion.event:type_name -> twinkv.v1.AuditEvent
+	25, // 25: twinkv.control.AdminRequest.request:type_name -> google.protobuf.Any
+	25, // 26: twinkv.control.AdminResponse.response:type_name -> google.protobuf.Any
+	18, // 27: twinkv.control.PeerMessage.witness:type_name -> twinkv.control.Witness
+	26, // 28: twinkv.control.PeerMessage.snapshot:type_name -> twinkv.control.Snapshot
+	24, // 29: twinkv.control.PeerMessage.audit_tail:type_name -> twinkv.v1.AuditEvent
+	15, // 30: twinkv.control.PeerMessage.alarms:type_name -> twinkv.v1.Alarm
+	20, // 31: twinkv.control.AgentRecord.set:type_name -> twinkv.control.NodeSet
+	8,  // 32: twinkv.control.MembershipRecord.topology:type_name -> twinkv.control.TopologyUpdate
+	19, // 33: twinkv.control.MembershipRecord.settings:type_name -> twinkv.v1.Settings
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_controlpb_control_proto_init() }
@@ -1648,14 +1859,14 @@ func file_internal_controller_controlpb_control_proto_init() {
 		return
 	}
 	file_internal_controller_controlpb_state_proto_init()
-	file_internal_controller_controlpb_control_proto_msgTypes[10].OneofWrappers = []any{}
+	file_internal_controller_controlpb_control_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_controller_controlpb_control_proto_rawDesc), len(file_internal_controller_controlpb_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

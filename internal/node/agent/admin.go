@@ -158,8 +158,10 @@ func (a *Agent) GetLocalStatus() *twinkvv1.Status {
 		}
 		if node.ID == identity.Node {
 			described.Health, described.StateId = controlpb.HealthUp, uint64(identity.StateID)
+			described.Alarms = a.encodeAlarms()
 		}
 		result.Nodes = append(result.Nodes, described)
 	}
+	controlpb.CollectAlarms(result)
 	return result
 }

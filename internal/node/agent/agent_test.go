@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/core/alarm"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
@@ -57,6 +58,7 @@ func (n *testNode) SetTopology(*topology.Topology, []base.ShardID) {}
 func (n *testNode) SetSettings(topology.Settings)                  {}
 func (n *testNode) SetCatchUpBudget(int64)                         {}
 func (n *testNode) CollectReport() ShardReport                     { return n.shards }
+func (n *testNode) GetAlarms() *alarm.Set                          { return &alarm.Set{} }
 func (n *testNode) LoadRecord(key string) []byte                   { return n.records[key] }
 
 func (n *testNode) Admit(admission Admission) {

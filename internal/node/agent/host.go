@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/puvela/twinkv/internal/core/alarm"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/wire"
@@ -130,6 +131,8 @@ type Host interface {
 	// CollectReport takes time proportional to the number of active shards. The Agent does not retain
 	// the slices of the result.
 	CollectReport() ShardReport
+	// GetAlarms returns the alarms that every report carries.
+	GetAlarms() *alarm.Set
 	// SaveRecord stores a small value that survives checkpoints; the last value of a key wins. If done
 	// is not nil, it runs once the value is durable.
 	SaveRecord(key string, value []byte, done func())

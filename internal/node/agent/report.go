@@ -26,6 +26,7 @@ func (a *Agent) sendReport(now env.Instant) time.Duration {
 		DiskId: identity.DiskID, Challenge: a.challenge, Fenced: identity.Fenced,
 		Admitted:        a.admittedUnder != 0 && a.admittedUnder == identity.Generation,
 		TopologyVersion: a.getTopologyVersion(cmp.Or(identity.Generation, a.leader.generation)), SettingsVersion: a.settingsVersion,
+		Alarms: a.encodeAlarms(),
 	}
 	if record := a.durableRecord; record.Generation == uint32(identity.Generation) {
 		report.PreparedId, report.SetVersion = record.PreparedId, record.Set.GetVersion()
@@ -43,6 +44,10 @@ func (a *Agent) sendReport(now env.Instant) time.Duration {
 	}
 	a.sendEnvelope(now, &controlpb.Envelope{Report: report})
 	return interval
+}
+
+func (a *Agent) encodeAlarms() []*twinkvv1.Alarm {
+	return controlpb.EncodeAlarms(a.options.Self.Name, a.host.GetAlarms().List())
 }
 
 // addRecoveredShards adds the recovered shards that the leader lacks, and reports whether there were any.

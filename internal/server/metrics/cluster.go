@@ -20,11 +20,20 @@ func emitCluster(output emitter, status *twinkvv1.Status) {
 	output.emitGauge("cluster_serving_shards", "Shards with a leader that reaches a majority.", float64(status.ServingShardCount))
 	output.emitGauge("cluster_lagging_shards", "Shards that are not current in both sites.", float64(status.LaggingShardCount))
 	output.emitGauge("cluster_blocked_shards", "Shards whose writes wait for the secondary site.", float64(status.BlockedShardCount))
-	output.emitGauge("cluster_single_site_writes", "Upper bound of the acknowledged writes that are in one site only.", float64(status.SingleSiteWriteCount))
+	output.emitGauge("cluster_single_site_writes", "Upper bound of the acknowledged writes that are in one site only.", float64(status.GetSingleSiteWriteCount()))
 	output.emitFlag("cluster_link_up", "Whether the controller leader hears a majority of the secondary site.", status.Link.GetUp())
 	output.emitGauge("cluster_link_round_trip_seconds", "Median round trip between the sites.", status.Link.GetRoundTripMs()/1000)
 	output.emitGauge("cluster_catch_up_remaining_bytes", "Data that lagging replicas have yet to pull.", float64(status.CatchUp.GetRemainingBytes()))
 	output.emitFlag("cluster_catch_up_outpaced", "Whether writes outpace catch-up.", status.CatchUp.GetOutpaced())
+
+	alarmCounts := map[string]int{}
+	for _, raised := range status.Alarms {
+		alarmCounts[raised.Kind]++
+	}
+	alarms := describeMetric("cluster_alarms", "Raised alarms. A kind without any has no series.", "kind")
+	for kind, count := range alarmCounts {
+		output <- prometheus.MustNewConstMetric(alarms, prometheus.GaugeValue, float64(count), kind)
+	}
 
 	downCounts := map[string]int{"storage": 0, "controller": 0}
 	for _, node := range status.Nodes {
