@@ -17,6 +17,8 @@ const MaxBatchResultSize = 32 << 20
 type Operation struct {
 	GetKey      []byte
 	Transaction *Transaction
+	// RequireBothSites has the effect of [Client.WithBothSites] on this operation.
+	RequireBothSites bool
 }
 
 // OperationResult has the Item of a get, the result of a write, or an error.
@@ -61,6 +63,7 @@ func (c *Client) RunBatch(ctx context.Context, operations []Operation) ([]Operat
 			})
 		}
 		if call != nil {
+			call.Request.RequireBothSites = call.Request.RequireBothSites || operation.RequireBothSites
 			calls = append(calls, call)
 		}
 	}

@@ -73,7 +73,9 @@ type Client struct {
 	// refresher is nil in the Client that a server embeds.
 	refresher       *refresher
 	requestIDPrefix string
-	requestCount    atomic.Uint64
+	// requestCount is shared with the views that WithBothSites returns, as is requestIDPrefix.
+	requestCount     *atomic.Uint64
+	requireBothSites bool
 }
 
 func init() {
@@ -81,7 +83,7 @@ func init() {
 }
 
 func newClient(requestRouter *router.Router) *Client {
-	return &Client{router: requestRouter, requestIDPrefix: rand.Text()[:requestIDPrefixSize]}
+	return &Client{router: requestRouter, requestIDPrefix: rand.Text()[:requestIDPrefixSize], requestCount: new(atomic.Uint64)}
 }
 
 // Connect fetches the shard map from any endpoint. It retries until ctx ends, for at most 10 seconds.
@@ -114,6 +116,18 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 	client := newClient(refresher.router)
 	client.refresher, client.timeout = refresher, options.Timeout
 	return client, nil
+}
+
+// WithBothSites returns a view of c in which every request requires both sites. A write behaves as with
+// [Transaction.RequireBothSites]. A get or a scan returns only a state that a voter in each site holds, and
+// that therefore survives a promotion; this includes the absence of a key. Otherwise it fails, usually with
+// [CodeSecondaryUnavailable] or [CodeTimeout]. It never returns an older state.
+//
+// The view shares the connections of c. Closing either closes both.
+func (c *Client) WithBothSites() *Client {
+	view := *c
+	view.requireBothSites = true
+	return &view
 }
 
 // Close fails the unfinished requests with [CodeClosed] and closes all connections. A callback must not

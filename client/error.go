@@ -25,7 +25,7 @@ const (
 	CodeLimitExceeded Code = "limit_exceeded"
 	// CodeOverloaded means that a queue of the client or of a server is full. Retry after a backoff.
 	CodeOverloaded Code = "overloaded"
-	// CodeSecondaryUnavailable means that no secondary voter is replicating, and that either the write
+	// CodeSecondaryUnavailable means that no secondary voter is replicating, and that either the request
 	// requires both sites or the cluster stayed in sync mode until the deadline.
 	CodeSecondaryUnavailable Code = "secondary_unavailable"
 	// CodeNoMajority means that a majority of the shard's voters was unreachable until the deadline.
@@ -140,7 +140,7 @@ func convertFailure(outcome router.Outcome) *Error {
 	case outcome.Response.Code == command.CodeForbidden:
 		failure = newError(CodeForbidden, "a write requires a certificate with role=write")
 	case outcome.Response.Code == command.CodeSecondaryUnavailable:
-		failure = newError(CodeSecondaryUnavailable, "the write requires both sites, and no secondary voter is replicating")
+		failure = newError(CodeSecondaryUnavailable, "the request requires both sites, and no secondary voter is replicating")
 	default:
 		failure = newError(CodeInvalid, "the shard's leader refused the request as malformed")
 	}

@@ -167,6 +167,7 @@ func (c *Client) readShards(ctx context.Context, scan *scanState, count int) []*
 	for offset := range count {
 		call := &scanCall{unfinished: unfinished}
 		call.Handler, call.Request.Shard, call.Request.Query = call, base.ShardID(scan.shard+offset), query
+		call.Request.RequireBothSites = c.requireBothSites
 		results[offset], calls[offset], query.After = call, &call.Call, nil
 	}
 	c.runCalls(ctx, unfinished.done, calls...)

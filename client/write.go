@@ -34,6 +34,7 @@ type Transaction struct {
 	// again, within the deduplication window of 10 minutes. If it is empty, the Client generates one.
 	RequestID []byte
 	// RequireBothSites withholds the acknowledgment until a voter in each site holds the Writes, in any mode.
+	// A failed condition or a replayed result is withheld likewise, until both sites hold the state behind it.
 	RequireBothSites bool
 }
 
@@ -162,7 +163,7 @@ func (c *Client) newWriteCall(transaction *Transaction, callback func(WriteResul
 	}
 	call := &writeCall{callback: callback}
 	call.Handler = call
-	call.Request.Shard, call.Request.RequireBothSites = shard, transaction.RequireBothSites
+	call.Request.Shard, call.Request.RequireBothSites = shard, transaction.RequireBothSites || c.requireBothSites
 	call.Request.Command = command.AppendCommand(make([]byte, 0, command.ComputeEncodedSize(scratch)), scratch)
 	return &call.Call
 }

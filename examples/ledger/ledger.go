@@ -37,6 +37,11 @@ func (p payment) encode() []byte {
 
 type ledger struct{ store *client.Client }
 
+// newLedger makes every request require both sites, reads included. Each step of a payment relies on the
+// state of another shard: a credit on its debit, and the deletion of an outbox record on its credit. A record
+// can be readable while only one site holds it, and a promotion would then keep the later step without it.
+func newLedger(store *client.Client) ledger { return ledger{store.WithBothSites()} }
+
 func makeKey(account, name string) []byte { return []byte("{" + account + "}/" + name) }
 
 func makeBalanceWrite(account string, cents int64) client.Write {
@@ -90,8 +95,6 @@ func (l ledger) postDebit(ctx context.Context, p payment) error {
 				{Key: record, Value: p.encode()},
 				{Key: makeKey(p.From, "outbox/"+p.ID), Value: p.encode()},
 			},
-			// The credit is in another shard. It must not survive a site loss that the debit does not.
-			RequireBothSites: true,
 		})
 		if client.GetCode(err) != client.CodeConditionFailed {
 			return err
@@ -103,9 +106,8 @@ func (l ledger) postDebit(ctx context.Context, p payment) error {
 func (l ledger) postCredit(ctx context.Context, p payment) error {
 	record := makeKey(p.To, "credit/"+p.ID)
 	_, err := l.store.Commit(ctx, &client.Transaction{
-		Conditions:       []client.Condition{{Key: record}},
-		Writes:           []client.Write{{Key: record, Value: p.encode()}, {Key: makeKey(p.To, "inbox/"+p.ID), Value: p.encode()}},
-		RequireBothSites: true,
+		Conditions: []client.Condition{{Key: record}},
+		Writes:     []client.Write{{Key: record, Value: p.encode()}, {Key: makeKey(p.To, "inbox/"+p.ID), Value: p.encode()}},
 	})
 	if err != nil && client.GetCode(err) != client.CodeConditionFailed {
 		return err

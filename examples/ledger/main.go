@@ -42,7 +42,7 @@ func runLedger(ctx context.Context, configPath string) error {
 		return err
 	}
 	defer store.Close()
-	books, prefix := ledger{store}, fmt.Sprint("ledger-", time.Now().UnixNano())
+	books, prefix := newLedger(store), fmt.Sprint("ledger-", time.Now().UnixNano())
 	merchant := prefix + "-merchant"
 	if err := books.openAccount(ctx, merchant, 0); err != nil {
 		return err

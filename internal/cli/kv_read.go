@@ -20,13 +20,26 @@ func addItemRows(rows *table, items ...client.Item) {
 	}
 }
 
+// addBothSitesFlag adds --require-both-sites to a read command, and returns the function that applies it.
+func addBothSitesFlag(command *cobra.Command) (selectView func(*client.Client) *client.Client) {
+	isRequired := command.Flags().Bool("require-both-sites", false,
+		"succeed only once a voter in each site holds the result, so that it survives a promotion")
+	return func(connected *client.Client) *client.Client {
+		if *isRequired {
+			return connected.WithBothSites()
+		}
+		return connected
+	}
+}
+
 func newGetCommand(globals *globalFlags) *cobra.Command {
 	command := &cobra.Command{Use: "get KEY", Short: "Read a key", Args: cobra.ExactArgs(1)}
 	session := newClientSession(globals, command)
+	selectView := addBothSitesFlag(command)
 	raw := command.Flags().Bool("raw", false, "print exactly the bytes of the value")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		return session.runWithClient(func(ctx context.Context, connected *client.Client) error {
-			item, err := connected.Get(ctx, []byte(arguments[0]))
+			item, err := selectView(connected).Get(ctx, []byte(arguments[0]))
 			if err != nil {
 				return fmt.Errorf("key=%.64q: %w", arguments[0], err)
 			}
@@ -51,6 +64,7 @@ func newScanCommand(globals *globalFlags) *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 	}
 	session := newClientSession(globals, command)
+	selectView := addBothSitesFlag(command)
 	limit := command.Flags().Int("limit", 0, "stop after this many keys and print a cursor (default: all keys)")
 	cursorText := command.Flags().String("cursor", "", "continue the scan that printed this cursor")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
@@ -68,7 +82,7 @@ func newScanCommand(globals *globalFlags) *cobra.Command {
 				if *limit > 0 {
 					options.Limit = min(*limit-printer.itemCount, client.MaxScanLimit)
 				}
-				page, err := connected.Scan(ctx, options)
+				page, err := selectView(connected).Scan(ctx, options)
 				if err == nil {
 					err = printer.printItems(page.Items)
 				}

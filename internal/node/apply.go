@@ -73,7 +73,15 @@ type readOperation struct {
 	waiter
 	shard base.ShardID
 	query command.Query
-	page  command.Page
+	// bothSitesTerm is that of the pendingRead.
+	bothSitesTerm base.Term
+
+	// The worker sets the remaining fields.
+	page     command.Page
+	pageSize int
+	// observedIndex is the applied index that page reflects, if bothSitesTerm is set. It can exceed the read
+	// index, because the query runs after all entries of its task.
+	observedIndex base.LogIndex
 }
 
 func newApplyQueue(n *Node, queue env.Queue) *applyQueue {
@@ -112,7 +120,8 @@ func (q *applyQueue) addBarrier(run func() error, finish func()) {
 }
 
 func (q *applyQueue) addRead(shard base.ShardID, read *pendingRead) {
-	q.next.reads = append(q.next.reads, readOperation{waiter: read.waiter, shard: shard, query: read.query})
+	q.next.reads = append(q.next.reads,
+		readOperation{waiter: read.waiter, shard: shard, query: read.query, bothSitesTerm: read.bothSitesTerm})
 	q.deadline = min(q.deadline, q.node.now)
 }
 
@@ -179,7 +188,12 @@ func (t *applyTask) Run() {
 		read := &t.reads[t.readCount]
 		read.page, t.err = t.queue.node.store.Query(read.shard, &read.query)
 		for i := range read.page.Items {
-			size += len(read.page.Items[i].Key) + len(read.page.Items[i].Value)
+			read.pageSize += len(read.page.Items[i].Key) + len(read.page.Items[i].Value)
+		}
+		size += read.pageSize
+		if read.bothSitesTerm != 0 {
+			state, _ := t.queue.node.store.GetShardState(read.shard) // Query fails if the shard does not exist.
+			read.observedIndex = state.Applied.Index
 		}
 	}
 }

@@ -56,8 +56,9 @@ type Node struct {
 
 	now      env.Instant
 	lastTick env.Instant
-	// proposalTime is the wall clock, in seconds, when the latest requests were submitted.
-	proposalTime uint32
+	// proposalTime is the timestamp of proposalClock when the latest requests were submitted.
+	proposalTime  uint32
+	proposalClock proposalClock
 	// isLazyInput is set while the node handles input that no client waits for.
 	isLazyInput bool
 	// roundAt is when the latest round of proposals starts.

@@ -163,6 +163,7 @@ func (r *replica) flush() {
 	if r.leadership != nil {
 		r.startConfirmedReads()
 		r.respondToReplicatedWrites()
+		r.respondToReplicatedReads()
 		r.watch()
 	} else if !r.hasReachableLeader() {
 		r.watch()

@@ -29,6 +29,8 @@ type pendingRead struct {
 	waiter
 	query   command.Query
 	context uint64
+	// bothSitesTerm is the term that accepted a read which requires both sites, and zero for any other read.
+	bothSitesTerm base.Term
 	// index is zero until a majority has confirmed the leadership.
 	index base.LogIndex
 }
@@ -40,12 +42,14 @@ type requestQueues struct {
 	// singleSiteWrites are applied, and wait for the other site because they require both.
 	singleSiteWrites []pendingWrite
 	reads            []pendingRead
+	// singleSiteReads have their page, and wait for the other site because they require both.
+	singleSiteReads []readOperation
 }
 
 // SubmitRequests starts client requests. The node keeps no reference to the slice.
 func (n *Node) SubmitRequests(requests ...command.Request) {
 	n.now = n.environment.GetInstant()
-	n.proposalTime = uint32(n.environment.GetWallTime().Unix())
+	n.proposalTime = n.proposalClock.getTimestamp(n.now, n.environment.GetWallTime())
 	handleInputs(n, requests, func(request *command.Request) *replica { return n.getReplicaSlot(request.Shard) }, n.startRequest)
 }
 
@@ -82,10 +86,10 @@ func (n *Node) checkRequest(r *replica, request *command.Request) command.Code {
 		return command.CodeNoMajority
 	case n.load.shouldRefuse(n.now) || request.Command != nil && n.isBackpressured():
 		return command.CodeOverloaded
-	case request.Command == nil:
-		return command.CodeOK
 	case request.RequireBothSites && !r.group.IsTwoSiteRuleActive() && !r.hasCurrentRemoteVoter():
 		return command.CodeSecondaryUnavailable
+	case request.Command == nil:
+		return command.CodeOK
 	// A shard that has been blocked for the whole window must not use up the node's memory limit.
 	case len(r.leadership.writes) > 0 && n.now.Sub(r.leadership.writes[0].acceptedAt) > n.settings.MaxWriteStall:
 		return command.CodeSecondaryUnavailable
@@ -111,7 +115,11 @@ func (r *replica) acceptRead(w waiter, request *command.Request) command.Code {
 	if err != nil {
 		return command.CodeNotLeader
 	}
-	r.leadership.reads = append(r.leadership.reads, pendingRead{waiter: w, query: request.Query, context: context})
+	read := pendingRead{waiter: w, query: request.Query, context: context}
+	if request.RequireBothSites {
+		read.bothSitesTerm = r.leadership.term
+	}
+	r.leadership.reads = append(r.leadership.reads, read)
 	r.node.load.acquire(0)
 	r.markDirty()
 	return command.CodeOK
@@ -159,6 +167,9 @@ func (r *replica) expireRequests() (isWaiting bool) {
 		return expire(&write.waiter) && n.load.release(write.size)
 	})
 	l.reads = slices.DeleteFunc(l.reads, func(read pendingRead) bool { return expire(&read.waiter) && n.load.release(0) })
+	l.singleSiteReads = slices.DeleteFunc(l.singleSiteReads, func(read readOperation) bool {
+		return expire(&read.waiter) && n.load.release(read.pageSize)
+	})
 	return isWaiting
 }
 
@@ -175,6 +186,10 @@ func (r *replica) endLeadership(readCode command.Code) {
 	for i := range l.reads {
 		n.respond(&l.reads[i].waiter, n.makeFailure(r, readCode))
 		n.load.release(0)
+	}
+	for i := range l.singleSiteReads {
+		n.respond(&l.singleSiteReads[i].waiter, n.makeFailure(r, readCode))
+		n.load.release(l.singleSiteReads[i].pageSize)
 	}
 	for status := range statusCount {
 		r.setStatus(status, false)

@@ -82,15 +82,3 @@ func (r *replica) acknowledgeWrite(write *pendingWrite) {
 	n.load.complete(write.size, n.now.Sub(write.acceptedAt))
 	n.respond(&write.waiter, response)
 }
-
-func (n *Node) finishRead(read *readOperation) {
-	response := n.makeResponse(command.CodeOK)
-	if n.isServing {
-		response.Page = read.page
-	} else {
-		response.Code = command.CodeNotServing
-	}
-	n.statistics.readCount++
-	n.load.complete(0, n.now.Sub(read.acceptedAt))
-	n.respond(&read.waiter, response)
-}

@@ -53,9 +53,12 @@ func (f *forwarder) updateTopology() bool {
 }
 
 // getClient fails until the node has been admitted.
-func (f *forwarder) getClient() (*client.Client, error) {
+func (f *forwarder) getClient(requireBothSites bool) (*client.Client, error) {
 	if !f.updateTopology() {
 		return nil, errNotAdmitted
+	}
+	if requireBothSites {
+		return f.client.WithBothSites(), nil
 	}
 	return f.client, nil
 }

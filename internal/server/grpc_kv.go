@@ -25,7 +25,7 @@ type kvService struct {
 }
 
 func (s *kvService) Get(ctx context.Context, request *twinkvv1.GetRequest) (*twinkvv1.GetResponse, error) {
-	embedded, err := s.forwarder.getClient()
+	embedded, err := s.forwarder.getClient(request.RequireBothSites)
 	if err != nil {
 		return nil, err
 	}
@@ -45,7 +45,7 @@ func (s *kvService) Commit(ctx context.Context, request *twinkvv1.Transaction) (
 }
 
 func (s *kvService) commitTransaction(ctx context.Context, transaction *client.Transaction) (*twinkvv1.WriteResponse, error) {
-	embedded, err := s.forwarder.getClient()
+	embedded, err := s.forwarder.getClient(false)
 	if err != nil {
 		return nil, err
 	}
@@ -54,7 +54,7 @@ func (s *kvService) commitTransaction(ctx context.Context, transaction *client.T
 }
 
 func (s *kvService) Batch(ctx context.Context, request *twinkvv1.BatchRequest) (*twinkvv1.BatchResponse, error) {
-	embedded, err := s.forwarder.getClient()
+	embedded, err := s.forwarder.getClient(request.RequireBothSites)
 	if err != nil {
 		return nil, err
 	}
@@ -65,7 +65,7 @@ func (s *kvService) Batch(ctx context.Context, request *twinkvv1.BatchRequest) (
 	for index, operation := range request.Operations {
 		switch kind := operation.Kind.(type) {
 		case *twinkvv1.Operation_Get:
-			operations[index].GetKey = kind.Get.Key
+			operations[index] = client.Operation{GetKey: kind.Get.Key, RequireBothSites: kind.Get.RequireBothSites}
 		case *twinkvv1.Operation_Put:
 			operations[index].Transaction = decodePut(kind.Put)
 		case *twinkvv1.Operation_Delete:
@@ -91,7 +91,7 @@ func (s *kvService) Batch(ctx context.Context, request *twinkvv1.BatchRequest) (
 }
 
 func (s *kvService) Scan(ctx context.Context, request *twinkvv1.ScanRequest) (*twinkvv1.ScanResponse, error) {
-	embedded, err := s.forwarder.getClient()
+	embedded, err := s.forwarder.getClient(request.RequireBothSites)
 	if err != nil {
 		return nil, err
 	}

@@ -42,7 +42,12 @@ func (s *Server) forwardTo(handle func(*exchange) error) handlerFunc {
 		if err := validateRequest(request); err != nil {
 			return err
 		}
-		embedded, err := s.forwarder.getClient()
+		bothSitesText := cmp.Or(request.Header.Get(headerRequireBothSites), "false")
+		requireBothSites, err := strconv.ParseBool(bothSitesText)
+		if err != nil {
+			return fmt.Errorf("header %s=%.64q, expected true or false", headerRequireBothSites, bothSitesText)
+		}
+		embedded, err := s.forwarder.getClient(requireBothSites)
 		if err != nil {
 			return err
 		}
@@ -162,13 +167,6 @@ func (e *exchange) commitTransaction(transaction *client.Transaction) error {
 		}
 		transaction.RequestID = []byte(text)
 	}
-	if text := e.request.Header.Get(headerRequireBothSites); text != "" {
-		required, err := strconv.ParseBool(text)
-		if err != nil {
-			return fmt.Errorf("header %s=%.64q, expected true or false", headerRequireBothSites, text)
-		}
-		transaction.RequireBothSites = transaction.RequireBothSites || required
-	}
 	result, err := e.client.Commit(e.ctx, transaction)
 	if err != nil {
 		return err
@@ -182,7 +180,7 @@ func (e *exchange) commitTransaction(transaction *client.Transaction) error {
 }
 
 func serveBatch(e *exchange) error {
-	if err := e.rejectHeaders(headerIfMatch, headerIfNoneMatch, headerIdempotencyKey, headerRequireBothSites); err != nil {
+	if err := e.rejectHeaders(headerIfMatch, headerIfNoneMatch, headerIdempotencyKey); err != nil {
 		return err
 	}
 	body, err := e.readBody("document size", jsonapi.MaxDocumentSize)

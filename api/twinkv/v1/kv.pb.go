@@ -22,10 +22,12 @@ const (
 )
 
 type GetRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// Answer only once a voter in each site holds the state that was read, so that it survives a promotion.
+	RequireBothSites bool `protobuf:"varint,2,opt,name=require_both_sites,json=requireBothSites,proto3" json:"require_both_sites,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetRequest) Reset() {
@@ -63,6 +65,13 @@ func (x *GetRequest) GetKey() []byte {
 		return x.Key
 	}
 	return nil
+}
+
+func (x *GetRequest) GetRequireBothSites() bool {
+	if x != nil {
+		return x.RequireBothSites
+	}
+	return false
 }
 
 type GetResponse struct {
@@ -560,10 +569,12 @@ func (x *WriteResponse) GetReplayed() bool {
 }
 
 type BatchRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Operations    []*Operation           `protobuf:"bytes,1,rep,name=operations,proto3" json:"operations,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Operations []*Operation           `protobuf:"bytes,1,rep,name=operations,proto3" json:"operations,omitempty"`
+	// Sets require_both_sites for every operation.
+	RequireBothSites bool `protobuf:"varint,2,opt,name=require_both_sites,json=requireBothSites,proto3" json:"require_both_sites,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *BatchRequest) Reset() {
@@ -601,6 +612,13 @@ func (x *BatchRequest) GetOperations() []*Operation {
 		return x.Operations
 	}
 	return nil
+}
+
+func (x *BatchRequest) GetRequireBothSites() bool {
+	if x != nil {
+		return x.RequireBothSites
+	}
+	return false
 }
 
 type Operation struct {
@@ -868,9 +886,11 @@ type ScanRequest struct {
 	// The cursor of the previous page, or empty.
 	Cursor []byte `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// At most 1000, which is also the meaning of zero.
-	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// As in GetRequest.
+	RequireBothSites bool `protobuf:"varint,4,opt,name=require_both_sites,json=requireBothSites,proto3" json:"require_both_sites,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ScanRequest) Reset() {
@@ -922,6 +942,13 @@ func (x *ScanRequest) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *ScanRequest) GetRequireBothSites() bool {
+	if x != nil {
+		return x.RequireBothSites
+	}
+	return false
 }
 
 type ScanResponse struct {
@@ -1354,10 +1381,11 @@ var File_api_twinkv_v1_kv_proto protoreflect.FileDescriptor
 
 const file_api_twinkv_v1_kv_proto_rawDesc = "" +
 	"\n" +
-	"\x16api/twinkv/v1/kv.proto\x12\ttwinkv.v1\"\x1e\n" +
+	"\x16api/twinkv/v1/kv.proto\x12\ttwinkv.v1\"L\n" +
 	"\n" +
 	"GetRequest\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\fR\x03key\"S\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12,\n" +
+	"\x12require_both_sites\x18\x02 \x01(\bR\x10requireBothSites\"S\n" +
 	"\vGetResponse\x12\x14\n" +
 	"\x05found\x18\x01 \x01(\bR\x05found\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
@@ -1404,11 +1432,12 @@ const file_api_twinkv_v1_kv_proto_rawDesc = "" +
 	"both_sites\x18\x03 \x01(\bR\tbothSites\x12\x14\n" +
 	"\x05shard\x18\x04 \x01(\rR\x05shard\x12\x18\n" +
 	"\aversion\x18\x05 \x01(\x04R\aversion\x12\x1a\n" +
-	"\breplayed\x18\x06 \x01(\bR\breplayed\"D\n" +
+	"\breplayed\x18\x06 \x01(\bR\breplayed\"r\n" +
 	"\fBatchRequest\x124\n" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x14.twinkv.v1.OperationR\n" +
-	"operations\"\xd9\x01\n" +
+	"operations\x12,\n" +
+	"\x12require_both_sites\x18\x02 \x01(\bR\x10requireBothSites\"\xd9\x01\n" +
 	"\tOperation\x12)\n" +
 	"\x03get\x18\x01 \x01(\v2\x15.twinkv.v1.GetRequestH\x00R\x03get\x12)\n" +
 	"\x03put\x18\x02 \x01(\v2\x15.twinkv.v1.PutRequestH\x00R\x03put\x122\n" +
@@ -1421,11 +1450,12 @@ const file_api_twinkv_v1_kv_proto_rawDesc = "" +
 	"\x03get\x18\x01 \x01(\v2\x16.twinkv.v1.GetResponseH\x00R\x03get\x120\n" +
 	"\x05write\x18\x02 \x01(\v2\x18.twinkv.v1.WriteResponseH\x00R\x05write\x12(\n" +
 	"\x05error\x18\x03 \x01(\v2\x10.twinkv.v1.ErrorH\x00R\x05errorB\x06\n" +
-	"\x04kind\"S\n" +
+	"\x04kind\"\x81\x01\n" +
 	"\vScanRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"M\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12,\n" +
+	"\x12require_both_sites\x18\x04 \x01(\bR\x10requireBothSites\"M\n" +
 	"\fScanResponse\x12%\n" +
 	"\x05items\x18\x01 \x03(\v2\x0f.twinkv.v1.ItemR\x05items\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"H\n" +

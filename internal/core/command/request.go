@@ -14,7 +14,7 @@ type Request struct {
 	// of a log entry, so the caller must not modify it afterwards.
 	Command []byte
 	Query   Query
-	// RequireBothSites withholds the acknowledgment until a voter in each site holds the write.
+	// RequireBothSites withholds the Response until a voter in each site holds every entry that it reflects.
 	RequireBothSites bool
 	// Timeout is capped by the cluster's MaxWriteStall, which is also the meaning of zero.
 	Timeout time.Duration
@@ -82,7 +82,8 @@ type Response struct {
 	Generation      base.Generation
 	TopologyVersion uint64
 	StateID         base.StateID
-	// BothSites is set when a voter in each site holds the Command.
+	// BothSites is set when a voter in each site holds the Command, or all that a Query with
+	// RequireBothSites observed.
 	BothSites bool
 	Result    Result
 	Page      Page

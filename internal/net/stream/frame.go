@@ -78,6 +78,9 @@ func appendRequest(buffer []byte, request *command.Request) []byte {
 	} else {
 		buffer = codec.AppendUvarint(append(buffer, byte(request.Query.Kind)), request.Query.Limit)
 		buffer = codec.AppendBytes(codec.AppendBytes(buffer, request.Query.Key), request.Query.After)
+		if request.RequireBothSites {
+			buffer = codec.AppendBool(buffer, true)
+		}
 	}
 	return setPayloadSize(buffer, start)
 }
@@ -99,6 +102,9 @@ func decodeRequest(header frameHeader, payload []byte) (command.Request, error) 
 			Limit: int(readBounded(&reader, math.MaxInt32)),
 			Key:   reader.ReadBytes(),
 			After: reader.ReadBytes(),
+		}
+		if reader.GetRemaining() > 0 { // The field is optional in a query.
+			request.RequireBothSites = reader.ReadBool()
 		}
 	}
 	return request, reader.Finish()

@@ -63,8 +63,13 @@ type singleWrite struct {
 	writeOptions
 }
 
+type get struct {
+	Key
+	RequireBothSites bool `json:"require_both_sites"`
+}
+
 type operation struct {
-	Get         *Key         `json:"get"`
+	Get         *get         `json:"get"`
 	Put         *singleWrite `json:"put"`
 	Delete      *singleWrite `json:"delete"`
 	Transaction *transaction `json:"transaction"`
@@ -216,6 +221,7 @@ func (o operation) convert() (result client.Operation, err error) {
 	switch o {
 	case operation{}:
 	case operation{Get: o.Get}:
+		result.RequireBothSites = o.Get.RequireBothSites
 		result.GetKey, err = o.Get.decodeKey()
 		return result, err
 	case operation{Put: o.Put}, operation{Delete: o.Delete}:
