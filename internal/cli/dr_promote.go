@@ -143,7 +143,7 @@ func addShardRows(t *table, shards []*twinkvv1.AffectedShard) {
 	t.addRow()
 	t.addRow("SHARD", "LAST RETAINED VERSION", "POSSIBLY MISSING STATE IDS", "MISSING MEMBERS")
 	for _, shard := range shards[:min(len(shards), maxAffectedRowCount)] {
-		var version, ids any = shard.LastRetainedVersion, formatList(shard.PossiblyMissingStateIds)
+		var version, ids any = shard.GetLastRetainedVersion(), formatList(shard.PossiblyMissingStateIds)
 		if shard.Unavailable {
 			version = "unavailable"
 		}

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/protocol/raft"
@@ -60,6 +61,33 @@ func (l *ReplicaLog) GetLastID() raft.EntryID {
 func (l *ReplicaLog) HoldsEntry(id raft.EntryID) bool {
 	offset := id.Index - l.Committed.Index
 	return id == l.Committed.EntryID || offset > 0 && offset <= base.LogIndex(len(l.Tail)) && l.Tail[offset-1].Term == id.Term
+}
+
+func computeEntryVersion(id raft.EntryID) uint64 {
+	return uint64(base.ComputeVersion(id.Term, id.Index))
+}
+
+// listRetainedVersions returns ascending ranges that contain the version of an acknowledged write exactly if the
+// log holds that write.
+//
+// An acknowledged write is committed, and versions increase along the committed log, so one range covers the
+// committed prefix. The tail needs a range for each term: it can end in a higher term than a write that committed
+// without this replica, whose version then lies between two ranges.
+func (l *ReplicaLog) listRetainedVersions() []*twinkvv1.VersionRange {
+	current, term := &twinkvv1.VersionRange{First: 1, Last: computeEntryVersion(l.Committed.EntryID)}, l.Committed.Term
+	ranges := []*twinkvv1.VersionRange{current}
+	for _, entry := range l.Tail {
+		if entry.Kind != raft.EntryNormal {
+			continue
+		}
+		version := computeEntryVersion(entry.GetID())
+		if entry.Term != term {
+			current, term = &twinkvv1.VersionRange{First: version}, entry.Term
+			ranges = append(ranges, current)
+		}
+		current.Last = version
+	}
+	return ranges
 }
 
 // listMembers returns the members of every configuration from the commit index onward, with repetitions.

@@ -73,9 +73,10 @@ func (f *siteFacts) findMissingMembers(logs []ReplicaLog) (marker base.StateID, 
 func describeShard(shard int, logs []ReplicaLog) *twinkvv1.AffectedShard {
 	affected := &twinkvv1.AffectedShard{Shard: uint32(shard), Unavailable: len(logs) == 0}
 	if len(logs) > 0 {
-		last, committed := logs[0].GetLastID(), logs[0].Committed.EntryID
-		affected.LastRetainedVersion = uint64(base.ComputeVersion(last.Term, last.Index))
-		affected.LastCommittedVersion = uint64(base.ComputeVersion(committed.Term, committed.Index))
+		ranges := logs[0].listRetainedVersions()
+		affected.RetainedVersions = ranges
+		affected.LastRetainedVersion = new(ranges[len(ranges)-1].Last)
+		affected.LastCommittedVersion = new(computeEntryVersion(logs[0].Committed.EntryID))
 	}
 	return affected
 }

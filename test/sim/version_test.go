@@ -50,6 +50,6 @@ func TestRevivedEntryDoesNotReuseVersion(t *testing.T) {
 		item := read.Response.Page.Items[0]
 		require.Equal(t, revived[1].Operation.Command.Writes[0].Value, item.Value)
 		require.NotEqual(t, dropped.Response.Result.Version, item.Version)
-		require.Greater(t, uint64(dropped.Response.Result.Version), report.Shards[0].LastRetainedVersion)
+		require.Greater(t, uint64(dropped.Response.Result.Version), report.Shards[0].GetLastRetainedVersion())
 	})
 }

@@ -23,7 +23,7 @@ const (
 )
 
 // Fence is an operator's confirmation that the primary site acknowledges no more writes. The secondary
-// site's storage nodes store it. At most one of primary_stopped_at and highest_acked_state_id is set.
+// site's storage nodes store it.
 type Fence struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	ClusterName string                 `protobuf:"bytes,1,opt,name=cluster_name,json=clusterName,proto3" json:"cluster_name,omitempty"`
@@ -48,8 +48,14 @@ type Fence struct {
 	PrimaryStateId uint64 `protobuf:"varint,12,opt,name=primary_state_id,json=primaryStateId,proto3" json:"primary_state_id,omitempty"`
 	// Set if primary_nodes are all of that site's storage nodes, each with a disk that is known to be current.
 	PrimaryComplete bool `protobuf:"varint,13,opt,name=primary_complete,json=primaryComplete,proto3" json:"primary_complete,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// With primary_stopped_at: the time until which the leases of most secondary nodes prevented async, on the
+	// measured clock that is furthest behind. Unset if most nodes held no lease.
+	LeaseDeadline *timestamppb.Timestamp `protobuf:"bytes,14,opt,name=lease_deadline,json=leaseDeadline,proto3" json:"lease_deadline,omitempty"`
+	// With primary_stopped_at: the largest measured offset between a secondary node, the controller that granted
+	// its lease, and the machine that ran the fence.
+	ClockOffsetMs uint64 `protobuf:"varint,15,opt,name=clock_offset_ms,json=clockOffsetMs,proto3" json:"clock_offset_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Fence) Reset() {
@@ -173,6 +179,20 @@ func (x *Fence) GetPrimaryComplete() bool {
 	return false
 }
 
+func (x *Fence) GetLeaseDeadline() *timestamppb.Timestamp {
+	if x != nil {
+		return x.LeaseDeadline
+	}
+	return nil
+}
+
+func (x *Fence) GetClockOffsetMs() uint64 {
+	if x != nil {
+		return x.ClockOffsetMs
+	}
+	return 0
+}
+
 // PromotionReport states what a forced promotion may have lost. The promoted nodes store it.
 type PromotionReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -197,15 +217,23 @@ type PromotionReport struct {
 	Fence      *Fence                 `protobuf:"bytes,13,opt,name=fence,proto3" json:"fence,omitempty"`
 	// The promoted site's storage nodes that did not answer, or whose disk was not intact.
 	MissingNodes []string `protobuf:"bytes,14,rep,name=missing_nodes,json=missingNodes,proto3" json:"missing_nodes,omitempty"`
-	// Nodes that restarted after their last contact with the primary site. Their disks are assumed intact.
+	// Nodes that restarted after their last contact with the primary site, with no proof that their disks are current.
 	RestartedNodes        []string `protobuf:"bytes,15,rep,name=restarted_nodes,json=restartedNodes,proto3" json:"restarted_nodes,omitempty"`
 	ShardCount            uint32   `protobuf:"varint,16,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	UnavailableShardCount uint32   `protobuf:"varint,17,opt,name=unavailable_shard_count,json=unavailableShardCount,proto3" json:"unavailable_shard_count,omitempty"`
 	DryRun                bool     `protobuf:"varint,18,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	// The shards that may lack an acknowledged write.
-	Shards        []*AffectedShard `protobuf:"bytes,19,rep,name=shards,proto3" json:"shards,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Shards []*AffectedShard `protobuf:"bytes,19,rep,name=shards,proto3" json:"shards,omitempty"`
+	// One of proven, if machines established the verdict, and attested, if it rests on what an operator entered.
+	Basis string `protobuf:"bytes,20,opt,name=basis,proto3" json:"basis,omitempty"`
+	// The corrections that later evidence caused, oldest first. The other fields already include them.
+	Amendments []*Amendment `protobuf:"bytes,21,rep,name=amendments,proto3" json:"amendments,omitempty"`
+	// The verdict assumes that no write of the fenced generation was acknowledged with a higher state ID.
+	HighestAckedStateId uint64 `protobuf:"varint,22,opt,name=highest_acked_state_id,json=highestAckedStateId,proto3" json:"highest_acked_state_id,omitempty"`
+	// Nodes whose disks lack a write that a witness saw. They hold replicas, but prove nothing.
+	RolledBackNodes []string `protobuf:"bytes,23,rep,name=rolled_back_nodes,json=rolledBackNodes,proto3" json:"rolled_back_nodes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PromotionReport) Reset() {
@@ -371,26 +399,173 @@ func (x *PromotionReport) GetShards() []*AffectedShard {
 	return nil
 }
 
+func (x *PromotionReport) GetBasis() string {
+	if x != nil {
+		return x.Basis
+	}
+	return ""
+}
+
+func (x *PromotionReport) GetAmendments() []*Amendment {
+	if x != nil {
+		return x.Amendments
+	}
+	return nil
+}
+
+func (x *PromotionReport) GetHighestAckedStateId() uint64 {
+	if x != nil {
+		return x.HighestAckedStateId
+	}
+	return 0
+}
+
+func (x *PromotionReport) GetRolledBackNodes() []string {
+	if x != nil {
+		return x.RolledBackNodes
+	}
+	return nil
+}
+
+// Amendment is a correction of a PromotionReport.
+type Amendment struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Time  *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=time,proto3" json:"time,omitempty"`
+	// What disproved the report, and its source.
+	Evidence string `protobuf:"bytes,2,opt,name=evidence,proto3" json:"evidence,omitempty"`
+	// What changed in the report.
+	Change        string `protobuf:"bytes,3,opt,name=change,proto3" json:"change,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Amendment) Reset() {
+	*x = Amendment{}
+	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Amendment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Amendment) ProtoMessage() {}
+
+func (x *Amendment) ProtoReflect() protoreflect.Message {
+	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Amendment.ProtoReflect.Descriptor instead.
+func (*Amendment) Descriptor() ([]byte, []int) {
+	return file_api_twinkv_v1_recovery_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Amendment) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
+func (x *Amendment) GetEvidence() string {
+	if x != nil {
+		return x.Evidence
+	}
+	return ""
+}
+
+func (x *Amendment) GetChange() string {
+	if x != nil {
+		return x.Change
+	}
+	return ""
+}
+
+// VersionRange includes both of its ends.
+type VersionRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Last          uint64                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VersionRange) Reset() {
+	*x = VersionRange{}
+	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VersionRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VersionRange) ProtoMessage() {}
+
+func (x *VersionRange) ProtoReflect() protoreflect.Message {
+	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VersionRange.ProtoReflect.Descriptor instead.
+func (*VersionRange) Descriptor() ([]byte, []int) {
+	return file_api_twinkv_v1_recovery_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *VersionRange) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *VersionRange) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
 // AffectedShard is a shard that may lack acknowledged writes after a forced recovery.
 type AffectedShard struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// Writes with a higher version were dropped. Writes with a version up to last_committed_version were kept.
-	LastRetainedVersion  uint64 `protobuf:"varint,2,opt,name=last_retained_version,json=lastRetainedVersion,proto3" json:"last_retained_version,omitempty"`
-	LastCommittedVersion uint64 `protobuf:"varint,3,opt,name=last_committed_version,json=lastCommittedVersion,proto3" json:"last_committed_version,omitempty"`
+	// Both are unset if the shard is unavailable.
+	LastRetainedVersion  *uint64 `protobuf:"varint,2,opt,name=last_retained_version,json=lastRetainedVersion,proto3,oneof" json:"last_retained_version,omitempty"`
+	LastCommittedVersion *uint64 `protobuf:"varint,3,opt,name=last_committed_version,json=lastCommittedVersion,proto3,oneof" json:"last_committed_version,omitempty"`
 	// Empty in a ShardRecoveryReport, where a missing write can carry any state ID.
 	PossiblyMissingStateIds []uint64 `protobuf:"varint,4,rep,packed,name=possibly_missing_state_ids,json=possiblyMissingStateIds,proto3" json:"possibly_missing_state_ids,omitempty"`
 	// The nodes that may hold writes which the retained log lacks.
 	MissingMembers []string `protobuf:"bytes,5,rep,name=missing_members,json=missingMembers,proto3" json:"missing_members,omitempty"`
-	// Set if no replica survived. The shard then serves no request.
-	Unavailable   bool `protobuf:"varint,6,opt,name=unavailable,proto3" json:"unavailable,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Set if no replica answered. The shard then serves no request, and none of its writes is dropped or retained yet.
+	Unavailable bool `protobuf:"varint,6,opt,name=unavailable,proto3" json:"unavailable,omitempty"`
+	// An acknowledged write was retained exactly if its version is in one of these ascending ranges.
+	RetainedVersions []*VersionRange `protobuf:"bytes,7,rep,name=retained_versions,json=retainedVersions,proto3" json:"retained_versions,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *AffectedShard) Reset() {
 	*x = AffectedShard{}
-	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[2]
+	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -402,7 +577,7 @@ func (x *AffectedShard) String() string {
 func (*AffectedShard) ProtoMessage() {}
 
 func (x *AffectedShard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[2]
+	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -415,7 +590,7 @@ func (x *AffectedShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AffectedShard.ProtoReflect.Descriptor instead.
 func (*AffectedShard) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_recovery_proto_rawDescGZIP(), []int{2}
+	return file_api_twinkv_v1_recovery_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AffectedShard) GetShard() uint32 {
@@ -426,15 +601,15 @@ func (x *AffectedShard) GetShard() uint32 {
 }
 
 func (x *AffectedShard) GetLastRetainedVersion() uint64 {
-	if x != nil {
-		return x.LastRetainedVersion
+	if x != nil && x.LastRetainedVersion != nil {
+		return *x.LastRetainedVersion
 	}
 	return 0
 }
 
 func (x *AffectedShard) GetLastCommittedVersion() uint64 {
-	if x != nil {
-		return x.LastCommittedVersion
+	if x != nil && x.LastCommittedVersion != nil {
+		return *x.LastCommittedVersion
 	}
 	return 0
 }
@@ -460,6 +635,13 @@ func (x *AffectedShard) GetUnavailable() bool {
 	return false
 }
 
+func (x *AffectedShard) GetRetainedVersions() []*VersionRange {
+	if x != nil {
+		return x.RetainedVersions
+	}
+	return nil
+}
+
 // ShardRecoveryReport is the result of forcing the shards that have lost their majority.
 type ShardRecoveryReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -476,7 +658,7 @@ type ShardRecoveryReport struct {
 
 func (x *ShardRecoveryReport) Reset() {
 	*x = ShardRecoveryReport{}
-	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[3]
+	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -488,7 +670,7 @@ func (x *ShardRecoveryReport) String() string {
 func (*ShardRecoveryReport) ProtoMessage() {}
 
 func (x *ShardRecoveryReport) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[3]
+	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -501,7 +683,7 @@ func (x *ShardRecoveryReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRecoveryReport.ProtoReflect.Descriptor instead.
 func (*ShardRecoveryReport) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_recovery_proto_rawDescGZIP(), []int{3}
+	return file_api_twinkv_v1_recovery_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ShardRecoveryReport) GetVerdict() string {
@@ -550,7 +732,7 @@ var File_api_twinkv_v1_recovery_proto protoreflect.FileDescriptor
 
 const file_api_twinkv_v1_recovery_proto_rawDesc = "" +
 	"\n" +
-	"\x1capi/twinkv/v1/recovery.proto\x12\ttwinkv.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xa9\x04\n" +
+	"\x1capi/twinkv/v1/recovery.proto\x12\ttwinkv.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x94\x05\n" +
 	"\x05Fence\x12!\n" +
 	"\fcluster_name\x18\x01 \x01(\tR\vclusterName\x12\x1e\n" +
 	"\n" +
@@ -568,7 +750,9 @@ const file_api_twinkv_v1_recovery_proto_rawDesc = "" +
 	" \x03(\tR\fmissingNodes\x12#\n" +
 	"\rprimary_nodes\x18\v \x03(\tR\fprimaryNodes\x12(\n" +
 	"\x10primary_state_id\x18\f \x01(\x04R\x0eprimaryStateId\x12)\n" +
-	"\x10primary_complete\x18\r \x01(\bR\x0fprimaryComplete\"\xd3\x05\n" +
+	"\x10primary_complete\x18\r \x01(\bR\x0fprimaryComplete\x12A\n" +
+	"\x0elease_deadline\x18\x0e \x01(\v2\x1a.google.protobuf.TimestampR\rleaseDeadline\x12&\n" +
+	"\x0fclock_offset_ms\x18\x0f \x01(\x04R\rclockOffsetMs\"\x80\a\n" +
 	"\x0fPromotionReport\x12\x18\n" +
 	"\averdict\x18\x01 \x01(\tR\averdict\x12\"\n" +
 	"\rlast_state_id\x18\x02 \x01(\x04R\vlastStateId\x12\x1b\n" +
@@ -593,14 +777,30 @@ const file_api_twinkv_v1_recovery_proto_rawDesc = "" +
 	"shardCount\x126\n" +
 	"\x17unavailable_shard_count\x18\x11 \x01(\rR\x15unavailableShardCount\x12\x17\n" +
 	"\adry_run\x18\x12 \x01(\bR\x06dryRun\x120\n" +
-	"\x06shards\x18\x13 \x03(\v2\x18.twinkv.v1.AffectedShardR\x06shards\"\x97\x02\n" +
+	"\x06shards\x18\x13 \x03(\v2\x18.twinkv.v1.AffectedShardR\x06shards\x12\x14\n" +
+	"\x05basis\x18\x14 \x01(\tR\x05basis\x124\n" +
+	"\n" +
+	"amendments\x18\x15 \x03(\v2\x14.twinkv.v1.AmendmentR\n" +
+	"amendments\x123\n" +
+	"\x16highest_acked_state_id\x18\x16 \x01(\x04R\x13highestAckedStateId\x12*\n" +
+	"\x11rolled_back_nodes\x18\x17 \x03(\tR\x0frolledBackNodes\"o\n" +
+	"\tAmendment\x12.\n" +
+	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x1a\n" +
+	"\bevidence\x18\x02 \x01(\tR\bevidence\x12\x16\n" +
+	"\x06change\x18\x03 \x01(\tR\x06change\"8\n" +
+	"\fVersionRange\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\"\x9c\x03\n" +
 	"\rAffectedShard\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\x122\n" +
-	"\x15last_retained_version\x18\x02 \x01(\x04R\x13lastRetainedVersion\x124\n" +
-	"\x16last_committed_version\x18\x03 \x01(\x04R\x14lastCommittedVersion\x12;\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x127\n" +
+	"\x15last_retained_version\x18\x02 \x01(\x04H\x00R\x13lastRetainedVersion\x88\x01\x01\x129\n" +
+	"\x16last_committed_version\x18\x03 \x01(\x04H\x01R\x14lastCommittedVersion\x88\x01\x01\x12;\n" +
 	"\x1apossibly_missing_state_ids\x18\x04 \x03(\x04R\x17possiblyMissingStateIds\x12'\n" +
 	"\x0fmissing_members\x18\x05 \x03(\tR\x0emissingMembers\x12 \n" +
-	"\vunavailable\x18\x06 \x01(\bR\vunavailable\"\xeb\x01\n" +
+	"\vunavailable\x18\x06 \x01(\bR\vunavailable\x12D\n" +
+	"\x11retained_versions\x18\a \x03(\v2\x17.twinkv.v1.VersionRangeR\x10retainedVersionsB\x18\n" +
+	"\x16_last_retained_versionB\x19\n" +
+	"\x17_last_committed_version\"\xeb\x01\n" +
 	"\x13ShardRecoveryReport\x12\x18\n" +
 	"\averdict\x18\x01 \x01(\tR\averdict\x12\x18\n" +
 	"\asummary\x18\x02 \x01(\tR\asummary\x12\x1d\n" +
@@ -622,26 +822,32 @@ func file_api_twinkv_v1_recovery_proto_rawDescGZIP() []byte {
 	return file_api_twinkv_v1_recovery_proto_rawDescData
 }
 
-var file_api_twinkv_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_api_twinkv_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_api_twinkv_v1_recovery_proto_goTypes = []any{
 	(*Fence)(nil),                 // 0: twinkv.v1.Fence
 	(*PromotionReport)(nil),       // 1: twinkv.v1.PromotionReport
-	(*AffectedShard)(nil),         // 2: twinkv.v1.AffectedShard
-	(*ShardRecoveryReport)(nil),   // 3: twinkv.v1.ShardRecoveryReport
-	(*timestamppb.Timestamp)(nil), // 4: google.protobuf.Timestamp
+	(*Amendment)(nil),             // 2: twinkv.v1.Amendment
+	(*VersionRange)(nil),          // 3: twinkv.v1.VersionRange
+	(*AffectedShard)(nil),         // 4: twinkv.v1.AffectedShard
+	(*ShardRecoveryReport)(nil),   // 5: twinkv.v1.ShardRecoveryReport
+	(*timestamppb.Timestamp)(nil), // 6: google.protobuf.Timestamp
 }
 var file_api_twinkv_v1_recovery_proto_depIdxs = []int32{
-	4, // 0: twinkv.v1.Fence.confirmed_at:type_name -> google.protobuf.Timestamp
-	4, // 1: twinkv.v1.Fence.primary_stopped_at:type_name -> google.protobuf.Timestamp
-	4, // 2: twinkv.v1.PromotionReport.planned_at:type_name -> google.protobuf.Timestamp
-	0, // 3: twinkv.v1.PromotionReport.fence:type_name -> twinkv.v1.Fence
-	2, // 4: twinkv.v1.PromotionReport.shards:type_name -> twinkv.v1.AffectedShard
-	2, // 5: twinkv.v1.ShardRecoveryReport.shards:type_name -> twinkv.v1.AffectedShard
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	6,  // 0: twinkv.v1.Fence.confirmed_at:type_name -> google.protobuf.Timestamp
+	6,  // 1: twinkv.v1.Fence.primary_stopped_at:type_name -> google.protobuf.Timestamp
+	6,  // 2: twinkv.v1.Fence.lease_deadline:type_name -> google.protobuf.Timestamp
+	6,  // 3: twinkv.v1.PromotionReport.planned_at:type_name -> google.protobuf.Timestamp
+	0,  // 4: twinkv.v1.PromotionReport.fence:type_name -> twinkv.v1.Fence
+	4,  // 5: twinkv.v1.PromotionReport.shards:type_name -> twinkv.v1.AffectedShard
+	2,  // 6: twinkv.v1.PromotionReport.amendments:type_name -> twinkv.v1.Amendment
+	6,  // 7: twinkv.v1.Amendment.time:type_name -> google.protobuf.Timestamp
+	3,  // 8: twinkv.v1.AffectedShard.retained_versions:type_name -> twinkv.v1.VersionRange
+	4,  // 9: twinkv.v1.ShardRecoveryReport.shards:type_name -> twinkv.v1.AffectedShard
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_api_twinkv_v1_recovery_proto_init() }
@@ -649,13 +855,14 @@ func file_api_twinkv_v1_recovery_proto_init() {
 	if File_api_twinkv_v1_recovery_proto != nil {
 		return
 	}
+	file_api_twinkv_v1_recovery_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_twinkv_v1_recovery_proto_rawDesc), len(file_api_twinkv_v1_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

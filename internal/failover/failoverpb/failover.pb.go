@@ -389,7 +389,7 @@ type NodeState struct {
 	// The active state when the store was first admitted, or zero if the cluster bootstrapped with it.
 	AdmissionStateId uint64 `protobuf:"varint,8,opt,name=admission_state_id,json=admissionStateId,proto3" json:"admission_state_id,omitempty"`
 	Lease            *Lease `protobuf:"bytes,9,opt,name=lease,proto3" json:"lease,omitempty"`
-	// Whether the running process has been admitted, which proves that its disk is current.
+	// Whether the running process has been admitted.
 	Admitted bool `protobuf:"varint,10,opt,name=admitted,proto3" json:"admitted,omitempty"`
 	Fenced   bool `protobuf:"varint,11,opt,name=fenced,proto3" json:"fenced,omitempty"`
 	// The confirmation against generation, if the node has one.
@@ -401,9 +401,15 @@ type NodeState struct {
 	// The nodes of this site, of which a majority persists each prepared state.
 	SiteSet *controlpb.NodeSet `protobuf:"bytes,16,opt,name=site_set,json=siteSet,proto3" json:"site_set,omitempty"`
 	// What the node remembers about the disks of its peers.
-	Witnesses     []*controlpb.Witness `protobuf:"bytes,17,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Witnesses []*controlpb.Witness `protobuf:"bytes,17,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
+	// Whether the disk is proven to hold every write that this store acknowledged.
+	DiskCurrent bool `protobuf:"varint,18,opt,name=disk_current,json=diskCurrent,proto3" json:"disk_current,omitempty"`
+	// The highest state ID of generation that a client has reported.
+	ClientStateId uint64 `protobuf:"varint,19,opt,name=client_state_id,json=clientStateId,proto3" json:"client_state_id,omitempty"`
+	// The highest active state ID of generation that a controller has reported to this process.
+	ControllerStateId uint64 `protobuf:"varint,20,opt,name=controller_state_id,json=controllerStateId,proto3" json:"controller_state_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *NodeState) Reset() {
@@ -555,13 +561,40 @@ func (x *NodeState) GetWitnesses() []*controlpb.Witness {
 	return nil
 }
 
+func (x *NodeState) GetDiskCurrent() bool {
+	if x != nil {
+		return x.DiskCurrent
+	}
+	return false
+}
+
+func (x *NodeState) GetClientStateId() uint64 {
+	if x != nil {
+		return x.ClientStateId
+	}
+	return 0
+}
+
+func (x *NodeState) GetControllerStateId() uint64 {
+	if x != nil {
+		return x.ControllerStateId
+	}
+	return 0
+}
+
+// Lease has its timestamps on the wall clock that the node had when it requested the lease.
 type Lease struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	StateId       uint64                 `protobuf:"varint,1,opt,name=state_id,json=stateId,proto3" json:"state_id,omitempty"`
-	RequestedAt   *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=requested_at,json=requestedAt,proto3" json:"requested_at,omitempty"`
-	Deadline      *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=deadline,proto3" json:"deadline,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	StateId     uint64                 `protobuf:"varint,1,opt,name=state_id,json=stateId,proto3" json:"state_id,omitempty"`
+	RequestedAt *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=requested_at,json=requestedAt,proto3" json:"requested_at,omitempty"`
+	Deadline    *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	// The time from this response until deadline, negative after it. It is measured on the monotonic clock
+	// unless the process has restarted since the grant.
+	RemainingNs int64 `protobuf:"varint,4,opt,name=remaining_ns,json=remainingNs,proto3" json:"remaining_ns,omitempty"`
+	// An upper bound of the node's wall clock less that of the granting controller, at the grant.
+	GrantorOffsetNs int64 `protobuf:"varint,5,opt,name=grantor_offset_ns,json=grantorOffsetNs,proto3" json:"grantor_offset_ns,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Lease) Reset() {
@@ -613,6 +646,20 @@ func (x *Lease) GetDeadline() *timestamppb.Timestamp {
 		return x.Deadline
 	}
 	return nil
+}
+
+func (x *Lease) GetRemainingNs() int64 {
+	if x != nil {
+		return x.RemainingNs
+	}
+	return 0
+}
+
+func (x *Lease) GetGrantorOffsetNs() int64 {
+	if x != nil {
+		return x.GrantorOffsetNs
+	}
+	return 0
 }
 
 // Proposal is a plan with its Paxos ballot. A node stores the last one that it accepted.
@@ -808,8 +855,13 @@ type ParticipantRecord struct {
 	Fence            *v1.Fence              `protobuf:"bytes,1,opt,name=fence,proto3" json:"fence,omitempty"`
 	PromisedBallot   uint64                 `protobuf:"varint,2,opt,name=promised_ballot,json=promisedBallot,proto3" json:"promised_ballot,omitempty"`
 	AdmissionStateId *uint64                `protobuf:"varint,3,opt,name=admission_state_id,json=admissionStateId,proto3,oneof" json:"admission_state_id,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The last generation whose fence found the disk current. No log changes after a fence, so every disk
+	// with this record is current for that generation.
+	CurrentDiskGeneration uint32 `protobuf:"varint,4,opt,name=current_disk_generation,json=currentDiskGeneration,proto3" json:"current_disk_generation,omitempty"`
+	// The highest state ID that a client has reported, once for each generation.
+	ClientStates  []*ClientState `protobuf:"bytes,5,rep,name=client_states,json=clientStates,proto3" json:"client_states,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ParticipantRecord) Reset() {
@@ -863,6 +915,73 @@ func (x *ParticipantRecord) GetAdmissionStateId() uint64 {
 	return 0
 }
 
+func (x *ParticipantRecord) GetCurrentDiskGeneration() uint32 {
+	if x != nil {
+		return x.CurrentDiskGeneration
+	}
+	return 0
+}
+
+func (x *ParticipantRecord) GetClientStates() []*ClientState {
+	if x != nil {
+		return x.ClientStates
+	}
+	return nil
+}
+
+// ClientState is a state ID that a client received in a response of generation.
+type ClientState struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Generation    uint32                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	StateId       uint64                 `protobuf:"varint,2,opt,name=state_id,json=stateId,proto3" json:"state_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClientState) Reset() {
+	*x = ClientState{}
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClientState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClientState) ProtoMessage() {}
+
+func (x *ClientState) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClientState.ProtoReflect.Descriptor instead.
+func (*ClientState) Descriptor() ([]byte, []int) {
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ClientState) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *ClientState) GetStateId() uint64 {
+	if x != nil {
+		return x.StateId
+	}
+	return 0
+}
+
 var File_internal_failover_failoverpb_failover_proto protoreflect.FileDescriptor
 
 const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
@@ -893,7 +1012,7 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\x04logs\x18\x02 \x01(\fR\x04logs\x125\n" +
 	"\bproposal\x18\x03 \x01(\v2\x19.twinkv.recovery.ProposalR\bproposal\x12\x1f\n" +
 	"\vrolled_back\x18\x04 \x01(\bR\n" +
-	"rolledBack\"\x95\x05\n" +
+	"rolledBack\"\x90\x06\n" +
 	"\tNodeState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fcluster_name\x18\x02 \x01(\tR\vclusterName\x12\x1d\n" +
@@ -917,11 +1036,16 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"membership\x18\x0f \x01(\v2 .twinkv.control.MembershipRecordR\n" +
 	"membership\x122\n" +
 	"\bsite_set\x18\x10 \x01(\v2\x17.twinkv.control.NodeSetR\asiteSet\x125\n" +
-	"\twitnesses\x18\x11 \x03(\v2\x17.twinkv.control.WitnessR\twitnesses\"\x99\x01\n" +
+	"\twitnesses\x18\x11 \x03(\v2\x17.twinkv.control.WitnessR\twitnesses\x12!\n" +
+	"\fdisk_current\x18\x12 \x01(\bR\vdiskCurrent\x12&\n" +
+	"\x0fclient_state_id\x18\x13 \x01(\x04R\rclientStateId\x12.\n" +
+	"\x13controller_state_id\x18\x14 \x01(\x04R\x11controllerStateId\"\xe8\x01\n" +
 	"\x05Lease\x12\x19\n" +
 	"\bstate_id\x18\x01 \x01(\x04R\astateId\x12=\n" +
 	"\frequested_at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\vrequestedAt\x126\n" +
-	"\bdeadline\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\bdeadline\"c\n" +
+	"\bdeadline\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\bdeadline\x12!\n" +
+	"\fremaining_ns\x18\x04 \x01(\x03R\vremainingNs\x12*\n" +
+	"\x11grantor_offset_ns\x18\x05 \x01(\x03R\x0fgrantorOffsetNs\"c\n" +
 	"\bProposal\x12\x16\n" +
 	"\x06ballot\x18\x01 \x01(\x04R\x06ballot\x12\x1e\n" +
 	"\n" +
@@ -938,12 +1062,19 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\x06report\x18\x04 \x01(\v2\x1a.twinkv.v1.PromotionReportR\x06report\"9\n" +
 	"\aChoices\x12\x12\n" +
 	"\x04logs\x18\x01 \x01(\fR\x04logs\x12\x1a\n" +
-	"\bpartners\x18\x02 \x03(\x06R\bpartners\"\xae\x01\n" +
+	"\bpartners\x18\x02 \x03(\x06R\bpartners\"\xa9\x02\n" +
 	"\x11ParticipantRecord\x12&\n" +
 	"\x05fence\x18\x01 \x01(\v2\x10.twinkv.v1.FenceR\x05fence\x12'\n" +
 	"\x0fpromised_ballot\x18\x02 \x01(\x04R\x0epromisedBallot\x121\n" +
-	"\x12admission_state_id\x18\x03 \x01(\x04H\x00R\x10admissionStateId\x88\x01\x01B\x15\n" +
-	"\x13_admission_state_id2J\n" +
+	"\x12admission_state_id\x18\x03 \x01(\x04H\x00R\x10admissionStateId\x88\x01\x01\x126\n" +
+	"\x17current_disk_generation\x18\x04 \x01(\rR\x15currentDiskGeneration\x12A\n" +
+	"\rclient_states\x18\x05 \x03(\v2\x1c.twinkv.recovery.ClientStateR\fclientStatesB\x15\n" +
+	"\x13_admission_state_id\"H\n" +
+	"\vClientState\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\rR\n" +
+	"generation\x12\x19\n" +
+	"\bstate_id\x18\x02 \x01(\x04R\astateId2J\n" +
 	"\bRecovery\x12>\n" +
 	"\aExecute\x12\x18.twinkv.recovery.Request\x1a\x19.twinkv.recovery.ResponseB7Z5github.com/puvela/twinkv/internal/failover/failoverpbb\x06proto3"
 
@@ -959,7 +1090,7 @@ func file_internal_failover_failoverpb_failover_proto_rawDescGZIP() []byte {
 	return file_internal_failover_failoverpb_failover_proto_rawDescData
 }
 
-var file_internal_failover_failoverpb_failover_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_failover_failoverpb_failover_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_failover_failoverpb_failover_proto_goTypes = []any{
 	(*Request)(nil),                    // 0: twinkv.recovery.Request
 	(*Prepare)(nil),                    // 1: twinkv.recovery.Prepare
@@ -971,42 +1102,44 @@ var file_internal_failover_failoverpb_failover_proto_goTypes = []any{
 	(*Plan)(nil),                       // 7: twinkv.recovery.Plan
 	(*Choices)(nil),                    // 8: twinkv.recovery.Choices
 	(*ParticipantRecord)(nil),          // 9: twinkv.recovery.ParticipantRecord
-	(*v1.Fence)(nil),                   // 10: twinkv.v1.Fence
-	(*controlpb.Witness)(nil),          // 11: twinkv.control.Witness
-	(*controlpb.MembershipRecord)(nil), // 12: twinkv.control.MembershipRecord
-	(*controlpb.NodeSet)(nil),          // 13: twinkv.control.NodeSet
-	(*timestamppb.Timestamp)(nil),      // 14: google.protobuf.Timestamp
-	(*v1.PromotionReport)(nil),         // 15: twinkv.v1.PromotionReport
+	(*ClientState)(nil),                // 10: twinkv.recovery.ClientState
+	(*v1.Fence)(nil),                   // 11: twinkv.v1.Fence
+	(*controlpb.Witness)(nil),          // 12: twinkv.control.Witness
+	(*controlpb.MembershipRecord)(nil), // 13: twinkv.control.MembershipRecord
+	(*controlpb.NodeSet)(nil),          // 14: twinkv.control.NodeSet
+	(*timestamppb.Timestamp)(nil),      // 15: google.protobuf.Timestamp
+	(*v1.PromotionReport)(nil),         // 16: twinkv.v1.PromotionReport
 }
 var file_internal_failover_failoverpb_failover_proto_depIdxs = []int32{
-	10, // 0: twinkv.recovery.Request.fence:type_name -> twinkv.v1.Fence
+	11, // 0: twinkv.recovery.Request.fence:type_name -> twinkv.v1.Fence
 	1,  // 1: twinkv.recovery.Request.prepare:type_name -> twinkv.recovery.Prepare
 	6,  // 2: twinkv.recovery.Request.accept:type_name -> twinkv.recovery.Proposal
 	6,  // 3: twinkv.recovery.Request.activate:type_name -> twinkv.recovery.Proposal
 	2,  // 4: twinkv.recovery.Request.read:type_name -> twinkv.recovery.Read
 	8,  // 5: twinkv.recovery.Request.force:type_name -> twinkv.recovery.Choices
-	11, // 6: twinkv.recovery.Request.witnesses:type_name -> twinkv.control.Witness
-	10, // 7: twinkv.recovery.Prepare.fence:type_name -> twinkv.v1.Fence
+	12, // 6: twinkv.recovery.Request.witnesses:type_name -> twinkv.control.Witness
+	11, // 7: twinkv.recovery.Prepare.fence:type_name -> twinkv.v1.Fence
 	4,  // 8: twinkv.recovery.Response.state:type_name -> twinkv.recovery.NodeState
 	6,  // 9: twinkv.recovery.Response.proposal:type_name -> twinkv.recovery.Proposal
 	5,  // 10: twinkv.recovery.NodeState.lease:type_name -> twinkv.recovery.Lease
-	10, // 11: twinkv.recovery.NodeState.fence:type_name -> twinkv.v1.Fence
-	12, // 12: twinkv.recovery.NodeState.membership:type_name -> twinkv.control.MembershipRecord
-	13, // 13: twinkv.recovery.NodeState.site_set:type_name -> twinkv.control.NodeSet
-	11, // 14: twinkv.recovery.NodeState.witnesses:type_name -> twinkv.control.Witness
-	14, // 15: twinkv.recovery.Lease.requested_at:type_name -> google.protobuf.Timestamp
-	14, // 16: twinkv.recovery.Lease.deadline:type_name -> google.protobuf.Timestamp
-	12, // 17: twinkv.recovery.Plan.membership:type_name -> twinkv.control.MembershipRecord
+	11, // 11: twinkv.recovery.NodeState.fence:type_name -> twinkv.v1.Fence
+	13, // 12: twinkv.recovery.NodeState.membership:type_name -> twinkv.control.MembershipRecord
+	14, // 13: twinkv.recovery.NodeState.site_set:type_name -> twinkv.control.NodeSet
+	12, // 14: twinkv.recovery.NodeState.witnesses:type_name -> twinkv.control.Witness
+	15, // 15: twinkv.recovery.Lease.requested_at:type_name -> google.protobuf.Timestamp
+	15, // 16: twinkv.recovery.Lease.deadline:type_name -> google.protobuf.Timestamp
+	13, // 17: twinkv.recovery.Plan.membership:type_name -> twinkv.control.MembershipRecord
 	8,  // 18: twinkv.recovery.Plan.choices:type_name -> twinkv.recovery.Choices
-	15, // 19: twinkv.recovery.Plan.report:type_name -> twinkv.v1.PromotionReport
-	10, // 20: twinkv.recovery.ParticipantRecord.fence:type_name -> twinkv.v1.Fence
-	0,  // 21: twinkv.recovery.Recovery.Execute:input_type -> twinkv.recovery.Request
-	3,  // 22: twinkv.recovery.Recovery.Execute:output_type -> twinkv.recovery.Response
-	22, // [22:23] is the sub-list for method output_type
-	21, // [21:22] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	16, // 19: twinkv.recovery.Plan.report:type_name -> twinkv.v1.PromotionReport
+	11, // 20: twinkv.recovery.ParticipantRecord.fence:type_name -> twinkv.v1.Fence
+	10, // 21: twinkv.recovery.ParticipantRecord.client_states:type_name -> twinkv.recovery.ClientState
+	0,  // 22: twinkv.recovery.Recovery.Execute:input_type -> twinkv.recovery.Request
+	3,  // 23: twinkv.recovery.Recovery.Execute:output_type -> twinkv.recovery.Response
+	23, // [23:24] is the sub-list for method output_type
+	22, // [22:23] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_failover_failoverpb_failover_proto_init() }
@@ -1029,7 +1162,7 @@ func file_internal_failover_failoverpb_failover_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_failover_failoverpb_failover_proto_rawDesc), len(file_internal_failover_failoverpb_failover_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
