@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/puvela/twinkv/internal/core/wire"
+	"github.com/puvela/twinkv/internal/core/version"
 )
 
 func init() { registerCommand(newVersionCommand) }
@@ -15,14 +15,21 @@ func init() { registerCommand(newVersionCommand) }
 type versionReport struct {
 	Version string `json:"version"`
 	// Commit is empty unless the binary was built in a Git checkout.
-	Commit            string `json:"commit"`
-	GoVersion         string `json:"go_version"`
-	Platform          string `json:"platform"`
-	PeerFormatVersion int    `json:"peer_format_version"`
+	Commit    string `json:"commit"`
+	GoVersion string `json:"go_version"`
+	Platform  string `json:"platform"`
+	// PeerFormatVersion is the latest format of frames, which equals MaxClusterVersion.
+	PeerFormatVersion version.Version `json:"peer_format_version"`
+	MinClusterVersion version.Version `json:"min_cluster_version"`
+	MaxClusterVersion version.Version `json:"max_cluster_version"`
 }
 
 func readVersion() versionReport {
-	report := versionReport{Version: "(unknown)", GoVersion: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH, PeerFormatVersion: wire.FormatVersion}
+	supported := version.GetSupported()
+	report := versionReport{
+		Version: "(unknown)", GoVersion: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH,
+		PeerFormatVersion: supported.Max, MinClusterVersion: supported.Min, MaxClusterVersion: supported.Max,
+	}
 	if info, found := debug.ReadBuildInfo(); found {
 		report.Version = info.Main.Version
 		for _, setting := range info.Settings {
@@ -45,7 +52,7 @@ func newVersionCommand(globals *globalFlags) *cobra.Command {
 					t.addRow("Commit", report.Commit)
 				}
 				t.addRow("Built with", report.GoVersion+" for "+report.Platform)
-				t.addRow("Peer format", report.PeerFormatVersion)
+				t.addRow("Cluster versions", version.GetSupported().String())
 			})
 		},
 	}

@@ -12,13 +12,14 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/internal/storage/wal"
 )
 
 const (
-	formatVersion = 1
+	formatVersion = uint32(version.Negotiated)
 	segmentSize   = 1 << 20
 	// A checkpoint follows after this many batches or bytes.
 	checkpointBatchCount = 256
@@ -59,8 +60,8 @@ func (r *replayedLog) addBatch(_ base.LogSequence, payload []byte) error {
 	if err := proto.Unmarshal(payload, &batch); err != nil {
 		return fmt.Errorf("%w: %w", wal.ErrCorrupt, err)
 	}
-	if batch.FormatVersion != formatVersion {
-		return fmt.Errorf("controller log has format version=%d, expected %d", batch.FormatVersion, formatVersion)
+	if err := version.GetSupported().CheckVersion("the data directory", version.DecodeStored(batch.FormatVersion)); err != nil {
+		return err
 	}
 	if batch.Checkpoint != nil {
 		*r = replayedLog{checkpoint: batch.Checkpoint}

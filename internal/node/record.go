@@ -5,12 +5,15 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/disk"
 )
 
-// logFormatVersion is the first byte of every write-ahead log batch. Records follow it.
-const logFormatVersion = 1
+// A write-ahead log batch starts with the cluster version at which it was written. Records follow it.
+
+// logFormatVersion starts the batches that a process writes before it knows the cluster version.
+const logFormatVersion = byte(version.Negotiated)
 
 // recordKind is the first byte of a record.
 type recordKind uint8
@@ -88,6 +91,10 @@ type LogContents struct {
 	Witnesses map[base.NodeID]base.Witness
 	// Size is the disk space of the replayed batches.
 	Size int
+	// Version is the highest cluster version of the replayed batches, or zero if there were none.
+	Version version.Version
+
+	supported version.Range
 }
 
 // NewLogContents returns the contents of an empty log.
@@ -96,6 +103,7 @@ func NewLogContents() *LogContents {
 		Replicas:  map[base.ShardID]*LoggedReplica{},
 		Records:   map[string][]byte{},
 		Witnesses: map[base.NodeID]base.Witness{},
+		supported: version.GetSupported(),
 	}
 }
 
@@ -103,8 +111,9 @@ func NewLogContents() *LogContents {
 func (c *LogContents) ReplayBatch(sequence base.LogSequence, payload []byte) error {
 	c.Size += disk.RoundUpToBlock(len(payload))
 	reader := codec.MakeReader(payload)
-	if version := reader.ReadUint8(); version != logFormatVersion {
-		return fmt.Errorf("log batch sequence=%d has format version=%d, expected %d", sequence, version, logFormatVersion)
+	c.Version = max(c.Version, version.DecodeStored(uint32(reader.ReadUint8())))
+	if c.Version > c.supported.Max {
+		return c.supported.CheckVersion("the data directory", c.Version)
 	}
 	for reader.GetRemaining() > 0 {
 		switch kind := recordKind(reader.ReadUint8()); kind {

@@ -43,8 +43,10 @@ type ClusterState struct {
 	Mode             *ModeState       `protobuf:"bytes,12,opt,name=mode,proto3" json:"mode,omitempty"`
 	Roles            *SiteRoles       `protobuf:"bytes,13,opt,name=roles,proto3" json:"roles,omitempty"`
 	Audit            []*v1.AuditEvent `protobuf:"bytes,14,rep,name=audit,proto3" json:"audit,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// A version.Version.
+	ClusterVersion uint32 `protobuf:"varint,15,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ClusterState) Reset() {
@@ -175,6 +177,13 @@ func (x *ClusterState) GetAudit() []*v1.AuditEvent {
 	return nil
 }
 
+func (x *ClusterState) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
 // Change is one entry of the controllers' log. It replaces the parts that are set.
 type Change struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -185,9 +194,11 @@ type Change struct {
 	Roles    *SiteRoles             `protobuf:"bytes,5,opt,name=roles,proto3" json:"roles,omitempty"`
 	Events   []*v1.AuditEvent       `protobuf:"bytes,6,rep,name=events,proto3" json:"events,omitempty"`
 	// Each replaces the witness in the record of its node.
-	Witnesses     []*Witness `protobuf:"bytes,7,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Witnesses []*Witness `protobuf:"bytes,7,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
+	// If not zero, the raised cluster version.
+	ClusterVersion uint32 `protobuf:"varint,8,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Change) Reset() {
@@ -267,6 +278,13 @@ func (x *Change) GetWitnesses() []*Witness {
 		return x.Witnesses
 	}
 	return nil
+}
+
+func (x *Change) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
 }
 
 type Node struct {
@@ -548,14 +566,16 @@ func (x *LayoutChanges) GetLayouts() []byte {
 
 // ModeState is a mode.State.
 type ModeState struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	ActiveId        uint64                 `protobuf:"varint,1,opt,name=active_id,json=activeId,proto3" json:"active_id,omitempty"`
-	ConfirmedId     uint64                 `protobuf:"varint,2,opt,name=confirmed_id,json=confirmedId,proto3" json:"confirmed_id,omitempty"`
-	RelapseCount    uint32                 `protobuf:"varint,3,opt,name=relapse_count,json=relapseCount,proto3" json:"relapse_count,omitempty"`
-	Maintenance     bool                   `protobuf:"varint,4,opt,name=maintenance,proto3" json:"maintenance,omitempty"`
-	PreviousLeaseNs int64                  `protobuf:"varint,5,opt,name=previous_lease_ns,json=previousLeaseNs,proto3" json:"previous_lease_ns,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	ActiveId     uint64                 `protobuf:"varint,1,opt,name=active_id,json=activeId,proto3" json:"active_id,omitempty"`
+	ConfirmedId  uint64                 `protobuf:"varint,2,opt,name=confirmed_id,json=confirmedId,proto3" json:"confirmed_id,omitempty"`
+	RelapseCount uint32                 `protobuf:"varint,3,opt,name=relapse_count,json=relapseCount,proto3" json:"relapse_count,omitempty"`
+	Maintenance  bool                   `protobuf:"varint,4,opt,name=maintenance,proto3" json:"maintenance,omitempty"`
+	// Written only at cluster version 1: one lease limit for all members of the sets.
+	PreviousLeaseNs int64 `protobuf:"varint,5,opt,name=previous_lease_ns,json=previousLeaseNs,proto3" json:"previous_lease_ns,omitempty"`
 	// Indexed by site.
-	Sets          []*NodeSet `protobuf:"bytes,6,rep,name=sets,proto3" json:"sets,omitempty"`
+	Sets          []*NodeSet    `protobuf:"bytes,6,rep,name=sets,proto3" json:"sets,omitempty"`
+	LeaseLimits   []*LeaseLimit `protobuf:"bytes,7,rep,name=lease_limits,json=leaseLimits,proto3" json:"lease_limits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -632,6 +652,66 @@ func (x *ModeState) GetSets() []*NodeSet {
 	return nil
 }
 
+func (x *ModeState) GetLeaseLimits() []*LeaseLimit {
+	if x != nil {
+		return x.LeaseLimits
+	}
+	return nil
+}
+
+// LeaseLimit is a mode.LeaseLimit.
+type LeaseLimit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	DurationNs    int64                  `protobuf:"varint,2,opt,name=duration_ns,json=durationNs,proto3" json:"duration_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeaseLimit) Reset() {
+	*x = LeaseLimit{}
+	mi := &file_internal_controller_controlpb_state_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeaseLimit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeaseLimit) ProtoMessage() {}
+
+func (x *LeaseLimit) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_controlpb_state_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeaseLimit.ProtoReflect.Descriptor instead.
+func (*LeaseLimit) Descriptor() ([]byte, []int) {
+	return file_internal_controller_controlpb_state_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *LeaseLimit) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *LeaseLimit) GetDurationNs() int64 {
+	if x != nil {
+		return x.DurationNs
+	}
+	return 0
+}
+
 type NodeSet struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -642,7 +722,7 @@ type NodeSet struct {
 
 func (x *NodeSet) Reset() {
 	*x = NodeSet{}
-	mi := &file_internal_controller_controlpb_state_proto_msgTypes[7]
+	mi := &file_internal_controller_controlpb_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -654,7 +734,7 @@ func (x *NodeSet) String() string {
 func (*NodeSet) ProtoMessage() {}
 
 func (x *NodeSet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_state_proto_msgTypes[7]
+	mi := &file_internal_controller_controlpb_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -667,7 +747,7 @@ func (x *NodeSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSet.ProtoReflect.Descriptor instead.
 func (*NodeSet) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_controller_controlpb_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *NodeSet) GetVersion() uint64 {
@@ -698,7 +778,7 @@ type SiteRoles struct {
 
 func (x *SiteRoles) Reset() {
 	*x = SiteRoles{}
-	mi := &file_internal_controller_controlpb_state_proto_msgTypes[8]
+	mi := &file_internal_controller_controlpb_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +790,7 @@ func (x *SiteRoles) String() string {
 func (*SiteRoles) ProtoMessage() {}
 
 func (x *SiteRoles) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_state_proto_msgTypes[8]
+	mi := &file_internal_controller_controlpb_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +803,7 @@ func (x *SiteRoles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteRoles.ProtoReflect.Descriptor instead.
 func (*SiteRoles) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_controller_controlpb_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SiteRoles) GetPrimarySite() uint32 {
@@ -765,7 +845,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_internal_controller_controlpb_state_proto_msgTypes[9]
+	mi := &file_internal_controller_controlpb_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -777,7 +857,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_state_proto_msgTypes[9]
+	mi := &file_internal_controller_controlpb_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -790,7 +870,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_controller_controlpb_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Snapshot) GetMeta() []byte {
@@ -825,7 +905,7 @@ type LogBatch struct {
 
 func (x *LogBatch) Reset() {
 	*x = LogBatch{}
-	mi := &file_internal_controller_controlpb_state_proto_msgTypes[10]
+	mi := &file_internal_controller_controlpb_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -837,7 +917,7 @@ func (x *LogBatch) String() string {
 func (*LogBatch) ProtoMessage() {}
 
 func (x *LogBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_state_proto_msgTypes[10]
+	mi := &file_internal_controller_controlpb_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -850,7 +930,7 @@ func (x *LogBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogBatch.ProtoReflect.Descriptor instead.
 func (*LogBatch) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_controller_controlpb_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LogBatch) GetFormatVersion() uint32 {
@@ -901,7 +981,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_controller_controlpb_state_proto_msgTypes[11]
+	mi := &file_internal_controller_controlpb_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -913,7 +993,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_state_proto_msgTypes[11]
+	mi := &file_internal_controller_controlpb_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -926,7 +1006,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_controller_controlpb_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Checkpoint) GetNode() uint32 {
@@ -974,7 +1054,7 @@ type DiskRun struct {
 
 func (x *DiskRun) Reset() {
 	*x = DiskRun{}
-	mi := &file_internal_controller_controlpb_state_proto_msgTypes[12]
+	mi := &file_internal_controller_controlpb_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -986,7 +1066,7 @@ func (x *DiskRun) String() string {
 func (*DiskRun) ProtoMessage() {}
 
 func (x *DiskRun) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_state_proto_msgTypes[12]
+	mi := &file_internal_controller_controlpb_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -999,7 +1079,7 @@ func (x *DiskRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskRun.ProtoReflect.Descriptor instead.
 func (*DiskRun) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_controller_controlpb_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DiskRun) GetIncarnation() uint64 {
@@ -1020,7 +1100,7 @@ var File_internal_controller_controlpb_state_proto protoreflect.FileDescriptor
 
 const file_internal_controller_controlpb_state_proto_rawDesc = "" +
 	"\n" +
-	")internal/controller/controlpb/state.proto\x12\x0etwinkv.control\x1a\x19api/twinkv/v1/admin.proto\"\xb9\x04\n" +
+	")internal/controller/controlpb/state.proto\x12\x0etwinkv.control\x1a\x19api/twinkv/v1/admin.proto\"\xe2\x04\n" +
 	"\fClusterState\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
@@ -1040,7 +1120,8 @@ const file_internal_controller_controlpb_state_proto_rawDesc = "" +
 	"\bsettings\x18\v \x01(\v2\x13.twinkv.v1.SettingsR\bsettings\x12-\n" +
 	"\x04mode\x18\f \x01(\v2\x19.twinkv.control.ModeStateR\x04mode\x12/\n" +
 	"\x05roles\x18\r \x01(\v2\x19.twinkv.control.SiteRolesR\x05roles\x12+\n" +
-	"\x05audit\x18\x0e \x03(\v2\x15.twinkv.v1.AuditEventR\x05audit\"\xea\x02\n" +
+	"\x05audit\x18\x0e \x03(\v2\x15.twinkv.v1.AuditEventR\x05audit\x12'\n" +
+	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\"\x93\x03\n" +
 	"\x06Change\x120\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x1a.twinkv.control.NodeRecordR\x05nodes\x127\n" +
 	"\alayouts\x18\x02 \x01(\v2\x1d.twinkv.control.LayoutChangesR\alayouts\x12/\n" +
@@ -1048,7 +1129,8 @@ const file_internal_controller_controlpb_state_proto_rawDesc = "" +
 	"\x04mode\x18\x04 \x01(\v2\x19.twinkv.control.ModeStateR\x04mode\x12/\n" +
 	"\x05roles\x18\x05 \x01(\v2\x19.twinkv.control.SiteRolesR\x05roles\x12-\n" +
 	"\x06events\x18\x06 \x03(\v2\x15.twinkv.v1.AuditEventR\x06events\x125\n" +
-	"\twitnesses\x18\a \x03(\v2\x17.twinkv.control.WitnessR\twitnesses\"[\n" +
+	"\twitnesses\x18\a \x03(\v2\x17.twinkv.control.WitnessR\twitnesses\x12'\n" +
+	"\x0fcluster_version\x18\b \x01(\rR\x0eclusterVersion\"[\n" +
 	"\x04Node\x12'\n" +
 	"\x04spec\x18\x01 \x01(\v2\x13.twinkv.v1.NodeSpecR\x04spec\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x14\n" +
@@ -1069,14 +1151,20 @@ const file_internal_controller_controlpb_state_proto_rawDesc = "" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\"A\n" +
 	"\rLayoutChanges\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12\x18\n" +
-	"\alayouts\x18\x02 \x01(\fR\alayouts\"\xeb\x01\n" +
+	"\alayouts\x18\x02 \x01(\fR\alayouts\"\xaa\x02\n" +
 	"\tModeState\x12\x1b\n" +
 	"\tactive_id\x18\x01 \x01(\x04R\bactiveId\x12!\n" +
 	"\fconfirmed_id\x18\x02 \x01(\x04R\vconfirmedId\x12#\n" +
 	"\rrelapse_count\x18\x03 \x01(\rR\frelapseCount\x12 \n" +
 	"\vmaintenance\x18\x04 \x01(\bR\vmaintenance\x12*\n" +
 	"\x11previous_lease_ns\x18\x05 \x01(\x03R\x0fpreviousLeaseNs\x12+\n" +
-	"\x04sets\x18\x06 \x03(\v2\x17.twinkv.control.NodeSetR\x04sets\"9\n" +
+	"\x04sets\x18\x06 \x03(\v2\x17.twinkv.control.NodeSetR\x04sets\x12=\n" +
+	"\flease_limits\x18\a \x03(\v2\x1a.twinkv.control.LeaseLimitR\vleaseLimits\"A\n" +
+	"\n" +
+	"LeaseLimit\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1f\n" +
+	"\vduration_ns\x18\x02 \x01(\x03R\n" +
+	"durationNs\"9\n" +
 	"\aNodeSet\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\rR\x05nodes\"\xb1\x01\n" +
@@ -1122,7 +1210,7 @@ func file_internal_controller_controlpb_state_proto_rawDescGZIP() []byte {
 	return file_internal_controller_controlpb_state_proto_rawDescData
 }
 
-var file_internal_controller_controlpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_controller_controlpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_controller_controlpb_state_proto_goTypes = []any{
 	(*ClusterState)(nil),  // 0: twinkv.control.ClusterState
 	(*Change)(nil),        // 1: twinkv.control.Change
@@ -1131,43 +1219,45 @@ var file_internal_controller_controlpb_state_proto_goTypes = []any{
 	(*Witness)(nil),       // 4: twinkv.control.Witness
 	(*LayoutChanges)(nil), // 5: twinkv.control.LayoutChanges
 	(*ModeState)(nil),     // 6: twinkv.control.ModeState
-	(*NodeSet)(nil),       // 7: twinkv.control.NodeSet
-	(*SiteRoles)(nil),     // 8: twinkv.control.SiteRoles
-	(*Snapshot)(nil),      // 9: twinkv.control.Snapshot
-	(*LogBatch)(nil),      // 10: twinkv.control.LogBatch
-	(*Checkpoint)(nil),    // 11: twinkv.control.Checkpoint
-	(*DiskRun)(nil),       // 12: twinkv.control.DiskRun
-	(*v1.Settings)(nil),   // 13: twinkv.v1.Settings
-	(*v1.AuditEvent)(nil), // 14: twinkv.v1.AuditEvent
-	(*v1.NodeSpec)(nil),   // 15: twinkv.v1.NodeSpec
+	(*LeaseLimit)(nil),    // 7: twinkv.control.LeaseLimit
+	(*NodeSet)(nil),       // 8: twinkv.control.NodeSet
+	(*SiteRoles)(nil),     // 9: twinkv.control.SiteRoles
+	(*Snapshot)(nil),      // 10: twinkv.control.Snapshot
+	(*LogBatch)(nil),      // 11: twinkv.control.LogBatch
+	(*Checkpoint)(nil),    // 12: twinkv.control.Checkpoint
+	(*DiskRun)(nil),       // 13: twinkv.control.DiskRun
+	(*v1.Settings)(nil),   // 14: twinkv.v1.Settings
+	(*v1.AuditEvent)(nil), // 15: twinkv.v1.AuditEvent
+	(*v1.NodeSpec)(nil),   // 16: twinkv.v1.NodeSpec
 }
 var file_internal_controller_controlpb_state_proto_depIdxs = []int32{
 	3,  // 0: twinkv.control.ClusterState.nodes:type_name -> twinkv.control.NodeRecord
-	13, // 1: twinkv.control.ClusterState.settings:type_name -> twinkv.v1.Settings
+	14, // 1: twinkv.control.ClusterState.settings:type_name -> twinkv.v1.Settings
 	6,  // 2: twinkv.control.ClusterState.mode:type_name -> twinkv.control.ModeState
-	8,  // 3: twinkv.control.ClusterState.roles:type_name -> twinkv.control.SiteRoles
-	14, // 4: twinkv.control.ClusterState.audit:type_name -> twinkv.v1.AuditEvent
+	9,  // 3: twinkv.control.ClusterState.roles:type_name -> twinkv.control.SiteRoles
+	15, // 4: twinkv.control.ClusterState.audit:type_name -> twinkv.v1.AuditEvent
 	3,  // 5: twinkv.control.Change.nodes:type_name -> twinkv.control.NodeRecord
 	5,  // 6: twinkv.control.Change.layouts:type_name -> twinkv.control.LayoutChanges
-	13, // 7: twinkv.control.Change.settings:type_name -> twinkv.v1.Settings
+	14, // 7: twinkv.control.Change.settings:type_name -> twinkv.v1.Settings
 	6,  // 8: twinkv.control.Change.mode:type_name -> twinkv.control.ModeState
-	8,  // 9: twinkv.control.Change.roles:type_name -> twinkv.control.SiteRoles
-	14, // 10: twinkv.control.Change.events:type_name -> twinkv.v1.AuditEvent
+	9,  // 9: twinkv.control.Change.roles:type_name -> twinkv.control.SiteRoles
+	15, // 10: twinkv.control.Change.events:type_name -> twinkv.v1.AuditEvent
 	4,  // 11: twinkv.control.Change.witnesses:type_name -> twinkv.control.Witness
-	15, // 12: twinkv.control.Node.spec:type_name -> twinkv.v1.NodeSpec
+	16, // 12: twinkv.control.Node.spec:type_name -> twinkv.v1.NodeSpec
 	2,  // 13: twinkv.control.NodeRecord.node:type_name -> twinkv.control.Node
 	4,  // 14: twinkv.control.NodeRecord.witness:type_name -> twinkv.control.Witness
-	7,  // 15: twinkv.control.ModeState.sets:type_name -> twinkv.control.NodeSet
-	0,  // 16: twinkv.control.Snapshot.state:type_name -> twinkv.control.ClusterState
-	11, // 17: twinkv.control.LogBatch.checkpoint:type_name -> twinkv.control.Checkpoint
-	4,  // 18: twinkv.control.LogBatch.witnesses:type_name -> twinkv.control.Witness
-	12, // 19: twinkv.control.Checkpoint.history:type_name -> twinkv.control.DiskRun
-	9,  // 20: twinkv.control.Checkpoint.snapshot:type_name -> twinkv.control.Snapshot
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	8,  // 15: twinkv.control.ModeState.sets:type_name -> twinkv.control.NodeSet
+	7,  // 16: twinkv.control.ModeState.lease_limits:type_name -> twinkv.control.LeaseLimit
+	0,  // 17: twinkv.control.Snapshot.state:type_name -> twinkv.control.ClusterState
+	12, // 18: twinkv.control.LogBatch.checkpoint:type_name -> twinkv.control.Checkpoint
+	4,  // 19: twinkv.control.LogBatch.witnesses:type_name -> twinkv.control.Witness
+	13, // 20: twinkv.control.Checkpoint.history:type_name -> twinkv.control.DiskRun
+	10, // 21: twinkv.control.Checkpoint.snapshot:type_name -> twinkv.control.Snapshot
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_controlpb_state_proto_init() }
@@ -1175,14 +1265,14 @@ func file_internal_controller_controlpb_state_proto_init() {
 	if File_internal_controller_controlpb_state_proto != nil {
 		return
 	}
-	file_internal_controller_controlpb_state_proto_msgTypes[8].OneofWrappers = []any{}
+	file_internal_controller_controlpb_state_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_controller_controlpb_state_proto_rawDesc), len(file_internal_controller_controlpb_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2,16 +2,16 @@
 package wire
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
+	"github.com/puvela/twinkv/internal/core/version"
 )
 
 const (
-	// FormatVersion is the first byte of every frame.
-	FormatVersion = 1
 	// HeaderSize is the encoded size of a Header.
 	HeaderSize = 42
 	// MaxFrameSize bounds a frame, header included.
@@ -33,8 +33,11 @@ const (
 )
 
 // Header starts every frame and describes its sender. Before its first admission a sender has zero
-// for ClusterID, Generation, StateID and the epoch of From.
+// for ClusterID, Generation, StateID and the epoch of From. Its layout is the same in every version, so
+// that a process can identify the sender of a frame whose payload it cannot decode.
 type Header struct {
+	// Version is the sender's cluster version, which selects the payload's format. Zero is sent as version.Negotiated.
+	Version    version.Version
 	Kind       Kind
 	ClusterID  base.ClusterID
 	Generation base.Generation
@@ -53,7 +56,7 @@ func (h *Header) GetWitness() base.Witness {
 
 // PutHeader overwrites the first HeaderSize bytes of frame.
 func PutHeader(frame []byte, header *Header) {
-	frame[0], frame[1] = FormatVersion, byte(header.Kind)
+	frame[0], frame[1] = byte(cmp.Or(header.Version, version.Negotiated)), byte(header.Kind)
 	binary.LittleEndian.PutUint64(frame[2:], uint64(header.ClusterID))
 	binary.LittleEndian.PutUint32(frame[10:], uint32(header.Generation))
 	binary.LittleEndian.PutUint32(frame[14:], uint32(header.From))
@@ -69,15 +72,13 @@ func EncodeFrame(header *Header, payload []byte) []byte {
 	return append(frame, payload...)
 }
 
-// DecodeFrame splits a frame. The payload aliases frame.
+// DecodeFrame splits a frame. The payload aliases frame. The caller must check Version before it decodes the payload.
 func DecodeFrame(frame []byte) (header Header, payload []byte, err error) {
 	if len(frame) < HeaderSize {
 		return Header{}, nil, fmt.Errorf("%w: frame size=%d is below HeaderSize=%d", codec.ErrMalformed, len(frame), HeaderSize)
 	}
-	if frame[0] != FormatVersion {
-		return Header{}, nil, fmt.Errorf("%w: frame version=%d, expected %d", codec.ErrMalformed, frame[0], FormatVersion)
-	}
 	return Header{
+		Version:     version.Version(frame[0]),
 		Kind:        Kind(frame[1]),
 		ClusterID:   base.ClusterID(binary.LittleEndian.Uint64(frame[2:])),
 		Generation:  base.Generation(binary.LittleEndian.Uint32(frame[10:])),

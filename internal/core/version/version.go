@@ -1,0 +1,56 @@
+// Package version defines the cluster version, which selects the formats of frames, log records and commands.
+//
+// Each binary supports a Range of versions, and each process reports its Range to the controller leader. The
+// leader raises the persisted cluster version only when every process supports the new one, and never lowers
+// it. A process writes a format only when the cluster version has reached the version that introduced it.
+// Binaries whose ranges contain the cluster version can therefore run together, and replace each other.
+//
+// To change a format, add a Version constant, make it Latest, write the new format only if the cluster version
+// is at least that constant, and keep reading the earlier format.
+package version
+
+import (
+	"errors"
+	"fmt"
+	"math"
+)
+
+// Version is a cluster version. It is the first byte of every frame and of every log batch.
+type Version uint8
+
+const (
+	// Initial is the first release, which reports no Range and so cannot run together with a later one.
+	Initial Version = 1
+	// Negotiated is the first version whose processes report their Range.
+	Negotiated Version = 2
+	// Latest is the highest version that this binary supports.
+	Latest = Negotiated
+)
+
+// ErrUnsupported means that a binary cannot run at a cluster version. It never implies damaged data.
+var ErrUnsupported = errors.New("unsupported cluster version")
+
+// DecodeStored returns the version at which stored data runs. Negotiated reads every format of Initial, whose
+// records have no version field, so such data runs at Negotiated.
+func DecodeStored(stored uint32) Version { return max(Version(min(stored, math.MaxUint8)), Negotiated) }
+
+// Range is the versions from Min to Max, inclusive.
+type Range struct{ Min, Max Version }
+
+// GetSupported returns the Range of this binary.
+func GetSupported() Range { return Range{Min: Negotiated, Max: Latest} }
+
+func (r Range) String() string { return fmt.Sprintf("%d to %d", r.Min, r.Max) }
+
+// CheckVersion returns an error that wraps ErrUnsupported unless r contains actual, the version of subject.
+func (r Range) CheckVersion(subject string, actual Version) error {
+	if r.Min <= actual && actual <= r.Max {
+		return nil
+	}
+	age := "old"
+	if actual < r.Min {
+		age = "new"
+	}
+	return fmt.Errorf("%w: %s has cluster version %d, and this binary is too %s for it: it supports versions %s",
+		ErrUnsupported, subject, actual, age, r)
+}
