@@ -191,9 +191,16 @@ type Status struct {
 	// Serving shards whose leader reaches no replica in the secondary site, so that no copy there is confirmed.
 	UnconfirmedShardCount uint32 `protobuf:"varint,41,opt,name=unconfirmed_shard_count,json=unconfirmedShardCount,proto3" json:"unconfirmed_shard_count,omitempty"`
 	// Set if this generation is fenced. It implies stale.
-	Fenced        bool `protobuf:"varint,42,opt,name=fenced,proto3" json:"fenced,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Fenced bool `protobuf:"varint,42,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	// The version of the formats in use. It rises once every process supports a later one.
+	ClusterVersion uint32 `protobuf:"varint,70,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	// Whether the secondary site could be promoted without the primary. If not, an alarm of kind
+	// promotion-not-ready gives the cause.
+	PromotionReady bool `protobuf:"varint,71,opt,name=promotion_ready,json=promotionReady,proto3" json:"promotion_ready,omitempty"`
+	// The longest lease that a node may hold. It exceeds async_after until the nodes have given up earlier leases.
+	LongestLeaseMs int64 `protobuf:"varint,72,opt,name=longest_lease_ms,json=longestLeaseMs,proto3" json:"longest_lease_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -520,6 +527,27 @@ func (x *Status) GetFenced() bool {
 	return false
 }
 
+func (x *Status) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *Status) GetPromotionReady() bool {
+	if x != nil {
+		return x.PromotionReady
+	}
+	return false
+}
+
+func (x *Status) GetLongestLeaseMs() int64 {
+	if x != nil {
+		return x.LongestLeaseMs
+	}
+	return 0
+}
+
 // Alarm is a condition that needs an operator's attention.
 type Alarm struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -789,10 +817,13 @@ type NodeStatus struct {
 	GrpcAddress   string  `protobuf:"bytes,18,opt,name=grpc_address,json=grpcAddress,proto3" json:"grpc_address,omitempty"`
 	HttpAddress   string  `protobuf:"bytes,19,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
 	// Set if the node is draining and no shard needs it any more.
-	Drained       bool     `protobuf:"varint,20,opt,name=drained,proto3" json:"drained,omitempty"`
-	Alarms        []*Alarm `protobuf:"bytes,21,rep,name=alarms,proto3" json:"alarms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Drained bool     `protobuf:"varint,20,opt,name=drained,proto3" json:"drained,omitempty"`
+	Alarms  []*Alarm `protobuf:"bytes,21,rep,name=alarms,proto3" json:"alarms,omitempty"`
+	// The cluster versions that the process supports. Zero if it does not answer.
+	MinClusterVersion uint32 `protobuf:"varint,40,opt,name=min_cluster_version,json=minClusterVersion,proto3" json:"min_cluster_version,omitempty"`
+	MaxClusterVersion uint32 `protobuf:"varint,41,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -970,6 +1001,20 @@ func (x *NodeStatus) GetAlarms() []*Alarm {
 		return x.Alarms
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetMinClusterVersion() uint32 {
+	if x != nil {
+		return x.MinClusterVersion
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetMaxClusterVersion() uint32 {
+	if x != nil {
+		return x.MaxClusterVersion
+	}
+	return 0
 }
 
 // ModeChange is the activation of one state.
@@ -2253,7 +2298,7 @@ var File_api_twinkv_v1_admin_proto protoreflect.FileDescriptor
 const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x19api/twinkv/v1/admin.proto\x12\ttwinkv.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xc6\r\n" +
+	"\x10GetStatusRequest\"\xc2\x0e\n" +
 	"\x06Status\x12!\n" +
 	"\fcluster_name\x18\x01 \x01(\tR\vclusterName\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\tR\x04mode\x12\x19\n" +
@@ -2304,7 +2349,10 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\x17unavailable_shard_count\x18' \x01(\rR\x15unavailableShardCount\x126\n" +
 	"\x17unprotected_shard_count\x18( \x01(\rR\x15unprotectedShardCount\x126\n" +
 	"\x17unconfirmed_shard_count\x18) \x01(\rR\x15unconfirmedShardCount\x12\x16\n" +
-	"\x06fenced\x18* \x01(\bR\x06fencedB\x1a\n" +
+	"\x06fenced\x18* \x01(\bR\x06fenced\x12'\n" +
+	"\x0fcluster_version\x18F \x01(\rR\x0eclusterVersion\x12'\n" +
+	"\x0fpromotion_ready\x18G \x01(\bR\x0epromotionReady\x12(\n" +
+	"\x10longest_lease_ms\x18H \x01(\x03R\x0elongestLeaseMsB\x1a\n" +
 	"\x18_single_site_write_count\"G\n" +
 	"\x05Alarm\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
@@ -2324,7 +2372,7 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\x11estimated_seconds\x18\x05 \x01(\x01R\x10estimatedSeconds\x12E\n" +
 	"\x10estimated_finish\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x0festimatedFinish\x12\x1a\n" +
 	"\boutpaced\x18\a \x01(\bR\boutpaced\x12#\n" +
-	"\rarchive_bytes\x18\b \x01(\x04R\farchiveBytes\"\x98\x05\n" +
+	"\rarchive_bytes\x18\b \x01(\x04R\farchiveBytes\"\xf8\x05\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
@@ -2350,7 +2398,9 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\fgrpc_address\x18\x12 \x01(\tR\vgrpcAddress\x12!\n" +
 	"\fhttp_address\x18\x13 \x01(\tR\vhttpAddress\x12\x18\n" +
 	"\adrained\x18\x14 \x01(\bR\adrained\x12(\n" +
-	"\x06alarms\x18\x15 \x03(\v2\x10.twinkv.v1.AlarmR\x06alarms\"\x81\x01\n" +
+	"\x06alarms\x18\x15 \x03(\v2\x10.twinkv.v1.AlarmR\x06alarms\x12.\n" +
+	"\x13min_cluster_version\x18( \x01(\rR\x11minClusterVersion\x12.\n" +
+	"\x13max_cluster_version\x18) \x01(\rR\x11maxClusterVersion\"\x81\x01\n" +
 	"\n" +
 	"ModeChange\x12.\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x19\n" +

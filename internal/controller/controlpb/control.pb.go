@@ -23,7 +23,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Envelope is the payload of every control frame. One field is set.
+// Envelope is the payload of every control frame. One field is set, or none in a probe of the path.
 type Envelope struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Report        *Report                `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"`
@@ -32,6 +32,7 @@ type Envelope struct {
 	AdminResponse *AdminResponse         `protobuf:"bytes,4,opt,name=admin_response,json=adminResponse,proto3" json:"admin_response,omitempty"`
 	Peer          *PeerMessage           `protobuf:"bytes,5,opt,name=peer,proto3" json:"peer,omitempty"`
 	Promotion     *Promotion             `protobuf:"bytes,6,opt,name=promotion,proto3" json:"promotion,omitempty"`
+	Evidence      *ControllerEvidence    `protobuf:"bytes,9,opt,name=evidence,proto3" json:"evidence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -108,6 +109,13 @@ func (x *Envelope) GetPromotion() *Promotion {
 	return nil
 }
 
+func (x *Envelope) GetEvidence() *ControllerEvidence {
+	if x != nil {
+		return x.Evidence
+	}
+	return nil
+}
+
 // Report is a storage node's heartbeat, registration and lease request. It reports only durable state.
 type Report struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -130,9 +138,12 @@ type Report struct {
 	Load             *Load       `protobuf:"bytes,13,opt,name=load,proto3" json:"load,omitempty"`
 	Alarms           []*v1.Alarm `protobuf:"bytes,30,rep,name=alarms,proto3" json:"alarms,omitempty"`
 	// Set if no controller leader has answered the node lately.
-	Unanswered    bool `protobuf:"varint,31,opt,name=unanswered,proto3" json:"unanswered,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Unanswered    bool                  `protobuf:"varint,31,opt,name=unanswered,proto3" json:"unanswered,omitempty"`
+	Configuration *ProcessConfiguration `protobuf:"bytes,50,opt,name=configuration,proto3" json:"configuration,omitempty"`
+	// The AgentRecord's lease_settings_version.
+	LeaseSettingsVersion uint64 `protobuf:"varint,51,opt,name=lease_settings_version,json=leaseSettingsVersion,proto3" json:"lease_settings_version,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -270,6 +281,83 @@ func (x *Report) GetUnanswered() bool {
 	return false
 }
 
+func (x *Report) GetConfiguration() *ProcessConfiguration {
+	if x != nil {
+		return x.Configuration
+	}
+	return nil
+}
+
+func (x *Report) GetLeaseSettingsVersion() uint64 {
+	if x != nil {
+		return x.LeaseSettingsVersion
+	}
+	return 0
+}
+
+// ProcessConfiguration is what a process tells the controller leader about its binary and its cluster file.
+type ProcessConfiguration struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The version.Range of the binary.
+	MinClusterVersion uint32 `protobuf:"varint,1,opt,name=min_cluster_version,json=minClusterVersion,proto3" json:"min_cluster_version,omitempty"`
+	MaxClusterVersion uint32 `protobuf:"varint,2,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
+	// The process's own entry in its file. Set only while it listens at addresses that its topology lacks.
+	Relocation    *v1.NodeSpec `protobuf:"bytes,3,opt,name=relocation,proto3" json:"relocation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProcessConfiguration) Reset() {
+	*x = ProcessConfiguration{}
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProcessConfiguration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProcessConfiguration) ProtoMessage() {}
+
+func (x *ProcessConfiguration) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProcessConfiguration.ProtoReflect.Descriptor instead.
+func (*ProcessConfiguration) Descriptor() ([]byte, []int) {
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ProcessConfiguration) GetMinClusterVersion() uint32 {
+	if x != nil {
+		return x.MinClusterVersion
+	}
+	return 0
+}
+
+func (x *ProcessConfiguration) GetMaxClusterVersion() uint32 {
+	if x != nil {
+		return x.MaxClusterVersion
+	}
+	return 0
+}
+
+func (x *ProcessConfiguration) GetRelocation() *v1.NodeSpec {
+	if x != nil {
+		return x.Relocation
+	}
+	return nil
+}
+
 // Load summarizes a node's replicas, traffic and peers. Rates cover about the last second.
 type Load struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -309,7 +397,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[2]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -321,7 +409,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[2]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -334,7 +422,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{2}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Load) GetReplicaCount() uint32 {
@@ -529,7 +617,7 @@ type LatencyBucket struct {
 
 func (x *LatencyBucket) Reset() {
 	*x = LatencyBucket{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[3]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -541,7 +629,7 @@ func (x *LatencyBucket) String() string {
 func (*LatencyBucket) ProtoMessage() {}
 
 func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[3]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -554,7 +642,7 @@ func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyBucket.ProtoReflect.Descriptor instead.
 func (*LatencyBucket) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{3}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LatencyBucket) GetMicroseconds() int64 {
@@ -583,7 +671,7 @@ type ShardConditions struct {
 
 func (x *ShardConditions) Reset() {
 	*x = ShardConditions{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[4]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -595,7 +683,7 @@ func (x *ShardConditions) String() string {
 func (*ShardConditions) ProtoMessage() {}
 
 func (x *ShardConditions) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[4]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -608,7 +696,7 @@ func (x *ShardConditions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardConditions.ProtoReflect.Descriptor instead.
 func (*ShardConditions) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{4}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ShardConditions) GetVersion() uint64 {
@@ -645,7 +733,7 @@ type PeerSummary struct {
 
 func (x *PeerSummary) Reset() {
 	*x = PeerSummary{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[5]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -657,7 +745,7 @@ func (x *PeerSummary) String() string {
 func (*PeerSummary) ProtoMessage() {}
 
 func (x *PeerSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[5]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -670,7 +758,7 @@ func (x *PeerSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerSummary.ProtoReflect.Descriptor instead.
 func (*PeerSummary) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{5}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PeerSummary) GetCount() uint32 {
@@ -724,20 +812,22 @@ type Directive struct {
 	// The lease_request that is granted, and the duration of that lease.
 	LeaseRequest uint64 `protobuf:"varint,13,opt,name=lease_request,json=leaseRequest,proto3" json:"lease_request,omitempty"`
 	LeaseNs      int64  `protobuf:"varint,14,opt,name=lease_ns,json=leaseNs,proto3" json:"lease_ns,omitempty"`
+	// The leader's wall time at the grant.
+	LeaseGrantedUnixNs int64 `protobuf:"varint,30,opt,name=lease_granted_unix_ns,json=leaseGrantedUnixNs,proto3" json:"lease_granted_unix_ns,omitempty"`
 	// How many elements of the node's list for the active state this leader has received.
 	RecoveredCount uint32 `protobuf:"varint,15,opt,name=recovered_count,json=recoveredCount,proto3" json:"recovered_count,omitempty"`
 	CatchUpBudget  int64  `protobuf:"varint,16,opt,name=catch_up_budget,json=catchUpBudget,proto3" json:"catch_up_budget,omitempty"`
 	// The status without its lists of nodes and shards.
 	Summary *v1.Status `protobuf:"bytes,17,opt,name=summary,proto3" json:"summary,omitempty"`
 	// The version of the node's ShardConditions that this leader holds.
-	ConditionsVersion uint64 `protobuf:"varint,30,opt,name=conditions_version,json=conditionsVersion,proto3" json:"conditions_version,omitempty"`
+	ConditionsVersion uint64 `protobuf:"varint,31,opt,name=conditions_version,json=conditionsVersion,proto3" json:"conditions_version,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Directive) Reset() {
 	*x = Directive{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[6]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -749,7 +839,7 @@ func (x *Directive) String() string {
 func (*Directive) ProtoMessage() {}
 
 func (x *Directive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[6]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -762,7 +852,7 @@ func (x *Directive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directive.ProtoReflect.Descriptor instead.
 func (*Directive) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{6}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Directive) GetTerm() uint64 {
@@ -863,6 +953,13 @@ func (x *Directive) GetLeaseNs() int64 {
 	return 0
 }
 
+func (x *Directive) GetLeaseGrantedUnixNs() int64 {
+	if x != nil {
+		return x.LeaseGrantedUnixNs
+	}
+	return 0
+}
+
 func (x *Directive) GetRecoveredCount() uint32 {
 	if x != nil {
 		return x.RecoveredCount
@@ -891,6 +988,53 @@ func (x *Directive) GetConditionsVersion() uint64 {
 	return 0
 }
 
+// ControllerEvidence answers a Report at a controller that does not lead. Only a forced recovery uses it. The
+// frame header carries the last active state ID that the controller has applied.
+type ControllerEvidence struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The committed witness of the reporting node's disk.
+	Witness       *Witness `protobuf:"bytes,1,opt,name=witness,proto3" json:"witness,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ControllerEvidence) Reset() {
+	*x = ControllerEvidence{}
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ControllerEvidence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ControllerEvidence) ProtoMessage() {}
+
+func (x *ControllerEvidence) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ControllerEvidence.ProtoReflect.Descriptor instead.
+func (*ControllerEvidence) Descriptor() ([]byte, []int) {
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ControllerEvidence) GetWitness() *Witness {
+	if x != nil {
+		return x.Witness
+	}
+	return nil
+}
+
 type Admission struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -902,7 +1046,7 @@ type Admission struct {
 
 func (x *Admission) Reset() {
 	*x = Admission{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[7]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +1058,7 @@ func (x *Admission) String() string {
 func (*Admission) ProtoMessage() {}
 
 func (x *Admission) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[7]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -927,7 +1071,7 @@ func (x *Admission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Admission.ProtoReflect.Descriptor instead.
 func (*Admission) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{7}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Admission) GetEpoch() uint32 {
@@ -953,15 +1097,17 @@ type TopologyUpdate struct {
 	SiteNames   []string               `protobuf:"bytes,4,rep,name=site_names,json=siteNames,proto3" json:"site_names,omitempty"`
 	ShardCount  uint32                 `protobuf:"varint,5,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	// The whole node table, or empty if it is unchanged.
-	Nodes         []*Node        `protobuf:"bytes,6,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	Layouts       *LayoutChanges `protobuf:"bytes,7,opt,name=layouts,proto3" json:"layouts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Nodes   []*Node        `protobuf:"bytes,6,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Layouts *LayoutChanges `protobuf:"bytes,7,opt,name=layouts,proto3" json:"layouts,omitempty"`
+	// A version.Version.
+	ClusterVersion uint32 `protobuf:"varint,8,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TopologyUpdate) Reset() {
 	*x = TopologyUpdate{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[8]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -973,7 +1119,7 @@ func (x *TopologyUpdate) String() string {
 func (*TopologyUpdate) ProtoMessage() {}
 
 func (x *TopologyUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[8]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -986,7 +1132,7 @@ func (x *TopologyUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyUpdate.ProtoReflect.Descriptor instead.
 func (*TopologyUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{8}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TopologyUpdate) GetBaseVersion() uint64 {
@@ -1038,6 +1184,13 @@ func (x *TopologyUpdate) GetLayouts() *LayoutChanges {
 	return nil
 }
 
+func (x *TopologyUpdate) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
 // Promotion is what a survivor of a promotion offers to the controllers of an earlier generation. The
 // frame header carries the cluster ID and the new generation.
 type Promotion struct {
@@ -1051,7 +1204,7 @@ type Promotion struct {
 
 func (x *Promotion) Reset() {
 	*x = Promotion{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[9]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1063,7 +1216,7 @@ func (x *Promotion) String() string {
 func (*Promotion) ProtoMessage() {}
 
 func (x *Promotion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[9]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1076,7 +1229,7 @@ func (x *Promotion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promotion.ProtoReflect.Descriptor instead.
 func (*Promotion) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{9}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Promotion) GetTopology() *TopologyUpdate {
@@ -1113,7 +1266,7 @@ type AdminRequest struct {
 
 func (x *AdminRequest) Reset() {
 	*x = AdminRequest{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[10]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1125,7 +1278,7 @@ func (x *AdminRequest) String() string {
 func (*AdminRequest) ProtoMessage() {}
 
 func (x *AdminRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[10]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1138,7 +1291,7 @@ func (x *AdminRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminRequest.ProtoReflect.Descriptor instead.
 func (*AdminRequest) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{10}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AdminRequest) GetId() uint64 {
@@ -1182,7 +1335,7 @@ type AdminResponse struct {
 
 func (x *AdminResponse) Reset() {
 	*x = AdminResponse{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[11]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1194,7 +1347,7 @@ func (x *AdminResponse) String() string {
 func (*AdminResponse) ProtoMessage() {}
 
 func (x *AdminResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[11]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1207,7 +1360,7 @@ func (x *AdminResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResponse.ProtoReflect.Descriptor instead.
 func (*AdminResponse) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{11}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AdminResponse) GetId() uint64 {
@@ -1269,15 +1422,18 @@ type PeerMessage struct {
 	// The last audit events of a controller whose generation has ended.
 	AuditTail []*v1.AuditEvent `protobuf:"bytes,17,rep,name=audit_tail,json=auditTail,proto3" json:"audit_tail,omitempty"`
 	// The length of the sender's audit log, which ranks the candidates for founding a group.
-	AuditCount    uint32      `protobuf:"varint,18,opt,name=audit_count,json=auditCount,proto3" json:"audit_count,omitempty"`
-	Alarms        []*v1.Alarm `protobuf:"bytes,30,rep,name=alarms,proto3" json:"alarms,omitempty"`
+	AuditCount    uint32                `protobuf:"varint,18,opt,name=audit_count,json=auditCount,proto3" json:"audit_count,omitempty"`
+	Alarms        []*v1.Alarm           `protobuf:"bytes,30,rep,name=alarms,proto3" json:"alarms,omitempty"`
+	Configuration *ProcessConfiguration `protobuf:"bytes,50,opt,name=configuration,proto3" json:"configuration,omitempty"`
+	// Whether the sender hears a majority of its own site's controllers, and of that site's node set.
+	HearsOwnSite  bool `protobuf:"varint,51,opt,name=hears_own_site,json=hearsOwnSite,proto3" json:"hears_own_site,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PeerMessage) Reset() {
 	*x = PeerMessage{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[12]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1289,7 +1445,7 @@ func (x *PeerMessage) String() string {
 func (*PeerMessage) ProtoMessage() {}
 
 func (x *PeerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[12]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1302,7 +1458,7 @@ func (x *PeerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessage.ProtoReflect.Descriptor instead.
 func (*PeerMessage) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{12}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PeerMessage) GetDiskId() uint64 {
@@ -1438,6 +1594,20 @@ func (x *PeerMessage) GetAlarms() []*v1.Alarm {
 	return nil
 }
 
+func (x *PeerMessage) GetConfiguration() *ProcessConfiguration {
+	if x != nil {
+		return x.Configuration
+	}
+	return nil
+}
+
+func (x *PeerMessage) GetHearsOwnSite() bool {
+	if x != nil {
+		return x.HearsOwnSite
+	}
+	return false
+}
+
 // AgentRecord is what a storage node persists for the mode protocol.
 type AgentRecord struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
@@ -1447,13 +1617,17 @@ type AgentRecord struct {
 	LeaseStateId         uint64                 `protobuf:"varint,4,opt,name=lease_state_id,json=leaseStateId,proto3" json:"lease_state_id,omitempty"`
 	LeaseRequestedUnixNs int64                  `protobuf:"varint,5,opt,name=lease_requested_unix_ns,json=leaseRequestedUnixNs,proto3" json:"lease_requested_unix_ns,omitempty"`
 	LeaseNs              int64                  `protobuf:"varint,6,opt,name=lease_ns,json=leaseNs,proto3" json:"lease_ns,omitempty"`
+	// An upper bound of the node's wall clock less that of the controller, at the grant of the lease.
+	LeaseGrantorOffsetNs int64 `protobuf:"varint,10,opt,name=lease_grantor_offset_ns,json=leaseGrantorOffsetNs,proto3" json:"lease_grantor_offset_ns,omitempty"`
+	// The node has given up every lease that is longer than async_after in this version of the settings.
+	LeaseSettingsVersion uint64 `protobuf:"varint,20,opt,name=lease_settings_version,json=leaseSettingsVersion,proto3" json:"lease_settings_version,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
 
 func (x *AgentRecord) Reset() {
 	*x = AgentRecord{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[13]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1465,7 +1639,7 @@ func (x *AgentRecord) String() string {
 func (*AgentRecord) ProtoMessage() {}
 
 func (x *AgentRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[13]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1478,7 +1652,7 @@ func (x *AgentRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentRecord.ProtoReflect.Descriptor instead.
 func (*AgentRecord) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{13}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AgentRecord) GetGeneration() uint32 {
@@ -1523,6 +1697,20 @@ func (x *AgentRecord) GetLeaseNs() int64 {
 	return 0
 }
 
+func (x *AgentRecord) GetLeaseGrantorOffsetNs() int64 {
+	if x != nil {
+		return x.LeaseGrantorOffsetNs
+	}
+	return 0
+}
+
+func (x *AgentRecord) GetLeaseSettingsVersion() uint64 {
+	if x != nil {
+		return x.LeaseSettingsVersion
+	}
+	return 0
+}
+
 // MembershipRecord is what a storage node persists of the topology: everything but the layouts.
 type MembershipRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1536,7 +1724,7 @@ type MembershipRecord struct {
 
 func (x *MembershipRecord) Reset() {
 	*x = MembershipRecord{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[14]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1548,7 +1736,7 @@ func (x *MembershipRecord) String() string {
 func (*MembershipRecord) ProtoMessage() {}
 
 func (x *MembershipRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[14]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1561,7 +1749,7 @@ func (x *MembershipRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipRecord.ProtoReflect.Descriptor instead.
 func (*MembershipRecord) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{14}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MembershipRecord) GetClusterId() uint64 {
@@ -1596,14 +1784,15 @@ var File_internal_controller_controlpb_control_proto protoreflect.FileDescriptor
 
 const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\n" +
-	"+internal/controller/controlpb/control.proto\x12\x0etwinkv.control\x1a\x19api/twinkv/v1/admin.proto\x1a\x19google/protobuf/any.proto\x1a)internal/controller/controlpb/state.proto\"\xe6\x02\n" +
+	"+internal/controller/controlpb/control.proto\x12\x0etwinkv.control\x1a\x19api/twinkv/v1/admin.proto\x1a\x19google/protobuf/any.proto\x1a)internal/controller/controlpb/state.proto\"\xa6\x03\n" +
 	"\bEnvelope\x12.\n" +
 	"\x06report\x18\x01 \x01(\v2\x16.twinkv.control.ReportR\x06report\x127\n" +
 	"\tdirective\x18\x02 \x01(\v2\x19.twinkv.control.DirectiveR\tdirective\x12A\n" +
 	"\radmin_request\x18\x03 \x01(\v2\x1c.twinkv.control.AdminRequestR\fadminRequest\x12D\n" +
 	"\x0eadmin_response\x18\x04 \x01(\v2\x1d.twinkv.control.AdminResponseR\radminResponse\x12/\n" +
 	"\x04peer\x18\x05 \x01(\v2\x1b.twinkv.control.PeerMessageR\x04peer\x127\n" +
-	"\tpromotion\x18\x06 \x01(\v2\x19.twinkv.control.PromotionR\tpromotion\"\xa8\x04\n" +
+	"\tpromotion\x18\x06 \x01(\v2\x19.twinkv.control.PromotionR\tpromotion\x12>\n" +
+	"\bevidence\x18\t \x01(\v2\".twinkv.control.ControllerEvidenceR\bevidence\"\xaa\x05\n" +
 	"\x06Report\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x1a\n" +
 	"\badmitted\x18\x02 \x01(\bR\badmitted\x12\x1c\n" +
@@ -1624,7 +1813,15 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\x06alarms\x18\x1e \x03(\v2\x10.twinkv.v1.AlarmR\x06alarms\x12\x1e\n" +
 	"\n" +
 	"unanswered\x18\x1f \x01(\bR\n" +
-	"unanswered\"\x87\t\n" +
+	"unanswered\x12J\n" +
+	"\rconfiguration\x182 \x01(\v2$.twinkv.control.ProcessConfigurationR\rconfiguration\x124\n" +
+	"\x16lease_settings_version\x183 \x01(\x04R\x14leaseSettingsVersion\"\xab\x01\n" +
+	"\x14ProcessConfiguration\x12.\n" +
+	"\x13min_cluster_version\x18\x01 \x01(\rR\x11minClusterVersion\x12.\n" +
+	"\x13max_cluster_version\x18\x02 \x01(\rR\x11maxClusterVersion\x123\n" +
+	"\n" +
+	"relocation\x18\x03 \x01(\v2\x13.twinkv.v1.NodeSpecR\n" +
+	"relocation\"\x87\t\n" +
 	"\x04Load\x12#\n" +
 	"\rreplica_count\x18\x01 \x01(\rR\freplicaCount\x12!\n" +
 	"\fleader_count\x18\x02 \x01(\rR\vleaderCount\x12#\n" +
@@ -1673,7 +1870,7 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\n" +
 	"live_count\x18\x02 \x01(\rR\tliveCount\x12\"\n" +
 	"\rround_trip_ns\x18\x03 \x01(\x03R\vroundTripNs\x12&\n" +
-	"\x0fsync_latency_ns\x18\x04 \x01(\x03R\rsyncLatencyNs\"\xdd\x05\n" +
+	"\x0fsync_latency_ns\x18\x04 \x01(\x03R\rsyncLatencyNs\"\x90\x06\n" +
 	"\tDirective\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x121\n" +
@@ -1690,14 +1887,17 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"preparedId\x12)\n" +
 	"\x03set\x18\f \x01(\v2\x17.twinkv.control.NodeSetR\x03set\x12#\n" +
 	"\rlease_request\x18\r \x01(\x04R\fleaseRequest\x12\x19\n" +
-	"\blease_ns\x18\x0e \x01(\x03R\aleaseNs\x12'\n" +
+	"\blease_ns\x18\x0e \x01(\x03R\aleaseNs\x121\n" +
+	"\x15lease_granted_unix_ns\x18\x1e \x01(\x03R\x12leaseGrantedUnixNs\x12'\n" +
 	"\x0frecovered_count\x18\x0f \x01(\rR\x0erecoveredCount\x12&\n" +
 	"\x0fcatch_up_budget\x18\x10 \x01(\x03R\rcatchUpBudget\x12+\n" +
 	"\asummary\x18\x11 \x01(\v2\x11.twinkv.v1.StatusR\asummary\x12-\n" +
-	"\x12conditions_version\x18\x1e \x01(\x04R\x11conditionsVersion\"N\n" +
+	"\x12conditions_version\x18\x1f \x01(\x04R\x11conditionsVersion\"G\n" +
+	"\x12ControllerEvidence\x121\n" +
+	"\awitness\x18\x01 \x01(\v2\x17.twinkv.control.WitnessR\awitness\"N\n" +
 	"\tAdmission\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12+\n" +
-	"\x11bootstrap_layouts\x18\x02 \x01(\fR\x10bootstrapLayouts\"\x95\x02\n" +
+	"\x11bootstrap_layouts\x18\x02 \x01(\fR\x10bootstrapLayouts\"\xbe\x02\n" +
 	"\x0eTopologyUpdate\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12!\n" +
@@ -1707,7 +1907,8 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\vshard_count\x18\x05 \x01(\rR\n" +
 	"shardCount\x12*\n" +
 	"\x05nodes\x18\x06 \x03(\v2\x14.twinkv.control.NodeR\x05nodes\x127\n" +
-	"\alayouts\x18\a \x01(\v2\x1d.twinkv.control.LayoutChangesR\alayouts\"\xa5\x01\n" +
+	"\alayouts\x18\a \x01(\v2\x1d.twinkv.control.LayoutChangesR\alayouts\x12'\n" +
+	"\x0fcluster_version\x18\b \x01(\rR\x0eclusterVersion\"\xa5\x01\n" +
 	"\tPromotion\x12:\n" +
 	"\btopology\x18\x01 \x01(\v2\x1e.twinkv.control.TopologyUpdateR\btopology\x12/\n" +
 	"\bsettings\x18\x02 \x01(\v2\x13.twinkv.v1.SettingsR\bsettings\x12+\n" +
@@ -1722,7 +1923,7 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\rR\x04code\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x120\n" +
-	"\bresponse\x18\x04 \x01(\v2\x14.google.protobuf.AnyR\bresponse\"\xcc\x05\n" +
+	"\bresponse\x18\x04 \x01(\v2\x14.google.protobuf.AnyR\bresponse\"\xbe\x06\n" +
 	"\vPeerMessage\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12 \n" +
@@ -1748,8 +1949,10 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"audit_tail\x18\x11 \x03(\v2\x15.twinkv.v1.AuditEventR\tauditTail\x12\x1f\n" +
 	"\vaudit_count\x18\x12 \x01(\rR\n" +
 	"auditCount\x12(\n" +
-	"\x06alarms\x18\x1e \x03(\v2\x10.twinkv.v1.AlarmR\x06alarmsB\x0f\n" +
-	"\r_grant_age_ns\"\xf1\x01\n" +
+	"\x06alarms\x18\x1e \x03(\v2\x10.twinkv.v1.AlarmR\x06alarms\x12J\n" +
+	"\rconfiguration\x182 \x01(\v2$.twinkv.control.ProcessConfigurationR\rconfiguration\x12$\n" +
+	"\x0ehears_own_site\x183 \x01(\bR\fhearsOwnSiteB\x0f\n" +
+	"\r_grant_age_ns\"\xde\x02\n" +
 	"\vAgentRecord\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\rR\n" +
@@ -1759,7 +1962,10 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\x03set\x18\x03 \x01(\v2\x17.twinkv.control.NodeSetR\x03set\x12$\n" +
 	"\x0elease_state_id\x18\x04 \x01(\x04R\fleaseStateId\x125\n" +
 	"\x17lease_requested_unix_ns\x18\x05 \x01(\x03R\x14leaseRequestedUnixNs\x12\x19\n" +
-	"\blease_ns\x18\x06 \x01(\x03R\aleaseNs\"\xbe\x01\n" +
+	"\blease_ns\x18\x06 \x01(\x03R\aleaseNs\x125\n" +
+	"\x17lease_grantor_offset_ns\x18\n" +
+	" \x01(\x03R\x14leaseGrantorOffsetNs\x124\n" +
+	"\x16lease_settings_version\x18\x14 \x01(\x04R\x14leaseSettingsVersion\"\xbe\x01\n" +
 	"\x10MembershipRecord\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
@@ -1781,76 +1987,84 @@ func file_internal_controller_controlpb_control_proto_rawDescGZIP() []byte {
 	return file_internal_controller_controlpb_control_proto_rawDescData
 }
 
-var file_internal_controller_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_controller_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_controller_controlpb_control_proto_goTypes = []any{
-	(*Envelope)(nil),         // 0: twinkv.control.Envelope
-	(*Report)(nil),           // 1: twinkv.control.Report
-	(*Load)(nil),             // 2: twinkv.control.Load
-	(*LatencyBucket)(nil),    // 3: twinkv.control.LatencyBucket
-	(*ShardConditions)(nil),  // 4: twinkv.control.ShardConditions
-	(*PeerSummary)(nil),      // 5: twinkv.control.PeerSummary
-	(*Directive)(nil),        // 6: twinkv.control.Directive
-	(*Admission)(nil),        // 7: twinkv.control.Admission
-	(*TopologyUpdate)(nil),   // 8: twinkv.control.TopologyUpdate
-	(*Promotion)(nil),        // 9: twinkv.control.Promotion
-	(*AdminRequest)(nil),     // 10: twinkv.control.AdminRequest
-	(*AdminResponse)(nil),    // 11: twinkv.control.AdminResponse
-	(*PeerMessage)(nil),      // 12: twinkv.control.PeerMessage
-	(*AgentRecord)(nil),      // 13: twinkv.control.AgentRecord
-	(*MembershipRecord)(nil), // 14: twinkv.control.MembershipRecord
-	(*v1.Alarm)(nil),         // 15: twinkv.v1.Alarm
-	(*v1.LaggingShard)(nil),  // 16: twinkv.v1.LaggingShard
-	(v1.ShardCondition)(0),   // 17: twinkv.v1.ShardCondition
-	(*Witness)(nil),          // 18: twinkv.control.Witness
-	(*v1.Settings)(nil),      // 19: twinkv.v1.Settings
-	(*NodeSet)(nil),          // 20: twinkv.control.NodeSet
-	(*v1.Status)(nil),        // 21: twinkv.v1.Status
-	(*Node)(nil),             // 22: twinkv.control.Node
-	(*LayoutChanges)(nil),    // 23: twinkv.control.LayoutChanges
-	(*v1.AuditEvent)(nil),    // 24: twinkv.v1.AuditEvent
-	(*anypb.Any)(nil),        // 25: google.protobuf.Any
-	(*Snapshot)(nil),         // 26: twinkv.control.Snapshot
+	(*Envelope)(nil),             // 0: twinkv.control.Envelope
+	(*Report)(nil),               // 1: twinkv.control.Report
+	(*ProcessConfiguration)(nil), // 2: twinkv.control.ProcessConfiguration
+	(*Load)(nil),                 // 3: twinkv.control.Load
+	(*LatencyBucket)(nil),        // 4: twinkv.control.LatencyBucket
+	(*ShardConditions)(nil),      // 5: twinkv.control.ShardConditions
+	(*PeerSummary)(nil),          // 6: twinkv.control.PeerSummary
+	(*Directive)(nil),            // 7: twinkv.control.Directive
+	(*ControllerEvidence)(nil),   // 8: twinkv.control.ControllerEvidence
+	(*Admission)(nil),            // 9: twinkv.control.Admission
+	(*TopologyUpdate)(nil),       // 10: twinkv.control.TopologyUpdate
+	(*Promotion)(nil),            // 11: twinkv.control.Promotion
+	(*AdminRequest)(nil),         // 12: twinkv.control.AdminRequest
+	(*AdminResponse)(nil),        // 13: twinkv.control.AdminResponse
+	(*PeerMessage)(nil),          // 14: twinkv.control.PeerMessage
+	(*AgentRecord)(nil),          // 15: twinkv.control.AgentRecord
+	(*MembershipRecord)(nil),     // 16: twinkv.control.MembershipRecord
+	(*v1.Alarm)(nil),             // 17: twinkv.v1.Alarm
+	(*v1.NodeSpec)(nil),          // 18: twinkv.v1.NodeSpec
+	(*v1.LaggingShard)(nil),      // 19: twinkv.v1.LaggingShard
+	(v1.ShardCondition)(0),       // 20: twinkv.v1.ShardCondition
+	(*Witness)(nil),              // 21: twinkv.control.Witness
+	(*v1.Settings)(nil),          // 22: twinkv.v1.Settings
+	(*NodeSet)(nil),              // 23: twinkv.control.NodeSet
+	(*v1.Status)(nil),            // 24: twinkv.v1.Status
+	(*Node)(nil),                 // 25: twinkv.control.Node
+	(*LayoutChanges)(nil),        // 26: twinkv.control.LayoutChanges
+	(*v1.AuditEvent)(nil),        // 27: twinkv.v1.AuditEvent
+	(*anypb.Any)(nil),            // 28: google.protobuf.Any
+	(*Snapshot)(nil),             // 29: twinkv.control.Snapshot
 }
 var file_internal_controller_controlpb_control_proto_depIdxs = []int32{
 	1,  // 0: twinkv.control.Envelope.report:type_name -> twinkv.control.Report
-	6,  // 1: twinkv.control.Envelope.directive:type_name -> twinkv.control.Directive
-	10, // 2: twinkv.control.Envelope.admin_request:type_name -> twinkv.control.AdminRequest
-	11, // 3: twinkv.control.Envelope.admin_response:type_name -> twinkv.control.AdminResponse
-	12, // 4: twinkv.control.Envelope.peer:type_name -> twinkv.control.PeerMessage
-	9,  // 5: twinkv.control.Envelope.promotion:type_name -> twinkv.control.Promotion
-	2,  // 6: twinkv.control.Report.load:type_name -> twinkv.control.Load
-	15, // 7: twinkv.control.Report.alarms:type_name -> twinkv.v1.Alarm
-	16, // 8: twinkv.control.Load.lagging:type_name -> twinkv.v1.LaggingShard
-	5,  // 9: twinkv.control.Load.local_peers:type_name -> twinkv.control.PeerSummary
-	5,  // 10: twinkv.control.Load.remote_peers:type_name -> twinkv.control.PeerSummary
-	3,  // 11: twinkv.control.Load.write_latencies:type_name -> twinkv.control.LatencyBucket
-	4,  // 12: twinkv.control.Load.conditions:type_name -> twinkv.control.ShardConditions
-	17, // 13: twinkv.control.ShardConditions.conditions:type_name -> twinkv.v1.ShardCondition
-	18, // 14: twinkv.control.Directive.witness:type_name -> twinkv.control.Witness
-	7,  // 15: twinkv.control.Directive.admission:type_name -> twinkv.control.Admission
-	8,  // 16: twinkv.control.Directive.topology:type_name -> twinkv.control.TopologyUpdate
-	19, // 17: twinkv.control.Directive.settings:type_name -> twinkv.v1.Settings
-	20, // 18: twinkv.control.Directive.set:type_name -> twinkv.control.NodeSet
-	21, // 19: twinkv.control.Directive.summary:type_name -> twinkv.v1.Status
-	22, // 20: twinkv.control.TopologyUpdate.nodes:type_name -> twinkv.control.Node
-	23, // 21: twinkv.control.TopologyUpdate.layouts:type_name -> twinkv.control.LayoutChanges
-	8,  // 22: twinkv.control.Promotion.topology:type_name -> twinkv.control.TopologyUpdate
-	19, // 23: twinkv.control.Promotion.settings:type_name -> twinkv.v1.Settings
-	24, // 24: twinkv.control.Promotion.event:type_name -> twinkv.v1.AuditEvent
-	25, // 25: twinkv.control.AdminRequest.request:type_name -> google.protobuf.Any
-	25, // 26: twinkv.control.AdminResponse.response:type_name -> google.protobuf.Any
-	18, // 27: twinkv.control.PeerMessage.witness:type_name -> twinkv.control.Witness
-	26, // 28: twinkv.control.PeerMessage.snapshot:type_name -> twinkv.control.Snapshot
-	24, // 29: twinkv.control.PeerMessage.audit_tail:type_name -> twinkv.v1.AuditEvent
-	15, // 30: twinkv.control.PeerMessage.alarms:type_name -> twinkv.v1.Alarm
-	20, // 31: twinkv.control.AgentRecord.set:type_name -> twinkv.control.NodeSet
-	8,  // 32: twinkv.control.MembershipRecord.topology:type_name -> twinkv.control.TopologyUpdate
-	19, // 33: twinkv.control.MembershipRecord.settings:type_name -> twinkv.v1.Settings
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	7,  // 1: twinkv.control.Envelope.directive:type_name -> twinkv.control.Directive
+	12, // 2: twinkv.control.Envelope.admin_request:type_name -> twinkv.control.AdminRequest
+	13, // 3: twinkv.control.Envelope.admin_response:type_name -> twinkv.control.AdminResponse
+	14, // 4: twinkv.control.Envelope.peer:type_name -> twinkv.control.PeerMessage
+	11, // 5: twinkv.control.Envelope.promotion:type_name -> twinkv.control.Promotion
+	8,  // 6: twinkv.control.Envelope.evidence:type_name -> twinkv.control.ControllerEvidence
+	3,  // 7: twinkv.control.Report.load:type_name -> twinkv.control.Load
+	17, // 8: twinkv.control.Report.alarms:type_name -> twinkv.v1.Alarm
+	2,  // 9: twinkv.control.Report.configuration:type_name -> twinkv.control.ProcessConfiguration
+	18, // 10: twinkv.control.ProcessConfiguration.relocation:type_name -> twinkv.v1.NodeSpec
+	19, // 11: twinkv.control.Load.lagging:type_name -> twinkv.v1.LaggingShard
+	6,  // 12: twinkv.control.Load.local_peers:type_name -> twinkv.control.PeerSummary
+	6,  // 13: twinkv.control.Load.remote_peers:type_name -> twinkv.control.PeerSummary
+	4,  // 14: twinkv.control.Load.write_latencies:type_name -> twinkv.control.LatencyBucket
+	5,  // 15: twinkv.control.Load.conditions:type_name -> twinkv.control.ShardConditions
+	20, // 16: twinkv.control.ShardConditions.conditions:type_name -> twinkv.v1.ShardCondition
+	21, // 17: twinkv.control.Directive.witness:type_name -> twinkv.control.Witness
+	9,  // 18: twinkv.control.Directive.admission:type_name -> twinkv.control.Admission
+	10, // 19: twinkv.control.Directive.topology:type_name -> twinkv.control.TopologyUpdate
+	22, // 20: twinkv.control.Directive.settings:type_name -> twinkv.v1.Settings
+	23, // 21: twinkv.control.Directive.set:type_name -> twinkv.control.NodeSet
+	24, // 22: twinkv.control.Directive.summary:type_name -> twinkv.v1.Status
+	21, // 23: twinkv.control.ControllerEvidence.witness:type_name -> twinkv.control.Witness
+	25, // 24: twinkv.control.TopologyUpdate.nodes:type_name -> twinkv.control.Node
+	26, // 25: twinkv.control.TopologyUpdate.layouts:type_name -> twinkv.control.LayoutChanges
+	10, // 26: twinkv.control.Promotion.topology:type_name -> twinkv.control.TopologyUpdate
+	22, // 27: twinkv.control.Promotion.settings:type_name -> twinkv.v1.Settings
+	27, // 28: twinkv.control.Promotion.event:type_name -> twinkv.v1.AuditEvent
+	28, // 29: twinkv.control.AdminRequest.request:type_name -> google.protobuf.Any
+	28, // 30: twinkv.control.AdminResponse.response:type_name -> google.protobuf.Any
+	21, // 31: twinkv.control.PeerMessage.witness:type_name -> twinkv.control.Witness
+	29, // 32: twinkv.control.PeerMessage.snapshot:type_name -> twinkv.control.Snapshot
+	27, // 33: twinkv.control.PeerMessage.audit_tail:type_name -> twinkv.v1.AuditEvent
+	17, // 34: twinkv.control.PeerMessage.alarms:type_name -> twinkv.v1.Alarm
+	2,  // 35: twinkv.control.PeerMessage.configuration:type_name -> twinkv.control.ProcessConfiguration
+	23, // 36: twinkv.control.AgentRecord.set:type_name -> twinkv.control.NodeSet
+	10, // 37: twinkv.control.MembershipRecord.topology:type_name -> twinkv.control.TopologyUpdate
+	22, // 38: twinkv.control.MembershipRecord.settings:type_name -> twinkv.v1.Settings
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_controlpb_control_proto_init() }
@@ -1859,14 +2073,14 @@ func file_internal_controller_controlpb_control_proto_init() {
 		return
 	}
 	file_internal_controller_controlpb_state_proto_init()
-	file_internal_controller_controlpb_control_proto_msgTypes[12].OneofWrappers = []any{}
+	file_internal_controller_controlpb_control_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_controller_controlpb_control_proto_rawDesc), len(file_internal_controller_controlpb_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
