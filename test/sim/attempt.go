@@ -98,6 +98,8 @@ func (a *Attempt) Respond(_ uint64, response *command.Response) {
 	if response.Code == command.CodeOK {
 		if a.Operation.IsWrite() {
 			a.checkAcknowledgment()
+		} else if a.Operation.request.RequireBothSites {
+			a.checkBothSitesRead()
 		}
 		c.checkNodeState(a.Process, a.Process.GetNode().GetIdentity().Store, response.StateID)
 		c.checkParticipation(a.Process)
