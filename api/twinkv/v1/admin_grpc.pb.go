@@ -32,6 +32,7 @@ const (
 	Admin_Switchover_FullMethodName         = "/twinkv.v1.Admin/Switchover"
 	Admin_Rejoin_FullMethodName             = "/twinkv.v1.Admin/Rejoin"
 	Admin_ConfirmNoPromotion_FullMethodName = "/twinkv.v1.Admin/ConfirmNoPromotion"
+	Admin_TrustDisk_FullMethodName          = "/twinkv.v1.Admin/TrustDisk"
 )
 
 // AdminClient is the client API for Admin service.
@@ -64,6 +65,8 @@ type AdminClient interface {
 	Rejoin(ctx context.Context, in *RejoinRequest, opts ...grpc.CallOption) (*OperationResponse, error)
 	// ConfirmNoPromotion lets restarted controllers admit nodes without hearing from the secondary site.
 	ConfirmNoPromotion(ctx context.Context, in *ConfirmNoPromotionRequest, opts ...grpc.CallOption) (*OperationResponse, error)
+	// TrustDisk lets a rebooted storage node vote although the peers that could verify its disk are down.
+	TrustDisk(ctx context.Context, in *TrustDiskRequest, opts ...grpc.CallOption) (*OperationResponse, error)
 }
 
 type adminClient struct {
@@ -204,6 +207,16 @@ func (c *adminClient) ConfirmNoPromotion(ctx context.Context, in *ConfirmNoPromo
 	return out, nil
 }
 
+func (c *adminClient) TrustDisk(ctx context.Context, in *TrustDiskRequest, opts ...grpc.CallOption) (*OperationResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(OperationResponse)
+	err := c.cc.Invoke(ctx, Admin_TrustDisk_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
@@ -234,6 +247,8 @@ type AdminServer interface {
 	Rejoin(context.Context, *RejoinRequest) (*OperationResponse, error)
 	// ConfirmNoPromotion lets restarted controllers admit nodes without hearing from the secondary site.
 	ConfirmNoPromotion(context.Context, *ConfirmNoPromotionRequest) (*OperationResponse, error)
+	// TrustDisk lets a rebooted storage node vote although the peers that could verify its disk are down.
+	TrustDisk(context.Context, *TrustDiskRequest) (*OperationResponse, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -282,6 +297,9 @@ func (UnimplementedAdminServer) Rejoin(context.Context, *RejoinRequest) (*Operat
 }
 func (UnimplementedAdminServer) ConfirmNoPromotion(context.Context, *ConfirmNoPromotionRequest) (*OperationResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ConfirmNoPromotion not implemented")
+}
+func (UnimplementedAdminServer) TrustDisk(context.Context, *TrustDiskRequest) (*OperationResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method TrustDisk not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -538,6 +556,24 @@ func _Admin_ConfirmNoPromotion_Handler(srv interface{}, ctx context.Context, dec
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_TrustDisk_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(TrustDiskRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).TrustDisk(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_TrustDisk_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).TrustDisk(ctx, req.(*TrustDiskRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -596,6 +632,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ConfirmNoPromotion",
 			Handler:    _Admin_ConfirmNoPromotion_Handler,
+		},
+		{
+			MethodName: "TrustDisk",
+			Handler:    _Admin_TrustDisk_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -136,6 +136,7 @@ type Report struct {
 	RecoveredOffset  uint32      `protobuf:"varint,11,opt,name=recovered_offset,json=recoveredOffset,proto3" json:"recovered_offset,omitempty"`
 	RecoveredShards  []uint32    `protobuf:"varint,12,rep,packed,name=recovered_shards,json=recoveredShards,proto3" json:"recovered_shards,omitempty"`
 	Load             *Load       `protobuf:"bytes,13,opt,name=load,proto3" json:"load,omitempty"`
+	Disk             *DiskReport `protobuf:"bytes,14,opt,name=disk,proto3" json:"disk,omitempty"`
 	Alarms           []*v1.Alarm `protobuf:"bytes,30,rep,name=alarms,proto3" json:"alarms,omitempty"`
 	// Set if no controller leader has answered the node lately.
 	Unanswered    bool                  `protobuf:"varint,31,opt,name=unanswered,proto3" json:"unanswered,omitempty"`
@@ -263,6 +264,13 @@ func (x *Report) GetRecoveredShards() []uint32 {
 func (x *Report) GetLoad() *Load {
 	if x != nil {
 		return x.Load
+	}
+	return nil
+}
+
+func (x *Report) GetDisk() *DiskReport {
+	if x != nil {
+		return x.Disk
 	}
 	return nil
 }
@@ -818,7 +826,8 @@ type Directive struct {
 	RecoveredCount uint32 `protobuf:"varint,15,opt,name=recovered_count,json=recoveredCount,proto3" json:"recovered_count,omitempty"`
 	CatchUpBudget  int64  `protobuf:"varint,16,opt,name=catch_up_budget,json=catchUpBudget,proto3" json:"catch_up_budget,omitempty"`
 	// The status without its lists of nodes and shards.
-	Summary *v1.Status `protobuf:"bytes,17,opt,name=summary,proto3" json:"summary,omitempty"`
+	Summary *v1.Status     `protobuf:"bytes,17,opt,name=summary,proto3" json:"summary,omitempty"`
+	Disk    *DiskDirective `protobuf:"bytes,18,opt,name=disk,proto3" json:"disk,omitempty"`
 	// The version of the node's ShardConditions that this leader holds.
 	ConditionsVersion uint64 `protobuf:"varint,31,opt,name=conditions_version,json=conditionsVersion,proto3" json:"conditions_version,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -977,6 +986,13 @@ func (x *Directive) GetCatchUpBudget() int64 {
 func (x *Directive) GetSummary() *v1.Status {
 	if x != nil {
 		return x.Summary
+	}
+	return nil
+}
+
+func (x *Directive) GetDisk() *DiskDirective {
+	if x != nil {
+		return x.Disk
 	}
 	return nil
 }
@@ -1784,7 +1800,7 @@ var File_internal_controller_controlpb_control_proto protoreflect.FileDescriptor
 
 const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\n" +
-	"+internal/controller/controlpb/control.proto\x12\x0etwinkv.control\x1a\x19api/twinkv/v1/admin.proto\x1a\x19google/protobuf/any.proto\x1a)internal/controller/controlpb/state.proto\"\xa6\x03\n" +
+	"+internal/controller/controlpb/control.proto\x12\x0etwinkv.control\x1a\x19api/twinkv/v1/admin.proto\x1a\x19google/protobuf/any.proto\x1a(internal/controller/controlpb/disk.proto\x1a)internal/controller/controlpb/state.proto\"\xa6\x03\n" +
 	"\bEnvelope\x12.\n" +
 	"\x06report\x18\x01 \x01(\v2\x16.twinkv.control.ReportR\x06report\x127\n" +
 	"\tdirective\x18\x02 \x01(\v2\x19.twinkv.control.DirectiveR\tdirective\x12A\n" +
@@ -1792,7 +1808,7 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\x0eadmin_response\x18\x04 \x01(\v2\x1d.twinkv.control.AdminResponseR\radminResponse\x12/\n" +
 	"\x04peer\x18\x05 \x01(\v2\x1b.twinkv.control.PeerMessageR\x04peer\x127\n" +
 	"\tpromotion\x18\x06 \x01(\v2\x19.twinkv.control.PromotionR\tpromotion\x12>\n" +
-	"\bevidence\x18\t \x01(\v2\".twinkv.control.ControllerEvidenceR\bevidence\"\xaa\x05\n" +
+	"\bevidence\x18\t \x01(\v2\".twinkv.control.ControllerEvidenceR\bevidence\"\xda\x05\n" +
 	"\x06Report\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x1a\n" +
 	"\badmitted\x18\x02 \x01(\bR\badmitted\x12\x1c\n" +
@@ -1809,7 +1825,8 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	" \x01(\x04R\x10recoveredStateId\x12)\n" +
 	"\x10recovered_offset\x18\v \x01(\rR\x0frecoveredOffset\x12)\n" +
 	"\x10recovered_shards\x18\f \x03(\rR\x0frecoveredShards\x12(\n" +
-	"\x04load\x18\r \x01(\v2\x14.twinkv.control.LoadR\x04load\x12(\n" +
+	"\x04load\x18\r \x01(\v2\x14.twinkv.control.LoadR\x04load\x12.\n" +
+	"\x04disk\x18\x0e \x01(\v2\x1a.twinkv.control.DiskReportR\x04disk\x12(\n" +
 	"\x06alarms\x18\x1e \x03(\v2\x10.twinkv.v1.AlarmR\x06alarms\x12\x1e\n" +
 	"\n" +
 	"unanswered\x18\x1f \x01(\bR\n" +
@@ -1870,7 +1887,7 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\n" +
 	"live_count\x18\x02 \x01(\rR\tliveCount\x12\"\n" +
 	"\rround_trip_ns\x18\x03 \x01(\x03R\vroundTripNs\x12&\n" +
-	"\x0fsync_latency_ns\x18\x04 \x01(\x03R\rsyncLatencyNs\"\x90\x06\n" +
+	"\x0fsync_latency_ns\x18\x04 \x01(\x03R\rsyncLatencyNs\"\xc3\x06\n" +
 	"\tDirective\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x121\n" +
@@ -1891,7 +1908,8 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\x15lease_granted_unix_ns\x18\x1e \x01(\x03R\x12leaseGrantedUnixNs\x12'\n" +
 	"\x0frecovered_count\x18\x0f \x01(\rR\x0erecoveredCount\x12&\n" +
 	"\x0fcatch_up_budget\x18\x10 \x01(\x03R\rcatchUpBudget\x12+\n" +
-	"\asummary\x18\x11 \x01(\v2\x11.twinkv.v1.StatusR\asummary\x12-\n" +
+	"\asummary\x18\x11 \x01(\v2\x11.twinkv.v1.StatusR\asummary\x121\n" +
+	"\x04disk\x18\x12 \x01(\v2\x1d.twinkv.control.DiskDirectiveR\x04disk\x12-\n" +
 	"\x12conditions_version\x18\x1f \x01(\x04R\x11conditionsVersion\"G\n" +
 	"\x12ControllerEvidence\x121\n" +
 	"\awitness\x18\x01 \x01(\v2\x17.twinkv.control.WitnessR\awitness\"N\n" +
@@ -2006,19 +2024,21 @@ var file_internal_controller_controlpb_control_proto_goTypes = []any{
 	(*PeerMessage)(nil),          // 14: twinkv.control.PeerMessage
 	(*AgentRecord)(nil),          // 15: twinkv.control.AgentRecord
 	(*MembershipRecord)(nil),     // 16: twinkv.control.MembershipRecord
-	(*v1.Alarm)(nil),             // 17: twinkv.v1.Alarm
-	(*v1.NodeSpec)(nil),          // 18: twinkv.v1.NodeSpec
-	(*v1.LaggingShard)(nil),      // 19: twinkv.v1.LaggingShard
-	(v1.ShardCondition)(0),       // 20: twinkv.v1.ShardCondition
-	(*Witness)(nil),              // 21: twinkv.control.Witness
-	(*v1.Settings)(nil),          // 22: twinkv.v1.Settings
-	(*NodeSet)(nil),              // 23: twinkv.control.NodeSet
-	(*v1.Status)(nil),            // 24: twinkv.v1.Status
-	(*Node)(nil),                 // 25: twinkv.control.Node
-	(*LayoutChanges)(nil),        // 26: twinkv.control.LayoutChanges
-	(*v1.AuditEvent)(nil),        // 27: twinkv.v1.AuditEvent
-	(*anypb.Any)(nil),            // 28: google.protobuf.Any
-	(*Snapshot)(nil),             // 29: twinkv.control.Snapshot
+	(*DiskReport)(nil),           // 17: twinkv.control.DiskReport
+	(*v1.Alarm)(nil),             // 18: twinkv.v1.Alarm
+	(*v1.NodeSpec)(nil),          // 19: twinkv.v1.NodeSpec
+	(*v1.LaggingShard)(nil),      // 20: twinkv.v1.LaggingShard
+	(v1.ShardCondition)(0),       // 21: twinkv.v1.ShardCondition
+	(*Witness)(nil),              // 22: twinkv.control.Witness
+	(*v1.Settings)(nil),          // 23: twinkv.v1.Settings
+	(*NodeSet)(nil),              // 24: twinkv.control.NodeSet
+	(*v1.Status)(nil),            // 25: twinkv.v1.Status
+	(*DiskDirective)(nil),        // 26: twinkv.control.DiskDirective
+	(*Node)(nil),                 // 27: twinkv.control.Node
+	(*LayoutChanges)(nil),        // 28: twinkv.control.LayoutChanges
+	(*v1.AuditEvent)(nil),        // 29: twinkv.v1.AuditEvent
+	(*anypb.Any)(nil),            // 30: google.protobuf.Any
+	(*Snapshot)(nil),             // 31: twinkv.control.Snapshot
 }
 var file_internal_controller_controlpb_control_proto_depIdxs = []int32{
 	1,  // 0: twinkv.control.Envelope.report:type_name -> twinkv.control.Report
@@ -2029,42 +2049,44 @@ var file_internal_controller_controlpb_control_proto_depIdxs = []int32{
 	11, // 5: twinkv.control.Envelope.promotion:type_name -> twinkv.control.Promotion
 	8,  // 6: twinkv.control.Envelope.evidence:type_name -> twinkv.control.ControllerEvidence
 	3,  // 7: twinkv.control.Report.load:type_name -> twinkv.control.Load
-	17, // 8: twinkv.control.Report.alarms:type_name -> twinkv.v1.Alarm
-	2,  // 9: twinkv.control.Report.configuration:type_name -> twinkv.control.ProcessConfiguration
-	18, // 10: twinkv.control.ProcessConfiguration.relocation:type_name -> twinkv.v1.NodeSpec
-	19, // 11: twinkv.control.Load.lagging:type_name -> twinkv.v1.LaggingShard
-	6,  // 12: twinkv.control.Load.local_peers:type_name -> twinkv.control.PeerSummary
-	6,  // 13: twinkv.control.Load.remote_peers:type_name -> twinkv.control.PeerSummary
-	4,  // 14: twinkv.control.Load.write_latencies:type_name -> twinkv.control.LatencyBucket
-	5,  // 15: twinkv.control.Load.conditions:type_name -> twinkv.control.ShardConditions
-	20, // 16: twinkv.control.ShardConditions.conditions:type_name -> twinkv.v1.ShardCondition
-	21, // 17: twinkv.control.Directive.witness:type_name -> twinkv.control.Witness
-	9,  // 18: twinkv.control.Directive.admission:type_name -> twinkv.control.Admission
-	10, // 19: twinkv.control.Directive.topology:type_name -> twinkv.control.TopologyUpdate
-	22, // 20: twinkv.control.Directive.settings:type_name -> twinkv.v1.Settings
-	23, // 21: twinkv.control.Directive.set:type_name -> twinkv.control.NodeSet
-	24, // 22: twinkv.control.Directive.summary:type_name -> twinkv.v1.Status
-	21, // 23: twinkv.control.ControllerEvidence.witness:type_name -> twinkv.control.Witness
-	25, // 24: twinkv.control.TopologyUpdate.nodes:type_name -> twinkv.control.Node
-	26, // 25: twinkv.control.TopologyUpdate.layouts:type_name -> twinkv.control.LayoutChanges
-	10, // 26: twinkv.control.Promotion.topology:type_name -> twinkv.control.TopologyUpdate
-	22, // 27: twinkv.control.Promotion.settings:type_name -> twinkv.v1.Settings
-	27, // 28: twinkv.control.Promotion.event:type_name -> twinkv.v1.AuditEvent
-	28, // 29: twinkv.control.AdminRequest.request:type_name -> google.protobuf.Any
-	28, // 30: twinkv.control.AdminResponse.response:type_name -> google.protobuf.Any
-	21, // 31: twinkv.control.PeerMessage.witness:type_name -> twinkv.control.Witness
-	29, // 32: twinkv.control.PeerMessage.snapshot:type_name -> twinkv.control.Snapshot
-	27, // 33: twinkv.control.PeerMessage.audit_tail:type_name -> twinkv.v1.AuditEvent
-	17, // 34: twinkv.control.PeerMessage.alarms:type_name -> twinkv.v1.Alarm
-	2,  // 35: twinkv.control.PeerMessage.configuration:type_name -> twinkv.control.ProcessConfiguration
-	23, // 36: twinkv.control.AgentRecord.set:type_name -> twinkv.control.NodeSet
-	10, // 37: twinkv.control.MembershipRecord.topology:type_name -> twinkv.control.TopologyUpdate
-	22, // 38: twinkv.control.MembershipRecord.settings:type_name -> twinkv.v1.Settings
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	17, // 8: twinkv.control.Report.disk:type_name -> twinkv.control.DiskReport
+	18, // 9: twinkv.control.Report.alarms:type_name -> twinkv.v1.Alarm
+	2,  // 10: twinkv.control.Report.configuration:type_name -> twinkv.control.ProcessConfiguration
+	19, // 11: twinkv.control.ProcessConfiguration.relocation:type_name -> twinkv.v1.NodeSpec
+	20, // 12: twinkv.control.Load.lagging:type_name -> twinkv.v1.LaggingShard
+	6,  // 13: twinkv.control.Load.local_peers:type_name -> twinkv.control.PeerSummary
+	6,  // 14: twinkv.control.Load.remote_peers:type_name -> twinkv.control.PeerSummary
+	4,  // 15: twinkv.control.Load.write_latencies:type_name -> twinkv.control.LatencyBucket
+	5,  // 16: twinkv.control.Load.conditions:type_name -> twinkv.control.ShardConditions
+	21, // 17: twinkv.control.ShardConditions.conditions:type_name -> twinkv.v1.ShardCondition
+	22, // 18: twinkv.control.Directive.witness:type_name -> twinkv.control.Witness
+	9,  // 19: twinkv.control.Directive.admission:type_name -> twinkv.control.Admission
+	10, // 20: twinkv.control.Directive.topology:type_name -> twinkv.control.TopologyUpdate
+	23, // 21: twinkv.control.Directive.settings:type_name -> twinkv.v1.Settings
+	24, // 22: twinkv.control.Directive.set:type_name -> twinkv.control.NodeSet
+	25, // 23: twinkv.control.Directive.summary:type_name -> twinkv.v1.Status
+	26, // 24: twinkv.control.Directive.disk:type_name -> twinkv.control.DiskDirective
+	22, // 25: twinkv.control.ControllerEvidence.witness:type_name -> twinkv.control.Witness
+	27, // 26: twinkv.control.TopologyUpdate.nodes:type_name -> twinkv.control.Node
+	28, // 27: twinkv.control.TopologyUpdate.layouts:type_name -> twinkv.control.LayoutChanges
+	10, // 28: twinkv.control.Promotion.topology:type_name -> twinkv.control.TopologyUpdate
+	23, // 29: twinkv.control.Promotion.settings:type_name -> twinkv.v1.Settings
+	29, // 30: twinkv.control.Promotion.event:type_name -> twinkv.v1.AuditEvent
+	30, // 31: twinkv.control.AdminRequest.request:type_name -> google.protobuf.Any
+	30, // 32: twinkv.control.AdminResponse.response:type_name -> google.protobuf.Any
+	22, // 33: twinkv.control.PeerMessage.witness:type_name -> twinkv.control.Witness
+	31, // 34: twinkv.control.PeerMessage.snapshot:type_name -> twinkv.control.Snapshot
+	29, // 35: twinkv.control.PeerMessage.audit_tail:type_name -> twinkv.v1.AuditEvent
+	18, // 36: twinkv.control.PeerMessage.alarms:type_name -> twinkv.v1.Alarm
+	2,  // 37: twinkv.control.PeerMessage.configuration:type_name -> twinkv.control.ProcessConfiguration
+	24, // 38: twinkv.control.AgentRecord.set:type_name -> twinkv.control.NodeSet
+	10, // 39: twinkv.control.MembershipRecord.topology:type_name -> twinkv.control.TopologyUpdate
+	23, // 40: twinkv.control.MembershipRecord.settings:type_name -> twinkv.v1.Settings
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_controlpb_control_proto_init() }
@@ -2072,6 +2094,7 @@ func file_internal_controller_controlpb_control_proto_init() {
 	if File_internal_controller_controlpb_control_proto != nil {
 		return
 	}
+	file_internal_controller_controlpb_disk_proto_init()
 	file_internal_controller_controlpb_state_proto_init()
 	file_internal_controller_controlpb_control_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}

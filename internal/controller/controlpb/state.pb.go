@@ -360,8 +360,10 @@ type NodeRecord struct {
 	Incarnation    uint64   `protobuf:"fixed64,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	AdmissionCount uint64   `protobuf:"varint,6,opt,name=admission_count,json=admissionCount,proto3" json:"admission_count,omitempty"`
 	Witness        *Witness `protobuf:"bytes,7,opt,name=witness,proto3" json:"witness,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The process whose disk an operator has declared current.
+	WaivedIncarnation uint64 `protobuf:"fixed64,20,opt,name=waived_incarnation,json=waivedIncarnation,proto3" json:"waived_incarnation,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
@@ -443,12 +445,21 @@ func (x *NodeRecord) GetWitness() *Witness {
 	return nil
 }
 
+func (x *NodeRecord) GetWaivedIncarnation() uint64 {
+	if x != nil {
+		return x.WaivedIncarnation
+	}
+	return 0
+}
+
 type Witness struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	DiskId        uint64                 `protobuf:"fixed64,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
-	Store         uint32                 `protobuf:"varint,2,opt,name=store,proto3" json:"store,omitempty"`
-	Incarnation   uint64                 `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Sequence      uint64                 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	DiskId      uint64                 `protobuf:"fixed64,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	Store       uint32                 `protobuf:"varint,2,opt,name=store,proto3" json:"store,omitempty"`
+	Incarnation uint64                 `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Sequence    uint64                 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// In a NodeRecord: the disk's own witnesses of the peers from which it was detached at that sequence.
+	Detached      []*Witness `protobuf:"bytes,5,rep,name=detached,proto3" json:"detached,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -509,6 +520,13 @@ func (x *Witness) GetSequence() uint64 {
 		return x.Sequence
 	}
 	return 0
+}
+
+func (x *Witness) GetDetached() []*Witness {
+	if x != nil {
+		return x.Detached
+	}
+	return nil
 }
 
 // LayoutChanges holds one packed layout for each of shards, or for every shard if shards is empty.
@@ -1134,7 +1152,7 @@ const file_internal_controller_controlpb_state_proto_rawDesc = "" +
 	"\x04Node\x12'\n" +
 	"\x04spec\x18\x01 \x01(\v2\x13.twinkv.v1.NodeSpecR\x04spec\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x14\n" +
-	"\x05state\x18\x03 \x01(\rR\x05state\"\x8a\x02\n" +
+	"\x05state\x18\x03 \x01(\rR\x05state\"\xb9\x02\n" +
 	"\n" +
 	"NodeRecord\x12(\n" +
 	"\x04node\x18\x01 \x01(\v2\x14.twinkv.control.NodeR\x04node\x12\x17\n" +
@@ -1143,12 +1161,14 @@ const file_internal_controller_controlpb_state_proto_rawDesc = "" +
 	"\aretired\x18\x04 \x01(\bR\aretired\x12 \n" +
 	"\vincarnation\x18\x05 \x01(\x06R\vincarnation\x12'\n" +
 	"\x0fadmission_count\x18\x06 \x01(\x04R\x0eadmissionCount\x121\n" +
-	"\awitness\x18\a \x01(\v2\x17.twinkv.control.WitnessR\awitness\"v\n" +
+	"\awitness\x18\a \x01(\v2\x17.twinkv.control.WitnessR\awitness\x12-\n" +
+	"\x12waived_incarnation\x18\x14 \x01(\x06R\x11waivedIncarnation\"\xab\x01\n" +
 	"\aWitness\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\rR\x05store\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12\x1a\n" +
-	"\bsequence\x18\x04 \x01(\x04R\bsequence\"A\n" +
+	"\bsequence\x18\x04 \x01(\x04R\bsequence\x123\n" +
+	"\bdetached\x18\x05 \x03(\v2\x17.twinkv.control.WitnessR\bdetached\"A\n" +
 	"\rLayoutChanges\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12\x18\n" +
 	"\alayouts\x18\x02 \x01(\fR\alayouts\"\xaa\x02\n" +
@@ -1246,18 +1266,19 @@ var file_internal_controller_controlpb_state_proto_depIdxs = []int32{
 	16, // 12: twinkv.control.Node.spec:type_name -> twinkv.v1.NodeSpec
 	2,  // 13: twinkv.control.NodeRecord.node:type_name -> twinkv.control.Node
 	4,  // 14: twinkv.control.NodeRecord.witness:type_name -> twinkv.control.Witness
-	8,  // 15: twinkv.control.ModeState.sets:type_name -> twinkv.control.NodeSet
-	7,  // 16: twinkv.control.ModeState.lease_limits:type_name -> twinkv.control.LeaseLimit
-	0,  // 17: twinkv.control.Snapshot.state:type_name -> twinkv.control.ClusterState
-	12, // 18: twinkv.control.LogBatch.checkpoint:type_name -> twinkv.control.Checkpoint
-	4,  // 19: twinkv.control.LogBatch.witnesses:type_name -> twinkv.control.Witness
-	13, // 20: twinkv.control.Checkpoint.history:type_name -> twinkv.control.DiskRun
-	10, // 21: twinkv.control.Checkpoint.snapshot:type_name -> twinkv.control.Snapshot
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	4,  // 15: twinkv.control.Witness.detached:type_name -> twinkv.control.Witness
+	8,  // 16: twinkv.control.ModeState.sets:type_name -> twinkv.control.NodeSet
+	7,  // 17: twinkv.control.ModeState.lease_limits:type_name -> twinkv.control.LeaseLimit
+	0,  // 18: twinkv.control.Snapshot.state:type_name -> twinkv.control.ClusterState
+	12, // 19: twinkv.control.LogBatch.checkpoint:type_name -> twinkv.control.Checkpoint
+	4,  // 20: twinkv.control.LogBatch.witnesses:type_name -> twinkv.control.Witness
+	13, // 21: twinkv.control.Checkpoint.history:type_name -> twinkv.control.DiskRun
+	10, // 22: twinkv.control.Checkpoint.snapshot:type_name -> twinkv.control.Snapshot
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_controlpb_state_proto_init() }

@@ -165,3 +165,8 @@ func (s *Service) Rejoin(ctx context.Context, request *twinkvv1.RejoinRequest) (
 func (s *Service) ConfirmNoPromotion(ctx context.Context, request *twinkvv1.ConfirmNoPromotionRequest) (*twinkvv1.OperationResponse, error) {
 	return forwardRequest[*twinkvv1.OperationResponse](ctx, s, request)
 }
+
+// TrustDisk implements the RPC.
+func (s *Service) TrustDisk(ctx context.Context, request *twinkvv1.TrustDiskRequest) (*twinkvv1.OperationResponse, error) {
+	return forwardRequest[*twinkvv1.OperationResponse](ctx, s, request)
+}
