@@ -10,8 +10,6 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/health/grpc_health_v1"
 
 	"github.com/puvela/twinkv/internal/config"
@@ -67,12 +65,8 @@ func (e Endpoints) Validate() error {
 
 // Dial returns a connection to address, which is established on first use. It need not be one of e.Addresses.
 func (e Endpoints) Dial(address string) (*grpc.ClientConn, error) {
-	transportCredentials := insecure.NewCredentials()
-	if e.TLS != nil {
-		transportCredentials = credentials.NewTLS(e.TLS.MakeConfig(address))
-	}
 	return grpc.NewClient("passthrough:///"+address,
-		grpc.WithTransportCredentials(transportCredentials),
+		grpc.WithTransportCredentials(e.TLS.GetGRPCCredentials()),
 		grpc.WithNoProxy(),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxResponseSize)))
 }

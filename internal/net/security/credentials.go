@@ -6,7 +6,6 @@ import (
 	"crypto/x509"
 	"fmt"
 	"log/slog"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -60,8 +59,6 @@ type Credentials struct {
 	current   *material
 	checkedAt time.Time
 	lastError string
-
-	accepted connectionSet
 }
 
 // LoadClient reads the files of a client.
@@ -128,7 +125,7 @@ func (c *Credentials) validateCertificate(loaded *material) error {
 	if err != nil {
 		return err
 	}
-	if err := verifyChain(chain, loaded.roots); err != nil {
+	if err := verifyChain(chain, loaded.roots, x509.ExtKeyUsageClientAuth); err != nil {
 		return err
 	}
 	if loaded.identity, err = parseIdentity(chain[0]); err != nil || c.check == nil {
@@ -137,13 +134,13 @@ func (c *Credentials) validateCertificate(loaded *material) error {
 	return c.check(loaded)
 }
 
-// verifyChain checks the first certificate of chain for client use, with the others as intermediates.
-func verifyChain(chain []*x509.Certificate, roots *x509.CertPool) error {
+// verifyChain checks the first certificate of chain for usage, with the others as intermediates.
+func verifyChain(chain []*x509.Certificate, roots *x509.CertPool, usage x509.ExtKeyUsage) error {
 	intermediates := x509.NewCertPool()
 	for _, certificate := range chain[1:] {
 		intermediates.AddCert(certificate)
 	}
-	_, err := chain[0].Verify(x509.VerifyOptions{Roots: roots, Intermediates: intermediates, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}})
+	_, err := chain[0].Verify(x509.VerifyOptions{Roots: roots, Intermediates: intermediates, KeyUsages: []x509.ExtKeyUsage{usage}})
 	return err
 }
 
@@ -172,22 +169,4 @@ func (m *material) makeConfig() *tls.Config {
 		RootCAs:                     m.roots,
 		DynamicRecordSizingDisabled: true,
 	}
-}
-
-// ConfigSource returns the TLS configuration for a new outgoing connection. Nil means plaintext.
-type ConfigSource func() *tls.Config
-
-// GetConfigSource returns nil for nil Credentials.
-func (c *Credentials) GetConfigSource() ConfigSource {
-	if c == nil {
-		return nil
-	}
-	return func() *tls.Config { return c.getMaterial().makeConfig() }
-}
-
-// MakeConfig returns a configuration that expects the server's certificate to cover the host of address.
-func (source ConfigSource) MakeConfig(address string) *tls.Config {
-	tlsConfig := source().Clone()
-	tlsConfig.ServerName, _, _ = net.SplitHostPort(address)
-	return tlsConfig
 }

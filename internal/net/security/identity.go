@@ -2,8 +2,8 @@
 // without a restart, and roles.
 //
 // A certificate's subject is its identity: the common name is the holder, the organizational unit is
-// the role, and the organization is the cluster. Only node certificates are valid for servers. A server
-// closes a connection once its certificate has expired or its authority is no longer trusted.
+// the role, and the organization is the cluster. Only node certificates are valid for servers. Each side
+// closes a connection once the other's certificate has expired or its authority is no longer trusted.
 package security
 
 import (

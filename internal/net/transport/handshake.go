@@ -2,7 +2,6 @@ package transport
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -44,14 +43,15 @@ func acceptConnections(listener *net.TCPListener, handle func(*net.TCPConn)) {
 }
 
 // requestConnection performs the dialer's first step and reads the verdict. It returns conn, or TLS
-// over it. With TLS, the server's certificate must cover the host of address.
+// over it, which the caller must close even after an error. With TLS, the server's certificate must cover
+// the host of address.
 func requestConnection(conn net.Conn, preface Preface, source security.ConfigSource, address string) (net.Conn, error) {
 	preface.IsEncrypted = source != nil
 	if _, err := conn.Write(preface.Encode()); err != nil {
 		return nil, err
 	}
 	if source != nil {
-		conn = tls.Client(conn, source.MakeConfig(address))
+		conn = source.NewClientConn(conn, address)
 	}
 	return conn, readVerdict(conn)
 }
@@ -92,19 +92,19 @@ func (t *Transport) dialPeer(ctx context.Context, target *peer, lane env.Lane, t
 		return nil, err
 	}
 	preface := Preface{Lane: lane, From: t.options.Self.ID, To: node.ID, ClusterName: t.options.ClusterName}
-	established := &connection{isPreferred: preface.From < preface.To}
+	established := &connection{stream: conn, isPreferred: preface.From < preface.To}
 	err = runHandshake(ctx, conn, timeout, func() (err error) {
 		if established.socket, err = newSocket(conn); err == nil {
 			established.stream, err = requestConnection(established.socket, preface, t.options.Credentials.GetConfigSource(), node.Addresses.Peer)
 		}
 		return err
 	})
-	if err != nil {
-		return nil, err
+	if err == nil {
+		// The confirmation commits both sides to the connection, so cancellation no longer applies.
+		err = writeVerdict(established.stream, nil)
 	}
-	// The confirmation commits both sides to the connection, so cancellation no longer applies.
-	if err := writeVerdict(established.stream, nil); err != nil {
-		_ = conn.Close()
+	if err != nil {
+		_ = established.stream.Close()
 		return nil, err
 	}
 	established.establishedAt = time.Now()

@@ -23,7 +23,7 @@ func DialStream(ctx context.Context, self *topology.Node, target topology.Node, 
 	if self != nil {
 		preface.From = self.ID
 	}
-	var stream net.Conn
+	var stream net.Conn = conn
 	err = runHandshake(ctx, conn, handshakeTimeout, func() (err error) {
 		blocking, err := newBlockingSocket(conn)
 		if err != nil {
@@ -33,6 +33,7 @@ func DialStream(ctx context.Context, self *topology.Node, target topology.Node, 
 		return err
 	})
 	if err != nil {
+		_ = stream.Close()
 		return nil, fmt.Errorf("stream handshake with %s: %w", address, err)
 	}
 	return stream, nil
@@ -69,7 +70,7 @@ func ListenStream(self topology.Node, credentials *security.Credentials) (net.Li
 }
 
 func (l *streamListener) acceptClient(conn *net.TCPConn) {
-	var stream net.Conn
+	var stream net.Conn = conn
 	err := runHandshake(l.ctx, conn, handshakeTimeout, func() (err error) {
 		blocking, err := newBlockingSocket(conn)
 		if err != nil {

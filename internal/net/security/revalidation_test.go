@@ -1,0 +1,82 @@
+package security
+
+import (
+	"crypto/tls"
+	"io"
+	"net"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/puvela/twinkv/internal/config"
+)
+
+// startUncheckedServer serves TLS with the current certificate of server, and never closes a connection first.
+func startUncheckedServer(t *testing.T, server *Credentials) (address string) {
+	tlsConfig := server.getMaterial().makeConfig()
+	tlsConfig.NextProtos = []string{"h2"}
+	listener, err := tls.Listen("tcp", "127.0.0.1:0", tlsConfig)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = listener.Close() })
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			go func() {
+				defer conn.Close()
+				_, _ = io.Copy(io.Discard, conn)
+			}()
+		}
+	}()
+	return listener.Addr().String()
+}
+
+// dialEachProtocol returns an established connection of each kind that source can make.
+func dialEachProtocol(t *testing.T, source ConfigSource, address string) []net.Conn {
+	dialTCP := func() net.Conn {
+		conn, err := net.Dial("tcp", address)
+		require.NoError(t, err)
+		require.NoError(t, conn.SetDeadline(time.Now().Add(time.Minute)))
+		return conn
+	}
+	direct := source.NewClientConn(dialTCP(), address)
+	require.NoError(t, direct.Handshake())
+	grpcConn, _, err := source.GetGRPCCredentials().ClientHandshake(t.Context(), address, dialTCP())
+	require.NoError(t, err)
+	return []net.Conn{direct, grpcConn}
+}
+
+func TestDialerClosesConnectionToInvalidServer(t *testing.T) {
+	for _, expectedError := range []string{"has expired", "unknown authority"} {
+		t.Run(expectedError, func(t *testing.T) {
+			t.Parallel()
+			cluster, authority := createCluster(t)
+			node, directory := &cluster.Nodes[0], cluster.Security.CertificateDirectory
+			if expectedError == "has expired" {
+				expiresAt := time.Now().Add(4 * time.Second)
+				require.NoError(t, authority.IssueCertificate(node.Name, RoleNode, node.ListHosts(), expiresAt))
+			}
+			server, err := LoadNode(cluster, node, discardLogger)
+			require.NoError(t, err)
+			client, err := LoadClient(LocateFiles(directory, config.DefaultIdentity))
+			require.NoError(t, err)
+			connections := dialEachProtocol(t, client.GetConfigSource(), startUncheckedServer(t, server))
+
+			if expectedError == "unknown authority" {
+				require.NoError(t, os.Remove(LocateFiles(directory, node.Name).Certificate))
+				authority, err = CreateAuthority(directory, cluster.Name)
+				require.NoError(t, err)
+				expiresAt := time.Now().Add(time.Hour)
+				require.NoError(t, authority.IssueCertificate(config.DefaultIdentity, RoleOperator, nil, expiresAt))
+				require.NoError(t, authority.RetireOthers())
+			}
+			for _, conn := range connections {
+				_, err := conn.Read(make([]byte, 1))
+				require.ErrorContains(t, err, `the certificate of name="east-1" is no longer valid`)
+				require.ErrorContains(t, err, expectedError)
+				_, err = conn.Write([]byte("value"))
+				require.ErrorIs(t, err, net.ErrClosed)
+			}
+		})
+	}
+}
