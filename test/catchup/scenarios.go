@@ -33,6 +33,7 @@ var scenarios = map[string]scenario{
 	"dominant-shard": {hugeShardFactor: 10_000},
 	"hot-shard":      {hotShardPercent: 100},
 	"slow-node":      {disturb: slowDownNode},
+	"degraded-nodes": {disturb: degradeNodes},
 	"restarts":       {disturb: restartNodes},
 	"relapse":        {disturb: cutLinkAgain},
 	"outpaced":       {disturb: lowerBudgetUntilOutpaced},
@@ -61,6 +62,20 @@ func slowDownNode(ctx context.Context, r *runner) error {
 		time.Sleep(50 * time.Millisecond)
 	}
 	return nil
+}
+
+// degradeNodes delays the cross-site traffic of two secondary nodes in turn, long enough for their peers to rate
+// them as degraded. Each time, every shard that votes there is due for two membership changes.
+func degradeNodes(ctx context.Context, r *runner) error {
+	cluster := r.devCluster
+	_, err := cluster.WaitForStatus(ctx, func(status *twinkvv1.Status) bool {
+		return status.Mode == "sync-recover" && status.LaggingShardCount < status.ShardCount/2
+	})
+	for _, name := range []string{devcluster.SiteWest + "-1", devcluster.SiteWest + "-2"} {
+		err = errors.Join(err, cluster.SetNodeDelay(ctx, name, 120*time.Millisecond), sleepFor(ctx, 2*time.Second),
+			cluster.SetNodeDelay(ctx, name, 0), sleepFor(ctx, 3*time.Second))
+	}
+	return err
 }
 
 // restartNodes kills and restarts a node of each site. The primary one's shards change their leader twice.
