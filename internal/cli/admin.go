@@ -37,8 +37,12 @@ func (g *globalFlags) fetchStatus(ctx context.Context) (*twinkvv1.Status, rpc.En
 }
 
 // callAdmin makes one call through a node that reaches the controller leader, if there is one.
-func callAdmin[T any](globals *globalFlags, command *cobra.Command, call func(context.Context, twinkvv1.AdminClient) (T, error)) (result T, err error) {
-	_, endpoints, err := globals.fetchStatus(command.Context())
+func callAdmin[T any](globals *globalFlags, command *cobra.Command, call func(context.Context, twinkvv1.AdminClient) (T, error)) (T, error) {
+	return callAdminWithContext(command.Context(), globals, call)
+}
+
+func callAdminWithContext[T any](ctx context.Context, globals *globalFlags, call func(context.Context, twinkvv1.AdminClient) (T, error)) (result T, err error) {
+	_, endpoints, err := globals.fetchStatus(ctx)
 	if err != nil {
 		return result, err
 	}
@@ -47,7 +51,7 @@ func callAdmin[T any](globals *globalFlags, command *cobra.Command, call func(co
 		return result, err
 	}
 	defer connection.Close()
-	ctx, cancel := context.WithTimeout(command.Context(), adminTimeout)
+	ctx, cancel := context.WithTimeout(ctx, adminTimeout)
 	defer cancel()
 	if result, err = call(ctx, twinkvv1.NewAdminClient(connection)); err == nil {
 		return result, nil

@@ -2346,6 +2346,50 @@ func (x *TrustDiskRequest) GetClusterName() string {
 	return ""
 }
 
+type RecordBackupEventRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Detail        string                 `protobuf:"bytes,1,opt,name=detail,proto3" json:"detail,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordBackupEventRequest) Reset() {
+	*x = RecordBackupEventRequest{}
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordBackupEventRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordBackupEventRequest) ProtoMessage() {}
+
+func (x *RecordBackupEventRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordBackupEventRequest.ProtoReflect.Descriptor instead.
+func (*RecordBackupEventRequest) Descriptor() ([]byte, []int) {
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *RecordBackupEventRequest) GetDetail() string {
+	if x != nil {
+		return x.Detail
+	}
+	return ""
+}
+
 var File_api_twinkv_v1_admin_proto protoreflect.FileDescriptor
 
 const file_api_twinkv_v1_admin_proto_rawDesc = "" +
@@ -2546,14 +2590,16 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\fcluster_name\x18\x01 \x01(\tR\vclusterName\"I\n" +
 	"\x10TrustDiskRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
-	"\fcluster_name\x18\x02 \x01(\tR\vclusterName*\xca\x01\n" +
+	"\fcluster_name\x18\x02 \x01(\tR\vclusterName\"2\n" +
+	"\x18RecordBackupEventRequest\x12\x16\n" +
+	"\x06detail\x18\x01 \x01(\tR\x06detail*\xca\x01\n" +
 	"\x0eShardCondition\x12\x1f\n" +
 	"\x1bSHARD_CONDITION_UNAVAILABLE\x10\x00\x12\x1b\n" +
 	"\x17SHARD_CONDITION_HEALTHY\x10\x01\x12\x1f\n" +
 	"\x1bSHARD_CONDITION_UNPROTECTED\x10\x02\x12\x1b\n" +
 	"\x17SHARD_CONDITION_LAGGING\x10\x03\x12\x1f\n" +
 	"\x1bSHARD_CONDITION_UNCONFIRMED\x10\x04\x12\x1b\n" +
-	"\x17SHARD_CONDITION_BLOCKED\x10\x052\x9a\b\n" +
+	"\x17SHARD_CONDITION_BLOCKED\x10\x052\xf2\b\n" +
 	"\x05Admin\x12;\n" +
 	"\tGetStatus\x12\x1b.twinkv.v1.GetStatusRequest\x1a\x11.twinkv.v1.Status\x12I\n" +
 	"\n" +
@@ -2571,7 +2617,8 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"Switchover\x12\x1c.twinkv.v1.SwitchoverRequest\x1a\x1c.twinkv.v1.OperationResponse\x12@\n" +
 	"\x06Rejoin\x12\x18.twinkv.v1.RejoinRequest\x1a\x1c.twinkv.v1.OperationResponse\x12X\n" +
-	"\x12ConfirmNoPromotion\x12$.twinkv.v1.ConfirmNoPromotionRequest\x1a\x1c.twinkv.v1.OperationResponse\x12F\n" +
+	"\x12ConfirmNoPromotion\x12$.twinkv.v1.ConfirmNoPromotionRequest\x1a\x1c.twinkv.v1.OperationResponse\x12V\n" +
+	"\x11RecordBackupEvent\x12#.twinkv.v1.RecordBackupEventRequest\x1a\x1c.twinkv.v1.OperationResponse\x12F\n" +
 	"\tTrustDisk\x12\x1b.twinkv.v1.TrustDiskRequest\x1a\x1c.twinkv.v1.OperationResponseB1Z/github.com/puvela/twinkv/api/twinkv/v1;twinkvv1b\x06proto3"
 
 var (
@@ -2587,7 +2634,7 @@ func file_api_twinkv_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_twinkv_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_twinkv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_api_twinkv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_api_twinkv_v1_admin_proto_goTypes = []any{
 	(ShardCondition)(0),               // 0: twinkv.v1.ShardCondition
 	(*GetStatusRequest)(nil),          // 1: twinkv.v1.GetStatusRequest
@@ -2618,10 +2665,11 @@ var file_api_twinkv_v1_admin_proto_goTypes = []any{
 	(*RejoinRequest)(nil),             // 26: twinkv.v1.RejoinRequest
 	(*ConfirmNoPromotionRequest)(nil), // 27: twinkv.v1.ConfirmNoPromotionRequest
 	(*TrustDiskRequest)(nil),          // 28: twinkv.v1.TrustDiskRequest
-	(*timestamppb.Timestamp)(nil),     // 29: google.protobuf.Timestamp
+	(*RecordBackupEventRequest)(nil),  // 29: twinkv.v1.RecordBackupEventRequest
+	(*timestamppb.Timestamp)(nil),     // 30: google.protobuf.Timestamp
 }
 var file_api_twinkv_v1_admin_proto_depIdxs = []int32{
-	29, // 0: twinkv.v1.Status.observed_at:type_name -> google.protobuf.Timestamp
+	30, // 0: twinkv.v1.Status.observed_at:type_name -> google.protobuf.Timestamp
 	8,  // 1: twinkv.v1.Status.lagging_shards:type_name -> twinkv.v1.LaggingShard
 	6,  // 2: twinkv.v1.Status.nodes:type_name -> twinkv.v1.NodeStatus
 	7,  // 3: twinkv.v1.Status.history:type_name -> twinkv.v1.ModeChange
@@ -2629,11 +2677,11 @@ var file_api_twinkv_v1_admin_proto_depIdxs = []int32{
 	5,  // 5: twinkv.v1.Status.catch_up:type_name -> twinkv.v1.CatchUpStatus
 	9,  // 6: twinkv.v1.Status.settings:type_name -> twinkv.v1.Settings
 	3,  // 7: twinkv.v1.Status.alarms:type_name -> twinkv.v1.Alarm
-	29, // 8: twinkv.v1.CatchUpStatus.estimated_finish:type_name -> google.protobuf.Timestamp
+	30, // 8: twinkv.v1.CatchUpStatus.estimated_finish:type_name -> google.protobuf.Timestamp
 	3,  // 9: twinkv.v1.NodeStatus.alarms:type_name -> twinkv.v1.Alarm
-	29, // 10: twinkv.v1.ModeChange.time:type_name -> google.protobuf.Timestamp
+	30, // 10: twinkv.v1.ModeChange.time:type_name -> google.protobuf.Timestamp
 	12, // 11: twinkv.v1.GetHistoryResponse.events:type_name -> twinkv.v1.AuditEvent
-	29, // 12: twinkv.v1.AuditEvent.time:type_name -> google.protobuf.Timestamp
+	30, // 12: twinkv.v1.AuditEvent.time:type_name -> google.protobuf.Timestamp
 	15, // 13: twinkv.v1.ListShardsResponse.shards:type_name -> twinkv.v1.ShardStatus
 	0,  // 14: twinkv.v1.ListShardsResponse.conditions:type_name -> twinkv.v1.ShardCondition
 	17, // 15: twinkv.v1.AddNodeRequest.node:type_name -> twinkv.v1.NodeSpec
@@ -2651,23 +2699,25 @@ var file_api_twinkv_v1_admin_proto_depIdxs = []int32{
 	25, // 27: twinkv.v1.Admin.Switchover:input_type -> twinkv.v1.SwitchoverRequest
 	26, // 28: twinkv.v1.Admin.Rejoin:input_type -> twinkv.v1.RejoinRequest
 	27, // 29: twinkv.v1.Admin.ConfirmNoPromotion:input_type -> twinkv.v1.ConfirmNoPromotionRequest
-	28, // 30: twinkv.v1.Admin.TrustDisk:input_type -> twinkv.v1.TrustDiskRequest
-	2,  // 31: twinkv.v1.Admin.GetStatus:output_type -> twinkv.v1.Status
-	11, // 32: twinkv.v1.Admin.GetHistory:output_type -> twinkv.v1.GetHistoryResponse
-	14, // 33: twinkv.v1.Admin.ListShards:output_type -> twinkv.v1.ListShardsResponse
-	16, // 34: twinkv.v1.Admin.AddNode:output_type -> twinkv.v1.OperationResponse
-	16, // 35: twinkv.v1.Admin.DrainNode:output_type -> twinkv.v1.OperationResponse
-	16, // 36: twinkv.v1.Admin.RemoveNode:output_type -> twinkv.v1.OperationResponse
-	16, // 37: twinkv.v1.Admin.RetireNodes:output_type -> twinkv.v1.OperationResponse
-	16, // 38: twinkv.v1.Admin.PlaceShards:output_type -> twinkv.v1.OperationResponse
-	16, // 39: twinkv.v1.Admin.SetMaintenance:output_type -> twinkv.v1.OperationResponse
-	16, // 40: twinkv.v1.Admin.UpdateSettings:output_type -> twinkv.v1.OperationResponse
-	16, // 41: twinkv.v1.Admin.Switchover:output_type -> twinkv.v1.OperationResponse
-	16, // 42: twinkv.v1.Admin.Rejoin:output_type -> twinkv.v1.OperationResponse
-	16, // 43: twinkv.v1.Admin.ConfirmNoPromotion:output_type -> twinkv.v1.OperationResponse
-	16, // 44: twinkv.v1.Admin.TrustDisk:output_type -> twinkv.v1.OperationResponse
-	31, // [31:45] is the sub-list for method output_type
-	17, // [17:31] is the sub-list for method input_type
+	29, // 30: twinkv.v1.Admin.RecordBackupEvent:input_type -> twinkv.v1.RecordBackupEventRequest
+	28, // 31: twinkv.v1.Admin.TrustDisk:input_type -> twinkv.v1.TrustDiskRequest
+	2,  // 32: twinkv.v1.Admin.GetStatus:output_type -> twinkv.v1.Status
+	11, // 33: twinkv.v1.Admin.GetHistory:output_type -> twinkv.v1.GetHistoryResponse
+	14, // 34: twinkv.v1.Admin.ListShards:output_type -> twinkv.v1.ListShardsResponse
+	16, // 35: twinkv.v1.Admin.AddNode:output_type -> twinkv.v1.OperationResponse
+	16, // 36: twinkv.v1.Admin.DrainNode:output_type -> twinkv.v1.OperationResponse
+	16, // 37: twinkv.v1.Admin.RemoveNode:output_type -> twinkv.v1.OperationResponse
+	16, // 38: twinkv.v1.Admin.RetireNodes:output_type -> twinkv.v1.OperationResponse
+	16, // 39: twinkv.v1.Admin.PlaceShards:output_type -> twinkv.v1.OperationResponse
+	16, // 40: twinkv.v1.Admin.SetMaintenance:output_type -> twinkv.v1.OperationResponse
+	16, // 41: twinkv.v1.Admin.UpdateSettings:output_type -> twinkv.v1.OperationResponse
+	16, // 42: twinkv.v1.Admin.Switchover:output_type -> twinkv.v1.OperationResponse
+	16, // 43: twinkv.v1.Admin.Rejoin:output_type -> twinkv.v1.OperationResponse
+	16, // 44: twinkv.v1.Admin.ConfirmNoPromotion:output_type -> twinkv.v1.OperationResponse
+	16, // 45: twinkv.v1.Admin.RecordBackupEvent:output_type -> twinkv.v1.OperationResponse
+	16, // 46: twinkv.v1.Admin.TrustDisk:output_type -> twinkv.v1.OperationResponse
+	32, // [32:47] is the sub-list for method output_type
+	17, // [17:32] is the sub-list for method input_type
 	17, // [17:17] is the sub-list for extension type_name
 	17, // [17:17] is the sub-list for extension extendee
 	0,  // [0:17] is the sub-list for field type_name
@@ -2685,7 +2735,7 @@ func file_api_twinkv_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_twinkv_v1_admin_proto_rawDesc), len(file_api_twinkv_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

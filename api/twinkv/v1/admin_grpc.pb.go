@@ -32,6 +32,7 @@ const (
 	Admin_Switchover_FullMethodName         = "/twinkv.v1.Admin/Switchover"
 	Admin_Rejoin_FullMethodName             = "/twinkv.v1.Admin/Rejoin"
 	Admin_ConfirmNoPromotion_FullMethodName = "/twinkv.v1.Admin/ConfirmNoPromotion"
+	Admin_RecordBackupEvent_FullMethodName  = "/twinkv.v1.Admin/RecordBackupEvent"
 	Admin_TrustDisk_FullMethodName          = "/twinkv.v1.Admin/TrustDisk"
 )
 
@@ -65,6 +66,8 @@ type AdminClient interface {
 	Rejoin(ctx context.Context, in *RejoinRequest, opts ...grpc.CallOption) (*OperationResponse, error)
 	// ConfirmNoPromotion lets restarted controllers admit nodes without hearing from the secondary site.
 	ConfirmNoPromotion(ctx context.Context, in *ConfirmNoPromotionRequest, opts ...grpc.CallOption) (*OperationResponse, error)
+	// RecordBackupEvent adds the start or the end of a backup or of a restore to the audit log.
+	RecordBackupEvent(ctx context.Context, in *RecordBackupEventRequest, opts ...grpc.CallOption) (*OperationResponse, error)
 	// TrustDisk lets a rebooted storage node vote although the peers that could verify its disk are down.
 	TrustDisk(ctx context.Context, in *TrustDiskRequest, opts ...grpc.CallOption) (*OperationResponse, error)
 }
@@ -207,6 +210,16 @@ func (c *adminClient) ConfirmNoPromotion(ctx context.Context, in *ConfirmNoPromo
 	return out, nil
 }
 
+func (c *adminClient) RecordBackupEvent(ctx context.Context, in *RecordBackupEventRequest, opts ...grpc.CallOption) (*OperationResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(OperationResponse)
+	err := c.cc.Invoke(ctx, Admin_RecordBackupEvent_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) TrustDisk(ctx context.Context, in *TrustDiskRequest, opts ...grpc.CallOption) (*OperationResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(OperationResponse)
@@ -247,6 +260,8 @@ type AdminServer interface {
 	Rejoin(context.Context, *RejoinRequest) (*OperationResponse, error)
 	// ConfirmNoPromotion lets restarted controllers admit nodes without hearing from the secondary site.
 	ConfirmNoPromotion(context.Context, *ConfirmNoPromotionRequest) (*OperationResponse, error)
+	// RecordBackupEvent adds the start or the end of a backup or of a restore to the audit log.
+	RecordBackupEvent(context.Context, *RecordBackupEventRequest) (*OperationResponse, error)
 	// TrustDisk lets a rebooted storage node vote although the peers that could verify its disk are down.
 	TrustDisk(context.Context, *TrustDiskRequest) (*OperationResponse, error)
 	mustEmbedUnimplementedAdminServer()
@@ -297,6 +312,9 @@ func (UnimplementedAdminServer) Rejoin(context.Context, *RejoinRequest) (*Operat
 }
 func (UnimplementedAdminServer) ConfirmNoPromotion(context.Context, *ConfirmNoPromotionRequest) (*OperationResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ConfirmNoPromotion not implemented")
+}
+func (UnimplementedAdminServer) RecordBackupEvent(context.Context, *RecordBackupEventRequest) (*OperationResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RecordBackupEvent not implemented")
 }
 func (UnimplementedAdminServer) TrustDisk(context.Context, *TrustDiskRequest) (*OperationResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method TrustDisk not implemented")
@@ -556,6 +574,24 @@ func _Admin_ConfirmNoPromotion_Handler(srv interface{}, ctx context.Context, dec
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_RecordBackupEvent_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RecordBackupEventRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).RecordBackupEvent(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_RecordBackupEvent_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).RecordBackupEvent(ctx, req.(*RecordBackupEventRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_TrustDisk_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(TrustDiskRequest)
 	if err := dec(in); err != nil {
@@ -632,6 +668,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ConfirmNoPromotion",
 			Handler:    _Admin_ConfirmNoPromotion_Handler,
+		},
+		{
+			MethodName: "RecordBackupEvent",
+			Handler:    _Admin_RecordBackupEvent_Handler,
 		},
 		{
 			MethodName: "TrustDisk",
