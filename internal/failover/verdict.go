@@ -61,7 +61,7 @@ func (f *siteFacts) findMissingMembers(logs []ReplicaLog) (marker base.StateID, 
 	for _, member := range chosen.listMembers() {
 		hasAnswered := isProven && f.stores[member.ID.GetStore()] ||
 			slices.ContainsFunc(logs, func(log ReplicaLog) bool { return log.ID == member.ID })
-		if member.Site == f.site && !hasAnswered {
+		if member.Site == f.site && !member.Suspended && !hasAnswered {
 			missing = append(missing, member.ID.GetNode())
 		}
 	}

@@ -34,6 +34,8 @@ const (
 	steadyTimeout = 250 * time.Millisecond
 	// stableAfter is how long a peer must be reachable and not degraded before it gets its roles back.
 	stableAfter = 5 * time.Second
+	// absentAfter is how long a peer must be unreachable before its learners are suspended.
+	absentAfter = 2 * time.Second
 	// A peer is slow if its latency exceeds slowFactor times that of another peer in its site, plus slowMargin.
 	slowFactor = 3
 	slowMargin = 20 * time.Millisecond
@@ -117,10 +119,14 @@ func (n *Node) getHealth(store base.StoreID) membership.Health {
 	if node := n.topology.FindNode(store.GetNode()); node != nil && node.Epoch > store.GetEpoch() {
 		return membership.Replaced
 	}
-	if !n.isReachable(store) {
+	p := n.findPeer(store.GetNode())
+	if p == nil {
 		return 0
 	}
-	return n.findPeer(store.GetNode()).health
+	if !n.isReachable(store) {
+		return p.health & membership.Absent
+	}
+	return p.health
 }
 
 // reachesOtherSite reports whether member is in contact with a member of config in the opposite site.
@@ -214,6 +220,9 @@ func (n *Node) computeHealth(p *peer) membership.Health {
 	extension := max(n.timeoutExtension, p.timeoutExtension)
 	if !p.isHealthy || silence > suspectTimeout+extension || n.now.Sub(p.echoedAt) > echoTimeout+extension || p.witness.Store.GetEpoch() < p.currentStore.GetEpoch() {
 		p.reachableSince, p.isSlow = 0, false
+		if n.now.Sub(max(p.reachableAt, n.openedAt)) >= absentAfter {
+			return membership.Absent
+		}
 		return 0
 	}
 	if p.reachableSince == 0 {

@@ -27,6 +27,11 @@ func (c *Cluster) CheckPromotion(report *twinkvv1.PromotionReport) []LostWrite {
 	if used := c.getGenerationRecord(previous).stateID; base.StateID(report.StateId) <= used {
 		c.Failf("I5: generation=%d starts with stateID=%d, but %d was used before", report.Generation, report.StateId, used)
 	}
+	for _, affected := range report.Shards {
+		if affected.Unavailable && (affected.LastRetainedVersion != nil || len(affected.RetainedVersions) > 0) {
+			c.Failf("I8: an unavailable shard reports versions: {%v}", affected)
+		}
+	}
 	lost := c.findLostWrites(report.Shards, func(response *command.Response) bool { return response.Generation == previous })
 	for _, write := range lost {
 		stateID, affected := uint64(write.Acknowledgment.StateID), findAffectedShard(report.Shards, write.Operation.Shard)
@@ -67,7 +72,9 @@ func (c *Cluster) findLostWrites(shards []*twinkvv1.AffectedShard, isEarlier fun
 	c.runInSequence(repetitions)
 	for i, original := range originals {
 		expected, actual := original.Response.Result, repetitions[i].Response.Result
-		if expected.Replayed = true; actual != expected {
+		expected.Replayed = true
+		c.checkRetainedVersions(findAffectedShard(shards, original.Shard), original, actual == expected)
+		if actual != expected {
 			lost = append(lost, LostWrite{original, original.Response})
 			original.Response, original.EndedAt = repetitions[i].Response, repetitions[i].EndedAt
 			if !actual.Replayed {
@@ -76,6 +83,21 @@ func (c *Cluster) findLostWrites(shards []*twinkvv1.AffectedShard, isEarlier fun
 		}
 	}
 	return lost
+}
+
+// checkRetainedVersions verifies that the report is exact about an acknowledged write. affected may be nil.
+func (c *Cluster) checkRetainedVersions(affected *twinkvv1.AffectedShard, write *Operation, isRetained bool) {
+	if affected == nil || write.Response.Result.Status != command.StatusApplied {
+		return
+	}
+	version := uint64(write.Response.Result.Version)
+	isListed := slices.ContainsFunc(affected.RetainedVersions, func(versions *twinkvv1.VersionRange) bool {
+		return versions.First <= version && version <= versions.Last
+	})
+	if isListed != isRetained {
+		c.Failf("I8: version=%d has retained=%t, but the report has {%v}: %s", version, isRetained, affected, write)
+	}
+	c.counts["write compared with the retained versions"]++
 }
 
 // runInSequence runs operations one at a time within each shard, which keeps the history cheap to check.

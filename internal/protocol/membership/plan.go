@@ -29,6 +29,8 @@ const (
 	Degraded
 	// Replaced stores belong to a node that has since been admitted with another disk.
 	Replaced
+	// Absent stores have not been Reachable for longer than a brief interruption lasts.
+	Absent
 )
 
 // Has reports whether all of flags are set.
@@ -91,7 +93,10 @@ func PlanStep(view *View) Step {
 			return step
 		}
 	}
-	for _, plan := range []func() Step{view.planTransfer, view.planRemoval, view.planAddition} {
+	if step := view.planResumption(); !step.IsEmpty() {
+		return step
+	}
+	for _, plan := range []func() Step{view.planTransfer, view.planRemoval, view.planAddition, view.planSuspension} {
 		if step := plan(); !step.IsEmpty() {
 			return step
 		}

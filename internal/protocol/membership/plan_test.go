@@ -72,14 +72,17 @@ func (s *testShard) buildView() *View {
 	return view
 }
 
-// describe lists the members: * marks the leader, and parentheses mark learners.
+// describe lists the members: * marks the leader, parentheses mark learners, and brackets suspended ones.
 func (s *testShard) describe() string {
 	var names []string
 	for _, member := range s.config.Members {
 		format := "%d"
-		if member.ID == s.leader {
+		switch {
+		case member.ID == s.leader:
 			format = "%d*"
-		} else if !member.Voter {
+		case member.Suspended:
+			format = "[%d]"
+		case !member.Voter:
 			format = "(%d)"
 		}
 		names = append(names, fmt.Sprintf(format, member.ID.GetNode()))
@@ -126,6 +129,8 @@ func TestPlanStep(t *testing.T) {
 		"dead secondary voter":          {func(s *testShard) { s.health[10] = 0 }, []string{"1* 2 (10) 11"}},
 		"slow secondary voter":          {func(s *testShard) { s.health[10] = Reachable | Steady | Degraded }, []string{"1* 2 (10) 11"}},
 		"link cut seen by voter first":  {func(s *testShard) { s.health[10], s.health[11] = 0, Reachable }, nil},
+		"absent secondary voter":        {func(s *testShard) { s.health[10] = Absent }, []string{"1* 2 (10) 11", "1* 2 [10] 11"}},
+		"absent secondary site":         {func(s *testShard) { s.health[10], s.health[11] = Absent, Absent }, nil},
 		"dead primary voter":            {func(s *testShard) { s.health[2] = 0 }, nil},
 		"stopping leader":               {func(s *testShard) { s.health[1] = Reachable | Steady | Degraded }, []string{"1 2* 10 (11)"}},
 		"leader alone lost the link":    {func(s *testShard) { s.isolated = 1 }, []string{"1 2* 10 (11)"}},
@@ -133,6 +138,9 @@ func TestPlanStep(t *testing.T) {
 		"returned leader is not stable": {func(s *testShard) { s.leader, s.health[1] = s.config.Members[1].ID, Reachable|Steady }, nil},
 		"wiped primary voter": {func(s *testShard) { s.epochs[2]++ }, []string{
 			"1* (2) 10 (11)", "1* 10 (11)", "1* 10 (11) (2)", "1* 10 (11) 2",
+		}},
+		"suspended learner replaces voter": {func(s *testShard) { s.config.Members[3].Suspended, s.health[10] = true, 0 }, []string{
+			"1* 2 10 (11)", "1* 2 (10) 11",
 		}},
 		"switchover": {func(s *testShard) { s.layout = topology.Layout{10, 11, 1, 2} }, []string{
 			"1* 2 10 11", "1* (2) 10 11", "1 (2) 10* 11",
@@ -158,7 +166,7 @@ func TestPlanStepConvergesToAnyLayout(t *testing.T) {
 			}
 			shard.layout = topology.Layout{sites[0][0], sites[0][1], sites[1][0], sites[1][1]}
 			if failed := rapid.SampledFrom(shard.config.Members).Draw(t, "failed").ID; failed != shard.leader {
-				shard.health[failed.GetNode()] = 0
+				shard.health[failed.GetNode()] = rapid.SampledFrom([]Health{0, Absent}).Draw(t, "health")
 				shard.runSteps(t)
 				if rapid.Bool().Draw(t, "isWiped") {
 					shard.epochs[failed.GetNode()]++

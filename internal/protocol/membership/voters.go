@@ -23,7 +23,7 @@ const (
 
 func (v *View) rankVoter(member *Member) voterRank {
 	isIntended := v.findSlot(member.ID) < topology.SlotLearner
-	isReady := member.IsCurrent && member.Health.Has(Reachable|Steady)
+	isReady := member.IsCurrent && member.Health.Has(Reachable|Steady) && !member.Suspended
 	switch usable := member.Health.isUsable(); {
 	case usable && isIntended && (member.Voter || isReady && member.Health.Has(Stable)):
 		return rankIntendedVoter

@@ -127,6 +127,22 @@ func (e *Entry) DecodeMarker() base.StateID {
 	return base.StateID(reader.ReadUvarint())
 }
 
+// The bits of the last byte of an encoded Member.
+const (
+	flagOutgoingVoter byte = 1 << iota
+	flagSuspended
+)
+
+func encodeMemberFlags(member Member) (flags byte) {
+	if member.OutgoingVoter {
+		flags |= flagOutgoingVoter
+	}
+	if member.Suspended {
+		flags |= flagSuspended
+	}
+	return flags
+}
+
 // AppendConfig encodes config, which may be nil.
 func AppendConfig(buffer []byte, config *Config) []byte {
 	if config == nil || len(config.Members) == 0 {
@@ -137,7 +153,7 @@ func AppendConfig(buffer []byte, config *Config) []byte {
 		buffer = AppendReplicaID(buffer, member.ID)
 		buffer = append(buffer, byte(member.Site))
 		buffer = codec.AppendBool(buffer, member.Voter)
-		buffer = codec.AppendBool(buffer, member.OutgoingVoter)
+		buffer = append(buffer, encodeMemberFlags(member))
 	}
 	return codec.AppendUvarint(buffer, config.NextSerial)
 }
@@ -153,8 +169,11 @@ func ReadConfig(reader *codec.Reader) *Config {
 	for i := range config.Members {
 		config.Members[i] = Member{
 			ID: ReadReplicaID(reader), Site: base.SiteID(reader.ReadUint8()),
-			Voter: reader.ReadBool(), OutgoingVoter: reader.ReadBool(),
+			Voter: reader.ReadBool(),
 		}
+		flags := reader.ReadUint8()
+		config.Members[i].OutgoingVoter = flags&flagOutgoingVoter != 0
+		config.Members[i].Suspended = flags&flagSuspended != 0
 	}
 	config.NextSerial = uint32(readBounded(reader, math.MaxUint32))
 	if reader.GetError() != nil || config.Validate() != nil {

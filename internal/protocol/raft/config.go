@@ -17,6 +17,10 @@ type Member struct {
 	Voter bool
 	// OutgoingVoter is set only in a joint configuration, on every voter of the preceding one.
 	OutgoingVoter bool
+	// Suspended marks a learner that cannot become a voter before a configuration without the flag has
+	// committed. Under the two-site rule the voter of its site then holds that configuration, so a forced
+	// promotion can tell that a suspended learner never held the only copy of a write. It replicates as usual.
+	Suspended bool
 }
 
 // IsLearner reports whether the member belongs to neither voter set.
@@ -75,6 +79,12 @@ func (c *Config) hasVoter(id base.ReplicaID) bool {
 	return member != nil && !member.IsLearner()
 }
 
+// isPromotable reports whether id is a member that the next configuration may make a voter.
+func (c *Config) isPromotable(id base.ReplicaID) bool {
+	member := c.FindMember(id)
+	return member != nil && !member.Suspended
+}
+
 // Validate returns ErrInvalidConfig unless c has a voter and its members are distinct and well formed.
 func (c *Config) Validate() error {
 	if len(c.Members) > MaxMemberCount {
@@ -87,6 +97,9 @@ func (c *Config) Validate() error {
 		}
 		if member.Site >= base.SiteCount {
 			return fmt.Errorf("%w: member=%s has site=%d", ErrInvalidConfig, member.ID, member.Site)
+		}
+		if member.Suspended && !member.IsLearner() {
+			return fmt.Errorf("%w: voter=%s is suspended", ErrInvalidConfig, member.ID)
 		}
 		hasVoter = hasVoter || member.Voter
 	}
@@ -122,6 +135,9 @@ func (c *Config) planChange(target *Config) (*Config, error) {
 		}
 		if next != nil && next.Site != member.Site {
 			return nil, fmt.Errorf("%w: member=%s changes its site", ErrInvalidConfig, member.ID)
+		}
+		if next != nil && next.Voter && member.Suspended {
+			return nil, fmt.Errorf("%w: suspended learner=%s cannot become a voter", ErrInvalidConfig, member.ID)
 		}
 		changesVoters = changesVoters || next != nil && next.Voter != member.Voter
 	}

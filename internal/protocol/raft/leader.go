@@ -138,8 +138,8 @@ func (g *Group) ProposeConfig(target *Config) error {
 		return fmt.Errorf("%w: leader=%s must remain a voter", ErrInvalidConfig, g.id)
 	}
 	stableIndex := g.state.Commit
-	// The other site must already know the promoted member, or a forced promotion would not ask for it.
-	if promoted := latest.config.findSwapTarget(planned); promoted != nil && g.GetCommittedConfig().FindMember(promoted.ID) != nil {
+	// The other site must already know that the member can vote, or a forced promotion would not ask for it.
+	if promoted := latest.config.findSwapTarget(planned); promoted != nil && g.GetCommittedConfig().isPromotable(promoted.ID) {
 		stableIndex = max(stableIndex, g.GetMajorityIndex())
 	}
 	if stableIndex < max(latest.index, g.leadership.firstIndex) {
