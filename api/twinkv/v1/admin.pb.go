@@ -199,8 +199,10 @@ type Status struct {
 	PromotionReady bool `protobuf:"varint,71,opt,name=promotion_ready,json=promotionReady,proto3" json:"promotion_ready,omitempty"`
 	// The longest lease that a node may hold. It exceeds async_after until the nodes have given up earlier leases.
 	LongestLeaseMs int64 `protobuf:"varint,72,opt,name=longest_lease_ms,json=longestLeaseMs,proto3" json:"longest_lease_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The promotion that started this generation. Unset in generation 1.
+	Promotion     *PromotionStatus `protobuf:"bytes,50,opt,name=promotion,proto3" json:"promotion,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -548,6 +550,13 @@ func (x *Status) GetLongestLeaseMs() int64 {
 	return 0
 }
 
+func (x *Status) GetPromotion() *PromotionStatus {
+	if x != nil {
+		return x.Promotion
+	}
+	return nil
+}
+
 // Alarm is a condition that needs an operator's attention.
 type Alarm struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -611,6 +620,102 @@ func (x *Alarm) GetDetail() string {
 	return ""
 }
 
+// PromotionStatus is the current result of a promotion, with all amendments applied. See PromotionReport.
+type PromotionStatus struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Verdict string                 `protobuf:"bytes,1,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	Basis   string                 `protobuf:"bytes,2,opt,name=basis,proto3" json:"basis,omitempty"`
+	// Set if later evidence has disproved the original report.
+	Amended bool `protobuf:"varint,3,opt,name=amended,proto3" json:"amended,omitempty"`
+	// The verdict in one sentence.
+	Summary                 string                 `protobuf:"bytes,4,opt,name=summary,proto3" json:"summary,omitempty"`
+	PossiblyMissingStateIds []uint64               `protobuf:"varint,5,rep,packed,name=possibly_missing_state_ids,json=possiblyMissingStateIds,proto3" json:"possibly_missing_state_ids,omitempty"`
+	PromotedAt              *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=promoted_at,json=promotedAt,proto3" json:"promoted_at,omitempty"`
+	// Running nodes that cannot rejoin, because their disks may hold dropped writes that have not been exported.
+	UnexportedNodes []string `protobuf:"bytes,7,rep,name=unexported_nodes,json=unexportedNodes,proto3" json:"unexported_nodes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *PromotionStatus) Reset() {
+	*x = PromotionStatus{}
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PromotionStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PromotionStatus) ProtoMessage() {}
+
+func (x *PromotionStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PromotionStatus.ProtoReflect.Descriptor instead.
+func (*PromotionStatus) Descriptor() ([]byte, []int) {
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *PromotionStatus) GetVerdict() string {
+	if x != nil {
+		return x.Verdict
+	}
+	return ""
+}
+
+func (x *PromotionStatus) GetBasis() string {
+	if x != nil {
+		return x.Basis
+	}
+	return ""
+}
+
+func (x *PromotionStatus) GetAmended() bool {
+	if x != nil {
+		return x.Amended
+	}
+	return false
+}
+
+func (x *PromotionStatus) GetSummary() string {
+	if x != nil {
+		return x.Summary
+	}
+	return ""
+}
+
+func (x *PromotionStatus) GetPossiblyMissingStateIds() []uint64 {
+	if x != nil {
+		return x.PossiblyMissingStateIds
+	}
+	return nil
+}
+
+func (x *PromotionStatus) GetPromotedAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.PromotedAt
+	}
+	return nil
+}
+
+func (x *PromotionStatus) GetUnexportedNodes() []string {
+	if x != nil {
+		return x.UnexportedNodes
+	}
+	return nil
+}
+
 // LinkStatus describes the link between the sites.
 type LinkStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -627,7 +732,7 @@ type LinkStatus struct {
 
 func (x *LinkStatus) Reset() {
 	*x = LinkStatus{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[3]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -639,7 +744,7 @@ func (x *LinkStatus) String() string {
 func (*LinkStatus) ProtoMessage() {}
 
 func (x *LinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[3]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -652,7 +757,7 @@ func (x *LinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkStatus.ProtoReflect.Descriptor instead.
 func (*LinkStatus) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{3}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LinkStatus) GetUp() bool {
@@ -703,7 +808,7 @@ type CatchUpStatus struct {
 
 func (x *CatchUpStatus) Reset() {
 	*x = CatchUpStatus{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[4]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -715,7 +820,7 @@ func (x *CatchUpStatus) String() string {
 func (*CatchUpStatus) ProtoMessage() {}
 
 func (x *CatchUpStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[4]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -728,7 +833,7 @@ func (x *CatchUpStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUpStatus.ProtoReflect.Descriptor instead.
 func (*CatchUpStatus) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CatchUpStatus) GetReplicaCount() uint32 {
@@ -828,7 +933,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[5]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -840,7 +945,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[5]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -853,7 +958,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NodeStatus) GetId() uint32 {
@@ -1030,7 +1135,7 @@ type ModeChange struct {
 
 func (x *ModeChange) Reset() {
 	*x = ModeChange{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[6]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1042,7 +1147,7 @@ func (x *ModeChange) String() string {
 func (*ModeChange) ProtoMessage() {}
 
 func (x *ModeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[6]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1055,7 +1160,7 @@ func (x *ModeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModeChange.ProtoReflect.Descriptor instead.
 func (*ModeChange) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ModeChange) GetTime() *timestamppb.Timestamp {
@@ -1099,7 +1204,7 @@ type LaggingShard struct {
 
 func (x *LaggingShard) Reset() {
 	*x = LaggingShard{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[7]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1111,7 +1216,7 @@ func (x *LaggingShard) String() string {
 func (*LaggingShard) ProtoMessage() {}
 
 func (x *LaggingShard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[7]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1124,7 +1229,7 @@ func (x *LaggingShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaggingShard.ProtoReflect.Descriptor instead.
 func (*LaggingShard) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LaggingShard) GetShard() uint32 {
@@ -1171,7 +1276,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[8]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1183,7 +1288,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[8]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1196,7 +1301,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Settings) GetMaxWriteStallMs() int64 {
@@ -1256,7 +1361,7 @@ type GetHistoryRequest struct {
 
 func (x *GetHistoryRequest) Reset() {
 	*x = GetHistoryRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[9]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1268,7 +1373,7 @@ func (x *GetHistoryRequest) String() string {
 func (*GetHistoryRequest) ProtoMessage() {}
 
 func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[9]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1281,7 +1386,7 @@ func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryRequest.ProtoReflect.Descriptor instead.
 func (*GetHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 type GetHistoryResponse struct {
@@ -1296,7 +1401,7 @@ type GetHistoryResponse struct {
 
 func (x *GetHistoryResponse) Reset() {
 	*x = GetHistoryResponse{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[10]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1308,7 +1413,7 @@ func (x *GetHistoryResponse) String() string {
 func (*GetHistoryResponse) ProtoMessage() {}
 
 func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[10]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1321,7 +1426,7 @@ func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryResponse.ProtoReflect.Descriptor instead.
 func (*GetHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetHistoryResponse) GetEvents() []*AuditEvent {
@@ -1358,7 +1463,7 @@ type AuditEvent struct {
 
 func (x *AuditEvent) Reset() {
 	*x = AuditEvent{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[11]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1370,7 +1475,7 @@ func (x *AuditEvent) String() string {
 func (*AuditEvent) ProtoMessage() {}
 
 func (x *AuditEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[11]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1383,7 +1488,7 @@ func (x *AuditEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEvent.ProtoReflect.Descriptor instead.
 func (*AuditEvent) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AuditEvent) GetTime() *timestamppb.Timestamp {
@@ -1445,7 +1550,7 @@ type ListShardsRequest struct {
 
 func (x *ListShardsRequest) Reset() {
 	*x = ListShardsRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[12]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1457,7 +1562,7 @@ func (x *ListShardsRequest) String() string {
 func (*ListShardsRequest) ProtoMessage() {}
 
 func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[12]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1470,7 +1575,7 @@ func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardsRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListShardsRequest) GetLagging() bool {
@@ -1494,7 +1599,7 @@ type ListShardsResponse struct {
 
 func (x *ListShardsResponse) Reset() {
 	*x = ListShardsResponse{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[13]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1506,7 +1611,7 @@ func (x *ListShardsResponse) String() string {
 func (*ListShardsResponse) ProtoMessage() {}
 
 func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[13]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1519,7 +1624,7 @@ func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsResponse.ProtoReflect.Descriptor instead.
 func (*ListShardsResponse) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListShardsResponse) GetShards() []*ShardStatus {
@@ -1567,7 +1672,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[14]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1579,7 +1684,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[14]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1592,7 +1697,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -1663,7 +1768,7 @@ type OperationResponse struct {
 
 func (x *OperationResponse) Reset() {
 	*x = OperationResponse{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[15]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1675,7 +1780,7 @@ func (x *OperationResponse) String() string {
 func (*OperationResponse) ProtoMessage() {}
 
 func (x *OperationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[15]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1688,7 +1793,7 @@ func (x *OperationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationResponse.ProtoReflect.Descriptor instead.
 func (*OperationResponse) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *OperationResponse) GetChanged() bool {
@@ -1727,7 +1832,7 @@ type NodeSpec struct {
 
 func (x *NodeSpec) Reset() {
 	*x = NodeSpec{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[16]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1739,7 +1844,7 @@ func (x *NodeSpec) String() string {
 func (*NodeSpec) ProtoMessage() {}
 
 func (x *NodeSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[16]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1752,7 +1857,7 @@ func (x *NodeSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSpec.ProtoReflect.Descriptor instead.
 func (*NodeSpec) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *NodeSpec) GetId() uint32 {
@@ -1841,7 +1946,7 @@ type AddNodeRequest struct {
 
 func (x *AddNodeRequest) Reset() {
 	*x = AddNodeRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[17]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1853,7 +1958,7 @@ func (x *AddNodeRequest) String() string {
 func (*AddNodeRequest) ProtoMessage() {}
 
 func (x *AddNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[17]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1866,7 +1971,7 @@ func (x *AddNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddNodeRequest.ProtoReflect.Descriptor instead.
 func (*AddNodeRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AddNodeRequest) GetNode() *NodeSpec {
@@ -1887,7 +1992,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[18]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1899,7 +2004,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[18]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1912,7 +2017,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DrainNodeRequest) GetName() string {
@@ -1930,15 +2035,17 @@ func (x *DrainNodeRequest) GetCancel() bool {
 }
 
 type RemoveNodeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The cluster's name, to remove a node that a shard may need for its majority or its last copy.
+	ConfirmDataLoss string `protobuf:"bytes,10,opt,name=confirm_data_loss,json=confirmDataLoss,proto3" json:"confirm_data_loss,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[19]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1950,7 +2057,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[19]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1963,7 +2070,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RemoveNodeRequest) GetName() string {
@@ -1973,18 +2080,27 @@ func (x *RemoveNodeRequest) GetName() string {
 	return ""
 }
 
+func (x *RemoveNodeRequest) GetConfirmDataLoss() string {
+	if x != nil {
+		return x.ConfirmDataLoss
+	}
+	return ""
+}
+
 type RetireNodesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Names []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
 	// The text of the audit record.
-	Reason        string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Reason string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	// As in RemoveNodeRequest.
+	ConfirmDataLoss string `protobuf:"bytes,10,opt,name=confirm_data_loss,json=confirmDataLoss,proto3" json:"confirm_data_loss,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RetireNodesRequest) Reset() {
 	*x = RetireNodesRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[20]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1996,7 +2112,7 @@ func (x *RetireNodesRequest) String() string {
 func (*RetireNodesRequest) ProtoMessage() {}
 
 func (x *RetireNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[20]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2009,7 +2125,7 @@ func (x *RetireNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireNodesRequest.ProtoReflect.Descriptor instead.
 func (*RetireNodesRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RetireNodesRequest) GetNames() []string {
@@ -2026,18 +2142,28 @@ func (x *RetireNodesRequest) GetReason() string {
 	return ""
 }
 
+func (x *RetireNodesRequest) GetConfirmDataLoss() string {
+	if x != nil {
+		return x.ConfirmDataLoss
+	}
+	return ""
+}
+
 type PlaceShardsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The shard at each index goes to the node ID at the same index.
-	Shards        []uint32 `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
-	Nodes         []uint32 `protobuf:"varint,2,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	Shards []uint32 `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	Nodes  []uint32 `protobuf:"varint,2,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	// Instead of shards and nodes: the names of nodes that missed the promotion. Each shard that they hold
+	// continues from its best returned replica, without waiting for the others.
+	LateNodes     []string `protobuf:"bytes,3,rep,name=late_nodes,json=lateNodes,proto3" json:"late_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PlaceShardsRequest) Reset() {
 	*x = PlaceShardsRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[21]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2049,7 +2175,7 @@ func (x *PlaceShardsRequest) String() string {
 func (*PlaceShardsRequest) ProtoMessage() {}
 
 func (x *PlaceShardsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[21]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2062,7 +2188,7 @@ func (x *PlaceShardsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlaceShardsRequest.ProtoReflect.Descriptor instead.
 func (*PlaceShardsRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PlaceShardsRequest) GetShards() []uint32 {
@@ -2079,6 +2205,13 @@ func (x *PlaceShardsRequest) GetNodes() []uint32 {
 	return nil
 }
 
+func (x *PlaceShardsRequest) GetLateNodes() []string {
+	if x != nil {
+		return x.LateNodes
+	}
+	return nil
+}
+
 type SetMaintenanceRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Enabled       bool                   `protobuf:"varint,1,opt,name=enabled,proto3" json:"enabled,omitempty"`
@@ -2088,7 +2221,7 @@ type SetMaintenanceRequest struct {
 
 func (x *SetMaintenanceRequest) Reset() {
 	*x = SetMaintenanceRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[22]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2100,7 +2233,7 @@ func (x *SetMaintenanceRequest) String() string {
 func (*SetMaintenanceRequest) ProtoMessage() {}
 
 func (x *SetMaintenanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[22]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2113,7 +2246,7 @@ func (x *SetMaintenanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaintenanceRequest.ProtoReflect.Descriptor instead.
 func (*SetMaintenanceRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SetMaintenanceRequest) GetEnabled() bool {
@@ -2133,7 +2266,7 @@ type UpdateSettingsRequest struct {
 
 func (x *UpdateSettingsRequest) Reset() {
 	*x = UpdateSettingsRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[23]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2145,7 +2278,7 @@ func (x *UpdateSettingsRequest) String() string {
 func (*UpdateSettingsRequest) ProtoMessage() {}
 
 func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[23]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2158,7 +2291,7 @@ func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *UpdateSettingsRequest) GetSettings() *Settings {
@@ -2178,7 +2311,7 @@ type SwitchoverRequest struct {
 
 func (x *SwitchoverRequest) Reset() {
 	*x = SwitchoverRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[24]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2190,7 +2323,7 @@ func (x *SwitchoverRequest) String() string {
 func (*SwitchoverRequest) ProtoMessage() {}
 
 func (x *SwitchoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[24]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2203,7 +2336,7 @@ func (x *SwitchoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchoverRequest.ProtoReflect.Descriptor instead.
 func (*SwitchoverRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SwitchoverRequest) GetSite() string {
@@ -2214,14 +2347,16 @@ func (x *SwitchoverRequest) GetSite() string {
 }
 
 type RejoinRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cluster's name, to let disks rejoin whose dropped writes have not been exported.
+	ConfirmDataLoss string `protobuf:"bytes,1,opt,name=confirm_data_loss,json=confirmDataLoss,proto3" json:"confirm_data_loss,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RejoinRequest) Reset() {
 	*x = RejoinRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[25]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2233,7 +2368,7 @@ func (x *RejoinRequest) String() string {
 func (*RejoinRequest) ProtoMessage() {}
 
 func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[25]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2246,7 +2381,14 @@ func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinRequest.ProtoReflect.Descriptor instead.
 func (*RejoinRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *RejoinRequest) GetConfirmDataLoss() string {
+	if x != nil {
+		return x.ConfirmDataLoss
+	}
+	return ""
 }
 
 type ConfirmNoPromotionRequest struct {
@@ -2258,7 +2400,7 @@ type ConfirmNoPromotionRequest struct {
 
 func (x *ConfirmNoPromotionRequest) Reset() {
 	*x = ConfirmNoPromotionRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[26]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2270,7 +2412,7 @@ func (x *ConfirmNoPromotionRequest) String() string {
 func (*ConfirmNoPromotionRequest) ProtoMessage() {}
 
 func (x *ConfirmNoPromotionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[26]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2283,7 +2425,7 @@ func (x *ConfirmNoPromotionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmNoPromotionRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmNoPromotionRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ConfirmNoPromotionRequest) GetClusterName() string {
@@ -2304,7 +2446,7 @@ type TrustDiskRequest struct {
 
 func (x *TrustDiskRequest) Reset() {
 	*x = TrustDiskRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[27]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2316,7 +2458,7 @@ func (x *TrustDiskRequest) String() string {
 func (*TrustDiskRequest) ProtoMessage() {}
 
 func (x *TrustDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[27]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2329,7 +2471,7 @@ func (x *TrustDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustDiskRequest.ProtoReflect.Descriptor instead.
 func (*TrustDiskRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *TrustDiskRequest) GetName() string {
@@ -2355,7 +2497,7 @@ type RecordBackupEventRequest struct {
 
 func (x *RecordBackupEventRequest) Reset() {
 	*x = RecordBackupEventRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[28]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2367,7 +2509,7 @@ func (x *RecordBackupEventRequest) String() string {
 func (*RecordBackupEventRequest) ProtoMessage() {}
 
 func (x *RecordBackupEventRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[28]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2380,7 +2522,7 @@ func (x *RecordBackupEventRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordBackupEventRequest.ProtoReflect.Descriptor instead.
 func (*RecordBackupEventRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RecordBackupEventRequest) GetDetail() string {
@@ -2395,7 +2537,7 @@ var File_api_twinkv_v1_admin_proto protoreflect.FileDescriptor
 const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x19api/twinkv/v1/admin.proto\x12\ttwinkv.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xc2\x0e\n" +
+	"\x10GetStatusRequest\"\xfc\x0e\n" +
 	"\x06Status\x12!\n" +
 	"\fcluster_name\x18\x01 \x01(\tR\vclusterName\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\tR\x04mode\x12\x19\n" +
@@ -2449,12 +2591,22 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\x06fenced\x18* \x01(\bR\x06fenced\x12'\n" +
 	"\x0fcluster_version\x18F \x01(\rR\x0eclusterVersion\x12'\n" +
 	"\x0fpromotion_ready\x18G \x01(\bR\x0epromotionReady\x12(\n" +
-	"\x10longest_lease_ms\x18H \x01(\x03R\x0elongestLeaseMsB\x1a\n" +
+	"\x10longest_lease_ms\x18H \x01(\x03R\x0elongestLeaseMs\x128\n" +
+	"\tpromotion\x182 \x01(\v2\x1a.twinkv.v1.PromotionStatusR\tpromotionB\x1a\n" +
 	"\x18_single_site_write_count\"G\n" +
 	"\x05Alarm\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x16\n" +
-	"\x06detail\x18\x03 \x01(\tR\x06detail\"\x95\x01\n" +
+	"\x06detail\x18\x03 \x01(\tR\x06detail\"\x9a\x02\n" +
+	"\x0fPromotionStatus\x12\x18\n" +
+	"\averdict\x18\x01 \x01(\tR\averdict\x12\x14\n" +
+	"\x05basis\x18\x02 \x01(\tR\x05basis\x12\x18\n" +
+	"\aamended\x18\x03 \x01(\bR\aamended\x12\x18\n" +
+	"\asummary\x18\x04 \x01(\tR\asummary\x12;\n" +
+	"\x1apossibly_missing_state_ids\x18\x05 \x03(\x04R\x17possiblyMissingStateIds\x12;\n" +
+	"\vpromoted_at\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"promotedAt\x12)\n" +
+	"\x10unexported_nodes\x18\a \x03(\tR\x0funexportedNodes\"\x95\x01\n" +
 	"\n" +
 	"LinkStatus\x12\x0e\n" +
 	"\x02up\x18\x01 \x01(\bR\x02up\x12\"\n" +
@@ -2570,22 +2722,29 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\v2\x13.twinkv.v1.NodeSpecR\x04node\">\n" +
 	"\x10DrainNodeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06cancel\x18\x02 \x01(\bR\x06cancel\"'\n" +
+	"\x06cancel\x18\x02 \x01(\bR\x06cancel\"S\n" +
 	"\x11RemoveNodeRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"B\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
+	"\x11confirm_data_loss\x18\n" +
+	" \x01(\tR\x0fconfirmDataLoss\"n\n" +
 	"\x12RetireNodesRequest\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"B\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x12*\n" +
+	"\x11confirm_data_loss\x18\n" +
+	" \x01(\tR\x0fconfirmDataLoss\"a\n" +
 	"\x12PlaceShardsRequest\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12\x14\n" +
-	"\x05nodes\x18\x02 \x03(\rR\x05nodes\"1\n" +
+	"\x05nodes\x18\x02 \x03(\rR\x05nodes\x12\x1d\n" +
+	"\n" +
+	"late_nodes\x18\x03 \x03(\tR\tlateNodes\"1\n" +
 	"\x15SetMaintenanceRequest\x12\x18\n" +
 	"\aenabled\x18\x01 \x01(\bR\aenabled\"H\n" +
 	"\x15UpdateSettingsRequest\x12/\n" +
 	"\bsettings\x18\x01 \x01(\v2\x13.twinkv.v1.SettingsR\bsettings\"'\n" +
 	"\x11SwitchoverRequest\x12\x12\n" +
-	"\x04site\x18\x01 \x01(\tR\x04site\"\x0f\n" +
-	"\rRejoinRequest\">\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\";\n" +
+	"\rRejoinRequest\x12*\n" +
+	"\x11confirm_data_loss\x18\x01 \x01(\tR\x0fconfirmDataLoss\">\n" +
 	"\x19ConfirmNoPromotionRequest\x12!\n" +
 	"\fcluster_name\x18\x01 \x01(\tR\vclusterName\"I\n" +
 	"\x10TrustDiskRequest\x12\x12\n" +
@@ -2634,93 +2793,96 @@ func file_api_twinkv_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_twinkv_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_twinkv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_api_twinkv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_api_twinkv_v1_admin_proto_goTypes = []any{
 	(ShardCondition)(0),               // 0: twinkv.v1.ShardCondition
 	(*GetStatusRequest)(nil),          // 1: twinkv.v1.GetStatusRequest
 	(*Status)(nil),                    // 2: twinkv.v1.Status
 	(*Alarm)(nil),                     // 3: twinkv.v1.Alarm
-	(*LinkStatus)(nil),                // 4: twinkv.v1.LinkStatus
-	(*CatchUpStatus)(nil),             // 5: twinkv.v1.CatchUpStatus
-	(*NodeStatus)(nil),                // 6: twinkv.v1.NodeStatus
-	(*ModeChange)(nil),                // 7: twinkv.v1.ModeChange
-	(*LaggingShard)(nil),              // 8: twinkv.v1.LaggingShard
-	(*Settings)(nil),                  // 9: twinkv.v1.Settings
-	(*GetHistoryRequest)(nil),         // 10: twinkv.v1.GetHistoryRequest
-	(*GetHistoryResponse)(nil),        // 11: twinkv.v1.GetHistoryResponse
-	(*AuditEvent)(nil),                // 12: twinkv.v1.AuditEvent
-	(*ListShardsRequest)(nil),         // 13: twinkv.v1.ListShardsRequest
-	(*ListShardsResponse)(nil),        // 14: twinkv.v1.ListShardsResponse
-	(*ShardStatus)(nil),               // 15: twinkv.v1.ShardStatus
-	(*OperationResponse)(nil),         // 16: twinkv.v1.OperationResponse
-	(*NodeSpec)(nil),                  // 17: twinkv.v1.NodeSpec
-	(*AddNodeRequest)(nil),            // 18: twinkv.v1.AddNodeRequest
-	(*DrainNodeRequest)(nil),          // 19: twinkv.v1.DrainNodeRequest
-	(*RemoveNodeRequest)(nil),         // 20: twinkv.v1.RemoveNodeRequest
-	(*RetireNodesRequest)(nil),        // 21: twinkv.v1.RetireNodesRequest
-	(*PlaceShardsRequest)(nil),        // 22: twinkv.v1.PlaceShardsRequest
-	(*SetMaintenanceRequest)(nil),     // 23: twinkv.v1.SetMaintenanceRequest
-	(*UpdateSettingsRequest)(nil),     // 24: twinkv.v1.UpdateSettingsRequest
-	(*SwitchoverRequest)(nil),         // 25: twinkv.v1.SwitchoverRequest
-	(*RejoinRequest)(nil),             // 26: twinkv.v1.RejoinRequest
-	(*ConfirmNoPromotionRequest)(nil), // 27: twinkv.v1.ConfirmNoPromotionRequest
-	(*TrustDiskRequest)(nil),          // 28: twinkv.v1.TrustDiskRequest
-	(*RecordBackupEventRequest)(nil),  // 29: twinkv.v1.RecordBackupEventRequest
-	(*timestamppb.Timestamp)(nil),     // 30: google.protobuf.Timestamp
+	(*PromotionStatus)(nil),           // 4: twinkv.v1.PromotionStatus
+	(*LinkStatus)(nil),                // 5: twinkv.v1.LinkStatus
+	(*CatchUpStatus)(nil),             // 6: twinkv.v1.CatchUpStatus
+	(*NodeStatus)(nil),                // 7: twinkv.v1.NodeStatus
+	(*ModeChange)(nil),                // 8: twinkv.v1.ModeChange
+	(*LaggingShard)(nil),              // 9: twinkv.v1.LaggingShard
+	(*Settings)(nil),                  // 10: twinkv.v1.Settings
+	(*GetHistoryRequest)(nil),         // 11: twinkv.v1.GetHistoryRequest
+	(*GetHistoryResponse)(nil),        // 12: twinkv.v1.GetHistoryResponse
+	(*AuditEvent)(nil),                // 13: twinkv.v1.AuditEvent
+	(*ListShardsRequest)(nil),         // 14: twinkv.v1.ListShardsRequest
+	(*ListShardsResponse)(nil),        // 15: twinkv.v1.ListShardsResponse
+	(*ShardStatus)(nil),               // 16: twinkv.v1.ShardStatus
+	(*OperationResponse)(nil),         // 17: twinkv.v1.OperationResponse
+	(*NodeSpec)(nil),                  // 18: twinkv.v1.NodeSpec
+	(*AddNodeRequest)(nil),            // 19: twinkv.v1.AddNodeRequest
+	(*DrainNodeRequest)(nil),          // 20: twinkv.v1.DrainNodeRequest
+	(*RemoveNodeRequest)(nil),         // 21: twinkv.v1.RemoveNodeRequest
+	(*RetireNodesRequest)(nil),        // 22: twinkv.v1.RetireNodesRequest
+	(*PlaceShardsRequest)(nil),        // 23: twinkv.v1.PlaceShardsRequest
+	(*SetMaintenanceRequest)(nil),     // 24: twinkv.v1.SetMaintenanceRequest
+	(*UpdateSettingsRequest)(nil),     // 25: twinkv.v1.UpdateSettingsRequest
+	(*SwitchoverRequest)(nil),         // 26: twinkv.v1.SwitchoverRequest
+	(*RejoinRequest)(nil),             // 27: twinkv.v1.RejoinRequest
+	(*ConfirmNoPromotionRequest)(nil), // 28: twinkv.v1.ConfirmNoPromotionRequest
+	(*TrustDiskRequest)(nil),          // 29: twinkv.v1.TrustDiskRequest
+	(*RecordBackupEventRequest)(nil),  // 30: twinkv.v1.RecordBackupEventRequest
+	(*timestamppb.Timestamp)(nil),     // 31: google.protobuf.Timestamp
 }
 var file_api_twinkv_v1_admin_proto_depIdxs = []int32{
-	30, // 0: twinkv.v1.Status.observed_at:type_name -> google.protobuf.Timestamp
-	8,  // 1: twinkv.v1.Status.lagging_shards:type_name -> twinkv.v1.LaggingShard
-	6,  // 2: twinkv.v1.Status.nodes:type_name -> twinkv.v1.NodeStatus
-	7,  // 3: twinkv.v1.Status.history:type_name -> twinkv.v1.ModeChange
-	4,  // 4: twinkv.v1.Status.link:type_name -> twinkv.v1.LinkStatus
-	5,  // 5: twinkv.v1.Status.catch_up:type_name -> twinkv.v1.CatchUpStatus
-	9,  // 6: twinkv.v1.Status.settings:type_name -> twinkv.v1.Settings
+	31, // 0: twinkv.v1.Status.observed_at:type_name -> google.protobuf.Timestamp
+	9,  // 1: twinkv.v1.Status.lagging_shards:type_name -> twinkv.v1.LaggingShard
+	7,  // 2: twinkv.v1.Status.nodes:type_name -> twinkv.v1.NodeStatus
+	8,  // 3: twinkv.v1.Status.history:type_name -> twinkv.v1.ModeChange
+	5,  // 4: twinkv.v1.Status.link:type_name -> twinkv.v1.LinkStatus
+	6,  // 5: twinkv.v1.Status.catch_up:type_name -> twinkv.v1.CatchUpStatus
+	10, // 6: twinkv.v1.Status.settings:type_name -> twinkv.v1.Settings
 	3,  // 7: twinkv.v1.Status.alarms:type_name -> twinkv.v1.Alarm
-	30, // 8: twinkv.v1.CatchUpStatus.estimated_finish:type_name -> google.protobuf.Timestamp
-	3,  // 9: twinkv.v1.NodeStatus.alarms:type_name -> twinkv.v1.Alarm
-	30, // 10: twinkv.v1.ModeChange.time:type_name -> google.protobuf.Timestamp
-	12, // 11: twinkv.v1.GetHistoryResponse.events:type_name -> twinkv.v1.AuditEvent
-	30, // 12: twinkv.v1.AuditEvent.time:type_name -> google.protobuf.Timestamp
-	15, // 13: twinkv.v1.ListShardsResponse.shards:type_name -> twinkv.v1.ShardStatus
-	0,  // 14: twinkv.v1.ListShardsResponse.conditions:type_name -> twinkv.v1.ShardCondition
-	17, // 15: twinkv.v1.AddNodeRequest.node:type_name -> twinkv.v1.NodeSpec
-	9,  // 16: twinkv.v1.UpdateSettingsRequest.settings:type_name -> twinkv.v1.Settings
-	1,  // 17: twinkv.v1.Admin.GetStatus:input_type -> twinkv.v1.GetStatusRequest
-	10, // 18: twinkv.v1.Admin.GetHistory:input_type -> twinkv.v1.GetHistoryRequest
-	13, // 19: twinkv.v1.Admin.ListShards:input_type -> twinkv.v1.ListShardsRequest
-	18, // 20: twinkv.v1.Admin.AddNode:input_type -> twinkv.v1.AddNodeRequest
-	19, // 21: twinkv.v1.Admin.DrainNode:input_type -> twinkv.v1.DrainNodeRequest
-	20, // 22: twinkv.v1.Admin.RemoveNode:input_type -> twinkv.v1.RemoveNodeRequest
-	21, // 23: twinkv.v1.Admin.RetireNodes:input_type -> twinkv.v1.RetireNodesRequest
-	22, // 24: twinkv.v1.Admin.PlaceShards:input_type -> twinkv.v1.PlaceShardsRequest
-	23, // 25: twinkv.v1.Admin.SetMaintenance:input_type -> twinkv.v1.SetMaintenanceRequest
-	24, // 26: twinkv.v1.Admin.UpdateSettings:input_type -> twinkv.v1.UpdateSettingsRequest
-	25, // 27: twinkv.v1.Admin.Switchover:input_type -> twinkv.v1.SwitchoverRequest
-	26, // 28: twinkv.v1.Admin.Rejoin:input_type -> twinkv.v1.RejoinRequest
-	27, // 29: twinkv.v1.Admin.ConfirmNoPromotion:input_type -> twinkv.v1.ConfirmNoPromotionRequest
-	29, // 30: twinkv.v1.Admin.RecordBackupEvent:input_type -> twinkv.v1.RecordBackupEventRequest
-	28, // 31: twinkv.v1.Admin.TrustDisk:input_type -> twinkv.v1.TrustDiskRequest
-	2,  // 32: twinkv.v1.Admin.GetStatus:output_type -> twinkv.v1.Status
-	11, // 33: twinkv.v1.Admin.GetHistory:output_type -> twinkv.v1.GetHistoryResponse
-	14, // 34: twinkv.v1.Admin.ListShards:output_type -> twinkv.v1.ListShardsResponse
-	16, // 35: twinkv.v1.Admin.AddNode:output_type -> twinkv.v1.OperationResponse
-	16, // 36: twinkv.v1.Admin.DrainNode:output_type -> twinkv.v1.OperationResponse
-	16, // 37: twinkv.v1.Admin.RemoveNode:output_type -> twinkv.v1.OperationResponse
-	16, // 38: twinkv.v1.Admin.RetireNodes:output_type -> twinkv.v1.OperationResponse
-	16, // 39: twinkv.v1.Admin.PlaceShards:output_type -> twinkv.v1.OperationResponse
-	16, // 40: twinkv.v1.Admin.SetMaintenance:output_type -> twinkv.v1.OperationResponse
-	16, // 41: twinkv.v1.Admin.UpdateSettings:output_type -> twinkv.v1.OperationResponse
-	16, // 42: twinkv.v1.Admin.Switchover:output_type -> twinkv.v1.OperationResponse
-	16, // 43: twinkv.v1.Admin.Rejoin:output_type -> twinkv.v1.OperationResponse
-	16, // 44: twinkv.v1.Admin.ConfirmNoPromotion:output_type -> twinkv.v1.OperationResponse
-	16, // 45: twinkv.v1.Admin.RecordBackupEvent:output_type -> twinkv.v1.OperationResponse
-	16, // 46: twinkv.v1.Admin.TrustDisk:output_type -> twinkv.v1.OperationResponse
-	32, // [32:47] is the sub-list for method output_type
-	17, // [17:32] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	4,  // 8: twinkv.v1.Status.promotion:type_name -> twinkv.v1.PromotionStatus
+	31, // 9: twinkv.v1.PromotionStatus.promoted_at:type_name -> google.protobuf.Timestamp
+	31, // 10: twinkv.v1.CatchUpStatus.estimated_finish:type_name -> google.protobuf.Timestamp
+	3,  // 11: twinkv.v1.NodeStatus.alarms:type_name -> twinkv.v1.Alarm
+	31, // 12: twinkv.v1.ModeChange.time:type_name -> google.protobuf.Timestamp
+	13, // 13: twinkv.v1.GetHistoryResponse.events:type_name -> twinkv.v1.AuditEvent
+	31, // 14: twinkv.v1.AuditEvent.time:type_name -> google.protobuf.Timestamp
+	16, // 15: twinkv.v1.ListShardsResponse.shards:type_name -> twinkv.v1.ShardStatus
+	0,  // 16: twinkv.v1.ListShardsResponse.conditions:type_name -> twinkv.v1.ShardCondition
+	18, // 17: twinkv.v1.AddNodeRequest.node:type_name -> twinkv.v1.NodeSpec
+	10, // 18: twinkv.v1.UpdateSettingsRequest.settings:type_name -> twinkv.v1.Settings
+	1,  // 19: twinkv.v1.Admin.GetStatus:input_type -> twinkv.v1.GetStatusRequest
+	11, // 20: twinkv.v1.Admin.GetHistory:input_type -> twinkv.v1.GetHistoryRequest
+	14, // 21: twinkv.v1.Admin.ListShards:input_type -> twinkv.v1.ListShardsRequest
+	19, // 22: twinkv.v1.Admin.AddNode:input_type -> twinkv.v1.AddNodeRequest
+	20, // 23: twinkv.v1.Admin.DrainNode:input_type -> twinkv.v1.DrainNodeRequest
+	21, // 24: twinkv.v1.Admin.RemoveNode:input_type -> twinkv.v1.RemoveNodeRequest
+	22, // 25: twinkv.v1.Admin.RetireNodes:input_type -> twinkv.v1.RetireNodesRequest
+	23, // 26: twinkv.v1.Admin.PlaceShards:input_type -> twinkv.v1.PlaceShardsRequest
+	24, // 27: twinkv.v1.Admin.SetMaintenance:input_type -> twinkv.v1.SetMaintenanceRequest
+	25, // 28: twinkv.v1.Admin.UpdateSettings:input_type -> twinkv.v1.UpdateSettingsRequest
+	26, // 29: twinkv.v1.Admin.Switchover:input_type -> twinkv.v1.SwitchoverRequest
+	27, // 30: twinkv.v1.Admin.Rejoin:input_type -> twinkv.v1.RejoinRequest
+	28, // 31: twinkv.v1.Admin.ConfirmNoPromotion:input_type -> twinkv.v1.ConfirmNoPromotionRequest
+	30, // 32: twinkv.v1.Admin.RecordBackupEvent:input_type -> twinkv.v1.RecordBackupEventRequest
+	29, // 33: twinkv.v1.Admin.TrustDisk:input_type -> twinkv.v1.TrustDiskRequest
+	2,  // 34: twinkv.v1.Admin.GetStatus:output_type -> twinkv.v1.Status
+	12, // 35: twinkv.v1.Admin.GetHistory:output_type -> twinkv.v1.GetHistoryResponse
+	15, // 36: twinkv.v1.Admin.ListShards:output_type -> twinkv.v1.ListShardsResponse
+	17, // 37: twinkv.v1.Admin.AddNode:output_type -> twinkv.v1.OperationResponse
+	17, // 38: twinkv.v1.Admin.DrainNode:output_type -> twinkv.v1.OperationResponse
+	17, // 39: twinkv.v1.Admin.RemoveNode:output_type -> twinkv.v1.OperationResponse
+	17, // 40: twinkv.v1.Admin.RetireNodes:output_type -> twinkv.v1.OperationResponse
+	17, // 41: twinkv.v1.Admin.PlaceShards:output_type -> twinkv.v1.OperationResponse
+	17, // 42: twinkv.v1.Admin.SetMaintenance:output_type -> twinkv.v1.OperationResponse
+	17, // 43: twinkv.v1.Admin.UpdateSettings:output_type -> twinkv.v1.OperationResponse
+	17, // 44: twinkv.v1.Admin.Switchover:output_type -> twinkv.v1.OperationResponse
+	17, // 45: twinkv.v1.Admin.Rejoin:output_type -> twinkv.v1.OperationResponse
+	17, // 46: twinkv.v1.Admin.ConfirmNoPromotion:output_type -> twinkv.v1.OperationResponse
+	17, // 47: twinkv.v1.Admin.RecordBackupEvent:output_type -> twinkv.v1.OperationResponse
+	17, // 48: twinkv.v1.Admin.TrustDisk:output_type -> twinkv.v1.OperationResponse
+	34, // [34:49] is the sub-list for method output_type
+	19, // [19:34] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_api_twinkv_v1_admin_proto_init() }
@@ -2735,7 +2897,7 @@ func file_api_twinkv_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_twinkv_v1_admin_proto_rawDesc), len(file_api_twinkv_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

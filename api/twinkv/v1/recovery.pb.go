@@ -434,7 +434,9 @@ type Amendment struct {
 	// What disproved the report, and its source.
 	Evidence string `protobuf:"bytes,2,opt,name=evidence,proto3" json:"evidence,omitempty"`
 	// What changed in the report.
-	Change        string `protobuf:"bytes,3,opt,name=change,proto3" json:"change,omitempty"`
+	Change string `protobuf:"bytes,3,opt,name=change,proto3" json:"change,omitempty"`
+	// The state IDs whose writes may be missing from any shard.
+	StateIds      []uint64 `protobuf:"varint,4,rep,packed,name=state_ids,json=stateIds,proto3" json:"state_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -488,6 +490,13 @@ func (x *Amendment) GetChange() string {
 		return x.Change
 	}
 	return ""
+}
+
+func (x *Amendment) GetStateIds() []uint64 {
+	if x != nil {
+		return x.StateIds
+	}
+	return nil
 }
 
 // VersionRange includes both of its ends.
@@ -783,11 +792,12 @@ const file_api_twinkv_v1_recovery_proto_rawDesc = "" +
 	"amendments\x18\x15 \x03(\v2\x14.twinkv.v1.AmendmentR\n" +
 	"amendments\x123\n" +
 	"\x16highest_acked_state_id\x18\x16 \x01(\x04R\x13highestAckedStateId\x12*\n" +
-	"\x11rolled_back_nodes\x18\x17 \x03(\tR\x0frolledBackNodes\"o\n" +
+	"\x11rolled_back_nodes\x18\x17 \x03(\tR\x0frolledBackNodes\"\x8c\x01\n" +
 	"\tAmendment\x12.\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x1a\n" +
 	"\bevidence\x18\x02 \x01(\tR\bevidence\x12\x16\n" +
-	"\x06change\x18\x03 \x01(\tR\x06change\"8\n" +
+	"\x06change\x18\x03 \x01(\tR\x06change\x12\x1b\n" +
+	"\tstate_ids\x18\x04 \x03(\x04R\bstateIds\"8\n" +
 	"\fVersionRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\"\x9c\x03\n" +

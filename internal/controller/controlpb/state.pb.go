@@ -44,7 +44,8 @@ type ClusterState struct {
 	Roles            *SiteRoles       `protobuf:"bytes,13,opt,name=roles,proto3" json:"roles,omitempty"`
 	Audit            []*v1.AuditEvent `protobuf:"bytes,14,rep,name=audit,proto3" json:"audit,omitempty"`
 	// A version.Version.
-	ClusterVersion uint32 `protobuf:"varint,15,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	ClusterVersion uint32          `protobuf:"varint,15,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	Promotion      *PromotionState `protobuf:"bytes,30,opt,name=promotion,proto3" json:"promotion,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -184,6 +185,13 @@ func (x *ClusterState) GetClusterVersion() uint32 {
 	return 0
 }
 
+func (x *ClusterState) GetPromotion() *PromotionState {
+	if x != nil {
+		return x.Promotion
+	}
+	return nil
+}
+
 // Change is one entry of the controllers' log. It replaces the parts that are set.
 type Change struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -196,7 +204,8 @@ type Change struct {
 	// Each replaces the witness in the record of its node.
 	Witnesses []*Witness `protobuf:"bytes,7,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
 	// If not zero, the raised cluster version.
-	ClusterVersion uint32 `protobuf:"varint,8,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	ClusterVersion uint32          `protobuf:"varint,8,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	Promotion      *PromotionState `protobuf:"bytes,30,opt,name=promotion,proto3" json:"promotion,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -285,6 +294,13 @@ func (x *Change) GetClusterVersion() uint32 {
 		return x.ClusterVersion
 	}
 	return 0
+}
+
+func (x *Change) GetPromotion() *PromotionState {
+	if x != nil {
+		return x.Promotion
+	}
+	return nil
 }
 
 type Node struct {
@@ -1118,7 +1134,7 @@ var File_internal_controller_controlpb_state_proto protoreflect.FileDescriptor
 
 const file_internal_controller_controlpb_state_proto_rawDesc = "" +
 	"\n" +
-	")internal/controller/controlpb/state.proto\x12\x0etwinkv.control\x1a\x19api/twinkv/v1/admin.proto\"\xe2\x04\n" +
+	")internal/controller/controlpb/state.proto\x12\x0etwinkv.control\x1a\x19api/twinkv/v1/admin.proto\x1a-internal/controller/controlpb/promotion.proto\"\xa0\x05\n" +
 	"\fClusterState\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
@@ -1139,7 +1155,8 @@ const file_internal_controller_controlpb_state_proto_rawDesc = "" +
 	"\x04mode\x18\f \x01(\v2\x19.twinkv.control.ModeStateR\x04mode\x12/\n" +
 	"\x05roles\x18\r \x01(\v2\x19.twinkv.control.SiteRolesR\x05roles\x12+\n" +
 	"\x05audit\x18\x0e \x03(\v2\x15.twinkv.v1.AuditEventR\x05audit\x12'\n" +
-	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\"\x93\x03\n" +
+	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\x12<\n" +
+	"\tpromotion\x18\x1e \x01(\v2\x1e.twinkv.control.PromotionStateR\tpromotion\"\xd1\x03\n" +
 	"\x06Change\x120\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x1a.twinkv.control.NodeRecordR\x05nodes\x127\n" +
 	"\alayouts\x18\x02 \x01(\v2\x1d.twinkv.control.LayoutChangesR\alayouts\x12/\n" +
@@ -1148,7 +1165,8 @@ const file_internal_controller_controlpb_state_proto_rawDesc = "" +
 	"\x05roles\x18\x05 \x01(\v2\x19.twinkv.control.SiteRolesR\x05roles\x12-\n" +
 	"\x06events\x18\x06 \x03(\v2\x15.twinkv.v1.AuditEventR\x06events\x125\n" +
 	"\twitnesses\x18\a \x03(\v2\x17.twinkv.control.WitnessR\twitnesses\x12'\n" +
-	"\x0fcluster_version\x18\b \x01(\rR\x0eclusterVersion\"[\n" +
+	"\x0fcluster_version\x18\b \x01(\rR\x0eclusterVersion\x12<\n" +
+	"\tpromotion\x18\x1e \x01(\v2\x1e.twinkv.control.PromotionStateR\tpromotion\"[\n" +
 	"\x04Node\x12'\n" +
 	"\x04spec\x18\x01 \x01(\v2\x13.twinkv.v1.NodeSpecR\x04spec\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x14\n" +
@@ -1232,23 +1250,24 @@ func file_internal_controller_controlpb_state_proto_rawDescGZIP() []byte {
 
 var file_internal_controller_controlpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_controller_controlpb_state_proto_goTypes = []any{
-	(*ClusterState)(nil),  // 0: twinkv.control.ClusterState
-	(*Change)(nil),        // 1: twinkv.control.Change
-	(*Node)(nil),          // 2: twinkv.control.Node
-	(*NodeRecord)(nil),    // 3: twinkv.control.NodeRecord
-	(*Witness)(nil),       // 4: twinkv.control.Witness
-	(*LayoutChanges)(nil), // 5: twinkv.control.LayoutChanges
-	(*ModeState)(nil),     // 6: twinkv.control.ModeState
-	(*LeaseLimit)(nil),    // 7: twinkv.control.LeaseLimit
-	(*NodeSet)(nil),       // 8: twinkv.control.NodeSet
-	(*SiteRoles)(nil),     // 9: twinkv.control.SiteRoles
-	(*Snapshot)(nil),      // 10: twinkv.control.Snapshot
-	(*LogBatch)(nil),      // 11: twinkv.control.LogBatch
-	(*Checkpoint)(nil),    // 12: twinkv.control.Checkpoint
-	(*DiskRun)(nil),       // 13: twinkv.control.DiskRun
-	(*v1.Settings)(nil),   // 14: twinkv.v1.Settings
-	(*v1.AuditEvent)(nil), // 15: twinkv.v1.AuditEvent
-	(*v1.NodeSpec)(nil),   // 16: twinkv.v1.NodeSpec
+	(*ClusterState)(nil),   // 0: twinkv.control.ClusterState
+	(*Change)(nil),         // 1: twinkv.control.Change
+	(*Node)(nil),           // 2: twinkv.control.Node
+	(*NodeRecord)(nil),     // 3: twinkv.control.NodeRecord
+	(*Witness)(nil),        // 4: twinkv.control.Witness
+	(*LayoutChanges)(nil),  // 5: twinkv.control.LayoutChanges
+	(*ModeState)(nil),      // 6: twinkv.control.ModeState
+	(*LeaseLimit)(nil),     // 7: twinkv.control.LeaseLimit
+	(*NodeSet)(nil),        // 8: twinkv.control.NodeSet
+	(*SiteRoles)(nil),      // 9: twinkv.control.SiteRoles
+	(*Snapshot)(nil),       // 10: twinkv.control.Snapshot
+	(*LogBatch)(nil),       // 11: twinkv.control.LogBatch
+	(*Checkpoint)(nil),     // 12: twinkv.control.Checkpoint
+	(*DiskRun)(nil),        // 13: twinkv.control.DiskRun
+	(*v1.Settings)(nil),    // 14: twinkv.v1.Settings
+	(*v1.AuditEvent)(nil),  // 15: twinkv.v1.AuditEvent
+	(*PromotionState)(nil), // 16: twinkv.control.PromotionState
+	(*v1.NodeSpec)(nil),    // 17: twinkv.v1.NodeSpec
 }
 var file_internal_controller_controlpb_state_proto_depIdxs = []int32{
 	3,  // 0: twinkv.control.ClusterState.nodes:type_name -> twinkv.control.NodeRecord
@@ -1256,29 +1275,31 @@ var file_internal_controller_controlpb_state_proto_depIdxs = []int32{
 	6,  // 2: twinkv.control.ClusterState.mode:type_name -> twinkv.control.ModeState
 	9,  // 3: twinkv.control.ClusterState.roles:type_name -> twinkv.control.SiteRoles
 	15, // 4: twinkv.control.ClusterState.audit:type_name -> twinkv.v1.AuditEvent
-	3,  // 5: twinkv.control.Change.nodes:type_name -> twinkv.control.NodeRecord
-	5,  // 6: twinkv.control.Change.layouts:type_name -> twinkv.control.LayoutChanges
-	14, // 7: twinkv.control.Change.settings:type_name -> twinkv.v1.Settings
-	6,  // 8: twinkv.control.Change.mode:type_name -> twinkv.control.ModeState
-	9,  // 9: twinkv.control.Change.roles:type_name -> twinkv.control.SiteRoles
-	15, // 10: twinkv.control.Change.events:type_name -> twinkv.v1.AuditEvent
-	4,  // 11: twinkv.control.Change.witnesses:type_name -> twinkv.control.Witness
-	16, // 12: twinkv.control.Node.spec:type_name -> twinkv.v1.NodeSpec
-	2,  // 13: twinkv.control.NodeRecord.node:type_name -> twinkv.control.Node
-	4,  // 14: twinkv.control.NodeRecord.witness:type_name -> twinkv.control.Witness
-	4,  // 15: twinkv.control.Witness.detached:type_name -> twinkv.control.Witness
-	8,  // 16: twinkv.control.ModeState.sets:type_name -> twinkv.control.NodeSet
-	7,  // 17: twinkv.control.ModeState.lease_limits:type_name -> twinkv.control.LeaseLimit
-	0,  // 18: twinkv.control.Snapshot.state:type_name -> twinkv.control.ClusterState
-	12, // 19: twinkv.control.LogBatch.checkpoint:type_name -> twinkv.control.Checkpoint
-	4,  // 20: twinkv.control.LogBatch.witnesses:type_name -> twinkv.control.Witness
-	13, // 21: twinkv.control.Checkpoint.history:type_name -> twinkv.control.DiskRun
-	10, // 22: twinkv.control.Checkpoint.snapshot:type_name -> twinkv.control.Snapshot
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	16, // 5: twinkv.control.ClusterState.promotion:type_name -> twinkv.control.PromotionState
+	3,  // 6: twinkv.control.Change.nodes:type_name -> twinkv.control.NodeRecord
+	5,  // 7: twinkv.control.Change.layouts:type_name -> twinkv.control.LayoutChanges
+	14, // 8: twinkv.control.Change.settings:type_name -> twinkv.v1.Settings
+	6,  // 9: twinkv.control.Change.mode:type_name -> twinkv.control.ModeState
+	9,  // 10: twinkv.control.Change.roles:type_name -> twinkv.control.SiteRoles
+	15, // 11: twinkv.control.Change.events:type_name -> twinkv.v1.AuditEvent
+	4,  // 12: twinkv.control.Change.witnesses:type_name -> twinkv.control.Witness
+	16, // 13: twinkv.control.Change.promotion:type_name -> twinkv.control.PromotionState
+	17, // 14: twinkv.control.Node.spec:type_name -> twinkv.v1.NodeSpec
+	2,  // 15: twinkv.control.NodeRecord.node:type_name -> twinkv.control.Node
+	4,  // 16: twinkv.control.NodeRecord.witness:type_name -> twinkv.control.Witness
+	4,  // 17: twinkv.control.Witness.detached:type_name -> twinkv.control.Witness
+	8,  // 18: twinkv.control.ModeState.sets:type_name -> twinkv.control.NodeSet
+	7,  // 19: twinkv.control.ModeState.lease_limits:type_name -> twinkv.control.LeaseLimit
+	0,  // 20: twinkv.control.Snapshot.state:type_name -> twinkv.control.ClusterState
+	12, // 21: twinkv.control.LogBatch.checkpoint:type_name -> twinkv.control.Checkpoint
+	4,  // 22: twinkv.control.LogBatch.witnesses:type_name -> twinkv.control.Witness
+	13, // 23: twinkv.control.Checkpoint.history:type_name -> twinkv.control.DiskRun
+	10, // 24: twinkv.control.Checkpoint.snapshot:type_name -> twinkv.control.Snapshot
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_controlpb_state_proto_init() }
@@ -1286,6 +1307,7 @@ func file_internal_controller_controlpb_state_proto_init() {
 	if File_internal_controller_controlpb_state_proto != nil {
 		return
 	}
+	file_internal_controller_controlpb_promotion_proto_init()
 	file_internal_controller_controlpb_state_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -38,6 +38,8 @@ type Request struct {
 	//	*Request_Activate
 	//	*Request_Read
 	//	*Request_Force
+	//	*Request_Amend
+	//	*Request_Import
 	Step isRequest_Step `protobuf_oneof:"step"`
 	// Without a step: what other nodes remember, for the node to compare with its own disk.
 	Witnesses     []*controlpb.Witness `protobuf:"bytes,9,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
@@ -150,6 +152,24 @@ func (x *Request) GetForce() *Choices {
 	return nil
 }
 
+func (x *Request) GetAmend() *controlpb.PromotionRecord {
+	if x != nil {
+		if x, ok := x.Step.(*Request_Amend); ok {
+			return x.Amend
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetImport() *ImportChunk {
+	if x != nil {
+		if x, ok := x.Step.(*Request_Import); ok {
+			return x.Import
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetWitnesses() []*controlpb.Witness {
 	if x != nil {
 		return x.Witnesses
@@ -191,6 +211,16 @@ type Request_Force struct {
 	Force *Choices `protobuf:"bytes,8,opt,name=force,proto3,oneof"`
 }
 
+type Request_Amend struct {
+	// Adds to the node's record of the promotion.
+	Amend *controlpb.PromotionRecord `protobuf:"bytes,20,opt,name=amend,proto3,oneof"`
+}
+
+type Request_Import struct {
+	// Stages part of a shard. After the last chunk, the node is the shard's only voter.
+	Import *ImportChunk `protobuf:"bytes,21,opt,name=import,proto3,oneof"`
+}
+
 func (*Request_Fence) isRequest_Step() {}
 
 func (*Request_Prepare) isRequest_Step() {}
@@ -202,6 +232,10 @@ func (*Request_Activate) isRequest_Step() {}
 func (*Request_Read) isRequest_Step() {}
 
 func (*Request_Force) isRequest_Step() {}
+
+func (*Request_Amend) isRequest_Step() {}
+
+func (*Request_Import) isRequest_Step() {}
 
 type Prepare struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -255,6 +289,77 @@ func (x *Prepare) GetFence() *v1.Fence {
 	return nil
 }
 
+// ImportChunk is part of a shard from a stopped store.
+type ImportChunk struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One encoded failover.ReplicaLog. The snapshot includes all of its entries.
+	Log []byte `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
+	// A chunk of kv.Snapshot.ReadChunk.
+	Data          []byte `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	First         bool   `protobuf:"varint,3,opt,name=first,proto3" json:"first,omitempty"`
+	Last          bool   `protobuf:"varint,4,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportChunk) Reset() {
+	*x = ImportChunk{}
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportChunk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportChunk) ProtoMessage() {}
+
+func (x *ImportChunk) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportChunk.ProtoReflect.Descriptor instead.
+func (*ImportChunk) Descriptor() ([]byte, []int) {
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ImportChunk) GetLog() []byte {
+	if x != nil {
+		return x.Log
+	}
+	return nil
+}
+
+func (x *ImportChunk) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *ImportChunk) GetFirst() bool {
+	if x != nil {
+		return x.First
+	}
+	return false
+}
+
+func (x *ImportChunk) GetLast() bool {
+	if x != nil {
+		return x.Last
+	}
+	return false
+}
+
 type Read struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Logs          bool                   `protobuf:"varint,1,opt,name=logs,proto3" json:"logs,omitempty"`
@@ -265,7 +370,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[2]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -277,7 +382,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[2]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -290,7 +395,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{2}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Read) GetLogs() bool {
@@ -321,7 +426,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[3]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -333,7 +438,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[3]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -346,7 +451,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{3}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Response) GetState() *NodeState {
@@ -408,13 +513,15 @@ type NodeState struct {
 	ClientStateId uint64 `protobuf:"varint,19,opt,name=client_state_id,json=clientStateId,proto3" json:"client_state_id,omitempty"`
 	// The highest active state ID of generation that a controller has reported to this process.
 	ControllerStateId uint64 `protobuf:"varint,20,opt,name=controller_state_id,json=controllerStateId,proto3" json:"controller_state_id,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Set if promoted is.
+	Promotion     *controlpb.PromotionRecord `protobuf:"bytes,30,opt,name=promotion,proto3" json:"promotion,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeState) Reset() {
 	*x = NodeState{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[4]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -426,7 +533,7 @@ func (x *NodeState) String() string {
 func (*NodeState) ProtoMessage() {}
 
 func (x *NodeState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[4]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -439,7 +546,7 @@ func (x *NodeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeState.ProtoReflect.Descriptor instead.
 func (*NodeState) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{4}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NodeState) GetName() string {
@@ -582,6 +689,13 @@ func (x *NodeState) GetControllerStateId() uint64 {
 	return 0
 }
 
+func (x *NodeState) GetPromotion() *controlpb.PromotionRecord {
+	if x != nil {
+		return x.Promotion
+	}
+	return nil
+}
+
 // Lease has its timestamps on the wall clock that the node had when it requested the lease.
 type Lease struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -599,7 +713,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[5]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -611,7 +725,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[5]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -624,7 +738,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{5}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Lease) GetStateId() uint64 {
@@ -676,7 +790,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[6]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -688,7 +802,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[6]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -701,7 +815,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{6}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Proposal) GetBallot() uint64 {
@@ -740,7 +854,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[7]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -752,7 +866,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[7]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -765,7 +879,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{7}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Plan) GetMembership() *controlpb.MembershipRecord {
@@ -807,7 +921,7 @@ type Choices struct {
 
 func (x *Choices) Reset() {
 	*x = Choices{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[8]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -819,7 +933,7 @@ func (x *Choices) String() string {
 func (*Choices) ProtoMessage() {}
 
 func (x *Choices) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[8]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -832,7 +946,7 @@ func (x *Choices) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Choices.ProtoReflect.Descriptor instead.
 func (*Choices) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{8}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Choices) GetLogs() []byte {
@@ -866,7 +980,7 @@ type ParticipantRecord struct {
 
 func (x *ParticipantRecord) Reset() {
 	*x = ParticipantRecord{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[9]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -878,7 +992,7 @@ func (x *ParticipantRecord) String() string {
 func (*ParticipantRecord) ProtoMessage() {}
 
 func (x *ParticipantRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[9]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -891,7 +1005,7 @@ func (x *ParticipantRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantRecord.ProtoReflect.Descriptor instead.
 func (*ParticipantRecord) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{9}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ParticipantRecord) GetFence() *v1.Fence {
@@ -940,7 +1054,7 @@ type ClientState struct {
 
 func (x *ClientState) Reset() {
 	*x = ClientState{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[10]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -952,7 +1066,7 @@ func (x *ClientState) String() string {
 func (*ClientState) ProtoMessage() {}
 
 func (x *ClientState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[10]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -965,7 +1079,7 @@ func (x *ClientState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientState.ProtoReflect.Descriptor instead.
 func (*ClientState) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{10}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ClientState) GetGeneration() uint32 {
@@ -986,7 +1100,7 @@ var File_internal_failover_failoverpb_failover_proto protoreflect.FileDescriptor
 
 const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\n" +
-	"+internal/failover/failoverpb/failover.proto\x12\x0ftwinkv.recovery\x1a\x1capi/twinkv/v1/recovery.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a+internal/controller/controlpb/control.proto\x1a)internal/controller/controlpb/state.proto\"\xb4\x03\n" +
+	"+internal/failover/failoverpb/failover.proto\x12\x0ftwinkv.recovery\x1a\x1capi/twinkv/v1/recovery.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a+internal/controller/controlpb/control.proto\x1a-internal/controller/controlpb/promotion.proto\x1a)internal/controller/controlpb/state.proto\"\xa5\x04\n" +
 	"\aRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
@@ -998,12 +1112,19 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\x06accept\x18\x05 \x01(\v2\x19.twinkv.recovery.ProposalH\x00R\x06accept\x127\n" +
 	"\bactivate\x18\x06 \x01(\v2\x19.twinkv.recovery.ProposalH\x00R\bactivate\x12+\n" +
 	"\x04read\x18\a \x01(\v2\x15.twinkv.recovery.ReadH\x00R\x04read\x120\n" +
-	"\x05force\x18\b \x01(\v2\x18.twinkv.recovery.ChoicesH\x00R\x05force\x125\n" +
+	"\x05force\x18\b \x01(\v2\x18.twinkv.recovery.ChoicesH\x00R\x05force\x127\n" +
+	"\x05amend\x18\x14 \x01(\v2\x1f.twinkv.control.PromotionRecordH\x00R\x05amend\x126\n" +
+	"\x06import\x18\x15 \x01(\v2\x1c.twinkv.recovery.ImportChunkH\x00R\x06import\x125\n" +
 	"\twitnesses\x18\t \x03(\v2\x17.twinkv.control.WitnessR\twitnessesB\x06\n" +
 	"\x04step\"I\n" +
 	"\aPrepare\x12\x16\n" +
 	"\x06ballot\x18\x01 \x01(\x04R\x06ballot\x12&\n" +
-	"\x05fence\x18\x02 \x01(\v2\x10.twinkv.v1.FenceR\x05fence\"6\n" +
+	"\x05fence\x18\x02 \x01(\v2\x10.twinkv.v1.FenceR\x05fence\"]\n" +
+	"\vImportChunk\x12\x10\n" +
+	"\x03log\x18\x01 \x01(\fR\x03log\x12\x12\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\x12\x14\n" +
+	"\x05first\x18\x03 \x01(\bR\x05first\x12\x12\n" +
+	"\x04last\x18\x04 \x01(\bR\x04last\"6\n" +
 	"\x04Read\x12\x12\n" +
 	"\x04logs\x18\x01 \x01(\bR\x04logs\x12\x1a\n" +
 	"\bproposal\x18\x02 \x01(\bR\bproposal\"\xa8\x01\n" +
@@ -1012,7 +1133,7 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\x04logs\x18\x02 \x01(\fR\x04logs\x125\n" +
 	"\bproposal\x18\x03 \x01(\v2\x19.twinkv.recovery.ProposalR\bproposal\x12\x1f\n" +
 	"\vrolled_back\x18\x04 \x01(\bR\n" +
-	"rolledBack\"\x90\x06\n" +
+	"rolledBack\"\xcf\x06\n" +
 	"\tNodeState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fcluster_name\x18\x02 \x01(\tR\vclusterName\x12\x1d\n" +
@@ -1039,7 +1160,8 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\twitnesses\x18\x11 \x03(\v2\x17.twinkv.control.WitnessR\twitnesses\x12!\n" +
 	"\fdisk_current\x18\x12 \x01(\bR\vdiskCurrent\x12&\n" +
 	"\x0fclient_state_id\x18\x13 \x01(\x04R\rclientStateId\x12.\n" +
-	"\x13controller_state_id\x18\x14 \x01(\x04R\x11controllerStateId\"\xe8\x01\n" +
+	"\x13controller_state_id\x18\x14 \x01(\x04R\x11controllerStateId\x12=\n" +
+	"\tpromotion\x18\x1e \x01(\v2\x1f.twinkv.control.PromotionRecordR\tpromotion\"\xe8\x01\n" +
 	"\x05Lease\x12\x19\n" +
 	"\bstate_id\x18\x01 \x01(\x04R\astateId\x12=\n" +
 	"\frequested_at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\vrequestedAt\x126\n" +
@@ -1090,56 +1212,61 @@ func file_internal_failover_failoverpb_failover_proto_rawDescGZIP() []byte {
 	return file_internal_failover_failoverpb_failover_proto_rawDescData
 }
 
-var file_internal_failover_failoverpb_failover_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_failover_failoverpb_failover_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_failover_failoverpb_failover_proto_goTypes = []any{
 	(*Request)(nil),                    // 0: twinkv.recovery.Request
 	(*Prepare)(nil),                    // 1: twinkv.recovery.Prepare
-	(*Read)(nil),                       // 2: twinkv.recovery.Read
-	(*Response)(nil),                   // 3: twinkv.recovery.Response
-	(*NodeState)(nil),                  // 4: twinkv.recovery.NodeState
-	(*Lease)(nil),                      // 5: twinkv.recovery.Lease
-	(*Proposal)(nil),                   // 6: twinkv.recovery.Proposal
-	(*Plan)(nil),                       // 7: twinkv.recovery.Plan
-	(*Choices)(nil),                    // 8: twinkv.recovery.Choices
-	(*ParticipantRecord)(nil),          // 9: twinkv.recovery.ParticipantRecord
-	(*ClientState)(nil),                // 10: twinkv.recovery.ClientState
-	(*v1.Fence)(nil),                   // 11: twinkv.v1.Fence
-	(*controlpb.Witness)(nil),          // 12: twinkv.control.Witness
-	(*controlpb.MembershipRecord)(nil), // 13: twinkv.control.MembershipRecord
-	(*controlpb.NodeSet)(nil),          // 14: twinkv.control.NodeSet
-	(*timestamppb.Timestamp)(nil),      // 15: google.protobuf.Timestamp
-	(*v1.PromotionReport)(nil),         // 16: twinkv.v1.PromotionReport
+	(*ImportChunk)(nil),                // 2: twinkv.recovery.ImportChunk
+	(*Read)(nil),                       // 3: twinkv.recovery.Read
+	(*Response)(nil),                   // 4: twinkv.recovery.Response
+	(*NodeState)(nil),                  // 5: twinkv.recovery.NodeState
+	(*Lease)(nil),                      // 6: twinkv.recovery.Lease
+	(*Proposal)(nil),                   // 7: twinkv.recovery.Proposal
+	(*Plan)(nil),                       // 8: twinkv.recovery.Plan
+	(*Choices)(nil),                    // 9: twinkv.recovery.Choices
+	(*ParticipantRecord)(nil),          // 10: twinkv.recovery.ParticipantRecord
+	(*ClientState)(nil),                // 11: twinkv.recovery.ClientState
+	(*v1.Fence)(nil),                   // 12: twinkv.v1.Fence
+	(*controlpb.PromotionRecord)(nil),  // 13: twinkv.control.PromotionRecord
+	(*controlpb.Witness)(nil),          // 14: twinkv.control.Witness
+	(*controlpb.MembershipRecord)(nil), // 15: twinkv.control.MembershipRecord
+	(*controlpb.NodeSet)(nil),          // 16: twinkv.control.NodeSet
+	(*timestamppb.Timestamp)(nil),      // 17: google.protobuf.Timestamp
+	(*v1.PromotionReport)(nil),         // 18: twinkv.v1.PromotionReport
 }
 var file_internal_failover_failoverpb_failover_proto_depIdxs = []int32{
-	11, // 0: twinkv.recovery.Request.fence:type_name -> twinkv.v1.Fence
+	12, // 0: twinkv.recovery.Request.fence:type_name -> twinkv.v1.Fence
 	1,  // 1: twinkv.recovery.Request.prepare:type_name -> twinkv.recovery.Prepare
-	6,  // 2: twinkv.recovery.Request.accept:type_name -> twinkv.recovery.Proposal
-	6,  // 3: twinkv.recovery.Request.activate:type_name -> twinkv.recovery.Proposal
-	2,  // 4: twinkv.recovery.Request.read:type_name -> twinkv.recovery.Read
-	8,  // 5: twinkv.recovery.Request.force:type_name -> twinkv.recovery.Choices
-	12, // 6: twinkv.recovery.Request.witnesses:type_name -> twinkv.control.Witness
-	11, // 7: twinkv.recovery.Prepare.fence:type_name -> twinkv.v1.Fence
-	4,  // 8: twinkv.recovery.Response.state:type_name -> twinkv.recovery.NodeState
-	6,  // 9: twinkv.recovery.Response.proposal:type_name -> twinkv.recovery.Proposal
-	5,  // 10: twinkv.recovery.NodeState.lease:type_name -> twinkv.recovery.Lease
-	11, // 11: twinkv.recovery.NodeState.fence:type_name -> twinkv.v1.Fence
-	13, // 12: twinkv.recovery.NodeState.membership:type_name -> twinkv.control.MembershipRecord
-	14, // 13: twinkv.recovery.NodeState.site_set:type_name -> twinkv.control.NodeSet
-	12, // 14: twinkv.recovery.NodeState.witnesses:type_name -> twinkv.control.Witness
-	15, // 15: twinkv.recovery.Lease.requested_at:type_name -> google.protobuf.Timestamp
-	15, // 16: twinkv.recovery.Lease.deadline:type_name -> google.protobuf.Timestamp
-	13, // 17: twinkv.recovery.Plan.membership:type_name -> twinkv.control.MembershipRecord
-	8,  // 18: twinkv.recovery.Plan.choices:type_name -> twinkv.recovery.Choices
-	16, // 19: twinkv.recovery.Plan.report:type_name -> twinkv.v1.PromotionReport
-	11, // 20: twinkv.recovery.ParticipantRecord.fence:type_name -> twinkv.v1.Fence
-	10, // 21: twinkv.recovery.ParticipantRecord.client_states:type_name -> twinkv.recovery.ClientState
-	0,  // 22: twinkv.recovery.Recovery.Execute:input_type -> twinkv.recovery.Request
-	3,  // 23: twinkv.recovery.Recovery.Execute:output_type -> twinkv.recovery.Response
-	23, // [23:24] is the sub-list for method output_type
-	22, // [22:23] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	7,  // 2: twinkv.recovery.Request.accept:type_name -> twinkv.recovery.Proposal
+	7,  // 3: twinkv.recovery.Request.activate:type_name -> twinkv.recovery.Proposal
+	3,  // 4: twinkv.recovery.Request.read:type_name -> twinkv.recovery.Read
+	9,  // 5: twinkv.recovery.Request.force:type_name -> twinkv.recovery.Choices
+	13, // 6: twinkv.recovery.Request.amend:type_name -> twinkv.control.PromotionRecord
+	2,  // 7: twinkv.recovery.Request.import:type_name -> twinkv.recovery.ImportChunk
+	14, // 8: twinkv.recovery.Request.witnesses:type_name -> twinkv.control.Witness
+	12, // 9: twinkv.recovery.Prepare.fence:type_name -> twinkv.v1.Fence
+	5,  // 10: twinkv.recovery.Response.state:type_name -> twinkv.recovery.NodeState
+	7,  // 11: twinkv.recovery.Response.proposal:type_name -> twinkv.recovery.Proposal
+	6,  // 12: twinkv.recovery.NodeState.lease:type_name -> twinkv.recovery.Lease
+	12, // 13: twinkv.recovery.NodeState.fence:type_name -> twinkv.v1.Fence
+	15, // 14: twinkv.recovery.NodeState.membership:type_name -> twinkv.control.MembershipRecord
+	16, // 15: twinkv.recovery.NodeState.site_set:type_name -> twinkv.control.NodeSet
+	14, // 16: twinkv.recovery.NodeState.witnesses:type_name -> twinkv.control.Witness
+	13, // 17: twinkv.recovery.NodeState.promotion:type_name -> twinkv.control.PromotionRecord
+	17, // 18: twinkv.recovery.Lease.requested_at:type_name -> google.protobuf.Timestamp
+	17, // 19: twinkv.recovery.Lease.deadline:type_name -> google.protobuf.Timestamp
+	15, // 20: twinkv.recovery.Plan.membership:type_name -> twinkv.control.MembershipRecord
+	9,  // 21: twinkv.recovery.Plan.choices:type_name -> twinkv.recovery.Choices
+	18, // 22: twinkv.recovery.Plan.report:type_name -> twinkv.v1.PromotionReport
+	12, // 23: twinkv.recovery.ParticipantRecord.fence:type_name -> twinkv.v1.Fence
+	11, // 24: twinkv.recovery.ParticipantRecord.client_states:type_name -> twinkv.recovery.ClientState
+	0,  // 25: twinkv.recovery.Recovery.Execute:input_type -> twinkv.recovery.Request
+	4,  // 26: twinkv.recovery.Recovery.Execute:output_type -> twinkv.recovery.Response
+	26, // [26:27] is the sub-list for method output_type
+	25, // [25:26] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_internal_failover_failoverpb_failover_proto_init() }
@@ -1154,15 +1281,17 @@ func file_internal_failover_failoverpb_failover_proto_init() {
 		(*Request_Activate)(nil),
 		(*Request_Read)(nil),
 		(*Request_Force)(nil),
+		(*Request_Amend)(nil),
+		(*Request_Import)(nil),
 	}
-	file_internal_failover_failoverpb_failover_proto_msgTypes[9].OneofWrappers = []any{}
+	file_internal_failover_failoverpb_failover_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_failover_failoverpb_failover_proto_rawDesc), len(file_internal_failover_failoverpb_failover_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
