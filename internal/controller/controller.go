@@ -157,6 +157,9 @@ func (c *Controller) receiveFromNode(header *wire.Header, envelope *controlpb.En
 		c.receiveAdminRequest(node.ID, envelope.AdminRequest)
 	case envelope.Report != nil && c.leader.isReady():
 		c.leader.receiveReport(node, header, envelope.Report)
+	case envelope.Report != nil:
+		evidence := &controlpb.ControllerEvidence{Witness: c.state.findRecord(node.ID).Witness}
+		c.sendEnvelope(node.ID, &controlpb.Envelope{Evidence: evidence})
 	}
 	return nil
 }

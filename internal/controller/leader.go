@@ -150,7 +150,8 @@ func (l *leader) advance(isTick bool) {
 	}
 	for _, grant := range l.grantor.TakeGrants(makeQuorumRule(l.group.GetConfig())) {
 		l.sendDirective(l.state.topology.FindNode(grant.Node), &controlpb.Directive{
-			LeaseRequest: grant.Request, LeaseNs: int64(l.state.settings.AsyncAfter),
+			LeaseGrantedUnixNs: l.environment.GetWallTime().UnixNano(),
+			LeaseRequest:       grant.Request, LeaseNs: int64(l.state.settings.AsyncAfter),
 		}, grant.Incarnation)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/puvela/twinkv/internal/daemon/loop"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/net/stream"
 	"github.com/puvela/twinkv/internal/node"
 	"github.com/puvela/twinkv/internal/node/agent"
 	"github.com/puvela/twinkv/internal/ops/backup"
@@ -88,6 +89,13 @@ func (b *backend) drainRequests() {
 	b.Node.SubmitRequests(requests...)
 	clear(requests)
 	b.spare = requests
+}
+
+var _ stream.StateReportStore = (*backend)(nil)
+
+func (b *backend) StoreStateReport(ctx context.Context, report command.StateReport) error {
+	_, err := loop.Await(ctx, b.loop, func(done func(struct{})) { b.NoteClientState(report, func() { done(struct{}{}) }) })
+	return err
 }
 
 func (b *backend) GetStatus(ctx context.Context) (*twinkvv1.Status, error) {

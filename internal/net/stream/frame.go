@@ -35,6 +35,8 @@ const (
 	kindCommand
 	kindQuery
 	kindResponse
+	// kindStateReport has a generation and a state ID from a client. The server confirms it without a payload.
+	kindStateReport
 )
 
 type frameHeader struct {

@@ -40,6 +40,9 @@ type Agent struct {
 	durableRecord *controlpb.AgentRecord
 	leaseRequests [leaseRequestCount]leaseRequest
 	leaseSerial   uint64
+	// leaseExpiresAt is the deadline of the recorded lease, or zero if an earlier process obtained it.
+	leaseExpiresAt env.Instant
+	evidence       ControllerEvidence
 
 	recoveredID    base.StateID
 	recoveredCount int // how much of the list for recoveredID the leader has
@@ -99,6 +102,8 @@ func (a *Agent) ReceiveFrame(header wire.Header, payload []byte) {
 	case err != nil:
 	case envelope.Directive != nil:
 		err = a.receiveDirective(&header, &identity, envelope.Directive)
+	case envelope.Evidence != nil:
+		a.receiveEvidence(&header, &identity, envelope.Evidence)
 	case envelope.AdminResponse != nil:
 		a.receiveAdminResponse(envelope.AdminResponse, identity.Fenced && header.Generation == identity.Generation)
 	}

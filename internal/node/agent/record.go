@@ -8,6 +8,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/wire"
 )
@@ -27,11 +28,17 @@ type Lease struct {
 	// switchover, a controller of the node's own site extends only Deadline.
 	RequestedAt time.Time
 	Deadline    time.Time
+	// Remaining is the time from now until Deadline: on the monotonic clock, unless the process has restarted.
+	Remaining time.Duration
+	// GrantorOffset is an upper bound of this node's wall clock less the controller's, at the grant.
+	GrantorOffset time.Duration
 }
 
 type leaseRequest struct {
 	serial uint64
-	sentAt time.Time
+	// sentAt and sentInstant are the same moment on the wall clock and on the monotonic clock.
+	sentAt      time.Time
+	sentInstant env.Instant
 }
 
 // GetPreparedID returns the highest state that the node has prepared in its generation, or zero.
@@ -43,10 +50,15 @@ func (a *Agent) GetLease() Lease {
 		return Lease{}
 	}
 	requestedAt := time.Unix(0, a.record.LeaseRequestedUnixNs)
-	return Lease{
+	lease := Lease{
 		StateID: base.StateID(a.record.LeaseStateId), RequestedAt: requestedAt,
-		Deadline: requestedAt.Add(time.Duration(a.record.LeaseNs)),
+		Deadline: requestedAt.Add(time.Duration(a.record.LeaseNs)), GrantorOffset: time.Duration(a.record.LeaseGrantorOffsetNs),
 	}
+	lease.Remaining = lease.Deadline.Sub(a.environment.GetWallTime())
+	if a.leaseExpiresAt != 0 {
+		lease.Remaining = a.leaseExpiresAt.Sub(a.environment.GetInstant())
+	}
+	return lease
 }
 
 // GetMembership returns the last known topology, whose Layouts are absent after a restart, and the node set
@@ -106,6 +118,9 @@ func (a *Agent) updateRecord(header *wire.Header, directive *controlpb.Directive
 			next.LeaseRequestedUnixNs = request.sentAt.UnixNano()
 		}
 		next.LeaseStateId, next.LeaseNs = uint64(header.StateID), request.sentAt.UnixNano()+directive.LeaseNs-next.LeaseRequestedUnixNs
+		receivedAt := request.sentAt.Add(a.environment.GetInstant().Sub(request.sentInstant))
+		next.LeaseGrantorOffsetNs = receivedAt.UnixNano() - directive.LeaseGrantedUnixNs
+		a.leaseExpiresAt = request.sentInstant.Add(time.Duration(directive.LeaseNs))
 	}
 	if !proto.Equal(next, a.record) {
 		a.saveRecord(next)
@@ -128,6 +143,8 @@ func (a *Agent) startLeaseRequest(identity *Identity) uint64 {
 		return 0
 	}
 	a.leaseSerial++
-	a.leaseRequests[a.leaseSerial%leaseRequestCount] = leaseRequest{serial: a.leaseSerial, sentAt: a.environment.GetWallTime()}
+	a.leaseRequests[a.leaseSerial%leaseRequestCount] = leaseRequest{
+		serial: a.leaseSerial, sentAt: a.environment.GetWallTime(), sentInstant: a.environment.GetInstant(),
+	}
 	return a.leaseSerial
 }

@@ -1,0 +1,37 @@
+package agent
+
+import (
+	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/wire"
+)
+
+// ControllerEvidence is what controllers that do not lead have told this process. After the loss of the primary
+// site no controller leads, but those of the secondary site still hold the committed state.
+type ControllerEvidence struct {
+	generation base.Generation
+	// StateID is the highest active state ID of any of them, or zero.
+	StateID base.StateID
+	// RollbackWitness has seen a write that this node's disk lacks. It is nil if they know of none.
+	RollbackWitness *controlpb.Witness
+}
+
+// GetControllerEvidence returns the evidence about the node's current generation.
+func (a *Agent) GetControllerEvidence() ControllerEvidence {
+	if generation := a.host.GetIdentity().Generation; a.evidence.generation != generation {
+		return ControllerEvidence{generation: generation}
+	}
+	return a.evidence
+}
+
+// receiveEvidence starts no rebuild: without a leader, the disk may hold the last copy of its shards.
+func (a *Agent) receiveEvidence(header *wire.Header, identity *Identity, message *controlpb.ControllerEvidence) {
+	if header.Generation != identity.Generation {
+		return
+	}
+	a.evidence = a.GetControllerEvidence()
+	a.evidence.StateID = max(a.evidence.StateID, header.StateID)
+	if witness := message.Witness; witness.GetDiskId() == identity.DiskID && a.host.IsRolledBack(controlpb.DecodeWitness(witness)) {
+		a.evidence.RollbackWitness = witness
+	}
+}
