@@ -28,7 +28,8 @@ func (p *Process) startLoop(ctx context.Context) (*loop.Loop, func(), error) {
 	machineLoop := loop.New(context.WithoutCancel(ctx), peers)
 	var err error
 	peers.Transport, err = transport.Listen(transport.Options{
-		Self: p.Self.Node, ClusterName: p.Cluster.Name, Credentials: p.Credentials, Logger: p.Logger,
+		Self: p.Self.Node, ClusterName: p.Cluster.Name, FileNodes: p.Cluster.GetNodes(),
+		Credentials: p.Credentials, Logger: p.Logger,
 		Receive: machineLoop.ReceiveFrame, OnRefusal: machineLoop.ReceiveRefusal,
 	})
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/net/security"
 )
 
@@ -82,11 +83,7 @@ func answerConnection(conn net.Conn, credentials *security.Credentials, role sec
 	return conn, preface, errors.Join(refusal, writeVerdict(conn, refusal))
 }
 
-func (t *Transport) dialPeer(ctx context.Context, target *peer, lane env.Lane, timeout time.Duration) (*connection, error) {
-	node := target.node.Load()
-	if node == nil {
-		return nil, fmt.Errorf("node ID=%d has no known address", target.id)
-	}
+func (t *Transport) dialNode(ctx context.Context, node *topology.Node, lane env.Lane, timeout time.Duration) (*connection, error) {
 	conn, err := connectTCP(ctx, t.getPeerAddress(node))
 	if err != nil {
 		return nil, err

@@ -37,6 +37,8 @@ const (
 type Options struct {
 	Self        topology.Node
 	ClusterName string
+	// FileNodes are the processes of the cluster file. Their addresses are dialed if those from SetPeer fail.
+	FileNodes []topology.Node
 	// Credentials, if set, make every connection use mutual TLS and require the node role.
 	Credentials *security.Credentials
 	// Receive is called from one goroutine per connection and owns frame. While it blocks, that
