@@ -64,6 +64,8 @@ func (l *leader) judgeDisk(node *topology.Node, s *session) (refusal, rebuildRea
 		return "", fmt.Sprintf("the disk with epoch=%d was replaced; the node's current epoch is %d", epoch, node.Epoch)
 	case !l.isContinuous:
 		return coldStartRefusal, ""
+	case l.isReplacement(node, s) && l.isEarlierDiskNeeded(node):
+		return replacementRefusal, ""
 	default:
 		return "", ""
 	}
@@ -123,15 +125,21 @@ func (l *leader) decideFence() *controlpb.Change {
 func (l *leader) decideAdmissions() *controlpb.Change {
 	l.updateContinuity()
 	change := &controlpb.Change{}
+	var waitingNames []string
 	for node, s := range l.iterateStorageNodes {
 		record := l.state.findRecord(node.ID)
 		if s.isAdmitted || !l.isFresh(s) || s.report.Challenge != l.getChallenge(record) || l.hasAdmission(node, s) {
 			continue
 		}
 		if refusal, rebuildReason := l.judgeDisk(node, s); refusal == "" && rebuildReason == "" {
-			l.admitProcess(change, record, s.report.DiskId, s.header.From.GetEpoch(), s.header.Incarnation)
+			next := l.admitProcess(change, record, s.report.DiskId, s.header.From.GetEpoch(), s.header.Incarnation)
+			// This exposes every copy of the disk that lacks the process, and withdraws the evidence of the last one.
+			next.Witness = controlpb.EncodeWitness(&s.header, s.report.DiskId)
+		} else if refusal == replacementRefusal {
+			waitingNames = append(waitingNames, node.Name)
 		}
 	}
+	l.updateMissingDiskAlarm(waitingNames)
 	for _, other := range l.peers {
 		if challenge := l.getControllerChallenge(other); challenge != 0 && challenge == other.last.Challenge && l.isLive(other) {
 			l.admitProcess(change, l.state.findRecord(other.node.ID), other.last.DiskId, 0, other.header.Incarnation)
@@ -145,7 +153,9 @@ func (l *leader) decideAdmissions() *controlpb.Change {
 }
 
 // admitProcess adds an admission to change. epoch is zero if the disk has none in this generation.
-func (l *leader) admitProcess(change *controlpb.Change, record *controlpb.NodeRecord, diskID uint64, epoch base.DiskEpoch, incarnation base.IncarnationID) {
+func (l *leader) admitProcess(
+	change *controlpb.Change, record *controlpb.NodeRecord, diskID uint64, epoch base.DiskEpoch, incarnation base.IncarnationID,
+) *controlpb.NodeRecord {
 	next := proto.CloneOf(record)
 	switch {
 	case epoch != 0:
@@ -159,6 +169,7 @@ func (l *leader) admitProcess(change *controlpb.Change, record *controlpb.NodeRe
 	next.DiskId, next.EpochUnused, next.Retired = diskID, false, false
 	next.Incarnation, next.AdmissionCount = uint64(incarnation), record.AdmissionCount+1
 	change.Nodes = append(change.Nodes, next)
+	return next
 }
 
 // getControllerChallenge returns the challenge for a controller whose disk is unknown and may be admitted, or zero.
@@ -175,14 +186,17 @@ func (l *leader) getControllerChallenge(other *peer) uint64 {
 	return l.getChallenge(record)
 }
 
+// decideWitnesses commits the witnesses that have advanced: periodically, and at once if a node waits for that.
 func (l *leader) decideWitnesses() *controlpb.Change {
-	if l.now.Sub(l.witnessAt) < witnessInterval {
-		return nil
+	isDue := l.now.Sub(l.witnessAt) >= witnessInterval
+	if isDue {
+		l.witnessAt = l.now
 	}
-	l.witnessAt = l.now
 	change := &controlpb.Change{}
 	for node, s := range l.iterateStorageNodes {
-		if s.isAdmitted && !proto.Equal(s.witness, l.state.findRecord(node.ID).Witness) {
+		committed := l.state.findRecord(node.ID).Witness.GetSequence()
+		isAwaited := s.report.Disk.GetAwaitedSequence() > committed
+		if s.isAdmitted && s.witness.GetDiskId() == s.report.DiskId && s.witness.Sequence > committed && (isDue || isAwaited) {
 			change.Witnesses = append(change.Witnesses, s.witness)
 		}
 	}

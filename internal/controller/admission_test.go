@@ -127,6 +127,9 @@ func TestColdStartWaitsForSecondarySite(t *testing.T) {
 					_, err := callAdmin(c, c.GetSiteNodes(east)[0], &twinkvv1.ConfirmNoPromotionRequest{ClusterName: "other"})
 					require.ErrorContains(t, err, `cluster name="other"`)
 					c.RunAdmin(&twinkvv1.ConfirmNoPromotionRequest{ClusterName: sim.ClusterName})
+					// The nodes rebooted as the link failed, so only the other site can tell whether they lost a write.
+					require.False(t, c.RunUntil(3*time.Second, func() bool { return c.FindLeader(0) != nil }))
+					c.RunAdmin(&twinkvv1.TrustDiskRequest{Name: sim.SiteNames[east], ClusterName: sim.ClusterName})
 				} else {
 					heal()
 				}

@@ -33,6 +33,8 @@ func (l *leader) planOperation(request proto.Message) (*controlpb.Change, string
 		return l.removeNode(request.Name)
 	case *twinkvv1.RetireNodesRequest:
 		return l.retireNodes(request.Names, request.Reason)
+	case *twinkvv1.TrustDiskRequest:
+		return l.trustDisk(request)
 	case *twinkvv1.PlaceShardsRequest:
 		return l.placeShards(request)
 	case *twinkvv1.SetMaintenanceRequest:

@@ -44,6 +44,7 @@ type session struct {
 	topologySentAt  env.Instant
 	topologySent    uint64
 	admissionPushed uint64 // the record's admission count when a directive was last sent
+	witnessPushed   uint64 // the sequence of the record's witness, likewise
 }
 
 // publication is what the nodes have been told. A difference is pushed at once.
@@ -119,6 +120,7 @@ func (l *leader) observeAdmittedReport(node *topology.Node, s *session) {
 	report, load := s.report, s.report.Load
 	if s.witness.GetDiskId() != report.DiskId || uint64(s.header.Sequence) >= s.witness.Sequence {
 		s.witness = controlpb.EncodeWitness(&s.header, report.DiskId)
+		s.witness.Detached = report.Disk.GetDetached()
 	}
 	l.mode.ObserveReport(l.now, node.ID, mode.Report{
 		Site: node.Site, StateID: s.header.StateID, PreparedID: base.StateID(report.PreparedId), SetVersion: report.SetVersion,
@@ -157,6 +159,7 @@ func (l *leader) sendDirective(node *topology.Node, directive *controlpb.Directi
 	}
 	if l.addAdmission(node, s, directive) {
 		l.addUpdates(node, s, directive)
+		directive.Disk = l.makeDiskDirective(node, s)
 	}
 	l.sendEnvelope(node.ID, &controlpb.Envelope{Directive: directive})
 }
@@ -200,7 +203,7 @@ func (l *leader) publishChanges() {
 		case !l.isFresh(s):
 			l.refreshAdmitted(node, s)
 			l.pollNode(node, s)
-		case current != l.published || s.admissionPushed != state.findRecord(node.ID).AdmissionCount:
+		case current != l.published || s.admissionPushed != state.findRecord(node.ID).AdmissionCount || l.isWitnessPushDue(node, s):
 			if l.refreshAdmitted(node, s) && isActivation && l.isUp(s) {
 				l.propagation.pending[node.ID] = true
 			}

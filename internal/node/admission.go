@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -13,11 +14,13 @@ import (
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
-// witnessTimeout is how long a restarted node waits for silent peers to compare its disk.
+// witnessTimeout is how long a node without a verified disk waits for silent peers before it serves. Safety does
+// not depend on it: each replica waits for its own voters. It spares the shards an election for a skipped term.
 const witnessTimeout = time.Second
 
 // admissionState tracks the steps from opening the disk to serving.
 type admissionState struct {
+	// openedAt is the first tick. That follows the replay of the log, during which the node hears no peer.
 	openedAt    env.Instant
 	isAdmitting bool
 	isAdmitted  bool
@@ -36,6 +39,9 @@ func (n *Node) admit(admission agent.Admission) {
 	if saved.ClusterID != 0 && (saved.ClusterID != admission.ClusterID || saved.Generation != admission.Generation || saved.Store != admission.Store) {
 		n.environment.Stop(fmt.Errorf("the controller admitted cluster=%x generation=%d store=%s, but the data directory has cluster=%x generation=%d store=%s",
 			admission.ClusterID, admission.Generation, admission.Store, saved.ClusterID, saved.Generation, saved.Store))
+		return
+	}
+	if n.stopOnError(n.verification.rollback) {
 		return
 	}
 	n.isAdmitting = true
@@ -113,8 +119,9 @@ func makeInitialConfig(t *topology.Topology, layout topology.Layout) *raft.Confi
 
 // updateServing starts or stops the node's part in Raft.
 func (n *Node) updateServing() {
-	isUnchecked := func(p *peer) bool { return p.isNeighbor && p.heardAt == 0 }
-	isChecked := n.now.Sub(n.openedAt) > witnessTimeout || !slices.ContainsFunc(n.peers, isUnchecked)
+	isUnchecked := func(p *peer) bool { return p.isNeighbor && p.echoedAt == 0 }
+	n.openedAt = cmp.Or(n.openedAt, n.now)
+	isChecked := n.IsDiskVerified() || n.now.Sub(n.openedAt) > witnessTimeout || !slices.ContainsFunc(n.peers, isUnchecked)
 	isServing := n.isAdmitted && !n.savedIdentity.Fenced && !n.isRetired && (n.isServing || isChecked)
 	if isServing == n.isServing {
 		return

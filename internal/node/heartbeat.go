@@ -1,7 +1,6 @@
 package node
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -31,7 +30,9 @@ type heartbeat struct {
 	// witness is what the sender remembers about the receiver's disk.
 	witness base.Witness
 	// isHealthy is set when the sender is serving and its disk makes progress.
-	isHealthy        bool
+	isHealthy bool
+	// isAttached is set when the sender accepts the receiver's Raft messages.
+	isAttached       bool
 	isStopping       bool
 	isNeighbor       bool
 	syncLatency      time.Duration
@@ -44,6 +45,7 @@ func (h *heartbeat) encode() []byte {
 	buffer := codec.AppendUint64(codec.AppendUvarint(make([]byte, 0, 96), h.sentAt), h.echoIncarnation)
 	buffer = appendWitness(codec.AppendUvarint(codec.AppendUvarint(buffer, h.echoSentAt), h.echoDelay), h.witness)
 	buffer = codec.AppendBool(codec.AppendBool(codec.AppendBool(buffer, h.isHealthy), h.isStopping), h.isNeighbor)
+	buffer = codec.AppendBool(buffer, h.isAttached)
 	buffer = codec.AppendUvarint(codec.AppendUvarint(codec.AppendUvarint(buffer, h.syncLatency), h.timeoutExtension), len(h.steadyPeers))
 	for _, id := range h.steadyPeers {
 		buffer = codec.AppendUvarint(buffer, id)
@@ -62,6 +64,7 @@ func decodeHeartbeat(payload []byte) (heartbeat, error) {
 		isHealthy:        reader.ReadBool(),
 		isStopping:       reader.ReadBool(),
 		isNeighbor:       reader.ReadBool(),
+		isAttached:       reader.ReadBool(),
 		syncLatency:      time.Duration(reader.ReadUvarint()),
 		timeoutExtension: time.Duration(reader.ReadUvarint()),
 	}
@@ -73,7 +76,7 @@ func decodeHeartbeat(payload []byte) (heartbeat, error) {
 
 func (n *Node) sendHeartbeats() {
 	n.heartbeatAt = n.now
-	if n.identity.ClusterID == 0 || n.savedIdentity.Fenced {
+	if n.identity.ClusterID == 0 || n.savedIdentity.Fenced || n.verification.rollback != nil {
 		return
 	}
 	for _, p := range n.peers {
@@ -93,6 +96,7 @@ func (n *Node) sendHeartbeat(to *peer) {
 		isHealthy:        n.isServing && !n.isDiskStalled(),
 		isStopping:       n.isStopping,
 		isNeighbor:       to.isNeighbor,
+		isAttached:       to.attachment.state == stateAttached,
 		syncLatency:      n.getSyncLatency(),
 		timeoutExtension: n.timeoutExtension,
 	}
@@ -114,9 +118,7 @@ func (n *Node) receiveHeartbeat(header *wire.Header, payload []byte) error {
 	if err != nil {
 		return err
 	}
-	if h.witness.Store == n.identity.Store && n.isRolledBack(h.witness) {
-		n.environment.Stop(fmt.Errorf("%w: store=%s saw log sequence=%d of incarnation=%x, which this disk lacks",
-			ErrRebuildRequired, header.From, h.witness.Sequence, h.witness.Incarnation))
+	if !n.checkWitness(header.From, h.witness) {
 		return nil
 	}
 	p := n.getPeer(header.From.GetNode())
@@ -149,7 +151,11 @@ func (n *Node) acceptEcho(p *peer, header *wire.Header, h *heartbeat) {
 		n.forgetPeer(p)
 	}
 	p.confirmedAt, p.echoedAt = n.now, max(p.echoedAt, h.echoSentAt)
-	p.isHealthy, p.isStopping, p.syncLatency, p.timeoutExtension = h.isHealthy, h.isStopping, h.syncLatency, h.timeoutExtension
+	if h.isHealthy {
+		n.startAttaching(p)
+	}
+	p.isHealthy = h.isHealthy && h.isAttached && p.attachment.state == stateAttached
+	p.isStopping, p.syncLatency, p.timeoutExtension = h.isStopping, h.syncLatency, h.timeoutExtension
 	if sample := n.now.Sub(h.echoSentAt) - h.echoDelay; p.health.Has(membership.Reachable) {
 		p.roundTrip += (max(sample, 0) - p.roundTrip) / 8
 	}

@@ -79,12 +79,6 @@ func (n *Node) isReachable(store base.StoreID) bool {
 	return p != nil && p.health.Has(membership.Reachable) && p.witness.Store == store
 }
 
-// isHeard reports whether store sends heartbeats, which it does before it serves.
-func (n *Node) isHeard(store base.StoreID) bool {
-	p := n.findPeer(store.GetNode())
-	return p != nil && p.heardAt != 0 && n.now.Sub(p.heardAt) <= suspectTimeout && p.witness.Store == store
-}
-
 // isAlmostSuspected reports whether a peer has been silent for so long that other nodes, whose ticks have
 // another phase, may already suspect it.
 func (n *Node) isAlmostSuspected(id base.NodeID) bool {

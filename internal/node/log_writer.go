@@ -8,6 +8,7 @@ import (
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/internal/storage/wal"
+	"github.com/puvela/twinkv/internal/storage/watermark"
 )
 
 const (
@@ -45,6 +46,7 @@ type logWriter struct {
 // logBatch is the env.Task that makes records durable, with everything that waits for them.
 type logBatch struct {
 	node      *Node
+	watermark *watermark.Record
 	payload   []byte
 	messages  []syncedMessage
 	callbacks []func()
@@ -135,14 +137,19 @@ func (n *Node) submitLogBatch() env.Instant {
 	}
 	batch := n.log.takeBatch()
 	batch.node, batch.payload = n, n.appendChangedWitnesses(batch.payload)
-	n.log.submittedAt = n.now
+	batch.watermark, n.log.submittedAt = n.verification.watermark, n.now
 	n.log.sizeSinceCheckpoint += disk.RoundUpToBlock(len(batch.payload))
 	n.environment.SubmitTask(env.QueueLog, batch)
 	return env.Never
 }
 
 // Run implements env.Task.
-func (b *logBatch) Run() { b.sequence, b.err = b.node.log.file.Append(b.payload) }
+func (b *logBatch) Run() {
+	b.sequence, b.err = b.node.log.file.Append(b.payload)
+	if b.err == nil {
+		b.watermark.SetSequence(b.sequence)
+	}
+}
 
 // Finish implements env.Task.
 func (b *logBatch) Finish() {

@@ -19,6 +19,7 @@ import (
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/kv"
 	"github.com/puvela/twinkv/internal/storage/wal"
+	"github.com/puvela/twinkv/internal/storage/watermark"
 )
 
 // tickInterval is the resolution of every timer except those of batching.
@@ -41,7 +42,9 @@ type Options struct {
 	CheckpointSize int
 	// MaxArchiveSize bounds the log entries that are kept on disk for lagging replicas. The default is 64 GiB.
 	MaxArchiveSize int64
-	Logger         *slog.Logger
+	// Watermark outlives the process, but not a reboot. Without one, each start counts as a reboot.
+	Watermark *watermark.Record
+	Logger    *slog.Logger
 }
 
 // Node implements env.Machine. Except where noted, its methods run on the Machine's thread.
@@ -68,12 +71,13 @@ type Node struct {
 	admissionState
 	replicaTable
 	peerTable
-	log         logWriter
-	checkpoint  checkpointState
-	applyQueues []*applyQueue
-	flush       flushState
-	load        loadLimiter
-	statistics  statistics
+	verification diskVerification
+	log          logWriter
+	checkpoint   checkpointState
+	applyQueues  []*applyQueue
+	flush        flushState
+	load         loadLimiter
+	statistics   statistics
 	// archiveSize is that of the last checkpoint.
 	archiveSize   int64
 	verifications []*Verification
@@ -128,7 +132,7 @@ func (n *Node) dispatchFrame(header *wire.Header, payload, frame []byte) error {
 		return n.receiveHeartbeat(header, payload)
 	}
 	sender := n.findPeer(header.From.GetNode())
-	if !n.isServing || sender == nil || !sender.observeHeader(header) {
+	if !n.isServing || sender == nil || !sender.observeHeader(header) || !sender.exchangesMessages() {
 		return nil
 	}
 	switch header.Kind {
@@ -164,6 +168,9 @@ func (n *Node) runTick() {
 	n.lastTick = n.now
 	n.updateServing()
 	n.checkPeers(elapsed)
+	if n.isServing {
+		n.advanceVerification()
+	}
 	n.visitWatchedReplicas()
 	n.expireQueuedReads()
 	n.updateLoadLimit()

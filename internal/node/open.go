@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -17,6 +18,7 @@ import (
 	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/kv"
 	"github.com/puvela/twinkv/internal/storage/wal"
+	"github.com/puvela/twinkv/internal/storage/watermark"
 )
 
 const (
@@ -32,8 +34,9 @@ func Open(environment env.Environment, fs disk.FS, database engine.Engine, optio
 	options.CheckpointSize = cmp.Or(options.CheckpointSize, defaultCheckpointSize)
 	options.MaxArchiveSize = cmp.Or(options.MaxArchiveSize, defaultMaxArchiveSize)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	options.Watermark = cmp.Or(options.Watermark, &watermark.Record{})
 	n := &Node{environment: environment, options: options, logger: options.Logger, now: environment.GetInstant()}
-	n.lastTick, n.openedAt, n.statistics = n.now, n.now, makeStatistics()
+	n.lastTick, n.statistics, n.verification.heldAppends = n.now, makeStatistics(), heldAppends{}
 	n.setSettings(topology.MakeDefaultSettings())
 
 	contents := NewLogContents()
@@ -79,7 +82,14 @@ func (n *Node) recoverState(database engine.Engine, contents *LogContents) (err 
 	}
 	n.log.sizeSinceCheckpoint = contents.Size
 	n.scheduleCheckpoint()
-	return n.startIncarnation()
+	if err := errors.Join(n.recoverAttachments(), n.recoverConflicts()); err != nil {
+		return err
+	}
+	if err := n.startIncarnation(); err != nil {
+		return err
+	}
+	n.checkWatermark()
+	return nil
 }
 
 func (n *Node) recoverReplicas(logged map[base.ShardID]*LoggedReplica) error {
@@ -114,7 +124,7 @@ func (n *Node) recoverReplicas(logged map[base.ShardID]*LoggedReplica) error {
 		}
 		replica.Applied = applied[shard]
 		r := n.addReplica(shard, replica.ID, replica.InitialState)
-		r.comparison = &logComparison{previousVote: r.group.GetHardState().Vote}
+		r.startComparison()
 	}
 	return cleanup.Commit()
 }

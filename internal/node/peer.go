@@ -54,6 +54,7 @@ type peer struct {
 	witness      base.Witness
 	savedWitness base.Witness
 	liveness
+	attachment attachment
 
 	// outbox is the next frame of shard messages, or empty.
 	outbox   []byte
@@ -177,7 +178,9 @@ func (n *Node) sendOutbox(p *peer) {
 	if p.site != n.options.Self.Site {
 		n.statistics.crossSiteSize += uint64(len(p.outbox))
 	}
-	n.environment.SendFrame(p.id, env.LaneForeground, p.outbox)
+	if p.exchangesMessages() {
+		n.environment.SendFrame(p.id, env.LaneForeground, p.outbox)
+	}
 	p.outbox, p.deadline, p.isUrgent = p.outbox[:0], env.Never, false
 	if cap(p.outbox) > maxReusedBufferSize {
 		p.outbox = nil

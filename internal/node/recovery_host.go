@@ -69,7 +69,7 @@ func (h *recoveryHost) DescribeNode() *failoverpb.NodeState {
 }
 
 func (h *recoveryHost) IsRolledBack(witness base.Witness) bool {
-	return witness.Store == h.identity.Store && (*Node)(h).isRolledBack(witness)
+	return h.verification.rollback != nil || witness.Store == h.identity.Store && (*Node)(h).isRolledBack(witness)
 }
 
 func (h *recoveryHost) Fence(done func()) {
@@ -151,6 +151,7 @@ func (h *recoveryHost) StartGeneration(promotion *agent.Promotion, choices []*fa
 	n.saveIdentity(func() {
 		n.logger.Warn("entered a new generation by promotion", "generation", saved.Generation, "state_id", saved.StateID)
 		saved.Fenced, n.isAdmitted = false, true
+		n.adoptPromotedDisk()
 		n.agent.SetPromotion(promotion)
 		n.updateServing()
 		done(nil)

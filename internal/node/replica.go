@@ -14,7 +14,7 @@ type replica struct {
 	node *Node
 	// leadership is nil unless the replica leads.
 	leadership *leadership
-	// comparison is set from a restart until the shard has a leader.
+	// comparison is set from a restart until the replica has seen a leader commit.
 	comparison *logComparison
 	// config is the latest configuration when the replica was last flushed.
 	config *raft.Config
@@ -29,7 +29,9 @@ type replica struct {
 	isWatched    bool
 	isInstalling bool
 	isRemoved    bool
-	group        raft.Group
+	// hasConflict is set if a leader lacked one of the replica's committed entries.
+	hasConflict bool
+	group       raft.Group
 }
 
 // GetStateID implements raft.Host.
@@ -40,7 +42,7 @@ func (r *replica) IsReachable(id base.ReplicaID) bool { return r.node.isReachabl
 
 // SendMessage implements raft.Host.
 func (r *replica) SendMessage(message *raft.Message) {
-	if r.node.isServing {
+	if r.node.isServing && !r.hasConflict && !r.holdConfigEntry(message) {
 		r.node.sendShardMessage(r.shard, message, r.getUrgency(message))
 	}
 }
@@ -115,7 +117,7 @@ func (r *replica) RequestCatchUp() { r.node.catchUp.Start(r.shard) }
 
 // step delivers a Raft message.
 func (r *replica) step(message *raft.Message) {
-	if r.isInstalling || !r.node.isServing || r.comparison != nil && !r.admitMessage(message) {
+	if r.isInstalling || !r.node.isServing || !r.admitMessage(message) {
 		return
 	}
 	term := r.group.GetTerm()
@@ -126,9 +128,7 @@ func (r *replica) step(message *raft.Message) {
 		r.node.findPeer(message.From.GetNode()).acknowledgedAt = r.node.now
 	}
 	r.group.Step(message)
-	if r.comparison != nil && r.group.GetLeader() != 0 {
-		r.comparison = nil
-	}
+	r.finishComparison()
 	if r.group.GetTerm() != term {
 		r.postponeCampaign()
 	} else if message.Type == raft.MessagePreVote {

@@ -84,6 +84,7 @@ func (n *Node) routeMessage(shard base.ShardID, message *raft.Message) {
 		r.step(message)
 		return
 	}
+	n.answerForAbsentReplica(shard, message)
 	serial := message.To.GetSerial()
 	if !message.Type.IsFromLeader() || message.To.GetStore() != n.identity.Store ||
 		serial <= n.removedSerials[shard] || int(shard) >= len(n.topology.Layouts) {

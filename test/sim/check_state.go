@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -16,14 +15,15 @@ import (
 // storeRecord is what has been seen of one admitted data directory.
 type storeRecord struct {
 	stateID base.StateID
-	// promisedSequence is the highest log sequence in a frame of Raft messages that reached a peer.
-	promisedSequence base.LogSequence
-	// promises has that sequence for each peer.
-	promises [maxProcessCount + 1]base.LogSequence
-	// witnesses marks the peers whose promises a rollback has lost.
-	witnesses [maxProcessCount + 1]bool
-	// isDamaged excuses the store from holding its data. isBanned is set if it has lost promises.
+	// promises has, for each run of a peer, the highest log sequence in a frame of Raft messages that reached it.
+	promises map[*run]base.LogSequence
+	// witnessRuns and witnessDisks remember a batch that a rollback has lost.
+	witnessRuns  map[*run]bool
+	witnessDisks map[*storeRecord]bool
+	// isDamaged excuses the store from holding its data. isBanned is set if it may take no part at all.
 	isDamaged, isBanned bool
+	// isUnmounted is set while the store is intact, but the checks cannot read it.
+	isUnmounted bool
 }
 
 type leaseRequestKey struct {
@@ -66,7 +66,7 @@ func (c *Cluster) GetSummary() *twinkvv1.Status { return c.getGenerationRecord(c
 func (c *Cluster) GetControllerLeader() *Process { return c.getGenerationRecord(c.generation).leader }
 
 func (c *Cluster) isDamaged(store base.StoreID) bool {
-	return c.stores[store] != nil && c.stores[store].isDamaged
+	return c.stores[store] != nil && (c.stores[store].isDamaged || c.stores[store].isUnmounted)
 }
 
 // checkRebuild verifies that a process discards only a directory that is damaged or has been superseded.
@@ -88,6 +88,7 @@ func (c *Cluster) checkFrame(frame *Frame) {
 		frame.store = c.checkNodeState(from, header.From, header.StateID)
 		if header.Kind == wire.KindShardMessages || header.Kind == wire.KindCatchUp {
 			c.checkParticipation(from)
+			c.checkWitnessedRollback(from, frame.To)
 		}
 	}
 	if header.Kind == wire.KindCatchUp {
@@ -119,7 +120,7 @@ func (c *Cluster) checkFrame(frame *Frame) {
 // checkNodeState verifies a state ID that a storage node is using.
 func (c *Cluster) checkNodeState(p *Process, store base.StoreID, stateID base.StateID) *storeRecord {
 	if c.stores[store] == nil {
-		c.stores[store] = &storeRecord{}
+		c.stores[store] = &storeRecord{promises: map[*run]base.LogSequence{}}
 	}
 	p.store = c.stores[store]
 	if stateID < p.store.stateID && !p.store.isDamaged {
@@ -141,18 +142,12 @@ func (c *Cluster) checkParticipation(p *Process) {
 	}
 }
 
-// isRollbackUndetectable reports whether a rolled-back node has waited in vain for every peer that could
-// expose it. It cannot tell that from a restart while those peers are dead, after which it must serve.
-func (p *Process) isRollbackUndetectable() bool {
-	if p.store == nil || !slices.Contains(p.store.witnesses[:], true) || p.cluster.now-p.run.startedAt < time.Second {
-		return false
+// checkWitnessedRollback verifies that a rolled-back store never works with a peer that can expose it. It may
+// work with the others, in the shards that lost nothing; the checks of I1 and I2 then apply without exception.
+func (c *Cluster) checkWitnessedRollback(from, to *Process) {
+	if from.store.witnessRuns[to.run] || from.store.witnessDisks[to.store] {
+		c.Failf("I9: %s sends Raft messages to %s, which has seen a batch that its disk lacks", from, to)
 	}
-	for id, isWitness := range p.store.witnesses {
-		if isWitness && p.run.hasHeardFrom[id] {
-			return false
-		}
-	}
-	return true
 }
 
 // checkActivation verifies the first use of a state ID.

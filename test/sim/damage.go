@@ -61,3 +61,20 @@ func (c *Cluster) forgetRepairedDamage() {
 		}
 	}
 }
+
+// recordWitnesses notes the peers that know of a batch of the process's store after lastSequence.
+func (p *Process) recordWitnesses(lastSequence base.LogSequence) {
+	store := p.store
+	store.witnessRuns, store.witnessDisks = map[*run]bool{}, map[*storeRecord]bool{}
+	for _, other := range p.cluster.GetNodes() {
+		if other == p || other.store == nil {
+			continue
+		}
+		if other.run != nil {
+			store.witnessRuns[other.run] = store.promises[other.run] > lastSequence
+		}
+		saved := other.InspectDisk().Log.Witnesses[p.Spec.ID]
+		store.witnessDisks[other.store] = p.cluster.stores[saved.Store] == store && saved.Sequence > lastSequence
+		delete(other.store.witnessDisks, store)
+	}
+}

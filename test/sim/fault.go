@@ -5,6 +5,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/storage/disk"
+	"github.com/puvela/twinkv/internal/storage/watermark"
 )
 
 // StopGracefully does what the daemon of a storage node does on SIGTERM. It advances time.
@@ -34,7 +35,7 @@ func (p *Process) CutPower() {
 	p.cluster.recordFault("power loss", p)
 	p.endRun()
 	p.Storage.Log.Crash()
-	p.isPowerOff = true
+	p.isPowerOff, p.watermark = true, &watermark.Record{}
 }
 
 // Pause suspends the machine and its tasks. Its clocks keep running.
@@ -100,14 +101,13 @@ func (p *Process) CopyDisk() Backup {
 	return backup
 }
 
-// RestoreDisk ends the process and rolls its directory back to backup.
+// RestoreDisk reboots the host and rolls its directory back to backup.
 func (p *Process) RestoreDisk(backup Backup) {
-	p.damageDisk("rollback", p.store != nil && (p.store != backup.store || p.store.promisedSequence > backup.sequence))
+	p.damageDisk("rollback", p.store != nil && p.store != backup.store)
 	if p.store != nil && p.store == backup.store {
-		for id, sequence := range p.store.promises {
-			p.store.witnesses[id] = sequence > backup.sequence
-		}
+		p.recordWitnesses(backup.sequence)
 	}
+	p.watermark = &watermark.Record{}
 	p.replaceStorage(Storage{Log: backup.storage.Log.Clone(), State: backup.storage.State.Clone()})
 }
 

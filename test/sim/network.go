@@ -174,10 +174,8 @@ func (n *Network) tryDelivery(route *route, frame *Frame) bool {
 	}
 	r.deliverInput(func() {
 		if frame.Header.Kind == wire.KindShardMessages {
-			frame.store.promisedSequence = max(frame.store.promisedSequence, frame.Header.Sequence)
-			frame.store.promises[frame.To.Spec.ID] = max(frame.store.promises[frame.To.Spec.ID], frame.Header.Sequence)
+			frame.store.promises[r] = max(frame.store.promises[r], frame.Header.Sequence)
 		}
-		r.hasHeardFrom[frame.From.Spec.ID] = r.hasHeardFrom[frame.From.Spec.ID] || frame.Header.Kind == wire.KindHeartbeat
 		r.machine.ReceiveFrame(frame.Lane, frame.data)
 	})
 	return true

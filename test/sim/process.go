@@ -14,6 +14,7 @@ import (
 	"github.com/puvela/twinkv/internal/node"
 	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/watermark"
 )
 
 // errInjected is the error of every simulated I/O failure.
@@ -50,6 +51,8 @@ type Process struct {
 	isDamaged bool
 	// hasFlippedBit is set from a bit flip until Storage is replaced.
 	hasFlippedBit bool
+	// watermark is the host's memory of the log, which a reboot erases.
+	watermark *watermark.Record
 	// isPowerOff is set while the host does not even refuse connections.
 	isPowerOff bool
 	// isHeldDown makes Start do nothing.
@@ -59,6 +62,7 @@ type Process struct {
 func newProcess(c *Cluster, spec topology.Node) *Process {
 	p := &Process{Spec: spec, cluster: c, random: rand.New(rand.NewPCG(c.Options.Seed, uint64(spec.ID))), HungQueues: map[env.Queue]bool{}}
 	p.replaceStorage(p.makeEmptyStorage())
+	p.watermark = &watermark.Record{}
 	return p
 }
 
@@ -105,6 +109,7 @@ func (p *Process) Start() {
 	if p.Spec.Role == topology.RoleStorage {
 		r.machine, err = node.Open(r, p.Storage.Log, p.Storage.State, node.Options{
 			Self: p.Spec, ClusterName: ClusterName, Nodes: c.listSpecs(), Logger: p.makeLogger(),
+			Watermark:       p.watermark,
 			ApplyQueueCount: 2, CheckpointSize: c.Options.CheckpointSize, MaxArchiveSize: c.Options.MaxArchiveSize,
 		})
 	} else {

@@ -132,7 +132,6 @@ func TestFollowerThatLostItsLastBatchDefersToLongerLog(t *testing.T) {
 		require.Less(t, b.GetGroup(0).GetLastID().Index, s.GetGroup(0).GetLastID().Index, "only A and S must hold the write")
 		a.Kill()
 		s.RestoreDisk(backup)
-		s.store.isBanned = false // No process can expose the rollback. The other checks still apply.
 		heal := c.Network.Block([]*Process{a}, []*Process{b})
 		a.DiskLatency = 200 * time.Millisecond // B campaigns before A can win.
 		a.Start()

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -10,7 +9,6 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/node"
 	"github.com/puvela/twinkv/internal/storage/disk"
 )
 
@@ -39,8 +37,6 @@ type run struct {
 	spinCount   int
 	isStopped   bool
 	startedAt   time.Duration
-	// hasHeardFrom marks the senders of the heartbeats that have arrived.
-	hasHeardFrom [maxProcessCount + 1]bool
 
 	isPaused       bool
 	pausedAt       time.Duration
@@ -67,11 +63,6 @@ func (r *run) GetRandom() *rand.Rand   { return r.process.random }
 func (r *run) SetPeer(topology.Node)   {}
 
 func (r *run) SendFrame(to base.NodeID, lane env.Lane, frame []byte) {
-	// This fault is outside the guarantees, so the run continues as if the disk were empty.
-	if machine := r.process.GetNode(); !r.isStopped && machine != nil && machine.IsServing() && r.process.isRollbackUndetectable() {
-		r.cluster.counts["undetectable rollback"]++
-		r.Stop(fmt.Errorf("%w: the simulation discards an undetectable rollback", node.ErrRebuildRequired))
-	}
 	if !r.isStopped {
 		r.cluster.Network.sendFrame(r.process, r.cluster.GetProcess(to), lane, slices.Clone(frame))
 	}

@@ -33,7 +33,7 @@ func TestRevivedEntryDoesNotReuseVersion(t *testing.T) {
 		c.Network.Filter = nil
 		healVoters()
 		c.waitForState(2)
-		c.RunFor(time.Second)
+		c.WaitUntil("B to commit", time.Second, b.GetGroup(0).HasCommittedInTerm) // A leads again a second later.
 		dropped := c.NewPut(0, 0)
 		c.RunOperations(time.Second, dropped)
 		require.Equal(t, revived[1].Entry.Index, dropped.Attempts[len(dropped.Attempts)-1].Entry.Index)

@@ -50,6 +50,7 @@ func (a *Agent) receiveDirective(header *wire.Header, identity *Identity, direct
 	}
 	// The record precedes the admission in the log, so no admitted disk lacks the prepared state.
 	a.updateRecord(header, directive)
+	a.host.ReceiveDiskDirective(directive.Disk)
 	if a.admittedUnder != header.Generation {
 		return a.acceptAdmission(header, directive.Admission)
 	}
@@ -61,6 +62,11 @@ func (a *Agent) receiveDirective(header *wire.Header, identity *Identity, direct
 	}
 	a.setCatchUpBudget(directive.CatchUpBudget)
 	return nil
+}
+
+// HasControllerContact reports whether a controller leader answers the node's reports.
+func (a *Agent) HasControllerContact() bool {
+	return a.leader.node != 0 && !a.hasMissedAnswer(a.environment.GetInstant())
 }
 
 func (a *Agent) noteAdmissionProgress(directive *controlpb.Directive) {

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/alarm"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
@@ -115,6 +116,9 @@ type Host interface {
 	MakeHeader(kind wire.Kind) wire.Header
 	// IsRolledBack compares a witness with the node's own history.
 	IsRolledBack(witness base.Witness) bool
+	// MakeDiskReport and ReceiveDiskDirective exchange evidence about disks. A directive precedes Admit.
+	MakeDiskReport() *controlpb.DiskReport
+	ReceiveDiskDirective(directive *controlpb.DiskDirective)
 	// Rebuild stops the node, moves its directory aside and restarts it empty.
 	Rebuild(reason string)
 	// Retire ends the node's part in Raft for good.

@@ -33,6 +33,7 @@ func (a *Agent) sendReport(now env.Instant) time.Duration {
 	}
 	interval := mode.ReportInterval
 	if report.Admitted {
+		report.Disk = a.host.MakeDiskReport()
 		shards := a.host.CollectReport()
 		report.Load = a.summarizeLoad(now, &identity, &shards)
 		if !a.hasMissedAnswer(now) {

@@ -1,0 +1,41 @@
+package raft
+
+import "github.com/puvela/twinkv/internal/core/base"
+
+// These methods let a Host protect a group from a replica whose disk may have lost synced data.
+
+// SkipToTerm makes the replica a follower of term, unless its own term is as high.
+func (g *Group) SkipToTerm(term base.Term) { g.observeTerm(term) }
+
+// HasQuorumAmong reports whether the members that satisfy isIncluded are a quorum of the latest configuration.
+func (g *Group) HasQuorumAmong(isIncluded func(base.ReplicaID) bool) bool {
+	return g.hasQuorum(isIncluded)
+}
+
+// FindCommittedConflict returns an index at which the sender of message, a current leader, has another entry
+// than the one that this replica committed, or zero. Raft excludes that unless a disk has lost synced data.
+func (g *Group) FindCommittedConflict(message *Message) base.LogIndex {
+	if message.Type != MessageAppend || message.Term < g.state.Term || message.Index > g.state.Commit {
+		return 0
+	}
+	// A log that ends in the leader's term is a prefix of the leader's. A forced recovery reports its own losses.
+	lastTerm := g.log.getLastID().Term
+	if lastTerm == message.Term || lastTerm.GetRecoveryEpoch() != message.Term.GetRecoveryEpoch() {
+		return 0
+	}
+	isConflicting := func(id EntryID) bool {
+		if id.Index < g.log.previous.Index {
+			return id.Term > g.log.previous.Term // The entry is compacted, but terms never decrease along a log.
+		}
+		return id.Index <= g.state.Commit && !g.log.hasEntry(id)
+	}
+	if isConflicting(message.GetEntryID()) {
+		return message.Index
+	}
+	for i := range message.Entries {
+		if id := message.Entries[i].GetID(); isConflicting(id) {
+			return id.Index
+		}
+	}
+	return 0
+}

@@ -1,0 +1,203 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/core/base"
+)
+
+func (c *Cluster) waitForDegradedReason(parts ...string) {
+	c.PollUntil("a degraded reason with "+strings.Join(parts, " and "), 10*time.Second, func() bool {
+		return slices.ContainsFunc(c.GetSummary().GetDegradedReasons(), func(reason string) bool {
+			return !slices.ContainsFunc(parts, func(part string) bool { return !strings.Contains(reason, part) })
+		})
+	})
+}
+
+func (c *Cluster) startAllExcept(excluded ...*Process) {
+	for _, p := range c.Processes {
+		if !slices.Contains(excluded, p) {
+			p.Start()
+		}
+	}
+}
+
+func cutPowerOfAll(processes []*Process) {
+	for _, p := range processes {
+		p.CutPower()
+	}
+}
+
+// loseUnwitnessedWrite commits a write on A and S only, stops the cluster, and rolls victim back.
+func (c *Cluster) loseUnwitnessedWrite(victim *Process) {
+	layout := c.GetLayout(0)
+	for _, p := range c.Processes {
+		if p != layout[0] && p != layout[2] {
+			p.Pause()
+		}
+	}
+	backup := victim.CopyDisk()
+	c.waitForResponse(c.SubmitAttempt(layout[0], c.NewPut(0, 0)))
+	cutPowerOfAll(c.Processes)
+	victim.RestoreDisk(backup)
+	c.RunFor(2 * maxRetransmissionTime)
+}
+
+func TestRolledBackVoterWaitsForOnlyOtherHolder(t *testing.T) {
+	for name, isLeaderRolledBack := range map[string]bool{"leader": true, "follower": false} {
+		t.Run(name, func(t *testing.T) {
+			runSchedule(t, func(c *Cluster, a, _, s, _ *Process) {
+				victim, holder := s, a
+				if isLeaderRolledBack {
+					victim, holder = a, s
+				}
+				c.loseUnwitnessedWrite(victim)
+				c.startAllExcept(holder)
+				require.False(t, c.RunUntil(20*time.Second, func() bool { return c.FindLeader(0) != nil }))
+				c.waitForDegradedReason("until "+holder.Spec.Name, "twinkv node trust-disk "+victim.Spec.Name)
+			})
+		})
+	}
+}
+
+func TestWaiverEndsWaitAndIsAudited(t *testing.T) {
+	runSchedule(t, func(c *Cluster, a, b, s, _ *Process) {
+		cutPowerOfAll(c.Processes)
+		c.startAllExcept(s)
+		c.waitForDegradedReason("trust-disk")
+		for _, p := range []*Process{a, b} {
+			require.Nil(t, c.FindLeader(0))
+			c.RunAdmin(&twinkvv1.TrustDiskRequest{Name: p.Spec.Name, ClusterName: ClusterName})
+		}
+		c.RunOperations(5*time.Second, c.NewPut(0, 0))
+		events := c.RunAdmin(&twinkvv1.GetHistoryRequest{}).(*twinkvv1.GetHistoryResponse).Events
+		require.True(t, slices.ContainsFunc(events, func(event *twinkvv1.AuditEvent) bool {
+			return event.Actor == "simulation" && strings.Contains(event.Detail, "trusted the disks of "+a.Spec.Name)
+		}))
+	})
+}
+
+func TestOrdinaryDoubleFaultsNeedNoOperator(t *testing.T) {
+	for name, injectFaults := range map[string]func(c *Cluster, a, b, l *Process) (heal func()){
+		"restart as the link fails": func(c *Cluster, a, _, _ *Process) func() {
+			a.Kill()
+			defer a.Start()
+			return c.Network.CutLink()
+		},
+		"reboots during a link outage": func(c *Cluster, a, b, _ *Process) func() {
+			heal := c.Network.CutLink()
+			for range 2 {
+				c.RunFor(2 * time.Second)
+				cutPowerOfAll([]*Process{a, b})
+				c.startAllExcept()
+			}
+			return heal
+		},
+		"link outage while the node is off": func(c *Cluster, a, _, _ *Process) func() {
+			a.CutPower()
+			c.RunFor(2 * time.Second)
+			defer a.Start()
+			return c.Network.CutLink()
+		},
+		"site loses power and one node stays off": func(c *Cluster, _, b, _ *Process) func() {
+			cutPowerOfAll(c.GetSite(east))
+			c.startAllExcept(b)
+			return func() {}
+		},
+		"cluster loses power and the learner stays off": func(c *Cluster, _, _, l *Process) func() {
+			cutPowerOfAll(c.Processes)
+			c.startAllExcept(l)
+			return func() {}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSchedule(t, func(c *Cluster, a, b, _, l *Process) {
+				heal := injectFaults(c, a, b, l)
+				c.RunOperations(availabilityTimeout, c.NewPut(0, 0))
+				heal()
+			})
+		})
+	}
+}
+
+func TestWatermarkAloneExposesRollback(t *testing.T) {
+	runSchedule(t, func(c *Cluster, a, _, s, _ *Process) {
+		record := a.watermark
+		c.loseUnwitnessedWrite(a)
+		a.watermark = record
+		a.Start()
+		a.Kill() // The evidence outlasts a process that no controller has answered.
+		c.startAllExcept(s)
+		c.WaitUntil("the rebuild", 5*time.Second, func() bool { return len(a.Quarantined) == 1 })
+	})
+}
+
+// The controllers restart too, so only the witnesses that they committed remain.
+func TestCommittedWitnessAloneExposesRollback(t *testing.T) {
+	runSchedule(t, func(c *Cluster, a, _, _, _ *Process) {
+		backup := a.CopyDisk()
+		c.RunOperations(time.Second, c.NewPut(0, 0))
+		c.RunFor(3 * time.Second)
+		cutPowerOfAll(c.Processes)
+		a.RestoreDisk(backup)
+		c.RunFor(2 * maxRetransmissionTime)
+		c.startAllExcept(c.GetNodes()...)
+		a.Start()
+		c.WaitUntil("the rebuild", 5*time.Second, func() bool { return len(a.Quarantined) == 1 })
+	})
+}
+
+func TestOriginalDiskIsRebuiltAfterItsCloneRan(t *testing.T) {
+	runSchedule(t, func(c *Cluster, a, _, _, _ *Process) {
+		returnToOriginal := a.CloneDisk()
+		a.Start()
+		c.WaitUntil("the admission", 5*time.Second, a.GetNode().IsServing)
+		cutPowerOfAll(c.Processes)
+		returnToOriginal()
+		c.RunFor(2 * maxRetransmissionTime)
+		c.startAllExcept(c.GetNodes()...)
+		a.Start()
+		c.WaitUntil("the rebuild", 5*time.Second, func() bool { return len(a.Quarantined) == 1 })
+	})
+}
+
+func TestEmptyDirectoriesDoNotDisplaceNeededDisks(t *testing.T) {
+	for name, isAsync := range map[string]bool{"sync": false, "async": true} {
+		t.Run(name, func(t *testing.T) {
+			runSchedule(t, func(c *Cluster, a, b, _, _ *Process) {
+				heal := func() {}
+				if isAsync {
+					heal = c.Network.CutLink()
+				}
+				c.RunOperations(availabilityTimeout, c.NewPut(0, 0))
+				mountA, mountB := a.UnmountDisk(), b.UnmountDisk()
+				heal()
+				c.startAllExcept()
+				c.waitForDegradedReason("empty data directory", a.Spec.Name, b.Spec.Name, "twinkv dr recover")
+				c.RunFor(5 * time.Second)
+				mountA()
+				mountB()
+				c.startAllExcept()
+				c.RunOperations(availabilityTimeout, c.NewGet(0, 0))
+				require.Empty(t, slices.Concat(a.Quarantined, b.Quarantined))
+			})
+		})
+	}
+}
+
+// S stops at the same moment, so A still counts it as reachable when B's empty directory reports.
+func TestEmptyDirectoryWaitsForVoterThatStoppedWithIt(t *testing.T) {
+	runSchedule(t, func(c *Cluster, _, b, s, _ *Process) {
+		s.CutPower()
+		b.WipeDisk()
+		b.Start()
+		c.RunFor(5 * time.Second)
+		require.Equal(t, base.DiskEpoch(1), c.GetTopology().FindNode(b.Spec.ID).Epoch)
+	})
+}
