@@ -22,6 +22,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/net/router"
+	"github.com/puvela/twinkv/internal/net/router/streamdriver"
 	"github.com/puvela/twinkv/internal/net/rpc"
 	"github.com/puvela/twinkv/internal/net/transport"
 )
@@ -51,7 +52,8 @@ type Options struct {
 	// Endpoints are gRPC addresses (host:port) of storage nodes. List some of each site.
 	Endpoints []string
 	// GetTLSConfig enables mutual TLS. It is called for each new connection, so it can follow rotated
-	// certificates. [LoadOptions] and [LoadTLS] provide one that does.
+	// certificates. [LoadOptions] and [LoadTLS] provide one that does. It is also called every 2 s for each
+	// open connection, which is closed once RootCAs no longer trusts its server.
 	GetTLSConfig func() *tls.Config
 	// AllowPlaintext permits Endpoints other than loopback without TLS.
 	AllowPlaintext bool
@@ -78,11 +80,8 @@ type Client struct {
 	requireBothSites bool
 }
 
-func init() {
-	router.NewClient = func(requestRouter *router.Router) any { return newClient(requestRouter) }
-}
-
-func newClient(requestRouter *router.Router) *Client {
+// NewEmbedded returns the Client with which a twinkv server forwards requests. Applications use [Connect].
+func NewEmbedded(requestRouter *router.Router) *Client {
 	return &Client{router: requestRouter, requestIDPrefix: rand.Text()[:requestIDPrefixSize], requestCount: new(atomic.Uint64)}
 }
 
@@ -101,9 +100,9 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 	}
 	refresher := newRefresher(endpoints)
 	refresher.router = router.New(router.Options{
-		Dial: func(ctx context.Context, target topology.Node) (net.Conn, error) {
+		Environment: streamdriver.New(func(ctx context.Context, target topology.Node) (net.Conn, error) {
 			return transport.DialStream(ctx, nil, target, endpoints.TLS)
-		},
+		}),
 		RequestRefresh:     refresher.requestRefresh,
 		ConnectionsPerNode: cmp.Or(options.ConnectionsPerNode, 1),
 		MaxPendingSize:     int64(cmp.Or(options.MaxPendingSize, defaultMaxPendingSize)),
@@ -113,7 +112,7 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 	if err := refresher.start(ctx); err != nil {
 		return nil, &Error{Code: CodeUnavailable, Outcome: OutcomeNotApplied, Message: err.Error(), cause: err}
 	}
-	client := newClient(refresher.router)
+	client := NewEmbedded(refresher.router)
 	client.refresher, client.timeout = refresher, options.Timeout
 	return client, nil
 }

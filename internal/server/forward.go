@@ -8,6 +8,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/net/router"
+	"github.com/puvela/twinkv/internal/net/router/streamdriver"
 	"github.com/puvela/twinkv/internal/net/security"
 	"github.com/puvela/twinkv/internal/net/stream"
 	"github.com/puvela/twinkv/internal/net/transport"
@@ -26,19 +27,19 @@ type forwarder struct {
 func newForwarder(self topology.Node, tlsSource security.ConfigSource, backend Backend, streams *stream.Server) *forwarder {
 	f := &forwarder{backend: backend}
 	f.router = router.New(router.Options{
-		Dial: func(ctx context.Context, target topology.Node) (net.Conn, error) {
+		Environment: streamdriver.New(func(ctx context.Context, target topology.Node) (net.Conn, error) {
 			if target.ID != self.ID {
 				return transport.DialStream(ctx, &self, target, tlsSource)
 			}
 			clientEnd, serverEnd := net.Pipe()
 			streams.AddConnection(serverEnd)
 			return clientEnd, nil
-		},
+		}),
 		RequestRefresh:     func(base.NodeID) { f.updateTopology() },
 		ConnectionsPerNode: 1,
 		MaxPendingSize:     maxForwardedSize,
 	})
-	f.client = router.NewClient(f.router).(*client.Client)
+	f.client = client.NewEmbedded(f.router)
 	return f
 }
 

@@ -1,7 +1,6 @@
 package router
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -11,7 +10,6 @@ import (
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/net/stream"
 )
 
 // Silence is counted in sweeps, not in elapsed time, so a pause of this process condemns no node.
@@ -32,10 +30,12 @@ var errSilent = errors.New("no answer to a ping or a handshake")
 
 // connection owns the Calls whose attempts are on one stream connection.
 type connection struct {
-	peer   *peer
-	client *stream.Client
-	// abort ends the connection asynchronously.
-	abort context.CancelCauseFunc
+	peer *peer
+	// slot is the index in peer.slots.
+	slot   int
+	stream Connection
+	// isEstablished is set once requests may have left. Only the ConnectionHandler methods use it.
+	isEstablished bool
 
 	mutex   sync.Mutex
 	calls   map[uint64]*Call // By tag. Nil once the connection has ended.
@@ -51,47 +51,38 @@ type connection struct {
 
 // startConnection requires that the caller holds the mutex of owner.
 func startConnection(owner *peer, slot int) *connection {
-	ctx, abort := context.WithCancelCause(context.Background())
-	c := &connection{peer: owner, client: stream.NewClient(), abort: abort,
+	c := &connection{peer: owner, slot: slot,
 		calls: map[uint64]*Call{}, earliestDeadline: noDeadline, unansweredCount: 1, dialDoublingCount: owner.dialDoublingCount}
-	owner.router.goroutines.Go(func() {
-		established, err := c.runStream(ctx)
-		abort(err)
-		c.retryCalls(slot, established, context.Cause(ctx))
-	})
+	// HandleHandshake, the first event, waits for the mutex of owner, so no event precedes this assignment.
+	c.stream = owner.router.options.Environment.OpenConnection(owner.node, owner.clusterID, c)
 	return c
 }
 
-// runStream returns when the connection has ended. No request was sent unless established is set.
-func (c *connection) runStream(ctx context.Context) (established bool, err error) {
-	socket, err := c.peer.router.options.Dial(ctx, c.peer.node)
-	if err == nil {
-		context.AfterFunc(ctx, func() { _ = socket.Close() })
-		err = stream.ExchangeHello(socket, c.peer.clusterID)
-	}
-	c.peer.finishDial(err == nil, errors.Is(context.Cause(ctx), errSilent))
+// HandleHandshake implements ConnectionHandler.
+func (c *connection) HandleHandshake(err error) {
+	c.peer.finishDial(err == nil, errors.Is(err, errSilent))
 	if err != nil {
-		return false, err
+		return
 	}
+	c.isEstablished = true
 	c.mutex.Lock()
 	c.unansweredCount--
 	c.silentSweepCount, c.dialDoublingCount = 0, 0
 	c.mutex.Unlock()
-	return true, c.client.Run(socket, c)
 }
 
-// retryCalls disposes of the Calls of an ended connection, in submission order.
-func (c *connection) retryCalls(slot int, established bool, err error) {
+// HandleClose implements ConnectionHandler. It retries the connection's Calls in submission order.
+func (c *connection) HandleClose(err error) {
 	c.mutex.Lock()
 	calls := c.calls
 	c.calls = nil
 	suspect := c.unansweredCount > 0
 	c.peer.throttle.inFlightCount.Add(-int64(len(calls)))
 	c.mutex.Unlock()
-	c.peer.clearSlot(slot, suspect)
+	c.peer.clearSlot(c.slot, suspect)
 	cause := fmt.Errorf("node=%s: %w", c.peer.node.Name, err)
 	for _, tag := range slices.Sorted(maps.Keys(calls)) {
-		calls[tag].endAttempt(established)
+		calls[tag].endAttempt(c.isEstablished)
 		c.peer.router.retryCall(calls[tag], c.peer.node.ID, 0, cause)
 	}
 }
@@ -113,7 +104,7 @@ func (c *connection) sendCall(call *Call) bool {
 	request := call.Request // Another goroutine may own call once mutex is released.
 	request.Tag = c.lastTag
 	c.mutex.Unlock()
-	c.client.SendRequest(&request)
+	c.stream.SendRequest(request)
 	c.peer.router.armSweep()
 	return true
 }
@@ -142,7 +133,7 @@ func (c *connection) checkProgress(now time.Duration) bool {
 	c.mutex.Lock()
 	waiting := c.unansweredCount > 0
 	c.silentSweepCount++
-	if !waiting || !c.client.CheckSilence() {
+	if !waiting || !c.stream.CheckSilence() {
 		c.silentSweepCount = 0
 	}
 	silentSweepCount, silenceLimit := c.silentSweepCount, failureSweepCount
@@ -157,27 +148,33 @@ func (c *connection) checkProgress(now time.Duration) bool {
 		c.peer.router.finishCall(call, nil, ErrTimeout)
 	}
 	if silentSweepCount == pingSweepCount {
-		c.client.SendPing()
+		c.stream.SendPing()
 	} else if silentSweepCount >= silenceLimit {
-		c.abort(errSilent)
+		c.stream.Abort(errSilent)
 	}
 	return waiting
 }
 
+// takeExpiredCalls removes the Calls whose deadline has passed, and returns them in submission order.
 func (c *connection) takeExpiredCalls(now time.Duration) (expired []*Call) {
 	if now < c.earliestDeadline {
 		return nil
 	}
 	c.earliestDeadline = noDeadline
+	var expiredTags []uint64
 	for tag, call := range c.calls {
 		if now >= call.deadline {
-			expired = append(expired, call)
-			delete(c.calls, tag)
-			c.peer.throttle.inFlightCount.Add(-1)
+			expiredTags = append(expiredTags, tag)
 		} else {
 			c.earliestDeadline = min(c.earliestDeadline, call.deadline)
 		}
 	}
+	slices.Sort(expiredTags)
+	for _, tag := range expiredTags {
+		expired = append(expired, c.calls[tag])
+		delete(c.calls, tag)
+	}
+	c.peer.throttle.inFlightCount.Add(-int64(len(expired)))
 	return expired
 }
 

@@ -112,7 +112,7 @@ func closePeers(peers []*peer) {
 		p.closed = true
 		for index := range p.slots {
 			if open := p.slots[index].Load(); open != nil {
-				open.abort(ErrClosed)
+				open.stream.Abort(ErrClosed)
 			}
 		}
 		p.mutex.Unlock()

@@ -3,7 +3,6 @@ package router
 import (
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -35,7 +34,7 @@ type retryQueues struct {
 type retryQueue struct {
 	calls     []*Call
 	backoff   time.Duration
-	timer     *time.Timer
+	timer     Timer
 	createdAt time.Duration
 	// nextProbe is when timer fires. A Call that would expire before then fails at once, while no attempt
 	// of it is in flight.
@@ -56,7 +55,7 @@ func (r *retryQueues) addCall(call *Call) {
 	if queue == nil {
 		now := r.router.getTime()
 		queue = &retryQueue{backoff: minBackoff, createdAt: now, nextProbe: now + minBackoff}
-		queue.timer = time.AfterFunc(minBackoff, func() { r.probeShard(shard, queue) })
+		queue.timer = r.router.options.Environment.StartTimer(minBackoff, func() { r.probeShard(shard, queue) })
 		r.queues[shard] = queue
 	}
 	call.hopCount, call.isProbe = 0, false
@@ -89,7 +88,7 @@ func (r *retryQueues) probeShard(shard base.ShardID, queue *retryQueue) {
 	// more probes, which would slow the answers further.
 	backoffLimit = max(backoffLimit, min((now-queue.createdAt)/outageDivisor, maxOutageBackoff))
 	queue.refused, queue.backoff = false, min(2*queue.backoff, backoffLimit)
-	delay := queue.backoff - rand.N(queue.backoff/4)
+	delay := queue.backoff - r.router.options.Environment.DrawDuration(queue.backoff/4)
 	queue.nextProbe = now + delay
 	queue.timer.Reset(delay)
 	expired := queue.takeExpiredCalls(queue.nextProbe)
@@ -142,7 +141,7 @@ func (r *retryQueues) releaseShard(shard base.ShardID) {
 
 func (r *retryQueues) releaseAll() {
 	r.mutex.Lock()
-	shards := slices.Collect(maps.Keys(r.queues))
+	shards := slices.Sorted(maps.Keys(r.queues))
 	r.mutex.Unlock()
 	for _, shard := range shards {
 		r.releaseShard(shard)

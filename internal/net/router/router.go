@@ -3,31 +3,27 @@
 // Every Call ends exactly once, within the cluster's MaxWriteStall, and its Outcome says whether any
 // attempt may have been appended to a log. A Response of an old generation is never accepted. There is no
 // goroutine or timer per Call, and an idle Router uses no CPU.
+//
+// The package only makes decisions. It starts no goroutine, reads no clock and opens no socket, and no result
+// depends on the order of a map, so a Router is deterministic if its Environment is. Its mutexes and atomics let
+// concurrent callers submit requests without a hand-off to another thread.
 package router
 
 import (
-	"context"
-	"net"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/core/topology"
 )
 
 // maxHopCount bounds the attempts that follow each other without a backoff.
 const maxHopCount = 3
 
-// NewClient wraps a Router in a *client.Client. Package client sets it, so that a server can embed a
-// client while the public API names no internal type.
-var NewClient func(*Router) any
-
 // Options configure a Router.
 type Options struct {
-	// Dial opens a stream connection.
-	Dial func(ctx context.Context, target topology.Node) (net.Conn, error)
+	Environment Environment
 	// RequestRefresh asks for a call of SetTopology and must not block. source is a node that has a newer
 	// topology, or zero after a failure.
 	RequestRefresh func(source base.NodeID)
@@ -40,7 +36,6 @@ type Options struct {
 // Router is safe for concurrent use. SetTopology must precede the first Submit.
 type Router struct {
 	options Options
-	start   time.Time
 
 	// mutex serializes SetTopology and Close.
 	mutex         sync.Mutex
@@ -53,16 +48,15 @@ type Router struct {
 	pendingSize    atomic.Int64
 
 	retries    retryQueues
-	sweepTimer *time.Timer
+	sweepTimer Timer
 	sweepArmed atomic.Bool
-	goroutines sync.WaitGroup
 }
 
 // New returns a Router with no topology.
 func New(options Options) *Router {
-	r := &Router{options: options, start: time.Now()}
+	r := &Router{options: options}
 	r.retries = retryQueues{router: r, queues: map[base.ShardID]*retryQueue{}}
-	r.sweepTimer = time.AfterFunc(time.Hour, r.sweepConnections)
+	r.sweepTimer = options.Environment.StartTimer(time.Hour, r.sweepConnections)
 	r.sweepTimer.Stop()
 	return r
 }
@@ -95,7 +89,7 @@ func (r *Router) Submit(call *Call) {
 	r.dispatchCall(call, now)
 }
 
-// Close ends every Call with ErrClosed and waits for all goroutines. A Handler must not call it.
+// Close ends every Call with ErrClosed and waits for all connections to end. A Handler must not call it.
 func (r *Router) Close() {
 	r.mutex.Lock()
 	r.closed.Store(true)
@@ -104,11 +98,11 @@ func (r *Router) Close() {
 		closePeers(table.peers)
 	}
 	r.retries.releaseAll()
-	r.goroutines.Wait()
+	r.options.Environment.WaitForConnections()
 	r.sweepTimer.Stop()
 }
 
-func (r *Router) getTime() time.Duration { return time.Since(r.start) }
+func (r *Router) getTime() time.Duration { return r.options.Environment.GetTime() }
 
 // finishCall is the last use of call by its owner.
 func (r *Router) finishCall(call *Call, response *command.Response, err error) {

@@ -1,4 +1,4 @@
-package router
+package router_test
 
 import (
 	"context"
@@ -17,6 +17,8 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/net/router"
+	"github.com/puvela/twinkv/internal/net/router/streamdriver"
 	"github.com/puvela/twinkv/internal/net/stream"
 )
 
@@ -52,33 +54,33 @@ func (c *testCluster) countAttempts() int {
 }
 
 // startRouter returns a Router for c, and the function that stops both.
-func (c *testCluster) startRouter(maxWriteStall time.Duration) (*Router, func()) {
+func (c *testCluster) startRouter(maxWriteStall time.Duration) (*router.Router, func()) {
 	c.topology = &topology.Topology{ClusterID: 1, Generation: 1, Layouts: []topology.Layout{{1, 2, 3, 4}}}
 	for _, id := range c.topology.Layouts[0] {
 		c.topology.Nodes = append(c.topology.Nodes, topology.Node{ID: id, Role: topology.RoleStorage})
 	}
 	server := stream.NewServer(c, semaphore.NewWeighted(1<<30))
-	router := New(Options{
-		Dial: func(context.Context, topology.Node) (net.Conn, error) {
+	requestRouter := router.New(router.Options{
+		Environment: streamdriver.New(func(context.Context, topology.Node) (net.Conn, error) {
 			clientEnd, serverEnd := net.Pipe()
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
 			c.connections = append(c.connections, serverEnd)
 			server.AddConnection(serverEnd)
 			return clientEnd, nil
-		},
+		}),
 		RequestRefresh: func(base.NodeID) {}, ConnectionsPerNode: 2, MaxPendingSize: 1 << 30,
 	})
-	router.SetTopology(c.topology, maxWriteStall)
-	return router, func() {
-		router.Close()
+	requestRouter.SetTopology(c.topology, maxWriteStall)
+	return requestRouter, func() {
+		requestRouter.Close()
 		server.Close()
 	}
 }
 
-type handlerFunc func(Outcome)
+type handlerFunc func(router.Outcome)
 
-func (f handlerFunc) Finish(outcome Outcome) { f(outcome) }
+func (f handlerFunc) Finish(outcome router.Outcome) { f(outcome) }
 
 func encodeWrite(index int) []byte {
 	return command.AppendCommand(nil, &command.Command{RequestID: fmt.Appendf(nil, "request%d", index), Writes: []command.Write{{Key: []byte("key")}}})
@@ -95,11 +97,11 @@ func runOutage(t *testing.T, callCount int, observe func(*testing.T, *testCluste
 			}
 			return &command.Response{Code: command.CodeNotLeader}
 		}}
-		router, stop := cluster.startRouter(10 * time.Second)
+		requestRouter, stop := cluster.startRouter(10 * time.Second)
 		defer stop()
 		results := make(chan error, callCount)
 		for index := range callCount {
-			router.Submit(&Call{Request: command.Request{Command: encodeWrite(index)}, Handler: handlerFunc(func(outcome Outcome) { results <- outcome.Err })})
+			requestRouter.Submit(&router.Call{Request: command.Request{Command: encodeWrite(index)}, Handler: handlerFunc(func(outcome router.Outcome) { results <- outcome.Err })})
 		}
 		observe(t, cluster)
 		hasLeader.Store(true)
@@ -144,20 +146,20 @@ func TestOutcomeCoversEveryAppendedAttempt(t *testing.T) {
 		}
 		return &command.Response{Code: code, Leader: base.NodeID(random.IntN(6))}
 	}
-	router, stop := cluster.startRouter(time.Second)
+	requestRouter, stop := cluster.startRouter(time.Second)
 
 	var pending sync.WaitGroup // A second Finish makes its counter negative.
 	var deniedCommands sync.Map
 	for index := range callCount {
 		data := encodeWrite(index)
-		call := &Call{Request: command.Request{Command: data}, Handler: handlerFunc(func(outcome Outcome) {
+		call := &router.Call{Request: command.Request{Command: data}, Handler: handlerFunc(func(outcome router.Outcome) {
 			if !outcome.MayBeAppended && (outcome.Err != nil || outcome.Response.Code != command.CodeOK) {
 				deniedCommands.Store(string(data), nil)
 			}
 			pending.Done()
 		})}
 		pending.Add(1)
-		router.Submit(call)
+		requestRouter.Submit(call)
 		if index%10 == 0 {
 			go call.Cancel(context.Canceled)
 			time.Sleep(100 * time.Microsecond)
@@ -173,5 +175,5 @@ func TestOutcomeCoversEveryAppendedAttempt(t *testing.T) {
 	}
 	require.Positive(t, deniedCount)
 	require.NotEmpty(t, isAppended)
-	require.Zero(t, router.pendingSize.Load())
+	require.Zero(t, requestRouter.GetPendingSize())
 }
