@@ -633,8 +633,10 @@ type PromotionStatus struct {
 	PromotedAt              *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=promoted_at,json=promotedAt,proto3" json:"promoted_at,omitempty"`
 	// Running nodes that cannot rejoin, because their disks may hold dropped writes that have not been exported.
 	UnexportedNodes []string `protobuf:"bytes,7,rep,name=unexported_nodes,json=unexportedNodes,proto3" json:"unexported_nodes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// How often a shard has been continued from a store of the fenced generation since the promotion.
+	ResumedShardCount uint32 `protobuf:"varint,8,opt,name=resumed_shard_count,json=resumedShardCount,proto3" json:"resumed_shard_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *PromotionStatus) Reset() {
@@ -714,6 +716,13 @@ func (x *PromotionStatus) GetUnexportedNodes() []string {
 		return x.UnexportedNodes
 	}
 	return nil
+}
+
+func (x *PromotionStatus) GetResumedShardCount() uint32 {
+	if x != nil {
+		return x.ResumedShardCount
+	}
+	return 0
 }
 
 // LinkStatus describes the link between the sites.
@@ -1447,7 +1456,7 @@ func (x *GetHistoryResponse) GetStale() bool {
 type AuditEvent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Time  *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=time,proto3" json:"time,omitempty"`
-	// One of mode, operator, node and promotion.
+	// One of mode, operator, node, promotion and amendment.
 	Kind string `protobuf:"bytes,2,opt,name=kind,proto3" json:"kind,omitempty"`
 	// The active state after the event.
 	StateId    uint64 `protobuf:"varint,3,opt,name=state_id,json=stateId,proto3" json:"state_id,omitempty"`
@@ -2156,7 +2165,9 @@ type PlaceShardsRequest struct {
 	Nodes  []uint32 `protobuf:"varint,2,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
 	// Instead of shards and nodes: the names of nodes that missed the promotion. Each shard that they hold
 	// continues from its best returned replica, without waiting for the others.
-	LateNodes     []string `protobuf:"bytes,3,rep,name=late_nodes,json=lateNodes,proto3" json:"late_nodes,omitempty"`
+	LateNodes []string `protobuf:"bytes,3,rep,name=late_nodes,json=lateNodes,proto3" json:"late_nodes,omitempty"`
+	// The encoded ends of the logs from which shards continue.
+	Logs          []byte `protobuf:"bytes,4,opt,name=logs,proto3" json:"logs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2208,6 +2219,13 @@ func (x *PlaceShardsRequest) GetNodes() []uint32 {
 func (x *PlaceShardsRequest) GetLateNodes() []string {
 	if x != nil {
 		return x.LateNodes
+	}
+	return nil
+}
+
+func (x *PlaceShardsRequest) GetLogs() []byte {
+	if x != nil {
+		return x.Logs
 	}
 	return nil
 }
@@ -2597,7 +2615,7 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\x05Alarm\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x16\n" +
-	"\x06detail\x18\x03 \x01(\tR\x06detail\"\x9a\x02\n" +
+	"\x06detail\x18\x03 \x01(\tR\x06detail\"\xca\x02\n" +
 	"\x0fPromotionStatus\x12\x18\n" +
 	"\averdict\x18\x01 \x01(\tR\averdict\x12\x14\n" +
 	"\x05basis\x18\x02 \x01(\tR\x05basis\x12\x18\n" +
@@ -2606,7 +2624,8 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\x1apossibly_missing_state_ids\x18\x05 \x03(\x04R\x17possiblyMissingStateIds\x12;\n" +
 	"\vpromoted_at\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"promotedAt\x12)\n" +
-	"\x10unexported_nodes\x18\a \x03(\tR\x0funexportedNodes\"\x95\x01\n" +
+	"\x10unexported_nodes\x18\a \x03(\tR\x0funexportedNodes\x12.\n" +
+	"\x13resumed_shard_count\x18\b \x01(\rR\x11resumedShardCount\"\x95\x01\n" +
 	"\n" +
 	"LinkStatus\x12\x0e\n" +
 	"\x02up\x18\x01 \x01(\bR\x02up\x12\"\n" +
@@ -2731,12 +2750,13 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12*\n" +
 	"\x11confirm_data_loss\x18\n" +
-	" \x01(\tR\x0fconfirmDataLoss\"a\n" +
+	" \x01(\tR\x0fconfirmDataLoss\"u\n" +
 	"\x12PlaceShardsRequest\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\rR\x05nodes\x12\x1d\n" +
 	"\n" +
-	"late_nodes\x18\x03 \x03(\tR\tlateNodes\"1\n" +
+	"late_nodes\x18\x03 \x03(\tR\tlateNodes\x12\x12\n" +
+	"\x04logs\x18\x04 \x01(\fR\x04logs\"1\n" +
 	"\x15SetMaintenanceRequest\x12\x18\n" +
 	"\aenabled\x18\x01 \x01(\bR\aenabled\"H\n" +
 	"\x15UpdateSettingsRequest\x12/\n" +

@@ -31,8 +31,12 @@ type PromotionRecord struct {
 	Amendments []*v1.Amendment     `protobuf:"bytes,2,rep,name=amendments,proto3" json:"amendments,omitempty"`
 	// The stores of the fenced generation that hold no dropped write, or whose dropped writes have been exported.
 	ExportedStores []uint32 `protobuf:"varint,3,rep,packed,name=exported_stores,json=exportedStores,proto3" json:"exported_stores,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Encoded failover.ReplicaLog values of the fenced generation, from which shards have been continued. Only the
+	// controllers change it, and then raise resumed_shard_count.
+	ResumedLogs       []byte `protobuf:"bytes,4,opt,name=resumed_logs,json=resumedLogs,proto3" json:"resumed_logs,omitempty"`
+	ResumedShardCount uint32 `protobuf:"varint,5,opt,name=resumed_shard_count,json=resumedShardCount,proto3" json:"resumed_shard_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *PromotionRecord) Reset() {
@@ -84,6 +88,20 @@ func (x *PromotionRecord) GetExportedStores() []uint32 {
 		return x.ExportedStores
 	}
 	return nil
+}
+
+func (x *PromotionRecord) GetResumedLogs() []byte {
+	if x != nil {
+		return x.ResumedLogs
+	}
+	return nil
+}
+
+func (x *PromotionRecord) GetResumedShardCount() uint32 {
+	if x != nil {
+		return x.ResumedShardCount
+	}
+	return 0
 }
 
 // ShardOffer is a node's admin request to continue unavailable shards from the store that missed the promotion.
@@ -270,13 +288,15 @@ var File_internal_controller_controlpb_promotion_proto protoreflect.FileDescript
 
 const file_internal_controller_controlpb_promotion_proto_rawDesc = "" +
 	"\n" +
-	"-internal/controller/controlpb/promotion.proto\x12\x0etwinkv.control\x1a\x1capi/twinkv/v1/recovery.proto\"\xa4\x01\n" +
+	"-internal/controller/controlpb/promotion.proto\x12\x0etwinkv.control\x1a\x1capi/twinkv/v1/recovery.proto\"\xf7\x01\n" +
 	"\x0fPromotionRecord\x122\n" +
 	"\x06report\x18\x01 \x01(\v2\x1a.twinkv.v1.PromotionReportR\x06report\x124\n" +
 	"\n" +
 	"amendments\x18\x02 \x03(\v2\x14.twinkv.v1.AmendmentR\n" +
 	"amendments\x12'\n" +
-	"\x0fexported_stores\x18\x03 \x03(\rR\x0eexportedStores\"_\n" +
+	"\x0fexported_stores\x18\x03 \x03(\rR\x0eexportedStores\x12!\n" +
+	"\fresumed_logs\x18\x04 \x01(\fR\vresumedLogs\x12.\n" +
+	"\x13resumed_shard_count\x18\x05 \x01(\rR\x11resumedShardCount\"_\n" +
 	"\n" +
 	"ShardOffer\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12\x12\n" +
