@@ -114,6 +114,12 @@ func (q *applyQueue) addUpdate(update func(*kv.Batch) error) {
 	q.add(applyOperation{update: update}, true)
 }
 
+// addArchiveWrite queues entries, which follow previous and have size bytes of data, for the archive.
+func (q *applyQueue) addArchiveWrite(shard base.ShardID, previous raft.EntryID, entries []raft.Entry, size int) {
+	update := func(batch *kv.Batch) error { return batch.Archive(shard, previous, entries) }
+	q.add(applyOperation{update: update, size: size}, true)
+}
+
 // addBarrier runs run, if it is not nil, on the worker, and then finish on the node's thread.
 func (q *applyQueue) addBarrier(run func() error, finish func()) {
 	q.add(applyOperation{run: run, finish: finish}, false)
@@ -216,7 +222,7 @@ func (t *applyTask) runOperations() error {
 			batchSize += operation.size + 1
 			err = batch.Apply(operation.shard, operation.entries, results)
 		case operation.update != nil:
-			batchSize += updateSizeEstimate
+			batchSize += max(operation.size, updateSizeEstimate)
 			err = operation.update(batch)
 		}
 		if err == nil && batchSize > 0 && (batchSize > maxApplyBatchSize || operation.run != nil || i == len(t.operations)-1) {

@@ -13,12 +13,15 @@ import (
 
 const (
 	// A checkpoint visits the replicas in steps, checkpointStepInterval apart, so that a write waits for
-	// one step at most. A step covers 1/checkpointStepCount of the shards, or archives maxArchiveStepSize.
+	// one step at most. A step covers 1/checkpointStepCount of the shards, or archives archiveStepSize.
 	checkpointStepInterval = 5 * time.Millisecond
 	checkpointStepCount    = 128
-	maxArchiveStepSize     = 256 << 10
+	archiveStepSize        = 256 << 10
 	// Steps grow as needed to end before the log has grown by 1/checkpointGrowthDivisor of Options.CheckpointSize.
 	checkpointGrowthDivisor = 4
+	// So a step archives archiveGrowthFactor more bytes for each byte by which the log has grown since the last step.
+	// The pace follows bytes, not shards, because one shard may hold the whole log.
+	archiveGrowthFactor = checkpointGrowthDivisor + 1
 )
 
 // A checkpoint makes all earlier log batches unnecessary:
@@ -36,7 +39,9 @@ type checkpointState struct {
 	isVisiting bool
 	nextShard  int
 	nextStepAt env.Instant
-	visited    []visitedReplica
+	// previousLogSize is the growth of the log from the start of the checkpoint to its last step.
+	previousLogSize int
+	visited         []visitedReplica
 }
 
 type visitedReplica struct {
@@ -81,17 +86,16 @@ func (n *Node) advanceCheckpoint() {
 func (n *Node) visitNextReplicas() {
 	c, shardCount := &n.checkpoint, len(n.replicas)
 	overdueEnd := shardCount * n.log.sizeSinceCheckpoint * checkpointGrowthDivisor / n.options.CheckpointSize
-	end, freeSize := min(max(c.nextShard+1+shardCount/checkpointStepCount, overdueEnd), shardCount), maxArchiveStepSize
+	end := min(max(c.nextShard+1+shardCount/checkpointStepCount, overdueEnd), shardCount)
+	logSize := max(n.log.sizeSinceCheckpoint, c.previousLogSize)
+	freeSize := archiveStepSize + archiveGrowthFactor*(logSize-c.previousLogSize)
+	c.previousLogSize = logSize
 	for ; c.nextShard < end; c.nextShard++ {
 		r := n.findReplica(base.ShardID(c.nextShard))
 		if r == nil {
 			continue
 		}
-		if c.nextShard < overdueEnd {
-			r.retainEntries(math.MaxInt)
-		} else if freeSize -= r.retainEntries(freeSize); freeSize <= 0 {
-			return
-		}
+		freeSize -= r.retainEntries(freeSize)
 		applied := r.group.GetAppliedMeta().Index
 		if r.group.GetFirstIndex() <= applied {
 			return

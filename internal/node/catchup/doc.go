@@ -11,7 +11,9 @@
 //     voter, so the backlog crosses the link once.
 //   - The bytes that a node pulls across the link in any one-second window stay within the highest
 //     budget that it had in that window.
-//     The one exception is an entry larger than a chunk, which is sent whole and charged afterwards.
+//     An entry or a record that is larger than a chunk is sent in fragments.
+//   - A transfer that is faster than the shard's writes finishes: its source keeps the entries that it
+//     has yet to send, whatever the archive's limit.
 //   - A snapshot is sent only to a replica whose next entry no preferred source retains. It is staged
 //     while the replica keeps running, and is durable before Raft learns of it.
 //   - Memory is bounded on both sides, whatever the size of the backlog.

@@ -56,6 +56,9 @@ type testCluster struct {
 	nodes    map[base.NodeID]*testNode
 	link     []linkRecord
 	lossRate float64
+	// linkBytesPerSecond, unless it is zero, limits the responses that cross the link. linkIdleAt is when those so far have left.
+	linkBytesPerSecond float64
+	linkIdleAt         env.Instant
 	// dropsNotices discards every kindNotice payload.
 	dropsNotices bool
 }
@@ -338,6 +341,11 @@ func (n *testNode) SendBulk(to base.NodeID, payload []byte) {
 	}
 	if n.isDown || receiver.isDown || c.dropsNotices && message.kind == kindNotice || c.random.Float64() < c.lossRate {
 		return
+	}
+	if isCrossSite && message.kind != kindRequest && c.linkBytesPerSecond > 0 {
+		seconds := float64(wire.HeaderSize+len(payload)) / c.linkBytesPerSecond
+		c.linkIdleAt = max(c.linkIdleAt, c.now).Add(time.Duration(seconds * float64(time.Second)))
+		delay += c.linkIdleAt.Sub(c.now)
 	}
 	receiver.scheduleEvent(delay, func() {
 		if isCrossSite && message.kind != kindRequest {

@@ -91,7 +91,7 @@ func (p *puller) switchState(t *transfer, term base.Term) {
 			if t.state == stateRemoved {
 				return
 			}
-			t.trimmedNodes = nil
+			t.trimmedNodes, t.hasInstalled = nil, true
 			t.state, t.wakeAt = stateWaiting, 0
 			p.host.FinishInstall(t.shard, term, &staged.meta)
 		})

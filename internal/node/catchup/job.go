@@ -27,7 +27,7 @@ type job struct {
 	waitCount int
 }
 
-// part says where the data of one pull comes from: a session, else the archive, else memory.
+// part says where the data of one pull comes from: an oversized result, else a session, else the archive, else memory.
 type part struct {
 	pull
 	memoryEntries []raft.Entry
@@ -35,6 +35,9 @@ type part struct {
 	session       *session
 	// isSessionNew means that session was opened for this request.
 	isSessionNew bool
+	oversized    *oversizedResult
+	// isContinuation means that an earlier request read oversized.
+	isContinuation bool
 }
 
 func (s *server) startJob(owner *peer) {
@@ -58,6 +61,13 @@ func (s *server) planPull(owner *peer, planned *part, answer *result) {
 		return
 	}
 	*answer = result{kind: resultStatus, isCrossing: s.isCrossing(planned.shard), term: view.Term, commit: view.Commit, retain: view.Retain}
+	owner.renewPin(&planned.pull, s.environment.GetInstant())
+	planned.oversized = owner.takeOversized(&planned.pull, view.Term)
+	if planned.oversized != nil {
+		planned.isContinuation = true
+		owner.renewSession(planned.shard, s.environment.GetInstant())
+		return
+	}
 	if planned.isPipelined && !planned.isSnapshot {
 		planned.from = max(planned.from, owner.nextIndexes[planned.shard])
 	}
@@ -121,6 +131,8 @@ func (s *server) planSnapshot(owner *peer, planned *part, answer *result) {
 		return
 	}
 	s.closeSession(existing)
+	// The snapshot will be at the commit index, because it is opened after the queued applies.
+	owner.addPin(planned.shard, answer.commit+1, 0, s.environment.GetInstant())
 	s.submitOrdered(owner, planned.shard, func() error {
 		if state, exists := s.store.GetShardState(planned.shard); !exists || state.Applied.Index == 0 {
 			*answer = result{kind: resultAbsent}
@@ -174,9 +186,12 @@ func (s *server) finishWait(owner *peer) {
 
 // finishJob records where each pull ended, and starts the peer's next job.
 func (s *server) finishJob(owner *peer) {
+	now := s.environment.GetInstant()
 	for i := range owner.job.parts {
 		finished, answer := &owner.job.parts[i], &owner.job.results[i]
+		owner.updatePin(finished, answer, now)
 		switch {
+		case finished.isContinuation:
 		case finished.session == nil:
 			if len(answer.entries) > 0 || finished.isPipelined {
 				owner.nextIndexes[finished.shard] = finished.from + base.LogIndex(len(answer.entries))
@@ -185,6 +200,9 @@ func (s *server) finishJob(owner *peer) {
 			s.closeSession(finished.session)
 		default:
 			s.keepSession(owner, finished.session)
+		}
+		if finished.oversized != nil {
+			owner.keepOversized(finished.oversized, now)
 		}
 	}
 	owner.job = nil
@@ -195,17 +213,31 @@ func (s *server) finishJob(owner *peer) {
 func (j *job) readBody(store *kv.Store) ([]byte, error) {
 	usedSize := 0
 	for i := range j.parts {
-		read := j.parts[i].readEntries
-		if j.parts[i].session != nil {
-			read = j.parts[i].readChunk
-		}
-		size, err := read(store, &j.results[i], j.request.sizeLimit-usedSize, usedSize == 0)
+		size, err := j.parts[i].readResult(store, &j.results[i], j.request.sizeLimit-usedSize, usedSize == 0)
 		if err != nil {
 			return nil, fmt.Errorf("read catch-up data of shard=%d: %w", j.parts[i].shard, err)
 		}
 		usedSize += size
 	}
 	return appendResults(make([]byte, 0, usedSize+resultOverhead*len(j.parts)), j.results), nil
+}
+
+// readResult adds at most freeSize bytes to answer. If the first data of a response does not fit, it becomes an
+// oversized result.
+func (p *part) readResult(store *kv.Store, answer *result, freeSize int, isFirst bool) (size int, err error) {
+	switch {
+	case p.oversized != nil:
+		return p.oversized.readFragment(answer, freeSize), nil
+	case p.session != nil:
+		size, err = p.readChunk(answer, freeSize, isFirst)
+	default:
+		size, err = p.readEntries(store, answer, freeSize, isFirst)
+	}
+	if err != nil || !isFirst || size <= freeSize {
+		return size, err
+	}
+	p.oversized = newOversizedResult(&p.pull, answer)
+	return p.oversized.readFragment(answer, freeSize), nil
 }
 
 // readEntries adds the entries that fit in freeSize. The first entry of a response need not fit.
@@ -232,7 +264,7 @@ func (p *part) readEntries(store *kv.Store, answer *result, freeSize int, isFirs
 }
 
 // readChunk adds the session's next chunk, if it fits in freeSize or is the first of the response.
-func (p *part) readChunk(_ *kv.Store, answer *result, freeSize int, isFirst bool) (size int, err error) {
+func (p *part) readChunk(answer *result, freeSize int, isFirst bool) (size int, err error) {
 	current := p.session
 	if freeSize > 0 && !current.isFinished {
 		chunk := &snapshotChunk{meta: current.reader.GetMeta(), cursor: current.cursor}

@@ -101,9 +101,9 @@ func (d *dependencies) isRemote(node base.NodeID) bool {
 
 // Manager runs all transfers of one storage node. Its methods must be called on the node's thread.
 type Manager struct {
-	puller *puller
-	server *server
-	surge  surgeMeter
+	puller     *puller
+	server     *server
+	foreground foregroundMeter
 }
 
 // New returns a Manager with the minimum cross-site budget.
@@ -158,8 +158,8 @@ func (m *Manager) SetBudget(bytesPerSecond int64) {
 // ObserveForeground takes the size of a foreground frame that has arrived from the other site.
 func (m *Manager) ObserveForeground(now env.Instant, size int) {
 	limiter := &m.puller.remotePacer
-	if surgeSize := m.surge.measureSurge(now, size, limiter.rate); surgeSize > 0 {
-		limiter.charge(now, surgeSize)
+	if excessSize := m.foreground.measureExcess(now, size, limiter.rate); excessSize > 0 {
+		limiter.charge(now, excessSize)
 	}
 }
 

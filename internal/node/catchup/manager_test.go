@@ -137,7 +137,7 @@ func TestLearnerCrossesOnlyWithoutVoter(t *testing.T) {
 	t.Run("voter never pulls", func(t *testing.T) {
 		c, _ := newLaggingCluster(t, []int{100})
 		c.startCatchUp(learnerNode)
-		require.Greater(t, c.requireCaughtUp(learnerNode), feederTimeout)
+		require.Greater(t, c.requireCaughtUp(learnerNode), inSiteSourceTimeout)
 	})
 }
 
@@ -164,8 +164,8 @@ func TestLearnerFollowsNoticesInsteadOfPolling(t *testing.T) {
 	}
 }
 
-// TestForegroundSurgeDisplacesCatchUp keeps the budget constant, like a controller that has not measured the surge.
-func TestForegroundSurgeDisplacesCatchUp(t *testing.T) {
+// TestForegroundIncreaseDisplacesCatchUp keeps the budget constant, like a controller that has not measured the increase.
+func TestForegroundIncreaseDisplacesCatchUp(t *testing.T) {
 	const frameInterval = 10 * time.Millisecond
 	c, _ := newLaggingCluster(t, []int{30_000})
 	measureShare := func(foregroundRate int) float64 {
@@ -307,6 +307,7 @@ func TestRandomFaultsConverge(t *testing.T) {
 				node.isDown = !node.isDown
 			case action == 1:
 				c.commitEntries(shard, 30, 700)
+				c.commitEntries(shard, 2, rapid.IntRange(0, 30_000).Draw(t, "valueSize"))
 			case isSwitching || node.groups[shard].GetCommitIndex() == 0:
 			case action == 2:
 				node.restartManager(testBudget / 8)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
+	"github.com/puvela/twinkv/internal/core/wire"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
@@ -72,6 +73,9 @@ type pull struct {
 	// snapshotIndex and cursor identify the next chunk of a partly installed snapshot.
 	snapshotIndex base.LogIndex
 	cursor        []byte
+	// The puller holds the first fragmentOffset bytes of the oversized result with fragmentChecksum.
+	fragmentOffset   int
+	fragmentChecksum uint64
 }
 
 func encodeRequest(request *request) []byte {
@@ -83,6 +87,10 @@ func encodeRequest(request *request) []byte {
 		buffer = codec.AppendBool(codec.AppendBool(buffer, pull.isPipelined), pull.isSnapshot)
 		if pull.isSnapshot {
 			buffer = codec.AppendBytes(codec.AppendUvarint(buffer, pull.snapshotIndex), pull.cursor)
+		}
+		buffer = codec.AppendUvarint(buffer, pull.fragmentOffset)
+		if pull.fragmentOffset > 0 {
+			buffer = codec.AppendUint64(buffer, pull.fragmentChecksum)
 		}
 	}
 	return buffer
@@ -105,6 +113,10 @@ func decodeRequest(message envelope) (*request, error) {
 		if pull.isSnapshot {
 			pull.snapshotIndex, pull.cursor = base.LogIndex(reader.ReadUvarint()), reader.ReadBytes()
 		}
+		pull.fragmentOffset = readEncodingSize(&reader)
+		if pull.fragmentOffset > 0 {
+			pull.fragmentChecksum = reader.ReadUint64()
+		}
 		if pull.from == 0 || shards[pull.shard] {
 			reader.Fail()
 		}
@@ -114,6 +126,16 @@ func decodeRequest(message envelope) (*request, error) {
 		return nil, fmt.Errorf("decode request: %w", err)
 	}
 	return decoded, nil
+}
+
+// readEncodingSize reads a size or an offset within the encoding of an oversized result.
+func readEncodingSize(reader *codec.Reader) int {
+	size := reader.ReadUvarint()
+	if size > wire.MaxFrameSize {
+		reader.Fail()
+		return 0
+	}
+	return int(size)
 }
 
 func encodeNotice(shards []base.ShardID) []byte {
@@ -147,6 +169,8 @@ const (
 	resultTrimmed
 	resultEntries
 	resultSnapshot
+	// resultFragment carries part of a resultEntries or resultSnapshot that exceeds the size limit.
+	resultFragment
 )
 
 // result answers the pull at the same position of the request.
@@ -162,7 +186,8 @@ type result struct {
 	previous raft.EntryID
 	entries  []raft.Entry
 
-	chunk *snapshotChunk
+	chunk    *snapshotChunk
+	fragment *fragment
 }
 
 // snapshotChunk is the data from cursor to nextCursor. The first chunk has an empty cursor.
@@ -180,14 +205,24 @@ func appendResults(buffer []byte, results []result) []byte {
 		buffer = codec.AppendBool(append(buffer, byte(result.kind)), result.isCrossing)
 		buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, result.term), result.commit)
 		buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, result.retain), min(result.remainingSize, maxRemainingSize))
-		switch result.kind {
-		case resultEntries:
-			buffer = raft.AppendEntries(raft.AppendEntryID(buffer, result.previous), result.entries)
-		case resultSnapshot:
-			chunk := result.chunk
-			buffer = codec.AppendBool(raft.AppendSnapshotMeta(buffer, chunk.meta), chunk.isLast)
-			buffer = codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(buffer, chunk.cursor), chunk.nextCursor), chunk.data)
-		}
+		buffer = appendResultData(buffer, result)
+	}
+	return buffer
+}
+
+// appendResultData encodes the fields that depend on the kind.
+func appendResultData(buffer []byte, result *result) []byte {
+	switch result.kind {
+	case resultEntries:
+		buffer = raft.AppendEntries(raft.AppendEntryID(buffer, result.previous), result.entries)
+	case resultSnapshot:
+		chunk := result.chunk
+		buffer = codec.AppendBool(raft.AppendSnapshotMeta(buffer, chunk.meta), chunk.isLast)
+		buffer = codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(buffer, chunk.cursor), chunk.nextCursor), chunk.data)
+	case resultFragment:
+		part := result.fragment
+		buffer = codec.AppendUvarint(codec.AppendUint64(buffer, part.checksum), part.offset)
+		buffer = codec.AppendBytes(codec.AppendUvarint(buffer, part.totalSize), part.data)
 	}
 	return buffer
 }
@@ -216,6 +251,10 @@ func readResult(reader *codec.Reader, result *result) {
 	result.kind, result.isCrossing = resultKind(reader.ReadUint8()), reader.ReadBool()
 	result.term, result.commit = base.Term(reader.ReadUvarint()), base.LogIndex(reader.ReadUvarint())
 	result.retain, result.remainingSize = base.LogIndex(reader.ReadUvarint()), int64(min(reader.ReadUvarint(), maxRemainingSize))
+	readResultData(reader, result)
+}
+
+func readResultData(reader *codec.Reader, result *result) {
 	switch result.kind {
 	case resultAbsent, resultStatus, resultTrimmed:
 	case resultEntries:
@@ -229,6 +268,15 @@ func readResult(reader *codec.Reader, result *result) {
 		if result.chunk.meta.Index == 0 {
 			reader.Fail()
 		}
+	case resultFragment:
+		part := &fragment{
+			checksum: reader.ReadUint64(), offset: readEncodingSize(reader), totalSize: readEncodingSize(reader),
+			data: reader.ReadBytes(),
+		}
+		if len(part.data) == 0 || part.offset+len(part.data) > part.totalSize {
+			reader.Fail()
+		}
+		result.fragment = part
 	default:
 		reader.Fail()
 	}

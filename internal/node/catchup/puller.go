@@ -57,6 +57,10 @@ type transfer struct {
 	refreshAt  env.Instant
 	isSnapshot bool
 	install    *install
+	// hasInstalled means that the transfer is pulling the entries after a snapshot, which its source has pinned.
+	hasInstalled bool
+	// partial is nil unless an oversized result has arrived in part.
+	partial *partialResult
 
 	wakeAt       env.Instant
 	pollInterval time.Duration

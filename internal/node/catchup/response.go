@@ -87,6 +87,12 @@ func (p *puller) handleResult(t *transfer, answer *result) {
 		t.remainingSize = max(t.remainingSize, minSnapshotEstimate)
 	}
 	t.priority = max(t.priority, t.remainingSize)
+	if answer.kind == resultFragment && !p.addFragment(t, answer) {
+		return
+	}
+	if answer.kind == resultEntries || answer.kind == resultSnapshot {
+		t.partial = nil
+	}
 	if answer.kind == resultEntries {
 		if !p.appendEntries(t, &view, answer) {
 			return

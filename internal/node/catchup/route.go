@@ -8,8 +8,8 @@ import (
 	"github.com/puvela/twinkv/internal/core/topology"
 )
 
-// feederTimeout is how long a learner waits for a voter that is neither ahead of it nor pulling.
-const feederTimeout = 3 * time.Second
+// inSiteSourceTimeout is how long a learner waits for a voter that is neither ahead of it nor pulling.
+const inSiteSourceTimeout = 3 * time.Second
 
 // selectSource queues the transfer at the best source, or postpones it if there is none.
 //
@@ -43,6 +43,7 @@ func (p *puller) selectSource(t *transfer) {
 	}
 	selected := p.getSource(best)
 	t.isSnapshot = view.Commit == 0 || slices.Contains(t.trimmedNodes, best.ID)
+	t.hasInstalled = t.hasInstalled && !t.isSnapshot
 	if selected != t.source || t.remainingSize == 0 {
 		t.isProbed = false
 	}
@@ -81,9 +82,9 @@ func (p *puller) listCandidates(t *transfer, view *ReplicaView) []*topology.Node
 	return candidates
 }
 
-// findFeeder returns the node of this site that the replica waits for instead of crossing the link, or
+// findInSiteSource returns the node of this site that the replica waits for instead of crossing the link, or
 // zero. A voter has none. A learner's is the site's voter, or else the node that the layout makes it.
-func (p *puller) findFeeder(shard base.ShardID, view *ReplicaView) base.NodeID {
+func (p *puller) findInSiteSource(shard base.ShardID, view *ReplicaView) base.NodeID {
 	var layout topology.Layout
 	if current := p.host.GetTopology(); current != nil && int(shard) < len(current.Layouts) {
 		layout = current.Layouts[shard]
@@ -109,7 +110,7 @@ func (p *puller) findFeeder(shard base.ShardID, view *ReplicaView) base.NodeID {
 func (p *puller) handleExhaustedSource(t *transfer, view *ReplicaView, answer *result) {
 	now, node := p.environment.GetInstant(), t.source.node
 	t.remainingSize = 0
-	isFeeder := !t.source.isRemote && node == p.findFeeder(t.shard, view)
+	isInSiteSource := !t.source.isRemote && node == p.findInSiteSource(t.shard, view)
 	isCurrent := answer.kind != resultAbsent && !answer.isCrossing && view.Commit > 0 &&
 		(node == view.Leader.GetNode() || view.Commit >= view.LeaderCommit)
 	if t.stalledAt == 0 {
@@ -119,12 +120,12 @@ func (p *puller) handleExhaustedSource(t *transfer, view *ReplicaView, answer *r
 	case isCurrent:
 		p.removeTransfer(t)
 		p.host.FinishCatchUp(t.shard)
-	case isFeeder && t.isNotified:
+	case isInSiteSource && t.isNotified:
 		p.selectSource(t)
-	case isFeeder && answer.isCrossing:
+	case isInSiteSource && answer.isCrossing:
 		t.detach()
 		t.wakeAt, t.stalledAt = p.computeJitteredInstant(p.computeNoticeTimeout()), 0
-	case isFeeder && now.Sub(t.stalledAt) < feederTimeout:
+	case isInSiteSource && now.Sub(t.stalledAt) < inSiteSourceTimeout:
 		p.postpone(t)
 	default:
 		p.excludeSource(t)
@@ -136,13 +137,13 @@ func (p *puller) excludeSource(t *transfer) {
 	p.selectSource(t)
 }
 
-// refreshTransfer sends a learner that crosses the link back to its feeder, which may have returned.
+// refreshTransfer sends a learner that crosses the link back to its in-site source, which may have returned.
 // Any other transfer that is still queued probes again, because its backlog grows with new writes.
 func (p *puller) refreshTransfer(t *transfer) {
 	t.refreshAt = p.computeRefreshInstant()
 	view, _ := p.host.GetReplica(t.shard)
-	if feeder := p.findFeeder(t.shard, &view); t.source.isRemote && feeder != 0 {
-		if node := p.host.GetTopology().FindNode(feeder); node != nil && p.host.IsReachable(node.GetStore()) {
+	if inSiteSource := p.findInSiteSource(t.shard, &view); t.source.isRemote && inSiteSource != 0 {
+		if node := p.host.GetTopology().FindNode(inSiteSource); node != nil && p.host.IsReachable(node.GetStore()) {
 			t.excludedNodes = t.excludedNodes[:0]
 			p.selectSource(t)
 			return

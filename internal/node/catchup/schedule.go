@@ -53,16 +53,21 @@ type pendingPull struct {
 
 func (p pendingPull) isObsolete() bool { return p.attempt != p.transfer.attempt }
 
-// transferQueue is a heap of the transfers that can use another request. Probes come first, then staged
-// snapshots, which pin resources on both sides, then the largest backlog, which would finish last.
+// transferQueue is a heap of the transfers that can use another request. Probes come first. Then come the transfers
+// that hold resources: the entries after a snapshot, a staged snapshot, or part of an oversized result. Then comes
+// the largest backlog, which would finish last.
 type transferQueue []*transfer
 
 func (t *transfer) isBefore(other *transfer) bool {
 	switch {
 	case t.isProbed != other.isProbed:
 		return !t.isProbed
+	case t.hasInstalled != other.hasInstalled:
+		return t.hasInstalled
 	case (t.install == nil) != (other.install == nil):
 		return t.install != nil
+	case (t.partial == nil) != (other.partial == nil):
+		return t.partial != nil
 	case t.priority != other.priority:
 		return t.priority > other.priority
 	}
@@ -216,6 +221,9 @@ func (t *transfer) makePull(view *ReplicaView) pull {
 	next := pull{
 		shard: t.shard, from: view.Commit + 1, uncommittedCount: view.LastIndex - view.Commit,
 		isPipelined: t.inFlightCount > 0, isSnapshot: t.isSnapshot,
+	}
+	if t.partial != nil {
+		next.fragmentOffset, next.fragmentChecksum = len(t.partial.encoding), t.partial.checksum
 	}
 	switch {
 	case t.isSnapshot && t.install != nil:

@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -39,7 +40,9 @@ type peer struct {
 	usedAt   env.Instant
 	// nextIndexes holds, by shard, the entry after those sent last.
 	nextIndexes map[base.ShardID]base.LogIndex
-	sessions    []*session // Least recently used first.
+	sessions    []*session         // Least recently used first.
+	oversized   []*oversizedResult // Least recently used first.
+	pins        map[base.ShardID]*archivePin
 	compressor  compressor // Belongs to env.QueueBulk.
 }
 
@@ -62,7 +65,10 @@ func (s *server) receiveRequest(from base.NodeID, message envelope) error {
 	index := slices.IndexFunc(s.peers, func(candidate *peer) bool { return candidate.node == from })
 	if index < 0 {
 		index = len(s.peers)
-		s.peers = append(s.peers, &peer{node: from, isRemote: s.isRemote(from), nextIndexes: map[base.ShardID]base.LogIndex{}})
+		s.peers = append(s.peers, &peer{
+			node: from, isRemote: s.isRemote(from),
+			nextIndexes: map[base.ShardID]base.LogIndex{}, pins: map[base.ShardID]*archivePin{},
+		})
 	}
 	sender := s.peers[index]
 	sender.usedAt = s.environment.GetInstant()
@@ -85,11 +91,23 @@ func (p *peer) takeSession(shard base.ShardID) *session {
 	return taken
 }
 
-func (s *server) keepSession(owner *peer, kept *session) {
-	kept.expireAt = s.environment.GetInstant().Add(sessionTimeout)
-	if kept.isFinished {
-		kept.expireAt = s.environment.GetInstant().Add(finishedSessionTimeout)
+// renewSession keeps the peer's session for shard open, if it has one, while a chunk of it is sent in fragments.
+func (p *peer) renewSession(shard base.ShardID, now env.Instant) {
+	if renewed := p.takeSession(shard); renewed != nil {
+		renewed.expireAt = now.Add(renewed.getTimeout())
+		p.sessions = append(p.sessions, renewed)
 	}
+}
+
+func (s *session) getTimeout() time.Duration {
+	if s.isFinished {
+		return finishedSessionTimeout
+	}
+	return sessionTimeout
+}
+
+func (s *server) keepSession(owner *peer, kept *session) {
+	kept.expireAt = s.environment.GetInstant().Add(kept.getTimeout())
 	if len(owner.sessions) == maxSessionCount {
 		index := max(slices.IndexFunc(owner.sessions, func(candidate *session) bool { return candidate.isFinished }), 0)
 		s.closeSession(owner.takeSession(owner.sessions[index].shard))
@@ -118,7 +136,11 @@ func (s *server) expirePeers(now env.Instant) env.Instant {
 				}
 				return candidate.reader == nil
 			})
-			return idle.job == nil && len(idle.sessions) == 0 && now.Sub(idle.usedAt) >= finishedSessionTimeout
+			for len(idle.oversized) > 0 && now >= idle.oversized[0].expireAt {
+				idle.dropOversized(0)
+			}
+			maps.DeleteFunc(idle.pins, func(_ base.ShardID, pin *archivePin) bool { return now >= pin.expireAt })
+			return idle.job == nil && len(idle.sessions)+len(idle.pins) == 0 && now.Sub(idle.usedAt) >= finishedSessionTimeout
 		})
 	}
 	if len(s.peers) == 0 {

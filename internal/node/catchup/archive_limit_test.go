@@ -1,4 +1,4 @@
-package node
+package catchup
 
 import (
 	"testing"
@@ -10,11 +10,11 @@ import (
 )
 
 func TestShrinkArchivesTrimsFewestCompleteArchives(t *testing.T) {
-	archives := []archiveExtent{
-		{shard: 0, first: 1, last: 100, size: 1000},
-		{shard: 1, first: 1, last: 100, size: 4000},
-		{shard: 2, first: 101, last: 200, size: 800, isIncomplete: true},
-		{shard: 3, first: 1, last: 100, size: 1000},
+	archives := []ArchiveExtent{
+		{Shard: 0, First: 1, Last: 100, Size: 1000},
+		{Shard: 1, First: 1, Last: 100, Size: 4000},
+		{Shard: 2, First: 101, Last: 200, Size: 800, IsIncomplete: true},
+		{Shard: 3, First: 1, Last: 100, Size: 1000},
 	}
 	trimmed := map[base.ShardID]base.LogIndex{}
 	totalSize := shrinkArchives(archives, 3200, func(shard base.ShardID, through base.LogIndex) { trimmed[shard] = through })
@@ -24,19 +24,19 @@ func TestShrinkArchivesTrimsFewestCompleteArchives(t *testing.T) {
 
 func TestShrinkArchivesMeetsLimit(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		archives := make([]archiveExtent, rapid.IntRange(0, 20).Draw(t, "shardCount"))
+		archives := make([]ArchiveExtent, rapid.IntRange(0, 20).Draw(t, "shardCount"))
 		var initialSize int64
 		for i := range archives {
-			archives[i] = archiveExtent{
-				shard: base.ShardID(i), first: 5, last: base.LogIndex(rapid.IntRange(5, 1000).Draw(t, "last")),
-				size: rapid.Int64Range(1, 1<<30).Draw(t, "size"), isIncomplete: rapid.Bool().Draw(t, "isIncomplete"),
+			archives[i] = ArchiveExtent{
+				Shard: base.ShardID(i), First: 5, Last: base.LogIndex(rapid.IntRange(5, 1000).Draw(t, "last")),
+				Size: rapid.Int64Range(1, 1<<30).Draw(t, "size"), IsIncomplete: rapid.Bool().Draw(t, "isIncomplete"),
 			}
-			initialSize += archives[i].size
+			initialSize += archives[i].Size
 		}
 		maxSize := rapid.Int64Range(0, 1<<32).Draw(t, "maxSize")
 		totalSize := shrinkArchives(archives, maxSize, func(shard base.ShardID, through base.LogIndex) {
 			require.Greater(t, initialSize, maxSize)
-			require.LessOrEqual(t, through, archives[shard].last)
+			require.LessOrEqual(t, through, archives[shard].Last)
 		})
 		require.LessOrEqual(t, totalSize, maxSize)
 	})
