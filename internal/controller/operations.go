@@ -45,6 +45,8 @@ func (l *leader) planOperation(request proto.Message) (*controlpb.Change, string
 		return l.startSwitchover(request.Site)
 	case *twinkvv1.RejoinRequest:
 		return l.allowRejoin()
+	case *twinkvv1.RecordBackupEventRequest:
+		return planBackupEvent(request.Detail)
 	default:
 		return nil, "", status.Errorf(codes.Unimplemented, "unknown request type %T", request)
 	}
