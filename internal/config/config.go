@@ -107,6 +107,15 @@ func (c *Cluster) FindSite(name string) (site base.SiteID, found bool) {
 	return 0, false
 }
 
+// ReverseSites changes c to what its file would give with the sites in the other order.
+func (c *Cluster) ReverseSites() {
+	slices.Reverse(c.SiteNames[:])
+	c.PrimarySite = c.PrimarySite.GetOther()
+	for i := range c.Nodes {
+		c.Nodes[i].Site = c.Nodes[i].Site.GetOther()
+	}
+}
+
 // GetEndpoints returns the gRPC addresses of the storage nodes, alternating between the sites so
 // that a client which tries them in order reaches a surviving site by its second attempt.
 func (c *Cluster) GetEndpoints() []string {

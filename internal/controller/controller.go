@@ -21,7 +21,9 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/core/wire"
+	"github.com/puvela/twinkv/internal/protocol/drift"
 	"github.com/puvela/twinkv/internal/protocol/mode"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/disk"
@@ -37,7 +39,7 @@ const (
 // ErrRebuildRequired means that the disk is corrupt or rolled back. The caller restarts with an empty one.
 var ErrRebuildRequired = errors.New("controller's data directory must be rebuilt")
 
-// Options configure a Controller. All but Self, ClusterName and Logger matter only until a cluster exists.
+// Options configure a Controller. Once a cluster exists, its state overrides the values from the cluster file.
 type Options struct {
 	Self         topology.Node
 	ClusterName  string
@@ -47,7 +49,9 @@ type Options struct {
 	ShardCount   int
 	ScatterWidth int
 	Settings     topology.Settings
-	Logger       *slog.Logger
+	// Versions defaults to the range of this binary.
+	Versions version.Range
+	Logger   *slog.Logger
 }
 
 // Controller is one controller process.
@@ -84,6 +88,10 @@ type Controller struct {
 	founder  founder
 	// alarms concern this process.
 	alarms alarm.Set
+	drift  *drift.Monitor
+	// checkedTopology is the last topology that drift has seen, or nil.
+	checkedTopology *topology.Topology
+	siteProber      siteProber
 }
 
 // New opens the controller's log in directory. Only an error that wraps ErrRebuildRequired is recoverable.
@@ -97,6 +105,10 @@ func New(environment env.Environment, directory disk.FS, options Options) (*Cont
 		follower: follower{lastGrant: now},
 		founder:  founder{emptyNodes: map[base.NodeID]env.Instant{}},
 	}
+	c.siteProber.heardAt = map[base.NodeID]env.Instant{}
+	c.drift = drift.NewMonitor(drift.File{
+		Self: options.Self, Nodes: options.Nodes, SiteNames: options.SiteNames, ShardCount: options.ShardCount,
+	}, options.Versions, &c.alarms, c.logger)
 	c.registerNodes(options.Nodes)
 	if err := c.openStorage(directory); err != nil {
 		return nil, err
@@ -111,7 +123,7 @@ func (c *Controller) Close() error { return c.storage.log.Close() }
 func (c *Controller) ReceiveFrame(_ env.Lane, frame []byte) {
 	c.now = c.environment.GetInstant()
 	header, payload, err := wire.DecodeFrame(frame)
-	if err == nil && header.Kind != wire.KindControl {
+	if err == nil && (!c.checkFrame(&header) || header.Kind != wire.KindControl) {
 		return
 	}
 	var envelope controlpb.Envelope
@@ -144,6 +156,7 @@ func (c *Controller) receiveFromNode(header *wire.Header, envelope *controlpb.En
 	if node == nil || node.Role != topology.RoleStorage {
 		return nil
 	}
+	c.siteProber.heardAt[node.ID] = c.now
 	if node.Site != c.options.Self.Site {
 		c.remoteContact = c.now
 	}
@@ -182,6 +195,7 @@ func (c *Controller) observeGeneration(generation base.Generation) {
 // Advance implements env.Machine.
 func (c *Controller) Advance() env.Instant {
 	c.now = c.environment.GetInstant()
+	c.checkTopology()
 	gap := c.now.Sub(c.lastTickAt)
 	if gap >= tickInterval {
 		c.lastTickAt = c.now
@@ -190,6 +204,8 @@ func (c *Controller) Advance() env.Instant {
 		}
 		c.tryFounding()
 		c.tickConsensus()
+		c.probeOwnSite()
+		c.drift.ExpireAlarms(c.now)
 	}
 	if c.group != nil {
 		c.applyCommitted()
@@ -233,7 +249,7 @@ func (c *Controller) registerNodes(nodes []topology.Node) {
 
 func (c *Controller) sendEnvelope(to base.NodeID, envelope *controlpb.Envelope) {
 	header := wire.Header{
-		Kind: wire.KindControl, From: base.MakeStoreID(c.options.Self.ID, 0),
+		Version: c.getClusterVersion(), Kind: wire.KindControl, From: base.MakeStoreID(c.options.Self.ID, 0),
 		Incarnation: c.incarnation, Sequence: c.storage.durableSequence,
 	}
 	if c.state != nil {

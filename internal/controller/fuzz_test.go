@@ -8,6 +8,7 @@ import (
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
@@ -16,7 +17,7 @@ import (
 func FuzzReplayBatch(f *testing.F) {
 	meta := raft.SnapshotMeta{Config: &raft.Config{NextSerial: 2, Members: []raft.Member{{ID: base.MakeReplicaID(base.MakeStoreID(1, 1), 1), Voter: true}}}}
 	f.Add(controlpb.Marshal(&controlpb.LogBatch{
-		FormatVersion: formatVersion, HardState: raft.AppendHardState(nil, raft.HardState{Term: 1}),
+		FormatVersion: uint32(version.Latest), HardState: raft.AppendHardState(nil, raft.HardState{Term: 1}),
 		Appends: [][]byte{raft.AppendEntries(raft.AppendEntryID(nil, raft.EntryID{}), []raft.Entry{{Index: 1, Term: 1}, {Index: 2, Term: 1}})},
 		Checkpoint: &controlpb.Checkpoint{Snapshot: &controlpb.Snapshot{
 			Meta:  raft.AppendSnapshotMeta(nil, meta),
@@ -24,7 +25,7 @@ func FuzzReplayBatch(f *testing.F) {
 		}},
 	}))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		var replayed replayedLog
+		replayed := replayedLog{supported: version.GetSupported()}
 		if replayed.addBatch(1, data) != nil {
 			return
 		}

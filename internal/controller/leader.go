@@ -50,6 +50,9 @@ type leader struct {
 	summary     *twinkvv1.Status
 	// clusterAlarms concern the whole cluster. Each leader derives them again.
 	clusterAlarms alarm.Set
+	// promotionReadyAt is the last time that the secondary site was found ready for a promotion.
+	promotionReadyAt env.Instant
+	nextRelocationAt env.Instant
 
 	roundStarts [roundHistoryCount]env.Instant
 	timedRounds map[base.NodeID]uint64
@@ -151,7 +154,7 @@ func (l *leader) advance(isTick bool) {
 	for _, grant := range l.grantor.TakeGrants(makeQuorumRule(l.group.GetConfig())) {
 		l.sendDirective(l.state.topology.FindNode(grant.Node), &controlpb.Directive{
 			LeaseGrantedUnixNs: l.environment.GetWallTime().UnixNano(),
-			LeaseRequest:       grant.Request, LeaseNs: int64(l.state.settings.AsyncAfter),
+			LeaseRequest:       grant.Request, LeaseNs: int64(l.state.mode.ComputeLeaseDuration(grant.Node, l.state.settings.AsyncAfter)),
 		}, grant.Incarnation)
 	}
 }
@@ -159,7 +162,8 @@ func (l *leader) advance(isTick bool) {
 // decideChange returns the most urgent change, or nil. Every earlier change has been applied.
 func (l *leader) decideChange() *controlpb.Change {
 	deciders := []func() *controlpb.Change{
-		l.decideFence, l.decideMode, l.decideOperation, l.decideAdmissions, l.decideSwitchover, l.decideMoves, l.decideWitnesses,
+		l.decideFence, l.decideMode, l.decideOperation, l.decideAdmissions, l.decideRelocations, l.decideClusterVersion,
+		l.decideSwitchover, l.decideMoves, l.decideWitnesses,
 	}
 	if l.state.stored.Roles.Fenced {
 		deciders = []func() *controlpb.Change{l.decideOperation}
@@ -174,7 +178,10 @@ func (l *leader) decideChange() *controlpb.Change {
 
 // makeModeInput returns the input of the mode machine. A node joins its site's set with its first admission.
 func (l *leader) makeModeInput() *mode.Input {
-	input := &mode.Input{Now: l.now, State: l.state.mode, Settings: l.state.settings, RemoteContact: l.remoteContact}
+	input := &mode.Input{
+		Now: l.now, State: l.state.mode, RemoteContact: l.remoteContact,
+		Settings: l.state.settings, SettingsVersion: l.state.stored.SettingsVersion,
+	}
 	roles := l.state.stored.Roles
 	for index := range l.state.topology.Nodes {
 		node, record := &l.state.topology.Nodes[index], l.state.stored.Nodes[index]

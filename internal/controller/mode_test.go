@@ -129,8 +129,9 @@ func TestLeadershipLeavesControllerWithoutRoute(t *testing.T) {
 
 func TestShorterLeaseWaitsForEarlierGrants(t *testing.T) {
 	runScenario(t, sim.Options{}, func(t *testing.T, c *sim.Cluster) {
-		c.RunAdmin(&twinkvv1.UpdateSettingsRequest{Settings: &twinkvv1.Settings{AsyncAfterMs: 1500}})
-		heal := c.Network.CutLink()
+		heal := c.Network.CutLink() // The holders cannot learn of the change, so they keep their leases.
+		_, err := callAdmin(c, c.GetSiteNodes(east)[0], &twinkvv1.UpdateSettingsRequest{Settings: &twinkvv1.Settings{AsyncAfterMs: 1500}})
+		require.NoError(t, err)
 		c.GetControllerLeader().Kill()
 		require.Greater(t, waitForState(c, 2, 5*time.Second), 3500*time.Millisecond)
 		heal()

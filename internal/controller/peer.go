@@ -81,6 +81,7 @@ func (c *Controller) sendToPeer(other *peer, message *controlpb.PeerMessage) {
 	message.DiskId, message.Verified, message.Continuous = c.storage.diskID, c.isVerified, c.isContinuous
 	message.RecipientIncarnation, message.Witness = uint64(other.header.Incarnation), other.witness
 	message.HearsRemoteSite, message.NeedsSnapshot = c.hearsRemoteSite(), c.follower.needsSnapshot
+	message.Configuration, message.HearsOwnSite = controlpb.EncodeConfiguration(c.drift, c.checkedTopology), c.hearsOwnSite()
 	message.Alarms = controlpb.EncodeAlarms(c.options.Self.Name, c.alarms.List())
 	if c.state != nil {
 		message.GroupId, message.Established = c.state.stored.GroupId, c.isEstablished()

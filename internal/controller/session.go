@@ -124,7 +124,7 @@ func (l *leader) observeAdmittedReport(node *topology.Node, s *session) {
 	}
 	l.mode.ObserveReport(l.now, node.ID, mode.Report{
 		Site: node.Site, StateID: s.header.StateID, PreparedID: base.StateID(report.PreparedId), SetVersion: report.SetVersion,
-		BlockedCount:    int(load.GetBlockedCount()),
+		BlockedCount: int(load.GetBlockedCount()), LeaseSettingsVersion: report.LeaseSettingsVersion,
 		RemotePeerCount: int(load.GetRemotePeers().GetCount()), LiveRemotePeerCount: int(load.GetRemotePeers().GetLiveCount()),
 	})
 	activeID := l.state.mode.ActiveID
@@ -229,6 +229,8 @@ func (l *leader) tickSessions() {
 	if l.grantor.GetRound()%uint64(mode.ReportInterval/tickInterval) == 0 {
 		l.summary = nil
 		l.divideBudget()
+		l.updateLeaseAlarm()
+		l.updatePromotionAlarm()
 		l.updateCatchUpEstimate()
 	}
 }

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"fmt"
 	"strings"
 
 	"google.golang.org/grpc/codes"
@@ -9,7 +10,10 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/core/alarm"
 )
+
+const alarmLongLease alarm.Kind = "long-lease"
 
 func (l *leader) updateSettings(update *twinkvv1.Settings) (*controlpb.Change, string, error) {
 	next := proto.CloneOf(l.state.stored.Settings)
@@ -22,6 +26,26 @@ func (l *leader) updateSettings(update *twinkvv1.Settings) (*controlpb.Change, s
 		return nil, "the settings already have these values", nil
 	}
 	modeState := l.state.mode
-	modeState.ChangeLease(l.state.settings.AsyncAfter, controlpb.DecodeSettings(next).AsyncAfter)
+	if next.AsyncAfterMs != l.state.stored.Settings.AsyncAfterMs {
+		modeState.LimitLeases(l.state.settings.AsyncAfter)
+	}
 	return &controlpb.Change{Settings: next, Mode: encodeMode(&modeState)}, "changed " + strings.Join(changes, ", "), nil
+}
+
+// updateLeaseAlarm names the nodes whose leases would delay a switch to async beyond async_after.
+func (l *leader) updateLeaseAlarm() {
+	asyncAfter := l.state.settings.AsyncAfter
+	var names []string
+	for _, limit := range l.state.mode.LeaseLimits {
+		if limit.Duration > asyncAfter {
+			names = append(names, l.state.topology.FindNode(limit.Node).Name)
+		}
+	}
+	if len(names) == 0 {
+		l.clusterAlarms.Clear(alarmLongLease)
+		return
+	}
+	l.clusterAlarms.Raise(alarmLongLease, fmt.Sprintf(
+		"a switch to async may take up to %s instead of async_after=%s, until the holders of earlier leases answer or are removed: %s",
+		l.state.mode.ComputeLongestLease(asyncAfter), asyncAfter, strings.Join(names, ", ")))
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/protocol/mode"
 )
 
@@ -60,7 +61,7 @@ func (s *clusterState) encode() *controlpb.ClusterState {
 	stored := s.stored
 	return &controlpb.ClusterState{
 		ClusterId: stored.ClusterId, Generation: stored.Generation, GroupId: stored.GroupId, SiteNames: stored.SiteNames,
-		ScatterWidth: stored.ScatterWidth, TopologyVersion: stored.TopologyVersion, Nodes: stored.Nodes,
+		ClusterVersion: stored.ClusterVersion, ScatterWidth: stored.ScatterWidth, TopologyVersion: stored.TopologyVersion, Nodes: stored.Nodes,
 		Layouts: s.getTopologyUpdate(0).Layouts.Layouts, BootstrapLayouts: stored.BootstrapLayouts,
 		SettingsVersion: stored.SettingsVersion, Settings: stored.Settings, Mode: stored.Mode, Roles: stored.Roles, Audit: stored.Audit,
 	}
@@ -71,6 +72,7 @@ func (s *clusterState) rebuildTopology(layouts []topology.Layout) {
 	s.topology = &topology.Topology{
 		ClusterID: base.ClusterID(s.stored.ClusterId), Generation: base.Generation(s.stored.Generation),
 		Version: s.stored.TopologyVersion, PrimarySite: controlpb.DecodeSite(s.stored.Roles.PrimarySite), Layouts: layouts,
+		ClusterVersion: version.DecodeStored(s.stored.ClusterVersion),
 	}
 	copy(s.topology.SiteNames[:], s.stored.SiteNames)
 	for _, record := range s.stored.Nodes {
@@ -120,6 +122,9 @@ func (s *clusterState) applyChange(change *controlpb.Change) error {
 		delta.changesNodes = delta.changesNodes || change.Roles.PrimarySite != s.stored.Roles.PrimarySite
 		s.stored.Roles = change.Roles
 	}
+	if change.ClusterVersion != 0 {
+		s.stored.ClusterVersion, delta.changesNodes = change.ClusterVersion, true
+	}
 	s.appendAudit(change.Events)
 	if delta.changesNodes || len(delta.shards) > 0 {
 		s.stored.TopologyVersion++
@@ -150,6 +155,7 @@ func (s *clusterState) getTopologyUpdate(baseVersion uint64) *controlpb.Topology
 	}
 	update := &controlpb.TopologyUpdate{
 		BaseVersion: baseVersion, Version: full.Version, PrimarySite: full.PrimarySite, SiteNames: full.SiteNames, ShardCount: full.ShardCount,
+		ClusterVersion: full.ClusterVersion,
 	}
 	var shards []uint32
 	for _, delta := range s.deltas[len(s.deltas)-int(full.Version-baseVersion):] {
@@ -176,9 +182,13 @@ func encodeNodeSet(set mode.NodeSet) *controlpb.NodeSet {
 }
 
 func encodeMode(state *mode.State) *controlpb.ModeState {
+	var limits []*controlpb.LeaseLimit
+	for _, limit := range state.LeaseLimits {
+		limits = append(limits, &controlpb.LeaseLimit{Node: uint32(limit.Node), DurationNs: int64(limit.Duration)})
+	}
 	return &controlpb.ModeState{
 		ActiveId: uint64(state.ActiveID), ConfirmedId: uint64(state.ConfirmedID), RelapseCount: uint32(state.RelapseCount),
-		Maintenance: state.Maintenance, PreviousLeaseNs: int64(state.PreviousLease),
+		Maintenance: state.Maintenance, LeaseLimits: limits,
 		Sets: []*controlpb.NodeSet{encodeNodeSet(state.Sets[0]), encodeNodeSet(state.Sets[1])},
 	}
 }
@@ -186,10 +196,16 @@ func encodeMode(state *mode.State) *controlpb.ModeState {
 func decodeMode(stored *controlpb.ModeState) mode.State {
 	state := mode.State{
 		ActiveID: base.StateID(stored.GetActiveId()), ConfirmedID: base.StateID(stored.GetConfirmedId()),
-		RelapseCount: int(stored.GetRelapseCount()), Maintenance: stored.GetMaintenance(), PreviousLease: time.Duration(stored.GetPreviousLeaseNs()),
+		RelapseCount: int(stored.GetRelapseCount()), Maintenance: stored.GetMaintenance(),
 	}
 	for site, set := range stored.GetSets() {
 		state.Sets[site%base.SiteCount] = mode.NodeSet{Version: set.Version, Nodes: controlpb.ConvertIDs[base.NodeID](set.Nodes)}
+	}
+	for _, limit := range stored.GetLeaseLimits() {
+		state.LeaseLimits = append(state.LeaseLimits, mode.LeaseLimit{Node: base.NodeID(limit.Node), Duration: time.Duration(limit.DurationNs)})
+	}
+	if stored.GetPreviousLeaseNs() > 0 {
+		state.LimitLeases(time.Duration(stored.PreviousLeaseNs))
 	}
 	return state
 }

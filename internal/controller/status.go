@@ -114,6 +114,7 @@ func (l *leader) buildStatus() *twinkvv1.Status {
 	l.addLoads(result)
 	l.fillEstimate(result.CatchUp)
 	result.DegradedReasons = append(l.listFaults(result), l.measureLink(result.Link)...)
+	l.describeConfiguration(result)
 	result.Alarms = controlpb.EncodeAlarms("", l.clusterAlarms.List())
 	controlpb.CollectAlarms(result)
 	result.Degraded = len(result.DegradedReasons) > 0

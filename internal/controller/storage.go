@@ -19,8 +19,7 @@ import (
 )
 
 const (
-	formatVersion = uint32(version.Negotiated)
-	segmentSize   = 1 << 20
+	segmentSize = 1 << 20
 	// A checkpoint follows after this many batches or bytes.
 	checkpointBatchCount = 256
 	checkpointSize       = 4 << 20
@@ -53,6 +52,7 @@ type replayedLog struct {
 	checkpoint *controlpb.Checkpoint
 	raftState  raft.InitialState
 	witnesses  []*controlpb.Witness
+	supported  version.Range
 }
 
 func (r *replayedLog) addBatch(_ base.LogSequence, payload []byte) error {
@@ -60,11 +60,11 @@ func (r *replayedLog) addBatch(_ base.LogSequence, payload []byte) error {
 	if err := proto.Unmarshal(payload, &batch); err != nil {
 		return fmt.Errorf("%w: %w", wal.ErrCorrupt, err)
 	}
-	if err := version.GetSupported().CheckVersion("the data directory", version.DecodeStored(batch.FormatVersion)); err != nil {
-		return err
+	if stored := version.DecodeStored(batch.FormatVersion); stored > r.supported.Max {
+		return r.supported.CheckVersion("the data directory", stored)
 	}
 	if batch.Checkpoint != nil {
-		*r = replayedLog{checkpoint: batch.Checkpoint}
+		*r = replayedLog{checkpoint: batch.Checkpoint, supported: r.supported}
 	}
 	r.witnesses = batch.Witnesses
 	var err error
@@ -82,7 +82,7 @@ func (r *replayedLog) addBatch(_ base.LogSequence, payload []byte) error {
 
 // openStorage restores the replica, and makes the start of this process durable.
 func (c *Controller) openStorage(directory disk.FS) (err error) {
-	var replayed replayedLog
+	replayed := replayedLog{supported: c.drift.GetSupportedVersions()}
 	s := &c.storage
 	if s.log, err = wal.Open(directory, wal.Options{SegmentSize: segmentSize}, replayed.addBatch); err == nil {
 		err = c.restoreReplica(&replayed)
@@ -157,7 +157,7 @@ func (s *storage) saveEntries(previous raft.EntryID, entries []raft.Entry) {
 // takeBatch encodes what has changed since the last batch, or everything if a checkpoint is due.
 func (c *Controller) takeBatch() []byte {
 	s := &c.storage
-	batch := &controlpb.LogBatch{FormatVersion: formatVersion}
+	batch := &controlpb.LogBatch{FormatVersion: uint32(c.getClusterVersion())}
 	if s.needsCheckpoint {
 		batch.Checkpoint = &controlpb.Checkpoint{Node: uint32(c.options.Self.ID), DiskId: s.diskID}
 		for _, run := range s.history {

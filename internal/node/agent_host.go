@@ -55,6 +55,7 @@ func (h *agentHost) SetTopology(t *topology.Topology, _ []base.ShardID) {
 		h.environment.SetPeer(node)
 	}
 	h.topology = t
+	h.log.raiseVersion(t.ClusterVersion)
 	h.published.topology.Store(t)
 	(*Node)(h).refreshPeers()
 	(*Node)(h).invalidatePlans()

@@ -5,6 +5,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/internal/storage/wal"
@@ -27,7 +28,9 @@ const (
 // logWriter groups the records of all shards into batches, and keeps one batch at a time on its way
 // to the disk.
 type logWriter struct {
-	file *wal.Log
+	// version is the highest cluster version that the node knows. It starts each batch and each frame.
+	version version.Version
+	file    *wal.Log
 	// waiting batches have not been submitted; the last one is open.
 	waiting []*logBatch
 	// deadline is when the first waiting batch must be submitted.
@@ -81,9 +84,17 @@ func (w *logWriter) getBatch() *logBatch {
 	if w.spare = nil; batch == nil {
 		batch = &logBatch{}
 	}
-	batch.payload = append(batch.payload[:0], logFormatVersion)
+	batch.payload = append(batch.payload[:0], byte(w.version))
 	w.waiting = append(w.waiting, batch)
 	return batch
+}
+
+// raiseVersion also applies to the waiting batches, because records of the new version may be added to them.
+func (w *logWriter) raiseVersion(next version.Version) {
+	w.version = max(w.version, next)
+	for _, batch := range w.waiting {
+		batch.payload[0] = byte(w.version)
+	}
 }
 
 // isBarrierOnly reports whether the next batch has waiters but no records, so that it needs no I/O.

@@ -11,6 +11,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/core/wire"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/node/agent"
@@ -35,6 +36,11 @@ type Options struct {
 	ClusterName string
 	// Nodes are the processes of the cluster file.
 	Nodes []topology.Node
+	// SiteNames and ShardCount are those of the cluster file.
+	SiteNames  [base.SiteCount]string
+	ShardCount int
+	// Versions defaults to the range of this binary.
+	Versions version.Range
 	// ApplyQueueCount is the number of workers that apply entries. The default is 1.
 	ApplyQueueCount int
 	// CheckpointSize is the average number of log bytes between checkpoints. It bounds both the
@@ -103,7 +109,7 @@ type Node struct {
 func (n *Node) ReceiveFrame(_ env.Lane, frame []byte) {
 	n.now = n.environment.GetInstant()
 	header, payload, err := wire.DecodeFrame(frame)
-	if err == nil {
+	if err == nil && n.agent.CheckFrame(n.now, &header, n.identity.ClusterID, n.identity.Generation) {
 		err = n.dispatchFrame(&header, payload, frame)
 	}
 	if err != nil {
@@ -181,6 +187,7 @@ func (n *Node) runTick() {
 // makeHeader returns the header of a frame that is sent now.
 func (n *Node) makeHeader(kind wire.Kind) wire.Header {
 	return wire.Header{
+		Version:     n.log.version,
 		Kind:        kind,
 		ClusterID:   n.identity.ClusterID,
 		Generation:  n.identity.Generation,

@@ -11,6 +11,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/node/agent"
 	"github.com/puvela/twinkv/internal/node/catchup"
 	"github.com/puvela/twinkv/internal/protocol/raft"
@@ -33,6 +34,7 @@ func Open(environment env.Environment, fs disk.FS, database engine.Engine, optio
 	options.ApplyQueueCount = cmp.Or(options.ApplyQueueCount, 1)
 	options.CheckpointSize = cmp.Or(options.CheckpointSize, defaultCheckpointSize)
 	options.MaxArchiveSize = cmp.Or(options.MaxArchiveSize, defaultMaxArchiveSize)
+	options.Versions = cmp.Or(options.Versions, version.GetSupported())
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	options.Watermark = cmp.Or(options.Watermark, &watermark.Record{})
 	n := &Node{environment: environment, options: options, logger: options.Logger, now: environment.GetInstant()}
@@ -40,11 +42,13 @@ func Open(environment env.Environment, fs disk.FS, database engine.Engine, optio
 	n.setSettings(topology.MakeDefaultSettings())
 
 	contents := NewLogContents()
+	contents.Supported = options.Versions
 	file, err := wal.Open(fs, wal.Options{SegmentSize: int64(options.CheckpointSize / segmentsPerCheckpoint)}, contents.ReplayBatch)
 	if err != nil {
 		return nil, ClassifyStorageError(fmt.Errorf("open the write-ahead log: %w", err))
 	}
 	n.log = makeLogWriter(file)
+	n.log.raiseVersion(max(contents.Version, options.Versions.Min))
 	if err := n.recoverState(database, contents); err != nil {
 		_ = file.Close() // The recovery error is the cause to report.
 		return nil, ClassifyStorageError(err)
@@ -55,6 +59,7 @@ func Open(environment env.Environment, fs disk.FS, database engine.Engine, optio
 	n.catchUp = catchup.New(environment, (*catchUpHost)(n), n.store, catchup.Options{Self: options.Self, Logger: n.logger})
 	n.agent = agent.New(environment, (*agentHost)(n), agent.Options{
 		Self: options.Self, ClusterName: options.ClusterName, Nodes: options.Nodes, Logger: n.logger,
+		SiteNames: options.SiteNames, ShardCount: options.ShardCount, Versions: options.Versions,
 	})
 	if err := n.openRecovery(); err != nil {
 		_ = n.Close() // The recovery error is the cause to report.

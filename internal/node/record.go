@@ -93,8 +93,8 @@ type LogContents struct {
 	Size int
 	// Version is the highest cluster version of the replayed batches, or zero if there were none.
 	Version version.Version
-
-	supported version.Range
+	// Supported is the range of the binary. ReplayBatch refuses a batch of a later version.
+	Supported version.Range
 }
 
 // NewLogContents returns the contents of an empty log.
@@ -103,7 +103,7 @@ func NewLogContents() *LogContents {
 		Replicas:  map[base.ShardID]*LoggedReplica{},
 		Records:   map[string][]byte{},
 		Witnesses: map[base.NodeID]base.Witness{},
-		supported: version.GetSupported(),
+		Supported: version.GetSupported(),
 	}
 }
 
@@ -112,8 +112,8 @@ func (c *LogContents) ReplayBatch(sequence base.LogSequence, payload []byte) err
 	c.Size += disk.RoundUpToBlock(len(payload))
 	reader := codec.MakeReader(payload)
 	c.Version = max(c.Version, version.DecodeStored(uint32(reader.ReadUint8())))
-	if c.Version > c.supported.Max {
-		return c.supported.CheckVersion("the data directory", c.Version)
+	if c.Version > c.Supported.Max {
+		return c.Supported.CheckVersion("the data directory", c.Version)
 	}
 	for reader.GetRemaining() > 0 {
 		switch kind := recordKind(reader.ReadUint8()); kind {

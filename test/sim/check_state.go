@@ -26,11 +26,6 @@ type storeRecord struct {
 	isUnmounted bool
 }
 
-type leaseRequestKey struct {
-	incarnation base.IncarnationID
-	serial      uint64
-}
-
 // generationRecord is what has been seen of one generation's mode protocol.
 type generationRecord struct {
 	stateID base.StateID
@@ -39,17 +34,16 @@ type generationRecord struct {
 	term             uint64
 	directiveStateID base.StateID
 	summary          *twinkvv1.Status
-	// asyncStarts and leaseDeadlines are in true time. They are keyed by the async state that starts or is delayed.
-	asyncStarts    map[base.StateID]time.Duration
-	leaseDeadlines map[base.StateID]time.Duration
-	leaseRequests  map[leaseRequestKey]time.Duration
+	// asyncStarts has the true time at which each async state started.
+	asyncStarts map[base.StateID]time.Duration
+	leases      leaseRecord
 }
 
 func (c *Cluster) getGenerationRecord(generation base.Generation) *generationRecord {
 	if c.generations[generation] == nil {
 		c.generations[generation] = &generationRecord{
-			asyncStarts: map[base.StateID]time.Duration{}, leaseDeadlines: map[base.StateID]time.Duration{},
-			leaseRequests: map[leaseRequestKey]time.Duration{},
+			asyncStarts: map[base.StateID]time.Duration{},
+			leases:      leaseRecord{requestTimes: map[leaseRequestKey]time.Duration{}},
 		}
 	}
 	c.generation = max(c.generation, generation)
@@ -108,9 +102,8 @@ func (c *Cluster) checkFrame(frame *Frame) {
 	if err := proto.Unmarshal(frame.Payload, &envelope); err != nil {
 		c.Failf("%s sent a malformed control frame: %v", from, err)
 	}
-	key := leaseRequestKey{header.Incarnation, envelope.Report.GetLeaseRequest()}
-	if _, found := record.leaseRequests[key]; !found && key.serial != 0 {
-		record.leaseRequests[key] = c.now
+	if envelope.Report != nil {
+		c.observeLeaseReport(&record.leases, frame, envelope.Report)
 	}
 	if envelope.Directive != nil {
 		c.checkDirective(record, frame, envelope.Directive)
@@ -169,19 +162,13 @@ func (c *Cluster) checkActivation(record *generationRecord, frame *Frame) {
 	switch stateID.GetMode() {
 	case base.ModeAsync:
 		record.asyncStarts[stateID] = c.now
-		c.checkLeases(record, stateID)
+		c.checkLeases(record)
 	case base.ModeSyncRecover:
 		c.checkSecondaryMajority(frame.From, "prepared", stateID, func(image *DiskImage) bool {
 			return base.StateID(image.GetAgentRecord().PreparedId) >= stateID
 		})
 	default:
 		c.checkMarkers(stateID - 1)
-	}
-}
-
-func (c *Cluster) checkLeases(record *generationRecord, asyncID base.StateID) {
-	if start, found := record.asyncStarts[asyncID]; found && start < record.leaseDeadlines[asyncID] {
-		c.Failf("I6: async stateID=%d started at %s, but a lease is valid until %s", asyncID, start, record.leaseDeadlines[asyncID])
 	}
 }
 
@@ -225,11 +212,7 @@ func (c *Cluster) checkMarkers(markerID base.StateID) {
 func (c *Cluster) checkDirective(record *generationRecord, frame *Frame, directive *controlpb.Directive) {
 	stateID := frame.Header.StateID
 	if directive.LeaseNs > 0 {
-		sentAt := record.leaseRequests[leaseRequestKey{base.IncarnationID(directive.Incarnation), directive.LeaseRequest}]
-		asyncID := (stateID + 1).GetNextAsync()
-		record.leaseDeadlines[asyncID] = max(record.leaseDeadlines[asyncID], sentAt+time.Duration(directive.LeaseNs))
-		c.checkLeases(record, asyncID)
-		c.counts["lease"]++
+		c.observeLeaseGrant(record, frame, directive)
 	}
 	if directive.Term < record.term {
 		return

@@ -146,11 +146,8 @@ func (c *Cluster) AddProcess(role topology.Role, site base.SiteID) *Process {
 	name := fmt.Sprintf("%s%d", prefix, id)
 	p := newProcess(c, topology.Node{
 		ID: id, Name: name, Rack: name, Role: role, Site: site, Epoch: 1,
-		Addresses: topology.Addresses{Peer: name + ".invalid:1", HTTP: name + ".invalid:2"},
+		Addresses: makeAddresses(name, role),
 	})
-	if role == topology.RoleStorage {
-		p.Spec.Addresses.Stream, p.Spec.Addresses.GRPC = name+".invalid:3", name+".invalid:4"
-	}
 	c.Processes, *list = append(c.Processes, p), append(*list, p)
 	return p
 }

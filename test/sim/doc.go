@@ -10,7 +10,7 @@
 //	I3   an acknowledgment carries a state ID from the commit or later               attempt.go
 //	I4   the clients' history is linearizable                                        history.go
 //	I5   state IDs are durable before use, never decrease and follow the cycle       check_state.go
-//	I6   no async state starts while a lease for an earlier state is valid           check_state.go
+//	I6   no async state starts while a lease for an earlier state is valid           check_lease.go
 //	I7   sync starts only after every shard's marker is committed in both sites      check_state.go
 //	I8   a promotion report names every acknowledged write that is absent            check_promotion.go
 //	I9   an empty or rolled-back disk takes no part under its former identity        check_state.go

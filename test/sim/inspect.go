@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"math"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
@@ -30,6 +31,7 @@ func (p *Process) InspectDisk() *DiskImage {
 		return p.image
 	}
 	image := &DiskImage{Log: node.NewLogContents()}
+	image.Log.Supported.Max = math.MaxUint8 // Simulated later versions have the formats of this one.
 	file, err := wal.Open(p.Storage.Log.CloneSynced(), wal.Options{ReadOnly: true}, image.Log.ReplayBatch)
 	if err == nil && file.GetLastSequence() > 0 {
 		image.Sequence = file.GetLastSequence()

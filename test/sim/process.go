@@ -11,7 +11,9 @@ import (
 	"github.com/puvela/twinkv/internal/controller"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/node"
+	"github.com/puvela/twinkv/internal/protocol/drift"
 	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/watermark"
@@ -38,6 +40,12 @@ type Process struct {
 	// DiskLatency is added to every task. Tasks of a queue in HungQueues do not complete.
 	DiskLatency time.Duration
 	HungQueues  map[env.Queue]bool
+	// Versions stands for the binary of the next start. Zero means this one.
+	Versions version.Range
+	// HasReversedSites makes the process's cluster file list the sites in the other order.
+	HasReversedSites bool
+	// VersionError is the last refusal to run. A process with explicit Versions stays down after one.
+	VersionError error
 
 	cluster *Cluster
 	random  *rand.Rand
@@ -57,6 +65,8 @@ type Process struct {
 	isPowerOff bool
 	// isHeldDown makes Start do nothing.
 	isHeldDown bool
+	// isSiteOrderCorrected makes the next start ignore HasReversedSites.
+	isSiteOrderCorrected bool
 }
 
 func newProcess(c *Cluster, spec topology.Node) *Process {
@@ -105,16 +115,19 @@ func (p *Process) Start() {
 	c.observeTransition(transitionStart, p)
 	r := newRun(p)
 	p.run, p.isImageStale, p.isPowerOff = r, true, false
+	file := r.loadFile()
 	var err error
 	if p.Spec.Role == topology.RoleStorage {
 		r.machine, err = node.Open(r, p.Storage.Log, p.Storage.State, node.Options{
-			Self: p.Spec, ClusterName: ClusterName, Nodes: c.listSpecs(), Logger: p.makeLogger(),
+			Self: file.self, ClusterName: ClusterName, Nodes: file.nodes, SiteNames: file.siteNames, Logger: p.makeLogger(),
+			ShardCount: c.Options.ShardCount, Versions: p.Versions,
 			Watermark:       p.watermark,
 			ApplyQueueCount: 2, CheckpointSize: c.Options.CheckpointSize, MaxArchiveSize: c.Options.MaxArchiveSize,
 		})
 	} else {
 		r.machine, err = controller.New(r, p.Storage.Log, controller.Options{
-			Self: p.Spec, ClusterName: ClusterName, Nodes: c.listSpecs(), SiteNames: SiteNames, Logger: p.makeLogger(),
+			Self: file.self, ClusterName: ClusterName, Nodes: file.nodes, SiteNames: file.siteNames, Logger: p.makeLogger(),
+			PrimarySite: file.primarySite, Versions: p.Versions,
 			ShardCount: c.Options.ShardCount, ScatterWidth: 2, Settings: c.Options.Settings,
 		})
 	}
@@ -135,6 +148,11 @@ func (p *Process) handleStop(cause error) {
 		p.Quarantined = append(p.Quarantined, p.Storage)
 		p.replaceStorage(p.makeEmptyStorage())
 		p.Start()
+	case errors.Is(cause, drift.ErrSiteOrder):
+		p.isSiteOrderCorrected = true
+		p.Start()
+	case errors.Is(cause, version.ErrUnsupported) && p.Versions != (version.Range{}):
+		p.VersionError = cause
 	case errors.Is(cause, errInjected):
 		c.counts["stop on I/O error"]++
 		c.Schedule(c.DrawDuration(100*time.Millisecond, 3*time.Second), p.Start)

@@ -56,7 +56,7 @@ type fault func(c *Cluster) (end func())
 var faults = []fault{
 	crashProcess, crashProcess, crashDuringWrite, crashControllerLeader, crashGroup, pauseProcess, stopGracefully,
 	cutLink, cutLink, cutLinkOneWay, flapLink, degradeLink, isolateProcess, splitRandomly, blockRandomRoutes, dropFrames,
-	hangDisk, slowDownDisk, failDisk, damageDisk, damageDisk, jumpClock, runOperatorAction, addProcess,
+	hangDisk, slowDownDisk, failDisk, damageDisk, damageDisk, jumpClock, runOperatorAction, addProcess, editClusterFile,
 }
 
 // InjectRandomFaults overlaps random faults for duration, and then ends them. Each call enables only some

@@ -8,7 +8,6 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
-	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/storage/disk"
 )
 
@@ -31,6 +30,7 @@ type run struct {
 	process *Process
 	cluster *Cluster
 	machine env.Machine
+	peers   [maxProcessCount + 1]peerRoute
 	// clockOffset makes the monotonic clocks of different runs unrelated.
 	clockOffset time.Duration
 	advanceAt   time.Duration
@@ -60,10 +60,9 @@ func newRun(p *Process) *run {
 func (r *run) GetInstant() env.Instant { return env.Instant(r.cluster.now + r.clockOffset) }
 func (r *run) GetWallTime() time.Time  { return StartTime.Add(r.cluster.now + r.process.WallOffset) }
 func (r *run) GetRandom() *rand.Rand   { return r.process.random }
-func (r *run) SetPeer(topology.Node)   {}
 
 func (r *run) SendFrame(to base.NodeID, lane env.Lane, frame []byte) {
-	if !r.isStopped {
+	if !r.isStopped && r.connectTo(r.cluster.GetProcess(to)) {
 		r.cluster.Network.sendFrame(r.process, r.cluster.GetProcess(to), lane, slices.Clone(frame))
 	}
 }

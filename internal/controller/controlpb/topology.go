@@ -7,13 +7,14 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/version"
 )
 
 // EncodeMembership returns an update with everything but the layouts of current.
 func EncodeMembership(current *topology.Topology) *TopologyUpdate {
 	update := &TopologyUpdate{
 		Version: current.Version, PrimarySite: uint32(current.PrimarySite),
-		SiteNames: current.SiteNames[:], ShardCount: uint32(len(current.Layouts)),
+		SiteNames: current.SiteNames[:], ShardCount: uint32(len(current.Layouts)), ClusterVersion: uint32(current.ClusterVersion),
 	}
 	for index := range current.Nodes {
 		update.Nodes = append(update.Nodes, EncodeNode(&current.Nodes[index]))
@@ -33,7 +34,7 @@ func EncodeTopology(current *topology.Topology) *TopologyUpdate {
 func (u *TopologyUpdate) ApplyTo(previous *topology.Topology) (*topology.Topology, []base.ShardID, error) {
 	next := &topology.Topology{
 		ClusterID: previous.ClusterID, Generation: previous.Generation,
-		Version: u.GetVersion(), PrimarySite: DecodeSite(u.GetPrimarySite()),
+		Version: u.GetVersion(), PrimarySite: DecodeSite(u.GetPrimarySite()), ClusterVersion: version.DecodeStored(u.GetClusterVersion()),
 	}
 	copy(next.SiteNames[:], u.GetSiteNames())
 	if u.GetBaseVersion() != 0 {

@@ -9,6 +9,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/version"
 )
 
 // Role is the kind of a server process.
@@ -81,6 +82,8 @@ type Topology struct {
 	SiteNames   [base.SiteCount]string
 	Nodes       []Node   // Sorted by ID.
 	Layouts     []Layout // Indexed by ShardID.
+	// ClusterVersion selects the formats that processes write.
+	ClusterVersion version.Version
 }
 
 // FindNode returns the node with the given ID, or nil.

@@ -42,9 +42,12 @@ func GetSupported() Range { return Range{Min: Negotiated, Max: Latest} }
 
 func (r Range) String() string { return fmt.Sprintf("%d to %d", r.Min, r.Max) }
 
+// Contains reports whether r includes actual.
+func (r Range) Contains(actual Version) bool { return r.Min <= actual && actual <= r.Max }
+
 // CheckVersion returns an error that wraps ErrUnsupported unless r contains actual, the version of subject.
 func (r Range) CheckVersion(subject string, actual Version) error {
-	if r.Min <= actual && actual <= r.Max {
+	if r.Contains(actual) {
 		return nil
 	}
 	age := "old"

@@ -483,14 +483,16 @@ func (x *Response) GetRolledBack() bool {
 }
 
 type NodeState struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	Name            string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	ClusterName     string                 `protobuf:"bytes,2,opt,name=cluster_name,json=clusterName,proto3" json:"cluster_name,omitempty"`
-	ClusterId       uint64                 `protobuf:"fixed64,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	Generation      uint32                 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
-	Store           uint32                 `protobuf:"varint,5,opt,name=store,proto3" json:"store,omitempty"`
-	ActiveStateId   uint64                 `protobuf:"varint,6,opt,name=active_state_id,json=activeStateId,proto3" json:"active_state_id,omitempty"`
-	PreparedStateId uint64                 `protobuf:"varint,7,opt,name=prepared_state_id,json=preparedStateId,proto3" json:"prepared_state_id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The node's entry in its cluster file. Set only while it listens at addresses that membership lacks.
+	Relocation      *v1.NodeSpec `protobuf:"bytes,50,opt,name=relocation,proto3" json:"relocation,omitempty"`
+	Name            string       `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	ClusterName     string       `protobuf:"bytes,2,opt,name=cluster_name,json=clusterName,proto3" json:"cluster_name,omitempty"`
+	ClusterId       uint64       `protobuf:"fixed64,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Generation      uint32       `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	Store           uint32       `protobuf:"varint,5,opt,name=store,proto3" json:"store,omitempty"`
+	ActiveStateId   uint64       `protobuf:"varint,6,opt,name=active_state_id,json=activeStateId,proto3" json:"active_state_id,omitempty"`
+	PreparedStateId uint64       `protobuf:"varint,7,opt,name=prepared_state_id,json=preparedStateId,proto3" json:"prepared_state_id,omitempty"`
 	// The active state when the store was first admitted, or zero if the cluster bootstrapped with it.
 	AdmissionStateId uint64 `protobuf:"varint,8,opt,name=admission_state_id,json=admissionStateId,proto3" json:"admission_state_id,omitempty"`
 	Lease            *Lease `protobuf:"bytes,9,opt,name=lease,proto3" json:"lease,omitempty"`
@@ -547,6 +549,13 @@ func (x *NodeState) ProtoReflect() protoreflect.Message {
 // Deprecated: Use NodeState.ProtoReflect.Descriptor instead.
 func (*NodeState) Descriptor() ([]byte, []int) {
 	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *NodeState) GetRelocation() *v1.NodeSpec {
+	if x != nil {
+		return x.Relocation
+	}
+	return nil
 }
 
 func (x *NodeState) GetName() string {
@@ -1100,7 +1109,7 @@ var File_internal_failover_failoverpb_failover_proto protoreflect.FileDescriptor
 
 const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\n" +
-	"+internal/failover/failoverpb/failover.proto\x12\x0ftwinkv.recovery\x1a\x1capi/twinkv/v1/recovery.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a+internal/controller/controlpb/control.proto\x1a-internal/controller/controlpb/promotion.proto\x1a)internal/controller/controlpb/state.proto\"\xa5\x04\n" +
+	"+internal/failover/failoverpb/failover.proto\x12\x0ftwinkv.recovery\x1a\x19api/twinkv/v1/admin.proto\x1a\x1capi/twinkv/v1/recovery.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a+internal/controller/controlpb/control.proto\x1a-internal/controller/controlpb/promotion.proto\x1a)internal/controller/controlpb/state.proto\"\xa5\x04\n" +
 	"\aRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
@@ -1133,8 +1142,11 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\x04logs\x18\x02 \x01(\fR\x04logs\x125\n" +
 	"\bproposal\x18\x03 \x01(\v2\x19.twinkv.recovery.ProposalR\bproposal\x12\x1f\n" +
 	"\vrolled_back\x18\x04 \x01(\bR\n" +
-	"rolledBack\"\xcf\x06\n" +
-	"\tNodeState\x12\x12\n" +
+	"rolledBack\"\x84\a\n" +
+	"\tNodeState\x123\n" +
+	"\n" +
+	"relocation\x182 \x01(\v2\x13.twinkv.v1.NodeSpecR\n" +
+	"relocation\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fcluster_name\x18\x02 \x01(\tR\vclusterName\x12\x1d\n" +
 	"\n" +
@@ -1229,10 +1241,11 @@ var file_internal_failover_failoverpb_failover_proto_goTypes = []any{
 	(*v1.Fence)(nil),                   // 12: twinkv.v1.Fence
 	(*controlpb.PromotionRecord)(nil),  // 13: twinkv.control.PromotionRecord
 	(*controlpb.Witness)(nil),          // 14: twinkv.control.Witness
-	(*controlpb.MembershipRecord)(nil), // 15: twinkv.control.MembershipRecord
-	(*controlpb.NodeSet)(nil),          // 16: twinkv.control.NodeSet
-	(*timestamppb.Timestamp)(nil),      // 17: google.protobuf.Timestamp
-	(*v1.PromotionReport)(nil),         // 18: twinkv.v1.PromotionReport
+	(*v1.NodeSpec)(nil),                // 15: twinkv.v1.NodeSpec
+	(*controlpb.MembershipRecord)(nil), // 16: twinkv.control.MembershipRecord
+	(*controlpb.NodeSet)(nil),          // 17: twinkv.control.NodeSet
+	(*timestamppb.Timestamp)(nil),      // 18: google.protobuf.Timestamp
+	(*v1.PromotionReport)(nil),         // 19: twinkv.v1.PromotionReport
 }
 var file_internal_failover_failoverpb_failover_proto_depIdxs = []int32{
 	12, // 0: twinkv.recovery.Request.fence:type_name -> twinkv.v1.Fence
@@ -1247,26 +1260,27 @@ var file_internal_failover_failoverpb_failover_proto_depIdxs = []int32{
 	12, // 9: twinkv.recovery.Prepare.fence:type_name -> twinkv.v1.Fence
 	5,  // 10: twinkv.recovery.Response.state:type_name -> twinkv.recovery.NodeState
 	7,  // 11: twinkv.recovery.Response.proposal:type_name -> twinkv.recovery.Proposal
-	6,  // 12: twinkv.recovery.NodeState.lease:type_name -> twinkv.recovery.Lease
-	12, // 13: twinkv.recovery.NodeState.fence:type_name -> twinkv.v1.Fence
-	15, // 14: twinkv.recovery.NodeState.membership:type_name -> twinkv.control.MembershipRecord
-	16, // 15: twinkv.recovery.NodeState.site_set:type_name -> twinkv.control.NodeSet
-	14, // 16: twinkv.recovery.NodeState.witnesses:type_name -> twinkv.control.Witness
-	13, // 17: twinkv.recovery.NodeState.promotion:type_name -> twinkv.control.PromotionRecord
-	17, // 18: twinkv.recovery.Lease.requested_at:type_name -> google.protobuf.Timestamp
-	17, // 19: twinkv.recovery.Lease.deadline:type_name -> google.protobuf.Timestamp
-	15, // 20: twinkv.recovery.Plan.membership:type_name -> twinkv.control.MembershipRecord
-	9,  // 21: twinkv.recovery.Plan.choices:type_name -> twinkv.recovery.Choices
-	18, // 22: twinkv.recovery.Plan.report:type_name -> twinkv.v1.PromotionReport
-	12, // 23: twinkv.recovery.ParticipantRecord.fence:type_name -> twinkv.v1.Fence
-	11, // 24: twinkv.recovery.ParticipantRecord.client_states:type_name -> twinkv.recovery.ClientState
-	0,  // 25: twinkv.recovery.Recovery.Execute:input_type -> twinkv.recovery.Request
-	4,  // 26: twinkv.recovery.Recovery.Execute:output_type -> twinkv.recovery.Response
-	26, // [26:27] is the sub-list for method output_type
-	25, // [25:26] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	15, // 12: twinkv.recovery.NodeState.relocation:type_name -> twinkv.v1.NodeSpec
+	6,  // 13: twinkv.recovery.NodeState.lease:type_name -> twinkv.recovery.Lease
+	12, // 14: twinkv.recovery.NodeState.fence:type_name -> twinkv.v1.Fence
+	16, // 15: twinkv.recovery.NodeState.membership:type_name -> twinkv.control.MembershipRecord
+	17, // 16: twinkv.recovery.NodeState.site_set:type_name -> twinkv.control.NodeSet
+	14, // 17: twinkv.recovery.NodeState.witnesses:type_name -> twinkv.control.Witness
+	13, // 18: twinkv.recovery.NodeState.promotion:type_name -> twinkv.control.PromotionRecord
+	18, // 19: twinkv.recovery.Lease.requested_at:type_name -> google.protobuf.Timestamp
+	18, // 20: twinkv.recovery.Lease.deadline:type_name -> google.protobuf.Timestamp
+	16, // 21: twinkv.recovery.Plan.membership:type_name -> twinkv.control.MembershipRecord
+	9,  // 22: twinkv.recovery.Plan.choices:type_name -> twinkv.recovery.Choices
+	19, // 23: twinkv.recovery.Plan.report:type_name -> twinkv.v1.PromotionReport
+	12, // 24: twinkv.recovery.ParticipantRecord.fence:type_name -> twinkv.v1.Fence
+	11, // 25: twinkv.recovery.ParticipantRecord.client_states:type_name -> twinkv.recovery.ClientState
+	0,  // 26: twinkv.recovery.Recovery.Execute:input_type -> twinkv.recovery.Request
+	4,  // 27: twinkv.recovery.Recovery.Execute:output_type -> twinkv.recovery.Response
+	27, // [27:28] is the sub-list for method output_type
+	26, // [26:27] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_internal_failover_failoverpb_failover_proto_init() }

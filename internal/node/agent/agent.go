@@ -12,6 +12,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/wire"
+	"github.com/puvela/twinkv/internal/protocol/drift"
 	"github.com/puvela/twinkv/internal/protocol/mode"
 )
 
@@ -20,6 +21,7 @@ type Agent struct {
 	environment env.Environment
 	host        Host
 	options     Options
+	drift       *drift.Monitor
 
 	leader controllerLeader
 	// poller last asked for a report. It may have joined the cluster after this node's last topology.
@@ -72,7 +74,13 @@ func New(environment env.Environment, host Host, options Options) *Agent {
 		environment: environment, host: host, options: options,
 		settings: topology.MakeDefaultSettings(), callSerial: environment.GetRandom().Uint64() >> 1,
 	}
+	a.drift = drift.NewMonitor(drift.File{
+		Self: options.Self, Nodes: options.Nodes, SiteNames: options.SiteNames, ShardCount: options.ShardCount,
+	}, options.Versions, host.GetAlarms(), options.Logger)
 	a.loadRecords()
+	if a.topology != nil {
+		a.checkMembership(a.topology)
+	}
 	a.registerControllers()
 	return a
 }
@@ -84,6 +92,7 @@ func (a *Agent) ReportNow() { a.nextReportAt = 0 }
 func (a *Agent) Advance() env.Instant {
 	now := a.environment.GetInstant()
 	if now >= a.nextReportAt {
+		a.drift.ExpireAlarms(now)
 		a.nextReportAt = now.Add(a.sendReport(now))
 		a.offerPromotion(now)
 	}
@@ -100,6 +109,8 @@ func (a *Agent) ReceiveFrame(header wire.Header, payload []byte) {
 	err := proto.Unmarshal(payload, &envelope)
 	switch {
 	case err != nil:
+	case len(payload) == 0:
+		a.answerProbe(header.From.GetNode())
 	case envelope.Directive != nil:
 		err = a.receiveDirective(&header, &identity, envelope.Directive)
 	case envelope.Evidence != nil:

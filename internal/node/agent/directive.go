@@ -137,6 +137,9 @@ func (a *Agent) updateTopology(header *wire.Header, directive *controlpb.Directi
 		if len(next.Layouts) == 0 || len(next.Layouts) != int(update.ShardCount) {
 			return fmt.Errorf("%w: topology has %d layouts, expected %d", codec.ErrMalformed, len(next.Layouts), update.ShardCount)
 		}
+		if !a.checkMembership(next) {
+			return nil
+		}
 		if len(update.Nodes) > 0 || len(changed) == 0 {
 			changed, membershipChanged = nil, true
 		}
@@ -154,6 +157,7 @@ func (a *Agent) setTopology(next *topology.Topology, changed []base.ShardID) {
 	a.topology, a.shardCount = next, len(next.Layouts)
 	if changed == nil {
 		a.registerControllers()
+		a.drift.CompareFile(next)
 	}
 	a.host.SetTopology(next, changed)
 }

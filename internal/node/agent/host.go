@@ -14,6 +14,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/alarm"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/core/wire"
 )
 
@@ -149,6 +150,11 @@ type Options struct {
 	Self        topology.Node
 	ClusterName string
 	// Nodes are the processes of the cluster file.
-	Nodes  []topology.Node
-	Logger *slog.Logger
+	Nodes []topology.Node
+	// SiteNames and ShardCount are those of the cluster file.
+	SiteNames  [base.SiteCount]string
+	ShardCount int
+	// Versions defaults to the range of this binary.
+	Versions version.Range
+	Logger   *slog.Logger
 }

@@ -111,6 +111,13 @@ func (a *Agent) updateRecord(header *wire.Header, directive *controlpb.Directive
 	next.PreparedId = max(next.PreparedId, directive.PreparedId)
 	if directive.Set.GetVersion() > next.Set.GetVersion() {
 		next.Set = directive.Set
+		if !slices.Contains(next.Set.Nodes, uint32(a.options.Self.ID)) {
+			a.shortenLease(next, 0)
+		}
+	}
+	if a.settingsVersion > next.LeaseSettingsVersion {
+		next.LeaseSettingsVersion = a.settingsVersion
+		a.shortenLease(next, a.settings.AsyncAfter)
 	}
 	request := a.leaseRequests[directive.LeaseRequest%leaseRequestCount]
 	if directive.LeaseNs > 0 && request.serial == directive.LeaseRequest && uint64(header.StateID) >= next.LeaseStateId {
@@ -125,6 +132,13 @@ func (a *Agent) updateRecord(header *wire.Header, directive *controlpb.Directive
 	if !proto.Equal(next, a.record) {
 		a.saveRecord(next)
 	}
+}
+
+// shortenLease gives up the part of the lease in record beyond duration. It also forgets the pending requests,
+// because a delayed grant of one of them would restore that part.
+func (a *Agent) shortenLease(record *controlpb.AgentRecord, duration time.Duration) {
+	record.LeaseNs = min(record.LeaseNs, int64(duration))
+	clear(a.leaseRequests[:])
 }
 
 func (a *Agent) saveRecord(next *controlpb.AgentRecord) {

@@ -26,10 +26,11 @@ func (a *Agent) sendReport(now env.Instant) time.Duration {
 		DiskId: identity.DiskID, Challenge: a.challenge, Fenced: identity.Fenced,
 		Admitted:        a.admittedUnder != 0 && a.admittedUnder == identity.Generation,
 		TopologyVersion: a.getTopologyVersion(cmp.Or(identity.Generation, a.leader.generation)), SettingsVersion: a.settingsVersion,
-		Alarms: a.encodeAlarms(),
+		Alarms: a.encodeAlarms(), Configuration: controlpb.EncodeConfiguration(a.drift, a.topology),
 	}
 	if record := a.durableRecord; record.Generation == uint32(identity.Generation) {
 		report.PreparedId, report.SetVersion = record.PreparedId, record.Set.GetVersion()
+		report.LeaseSettingsVersion = record.LeaseSettingsVersion
 	}
 	interval := mode.ReportInterval
 	if report.Admitted {

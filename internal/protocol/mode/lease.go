@@ -68,8 +68,10 @@ func (g *Grantor) GetExpiry(duration time.Duration) env.Instant {
 	if !known {
 		return env.Never
 	}
-	return lastGrant.Add(duration + duration/driftDivisor)
+	return lastGrant.Add(addDriftMargin(duration))
 }
+
+func addDriftMargin(duration time.Duration) time.Duration { return duration + duration/driftDivisor }
 
 // RequestLease queues a request, unless one of the same node is waiting.
 func (g *Grantor) RequestLease(now env.Instant, grant Grant) {

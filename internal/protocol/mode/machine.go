@@ -25,13 +25,15 @@ const (
 	relapseDecay = 2 * time.Minute
 )
 
-// Report is what an admitted storage node says about its current disk. The IDs and SetVersion are durable.
+// Report is what an admitted storage node says about its current disk. The IDs and versions are durable.
 type Report struct {
-	Site         base.SiteID
-	StateID      base.StateID
-	PreparedID   base.StateID
-	SetVersion   uint64
-	BlockedCount int
+	Site       base.SiteID
+	StateID    base.StateID
+	PreparedID base.StateID
+	SetVersion uint64
+	// LeaseSettingsVersion is the version of the settings whose async_after bounds the node's lease.
+	LeaseSettingsVersion uint64
+	BlockedCount         int
 	// RemotePeerCount is the number of the node's peers in the other site, of which LiveRemotePeerCount answer.
 	RemotePeerCount     int
 	LiveRemotePeerCount int
@@ -47,6 +49,8 @@ type Input struct {
 	Now      env.Instant
 	State    State
 	Settings topology.Settings
+	// SettingsVersion increases with each change of Settings.
+	SettingsVersion uint64
 	// RemoteContact is the last time that any storage node of the other site was heard.
 	RemoteContact env.Instant
 	// TargetSets holds, sorted and by site, the nodes that each set should have.
@@ -143,7 +147,10 @@ func (m *Machine) Decide(input *Input) (next *State, cause string) {
 		next, cause = m.decideSync(input)
 	}
 	if next == nil {
-		next = m.decideUpkeep(input)
+		next = m.decideSets(input)
+	}
+	if next == nil {
+		next = m.releaseLeaseLimits(input)
 	}
 	return next, cause
 }
@@ -169,7 +176,7 @@ func (m *Machine) decideAsync(input *Input) (*State, string) {
 	if cause == "" {
 		return nil, ""
 	}
-	if now <= m.grantor.GetExpiry(max(input.Settings.AsyncAfter, state.PreviousLease)) {
+	if now <= m.grantor.GetExpiry(state.ComputeLongestLease(input.Settings.AsyncAfter)) {
 		m.waitingFor = "the secondary site's leases to expire: " + cause
 		return nil, ""
 	}
@@ -288,24 +295,20 @@ func (m *Machine) decideSync(input *Input) (*State, string) {
 	return nil, ""
 }
 
-// decideUpkeep changes a node set by one node, or forgets a lease duration whose grants have expired.
-func (m *Machine) decideUpkeep(input *Input) *State {
+// decideSets takes a node set one step towards its target.
+func (m *Machine) decideSets(input *Input) *State {
 	state := input.State
 	for site, set := range state.Sets {
 		target := input.TargetSets[site]
 		switch {
 		case slices.Equal(set.Nodes, target):
 		case len(target) == 0:
-			state.Sets[site] = NodeSet{Version: set.Version + 1}
+			state.replaceSet(site, NodeSet{Version: set.Version + 1}, input.Settings.AsyncAfter)
 			return &state
 		case m.isSetPersisted(set, input):
-			state.Sets[site] = set.stepTowards(target)
+			state.replaceSet(site, set.stepTowards(target), input.Settings.AsyncAfter)
 			return &state
 		}
-	}
-	if state.PreviousLease > 0 && input.Now.Sub(m.leaseChangedAt) > 2*state.PreviousLease {
-		state.PreviousLease = 0
-		return &state
 	}
 	return nil
 }

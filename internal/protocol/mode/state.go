@@ -4,7 +4,8 @@
 // the Machine returns before it asks again, and grants leases through a Grantor. Under that protocol:
 //
 //   - State IDs only increase, along the cycle sync, async, sync-recover.
-//   - An async state is proposed only after every lease of this and all earlier leaders has expired.
+//   - An async state is proposed only after every lease of this and all earlier leaders has expired, or its
+//     holder has durably given it up.
 //   - A sync-recover state is proposed only after a majority of each node set has persisted it as prepared.
 //   - A sync state is proposed only after every shard has reported its recovery marker.
 //   - Any majority of the highest node set that its members hold intersects the majority that last prepared.
@@ -61,8 +62,8 @@ type State struct {
 	RelapseCount int
 	// Maintenance holds the cluster in async mode.
 	Maintenance bool
-	// PreviousLease is an earlier, longer lease duration whose grants may not have expired. Otherwise it is zero.
-	PreviousLease time.Duration
+	// LeaseLimits has the nodes whose leases async_after does not bound. It is replaced, never modified.
+	LeaseLimits []LeaseLimit
 	// Sets is indexed by site. The primary site's set is empty, except during a switchover.
 	Sets [base.SiteCount]NodeSet
 }
@@ -73,13 +74,6 @@ func (s *State) GetVisibleID() base.StateID {
 		return s.ActiveID - 1
 	}
 	return s.ActiveID
-}
-
-// ChangeLease records that the lease duration changes from previous to next.
-func (s *State) ChangeLease(previous, next time.Duration) {
-	if next < previous {
-		s.PreviousLease = max(s.PreviousLease, previous)
-	}
 }
 
 // hasMajorities reports whether there is a node set, and test holds for a majority of each.

@@ -1,0 +1,16 @@
+package controlpb
+
+import (
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/protocol/drift"
+)
+
+// EncodeConfiguration describes the process of monitor, whose latest topology is current, or nil if it has none.
+func EncodeConfiguration(monitor *drift.Monitor, current *topology.Topology) *ProcessConfiguration {
+	supported := monitor.GetSupportedVersions()
+	encoded := &ProcessConfiguration{MinClusterVersion: uint32(supported.Min), MaxClusterVersion: uint32(supported.Max)}
+	if relocated := monitor.FindRelocation(current); relocated != nil {
+		encoded.Relocation = EncodeSpec(relocated)
+	}
+	return encoded
+}

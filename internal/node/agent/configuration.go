@@ -1,0 +1,32 @@
+package agent
+
+import (
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/wire"
+)
+
+// CheckFrame reports whether the payload of any frame may be decoded. clusterID and generation are the node's own.
+func (a *Agent) CheckFrame(now env.Instant, header *wire.Header, clusterID base.ClusterID, generation base.Generation) bool {
+	isDecodable, err := a.drift.CheckFrame(now, header, clusterID, generation)
+	if err != nil {
+		a.environment.Stop(err)
+	}
+	return isDecodable
+}
+
+// checkMembership reports whether the node may act on current, and otherwise stops it.
+func (a *Agent) checkMembership(current *topology.Topology) bool {
+	err := a.drift.CheckMembership(current)
+	if err != nil {
+		a.environment.Stop(err)
+	}
+	return err == nil
+}
+
+// answerProbe answers the empty envelope with which a controller of this site tests the connection.
+func (a *Agent) answerProbe(controller base.NodeID) {
+	header := a.host.MakeHeader(wire.KindControl)
+	a.environment.SendFrame(controller, env.LaneControl, wire.EncodeFrame(&header, nil))
+}
