@@ -83,9 +83,9 @@ func (f *backupFlags) makeRunner(globals *globalFlags, open func(string) (*disk.
 			return fmt.Errorf("%s: %w", arguments[0], err)
 		}
 		return globals.printResult(command, summary, func(t *table) {
-			t.addRow("CLUSTER", "GENERATION", "STARTED", "SHARDS", "KEYS", "DATA", "FILES")
+			t.addRow("CLUSTER", "GENERATION", "STARTED", "SHARDS", "KEYS", "REQUEST IDS", "DATA", "FILES")
 			t.addRow(summary.ClusterID, summary.Generation, summary.StartedAt.Format(time.RFC3339), summary.ShardCount, summary.KeyCount,
-				humanize.IBytes(uint64(summary.DataSize)), humanize.IBytes(uint64(summary.FileSize)))
+				summary.RequestCount, humanize.IBytes(uint64(summary.DataSize)), humanize.IBytes(uint64(summary.FileSize)))
 		})
 	}
 }
@@ -93,22 +93,36 @@ func (f *backupFlags) makeRunner(globals *globalFlags, open func(string) (*disk.
 func newBackupCommand(globals *globalFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "backup DIRECTORY",
-		Short: "Copy all keys into a new or empty directory, while the cluster keeps serving",
+		Short: "Copy all keys and request IDs into a new or empty directory, while the cluster keeps serving",
 		Args:  cobra.ExactArgs(1),
 	}
 	command.RunE = addBackupFlags(command).makeRunner(globals, disk.OpenDirectory,
 		func(ctx context.Context, directory disk.FS, options backup.Options) (*backup.Summary, error) {
-			endpoints, err := globals.resolveEndpoints()
+			source, err := globals.makeBackupCluster(command)
 			if err != nil {
 				return nil, err
 			}
-			fetch := func(ctx context.Context) (*twinkvv1.ShardMap, error) { return globals.fetchShardMap(ctx, endpoints) }
-			return backup.Create(ctx, backup.Source{FetchShardMap: fetch, Dial: endpoints.Dial}, directory, options)
+			return backup.Create(ctx, source, directory, options)
 		})
 	verify := &cobra.Command{Use: "verify DIRECTORY", Short: "Compare a backup with its checksums; needs no cluster", Args: cobra.ExactArgs(1)}
 	verify.RunE = addBackupFlags(verify).makeRunner(globals, disk.OpenDirectoryReadOnly, backup.Verify)
 	command.AddCommand(verify)
 	return command
+}
+
+func (g *globalFlags) makeBackupCluster(command *cobra.Command) (backup.Cluster, error) {
+	endpoints, err := g.resolveEndpoints()
+	return backup.Cluster{
+		Dial:          endpoints.Dial,
+		FetchShardMap: func(ctx context.Context) (*twinkvv1.ShardMap, error) { return g.fetchShardMap(ctx, endpoints) },
+		RecordEvent: func(ctx context.Context, detail string) error {
+			request := &twinkvv1.RecordBackupEventRequest{Detail: fmt.Sprintf("%s (directory %.200q)", detail, command.Flags().Arg(0))}
+			_, err := callAdminWithContext(ctx, g, func(ctx context.Context, admin twinkvv1.AdminClient) (*twinkvv1.OperationResponse, error) {
+				return admin.RecordBackupEvent(ctx, request)
+			})
+			return err
+		},
+	}, err
 }
 
 func (g *globalFlags) fetchShardMap(ctx context.Context, endpoints rpc.Endpoints) (*twinkvv1.ShardMap, error) {
@@ -126,20 +140,32 @@ func (g *globalFlags) fetchShardMap(ctx context.Context, endpoints rpc.Endpoints
 func newRestoreCommand(globals *globalFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "restore DIRECTORY",
-		Short: "Write the keys of a backup into an empty cluster of any size",
+		Short: "Write the keys and request IDs of a backup into an empty cluster of any size",
 		Args:  cobra.ExactArgs(1),
 	}
 	overwrite := command.Flags().Bool("overwrite", false, "accept a cluster that holds keys, and replace those that are in the backup")
+	discardRequestIDs := command.Flags().Bool("discard-request-ids", false,
+		"restore only the keys; a retry of a write that is in the backup then applies again")
 	command.RunE = addBackupFlags(command).makeRunner(globals, disk.OpenDirectoryReadOnly,
 		func(ctx context.Context, directory disk.FS, options backup.Options) (*backup.Summary, error) {
+			cluster, err := globals.makeBackupCluster(command)
+			if err != nil {
+				return nil, err
+			}
 			target, err := globals.connectClient(ctx)
 			if err != nil {
 				return nil, err
 			}
 			defer target.Close()
-			summary, err := backup.Restore(ctx, directory, target, *overwrite, options)
-			if errors.Is(err, backup.ErrNotEmpty) {
+			summary, err := backup.Restore(ctx, directory, cluster, target,
+				backup.RestoreOptions{Options: options, Overwrite: *overwrite, DiscardRequestIDs: *discardRequestIDs})
+			switch {
+			case errors.Is(err, backup.ErrNotEmpty):
 				err = fmt.Errorf("%w; --overwrite replaces existing keys", err)
+			case errors.Is(err, backup.ErrTooManyRequestCopies):
+				err = fmt.Errorf("%w; use a shard count with a larger common divisor, or --discard-request-ids", err)
+			case err == nil && summary.FormatVersion == 1:
+				fmt.Fprintln(command.ErrOrStderr(), "A backup of format version 1 has no request IDs: a retry of an unconditional write applies again.")
 			}
 			return summary, err
 		})

@@ -10,9 +10,7 @@ import (
 )
 
 const (
-	// epochsPerGeneration reserves recovery epochs for the forced recoveries within a generation, so a
-	// promotion never reuses an epoch that only the old primary saw.
-	epochsPerGeneration = 16
+	epochsPerGeneration = base.EpochsPerGeneration
 	// serialGap skips the serial numbers of members that the chosen log never heard about.
 	serialGap = 1 << 12
 )
@@ -37,8 +35,10 @@ func computeFirstEpoch(generation base.Generation) uint32 {
 	return uint32(generation-1) * epochsPerGeneration
 }
 
+// computeTerm keeps the lower 32 bits of the last term, which a restore raises to skip versions.
 func (c *Choice) computeTerm(generation base.Generation) base.Term {
-	return base.MakeRecoveryTerm(max(computeFirstEpoch(generation), c.Log.GetLastID().Term.GetRecoveryEpoch()+1))
+	last := c.Log.GetLastID().Term
+	return base.MakeRecoveryTerm(max(computeFirstEpoch(generation), last.GetRecoveryEpoch()+1)) + base.Term(uint32(last))
 }
 
 // IsVoter reports whether id is a voter of the forced configuration.

@@ -85,6 +85,13 @@ type Version uint64
 // writes that a leader accepts.
 const VersionsPerTerm = 1_000_000
 
+// EpochsPerGeneration reserves recovery epochs for the forced recoveries within a generation, so a promotion
+// never reuses an epoch that only the old primary saw.
+const EpochsPerGeneration = 16
+
+// VersionsPerGeneration is the number of versions that each promotion skips.
+const VersionsPerGeneration Version = EpochsPerGeneration << 40
+
 // ComputeVersion returns the version of the keys that the entry at (term, index) writes.
 //
 // The index alone is not unique: a forced recovery can revive an entry that a later leader had overwritten

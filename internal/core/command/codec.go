@@ -53,11 +53,16 @@ func computeBytesSize(value []byte) int { return computeUvarintSize(uint64(len(v
 // DecodeCommand overwrites command, reusing its Conditions and Writes. Every byte slice aliases data.
 func DecodeCommand(data []byte, command *Command) error {
 	reader := codec.MakeReader(data)
-	if reader.ReadUint8() != FormatVersion {
+	*command = Command{Conditions: command.Conditions[:0], Writes: command.Writes[:0]}
+	switch reader.ReadUint8() {
+	case FormatVersion:
+	case importFormat:
+		command.Imports = readImports(&reader)
+		return reader.Finish()
+	default:
 		reader.Fail()
 	}
 	command.RequestID = reader.ReadBytes()
-	command.Conditions, command.Writes = command.Conditions[:0], command.Writes[:0]
 	for range readOperationCount(&reader) {
 		command.Conditions = append(command.Conditions,
 			Condition{Key: reader.ReadBytes(), Version: base.Version(reader.ReadUvarint())})

@@ -45,7 +45,11 @@ func FuzzDecodeCommand(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var first, second Command
 		if DecodeCommand(data, &first) == nil {
-			require.NoError(t, DecodeCommand(AppendCommand(nil, &first), &second))
+			encoded := AppendCommand(nil, &first)
+			if first.Imports != nil {
+				encoded = AppendImport(nil, first.Imports)
+			}
+			require.NoError(t, DecodeCommand(encoded, &second))
 			require.Equal(t, first, second)
 		}
 	})
@@ -87,4 +91,20 @@ func TestValidateRequest(t *testing.T) {
 	} {
 		require.ErrorIs(t, ValidateRequest(&test.request, shardCount, &Command{}), test.expected, name)
 	}
+}
+
+func TestImportRoundTripsAndIsRefusedFromClients(t *testing.T) {
+	expected := []RequestRecord{
+		{RequestID: []byte("a"), Fingerprint: 1 << 63, Result: Result{Status: StatusApplied, Version: 7}},
+		{RequestID: []byte("b"), Fingerprint: 2, Result: Result{Status: StatusConditionFailed, FailedCondition: 3}},
+	}
+	encoded := AppendImport(nil, expected)
+	var decoded Command
+	require.NoError(t, DecodeCommand(encoded, &decoded))
+	require.Equal(t, Command{Imports: expected}, decoded)
+	for size := range encoded {
+		require.Error(t, DecodeCommand(encoded[:size], &decoded))
+	}
+	require.Error(t, DecodeCommand(AppendImport(nil, []RequestRecord{{}}), &decoded))
+	require.ErrorIs(t, ValidateRequest(&Request{Command: encoded}, 1, &decoded), ErrInvalid)
 }

@@ -18,6 +18,9 @@ type Command struct {
 	RequestID  []byte
 	Conditions []Condition
 	Writes     []Write
+	// Imports are request IDs that a restore adds to the shard. If it is not nil, the other fields are empty.
+	// AppendImport encodes such a Command.
+	Imports []RequestRecord
 }
 
 // Condition requires that Key has Version. Version zero requires that Key is absent.

@@ -24,8 +24,8 @@ func buildBackup(t require.TestingT) (*disk.Memory, *manifest, []*backuppb.Item)
 	}
 	directory := disk.NewMemory(rand.New(rand.NewPCG(1, 1)))
 	m := &manifest{Summary: Summary{FormatVersion: FormatVersion, ShardCount: 2}}
-	for shard, responses := range [][]*backuppb.ExportShardResponse{{{Index: 1}}, {{Index: 9, Items: items[:1]}, {Index: 9, Items: items[1:]}}} {
-		entry, err := writeShardFile(directory, shard, func() (response *backuppb.ExportShardResponse, err error) {
+	for shard, responses := range [][]*backuppb.CopyShardResponse{{{Index: 1}}, {{Index: 9, Items: items[:1]}, {Index: 9, Items: items[1:]}}} {
+		entry, err := writeShardFile(directory, shard, func() (response *backuppb.CopyShardResponse, err error) {
 			if len(responses) == 0 {
 				return nil, io.EOF
 			}
@@ -88,5 +88,5 @@ func TestVerifyRefusesNewerFormat(t *testing.T) {
 	m.FormatVersion++
 	require.NoError(t, writeManifest(directory, m))
 	_, err := Verify(t.Context(), directory, testOptions)
-	require.ErrorContains(t, err, "format_version=2")
+	require.ErrorContains(t, err, "format_version=3")
 }

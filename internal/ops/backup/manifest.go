@@ -1,4 +1,4 @@
-// Package backup copies the keys of a running cluster into a directory, and from there into any cluster.
+// Package backup copies the keys and request IDs of a running cluster into a directory, and from there into any cluster.
 //
 // The copy of each shard is its state at one log index, so no transaction is split, and it holds every
 // write acknowledged before the backup started. Different shards are copied at different times. A directory
@@ -16,8 +16,9 @@ import (
 )
 
 const (
-	// FormatVersion is the version of the manifest and of the shard files.
-	FormatVersion = 1
+	// FormatVersion is the version of the manifest and of the shard files. Version 1 has no request IDs and no
+	// shardEntry.Version.
+	FormatVersion = 2
 	manifestName  = "manifest.json"
 )
 
@@ -35,21 +36,30 @@ type Summary struct {
 	Totals
 }
 
-// Totals counts keys, the bytes of those keys and their values, and the compressed bytes.
+// formatName identifies the backup in the audit log.
+func (s *Summary) formatName() string {
+	return fmt.Sprintf("the backup of cluster %.16s at %s", s.ClusterID, s.StartedAt.Format(time.RFC3339))
+}
+
+// Totals counts keys, request IDs, the bytes of the keys and their values, and the compressed bytes.
 type Totals struct {
-	KeyCount int64 `json:"key_count"`
-	DataSize int64 `json:"data_bytes"`
-	FileSize int64 `json:"file_bytes"`
+	KeyCount     int64 `json:"key_count"`
+	RequestCount int64 `json:"request_id_count"`
+	DataSize     int64 `json:"data_bytes"`
+	FileSize     int64 `json:"file_bytes"`
 }
 
 func (t *Totals) add(other Totals) {
 	t.KeyCount, t.DataSize, t.FileSize = t.KeyCount+other.KeyCount, t.DataSize+other.DataSize, t.FileSize+other.FileSize
+	t.RequestCount += other.RequestCount
 }
 
-// shardEntry describes the copy of one shard. A shard without keys has no file and no checksum.
+// shardEntry describes the copy of one shard. A shard without keys and request IDs has no file and no checksum.
 type shardEntry struct {
-	Index  uint64 `json:"index"`
-	SHA256 string `json:"sha256,omitempty"`
+	Index uint64 `json:"index"`
+	// Version is that of the entry at Index.
+	Version uint64 `json:"version"`
+	SHA256  string `json:"sha256,omitempty"`
 	Totals
 }
 
@@ -89,8 +99,8 @@ func readManifest(directory disk.FS) (*manifest, error) {
 	if err := json.Unmarshal(data, m); err != nil {
 		return nil, fmt.Errorf("%w: %s: %w", ErrDamaged, manifestName, err)
 	}
-	if m.FormatVersion != FormatVersion {
-		return nil, fmt.Errorf("%s has format_version=%d; this program supports version %d", manifestName, m.FormatVersion, FormatVersion)
+	if m.FormatVersion < 1 || m.FormatVersion > FormatVersion {
+		return nil, fmt.Errorf("%s has format_version=%d; this program supports versions 1 to %d", manifestName, m.FormatVersion, FormatVersion)
 	}
 	if m.ShardCount < 1 || len(m.Shards) != m.ShardCount || m.computeTotals() != m.Totals {
 		return nil, fmt.Errorf("%w: the shards of %s do not add up to its totals", ErrDamaged, manifestName)

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -18,6 +19,9 @@ const (
 	maxBatchItemCount = 1000
 	maxBatchSize      = 256 << 10
 )
+
+// minPrepareConcurrency is the number of shards that raise their term at once. Each mostly waits for its election.
+const minPrepareConcurrency = 64
 
 // ErrNotEmpty refuses to restore into a cluster that holds keys.
 var ErrNotEmpty = errors.New("the cluster is not empty")
@@ -37,33 +41,105 @@ func verifyFiles(ctx context.Context, directory disk.FS, m *manifest, options Op
 	})
 }
 
-// Restore verifies the backup and writes its keys through target, which gives them new versions. Unless
-// overwrite is set, the cluster must be empty.
-func Restore(ctx context.Context, directory disk.FS, target *client.Client, overwrite bool, options Options) (*Summary, error) {
+// RestoreOptions configures Restore.
+type RestoreOptions struct {
+	Options
+	// Overwrite accepts a cluster that holds keys.
+	Overwrite bool
+	// DiscardRequestIDs restores only the keys, so a retry of a write in the backup applies again.
+	DiscardRequestIDs bool
+}
+
+// restorer is one run of Restore.
+type restorer struct {
+	RestoreOptions
+	directory disk.FS
+	manifest  *manifest
+	target    *client.Client
+	leaders   *leaderFinder
+	limiter   *rate.Limiter
+	// minTerm is the result of computeMinTerm.
+	minTerm uint32
+}
+
+// Restore verifies the backup, and writes its keys and request IDs to cluster, to which target is connected.
+// The keys get new versions, above all that the backup's cluster has issued.
+func Restore(ctx context.Context, directory disk.FS, cluster Cluster, target *client.Client, options RestoreOptions) (*Summary, error) {
 	m, err := readManifest(directory)
 	if err != nil {
 		return nil, err
 	}
-	if !overwrite {
-		for item, err := range target.ScanAll(ctx, nil) {
-			if err != nil {
-				return nil, fmt.Errorf("check that the cluster is empty: %w", err)
-			}
-			return nil, fmt.Errorf("%w: it holds key=%.64q", ErrNotEmpty, item.Key)
-		}
-	}
-	if err := verifyFiles(ctx, directory, m, options); err != nil {
+	r := &restorer{RestoreOptions: options, directory: directory, manifest: m, target: target, limiter: options.makeLimiter()}
+	if err := r.checkPreconditions(ctx); err != nil {
 		return nil, err
 	}
-	limiter := options.makeLimiter()
-	return &m.Summary, options.runShards(ctx, "restored", m.ShardCount, func(ctx context.Context, shard int) (Totals, error) {
-		batch := restoreBatch{options: &options, target: target, limiter: limiter}
-		err := readShardFile(directory, shard, m.Shards[shard], func(item *backuppb.Item) error { return batch.addItem(ctx, item) })
-		if err == nil {
-			err = batch.commit(ctx)
+	r.minTerm, err = computeMinTerm(m, time.Now())
+	if err != nil {
+		return nil, err
+	}
+	r.leaders, err = newLeaderFinder(ctx, cluster, options.Options)
+	if err != nil {
+		return nil, err
+	}
+	defer r.leaders.closeConnections()
+	summary := m.Summary
+	if options.DiscardRequestIDs {
+		summary.RequestCount = 0
+	}
+	operation := fmt.Sprintf("a restore (overwrite=%t) of %s", options.Overwrite, m.formatName())
+	return &summary, cluster.runAudited(ctx, operation, func() (Totals, error) { return summary.Totals, r.runPhases(ctx) })
+}
+
+// checkPreconditions changes nothing.
+func (r *restorer) checkPreconditions(ctx context.Context) error {
+	if !r.DiscardRequestIDs {
+		if err := checkRequestCopies(r.manifest, r.target.GetShardCount()); err != nil {
+			return err
 		}
-		return m.Shards[shard].Totals, err
+	}
+	if !r.Overwrite {
+		for item, err := range r.target.ScanAll(ctx, nil) {
+			if err != nil {
+				return fmt.Errorf("check that the cluster is empty: %w", err)
+			}
+			return fmt.Errorf("%w: it holds key=%.64q", ErrNotEmpty, item.Key)
+		}
+	}
+	return verifyFiles(ctx, r.directory, r.manifest, r.Options)
+}
+
+func (r *restorer) runPhases(ctx context.Context) error {
+	// Even a shard that gets no key raises its term: the lost cluster may have written to it after the backup.
+	prepareOptions := r.Options
+	prepareOptions.Concurrency = max(r.Concurrency, minPrepareConcurrency)
+	err := prepareOptions.runShards(ctx, "prepared", r.target.GetShardCount(), func(ctx context.Context, shard int) (Totals, error) {
+		return Totals{}, r.importRequests(ctx, shard, nil)
 	})
+	if err != nil {
+		return err
+	}
+	if err := r.runShards(ctx, "restored", r.manifest.ShardCount, r.restoreKeys); err != nil {
+		return err
+	}
+	if r.DiscardRequestIDs || r.manifest.RequestCount == 0 {
+		return nil
+	}
+	// Request IDs come last, because writing the keys can take longer than the deduplication window.
+	return r.runShards(ctx, "restored the request IDs of", r.manifest.ShardCount, r.restoreRequests)
+}
+
+func (r *restorer) restoreKeys(ctx context.Context, shard int) (Totals, error) {
+	entry, batch := r.manifest.Shards[shard], restoreBatch{options: &r.Options, target: r.target, limiter: r.limiter}
+	err := readShardFile(r.directory, shard, entry, func(item *backuppb.Item) error {
+		if item.Request != nil {
+			return nil
+		}
+		return batch.addItem(ctx, item)
+	})
+	if err == nil {
+		err = batch.commit(ctx)
+	}
+	return entry.Totals, err
 }
 
 // restoreBatch collects one transaction for each shard of the target cluster.

@@ -30,7 +30,7 @@ type Options struct {
 	ReportProgress func(Progress)
 }
 
-// Progress counts the finished shard files of one phase: copied, verified or restored.
+// Progress counts the finished shards of one phase, such as copied or restored.
 type Progress struct {
 	Phase                     string
 	FinishedCount, ShardCount int

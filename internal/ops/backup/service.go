@@ -27,8 +27,8 @@ type Service struct {
 	exportCount atomic.Int32
 }
 
-// ExportShard implements backuppb.BackupServer.
-func (s *Service) ExportShard(request *backuppb.ExportShardRequest, stream backuppb.Backup_ExportShardServer) error {
+// CopyShard implements backuppb.BackupServer.
+func (s *Service) CopyShard(request *backuppb.ShardTarget, stream backuppb.Backup_CopyShardServer) error {
 	defer s.exportCount.Add(-1)
 	if s.exportCount.Add(1) > maxExportCount {
 		return status.Errorf(codes.Unavailable, "%d exports are running already", maxExportCount)
@@ -38,31 +38,98 @@ func (s *Service) ExportShard(request *backuppb.ExportShardRequest, stream backu
 		return err
 	}
 	defer snapshot.Close()
+	applied := snapshot.GetMeta()
+	sendItems := func(items []*backuppb.Item) error {
+		version := base.ComputeVersion(applied.Term, applied.Index)
+		return stream.Send(&backuppb.CopyShardResponse{Index: uint64(applied.Index), Version: uint64(version), Items: items})
+	}
+	// The last page of keys shares its response with request IDs, so only an empty shard starts with an empty response.
+	var items []*backuppb.Item
 	for page, err := range snapshot.IteratePages(nil) {
+		if err == nil && len(items) > 0 {
+			items, err = nil, sendItems(items)
+		}
 		if err != nil {
-			return status.Errorf(codes.Unavailable, "read shard=%d: %v", request.Shard, err)
+			return status.Errorf(codes.Unavailable, "copy the keys of shard=%d: %v", request.Shard, err)
 		}
-		response := &backuppb.ExportShardResponse{Index: uint64(snapshot.GetMeta().Index)}
 		for _, item := range page {
-			response.Items = append(response.Items, &backuppb.Item{Key: item.Key, Value: item.Value, Version: uint64(item.Version)})
+			items = append(items, &backuppb.Item{Key: item.Key, Value: item.Value, Version: uint64(item.Version)})
 		}
-		if err := stream.Send(response); err != nil {
-			return err
+	}
+	for record, err := range snapshot.IterateRequests() {
+		if err == nil && len(items) >= command.MaxPageItemCount {
+			items, err = nil, sendItems(items)
 		}
+		if err != nil {
+			return status.Errorf(codes.Unavailable, "copy the request IDs of shard=%d: %v", request.Shard, err)
+		}
+		items = append(items, encodeRequest(record))
+	}
+	return sendItems(items)
+}
+
+// checkTarget runs on the node's thread.
+func (s *Service) checkTarget(target *backuppb.ShardTarget) error {
+	current := s.Node.GetTopology()
+	if current == nil || uint64(current.ClusterID) != target.GetClusterId() || uint32(current.Generation) != target.GetGeneration() {
+		return status.Errorf(codes.Unavailable, "node does not serve cluster=%x in generation=%d", target.GetClusterId(), target.GetGeneration())
+	}
+	if int(target.GetShard()) >= len(current.Layouts) {
+		return status.Errorf(codes.InvalidArgument, "shard=%d, expected below shard count=%d", target.GetShard(), len(current.Layouts))
 	}
 	return nil
 }
 
-func (s *Service) captureShard(ctx context.Context, request *backuppb.ExportShardRequest) (*kv.Snapshot, error) {
+// importResponder passes the outcome of an import to a function.
+type importResponder func(error)
+
+// Respond implements command.Responder.
+func (done importResponder) Respond(_ uint64, response *command.Response) {
+	if response.Code != command.CodeOK {
+		done(status.Errorf(codes.Unavailable, "node cannot write to the shard as its leader (code=%s)", response.Code))
+		return
+	}
+	done(nil)
+}
+
+// ImportRequests implements backuppb.BackupServer.
+func (s *Service) ImportRequests(ctx context.Context, request *backuppb.ImportRequestsRequest) (*backuppb.ImportRequestsResponse, error) {
+	if request.MinTerm > maxRestoreTerm || len(request.Requests) > maxBatchItemCount {
+		return nil, status.Errorf(codes.InvalidArgument, "min_term=%d and request count=%d, expected at most %d and %d",
+			request.MinTerm, len(request.Requests), maxRestoreTerm, maxBatchItemCount)
+	}
+	records := make([]command.RequestRecord, len(request.Requests))
+	for index, imported := range request.Requests {
+		records[index] = decodeRequest(imported)
+	}
+	// A committed entry that does not decode would stop every replica.
+	encoded := command.AppendImport(nil, records)
+	if err := command.DecodeCommand(encoded, &command.Command{}); err != nil {
+		return nil, status.Errorf(codes.InvalidArgument, "a request has an invalid id or failed_condition: %v", err)
+	}
+	failure, err := loop.Await(ctx, s.Loop, func(done func(error)) {
+		if err := s.checkTarget(request.Target); err != nil {
+			done(err)
+			return
+		}
+		s.Node.SubmitInTerm(request.MinTerm,
+			command.Request{Shard: base.ShardID(request.Target.Shard), Command: encoded, Responder: importResponder(done)})
+	})
+	if err != nil {
+		return nil, status.Error(codes.Unavailable, err.Error())
+	}
+	return &backuppb.ImportRequestsResponse{}, failure
+}
+
+func (s *Service) captureShard(ctx context.Context, request *backuppb.ShardTarget) (*kv.Snapshot, error) {
 	type capture struct {
 		snapshot *kv.Snapshot
 		err      error
 	}
 	// The wait ignores cancellation, so that no snapshot is left open. The node answers within max_write_stall.
 	result, err := loop.Await(context.WithoutCancel(ctx), s.Loop, func(done func(capture)) {
-		current := s.Node.GetTopology()
-		if current == nil || uint64(current.ClusterID) != request.ClusterId || uint32(current.Generation) != request.Generation {
-			done(capture{err: status.Errorf(codes.Unavailable, "node does not serve cluster=%x in generation=%d", request.ClusterId, request.Generation)})
+		if err := s.checkTarget(request); err != nil {
+			done(capture{err: err})
 			return
 		}
 		s.Node.CaptureShard(base.ShardID(request.Shard), func(snapshot *kv.Snapshot, code command.Code) {

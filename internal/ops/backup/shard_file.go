@@ -35,23 +35,27 @@ func (d *fileDigest) Write(data []byte) (int, error) {
 }
 
 func (d *fileDigest) addItem(item *backuppb.Item) {
+	if item.Request != nil {
+		d.RequestCount++
+		return
+	}
 	d.KeyCount++
 	d.DataSize += int64(len(item.Key) + len(item.Value))
 }
 
-func (d *fileDigest) makeEntry(index uint64) shardEntry {
-	return shardEntry{Index: index, SHA256: hex.EncodeToString(d.hash.Sum(nil)), Totals: d.Totals}
+func (d *fileDigest) makeEntry(index, version uint64) shardEntry {
+	return shardEntry{Index: index, Version: version, SHA256: hex.EncodeToString(d.hash.Sum(nil)), Totals: d.Totals}
 }
 
 // writeShardFile durably stores the responses of receive, which ends with io.EOF.
-func writeShardFile(directory disk.FS, shard int, receive func() (*backuppb.ExportShardResponse, error)) (entry shardEntry, err error) {
+func writeShardFile(directory disk.FS, shard int, receive func() (*backuppb.CopyShardResponse, error)) (entry shardEntry, err error) {
 	response, err := receive()
 	if err != nil {
 		return entry, err
 	}
-	index := response.Index
+	index, version := response.Index, response.Version
 	if len(response.Items) == 0 {
-		return shardEntry{Index: index}, nil
+		return shardEntry{Index: index, Version: version}, nil
 	}
 	file, err := directory.CreateFile(makeShardFileName(shard))
 	if err != nil {
@@ -75,12 +79,12 @@ func writeShardFile(directory disk.FS, shard int, receive func() (*backuppb.Expo
 	if err := encoder.Close(); err != nil {
 		return entry, err
 	}
-	return digest.makeEntry(index), file.Sync()
+	return digest.makeEntry(index, version), file.Sync()
 }
 
 // readShardFile visits the items of a shard, and then compares the file with expected.
 func readShardFile(directory disk.FS, shard int, expected shardEntry, visit func(*backuppb.Item) error) error {
-	if expected.KeyCount == 0 {
+	if expected.KeyCount == 0 && expected.RequestCount == 0 {
 		return nil
 	}
 	name := makeShardFileName(shard)
@@ -108,7 +112,7 @@ func readShardFile(directory disk.FS, shard int, expected shardEntry, visit func
 			return err
 		}
 	}
-	if actual := digest.makeEntry(expected.Index); actual != expected {
+	if actual := digest.makeEntry(expected.Index, expected.Version); actual != expected {
 		return fmt.Errorf("%w: %s has sha256=%s and %d keys, expected sha256=%s and %d keys",
 			ErrDamaged, name, actual.SHA256, actual.KeyCount, expected.SHA256, expected.KeyCount)
 	}

@@ -40,6 +40,16 @@ func (g *Group) ForgetLeader() {
 // StepDown makes the replica a follower with no leader in its current term.
 func (g *Group) StepDown() { g.becomeFollower(0) }
 
+// StartElectionInTerm makes the replica a candidate in term, which must exceed its own. Raft needs terms to increase, but
+// not to be consecutive.
+func (g *Group) StartElectionInTerm(term base.Term) {
+	g.becomeFollower(0)
+	g.observeTerm(term - 1)
+	if g.CanCampaign() {
+		g.startElection()
+	}
+}
+
 // startElection requests votes in parallel with the sync of the new term. The replica's own grant
 // arrives after that sync, and it does not lead without it, so it never leads a term twice.
 func (g *Group) startElection() {

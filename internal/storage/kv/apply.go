@@ -47,8 +47,11 @@ func (b *Batch) applyCommand(handle *shardHandle, entry *raft.Entry) (command.Re
 	if err := command.DecodeCommand(entry.Data, &b.command); err != nil {
 		return command.Result{}, err
 	}
-	b.advanceClock(handle, entry)
 	version := base.ComputeVersion(entry.Term, entry.Index)
+	if b.command.Imports != nil { // An import leaves the clock unchanged, so a long restore expires nothing.
+		return command.Result{Status: command.StatusApplied, Version: version}, b.importRequests(handle)
+	}
+	b.advanceClock(handle, entry)
 	requestID := b.command.RequestID
 	if len(requestID) == 0 {
 		return b.executeCommand(handle, version)

@@ -21,7 +21,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-type ExportShardRequest struct {
+type ShardTarget struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The node refuses the call if it belongs to another cluster or generation.
 	ClusterId     uint64 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -31,20 +31,20 @@ type ExportShardRequest struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ExportShardRequest) Reset() {
-	*x = ExportShardRequest{}
+func (x *ShardTarget) Reset() {
+	*x = ShardTarget{}
 	mi := &file_internal_ops_backup_backuppb_backup_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ExportShardRequest) String() string {
+func (x *ShardTarget) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ExportShardRequest) ProtoMessage() {}
+func (*ShardTarget) ProtoMessage() {}
 
-func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
+func (x *ShardTarget) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_ops_backup_backuppb_backup_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -56,54 +56,56 @@ func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ExportShardRequest.ProtoReflect.Descriptor instead.
-func (*ExportShardRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use ShardTarget.ProtoReflect.Descriptor instead.
+func (*ShardTarget) Descriptor() ([]byte, []int) {
 	return file_internal_ops_backup_backuppb_backup_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *ExportShardRequest) GetClusterId() uint64 {
+func (x *ShardTarget) GetClusterId() uint64 {
 	if x != nil {
 		return x.ClusterId
 	}
 	return 0
 }
 
-func (x *ExportShardRequest) GetGeneration() uint32 {
+func (x *ShardTarget) GetGeneration() uint32 {
 	if x != nil {
 		return x.Generation
 	}
 	return 0
 }
 
-func (x *ExportShardRequest) GetShard() uint32 {
+func (x *ShardTarget) GetShard() uint32 {
 	if x != nil {
 		return x.Shard
 	}
 	return 0
 }
 
-type ExportShardResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Items         []*Item                `protobuf:"bytes,2,rep,name=items,proto3" json:"items,omitempty"`
+type CopyShardResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Items []*Item                `protobuf:"bytes,2,rep,name=items,proto3" json:"items,omitempty"`
+	// The version of the entry at index. The shard has issued no higher one up to that entry.
+	Version       uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ExportShardResponse) Reset() {
-	*x = ExportShardResponse{}
+func (x *CopyShardResponse) Reset() {
+	*x = CopyShardResponse{}
 	mi := &file_internal_ops_backup_backuppb_backup_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ExportShardResponse) String() string {
+func (x *CopyShardResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ExportShardResponse) ProtoMessage() {}
+func (*CopyShardResponse) ProtoMessage() {}
 
-func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
+func (x *CopyShardResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_ops_backup_backuppb_backup_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -115,30 +117,39 @@ func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ExportShardResponse.ProtoReflect.Descriptor instead.
-func (*ExportShardResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use CopyShardResponse.ProtoReflect.Descriptor instead.
+func (*CopyShardResponse) Descriptor() ([]byte, []int) {
 	return file_internal_ops_backup_backuppb_backup_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *ExportShardResponse) GetIndex() uint64 {
+func (x *CopyShardResponse) GetIndex() uint64 {
 	if x != nil {
 		return x.Index
 	}
 	return 0
 }
 
-func (x *ExportShardResponse) GetItems() []*Item {
+func (x *CopyShardResponse) GetItems() []*Item {
 	if x != nil {
 		return x.Items
 	}
 	return nil
 }
 
+func (x *CopyShardResponse) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+// Item is a key, or has only request.
 type Item struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
 	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	Request       *Request               `protobuf:"bytes,4,opt,name=request,proto3" json:"request,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -194,27 +205,217 @@ func (x *Item) GetVersion() uint64 {
 	return 0
 }
 
+func (x *Item) GetRequest() *Request {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+// Request is the first result of a request ID.
+type Request struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The XXH64 of the encoded command.
+	Fingerprint uint64 `protobuf:"fixed64,2,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	// The version of the written keys, or of the key of failed_condition.
+	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	// The index of the condition that did not hold. Unset if the command was applied.
+	FailedCondition *uint32 `protobuf:"varint,4,opt,name=failed_condition,json=failedCondition,proto3,oneof" json:"failed_condition,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Request) Reset() {
+	*x = Request{}
+	mi := &file_internal_ops_backup_backuppb_backup_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Request) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Request) ProtoMessage() {}
+
+func (x *Request) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ops_backup_backuppb_backup_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Request.ProtoReflect.Descriptor instead.
+func (*Request) Descriptor() ([]byte, []int) {
+	return file_internal_ops_backup_backuppb_backup_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Request) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *Request) GetFingerprint() uint64 {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return 0
+}
+
+func (x *Request) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Request) GetFailedCondition() uint32 {
+	if x != nil && x.FailedCondition != nil {
+		return *x.FailedCondition
+	}
+	return 0
+}
+
+type ImportRequestsRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Target *ShardTarget           `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
+	// The shard first raises the lower 32 bits of its Raft term to this value, and thereby all later versions.
+	MinTerm       uint32     `protobuf:"varint,2,opt,name=min_term,json=minTerm,proto3" json:"min_term,omitempty"`
+	Requests      []*Request `protobuf:"bytes,3,rep,name=requests,proto3" json:"requests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportRequestsRequest) Reset() {
+	*x = ImportRequestsRequest{}
+	mi := &file_internal_ops_backup_backuppb_backup_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportRequestsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportRequestsRequest) ProtoMessage() {}
+
+func (x *ImportRequestsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ops_backup_backuppb_backup_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportRequestsRequest.ProtoReflect.Descriptor instead.
+func (*ImportRequestsRequest) Descriptor() ([]byte, []int) {
+	return file_internal_ops_backup_backuppb_backup_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ImportRequestsRequest) GetTarget() *ShardTarget {
+	if x != nil {
+		return x.Target
+	}
+	return nil
+}
+
+func (x *ImportRequestsRequest) GetMinTerm() uint32 {
+	if x != nil {
+		return x.MinTerm
+	}
+	return 0
+}
+
+func (x *ImportRequestsRequest) GetRequests() []*Request {
+	if x != nil {
+		return x.Requests
+	}
+	return nil
+}
+
+type ImportRequestsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportRequestsResponse) Reset() {
+	*x = ImportRequestsResponse{}
+	mi := &file_internal_ops_backup_backuppb_backup_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportRequestsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportRequestsResponse) ProtoMessage() {}
+
+func (x *ImportRequestsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ops_backup_backuppb_backup_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportRequestsResponse.ProtoReflect.Descriptor instead.
+func (*ImportRequestsResponse) Descriptor() ([]byte, []int) {
+	return file_internal_ops_backup_backuppb_backup_proto_rawDescGZIP(), []int{5}
+}
+
 var File_internal_ops_backup_backuppb_backup_proto protoreflect.FileDescriptor
 
 const file_internal_ops_backup_backuppb_backup_proto_rawDesc = "" +
 	"\n" +
-	")internal/ops/backup/backuppb/backup.proto\x12\rtwinkv.backup\"i\n" +
-	"\x12ExportShardRequest\x12\x1d\n" +
+	")internal/ops/backup/backuppb/backup.proto\x12\rtwinkv.backup\"b\n" +
+	"\vShardTarget\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\rR\n" +
 	"generation\x12\x14\n" +
-	"\x05shard\x18\x03 \x01(\rR\x05shard\"V\n" +
-	"\x13ExportShardResponse\x12\x14\n" +
+	"\x05shard\x18\x03 \x01(\rR\x05shard\"n\n" +
+	"\x11CopyShardResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12)\n" +
-	"\x05items\x18\x02 \x03(\v2\x13.twinkv.backup.ItemR\x05items\"H\n" +
+	"\x05items\x18\x02 \x03(\v2\x13.twinkv.backup.ItemR\x05items\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"z\n" +
 	"\x04Item\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion2`\n" +
-	"\x06Backup\x12V\n" +
-	"\vExportShard\x12!.twinkv.backup.ExportShardRequest\x1a\".twinkv.backup.ExportShardResponse0\x01B7Z5github.com/puvela/twinkv/internal/ops/backup/backuppbb\x06proto3"
+	"\aversion\x18\x03 \x01(\x04R\aversion\x120\n" +
+	"\arequest\x18\x04 \x01(\v2\x16.twinkv.backup.RequestR\arequest\"\x9a\x01\n" +
+	"\aRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x12 \n" +
+	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\x12.\n" +
+	"\x10failed_condition\x18\x04 \x01(\rH\x00R\x0ffailedCondition\x88\x01\x01B\x13\n" +
+	"\x11_failed_condition\"\x9a\x01\n" +
+	"\x15ImportRequestsRequest\x122\n" +
+	"\x06target\x18\x01 \x01(\v2\x1a.twinkv.backup.ShardTargetR\x06target\x12\x19\n" +
+	"\bmin_term\x18\x02 \x01(\rR\aminTerm\x122\n" +
+	"\brequests\x18\x03 \x03(\v2\x16.twinkv.backup.RequestR\brequests\"\x18\n" +
+	"\x16ImportRequestsResponse2\xb4\x01\n" +
+	"\x06Backup\x12K\n" +
+	"\tCopyShard\x12\x1a.twinkv.backup.ShardTarget\x1a .twinkv.backup.CopyShardResponse0\x01\x12]\n" +
+	"\x0eImportRequests\x12$.twinkv.backup.ImportRequestsRequest\x1a%.twinkv.backup.ImportRequestsResponseB7Z5github.com/puvela/twinkv/internal/ops/backup/backuppbb\x06proto3"
 
 var (
 	file_internal_ops_backup_backuppb_backup_proto_rawDescOnce sync.Once
@@ -228,21 +429,29 @@ func file_internal_ops_backup_backuppb_backup_proto_rawDescGZIP() []byte {
 	return file_internal_ops_backup_backuppb_backup_proto_rawDescData
 }
 
-var file_internal_ops_backup_backuppb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_ops_backup_backuppb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_ops_backup_backuppb_backup_proto_goTypes = []any{
-	(*ExportShardRequest)(nil),  // 0: twinkv.backup.ExportShardRequest
-	(*ExportShardResponse)(nil), // 1: twinkv.backup.ExportShardResponse
-	(*Item)(nil),                // 2: twinkv.backup.Item
+	(*ShardTarget)(nil),            // 0: twinkv.backup.ShardTarget
+	(*CopyShardResponse)(nil),      // 1: twinkv.backup.CopyShardResponse
+	(*Item)(nil),                   // 2: twinkv.backup.Item
+	(*Request)(nil),                // 3: twinkv.backup.Request
+	(*ImportRequestsRequest)(nil),  // 4: twinkv.backup.ImportRequestsRequest
+	(*ImportRequestsResponse)(nil), // 5: twinkv.backup.ImportRequestsResponse
 }
 var file_internal_ops_backup_backuppb_backup_proto_depIdxs = []int32{
-	2, // 0: twinkv.backup.ExportShardResponse.items:type_name -> twinkv.backup.Item
-	0, // 1: twinkv.backup.Backup.ExportShard:input_type -> twinkv.backup.ExportShardRequest
-	1, // 2: twinkv.backup.Backup.ExportShard:output_type -> twinkv.backup.ExportShardResponse
-	2, // [2:3] is the sub-list for method output_type
-	1, // [1:2] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	2, // 0: twinkv.backup.CopyShardResponse.items:type_name -> twinkv.backup.Item
+	3, // 1: twinkv.backup.Item.request:type_name -> twinkv.backup.Request
+	0, // 2: twinkv.backup.ImportRequestsRequest.target:type_name -> twinkv.backup.ShardTarget
+	3, // 3: twinkv.backup.ImportRequestsRequest.requests:type_name -> twinkv.backup.Request
+	0, // 4: twinkv.backup.Backup.CopyShard:input_type -> twinkv.backup.ShardTarget
+	4, // 5: twinkv.backup.Backup.ImportRequests:input_type -> twinkv.backup.ImportRequestsRequest
+	1, // 6: twinkv.backup.Backup.CopyShard:output_type -> twinkv.backup.CopyShardResponse
+	5, // 7: twinkv.backup.Backup.ImportRequests:output_type -> twinkv.backup.ImportRequestsResponse
+	6, // [6:8] is the sub-list for method output_type
+	4, // [4:6] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_ops_backup_backuppb_backup_proto_init() }
@@ -250,13 +459,14 @@ func file_internal_ops_backup_backuppb_backup_proto_init() {
 	if File_internal_ops_backup_backuppb_backup_proto != nil {
 		return
 	}
+	file_internal_ops_backup_backuppb_backup_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ops_backup_backuppb_backup_proto_rawDesc), len(file_internal_ops_backup_backuppb_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,18 +19,21 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Backup_ExportShard_FullMethodName = "/twinkv.backup.Backup/ExportShard"
+	Backup_CopyShard_FullMethodName      = "/twinkv.backup.Backup/CopyShard"
+	Backup_ImportRequests_FullMethodName = "/twinkv.backup.Backup/ImportRequests"
 )
 
 // BackupClient is the client API for Backup service.
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// Backup exports the data of the shards that one storage node leads.
+// Backup exports and imports the data of the shards that one storage node leads. UNAVAILABLE means retry at the leader.
 type BackupClient interface {
-	// ExportShard streams all keys of a shard, in order, as of one log index. That index covers every write
-	// acknowledged before the call. There is at least one response. UNAVAILABLE means retry at the leader.
-	ExportShard(ctx context.Context, in *ExportShardRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ExportShardResponse], error)
+	// CopyShard streams all keys of a shard, in order, and then its request IDs, as of one log index. That index
+	// covers every write acknowledged before the call. There is at least one response.
+	CopyShard(ctx context.Context, in *ShardTarget, opts ...grpc.CallOption) (grpc.ServerStreamingClient[CopyShardResponse], error)
+	// ImportRequests commits request IDs to a shard. It is idempotent.
+	ImportRequests(ctx context.Context, in *ImportRequestsRequest, opts ...grpc.CallOption) (*ImportRequestsResponse, error)
 }
 
 type backupClient struct {
@@ -41,13 +44,13 @@ func NewBackupClient(cc grpc.ClientConnInterface) BackupClient {
 	return &backupClient{cc}
 }
 
-func (c *backupClient) ExportShard(ctx context.Context, in *ExportShardRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ExportShardResponse], error) {
+func (c *backupClient) CopyShard(ctx context.Context, in *ShardTarget, opts ...grpc.CallOption) (grpc.ServerStreamingClient[CopyShardResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Backup_ServiceDesc.Streams[0], Backup_ExportShard_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Backup_ServiceDesc.Streams[0], Backup_CopyShard_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
-	x := &grpc.GenericClientStream[ExportShardRequest, ExportShardResponse]{ClientStream: stream}
+	x := &grpc.GenericClientStream[ShardTarget, CopyShardResponse]{ClientStream: stream}
 	if err := x.ClientStream.SendMsg(in); err != nil {
 		return nil, err
 	}
@@ -58,17 +61,29 @@ func (c *backupClient) ExportShard(ctx context.Context, in *ExportShardRequest, 
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Backup_ExportShardClient = grpc.ServerStreamingClient[ExportShardResponse]
+type Backup_CopyShardClient = grpc.ServerStreamingClient[CopyShardResponse]
+
+func (c *backupClient) ImportRequests(ctx context.Context, in *ImportRequestsRequest, opts ...grpc.CallOption) (*ImportRequestsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ImportRequestsResponse)
+	err := c.cc.Invoke(ctx, Backup_ImportRequests_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
 
 // BackupServer is the server API for Backup service.
 // All implementations must embed UnimplementedBackupServer
 // for forward compatibility.
 //
-// Backup exports the data of the shards that one storage node leads.
+// Backup exports and imports the data of the shards that one storage node leads. UNAVAILABLE means retry at the leader.
 type BackupServer interface {
-	// ExportShard streams all keys of a shard, in order, as of one log index. That index covers every write
-	// acknowledged before the call. There is at least one response. UNAVAILABLE means retry at the leader.
-	ExportShard(*ExportShardRequest, grpc.ServerStreamingServer[ExportShardResponse]) error
+	// CopyShard streams all keys of a shard, in order, and then its request IDs, as of one log index. That index
+	// covers every write acknowledged before the call. There is at least one response.
+	CopyShard(*ShardTarget, grpc.ServerStreamingServer[CopyShardResponse]) error
+	// ImportRequests commits request IDs to a shard. It is idempotent.
+	ImportRequests(context.Context, *ImportRequestsRequest) (*ImportRequestsResponse, error)
 	mustEmbedUnimplementedBackupServer()
 }
 
@@ -79,8 +94,11 @@ type BackupServer interface {
 // pointer dereference when methods are called.
 type UnimplementedBackupServer struct{}
 
-func (UnimplementedBackupServer) ExportShard(*ExportShardRequest, grpc.ServerStreamingServer[ExportShardResponse]) error {
-	return status.Error(codes.Unimplemented, "method ExportShard not implemented")
+func (UnimplementedBackupServer) CopyShard(*ShardTarget, grpc.ServerStreamingServer[CopyShardResponse]) error {
+	return status.Error(codes.Unimplemented, "method CopyShard not implemented")
+}
+func (UnimplementedBackupServer) ImportRequests(context.Context, *ImportRequestsRequest) (*ImportRequestsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ImportRequests not implemented")
 }
 func (UnimplementedBackupServer) mustEmbedUnimplementedBackupServer() {}
 func (UnimplementedBackupServer) testEmbeddedByValue()                {}
@@ -103,16 +121,34 @@ func RegisterBackupServer(s grpc.ServiceRegistrar, srv BackupServer) {
 	s.RegisterService(&Backup_ServiceDesc, srv)
 }
 
-func _Backup_ExportShard_Handler(srv interface{}, stream grpc.ServerStream) error {
-	m := new(ExportShardRequest)
+func _Backup_CopyShard_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(ShardTarget)
 	if err := stream.RecvMsg(m); err != nil {
 		return err
 	}
-	return srv.(BackupServer).ExportShard(m, &grpc.GenericServerStream[ExportShardRequest, ExportShardResponse]{ServerStream: stream})
+	return srv.(BackupServer).CopyShard(m, &grpc.GenericServerStream[ShardTarget, CopyShardResponse]{ServerStream: stream})
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Backup_ExportShardServer = grpc.ServerStreamingServer[ExportShardResponse]
+type Backup_CopyShardServer = grpc.ServerStreamingServer[CopyShardResponse]
+
+func _Backup_ImportRequests_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ImportRequestsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupServer).ImportRequests(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Backup_ImportRequests_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupServer).ImportRequests(ctx, req.(*ImportRequestsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
 
 // Backup_ServiceDesc is the grpc.ServiceDesc for Backup service.
 // It's only intended for direct use with grpc.RegisterService,
@@ -120,11 +156,16 @@ type Backup_ExportShardServer = grpc.ServerStreamingServer[ExportShardResponse]
 var Backup_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "twinkv.backup.Backup",
 	HandlerType: (*BackupServer)(nil),
-	Methods:     []grpc.MethodDesc{},
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "ImportRequests",
+			Handler:    _Backup_ImportRequests_Handler,
+		},
+	},
 	Streams: []grpc.StreamDesc{
 		{
-			StreamName:    "ExportShard",
-			Handler:       _Backup_ExportShard_Handler,
+			StreamName:    "CopyShard",
+			Handler:       _Backup_CopyShard_Handler,
 			ServerStreams: true,
 		},
 	},

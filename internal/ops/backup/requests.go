@@ -1,0 +1,98 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/big"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/ops/backup/backuppb"
+)
+
+// A restore writes each request ID to at most maxCopiesPerRequest shards, unless all copies together are at most
+// smallCopyCount.
+const (
+	maxCopiesPerRequest = 16
+	smallCopyCount      = 50_000_000
+)
+
+// ErrTooManyRequestCopies refuses a target shard count that would multiply the request IDs excessively.
+var ErrTooManyRequestCopies = errors.New("the request IDs do not fit the target's shard count")
+
+func encodeRequest(record command.RequestRecord) *backuppb.Item {
+	request := &backuppb.Request{Id: record.RequestID, Fingerprint: record.Fingerprint, Version: uint64(record.Result.Version)}
+	if record.Result.Status == command.StatusConditionFailed {
+		request.FailedCondition = new(uint32(record.Result.FailedCondition))
+	}
+	return &backuppb.Item{Request: request}
+}
+
+func decodeRequest(request *backuppb.Request) command.RequestRecord {
+	result := command.Result{Status: command.StatusApplied, Version: base.Version(request.Version)}
+	if request.FailedCondition != nil {
+		result.Status, result.FailedCondition = command.StatusConditionFailed, int(*request.FailedCondition)
+	}
+	return command.RequestRecord{RequestID: request.Id, Fingerprint: request.Fingerprint, Result: result}
+}
+
+// listTargetShards returns the shards of the target cluster that can hold a key of sourceShard. The record of a
+// request ID has no key, so it goes to all of them. A shard is a key's hash modulo the shard count, so the two
+// shards of a key are congruent modulo the greatest common divisor of the counts.
+func listTargetShards(sourceShard, sourceCount, targetCount int) (shards []int) {
+	divisor := int(new(big.Int).GCD(nil, nil, big.NewInt(int64(sourceCount)), big.NewInt(int64(targetCount))).Int64())
+	for shard := sourceShard % divisor; shard < targetCount; shard += divisor {
+		shards = append(shards, shard)
+	}
+	return shards
+}
+
+func checkRequestCopies(m *manifest, targetCount int) error {
+	copyCount := len(listTargetShards(0, m.ShardCount, targetCount))
+	if copyCount <= maxCopiesPerRequest || m.RequestCount <= smallCopyCount/int64(copyCount) {
+		return nil
+	}
+	return fmt.Errorf("%w: from shard count=%d to %d, each of %d request IDs needs %d copies, expected at most %d",
+		ErrTooManyRequestCopies, m.ShardCount, targetCount, m.RequestCount, copyCount, maxCopiesPerRequest)
+}
+
+// restoreRequests imports the request IDs of one shard file.
+func (r *restorer) restoreRequests(ctx context.Context, shard int) (Totals, error) {
+	entry := r.manifest.Shards[shard]
+	if entry.RequestCount == 0 {
+		return entry.Totals, nil
+	}
+	var requests []*backuppb.Request
+	flushRequests := func() error {
+		for _, target := range listTargetShards(shard, r.manifest.ShardCount, r.target.GetShardCount()) {
+			if err := r.importRequests(ctx, target, requests); err != nil {
+				return err
+			}
+		}
+		requests = nil
+		return nil
+	}
+	err := readShardFile(r.directory, shard, entry, func(item *backuppb.Item) error {
+		if item.Request != nil {
+			requests = append(requests, item.Request)
+		}
+		if len(requests) < maxBatchItemCount {
+			return nil
+		}
+		return flushRequests()
+	})
+	if err == nil && len(requests) > 0 {
+		err = flushRequests()
+	}
+	return entry.Totals, err
+}
+
+// importRequests commits requests, which may be empty, in a shard of the target and in a term of at least minTerm.
+func (r *restorer) importRequests(ctx context.Context, shard int, requests []*backuppb.Request) error {
+	return r.leaders.callLeader(ctx, shard, func(attempt *leaderAttempt) error {
+		_, err := attempt.client.ImportRequests(attempt.ctx,
+			&backuppb.ImportRequestsRequest{Target: attempt.target, MinTerm: r.minTerm, Requests: requests})
+		return err
+	})
+}

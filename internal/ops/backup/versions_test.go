@@ -1,0 +1,66 @@
+package backup
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/topology"
+)
+
+func TestRestoredVersionsExceedThoseOfTheLostCluster(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		// Each cluster is restored from a backup of the one before it.
+		var term uint32 = 1
+		for range rapid.IntRange(1, 20).Draw(t, "restoreCount") {
+			generation := rapid.Uint32Range(1, 4).Draw(t, "generation")
+			computeVersion := func(epoch, electionCount uint32, index base.LogIndex) base.Version {
+				return base.ComputeVersion(base.MakeRecoveryTerm(epoch)+base.Term(term+electionCount), index)
+			}
+			m := &manifest{Summary: Summary{Generation: generation}}
+			if term > 1 || rapid.Bool().Draw(t, "hasVersions") {
+				m.Shards = []shardEntry{{Version: uint64(computeVersion((generation-1)*base.EpochsPerGeneration, 0, 1))}}
+			}
+			lost := computeVersion((generation+laterPromotionCount)*base.EpochsPerGeneration-1, 100_000, 1<<39)
+			var err error
+			term, err = computeMinTerm(m, time.Unix(rapid.Int64Range(0, 1<<33).Draw(t, "now"), 0))
+			require.NoError(t, err)
+			require.Greater(t, computeVersion(0, 0, 1), lost)
+			require.Less(t, lost, base.Version(1<<53))
+		}
+	})
+}
+
+func TestLaterRestoreOfOneBackupHasHigherVersions(t *testing.T) {
+	m, now := &manifest{Summary: Summary{Generation: 1}}, time.Unix(1_800_000_000, 0)
+	earlier, _ := computeMinTerm(m, now)
+	later, _ := computeMinTerm(m, now.Add(time.Hour))
+	require.Equal(t, earlier+3600, later)
+
+	m.Shards = []shardEntry{{Version: 1 << 63}}
+	_, err := computeMinTerm(m, now)
+	require.ErrorContains(t, err, "no range of unused versions")
+}
+
+func TestTargetShardsIncludeTheShardOfEveryKey(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		sourceCount, targetCount := rapid.IntRange(1, 100).Draw(t, "sourceCount"), rapid.IntRange(1, 100).Draw(t, "targetCount")
+		key := fmt.Append(nil, rapid.Int().Draw(t, "key"))
+		targets := listTargetShards(int(topology.ComputeShard(key, sourceCount)), sourceCount, targetCount)
+		require.True(t, slices.Contains(targets, int(topology.ComputeShard(key, targetCount))))
+		if sourceCount%targetCount == 0 {
+			require.Len(t, targets, 1)
+		}
+	})
+}
+
+func TestRestoreRefusesExcessiveCopiesOfRequestIDs(t *testing.T) {
+	m := &manifest{Summary: Summary{ShardCount: 20_000, Totals: Totals{RequestCount: 50_000_000}}}
+	require.NoError(t, checkRequestCopies(m, 30_000))
+	require.ErrorIs(t, checkRequestCopies(m, 20_001), ErrTooManyRequestCopies)
+}
