@@ -79,6 +79,9 @@ func explainRecoveryError(err error) error {
 		return fmt.Errorf("%w\nRun 'twinkv dr fence' first", err)
 	case errors.Is(err, failover.ErrNodesMissing):
 		return fmt.Errorf("%w\nStart those nodes and run the command again, or pass --allow-missing-nodes if they are lost", err)
+	case errors.Is(err, failover.ErrEvidenceRefused):
+		return fmt.Errorf("%w\nDo not adjust the value until it is accepted. Run 'twinkv dr fence' with what the primary site's"+
+			" power log or all clients show, or with --no-evidence", err)
 	default:
 		return err
 	}

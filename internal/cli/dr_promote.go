@@ -22,7 +22,7 @@ func init() {
 
 func newFenceCommand(globals *globalFlags) *cobra.Command {
 	command := &cobra.Command{
-		Use:   "fence --confirm-primary-fenced CLUSTER_NAME (--primary-stopped-at TIME | --highest-acked-state-id N | --no-evidence)",
+		Use:   "fence --confirm-primary-fenced CLUSTER_NAME ([--primary-stopped-at TIME] [--highest-acked-state-id N] | --no-evidence)",
 		Short: "Confirm that the primary site acknowledges no more writes",
 		Long: "Fence permanently stops the current generation on every node that it reaches, and stores the confirmation\n" +
 			"in the secondary site. It cannot stop a primary site that it cannot reach: cut that site off from its clients first.\n" +
@@ -38,7 +38,8 @@ func newFenceCommand(globals *globalFlags) *cobra.Command {
 	command.Flags().Bool("no-evidence", false, "state that neither is known")
 	_ = command.MarkFlagRequired("confirm-primary-fenced") // It fails only for an unknown flag.
 	command.MarkFlagsOneRequired("primary-stopped-at", "highest-acked-state-id", "no-evidence")
-	command.MarkFlagsMutuallyExclusive("primary-stopped-at", "highest-acked-state-id", "no-evidence")
+	command.MarkFlagsMutuallyExclusive("primary-stopped-at", "no-evidence")
+	command.MarkFlagsMutuallyExclusive("highest-acked-state-id", "no-evidence")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		if command.Flags().Changed("primary-stopped-at") {
 			if options.PrimaryStoppedAt, err = time.Parse(time.RFC3339, *stoppedAt); err != nil || options.PrimaryStoppedAt.IsZero() {
@@ -78,6 +79,8 @@ func newPromoteCommand(globals *globalFlags) *cobra.Command {
 	var options failover.PromoteOptions
 	command.Flags().BoolVar(&options.DryRun, "dry-run", false, "print the report and change nothing")
 	command.Flags().BoolVar(&options.AllowMissingNodes, "allow-missing-nodes", false, "proceed without nodes that stopped answering after the fence")
+	command.Flags().BoolVar(&options.ConfirmDisksIntact, "confirm-disks-intact", false,
+		"state that no restarted node runs on an older copy of its disk; the verdict is then attested")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		coordinator, err := flags.newCoordinator(command)
 		if err != nil {
@@ -111,17 +114,36 @@ func newReportCommand(globals *globalFlags) *cobra.Command {
 
 func fillPromotionTable(t *table, report *twinkvv1.PromotionReport) {
 	addVerdictRows(t, report.Verdict, report.Summary, report.DryRun)
+	t.addRow("Basis:", describeBasis(report.Basis))
 	addSentenceRows(t, "Evidence:", report.Evidence)
 	t.addRow("Possibly missing state IDs:", formatList(report.PossiblyMissingStateIds))
 	t.addRow("Fenced:", fmt.Sprintf("site %s at %s by %s", report.Fence.FencedSite, report.Fence.ConfirmedAt.AsTime().Format(time.RFC3339), report.Fence.Operator))
-	t.addRow("Promoted:", fmt.Sprintf("site %s at %s by %s", report.PromotedSite, report.PlannedAt.AsTime().Format(time.RFC3339), report.Operator))
-	t.addRow("New generation:", fmt.Sprintf("%d of cluster %s, starting in async state %d", report.Generation, report.ClusterName, report.StateId))
+	generationLabel := "New generation:"
+	if report.DryRun {
+		generationLabel = "Would start generation:"
+		t.addRow("Would promote:", "site "+report.PromotedSite)
+	} else {
+		t.addRow("Promoted:", fmt.Sprintf("site %s at %s by %s", report.PromotedSite, report.PlannedAt.AsTime().Format(time.RFC3339), report.Operator))
+	}
+	t.addRow(generationLabel, fmt.Sprintf("%d of cluster %s, starting in async state %d", report.Generation, report.ClusterName, report.StateId))
 	t.addRow("Missing nodes:", formatList(report.MissingNodes))
-	t.addRow("Restarted nodes (disks assumed intact):", formatList(report.RestartedNodes))
+	t.addRow("Restarted nodes with unverified disks:", formatList(report.RestartedNodes))
+	t.addRow("Rolled-back nodes:", formatList(report.RolledBackNodes))
 	addShardRows(t, report.Shards)
 }
 
+// describeBasis treats a report without a basis, which an earlier release stored, as attested.
+func describeBasis(basis string) string {
+	if basis == failover.BasisProven {
+		return basis + " (by the cluster's own records)"
+	}
+	return failover.BasisAttested + " (true only if the operator's statements are)"
+}
+
 func addVerdictRows(t *table, verdict, summary string, isDryRun bool) {
+	if verdict == failover.VerdictPossibleDataLoss {
+		t.addRow("WARNING:", "ACKNOWLEDGED WRITES MAY BE LOST")
+	}
 	if isDryRun {
 		verdict += " (dry run: nothing was changed)"
 	}
@@ -141,20 +163,31 @@ func addShardRows(t *table, shards []*twinkvv1.AffectedShard) {
 		return
 	}
 	t.addRow()
-	t.addRow("SHARD", "LAST RETAINED VERSION", "POSSIBLY MISSING STATE IDS", "MISSING MEMBERS")
+	t.addRow("SHARD", "RETAINED VERSIONS", "POSSIBLY MISSING STATE IDS", "MISSING MEMBERS")
 	for _, shard := range shards[:min(len(shards), maxAffectedRowCount)] {
-		var version, ids any = shard.GetLastRetainedVersion(), formatList(shard.PossiblyMissingStateIds)
+		versions, ids := formatVersions(shard), formatList(shard.PossiblyMissingStateIds)
 		if shard.Unavailable {
-			version = "unavailable"
+			versions = "unavailable"
 		}
 		if len(shard.PossiblyMissingStateIds) == 0 {
 			ids = "any"
 		}
-		t.addRow(shard.Shard, version, ids, formatList(shard.MissingMembers))
+		t.addRow(shard.Shard, versions, ids, formatList(shard.MissingMembers))
 	}
 	if len(shards) > maxAffectedRowCount {
 		t.addRow(fmt.Sprintf("and %d more shards; --output=json lists all of them", len(shards)-maxAffectedRowCount))
 	}
+}
+
+func formatVersions(shard *twinkvv1.AffectedShard) string {
+	if len(shard.RetainedVersions) <= 1 {
+		return fmt.Sprint("up to ", shard.GetLastRetainedVersion())
+	}
+	var ranges []string
+	for _, versions := range shard.RetainedVersions {
+		ranges = append(ranges, fmt.Sprintf("%d-%d", versions.First, versions.Last))
+	}
+	return formatList(ranges)
 }
 
 func formatList[T any](items []T) string {

@@ -91,6 +91,7 @@ func (c *Controller) receivePromotion(header *wire.Header, promotion *controlpb.
 }
 
 // inheritState returns the first state of a generation, with what this controller knows from the earlier ones.
+// It inherits no witness: the promotion has adopted each disk as it was, even one that was rolled back.
 func (c *Controller) inheritState(promoted *controlpb.ClusterState) *controlpb.ClusterState {
 	next := proto.CloneOf(promoted)
 	if c.state == nil {
@@ -105,8 +106,6 @@ func (c *Controller) inheritState(promoted *controlpb.ClusterState) *controlpb.C
 		}
 		if record.Node.Spec.Role == controlpb.RoleController || record.Node.Spec.Site != next.Roles.PrimarySite {
 			record.Node.Epoch = max(record.Node.Epoch, known.Node.Epoch)
-		} else if known.Node.Epoch == record.Node.Epoch {
-			record.Witness = known.Witness // It applies only to the disk that it names.
 		}
 	}
 	return next

@@ -65,23 +65,31 @@ type clusterView struct {
 	name       string
 	shardCount int
 	settings   topology.Settings
-	// states has every node of this cluster that answered, whatever its generation and disk.
+	// states has every node of this cluster that answered, whatever its generation, except those in rolledBack.
 	states map[base.NodeID]*failoverpb.NodeState
+	// rolledBack has the nodes whose disks contradict a witness.
+	rolledBack map[base.NodeID]*failoverpb.NodeState
+	clocks     map[base.NodeID]clockReading
+	// areDisksAttested is PromoteOptions.ConfirmDisksIntact.
+	areDisksAttested bool
 }
 
 // probeCluster reads the states of the seeds, then of the other nodes that they know.
 func (c *Coordinator) probeCluster() (*clusterView, error) {
-	view := &clusterView{states: map[base.NodeID]*failoverpb.NodeState{}}
+	view := &clusterView{
+		states: map[base.NodeID]*failoverpb.NodeState{}, rolledBack: map[base.NodeID]*failoverpb.NodeState{},
+		clocks: map[base.NodeID]clockReading{},
+	}
 	probed := slices.Clone(c.Seeds)
 	var lastError error
 	for targets := c.Seeds; len(targets) > 0; probed = append(probed, targets...) {
-		isSeedRound := view.Topology == nil
+		isSeedRound, sentAt := view.Topology == nil, c.GetWallTime()
 		for _, reply := range c.Caller.CallNodes(targets, &failoverpb.Request{}, cmp.Or(c.ProbeTimeout, DefaultProbeTimeout)) {
 			if errors.Is(reply.Err, ErrForbidden) && isSeedRound {
 				return nil, reply.Err
 			}
 			lastError = cmp.Or(reply.Err, lastError)
-			if err := view.addState(reply.Response.GetState()); err != nil && isSeedRound {
+			if err := view.addState(reply.Response.GetState(), sentAt); err != nil && isSeedRound {
 				return nil, err
 			}
 		}
@@ -97,33 +105,11 @@ func (c *Coordinator) probeCluster() (*clusterView, error) {
 	if view.Topology == nil {
 		return nil, errors.Join(fmt.Errorf("%w (endpoint count=%d)", ErrUnreachable, len(c.Seeds)), lastError)
 	}
-	c.dropRolledBackNodes(view)
+	c.separateRolledBackNodes(view)
 	return view, nil
 }
 
-// dropRolledBackNodes has each restarted node compare its disk with what the others remember of it, because
-// no controller has. A node that fails the comparison counts as silent.
-func (c *Coordinator) dropRolledBackNodes(view *clusterView) {
-	var restarted []topology.Node
-	request := &failoverpb.Request{}
-	for _, node := range view.listNodes() {
-		state := view.states[node.ID]
-		if state != nil && !state.Admitted {
-			restarted = append(restarted, node)
-		}
-		request.Witnesses = append(request.Witnesses, state.GetWitnesses()...)
-	}
-	if len(restarted) == 0 {
-		return
-	}
-	for i, reply := range c.Caller.CallNodes(restarted, request, cmp.Or(c.ProbeTimeout, DefaultProbeTimeout)) {
-		if reply.Err != nil || reply.Response.RolledBack {
-			delete(view.states, restarted[i].ID)
-		}
-	}
-}
-
-func (v *clusterView) addState(state *failoverpb.NodeState) error {
+func (v *clusterView) addState(state *failoverpb.NodeState, sentAt time.Time) error {
 	if state.GetClusterId() == 0 || state.Membership == nil {
 		return nil
 	}
@@ -134,7 +120,8 @@ func (v *clusterView) addState(state *failoverpb.NodeState) error {
 	if v.Topology != nil && cluster.ClusterID != v.ClusterID {
 		return fmt.Errorf("the endpoints belong to different clusters: node %s has cluster ID=%x, another has %x", state.Name, cluster.ClusterID, v.ClusterID)
 	}
-	v.states[base.StoreID(state.Store).GetNode()] = state
+	id := base.StoreID(state.Store).GetNode()
+	v.states[id], v.clocks[id] = state, alignLease(state.Lease, sentAt)
 	if v.Topology == nil || cmp.Or(cmp.Compare(cluster.Generation, v.Generation), cmp.Compare(cluster.Version, v.Version)) > 0 {
 		v.Topology, v.name = cluster, state.ClusterName
 		v.shardCount, v.settings = int(state.Membership.Topology.GetShardCount()), controlpb.DecodeSettings(state.Membership.Settings)
@@ -156,7 +143,7 @@ func (v *clusterView) listIntact(sites ...base.SiteID) []respondent {
 	var intact []respondent
 	for _, node := range v.listNodes() {
 		found := respondent{Node: node, State: v.states[node.ID]}
-		if slices.Contains(sites, node.Site) && found.State.GetGeneration() == uint32(v.Generation) && found.getStore().GetEpoch() >= node.Epoch {
+		if slices.Contains(sites, node.Site) && v.hasNewestStore(found) {
 			intact = append(intact, found)
 		}
 	}
@@ -183,19 +170,8 @@ func (v *clusterView) getNodeName(id base.NodeID) string {
 
 // checkMajority fails unless present are a majority of the newest secondary node set that they know.
 func (v *clusterView) checkMajority(present []respondent, cause error) error {
-	var set *controlpb.NodeSet
-	for _, node := range present {
-		if node.State.SiteSet.GetVersion() > set.GetVersion() {
-			set = node.State.SiteSet
-		}
-	}
-	count := 0
-	for _, id := range set.GetNodes() {
-		if containsNode(present, base.NodeID(id)) {
-			count++
-		}
-	}
-	if 2*count > len(set.GetNodes()) {
+	count, hasQuorum := v.hasQuorum(present)
+	if hasQuorum {
 		return nil
 	}
 	site := v.getSecondarySite()

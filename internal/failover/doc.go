@@ -11,6 +11,7 @@
 //     on it, so a procedure can be rerun after a crash at any step, or concurrently.
 //   - Given true evidence, every acknowledged write that is absent after a promotion carries a state ID
 //     that the report names for its shard.
+//   - A report whose basis is proven rests on no statement of an operator about states, times or disks.
 //   - State IDs and key versions of the old generation are never reused.
 //   - A shard with no surviving replica stays unavailable. It never becomes empty.
 package failover

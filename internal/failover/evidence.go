@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"strings"
 	"time"
 
@@ -13,15 +12,66 @@ import (
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 )
 
-// ErrEvidenceRefused reports fencing evidence that contradicts what a node has recorded.
+// A cut-off secondary site cannot tell whether the primary went on to async. This file answers the one question
+// that the verdict has about that: which is the highest state ID that an acknowledgment can carry?
+//
+//  1. The mode protocol gives a ceiling that needs no evidence (computeCeiling).
+//  2. Each source of evidence may lower it with a stateLimit (limitSources).
+//  3. A stateObservation shows that a state existed. It refutes a lower limit that an operator entered, and never
+//     lowers anything. A false observation can therefore cost a no-data-loss verdict, but cannot cause one.
+
+// ErrEvidenceRefused reports fencing evidence that contradicts what a process or a client has recorded. Its
+// messages name no time and no state ID that would be accepted: such a value passes the check without being true.
 var ErrEvidenceRefused = errors.New("the evidence is refused")
 
+// The values of a report's basis.
 const (
-	noBound    base.StateID = math.MaxUint64
-	timeLayout              = "2006-01-02T15:04:05.000Z07:00"
+	BasisProven   = "proven"
+	BasisAttested = "attested"
 )
 
-// stateBounds are what the survivors and the evidence prove about the old primary's states.
+const noBound base.StateID = math.MaxUint64
+
+// evidence is everything that is known about the states of the fenced generation.
+type evidence struct {
+	fence *twinkvv1.Fence
+	// survivors are a majority of the nodes of the site to promote.
+	survivors []*failoverpb.NodeState
+	// leases has one element for each survivor, aligned by alignLease, or nil if it holds no lease.
+	leases       []*failoverpb.Lease
+	observations []stateObservation
+	clockMargin  time.Duration
+	// mayLackPreparedState is set if the nodes without a current disk are a majority by themselves.
+	mayLackPreparedState bool
+	// survivorsControlMode is set if a switchover has already made the surviving site the primary. Its own
+	// controllers then start states after the other site has stopped.
+	survivorsControlMode bool
+}
+
+// stateLimit claims that no write was acknowledged with a state ID above id.
+type stateLimit struct {
+	// id is noBound if the source proves nothing.
+	id base.StateID
+	// isAttested is set if the limit rests on what an operator entered.
+	isAttested  bool
+	explanation string
+}
+
+// stateObservation is a state ID that a process has activated, or that a client has received.
+type stateObservation struct {
+	id base.StateID
+	// source completes the sentence "... a later state".
+	source string
+	// isFromClient is set if no server vouches for id.
+	isFromClient bool
+}
+
+// limitSources each return a limit, nil if their kind of evidence is absent, or an error if it contradicts itself.
+var limitSources = []func(*evidence) (*stateLimit, error){
+	(*evidence).limitByStopTime, (*evidence).limitByHighestAcked, (*evidence).limitByFencedPrimary,
+}
+
+// stateBounds are what the evidence shows about the old primary's states.
 type stateBounds struct {
 	// active is the highest active ID on a survivor. last also counts prepared IDs.
 	active, last base.StateID
@@ -29,94 +79,137 @@ type stateBounds struct {
 	highestUsed base.StateID
 	// highestAcked is the highest ID that an acknowledgment can carry.
 	highestAcked base.StateID
-	explanation  string
+	// isAttested is set if highestAcked would be higher without the operator's statements.
+	isAttested  bool
+	explanation string
 }
 
-// evaluateEvidence combines a fence with the states of a majority of the secondary site's nodes.
-func evaluateEvidence(fence *twinkvv1.Fence, survivors []*failoverpb.NodeState, clockMargin time.Duration) (stateBounds, error) {
-	var bounds stateBounds
-	for _, state := range survivors {
-		bounds.active = max(bounds.active, base.StateID(state.ActiveStateId))
-		bounds.last = max(bounds.last, bounds.active, base.StateID(state.PreparedStateId))
+// computeBounds combines all limits and observations.
+func (e *evidence) computeBounds() (stateBounds, error) {
+	bounds := e.computeCeiling()
+	proven, attested := bounds.highestUsed, noBound
+	var sentences []string
+	if e.fence.PrimaryStoppedAt == nil && e.fence.HighestAckedStateId == 0 {
+		sentences = append(sentences, "The operator gave no evidence of when the primary site stopped.")
 	}
-	// The state after an async one starts only once a majority of the secondary nodes has prepared it.
-	bounds.highestUsed = max(bounds.last, base.StateID(fence.PrimaryStateId)).GetNextAsync()
-
-	bound, explanation, err := noBound, "The operator gave no evidence of when the primary site stopped.", error(nil)
-	switch {
-	case fence.PrimaryStoppedAt != nil:
-		bound, explanation, err = evaluateStopTime(fence, survivors, bounds.active, clockMargin)
-	case fence.HighestAckedStateId != 0:
-		bound = base.StateID(fence.HighestAckedStateId)
-		explanation = fmt.Sprintf("The operator stated that no client received a state ID above %d.", bound)
-		err = checkHighestAcked(bound, bounds)
+	for _, findLimit := range limitSources {
+		limit, err := findLimit(e)
+		if err == nil && limit != nil && limit.isAttested {
+			err = e.applyObservations(limit, bounds.highestUsed)
+		}
+		switch {
+		case err != nil:
+			return stateBounds{}, err
+		case limit == nil:
+			continue
+		case limit.isAttested:
+			attested = min(attested, limit.id)
+		default:
+			proven = min(proven, limit.id)
+		}
+		sentences = append(sentences, limit.explanation)
 	}
-	if err != nil {
-		return stateBounds{}, err
-	}
-	sentences := []string{explanation}
-	if fence.PrimaryComplete {
-		bound = min(bound, base.StateID(fence.PrimaryStateId))
-		sentences = append(sentences, fmt.Sprintf("Every storage node of the primary site was fenced, and none had a state ID above %d.", fence.PrimaryStateId))
-	}
-	// Evidence rules out only the states that no survivor saw active.
-	bounds.highestAcked = max(bounds.active, min(bounds.highestUsed, bound))
+	// A survivor can lead a shard, so no limit rules out a state that a survivor has activated.
+	bounds.highestAcked = max(bounds.active, min(proven, attested))
+	bounds.isAttested = bounds.highestAcked < proven
 	sentences = append(sentences, fmt.Sprintf("Therefore no write was acknowledged with a state ID above %d.", bounds.highestAcked))
 	bounds.explanation = strings.Join(sentences, " ")
 	return bounds, nil
 }
 
-func checkHighestAcked(id base.StateID, bounds stateBounds) error {
-	if id > bounds.highestUsed {
-		return fmt.Errorf("%w: highest acknowledged state ID=%d, but the secondary site's last state ID is %d, so the primary site cannot have used one above %d",
-			ErrEvidenceRefused, id, bounds.last, bounds.highestUsed)
+// computeCeiling returns the bounds that need no limit. The state after an async one starts only once a majority
+// of the secondary nodes has prepared it. The survivors intersect that majority, so the primary has reached at
+// most the next async state.
+func (e *evidence) computeCeiling() stateBounds {
+	var bounds stateBounds
+	for _, state := range e.survivors {
+		bounds.active = max(bounds.active, base.StateID(state.ActiveStateId))
+		bounds.last = max(bounds.last, bounds.active, base.StateID(state.PreparedStateId))
 	}
-	if id+1 < bounds.active {
-		return fmt.Errorf("%w: highest acknowledged state ID=%d looks outdated, because the secondary site has been in state %d; if no client received a higher ID than that, pass %d",
-			ErrEvidenceRefused, id, bounds.active, bounds.active)
+	known := bounds.last
+	for _, observation := range e.observations {
+		if !observation.isFromClient {
+			known = max(known, observation.id)
+		}
+	}
+	bounds.highestUsed = known.GetNextAsync()
+	if e.mayLackPreparedState {
+		bounds.highestUsed = (bounds.highestUsed + 1).GetNextAsync()
+	}
+	return bounds
+}
+
+// applyObservations refuses an attested limit that an observation refutes, or raises it where both can be true.
+func (e *evidence) applyObservations(limit *stateLimit, ceiling base.StateID) error {
+	stated := limit.id
+	for _, observation := range e.observations {
+		// The step from sync-recover to sync changes no commit rule, so clients may well have missed it.
+		isEntryIntoSync := observation.id == stated+1 && observation.id.GetMode() == base.ModeSync
+		switch {
+		case observation.id <= stated:
+		case observation.id > ceiling: // No node can have sent it.
+		case isEntryIntoSync, e.survivorsControlMode:
+			limit.id = max(limit.id, observation.id)
+		default:
+			return fmt.Errorf("%w: it rules out every state ID above %d, but %s a later state",
+				ErrEvidenceRefused, stated, observation.source)
+		}
 	}
 	return nil
 }
 
-// evaluateStopTime returns the highest state that the primary can have reached by the time it stopped.
-// It relies on the leases of more than half of the survivors, so that one wrong clock proves nothing.
-func evaluateStopTime(fence *twinkvv1.Fence, survivors []*failoverpb.NodeState, active base.StateID, clockMargin time.Duration) (base.StateID, string, error) {
-	stoppedAt := fence.PrimaryStoppedAt.AsTime()
-	if confirmedAt := fence.ConfirmedAt.AsTime(); stoppedAt.After(confirmedAt.Add(clockMargin)) {
-		return 0, "", fmt.Errorf("%w: primary stop time=%s is later than the current time %s",
-			ErrEvidenceRefused, stoppedAt.Format(timeLayout), confirmedAt.Format(timeLayout))
+func (e *evidence) limitByHighestAcked() (*stateLimit, error) {
+	id := base.StateID(e.fence.HighestAckedStateId)
+	if id == 0 {
+		return nil, nil
 	}
-	if stoppedAt.Nanosecond() == 0 {
-		stoppedAt = stoppedAt.Add(time.Second - time.Nanosecond)
+	if id > e.computeCeiling().highestUsed {
+		return nil, fmt.Errorf("%w: highest acknowledged state ID=%d, but the secondary site never prepared the states before it",
+			ErrEvidenceRefused, id)
 	}
-	var valid []*failoverpb.Lease
-	for _, state := range survivors {
-		lease := state.Lease
-		if lease == nil {
-			continue
+	explanation := fmt.Sprintf("The operator stated that no client received a state ID above %d.", id)
+	return &stateLimit{id: id, isAttested: true, explanation: explanation}, nil
+}
+
+// limitByFencedPrimary relies on I5: a node persists a state ID before it acknowledges a write with it.
+func (e *evidence) limitByFencedPrimary() (*stateLimit, error) {
+	if !e.fence.PrimaryComplete {
+		return nil, nil
+	}
+	id := base.StateID(e.fence.PrimaryStateId)
+	explanation := fmt.Sprintf("Every storage node of the primary site was fenced, and none had a state ID above %d.", id)
+	return &stateLimit{id: id, explanation: explanation}, nil
+}
+
+// collectEvidence gathers what fence, survivors and every other node that answered the probe know.
+func (v *clusterView) collectEvidence(fence *twinkvv1.Fence, survivors []respondent) *evidence {
+	e := &evidence{fence: fence, survivors: listStates(survivors), clockMargin: v.settings.ClockMargin}
+	var current []respondent
+	for _, node := range survivors {
+		e.leases = append(e.leases, v.clocks[node.ID].lease)
+		e.addObservations(node.State)
+		e.survivorsControlMode = e.survivorsControlMode || node.State.Membership.GetTopology().GetPrimarySite() == uint32(node.Site)
+		if v.isDiskCurrent(node) {
+			current = append(current, node)
 		}
-		if requestedAt := lease.RequestedAt.AsTime(); requestedAt.After(stoppedAt.Add(clockMargin)) {
-			return 0, "", fmt.Errorf("%w: primary stop time=%s, but the primary site granted a lease that node %s requested at %s",
-				ErrEvidenceRefused, stoppedAt.Format(timeLayout), state.Name, requestedAt.Format(timeLayout))
+	}
+	set := findNewestSet(survivors)
+	e.mayLackPreparedState = 2*countMembers(set, current) < len(set.GetNodes())
+	for _, node := range v.listNodes() {
+		if state := v.findState(node.ID); state.GetGeneration() == fence.Generation {
+			e.addObservations(state)
 		}
-		if stoppedAt.Add(clockMargin).Before(lease.Deadline.AsTime()) {
-			valid = append(valid, lease)
-		}
 	}
-	statement := fmt.Sprintf("The operator stated that the primary site had stopped by %s.", stoppedAt.Format(timeLayout))
-	requiredCount := len(survivors)/2 + 1
-	if len(valid) < requiredCount {
-		return noBound, statement + " The secondary site's leases had expired by then, so the primary site may have switched to async.", nil
-	}
-	slices.SortFunc(valid, func(a, b *failoverpb.Lease) int { return b.Deadline.AsTime().Compare(a.Deadline.AsTime()) })
-	var bound base.StateID
-	for _, lease := range valid[:requiredCount] {
-		bound = max(bound, base.StateID(lease.StateId+1).GetNextAsync()-1)
-	}
-	if seen := max(active, base.StateID(fence.PrimaryStateId)); seen > bound {
-		return 0, "", fmt.Errorf("%w: primary stop time=%s, but a node has state ID=%d, which cannot have started by then",
-			ErrEvidenceRefused, stoppedAt.Format(timeLayout), seen)
-	}
-	return bound, fmt.Sprintf("%s Leases held by the secondary site prevented async state %d until %s, which is later by more than the clock margin of %s.",
-		statement, bound+1, valid[requiredCount-1].Deadline.AsTime().Format(timeLayout), clockMargin), nil
+	e.observations = append(e.observations,
+		stateObservation{id: base.StateID(fence.PrimaryStateId), source: "a fenced node of the primary site had activated"})
+	return e
+}
+
+func (e *evidence) addObservations(state *failoverpb.NodeState) {
+	e.observations = append(e.observations,
+		stateObservation{id: base.StateID(state.ActiveStateId), source: "node " + state.Name + " has activated"},
+		stateObservation{id: base.StateID(state.ControllerStateId), source: "a controller has told node " + state.Name + " of"},
+		stateObservation{
+			id: base.StateID(state.ClientStateId), source: "a client has told node " + state.Name + " that it received", isFromClient: true,
+		})
 }

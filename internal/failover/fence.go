@@ -13,7 +13,7 @@ import (
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 )
 
-// FenceOptions are the operator's confirmation. At most one kind of evidence is set.
+// FenceOptions are the operator's confirmation. Each kind of evidence is optional.
 type FenceOptions struct {
 	ClusterName         string
 	PrimaryStoppedAt    time.Time
@@ -35,7 +35,7 @@ func (c *Coordinator) FencePrimary(options FenceOptions) (*twinkvv1.Fence, error
 		plan, _, err := c.readPlan(view)
 		return plan.GetReport().GetFence(), err
 	}
-	secondaries, primaries := view.listIntact(view.getSecondarySite()), view.listIntact(view.PrimarySite)
+	secondaries, primaries := view.listSurvivors(), view.listIntact(view.PrimarySite)
 	if err := view.checkMajority(secondaries, nil); err != nil {
 		return nil, err
 	}
@@ -44,7 +44,7 @@ func (c *Coordinator) FencePrimary(options FenceOptions) (*twinkvv1.Fence, error
 		return nil, err
 	}
 	notePrimaries(fence, view, primaries)
-	if _, err := evaluateEvidence(fence, listStates(secondaries), view.settings.ClockMargin); err != nil {
+	if _, err := view.collectEvidence(fence, secondaries).computeBounds(); err != nil {
 		return nil, err
 	}
 
@@ -56,7 +56,7 @@ func (c *Coordinator) FencePrimary(options FenceOptions) (*twinkvv1.Fence, error
 	if err := view.checkMajority(secondaries, err); err != nil {
 		return nil, err
 	}
-	if _, err := evaluateEvidence(fence, listStates(secondaries), view.settings.ClockMargin); err != nil {
+	if _, err := view.collectEvidence(fence, secondaries).computeBounds(); err != nil {
 		return nil, errors.Join(errors.New("the primary site is fenced, but promotion needs another fence with correct evidence"), err)
 	}
 	return fence, nil
@@ -65,7 +65,7 @@ func (c *Coordinator) FencePrimary(options FenceOptions) (*twinkvv1.Fence, error
 // resolveFencedSite makes PrimarySite the site that is, or is to be, fenced. It differs from the nominal
 // primary only in a switchover, during which both sites have a node set and either one can be promoted.
 func (v *clusterView) resolveFencedSite() {
-	secondaries, primaries := v.listIntact(v.getSecondarySite()), v.listIntact(v.PrimarySite)
+	secondaries, primaries := v.listSurvivors(), v.listIntact(v.PrimarySite)
 	fence := findLatestFence(slices.Concat(secondaries, primaries))
 	if fence != nil && fence.FencedSite != v.SiteNames[v.PrimarySite] ||
 		fence == nil && len(secondaries) == 0 && v.checkMajority(primaries, nil) == nil {
@@ -89,6 +89,7 @@ func (c *Coordinator) makeFence(view *clusterView, secondaries []respondent, opt
 	}
 	if !options.PrimaryStoppedAt.IsZero() {
 		fence.PrimaryStoppedAt = timestamppb.New(options.PrimaryStoppedAt)
+		view.noteClocks(fence, secondaries)
 	}
 	return fence
 }
@@ -106,7 +107,7 @@ func notePrimaries(fence *twinkvv1.Fence, view *clusterView, primaries []respond
 	fence.PrimaryNodes, fence.PrimaryComplete = listNames(primaries), len(view.listMissing(view.PrimarySite, primaries)) == 0
 	for _, node := range primaries {
 		fence.PrimaryStateId = max(fence.PrimaryStateId, node.State.ActiveStateId)
-		fence.PrimaryComplete = fence.PrimaryComplete && node.State.Admitted && node.State.Fenced
+		fence.PrimaryComplete = fence.PrimaryComplete && node.State.DiskCurrent && node.State.Fenced
 	}
 }
 

@@ -120,7 +120,8 @@ func (p *Participant) saveRecord(done func()) {
 func (p *Participant) SubmitRequest(request *failoverpb.Request, done func(Reply)) {
 	switch {
 	case request.Step == nil:
-		isRolledBack := slices.ContainsFunc(request.Witnesses, func(witness *controlpb.Witness) bool {
+		// With the zero witness, the host reports a rollback that it has found by itself.
+		isRolledBack := p.host.IsRolledBack(base.Witness{}) || slices.ContainsFunc(request.Witnesses, func(witness *controlpb.Witness) bool {
 			return p.host.IsRolledBack(controlpb.DecodeWitness(witness))
 		})
 		done(Reply{Response: &failoverpb.Response{State: p.describeNode(), RolledBack: isRolledBack}})
@@ -151,6 +152,8 @@ func (p *Participant) describeNode() *failoverpb.NodeState {
 	state := p.host.DescribeNode()
 	state.AdmissionStateId, state.PromisedBallot = p.record.GetAdmissionStateId(), p.record.PromisedBallot
 	state.Promoted = state.Generation != 0 && p.proposal.Generation == state.Generation
+	state.DiskCurrent = state.DiskCurrent || state.Generation != 0 && p.record.CurrentDiskGeneration == state.Generation
+	state.ClientStateId = uint64(p.getClientStateID(base.Generation(state.Generation)))
 	if p.record.Fence.GetGeneration() == state.Generation {
 		state.Fence = p.record.Fence
 	}
@@ -203,7 +206,12 @@ func (p *Participant) storeFence(state *failoverpb.NodeState, fence *twinkvv1.Fe
 		p.record.Fence = fence
 	}
 	// The record follows the host's own, so a node that has a confirmation is always fenced.
-	p.host.Fence(func() { p.saveRecord(func() { done(nil) }) })
+	p.host.Fence(func() {
+		if state.DiskCurrent {
+			p.record.CurrentDiskGeneration = state.Generation
+		}
+		p.saveRecord(func() { done(nil) })
+	})
 }
 
 func (p *Participant) prepareBallot(state *failoverpb.NodeState, prepare *failoverpb.Prepare, response *failoverpb.Response, done func(error)) {

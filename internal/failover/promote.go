@@ -30,6 +30,9 @@ type PromoteOptions struct {
 	DryRun bool
 	// AllowMissingNodes proceeds without nodes that have stopped answering since the fence.
 	AllowMissingNodes bool
+	// ConfirmDisksIntact attests that no restarted node has an older disk than before. It does not apply to a
+	// disk that a witness contradicts.
+	ConfirmDisksIntact bool
 }
 
 // PromoteSecondary makes the fenced secondary site the primary of a new generation. If an earlier run has
@@ -55,7 +58,7 @@ func (c *Coordinator) PromoteSecondary(options PromoteOptions) (*twinkvv1.Promot
 	if plan.Report.DryRun = options.DryRun; options.DryRun {
 		return plan.Report, nil
 	}
-	if err := c.activateProposal(view, proposal, plan.Stores, options.AllowMissingNodes); err != nil {
+	if err := c.activateProposal(view, proposal, plan, options.AllowMissingNodes); err != nil {
 		return nil, err
 	}
 	return plan.Report, nil
@@ -102,7 +105,8 @@ func (c *Coordinator) readProposal(view *clusterView) (*failoverpb.Proposal, err
 
 // chooseProposal runs both phases of Paxos. The first also collects the logs.
 func (c *Coordinator) chooseProposal(view *clusterView, options PromoteOptions) (*failoverpb.Proposal, error) {
-	survivors := view.listIntact(view.getSecondarySite())
+	view.areDisksAttested = options.ConfirmDisksIntact
+	survivors := view.listSurvivors()
 	if err := view.checkMajority(survivors, nil); err != nil {
 		return nil, err
 	}
@@ -155,7 +159,7 @@ func findAcceptedProposal(nodes []respondent, generation uint32) *failoverpb.Pro
 
 func (c *Coordinator) buildPlan(view *clusterView, survivors []respondent) (*failoverpb.Plan, error) {
 	fence := findLatestFence(survivors)
-	bounds, err := evaluateEvidence(fence, listStates(survivors), view.settings.ClockMargin)
+	bounds, err := view.collectEvidence(fence, survivors).computeBounds()
 	if err != nil {
 		return nil, err
 	}
@@ -190,9 +194,6 @@ func (c *Coordinator) buildPlan(view *clusterView, survivors []respondent) (*fai
 	for _, node := range survivors {
 		next.FindNode(node.ID).Epoch = node.getStore().GetEpoch()
 		plan.Stores = append(plan.Stores, node.State.Store)
-		if !node.State.Admitted {
-			report.RestartedNodes = append(report.RestartedNodes, node.Name)
-		}
 	}
 	plan.Membership = failoverpb.EncodeMembership(next, view.shardCount, view.settings)
 	plan.Membership.Topology = controlpb.EncodeTopology(next)
@@ -200,9 +201,19 @@ func (c *Coordinator) buildPlan(view *clusterView, survivors []respondent) (*fai
 }
 
 func collectSiteFacts(view *clusterView, survivors []respondent, bounds stateBounds) *siteFacts {
-	facts := &siteFacts{stateBounds: bounds, site: view.getSecondarySite(), stores: map[base.StoreID]bool{}}
+	facts := &siteFacts{
+		stateBounds: bounds, site: view.getSecondarySite(), stores: map[base.StoreID]bool{}, areDisksAttested: view.areDisksAttested,
+	}
 	for _, node := range survivors {
-		facts.stores[node.getStore()] = true
+		facts.stores[node.getStore()] = view.isDiskCurrent(node)
+		if !view.isDiskCurrent(node) {
+			facts.completeFrom = noBound
+		}
+		if view.isRolledBack(node) {
+			facts.rolledBackNodes = append(facts.rolledBackNodes, node.Name)
+		} else if !node.State.DiskCurrent {
+			facts.unverifiedNodes = append(facts.unverifiedNodes, node.Name)
+		}
 		if admissionID := base.StateID(node.State.AdmissionStateId); admissionID != 0 {
 			facts.completeFrom = max(facts.completeFrom, admissionID+2)
 		}
@@ -218,12 +229,18 @@ func collectSiteFacts(view *clusterView, survivors []respondent, bounds stateBou
 
 // activateProposal starts the chosen plan on each of its stores that has not been replaced since. With
 // allowsMissing, up to half of them may fail to confirm.
-func (c *Coordinator) activateProposal(view *clusterView, proposal *failoverpb.Proposal, stores []uint32, allowsMissing bool) error {
+func (c *Coordinator) activateProposal(view *clusterView, proposal *failoverpb.Proposal, plan *failoverpb.Plan, allowsMissing bool) error {
+	stores := plan.Stores
+	// The plan does not rely on these disks being current.
+	unverifiedNames := slices.Concat(plan.Report.RolledBackNodes, plan.Report.RestartedNodes)
 	var targets []respondent
 	var silent []string
 	for _, store := range stores {
 		node := view.FindNode(base.StoreID(store).GetNode())
 		state := view.states[node.ID]
+		if slices.Contains(unverifiedNames, node.Name) {
+			state = view.findState(node.ID)
+		}
 		switch {
 		case state.GetGeneration() == proposal.Generation, node.Epoch > base.StoreID(store).GetEpoch(), node.State == topology.NodeRemoved:
 		case state == nil:

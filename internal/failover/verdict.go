@@ -19,26 +19,41 @@ const (
 type siteFacts struct {
 	stateBounds
 	site base.SiteID
-	// stores answered with an intact disk.
+	// stores is true for the stores that answered with a current disk.
 	stores map[base.StoreID]bool
+	// unverifiedNodes and rolledBackNodes name the survivors with those kinds of disks; see survivors.go.
+	unverifiedNodes, rolledBackNodes []string
+	// areDisksAttested is set if the disks of unverifiedNodes count as current.
+	areDisksAttested bool
 	// completeFrom is the lowest sync ID for which stores include every store that the site had during
-	// that state and the sync-recover before it. It is noBound if a node is missing.
+	// that state and the sync-recover before it. It is noBound if a node is missing or not current.
 	completeFrom base.StateID
 }
 
 // assessShard returns the state IDs of the acknowledged writes that the best of the ranked logs may
 // lack, and the members that may hold them.
 //
-// A committed marker m proves that the log has every write from before it. From the marker through state
-// m+1 the two-site rule applies, so each write is on a member of this site. Any later state that is not
-// sync can acknowledge a write in one site.
+// Let m be the last recovery marker that the chosen log knows to be committed, or zero. The acknowledged writes
+// fall into four groups:
+//
+//  1. State IDs below m. The leader appended the marker in state m, after these writes had committed, so they
+//     precede it in the log. They are retained.
+//  2. State IDs m and m+1. Those before the marker are retained likewise. The others committed under the
+//     two-site rule, so a voter of this site held each of them. That voter is a member that the chosen log lists
+//     and does not show as suspended: a learner can vote only after a configuration that allows it has committed,
+//     again with a voter of this site, and so on by induction from the log's commit index. If all such members
+//     answered with current disks, the best of their logs has every write. Otherwise both IDs are named.
+//  3. Later state IDs that are not sync. A majority within the primary site commits these. They are named.
+//  4. Later sync state IDs. They follow a marker that the log lacks, and an async state in which the members may
+//     have changed without this site. They are named unless every store of the site answered with a current disk.
+//
+// By the evidence, no write carries a state ID above highestAcked.
 func (f *siteFacts) assessShard(logs []ReplicaLog) (ids []base.StateID, missing []base.NodeID) {
 	var marker base.StateID
 	if len(logs) > 0 {
 		marker, missing = f.findMissingMembers(logs)
 	}
 	for id := max(marker, base.InitialStateID); id <= f.highestAcked; id++ {
-		// A later sync state needs a marker that this log lacks, so members that it does not list may exist.
 		isRetained := id <= marker+1 || id.GetMode() == base.ModeSync && id >= f.completeFrom
 		if !isRetained || len(logs) == 0 || len(missing) > 0 {
 			ids = append(ids, id)
@@ -48,7 +63,7 @@ func (f *siteFacts) assessShard(logs []ReplicaLog) (ids []base.StateID, missing 
 }
 
 // findMissingMembers returns the last marker that is known to be committed, and the members in this site
-// that did not report a log, over every configuration from the commit index onward.
+// that can have voted and did not report a current log, over every configuration from the commit index onward.
 func (f *siteFacts) findMissingMembers(logs []ReplicaLog) (marker base.StateID, missing []base.NodeID) {
 	chosen := &logs[0]
 	marker = chosen.Committed.Marker
@@ -59,8 +74,8 @@ func (f *siteFacts) findMissingMembers(logs []ReplicaLog) (marker base.StateID, 
 		marker = f.last - 1
 	}
 	for _, member := range chosen.listMembers() {
-		hasAnswered := isProven && f.stores[member.ID.GetStore()] ||
-			slices.ContainsFunc(logs, func(log ReplicaLog) bool { return log.ID == member.ID })
+		hasLog := slices.ContainsFunc(logs, func(log ReplicaLog) bool { return log.ID == member.ID })
+		hasAnswered := f.stores[member.ID.GetStore()] && (hasLog || isProven)
 		if member.Site == f.site && !member.Suspended && !hasAnswered {
 			missing = append(missing, member.ID.GetNode())
 		}
@@ -85,7 +100,12 @@ func describeShard(shard int, logs []ReplicaLog) *twinkvv1.AffectedShard {
 func (f *siteFacts) computeVerdict(logsByShard [][]ReplicaLog, getName func(base.NodeID) string) *twinkvv1.PromotionReport {
 	report := &twinkvv1.PromotionReport{
 		Verdict: VerdictNoDataLoss, LastStateId: uint64(f.last), LastMode: f.last.GetMode().String(),
-		Evidence: f.explanation, ShardCount: uint32(len(logsByShard)),
+		Evidence: f.explanation + f.explainDisks(), ShardCount: uint32(len(logsByShard)),
+		Basis: BasisProven, HighestAckedStateId: uint64(f.highestAcked),
+		RestartedNodes: f.unverifiedNodes, RolledBackNodes: f.rolledBackNodes,
+	}
+	if f.isAttested || f.areDisksAttested && len(f.unverifiedNodes) > 0 {
+		report.Basis = BasisAttested
 	}
 	isNamed := make([]bool, f.highestUsed+1)
 	for shard, logs := range logsByShard {
@@ -117,10 +137,25 @@ func (f *siteFacts) computeVerdict(logsByShard [][]ReplicaLog, getName func(base
 	return report
 }
 
+// explainDisks returns a sentence, after a space, for each kind of disk that is not proven current.
+func (f *siteFacts) explainDisks() (text string) {
+	if len(f.rolledBackNodes) > 0 {
+		text = fmt.Sprintf(" The disks of %s were rolled back.", strings.Join(f.rolledBackNodes, ", "))
+	}
+	switch names := strings.Join(f.unverifiedNodes, ", "); {
+	case names == "":
+		return text
+	case f.areDisksAttested:
+		return text + fmt.Sprintf(" The operator stated that the disks of %s are intact.", names)
+	default:
+		return text + fmt.Sprintf(" Nothing proves that the disks of %s are current after their restart.", names)
+	}
+}
+
 func summarizeVerdict(report *twinkvv1.PromotionReport) string {
 	state := fmt.Sprintf("The last state that the secondary site persisted is %d (%s).", report.LastStateId, report.LastMode)
 	if report.Verdict == VerdictNoDataLoss {
-		return fmt.Sprintf("No acknowledged write is lost. %s Every secondary replica of all %d shards answered with an intact disk.", state, report.ShardCount)
+		return fmt.Sprintf("No acknowledged write is lost. %s In all %d shards, every secondary replica that can have voted answered with an intact disk.", state, report.ShardCount)
 	}
 	var ids []string
 	for _, id := range report.PossiblyMissingStateIds {

@@ -47,12 +47,18 @@ func (h *recoveryHost) DescribeNode() *failoverpb.NodeState {
 		Name: h.options.Self.Name, ClusterName: h.options.ClusterName,
 		ClusterId: uint64(h.identity.ClusterID), Generation: uint32(h.identity.Generation), Store: uint32(h.identity.Store),
 		ActiveStateId: uint64(h.identity.StateID), PreparedStateId: uint64(h.agent.GetPreparedID()),
-		Admitted: h.isAdmitted, Fenced: h.savedIdentity.Fenced,
+		Admitted: h.isAdmitted, DiskCurrent: (*Node)(h).IsDiskVerified(), Fenced: h.savedIdentity.Fenced,
 	}
 	if lease := h.agent.GetLease(); lease.StateID != 0 {
 		state.Lease = &failoverpb.Lease{
 			StateId: uint64(lease.StateID), RequestedAt: timestamppb.New(lease.RequestedAt), Deadline: timestamppb.New(lease.Deadline),
+			RemainingNs: int64(lease.Remaining), GrantorOffsetNs: int64(lease.GrantorOffset),
 		}
+	}
+	evidence := h.agent.GetControllerEvidence()
+	state.ControllerStateId = uint64(evidence.StateID)
+	if evidence.RollbackWitness != nil {
+		state.Witnesses = append(state.Witnesses, evidence.RollbackWitness)
 	}
 	if cluster, shardCount, siteNodes := h.agent.GetMembership(); cluster != nil {
 		state.Membership = failoverpb.EncodeMembership(cluster, shardCount, h.agent.GetSettings())
@@ -145,6 +151,10 @@ func (h *recoveryHost) StartGeneration(promotion *agent.Promotion, choices []*fa
 		if choice := choices[r.shard]; choice == nil || !choice.IsVoter(r.group.GetID()) {
 			n.removeReplica(r)
 		}
+	}
+	// The plan has adopted each disk as it is, so a witness of the old generation must not start a rebuild.
+	for _, p := range n.peers {
+		p.witness.Sequence = 0
 	}
 	saved := &n.savedIdentity
 	saved.Generation, saved.StateID, saved.Fenced = promotion.Topology.Generation, promotion.StateID, false

@@ -61,7 +61,13 @@ func (r *recoveryCaller) CallNodes(nodes []topology.Node, request *failoverpb.Re
 func (r *recoveryCaller) sendRequest(to base.NodeID, request *failoverpb.Request, maxDelay time.Duration, done func(failover.Reply)) {
 	p, request := r.cluster.GetProcess(to), proto.CloneOf(request)
 	r.cluster.Schedule(r.cluster.DrawDuration(0, maxDelay), func() {
-		p.Call(func() { p.GetNode().SubmitRecovery(request, done) })
+		p.Call(func() {
+			// A promotion adopts a rolled-back disk, and CheckPromotion accounts for what that lacks.
+			if p.store != nil && base.Generation(request.GetActivate().GetGeneration()) > p.GetNode().GetIdentity().Generation {
+				p.store.witnessRuns, p.store.witnessDisks = nil, nil
+			}
+			p.GetNode().SubmitRecovery(request, done)
+		})
 	})
 }
 
@@ -137,7 +143,8 @@ func (c *Cluster) Rejoin(site base.SiteID) {
 
 // promoteUnderFaults repeats fence and promote, while it kills the command and the nodes of site at random
 // steps. It returns nil if the promotion is impossible.
-func (c *Cluster) promoteUnderFaults(site base.SiteID, evidence failover.FenceOptions) *twinkvv1.PromotionReport {
+func (c *Cluster) promoteUnderFaults(site base.SiteID, input operatorInput) *twinkvv1.PromotionReport {
+	evidence := input.fence
 	faultCount := c.Random.IntN(5)
 	injectFault := func(*failoverpb.Request) bool {
 		if faultCount == 0 || !c.DrawChance(0.25) {
@@ -151,6 +158,11 @@ func (c *Cluster) promoteUnderFaults(site base.SiteID, evidence failover.FenceOp
 		c.Schedule(c.DrawDuration(0, 4*time.Millisecond), func() { c.Schedule(c.DrawDuration(0, time.Second), c.crash(p)) })
 		return false
 	}
+	newCoordinator := func() *failover.Coordinator {
+		coordinator := c.NewCoordinator(injectFault)
+		coordinator.GetWallTime = func() time.Time { return c.GetWallTime().Add(input.clockOffset) }
+		return coordinator
+	}
 	var reports []*twinkvv1.PromotionReport
 	isFenced := false
 	for attemptCount := 0; len(reports) < 2; attemptCount++ {
@@ -158,8 +170,8 @@ func (c *Cluster) promoteUnderFaults(site base.SiteID, evidence failover.FenceOp
 		var report *twinkvv1.PromotionReport
 		var err error
 		if isFenced && c.DrawChance(0.8) {
-			report, err = c.NewCoordinator(injectFault).PromoteSecondary(failover.PromoteOptions{})
-		} else if _, err = c.NewCoordinator(injectFault).FencePrimary(evidence); err == nil {
+			report, err = newCoordinator().PromoteSecondary(failover.PromoteOptions{})
+		} else if _, err = newCoordinator().FencePrimary(evidence); err == nil {
 			isFenced = true
 		}
 		c.Logf("RECOVERY report={%v} error=%v", report, err)
@@ -208,29 +220,49 @@ func (c *Cluster) runDisaster() bool {
 	var evidence failover.FenceOptions
 	var primary base.SiteID
 	duration := c.DrawDuration(2*time.Second, 30*time.Second)
+	secondary := c.findPrimarySite().GetOther()
+	hasLongDownNode := c.Options.NodeCount > 2 && c.DrawChance(0.25)
+	if hasLongDownNode {
+		DrawItem(c, c.GetSiteNodes(secondary)).holdDown()
+	}
+	if c.DrawChance(0.25) {
+		c.skewSiteClocks(secondary, c.DrawDuration(-10*time.Second, 10*time.Second))
+	}
+	rollBack := func(base.SiteID) {}
+	if c.DrawChance(0.15) {
+		rollBack = c.scheduleRollback(c.DrawDuration(0, duration))
+	}
 	c.scheduleDisaster(duration, func() {
 		primary = c.findPrimarySite()
 		evidence = c.DestroySite(primary)
 	})
 	c.InjectRandomFaults(duration + time.Second)
+	rollBack(primary.GetOther())
 	c.RunFor(c.DrawDuration(time.Second, 5*time.Second))
 	survivors := c.GetSiteNodes(primary.GetOther())
-	skewedCount := len(slices.DeleteFunc(slices.Clone(survivors), func(p *Process) bool { return p.WallOffset == 0 }))
-	if c.Options.NodeCount > 2 && c.DrawChance(0.3) {
+	if c.Options.NodeCount > 2 && !hasLongDownNode && c.DrawChance(0.3) {
 		DrawItem(c, survivors).holdDown()
 	}
-	// A stop time is evidence only while most clocks are within the margin.
-	if kind := c.Random.IntN(5); kind == 0 {
-		evidence.PrimaryStoppedAt = time.Time{}
-	} else if kind < 3 || skewedCount > 1 {
-		evidence = c.MakeClientEvidence()
+	if c.DrawChance(0.1) {
+		c.skewSiteClocks(primary.GetOther(), 0)
 	}
-	report := c.promoteUnderFaults(primary.GetOther(), evidence)
+	highestAcked := c.MakeClientEvidence().HighestAckedStateID
+	input := c.drawOperatorInput(evidence.PrimaryStoppedAt, highestAcked, survivors)
+	haveClientsReported := c.DrawChance(0.4)
+	if haveClientsReported {
+		c.ReportState(primary.GetOther(), c.generation, highestAcked)
+	}
+	report := c.promoteUnderFaults(primary.GetOther(), input)
 	if report == nil {
 		c.counts["promotion without a majority"]++
 		return false
 	}
 	c.counts[fmt.Sprintf("promotion in %s: %s", report.LastMode, report.Verdict)]++
+	if hasLongDownNode && len(report.MissingNodes) > 0 {
+		c.counts["promotion with a long-down node: "+report.Verdict]++
+	}
+	c.counts["promotion with a rolled-back node"] += min(1, len(report.RolledBackNodes))
+	report = c.amendByClients(report, highestAcked, input.mayBeFalse && !haveClientsReported)
 	c.CheckExport(primary, c.CheckPromotion(report))
 	if report.UnavailableShardCount > 0 {
 		c.counts["promotion with an unavailable shard"]++

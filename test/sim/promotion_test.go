@@ -162,7 +162,12 @@ func TestPromotionSurvivesCrashAtEveryStep(t *testing.T) {
 					require.Greater(t, stepCount, step)
 					c.RunFor(time.Second)
 					c.RestoreSite(west)
-					report, _ := c.Promote(evidence)
+					_, err := c.NewCoordinator(nil).FencePrimary(evidence)
+					require.NoError(t, err)
+					// From step 3 on, the stored fence proves that a rebooted node's disk is current.
+					report, err := c.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{ConfirmDisksIntact: step < 3})
+					require.NoError(t, err)
+					c.CheckPromotion(report)
 					requireVerdict(t, report)
 					require.EqualValues(t, 2, report.Generation)
 				})
@@ -234,7 +239,7 @@ func TestRolledBackNodeCountsAsMissing(t *testing.T) {
 		report, err := c.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{AllowMissingNodes: true})
 		require.NoError(t, err)
 		requireVerdict(t, report, 1)
-		require.Equal(t, []string{p.Spec.Name}, report.MissingNodes)
+		require.Equal(t, []string{p.Spec.Name}, report.RolledBackNodes)
 		c.CheckPromotion(report)
 	})
 }

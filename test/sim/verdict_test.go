@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/wire"
+	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
@@ -76,5 +77,128 @@ func TestDroppedWriteBelowLastRetainedVersion(t *testing.T) {
 		require.Len(t, lost, 1)
 		require.Less(t, version, report.Shards[0].GetLastRetainedVersion())
 		require.Len(t, report.Shards[0].RetainedVersions, 2)
+	})
+}
+
+// loseWriteBehindCutLink acknowledges one write in async state 2, of which the secondary site never hears.
+func (c *Cluster) loseWriteBehindCutLink() (heal func()) {
+	heal = c.Network.CutLink()
+	c.waitForState(2)
+	c.RunOperations(5*time.Second, c.NewPut(0, 0))
+	return heal
+}
+
+var staleStateID = failover.FenceOptions{ClusterName: ClusterName, HighestAckedStateID: 1}
+
+func TestReachablePrimaryRefutesLowerStateID(t *testing.T) {
+	runDisasterTest(t, func(c *Cluster) {
+		defer c.loseWriteBehindCutLink()()
+		_, err := c.NewCoordinator(nil).FencePrimary(staleStateID)
+		require.ErrorIs(t, err, failover.ErrEvidenceRefused)
+		report, _ := c.Promote(noEvidence)
+		requireVerdict(t, report, 2)
+		require.Equal(t, failover.BasisProven, report.Basis)
+	})
+}
+
+func TestClientReportRefutesEvidenceAfterRestart(t *testing.T) {
+	runDisasterTest(t, func(c *Cluster) {
+		cutTime := failover.FenceOptions{ClusterName: ClusterName, PrimaryStoppedAt: c.GetWallTime()}
+		defer c.loseWriteBehindCutLink()()
+		c.ReportState(west, 1, 1<<40) // An impossible report must not hide the true one.
+		c.ReportState(west, 1, 2)
+		c.DestroySite(east)
+		for _, p := range c.GetSiteNodes(west) {
+			p.Kill()
+			p.Start()
+			require.EqualValues(t, 1, p.GetNode().GetIdentity().StateID)
+		}
+		for _, refuted := range []failover.FenceOptions{staleStateID, cutTime} {
+			_, err := c.NewCoordinator(nil).FencePrimary(refuted)
+			require.ErrorContains(t, err, "a client has told node")
+		}
+		report, _ := c.Promote(noEvidence)
+		require.Contains(t, report.PossiblyMissingStateIds, uint64(2))
+	})
+}
+
+// The secondary site's clocks are ahead while it holds its leases. The true stop time must not hide state 2.
+func TestStopTimeCountsWithinMeasuredOffset(t *testing.T) {
+	const skew = 5 * time.Second
+	for name, offsets := range map[string]struct{ primary, secondaryAtFence, operator time.Duration }{
+		"secondary ahead":              {secondaryAtFence: skew},
+		"secondary and operator ahead": {secondaryAtFence: skew, operator: skew},
+		"both sites ahead, then reset": {primary: skew},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runDisasterTest(t, func(c *Cluster) {
+				c.skewSiteClocks(east, offsets.primary)
+				c.skewSiteClocks(west, skew)
+				c.RunFor(time.Second)
+				defer c.loseWriteBehindCutLink()()
+				evidence := c.DestroySite(east)
+				c.skewSiteClocks(west, offsets.secondaryAtFence)
+				coordinator := c.NewCoordinator(nil)
+				coordinator.GetWallTime = func() time.Time { return c.GetWallTime().Add(offsets.operator) }
+				fence, err := coordinator.FencePrimary(evidence)
+				require.NoError(t, err)
+				require.InDelta(t, skew.Milliseconds(), fence.ClockOffsetMs, 50)
+				report, err := coordinator.PromoteSecondary(failover.PromoteOptions{})
+				require.NoError(t, err)
+				requireVerdict(t, report, 2)
+				require.NotEmpty(t, c.CheckPromotion(report))
+			})
+		})
+	}
+}
+
+// Only the controllers have witnesses of the two partners. Their shards must continue from the old disks.
+func TestControllersExposeRolledBackPartners(t *testing.T) {
+	t.Parallel()
+	runScenario(t, Options{Seed: 1, NodeCount: 2, ShardCount: 2}, func(c *Cluster) {
+		c.WaitUntilSettled()
+		rollBack := c.scheduleRollback(0)
+		c.RunFor(2 * time.Second)
+		c.RunOperations(time.Second, c.NewPut(0, 0))
+		c.RunFor(6 * time.Second)
+		evidence := c.DestroySite(east)
+		rollBack(west)
+		c.RunFor(time.Second)
+		_, err := c.NewCoordinator(nil).FencePrimary(evidence)
+		require.NoError(t, err)
+		report, err := c.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{ConfirmDisksIntact: true})
+		require.NoError(t, err)
+		requireVerdict(t, report, 1, 2, 3, 4, 5) // The old disks hold no lease, and may lack a prepared state.
+		require.Len(t, report.RolledBackNodes, 2)
+		require.Len(t, c.CheckPromotion(report), 1)
+		for _, p := range c.GetSiteNodes(west) {
+			p.Kill()
+			p.Start()
+		}
+		c.Rejoin(east)
+		c.Converge()
+		for _, p := range c.GetSiteNodes(west) {
+			require.Empty(t, p.Quarantined)
+		}
+	})
+}
+
+func TestUnverifiedDiskSupportsOnlyAttestedVerdict(t *testing.T) {
+	runDisasterTest(t, func(c *Cluster) {
+		rebooted := c.GetLayout(0)[2]
+		rebooted.CutPower()
+		_, err := c.NewCoordinator(nil).FencePrimary(noEvidence) // It reaches the whole primary site.
+		require.NoError(t, err)
+		rebooted.Start()
+		report, err := c.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{DryRun: true})
+		require.NoError(t, err)
+		requireVerdict(t, report, 1)
+		require.Equal(t, failover.BasisProven, report.Basis)
+		require.Equal(t, []string{rebooted.Spec.Name}, report.RestartedNodes)
+		report, err = c.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{ConfirmDisksIntact: true})
+		require.NoError(t, err)
+		requireVerdict(t, report)
+		require.Equal(t, failover.BasisAttested, report.Basis)
+		c.CheckPromotion(report)
 	})
 }

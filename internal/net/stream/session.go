@@ -103,6 +103,8 @@ func (s *session) readFrame() error {
 	case header == frameHeader{kind: kindPing}:
 		s.writer.sendEmptyFrame(kindPong, 0)
 		return nil
+	case header.kind == kindStateReport:
+		return s.readStateReport(header)
 	case header.kind != kindCommand && header.kind != kindQuery:
 		return fmt.Errorf("%w: frame kind=%d, expected a request", codec.ErrMalformed, header.kind)
 	case header.kind == kindCommand && !s.canWrite:
