@@ -1,10 +1,10 @@
 // Package wal is a write-ahead log of opaque batches, with one durable write per batch.
 //
 // Open replays, in order, every batch whose Append succeeded and that was not released. It may also
-// replay released batches, and one last batch whose Append failed or was interrupted. It returns
-// ErrCorrupt for a flipped bit in any replayable batch, including the last, and for a missing or
-// truncated file. It cannot detect a rollback to an earlier valid state, which includes a device that
-// drops its last acknowledged write: that is the job of base.Witness.
+// replay released batches, and one last batch whose Append failed or was interrupted. It corrects one flipped
+// bit in each sector and in the manifest. It returns ErrCorrupt for other damage in any replayable batch,
+// including the last, and for a missing or truncated file. It cannot detect a rollback to an earlier valid
+// state, which includes a device that drops its last acknowledged write: that is the job of base.Witness.
 package wal
 
 import (
@@ -50,6 +50,8 @@ type Log struct {
 	segmentSize  int64
 	lastSequence atomic.Uint64
 	buffer       []byte // owned by Append
+	// correctedBitCount is constant after Open.
+	correctedBitCount int
 
 	// manifestMutex serializes changes to the list of segments, and is held during their I/O.
 	manifestMutex sync.Mutex

@@ -145,7 +145,7 @@ func TestCrashesLoseNoSyncedBatch(t *testing.T) {
 	})
 }
 
-func TestFlippedBitNeverChangesReplay(t *testing.T) {
+func TestOneFlippedBitIsCorrectedAndTwoNeverChangeReplay(t *testing.T) {
 	memory, expected := buildLog(t)
 	names, err := memory.ListFiles()
 	require.NoError(t, err)
@@ -160,7 +160,12 @@ func TestFlippedBitNeverChangesReplay(t *testing.T) {
 			bitIndex := int64(offset*8 + offset%7)
 			memory.FlipBit(name, bitIndex)
 			_, batches, err := openLog(memory, true)
+			require.NoError(t, err, "file=%s offset=%d", name, offset)
+			require.Equal(t, expected, batches)
+			memory.FlipBit(name, bitIndex+1)
+			_, batches, err = openLog(memory, true)
 			memory.FlipBit(name, bitIndex)
+			memory.FlipBit(name, bitIndex+1)
 			isUsed := name == manifestName || name == "00000001.wal" && offset%(2*disk.BlockSize) < usedSize ||
 				name == "00000002.wal" && offset < usedSize
 			if isUsed || err != nil {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
+	"github.com/puvela/twinkv/internal/storage/bitflip"
 	"github.com/puvela/twinkv/internal/storage/disk"
 )
 
@@ -46,6 +47,16 @@ func (m manifest) encode() []byte {
 		data = codec.AppendUvarint(codec.AppendUvarint(data, current.number), current.size)
 	}
 	return binary.LittleEndian.AppendUint32(data, crc32.Checksum(data, checksumTable))
+}
+
+// correctManifest reports whether data had exactly one flipped bit, which it has corrected.
+func correctManifest(data []byte) bool {
+	end := len(data) - crc32.Size
+	if end < 0 || !bitflip.CorrectBit(data[:end], binary.LittleEndian.Uint32(data[end:])) {
+		return false
+	}
+	binary.LittleEndian.PutUint32(data[end:], crc32.Checksum(data[:end], checksumTable))
+	return true
 }
 
 func decodeManifest(data []byte) (manifest, error) {

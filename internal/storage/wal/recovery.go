@@ -70,6 +70,9 @@ func (l *Log) loadManifest() ([]string, error) {
 	case err != nil:
 		return nil, err
 	}
+	if correctManifest(data) {
+		l.correctedBitCount++
+	}
 	if l.manifest, err = decodeManifest(data); err != nil {
 		return nil, err
 	}
@@ -93,9 +96,19 @@ func (l *Log) loadManifest() ([]string, error) {
 	return names, nil
 }
 
+// readSegment corrects flipped bits in memory only: rewriting a block would put its other sectors at risk.
+func (l *Log) readSegment(index int) ([]byte, error) {
+	data, err := disk.ReadFile(l.directory, l.segments[index].getName())
+	l.correctedBitCount += correctSectors(data)
+	return data, err
+}
+
+// GetCorrectedBitCount returns the number of flipped bits that Open has corrected.
+func (l *Log) GetCorrectedBitCount() int { return l.correctedBitCount }
+
 // replaySegments sets activeIndex and offset to the end of the last valid batch.
 func (l *Log) replaySegments(replay func(base.LogSequence, []byte) error) ([]tornRange, error) {
-	data, err := disk.ReadFile(l.directory, l.segments[0].getName())
+	data, err := l.readSegment(0)
 	if err != nil {
 		return nil, err
 	}
@@ -106,7 +119,7 @@ func (l *Log) replaySegments(replay func(base.LogSequence, []byte) error) ([]tor
 			// A batch that did not fit starts the next segment.
 			var nextData []byte
 			if l.hasSpareSegment() {
-				if nextData, err = disk.ReadFile(l.directory, l.segments[l.activeIndex+1].getName()); err != nil {
+				if nextData, err = l.readSegment(l.activeIndex + 1); err != nil {
 					return nil, err
 				}
 			}

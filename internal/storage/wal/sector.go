@@ -3,8 +3,10 @@ package wal
 import (
 	"encoding/binary"
 	"hash/crc32"
+	"math/bits"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/storage/bitflip"
 	"github.com/puvela/twinkv/internal/storage/disk"
 )
 
@@ -63,6 +65,30 @@ func decodeSector(data []byte, offset int) sector {
 		return sector{}
 	}
 	return sector{true, base.LogSequence(binary.LittleEndian.Uint64(data[4:])), int(remainingSize)}
+}
+
+// correctSectors corrects each sector of data that has exactly one flipped bit, and returns their number. The log
+// holds votes and entries of all shards, so giving it up would cost every replica of the node.
+func correctSectors(data []byte) (correctedCount int) {
+	for offset := 0; offset+disk.SectorSize <= len(data); offset += disk.SectorSize {
+		if decodeSector(data, offset).intact {
+			continue
+		}
+		damaged, setBitCount := data[offset:offset+disk.SectorSize], 0
+		for _, value := range damaged {
+			setBitCount += bits.OnesCount8(value)
+		}
+		switch {
+		case setBitCount == 1:
+			clear(damaged)
+		case bitflip.CorrectBit(damaged[4:], binary.LittleEndian.Uint32(damaged)):
+			binary.LittleEndian.PutUint32(damaged, crc32.Checksum(damaged[4:], checksumTable))
+		default:
+			continue
+		}
+		correctedCount++
+	}
+	return correctedCount
 }
 
 type batchState uint8
