@@ -3,11 +3,12 @@
 package engine
 
 import (
+	"bytes"
 	"errors"
 	"math"
 )
 
-// ErrCorrupt reports damage in the applied state. The node's replicas must be rebuilt.
+// ErrCorrupt reports damage in the applied state. It fails only the call that returns it.
 var ErrCorrupt = errors.New("applied state is corrupt")
 
 // WholeValue is the maxSize of a Reader.Get that does not truncate.
@@ -48,13 +49,53 @@ type Engine interface {
 	Reader
 	NewWriteBatch() WriteBatch
 	OpenView() View
-	// EstimateSize returns the approximate stored size of a key range.
+	// EstimateSize returns the approximate stored size of a key range. It never returns ErrCorrupt.
 	EstimateSize(start, end []byte) (int64, error)
 	// Flush makes every batch that was committed before the call durable.
 	Flush() error
+	// TakeDamage does no I/O. It returns each of Damage.Keys once, and Damage.Ranges until they are replaced.
+	TakeDamage() Damage
+	// ReplaceRange flushes, and then atomically and durably replaces all keys in a range, which it does not read,
+	// by items, which are sorted. No batch may be committed and no View opened during the call. Reads of the
+	// range in open views may fail afterwards. If it returns ErrCorrupt, it has replaced nothing.
+	ReplaceRange(replaced KeyRange, items []Item) error
 	// Close also closes every open View. It does not flush. No other call may be in progress.
 	Close() error
 }
 
 // MakeSuccessor returns the lowest key above key.
 func MakeSuccessor(key []byte) []byte { return append(key[:len(key):len(key)], 0) }
+
+// KeyRange holds the keys from Start up to but excluding End.
+type KeyRange struct{ Start, End []byte }
+
+// allKeys holds every key. No key is empty or starts with 0xff.
+var allKeys = KeyRange{[]byte{0}, []byte{0xff}}
+
+// Contains reports whether key is in r.
+func (r KeyRange) Contains(key []byte) bool {
+	return bytes.Compare(r.Start, key) <= 0 && bytes.Compare(key, r.End) < 0
+}
+
+// Overlaps reports whether a key is in both ranges.
+func (r KeyRange) Overlaps(other KeyRange) bool {
+	return bytes.Compare(r.Start, other.End) < 0 && bytes.Compare(other.Start, r.End) < 0
+}
+
+// Equals reports whether both ranges have the same bounds.
+func (r KeyRange) Equals(other KeyRange) bool {
+	return bytes.Equal(r.Start, other.Start) && bytes.Equal(r.End, other.End)
+}
+
+// Item is a key with its value.
+type Item struct{ Key, Value []byte }
+
+// Damage is what reads, compactions and the scrub have found to be unreadable.
+type Damage struct {
+	// Keys have unreadable values. Overwriting or deleting such a key removes the damage.
+	Keys [][]byte
+	// Ranges have unreadable keys. Reads and compactions of such a range can fail until ReplaceRange.
+	Ranges []KeyRange
+	// FileCount is the number of damaged files since the engine was opened, including those that are gone.
+	FileCount int
+}

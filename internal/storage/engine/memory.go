@@ -10,7 +10,11 @@ import (
 )
 
 // mutation sets key to value, or deletes the keys from key up to end if end is not nil.
-type mutation struct{ key, value, end []byte }
+type mutation struct {
+	key, value, end []byte
+	// isDamaged is set by DamageValue.
+	isDamaged bool
+}
 
 type memoryTree = btree.BTreeG[mutation]
 
@@ -58,6 +62,8 @@ type MemoryEngine struct {
 	current, flushed *memoryTree
 	unflushed        [][]mutation
 	fault            error
+	// damage shares its Ranges with clones, so they are never changed in place.
+	damage Damage
 }
 
 // NewMemoryEngine returns an empty engine.
@@ -86,14 +92,20 @@ func (e *MemoryEngine) Crash(random *rand.Rand) {
 func (e *MemoryEngine) Clone() *MemoryEngine {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	return newMemoryEngine(e.current.Clone())
+	return e.cloneTree(e.current)
 }
 
 // CloneFlushed returns a copy of the flushed state.
 func (e *MemoryEngine) CloneFlushed() *MemoryEngine {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	return newMemoryEngine(e.flushed.Clone())
+	return e.cloneTree(e.flushed)
+}
+
+func (e *MemoryEngine) cloneTree(tree *memoryTree) *MemoryEngine {
+	clone := newMemoryEngine(tree.Clone())
+	clone.damage.Ranges = e.damage.Ranges
+	return clone
 }
 
 // SetFault makes every later read, commit and flush fail with err. Nil removes the fault.
@@ -108,6 +120,9 @@ func (e *MemoryEngine) Get(key, buffer []byte, maxSize int) ([]byte, bool, error
 	e.mutex.RLock()
 	defer e.mutex.RUnlock()
 	item, found := e.current.Get(mutation{key: key})
+	if item.isDamaged || slices.ContainsFunc(e.damage.Ranges, func(r KeyRange) bool { return r.Contains(key) }) {
+		return buffer, false, errInjectedDamage
+	}
 	return append(buffer, item.value[:min(len(item.value), maxSize)]...), found, e.fault
 }
 
@@ -115,9 +130,14 @@ func (e *MemoryEngine) Get(key, buffer []byte, maxSize int) ([]byte, bool, error
 func (e *MemoryEngine) Scan(start, end []byte, visit func(key, value []byte) bool) error {
 	e.mutex.RLock()
 	defer e.mutex.RUnlock()
+	isDamaged := slices.ContainsFunc(e.damage.Ranges, KeyRange{start, end}.Overlaps)
 	e.current.AscendRange(mutation{key: start}, mutation{key: end}, func(item mutation) bool {
-		return visit(item.key, item.value)
+		isDamaged = isDamaged || item.isDamaged
+		return !isDamaged && visit(item.key, item.value)
 	})
+	if isDamaged {
+		return errInjectedDamage
+	}
 	return e.fault
 }
 
@@ -139,11 +159,13 @@ func (e *MemoryEngine) OpenView() View { return e.Clone() }
 
 // EstimateSize implements Engine.
 func (e *MemoryEngine) EstimateSize(start, end []byte) (size int64, err error) {
-	err = e.Scan(start, end, func(key, value []byte) bool {
-		size += int64(len(key) + len(value))
+	e.mutex.RLock()
+	defer e.mutex.RUnlock()
+	e.current.AscendRange(mutation{key: start}, mutation{key: end}, func(item mutation) bool {
+		size += int64(len(item.key) + len(item.value))
 		return true
 	})
-	return size, err
+	return size, e.fault
 }
 
 // Flush implements Engine.

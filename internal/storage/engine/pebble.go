@@ -2,10 +2,13 @@ package engine
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -13,6 +16,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/puvela/twinkv/internal/storage/disk"
 )
@@ -24,7 +28,8 @@ const failedCallTimeout = 5 * time.Second
 // by their path, so this process must not use that path again.
 var ErrStillRunning = errors.New("storage operations are still running")
 
-// pebbleEngine fails permanently at its first error: Pebble would retry a failed flush forever.
+// pebbleEngine fails permanently at its first I/O error, because Pebble would retry a failed flush forever.
+// It survives damaged files, and compactions that lack space.
 type pebbleEngine struct {
 	pebbleReader
 	db        *pebble.DB
@@ -33,6 +38,23 @@ type pebbleEngine struct {
 	lock      *disk.Directory
 	logger    *slog.Logger
 	onFailure func(error)
+
+	path string
+	// files has none of the wrappers that options.FS has.
+	files   vfs.FS
+	options *pebble.Options
+	cache   *pebble.Cache
+	damage  damageTracker
+	reclaim reclaimState
+	// hasAllBlobFiles is set by checkBlobFilesExist.
+	hasAllBlobFiles atomic.Bool
+	// incompleteFiles holds the names of the files that are being written, which the scrub skips.
+	incompleteFiles    sync.Map
+	compactionFailedAt atomic.Pointer[time.Time]
+
+	// maintenance counts the goroutines of repeatTask, which stopMaintenance ends.
+	maintenance     sync.WaitGroup
+	stopMaintenance context.CancelFunc
 
 	failure atomic.Pointer[error]
 	failed  chan struct{} // closed once failure is set
@@ -52,31 +74,20 @@ func OpenPebble(path string, options PebbleOptions) (Engine, error) {
 	if err != nil {
 		return nil, err
 	}
-	e := &pebbleEngine{lock: lock, logger: options.Logger, onFailure: options.OnFailure, failed: make(chan struct{})}
-	e.pacer = newWritePacer()
-	pebbleOptions := options.makePebbleOptions(e.pacer)
-	pebbleOptions.Logger = e
-	pebbleOptions.EventListener = &pebble.EventListener{
-		BackgroundError: func(err error) {
-			if !errors.Is(err, pebble.ErrCancelledCompaction) {
-				_ = e.recordFailure(err)
-			}
-		},
-		DataCorruption: func(info pebble.DataCorruptionInfo) {
-			_ = e.recordFailure(fmt.Errorf("%w: file %s: %w", ErrCorrupt, info.Path, info.Details))
-		},
-		WriteStallBegin: func(info pebble.WriteStallBeginInfo) {
-			e.pacer.recordOverload()
-			e.logger.Warn("storage engine stalls writes", "reason", info.Reason)
-		},
+	ctx, cancel := context.WithCancel(context.Background())
+	e := &pebbleEngine{
+		lock: lock, logger: options.Logger, onFailure: options.OnFailure, failed: make(chan struct{}),
+		path: path, files: cmp.Or(options.FileSystem, vfs.Default), cache: pebble.NewCache(options.CacheSize),
+		pacer: newWritePacer(), stopMaintenance: cancel,
+		damage: damageTracker{logger: options.Logger, files: map[string]*damagedFile{}},
 	}
+	defer e.cache.Unref() // The database holds its own reference.
+	e.reclaim.isSpaceLow, e.reclaim.garbage.sizes = options.IsSpaceLow, e.loadGarbageEstimate()
+	e.options = options.makePebbleOptions(e)
 	err = e.waitForCall(failedCallTimeout, func() (err error) {
-		if !options.ReadOnly {
-			if err := checkCrashReport(path); err != nil {
-				return err
-			}
+		if e.db, err = pebble.Open(path, e.options); err == nil {
+			err = e.checkBlobFilesExist()
 		}
-		e.db, err = pebble.Open(path, pebbleOptions)
 		return classifyOpenError(err)
 	})
 	if err != nil {
@@ -89,7 +100,80 @@ func OpenPebble(path string, options PebbleOptions) (Engine, error) {
 	e.pebbleReader = pebbleReader{engine: e, source: e.db}
 	e.buffer.moveSize = int(options.MemTableSize / movesPerMemTable)
 	e.buffer.target = &pebbleBatch{engine: e, batch: e.db.NewBatch(pebble.WithMaxRetainedSizeBytes(2 * maxBufferGrowth * e.buffer.moveSize))}
+	if !options.ReadOnly {
+		e.repeatTask(ctx, scrubInterval, e.scrubFiles)
+		e.repeatTask(ctx, locateInterval, e.locateDamage)
+		e.repeatTask(ctx, reclaimInterval, e.reclaimSpace)
+	}
 	return e, nil
+}
+
+func (e *pebbleEngine) makeEventListener() *pebble.EventListener {
+	return &pebble.EventListener{
+		BackgroundError: e.handleBackgroundError,
+		FlushEnd: func(info pebble.FlushInfo) {
+			if errors.Is(info.Err, syscall.ENOSPC) {
+				_ = e.recordFailure(info.Err)
+			}
+		},
+		DataCorruption: func(info pebble.DataCorruptionInfo) {
+			if errors.Is(info.Details, fs.ErrNotExist) { // Pebble cannot open a database that lacks a table.
+				_ = e.recordFailure(markCorruption(info.Details))
+			}
+			e.damage.recordDamage(filepath.Base(info.Path), 0)
+		},
+		WriteStallBegin: func(info pebble.WriteStallBeginInfo) {
+			e.pacer.recordOverload()
+			e.logger.Warn("storage engine stalls writes", "reason", info.Reason)
+		},
+	}
+}
+
+func (e *pebbleEngine) handleBackgroundError(err error) {
+	switch {
+	case err == nil || errors.Is(err, pebble.ErrCancelledCompaction) || errors.Is(err, context.Canceled):
+	case isCorruption(err) || errors.Is(err, syscall.ENOSPC):
+		// A failed compaction leaves its inputs in place.
+		e.compactionFailedAt.Store(new(time.Now()))
+		e.damage.recordFailedCompaction(err)
+	default:
+		_ = e.recordFailure(err)
+	}
+}
+
+// repeatTask runs task after each pause of interval, until the engine fails or is closed.
+func (e *pebbleEngine) repeatTask(ctx context.Context, interval time.Duration, task func(context.Context) error) {
+	e.maintenance.Go(func() {
+		for sleepFor(ctx, interval) == nil && e.getFailure() == nil {
+			e.handleBackgroundError(task(ctx))
+		}
+	})
+}
+
+func sleepFor(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-ctx.Done():
+	case <-time.After(duration):
+	}
+	return ctx.Err()
+}
+
+func isCorruption(err error) bool { return errors.Is(markCorruption(err), ErrCorrupt) }
+
+// markCorruption makes Pebble's corruption errors match ErrCorrupt.
+func markCorruption(err error) error {
+	if err != nil && pebble.IsCorruptionError(err) && !errors.Is(err, ErrCorrupt) {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return err
+}
+
+// classifyError is recordFailure for a call that reads files. Corruption fails only that call.
+func (e *pebbleEngine) classifyError(err error) error {
+	if isCorruption(err) {
+		return markCorruption(err)
+	}
+	return e.recordFailure(err)
 }
 
 // classifyOpenError marks damage that Pebble does not: a missing or truncated table, and an unreadable
@@ -130,9 +214,6 @@ func (e *pebbleEngine) getFailure() error {
 // recordFailure returns the engine's first failure, or nil if err is nil and there was none.
 func (e *pebbleEngine) recordFailure(err error) error {
 	if err != nil {
-		if pebble.IsCorruptionError(err) && !errors.Is(err, ErrCorrupt) {
-			err = fmt.Errorf("%w: %w", ErrCorrupt, err)
-		}
 		if failure := fmt.Errorf("storage engine: %w", err); e.failure.CompareAndSwap(nil, &failure) {
 			close(e.failed)
 			go e.onFailure(failure)
@@ -172,7 +253,6 @@ func (e *pebbleEngine) Get(key, buffer []byte, maxSize int) ([]byte, bool, error
 // probeKey is Get for a condition or a request ID, whose key is usually absent. Pebble's own Get ignores the
 // Bloom filters of the last level, and so reads a data block for every absent key.
 func (e *pebbleEngine) probeKey(key, buffer []byte, maxSize int) (_ []byte, found bool, err error) {
-	defer e.recoverBlobPanic(&err)
 	iterator, err := e.db.NewIter(&pebble.IterOptions{UseL6Filters: true})
 	if err != nil {
 		return buffer, false, e.recordFailure(err)
@@ -182,7 +262,7 @@ func (e *pebbleEngine) probeKey(key, buffer []byte, maxSize int) (_ []byte, foun
 		value, err = iterator.ValueAndErr()
 		buffer = append(buffer, value[:min(len(value), maxSize)]...)
 	}
-	return buffer, found, e.recordFailure(errors.Join(err, iterator.Close()))
+	return buffer, found, e.classifyError(cmp.Or(err, iterator.Close()))
 }
 
 func (e *pebbleEngine) Scan(start, end []byte, visit func(key, value []byte) bool) error {
@@ -194,13 +274,16 @@ func (e *pebbleEngine) Scan(start, end []byte, visit func(key, value []byte) boo
 
 func (e *pebbleEngine) OpenView() View {
 	_ = e.buffer.moveChanges() // After a failure, every read of the view fails.
-	view := &pebbleView{pebbleReader{engine: e, source: e.db.NewSnapshot()}}
+	view := &pebbleView{pebbleReader: pebbleReader{engine: e, source: e.db.NewSnapshot()}}
 	e.views.Store(view, nil)
 	return view
 }
 
 func (e *pebbleEngine) EstimateSize(start, end []byte) (int64, error) {
 	size, err := e.db.EstimateDiskUsage(start, end)
+	if isCorruption(err) {
+		return 0, nil
+	}
 	return int64(size), e.recordFailure(err)
 }
 
@@ -218,12 +301,8 @@ func (e *pebbleEngine) Flush() error {
 
 func (e *pebbleEngine) Close() error {
 	err := e.waitForCall(failedCallTimeout, func() (err error) {
-		// Pebble leaks a file reference when a blob file is damaged, and panics on that leak here.
-		defer func() {
-			if cause := recover(); cause != nil {
-				err = e.recordFailure(fmt.Errorf("close: %v", cause))
-			}
-		}()
+		e.stopMaintenance()
+		e.maintenance.Wait()
 		e.buffer.moves.Wait()
 		for view := range e.views.Range {
 			err = errors.Join(err, view.(View).Close())
@@ -239,20 +318,18 @@ type pebbleReader struct {
 }
 
 func (r *pebbleReader) Get(key, buffer []byte, maxSize int) (_ []byte, _ bool, err error) {
-	defer r.engine.recoverBlobPanic(&err)
 	value, closer, err := r.source.Get(key)
 	if err == pebble.ErrNotFound { //nolint:errorlint // Pebble returns it unwrapped, and this path is hot.
 		return buffer, false, r.engine.getFailure()
 	}
 	if err != nil {
-		return buffer, false, r.engine.recordFailure(err)
+		return buffer, false, r.engine.classifyError(err)
 	}
 	buffer = append(buffer, value[:min(len(value), maxSize)]...)
-	return buffer, true, r.engine.recordFailure(closer.Close())
+	return buffer, true, r.engine.classifyError(closer.Close()) // Only Close reports an unreadable blob file.
 }
 
 func (r *pebbleReader) Scan(start, end []byte, visit func(key, value []byte) bool) (err error) {
-	defer r.engine.recoverBlobPanic(&err)
 	if bytes.Compare(start, end) >= 0 {
 		return nil
 	}
@@ -266,40 +343,46 @@ func (r *pebbleReader) Scan(start, end []byte, visit func(key, value []byte) boo
 			break
 		}
 	}
-	return r.engine.recordFailure(errors.Join(err, iterator.Close()))
-}
-
-type pebbleView struct{ pebbleReader }
-
-func (v *pebbleView) Close() error {
-	if _, open := v.engine.views.LoadAndDelete(v); !open {
-		return nil
-	}
-	return v.source.Close()
+	return r.engine.classifyError(cmp.Or(err, iterator.Close()))
 }
 
 // pebbleBatch ignores the errors of pebble.Batch, which only an indexed batch returns.
 type pebbleBatch struct {
 	engine *pebbleEngine
 	batch  *pebble.Batch
+	// samplers is indexed by changeKind, and belongs to one round of the garbageEstimate.
+	samplers [changeDeleteRange + 1]changeSampler
+	round    uint64
 }
 
 func (b *pebbleBatch) Set(key, header, body []byte) {
+	b.sampleChange(changeSet, key, nil)
 	operation := b.batch.SetDeferred(len(key), len(header)+len(body))
 	copy(operation.Key, key)
 	copy(operation.Value[copy(operation.Value, header):], body)
 	_ = operation.Finish()
 }
 
-func (b *pebbleBatch) Delete(key []byte) { _ = b.batch.Delete(key, nil) }
+func (b *pebbleBatch) Delete(key []byte) {
+	b.sampleChange(changeDelete, key, nil)
+	_ = b.batch.Delete(key, nil)
+}
 
-func (b *pebbleBatch) DeleteRange(start, end []byte) { _ = b.batch.DeleteRange(start, end, nil) }
+func (b *pebbleBatch) DeleteRange(start, end []byte) {
+	b.sampleChange(changeDeleteRange, start, end)
+	_ = b.batch.DeleteRange(start, end, nil)
+}
 
 func (b *pebbleBatch) Commit() error {
 	defer b.batch.Reset()
+	if round := b.engine.reclaim.garbage.round.Load(); round != b.round {
+		b.round = round
+		clear(b.samplers[:])
+	}
 	if err := b.engine.getFailure(); err != nil || b.batch.Empty() {
 		return err
 	}
 	b.engine.pacer.recordChanges(b.batch.Len())
+	b.engine.reclaim.changedSize.Add(int64(b.batch.Len()))
 	return b.engine.recordFailure(b.batch.Commit(pebble.NoSync))
 }

@@ -32,11 +32,12 @@ type PebbleOptions struct {
 	MemTableSize int64
 	// ReadOnly opens an existing database without changing it. See NewOverlayEngine.
 	ReadOnly bool
-	// OnFailure is called once, on its own goroutine, at the first I/O error or corruption, including
-	// those of background work. The owner must stop: a call that is in progress may never return, and
-	// every later call fails.
+	// OnFailure is called once, on its own goroutine, at the first I/O error, including those of background
+	// work. The owner must stop: a call that is in progress may never return, and every later call fails.
 	OnFailure func(error)
-	Logger    *slog.Logger
+	// IsSpaceLow makes compactions remove even small amounts of garbage. It must not block.
+	IsSpaceLow func() bool
+	Logger     *slog.Logger
 
 	// FileSystem is set by tests. Nil means the operating system's.
 	FileSystem vfs.FS
@@ -49,19 +50,24 @@ func (o *PebbleOptions) applyDefaults() error {
 	o.CacheSize = cmp.Or(o.CacheSize, defaultCacheSize)
 	o.MemTableSize = cmp.Or(o.MemTableSize, min(max(o.CacheSize/4, minMemTableSize), maxMemTableSize))
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+	if o.IsSpaceLow == nil {
+		o.IsSpaceLow = func() bool { return false }
+	}
 	if o.OnFailure == nil {
 		o.OnFailure = func(error) {}
 	}
 	return nil
 }
 
-func (o *PebbleOptions) makePebbleOptions(pacer *writePacer) *pebble.Options {
+func (o *PebbleOptions) makePebbleOptions(e *pebbleEngine) *pebble.Options {
 	options := &pebble.Options{
-		FS:                          bufferedFS{cmp.Or(o.FileSystem, vfs.Default), pacer},
+		FS:                          bufferedFS{checkedFS{e.files, e}, e},
 		ReadOnly:                    o.ReadOnly,
 		DisableWAL:                  true,
 		FormatMajorVersion:          pebble.FormatValueSeparation,
-		CacheSize:                   o.CacheSize,
+		Cache:                       e.cache,
+		Logger:                      e,
+		EventListener:               e.makeEventListener(),
 		MemTableSize:                uint64(o.MemTableSize),
 		MemTableStopWritesThreshold: memTableCount,
 		L0CompactionThreshold:       8,
@@ -81,8 +87,9 @@ func (o *PebbleOptions) makePebbleOptions(pacer *writePacer) *pebble.Options {
 			MinimumSize:           minSeparatedSize,
 			MaxBlobReferenceDepth: 500,
 			RewriteMinimumAge:     30 * time.Second,
-			TargetGarbageRatio:    0.2,
+			TargetGarbageRatio:    e.getBlobGarbageRatio(),
 		}
 	}
+	options.EnsureDefaults()
 	return options
 }

@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 
 	"github.com/puvela/twinkv/internal/core/base"
@@ -29,6 +30,10 @@ type archiveRun struct {
 // are not above ArchiveLast. If there is a gap after ArchiveLast, the archive restarts.
 func (b *Batch) Archive(shard base.ShardID, previous raft.EntryID, entries []raft.Entry) error {
 	handle, err := b.findHandle(shard)
+	if handle.Fault != FaultNone { // The owner may not know yet that some of the entries were refused.
+		appliedCount := max(handle.Applied.Index, previous.Index) - previous.Index
+		entries = entries[:min(base.LogIndex(len(entries)), appliedCount)]
+	}
 	if err != nil || len(entries) == 0 {
 		return err
 	}
@@ -98,14 +103,7 @@ func (b *Batch) TrimArchive(shard base.ShardID, through base.LogIndex) error {
 	if err != nil {
 		return err
 	}
-	if handle.noEffectFirst != 0 && through >= handle.noEffectFirst {
-		b.markChanged(handle)
-		handle.effectsKnownAfter = min(through, handle.noEffectLast)
-		b.deleteIndexRange(kindNoEffect, shard, handle.noEffectFirst, handle.effectsKnownAfter)
-		if handle.noEffectFirst = through + 1; through >= handle.noEffectLast {
-			handle.noEffectFirst, handle.noEffectLast = 0, 0
-		}
-	}
+	b.trimNoEffectRecords(handle, through)
 	if handle.ArchiveFirst == 0 || through < handle.ArchiveFirst {
 		return nil
 	}
@@ -115,12 +113,27 @@ func (b *Batch) TrimArchive(shard base.ShardID, through base.LogIndex) error {
 		return nil
 	}
 	offset, err := b.findRunOffset(handle, through+1)
+	if errors.Is(err, ErrCorrupt) { // The replica that needs this entry cannot use the later ones either.
+		b.discardArchive(handle)
+		return nil
+	}
 	if err != nil {
 		return err
 	}
 	b.deleteIndexRange(kindArchive, shard, handle.ArchiveFirst, through)
 	handle.ArchiveFirst, handle.ArchiveSize = through+1, handle.archiveEnd-offset
 	return nil
+}
+
+func (b *Batch) trimNoEffectRecords(handle *shardHandle, through base.LogIndex) {
+	if handle.noEffectFirst != 0 && through >= handle.noEffectFirst {
+		b.markChanged(handle)
+		handle.effectsKnownAfter = min(through, handle.noEffectLast)
+		b.deleteIndexRange(kindNoEffect, handle.Shard, handle.noEffectFirst, handle.effectsKnownAfter)
+		if handle.noEffectFirst = through + 1; through >= handle.noEffectLast {
+			handle.noEffectFirst, handle.noEffectLast = 0, 0
+		}
+	}
 }
 
 // findRunOffset returns the offset of the archive record that holds index.
@@ -182,5 +195,5 @@ func (s *Store) ReadArchive(shard base.ShardID, from base.LogIndex, maxBytes int
 		}
 		return true, nil
 	})
-	return previous, entries, err
+	return previous, entries, s.damage.observeError(shard, err)
 }

@@ -8,7 +8,8 @@
 //     store holds a prefix of the committed batches that includes all those before the last Flush.
 //   - A request ID is remembered for at least Options.DeduplicationWindow (see deduplicationClock).
 //   - A snapshot replaces a shard atomically, and only when all of its chunks have arrived.
+//   - Damaged data is never returned. ErrCorrupt fails only one call on one shard (see TakeDamage).
 //
 // All calls for one shard must come from one goroutine at a time, unless a method says otherwise.
-// Different shards may be used concurrently. After an error from a Batch, the Store must be reopened.
+// Different shards may be used concurrently. After any other error from a Batch, the Store must be reopened.
 package kv

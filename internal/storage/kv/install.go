@@ -26,6 +26,8 @@ type Installer struct {
 	// header is set by the first chunk. cursor is that of the expected chunk, and empty after the last.
 	header *snapshotHeader
 	cursor []byte
+	// fault is set when DiscardRange removes staged records.
+	fault Fault
 }
 
 // BeginInstall starts to replace the contents of shard, which need not exist.
@@ -79,7 +81,7 @@ func (i *Installer) Commit(meta raft.SnapshotMeta) error {
 	batch.discardContents(handle)
 	batch.writes.Delete(appendSlotPrefix(nil, kindInstall, handle.Shard, i.slot))
 	handle.installer, handle.shardRecord = nil, shardRecord{
-		ShardState:        ShardState{Shard: handle.Shard, Applied: meta},
+		ShardState:        ShardState{Shard: handle.Shard, Applied: meta, Fault: i.fault},
 		exists:            true,
 		slot:              i.slot,
 		clock:             i.header.clock,

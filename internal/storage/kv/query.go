@@ -16,10 +16,14 @@ func (s *Store) Query(shard base.ShardID, query *command.Query) (command.Page, e
 	if err != nil {
 		return command.Page{}, err
 	}
-	return runQuery(s.engine, &record, query)
+	page, err := runQuery(s.engine, &record, query)
+	return page, s.damage.observeError(shard, err)
 }
 
 func runQuery(reader engine.Reader, record *shardRecord, query *command.Query) (command.Page, error) {
+	if err := record.checkFault(); err != nil {
+		return command.Page{}, err
+	}
 	key := make([]byte, 0, slotPrefixSize+len(query.Key))
 	key = append(appendSlotPrefix(key, kindData, record.Shard, record.slot), query.Key...)
 	switch query.Kind {

@@ -16,6 +16,7 @@ type ShardState struct {
 	ArchiveFirst, ArchiveLast base.LogIndex
 	// ArchiveSize is the encoded size of the archived entries.
 	ArchiveSize int64
+	Fault       Fault
 }
 
 // shardRecord is written by every batch that changes a shard.
@@ -36,7 +37,11 @@ func (r *shardRecord) appendTo(buffer []byte) []byte {
 	for _, index := range [...]base.LogIndex{r.ArchiveFirst, r.ArchiveLast, r.noEffectFirst, r.noEffectLast, r.effectsKnownAfter} {
 		buffer = codec.AppendUvarint(buffer, index)
 	}
-	return codec.AppendUvarint(codec.AppendUvarint(buffer, r.ArchiveSize), r.archiveEnd)
+	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, r.ArchiveSize), r.archiveEnd)
+	if r.Fault == FaultDiscarded {
+		buffer = codec.AppendBool(buffer, true)
+	}
+	return buffer
 }
 
 func decodeShardRecord(shard base.ShardID, data []byte) (shardRecord, error) {
@@ -49,6 +54,9 @@ func decodeShardRecord(shard base.ShardID, data []byte) (shardRecord, error) {
 		*index = base.LogIndex(reader.ReadUvarint())
 	}
 	r.ArchiveSize, r.archiveEnd = int64(reader.ReadUvarint()), int64(reader.ReadUvarint())
+	if reader.GetRemaining() > 0 && reader.ReadBool() {
+		r.Fault = FaultDiscarded
+	}
 	return r, reader.Finish()
 }
 

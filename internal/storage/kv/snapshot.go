@@ -27,15 +27,16 @@ type Snapshot struct {
 	record        shardRecord
 	windowSeconds uint32
 	estimatedSize int64
+	damage        *damageSet
 }
 
-// OpenSnapshot captures the committed state of shard.
+// OpenSnapshot captures the committed state of shard. Damage fails only the reads of the Snapshot.
 func (s *Store) OpenSnapshot(shard base.ShardID) (*Snapshot, error) {
 	record, err := s.findRecord(shard)
 	if err != nil {
 		return nil, err
 	}
-	snapshot := &Snapshot{record: record, windowSeconds: s.windowSeconds}
+	snapshot := &Snapshot{record: record, windowSeconds: s.windowSeconds, damage: &s.damage}
 	for _, kind := range slotKinds {
 		prefix := appendSlotPrefix(nil, kind, shard, record.slot)
 		size, err := s.engine.EstimateSize(prefix, makePrefixEnd(prefix))
@@ -56,7 +57,8 @@ func (s *Snapshot) GetEstimatedSize() int64 { return s.estimatedSize }
 
 // Query reads the snapshot as Store.Query reads the shard.
 func (s *Snapshot) Query(query *command.Query) (command.Page, error) {
-	return runQuery(s.view, &s.record, query)
+	page, err := runQuery(s.view, &s.record, query)
+	return page, s.damage.observeError(s.record.Shard, err)
 }
 
 // IteratePages yields all items whose key has prefix, in order, in at least one page. It stops after an error.
@@ -100,6 +102,9 @@ func readSnapshotHeader(reader *codec.Reader) snapshotHeader {
 
 // scanRecords visits the records from cursor on, with their keys relative to the slot.
 func (s *Snapshot) scanRecords(cursor []byte, visit func(kind keyKind, key, value []byte) bool) error {
+	if err := s.record.checkFault(); err != nil {
+		return err
+	}
 	for _, kind := range slotKinds {
 		prefix := appendSlotPrefix(nil, kind, s.record.Shard, s.record.slot)
 		start, proceed := prefix, true
@@ -113,7 +118,7 @@ func (s *Snapshot) scanRecords(cursor []byte, visit func(kind keyKind, key, valu
 			return proceed
 		})
 		if err != nil || !proceed {
-			return err
+			return s.damage.observeError(s.record.Shard, err)
 		}
 	}
 	return nil

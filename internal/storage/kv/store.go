@@ -44,6 +44,7 @@ type Store struct {
 	engine        engine.Engine
 	windowSeconds uint32
 	filterBudget  filterBudget
+	damage        damageSet
 
 	shardTable
 }
@@ -57,7 +58,7 @@ func Open(database engine.Engine, options Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{engine: database, windowSeconds: windowSeconds}
+	s := &Store{engine: database, windowSeconds: windowSeconds, damage: damageSet{shards: map[base.ShardID]bool{}}}
 	s.filterBudget.remainingSize.Store(cmp.Or(options.FilterMemorySize, defaultFilterMemorySize))
 	prefix := []byte{byte(kindShard)}
 	err = scanRange(database, prefix, makePrefixEnd(prefix), func(key, value []byte) (bool, error) {
@@ -77,11 +78,16 @@ func Open(database engine.Engine, options Options) (*Store, error) {
 		return nil, err
 	}
 	writes := database.NewWriteBatch()
-	writes.Set([]byte{byte(kindMetadata)}, codec.AppendUvarint([]byte{FormatVersion}, windowSeconds), nil)
+	metadata := s.makeMetadataItem()
+	writes.Set(metadata.Key, metadata.Value, nil)
 	if err := discardIncompleteInstalls(database, writes); err != nil {
 		return nil, err
 	}
 	return s, writes.Commit()
+}
+
+func (s *Store) makeMetadataItem() engine.Item {
+	return engine.Item{Key: []byte{byte(kindMetadata)}, Value: codec.AppendUvarint([]byte{FormatVersion}, s.windowSeconds)}
 }
 
 // loadWindow returns the deduplication window in seconds. It follows FormatVersion in the kindMetadata record.

@@ -1,0 +1,135 @@
+package kv
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/storage/engine"
+)
+
+// Fault says why a shard refuses to apply entries and to be read. Installing a snapshot clears it. A failed
+// read sets no Fault, because the shard's other keys are still current.
+type Fault uint8
+
+const (
+	// FaultNone means that every read returns either the right data or an error.
+	FaultNone Fault = iota
+	// FaultApply means that the entry after Applied needed a record that is unreadable. It is not stored, so a
+	// restart tries the entry again.
+	FaultApply
+	// FaultDiscarded means that DiscardRange has removed records of the shard. It is stored.
+	FaultDiscarded
+)
+
+func (r *shardRecord) checkFault() error {
+	if r.Fault != FaultNone {
+		return fmt.Errorf("%w: shard=%d needs a snapshot from another replica", ErrCorrupt, r.Shard)
+	}
+	return nil
+}
+
+// damageSet collects the shards whose reads have failed. It is safe for concurrent use.
+type damageSet struct {
+	mutex  sync.Mutex
+	shards map[base.ShardID]bool
+}
+
+// observeError adds shard if err reports damage. It returns err.
+func (d *damageSet) observeError(shard base.ShardID, err error) error {
+	if errors.Is(err, ErrCorrupt) {
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		d.shards[shard] = true
+	}
+	return err
+}
+
+// Damage is the result of TakeDamage.
+type Damage struct {
+	// Shards have unreadable records that were found since the previous call. They are sorted.
+	Shards []base.ShardID
+	// Ranges stay unreadable, even for new records, until DiscardRange.
+	Ranges []engine.KeyRange
+	// FileCount is that of engine.Damage.
+	FileCount int
+}
+
+// TakeDamage does no I/O. It is safe on any goroutine.
+func (s *Store) TakeDamage() Damage {
+	found := s.engine.TakeDamage()
+	s.damage.mutex.Lock()
+	defer s.damage.mutex.Unlock()
+	defer clear(s.damage.shards)
+	for _, key := range found.Keys {
+		if len(key) >= shardPrefixSize {
+			s.damage.shards[base.ShardID(binary.BigEndian.Uint32(key[1:]))] = true
+		}
+	}
+	return Damage{Shards: slices.Sorted(maps.Keys(s.damage.shards)), Ranges: found.Ranges, FileCount: found.FileCount}
+}
+
+func overlapsPrefix(keys engine.KeyRange, prefix []byte) bool {
+	return keys.Overlaps(engine.KeyRange{Start: prefix, End: makePrefixEnd(prefix)})
+}
+
+func overlapsSlot(keys engine.KeyRange, shard base.ShardID, slot slotID) bool {
+	return slices.ContainsFunc(slotKinds[:], func(kind keyKind) bool {
+		return overlapsPrefix(keys, appendSlotPrefix(nil, kind, shard, slot))
+	})
+}
+
+// IsShardInRange reports whether DiscardRange(keys) can remove keys or deduplication records of shard.
+func IsShardInRange(shard base.ShardID, keys engine.KeyRange) bool {
+	return overlapsSlot(keys, shard, 0) || overlapsSlot(keys, shard, 1)
+}
+
+// EstimateSize returns the approximate size of all shards on disk. It is safe on any goroutine.
+func (s *Store) EstimateSize() (int64, error) { return s.engine.EstimateSize([]byte{0}, []byte{0xff}) }
+
+// DiscardRange durably removes an unreadable range. A shard that loses keys or deduplication records gets
+// FaultDiscarded first, and one that loses archived entries loses its whole archive. The records that are also in
+// memory are written again. No Batch may have uncommitted changes, and no other call may change a shard meanwhile.
+func (s *Store) DiscardRange(keys engine.KeyRange) error {
+	batch := s.NewBatch()
+	var installItems, shardItems []engine.Item
+	for shard := range base.ShardID(len(s.getSlots())) {
+		handle := s.findHandle(shard)
+		if handle == nil {
+			continue
+		}
+		if installer := handle.installer; installer != nil {
+			if overlapsSlot(keys, shard, installer.slot) {
+				installer.fault = FaultDiscarded
+			}
+			installItems = append(installItems, engine.Item{Key: appendSlotPrefix(nil, kindInstall, shard, installer.slot)})
+		}
+		if handle.exists {
+			batch.prepareDiscard(handle, keys)
+			shardItems = append(shardItems, engine.Item{Key: appendShardPrefix(nil, kindShard, shard), Value: handle.appendTo(nil)})
+		}
+	}
+	if err := batch.Commit(); err != nil {
+		return err
+	}
+	items := slices.Concat(installItems, []engine.Item{s.makeMetadataItem()}, shardItems)
+	return s.engine.ReplaceRange(keys, slices.DeleteFunc(items, func(item engine.Item) bool { return !keys.Contains(item.Key) }))
+}
+
+// prepareDiscard makes the record of a shard true without the records in keys.
+func (b *Batch) prepareDiscard(handle *shardHandle, keys engine.KeyRange) {
+	b.markChanged(handle)
+	if overlapsSlot(keys, handle.Shard, handle.slot) {
+		handle.Fault = FaultDiscarded
+	}
+	if overlapsPrefix(keys, appendShardPrefix(nil, kindArchive, handle.Shard)) {
+		b.discardArchive(handle)
+	}
+	if overlapsPrefix(keys, appendShardPrefix(nil, kindNoEffect, handle.Shard)) {
+		b.trimNoEffectRecords(handle, handle.noEffectLast)
+	}
+}
