@@ -25,7 +25,8 @@ func newInspectCommand(globals *globalFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "inspect DIRECTORY...",
 		Short: "Describe and check the files of stopped storage nodes, without changing them",
-		Long: "Reads every storage node's store below the directories, including quarantined ones. It fails if one is damaged or in use.\n" +
+		Long: "Reads every storage node's store below the directories, including quarantined ones. It fails if one is damaged or in use,\n" +
+			"after it has described everything that is readable.\n" +
 			"Keys and checksums are those after the last log entry, which may not have committed.",
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, directories []string) error {
@@ -71,11 +72,9 @@ func runInspect(command *cobra.Command, globals *globalFlags, sources []offline.
 	}
 	reports, failures := []*offline.Report{}, []error{}
 	for _, source := range sources {
-		err := offline.VisitStore(source, func(store *offline.Store) error {
+		err := offline.SalvageStore(source, func(store *offline.Store) error {
 			report, err := store.Inspect(options)
-			if err == nil {
-				reports = append(reports, report)
-			}
+			reports = append(reports, report)
 			return err
 		})
 		if err != nil {
@@ -110,7 +109,9 @@ func fillInspectTable(t *table, reports []*offline.Report, flags inspectFlags) {
 			if r.ArchiveFirst != 0 {
 				archive = fmt.Sprintf("%d-%d", r.ArchiveFirst, r.ArchiveLast)
 			}
-			if r.Contents != nil {
+			if r.Damage != "" {
+				checksum = "damaged"
+			} else if r.Contents != nil {
 				checksum = r.Contents.Checksum
 			}
 			t.addRow(r.Shard, r.Replica, r.Term, r.FlushedIndex, r.CommitIndex, r.LastIndex, archive, strings.Join(r.Members, " "), checksum)

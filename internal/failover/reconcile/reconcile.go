@@ -37,7 +37,8 @@ type Write struct {
 type Summary struct {
 	// StoreCount counts the stores that were read, and IgnoredCount those of another cluster or generation.
 	StoreCount, IgnoredCount int
-	// Unreadable has one error for each store that could not be read.
+	// Unreadable has one error for each store that could not be read completely, and for each shard that may
+	// lack writes because of damage.
 	Unreadable             []error
 	WriteCount, ShardCount int
 	// UncoveredShardCount counts the shards that the report lists and that no store holds.
@@ -60,27 +61,25 @@ func ExportWrites(plan *failoverpb.Plan, sources []offline.Source, emit func(*Wr
 			summary.UncoveredShardCount++
 		}
 	}
-	exportsBySource := make([][]*shardExport, len(sources))
+	var tasks []*shardTask
 	for shard, logs := range logsByShard {
 		if len(logs) == 0 {
 			continue
 		}
 		failover.RankLogs(logs)
-		export := &shardExport{shard: base.ShardID(shard), commit: logs[0].Committed.Index, emit: emit}
+		export := shardExport{shard: base.ShardID(shard), commit: logs[0].Committed.Index, emit: emit}
 		if choices[shard] != nil {
 			export.retained = choices[shard].Log
 		}
-		if index := sourceIndexes[logs[0].ID.GetStore()]; !export.isRetained(logs[0].GetLastID()) {
-			exportsBySource[index] = append(exportsBySource[index], export)
+		if !export.isRetained(logs[0].GetLastID()) {
+			tasks = append(tasks, &shardTask{template: export, logs: logs, emittedVersions: map[string]base.Version{}})
 		}
 	}
-	for index, exports := range exportsBySource {
-		if len(exports) == 0 {
-			continue
-		}
-		if err := offline.VisitStore(sources[index], func(store *offline.Store) error { return runExports(store, exports, summary) }); err != nil {
-			return nil, fmt.Errorf("store %s: %w", sources[index].Name, err)
-		}
+	if err := runTasks(tasks, sources, sourceIndexes); err != nil {
+		return nil, err
+	}
+	for _, task := range tasks {
+		summary.addTask(task)
 	}
 	return summary, nil
 }
@@ -89,7 +88,7 @@ func ExportWrites(plan *failoverpb.Plan, sources []offline.Source, emit func(*Wr
 func readLogs(plan *failoverpb.Plan, sources []offline.Source, summary *Summary) ([][]failover.ReplicaLog, map[base.StoreID]int) {
 	logsByShard, sourceIndexes := make([][]failover.ReplicaLog, plan.GetShardCount()), map[base.StoreID]int{}
 	for index, source := range sources {
-		err := offline.VisitStore(source, func(store *offline.Store) error {
+		err := offline.SalvageStore(source, func(store *offline.Store) error {
 			identity := &store.Identity
 			if uint64(identity.ClusterID) != plan.Membership.ClusterId || uint32(identity.Generation)+1 != plan.Membership.Generation ||
 				slices.Contains(plan.Stores, uint32(identity.Store)) {
@@ -101,7 +100,7 @@ func readLogs(plan *failoverpb.Plan, sources []offline.Source, summary *Summary)
 			}
 			sourceIndexes[identity.Store] = index
 			summary.StoreCount++
-			var failure error
+			failure := store.LogDamage
 			for shard := range logsByShard {
 				group, err := store.LoadGroup(base.ShardID(shard))
 				if failure = errors.Join(failure, err); group != nil {
@@ -116,21 +115,6 @@ func readLogs(plan *failoverpb.Plan, sources []offline.Source, summary *Summary)
 		}
 	}
 	return logsByShard, sourceIndexes
-}
-
-func runExports(store *offline.Store, exports []*shardExport, summary *Summary) error {
-	for _, export := range exports {
-		if err := export.run(store); err != nil {
-			return fmt.Errorf("shard=%d: %w", export.shard, err)
-		}
-		if summary.WriteCount += export.writeCount; export.writeCount > 0 {
-			summary.ShardCount++
-		}
-		if export.isCompacted {
-			summary.CompactedShards = append(summary.CompactedShards, export.shard)
-		}
-	}
-	return nil
 }
 
 // isRetained reports whether the promoted log has the entry id of a log from before the promotion.

@@ -28,7 +28,6 @@ type shardExport struct {
 
 	state       *kv.Store
 	group       *raft.Group
-	writeCount  int
 	isCompacted bool
 }
 
@@ -105,7 +104,6 @@ func (e *shardExport) exportWrites(entry *raft.Entry, isIncluded func(*command.W
 	for i := 0; i < len(decoded.Writes) && err == nil; i++ {
 		var included bool
 		if included, err = isIncluded(&decoded.Writes[i]); included && err == nil {
-			e.writeCount++
 			err = e.emit(&Write{
 				Write: decoded.Writes[i], Shard: e.shard, Version: base.ComputeVersion(entry.Term, entry.Index),
 				RequestID: decoded.RequestID, Time: time.Unix(int64(entry.Time), 0).UTC(), Committed: entry.Index <= e.commit,
@@ -128,7 +126,6 @@ func (e *shardExport) exportState(through raft.EntryID) error {
 		for i := 0; i < len(page.Items) && err == nil; i++ {
 			item := &page.Items[i]
 			if item.Version > base.ComputeVersion(after.Term, after.Index) && item.Version <= base.ComputeVersion(through.Term, through.Index) {
-				e.writeCount++
 				err = e.emit(&Write{Write: command.Write{Key: item.Key, Value: item.Value}, Shard: e.shard, Version: item.Version, Committed: true})
 			}
 			query.After = item.Key

@@ -1,6 +1,7 @@
 package offline
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -41,6 +42,8 @@ type ReplicaReport struct {
 	Members []string `json:"members"`
 	// Contents is set by InspectOptions.Verify.
 	Contents *Contents `json:"contents,omitempty"`
+	// Damage says why the replica could not be read completely.
+	Damage string `json:"damage,omitempty"`
 }
 
 // Contents summarizes the keys of a replica at its LastIndex.
@@ -61,38 +64,52 @@ type InspectOptions struct {
 	VisitSnapshot func(base.ShardID, *kv.Snapshot) error
 }
 
-// Inspect describes the store. It can be called once, instead of LoadGroup.
+// Inspect describes the store. It can be called once, instead of LoadGroup. It continues after a damaged replica,
+// and then returns both the report and an error.
 func (s *Store) Inspect(options InspectOptions) (*Report, error) {
 	report := &Report{
 		Path: s.name, ClusterID: fmt.Sprintf("%016x", s.Identity.ClusterID), Generation: s.Identity.Generation,
 		NodeID: s.Identity.Store.GetNode(), DiskEpoch: s.Identity.Store.GetEpoch(), StateID: s.Identity.StateID,
 		Fenced: s.Identity.Fenced, LastSequence: s.lastSequence, Replicas: []ReplicaReport{},
 	}
+	failures := []error{s.LogDamage}
 	for _, shard := range slices.Sorted(maps.Keys(s.logged)) {
 		if len(options.Shards) > 0 && !slices.Contains(options.Shards, shard) {
 			continue
 		}
 		state, _ := s.State.GetShardState(shard)
-		if logged := s.logged[shard]; logged.ID != 0 && state.Applied.Index < logged.FlushedIndex {
-			return nil, fmt.Errorf("%w: shard=%d has applied index=%d, but the write-ahead log requires %d",
-				engine.ErrCorrupt, shard, state.Applied.Index, logged.FlushedIndex)
-		}
-		group, err := s.LoadGroup(shard)
+		replica, err := s.inspectReplica(state, options)
 		if err != nil {
-			return nil, err
-		} else if group == nil {
-			continue
+			replica.Damage = err.Error()
+			failures = append(failures, fmt.Errorf("shard=%d: %w", shard, err))
 		}
-		replica := describeReplica(state, group)
-		if options.Verify || options.VisitSnapshot != nil {
-			if replica.Contents, err = s.readContents(state, group, options); err != nil {
-				return nil, fmt.Errorf("shard=%d: %w", shard, err)
-			}
+		if replica != nil {
+			report.Replicas = append(report.Replicas, *replica)
+			report.ArchiveSize += state.ArchiveSize
 		}
-		report.Replicas = append(report.Replicas, replica)
-		report.ArchiveSize += state.ArchiveSize
 	}
-	return report, nil
+	return report, errors.Join(failures...)
+}
+
+// inspectReplica returns nil if the store has no replica of the shard. With an error, the report is partial.
+func (s *Store) inspectReplica(state kv.ShardState, options InspectOptions) (*ReplicaReport, error) {
+	logged := s.logged[state.Shard]
+	replica := ReplicaReport{Shard: state.Shard, Replica: logged.ID.String(), Members: []string{}}
+	if logged.ID != 0 && state.Applied.Index < logged.FlushedIndex {
+		return &replica, fmt.Errorf("%w: the applied index is %d, but the write-ahead log requires %d",
+			engine.ErrCorrupt, state.Applied.Index, logged.FlushedIndex)
+	}
+	group, err := s.LoadGroup(state.Shard)
+	if err != nil {
+		return &replica, err
+	} else if group == nil {
+		return nil, nil
+	}
+	replica = describeReplica(state, group)
+	if options.Verify || options.VisitSnapshot != nil || state.Fault != kv.FaultNone {
+		replica.Contents, err = s.readContents(state, group, options)
+	}
+	return &replica, err
 }
 
 func describeReplica(state kv.ShardState, group *raft.Group) ReplicaReport {
@@ -142,5 +159,8 @@ func (s *Store) readContents(state kv.ShardState, group *raft.Group, options Ins
 		next += base.LogIndex(len(entries))
 	}
 	checksum, err := snapshot.ComputeChecksum()
-	return &Contents{checksum.KeyCount, checksum.DataSize, checksum.RequestCount, fmt.Sprintf("%016x", checksum.Hash)}, err
+	if err != nil {
+		return nil, err
+	}
+	return &Contents{checksum.KeyCount, checksum.DataSize, checksum.RequestCount, fmt.Sprintf("%016x", checksum.Hash)}, nil
 }

@@ -65,7 +65,10 @@ func openFiles(path string) (disk.FS, engine.Engine, func(), error) {
 // Store is a Source in memory. Its changes never reach the files.
 type Store struct {
 	Identity node.Identity
-	State    *kv.Store
+	// A read of State that meets damage fails with kv.ErrCorrupt. All other keys and shards stay readable.
+	State *kv.Store
+	// LogDamage is set only by SalvageStore.
+	LogDamage error
 
 	name         string
 	lastSequence base.LogSequence
@@ -74,26 +77,38 @@ type Store struct {
 
 // VisitStore opens source for the duration of visit.
 func VisitStore(source Source, visit func(*Store) error) error {
+	return visitStore(source, func(error) bool { return false }, visit)
+}
+
+func visitStore(source Source, isTolerated func(logError error) bool, visit func(*Store) error) error {
 	directory, database, closeAll, err := source.Open()
 	if err != nil {
 		return err
 	}
 	defer closeAll()
 	contents := node.NewLogContents()
-	log, err := wal.Open(directory, wal.Options{ReadOnly: true}, contents.ReplayBatch)
-	if err != nil {
+	store := &Store{name: source.Name, logged: contents.Replicas}
+	switch log, err := wal.Open(directory, wal.Options{ReadOnly: true}, contents.ReplayBatch); {
+	case err == nil:
+		defer log.Close()
+		if store.lastSequence = log.GetLastSequence(); store.lastSequence == 0 {
+			return visit(store) // The node never wrote to it, so it belongs to no cluster.
+		}
+	case isTolerated(err):
+		store.LogDamage = fmt.Errorf("the latest entries may be missing: %w", err)
+	default:
 		return fmt.Errorf("open the write-ahead log: %w", err)
 	}
-	defer log.Close()
-	store := &Store{name: source.Name, lastSequence: log.GetLastSequence(), logged: contents.Replicas}
-	if log.GetLastSequence() == 0 {
-		return visit(store) // The node never wrote to it, so it belongs to no cluster.
-	}
 	if store.Identity, err = node.DecodeIdentity(contents.Records); err != nil {
-		return err
+		return errors.Join(store.LogDamage, err)
 	}
 	if store.State, err = kv.Open(engine.NewOverlayEngine(database), kv.Options{}); err != nil {
 		return fmt.Errorf("open the applied state: %w", err)
+	}
+	if store.LogDamage != nil {
+		if err := store.adoptAppliedState(); err != nil {
+			return err
+		}
 	}
 	return visit(store)
 }
