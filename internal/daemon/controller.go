@@ -15,7 +15,7 @@ func RunController(ctx context.Context, process *Process) error {
 	return process.runWithRebuild(ctx, controller.ErrRebuildRequired, process.serveController)
 }
 
-func (p *Process) serveController(ctx context.Context, machineLoop *loop.Loop, _ string, log disk.FS) error {
+func (p *Process) serveController(ctx context.Context, machineLoop *loop.Loop, storePath string, log disk.FS) error {
 	cluster := p.Cluster
 	machine, err := controller.New(machineLoop, log, controller.Options{
 		Self: p.Self.Node, ClusterName: cluster.Name, Nodes: cluster.GetNodes(), SiteNames: cluster.SiteNames, PrimarySite: cluster.PrimarySite,
@@ -25,6 +25,9 @@ func (p *Process) serveController(ctx context.Context, machineLoop *loop.Loop, _
 		return err
 	}
 	defer machine.Close()
+	if err := p.claimStore(machineLoop, storePath); err != nil {
+		return err
+	}
 	stopMonitoring, err := server.StartMonitoring(p.Self.Addresses.HTTP, p.Credentials, metrics.NewProcessRegistry(), p.Logger)
 	if err != nil {
 		return err

@@ -48,6 +48,9 @@ func (p *Process) runWithRebuild(ctx context.Context, errRebuild error, serve se
 
 // serveStore returns engine.ErrStillRunning, with the cause of the stop, if serve outlasts shutdownTimeout.
 func (p *Process) serveStore(ctx context.Context, storePath string, serve serveFunc) error {
+	if err := p.getOwner().CheckStore(storePath); err != nil {
+		return err
+	}
 	log, err := disk.OpenDirectory(filepath.Join(storePath, datadir.LogDirectory))
 	if err != nil {
 		return err

@@ -41,15 +41,22 @@ func (p *Process) serveNode(ctx context.Context, machineLoop *loop.Loop, storePa
 			err = errors.Join(err, closeError)
 		}
 	}()
+	record, err := p.mapWatermark()
+	if err != nil {
+		return err
+	}
 	machine, err := node.Open(machineLoop, log, database, node.Options{
 		Self: p.Self.Node, ClusterName: p.Cluster.Name, Nodes: p.Cluster.GetNodes(), Logger: p.Logger,
-		ApplyQueueCount: p.Self.ApplyWorkerCount, MaxArchiveSize: p.Self.MaxArchiveSize,
+		ApplyQueueCount: p.Self.ApplyWorkerCount, MaxArchiveSize: p.Self.MaxArchiveSize, Watermark: record,
 		CheckpointSize: int(min(max(p.Self.CacheSize/2, minCheckpointSize), maxCheckpointSize)),
 	})
 	if err != nil {
 		return err
 	}
 	defer machine.Close()
+	if err := p.claimStore(machineLoop, storePath); err != nil {
+		return err
+	}
 	listeners, err := p.startServer(machineLoop, machine)
 	if err != nil {
 		return err

@@ -16,6 +16,7 @@ import (
 	"github.com/puvela/twinkv/internal/net/rpc"
 	"github.com/puvela/twinkv/internal/net/security"
 	"github.com/puvela/twinkv/internal/storage/atomicfile"
+	"github.com/puvela/twinkv/internal/storage/watermark"
 )
 
 // The contents of a cluster's directory.
@@ -26,12 +27,15 @@ const (
 	dataDirectoryName        = "data"
 	logDirectoryName         = "logs"
 	certificateDirectoryName = "certs"
-	// runDirectoryName holds the identity of each process, and of the owner whose exit ends them.
+	// runDirectoryName holds the identity and watermark of each process, and the identity of the owner whose exit ends them.
 	runDirectoryName = "run"
 )
 
 // GetDirectory returns the absolute path of the cluster's directory.
 func (c *Cluster) GetDirectory() string { return c.directory }
+
+// GetBinaryPath returns the executable of the cluster's processes.
+func (c *Cluster) GetBinaryPath() string { return c.manifest.BinaryPath }
 
 // GetClusterConfigPath returns the path of the cluster file.
 func (c *Cluster) GetClusterConfigPath() string { return filepath.Join(c.directory, clusterFileName) }
@@ -49,6 +53,18 @@ func (c *Cluster) getIdentityPath(name string) string {
 }
 
 func (c *Cluster) getOwnerPath() string { return filepath.Join(c.directory, runDirectoryName, "owner") }
+
+// EraseWatermarks makes the next start of each storage node count as one after a reboot.
+func (c *Cluster) EraseWatermarks() error {
+	directory := filepath.Join(c.directory, runDirectoryName)
+	entries, err := os.ReadDir(directory)
+	for _, entry := range entries {
+		if strings.HasSuffix(entry.Name(), watermark.FileSuffix) {
+			err = errors.Join(err, os.Remove(filepath.Join(directory, entry.Name())))
+		}
+	}
+	return err
+}
 
 // LoadConfig reads the cluster file, which AddNode may have changed.
 func (c *Cluster) LoadConfig() (*config.Cluster, error) { return config.Load(c.GetClusterConfigPath()) }

@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"time"
@@ -164,6 +165,7 @@ func (c *Cluster) spawnServer(process Process) error {
 	command := exec.Command(c.manifest.BinaryPath, arguments...)
 	command.Dir, command.Stdout, command.Stderr = c.directory, log, log
 	command.Env = slices.Concat(os.Environ(), []string{fmt.Sprint("GOMAXPROCS=", maxProcs)}, c.manifest.Environment)
+	command.Env = append(command.Env, "RUNTIME_DIRECTORY="+filepath.Join(c.directory, runDirectoryName))
 	// A session of its own keeps the terminal's signals away. The link process outlives the owner, to
 	// stop the processes that others have started.
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}

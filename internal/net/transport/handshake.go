@@ -13,9 +13,9 @@ import (
 	"github.com/puvela/twinkv/internal/net/security"
 )
 
-// A peer handshake has three steps: the dialer's preface, the acceptor's verdict and the dialer's
-// confirmation. Without the last, an attempt that the dialer has abandoned could replace a working
-// connection when it arrives late.
+// A peer handshake consists of the dialer's preface, the acceptor's verdict and address, the dialer's address,
+// a second verdict and the dialer's confirmation. Without the last,
+// an attempt that the dialer has abandoned could replace a working connection when it arrives late.
 
 // acceptRetryInterval is the pause after a failed accept, which usually means no free descriptor.
 const acceptRetryInterval = 50 * time.Millisecond
@@ -94,6 +94,9 @@ func (t *Transport) dialNode(ctx context.Context, node *topology.Node, lane env.
 		if established.socket, err = newSocket(conn); err == nil {
 			established.stream, err = requestConnection(established.socket, preface, t.options.Credentials.GetConfigSource(), node.Addresses.Peer)
 		}
+		if err == nil {
+			err = t.presentAddress(established.stream)
+		}
 		return err
 	})
 	if err == nil {
@@ -117,6 +120,9 @@ func (t *Transport) acceptPeer(conn *net.TCPConn) {
 		}
 		established.stream, preface, err = answerConnection(established.socket, t.options.Credentials, security.RoleNode, t.checkPreface)
 		if err != nil {
+			return err
+		}
+		if err := t.refuseDuplicate(established.stream, preface.From); err != nil {
 			return err
 		}
 		return readVerdict(established.stream)

@@ -7,6 +7,8 @@ const (
 	StoreDirectory = "store"
 	// LogDirectory, inside a store, holds the write-ahead log.
 	LogDirectory = "wal"
+	// LogManifest exists in LogDirectory as long as the log does.
+	LogManifest = "wal.manifest"
 	// StateDirectory, inside a storage node's store, holds the applied state.
 	StateDirectory = "state"
 	// QuarantinePrefix starts the names of earlier stores. They are never deleted automatically.

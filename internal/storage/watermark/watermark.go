@@ -17,6 +17,9 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 )
 
+// FileSuffix ends the name of a watermark's file.
+const FileSuffix = ".watermark"
+
 const (
 	bootIDPath = "/proc/sys/kernel/random/boot_id"
 	recordSize = int(unsafe.Sizeof(Record{}))

@@ -1,0 +1,77 @@
+package daemon
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/daemon/loop"
+	"github.com/puvela/twinkv/internal/storage/datadir"
+	"github.com/puvela/twinkv/internal/storage/watermark"
+)
+
+// storeCheckInterval bounds the time for which a process works on a store that was deleted or replaced.
+const storeCheckInterval = 100 * time.Millisecond
+
+func (p *Process) getOwner() datadir.Owner {
+	return datadir.Owner{ClusterName: p.Cluster.Name, IsController: p.Self.Role == topology.RoleController, NodeID: uint16(p.Self.ID)}
+}
+
+// mapWatermark returns the watermark of the data directory. A service manager sets RUNTIME_DIRECTORY.
+func (p *Process) mapWatermark() (*watermark.Record, error) {
+	dataDirectory, err := filepath.Abs(p.Self.DataDirectory)
+	if err != nil {
+		return nil, err
+	}
+	name := fmt.Sprintf("twinkv-%d-%016x%s", os.Geteuid(), xxhash.Sum64String(dataDirectory), watermark.FileSuffix)
+	record, err := watermark.Map(filepath.Join(cmp.Or(os.Getenv("RUNTIME_DIRECTORY"), "/dev/shm"), name))
+	if err != nil {
+		return nil, fmt.Errorf("open the watermark in RUNTIME_DIRECTORY: %w", err)
+	}
+	return record, nil
+}
+
+// claimStore marks a store that its machine has opened, and stops machineLoop once the store is no longer at
+// storePath. Writes to the open files of a deleted directory succeed, but no restart would find them.
+func (p *Process) claimStore(machineLoop *loop.Loop, storePath string) error {
+	logPath := filepath.Join(storePath, datadir.LogDirectory)
+	opened, err := os.Stat(logPath)
+	if err != nil {
+		return err
+	}
+	go func() {
+		ticker := time.NewTicker(storeCheckInterval)
+		defer ticker.Stop()
+		for {
+			select {
+			case <-machineLoop.GetContext().Done():
+				return
+			case <-ticker.C:
+				if err := checkLogDirectory(logPath, opened); err != nil {
+					machineLoop.Stop(err)
+				}
+			}
+		}
+	}()
+	return p.getOwner().MarkStore(storePath)
+}
+
+// checkLogDirectory needs no file descriptor. The lock keeps the directory open, so its inode is not reused.
+func checkLogDirectory(logPath string, opened os.FileInfo) error {
+	current, err := os.Stat(logPath)
+	if err == nil {
+		_, err = os.Stat(filepath.Join(logPath, datadir.LogManifest))
+	}
+	if err != nil {
+		return fmt.Errorf("the data directory was deleted or has failed under the running process: %w", err)
+	}
+	if !os.SameFile(current, opened) {
+		return fmt.Errorf("%s was replaced under the running process", logPath)
+	}
+	return nil
+}
