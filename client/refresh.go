@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
@@ -106,16 +108,24 @@ func (r *refresher) fetchShardMap(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()
+	var mismatch atomic.Pointer[error]
 	message, err := rpc.TryEndpoints(ctx, rpc.Endpoints{Addresses: r.listEndpoints(), TLS: r.endpoints.TLS}, func(ctx context.Context, connection *grpc.ClientConn) (*twinkvv1.ShardMap, error) {
 		message, err := twinkvv1.NewKVClient(connection).GetShardMap(ctx, request)
+		if status.Code(err) == codes.InvalidArgument {
+			mismatch.Store(new(fmt.Errorf("cluster ID mismatch: the client has %s", status.Convert(err).Message())))
+		}
 		if generation := uint32(r.router.GetGeneration()); err == nil && message.Generation < generation {
 			return nil, fmt.Errorf("generation=%d, expected at least %d", message.Generation, generation)
 		}
 		return message, err
 	})
 	if err != nil {
+		if cause := mismatch.Load(); cause != nil {
+			r.router.SetClusterMismatch(*cause)
+		}
 		return err
 	}
+	r.router.SetClusterMismatch(nil)
 	if known == nil || len(message.Layouts) > 0 {
 		if known, err = shardmap.DecodeTopology(message); err != nil {
 			return err

@@ -58,7 +58,7 @@ func newNodeAddCommand(globals *globalFlags) *cobra.Command {
 				return newUsageError("%s has no [[node]] or [[controller]] with name=%q", path, arguments[0])
 			}
 			return runOperation(globals, command, func(ctx context.Context, admin twinkvv1.AdminClient) (*twinkvv1.OperationResponse, error) {
-				return admin.AddNode(ctx, &twinkvv1.AddNodeRequest{Node: controlpb.EncodeSpec(&node.Node)})
+				return admin.AddNode(ctx, &twinkvv1.AddNodeRequest{Node: controlpb.EncodeSpec(&node.Node), SiteName: cluster.SiteNames[node.Site]})
 			})
 		},
 	}

@@ -31,6 +31,9 @@ func newSettingsCommand(globals *globalFlags) *cobra.Command {
 			}
 			warnIfStale(command, current.Stale)
 			settings := controlpb.DecodeSettings(current.Settings)
+			if longest := time.Duration(current.LongestLeaseMs) * time.Millisecond; longest > settings.AsyncAfter {
+				command.PrintErrf("Warning: leases of %s are still in force; `twinkv status` names their holders.\n", longest)
+			}
 			return globals.printResult(command, current.Settings, func(t *table) {
 				t.addRow("max_write_stall", settings.MaxWriteStall)
 				t.addRow("async_after", settings.AsyncAfter)

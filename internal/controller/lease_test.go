@@ -38,6 +38,8 @@ func TestRevertedAsyncAfterTakesEffectAtOnce(t *testing.T) {
 		require.EqualValues(t, 24*time.Hour, c.GetSiteNodes(west)[1].InspectDisk().GetAgentRecord().LeaseNs)
 		setAsyncAfter(t, c, 4*time.Second)
 		require.EqualValues(t, 4000, fetchStatus(t, c, c.GetSiteNodes(east)[0]).LongestLeaseMs)
+		lease := c.GetSiteNodes(west)[1].GetNode().GetAgent().GetLease()
+		require.LessOrEqual(t, lease.Remaining, 4*time.Second)
 		c.Network.CutLink()
 		waitForState(c, 2, 4200*time.Millisecond)
 	})
@@ -45,9 +47,12 @@ func TestRevertedAsyncAfterTakesEffectAtOnce(t *testing.T) {
 
 func TestLongLeaseOfUnreachableNodeIsHonoredAndShown(t *testing.T) {
 	for name, endLease := range map[string]func(t *testing.T, c *sim.Cluster, holder *sim.Process){
-		"release": func(_ *testing.T, c *sim.Cluster, holder *sim.Process) {
+		"release": func(t *testing.T, c *sim.Cluster, holder *sim.Process) {
 			holder.Start()
 			waitForState(c, 2, 2*time.Second)
+			lease := holder.GetNode().GetAgent().GetLease()
+			require.Negative(t, lease.Remaining)
+			require.True(t, lease.Deadline.Before(c.GetWallTime()))
 		},
 		"expiry": func(t *testing.T, c *sim.Cluster, _ *sim.Process) {
 			require.Greater(t, waitForState(c, 2, 45*time.Second), 30*time.Second)

@@ -57,9 +57,15 @@ func validateSpec(spec *twinkvv1.NodeSpec) error {
 	}
 }
 
-func (l *leader) addNode(spec *twinkvv1.NodeSpec) (*controlpb.Change, string, error) {
+func (l *leader) addNode(spec *twinkvv1.NodeSpec, siteName string) (*controlpb.Change, string, error) {
 	if err := validateSpec(spec); err != nil {
 		return nil, "", status.Error(codes.InvalidArgument, err.Error())
+	}
+	siteNames := l.state.topology.SiteNames
+	if index := slices.Index(siteNames[:], siteName); index >= 0 {
+		spec.Site = uint32(index)
+	} else if siteName != "" {
+		return nil, "", status.Errorf(codes.InvalidArgument, "site=%q: the cluster has the sites %q", siteName, siteNames)
 	}
 	controllerCount := 0
 	for index, node := range l.state.topology.Nodes {

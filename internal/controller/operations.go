@@ -26,7 +26,7 @@ func (l *leader) planOperation(request proto.Message) (*controlpb.Change, string
 	}
 	switch request := request.(type) {
 	case *twinkvv1.AddNodeRequest:
-		return l.addNode(request.Node)
+		return l.addNode(request.Node, request.SiteName)
 	case *twinkvv1.DrainNodeRequest:
 		return l.drainNode(request.Name, request.Cancel)
 	case *twinkvv1.RemoveNodeRequest:

@@ -1947,8 +1947,10 @@ func (x *NodeSpec) GetCrossSiteStreamAddress() string {
 }
 
 type AddNodeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          *NodeSpec              `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  *NodeSpec              `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// If set, it overrides node.site, which depends on the order of the sites in the caller's file.
+	SiteName      string `protobuf:"bytes,2,opt,name=site_name,json=siteName,proto3" json:"site_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1988,6 +1990,13 @@ func (x *AddNodeRequest) GetNode() *NodeSpec {
 		return x.Node
 	}
 	return nil
+}
+
+func (x *AddNodeRequest) GetSiteName() string {
+	if x != nil {
+		return x.SiteName
+	}
+	return ""
 }
 
 type DrainNodeRequest struct {
@@ -2736,9 +2745,10 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\fhttp_address\x18\t \x01(\tR\vhttpAddress\x125\n" +
 	"\x17cross_site_peer_address\x18\n" +
 	" \x01(\tR\x14crossSitePeerAddress\x129\n" +
-	"\x19cross_site_stream_address\x18\v \x01(\tR\x16crossSiteStreamAddress\"9\n" +
+	"\x19cross_site_stream_address\x18\v \x01(\tR\x16crossSiteStreamAddress\"V\n" +
 	"\x0eAddNodeRequest\x12'\n" +
-	"\x04node\x18\x01 \x01(\v2\x13.twinkv.v1.NodeSpecR\x04node\">\n" +
+	"\x04node\x18\x01 \x01(\v2\x13.twinkv.v1.NodeSpecR\x04node\x12\x1b\n" +
+	"\tsite_name\x18\x02 \x01(\tR\bsiteName\">\n" +
 	"\x10DrainNodeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06cancel\x18\x02 \x01(\bR\x06cancel\"S\n" +

@@ -150,6 +150,9 @@ func (r *retryQueues) releaseAll() {
 
 // expireCall ends a Call that has no attempt in flight.
 func (r *Router) expireCall(call *Call) {
+	if mismatch := r.mismatch.Load(); mismatch != nil && *mismatch != nil {
+		call.cause = *mismatch
+	}
 	if call.cause == nil {
 		r.finishCall(call, nil, ErrUnavailable)
 		return

@@ -47,6 +47,9 @@ type Router struct {
 	highestStateID atomic.Uint64
 	pendingSize    atomic.Int64
 
+	// mismatch is why the nodes refused the last request for a topology, or nil.
+	mismatch atomic.Pointer[error]
+
 	retries    retryQueues
 	sweepTimer Timer
 	sweepArmed atomic.Bool
@@ -60,6 +63,10 @@ func New(options Options) *Router {
 	r.sweepTimer.Stop()
 	return r
 }
+
+// SetClusterMismatch gives the cause of the Calls that expire from now on: the nodes belong to another cluster.
+// Nil clears it.
+func (r *Router) SetClusterMismatch(cause error) { r.mismatch.Store(&cause) }
 
 // GetGeneration returns the highest generation of any topology or Response.
 func (r *Router) GetGeneration() base.Generation { return base.Generation(r.generation.Load()) }

@@ -137,7 +137,11 @@ func (a *Agent) updateRecord(header *wire.Header, directive *controlpb.Directive
 // shortenLease gives up the part of the lease in record beyond duration. It also forgets the pending requests,
 // because a delayed grant of one of them would restore that part.
 func (a *Agent) shortenLease(record *controlpb.AgentRecord, duration time.Duration) {
-	record.LeaseNs = min(record.LeaseNs, int64(duration))
+	excess := max(time.Duration(record.LeaseNs)-duration, 0)
+	record.LeaseNs -= int64(excess)
+	if a.leaseExpiresAt != 0 {
+		a.leaseExpiresAt = a.leaseExpiresAt.Add(-excess)
+	}
 	clear(a.leaseRequests[:])
 }
 
