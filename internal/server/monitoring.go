@@ -10,6 +10,8 @@ import (
 
 	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/fdlimit"
+	"github.com/puvela/twinkv/internal/net/connlimit"
 	"github.com/puvela/twinkv/internal/net/security"
 )
 
@@ -18,7 +20,7 @@ const maxScrapeCount = 8
 
 // StartMonitoring serves the metrics, probes and profiles of a process that has no Server, until stop.
 func StartMonitoring(address string, credentials *security.Credentials, gatherer prometheus.Gatherer, logger *slog.Logger) (stop func(), err error) {
-	listener, err := listenTCP("http_address", address)
+	listener, err := listenTCP("http_address", address, connlimit.New(fdlimit.GetQuotas().ClientConnectionCount))
 	if err != nil {
 		return nil, err
 	}
@@ -71,6 +73,9 @@ func (s *Server) newGatherer() prometheus.Gatherer {
 	registry.MustRegister(prometheus.NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "twinkv_stream_connections", Help: "Open connections of Go clients and forwarding nodes."},
 		func() float64 { return float64(s.streams.GetConnectionCount()) }))
+	registry.MustRegister(prometheus.NewCounterFunc(
+		prometheus.CounterOpts{Name: "twinkv_evicted_connections_total", Help: "Idle client connections closed to admit new ones."},
+		func() float64 { return float64(s.limiter.GetEvictionCount()) }))
 	for code := range command.CodeCount {
 		registry.MustRegister(prometheus.NewCounterFunc(
 			prometheus.CounterOpts{Name: "twinkv_responses_total", Help: "Answers to attempts, by code.", ConstLabels: prometheus.Labels{"code": code.String()}},

@@ -16,12 +16,13 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/net/netutil"
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/core/fdlimit"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/net/connlimit"
 	"github.com/puvela/twinkv/internal/net/security"
 	"github.com/puvela/twinkv/internal/net/stream"
 	"github.com/puvela/twinkv/internal/net/transport"
@@ -33,8 +34,6 @@ const (
 	// unreservedSize is the size up to which a request or a response needs no reservation, so that slow
 	// clients cannot deny small requests to others.
 	unreservedSize = 64 << 10
-	// maxConnectionCount applies to the gRPC listener and to the HTTP listener.
-	maxConnectionCount = 8192
 	// transferTimeout bounds the reception of a request, and the transmission of an HTTP response.
 	transferTimeout = 10 * time.Second
 	// shutdownTimeout is how long Close lets running gRPC and HTTP requests finish.
@@ -68,6 +67,7 @@ type Options struct {
 type Server struct {
 	options   Options
 	memory    *semaphore.Weighted
+	limiter   *connlimit.Limiter
 	forwarder *forwarder
 
 	addresses      topology.Addresses
@@ -80,19 +80,20 @@ type Server struct {
 
 // Start listens on the Stream, GRPC and HTTP addresses of options.Self.
 func Start(options Options) (*Server, error) {
-	streamListener, err := transport.ListenStream(options.Self, options.Credentials)
+	limiter := connlimit.New(fdlimit.GetQuotas().ClientConnectionCount)
+	streamListener, err := transport.ListenStream(options.Self, options.Credentials, limiter)
 	if err != nil {
 		return nil, err
 	}
-	grpcListener, err := listenTCP("grpc_address", options.Self.Addresses.GRPC)
+	grpcListener, err := listenTCP("grpc_address", options.Self.Addresses.GRPC, limiter)
 	if err != nil {
 		return nil, errors.Join(err, streamListener.Close())
 	}
-	httpListener, err := listenTCP("http_address", options.Self.Addresses.HTTP)
+	httpListener, err := listenTCP("http_address", options.Self.Addresses.HTTP, limiter)
 	if err != nil {
 		return nil, errors.Join(err, streamListener.Close(), grpcListener.Close())
 	}
-	s := &Server{options: options, memory: semaphore.NewWeighted(maxBufferMemory), streamListener: streamListener}
+	s := &Server{options: options, memory: semaphore.NewWeighted(maxBufferMemory), limiter: limiter, streamListener: streamListener}
 	s.addresses = topology.Addresses{Stream: streamListener.Addr().String(), GRPC: grpcListener.Addr().String(), HTTP: httpListener.Addr().String()}
 	s.streams = stream.NewServer(options.Backend, s.memory)
 	s.forwarder = newForwarder(options.Self, options.Credentials.GetConfigSource(), options.Backend, s.streams)
@@ -105,12 +106,12 @@ func Start(options Options) (*Server, error) {
 	return s, nil
 }
 
-func listenTCP(name, address string) (net.Listener, error) {
+func listenTCP(name, address string, limiter *connlimit.Limiter) (net.Listener, error) {
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return nil, fmt.Errorf("listen on %s: %w", name, err)
 	}
-	return netutil.LimitListener(listener, maxConnectionCount), nil
+	return limiter.WrapListener(listener), nil
 }
 
 // GetAddresses returns the addresses that the listeners are bound to.

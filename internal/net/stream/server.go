@@ -13,10 +13,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/topology"
 )
 
-const (
-	maxConnectionCount = 16384
-	acceptRetryDelay   = 50 * time.Millisecond
-)
+const acceptRetryDelay = 50 * time.Millisecond
 
 // Backend executes requests. It bounds the memory of the requests that it has accepted.
 type Backend interface {
@@ -64,11 +61,11 @@ func (s *Server) Serve(listener net.Listener) {
 	}
 }
 
-// AddConnection serves connection in the background, or closes it if the Server is full or closed.
+// AddConnection serves connection in the background, or closes it if the Server is closed.
 func (s *Server) AddConnection(connection net.Conn) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.connections == nil || len(s.connections) >= maxConnectionCount {
+	if s.connections == nil {
 		_ = connection.Close()
 		return
 	}

@@ -6,11 +6,9 @@ import (
 	"net"
 
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/net/connlimit"
 	"github.com/puvela/twinkv/internal/net/security"
 )
-
-// maxPendingHandshakeCount bounds the stream connections that have not finished their handshake.
-const maxPendingHandshakeCount = 1024
 
 // DialStream connects to the stream address of target. self is nil for a client that is not a server.
 func DialStream(ctx context.Context, self *topology.Node, target topology.Node, source security.ConfigSource) (net.Conn, error) {
@@ -50,33 +48,29 @@ type streamListener struct {
 
 // ListenStream listens at the stream address of self. Accept returns only connections whose
 // handshake has succeeded, so a slow client delays no other. With credentials, each has at least the
-// read role.
-func ListenStream(self topology.Node, credentials *security.Credentials) (net.Listener, error) {
+// read role. Each connection counts towards limiter from before its handshake.
+func ListenStream(self topology.Node, credentials *security.Credentials, limiter *connlimit.Limiter) (net.Listener, error) {
 	listener, err := listenTCP(self.Addresses.Stream)
 	if err != nil {
 		return nil, fmt.Errorf("listen on stream_address: %w", err)
 	}
 	l := &streamListener{Listener: listener, self: self, credentials: credentials, accepted: make(chan net.Conn)}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
-	pending := make(chan struct{}, maxPendingHandshakeCount)
 	go acceptConnections(listener, func(conn *net.TCPConn) {
-		pending <- struct{}{}
-		go func() {
-			l.acceptClient(conn)
-			<-pending
-		}()
+		blocking, err := newBlockingSocket(conn)
+		if err != nil {
+			_ = conn.Close()
+		} else if admitted, err := limiter.AdmitConnection(l.ctx, blocking); err == nil {
+			go l.acceptClient(admitted)
+		}
 	})
 	return l, nil
 }
 
-func (l *streamListener) acceptClient(conn *net.TCPConn) {
-	var stream net.Conn = conn
+func (l *streamListener) acceptClient(conn net.Conn) {
+	stream := conn
 	err := runHandshake(l.ctx, conn, handshakeTimeout, func() (err error) {
-		blocking, err := newBlockingSocket(conn)
-		if err != nil {
-			return err
-		}
-		stream, _, err = answerConnection(blocking, l.credentials, security.RoleRead, l.checkPreface)
+		stream, _, err = answerConnection(conn, l.credentials, security.RoleRead, l.checkPreface)
 		return err
 	})
 	if err == nil {

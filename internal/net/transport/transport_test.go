@@ -16,6 +16,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/wire"
+	"github.com/puvela/twinkv/internal/net/connlimit"
 )
 
 const testTimeout = 20 * time.Second
@@ -189,7 +190,7 @@ func TestCrossSiteAddressIsUsedOnlyAcrossSites(t *testing.T) {
 func TestHandshakeRefusalsNameTheCause(t *testing.T) {
 	first, second := startPair(t)
 	foreign := startPeer(t, 3, func(options *Options) { options.ClusterName = "other" })
-	listener, err := ListenStream(topology.Node{ID: 4, Addresses: topology.Addresses{Stream: "127.0.0.1:0"}}, nil)
+	listener, err := ListenStream(topology.Node{ID: 4, Addresses: topology.Addresses{Stream: "127.0.0.1:0"}}, nil, connlimit.New(16))
 	require.NoError(t, err)
 	defer listener.Close()
 	for expected, node := range map[string]topology.Node{
@@ -221,7 +222,7 @@ func TestAbandonedHandshakeKeepsTheWorkingConnection(t *testing.T) {
 
 func TestSilentStreamClientDelaysNoOther(t *testing.T) {
 	node := topology.Node{ID: 1, Addresses: topology.Addresses{Stream: "127.0.0.1:0"}}
-	listener, err := ListenStream(node, nil)
+	listener, err := ListenStream(node, nil, connlimit.New(16))
 	require.NoError(t, err)
 	defer listener.Close()
 	node.Addresses.Stream = listener.Addr().String()
