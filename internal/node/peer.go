@@ -152,6 +152,11 @@ func (n *Node) beginItem(to base.NodeID, kind itemKind, shard base.ShardID, u ur
 func (n *Node) sendShardMessage(shard base.ShardID, message *raft.Message, u urgency) {
 	p := n.beginItem(message.To.GetNode(), itemMessage, shard, u)
 	p.outbox = raft.AppendMessage(p.outbox, message)
+	// A full frame gains nothing from waiting, here or for its acknowledgment. The delays would limit a member to one
+	// flow control window per lazyDelay, so it would fall behind a busy shard without bound.
+	if u == urgencyLazy && len(p.outbox) >= maxShardFrameSize {
+		p.deadline, p.isUrgent = n.now, true
+	}
 }
 
 func (n *Node) sendRemovalItem(to base.NodeID, kind itemKind, shard base.ShardID, id base.ReplicaID) {
