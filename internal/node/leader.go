@@ -1,10 +1,12 @@
 package node
 
 import (
+	"slices"
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/protocol/budget"
 	"github.com/puvela/twinkv/internal/protocol/membership"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
@@ -63,7 +65,7 @@ func (r *replica) visitLeader() bool {
 	if !r.group.NeedsPromptRetry() {
 		l.retriedAt = now
 		r.scheduleSlowRetry()
-	} else if now.Sub(l.retriedAt) >= retryInterval {
+	} else if now.Sub(l.retriedAt) >= max(retryInterval, r.node.controlPacer.AddWaitingLeader()) {
 		l.retriedAt = now
 		r.group.Retry()
 		r.markDirty()
@@ -116,10 +118,24 @@ func (r *replica) checkQuorum() (isPending bool) {
 	return true
 }
 
-// takeStep consumes one unit of this tick's pacing budget, if any is left.
-func (n *Node) takeStep() bool {
+// renewStepBudget starts a tick. The node's part of the link budget is that of the shards that it leads.
+func (n *Node) renewStepBudget() {
+	n.stepBudget = max(minStepsPerTick, n.leaderCount/leadersPerStep)
+	linkBudget := float64(n.settings.LinkBitsPerSecond) / 8 * float64(n.settings.LinkBudgetPercent) / 100
+	n.controlPacer.StartTick(linkBudget*float64(n.leaderCount)/float64(max(len(n.replicas), 1)), tickInterval)
+}
+
+// takeStep consumes one unit of this tick's pacing budget, and linkSize bytes of the link, if both are left.
+func (n *Node) takeStep(linkSize int) bool {
 	n.stepBudget--
-	return n.stepBudget >= 0
+	return n.stepBudget >= 0 && n.controlPacer.TryReserve(linkSize)
+}
+
+// canDeferUrgentStep reports whether a step may wait for the link although it is urgent: every voter still answers,
+// and no write is waiting. A step that a pending change blocks is not deferred, so that it uses up no budget.
+func (r *replica) canDeferUrgentStep(view *membership.View) bool {
+	isUnreachableVoter := func(m membership.Member) bool { return m.Voter && !m.Health.Has(membership.Reachable) }
+	return len(r.leadership.writes) == 0 && !r.group.HasPendingConfig() && !slices.ContainsFunc(view.Members, isUnreachableVoter)
 }
 
 // reconcileMembership takes the next step towards the layout, and reports whether one is outstanding.
@@ -148,7 +164,8 @@ func (r *replica) reconcileMembership() bool {
 	// The group refuses a step while an earlier change is pending, and the next tick plans again.
 	switch {
 	case step.TransferTo != 0 && l.transferAt != 0 && n.now.Sub(l.transferAt) < 3*transferTimeout:
-	case !step.IsUrgent && (r.group.HasPendingConfig() || !r.group.HasCommittedInTerm() || !n.takeStep()):
+	case !step.IsUrgent && (r.group.HasPendingConfig() || !r.group.HasCommittedInTerm() || !n.takeStep(budget.MembershipStepSize)):
+	case step.IsUrgent && r.canDeferUrgentStep(view) && !n.controlPacer.TryReserve(budget.MembershipStepSize):
 	case step.Config != nil:
 		_ = r.group.ProposeConfig(step.Config)
 		r.markDirty()

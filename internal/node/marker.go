@@ -2,6 +2,7 @@ package node
 
 import (
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/protocol/budget"
 	"github.com/puvela/twinkv/internal/protocol/membership"
 )
 
@@ -24,7 +25,7 @@ func (r *replica) advanceMarker() bool {
 	if !r.hasCurrentRemoteVoter() {
 		return false
 	}
-	if n.takeStep() && r.group.ProposeMarker(stateID) == nil {
+	if n.takeStep(budget.MarkerSize) && r.group.ProposeMarker(stateID) == nil {
 		r.markDirty()
 	}
 	return true

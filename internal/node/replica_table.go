@@ -8,6 +8,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/protocol/budget"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
@@ -33,6 +34,7 @@ type replicaTable struct {
 	// planVersion increases whenever an input of membership.PlanStep changes for all shards.
 	planVersion     uint32
 	isWatchAllDue   bool
+	controlPacer    budget.ControlPacer
 	stepBudget      int
 	statusCounts    [statusCount]int
 	recoveredShards []base.ShardID
@@ -158,7 +160,7 @@ func (n *Node) visitWatchedReplicas() {
 		}
 	}
 	n.runSlowRetries()
-	n.stepBudget = max(minStepsPerTick, n.leaderCount/leadersPerStep)
+	n.renewStepBudget()
 	due := n.watched
 	n.watched = n.spareWatched[:0]
 	handleInputs(n, due, func(r **replica) *replica { return *r }, func(r **replica) {

@@ -266,6 +266,16 @@ func (g *Group) Retry() {
 	}
 }
 
+// isProbeLarge reports whether repeating the member's unanswered probe would send more than maxUnpacedBacklogSize.
+// On a slow link, the copies would be queued faster than they leave.
+func (g *Group) isProbeLarge(member *peer) bool {
+	if !member.isProbeSent || !g.log.hasIndex(member.next-1) {
+		return false
+	}
+	_, size := limitSize(g.log.getRange(member.next-1, g.leadership.savedIndex), maxMessageSize)
+	return size > maxUnpacedBacklogSize && !g.needsCatchUp(member)
+}
+
 func (g *Group) retryMember(member *peer) {
 	if !g.isAwaited(member) {
 		return
@@ -279,8 +289,8 @@ func (g *Group) retryMember(member *peer) {
 		}
 	case member.retryCount == 1 && (member.State == ProgressReplicate || member.isProbeSent):
 		// The outstanding message may have been sent just before this call.
-	case member.State == ProgressReplicate && g.log.hasIndex(member.next-1):
-		// An empty append is rejected if entries were lost, and does not repeat them if they are only slow.
+	case member.State == ProgressReplicate && g.log.hasIndex(member.next-1), g.isProbeLarge(member):
+		// The answer to an empty append shows whether entries were lost. It does not repeat them if they are only slow.
 		member.retryCount = 1
 		g.sendAppend(member, member.next-1)
 	default:
