@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
@@ -64,16 +65,25 @@ func slowDownNode(ctx context.Context, r *runner) error {
 	return nil
 }
 
-// degradeNodes delays the cross-site traffic of two secondary nodes in turn, long enough for their peers to rate
-// them as degraded. Each time, every shard that votes there is due for two membership changes.
+// degradeNodes delays the cross-site traffic of one node of each secondary pair, three times, long enough for its peers
+// to rate it as degraded. Each time, every shard that votes there is due for a learner swap and a swap back.
 func degradeNodes(ctx context.Context, r *runner) error {
-	cluster := r.devCluster
-	_, err := cluster.WaitForStatus(ctx, func(status *twinkvv1.Status) bool {
-		return status.Mode == "sync-recover" && status.LaggingShardCount < status.ShardCount/2
+	_, err := r.devCluster.WaitForStatus(ctx, func(status *twinkvv1.Status) bool {
+		return status.Mode == "sync-recover" && status.LaggingShardCount < status.ShardCount/3
 	})
-	for _, name := range []string{devcluster.SiteWest + "-1", devcluster.SiteWest + "-2"} {
-		err = errors.Join(err, cluster.SetNodeDelay(ctx, name, 120*time.Millisecond), sleepFor(ctx, 2*time.Second),
-			cluster.SetNodeDelay(ctx, name, 0), sleepFor(ctx, 3*time.Second))
+	setDelays := func(delay time.Duration) {
+		for number := 1; number <= r.cluster.NodeCount/4; number++ {
+			name := fmt.Sprintf("%s-%d", devcluster.SiteWest, number)
+			err = errors.Join(err, r.devCluster.SetNodeDelay(context.WithoutCancel(ctx), name, delay))
+		}
+	}
+	for range 3 {
+		setDelays(120 * time.Millisecond)
+		time.Sleep(2 * time.Second)
+		setDelays(0)
+		if sleepFor(ctx, 4*time.Second) != nil {
+			break
+		}
 	}
 	return err
 }
