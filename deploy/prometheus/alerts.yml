@@ -24,11 +24,32 @@ groups:
           summary: No scraped node reaches a controller leader, so the mode is unknown and may be unable to change.
 
       - alert: TwinkvShardsUnavailable
-        expr: min by (job) (twinkv_cluster_shards - twinkv_cluster_serving_shards) > 0
+        expr: min by (job) (twinkv_cluster_unavailable_shards) > 0
         for: 30s
         labels: { severity: critical }
         annotations:
           summary: "{{ $value }} shards have no leader with a majority."
+
+      - alert: TwinkvDataInOneSite
+        expr: min by (job) (twinkv_cluster_single_site_writes) > 0 and min by (job) (twinkv_cluster_mode{mode="sync"}) == 1
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: The mode is sync, but some acknowledged writes are not confirmed in both sites.
+
+      - alert: TwinkvShardsUnprotected
+        expr: min by (job) (twinkv_cluster_unprotected_shards) > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "One more dead node would stop some of {{ $value }} shards."
+
+      - alert: TwinkvAlarm
+        expr: max by (job, kind) (twinkv_cluster_alarms) > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} alarms of kind {{ $labels.kind }} are raised."
 
       - alert: TwinkvCatchUpOutpaced
         expr: max by (job) (twinkv_cluster_catch_up_outpaced) == 1

@@ -41,3 +41,19 @@ tests:
       - expr: 'count by (alertname, instance) (ALERTS{alertstate="firing"})'
         eval_time: 1m
         exp_samples: [{ labels: '{alertname="TwinkvCertificateExpiring", instance="29-days"}', value: 1 }]
+
+  - name: an unknown count in sync mode, unprotected shards and alarms alert
+    interval: 1m
+    input_series:
+      - { series: 'twinkv_cluster_mode{job="twinkv", mode="sync"}', values: 1 1 1 1 }
+      - { series: 'twinkv_cluster_single_site_writes{job="twinkv"}', values: 0 Inf Inf Inf }
+      - { series: 'twinkv_cluster_unprotected_shards{job="twinkv"}', values: 0 5 5 5 }
+      - { series: 'twinkv_cluster_alarms{job="twinkv", kind="disk-full"}', values: _ 1 1 1 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 0m, exp_samples: [] }
+      - expr: 'count by (alertname) (ALERTS{alertstate="firing"})'
+        eval_time: 3m
+        exp_samples:
+          - { labels: '{alertname="TwinkvDataInOneSite"}', value: 1 }
+          - { labels: '{alertname="TwinkvShardsUnprotected"}', value: 1 }
+          - { labels: '{alertname="TwinkvAlarm"}', value: 1 }

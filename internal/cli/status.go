@@ -56,10 +56,11 @@ func watchStatus(globals *globalFlags, command *cobra.Command, current *twinkvv1
 }
 
 func describeStatus(current *twinkvv1.Status) string {
-	line := fmt.Sprintf("%s  %-12s state=%d primary=%s", time.Now().Format(time.TimeOnly), current.Mode, current.StateId, current.PrimarySite)
+	now := time.Now().Format(time.TimeOnly)
 	if current.Stale {
-		return line + "  STALE: " + current.Source + " is fenced or reaches no controller leader"
+		return now + "  STALE: " + current.Headline
 	}
+	line := fmt.Sprintf("%s  %-12s state=%d primary=%s", now, current.Mode, current.StateId, current.PrimarySite)
 	line += fmt.Sprintf(" serving=%d/%d lagging=%d writes/s=%.0f p99=%.1fms",
 		current.ServingShardCount, current.ShardCount, current.LaggingShardCount, current.WritesPerSecond, current.WriteP99Ms)
 	if current.WaitingFor != "" {
@@ -84,11 +85,19 @@ func fillStatusTable(t *table, current *twinkvv1.Status) {
 			t.addRow(name, text)
 		}
 	}
-	if current.Stale {
-		t.addRow("STALE", fmt.Sprintf("last knowledge of %s, from %s; the cluster may have changed mode", current.Source, formatTimestamp(current.ObservedAt)))
+	t.addRow(strings.ToUpper(current.Severity), current.Headline)
+	addOptionalRow("Advice", current.Advice)
+	if promotion := current.Promotion; promotion != nil {
+		t.addRow("Promotion", describeVerdict(promotion))
+		t.addRow("", promotion.Summary)
 	}
 	t.addRow("Cluster", fmt.Sprintf("%s, generation %d", current.ClusterName, current.Generation))
-	t.addRow("Mode", fmt.Sprintf("%s, state %d", current.Mode, current.StateId))
+	if current.Stale {
+		t.addRow("Mode", "unknown, state unknown")
+		t.addRow("STALE", fmt.Sprintf("answered by %s; last status of a controller leader: %s", current.Source, formatTimestamp(current.ObservedAt)))
+	} else {
+		t.addRow("Mode", fmt.Sprintf("%s, state %d", current.Mode, current.StateId))
+	}
 	if count := len(current.History); count > 0 && current.History[count-1].StateId == current.StateId {
 		cause, _, _ := strings.Cut(current.History[count-1].Cause, ". ") // The history has a promotion's whole summary.
 		t.addRow("Since", formatTimestamp(current.History[count-1].Time)+": "+cause)
@@ -106,24 +115,44 @@ func fillStatusTable(t *table, current *twinkvv1.Status) {
 	}
 }
 
+func describeVerdict(promotion *twinkvv1.PromotionStatus) string {
+	text := fmt.Sprintf("%s, at %s, basis: %s", promotion.Verdict, formatTimestamp(promotion.PromotedAt), promotion.Basis)
+	if promotion.Amended {
+		return "AMENDED to " + text
+	}
+	return text
+}
+
 func addMeasuredRows(t *table, current *twinkvv1.Status) {
 	t.addRow("Primary", describeSite(current, current.PrimarySite))
 	t.addRow("Secondary", describeSite(current, current.SecondarySite))
 	if current.Link.GetUp() {
-		t.addRow("Link", fmt.Sprintf("up, round trip %.1f ms, %s/s of writes", current.Link.RoundTripMs, humanize.Bytes(uint64(current.Link.ForegroundBytesPerSecond))))
+		t.addRow("Link", fmt.Sprintf("%s, round trip %.1f ms, %s/s of writes",
+			current.Link.State, current.Link.RoundTripMs, humanize.Bytes(uint64(current.Link.ForegroundBytesPerSecond))))
 	} else {
-		t.addRow("Link", "down")
+		t.addRow("Link", current.Link.GetState())
 	}
-	t.addRow("Shards", fmt.Sprintf("%d of %d serving, %d lagging, %d blocked", current.ServingShardCount, current.ShardCount, current.LaggingShardCount, current.BlockedShardCount))
+	t.addRow("Shards", fmt.Sprintf("%d of %d serving, %d unavailable, %d unprotected, %d lagging, %d blocked",
+		current.ServingShardCount, current.ShardCount, current.UnavailableShardCount, current.UnprotectedShardCount,
+		current.LaggingShardCount, current.BlockedShardCount))
 	t.addRow("Traffic", fmt.Sprintf("%.0f writes/s (%.0f%% in sync, p50 %.1f ms, p99 %.1f ms), %.0f reads/s",
 		current.WritesPerSecond, 100*current.SyncFraction, current.WriteP50Ms, current.WriteP99Ms, current.ReadsPerSecond))
-	if current.AwaitingRejoin {
-		t.addRow("In one site only", "all data")
-	} else {
-		t.addRow("In one site only", fmt.Sprintf("%d writes", current.GetSingleSiteWriteCount()))
-	}
+	t.addRow("In one site only", describeSingleSiteWrites(current))
 	if text := describeCatchUp(current.CatchUp); text != "" {
 		t.addRow("Catch-up", text)
+	}
+}
+
+func describeSingleSiteWrites(current *twinkvv1.Status) string {
+	switch count := current.SingleSiteWriteCount; {
+	case current.AwaitingRejoin:
+		return "all data"
+	case count == nil:
+		return "unknown"
+	case *count == 0:
+		return "0 writes"
+	default:
+		return "up to " + controlpb.FormatCount(*count, "write")
 	}
 }
 

@@ -73,7 +73,7 @@ func (l *leader) updateThrottle() {
 	for _, s := range l.iterateStorageNodes {
 		if load := s.report.Load; l.isUp(s) {
 			writeRate += load.GetWriteRate()
-			weightedLatency += load.GetWriteRate() * float64(load.GetWriteP99Ns())
+			weightedLatency += load.GetWriteRate() * float64(computePercentile(load.GetWriteLatencies(), 99))
 			pullRate += load.GetCatchUpByteRate()
 			isPulling = isPulling || load.GetCatchUpCount() > 0
 			isCrossing = isCrossing || load.GetCatchUpRemainingBytes() > 0

@@ -48,6 +48,7 @@ type leader struct {
 	throttle    budget.Throttle
 	witnessAt   env.Instant
 	summary     *twinkvv1.Status
+	conditions  *conditionMap
 	// clusterAlarms concern the whole cluster. Each leader derives them again.
 	clusterAlarms alarm.Set
 	// promotionReadyAt is the last time that the secondary site was found ready for a promotion.

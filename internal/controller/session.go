@@ -29,8 +29,8 @@ type session struct {
 	witness    *controlpb.Witness
 	// upAt is the last time that the node was up, or that its absence did not count towards a repair.
 	upAt env.Instant
-	// earlierSingleSiteCount is the single-site writes of the node's earlier processes since the last sync mode.
-	earlierSingleSiteCount uint64
+	// conditions is the last list of this process, or nil.
+	conditions *controlpb.ShardConditions
 
 	recoveredID    base.StateID
 	recoveredCount uint32
@@ -92,10 +92,10 @@ func (l *leader) receiveReport(node *topology.Node, header *wire.Header, report 
 	previous := s.report
 	if header.Incarnation != s.header.Incarnation {
 		s.recoveredID, s.topologySentAt, s.summarySentAt = 0, 0, 0
-		s.earlierSingleSiteCount += previous.Load.GetSingleSiteWriteCount()
+		s.conditions = nil
 	}
-	if header.StateID.GetMode() == base.ModeSync {
-		s.earlierSingleSiteCount = 0
+	if conditions := report.Load.GetConditions(); conditions.GetVersion() > s.conditions.GetVersion() {
+		s.conditions = conditions
 	}
 	l.isDecisionDue = l.isDecisionDue || header.StateID != s.header.StateID || report.Fenced != previous.Fenced ||
 		report.Challenge != previous.Challenge || report.PreparedId != previous.PreparedId || report.SetVersion != previous.SetVersion ||
@@ -153,6 +153,7 @@ func (l *leader) sendDirective(node *topology.Node, directive *controlpb.Directi
 		return
 	}
 	directive.Term, directive.Incarnation = uint64(l.term), uint64(incarnation)
+	directive.ConditionsVersion = s.conditions.GetVersion()
 	s.admissionPushed = l.state.findRecord(node.ID).AdmissionCount
 	if s.summarySentAt == 0 || l.now.Sub(s.summarySentAt) >= summaryInterval {
 		directive.Summary, s.summarySentAt = l.getSummary(), l.now

@@ -12,70 +12,17 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
-	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/protocol/mode"
 )
 
 const (
 	maxHistoryCount       = 16
 	maxLaggingSampleCount = 32
 	maxNamedNodeCount     = 5
-	// estimateSampleCount is the window of the catch-up estimate, in report intervals.
-	estimateSampleCount = 40
 )
-
-// catchUpEstimate holds the latest totals of the bytes that remain to be copied.
-type catchUpEstimate struct{ samples []remainingSample }
-
-type remainingSample struct {
-	instant   env.Instant
-	remaining int64
-}
-
-// isOutpaced compares with the peak of the window's first half, because the total rises while replicas
-// discover their backlog.
-func (e *catchUpEstimate) isOutpaced() bool {
-	return len(e.samples) == estimateSampleCount && !slices.ContainsFunc(e.samples[:estimateSampleCount/2],
-		func(earlier remainingSample) bool {
-			return earlier.remaining > e.samples[estimateSampleCount-1].remaining
-		})
-}
 
 func convertToMilliseconds(duration time.Duration) float64 {
 	return float64(duration.Microseconds()) / 1000
-}
-
-func (l *leader) updateCatchUpEstimate() {
-	sample := remainingSample{instant: l.now}
-	for _, s := range l.iterateStorageNodes {
-		if l.isUp(s) {
-			sample.remaining += s.report.Load.GetCatchUpRemainingBytes()
-		}
-	}
-	samples := l.catchUp.samples
-	if sample.remaining == 0 {
-		samples = nil
-	}
-	l.catchUp.samples = append(samples[max(0, len(samples)+1-estimateSampleCount):], sample)
-}
-
-// fillEstimate extrapolates the net decrease of the remaining bytes, which allows for new writes.
-func (l *leader) fillEstimate(result *twinkvv1.CatchUpStatus) {
-	samples := l.catchUp.samples
-	if result.RemainingBytes == 0 || len(samples) == 0 {
-		return
-	}
-	peak := slices.MaxFunc(samples, func(a, b remainingSample) int { return cmp.Compare(a.remaining, b.remaining) })
-	last, rate := samples[len(samples)-1], result.BytesPerSecond
-	if elapsed := last.instant.Sub(peak.instant); elapsed >= time.Second {
-		rate = float64(peak.remaining-last.remaining) / elapsed.Seconds()
-	}
-	result.Outpaced = l.catchUp.isOutpaced()
-	if rate >= 1 && !result.Outpaced {
-		result.EstimatedSeconds = min(float64(result.RemainingBytes)/rate, controlpb.MaxSettingsDuration.Seconds())
-		result.EstimatedFinish = timestamppb.New(l.environment.GetWallTime().Add(time.Duration(result.EstimatedSeconds * float64(time.Second))))
-	}
 }
 
 // getSummary returns a recent status without the lists of nodes and shards.
@@ -106,55 +53,64 @@ func (l *leader) buildStatus() *twinkvv1.Status {
 	if len(l.propagation.pending) == 0 {
 		result.StatePropagationMs = convertToMilliseconds(l.propagation.lastAt.Sub(l.propagation.activatedAt))
 	}
-	upCount, count := l.countUpNodes(l.options.Self.Site.GetOther())
-	result.Link.Up = upCount > 0 && 2*upCount >= count
 	for index := range current.Nodes {
 		result.Nodes = append(result.Nodes, l.describeNode(&current.Nodes[index]))
 	}
-	l.addLoads(result)
+	linkReasons := l.assessLink(result.Link)
+	l.addShardCounts(result)
+	l.addTraffic(result)
 	l.fillEstimate(result.CatchUp)
-	result.DegradedReasons = append(l.listFaults(result), l.measureLink(result.Link)...)
+	result.DegradedReasons = append(l.listFaults(result), linkReasons...)
 	l.describeConfiguration(result)
 	result.Alarms = controlpb.EncodeAlarms("", l.clusterAlarms.List())
 	controlpb.CollectAlarms(result)
-	result.Degraded = len(result.DegradedReasons) > 0
+	controlpb.SetHeadline(result)
 	return result
 }
 
-func (l *leader) addLoads(result *twinkvv1.Status) {
-	var lagEntryCount uint64
-	result.SingleSiteWriteCount = new(uint64)
-	for _, s := range l.iterateStorageNodes {
-		load := s.report.Load
-		*result.SingleSiteWriteCount += s.earlierSingleSiteCount + load.GetSingleSiteWriteCount()
-		if !l.isUp(s) || load == nil {
-			continue
+// iterateLoads yields the last Load of each storage node that is up.
+func (l *leader) iterateLoads(yield func(*topology.Node, *controlpb.Load) bool) {
+	for node, s := range l.iterateStorageNodes {
+		if l.isUp(s) && s.report.Load != nil && !yield(node, s.report.Load) {
+			return
 		}
-		result.ServingShardCount += load.ServingCount
-		result.LaggingShardCount += load.LaggingCount
-		lagEntryCount += load.LagEntryCount
-		result.BlockedShardCount += load.BlockedCount
-		result.UnsettledShardCount += load.UnsettledCount
+	}
+}
+
+func (l *leader) addTraffic(result *twinkvv1.Status) {
+	var latencies []*controlpb.LatencyBucket
+	var syncWriteRate float64
+	for _, load := range l.iterateLoads {
 		result.WritesPerSecond += load.WriteRate
 		result.ReadsPerSecond += load.ReadRate
-		result.SyncFraction += load.SyncWriteRate
-		result.WriteP50Ms += load.WriteRate * convertToMilliseconds(time.Duration(load.WriteP50Ns))
-		result.WriteP99Ms += load.WriteRate * convertToMilliseconds(time.Duration(load.WriteP99Ns))
+		syncWriteRate += load.SyncWriteRate
+		latencies = append(latencies, load.WriteLatencies...)
 		result.CatchUp.ReplicaCount += load.CatchUpCount
 		result.CatchUp.RemainingBytes += uint64(load.CatchUpRemainingBytes)
 		result.CatchUp.BytesPerSecond += load.CatchUpByteRate
 		result.CatchUp.ArchiveBytes += uint64(load.ArchiveBytes)
 	}
-	// The reports of a shard's old and new leader can overlap.
-	result.ServingShardCount, result.LaggingShardCount = min(result.ServingShardCount, result.ShardCount), min(result.LaggingShardCount, result.ShardCount)
-	if rate := result.WritesPerSecond; rate > 0 {
-		result.SyncFraction, result.WriteP50Ms, result.WriteP99Ms = result.SyncFraction/rate, result.WriteP50Ms/rate, result.WriteP99Ms/rate
+	if result.WritesPerSecond > 0 {
+		result.SyncFraction = syncWriteRate / result.WritesPerSecond
 	}
-	if result.Mode == base.ModeSync.String() {
-		*result.SingleSiteWriteCount = 0
-	} else if result.ServingShardCount == result.ShardCount {
-		*result.SingleSiteWriteCount = min(*result.SingleSiteWriteCount, lagEntryCount) // An entry holds at most one write.
+	result.WriteP50Ms = convertToMilliseconds(computePercentile(latencies, 50))
+	result.WriteP99Ms = convertToMilliseconds(computePercentile(latencies, 99))
+}
+
+// computePercentile returns the nearest-rank percentile of the union of buckets, or zero if it is empty.
+func computePercentile(buckets []*controlpb.LatencyBucket, percent int64) time.Duration {
+	var totalCount, cumulativeCount int64
+	for _, bucket := range buckets {
+		totalCount += bucket.Count
 	}
+	compareLatencies := func(a, b *controlpb.LatencyBucket) int { return cmp.Compare(a.Microseconds, b.Microseconds) }
+	for _, bucket := range slices.SortedFunc(slices.Values(buckets), compareLatencies) {
+		cumulativeCount += bucket.Count
+		if 100*cumulativeCount >= percent*totalCount {
+			return time.Duration(bucket.Microseconds) * time.Microsecond
+		}
+	}
+	return 0
 }
 
 func (l *leader) describeNode(node *topology.Node) *twinkvv1.NodeStatus {
@@ -169,19 +125,34 @@ func (l *leader) describeNode(node *topology.Node) *twinkvv1.NodeStatus {
 	result.Drained = node.State == topology.NodeDraining && !l.isAssigned(node.ID) && (!l.isUp(s) || s.report.Load.GetReplicaCount() == 0)
 	switch {
 	case !l.isFresh(s) || node.State == topology.NodeRemoved:
+		result.ReplicaCount = l.countAssignedReplicas(node.ID)
 		return result
 	case !s.isAdmitted:
 		result.Health = controlpb.HealthJoining
 	case !l.isUp(s):
 		result.Health = controlpb.HealthDiskStalled
+	case s.report.Unanswered:
+		result.Health = controlpb.HealthOneWay
 	default:
 		result.Health = controlpb.HealthUp
 	}
 	result.Alarms = s.report.Alarms
 	load := s.report.Load
 	result.ReplicaCount, result.LeaderCount, result.LaggingShardCount = load.GetReplicaCount(), load.GetLeaderCount(), load.GetLaggingCount()
-	result.WritesPerSecond, result.WriteP99Ms = load.GetWriteRate(), convertToMilliseconds(time.Duration(load.GetWriteP99Ns()))
+	result.WritesPerSecond, result.WriteP99Ms = load.GetWriteRate(), convertToMilliseconds(computePercentile(load.GetWriteLatencies(), 99))
+	if load == nil {
+		result.ReplicaCount = l.countAssignedReplicas(node.ID)
+	}
 	return result
+}
+
+func (l *leader) countAssignedReplicas(id base.NodeID) (count uint32) {
+	for _, layout := range l.state.topology.Layouts {
+		if slices.Contains(layout[:], id) {
+			count++
+		}
+	}
+	return count
 }
 
 func (l *leader) describeController(node *topology.Node, result *twinkvv1.NodeStatus) {
@@ -219,11 +190,19 @@ func (l *leader) listFaults(result *twinkvv1.Status) (reasons []string) {
 	if result.Mode != base.ModeSync.String() {
 		reasons = append(reasons, "the mode is "+result.Mode+", so some writes may be in one site only")
 	}
-	if count := result.ShardCount - result.ServingShardCount; count > 0 {
-		reasons = append(reasons, fmt.Sprintf("%d shards have no leader with a majority", count))
-	}
-	if result.BlockedShardCount > 0 {
-		reasons = append(reasons, fmt.Sprintf("%d shards are blocked on the secondary site", result.BlockedShardCount))
+	for _, fault := range []struct {
+		count uint32
+		text  string
+	}{
+		{result.UnavailableShardCount, "unavailable: no leader with a majority"},
+		{result.BlockedShardCount, "blocked on the secondary site"},
+		{result.UnconfirmedShardCount, "without a reachable replica in the other site"},
+		{result.LaggingShardCount, "not current in both sites"},
+		{result.UnprotectedShardCount, "would stop with one more dead node"},
+	} {
+		if fault.count > 0 {
+			reasons = append(reasons, controlpb.FormatCount(fault.count, "shard")+" "+fault.text)
+		}
 	}
 	var names []string
 	for index, node := range result.Nodes {
@@ -240,34 +219,6 @@ func (l *leader) listFaults(result *twinkvv1.Status) (reasons []string) {
 	return reasons
 }
 
-// measureLink sets the link's round trip, and returns the reasons for which the other site is slow.
-func (l *leader) measureLink(link *twinkvv1.LinkStatus) (reasons []string) {
-	var localTrips, remoteTrips, localSyncs, remoteSyncs []time.Duration
-	for node, s := range l.iterateStorageNodes {
-		local, remote := s.report.Load.GetLocalPeers(), s.report.Load.GetRemotePeers()
-		if node.Site == l.options.Self.Site && l.isUp(s) && remote.GetLiveCount() > 0 {
-			localTrips, localSyncs = append(localTrips, time.Duration(local.GetRoundTripNs())), append(localSyncs, time.Duration(local.GetSyncLatencyNs()))
-			remoteTrips, remoteSyncs = append(remoteTrips, time.Duration(remote.RoundTripNs)), append(remoteSyncs, time.Duration(remote.SyncLatencyNs))
-		}
-	}
-	link.RoundTripMs = convertToMilliseconds(mode.ComputeMedian(remoteTrips))
-	site := l.options.Self.Site
-	for _, latency := range []struct {
-		name          string
-		remote, local time.Duration
-	}{
-		{"p99 round trip", l.latencies[site.GetOther()].ComputeP99(), l.latencies[site].ComputeP99()},
-		{"median round trip", mode.ComputeMedian(remoteTrips), mode.ComputeMedian(localTrips)},
-		{"median disk sync", mode.ComputeMedian(remoteSyncs), mode.ComputeMedian(localSyncs)},
-	} {
-		if link.Up && mode.IsDegraded(latency.remote, latency.local) {
-			reasons = append(reasons, fmt.Sprintf("the secondary site is slow: its %s is %.1f ms, against %.1f ms in the primary",
-				latency.name, convertToMilliseconds(latency.remote), convertToMilliseconds(latency.local)))
-		}
-	}
-	return reasons
-}
-
 func (l *leader) listModeChanges(visibleID base.StateID) (changes []*twinkvv1.ModeChange) {
 	for _, event := range slices.Backward(l.state.stored.Audit) {
 		if (event.Kind == controlpb.EventMode || event.Kind == controlpb.EventPromotion) && event.StateId <= uint64(visibleID) {
@@ -279,28 +230,4 @@ func (l *leader) listModeChanges(visibleID base.StateID) (changes []*twinkvv1.Mo
 	}
 	slices.Reverse(changes)
 	return changes
-}
-
-// collectLaggingShards returns the lagging shards that nodes have named, the furthest behind first.
-func (l *leader) collectLaggingShards() (shards []*twinkvv1.LaggingShard) {
-	for node, s := range l.iterateStorageNodes {
-		if l.isUp(s) {
-			for _, shard := range s.report.Load.GetLagging() {
-				shard.Leader = node.Name
-				shards = append(shards, shard)
-			}
-		}
-	}
-	slices.SortStableFunc(shards, func(a, b *twinkvv1.LaggingShard) int {
-		return cmp.Or(cmp.Compare(b.LagEntryCount, a.LagEntryCount), cmp.Compare(a.Shard, b.Shard))
-	})
-	return shards
-}
-
-func (l *leader) listLaggingShards() *twinkvv1.ListShardsResponse {
-	response := &twinkvv1.ListShardsResponse{LaggingShardCount: l.buildStatus().LaggingShardCount}
-	for _, shard := range l.collectLaggingShards() {
-		response.Shards = append(response.Shards, &twinkvv1.ShardStatus{Shard: shard.Shard, Lagging: true, Reason: shard.Reason, LagEntryCount: shard.LagEntryCount})
-	}
-	return response
 }

@@ -48,13 +48,11 @@ func (p *Process) startServer(machineLoop *loop.Loop, machine *node.Node) (*serv
 	b.admin = admin.NewService(func(ctx context.Context, function func(*agent.Agent)) error {
 		return machineLoop.Call(ctx, func() { function(machine.GetAgent()) })
 	})
-	page := dashboard.New(b, p.Credentials.GetConfigSource())
 	return server.Start(server.Options{
 		Self: p.Self.Node, Backend: b, Credentials: p.Credentials, Logger: p.Logger,
-		Dashboard: page, Gatherer: metrics.NewNodeRegistry(b),
+		Dashboard: dashboard.New(b.admin), Gatherer: metrics.NewNodeRegistry(b),
 		RegisterServices: func(grpcServer *grpc.Server) {
 			b.admin.Register(grpcServer)
-			page.Register(grpcServer)
 			failoverrpc.RegisterService(grpcServer, p.Logger, func(ctx context.Context, request *failoverpb.Request) (failover.Reply, error) {
 				return loop.Await(ctx, machineLoop, func(done func(failover.Reply)) { machine.SubmitRecovery(request, done) })
 			})
@@ -101,5 +99,3 @@ func (b *backend) StoreStateReport(ctx context.Context, report command.StateRepo
 func (b *backend) GetStatus(ctx context.Context) (*twinkvv1.Status, error) {
 	return b.admin.GetStatus(ctx, &twinkvv1.GetStatusRequest{})
 }
-
-func (b *backend) IsReady() bool { return b.IsServing() }

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"time"
 
 	"github.com/puvela/twinkv/internal/daemon/loop"
 	"github.com/puvela/twinkv/internal/node"
@@ -12,7 +13,13 @@ func (b *backend) GetMeasurements(ctx context.Context) (node.Measurements, error
 	return loop.Await(ctx, b.loop, func(done func(node.Measurements)) { done(b.CollectMeasurements()) })
 }
 
-// GetLeaderStates implements dashboard.Source.
-func (b *backend) GetLeaderStates(ctx context.Context) ([]node.LeaderState, error) {
-	return loop.Await(ctx, b.loop, func(done func([]node.LeaderState)) { done(b.ListLeaderStates()) })
+// readinessTimeout is how long a probe waits for the machine's thread.
+const readinessTimeout = 3 * time.Second
+
+// IsReady implements server.Backend. A node whose thread does not answer is not ready.
+func (b *backend) IsReady() bool {
+	ctx, cancel := context.WithTimeout(context.Background(), readinessTimeout)
+	defer cancel()
+	isReady, err := loop.Await(ctx, b.loop, func(done func(bool)) { done(b.CanServeRequests()) })
+	return err == nil && isReady
 }

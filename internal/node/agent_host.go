@@ -84,8 +84,10 @@ func (n *Node) CollectReport() agent.ShardReport {
 		SingleSiteWriteCount:     n.statistics.singleSiteWriteCount,
 		ReadCount:                n.statistics.readCount,
 		CrossSiteForegroundBytes: n.statistics.crossSiteSize,
-		WriteP50:                 n.statistics.writeP50,
-		WriteP99:                 n.statistics.writeP99,
+		WriteLatencies:           n.statistics.lastLatencies,
+		UnprotectedCount:         n.statusCounts[statusUnprotected],
+		UnconfirmedCount:         n.statusCounts[statusUnconfirmed],
+		ConditionsVersion:        n.statistics.statusVersion,
 		ArchiveSize:              n.archiveSize,
 		CatchUp:                  agent.CatchUpReport{ShardCount: catchUp.ShardCount, RemainingBytes: catchUp.RemainingBytes, ReceivedBytes: catchUp.ReceivedBytes},
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/node/agent"
+	"github.com/puvela/twinkv/internal/protocol/membership"
 )
 
 // shardLag copies the lag of a led shard as of its last tick. Reading it from every Raft group would
@@ -15,25 +16,42 @@ type shardLag struct {
 	isLagging  bool
 }
 
-// getLagEntryCount returns the number of committed entries that no voter of the other site holds.
+// getLagEntryCount returns the number of committed entries that no replica in the other site is known to
+// hold. A replica that has not answered this leader counts as empty, and so does one whose disk was replaced.
+// An unreachable replica may have lost its disk, so it counts only if the shard is reported as unconfirmed.
 func (r *replica) getLagEntryCount() uint64 {
+	isUnconfirmed := r.leadership.status.has(statusUnconfirmed)
+	var remoteIndex base.LogIndex
+	for _, member := range r.getMembers() {
+		if member.Site == r.node.options.Self.Site || r.isReplaced(member.ID) {
+			continue
+		}
+		if isUnconfirmed || r.IsReachable(member.ID) {
+			progress, _ := r.group.GetProgress(member.ID)
+			remoteIndex = max(remoteIndex, progress.Match)
+		}
+	}
 	commit := r.group.GetCommitIndex()
-	return uint64(commit - min(commit, r.group.GetTwoSiteIndex()))
+	return uint64(commit - min(commit, remoteIndex))
+}
+
+func (r *replica) isReplaced(id base.ReplicaID) bool {
+	return r.node.getHealth(id.GetStore()).Has(membership.Replaced)
 }
 
 func (r *replica) setLag(lag shardLag) {
 	n := r.node
 	n.lags = append(n.lags, make([]shardLag, max(int(r.shard)+1-len(n.lags), 0))...)
+	n.statistics.lagEntryCount += lag.entryCount - n.lags[r.shard].entryCount
 	n.lags[r.shard] = lag
 }
 
 // measureLag returns the shards that are furthest behind, and the lag of all led shards together.
 func (n *Node) measureLag() (sample []agent.LaggingShard, totalCount uint64) {
-	if n.statusCounts[statusLagging] == 0 && n.identity.StateID.GetMode() == base.ModeSync {
-		return nil, 0
+	if n.statusCounts[statusLagging] == 0 {
+		return nil, n.statistics.lagEntryCount
 	}
 	for shard, lag := range n.lags {
-		totalCount += lag.entryCount
 		if !lag.isLagging || len(sample) == agent.MaxLaggingCount && sample[len(sample)-1].LagEntryCount >= lag.entryCount {
 			continue
 		}
@@ -44,5 +62,5 @@ func (n *Node) measureLag() (sample []agent.LaggingShard, totalCount uint64) {
 	for i := range sample {
 		sample[i].Reason = n.getReplicaSlot(sample[i].Shard).explainLag()
 	}
-	return sample, totalCount
+	return sample, n.statistics.lagEntryCount
 }

@@ -3,7 +3,6 @@ package node
 import (
 	"time"
 
-	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/node/agent"
 )
 
@@ -46,24 +45,19 @@ func (n *Node) CollectMeasurements() Measurements {
 	}
 }
 
-// LeaderState describes one shard that the node leads.
-type LeaderState struct {
-	Shard                           base.ShardID
-	IsServing, IsBlocked, IsLagging bool
-	LagEntryCount                   uint64
-}
-
-// ListLeaderStates takes time proportional to the number of shards.
-func (n *Node) ListLeaderStates() []LeaderState {
-	states := make([]LeaderState, 0, n.leaderCount)
+// CanServeRequests reports whether the node can answer or forward a request for at least one shard.
+func (n *Node) CanServeRequests() bool {
+	if !n.isServing {
+		return false
+	}
+	if n.statusCounts[statusServing] > 0 || n.agent.IsClusterServing() {
+		return true
+	}
+	// Shards serve without the controllers.
 	for r := range n.iterateReplicas {
-		if r.leadership != nil {
-			status := r.leadership.status
-			states = append(states, LeaderState{
-				Shard: r.shard, IsServing: status.has(statusServing), IsBlocked: status.has(statusBlocked),
-				IsLagging: status.has(statusLagging), LagEntryCount: r.getLagEntryCount(),
-			})
+		if r.leadership == nil && r.hasReachableLeader() && r.group.HasReachableQuorum() {
+			return true
 		}
 	}
-	return states
+	return false
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/HdrHistogram/hdrhistogram-go"
 
+	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/env"
@@ -24,10 +25,15 @@ type statistics struct {
 	crossSiteSize        uint64
 	allLatencies         LatencyHistogram
 
+	// statusVersion increases with every change of the statusSet of a shard.
+	statusVersion uint64
+	// lagEntryCount is the sum over Node.lags.
+	lagEntryCount uint64
+
 	windowStart env.Instant
 	latencies   *hdrhistogram.Histogram // Microseconds.
-	writeP50    time.Duration
-	writeP99    time.Duration
+	// lastLatencies is the histogram of the last complete window. It is replaced, never modified.
+	lastLatencies []*controlpb.LatencyBucket
 }
 
 func makeStatistics() statistics {
@@ -51,7 +57,11 @@ func (s *statistics) rotate(now env.Instant) {
 		return
 	}
 	s.windowStart = now
-	s.writeP50 = time.Duration(s.latencies.ValueAtQuantile(50)) * time.Microsecond
-	s.writeP99 = time.Duration(s.latencies.ValueAtQuantile(99)) * time.Microsecond
+	s.lastLatencies = nil
+	for _, bar := range s.latencies.Distribution() {
+		if bar.Count > 0 {
+			s.lastLatencies = append(s.lastLatencies, &controlpb.LatencyBucket{Microseconds: bar.To, Count: bar.Count})
+		}
+	}
 	s.latencies.Reset()
 }

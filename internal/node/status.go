@@ -25,6 +25,8 @@ const (
 	statusBlocked
 	statusLagging
 	statusUnsettled
+	statusUnprotected
+	statusUnconfirmed
 	statusCount
 )
 
@@ -38,6 +40,7 @@ func (r *replica) setStatus(status shardStatus, value bool) {
 		return
 	}
 	r.leadership.status ^= 1 << status
+	r.node.statistics.statusVersion++
 	if value {
 		r.node.statusCounts[status]++
 	} else {
@@ -58,10 +61,17 @@ func (r *replica) updateStatus() (isWaiting bool) {
 	} else if commit >= l.waitingIndex {
 		l.waitingIndex, l.waitingSince = majority, now
 	}
-	r.setStatus(statusServing, hasQuorum && r.group.HasCommittedInTerm())
+	isServing := hasQuorum && r.group.HasCommittedInTerm()
+	r.setStatus(statusServing, isServing)
+	r.setStatus(statusUnprotected, isServing && !r.isProtected())
+	r.setStatus(statusUnconfirmed, isServing && !r.reachesRemoteMember())
 	r.setStatus(statusBlocked, hasQuorum && isWaiting && r.isBlocked(now.Sub(l.waitingSince)))
 	r.setStatus(statusLagging, r.explainLag() != "")
-	r.setLag(shardLag{entryCount: r.getLagEntryCount(), isLagging: l.status.has(statusLagging)})
+	lag := shardLag{isLagging: l.status.has(statusLagging)}
+	if isServing { // Otherwise a successor reports the lag, or the shard is unavailable and its lag unknown.
+		lag.entryCount = r.getLagEntryCount()
+	}
+	r.setLag(lag)
 	return isWaiting
 }
 
@@ -92,6 +102,8 @@ func (r *replica) explainLag() string {
 		}
 		progress, _ := r.group.GetProgress(member.ID)
 		switch {
+		case r.isReplaced(member.ID):
+			return "the voter in the other site has lost its disk"
 		case r.IsReachable(member.ID) && progress.State == raft.ProgressCatchUp:
 			return "the voter in the other site is catching up"
 		case !isRecovering && progress.Match >= r.group.GetCommitIndex():

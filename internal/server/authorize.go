@@ -15,7 +15,6 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/internal/net/security"
-	"github.com/puvela/twinkv/internal/server/dashboard/dashboardpb"
 )
 
 // Each listener logs up to refusalLogBurst refusals at once, and refusalLogRate a second from then on.
@@ -36,8 +35,6 @@ var rolesByMethod = map[string]security.Role{
 	twinkvv1.Admin_GetStatus_FullMethodName:  security.RoleRead,
 	twinkvv1.Admin_GetHistory_FullMethodName: security.RoleRead,
 	twinkvv1.Admin_ListShards_FullMethodName: security.RoleRead,
-
-	dashboardpb.Dashboard_ListShardLevels_FullMethodName: security.RoleRead,
 
 	grpc_health_v1.Health_Check_FullMethodName: security.RoleRead,
 	grpc_health_v1.Health_List_FullMethodName:  security.RoleRead,

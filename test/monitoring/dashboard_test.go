@@ -98,23 +98,24 @@ func TestDashboardFollowsTheCluster(t *testing.T) {
 	waitForStatus("east-1", func(status *twinkvv1.Status) bool {
 		return status.GetSingleSiteWriteCount() == 1 && status.BlockedShardCount == 0
 	})
-	requirePageText(t, primaryURL, "Up to 1 acknowledged write in east only", "Secondary unreachable", "under 100 entries behind: 1<", "state 2")
-	requirePageText(t, secondaryURL, "The mode cannot be confirmed", "The last state known here is 1 (sync)")
+	requirePageText(t, primaryURL, "Up to 1 acknowledged write in one site only", "Secondary unreachable",
+		"no replica reachable in the other site: 64<", "state 2")
+	require.NotContains(t, requirePageText(t, secondaryURL, "The mode is unknown: east does not answer west-1"), "state 1")
 
 	require.NoError(t, cluster.HealLink(ctx))
 	waitForStatus("west-1", func(status *twinkvv1.Status) bool { return !status.Stale && status.StateId == 4 })
 	require.NoError(t, cluster.KillProcesses(ctx, "east"))
-	requirePageText(t, secondaryURL, "The last state known here is 4 (sync)", "west (secondary)", "no leader reachable from here: 64",
+	waitForStatus("west-1", func(status *twinkvv1.Status) bool { return strings.Contains(status.Advice, "fence it") })
+	requirePageText(t, secondaryURL, "<dt>State ID</dt><dd>unknown</dd>", "west (secondary)", "unknown: 64",
 		"east-1 · unreachable", "2 of 2 storage nodes reachable from here")
 }
 
-// The node that serves the page asks the others with its own certificate, not the viewer's.
-func TestSurveyReachesEveryNodeWithTLS(t *testing.T) {
+func TestShardMapIsServedWithTLS(t *testing.T) {
 	cluster := devtest.StartCluster(t, devcluster.Options{TLS: true, ControllersPerSite: 1})
 	options, err := client.LoadOptions(cluster.GetClientConfigPath())
 	require.NoError(t, err)
 	viewer := &http.Client{Transport: &http.Transport{TLSClientConfig: options.GetTLSConfig(), DisableKeepAlives: true}}
-	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "https://"+findProcess(t, cluster, "west-1").HTTPAddress+"/dashboard/survey", nil)
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "https://"+findProcess(t, cluster, "west-1").HTTPAddress+"/dashboard/shards", nil)
 	require.NoError(t, err)
 	require.EventuallyWithT(t, func(collect *assert.CollectT) {
 		response, err := viewer.Do(request)
@@ -122,7 +123,7 @@ func TestSurveyReachesEveryNodeWithTLS(t *testing.T) {
 		defer response.Body.Close()
 		body, err := io.ReadAll(response.Body)
 		require.NoError(collect, err)
-		require.JSONEq(collect, `{"levels": "`+strings.Repeat("2", 64)+`", "reachable_nodes": ["east-1", "east-2", "west-1", "west-2"]}`, string(body))
+		require.JSONEq(collect, "["+strings.Repeat("1,", 63)+"1]", string(body))
 	}, testTimeout, 100*time.Millisecond)
 }
 
@@ -131,18 +132,19 @@ func TestDashboardShowsMarkupAsText(t *testing.T) {
 	status := &twinkvv1.Status{
 		ClusterName: markup, Mode: "sync-recover", StateId: 3, PrimarySite: markup, SecondarySite: "west", Source: markup, WaitingFor: markup,
 		Operation: markup, DegradedReasons: []string{markup}, ShardCount: 20_000, ServingShardCount: 20_000, SingleSiteWriteCount: proto.Uint64(1234),
-		Nodes:         []*twinkvv1.NodeStatus{{Name: markup, Site: markup, Role: "storage", Health: "up"}},
+		Headline: markup, Advice: markup, Severity: "ok",
+		Nodes:         []*twinkvv1.NodeStatus{{Name: markup, Site: markup, Role: "storage", Health: "up", Alarms: []*twinkvv1.Alarm{{Kind: markup}}}},
 		History:       []*twinkvv1.ModeChange{{Time: timestamppb.Now(), Mode: "async", Cause: markup}},
 		LaggingShards: []*twinkvv1.LaggingShard{{Leader: markup, Reason: markup}},
 		CatchUp:       &twinkvv1.CatchUpStatus{ReplicaCount: 7, RemainingBytes: 3e11, BytesPerSecond: 8e8, EstimatedSeconds: 375},
 	}
 	mux := http.NewServeMux()
-	mux.Handle("/", dashboard.New(nil, nil))
+	mux.Handle("/", dashboard.New(nil))
 	mux.HandleFunc("/v1/status", func(writer http.ResponseWriter, _ *http.Request) {
 		_ = json.NewEncoder(writer).Encode(pbjson.Wrap(status))
 	})
 	server := httptest.NewServer(mux)
 	defer server.Close()
-	document := requirePageText(t, server.URL, "Up to 1,234 acknowledged writes in &lt;img", "300.0 GB", "800.0 MB/s", "6 min", "in both sites: 20,000")
+	document := requirePageText(t, server.URL, `"headline">&lt;img`, "≤ 1,234", "300.0 GB", "800.0 MB/s", "6 min", "in both sites: 20,000")
 	require.NotContains(t, document, "<img")
 }

@@ -44,8 +44,11 @@ func TestSingleSiteWriteCountSurvivesARestartAndFallsWithCatchUp(t *testing.T) {
 	_, err = connected.Scan(ctx, client.ScanOptions{}) // Every shard needs east-1 for a majority.
 	require.NoError(t, err)
 	time.Sleep(time.Second) // The controller leader has the report of the new process.
-	waitForStatus(hasEveryWrite)
+	// A new leader counts its whole log until the other site answers it.
+	waitForStatus(func(status *twinkvv1.Status) bool { return status.GetSingleSiteWriteCount() >= writeCount })
 
 	require.NoError(t, cluster.HealLink(ctx))
-	waitForStatus(func(status *twinkvv1.Status) bool { return status.GetSingleSiteWriteCount() == 0 })
+	waitForStatus(func(status *twinkvv1.Status) bool {
+		return status.SingleSiteWriteCount != nil && *status.SingleSiteWriteCount == 0
+	})
 }

@@ -368,30 +368,26 @@ func (x *ProcessConfiguration) GetRelocation() *v1.NodeSpec {
 
 // Load summarizes a node's replicas, traffic and peers. Rates cover about the last second.
 type Load struct {
-	state              protoimpl.MessageState `protogen:"open.v1"`
-	ReplicaCount       uint32                 `protobuf:"varint,1,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
-	LeaderCount        uint32                 `protobuf:"varint,2,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
-	ServingCount       uint32                 `protobuf:"varint,3,opt,name=serving_count,json=servingCount,proto3" json:"serving_count,omitempty"`
-	BlockedCount       uint32                 `protobuf:"varint,4,opt,name=blocked_count,json=blockedCount,proto3" json:"blocked_count,omitempty"`
-	LaggingCount       uint32                 `protobuf:"varint,5,opt,name=lagging_count,json=laggingCount,proto3" json:"lagging_count,omitempty"`
-	UnsettledCount     uint32                 `protobuf:"varint,6,opt,name=unsettled_count,json=unsettledCount,proto3" json:"unsettled_count,omitempty"`
-	Lagging            []*v1.LaggingShard     `protobuf:"bytes,7,rep,name=lagging,proto3" json:"lagging,omitempty"`
-	DiskStalled        bool                   `protobuf:"varint,8,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"`
-	LocalPeers         *PeerSummary           `protobuf:"bytes,9,opt,name=local_peers,json=localPeers,proto3" json:"local_peers,omitempty"`
-	RemotePeers        *PeerSummary           `protobuf:"bytes,10,opt,name=remote_peers,json=remotePeers,proto3" json:"remote_peers,omitempty"`
-	WriteRate          float64                `protobuf:"fixed64,11,opt,name=write_rate,json=writeRate,proto3" json:"write_rate,omitempty"`
-	SyncWriteRate      float64                `protobuf:"fixed64,12,opt,name=sync_write_rate,json=syncWriteRate,proto3" json:"sync_write_rate,omitempty"`
-	ReadRate           float64                `protobuf:"fixed64,13,opt,name=read_rate,json=readRate,proto3" json:"read_rate,omitempty"`
-	ForegroundByteRate float64                `protobuf:"fixed64,14,opt,name=foreground_byte_rate,json=foregroundByteRate,proto3" json:"foreground_byte_rate,omitempty"`
-	// Counted since the node was last in sync mode.
-	SingleSiteWriteCount  uint64  `protobuf:"varint,15,opt,name=single_site_write_count,json=singleSiteWriteCount,proto3" json:"single_site_write_count,omitempty"`
-	WriteP50Ns            int64   `protobuf:"varint,16,opt,name=write_p50_ns,json=writeP50Ns,proto3" json:"write_p50_ns,omitempty"`
-	WriteP99Ns            int64   `protobuf:"varint,17,opt,name=write_p99_ns,json=writeP99Ns,proto3" json:"write_p99_ns,omitempty"`
-	ArchiveBytes          int64   `protobuf:"varint,18,opt,name=archive_bytes,json=archiveBytes,proto3" json:"archive_bytes,omitempty"`
-	CatchUpCount          uint32  `protobuf:"varint,19,opt,name=catch_up_count,json=catchUpCount,proto3" json:"catch_up_count,omitempty"`
-	CatchUpRemainingBytes int64   `protobuf:"varint,20,opt,name=catch_up_remaining_bytes,json=catchUpRemainingBytes,proto3" json:"catch_up_remaining_bytes,omitempty"`
-	CatchUpByteRate       float64 `protobuf:"fixed64,21,opt,name=catch_up_byte_rate,json=catchUpByteRate,proto3" json:"catch_up_byte_rate,omitempty"`
-	// Committed entries of the led shards that no voter of the other site is known to hold.
+	state                 protoimpl.MessageState `protogen:"open.v1"`
+	ReplicaCount          uint32                 `protobuf:"varint,1,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	LeaderCount           uint32                 `protobuf:"varint,2,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
+	ServingCount          uint32                 `protobuf:"varint,3,opt,name=serving_count,json=servingCount,proto3" json:"serving_count,omitempty"`
+	BlockedCount          uint32                 `protobuf:"varint,4,opt,name=blocked_count,json=blockedCount,proto3" json:"blocked_count,omitempty"`
+	LaggingCount          uint32                 `protobuf:"varint,5,opt,name=lagging_count,json=laggingCount,proto3" json:"lagging_count,omitempty"`
+	UnsettledCount        uint32                 `protobuf:"varint,6,opt,name=unsettled_count,json=unsettledCount,proto3" json:"unsettled_count,omitempty"`
+	Lagging               []*v1.LaggingShard     `protobuf:"bytes,7,rep,name=lagging,proto3" json:"lagging,omitempty"`
+	DiskStalled           bool                   `protobuf:"varint,8,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"`
+	LocalPeers            *PeerSummary           `protobuf:"bytes,9,opt,name=local_peers,json=localPeers,proto3" json:"local_peers,omitempty"`
+	RemotePeers           *PeerSummary           `protobuf:"bytes,10,opt,name=remote_peers,json=remotePeers,proto3" json:"remote_peers,omitempty"`
+	WriteRate             float64                `protobuf:"fixed64,11,opt,name=write_rate,json=writeRate,proto3" json:"write_rate,omitempty"`
+	SyncWriteRate         float64                `protobuf:"fixed64,12,opt,name=sync_write_rate,json=syncWriteRate,proto3" json:"sync_write_rate,omitempty"`
+	ReadRate              float64                `protobuf:"fixed64,13,opt,name=read_rate,json=readRate,proto3" json:"read_rate,omitempty"`
+	ForegroundByteRate    float64                `protobuf:"fixed64,14,opt,name=foreground_byte_rate,json=foregroundByteRate,proto3" json:"foreground_byte_rate,omitempty"`
+	ArchiveBytes          int64                  `protobuf:"varint,18,opt,name=archive_bytes,json=archiveBytes,proto3" json:"archive_bytes,omitempty"`
+	CatchUpCount          uint32                 `protobuf:"varint,19,opt,name=catch_up_count,json=catchUpCount,proto3" json:"catch_up_count,omitempty"`
+	CatchUpRemainingBytes int64                  `protobuf:"varint,20,opt,name=catch_up_remaining_bytes,json=catchUpRemainingBytes,proto3" json:"catch_up_remaining_bytes,omitempty"`
+	CatchUpByteRate       float64                `protobuf:"fixed64,21,opt,name=catch_up_byte_rate,json=catchUpByteRate,proto3" json:"catch_up_byte_rate,omitempty"`
+	// Committed entries of the led shards that no replica in the other site is known to hold.
 	LagEntryCount    uint64 `protobuf:"varint,22,opt,name=lag_entry_count,json=lagEntryCount,proto3" json:"lag_entry_count,omitempty"`
 	UnprotectedCount uint32 `protobuf:"varint,23,opt,name=unprotected_count,json=unprotectedCount,proto3" json:"unprotected_count,omitempty"`
 	UnconfirmedCount uint32 `protobuf:"varint,24,opt,name=unconfirmed_count,json=unconfirmedCount,proto3" json:"unconfirmed_count,omitempty"`
@@ -531,27 +527,6 @@ func (x *Load) GetForegroundByteRate() float64 {
 	return 0
 }
 
-func (x *Load) GetSingleSiteWriteCount() uint64 {
-	if x != nil {
-		return x.SingleSiteWriteCount
-	}
-	return 0
-}
-
-func (x *Load) GetWriteP50Ns() int64 {
-	if x != nil {
-		return x.WriteP50Ns
-	}
-	return 0
-}
-
-func (x *Load) GetWriteP99Ns() int64 {
-	if x != nil {
-		return x.WriteP99Ns
-	}
-	return 0
-}
-
 func (x *Load) GetArchiveBytes() int64 {
 	if x != nil {
 		return x.ArchiveBytes
@@ -667,12 +642,12 @@ func (x *LatencyBucket) GetCount() int64 {
 	return 0
 }
 
-// ShardConditions lists the shards that a node serves as leader. The lists are parallel.
+// ShardConditions lists the shards that a node serves as leader.
 type ShardConditions struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Shards        []uint32               `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"`
-	Conditions    []v1.ShardCondition    `protobuf:"varint,3,rep,packed,name=conditions,proto3,enum=twinkv.v1.ShardCondition" json:"conditions,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It increases within one process.
+	Version       uint64            `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Groups        []*ConditionGroup `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -714,16 +689,61 @@ func (x *ShardConditions) GetVersion() uint64 {
 	return 0
 }
 
-func (x *ShardConditions) GetShards() []uint32 {
+func (x *ShardConditions) GetGroups() []*ConditionGroup {
 	if x != nil {
-		return x.Shards
+		return x.Groups
 	}
 	return nil
 }
 
-func (x *ShardConditions) GetConditions() []v1.ShardCondition {
+type ConditionGroup struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Condition     v1.ShardCondition      `protobuf:"varint,1,opt,name=condition,proto3,enum=twinkv.v1.ShardCondition" json:"condition,omitempty"`
+	Shards        []uint32               `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConditionGroup) Reset() {
+	*x = ConditionGroup{}
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConditionGroup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConditionGroup) ProtoMessage() {}
+
+func (x *ConditionGroup) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[6]
 	if x != nil {
-		return x.Conditions
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConditionGroup.ProtoReflect.Descriptor instead.
+func (*ConditionGroup) Descriptor() ([]byte, []int) {
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ConditionGroup) GetCondition() v1.ShardCondition {
+	if x != nil {
+		return x.Condition
+	}
+	return v1.ShardCondition(0)
+}
+
+func (x *ConditionGroup) GetShards() []uint32 {
+	if x != nil {
+		return x.Shards
 	}
 	return nil
 }
@@ -741,7 +761,7 @@ type PeerSummary struct {
 
 func (x *PeerSummary) Reset() {
 	*x = PeerSummary{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[6]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -753,7 +773,7 @@ func (x *PeerSummary) String() string {
 func (*PeerSummary) ProtoMessage() {}
 
 func (x *PeerSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[6]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -766,7 +786,7 @@ func (x *PeerSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerSummary.ProtoReflect.Descriptor instead.
 func (*PeerSummary) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{6}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PeerSummary) GetCount() uint32 {
@@ -836,7 +856,7 @@ type Directive struct {
 
 func (x *Directive) Reset() {
 	*x = Directive{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[7]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -848,7 +868,7 @@ func (x *Directive) String() string {
 func (*Directive) ProtoMessage() {}
 
 func (x *Directive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[7]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -861,7 +881,7 @@ func (x *Directive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directive.ProtoReflect.Descriptor instead.
 func (*Directive) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{7}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Directive) GetTerm() uint64 {
@@ -1016,7 +1036,7 @@ type ControllerEvidence struct {
 
 func (x *ControllerEvidence) Reset() {
 	*x = ControllerEvidence{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[8]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1028,7 +1048,7 @@ func (x *ControllerEvidence) String() string {
 func (*ControllerEvidence) ProtoMessage() {}
 
 func (x *ControllerEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[8]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1041,7 +1061,7 @@ func (x *ControllerEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerEvidence.ProtoReflect.Descriptor instead.
 func (*ControllerEvidence) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{8}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ControllerEvidence) GetWitness() *Witness {
@@ -1062,7 +1082,7 @@ type Admission struct {
 
 func (x *Admission) Reset() {
 	*x = Admission{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[9]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1074,7 +1094,7 @@ func (x *Admission) String() string {
 func (*Admission) ProtoMessage() {}
 
 func (x *Admission) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[9]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1087,7 +1107,7 @@ func (x *Admission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Admission.ProtoReflect.Descriptor instead.
 func (*Admission) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{9}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Admission) GetEpoch() uint32 {
@@ -1123,7 +1143,7 @@ type TopologyUpdate struct {
 
 func (x *TopologyUpdate) Reset() {
 	*x = TopologyUpdate{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[10]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1135,7 +1155,7 @@ func (x *TopologyUpdate) String() string {
 func (*TopologyUpdate) ProtoMessage() {}
 
 func (x *TopologyUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[10]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1148,7 +1168,7 @@ func (x *TopologyUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyUpdate.ProtoReflect.Descriptor instead.
 func (*TopologyUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{10}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TopologyUpdate) GetBaseVersion() uint64 {
@@ -1220,7 +1240,7 @@ type Promotion struct {
 
 func (x *Promotion) Reset() {
 	*x = Promotion{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[11]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1232,7 +1252,7 @@ func (x *Promotion) String() string {
 func (*Promotion) ProtoMessage() {}
 
 func (x *Promotion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[11]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1245,7 +1265,7 @@ func (x *Promotion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promotion.ProtoReflect.Descriptor instead.
 func (*Promotion) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{11}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Promotion) GetTopology() *TopologyUpdate {
@@ -1282,7 +1302,7 @@ type AdminRequest struct {
 
 func (x *AdminRequest) Reset() {
 	*x = AdminRequest{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[12]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1294,7 +1314,7 @@ func (x *AdminRequest) String() string {
 func (*AdminRequest) ProtoMessage() {}
 
 func (x *AdminRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[12]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1307,7 +1327,7 @@ func (x *AdminRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminRequest.ProtoReflect.Descriptor instead.
 func (*AdminRequest) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{12}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AdminRequest) GetId() uint64 {
@@ -1351,7 +1371,7 @@ type AdminResponse struct {
 
 func (x *AdminResponse) Reset() {
 	*x = AdminResponse{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[13]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +1383,7 @@ func (x *AdminResponse) String() string {
 func (*AdminResponse) ProtoMessage() {}
 
 func (x *AdminResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[13]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +1396,7 @@ func (x *AdminResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResponse.ProtoReflect.Descriptor instead.
 func (*AdminResponse) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{13}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AdminResponse) GetId() uint64 {
@@ -1449,7 +1469,7 @@ type PeerMessage struct {
 
 func (x *PeerMessage) Reset() {
 	*x = PeerMessage{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[14]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1461,7 +1481,7 @@ func (x *PeerMessage) String() string {
 func (*PeerMessage) ProtoMessage() {}
 
 func (x *PeerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[14]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1474,7 +1494,7 @@ func (x *PeerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessage.ProtoReflect.Descriptor instead.
 func (*PeerMessage) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{14}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PeerMessage) GetDiskId() uint64 {
@@ -1643,7 +1663,7 @@ type AgentRecord struct {
 
 func (x *AgentRecord) Reset() {
 	*x = AgentRecord{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[15]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1655,7 +1675,7 @@ func (x *AgentRecord) String() string {
 func (*AgentRecord) ProtoMessage() {}
 
 func (x *AgentRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[15]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1668,7 +1688,7 @@ func (x *AgentRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentRecord.ProtoReflect.Descriptor instead.
 func (*AgentRecord) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{15}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AgentRecord) GetGeneration() uint32 {
@@ -1740,7 +1760,7 @@ type MembershipRecord struct {
 
 func (x *MembershipRecord) Reset() {
 	*x = MembershipRecord{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[16]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1752,7 +1772,7 @@ func (x *MembershipRecord) String() string {
 func (*MembershipRecord) ProtoMessage() {}
 
 func (x *MembershipRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[16]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1765,7 +1785,7 @@ func (x *MembershipRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipRecord.ProtoReflect.Descriptor instead.
 func (*MembershipRecord) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{16}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MembershipRecord) GetClusterId() uint64 {
@@ -1838,7 +1858,7 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\x13max_cluster_version\x18\x02 \x01(\rR\x11maxClusterVersion\x123\n" +
 	"\n" +
 	"relocation\x18\x03 \x01(\v2\x13.twinkv.v1.NodeSpecR\n" +
-	"relocation\"\x87\t\n" +
+	"relocation\"\x8c\b\n" +
 	"\x04Load\x12#\n" +
 	"\rreplica_count\x18\x01 \x01(\rR\freplicaCount\x12!\n" +
 	"\fleader_count\x18\x02 \x01(\rR\vleaderCount\x12#\n" +
@@ -1856,12 +1876,7 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"write_rate\x18\v \x01(\x01R\twriteRate\x12&\n" +
 	"\x0fsync_write_rate\x18\f \x01(\x01R\rsyncWriteRate\x12\x1b\n" +
 	"\tread_rate\x18\r \x01(\x01R\breadRate\x120\n" +
-	"\x14foreground_byte_rate\x18\x0e \x01(\x01R\x12foregroundByteRate\x125\n" +
-	"\x17single_site_write_count\x18\x0f \x01(\x04R\x14singleSiteWriteCount\x12 \n" +
-	"\fwrite_p50_ns\x18\x10 \x01(\x03R\n" +
-	"writeP50Ns\x12 \n" +
-	"\fwrite_p99_ns\x18\x11 \x01(\x03R\n" +
-	"writeP99Ns\x12#\n" +
+	"\x14foreground_byte_rate\x18\x0e \x01(\x01R\x12foregroundByteRate\x12#\n" +
 	"\rarchive_bytes\x18\x12 \x01(\x03R\farchiveBytes\x12$\n" +
 	"\x0ecatch_up_count\x18\x13 \x01(\rR\fcatchUpCount\x127\n" +
 	"\x18catch_up_remaining_bytes\x18\x14 \x01(\x03R\x15catchUpRemainingBytes\x12+\n" +
@@ -1875,13 +1890,13 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"conditions\"I\n" +
 	"\rLatencyBucket\x12\"\n" +
 	"\fmicroseconds\x18\x01 \x01(\x03R\fmicroseconds\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x03R\x05count\"~\n" +
+	"\x05count\x18\x02 \x01(\x03R\x05count\"c\n" +
 	"\x0fShardConditions\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
-	"\x06shards\x18\x02 \x03(\rR\x06shards\x129\n" +
-	"\n" +
-	"conditions\x18\x03 \x03(\x0e2\x19.twinkv.v1.ShardConditionR\n" +
-	"conditions\"\x8e\x01\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x126\n" +
+	"\x06groups\x18\x02 \x03(\v2\x1e.twinkv.control.ConditionGroupR\x06groups\"a\n" +
+	"\x0eConditionGroup\x127\n" +
+	"\tcondition\x18\x01 \x01(\x0e2\x19.twinkv.v1.ShardConditionR\tcondition\x12\x16\n" +
+	"\x06shards\x18\x02 \x03(\rR\x06shards\"\x8e\x01\n" +
 	"\vPeerSummary\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\x1d\n" +
 	"\n" +
@@ -2005,7 +2020,7 @@ func file_internal_controller_controlpb_control_proto_rawDescGZIP() []byte {
 	return file_internal_controller_controlpb_control_proto_rawDescData
 }
 
-var file_internal_controller_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_controller_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_controller_controlpb_control_proto_goTypes = []any{
 	(*Envelope)(nil),             // 0: twinkv.control.Envelope
 	(*Report)(nil),               // 1: twinkv.control.Report
@@ -2013,80 +2028,82 @@ var file_internal_controller_controlpb_control_proto_goTypes = []any{
 	(*Load)(nil),                 // 3: twinkv.control.Load
 	(*LatencyBucket)(nil),        // 4: twinkv.control.LatencyBucket
 	(*ShardConditions)(nil),      // 5: twinkv.control.ShardConditions
-	(*PeerSummary)(nil),          // 6: twinkv.control.PeerSummary
-	(*Directive)(nil),            // 7: twinkv.control.Directive
-	(*ControllerEvidence)(nil),   // 8: twinkv.control.ControllerEvidence
-	(*Admission)(nil),            // 9: twinkv.control.Admission
-	(*TopologyUpdate)(nil),       // 10: twinkv.control.TopologyUpdate
-	(*Promotion)(nil),            // 11: twinkv.control.Promotion
-	(*AdminRequest)(nil),         // 12: twinkv.control.AdminRequest
-	(*AdminResponse)(nil),        // 13: twinkv.control.AdminResponse
-	(*PeerMessage)(nil),          // 14: twinkv.control.PeerMessage
-	(*AgentRecord)(nil),          // 15: twinkv.control.AgentRecord
-	(*MembershipRecord)(nil),     // 16: twinkv.control.MembershipRecord
-	(*DiskReport)(nil),           // 17: twinkv.control.DiskReport
-	(*v1.Alarm)(nil),             // 18: twinkv.v1.Alarm
-	(*v1.NodeSpec)(nil),          // 19: twinkv.v1.NodeSpec
-	(*v1.LaggingShard)(nil),      // 20: twinkv.v1.LaggingShard
-	(v1.ShardCondition)(0),       // 21: twinkv.v1.ShardCondition
-	(*Witness)(nil),              // 22: twinkv.control.Witness
-	(*v1.Settings)(nil),          // 23: twinkv.v1.Settings
-	(*NodeSet)(nil),              // 24: twinkv.control.NodeSet
-	(*v1.Status)(nil),            // 25: twinkv.v1.Status
-	(*DiskDirective)(nil),        // 26: twinkv.control.DiskDirective
-	(*Node)(nil),                 // 27: twinkv.control.Node
-	(*LayoutChanges)(nil),        // 28: twinkv.control.LayoutChanges
-	(*v1.AuditEvent)(nil),        // 29: twinkv.v1.AuditEvent
-	(*anypb.Any)(nil),            // 30: google.protobuf.Any
-	(*Snapshot)(nil),             // 31: twinkv.control.Snapshot
+	(*ConditionGroup)(nil),       // 6: twinkv.control.ConditionGroup
+	(*PeerSummary)(nil),          // 7: twinkv.control.PeerSummary
+	(*Directive)(nil),            // 8: twinkv.control.Directive
+	(*ControllerEvidence)(nil),   // 9: twinkv.control.ControllerEvidence
+	(*Admission)(nil),            // 10: twinkv.control.Admission
+	(*TopologyUpdate)(nil),       // 11: twinkv.control.TopologyUpdate
+	(*Promotion)(nil),            // 12: twinkv.control.Promotion
+	(*AdminRequest)(nil),         // 13: twinkv.control.AdminRequest
+	(*AdminResponse)(nil),        // 14: twinkv.control.AdminResponse
+	(*PeerMessage)(nil),          // 15: twinkv.control.PeerMessage
+	(*AgentRecord)(nil),          // 16: twinkv.control.AgentRecord
+	(*MembershipRecord)(nil),     // 17: twinkv.control.MembershipRecord
+	(*DiskReport)(nil),           // 18: twinkv.control.DiskReport
+	(*v1.Alarm)(nil),             // 19: twinkv.v1.Alarm
+	(*v1.NodeSpec)(nil),          // 20: twinkv.v1.NodeSpec
+	(*v1.LaggingShard)(nil),      // 21: twinkv.v1.LaggingShard
+	(v1.ShardCondition)(0),       // 22: twinkv.v1.ShardCondition
+	(*Witness)(nil),              // 23: twinkv.control.Witness
+	(*v1.Settings)(nil),          // 24: twinkv.v1.Settings
+	(*NodeSet)(nil),              // 25: twinkv.control.NodeSet
+	(*v1.Status)(nil),            // 26: twinkv.v1.Status
+	(*DiskDirective)(nil),        // 27: twinkv.control.DiskDirective
+	(*Node)(nil),                 // 28: twinkv.control.Node
+	(*LayoutChanges)(nil),        // 29: twinkv.control.LayoutChanges
+	(*v1.AuditEvent)(nil),        // 30: twinkv.v1.AuditEvent
+	(*anypb.Any)(nil),            // 31: google.protobuf.Any
+	(*Snapshot)(nil),             // 32: twinkv.control.Snapshot
 }
 var file_internal_controller_controlpb_control_proto_depIdxs = []int32{
 	1,  // 0: twinkv.control.Envelope.report:type_name -> twinkv.control.Report
-	7,  // 1: twinkv.control.Envelope.directive:type_name -> twinkv.control.Directive
-	12, // 2: twinkv.control.Envelope.admin_request:type_name -> twinkv.control.AdminRequest
-	13, // 3: twinkv.control.Envelope.admin_response:type_name -> twinkv.control.AdminResponse
-	14, // 4: twinkv.control.Envelope.peer:type_name -> twinkv.control.PeerMessage
-	11, // 5: twinkv.control.Envelope.promotion:type_name -> twinkv.control.Promotion
-	8,  // 6: twinkv.control.Envelope.evidence:type_name -> twinkv.control.ControllerEvidence
+	8,  // 1: twinkv.control.Envelope.directive:type_name -> twinkv.control.Directive
+	13, // 2: twinkv.control.Envelope.admin_request:type_name -> twinkv.control.AdminRequest
+	14, // 3: twinkv.control.Envelope.admin_response:type_name -> twinkv.control.AdminResponse
+	15, // 4: twinkv.control.Envelope.peer:type_name -> twinkv.control.PeerMessage
+	12, // 5: twinkv.control.Envelope.promotion:type_name -> twinkv.control.Promotion
+	9,  // 6: twinkv.control.Envelope.evidence:type_name -> twinkv.control.ControllerEvidence
 	3,  // 7: twinkv.control.Report.load:type_name -> twinkv.control.Load
-	17, // 8: twinkv.control.Report.disk:type_name -> twinkv.control.DiskReport
-	18, // 9: twinkv.control.Report.alarms:type_name -> twinkv.v1.Alarm
+	18, // 8: twinkv.control.Report.disk:type_name -> twinkv.control.DiskReport
+	19, // 9: twinkv.control.Report.alarms:type_name -> twinkv.v1.Alarm
 	2,  // 10: twinkv.control.Report.configuration:type_name -> twinkv.control.ProcessConfiguration
-	19, // 11: twinkv.control.ProcessConfiguration.relocation:type_name -> twinkv.v1.NodeSpec
-	20, // 12: twinkv.control.Load.lagging:type_name -> twinkv.v1.LaggingShard
-	6,  // 13: twinkv.control.Load.local_peers:type_name -> twinkv.control.PeerSummary
-	6,  // 14: twinkv.control.Load.remote_peers:type_name -> twinkv.control.PeerSummary
+	20, // 11: twinkv.control.ProcessConfiguration.relocation:type_name -> twinkv.v1.NodeSpec
+	21, // 12: twinkv.control.Load.lagging:type_name -> twinkv.v1.LaggingShard
+	7,  // 13: twinkv.control.Load.local_peers:type_name -> twinkv.control.PeerSummary
+	7,  // 14: twinkv.control.Load.remote_peers:type_name -> twinkv.control.PeerSummary
 	4,  // 15: twinkv.control.Load.write_latencies:type_name -> twinkv.control.LatencyBucket
 	5,  // 16: twinkv.control.Load.conditions:type_name -> twinkv.control.ShardConditions
-	21, // 17: twinkv.control.ShardConditions.conditions:type_name -> twinkv.v1.ShardCondition
-	22, // 18: twinkv.control.Directive.witness:type_name -> twinkv.control.Witness
-	9,  // 19: twinkv.control.Directive.admission:type_name -> twinkv.control.Admission
-	10, // 20: twinkv.control.Directive.topology:type_name -> twinkv.control.TopologyUpdate
-	23, // 21: twinkv.control.Directive.settings:type_name -> twinkv.v1.Settings
-	24, // 22: twinkv.control.Directive.set:type_name -> twinkv.control.NodeSet
-	25, // 23: twinkv.control.Directive.summary:type_name -> twinkv.v1.Status
-	26, // 24: twinkv.control.Directive.disk:type_name -> twinkv.control.DiskDirective
-	22, // 25: twinkv.control.ControllerEvidence.witness:type_name -> twinkv.control.Witness
-	27, // 26: twinkv.control.TopologyUpdate.nodes:type_name -> twinkv.control.Node
-	28, // 27: twinkv.control.TopologyUpdate.layouts:type_name -> twinkv.control.LayoutChanges
-	10, // 28: twinkv.control.Promotion.topology:type_name -> twinkv.control.TopologyUpdate
-	23, // 29: twinkv.control.Promotion.settings:type_name -> twinkv.v1.Settings
-	29, // 30: twinkv.control.Promotion.event:type_name -> twinkv.v1.AuditEvent
-	30, // 31: twinkv.control.AdminRequest.request:type_name -> google.protobuf.Any
-	30, // 32: twinkv.control.AdminResponse.response:type_name -> google.protobuf.Any
-	22, // 33: twinkv.control.PeerMessage.witness:type_name -> twinkv.control.Witness
-	31, // 34: twinkv.control.PeerMessage.snapshot:type_name -> twinkv.control.Snapshot
-	29, // 35: twinkv.control.PeerMessage.audit_tail:type_name -> twinkv.v1.AuditEvent
-	18, // 36: twinkv.control.PeerMessage.alarms:type_name -> twinkv.v1.Alarm
-	2,  // 37: twinkv.control.PeerMessage.configuration:type_name -> twinkv.control.ProcessConfiguration
-	24, // 38: twinkv.control.AgentRecord.set:type_name -> twinkv.control.NodeSet
-	10, // 39: twinkv.control.MembershipRecord.topology:type_name -> twinkv.control.TopologyUpdate
-	23, // 40: twinkv.control.MembershipRecord.settings:type_name -> twinkv.v1.Settings
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	6,  // 17: twinkv.control.ShardConditions.groups:type_name -> twinkv.control.ConditionGroup
+	22, // 18: twinkv.control.ConditionGroup.condition:type_name -> twinkv.v1.ShardCondition
+	23, // 19: twinkv.control.Directive.witness:type_name -> twinkv.control.Witness
+	10, // 20: twinkv.control.Directive.admission:type_name -> twinkv.control.Admission
+	11, // 21: twinkv.control.Directive.topology:type_name -> twinkv.control.TopologyUpdate
+	24, // 22: twinkv.control.Directive.settings:type_name -> twinkv.v1.Settings
+	25, // 23: twinkv.control.Directive.set:type_name -> twinkv.control.NodeSet
+	26, // 24: twinkv.control.Directive.summary:type_name -> twinkv.v1.Status
+	27, // 25: twinkv.control.Directive.disk:type_name -> twinkv.control.DiskDirective
+	23, // 26: twinkv.control.ControllerEvidence.witness:type_name -> twinkv.control.Witness
+	28, // 27: twinkv.control.TopologyUpdate.nodes:type_name -> twinkv.control.Node
+	29, // 28: twinkv.control.TopologyUpdate.layouts:type_name -> twinkv.control.LayoutChanges
+	11, // 29: twinkv.control.Promotion.topology:type_name -> twinkv.control.TopologyUpdate
+	24, // 30: twinkv.control.Promotion.settings:type_name -> twinkv.v1.Settings
+	30, // 31: twinkv.control.Promotion.event:type_name -> twinkv.v1.AuditEvent
+	31, // 32: twinkv.control.AdminRequest.request:type_name -> google.protobuf.Any
+	31, // 33: twinkv.control.AdminResponse.response:type_name -> google.protobuf.Any
+	23, // 34: twinkv.control.PeerMessage.witness:type_name -> twinkv.control.Witness
+	32, // 35: twinkv.control.PeerMessage.snapshot:type_name -> twinkv.control.Snapshot
+	30, // 36: twinkv.control.PeerMessage.audit_tail:type_name -> twinkv.v1.AuditEvent
+	19, // 37: twinkv.control.PeerMessage.alarms:type_name -> twinkv.v1.Alarm
+	2,  // 38: twinkv.control.PeerMessage.configuration:type_name -> twinkv.control.ProcessConfiguration
+	25, // 39: twinkv.control.AgentRecord.set:type_name -> twinkv.control.NodeSet
+	11, // 40: twinkv.control.MembershipRecord.topology:type_name -> twinkv.control.TopologyUpdate
+	24, // 41: twinkv.control.MembershipRecord.settings:type_name -> twinkv.v1.Settings
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_controlpb_control_proto_init() }
@@ -2096,14 +2113,14 @@ func file_internal_controller_controlpb_control_proto_init() {
 	}
 	file_internal_controller_controlpb_disk_proto_init()
 	file_internal_controller_controlpb_state_proto_init()
-	file_internal_controller_controlpb_control_proto_msgTypes[14].OneofWrappers = []any{}
+	file_internal_controller_controlpb_control_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_controller_controlpb_control_proto_rawDesc), len(file_internal_controller_controlpb_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

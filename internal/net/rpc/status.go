@@ -56,5 +56,6 @@ func isMoreRecent(a, b *twinkvv1.Status) bool {
 	if a.Generation == b.Generation && a.Stale != b.Stale {
 		return b.Stale
 	}
-	return cmp.Or(cmp.Compare(a.Generation, b.Generation), cmp.Compare(a.StateId, b.StateId)) > 0
+	return cmp.Or(cmp.Compare(a.Generation, b.Generation), cmp.Compare(a.StateId, b.StateId),
+		a.ObservedAt.AsTime().Compare(b.ObservedAt.AsTime())) > 0
 }

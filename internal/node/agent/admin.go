@@ -121,7 +121,7 @@ func (a *Agent) answerLocally(request proto.Message) (proto.Message, error) {
 		}
 		return nil, status.Errorf(codes.Unavailable, "no controller leader answers, and node %s has never been admitted", a.options.Self.Name)
 	case *twinkvv1.ListShardsRequest:
-		return &twinkvv1.ListShardsResponse{Stale: true, LaggingShardCount: a.lastStatus.GetLaggingShardCount()}, nil
+		return &twinkvv1.ListShardsResponse{Stale: true}, nil
 	default:
 		return nil, status.Error(codes.Unavailable, "no controller leader answered; an action may still take effect, and is safe to repeat")
 	}
@@ -132,21 +132,16 @@ func (a *Agent) GetTopology() *topology.Topology { return a.topology }
 
 // GetLocalStatus returns the node's last knowledge, marked stale. GetTopology must not be nil.
 func (a *Agent) GetLocalStatus() *twinkvv1.Status {
-	result := &twinkvv1.Status{Link: &twinkvv1.LinkStatus{}, CatchUp: &twinkvv1.CatchUpStatus{}}
-	if a.lastStatus != nil {
-		result = proto.CloneOf(a.lastStatus)
-	}
+	result := &twinkvv1.Status{ObservedAt: a.lastStatus.GetObservedAt()}
 	identity, current := a.host.GetIdentity(), a.topology
-	result.ClusterName, result.Stale, result.Source = a.options.ClusterName, true, a.options.Self.Name
+	result.ClusterName, result.Fenced, result.Source = a.options.ClusterName, identity.Fenced, a.options.Self.Name
 	result.Generation, result.ShardCount, result.Settings = uint32(current.Generation), uint32(a.shardCount), controlpb.EncodeSettings(a.settings)
 	result.PrimarySite, result.SecondarySite = current.SiteNames[current.PrimarySite], current.SiteNames[current.PrimarySite.GetOther()]
-	result.StateId, result.Mode, result.WaitingFor = uint64(identity.StateID), identity.StateID.GetMode().String(), "a controller leader"
-	result.Degraded, result.DegradedReasons = true, []string{"no controller leader is reachable from " + a.options.Self.Name}
-	if identity.Fenced {
-		result.DegradedReasons = append(result.DegradedReasons, "this generation is fenced")
+	result.Mode = identity.StateID.GetMode().String()
+	if a.lastStatus.GetGeneration() == result.Generation {
+		result.Promotion = a.lastStatus.GetPromotion()
 	}
 	peers := a.host.CollectReport().Peers
-	result.Link = &twinkvv1.LinkStatus{Up: a.summarizePeers(peers, a.options.Self.Site.GetOther()).LiveCount > 0}
 	for index := range current.Nodes {
 		node := &current.Nodes[index]
 		described := controlpb.DescribeNode(current, node)
@@ -157,11 +152,19 @@ func (a *Agent) GetLocalStatus() *twinkvv1.Status {
 			}
 		}
 		if node.ID == identity.Node {
-			described.Health, described.StateId = controlpb.HealthUp, uint64(identity.StateID)
+			described.Health = controlpb.HealthUp
+			if a.admittedUnder == 0 {
+				described.Health = controlpb.HealthJoining
+			}
 			described.Alarms = a.encodeAlarms()
 		}
 		result.Nodes = append(result.Nodes, described)
 	}
-	controlpb.CollectAlarms(result)
+	controlpb.RedactStatus(result)
 	return result
+}
+
+// IsClusterServing reports whether a controller leader answers, and last said that a shard is serving.
+func (a *Agent) IsClusterServing() bool {
+	return a.hasLeader(a.environment.GetInstant()) && a.lastStatus.GetServingShardCount() > 0
 }

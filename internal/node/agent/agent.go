@@ -49,6 +49,8 @@ type Agent struct {
 	recoveredID    base.StateID
 	recoveredCount int // how much of the list for recoveredID the leader has
 	rates          rateMeter
+	// conditionsVersion is the ShardReport.ConditionsVersion whose list the leader has.
+	conditionsVersion uint64
 
 	promotion   *controlpb.Promotion // offered until a leader of its generation answers
 	nextOfferAt env.Instant

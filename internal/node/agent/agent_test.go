@@ -48,20 +48,22 @@ func (n *testNode) SendFrame(_ base.NodeID, _ env.Lane, frame []byte) {
 	n.sent = append(n.sent, envelope)
 }
 
-func (n *testNode) GetIdentity() Identity                          { return n.identity }
-func (n *testNode) MakeHeader(kind wire.Kind) wire.Header          { return wire.Header{Kind: kind} }
-func (n *testNode) IsRolledBack(witness base.Witness) bool         { return witness.Sequence > 10 }
-func (n *testNode) MakeDiskReport() *controlpb.DiskReport          { return nil }
-func (n *testNode) ReceiveDiskDirective(*controlpb.DiskDirective)  {}
-func (n *testNode) Rebuild(string)                                 { n.calls = append(n.calls, "rebuild") }
-func (n *testNode) Retire()                                        { n.calls = append(n.calls, "retire") }
-func (n *testNode) AdoptStateID(id base.StateID)                   { n.identity.StateID = id }
-func (n *testNode) SetTopology(*topology.Topology, []base.ShardID) {}
-func (n *testNode) SetSettings(topology.Settings)                  {}
-func (n *testNode) SetCatchUpBudget(int64)                         {}
-func (n *testNode) CollectReport() ShardReport                     { return n.shards }
-func (n *testNode) GetAlarms() *alarm.Set                          { return &alarm.Set{} }
-func (n *testNode) LoadRecord(key string) []byte                   { return n.records[key] }
+func (n *testNode) GetIdentity() Identity                            { return n.identity }
+func (n *testNode) MakeHeader(kind wire.Kind) wire.Header            { return wire.Header{Kind: kind} }
+func (n *testNode) IsRolledBack(witness base.Witness) bool           { return witness.Sequence > 10 }
+func (n *testNode) MakeDiskReport() *controlpb.DiskReport            { return nil }
+func (n *testNode) ReceiveDiskDirective(*controlpb.DiskDirective)    {}
+func (n *testNode) Rebuild(string)                                   { n.calls = append(n.calls, "rebuild") }
+func (n *testNode) Retire()                                          { n.calls = append(n.calls, "retire") }
+func (n *testNode) AdoptStateID(id base.StateID)                     { n.identity.StateID = id }
+func (n *testNode) SetTopology(*topology.Topology, []base.ShardID)   {}
+func (n *testNode) SetSettings(topology.Settings)                    {}
+func (n *testNode) SetCatchUpBudget(int64)                           {}
+func (n *testNode) CollectReport() ShardReport                       { return n.shards }
+func (n *testNode) ListShardConditions() []*controlpb.ConditionGroup { return nil }
+
+func (n *testNode) GetAlarms() *alarm.Set        { return &alarm.Set{} }
+func (n *testNode) LoadRecord(key string) []byte { return n.records[key] }
 
 func (n *testNode) Admit(admission Admission) {
 	n.calls = append(n.calls, "admit")

@@ -33,6 +33,7 @@ func (a *Agent) receiveDirective(header *wire.Header, identity *Identity, direct
 		return nil
 	}
 	a.noteAdmissionProgress(directive)
+	a.conditionsVersion = directive.ConditionsVersion
 	if directive.Summary != nil {
 		a.lastStatus = directive.Summary
 	}

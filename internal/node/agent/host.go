@@ -86,9 +86,15 @@ type ShardReport struct {
 	// UnsettledCount counts the shards whose configuration or leader differs from the Layout that was
 	// last passed to SetTopology.
 	UnsettledCount int
+	// UnprotectedCount counts the serving shards that one more dead node would stop.
+	UnprotectedCount int
+	// UnconfirmedCount counts the serving shards without a reachable replica in the other site.
+	UnconfirmedCount int
+	// ConditionsVersion increases whenever the result of Host.ListShardConditions changes.
+	ConditionsVersion uint64
 	// Lagging has at most MaxLaggingCount elements, the furthest behind first.
 	Lagging []LaggingShard
-	// LagEntryCount counts the committed entries that no voter of the other site is known to hold.
+	// LagEntryCount counts the committed entries that no replica in the other site is known to hold.
 	LagEntryCount uint64
 	// RecoveredShards lists the shards whose marker for RecoveredStateID is committed and on every live
 	// learner. While RecoveredStateID is unchanged, the list only grows at its end.
@@ -104,11 +110,10 @@ type ShardReport struct {
 	SingleSiteWriteCount     uint64
 	ReadCount                uint64
 	CrossSiteForegroundBytes uint64
-	// WriteP50 and WriteP99 cover the last second.
-	WriteP50    time.Duration
-	WriteP99    time.Duration
-	ArchiveSize int64
-	CatchUp     CatchUpReport
+	// WriteLatencies covers the last second.
+	WriteLatencies []*controlpb.LatencyBucket
+	ArchiveSize    int64
+	CatchUp        CatchUpReport
 }
 
 // Host is the node that an Agent belongs to.
@@ -136,6 +141,8 @@ type Host interface {
 	// CollectReport takes time proportional to the number of active shards. The Agent does not retain
 	// the slices of the result.
 	CollectReport() ShardReport
+	// ListShardConditions returns the shards that the node serves as leader. It reads every replica.
+	ListShardConditions() []*controlpb.ConditionGroup
 	// GetAlarms returns the alarms that every report carries.
 	GetAlarms() *alarm.Set
 	// SaveRecord stores a small value that survives checkpoints; the last value of a key wins. If done

@@ -26,7 +26,7 @@ func (a *Agent) sendReport(now env.Instant) time.Duration {
 		DiskId: identity.DiskID, Challenge: a.challenge, Fenced: identity.Fenced,
 		Admitted:        a.admittedUnder != 0 && a.admittedUnder == identity.Generation,
 		TopologyVersion: a.getTopologyVersion(cmp.Or(identity.Generation, a.leader.generation)), SettingsVersion: a.settingsVersion,
-		Alarms: a.encodeAlarms(), Configuration: controlpb.EncodeConfiguration(a.drift, a.topology),
+		Alarms: a.encodeAlarms(), Unanswered: now.Sub(a.leader.heardAt) >= mode.ReportTimeout, Configuration: controlpb.EncodeConfiguration(a.drift, a.topology),
 	}
 	if record := a.durableRecord; record.Generation == uint32(identity.Generation) {
 		report.PreparedId, report.SetVersion = record.PreparedId, record.Set.GetVersion()
@@ -36,7 +36,7 @@ func (a *Agent) sendReport(now env.Instant) time.Duration {
 	if report.Admitted {
 		report.Disk = a.host.MakeDiskReport()
 		shards := a.host.CollectReport()
-		report.Load = a.summarizeLoad(now, &identity, &shards)
+		report.Load = a.summarizeLoad(now, &shards)
 		if !a.hasMissedAnswer(now) {
 			report.LeaseRequest = a.startLeaseRequest(&identity)
 		}
@@ -67,11 +67,12 @@ func (a *Agent) addRecoveredShards(report *controlpb.Report, identity *Identity,
 	return len(added) > 0 && a.hasLeader(a.environment.GetInstant())
 }
 
-func (a *Agent) summarizeLoad(now env.Instant, identity *Identity, shards *ShardReport) *controlpb.Load {
+func (a *Agent) summarizeLoad(now env.Instant, shards *ShardReport) *controlpb.Load {
 	load := &controlpb.Load{
 		ReplicaCount: uint32(shards.ReplicaCount), LeaderCount: uint32(shards.LeaderCount), ServingCount: uint32(shards.ServingCount),
 		BlockedCount: uint32(shards.BlockedCount), LaggingCount: uint32(shards.LaggingCount), UnsettledCount: uint32(shards.UnsettledCount),
-		DiskStalled: shards.DiskStalled, WriteP50Ns: int64(shards.WriteP50), WriteP99Ns: int64(shards.WriteP99),
+		DiskStalled: shards.DiskStalled, WriteLatencies: shards.WriteLatencies,
+		UnprotectedCount: uint32(shards.UnprotectedCount), UnconfirmedCount: uint32(shards.UnconfirmedCount),
 		LocalPeers: a.summarizePeers(shards.Peers, a.options.Self.Site), RemotePeers: a.summarizePeers(shards.Peers, a.options.Self.Site.GetOther()),
 		LagEntryCount: shards.LagEntryCount,
 		ArchiveBytes:  shards.ArchiveSize, CatchUpCount: uint32(shards.CatchUp.ShardCount), CatchUpRemainingBytes: shards.CatchUp.RemainingBytes,
@@ -79,7 +80,10 @@ func (a *Agent) summarizeLoad(now env.Instant, identity *Identity, shards *Shard
 	for _, shard := range shards.Lagging[:min(len(shards.Lagging), MaxLaggingCount)] {
 		load.Lagging = append(load.Lagging, &twinkvv1.LaggingShard{Shard: uint32(shard.Shard), Reason: shard.Reason, LagEntryCount: shard.LagEntryCount})
 	}
-	a.rates.fillLoad(now, identity.StateID, shards, load)
+	if shards.ConditionsVersion != a.conditionsVersion {
+		load.Conditions = &controlpb.ShardConditions{Version: shards.ConditionsVersion, Groups: a.host.ListShardConditions()}
+	}
+	a.rates.fillLoad(now, shards, load)
 	return load
 }
 
@@ -105,11 +109,9 @@ type rateMeter struct {
 	sampledAt env.Instant
 	counters  [5]uint64
 	rates     [5]float64
-	// singleSiteBase is the number of single-site writes when the node was last in sync mode.
-	singleSiteBase uint64
 }
 
-func (m *rateMeter) fillLoad(now env.Instant, stateID base.StateID, shards *ShardReport, load *controlpb.Load) {
+func (m *rateMeter) fillLoad(now env.Instant, shards *ShardReport, load *controlpb.Load) {
 	counters := [...]uint64{shards.WriteCount, shards.SyncWriteCount, shards.ReadCount, shards.CrossSiteForegroundBytes, uint64(shards.CatchUp.ReceivedBytes)}
 	if m.sampledAt == 0 {
 		m.sampledAt, m.counters = now, counters
@@ -122,8 +124,4 @@ func (m *rateMeter) fillLoad(now env.Instant, stateID base.StateID, shards *Shar
 	}
 	load.WriteRate, load.SyncWriteRate, load.ReadRate = m.rates[0], m.rates[1], m.rates[2]
 	load.ForegroundByteRate, load.CatchUpByteRate = m.rates[3], m.rates[4]
-	if stateID.GetMode() == base.ModeSync {
-		m.singleSiteBase = shards.SingleSiteWriteCount
-	}
-	load.SingleSiteWriteCount = shards.SingleSiteWriteCount - m.singleSiteBase
 }

@@ -5,15 +5,11 @@ package dashboard
 import (
 	"context"
 	"embed"
+	"encoding/json"
 	"io/fs"
 	"net/http"
 
-	"google.golang.org/grpc"
-
-	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/net/security"
-	"github.com/puvela/twinkv/internal/node"
-	"github.com/puvela/twinkv/internal/server/dashboard/dashboardpb"
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 )
 
 const contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src data:; " +
@@ -22,38 +18,29 @@ const contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 
 //go:embed assets
 var assets embed.FS
 
-// Source is a running storage node.
+// Source is the Admin service of a storage node.
 type Source interface {
-	// GetTopology returns nil before the node is admitted.
-	GetTopology() *topology.Topology
-	GetLeaderStates(context.Context) ([]node.LeaderState, error)
+	ListShards(context.Context, *twinkvv1.ListShardsRequest) (*twinkvv1.ListShardsResponse, error)
 }
 
-// Dashboard is the http.Handler of "/" and of the paths below "/dashboard/". The page also reads /v1/status.
-type Dashboard struct {
-	source Source
-	tls    security.ConfigSource
-	mux    *http.ServeMux
-	survey surveyCache
-}
-
-// New returns the Dashboard of source. It calls other nodes with tls, which is nil for plaintext.
-func New(source Source, tls security.ConfigSource) *Dashboard {
-	d := &Dashboard{source: source, tls: tls, mux: http.NewServeMux()}
+// New returns the handler of "/" and of the paths below "/dashboard/". The page also reads /v1/status.
+func New(source Source) http.Handler {
+	mux := http.NewServeMux()
 	files, _ := fs.Sub(assets, "assets") // It fails only for an invalid name.
-	d.mux.Handle("GET /{$}", http.FileServerFS(files))
-	d.mux.Handle("GET /dashboard/{name}", http.StripPrefix("/dashboard", http.FileServerFS(files)))
-	d.mux.HandleFunc("GET /dashboard/survey", d.serveSurvey)
-	return d
-}
-
-// Register adds the gRPC service that the dashboards of other nodes call.
-func (d *Dashboard) Register(server *grpc.Server) {
-	dashboardpb.RegisterDashboardServer(server, &levelService{source: d.source})
-}
-
-func (d *Dashboard) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	writer.Header().Set("Content-Security-Policy", contentSecurityPolicy)
-	writer.Header().Set("Cache-Control", "no-cache")
-	d.mux.ServeHTTP(writer, request)
+	mux.Handle("GET /{$}", http.FileServerFS(files))
+	mux.Handle("GET /dashboard/{name}", http.StripPrefix("/dashboard", http.FileServerFS(files)))
+	mux.HandleFunc("GET /dashboard/shards", func(writer http.ResponseWriter, request *http.Request) {
+		response, err := source.ListShards(request.Context(), &twinkvv1.ListShardsRequest{Lagging: true})
+		if err != nil {
+			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		writer.Header().Set("Content-Type", "application/json")
+		_ = json.NewEncoder(writer).Encode(response.Conditions) // It fails only if the viewer has gone.
+	})
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("Content-Security-Policy", contentSecurityPolicy)
+		writer.Header().Set("Cache-Control", "no-cache")
+		mux.ServeHTTP(writer, request)
+	})
 }

@@ -1,9 +1,13 @@
 package metrics
 
 import (
+	"cmp"
+	"math"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 )
 
@@ -20,17 +24,29 @@ func emitCluster(output emitter, status *twinkvv1.Status) {
 	output.emitGauge("cluster_serving_shards", "Shards with a leader that reaches a majority.", float64(status.ServingShardCount))
 	output.emitGauge("cluster_lagging_shards", "Shards that are not current in both sites.", float64(status.LaggingShardCount))
 	output.emitGauge("cluster_blocked_shards", "Shards whose writes wait for the secondary site.", float64(status.BlockedShardCount))
-	output.emitGauge("cluster_single_site_writes", "Upper bound of the acknowledged writes that are in one site only.", float64(status.GetSingleSiteWriteCount()))
-	output.emitFlag("cluster_link_up", "Whether the controller leader hears a majority of the secondary site.", status.Link.GetUp())
+	output.emitGauge("cluster_unavailable_shards", "Shards that no reachable leader serves.", float64(status.UnavailableShardCount))
+	output.emitGauge("cluster_unprotected_shards", "Shards that one more dead node would stop.", float64(status.UnprotectedShardCount))
+	output.emitGauge("cluster_unconfirmed_shards", "Shards without a reachable replica in the other site.", float64(status.UnconfirmedShardCount))
+	// Infinity is the only true upper bound of an unknown count. Unlike NaN or no series, it trips every threshold.
+	singleSiteCount := math.Inf(1)
+	if status.SingleSiteWriteCount != nil {
+		singleSiteCount = float64(*status.SingleSiteWriteCount)
+	}
+	output.emitGauge("cluster_single_site_writes", "Upper bound of the acknowledged writes that are in one site only.", singleSiteCount)
+	output.emitFlag("cluster_link_up", "Whether the sites hear each other.", status.Link.GetUp())
+	output.emitFlag("cluster_link_degraded", "Whether the link is up, but slow or partly cut.", status.Link.GetState() == controlpb.LinkDegraded)
 	output.emitGauge("cluster_link_round_trip_seconds", "Median round trip between the sites.", status.Link.GetRoundTripMs()/1000)
 	output.emitGauge("cluster_catch_up_remaining_bytes", "Data that lagging replicas have yet to pull.", float64(status.CatchUp.GetRemainingBytes()))
 	output.emitFlag("cluster_catch_up_outpaced", "Whether writes outpace catch-up.", status.CatchUp.GetOutpaced())
 
-	alarmCounts := map[string]int{}
+	verdicts := describeMetric("cluster_promotion_verdict", "1 for the verdict of the promotion that began this generation.", "verdict")
+	output <- prometheus.MustNewConstMetric(verdicts, prometheus.GaugeValue, 1, cmp.Or(status.Promotion.GetVerdict(), "none"))
+
+	alarmCounts := map[string]int{"": 0} // The metric exists even without an alarm.
 	for _, raised := range status.Alarms {
 		alarmCounts[raised.Kind]++
 	}
-	alarms := describeMetric("cluster_alarms", "Raised alarms. A kind without any has no series.", "kind")
+	alarms := describeMetric("cluster_alarms", "Raised alarms.", "kind")
 	for kind, count := range alarmCounts {
 		output <- prometheus.MustNewConstMetric(alarms, prometheus.GaugeValue, float64(count), kind)
 	}

@@ -18,8 +18,12 @@ function fillElement(element, attributes, children) {
   return element;
 }
 
+// Unchanged children stay in the document, so that a poll takes away no focus, selection or tap.
 export function setChildren(id, ...children) {
-  findElement(id).replaceChildren(...children);
+  const element = findElement(id);
+  const replacement = element.cloneNode();
+  replacement.append(...children);
+  if (!element.isEqualNode(replacement)) element.replaceChildren(...replacement.childNodes);
 }
 
 export function setFigures(id, figures) {
@@ -27,7 +31,7 @@ export function setFigures(id, figures) {
     createElement("div", {}, createElement("dt", {}, label), createElement("dd", {}, value))));
 }
 
-export const formatCount = (count) => Math.round(count).toLocaleString("en-US");
+export const formatCount = (count) => count === null ? "unknown" : Math.round(count).toLocaleString("en-US");
 
 export const formatNoun = (count, noun) => `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
 

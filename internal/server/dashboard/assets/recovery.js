@@ -54,5 +54,5 @@ export function renderLaggingShards({ stale, lagging_shards: shards }) {
   const createRow = (tag, ...cells) => createElement("tr", {}, ...cells.map((cell) => createElement(tag, {}, cell)));
   const rows = shards.slice(0, stale ? 0 : MAX_LAGGING_ROW_COUNT).map((shard) =>
     createRow("td", shard.shard, shard.leader, formatCount(shard.lag_entry_count), shard.reason));
-  setChildren("lagging-shards", ...(rows.length > 0 ? [createRow("th", "Shard", "Leader", "Entries behind", "Reason"), ...rows] : []));
+  setChildren("lagging-shards", ...(rows.length > 0 ? [createRow("th", "Shard", "Leader", "Lag", "Reason"), ...rows] : []));
 }

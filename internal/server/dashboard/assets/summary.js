@@ -1,41 +1,44 @@
 // The headline, both sites and the link.
 
-import { MODE_TONES, createElement, findElement, formatBytes, formatCount, formatNoun, formatTime, setChildren, setFigures } from "./dom.js";
+import { createElement, findElement, formatBytes, formatCount, formatNoun, formatTime, setChildren, setFigures } from "./dom.js";
 
-const HEALTH_TONES = { up: "good", joining: "warning", down: "bad", unreachable: "bad", "disk-stalled": "bad" };
+const HEALTH_TONES = { up: "good", joining: "warning", down: "bad", unreachable: "bad", "one-way": "bad", "disk-stalled": "bad" };
+const SEVERITY_TONES = { ok: "good", warning: "warning", critical: "bad" };
+const LINK_STATES = {
+  up: ["good", "Link up"], degraded: ["warning", "Link degraded"], "one-way": ["bad", "Link cut one way"], down: ["bad", "Secondary unreachable"],
+};
 
-function describeCluster(status) {
-  if (status.stale) {
-    return {
-      tone: "bad",
-      headline: "The mode cannot be confirmed",
-      explanation: `The last state known here is ${status.state_id} (${status.mode}). If only the link is down, ` +
-        `${status.primary_site || "the primary site"} may be acknowledging writes that the other site lacks. ` +
-        "If the primary site is lost, fence it and promote the secondary: see docs/operating/runbook-primary-loss.md.",
-    };
-  }
-  const explanation = status.waiting_for ? `Waiting for ${status.waiting_for}` : "";
-  if (status.mode === "sync" && status.blocked_shard_count > 0) {
-    return { tone: "warning", headline: "Writes are stalled; every acknowledged write is in both sites", explanation };
-  }
-  if (status.mode === "sync") {
-    return { tone: status.degraded ? "warning" : "good", headline: "Every acknowledged write is in both sites", explanation };
-  }
-  return { tone: MODE_TONES[status.mode], headline: `${describeExposure(status)} in ${status.primary_site} only`, explanation };
-}
+let selectedNodeName;
 
-function describeExposure(status) {
-  if (status.awaiting_rejoin) return "All data is";
-  if (status.single_site_write_count > 0) return `Up to ${formatNoun(status.single_site_write_count, "acknowledged write")}`;
-  if (status.lagging_shard_count > 0) return `${formatNoun(status.lagging_shard_count, "shard")} current`;
-  return "New writes may be acknowledged";
-}
-
-export function renderHeadline({ tone, headline, explanation }, reasons = []) {
-  findElement("summary").dataset.tone = tone;
+function renderHeadline({ severity, headline, advice }, reasons = []) {
+  findElement("summary").dataset.tone = SEVERITY_TONES[severity] ?? "unknown";
   setChildren("headline", headline);
-  setChildren("explanation", explanation);
+  setChildren("advice", advice);
   setChildren("reasons", ...reasons.map((reason) => createElement("li", {}, reason)));
+}
+
+// lastStatus is undefined if the serving node has never answered.
+export function renderOutage(error, lastStatus) {
+  document.title = "no status · twinkv";
+  renderHeadline({ headline: "This node gives no status: open the dashboard of another node", advice: error.message });
+  const others = (lastStatus?.nodes ?? []).filter((node) => node.role === "storage" && node.state !== "removed" && node.http_address !== location.host);
+  setChildren("other-dashboards", ...others.map((node) =>
+    createElement("a", { class: "node", "data-tone": "info", href: `${location.protocol}//${node.http_address}/` }, node.name)));
+}
+
+function describeSingleSiteWrites({ stale, awaiting_rejoin: isAwaitingRejoin, single_site_write_count: count }) {
+  if (isAwaitingRejoin && !stale) return "all";
+  return count > 0 ? `≤ ${formatCount(count)}` : formatCount(count);
+}
+
+function renderPromotion(promotion) {
+  findElement("promotion").hidden = !promotion;
+  if (!promotion) return;
+  findElement("promotion").dataset.tone = promotion.verdict === "no-data-loss" ? "good" : "bad";
+  setChildren("promotion",
+    createElement("h2", {}, `${promotion.amended ? "Amended promotion verdict" : "Promotion verdict"}: ${promotion.verdict}`),
+    createElement("p", {}, promotion.summary),
+    createElement("small", {}, `Promoted at ${formatTime(promotion.promoted_at)} · basis: ${promotion.basis}`));
 }
 
 export function renderSummary(status) {
@@ -43,36 +46,49 @@ export function renderSummary(status) {
   setChildren("cluster-name", status.cluster_name);
   const observed = status.observed_at ? `, observed at ${formatTime(status.observed_at)}` : "";
   setChildren("source", `${status.stale ? "Last knowledge of" : "Reported by"} ${status.source}${observed}`);
-  renderHeadline(describeCluster(status), [...status.degraded_reasons, status.operation].filter(Boolean));
+  setChildren("other-dashboards");
+  renderPromotion(status.promotion);
+  renderHeadline(status, [...status.degraded_reasons, status.operation, status.waiting_for && `waiting for ${status.waiting_for}`].filter(Boolean));
   setFigures("summary-figures", {
-    [status.stale ? "Last known mode" : "Mode"]: status.mode,
-    "State ID": status.state_id,
+    Mode: status.stale ? "unknown" : status.mode,
+    "State ID": status.state_id ?? "unknown",
     Generation: status.generation,
-    "Shards serving": status.stale ? "unknown" : `${formatCount(status.serving_shard_count)} / ${formatCount(status.shard_count)}`,
-    "Writes in one site only": status.stale ? "unknown" : status.awaiting_rejoin ? "all" : formatCount(status.single_site_write_count),
+    "Shards unavailable": formatCount(status.unavailable_shard_count),
+    "Shards unprotected": formatCount(status.unprotected_shard_count),
+    "Writes in one site only": describeSingleSiteWrites(status),
   });
 }
 
-// reachableNodes names the storage nodes that answer this node directly. It replaces the health of a stale status.
-export function renderSites(status, reachableNodes) {
-  const getHealth = (node) => {
-    if (!status.stale) return node.health;
-    if (!reachableNodes || node.role !== "storage") return "unknown";
-    return reachableNodes.includes(node.name) ? "up" : "unreachable";
-  };
-  const nodes = status.nodes.filter((node) => node.state !== "removed").map((node) => ({ ...node, health: getHealth(node) }));
+export function renderSites(status) {
+  // A stale status has the view of one node, which cannot tell a dead peer from one behind a cut link.
+  const nodes = status.nodes.filter((node) => node.state !== "removed")
+    .map((node) => ({ ...node, health: status.stale && node.health === "down" ? "unreachable" : node.health }));
   renderSite("primary-site", nodes, status.primary_site, "primary", status.stale);
   renderSite("secondary-site", nodes, status.secondary_site, "secondary", status.stale);
   renderLink(status);
+  setChildren("node-detail", ...nodes.filter((node) => node.name === selectedNodeName).map(describeNode));
+  findElement("sites").onclick = ({ target }) => {
+    selectedNodeName = target.dataset.name ?? selectedNodeName;
+    renderSites(status);
+  };
+}
+
+function describeNode(node) {
+  const facts = [node.health, node.controller_role, `rack ${node.rack}`];
+  if (node.role === "storage" && node.replica_count !== null) {
+    facts.push(formatNoun(node.replica_count, "replica"), node.health !== "down" && formatNoun(node.leader_count ?? 0, "leader"));
+  }
+  return `${node.name}: ${[...facts, ...node.alarms.map((alarm) => alarm.detail)].filter(Boolean).join(", ")}`;
 }
 
 function createNode(node, isStale) {
   const { health } = node;
-  const notes = [health !== "up" && health !== "unknown" && health, node.state === "draining" && "draining", !isStale && node.controller_role === "leader" && "leader"];
-  const detail = node.role === "storage"
-    ? `${formatNoun(node.replica_count, "replica")}, ${formatNoun(node.leader_count, "leader")}, state ID ${node.state_id}`
-    : `controller ${node.controller_role}`;
-  return createElement("span", { class: "node", "data-role": node.role, "data-tone": HEALTH_TONES[health] ?? "unknown", title: `${health}, ${detail}` },
+  const notes = [
+    health !== "up" && health !== "unknown" && health, node.state === "draining" && "draining",
+    !isStale && node.controller_role === "leader" && "leader", ...node.alarms.map((alarm) => alarm.kind),
+  ];
+  const tone = health === "up" && node.alarms.length > 0 ? "warning" : HEALTH_TONES[health] ?? "unknown";
+  return createElement("button", { class: "node", "data-name": node.name, "data-role": node.role, "data-tone": tone, "aria-pressed": node.name === selectedNodeName },
     [node.name, ...notes.filter(Boolean)].join(" · "));
 }
 
@@ -87,9 +103,9 @@ function renderSite(id, nodes, site, role, isStale) {
     ...[storageNodes, controllers].map((group) => createElement("div", { class: "nodes" }, ...group.map((node) => createNode(node, isStale)))));
 }
 
-function renderLink({ stale, link, catch_up: catchUp }) {
-  const [tone, label] = stale || !link ? ["unknown", "Link state unknown"] : link.up ? ["good", "Link up"] : ["bad", "Secondary unreachable"];
-  const detail = tone === "good"
+function renderLink({ link, catch_up: catchUp }) {
+  const [tone, label] = LINK_STATES[link?.state] ?? ["unknown", "Link state unknown"];
+  const detail = link?.up
     ? `${link.round_trip_ms.toFixed(1)} ms round trip · ${formatBytes(link.foreground_bytes_per_second + (catchUp?.bytes_per_second ?? 0))}/s`
     : "";
   findElement("link").dataset.tone = tone;

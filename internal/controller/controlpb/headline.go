@@ -1,0 +1,106 @@
+package controlpb
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/core/base"
+)
+
+// The values of Status.Severity.
+const (
+	SeverityOK       = "ok"
+	SeverityWarning  = "warning"
+	SeverityCritical = "critical"
+	SeverityUnknown  = "unknown"
+)
+
+// The values of LinkStatus.State.
+const (
+	LinkUp       = "up"
+	LinkDegraded = "degraded"
+	LinkOneWay   = "one-way"
+	LinkDown     = "down"
+	LinkUnknown  = "unknown"
+)
+
+// HealthOneWay is the NodeStatus.Health of a node that the controller leader hears, but that does not hear it.
+const HealthOneWay = "one-way"
+
+// HeadlineSafe is the only headline that claims that the loss of a site would lose nothing.
+const HeadlineSafe = "Every acknowledged write is in both sites"
+
+// SetHeadline derives the headline, advice, severity and degraded flag from the other fields of status.
+func SetHeadline(status *twinkvv1.Status) {
+	status.Degraded = len(status.DegradedReasons) > 0
+	if status.Stale {
+		status.Severity = SeverityUnknown
+		status.Headline, status.Advice = assessStaleStatus(status)
+	} else {
+		status.Severity, status.Headline, status.Advice = assessCurrentStatus(status)
+	}
+}
+
+// FormatCount returns, for example, "1 shard" or "20,000 shards".
+func FormatCount[Count uint32 | uint64](count Count, noun string) string {
+	return humanize.Comma(int64(count)) + " " + english.PluralWord(int(count), noun, "")
+}
+
+func assessStaleStatus(status *twinkvv1.Status) (headline, advice string) {
+	if status.Fenced {
+		return fmt.Sprintf("Generation %d is fenced", status.Generation),
+			"Finish the promotion with `twinkv dr promote`. If it has finished, ask a node of the new primary site."
+	}
+	isPrimaryRunning := slices.ContainsFunc(status.Nodes, func(node *twinkvv1.NodeStatus) bool {
+		return node.Site == status.PrimarySite && (node.Health == HealthUp || node.Health == HealthJoining)
+	})
+	if isPrimaryRunning {
+		return "The mode is unknown: no controller leader answers", fmt.Sprintf(
+			"Storage nodes of %[1]s are running and may be acknowledging writes. Restart or reconnect the controllers of %[1]s.",
+			status.PrimarySite)
+	}
+	return fmt.Sprintf("The mode is unknown: %s does not answer %s", status.PrimarySite, status.Source), fmt.Sprintf(
+		"If only the link is down, %[1]s may be acknowledging writes that %[2]s lacks. "+
+			"If %[1]s is lost, fence it and promote %[2]s: see docs/operating/runbook-primary-loss.md.",
+		status.PrimarySite, status.SecondarySite)
+}
+
+// assessCurrentStatus returns the gravest finding. The mode alone proves nothing: sync says where writes went
+// when they were acknowledged, and not that those disks still exist.
+func assessCurrentStatus(status *twinkvv1.Status) (severity, headline, advice string) {
+	const restartAdvice = "Restart or reconnect the nodes that are not up."
+	if !status.Link.GetUp() {
+		advice = fmt.Sprintf("Check the link and the nodes of %s.", status.SecondarySite)
+	} else if status.Maintenance {
+		advice = "End the maintenance to return to sync."
+	}
+	switch {
+	case status.UnavailableShardCount > 0:
+		return SeverityCritical,
+			fmt.Sprintf("%s of %s unavailable; their data is unconfirmed",
+				humanize.Comma(int64(status.UnavailableShardCount)), FormatCount(status.ShardCount, "shard")),
+			restartAdvice + " If their disks are lost, see docs/operating/runbook-majority-loss.md."
+	case status.AwaitingRejoin:
+		return SeverityCritical, fmt.Sprintf("All data is in %s only", status.PrimarySite),
+			fmt.Sprintf("Run `twinkv dr rejoin` once %s is back.", status.SecondarySite)
+	case status.SingleSiteWriteCount == nil:
+		if advice == "" {
+			advice = restartAdvice
+		}
+		return SeverityCritical, "No second site is confirmed for " + FormatCount(status.UnconfirmedShardCount, "shard"), advice
+	case *status.SingleSiteWriteCount > 0:
+		return SeverityCritical, "Up to " + FormatCount(*status.SingleSiteWriteCount, "acknowledged write") + " in one site only", advice
+	case status.Mode != base.ModeSync.String():
+		return SeverityCritical, "New writes may be acknowledged in one site only", advice
+	case status.BlockedShardCount > 0:
+		return SeverityCritical, "Writes are stalled on " + FormatCount(status.BlockedShardCount, "shard"), advice
+	case status.Degraded:
+		return SeverityWarning, HeadlineSafe, advice
+	default:
+		return SeverityOK, HeadlineSafe, ""
+	}
+}

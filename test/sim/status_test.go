@@ -1,0 +1,113 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/wire"
+)
+
+func fetchStatusThrough(p *Process) (status *twinkvv1.Status) {
+	p.SubmitAdmin(&twinkvv1.GetStatusRequest{}, func(response proto.Message, _ error) { status, _ = response.(*twinkvv1.Status) })
+	p.cluster.WaitUntil("a status", 2*time.Second, func() bool { return status != nil })
+	return status
+}
+
+const statusWriteCount = 20
+
+// runStatusScenario runs scenario on a healthy cluster whose only shard has statusWriteCount writes.
+func runStatusScenario(t *testing.T, scenario func(c *Cluster, layout [topology.SlotCount]*Process)) {
+	t.Parallel()
+	runScenario(t, Options{Seed: 1, NodeCount: 4, ShardCount: 1}, func(c *Cluster) {
+		c.RunWithStatusChecks(func(c *Cluster) {
+			c.WaitUntilSettled()
+			for range statusWriteCount {
+				c.RunOperations(time.Minute, c.NewPut(0, 0))
+			}
+			c.RunFor(time.Second)
+			require.Equal(t, controlpb.SeverityOK, fetchStatusThrough(c.GetNodes()[0]).Severity)
+			scenario(c, c.GetLayout(0))
+		})
+	})
+}
+
+func TestStatusOfWipedSecondaryPair(t *testing.T) {
+	runStatusScenario(t, func(c *Cluster, layout [topology.SlotCount]*Process) {
+		leader, voter, learner := layout[topology.SlotLeader], layout[topology.SlotSecondaryVoter], layout[topology.SlotLearner]
+		voter.WipeDisk()
+		learner.WipeDisk()
+		c.RunFor(2 * maxStatusStaleness)
+		status := fetchStatusThrough(leader)
+		require.Nil(t, status.SingleSiteWriteCount)
+		require.Equal(t, "No second site is confirmed for 1 shard", status.Headline)
+
+		c.Network.Filter = func(frame *Frame) bool { // Only the refill is prevented.
+			return frame.From.Spec.Site == frame.To.Spec.Site || frame.Header.Kind == wire.KindControl || frame.Header.Kind == wire.KindHeartbeat
+		}
+		voter.Start()
+		learner.Start()
+		c.RunFor(2 * maxStatusStaleness)
+		require.GreaterOrEqual(t, fetchStatusThrough(leader).GetSingleSiteWriteCount(), uint64(statusWriteCount))
+		c.Network.Filter = nil
+		c.Converge()
+	})
+}
+
+func TestStatusOfDeadPrimaryNodes(t *testing.T) {
+	runStatusScenario(t, func(c *Cluster, layout [topology.SlotCount]*Process) {
+		voter, observer := layout[topology.SlotPrimaryVoter], layout[topology.SlotLearner]
+		voter.Kill()
+		c.RunFor(2 * maxStatusStaleness)
+		status := fetchStatusThrough(observer)
+		require.Equal(t, controlpb.SeverityWarning, status.Severity)
+		require.EqualValues(t, 1, status.UnprotectedShardCount)
+		require.EqualValues(t, 1, status.Nodes[voter.Spec.ID-1].ReplicaCount)
+		require.True(t, observer.GetNode().CanServeRequests())
+
+		layout[topology.SlotLeader].Kill()
+		c.RunFor(2 * maxStatusStaleness)
+		status = fetchStatusThrough(observer)
+		require.Equal(t, controlpb.SeverityCritical, status.Severity)
+		require.EqualValues(t, 1, status.UnavailableShardCount)
+		require.Nil(t, status.SingleSiteWriteCount)
+		require.False(t, observer.GetNode().CanServeRequests())
+	})
+}
+
+func TestStatusOfFaultyLink(t *testing.T) {
+	runStatusScenario(t, func(c *Cluster, layout [topology.SlotCount]*Process) {
+		c.Network.LinkJitter = 60 * time.Millisecond
+		c.RunFor(maxStatusStaleness)
+		require.Equal(t, controlpb.LinkDegraded, fetchStatusThrough(layout[topology.SlotLeader]).Link.State)
+		defer c.Network.BlockOneWay(c.GetSite(0), c.GetSite(1))()
+		c.RunFor(2 * maxStatusStaleness)
+		require.Equal(t, controlpb.LinkOneWay, fetchStatusThrough(layout[topology.SlotLeader]).Link.State)
+		require.False(t, layout[topology.SlotLearner].GetNode().CanServeRequests())
+	})
+}
+
+func TestStatusAdvisesFenceOnlyIfPrimaryNodesAreUnreachable(t *testing.T) {
+	runStatusScenario(t, func(c *Cluster, _ [topology.SlotCount]*Process) {
+		observer := c.GetLayout(0)[topology.SlotSecondaryVoter]
+		for _, stage := range []struct {
+			victims      []*Process
+			advisesFence bool
+		}{{c.GetControllers(), false}, {c.GetSiteNodes(0), true}} {
+			for _, p := range stage.victims {
+				p.Kill()
+			}
+			c.RunFor(maxStatusStaleness)
+			status := fetchStatusThrough(observer)
+			require.True(t, status.Stale)
+			require.Equal(t, stage.advisesFence, strings.Contains(status.Advice, "fence"), status.Advice)
+			require.Equal(t, !stage.advisesFence, observer.GetNode().CanServeRequests())
+		}
+	})
+}
