@@ -3,14 +3,14 @@ package client
 import (
 	"crypto/tls"
 
-	"github.com/puvela/twinkv/internal/config"
+	"github.com/puvela/twinkv/internal/net/clientfile"
 	"github.com/puvela/twinkv/internal/net/rpc"
 	"github.com/puvela/twinkv/internal/net/security"
 )
 
 // LoadOptions reads the endpoints and the security settings of a client.toml or a cluster file.
 func LoadOptions(path string) (Options, error) {
-	file, err := config.LoadClient(path)
+	file, err := clientfile.Load(path)
 	if err != nil {
 		return Options{}, newError(CodeInvalid, err.Error())
 	}

@@ -8,7 +8,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/puvela/twinkv/internal/config"
+	"github.com/puvela/twinkv/internal/core/tomltable"
 	"github.com/puvela/twinkv/internal/net/security"
+	"github.com/puvela/twinkv/internal/ops/ca"
 )
 
 func init() { registerCommand(newCertCommand) }
@@ -24,7 +26,7 @@ func newCertCommand(globals *globalFlags) *cobra.Command {
 		Long: "Create and rotate the certificates of the cluster file's certificate_directory.\n\n" +
 			"These commands only write files. Running processes load changed files within a few seconds.",
 	}
-	command.PersistentFlags().DurationVar(&lifetime, "lifetime", security.DefaultLifetime, "validity of new node and client certificates")
+	command.PersistentFlags().DurationVar(&lifetime, "lifetime", ca.DefaultLifetime, "validity of new node and client certificates")
 	addSubcommand := func(use, summary string, arguments cobra.PositionalArgs, action certAction) *cobra.Command {
 		subcommand := &cobra.Command{Use: use, Short: summary, Args: arguments, RunE: func(command *cobra.Command, arguments []string) error {
 			return runCertAction(command, globals, lifetime, action, arguments)
@@ -34,7 +36,7 @@ func newCertCommand(globals *globalFlags) *cobra.Command {
 	}
 	addSubcommand("create", "Create the authority, an operator certificate and the node certificates that are missing", cobra.NoArgs,
 		func(cluster *config.Cluster, _ []string, expiresAt time.Time) error {
-			return security.CreateMissingCertificates(cluster, expiresAt)
+			return ca.CreateMissingCertificates(cluster, expiresAt)
 		})
 	addSubcommand("issue NAME --role ROLE", "Issue a client certificate", cobra.ExactArgs(1),
 		func(cluster *config.Cluster, arguments []string, expiresAt time.Time) error {
@@ -66,7 +68,7 @@ func runCertAction(command *cobra.Command, globals *globalFlags, lifetime time.D
 	if err := action(cluster, arguments, time.Now().Add(lifetime)); err != nil {
 		return err
 	}
-	summaries, err := security.ListCertificates(cluster.Security.CertificateDirectory)
+	summaries, err := ca.ListCertificates(cluster.Security.CertificateDirectory)
 	if err != nil {
 		return err
 	}
@@ -85,13 +87,13 @@ func issueClientCertificate(cluster *config.Cluster, name string, role security.
 	if !slices.Contains([]security.Role{security.RoleRead, security.RoleWrite, security.RoleOperator}, role) {
 		return newUsageError("--role=%q: expected read, write or operator", role)
 	}
-	if err := config.ValidateName(name); err != nil {
+	if err := tomltable.ValidateName(name); err != nil {
 		return newUsageError("NAME=%q: %v", name, err)
 	}
-	if cluster.FindNode(name) != nil || security.HasCertificate(cluster.Security.CertificateDirectory, name) {
+	if cluster.FindNode(name) != nil || ca.HasCertificate(cluster.Security.CertificateDirectory, name) {
 		return newUsageError("NAME=%q is in use; `twinkv cert rotate` replaces a certificate", name)
 	}
-	authority, err := security.OpenClusterAuthority(cluster)
+	authority, err := ca.OpenClusterAuthority(cluster)
 	if err != nil {
 		return err
 	}
@@ -99,19 +101,19 @@ func issueClientCertificate(cluster *config.Cluster, name string, role security.
 }
 
 func rotateCertificates(cluster *config.Cluster, names []string, expiresAt time.Time) error {
-	authority, err := security.OpenClusterAuthority(cluster)
+	authority, err := ca.OpenClusterAuthority(cluster)
 	if err != nil {
 		return err
 	}
-	summaries, err := security.ListCertificates(cluster.Security.CertificateDirectory)
+	summaries, err := ca.ListCertificates(cluster.Security.CertificateDirectory)
 	if err != nil {
 		return err
 	}
-	summaries = slices.DeleteFunc(summaries, func(summary security.Summary) bool {
+	summaries = slices.DeleteFunc(summaries, func(summary ca.Summary) bool {
 		return summary.IsAuthority || len(names) > 0 && !slices.Contains(names, summary.Name)
 	})
 	for _, name := range names {
-		if !slices.ContainsFunc(summaries, func(summary security.Summary) bool { return summary.Name == name }) {
+		if !slices.ContainsFunc(summaries, func(summary ca.Summary) bool { return summary.Name == name }) {
 			return newUsageError("NAME=%q has no node or client certificate in %s", name, cluster.Security.CertificateDirectory)
 		}
 	}
@@ -128,12 +130,12 @@ func rotateCertificates(cluster *config.Cluster, names []string, expiresAt time.
 
 func rotateAuthority(cluster *config.Cluster, _ []string, _ time.Time) error {
 	// The earlier key need not exist: losing it is one reason to rotate.
-	_, err := security.CreateAuthority(cluster.Security.CertificateDirectory, cluster.Name)
+	_, err := ca.CreateAuthority(cluster.Security.CertificateDirectory, cluster.Name)
 	return err
 }
 
 func retireAuthorities(cluster *config.Cluster, _ []string, _ time.Time) error {
-	authority, err := security.OpenClusterAuthority(cluster)
+	authority, err := ca.OpenClusterAuthority(cluster)
 	if err != nil {
 		return err
 	}

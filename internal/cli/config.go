@@ -13,6 +13,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/net/rpc"
 	"github.com/puvela/twinkv/internal/net/security"
+	"github.com/puvela/twinkv/internal/ops/ca"
 )
 
 const (
@@ -99,7 +100,7 @@ func (r *configReport) checkFile(name string) error {
 	if node == nil {
 		return fmt.Errorf("--name=%q: %s has no [[node]] or [[controller]] of that name", name, r.Path)
 	}
-	credentials, err := security.LoadNode(cluster, node, slog.New(slog.DiscardHandler))
+	credentials, err := ca.LoadNode(cluster, node, slog.New(slog.DiscardHandler))
 	if credentials != nil && time.Until(credentials.GetExpiry()) < expiryWarningPeriod {
 		r.Warnings = append(r.Warnings, fmt.Sprintf("the certificate of %s expires at %s", name, credentials.GetExpiry().Format(time.RFC3339)))
 	}

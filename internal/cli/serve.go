@@ -9,7 +9,7 @@ import (
 	"github.com/puvela/twinkv/internal/config"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/daemon"
-	"github.com/puvela/twinkv/internal/net/security"
+	"github.com/puvela/twinkv/internal/ops/ca"
 )
 
 func init() { registerCommand(newNodeCommand, newControllerCommand) }
@@ -50,7 +50,7 @@ func newServerCommand(globals *globalFlags, role topology.Role, noun string, run
 			return newUsageError("--name=%q: %s has no %s of that name", name, path, noun)
 		}
 		logger := slog.New(slog.NewJSONHandler(command.ErrOrStderr(), nil)).With("node", name)
-		credentials, err := security.LoadNode(cluster, self, logger)
+		credentials, err := ca.LoadNode(cluster, self, logger)
 		if err != nil {
 			return err
 		}

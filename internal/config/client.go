@@ -3,21 +3,18 @@ package config
 import (
 	"fmt"
 	"os"
+
+	"github.com/puvela/twinkv/internal/core/tomltable"
+	"github.com/puvela/twinkv/internal/net/clientfile"
 )
 
 // DefaultIdentity names the certificate that a client uses if its file names none.
-const DefaultIdentity = "operator"
+const DefaultIdentity = clientfile.DefaultIdentity
 
 // Client says how to reach a cluster.
-type Client struct {
-	// Endpoints are gRPC addresses of storage nodes.
-	Endpoints []string
-	Security  Security
-	// Identity selects the files IDENTITY.crt and IDENTITY.key in Security.CertificateDirectory.
-	Identity string
-}
+type Client = clientfile.Client
 
-// LoadClient reads a client file or a cluster file. Mistakes are reported as an *Error.
+// LoadClient reads a client file or a cluster file, and validates all of it. Mistakes are reported as an *Error.
 func LoadClient(path string) (*Client, error) {
 	client, _, err := LoadAny(path)
 	return client, err
@@ -29,12 +26,12 @@ func LoadAny(path string) (*Client, *Cluster, error) {
 	if err != nil {
 		return nil, nil, fmt.Errorf("read configuration file: %w", err)
 	}
-	root, err := parseDocument(path, content)
+	root, err := tomltable.ParseDocument(path, content)
 	if err != nil {
 		return nil, nil, err
 	}
-	if !root.hasKey("sites") && !root.hasKey("node") && !root.hasKey("controller") {
-		client, err := readClient(root)
+	if !clientfile.IsClusterFile(root) {
+		client, err := clientfile.ReadClient(root)
 		return client, nil, err
 	}
 	cluster, err := readCluster(root)
@@ -47,25 +44,4 @@ func LoadAny(path string) (*Client, *Cluster, error) {
 // GetClient returns the client configuration that the cluster file implies.
 func (c *Cluster) GetClient() *Client {
 	return &Client{Endpoints: c.GetEndpoints(), Security: c.Security, Identity: DefaultIdentity}
-}
-
-func readClient(root *table) (*Client, error) {
-	root.requireKeys("endpoints")
-	client := &Client{Endpoints: root.readStrings("endpoints")}
-	if len(client.Endpoints) == 0 {
-		root.reportMistake("endpoints", "must list at least one gRPC address")
-	}
-	for _, endpoint := range client.Endpoints {
-		if err := ValidateAddress(endpoint); err != nil {
-			root.document.mistakes = append(root.document.mistakes, Mistake{Key: "endpoints", Value: formatValue(endpoint), Reason: err.Error()})
-		}
-	}
-	security := root.readTable("security")
-	client.Identity = readName(security, "identity", DefaultIdentity)
-	client.Security = readSecurity(security)
-	root.reportUnknownKeys()
-	if err := root.document.getError(); err != nil {
-		return nil, err
-	}
-	return client, nil
 }

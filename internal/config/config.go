@@ -5,13 +5,13 @@
 package config
 
 import (
-	"fmt"
 	"net"
 	"slices"
-	"strings"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/tomltable"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/net/clientfile"
 )
 
 // Defaults of the keys that a cluster file may omit.
@@ -49,12 +49,7 @@ type Cluster struct {
 }
 
 // Security says how connections are protected.
-type Security struct {
-	// CertificateDirectory enables mutual TLS. It holds the files that `twinkv cert` writes.
-	CertificateDirectory string
-	// AllowPlaintext permits addresses other than loopback without TLS.
-	AllowPlaintext bool
-}
+type Security = clientfile.Security
 
 // Node is one server process with its local resources.
 type Node struct {
@@ -136,33 +131,8 @@ func (c *Cluster) GetEndpoints() []string {
 	return endpoints
 }
 
+// Error lists every Mistake of one file.
+type Error = tomltable.Error
+
 // Mistake is one defect of a file.
-type Mistake struct {
-	// Key is the path of the key, such as `node[east-1].peer_address`.
-	Key string `json:"key"`
-	// Value is the offending value in TOML syntax, or empty if the key has none.
-	Value  string `json:"value"`
-	Reason string `json:"reason"`
-}
-
-func (m Mistake) String() string {
-	if m.Value == "" {
-		return fmt.Sprintf("%s: %s", m.Key, m.Reason)
-	}
-	return fmt.Sprintf("%s = %s: %s", m.Key, m.Value, m.Reason)
-}
-
-// Error lists every mistake of one file.
-type Error struct {
-	Path     string
-	Mistakes []Mistake
-}
-
-func (e *Error) Error() string {
-	var text strings.Builder
-	fmt.Fprintf(&text, "invalid configuration file %s:", e.Path)
-	for _, mistake := range e.Mistakes {
-		fmt.Fprintf(&text, "\n  %s", mistake)
-	}
-	return text.String()
-}
+type Mistake = tomltable.Mistake

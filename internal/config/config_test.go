@@ -13,6 +13,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/net/clientfile"
 )
 
 const samplePath = "/etc/twinkv/cluster.toml"
@@ -116,7 +117,7 @@ func TestLoadClient(t *testing.T) {
 	directory := t.TempDir()
 	path := filepath.Join(directory, "client.toml")
 	expected := &Client{Endpoints: []string{"a:1", "b:2"}, Security: Security{CertificateDirectory: filepath.Join(directory, "certs")}, Identity: "ledger"}
-	content, err := expected.Encode(directory)
+	content, err := EncodeClient(expected, directory)
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(path, content, 0o600))
 	client, err := LoadClient(path)
@@ -152,4 +153,14 @@ func TestDeploymentExampleIsValid(t *testing.T) {
 	cluster, err := Load("../../deploy/cluster.toml")
 	require.NoError(t, err)
 	require.Len(t, cluster.Nodes, 12)
+}
+
+func TestClientLibraryAgreesOnClusterFile(t *testing.T) {
+	expected, err := LoadClient("testdata/cluster.toml")
+	require.NoError(t, err)
+	actual, err := clientfile.Load("testdata/cluster.toml")
+	require.NoError(t, err)
+	require.ElementsMatch(t, expected.Endpoints, actual.Endpoints)
+	actual.Endpoints = expected.Endpoints
+	require.Equal(t, expected, actual)
 }

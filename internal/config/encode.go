@@ -90,8 +90,8 @@ func (c *Cluster) Encode(directory string) ([]byte, error) {
 	return toml.Marshal(file)
 }
 
-// Encode returns the content of a client file in directory. Paths inside directory are relative.
-func (c *Client) Encode(directory string) ([]byte, error) {
+// EncodeClient returns the content of a client file in directory. Paths inside directory are relative.
+func EncodeClient(c *Client, directory string) ([]byte, error) {
 	file := struct {
 		Endpoints []string     `toml:"endpoints,multiline"`
 		Security  securityFile `toml:"security,omitempty"`

@@ -33,6 +33,7 @@ import (
 	"github.com/puvela/twinkv/internal/net/rpc"
 	"github.com/puvela/twinkv/internal/net/security"
 	"github.com/puvela/twinkv/internal/net/transport"
+	"github.com/puvela/twinkv/internal/ops/ca"
 )
 
 // The certificates that each kind of endpoint must accept. It must refuse all others.
@@ -86,12 +87,12 @@ func TestEveryEndpointChecksTheCertificate(t *testing.T) {
 // createCallers returns TLS configurations that all trust the cluster, and that always send their certificate.
 func createCallers(t *testing.T, file *config.Cluster) map[string]security.ConfigSource {
 	directory, foreignDirectory, siblingDirectory := file.Security.CertificateDirectory, t.TempDir(), t.TempDir()
-	own, err := security.OpenAuthority(directory)
+	own, err := ca.OpenAuthority(directory)
 	require.NoError(t, err)
-	foreign, err := security.CreateAuthority(foreignDirectory, file.Name)
+	foreign, err := ca.CreateAuthority(foreignDirectory, file.Name)
 	require.NoError(t, err)
 	// The sibling's authority is trusted, as a shared corporate one would be, but it names another cluster.
-	sibling, err := security.CreateAuthority(siblingDirectory, "sibling")
+	sibling, err := ca.CreateAuthority(siblingDirectory, "sibling")
 	require.NoError(t, err)
 	trustAuthority(t, directory, siblingDirectory)
 	operator, err := security.LoadClient(security.LocateFiles(directory, config.DefaultIdentity))
@@ -104,7 +105,7 @@ func createCallers(t *testing.T, file *config.Cluster) map[string]security.Confi
 			return tlsConfig
 		}
 	}
-	issueCaller := func(authority *security.Authority, directory, name string, role security.Role, lifetime time.Duration) {
+	issueCaller := func(authority *ca.Authority, directory, name string, role security.Role, lifetime time.Duration) {
 		require.NoError(t, authority.IssueCertificate("test-"+name, role, nil, time.Now().Add(lifetime)))
 		files := security.LocateFiles(directory, "test-"+name)
 		certificate, err := tls.LoadX509KeyPair(files.Certificate, files.Key)

@@ -15,6 +15,7 @@ import (
 	"github.com/puvela/twinkv/internal/config"
 	"github.com/puvela/twinkv/internal/net/rpc"
 	"github.com/puvela/twinkv/internal/net/security"
+	"github.com/puvela/twinkv/internal/ops/ca"
 	"github.com/puvela/twinkv/internal/storage/atomicfile"
 	"github.com/puvela/twinkv/internal/storage/watermark"
 )
@@ -78,12 +79,12 @@ func (c *Cluster) writeConfig(cluster *config.Cluster) error {
 	if cluster, err = config.Parse(c.GetClusterConfigPath(), clusterContent); err != nil {
 		return err
 	}
-	clientContent, err := cluster.GetClient().Encode(c.directory)
+	clientContent, err := config.EncodeClient(cluster.GetClient(), c.directory)
 	if err != nil {
 		return err
 	}
 	if cluster.Security.CertificateDirectory != "" {
-		if err := security.CreateMissingCertificates(cluster, time.Now().Add(security.DefaultLifetime)); err != nil {
+		if err := ca.CreateMissingCertificates(cluster, time.Now().Add(ca.DefaultLifetime)); err != nil {
 			return err
 		}
 	}

@@ -12,7 +12,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/health/grpc_health_v1"
 
-	"github.com/puvela/twinkv/internal/config"
+	"github.com/puvela/twinkv/internal/net/clientfile"
 	"github.com/puvela/twinkv/internal/net/security"
 )
 
@@ -33,7 +33,7 @@ type Endpoints struct {
 }
 
 // LoadEndpoints reads the TLS files that file names, with those of overrides in their place.
-func LoadEndpoints(file *config.Client, overrides security.Files) (Endpoints, error) {
+func LoadEndpoints(file *clientfile.Client, overrides security.Files) (Endpoints, error) {
 	endpoints := Endpoints{Addresses: file.Endpoints, AllowPlaintext: file.Security.AllowPlaintext}
 	files := overrides
 	if directory := file.Security.CertificateDirectory; directory != "" {
@@ -53,10 +53,10 @@ func LoadEndpoints(file *config.Client, overrides security.Files) (Endpoints, er
 // Validate refuses plaintext to an address other than loopback, unless that is allowed.
 func (e Endpoints) Validate() error {
 	for _, address := range e.Addresses {
-		if err := config.ValidateAddress(address); err != nil {
+		if err := clientfile.ValidateAddress(address); err != nil {
 			return fmt.Errorf("endpoint=%q: %w", address, err)
 		}
-		if e.TLS == nil && !e.AllowPlaintext && !config.IsLoopbackAddress(address) {
+		if e.TLS == nil && !e.AllowPlaintext && !clientfile.IsLoopbackAddress(address) {
 			return fmt.Errorf("endpoint=%s is not a loopback address, so it needs TLS unless plaintext is explicitly allowed", address)
 		}
 	}

@@ -11,13 +11,11 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"github.com/puvela/twinkv/internal/config"
 )
 
 const (
-	// authorityName is the base name of the authority's files.
-	authorityName = "ca"
+	// AuthorityName is the base name of the authority's files.
+	AuthorityName = "ca"
 	// reloadInterval is the least time between two reads of the files.
 	reloadInterval = time.Second
 )
@@ -33,7 +31,7 @@ type Files struct {
 // LocateFiles returns the files of the identity called name in a certificate directory.
 func LocateFiles(directory, name string) Files {
 	return Files{
-		Authority:   filepath.Join(directory, authorityName+".crt"),
+		Authority:   filepath.Join(directory, AuthorityName+".crt"),
 		Certificate: filepath.Join(directory, name+".crt"),
 		Key:         filepath.Join(directory, name+".key"),
 	}
@@ -66,18 +64,13 @@ func LoadClient(files Files) (*Credentials, error) {
 	return loadCredentials(&Credentials{files: files, logger: slog.New(slog.DiscardHandler)})
 }
 
-// LoadNode reads the files of a server process, whose certificate must cover each of its hosts. It
-// returns nil if the cluster does not use TLS.
-func LoadNode(cluster *config.Cluster, node *config.Node, logger *slog.Logger) (*Credentials, error) {
-	if cluster.Security.CertificateDirectory == "" {
-		return nil, nil
-	}
-	files := LocateFiles(cluster.Security.CertificateDirectory, node.Name)
+// LoadServer reads the files of a server process, whose certificate must cover each of hosts.
+func LoadServer(files Files, clusterName string, hosts []string, logger *slog.Logger) (*Credentials, error) {
 	return loadCredentials(&Credentials{files: files, logger: logger, check: func(loaded *material) error {
-		if identity := loaded.identity; identity.Role != RoleNode || identity.ClusterName != cluster.Name {
-			return fmt.Errorf("it has role=%s in cluster=%q, expected role=%s in cluster=%q", identity.Role, identity.ClusterName, RoleNode, cluster.Name)
+		if identity := loaded.identity; identity.Role != RoleNode || identity.ClusterName != clusterName {
+			return fmt.Errorf("it has role=%s in cluster=%q, expected role=%s in cluster=%q", identity.Role, identity.ClusterName, RoleNode, clusterName)
 		}
-		for _, host := range node.ListHosts() {
+		for _, host := range hosts {
 			if err := loaded.certificate.Leaf.VerifyHostname(host); err != nil {
 				return err
 			}
@@ -128,7 +121,7 @@ func (c *Credentials) validateCertificate(loaded *material) error {
 	if err := verifyChain(chain, loaded.roots, x509.ExtKeyUsageClientAuth); err != nil {
 		return err
 	}
-	if loaded.identity, err = parseIdentity(chain[0]); err != nil || c.check == nil {
+	if loaded.identity, err = ParseIdentity(chain[0]); err != nil || c.check == nil {
 		return err
 	}
 	return c.check(loaded)

@@ -1,5 +1,4 @@
-// Package security implements mutual TLS: the certificate authority, certificates that are reloaded
-// without a restart, and roles.
+// Package security implements mutual TLS: certificates that are reloaded without a restart, and roles.
 //
 // A certificate's subject is its identity: the common name is the holder, the organizational unit is
 // the role, and the organization is the cluster. Only node certificates are valid for servers. Each side
@@ -51,7 +50,8 @@ type Identity struct {
 	ClusterName string `json:"cluster_name"`
 }
 
-func parseIdentity(certificate *x509.Certificate) (Identity, error) {
+// ParseIdentity reads the subject of certificate.
+func ParseIdentity(certificate *x509.Certificate) (Identity, error) {
 	subject := certificate.Subject
 	if len(subject.Organization) != 1 || len(subject.OrganizationalUnit) != 1 || includedRoles[Role(subject.OrganizationalUnit[0])] == nil {
 		return Identity{}, fmt.Errorf("certificate subject=%q: expected one O, the cluster name, and one OU of read, write, operator or node", subject)
@@ -89,7 +89,7 @@ func (c Caller) getIdentity() (Identity, error) {
 	if len(c.state.VerifiedChains) == 0 {
 		return Identity{}, errors.New("the connection has no verified certificate")
 	}
-	return parseIdentity(c.state.VerifiedChains[0][0])
+	return ParseIdentity(c.state.VerifiedChains[0][0])
 }
 
 // GetName returns the common name of the caller's certificate, or the empty string without TLS.

@@ -1,4 +1,4 @@
-package security
+package security_test
 
 import (
 	"crypto/tls"
@@ -11,11 +11,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/config"
+	"github.com/puvela/twinkv/internal/net/security"
+	"github.com/puvela/twinkv/internal/ops/ca"
 )
 
 // startUncheckedServer serves TLS with the current certificate of server, and never closes a connection first.
-func startUncheckedServer(t *testing.T, server *Credentials) (address string) {
-	tlsConfig := server.getMaterial().makeConfig()
+func startUncheckedServer(t *testing.T, server *security.Credentials) (address string) {
+	tlsConfig := server.GetConfigSource()()
 	tlsConfig.NextProtos = []string{"h2"}
 	listener, err := tls.Listen("tcp", "127.0.0.1:0", tlsConfig)
 	require.NoError(t, err)
@@ -32,7 +34,7 @@ func startUncheckedServer(t *testing.T, server *Credentials) (address string) {
 }
 
 // dialEachProtocol returns an established connection of each kind that source can make.
-func dialEachProtocol(t *testing.T, source ConfigSource, address string) []net.Conn {
+func dialEachProtocol(t *testing.T, source security.ConfigSource, address string) []net.Conn {
 	dialTCP := func() net.Conn {
 		conn, err := net.Dial("tcp", address)
 		require.NoError(t, err)
@@ -54,20 +56,20 @@ func TestDialerClosesConnectionToInvalidServer(t *testing.T) {
 			node, directory := &cluster.Nodes[0], cluster.Security.CertificateDirectory
 			if expectedError == "has expired" {
 				expiresAt := time.Now().Add(4 * time.Second)
-				require.NoError(t, authority.IssueCertificate(node.Name, RoleNode, node.ListHosts(), expiresAt))
+				require.NoError(t, authority.IssueCertificate(node.Name, security.RoleNode, node.ListHosts(), expiresAt))
 			}
-			server, err := LoadNode(cluster, node, discardLogger)
+			server, err := ca.LoadNode(cluster, node, discardLogger)
 			require.NoError(t, err)
-			client, err := LoadClient(LocateFiles(directory, config.DefaultIdentity))
+			client, err := security.LoadClient(security.LocateFiles(directory, config.DefaultIdentity))
 			require.NoError(t, err)
 			connections := dialEachProtocol(t, client.GetConfigSource(), startUncheckedServer(t, server))
 
 			if expectedError == "unknown authority" {
-				require.NoError(t, os.Remove(LocateFiles(directory, node.Name).Certificate))
-				authority, err = CreateAuthority(directory, cluster.Name)
+				require.NoError(t, os.Remove(security.LocateFiles(directory, node.Name).Certificate))
+				authority, err = ca.CreateAuthority(directory, cluster.Name)
 				require.NoError(t, err)
 				expiresAt := time.Now().Add(time.Hour)
-				require.NoError(t, authority.IssueCertificate(config.DefaultIdentity, RoleOperator, nil, expiresAt))
+				require.NoError(t, authority.IssueCertificate(config.DefaultIdentity, security.RoleOperator, nil, expiresAt))
 				require.NoError(t, authority.RetireOthers())
 			}
 			for _, conn := range connections {

@@ -1,4 +1,5 @@
-package security
+// Package ca is the certificate authority of a cluster, and manages its certificate directory.
+package ca
 
 import (
 	"crypto"
@@ -16,6 +17,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/puvela/twinkv/internal/net/security"
 	"github.com/puvela/twinkv/internal/storage/atomicfile"
 )
 
@@ -40,7 +42,7 @@ func CreateAuthority(directory, clusterName string) (*Authority, error) {
 	if err := os.MkdirAll(directory, 0o755); err != nil {
 		return nil, err
 	}
-	files := LocateFiles(directory, authorityName)
+	files := security.LocateFiles(directory, security.AuthorityName)
 	trusted, err := os.ReadFile(files.Authority)
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
@@ -66,7 +68,7 @@ func CreateAuthority(directory, clusterName string) (*Authority, error) {
 
 // OpenAuthority reads the signing key in directory, and its certificate among the trusted ones.
 func OpenAuthority(directory string) (*Authority, error) {
-	files := LocateFiles(directory, authorityName)
+	files := security.LocateFiles(directory, security.AuthorityName)
 	keyPEM, err := os.ReadFile(files.Key)
 	if err != nil {
 		return nil, fmt.Errorf("read the authority's key: %w", err)
@@ -88,8 +90,8 @@ func (a *Authority) GetClusterName() string { return a.certificate.Subject.Organ
 
 // IssueCertificate writes a new key and certificate for name, replacing any that exist. hosts are the
 // DNS names and IP addresses of a node.
-func (a *Authority) IssueCertificate(name string, role Role, hosts []string, expiresAt time.Time) error {
-	if strings.EqualFold(name, authorityName) {
+func (a *Authority) IssueCertificate(name string, role security.Role, hosts []string, expiresAt time.Time) error {
+	if strings.EqualFold(name, security.AuthorityName) {
 		return fmt.Errorf("name=%q is reserved for the authority", name)
 	}
 	if expiresAt.After(a.certificate.NotAfter) {
@@ -100,7 +102,7 @@ func (a *Authority) IssueCertificate(name string, role Role, hosts []string, exp
 		NotAfter: expiresAt, NotBefore: time.Now().Add(-backdating), BasicConstraintsValid: true,
 		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
-	if role == RoleNode {
+	if role == security.RoleNode {
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 	}
 	for _, host := range hosts {
@@ -114,7 +116,7 @@ func (a *Authority) IssueCertificate(name string, role Role, hosts []string, exp
 	if err != nil {
 		return err
 	}
-	files := LocateFiles(a.directory, name)
+	files := security.LocateFiles(a.directory, name)
 	if err := atomicfile.Write(files.Key, keyPEM, 0o600); err != nil {
 		return err
 	}
@@ -137,7 +139,7 @@ func (a *Authority) RetireOthers() error {
 	if len(dependents) > 0 {
 		return fmt.Errorf("an earlier authority issued the certificates of %s; rotate or delete them first", strings.Join(dependents, ", "))
 	}
-	return atomicfile.Write(LocateFiles(a.directory, authorityName).Authority, encodeCertificate(a.certificate.Raw), 0o644)
+	return atomicfile.Write(security.LocateFiles(a.directory, security.AuthorityName).Authority, encodeCertificate(a.certificate.Raw), 0o644)
 }
 
 // generateKeyPair signs template with issuer, or with the new key if issuer is nil.

@@ -1,4 +1,5 @@
-package config
+// Package tomltable reads typed values from a TOML document, and collects every mistake with its key and value.
+package tomltable
 
 import (
 	"errors"
@@ -23,29 +24,31 @@ type document struct {
 	mistakes []Mistake
 }
 
-func (d *document) getError() error {
+// GetError returns an *Error with the mistakes of the whole document, or nil.
+func (t *Table) GetError() error {
+	d := t.document
 	if len(d.mistakes) == 0 {
 		return nil
 	}
 	return &Error{Path: d.path, Mistakes: d.mistakes}
 }
 
-// table reads typed values from one TOML table. A read that finds a mistake records it and returns
+// Table reads typed values from one TOML table. A read that finds a mistake records it and returns
 // the default, so that parsing continues.
-type table struct {
+type Table struct {
 	document  *document
 	prefix    string
 	values    map[string]any
 	knownKeys []string
 }
 
-// parseDocument returns the root table of content, which was read from path.
-func parseDocument(path string, content []byte) (*table, error) {
+// ParseDocument returns the root table of content, which was read from path.
+func ParseDocument(path string, content []byte) (*Table, error) {
 	text, _, err := transform.Bytes(textunicode.BOMOverride(transform.Nop), content)
 	if err != nil {
 		return nil, fmt.Errorf("decode %s: %w", path, err)
 	}
-	root := &table{document: &document{path: path}}
+	root := &Table{document: &document{path: path}}
 	if err := toml.Unmarshal(text, &root.values); err != nil {
 		return nil, &Error{Path: path, Mistakes: []Mistake{describeSyntaxError(text, err)}}
 	}
@@ -64,15 +67,16 @@ func describeSyntaxError(text []byte, err error) Mistake {
 	return Mistake{Key: fmt.Sprintf("line %d (%.120q)", row, line), Reason: "invalid TOML: " + reason}
 }
 
-// reportMistake records a mistake in the value of key, unless that key already has one.
-func (t *table) reportMistake(key, format string, arguments ...any) {
+// ReportMistake records a mistake in the value of key, unless that key already has one.
+func (t *Table) ReportMistake(key, format string, arguments ...any) {
 	mistake := Mistake{Key: t.prefix + key, Value: formatValue(t.values[key]), Reason: fmt.Sprintf(format, arguments...)}
-	if !t.hasMistake(key) {
+	if !t.HasMistake(key) {
 		t.document.mistakes = append(t.document.mistakes, mistake)
 	}
 }
 
-func (t *table) hasMistake(key string) bool {
+// HasMistake reports whether a mistake has been recorded for key.
+func (t *Table) HasMistake(key string) bool {
 	return slices.ContainsFunc(t.document.mistakes, func(mistake Mistake) bool { return mistake.Key == t.prefix+key })
 }
 
@@ -95,35 +99,39 @@ func formatValue(value any) string {
 	}
 }
 
-func (t *table) hasKey(key string) bool { return t.values[key] != nil }
+// HasKey reports whether key is present.
+func (t *Table) HasKey(key string) bool { return t.values[key] != nil }
 
-func (t *table) requireKeys(keys ...string) {
+// RequireKeys records a mistake for each of keys that is absent.
+func (t *Table) RequireKeys(keys ...string) {
 	for _, key := range keys {
-		if !t.hasKey(key) {
-			t.reportMistake(key, "this key is required")
+		if !t.HasKey(key) {
+			t.ReportMistake(key, "this key is required")
 		}
 	}
 }
 
 // readValue returns the value of key if it is present and has type T, which expectedType describes.
-func readValue[T any](t *table, key, expectedType string) (value T, valid bool) {
+func readValue[T any](t *Table, key, expectedType string) (value T, valid bool) {
 	t.knownKeys = append(t.knownKeys, key)
 	value, valid = t.values[key].(T)
-	if !valid && t.hasKey(key) {
-		t.reportMistake(key, "expected %s", expectedType)
+	if !valid && t.HasKey(key) {
+		t.ReportMistake(key, "expected %s", expectedType)
 	}
 	return value, valid
 }
 
-func (t *table) readBool(key string) bool {
+// ReadBool returns false if key is absent.
+func (t *Table) ReadBool(key string) bool {
 	value, _ := readValue[bool](t, key, "true or false, without quotes")
 	return value
 }
 
-func (t *table) readString(key, defaultValue string) string {
+// ReadString reads a string that is not empty.
+func (t *Table) ReadString(key, defaultValue string) string {
 	value, valid := readValue[string](t, key, "a quoted string")
 	if valid && value == "" {
-		t.reportMistake(key, "must not be empty")
+		t.ReportMistake(key, "must not be empty")
 	}
 	if value == "" {
 		return defaultValue
@@ -131,9 +139,9 @@ func (t *table) readString(key, defaultValue string) string {
 	return value
 }
 
-// readPath resolves a relative path against the directory of the file.
-func (t *table) readPath(key, defaultValue string) string {
-	path := t.readString(key, "")
+// ReadPath resolves a relative path against the directory of the file.
+func (t *Table) ReadPath(key, defaultValue string) string {
+	path := t.ReadString(key, "")
 	switch {
 	case path == "":
 		return defaultValue
@@ -144,14 +152,15 @@ func (t *table) readPath(key, defaultValue string) string {
 	}
 }
 
-func (t *table) readStrings(key string) []string {
+// ReadStrings reads an array of strings.
+func (t *Table) ReadStrings(key string) []string {
 	const expectedType = "an array of quoted strings"
 	items, _ := readValue[[]any](t, key, expectedType)
 	var values []string
 	for _, item := range items {
 		value, valid := item.(string)
 		if !valid {
-			t.reportMistake(key, "expected %s", expectedType)
+			t.ReportMistake(key, "expected %s", expectedType)
 			return nil
 		}
 		values = append(values, value)
@@ -159,19 +168,21 @@ func (t *table) readStrings(key string) []string {
 	return values
 }
 
-func (t *table) readInteger(key string, defaultValue, minimum, maximum int) int {
+// ReadInteger reads an integer from minimum to maximum.
+func (t *Table) ReadInteger(key string, defaultValue, minimum, maximum int) int {
 	value, valid := readValue[int64](t, key, "an integer, without quotes")
 	if !valid {
 		return defaultValue
 	}
 	if value < int64(minimum) || value > int64(maximum) {
-		t.reportMistake(key, "must be between %d and %d", minimum, maximum)
+		t.ReportMistake(key, "must be between %d and %d", minimum, maximum)
 		return defaultValue
 	}
 	return int(value)
 }
 
-func (t *table) readDuration(key string, defaultValue time.Duration) time.Duration {
+// ReadDuration reads a positive duration with a unit.
+func (t *Table) ReadDuration(key string, defaultValue time.Duration) time.Duration {
 	const expectedType = `a quoted duration with a unit (ms, s, m or h), such as "10s"`
 	text, valid := readValue[string](t, key, expectedType)
 	if !valid {
@@ -180,16 +191,17 @@ func (t *table) readDuration(key string, defaultValue time.Duration) time.Durati
 	value, err := time.ParseDuration(text)
 	switch {
 	case err != nil:
-		t.reportMistake(key, "expected %s", expectedType)
+		t.ReportMistake(key, "expected %s", expectedType)
 	case value <= 0:
-		t.reportMistake(key, "must be positive")
+		t.ReportMistake(key, "must be positive")
 	default:
 		return value
 	}
 	return defaultValue
 }
 
-func (t *table) readSize(key string, defaultValue, minimum, maximum int64) int64 {
+// ReadSize reads a size with a unit, from minimum to maximum bytes.
+func (t *Table) ReadSize(key string, defaultValue, minimum, maximum int64) int64 {
 	const expectedType = `a quoted size with a unit (MiB or GiB), such as "512MiB"`
 	text, valid := readValue[string](t, key, expectedType)
 	if !valid {
@@ -199,32 +211,32 @@ func (t *table) readSize(key string, defaultValue, minimum, maximum int64) int64
 	value, err := humanize.ParseBytes(text)
 	switch {
 	case err != nil || !strings.ContainsFunc(text, unicode.IsLetter) || strings.Contains(text, ","):
-		t.reportMistake(key, "expected %s", expectedType)
+		t.ReportMistake(key, "expected %s", expectedType)
 	case value < uint64(minimum) || value > uint64(maximum):
-		t.reportMistake(key, "must be between %s and %s", humanize.IBytes(uint64(minimum)), humanize.IBytes(uint64(maximum)))
+		t.ReportMistake(key, "must be between %s and %s", humanize.IBytes(uint64(minimum)), humanize.IBytes(uint64(maximum)))
 	default:
 		return int64(value)
 	}
 	return defaultValue
 }
 
-// readTable returns the [key] table, which is empty if the file has none.
-func (t *table) readTable(key string) *table {
+// ReadTable returns the [key] table, which is empty if the file has none.
+func (t *Table) ReadTable(key string) *Table {
 	values, _ := readValue[map[string]any](t, key, "a ["+key+"] table")
-	return &table{document: t.document, prefix: key + ".", values: values}
+	return &Table{document: t.document, prefix: key + ".", values: values}
 }
 
-// readTables returns the [[key]] tables. Each is identified by its name, or by its position from 1
+// ReadTables returns the [[key]] tables. Each is identified by its name, or by its position from 1
 // if the name is missing or repeated.
-func (t *table) readTables(key string) []*table {
+func (t *Table) ReadTables(key string) []*Table {
 	expectedType := "[[" + key + "]] tables"
 	items, _ := readValue[[]any](t, key, expectedType)
-	var tables []*table
+	var tables []*Table
 	usedLabels := map[string]bool{}
 	for i, item := range items {
 		values, valid := item.(map[string]any)
 		if !valid {
-			t.reportMistake(key, "expected %s", expectedType)
+			t.ReportMistake(key, "expected %s", expectedType)
 			return nil
 		}
 		label, _ := values["name"].(string)
@@ -232,16 +244,30 @@ func (t *table) readTables(key string) []*table {
 			label = fmt.Sprintf("#%d", i+1)
 		}
 		usedLabels[label] = true
-		tables = append(tables, &table{document: t.document, prefix: key + "[" + label + "].", values: values})
+		tables = append(tables, &Table{document: t.document, prefix: key + "[" + label + "].", values: values})
 	}
 	return tables
 }
 
-// reportUnknownKeys records every key that no read has asked for.
-func (t *table) reportUnknownKeys() {
+// ReportUnknownKeys records every key that no read has asked for.
+func (t *Table) ReportUnknownKeys() {
 	for _, key := range slices.Sorted(maps.Keys(t.values)) {
 		if !slices.Contains(t.knownKeys, key) {
-			t.reportMistake(key, "unknown key; the valid keys here are %s", strings.Join(t.knownKeys, ", "))
+			t.ReportMistake(key, "unknown key; the valid keys here are %s", strings.Join(t.knownKeys, ", "))
 		}
 	}
 }
+
+// ReportElementMistake records a mistake in one element of the array at key.
+func (t *Table) ReportElementMistake(key, element string, reason error) {
+	mistake := Mistake{Key: t.prefix + key, Value: formatValue(element), Reason: reason.Error()}
+	t.document.mistakes = append(t.document.mistakes, mistake)
+}
+
+// MakeEmptyTable returns a Table for the mistakes that belong to no table of the document.
+func (t *Table) MakeEmptyTable(name string) *Table {
+	return &Table{document: t.document, prefix: name + "."}
+}
+
+// QualifyKey returns the path of key from the root, as a Mistake names it.
+func (t *Table) QualifyKey(key string) string { return t.prefix + key }

@@ -1,27 +1,29 @@
-package security
+package ca
 
 import (
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
 	"time"
 
 	"github.com/puvela/twinkv/internal/config"
+	"github.com/puvela/twinkv/internal/net/security"
 )
 
 // Summary describes one certificate of a certificate directory.
 type Summary struct {
 	// Name is the file's name without its extension, or the common name of an authority.
-	Name        string    `json:"name"`
-	Role        Role      `json:"role"`
-	IsAuthority bool      `json:"is_authority"`
-	Issuer      string    `json:"issuer"`
-	ExpiresAt   time.Time `json:"expires_at"`
-	Hosts       []string  `json:"hosts"`
+	Name        string        `json:"name"`
+	Role        security.Role `json:"role"`
+	IsAuthority bool          `json:"is_authority"`
+	Issuer      string        `json:"issuer"`
+	ExpiresAt   time.Time     `json:"expires_at"`
+	Hosts       []string      `json:"hosts"`
 }
 
 // ListCertificates describes the trusted authorities and every identity in directory.
@@ -40,14 +42,14 @@ func ListCertificates(directory string) ([]Summary, error) {
 		if err != nil {
 			return nil, err
 		}
-		if name == authorityName {
+		if name == security.AuthorityName {
 			for _, root := range certificates {
 				summaries = append(summaries, Summary{Name: root.Subject.CommonName, IsAuthority: true, ExpiresAt: root.NotAfter})
 			}
 			continue
 		}
 		leaf := certificates[0]
-		identity, err := parseIdentity(leaf)
+		identity, err := security.ParseIdentity(leaf)
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", entry.Name(), err)
 		}
@@ -82,7 +84,7 @@ func readCertificates(path string) ([]*x509.Certificate, error) {
 
 // HasCertificate reports whether directory holds a certificate for name.
 func HasCertificate(directory, name string) bool {
-	_, err := os.Lstat(LocateFiles(directory, name).Certificate)
+	_, err := os.Lstat(security.LocateFiles(directory, name).Certificate)
 	return !errors.Is(err, os.ErrNotExist)
 }
 
@@ -102,12 +104,12 @@ func CreateMissingCertificates(cluster *config.Cluster, expiresAt time.Time) err
 	if cluster.FindNode(config.DefaultIdentity) != nil {
 		return fmt.Errorf("node name=%q is reserved for the operator's certificate", config.DefaultIdentity)
 	}
-	if !HasCertificate(directory, authorityName) {
+	if !HasCertificate(directory, security.AuthorityName) {
 		authority, err := CreateAuthority(directory, cluster.Name)
 		if err != nil {
 			return err
 		}
-		if err := authority.IssueCertificate(config.DefaultIdentity, RoleOperator, nil, expiresAt); err != nil {
+		if err := authority.IssueCertificate(config.DefaultIdentity, security.RoleOperator, nil, expiresAt); err != nil {
 			return err
 		}
 	}
@@ -116,11 +118,20 @@ func CreateMissingCertificates(cluster *config.Cluster, expiresAt time.Time) err
 		return err
 	}
 	for i := range cluster.Nodes {
-		if node := &cluster.Nodes[i]; !HasCertificate(directory, node.Name) || node.Name == authorityName {
-			if err := authority.IssueCertificate(node.Name, RoleNode, node.ListHosts(), expiresAt); err != nil {
+		if node := &cluster.Nodes[i]; !HasCertificate(directory, node.Name) || node.Name == security.AuthorityName {
+			if err := authority.IssueCertificate(node.Name, security.RoleNode, node.ListHosts(), expiresAt); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// LoadNode reads the credentials of node from the certificate directory. It returns nil if cluster does not use TLS.
+func LoadNode(cluster *config.Cluster, node *config.Node, logger *slog.Logger) (*security.Credentials, error) {
+	if cluster.Security.CertificateDirectory == "" {
+		return nil, nil
+	}
+	files := security.LocateFiles(cluster.Security.CertificateDirectory, node.Name)
+	return security.LoadServer(files, cluster.Name, node.ListHosts(), logger)
 }
