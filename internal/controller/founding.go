@@ -83,6 +83,10 @@ func (c *Controller) receivePromotion(header *wire.Header, promotion *controlpb.
 	if len(promoted.Layouts) == 0 || promotion.Event.GetGeneration() != uint32(header.Generation) || promoted.FindNode(c.options.Self.ID) == nil {
 		return fmt.Errorf("%w: the promotion lacks layouts, its generation or this controller", codec.ErrMalformed)
 	}
+	if err := c.drift.CheckMembership(promoted); err != nil {
+		c.environment.Stop(err)
+		return nil
+	}
 	state := c.makeState(promoted, promotion.Settings, &mode.State{ActiveID: base.StateID(promotion.Event.StateId)}, promotion.Event)
 	state.Roles.AwaitingRejoin = true
 	c.founder.promoted = state
@@ -117,7 +121,7 @@ func (c *Controller) makeState(
 	state := &controlpb.ClusterState{
 		ClusterId: uint64(current.ClusterID), Generation: uint32(current.Generation), SiteNames: current.SiteNames[:],
 		ScatterWidth: uint32(c.options.ScatterWidth), TopologyVersion: current.Version, Layouts: controlpb.PackLayouts(current.Layouts),
-		SettingsVersion: 1, Settings: settings, Mode: encodeMode(modeState),
+		ClusterVersion: uint32(current.ClusterVersion), SettingsVersion: 1, Settings: settings, Mode: encodeMode(modeState),
 		Roles: &controlpb.SiteRoles{PrimarySite: uint32(current.PrimarySite)}, Audit: []*twinkvv1.AuditEvent{event},
 	}
 	for index := range current.Nodes {
@@ -140,7 +144,7 @@ func (c *Controller) makeBootstrapState() *controlpb.ClusterState {
 	options := &c.options
 	initial := &topology.Topology{
 		ClusterID: base.ClusterID(c.environment.GetRandom().Uint64() | 1), Generation: 1, Version: 1,
-		PrimarySite: options.PrimarySite, SiteNames: options.SiteNames,
+		PrimarySite: options.PrimarySite, SiteNames: options.SiteNames, ClusterVersion: c.drift.GetSupportedVersions().Min,
 		Nodes:   slices.SortedFunc(slices.Values(options.Nodes), func(a, b topology.Node) int { return cmp.Compare(a.ID, b.ID) }),
 		Layouts: placement.PlanBootstrap(options.Nodes, options.PrimarySite, options.ShardCount, options.ScatterWidth),
 	}

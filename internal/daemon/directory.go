@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/puvela/twinkv/internal/daemon/loop"
+	"github.com/puvela/twinkv/internal/protocol/drift"
 	"github.com/puvela/twinkv/internal/storage/datadir"
 	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/internal/storage/engine"
@@ -30,6 +31,11 @@ func (p *Process) runWithRebuild(ctx context.Context, errRebuild error, serve se
 		err := p.serveStore(ctx, storePath, serve)
 		if errors.Is(err, context.Canceled) {
 			return nil
+		}
+		if errors.Is(err, drift.ErrSiteOrder) && !errors.Is(err, engine.ErrStillRunning) {
+			p.Logger.Warn("reopening the store with the cluster's order of sites", "cause", err)
+			p.Cluster.ReverseSites()
+			continue
 		}
 		if !errors.Is(err, errRebuild) {
 			return err

@@ -47,6 +47,7 @@ func (p *Process) serveNode(ctx context.Context, machineLoop *loop.Loop, storePa
 	}
 	machine, err := node.Open(machineLoop, log, database, node.Options{
 		Self: p.Self.Node, ClusterName: p.Cluster.Name, Nodes: p.Cluster.GetNodes(), Logger: p.Logger,
+		SiteNames: p.Cluster.SiteNames, ShardCount: p.Cluster.ShardCount,
 		ApplyQueueCount: p.Self.ApplyWorkerCount, MaxArchiveSize: p.Self.MaxArchiveSize, Watermark: record,
 		CheckpointSize: int(min(max(p.Self.CacheSize/2, minCheckpointSize), maxCheckpointSize)),
 	})

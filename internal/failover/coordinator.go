@@ -96,6 +96,7 @@ func (c *Coordinator) probeCluster() (*clusterView, error) {
 		if view.Topology == nil {
 			break
 		}
+		view.adoptRelocations()
 		targets = slices.DeleteFunc(view.listNodes(), func(node topology.Node) bool {
 			return view.states[node.ID] != nil || slices.ContainsFunc(probed, func(other topology.Node) bool {
 				return other.Addresses.GRPC == node.Addresses.GRPC && (other.ID == 0 || other.ID == node.ID)
@@ -127,6 +128,16 @@ func (v *clusterView) addState(state *failoverpb.NodeState, sentAt time.Time) er
 		v.shardCount, v.settings = int(state.Membership.Topology.GetShardCount()), controlpb.DecodeSettings(state.Membership.Settings)
 	}
 	return nil
+}
+
+// adoptRelocations gives each node that answered the addresses at which it listens. No controller could record
+// them if the node started there after the primary site was lost.
+func (v *clusterView) adoptRelocations() {
+	for index := range v.Nodes {
+		if spec := v.states[v.Nodes[index].ID].GetRelocation(); spec != nil {
+			v.Nodes[index].Addresses = controlpb.DecodeNode(&controlpb.Node{Spec: spec}).Addresses
+		}
+	}
 }
 
 // listNodes returns the storage nodes that have not been removed.

@@ -12,6 +12,7 @@ import (
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/node/agent"
+	"github.com/puvela/twinkv/internal/protocol/drift"
 )
 
 // recoveryHost is the Node as a failover.Host.
@@ -62,6 +63,9 @@ func (h *recoveryHost) DescribeNode() *failoverpb.NodeState {
 	}
 	if cluster, shardCount, siteNodes := h.agent.GetMembership(); cluster != nil {
 		state.Membership = failoverpb.EncodeMembership(cluster, shardCount, h.agent.GetSettings())
+		if drift.IsRelocated(&h.options.Self, cluster) {
+			state.Relocation = controlpb.EncodeSpec(&h.options.Self)
+		}
 		state.SiteSet = &controlpb.NodeSet{Version: h.agent.GetSecondarySetVersion(), Nodes: controlpb.ConvertIDs[uint32](siteNodes)}
 	}
 	for _, p := range h.peers {

@@ -70,7 +70,7 @@ func (m *Monitor) CheckMembership(current *topology.Topology) error {
 // CompareFile updates AlarmFile. A difference that arises after the first call does not count: the process reads
 // its file only once, so the copy on disk may have followed that change of the cluster.
 func (m *Monitor) CompareFile(current *topology.Topology) {
-	if m.file.ShardCount == 0 || m.hasCompared && len(m.differences) == 0 {
+	if m.hasCompared && len(m.differences) == 0 {
 		return
 	}
 	differences := m.file.listDifferences(current)
