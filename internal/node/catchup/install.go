@@ -15,7 +15,8 @@ type install struct {
 	node base.NodeID
 	meta raft.SnapshotMeta
 	// cursor is that of the next chunk.
-	cursor []byte
+	cursor       []byte
+	receivedSize int64
 
 	// These fields belong to the shard's apply queue.
 	writer *kv.Installer
@@ -35,7 +36,12 @@ func (p *puller) stageChunk(t *transfer, answer *result) {
 	}
 	t.install, staged.cursor = staged, bytes.Clone(chunk.nextCursor)
 	p.noteProgress(t)
+	staged.receivedSize += int64(len(chunk.data))
 	if chunk.isLast {
+		if t.source.isRemote {
+			p.recentSnapshotSize = p.recentSnapshotSize*ratioDecay + float64(staged.receivedSize)
+			p.recentSnapshotEstimate = p.recentSnapshotEstimate*ratioDecay + float64(t.priority)
+		}
 		t.detach()
 		t.state, t.remainingSize = stateSwitching, 0
 	}

@@ -16,7 +16,7 @@ import (
 
 func makeSampleRequest() *request {
 	return &request{id: 7, sizeLimit: 4096, pulls: []pull{
-		{shard: 0, from: 2, uncommittedCount: 3, isPipelined: true},
+		{shard: 0, from: 2, uncommittedCount: 3, isPipelined: true, fragmentOffset: 5, fragmentChecksum: 6},
 		{shard: 1, from: 1, isSnapshot: true, snapshotIndex: 9, cursor: []byte("cursor")},
 	}}
 }
@@ -32,6 +32,7 @@ func makeSampleResults() []result {
 			meta:   raft.SnapshotMeta{EntryID: raft.EntryID{Index: 9, Term: 3}, Config: config},
 			cursor: []byte("a"), nextCursor: []byte("b"), data: []byte("records"),
 		}},
+		{kind: resultFragment, term: 3, commit: 9, fragment: &fragment{checksum: 6, offset: 5, totalSize: 20, data: []byte("part")}},
 	}
 }
 
@@ -45,7 +46,7 @@ func TestMessagesRoundTrip(t *testing.T) {
 	message, err = decodeEnvelope(new(compressor).encodeResponse(7, appendResults(nil, makeSampleResults())))
 	require.NoError(t, err)
 	require.Equal(t, kindCompressedResponse, message.kind)
-	decodedResults, err := decodeResults(message, 2)
+	decodedResults, err := decodeResults(message, len(makeSampleResults()))
 	require.NoError(t, err)
 	require.Equal(t, makeSampleResults(), decodedResults)
 }
@@ -93,7 +94,7 @@ func FuzzDecodeResults(f *testing.F) {
 		message, err := decodeEnvelope(payload)
 		var results []result
 		if err == nil {
-			results, err = decodeResults(message, 2)
+			results, err = decodeResults(message, len(makeSampleResults()))
 		}
 		if err != nil {
 			require.ErrorIs(t, err, codec.ErrMalformed)

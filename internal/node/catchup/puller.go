@@ -92,6 +92,9 @@ type puller struct {
 	receivedSize int64
 	// recentWireSize and recentDataSize are decaying sums over cross-site responses with data.
 	recentWireSize, recentDataSize float64
+	// recentSnapshotSize and recentSnapshotEstimate are the same over finished cross-site snapshots. Their ratio
+	// corrects the source's estimates, which count whole blocks and so are several times too high for small shards.
+	recentSnapshotSize, recentSnapshotEstimate float64
 }
 
 func newPuller(shared dependencies, inSiteBytesPerSecond int64) *puller {
@@ -196,9 +199,16 @@ func (p *puller) sweepTransfers(now env.Instant) {
 }
 
 func (p *puller) makeReport() Report {
-	var remainingSize float64
+	remainingSize, snapshotFactor := 0.0, 1.0
+	if p.recentSnapshotEstimate > 0 {
+		snapshotFactor = min(p.recentSnapshotSize/p.recentSnapshotEstimate, 1)
+	}
 	for _, t := range p.transfers {
-		if t.source != nil && t.source.isRemote {
+		switch {
+		case t.source == nil || !t.source.isRemote:
+		case t.isSnapshot:
+			remainingSize += float64(t.remainingSize) * snapshotFactor
+		default:
 			remainingSize += float64(t.remainingSize)
 		}
 	}
