@@ -10,6 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/puvela/twinkv/internal/core/fdlimit"
 )
 
 const (
@@ -75,7 +77,7 @@ func (o *PebbleOptions) makePebbleOptions(e *pebbleEngine) *pebble.Options {
 		LBaseMaxBytes:              o.MemTableSize,
 		TargetFileSizes:            [...]int64{16 << 20, 16 << 20, 32 << 20, 64 << 20, 64 << 20, 128 << 20, 128 << 20},
 		L0StopWritesThreshold:      200,
-		MaxOpenFiles:               4096,
+		MaxOpenFiles:               fdlimit.GetQuotas().StorageFileCount,
 		CompactionConcurrencyRange: func() (int, int) { return 1, max(1, runtime.GOMAXPROCS(0)/2) },
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
