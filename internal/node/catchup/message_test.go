@@ -100,7 +100,7 @@ func FuzzDecodeResults(f *testing.F) {
 			require.ErrorIs(t, err, codec.ErrMalformed)
 			return
 		}
-		decoded, err := decodeResults(envelope{kind: kindResponse, body: appendResults(nil, results)}, 2)
+		decoded, err := decodeResults(envelope{kind: kindResponse, body: appendResults(nil, results)}, len(makeSampleResults()))
 		require.NoError(t, err)
 		require.Equal(t, results, decoded)
 	})
