@@ -25,6 +25,8 @@ const (
 	CodeLimitExceeded Code = "limit_exceeded"
 	// CodeOverloaded means that a queue of the client or of a server is full. Retry after a backoff.
 	CodeOverloaded Code = "overloaded"
+	// CodeDiskFull means that a node of the shard has no space for puts. Gets and deletes still work.
+	CodeDiskFull Code = "disk_full"
 	// CodeSecondaryUnavailable means that no secondary voter is replicating, and that either the request
 	// requires both sites or the cluster stayed in sync mode until the deadline.
 	CodeSecondaryUnavailable Code = "secondary_unavailable"
@@ -137,6 +139,8 @@ func convertFailure(outcome router.Outcome) *Error {
 		return nil
 	case outcome.Response.Code == command.CodeOverloaded:
 		failure = newError(CodeOverloaded, "a queue of the shard's leader is full")
+	case outcome.Response.Code == command.CodeDiskFull:
+		failure = newError(CodeDiskFull, "the disk of one of the shard's replicas is full; delete keys or add space")
 	case outcome.Response.Code == command.CodeForbidden:
 		failure = newError(CodeForbidden, "a write requires a certificate with role=write")
 	case outcome.Response.Code == command.CodeSecondaryUnavailable:

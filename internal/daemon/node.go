@@ -11,6 +11,7 @@ import (
 	"github.com/puvela/twinkv/internal/storage/datadir"
 	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/space"
 )
 
 const (
@@ -30,8 +31,15 @@ func RunNode(ctx context.Context, process *Process) error {
 }
 
 func (p *Process) serveNode(ctx context.Context, machineLoop *loop.Loop, storePath string, log disk.FS) (err error) {
+	maxSize := min(max(p.Self.CacheSize/2, minCheckpointSize), maxCheckpointSize)
+	monitor, err := space.OpenMonitor(p.Self.DataDirectory, maxSize, machineLoop.Stop)
+	if err != nil {
+		return err
+	}
+	defer monitor.Close()
 	database, err := engine.OpenPebble(filepath.Join(storePath, datadir.StateDirectory), engine.PebbleOptions{
-		CacheSize: p.Self.CacheSize, Logger: p.Logger, OnFailure: func(err error) { machineLoop.Stop(node.ClassifyStorageError(err)) },
+		CacheSize: p.Self.CacheSize, Logger: p.Logger, IsSpaceLow: monitor.IsSpaceLow,
+		OnFailure: func(err error) { machineLoop.Stop(node.ClassifyStorageError(err)) },
 	})
 	if err != nil {
 		return node.ClassifyStorageError(err)
@@ -49,7 +57,7 @@ func (p *Process) serveNode(ctx context.Context, machineLoop *loop.Loop, storePa
 		Self: p.Self.Node, ClusterName: p.Cluster.Name, Nodes: p.Cluster.GetNodes(), Logger: p.Logger,
 		SiteNames: p.Cluster.SiteNames, ShardCount: p.Cluster.ShardCount,
 		ApplyQueueCount: p.Self.ApplyWorkerCount, MaxArchiveSize: p.Self.MaxArchiveSize, Watermark: record,
-		CheckpointSize: int(min(max(p.Self.CacheSize/2, minCheckpointSize), maxCheckpointSize)),
+		CheckpointSize: int(monitor.GetCheckpointSize()), GetDiskUsage: monitor.GetUsage,
 	})
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
@@ -43,7 +44,9 @@ type applyTask struct {
 	size       int
 	// readCount is the number of reads that the last Run has finished.
 	readCount int
-	err       error
+	// hasRefusal is set if an operation isRefused.
+	hasRefusal bool
+	err        error
 }
 
 // applyOperation is one of: entries to apply, an update of the storage batch, or a barrier.
@@ -54,6 +57,8 @@ type applyOperation struct {
 	size    int
 	// hasWaiters is set when the results of entries are needed.
 	hasWaiters bool
+	// isRefused is set by the worker if damage kept some of entries from being applied.
+	isRefused bool
 
 	update func(*kv.Batch) error
 
@@ -79,6 +84,8 @@ type readOperation struct {
 	// The worker sets the remaining fields.
 	page     command.Page
 	pageSize int
+	// isDamaged means that the query met unreadable data, and page is invalid.
+	isDamaged bool
 	// observedIndex is the applied index that page reflects, if bothSitesTerm is set. It can exceed the read
 	// index, because the query runs after all entries of its task.
 	observedIndex base.LogIndex
@@ -154,7 +161,7 @@ func (n *Node) submitApplyTasks() env.Instant {
 	deadline := env.Never
 	for _, q := range n.applyQueues {
 		switch {
-		case q.submittedAt != 0:
+		case q.submittedAt != 0 || n.repair.isApplyPaused:
 		case q.deadline <= n.now:
 			q.next, q.running = q.running, q.next
 			q.submittedAt, q.deadline = n.now, env.Never
@@ -193,6 +200,9 @@ func (t *applyTask) Run() {
 	for size := 0; t.readCount < len(t.reads) && size < maxReadSize && t.err == nil; t.readCount++ {
 		read := &t.reads[t.readCount]
 		read.page, t.err = t.queue.node.store.Query(read.shard, &read.query)
+		if errors.Is(t.err, kv.ErrCorrupt) {
+			read.isDamaged, t.err = true, nil
+		}
 		for i := range read.page.Items {
 			read.pageSize += len(read.page.Items[i].Key) + len(read.page.Items[i].Value)
 		}
@@ -221,6 +231,9 @@ func (t *applyTask) runOperations() error {
 			}
 			batchSize += operation.size + 1
 			err = batch.Apply(operation.shard, operation.entries, results)
+			if errors.Is(err, kv.ErrCorrupt) {
+				operation.isRefused, t.hasRefusal, err = true, true, nil
+			}
 		case operation.update != nil:
 			batchSize += max(operation.size, updateSizeEstimate)
 			err = operation.update(batch)
@@ -253,18 +266,27 @@ func (t *applyTask) Finish() {
 		return
 	}
 	n.now = n.environment.GetInstant()
+	if t.hasRefusal {
+		t.handleRefusals()
+	}
 	results := t.results
 	handleInputs(n, t.operations, (*applyOperation).findWaitingReplica, func(operation *applyOperation) {
 		switch {
 		case operation.hasWaiters:
-			operation.replica.finishWrites(operation.entries, results)
+			if !operation.isRefused {
+				operation.replica.finishWrites(operation.entries, results)
+			}
 			results = results[len(operation.entries):]
 		case operation.finish != nil:
 			operation.finish()
 		}
 	})
 	for i := range t.readCount {
-		n.finishRead(&t.reads[i])
+		if read := &t.reads[i]; read.isDamaged {
+			n.refuseDamagedRead(read)
+		} else {
+			n.finishRead(read)
+		}
 	}
 	clear(t.operations)
 	t.operations, t.reads, t.results, t.size = t.operations[:0], slices.Delete(t.reads, 0, t.readCount), t.results[:0], 0

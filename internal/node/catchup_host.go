@@ -10,6 +10,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/wire"
 	"github.com/puvela/twinkv/internal/node/catchup"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/space"
 )
 
 // maxCatchUpBacklogSize is the unapplied entry data of one queue above which the node stops pulling.
@@ -27,7 +28,7 @@ func (h *catchUpHost) SubmitFlush(finish func())           { (*Node)(h).flushSto
 // IsBackpressured holds long before the node refuses foreground entries, which must not wait behind
 // a backlog that catch-up has queued.
 func (h *catchUpHost) IsBackpressured() bool {
-	return (*Node)(h).isBackpressured() || len(h.log.waiting) > 1 ||
+	return (*Node)(h).isBackpressured() || len(h.log.waiting) > 1 || h.space.usage.Level == space.LevelExhausted ||
 		slices.ContainsFunc(h.applyQueues, func(q *applyQueue) bool { return q.next.size > maxCatchUpBacklogSize })
 }
 
@@ -47,7 +48,9 @@ func (h *catchUpHost) GetReplica(shard base.ShardID) (catchup.ReplicaView, bool)
 	if r == nil {
 		return catchup.ReplicaView{}, false
 	}
-	return catchup.MakeReplicaView(&r.group), true
+	view := catchup.MakeReplicaView(&r.group)
+	view.RepairIndex, view.RepairSources = r.describeRepair()
+	return view, true
 }
 
 func (h *catchUpHost) GetMemoryEntries(shard base.ShardID, from base.LogIndex, maxBytes int) (raft.EntryID, []raft.Entry) {
@@ -84,6 +87,7 @@ func (h *catchUpHost) FinishInstall(shard base.ShardID, term base.Term, meta *ra
 	r.isInstalling = false
 	if meta != nil {
 		r.group.InstallSnapshot(term, *meta)
+		r.finishRepair()
 		batch := h.log.getBatch()
 		batch.payload = appendFlushedRecord(batch.payload, shard, meta.Index)
 	}

@@ -19,5 +19,6 @@
 //   - A state ID is durable before any frame or response carries it, or any commit rule uses it.
 //   - A node takes no part in Raft before the controller admits it and its peers have compared its
 //     disk with what they remember of it.
-//   - Any storage error stops the node.
+//   - Damaged applied state costs only the replicas that it belongs to (repair.go). Any other storage error stops
+//     the node.
 package node

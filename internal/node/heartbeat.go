@@ -39,6 +39,7 @@ type heartbeat struct {
 	timeoutExtension time.Duration
 	// steadyPeers are the nodes in the other site that the sender is in contact with.
 	steadyPeers []base.NodeID
+	storage     storageHealth
 }
 
 func (h *heartbeat) encode() []byte {
@@ -50,7 +51,7 @@ func (h *heartbeat) encode() []byte {
 	for _, id := range h.steadyPeers {
 		buffer = codec.AppendUvarint(buffer, id)
 	}
-	return buffer
+	return h.storage.appendTo(buffer)
 }
 
 func decodeHeartbeat(payload []byte) (heartbeat, error) {
@@ -71,6 +72,7 @@ func decodeHeartbeat(payload []byte) (heartbeat, error) {
 	for range reader.ReadCount() {
 		h.steadyPeers = append(h.steadyPeers, base.NodeID(reader.ReadUvarint()))
 	}
+	h.storage = readStorageHealth(&reader)
 	return h, reader.Finish()
 }
 
@@ -97,6 +99,7 @@ func (n *Node) sendHeartbeat(to *peer) {
 		isStopping:       n.isStopping,
 		isNeighbor:       to.isNeighbor,
 		isAttached:       to.attachment.state == stateAttached,
+		storage:          n.getStorageHealth(),
 		syncLatency:      n.getSyncLatency(),
 		timeoutExtension: n.timeoutExtension,
 	}
@@ -163,5 +166,6 @@ func (n *Node) acceptEcho(p *peer, header *wire.Header, h *heartbeat) {
 		p.steadyPeers = h.steadyPeers
 		n.invalidatePlans()
 	}
+	n.observeStorageHealth(p, h.storage)
 	n.updateHealth(p)
 }

@@ -195,7 +195,7 @@ func (r *replica) buildView() *membership.View {
 	for _, member := range config.Members {
 		view.Members = append(view.Members, membership.Member{
 			Member:           member,
-			Health:           n.getHealth(member.ID.GetStore()),
+			Health:           r.getMemberHealth(member.ID),
 			IsCurrent:        r.isCurrent(member.ID),
 			ReachesOtherSite: n.reachesOtherSite(member, config),
 		})

@@ -64,6 +64,7 @@ type liveness struct {
 	timeoutExtension time.Duration
 	roundTrip        time.Duration
 	steadyPeers      []base.NodeID
+	storage          storageHealth
 
 	health         membership.Health
 	reachableSince env.Instant

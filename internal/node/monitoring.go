@@ -32,6 +32,7 @@ func (h *LatencyHistogram) addSample(latency time.Duration) {
 
 // Measurements is what a node exports as metrics.
 type Measurements struct {
+	Storage      StorageMeasurements
 	Identity     agent.Identity
 	IsServing    bool
 	Report       agent.ShardReport
@@ -41,6 +42,7 @@ type Measurements struct {
 // CollectMeasurements returns a copy that any goroutine may read.
 func (n *Node) CollectMeasurements() Measurements {
 	return Measurements{
+		Storage:  n.measureStorage(),
 		Identity: (*agentHost)(n).GetIdentity(), IsServing: n.isServing, Report: n.CollectReport(), WriteLatency: n.statistics.allLatencies,
 	}
 }

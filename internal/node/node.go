@@ -19,6 +19,7 @@ import (
 	"github.com/puvela/twinkv/internal/protocol/membership"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/kv"
+	"github.com/puvela/twinkv/internal/storage/space"
 	"github.com/puvela/twinkv/internal/storage/wal"
 	"github.com/puvela/twinkv/internal/storage/watermark"
 )
@@ -48,6 +49,8 @@ type Options struct {
 	CheckpointSize int
 	// MaxArchiveSize bounds the log entries that are kept on disk for lagging replicas. The default is 64 GiB.
 	MaxArchiveSize int64
+	// GetDiskUsage must not block. Without it, space is unlimited.
+	GetDiskUsage func() space.Usage
 	// Watermark outlives the process, but not a reboot. Without one, each start counts as a reboot.
 	Watermark *watermark.Record
 	Logger    *slog.Logger
@@ -84,9 +87,12 @@ type Node struct {
 	flush        flushState
 	load         loadLimiter
 	statistics   statistics
-	// archiveSize is that of the last checkpoint.
-	archiveSize   int64
-	verifications []*Verification
+	repair       repairState
+	space        spaceState
+	// archiveSize is that at archiveLimitedAt, the last call of limitArchive.
+	archiveLimitedAt env.Instant
+	archiveSize      int64
+	verifications    []*Verification
 
 	topology *topology.Topology
 	settings topology.Settings
@@ -177,6 +183,9 @@ func (n *Node) runTick() {
 	if n.isServing {
 		n.advanceVerification()
 	}
+	n.checkDiskSpace()
+	n.advanceRepairs()
+	n.trimIdleArchives()
 	n.visitWatchedReplicas()
 	n.expireQueuedReads()
 	n.updateLoadLimit()

@@ -47,6 +47,9 @@ func Open(environment env.Environment, fs disk.FS, database engine.Engine, optio
 	if err != nil {
 		return nil, ClassifyStorageError(fmt.Errorf("open the write-ahead log: %w", err))
 	}
+	if count := file.GetCorrectedBitCount(); count > 0 {
+		n.logger.Warn("corrected flipped bits", "file", "write-ahead log", "bit_count", count)
+	}
 	n.log = makeLogWriter(file)
 	n.log.raiseVersion(max(contents.Version, options.Versions.Min))
 	if err := n.recoverState(database, contents); err != nil {

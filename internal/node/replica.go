@@ -16,6 +16,8 @@ type replica struct {
 	leadership *leadership
 	// comparison is set from a restart until the replica has seen a leader commit.
 	comparison *logComparison
+	// damage is nil unless the applied state has unreadable records.
+	damage *replicaDamage
 	// config is the latest configuration when the replica was last flushed.
 	config *raft.Config
 	// timerAt is when a replica that does not lead next campaigns, and inquiryAt when it asks about its removal.
@@ -154,7 +156,7 @@ func (r *replica) flush() {
 		r.config, r.node.arePeersStale = config, true
 		r.watch()
 	}
-	if !r.isInstalling {
+	if !r.isInstalling && r.canApply() {
 		if entries := r.group.TakeCommitted(math.MaxInt); len(entries) > 0 {
 			r.applyEntries(entries)
 		}

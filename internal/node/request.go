@@ -82,6 +82,8 @@ func (n *Node) checkRequest(r *replica, request *command.Request) command.Code {
 		return command.CodeNotServing
 	case r == nil || r.leadership == nil:
 		return command.CodeNotLeader
+	case !r.canApply():
+		return command.CodeNotLeader // It hands over as soon as an intact voter is current.
 	case !r.group.HasReachableQuorum():
 		return command.CodeNoMajority
 	case n.load.shouldRefuse(n.now) || request.Command != nil && n.isBackpressured():
@@ -90,6 +92,8 @@ func (n *Node) checkRequest(r *replica, request *command.Request) command.Code {
 		return command.CodeSecondaryUnavailable
 	case request.Command == nil:
 		return command.CodeOK
+	case r.lacksSpaceFor(request.Command):
+		return command.CodeDiskFull
 	// A shard that has been blocked for the whole window must not use up the node's memory limit.
 	case len(r.leadership.writes) > 0 && n.now.Sub(r.leadership.writes[0].acceptedAt) > n.settings.MaxWriteStall:
 		return command.CodeSecondaryUnavailable

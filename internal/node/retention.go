@@ -1,6 +1,8 @@
 package node
 
 import (
+	"time"
+
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/node/catchup"
 	"github.com/puvela/twinkv/internal/protocol/raft"
@@ -45,6 +47,7 @@ func (r *replica) archiveOldestEntries(through base.LogIndex, maxSize int) (size
 // checkpoint's entries are archived, so the archive exceeds the limit by at most that many, and the
 // entries that running transfers have pinned.
 func (n *Node) limitArchive() {
+	n.archiveLimitedAt = n.now
 	var archives []catchup.ArchiveExtent
 	for r := range n.iterateReplicas {
 		if state, _ := n.store.GetShardState(r.shard); state.ArchiveFirst != 0 {
@@ -59,9 +62,27 @@ func (n *Node) limitArchive() {
 		trimmedCount++
 		n.getApplyQueue(shard).addUpdate(func(batch *kv.Batch) error { return batch.TrimArchive(shard, through) })
 	}
-	n.archiveSize = n.catchUp.LimitArchives(archives, n.options.MaxArchiveSize, int64(n.options.CheckpointSize), trimArchive)
+	n.archiveSize = n.catchUp.LimitArchives(archives, n.getMaxArchiveSize(), int64(n.options.CheckpointSize), trimArchive)
 	if trimmedCount > 0 {
 		n.logger.Warn("the archive is full, so lagging replicas of the trimmed shards need a snapshot",
-			"max_archive_size", n.options.MaxArchiveSize, "trimmed_shard_count", trimmedCount)
+			"max_archive_size", n.getMaxArchiveSize(), "trimmed_shard_count", trimmedCount)
 	}
+}
+
+// archiveTrimInterval is how often a node without checkpoints trims its archives.
+const archiveTrimInterval = 10 * time.Second
+
+// trimIdleArchives frees the archives of a node whose log grows too slowly to start a checkpoint.
+func (n *Node) trimIdleArchives() {
+	isKnownEmpty := n.archiveLimitedAt != 0 && n.archiveSize == 0
+	if isKnownEmpty || n.checkpoint.isRunning || !n.isServing || n.now.Sub(n.archiveLimitedAt) < archiveTrimInterval {
+		return
+	}
+	n.archiveLimitedAt = n.now
+	for r := range n.iterateReplicas {
+		if state, _ := n.store.GetShardState(r.shard); state.ArchiveFirst != 0 {
+			r.retainEntries(0)
+		}
+	}
+	n.afterAllApplyQueues(n.limitArchive)
 }

@@ -55,12 +55,15 @@ const (
 	CodeLeadershipLost
 	// CodeForbidden refuses a Command from a client whose certificate lacks the write role.
 	CodeForbidden
+	// CodeDiskFull refuses a Command that stores data, because the disk of one of the shard's replicas is full.
+	CodeDiskFull
 	// CodeCount is the number of codes.
 	CodeCount
 )
 
 var codeNames = [CodeCount]string{
 	"ok", "invalid", "not_leader", "no_majority", "not_serving", "overloaded", "secondary_unavailable", "timeout", "leadership_lost", "forbidden",
+	"disk_full",
 }
 
 func (c Code) String() string {

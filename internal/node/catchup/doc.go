@@ -16,5 +16,6 @@
 //     has yet to send, whatever the archive's limit.
 //   - A snapshot is sent only to a replica whose next entry no preferred source retains. It is staged
 //     while the replica keeps running, and is durable before Raft learns of it.
+//   - A replica with damaged applied state pulls a snapshot too. A source never sends damaged data.
 //   - Memory is bounded on both sides, whatever the size of the backlog.
 package catchup

@@ -86,7 +86,7 @@ func (i *install) writeChunk(store *kv.Store, shard base.ShardID, data []byte) e
 func (p *puller) switchState(t *transfer, term base.Term) {
 	staged := t.install
 	view, exists := p.host.GetReplica(t.shard)
-	if !exists || view.Commit >= staged.meta.Index || !p.host.BeginInstall(t.shard) {
+	if !exists || staged.meta.Index < view.getNeededIndex() || !p.host.BeginInstall(t.shard) {
 		p.abortInstall(t)
 		p.postpone(t)
 		return

@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 
 	"github.com/puvela/twinkv/internal/core/base"
@@ -232,6 +233,13 @@ func (p *part) readResult(store *kv.Store, answer *result, freeSize int, isFirst
 		size, err = p.readChunk(answer, freeSize, isFirst)
 	default:
 		size, err = p.readEntries(store, answer, freeSize, isFirst)
+	}
+	if errors.Is(err, kv.ErrCorrupt) { // The store reports the damage to the node. The puller tries something else.
+		*answer = result{kind: resultTrimmed, term: answer.term, commit: answer.commit, retain: answer.retain}
+		if p.session != nil {
+			*answer = result{kind: resultAbsent}
+		}
+		return 0, nil
 	}
 	if err != nil || !isFirst || size <= freeSize {
 		return size, err

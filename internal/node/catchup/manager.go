@@ -1,7 +1,9 @@
 package catchup
 
 import (
+	"cmp"
 	"log/slog"
+	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
@@ -21,6 +23,17 @@ type ReplicaView struct {
 	FirstIndex, LastIndex base.LogIndex
 	// Config is the latest configuration. It is nil or has no members on an empty replica.
 	Config *raft.Config
+	// RepairIndex is not zero if the applied state is damaged. The replica then needs a snapshot at that index or
+	// a later one, from one of RepairSources, however current its log is. The log holds every entry after it.
+	RepairIndex   base.LogIndex
+	RepairSources []base.NodeID
+}
+
+// getNeededIndex returns the lowest commit index of a source that has anything for the replica.
+func (v *ReplicaView) getNeededIndex() base.LogIndex { return cmp.Or(v.RepairIndex, v.Commit+1) }
+
+func (v *ReplicaView) acceptsSource(id base.NodeID) bool {
+	return v.RepairIndex == 0 || slices.Contains(v.RepairSources, id)
 }
 
 // MakeReplicaView describes group.

@@ -82,6 +82,15 @@ func (p *puller) handleResult(t *transfer, answer *result) {
 		p.excludeLater(t)
 		return
 	}
+	// Nor may a repair replace the state of such a replica: the snapshot need not agree with its committed entries.
+	if view.RepairIndex != 0 && answer.term.GetRecoveryEpoch() > view.Term.GetRecoveryEpoch() {
+		p.excludeLater(t)
+		return
+	}
+	if view.RepairIndex != 0 && !t.isSnapshot { // The damage was found during a transfer of entries.
+		p.selectSource(t)
+		return
+	}
 	t.isProbed, t.remainingSize, t.sourceCommit = true, answer.remainingSize, answer.commit
 	if t.isSnapshot {
 		t.remainingSize = max(t.remainingSize, minSnapshotEstimate)
@@ -100,7 +109,7 @@ func (p *puller) handleResult(t *transfer, answer *result) {
 		view, _ = p.host.GetReplica(t.shard)
 	}
 	switch {
-	case view.Commit >= answer.commit:
+	case answer.commit < view.getNeededIndex():
 		p.handleExhaustedSource(t, &view, answer)
 	case answer.kind == resultTrimmed:
 		p.markTrimmed(t)

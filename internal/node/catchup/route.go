@@ -42,7 +42,7 @@ func (p *puller) selectSource(t *transfer) {
 		return
 	}
 	selected := p.getSource(best)
-	t.isSnapshot = view.Commit == 0 || slices.Contains(t.trimmedNodes, best.ID)
+	t.isSnapshot = view.Commit == 0 || view.RepairIndex != 0 || slices.Contains(t.trimmedNodes, best.ID)
 	t.hasInstalled = t.hasInstalled && !t.isSnapshot
 	if selected != t.source || t.remainingSize == 0 {
 		t.isProbed = false
@@ -62,7 +62,7 @@ func (p *puller) listCandidates(t *transfer, view *ReplicaView) []*topology.Node
 	candidates := make([]*topology.Node, 0, topology.SlotCount)
 	addCandidate := func(id base.NodeID) {
 		node := current.FindNode(id)
-		if node != nil && id != p.self.ID && !slices.Contains(candidates, node) &&
+		if node != nil && id != p.self.ID && !slices.Contains(candidates, node) && view.acceptsSource(id) &&
 			!slices.Contains(t.excludedNodes, id) && p.host.IsReachable(node.GetStore()) {
 			candidates = append(candidates, node)
 		}

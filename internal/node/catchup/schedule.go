@@ -222,6 +222,9 @@ func (t *transfer) makePull(view *ReplicaView) pull {
 		shard: t.shard, from: view.Commit + 1, uncommittedCount: view.LastIndex - view.Commit,
 		isPipelined: t.inFlightCount > 0, isSnapshot: t.isSnapshot,
 	}
+	if t.isSnapshot {
+		next.from = view.getNeededIndex()
+	}
 	if t.partial != nil {
 		next.fragmentOffset, next.fragmentChecksum = len(t.partial.encoding), t.partial.checksum
 	}

@@ -38,6 +38,7 @@ func NewNodeRegistry(source NodeSource) *prometheus.Registry {
 		output.emitFlag("node_responsive", "Whether the node's thread answered this scrape.", err == nil)
 		if err == nil {
 			emitNodeState(output, &measurements)
+			emitStorage(output, &measurements.Storage)
 			emitNodeTraffic(output, &measurements)
 		}
 	}), collector(func(ctx context.Context, output emitter) {

@@ -82,11 +82,6 @@ func (r KeyRange) Overlaps(other KeyRange) bool {
 	return bytes.Compare(r.Start, other.End) < 0 && bytes.Compare(other.Start, r.End) < 0
 }
 
-// Equals reports whether both ranges have the same bounds.
-func (r KeyRange) Equals(other KeyRange) bool {
-	return bytes.Equal(r.Start, other.Start) && bytes.Equal(r.End, other.End)
-}
-
 // Item is a key with its value.
 type Item struct{ Key, Value []byte }
 

@@ -49,7 +49,7 @@ func (e *MemoryEngine) ReplaceRange(replaced KeyRange, items []Item) error {
 		return err
 	}
 	e.mutex.Lock()
-	e.damage.Ranges = slices.DeleteFunc(slices.Clone(e.damage.Ranges), replaced.Equals)
+	e.damage.Ranges = slices.DeleteFunc(slices.Clone(e.damage.Ranges), replaced.Overlaps)
 	e.mutex.Unlock()
 	return e.Flush()
 }

@@ -3,6 +3,7 @@ package kv
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 
 	"github.com/cespare/xxhash/v2"
@@ -15,9 +16,13 @@ import (
 
 // Apply applies committed entries of any kind, which must follow the shard's applied index. If results
 // is not nil, results[i] receives the result of entries[i], which is zero unless that is a normal entry.
+// After ErrCorrupt the Batch stays usable, and the shard has a Fault and has applied only the earlier entries.
 func (b *Batch) Apply(shard base.ShardID, entries []raft.Entry, results []command.Result) error {
 	handle, err := b.findHandle(shard)
 	if err != nil || len(entries) == 0 {
+		return err
+	}
+	if err := handle.checkFault(); err != nil {
 		return err
 	}
 	b.markChanged(handle)
@@ -29,6 +34,9 @@ func (b *Batch) Apply(shard base.ShardID, entries []raft.Entry, results []comman
 		var result command.Result
 		if entry.Kind == raft.EntryNormal {
 			if result, err = b.applyCommand(handle, entry); err != nil {
+				if errors.Is(err, ErrCorrupt) { // A command reads before it writes, so it has changed no key.
+					handle.Fault = FaultApply
+				}
 				return fmt.Errorf("shard=%d: apply index=%d: %w", shard, entry.Index, err)
 			}
 			if result.Status != command.StatusApplied || result.Replayed {

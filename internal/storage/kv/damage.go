@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -70,7 +71,20 @@ func (s *Store) TakeDamage() Damage {
 			s.damage.shards[base.ShardID(binary.BigEndian.Uint32(key[1:]))] = true
 		}
 	}
-	return Damage{Shards: slices.Sorted(maps.Keys(s.damage.shards)), Ranges: found.Ranges, FileCount: found.FileCount}
+	return Damage{Shards: slices.Sorted(maps.Keys(s.damage.shards)), Ranges: mergeRanges(found.Ranges), FileCount: found.FileCount}
+}
+
+// mergeRanges joins overlapping ranges, because discarding a range reads the keys next to its bounds.
+func mergeRanges(ranges []engine.KeyRange) (merged []engine.KeyRange) {
+	compareStarts := func(a, b engine.KeyRange) int { return bytes.Compare(a.Start, b.Start) }
+	for _, next := range slices.SortedFunc(slices.Values(ranges), compareStarts) {
+		if last := len(merged) - 1; last < 0 || bytes.Compare(merged[last].End, next.Start) < 0 {
+			merged = append(merged, next)
+		} else if bytes.Compare(merged[last].End, next.End) < 0 {
+			merged[last].End = next.End
+		}
+	}
+	return merged
 }
 
 func overlapsPrefix(keys engine.KeyRange, prefix []byte) bool {

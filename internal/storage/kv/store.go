@@ -72,6 +72,9 @@ func Open(database engine.Engine, options Options) (*Store, error) {
 		handle := s.getHandle(record.Shard)
 		handle.shardRecord, handle.committed = record, record
 		handle.resetFilters(&s.filterBudget)
+		if record.Fault != FaultNone {
+			s.damage.shards[record.Shard] = true
+		}
 		return true, nil
 	})
 	if err != nil {

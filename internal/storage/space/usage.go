@@ -1,0 +1,58 @@
+// Package space keeps a storage node from filling its disk. A node needs free space to delete anything: a delete
+// is a log entry, a flush and a compaction before it frees a byte.
+package space
+
+// Level classifies the free space. Each level includes the restrictions of the lower ones.
+type Level uint8
+
+const (
+	// LevelNormal has at least three reserves free.
+	LevelNormal Level = iota
+	// LevelLow has less. The archive shrinks, and compactions remove even small amounts of garbage.
+	LevelLow
+	// LevelFull has less than two reserves free. Puts to the node's shards are refused.
+	LevelFull
+	// LevelExhausted has less than one reserve free. Catch-up pauses, so only deletes and compactions use the rest.
+	LevelExhausted
+)
+
+const (
+	// The reserve holds checkpointsPerReserve checkpoints of the log, but is at most 1/reserveDivisor of the disk.
+	checkpointsPerReserve = 8
+	reserveDivisor        = 8
+	// The ballast holds checkpointsPerBallast checkpoints, which covers the replay and the flush of the longest log.
+	checkpointsPerBallast = 2
+	// A level ends only 1/hysteresisDivisor of the reserve above its threshold.
+	hysteresisDivisor = 8
+)
+
+// Usage describes the file system of a node, in bytes. The zero value stands for unlimited space.
+type Usage struct {
+	Level Level
+	// FreeSize excludes the size of the ballast, whether or not that is allocated.
+	TotalSize, FreeSize, ReserveSize int64
+}
+
+// GetWritableSize returns the free space above LevelFull.
+func (u Usage) GetWritableSize() int64 { return max(u.FreeSize-u.getThreshold(LevelFull), 0) }
+
+// GetMissingSize returns the free space that LevelNormal lacks.
+func (u Usage) GetMissingSize() int64 { return max(u.getThreshold(LevelLow)-u.FreeSize, 0) }
+
+// getThreshold returns the FreeSize below which level starts.
+func (u Usage) getThreshold(level Level) int64 { return int64(LevelExhausted-level+1) * u.ReserveSize }
+
+// SetFreeSize also updates Level.
+func (u *Usage) SetFreeSize(freeSize int64) {
+	previous := u.Level
+	u.FreeSize, u.Level = freeSize, LevelNormal
+	for level := LevelLow; level <= LevelExhausted; level++ {
+		threshold := u.getThreshold(level)
+		if level <= previous {
+			threshold += u.ReserveSize / hysteresisDivisor
+		}
+		if freeSize < threshold {
+			u.Level = level
+		}
+	}
+}
