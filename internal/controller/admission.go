@@ -141,7 +141,8 @@ func (l *leader) decideAdmissions() *controlpb.Change {
 	}
 	l.updateMissingDiskAlarm(waitingNames)
 	for _, other := range l.peers {
-		if challenge := l.getControllerChallenge(other); challenge != 0 && challenge == other.last.Challenge && l.isLive(other) {
+		challenge := l.getControllerChallenge(other)
+		if challenge != 0 && challenge == other.last.Challenge && l.isLive(other) && l.hasQuorumWithout(other) {
 			l.admitProcess(change, l.state.findRecord(other.node.ID), other.last.DiskId, 0, other.header.Incarnation)
 			l.mergeAudit(change, other.last.AuditTail)
 		}

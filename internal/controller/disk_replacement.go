@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/puvela/twinkv/internal/core/alarm"
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
 )
 
@@ -76,4 +77,17 @@ func (l *leader) updateMissingDiskAlarm(names []string) {
 	l.clusterAlarms.Raise(alarmDiskMissing, fmt.Sprintf("%[1]s started on an empty data directory, and some shards may have "+
 		"no majority without the earlier disks; mount those, or start the shards' other nodes; if the disks are lost, run "+
 		"`twinkv dr recover --dead-nodes %[1]s`", strings.Join(names, ",")))
+}
+
+// hasQuorumWithout reports whether a majority of the controllers has answered, on their admitted disks, since the
+// process of replacement started. Otherwise its admission would wait in the log, and commit as soon as the earlier
+// disks return.
+func (l *leader) hasQuorumWithout(replacement *peer) bool {
+	return makeQuorumRule(l.group.GetConfig())(func(id base.NodeID) bool {
+		other := l.findPeer(id)
+		if other == nil {
+			return id == l.options.Self.ID
+		}
+		return other.heardAt.Sub(replacement.startedAt) > tickInterval && other.last.DiskId == l.state.findRecord(id).DiskId
+	})
 }

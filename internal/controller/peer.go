@@ -32,6 +32,8 @@ type peer struct {
 	// hasCheckedDisk is set once its witness of this process's disk has been received and found consistent.
 	hasCheckedDisk bool
 	snapshotSentAt env.Instant
+	// startedAt is the first message of its running process.
+	startedAt env.Instant
 }
 
 // follower is what a controller knows about the leader's rounds.
@@ -129,6 +131,9 @@ func (c *Controller) receivePeerMessage(header *wire.Header, message *controlpb.
 	}
 	wasParticipating, isRestarted := c.isParticipating(other), header.Incarnation != other.header.Incarnation
 	needsReply := isRestarted || message.Challenge != 0 && message.Leader
+	if isRestarted {
+		other.startedAt = c.now
+	}
 	other.header, other.last, other.heardAt = *header, message, c.now
 	if message.Verified && (other.witness.GetDiskId() != message.DiskId || uint64(header.Sequence) >= other.witness.Sequence) {
 		other.witness = controlpb.EncodeWitness(header, message.DiskId)

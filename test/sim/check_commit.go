@@ -61,6 +61,9 @@ func (c *Cluster) checkCommits(r *run) {
 			c.observeTransition(transitionRole, r.process)
 			c.Logf("  %s shard=%d is %s in term=%d", r.process, shard, group.GetRole(), group.GetTerm())
 		}
+		if group.GetRole() != observed.role && group.GetRole() == raft.RoleLeader {
+			c.checkLeaderCompleteness(r.process, shard, group)
+		}
 		if group.GetConfig() != observed.config && group.GetRole() == raft.RoleLeader {
 			c.observeTransition(transitionConfig, r.process)
 			c.counts["configuration change"]++

@@ -24,6 +24,8 @@ type storeRecord struct {
 	isDamaged, isBanned bool
 	// isUnmounted is set while the store is intact, but the checks cannot read it.
 	isUnmounted bool
+	// isRetired is set once the controllers reject the store for good, and isLossConfirmed if an operator asked for that.
+	isRetired, isLossConfirmed bool
 }
 
 // generationRecord is what has been seen of one generation's mode protocol.
@@ -214,6 +216,7 @@ func (c *Cluster) checkDirective(record *generationRecord, frame *Frame, directi
 	if directive.LeaseNs > 0 {
 		c.observeLeaseGrant(record, frame, directive)
 	}
+	c.checkRetirements(directive.Topology.GetNodes())
 	if directive.Term < record.term {
 		return
 	}

@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"time"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/node"
 )
 
 // damageDisk destroys synced data. No shard survives arbitrary loss, so it affects one controller in a
@@ -17,19 +19,107 @@ func damageDisk(c *Cluster) func() {
 	if slices.ContainsFunc(c.Processes, func(other *Process) bool { return other.isDamaged && other.Spec.Role == p.Spec.Role }) {
 		return c.crash(p)
 	}
-	switch c.Random.IntN(6) {
+	switch c.Random.IntN(12) {
 	case 0:
 		p.WipeDisk()
 	case 1:
 		p.FlipDiskBit()
 	case 2:
 		c.discardProcess(p)
+	case 3, 4:
+		return c.startWithoutDisks(p)
+	case 5:
+		returnToOriginal := p.CloneDisk()
+		p.Start()
+		c.RunFor(c.DrawDuration(0, 3*time.Second))
+		returnToOriginal()
+	case 6:
+		return c.startOnForeignDisk()
+	case 7, 8, 9:
+		return c.rollBackWithoutWitnesses(p)
 	default:
 		backup := p.CopyDisk()
 		c.RunFor(c.DrawDuration(0, 4*time.Second))
-		p.RestoreDisk(backup)
+		DrawItem(c, []func(Backup){p.RestoreDisk, p.RestoreDiskWithoutReboot})(backup)
 	}
 	return p.Start
+}
+
+// rollBackWithoutWitnesses loses anything from one batch to seconds of writes. Some processes see none of them,
+// and others lose power with the victim and stay down until the fault ends.
+func (c *Cluster) rollBackWithoutWitnesses(p *Process) (end func()) {
+	if p.Spec.Role != topology.RoleStorage {
+		return c.crash(p)
+	}
+	heal := c.Network.Block([]*Process{p}, slices.Concat(c.drawSubset(), DrawItem(c, [][]*Process{nil, c.GetControllers()})))
+	backup := p.CopyDisk()
+	c.RunFor(c.DrawDuration(0, DrawItem(c, []time.Duration{20 * time.Millisecond, 300 * time.Millisecond, 6 * time.Second})))
+	witnesses := DrawItem(c, [][]*Process{c.Processes, c.drawSubset(), c.drawSubset()})
+	for _, witness := range witnesses {
+		c.crash(witness)
+	}
+	p.RestoreDisk(backup)
+	c.RunFor(c.DrawDuration(0, 2*maxRetransmissionTime))
+	heal()
+	for _, other := range slices.Concat(c.GetControllers(), c.drawSubset(), []*Process{p}) {
+		if other == p || slices.Contains(witnesses, other) {
+			other.Start()
+		}
+	}
+	return makeGroupStart(witnesses)
+}
+
+// startWithoutDisks runs p and up to two more processes of its role on empty directories for a while.
+func (c *Cluster) startWithoutDisks(p *Process) (end func()) {
+	if c.GetTopology() == nil { // Empty processes could create a second cluster.
+		return c.crash(p)
+	}
+	group := []*Process{p}
+	for range c.Random.IntN(3) {
+		group = append(group, DrawItem(c, c.SelectProcesses(func(other *Process) bool {
+			return other.Spec.Role == p.Spec.Role && !slices.Contains(group, other)
+		})))
+	}
+	var mounts []func()
+	for _, member := range group {
+		store, mount := member.store, member.UnmountDisk()
+		mounts = append(mounts, func() {
+			// Hiding several new stores that have become voters would be the loss of several disks.
+			if len(group) == 1 || member.store == store {
+				mount()
+			}
+		})
+	}
+	makeGroupStart(group)()
+	c.RunFor(c.DrawDuration(0, 6*time.Second))
+	for _, mount := range mounts {
+		mount()
+	}
+	return makeGroupStart(group)
+}
+
+// startOnForeignDisk requires a node to refuse the disk of another, without asking for its rebuild.
+func (c *Cluster) startOnForeignDisk() (end func()) {
+	p, owner := DrawItem(c, c.GetNodes()), DrawItem(c, c.GetNodes())
+	p.Kill()
+	owner.CutPower()
+	if sequence := owner.InspectDisk().Sequence; p != owner && sequence > 0 {
+		_, err := node.Open(newRun(p), owner.Storage.Log, owner.Storage.State, node.Options{Self: p.Spec, Watermark: p.watermark})
+		owner.isImageStale = true
+		if err == nil || errors.Is(err, node.ErrRebuildRequired) || owner.InspectDisk().Sequence != sequence {
+			c.Failf("I11: %s did not leave the disk of %s alone: error=%v", p, owner, err)
+		}
+		c.recordFault("swapped disk", []*Process{p, owner})
+	}
+	return makeGroupStart([]*Process{p, owner})
+}
+
+func makeGroupStart(group []*Process) func() {
+	return func() {
+		for _, p := range group {
+			p.Start()
+		}
+	}
 }
 
 // discardProcess stops a process, and asks the controller to remove it or to retire its disk.

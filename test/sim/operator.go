@@ -17,6 +17,7 @@ import (
 // SubmitAdmin sends an operator's request through a storage node. It calls done unless the node stops first.
 func (p *Process) SubmitAdmin(request proto.Message, done func(proto.Message, error)) {
 	p.cluster.Logf("ADMIN %T{%v} through %s", request, request, p)
+	p.cluster.recordConfirmedLoss(request)
 	p.Call(func() { p.GetNode().GetAgent().SubmitAdmin("simulation", request, done) })
 }
 

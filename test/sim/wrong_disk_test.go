@@ -34,8 +34,8 @@ func cutPowerOfAll(processes []*Process) {
 	}
 }
 
-// loseUnwitnessedWrite commits a write on A and S only, stops the cluster, and rolls victim back.
-func (c *Cluster) loseUnwitnessedWrite(victim *Process) {
+// loseUnwitnessedWrites commits writes on A and S only, stops the cluster, and rolls victim back.
+func (c *Cluster) loseUnwitnessedWrites(victim *Process, writeCount int) {
 	layout := c.GetLayout(0)
 	for _, p := range c.Processes {
 		if p != layout[0] && p != layout[2] {
@@ -43,7 +43,9 @@ func (c *Cluster) loseUnwitnessedWrite(victim *Process) {
 		}
 	}
 	backup := victim.CopyDisk()
-	c.waitForResponse(c.SubmitAttempt(layout[0], c.NewPut(0, 0)))
+	for range writeCount {
+		c.waitForResponse(c.SubmitAttempt(layout[0], c.NewPut(0, 0)))
+	}
 	cutPowerOfAll(c.Processes)
 	victim.RestoreDisk(backup)
 	c.RunFor(2 * maxRetransmissionTime)
@@ -57,7 +59,7 @@ func TestRolledBackVoterWaitsForOnlyOtherHolder(t *testing.T) {
 				if isLeaderRolledBack {
 					victim, holder = a, s
 				}
-				c.loseUnwitnessedWrite(victim)
+				c.loseUnwitnessedWrites(victim, 1)
 				c.startAllExcept(holder)
 				require.False(t, c.RunUntil(20*time.Second, func() bool { return c.FindLeader(0) != nil }))
 				c.waitForDegradedReason("until "+holder.Spec.Name, "twinkv node trust-disk "+victim.Spec.Name)
@@ -129,7 +131,7 @@ func TestOrdinaryDoubleFaultsNeedNoOperator(t *testing.T) {
 func TestWatermarkAloneExposesRollback(t *testing.T) {
 	runSchedule(t, func(c *Cluster, a, _, s, _ *Process) {
 		record := a.watermark
-		c.loseUnwitnessedWrite(a)
+		c.loseUnwitnessedWrites(a, 1)
 		a.watermark = record
 		a.Start()
 		a.Kill() // The evidence outlasts a process that no controller has answered.
@@ -199,5 +201,49 @@ func TestEmptyDirectoryWaitsForVoterThatStoppedWithIt(t *testing.T) {
 		b.Start()
 		c.RunFor(5 * time.Second)
 		require.Equal(t, base.DiskEpoch(1), c.GetTopology().FindNode(b.Spec.ID).Epoch)
+	})
+}
+
+func TestEmptyControllersDoNotDisplaceMajority(t *testing.T) {
+	runSchedule(t, func(c *Cluster, _, _, _, _ *Process) {
+		followers := slices.DeleteFunc(slices.Clone(c.GetControllers()[:controllerCount]), func(p *Process) bool {
+			return p == c.GetControllerLeader()
+		})
+		mountFirst, mountSecond := followers[0].UnmountDisk(), followers[1].UnmountDisk()
+		c.startAllExcept()
+		c.RunFor(3 * time.Second)
+		mountFirst()
+		mountSecond()
+		c.startAllExcept()
+		c.RunFor(5 * time.Second)
+		for _, p := range followers {
+			require.Equal(t, base.DiskEpoch(1), c.GetTopology().FindNode(p.Spec.ID).Epoch)
+		}
+	})
+}
+
+// A wrong waiver loses a write that S knows to be committed.
+func TestReplicaPreservesCommittedEntryThatLeaderLacks(t *testing.T) {
+	t.Parallel()
+	runScenario(t, Options{ShardCount: 1}, func(c *Cluster) {
+		c.WaitUntilSettled()
+		layout := c.GetLayout(0)
+		a, s := layout[0], layout[2]
+		c.loseUnwitnessedWrites(a, 50) // A checkpoint saves the commit index.
+		lost := s.InspectDisk().recoverGroup(0)
+		require.Greater(t, lost.GetCommitIndex(), a.InspectDisk().recoverGroup(0).GetLastID().Index)
+		clear(c.commits) // The operator has taken responsibility for the loss.
+		c.startAllExcept(s)
+		c.waitForDegradedReason("trust-disk")
+		c.RunAdmin(&twinkvv1.TrustDiskRequest{Name: SiteNames[east], ClusterName: ClusterName})
+		c.WaitUntil("a leader", 5*time.Second, func() bool { return c.FindLeader(0) != nil })
+		c.Network.Filter = func(*Frame) bool { clear(c.commits); return true }
+		for range 2 {
+			s.Kill()
+			s.Start()
+			c.RunFor(10 * time.Second)
+			c.waitForDegradedReason(s.Spec.Name, "committed writes that the leader of shard 0 lacks")
+			require.True(t, s.InspectDisk().HoldsEntry(0, lost.GetLastID()))
+		}
 	})
 }

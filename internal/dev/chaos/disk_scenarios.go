@@ -126,7 +126,7 @@ func runPowerLoss(t *trial) {
 		for _, site := range sites {
 			remounts = append(remounts, volumes[site].failWrites(t))
 		}
-		restart := killProcesses(t, sites...)
+		restart := addReboot(killProcesses)(t, sites...)
 		t.sleepFor(t.options.Duration)
 		for _, remount := range remounts {
 			remount()

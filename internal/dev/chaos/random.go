@@ -17,6 +17,7 @@ const (
 func makeFaultMenu() []fault {
 	menu := []fault{
 		cutLink, cutLink, cutSomeNodes, degradeLink, collapseBandwidth, makeOneWayCut(primarySite), makeOneWayCut(secondarySite),
+		swapDisks, addReboot(killProcesses).applyTo(primarySite),
 		nodeFault(delayProcess).applyTo(secondarySite),
 		func(t *trial) func() { return killProcesses(t, devcluster.TargetAll) },
 	}
@@ -48,7 +49,8 @@ func (t *trial) runRandomRound() (scheduled time.Duration) {
 	if t.random.IntN(rebuildOdds) == 0 {
 		// A shard survives the loss of one disk only while its other replicas are current.
 		t.waitForRecovery()
-		restart := wipeProcesses(t, t.chooseNode(devcluster.TargetAll))
+		damages := []nodeFault{wipeProcesses, restoreOldDisk, addReboot(restoreOldDisk), deleteOpenDisk, unmountDisks, runDuplicate}
+		restart := damages[t.random.IntN(len(damages))](t, t.chooseNode(devcluster.TargetAll))
 		scheduled = t.sleepRandomly(maxFaultGap)
 		restart()
 		t.sleepFor(settleTime)

@@ -80,6 +80,13 @@ var Scenarios = []Scenario{
 
 	{Name: "empty-disk", Summary: "A node of each site returns with an empty disk", run: makeRebuild(wipeProcesses)},
 	{Name: "old-disk", Summary: "A node of each site returns with an old copy of its disk", run: makeRebuild(restoreOldDisk)},
+	{Name: "old-disk-reboot", Summary: "A node of each site reboots with an old copy of its disk", run: makeRebuild(addReboot(restoreOldDisk))},
+	{Name: "deleted-disk", Summary: "The data directory of a node of each site is deleted while it runs", run: makeRebuild(deleteOpenDisk)},
+	{Name: "unmounted-disks", Summary: "The primary site's nodes start on empty directories, and then on their disks again", run: runUnmountedDisks},
+	{Name: "swapped-disks", Summary: "Two nodes and a controller start on each other's disks, and refuse them", run: surviveFault(swapDisks)},
+	{Name: "duplicate-process", Summary: "Second processes start with the names of running ones, on cloned and empty directories",
+		Duration: shortFault, run: runDuplicates},
+	{Name: "reboot-in-outage", Summary: "The primary site's nodes reboot during a link outage, and serve without an operator", run: runRebootInOutage},
 	{Name: "flipped-bits", Summary: "A node of each site returns with flipped bits in its files", run: makeRebuild(flipBits)},
 	{Name: "disk-full", Summary: "A primary node's disk fills", Duration: longFault, NeedsRoot: true, run: makeDiskFailure((*volume).fillSpace)},
 	{Name: "disk-error", Summary: "A primary node's writes and syncs fail with EIO", Duration: longFault, NeedsRoot: true, run: makeDiskFailure((*volume).failWrites)},

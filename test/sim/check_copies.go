@@ -1,0 +1,82 @@
+package sim
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+)
+
+// checkRetirements verifies I11 for each store that a node table newly excludes, by a higher epoch or a removal.
+func (c *Cluster) checkRetirements(nodes []*controlpb.Node) {
+	for _, encoded := range nodes {
+		node := controlpb.DecodeNode(encoded)
+		for epoch := base.DiskEpoch(1); epoch <= node.Epoch; epoch++ {
+			id := base.MakeStoreID(node.ID, epoch)
+			store := c.stores[id]
+			if store == nil || store.isRetired || epoch == node.Epoch && node.State != topology.NodeRemoved {
+				continue
+			}
+			store.isRetired = true
+			if !store.isDamaged && !store.isLossConfirmed && !c.AllowsRebuilds {
+				c.counts["retirement of an intact disk"]++
+				c.checkStoreIsRedundant(id)
+			}
+			store.isDamaged = store.isDamaged || c.GetProcess(node.ID).isDamaged
+		}
+	}
+}
+
+// recordConfirmedLoss notes the stores that request, which is part of `dr recover`, declares lost.
+func (c *Cluster) recordConfirmedLoss(request proto.Message) {
+	retirement, _ := request.(*twinkvv1.RetireNodesRequest)
+	for _, p := range c.GetNodes() {
+		if p.store != nil && slices.Contains(retirement.GetNames(), p.Spec.Name) {
+			p.store.isLossConfirmed = true
+		}
+	}
+}
+
+// checkStoreIsRedundant verifies that no shard has a majority of intact voters only with the store retired.
+func (c *Cluster) checkStoreIsRedundant(retired base.StoreID) {
+	isUsable := func(member raft.Member) bool {
+		store := c.stores[member.ID.GetStore()]
+		return store == nil || !store.isDamaged && !store.isRetired // A bootstrap may not have created it yet.
+	}
+	wasUsable := func(member raft.Member) bool { return isUsable(member) || member.ID.GetStore() == retired }
+	for shard := range base.ShardID(c.Options.ShardCount) {
+		group := c.findLongestLog(shard)
+		if group != nil && hasMajority(group.GetConfig(), wasUsable) && !hasMajority(group.GetConfig(), isUsable) {
+			c.Failf("I11: the retirement of the intact store=%s takes the majority of shard=%d: %s", retired, shard, describeGroup(group))
+		}
+	}
+}
+
+// findLongestLog returns the replica of shard with the longest log on any mounted disk, or nil.
+func (c *Cluster) findLongestLog(shard base.ShardID) (longest *raft.Group) {
+	for _, p := range c.GetNodes() {
+		group := p.InspectDisk().recoverGroup(shard)
+		if group != nil && (longest == nil || longest.GetLastID().IsBehind(group.GetLastID())) {
+			longest = group
+		}
+	}
+	return longest
+}
+
+// checkLeaderCompleteness verifies that a new leader has every entry that committed in an earlier term. It would
+// otherwise overwrite the last copies.
+func (c *Cluster) checkLeaderCompleteness(p *Process, shard base.ShardID, group *raft.Group) {
+	record := c.getCommitRecord(shard, group.GetTerm())
+	committed := raft.EntryID{Index: record.index, Term: record.terms[record.index]}
+	if committed.Term >= group.GetTerm() || committed.Index < group.GetFirstIndex() {
+		return
+	}
+	if term, _ := group.GetEntryTerm(committed.Index); term != committed.Term {
+		c.Failf("I9: %s leads term=%d of shard=%d without the committed entry=%v", p, group.GetTerm(), shard, committed)
+	}
+}
