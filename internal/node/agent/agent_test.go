@@ -141,10 +141,14 @@ func TestLeaseCountsFromRequestAndSurvivesRestart(t *testing.T) {
 	n.takeReport()
 	n.receiveDirective(1, 1, &controlpb.Directive{LeaseRequest: request + leaseRequestCount, LeaseNs: int64(time.Hour)})
 	require.Zero(t, n.agent.GetLease(), "a grant of a request that was never sent")
-	n.receiveDirective(1, 1, &controlpb.Directive{LeaseRequest: request, LeaseNs: int64(4 * time.Second)})
+	grantedAt := n.GetWallTime().Add(-time.Minute)
+	n.receiveDirective(1, 1, &controlpb.Directive{LeaseRequest: request, LeaseNs: int64(4 * time.Second), LeaseGrantedUnixNs: grantedAt.UnixNano()})
 	n.syncRecords()
 	n.restart()
-	require.Equal(t, Lease{StateID: 1, RequestedAt: requestedAt, Deadline: requestedAt.Add(4 * time.Second)}, n.agent.GetLease())
+	deadline := requestedAt.Add(4 * time.Second)
+	require.Equal(t, Lease{
+		StateID: 1, RequestedAt: requestedAt, Deadline: deadline, Remaining: deadline.Sub(n.GetWallTime()), GrantorOffset: time.Minute,
+	}, n.agent.GetLease())
 	current, shardCount, secondaryNodes := n.agent.GetMembership()
 	require.Equal(t, []any{testNodes, 3, []base.NodeID{1}}, []any{current.Nodes, shardCount, secondaryNodes})
 }
