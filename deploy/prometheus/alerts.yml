@@ -44,6 +44,13 @@ groups:
         annotations:
           summary: "One more dead node would stop some of {{ $value }} shards."
 
+      - alert: TwinkvPromotionNotReady
+        expr: min by (job) (twinkv_cluster_promotion_ready) == 0 and max by (job) (twinkv_cluster_maintenance) == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: The secondary site could not take over every shard if the primary were lost.
+
       - alert: TwinkvAlarm
         expr: max by (job, kind) (twinkv_cluster_alarms) > 0
         for: 1m

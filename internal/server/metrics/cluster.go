@@ -20,6 +20,8 @@ func emitCluster(output emitter, status *twinkvv1.Status) {
 	output.emitGauge("cluster_state_id", "The reported state ID.", float64(status.StateId))
 	output.emitFlag("cluster_degraded", "Whether the status lists a reason for degradation.", status.Degraded)
 	output.emitFlag("cluster_maintenance", "Whether an operator holds the cluster in async mode.", status.Maintenance)
+	output.emitFlag("cluster_promotion_ready", "Whether the secondary site could take over every shard alone.", status.PromotionReady)
+	output.emitGauge("cluster_version", "The cluster version.", float64(status.ClusterVersion))
 	output.emitGauge("cluster_shards", "All shards.", float64(status.ShardCount))
 	output.emitGauge("cluster_serving_shards", "Shards with a leader that reaches a majority.", float64(status.ServingShardCount))
 	output.emitGauge("cluster_lagging_shards", "Shards that are not current in both sites.", float64(status.LaggingShardCount))

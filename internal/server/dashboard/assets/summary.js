@@ -56,6 +56,7 @@ export function renderSummary(status) {
     "Shards unavailable": formatCount(status.unavailable_shard_count),
     "Shards unprotected": formatCount(status.unprotected_shard_count),
     "Writes in one site only": describeSingleSiteWrites(status),
+    "Ready for promotion": status.stale ? "unknown" : status.promotion_ready ? "yes" : "no",
   });
 }
 
