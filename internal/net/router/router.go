@@ -201,7 +201,7 @@ func (r *Router) observeResponse(source base.NodeID, response *command.Response)
 	if response.Generation == 0 && response.Code != command.CodeOK {
 		return true
 	}
-	raiseValue(&r.highestStateID, uint64(response.StateID))
+	r.observeStateID(source, response)
 	raiseValue(&r.generation, uint64(response.Generation))
 	if IsNewer(response.Generation, response.TopologyVersion, r.GetTopology()) {
 		r.options.RequestRefresh(source)

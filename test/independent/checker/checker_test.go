@@ -93,7 +93,7 @@ func newFixture() *fixture {
 	f.addRead(42, keyA, 0, makeItem(keyA, 16, f.asyncWrite))
 	f.promotion = &record.Promotion{
 		FencedAt: 50e9, Verdict: record.VerdictPossibleDataLoss, LastStateID: 1, LastMode: "sync", PossiblyMissingStateIDs: []uint64{2}, Generation: 2, StateID: 5,
-		Shards: []record.AffectedShard{{LastRetainedVersion: 15, PossiblyMissingStateIDs: []uint64{2}}},
+		Shards: []record.AffectedShard{{RetainedVersions: []record.VersionRange{{First: 1, Last: 15}}, PossiblyMissingStateIDs: []uint64{2}}},
 	}
 	f.addEvent(60, 61, record.Event{Kind: record.EventPromotion, Promotion: f.promotion})
 	f.export = f.addEvent(62, 63, record.Event{
@@ -147,7 +147,7 @@ func TestWrongRecordsFail(t *testing.T) {
 		{PromiseBothSites, "sync in one site", func(f *fixture) { f.syncWrite.Attempts[0].BothSites = false }},
 		{PromiseBothSites, "both sites required", func(f *fixture) { f.asyncWrite.RequireBothSites = true }},
 		{PromiseBothSites, "sync behind a cut link", func(f *fixture) { f.syncWrite.Attempts[0] = makeAcknowledgment(35, 15, 1) }},
-		{PromiseBothSites, "a dropped sync write", func(f *fixture) { f.promotion.Shards[0].LastRetainedVersion = 14 }},
+		{PromiseBothSites, "a dropped sync write", func(f *fixture) { f.promotion.Shards[0].RetainedVersions[0].Last = 14 }},
 		{PromiseLinearizable, "a stale read", func(f *fixture) { f.addRead(6, keyA, 0, f.earlyGet.Items...) }},
 		{PromiseLinearizable, "a read of a future write", func(f *fixture) { f.earlyGet.Items[0] = makeItem(keyA, 11, f.transfer) }},
 		{PromiseLinearizable, "a missing key", func(f *fixture) { f.earlyGet.Items = nil }},

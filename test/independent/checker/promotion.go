@@ -65,7 +65,7 @@ func (c *checker) applyReport(effect *effect, shardIndex uint32) {
 	if promotion == nil {
 		return
 	}
-	if shard := promotion.affectedShards[shardIndex]; shard != nil && effect.version > shard.LastRetainedVersion {
+	if shard := promotion.affectedShards[shardIndex]; shard != nil && !shard.RetainsVersion(effect.version) {
 		effect.droppedBy = promotion
 	}
 }

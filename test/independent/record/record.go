@@ -3,7 +3,10 @@
 // A record is a directory of JSON-lines files. All times are Unix nanoseconds of one machine's clock.
 package record
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // The outcomes of a failed call.
 const (
@@ -187,10 +190,21 @@ const (
 
 // AffectedShard is a shard that may have lost writes in a Promotion.
 type AffectedShard struct {
-	Shard                   uint32   `json:"shard"`
-	LastRetainedVersion     uint64   `json:"last_retained_version"`
-	PossiblyMissingStateIDs []uint64 `json:"possibly_missing_state_ids"`
-	MissingMembers          []string `json:"missing_members,omitempty"`
+	Shard                   uint32         `json:"shard"`
+	RetainedVersions        []VersionRange `json:"retained_versions"`
+	PossiblyMissingStateIDs []uint64       `json:"possibly_missing_state_ids"`
+	MissingMembers          []string       `json:"missing_members,omitempty"`
+}
+
+// VersionRange includes both of its ends.
+type VersionRange struct {
+	First uint64 `json:"first"`
+	Last  uint64 `json:"last"`
+}
+
+// RetainsVersion reports whether the report claims that the write with version was retained.
+func (s *AffectedShard) RetainsVersion(version uint64) bool {
+	return slices.ContainsFunc(s.RetainedVersions, func(r VersionRange) bool { return r.First <= version && version <= r.Last })
 }
 
 // ExportedWrite is one line of "dr reconcile".

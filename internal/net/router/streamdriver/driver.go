@@ -20,13 +20,15 @@ type DialFunc func(ctx context.Context, target topology.Node) (net.Conn, error)
 
 // Driver is the router.Environment of one Router.
 type Driver struct {
-	dial       DialFunc
+	stateReporter
 	start      time.Time
 	goroutines sync.WaitGroup
 }
 
 // New returns a Driver whose clock starts at zero.
-func New(dial DialFunc) *Driver { return &Driver{dial: dial, start: time.Now()} }
+func New(dial DialFunc) *Driver {
+	return &Driver{stateReporter: stateReporter{dial: dial, deliveries: map[*reportDelivery]struct{}{}}, start: time.Now()}
+}
 
 // GetTime implements router.Environment.
 func (d *Driver) GetTime() time.Duration { return time.Since(d.start) }
@@ -52,6 +54,7 @@ func (d *Driver) OpenConnection(target topology.Node, clusterID base.ClusterID, 
 		// ctx keeps its first cause, so that of Abort takes precedence over the error that it provoked.
 		if err == nil {
 			handler.HandleHandshake(nil)
+			d.retryDeliveries(target)
 			abort(client.Run(socket, handler))
 		} else {
 			abort(err)
@@ -63,7 +66,10 @@ func (d *Driver) OpenConnection(target topology.Node, clusterID base.ClusterID, 
 }
 
 // WaitForConnections implements router.Environment.
-func (d *Driver) WaitForConnections() { d.goroutines.Wait() }
+func (d *Driver) WaitForConnections() {
+	d.goroutines.Wait() // Only a response starts a delivery, so none starts after this.
+	d.closeDeliveries()
+}
 
 // connection implements router.Connection.
 type connection struct {
