@@ -115,6 +115,10 @@ func (p *puller) handleResult(t *transfer, answer *result) {
 		p.markTrimmed(t)
 	case answer.kind == resultSnapshot && t.isSnapshot:
 		p.stageChunk(t, answer)
+	case answer.kind == resultStatus && t.isSnapshot && answer.remainingSize == 0:
+		// The source has no session for a pipelined pull to continue. Only a pull that is not pipelined opens one,
+		// and a pipeline that is refilled after each response would never drain.
+		p.selectSource(t)
 	default:
 		t.updateQueue()
 	}

@@ -42,38 +42,69 @@ func (c *testCluster) limitLink(bytesPerSecond int) {
 	c.runFor(2 * time.Second) // A window is limited by its highest budget.
 }
 
-// TestTransferThatOutpacesWritesFinishes varies the link, the entry size, the number of shards, the write rate and
-// the archive's limit. Writes and checkpoints continue until the last transfer has finished.
-func TestTransferThatOutpacesWritesFinishes(t *testing.T) {
-	const backlogSize, checkpointInterval = 600 << 10, 200 * time.Millisecond
-	rapid.Check(t, func(t *rapid.T) {
-		budget := rapid.IntRange(MinBytesPerSecond, 256<<10).Draw(t, "budget")
-		valueSize := rapid.SampledFrom([]int{700, 5000, 30_000, 200_000}).Draw(t, "valueSize")
-		shardCount := rapid.IntRange(1, min(backlogSize/valueSize, 200)).Draw(t, "shardCount")
-		maxArchiveSize := rapid.SampledFrom([]int{0, backlogSize / 4, backlogSize * 11 / 10, 1 << 30}).Draw(t, "maxArchiveSize")
-		writeRate := budget * rapid.IntRange(0, 60).Draw(t, "writePercent") / 100
-		writeCount := int(float64(writeRate) * checkpointInterval.Seconds() / 700)
+const terminationBacklogSize = 600 << 10
 
-		c, dataSize := newTestCluster(t, shardCount), 0
-		for shard := range base.ShardID(shardCount) {
-			dataSize += c.commitEntries(shard, backlogSize/valueSize/shardCount, valueSize)
-		}
-		c.runCheckpoint(maxArchiveSize, budget)
-		c.limitLink(budget)
-		c.startCatchUp(voterNode)
-		deadline := c.now.Add(3 * time.Second * time.Duration(1+backlogSize/(budget-writeRate)))
-		for puller := c.nodes[voterNode].manager.puller; len(puller.transfers) > 0; c.runFor(checkpointInterval) {
-			require.Less(t, c.now, deadline, "transfers did not finish")
-			if puller.transfersByShard[0] != nil {
-				dataSize += c.commitEntries(0, writeCount, 700)
+// terminationCase is a backlog that is spread over shardCount shards, of which the first busyShardCount
+// share new writes at writePercent of the budget.
+type terminationCase struct {
+	budget, valueSize, shardCount, maxArchiveSize, busyShardCount, writePercent int
+}
+
+// checkTermination continues writes and checkpoints until the last transfer has finished.
+func (test terminationCase) checkTermination(t require.TestingT) {
+	const checkpointInterval = 200 * time.Millisecond
+	writeRate := test.budget * test.writePercent / 100
+	writeCount := int(float64(writeRate)*checkpointInterval.Seconds()/700) / test.busyShardCount
+	c, dataSize := newTestCluster(t, test.shardCount), 0
+	for shard := range base.ShardID(test.shardCount) {
+		dataSize += c.commitEntries(shard, terminationBacklogSize/test.valueSize/test.shardCount, test.valueSize)
+	}
+	c.runCheckpoint(test.maxArchiveSize, test.budget)
+	c.limitLink(test.budget)
+	c.startCatchUp(voterNode)
+	isCaughtUp := make([]bool, test.busyShardCount)
+	deadline := c.now.Add(3 * time.Second * time.Duration(1+terminationBacklogSize/(test.budget-writeRate)))
+	for puller := c.nodes[voterNode].manager.puller; len(puller.transfers) > 0; c.runFor(checkpointInterval) {
+		require.Less(t, c.now, deadline, "transfers did not finish")
+		for shard := range base.ShardID(test.busyShardCount) {
+			switch {
+			case isCaughtUp[shard]:
+			case puller.transfersByShard[shard] != nil:
+				dataSize += c.commitEntries(shard, writeCount, 700)
+			default:
+				// A leader would now replicate the writes that arrived during the last response.
+				isCaughtUp[shard] = true
+				c.nodes[voterNode].manager.Start(shard)
 			}
-			c.runCheckpoint(maxArchiveSize, budget)
 		}
-		c.startCatchUp(voterNode) // For the writes during the last response, which a leader would replicate.
-		c.requireCaughtUp(voterNode)
-		require.LessOrEqual(t, c.sumLinkSize(voterNode), dataSize*13/10)
-		require.LessOrEqual(t, c.computeMaxWindowSize(), budget)
+		c.runCheckpoint(test.maxArchiveSize, test.budget)
+	}
+	c.startCatchUp(voterNode) // The same for the last shard.
+	c.requireCaughtUp(voterNode)
+	require.LessOrEqual(t, c.sumLinkSize(voterNode), dataSize*13/10)
+	require.LessOrEqual(t, c.computeMaxWindowSize(), test.budget)
+}
+
+func TestTransferThatOutpacesWritesFinishes(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		valueSize := rapid.SampledFrom([]int{700, 5000, 30_000, 200_000}).Draw(t, "valueSize")
+		shardCount := rapid.IntRange(1, min(terminationBacklogSize/valueSize, 200)).Draw(t, "shardCount")
+		archiveSizes := []int{0, terminationBacklogSize / 4, terminationBacklogSize * 11 / 10, 1 << 30}
+		terminationCase{
+			budget:         rapid.IntRange(MinBytesPerSecond, 256<<10).Draw(t, "budget"),
+			valueSize:      valueSize,
+			shardCount:     shardCount,
+			busyShardCount: rapid.IntRange(1, min(shardCount, 3)).Draw(t, "busyShardCount"),
+			maxArchiveSize: rapid.SampledFrom(archiveSizes).Draw(t, "maxArchiveSize"),
+			writePercent:   rapid.IntRange(0, 60).Draw(t, "writePercent"),
+		}.checkTermination(t)
 	})
+}
+
+func TestPipelinedPullsWithoutASessionFinish(t *testing.T) {
+	terminationCase{
+		budget: 256 << 10, valueSize: 5000, shardCount: 79, maxArchiveSize: 150 << 10, busyShardCount: 1,
+	}.checkTermination(t)
 }
 
 func TestOversizedResultResumesAtAnotherSource(t *testing.T) {
