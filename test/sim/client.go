@@ -25,6 +25,9 @@ type client struct {
 	// versions holds the last version that the client has seen of each key, by shard.
 	versions [][KeyCount]base.Version
 	isActive bool
+	// routed, if set, replaces retryOperation in the workload. The other clients remain, because they also
+	// overlap their attempts and trust nodes of an old generation, as a client in another language may.
+	routed *routedClient
 }
 
 // GetKeyPrefix returns a hash tag that belongs to shard.
@@ -41,9 +44,13 @@ func (c *Cluster) newClient() *client {
 }
 
 // StartClients starts count clients that each run random operations, on average one per interval.
+// Every second one uses the production router.
 func (c *Cluster) StartClients(count int, interval time.Duration) {
-	for range count {
+	for index := range count {
 		worker := c.newClient()
+		if index%2 == 1 {
+			worker.routed = c.newRoutedClient()
+		}
 		worker.isActive, c.clients = true, append(c.clients, worker)
 		worker.scheduleOperation(interval)
 	}
@@ -53,6 +60,9 @@ func (c *Cluster) StartClients(count int, interval time.Duration) {
 func (c *Cluster) StopClients() {
 	for _, worker := range c.clients {
 		worker.isActive = false
+		if worker.routed != nil {
+			worker.routed.stopRouter()
+		}
 	}
 	c.clients = nil
 }
@@ -64,10 +74,15 @@ func (w *client) scheduleOperation(interval time.Duration) {
 			return
 		}
 		operation, deadline := w.drawOperation(), c.now+c.DrawDuration(0, operationTimeout)
-		w.retryOperation(operation, func() bool { return w.isActive && c.now < deadline }, func() {
+		done := func() {
 			w.observeVersions(operation)
 			w.scheduleOperation(interval)
-		})
+		}
+		if w.routed != nil {
+			w.routed.submitOperation(operation, done)
+		} else {
+			w.retryOperation(operation, func() bool { return w.isActive && c.now < deadline }, done)
+		}
 	})
 }
 
@@ -79,7 +94,9 @@ func (w *client) drawOperation() *Operation {
 	case 0:
 		return c.NewGet(shard, c.Random.IntN(KeyCount))
 	case 1:
-		return c.NewScan(shard)
+		scan := c.NewScan(shard)
+		scan.request.RequireBothSites = c.DrawChance(0.5)
+		return scan
 	}
 	var update command.Command
 	for range c.Random.IntN(5) / 2 {

@@ -1,0 +1,216 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/puvela/twinkv/client"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/dev/devcluster"
+	"github.com/puvela/twinkv/internal/dev/devtest"
+	"github.com/puvela/twinkv/internal/dev/link"
+)
+
+var seedCount = flag.Uint64("seeds", 1, "number of fault schedules of TestTotalSurvivesRandomFaults")
+
+const testOpeningCents = 1_000_000
+
+// fixture is a ledger on a cluster of real processes.
+type fixture struct {
+	t       *testing.T
+	cluster *devcluster.Cluster
+	// store does not require both sites, so it can audit the ledger after a promotion.
+	store    *client.Client
+	books    ledger
+	accounts []string
+}
+
+func startFixture(t *testing.T) *fixture {
+	settings := topology.Settings{AsyncAfter: 1500 * time.Millisecond, RecoverAfter: time.Second}
+	f := &fixture{t: t, cluster: devtest.StartCluster(t, devcluster.Options{NodeCount: 8, ShardCount: 16, Settings: settings})}
+	options, err := client.LoadOptions(f.cluster.GetClientConfigPath())
+	require.NoError(t, err)
+	f.store, err = client.Connect(t.Context(), options)
+	require.NoError(t, err)
+	t.Cleanup(f.store.Close)
+	f.books = newLedger(f.store)
+	for index := range 16 {
+		f.accounts = append(f.accounts, fmt.Sprint("account-", index))
+		require.NoError(t, f.books.openAccount(t.Context(), f.accounts[index], testOpeningCents))
+	}
+	return f
+}
+
+func (f *fixture) runCommand(arguments ...string) string {
+	result := devtest.RunCommand(f.t, f.cluster, arguments...)
+	require.Zero(f.t, result.ExitCode, result.Stderr)
+	return result.Stdout
+}
+
+// listSecondaryNodes returns the two nodes that hold the shard of account in the secondary site.
+func (f *fixture) listSecondaryNodes(account string) []string {
+	var shards []struct {
+		Voter   string `json:"secondary_voter"`
+		Learner string `json:"learner"`
+	}
+	require.NoError(f.t, json.Unmarshal([]byte(f.runCommand("shard", "list", "--output=json")), &shards))
+	shard := shards[f.store.ComputeShard(makeKey(account, ""))]
+	return []string{shard.Voter, shard.Learner}
+}
+
+// promoteSecondary destroys primarySite, and promotes the other site.
+func (f *fixture) promoteSecondary(primarySite string) {
+	require.NoError(f.t, f.cluster.WipeProcesses(f.t.Context(), primarySite))
+	require.NoError(f.t, f.cluster.HealLink(f.t.Context()))
+	f.runCommand("dr", "fence", "--confirm-primary-fenced", devcluster.ClusterName, "--no-evidence")
+	f.runCommand("dr", "promote")
+}
+
+// checkTotal verifies that the balances and the payments in transit add up to the opening balances, and returns
+// the number of credits. No payment may be running.
+func (f *fixture) checkTotal() (creditCount int) {
+	values := map[string][]byte{}
+	for item, err := range f.store.ScanAll(f.t.Context(), nil) {
+		require.NoError(f.t, err)
+		values[string(item.Key)] = item.Value
+	}
+	var totalCents int64
+	for key, value := range values {
+		kind := strings.Split(key, "/")[1]
+		if kind == "balance" {
+			cents, err := strconv.ParseInt(string(value), 10, 64)
+			require.NoError(f.t, err)
+			totalCents += cents
+			continue
+		}
+		var p payment
+		require.NoError(f.t, json.Unmarshal(value, &p))
+		_, isCredited := values[string(makeKey(p.To, "credit/"+p.ID))]
+		if kind == "inbox" || kind == "outbox" && !isCredited {
+			totalCents += p.Cents
+		} else if kind == "credit" {
+			creditCount++
+		}
+	}
+	require.EqualValues(f.t, len(f.accounts)*testOpeningCents, totalCents)
+	return creditCount
+}
+
+// The payer's shard loses its secondary replicas. Its debit then commits in the primary site alone, where a
+// retry can read it, while the payee's shard still replicates.
+func TestRetryDoesNotCreditSingleSiteDebit(t *testing.T) {
+	f := startFixture(t)
+	p := payment{ID: "1", From: f.accounts[0], Cents: 250}
+	cutNodes := f.listSecondaryNodes(p.From)
+	for _, account := range f.accounts {
+		if nodes := f.listSecondaryNodes(account); !slices.Contains(cutNodes, nodes[0]) && !slices.Contains(cutNodes, nodes[1]) {
+			p.To = account
+		}
+	}
+	require.NotEmpty(t, p.To)
+	require.NoError(t, f.cluster.CutLink(t.Context(), link.Cut{Nodes: cutNodes}))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	require.Error(t, f.books.postPayment(ctx, p))
+	_, err := f.cluster.WaitForMode(t.Context(), "async")
+	require.NoError(t, err)
+	require.Eventually(t, func() bool {
+		_, err := f.store.Get(t.Context(), makeKey(p.From, "debit/"+p.ID))
+		return err == nil
+	}, time.Minute, 20*time.Millisecond, "the debit must commit in the primary site")
+
+	retryError := f.books.postPayment(t.Context(), p)
+	relayError := f.books.relayOutbox(t.Context(), p.From)
+	f.promoteSecondary(devcluster.SiteEast)
+	require.Zero(t, f.checkTotal())
+	require.Equal(t, client.CodeSecondaryUnavailable, client.GetCode(retryError))
+	require.Equal(t, client.CodeSecondaryUnavailable, client.GetCode(relayError))
+}
+
+// runPayments posts, relays and settles random payments until ctx ends. It retries as postPayment prescribes.
+func (f *fixture) runPayments(ctx context.Context, random *rand.Rand) {
+	for ctx.Err() == nil {
+		order := random.Perm(len(f.accounts))
+		p := payment{ID: fmt.Sprint(random.Uint64()), From: f.accounts[order[0]], To: f.accounts[order[1]], Cents: 1 + random.Int64N(500)}
+		for isFinished := false; !isFinished && ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+			attemptContext, cancel := context.WithTimeout(ctx, 500*time.Millisecond)
+			err := f.books.postPayment(attemptContext, p)
+			isFinished = err == nil || errors.Is(err, errInsufficientFunds)
+			// A failure leaves records that a later call picks up.
+			_ = f.books.relayOutbox(attemptContext, p.From)
+			_, _ = f.books.settleInbox(attemptContext, p.To)
+			cancel()
+		}
+	}
+}
+
+// injectFaults ends with a partial cut, so that the promotion finds some shards current and others not.
+func (f *fixture) injectFaults(random *rand.Rand, secondarySite string) {
+	ctx := f.t.Context()
+	for range 3 {
+		node := fmt.Sprint([]string{devcluster.SiteEast, devcluster.SiteWest}[random.IntN(2)], "-", 1+random.IntN(4))
+		duration := time.Duration(random.Int64N(int64(2 * time.Second)))
+		switch random.IntN(3) {
+		case 0:
+			require.NoError(f.t, f.cluster.KillProcesses(ctx, node))
+			time.Sleep(duration)
+			require.NoError(f.t, f.cluster.StartProcesses(ctx, node))
+		case 1:
+			require.NoError(f.t, f.cluster.PauseProcesses(ctx, node))
+			time.Sleep(duration)
+			require.NoError(f.t, f.cluster.ResumeProcesses(ctx, node))
+		default:
+			require.NoError(f.t, f.cluster.CutLink(ctx, link.Cut{FromSite: []string{"", secondarySite}[random.IntN(2)]}))
+			time.Sleep(duration)
+			require.NoError(f.t, f.cluster.HealLink(ctx))
+		}
+	}
+	require.NoError(f.t, f.cluster.WaitUntilReady(ctx))
+	cutNodes := f.listSecondaryNodes(f.accounts[random.IntN(len(f.accounts))])
+	require.NoError(f.t, f.cluster.CutLink(ctx, link.Cut{Nodes: cutNodes}))
+	_, err := f.cluster.WaitForMode(ctx, "async")
+	require.NoError(f.t, err)
+	time.Sleep(time.Duration(random.Int64N(int64(2 * time.Second))))
+}
+
+func TestTotalSurvivesRandomFaults(t *testing.T) {
+	for seed := range *seedCount {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			f, random := startFixture(t), rand.New(rand.NewPCG(seed, 0))
+			ctx, stopPayments := context.WithCancel(t.Context())
+			var senders sync.WaitGroup
+			defer senders.Wait()
+			defer stopPayments()
+			for index := range uint64(16) {
+				senders.Go(func() { f.runPayments(ctx, rand.New(rand.NewPCG(seed, 1+index))) })
+			}
+			f.injectFaults(random, devcluster.SiteWest)
+			f.promoteSecondary(devcluster.SiteEast)
+			require.NoError(t, f.cluster.StartProcesses(ctx, devcluster.SiteEast))
+			f.runCommand("dr", "rejoin")
+			_, err := f.cluster.WaitForMode(ctx, "sync")
+			require.NoError(t, err)
+
+			f.injectFaults(random, devcluster.SiteEast)
+			require.NoError(t, f.cluster.KillProcesses(ctx, devcluster.SiteWest))
+			stopPayments()
+			senders.Wait()
+			f.promoteSecondary(devcluster.SiteWest)
+			creditCount := f.checkTotal()
+			require.Positive(t, creditCount)
+			t.Logf("creditCount=%d", creditCount)
+		})
+	}
+}

@@ -1,0 +1,134 @@
+package sim
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/net/router"
+)
+
+// maxRefreshDelay bounds the time that a routedClient takes to fetch the topology.
+const maxRefreshDelay = 250 * time.Millisecond
+
+// routedClient runs operations through the production client's router, and checks each outcome against the
+// attempts that the nodes received. It is the router's Environment.
+type routedClient struct {
+	cluster *Cluster
+	router  *router.Router
+	// pending is the latest call. The client runs one at a time.
+	pending *routedCall
+	// delivering is the attempt whose response the router is handling, or nil.
+	delivering *Attempt
+	// generation is the highest one in an accepted response.
+	generation   base.Generation
+	isRefreshing bool
+	isStopped    bool
+}
+
+func (c *Cluster) newRoutedClient() *routedClient {
+	r := &routedClient{cluster: c}
+	r.router = router.New(router.Options{
+		Environment: r, RequestRefresh: r.requestRefresh, ConnectionsPerNode: 1 + c.Random.IntN(2), MaxPendingSize: math.MaxInt64,
+	})
+	r.requestRefresh(0)
+	return r
+}
+
+// requestRefresh fetches the topology of source, or of a random node, which may be outdated or stopped.
+func (r *routedClient) requestRefresh(source base.NodeID) {
+	if r.isRefreshing {
+		return
+	}
+	c := r.cluster
+	r.isRefreshing = true
+	c.Schedule(c.DrawDuration(0, maxRefreshDelay), func() {
+		r.isRefreshing = false
+		p := DrawItem(c, c.GetNodes())
+		if source != 0 {
+			p = c.GetProcess(source)
+		}
+		if node := p.GetNode(); node != nil && node.GetTopology() != nil {
+			r.router.SetTopology(node.GetTopology(), c.Options.Settings.MaxWriteStall)
+		}
+	})
+}
+
+// stopRouter cancels the pending call. No request reaches a node afterwards.
+func (r *routedClient) stopRouter() {
+	r.isStopped = true
+	if r.pending != nil {
+		r.pending.Cancel(context.Canceled)
+	}
+	r.router.Close()
+}
+
+// submitOperation calls done once the router has finished operation, successfully or not.
+func (r *routedClient) submitOperation(operation *Operation, done func()) {
+	c := r.cluster
+	if r.router.GetTopology() == nil {
+		r.requestRefresh(0)
+		done()
+		return
+	}
+	call := &routedCall{client: r, operation: operation, done: done}
+	call.Request, call.Handler = operation.request, call
+	call.Request.Responder = call
+	r.pending = call
+	r.router.Submit(&call.Call)
+	c.Schedule(c.Options.Settings.MaxWriteStall, func() {
+		if !call.isFinished {
+			c.Failf("I10: the router did not finish within MaxWriteStall: %s", operation)
+		}
+	})
+}
+
+// routedCall is one Operation in a router.
+type routedCall struct {
+	router.Call
+	// Responder is never called. It lets Call.Request, of which a connection gets copies, refer to the routedCall.
+	command.Responder
+	client     *routedClient
+	operation  *Operation
+	done       func()
+	isFinished bool
+	// isNotApplied is set once the router has stated that no attempt of the write is, or will be, in a log.
+	isNotApplied bool
+}
+
+// Finish implements router.Handler.
+func (call *routedCall) Finish(outcome router.Outcome) {
+	r, c := call.client, call.client.cluster
+	if call.isFinished {
+		c.Failf("I10: the router finished twice: %s", call.operation)
+	}
+	call.isFinished = true
+	isSuccess := outcome.Err == nil && outcome.Response.Code == command.CodeOK
+	if call.operation.IsWrite() && !outcome.MayBeAppended {
+		call.isNotApplied = !isSuccess
+		for _, attempt := range call.operation.Attempts {
+			isAccepted := isSuccess && attempt == r.delivering
+			if !isAccepted && (attempt.Response == nil || attempt.Entry.Index != 0) {
+				c.Failf("I10: the router excluded an append, but %s has entry=%v or may append one: %s",
+					attempt.Process, attempt.Entry, call.operation)
+			}
+		}
+	}
+	switch {
+	case isSuccess && outcome.Response.Generation < r.generation:
+		c.Failf("the router accepted generation=%d after %d: %s", outcome.Response.Generation, r.generation, call.operation)
+	case isSuccess:
+		r.generation = outcome.Response.Generation
+		c.CompleteOperation(r.delivering)
+		c.counts["routed success"]++
+	case call.operation.request.Timeout > 0:
+		c.counts["routed failure with a short timeout"]++
+	case outcome.MayBeAppended:
+		c.counts["routed outcome-unknown"]++
+	default:
+		c.counts["routed not-applied"]++
+	}
+	call.done()
+}
