@@ -21,10 +21,10 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/net/dial"
 	"github.com/puvela/twinkv/internal/net/router"
 	"github.com/puvela/twinkv/internal/net/router/streamdriver"
 	"github.com/puvela/twinkv/internal/net/rpc"
-	"github.com/puvela/twinkv/internal/net/transport"
 )
 
 // The limits of a request. Sizes are in bytes.
@@ -101,7 +101,7 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 	refresher := newRefresher(endpoints)
 	refresher.router = router.New(router.Options{
 		Environment: streamdriver.New(func(ctx context.Context, target topology.Node) (net.Conn, error) {
-			return transport.DialStream(ctx, nil, target, endpoints.TLS)
+			return dial.OpenStream(ctx, nil, target, endpoints.TLS)
 		}),
 		RequestRefresh:     refresher.requestRefresh,
 		ConnectionsPerNode: cmp.Or(options.ConnectionsPerNode, 1),

@@ -7,11 +7,11 @@ import (
 	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/net/dial"
 	"github.com/puvela/twinkv/internal/net/router"
 	"github.com/puvela/twinkv/internal/net/router/streamdriver"
 	"github.com/puvela/twinkv/internal/net/security"
 	"github.com/puvela/twinkv/internal/net/stream"
-	"github.com/puvela/twinkv/internal/net/transport"
 )
 
 // maxForwardedSize bounds the bytes of the requests that a node is forwarding.
@@ -29,7 +29,7 @@ func newForwarder(self topology.Node, tlsSource security.ConfigSource, backend B
 	f.router = router.New(router.Options{
 		Environment: streamdriver.New(func(ctx context.Context, target topology.Node) (net.Conn, error) {
 			if target.ID != self.ID {
-				return transport.DialStream(ctx, &self, target, tlsSource)
+				return dial.OpenStream(ctx, &self, target, tlsSource)
 			}
 			clientEnd, serverEnd := net.Pipe()
 			streams.AddConnection(serverEnd)

@@ -30,9 +30,9 @@ import (
 	"github.com/puvela/twinkv/internal/config"
 	"github.com/puvela/twinkv/internal/dev/devcluster"
 	"github.com/puvela/twinkv/internal/dev/devtest"
+	"github.com/puvela/twinkv/internal/net/dial"
 	"github.com/puvela/twinkv/internal/net/rpc"
 	"github.com/puvela/twinkv/internal/net/security"
-	"github.com/puvela/twinkv/internal/net/transport"
 	"github.com/puvela/twinkv/internal/ops/ca"
 )
 
@@ -240,7 +240,7 @@ func callHTTP(ctx context.Context, source security.ConfigSource, method, locatio
 
 func listStreamEndpoints(node *config.Node) []endpoint {
 	connect := func(ctx context.Context, source security.ConfigSource) error {
-		conn, err := transport.DialStream(ctx, nil, node.Node, source)
+		conn, err := dial.OpenStream(ctx, nil, node.Node, source)
 		if err != nil {
 			return err
 		}
@@ -278,7 +278,7 @@ func makePeerEndpoint(target *config.Node) endpoint {
 			return err
 		}
 		defer conn.Close()
-		preface := transport.Preface{IsEncrypted: source != nil, From: 999, To: target.ID, ClusterName: devcluster.ClusterName}
+		preface := dial.Preface{IsEncrypted: source != nil, From: 999, To: target.ID, ClusterName: devcluster.ClusterName}
 		if _, err := conn.Write(preface.Encode()); err != nil {
 			return err
 		}
@@ -289,6 +289,6 @@ func makePeerEndpoint(target *config.Node) endpoint {
 		if _, err := io.ReadFull(conn, refusalSize[:]); err != nil || refusalSize[0] == 0 {
 			return err
 		}
-		return transport.ErrRefused
+		return dial.ErrRefused
 	}}
 }

@@ -20,7 +20,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/net/transport"
+	"github.com/puvela/twinkv/internal/net/dial"
 )
 
 const (
@@ -56,13 +56,13 @@ func (l *testLink) connectNodes(t *testing.T, from base.NodeID) (east, west net.
 	east, err := net.Dial("tcp", l.GetAddress())
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = east.Close() })
-	preface := transport.Preface{Lane: env.LaneBulk, From: from, To: 3, ClusterName: "dev"}
+	preface := dial.Preface{Lane: env.LaneBulk, From: from, To: 3, ClusterName: "dev"}
 	_, err = east.Write(preface.Encode())
 	require.NoError(t, err)
 	west, err = l.west.Accept()
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = west.Close() })
-	received, err := transport.ReadPreface(west)
+	received, err := dial.ReadPreface(west)
 	require.NoError(t, err)
 	require.Equal(t, preface, received)
 	return east, west
@@ -178,7 +178,7 @@ func TestConnectionAbandonedDuringCutIsNotForwarded(t *testing.T) {
 	require.NoError(t, l.SetFaults(Faults{Cuts: []Cut{{}}}))
 	abandoned, err := net.Dial("tcp", l.GetAddress())
 	require.NoError(t, err)
-	_, err = abandoned.Write(transport.Preface{Lane: env.LaneBulk, From: 2, To: 3, ClusterName: "dev"}.Encode())
+	_, err = abandoned.Write(dial.Preface{Lane: env.LaneBulk, From: 2, To: 3, ClusterName: "dev"}.Encode())
 	require.NoError(t, err)
 	require.NoError(t, abandoned.Close())
 	require.NoError(t, l.SetFaults(Faults{}))

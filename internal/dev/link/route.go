@@ -13,14 +13,14 @@ import (
 
 	"github.com/puvela/twinkv/internal/config"
 	"github.com/puvela/twinkv/internal/core/base"
-	"github.com/puvela/twinkv/internal/net/transport"
+	"github.com/puvela/twinkv/internal/net/dial"
 )
 
 // routeTimeout bounds the wait for a preface and for the end of a cut. It exceeds the dialers' own timeout.
 const routeTimeout = 10 * time.Second
 
 // probePreface, with no node IDs, selects the echo server in the second site.
-var probePreface = transport.Preface{}
+var probePreface = dial.Preface{}
 
 // routeConnection hands conn and a connection to its target to an event loop. On any failure the
 // dialer sees its connection close, as it would if the target refused it.
@@ -28,7 +28,7 @@ func (e *Emulator) routeConnection(conn net.Conn) {
 	ctx, cancel := context.WithTimeout(e.ctx, routeTimeout)
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	preface, err := transport.ReadPreface(conn)
+	preface, err := dial.ReadPreface(conn)
 	if err != nil {
 		return
 	}
@@ -57,7 +57,7 @@ func (e *Emulator) routeConnection(conn net.Conn) {
 }
 
 // findRoute returns an empty address unless preface names two processes in different sites.
-func (e *Emulator) findRoute(preface transport.Preface) (from, to endpoint, address string) {
+func (e *Emulator) findRoute(preface dial.Preface) (from, to endpoint, address string) {
 	cluster := e.cluster.Load()
 	makeEndpoint := func(name string, site base.SiteID) endpoint {
 		return endpoint{name: name, siteName: cluster.SiteNames[site], siteIndex: int(site)}
@@ -70,7 +70,7 @@ func (e *Emulator) findRoute(preface transport.Preface) (from, to endpoint, addr
 		return endpoint{}, endpoint{}, ""
 	}
 	address = target.Addresses.Peer
-	if preface.Lane == transport.LaneStream {
+	if preface.Lane == dial.LaneStream {
 		address = target.Addresses.Stream
 	}
 	return makeEndpoint(source.Name, source.Site), makeEndpoint(target.Name, target.Site), address

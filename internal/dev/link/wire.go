@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/env"
-	"github.com/puvela/twinkv/internal/net/transport"
+	"github.com/puvela/twinkv/internal/net/dial"
 )
 
 const (
@@ -31,7 +31,7 @@ type LaneBytes struct {
 func (b LaneBytes) GetSum() int64 { return b.Control + b.Foreground + b.Bulk + b.Stream }
 
 func (b *LaneBytes) addBytes(lane env.Lane, size int) {
-	counters := [...]*int64{env.LaneControl: &b.Control, env.LaneForeground: &b.Foreground, env.LaneBulk: &b.Bulk, transport.LaneStream: &b.Stream}
+	counters := [...]*int64{env.LaneControl: &b.Control, env.LaneForeground: &b.Foreground, env.LaneBulk: &b.Bulk, dial.LaneStream: &b.Stream}
 	*counters[lane] += int64(size)
 }
 

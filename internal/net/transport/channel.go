@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/net/dial"
 )
 
 const (
@@ -195,7 +196,7 @@ func (c *channel) stopDialLocked() {
 }
 
 func (c *channel) dialUntilConnected(ctx context.Context) {
-	timeout := firstHandshakeTimeout
+	timeout := dial.FirstHandshakeTimeout
 	for interval := minRedialInterval; ; interval = min(2*interval, maxRedialInterval) {
 		established, err := c.transport.dialPeer(ctx, c.peer, c.lane, timeout)
 		if err == nil {
@@ -206,7 +207,7 @@ func (c *channel) dialUntilConnected(ctx context.Context) {
 			return
 		}
 		if errors.Is(err, context.DeadlineExceeded) {
-			timeout = handshakeTimeout
+			timeout = dial.HandshakeTimeout
 		}
 		if onRefusal := c.transport.options.OnRefusal; onRefusal != nil && isProcessAbsent(err) {
 			onRefusal(c.peer.id)

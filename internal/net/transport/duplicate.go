@@ -10,6 +10,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/net/dial"
 )
 
 // A new connection replaces a peer's current one, so a second process with a running node's ID would take over
@@ -41,7 +42,7 @@ func (t *Transport) presentAddress(conn net.Conn) error {
 	if err := writeAddress(conn, t.GetAddress()); err != nil {
 		return err
 	}
-	return readVerdict(conn)
+	return dial.ReadVerdict(conn)
 }
 
 // refuseDuplicate is the acceptor's side.
@@ -59,21 +60,21 @@ func (t *Transport) refuseDuplicate(conn net.Conn, from base.NodeID) error {
 			refusal = fmt.Errorf("%s already runs at %s, so the process at %q is a duplicate", node.Name, running, address)
 		}
 	}
-	return errors.Join(refusal, writeVerdict(conn, refusal))
+	return errors.Join(refusal, dial.WriteVerdict(conn, refusal))
 }
 
 // probeAddress returns the listener address of the process that answers as node. It abandons the handshake.
 func (t *Transport) probeAddress(node *topology.Node) (address string, err error) {
 	ctx, cancel := context.WithTimeout(t.ctx, probeTimeout)
 	defer cancel()
-	conn, err := connectTCP(ctx, t.getPeerAddress(node))
+	conn, err := dial.ConnectTCP(ctx, t.getPeerAddress(node))
 	if err != nil {
 		return "", err
 	}
 	defer conn.Close()
-	preface := Preface{From: t.options.Self.ID, To: node.ID, ClusterName: t.options.ClusterName}
-	err = runHandshake(ctx, conn, probeTimeout, func() error {
-		stream, err := requestConnection(conn, preface, t.options.Credentials.GetConfigSource(), node.Addresses.Peer)
+	preface := dial.Preface{From: t.options.Self.ID, To: node.ID, ClusterName: t.options.ClusterName}
+	err = dial.RunHandshake(ctx, conn, probeTimeout, func() error {
+		stream, err := dial.RequestConnection(conn, preface, t.options.Credentials.GetConfigSource(), node.Addresses.Peer)
 		if stream != nil {
 			defer stream.Close()
 		}

@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"github.com/puvela/twinkv/internal/net/dial"
 )
 
 func TestReadFramesIsIndependentOfReadBoundaries(t *testing.T) {
@@ -38,10 +40,10 @@ func TestReadFramesRefusesAnOversizedLength(t *testing.T) {
 
 // FuzzReadConnection checks that whatever is accepted encodes back to a prefix of the input.
 func FuzzReadConnection(f *testing.F) {
-	f.Add(appendFrame(Preface{Lane: 1, From: 1, To: 2, ClusterName: "dev"}.Encode(), []byte("frame")))
+	f.Add(appendFrame(dial.Preface{Lane: 1, From: 1, To: 2, ClusterName: "dev"}.Encode(), []byte("frame")))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		reader := bytes.NewReader(input)
-		preface, err := ReadPreface(reader)
+		preface, err := dial.ReadPreface(reader)
 		if err != nil {
 			return
 		}

@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"syscall"
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/net/dial"
 	"github.com/puvela/twinkv/internal/net/security"
 )
 
@@ -43,24 +45,10 @@ func acceptConnections(listener *net.TCPListener, handle func(*net.TCPConn)) {
 	}
 }
 
-// requestConnection performs the dialer's first step and reads the verdict. It returns conn, or TLS
-// over it, which the caller must close even after an error. With TLS, the server's certificate must cover
-// the host of address.
-func requestConnection(conn net.Conn, preface Preface, source security.ConfigSource, address string) (net.Conn, error) {
-	preface.IsEncrypted = source != nil
-	if _, err := conn.Write(preface.Encode()); err != nil {
-		return nil, err
-	}
-	if source != nil {
-		conn = source.NewClientConn(conn, address)
-	}
-	return conn, readVerdict(conn)
-}
-
 // answerConnection reads a preface and sends the verdict of check and of the caller's role. It returns
 // conn, or TLS over it, which the caller must close even after an error.
-func answerConnection(conn net.Conn, credentials *security.Credentials, role security.Role, check func(Preface) error) (net.Conn, Preface, error) {
-	preface, err := ReadPreface(conn)
+func answerConnection(conn net.Conn, credentials *security.Credentials, role security.Role, check func(dial.Preface) error) (net.Conn, dial.Preface, error) {
+	preface, err := dial.ReadPreface(conn)
 	if err != nil {
 		return conn, preface, err
 	}
@@ -80,19 +68,19 @@ func answerConnection(conn net.Conn, credentials *security.Credentials, role sec
 	if refusal == nil {
 		refusal = check(preface)
 	}
-	return conn, preface, errors.Join(refusal, writeVerdict(conn, refusal))
+	return conn, preface, errors.Join(refusal, dial.WriteVerdict(conn, refusal))
 }
 
 func (t *Transport) dialNode(ctx context.Context, node *topology.Node, lane env.Lane, timeout time.Duration) (*connection, error) {
-	conn, err := connectTCP(ctx, t.getPeerAddress(node))
+	conn, err := dial.ConnectTCP(ctx, t.getPeerAddress(node))
 	if err != nil {
 		return nil, err
 	}
-	preface := Preface{Lane: lane, From: t.options.Self.ID, To: node.ID, ClusterName: t.options.ClusterName}
+	preface := dial.Preface{Lane: lane, From: t.options.Self.ID, To: node.ID, ClusterName: t.options.ClusterName}
 	established := &connection{stream: conn, isPreferred: preface.From < preface.To}
-	err = runHandshake(ctx, conn, timeout, func() (err error) {
+	err = dial.RunHandshake(ctx, conn, timeout, func() (err error) {
 		if established.socket, err = newSocket(conn); err == nil {
-			established.stream, err = requestConnection(established.socket, preface, t.options.Credentials.GetConfigSource(), node.Addresses.Peer)
+			established.stream, err = dial.RequestConnection(established.socket, preface, t.options.Credentials.GetConfigSource(), node.Addresses.Peer)
 		}
 		if err == nil {
 			err = t.presentAddress(established.stream)
@@ -101,7 +89,7 @@ func (t *Transport) dialNode(ctx context.Context, node *topology.Node, lane env.
 	})
 	if err == nil {
 		// The confirmation commits both sides to the connection, so cancellation no longer applies.
-		err = writeVerdict(established.stream, nil)
+		err = dial.WriteVerdict(established.stream, nil)
 	}
 	if err != nil {
 		_ = established.stream.Close()
@@ -112,9 +100,9 @@ func (t *Transport) dialNode(ctx context.Context, node *topology.Node, lane env.
 }
 
 func (t *Transport) acceptPeer(conn *net.TCPConn) {
-	var preface Preface
+	var preface dial.Preface
 	established := &connection{stream: conn}
-	err := runHandshake(t.ctx, conn, handshakeTimeout, func() (err error) {
+	err := dial.RunHandshake(t.ctx, conn, dial.HandshakeTimeout, func() (err error) {
 		if established.socket, err = newSocket(conn); err != nil {
 			return err
 		}
@@ -125,7 +113,7 @@ func (t *Transport) acceptPeer(conn *net.TCPConn) {
 		if err := t.refuseDuplicate(established.stream, preface.From); err != nil {
 			return err
 		}
-		return readVerdict(established.stream)
+		return dial.ReadVerdict(established.stream)
 	})
 	if err != nil {
 		_ = established.stream.Close()
@@ -140,10 +128,10 @@ func (t *Transport) acceptPeer(conn *net.TCPConn) {
 	t.serveConnection(&t.ensurePeer(preface.From).channels[preface.Lane], established)
 }
 
-func (t *Transport) checkPreface(preface Preface) error {
+func (t *Transport) checkPreface(preface dial.Preface) error {
 	self := &t.options.Self
 	switch {
-	case preface.Lane == LaneStream:
+	case preface.Lane == dial.LaneStream:
 		return fmt.Errorf("%s is a peer_address, not a stream_address", self.Addresses.Peer)
 	case preface.ClusterName != t.options.ClusterName:
 		return fmt.Errorf("the connection is from cluster %q, and this is cluster %q", preface.ClusterName, t.options.ClusterName)
@@ -153,4 +141,9 @@ func (t *Transport) checkPreface(preface Preface) error {
 		return errors.New("the connection is from node ID=0")
 	}
 	return nil
+}
+
+// isProcessAbsent reports whether a dial was refused, or was closed without an answer, as a proxy does.
+func isProcessAbsent(err error) bool {
+	return errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, io.EOF)
 }

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"io"
 	"net"
 	"os"
 	"sync"
@@ -9,6 +8,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/puvela/twinkv/internal/net/dial"
 )
 
 // maxRetainedBufferSize bounds the capacity that an idle write buffer keeps.
@@ -16,18 +17,9 @@ const maxRetainedBufferSize = 512 << 10
 
 // socket is a TCP connection whose writes never block. A write goes to the kernel inline; only what
 // the kernel does not take is buffered, and a goroutine exists only while that backlog does.
-//
-// Its descriptor is non-blocking, so it uses raw system calls. Ordinary ones notify the Go scheduler,
-// which wakes the runtime's monitor thread when the process was idle.
 type socket struct {
-	*net.TCPConn
+	*dial.Socket
 	raw syscall.RawConn
-
-	// The read state belongs to the one reading goroutine. It is here so that Read allocates no closure.
-	readFunc   func(fd uintptr) bool
-	readBuffer []byte
-	readSize   int
-	readErrno  syscall.Errno
 
 	mutex sync.Mutex // Guards the fields below.
 	// isCorked defers the system call until uncork, so that several writes share one.
@@ -42,37 +34,13 @@ type socket struct {
 }
 
 func newSocket(conn *net.TCPConn) (*socket, error) {
-	raw, err := conn.SyscallConn()
+	inner, err := dial.NewSocket(conn)
 	if err != nil {
 		return nil, err
 	}
-	s := &socket{TCPConn: conn, raw: raw}
-	s.readFunc, s.writeFunc = s.readOnce, s.writeOnce
+	s := &socket{Socket: inner, raw: inner.GetRawConn()}
+	s.writeFunc = s.writeOnce
 	return s, nil
-}
-
-func (s *socket) readOnce(fd uintptr) (done bool) {
-	size, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, fd, uintptr(unsafe.Pointer(&s.readBuffer[0])), uintptr(len(s.readBuffer)), 0, 0, 0)
-	s.readSize, s.readErrno = int(size), errno
-	return errno != unix.EAGAIN
-}
-
-func (s *socket) Read(buffer []byte) (int, error) {
-	if len(buffer) == 0 {
-		return 0, nil
-	}
-	s.readBuffer = buffer
-	err := s.raw.Read(s.readFunc)
-	s.readBuffer = nil
-	switch {
-	case err != nil:
-		return 0, err
-	case s.readErrno != 0:
-		return 0, os.NewSyscallError("recvfrom", s.readErrno)
-	case s.readSize == 0:
-		return 0, io.EOF
-	}
-	return s.readSize, nil
 }
 
 func (s *socket) writeOnce(fd uintptr) (done bool) {

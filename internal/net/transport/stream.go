@@ -7,35 +7,9 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/net/connlimit"
+	"github.com/puvela/twinkv/internal/net/dial"
 	"github.com/puvela/twinkv/internal/net/security"
 )
-
-// DialStream connects to the stream address of target. self is nil for a client that is not a server.
-func DialStream(ctx context.Context, self *topology.Node, target topology.Node, source security.ConfigSource) (net.Conn, error) {
-	address := selectAddress(self, &target, target.Addresses.Stream, target.Addresses.CrossSiteStream)
-	conn, err := connectTCP(ctx, address)
-	if err != nil {
-		return nil, err
-	}
-	preface := Preface{Lane: LaneStream, To: target.ID}
-	if self != nil {
-		preface.From = self.ID
-	}
-	var stream net.Conn = conn
-	err = runHandshake(ctx, conn, handshakeTimeout, func() (err error) {
-		blocking, err := newBlockingSocket(conn)
-		if err != nil {
-			return err
-		}
-		stream, err = requestConnection(blocking, preface, source, target.Addresses.Stream)
-		return err
-	})
-	if err != nil {
-		_ = stream.Close()
-		return nil, fmt.Errorf("stream handshake with %s: %w", address, err)
-	}
-	return stream, nil
-}
 
 type streamListener struct {
 	net.Listener
@@ -57,7 +31,7 @@ func ListenStream(self topology.Node, credentials *security.Credentials, limiter
 	l := &streamListener{Listener: listener, self: self, credentials: credentials, accepted: make(chan net.Conn)}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	go acceptConnections(listener, func(conn *net.TCPConn) {
-		blocking, err := newBlockingSocket(conn)
+		blocking, err := dial.NewSocket(conn)
 		if err != nil {
 			_ = conn.Close()
 		} else if admitted, err := limiter.AdmitConnection(l.ctx, blocking); err == nil {
@@ -69,7 +43,7 @@ func ListenStream(self topology.Node, credentials *security.Credentials, limiter
 
 func (l *streamListener) acceptClient(conn net.Conn) {
 	stream := conn
-	err := runHandshake(l.ctx, conn, handshakeTimeout, func() (err error) {
+	err := dial.RunHandshake(l.ctx, conn, dial.HandshakeTimeout, func() (err error) {
 		stream, _, err = answerConnection(conn, l.credentials, security.RoleRead, l.checkPreface)
 		return err
 	})
@@ -83,8 +57,8 @@ func (l *streamListener) acceptClient(conn net.Conn) {
 	_ = stream.Close()
 }
 
-func (l *streamListener) checkPreface(preface Preface) error {
-	if preface.Lane != LaneStream {
+func (l *streamListener) checkPreface(preface dial.Preface) error {
+	if preface.Lane != dial.LaneStream {
 		return fmt.Errorf("%s is a stream_address, not a peer_address", l.self.Addresses.Stream)
 	}
 	if preface.To != l.self.ID {

@@ -23,6 +23,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/wire"
+	"github.com/puvela/twinkv/internal/net/dial"
 	"github.com/puvela/twinkv/internal/net/security"
 )
 
@@ -117,7 +118,7 @@ func (t *Transport) SetPeer(node topology.Node) {
 }
 
 func (t *Transport) getPeerAddress(node *topology.Node) string {
-	return selectAddress(&t.options.Self, node, node.Addresses.Peer, node.Addresses.CrossSitePeer)
+	return dial.SelectAddress(&t.options.Self, node, node.Addresses.Peer, node.Addresses.CrossSitePeer)
 }
 
 // SendFrame copies frame and sends it to a process that SetPeer has described or that has connected.
@@ -208,7 +209,7 @@ func (t *Transport) serveConnection(c *channel, established *connection) {
 
 func (t *Transport) logDialFailure(target *peer, err error) {
 	level := slog.LevelDebug
-	if errors.Is(err, ErrRefused) || security.IsHandshakeRejection(err) {
+	if errors.Is(err, dial.ErrRefused) || security.IsHandshakeRejection(err) {
 		level = slog.LevelWarn
 	}
 	if t.options.Logger.Enabled(t.ctx, level) {

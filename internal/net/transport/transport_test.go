@@ -17,6 +17,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/wire"
 	"github.com/puvela/twinkv/internal/net/connlimit"
+	"github.com/puvela/twinkv/internal/net/dial"
 )
 
 const testTimeout = 20 * time.Second
@@ -199,11 +200,11 @@ func TestHandshakeRefusalsNameTheCause(t *testing.T) {
 		"not a peer_address":        {ID: 4, Addresses: topology.Addresses{Peer: listener.Addr().String()}},
 	} {
 		first.SetPeer(node)
-		_, err := first.dialPeer(t.Context(), first.findPeer(node.ID), env.LaneControl, handshakeTimeout)
-		require.ErrorIs(t, err, ErrRefused)
+		_, err := first.dialPeer(t.Context(), first.findPeer(node.ID), env.LaneControl, dial.HandshakeTimeout)
+		require.ErrorIs(t, err, dial.ErrRefused)
 		require.ErrorContains(t, err, expected)
 	}
-	_, err = DialStream(t.Context(), nil, topology.Node{ID: 2, Addresses: topology.Addresses{Stream: second.GetAddress()}}, nil)
+	_, err = dial.OpenStream(t.Context(), nil, topology.Node{ID: 2, Addresses: topology.Addresses{Stream: second.GetAddress()}}, nil)
 	require.ErrorContains(t, err, "not a stream_address")
 }
 
@@ -213,9 +214,9 @@ func TestAbandonedHandshakeKeepsTheWorkingConnection(t *testing.T) {
 	abandoned, err := net.Dial("tcp", second.GetAddress())
 	require.NoError(t, err)
 	defer abandoned.Close()
-	_, err = abandoned.Write(Preface{From: 1, To: 2, ClusterName: "test"}.Encode())
+	_, err = abandoned.Write(dial.Preface{From: 1, To: 2, ClusterName: "test"}.Encode())
 	require.NoError(t, err)
-	require.NoError(t, readVerdict(abandoned))
+	require.NoError(t, dial.ReadVerdict(abandoned))
 	second.SendFrame(1, env.LaneControl, []byte("reply"))
 	require.Equal(t, "reply", string(first.receiveFrame(t, env.LaneControl)))
 }
@@ -229,7 +230,7 @@ func TestSilentStreamClientDelaysNoOther(t *testing.T) {
 	silent, err := net.Dial("tcp", node.Addresses.Stream)
 	require.NoError(t, err)
 	defer silent.Close()
-	client, err := DialStream(t.Context(), nil, node, nil)
+	client, err := dial.OpenStream(t.Context(), nil, node, nil)
 	require.NoError(t, err)
 	_, err = client.Write([]byte("request"))
 	require.NoError(t, err)

@@ -1,11 +1,11 @@
-package transport
+// Package dial opens connections to server processes: the TCP connect, the preface and the TLS handshake. The public
+// client uses it, so it builds on every operating system.
+package dial
 
 import (
 	"context"
 	"errors"
-	"io"
 	"net"
-	"syscall"
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/topology"
@@ -16,24 +16,24 @@ const (
 	// wait 1 s, then 2 s, to repeat a lost SYN.
 	connectInterval = 100 * time.Millisecond
 	connectTimeout  = time.Second
-	// handshakeTimeout bounds the preface, the TLS handshake and the verdicts.
-	handshakeTimeout = 5 * time.Second
-	// firstHandshakeTimeout applies to a peer dial until one has timed out. It keeps a handshake that
+	// HandshakeTimeout bounds the preface, the TLS handshake and the verdicts.
+	HandshakeTimeout = 5 * time.Second
+	// FirstHandshakeTimeout applies to a peer dial until one has timed out. It keeps a handshake that
 	// loses packets from waiting for TCP's backoff.
-	firstHandshakeTimeout = time.Second
+	FirstHandshakeTimeout = time.Second
 )
 
-// selectAddress returns crossSite if it is set and self is a server of the other site.
-func selectAddress(self, target *topology.Node, direct, crossSite string) string {
+// SelectAddress returns crossSite if it is set and self is a server of the other site.
+func SelectAddress(self, target *topology.Node, direct, crossSite string) string {
 	if self != nil && self.Site != target.Site && crossSite != "" {
 		return crossSite
 	}
 	return direct
 }
 
-// connectTCP starts a connection attempt every connectInterval until one succeeds, one fails with an
+// ConnectTCP starts a connection attempt every connectInterval until one succeeds, one fails with an
 // error other than its timeout, or ctx ends.
-func connectTCP(ctx context.Context, address string) (*net.TCPConn, error) {
+func ConnectTCP(ctx context.Context, address string) (*net.TCPConn, error) {
 	type attempt struct {
 		conn net.Conn
 		err  error
@@ -70,13 +70,8 @@ func connectTCP(ctx context.Context, address string) (*net.TCPConn, error) {
 	}
 }
 
-// isProcessAbsent reports whether a dial was refused, or was closed without an answer, as a proxy does.
-func isProcessAbsent(err error) bool {
-	return errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, io.EOF)
-}
-
-// runHandshake runs exchange on conn, and closes conn if exchange fails, ctx ends or timeout passes.
-func runHandshake(ctx context.Context, conn net.Conn, timeout time.Duration, exchange func() error) error {
+// RunHandshake runs exchange on conn, and closes conn if exchange fails, ctx ends or timeout passes.
+func RunHandshake(ctx context.Context, conn net.Conn, timeout time.Duration, exchange func() error) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	stop := context.AfterFunc(ctx, func() { _ = conn.Close() })

@@ -1,4 +1,4 @@
-package transport
+package dial
 
 import (
 	"encoding/binary"
@@ -73,8 +73,8 @@ func ReadPreface(reader io.Reader) (Preface, error) {
 	}, nil
 }
 
-// writeVerdict accepts a connection if refusal is nil, and otherwise tells the other side why not.
-func writeVerdict(writer io.Writer, refusal error) error {
+// WriteVerdict accepts a connection if refusal is nil, and otherwise tells the other side why not.
+func WriteVerdict(writer io.Writer, refusal error) error {
 	var reason string
 	if refusal != nil {
 		reason = refusal.Error()
@@ -87,7 +87,7 @@ func writeVerdict(writer io.Writer, refusal error) error {
 // ErrRefused means that the other side rejected a connection's preface or certificate.
 var ErrRefused = errors.New("connection refused by the remote process")
 
-func readVerdict(reader io.Reader) error {
+func ReadVerdict(reader io.Reader) error {
 	var size [1]byte
 	if _, err := io.ReadFull(reader, size[:]); err != nil || size[0] == 0 {
 		return err
