@@ -1,0 +1,37 @@
+# Versions and request IDs after a restore
+
+## Problem
+
+A restored cluster issued the same versions as its source and knew no request ID. A debit with a version condition and a request ID, already in the
+backup, applied a second time and set a balance of 40 back to 70.
+
+## Versions
+
+| Option | Judgment |
+|---|---|
+| Keep the versions of the backup | Later writes still repeat those that the lost cluster issued after the backup, and `--overwrite` would lower a key's version |
+| An offset in each shard's applied state | Promotion reports and reconciliation compute versions from entry IDs, without that state. It also changes the shard record and the snapshot format |
+| Raise the recovery epoch | The first guess. Epochs are allocated by generation, and majority recovery refuses one beyond its generation's 16 |
+| Raise the lower 32 bits of the Raft term | Chosen. Raft allows gaps between terms, each term is worth 1,000,000 versions, and no stored format changes |
+
+A forced recovery used to reset those bits to zero, which would have lowered the versions of a restored cluster. It now keeps them.
+
+Nothing records what the lost cluster issued after the backup. Each promotion skips 2^44 versions, so a restore skips four such ranges. Two clusters that are
+restored from one backup would still start at the same version, so the term also gains the restore's Unix time in seconds, modulo one range (203 days).
+Unix time alone was considered: it fails as soon as the backup's own bound exceeds it, which one promotion of a restored cluster causes.
+
+What remains: after a fourth promotion, or between two clusters from one backup, the versions are not ordered, and differ only because each cluster occupies a
+small part of each range. The skips use up the 32 bits after about 48 restores in a chain.
+
+## Request IDs
+
+A record holds the hash of its command and no key, so with another shard count its target shard is unknown. Storing a key hash would add bytes to every write.
+The restore copies each record to every shard that is congruent modulo the greatest common divisor of the counts. If two shards with the same request ID merge,
+the second write's retry fails with `request_id_reused` and does not apply.
+
+Records are imported after the keys, and imports do not advance the deduplication clock. Otherwise a restore that takes hours would expire them.
+
+## Audit
+
+The command records its start through the controller, and stops if it cannot. Auditing in each node's handler would log 60 events or more for one backup, and the log keeps
+10,000. The calls that copy and import shards need the operator role; an operator who calls them directly leaves no event.
