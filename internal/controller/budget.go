@@ -23,7 +23,7 @@ func (l *leader) computeSiteBudget(site base.SiteID) float64 {
 
 func (l *leader) computeSpareRate(site base.SiteID) float64 {
 	settings := l.state.settings
-	linkBudget := float64(settings.LinkBitsPerSecond) / 8 * float64(settings.LinkBudgetPercent) / 100
+	linkBudget := settings.GetLinkBudget()
 	return budget.ComputeSpareRate(linkBudget, l.sumForegroundRates()[site.GetOther()])
 }
 

@@ -121,8 +121,8 @@ func (r *replica) checkQuorum() (isPending bool) {
 // renewStepBudget starts a tick. The node's part of the link budget is that of the shards that it leads.
 func (n *Node) renewStepBudget() {
 	n.stepBudget = max(minStepsPerTick, n.leaderCount/leadersPerStep)
-	linkBudget := float64(n.settings.LinkBitsPerSecond) / 8 * float64(n.settings.LinkBudgetPercent) / 100
-	n.controlPacer.StartTick(linkBudget*float64(n.leaderCount)/float64(max(len(n.replicas), 1)), tickInterval)
+	leaderShare := float64(n.leaderCount) / float64(max(len(n.replicas), 1))
+	n.controlPacer.StartTick(n.settings.GetLinkBudget()*leaderShare, tickInterval)
 }
 
 // takeStep consumes one unit of this tick's pacing budget, and linkSize bytes of the link, if both are left.

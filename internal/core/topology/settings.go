@@ -24,6 +24,11 @@ type Settings struct {
 	LinkBudgetPercent int
 }
 
+// GetLinkBudget returns the bytes per second that foreground and catch-up traffic may use together.
+func (s Settings) GetLinkBudget() float64 {
+	return float64(s.LinkBitsPerSecond) / 8 * float64(s.LinkBudgetPercent) / 100
+}
+
 // MakeDefaultSettings returns the settings of a cluster file that sets none.
 func MakeDefaultSettings() Settings {
 	return Settings{
