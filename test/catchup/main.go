@@ -1,5 +1,5 @@
 // Command catchup measures recovery from a link outage on a local cluster of real processes, and prints
-// one JSON document for each scenario. docs/internals/catch-up.md explains the figures.
+// one JSON document for each scenario. The type result explains the figures.
 package main
 
 import (
