@@ -45,6 +45,11 @@ func (f *coordinatorFlags) addOperatorFlag(command *cobra.Command) {
 	command.Flags().StringVar(&f.operator, "operator", "", "name for the report and the audit log (default: user@host)")
 }
 
+// addDataLossFlag adds the typed confirmation that overrides a refusal to abandon data.
+func addDataLossFlag(command *cobra.Command, confirmation *string, action string) {
+	command.Flags().StringVar(confirmation, "confirm-data-loss", "", "the cluster's name, to "+action)
+}
+
 func (f *coordinatorFlags) newCoordinator(command *cobra.Command) (*failover.Coordinator, error) {
 	if f.probeTimeout <= 0 {
 		return nil, newUsageError("--probe-timeout=%s: must be positive", f.probeTimeout)
@@ -82,6 +87,11 @@ func explainRecoveryError(err error) error {
 	case errors.Is(err, failover.ErrEvidenceRefused):
 		return fmt.Errorf("%w\nDo not adjust the value until it is accepted. Run 'twinkv dr fence' with what the primary site's"+
 			" power log or all clients show, or with --no-evidence", err)
+	case errors.Is(err, failover.ErrShardsUncovered):
+		return fmt.Errorf("%w\nStart the missing nodes, or bring the primary site back. If neither is possible, pass "+
+			"--confirm-data-loss CLUSTER_NAME; 'twinkv dr import' can later restore those shards from any surviving disk", err)
+	case errors.Is(err, failover.ErrCopiesIncomplete):
+		return fmt.Errorf("%w\nAdd the data directories of the other voters. If they are lost, pass --confirm-data-loss CLUSTER_NAME", err)
 	default:
 		return err
 	}

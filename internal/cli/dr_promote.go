@@ -36,6 +36,7 @@ func newFenceCommand(globals *globalFlags) *cobra.Command {
 	stoppedAt := command.Flags().String("primary-stopped-at", "", "RFC 3339 time by which the primary site had stopped")
 	highestAcked := command.Flags().Uint64("highest-acked-state-id", 0, "highest state ID in any acknowledgment that any client received")
 	command.Flags().Bool("no-evidence", false, "state that neither is known")
+	addDataLossFlag(command, &options.ConfirmDataLoss, "proceed although the secondary site has no replica of some shards")
 	_ = command.MarkFlagRequired("confirm-primary-fenced") // It fails only for an unknown flag.
 	command.MarkFlagsOneRequired("primary-stopped-at", "highest-acked-state-id", "no-evidence")
 	command.MarkFlagsMutuallyExclusive("primary-stopped-at", "no-evidence")
@@ -79,6 +80,7 @@ func newPromoteCommand(globals *globalFlags) *cobra.Command {
 	var options failover.PromoteOptions
 	command.Flags().BoolVar(&options.DryRun, "dry-run", false, "print the report and change nothing")
 	command.Flags().BoolVar(&options.AllowMissingNodes, "allow-missing-nodes", false, "proceed without nodes that stopped answering after the fence")
+	addDataLossFlag(command, &options.ConfirmDataLoss, "proceed although the secondary site has no replica of some shards")
 	command.Flags().BoolVar(&options.ConfirmDisksIntact, "confirm-disks-intact", false,
 		"state that no restarted node runs on an older copy of its disk; the verdict is then attested")
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -114,6 +116,10 @@ func newReportCommand(globals *globalFlags) *cobra.Command {
 
 func fillPromotionTable(t *table, report *twinkvv1.PromotionReport) {
 	addVerdictRows(t, report.Verdict, report.Summary, report.DryRun)
+	for _, amendment := range report.Amendments {
+		t.addRow("Amended:", amendment.Time.AsTime().Format(time.RFC3339)+": "+amendment.Evidence)
+		t.addRow("", amendment.Change)
+	}
 	t.addRow("Basis:", describeBasis(report.Basis))
 	addSentenceRows(t, "Evidence:", report.Evidence)
 	t.addRow("Possibly missing state IDs:", formatList(report.PossiblyMissingStateIds))

@@ -48,9 +48,9 @@ func newReconcileCommand(globals *globalFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "reconcile DIRECTORY...",
 		Short: "Export the writes that the last promotion dropped, as JSON Lines",
-		Long: "Reconcile reads the data directories of the old primary site's stopped nodes, and changes nothing.\n" +
+		Long: "Reconcile reads the data directories of the old primary site's stopped nodes, and changes nothing in them.\n" +
 			"Each DIRECTORY is searched recursively, so it also finds the stores that 'dr rejoin' moved aside.\n" +
-			"The writes go to stdout and a summary to stderr.",
+			"The writes go to stdout and a summary to stderr. The cluster then lets the exported stores rejoin.",
 		Args: cobra.MinimumNArgs(1),
 	}
 	flags := addCoordinatorFlags(command, globals)
@@ -76,7 +76,12 @@ func newReconcileCommand(globals *globalFlags) *cobra.Command {
 		if err := errors.Join(err, output.Flush()); err != nil {
 			return err
 		}
-		return reportExport(command.ErrOrStderr(), summary, plan.Report.Generation-1)
+		exportError := reportExport(command.ErrOrStderr(), summary, plan.Report.Generation-1)
+		amendment, err := reconcile.RecordExport(coordinator, plan, summary)
+		if amendment != nil && err == nil {
+			fmt.Fprintf(command.ErrOrStderr(), "Warning: these stores disprove the promotion report, which is now amended: %s.\n", amendment.Change)
+		}
+		return errors.Join(exportError, explainRecoveryError(err))
 	}
 	return command
 }
@@ -102,7 +107,7 @@ func reportExport(writer io.Writer, summary *reconcile.Summary, generation uint3
 	if runningCount > 0 {
 		fmt.Fprintf(writer, "Warning: skipped %d stores of running nodes. Stop any of them that belong to generation %d, and export again.\n", runningCount, generation)
 	}
-	if summary.StoreCount == 0 {
+	if summary.StoreCount+len(summary.ExportedStores) == 0 {
 		failures = append(failures, fmt.Errorf("found no stopped store of generation %d that the promotion left behind", generation))
 	}
 	return errors.Join(failures...)

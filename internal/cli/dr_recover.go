@@ -3,85 +3,157 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/reconcile"
+	"github.com/puvela/twinkv/internal/ops/offline"
 )
 
-func init() { drSubcommands = append(drSubcommands, newRecoverCommand, newReadmitCommand) }
+// offerTimeout is how long readmit waits for a node that has just started to offer its earlier store.
+const offerTimeout = 20 * time.Second
+
+func init() {
+	drSubcommands = append(drSubcommands, newRecoverCommand, newImportCommand, newReadmitCommand)
+}
+
+// addRecoverFlags adds the flags of the commands that force shards, and connects options to the controller.
+func addRecoverFlags(command *cobra.Command, globals *globalFlags, options *failover.RecoverOptions) *coordinatorFlags {
+	flags := addCoordinatorFlags(command, globals)
+	flags.addOperatorFlag(command)
+	command.Flags().StringSliceVar(&options.DeadNodes, "dead-nodes", nil, "storage nodes or sites that never return, separated by commas")
+	command.Flags().StringVar(&options.ClusterName, "confirm-nodes-dead", "", "the cluster's name, to confirm that no client can reach those nodes")
+	command.Flags().BoolVar(&options.DryRun, "dry-run", false, "print the report and change nothing")
+	_ = command.MarkFlagRequired("confirm-nodes-dead") // It fails only for an unknown flag.
+	options.RetireNodes = func(request *twinkvv1.RetireNodesRequest) error {
+		_, err := callAdmin(globals, command, func(ctx context.Context, admin twinkvv1.AdminClient) (*twinkvv1.OperationResponse, error) {
+			return admin.RetireNodes(ctx, request)
+		})
+		return err
+	}
+	return flags
+}
+
+func (g *globalFlags) printRecoveryReport(command *cobra.Command, report *twinkvv1.ShardRecoveryReport) error {
+	return g.printResult(command, report, func(t *table) {
+		addVerdictRows(t, report.Verdict, report.Summary, report.DryRun)
+		t.addRow("Dead nodes:", formatList(report.DeadNodes))
+		addShardRows(t, report.Shards)
+	})
+}
 
 func newRecoverCommand(globals *globalFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "recover --dead-nodes NAMES --confirm-nodes-dead CLUSTER_NAME",
 		Short: "Force the shards that have permanently lost their majority",
 		Long: "Recover keeps each such shard's best surviving log. Writes that only the dead nodes held are lost,\n" +
-			"and the dead nodes' disks are never admitted again.",
+			"and the dead nodes' disks are never admitted again. If one of those disks is readable, run 'dr import' first.",
 		Args: cobra.NoArgs,
 	}
-	flags := addCoordinatorFlags(command, globals)
-	flags.addOperatorFlag(command)
 	var options failover.RecoverOptions
-	command.Flags().StringSliceVar(&options.DeadNodes, "dead-nodes", nil, "storage nodes or sites that never return, separated by commas")
-	command.Flags().StringVar(&options.ClusterName, "confirm-nodes-dead", "", "the cluster's name, to confirm that no client can reach those nodes")
-	command.Flags().BoolVar(&options.DryRun, "dry-run", false, "print the report and change nothing")
-	_ = errors.Join(command.MarkFlagRequired("dead-nodes"), command.MarkFlagRequired("confirm-nodes-dead")) // They fail only for an unknown flag.
+	flags := addRecoverFlags(command, globals, &options)
+	_ = command.MarkFlagRequired("dead-nodes") // It fails only for an unknown flag.
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		coordinator, err := flags.newCoordinator(command)
 		if err != nil {
-			return err
-		}
-		options.RetireNodes = func(names []string, reason string) error {
-			_, err := callAdmin(globals, command, func(ctx context.Context, admin twinkvv1.AdminClient) (*twinkvv1.OperationResponse, error) {
-				return admin.RetireNodes(ctx, &twinkvv1.RetireNodesRequest{Names: names, Reason: reason})
-			})
 			return err
 		}
 		report, err := coordinator.RecoverShards(options)
 		if err != nil {
 			return explainRecoveryError(err)
 		}
-		return globals.printResult(command, report, func(t *table) {
-			addVerdictRows(t, report.Verdict, report.Summary, report.DryRun)
-			t.addRow("Dead nodes:", formatList(report.DeadNodes))
-			addShardRows(t, report.Shards)
-		})
+		return globals.printRecoveryReport(command, report)
 	}
 	return command
 }
 
-func newReadmitCommand(globals *globalFlags) *cobra.Command {
+func newImportCommand(globals *globalFlags) *cobra.Command {
 	command := &cobra.Command{
-		Use:   "readmit NODE... --confirm-exported",
-		Short: "Continue the shards that a promotion left unavailable, from nodes that missed it",
-		Long: "A readmitted node keeps only the replicas of unavailable shards. Its other replicas may hold writes that\n" +
-			"the promotion dropped, so export them with 'dr reconcile' first. Readmit nodes before 'dr rejoin'.",
+		Use:   "import DIRECTORY... --confirm-nodes-dead CLUSTER_NAME",
+		Short: "Continue the shards that have no majority from stopped or quarantined stores",
+		Long: "Import searches each DIRECTORY recursively and changes nothing in it. It copies a shard to a running node\n" +
+			"if the shard has no majority and one of these stores has its best log. It never replaces a shard that can serve.",
 		Args: cobra.MinimumNArgs(1),
 	}
-	flags := addCoordinatorFlags(command, globals)
-	isExported := command.Flags().Bool("confirm-exported", false, "confirm that 'dr reconcile' has read these nodes' data directories")
-	command.RunE = func(command *cobra.Command, names []string) error {
-		if !*isExported {
-			return newUsageError("--confirm-exported is required: run 'twinkv dr reconcile' on the nodes' data directories first")
+	var options failover.ImportOptions
+	flags := addRecoverFlags(command, globals, &options.RecoverOptions)
+	addDataLossFlag(command, &options.ConfirmDataLoss, "import shards of which only a minority of the voters was found")
+	options.PlaceShards = func(request *twinkvv1.PlaceShardsRequest) error {
+		_, err := placeShards(globals, command, request)
+		return err
+	}
+	command.RunE = func(command *cobra.Command, directories []string) (err error) {
+		if options.Stores, err = readStoppedStores(command, directories); err != nil {
+			return err
 		}
 		coordinator, err := flags.newCoordinator(command)
 		if err != nil {
 			return err
 		}
-		report, err := coordinator.ReadmitNodes(failover.ReadmitOptions{Nodes: names, PlaceShards: func(request *twinkvv1.PlaceShardsRequest) error {
-			_, err := callAdmin(globals, command, func(ctx context.Context, admin twinkvv1.AdminClient) (*twinkvv1.OperationResponse, error) {
-				return admin.PlaceShards(ctx, request)
-			})
-			return err
-		}})
-		if err != nil {
+		report, err := coordinator.ImportShards(options)
+		if report == nil {
 			return explainRecoveryError(err)
 		}
-		return globals.printResult(command, report, func(t *table) {
-			addVerdictRows(t, report.Verdict, report.Summary, false)
-			addShardRows(t, report.Shards)
+		return errors.Join(globals.printRecoveryReport(command, report), explainRecoveryError(err))
+	}
+	return command
+}
+
+// readStoppedStores warns about what it cannot read. A missing log cannot make an import look complete.
+func readStoppedStores(command *cobra.Command, directories []string) ([]failover.StoppedStore, error) {
+	sources, err := offline.FindSources(directories)
+	if err != nil {
+		return nil, attachExitCode(exitUsage, err)
+	}
+	var stores []failover.StoppedStore
+	for _, source := range sources {
+		store, err := reconcile.ReadStoppedStore(source)
+		if err != nil {
+			fmt.Fprintln(command.ErrOrStderr(), "Warning:", quoteUnprintable(err.Error()))
+		}
+		if len(store.Logs) > 0 {
+			stores = append(stores, store)
+		}
+	}
+	return stores, nil
+}
+
+// placeShards repeats request while the controller is starting, or lacks the offer of a late node.
+func placeShards(globals *globalFlags, command *cobra.Command, request *twinkvv1.PlaceShardsRequest) (*twinkvv1.OperationResponse, error) {
+	for deadline := time.Now().Add(offerTimeout); ; time.Sleep(progressInterval) {
+		var code codes.Code
+		response, err := callAdmin(globals, command, func(ctx context.Context, admin twinkvv1.AdminClient) (*twinkvv1.OperationResponse, error) {
+			response, err := admin.PlaceShards(ctx, request)
+			code = status.Code(err)
+			return response, err
 		})
+		if code != codes.Unavailable || time.Now().After(deadline) {
+			return response, err
+		}
+	}
+}
+
+func newReadmitCommand(globals *globalFlags) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "readmit NODE...",
+		Short: "Continue the shards that a promotion left unavailable, without waiting for their other replica",
+		Long: "Such a shard resumes by itself once all of its nodes that missed the promotion are running again.\n" +
+			"Readmit continues it from the named nodes alone. Writes that only an absent node holds are dropped.",
+		Args: cobra.MinimumNArgs(1),
+	}
+	command.Flags().Bool("confirm-exported", false, "has no effect, because a readmitted node keeps its earlier store")
+	command.RunE = func(command *cobra.Command, names []string) error {
+		response, err := placeShards(globals, command, &twinkvv1.PlaceShardsRequest{LateNodes: names})
+		if err != nil {
+			return err
+		}
+		return globals.printResult(command, response, func(t *table) { t.addRow(response.Detail) })
 	}
 	return command
 }

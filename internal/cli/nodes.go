@@ -80,12 +80,16 @@ func newNodeDrainCommand(globals *globalFlags) *cobra.Command {
 }
 
 func newNodeRemoveCommand(globals *globalFlags) *cobra.Command {
-	return &cobra.Command{
+	command := &cobra.Command{
 		Use: "remove NAME", Short: "Permanently remove a controller, or a storage node that is drained or down", Args: cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			return runOperation(globals, command, func(ctx context.Context, admin twinkvv1.AdminClient) (*twinkvv1.OperationResponse, error) {
-				return admin.RemoveNode(ctx, &twinkvv1.RemoveNodeRequest{Name: arguments[0]})
-			})
-		},
 	}
+	request := &twinkvv1.RemoveNodeRequest{}
+	addDataLossFlag(command, &request.ConfirmDataLoss, "remove a node that a shard may need for its majority or its last copy")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		request.Name = arguments[0]
+		return runOperation(globals, command, func(ctx context.Context, admin twinkvv1.AdminClient) (*twinkvv1.OperationResponse, error) {
+			return admin.RemoveNode(ctx, request)
+		})
+	}
+	return command
 }

@@ -54,9 +54,14 @@ func (l *leader) hasHeardNodes() bool { return l.now.Sub(l.readyAt) >= mode.Repo
 func (l *leader) receiveRequest(received *operation) {
 	isSame := func(known *operation) bool { return known.from == received.from && known.id == received.id }
 	queue := &l.operations
-	switch received.request.(type) {
+	switch request := received.request.(type) {
 	case *twinkvv1.GetStatusRequest:
 		l.sendAdminResponse(received.from, received.id, l.buildStatus(), nil)
+	case *controlpb.PromotionRecord:
+		l.sendAdminResponse(received.from, received.id, l.exchangePromotionRecord(request), nil)
+	case *controlpb.ShardOffer:
+		grant, err := l.receiveOffer(received.from, request)
+		l.sendAdminResponse(received.from, received.id, grant, err)
 	case *twinkvv1.ListShardsRequest:
 		l.sendAdminResponse(received.from, received.id, l.listLaggingShards(), nil)
 	default:

@@ -56,10 +56,8 @@ func (l *leader) judgeDisk(node *topology.Node, s *session) (refusal, rebuildRea
 	switch refusal = l.findRefusal(node); {
 	case refusal != "":
 		return refusal, ""
-	case isOldGeneration && l.state.stored.Roles.AwaitingRejoin:
-		return "the node missed a promotion; run `twinkv dr promote` again, or `twinkv dr rejoin`", ""
 	case isOldGeneration:
-		return "", fmt.Sprintf("the disk has generation=%d, and the cluster has generation=%d", generation, l.state.topology.Generation)
+		return l.judgeEarlierGeneration(node, s)
 	case epoch != 0 && epoch < node.Epoch, epoch == node.Epoch && record.DiskId != 0 && record.DiskId != s.report.DiskId:
 		return "", fmt.Sprintf("the disk with epoch=%d was replaced; the node's current epoch is %d", epoch, node.Epoch)
 	case !l.isContinuous:

@@ -55,6 +55,10 @@ type leader struct {
 	promotionReadyAt env.Instant
 	nextRelocationAt env.Instant
 
+	// receivedRecord merges the promotion records that nodes have sent since the last decision.
+	receivedRecord *controlpb.PromotionRecord
+	late           offerTable
+
 	roundStarts [roundHistoryCount]env.Instant
 	timedRounds map[base.NodeID]uint64
 	latencies   [base.SiteCount]mode.LatencyWindow
@@ -163,7 +167,8 @@ func (l *leader) advance(isTick bool) {
 // decideChange returns the most urgent change, or nil. Every earlier change has been applied.
 func (l *leader) decideChange() *controlpb.Change {
 	deciders := []func() *controlpb.Change{
-		l.decideFence, l.decideMode, l.decideOperation, l.decideAdmissions, l.decideRelocations, l.decideClusterVersion,
+		l.decideFence, l.decideMode, l.decidePromotionRecord, l.decideImports,
+		l.decideOperation, l.decideAdmissions, l.decideRelocations, l.decideClusterVersion,
 		l.decideSwitchover, l.decideMoves, l.decideWitnesses,
 	}
 	if l.state.stored.Roles.Fenced {

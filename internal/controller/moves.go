@@ -68,7 +68,7 @@ func (l *leader) listPlacementNodes() []placement.Node {
 		if node.Role != topology.RoleStorage {
 			continue
 		}
-		s, isRetired := l.getSession(node.ID), l.state.stored.Nodes[index].Retired
+		s, isRetired := l.getSession(node.ID), l.state.stored.Nodes[index].Retired || node.State == topology.NodeRemoved
 		if l.isUp(s) || isSiteDown[node.Site] {
 			s.upAt = l.now
 		}

@@ -141,7 +141,7 @@ func (l *leader) drainNode(name string, cancel bool) (*controlpb.Change, string,
 	return makeNodeChange(record), "started to drain " + name, nil
 }
 
-func (l *leader) removeNode(name string) (*controlpb.Change, string, error) {
+func (l *leader) removeNode(name, confirmation string) (*controlpb.Change, string, error) {
 	node, record, err := l.findNamedNode(name)
 	switch {
 	case err != nil:
@@ -152,7 +152,7 @@ func (l *leader) removeNode(name string) (*controlpb.Change, string, error) {
 	case node.Role == topology.RoleController:
 		err = l.checkControllerRemoval(node)
 	default:
-		err = l.checkStorageRemoval(node)
+		err = l.checkStorageRemoval(node, confirmation)
 	}
 	if err != nil {
 		return nil, "", err
@@ -181,32 +181,25 @@ func (l *leader) isAssigned(id base.NodeID) bool {
 	return slices.ContainsFunc(l.state.topology.Layouts, func(layout topology.Layout) bool { return slices.Contains(layout[:], id) })
 }
 
-func (l *leader) checkStorageRemoval(node *topology.Node) error {
+func (l *leader) checkStorageRemoval(node *topology.Node, confirmation string) error {
 	s := l.getSession(node.ID)
 	if l.isUp(s) {
 		if count := s.report.Load.GetReplicaCount(); l.isAssigned(node.ID) || count > 0 {
 			return status.Errorf(codes.FailedPrecondition, "%s is up and holds %d replicas; run `twinkv node drain %s` first", node.Name, count, node.Name)
 		}
 	}
-	// A removed node never returns, so each of its shards must be able to replace it.
-	for shard, layout := range l.state.topology.Layouts {
-		slot := slices.Index(layout[:], node.ID)
-		if slot < 0 || slot >= topology.SlotSecondaryVoter {
-			continue
-		}
-		isUp := func(id base.NodeID) bool { return id != 0 && l.isUp(l.getSession(id)) }
-		if !isUp(layout[slot^1]) || !slices.ContainsFunc(layout[topology.SlotSecondaryVoter:], isUp) {
-			return status.Errorf(codes.FailedPrecondition, "shard %d has no majority without %s; restore its other nodes first", shard, node.Name)
-		}
+	if err := l.checkDispensable([]*topology.Node{node}, confirmation); err != nil {
+		return err
 	}
 	return l.requireReplacements(node, false)
 }
 
-func (l *leader) retireNodes(names []string, reason string) (*controlpb.Change, string, error) {
+func (l *leader) retireNodes(names []string, reason, confirmation string) (*controlpb.Change, string, error) {
 	if len(names) == 0 || len(reason) > maxReasonLength {
 		return nil, "", status.Errorf(codes.InvalidArgument, "expected at least one name and a reason of at most %d bytes", maxReasonLength)
 	}
 	change := &controlpb.Change{}
+	var retired []*topology.Node
 	for _, name := range names {
 		node, record, err := l.findNamedNode(name)
 		switch {
@@ -218,11 +211,14 @@ func (l *leader) retireNodes(names []string, reason string) (*controlpb.Change, 
 			record.Node.Epoch++
 			record.AdmissionCount++
 			record.DiskId, record.Incarnation, record.EpochUnused, record.Retired = 0, 0, true, true
-			change.Nodes = append(change.Nodes, record)
+			change.Nodes, retired = append(change.Nodes, record), append(retired, node)
 		}
 	}
 	if len(change.Nodes) == 0 {
 		return nil, "the disks are already retired", nil
+	}
+	if err := l.checkDispensable(retired, confirmation); err != nil {
+		return nil, "", err
 	}
 	return change, fmt.Sprintf("retired the disks of %s: %s", strings.Join(names, ", "), reason), nil
 }

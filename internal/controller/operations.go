@@ -30,9 +30,9 @@ func (l *leader) planOperation(request proto.Message) (*controlpb.Change, string
 	case *twinkvv1.DrainNodeRequest:
 		return l.drainNode(request.Name, request.Cancel)
 	case *twinkvv1.RemoveNodeRequest:
-		return l.removeNode(request.Name)
+		return l.removeNode(request.Name, request.ConfirmDataLoss)
 	case *twinkvv1.RetireNodesRequest:
-		return l.retireNodes(request.Names, request.Reason)
+		return l.retireNodes(request.Names, request.Reason, request.ConfirmDataLoss)
 	case *twinkvv1.TrustDiskRequest:
 		return l.trustDisk(request)
 	case *twinkvv1.PlaceShardsRequest:
@@ -44,7 +44,7 @@ func (l *leader) planOperation(request proto.Message) (*controlpb.Change, string
 	case *twinkvv1.SwitchoverRequest:
 		return l.startSwitchover(request.Site)
 	case *twinkvv1.RejoinRequest:
-		return l.allowRejoin()
+		return l.allowRejoin(request.ConfirmDataLoss)
 	case *twinkvv1.RecordBackupEventRequest:
 		return planBackupEvent(request.Detail)
 	default:
@@ -66,16 +66,6 @@ func (l *leader) setMaintenance(enabled bool) (*controlpb.Change, string, error)
 		next.Maintenance, next.RelapseCount = false, 0
 		return &controlpb.Change{Mode: encodeMode(&next)}, "ended link maintenance", nil
 	}
-}
-
-func (l *leader) allowRejoin() (*controlpb.Change, string, error) {
-	roles := proto.CloneOf(l.state.stored.Roles)
-	site := l.state.topology.SiteNames[l.state.topology.PrimarySite.GetOther()]
-	if !roles.AwaitingRejoin {
-		return nil, "site " + site + " may already join", nil
-	}
-	roles.AwaitingRejoin = false
-	return &controlpb.Change{Roles: roles}, "allowed site " + site + " to rejoin as the secondary", nil
 }
 
 func (l *leader) confirmNoPromotion(clusterName string) (*controlpb.Change, string, error) {

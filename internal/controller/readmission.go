@@ -2,7 +2,9 @@ package controller
 
 import (
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -11,15 +13,183 @@ import (
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/protocol/placement"
 )
 
-// placeShards gives unavailable shards a leader. It refuses a shard that is placed elsewhere, so two nodes
-// that missed a promotion never both continue the same shard.
+// A promotion gives no layout to a shard whose replicas all missed it. When such a late node returns, it moves its
+// store aside, joins with an empty one, and offers the logs of the earlier store. The leader places the shard on
+// the node with the best log and grants it the import in one change, so two nodes never both continue a shard.
+// A grant names a store and ends with the import, so an outdated copy is never imported a second time.
+
+// shardOffer is the last ShardOffer of a node.
+type shardOffer struct {
+	store          base.StoreID
+	logs           []failover.ReplicaLog
+	importedShards []uint32
+}
+
+// offerTable is the leader's volatile knowledge of the late nodes' stores.
+type offerTable struct {
+	offers map[base.NodeID]*shardOffer
+	// isChanged is set if an offer has arrived since the last decision.
+	isChanged bool
+}
+
+func (l *leader) isLate(node *topology.Node) bool {
+	return slices.Contains(l.getPromotionRecord().GetReport().GetMissingNodes(), node.Name)
+}
+
+func (l *leader) hasUnplacedShards() bool {
+	return slices.Contains(l.state.topology.Layouts, topology.Layout{})
+}
+
+// findGrant returns the unfinished imports of store, or nil.
+func findGrant(state *controlpb.PromotionState, store base.StoreID) *controlpb.ImportGrant {
+	for _, grant := range state.GetGrants() {
+		if base.StoreID(grant.Store) == store {
+			return grant
+		}
+	}
+	return nil
+}
+
+// receiveOffer notes an offer for the next decision, and returns the committed grant.
+func (l *leader) receiveOffer(from base.NodeID, message *controlpb.ShardOffer) (*controlpb.ImportGrant, error) {
+	logs, err := failover.DecodeOfferedLogs(message.Logs, from, len(l.state.topology.Layouts))
+	if err != nil {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
+	store := base.StoreID(message.Store)
+	if current := l.state.topology.FindNode(from).GetStore(); store != current {
+		return nil, status.Errorf(codes.FailedPrecondition, "store=%s has been replaced by %s", store, current)
+	}
+	if l.late.offers == nil {
+		l.late.offers = map[base.NodeID]*shardOffer{}
+	}
+	l.late.offers[from], l.late.isChanged = &shardOffer{store: store, logs: logs, importedShards: message.ImportedShards}, true
+	return &controlpb.ImportGrant{Store: message.Store, Shards: findGrant(l.state.stored.Promotion, store).GetShards()}, nil
+}
+
+// findOffer returns the offer of a late node that is up with the store that made it, or nil.
+func (l *leader) findOffer(node *topology.Node) *shardOffer {
+	if offer := l.late.offers[node.ID]; offer != nil && offer.store == node.GetStore() && l.isUp(l.getSession(node.ID)) && l.isLate(node) {
+		return offer
+	}
+	return nil
+}
+
+// decideImports ends the grants of finished imports, or grants the shards whose late replicas have all returned.
+func (l *leader) decideImports() *controlpb.Change {
+	if !l.late.isChanged {
+		return nil
+	}
+	l.late.isChanged = false
+	if change := l.endFinishedGrants(); change != nil {
+		return change
+	}
+	change, shardCount := l.grantImports(func(ranked []failover.ReplicaLog) bool {
+		// An absent member may hold acknowledged writes that the others lack.
+		return !slices.ContainsFunc(ranked[0].ListMemberNodes(l.state.topology.PrimarySite), func(id base.NodeID) bool {
+			node := l.state.topology.FindNode(id)
+			hasReturned := slices.ContainsFunc(ranked, func(log failover.ReplicaLog) bool { return log.ID.GetNode() == id })
+			return !hasReturned && (node == nil || l.isLate(node))
+		})
+	})
+	if change == nil {
+		return nil
+	}
+	return l.addEvent(change, controlpb.EventNode, "%d unavailable shards continue from replicas that missed the promotion", shardCount)
+}
+
+func (l *leader) endFinishedGrants() *controlpb.Change {
+	next, isChanged := l.clonePromotionState(), false
+	for _, grant := range next.Grants {
+		if offer := l.late.offers[base.StoreID(grant.Store).GetNode()]; offer != nil && offer.store == base.StoreID(grant.Store) {
+			grantedCount := len(grant.Shards)
+			grant.Shards = slices.DeleteFunc(grant.Shards, func(shard uint32) bool { return slices.Contains(offer.importedShards, shard) })
+			isChanged = isChanged || len(grant.Shards) < grantedCount
+		}
+	}
+	if !isChanged {
+		return nil
+	}
+	return &controlpb.Change{Promotion: next}
+}
+
+// grantImports places each unplaced shard whose ranked offered logs satisfy isReady. The change is nil if there is none.
+func (l *leader) grantImports(isReady func(ranked []failover.ReplicaLog) bool) (change *controlpb.Change, shardCount int) {
+	logsByShard := map[base.ShardID][]failover.ReplicaLog{}
+	for node := range l.iterateStorageNodes {
+		if offer := l.findOffer(node); offer != nil {
+			for _, log := range offer.logs {
+				logsByShard[log.Shard] = append(logsByShard[log.Shard], log)
+			}
+		}
+	}
+	var moves []placement.Move
+	next := l.clonePromotionState()
+	for _, shard := range slices.Sorted(maps.Keys(logsByShard)) {
+		ranked := logsByShard[shard]
+		failover.RankLogs(ranked)
+		if l.state.topology.Layouts[shard] != (topology.Layout{}) || !isReady(ranked) {
+			continue
+		}
+		node := l.state.topology.FindNode(ranked[0].ID.GetNode())
+		grant := findGrant(next, node.GetStore())
+		if grant == nil {
+			grant = &controlpb.ImportGrant{Store: uint32(node.GetStore())}
+			next.Grants = append(next.Grants, grant)
+		}
+		grant.Shards = append(grant.Shards, uint32(shard))
+		failover.RecordResumedLogs(next.Record, ranked[:1])
+		moves = append(moves, placement.Move{Shard: shard, Layout: topology.Layout{topology.SlotLeader: node.ID}})
+	}
+	if len(moves) == 0 {
+		return nil, 0
+	}
+	return &controlpb.Change{Layouts: encodeMoves(moves), Promotion: next}, len(moves)
+}
+
+// readmitNodes grants the shards that the named late nodes hold, without waiting for their other replicas.
+func (l *leader) readmitNodes(names []string) (*controlpb.Change, string, error) {
+	var ids []base.NodeID
+	for _, name := range names {
+		node, _, err := l.findNamedNode(name)
+		switch {
+		case err != nil:
+			return nil, "", err
+		case l.getPromotionRecord() != nil && !l.isLate(node):
+			return nil, "", status.Errorf(codes.FailedPrecondition,
+				"%s is not a node of the promoted site that missed the promotion; `twinkv dr import` reads any other store", name)
+		case l.findOffer(node) == nil && l.hasUnplacedShards():
+			return nil, "", status.Errorf(codes.Unavailable, "%s has not offered the store that it had before the promotion", name)
+		}
+		ids = append(ids, node.ID)
+	}
+	change, shardCount := l.grantImports(func(ranked []failover.ReplicaLog) bool {
+		return slices.ContainsFunc(ranked, func(log failover.ReplicaLog) bool { return slices.Contains(ids, log.ID.GetNode()) })
+	})
+	unplaced := slices.DeleteFunc(slices.Clone(l.state.topology.Layouts), func(layout topology.Layout) bool { return layout != topology.Layout{} })
+	return change, fmt.Sprintf("%d unavailable shards continue from %s, and %d remain unavailable",
+		shardCount, strings.Join(names, ", "), len(unplaced)-shardCount), nil
+}
+
+// placeShards prepares an operator's import. It gives unplaced shards a layout, after which no late node is granted them.
 func (l *leader) placeShards(request *twinkvv1.PlaceShardsRequest) (*controlpb.Change, string, error) {
 	current := l.state.topology
+	if len(request.LateNodes) > 0 {
+		return l.readmitNodes(request.LateNodes)
+	}
 	if len(request.Shards) != len(request.Nodes) {
 		return nil, "", status.Errorf(codes.InvalidArgument, "shard count=%d differs from node count=%d", len(request.Shards), len(request.Nodes))
+	}
+	for node := range l.iterateStorageNodes {
+		for _, shard := range findGrant(l.state.stored.Promotion, node.GetStore()).GetShards() {
+			if slices.Contains(request.Shards, shard) {
+				return nil, "", status.Errorf(codes.FailedPrecondition, "%s is importing shard=%d; wait, or stop it and name it as dead", node.Name, shard)
+			}
+		}
 	}
 	var moves []placement.Move
 	for index, shard := range request.Shards {
@@ -27,14 +197,45 @@ func (l *leader) placeShards(request *twinkvv1.PlaceShardsRequest) (*controlpb.C
 		if int(shard) >= len(current.Layouts) || node == nil || node.Role != topology.RoleStorage || node.Site != current.PrimarySite {
 			return nil, "", status.Errorf(codes.InvalidArgument, "shard=%d and node ID=%d: expected a shard and a storage node of the primary site", shard, request.Nodes[index])
 		}
-		if layout := current.Layouts[shard]; layout == (topology.Layout{}) {
+		if current.Layouts[shard] == (topology.Layout{}) {
 			moves = append(moves, placement.Move{Shard: base.ShardID(shard), Layout: topology.Layout{topology.SlotLeader: node.ID}})
-		} else if !slices.Contains(layout[:], node.ID) {
-			return nil, "", status.Errorf(codes.FailedPrecondition, "shard=%d is already placed on node IDs %v, not on %s", shard, layout, node.Name)
 		}
 	}
-	if len(moves) == 0 {
-		return nil, "the shards are already placed", nil
+	logs, err := failover.DecodeLogs(request.Logs, len(current.Layouts))
+	if err != nil {
+		return nil, "", status.Error(codes.InvalidArgument, err.Error())
 	}
-	return &controlpb.Change{Layouts: encodeMoves(moves)}, fmt.Sprintf("placed %d unavailable shards on nodes that missed the promotion", len(moves)), nil
+	change := &controlpb.Change{Promotion: l.clonePromotionState()}
+	failover.RecordResumedLogs(change.Promotion.Record, logs)
+	if len(moves) > 0 {
+		change.Layouts = encodeMoves(moves)
+	}
+	return change, fmt.Sprintf("started to import %d shards from stopped stores", len(request.Shards)), nil
+}
+
+// describeRecoveryStep returns what the cluster waits for after a promotion, with the operator's command, or "".
+func (l *leader) describeRecoveryStep() string {
+	var unstarted, late []string
+	for node, s := range l.iterateStorageNodes {
+		isBehind := l.isFresh(s) && l.isFromFencedGeneration(&s.header) && node.Site == l.state.topology.PrimarySite
+		if l.isLate(node) && !l.isFresh(s) {
+			late = append(late, node.Name)
+		} else if !l.isLate(node) && isBehind && l.state.stored.Roles.AwaitingRejoin {
+			unstarted = append(unstarted, node.Name)
+		}
+	}
+	switch unexported := l.listUnexportedNodes(); {
+	case len(unstarted) > 0:
+		return "`twinkv dr promote`, which has not finished on " + strings.Join(unstarted, ", ")
+	case l.hasUnplacedShards() && len(late) > 0:
+		return "the return of " + strings.Join(late, ", ") + "; without them, `twinkv dr readmit` or `twinkv dr import`"
+	case l.hasUnplacedShards():
+		return "`twinkv dr import` or `twinkv dr readmit` for the shards without a replica"
+	case len(unexported) > 0:
+		return "`twinkv dr reconcile` on the disks of " + strings.Join(unexported, ", ")
+	case l.state.stored.Roles.AwaitingRejoin:
+		return "`twinkv dr rejoin`"
+	default:
+		return ""
+	}
 }

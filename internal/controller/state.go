@@ -64,6 +64,7 @@ func (s *clusterState) encode() *controlpb.ClusterState {
 		ClusterVersion: stored.ClusterVersion, ScatterWidth: stored.ScatterWidth, TopologyVersion: stored.TopologyVersion, Nodes: stored.Nodes,
 		Layouts: s.getTopologyUpdate(0).Layouts.Layouts, BootstrapLayouts: stored.BootstrapLayouts,
 		SettingsVersion: stored.SettingsVersion, Settings: stored.Settings, Mode: stored.Mode, Roles: stored.Roles, Audit: stored.Audit,
+		Promotion: stored.Promotion,
 	}
 }
 
@@ -125,6 +126,7 @@ func (s *clusterState) applyChange(change *controlpb.Change) error {
 	if change.ClusterVersion != 0 {
 		s.stored.ClusterVersion, delta.changesNodes = change.ClusterVersion, true
 	}
+	s.stored.Promotion = cmp.Or(change.Promotion, s.stored.Promotion)
 	s.appendAudit(change.Events)
 	if delta.changesNodes || len(delta.shards) > 0 {
 		s.stored.TopologyVersion++

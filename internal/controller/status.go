@@ -47,9 +47,7 @@ func (l *leader) buildStatus() *twinkvv1.Status {
 		Link:    &twinkvv1.LinkStatus{ForegroundBytesPerSecond: l.computeForegroundRate()},
 		CatchUp: &twinkvv1.CatchUpStatus{BudgetBytesPerSecond: l.computeCatchUpBudget()},
 	}
-	if roles.AwaitingRejoin {
-		result.WaitingFor = "`twinkv dr rejoin`"
-	}
+	result.Promotion, result.WaitingFor = l.describePromotion(), cmp.Or(l.describeRecoveryStep(), result.WaitingFor)
 	if len(l.propagation.pending) == 0 {
 		result.StatePropagationMs = convertToMilliseconds(l.propagation.lastAt.Sub(l.propagation.activatedAt))
 	}

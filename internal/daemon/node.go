@@ -71,6 +71,7 @@ func (p *Process) serveNode(ctx context.Context, machineLoop *loop.Loop, storePa
 		return err
 	}
 	defer context.AfterFunc(ctx, func() { handOver(context.WithoutCancel(ctx), machineLoop, machine) })()
+	go p.resumeShards(machineLoop, machine)
 	err = machineLoop.Run(machine)
 	listeners.Close() // First, so that a task on a hung disk holds no client.
 	machineLoop.WaitForTasks()

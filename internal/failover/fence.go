@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -18,11 +19,13 @@ type FenceOptions struct {
 	ClusterName         string
 	PrimaryStoppedAt    time.Time
 	HighestAckedStateID base.StateID
+	// ConfirmDataLoss is the cluster's name, to proceed although the secondary site lacks shards.
+	ConfirmDataLoss string
 }
 
 // FencePrimary ends the current generation on every node that it reaches, and stores the confirmation on a
-// majority of the secondary site. It changes nothing unless that majority is reachable and agrees with the
-// evidence. After a promotion that no site has rejoined yet, it returns that promotion's fence.
+// majority of the secondary site. It changes nothing unless that majority is reachable, holds every shard
+// and agrees with the evidence. After a promotion that no site has rejoined yet, it returns that promotion's fence.
 func (c *Coordinator) FencePrimary(options FenceOptions) (*twinkvv1.Fence, error) {
 	view, err := c.probeCluster()
 	if err != nil {
@@ -31,12 +34,19 @@ func (c *Coordinator) FencePrimary(options FenceOptions) (*twinkvv1.Fence, error
 	if options.ClusterName != view.name {
 		return nil, fmt.Errorf("the confirmation names cluster %q, but the endpoints belong to %q", options.ClusterName, view.name)
 	}
-	if view.resolveFencedSite(); view.isAwaitingRejoin() {
-		plan, _, err := c.readPlan(view)
+	if err := c.resolveFencedSite(view); err != nil {
+		return nil, err
+	}
+	if view.isAwaitingRejoin() {
+		plan, err := c.readPlan(view)
 		return plan.GetReport().GetFence(), err
 	}
 	secondaries, primaries := view.listSurvivors(), view.listIntact(view.PrimarySite)
 	if err := view.checkMajority(secondaries, nil); err != nil {
+		return nil, err
+	}
+	coverage, err := c.readCoverage(view, view.getSecondarySite())
+	if err := cmp.Or(err, view.checkCoverage(coverage, options.ConfirmDataLoss)); err != nil {
 		return nil, err
 	}
 	fence := c.makeFence(view, secondaries, options)
@@ -60,17 +70,6 @@ func (c *Coordinator) FencePrimary(options FenceOptions) (*twinkvv1.Fence, error
 		return nil, errors.Join(errors.New("the primary site is fenced, but promotion needs another fence with correct evidence"), err)
 	}
 	return fence, nil
-}
-
-// resolveFencedSite makes PrimarySite the site that is, or is to be, fenced. It differs from the nominal
-// primary only in a switchover, during which both sites have a node set and either one can be promoted.
-func (v *clusterView) resolveFencedSite() {
-	secondaries, primaries := v.listSurvivors(), v.listIntact(v.PrimarySite)
-	fence := findLatestFence(slices.Concat(secondaries, primaries))
-	if fence != nil && fence.FencedSite != v.SiteNames[v.PrimarySite] ||
-		fence == nil && len(secondaries) == 0 && v.checkMajority(primaries, nil) == nil {
-		v.PrimarySite = v.getSecondarySite()
-	}
 }
 
 func (c *Coordinator) makeFence(view *clusterView, secondaries []respondent, options FenceOptions) *twinkvv1.Fence {

@@ -10,6 +10,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
 // RecoverOptions configure RecoverShards.
@@ -18,26 +19,14 @@ type RecoverOptions struct {
 	// DeadNodes names storage nodes, or whole sites, whose disks never return.
 	DeadNodes []string
 	DryRun    bool
-	// RetireNodes makes the controller reject the current disks of nodes for good, and audits reason.
-	RetireNodes func(names []string, reason string) error
+	// RetireNodes sends request to the controller, which then rejects the current disks of those nodes for good.
+	RetireNodes func(request *twinkvv1.RetireNodesRequest) error
 }
 
 // RecoverShards forces every shard that has lost its majority. Every storage node must either answer or
 // be named as dead. It can be rerun after a crash, but two runs must not overlap.
 func (c *Coordinator) RecoverShards(options RecoverOptions) (*twinkvv1.ShardRecoveryReport, error) {
-	view, err := c.probeCluster()
-	if err != nil {
-		return nil, err
-	}
-	if options.ClusterName != view.name {
-		return nil, fmt.Errorf("the confirmation names cluster %q, but the endpoints belong to %q", options.ClusterName, view.name)
-	}
-	survivors := view.listIntact(0, 1)
-	deadNodes, err := view.resolveDeadNodes(options.DeadNodes, survivors)
-	if err != nil {
-		return nil, err
-	}
-	logsByShard, err := c.readLogs(view, survivors, uint32(view.Generation))
+	view, deadNodes, logsByShard, err := c.surveyShards(options)
 	if err != nil {
 		return nil, err
 	}
@@ -48,15 +37,43 @@ func (c *Coordinator) RecoverShards(options RecoverOptions) (*twinkvv1.ShardReco
 	if report.DeadNodes, report.DryRun = deadNodes, options.DryRun; options.DryRun || len(report.Shards) == 0 {
 		return report, nil
 	}
-	if len(deadNodes) > 0 {
-		if err := options.RetireNodes(deadNodes, fmt.Sprintf("%s forced a recovery: %s. %s", c.Operator, report.Verdict, report.Summary)); err != nil {
-			return nil, fmt.Errorf("retire the dead nodes; no shard is forced yet: %w", err)
-		}
+	if err := c.retireDeadNodes(options, report); err != nil {
+		return nil, err
 	}
-	if _, err := c.runStep(view, survivors, &failoverpb.Request{Step: &failoverpb.Request_Force{Force: addChoices(&failoverpb.Choices{}, choices)}}); err != nil {
+	if _, err := c.runStep(view, view.listIntact(0, 1), &failoverpb.Request{Step: &failoverpb.Request_Force{Force: addChoices(&failoverpb.Choices{}, choices)}}); err != nil {
 		return nil, errors.Join(errors.New("some shards are not forced yet"), err)
 	}
 	return report, nil
+}
+
+// surveyShards returns the names of the dead nodes, and the ranked logs of each shard on the others.
+func (c *Coordinator) surveyShards(options RecoverOptions) (view *clusterView, deadNodes []string, logsByShard [][]ReplicaLog, err error) {
+	if view, err = c.probeCluster(); err != nil {
+		return nil, nil, nil, err
+	}
+	if options.ClusterName != view.name {
+		return nil, nil, nil, fmt.Errorf("the confirmation names cluster %q, but the endpoints belong to %q", options.ClusterName, view.name)
+	}
+	survivors := view.listIntact(0, 1)
+	if deadNodes, err = view.resolveDeadNodes(options.DeadNodes, survivors); err != nil {
+		return nil, nil, nil, err
+	}
+	logsByShard, err = c.readLogs(view, survivors, uint32(view.Generation))
+	return view, deadNodes, logsByShard, err
+}
+
+func (c *Coordinator) retireDeadNodes(options RecoverOptions, report *twinkvv1.ShardRecoveryReport) error {
+	if len(report.DeadNodes) == 0 {
+		return nil
+	}
+	err := options.RetireNodes(&twinkvv1.RetireNodesRequest{
+		Names: report.DeadNodes, ConfirmDataLoss: options.ClusterName,
+		Reason: fmt.Sprintf("%s forced a recovery: %s. %s", c.Operator, report.Verdict, report.Summary),
+	})
+	if err != nil {
+		return fmt.Errorf("retire the dead nodes; no shard is forced yet: %w", err)
+	}
+	return nil
 }
 
 // resolveDeadNodes returns the names of the dead nodes, which must be exactly those that do not answer.
@@ -64,7 +81,8 @@ func (v *clusterView) resolveDeadNodes(names []string, survivors []respondent) (
 	nodes := v.listNodes()
 	isNamed := func(node topology.Node, name string) bool { return name == node.Name || name == v.SiteNames[node.Site] }
 	for _, name := range names {
-		if !slices.ContainsFunc(nodes, func(node topology.Node) bool { return isNamed(node, name) }) {
+		// A removed node may be named. It is never admitted again, so it needs no retirement.
+		if !slices.ContainsFunc(v.Nodes, func(node topology.Node) bool { return node.Role == topology.RoleStorage && isNamed(node, name) }) {
 			return nil, fmt.Errorf("dead node %q is neither a storage node nor a site of cluster %q", name, v.name)
 		}
 	}
@@ -102,14 +120,14 @@ func planRecovery(view *clusterView, logsByShard [][]ReplicaLog) (*twinkvv1.Shar
 			report.Shards = append(report.Shards, affected)
 			continue
 		}
-		deadVoters, hasMajority := findDeadVoters(logs)
-		if hasMajority || canRecoverWithoutBest(logs) {
+		if canElectLeader(logs) {
 			continue
 		}
 		choice := makeChoice(logs)
-		if choice.computeTerm(view.Generation).GetRecoveryEpoch() >= computeFirstEpoch(view.Generation+1) {
-			return nil, nil, fmt.Errorf("shard=%d has reached the limit of %d forced recoveries in generation %d", shard, epochsPerGeneration-1, view.Generation)
+		if err := checkRecoveryLimit(shard, choice.computeTerm(view.Generation), view.Generation); err != nil {
+			return nil, nil, err
 		}
+		deadVoters, _ := findDeadVoters(logs)
 		for _, id := range deadVoters {
 			affected.MissingMembers = append(affected.MissingMembers, view.getNodeName(id))
 		}
@@ -123,15 +141,31 @@ func planRecovery(view *clusterView, logsByShard [][]ReplicaLog) (*twinkvv1.Shar
 	return report, choices, nil
 }
 
+func checkRecoveryLimit(shard int, forcedTerm base.Term, generation base.Generation) error {
+	if forcedTerm.GetRecoveryEpoch() >= computeFirstEpoch(generation+1) {
+		return fmt.Errorf("shard=%d has reached the limit of %d forced recoveries in generation %d", shard, epochsPerGeneration-1, generation)
+	}
+	return nil
+}
+
+// canElectLeader reports whether the replicas of the ranked logs continue without being forced.
+func canElectLeader(ranked []ReplicaLog) bool {
+	_, hasMajority := findDeadVoters(ranked)
+	return hasMajority || canRecoverWithoutBest(ranked)
+}
+
 // findDeadVoters returns the voters in the best log's latest configuration that reported no log, and
 // whether the others are a majority of both of its voter sets.
 func findDeadVoters(ranked []ReplicaLog) (dead []base.NodeID, hasMajority bool) {
-	config := ranked[0].computeLatest().Config
+	return findAbsentVoters(ranked[0].computeLatest().Config, ranked)
+}
+
+func findAbsentVoters(config *raft.Config, logs []ReplicaLog) (dead []base.NodeID, hasMajority bool) {
 	// Each margin is the number of live voters less the number of dead ones.
 	var incomingMargin, outgoingMargin int
 	for _, member := range config.Members {
 		weight := 1
-		if !member.IsLearner() && !slices.ContainsFunc(ranked, func(log ReplicaLog) bool { return log.ID == member.ID }) {
+		if !member.IsLearner() && !slices.ContainsFunc(logs, func(log ReplicaLog) bool { return log.ID == member.ID }) {
 			weight, dead = -1, append(dead, member.ID.GetNode())
 		}
 		if member.Voter {

@@ -38,6 +38,8 @@ type Host interface {
 	StartGeneration(promotion *agent.Promotion, choices []*Choice, done func(error))
 	// ForceShards forces the chosen replicas, and calls done when that is durable.
 	ForceShards(choices []*Choice, done func(error))
+	// BeginImport starts to replace the node's replica of a shard, if it has one.
+	BeginImport(shard ImportedShard) ShardInstaller
 }
 
 // Reply is a node's answer to a request. Exactly one field is set.
@@ -49,9 +51,12 @@ type Reply struct {
 // Participant executes a Coordinator's requests on the node's thread, one at a time. It is the acceptor
 // of the plan's Paxos instance, and answers only after what it promises is durable.
 type Participant struct {
-	host     Host
-	record   *failoverpb.ParticipantRecord
-	proposal *failoverpb.Proposal
+	host      Host
+	record    *failoverpb.ParticipantRecord
+	proposal  *failoverpb.Proposal
+	promotion recordReplica
+	// installers has the imports that lack their last chunk.
+	installers map[base.ShardID]ShardInstaller
 	// queue starts with the running request.
 	queue []queuedRequest
 }
@@ -64,6 +69,7 @@ type queuedRequest struct {
 // NewParticipant loads the Participant of host.
 func NewParticipant(host Host) (*Participant, error) {
 	p := &Participant{host: host, record: &failoverpb.ParticipantRecord{}, proposal: &failoverpb.Proposal{}}
+	p.installers = map[base.ShardID]ShardInstaller{}
 	err := errors.Join(proto.Unmarshal(host.LoadRecord(participantKey), p.record), proto.Unmarshal(host.LoadRecord(proposalKey), p.proposal))
 	if err != nil {
 		return nil, fmt.Errorf("decode the recovery records: %w", err)
@@ -154,6 +160,7 @@ func (p *Participant) describeNode() *failoverpb.NodeState {
 	state.Promoted = state.Generation != 0 && p.proposal.Generation == state.Generation
 	state.DiskCurrent = state.DiskCurrent || state.Generation != 0 && p.record.CurrentDiskGeneration == state.Generation
 	state.ClientStateId = uint64(p.getClientStateID(base.Generation(state.Generation)))
+	state.Promotion = p.findRecord(base.Generation(state.Generation))
 	if p.record.Fence.GetGeneration() == state.Generation {
 		state.Fence = p.record.Fence
 	}
@@ -184,6 +191,10 @@ func (p *Participant) executeStep(request *failoverpb.Request, response *failove
 		done(nil)
 	case *failoverpb.Request_Force:
 		p.forceShards(state, step.Force, done)
+	case *failoverpb.Request_Import:
+		p.importChunk(state, step.Import, done)
+	case *failoverpb.Request_Amend:
+		p.storeRecord(state, step.Amend, done)
 	}
 }
 
@@ -271,8 +282,8 @@ func (p *Participant) activateProposal(state *failoverpb.NodeState, proposal *fa
 }
 
 func (p *Participant) forceShards(state *failoverpb.NodeState, message *failoverpb.Choices, done func(error)) {
-	if state.Fenced || !state.Admitted {
-		done(fmt.Errorf("the node does not serve: fenced=%t, admitted=%t", state.Fenced, state.Admitted))
+	if err := checkServing(state); err != nil {
+		done(err)
 		return
 	}
 	choices, err := DecodeChoices(message, int(state.Membership.GetTopology().GetShardCount()))

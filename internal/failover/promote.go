@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -30,6 +31,8 @@ type PromoteOptions struct {
 	DryRun bool
 	// AllowMissingNodes proceeds without nodes that have stopped answering since the fence.
 	AllowMissingNodes bool
+	// ConfirmDataLoss is the cluster's name, to proceed although the secondary site lacks shards.
+	ConfirmDataLoss string
 	// ConfirmDisksIntact attests that no restarted node has an older disk than before. It does not apply to a
 	// disk that a witness contradicts.
 	ConfirmDisksIntact bool
@@ -43,7 +46,10 @@ func (c *Coordinator) PromoteSecondary(options PromoteOptions) (*twinkvv1.Promot
 		return nil, err
 	}
 	var proposal *failoverpb.Proposal
-	if view.resolveFencedSite(); view.isAwaitingRejoin() {
+	if err := c.resolveFencedSite(view); err != nil {
+		return nil, err
+	}
+	if view.isAwaitingRejoin() {
 		proposal, err = c.readProposal(view)
 	} else {
 		proposal, err = c.chooseProposal(view, options)
@@ -51,7 +57,7 @@ func (c *Coordinator) PromoteSecondary(options PromoteOptions) (*twinkvv1.Promot
 	if err != nil {
 		return nil, err
 	}
-	plan, err := proposal.UnpackPlan()
+	plan, err := view.unpackAmendedPlan(proposal)
 	if err != nil {
 		return nil, err
 	}
@@ -70,16 +76,15 @@ func (c *Coordinator) ReadPlan() (*failoverpb.Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	plan, _, err := c.readPlan(view)
-	return plan, err
+	return c.readPlan(view)
 }
 
-func (c *Coordinator) readPlan(view *clusterView) (plan *failoverpb.Plan, ballot uint64, err error) {
+func (c *Coordinator) readPlan(view *clusterView) (*failoverpb.Plan, error) {
 	proposal, err := c.readProposal(view)
-	if err == nil {
-		plan, err = proposal.UnpackPlan()
+	if err != nil {
+		return nil, err
 	}
-	return plan, proposal.GetBallot(), err
+	return view.unpackAmendedPlan(proposal)
 }
 
 func (v *clusterView) listPromoted() []respondent {
@@ -133,6 +138,10 @@ func (c *Coordinator) chooseProposal(view *clusterView, options PromoteOptions) 
 		missing := slices.DeleteFunc(slices.Clone(fence.SecondaryNodes), func(name string) bool { return slices.Contains(names, name) })
 		if len(missing) > 0 && !options.AllowMissingNodes {
 			return nil, errors.Join(fmt.Errorf("%w: %s; nothing is promoted", ErrNodesMissing, strings.Join(missing, ", ")), cause)
+		}
+		coverage, err := view.computeCoverage(view.getSecondarySite(), survivors)
+		if err := cmp.Or(err, view.checkCoverage(coverage, options.ConfirmDataLoss)); err != nil && !options.DryRun {
+			return nil, err
 		}
 		plan, err := c.buildPlan(view, survivors)
 		if err != nil {

@@ -22,11 +22,21 @@ import (
 // separateRolledBackNodes has each restarted node compare its disk with the witnesses of all nodes and of the
 // controllers that it hears. It moves the nodes that fail the comparison from states to rolledBack.
 func (c *Coordinator) separateRolledBackNodes(view *clusterView) {
+	c.compareWithWitnesses(view, uint32(view.Generation))
+	c.compareWithWitnesses(view, uint32(view.Generation-1))
+}
+
+// compareWithWitnesses checks the nodes of generation. Witnesses of an earlier one do not apply to them, because the
+// promotion has adopted each disk as it was.
+func (c *Coordinator) compareWithWitnesses(view *clusterView, generation uint32) {
 	var restarted []topology.Node
 	request := &failoverpb.Request{}
 	for _, node := range view.listNodes() {
 		state := view.states[node.ID]
-		if state != nil && (!state.Admitted || !state.DiskCurrent) {
+		if state == nil || state.Generation < generation {
+			continue
+		}
+		if state.Generation == generation && (!state.Admitted || !state.DiskCurrent) {
 			restarted = append(restarted, node)
 		}
 		request.Witnesses = append(request.Witnesses, state.GetWitnesses()...)

@@ -191,6 +191,7 @@ func (n *Node) runTick() {
 	n.updateLoadLimit()
 	n.statistics.rotate(n.now)
 	n.maintainLog()
+	n.recovery.ExchangeRecord(n.now, n.identity.Generation, n.agent)
 }
 
 // makeHeader returns the header of a frame that is sent now.

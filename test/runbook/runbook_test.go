@@ -102,24 +102,79 @@ func TestPrimaryLossInAsync(t *testing.T) {
 	require.Equal(t, bytes.Count(export, []byte{'\n'}), bytes.Count(f.readFile("dropped.jsonl"), []byte{'\n'}))
 }
 
+func isServingAllShards(status *twinkvv1.Status) bool {
+	return !status.Stale && status.ServingShardCount == status.ShardCount
+}
+
+// Both secondary nodes of a shard stop with the primary site, in sync. No way back may lose a write.
 func TestPrimaryLossWithUnavailableShards(t *testing.T) {
-	f := newFixture(t, primaryLossPage, 10)
+	for name, restore := range map[string]func(f *fixture, voter, learner string){
+		"both nodes return": func(f *fixture, voter, learner string) {
+			require.NoError(f.t, f.cluster.StartProcesses(f.ctx, voter, learner))
+		},
+		"old primary's disks": func(f *fixture, voter, learner string) {
+			f.runSection("Import from the old site's disks", "MISSING_NODES="+voter+","+learner)
+			require.NoError(f.t, f.cluster.WipeProcesses(f.ctx, voter, learner))
+			require.NoError(f.t, f.cluster.StartProcesses(f.ctx, voter, learner))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, voter, learner := promoteWithoutShard(t)
+			restore(f, voter, learner)
+			f.waitForStatus(isServingAllShards)
+			require.NoError(t, f.cluster.StartProcesses(f.ctx, east))
+			f.requireRefusal(1, "dr reconcile", "dr", "rejoin")
+			require.NoError(t, f.cluster.KillProcesses(f.ctx, east))
+			f.runSection("3. Export the dropped writes")
+			require.NoError(t, f.cluster.StartProcesses(f.ctx, east))
+			f.runSection("4. Rejoin the old site")
+			require.Contains(t, f.runSection("4. Rejoin the old site"), "may already join")
+			f.verifyLoad()
+		})
+	}
+}
+
+// promoteWithoutShard stops the load first, so that the secondary nodes that remain have every write of their shards.
+func promoteWithoutShard(t *testing.T) (f *fixture, voter, learner string) {
+	f = newFixture(t, primaryLossPage, 10)
 	shard := f.findShard()
+	f.load.Stop()
+	require.Zero(t, devtest.RunCommand(t, f.cluster, "verify").ExitCode)
 	require.NoError(t, f.cluster.KillProcesses(f.ctx, east, shard.SecondaryVoter, shard.Learner))
-	f.runSection("With neither")
-	f.runSection("2. Promote the secondary site")
-	stored := f.readReport("promotion-report.json")
-	require.Positive(t, stored.UnavailableCount)
-	f.runSection("Export the late node", "LATE_DATA_DIRECTORY="+f.listDataDirectories(shard.SecondaryVoter))
-	require.NotEmpty(t, f.readFile("dropped-late.jsonl"))
-	require.NoError(t, f.cluster.StartProcesses(f.ctx, shard.SecondaryVoter, shard.Learner, east))
-	f.requireRefusal(2, "--confirm-exported is required", "dr", "readmit", shard.SecondaryVoter)
-	f.waitForStatus(func(status *twinkvv1.Status) bool { return status.Generation == 2 })
-	require.Contains(t, f.runSection("Start it and readmit it", "LATE_NODE="+shard.SecondaryVoter), "0 remain unavailable")
-	require.Contains(t, f.runSection("Start it and readmit it"), "0 remain unavailable")
-	f.runSection("4. Rejoin the old site")
-	require.Contains(t, f.runSection("4. Rejoin the old site"), "may already join")
-	f.verifyLoad(stored.PossiblyMissing...)
+	require.Contains(t, f.runSection("1. Fence the primary site"), shard.Learner)
+	f.requireRefusal(1, "would become unavailable", "dr", "fence", "--confirm-primary-fenced", "dev", "--no-evidence")
+	require.Contains(t, f.runSection("Promote without them", "OLD_DATA_DIRECTORIES=("+f.listDataDirectories(east)+")"), "unavailable")
+	f.waitForStatus(func(status *twinkvv1.Status) bool { return strings.Contains(status.WaitingFor, "the return of") })
+	return f, shard.SecondaryVoter, shard.Learner
+}
+
+func TestPrimaryLossWithOneReturningNode(t *testing.T) {
+	f, voter, _ := promoteWithoutShard(t)
+	require.NoError(t, f.cluster.StartProcesses(f.ctx, voter))
+	require.Contains(t, f.runSection("Continue from one returned node", "LATE_NODE="+voter), "0 remain unavailable")
+	require.Contains(t, f.runSection("Continue from one returned node"), "0 remain unavailable")
+	f.waitForStatus(isServingAllShards)
+	f.verifyLoad()
+}
+
+// Both primary voters of a shard stop in async and are removed. Their disks have writes that no other node has.
+func TestMajorityLossWithReadableDisks(t *testing.T) {
+	f := newFixture(t, majorityLossPage, 8)
+	shard := f.findShard()
+	require.NoError(t, f.cluster.CutLink(f.ctx, link.Cut{}))
+	f.waitForStatus(func(status *twinkvv1.Status) bool { return status.GetSingleSiteWriteCount() > 100 })
+	require.NoError(t, f.cluster.KillProcesses(f.ctx, shard.Leader, shard.PrimaryVoter))
+	require.NoError(t, f.cluster.HealLink(f.ctx))
+	f.waitForStatus(func(status *twinkvv1.Status) bool { return status.Mode == "sync-recover" })
+	for _, name := range []string{shard.Leader, shard.PrimaryVoter} {
+		f.requireRefusal(1, "have no majority without "+name, "node", "remove", name)
+		result := devtest.RunCommand(t, f.cluster, "node", "remove", name, "--confirm-data-loss", "dev")
+		require.Zero(t, result.ExitCode, result.Stderr)
+	}
+	f.runSection("If a disk is readable", "DEAD_NODES="+shard.Leader+","+shard.PrimaryVoter,
+		"DATA_DIRECTORIES=("+f.listDataDirectories(shard.Leader, shard.PrimaryVoter)+")")
+	f.waitForStatus(func(status *twinkvv1.Status) bool { return isServingAllShards(status) && status.Mode == "sync" })
+	f.verifyLoad()
 }
 
 func TestSecondaryLoss(t *testing.T) {

@@ -131,13 +131,13 @@ func (c *Cluster) Promote(evidence failover.FenceOptions) (*twinkvv1.PromotionRe
 	return report, c.CheckPromotion(report)
 }
 
-// Rejoin restores a site as the secondary.
+// Rejoin exports the dropped writes, and restores a site as the secondary.
 func (c *Cluster) Rejoin(site base.SiteID) {
 	c.AllowsRebuilds = true
 	c.RestoreSite(site)
-	// RunAdmin may reach a controller of the old generation, which has nothing to change.
+	c.ExportDroppedWrites()
 	c.PollUntil("the rejoin", time.Minute, func() bool {
-		return c.RunAdmin(&twinkvv1.RejoinRequest{}) != nil && !c.GetSummary().GetAwaitingRejoin()
+		return c.TryAdmin(&twinkvv1.RejoinRequest{}) == nil && !c.GetSummary().GetAwaitingRejoin()
 	})
 }
 
@@ -170,7 +170,7 @@ func (c *Cluster) promoteUnderFaults(site base.SiteID, input operatorInput) *twi
 		var report *twinkvv1.PromotionReport
 		var err error
 		if isFenced && c.DrawChance(0.8) {
-			report, err = newCoordinator().PromoteSecondary(failover.PromoteOptions{})
+			report, err = newCoordinator().PromoteSecondary(failover.PromoteOptions{ConfirmDataLoss: evidence.ConfirmDataLoss})
 		} else if _, err = newCoordinator().FencePrimary(evidence); err == nil {
 			isFenced = true
 		}
@@ -181,6 +181,8 @@ func (c *Cluster) promoteUnderFaults(site base.SiteID, input operatorInput) *twi
 		case errors.Is(err, failover.ErrEvidenceRefused):
 			c.counts["evidence refused"]++
 			evidence, isFenced = failover.FenceOptions{ClusterName: ClusterName}, false
+		case errors.Is(err, failover.ErrShardsUncovered):
+			evidence.ConfirmDataLoss = ClusterName
 		case attemptCount > 60 && errors.Is(err, failover.ErrNoMajority) && !c.hasIntactMajority(site):
 			return nil
 		case attemptCount > 80:

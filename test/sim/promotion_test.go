@@ -139,7 +139,7 @@ func TestFencedSiteMarksItsStatusStale(t *testing.T) {
 // Each fan-out of fence and promote is hit in turn by the death of the command, of one node and of the site.
 func TestPromotionSurvivesCrashAtEveryStep(t *testing.T) {
 	for _, victim := range []string{"command", "node", "site"} {
-		for step := range 7 {
+		for step := range 8 {
 			t.Run(fmt.Sprint(victim, step), func(t *testing.T) {
 				t.Parallel()
 				runScenario(t, Options{Seed: uint64(step)}, func(c *Cluster) {
@@ -164,8 +164,8 @@ func TestPromotionSurvivesCrashAtEveryStep(t *testing.T) {
 					c.RestoreSite(west)
 					_, err := c.NewCoordinator(nil).FencePrimary(evidence)
 					require.NoError(t, err)
-					// From step 3 on, the stored fence proves that a rebooted node's disk is current.
-					report, err := c.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{ConfirmDisksIntact: step < 3})
+					// From step 4 on, the stored fence proves that a rebooted node's disk is current.
+					report, err := c.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{ConfirmDisksIntact: step < 4})
 					require.NoError(t, err)
 					c.CheckPromotion(report)
 					requireVerdict(t, report)
@@ -394,39 +394,6 @@ func TestRestartedPrimaryAcknowledgesNothing(t *testing.T) {
 	})
 }
 
-// Both secondary replicas of a shard miss the promotion. The shard stays unavailable until they return.
-func TestUnavailableShardContinuesAfterReadmission(t *testing.T) {
-	t.Parallel()
-	runScenario(t, Options{Seed: 1, NodeCount: 5, ShardCount: 8}, func(c *Cluster) {
-		c.WaitUntilSettled()
-		write, layout := c.NewPut(0, 0), c.GetLayout(0)
-		c.RunOperations(time.Second, write)
-		evidence := c.DestroySite(east)
-		layout[2].holdDown()
-		layout[3].holdDown()
-		report, _ := c.Promote(evidence)
-		require.True(t, findAffectedShard(report.Shards, 0).Unavailable)
-		c.RestoreSite(west)
-		c.RunFor(10 * time.Second)
-		require.Nil(t, c.FindLeader(0))
-
-		options := failover.ReadmitOptions{PlaceShards: func(request *twinkvv1.PlaceShardsRequest) error {
-			c.RunAdmin(request)
-			return nil
-		}}
-		for _, p := range []*Process{layout[2], layout[2], layout[3]} {
-			options.Nodes = []string{p.Spec.Name}
-			_, err := c.NewCoordinator(nil).ReadmitNodes(options)
-			require.NoError(t, err)
-		}
-		read := c.NewGet(0, 0)
-		c.RunOperations(5*time.Second, read)
-		require.Equal(t, write.Response.Result.Version, read.Response.Page.Items[0].Version)
-		c.Rejoin(east)
-		c.Converge()
-	})
-}
-
 func TestRecoverShardsWithoutMajority(t *testing.T) {
 	for name, slots := range map[string][]int{"both primary voters": {0, 1}, "one voter in each site": {0, 2}, "all voters": {0, 1, 2}} {
 		t.Run(name, func(t *testing.T) {
@@ -435,10 +402,7 @@ func TestRecoverShardsWithoutMajority(t *testing.T) {
 				c.WaitUntilSettled()
 				c.StartClients(3, 50*time.Millisecond)
 				c.RunFor(time.Second)
-				options := failover.RecoverOptions{ClusterName: ClusterName, RetireNodes: func(names []string, reason string) error {
-					c.RunAdmin(&twinkvv1.RetireNodesRequest{Names: names, Reason: reason})
-					return nil
-				}}
+				options := c.MakeRecoverOptions()
 				layout := c.GetLayout(0)
 				options.DeadNodes = []string{layout[0].Spec.Name}
 				_, err := c.NewCoordinator(nil).RecoverShards(options)

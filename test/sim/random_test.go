@@ -34,7 +34,9 @@ func runScenario(t *testing.T, options Options, scenario func(*Cluster)) Result 
 // TestRandomFaults runs RunRandomScenario for each seed. Replay a failure with -seeds 1 -first-seed SEED -log.
 func TestRandomFaults(t *testing.T) { runSeeds(t, RunRandomScenario) }
 
-func runSeeds(t *testing.T, scenario func(*Cluster)) {
+func runSeeds(t *testing.T, scenario func(*Cluster)) { runSeedsWithOptions(t, scenario, DrawOptions) }
+
+func runSeedsWithOptions(t *testing.T, scenario func(*Cluster), drawOptions func(seed uint64) Options) {
 	var mutex sync.Mutex
 	var duration time.Duration
 	counts := map[string]int{}
@@ -48,7 +50,7 @@ func runSeeds(t *testing.T, scenario func(*Cluster)) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			result := runScenario(t, DrawOptions(seed), scenario)
+			result := runScenario(t, drawOptions(seed), scenario)
 			mutex.Lock()
 			defer mutex.Unlock()
 			duration += result.Duration

@@ -171,6 +171,7 @@ const (
 	EventOperator  = "operator"
 	EventNode      = "node"
 	EventPromotion = "promotion"
+	EventAmendment = "amendment"
 )
 
 // RefusalRemoved is the Directive.Refusal that also stops a node which is serving.

@@ -3,6 +3,7 @@ package controlpb
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/dustin/go-humanize"
 	"github.com/dustin/go-humanize/english"
@@ -78,12 +79,20 @@ func assessCurrentStatus(status *twinkvv1.Status) (severity, headline, advice st
 	} else if status.Maintenance {
 		advice = "End the maintenance to return to sync."
 	}
+	unavailableAdvice := restartAdvice + " If their disks are lost, see docs/operating/runbook-majority-loss.md."
+	if status.AwaitingRejoin {
+		unavailableAdvice = restartAdvice + " Their shards then resume. If their disks are lost, run `twinkv dr import`: " +
+			"see docs/operating/runbook-primary-loss.md."
+	}
 	switch {
 	case status.UnavailableShardCount > 0:
 		return SeverityCritical,
 			fmt.Sprintf("%s of %s unavailable; their data is unconfirmed",
 				humanize.Comma(int64(status.UnavailableShardCount)), FormatCount(status.ShardCount, "shard")),
-			restartAdvice + " If their disks are lost, see docs/operating/runbook-majority-loss.md."
+			unavailableAdvice
+	case len(status.Promotion.GetUnexportedNodes()) > 0:
+		return SeverityCritical, "Disks that may hold dropped writes cannot rejoin",
+			fmt.Sprintf("Stop %s and run `twinkv dr reconcile`.", strings.Join(status.Promotion.UnexportedNodes, ", "))
 	case status.AwaitingRejoin:
 		return SeverityCritical, fmt.Sprintf("All data is in %s only", status.PrimarySite),
 			fmt.Sprintf("Run `twinkv dr rejoin` once %s is back.", status.SecondarySite)

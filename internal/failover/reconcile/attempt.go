@@ -3,6 +3,7 @@ package reconcile
 import (
 	"fmt"
 	"maps"
+	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/failover"
@@ -21,6 +22,8 @@ type shardTask struct {
 	writeCount      int
 	isCompacted     bool
 	isDone          bool
+	// hasCommittedWrite is set if a store knew that an exported write had committed.
+	hasCommittedWrite bool
 	// failure is set while writes of the best log may be missing.
 	failure error
 }
@@ -61,6 +64,7 @@ func (t *shardTask) runAttempt(store *offline.Store, storeName string, rank int)
 		if write.Version > earlierVersions[string(write.Key)] {
 			t.emittedVersions[string(write.Key)] = write.Version
 			t.writeCount++
+			t.hasCommittedWrite = t.hasCommittedWrite || write.Committed
 			outputError = t.template.emit(write)
 		}
 		return outputError
@@ -88,5 +92,8 @@ func (s *Summary) addTask(task *shardTask) {
 	}
 	if task.failure != nil {
 		s.Unreadable = append(s.Unreadable, task.failure)
+		s.ExportedStores = slices.DeleteFunc(s.ExportedStores, func(store base.StoreID) bool {
+			return slices.ContainsFunc(task.logs, func(log failover.ReplicaLog) bool { return log.ID.GetStore() == store })
+		})
 	}
 }

@@ -1,4 +1,5 @@
-// Package reconcile lists the writes that a promotion dropped, from the stores of stopped nodes.
+// Package reconcile lists the writes that a promotion dropped, from the stores of stopped nodes. It also reads
+// whole shards from such stores for an import.
 //
 // For each shard it takes the best log among the stores, and exports the effective writes of the entries
 // that the promoted log does not have. If the stores include both primary voters of a shard, the export has
@@ -46,6 +47,12 @@ type Summary struct {
 	// CompactedShards no longer had all dropped entries. For that part, the export has only the latest
 	// value of each key, and no deletes.
 	CompactedShards []base.ShardID
+	// ExportedStores hold no dropped write that the export lacks because of damage.
+	ExportedStores []base.StoreID
+	// HighestStateID is the highest in any store that was read.
+	HighestStateID base.StateID
+	// UnreportedShardCount counts the shards that the report does not list, although they lost a committed write.
+	UnreportedShardCount int
 }
 
 // ExportWrites calls emit for each dropped write, in log order within a shard.
@@ -56,7 +63,9 @@ func ExportWrites(plan *failoverpb.Plan, sources []offline.Source, emit func(*Wr
 	}
 	summary := &Summary{}
 	logsByShard, sourceIndexes := readLogs(plan, sources, summary)
+	isReported := make([]bool, len(logsByShard))
 	for _, affected := range plan.Report.GetShards() {
+		isReported[affected.Shard] = true
 		if len(logsByShard[affected.Shard]) == 0 {
 			summary.UncoveredShardCount++
 		}
@@ -80,6 +89,9 @@ func ExportWrites(plan *failoverpb.Plan, sources []offline.Source, emit func(*Wr
 	}
 	for _, task := range tasks {
 		summary.addTask(task)
+		if task.hasCommittedWrite && !isReported[task.template.shard] {
+			summary.UnreportedShardCount++
+		}
 	}
 	return summary, nil
 }
@@ -90,9 +102,12 @@ func readLogs(plan *failoverpb.Plan, sources []offline.Source, summary *Summary)
 	for index, source := range sources {
 		err := offline.SalvageStore(source, func(store *offline.Store) error {
 			identity := &store.Identity
-			if uint64(identity.ClusterID) != plan.Membership.ClusterId || uint32(identity.Generation)+1 != plan.Membership.Generation ||
-				slices.Contains(plan.Stores, uint32(identity.Store)) {
+			if uint64(identity.ClusterID) != plan.Membership.ClusterId || uint32(identity.Generation)+1 != plan.Membership.Generation {
 				summary.IgnoredCount++
+				return nil
+			}
+			if slices.Contains(plan.Stores, uint32(identity.Store)) { // The promotion has compared its logs.
+				summary.ExportedStores = append(summary.ExportedStores, identity.Store)
 				return nil
 			}
 			if previous, exists := sourceIndexes[identity.Store]; exists {
@@ -100,15 +115,16 @@ func readLogs(plan *failoverpb.Plan, sources []offline.Source, summary *Summary)
 			}
 			sourceIndexes[identity.Store] = index
 			summary.StoreCount++
-			failure := store.LogDamage
-			for shard := range logsByShard {
-				group, err := store.LoadGroup(base.ShardID(shard))
-				if failure = errors.Join(failure, err); group != nil {
-					log, _ := failover.DescribeLog(base.ShardID(shard), group)
-					logsByShard[shard] = append(logsByShard[shard], log)
-				}
+			summary.HighestStateID = max(summary.HighestStateID, identity.StateID)
+			logs, err := listLogs(store)
+			for _, log := range logs {
+				logsByShard[log.Shard] = append(logsByShard[log.Shard], log)
 			}
-			return failure
+			if err := errors.Join(store.LogDamage, err); err != nil {
+				return err
+			}
+			summary.ExportedStores = append(summary.ExportedStores, identity.Store)
+			return nil
 		})
 		if err != nil {
 			summary.Unreadable = append(summary.Unreadable, fmt.Errorf("store %s: %w", source.Name, err))

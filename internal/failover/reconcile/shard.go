@@ -46,10 +46,8 @@ func (e *shardExport) run(store *offline.Store) (err error) {
 	if err == nil && !e.isRetained(previous) {
 		err = e.exportState(previous)
 	}
-	// The commit index on disk is only a lower bound, so the whole log is applied.
-	if unapplied := e.group.GetEntries(state.Applied.Index+1, last, math.MaxInt); err == nil && len(unapplied) > 0 {
-		batch := e.state.NewBatch()
-		err = errors.Join(batch.Apply(e.shard, unapplied, nil), batch.Commit())
+	if err == nil {
+		err = applyWholeLog(e.state, e.shard, e.group)
 	}
 	for err == nil && first <= last {
 		var entries []raft.Entry

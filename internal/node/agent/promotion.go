@@ -65,3 +65,6 @@ func (a *Agent) offerPromotion(now env.Instant) {
 		a.sendEnvelope(now, &controlpb.Envelope{Promotion: a.promotion})
 	}
 }
+
+// GetLeaderSummary returns the last status that a controller leader has sent, or nil. The caller must not modify it.
+func (a *Agent) GetLeaderSummary() *twinkvv1.Status { return a.lastStatus }

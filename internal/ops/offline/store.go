@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/node"
@@ -112,6 +114,9 @@ func visitStore(source Source, isTolerated func(logError error) bool, visit func
 	}
 	return visit(store)
 }
+
+// ListShards returns, in ascending order, the shards for which LoadGroup may return a log.
+func (s *Store) ListShards() []base.ShardID { return slices.Sorted(maps.Keys(s.logged)) }
 
 // LoadGroup returns the log of shard as the node would recover it, or nil if it has none. It can be
 // called once for each shard, and the group accepts no input.

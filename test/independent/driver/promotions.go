@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"slices"
 	"time"
 
 	"github.com/puvela/twinkv/test/independent/record"
@@ -99,6 +100,11 @@ func (d *driver) rejoinOldSite(report *record.Promotion, lateNodes ...string) {
 		var directories []string
 		for _, node := range d.listProcesses(oldSite, roleStorage) {
 			directories = append(directories, node.DataDirectory)
+		}
+		for _, node := range d.listProcesses(d.healthy.SecondarySite, roleStorage) {
+			if slices.Contains(lateNodes, node.Name) {
+				directories = append(directories, node.DataDirectory)
+			}
 		}
 		d.checkError(d.exportDroppedWrites(d.ctx, report.Generation-1, directories))
 	}

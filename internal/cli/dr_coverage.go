@@ -1,0 +1,36 @@
+package cli
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+)
+
+func init() { drSubcommands = append(drSubcommands, newCoverageCommand) }
+
+func newCoverageCommand(globals *globalFlags) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "coverage",
+		Short: "Count the shards of which each site's running nodes hold a replica",
+		Long:  "Coverage needs no controller and changes nothing. A replica counts even if it lags.",
+		Args:  cobra.NoArgs,
+	}
+	flags := addCoordinatorFlags(command, globals)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		coordinator, err := flags.newCoordinator(command)
+		if err != nil {
+			return err
+		}
+		coverages, err := coordinator.MeasureCoverage()
+		if err != nil {
+			return explainRecoveryError(err)
+		}
+		return globals.printResult(command, coverages, func(t *table) {
+			t.addRow("SITE", "PROMOTION TARGET", "SHARDS WITH A REPLICA", "MISSING NODES")
+			for _, site := range coverages {
+				t.addRow(site.Site, site.IsPromotionTarget, fmt.Sprintf("%d of %d", site.CoveredCount, site.ShardCount), formatList(site.MissingNodes))
+			}
+		})
+	}
+	return command
+}

@@ -1,0 +1,84 @@
+package daemon
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/daemon/loop"
+	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/failover/reconcile"
+	"github.com/puvela/twinkv/internal/node"
+	"github.com/puvela/twinkv/internal/ops/offline"
+	"github.com/puvela/twinkv/internal/storage/datadir"
+)
+
+const (
+	resumeInterval = 500 * time.Millisecond
+	// maxResumeInterval bounds the backoff after failed rounds, each of which may read the whole log of a store.
+	maxResumeInterval = 30 * time.Second
+)
+
+// resumeShards runs a reconcile.Resumer on the latest quarantined store until it has finished or the node stops.
+func (p *Process) resumeShards(machineLoop *loop.Loop, machine *node.Node) {
+	names, _ := fs.Glob(os.DirFS(p.Self.DataDirectory), datadir.QuarantinePrefix+"*") // The pattern is valid.
+	if len(names) == 0 {
+		return
+	}
+	sources, err := offline.FindSources([]string{filepath.Join(p.Self.DataDirectory, names[len(names)-1])})
+	if len(sources) == 0 {
+		p.Logger.Warn("the latest quarantine directory holds no store", "name", names[len(names)-1], "error", err)
+		return
+	}
+	ctx := machineLoop.GetContext()
+	resumer := newResumer(ctx, machineLoop, machine, sources[0])
+	for interval, isFinished := resumeInterval, false; !isFinished; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(interval):
+		}
+		if !machine.IsServing() {
+			continue
+		}
+		isFinished, err = resumer.RunRound(machine.GetTopology())
+		if err == nil {
+			interval = resumeInterval
+		} else if ctx.Err() == nil {
+			p.Logger.Warn("cannot offer the quarantined store for unavailable shards", "error", err)
+			interval = min(2*interval, maxResumeInterval)
+		}
+	}
+}
+
+func newResumer(ctx context.Context, machineLoop *loop.Loop, machine *node.Node, source offline.Source) *reconcile.Resumer {
+	type adminResult struct {
+		response proto.Message
+		err      error
+	}
+	return &reconcile.Resumer{
+		Source: source,
+		CallNode: func(request *failoverpb.Request) failover.Reply {
+			reply, err := loop.Await(ctx, machineLoop, func(done func(failover.Reply)) { machine.SubmitRecovery(request, done) })
+			reply.Err = cmp.Or(err, reply.Err)
+			return reply
+		},
+		SubmitOffer: func(offer *controlpb.ShardOffer) (*controlpb.ImportGrant, error) {
+			result, err := loop.Await(ctx, machineLoop, func(done func(adminResult)) {
+				machine.GetAgent().SubmitAdmin("", offer, func(response proto.Message, err error) { done(adminResult{response, err}) })
+			})
+			if grant, isGrant := result.response.(*controlpb.ImportGrant); isGrant {
+				return grant, nil
+			}
+			return nil, cmp.Or(err, result.err, fmt.Errorf("the controller answered with %T", result.response))
+		},
+	}
+}

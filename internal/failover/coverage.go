@@ -1,0 +1,117 @@
+package failover
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/failover/failoverpb"
+)
+
+// ErrShardsUncovered refuses a fence or a promotion that would leave shards without any replica.
+var ErrShardsUncovered = errors.New("the site to be promoted lacks shards")
+
+// SiteCoverage counts the shards of which the answering nodes of a site hold a replica, however far behind.
+type SiteCoverage struct {
+	Site string `json:"site"`
+	// IsPromotionTarget is set for the site that a promotion would make the primary.
+	IsPromotionTarget bool `json:"promotion_target"`
+	ShardCount        int  `json:"shard_count"`
+	CoveredCount      int  `json:"covered_shard_count"`
+	// MissingNodes did not answer with an intact disk.
+	MissingNodes []string `json:"missing_nodes"`
+}
+
+func (s SiteCoverage) String() string {
+	text := fmt.Sprintf("site %s has a replica of %d of %d shards", s.Site, s.CoveredCount, s.ShardCount)
+	if len(s.MissingNodes) > 0 {
+		text += " (no answer from " + strings.Join(s.MissingNodes, ", ") + ")"
+	}
+	return text
+}
+
+// MeasureCoverage returns the coverage of both sites. It changes nothing.
+func (c *Coordinator) MeasureCoverage() ([]SiteCoverage, error) {
+	view, err := c.probeCluster()
+	if err != nil {
+		return nil, err
+	}
+	if err := c.resolveFencedSite(view); err != nil {
+		return nil, err
+	}
+	coverages := make([]SiteCoverage, base.SiteCount)
+	for site := range coverages {
+		if coverages[site], err = c.readCoverage(view, base.SiteID(site)); err != nil {
+			return nil, err
+		}
+	}
+	return coverages, nil
+}
+
+func (c *Coordinator) readCoverage(view *clusterView, site base.SiteID) (SiteCoverage, error) {
+	nodes := view.listIntact(site)
+	if site == view.getSecondarySite() {
+		nodes = view.listSurvivors()
+	}
+	// A node that fails here counts as missing.
+	nodes, _ = c.runStep(view, nodes, &failoverpb.Request{Step: &failoverpb.Request_Read{Read: &failoverpb.Read{Logs: true}}})
+	return view.computeCoverage(site, nodes)
+}
+
+// computeCoverage evaluates the logs that nodes have returned.
+func (v *clusterView) computeCoverage(site base.SiteID, nodes []respondent) (SiteCoverage, error) {
+	coverage := SiteCoverage{
+		Site: v.SiteNames[site], IsPromotionTarget: site == v.getSecondarySite(), ShardCount: v.shardCount,
+		MissingNodes: append([]string{}, v.listMissing(site, nodes)...),
+	}
+	logsByShard, err := groupLogs(nodes, v.shardCount)
+	for _, logs := range logsByShard {
+		if len(logs) > 0 {
+			coverage.CoveredCount++
+		}
+	}
+	return coverage, err
+}
+
+// checkCoverage fails unless every shard is covered, or confirmation is the cluster's name.
+func (v *clusterView) checkCoverage(coverage SiteCoverage, confirmation string) error {
+	isConfirmed, err := v.parseConfirmation(confirmation)
+	if err != nil || isConfirmed || coverage.CoveredCount == coverage.ShardCount {
+		return err
+	}
+	return fmt.Errorf("%w: %s, so %d shards would become unavailable", ErrShardsUncovered, coverage, coverage.ShardCount-coverage.CoveredCount)
+}
+
+// parseConfirmation reports whether the operator has confirmed a loss of data.
+func (v *clusterView) parseConfirmation(confirmation string) (bool, error) {
+	if confirmation != "" && confirmation != v.name {
+		return false, fmt.Errorf("the confirmation of data loss names cluster %q, but the endpoints belong to %q", confirmation, v.name)
+	}
+	return confirmation != "", nil
+}
+
+// resolveFencedSite makes view.PrimarySite the site that is, or is to be, fenced.
+//
+// It differs from the nominal primary only in a switchover, during which both sites have a node set and either one
+// can be promoted. The nominal secondary is then the lost site if it lacks a majority, or if its nodes have
+// returned with fewer shards than the nominal primary has.
+func (c *Coordinator) resolveFencedSite(view *clusterView) error {
+	primary, secondary := view.PrimarySite, view.getSecondarySite()
+	if fence := findLatestFence(view.listIntact(primary, secondary)); fence != nil {
+		if fence.FencedSite != view.SiteNames[primary] {
+			view.PrimarySite = secondary
+		}
+		return nil
+	}
+	hasMajority := func(site base.SiteID) bool { return view.checkMajority(view.listIntact(site), nil) == nil }
+	if !hasMajority(primary) {
+		return nil
+	}
+	primaryCoverage, primaryError := c.readCoverage(view, primary)
+	secondaryCoverage, secondaryError := c.readCoverage(view, secondary)
+	if !hasMajority(secondary) || secondaryCoverage.CoveredCount < primaryCoverage.CoveredCount {
+		view.PrimarySite = secondary
+	}
+	return errors.Join(primaryError, secondaryError)
+}

@@ -1,0 +1,218 @@
+package failover
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/failover/failoverpb"
+)
+
+// maxPlacedCount bounds the shards in one request to the controller.
+const maxPlacedCount = 1024
+
+// ErrCopiesIncomplete reports shards that were not imported, because a store that was not read may be ahead.
+var ErrCopiesIncomplete = errors.New("the stores and the running nodes are no majority of a shard's voters")
+
+// ChunkSender delivers one chunk of shard to the node that imports it.
+type ChunkSender func(shard base.ShardID, chunk *failoverpb.ImportChunk) error
+
+// StoppedStore is a stopped or quarantined store.
+type StoppedStore struct {
+	ClusterID  base.ClusterID
+	Generation base.Generation
+	ID         base.StoreID
+	Logs       []ReplicaLog
+	// IsDamaged is set if Logs may lack their last entries.
+	IsDamaged bool
+	// SendShards passes the state of each shard after its last entry to send.
+	SendShards func(shards []base.ShardID, send ChunkSender) error
+}
+
+// ImportOptions configure ImportShards.
+type ImportOptions struct {
+	RecoverOptions
+	Stores []StoppedStore
+	// ConfirmDataLoss is the cluster's name, to import shards of which only a minority of the voters was read.
+	ConfirmDataLoss string
+	// PlaceShards sends request to the controller, which refuses a shard that another node is importing.
+	PlaceShards func(request *twinkvv1.PlaceShardsRequest) error
+}
+
+// importPlan lists the shards whose best log is in a stopped store.
+type importPlan struct {
+	report *twinkvv1.ShardRecoveryReport
+	// logs has the best log of each shard to import.
+	logs []ReplicaLog
+	// shardsByStore is parallel to ImportOptions.Stores.
+	shardsByStore [][]base.ShardID
+	targets       map[base.ShardID]respondent
+	// incompleteCount counts the shards that are left out for ErrCopiesIncomplete.
+	incompleteCount int
+}
+
+// ImportShards continues each shard that has no majority from a stopped store, unless a running node has a log
+// that is at least as good. Its preconditions are those of RecoverShards.
+func (c *Coordinator) ImportShards(options ImportOptions) (*twinkvv1.ShardRecoveryReport, error) {
+	view, deadNodes, liveLogs, err := c.surveyShards(options.RecoverOptions)
+	if err != nil {
+		return nil, err
+	}
+	plan, err := view.planImport(options, deadNodes, liveLogs)
+	if err != nil {
+		return nil, err
+	}
+	plan.report.DeadNodes, plan.report.DryRun = deadNodes, options.DryRun
+	if !options.DryRun && len(plan.targets) > 0 {
+		if err := c.executeImport(view, plan, options); err != nil {
+			return nil, err
+		}
+	}
+	if plan.incompleteCount > 0 {
+		return plan.report, fmt.Errorf("%d shards are left out: %w", plan.incompleteCount, ErrCopiesIncomplete)
+	}
+	return plan.report, nil
+}
+
+// listImportTargets returns the running nodes of the primary site.
+func (v *clusterView) listImportTargets(deadNodes []string) ([]respondent, error) {
+	for _, node := range v.listNodes() {
+		// Such a node may yet start the plan of the promotion, and then continue a shard a second time.
+		generation := base.Generation(v.states[node.ID].GetGeneration())
+		if node.Site == v.PrimarySite && generation != 0 && generation < v.Generation && !slices.Contains(deadNodes, node.Name) {
+			return nil, fmt.Errorf("node %s is still in generation %d: finish the promotion, or name the node as dead", node.Name, generation)
+		}
+	}
+	targets := v.listIntact(v.PrimarySite)
+	if len(targets) == 0 {
+		return nil, fmt.Errorf("no storage node of the primary site %s answers", v.SiteNames[v.PrimarySite])
+	}
+	return targets, nil
+}
+
+func (v *clusterView) planImport(options ImportOptions, deadNodes []string, liveLogs [][]ReplicaLog) (*importPlan, error) {
+	isConfirmed, confirmationError := v.parseConfirmation(options.ConfirmDataLoss)
+	candidates, targetError := v.listImportTargets(deadNodes)
+	storedLogs, storeIndexes, storeError := v.groupStoredLogs(options.Stores)
+	if err := errors.Join(confirmationError, targetError, storeError); err != nil {
+		return nil, err
+	}
+	report := &twinkvv1.ShardRecoveryReport{Verdict: VerdictNoDataLoss}
+	plan := &importPlan{report: report, shardsByStore: make([][]base.ShardID, len(options.Stores)), targets: map[base.ShardID]respondent{}}
+	isDamaged := func(log ReplicaLog) bool {
+		index, isStored := storeIndexes[log.ID.GetStore()]
+		return isStored && options.Stores[index].IsDamaged
+	}
+	forcibleCount := 0
+	for shard, live := range liveLogs {
+		ranked := rankAcrossRecoveries(slices.Concat(live, storedLogs[shard]))
+		if len(ranked) == 0 {
+			report.UnavailableShardCount++
+			continue
+		}
+		best := ranked[0]
+		storeIndex, isStored := storeIndexes[best.ID.GetStore()]
+		_, isComplete := findAbsentVoters(best.computeLatest().Config, slices.DeleteFunc(slices.Clone(ranked), isDamaged))
+		switch {
+		case len(live) > 0 && canElectLeader(live):
+		case !isStored:
+			forcibleCount++
+		case !isComplete && !isConfirmed:
+			plan.incompleteCount++
+		default:
+			if err := checkRecoveryLimit(shard, computeImportTerm(&best, v.Generation), v.Generation); err != nil {
+				return nil, err
+			}
+			plan.logs, plan.targets[best.Shard] = append(plan.logs, best), chooseImportTarget(&best, candidates)
+			plan.shardsByStore[storeIndex] = append(plan.shardsByStore[storeIndex], best.Shard)
+			report.Verdict, report.Shards = VerdictPossibleDataLoss, append(report.Shards, describeShard(shard, ranked))
+		}
+	}
+	report.Summary = fmt.Sprintf("%d of %d shards continue from the given stores, and lack any write that was acknowledged without them. "+
+		"%d have no majority, and their best log is on a running node. %d have no replica in either.",
+		len(plan.targets), v.shardCount, forcibleCount, report.UnavailableShardCount)
+	return plan, nil
+}
+
+// groupStoredLogs returns the logs of stores by shard, and the index of each store.
+func (v *clusterView) groupStoredLogs(stores []StoppedStore) ([][]ReplicaLog, map[base.StoreID]int, error) {
+	logsByShard, indexes := make([][]ReplicaLog, v.shardCount), map[base.StoreID]int{}
+	running := v.listIntact(0, 1)
+	for index, store := range stores {
+		isOldCopy := slices.ContainsFunc(running, func(node respondent) bool { return node.getStore() == store.ID })
+		if store.ClusterID != v.ClusterID || isOldCopy {
+			continue
+		}
+		if _, isDuplicate := indexes[store.ID]; isDuplicate {
+			return nil, nil, fmt.Errorf("two directories hold store=%s of node %s; name only the newer one", store.ID, v.getNodeName(store.ID.GetNode()))
+		}
+		indexes[store.ID] = index
+		for _, log := range store.Logs {
+			logsByShard[log.Shard] = append(logsByShard[log.Shard], log)
+		}
+	}
+	if len(indexes) == 0 {
+		return nil, nil, fmt.Errorf("none of the %d stopped stores is a former store of cluster %q", len(stores), v.name)
+	}
+	return logsByShard, indexes, nil
+}
+
+// rankAcrossRecoveries is RankLogs without the logs that predate a forced recovery of the shard. Their committed
+// entries may have been dropped.
+func rankAcrossRecoveries(logs []ReplicaLog) []ReplicaLog {
+	if len(logs) == 0 {
+		return nil
+	}
+	getEpoch := func(log ReplicaLog) uint32 { return log.GetLastID().Term.GetRecoveryEpoch() }
+	latest := getEpoch(slices.MaxFunc(logs, func(a, b ReplicaLog) int { return cmp.Compare(getEpoch(a), getEpoch(b)) }))
+	logs = slices.DeleteFunc(logs, func(log ReplicaLog) bool { return getEpoch(log) < latest })
+	RankLogs(logs)
+	return logs
+}
+
+// chooseImportTarget prefers the node that had the replica, because the shard's layout probably names it.
+func chooseImportTarget(log *ReplicaLog, candidates []respondent) respondent {
+	if index := slices.IndexFunc(candidates, func(node respondent) bool { return node.ID == log.ID.GetNode() }); index >= 0 {
+		return candidates[index]
+	}
+	return candidates[int(log.Shard)%len(candidates)]
+}
+
+func (c *Coordinator) executeImport(view *clusterView, plan *importPlan, options ImportOptions) error {
+	if err := c.retireDeadNodes(options.RecoverOptions, plan.report); err != nil {
+		return err
+	}
+	for logs := range slices.Chunk(plan.logs, maxPlacedCount) {
+		placement := &twinkvv1.PlaceShardsRequest{Logs: appendLogs(nil, logs)}
+		for _, log := range logs {
+			placement.Shards = append(placement.Shards, uint32(log.Shard))
+			placement.Nodes = append(placement.Nodes, uint32(plan.targets[log.Shard].ID))
+		}
+		if err := options.PlaceShards(placement); err != nil {
+			return fmt.Errorf("place the shards; none is imported yet: %w", err)
+		}
+	}
+	// No returning node starts to import these shards any more, but one may have finished since the survey.
+	_, _, liveLogs, err := c.surveyShards(options.RecoverOptions)
+	if err != nil {
+		return err
+	}
+	for _, affected := range plan.report.Shards {
+		if live := liveLogs[affected.Shard]; len(live) > 0 && canElectLeader(live) {
+			return fmt.Errorf("shard=%d has resumed meanwhile, and nothing is imported; run the command again", affected.Shard)
+		}
+	}
+	for index, shards := range plan.shardsByStore {
+		err := options.Stores[index].SendShards(shards, func(shard base.ShardID, chunk *failoverpb.ImportChunk) error {
+			_, err := c.runStep(view, []respondent{plan.targets[shard]}, &failoverpb.Request{Step: &failoverpb.Request_Import{Import: chunk}})
+			return err
+		})
+		if err != nil {
+			return fmt.Errorf("some shards are not imported yet: %w", err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,99 @@
+package failover
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+)
+
+// ImportedShard describes the replica that an import creates.
+type ImportedShard struct {
+	Shard base.ShardID
+	// Meta is that of the snapshot.
+	Meta raft.SnapshotMeta
+	// Term is that of the forced configuration, whose only member is the new replica.
+	Term base.Term
+	// MinSerial exceeds the serial number of every earlier member.
+	MinSerial uint32
+}
+
+// ShardInstaller stages the snapshot of one ImportedShard.
+type ShardInstaller interface {
+	// WriteChunk calls done when the chunk is staged or, if isLast is set, when the replica is durable.
+	WriteChunk(data []byte, isLast bool, done func(error))
+}
+
+// computeImportTerm skips the term of the promotion, in which the shard may have served from another log.
+func computeImportTerm(log *ReplicaLog, generation base.Generation) base.Term {
+	term := (&Choice{Log: *log}).computeTerm(generation)
+	if term.GetRecoveryEpoch() == computeFirstEpoch(generation) {
+		term += base.MakeRecoveryTerm(1)
+	}
+	return term
+}
+
+func (p *Participant) importChunk(state *failoverpb.NodeState, chunk *failoverpb.ImportChunk, done func(error)) {
+	logs, err := decodeLogs(chunk.GetLog(), int(state.Membership.GetTopology().GetShardCount()))
+	if err == nil && len(logs) != 1 {
+		err = fmt.Errorf("the chunk has log count=%d, expected 1", len(logs))
+	}
+	if err := errors.Join(err, checkServing(state)); err != nil {
+		done(err)
+		return
+	}
+	log := &logs[0]
+	if chunk.First {
+		meta := log.computeLatest()
+		p.installers[log.Shard] = p.host.BeginImport(ImportedShard{
+			Shard: log.Shard, Meta: meta, Term: computeImportTerm(log, base.Generation(state.Generation)),
+			MinSerial: meta.Config.NextSerial + 2*serialGap,
+		})
+	}
+	installer := p.installers[log.Shard]
+	if installer == nil {
+		done(fmt.Errorf("shard=%d: no import has been started", log.Shard))
+		return
+	}
+	if chunk.Last {
+		delete(p.installers, log.Shard)
+	}
+	installer.WriteChunk(chunk.Data, chunk.Last, done)
+}
+
+func checkServing(state *failoverpb.NodeState) error {
+	if state.Fenced || !state.Admitted {
+		return fmt.Errorf("the node does not serve: fenced=%t, admitted=%t", state.Fenced, state.Admitted)
+	}
+	return nil
+}
+
+// EncodeLogs returns the encoding that messages use for logs.
+func EncodeLogs(logs ...ReplicaLog) []byte { return appendLogs(nil, logs) }
+
+// DecodeLogs is the inverse of EncodeLogs. The shards must be below shardCount.
+func DecodeLogs(data []byte, shardCount int) ([]ReplicaLog, error) {
+	return decodeLogs(data, shardCount)
+}
+
+// DecodeOfferedLogs is DecodeLogs for logs that must all be of earlier stores of node.
+func DecodeOfferedLogs(data []byte, node base.NodeID, shardCount int) ([]ReplicaLog, error) {
+	logs, err := decodeLogs(data, shardCount)
+	if index := slices.IndexFunc(logs, func(log ReplicaLog) bool { return log.ID.GetNode() != node }); index >= 0 {
+		return nil, fmt.Errorf("node ID=%d offers replica=%s of another node", node, logs[index].ID)
+	}
+	return logs, err
+}
+
+// ListMemberNodes returns the nodes of site that the log names as members from its commit index onward.
+func (l *ReplicaLog) ListMemberNodes(site base.SiteID) (nodes []base.NodeID) {
+	for _, member := range l.listMembers() {
+		if member.Site == site {
+			nodes = append(nodes, member.ID.GetNode())
+		}
+	}
+	return nodes
+}

@@ -1,0 +1,101 @@
+package reconcile
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/ops/offline"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/kv"
+)
+
+// importChunkSize is the data in one request of an import.
+const importChunkSize = 1 << 20
+
+// ReadStoppedStore reads the logs of source for an import. It holds no file open.
+func ReadStoppedStore(source offline.Source) (failover.StoppedStore, error) {
+	stopped := failover.StoppedStore{SendShards: func(shards []base.ShardID, send failover.ChunkSender) error {
+		return sendShards(source, shards, send)
+	}}
+	err := offline.SalvageStore(source, func(store *offline.Store) (err error) {
+		stopped.ClusterID, stopped.Generation, stopped.ID = store.Identity.ClusterID, store.Identity.Generation, store.Identity.Store
+		stopped.IsDamaged = store.LogDamage != nil
+		stopped.Logs, err = listLogs(store)
+		return err
+	})
+	if err != nil {
+		err = fmt.Errorf("store %s: %w", source.Name, err)
+	}
+	return stopped, err
+}
+
+// listLogs returns the readable logs of store, and the errors of the others.
+func listLogs(store *offline.Store) (logs []failover.ReplicaLog, failure error) {
+	for _, shard := range store.ListShards() {
+		group, err := store.LoadGroup(shard)
+		failure = errors.Join(failure, err)
+		if group != nil {
+			log, _ := failover.DescribeLog(shard, group)
+			logs = append(logs, log)
+		}
+	}
+	return logs, failure
+}
+
+func sendShards(source offline.Source, shards []base.ShardID, send failover.ChunkSender) error {
+	if len(shards) == 0 {
+		return nil
+	}
+	return offline.SalvageStore(source, func(store *offline.Store) (failure error) {
+		for _, shard := range shards {
+			err := sendShard(store, shard, send)
+			if err == nil {
+				continue
+			}
+			failure = errors.Join(failure, fmt.Errorf("store %s: shard=%d: %w", source.Name, shard, err))
+			if !errors.Is(err, kv.ErrCorrupt) { // Damage in one shard leaves the others readable.
+				break
+			}
+		}
+		return failure
+	})
+}
+
+func sendShard(store *offline.Store, shard base.ShardID, send failover.ChunkSender) error {
+	group, err := store.LoadGroup(shard)
+	if group == nil {
+		return errors.Join(errors.New("the store has no replica"), err)
+	}
+	log, _ := failover.DescribeLog(shard, group)
+	if err := applyWholeLog(store.State, shard, group); err != nil {
+		return err
+	}
+	snapshot, err := store.State.OpenSnapshot(shard)
+	if err != nil {
+		return err
+	}
+	defer snapshot.Close()
+	for cursor := []byte(nil); ; {
+		chunk := &failoverpb.ImportChunk{Log: failover.EncodeLogs(log), First: cursor == nil}
+		if chunk.Data, cursor, chunk.Last, err = snapshot.ReadChunk(cursor, importChunkSize); err != nil {
+			return err
+		}
+		if err := send(shard, chunk); err != nil || chunk.Last {
+			return err
+		}
+	}
+}
+
+// applyWholeLog also applies the entries above the commit index, which on disk is only a lower bound.
+func applyWholeLog(state *kv.Store, shard base.ShardID, group *raft.Group) error {
+	unapplied := group.GetEntries(group.GetAppliedMeta().Index+1, group.GetLastID().Index, math.MaxInt)
+	if len(unapplied) == 0 {
+		return nil
+	}
+	batch := state.NewBatch()
+	return errors.Join(batch.Apply(shard, unapplied, nil), batch.Commit())
+}

@@ -1,0 +1,112 @@
+package failover
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/node/agent"
+)
+
+const (
+	promotionRecordKey = "recovery/promotion"
+	// exchangeInterval is the minimum time between two exchanges of the record with the controller leader.
+	exchangeInterval = 500 * time.Millisecond
+)
+
+// recordReplica is a promoted node's copy of the promotion's record.
+type recordReplica struct {
+	// record is nil until the node has taken part in a promotion. It is replaced, never modified.
+	record *controlpb.PromotionRecord
+	// isShared is set once the controllers are known to have committed all of record.
+	isShared       bool
+	nextExchangeAt env.Instant
+}
+
+// findRecord returns the record of the promotion that started generation, which must be the node's own. It
+// returns nil if the node took no part in that promotion.
+func (p *Participant) findRecord(generation base.Generation) *controlpb.PromotionRecord {
+	if generation == 0 || p.proposal.Generation != uint32(generation) {
+		return nil
+	}
+	if p.promotion.record.GetReport().GetGeneration() == uint32(generation) {
+		return p.promotion.record
+	}
+	// The plan was validated before the node entered its generation, and the log checksums both records.
+	plan, err := p.proposal.UnpackPlan()
+	stored := &controlpb.PromotionRecord{}
+	if err != nil || proto.Unmarshal(p.host.LoadRecord(promotionRecordKey), stored) != nil {
+		return nil
+	}
+	plan.Report.Shards = nil
+	record, _ := MergePromotionRecords(&controlpb.PromotionRecord{Report: plan.Report}, stored)
+	p.promotion = recordReplica{record: record}
+	return record
+}
+
+// mergeRecord adds other to the node's record, and calls done, if it is not nil, once the result is durable.
+func (p *Participant) mergeRecord(other *controlpb.PromotionRecord, done func()) {
+	merged, isChanged := MergePromotionRecords(p.promotion.record, other)
+	if isChanged {
+		p.promotion = recordReplica{record: merged}
+	}
+	if isChanged || done != nil {
+		p.host.SaveRecord(promotionRecordKey, controlpb.Marshal(merged), done)
+	}
+}
+
+func (p *Participant) storeRecord(state *failoverpb.NodeState, record *controlpb.PromotionRecord, done func(error)) {
+	if state.Promotion == nil {
+		done(ErrNoPromotion)
+		return
+	}
+	p.mergeRecord(record, func() { done(nil) })
+}
+
+// AmendReport amends the report if source has seen stateID in the fenced generation, and that disproves it.
+func (p *Participant) AmendReport(generation base.Generation, stateID base.StateID, source string, now time.Time) {
+	record := p.describeNode().Promotion
+	// The new generation starts one async state above the highest that the fenced one can have reached.
+	if record.GetReport().GetGeneration() != uint32(generation)+1 || uint64(stateID) > record.Report.StateId-3 {
+		return
+	}
+	if amendment := AmendForStateID(record, stateID, source, now); amendment != nil {
+		p.mergeRecord(&controlpb.PromotionRecord{Report: record.Report, Amendments: []*twinkvv1.Amendment{amendment}}, nil)
+	}
+}
+
+// ExchangeRecord merges the node's record with that of the controllers if they differ. The host calls it
+// periodically with its generation.
+func (p *Participant) ExchangeRecord(now env.Instant, generation base.Generation, controllers *agent.Agent) {
+	local := p.findRecord(generation)
+	if local == nil || now < p.promotion.nextExchangeAt {
+		return
+	}
+	status := controllers.GetLeaderSummary()
+	if status.GetGeneration() != uint32(generation) {
+		return
+	}
+	shown := status.Promotion
+	hasSameVerdict := shown != nil && shown.Amended == (len(local.Amendments) > 0) &&
+		slices.Equal(shown.PossiblyMissingStateIds, ListMissingStateIDs(local))
+	if p.promotion.isShared && hasSameVerdict && shown.ResumedShardCount <= local.ResumedShardCount {
+		return
+	}
+	p.promotion.nextExchangeAt = now.Add(exchangeInterval)
+	request := &controlpb.PromotionRecord{Report: local.Report, Amendments: local.Amendments, ExportedStores: local.ExportedStores}
+	controllers.SubmitAdmin("", request, func(response proto.Message, _ error) {
+		committed, _ := response.(*controlpb.PromotionRecord)
+		if committed.GetReport().GetGeneration() != p.promotion.record.Report.Generation {
+			return
+		}
+		p.mergeRecord(committed, nil)
+		_, hasAdditions := MergePromotionRecords(committed, p.promotion.record)
+		p.promotion.isShared = !hasAdditions
+	})
+}

@@ -1,0 +1,53 @@
+package failover
+
+import (
+	"fmt"
+
+	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+)
+
+// RecordResumedLogs notes in record, which may be nil, that shards continue from logs. The report and the export
+// then tell their retained writes from their dropped ones. A log of the new generation concerns neither.
+func RecordResumedLogs(record *controlpb.PromotionRecord, logs []ReplicaLog) {
+	if record == nil {
+		return
+	}
+	for _, log := range logs {
+		if log.GetLastID().Term.GetRecoveryEpoch() < computeFirstEpoch(base.Generation(record.Report.Generation)) {
+			// Only the entry IDs matter, so the record holds the smallest valid configuration.
+			log.Committed.Config = &raft.Config{Members: []raft.Member{{ID: log.ID, Voter: true}}, NextSerial: log.ID.GetSerial() + 1}
+			record.ResumedLogs = appendLogs(record.ResumedLogs, []ReplicaLog{log})
+			record.ResumedShardCount++
+		}
+	}
+}
+
+// addResumedShards gives each unavailable shard of plan the last log from which it has been continued.
+func addResumedShards(plan *failoverpb.Plan, record *controlpb.PromotionRecord) error {
+	logs, err := decodeLogs(record.ResumedLogs, plan.GetShardCount())
+	if err != nil {
+		return err
+	}
+	latest := make([]*ReplicaLog, plan.GetShardCount())
+	for i := range logs {
+		latest[logs[i].Shard] = &logs[i]
+	}
+	report := plan.Report
+	var choices []Choice
+	for i, affected := range report.Shards {
+		if log := latest[affected.Shard]; log != nil && affected.Unavailable {
+			choices = append(choices, Choice{Log: *log})
+			report.Shards[i] = describeShard(int(affected.Shard), []ReplicaLog{*log})
+			report.Shards[i].PossiblyMissingStateIds = affected.PossiblyMissingStateIds
+		}
+	}
+	if len(choices) > 0 {
+		addChoices(plan.Choices, choices)
+		report.UnavailableShardCount -= uint32(len(choices))
+		report.Summary += fmt.Sprintf(" Since then, %d unavailable shards have been continued.", len(choices))
+	}
+	return nil
+}

@@ -1,0 +1,173 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/failover"
+)
+
+// RunRandomOperatorErrors gives commands at the worst moments. Each must be refused or do no harm (I11), and
+// documented commands must then restore every shard.
+func RunRandomOperatorErrors(c *Cluster) {
+	c.WaitUntilSettled()
+	c.StartClients(2+c.Random.IntN(3), c.DrawDuration(100*time.Millisecond, 400*time.Millisecond))
+	c.RunFor(c.DrawDuration(time.Second, 3*time.Second))
+	DrawItem(c, []func(){c.removeStoppedNodes, c.promoteDuringRefill, c.promoteDuringSwitchover, c.promoteWithoutNodes, c.promoteWithFalseEvidence})()
+	c.Converge()
+}
+
+// removeStoppedNodes stops replicas of one shard, and asks to remove or retire them without confirming any loss.
+// Converge then shows that the accepted requests left every shard a majority and all of its writes.
+func (c *Cluster) removeStoppedNodes() {
+	c.HasChangedNodes, c.hasDiscardedProcess, c.AllowsRebuilds = true, true, true
+	layout := c.GetLayout(0)
+	var stopped []*Process
+	for _, slot := range c.Random.Perm(topology.SlotCount)[:2+c.Random.IntN(2)] {
+		c.crash(layout[slot])
+		stopped = append(stopped, layout[slot])
+		for range c.Random.IntN(3) {
+			c.RunFor(c.DrawDuration(0, DrawItem(c, []time.Duration{50 * time.Millisecond, time.Second, 5 * time.Second})))
+			name := DrawItem(c, stopped).Spec.Name
+			requests := []proto.Message{&twinkvv1.RemoveNodeRequest{Name: name}, &twinkvv1.RetireNodesRequest{Names: []string{name}}}
+			c.countOutcome("removal", c.TryAdmin(DrawItem(c, requests)))
+		}
+	}
+	for _, p := range stopped {
+		p.Start()
+	}
+}
+
+func (c *Cluster) countOutcome(action string, err error) {
+	if err != nil {
+		c.counts[action+" refused"]++
+	} else {
+		c.counts[action+" accepted"]++
+	}
+}
+
+func (c *Cluster) promoteDuringRefill() {
+	for _, p := range c.GetSiteNodes(1) {
+		p.WipeDisk()
+	}
+	c.RunFor(c.DrawDuration(0, 5*time.Second))
+	c.RestoreSite(1)
+	uncoveredCount := c.Random.IntN(c.Options.ShardCount)
+	c.WaitUntil("the refill", time.Minute, func() bool { return c.countUncoveredShards(1) <= uncoveredCount })
+	c.DestroySite(0)
+	c.recoverFromSiteLoss(0, c.MakeClientEvidence())
+}
+
+// promoteDuringSwitchover loses either site while both can be promoted, and gives the true stop time.
+func (c *Cluster) promoteDuringSwitchover() {
+	c.PollUntil("the switchover to start", time.Minute, func() bool { return c.TryAdmin(&twinkvv1.SwitchoverRequest{Site: SiteNames[1]}) == nil })
+	c.WaitUntil("the new primary site", time.Minute, func() bool { return c.GetTopology().PrimarySite == 1 })
+	c.RunUntil(c.DrawDuration(0, time.Second), func() bool { return c.GetLayout(0)[topology.SlotLeader].Spec.Site == 1 })
+	lostSite := base.SiteID(c.Random.IntN(base.SiteCount))
+	c.recoverFromSiteLoss(lostSite, c.DestroySite(lostSite))
+}
+
+// promoteWithoutNodes stops secondary replicas of one shard with the primary site, as far as a majority remains.
+func (c *Cluster) promoteWithoutNodes() {
+	layout := c.GetLayout(0)
+	for _, index := range c.Random.Perm(2)[:min(2, (c.Options.NodeCount-1)/2)] {
+		layout[topology.SlotSecondaryVoter+index].holdDown()
+		c.RunFor(c.DrawDuration(0, DrawItem(c, []time.Duration{0, 2 * time.Second, 8 * time.Second})))
+	}
+	c.recoverFromSiteLoss(0, c.DestroySite(0))
+}
+
+// promoteWithFalseEvidence gives the time of a link cut as the stop time.
+func (c *Cluster) promoteWithFalseEvidence() {
+	evidence := failover.FenceOptions{ClusterName: ClusterName, PrimaryStoppedAt: c.GetWallTime().Add(time.Nanosecond)}
+	heal := c.dropCrossSiteFrames()
+	c.RunFor(c.DrawDuration(time.Second, 10*time.Second))
+	c.DestroySite(0)
+	heal()
+	c.recoverFromSiteLoss(0, evidence)
+}
+
+// dropCrossSiteFrames cuts the link such that no delayed frame tells the secondary site of a later state.
+func (c *Cluster) dropCrossSiteFrames() (heal func()) {
+	c.Network.Filter = func(frame *Frame) bool { return frame.From.Spec.Site == frame.To.Spec.Site }
+	return func() { c.Network.Filter = nil }
+}
+
+// recoverFromSiteLoss follows the runbook, except that it tries to rejoin before the export.
+func (c *Cluster) recoverFromSiteLoss(lostSite base.SiteID, evidence failover.FenceOptions) {
+	c.RunFor(c.DrawDuration(100*time.Millisecond, 8*time.Second))
+	report := c.promoteAfterRefusal(lostSite.GetOther(), evidence)
+	if report.UnavailableShardCount > 0 {
+		c.restoreShards(lostSite.GetOther())
+	}
+	c.AllowsRebuilds = true
+	startsFirst := c.DrawChance(0.5)
+	if startsFirst {
+		c.RestoreSite(lostSite)
+	}
+	c.RunFor(c.DrawDuration(0, 3*time.Second))
+	c.countOutcome("rejoin before the export", c.TryAdmin(&twinkvv1.RejoinRequest{}))
+	c.RestoreSite(lostSite)
+	c.RestoreSite(lostSite.GetOther())
+	c.RunFor(2 * recordDelay)
+
+	report = c.ReadPlan().Report
+	c.counts["amendment"] += len(report.Amendments)
+	lost := c.CheckPromotion(report)
+	hasRejoined := func(p *Process) bool { return len(p.Quarantined) > 0 }
+	if index := slices.IndexFunc(lost, func(write LostWrite) bool {
+		return !slices.ContainsFunc(c.GetSiteNodes(lostSite), func(p *Process) bool {
+			return !hasRejoined(p) && p.holdsVersion(write.Operation.Shard, write.Acknowledgment.Result.Version)
+		})
+	}); index >= 0 {
+		c.Failf("I11: every disk with a dropped write has rejoined before the export: %s", lost[index].Operation)
+	}
+	if !slices.ContainsFunc(c.GetSiteNodes(lostSite), hasRejoined) {
+		c.CheckExport(lostSite, lost)
+	}
+	c.Rejoin(lostSite)
+}
+
+func (p *Process) holdsVersion(shard base.ShardID, version base.Version) bool {
+	group := p.GetGroup(shard)
+	return group != nil && base.ComputeVersion(group.GetLastID().Term, group.GetLastID().Index) >= version
+}
+
+// promoteAfterRefusal promotes site. It requires that fence and promote ask for a confirmation exactly if the site
+// lacks a shard.
+func (c *Cluster) promoteAfterRefusal(site base.SiteID, evidence failover.FenceOptions) (report *twinkvv1.PromotionReport) {
+	runCommand := func(name string, run func(confirmation string) error) {
+		uncoveredCount, err := c.countUncoveredShards(site), run("")
+		c.countOutcome(name, err)
+		isRefused := errors.Is(err, failover.ErrShardsUncovered)
+		// A snapshot that has arrived may be installed during the command.
+		if isRefused && uncoveredCount == 0 || err == nil && c.countUncoveredShards(site) > 0 {
+			c.Failf("I11: %s returned error=%v while %d shards have no replica", name, err, uncoveredCount)
+		}
+		if isRefused {
+			err = run(ClusterName)
+		}
+		if err != nil {
+			c.Failf("%s: %v", name, err)
+		}
+	}
+	runCommand("fence", func(confirmation string) error {
+		evidence.ConfirmDataLoss = confirmation
+		_, err := c.NewCoordinator(nil).FencePrimary(evidence)
+		return err
+	})
+	runCommand("promote", func(confirmation string) (err error) {
+		report, err = c.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{ConfirmDataLoss: confirmation})
+		return err
+	})
+	if report.PromotedSite != SiteNames[site] {
+		c.Failf("I11: site %s was promoted, expected %s", report.PromotedSite, SiteNames[site])
+	}
+	return report
+}

@@ -1,0 +1,222 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/failover"
+)
+
+// TestRandomOperatorErrors runs RunRandomOperatorErrors for each seed. It takes the flags of TestRandomFaults.
+func TestRandomOperatorErrors(t *testing.T) {
+	runSeedsWithOptions(t, RunRandomOperatorErrors, func(seed uint64) Options {
+		options := DrawOptions(seed)
+		options.NodeCount += int(seed % 3) // A promotion without both replicas of a shard needs five nodes.
+		return options
+	})
+}
+
+// runLateNodeTest promotes without the two secondary nodes of shard 0. Only the voter has its last write.
+func runLateNodeTest(t *testing.T, script func(c *Cluster, voter, learner *Process), expectedLostCount int) {
+	t.Parallel()
+	runScenario(t, Options{Seed: 1, NodeCount: 5, ShardCount: 8}, func(c *Cluster) {
+		c.WaitUntilSettled()
+		layout := c.GetLayout(0)
+		c.RunOperations(time.Second, c.NewPut(0, 0))
+		c.RunFor(time.Second)
+		layout[3].holdDown()
+		c.RunOperations(time.Second, c.NewPut(0, 1))
+		layout[2].holdDown()
+		evidence := c.DestroySite(east)
+		_, err := c.NewCoordinator(nil).FencePrimary(evidence)
+		require.ErrorIs(t, err, failover.ErrShardsUncovered)
+		require.False(t, slices.ContainsFunc(c.GetNodes(), func(p *Process) bool { return p.InspectDisk().Identity.Fenced }))
+		require.True(t, findAffectedShard(c.promoteAfterRefusal(west, evidence).Shards, 0).Unavailable)
+		c.RunFor(recordDelay)
+		require.Contains(t, c.GetSummary().WaitingFor, "the return of")
+
+		c.AllowsRebuilds = true
+		script(c, layout[2], layout[3])
+		c.RunFor(recordDelay)
+		report := c.ReadPlan().Report
+		require.Zero(t, report.UnavailableShardCount)
+		lost := c.CheckPromotion(report)
+		require.Len(t, lost, expectedLostCount)
+		c.CheckExport(east, lost)
+		c.RestoreSite(west)
+		c.Rejoin(east)
+		c.Converge()
+	})
+}
+
+func (p *Process) release() {
+	p.isHeldDown = false
+	p.Start()
+}
+
+func TestUnavailableShardResumesWhenBothReplicasReturn(t *testing.T) {
+	runLateNodeTest(t, func(c *Cluster, voter, learner *Process) {
+		learner.release()
+		c.RunResumers(10*time.Second, nil)
+		require.Nil(t, c.FindLeader(0))
+		voter.release()
+		c.RunResumers(10*time.Second, nil)
+	}, 0)
+}
+
+func TestUnavailableShardContinuesAfterReadmission(t *testing.T) {
+	runLateNodeTest(t, func(c *Cluster, voter, learner *Process) {
+		learner.release()
+		c.RunResumers(10*time.Second, nil)
+		require.ErrorContains(t, c.TryAdmin(&twinkvv1.PlaceShardsRequest{LateNodes: []string{voter.Spec.Name}}), "has not offered")
+		for range 2 {
+			require.NoError(t, c.TryAdmin(&twinkvv1.PlaceShardsRequest{LateNodes: []string{learner.Spec.Name}}))
+		}
+		require.ErrorContains(t, c.TryAdmin(&twinkvv1.PlaceShardsRequest{Shards: []uint32{0}, Nodes: []uint32{uint32(voter.Spec.ID)}}), "is importing")
+		c.RunResumers(5*time.Second, nil)
+	}, 1)
+}
+
+func TestUnavailableShardIsImportedFromOldPrimary(t *testing.T) {
+	runLateNodeTest(t, func(c *Cluster, _, learner *Process) {
+		options := c.MakeImportOptions()
+		options.Stores = slices.DeleteFunc(options.Stores, func(store failover.StoppedStore) bool { return store.ID.GetNode() != learner.Spec.ID })
+		_, err := c.NewCoordinator(nil).ImportShards(options)
+		require.ErrorIs(t, err, failover.ErrCopiesIncomplete)
+
+		options = c.MakeImportOptions()
+		options.Stores = slices.DeleteFunc(options.Stores, func(store failover.StoppedStore) bool { return c.GetProcess(store.ID.GetNode()).Spec.Site == west })
+		report, err := c.NewCoordinator(nil).ImportShards(options)
+		require.NoError(t, err)
+		require.NotNil(t, findAffectedShard(report.Shards, 0))
+		report, err = c.NewCoordinator(nil).ImportShards(options)
+		require.NoError(t, err)
+		require.Empty(t, report.Shards)
+	}, 0)
+}
+
+// Both primary voters of a shard stop in async. Removing them needs a confirmation, and their disks still
+// restore the write that only they hold.
+func TestRemovedVotersAreImported(t *testing.T) {
+	t.Parallel()
+	runScenario(t, Options{Seed: 1, NodeCount: 4, ShardCount: 1}, func(c *Cluster) {
+		c.WaitUntilSettled()
+		layout, heal := c.GetLayout(0), c.Network.CutLink()
+		c.waitForState(2)
+		c.RunOperations(5*time.Second, c.NewPut(0, 0))
+		layout[0].holdDown()
+		layout[1].holdDown()
+		heal()
+		c.RunFor(3 * time.Second)
+		c.HasChangedNodes = true
+		var names []string
+		for _, p := range layout[:2] {
+			names = append(names, p.Spec.Name)
+			require.ErrorContains(t, c.TryAdmin(&twinkvv1.RemoveNodeRequest{Name: p.Spec.Name}), "no majority")
+			require.ErrorContains(t, c.TryAdmin(&twinkvv1.RetireNodesRequest{Names: []string{p.Spec.Name}}), "no majority")
+			require.ErrorContains(t, c.TryAdmin(&twinkvv1.RemoveNodeRequest{Name: p.Spec.Name, ConfirmDataLoss: "other"}), `names cluster "other"`)
+			require.NoError(t, c.TryAdmin(&twinkvv1.RemoveNodeRequest{Name: p.Spec.Name, ConfirmDataLoss: ClusterName}))
+		}
+		c.RunFor(time.Second)
+		options := c.MakeRecoverOptions(names...)
+		options.DryRun = true
+		report, err := c.NewCoordinator(nil).RecoverShards(options)
+		require.NoError(t, err)
+		require.Len(t, report.Shards, 1)
+		_, err = c.NewCoordinator(nil).ImportShards(c.MakeImportOptions())
+		require.NoError(t, err)
+		c.Converge()
+	})
+}
+
+// The old primary site is lost in a switchover and returns empty. The fence must not choose it.
+func TestFenceInSwitchoverKeepsSiteWithData(t *testing.T) {
+	t.Parallel()
+	runScenario(t, Options{Seed: 1}, func(c *Cluster) {
+		c.WaitUntilSettled()
+		c.RunOperations(time.Second, c.NewPut(0, 0))
+		c.PollUntil("the switchover", time.Minute, func() bool { return c.TryAdmin(&twinkvv1.SwitchoverRequest{Site: SiteNames[west]}) == nil })
+		c.WaitUntil("the first exchange", time.Minute, func() bool { return c.GetLayout(0)[0].Spec.Site == west })
+		for _, p := range c.GetSiteNodes(east) {
+			p.WipeDisk()
+			p.Start()
+		}
+		c.RunFor(10 * time.Second)
+		require.Empty(t, c.CheckPromotion(c.promoteAfterRefusal(west, noEvidence)))
+	})
+}
+
+// The operator gives the time of a link cut as the stop time, although the primary went on in async.
+func TestDisprovedVerdictIsAmended(t *testing.T) {
+	for source, reveal := range map[string]func(c *Cluster){
+		"the returning disk":       func(c *Cluster) { c.GetSiteNodes(east)[0].release() },
+		"the returning controller": func(c *Cluster) { c.GetControllers()[0].release() },
+		"the export":               (*Cluster).ExportDroppedWrites,
+	} {
+		t.Run(source, func(t *testing.T) {
+			runFalseVerdictTest(t, func(c *Cluster) {
+				reveal(c)
+				c.RunFor(recordDelay)
+				c.DestroySite(west)
+				c.RestoreSite(west)
+				report := c.ReadPlan().Report
+				requireVerdict(t, report, 2)
+				require.Len(t, report.Amendments, 1)
+				require.Contains(t, report.Amendments[0].Evidence, source)
+				require.Len(t, c.CheckPromotion(report), 1)
+				require.True(t, c.GetSummary().Promotion.Amended)
+				require.Equal(t, failover.VerdictPossibleDataLoss, c.GetSummary().Promotion.Verdict)
+				history, err := c.GetSiteNodes(west)[0].CallAdmin(&twinkvv1.GetHistoryRequest{})
+				require.NoError(t, err)
+				isOther := func(event *twinkvv1.AuditEvent) bool { return event.Kind != controlpb.EventAmendment }
+				require.Len(t, slices.DeleteFunc(history.(*twinkvv1.GetHistoryResponse).Events, isOther), 1)
+			})
+		})
+	}
+}
+
+func runFalseVerdictTest(t *testing.T, script func(c *Cluster)) {
+	t.Parallel()
+	runScenario(t, Options{Seed: 1}, func(c *Cluster) {
+		c.WaitUntilSettled()
+		c.RunFor(2 * time.Second)
+		evidence := failover.FenceOptions{ClusterName: ClusterName, PrimaryStoppedAt: c.GetWallTime().Add(time.Nanosecond)}
+		heal := c.dropCrossSiteFrames()
+		c.waitForState(2)
+		c.RunOperations(5*time.Second, c.NewPut(0, 0))
+		c.DestroySite(east)
+		c.RunFor(time.Second)
+		heal()
+		requireVerdict(t, c.promoteAfterRefusal(west, evidence))
+		c.RunFor(recordDelay)
+		require.Equal(t, failover.VerdictNoDataLoss, c.GetSummary().Promotion.Verdict)
+		script(c)
+	})
+}
+
+func TestNoDiskRejoinsBeforeExport(t *testing.T) {
+	for name, allow := range map[string]func(c *Cluster){
+		"export":       (*Cluster).ExportDroppedWrites,
+		"confirmation": func(c *Cluster) { c.RunAdmin(&twinkvv1.RejoinRequest{ConfirmDataLoss: ClusterName}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runFalseVerdictTest(t, func(c *Cluster) {
+				require.NoError(t, c.TryAdmin(&twinkvv1.RejoinRequest{})) // No disk has disproved the verdict yet.
+				c.RestoreSite(east)
+				c.RunFor(10 * time.Second) // A quarantine fails the run, because AllowsRebuilds is not set.
+				require.Len(t, c.GetSummary().Promotion.UnexportedNodes, len(c.GetSiteNodes(east)))
+				require.Contains(t, c.GetSummary().WaitingFor, "dr reconcile")
+				require.ErrorContains(t, c.TryAdmin(&twinkvv1.RejoinRequest{}), "dr reconcile")
+				require.Len(t, c.CheckPromotion(c.ReadPlan().Report), 1)
+				c.AllowsRebuilds = true
+				allow(c)
+				c.Converge()
+			})
+		})
+	}
+}

@@ -1,0 +1,190 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/failover/reconcile"
+	"github.com/puvela/twinkv/internal/ops/offline"
+	"github.com/puvela/twinkv/internal/storage/disk"
+	"github.com/puvela/twinkv/internal/storage/engine"
+)
+
+// recordDelay covers the exchange of a promotion's record between the controllers and the nodes.
+const recordDelay = 4 * time.Second
+
+func (p *Process) makeSource(storage Storage) offline.Source {
+	return offline.Source{Name: p.String(), Open: func() (disk.FS, engine.Engine, func(), error) {
+		return storage.Log.Clone(), storage.State.Clone(), func() {}, nil
+	}}
+}
+
+// listFormerStores returns the quarantined stores, and the stores that take no part in the newest generation.
+func (c *Cluster) listFormerStores() (sources []offline.Source) {
+	for _, p := range c.GetNodes() {
+		for _, storage := range p.Quarantined {
+			sources = append(sources, p.makeSource(storage))
+		}
+		if !p.IsRunning() || p.GetNode().GetIdentity().Generation < c.generation {
+			sources = append(sources, p.makeSource(p.Storage))
+		}
+	}
+	return sources
+}
+
+// ReadPlan returns the amended plan of the last promotion.
+func (c *Cluster) ReadPlan() *failoverpb.Plan {
+	plan, err := c.NewCoordinator(nil).ReadPlan()
+	if err != nil {
+		c.Failf("read the plan: %v", err)
+	}
+	return plan
+}
+
+// ExportDroppedWrites does what `dr reconcile` does with the data directories of all nodes.
+func (c *Cluster) ExportDroppedWrites() {
+	plan := c.ReadPlan()
+	summary, err := reconcile.ExportWrites(plan, c.listFormerStores(), func(*reconcile.Write) error { return nil })
+	if err == nil {
+		_, err = reconcile.RecordExport(c.NewCoordinator(nil), plan, summary)
+	}
+	if err != nil {
+		c.Failf("export the dropped writes: %v", err)
+	}
+}
+
+// CallAdmin sends one request through the node, and waits for the result.
+func (p *Process) CallAdmin(request proto.Message) (proto.Message, error) {
+	var response proto.Message
+	err, isDone := status.Error(codes.Unavailable, errNoReply.Error()), false
+	p.SubmitAdmin(request, func(result proto.Message, cause error) { response, err, isDone = result, cause, true })
+	p.cluster.RunUntil(10*time.Second, func() bool { return isDone || !p.IsRunning() })
+	return response, err
+}
+
+// TryAdmin returns the first answer of a controller leader to request, through a serving node of the newest generation.
+func (c *Cluster) TryAdmin(request proto.Message) (err error) {
+	err = status.Error(codes.Unavailable, "no node serves")
+	for _, p := range c.GetNodes() {
+		if status.Code(err) == codes.Unavailable && c.isServingNewest(p) {
+			_, err = p.CallAdmin(request)
+		}
+	}
+	c.Logf("ADMIN %T: error=%v", request, err)
+	return err
+}
+
+func (c *Cluster) isServingNewest(p *Process) bool {
+	return p.IsRunning() && p.GetNode().IsServing() && p.GetNode().GetIdentity().Generation == c.generation
+}
+
+// RunResumers does for duration what the daemon of each serving node does with its latest quarantined store.
+// beforeStep may be nil; see recoveryCaller.
+func (c *Cluster) RunResumers(duration time.Duration, beforeStep func(*failoverpb.Request) bool) {
+	for deadline := c.now + duration; c.now < deadline; c.RunFor(500 * time.Millisecond) {
+		for _, p := range c.GetNodes() {
+			if len(p.Quarantined) == 0 || !c.isServingNewest(p) {
+				continue
+			}
+			caller := &recoveryCaller{cluster: c, beforeStep: beforeStep}
+			resumer := reconcile.Resumer{
+				Source: p.makeSource(p.Quarantined[len(p.Quarantined)-1]),
+				CallNode: func(request *failoverpb.Request) failover.Reply {
+					return caller.CallNodes([]topology.Node{p.Spec}, request, time.Minute)[0]
+				},
+				SubmitOffer: func(offer *controlpb.ShardOffer) (*controlpb.ImportGrant, error) {
+					response, err := p.CallAdmin(offer)
+					grant, _ := response.(*controlpb.ImportGrant)
+					return grant, err
+				},
+			}
+			isFinished, err := resumer.RunRound(p.GetNode().GetTopology())
+			c.Logf("RESUMER %s finished=%t error=%v", p, isFinished, err)
+		}
+	}
+}
+
+// MakeRecoverOptions returns the options of `dr recover` with the given dead nodes.
+func (c *Cluster) MakeRecoverOptions(deadNodes ...string) failover.RecoverOptions {
+	return failover.RecoverOptions{
+		ClusterName: ClusterName, DeadNodes: deadNodes,
+		RetireNodes: func(request *twinkvv1.RetireNodesRequest) error { return c.TryAdmin(request) },
+	}
+}
+
+// MakeImportOptions returns the options of `dr import` for every former store. The stopped nodes are named as dead.
+func (c *Cluster) MakeImportOptions() failover.ImportOptions {
+	options := failover.ImportOptions{
+		RecoverOptions: c.MakeRecoverOptions(),
+		PlaceShards:    func(request *twinkvv1.PlaceShardsRequest) error { return c.TryAdmin(request) },
+	}
+	for _, p := range c.GetNodes() {
+		if !p.IsRunning() {
+			options.DeadNodes = append(options.DeadNodes, p.Spec.Name)
+		}
+	}
+	for _, source := range c.listFormerStores() {
+		if store, err := reconcile.ReadStoppedStore(source); err == nil {
+			options.Stores = append(options.Stores, store)
+		}
+	}
+	return options
+}
+
+// restoreShards brings back the shards that the promotion of site left unavailable, while nodes crash during
+// imports. The late nodes return first or last. It returns the report with those shards.
+func (c *Cluster) restoreShards(site base.SiteID) *twinkvv1.PromotionReport {
+	c.AllowsRebuilds = true
+	faultCount := c.Random.IntN(3)
+	injectFault := func(request *failoverpb.Request) bool {
+		if request.GetImport() != nil && faultCount > 0 {
+			faultCount--
+			p := DrawItem(c, c.GetSiteNodes(site))
+			c.Schedule(c.DrawDuration(0, 20*time.Millisecond), func() { c.Schedule(time.Millisecond, c.crash(p)) })
+		}
+		return false
+	}
+	if c.DrawChance(0.7) {
+		before := c.ReadPlan().Report.UnavailableShardCount
+		c.RestoreSite(site)
+		c.RunResumers(20*time.Second, injectFault)
+		c.counts["resumed shard"] += int(before - c.ReadPlan().Report.UnavailableShardCount)
+	}
+	c.PollUntil("the import of every shard", 2*time.Minute, func() bool {
+		c.RunFor(time.Second)
+		report, err := c.NewCoordinator(injectFault).ImportShards(c.MakeImportOptions())
+		c.Logf("IMPORT report={%v} error=%v", report, err)
+		if errors.Is(err, failover.ErrCopiesIncomplete) || report.GetUnavailableShardCount() > 0 {
+			c.Failf("I11: the intact disks of the old primary site do not restore every shard: {%v} %v", report, err)
+		}
+		c.counts["imported shard"] += len(report.GetShards())
+		return err == nil
+	})
+	c.RestoreSite(site)
+	c.RunFor(recordDelay)
+	return c.ReadPlan().Report
+}
+
+// countUncoveredShards counts the shards of which no running node of site holds any state.
+func (c *Cluster) countUncoveredShards(site base.SiteID) (count int) {
+	for shard := range base.ShardID(c.Options.ShardCount) {
+		holdsState := func(p *Process) bool {
+			return p.GetGroup(shard) != nil && p.GetGroup(shard).GetAppliedMeta().Config != nil
+		}
+		if !slices.ContainsFunc(c.GetSiteNodes(site), holdsState) {
+			count++
+		}
+	}
+	return count
+}
