@@ -28,7 +28,8 @@ func (p *Process) serveController(ctx context.Context, machineLoop *loop.Loop, s
 	if err := p.claimStore(machineLoop, storePath); err != nil {
 		return err
 	}
-	stopMonitoring, err := server.StartMonitoring(p.Self.Addresses.HTTP, p.Credentials, metrics.NewProcessRegistry(), p.Logger)
+	stopMonitoring, err := server.StartMonitoring(p.Self.Addresses.HTTP, p.Credentials, metrics.NewProcessRegistry(),
+		func() bool { return probeMachine(machineLoop, machine.HasLeader) }, p.Logger)
 	if err != nil {
 		return err
 	}

@@ -16,10 +16,13 @@ func (b *backend) GetMeasurements(ctx context.Context) (node.Measurements, error
 // readinessTimeout is how long a probe waits for the machine's thread.
 const readinessTimeout = 3 * time.Second
 
-// IsReady implements server.Backend. A node whose thread does not answer is not ready.
-func (b *backend) IsReady() bool {
+// IsReady implements server.Backend.
+func (b *backend) IsReady() bool { return probeMachine(b.loop, b.CanServeRequests) }
+
+// probeMachine evaluates condition on the thread of a machine. It returns false if the thread does not answer.
+func probeMachine(machineLoop *loop.Loop, condition func() bool) bool {
 	ctx, cancel := context.WithTimeout(context.Background(), readinessTimeout)
 	defer cancel()
-	isReady, err := loop.Await(ctx, b.loop, func(done func(bool)) { done(b.CanServeRequests()) })
+	isReady, err := loop.Await(ctx, machineLoop, func(done func(bool)) { done(condition()) })
 	return err == nil && isReady
 }

@@ -11,7 +11,17 @@ import (
 
 // isProtected reports whether the current voters are a quorum without any one of them. The learner is no
 // substitute, because its promotion needs a quorum.
-func (r *replica) isProtected() bool { return r.group.HasRedundantQuorum(r.isCurrent) }
+func (r *replica) isProtected() bool { return r.group.HasRedundantQuorum(r.isKnownCurrent) }
+
+func (r *replica) isUnderReplicated() bool {
+	return slices.ContainsFunc(r.getMembers(), func(member raft.Member) bool { return !r.isKnownCurrent(member.ID) })
+}
+
+// isKnownCurrent excludes a member that has not answered yet, which a new leader presumes to be current.
+func (r *replica) isKnownCurrent(id base.ReplicaID) bool {
+	progress, _ := r.group.GetProgress(id)
+	return progress.Match > 0 && r.isCurrent(id)
+}
 
 // reachesRemoteMember reports whether the leader reaches a voter or learner in the other site.
 func (r *replica) reachesRemoteMember() bool {
@@ -32,6 +42,8 @@ func (s statusSet) getCondition() twinkvv1.ShardCondition {
 		return twinkvv1.ShardCondition_SHARD_CONDITION_LAGGING
 	case s.has(statusUnprotected):
 		return twinkvv1.ShardCondition_SHARD_CONDITION_UNPROTECTED
+	case s.has(statusUnderReplicated):
+		return twinkvv1.ShardCondition_SHARD_CONDITION_UNDER_REPLICATED
 	default:
 		return twinkvv1.ShardCondition_SHARD_CONDITION_HEALTHY
 	}

@@ -25,6 +25,7 @@ const (
 	statusBlocked
 	statusLagging
 	statusUnsettled
+	statusUnderReplicated
 	statusUnprotected
 	statusUnconfirmed
 	statusCount
@@ -63,6 +64,7 @@ func (r *replica) updateStatus() (isWaiting bool) {
 	}
 	isServing := hasQuorum && r.group.HasCommittedInTerm()
 	r.setStatus(statusServing, isServing)
+	r.setStatus(statusUnderReplicated, isServing && r.isUnderReplicated())
 	r.setStatus(statusUnprotected, isServing && !r.isProtected())
 	r.setStatus(statusUnconfirmed, isServing && !r.reachesRemoteMember())
 	r.setStatus(statusBlocked, hasQuorum && isWaiting && r.isBlocked(now.Sub(l.waitingSince)))

@@ -19,12 +19,12 @@ import (
 const maxScrapeCount = 8
 
 // StartMonitoring serves the metrics, probes and profiles of a process that has no Server, until stop.
-func StartMonitoring(address string, credentials *security.Credentials, gatherer prometheus.Gatherer, logger *slog.Logger) (stop func(), err error) {
+func StartMonitoring(address string, credentials *security.Credentials, gatherer prometheus.Gatherer, isReady func() bool, logger *slog.Logger) (stop func(), err error) {
 	listener, err := listenTCP("http_address", address, connlimit.New(fdlimit.GetQuotas().ClientConnectionCount))
 	if err != nil {
 		return nil, err
 	}
-	httpServer := newHTTPServer(newMonitoringMux(gatherer, credentials, reportHealthy), logger)
+	httpServer := newHTTPServer(newMonitoringMux(gatherer, credentials, isReady), logger)
 	go func() { _ = httpServer.Serve(credentials.WrapListener(listener)) }() // It returns once the listener is closed.
 	return func() {
 		_ = httpServer.Close()
@@ -60,7 +60,7 @@ func newMonitoringMux(gatherer prometheus.Gatherer, credentials *security.Creden
 func makeProbeRoute(isHealthy func() bool) route {
 	return route{http.MethodGet: func(writer http.ResponseWriter, _ *http.Request) error {
 		if !isHealthy() {
-			return newRefusal(client.CodeUnavailable, "the node is not admitted, or is fenced")
+			return newRefusal(client.CodeUnavailable, "the process is not admitted, is fenced, or reaches no leader")
 		}
 		writeBody(writer, http.StatusOK, "text/plain; charset=utf-8", []byte("ok\n"))
 		return nil

@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	// maxStatusStaleness is the bound of I13: each claim about a shard, a node, the link or the mode was true at
-	// some instant from this long before the request until the response. It is 2.5 s for the timers (a peer's
+	// maxStatusStaleness is the bound of I13: each fact behind a claim (a leadership, a connection, the content
+	// of a disk, the mode) held at some instant from this long before the request until the response.
+	// It is 2.5 s for the timers (a peer's
 	// timeout of at most 1.4 s, a report interval of 0.25 s, and a report's validity of 0.75 s), plus 2.5 s for
 	// frames that the network retransmits.
 	maxStatusStaleness    = 5 * time.Second
@@ -25,19 +26,18 @@ const (
 
 // statusSample is the real state of the cluster at one instant.
 type statusSample struct {
-	isActive  [maxProcessCount + 1]bool // Indexed by node ID.
-	isSending [base.SiteCount]bool      // Whether any route from the site to the other one is open.
 	// stateID is the highest that any process has used in generation, which is the newest.
 	generation base.Generation
 	stateID    base.StateID
 	leaders    []leaderSample
 }
 
-// leaderSample describes a leader that has committed in its term and is connected to a majority.
+// leaderSample describes a leader that has committed in its term.
 type leaderSample struct {
-	generation               base.Generation
-	shard                    base.ShardID
-	isProtected, isConfirmed bool
+	generation base.Generation
+	shard      base.ShardID
+	process    *Process
+	config     *raft.Config
 	// missingCount is the number of its committed entries that the other site does not hold now, and
 	// unsentCount the number that the other site has never held.
 	missingCount, unsentCount uint64
@@ -50,12 +50,17 @@ type statusChecker struct {
 	samples []statusSample // One for each statusSampleInterval since time zero.
 	// peakIndexes has the highest committed index that each site has ever held.
 	peakIndexes [base.SiteCount]map[*commitRecord]base.LogIndex
-	latest      *twinkvv1.Status
+	// runningAt has the last time that a process ran with each store.
+	runningAt map[base.StoreID]time.Duration
+	latest    *twinkvv1.Status
 }
 
 // RunWithStatusChecks runs scenario, and meanwhile checks I13 on the status of each storage node in turn.
 func (c *Cluster) RunWithStatusChecks(scenario func(*Cluster)) {
-	checker := &statusChecker{Cluster: c, peakIndexes: [base.SiteCount]map[*commitRecord]base.LogIndex{{}, {}}}
+	checker := &statusChecker{
+		Cluster: c, runningAt: map[base.StoreID]time.Duration{},
+		peakIndexes: [base.SiteCount]map[*commitRecord]base.LogIndex{{}, {}},
+	}
 	checker.takeSamples()
 	checker.requestStatuses(0)
 	scenario(c)
@@ -68,57 +73,46 @@ func (c *Cluster) RunWithStatusChecks(scenario func(*Cluster)) {
 
 func (c *statusChecker) requestStatuses(requestCount int) {
 	c.Schedule(statusRequestInterval, func() { c.requestStatuses(requestCount + 1) })
-	p, windowStart := c.nodes[requestCount%len(c.nodes)], c.now-maxStatusStaleness
+	p, windowStart := c.nodes[requestCount%len(c.nodes)], max(c.now-maxStatusStaleness, time.Nanosecond)
 	p.Call(func() {
 		p.GetNode().GetAgent().SubmitAdmin("simulation", &twinkvv1.GetStatusRequest{}, func(response proto.Message, err error) {
 			if err == nil {
 				c.latest = response.(*twinkvv1.Status)
-				c.checkStatus(c.latest, c.samples[max(windowStart, 0)/statusSampleInterval:])
+				c.checkStatus(c.latest, windowStart)
 			}
 		})
 	})
 }
 
-func (p *Process) isActive() bool { return p.run != nil && !p.run.isPaused }
-
-func (n *Network) isRouteOpen(from, to *Process) bool {
-	return from.isActive() && to.isActive() && n.getRoute(from, to).blockCount == 0
+func (n *Network) hasDeliveredSince(start time.Duration, from, to *Process) bool {
+	route := n.getRoute(from, to)
+	return from == to || min(route.sentAt, route.deliveredAt) >= start
 }
 
 func (c *statusChecker) takeSamples() {
 	c.Schedule(statusSampleInterval, c.takeSamples)
+	c.samples = append(c.samples, c.takeSample())
+}
+
+func (c *statusChecker) takeSample() statusSample {
 	sample := statusSample{generation: c.generation, stateID: c.GetStateID()}
-	for _, p := range c.Processes {
-		sample.isActive[p.Spec.ID] = p.isActive()
-		sample.isSending[p.Spec.Site] = sample.isSending[p.Spec.Site] || slices.ContainsFunc(c.Processes, func(other *Process) bool {
-			return other.Spec.Site != p.Spec.Site && c.Network.isRouteOpen(p, other)
-		})
+	for _, p := range c.nodes {
+		if p.GetNode() == nil {
+			continue
+		}
+		c.runningAt[p.GetNode().GetIdentity().Store] = c.now
 		for shard := range base.ShardID(c.Options.ShardCount) {
-			if leader, isServing := c.sampleLeader(p, shard); isServing {
-				sample.leaders = append(sample.leaders, leader)
+			if group := p.GetGroup(shard); group != nil && group.HasCommittedInTerm() {
+				sample.leaders = append(sample.leaders, c.sampleLeader(p, shard))
 			}
 		}
 	}
-	c.samples = append(c.samples, sample)
+	return sample
 }
 
-func (c *statusChecker) sampleLeader(p *Process, shard base.ShardID) (sample leaderSample, isServing bool) {
-	group := p.GetGroup(shard)
-	isConnected := func(member raft.Member) bool {
-		other := c.GetProcess(member.ID.GetNode())
-		return c.Network.isRouteOpen(p, other) && c.Network.isRouteOpen(other, p) &&
-			other.GetNode() != nil && other.GetNode().GetIdentity().Store == member.ID.GetStore()
-	}
-	if group == nil || !group.HasCommittedInTerm() || !hasMajority(group.GetConfig(), isConnected) {
-		return sample, false
-	}
-	config, remoteSite := group.GetConfig(), p.Spec.Site.GetOther()
-	sample = leaderSample{generation: p.GetNode().GetIdentity().Generation, shard: shard, isProtected: true}
-	for _, member := range config.Members {
-		isSurvivor := func(other raft.Member) bool { return other.ID != member.ID && isConnected(other) }
-		sample.isProtected = sample.isProtected && hasMajority(config, isSurvivor)
-		sample.isConfirmed = sample.isConfirmed || member.Site == remoteSite && isConnected(member)
-	}
+func (c *statusChecker) sampleLeader(p *Process, shard base.ShardID) leaderSample {
+	group, remoteSite := p.GetGroup(shard), p.Spec.Site.GetOther()
+	sample := leaderSample{generation: p.GetNode().GetIdentity().Generation, shard: shard, process: p, config: group.GetConfig()}
 	record, commit := c.getCommitRecord(shard, group.GetTerm()), group.GetCommitIndex()
 	var heldIndex base.LogIndex
 	for _, other := range c.nodes {
@@ -129,7 +123,7 @@ func (c *statusChecker) sampleLeader(p *Process, shard base.ShardID) (sample lea
 	peakIndex := max(c.peakIndexes[remoteSite][record], heldIndex)
 	c.peakIndexes[remoteSite][record] = peakIndex
 	sample.missingCount, sample.unsentCount = uint64(commit-min(commit, heldIndex)), uint64(commit-min(commit, peakIndex))
-	return sample, true
+	return sample
 }
 
 // findHeldIndex returns the highest entry of record that the process holds, on its disk if it is down.
@@ -150,9 +144,9 @@ func (p *Process) findHeldIndex(shard base.ShardID, record *commitRecord) base.L
 	return index
 }
 
-func (c *statusChecker) checkStatus(status *twinkvv1.Status, window []statusSample) {
-	requireClaim := func(claim string, isClaimed bool, holds func(statusSample) bool) {
-		if isClaimed && !slices.ContainsFunc(window, holds) {
+func (c *statusChecker) checkStatus(status *twinkvv1.Status, windowStart time.Duration) {
+	requireClaim := func(claim string, isClaimed, isTrue bool) {
+		if isClaimed && !isTrue {
 			c.Failf("I13: the status claims that %s, which has been false for %s: %v", claim, maxStatusStaleness, status)
 		}
 	}
@@ -162,21 +156,26 @@ func (c *statusChecker) checkStatus(status *twinkvv1.Status, window []statusSamp
 	}
 	c.counts["status with severity "+status.Severity]++
 	isSync := status.Mode == base.ModeSync.String()
-	requireClaim("the mode is sync", isSync, func(s statusSample) bool {
+	window := append(slices.Clone(c.samples[windowStart/statusSampleInterval:]), c.takeSample())
+	requireClaim("the mode is sync", isSync, slices.ContainsFunc(window, func(s statusSample) bool {
 		return uint32(s.generation) != status.Generation || s.stateID <= base.StateID(status.StateId)
-	})
-	for site := range base.SiteCount {
-		requireClaim("the link is up", status.Link.Up, func(s statusSample) bool { return s.isSending[site] })
+	}))
+	for site := range base.SiteID(base.SiteCount) {
+		requireClaim("the link is up", status.Link.Up, slices.ContainsFunc(c.GetSite(site), func(from *Process) bool {
+			isReached := func(to *Process) bool { return c.Network.hasDeliveredSince(windowStart, from, to) }
+			return slices.ContainsFunc(c.GetSite(site.GetOther()), isReached)
+		}))
 	}
 	for _, node := range status.Nodes {
-		requireClaim(node.Name+" is up", node.Health == controlpb.HealthUp, func(s statusSample) bool { return s.isActive[node.Id] })
+		hasSent := slices.ContainsFunc(c.Network.routes[node.Id-1][:], func(r route) bool { return r.sentAt >= windowStart })
+		requireClaim(node.Name+" is up", node.Health == controlpb.HealthUp, hasSent)
 	}
 	hasNoExposure := status.SingleSiteWriteCount != nil && *status.SingleSiteWriteCount == 0
 	claimsSafety := status.Headline == controlpb.HeadlineSafe || status.Severity != controlpb.SeverityCritical
 	if claimsSafety && (!isSync || !hasNoExposure) {
 		c.Failf("I13: the headline or severity claims more than the figures: %v", status)
 	}
-	c.checkShardCounts(status, window)
+	c.checkShardCounts(status, c.findBestStates(base.Generation(status.Generation), window, windowStart))
 }
 
 func (c *statusChecker) checkStaleStatus(status *twinkvv1.Status) {
@@ -189,24 +188,51 @@ func (c *statusChecker) checkStaleStatus(status *twinkvv1.Status) {
 	}
 }
 
-func (c *statusChecker) checkShardCounts(status *twinkvv1.Status, window []statusSample) {
-	// bestSamples has the best value of each property, for each shard that was serving within the window.
-	bestSamples := map[base.ShardID]leaderSample{}
-	for _, sample := range window {
+// bestShardState has the best value that each property of a shard had within a window.
+type bestShardState struct {
+	isProtected, isConfirmed  bool
+	missingCount, unsentCount uint64
+}
+
+// findBestStates omits the shards in which no leader was connected to a majority.
+func (c *statusChecker) findBestStates(generation base.Generation, window []statusSample, start time.Duration) map[base.ShardID]bestShardState {
+	states, isSeen := map[base.ShardID]bestShardState{}, map[leaderSample]bool{}
+	for index, sample := range window {
+		if index > 0 && slices.Equal(sample.leaders, window[index-1].leaders) {
+			continue
+		}
 		for _, leader := range sample.leaders {
-			if uint32(leader.generation) != status.Generation {
+			isConnected := func(member raft.Member) bool {
+				other := c.GetProcess(member.ID.GetNode())
+				return c.runningAt[member.ID.GetStore()] >= start &&
+					c.Network.hasDeliveredSince(start, leader.process, other) && c.Network.hasDeliveredSince(start, other, leader.process)
+			}
+			if isSeen[leader] || leader.generation != generation || !hasMajority(leader.config, isConnected) {
 				continue
 			}
-			if best, isFound := bestSamples[leader.shard]; isFound {
-				leader.isProtected, leader.isConfirmed = leader.isProtected || best.isProtected, leader.isConfirmed || best.isConfirmed
-				leader.missingCount, leader.unsentCount = min(leader.missingCount, best.missingCount), min(leader.unsentCount, best.unsentCount)
+			isSeen[leader] = true
+			best, isFound := states[leader.shard]
+			if !isFound {
+				best.missingCount, best.unsentCount = math.MaxUint64, math.MaxUint64
 			}
-			bestSamples[leader.shard] = leader
+			best.missingCount, best.unsentCount = min(best.missingCount, leader.missingCount), min(best.unsentCount, leader.unsentCount)
+			isProtected := true
+			for _, member := range leader.config.Members {
+				isSurvivor := func(other raft.Member) bool { return other.ID != member.ID && isConnected(other) }
+				isProtected = isProtected && hasMajority(leader.config, isSurvivor)
+				best.isConfirmed = best.isConfirmed || member.Site != leader.process.Spec.Site && isConnected(member)
+			}
+			best.isProtected = best.isProtected || isProtected
+			states[leader.shard] = best
 		}
 	}
+	return states
+}
+
+func (c *statusChecker) checkShardCounts(status *twinkvv1.Status, bestStates map[base.ShardID]bestShardState) {
 	var protectedCount, confirmedCount uint32
 	var singleSiteCount uint64
-	for _, best := range bestSamples {
+	for _, best := range bestStates {
 		if best.isProtected {
 			protectedCount++
 		}
@@ -220,14 +246,14 @@ func (c *statusChecker) checkShardCounts(status *twinkvv1.Status, window []statu
 			singleSiteCount += best.unsentCount
 		}
 	}
-	if len(bestSamples) < c.Options.ShardCount {
+	if len(bestStates) < c.Options.ShardCount {
 		singleSiteCount = math.MaxUint64
 	}
 	servingCount := status.ShardCount - status.UnavailableShardCount
-	if int(servingCount) > len(bestSamples) || servingCount != status.ServingShardCount ||
+	if int(servingCount) > len(bestStates) || servingCount != status.ServingShardCount ||
 		servingCount-status.UnprotectedShardCount > protectedCount || servingCount-status.UnconfirmedShardCount > confirmedCount {
 		c.Failf("I13: within %s only %d shards were serving, %d protected and %d confirmed, but the status is: %v",
-			maxStatusStaleness, len(bestSamples), protectedCount, confirmedCount, status)
+			maxStatusStaleness, len(bestStates), protectedCount, confirmedCount, status)
 	}
 	if bound := status.SingleSiteWriteCount; bound != nil && *bound < singleSiteCount {
 		c.Failf("I13: at least %d entries have been in one site for %s, but the status is: %v", singleSiteCount, maxStatusStaleness, status)

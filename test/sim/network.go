@@ -51,6 +51,8 @@ type Network struct {
 type route struct {
 	blockCount  int
 	lastArrival [env.LaneCount]time.Duration
+	// sentAt and deliveredAt are the last times that a frame entered the route, and reached its machine.
+	sentAt, deliveredAt time.Duration
 	// stalled holds the frames that wait for a retransmission.
 	stalled [env.LaneCount][]*Frame
 }
@@ -101,6 +103,7 @@ func (n *Network) sendFrame(from, to *Process, lane env.Lane, data []byte) {
 	c.recordDigest(data)
 	c.checkFrame(frame)
 	route := n.getRoute(from, to)
+	route.sentAt = c.now
 	if n.Filter != nil && !n.Filter(frame) {
 		return
 	}
@@ -176,6 +179,7 @@ func (n *Network) tryDelivery(route *route, frame *Frame) bool {
 		if frame.Header.Kind == wire.KindShardMessages {
 			frame.store.promises[r] = max(frame.store.promises[r], frame.Header.Sequence)
 		}
+		route.deliveredAt = n.cluster.now
 		r.machine.ReceiveFrame(frame.Lane, frame.data)
 	})
 	return true

@@ -29,10 +29,12 @@ const (
 	// No reachable leader serves the shard.
 	ShardCondition_SHARD_CONDITION_UNAVAILABLE ShardCondition = 0
 	ShardCondition_SHARD_CONDITION_HEALTHY     ShardCondition = 1
-	ShardCondition_SHARD_CONDITION_UNPROTECTED ShardCondition = 2
-	ShardCondition_SHARD_CONDITION_LAGGING     ShardCondition = 3
-	ShardCondition_SHARD_CONDITION_UNCONFIRMED ShardCondition = 4
-	ShardCondition_SHARD_CONDITION_BLOCKED     ShardCondition = 5
+	// A member of the shard is unreachable or behind.
+	ShardCondition_SHARD_CONDITION_UNDER_REPLICATED ShardCondition = 2
+	ShardCondition_SHARD_CONDITION_UNPROTECTED      ShardCondition = 3
+	ShardCondition_SHARD_CONDITION_LAGGING          ShardCondition = 4
+	ShardCondition_SHARD_CONDITION_UNCONFIRMED      ShardCondition = 5
+	ShardCondition_SHARD_CONDITION_BLOCKED          ShardCondition = 6
 )
 
 // Enum value maps for ShardCondition.
@@ -40,18 +42,20 @@ var (
 	ShardCondition_name = map[int32]string{
 		0: "SHARD_CONDITION_UNAVAILABLE",
 		1: "SHARD_CONDITION_HEALTHY",
-		2: "SHARD_CONDITION_UNPROTECTED",
-		3: "SHARD_CONDITION_LAGGING",
-		4: "SHARD_CONDITION_UNCONFIRMED",
-		5: "SHARD_CONDITION_BLOCKED",
+		2: "SHARD_CONDITION_UNDER_REPLICATED",
+		3: "SHARD_CONDITION_UNPROTECTED",
+		4: "SHARD_CONDITION_LAGGING",
+		5: "SHARD_CONDITION_UNCONFIRMED",
+		6: "SHARD_CONDITION_BLOCKED",
 	}
 	ShardCondition_value = map[string]int32{
-		"SHARD_CONDITION_UNAVAILABLE": 0,
-		"SHARD_CONDITION_HEALTHY":     1,
-		"SHARD_CONDITION_UNPROTECTED": 2,
-		"SHARD_CONDITION_LAGGING":     3,
-		"SHARD_CONDITION_UNCONFIRMED": 4,
-		"SHARD_CONDITION_BLOCKED":     5,
+		"SHARD_CONDITION_UNAVAILABLE":      0,
+		"SHARD_CONDITION_HEALTHY":          1,
+		"SHARD_CONDITION_UNDER_REPLICATED": 2,
+		"SHARD_CONDITION_UNPROTECTED":      3,
+		"SHARD_CONDITION_LAGGING":          4,
+		"SHARD_CONDITION_UNCONFIRMED":      5,
+		"SHARD_CONDITION_BLOCKED":          6,
 	}
 )
 
@@ -2781,14 +2785,15 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fcluster_name\x18\x02 \x01(\tR\vclusterName\"2\n" +
 	"\x18RecordBackupEventRequest\x12\x16\n" +
-	"\x06detail\x18\x01 \x01(\tR\x06detail*\xca\x01\n" +
+	"\x06detail\x18\x01 \x01(\tR\x06detail*\xf0\x01\n" +
 	"\x0eShardCondition\x12\x1f\n" +
 	"\x1bSHARD_CONDITION_UNAVAILABLE\x10\x00\x12\x1b\n" +
-	"\x17SHARD_CONDITION_HEALTHY\x10\x01\x12\x1f\n" +
-	"\x1bSHARD_CONDITION_UNPROTECTED\x10\x02\x12\x1b\n" +
-	"\x17SHARD_CONDITION_LAGGING\x10\x03\x12\x1f\n" +
-	"\x1bSHARD_CONDITION_UNCONFIRMED\x10\x04\x12\x1b\n" +
-	"\x17SHARD_CONDITION_BLOCKED\x10\x052\xf2\b\n" +
+	"\x17SHARD_CONDITION_HEALTHY\x10\x01\x12$\n" +
+	" SHARD_CONDITION_UNDER_REPLICATED\x10\x02\x12\x1f\n" +
+	"\x1bSHARD_CONDITION_UNPROTECTED\x10\x03\x12\x1b\n" +
+	"\x17SHARD_CONDITION_LAGGING\x10\x04\x12\x1f\n" +
+	"\x1bSHARD_CONDITION_UNCONFIRMED\x10\x05\x12\x1b\n" +
+	"\x17SHARD_CONDITION_BLOCKED\x10\x062\xf2\b\n" +
 	"\x05Admin\x12;\n" +
 	"\tGetStatus\x12\x1b.twinkv.v1.GetStatusRequest\x1a\x11.twinkv.v1.Status\x12I\n" +
 	"\n" +

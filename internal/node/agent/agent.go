@@ -49,6 +49,8 @@ type Agent struct {
 	recoveredID    base.StateID
 	recoveredCount int // how much of the list for recoveredID the leader has
 	rates          rateMeter
+	// summarizedAt is the time of the last Load. Until distrustedUntil, a Load counts no shard as serving.
+	summarizedAt, distrustedUntil env.Instant
 	// conditionsVersion is the ShardReport.ConditionsVersion whose list the leader has.
 	conditionsVersion uint64
 

@@ -16,7 +16,9 @@ const (
 	fastReportInterval = 50 * time.Millisecond
 	// maxRecoveredCount bounds the recovered shards in one report.
 	maxRecoveredCount = 8192
-	rateWindow        = time.Second
+	// resumeDuration is the longest time for which the failure detector keeps a silent peer reachable.
+	resumeDuration = 1400 * time.Millisecond
+	rateWindow     = time.Second
 )
 
 // sendReport sends one report and returns the time until the next.
@@ -26,7 +28,7 @@ func (a *Agent) sendReport(now env.Instant) time.Duration {
 		DiskId: identity.DiskID, Challenge: a.challenge, Fenced: identity.Fenced,
 		Admitted:        a.admittedUnder != 0 && a.admittedUnder == identity.Generation,
 		TopologyVersion: a.getTopologyVersion(cmp.Or(identity.Generation, a.leader.generation)), SettingsVersion: a.settingsVersion,
-		Alarms: a.encodeAlarms(), Unanswered: now.Sub(a.leader.heardAt) >= mode.ReportTimeout, Configuration: controlpb.EncodeConfiguration(a.drift, a.topology),
+		Alarms: a.encodeAlarms(), Unanswered: a.leader.node == 0 || now.Sub(a.leader.heardAt) >= mode.ReportTimeout, Configuration: controlpb.EncodeConfiguration(a.drift, a.topology),
 	}
 	if record := a.durableRecord; record.Generation == uint32(identity.Generation) {
 		report.PreparedId, report.SetVersion = record.PreparedId, record.Set.GetVersion()
@@ -82,6 +84,14 @@ func (a *Agent) summarizeLoad(now env.Instant, shards *ShardReport) *controlpb.L
 	}
 	if shards.ConditionsVersion != a.conditionsVersion {
 		load.Conditions = &controlpb.ShardConditions{Version: shards.ConditionsVersion, Groups: a.host.ListShardConditions()}
+	}
+	if a.summarizedAt != 0 && now.Sub(a.summarizedAt) > resumeDuration {
+		a.distrustedUntil = now.Add(resumeDuration)
+	}
+	a.summarizedAt = now
+	if now < a.distrustedUntil {
+		// The failure detector discounts a pause, so the node's view of its peers is as old as the pause is long.
+		load.ServingCount = 0
 	}
 	a.rates.fillLoad(now, shards, load)
 	return load

@@ -15,8 +15,8 @@ export function renderTimeline({ history, observed_at: observedAt }) {
     segment.style.flexGrow = seconds + 1;
     return segment;
   }));
-  const range = history.length > 0 ? [times[0], times.at(-1)] : [];
-  setChildren("timeline-range", ...range.map((time) => createElement("span", {}, formatTime(time))));
+  const range = history.length > 0 ? [times[0], times.at(-1)].map(formatTime) : ["Unknown: only the controller leader has the latest changes."];
+  setChildren("timeline-range", ...range.map((text) => createElement("span", {}, text)));
   setChildren("history", ...history.toReversed().map((change) =>
     createElement("li", { "data-tone": MODE_TONES[change.mode] },
       createElement("strong", {}, change.mode),

@@ -6,7 +6,8 @@ import { createElement, findElement, formatCount, setChildren } from "./dom.js";
 const CONDITIONS = [
   { label: "unavailable", color: "#c2261f" },
   { label: "in both sites", color: "#4db386" },
-  { label: "one more dead node would stop it", color: "#f5cf5b" },
+  { label: "a replica is down or behind", color: "#f7e9b0" },
+  { label: "one more dead node would stop it", color: "#f0bf2a" },
   { label: "not current in both sites", color: "#ee8a2b" },
   { label: "no replica reachable in the other site", color: "#6b2fa3" },
   { label: "waiting for the secondary site", color: "#1f62c4" },
