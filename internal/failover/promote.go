@@ -178,7 +178,7 @@ func (c *Coordinator) buildPlan(view *clusterView, survivors []respondent) (*fai
 	}
 	facts := collectSiteFacts(view, survivors, bounds)
 	next := &topology.Topology{
-		ClusterID: view.ClusterID, Generation: view.Generation + 1, Version: 1, PrimarySite: facts.site,
+		ClusterID: view.ClusterID, Generation: view.Generation + 1, Version: 1, PrimarySite: facts.site, ClusterVersion: view.ClusterVersion,
 		SiteNames: view.SiteNames, Nodes: slices.Clone(view.Nodes), Layouts: make([]topology.Layout, view.shardCount),
 	}
 	var choices []Choice

@@ -43,6 +43,10 @@ func (r *recoveryCaller) CallNodes(nodes []topology.Node, request *failoverpb.Re
 	}
 	isAnswered := make([]bool, len(nodes))
 	for i, node := range nodes {
+		if node.Addresses.GRPC != c.GetProcess(node.ID).Spec.Addresses.GRPC {
+			isAnswered[i] = true // The connection is refused.
+			continue
+		}
 		r.sendRequest(node.ID, request, time.Millisecond, func(reply failover.Reply) {
 			replies[i], isAnswered[i] = failover.Reply{Response: proto.CloneOf(reply.Response), Err: reply.Err}, true
 		})
