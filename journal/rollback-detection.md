@@ -27,13 +27,13 @@ The first version compared only after a leader's restart. A follower has the sam
 lost a write that way too. The first version also dropped pre-vote requests, which would deadlock three replicas that all wait for answers. Granting them
 instead let the shorter log raise the term until the wait had expired. They are now rejected, with the last entry. `TestLeaderThatLostItsLastBatchDefersToLongerLog` and its counterpart for a follower fail without the comparison.
 
-## Options for an unreachable holder
+## The first answer for an unreachable holder
 
-None but the first was built. The costs are from reading the protocol, not from measurements.
+The first release built only the first option. The costs are from reading the protocol, not from measurements.
 
 | Option | What it detects | Cost |
 |---|---|---|
-| **Wait for the controller, and 1 s for the peers** (chosen) | Every rollback that the controller or any reachable neighbor saw. Neighbors hear a heartbeat every 100 ms, and the controller a report several times a second | None |
+| **Wait for the controller, and 1 s for the peers** (chosen then) | Every rollback that the controller or any reachable neighbor saw. Neighbors hear a heartbeat every 100 ms, and the controller a report several times a second | None |
 | Wait for every voter of the shard | Also those that only an unreachable voter saw | A node that restarts during a link outage keeps its shards down until the link returns |
 | The same, but a node logs that it has detached from a silent peer, and attaches again only after the controller has stored that log position | The same | Long outages work again. A node and a peer that fail together, or a node that is down when the link fails, still need an operator. The controller is on the path of every reconnection |
 | A restarted replica's vote counts only in a unanimous election | Also a lost last batch whose other holder is unreachable | After a site-wide power loss, one machine that does not boot keeps all its shards down, although each has a majority |
@@ -43,10 +43,39 @@ needs three things at once: a rollback, so short or so isolated that neither the
 which the third voter lacks; and the loss of the only other holder. A restored snapshot is older than 100 ms. A shorter rollback is a disk that ignores
 `fdatasync`, which Raft excludes as well. Promotion has the same boundary: its report lists the restarted nodes whose disks it assumes intact.
 
-## Consequences
+That was wrong in three ways. A script on real processes lost a sync write with clean status and `verify`. The 1 s timer started before the replay of
+the log, so a loaded node did not wait at all. And the simulation turned every rollback without a reachable peer into an empty disk, which also hid that no
+test needed the controllers' committed witnesses.
 
-- `docs/using/guarantees.md` states the boundary as a limit of I9.
-- The simulation treats a rollback that no reachable witness saw as an empty disk (`isRollbackUndetectable`), and counts it. That first hid a possible
-  failure of the controller's own check, so `TestControllerAloneExposesRollback` covers it separately.
-- If disks that drop their write cache must be tolerated, build the last option, with a flag in the log for a clean shutdown and an operator command that
-  waives the wait. The middle two are not worth building, because they leave the last batch open.
+## Waiting without an operator
+
+The table's mistake was to treat the options as alternatives. Each removes another class of needless waits, and together they leave only the ambiguous case.
+
+| Fault | What ends the wait |
+|---|---|
+| A process restarts, even as the link fails | The watermark: the last durable sequence in a shared mapping, one atomic store per batch |
+| A machine reboots during a link outage | Its own log says that it had detached, and attaching needs a controller commit |
+| The link fails while a machine is off | The secondary voter had detached from it, and left its witness with the controllers |
+| A site loses power in sync, and one machine stays off | Every commit included the other site, which answers |
+| Both sites lose power and a voter stays off; or power and link fail together | Nothing. This is the ambiguous case, and needs the voter or `node trust-disk` |
+
+The cost is the controller on the path of each reconnection. A node does not detach while no controller answers, so an outage of the controllers alone
+changes nothing.
+
+What the design had to get right, mostly found by writing out schedules:
+
+- An unverified node must not detach from a voter that it still waits for. A second reboot would take that as evidence. For the same reason the watermark
+  has a flag, set only when every replica has seen a commit.
+- A watermark can be true and stale: the disk moves to another machine, runs there, and an old copy returns. Each admission therefore commits a witness.
+- Entries are not all that a disk forgets. With an excused voter, a replica could vote twice in one term. Refusing to follow any leader was the first idea,
+  but a replica whose group had moved on would wait for ever. Raising the term by 1,024 costs one election and needs no further state.
+- Waiting for learners as well would cover a forgotten swap, but one absent learner would stop its shards after a power loss. Sending configuration entries
+  after the leader's sync gives every swap a witness instead, for one local sync per change.
+- A voter that has deleted its replica never answered a pre-vote. The old timeout hid that.
+
+What failed in tests: detaching from a peer that was merely unhealthy kept a node with a hung apply queue from learning of its removal, so only silence
+counts. Quarantining at the first evidence would take from a promotion the best disk that is left, so a node now keeps a rolled-back disk, without serving,
+until a controller admits it.
+
+The simulation has no exemption any more. It checks that every new leader holds the last committed entry, and that a rolled-back store never sends a Raft
+message to a peer that can expose it.

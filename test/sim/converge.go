@@ -120,6 +120,11 @@ func (c *Cluster) Converge() {
 	}
 	c.CheckHistory(c.Operations)
 	c.CheckReplicas()
+	c.PollUntil("every serving node to verify its disk", convergenceTimeout, func() bool {
+		return !slices.ContainsFunc(c.GetNodes(), func(p *Process) bool {
+			return p.GetNode() != nil && p.GetNode().IsServing() && !p.GetNode().IsDiskVerified()
+		})
+	})
 }
 
 // CheckReplicas waits until every replica has applied its leader's whole log, and compares their checksums.
