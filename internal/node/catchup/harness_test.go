@@ -179,17 +179,21 @@ func (c *testCluster) startCatchUp(ids ...base.NodeID) {
 	for _, id := range ids {
 		node := c.nodes[id]
 		node.scheduleEvent(0, func() {
-			for shard, group := range node.groups {
-				source := c.nodes[followerNode].groups[shard]
-				group.Step(&raft.Message{
-					Type: raft.MessageCatchUp, From: makeReplicaID(leaderNode), To: group.GetID(),
-					Term: source.GetTerm(), Commit: source.GetCommitIndex(),
-				})
-				node.manager.Start(base.ShardID(shard))
+			for shard := range base.ShardID(len(node.groups)) {
+				node.receiveCatchUpMessage(shard)
 			}
 		})
 	}
 	c.runFor(0)
+}
+
+func (n *testNode) receiveCatchUpMessage(shard base.ShardID) {
+	source := n.cluster.nodes[followerNode].groups[shard]
+	n.groups[shard].Step(&raft.Message{
+		Type: raft.MessageCatchUp, From: makeReplicaID(leaderNode), To: makeReplicaID(n.id),
+		Term: source.GetTerm(), Commit: source.GetCommitIndex(),
+	})
+	n.manager.Start(shard)
 }
 
 // requireCaughtUp waits for the transfers of the nodes, compares their state with that of followerNode,

@@ -74,7 +74,7 @@ func (test terminationCase) checkTermination(t require.TestingT) {
 			default:
 				// A leader would now replicate the writes that arrived during the last response.
 				isCaughtUp[shard] = true
-				c.nodes[voterNode].manager.Start(shard)
+				c.nodes[voterNode].receiveCatchUpMessage(shard)
 			}
 		}
 		c.runCheckpoint(test.maxArchiveSize, test.budget)
