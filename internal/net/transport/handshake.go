@@ -10,7 +10,9 @@ import (
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/fdlimit"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/net/connlimit"
 	"github.com/puvela/twinkv/internal/net/dial"
 	"github.com/puvela/twinkv/internal/net/security"
 )
@@ -99,14 +101,26 @@ func (t *Transport) dialNode(ctx context.Context, node *topology.Node, lane env.
 	return established, nil
 }
 
-func (t *Transport) acceptPeer(conn *net.TCPConn) {
-	var preface dial.Preface
-	established := &connection{stream: conn}
-	err := dial.RunHandshake(t.ctx, conn, dial.HandshakeTimeout, func() (err error) {
-		if established.socket, err = newSocket(conn); err != nil {
-			return err
+// acceptPeers returns when the listener is closed. A connection counts towards a limit until its handshake has
+// shown it to be a peer's.
+func (t *Transport) acceptPeers() {
+	handshakes := connlimit.New(fdlimit.GetQuotas().PeerHandshakeCount)
+	acceptConnections(t.listener, func(conn *net.TCPConn) {
+		accepted, err := newSocket(conn)
+		if err != nil {
+			_ = conn.Close()
+		} else if admitted, err := handshakes.AdmitConnection(t.ctx, accepted); err == nil {
+			t.startGoroutine(func() { t.acceptPeer(accepted, admitted) })
 		}
-		established.stream, preface, err = answerConnection(established.socket, t.options.Credentials, security.RoleNode, t.checkPreface)
+	})
+}
+
+// acceptPeer runs the handshake on conn, which wraps accepted, and then serves the connection.
+func (t *Transport) acceptPeer(accepted *socket, conn *connlimit.Conn) {
+	var preface dial.Preface
+	established := &connection{socket: accepted, stream: conn}
+	err := dial.RunHandshake(t.ctx, conn, dial.HandshakeTimeout, func() (err error) {
+		established.stream, preface, err = answerConnection(conn, t.options.Credentials, security.RoleNode, t.checkPreface)
 		if err != nil {
 			return err
 		}
@@ -124,6 +138,7 @@ func (t *Transport) acceptPeer(conn *net.TCPConn) {
 		}
 		return
 	}
+	conn.Release()
 	established.isPreferred, established.establishedAt = preface.From < preface.To, time.Now()
 	t.serveConnection(&t.ensurePeer(preface.From).channels[preface.Lane], established)
 }

@@ -96,9 +96,7 @@ func Listen(options Options) (*Transport, error) {
 	t := &Transport{options: options, listener: listener, peers: map[base.NodeID]*peer{}}
 	t.refusalLog.Interval = logInterval
 	t.ctx, t.cancel = context.WithCancel(context.Background())
-	t.startGoroutine(func() {
-		acceptConnections(listener, func(conn *net.TCPConn) { t.startGoroutine(func() { t.acceptPeer(conn) }) })
-	})
+	t.startGoroutine(t.acceptPeers)
 	t.startGoroutine(t.checkChannels)
 	return t, nil
 }
