@@ -33,8 +33,13 @@ func newNodeListCommand(globals *globalFlags) *cobra.Command {
 					if node.ControllerRole != "" {
 						role += " (" + node.ControllerRole + ")"
 					}
-					t.addRow(node.Id, node.Name, node.Site, node.Rack, role, node.State, node.Health, node.DiskEpoch, node.StateId,
-						node.ReplicaCount, node.LeaderCount, fmt.Sprintf("%.0f", node.WritesPerSecond))
+					measurements := []any{node.StateId, node.ReplicaCount, node.LeaderCount, fmt.Sprintf("%.0f", node.WritesPerSecond)}
+					if current.Stale {
+						measurements = []any{"?", "?", "?", "?"}
+					} else if node.Health == controlpb.HealthDown {
+						measurements = []any{"?", node.ReplicaCount, "?", "?"}
+					}
+					t.addRow(append([]any{node.Id, node.Name, node.Site, node.Rack, role, node.State, node.Health, node.DiskEpoch}, measurements...)...)
 				}
 			})
 		},

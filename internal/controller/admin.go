@@ -48,8 +48,12 @@ func (c *Controller) receiveAdminRequest(from base.NodeID, message *controlpb.Ad
 	}
 }
 
-// hasHeardNodes reports whether a new leader has had the time to learn which nodes are up.
-func (l *leader) hasHeardNodes() bool { return l.now.Sub(l.readyAt) >= mode.ReportInterval }
+// hasHeardNodes reports whether the leader has had the time to learn which nodes are up. After a pause that
+// takes until the queued reports have expired, because they look fresh when they are read.
+func (l *leader) hasHeardNodes() bool {
+	isResuming := l.now.Sub(l.lastTickAt) >= mode.ReportTimeout || l.resumedAt != 0 && l.now.Sub(l.resumedAt) < mode.ReportTimeout+tickInterval
+	return !isResuming && l.now.Sub(l.readyAt) >= mode.ReportInterval
+}
 
 func (l *leader) receiveRequest(received *operation) {
 	isSame := func(known *operation) bool { return known.from == received.from && known.id == received.id }

@@ -63,6 +63,8 @@ type Controller struct {
 	storage     storage
 	now         env.Instant
 	lastTickAt  env.Instant
+	// resumedAt is the end of the last pause that was longer than the validity of a report.
+	resumedAt env.Instant
 
 	// state and group are nil until the controller founds or joins a group.
 	state *clusterState
@@ -199,6 +201,9 @@ func (c *Controller) Advance() env.Instant {
 	gap := c.now.Sub(c.lastTickAt)
 	if gap >= tickInterval {
 		c.lastTickAt = c.now
+		if gap >= mode.ReportTimeout {
+			c.resumedAt = c.now
+		}
 		if gap >= pauseThreshold {
 			c.resumeAfterPause()
 		}

@@ -54,7 +54,7 @@ func (l *leader) buildStatus() *twinkvv1.Status {
 	for index := range current.Nodes {
 		result.Nodes = append(result.Nodes, l.describeNode(&current.Nodes[index]))
 	}
-	linkReasons := l.assessLink(result.Link)
+	linkReasons := l.assessLink(result)
 	l.addShardCounts(result)
 	l.addTraffic(result)
 	l.fillEstimate(result.CatchUp)

@@ -10,7 +10,8 @@ import (
 )
 
 // assessLink sets the link's state, and returns the reasons for which it is not up.
-func (l *leader) assessLink(link *twinkvv1.LinkStatus) (reasons []string) {
+func (l *leader) assessLink(result *twinkvv1.Status) (reasons []string) {
+	link := result.Link
 	var heardCount, unansweredCount int
 	for node, s := range l.iterateStorageNodes {
 		if node.Site != l.options.Self.Site && l.isFresh(s) {
@@ -26,6 +27,11 @@ func (l *leader) assessLink(link *twinkvv1.LinkStatus) (reasons []string) {
 		return []string{"no storage node of the secondary site is heard"}
 	case unansweredCount:
 		link.State = controlpb.LinkOneWay
+		for _, node := range result.Nodes {
+			if node.Site == result.SecondarySite && node.Health == controlpb.HealthUp {
+				node.Health = controlpb.HealthOneWay
+			}
+		}
 		return []string{"the secondary site is heard, but does not hear the primary"}
 	}
 	reasons = l.measureLatency(link)

@@ -34,7 +34,9 @@ func runScenario(t *testing.T, options Options, scenario func(*Cluster)) Result 
 // TestRandomFaults runs RunRandomScenario for each seed. Replay a failure with -seeds 1 -first-seed SEED -log.
 func TestRandomFaults(t *testing.T) { runSeeds(t, RunRandomScenario) }
 
-func runSeeds(t *testing.T, scenario func(*Cluster)) { runSeedsWithOptions(t, scenario, DrawOptions) }
+func runSeeds(t *testing.T, scenario func(*Cluster)) {
+	runSeedsWithOptions(t, func(c *Cluster) { c.RunWithStatusChecks(scenario) }, DrawOptions)
+}
 
 func runSeedsWithOptions(t *testing.T, scenario func(*Cluster), drawOptions func(seed uint64) Options) {
 	var mutex sync.Mutex

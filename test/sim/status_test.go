@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -110,4 +111,36 @@ func TestStatusAdvisesFenceOnlyIfPrimaryNodesAreUnreachable(t *testing.T) {
 			require.Equal(t, !stage.advisesFence, observer.GetNode().CanServeRequests())
 		}
 	})
+}
+
+// A process that resumes finds old heartbeats and reports in its queues.
+func TestStatusAfterPause(t *testing.T) {
+	for name, findVictims := range map[string]func(*Cluster) []*Process{
+		"controllers":  (*Cluster).GetControllers,
+		"shard leader": func(c *Cluster) []*Process { return []*Process{c.FindLeader(0)} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runStatusScenario(t, func(c *Cluster, layout [topology.SlotCount]*Process) {
+				victims := findVictims(c)
+				for _, p := range victims {
+					p.Pause()
+				}
+				c.RunFor(300 * time.Millisecond)
+				for _, p := range layout {
+					if !slices.Contains(victims, p) {
+						p.CutPower()
+					}
+				}
+				c.RunFor(2 * maxStatusStaleness)
+				for _, p := range victims {
+					p.Resume()
+				}
+				observer := c.SelectProcesses(func(p *Process) bool { return p.GetNode() != nil })[1]
+				for range 20 {
+					c.RunFor(50 * time.Millisecond)
+					require.Zero(t, fetchStatusThrough(observer).ServingShardCount)
+				}
+			})
+		})
+	}
 }

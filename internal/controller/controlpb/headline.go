@@ -56,13 +56,19 @@ func assessStaleStatus(status *twinkvv1.Status) (headline, advice string) {
 		return fmt.Sprintf("Generation %d is fenced", status.Generation),
 			"Finish the promotion with `twinkv dr promote`. If it has finished, ask a node of the new primary site."
 	}
-	isPrimaryRunning := slices.ContainsFunc(status.Nodes, func(node *twinkvv1.NodeStatus) bool {
-		return node.Site == status.PrimarySite && (node.Health == HealthUp || node.Health == HealthJoining)
-	})
-	if isPrimaryRunning {
+	hasPrimaryNode := func(health string) bool {
+		return slices.ContainsFunc(status.Nodes, func(node *twinkvv1.NodeStatus) bool {
+			return node.Site == status.PrimarySite && node.Health == health
+		})
+	}
+	if hasPrimaryNode(HealthUp) || hasPrimaryNode(HealthJoining) {
 		return "The mode is unknown: no controller leader answers", fmt.Sprintf(
 			"Storage nodes of %[1]s are running and may be acknowledging writes. Restart or reconnect the controllers of %[1]s.",
 			status.PrimarySite)
+	}
+	if !hasPrimaryNode(HealthDown) { // A node watches no peer until it is admitted.
+		return fmt.Sprintf("The mode is unknown: %s reaches no controller leader", status.Source), fmt.Sprintf(
+			"Ask a node of %s. If none answers, see docs/operating/runbook-primary-loss.md.", status.PrimarySite)
 	}
 	return fmt.Sprintf("The mode is unknown: %s does not answer %s", status.PrimarySite, status.Source), fmt.Sprintf(
 		"If only the link is down, %[1]s may be acknowledging writes that %[2]s lacks. "+
@@ -73,12 +79,7 @@ func assessStaleStatus(status *twinkvv1.Status) (headline, advice string) {
 // assessCurrentStatus returns the gravest finding. The mode alone proves nothing: sync says where writes went
 // when they were acknowledged, and not that those disks still exist.
 func assessCurrentStatus(status *twinkvv1.Status) (severity, headline, advice string) {
-	const restartAdvice = "Restart or reconnect the nodes that are not up."
-	if !status.Link.GetUp() {
-		advice = fmt.Sprintf("Check the link and the nodes of %s.", status.SecondarySite)
-	} else if status.Maintenance {
-		advice = "End the maintenance to return to sync."
-	}
+	advice = chooseAdvice(status)
 	unavailableAdvice := restartAdvice + " If their disks are lost, see docs/operating/runbook-majority-loss.md."
 	if status.AwaitingRejoin {
 		unavailableAdvice = restartAdvice + " Their shards then resume. If their disks are lost, run `twinkv dr import`: " +
@@ -97,9 +98,6 @@ func assessCurrentStatus(status *twinkvv1.Status) (severity, headline, advice st
 		return SeverityCritical, fmt.Sprintf("All data is in %s only", status.PrimarySite),
 			fmt.Sprintf("Run `twinkv dr rejoin` once %s is back.", status.SecondarySite)
 	case status.SingleSiteWriteCount == nil:
-		if advice == "" {
-			advice = restartAdvice
-		}
 		return SeverityCritical, "No second site is confirmed for " + FormatCount(status.UnconfirmedShardCount, "shard"), advice
 	case *status.SingleSiteWriteCount > 0:
 		return SeverityCritical, "Up to " + FormatCount(*status.SingleSiteWriteCount, "acknowledged write") + " in one site only", advice
@@ -111,5 +109,21 @@ func assessCurrentStatus(status *twinkvv1.Status) (severity, headline, advice st
 		return SeverityWarning, HeadlineSafe, advice
 	default:
 		return SeverityOK, HeadlineSafe, ""
+	}
+}
+
+const restartAdvice = "Restart or reconnect the nodes that are not up."
+
+func chooseAdvice(status *twinkvv1.Status) string {
+	isUnhealthy := func(node *twinkvv1.NodeStatus) bool { return node.Health != HealthUp && node.State != "removed" }
+	switch {
+	case !status.Link.GetUp():
+		return fmt.Sprintf("Check the link and the nodes of %s.", status.SecondarySite)
+	case slices.ContainsFunc(status.Nodes, isUnhealthy):
+		return restartAdvice
+	case status.Maintenance:
+		return "End the maintenance to return to sync."
+	default:
+		return ""
 	}
 }

@@ -1,0 +1,52 @@
+# A status that claims no more than the replicas hold
+
+## Problem
+
+Status derived safety from the mode. On 8 real processes with 256 shards, dd09ec1 showed this:
+
+| Fault | Shown |
+|---|---|
+| Both secondary nodes of 128 shards wiped, and again after their restart | 0 writes in one site |
+| Both primary nodes of 128 shards wiped | 0 writes in one site |
+| Link with a p99 of 40 ms | Link up |
+| Link cut from the primary to the secondary | Link up, round trip 0.0 ms |
+| Secondary node after the primary had gone to state 2 and died | State 1, which gives a false verdict as fence evidence |
+
+Sync says where a write went when it was acknowledged. It does not say that those disks still exist.
+
+## The count of writes in one site
+
+It was the lower of two numbers: the writes acknowledged in one site since the last sync mode, and the leaders' lag in
+entries. The first is no bound. It misses all data of a lost disk, and a crashed node's writes since its last report.
+
+- **Keep the counter while it is provably complete.** That needs no restart, no silent node, no new disk and no new
+  controller leader. Without those the lag is already exact, so the counter would gain nothing. Not built.
+- **Use the lag alone.** Chosen. After 20,000 writes behind a cut it shows 20,000. The cost is a loose bound after an
+  election behind a cut: the new leader knows no match index, and counts the whole log.
+- **Start a new leader from the retain index.** Tighter, but false for a member added since. Not built.
+
+A wiped node that is down looks like one that is cut off. Calling every unreachable copy unknown would remove the count
+during a link cut, its main use. So it is unknown unless the whole site is unreachable outside sync mode, and is then
+defined as the writes that never arrived.
+
+## The shard map
+
+The dashboard asked every node over gRPC, a path that the replication traffic does not take, so it saw nodes behind a cut
+link. Leaders now send each shard's condition in their report, only while the controller lacks that version. The steady
+state sends nothing. The merged map also caps the sum of serving shards, in which an old and a new leader could hide an
+unavailable shard.
+
+## What the simulation found
+
+`test/sim/check_status.go` compares five statuses a second with the replicas and the frames really delivered. Its first
+version failed 13 of 200 fault seeds. Two causes were in the new code:
+
+- A process that had never heard a controller counted as answered while its monotonic clock was small.
+- A new leader presumes that its members are current, so the shard counted as protected.
+
+The check was also wrong. It sampled connectivity every 20 ms, and required all of a shard's connections and its
+leadership at one instant. No failure detector can promise that on a flapping link. It now requires each fact within the bound.
+
+Reading the code for that bound showed two more faults, which `TestStatusAfterPause` reproduces. A resumed controller took
+queued reports as fresh. A resumed node discounts its pause, and reported peers that had been dead for 10 s. Both now wait
+out one timeout before they claim anything.
