@@ -16,6 +16,7 @@ import (
 	"github.com/puvela/twinkv/internal/protocol/drift"
 	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/space"
 	"github.com/puvela/twinkv/internal/storage/watermark"
 )
 
@@ -37,6 +38,8 @@ type Process struct {
 	Quarantined []Storage
 	// WallOffset is the error of the wall clock. Changing it makes the clock jump.
 	WallOffset time.Duration
+	// DiskUsage is what a storage node measures. It does not limit Storage.
+	DiskUsage space.Usage
 	// DiskLatency is added to every task. Tasks of a queue in HungQueues do not complete.
 	DiskLatency time.Duration
 	HungQueues  map[env.Queue]bool
@@ -122,6 +125,7 @@ func (p *Process) Start() {
 			Self: file.self, ClusterName: ClusterName, Nodes: file.nodes, SiteNames: file.siteNames, Logger: p.makeLogger(),
 			ShardCount: c.Options.ShardCount, Versions: p.Versions,
 			Watermark:       p.watermark,
+			GetDiskUsage:    func() space.Usage { return p.DiskUsage },
 			ApplyQueueCount: 2, CheckpointSize: c.Options.CheckpointSize, MaxArchiveSize: c.Options.MaxArchiveSize,
 		})
 	} else {

@@ -64,7 +64,7 @@ var faults = []fault{
 func (c *Cluster) InjectRandomFaults(duration time.Duration) {
 	var enabled []fault
 	for range 2 + c.Random.IntN(10) {
-		enabled = append(enabled, DrawItem(c, faults))
+		enabled = append(enabled, DrawItem(c, c.listFaults()))
 	}
 	maxGap, deadline := c.DrawDuration(time.Second, 6*time.Second), c.now+duration
 	for c.now < deadline {

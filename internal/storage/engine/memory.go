@@ -64,6 +64,9 @@ type MemoryEngine struct {
 	fault            error
 	// damage shares its Ranges with clones, so they are never changed in place.
 	damage Damage
+	// scrubbedCount of damage.Keys have been examined since the last crash.
+	scrubbedCount int
+	isScrubbing   bool
 }
 
 // NewMemoryEngine returns an empty engine.
@@ -86,6 +89,7 @@ func (e *MemoryEngine) Crash(random *rand.Rand) {
 		}
 	}
 	e.current, e.unflushed, e.fault = e.flushed.Clone(), nil, nil
+	e.scrubbedCount = 0
 }
 
 // Clone returns a flushed copy of the current state.

@@ -7,8 +7,8 @@ import (
 
 var errInjectedDamage = fmt.Errorf("%w: injected damage", ErrCorrupt)
 
-// DamageValue makes the current value of key unreadable. With isReported, TakeDamage lists it, as after a scrub.
-func (e *MemoryEngine) DamageValue(key []byte, isReported bool) {
+// DamageValue makes the current value of key unreadable.
+func (e *MemoryEngine) DamageValue(key []byte) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	for _, tree := range []*memoryTree{e.current, e.flushed} {
@@ -17,9 +17,15 @@ func (e *MemoryEngine) DamageValue(key []byte, isReported bool) {
 			tree.ReplaceOrInsert(item)
 		}
 	}
-	if isReported {
-		e.damage.Keys = append(e.damage.Keys, key)
-	}
+	e.damage.Keys = append(e.damage.Keys, key)
+	e.isScrubbing = false
+}
+
+// StartScrub makes TakeDamage list the damaged values, until the next DamageValue.
+func (e *MemoryEngine) StartScrub() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.isScrubbing = true
 }
 
 // DamageRange makes every read that overlaps damaged fail until ReplaceRange.
@@ -33,8 +39,12 @@ func (e *MemoryEngine) DamageRange(damaged KeyRange) {
 func (e *MemoryEngine) TakeDamage() Damage {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	damage := e.damage
-	e.damage.Keys = nil
+	damage := Damage{Ranges: e.damage.Ranges}
+	for ; e.isScrubbing && e.scrubbedCount < len(e.damage.Keys); e.scrubbedCount++ {
+		if item, _ := e.current.Get(mutation{key: e.damage.Keys[e.scrubbedCount]}); item.isDamaged {
+			damage.Keys = append(damage.Keys, item.key)
+		}
+	}
 	return damage
 }
 

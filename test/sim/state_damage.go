@@ -1,0 +1,74 @@
+package sim
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/space"
+)
+
+// stateDamagePeriod makes every fourth seed use stateDamageFaults.
+const stateDamagePeriod = 4
+
+// stateDamageFaults has no fault that destroys a disk, which might hold the only intact copy of a damaged record.
+var stateDamageFaults = []fault{
+	damageState, damageState, damageState, damageState, damageState, fillDisk,
+	crashProcess, crashDuringWrite, crashGroup, pauseProcess, stopGracefully, cutLink, cutLink, flapLink,
+	isolateProcess, splitRandomly, dropFrames, hangDisk, slowDownDisk, failDisk,
+}
+
+func (c *Cluster) listFaults() []fault {
+	if c.Options.Seed%stateDamagePeriod == 0 {
+		return stateDamageFaults
+	}
+	return faults
+}
+
+// damageState makes records unreadable. In one simulation it affects one node of each site, repeatedly.
+func damageState(c *Cluster) func() {
+	p := c.GetSiteNodes(base.SiteID(c.Random.IntN(base.SiteCount)))[0]
+	// The kinds of package kv, except those that a node reads to open its store.
+	keys := p.listStateKeys([]byte{DrawItem(c, []byte("adddnrr"))})
+	if len(keys) == 0 {
+		return func() {}
+	}
+	first := c.Random.IntN(len(keys))
+	keys = keys[first : first+1+c.Random.IntN(min(len(keys)-first, 20))]
+	if c.DrawChance(0.3) {
+		c.recordFault("unreadable key range", p)
+		p.Storage.State.DamageRange(engine.KeyRange{Start: keys[0], End: engine.MakeSuccessor(keys[len(keys)-1])})
+		return func() {}
+	}
+	c.recordFault("unreadable values", p)
+	for _, key := range keys {
+		p.Storage.State.DamageValue(key)
+	}
+	return p.Storage.State.StartScrub
+}
+
+// listStateKeys returns the engine's keys with prefix, up to the first that is unreadable.
+func (p *Process) listStateKeys(prefix []byte) (keys [][]byte) {
+	_ = p.Storage.State.Scan(prefix, slices.Concat(prefix, []byte{0xff}), func(key, _ []byte) bool {
+		keys = append(keys, bytes.Clone(key))
+		return true
+	})
+	return keys
+}
+
+// DamageValue makes the stored value of a user's key unreadable. Only a read finds that, until StartScrub.
+func (p *Process) DamageValue(shard base.ShardID, keyIndex int) {
+	p.cluster.recordFault("unreadable values", p)
+	keys := p.listStateKeys(binary.BigEndian.AppendUint32([]byte{'d'}, uint32(shard)))
+	index := slices.IndexFunc(keys, func(key []byte) bool { return bytes.HasSuffix(key, p.cluster.GetKey(shard, keyIndex)) })
+	p.Storage.State.DamageValue(keys[index])
+}
+
+func fillDisk(c *Cluster) func() {
+	p := DrawItem(c, c.GetNodes())
+	p.DiskUsage.Level = DrawItem(c, []space.Level{space.LevelLow, space.LevelFull, space.LevelExhausted})
+	c.recordFault("low disk space", []any{p, p.DiskUsage.Level})
+	return func() { p.DiskUsage.Level = space.LevelNormal }
+}
