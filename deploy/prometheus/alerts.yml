@@ -116,6 +116,26 @@ groups:
         annotations:
           summary: The write-ahead log of {{ $labels.instance }} makes no progress.
 
+      - alert: TwinkvDiskFilling
+        expr: (twinkv_node_disk_writable_bytes > 0) / twinkv_node_disk_bytes < 0.15
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk left for puts."
+
+      - alert: TwinkvDiskFull
+        expr: twinkv_node_disk_writable_bytes == 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: The shards of {{ $labels.instance }} refuse puts, because its disk is full.
+
+      - alert: TwinkvDiskDamaged
+        expr: twinkv_node_damaged_replicas > 0 or increase(twinkv_damaged_files_total[1h]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has found unreadable data on its disk."
+
       - alert: TwinkvNodeRebuilt
         expr: twinkv_node_disk_epoch > min_over_time((twinkv_node_disk_epoch > 0)[1h:1m])
         labels: { severity: warning }

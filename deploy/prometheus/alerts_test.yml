@@ -57,3 +57,20 @@ tests:
           - { labels: '{alertname="TwinkvDataInOneSite"}', value: 1 }
           - { labels: '{alertname="TwinkvShardsUnprotected"}', value: 1 }
           - { labels: '{alertname="TwinkvAlarm"}', value: 1 }
+
+  - name: a filling, a full and a damaged disk alert, even if the repair ends between two scrapes
+    interval: 1m
+    input_series:
+      - { series: 'twinkv_node_disk_bytes{job="twinkv", instance="a"}', values: 100x5 }
+      - { series: 'twinkv_node_disk_writable_bytes{job="twinkv", instance="a"}', values: 15 14 14 0 0 0 }
+      - { series: 'twinkv_damaged_files_total{job="twinkv", instance="a"}', values: 0 0 0 0 1 1 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 0m, exp_samples: [] }
+      - expr: 'count by (alertname) (ALERTS{alertstate="firing"})'
+        eval_time: 2m
+        exp_samples: [{ labels: '{alertname="TwinkvDiskFilling"}', value: 1 }]
+      - expr: 'count by (alertname) (ALERTS{alertstate="firing"})'
+        eval_time: 5m
+        exp_samples:
+          - { labels: '{alertname="TwinkvDiskFull"}', value: 1 }
+          - { labels: '{alertname="TwinkvDiskDamaged"}', value: 1 }

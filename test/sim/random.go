@@ -34,9 +34,9 @@ func RunRandomScenario(c *Cluster) {
 		c.WaitUntilSettled()
 	}
 	c.StartClients(2+c.Random.IntN(5), c.DrawDuration(100*time.Millisecond, 400*time.Millisecond))
-	c.InjectRandomFaults(c.DrawDuration(10*time.Second, 40*time.Second))
+	c.injectFaults(c.listFaults(), c.DrawDuration(10*time.Second, 40*time.Second))
 	if c.DrawChance(0.2) {
-		c.InjectRandomFaults(c.DrawDuration(10*time.Second, 40*time.Second))
+		c.injectFaults(c.listFaults(), c.DrawDuration(10*time.Second, 40*time.Second))
 	}
 	c.confirmNoPromotion()
 	if c.DrawChance(0.7) { // An idle cluster must recover too.
@@ -61,10 +61,12 @@ var faults = []fault{
 
 // InjectRandomFaults overlaps random faults for duration, and then ends them. Each call enables only some
 // kinds of faults, so that rare combinations of those become likely.
-func (c *Cluster) InjectRandomFaults(duration time.Duration) {
+func (c *Cluster) InjectRandomFaults(duration time.Duration) { c.injectFaults(faults, duration) }
+
+func (c *Cluster) injectFaults(candidates []fault, duration time.Duration) {
 	var enabled []fault
 	for range 2 + c.Random.IntN(10) {
-		enabled = append(enabled, DrawItem(c, c.listFaults()))
+		enabled = append(enabled, DrawItem(c, candidates))
 	}
 	maxGap, deadline := c.DrawDuration(time.Second, 6*time.Second), c.now+duration
 	for c.now < deadline {

@@ -13,7 +13,7 @@ import (
 // stateDamagePeriod makes every fourth seed use stateDamageFaults.
 const stateDamagePeriod = 4
 
-// stateDamageFaults has no fault that destroys a disk, which might hold the only intact copy of a damaged record.
+// stateDamageFaults has no fault that destroys a disk or a site, which might hold a record's only intact copy.
 var stateDamageFaults = []fault{
 	damageState, damageState, damageState, damageState, damageState, fillDisk,
 	crashProcess, crashDuringWrite, crashGroup, pauseProcess, stopGracefully, cutLink, cutLink, flapLink,

@@ -33,8 +33,13 @@ type Usage struct {
 	TotalSize, FreeSize, ReserveSize int64
 }
 
-// GetWritableSize returns the free space above LevelFull.
-func (u Usage) GetWritableSize() int64 { return max(u.FreeSize-u.getThreshold(LevelFull), 0) }
+// GetWritableSize returns the free space that puts may use.
+func (u Usage) GetWritableSize() int64 {
+	if u.Level >= LevelFull {
+		return 0
+	}
+	return u.FreeSize - u.getThreshold(LevelFull)
+}
 
 // GetMissingSize returns the free space that LevelNormal lacks.
 func (u Usage) GetMissingSize() int64 { return max(u.getThreshold(LevelLow)-u.FreeSize, 0) }
