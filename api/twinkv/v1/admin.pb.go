@@ -1773,10 +1773,12 @@ func (x *ShardStatus) GetLagEntryCount() uint64 {
 type OperationResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// False if the cluster was already in the requested state.
-	Changed       bool   `protobuf:"varint,1,opt,name=changed,proto3" json:"changed,omitempty"`
-	Detail        string `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Changed bool   `protobuf:"varint,1,opt,name=changed,proto3" json:"changed,omitempty"`
+	Detail  string `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"`
+	// Only from PlaceShards: for each log of the request, the recovery epoch in which its shard continues.
+	RecoveryEpochs []uint32 `protobuf:"varint,10,rep,packed,name=recovery_epochs,json=recoveryEpochs,proto3" json:"recovery_epochs,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *OperationResponse) Reset() {
@@ -1821,6 +1823,13 @@ func (x *OperationResponse) GetDetail() string {
 		return x.Detail
 	}
 	return ""
+}
+
+func (x *OperationResponse) GetRecoveryEpochs() []uint32 {
+	if x != nil {
+		return x.RecoveryEpochs
+	}
+	return nil
 }
 
 // NodeSpec is the entry of one process in the cluster file.
@@ -2733,10 +2742,12 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\alearner\x18\x05 \x01(\tR\alearner\x12\x18\n" +
 	"\alagging\x18\x06 \x01(\bR\alagging\x12\x16\n" +
 	"\x06reason\x18\a \x01(\tR\x06reason\x12&\n" +
-	"\x0flag_entry_count\x18\b \x01(\x04R\rlagEntryCount\"E\n" +
+	"\x0flag_entry_count\x18\b \x01(\x04R\rlagEntryCount\"n\n" +
 	"\x11OperationResponse\x12\x18\n" +
 	"\achanged\x18\x01 \x01(\bR\achanged\x12\x16\n" +
-	"\x06detail\x18\x02 \x01(\tR\x06detail\"\xec\x02\n" +
+	"\x06detail\x18\x02 \x01(\tR\x06detail\x12'\n" +
+	"\x0frecovery_epochs\x18\n" +
+	" \x03(\rR\x0erecoveryEpochs\"\xec\x02\n" +
 	"\bNodeSpec\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +

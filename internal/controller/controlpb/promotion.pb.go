@@ -221,14 +221,18 @@ func (x *ImportGrant) GetShards() []uint32 {
 	return nil
 }
 
-// PromotionState is the controllers' replicated state about the promotion that started their generation.
+// PromotionState is the controllers' replicated state about the promotion that started their generation, and
+// about imports.
 type PromotionState struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Record *PromotionRecord       `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
 	// The imports that have not finished, by store.
 	Grants []*ImportGrant `protobuf:"bytes,2,rep,name=grants,proto3" json:"grants,omitempty"`
 	// Set once an operator has confirmed that stores may rejoin without an export.
-	ExportWaived  bool `protobuf:"varint,3,opt,name=export_waived,json=exportWaived,proto3" json:"export_waived,omitempty"`
+	ExportWaived bool `protobuf:"varint,3,opt,name=export_waived,json=exportWaived,proto3" json:"export_waived,omitempty"`
+	// The target store and the recovery epoch of each shard's last import. Both are empty before the first import.
+	ImportStores  []uint32 `protobuf:"varint,4,rep,packed,name=import_stores,json=importStores,proto3" json:"import_stores,omitempty"`
+	ImportEpochs  []uint32 `protobuf:"varint,5,rep,packed,name=import_epochs,json=importEpochs,proto3" json:"import_epochs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -284,6 +288,20 @@ func (x *PromotionState) GetExportWaived() bool {
 	return false
 }
 
+func (x *PromotionState) GetImportStores() []uint32 {
+	if x != nil {
+		return x.ImportStores
+	}
+	return nil
+}
+
+func (x *PromotionState) GetImportEpochs() []uint32 {
+	if x != nil {
+		return x.ImportEpochs
+	}
+	return nil
+}
+
 var File_internal_controller_controlpb_promotion_proto protoreflect.FileDescriptor
 
 const file_internal_controller_controlpb_promotion_proto_rawDesc = "" +
@@ -304,11 +322,13 @@ const file_internal_controller_controlpb_promotion_proto_rawDesc = "" +
 	"\x0fimported_shards\x18\x03 \x03(\rR\x0eimportedShards\";\n" +
 	"\vImportGrant\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12\x16\n" +
-	"\x06shards\x18\x02 \x03(\rR\x06shards\"\xa3\x01\n" +
+	"\x06shards\x18\x02 \x03(\rR\x06shards\"\xed\x01\n" +
 	"\x0ePromotionState\x127\n" +
 	"\x06record\x18\x01 \x01(\v2\x1f.twinkv.control.PromotionRecordR\x06record\x123\n" +
 	"\x06grants\x18\x02 \x03(\v2\x1b.twinkv.control.ImportGrantR\x06grants\x12#\n" +
-	"\rexport_waived\x18\x03 \x01(\bR\fexportWaivedB8Z6github.com/puvela/twinkv/internal/controller/controlpbb\x06proto3"
+	"\rexport_waived\x18\x03 \x01(\bR\fexportWaived\x12#\n" +
+	"\rimport_stores\x18\x04 \x03(\rR\fimportStores\x12#\n" +
+	"\rimport_epochs\x18\x05 \x03(\rR\fimportEpochsB8Z6github.com/puvela/twinkv/internal/controller/controlpbb\x06proto3"
 
 var (
 	file_internal_controller_controlpb_promotion_proto_rawDescOnce sync.Once

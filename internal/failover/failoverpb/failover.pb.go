@@ -295,11 +295,13 @@ type ImportChunk struct {
 	// One encoded failover.ReplicaLog. The snapshot includes all of its entries.
 	Log []byte `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
 	// A chunk of kv.Snapshot.ReadChunk.
-	Data          []byte `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
-	First         bool   `protobuf:"varint,3,opt,name=first,proto3" json:"first,omitempty"`
-	Last          bool   `protobuf:"varint,4,opt,name=last,proto3" json:"last,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Data  []byte `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	First bool   `protobuf:"varint,3,opt,name=first,proto3" json:"first,omitempty"`
+	Last  bool   `protobuf:"varint,4,opt,name=last,proto3" json:"last,omitempty"`
+	// The lowest recovery epoch that no earlier import of the shard has used.
+	MinRecoveryEpoch uint32 `protobuf:"varint,5,opt,name=min_recovery_epoch,json=minRecoveryEpoch,proto3" json:"min_recovery_epoch,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ImportChunk) Reset() {
@@ -358,6 +360,13 @@ func (x *ImportChunk) GetLast() bool {
 		return x.Last
 	}
 	return false
+}
+
+func (x *ImportChunk) GetMinRecoveryEpoch() uint32 {
+	if x != nil {
+		return x.MinRecoveryEpoch
+	}
+	return 0
 }
 
 type Read struct {
@@ -1128,12 +1137,13 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\x04step\"I\n" +
 	"\aPrepare\x12\x16\n" +
 	"\x06ballot\x18\x01 \x01(\x04R\x06ballot\x12&\n" +
-	"\x05fence\x18\x02 \x01(\v2\x10.twinkv.v1.FenceR\x05fence\"]\n" +
+	"\x05fence\x18\x02 \x01(\v2\x10.twinkv.v1.FenceR\x05fence\"\x8b\x01\n" +
 	"\vImportChunk\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\fR\x03log\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x14\n" +
 	"\x05first\x18\x03 \x01(\bR\x05first\x12\x12\n" +
-	"\x04last\x18\x04 \x01(\bR\x04last\"6\n" +
+	"\x04last\x18\x04 \x01(\bR\x04last\x12,\n" +
+	"\x12min_recovery_epoch\x18\x05 \x01(\rR\x10minRecoveryEpoch\"6\n" +
 	"\x04Read\x12\x12\n" +
 	"\x04logs\x18\x01 \x01(\bR\x04logs\x12\x1a\n" +
 	"\bproposal\x18\x02 \x01(\bR\bproposal\"\xa8\x01\n" +
