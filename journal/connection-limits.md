@@ -1,0 +1,24 @@
+# Connections: descriptors and withdrawn certificates
+
+## Descriptors
+
+1,100 idle connections stopped a node whose descriptor limit was 1,024. Each listener had a fixed limit above that, and so had the engine's file cache.
+Package `fdlimit` now divides the real limit.
+
+| Option at the limit | Verdict |
+|---|---|
+| Stop accepting, as `netutil.LimitListener` did | Idle connections exclude every new client |
+| Short idle timeouts | They close healthy pooled connections when nothing is scarce, and exclude clients until they fire |
+| Always replace the least recently used | A burst of new connections closes those with requests in flight, whose outcome becomes unknown |
+| Replace those that never sent a byte, then those silent for 1 s, else wait | Chosen. It costs one clock read for each read from a socket |
+
+With 1,100 idle connections to each of a node's four listeners, it held 615 descriptors, and served new clients within 1.8 s. That wait is for
+HTTP connections that had just sent a request. Limiting only the client listeners was not enough: unfinished peer handshakes took the rest.
+
+An HTTP or gRPC request that has waited more than 1 s looks idle too. It is closed only at the limit, and only if no connection has been silent longer.
+
+## Withdrawn certificates
+
+Only the accepting side checked a certificate again. Peer connections carry frames both ways, so a withdrawn node kept receiving values wherever its
+peer had dialed. A maximum connection age would end that too, but drops frames in a healthy cluster. Instead one connection type, beneath TLS on both
+sides, checks the remote chain every 2 s. It has a timer for each connection, because a Go client supplies only a function, with no place for a shared set.
