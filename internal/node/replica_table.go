@@ -200,15 +200,16 @@ func (r *replica) inquireAboutRemoval(layout topology.Layout) {
 	}
 }
 
-// answerRemovalInquiry confirms a removal if a committed configuration proves it.
+// answerRemovalInquiry confirms a removal if a committed configuration proves it. Only a leader that has committed
+// in its term answers: a forced configuration can restore a member that the configuration before it lacks.
 func (n *Node) answerRemovalInquiry(shard base.ShardID, id base.ReplicaID) {
 	r := n.findReplica(shard)
-	if r == nil {
+	if r == nil || !r.group.HasCommittedInTerm() {
 		return
 	}
 	if config := r.group.GetCommittedConfig(); config.NextSerial > id.GetSerial() && config.FindMember(id) == nil {
 		n.sendRemovalItem(id.GetNode(), itemRemoved, shard, id)
-	} else if config.NextSerial <= id.GetSerial() && r.group.HasCommittedInTerm() && !r.group.HasPendingConfig() {
+	} else if config.NextSerial <= id.GetSerial() && !r.group.HasPendingConfig() {
 		// The entry that added the replica was overwritten. Skipping its serial number makes the proof possible.
 		_ = r.group.ProposeConfig(&raft.Config{Members: slices.Clone(config.Members), NextSerial: id.GetSerial() + 1})
 		r.markDirty()
