@@ -5,5 +5,5 @@ import "github.com/puvela/twinkv/internal/core/command"
 // NoteClientState keeps a client's report as evidence for a verdict, and calls done afterwards.
 func (n *Node) NoteClientState(report command.StateReport, done func()) {
 	n.now = n.environment.GetInstant()
-	n.recovery.NoteClientState(report, done)
+	n.recovery.NoteClientState(report, n.environment.GetWallTime(), done)
 }

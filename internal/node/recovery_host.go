@@ -166,6 +166,7 @@ func (h *recoveryHost) StartGeneration(promotion *agent.Promotion, choices []*fa
 		n.logger.Warn("entered a new generation by promotion", "generation", saved.Generation, "state_id", saved.StateID)
 		saved.Fenced, n.isAdmitted = false, true
 		n.adoptPromotedDisk()
+		n.recovery.AmendForClientState(saved.Generation-1, n.environment.GetWallTime())
 		n.agent.SetPromotion(promotion)
 		n.updateServing()
 		done(nil)

@@ -69,10 +69,20 @@ func (r *recoveryCaller) sendRequest(to base.NodeID, request *failoverpb.Request
 			// A promotion adopts a rolled-back disk, and CheckPromotion accounts for what that lacks.
 			if p.store != nil && base.Generation(request.GetActivate().GetGeneration()) > p.GetNode().GetIdentity().Generation {
 				p.store.witnessRuns, p.store.witnessDisks = nil, nil
+				r.cluster.confirmSiteLoss(p.Spec.Site.GetOther())
 			}
 			p.GetNode().SubmitRecovery(request, done)
 		})
 	})
+}
+
+// confirmSiteLoss notes that a promotion retires the stores of site with the operator's consent.
+func (c *Cluster) confirmSiteLoss(site base.SiteID) {
+	for _, p := range c.GetSiteNodes(site) {
+		if p.store != nil {
+			p.store.isLossConfirmed = true
+		}
+	}
 }
 
 // GetWallTime returns the true wall time.
@@ -238,6 +248,10 @@ func (c *Cluster) runDisaster() bool {
 	if c.DrawChance(0.15) {
 		rollBack = c.scheduleRollback(c.DrawDuration(0, duration))
 	}
+	healLink := func() {}
+	if c.DrawChance(0.15) { // Only then can false evidence hide a state from every survivor.
+		healLink = c.Network.CutLink()
+	}
 	c.scheduleDisaster(duration, func() {
 		primary = c.findPrimarySite()
 		evidence = c.DestroySite(primary)
@@ -245,6 +259,7 @@ func (c *Cluster) runDisaster() bool {
 	c.InjectRandomFaults(duration + time.Second)
 	rollBack(primary.GetOther())
 	c.RunFor(c.DrawDuration(time.Second, 5*time.Second))
+	healLink()
 	survivors := c.GetSiteNodes(primary.GetOther())
 	if c.Options.NodeCount > 2 && !hasLongDownNode && c.DrawChance(0.3) {
 		DrawItem(c, survivors).holdDown()

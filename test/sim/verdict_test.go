@@ -6,8 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/wire"
 	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
@@ -200,5 +202,55 @@ func TestUnverifiedDiskSupportsOnlyAttestedVerdict(t *testing.T) {
 		requireVerdict(t, report)
 		require.Equal(t, failover.BasisAttested, report.Basis)
 		c.CheckPromotion(report)
+	})
+}
+
+func TestLateClientReportAmendsVerdict(t *testing.T) {
+	for name, isBeforeActivation := range map[string]bool{"before the activation": true, "after the promotion": false} {
+		t.Run(name, func(t *testing.T) {
+			runDisasterTest(t, func(c *Cluster) {
+				defer c.loseWriteBehindCutLink()()
+				c.DestroySite(east)
+				_, err := c.NewCoordinator(nil).FencePrimary(staleStateID)
+				require.NoError(t, err)
+				report, err := c.NewCoordinator(func(request *failoverpb.Request) bool {
+					if isBeforeActivation && request.GetActivate() != nil {
+						c.ReportState(west, 1, 2)
+					}
+					return false
+				}).PromoteSecondary(failover.PromoteOptions{})
+				require.NoError(t, err)
+				require.Equal(t, failover.BasisAttested, report.Basis)
+				if !isBeforeActivation {
+					c.ReportState(west, 1, 2)
+				}
+				plan, err := c.NewCoordinator(nil).ReadPlan()
+				require.NoError(t, err)
+				requireVerdict(t, plan.Report, 2)
+				require.Len(t, plan.Report.Amendments, 1)
+				require.NotEmpty(t, c.CheckPromotion(plan.Report))
+			})
+		})
+	}
+}
+
+// L is drained and removed without hearing of it, and the promotion makes it a voter again. The new layout omits
+// it at once, but the configuration from before the promotion must not confirm its removal.
+func TestForcedVoterIsNotRemovedByOlderConfig(t *testing.T) {
+	runPromotionSchedule(t, func(c *Cluster, _, _, s, l *Process) {
+		spare := c.findSpareSecondary(s, l)
+		heal := c.Network.Block([]*Process{l, spare}, c.GetNodes())
+		c.RunAdmin(&twinkvv1.DrainNodeRequest{Name: l.Spec.Name})
+		c.WaitUntil("the removal", time.Minute, func() bool { return s.GetGroup(0).GetCommittedConfig().FindNode(l.Spec.ID) == nil })
+		_, err := c.NewCoordinator(nil).FencePrimary(c.DestroySite(east))
+		require.NoError(t, err)
+		_, err = c.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{})
+		require.NoError(t, err)
+		c.RunFor(5 * time.Second)
+		s.DiskLatency = 500 * time.Millisecond // The inquiry of L precedes the first commit.
+		heal()
+		c.RunOperations(20*time.Second, c.NewPut(0, 0))
+		s.DiskLatency = 0
+		c.RunAdmin(&twinkvv1.DrainNodeRequest{Name: l.Spec.Name, Cancel: true})
 	})
 }
