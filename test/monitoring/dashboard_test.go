@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -147,4 +148,25 @@ func TestDashboardShowsMarkupAsText(t *testing.T) {
 	defer server.Close()
 	document := requirePageText(t, server.URL, `"headline">&lt;img`, "≤ 1,234", "300.0 GB", "800.0 MB/s", "6 min", "in both sites: 20,000")
 	require.NotContains(t, document, "<img")
+}
+
+func TestDashboardLinksToOtherNodesAfterItsNodeFails(t *testing.T) {
+	status := &twinkvv1.Status{
+		Severity: "ok", Promotion: &twinkvv1.PromotionStatus{Verdict: "possible-data-loss", Amended: true},
+		Nodes: []*twinkvv1.NodeStatus{{Name: "west-1", Role: "storage", HttpAddress: "west-1.invalid:80"}},
+	}
+	var hasAnswered atomic.Bool
+	mux := http.NewServeMux()
+	mux.Handle("/", dashboard.New(nil))
+	mux.HandleFunc("/v1/status", func(writer http.ResponseWriter, _ *http.Request) {
+		if hasAnswered.Swap(true) {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		_ = json.NewEncoder(writer).Encode(pbjson.Wrap(status))
+	})
+	server := httptest.NewServer(mux)
+	defer server.Close()
+	requirePageText(t, server.URL, "This node gives no status", `href="http://west-1.invalid:80/"`,
+		`data-tone="bad"><h2>Amended promotion verdict: possible-data-loss`)
 }

@@ -206,7 +206,7 @@ func listHTTPEndpoints(node, controller *config.Node) []endpoint {
 			addEndpoint(target, http.MethodGet, path, "", operators)
 		}
 	}
-	for _, path := range []string{"/", "/dashboard/main.js", "/dashboard/survey", "/v1/status", "/v1/kv/absent", "/v1/scan?prefix=a"} {
+	for _, path := range []string{"/", "/dashboard/main.js", "/dashboard/shards", "/v1/status", "/v1/kv/absent", "/v1/scan?prefix=a"} {
 		addEndpoint(node, http.MethodGet, path, "", readers)
 	}
 	addEndpoint(node, http.MethodPut, "/v1/kv/key", "value", writers)
