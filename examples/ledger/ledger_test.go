@@ -189,7 +189,7 @@ func TestTotalSurvivesRandomFaults(t *testing.T) {
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			f, random := startFixture(t), rand.New(rand.NewPCG(seed, 0))
-			ctx, stopPayments := context.WithCancel(t.Context())
+			ctx, stopPayments := context.WithTimeout(t.Context(), 4*time.Minute)
 			var senders sync.WaitGroup
 			defer senders.Wait()
 			defer stopPayments()
@@ -199,7 +199,7 @@ func TestTotalSurvivesRandomFaults(t *testing.T) {
 			f.injectFaults(random, devcluster.SiteWest)
 			f.promoteSecondary(devcluster.SiteEast)
 			require.NoError(t, f.cluster.StartProcesses(ctx, devcluster.SiteEast))
-			f.runCommand("dr", "rejoin")
+			f.runCommand("dr", "rejoin", "--no-wait")
 			_, err := f.cluster.WaitForMode(ctx, "sync")
 			require.NoError(t, err)
 
