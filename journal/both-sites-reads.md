@@ -29,3 +29,6 @@ A variadic option on `Get` would change its type, and break interfaces that appl
 
 A fault schedule exposes the defect only if the promotion finds some shards current and others not. So each random schedule ends with a cut of one pair
 of secondary nodes. The invariant is the sum of balances, inbox records, and outbox records that have no credit.
+
+With ordinary reads, the scripted schedule creates 250 cents, and two of three random schedules create 1,483 and 965 cents. With reads that require both sites,
+six schedules with two promotions each keep the total.
