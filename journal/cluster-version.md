@@ -10,11 +10,14 @@ its own cluster and of a current generation stops a process; otherwise a stray p
 `TestUpgradeNodeByNode` runs the ranges 2 to 2 and 2 to 3. It found that topology deltas and the controllers' frames lacked the version. Version 3
 differs there only in that first byte: no real format depends on the version yet.
 
-Version 1 reports no range, so it cannot take part. Its check of the first byte is what makes it refuse version 2's frames and logs. A new preface
-version would have refused it earlier, with fewer log lines on the old side, but the Go client sends the same preface.
+Version 1 reports no range, so it cannot take part. Its check of the first byte makes it refuse version 2's logs. At first that check
+refused its frames too. Then the peer handshake gained steps, and the test with both binaries showed frame bytes logged as a refusal's text. Peers
+therefore have a preface version of their own, while the Go client keeps version 1. The handshake precedes any knowledge of the cluster version, so
+a later change of it must keep accepting this one.
 
 The stored fixtures are whole clusters of 4 storage nodes and 6 controllers, 65 kB and 76 kB as zip files. They open at new ports, so they also test a
-change of every address. Request IDs expire after 10 minutes, so they are tested on a cluster that the old binary writes during the test.
+change of every address. Their request IDs were expected to have expired, but a shard's clock does not advance across terms, so they
+still replay. The dials to the old addresses exposed a nil dereference after a failed write of the preface.
 
 ## pbjson stays
 

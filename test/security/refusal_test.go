@@ -278,7 +278,7 @@ func makePeerEndpoint(target *config.Node) endpoint {
 			return err
 		}
 		defer conn.Close()
-		preface := dial.Preface{IsEncrypted: source != nil, From: 999, To: target.ID, ClusterName: devcluster.ClusterName}
+		preface := dial.Preface{HandshakeRevision: dial.PeerHandshakeRevision, IsEncrypted: source != nil, From: 999, To: target.ID, ClusterName: devcluster.ClusterName}
 		if _, err := conn.Write(preface.Encode()); err != nil {
 			return err
 		}

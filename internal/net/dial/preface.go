@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	prefaceMagic   = "TWKV"
+	prefaceMagic = "TWKV"
+	// prefaceVersion plus Preface.HandshakeRevision is the version byte.
 	prefaceVersion = 1
 	// prefaceFixedSize covers the magic, version, lane, TLS flag, both node IDs and the cluster name's length.
 	prefaceFixedSize = 12
@@ -22,10 +23,15 @@ const (
 // LaneStream is the Preface.Lane of a client stream.
 const LaneStream = env.LaneCount
 
+// PeerHandshakeRevision is the Preface.HandshakeRevision between servers. Cluster version 1 used zero.
+const PeerHandshakeRevision = 1
+
 // Preface starts every peer and stream connection. It is always plaintext, so that a proxy between
 // the sites can route by it.
 type Preface struct {
-	Lane env.Lane
+	// HandshakeRevision identifies the exchange that follows the preface. It is zero on a client stream.
+	HandshakeRevision uint8
+	Lane              env.Lane
 	// IsEncrypted announces a TLS handshake after the preface.
 	IsEncrypted bool
 	// From is zero for a client that is not a server process.
@@ -36,7 +42,7 @@ type Preface struct {
 
 // Encode returns the wire form. ClusterName must not exceed 255 bytes.
 func (p Preface) Encode() []byte {
-	buffer := append([]byte(prefaceMagic), prefaceVersion, byte(p.Lane))
+	buffer := append([]byte(prefaceMagic), prefaceVersion+p.HandshakeRevision, byte(p.Lane))
 	buffer = codec.AppendBool(buffer, p.IsEncrypted)
 	buffer = binary.LittleEndian.AppendUint16(buffer, uint16(p.From))
 	buffer = binary.LittleEndian.AppendUint16(buffer, uint16(p.To))
@@ -53,8 +59,8 @@ func ReadPreface(reader io.Reader) (Preface, error) {
 	switch {
 	case string(data[:4]) != prefaceMagic:
 		return Preface{}, errors.New("the connection does not start with a twinkv preface")
-	case data[4] != prefaceVersion:
-		return Preface{}, fmt.Errorf("preface version=%d, expected %d", data[4], prefaceVersion)
+	case data[4] < prefaceVersion || data[4] > prefaceVersion+PeerHandshakeRevision:
+		return Preface{}, fmt.Errorf("preface version=%d, expected %d to %d", data[4], prefaceVersion, prefaceVersion+PeerHandshakeRevision)
 	case env.Lane(data[5]) > LaneStream:
 		return Preface{}, fmt.Errorf("preface lane=%d exceeds %d", data[5], LaneStream)
 	case data[6] > 1:
@@ -65,11 +71,12 @@ func ReadPreface(reader io.Reader) (Preface, error) {
 		return Preface{}, fmt.Errorf("read connection preface: %w", err)
 	}
 	return Preface{
-		Lane:        env.Lane(data[5]),
-		IsEncrypted: data[6] == 1,
-		From:        base.NodeID(binary.LittleEndian.Uint16(data[7:])),
-		To:          base.NodeID(binary.LittleEndian.Uint16(data[9:])),
-		ClusterName: string(clusterName),
+		HandshakeRevision: data[4] - prefaceVersion,
+		Lane:              env.Lane(data[5]),
+		IsEncrypted:       data[6] == 1,
+		From:              base.NodeID(binary.LittleEndian.Uint16(data[7:])),
+		To:                base.NodeID(binary.LittleEndian.Uint16(data[9:])),
+		ClusterName:       string(clusterName),
 	}, nil
 }
 

@@ -78,7 +78,10 @@ func (t *Transport) dialNode(ctx context.Context, node *topology.Node, lane env.
 	if err != nil {
 		return nil, err
 	}
-	preface := dial.Preface{Lane: lane, From: t.options.Self.ID, To: node.ID, ClusterName: t.options.ClusterName}
+	preface := dial.Preface{
+		HandshakeRevision: dial.PeerHandshakeRevision, Lane: lane,
+		From: t.options.Self.ID, To: node.ID, ClusterName: t.options.ClusterName,
+	}
 	established := &connection{stream: conn, isPreferred: preface.From < preface.To}
 	err = dial.RunHandshake(ctx, conn, timeout, func() (err error) {
 		if established.socket, err = newSocket(conn); err == nil {
@@ -148,6 +151,9 @@ func (t *Transport) checkPreface(preface dial.Preface) error {
 	switch {
 	case preface.Lane == dial.LaneStream:
 		return fmt.Errorf("%s is a peer_address, not a stream_address", self.Addresses.Peer)
+	case preface.HandshakeRevision != dial.PeerHandshakeRevision:
+		return fmt.Errorf("node ID=%d runs cluster version 1 and node ID=%d a later one; this upgrade needs a full stop of the cluster",
+			preface.From, self.ID)
 	case preface.ClusterName != t.options.ClusterName:
 		return fmt.Errorf("the connection is from cluster %q, and this is cluster %q", preface.ClusterName, t.options.ClusterName)
 	case preface.To != self.ID:

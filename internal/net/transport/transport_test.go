@@ -214,7 +214,7 @@ func TestAbandonedHandshakeKeepsTheWorkingConnection(t *testing.T) {
 	abandoned, err := net.Dial("tcp", second.GetAddress())
 	require.NoError(t, err)
 	defer abandoned.Close()
-	_, err = abandoned.Write(dial.Preface{From: 1, To: 2, ClusterName: "test"}.Encode())
+	_, err = abandoned.Write(dial.Preface{HandshakeRevision: dial.PeerHandshakeRevision, From: 1, To: 2, ClusterName: "test"}.Encode())
 	require.NoError(t, err)
 	require.NoError(t, dial.ReadVerdict(abandoned))
 	second.SendFrame(1, env.LaneControl, []byte("reply"))
