@@ -84,9 +84,8 @@ func newImportCommand(globals *globalFlags) *cobra.Command {
 	var options failover.ImportOptions
 	flags := addRecoverFlags(command, globals, &options.RecoverOptions)
 	addDataLossFlag(command, &options.ConfirmDataLoss, "import shards of which only a minority of the voters was found")
-	options.PlaceShards = func(request *twinkvv1.PlaceShardsRequest) error {
-		_, err := placeShards(globals, command, request)
-		return err
+	options.PlaceShards = func(request *twinkvv1.PlaceShardsRequest) (*twinkvv1.OperationResponse, error) {
+		return placeShards(globals, command, request)
 	}
 	command.RunE = func(command *cobra.Command, directories []string) (err error) {
 		if options.Stores, err = readStoppedStores(command, directories); err != nil {

@@ -84,7 +84,7 @@ func waitUntilRejoinable(globals *globalFlags, command *cobra.Command, allowsUna
 		case current.Stale:
 			return nil, attachExitCode(exitUnreachable, fmt.Errorf("no controller leader answered within %s", servingTimeout))
 		default:
-			return nil, fmt.Errorf("only %d of %d shards serve: finish 'twinkv dr promote', run 'twinkv dr readmit' or 'twinkv dr recover', or pass --allow-unavailable-shards",
+			return nil, fmt.Errorf("only %d of %d shards serve: finish 'twinkv dr promote', start the missing nodes, run 'twinkv dr import' or 'twinkv dr recover', or pass --allow-unavailable-shards",
 				current.ServingShardCount, current.ShardCount)
 		}
 	}

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"errors"
 	"slices"
 
 	"google.golang.org/grpc/codes"
@@ -22,6 +23,8 @@ type operation struct {
 	id      uint64
 	actor   string
 	request proto.Message
+	// survey is set once a removal or a retirement has started one.
+	survey removalSurvey
 	// response is set once the change is proposed.
 	response *twinkvv1.OperationResponse
 }
@@ -94,6 +97,9 @@ func (l *leader) decideOperation() *controlpb.Change {
 	for queue := &l.operations; len(queue.waiting) > 0; queue.waiting = queue.waiting[1:] {
 		next := queue.waiting[0]
 		change, detail, err := l.planOperation(next.request)
+		if errors.Is(err, errSurveyPending) {
+			return nil
+		}
 		next.response = &twinkvv1.OperationResponse{Changed: change != nil, Detail: detail}
 		if change != nil {
 			change.Events = append(change.Events, l.makeEvent(controlpb.EventOperator, next.actor, detail))
@@ -114,6 +120,9 @@ func (l *leader) finishOperation() {
 	queue.waiting, queue.finished = queue.waiting[1:], append(queue.finished[max(0, len(queue.finished)+1-maxOperationCount):], done)
 	if _, isConfirmation := done.request.(*twinkvv1.ConfirmNoPromotionRequest); isConfirmation {
 		l.isContinuous = true
+	}
+	if placement, isPlacement := done.request.(*twinkvv1.PlaceShardsRequest); isPlacement && len(placement.LateNodes) == 0 {
+		done.response.RecoveryEpochs = l.listImportEpochs(placement.Shards)
 	}
 	l.sendAdminResponse(done.from, done.id, done.response, nil)
 }

@@ -31,8 +31,10 @@ func (l *leader) isReplacement(node *topology.Node, s *session) bool {
 	return record.DiskId != s.report.DiskId && !record.EpochUnused && l.findRefusal(node) == ""
 }
 
-// getSurvey returns the nodes that wait with a new disk, and an ID that changes with their processes.
+// getSurvey returns the nodes that wait with a new disk or for their removal, and an ID that changes with their processes.
 func (l *leader) getSurvey() (id uint64, nodes []uint32) {
+	removal := l.getRemovalSurvey()
+	id, nodes = removal.id, slices.Clone(removal.nodes)
 	for node, s := range l.iterateStorageNodes {
 		if l.isReplacement(node, s) {
 			id, nodes = id+uint64(s.header.Incarnation), append(nodes, uint32(node.ID)) // Incarnations are random.

@@ -9,7 +9,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
@@ -136,13 +135,16 @@ func (l *leader) grantImports(isReady func(ranked []failover.ReplicaLog) bool) (
 			continue
 		}
 		node := l.state.topology.FindNode(ranked[0].ID.GetNode())
+		if err := l.recordImport(next, &ranked[0], node.GetStore()); err != nil {
+			l.logger.Warn("ignored an offered replica", "node", node.Name, "error", err)
+			continue
+		}
 		grant := findGrant(next, node.GetStore())
 		if grant == nil {
 			grant = &controlpb.ImportGrant{Store: uint32(node.GetStore())}
 			next.Grants = append(next.Grants, grant)
 		}
 		grant.Shards = append(grant.Shards, uint32(shard))
-		failover.RecordResumedLogs(next.Record, ranked[:1])
 		moves = append(moves, placement.Move{Shard: shard, Layout: topology.Layout{topology.SlotLeader: node.ID}})
 	}
 	if len(moves) == 0 {
@@ -159,7 +161,7 @@ func (l *leader) readmitNodes(names []string) (*controlpb.Change, string, error)
 		switch {
 		case err != nil:
 			return nil, "", err
-		case l.getPromotionRecord() != nil && !l.isLate(node):
+		case l.state.topology.Generation == 1, l.getPromotionRecord() != nil && !l.isLate(node):
 			return nil, "", status.Errorf(codes.FailedPrecondition,
 				"%s is not a node of the promoted site that missed the promotion; `twinkv dr import` reads any other store", name)
 		case l.findOffer(node) == nil && l.hasUnplacedShards():
@@ -175,55 +177,15 @@ func (l *leader) readmitNodes(names []string) (*controlpb.Change, string, error)
 		shardCount, strings.Join(names, ", "), len(unplaced)-shardCount), nil
 }
 
-// placeShards prepares an operator's import. It gives unplaced shards a layout, after which no late node is granted them.
-func (l *leader) placeShards(request *twinkvv1.PlaceShardsRequest) (*controlpb.Change, string, error) {
-	current := l.state.topology
-	if len(request.LateNodes) > 0 {
-		return l.readmitNodes(request.LateNodes)
-	}
-	if len(request.Shards) != len(request.Nodes) {
-		return nil, "", status.Errorf(codes.InvalidArgument, "shard count=%d differs from node count=%d", len(request.Shards), len(request.Nodes))
-	}
-	for node := range l.iterateStorageNodes {
-		for _, shard := range findGrant(l.state.stored.Promotion, node.GetStore()).GetShards() {
-			if slices.Contains(request.Shards, shard) {
-				return nil, "", status.Errorf(codes.FailedPrecondition, "%s is importing shard=%d; wait, or stop it and name it as dead", node.Name, shard)
-			}
-		}
-	}
-	var moves []placement.Move
-	for index, shard := range request.Shards {
-		node := current.FindNode(base.NodeID(request.Nodes[index]))
-		if int(shard) >= len(current.Layouts) || node == nil || node.Role != topology.RoleStorage || node.Site != current.PrimarySite {
-			return nil, "", status.Errorf(codes.InvalidArgument, "shard=%d and node ID=%d: expected a shard and a storage node of the primary site", shard, request.Nodes[index])
-		}
-		if current.Layouts[shard] == (topology.Layout{}) {
-			moves = append(moves, placement.Move{Shard: base.ShardID(shard), Layout: topology.Layout{topology.SlotLeader: node.ID}})
-		}
-	}
-	logs, err := failover.DecodeLogs(request.Logs, len(current.Layouts))
-	if err != nil {
-		return nil, "", status.Error(codes.InvalidArgument, err.Error())
-	}
-	change := &controlpb.Change{Promotion: l.clonePromotionState()}
-	failover.RecordResumedLogs(change.Promotion.Record, logs)
-	if len(moves) > 0 {
-		change.Layouts = encodeMoves(moves)
-	}
-	return change, fmt.Sprintf("started to import %d shards from stopped stores", len(request.Shards)), nil
-}
-
 // describeRecoveryStep returns what the cluster waits for after a promotion, with the operator's command, or "".
 func (l *leader) describeRecoveryStep() string {
-	var unstarted, late []string
+	var late []string
 	for node, s := range l.iterateStorageNodes {
-		isBehind := l.isFresh(s) && l.isFromFencedGeneration(&s.header) && node.Site == l.state.topology.PrimarySite
 		if l.isLate(node) && !l.isFresh(s) {
 			late = append(late, node.Name)
-		} else if !l.isLate(node) && isBehind && l.state.stored.Roles.AwaitingRejoin {
-			unstarted = append(unstarted, node.Name)
 		}
 	}
+	unstarted := l.listUnstartedNodes()
 	switch unexported := l.listUnexportedNodes(); {
 	case len(unstarted) > 0:
 		return "`twinkv dr promote`, which has not finished on " + strings.Join(unstarted, ", ")

@@ -81,10 +81,25 @@ func (l *leader) listStoresWithoutLoss(record *controlpb.PromotionRecord) (store
 	return stores
 }
 
+// listUnstartedNodes returns the running nodes that are part of the promotion's plan and have not started it.
+// A rejoin would move their stores aside, although they are voters of the new generation.
+func (l *leader) listUnstartedNodes() (names []string) {
+	for node, s := range l.iterateStorageNodes {
+		isPlanned := node.Site == l.state.topology.PrimarySite && l.getPromotionRecord() != nil && !l.isLate(node)
+		if isPlanned && l.state.stored.Roles.AwaitingRejoin && l.isFresh(s) && l.isFromFencedGeneration(&s.header) {
+			names = append(names, node.Name)
+		}
+	}
+	return names
+}
+
 func (l *leader) allowRejoin(confirmation string) (*controlpb.Change, string, error) {
 	isConfirmed, err := l.parseConfirmation(confirmation)
 	if err != nil {
 		return nil, "", err
+	}
+	if names := l.listUnstartedNodes(); len(names) > 0 && !isConfirmed {
+		return nil, "", status.Errorf(codes.FailedPrecondition, "the promotion has not finished on %s; run `twinkv dr promote` again", strings.Join(names, ", "))
 	}
 	if names := l.describePromotion().GetUnexportedNodes(); len(names) > 0 && !isConfirmed {
 		return nil, "", status.Errorf(codes.FailedPrecondition, "the disks of %s may hold acknowledged writes that the promotion dropped; "+

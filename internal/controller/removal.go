@@ -1,15 +1,23 @@
 package controller
 
 import (
+	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
 )
+
+// surveyTimeout bounds the wait for the shards' leaders. It covers the elections after a node has stopped.
+const surveyTimeout = 3 * time.Second
+
+// errSurveyPending keeps an operation at the head of the queue.
+var errSurveyPending = errors.New("the operation waits for the answers to its survey")
 
 // parseConfirmation reports whether the operator has confirmed a loss of data by typing the cluster's name.
 func (l *leader) parseConfirmation(confirmation string) (bool, error) {
@@ -19,46 +27,69 @@ func (l *leader) parseConfirmation(confirmation string) (bool, error) {
 	return confirmation != "", nil
 }
 
+// removalSurvey asks the shards' leaders whether they keep a majority without nodes.
+type removalSurvey struct {
+	id        uint64
+	nodes     []uint32
+	startedAt env.Instant
+}
+
+// getRemovalSurvey returns the survey of the first waiting operation, which is zero if it has none.
+func (l *leader) getRemovalSurvey() removalSurvey {
+	if len(l.operations.waiting) == 0 {
+		return removalSurvey{}
+	}
+	return l.operations.waiting[0].survey
+}
+
 // checkDispensable fails unless every shard keeps a majority without the disks of nodes, or the loss is confirmed.
+// It applies to the first waiting operation, and returns errSurveyPending until that can be decided.
 //
-// Layouts alone cannot show that: they name the intended members, and a repair changes them before the new member
-// has any data. So every shard must also have a leader that reaches a majority, which then holds all its writes.
-// The layouts cover the moment in which leaders still count a node that has just stopped.
+// Layouts cannot show a majority: they name the intended members, and a repair changes them before the new member
+// has any data. So the leaders are asked, as before the admission of a new disk.
 func (l *leader) checkDispensable(nodes []*topology.Node, confirmation string) error {
 	if isConfirmed, err := l.parseConfirmation(confirmation); isConfirmed || err != nil {
 		return err
 	}
-	var names []string
-	var ids []base.NodeID
-	for _, node := range nodes {
+	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node *topology.Node) bool {
 		s := l.getSession(node.ID)
-		isEmpty := l.state.findRecord(node.ID).EpochUnused || l.isUp(s) && s.report.Load.GetReplicaCount() == 0
-		if !isEmpty {
-			names, ids = append(names, node.Name), append(ids, node.ID)
-		}
-	}
-	if len(ids) == 0 {
+		return l.state.findRecord(node.ID).EpochUnused || l.isUp(s) && !l.isAssigned(node.ID) && s.report.Load.GetReplicaCount() == 0
+	})
+	if len(nodes) == 0 {
 		return nil
 	}
-	remains := func(id base.NodeID) bool { return id != 0 && !slices.Contains(ids, id) && l.isUp(l.getSession(id)) }
-	affectedCount := 0
-	for _, layout := range l.state.topology.Layouts {
-		isAssigned := slices.ContainsFunc(layout[:], func(id base.NodeID) bool { return slices.Contains(ids, id) })
-		if isAssigned && !hasLayoutMajority(layout, remains) {
-			affectedCount++
+	var names []string
+	var ids []uint32
+	for _, node := range nodes {
+		if l.isUp(l.getSession(node.ID)) {
+			return status.Errorf(codes.FailedPrecondition, "%s is up and holds replicas; run `twinkv node drain %[1]s` first", node.Name)
 		}
+		names, ids = append(names, node.Name), append(ids, uint32(node.ID))
 	}
-	affectedCount = max(affectedCount, len(l.state.topology.Layouts)-int(l.buildStatus().ServingShardCount))
-	if affectedCount == 0 {
+	survey := &l.operations.waiting[0].survey
+	if survey.id == 0 {
+		*survey = removalSurvey{id: l.environment.GetRandom().Uint64() | 1, nodes: ids, startedAt: l.now}
+	}
+	// A shard of which no replica is running answers no survey, and may have its last copy on any node.
+	unavailableCount := l.getSummary().UnavailableShardCount
+	switch {
+	case unavailableCount == 0 && !slices.ContainsFunc(nodes, l.isEarlierDiskNeeded) && l.isSurveyAnswered():
 		return nil
+	case l.now.Sub(survey.startedAt) < surveyTimeout:
+		return errSurveyPending
+	default:
+		return status.Errorf(codes.FailedPrecondition, "some shards have no majority without %s, which may hold their last copy; "+
+			"start the nodes that are down, run `twinkv dr recover` if they are lost, or pass --confirm-data-loss CLUSTER_NAME",
+			strings.Join(names, ", "))
 	}
-	return status.Errorf(codes.FailedPrecondition, "%d shards have no majority without %s, which may hold their last copy; "+
-		"start the nodes that are down, run `twinkv dr recover` if they are lost, or pass --confirm-data-loss CLUSTER_NAME",
-		affectedCount, strings.Join(names, ", "))
 }
 
-// hasLayoutMajority reports whether two of the three voters remain. Either secondary node can be the third voter.
-func hasLayoutMajority(layout topology.Layout, remains func(base.NodeID) bool) bool {
-	hasLeader, hasPartner := remains(layout[topology.SlotLeader]), remains(layout[topology.SlotPrimaryVoter])
-	return hasLeader && hasPartner || (hasLeader || hasPartner) && slices.ContainsFunc(layout[topology.SlotSecondaryVoter:], remains)
+func (l *leader) isSurveyAnswered() bool {
+	id, _ := l.getSurvey()
+	for _, s := range l.iterateStorageNodes {
+		if l.isUp(s) && s.report.Load.GetLeaderCount() > 0 && s.report.Disk.GetSurveyId() != id {
+			return false
+		}
+	}
+	return true
 }

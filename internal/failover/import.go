@@ -39,7 +39,7 @@ type ImportOptions struct {
 	// ConfirmDataLoss is the cluster's name, to import shards of which only a minority of the voters was read.
 	ConfirmDataLoss string
 	// PlaceShards sends request to the controller, which refuses a shard that another node is importing.
-	PlaceShards func(request *twinkvv1.PlaceShardsRequest) error
+	PlaceShards func(request *twinkvv1.PlaceShardsRequest) (*twinkvv1.OperationResponse, error)
 }
 
 // importPlan lists the shards whose best log is in a stopped store.
@@ -123,7 +123,7 @@ func (v *clusterView) planImport(options ImportOptions, deadNodes []string, live
 		case !isComplete && !isConfirmed:
 			plan.incompleteCount++
 		default:
-			if err := checkRecoveryLimit(shard, computeImportTerm(&best, v.Generation), v.Generation); err != nil {
+			if _, err := ComputeImportTerm(&best, v.Generation, 0); err != nil {
 				return nil, err
 			}
 			plan.logs, plan.targets[best.Shard] = append(plan.logs, best), chooseImportTarget(&best, candidates)
@@ -185,14 +185,19 @@ func (c *Coordinator) executeImport(view *clusterView, plan *importPlan, options
 	if err := c.retireDeadNodes(options.RecoverOptions, plan.report); err != nil {
 		return err
 	}
+	epochs := map[base.ShardID]uint32{}
 	for logs := range slices.Chunk(plan.logs, maxPlacedCount) {
 		placement := &twinkvv1.PlaceShardsRequest{Logs: appendLogs(nil, logs)}
 		for _, log := range logs {
 			placement.Shards = append(placement.Shards, uint32(log.Shard))
 			placement.Nodes = append(placement.Nodes, uint32(plan.targets[log.Shard].ID))
 		}
-		if err := options.PlaceShards(placement); err != nil {
+		response, err := options.PlaceShards(placement)
+		if err != nil {
 			return fmt.Errorf("place the shards; none is imported yet: %w", err)
+		}
+		for index, log := range logs {
+			epochs[log.Shard] = response.RecoveryEpochs[index]
 		}
 	}
 	// No returning node starts to import these shards any more, but one may have finished since the survey.
@@ -207,6 +212,7 @@ func (c *Coordinator) executeImport(view *clusterView, plan *importPlan, options
 	}
 	for index, shards := range plan.shardsByStore {
 		err := options.Stores[index].SendShards(shards, func(shard base.ShardID, chunk *failoverpb.ImportChunk) error {
+			chunk.MinRecoveryEpoch = epochs[shard]
 			_, err := c.runStep(view, []respondent{plan.targets[shard]}, &failoverpb.Request{Step: &failoverpb.Request_Import{Import: chunk}})
 			return err
 		})

@@ -27,13 +27,13 @@ type ShardInstaller interface {
 	WriteChunk(data []byte, isLast bool, done func(error))
 }
 
-// computeImportTerm skips the term of the promotion, in which the shard may have served from another log.
-func computeImportTerm(log *ReplicaLog, generation base.Generation) base.Term {
+// ComputeImportTerm returns the term in which a shard continues from log, in minEpoch or a later recovery epoch. It
+// skips the first epoch of generation, in which the shard may have served from another log.
+func ComputeImportTerm(log *ReplicaLog, generation base.Generation, minEpoch uint32) (base.Term, error) {
 	term := (&Choice{Log: *log}).computeTerm(generation)
-	if term.GetRecoveryEpoch() == computeFirstEpoch(generation) {
-		term += base.MakeRecoveryTerm(1)
-	}
-	return term
+	epoch := max(term.GetRecoveryEpoch(), computeFirstEpoch(generation)+1, minEpoch)
+	term += base.MakeRecoveryTerm(epoch - term.GetRecoveryEpoch())
+	return term, checkRecoveryLimit(int(log.Shard), term, generation)
 }
 
 func (p *Participant) importChunk(state *failoverpb.NodeState, chunk *failoverpb.ImportChunk, done func(error)) {
@@ -47,10 +47,14 @@ func (p *Participant) importChunk(state *failoverpb.NodeState, chunk *failoverpb
 	}
 	log := &logs[0]
 	if chunk.First {
+		term, err := ComputeImportTerm(log, base.Generation(state.Generation), chunk.MinRecoveryEpoch)
+		if err != nil {
+			done(err)
+			return
+		}
 		meta := log.computeLatest()
 		p.installers[log.Shard] = p.host.BeginImport(ImportedShard{
-			Shard: log.Shard, Meta: meta, Term: computeImportTerm(log, base.Generation(state.Generation)),
-			MinSerial: meta.Config.NextSerial + 2*serialGap,
+			Shard: log.Shard, Meta: meta, Term: term, MinSerial: meta.Config.NextSerial + 2*serialGap,
 		})
 	}
 	installer := p.installers[log.Shard]

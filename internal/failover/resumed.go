@@ -9,20 +9,16 @@ import (
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
-// RecordResumedLogs notes in record, which may be nil, that shards continue from logs. The report and the export
-// then tell their retained writes from their dropped ones. A log of the new generation concerns neither.
-func RecordResumedLogs(record *controlpb.PromotionRecord, logs []ReplicaLog) {
-	if record == nil {
+// RecordResumedLog notes in record, which may be nil, that a shard continues from log. The report and the export
+// then tell its retained writes from its dropped ones. A log of the new generation concerns neither.
+func RecordResumedLog(record *controlpb.PromotionRecord, log ReplicaLog) {
+	if record == nil || log.GetLastID().Term.GetRecoveryEpoch() >= computeFirstEpoch(base.Generation(record.Report.Generation)) {
 		return
 	}
-	for _, log := range logs {
-		if log.GetLastID().Term.GetRecoveryEpoch() < computeFirstEpoch(base.Generation(record.Report.Generation)) {
-			// Only the entry IDs matter, so the record holds the smallest valid configuration.
-			log.Committed.Config = &raft.Config{Members: []raft.Member{{ID: log.ID, Voter: true}}, NextSerial: log.ID.GetSerial() + 1}
-			record.ResumedLogs = appendLogs(record.ResumedLogs, []ReplicaLog{log})
-			record.ResumedShardCount++
-		}
-	}
+	// Only the entry IDs matter, so the record holds the smallest valid configuration.
+	log.Committed.Config = &raft.Config{Members: []raft.Member{{ID: log.ID, Voter: true}}, NextSerial: log.ID.GetSerial() + 1}
+	record.ResumedLogs = appendLogs(record.ResumedLogs, []ReplicaLog{log})
+	record.ResumedShardCount++
 }
 
 // addResumedShards gives each unavailable shard of plan the last log from which it has been continued.

@@ -32,11 +32,15 @@ func (c *Cluster) checkRetirements(nodes []*controlpb.Node) {
 	}
 }
 
-// recordConfirmedLoss notes the stores that request, which is part of `dr recover`, declares lost.
+// recordConfirmedLoss notes the stores that request gives up with a confirmation of data loss.
 func (c *Cluster) recordConfirmedLoss(request proto.Message) {
 	retirement, _ := request.(*twinkvv1.RetireNodesRequest)
+	removal, _ := request.(*twinkvv1.RemoveNodeRequest)
+	if retirement.GetConfirmDataLoss() != ClusterName && removal.GetConfirmDataLoss() != ClusterName {
+		return
+	}
 	for _, p := range c.GetNodes() {
-		if p.store != nil && slices.Contains(retirement.GetNames(), p.Spec.Name) {
+		if p.store != nil && (slices.Contains(retirement.GetNames(), p.Spec.Name) || removal.GetName() == p.Spec.Name) {
 			p.store.isLossConfirmed = true
 		}
 	}

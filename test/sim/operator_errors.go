@@ -26,11 +26,17 @@ func RunRandomOperatorErrors(c *Cluster) {
 // removeStoppedNodes stops replicas of one shard, and asks to remove or retire them without confirming any loss.
 // Converge then shows that the accepted requests left every shard a majority and all of its writes.
 func (c *Cluster) removeStoppedNodes() {
-	c.HasChangedNodes, c.hasDiscardedProcess, c.AllowsRebuilds = true, true, true
+	c.HasChangedNodes = true
+	endFault := DrawItem(c, []fault{cutLink, isolateProcess, splitRandomly, pauseProcess, crashControllerLeader, runOperatorAction, jumpClock})(c)
 	layout := c.GetLayout(0)
 	var stopped []*Process
+	restorers := []func(){endFault}
 	for _, slot := range c.Random.Perm(topology.SlotCount)[:2+c.Random.IntN(2)] {
-		c.crash(layout[slot])
+		if c.DrawChance(0.8) {
+			restorers = append(restorers, c.crash(layout[slot]))
+		} else { // The node still votes, although the controllers consider it down.
+			restorers = append(restorers, c.Network.Block(layout[slot:slot+1], c.GetControllers()))
+		}
 		stopped = append(stopped, layout[slot])
 		for range c.Random.IntN(3) {
 			c.RunFor(c.DrawDuration(0, DrawItem(c, []time.Duration{50 * time.Millisecond, time.Second, 5 * time.Second})))
@@ -39,9 +45,12 @@ func (c *Cluster) removeStoppedNodes() {
 			c.countOutcome("removal", c.TryAdmin(DrawItem(c, requests)))
 		}
 	}
-	for _, p := range stopped {
-		p.Start()
+	c.RunFor(time.Second) // checkRetirements sees the last node table.
+	c.AllowsRebuilds = true
+	for _, restore := range restorers {
+		restore()
 	}
+	c.RunFor(10 * time.Second) // A request without an answer may still take effect.
 }
 
 func (c *Cluster) countOutcome(action string, err error) {
@@ -59,7 +68,10 @@ func (c *Cluster) promoteDuringRefill() {
 	c.RunFor(c.DrawDuration(0, 5*time.Second))
 	c.RestoreSite(1)
 	uncoveredCount := c.Random.IntN(c.Options.ShardCount)
-	c.WaitUntil("the refill", time.Minute, func() bool { return c.countUncoveredShards(1) <= uncoveredCount })
+	c.WaitUntil("the refill", time.Minute, func() bool {
+		isAdmitted := !slices.ContainsFunc(c.GetSiteNodes(1), func(p *Process) bool { return !c.isServingNewest(p) })
+		return isAdmitted && c.countUncoveredShards(1) <= uncoveredCount
+	})
 	c.DestroySite(0)
 	c.recoverFromSiteLoss(0, c.MakeClientEvidence())
 }

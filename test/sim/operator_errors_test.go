@@ -9,6 +9,7 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/failover"
 )
 
@@ -131,6 +132,35 @@ func TestRemovedVotersAreImported(t *testing.T) {
 		_, err = c.NewCoordinator(nil).ImportShards(c.MakeImportOptions())
 		require.NoError(t, err)
 		c.Converge()
+	})
+}
+
+// All replicas of a shard are lost twice, and the same disks are imported each time.
+func TestRepeatedImportReusesNoVersion(t *testing.T) {
+	t.Parallel()
+	runScenario(t, Options{Seed: 1, NodeCount: 6, ShardCount: 1}, func(c *Cluster) {
+		c.HasChangedNodes = true
+		var stores []failover.StoppedStore
+		var lastVersion base.Version
+		for range 2 {
+			c.WaitUntilSettled()
+			for _, p := range c.GetLayout(0) {
+				p.holdDown()
+			}
+			options := c.MakeImportOptions()
+			if stores == nil {
+				stores = options.Stores
+			}
+			options.Stores = stores
+			_, err := c.NewCoordinator(nil).ImportShards(options)
+			require.NoError(t, err)
+			for range 20 {
+				write := c.NewPut(0, 0)
+				c.RunOperations(time.Minute, write)
+				require.Greater(t, write.Response.Result.Version, lastVersion)
+				lastVersion = write.Response.Result.Version
+			}
+		}
 	})
 }
 

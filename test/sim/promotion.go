@@ -284,6 +284,9 @@ func (c *Cluster) runDisaster() bool {
 	}
 	c.counts["promotion with a rolled-back node"] += min(1, len(report.RolledBackNodes))
 	report = c.amendByClients(report, highestAcked, input.mayBeFalse && !haveClientsReported)
+	if report.UnavailableShardCount > 0 && !slices.ContainsFunc(c.GetSiteNodes(primary), func(p *Process) bool { return p.isDamaged }) {
+		report = c.restoreShards(primary.GetOther())
+	}
 	c.CheckExport(primary, c.CheckPromotion(report))
 	if report.UnavailableShardCount > 0 {
 		c.counts["promotion with an unavailable shard"]++

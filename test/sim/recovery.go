@@ -74,15 +74,20 @@ func (p *Process) CallAdmin(request proto.Message) (proto.Message, error) {
 }
 
 // TryAdmin returns the first answer of a controller leader to request, through a serving node of the newest generation.
-func (c *Cluster) TryAdmin(request proto.Message) (err error) {
+func (c *Cluster) TryAdmin(request proto.Message) error {
+	_, err := c.callLeader(request)
+	return err
+}
+
+func (c *Cluster) callLeader(request proto.Message) (response proto.Message, err error) {
 	err = status.Error(codes.Unavailable, "no node serves")
 	for _, p := range c.GetNodes() {
 		if status.Code(err) == codes.Unavailable && c.isServingNewest(p) {
-			_, err = p.CallAdmin(request)
+			response, err = p.CallAdmin(request)
 		}
 	}
 	c.Logf("ADMIN %T: error=%v", request, err)
-	return err
+	return response, err
 }
 
 func (c *Cluster) isServingNewest(p *Process) bool {
@@ -127,7 +132,11 @@ func (c *Cluster) MakeRecoverOptions(deadNodes ...string) failover.RecoverOption
 func (c *Cluster) MakeImportOptions() failover.ImportOptions {
 	options := failover.ImportOptions{
 		RecoverOptions: c.MakeRecoverOptions(),
-		PlaceShards:    func(request *twinkvv1.PlaceShardsRequest) error { return c.TryAdmin(request) },
+		PlaceShards: func(request *twinkvv1.PlaceShardsRequest) (*twinkvv1.OperationResponse, error) {
+			response, err := c.callLeader(request)
+			placed, _ := response.(*twinkvv1.OperationResponse)
+			return placed, err
+		},
 	}
 	for _, p := range c.GetNodes() {
 		if !p.IsRunning() {
