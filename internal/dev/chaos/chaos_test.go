@@ -29,7 +29,7 @@ func TestScenarios(t *testing.T) {
 	for name, duration := range map[string]time.Duration{
 		"link-cut": time.Second, "primary-kill": 2 * time.Second, "secondary-pause": 2 * time.Second,
 		"unmounted-disks": 0, "swapped-disks": 0, "deleted-disk": 0, "duplicate-process": 2 * time.Second,
-		"cluster-kill": 0, "promote-async": time.Second,
+		"site-bit-flips": 0, "cluster-kill": 0, "promote-async": time.Second,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -64,7 +64,7 @@ func flipBits(t *trial, targets ...string) func() {
 				return err
 			}
 			for offset := t.random.IntN(2 * flipSpacing); offset < len(content); offset += 1 + t.random.IntN(2*flipSpacing) {
-				content[offset] ^= 1 << t.random.IntN(8)
+				content[offset] ^= 3 << t.random.IntN(7) // The log would correct a single bit.
 			}
 			return os.WriteFile(path, content, 0o644)
 		})
@@ -72,32 +72,29 @@ func flipBits(t *trial, targets ...string) func() {
 	return restart
 }
 
-// makeDiskFailure returns a script that requires a node to stop when its volume fails, and to return later.
-func makeDiskFailure(fail func(*volume, *trial) func()) func(*trial) {
-	return func(t *trial) {
-		name := t.chooseNode(primarySite)
-		disk := t.moveToVolume(name)
-		t.startLoad()
-		repair := fail(disk, t)
-		// A full disk goes unnoticed until the node has used the log segments that it allocated in advance.
-		t.recordFigure("seconds_to_stop", t.runStep("wait for "+name+" to stop", func(ctx context.Context) error {
-			for ctx.Err() == nil && t.listProcesses(name)[0].State != devcluster.StateStopped {
-				time.Sleep(statusInterval)
-			}
-			return ctx.Err()
-		}).Seconds())
-		lastLine := t.cluster.ReadLogTail(name, 1)
-		t.checkRequirement("the node stops and names the cause",
-			strings.Contains(lastLine, "no space left on device") || strings.Contains(lastLine, "input/output error"), "%s", lastLine)
-		t.sleepFor(t.options.Duration / 2)
-		logSize := t.sumLogSizes()
-		t.checkMemoryIsBounded(t.options.Duration / 2)
-		t.recordFigure("wal_mib", t.sumLogSizes())
-		t.recordFigure("wal_growth_mib", t.sumLogSizes()-logSize)
-		repair()
-		t.makeRestart([]string{name})()
-		t.checkMasked(t.finishLoad())
-	}
+// runDiskError requires a node to stop when its volume fails, and to return later.
+func runDiskError(t *trial) {
+	name := t.chooseNode(primarySite)
+	disk := t.moveToVolume(name)
+	t.startLoad()
+	repair := disk.failWrites(t)
+	t.recordFigure("seconds_to_stop", t.runStep("wait for "+name+" to stop", func(ctx context.Context) error {
+		for ctx.Err() == nil && t.listProcesses(name)[0].State != devcluster.StateStopped {
+			time.Sleep(statusInterval)
+		}
+		return ctx.Err()
+	}).Seconds())
+	lastLine := t.cluster.ReadLogTail(name, 1)
+	t.checkRequirement("the node stops and names the cause",
+		strings.Contains(lastLine, "input/output error"), "%s", lastLine)
+	t.sleepFor(t.options.Duration / 2)
+	logSize := t.sumLogSizes()
+	t.checkMemoryIsBounded(t.options.Duration / 2)
+	t.recordFigure("wal_mib", t.sumLogSizes())
+	t.recordFigure("wal_growth_mib", t.sumLogSizes()-logSize)
+	repair()
+	t.makeRestart([]string{name})()
+	t.checkMasked(t.finishLoad())
 }
 
 // sumLogSizes returns the size of all write-ahead logs in MiB, without files that vanish meanwhile.

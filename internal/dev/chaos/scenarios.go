@@ -87,9 +87,10 @@ var Scenarios = []Scenario{
 	{Name: "duplicate-process", Summary: "Second processes start with the names of running ones, on cloned and empty directories",
 		Duration: shortFault, run: runDuplicates},
 	{Name: "reboot-in-outage", Summary: "The primary site's nodes reboot during a link outage, and serve without an operator", run: runRebootInOutage},
-	{Name: "flipped-bits", Summary: "A node of each site returns with flipped bits in its files", run: makeRebuild(flipBits)},
-	{Name: "disk-full", Summary: "A primary node's disk fills", Duration: longFault, NeedsRoot: true, run: makeDiskFailure((*volume).fillSpace)},
-	{Name: "disk-error", Summary: "A primary node's writes and syncs fail with EIO", Duration: longFault, NeedsRoot: true, run: makeDiskFailure((*volume).failWrites)},
+	{Name: "flipped-bits", Summary: "A node of each site returns with pairs of flipped bits throughout its files", run: makeRebuild(flipBits)},
+	{Name: "site-bit-flips", Summary: "Every primary node returns with one flipped bit in each kind of file", configure: shrinkCache, run: runSiteBitFlips},
+	{Name: "disk-full", Summary: "A primary node restarts on a full disk", Duration: longFault, NeedsRoot: true, run: runDiskFull},
+	{Name: "disk-error", Summary: "A primary node's writes and syncs fail with EIO", Duration: longFault, NeedsRoot: true, run: runDiskError},
 	{Name: "power-loss", Summary: "The primary site, and then both sites, lose all unsynced data", Duration: time.Second, NeedsRoot: true,
 		configure: shortenHysteresis, run: runPowerLoss},
 

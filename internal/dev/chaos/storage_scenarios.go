@@ -1,0 +1,117 @@
+package chaos
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/client"
+	"github.com/puvela/twinkv/internal/dev/devcluster"
+	"github.com/puvela/twinkv/internal/dev/history"
+	"github.com/puvela/twinkv/internal/dev/workload"
+	"github.com/puvela/twinkv/internal/storage/datadir"
+)
+
+// shrinkCache makes a few megabytes of writes reach tables and blob files.
+func shrinkCache(options *devcluster.Options) { options.CacheSize = 8 << 20 }
+
+func countAlarms(status *twinkvv1.Status, kind string) (count int) {
+	for _, raised := range status.Alarms {
+		if raised.Kind == kind {
+			count++
+		}
+	}
+	return count
+}
+
+// runSiteBitFlips flips one bit in each kind of file of every primary node, so both partners of a shard are damaged.
+func runSiteBitFlips(t *trial) {
+	t.waitForRecovery()
+	options := t.makeLoadOptions("unique-records", 2000)
+	options.Duration = 4 * time.Second
+	t.startCustomLoad(t.options.ConnectionCount, options)
+	t.waitForLoad()
+	names := t.listNodes(primarySite, devcluster.RoleStorage)
+	restart := killProcesses(t, names...)
+	for index, name := range names {
+		store := filepath.Join(t.config.FindNode(name).DataDirectory, datadir.StoreDirectory)
+		for _, pattern := range []string{"wal/*.wal", "wal/wal.manifest", "state/MANIFEST-*", "state/*.blob", "state/*.sst"} {
+			t.runStep("flip a bit in "+pattern+" of "+name, func(context.Context) error {
+				return flipBitInLargestFile(store, pattern, 5+10*(index%2))
+			})
+		}
+	}
+	restart()
+	t.startLoad()
+	t.runStep("read all replicas", func(ctx context.Context) error {
+		_, err := t.runOperatorCommand(ctx, "verify")
+		t.logEvent("verify ended with: %v", err)
+		return nil
+	})
+	t.recordFigure("repair_seconds", t.waitForStatus("the repairs", func(status *twinkvv1.Status) bool {
+		return t.countLogLines("discarded unreadable key ranges") >= len(names) && countAlarms(status, "replica-damaged") == 0 &&
+			t.countLogLines("repaired a replica") == t.countLogLines("found a damaged replica")
+	}).Seconds())
+	t.recordFigure("repair_count", float64(t.countLogLines("repaired a replica")))
+	t.checkNoFailure(t.finishLoad())
+	rebuilt := t.findNodeStatus(func(node *twinkvv1.NodeStatus) bool { return node.DiskEpoch > 1 })
+	t.checkRequirement("I11: no store is moved aside", rebuilt == nil, "%s", rebuilt.GetName())
+}
+
+func flipBitInLargestFile(directory, pattern string, offsetPercent int) error {
+	names, err := fs.Glob(os.DirFS(directory), pattern)
+	var path string
+	var largest []byte
+	for i := 0; i < len(names) && err == nil; i++ {
+		var content []byte
+		if content, err = os.ReadFile(filepath.Join(directory, names[i])); len(content) > len(largest) {
+			path, largest = filepath.Join(directory, names[i]), content
+		}
+	}
+	if err != nil {
+		return err
+	} else if largest == nil {
+		return fmt.Errorf("no file in %s matches %s", directory, pattern)
+	}
+	largest[len(largest)*offsetPercent/100] ^= 1
+	return os.WriteFile(path, largest, 0o600)
+}
+
+// runDiskFull restarts a primary node on a volume without a free block.
+func runDiskFull(t *trial) {
+	name := t.chooseNode(primarySite)
+	disk := t.moveToVolume(name)
+	t.startLoad()
+	restart := killProcesses(t, name)
+	freeSpace := disk.fillSpace(t)
+	t.checkNoFailure(t.stopLoad())
+	restart()
+	t.waitForStatus("the alarm", func(status *twinkvv1.Status) bool { return countAlarms(status, "disk-full") == 1 })
+	t.waitForRecovery()
+	options := t.makeLoadOptions("heavy-deletes", t.options.Rate)
+	options.Spec.Operations = append(options.Spec.Operations, workload.Operation{Kind: workload.KindGet, Keys: workload.KeysPayments, Weight: 20})
+	options.Duration = t.options.Duration
+	t.startCustomLoad(t.options.ConnectionCount, options)
+	full := t.waitForLoad()
+	refusalCount := full.Errors[client.CodeDiskFull].Count
+	t.checkRequirement("puts are refused as disk_full", refusalCount > 0 && refusalCount == full.ErrorCount, "%v", full.Errors)
+	successCounts, failureCounts := map[history.Kind]int{}, map[history.Kind]int{}
+	for record := range full.recorded.IterateRecords() {
+		if record.Outcome == history.OutcomeOK {
+			successCounts[record.Kind]++
+		} else {
+			failureCounts[record.Kind]++
+		}
+	}
+	t.checkRequirement("gets and deletes continue",
+		successCounts[history.KindGet] > 0 && successCounts[history.KindDelete] > 0 && failureCounts[history.KindDelete] == 0,
+		"succeeded=%v, failed=%v", successCounts, failureCounts)
+	freeSpace()
+	t.waitForStatus("the end of the alarm", func(status *twinkvv1.Status) bool { return countAlarms(status, "disk-full") == 0 })
+	t.startLoad()
+	t.checkMasked(t.finishLoad())
+}
