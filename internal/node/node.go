@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/puvela/twinkv/internal/core/alarm"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/env"
@@ -89,6 +90,7 @@ type Node struct {
 	statistics   statistics
 	repair       repairState
 	space        spaceState
+	alarms       alarm.Set
 	// archiveSize is that at archiveLimitedAt, the last call of limitArchive.
 	archiveLimitedAt env.Instant
 	archiveSize      int64

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/puvela/twinkv/internal/core/alarm"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
@@ -18,8 +17,6 @@ const inquiryInterval = 2 * time.Second
 
 // replicaTable holds the node's replicas and the lists of those that need work.
 type replicaTable struct {
-	alarms alarm.Set
-
 	// replicas is indexed by shard. An entry with isRemoved set is still being deleted.
 	replicas     []*replica
 	replicaCount int
