@@ -13,5 +13,7 @@
 //     that the report names for its shard.
 //   - A report whose basis is proven rests on no statement of an operator about states, times or disks.
 //   - State IDs and key versions of the old generation are never reused.
-//   - A shard with no surviving replica stays unavailable. It never becomes empty.
+//   - Only a confirmation of data loss lets a fence or a promotion leave a shard without a replica (coverage.go).
+//     Such a shard never becomes empty. It is unavailable until it is imported from a stopped store (import.go).
+//   - A plan never changes. Its readers apply the amendments that later evidence has caused (amendment.go).
 package failover
