@@ -9,7 +9,7 @@ on one shared 32-core machine, at load averages from 20 to 120, so byte counts a
 |---|---|---|---|
 | Three 4 MB entries on 10 Mbit/s | Reported never to finish; not run again | 15.8 and 15.5 s, where the budget needs 14 s | 1.0 |
 | `--nodes 4 --shards 1 --cache-bytes 33554432 --max-archive-bytes 4000000 --write-rate 3000 --backlog-mb 100 plain` | In its fifth snapshot after 107 s, each larger than the last | 22.0 and 22.2 s | 0.98 and 0.99, counting 48 MB of later writes |
-| `--nodes 8 --scale 1000 --backlog-mb 20 degraded-nodes` | 46 s; the link was full for 3 s; 12.9 MB of other traffic | 41 s twice; busiest second 0.94 of the budget; 8.1 and 9.0 MB | 1.07 |
+| `--nodes 8 --scale 1000 --backlog-mb 20 degraded-nodes` | 46 s; the link was full for 3 s, and a write waited 1.6 s; 12.9 MB of other traffic | 41 s twice; busiest second 0.94 of the budget; longest write 0.17 s; 8.1 and 9.0 MB | 1.07 |
 
 ## Large entries
 
@@ -47,8 +47,9 @@ The 1.07 counts catch-up responses. With heartbeats, markers, swaps and new writ
 ## The estimate of a refill
 
 The engine estimates a snapshot in whole blocks, so `remaining_bytes` was 3 to 4 times too high for shards of 35 to 60 KB. The puller now scales it by
-the true size of the snapshots that have finished: 0.8 to 1.2 times the truth, after 0.4 to 0.7 in the first seconds. Replicas that their leader has
-not added yet are not counted.
+the true size of the snapshots that have finished. That ratio alone gave 0.4 of the truth at first, and less in a rejoin, because the worst estimates finish
+first. With the mean finished size as a floor, three refills showed 0.85 to 1.4 times the truth, except in their first and last seconds. Unflushed data,
+and replicas that their leader has not added yet, are not counted.
 
 ## Token buckets
 

@@ -31,3 +31,5 @@ A larger flow control window would only move the limit, and costs memory for eac
 A member that lags for another reason, such as a slow disk, still fills the archive. That doubles the writes of the others, and explains the higher
 peaks. In the run with 839 MiB the live Go heap had 140 MB, so the rest is the cache, the collector's headroom and the C allocator. We suspected
 fragmentation and tried `MALLOC_MMAP_THRESHOLD_=131072`: 278 and 558 MiB, but 1,702 against 889 MiB on an overloaded disk with a node down. It was not adopted.
+
+With a secondary node down for 16 s at 40 MiB/s, one node peaked at 845 MiB, just above the budget, and the longest stall was 0.7 s.

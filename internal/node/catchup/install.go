@@ -39,8 +39,7 @@ func (p *puller) stageChunk(t *transfer, answer *result) {
 	staged.receivedSize += int64(len(chunk.data))
 	if chunk.isLast {
 		if t.source.isRemote {
-			p.recentSnapshotSize = p.recentSnapshotSize*ratioDecay + float64(staged.receivedSize)
-			p.recentSnapshotEstimate = p.recentSnapshotEstimate*ratioDecay + float64(t.priority)
+			p.snapshotSizes.recordSnapshot(t.priority, staged.receivedSize)
 		}
 		t.detach()
 		t.state, t.remainingSize = stateSwitching, 0

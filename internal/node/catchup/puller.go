@@ -92,9 +92,7 @@ type puller struct {
 	receivedSize int64
 	// recentWireSize and recentDataSize are decaying sums over cross-site responses with data.
 	recentWireSize, recentDataSize float64
-	// recentSnapshotSize and recentSnapshotEstimate are the same over finished cross-site snapshots. Their ratio
-	// corrects the source's estimates, which count whole blocks and so are several times too high for small shards.
-	recentSnapshotSize, recentSnapshotEstimate float64
+	snapshotSizes                  snapshotEstimator
 }
 
 func newPuller(shared dependencies, inSiteBytesPerSecond int64) *puller {
@@ -199,15 +197,12 @@ func (p *puller) sweepTransfers(now env.Instant) {
 }
 
 func (p *puller) makeReport() Report {
-	remainingSize, snapshotFactor := 0.0, 1.0
-	if p.recentSnapshotEstimate > 0 {
-		snapshotFactor = min(p.recentSnapshotSize/p.recentSnapshotEstimate, 1)
-	}
+	var remainingSize float64
 	for _, t := range p.transfers {
 		switch {
 		case t.source == nil || !t.source.isRemote:
 		case t.isSnapshot:
-			remainingSize += float64(t.remainingSize) * snapshotFactor
+			remainingSize += p.snapshotSizes.correctEstimate(t.remainingSize)
 		default:
 			remainingSize += float64(t.remainingSize)
 		}
