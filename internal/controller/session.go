@@ -49,6 +49,8 @@ type session struct {
 
 // publication is what the nodes have been told. A difference is pushed at once.
 type publication struct {
+	// promotion is replaced by every change to it. The nodes learn of such a change from the summary.
+	promotion                        *controlpb.PromotionState
 	activeID, preparedID             base.StateID
 	topologyVersion, settingsVersion uint64
 	setVersions                      [base.SiteCount]uint64
@@ -191,9 +193,16 @@ func (l *leader) addUpdates(node *topology.Node, s *session, directive *controlp
 func (l *leader) publishChanges() {
 	state := l.state
 	current := publication{
-		activeID: state.mode.ActiveID, preparedID: l.mode.GetPreparedID(),
+		promotion: state.stored.Promotion,
+		activeID:  state.mode.ActiveID, preparedID: l.mode.GetPreparedID(),
 		topologyVersion: state.topology.Version, settingsVersion: state.stored.SettingsVersion,
 		setVersions: [...]uint64{state.mode.Sets[0].Version, state.mode.Sets[1].Version},
+	}
+	if current.promotion != l.published.promotion {
+		l.summary = nil
+		for _, s := range l.iterateStorageNodes {
+			s.summarySentAt = 0
+		}
 	}
 	isActivation := current.activeID != l.published.activeID && l.published.activeID != 0
 	if isActivation {

@@ -151,10 +151,10 @@ func (v *clusterView) unpackAmendedPlan(proposal *failoverpb.Proposal) (*failove
 	if record.GetReport().GetGeneration() != plan.Report.Generation {
 		return plan, nil
 	}
-	if err := amendPlan(plan, record); err != nil {
+	if err := addResumedShards(plan, record); err != nil {
 		return nil, err
 	}
-	return plan, addResumedShards(plan, record)
+	return plan, amendPlan(plan, record)
 }
 
 // amendPlan applies the amendments of record to the report of plan.

@@ -128,8 +128,11 @@ func (v *clusterView) planImport(options ImportOptions, deadNodes []string, live
 			}
 			plan.logs, plan.targets[best.Shard] = append(plan.logs, best), chooseImportTarget(&best, candidates)
 			plan.shardsByStore[storeIndex] = append(plan.shardsByStore[storeIndex], best.Shard)
-			report.Verdict, report.Shards = VerdictPossibleDataLoss, append(report.Shards, describeShard(shard, ranked))
+			report.Shards = append(report.Shards, describeShard(shard, ranked))
 		}
+	}
+	if len(plan.targets)+plan.incompleteCount+forcibleCount+int(report.UnavailableShardCount) > 0 {
+		report.Verdict = VerdictPossibleDataLoss
 	}
 	report.Summary = fmt.Sprintf("%d of %d shards continue from the given stores, and lack any write that was acknowledged without them. "+
 		"%d have no majority, and their best log is on a running node. %d have no replica in either.",
@@ -200,6 +203,7 @@ func (c *Coordinator) executeImport(view *clusterView, plan *importPlan, options
 			epochs[log.Shard] = response.RecoveryEpochs[index]
 		}
 	}
+	c.announceResumedLogs(view, plan.logs)
 	// No returning node starts to import these shards any more, but one may have finished since the survey.
 	_, _, liveLogs, err := c.surveyShards(options.RecoverOptions)
 	if err != nil {

@@ -17,7 +17,7 @@ import (
 const (
 	promotionRecordKey = "recovery/promotion"
 	// exchangeInterval is the minimum time between two exchanges of the record with the controller leader.
-	exchangeInterval = 500 * time.Millisecond
+	exchangeInterval = 200 * time.Millisecond
 )
 
 // recordReplica is a promoted node's copy of the promotion's record.

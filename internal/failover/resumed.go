@@ -3,6 +3,8 @@ package failover
 import (
 	"fmt"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
@@ -19,6 +21,17 @@ func RecordResumedLog(record *controlpb.PromotionRecord, log ReplicaLog) {
 	log.Committed.Config = &raft.Config{Members: []raft.Member{{ID: log.ID, Voter: true}}, NextSerial: log.ID.GetSerial() + 1}
 	record.ResumedLogs = appendLogs(record.ResumedLogs, []ReplicaLog{log})
 	record.ResumedShardCount++
+}
+
+// announceResumedLogs gives the promoted nodes the record that the controllers have just committed, so that an
+// export which follows at once does not list the imported writes as dropped.
+func (c *Coordinator) announceResumedLogs(view *clusterView, logs []ReplicaLog) {
+	record := proto.CloneOf(view.mergeRecords())
+	for _, log := range logs {
+		RecordResumedLog(record, log)
+	}
+	// A node that fails here gets the record from the controllers.
+	_, _ = c.runStep(view, view.listPromoted(), &failoverpb.Request{Step: &failoverpb.Request_Amend{Amend: record}})
 }
 
 // addResumedShards gives each unavailable shard of plan the last log from which it has been continued.
@@ -43,7 +56,7 @@ func addResumedShards(plan *failoverpb.Plan, record *controlpb.PromotionRecord) 
 	if len(choices) > 0 {
 		addChoices(plan.Choices, choices)
 		report.UnavailableShardCount -= uint32(len(choices))
-		report.Summary += fmt.Sprintf(" Since then, %d unavailable shards have been continued.", len(choices))
+		report.Summary = summarizeVerdict(report) + fmt.Sprintf(" %d shards were unavailable, and have been continued.", len(choices))
 	}
 	return nil
 }

@@ -72,8 +72,7 @@ func (c *Cluster) promoteDuringRefill() {
 		isAdmitted := !slices.ContainsFunc(c.GetSiteNodes(1), func(p *Process) bool { return !c.isServingNewest(p) })
 		return isAdmitted && c.countUncoveredShards(1) <= uncoveredCount
 	})
-	c.DestroySite(0)
-	c.recoverFromSiteLoss(0, c.MakeClientEvidence())
+	c.recoverFromSiteLoss(0, c.DestroySite(0))
 }
 
 // promoteDuringSwitchover loses either site while both can be promoted, and gives the true stop time.

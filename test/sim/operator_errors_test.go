@@ -95,6 +95,7 @@ func TestUnavailableShardIsImportedFromOldPrimary(t *testing.T) {
 		report, err := c.NewCoordinator(nil).ImportShards(options)
 		require.NoError(t, err)
 		require.NotNil(t, findAffectedShard(report.Shards, 0))
+		require.Zero(t, c.ReadPlan().Report.UnavailableShardCount) // An export may follow at once.
 		report, err = c.NewCoordinator(nil).ImportShards(options)
 		require.NoError(t, err)
 		require.Empty(t, report.Shards)
@@ -249,4 +250,54 @@ func TestNoDiskRejoinsBeforeExport(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Only one secondary controller has heard of state 2, and it is down during the promotion.
+func TestHistoryAmendsVerdict(t *testing.T) {
+	t.Parallel()
+	runScenario(t, Options{Seed: 1}, func(c *Cluster) {
+		c.WaitUntilSettled()
+		c.RunFor(2 * time.Second)
+		evidence := failover.FenceOptions{ClusterName: ClusterName, PrimaryStoppedAt: c.GetWallTime().Add(time.Nanosecond)}
+		controllers := slices.DeleteFunc(slices.Clone(c.GetControllers()), func(p *Process) bool { return p.Spec.Site == east })
+		isWithPrimary := func(p *Process) bool { return p.Spec.Site == east || p == controllers[0] }
+		c.Network.Filter = func(frame *Frame) bool { return isWithPrimary(frame.From) == isWithPrimary(frame.To) }
+		c.waitForState(2)
+		c.RunFor(time.Second)
+		c.DestroySite(east)
+		for _, p := range controllers {
+			p.holdDown()
+		}
+		c.RunFor(time.Second)
+		c.Network.Filter = nil
+		requireVerdict(t, c.promoteAfterRefusal(west, evidence))
+		c.RestoreSite(west)
+		c.RunFor(recordDelay)
+		requireVerdict(t, c.ReadPlan().Report, 2)
+		require.Contains(t, c.ReadPlan().Report.Amendments[0].Evidence, "the history")
+	})
+}
+
+// The operator attests disks that were rolled back. No state ID shows that; only the export does.
+func TestExportOfSyncWriteAmendsVerdict(t *testing.T) {
+	t.Parallel()
+	runScenario(t, Options{Seed: 1, NodeCount: 2, ShardCount: 1, CheckpointSize: 8 << 10}, func(c *Cluster) {
+		c.WaitUntilSettled()
+		rollBack := c.scheduleRollback(0)
+		c.StartClients(2, 20*time.Millisecond)
+		c.RunFor(5 * time.Second)
+		c.DestroySite(east)
+		for _, p := range c.GetControllers() {
+			p.holdDown()
+		}
+		c.RunFor(time.Second)
+		rollBack(west)
+		_, err := c.NewCoordinator(nil).FencePrimary(c.MakeClientEvidence())
+		require.NoError(t, err)
+		report, err := c.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{ConfirmDisksIntact: true})
+		require.NoError(t, err)
+		requireVerdict(t, report)
+		c.ExportDroppedWrites()
+		requireVerdict(t, c.ReadPlan().Report, 1)
+	})
 }

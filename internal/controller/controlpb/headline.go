@@ -81,7 +81,10 @@ func assessStaleStatus(status *twinkvv1.Status) (headline, advice string) {
 func assessCurrentStatus(status *twinkvv1.Status) (severity, headline, advice string) {
 	advice = chooseAdvice(status)
 	unavailableAdvice := restartAdvice + " If their disks are lost, see docs/operating/runbook-majority-loss.md."
-	if status.AwaitingRejoin {
+	if status.SwitchoverRunning {
+		unavailableAdvice = restartAdvice + " If a whole site is lost, fence it and promote the other: " +
+			"see docs/operating/runbook-primary-loss.md."
+	} else if status.AwaitingRejoin {
 		unavailableAdvice = restartAdvice + " Their shards then resume. If their disks are lost, run `twinkv dr import`: " +
 			"see docs/operating/runbook-primary-loss.md."
 	}
