@@ -1,0 +1,16 @@
+package timing
+
+// Routing and retries in a client.
+const (
+	// ClientSweepInterval is the resolution of a client's deadlines. It is finer than that of a node.
+	ClientSweepInterval = TickInterval / 2
+	// ClientRedialDelay separates the connection attempts to a suspected node.
+	ClientRedialDelay = TickInterval
+	// ClientMaxBackoff bounds the delay between two attempts, so that a client finds a new leader within a tick.
+	ClientMaxBackoff = TickInterval
+	// ClientMaxOutageBackoff replaces it for a shard that has had no leader for much longer than an election.
+	ClientMaxOutageBackoff = FailoverInterval / 2
+	// ClientThrottleDuration is how long a node's refusal limits the attempts in flight to it. It outlasts the
+	// burst of retries after an election.
+	ClientThrottleDuration = 2 * FailoverInterval
+)

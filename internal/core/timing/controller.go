@@ -1,0 +1,71 @@
+package timing
+
+// The controllers' Raft group.
+const (
+	// ControllerHeartbeatInterval is the period of heartbeats between controllers that do not lead.
+	ControllerHeartbeatInterval = 3 * TickInterval
+	// ControllerSuspectTimeout is the silence after which a controller is unreachable, and the election timeout.
+	ControllerSuspectTimeout = 3 * ControllerHeartbeatInterval
+	// ControllerCampaignStagger puts the campaigns of successive voters into different ticks.
+	ControllerCampaignStagger = TickInterval * 6 / 5
+	// ControllerCampaignInterval is the least time between two campaigns of one voter, which covers a vote's sync.
+	ControllerCampaignInterval = 2 * TickInterval
+	// ControllerTransferTimeout bounds a leadership transfer. A failed target is unreachable by then.
+	ControllerTransferTimeout = ControllerSuspectTimeout + TickInterval
+	// ControllerPauseThreshold is the gap between two ticks that shows that the process did not run. After a
+	// longer one, the heartbeat of a healthy peer can be ControllerSuspectTimeout old.
+	ControllerPauseThreshold = ControllerSuspectTimeout - ControllerHeartbeatInterval
+	// ControllerDiskTimeout is the duration of a write after which a controller stops sending, so that others
+	// replace it.
+	ControllerDiskTimeout = FailoverInterval
+	// ControllerSnapshotInterval is the least time between two snapshots, which are large, for one controller.
+	ControllerSnapshotInterval = FailoverInterval
+	// ControllerIsolationTimeout is how long a leader keeps leading while only other voters hear the remote site.
+	ControllerIsolationTimeout = ReportTimeout + ReportInterval
+	// BootstrapEvidenceTimeout is how long a frame of a storage node counts for or against a bootstrap.
+	BootstrapEvidenceTimeout = 8 * ReportInterval
+	// BootstrapRetryTimeout is how long a new group may fail to start an election before it is created again.
+	BootstrapRetryTimeout = 3 * FailoverInterval
+)
+
+// Decisions of the controller leader.
+const (
+	// ReportTimeout is the age at which a report no longer counts. It tolerates one lost and one late report.
+	ReportTimeout = 3 * ReportInterval
+	// ReportCollectionTime is how long a new or resumed leader collects reports before it acts on them.
+	ReportCollectionTime = 3 * FastReportInterval
+	// ImpairmentGap is how long the secondary site must be usable to end an episode of impairment. A shard that
+	// unblocked only for a leadership transfer is reported as blocked again within it.
+	ImpairmentGap = BlockedAfter + 2*ReportInterval
+	// ReportPollInterval is the period at which the leader asks a silent node for a report.
+	ReportPollInterval = 2 * ReportInterval
+	// TopologyResendInterval lets a node acknowledge a large update before it is queued again.
+	TopologyResendInterval = 2 * ReportInterval
+	// SummaryInterval is the period at which nodes get the status that they show without a leader.
+	SummaryInterval = 8 * ReportInterval
+	// DiskMarkCommitInterval is the period at which the leader commits the nodes' log positions, for its successors.
+	DiskMarkCommitInterval = 8 * ReportInterval
+	// ColdStartGrace covers an ordinary cold start, during which nodes should not log advice for the operator.
+	ColdStartGrace = 2 * FailoverInterval
+	// SurveyTimeout bounds the wait for the shards' leaders. It covers the elections after a node has stopped.
+	SurveyTimeout = 3 * FailoverInterval
+	// RejoinTimeout is how long a rejoin waits for the last nodes of a site, once most have joined.
+	RejoinTimeout = 10 * FailoverInterval
+	// SiteProbeInterval is the period at which a controller of the secondary site probes the nodes of that site.
+	SiteProbeInterval = 2 * ReportInterval
+	// SiteProbeTimeout is the age at which the answer to such a probe no longer counts.
+	SiteProbeTimeout = 4 * SiteProbeInterval
+	// PromotionAlarmDelay lets a new leader collect reports, and a shard replace its secondary voter, without an alarm.
+	PromotionAlarmDelay = SiteProbeTimeout + FailoverInterval
+)
+
+// Promotion.
+const (
+	// PromotionProbeTimeout is the default time in which a node must answer the first request of a promotion.
+	PromotionProbeTimeout = 2 * FailoverInterval
+	// PromotionStepTimeout bounds a step, which may visit every shard, on a node that has answered a probe.
+	PromotionStepTimeout = 15 * PromotionProbeTimeout
+	// PromotionRecordInterval is the least time between two exchanges of the promotion record with the leader.
+	// Every periodic report can carry one.
+	PromotionRecordInterval = ReportInterval - TickInterval
+)

@@ -1,0 +1,106 @@
+package timing
+
+// Failure detection between storage nodes.
+const (
+	// MinHeartbeatInterval limits the extra heartbeats that complete a handshake quickly.
+	MinHeartbeatInterval = HeartbeatInterval / 10
+	// SuspectTimeout is the silence after which a peer is unreachable. It tolerates five lost heartbeats.
+	SuspectTimeout = 6 * HeartbeatInterval
+	// RefusalTimeout replaces SuspectTimeout once a peer's host refuses connections. It exceeds one heartbeat
+	// interval, so that the failure of a whole site is not mistaken for that of the first node to refuse.
+	RefusalTimeout = HeartbeatInterval + TickInterval
+	// EchoTimeout detects a peer that sends but does not receive. An echo is up to two intervals old.
+	EchoTimeout = SuspectTimeout + 2*HeartbeatInterval
+	// MaxTimeoutExtension bounds what a node that is starved of CPU adds to these timeouts.
+	MaxTimeoutExtension = SuspectTimeout
+	// MaxDetectionTime is the longest time for which the failure detector keeps a silent peer reachable.
+	MaxDetectionTime = EchoTimeout + MaxTimeoutExtension
+	// DiskTimeout is the duration of one log write after which a node reports itself unhealthy. A stalled disk
+	// is thus detected as quickly as a stopped process.
+	DiskTimeout = SuspectTimeout
+	// ApplyTimeout is the same for one apply task, which may wait for compactions.
+	ApplyTimeout = 5 * DiskTimeout
+	// SteadyAfter is how long a peer must be reachable before it is steady, which rules out one stray heartbeat.
+	SteadyAfter = 4 * HeartbeatInterval
+	// SteadyTimeout is the silence after which a peer is not steady. It tolerates one lost heartbeat.
+	SteadyTimeout = 2*HeartbeatInterval + TickInterval
+	// StableAfter is how long a peer must be reachable and not degraded before it gets its roles back, so that a
+	// flapping peer causes few leadership transfers.
+	StableAfter = 5 * FailoverInterval
+	// AbsentAfter is how long a peer must be unreachable before its learners are suspended. The elections that
+	// its failure causes come first.
+	AbsentAfter = 2 * FailoverInterval
+	// InterestTimeout is how long a node keeps answering a peer that is not its neighbor. It outlasts that
+	// peer's failure detection.
+	InterestTimeout = 2 * FailoverInterval
+	// PeerRefreshInterval limits how often the neighbors are recomputed, which visits every shard.
+	PeerRefreshInterval = 2 * HeartbeatInterval
+	// DetachDelay is how long a neighbor is silent before the node detaches from it, which costs a log write.
+	DetachDelay = FailoverInterval
+)
+
+// Replication of a shard.
+const (
+	// ProbeRetryInterval is how often a leader probes the members that have not acknowledged. It exceeds a round
+	// trip with a sync.
+	ProbeRetryInterval = 2 * HeartbeatInterval
+	// TransferTimeout bounds the time for which a leadership transfer refuses writes. It allows one retry.
+	TransferTimeout = 2 * ProbeRetryInterval
+	// QuorumTimeout is how long a leader without a majority prevents its reachable voters from electing another.
+	QuorumTimeout = FailoverInterval
+	// CampaignStagger separates the first campaigns of a shard's voters, which detect a failure up to one
+	// heartbeat interval apart.
+	CampaignStagger = HeartbeatInterval + TickInterval
+	// BlockedAfter is how long an entry that a majority holds may wait for the other site before its shard
+	// counts as blocked. It allows two retries.
+	BlockedAfter = 2*ProbeRetryInterval + HeartbeatInterval
+	// CongestedAfter applies instead while the voter there acknowledges other entries. That queue is for load
+	// shedding to shorten: overload is no reason to give up the second site.
+	CongestedAfter = 6 * BlockedAfter
+	// InquiryInterval is how often a replica that the layout omits asks whether it has been removed. The shard
+	// can elect a leader between two inquiries.
+	InquiryInterval = 2 * FailoverInterval
+	// DiskCheckTimeout is how long a node without a verified disk waits for silent peers before it serves. Safety
+	// does not depend on it: each replica waits for its own voters. It spares the shards an election.
+	DiskCheckTimeout = FailoverInterval
+	// UnverifiedAlarmDelay keeps the disk-unverified alarm silent during the elections of an ordinary start.
+	UnverifiedAlarmDelay = FailoverInterval
+	// DeadlineMargin is how long before max_write_stall a node ends a request: one tick to notice the deadline,
+	// and one for the response to arrive.
+	DeadlineMargin = 2 * TickInterval
+)
+
+// Catch-up.
+const (
+	// PullRequestTimeout is the initial silence after which a source has lost its requests.
+	PullRequestTimeout = FailoverInterval
+	// PullPollInterval is the period at which a transfer without a usable source polls, before backoff by count.
+	PullPollInterval = ProbeRetryInterval
+	// InSiteSourceTimeout is how long a learner waits for a voter that is neither ahead of it nor pulling. It
+	// covers an election and one lost request of that voter.
+	InSiteSourceTimeout = 3 * FailoverInterval
+	// SnapshotSessionTimeout is how long an unused snapshot stays open, so that a transfer resumes after an outage.
+	SnapshotSessionTimeout = 120 * PullRequestTimeout
+	// FinishedSessionTimeout replaces it after the last chunk, in case that response is lost.
+	FinishedSessionTimeout = 10 * PullRequestTimeout
+)
+
+// A storage node's session with the controller.
+const (
+	// FastReportInterval applies while a mode decision, of which there is one per tick, waits for a node's report.
+	FastReportInterval = TickInterval
+	// DirectiveTimeout is the leader's silence after which a node reports to every controller. The leader answers
+	// each report, so one answer is then missing.
+	DirectiveTimeout = ReportInterval * 3 / 2
+	// ControllerAbsentAfter is the leader's silence after which a node no longer expects an election to end it.
+	ControllerAbsentAfter = 2 * FailoverInterval
+	// AdminResendInterval is the period at which an unanswered admin request is sent again.
+	AdminResendInterval = ReportInterval
+	// AdminQueryTimeout covers the election of a controller leader.
+	AdminQueryTimeout = FailoverInterval
+	// AdminOperationTimeout covers an election, a survey of the shards' leaders, and the commit.
+	AdminOperationTimeout = SurveyTimeout + 2*FailoverInterval
+	// PromotionOfferInterval is the period at which a promoted node sends the new topology, which is large, to
+	// controllers that have no leader yet.
+	PromotionOfferInterval = 2 * ReportInterval
+)
