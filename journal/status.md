@@ -50,3 +50,6 @@ leadership at one instant. No failure detector can promise that on a flapping li
 Reading the code for that bound showed two more faults, which `TestStatusAfterPause` reproduces. A resumed controller took
 queued reports as fresh. A resumed node discounts its pause, and reported peers that had been dead for 10 s. Both now wait
 out one timeout before they claim anything.
+
+With those fixes, 700 fault seeds and 700 promotion seeds violated no status claim. Seven of the promotion seeds ended early
+on other checks.
