@@ -48,6 +48,8 @@ type pebbleEngine struct {
 	reclaim reclaimState
 	// hasAllBlobFiles is set by checkBlobFilesExist.
 	hasAllBlobFiles atomic.Bool
+	// rewriteInput is the blob file of the latest rewrite.
+	rewriteInput atomic.Pointer[pebble.BlobFileInfo]
 	// incompleteFiles holds the names of the files that are being written, which the scrub skips.
 	incompleteFiles    sync.Map
 	compactionFailedAt atomic.Pointer[time.Time]
@@ -110,7 +112,8 @@ func OpenPebble(path string, options PebbleOptions) (Engine, error) {
 
 func (e *pebbleEngine) makeEventListener() *pebble.EventListener {
 	return &pebble.EventListener{
-		BackgroundError: e.handleBackgroundError,
+		BackgroundError:      e.handleBackgroundError,
+		BlobFileRewriteBegin: func(info pebble.BlobFileRewriteInfo) { e.rewriteInput.Store(&info.Input) },
 		FlushEnd: func(info pebble.FlushInfo) {
 			if errors.Is(info.Err, syscall.ENOSPC) {
 				_ = e.recordFailure(info.Err)

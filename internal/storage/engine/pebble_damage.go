@@ -25,8 +25,6 @@ const (
 	// Files whose damage persists are searched again after these intervals.
 	tableRecheckInterval = 10 * time.Second
 	blobRecheckInterval  = time.Minute
-	// locateStepCount bounds the keys that one iterator visits, because it keeps obsolete files on the disk.
-	locateStepCount = 100_000
 	// replacementName is the table that ReplaceRange ingests.
 	replacementName = "replacement.tmp"
 )
@@ -51,6 +49,8 @@ type damagedFile struct {
 	searchedAt  time.Time
 	// isBlockingCompaction means that a compaction has failed on this blob file since searchedAt.
 	isBlockingCompaction bool
+	// blobID is set when a rewrite of the blob file is refused.
+	blobID uint64
 	// ranges are the unreadable parts of a table.
 	ranges []KeyRange
 }
@@ -142,8 +142,7 @@ func (e *pebbleEngine) locateDamage(ctx context.Context) error {
 		return err
 	}
 	if keyCount == 0 && isCompactionBlocked {
-		// Only overwritten versions refer to the damage. Pebble copies those until a compaction drops them.
-		return e.db.Compact(ctx, allKeys.Start, allKeys.End, true)
+		return e.evacuateBlobFiles(ctx, blobNames)
 	}
 	return nil
 }
@@ -154,61 +153,6 @@ func (t *damageTracker) forgetOffsets(names []string) {
 	for _, name := range names {
 		clear(t.files[name].offsets)
 	}
-}
-
-// locateBlobDamage visits every key, because a blob file does not name the keys of its values. It reads only the
-// values that may be in the damaged files.
-func (e *pebbleEngine) locateBlobDamage(ctx context.Context, damagedNames []string) (keyCount int, err error) {
-	names, err := e.files.List(e.path)
-	if err != nil {
-		return 0, err
-	}
-	// A value refers to the number that its file had before any rewrite.
-	isIntact := map[uint64]bool{}
-	for _, name := range names {
-		var number uint64
-		if _, err := fmt.Sscanf(name, "%d"+blobExtension, &number); err == nil {
-			isIntact[number] = !slices.Contains(damagedNames, name)
-		}
-	}
-	e.cache.Reserve(int(e.cache.MaxSize()))() // Evicts all blocks, whose cached copies would hide the damage.
-	for start := allKeys.Start; start != nil && err == nil; {
-		var key []byte
-		if key, start, err = e.findUnreadableValue(start, isIntact); key != nil {
-			keyCount++
-			e.damage.mutex.Lock()
-			e.damage.keys = append(e.damage.keys, key)
-			e.damage.mutex.Unlock()
-		}
-		err = errors.Join(err, ctx.Err())
-	}
-	return keyCount, err
-}
-
-// findUnreadableValue visits up to locateStepCount keys, and stops at the first with an unreadable value. next is
-// nil after the last key.
-func (e *pebbleEngine) findUnreadableValue(start []byte, isIntact map[uint64]bool) (key, next []byte, err error) {
-	iterator, err := e.db.NewIter(nil)
-	if err != nil {
-		return nil, nil, err
-	}
-	isValid := iterator.SeekGE(start)
-	for count := 0; isValid && count < locateStepCount; count++ {
-		var readError error
-		if fetcher := iterator.LazyValue().Fetcher; fetcher != nil && !isIntact[uint64(fetcher.BlobFileID)] {
-			_, readError = iterator.ValueAndErr()
-		}
-		if isCorruption(readError) {
-			key = bytes.Clone(iterator.Key())
-			_ = iterator.Close() // It returns readError.
-			return key, MakeSuccessor(key), nil
-		}
-		isValid = iterator.Next()
-	}
-	if isValid {
-		next = bytes.Clone(iterator.Key())
-	}
-	return nil, next, iterator.Close()
 }
 
 // locateTableDamage sets the ranges of a table. After ReplaceRange, several virtual tables can share its file.

@@ -12,8 +12,11 @@ import (
 // tableWriteSize is the size of the writes to tables and blob files. Pebble's own buffer has 4 KiB.
 const tableWriteSize = 128 << 10
 
-// flushCategory is Pebble's name for the files that a flush writes.
-const flushCategory vfs.DiskWriteCategory = "pebble-memtable-flush"
+// These are Pebble's names for the writers of files.
+const (
+	flushCategory   vfs.DiskWriteCategory = "pebble-memtable-flush"
+	rewriteCategory vfs.DiskWriteCategory = "pebble-blob-file-rewrite"
+)
 
 // compactionRetryDelay follows a failed compaction, which Pebble would repeat at once.
 const compactionRetryDelay = time.Second
@@ -32,6 +35,11 @@ func (f bufferedFS) Create(path string, category vfs.DiskWriteCategory) (vfs.Fil
 	}
 	if failedAt := f.engine.compactionFailedAt.Load(); failedAt != nil && category != flushCategory {
 		time.Sleep(compactionRetryDelay - time.Since(*failedAt))
+	}
+	if category == rewriteCategory {
+		if err := f.engine.checkRewriteInput(); err != nil {
+			return nil, err
+		}
 	}
 	name := filepath.Base(path)
 	f.engine.incompleteFiles.Store(name, nil)

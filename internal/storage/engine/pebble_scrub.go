@@ -46,27 +46,27 @@ func (e *pebbleEngine) scrubFiles(ctx context.Context) error {
 	}
 	// The order is random, so that frequent restarts leave no file unread.
 	for _, index := range rand.Perm(len(names)) {
-		if err := e.scrubFile(ctx, names[index]); ignoreDeletedFile(err) != nil {
+		if _, isIncomplete := e.incompleteFiles.Load(names[index]); isIncomplete {
+			continue
+		}
+		if err := e.scrubFile(ctx, names[index], scrubStepInterval); ignoreDeletedFile(err) != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (e *pebbleEngine) scrubFile(ctx context.Context, name string) error {
-	if _, isIncomplete := e.incompleteFiles.Load(name); isIncomplete {
-		return nil
-	}
+func (e *pebbleEngine) scrubFile(ctx context.Context, name string, stepInterval time.Duration) error {
 	var err error
 	switch filepath.Ext(name) {
 	case tableExtension:
 		var table *openedTable
 		if table, err = e.openTable(name); err == nil {
 			defer table.reader.Close()
-			err = e.scrubBlocks(ctx, &table.blockFile, slices.Concat(table.dataBlocks, table.sharedBlocks))
+			err = e.scrubBlocks(ctx, &table.blockFile, slices.Concat(table.dataBlocks, table.sharedBlocks), stepInterval)
 		}
 	case blobExtension:
-		err = e.scrubBlobFile(ctx, name)
+		err = e.scrubBlobFile(ctx, name, stepInterval)
 	}
 	if isCorruption(err) {
 		e.damage.recordDamage(name, 0)
@@ -75,11 +75,11 @@ func (e *pebbleEngine) scrubFile(ctx context.Context, name string) error {
 	return err
 }
 
-func (e *pebbleEngine) scrubBlocks(ctx context.Context, file *blockFile, extents []block.Handle) error {
+func (e *pebbleEngine) scrubBlocks(ctx context.Context, file *blockFile, extents []block.Handle, stepInterval time.Duration) error {
 	stepSize := uint64(scrubStepSize) // Small files are paced too.
 	for _, extent := range extents {
 		for stepSize += extent.Length; stepSize >= scrubStepSize; stepSize -= scrubStepSize {
-			if err := sleepFor(ctx, scrubStepInterval); err != nil {
+			if err := sleepFor(ctx, stepInterval); err != nil {
 				return err
 			}
 		}
@@ -92,7 +92,7 @@ func (e *pebbleEngine) scrubBlocks(ctx context.Context, file *blockFile, extents
 	return nil
 }
 
-func (e *pebbleEngine) scrubBlobFile(ctx context.Context, name string) error {
+func (e *pebbleEngine) scrubBlobFile(ctx context.Context, name string, stepInterval time.Duration) error {
 	file, err := e.openBlockFile(name)
 	if err != nil {
 		return err
@@ -113,7 +113,7 @@ func (e *pebbleEngine) scrubBlobFile(ctx context.Context, name string) error {
 	for i := range extents {
 		extents[i] = block.Handle{Offset: offsets.At(i), Length: offsets.At(i+1) - offsets.At(i) - block.TrailerLen}
 	}
-	return e.scrubBlocks(ctx, &file, extents)
+	return e.scrubBlocks(ctx, &file, extents, stepInterval)
 }
 
 // blockFile is a table or a blob file that is opened outside Pebble's caches.

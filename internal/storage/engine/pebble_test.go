@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -151,4 +153,35 @@ func TestFlippedBitInManifestOrOptionsLosesNothing(t *testing.T) {
 			require.NoError(t, e.Close())
 		}
 	}
+}
+
+func TestRewriteOfDamagedBlobFileIsAvoided(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		path := copyWithFlippedBit(t, buildDatabase(t), "*.blob", func(size int) int { return size / 4 })
+		e := openTestEngine(t, path)
+		writes := e.NewWriteBatch()
+		writes.DeleteRange(makeKey(testKeyCount/2), allKeys.End)
+		require.NoError(t, errors.Join(writes.Commit(), e.Flush(), e.db.Compact(t.Context(), allKeys.Start, allKeys.End, false)))
+		runRound := func() Damage {
+			time.Sleep(2 * blobRecheckInterval)
+			require.NoError(t, e.reclaimSpace(t.Context()))
+			synctest.Wait()
+			require.NoError(t, e.locateDamage(t.Context()))
+			synctest.Wait()
+			return e.TakeDamage()
+		}
+		damage := runRound()
+		require.NotEmpty(t, damage.Keys)
+		for _, key := range damage.Keys {
+			writes.Delete(key)
+		}
+		require.NoError(t, writes.Commit())
+		require.Empty(t, runRound().Keys)
+		for name := range e.damage.files {
+			require.NoFileExists(t, filepath.Join(path, name))
+		}
+		value, _, err := e.Get(makeKey(0), nil, WholeValue)
+		require.NoError(t, errors.Join(err, e.Close()))
+		require.Equal(t, makeTestValue(0), value)
+	})
 }
