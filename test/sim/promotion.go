@@ -203,11 +203,27 @@ func (c *Cluster) promoteUnderFaults(site base.SiteID, input operatorInput) *twi
 			c.Failf("liveness: the promotion does not finish: %v", err)
 		}
 	}
-	if !proto.Equal(reports[0], reports[1]) {
+	if !isSamePromotion(reports[0], reports[1]) {
 		c.Failf("a rerun of the promotion reported {%v} after {%v}", reports[1], reports[0])
 	}
 	c.RunFor(1100 * time.Millisecond) // The last crash ends.
 	return reports[0]
+}
+
+// isSamePromotion reports whether later equals earlier, apart from the state IDs that further amendments add.
+func isSamePromotion(earlier, later *twinkvv1.PromotionReport) bool {
+	expected := proto.CloneOf(earlier)
+	if len(later.Amendments) > len(earlier.Amendments) {
+		ids := expected.PossiblyMissingStateIds
+		for _, amendment := range later.Amendments {
+			ids = append(ids, amendment.StateIds...)
+		}
+		slices.Sort(ids)
+		expected.Verdict, expected.PossiblyMissingStateIds = failover.VerdictPossibleDataLoss, slices.Compact(ids)
+		expected.Amendments, expected.Summary = later.Amendments, later.Summary
+		expected.Shards, expected.HighestAckedStateId = later.Shards, later.HighestAckedStateId
+	}
+	return proto.Equal(expected, later)
 }
 
 func (c *Cluster) hasIntactMajority(site base.SiteID) bool {
