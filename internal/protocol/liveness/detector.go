@@ -1,0 +1,127 @@
+package liveness
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/invariants"
+	"github.com/puvela/twinkv/internal/core/timing"
+	"github.com/puvela/twinkv/internal/protocol/membership"
+)
+
+const (
+	// A peer is slow if its latency exceeds slowFactor times that of another peer in its site, plus SlowMargin.
+	slowFactor = 3
+	SlowMargin = 20 * time.Millisecond
+)
+
+// Detector is the failure detector of a storage node.
+type Detector struct {
+	SchedulingMonitor
+	// site and incarnation are those of this process.
+	site        base.SiteID
+	incarnation base.IncarnationID
+	// startedAt is when this process began to receive. No peer counts as absent for the time before it.
+	startedAt env.Instant
+	// peers is sorted by ID.
+	peers []*Peer
+}
+
+// MakeDetector returns the detector of the process incarnation in site.
+func MakeDetector(site base.SiteID, incarnation base.IncarnationID) Detector {
+	return Detector{site: site, incarnation: incarnation}
+}
+
+// SetStartInstant sets the instant from which the absence of a peer counts.
+func (d *Detector) SetStartInstant(startedAt env.Instant) { d.startedAt = startedAt }
+
+// AddPeer registers p, whose ID must be new.
+func (d *Detector) AddPeer(p *Peer) {
+	index, exists := slices.BinarySearchFunc(d.peers, p, func(a, b *Peer) int { return cmp.Compare(a.ID, b.ID) })
+	invariants.Assert(!exists, "the peer ID is already registered")
+	d.peers = slices.Insert(d.peers, index, p)
+}
+
+// DiscountPause excludes pause from the silence of every peer.
+func (d *Detector) DiscountPause(pause Pause) {
+	for _, p := range d.peers {
+		p.confirmation.DiscountPause(pause)
+		p.echoedAt = pause.ShiftInstant(p.echoedAt)
+	}
+}
+
+// ObserveRefusal shortens the timeout of a peer whose host refused a connection. Its next heartbeat undoes that.
+func (d *Detector) ObserveRefusal(now env.Instant, p *Peer) {
+	backdated := now.Add(timing.RefusalTimeout - timing.SuspectTimeout - d.getExtension(p))
+	p.confirmation.RecordMessage(min(p.confirmation.GetInstant(), backdated))
+}
+
+// IsSilent reports whether p has sent no echo for longer than timeout plus the extension for starvation.
+func (d *Detector) IsSilent(now env.Instant, p *Peer, timeout time.Duration) bool {
+	return now.Sub(p.confirmation.GetInstant()) > timeout+d.getExtension(p)
+}
+
+// HasRecentFailure reports whether a neighbor is unreachable, and was reachable less than window before now.
+func (d *Detector) HasRecentFailure(now env.Instant, window time.Duration) bool {
+	return slices.ContainsFunc(d.peers, func(p *Peer) bool {
+		return p.IsNeighbor && !p.health.Has(membership.Reachable) && now.Sub(p.reachableAt) < window
+	})
+}
+
+// UpdateHealth recomputes the health of p, and returns the flags that have changed.
+func (d *Detector) UpdateHealth(now env.Instant, p *Peer) (changed membership.Health) {
+	previous := p.health
+	if d.isReachable(now, p) {
+		d.markReachable(now, p)
+	} else {
+		d.markUnreachable(now, p)
+	}
+	return previous ^ p.health
+}
+
+func (d *Detector) getExtension(p *Peer) time.Duration { return max(d.extension, p.timeoutExtension) }
+
+func (d *Detector) isReachable(now env.Instant, p *Peer) bool {
+	hasRecentEcho := now.Sub(p.echoedAt) <= timing.EchoTimeout+d.getExtension(p)
+	isCurrentStore := p.Witness.Store.GetEpoch() >= p.CurrentStore.GetEpoch()
+	return p.isHealthy && !d.IsSilent(now, p, timing.SuspectTimeout) && hasRecentEcho && isCurrentStore
+}
+
+func (d *Detector) markUnreachable(now env.Instant, p *Peer) {
+	p.health, p.reachableSince, p.isSlow = 0, 0, false
+	if now.Sub(max(p.reachableAt, d.startedAt)) >= timing.AbsentAfter {
+		p.health = membership.Absent
+	}
+}
+
+func (d *Detector) markReachable(now env.Instant, p *Peer) {
+	p.health, p.reachableSince, p.reachableAt = membership.Reachable, cmp.Or(p.reachableSince, now), now
+	isInContact := now.Sub(p.confirmation.GetInstant()) <= timing.SteadyTimeout &&
+		now.Sub(p.echoedAt) <= timing.SteadyTimeout+2*timing.HeartbeatInterval
+	if isInContact && now.Sub(p.reachableSince) >= timing.SteadyAfter {
+		p.health |= membership.Steady
+	}
+	p.isSlow = d.isSlow(p)
+	if p.isSlow || p.isStopping {
+		p.degradedAt = now
+		p.health |= membership.Degraded
+	}
+	if now.Sub(max(p.reachableSince, p.degradedAt)) >= timing.StableAfter {
+		p.health |= membership.Stable
+	}
+}
+
+// isSlow compares p with the other peers of its site, so a slow link makes none of them slow.
+func (d *Detector) isSlow(p *Peer) bool {
+	latency := p.getLatency()
+	if p.isSlow {
+		latency *= 2 // Hysteresis.
+	}
+	return slices.ContainsFunc(d.peers, func(other *Peer) bool {
+		return other != p && other.Site == p.Site && other.health.Has(membership.Steady) &&
+			latency > slowFactor*other.getLatency()+SlowMargin
+	})
+}

@@ -1,0 +1,160 @@
+package liveness
+
+import (
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/codec"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/timing"
+	"github.com/puvela/twinkv/internal/core/wire"
+	"github.com/puvela/twinkv/internal/protocol/membership"
+)
+
+const (
+	// roundTripSampleCount is the time constant of the moving average of round trips.
+	roundTripSampleCount = 8
+)
+
+// Heartbeat is the only periodic message between storage nodes. The sender sets the exported fields except Witness,
+// and Detector.PrepareHeartbeat sets the others.
+type Heartbeat struct {
+	// IsHealthy is set when the sender is serving and its disk makes progress.
+	IsHealthy bool
+	// IsAttached is set when the sender accepts the receiver's Raft messages.
+	IsAttached bool
+	// IsStopping is set while the sender hands its roles over before a planned stop.
+	IsStopping bool
+	// SyncLatency is the duration of the sender's log writes.
+	SyncLatency time.Duration
+	// Witness is what the sender remembers about the receiver's disk.
+	Witness base.Witness
+
+	// sentAt is a reading of the sender's clock.
+	sentAt env.Instant
+	// The echo fields return the receiver's latest heartbeat, and say how long the sender held it. An
+	// echo proves that packets flow both ways, and that the sender has checked that heartbeat's witness.
+	echoIncarnation base.IncarnationID
+	echoSentAt      env.Instant
+	echoDelay       time.Duration
+	// isNeighbor asks the receiver for heartbeats, even if it knows of no shared shard yet.
+	isNeighbor bool
+	// timeoutExtension is that of the sender's SchedulingMonitor.
+	timeoutExtension time.Duration
+	// steadyPeers are the nodes in the other site that the sender is in contact with.
+	steadyPeers []base.NodeID
+}
+
+// AppendHeartbeat appends the encoding of h to buffer.
+func AppendHeartbeat(buffer []byte, h *Heartbeat) []byte {
+	buffer = codec.AppendUint64(codec.AppendUvarint(buffer, h.sentAt), h.echoIncarnation)
+	buffer = wire.AppendWitness(codec.AppendUvarint(codec.AppendUvarint(buffer, h.echoSentAt), h.echoDelay), h.Witness)
+	buffer = codec.AppendBool(codec.AppendBool(buffer, h.IsHealthy), h.IsStopping)
+	buffer = codec.AppendBool(codec.AppendBool(buffer, h.isNeighbor), h.IsAttached)
+	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, h.SyncLatency), h.timeoutExtension)
+	buffer = codec.AppendUvarint(buffer, len(h.steadyPeers))
+	for _, id := range h.steadyPeers {
+		buffer = codec.AppendUvarint(buffer, id)
+	}
+	return buffer
+}
+
+// ReadHeartbeat decodes the output of AppendHeartbeat.
+func ReadHeartbeat(reader *codec.Reader) Heartbeat {
+	h := Heartbeat{
+		sentAt:           env.Instant(reader.ReadUvarint()),
+		echoIncarnation:  base.IncarnationID(reader.ReadUint64()),
+		echoSentAt:       env.Instant(reader.ReadUvarint()),
+		echoDelay:        time.Duration(reader.ReadUvarint()),
+		Witness:          wire.ReadWitness(reader),
+		IsHealthy:        reader.ReadBool(),
+		IsStopping:       reader.ReadBool(),
+		isNeighbor:       reader.ReadBool(),
+		IsAttached:       reader.ReadBool(),
+		SyncLatency:      time.Duration(reader.ReadUvarint()),
+		timeoutExtension: time.Duration(reader.ReadUvarint()),
+	}
+	for range reader.ReadCount() {
+		h.steadyPeers = append(h.steadyPeers, base.NodeID(reader.ReadUvarint()))
+	}
+	return h
+}
+
+// NeedsHeartbeats reports whether either node considers the other a neighbor.
+func (p *Peer) NeedsHeartbeats(now env.Instant) bool {
+	return p.IsNeighbor || p.interest.IsLive(now, timing.InterestTimeout)
+}
+
+// PrepareHeartbeat completes h, which the caller must send to the peer at now.
+func (d *Detector) PrepareHeartbeat(now env.Instant, to *Peer, h *Heartbeat) {
+	h.sentAt, h.Witness, h.isNeighbor, h.timeoutExtension = now, to.Witness, to.IsNeighbor, d.extension
+	h.echoIncarnation, h.echoSentAt, h.echoDelay = to.heardIncarnation, to.heardSentAt, now.Sub(to.heardAt)
+	for _, p := range d.peers {
+		if p.Site != d.site && p.health.Has(membership.Steady) {
+			h.steadyPeers = append(h.steadyPeers, p.ID)
+		}
+	}
+	to.sentAt = now
+}
+
+// HeartbeatResult tells the receiver of a heartbeat what to do.
+type HeartbeatResult struct {
+	// HasEcho is set if the heartbeat echoes one of this process. Only then are its contents valid, and the caller
+	// must call UpdateHealth.
+	HasEcho bool
+	// HasRestarted is set for the first echo of an incarnation. The peer leads nothing, and has lost the messages
+	// in flight.
+	HasRestarted bool
+	// NeedsReply is set if an immediate heartbeat would advance the handshake.
+	NeedsReply bool
+}
+
+// ReceiveHeartbeat processes a heartbeat of p whose Witness agrees with this node's disk. isAttached says whether
+// this node accepts the Raft messages of p.
+func (d *Detector) ReceiveHeartbeat(
+	now env.Instant, p *Peer, header *wire.Header, h *Heartbeat, isAttached bool,
+) (result HeartbeatResult) {
+	isNewIncarnation := header.Incarnation != p.heardIncarnation
+	isReplacedStore := header.From.GetEpoch() < max(p.CurrentStore.GetEpoch(), p.Witness.Store.GetEpoch())
+	isReordered := !isNewIncarnation && h.sentAt < p.heardSentAt
+	if isReplacedStore || isReordered {
+		return result
+	}
+	p.heardIncarnation, p.heardSentAt, p.heardAt = header.Incarnation, h.sentAt, now
+	if h.isNeighbor {
+		p.interest.RecordMessage(now)
+	}
+	wasReachable := p.health.Has(membership.Reachable)
+	echoesThisProcess := h.echoIncarnation == d.incarnation
+	if echoesThisProcess {
+		result = p.acceptEcho(now, header, h, isAttached)
+	}
+	isHandshaking := isNewIncarnation || !wasReachable && (p.isHealthy || !echoesThisProcess)
+	result.NeedsReply = isHandshaking && now.Sub(p.sentAt) >= timing.MinHeartbeatInterval
+	return result
+}
+
+// acceptEcho processes a heartbeat whose sender has compared its disk with this node's witness.
+func (p *Peer) acceptEcho(now env.Instant, header *wire.Header, h *Heartbeat, isAttached bool) HeartbeatResult {
+	result := HeartbeatResult{HasEcho: true}
+	switch {
+	case p.IsCheckedSender(header):
+		p.AdvanceWitness(header)
+	case h.echoSentAt <= p.echoedAt:
+		return HeartbeatResult{} // Possibly a delayed heartbeat of an earlier incarnation.
+	default:
+		result.HasRestarted = true
+		p.Witness = header.GetWitness()
+		p.health, p.reachableSince, p.roundTrip = 0, 0, 0
+	}
+	p.confirmation.RecordMessage(now)
+	p.echoedAt = max(p.echoedAt, h.echoSentAt)
+	p.isHealthy = h.IsHealthy && h.IsAttached && isAttached
+	p.isStopping, p.syncLatency = h.IsStopping, h.SyncLatency
+	p.timeoutExtension, p.steadyPeers = h.timeoutExtension, h.steadyPeers
+	if p.health.Has(membership.Reachable) {
+		sample := max(now.Sub(h.echoSentAt)-h.echoDelay, 0)
+		p.roundTrip += (sample - p.roundTrip) / roundTripSampleCount
+	}
+	return result
+}

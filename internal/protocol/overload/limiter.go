@@ -1,0 +1,137 @@
+// Package overload decides when a node sheds load. It performs no I/O and reads no clock.
+package overload
+
+import (
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/invariants"
+)
+
+const (
+	// The hard limits on accepted requests. They leave room for all the writes of a mode switch.
+	maxAcceptedCount = 1 << 19 // Must stay below base.VersionsPerTerm.
+	maxAcceptedSize  = 512 << 20
+	// loadWindow is the period of the limiter, and the latency of a fast request.
+	loadWindow = 100 * time.Millisecond
+	// Load is shed once the queue has been long for overloadAfter, and has grown by the
+	// completions of maxQueueGrowth meanwhile. For warmupTime it must also grow by minGrowthCount,
+	// because the throughput of a node that was idle says nothing about its capacity.
+	overloadAfter  = 400 * time.Millisecond
+	maxQueueGrowth = time.Second
+	minGrowthCount = 2048
+	warmupTime     = 2 * time.Second
+	// targetQueueDelay is the latency that an overloaded node keeps its accepted requests within.
+	targetQueueDelay = 250 * time.Millisecond
+	// relaxAfter is how long the limit outlasts the last refusal or completion.
+	relaxAfter = time.Second
+	// throughputWindowCount smooths the throughput, because large batches complete in bursts.
+	throughputWindowCount = 8
+	// minAcceptedLimit keeps batches efficient while load is shed.
+	minAcceptedLimit = 256
+)
+
+// Limiter bounds the accepted requests. A queue that grows because a peer or the link is down must be kept,
+// since its writes succeed after the learner swap or the mode switch. So must the backlog that drains
+// afterwards, and the constant queue of clients that limit their own concurrency. Any other growing queue
+// is overload, and sets a limit: as many requests as complete in targetQueueDelay.
+type Limiter struct {
+	// acceptedCount and acceptedSize cover the requests that are accepted and not yet released.
+	acceptedCount int
+	acceptedSize  int
+	// limit is zero unless load is being shed.
+	limit int
+	// refusedAt is when limit was set, or last refused a request.
+	refusedAt env.Instant
+	// completedAt ends the last window that had a completion, or in which the node was starved of CPU.
+	completedAt env.Instant
+
+	// The completions since windowStart.
+	windowStart    env.Instant
+	completedCount int
+	hasFastRequest bool
+	// throughput is in completions per second.
+	throughput float64
+	// longSince is the start of the current run of windows with a long queue. lowestCount is the lowest acceptedCount
+	// and highestThroughput the highest throughput since then.
+	longSince         env.Instant
+	lowestCount       int
+	highestThroughput float64
+}
+
+// ShouldRefuse reports whether a request that arrives at now must be refused. A refusal keeps the limit in force.
+func (l *Limiter) ShouldRefuse(now env.Instant) bool {
+	if l.limit != 0 && l.acceptedCount >= l.limit {
+		l.refusedAt = now
+		return true
+	}
+	return l.acceptedCount >= maxAcceptedCount || l.acceptedSize >= maxAcceptedSize
+}
+
+// AcceptRequest counts a request of size bytes until ReleaseRequest or CompleteRequest.
+func (l *Limiter) AcceptRequest(size int) {
+	l.acceptedCount++
+	l.acceptedSize += size
+}
+
+// ReleaseRequest ends a request without counting it towards the throughput.
+func (l *Limiter) ReleaseRequest(size int) {
+	l.acceptedCount--
+	l.acceptedSize -= size
+	if l.acceptedCount < 0 || l.acceptedSize < 0 {
+		invariants.Failf("a request was released twice: acceptedCount=%d acceptedSize=%d", l.acceptedCount, l.acceptedSize)
+	}
+}
+
+// CompleteRequest ends a request that succeeded after latency.
+func (l *Limiter) CompleteRequest(size int, latency time.Duration) {
+	l.ReleaseRequest(size)
+	l.completedCount++
+	l.hasFastRequest = l.hasFastRequest || latency <= loadWindow
+}
+
+// UpdateLimit ends the window if it is due. isFailingOver says that requests may be waiting for a failed peer, and
+// isStarved that the node is short of CPU, which explains a lack of completions better.
+func (l *Limiter) UpdateLimit(now env.Instant, isFailingOver, isStarved bool) {
+	isFailingOver = isFailingOver && !isStarved
+	window := now.Sub(l.windowStart)
+	if window < loadWindow {
+		return
+	}
+	isStalled := isFailingOver && l.completedCount == 0
+	if !isStalled {
+		l.throughput += (float64(l.completedCount)/window.Seconds() - l.throughput) / throughputWindowCount
+	}
+	// Fast requests prove nothing about a long queue: it may wait for one congested peer, or hold only writes.
+	if l.acceptedCount < minAcceptedLimit || isStalled || isFailingOver && l.hasFastRequest {
+		l.longSince = now
+	}
+	if l.longSince >= l.windowStart { // A burst of arrivals in the first window is not growth.
+		l.lowestCount, l.highestThroughput = l.acceptedCount, 0
+	}
+	l.lowestCount, l.highestThroughput = min(l.lowestCount, l.acceptedCount), max(l.highestThroughput, l.throughput)
+	growth := l.acceptedCount - l.lowestCount
+	hasGrown := growth > int(l.highestThroughput*maxQueueGrowth.Seconds()) &&
+		(growth > minGrowthCount || now.Sub(l.longSince) >= warmupTime)
+	if l.limit == 0 && hasGrown && now.Sub(l.longSince) >= overloadAfter {
+		l.refusedAt = now
+	}
+	if l.completedCount > 0 || isStarved {
+		l.completedAt = now
+	}
+	// Writes of a blocked shard can fill the limit, and must not keep the other shards from serving.
+	l.limit = 0
+	if l.refusedAt != 0 && now.Sub(min(l.refusedAt, l.completedAt)) < relaxAfter {
+		l.limit = max(minAcceptedLimit, int(l.throughput*targetQueueDelay.Seconds()))
+	}
+	l.windowStart, l.completedCount, l.hasFastRequest = now, 0, false
+}
+
+// IsShedding reports whether a limit below the hard limits is in force.
+func (l *Limiter) IsShedding() bool { return l.limit != 0 }
+
+// GetAcceptedCount returns the number of requests that are accepted and not yet released.
+func (l *Limiter) GetAcceptedCount() int { return l.acceptedCount }
+
+// GetThroughput returns the smoothed number of completions per second.
+func (l *Limiter) GetThroughput() float64 { return l.throughput }

@@ -1,0 +1,74 @@
+package overload
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/puvela/twinkv/internal/core/env"
+)
+
+// queueModel is a first-in, first-out server behind a Limiter, in steps of one millisecond.
+type queueModel struct {
+	limiter        Limiter
+	now            env.Instant
+	acceptedTimes  []env.Instant
+	completedCount int
+	refusedCount   int
+	lastLatency    time.Duration
+}
+
+// runFor offers countArrivals() requests in each step, and completes up to capacity of them. A capacity
+// of zero stands for a failed link.
+func (m *queueModel) runFor(duration time.Duration, capacity int, countArrivals func() int) {
+	for end := m.now.Add(duration); m.now < end; m.now = m.now.Add(time.Millisecond) {
+		for range countArrivals() {
+			if m.limiter.ShouldRefuse(m.now) {
+				m.refusedCount++
+			} else {
+				m.limiter.AcceptRequest(0)
+				m.acceptedTimes = append(m.acceptedTimes, m.now)
+			}
+		}
+		for range min(capacity, len(m.acceptedTimes)) {
+			m.lastLatency, m.acceptedTimes = m.now.Sub(m.acceptedTimes[0]), m.acceptedTimes[1:]
+			m.limiter.CompleteRequest(0, m.lastLatency)
+			m.completedCount++
+		}
+		m.limiter.UpdateLimit(m.now, capacity == 0, false)
+	}
+}
+
+func TestLimiterShedsOnlyTheExcess(t *testing.T) {
+	for _, arrivalCount := range []int{11, 30} {
+		var m queueModel
+		m.runFor(30*time.Second, 10, func() int { return arrivalCount })
+		require.Equal(t, 300_000, m.completedCount)
+		require.InDelta(t, targetQueueDelay, m.lastLatency, float64(targetQueueDelay/10))
+		m.runFor(2*time.Second, 10, func() int { return 5 })
+		require.Zero(t, m.limiter.limit)
+	}
+}
+
+func TestLimiterKeepsBacklogOfStall(t *testing.T) {
+	var m queueModel
+	m.runFor(4*time.Second, 0, func() int { return 8 })
+	m.runFor(20*time.Second, 10, func() int { return 8 })
+	require.Zero(t, m.refusedCount)
+	require.Empty(t, m.acceptedTimes)
+}
+
+func TestLimitEndsWhileNothingCompletes(t *testing.T) {
+	var m queueModel
+	m.runFor(5*time.Second, 10, func() int { return 30 })
+	require.Positive(t, m.limiter.limit)
+	m.runFor(relaxAfter+2*loadWindow, 0, func() int { return 1 })
+	require.Zero(t, m.limiter.limit)
+}
+
+func TestLimiterKeepsQueueOfClosedLoop(t *testing.T) {
+	var m queueModel
+	m.runFor(20*time.Second, 10, func() int { return 10_000 - len(m.acceptedTimes) })
+	require.Zero(t, m.refusedCount)
+}

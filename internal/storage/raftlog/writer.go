@@ -1,0 +1,218 @@
+package raftlog
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/version"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/disk"
+	"github.com/puvela/twinkv/internal/storage/wal"
+)
+
+const (
+	// maxBatchSize is the payload size after which records go to the next batch.
+	maxBatchSize = 8 << 20
+	// maxEntriesRecordSize is the entry data size after which entries go to the next record.
+	maxEntriesRecordSize = 4 << 20
+	// maxReusedPayloadSize bounds the buffer that is kept between batches.
+	maxReusedPayloadSize = 1 << 20
+	// eagerBatchSize is the payload size from which a batch is written before its deadline.
+	eagerBatchSize = maxReusedPayloadSize / 2
+	// batchHeaderSize is the size of the version that starts a batch.
+	batchHeaderSize = 1
+)
+
+// Hooks connect a Writer to its machine. The Writer calls each at most once per batch.
+type Hooks[Waiter any] struct {
+	// AppendFinalRecords adds records to a batch that is about to be written.
+	AppendFinalRecords func(payload []byte) []byte
+	// ReleaseWaiters receives the waiters of a durable batch, before its callbacks run. It must not keep the slice.
+	ReleaseWaiters func(now env.Instant, waiters []Waiter)
+	// FinishWrite follows the callbacks of a batch that needed I/O.
+	FinishWrite func()
+	// Stop receives every I/O error, and must stop the machine.
+	Stop func(error)
+}
+
+// Writer is the group commit of a storage node: it collects the records of all shards into batches. A record is
+// written once something waits for it. Waiter is a value that does so without the allocation of a callback.
+type Writer[Waiter any] struct {
+	Appender
+	hooks Hooks[Waiter]
+	// version is the highest cluster version that the node knows. It starts each batch and each frame.
+	version version.Version
+	// waiting batches have not been submitted; the last one is open.
+	waiting []*batch[Waiter]
+	// deadline is when the first waiting batch must be submitted.
+	deadline env.Instant
+	// submitted is the batch in flight, or nil. spare is a finished batch whose buffers the next one reuses, or nil.
+	submitted, spare *batch[Waiter]
+	// onDurable is finishSubmittedBatch, bound once so that a batch allocates nothing.
+	onDurable func()
+	// submittedSize is the disk space of the batches that this Writer has submitted.
+	submittedSize int
+	// durableRecords has the value on the disk of each named record. latestRecords includes the unsynced values.
+	durableRecords, latestRecords map[string][]byte
+}
+
+// batch is the records of one write, with everything that waits for them.
+type batch[Waiter any] struct {
+	payload   []byte
+	waiters   []Waiter
+	callbacks []func()
+}
+
+// NewWriter takes ownership of file, whose replay gave contents.
+func NewWriter[Waiter any](
+	environment env.Environment, file *wal.Log, contents *Contents, hooks Hooks[Waiter],
+) *Writer[Waiter] {
+	w := &Writer[Waiter]{
+		Appender: MakeAppender(environment, file, hooks.Stop), hooks: hooks, deadline: env.Never,
+		version: max(contents.Version, contents.Supported.Min), durableRecords: map[string][]byte{},
+	}
+	for key, value := range contents.Records {
+		w.durableRecords[key] = slices.Clone(value) // A copy, so that the replayed batch can be freed.
+	}
+	w.latestRecords, w.onDurable = maps.Clone(w.durableRecords), w.finishSubmittedBatch
+	return w
+}
+
+// RaiseVersion also applies to the waiting batches, because records of the new version may be added to them.
+func (w *Writer[Waiter]) RaiseVersion(next version.Version) {
+	w.version = max(w.version, next)
+	for _, b := range w.waiting {
+		b.payload[0] = byte(w.version)
+	}
+}
+
+func (w *Writer[Waiter]) getOpenBatch() *batch[Waiter] {
+	count := len(w.waiting)
+	if count > 0 && len(w.waiting[count-1].payload) < maxBatchSize {
+		return w.waiting[count-1]
+	}
+	b := w.spare
+	if b == nil {
+		b = &batch[Waiter]{}
+	}
+	b.payload = append(b.payload[:0], byte(w.version))
+	w.waiting, w.spare = append(w.waiting, b), nil
+	return b
+}
+
+// SaveHardState logs the hard state of the replica id. A new id discards the earlier records of shard.
+func (w *Writer[Waiter]) SaveHardState(shard base.ShardID, id base.ReplicaID, state raft.HardState) {
+	b := w.getOpenBatch()
+	b.payload = appendReplicaRecord(b.payload, shard, id, state)
+}
+
+// SaveEntries logs entries, which replace those of shard after previous.
+func (w *Writer[Waiter]) SaveEntries(shard base.ShardID, previous raft.EntryID, entries []raft.Entry) {
+	for len(entries) > 0 {
+		count := 0
+		for size := 0; count < len(entries) && size < maxEntriesRecordSize; count++ {
+			size += len(entries[count].Data)
+		}
+		b := w.getOpenBatch()
+		b.payload = appendEntriesRecord(b.payload, shard, previous, entries[:count])
+		previous, entries = entries[count-1].GetID(), entries[count:]
+	}
+}
+
+// SaveRemoval logs that the replica of shard with the given serial number is removed.
+func (w *Writer[Waiter]) SaveRemoval(shard base.ShardID, serial uint32) {
+	b := w.getOpenBatch()
+	b.payload = appendRemovedRecord(b.payload, shard, serial)
+}
+
+// SaveFlushedIndex logs that the applied state of shard on the disk has reached index.
+func (w *Writer[Waiter]) SaveFlushedIndex(shard base.ShardID, index base.LogIndex) {
+	b := w.getOpenBatch()
+	b.payload = appendFlushedRecord(b.payload, shard, index)
+}
+
+// AddWaiter passes waiter to Hooks.ReleaseWaiters once every record saved so far is durable. The write starts by
+// deadline, or else right after the batch in flight.
+func (w *Writer[Waiter]) AddWaiter(waiter Waiter, deadline env.Instant) {
+	b := w.getOpenBatch()
+	b.waiters = append(b.waiters, waiter)
+	w.deadline = min(w.deadline, deadline)
+}
+
+// CallAfterSync calls done once every record saved so far is durable. The write is due at once.
+func (w *Writer[Waiter]) CallAfterSync(done func()) {
+	b := w.getOpenBatch()
+	b.callbacks = append(b.callbacks, done)
+	w.deadline = 0
+}
+
+// GetBacklogCount returns the number of batches that have not been submitted.
+func (w *Writer[Waiter]) GetBacklogCount() int { return len(w.waiting) }
+
+// GetBacklogSize returns the payload size of the batches that have not been submitted.
+func (w *Writer[Waiter]) GetBacklogSize() (size int) {
+	for _, b := range w.waiting {
+		size += len(b.payload)
+	}
+	return size
+}
+
+// GetSubmittedSize returns the disk space of all batches that SubmitBatch has started.
+func (w *Writer[Waiter]) GetSubmittedSize() int { return w.submittedSize }
+
+// FinishEmptyBatch releases the next batch if it has no records and no write precedes it, and reports whether it did.
+func (w *Writer[Waiter]) FinishEmptyBatch(now env.Instant) bool {
+	if w.IsWriting() || len(w.waiting) == 0 || len(w.waiting[0].payload) > batchHeaderSize {
+		return false
+	}
+	w.releaseBatch(now, w.takeBatch())
+	return true
+}
+
+// SubmitBatch starts the next write if it is due, and returns when to call it again.
+func (w *Writer[Waiter]) SubmitBatch(now env.Instant) env.Instant {
+	if w.IsWriting() {
+		return env.Never
+	}
+	isLarge := len(w.waiting) > 0 && len(w.waiting[0].payload) >= eagerBatchSize
+	if w.deadline > now && !isLarge {
+		return w.deadline
+	}
+	w.submitted = w.takeBatch()
+	w.submitted.payload = w.hooks.AppendFinalRecords(w.submitted.payload)
+	w.submittedSize += disk.RoundUpToBlock(len(w.submitted.payload))
+	w.SubmitAppend(now, w.submitted.payload, w.onDurable)
+	return env.Never
+}
+
+func (w *Writer[Waiter]) takeBatch() *batch[Waiter] {
+	b := w.waiting[0]
+	w.waiting = slices.Delete(w.waiting, 0, 1)
+	if len(w.waiting) == 0 {
+		w.deadline = env.Never
+	}
+	return b
+}
+
+func (w *Writer[Waiter]) finishSubmittedBatch() {
+	b := w.submitted
+	w.submitted = nil
+	w.releaseBatch(w.finishedAt, b)
+	w.hooks.FinishWrite()
+}
+
+// releaseBatch releases everything that waited for b.
+func (w *Writer[Waiter]) releaseBatch(now env.Instant, b *batch[Waiter]) {
+	w.assertIdle() // The waiters also depend on the records of all earlier batches.
+	w.hooks.ReleaseWaiters(now, b.waiters)
+	for _, done := range b.callbacks {
+		done()
+	}
+	if cap(b.payload) <= maxReusedPayloadSize {
+		clear(b.waiters)
+		b.waiters, b.callbacks = b.waiters[:0], nil
+		w.spare = b
+	}
+}
