@@ -151,3 +151,37 @@ func TestIdleNodesFreeTheirArchives(t *testing.T) {
 		})
 	}
 }
+
+func TestExportContinuesFromPartnerOfDamagedStore(t *testing.T) {
+	runDisasterTest(t, func(c *Cluster) {
+		defer c.cutLinkUntilAsync()()
+		c.RunFor(time.Minute)
+		_, lost := c.Promote(c.DestroySite(east))
+		for _, p := range c.GetSiteNodes(east) {
+			intact := p.Storage.State.Clone()
+			if keys := p.listStateKeys([]byte{'a'}); len(keys) > 0 {
+				c.recordFault("unreadable values", p)
+				p.Storage.State.DamageValue(keys[len(keys)*3/4])
+			}
+			c.CheckExport(east, lost)
+			p.Storage.State = intact
+		}
+		require.GreaterOrEqual(t, c.counts["unreadable values"], 2)
+		require.Positive(t, c.counts["exported write"])
+	})
+}
+
+func TestDamagedSecondaryVoterIsPromotedAndRepaired(t *testing.T) {
+	runScenario(t, Options{Seed: *firstSeed, NodeCount: 2, ShardCount: 1}, func(c *Cluster) {
+		c.WaitUntilSettled()
+		c.RunOperations(time.Minute, c.NewPut(0, 0))
+		c.CheckReplicas()
+		voter := c.GetLayout(0)[topology.SlotSecondaryVoter]
+		voter.DamageValue(0, 0)
+		_, lost := c.Promote(c.DestroySite(east))
+		require.Empty(t, lost)
+		voter.Storage.State.StartScrub()
+		c.RunOperations(time.Minute, c.NewGet(0, 0))
+		c.waitForRepairs(1, voter)
+	})
+}

@@ -96,20 +96,17 @@ func (e *MemoryEngine) Crash(random *rand.Rand) {
 func (e *MemoryEngine) Clone() *MemoryEngine {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	return e.cloneTree(e.current)
+	clone := newMemoryEngine(e.current.Clone())
+	clone.damage.Ranges = e.damage.Ranges
+	return clone
 }
 
-// CloneFlushed returns a copy of the flushed state.
+// CloneFlushed returns a copy of the flushed state, in which the ranges of DamageRange are readable, so that
+// a checker can examine them.
 func (e *MemoryEngine) CloneFlushed() *MemoryEngine {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	return e.cloneTree(e.flushed)
-}
-
-func (e *MemoryEngine) cloneTree(tree *memoryTree) *MemoryEngine {
-	clone := newMemoryEngine(tree.Clone())
-	clone.damage.Ranges = e.damage.Ranges
-	return clone
+	return newMemoryEngine(e.flushed.Clone())
 }
 
 // SetFault makes every later read, commit and flush fail with err. Nil removes the fault.
