@@ -79,3 +79,6 @@ until a controller admits it.
 
 The simulation has no exemption any more. It checks that every new leader holds the last committed entry, and that a rolled-back store never sends a Raft
 message to a peer that can expose it.
+
+Random rollbacks with random absent witnesses proved too weak: with the wait removed, 300 seeds of mostly disk faults still passed. The loss needs a commit
+on exactly two replicas inside the lost interval. `rollBackLastCommit` arranges that, and the same mutation then fails 3 of 100 such seeds.

@@ -36,7 +36,7 @@ func damageDisk(c *Cluster) func() {
 	case 6:
 		return c.startOnForeignDisk()
 	case 7, 8, 9:
-		return c.rollBackWithoutWitnesses(p)
+		return DrawItem(c, []func(*Process) func(){c.rollBackWithoutWitnesses, c.rollBackLastCommit})(p)
 	default:
 		backup := p.CopyDisk()
 		c.RunFor(c.DrawDuration(0, 4*time.Second))
@@ -67,6 +67,38 @@ func (c *Cluster) rollBackWithoutWitnesses(p *Process) (end func()) {
 		}
 	}
 	return makeGroupStart(witnesses)
+}
+
+// rollBackLastCommit lets a leader and one other voter commit alone. One of them then loses that, and the other
+// stays down for some seconds.
+func (c *Cluster) rollBackLastCommit(p *Process) (end func()) {
+	shard := base.ShardID(c.Random.IntN(c.Options.ShardCount))
+	leader := c.FindLeader(shard)
+	if p.Spec.Role != topology.RoleStorage || leader == nil {
+		return c.crash(p)
+	}
+	slot := topology.SlotSecondaryVoter
+	if !leader.GetGroup(shard).IsTwoSiteRuleActive() {
+		slot = c.Random.IntN(topology.SlotSecondaryVoter)
+	}
+	pair := []*Process{leader, c.GetLayout(shard)[slot]}
+	if pair[1] == nil {
+		return c.crash(p)
+	}
+	victimIndex := c.Random.IntN(len(pair))
+	victim, holder := pair[victimIndex], pair[1-victimIndex]
+	heal := c.Network.Block(pair, c.SelectProcesses(func(other *Process) bool { return !slices.Contains(pair, other) }))
+	backup, commitCount := victim.CopyDisk(), c.counts["commit"]
+	c.StartAttempt(leader, c.NewPut(shard, 0), nil)
+	c.RunUntil(time.Second, func() bool { return c.counts["commit"] > commitCount })
+	c.RunFor(c.DrawDuration(0, DrawItem(c, []time.Duration{0, 2 * time.Second})))
+	c.crash(holder)
+	victim.RestoreDisk(backup)
+	c.RunFor(c.DrawDuration(0, 2*maxRetransmissionTime))
+	heal()
+	victim.Start()
+	c.RunFor(c.DrawDuration(0, 8*time.Second))
+	return holder.Start
 }
 
 // startWithoutDisks runs p and up to two more processes of its role on empty directories for a while.
