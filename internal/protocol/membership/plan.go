@@ -1,8 +1,7 @@
 // Package membership decides the next step that moves a shard's Raft group towards its layout.
 //
-// Learner swap, repair, drain, rejoin and switchover are all the result of one pure function. Each
-// step keeps a majority, changes the voters of one site only, and never lowers the number of voters
-// that can answer.
+// Learner swap, third voter, repair, drain, rejoin and switchover are all the result of one pure function.
+// Each step keeps a majority, and never lowers the number of voters that can answer.
 package membership
 
 import (
@@ -46,6 +45,10 @@ type Member struct {
 	IsCurrent bool
 	// ReachesOtherSite is set when the member is in contact with a member in the opposite site.
 	ReachesOtherSite bool
+	// LacksData is set unless the member is known to have the shard's data. LogOnly follows it with a delay.
+	LacksData bool
+	// IsDraining is set when the member's node is to give up all its replicas.
+	IsDraining bool
 }
 
 // Target is a slot of the layout. Store is zero for an empty slot.
@@ -63,6 +66,12 @@ type View struct {
 	Targets    [topology.SlotCount]Target
 	// IsTwoSite is set while commits need a voter in each site.
 	IsTwoSite bool
+	// IsAsync is set in async mode.
+	IsAsync bool
+	// HasBareMajority is set once the shard has been unable to lose another voter for longer than a brief fault lasts.
+	HasBareMajority bool
+	// Host is a store of the primary site that can take a log-only member, or zero; see NeedsHost.
+	Host base.StoreID
 }
 
 // Step is a configuration change, a leadership transfer, or neither.
@@ -87,6 +96,9 @@ func PlanStep(view *View) Step {
 	if slices.ContainsFunc(view.Members, func(m Member) bool { return m.OutgoingVoter }) {
 		return Step{}
 	}
+	if step := view.planVoteMove(); !step.IsEmpty() {
+		return step
+	}
 	leaderSite := view.findMember(view.Leader).Site
 	for _, site := range []base.SiteID{leaderSite.GetOther(), leaderSite} {
 		if step := view.planVoters(site); !step.IsEmpty() {
@@ -96,7 +108,9 @@ func PlanStep(view *View) Step {
 	if step := view.planResumption(); !step.IsEmpty() {
 		return step
 	}
-	for _, plan := range []func() Step{view.planTransfer, view.planRemoval, view.planAddition, view.planSuspension} {
+	for _, plan := range []func() Step{
+		view.planDataRecognition, view.planTransfer, view.planRemoval, view.planAddition, view.planThirdVoter, view.planSuspension,
+	} {
 		if step := plan(); !step.IsEmpty() {
 			return step
 		}
@@ -109,7 +123,7 @@ func IsSettled(view *View) bool {
 	for i := range view.Members {
 		member := &view.Members[i]
 		slot := view.findSlot(member.ID)
-		if slot == topology.SlotCount || member.OutgoingVoter || member.Voter != (slot < topology.SlotLearner) {
+		if slot == topology.SlotCount || member.OutgoingVoter || member.LogOnly || member.Voter != (slot < topology.SlotLearner) {
 			return false
 		}
 	}
@@ -178,10 +192,15 @@ func (v *View) planAddition() Step {
 	if target == nil {
 		return Step{}
 	}
+	return Step{Config: v.addLearner(target.Store, target.Site)}
+}
+
+// addLearner returns the latest configuration with a new last member.
+func (v *View) addLearner(store base.StoreID, site base.SiteID) *raft.Config {
 	config := v.copyConfig(0)
-	config.Members = append(config.Members, raft.Member{ID: base.MakeReplicaID(target.Store, config.NextSerial), Site: target.Site})
+	config.Members = append(config.Members, raft.Member{ID: base.MakeReplicaID(store, config.NextSerial), Site: site})
 	config.NextSerial++
-	return Step{Config: config}
+	return config
 }
 
 func (v *View) planRemoval() Step {
@@ -190,7 +209,8 @@ func (v *View) planRemoval() Step {
 		member := &v.Members[i]
 		switch {
 		case v.findSlot(member.ID) < topology.SlotCount:
-		case !member.Voter && (!member.Health.Has(Reachable) || v.isSitePopulated(member.Site)):
+		case !member.Voter && v.isAvailableThirdVoter(member) && v.needsThirdVoter() && v.countMembers(v.isAvailableThirdVoter) == 1:
+		case !member.Voter && (member.LacksData || !member.Health.Has(Reachable) || v.isSitePopulated(member.Site)):
 			return Step{Config: v.copyConfig(member.ID)}
 		// A replaced voter never answers again. Demoting the other site's voter under the two-site rule
 		// could not commit, and would prevent the learner swap.
@@ -201,10 +221,10 @@ func (v *View) planRemoval() Step {
 	return Step{}
 }
 
-// isSitePopulated reports whether every store that the layout has in site is a current member.
+// isSitePopulated reports whether every store that the layout has in site is a current member with data.
 func (v *View) isSitePopulated(site base.SiteID) bool {
 	for _, target := range v.Targets {
-		isCurrent := func(m Member) bool { return m.ID.GetStore() == target.Store && m.IsCurrent }
+		isCurrent := func(m Member) bool { return m.ID.GetStore() == target.Store && m.IsCurrent && !m.LacksData }
 		if target.Store != 0 && target.Site == site && !slices.ContainsFunc(v.Members, isCurrent) {
 			return false
 		}

@@ -26,6 +26,9 @@ type testShard struct {
 	isTwoSite bool
 	// isolated cannot reach the other site.
 	isolated base.NodeID
+	// hosts may take a log-only member. The log-only member on filled has copied the data.
+	hosts            []base.NodeID
+	filled, draining base.NodeID
 }
 
 func getSite(node base.NodeID) base.SiteID { return base.SiteID(node / 10) }
@@ -58,11 +61,20 @@ func (s *testShard) getHealth(store base.StoreID) Health {
 }
 
 func (s *testShard) buildView() *View {
-	view := &View{Leader: s.leader, NextSerial: s.config.NextSerial, IsTwoSite: s.isTwoSite}
+	view := &View{Leader: s.leader, NextSerial: s.config.NextSerial, IsTwoSite: s.isTwoSite, IsAsync: !s.isTwoSite}
+	view.HasBareMajority = len(s.hosts) > 0 && s.countReachableVoters() < voterCount
+	for _, node := range slices.Backward(s.hosts) {
+		if s.getHealth(s.getStore(node)).isUsable() && s.config.FindNode(node) == nil && node != s.draining {
+			view.Host = s.getStore(node)
+		}
+	}
 	for _, member := range s.config.Members {
 		health := s.getHealth(member.ID.GetStore())
-		view.Members = append(view.Members,
-			Member{Member: member, Health: health, IsCurrent: health.Has(Reachable), ReachesOtherSite: member.ID.GetNode() != s.isolated})
+		node := member.ID.GetNode()
+		view.Members = append(view.Members, Member{
+			Member: member, Health: health, IsCurrent: health.Has(Reachable), ReachesOtherSite: node != s.isolated,
+			LacksData: member.LogOnly && node != s.filled, IsDraining: node == s.draining,
+		})
 	}
 	for slot, node := range s.layout {
 		if node != 0 {
@@ -72,7 +84,8 @@ func (s *testShard) buildView() *View {
 	return view
 }
 
-// describe lists the members: * marks the leader, parentheses mark learners, and brackets suspended ones.
+// describe lists the members: * marks the leader, parentheses mark learners, brackets suspended ones, and ~
+// log-only members.
 func (s *testShard) describe() string {
 	var names []string
 	for _, member := range s.config.Members {
@@ -84,6 +97,9 @@ func (s *testShard) describe() string {
 			format = "[%d]"
 		case !member.Voter:
 			format = "(%d)"
+		}
+		if member.LogOnly {
+			format += "~"
 		}
 		names = append(names, fmt.Sprintf(format, member.ID.GetNode()))
 	}

@@ -22,9 +22,11 @@ const (
 )
 
 func (v *View) rankVoter(member *Member) voterRank {
-	isIntended := v.findSlot(member.ID) < topology.SlotLearner
+	isIntended := v.findSlot(member.ID) < topology.SlotLearner && !member.LacksData
 	isReady := member.IsCurrent && member.Health.Has(Reachable|Steady) && !member.Suspended
-	switch usable := member.Health.isUsable(); {
+	switch usable := member.Health.isUsable() && !v.isLeaving(member); {
+	case member.LacksData && member.Site != v.getPrimarySite(): // After a switchover. It cannot represent its site.
+		return rankIneligible
 	case usable && isIntended && (member.Voter || isReady && member.Health.Has(Stable)):
 		return rankIntendedVoter
 	case usable && member.Voter:
@@ -42,14 +44,24 @@ func (v *View) rankVoter(member *Member) voterRank {
 	}
 }
 
-// chooseVoters returns the best members of site, as many as the layout has voters there.
-func (v *View) chooseVoters(site base.SiteID) []base.ReplicaID {
-	quota := 0
+// computeQuota returns the number of voters that site should have while no vote moves between the sites.
+func (v *View) computeQuota(site base.SiteID) (quota int) {
+	if v.areAllVotesInPrimary() {
+		if site == v.getPrimarySite() {
+			return voterCount
+		}
+		return 0
+	}
 	for _, target := range v.Targets[:topology.SlotLearner] {
 		if target.Store != 0 && target.Site == site {
 			quota++
 		}
 	}
+	return quota
+}
+
+// chooseVoters returns the best members of site, at most quota. At most one of them is log-only.
+func (v *View) chooseVoters(site base.SiteID, quota int) []base.ReplicaID {
 	var candidates []*Member
 	for i := range v.Members {
 		if member := &v.Members[i]; member.Site == site && v.rankVoter(member) != rankIneligible {
@@ -60,19 +72,42 @@ func (v *View) chooseVoters(site base.SiteID) []base.ReplicaID {
 		if order := int(v.rankVoter(a) - v.rankVoter(b)); order != 0 {
 			return order
 		}
-		return v.findSlot(a.ID) - v.findSlot(b.ID)
+		return v.computeTieBreak(a) - v.computeTieBreak(b)
 	})
 	var chosen []base.ReplicaID
-	for _, member := range candidates[:min(quota, len(candidates))] {
+	hasLogOnly := false
+	for _, member := range candidates {
+		if len(chosen) == quota || hasLogOnly && member.LogOnly {
+			continue
+		}
 		chosen = append(chosen, member.ID)
+		hasLogOnly = hasLogOnly || member.LogOnly
 	}
 	return chosen
 }
 
+// computeTieBreak orders members of equal rank: by slot, and those without data last.
+func (v *View) computeTieBreak(member *Member) int {
+	if member.LacksData {
+		return topology.SlotCount + 1
+	}
+	return v.findSlot(member.ID)
+}
+
 // planVoters changes the voters of site to the result of chooseVoters.
 func (v *View) planVoters(site base.SiteID) Step {
-	chosen := v.chooseVoters(site)
-	isVoter := func(m raft.Member) bool { return slices.Contains(chosen, m.ID) || m.Voter && m.Site != site }
+	voters := v.chooseVoters(site, v.computeQuota(site))
+	for i := range v.Members {
+		if member := &v.Members[i]; member.Voter && member.Site != site {
+			voters = append(voters, member.ID)
+		}
+	}
+	return v.planVoterSet(voters)
+}
+
+// planVoterSet makes voters the only voters.
+func (v *View) planVoterSet(voters []base.ReplicaID) Step {
+	isVoter := func(m raft.Member) bool { return slices.Contains(voters, m.ID) }
 	var oldCount, newCount int
 	var isChanged, isUrgent bool
 	for i := range v.Members {
@@ -101,7 +136,7 @@ func (v *View) chooseSuccessor(isAccepted func(*Member) bool) (successor base.Re
 	for i := range v.Members {
 		member := &v.Members[i]
 		isFit := member.ID != v.Leader && member.Voter && member.IsCurrent && member.Health.Has(Steady) && member.Health.isUsable()
-		if isFit && isAccepted(member) && (successor == 0 || v.findSlot(member.ID) < v.findSlot(successor)) {
+		if isFit && !member.LacksData && isAccepted(member) && (successor == 0 || v.findSlot(member.ID) < v.findSlot(successor)) {
 			successor = member.ID
 		}
 	}
@@ -112,6 +147,9 @@ func (v *View) chooseSuccessor(isAccepted func(*Member) bool) (successor base.Re
 // site, and otherwise towards the first slot of the layout.
 func (v *View) planTransfer() Step {
 	leader := v.findMember(v.Leader)
+	if leader.LacksData {
+		return v.planHandover()
+	}
 	keepsContact := func(m *Member) bool { return m.ReachesOtherSite || !leader.ReachesOtherSite }
 	isNeeded := func(m *Member) bool {
 		return leader.Health.Has(Degraded) && keepsContact(m) || !leader.ReachesOtherSite && m.ReachesOtherSite

@@ -203,6 +203,10 @@ func (r *testReplica) pullEntries(source *testReplica, from base.LogIndex, maxCo
 func (r *testReplica) pullSnapshot(source *testReplica) {
 	source.group.TakeCommitted(math.MaxInt)
 	meta := source.group.GetAppliedMeta()
+	if meta.IsLogOnly && !r.group.IsLogOnly() {
+		return
+	}
+	meta.IsLogOnly = meta.IsLogOnly || r.group.IsLogOnly() && r.group.GetCommitIndex() == 0
 	if r.group.role != RoleLeader && meta.Config != nil && meta.Index >= r.group.GetCommitIndex() {
 		r.durable.Applied = meta
 		r.runInput(func() { r.group.InstallSnapshot(source.group.GetTerm(), meta) })
@@ -318,7 +322,10 @@ func isCommittedBy(config *Config, holds func(Member) bool, isTwoSite bool) bool
 	for _, member := range config.Members {
 		holderCount := 0
 		if holds(member) && (member.Voter || member.OutgoingVoter) {
-			holderCount, sites[member.Site] = 1, true
+			holderCount = 1
+			if !member.LogOnly {
+				sites[member.Site] = true
+			}
 		}
 		if member.Voter {
 			voterCount, voterHolderCount = voterCount+1, voterHolderCount+holderCount

@@ -14,6 +14,8 @@ const (
 	minEncodedEntrySize = 4
 	// maxLogIndex keeps index arithmetic on decoded values from overflowing.
 	maxLogIndex = 1 << 62
+	// logOnlyIndexBit holds IsLogOnly in the index of an encoded SnapshotMeta, whose stored format has no flags.
+	logOnlyIndexBit = 1 << 63
 )
 
 func readBounded(reader *codec.Reader, limit uint64) uint64 {
@@ -131,6 +133,7 @@ func (e *Entry) DecodeMarker() base.StateID {
 const (
 	flagOutgoingVoter byte = 1 << iota
 	flagSuspended
+	flagLogOnly
 )
 
 func encodeMemberFlags(member Member) (flags byte) {
@@ -139,6 +142,9 @@ func encodeMemberFlags(member Member) (flags byte) {
 	}
 	if member.Suspended {
 		flags |= flagSuspended
+	}
+	if member.LogOnly {
+		flags |= flagLogOnly
 	}
 	return flags
 }
@@ -174,6 +180,7 @@ func ReadConfig(reader *codec.Reader) *Config {
 		flags := reader.ReadUint8()
 		config.Members[i].OutgoingVoter = flags&flagOutgoingVoter != 0
 		config.Members[i].Suspended = flags&flagSuspended != 0
+		config.Members[i].LogOnly = flags&flagLogOnly != 0
 	}
 	config.NextSerial = uint32(readBounded(reader, math.MaxUint32))
 	if reader.GetError() != nil || config.Validate() != nil {
@@ -196,17 +203,43 @@ func ReadHardState(reader *codec.Reader) HardState {
 
 // AppendSnapshotMeta encodes meta.
 func AppendSnapshotMeta(buffer []byte, meta SnapshotMeta) []byte {
+	if meta.IsLogOnly {
+		meta.Index |= logOnlyIndexBit
+	}
 	return codec.AppendUvarint(AppendConfig(AppendEntryID(buffer, meta.EntryID), meta.Config), meta.Marker)
 }
 
 // ReadSnapshotMeta decodes what AppendSnapshotMeta wrote.
 func ReadSnapshotMeta(reader *codec.Reader) SnapshotMeta {
-	return SnapshotMeta{EntryID: ReadEntryID(reader), Config: ReadConfig(reader), Marker: base.StateID(reader.ReadUvarint())}
+	index := base.LogIndex(reader.ReadUvarint())
+	if index&^logOnlyIndexBit > maxLogIndex {
+		reader.Fail()
+	}
+	return SnapshotMeta{
+		EntryID: EntryID{Index: index &^ logOnlyIndexBit, Term: base.Term(reader.ReadUvarint())},
+		Config:  ReadConfig(reader), Marker: base.StateID(reader.ReadUvarint()), IsLogOnly: index&logOnlyIndexBit != 0,
+	}
+}
+
+// The bits of the second byte of an encoded Message.
+const (
+	messageFlagReject byte = 1 << iota
+	messageFlagLogOnly
+)
+
+func encodeMessageFlags(message *Message) (flags byte) {
+	if message.Reject {
+		flags |= messageFlagReject
+	}
+	if message.IsLogOnly {
+		flags |= messageFlagLogOnly
+	}
+	return flags
 }
 
 // AppendMessage encodes message.
 func AppendMessage(buffer []byte, message *Message) []byte {
-	buffer = codec.AppendBool(append(buffer, byte(message.Type)), message.Reject)
+	buffer = append(buffer, byte(message.Type), encodeMessageFlags(message))
 	buffer = AppendReplicaID(AppendReplicaID(buffer, message.From), message.To)
 	buffer = codec.AppendUvarint(buffer, message.Term)
 	buffer = codec.AppendUvarint(buffer, message.Index)
@@ -219,18 +252,21 @@ func AppendMessage(buffer []byte, message *Message) []byte {
 
 // ReadMessage decodes what AppendMessage wrote. It reuses message.Entries, and each Data aliases the input.
 func ReadMessage(reader *codec.Reader, message *Message) {
+	messageType := MessageType(readBounded(reader, uint64(messageTypeCount-1)))
+	flags := byte(readBounded(reader, uint64(messageFlagReject|messageFlagLogOnly)))
 	*message = Message{
-		Type:    MessageType(readBounded(reader, uint64(messageTypeCount-1))),
-		Reject:  reader.ReadBool(),
-		From:    ReadReplicaID(reader),
-		To:      ReadReplicaID(reader),
-		Term:    base.Term(reader.ReadUvarint()),
-		Index:   readIndex(reader),
-		LogTerm: base.Term(reader.ReadUvarint()),
-		Commit:  readIndex(reader),
-		Retain:  readIndex(reader),
-		Context: reader.ReadUvarint(),
-		Entries: ReadEntries(reader, message.Entries),
+		Type:      messageType,
+		Reject:    flags&messageFlagReject != 0,
+		IsLogOnly: flags&messageFlagLogOnly != 0,
+		From:      ReadReplicaID(reader),
+		To:        ReadReplicaID(reader),
+		Term:      base.Term(reader.ReadUvarint()),
+		Index:     readIndex(reader),
+		LogTerm:   base.Term(reader.ReadUvarint()),
+		Commit:    readIndex(reader),
+		Retain:    readIndex(reader),
+		Context:   reader.ReadUvarint(),
+		Entries:   ReadEntries(reader, message.Entries),
 	}
 	if len(message.Entries) > 0 && message.Entries[0].Index != message.Index+1 {
 		reader.Fail()

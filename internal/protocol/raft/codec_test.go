@@ -18,7 +18,7 @@ func TestStateRoundTrip(t *testing.T) {
 		state := HardState{Term: term, Vote: rapid.Make[base.ReplicaID]().Draw(t, "vote"), Commit: index}
 		meta := SnapshotMeta{EntryID: EntryID{Index: index, Term: term}, Marker: rapid.Make[base.StateID]().Draw(t, "marker")}
 		if rapid.Bool().Draw(t, "hasConfig") {
-			meta.Config = drawConfig(t)
+			meta.Config, meta.IsLogOnly = drawConfig(t), rapid.Bool().Draw(t, "isLogOnly")
 		}
 		data := AppendSnapshotMeta(AppendHardState(nil, state), meta)
 		reader := codec.MakeReader(data)

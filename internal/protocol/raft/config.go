@@ -21,6 +21,8 @@ type Member struct {
 	// committed. Under the two-site rule the voter of its site then holds that configuration, so a forced
 	// promotion can tell that a suspended learner never held the only copy of a write. It replicates as usual.
 	Suspended bool
+	// LogOnly marks a member that may have no data; see log_only.go. It can be set only on a new member.
+	LogOnly bool
 }
 
 // IsLearner reports whether the member belongs to neither voter set.
@@ -106,6 +108,9 @@ func (c *Config) Validate() error {
 	if !hasVoter {
 		return fmt.Errorf("%w: no voter", ErrInvalidConfig)
 	}
+	if c.hasLogOnlyMajority() {
+		return fmt.Errorf("%w: the log-only voters are a majority", ErrInvalidConfig)
+	}
 	return nil
 }
 
@@ -138,6 +143,9 @@ func (c *Config) planChange(target *Config) (*Config, error) {
 		}
 		if next != nil && next.Voter && member.Suspended {
 			return nil, fmt.Errorf("%w: suspended learner=%s cannot become a voter", ErrInvalidConfig, member.ID)
+		}
+		if next != nil && next.LogOnly && !member.LogOnly {
+			return nil, fmt.Errorf("%w: member=%s cannot become log-only", ErrInvalidConfig, member.ID)
 		}
 		changesVoters = changesVoters || next != nil && next.Voter != member.Voter
 	}

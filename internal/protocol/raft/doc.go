@@ -5,8 +5,8 @@
 //
 //   - An entry commits only after a majority of the voters has acknowledged it, or a later entry, as
 //     durable in the leader's term. A joint configuration needs a majority of both voter sets.
-//   - While the two-site rule is active, an entry also needs one voter in each site. The rule is active
-//     in a sync state, and in a sync-recover state once the log holds that state's marker.
+//   - While the two-site rule is active, an entry also needs one voter with data in each site. The rule
+//     is active in a sync state, and in a sync-recover state once the log holds that state's marker.
 //   - Learners never count. Configurations take effect when they are appended.
 //   - A confirmed read index covers every entry that committed before the read was requested.
 //

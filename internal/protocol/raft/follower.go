@@ -14,7 +14,7 @@ func (g *Group) stepFromLeader(message *Message) {
 		panic(fmt.Sprintf("replica=%s and replica=%s both lead term=%d", g.id, message.From, g.state.Term))
 	}
 	g.becomeFollower(message.From)
-	g.retain = max(g.retain, message.Retain)
+	g.observeRetain(message)
 	switch message.Type {
 	case MessageAppend:
 		g.handleAppend(message)
@@ -128,6 +128,9 @@ func (g *Group) InstallSnapshot(term base.Term, meta SnapshotMeta) {
 	if meta.Index <= g.state.Commit && !g.log.hasEntry(meta.EntryID) {
 		panic(fmt.Sprintf("replica=%s: snapshot=%+v is not in the log, firstIndex=%d, commitIndex=%d",
 			g.id, meta.EntryID, g.GetFirstIndex(), g.state.Commit))
+	}
+	if meta.IsLogOnly && !g.IsLogOnly() {
+		panic(fmt.Sprintf("replica=%s: log-only snapshot=%+v would replace a state with data", g.id, meta.EntryID))
 	}
 	g.observeCommittedSource(max(term, meta.Term))
 	g.restoreApplied(meta)

@@ -33,6 +33,8 @@ type Group struct {
 	markerIndex  base.LogIndex
 	// catchUpTarget is the leader's commit index in the last MessageCatchUp.
 	catchUpTarget base.LogIndex
+	// logOnlyRetain is retain without the other site's learners. It must not reach a replica with data.
+	logOnlyRetain base.LogIndex
 
 	// leadership is nil unless role is RoleLeader.
 	leadership *leadership
@@ -182,6 +184,7 @@ func (g *Group) send(message Message) {
 }
 
 func (g *Group) sendAfterSync(message Message) {
+	message.IsLogOnly = g.IsLogOnly()
 	g.host.SendMessageAfterSync(g.prepareMessage(message))
 }
 

@@ -142,7 +142,7 @@ func mutateConfig(config *Config, random *rand.Rand) *Config {
 		position := next.findIndex(makeTestID(index))
 		switch {
 		case position < 0:
-			next.Members = append(next.Members, Member{ID: makeTestID(index), Site: replicaSites[index]})
+			next.Members = append(next.Members, Member{ID: makeTestID(index), Site: replicaSites[index], LogOnly: random.IntN(2) == 0})
 			next.NextSerial = max(next.NextSerial, uint32(index+2))
 		case random.IntN(8) == 0:
 			next.Members = slices.Delete(next.Members, position, position+1)

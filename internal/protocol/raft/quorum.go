@@ -36,11 +36,11 @@ func (c *Config) hasMajority(values *memberValues, threshold uint64) bool {
 	return incomingBalance > 0 && (!isJoint || outgoingBalance > 0)
 }
 
-// computeTwoSiteIndex returns the highest index that a voter of each site holds.
+// computeTwoSiteIndex returns the highest index that a voter with data holds in each site.
 func (c *Config) computeTwoSiteIndex(matches *memberValues) uint64 {
 	var highest [base.SiteCount]uint64
 	for i := range c.Members {
-		if member := &c.Members[i]; !member.IsLearner() {
+		if member := &c.Members[i]; !member.IsLearner() && !member.LogOnly {
 			highest[member.Site] = max(highest[member.Site], matches[i])
 		}
 	}

@@ -45,6 +45,8 @@ type peer struct {
 	sentCommit, sentRetain base.LogIndex
 	readContext            uint64
 	isProbeSent            bool
+	// hasReportedData is set once the member has acknowledged entries with an applied state that has data.
+	hasReportedData bool
 	// retryCount is the number of Retry calls since the member last made progress.
 	retryCount uint8
 }
@@ -122,18 +124,20 @@ func (g *Group) sendAppend(member *peer, through base.LogIndex) (count, size int
 	previous := g.log.getID(member.next - 1)
 	entries, size := limitSize(g.log.getRange(previous.Index, through), maxMessageSize)
 	member.sentCommit = min(g.state.Commit, previous.Index+base.LogIndex(len(entries)))
-	member.sentRetain = g.retain
+	member.sentRetain = g.getRetainFor(member)
 	g.send(Message{
 		Type: MessageAppend, To: member.ID, Index: previous.Index, LogTerm: previous.Term,
-		Commit: g.state.Commit, Retain: g.retain, Entries: entries,
+		Commit: g.state.Commit, Retain: member.sentRetain, IsLogOnly: member.LogOnly, Entries: entries,
 	})
 	return len(entries), size
 }
 
 // sendCommit sends the commit index as far as the member's log is known to match.
 func (g *Group) sendCommit(member *peer) {
-	member.sentCommit, member.sentRetain = min(g.state.Commit, member.Match), g.retain
-	message := Message{Type: MessageCommit, To: member.ID, Commit: member.sentCommit, Retain: g.retain}
+	member.sentCommit, member.sentRetain = min(g.state.Commit, member.Match), g.getRetainFor(member)
+	message := Message{
+		Type: MessageCommit, To: member.ID, Commit: member.sentCommit, Retain: member.sentRetain, IsLogOnly: member.LogOnly,
+	}
 	if member.State == ProgressCatchUp {
 		message.Type, message.Index, message.Commit = MessageCatchUp, member.Match, g.state.Commit
 	}
@@ -141,7 +145,8 @@ func (g *Group) sendCommit(member *peer) {
 }
 
 func (g *Group) isCommitOverdue(member *peer) bool {
-	return member.State == ProgressReplicate && (member.sentCommit < min(g.state.Commit, member.Match) || member.sentRetain < g.retain)
+	return member.State == ProgressReplicate &&
+		(member.sentCommit < min(g.state.Commit, member.Match) || member.sentRetain < g.getRetainFor(member))
 }
 
 func (g *Group) isReachablePeer(member *peer) bool {
@@ -176,6 +181,9 @@ func (g *Group) handleAppendResponse(response *Message) {
 	if response.Reject {
 		g.handleRejection(member, response)
 		return
+	}
+	if response.Index > 0 && !response.IsLogOnly {
+		member.hasReportedData = true
 	}
 	isProgress := response.Index > member.Match
 	member.Match = max(member.Match, response.Index)

@@ -45,11 +45,15 @@ func (c *testCluster) findByName(name string) *testReplica {
 	return c.replicas[strings.Index(replicaNames, name)]
 }
 
+// makeConfig takes the names of the members. A name in lower case is that of a log-only member.
 func makeConfig(voters, learners string, nextSerial uint32) *Config {
 	config := &Config{NextSerial: nextSerial}
 	for i, name := range replicaNames {
-		if strings.ContainsRune(voters+learners, name) {
-			config.Members = append(config.Members, Member{ID: makeTestID(i), Site: replicaSites[i], Voter: strings.ContainsRune(voters, name)})
+		if strings.ContainsRune(strings.ToUpper(voters+learners), name) {
+			config.Members = append(config.Members, Member{
+				ID: makeTestID(i), Site: replicaSites[i], Voter: strings.ContainsRune(strings.ToUpper(voters), name),
+				LogOnly: !strings.ContainsRune(voters+learners, name),
+			})
 			config.NextSerial = max(config.NextSerial, makeTestID(i).GetSerial()+1)
 		}
 	}
@@ -80,6 +84,15 @@ func runCommand(t *testing.T, r *testReplica, command string, arguments []string
 			group.RefreshCommit()
 		},
 		"status": func() { printLine("%s", describeGroup(group)) },
+		"data": func() {
+			var names string
+			for _, member := range group.GetConfig().Members {
+				if group.IsMemberLogOnly(member) {
+					names += getName(member.ID)
+				}
+			}
+			printLine("%s log-only=%s retain=%d discard=%d", getName(r.id), names, group.GetRetainIndex(), group.GetDiscardIndex())
+		},
 		"progress": func() {
 			for _, member := range group.GetConfig().Members {
 				progress, _ := group.GetProgress(member.ID)
@@ -91,6 +104,8 @@ func runCommand(t *testing.T, r *testReplica, command string, arguments []string
 	switch command {
 	case "sync":
 		r.syncDisk()
+	case "snapshot":
+		r.pullSnapshot(getOther())
 	case "crash":
 		r.restart()
 	case "read":

@@ -80,6 +80,8 @@ type SnapshotMeta struct {
 	Config *Config
 	// Marker is the state ID of the last recovery marker, or zero.
 	Marker base.StateID
+	// IsLogOnly is set if the state has none of the data that the entries produced; see Member.LogOnly.
+	IsLogOnly bool
 }
 
 // Advance folds the next entry into m.
@@ -138,16 +140,18 @@ func (t MessageType) String() string {
 
 // Message is sent between the replicas of one group. Term is always the sender's current term.
 type Message struct {
-	Type     MessageType
-	Reject   bool
-	From, To base.ReplicaID
-	Term     base.Term
-	Index    base.LogIndex
-	LogTerm  base.Term
-	Commit   base.LogIndex
-	Retain   base.LogIndex
-	Context  uint64
-	Entries  []Entry
+	Type   MessageType
+	Reject bool
+	// IsLogOnly describes the follower: as its leader has configured it, or in an acknowledgment, as it is.
+	IsLogOnly bool
+	From, To  base.ReplicaID
+	Term      base.Term
+	Index     base.LogIndex
+	LogTerm   base.Term
+	Commit    base.LogIndex
+	Retain    base.LogIndex
+	Context   uint64
+	Entries   []Entry
 }
 
 // Role is a replica's part in its current term. A learner is a follower.

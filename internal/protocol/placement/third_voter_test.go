@@ -1,0 +1,41 @@
+package placement
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/topology"
+)
+
+func TestThirdVotersAreSpreadOverThirdRacks(t *testing.T) {
+	const shardCount = 2000
+	rapid.Check(t, func(t *rapid.T) {
+		rackCount := rapid.IntRange(1, 6).Draw(t, "rackCount")
+		nodeCount := rackCount * rapid.IntRange(2, 10).Draw(t, "rackSize")
+		cluster := &topology.Topology{}
+		for index := range nodeCount {
+			cluster.Nodes = append(cluster.Nodes,
+				topology.Node{ID: base.NodeID(index + 1), Role: topology.RoleStorage, Rack: fmt.Sprint(index % rackCount)})
+		}
+		cluster.Layouts = PlanBootstrap(cluster.Nodes, 0, shardCount, rapid.IntRange(1, 4).Draw(t, "scatterWidth"))
+		plan, hostedCounts := PlanThirdVoters(cluster), map[base.NodeID]int{}
+		for _, layout := range cluster.Layouts {
+			hosts := plan.ListHosts(layout)
+			require.Len(t, hosts, min(nodeCount-2, maxHostCount))
+			for _, holder := range layout[:topology.SlotSecondaryVoter] {
+				require.NotContains(t, hosts, holder)
+				if rackCount >= 3 {
+					require.NotEqual(t, cluster.FindNode(holder).Rack, cluster.FindNode(hosts[0]).Rack)
+				}
+			}
+			if len(hosts) > 0 {
+				hostedCounts[hosts[0]]++
+				require.LessOrEqual(t, hostedCounts[hosts[0]], 2*(shardCount/nodeCount+2))
+			}
+		}
+	})
+}

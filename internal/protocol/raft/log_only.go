@@ -1,0 +1,77 @@
+package raft
+
+import "github.com/puvela/twinkv/internal/core/base"
+
+// A log-only member stores the entries from the index at which it joined, and none of the data that they produce.
+// It therefore joins without a copy. It votes and acknowledges like any voter, with three differences:
+//
+//   - It never represents its site in the two-site rule, because a site cannot continue from a log alone.
+//   - Log-only voters are never a majority, so every committed entry is on a voter with data.
+//   - It frees entries without waiting for the other site's learners, which may be absent for weeks.
+//
+// It can be elected, because its log may be the longest that is left. The Host then serves nothing, and transfers
+// the leadership once a voter with data holds that log. By installing a snapshot with data it becomes an ordinary
+// replica, without a pause in its votes.
+
+// IsLogOnly reports whether the replica's applied state has no data. An empty replica learns that from its leader.
+func (g *Group) IsLogOnly() bool { return g.applied.IsLogOnly }
+
+// IsMemberLogOnly reports whether a member of the latest configuration is not known to have data. Unlike
+// Member.LogOnly, it reflects this replica's own state, and the acknowledgments that a leader has received.
+func (g *Group) IsMemberLogOnly(member Member) bool {
+	if member.ID == g.id {
+		return g.IsLogOnly()
+	}
+	if !member.LogOnly {
+		return false
+	}
+	follower := g.findPeer(member.ID)
+	return follower == nil || !follower.hasReportedData
+}
+
+// GetDiscardIndex returns the index through which the replica need not keep applied entries for other members.
+func (g *Group) GetDiscardIndex() base.LogIndex {
+	if g.IsLogOnly() {
+		return max(g.retain, g.logOnlyRetain)
+	}
+	return g.retain
+}
+
+// getRetainFor returns the retain index that a leader sends to member.
+func (g *Group) getRetainFor(member *peer) base.LogIndex {
+	if !member.LogOnly {
+		return g.retain
+	}
+	lowest := g.state.Commit
+	for i := range g.leadership.peers {
+		if other := &g.leadership.peers[i]; !other.IsLearner() || other.Site == member.Site {
+			lowest = min(lowest, other.Match)
+		}
+	}
+	return lowest
+}
+
+// observeRetain takes the retain index, and the kind of an empty replica, from a leader's message.
+func (g *Group) observeRetain(message *Message) {
+	if !message.IsLogOnly {
+		g.retain = max(g.retain, message.Retain)
+		return
+	}
+	g.logOnlyRetain = max(g.logOnlyRetain, message.Retain)
+	if g.applied.Index == 0 {
+		g.applied.IsLogOnly = true
+	}
+}
+
+// hasLogOnlyMajority reports whether the log-only members are a majority of the voters.
+func (c *Config) hasLogOnlyMajority() bool {
+	margin := 0
+	for _, member := range c.Members {
+		if member.Voter && member.LogOnly {
+			margin++
+		} else if member.Voter {
+			margin--
+		}
+	}
+	return margin > 0
+}
