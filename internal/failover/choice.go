@@ -19,13 +19,13 @@ const (
 // and Partner, in a term that is higher than any before. No other log can then win an election.
 type Choice struct {
 	Log ReplicaLog
-	// Partner is the second best survivor, or zero.
+	// Partner is the second best survivor with data, or zero.
 	Partner base.ReplicaID
 }
 
 func makeChoice(ranked []ReplicaLog) Choice {
 	choice := Choice{Log: ranked[0]}
-	if len(ranked) > 1 {
+	if len(ranked) > 1 && !ranked[1].Committed.IsLogOnly {
 		choice.Partner = ranked[1].ID
 	}
 	return choice

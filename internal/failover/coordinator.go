@@ -254,10 +254,8 @@ func groupLogs(nodes []respondent, shardCount int) ([][]ReplicaLog, error) {
 			logsByShard[log.Shard] = append(logsByShard[log.Shard], log)
 		}
 	}
-	for _, logs := range logsByShard {
-		if len(logs) > 0 {
-			RankLogs(logs)
-		}
+	for shard, logs := range logsByShard {
+		logsByShard[shard] = RankLogs(logs)
 	}
 	return logsByShard, nil
 }

@@ -172,8 +172,7 @@ func rankAcrossRecoveries(logs []ReplicaLog) []ReplicaLog {
 	getEpoch := func(log ReplicaLog) uint32 { return log.GetLastID().Term.GetRecoveryEpoch() }
 	latest := getEpoch(slices.MaxFunc(logs, func(a, b ReplicaLog) int { return cmp.Compare(getEpoch(a), getEpoch(b)) }))
 	logs = slices.DeleteFunc(logs, func(log ReplicaLog) bool { return getEpoch(log) < latest })
-	RankLogs(logs)
-	return logs
+	return RankLogs(logs)
 }
 
 // chooseImportTarget prefers the node that had the replica, because the shard's layout probably names it.

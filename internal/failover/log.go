@@ -20,6 +20,8 @@ type ReplicaLog struct {
 	Committed raft.SnapshotMeta
 	// Tail holds the entries after Committed, without the data of commands.
 	Tail []raft.Entry
+	// FirstIndex is the first entry that a log-only replica can send to another. It is zero for a replica with data.
+	FirstIndex base.LogIndex
 }
 
 // DescribeLog returns the ReplicaLog of group. It returns false for a replica that holds no state yet.
@@ -106,7 +108,24 @@ func (l *ReplicaLog) listMembers() []raft.Member {
 //
 // The best log has the highest (last term, last index) among those that hold that committed entry. The
 // restriction matters: a log can end in a higher term than a committed entry that it conflicts with.
-func RankLogs(logs []ReplicaLog) {
+//
+// A shard cannot continue from a log-only replica, so those come last. The result is logs, or nil if all are log-only.
+func RankLogs(logs []ReplicaLog) []ReplicaLog {
+	dataCount := 0
+	for i := range logs {
+		if !logs[i].Committed.IsLogOnly {
+			logs[dataCount], logs[i] = logs[i], logs[dataCount]
+			dataCount++
+		}
+	}
+	if dataCount == 0 {
+		return nil
+	}
+	rankLogsWithData(logs[:dataCount])
+	return logs
+}
+
+func rankLogsWithData(logs []ReplicaLog) {
 	committed := slices.MaxFunc(logs, func(a, b ReplicaLog) int { return cmp.Compare(a.Committed.Index, b.Committed.Index) }).Committed.EntryID
 	slices.SortFunc(logs, func(a, b ReplicaLog) int {
 		if holds := a.HoldsEntry(committed); holds != b.HoldsEntry(committed) {
@@ -125,6 +144,9 @@ func appendLogs(buffer []byte, logs []ReplicaLog) []byte {
 	for _, log := range logs {
 		buffer = raft.AppendReplicaID(codec.AppendUvarint(buffer, log.Shard), log.ID)
 		buffer = raft.AppendEntries(raft.AppendSnapshotMeta(buffer, log.Committed), log.Tail)
+		if log.Committed.IsLogOnly {
+			buffer = codec.AppendUvarint(buffer, log.FirstIndex)
+		}
 	}
 	return buffer
 }
@@ -138,6 +160,9 @@ func decodeLogs(data []byte, shardCount int) ([]ReplicaLog, error) {
 		log := ReplicaLog{
 			Shard: base.ShardID(shard), ID: raft.ReadReplicaID(&reader),
 			Committed: raft.ReadSnapshotMeta(&reader), Tail: raft.ReadEntries(&reader, nil),
+		}
+		if log.Committed.IsLogOnly {
+			log.FirstIndex = base.LogIndex(reader.ReadUvarint())
 		}
 		if shard >= uint64(shardCount) || log.Committed.Config == nil || len(log.Tail) > 0 && log.Tail[0].Index != log.Committed.Index+1 {
 			reader.Fail()

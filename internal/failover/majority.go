@@ -150,14 +150,23 @@ func checkRecoveryLimit(shard int, forcedTerm base.Term, generation base.Generat
 
 // canElectLeader reports whether the replicas of the ranked logs continue without being forced.
 func canElectLeader(ranked []ReplicaLog) bool {
+	// A log-only voter could be elected, but it could never hand over to a replica that ends before its first entry.
+	nextIndex := ranked[0].GetLastID().Index + 1
+	ranked = slices.DeleteFunc(slices.Clone(ranked), func(log ReplicaLog) bool { return log.FirstIndex > nextIndex })
 	_, hasMajority := findDeadVoters(ranked)
 	return hasMajority || canRecoverWithoutBest(ranked)
 }
 
-// findDeadVoters returns the voters in the best log's latest configuration that reported no log, and
+// findDeadVoters returns the voters in the longest log's latest configuration that reported no log, and
 // whether the others are a majority of both of its voter sets.
 func findDeadVoters(ranked []ReplicaLog) (dead []base.NodeID, hasMajority bool) {
-	return findAbsentVoters(ranked[0].computeLatest().Config, ranked)
+	longest := ranked[0]
+	for _, log := range ranked {
+		if log.Committed.IsLogOnly && longest.GetLastID().IsBehind(log.GetLastID()) {
+			longest = log
+		}
+	}
+	return findAbsentVoters(longest.computeLatest().Config, ranked)
 }
 
 func findAbsentVoters(config *raft.Config, logs []ReplicaLog) (dead []base.NodeID, hasMajority bool) {

@@ -33,12 +33,12 @@ func ReadStoppedStore(source offline.Source) (failover.StoppedStore, error) {
 	return stopped, err
 }
 
-// listLogs returns the readable logs of store, and the errors of the others.
+// listLogs returns the readable logs of the replicas with data in store, and the errors of the others.
 func listLogs(store *offline.Store) (logs []failover.ReplicaLog, failure error) {
 	for _, shard := range store.ListShards() {
 		group, err := store.LoadGroup(shard)
 		failure = errors.Join(failure, err)
-		if group != nil {
+		if group != nil && !group.IsLogOnly() {
 			log, _ := failover.DescribeLog(shard, group)
 			logs = append(logs, log)
 		}

@@ -40,6 +40,8 @@ type ReplicaReport struct {
 	ArchiveLast  base.LogIndex `json:"archive_last_index"`
 	// Members lists the latest configuration, with a learner in parentheses.
 	Members []string `json:"members"`
+	// IsLogOnly is set for a temporary third voter, which has no keys.
+	IsLogOnly bool `json:"log_only,omitempty"`
 	// Contents is set by InspectOptions.Verify.
 	Contents *Contents `json:"contents,omitempty"`
 	// Damage says why the replica could not be read completely.
@@ -116,10 +118,13 @@ func describeReplica(state kv.ShardState, group *raft.Group) ReplicaReport {
 	replica := ReplicaReport{
 		Shard: state.Shard, Replica: group.GetID().String(), Term: group.GetTerm(),
 		FlushedIndex: state.Applied.Index, CommitIndex: group.GetCommitIndex(), LastIndex: group.GetLastID().Index,
-		ArchiveFirst: state.ArchiveFirst, ArchiveLast: state.ArchiveLast, Members: []string{},
+		ArchiveFirst: state.ArchiveFirst, ArchiveLast: state.ArchiveLast, Members: []string{}, IsLogOnly: group.IsLogOnly(),
 	}
 	for _, member := range group.GetConfig().Members {
 		name := member.ID.String()
+		if member.LogOnly {
+			name += ":log-only"
+		}
 		if member.IsLearner() {
 			name = "(" + name + ")"
 		}

@@ -132,7 +132,9 @@ func hashCapture(captured capture) (*verifypb.ReplicaChecksum, error) {
 		Shard: uint32(captured.shard), Index: uint64(meta.Index), Hash: checksum.Hash, KeyCount: checksum.KeyCount, DataBytes: checksum.DataSize,
 	}
 	for _, member := range meta.Config.Members {
-		result.MemberNodes = append(result.MemberNodes, uint32(member.ID.GetNode()))
+		if !member.LogOnly {
+			result.MemberNodes = append(result.MemberNodes, uint32(member.ID.GetNode()))
+		}
 	}
 	return result, err
 }

@@ -32,7 +32,7 @@ func (b *Batch) Apply(shard base.ShardID, entries []raft.Entry, results []comman
 			return fmt.Errorf("shard=%d: entry index=%d does not follow applied index=%d", shard, entry.Index, handle.Applied.Index)
 		}
 		var result command.Result
-		if entry.Kind == raft.EntryNormal {
+		if entry.Kind == raft.EntryNormal && !handle.Applied.IsLogOnly {
 			if result, err = b.applyCommand(handle, entry); err != nil {
 				if errors.Is(err, ErrCorrupt) { // A command reads before it writes, so it has changed no key.
 					handle.Fault = FaultApply

@@ -67,11 +67,14 @@ func (i *Installer) WriteChunk(data []byte) error {
 }
 
 // Commit atomically replaces the shard by the staged snapshot, with an empty archive. It is durable after
-// the next Store.Flush.
+// the next Store.Flush. A log-only snapshot has no chunks.
 func (i *Installer) Commit(meta raft.SnapshotMeta) error {
 	handle, batch := i.handle, i.batch
 	if handle.installer != i {
 		return ErrInstallEnded
+	}
+	if meta.IsLogOnly && i.header == nil {
+		i.header = &snapshotHeader{id: meta.EntryID, clock: makeClock(handle.Shard, batch.store.windowSeconds)}
 	}
 	if i.header == nil || len(i.cursor) > 0 || i.header.id != meta.EntryID {
 		return fmt.Errorf("%w: shard=%d: the staged chunks are not the complete snapshot at index=%d",

@@ -24,6 +24,9 @@ func runQuery(reader engine.Reader, record *shardRecord, query *command.Query) (
 	if err := record.checkFault(); err != nil {
 		return command.Page{}, err
 	}
+	if record.Applied.IsLogOnly {
+		return command.Page{}, fmt.Errorf("shard=%d is log-only, and has no data to query", record.Shard)
+	}
 	key := make([]byte, 0, slotPrefixSize+len(query.Key))
 	key = append(appendSlotPrefix(key, kindData, record.Shard, record.slot), query.Key...)
 	switch query.Kind {
