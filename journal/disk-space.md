@@ -31,4 +31,5 @@ checkpoints, which an idle node never reaches; a timer does it now.
 | Every second key deleted, no further write | 95 MiB to 52 MiB within 30 s |
 | Archive after a link outage, no further write | 172 MiB to 103 MiB within 45 s |
 
-Nothing was measured on a store of 267 GB.
+`BenchmarkApply/insert`, alternating on a shared machine, took 12.6, 12.4 and 11.9 µs of CPU per write without sampling, and 12.1, 12.2 and 12.9 with it.
+Those runs end before the first scrub or reclaim round. Nothing was measured on a store of 267 GB.
