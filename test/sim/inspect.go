@@ -134,6 +134,9 @@ func describeGroup(group *raft.Group) string {
 		if member.Voter {
 			text += ":voter"
 		}
+		if member.LogOnly {
+			text += ":log-only"
+		}
 		if member.OutgoingVoter {
 			text += ":outgoing"
 		}

@@ -64,7 +64,11 @@ func TestStatusOfWipedSecondaryPair(t *testing.T) {
 func TestStatusOfDeadPrimaryNodes(t *testing.T) {
 	runStatusScenario(t, func(c *Cluster, layout [topology.SlotCount]*Process) {
 		voter, observer := layout[topology.SlotPrimaryVoter], layout[topology.SlotLearner]
-		voter.Kill()
+		for _, p := range c.GetSiteNodes(east) { // No node is left for a third voter.
+			if p != layout[topology.SlotLeader] {
+				p.Kill()
+			}
+		}
 		c.RunFor(2 * maxStatusStaleness)
 		status := fetchStatusThrough(observer)
 		require.Equal(t, controlpb.SeverityWarning, status.Severity)

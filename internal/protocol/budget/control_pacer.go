@@ -43,7 +43,7 @@ func (p *ControlPacer) StartTick(bytesPerSecond float64, interval time.Duration)
 
 // TryReserve reports whether an action of size bytes may be taken in this tick, and if so charges it.
 func (p *ControlPacer) TryReserve(size int) bool {
-	if p.freeSize <= 0 {
+	if size > 0 && p.freeSize <= 0 {
 		return false
 	}
 	p.freeSize -= float64(size)

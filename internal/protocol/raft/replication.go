@@ -12,6 +12,8 @@ const (
 	maxUnpacedBacklogSize = 4 << 10
 	// catchUpRetryInterval is the number of Retry calls between two MessageCatchUp to one member.
 	catchUpRetryInterval = 5
+	// maxStalledRetryCount is the number of Retry calls without progress after which a member is stalled.
+	maxStalledRetryCount = 5
 )
 
 // ProgressState is the way in which a leader updates a member.
@@ -33,7 +35,12 @@ type Progress struct {
 	// Match is the highest index known to be durable on the member and equal to the leader's log.
 	Match base.LogIndex
 	State ProgressState
+	// stalledRetryCount counts the Retry calls at which the member lacked a committed entry, since Match last advanced.
+	stalledRetryCount uint8
 }
+
+// IsStalled reports whether the member has long lacked a committed entry without any progress.
+func (p Progress) IsStalled() bool { return p.stalledRetryCount == maxStalledRetryCount }
 
 type peer struct {
 	Member
@@ -195,6 +202,7 @@ func (g *Group) handleAppendResponse(response *Message) {
 	}
 	if isProgress {
 		member.next, member.retryCount = max(member.next, member.Match+1), 0
+		member.stalledRetryCount = 0
 		g.RefreshCommit()
 		member = g.findPeer(response.From) // Leaving a joint configuration rebuilds the peers.
 		g.continueTransfer(member)
@@ -289,6 +297,9 @@ func (g *Group) retryMember(member *peer) {
 		return
 	}
 	member.retryCount++
+	if member.Match < g.state.Commit && !member.IsStalled() {
+		member.stalledRetryCount++
+	}
 	switch {
 	case member.State == ProgressCatchUp:
 		if member.retryCount >= catchUpRetryInterval {
