@@ -4,30 +4,26 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"time"
 
-	"github.com/puvela/twinkv/internal/core/base"
-	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/env"
-	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/invariants"
+	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/node/agent"
-	"github.com/puvela/twinkv/internal/protocol/raft"
 )
-
-// witnessTimeout is how long a node without a verified disk waits for silent peers before it serves. Safety does
-// not depend on it: each replica waits for its own voters. It spares the shards an election for a skipped term.
-const witnessTimeout = time.Second
 
 // admissionState tracks the steps from opening the disk to serving.
 type admissionState struct {
 	// openedAt is the first tick. That follows the replay of the log, during which the node hears no peer.
-	openedAt    env.Instant
+	openedAt env.Instant
+	// isAdmitting is set from a controller's admission until that is durable, and isAdmitted afterwards.
 	isAdmitting bool
 	isAdmitted  bool
-	isServing   bool
+	// isServing is set while the node takes part in Raft.
+	isServing bool
 	// isStopping is set while the node hands its roles over before a planned stop.
 	isStopping bool
-	isRetired  bool
+	// isRetired keeps this process from ever serving again.
+	isRetired bool
 }
 
 func (n *Node) admit(admission agent.Admission) {
@@ -36,12 +32,16 @@ func (n *Node) admit(admission agent.Admission) {
 		n.adoptStateID(admission.StateID)
 		return
 	}
-	if saved.ClusterID != 0 && (saved.ClusterID != admission.ClusterID || saved.Generation != admission.Generation || saved.Store != admission.Store) {
-		n.environment.Stop(fmt.Errorf("the controller admitted cluster=%x generation=%d store=%s, but the data directory has cluster=%x generation=%d store=%s",
+	isSameIdentity := saved.ClusterID == admission.ClusterID && saved.Generation == admission.Generation &&
+		saved.Store == admission.Store
+	if saved.ClusterID != 0 && !isSameIdentity {
+		n.environment.Stop(fmt.Errorf("the controller admitted cluster=%x generation=%d store=%s, "+
+			"but the data directory has cluster=%x generation=%d store=%s",
 			admission.ClusterID, admission.Generation, admission.Store, saved.ClusterID, saved.Generation, saved.Store))
 		return
 	}
-	if n.stopOnError(n.verification.rollback) {
+	if n.verification.rollback != nil {
+		n.environment.Stop(n.verification.rollback)
 		return
 	}
 	n.isAdmitting = true
@@ -51,77 +51,24 @@ func (n *Node) admit(admission agent.Admission) {
 		saved.StateID, saved.IsBootstrapped = max(saved.StateID, admission.StateID), true
 		n.saveIdentity(func() {
 			n.isAdmitting, n.isAdmitted = false, true
-			n.refreshPeers()
+			n.peers.refreshNeighbors(n.now)
 			n.updateServing()
 		})
 	}
 	if admission.Bootstrap && !saved.IsBootstrapped {
-		n.bootstrapReplicas(admission.BootstrapLayouts, finish)
+		n.partition.BootstrapReplicas(admission.BootstrapLayouts, finish)
 	} else {
 		finish()
 	}
 }
 
-// bootstrapReplicas creates the initial replicas: first their applied state, then their log records.
-func (n *Node) bootstrapReplicas(layouts []topology.Layout, done func()) {
-	type initialReplica struct {
-		shard base.ShardID
-		id    base.ReplicaID
-		meta  raft.SnapshotMeta
-	}
-	var initial []initialReplica
-	configs := map[topology.Layout]*raft.Config{}
-	for shard, layout := range layouts {
-		if !slices.Contains(layout[:], n.options.Self.ID) {
-			continue
-		}
-		if configs[layout] == nil {
-			configs[layout] = makeInitialConfig(n.topology, layout)
-		}
-		meta := raft.SnapshotMeta{EntryID: raft.EntryID{Index: 1, Term: 1}, Config: configs[layout]}
-		initial = append(initial, initialReplica{base.ShardID(shard), meta.Config.FindNode(n.options.Self.ID).ID, meta})
-	}
-	n.submitStorageTask(env.QueueFlush, func() error {
-		batch := n.store.NewBatch()
-		for _, replica := range initial {
-			if err := batch.CreateShard(replica.shard, replica.meta); err != nil {
-				return err
-			}
-		}
-		if err := batch.Commit(); err != nil {
-			return err
-		}
-		return n.store.Flush()
-	}, func() {
-		for _, replica := range initial {
-			r := n.addReplica(replica.shard, replica.id, raft.InitialState{Applied: replica.meta})
-			r.SaveHardState(r.group.GetHardState())
-			batch := n.log.getBatch()
-			batch.payload = appendFlushedRecord(batch.payload, r.shard, replica.meta.Index)
-		}
-		done()
-	})
-}
-
-func makeInitialConfig(t *topology.Topology, layout topology.Layout) *raft.Config {
-	config := &raft.Config{NextSerial: topology.SlotCount + 1}
-	for slot, id := range layout {
-		if id != 0 {
-			config.Members = append(config.Members, raft.Member{
-				ID:    base.MakeReplicaID(base.MakeStoreID(id, 1), uint32(slot+1)),
-				Site:  t.FindNode(id).Site,
-				Voter: slot != topology.SlotLearner,
-			})
-		}
-	}
-	return config
-}
-
 // updateServing starts or stops the node's part in Raft.
 func (n *Node) updateServing() {
-	isUnchecked := func(p *peer) bool { return p.isNeighbor && p.echoedAt == 0 }
+	isUnchecked := func(p *peer) bool { return p.IsNeighbor && p.GetEchoedInstant() == 0 }
 	n.openedAt = cmp.Or(n.openedAt, n.now)
-	isChecked := n.IsDiskVerified() || n.now.Sub(n.openedAt) > witnessTimeout || !slices.ContainsFunc(n.peers, isUnchecked)
+	n.peers.detector.SetStartInstant(n.openedAt)
+	isChecked := n.IsDiskVerified() || n.now.Sub(n.openedAt) > timing.DiskCheckTimeout ||
+		!slices.ContainsFunc(n.peers.sorted, isUnchecked)
 	isServing := n.isAdmitted && !n.savedIdentity.Fenced && !n.isRetired && (n.isServing || isChecked)
 	if isServing == n.isServing {
 		return
@@ -129,13 +76,7 @@ func (n *Node) updateServing() {
 	n.isServing = isServing
 	n.published.isServing.Store(isServing)
 	n.logger.Info("changed the serving state", "serving", isServing, "store", n.identity.Store.String())
-	for r := range n.iterateReplicas {
-		if !isServing {
-			r.group.StepDown()
-			r.endLeadership(command.CodeNotServing)
-		}
-		r.markDirty()
-	}
+	n.partition.SetServing(isServing)
 	n.sendHeartbeats()
 }
 
@@ -144,6 +85,7 @@ func (n *Node) fence(done func()) {
 	if !n.savedIdentity.Fenced || done != nil {
 		n.savedIdentity.Fenced = true
 		n.updateServing()
+		invariants.Assert(!n.isServing, "a fenced node is serving")
 		n.saveIdentity(done)
 	}
 }
@@ -151,21 +93,13 @@ func (n *Node) fence(done func()) {
 // BeginShutdown hands the node's leaderships and secondary votes to its peers. See HasVotingDuties.
 func (n *Node) BeginShutdown() {
 	n.isStopping = true
-	n.invalidatePlans()
+	n.partition.BeginShutdown()
 	n.sendHeartbeats()
 }
 
 // HasVotingDuties reports whether stopping now would stall a shard: the node leads it, or is its only
 // voter in the secondary site.
-func (n *Node) HasVotingDuties() bool {
-	for r := range n.iterateReplicas {
-		isSecondary := n.topology != nil && n.topology.PrimarySite != n.options.Self.Site
-		if n.isServing && (r.leadership != nil || isSecondary && r.group.CanCampaign()) {
-			return true
-		}
-	}
-	return false
-}
+func (n *Node) HasVotingDuties() bool { return n.partition.HasVotingDuties() }
 
 // Retire stops serving for good and tells the peers, so that they need not wait for a timeout.
 func (n *Node) Retire() {

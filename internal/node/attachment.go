@@ -2,12 +2,11 @@ package node
 
 import (
 	"fmt"
-	"slices"
-	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/timing"
 )
 
 // A node detaches from a peer that has fallen silent: it logs that, and accepts no Raft message from the
@@ -21,8 +20,6 @@ import (
 
 const (
 	detachedPeersKey = "detached-peers"
-	// detachDelay is how long a neighbor is silent before the node detaches from it.
-	detachDelay = time.Second
 )
 
 type attachmentState uint8
@@ -48,12 +45,14 @@ type attachment struct {
 }
 
 func (n *Node) recoverAttachments() error {
-	reader := codec.MakeReader(n.records[detachedPeersKey])
+	reader := codec.MakeReader(n.log.LoadRecord(detachedPeersKey))
 	if reader.GetRemaining() == 0 || base.Generation(reader.ReadUvarint()) != n.identity.Generation {
 		return nil
 	}
 	for range reader.ReadCount() {
-		n.getPeer(base.NodeID(reader.ReadUvarint())).attachment = attachment{state: stateDetached, wasDetachedAtStart: true}
+		p := n.peers.getPeer(base.NodeID(reader.ReadUvarint()))
+		p.attachment = attachment{state: stateDetached, wasDetachedAtStart: true}
+		n.peers.publishPeer(p)
 	}
 	if err := reader.Finish(); err != nil {
 		return fmt.Errorf("%w: decode the record %s: %w", ErrRebuildRequired, detachedPeersKey, err)
@@ -64,7 +63,7 @@ func (n *Node) recoverAttachments() error {
 // saveAttachments logs the detached peers, and then asks the controllers to commit the sequence of that batch.
 func (n *Node) saveAttachments() {
 	var detached, attaching []*peer
-	for _, p := range n.peers {
+	for _, p := range n.peers.sorted {
 		if p.attachment.state == stateDetached {
 			detached = append(detached, p)
 		} else if p.attachment.state == stateAttaching && p.attachment.sequence == 0 {
@@ -73,26 +72,28 @@ func (n *Node) saveAttachments() {
 	}
 	record := codec.AppendUvarint(codec.AppendUvarint(nil, n.identity.Generation), len(detached))
 	for _, p := range detached {
-		record = codec.AppendUvarint(record, p.id)
+		record = codec.AppendUvarint(record, p.ID)
 	}
-	n.saveRecord(detachedPeersKey, record, func() {
+	n.log.SaveRecord(detachedPeersKey, record, func() {
 		for _, p := range attaching {
-			p.attachment.sequence = n.log.durableSequence
+			p.attachment.sequence = n.log.GetDurableSequence()
 		}
-		n.verification.awaitedSequence = n.log.durableSequence
+		n.verification.awaitedSequence = n.log.GetDurableSequence()
 		n.agent.ReportNow()
 	})
 }
 
 func (n *Node) detachSilentPeers() {
 	isChanged := false
-	for _, p := range n.peers {
-		if !p.isNeighbor || p.attachment.attachedAt == 0 {
+	for _, p := range n.peers.sorted {
+		if !p.IsNeighbor || p.attachment.attachedAt == 0 {
 			p.attachment.attachedAt = n.now
 		}
-		isSilent := n.now.Sub(max(p.confirmedAt, p.attachment.attachedAt)) > detachDelay+max(n.timeoutExtension, p.timeoutExtension)
+		isSilent := n.peers.detector.IsSilent(n.now, &p.Peer, p.attachment.attachedAt, timing.DetachDelay)
 		if p.attachment.state == stateAttached && isSilent && n.mayDetach(p) {
-			p.attachment.state, p.isHealthy, isChanged = stateDetached, false, true
+			p.attachment.state, isChanged = stateDetached, true
+			p.MarkUnhealthy()
+			n.peers.publishPeer(p)
 		}
 	}
 	if isChanged {
@@ -108,9 +109,7 @@ func (n *Node) mayDetach(p *peer) bool {
 	}
 	// Until a restarted replica has seen a commit, it and p may be the only holders of an entry. This disk may
 	// have lost that entry, and the restart may have erased the witness of p's acknowledgment.
-	return !slices.ContainsFunc(n.verification.restarted, func(r *replica) bool {
-		return r.group.GetConfig().FindNode(p.id) != nil
-	})
+	return !n.partition.HasComparisonWith(p.ID)
 }
 
 // startAttaching is called for each heartbeat of a peer that serves.
@@ -122,9 +121,10 @@ func (n *Node) startAttaching(p *peer) {
 }
 
 func (n *Node) finishAttaching(committed base.LogSequence) {
-	for _, p := range n.peers {
+	for _, p := range n.peers.sorted {
 		if a := &p.attachment; a.state == stateAttaching && a.sequence != 0 && a.sequence <= committed {
 			a.state, a.attachedAt = stateAttached, n.now
+			n.peers.publishPeer(p)
 			n.sendHeartbeat(p)
 		}
 	}
@@ -133,5 +133,5 @@ func (n *Node) finishAttaching(committed base.LogSequence) {
 // exchangesMessages reports whether Raft and catch-up messages may pass between this node and p. Before p has
 // echoed a heartbeat of this process, its witness of this disk may be unchecked.
 func (p *peer) exchangesMessages() bool {
-	return p.attachment.state == stateAttached && p.echoedAt != 0
+	return p.attachment.state == stateAttached && p.GetEchoedInstant() != 0
 }

@@ -4,12 +4,14 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/alarm"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/invariants"
+	"github.com/puvela/twinkv/internal/core/timing"
+	"github.com/puvela/twinkv/internal/node/partition"
 	"github.com/puvela/twinkv/internal/storage/watermark"
 )
 
@@ -18,44 +20,38 @@ import (
 // each replica acts only once one of these holds:
 //
 //  1. The watermark of an earlier process in this boot shows that the disk is current (this file).
-//  2. Every voter that can have committed with it has answered (log_comparison.go), or the controllers know
-//     that the two had stopped exchanging Raft messages (attachment.go).
+//  2. Every voter that can have committed with it has answered (partition/log_comparison.go), or the controllers
+//     know that the two had stopped exchanging Raft messages (attachment.go).
 //  3. An operator has waived the wait.
 //
 // A node that learns of a lost batch, from the watermark, a peer or the controllers, is rebuilt.
 
 const (
 	alarmDiskUnverified alarm.Kind = "disk-unverified"
-	// unverifiedAlarmDelay keeps the alarm silent during the elections of an ordinary start.
-	unverifiedAlarmDelay = time.Second
 )
 
 // diskVerification is a node's knowledge about whether its disk is current.
 type diskVerification struct {
-	// isVerified is set by the watermark at the start, or else once restarted is empty.
-	isVerified bool
-	isWaived   bool
+	// IsVerified is set by the watermark at the start, or else once no replica compares its log any more.
+	// publishVerification must follow each change.
+	partition.DiskVerification
 	// rollback is the evidence of a lost batch that was found before the admission, or nil. The node is rebuilt
 	// when a controller admits it. Until then a promotion may still need the disk, as the best that is left.
 	rollback error
 	// watermark follows the log. It is not that of the options while those must keep the evidence of rollback.
 	watermark *watermark.Record
-	// hasSeenSync is set if the mode has been sync since the admission. Every entry that committed with an
-	// earlier process is then on a voter in each site.
-	hasSeenSync bool
-	// restarted lists the replicas that have a logComparison.
-	restarted []*replica
 	// servingAt is the first tick in which the node served.
 	servingAt env.Instant
 	// awaitedSequence is the batch with the last change of an attachment.
 	awaitedSequence base.LogSequence
-	// heldAppends has the messages that wait for the sync of a configuration entry.
-	heldAppends heldAppends
-	survey      diskSurvey
+	// surveyID identifies the controllers' question whether any shard needs the earlier disks of SurveyedNodes.
+	// It is zero while no node waits with a new disk. The question arrived at surveyStartedAt.
+	surveyID        uint64
+	surveyStartedAt env.Instant
 }
 
 // IsDiskVerified reports whether the disk is known to hold all that earlier processes promised.
-func (n *Node) IsDiskVerified() bool { return n.verification.isVerified }
+func (n *Node) IsDiskVerified() bool { return n.verification.IsVerified }
 
 // checkWatermark compares the disk, on which the new incarnation is durable, with the watermark.
 func (n *Node) checkWatermark() {
@@ -63,19 +59,23 @@ func (n *Node) checkWatermark() {
 	witness, isVerified := n.options.Watermark.GetWitness(n.identity.DiskID)
 	if n.isRolledBack(witness) {
 		v.watermark = &watermark.Record{}
+		n.log.SetWatermark(v.watermark)
 		n.handleRollback("this machine", witness)
 		return
 	}
-	v.isVerified = isVerified
+	v.IsVerified = isVerified
+	n.publishVerification()
 	n.beginWatermark()
 }
 
 // beginWatermark must not be called while a batch is being written.
 func (n *Node) beginWatermark() {
 	v := &n.verification
+	invariants.Assert(!n.log.IsWriting(), "the watermark would miss the batch in flight")
 	v.watermark = n.options.Watermark
-	position := base.Witness{Incarnation: n.getIncarnation(), Sequence: n.log.durableSequence}
-	v.watermark.BeginIncarnation(n.identity.DiskID, position, v.isVerified)
+	n.log.SetWatermark(v.watermark)
+	position := base.Witness{Incarnation: n.identity.GetIncarnation(), Sequence: n.log.GetDurableSequence()}
+	v.watermark.BeginIncarnation(n.identity.DiskID, position, v.IsVerified)
 }
 
 func (n *Node) handleRollback(source string, witness base.Witness) {
@@ -93,8 +93,9 @@ func (n *Node) handleRollback(source string, witness base.Witness) {
 func (n *Node) adoptPromotedDisk() {
 	n.verification.rollback = nil
 	n.beginWatermark()
-	for _, p := range n.peers {
+	for _, p := range n.peers.sorted {
 		p.attachment = attachment{} // A promoted site serves before it has controllers.
+		n.peers.publishPeer(p)
 	}
 }
 
@@ -104,35 +105,34 @@ func (n *Node) advanceVerification() {
 	if v.servingAt == 0 {
 		v.servingAt = n.now
 	}
-	v.hasSeenSync = v.hasSeenSync || n.savedIdentity.StateID.GetMode() == base.ModeSync
-	if len(v.restarted) > 0 {
-		v.restarted = slices.DeleteFunc(v.restarted, func(r *replica) bool {
-			r.finishComparison()
-			return r.isRemoved || r.comparison == nil
-		})
+	v.HasSeenSync = v.HasSeenSync || n.savedIdentity.StateID.GetMode() == base.ModeSync
+	n.publishVerification()
+	if n.partition.HasComparisons() {
+		n.partition.FinishComparisons()
 		n.updateUnverifiedAlarm()
 	}
-	if len(v.restarted) == 0 && !v.isVerified {
-		v.isVerified = true
+	if !n.partition.HasComparisons() && !v.IsVerified {
+		v.IsVerified = true
+		n.publishVerification()
 		v.watermark.MarkVerified()
 	}
 	n.detachSilentPeers()
 }
 
+func (n *Node) publishVerification() {
+	n.partition.SetDiskVerification(n.verification.DiskVerification)
+}
+
 func (n *Node) updateUnverifiedAlarm() {
 	v := &n.verification
 	var names []string
-	shardCount := 0
-	for _, r := range v.restarted {
-		awaited := r.listUnreachableAwaited()
-		shardCount += min(len(awaited), 1)
-		for _, id := range awaited {
-			if node := n.topology.FindNode(id); node != nil && !slices.Contains(names, node.Name) {
-				names = append(names, node.Name)
-			}
+	awaited, shardCount := n.partition.ListAwaitedNodes()
+	for _, id := range awaited {
+		if node := n.topology.FindNode(id); node != nil && !slices.Contains(names, node.Name) {
+			names = append(names, node.Name)
 		}
 	}
-	if shardCount == 0 || n.now.Sub(v.servingAt) < unverifiedAlarmDelay {
+	if shardCount == 0 || n.now.Sub(v.servingAt) < timing.UnverifiedAlarmDelay {
 		n.alarms.Clear(alarmDiskUnverified)
 		return
 	}
@@ -142,33 +142,35 @@ func (n *Node) updateUnverifiedAlarm() {
 		shardCount, strings.Join(names, ", "), n.options.Self.Name, n.options.ClusterName))
 }
 
-// MakeDiskReport implements agent.Host.
-func (h *agentHost) MakeDiskReport() *controlpb.DiskReport {
-	report := &controlpb.DiskReport{AwaitedSequence: uint64(h.verification.awaitedSequence)}
-	for _, p := range h.peers {
-		if witness := p.witness; p.attachment.state == stateDetached && witness.Incarnation != 0 {
-			report.Detached = append(report.Detached, &controlpb.Witness{
-				Store: uint32(witness.Store), Incarnation: uint64(witness.Incarnation), Sequence: uint64(witness.Sequence),
-			})
-		}
+func (n *Node) makeDiskReport() *controlpb.DiskReport {
+	v := &n.verification
+	report := &controlpb.DiskReport{AwaitedSequence: uint64(v.awaitedSequence)}
+	report.Detached = n.peers.listWitnesses(func(p *peer) bool { return p.attachment.state == stateDetached })
+	if v.surveyID != 0 && n.isServing {
+		report.SurveyId = v.surveyID
+		n.partition.AnswerSurvey(v.surveyStartedAt, report)
 	}
-	(*Node)(h).answerSurvey(report)
 	return report
 }
 
-// ReceiveDiskDirective implements agent.Host.
-func (h *agentHost) ReceiveDiskDirective(directive *controlpb.DiskDirective) {
-	n := (*Node)(h)
+func (n *Node) receiveDiskDirective(directive *controlpb.DiskDirective) {
 	for _, evidence := range directive.GetEvidence() {
 		peerStore := base.StoreID(evidence.PeerStore)
 		if !n.checkWitness(peerStore, controlpb.DecodeWitness(evidence.Witness)) {
 			return
 		}
-		n.getPeer(peerStore.GetNode()).attachment.evidenceStore = peerStore
+		p := n.peers.getPeer(peerStore.GetNode())
+		p.attachment.evidenceStore = peerStore
+		n.peers.publishPeer(p)
 	}
-	n.verification.isWaived = n.verification.isWaived || directive.GetWaived()
+	v := &n.verification
+	v.IsWaived = v.IsWaived || directive.GetWaived()
+	if id := directive.GetSurveyId(); id != v.surveyID {
+		v.surveyID, v.surveyStartedAt = id, n.now
+		v.SurveyedNodes = controlpb.ConvertIDs[base.NodeID](directive.GetSurveyedNodes())
+	}
+	n.publishVerification()
 	n.finishAttaching(base.LogSequence(directive.GetCommittedSequence()))
-	n.startSurvey(directive)
 }
 
 // checkWitness reports whether the disk agrees with what peerStore remembers of it, and with all earlier evidence.

@@ -1,24 +1,28 @@
-// Package node is the storage node: one deterministic state machine that hosts all of the node's
-// replicas. See package env for the rules that keep it deterministic.
+// Package node is the storage node: one deterministic state machine per process. See package env for the rules that
+// keep it deterministic.
 //
-// A write passes through these files in order:
+// The Node has what holds for the whole process, and copies it into its partition, which has the replicas:
 //
-//	request.go     admits it and proposes it to the shard's Raft group
-//	replica.go     turns the group's output into log records and peer messages
-//	peer.go        batches the messages of all shards into one frame per peer
-//	log_writer.go  batches the records of all shards into one fdatasync
-//	apply.go       applies committed entries on a worker
-//	response.go    acknowledges it with the state ID that is active at that moment
+//	identity.go           the durable identity and the state ID
+//	admission.go          admission by the controller, serving, and the fence
+//	disk_verification.go  whether the disk has lost synced writes, with attachment.go
+//	heartbeat.go          failure detection by package liveness, with peer_table.go
+//	log.go                the one log writer, with checkpoint.go
+//	report.go             reports and metrics
 //
-// Work is proportional to activity, not to the number of shards. An input puts a replica on the dirty
-// list, which Advance drains. A replica that waits for something (a leader, an acknowledgment, a
-// membership step) is on the watch list, which every tick visits. An idle replica is on neither.
+// A write passes through the packages in this order. Node.Advance starts steps 3 to 5.
+//
+//  1. node (shard_requests.go) passes it to the partition of its shard.
+//  2. partition asks overload whether to accept it, and proposes it to raft.
+//  3. partition sends the entry to the other replicas.
+//  4. raftlog makes the entry durable, in one wal batch with those of all shards.
+//  5. partition applies the committed entry to kv, and responds.
 //
 // Guarantees:
 //   - No message or response that depends on a log record leaves before the record is durable.
 //   - A state ID is durable before any frame or response carries it, or any commit rule uses it.
 //   - A node takes no part in Raft before the controller admits it and its peers have compared its
 //     disk with what they remember of it.
-//   - Damaged applied state costs only the replicas that it belongs to (repair.go). Any other storage error stops
-//     the node.
+//   - Damaged applied state costs only the replicas that it belongs to (partition/repair.go). Any other storage
+//     error stops the node.
 package node

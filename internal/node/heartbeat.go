@@ -1,79 +1,73 @@
 package node
 
 import (
-	"slices"
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/wire"
-	"github.com/puvela/twinkv/internal/protocol/membership"
+	"github.com/puvela/twinkv/internal/node/partition"
+	"github.com/puvela/twinkv/internal/protocol/liveness"
+	"github.com/puvela/twinkv/internal/storage/space"
 )
 
-const (
-	heartbeatInterval = 100 * time.Millisecond
-	// minHeartbeatInterval limits the extra heartbeats that complete a handshake quickly.
-	minHeartbeatInterval = 10 * time.Millisecond
-	// interestTimeout is how long a node keeps answering a peer that is not its neighbor.
-	interestTimeout = 2 * time.Second
-)
+// heartbeatState is what the node has told its peers.
+type heartbeatState struct {
+	// heartbeatAt is when heartbeats last went to all peers.
+	heartbeatAt env.Instant
+	// isStallAnnounced is set if the disk was stalled at the last tick.
+	isStallAnnounced bool
+	// crossSiteHeartbeatSize is the size of all heartbeats that went to the other site.
+	crossSiteHeartbeatSize uint64
+}
 
-// heartbeat is the only periodic message between storage nodes.
+// heartbeat is the payload of a wire.KindHeartbeat frame.
 type heartbeat struct {
-	sentAt env.Instant
-	// The echo fields return the receiver's latest heartbeat, and say how long the sender held it. An
-	// echo proves that packets flow both ways, and that the sender has checked that heartbeat's witness.
-	echoIncarnation base.IncarnationID
-	echoSentAt      env.Instant
-	echoDelay       time.Duration
-	// witness is what the sender remembers about the receiver's disk.
-	witness base.Witness
-	// isHealthy is set when the sender is serving and its disk makes progress.
-	isHealthy bool
-	// isAttached is set when the sender accepts the receiver's Raft messages.
-	isAttached       bool
-	isStopping       bool
-	isNeighbor       bool
-	syncLatency      time.Duration
-	timeoutExtension time.Duration
-	// steadyPeers are the nodes in the other site that the sender is in contact with.
-	steadyPeers []base.NodeID
-	storage     storageHealth
+	liveness.Heartbeat
+	storage partition.StorageHealth
 }
 
 func (h *heartbeat) encode() []byte {
-	buffer := codec.AppendUint64(codec.AppendUvarint(make([]byte, 0, 96), h.sentAt), h.echoIncarnation)
-	buffer = appendWitness(codec.AppendUvarint(codec.AppendUvarint(buffer, h.echoSentAt), h.echoDelay), h.witness)
-	buffer = codec.AppendBool(codec.AppendBool(codec.AppendBool(buffer, h.isHealthy), h.isStopping), h.isNeighbor)
-	buffer = codec.AppendBool(buffer, h.isAttached)
-	buffer = codec.AppendUvarint(codec.AppendUvarint(codec.AppendUvarint(buffer, h.syncLatency), h.timeoutExtension), len(h.steadyPeers))
-	for _, id := range h.steadyPeers {
-		buffer = codec.AppendUvarint(buffer, id)
+	buffer := liveness.AppendHeartbeat(make([]byte, 0, 96), &h.Heartbeat)
+	buffer = codec.AppendUvarint(append(buffer, byte(h.storage.SpaceLevel)), len(h.storage.DamagedShards))
+	for _, shard := range h.storage.DamagedShards {
+		buffer = codec.AppendUvarint(buffer, shard)
 	}
-	return h.storage.appendTo(buffer)
+	return buffer
 }
 
 func decodeHeartbeat(payload []byte) (heartbeat, error) {
 	reader := codec.MakeReader(payload)
-	h := heartbeat{
-		sentAt:           env.Instant(reader.ReadUvarint()),
-		echoIncarnation:  base.IncarnationID(reader.ReadUint64()),
-		echoSentAt:       env.Instant(reader.ReadUvarint()),
-		echoDelay:        time.Duration(reader.ReadUvarint()),
-		witness:          readWitness(&reader),
-		isHealthy:        reader.ReadBool(),
-		isStopping:       reader.ReadBool(),
-		isNeighbor:       reader.ReadBool(),
-		isAttached:       reader.ReadBool(),
-		syncLatency:      time.Duration(reader.ReadUvarint()),
-		timeoutExtension: time.Duration(reader.ReadUvarint()),
-	}
+	h := heartbeat{Heartbeat: liveness.ReadHeartbeat(&reader)}
+	h.storage.SpaceLevel = space.Level(reader.ReadUint8())
 	for range reader.ReadCount() {
-		h.steadyPeers = append(h.steadyPeers, base.NodeID(reader.ReadUvarint()))
+		h.storage.DamagedShards = append(h.storage.DamagedShards, base.ShardID(reader.ReadUvarint()))
 	}
-	h.storage = readStorageHealth(&reader)
 	return h, reader.Finish()
+}
+
+// detectFailures checks the peers and this node's disk, and sends the heartbeats that are due. delay is how late
+// the tick runs.
+func (n *Node) detectFailures(delay time.Duration) {
+	detector := &n.peers.detector
+	// Time in which this process did not run counts against neither its peers nor its disk.
+	pause := detector.ObserveTick(n.now, delay)
+	detector.DiscountPause(pause)
+	n.log.DiscountPause(pause)
+	n.partition.DiscountPause(pause)
+	n.partition.SetTimeoutExtension(detector.GetTimeoutExtension())
+	n.peers.updatePeers(n.now)
+
+	if isStalled := n.partition.IsDiskStalled(); isStalled != n.isStallAnnounced {
+		n.isStallAnnounced = isStalled
+		n.logger.Warn("changed the disk state", "stalled", isStalled)
+		n.partition.SetStallAnnounced(isStalled)
+		n.sendHeartbeats()
+	} else if n.now.Sub(n.heartbeatAt) >= timing.HeartbeatInterval {
+		n.sendHeartbeats()
+	}
 }
 
 func (n *Node) sendHeartbeats() {
@@ -81,39 +75,27 @@ func (n *Node) sendHeartbeats() {
 	if n.identity.ClusterID == 0 || n.savedIdentity.Fenced || n.verification.rollback != nil {
 		return
 	}
-	for _, p := range n.peers {
-		if p.isNeighbor || p.interestedAt != 0 && n.now.Sub(p.interestedAt) < interestTimeout {
+	for _, p := range n.peers.sorted {
+		if p.NeedsHeartbeats(n.now) {
 			n.sendHeartbeat(p)
 		}
 	}
 }
 
 func (n *Node) sendHeartbeat(to *peer) {
-	h := heartbeat{
-		sentAt:           n.now,
-		echoIncarnation:  to.heardIncarnation,
-		echoSentAt:       to.heardSentAt,
-		echoDelay:        n.now.Sub(to.heardAt),
-		witness:          to.witness,
-		isHealthy:        n.isServing && !n.isDiskStalled(),
-		isStopping:       n.isStopping,
-		isNeighbor:       to.isNeighbor,
-		isAttached:       to.attachment.state == stateAttached,
-		storage:          n.getStorageHealth(),
-		syncLatency:      n.getSyncLatency(),
-		timeoutExtension: n.timeoutExtension,
+	h := heartbeat{storage: n.partition.GetStorageHealth(), Heartbeat: liveness.Heartbeat{
+		IsHealthy:   n.isServing && !n.partition.IsDiskStalled(),
+		IsAttached:  to.attachment.state == stateAttached,
+		IsStopping:  n.isStopping,
+		SyncLatency: max(n.log.GetSyncLatency(), n.log.GetWriteDuration(n.now)),
+	}}
+	n.peers.detector.PrepareHeartbeat(n.now, &to.Peer, &h.Heartbeat)
+	header := n.makeHeader(wire.KindHeartbeat)
+	frame := wire.EncodeFrame(&header, h.encode())
+	if to.Site != n.options.Self.Site {
+		n.crossSiteHeartbeatSize += uint64(len(frame))
 	}
-	for _, p := range n.peers {
-		if p.site != n.options.Self.Site && p.health.Has(membership.Steady) {
-			h.steadyPeers = append(h.steadyPeers, p.id)
-		}
-	}
-	to.sentAt = n.now
-	payload := h.encode()
-	if to.site != n.options.Self.Site {
-		n.statistics.crossSiteSize += uint64(wire.HeaderSize + len(payload))
-	}
-	n.sendFrame(to.id, env.LaneControl, wire.KindHeartbeat, payload)
+	n.environment.SendFrame(to.ID, env.LaneControl, frame)
 }
 
 func (n *Node) receiveHeartbeat(header *wire.Header, payload []byte) error {
@@ -121,51 +103,33 @@ func (n *Node) receiveHeartbeat(header *wire.Header, payload []byte) error {
 	if err != nil {
 		return err
 	}
-	if !n.checkWitness(header.From, h.witness) {
+	if !n.checkWitness(header.From, h.Witness) {
 		return nil
 	}
-	p := n.getPeer(header.From.GetNode())
-	isNewIncarnation := header.Incarnation != p.heardIncarnation
-	if header.From.GetEpoch() < max(p.currentStore.GetEpoch(), p.witness.Store.GetEpoch()) || !isNewIncarnation && h.sentAt < p.heardSentAt {
-		return nil
+	p := n.peers.getPeer(header.From.GetNode())
+	isAttached := p.attachment.state == stateAttached
+	result := n.peers.detector.ReceiveHeartbeat(n.now, &p.Peer, header, &h.Heartbeat, isAttached)
+	if result.HasRestarted {
+		n.partition.ForgetPeer(p.ID)
 	}
-	p.heardIncarnation, p.heardSentAt, p.heardAt = header.Incarnation, h.sentAt, n.now
-	if h.isNeighbor {
-		p.interestedAt = n.now
+	if result.HasEcho {
+		if h.IsHealthy {
+			n.startAttaching(p)
+		}
+		p.storage = h.storage
+		n.peers.updateHealth(n.now, p)
 	}
-	wasReachable := p.health.Has(membership.Reachable)
-	if h.echoIncarnation == n.getIncarnation() {
-		n.acceptEcho(p, header, &h)
-	}
-	isHandshaking := isNewIncarnation || !wasReachable && (p.isHealthy || h.echoIncarnation != n.getIncarnation())
-	if isHandshaking && n.now.Sub(p.sentAt) >= minHeartbeatInterval {
+	if result.NeedsReply {
 		n.sendHeartbeat(p)
 	}
 	return nil
 }
 
-// acceptEcho processes a heartbeat whose sender has passed this node's rollback check.
-func (n *Node) acceptEcho(p *peer, header *wire.Header, h *heartbeat) {
-	if !p.observeHeader(header) {
-		if h.echoSentAt <= p.echoedAt {
-			return // Possibly a delayed heartbeat of an earlier incarnation.
-		}
-		p.witness = header.GetWitness()
-		n.forgetPeer(p)
+// ReceiveRefusal implements env.RefusalReceiver. The peer's next heartbeat undoes it.
+func (n *Node) ReceiveRefusal(from base.NodeID) {
+	n.readClock()
+	if p := n.peers.findPeer(from); p != nil {
+		n.peers.detector.ObserveRefusal(n.now, &p.Peer)
+		n.peers.updateHealth(n.now, p)
 	}
-	p.confirmedAt, p.echoedAt = n.now, max(p.echoedAt, h.echoSentAt)
-	if h.isHealthy {
-		n.startAttaching(p)
-	}
-	p.isHealthy = h.isHealthy && h.isAttached && p.attachment.state == stateAttached
-	p.isStopping, p.syncLatency, p.timeoutExtension = h.isStopping, h.syncLatency, h.timeoutExtension
-	if sample := n.now.Sub(h.echoSentAt) - h.echoDelay; p.health.Has(membership.Reachable) {
-		p.roundTrip += (max(sample, 0) - p.roundTrip) / 8
-	}
-	if !slices.Equal(p.steadyPeers, h.steadyPeers) {
-		p.steadyPeers = h.steadyPeers
-		n.invalidatePlans()
-	}
-	n.observeStorageHealth(p, h.storage)
-	n.updateHealth(p)
 }

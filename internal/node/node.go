@@ -5,28 +5,23 @@ import (
 	"fmt"
 	"log/slog"
 	"sync/atomic"
-	"time"
 
 	"github.com/puvela/twinkv/internal/core/alarm"
 	"github.com/puvela/twinkv/internal/core/base"
-	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/core/wire"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/node/agent"
-	"github.com/puvela/twinkv/internal/node/catchup"
-	"github.com/puvela/twinkv/internal/protocol/membership"
-	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/node/partition"
 	"github.com/puvela/twinkv/internal/storage/kv"
+	"github.com/puvela/twinkv/internal/storage/raftlog"
 	"github.com/puvela/twinkv/internal/storage/space"
 	"github.com/puvela/twinkv/internal/storage/wal"
 	"github.com/puvela/twinkv/internal/storage/watermark"
 )
-
-// tickInterval is the resolution of every timer except those of batching.
-const tickInterval = 50 * time.Millisecond
 
 // ErrRebuildRequired means that the data directory is rolled back or corrupt. The node must restart
 // with an empty one, and its peers then rebuild its replicas.
@@ -62,40 +57,26 @@ type Node struct {
 	environment env.Environment
 	options     Options
 	logger      *slog.Logger
-	store       *kv.Store
-	agent       *agent.Agent
-	catchUp     *catchup.Manager
-	recovery    *failover.Participant
 
+	log          *partition.Log
+	store        *kv.Store
+	partition    *partition.Partition
+	peers        *peerTable
+	checkpointer checkpointer
+	agent        *agent.Agent
+	recovery     *failover.Participant
+	alarms       alarm.Set
+
+	// now is the clock reading for the current input, and lastTick that of the last runTick.
 	now      env.Instant
 	lastTick env.Instant
-	// proposalTime is the timestamp of proposalClock when the latest requests were submitted.
-	proposalTime  uint32
-	proposalClock proposalClock
-	// isLazyInput is set while the node handles input that no client waits for.
-	isLazyInput bool
-	// roundAt is when the latest round of proposals starts.
-	roundAt env.Instant
 
 	identityState
 	admissionState
-	replicaTable
-	peerTable
+	heartbeatState
 	verification diskVerification
-	log          logWriter
-	checkpoint   checkpointState
-	applyQueues  []*applyQueue
-	flush        flushState
-	load         loadLimiter
-	statistics   statistics
-	repair       repairState
-	space        spaceState
-	alarms       alarm.Set
-	// archiveSize is that at archiveLimitedAt, the last call of limitArchive.
-	archiveLimitedAt env.Instant
-	archiveSize      int64
-	verifications    []*Verification
 
+	// topology is nil until the controller has sent one.
 	topology *topology.Topology
 	settings topology.Settings
 	// published is the part of the state that other goroutines may read.
@@ -104,18 +85,11 @@ type Node struct {
 		settings  atomic.Pointer[topology.Settings]
 		isServing atomic.Bool
 	}
-
-	// Reused buffers of the hot path.
-	inbound  [prefetchCount]inboundMessage
-	response command.Response
-	view     membership.View
-	// prefetchSum has no meaning. It keeps the loads of handleInputs.
-	prefetchSum uint64
 }
 
 // ReceiveFrame implements env.Machine.
 func (n *Node) ReceiveFrame(_ env.Lane, frame []byte) {
-	n.now = n.environment.GetInstant()
+	n.readClock()
 	header, payload, err := wire.DecodeFrame(frame)
 	if err == nil && n.agent.CheckFrame(n.now, &header, n.identity.ClusterID, n.identity.Generation) {
 		err = n.dispatchFrame(&header, payload, frame)
@@ -145,115 +119,70 @@ func (n *Node) dispatchFrame(header *wire.Header, payload, frame []byte) error {
 	if header.Kind == wire.KindHeartbeat {
 		return n.receiveHeartbeat(header, payload)
 	}
-	sender := n.findPeer(header.From.GetNode())
-	if !n.isServing || sender == nil || !sender.observeHeader(header) || !sender.exchangesMessages() {
+	sender := n.peers.findPeer(header.From.GetNode())
+	if !n.isServing || sender == nil || !sender.IsCheckedSender(header) {
 		return nil
 	}
-	switch header.Kind {
-	case wire.KindShardMessages:
-		if sender.site != n.options.Self.Site {
-			n.catchUp.ObserveForeground(n.now, len(frame))
-		}
-		return n.receiveShardMessages(sender, payload)
-	case wire.KindCatchUp:
-		n.catchUp.ReceiveFrame(header.From, payload)
-		return nil
-	default:
-		return fmt.Errorf("unknown frame kind=%d", header.Kind)
-	}
+	sender.AdvanceWitness(header)
+	return n.partition.ReceiveFrame(header, payload)
 }
 
 // Advance implements env.Machine.
 func (n *Node) Advance() env.Instant {
-	n.now = n.environment.GetInstant()
-	if n.now.Sub(n.lastTick) >= tickInterval {
+	n.readClock()
+	if n.now.Sub(n.lastTick) >= timing.TickInterval {
 		n.runTick()
 	}
-	deadline := min(n.lastTick.Add(tickInterval), n.agent.Advance(), n.catchUp.Advance())
-	for n.flushDirtyReplicas(); n.log.isBarrierOnly(); n.flushDirtyReplicas() {
-		n.finishLogBatch(n.log.takeBatch())
+	deadline := min(n.lastTick.Add(timing.TickInterval), n.agent.Advance(), n.partition.AdvanceCatchUp())
+	n.partition.FlushReplicas()
+	for n.log.FinishEmptyBatch(n.now) {
+		n.partition.FlushReplicas()
 	}
 	// Frames go first: the other site's round trip is longer than the local sync.
-	return min(deadline, n.flushPeers(), n.submitLogBatch(), n.submitApplyTasks())
+	return min(deadline, n.partition.SendFrames(), n.log.SubmitBatch(n.now), n.partition.SubmitApplyTasks())
 }
 
 func (n *Node) runTick() {
-	elapsed := n.now.Sub(n.lastTick)
+	delay := n.now.Sub(n.lastTick) - timing.TickInterval
 	n.lastTick = n.now
 	n.updateServing()
-	n.checkPeers(elapsed)
+	n.detectFailures(delay)
 	if n.isServing {
 		n.advanceVerification()
 	}
 	n.checkDiskSpace()
-	n.advanceRepairs()
-	n.trimIdleArchives()
-	n.visitWatchedReplicas()
-	n.expireQueuedReads()
-	n.updateLoadLimit()
-	n.statistics.rotate(n.now)
+	// After a neighbor's failure, writes may wait for a learner swap or a mode switch.
+	isFailingOver := n.peers.detector.HasRecentFailure(n.now, n.settings.MaxWriteStall)
+	n.partition.RunTick(isFailingOver, n.peers.detector.IsStarved())
 	n.maintainLog()
 	n.recovery.ExchangeRecord(n.now, n.identity.Generation, n.agent)
 }
 
+func (n *Node) readClock() { n.setInstant(n.environment.GetInstant()) }
+
+func (n *Node) setInstant(now env.Instant) {
+	n.now = now
+	n.partition.SetInstant(now)
+}
+
 // makeHeader returns the header of a frame that is sent now.
-func (n *Node) makeHeader(kind wire.Kind) wire.Header {
-	return wire.Header{
-		Version:     n.log.version,
-		Kind:        kind,
-		ClusterID:   n.identity.ClusterID,
-		Generation:  n.identity.Generation,
-		From:        n.identity.Store,
-		StateID:     n.identity.StateID,
-		Incarnation: n.getIncarnation(),
-		Sequence:    n.log.durableSequence,
-	}
-}
+func (n *Node) makeHeader(kind wire.Kind) wire.Header { return n.log.MakeHeader(&n.identity, kind) }
 
-func (n *Node) sendFrame(to base.NodeID, lane env.Lane, kind wire.Kind, payload []byte) {
-	header := n.makeHeader(kind)
-	n.environment.SendFrame(to, lane, wire.EncodeFrame(&header, payload))
-}
-
-// stopOnError stops the node if err is not nil, and reports whether it did.
-func (n *Node) stopOnError(err error) bool {
-	if err != nil {
-		n.environment.Stop(ClassifyStorageError(err))
-	}
-	return err != nil
-}
+func (n *Node) stopForStorageError(err error) { n.environment.Stop(ClassifyStorageError(err)) }
 
 // ClassifyStorageError makes an error that reports corruption match ErrRebuildRequired.
 func ClassifyStorageError(err error) error {
-	if errors.Is(err, wal.ErrCorrupt) || errors.Is(err, kv.ErrCorrupt) {
+	if errors.Is(err, wal.ErrCorrupt) || errors.Is(err, kv.ErrCorrupt) || errors.Is(err, partition.ErrInconsistent) {
 		return fmt.Errorf("%w: %w", ErrRebuildRequired, err)
 	}
 	return err
-}
-
-// submitStorageTask runs work on queue. It then stops the node on an error, or else calls finish.
-func (n *Node) submitStorageTask(queue env.Queue, work func() error, finish func()) {
-	var err error
-	env.SubmitFunc(n.environment, queue, func() { err = work() }, func() {
-		if !n.stopOnError(err) {
-			finish()
-		}
-	})
 }
 
 // GetAgent returns the node's connection to the controller.
 func (n *Node) GetAgent() *agent.Agent { return n.agent }
 
 // GetIdentity returns the node's durable identity.
-func (n *Node) GetIdentity() Identity { return n.identity }
-
-// GetGroup returns the Raft state of the node's replica of shard, or nil. The caller must not change it.
-func (n *Node) GetGroup(shard base.ShardID) *raft.Group {
-	if r := n.findReplica(shard); r != nil {
-		return &r.group
-	}
-	return nil
-}
+func (n *Node) GetIdentity() raftlog.Identity { return n.identity }
 
 // GetStore returns the applied state. It is safe on any goroutine.
 func (n *Node) GetStore() *kv.Store { return n.store }
@@ -269,6 +198,6 @@ func (n *Node) IsServing() bool { return n.published.isServing.Load() }
 
 // Close releases the node's resources, except the kv.Engine. No task may be running.
 func (n *Node) Close() error {
-	n.catchUp.Close()
-	return n.log.file.Close()
+	n.partition.Close()
+	return n.log.Close()
 }

@@ -2,22 +2,18 @@ package node
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
-	"slices"
 
-	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/node/agent"
-	"github.com/puvela/twinkv/internal/node/catchup"
-	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/node/partition"
 	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/kv"
+	"github.com/puvela/twinkv/internal/storage/raftlog"
 	"github.com/puvela/twinkv/internal/storage/wal"
 	"github.com/puvela/twinkv/internal/storage/watermark"
 )
@@ -38,20 +34,19 @@ func Open(environment env.Environment, fs disk.FS, database engine.Engine, optio
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	options.Watermark = cmp.Or(options.Watermark, &watermark.Record{})
 	n := &Node{environment: environment, options: options, logger: options.Logger, now: environment.GetInstant()}
-	n.lastTick, n.statistics, n.verification.heldAppends = n.now, makeStatistics(), heldAppends{}
-	n.setSettings(topology.MakeDefaultSettings())
+	n.lastTick = n.now
 
-	contents := NewLogContents()
+	contents := raftlog.NewContents()
 	contents.Supported = options.Versions
-	file, err := wal.Open(fs, wal.Options{SegmentSize: int64(options.CheckpointSize / segmentsPerCheckpoint)}, contents.ReplayBatch)
+	segmentSize := int64(options.CheckpointSize / segmentsPerCheckpoint)
+	file, err := wal.Open(fs, wal.Options{SegmentSize: segmentSize}, contents.ReplayBatch)
 	if err != nil {
 		return nil, ClassifyStorageError(fmt.Errorf("open the write-ahead log: %w", err))
 	}
 	if count := file.GetCorrectedBitCount(); count > 0 {
 		n.logger.Warn("corrected flipped bits", "file", "write-ahead log", "bit_count", count)
 	}
-	n.log = makeLogWriter(file)
-	n.log.raiseVersion(max(contents.Version, options.Versions.Min))
+	n.log = raftlog.NewWriter(environment, file, contents, n.makeLogHooks())
 	if err := n.recoverState(database, contents); err != nil {
 		_ = file.Close() // The recovery error is the cause to report.
 		return nil, ClassifyStorageError(err)
@@ -59,8 +54,9 @@ func Open(environment env.Environment, fs disk.FS, database engine.Engine, optio
 	for _, node := range options.Nodes {
 		environment.SetPeer(node)
 	}
-	n.catchUp = catchup.New(environment, (*catchUpHost)(n), n.store, catchup.Options{Self: options.Self, Logger: n.logger})
-	n.agent = agent.New(environment, (*agentHost)(n), agent.Options{
+	n.setSettings(topology.MakeDefaultSettings())
+	host := &agentHost{node: n, log: n.log, partition: n.partition}
+	n.agent = agent.New(environment, host, agent.Options{
 		Self: options.Self, ClusterName: options.ClusterName, Nodes: options.Nodes, Logger: n.logger,
 		SiteNames: options.SiteNames, ShardCount: options.ShardCount, Versions: options.Versions,
 	})
@@ -71,68 +67,37 @@ func Open(environment env.Environment, fs disk.FS, database engine.Engine, optio
 	return n, nil
 }
 
-func (n *Node) recoverState(database engine.Engine, contents *LogContents) (err error) {
+func (n *Node) recoverState(database engine.Engine, contents *raftlog.Contents) (err error) {
 	if n.store, err = kv.Open(database, kv.Options{}); err != nil {
 		return fmt.Errorf("open the applied state: %w", err)
-	}
-	for i := range n.options.ApplyQueueCount {
-		n.applyQueues = append(n.applyQueues, newApplyQueue(n, env.QueueApply+env.Queue(i)))
 	}
 	if err := n.recoverIdentity(contents.Records); err != nil {
 		return err
 	}
-	if err := n.recoverReplicas(contents.Replicas); err != nil {
+	n.partition, err = partition.Open(partition.Dependencies{
+		Environment: n.environment, Log: n.log, Store: n.store, Alarms: &n.alarms, Logger: n.logger,
+		Stop: n.stopForStorageError,
+	}, partition.Options{
+		Self: n.options.Self, ApplyQueueCount: n.options.ApplyQueueCount,
+		CheckpointSize: n.options.CheckpointSize, MaxArchiveSize: n.options.MaxArchiveSize,
+	}, contents.Replicas)
+	if err != nil {
 		return err
 	}
-	for _, id := range slices.Sorted(maps.Keys(contents.Witnesses)) {
-		peer := n.getPeer(id)
-		peer.witness, peer.savedWitness = contents.Witnesses[id], contents.Witnesses[id]
+	n.peers = &peerTable{partition: n.partition, logger: n.logger}
+	n.checkpointer = checkpointer{
+		environment: n.environment, log: n.log, partition: n.partition, peers: n.peers,
+		averageSize: n.options.CheckpointSize, baseSize: -contents.Size,
 	}
-	n.log.sizeSinceCheckpoint = contents.Size
-	n.scheduleCheckpoint()
-	if err := errors.Join(n.recoverAttachments(), n.recoverConflicts()); err != nil {
-		return err
-	}
+	n.checkpointer.scheduleNext()
 	if err := n.startIncarnation(); err != nil {
 		return err
 	}
+	n.peers.startDetector(n.options.Self.Site, n.identity.GetIncarnation(), contents.Witnesses)
+	if err := n.recoverAttachments(); err != nil {
+		return err
+	}
 	n.checkWatermark()
+	n.partition.Start(n.identity)
 	return nil
-}
-
-func (n *Node) recoverReplicas(logged map[base.ShardID]*LoggedReplica) error {
-	states, err := n.store.LoadShards()
-	if err != nil {
-		return fmt.Errorf("load the applied state: %w", err)
-	}
-	if len(states) > 0 && n.log.durableSequence == 0 {
-		return fmt.Errorf("%w: the write-ahead log is empty, but the applied state has %d shards", ErrRebuildRequired, len(states))
-	}
-	applied := make(map[base.ShardID]raft.SnapshotMeta, len(states))
-	cleanup := n.store.NewBatch()
-	for _, state := range states {
-		if logged[state.Shard].OwnsAppliedState() {
-			applied[state.Shard] = state.Applied
-		} else if err := cleanup.DeleteShard(state.Shard); err != nil {
-			return err
-		}
-	}
-	n.removedSerials = map[base.ShardID]uint32{}
-	for _, shard := range slices.Sorted(maps.Keys(logged)) {
-		replica := logged[shard]
-		if replica.RemovedSerial != 0 {
-			n.removedSerials[shard] = replica.RemovedSerial
-		}
-		if replica.ID == 0 {
-			continue
-		}
-		if required := max(replica.FlushedIndex, replica.Previous.Index); applied[shard].Index < required {
-			return fmt.Errorf("%w: shard=%d has applied index=%d, but the write-ahead log requires %d",
-				ErrRebuildRequired, shard, applied[shard].Index, required)
-		}
-		replica.Applied = applied[shard]
-		r := n.addReplica(shard, replica.ID, replica.InitialState)
-		r.startComparison()
-	}
-	return cleanup.Commit()
 }

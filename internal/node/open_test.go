@@ -1,52 +1,25 @@
 package node
 
 import (
-	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/base"
-	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/env/envtest"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/node/partition"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/kv"
-	"github.com/puvela/twinkv/internal/storage/wal"
 )
-
-// manualEnvironment discards frames, and runs tasks only when a test asks for it.
-type manualEnvironment struct {
-	now       env.Instant
-	random    *rand.Rand
-	tasks     []env.Task
-	stopCause error
-}
-
-func (e *manualEnvironment) GetInstant() env.Instant                 { return e.now }
-func (e *manualEnvironment) GetWallTime() time.Time                  { return time.Unix(0, int64(e.now)) }
-func (e *manualEnvironment) GetRandom() *rand.Rand                   { return e.random }
-func (e *manualEnvironment) SetPeer(topology.Node)                   {}
-func (e *manualEnvironment) SendFrame(base.NodeID, env.Lane, []byte) {}
-func (e *manualEnvironment) SubmitTask(_ env.Queue, task env.Task)   { e.tasks = append(e.tasks, task) }
-func (e *manualEnvironment) Stop(cause error)                        { e.stopCause = cause }
-
-// runUntilIdle advances n until it submits no more tasks.
-func (e *manualEnvironment) runUntilIdle(n *Node) {
-	for n.Advance(); len(e.tasks) > 0; n.Advance() {
-		task := e.tasks[0]
-		e.tasks = e.tasks[1:]
-		task.Run()
-		task.Finish()
-	}
-}
 
 // testStore is the data directory of node 1.
 type testStore struct {
 	t           testing.TB
-	environment *manualEnvironment
+	environment *envtest.Environment
 	log         *disk.Memory
 	engine      *engine.MemoryEngine
 }
@@ -55,8 +28,8 @@ var testStoreID = base.MakeStoreID(1, 1)
 
 // newTestStore returns a store that a node has opened once.
 func newTestStore(t testing.TB) *testStore {
-	random := rand.New(rand.NewPCG(1, 1))
-	s := &testStore{t, &manualEnvironment{now: env.Instant(time.Second), random: random}, disk.NewMemory(random), engine.NewMemoryEngine()}
+	environment := envtest.NewEnvironment()
+	s := &testStore{t, environment, disk.NewMemory(environment.GetRandom()), engine.NewMemoryEngine()}
 	require.NoError(t, s.openNode().Close())
 	return s
 }
@@ -71,15 +44,21 @@ func (s *testStore) openNode() *Node {
 	return n
 }
 
-// appendRecords writes one batch for each record.
-func (s *testStore) appendRecords(records ...[]byte) {
-	log, err := wal.Open(s.log, wal.Options{}, NewLogContents().ReplayBatch)
-	require.NoError(s.t, err)
-	for _, record := range records {
-		_, err = log.Append(append([]byte{logFormatVersion}, record...))
-		require.NoError(s.t, err)
+// runUntilIdle advances n until it submits no more tasks.
+func (s *testStore) runUntilIdle(n *Node) {
+	n.Advance()
+	for s.environment.RunNextTask() {
+		n.Advance()
 	}
-	require.NoError(s.t, log.Close())
+}
+
+// writeRecords makes the records of saveRecords durable. The store must have no applied state yet.
+func (s *testStore) writeRecords(saveRecords func(*partition.Log)) {
+	n := s.openNode()
+	saveRecords(n.log)
+	n.log.CallAfterSync(func() {})
+	s.runUntilIdle(n)
+	require.NoError(s.t, n.Close())
 }
 
 // flushShard durably creates shard 0 with the given applied index.
@@ -93,16 +72,21 @@ func (s *testStore) flushShard(index base.LogIndex) {
 	require.NoError(s.t, store.Flush())
 }
 
-func makeReplicaRecord(serial uint32) []byte {
-	return appendReplicaRecord(nil, 0, base.MakeReplicaID(testStoreID, serial), raft.HardState{})
+func saveReplica(log *partition.Log, serial uint32) {
+	log.SaveHardState(0, base.MakeReplicaID(testStoreID, serial), raft.HardState{})
 }
 
 // The deletion of a removed replica's applied state is durable only after the next flush. That state can
 // hold entries that a promotion dropped, so the next replica of the shard must not start from it.
 func TestNewReplicaDoesNotInheritAppliedState(t *testing.T) {
 	s := newTestStore(t)
+	s.writeRecords(func(log *partition.Log) {
+		saveReplica(log, 1)
+		log.SaveFlushedIndex(0, 50)
+		log.SaveRemoval(0, 1)
+		saveReplica(log, 9)
+	})
 	s.flushShard(50)
-	s.appendRecords(makeReplicaRecord(1), appendFlushedRecord(nil, 0, 50), appendRemovedRecord(nil, 0, 1), makeReplicaRecord(9))
 	n := s.openNode()
 	require.EqualValues(t, 9, n.GetGroup(0).GetID().GetSerial())
 	require.Zero(t, n.GetGroup(0).GetCommitIndex())
@@ -114,8 +98,12 @@ func TestNewReplicaDoesNotInheritAppliedState(t *testing.T) {
 func TestCheckpointDoesNotLowerFlushedIndex(t *testing.T) {
 	for appliedIndex, expected := range map[base.LogIndex]error{50: nil, 49: ErrRebuildRequired} {
 		s := newTestStore(t)
+		s.writeRecords(func(log *partition.Log) {
+			saveReplica(log, 1)
+			log.SaveFlushedIndex(0, 50)
+			log.SaveFlushedIndex(0, 0)
+		})
 		s.flushShard(appliedIndex)
-		s.appendRecords(makeReplicaRecord(1), appendFlushedRecord(nil, 0, 50), appendFlushedRecord(nil, 0, 0))
 		n, err := s.tryOpenNode()
 		require.ErrorIs(t, err, expected)
 		if err == nil {
@@ -130,9 +118,13 @@ func TestSyncProbeDoesNotPersistTemporaryFence(t *testing.T) {
 	n := s.openNode()
 	n.saveIdentity(nil)
 	n.savedIdentity.Fenced = true
-	n.log.syncLatency = slowMargin
-	n.maintainLog()
-	s.environment.runUntilIdle(n)
+	n.Advance()
+	s.environment.Now = s.environment.Now.Add(time.Second)
+	require.True(t, s.environment.RunNextTask())
+	slowSequence := n.log.GetDurableSequence()
+	s.environment.Now = s.environment.Now.Add(2 * syncProbeInterval)
+	s.runUntilIdle(n)
+	require.Greater(t, n.log.GetDurableSequence(), slowSequence, "the probe was written")
 	require.False(t, s.openNode().GetIdentity().Fenced)
 }
 
@@ -141,13 +133,13 @@ func TestRestoredCopyIsRolledBack(t *testing.T) {
 	first := s.openNode()
 	copied := s.log.Clone()
 	first.saveIdentity(nil)
-	s.environment.runUntilIdle(first)
+	s.runUntilIdle(first)
 	header := first.makeHeader(0)
 	require.False(t, s.openNode().isRolledBack(header.GetWitness()))
 
 	s.log = copied
 	restored := s.openNode()
-	require.GreaterOrEqual(t, restored.log.durableSequence, header.Sequence)
+	require.GreaterOrEqual(t, restored.log.GetDurableSequence(), header.Sequence)
 	require.True(t, restored.isRolledBack(header.GetWitness()))
 	require.False(t, restored.isRolledBack(base.Witness{}))
 }

@@ -10,17 +10,17 @@ import (
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/node"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/kv"
+	"github.com/puvela/twinkv/internal/storage/raftlog"
 	"github.com/puvela/twinkv/internal/storage/wal"
 )
 
 // DiskImage is what a storage node would recover after the most destructive power loss.
 type DiskImage struct {
-	Identity node.Identity
+	Identity raftlog.Identity
 	Sequence base.LogSequence
-	Log      *node.LogContents
+	Log      *raftlog.Contents
 	State    *kv.Store
 }
 
@@ -30,12 +30,12 @@ func (p *Process) InspectDisk() *DiskImage {
 	if p.image != nil && !p.isImageStale {
 		return p.image
 	}
-	image := &DiskImage{Log: node.NewLogContents()}
+	image := &DiskImage{Log: raftlog.NewContents()}
 	image.Log.Supported.Max = math.MaxUint8 // Simulated later versions have the formats of this one.
 	file, err := wal.Open(p.Storage.Log.CloneSynced(), wal.Options{ReadOnly: true}, image.Log.ReplayBatch)
 	if err == nil && file.GetLastSequence() > 0 {
 		image.Sequence = file.GetLastSequence()
-		image.Identity, err = node.DecodeIdentity(image.Log.Records)
+		image.Identity, err = raftlog.DecodeIdentity(image.Log.Records)
 	}
 	if err == nil {
 		image.State, err = kv.Open(p.Storage.State.CloneFlushed(), kv.Options{})
@@ -43,7 +43,7 @@ func (p *Process) InspectDisk() *DiskImage {
 	if err != nil && !p.isDamaged {
 		p.cluster.Failf("the synced disk of %s is not recoverable: %v", p, err)
 	} else if err != nil {
-		image = &DiskImage{Log: node.NewLogContents()}
+		image = &DiskImage{Log: raftlog.NewContents()}
 	}
 	p.image, p.isImageStale = image, false
 	return image

@@ -3,7 +3,7 @@ package offline
 import (
 	"errors"
 
-	"github.com/puvela/twinkv/internal/node"
+	"github.com/puvela/twinkv/internal/storage/raftlog"
 	"github.com/puvela/twinkv/internal/storage/wal"
 )
 
@@ -23,7 +23,7 @@ func (s *Store) adoptAppliedState() error {
 		}
 		for _, member := range state.Applied.Config.Members {
 			if member.ID.GetStore() == s.Identity.Store {
-				s.logged[state.Shard] = &node.LoggedReplica{ID: member.ID, FlushedIndex: state.Applied.Index}
+				s.logged[state.Shard] = &raftlog.Replica{ID: member.ID, FlushedIndex: state.Applied.Index}
 			}
 		}
 	}

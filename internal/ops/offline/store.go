@@ -12,12 +12,12 @@ import (
 	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
-	"github.com/puvela/twinkv/internal/node"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/datadir"
 	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/kv"
+	"github.com/puvela/twinkv/internal/storage/raftlog"
 	"github.com/puvela/twinkv/internal/storage/wal"
 )
 
@@ -66,7 +66,7 @@ func openFiles(path string) (disk.FS, engine.Engine, func(), error) {
 
 // Store is a Source in memory. Its changes never reach the files.
 type Store struct {
-	Identity node.Identity
+	Identity raftlog.Identity
 	// A read of State that meets damage fails with kv.ErrCorrupt. All other keys and shards stay readable.
 	State *kv.Store
 	// LogDamage is set only by SalvageStore.
@@ -74,7 +74,7 @@ type Store struct {
 
 	name         string
 	lastSequence base.LogSequence
-	logged       map[base.ShardID]*node.LoggedReplica
+	logged       map[base.ShardID]*raftlog.Replica
 }
 
 // VisitStore opens source for the duration of visit.
@@ -88,7 +88,7 @@ func visitStore(source Source, isTolerated func(logError error) bool, visit func
 		return err
 	}
 	defer closeAll()
-	contents := node.NewLogContents()
+	contents := raftlog.NewContents()
 	store := &Store{name: source.Name, logged: contents.Replicas}
 	switch log, err := wal.Open(directory, wal.Options{ReadOnly: true}, contents.ReplayBatch); {
 	case err == nil:
@@ -101,7 +101,7 @@ func visitStore(source Source, isTolerated func(logError error) bool, visit func
 	default:
 		return fmt.Errorf("open the write-ahead log: %w", err)
 	}
-	if store.Identity, err = node.DecodeIdentity(contents.Records); err != nil {
+	if store.Identity, err = raftlog.DecodeIdentity(contents.Records); err != nil {
 		return errors.Join(store.LogDamage, err)
 	}
 	if store.State, err = kv.Open(engine.NewOverlayEngine(database), kv.Options{}); err != nil {

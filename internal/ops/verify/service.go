@@ -16,6 +16,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/daemon/loop"
 	"github.com/puvela/twinkv/internal/node"
+	"github.com/puvela/twinkv/internal/node/partition"
 	"github.com/puvela/twinkv/internal/ops/verify/verifypb"
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
@@ -81,7 +82,7 @@ func (s *Service) ComputeChecksums(stream verifypb.Verifier_ComputeChecksumsServ
 	}
 	queue := &captureQueue{captures: make(chan capture, len(shards))}
 	defer queue.closeSnapshots()
-	verification := &node.Verification{Token: request.Token, Deliver: queue.addSnapshot}
+	verification := &partition.Verification{Token: request.Token, Deliver: queue.addSnapshot}
 	defer s.Loop.Post(func() { s.Node.EndVerification(verification) })
 
 	var replicaCount int

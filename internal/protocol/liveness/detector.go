@@ -59,9 +59,10 @@ func (d *Detector) ObserveRefusal(now env.Instant, p *Peer) {
 	p.confirmation.RecordMessage(min(p.confirmation.GetInstant(), backdated))
 }
 
-// IsSilent reports whether p has sent no echo for longer than timeout plus the extension for starvation.
-func (d *Detector) IsSilent(now env.Instant, p *Peer, timeout time.Duration) bool {
-	return now.Sub(p.confirmation.GetInstant()) > timeout+d.getExtension(p)
+// IsSilent reports whether p has sent no echo for longer than timeout plus the extension for starvation. Time
+// before since does not count.
+func (d *Detector) IsSilent(now env.Instant, p *Peer, since env.Instant, timeout time.Duration) bool {
+	return now.Sub(max(p.confirmation.GetInstant(), since)) > timeout+d.getExtension(p)
 }
 
 // HasRecentFailure reports whether a neighbor is unreachable, and was reachable less than window before now.
@@ -85,9 +86,10 @@ func (d *Detector) UpdateHealth(now env.Instant, p *Peer) (changed membership.He
 func (d *Detector) getExtension(p *Peer) time.Duration { return max(d.extension, p.timeoutExtension) }
 
 func (d *Detector) isReachable(now env.Instant, p *Peer) bool {
+	hasRecentHeartbeat := now.Sub(p.confirmation.GetInstant()) <= timing.SuspectTimeout+d.getExtension(p)
 	hasRecentEcho := now.Sub(p.echoedAt) <= timing.EchoTimeout+d.getExtension(p)
 	isCurrentStore := p.Witness.Store.GetEpoch() >= p.CurrentStore.GetEpoch()
-	return p.isHealthy && !d.IsSilent(now, p, timing.SuspectTimeout) && hasRecentEcho && isCurrentStore
+	return p.isHealthy && hasRecentHeartbeat && hasRecentEcho && isCurrentStore
 }
 
 func (d *Detector) markUnreachable(now env.Instant, p *Peer) {

@@ -12,6 +12,7 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/node"
+	"github.com/puvela/twinkv/internal/node/partition"
 )
 
 // sourceTimeout bounds each call of a NodeSource.
@@ -85,7 +86,7 @@ func emitNodeTraffic(output emitter, measurements *node.Measurements) {
 	output.emitCounter("cross_site_sent_bytes_total", "Foreground replication traffic and heartbeats sent to the other site.", report.CrossSiteForegroundBytes)
 	output.emitCounter("catch_up_received_bytes_total", "Catch-up traffic received from the other site.", uint64(report.CatchUp.ReceivedBytes))
 	buckets, cumulativeCount := map[float64]uint64{}, uint64(0)
-	for index, bound := range node.WriteLatencyBounds {
+	for index, bound := range partition.WriteLatencyBounds {
 		cumulativeCount += measurements.WriteLatency.Counts[index]
 		buckets[bound.Seconds()] = cumulativeCount
 	}

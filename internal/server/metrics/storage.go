@@ -1,8 +1,8 @@
 package metrics
 
-import "github.com/puvela/twinkv/internal/node"
+import "github.com/puvela/twinkv/internal/node/partition"
 
-func emitStorage(output emitter, storage *node.StorageMeasurements) {
+func emitStorage(output emitter, storage *partition.StorageMeasurements) {
 	output.emitGauge("node_disk_bytes", "Size of the file system that holds the data directory.", float64(storage.Disk.TotalSize))
 	output.emitGauge("node_disk_writable_bytes", "Free space that remains until puts are refused.", float64(storage.Disk.GetWritableSize()))
 	output.emitGauge("node_damaged_replicas", "Replicas with unreadable data that wait for a repair.", float64(storage.DamagedReplicaCount))

@@ -1,0 +1,31 @@
+package node
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/codec"
+	"github.com/puvela/twinkv/internal/node/partition"
+	"github.com/puvela/twinkv/internal/protocol/liveness"
+	"github.com/puvela/twinkv/internal/storage/space"
+)
+
+func FuzzDecodeHeartbeat(f *testing.F) {
+	seed := heartbeat{
+		Heartbeat: liveness.Heartbeat{IsHealthy: true, SyncLatency: 3, Witness: base.Witness{Store: 1, Incarnation: 2}},
+		storage:   partition.StorageHealth{SpaceLevel: space.LevelLow, DamagedShards: []base.ShardID{4, 5}},
+	}
+	f.Add(seed.encode())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		expected, err := decodeHeartbeat(data)
+		if err != nil {
+			require.ErrorIs(t, err, codec.ErrMalformed)
+			return
+		}
+		decoded, err := decodeHeartbeat(expected.encode())
+		require.NoError(t, err)
+		require.Equal(t, expected, decoded)
+	})
+}

@@ -1,0 +1,52 @@
+package partition
+
+import (
+	"slices"
+
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/kv"
+)
+
+func (t *applyTask) handleRefusals() {
+	t.hasRefusal = false
+	for i := range t.operations {
+		if operation := &t.operations[i]; operation.isRefused {
+			operation.replica.handleRefusedEntries()
+		}
+	}
+}
+
+// handleRefusedEntries returns the entries that the store has refused to the replica's log, which already counts them
+// as applied. The worker must be idle, and no barrier of its task may have finished.
+func (r *replica) handleRefusedEntries() {
+	p, queue := r.partition, r.getApplyQueue()
+	state, _ := p.store.GetShardState(r.shard)
+	// A snapshot that was installed later in the same task covers the entries.
+	if r.isRemoved || state.Fault == kv.FaultNone || state.Applied.Index >= r.group.GetAppliedMeta().Index {
+		return
+	}
+	r.markDamaged()
+	r.damage.hasApplyFailed = true
+	var entries []raft.Entry
+	for _, operation := range slices.Concat(queue.running.operations, queue.next.operations) {
+		if operation.replica == r {
+			entries = append(entries, operation.entries...)
+		}
+	}
+	entries = slices.DeleteFunc(entries, func(entry raft.Entry) bool { return entry.Index <= state.Applied.Index })
+	r.group.RewindApplied(state.Applied, entries)
+	// A running checkpoint may be about to record the entries as flushed, and to release their log batches.
+	for i := range p.checkpoint.visited {
+		if visited := &p.checkpoint.visited[i]; visited.replica == r {
+			visited.appliedIndex = min(visited.appliedIndex, state.Applied.Index)
+			r.rewriteRecords()
+		}
+	}
+}
+
+// refuseDamagedRead makes the client retry, until an intact replica leads.
+func (p *Partition) refuseDamagedRead(read *readOperation) {
+	p.load.ReleaseRequest(0)
+	p.respond(&read.waiter, p.makeFailure(p.findReplica(read.shard), command.CodeNotLeader))
+}

@@ -1,0 +1,52 @@
+package partition
+
+import (
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/env"
+)
+
+const (
+	// lazyDelay is how long work that no client waits for is held, so that it joins a larger batch.
+	lazyDelay = 40 * time.Millisecond
+	// A round of proposals starts at most once in roundSyncFactor times the duration of a sync, and at
+	// least once in maxRoundInterval. Syncing back to back would saturate the disk, and make every sync
+	// slower by more than the wait that it saves.
+	roundSyncFactor  = 3
+	maxRoundInterval = 5 * time.Millisecond
+)
+
+// urgency says how long an output may wait for others to share its frame, sync or apply task.
+type urgency uint8
+
+const (
+	// urgencyNow is for output that a client waits for, and that is already batched.
+	urgencyNow urgency = iota
+	// urgencyRound is for a leader's new entries. They are sent and synced together, in rounds, and the
+	// voter in the other site syncs each round on arrival; so a write waits for its batch only once.
+	urgencyRound
+	// urgencyLazy is for output that no client waits for.
+	urgencyLazy
+)
+
+// getDeadline returns when output is due.
+func (p *Partition) getDeadline(u urgency) env.Instant {
+	switch u {
+	case urgencyRound:
+		if p.roundAt < p.now {
+			p.roundAt = max(p.now, p.roundAt.Add(min(roundSyncFactor*p.log.GetSyncLatency(), maxRoundInterval)))
+		}
+		return p.roundAt
+	case urgencyLazy:
+		return p.now.Add(lazyDelay)
+	default:
+		return p.now
+	}
+}
+
+func makeUrgency(isLazy bool) urgency {
+	if isLazy {
+		return urgencyLazy
+	}
+	return urgencyNow
+}

@@ -1,0 +1,117 @@
+package partition
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/wire"
+	"github.com/puvela/twinkv/internal/node/catchup"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/space"
+)
+
+// maxCatchUpBacklogSize is the unapplied entry data of one queue above which the node stops pulling.
+const maxCatchUpBacklogSize = 2 << 20
+
+var errReplicaUnavailable = errors.New("the replica is removed, installing a snapshot, or on a node that is not serving")
+
+// catchUpHost adapts a Partition to catchup.Host.
+type catchUpHost struct{ *Partition }
+
+func (h catchUpHost) GetTopology() *topology.Topology     { return h.topology }
+func (h catchUpHost) IsReachable(store base.StoreID) bool { return h.isReachable(store) }
+func (h catchUpHost) SubmitFlush(finish func())           { h.flushStore(finish) }
+
+// IsBackpressured holds long before the node refuses foreground entries, which must not wait behind
+// a backlog that catch-up has queued.
+func (h catchUpHost) IsBackpressured() bool {
+	return h.isBackpressured() || h.log.GetBacklogCount() > 1 || h.space.usage.Level == space.LevelExhausted ||
+		slices.ContainsFunc(h.applyQueues, func(q *applyQueue) bool { return q.next.size > maxCatchUpBacklogSize })
+}
+
+func (h catchUpHost) SubmitOrdered(shard base.ShardID, run func() error, finish func()) {
+	h.flushDirtyReplica(shard)
+	h.getApplyQueue(shard).addBarrier(run, finish)
+}
+
+func (h catchUpHost) SendBulk(to base.NodeID, payload []byte) {
+	if h.isServing {
+		header := h.log.MakeHeader(&h.identity, wire.KindCatchUp)
+		h.environment.SendFrame(to, env.LaneBulk, wire.EncodeFrame(&header, payload))
+	}
+}
+
+func (h catchUpHost) GetReplica(shard base.ShardID) (catchup.ReplicaView, bool) {
+	r := h.findReplica(shard)
+	if r == nil {
+		return catchup.ReplicaView{}, false
+	}
+	view := catchup.MakeReplicaView(&r.group)
+	view.RepairIndex, view.RepairSources = r.describeRepair()
+	return view, true
+}
+
+func (h catchUpHost) GetMemoryEntries(shard base.ShardID, from base.LogIndex, maxBytes int) (raft.EntryID, []raft.Entry) {
+	group := h.findReplica(shard).group
+	previous := raft.EntryID{Index: from - 1}
+	previous.Term, _ = group.GetEntryTerm(previous.Index)
+	return previous, group.GetEntries(from, group.GetCommitIndex(), maxBytes)
+}
+
+func (h catchUpHost) AppendCommitted(
+	shard base.ShardID, term base.Term, retain base.LogIndex, previous raft.EntryID, entries []raft.Entry,
+) error {
+	r := h.findReplica(shard)
+	if r == nil || r.isInstalling || !h.isServing {
+		return errReplicaUnavailable
+	}
+	r.markDirty()
+	return r.group.AppendCommitted(term, retain, previous, entries)
+}
+
+func (h catchUpHost) BeginInstall(shard base.ShardID) bool {
+	r := h.findReplica(shard)
+	if r == nil || r.leadership != nil || !h.isServing {
+		return false
+	}
+	h.flushDirtyReplica(shard)
+	r.isInstalling = true
+	return true
+}
+
+func (h catchUpHost) FinishInstall(shard base.ShardID, term base.Term, meta *raft.SnapshotMeta) {
+	r := h.findReplica(shard)
+	if r == nil {
+		return
+	}
+	r.isInstalling = false
+	if meta != nil {
+		r.group.InstallSnapshot(term, *meta)
+		r.finishRepair()
+		h.log.SaveFlushedIndex(shard, meta.Index)
+	}
+	r.markDirty()
+}
+
+func (h catchUpHost) FinishCatchUp(shard base.ShardID) {
+	if r := h.findReplica(shard); r != nil {
+		r.group.FinishCatchUp()
+		r.markDirty()
+	}
+}
+
+// flushDirtyReplica queues the committed entries of shard now, ahead of an operation that must see them.
+func (p *Partition) flushDirtyReplica(shard base.ShardID) {
+	if r := p.findReplica(shard); r != nil && r.isDirty {
+		r.flush()
+	}
+}
+
+// SetCatchUpBudget sets the rate at which the partition may pull from the other site.
+func (p *Partition) SetCatchUpBudget(bytesPerSecond int64) { p.catchUp.SetBudget(bytesPerSecond) }
+
+// AdvanceCatchUp runs the transfers, and returns when to call it again.
+func (p *Partition) AdvanceCatchUp() env.Instant { return p.catchUp.Advance() }

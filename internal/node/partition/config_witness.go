@@ -1,0 +1,39 @@
+package partition
+
+import (
+	"slices"
+
+	"github.com/puvela/twinkv/internal/protocol/raft"
+)
+
+// heldAppends has, for each leader that waits for the sync of a configuration entry, its appends in order.
+type heldAppends map[*replica][]raft.Message
+
+// holdConfigEntry delays an append that has a configuration entry until the leader's own sync, and reports
+// whether it did. Later appends wait behind it.
+//
+// Other entries leave before the sync. But a restarted replica asks only the voters that its disk knows. Because
+// of this delay, a peer that holds a later configuration also holds a witness of the batch that recorded it.
+func (r *replica) holdConfigEntry(message *raft.Message) bool {
+	if message.Type != raft.MessageAppend || !r.group.HasPendingConfig() {
+		return false
+	}
+	p, held := r.partition, r.partition.heldAppends
+	if held[r] == nil {
+		if !slices.ContainsFunc(message.Entries, func(entry raft.Entry) bool { return entry.Kind == raft.EntryConfig }) {
+			return false
+		}
+		p.log.CallAfterSync(func() {
+			for _, message := range held[r] {
+				if p.isServing {
+					p.sendShardMessage(r.shard, &message, r.getUrgency(&message))
+				}
+			}
+			delete(held, r)
+		})
+	}
+	clone := *message
+	clone.Entries = slices.Clone(message.Entries)
+	held[r] = append(held[r], clone)
+	return true
+}

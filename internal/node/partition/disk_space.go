@@ -1,0 +1,74 @@
+package partition
+
+import (
+	"slices"
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/space"
+)
+
+const (
+	// archiveShrinkInterval exceeds the time until trimmed entries have left the disk.
+	archiveShrinkInterval = time.Minute
+)
+
+// spaceState is the node's view of its own and its peers' free disk space.
+type spaceState struct {
+	usage space.Usage
+	// isAnyDiskFull is set if this node or a peer is at space.LevelFull. Otherwise no write is examined.
+	isAnyDiskFull bool
+	// maxArchiveSize applies from space.LevelLow on. It is lowered again at shrinkAt.
+	maxArchiveSize int64
+	shrinkAt       env.Instant
+	// command is scratch space.
+	command command.Command
+}
+
+// SetDiskUsage must be called at every tick. It also takes the peers' latest levels into account.
+func (p *Partition) SetDiskUsage(usage space.Usage) {
+	s := &p.space
+	s.usage = usage
+	s.isAnyDiskFull = s.usage.Level >= space.LevelFull ||
+		slices.ContainsFunc(p.peers, func(remote *peer) bool { return remote.Storage.SpaceLevel >= space.LevelFull })
+	if s.usage.Level >= space.LevelLow && p.now >= s.shrinkAt {
+		// Puts are worth more than the archive, whose loss only makes a lagging replica need a snapshot.
+		s.maxArchiveSize = max(p.archiveSize-s.usage.GetMissingSize()-s.usage.ReserveSize/2, 0)
+		s.shrinkAt = p.now.Add(archiveShrinkInterval)
+	}
+}
+
+func (p *Partition) getMaxArchiveSize() int64 {
+	if p.space.usage.Level >= space.LevelLow {
+		return min(p.options.MaxArchiveSize, p.space.maxArchiveSize)
+	}
+	return p.options.MaxArchiveSize
+}
+
+// lacksSpaceFor reports whether an encoded command stores data, and would reach a member whose disk is full.
+func (r *replica) lacksSpaceFor(encoded []byte) bool {
+	s := &r.partition.space
+	if !s.isAnyDiskFull || !slices.ContainsFunc(r.getMembers(), r.isMemberFull) {
+		return false
+	}
+	if command.DecodeCommand(encoded, &s.command) != nil || len(s.command.Writes) == 0 {
+		return true
+	}
+	return slices.ContainsFunc(s.command.Writes, func(write command.Write) bool { return !write.Delete })
+}
+
+// isMemberFull ignores a member that would not receive a put: one that is unreachable, or whose catch-up has
+// paused. The shard continues without it, as it does without a stopped node.
+func (r *replica) isMemberFull(member raft.Member) bool {
+	if member.ID.GetStore() == r.partition.identity.Store {
+		return r.partition.space.usage.Level >= space.LevelFull
+	}
+	if !r.IsReachable(member.ID) {
+		return false
+	}
+	level := r.partition.findPeer(member.ID.GetNode()).Storage.SpaceLevel
+	progress, _ := r.group.GetProgress(member.ID)
+	return level == space.LevelFull || level == space.LevelExhausted && progress.State != raft.ProgressCatchUp
+}

@@ -1,0 +1,86 @@
+package partition
+
+import (
+	"slices"
+
+	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/env"
+)
+
+// DiskVerification is the node's knowledge about disks that may have lost synced writes. See logComparison.
+type DiskVerification struct {
+	// IsVerified is set once this node's disk is known to hold all that earlier processes promised.
+	IsVerified bool
+	// IsWaived is set if an operator has ended the wait for unreachable voters.
+	IsWaived bool
+	// HasSeenSync is set if the mode has been sync since the admission. Every entry that committed with an
+	// earlier process is then on a voter in each site.
+	HasSeenSync bool
+	// SurveyedNodes run on new disks, and wait for the controllers to admit them. The slice is never modified.
+	SurveyedNodes []base.NodeID
+}
+
+// HasComparisons reports whether a restarted replica had not seen a leader commit at the last FinishComparisons.
+func (p *Partition) HasComparisons() bool { return len(p.restarted) > 0 }
+
+// HasComparisonWith reports whether such a replica has a member on the node id.
+func (p *Partition) HasComparisonWith(id base.NodeID) bool {
+	return slices.ContainsFunc(p.restarted, func(r *replica) bool { return r.group.GetConfig().FindNode(id) != nil })
+}
+
+// FinishComparisons ends the comparison of each restarted replica that has seen a leader commit, or is removed.
+func (p *Partition) FinishComparisons() {
+	p.restarted = slices.DeleteFunc(p.restarted, func(r *replica) bool {
+		r.finishComparison()
+		return r.isRemoved || r.comparison == nil
+	})
+}
+
+// ListAwaitedNodes returns the unreachable nodes that keep restarted replicas from voting, and the number of those
+// replicas. It must directly follow FinishComparisons.
+func (p *Partition) ListAwaitedNodes() (nodes []base.NodeID, shardCount int) {
+	for _, r := range p.restarted {
+		awaited := r.listUnreachableAwaited()
+		shardCount += min(len(awaited), 1)
+		for _, id := range awaited {
+			if !slices.Contains(nodes, id) {
+				nodes = append(nodes, id)
+			}
+		}
+	}
+	return nodes, shardCount
+}
+
+// AnswerSurvey adds to report which shards can do without the earlier disks of the surveyed nodes. startedAt is when
+// this node learned of the survey.
+func (p *Partition) AnswerSurvey(startedAt env.Instant, report *controlpb.DiskReport) {
+	// A voter that stopped together with a surveyed node is still reachable for a moment, but echoes nothing new.
+	isRemaining := func(id base.ReplicaID) bool {
+		if id.GetStore() == p.identity.Store {
+			return true
+		}
+		return p.isReachable(id.GetStore()) && p.findPeer(id.GetNode()).EchoedAt >= startedAt &&
+			!slices.Contains(p.disk.SurveyedNodes, id.GetNode())
+	}
+	for r := range p.iterateReplicas {
+		layout := r.getLayout()
+		switch {
+		case r.leadership != nil && r.group.HasQuorumAmong(isRemaining):
+			report.IndependentShards = append(report.IndependentShards, uint32(r.shard))
+		case r.leadership != nil, !r.hasReachableLeader() && slices.Contains(layout[:], p.options.Self.ID):
+			report.NeededNodes = r.appendSurveyedVoters(report.NeededNodes)
+		}
+	}
+}
+
+// appendSurveyedVoters finds the voters that the controllers cannot see in the layout, as during a move.
+func (r *replica) appendSurveyedVoters(nodes []uint32) []uint32 {
+	for _, member := range r.getMembers() {
+		id := member.ID.GetNode()
+		if !member.IsLearner() && slices.Contains(r.partition.disk.SurveyedNodes, id) && !slices.Contains(nodes, uint32(id)) {
+			nodes = append(nodes, uint32(id))
+		}
+	}
+	return nodes
+}

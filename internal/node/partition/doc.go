@@ -1,0 +1,21 @@
+// Package partition hosts the replicas of a subset of a node's shards. A node has one partition, with all of them.
+//
+// A write passes through these files in order:
+//
+//	request.go         accepts it and proposes it to the shard's Raft group
+//	replica.go         turns the group's output into log records and peer messages
+//	outbox.go          batches the messages of all shards into one frame per peer
+//	synced_message.go  releases the acknowledgments once package raftlog has made the records durable
+//	inbox.go           delivers the peers' acknowledgments, which commit the entry
+//	apply.go           applies committed entries on a worker
+//	response.go        acknowledges it with the state ID that is active at that moment
+//
+// A Partition has no reference to its node. It shares only the Dependencies, and keeps its own copy of every
+// node-wide fact, which the node sets through the methods in node_state.go and through SetPeer and SetDiskUsage.
+// The node calls SetInstant before an input, and FlushReplicas, SendFrames and SubmitApplyTasks after each group
+// of inputs.
+//
+// Work is proportional to activity, not to the number of shards. An input puts a replica on the dirty
+// list, which FlushReplicas drains. A replica that waits for something (a leader, an acknowledgment, a
+// membership step) is on the watch list, which every tick visits. An idle replica is on neither.
+package partition

@@ -1,0 +1,249 @@
+package partition
+
+import (
+	"slices"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/timing"
+	"github.com/puvela/twinkv/internal/protocol/budget"
+	"github.com/puvela/twinkv/internal/protocol/membership"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+)
+
+const (
+	// maxCurrentLag is the number of committed entries that a member may lack and still count as current.
+	maxCurrentLag = 1024
+	// Membership steps and markers that are not urgent are paced: each tick allows one for every
+	// leadersPerStep leaders, and at least minStepsPerTick.
+	minStepsPerTick = 64
+	leadersPerStep  = 16
+)
+
+// slowRetriesPerTick repeats raft.MessageCatchUp every 5 s on a node with 667 lagging shards.
+const slowRetriesPerTick = 32
+
+type slowRetry struct {
+	replica *replica
+	dueAt   env.Instant
+}
+
+// leadership is the state that a replica has while it leads one term.
+type leadership struct {
+	term base.Term
+	requestQueues
+
+	// retriedAt starts the wait for the next probe of the members that have not acknowledged.
+	retriedAt env.Instant
+	// transferAt is when the last leadership transfer began, or zero.
+	transferAt env.Instant
+	// quorumLostAt is since when the leader reaches some voters but no majority, or zero.
+	quorumLostAt env.Instant
+	// settledConfig and settledVersion are the inputs for which the shard last matched its layout.
+	settledConfig  *raft.Config
+	settledVersion uint32
+	// waitingIndex is a majority index that was not committed at waitingSince.
+	waitingIndex base.LogIndex
+	waitingSince env.Instant
+	// recoveredStateID is the last sync-recover state whose marker is in both sites.
+	recoveredStateID base.StateID
+	status           statusSet
+}
+
+// visitLeader runs a leader's timers, and reports whether it still has any.
+func (r *replica) visitLeader() bool {
+	l, now := r.leadership, r.partition.now
+	// The messages of a leader with a stalled disk would keep canceling the pre-votes of its successors.
+	if r.partition.isStallAnnounced && r.group.HasQuorumWithoutSelf() {
+		r.group.StepDown()
+		r.updateLeadership()
+		return true
+	}
+	hasRequests := r.expireRequests()
+	if !r.group.NeedsPromptRetry() {
+		l.retriedAt = now
+		r.scheduleSlowRetry()
+	} else if now.Sub(l.retriedAt) >= max(timing.ProbeRetryInterval, r.partition.controlPacer.AddWaitingLeader()) {
+		l.retriedAt = now
+		r.group.Retry()
+		r.markDirty()
+	}
+	isPlanning := r.reconcileMembership()
+	isMarking := r.advanceMarker()
+	isWaiting := r.updateStatus()
+	return r.checkQuorum() || hasRequests || isPlanning || isMarking || isWaiting || r.group.NeedsPromptRetry()
+}
+
+// scheduleSlowRetry queues a leader that waits only for members that are catching up.
+func (r *replica) scheduleSlowRetry() {
+	if p := r.partition; !r.hasSlowRetry && r.group.NeedsRetry() {
+		r.hasSlowRetry = true
+		p.slowRetries = append(p.slowRetries, slowRetry{replica: r, dueAt: p.now.Add(timing.ProbeRetryInterval)})
+	}
+}
+
+// runSlowRetries does a fixed amount of work per tick. After an outage every shard waits for catch-up,
+// and visiting them all would delay the writes of the node.
+func (p *Partition) runSlowRetries() {
+	for count := 0; count < slowRetriesPerTick && len(p.slowRetries) > 0 && p.slowRetries[0].dueAt <= p.now; count++ {
+		r := p.slowRetries[0].replica
+		p.slowRetries[0], p.slowRetries, r.hasSlowRetry = slowRetry{}, p.slowRetries[1:], false
+		if !r.isRemoved && !r.group.NeedsPromptRetry() && r.group.NeedsRetry() {
+			r.group.Retry()
+			r.markDirty()
+		}
+	}
+}
+
+// checkQuorum ends a leadership that cannot commit but that other voters still honor. A leader that is
+// cut off from all of them keeps its term, because it blocks nobody.
+func (r *replica) checkQuorum() (isPending bool) {
+	l, now := r.leadership, r.partition.now
+	if r.group.HasReachableQuorum() {
+		l.quorumLostAt = 0
+		return false
+	}
+	if reachableCount, _ := r.rankAmongVoters(); reachableCount == 0 {
+		l.quorumLostAt = 0
+		return false
+	}
+	if l.quorumLostAt == 0 {
+		l.quorumLostAt = now
+	} else if now.Sub(l.quorumLostAt) > timing.QuorumTimeout {
+		r.group.StepDown()
+		r.updateLeadership()
+	}
+	return true
+}
+
+// renewStepBudget starts a tick. The node's part of the link budget is that of the shards that it leads.
+func (p *Partition) renewStepBudget() {
+	p.stepBudget = max(minStepsPerTick, p.leaderCount/leadersPerStep)
+	leaderShare := float64(p.leaderCount) / float64(max(len(p.replicas), 1))
+	p.controlPacer.StartTick(p.settings.GetLinkBudget()*leaderShare, timing.TickInterval)
+}
+
+// takeStep consumes one unit of this tick's pacing budget, and linkSize bytes of the link, if both are left.
+func (p *Partition) takeStep(linkSize int) bool {
+	p.stepBudget--
+	return p.stepBudget >= 0 && p.controlPacer.TryReserve(linkSize)
+}
+
+// canDeferUrgentStep reports whether a step may wait for the link although it is urgent: every voter still answers,
+// and no write is waiting. A step that a pending change blocks is not deferred, so that it uses up no budget.
+func (r *replica) canDeferUrgentStep(view *membership.View) bool {
+	isUnreachableVoter := func(m membership.Member) bool { return m.Voter && !m.Health.Has(membership.Reachable) }
+	return len(r.leadership.writes) == 0 && !r.group.HasPendingConfig() &&
+		!slices.ContainsFunc(view.Members, isUnreachableVoter)
+}
+
+// reconcileMembership takes the next step towards the layout, and reports whether one is outstanding.
+func (r *replica) reconcileMembership() bool {
+	p, l := r.partition, r.leadership
+	if r.group.GetTransferTarget() != 0 {
+		if p.now.Sub(l.transferAt) > timing.TransferTimeout {
+			r.group.AbortTransfer()
+			r.markDirty()
+		}
+		return true
+	}
+	if l.settledConfig == r.group.GetConfig() && l.settledVersion == p.planVersion {
+		return false
+	}
+	view := r.buildView()
+	step := membership.PlanStep(view)
+	isSettled := membership.IsSettled(view)
+	r.setStatus(statusUnsettled, !isSettled)
+	if step.IsEmpty() {
+		if isSettled && areReachableMembersCurrent(view) {
+			l.settledConfig, l.settledVersion = r.group.GetConfig(), p.planVersion
+		}
+		return false // The step that is possible next follows a message or a change of planVersion.
+	}
+	if r.reserveStep(&step, view) {
+		r.executeStep(&step)
+	}
+	return true
+}
+
+// reserveStep reports whether step may run in this tick. It consumes the pacing budget that step needs.
+func (r *replica) reserveStep(step *membership.Step, view *membership.View) bool {
+	p, l := r.partition, r.leadership
+	switch {
+	case step.TransferTo != 0 && l.transferAt != 0 && p.now.Sub(l.transferAt) < 3*timing.TransferTimeout:
+		return false // A transfer refuses writes, so failed ones must not follow each other directly.
+	case step.IsUrgent && !r.canDeferUrgentStep(view):
+		return true
+	case step.IsUrgent:
+		return p.controlPacer.TryReserve(budget.MembershipStepSize)
+	case r.group.HasPendingConfig() || !r.group.HasCommittedInTerm():
+		return false
+	default:
+		return p.takeStep(budget.MembershipStepSize)
+	}
+}
+
+// executeStep ignores errors: the group refuses a step while an earlier change is pending, and the next tick
+// plans again.
+func (r *replica) executeStep(step *membership.Step) {
+	if step.Config != nil {
+		_ = r.group.ProposeConfig(step.Config)
+		r.markDirty()
+	} else if err := r.group.TransferLeadership(step.TransferTo); err == nil {
+		r.leadership.transferAt = r.partition.now
+		r.markDirty()
+	}
+}
+
+func areReachableMembersCurrent(view *membership.View) bool {
+	for i := range view.Members {
+		if member := &view.Members[i]; member.Health.Has(membership.Reachable) && !member.IsCurrent {
+			return false
+		}
+	}
+	return true
+}
+
+// buildView describes the shard to package membership. The result is valid until the next call.
+func (r *replica) buildView() *membership.View {
+	p, config := r.partition, r.group.GetConfig()
+	view := &p.view
+	*view = membership.View{
+		Leader: r.group.GetID(), Members: view.Members[:0], NextSerial: config.NextSerial,
+		IsTwoSite: r.group.IsTwoSiteRuleActive(),
+	}
+	for _, member := range config.Members {
+		view.Members = append(view.Members, membership.Member{
+			Member:           member,
+			Health:           r.getMemberHealth(member.ID),
+			IsCurrent:        r.isCurrent(member.ID),
+			ReachesOtherSite: p.reachesOtherSite(member, config),
+		})
+	}
+	for slot, id := range r.getLayout() {
+		if node := p.topology.FindNode(id); node != nil {
+			view.Targets[slot] = membership.Target{Store: node.GetStore(), Site: node.Site, Health: p.getHealth(node.GetStore())}
+		}
+	}
+	return view
+}
+
+// isCurrent reports whether a member is reachable and replicates from the leader's memory with a small lag.
+func (r *replica) isCurrent(id base.ReplicaID) bool {
+	if id == r.group.GetID() {
+		return true
+	}
+	progress, _ := r.group.GetProgress(id)
+	return progress.State == raft.ProgressReplicate && progress.Match+maxCurrentLag >= r.group.GetCommitIndex() &&
+		r.IsReachable(id)
+}
+
+// hasCurrentRemoteVoter reports whether a voter in the other site is current.
+func (r *replica) hasCurrentRemoteVoter() bool {
+	for _, member := range r.getMembers() {
+		if member.Voter && member.Site != r.partition.options.Self.Site && r.isCurrent(member.ID) {
+			return true
+		}
+	}
+	return false
+}

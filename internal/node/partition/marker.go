@@ -1,0 +1,47 @@
+package partition
+
+import (
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/protocol/budget"
+	"github.com/puvela/twinkv/internal/protocol/membership"
+)
+
+// advanceMarker does a leader's part of sync-recover: it appends the recovery marker once the other
+// site is current, and records the shard as recovered once both sites hold the marker. It reports
+// whether it must run again without a message arriving first.
+func (r *replica) advanceMarker() bool {
+	p, l := r.partition, r.leadership
+	stateID := p.identity.StateID
+	if stateID.GetMode() != base.ModeSyncRecover || l.recoveredStateID == stateID {
+		return false
+	}
+	if markerID, index := r.group.GetMarker(); markerID == stateID {
+		if r.isReplicatedEverywhere(index) {
+			l.recoveredStateID = stateID
+			p.recoveredShards = append(p.recoveredShards, r.shard)
+		}
+		return false
+	}
+	if !r.hasCurrentRemoteVoter() {
+		return false
+	}
+	if p.takeStep(budget.MarkerSize) && r.group.ProposeMarker(stateID) == nil {
+		r.markDirty()
+	}
+	return true
+}
+
+// isReplicatedEverywhere reports whether index is committed, on a voter in each site, and on every
+// reachable member of the secondary site that the layout calls for.
+func (r *replica) isReplicatedEverywhere(index base.LogIndex) bool {
+	if !r.group.HasCommittedInTerm() || min(r.group.GetCommitIndex(), r.group.GetTwoSiteIndex()) < index {
+		return false
+	}
+	for _, member := range r.getMembers() {
+		progress, _ := r.group.GetProgress(member.ID)
+		if member.Site != r.partition.topology.PrimarySite && r.IsReachable(member.ID) && progress.Match < index {
+			return false
+		}
+	}
+	return !membership.HasMissingMember(r.buildView())
+}

@@ -1,0 +1,100 @@
+package partition
+
+import (
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/invariants"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/storage/raftlog"
+)
+
+// nodeState is the partition's copy of the facts that hold for the whole node. After Start, only the methods in
+// this file change it. SetPeer and SetDiskUsage do the same for the peers and the free space.
+type nodeState struct {
+	// identity is durable. Its state ID selects the commit rule of every shard.
+	identity raftlog.Identity
+	// topology is nil until the controller has sent one.
+	topology *topology.Topology
+	settings topology.Settings
+	// isServing is set while the node takes part in Raft.
+	isServing bool
+	// isStopping is set while the node hands its roles over before a planned stop.
+	isStopping bool
+	// isStallAnnounced is set while the node tells its peers that its disk is stalled.
+	isStallAnnounced bool
+	// timeoutExtension is added to timing.DiskTimeout while the node is starved of CPU.
+	timeoutExtension time.Duration
+	disk             DiskVerification
+}
+
+// SetIdentity replaces the identity with one that has become durable.
+func (p *Partition) SetIdentity(identity raftlog.Identity) {
+	previous := p.identity
+	if identity.Generation == previous.Generation && identity.StateID < previous.StateID {
+		invariants.Failf("stateID=%d is below the active stateID=%d", identity.StateID, previous.StateID)
+	}
+	p.identity = identity
+	if identity.StateID != previous.StateID {
+		p.activateState()
+	}
+}
+
+// activateState applies a new state ID. All shards read the same value, so only those that wait for a commit need
+// to be woken; sync-recover also needs a marker from every leader.
+func (p *Partition) activateState() {
+	p.recoveredShards = nil
+	for _, r := range p.watched {
+		if r.leadership != nil {
+			r.group.RefreshCommit()
+			r.markDirty()
+		}
+	}
+	p.invalidatePlans()
+}
+
+// SetTopology replaces the nodes and layouts. current must not be modified afterwards.
+func (p *Partition) SetTopology(current *topology.Topology) {
+	p.topology = current
+	for _, remote := range p.peers {
+		p.updatePeerSite(remote)
+	}
+	p.invalidatePlans()
+}
+
+// SetSettings replaces the cluster's settings.
+func (p *Partition) SetSettings(settings topology.Settings) { p.settings = settings }
+
+// SetServing starts or stops the part in Raft. Stopping ends every leadership, and fails its requests.
+func (p *Partition) SetServing(isServing bool) {
+	p.isServing = isServing
+	for r := range p.iterateReplicas {
+		if !isServing {
+			r.group.StepDown()
+			r.endLeadership(command.CodeNotServing)
+		}
+		r.markDirty()
+	}
+	invariants.Assert(isServing || p.leaderCount == 0, "a partition that stopped serving still leads a shard")
+}
+
+// BeginShutdown hands the leaderships and secondary votes to the peers. See HasVotingDuties.
+func (p *Partition) BeginShutdown() {
+	p.isStopping = true
+	p.invalidatePlans()
+}
+
+// SetStallAnnounced says whether the node reports a stalled disk. Leaders that have a successor then step down.
+func (p *Partition) SetStallAnnounced(isAnnounced bool) {
+	p.isStallAnnounced = isAnnounced
+	p.invalidatePlans()
+}
+
+// SetTimeoutExtension sets the time that starvation of CPU adds to timing.DiskTimeout.
+func (p *Partition) SetTimeoutExtension(extension time.Duration) { p.timeoutExtension = extension }
+
+// SetDiskVerification replaces the knowledge about whether the disk is current.
+func (p *Partition) SetDiskVerification(verification DiskVerification) {
+	invariants.Assert(verification.IsVerified || !p.disk.IsVerified, "a verified disk became unverified")
+	p.disk = verification
+}

@@ -1,0 +1,109 @@
+package partition
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+
+	"github.com/puvela/twinkv/internal/core/alarm"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/node/catchup"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/kv"
+	"github.com/puvela/twinkv/internal/storage/raftlog"
+)
+
+// ErrInconsistent means that the applied state or a named record contradicts the write-ahead log.
+var ErrInconsistent = errors.New("inconsistent storage")
+
+// Options configure a Partition. They have the meaning of the node's options, and no defaults.
+type Options struct {
+	Self            topology.Node
+	ApplyQueueCount int
+	CheckpointSize  int
+	MaxArchiveSize  int64
+}
+
+// Dependencies are all that a Partition shares with the rest of its node.
+type Dependencies struct {
+	Environment env.Environment
+	// Log must pass its waiters to ReleaseMessages.
+	Log    *Log
+	Store  *kv.Store
+	Alarms *alarm.Set
+	Logger *slog.Logger
+	// Stop receives every storage error that is not confined to one replica, and must stop the node.
+	Stop func(error)
+}
+
+// Open recovers the logged replicas, and deletes the applied state of all other shards. It blocks on I/O.
+// Start must precede every input.
+func Open(dependencies Dependencies, options Options, logged map[base.ShardID]*raftlog.Replica) (*Partition, error) {
+	p := &Partition{
+		environment: dependencies.Environment, log: dependencies.Log, store: dependencies.Store,
+		alarms: dependencies.Alarms, logger: dependencies.Logger, stop: dependencies.Stop,
+		options: options, now: dependencies.Environment.GetInstant(),
+		statistics: makeStatistics(), heldAppends: heldAppends{},
+	}
+	for i := range options.ApplyQueueCount {
+		p.applyQueues = append(p.applyQueues, newApplyQueue(p, env.QueueApply+env.Queue(i)))
+	}
+	if err := p.recoverReplicas(logged); err != nil {
+		return nil, err
+	}
+	if err := p.recoverConflicts(); err != nil {
+		return nil, err
+	}
+	return p, nil
+}
+
+// Start is called once identity, with the incarnation of this process, is durable.
+func (p *Partition) Start(identity raftlog.Identity) {
+	p.identity = identity
+	p.catchUp = catchup.New(p.environment, catchUpHost{p}, p.store, catchup.Options{Self: p.options.Self, Logger: p.logger})
+}
+
+// Close releases the open snapshots of a started partition. No task may be running.
+func (p *Partition) Close() { p.catchUp.Close() }
+
+func (p *Partition) recoverReplicas(logged map[base.ShardID]*raftlog.Replica) error {
+	states, err := p.store.LoadShards()
+	if err != nil {
+		return fmt.Errorf("load the applied state: %w", err)
+	}
+	if len(states) > 0 && p.log.GetDurableSequence() == 0 {
+		return fmt.Errorf("%w: the write-ahead log is empty, but the applied state has %d shards",
+			ErrInconsistent, len(states))
+	}
+	applied := make(map[base.ShardID]raft.SnapshotMeta, len(states))
+	cleanup := p.store.NewBatch()
+	for _, state := range states {
+		if logged[state.Shard].OwnsAppliedState() {
+			applied[state.Shard] = state.Applied
+		} else if err := cleanup.DeleteShard(state.Shard); err != nil {
+			return err
+		}
+	}
+	p.removedSerials = map[base.ShardID]uint32{}
+	for _, shard := range slices.Sorted(maps.Keys(logged)) {
+		replica := logged[shard]
+		if replica.RemovedSerial != 0 {
+			p.removedSerials[shard] = replica.RemovedSerial
+		}
+		if replica.ID == 0 {
+			continue
+		}
+		if required := max(replica.FlushedIndex, replica.Previous.Index); applied[shard].Index < required {
+			return fmt.Errorf("%w: shard=%d has applied index=%d, but the write-ahead log requires %d",
+				ErrInconsistent, shard, applied[shard].Index, required)
+		}
+		replica.Applied = applied[shard]
+		r := p.addReplica(shard, replica.ID, replica.InitialState)
+		r.startComparison()
+	}
+	return cleanup.Commit()
+}

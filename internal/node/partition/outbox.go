@@ -1,0 +1,85 @@
+package partition
+
+import (
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/codec"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/wire"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+)
+
+// maxReusedOutboxSize bounds the buffer that is kept between frames.
+const maxReusedOutboxSize = 1 << 20
+
+// maxShardFrameSize is the size after which a frame of shard messages is sent without waiting.
+const maxShardFrameSize = 256 << 10
+
+// itemKind is the first byte of an item. A KindShardMessages payload is a byte that says whether the
+// frame is lazy, followed by items; each item continues with its shard.
+type itemKind uint8
+
+const (
+	// itemMessage is a Raft message.
+	itemMessage itemKind = iota + 1
+	// itemRemovalInquiry asks whether a replica ID has been removed from its group.
+	itemRemovalInquiry
+	// itemRemoved answers that it has.
+	itemRemoved
+)
+
+// beginItem starts an item in the outbox of a peer.
+func (p *Partition) beginItem(to base.NodeID, kind itemKind, shard base.ShardID, u urgency) *peer {
+	remote := p.getPeer(to)
+	if len(remote.outbox) >= maxShardFrameSize {
+		p.sendOutbox(remote)
+	}
+	if len(remote.outbox) == 0 {
+		remote.outbox = append(remote.outbox, make([]byte, wire.HeaderSize+1)...)
+	}
+	remote.outbox = codec.AppendUvarint(append(remote.outbox, byte(kind)), shard)
+	remote.deadline, remote.isUrgent = min(remote.deadline, p.getDeadline(u)), remote.isUrgent || u != urgencyLazy
+	return remote
+}
+
+func (p *Partition) sendShardMessage(shard base.ShardID, message *raft.Message, u urgency) {
+	remote := p.beginItem(message.To.GetNode(), itemMessage, shard, u)
+	remote.outbox = raft.AppendMessage(remote.outbox, message)
+	// A full frame gains nothing from waiting, here or for its acknowledgment. The delays would limit a member to one
+	// flow control window per lazyDelay, so it would fall behind a busy shard without bound.
+	if u == urgencyLazy && len(remote.outbox) >= maxShardFrameSize {
+		remote.deadline, remote.isUrgent = p.now, true
+	}
+}
+
+func (p *Partition) sendRemovalItem(to base.NodeID, kind itemKind, shard base.ShardID, id base.ReplicaID) {
+	remote := p.beginItem(to, kind, shard, urgencyLazy)
+	remote.outbox = codec.AppendUint64(remote.outbox, id)
+}
+
+// SendFrames sends the frames that are due, and returns when the next one is.
+func (p *Partition) SendFrames() env.Instant {
+	deadline := env.Never
+	for _, remote := range p.peers {
+		if remote.deadline <= p.now {
+			p.sendOutbox(remote)
+		}
+		deadline = min(deadline, remote.deadline)
+	}
+	return deadline
+}
+
+func (p *Partition) sendOutbox(remote *peer) {
+	header := p.log.MakeHeader(&p.identity, wire.KindShardMessages)
+	wire.PutHeader(remote.outbox, &header)
+	codec.AppendBool(remote.outbox[:wire.HeaderSize], !remote.isUrgent)
+	if remote.site != p.options.Self.Site {
+		p.statistics.crossSiteSize += uint64(len(remote.outbox))
+	}
+	if remote.ExchangesMessages {
+		p.environment.SendFrame(remote.id, env.LaneForeground, remote.outbox)
+	}
+	remote.outbox, remote.deadline, remote.isUrgent = remote.outbox[:0], env.Never, false
+	if cap(remote.outbox) > maxReusedOutboxSize {
+		remote.outbox = nil
+	}
+}

@@ -1,0 +1,106 @@
+package partition
+
+import (
+	"log/slog"
+
+	"github.com/puvela/twinkv/internal/core/alarm"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/node/catchup"
+	"github.com/puvela/twinkv/internal/protocol/membership"
+	"github.com/puvela/twinkv/internal/protocol/overload"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/kv"
+)
+
+// Partition hosts the replicas of a subset of a node's shards. Its methods run on the thread of an env.Machine.
+type Partition struct {
+	// These fields are the Dependencies.
+	environment env.Environment
+	log         *Log
+	store       *kv.Store
+	alarms      *alarm.Set
+	logger      *slog.Logger
+	stop        func(error)
+
+	options Options
+	nodeState
+
+	// now is the clock reading for the current input.
+	now env.Instant
+	// proposalTime is the timestamp of proposalClock when the latest requests were submitted.
+	proposalTime  uint32
+	proposalClock proposalClock
+	// isLazyInput is set while the partition handles input that no client waits for.
+	isLazyInput bool
+	// roundAt is when the latest round of proposals starts.
+	roundAt env.Instant
+
+	replicaTable
+	// peers is sorted by ID; peersByID is indexed by it.
+	peers     []*peer
+	peersByID []*peer
+	// haveNeighborsChanged is set when CollectNeighbors may have a new result.
+	haveNeighborsChanged bool
+	// restarted lists the replicas that have had a logComparison since the last FinishComparisons.
+	restarted []*replica
+	// heldAppends has the messages that wait for the sync of a configuration entry.
+	heldAppends heldAppends
+
+	applyQueues   []*applyQueue
+	catchUp       *catchup.Manager
+	load          overload.Limiter
+	checkpoint    checkpointState
+	flush         flushState
+	repair        repairState
+	space         spaceState
+	statistics    statistics
+	verifications []*Verification
+	// archiveSize is that at archiveLimitedAt, the last call of limitArchive.
+	archiveLimitedAt env.Instant
+	archiveSize      int64
+
+	// Reused buffers of the hot path.
+	inbound  [prefetchCount]inboundMessage
+	response command.Response
+	view     membership.View
+	// prefetchSum has no meaning. It keeps the loads of handleInputs.
+	prefetchSum uint64
+}
+
+// SetInstant sets the clock reading for the calls that follow.
+func (p *Partition) SetInstant(now env.Instant) { p.now = now }
+
+// RunTick runs the timers, once per timing.TickInterval. isFailingOver says that requests may be waiting for a
+// failed peer, and isStarved that the node is short of CPU.
+func (p *Partition) RunTick(isFailingOver, isStarved bool) {
+	p.advanceRepairs()
+	p.trimIdleArchives()
+	p.visitWatchedReplicas()
+	p.expireQueuedReads()
+	p.updateLoadLimit(isFailingOver, isStarved)
+	p.statistics.rotate(p.now)
+}
+
+func (p *Partition) updateLoadLimit(isFailingOver, isStarved bool) {
+	wasShedding := p.load.IsShedding()
+	p.load.UpdateLimit(p.now, isFailingOver, isStarved)
+	if p.load.IsShedding() != wasShedding {
+		p.logger.Warn("changed the overload state", "shedding", !wasShedding,
+			"accepted_count", p.load.GetAcceptedCount(), "throughput", int(p.load.GetThroughput()))
+	}
+}
+
+// submitStorageTask runs work on queue. It then stops the node on an error, or else calls finish.
+func (p *Partition) submitStorageTask(queue env.Queue, work func() error, finish func()) {
+	env.SubmitFallible(p.environment, queue, work, finish, p.stop)
+}
+
+// GetGroup returns the Raft state of the node's replica of shard, or nil. The caller must not change it.
+func (p *Partition) GetGroup(shard base.ShardID) *raft.Group {
+	if r := p.findReplica(shard); r != nil {
+		return &r.group
+	}
+	return nil
+}

@@ -1,0 +1,196 @@
+package partition
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/protocol/membership"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+)
+
+// PeerState is what the node knows about another storage node. Its slices are never modified.
+type PeerState struct {
+	// Store is the last store of the peer that passed the rollback check. Health describes that store.
+	Store  base.StoreID
+	Health membership.Health
+	// ExchangesMessages is set while Raft and catch-up messages may pass between the two nodes.
+	ExchangesMessages bool
+	// WasDetachedAtStart is set if the recovered log said that this node was detached from the peer.
+	WasDetachedAtStart bool
+	// EvidenceStore is the peer's store, if the controllers passed on its witness and that agreed with this disk.
+	EvidenceStore base.StoreID
+	// EchoedAt is when this process sent the latest heartbeat that the peer has echoed, or zero.
+	EchoedAt env.Instant
+	// EarliestSuspicion is the instant after which other nodes may suspect the peer.
+	EarliestSuspicion env.Instant
+	// SteadyPeers are the nodes of its opposite site that the peer is in contact with.
+	SteadyPeers []base.NodeID
+	Storage     StorageHealth
+}
+
+// peer is the partition's copy of a PeerState, with the traffic of its own shards.
+type peer struct {
+	id   base.NodeID
+	site base.SiteID
+	PeerState
+	// acknowledgedAt is when the peer last acknowledged entries of any shard.
+	acknowledgedAt env.Instant
+	// outbox is the next frame of shard messages, or empty. It must be sent at deadline.
+	outbox   []byte
+	deadline env.Instant
+	// isUrgent is set if a client waits for an item of outbox.
+	isUrgent bool
+}
+
+// SetPeer replaces the state of a peer. Replication to it resumes if it has become reachable.
+func (p *Partition) SetPeer(id base.NodeID, state PeerState) {
+	remote := p.getPeer(id)
+	previous := remote.PeerState
+	remote.PeerState = state
+	if state.Health != previous.Health || !slices.Equal(state.SteadyPeers, previous.SteadyPeers) ||
+		!slices.Equal(state.Storage.DamagedShards, previous.Storage.DamagedShards) {
+		p.invalidatePlans()
+	}
+	if state.Health.Has(membership.Reachable) && !previous.Health.Has(membership.Reachable) {
+		p.probePeer(remote)
+	}
+}
+
+// ForgetPeer handles a peer's restart: it leads nothing, and has lost the messages in flight.
+func (p *Partition) ForgetPeer(id base.NodeID) {
+	p.getPeer(id).Health = 0
+	p.invalidatePlans()
+	for r := range p.iterateReplicas {
+		if r.group.GetLeader().GetNode() == id {
+			r.group.ForgetLeader()
+		}
+	}
+}
+
+// probePeer resumes replication to a peer that has become reachable.
+func (p *Partition) probePeer(remote *peer) {
+	for r := range p.iterateReplicas {
+		if r.leadership == nil {
+			continue
+		}
+		for _, member := range r.getMembers() {
+			if member.ID.GetStore() == remote.Store {
+				r.group.ProbeMember(member.ID)
+				r.markDirty()
+			}
+		}
+	}
+}
+
+func (p *Partition) findPeer(id base.NodeID) *peer {
+	if int(id) < len(p.peersByID) {
+		return p.peersByID[id]
+	}
+	return nil
+}
+
+// getPeer returns the peer with the given ID, and creates it if necessary.
+func (p *Partition) getPeer(id base.NodeID) *peer {
+	if remote := p.findPeer(id); remote != nil {
+		return remote
+	}
+	remote := &peer{id: id, deadline: env.Never}
+	p.updatePeerSite(remote)
+	p.peersByID = append(p.peersByID, make([]*peer, max(0, int(id)+1-len(p.peersByID)))...)
+	p.peersByID[id] = remote
+	index, _ := slices.BinarySearchFunc(p.peers, remote, func(a, b *peer) int { return cmp.Compare(a.id, b.id) })
+	p.peers = slices.Insert(p.peers, index, remote)
+	return remote
+}
+
+func (p *Partition) updatePeerSite(remote *peer) {
+	if p.topology == nil {
+		return
+	}
+	if node := p.topology.FindNode(remote.id); node != nil {
+		remote.site = node.Site
+	}
+}
+
+// IteratePeerIDs yields every node that the partition has dealt with, in order.
+func (p *Partition) IteratePeerIDs(yield func(base.NodeID) bool) {
+	for _, remote := range p.peers {
+		if !yield(remote.id) {
+			return
+		}
+	}
+}
+
+// HaveNeighborsChanged reports whether a replica or its configuration has changed since CollectNeighbors.
+func (p *Partition) HaveNeighborsChanged() bool { return p.haveNeighborsChanged }
+
+// CollectNeighbors calls addNeighbor for the other members of every hosted shard, actual and intended.
+func (p *Partition) CollectNeighbors(addNeighbor func(base.NodeID)) {
+	p.haveNeighborsChanged = false
+	visitNode := func(id base.NodeID) {
+		if id != 0 && id != p.options.Self.ID {
+			addNeighbor(id)
+		}
+	}
+	for r := range p.iterateReplicas {
+		for _, member := range r.getMembers() {
+			visitNode(member.ID.GetNode())
+		}
+		for _, id := range r.getLayout() {
+			visitNode(id)
+		}
+	}
+}
+
+func (p *Partition) isReachable(store base.StoreID) bool {
+	if store == p.identity.Store {
+		return true
+	}
+	remote := p.findPeer(store.GetNode())
+	return remote != nil && remote.Health.Has(membership.Reachable) && remote.Store == store
+}
+
+// isAlmostSuspected reports whether a peer has been silent for so long that other nodes, whose ticks have
+// another phase, may already suspect it.
+func (p *Partition) isAlmostSuspected(id base.NodeID) bool {
+	remote := p.findPeer(id)
+	return remote != nil && p.now > remote.EarliestSuspicion
+}
+
+func (p *Partition) getHealth(store base.StoreID) membership.Health {
+	if store == p.identity.Store {
+		if p.isStopping {
+			return membership.Reachable | membership.Steady | membership.Degraded
+		}
+		return membership.Reachable | membership.Steady | membership.Stable
+	}
+	if node := p.topology.FindNode(store.GetNode()); node != nil && node.Epoch > store.GetEpoch() {
+		return membership.Replaced
+	}
+	remote := p.findPeer(store.GetNode())
+	if remote == nil {
+		return 0
+	}
+	if !p.isReachable(store) {
+		return remote.Health & membership.Absent
+	}
+	return remote.Health
+}
+
+// reachesOtherSite reports whether member is in contact with a member of config in the opposite site.
+func (p *Partition) reachesOtherSite(member raft.Member, config *raft.Config) bool {
+	remote := p.findPeer(member.ID.GetNode())
+	for _, other := range config.Members {
+		// SteadyPeers names nodes, so it would count the successor of a replaced store.
+		if other.Site == member.Site || p.getHealth(other.ID.GetStore()).Has(membership.Replaced) {
+			continue
+		}
+		if member.ID.GetStore() == p.identity.Store && p.isReachable(other.ID.GetStore()) ||
+			remote != nil && slices.Contains(remote.SteadyPeers, other.ID.GetNode()) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,53 @@
+package partition
+
+import "slices"
+
+const (
+	// prefetchCount is the number of inputs whose replicas are loaded together.
+	prefetchCount = 32
+	// maxDirtyCount is the number of replicas that still fit in the processor's cache when they are flushed.
+	maxDirtyCount = 256
+)
+
+// handleInputs calls handle for each input, in order. findReplica may return nil.
+//
+// With thousands of shards, most of an input's time is a chain of cache misses on its replica. Loops that
+// only load the replicas let the processor wait for many misses at once (journal/write-path.md).
+func handleInputs[T any](p *Partition, inputs []T, findReplica func(*T) *replica, handle func(*T)) {
+	for group := range slices.Chunk(inputs, prefetchCount) {
+		var replicas [prefetchCount]*replica
+		count := 0
+		for i := range group {
+			replicas[count] = findReplica(&group[i])
+			if replicas[count] != nil {
+				count++
+			}
+		}
+		p.prefetchSum += prefetchReplicas(replicas[:count])
+		for i := range group {
+			handle(&group[i])
+		}
+		if len(p.dirty) >= maxDirtyCount {
+			p.FlushReplicas()
+		}
+	}
+}
+
+// prefetchReplicas has one loop for each level of pointers.
+func prefetchReplicas(replicas []*replica) (sum uint64) {
+	for _, r := range replicas {
+		sum += uint64(r.timerAt) + r.group.PrefetchState()
+	}
+	for _, r := range replicas {
+		sum += r.group.PrefetchReferences()
+		if l := r.leadership; l != nil {
+			sum += uint64(l.term) + uint64(l.retriedAt) + uint64(l.status)
+		}
+	}
+	for _, r := range replicas {
+		if l := r.leadership; l != nil && len(l.writes) > 0 {
+			sum += uint64(l.writes[0].deadline) + uint64(l.writes[0].result.Version)
+		}
+	}
+	return sum
+}

@@ -1,0 +1,69 @@
+package partition
+
+import (
+	"slices"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+)
+
+// isProtected reports whether the current voters are a quorum without any one of them. The learner is no
+// substitute, because its promotion needs a quorum.
+func (r *replica) isProtected() bool { return r.group.HasRedundantQuorum(r.isKnownCurrent) }
+
+func (r *replica) isUnderReplicated() bool {
+	return slices.ContainsFunc(r.getMembers(), func(member raft.Member) bool { return !r.isKnownCurrent(member.ID) })
+}
+
+// isKnownCurrent excludes a member that has not answered yet, which a new leader presumes to be current.
+func (r *replica) isKnownCurrent(id base.ReplicaID) bool {
+	progress, _ := r.group.GetProgress(id)
+	return progress.Match > 0 && r.isCurrent(id)
+}
+
+// reachesRemoteMember reports whether the leader reaches a voter or learner in the other site.
+func (r *replica) reachesRemoteMember() bool {
+	return slices.ContainsFunc(r.getMembers(), func(member raft.Member) bool {
+		return member.Site != r.partition.options.Self.Site && r.IsReachable(member.ID)
+	})
+}
+
+func (s statusSet) getCondition() twinkvv1.ShardCondition {
+	switch {
+	case !s.has(statusServing):
+		return twinkvv1.ShardCondition_SHARD_CONDITION_UNAVAILABLE
+	case s.has(statusBlocked):
+		return twinkvv1.ShardCondition_SHARD_CONDITION_BLOCKED
+	case s.has(statusUnconfirmed):
+		return twinkvv1.ShardCondition_SHARD_CONDITION_UNCONFIRMED
+	case s.has(statusLagging):
+		return twinkvv1.ShardCondition_SHARD_CONDITION_LAGGING
+	case s.has(statusUnprotected):
+		return twinkvv1.ShardCondition_SHARD_CONDITION_UNPROTECTED
+	case s.has(statusUnderReplicated):
+		return twinkvv1.ShardCondition_SHARD_CONDITION_UNDER_REPLICATED
+	default:
+		return twinkvv1.ShardCondition_SHARD_CONDITION_HEALTHY
+	}
+}
+
+// ListShardConditions groups the shards that the partition leads and serves by their condition.
+func (p *Partition) ListShardConditions() (groups []*controlpb.ConditionGroup) {
+	shardsByCondition := make([][]base.ShardID, len(twinkvv1.ShardCondition_name))
+	for r := range p.iterateReplicas {
+		if r.leadership != nil && r.leadership.status.has(statusServing) {
+			condition := r.leadership.status.getCondition()
+			shardsByCondition[condition] = append(shardsByCondition[condition], r.shard)
+		}
+	}
+	for condition, shards := range shardsByCondition {
+		if len(shards) > 0 {
+			groups = append(groups, &controlpb.ConditionGroup{
+				Condition: twinkvv1.ShardCondition(condition), Shards: controlpb.ConvertIDs[uint32](shards),
+			})
+		}
+	}
+	return groups
+}

@@ -1,0 +1,52 @@
+package partition
+
+import "github.com/puvela/twinkv/internal/core/command"
+
+// finishRead answers a read whose query has run, unless it requires both sites and the other site lacks an
+// entry that the query observed.
+//
+// Once a secondary voter holds read.observedIndex, a promotion keeps that entry. The entry is committed and
+// belongs to the term in which the read was accepted, so every log that outranks that voter's contains it.
+func (p *Partition) finishRead(read *readOperation) {
+	if read.bothSitesTerm == 0 || read.responder == nil {
+		p.answerRead(read, 0)
+		return
+	}
+	r := p.findReplica(read.shard)
+	switch {
+	case r == nil || r.leadership == nil || r.leadership.term != read.bothSitesTerm:
+		p.load.ReleaseRequest(0)
+		p.respond(&read.waiter, p.makeFailure(r, command.CodeNotLeader))
+	case read.observedIndex <= r.group.GetTwoSiteIndex():
+		p.answerRead(read, 0)
+	default:
+		// The page stays in memory, so the read counts towards the node's limit with its size from here on.
+		p.load.ReleaseRequest(0)
+		p.load.AcceptRequest(read.pageSize)
+		r.leadership.singleSiteReads = append(r.leadership.singleSiteReads, *read)
+		r.watch()
+	}
+}
+
+// respondToReplicatedReads answers the reads that waited for the other site and now have it.
+func (r *replica) respondToReplicatedReads() {
+	l, count := r.leadership, 0
+	for ; count < len(l.singleSiteReads) && l.singleSiteReads[count].observedIndex <= r.group.GetTwoSiteIndex(); count++ {
+		read := &l.singleSiteReads[count]
+		r.partition.answerRead(read, read.pageSize)
+	}
+	l.singleSiteReads = dropFront(l.singleSiteReads, count)
+}
+
+// answerRead sends the page of read, which holds acquiredSize bytes of the node's load limit.
+func (p *Partition) answerRead(read *readOperation, acquiredSize int) {
+	response := p.makeResponse(command.CodeOK)
+	if p.isServing {
+		response.Page, response.BothSites = read.page, read.bothSitesTerm != 0
+	} else {
+		response.Code = command.CodeNotServing
+	}
+	p.statistics.readCount++
+	p.load.CompleteRequest(acquiredSize, p.now.Sub(read.acceptedAt))
+	p.respond(&read.waiter, response)
+}

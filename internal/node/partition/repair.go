@@ -1,0 +1,142 @@
+package partition
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/puvela/twinkv/internal/core/alarm"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/kv"
+)
+
+const (
+	alarmReplicaDamaged alarm.Kind = "replica-damaged"
+	// maxRepairCount bounds the replicas that hold back their entries for a repair at one time.
+	maxRepairCount = 16
+	// maxNamedShardCount bounds the shards that the alarm lists.
+	maxNamedShardCount = 20
+)
+
+// repairState tracks the replicas whose applied state has unreadable records.
+//
+// Such a replica keeps its identity. Its log and its votes are intact, so it still votes, acknowledges and can be
+// elected: the shard keeps its majority, and entries that only this replica holds still reach the others. As a
+// leader it answers what it can read, and hands over as soon as an intact voter is current. As a follower it stops
+// applying, and pulls a snapshot that is at least as new as its applied index. Its old state is deleted only when
+// that snapshot is complete.
+type repairState struct {
+	// damagedShards is sorted. Each has a replica whose damage is not nil, or that was removed since the last tick.
+	damagedShards []base.ShardID
+	// repairedCount and damagedFileCount cover the life of the process.
+	repairedCount    uint64
+	damagedFileCount int
+	rangeRepairState
+}
+
+// replicaDamage is the state of a damaged replica.
+type replicaDamage struct {
+	// isRepairing is set while the replica is a follower that pulls a snapshot.
+	isRepairing bool
+	// hasApplyFailed is set once the store has refused the entry after the applied index.
+	hasApplyFailed bool
+}
+
+// canApply reports whether the replica may hand committed entries to the store.
+func (r *replica) canApply() bool {
+	return r.damage == nil || !r.damage.isRepairing && !r.damage.hasApplyFailed
+}
+
+// describeRepair returns the RepairIndex and RepairSources of a catchup.ReplicaView.
+func (r *replica) describeRepair() (index base.LogIndex, sources []base.NodeID) {
+	if r.damage == nil || !r.damage.isRepairing {
+		return 0, nil
+	}
+	for _, member := range r.getMembers() {
+		if r.isRepairSource(member) {
+			sources = append(sources, member.ID.GetNode())
+		}
+	}
+	return max(r.group.GetAppliedMeta().Index, 1), sources
+}
+
+// advanceRepairs runs at every tick.
+func (p *Partition) advanceRepairs() {
+	damage := p.store.TakeDamage()
+	p.repair.damagedFileCount = damage.FileCount
+	for _, shard := range damage.Shards {
+		if r := p.findReplica(shard); r != nil {
+			r.markDamaged()
+		}
+	}
+	p.advanceRangeRepairs(damage.Ranges)
+	p.repair.damagedShards = slices.DeleteFunc(p.repair.damagedShards, func(shard base.ShardID) bool {
+		r := p.findReplica(shard)
+		return r == nil || r.damage == nil
+	})
+	shards := p.repair.damagedShards
+	if len(shards) == 0 {
+		p.alarms.Clear(alarmReplicaDamaged)
+		return
+	}
+	p.alarms.Raise(alarmReplicaDamaged,
+		fmt.Sprintf("%d replicas have unreadable data and wait for a copy from an intact replica: shards %v",
+			len(shards), shards[:min(len(shards), maxNamedShardCount)]))
+	p.scheduleRepairs()
+}
+
+func (r *replica) markDamaged() {
+	if r.damage != nil {
+		return
+	}
+	p := r.partition
+	r.damage = &replicaDamage{}
+	if index, isListed := slices.BinarySearch(p.repair.damagedShards, r.shard); !isListed {
+		p.repair.damagedShards = slices.Insert(p.repair.damagedShards, index, r.shard)
+	}
+	p.logger.Error("found a damaged replica", "shard", r.shard)
+	p.invalidatePlans()
+}
+
+// scheduleRepairs lets a replica without a source apply again, so that its log stays bounded while it waits.
+func (p *Partition) scheduleRepairs() {
+	repairCount := 0
+	for _, shard := range p.repair.damagedShards {
+		if p.findReplica(shard).damage.isRepairing {
+			repairCount++
+		}
+	}
+	for _, shard := range p.repair.damagedShards {
+		r := p.findReplica(shard)
+		isPossible := p.isServing && r.leadership == nil && !r.hasConflict &&
+			slices.ContainsFunc(r.getMembers(), r.isRepairSource)
+		switch {
+		case r.damage.isRepairing && !isPossible:
+			r.damage.isRepairing = false
+			r.markDirty()
+		case !r.damage.isRepairing && isPossible && repairCount < maxRepairCount:
+			r.damage.isRepairing = true
+			repairCount++
+		}
+		if r.damage.isRepairing {
+			p.catchUp.Start(shard)
+		}
+	}
+}
+
+func (r *replica) isRepairSource(member raft.Member) bool {
+	return r.IsReachable(member.ID) && !r.partition.isDamagedOn(member.ID.GetNode(), r.shard)
+}
+
+// finishRepair follows the installation of any snapshot.
+func (r *replica) finishRepair() {
+	p := r.partition
+	if state, _ := p.store.GetShardState(r.shard); state.Fault != kv.FaultNone {
+		r.markDamaged() // A part of the snapshot was staged in a range that has been discarded.
+	} else if r.damage != nil {
+		r.damage = nil
+		p.repair.repairedCount++
+		p.repair.recordCopy(r.shard)
+		p.logger.Warn("repaired a replica", "shard", r.shard, "index", state.Applied.Index)
+	}
+}

@@ -1,0 +1,79 @@
+package partition
+
+import (
+	"slices"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/kv"
+)
+
+// rangeRepairState removes unreadable key ranges, which block compactions even after their shards are replaced.
+//
+// Discarding a range also removes its readable keys, and a snapshot that is staged in it. So each of its shards is
+// repaired first, which proves that another replica has a complete and readable copy. Then the range is discarded,
+// and the shards that have lost keys by that are repaired again.
+type rangeRepairState struct {
+	// copiedShards have been repaired since a range was found. It is nil while no range is known.
+	copiedShards map[base.ShardID]bool
+	// isApplyPaused keeps new tasks from the apply workers, because kv.Store.DiscardRange needs exclusive access.
+	isApplyPaused bool
+	isDiscarding  bool
+}
+
+func (s *rangeRepairState) recordCopy(shard base.ShardID) {
+	if s.copiedShards != nil {
+		s.copiedShards[shard] = true
+	}
+}
+
+func (p *Partition) advanceRangeRepairs(ranges []engine.KeyRange) {
+	s := &p.repair.rangeRepairState
+	switch {
+	case s.isDiscarding:
+		return
+	case len(ranges) == 0:
+		*s = rangeRepairState{}
+		return
+	case s.copiedShards == nil:
+		s.copiedShards = map[base.ShardID]bool{}
+	}
+	copiedRanges := slices.DeleteFunc(ranges, p.requestMissingCopies)
+	s.isApplyPaused = len(copiedRanges) > 0
+	if s.isApplyPaused && !slices.ContainsFunc(p.applyQueues, func(q *applyQueue) bool { return q.submittedAt != 0 }) {
+		p.discardRanges(copiedRanges)
+	}
+}
+
+// requestMissingCopies marks the replicas in keys that have not been copied yet, and reports whether there are any.
+func (p *Partition) requestMissingCopies(keys engine.KeyRange) (isAnyMissing bool) {
+	for r := range p.iterateReplicas {
+		if p.repair.copiedShards[r.shard] || !kv.IsShardInRange(r.shard, keys) {
+			continue
+		}
+		if _, hasState := p.store.GetShardState(r.shard); hasState {
+			r.markDamaged()
+			isAnyMissing = true
+		}
+	}
+	return isAnyMissing
+}
+
+func (p *Partition) discardRanges(ranges []engine.KeyRange) {
+	p.repair.isDiscarding = true
+	p.submitStorageTask(env.QueueApply, func() (err error) {
+		for i := 0; i < len(ranges) && err == nil; i++ {
+			err = p.store.DiscardRange(ranges[i])
+		}
+		return err
+	}, func() {
+		p.logger.Warn("discarded unreadable key ranges", "range_count", len(ranges))
+		p.repair.isDiscarding, p.repair.isApplyPaused = false, false
+		for r := range p.iterateReplicas {
+			if state, _ := p.store.GetShardState(r.shard); state.Fault != kv.FaultNone {
+				r.markDamaged()
+			}
+		}
+	})
+}

@@ -1,0 +1,198 @@
+package partition
+
+import (
+	"math"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+)
+
+// replica is one member of one shard's Raft group. It implements raft.Host.
+type replica struct {
+	partition *Partition
+	// leadership is nil unless the replica leads.
+	leadership *leadership
+	// comparison is set from a restart until the replica has seen a leader commit.
+	comparison *logComparison
+	// damage is nil unless the applied state has unreadable records.
+	damage *replicaDamage
+	// config is the latest configuration when the replica was last flushed.
+	config *raft.Config
+	// timerAt is when a replica that does not lead next campaigns, and inquiryAt when it asks about its removal.
+	inquiryAt env.Instant
+	timerAt   env.Instant
+	// trimmedIndex is the index through which the archive has been trimmed.
+	trimmedIndex base.LogIndex
+	shard        base.ShardID
+	// attemptCount sets the backoff between campaigns. It is zero while none is scheduled.
+	attemptCount uint8
+	// isDirty, hasSlowRetry and isWatched say whether the replica is on that list of the replicaTable.
+	isDirty      bool
+	hasSlowRetry bool
+	isWatched    bool
+	// isInstalling is set while a snapshot replaces the applied state. The group then receives no message.
+	isInstalling bool
+	// isRemoved is set once the removal is logged. The replica stays in the table until its state is deleted.
+	isRemoved bool
+	// hasConflict is set if a leader lacked one of the replica's committed entries.
+	hasConflict bool
+	// group is embedded by value, which saves a cache miss for each input.
+	group raft.Group
+}
+
+// GetStateID implements raft.Host.
+func (r *replica) GetStateID() base.StateID { return r.partition.identity.StateID }
+
+// IsReachable implements raft.Host.
+func (r *replica) IsReachable(id base.ReplicaID) bool { return r.partition.isReachable(id.GetStore()) }
+
+// SendMessage implements raft.Host.
+func (r *replica) SendMessage(message *raft.Message) {
+	if r.partition.isServing && !r.hasConflict && !r.holdConfigEntry(message) {
+		r.partition.sendShardMessage(r.shard, message, r.getUrgency(message))
+	}
+}
+
+func (r *replica) getUrgency(message *raft.Message) urgency {
+	u := makeUrgency(r.isLazy(message))
+	if u == urgencyNow && message.Type == raft.MessageAppend {
+		return urgencyRound
+	}
+	return u
+}
+
+// isLazy reports whether no client is expected to wait for message. A wrong guess costs lazyDelay.
+func (r *replica) isLazy(message *raft.Message) bool {
+	switch message.Type {
+	case raft.MessageCommit, raft.MessageCatchUp:
+		return true
+	case raft.MessageAppendResponse, raft.MessageReadResponse:
+		return r.partition.isLazyInput
+	case raft.MessageAppend, raft.MessageRead:
+	default:
+		return false
+	}
+	config := r.group.GetConfig()
+	member := config.FindMember(message.To)
+	if member == nil || member.IsLearner() {
+		return true
+	}
+	isLocal := member.Site == r.partition.options.Self.Site
+	if message.Type == raft.MessageAppend {
+		// The leader and the other site's voter are already a majority.
+		return isLocal && r.group.IsTwoSiteRuleActive() && r.hasReachableVoter(config, member.Site.GetOther())
+	}
+	return !isLocal && r.hasReachableVoter(config, member.Site.GetOther())
+}
+
+// hasReachableVoter reports whether site has a reachable voter other than this replica.
+func (r *replica) hasReachableVoter(config *raft.Config, site base.SiteID) bool {
+	for i := range config.Members {
+		member := &config.Members[i]
+		if member.Voter && member.Site == site && member.ID != r.group.GetID() && r.IsReachable(member.ID) {
+			return true
+		}
+	}
+	return false
+}
+
+// SendMessageAfterSync implements raft.Host.
+func (r *replica) SendMessageAfterSync(message *raft.Message) {
+	p := r.partition
+	u := makeUrgency(p.isLazyInput)
+	if message.To == message.From && message.Type == raft.MessageAppendResponse {
+		u = urgencyRound
+	}
+	p.log.AddWaiter(SyncedMessage{sender: r, message: *message, isLazy: p.isLazyInput}, p.getDeadline(u))
+}
+
+// SaveHardState implements raft.Host.
+func (r *replica) SaveHardState(state raft.HardState) {
+	r.partition.log.SaveHardState(r.shard, r.group.GetID(), state)
+}
+
+// SaveEntries implements raft.Host.
+func (r *replica) SaveEntries(previous raft.EntryID, entries []raft.Entry) {
+	r.partition.log.SaveEntries(r.shard, previous, entries)
+}
+
+// RequestCatchUp implements raft.Host.
+func (r *replica) RequestCatchUp() { r.partition.catchUp.Start(r.shard) }
+
+// step delivers a Raft message.
+func (r *replica) step(message *raft.Message) {
+	if r.isInstalling || !r.partition.isServing || !r.checkMessage(message) {
+		return
+	}
+	term := r.group.GetTerm()
+	if message.Type == raft.MessagePreVote {
+		r.observePreVote(message.From)
+	}
+	if message.Type == raft.MessageAppendResponse && !message.Reject && message.From != message.To {
+		r.partition.findPeer(message.From.GetNode()).acknowledgedAt = r.partition.now
+	}
+	r.group.Step(message)
+	r.finishComparison()
+	if r.group.GetTerm() != term {
+		r.postponeCampaign()
+	} else if message.Type == raft.MessagePreVote {
+		r.preemptCampaign(message)
+	}
+	r.updateLeadership()
+	r.markDirty()
+}
+
+// markDirty schedules flush for this iteration of the loop.
+func (r *replica) markDirty() {
+	if !r.isDirty {
+		r.isDirty = true
+		r.partition.dirty = append(r.partition.dirty, r)
+	}
+}
+
+// flush turns the changes of the Raft group into output.
+func (r *replica) flush() {
+	r.group.Flush()
+	r.updateLeadership()
+	if config := r.group.GetConfig(); config != r.config {
+		r.config, r.partition.haveNeighborsChanged = config, true
+		r.watch()
+	}
+	if !r.isInstalling && r.canApply() {
+		if entries := r.group.TakeCommitted(math.MaxInt); len(entries) > 0 {
+			r.applyEntries(entries)
+		}
+		r.compactLog()
+	}
+	if r.leadership != nil {
+		r.startConfirmedReads()
+		r.respondToReplicatedWrites()
+		r.respondToReplicatedReads()
+		r.watch()
+	} else if !r.hasReachableLeader() {
+		r.watch()
+	}
+}
+
+// updateLeadership creates or ends the leadership state when the Raft role has changed.
+func (r *replica) updateLeadership() {
+	isLeader := r.group.GetRole() == raft.RoleLeader
+	if r.leadership != nil && (!isLeader || r.leadership.term != r.group.GetTerm()) {
+		r.endLeadership(command.CodeNotLeader)
+	}
+	if isLeader && r.leadership == nil {
+		r.leadership = &leadership{term: r.group.GetTerm(), retriedAt: r.partition.now}
+		r.timerAt, r.attemptCount = 0, 0
+		r.partition.leaderCount++
+	}
+}
+
+func (r *replica) hasReachableLeader() bool {
+	leader := r.group.GetLeader()
+	return leader != 0 && r.IsReachable(leader)
+}
+
+// getMembers returns the members of the latest configuration. An empty replica has none.
+func (r *replica) getMembers() []raft.Member { return r.group.GetConfig().Members }

@@ -1,0 +1,223 @@
+package partition
+
+import (
+	"slices"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/invariants"
+	"github.com/puvela/twinkv/internal/core/timing"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/protocol/budget"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/kv"
+)
+
+// replicaTable holds the partition's replicas and the lists of those that need work.
+type replicaTable struct {
+	// replicas is indexed by shard. An entry with isRemoved set is still being deleted.
+	replicas []*replica
+	// replicaCount counts the entries of replicas, and leaderCount those with a leadership.
+	replicaCount int
+	leaderCount  int
+	// removedSerials keeps a stale leader from creating a removed replica again, without its votes.
+	removedSerials map[base.ShardID]uint32
+
+	// dirty lists the replicas that FlushReplicas must flush.
+	dirty []*replica
+	// watched lists the replicas that the next tick visits. spareWatched is the array of the previous list.
+	watched      []*replica
+	spareWatched []*replica
+	// slowRetries lists the leaders that wait only for catch-up, in the order of dueAt.
+	slowRetries []slowRetry
+	// planVersion increases whenever an input of membership.PlanStep changes for all shards.
+	planVersion uint32
+	// isWatchAllDue makes the next tick visit every replica.
+	isWatchAllDue bool
+	// controlPacer and stepBudget hold the link bytes and the steps that are left for paced work in this tick.
+	controlPacer budget.ControlPacer
+	stepBudget   int
+	// statusCounts has the number of leaders with each shardStatus.
+	statusCounts [statusCount]int
+	// recoveredShards have the marker of the active state ID in both sites.
+	recoveredShards []base.ShardID
+	lags            []shardLag // Indexed by shard.
+}
+
+// findReplicaIncludingRemoved returns the replica of shard, even one that is being deleted, or nil.
+func (p *Partition) findReplicaIncludingRemoved(shard base.ShardID) *replica {
+	if int(shard) < len(p.replicas) {
+		return p.replicas[shard]
+	}
+	return nil
+}
+
+// findReplica returns the replica of shard, or nil.
+func (p *Partition) findReplica(shard base.ShardID) *replica {
+	if r := p.findReplicaIncludingRemoved(shard); r != nil && !r.isRemoved {
+		return r
+	}
+	return nil
+}
+
+// iterateReplicas yields the replicas in shard order.
+func (p *Partition) iterateReplicas(yield func(*replica) bool) {
+	for _, r := range p.replicas {
+		if r != nil && !r.isRemoved && !yield(r) {
+			return
+		}
+	}
+}
+
+func (p *Partition) addReplica(shard base.ShardID, id base.ReplicaID, state raft.InitialState) *replica {
+	if missing := int(shard) + 1 - len(p.replicas); missing > 0 {
+		p.replicas = append(p.replicas, make([]*replica, missing)...)
+	}
+	if p.replicas[shard] == nil {
+		p.replicaCount++
+	}
+	r := &replica{partition: p, shard: shard}
+	r.group = *raft.NewGroup(id, r, state)
+	p.replicas[shard] = r
+	return r
+}
+
+// routeMessage delivers message to its replica. A leader's message creates the replica if it is new.
+func (p *Partition) routeMessage(shard base.ShardID, message *raft.Message) {
+	r := p.findReplica(shard)
+	if r != nil && r.group.GetID() == message.To {
+		r.step(message)
+		return
+	}
+	p.answerForAbsentReplica(shard, message)
+	serial := message.To.GetSerial()
+	if !message.Type.IsFromLeader() || message.To.GetStore() != p.identity.Store ||
+		serial <= p.removedSerials[shard] || int(shard) >= len(p.topology.Layouts) {
+		return
+	}
+	switch {
+	case r != nil && r.group.GetID().GetSerial() < serial:
+		// A group adds a store again only after it has removed the store's earlier replica.
+		p.removeReplica(r)
+	case p.findReplicaIncludingRemoved(shard) == nil:
+		r = p.addReplica(shard, message.To, raft.InitialState{})
+		r.SaveHardState(r.group.GetHardState())
+		r.step(message)
+	}
+}
+
+// removeReplica deletes a replica that its group no longer contains.
+func (p *Partition) removeReplica(r *replica) {
+	invariants.Assert(p.findReplica(r.shard) == r, "the replica to remove is not in the table")
+	r.group.StepDown()
+	r.endLeadership(command.CodeNotLeader)
+	p.catchUp.Cancel(r.shard)
+	r.isRemoved, p.haveNeighborsChanged = true, true
+	p.removedSerials[r.shard] = r.group.GetID().GetSerial()
+	p.log.SaveRemoval(r.shard, p.removedSerials[r.shard])
+	p.log.CallAfterSync(func() {
+		queue := r.getApplyQueue()
+		// Reads run at the end of their task, so the deletion must be in a later task.
+		queue.addBarrier(nil, func() {
+			queue.addUpdate(func(batch *kv.Batch) error { return batch.DeleteShard(r.shard) })
+			queue.addBarrier(nil, func() {
+				p.replicas[r.shard] = nil
+				p.replicaCount--
+			})
+		})
+	})
+}
+
+// FlushReplicas turns the changes of all Raft groups into log records, outbox items and apply operations.
+func (p *Partition) FlushReplicas() {
+	for i := 0; i < len(p.dirty); i++ { //nolint:intrange // flush can append to p.dirty.
+		r := p.dirty[i]
+		r.isDirty = false
+		if !r.isRemoved {
+			r.flush()
+		}
+	}
+	p.dirty = p.dirty[:0]
+}
+
+// watch schedules visit for every tick until it returns false.
+func (r *replica) watch() {
+	if !r.isWatched {
+		r.isWatched = true
+		r.partition.watched = append(r.partition.watched, r)
+	}
+}
+
+// invalidatePlans makes the next tick visit every replica.
+func (p *Partition) invalidatePlans() {
+	p.planVersion++
+	p.isWatchAllDue = true
+}
+
+func (p *Partition) visitWatchedReplicas() {
+	if !p.isServing {
+		return
+	}
+	if p.isWatchAllDue {
+		p.isWatchAllDue = false
+		for r := range p.iterateReplicas {
+			r.watch()
+		}
+	}
+	p.runSlowRetries()
+	p.renewStepBudget()
+	due := p.watched
+	p.watched = p.spareWatched[:0]
+	handleInputs(p, due, func(r **replica) *replica { return *r }, func(r **replica) {
+		(*r).isWatched = false
+		if !(*r).isRemoved && (*r).visit() {
+			(*r).watch()
+		}
+	})
+	clear(due)
+	p.spareWatched = due
+}
+
+// visit runs the replica's timers, and reports whether it still has any.
+func (r *replica) visit() bool {
+	if r.leadership != nil {
+		return r.visitLeader()
+	}
+	isCampaigning := r.visitFollower()
+	layout := r.getLayout()
+	if slices.Contains(layout[:], r.partition.options.Self.ID) {
+		return isCampaigning
+	}
+	// A voter that was removed while it was absent campaigns in vain, so it must ask too.
+	if r.partition.now >= r.inquiryAt {
+		r.inquiryAt = r.partition.now.Add(timing.InquiryInterval)
+		r.inquireAboutRemoval(layout)
+	}
+	return true
+}
+
+func (r *replica) getLayout() topology.Layout { return r.partition.topology.Layouts[r.shard] }
+
+func (r *replica) inquireAboutRemoval(layout topology.Layout) {
+	for _, id := range layout {
+		if id != 0 {
+			r.partition.sendRemovalItem(id, itemRemovalInquiry, r.shard, r.group.GetID())
+		}
+	}
+}
+
+// answerRemovalInquiry confirms a removal if a committed configuration proves it. Only a leader that has committed
+// in its term answers: a forced configuration can restore a member that the configuration before it lacks.
+func (p *Partition) answerRemovalInquiry(shard base.ShardID, id base.ReplicaID) {
+	r := p.findReplica(shard)
+	if r == nil || !r.group.HasCommittedInTerm() {
+		return
+	}
+	if config := r.group.GetCommittedConfig(); config.NextSerial > id.GetSerial() && config.FindMember(id) == nil {
+		p.sendRemovalItem(id.GetNode(), itemRemoved, shard, id)
+	} else if config.NextSerial <= id.GetSerial() && !r.group.HasPendingConfig() {
+		// The entry that added the replica was overwritten. Skipping its serial number makes the proof possible.
+		_ = r.group.ProposeConfig(&raft.Config{Members: slices.Clone(config.Members), NextSerial: id.GetSerial() + 1})
+		r.markDirty()
+	}
+}

@@ -1,0 +1,227 @@
+package partition
+
+import (
+	"slices"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/invariants"
+	"github.com/puvela/twinkv/internal/core/timing"
+)
+
+// waiter is a client request that the node has accepted. Its responder is nil once it is answered.
+type waiter struct {
+	responder  command.Responder
+	tag        uint64
+	acceptedAt env.Instant
+	deadline   env.Instant
+}
+
+type pendingWrite struct {
+	waiter
+	index            base.LogIndex
+	size             int
+	requireBothSites bool
+	// result is set once the entry is applied.
+	result command.Result
+}
+
+type pendingRead struct {
+	waiter
+	query   command.Query
+	context uint64
+	// bothSitesTerm is the term that accepted a read which requires both sites, and zero for any other read.
+	bothSitesTerm base.Term
+	// index is zero until a majority has confirmed the leadership.
+	index base.LogIndex
+}
+
+// requestQueues hold a leader's accepted requests, each in the order of acceptance.
+type requestQueues struct {
+	// writes are not applied yet. A write that times out stays, because its entry still occupies memory.
+	writes []pendingWrite
+	// singleSiteWrites are applied, and wait for the other site because they require both.
+	singleSiteWrites []pendingWrite
+	reads            []pendingRead
+	// singleSiteReads have their page, and wait for the other site because they require both.
+	singleSiteReads []readOperation
+}
+
+// SubmitRequests starts client requests. The node keeps no reference to the slice.
+func (p *Partition) SubmitRequests(requests ...command.Request) {
+	p.proposalTime = p.proposalClock.getTimestamp(p.now, p.environment.GetWallTime())
+	findReplica := func(request *command.Request) *replica { return p.findReplicaIncludingRemoved(request.Shard) }
+	handleInputs(p, requests, findReplica, p.startRequest)
+}
+
+func (p *Partition) startRequest(request *command.Request) {
+	timeout := p.settings.MaxWriteStall
+	if request.Timeout > 0 {
+		timeout = min(timeout, request.Timeout)
+	}
+	// Deadlines are checked once per tick, so the last ticks of the window are given up.
+	timeout = min(timeout, p.settings.MaxWriteStall-timing.DeadlineMargin)
+	w := waiter{responder: request.Responder, tag: request.Tag, acceptedAt: p.now, deadline: p.now.Add(timeout)}
+	r := p.findReplica(request.Shard)
+	code := p.checkRequest(r, request)
+	switch {
+	case code != command.CodeOK:
+	case request.Command == nil:
+		code = r.acceptRead(w, request)
+	default:
+		code = r.acceptWrite(w, request)
+	}
+	if code != command.CodeOK {
+		p.respond(&w, p.makeFailure(r, code))
+	}
+}
+
+// checkRequest returns the reason to refuse a request, or CodeOK.
+func (p *Partition) checkRequest(r *replica, request *command.Request) command.Code {
+	switch {
+	case !p.isServing:
+		return command.CodeNotServing
+	case r == nil || r.leadership == nil:
+		return command.CodeNotLeader
+	case !r.canApply():
+		return command.CodeNotLeader // It hands over as soon as an intact voter is current.
+	case !r.group.HasReachableQuorum():
+		return command.CodeNoMajority
+	case p.load.ShouldRefuse(p.now) || request.Command != nil && p.isBackpressured():
+		return command.CodeOverloaded
+	case request.RequireBothSites && !r.group.IsTwoSiteRuleActive() && !r.hasCurrentRemoteVoter():
+		return command.CodeSecondaryUnavailable
+	case request.Command == nil:
+		return command.CodeOK
+	case r.lacksSpaceFor(request.Command):
+		return command.CodeDiskFull
+	// A shard that has been blocked for the whole window must not use up the node's memory limit.
+	case len(r.leadership.writes) > 0 && p.now.Sub(r.leadership.writes[0].acceptedAt) > p.settings.MaxWriteStall:
+		return command.CodeSecondaryUnavailable
+	default:
+		return command.CodeOK
+	}
+}
+
+func (r *replica) acceptWrite(w waiter, request *command.Request) command.Code {
+	index, err := r.group.Propose(request.Command, r.partition.proposalTime)
+	if err != nil {
+		return command.CodeNotLeader
+	}
+	r.leadership.writes = append(r.leadership.writes,
+		pendingWrite{waiter: w, index: index, size: len(request.Command), requireBothSites: request.RequireBothSites})
+	r.partition.load.AcceptRequest(len(request.Command))
+	r.markDirty()
+	return command.CodeOK
+}
+
+func (r *replica) acceptRead(w waiter, request *command.Request) command.Code {
+	context, err := r.group.RequestRead()
+	if err != nil {
+		return command.CodeNotLeader
+	}
+	read := pendingRead{waiter: w, query: request.Query, context: context}
+	if request.RequireBothSites {
+		read.bothSitesTerm = r.leadership.term
+	}
+	r.leadership.reads = append(r.leadership.reads, read)
+	r.partition.load.AcceptRequest(0)
+	r.markDirty()
+	return command.CodeOK
+}
+
+// ConfirmRead implements raft.Host.
+func (r *replica) ConfirmRead(context uint64, index base.LogIndex) {
+	if r.leadership == nil {
+		return
+	}
+	for i := range r.leadership.reads {
+		if read := &r.leadership.reads[i]; read.index == 0 && read.context <= context {
+			read.index = index
+		}
+	}
+}
+
+// startConfirmedReads queues reads behind the entries that they must observe.
+func (r *replica) startConfirmedReads() {
+	l, count := r.leadership, 0
+	for ; count < len(l.reads) && l.reads[count].index != 0 && l.reads[count].index <= r.group.GetAppliedMeta().Index; count++ {
+		r.getApplyQueue().addRead(r.shard, &l.reads[count])
+	}
+	l.reads = dropFront(l.reads, count)
+}
+
+// expireRequests fails the requests whose deadline has passed, and reports whether any still wait. Without
+// a majority it fails them all, so that their clients look for a leader that has one.
+func (r *replica) expireRequests() (isWaiting bool) {
+	p, l := r.partition, r.leadership
+	hasQuorum := r.group.HasReachableQuorum()
+	expireWaiter := func(w *waiter) {
+		if w.deadline <= p.now {
+			p.respond(w, p.makeFailure(r, command.CodeTimeout))
+		} else if !hasQuorum {
+			p.respond(w, p.makeFailure(r, command.CodeLeadershipLost))
+		}
+		isWaiting = isWaiting || w.responder != nil
+	}
+	expireAndRelease := func(w *waiter, size int) (isAnswered bool) {
+		expireWaiter(w)
+		if w.responder == nil {
+			p.load.ReleaseRequest(size)
+		}
+		return w.responder == nil
+	}
+	for i := range l.writes {
+		expireWaiter(&l.writes[i].waiter)
+	}
+	l.singleSiteWrites = slices.DeleteFunc(l.singleSiteWrites, func(write pendingWrite) bool {
+		return expireAndRelease(&write.waiter, write.size)
+	})
+	l.reads = slices.DeleteFunc(l.reads, func(read pendingRead) bool { return expireAndRelease(&read.waiter, 0) })
+	l.singleSiteReads = slices.DeleteFunc(l.singleSiteReads, func(read readOperation) bool {
+		return expireAndRelease(&read.waiter, read.pageSize)
+	})
+	return isWaiting
+}
+
+// endLeadership fails all requests. Reads get readCode; the outcome of writes is unknown.
+func (r *replica) endLeadership(readCode command.Code) {
+	p, l := r.partition, r.leadership
+	if l == nil {
+		return
+	}
+	for _, write := range slices.Concat(l.singleSiteWrites, l.writes) {
+		p.respond(&write.waiter, p.makeFailure(r, command.CodeLeadershipLost))
+		p.load.ReleaseRequest(write.size)
+	}
+	for i := range l.reads {
+		p.respond(&l.reads[i].waiter, p.makeFailure(r, readCode))
+		p.load.ReleaseRequest(0)
+	}
+	for i := range l.singleSiteReads {
+		p.respond(&l.singleSiteReads[i].waiter, p.makeFailure(r, readCode))
+		p.load.ReleaseRequest(l.singleSiteReads[i].pageSize)
+	}
+	for status := range statusCount {
+		r.setStatus(status, false)
+	}
+	r.setLag(shardLag{})
+	r.leadership = nil
+	p.leaderCount--
+	invariants.Assert(p.leaderCount >= 0, "a leadership ended that was not counted")
+	r.markDirty()
+}
+
+// dropFront removes the first count items. An emptied queue keeps a small array and frees a large one.
+func dropFront[T any](queue []T, count int) []T {
+	clear(queue[:count])
+	switch {
+	case count < len(queue):
+		return queue[count:]
+	case cap(queue) > 4:
+		return nil
+	default:
+		return queue[:0]
+	}
+}

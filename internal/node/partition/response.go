@@ -1,0 +1,83 @@
+package partition
+
+import (
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/invariants"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+)
+
+// makeResponse returns the node's reusable response. Its state ID is read here, after the commit.
+func (p *Partition) makeResponse(code command.Code) *command.Response {
+	p.response = command.Response{Code: code, Generation: p.identity.Generation, StateID: p.identity.StateID}
+	if p.topology != nil {
+		p.response.TopologyVersion = p.topology.Version
+	}
+	return &p.response
+}
+
+// makeFailure returns a response that names the node to try next, if r knows one.
+func (p *Partition) makeFailure(r *replica, code command.Code) *command.Response {
+	response := p.makeResponse(code)
+	switch {
+	case r == nil:
+	case r.leadership != nil && r.group.GetTransferTarget() != 0:
+		response.Leader = r.group.GetTransferTarget().GetNode()
+	case r.leadership == nil && r.hasReachableLeader():
+		response.Leader = r.group.GetLeader().GetNode()
+	}
+	return response
+}
+
+// respond answers w unless it is already answered.
+func (p *Partition) respond(w *waiter, response *command.Response) {
+	if responder := w.responder; responder != nil {
+		w.responder = nil
+		responder.Respond(w.tag, response)
+	}
+}
+
+// finishWrites hands the results of applied entries to the writes that proposed them.
+func (r *replica) finishWrites(entries []raft.Entry, results []command.Result) {
+	l, count := r.leadership, 0
+	if l == nil {
+		return
+	}
+	for i := 0; i < len(entries) && count < len(l.writes); i++ {
+		write := &l.writes[count]
+		if entries[i].Index != write.index || entries[i].Term != l.term {
+			continue
+		}
+		count++
+		write.result = results[i]
+		if write.requireBothSites && write.responder != nil && r.group.GetTwoSiteIndex() < write.index {
+			l.singleSiteWrites = append(l.singleSiteWrites, *write)
+		} else {
+			r.acknowledgeWrite(write)
+		}
+	}
+	l.writes = dropFront(l.writes, count)
+}
+
+// respondToReplicatedWrites acknowledges the writes that waited for the other site and now have it.
+func (r *replica) respondToReplicatedWrites() {
+	l, count := r.leadership, 0
+	for ; count < len(l.singleSiteWrites) && l.singleSiteWrites[count].index <= r.group.GetTwoSiteIndex(); count++ {
+		r.acknowledgeWrite(&l.singleSiteWrites[count])
+	}
+	l.singleSiteWrites = dropFront(l.singleSiteWrites, count)
+}
+
+func (r *replica) acknowledgeWrite(write *pendingWrite) {
+	p := r.partition
+	if commit := r.group.GetCommitIndex(); write.index > commit {
+		invariants.Failf("shard=%d: acknowledgment of index=%d exceeds commit index=%d", r.shard, write.index, commit)
+	}
+	response := p.makeResponse(command.CodeOK)
+	response.Result = write.result
+	// In sync the commit itself proves it, even if a learner swap has changed the voters since.
+	response.BothSites = response.StateID.GetMode() == base.ModeSync || r.group.GetTwoSiteIndex() >= write.index
+	p.statistics.recordWrite(response, p.now.Sub(write.acceptedAt))
+	p.load.CompleteRequest(write.size, p.now.Sub(write.acceptedAt))
+	p.respond(&write.waiter, response)
+}

@@ -1,0 +1,88 @@
+package partition
+
+import (
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/node/catchup"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/kv"
+)
+
+// maxArchiveWriteSize bounds one write to the archive. The storage engine holds several copies of each batch.
+const maxArchiveWriteSize = 256 << 10
+
+// compactLog frees the entries that are applied here and that every member holds.
+func (r *replica) compactLog() { r.group.Compact(r.group.GetRetainIndex()) }
+
+// retainEntries moves the applied entries that some member lacks from memory to the archive, and trims
+// the archive to the same bound. It stops once it has moved maxSize bytes, and returns their size.
+func (r *replica) retainEntries(maxSize int) (size int) {
+	r.compactLog()
+	applied := r.group.GetAppliedMeta().Index
+	if retain := min(applied, r.group.GetRetainIndex()); retain > r.trimmedIndex {
+		r.trimmedIndex = retain
+		r.getApplyQueue().addUpdate(func(batch *kv.Batch) error { return batch.TrimArchive(r.shard, retain) })
+	}
+	for size < maxSize && r.group.GetFirstIndex() <= applied {
+		size += r.archiveOldestEntries(applied, min(maxSize-size, maxArchiveWriteSize))
+	}
+	return size
+}
+
+// archiveOldestEntries moves one entry, or more up to through and maxSize, to the archive. It returns their size.
+func (r *replica) archiveOldestEntries(through base.LogIndex, maxSize int) (size int) {
+	previous := raft.EntryID{Index: r.group.GetFirstIndex() - 1}
+	previous.Term, _ = r.group.GetEntryTerm(previous.Index)
+	entries := r.group.GetEntries(previous.Index+1, through, maxSize)
+	for i := range entries {
+		size += len(entries[i].Data)
+	}
+	r.getApplyQueue().addArchiveWrite(r.shard, previous, entries, size)
+	r.group.Compact(entries[len(entries)-1].Index)
+	return size
+}
+
+// limitArchive keeps the archive within Options.MaxArchiveSize. It runs once per checkpoint, after the
+// checkpoint's entries are archived, so the archive exceeds the limit by at most that many, and the
+// entries that running transfers have pinned.
+func (p *Partition) limitArchive() {
+	p.archiveLimitedAt = p.now
+	var archives []catchup.ArchiveExtent
+	for r := range p.iterateReplicas {
+		if state, _ := p.store.GetShardState(r.shard); state.ArchiveFirst != 0 {
+			archives = append(archives, catchup.ArchiveExtent{
+				Shard: r.shard, First: state.ArchiveFirst, Last: state.ArchiveLast, Size: state.ArchiveSize,
+				IsIncomplete: state.ArchiveFirst > r.group.GetRetainIndex()+1,
+			})
+		}
+	}
+	trimmedCount := 0
+	trimArchive := func(shard base.ShardID, through base.LogIndex) {
+		trimmedCount++
+		p.getApplyQueue(shard).addUpdate(func(batch *kv.Batch) error { return batch.TrimArchive(shard, through) })
+	}
+	p.archiveSize = p.catchUp.LimitArchives(archives, p.getMaxArchiveSize(), int64(p.options.CheckpointSize), trimArchive)
+	if trimmedCount > 0 {
+		p.logger.Warn("the archive is full, so lagging replicas of the trimmed shards need a snapshot",
+			"max_archive_size", p.getMaxArchiveSize(), "trimmed_shard_count", trimmedCount)
+	}
+}
+
+// archiveTrimInterval is how often a node without checkpoints trims its archives.
+const archiveTrimInterval = 10 * time.Second
+
+// trimIdleArchives frees the archives of a node whose log grows too slowly to start a checkpoint.
+func (p *Partition) trimIdleArchives() {
+	isKnownEmpty := p.archiveLimitedAt != 0 && p.archiveSize == 0
+	if isKnownEmpty || p.checkpoint.isRunning || !p.isServing || p.now.Sub(p.archiveLimitedAt) < archiveTrimInterval {
+		return
+	}
+	p.archiveLimitedAt = p.now
+	for r := range p.iterateReplicas {
+		if state, _ := p.store.GetShardState(r.shard); state.ArchiveFirst != 0 {
+			r.retainEntries(0)
+		}
+	}
+	p.callAfterApply(p.limitArchive)
+}

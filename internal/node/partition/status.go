@@ -1,0 +1,114 @@
+package partition
+
+import (
+	"slices"
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/timing"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+)
+
+// shardStatus is a property of a led shard that the controller counts.
+type shardStatus uint8
+
+const (
+	statusServing shardStatus = iota
+	statusBlocked
+	statusLagging
+	statusUnsettled
+	statusUnderReplicated
+	statusUnprotected
+	statusUnconfirmed
+	statusCount
+)
+
+type statusSet uint8
+
+func (s statusSet) has(status shardStatus) bool { return s&(1<<status) != 0 }
+
+// setStatus keeps the node's counters equal to the sum over its leaders, so a report reads no shard.
+func (r *replica) setStatus(status shardStatus, value bool) {
+	if r.leadership.status.has(status) == value {
+		return
+	}
+	r.leadership.status ^= 1 << status
+	r.partition.statistics.statusVersion++
+	if value {
+		r.partition.statusCounts[status]++
+	} else {
+		r.partition.statusCounts[status]--
+	}
+}
+
+// updateStatus reports whether the shard waits for the other site. Such a shard stays on the watch list,
+// which is where a mode switch finds it.
+func (r *replica) updateStatus() (isWaiting bool) {
+	l, now := r.leadership, r.partition.now
+	hasQuorum, commit, majority := r.group.HasReachableQuorum(), r.group.GetCommitIndex(), r.group.GetMajorityIndex()
+	// Entries of earlier terms commit only together with one of this term.
+	term, _ := r.group.GetEntryTerm(majority)
+	isWaiting = majority > commit && term == l.term
+	if !isWaiting {
+		l.waitingIndex = 0
+	} else if commit >= l.waitingIndex {
+		l.waitingIndex, l.waitingSince = majority, now
+	}
+	isServing := hasQuorum && r.group.HasCommittedInTerm()
+	r.setStatus(statusServing, isServing)
+	r.setStatus(statusUnderReplicated, isServing && r.isUnderReplicated())
+	r.setStatus(statusUnprotected, isServing && !r.isProtected())
+	r.setStatus(statusUnconfirmed, isServing && !r.reachesRemoteMember())
+	r.setStatus(statusBlocked, hasQuorum && isWaiting && r.isBlocked(now.Sub(l.waitingSince)))
+	r.setStatus(statusLagging, r.explainLag() != "")
+	lag := shardLag{isLagging: l.status.has(statusLagging)}
+	if isServing { // Otherwise a successor reports the lag, or the shard is unavailable and its lag unknown.
+		lag.entryCount = r.getLagEntryCount()
+	}
+	r.setLag(lag)
+	return isWaiting
+}
+
+func (r *replica) isBlocked(wait time.Duration) bool {
+	p := r.partition
+	if wait >= timing.CongestedAfter {
+		return true
+	}
+	return wait >= timing.BlockedAfter && !slices.ContainsFunc(r.getMembers(), func(member raft.Member) bool {
+		return member.Voter && member.Site != p.options.Self.Site && r.isCurrent(member.ID) &&
+			p.now.Sub(p.findPeer(member.ID.GetNode()).acknowledgedAt) < timing.BlockedAfter
+	})
+}
+
+// explainLag returns why the shard is not current in both sites, or an empty string.
+func (r *replica) explainLag() string {
+	stateID := r.partition.identity.StateID
+	isRecovering := stateID.GetMode() == base.ModeSyncRecover && r.leadership.recoveredStateID != stateID
+	if r.hasCurrentRemoteVoter() {
+		if markerID, _ := r.group.GetMarker(); isRecovering && markerID == stateID {
+			return "the recovery marker is not on every reachable replica"
+		} else if isRecovering {
+			return "the recovery marker is not appended yet"
+		}
+		return ""
+	}
+	reason := "the shard has no voter in the other site"
+	for _, member := range r.getMembers() {
+		if !member.Voter || member.Site == r.partition.options.Self.Site {
+			continue
+		}
+		progress, _ := r.group.GetProgress(member.ID)
+		switch {
+		case r.isReplaced(member.ID):
+			return "the voter in the other site has lost its disk"
+		case r.IsReachable(member.ID) && progress.State == raft.ProgressCatchUp:
+			return "the voter in the other site is catching up"
+		case !isRecovering && progress.Match >= r.group.GetCommitIndex():
+			return ""
+		case r.IsReachable(member.ID):
+			return "the voter in the other site has not acknowledged"
+		}
+		reason = "the voter in the other site is unreachable"
+	}
+	return reason
+}

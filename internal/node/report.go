@@ -1,0 +1,51 @@
+package node
+
+import (
+	"github.com/puvela/twinkv/internal/node/agent"
+	"github.com/puvela/twinkv/internal/node/partition"
+)
+
+// Measurements is what a node exports as metrics.
+type Measurements struct {
+	Storage      partition.StorageMeasurements
+	Identity     agent.Identity
+	IsServing    bool
+	Report       agent.ShardReport
+	WriteLatency partition.LatencyHistogram
+}
+
+// CollectMeasurements returns a copy that any goroutine may read.
+func (n *Node) CollectMeasurements() Measurements {
+	return Measurements{
+		Storage: n.partition.MeasureStorage(), Identity: n.describeIdentity(), IsServing: n.isServing,
+		Report: n.CollectReport(), WriteLatency: n.partition.GetWriteLatencies(),
+	}
+}
+
+// CollectReport summarizes the node's shards, peers and traffic.
+func (n *Node) CollectReport() agent.ShardReport {
+	report := n.partition.CollectReport()
+	report.CrossSiteForegroundBytes += n.crossSiteHeartbeatSize
+	report.Peers = n.peers.describeNeighbors()
+	return report
+}
+
+// CanServeRequests reports whether the node can answer or forward a request for at least one shard. Shards serve
+// without the controllers.
+func (n *Node) CanServeRequests() bool {
+	return n.isServing && (n.agent.IsClusterServing() || n.partition.HasAvailableShard())
+}
+
+func (n *Node) describeIdentity() agent.Identity {
+	return agent.Identity{
+		Node:        n.options.Self.ID,
+		DiskID:      n.identity.DiskID,
+		ClusterID:   n.identity.ClusterID,
+		Generation:  n.identity.Generation,
+		Store:       n.identity.Store,
+		StateID:     n.identity.StateID,
+		Incarnation: n.identity.GetIncarnation(),
+		Sequence:    n.log.GetDurableSequence(),
+		Fenced:      n.savedIdentity.Fenced,
+	}
+}

@@ -1,0 +1,47 @@
+package node
+
+import (
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/node/partition"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/kv"
+)
+
+// The methods in this file pass a call for a shard to the partition that hosts it, which documents them.
+
+// SubmitRequests starts client requests. The node keeps no reference to the slice.
+func (n *Node) SubmitRequests(requests ...command.Request) {
+	n.readClock()
+	n.partition.SubmitRequests(requests...)
+}
+
+// SubmitInTerm starts a write whose entry must have at least minTerm.
+func (n *Node) SubmitInTerm(minTerm uint32, request command.Request) {
+	n.readClock()
+	n.partition.SubmitInTerm(minTerm, request)
+}
+
+// CaptureShard starts a linearizable read of a whole shard. deliver must close the snapshot.
+func (n *Node) CaptureShard(shard base.ShardID, deliver func(*kv.Snapshot, command.Code)) {
+	n.readClock()
+	n.partition.CaptureShard(shard, deliver)
+}
+
+// StartVerification watches for the token in those shards that have a replica here, and returns their number.
+func (n *Node) StartVerification(verification *partition.Verification, shards []base.ShardID) (int, error) {
+	return n.partition.StartVerification(verification, shards)
+}
+
+// ProposeVerification appends the token to the logs of the pending shards that this node leads.
+func (n *Node) ProposeVerification(verification *partition.Verification) {
+	n.partition.ProposeVerification(verification)
+}
+
+// EndVerification stops watching. Deliver may still be called for entries that are being applied.
+func (n *Node) EndVerification(verification *partition.Verification) {
+	n.partition.EndVerification(verification)
+}
+
+// GetGroup returns the Raft state of the node's replica of shard, or nil. The caller must not change it.
+func (n *Node) GetGroup(shard base.ShardID) *raft.Group { return n.partition.GetGroup(shard) }
