@@ -192,6 +192,8 @@ type Status struct {
 	UnavailableShardCount uint32 `protobuf:"varint,39,opt,name=unavailable_shard_count,json=unavailableShardCount,proto3" json:"unavailable_shard_count,omitempty"`
 	// Serving shards that one more dead node would stop.
 	UnprotectedShardCount uint32 `protobuf:"varint,40,opt,name=unprotected_shard_count,json=unprotectedShardCount,proto3" json:"unprotected_shard_count,omitempty"`
+	// Shards in which a temporary third voter in the primary site has the vote of a missing replica.
+	ThirdVoterShardCount uint32 `protobuf:"varint,90,opt,name=third_voter_shard_count,json=thirdVoterShardCount,proto3" json:"third_voter_shard_count,omitempty"`
 	// Serving shards whose leader reaches no replica in the secondary site, so that no copy there is confirmed.
 	UnconfirmedShardCount uint32 `protobuf:"varint,41,opt,name=unconfirmed_shard_count,json=unconfirmedShardCount,proto3" json:"unconfirmed_shard_count,omitempty"`
 	// Set if this generation is fenced. It implies stale.
@@ -515,6 +517,13 @@ func (x *Status) GetUnavailableShardCount() uint32 {
 func (x *Status) GetUnprotectedShardCount() uint32 {
 	if x != nil {
 		return x.UnprotectedShardCount
+	}
+	return 0
+}
+
+func (x *Status) GetThirdVoterShardCount() uint32 {
+	if x != nil {
+		return x.ThirdVoterShardCount
 	}
 	return 0
 }
@@ -2577,7 +2586,7 @@ var File_api_twinkv_v1_admin_proto protoreflect.FileDescriptor
 const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x19api/twinkv/v1/admin.proto\x12\ttwinkv.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xfc\x0e\n" +
+	"\x10GetStatusRequest\"\xb3\x0f\n" +
 	"\x06Status\x12!\n" +
 	"\fcluster_name\x18\x01 \x01(\tR\vclusterName\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\tR\x04mode\x12\x19\n" +
@@ -2626,7 +2635,8 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\bseverity\x18% \x01(\tR\bseverity\x12(\n" +
 	"\x06alarms\x18& \x03(\v2\x10.twinkv.v1.AlarmR\x06alarms\x126\n" +
 	"\x17unavailable_shard_count\x18' \x01(\rR\x15unavailableShardCount\x126\n" +
-	"\x17unprotected_shard_count\x18( \x01(\rR\x15unprotectedShardCount\x126\n" +
+	"\x17unprotected_shard_count\x18( \x01(\rR\x15unprotectedShardCount\x125\n" +
+	"\x17third_voter_shard_count\x18Z \x01(\rR\x14thirdVoterShardCount\x126\n" +
 	"\x17unconfirmed_shard_count\x18) \x01(\rR\x15unconfirmedShardCount\x12\x16\n" +
 	"\x06fenced\x18* \x01(\bR\x06fenced\x12'\n" +
 	"\x0fcluster_version\x18F \x01(\rR\x0eclusterVersion\x12'\n" +

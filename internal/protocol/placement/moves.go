@@ -26,6 +26,8 @@ type Node struct {
 	IsRetired bool
 	// CurrentCount is the number of its replicas that are not catching up.
 	CurrentCount int
+	// LeadsThirdVoters is set if shards that it leads have a temporary third voter, which no layout names.
+	LeadsThirdVoters bool
 }
 
 // Plan is the next batch of moves.
@@ -146,6 +148,9 @@ func (p *planner) canChange(layout topology.Layout) bool {
 			memberCount++
 			if node.IsUp {
 				upCount++
+			}
+			if node.IsUp && node.LeadsThirdVoters {
+				return true
 			}
 		}
 	}
