@@ -58,3 +58,16 @@ A swap commits without the voter that it replaces, so that voter cannot know tha
 | **Mark it as suspended in the Raft configuration** (chosen) | Two entries for each of its shards. If the voter dies before the learner returns, the shard waits for async |
 
 The verdict stays `possible-data-loss` if the node failed less than about 2 s before the primary. `spec/suspension.pml` shows that the resumption must commit before a swap.
+
+## Found by a later review
+
+The review is model-labelled. Each case failed as a scripted simulation before its fix (`test/sim/evidence_test.go`).
+
+| Schedule | Result before | Change |
+|---|---|---|
+| A fence is refused because the primary is in state 2, or serves after the stated stop time. The primary is destroyed, and the operator repeats the command | Accepted | The fence first stores the primary's state ID and the time on the survivors |
+| `async_after` is lowered from 1 h, the nodes release their leases, and both secondary disks are rolled back to before that | A true stop time ruled out state 2, in which a write was lost | Only a current disk's lease limits the state. Any lease still refutes a stop time |
+| Clients are idle from state 2 until state 4 | Their true ID was refused | Accepted as no evidence. Raising the limit to 4 was rejected: with an outdated 2 and a true 5, it gives a false no-data-loss |
+| A client reports generation 2^32-1 | The increment wrapped to the generation of an absent record, and the node panicked | The absent record is checked first |
+
+A true sync ID is still refused if a server is in a later state in which no client wrote.

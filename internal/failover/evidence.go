@@ -38,7 +38,11 @@ type evidence struct {
 	// survivors are a majority of the nodes of the site to promote.
 	survivors []*failoverpb.NodeState
 	// leases has one element for each survivor, aligned by alignLease, or nil if it holds no lease.
-	leases       []*failoverpb.Lease
+	leases []*failoverpb.Lease
+	// currentLeases is leases with nil for each disk that is not current. Its node may have released that lease.
+	currentLeases []*failoverpb.Lease
+	// servingAt is the last time that a fence saw the primary site serve, or zero.
+	servingAt    time.Time
 	observations []stateObservation
 	clockMargin  time.Duration
 	// mayLackPreparedState is set if the nodes without a current disk are a majority by themselves.
@@ -140,6 +144,10 @@ func (e *evidence) computeCeiling() stateBounds {
 }
 
 // applyObservations refuses an attested limit that an observation refutes, or raises it where both can be true.
+//
+// Idle clients miss states, so a server's later state does not show that a highest acknowledged state ID is false.
+// But an outdated one looks the same, so it proves nothing. A sync ID is refused all the same, because the operator
+// who enters it expects no-data-loss.
 func (e *evidence) applyObservations(limit *stateLimit, ceiling base.StateID) error {
 	stated := limit.id
 	for _, observation := range e.observations {
@@ -150,6 +158,9 @@ func (e *evidence) applyObservations(limit *stateLimit, ceiling base.StateID) er
 		case observation.id > ceiling: // No node can have sent it.
 		case isEntryIntoSync, e.survivorsControlMode:
 			limit.id = max(limit.id, observation.id)
+		case stated.GetMode() != base.ModeSync && !observation.isFromClient:
+			limit.id = noBound
+			limit.explanation = fmt.Sprintf("The stated state ID %d proves nothing, because %s a later state.", stated, observation.source)
 		default:
 			return fmt.Errorf("%w: it rules out every state ID above %d, but %s a later state",
 				ErrEvidenceRefused, stated, observation.source)
@@ -184,13 +195,14 @@ func (e *evidence) limitByFencedPrimary() (*stateLimit, error) {
 // collectEvidence gathers what fence, survivors and every other node that answered the probe know.
 func (v *clusterView) collectEvidence(fence *twinkvv1.Fence, survivors []respondent) *evidence {
 	e := &evidence{fence: fence, survivors: listStates(survivors), clockMargin: v.settings.ClockMargin}
+	e.currentLeases = make([]*failoverpb.Lease, len(survivors))
 	var current []respondent
-	for _, node := range survivors {
+	for index, node := range survivors {
 		e.leases = append(e.leases, v.clocks[node.ID].lease)
 		e.addObservations(node.State)
 		e.survivorsControlMode = e.survivorsControlMode || node.State.Membership.GetTopology().GetPrimarySite() == uint32(node.Site)
 		if v.isDiskCurrent(node) {
-			current = append(current, node)
+			current, e.currentLeases[index] = append(current, node), e.leases[index]
 		}
 	}
 	set := findNewestSet(survivors)
@@ -206,7 +218,12 @@ func (v *clusterView) collectEvidence(fence *twinkvv1.Fence, survivors []respond
 }
 
 func (e *evidence) addObservations(state *failoverpb.NodeState) {
+	seen := state.PrimaryObservation
+	if seen.GetServingAt() != nil && seen.ServingAt.AsTime().After(e.servingAt) {
+		e.servingAt = seen.ServingAt.AsTime()
+	}
 	e.observations = append(e.observations,
+		stateObservation{id: base.StateID(seen.GetStateId()), source: "an earlier fence saw that the primary site had activated"},
 		stateObservation{id: base.StateID(state.ActiveStateId), source: "node " + state.Name + " has activated"},
 		stateObservation{id: base.StateID(state.ControllerStateId), source: "a controller has told node " + state.Name + " of"},
 		stateObservation{

@@ -21,7 +21,7 @@ func makeTime(milliseconds int64) *timestamppb.Timestamp {
 // makeSurvivor returns a node whose lease of 4 s was requested at requestedAt, in milliseconds.
 func makeSurvivor(activeID, leaseID uint64, requestedAt int64) *failoverpb.NodeState {
 	return &failoverpb.NodeState{
-		Name: "west-1", ActiveStateId: activeID,
+		Name: "west-1", ActiveStateId: activeID, DiskCurrent: true,
 		Lease: &failoverpb.Lease{StateId: leaseID, RequestedAt: makeTime(requestedAt), Deadline: makeTime(requestedAt + 4000)},
 	}
 }
@@ -78,6 +78,9 @@ func TestEvaluateEvidence(t *testing.T) {
 		"a lease from sync-recover":            {stoppedAt(700), states{makeSurvivor(4, 3, 600)}, 5, 4, ""},
 		"one clock that is ahead":              {stoppedAt(9100), states{makeSurvivor(4, 4, 9000), inSync[0], inSync[1]}, 5, 5, ""},
 		"a state that the lease excludes":      {stoppedAt(700), states{makeSurvivor(5, 4, 600)}, 0, 0, "node west-1 has activated a later state"},
+		"a lease on an unverified disk":        {stoppedAt(700), states{{ActiveStateId: 4, Lease: inSync[0].Lease}}, 5, 5, ""},
+		"idle clients last saw async":          {&twinkvv1.Fence{HighestAckedStateId: 2}, inSync, 5, 5, ""},
+		"a client refutes an async ID":         {&twinkvv1.Fence{HighestAckedStateId: 2}, states{{ActiveStateId: 3, ClientStateId: 3}}, 0, 0, "a client"},
 		"clients saw only sync":                {&twinkvv1.Fence{HighestAckedStateId: 4}, inSync, 5, 4, ""},
 		"clients saw the previous state":       {&twinkvv1.Fence{HighestAckedStateId: 3}, inSync, 5, 4, ""},
 		"clients saw async":                    {&twinkvv1.Fence{HighestAckedStateId: 5}, inSync, 5, 5, ""},

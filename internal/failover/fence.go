@@ -24,9 +24,10 @@ type FenceOptions struct {
 }
 
 // FencePrimary ends the current generation on every node that it reaches, and stores the confirmation on a
-// majority of the secondary site. It changes nothing unless that majority is reachable, holds every shard
+// majority of the secondary site. It fences no node unless that majority is reachable, holds every shard
 // and agrees with the evidence. After a promotion that no site has rejoined yet, it returns that promotion's fence.
 func (c *Coordinator) FencePrimary(options FenceOptions) (*twinkvv1.Fence, error) {
+	probedAt := c.GetWallTime()
 	view, err := c.probeCluster()
 	if err != nil {
 		return nil, err
@@ -41,6 +42,7 @@ func (c *Coordinator) FencePrimary(options FenceOptions) (*twinkvv1.Fence, error
 		plan, err := c.readPlan(view)
 		return plan.GetReport().GetFence(), err
 	}
+	c.storeObservation(view, probedAt)
 	secondaries, primaries := view.listSurvivors(), view.listIntact(view.PrimarySite)
 	if err := view.checkMajority(secondaries, nil); err != nil {
 		return nil, err

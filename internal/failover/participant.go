@@ -161,6 +161,9 @@ func (p *Participant) describeNode() *failoverpb.NodeState {
 	state.DiskCurrent = state.DiskCurrent || state.Generation != 0 && p.record.CurrentDiskGeneration == state.Generation
 	state.ClientStateId = uint64(p.getClientStateID(base.Generation(state.Generation)))
 	state.Promotion = p.findRecord(base.Generation(state.Generation))
+	if p.record.PrimaryObservation.GetGeneration() == state.Generation {
+		state.PrimaryObservation = p.record.PrimaryObservation
+	}
 	if p.record.Fence.GetGeneration() == state.Generation {
 		state.Fence = p.record.Fence
 	}
@@ -195,6 +198,8 @@ func (p *Participant) executeStep(request *failoverpb.Request, response *failove
 		p.importChunk(state, step.Import, done)
 	case *failoverpb.Request_Amend:
 		p.storeRecord(state, step.Amend, done)
+	case *failoverpb.Request_Observe:
+		p.mergeObservation(state, step.Observe, done)
 	}
 }
 

@@ -72,8 +72,11 @@ func (p *Participant) storeRecord(state *failoverpb.NodeState, record *controlpb
 // AmendReport amends the report if source has seen stateID in the fenced generation, and that disproves it.
 func (p *Participant) AmendReport(generation base.Generation, stateID base.StateID, source string, now time.Time) {
 	record := p.describeNode().Promotion
+	if record == nil || record.Report.Generation != uint32(generation)+1 {
+		return
+	}
 	// The new generation starts one async state above the highest that the fenced one can have reached.
-	if record.GetReport().GetGeneration() != uint32(generation)+1 || uint64(stateID) > record.Report.StateId-3 {
+	if uint64(stateID) > record.Report.StateId-3 {
 		return
 	}
 	if amendment := AmendForStateID(record, stateID, source, now); amendment != nil {

@@ -98,11 +98,15 @@ func (e *evidence) limitByStopTime() (*stateLimit, error) {
 	if slices.ContainsFunc(e.leases, isLater) {
 		return nil, fmt.Errorf("%w, but the primary site granted a lease after that", refusal)
 	}
+	// servingAt may be on the clock that is furthest ahead.
+	if e.servingAt.After(latestStop.Add(offset)) {
+		return nil, fmt.Errorf("%w, but an earlier fence saw the primary site serve after that", refusal)
+	}
 
 	limit := &stateLimit{id: noBound, isAttested: true, explanation: fmt.Sprintf(
 		"The operator stated that the primary site had stopped by %s. The measured clocks differ by up to %s.",
 		stoppedAt.Format(timeLayout), offset)}
-	deadline, id, found := findMajorityLease(e.leases)
+	deadline, id, found := findMajorityLease(e.currentLeases)
 	if atFence := e.fence.LeaseDeadline.AsTime(); atFence.Before(deadline) {
 		deadline = atFence
 	}

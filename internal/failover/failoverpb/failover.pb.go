@@ -40,6 +40,7 @@ type Request struct {
 	//	*Request_Force
 	//	*Request_Amend
 	//	*Request_Import
+	//	*Request_Observe
 	Step isRequest_Step `protobuf_oneof:"step"`
 	// Without a step: what other nodes remember, for the node to compare with its own disk.
 	Witnesses     []*controlpb.Witness `protobuf:"bytes,9,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
@@ -170,6 +171,15 @@ func (x *Request) GetImport() *ImportChunk {
 	return nil
 }
 
+func (x *Request) GetObserve() *PrimaryObservation {
+	if x != nil {
+		if x, ok := x.Step.(*Request_Observe); ok {
+			return x.Observe
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetWitnesses() []*controlpb.Witness {
 	if x != nil {
 		return x.Witnesses
@@ -221,6 +231,11 @@ type Request_Import struct {
 	Import *ImportChunk `protobuf:"bytes,21,opt,name=import,proto3,oneof"`
 }
 
+type Request_Observe struct {
+	// Stores evidence for a later fence or promotion, and changes nothing else.
+	Observe *PrimaryObservation `protobuf:"bytes,22,opt,name=observe,proto3,oneof"`
+}
+
 func (*Request_Fence) isRequest_Step() {}
 
 func (*Request_Prepare) isRequest_Step() {}
@@ -236,6 +251,8 @@ func (*Request_Force) isRequest_Step() {}
 func (*Request_Amend) isRequest_Step() {}
 
 func (*Request_Import) isRequest_Step() {}
+
+func (*Request_Observe) isRequest_Step() {}
 
 type Prepare struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -289,6 +306,69 @@ func (x *Prepare) GetFence() *v1.Fence {
 	return nil
 }
 
+// PrimaryObservation is what runs of `dr fence` have seen of the site to be fenced.
+type PrimaryObservation struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Generation uint32                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The highest state ID that a node or a controller of that site had activated.
+	StateId uint64 `protobuf:"varint,2,opt,name=state_id,json=stateId,proto3" json:"state_id,omitempty"`
+	// The last time that a node of that site was seen to serve, on the clock of the command's machine, or absent.
+	ServingAt     *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=serving_at,json=servingAt,proto3" json:"serving_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PrimaryObservation) Reset() {
+	*x = PrimaryObservation{}
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrimaryObservation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrimaryObservation) ProtoMessage() {}
+
+func (x *PrimaryObservation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrimaryObservation.ProtoReflect.Descriptor instead.
+func (*PrimaryObservation) Descriptor() ([]byte, []int) {
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PrimaryObservation) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *PrimaryObservation) GetStateId() uint64 {
+	if x != nil {
+		return x.StateId
+	}
+	return 0
+}
+
+func (x *PrimaryObservation) GetServingAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ServingAt
+	}
+	return nil
+}
+
 // ImportChunk is part of a shard from a stopped store.
 type ImportChunk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -306,7 +386,7 @@ type ImportChunk struct {
 
 func (x *ImportChunk) Reset() {
 	*x = ImportChunk{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[2]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -318,7 +398,7 @@ func (x *ImportChunk) String() string {
 func (*ImportChunk) ProtoMessage() {}
 
 func (x *ImportChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[2]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -331,7 +411,7 @@ func (x *ImportChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportChunk.ProtoReflect.Descriptor instead.
 func (*ImportChunk) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{2}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ImportChunk) GetLog() []byte {
@@ -379,7 +459,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[3]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -391,7 +471,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[3]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -404,7 +484,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{3}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Read) GetLogs() bool {
@@ -435,7 +515,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[4]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -447,7 +527,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[4]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -460,7 +540,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{4}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Response) GetState() *NodeState {
@@ -524,6 +604,8 @@ type NodeState struct {
 	ClientStateId uint64 `protobuf:"varint,19,opt,name=client_state_id,json=clientStateId,proto3" json:"client_state_id,omitempty"`
 	// The highest active state ID of generation that a controller has reported to this process.
 	ControllerStateId uint64 `protobuf:"varint,20,opt,name=controller_state_id,json=controllerStateId,proto3" json:"controller_state_id,omitempty"`
+	// Absent unless a fence of generation has reached the other site.
+	PrimaryObservation *PrimaryObservation `protobuf:"bytes,21,opt,name=primary_observation,json=primaryObservation,proto3" json:"primary_observation,omitempty"`
 	// Set if promoted is.
 	Promotion     *controlpb.PromotionRecord `protobuf:"bytes,30,opt,name=promotion,proto3" json:"promotion,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -532,7 +614,7 @@ type NodeState struct {
 
 func (x *NodeState) Reset() {
 	*x = NodeState{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[5]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -544,7 +626,7 @@ func (x *NodeState) String() string {
 func (*NodeState) ProtoMessage() {}
 
 func (x *NodeState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[5]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -557,7 +639,7 @@ func (x *NodeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeState.ProtoReflect.Descriptor instead.
 func (*NodeState) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{5}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NodeState) GetRelocation() *v1.NodeSpec {
@@ -707,6 +789,13 @@ func (x *NodeState) GetControllerStateId() uint64 {
 	return 0
 }
 
+func (x *NodeState) GetPrimaryObservation() *PrimaryObservation {
+	if x != nil {
+		return x.PrimaryObservation
+	}
+	return nil
+}
+
 func (x *NodeState) GetPromotion() *controlpb.PromotionRecord {
 	if x != nil {
 		return x.Promotion
@@ -731,7 +820,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[6]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +832,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[6]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +845,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{6}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Lease) GetStateId() uint64 {
@@ -808,7 +897,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[7]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -820,7 +909,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[7]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -833,7 +922,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{7}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Proposal) GetBallot() uint64 {
@@ -872,7 +961,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[8]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -884,7 +973,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[8]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -897,7 +986,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{8}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Plan) GetMembership() *controlpb.MembershipRecord {
@@ -939,7 +1028,7 @@ type Choices struct {
 
 func (x *Choices) Reset() {
 	*x = Choices{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[9]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -951,7 +1040,7 @@ func (x *Choices) String() string {
 func (*Choices) ProtoMessage() {}
 
 func (x *Choices) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[9]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -964,7 +1053,7 @@ func (x *Choices) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Choices.ProtoReflect.Descriptor instead.
 func (*Choices) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{9}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Choices) GetLogs() []byte {
@@ -991,14 +1080,15 @@ type ParticipantRecord struct {
 	// with this record is current for that generation.
 	CurrentDiskGeneration uint32 `protobuf:"varint,4,opt,name=current_disk_generation,json=currentDiskGeneration,proto3" json:"current_disk_generation,omitempty"`
 	// The highest state ID that a client has reported, once for each generation.
-	ClientStates  []*ClientState `protobuf:"bytes,5,rep,name=client_states,json=clientStates,proto3" json:"client_states,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClientStates       []*ClientState      `protobuf:"bytes,5,rep,name=client_states,json=clientStates,proto3" json:"client_states,omitempty"`
+	PrimaryObservation *PrimaryObservation `protobuf:"bytes,6,opt,name=primary_observation,json=primaryObservation,proto3" json:"primary_observation,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ParticipantRecord) Reset() {
 	*x = ParticipantRecord{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[10]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1010,7 +1100,7 @@ func (x *ParticipantRecord) String() string {
 func (*ParticipantRecord) ProtoMessage() {}
 
 func (x *ParticipantRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[10]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1023,7 +1113,7 @@ func (x *ParticipantRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantRecord.ProtoReflect.Descriptor instead.
 func (*ParticipantRecord) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{10}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ParticipantRecord) GetFence() *v1.Fence {
@@ -1061,6 +1151,13 @@ func (x *ParticipantRecord) GetClientStates() []*ClientState {
 	return nil
 }
 
+func (x *ParticipantRecord) GetPrimaryObservation() *PrimaryObservation {
+	if x != nil {
+		return x.PrimaryObservation
+	}
+	return nil
+}
+
 // ClientState is a state ID that a client received in a response of generation.
 type ClientState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1072,7 +1169,7 @@ type ClientState struct {
 
 func (x *ClientState) Reset() {
 	*x = ClientState{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[11]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1181,7 @@ func (x *ClientState) String() string {
 func (*ClientState) ProtoMessage() {}
 
 func (x *ClientState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[11]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1194,7 @@ func (x *ClientState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientState.ProtoReflect.Descriptor instead.
 func (*ClientState) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{11}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ClientState) GetGeneration() uint32 {
@@ -1118,7 +1215,7 @@ var File_internal_failover_failoverpb_failover_proto protoreflect.FileDescriptor
 
 const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\n" +
-	"+internal/failover/failoverpb/failover.proto\x12\x0ftwinkv.recovery\x1a\x19api/twinkv/v1/admin.proto\x1a\x1capi/twinkv/v1/recovery.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a+internal/controller/controlpb/control.proto\x1a-internal/controller/controlpb/promotion.proto\x1a)internal/controller/controlpb/state.proto\"\xa5\x04\n" +
+	"+internal/failover/failoverpb/failover.proto\x12\x0ftwinkv.recovery\x1a\x19api/twinkv/v1/admin.proto\x1a\x1capi/twinkv/v1/recovery.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a+internal/controller/controlpb/control.proto\x1a-internal/controller/controlpb/promotion.proto\x1a)internal/controller/controlpb/state.proto\"\xe6\x04\n" +
 	"\aRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
@@ -1132,12 +1229,20 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\x04read\x18\a \x01(\v2\x15.twinkv.recovery.ReadH\x00R\x04read\x120\n" +
 	"\x05force\x18\b \x01(\v2\x18.twinkv.recovery.ChoicesH\x00R\x05force\x127\n" +
 	"\x05amend\x18\x14 \x01(\v2\x1f.twinkv.control.PromotionRecordH\x00R\x05amend\x126\n" +
-	"\x06import\x18\x15 \x01(\v2\x1c.twinkv.recovery.ImportChunkH\x00R\x06import\x125\n" +
+	"\x06import\x18\x15 \x01(\v2\x1c.twinkv.recovery.ImportChunkH\x00R\x06import\x12?\n" +
+	"\aobserve\x18\x16 \x01(\v2#.twinkv.recovery.PrimaryObservationH\x00R\aobserve\x125\n" +
 	"\twitnesses\x18\t \x03(\v2\x17.twinkv.control.WitnessR\twitnessesB\x06\n" +
 	"\x04step\"I\n" +
 	"\aPrepare\x12\x16\n" +
 	"\x06ballot\x18\x01 \x01(\x04R\x06ballot\x12&\n" +
-	"\x05fence\x18\x02 \x01(\v2\x10.twinkv.v1.FenceR\x05fence\"\x8b\x01\n" +
+	"\x05fence\x18\x02 \x01(\v2\x10.twinkv.v1.FenceR\x05fence\"\x8a\x01\n" +
+	"\x12PrimaryObservation\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\rR\n" +
+	"generation\x12\x19\n" +
+	"\bstate_id\x18\x02 \x01(\x04R\astateId\x129\n" +
+	"\n" +
+	"serving_at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\tservingAt\"\x8b\x01\n" +
 	"\vImportChunk\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\fR\x03log\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x14\n" +
@@ -1152,7 +1257,7 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\x04logs\x18\x02 \x01(\fR\x04logs\x125\n" +
 	"\bproposal\x18\x03 \x01(\v2\x19.twinkv.recovery.ProposalR\bproposal\x12\x1f\n" +
 	"\vrolled_back\x18\x04 \x01(\bR\n" +
-	"rolledBack\"\x84\a\n" +
+	"rolledBack\"\xda\a\n" +
 	"\tNodeState\x123\n" +
 	"\n" +
 	"relocation\x182 \x01(\v2\x13.twinkv.v1.NodeSpecR\n" +
@@ -1182,7 +1287,8 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\twitnesses\x18\x11 \x03(\v2\x17.twinkv.control.WitnessR\twitnesses\x12!\n" +
 	"\fdisk_current\x18\x12 \x01(\bR\vdiskCurrent\x12&\n" +
 	"\x0fclient_state_id\x18\x13 \x01(\x04R\rclientStateId\x12.\n" +
-	"\x13controller_state_id\x18\x14 \x01(\x04R\x11controllerStateId\x12=\n" +
+	"\x13controller_state_id\x18\x14 \x01(\x04R\x11controllerStateId\x12T\n" +
+	"\x13primary_observation\x18\x15 \x01(\v2#.twinkv.recovery.PrimaryObservationR\x12primaryObservation\x12=\n" +
 	"\tpromotion\x18\x1e \x01(\v2\x1f.twinkv.control.PromotionRecordR\tpromotion\"\xe8\x01\n" +
 	"\x05Lease\x12\x19\n" +
 	"\bstate_id\x18\x01 \x01(\x04R\astateId\x12=\n" +
@@ -1206,13 +1312,14 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\x06report\x18\x04 \x01(\v2\x1a.twinkv.v1.PromotionReportR\x06report\"9\n" +
 	"\aChoices\x12\x12\n" +
 	"\x04logs\x18\x01 \x01(\fR\x04logs\x12\x1a\n" +
-	"\bpartners\x18\x02 \x03(\x06R\bpartners\"\xa9\x02\n" +
+	"\bpartners\x18\x02 \x03(\x06R\bpartners\"\xff\x02\n" +
 	"\x11ParticipantRecord\x12&\n" +
 	"\x05fence\x18\x01 \x01(\v2\x10.twinkv.v1.FenceR\x05fence\x12'\n" +
 	"\x0fpromised_ballot\x18\x02 \x01(\x04R\x0epromisedBallot\x121\n" +
 	"\x12admission_state_id\x18\x03 \x01(\x04H\x00R\x10admissionStateId\x88\x01\x01\x126\n" +
 	"\x17current_disk_generation\x18\x04 \x01(\rR\x15currentDiskGeneration\x12A\n" +
-	"\rclient_states\x18\x05 \x03(\v2\x1c.twinkv.recovery.ClientStateR\fclientStatesB\x15\n" +
+	"\rclient_states\x18\x05 \x03(\v2\x1c.twinkv.recovery.ClientStateR\fclientStates\x12T\n" +
+	"\x13primary_observation\x18\x06 \x01(\v2#.twinkv.recovery.PrimaryObservationR\x12primaryObservationB\x15\n" +
 	"\x13_admission_state_id\"H\n" +
 	"\vClientState\x12\x1e\n" +
 	"\n" +
@@ -1234,63 +1341,68 @@ func file_internal_failover_failoverpb_failover_proto_rawDescGZIP() []byte {
 	return file_internal_failover_failoverpb_failover_proto_rawDescData
 }
 
-var file_internal_failover_failoverpb_failover_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_failover_failoverpb_failover_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_failover_failoverpb_failover_proto_goTypes = []any{
 	(*Request)(nil),                    // 0: twinkv.recovery.Request
 	(*Prepare)(nil),                    // 1: twinkv.recovery.Prepare
-	(*ImportChunk)(nil),                // 2: twinkv.recovery.ImportChunk
-	(*Read)(nil),                       // 3: twinkv.recovery.Read
-	(*Response)(nil),                   // 4: twinkv.recovery.Response
-	(*NodeState)(nil),                  // 5: twinkv.recovery.NodeState
-	(*Lease)(nil),                      // 6: twinkv.recovery.Lease
-	(*Proposal)(nil),                   // 7: twinkv.recovery.Proposal
-	(*Plan)(nil),                       // 8: twinkv.recovery.Plan
-	(*Choices)(nil),                    // 9: twinkv.recovery.Choices
-	(*ParticipantRecord)(nil),          // 10: twinkv.recovery.ParticipantRecord
-	(*ClientState)(nil),                // 11: twinkv.recovery.ClientState
-	(*v1.Fence)(nil),                   // 12: twinkv.v1.Fence
-	(*controlpb.PromotionRecord)(nil),  // 13: twinkv.control.PromotionRecord
-	(*controlpb.Witness)(nil),          // 14: twinkv.control.Witness
-	(*v1.NodeSpec)(nil),                // 15: twinkv.v1.NodeSpec
-	(*controlpb.MembershipRecord)(nil), // 16: twinkv.control.MembershipRecord
-	(*controlpb.NodeSet)(nil),          // 17: twinkv.control.NodeSet
-	(*timestamppb.Timestamp)(nil),      // 18: google.protobuf.Timestamp
-	(*v1.PromotionReport)(nil),         // 19: twinkv.v1.PromotionReport
+	(*PrimaryObservation)(nil),         // 2: twinkv.recovery.PrimaryObservation
+	(*ImportChunk)(nil),                // 3: twinkv.recovery.ImportChunk
+	(*Read)(nil),                       // 4: twinkv.recovery.Read
+	(*Response)(nil),                   // 5: twinkv.recovery.Response
+	(*NodeState)(nil),                  // 6: twinkv.recovery.NodeState
+	(*Lease)(nil),                      // 7: twinkv.recovery.Lease
+	(*Proposal)(nil),                   // 8: twinkv.recovery.Proposal
+	(*Plan)(nil),                       // 9: twinkv.recovery.Plan
+	(*Choices)(nil),                    // 10: twinkv.recovery.Choices
+	(*ParticipantRecord)(nil),          // 11: twinkv.recovery.ParticipantRecord
+	(*ClientState)(nil),                // 12: twinkv.recovery.ClientState
+	(*v1.Fence)(nil),                   // 13: twinkv.v1.Fence
+	(*controlpb.PromotionRecord)(nil),  // 14: twinkv.control.PromotionRecord
+	(*controlpb.Witness)(nil),          // 15: twinkv.control.Witness
+	(*timestamppb.Timestamp)(nil),      // 16: google.protobuf.Timestamp
+	(*v1.NodeSpec)(nil),                // 17: twinkv.v1.NodeSpec
+	(*controlpb.MembershipRecord)(nil), // 18: twinkv.control.MembershipRecord
+	(*controlpb.NodeSet)(nil),          // 19: twinkv.control.NodeSet
+	(*v1.PromotionReport)(nil),         // 20: twinkv.v1.PromotionReport
 }
 var file_internal_failover_failoverpb_failover_proto_depIdxs = []int32{
-	12, // 0: twinkv.recovery.Request.fence:type_name -> twinkv.v1.Fence
+	13, // 0: twinkv.recovery.Request.fence:type_name -> twinkv.v1.Fence
 	1,  // 1: twinkv.recovery.Request.prepare:type_name -> twinkv.recovery.Prepare
-	7,  // 2: twinkv.recovery.Request.accept:type_name -> twinkv.recovery.Proposal
-	7,  // 3: twinkv.recovery.Request.activate:type_name -> twinkv.recovery.Proposal
-	3,  // 4: twinkv.recovery.Request.read:type_name -> twinkv.recovery.Read
-	9,  // 5: twinkv.recovery.Request.force:type_name -> twinkv.recovery.Choices
-	13, // 6: twinkv.recovery.Request.amend:type_name -> twinkv.control.PromotionRecord
-	2,  // 7: twinkv.recovery.Request.import:type_name -> twinkv.recovery.ImportChunk
-	14, // 8: twinkv.recovery.Request.witnesses:type_name -> twinkv.control.Witness
-	12, // 9: twinkv.recovery.Prepare.fence:type_name -> twinkv.v1.Fence
-	5,  // 10: twinkv.recovery.Response.state:type_name -> twinkv.recovery.NodeState
-	7,  // 11: twinkv.recovery.Response.proposal:type_name -> twinkv.recovery.Proposal
-	15, // 12: twinkv.recovery.NodeState.relocation:type_name -> twinkv.v1.NodeSpec
-	6,  // 13: twinkv.recovery.NodeState.lease:type_name -> twinkv.recovery.Lease
-	12, // 14: twinkv.recovery.NodeState.fence:type_name -> twinkv.v1.Fence
-	16, // 15: twinkv.recovery.NodeState.membership:type_name -> twinkv.control.MembershipRecord
-	17, // 16: twinkv.recovery.NodeState.site_set:type_name -> twinkv.control.NodeSet
-	14, // 17: twinkv.recovery.NodeState.witnesses:type_name -> twinkv.control.Witness
-	13, // 18: twinkv.recovery.NodeState.promotion:type_name -> twinkv.control.PromotionRecord
-	18, // 19: twinkv.recovery.Lease.requested_at:type_name -> google.protobuf.Timestamp
-	18, // 20: twinkv.recovery.Lease.deadline:type_name -> google.protobuf.Timestamp
-	16, // 21: twinkv.recovery.Plan.membership:type_name -> twinkv.control.MembershipRecord
-	9,  // 22: twinkv.recovery.Plan.choices:type_name -> twinkv.recovery.Choices
-	19, // 23: twinkv.recovery.Plan.report:type_name -> twinkv.v1.PromotionReport
-	12, // 24: twinkv.recovery.ParticipantRecord.fence:type_name -> twinkv.v1.Fence
-	11, // 25: twinkv.recovery.ParticipantRecord.client_states:type_name -> twinkv.recovery.ClientState
-	0,  // 26: twinkv.recovery.Recovery.Execute:input_type -> twinkv.recovery.Request
-	4,  // 27: twinkv.recovery.Recovery.Execute:output_type -> twinkv.recovery.Response
-	27, // [27:28] is the sub-list for method output_type
-	26, // [26:27] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	8,  // 2: twinkv.recovery.Request.accept:type_name -> twinkv.recovery.Proposal
+	8,  // 3: twinkv.recovery.Request.activate:type_name -> twinkv.recovery.Proposal
+	4,  // 4: twinkv.recovery.Request.read:type_name -> twinkv.recovery.Read
+	10, // 5: twinkv.recovery.Request.force:type_name -> twinkv.recovery.Choices
+	14, // 6: twinkv.recovery.Request.amend:type_name -> twinkv.control.PromotionRecord
+	3,  // 7: twinkv.recovery.Request.import:type_name -> twinkv.recovery.ImportChunk
+	2,  // 8: twinkv.recovery.Request.observe:type_name -> twinkv.recovery.PrimaryObservation
+	15, // 9: twinkv.recovery.Request.witnesses:type_name -> twinkv.control.Witness
+	13, // 10: twinkv.recovery.Prepare.fence:type_name -> twinkv.v1.Fence
+	16, // 11: twinkv.recovery.PrimaryObservation.serving_at:type_name -> google.protobuf.Timestamp
+	6,  // 12: twinkv.recovery.Response.state:type_name -> twinkv.recovery.NodeState
+	8,  // 13: twinkv.recovery.Response.proposal:type_name -> twinkv.recovery.Proposal
+	17, // 14: twinkv.recovery.NodeState.relocation:type_name -> twinkv.v1.NodeSpec
+	7,  // 15: twinkv.recovery.NodeState.lease:type_name -> twinkv.recovery.Lease
+	13, // 16: twinkv.recovery.NodeState.fence:type_name -> twinkv.v1.Fence
+	18, // 17: twinkv.recovery.NodeState.membership:type_name -> twinkv.control.MembershipRecord
+	19, // 18: twinkv.recovery.NodeState.site_set:type_name -> twinkv.control.NodeSet
+	15, // 19: twinkv.recovery.NodeState.witnesses:type_name -> twinkv.control.Witness
+	2,  // 20: twinkv.recovery.NodeState.primary_observation:type_name -> twinkv.recovery.PrimaryObservation
+	14, // 21: twinkv.recovery.NodeState.promotion:type_name -> twinkv.control.PromotionRecord
+	16, // 22: twinkv.recovery.Lease.requested_at:type_name -> google.protobuf.Timestamp
+	16, // 23: twinkv.recovery.Lease.deadline:type_name -> google.protobuf.Timestamp
+	18, // 24: twinkv.recovery.Plan.membership:type_name -> twinkv.control.MembershipRecord
+	10, // 25: twinkv.recovery.Plan.choices:type_name -> twinkv.recovery.Choices
+	20, // 26: twinkv.recovery.Plan.report:type_name -> twinkv.v1.PromotionReport
+	13, // 27: twinkv.recovery.ParticipantRecord.fence:type_name -> twinkv.v1.Fence
+	12, // 28: twinkv.recovery.ParticipantRecord.client_states:type_name -> twinkv.recovery.ClientState
+	2,  // 29: twinkv.recovery.ParticipantRecord.primary_observation:type_name -> twinkv.recovery.PrimaryObservation
+	0,  // 30: twinkv.recovery.Recovery.Execute:input_type -> twinkv.recovery.Request
+	5,  // 31: twinkv.recovery.Recovery.Execute:output_type -> twinkv.recovery.Response
+	31, // [31:32] is the sub-list for method output_type
+	30, // [30:31] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_internal_failover_failoverpb_failover_proto_init() }
@@ -1307,15 +1419,16 @@ func file_internal_failover_failoverpb_failover_proto_init() {
 		(*Request_Force)(nil),
 		(*Request_Amend)(nil),
 		(*Request_Import)(nil),
+		(*Request_Observe)(nil),
 	}
-	file_internal_failover_failoverpb_failover_proto_msgTypes[10].OneofWrappers = []any{}
+	file_internal_failover_failoverpb_failover_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_failover_failoverpb_failover_proto_rawDesc), len(file_internal_failover_failoverpb_failover_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

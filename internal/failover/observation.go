@@ -1,0 +1,49 @@
+package failover
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/puvela/twinkv/internal/failover/failoverpb"
+)
+
+// The operator's machine may reach the primary site while the secondary site does not. A fence therefore stores what
+// it has seen of the primary before any check can refuse it. Otherwise evidence that the primary has refuted would
+// be accepted once that site is destroyed.
+
+// storeObservation gives the surviving nodes the state of the primary site's nodes that answered the probe, which
+// was sent no earlier than probedAt.
+func (c *Coordinator) storeObservation(view *clusterView, probedAt time.Time) {
+	observation := &failoverpb.PrimaryObservation{Generation: uint32(view.Generation)}
+	for _, node := range view.listNodes() {
+		state := view.findState(node.ID)
+		if node.Site != view.PrimarySite || state.GetGeneration() != observation.Generation {
+			continue
+		}
+		observation.StateId = max(observation.StateId, state.ActiveStateId, state.ControllerStateId)
+		if checkServing(state) == nil {
+			observation.ServingAt = timestamppb.New(probedAt)
+		}
+	}
+	if observation.StateId == 0 {
+		return
+	}
+	// A promotion reads the observation from any one survivor, and the fence's own checks report absent nodes.
+	request := &failoverpb.Request{Step: &failoverpb.Request_Observe{Observe: observation}}
+	_, _ = c.runStep(view, view.listSurvivors(), request)
+}
+
+// mergeObservation keeps the highest state ID and the latest time of the node's generation.
+func (p *Participant) mergeObservation(state *failoverpb.NodeState, received *failoverpb.PrimaryObservation, done func(error)) {
+	stored := state.PrimaryObservation
+	merged := &failoverpb.PrimaryObservation{
+		Generation: state.Generation, StateId: max(stored.GetStateId(), received.GetStateId()), ServingAt: stored.GetServingAt(),
+	}
+	if received.GetServingAt().AsTime().After(merged.ServingAt.AsTime()) {
+		merged.ServingAt = proto.CloneOf(received.ServingAt)
+	}
+	p.record.PrimaryObservation = merged
+	p.saveRecord(func() { done(nil) })
+}
