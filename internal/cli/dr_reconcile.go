@@ -12,9 +12,9 @@ import (
 
 	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
-	"github.com/puvela/twinkv/internal/ops/offline"
 	"github.com/puvela/twinkv/internal/server/jsonapi"
 	"github.com/puvela/twinkv/internal/storage/disk"
+	"github.com/puvela/twinkv/internal/storage/offline"
 )
 
 func init() { drSubcommands = append(drSubcommands, newReconcileCommand) }

@@ -13,7 +13,7 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
-	"github.com/puvela/twinkv/internal/ops/offline"
+	"github.com/puvela/twinkv/internal/storage/offline"
 )
 
 // offerTimeout is how long readmit waits for a node that has just started to offer its earlier store.

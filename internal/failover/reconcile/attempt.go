@@ -7,7 +7,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/failover"
-	"github.com/puvela/twinkv/internal/ops/offline"
+	"github.com/puvela/twinkv/internal/storage/offline"
 )
 
 // shardTask exports one shard from the store with its best log. If that store is damaged, it continues with

@@ -8,7 +8,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
-	"github.com/puvela/twinkv/internal/ops/offline"
+	"github.com/puvela/twinkv/internal/storage/offline"
 )
 
 // Resumer continues the shards that a promotion left unavailable, from the store that a node moved aside because

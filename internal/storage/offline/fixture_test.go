@@ -32,11 +32,11 @@ import (
 	"github.com/puvela/twinkv/internal/dev/devcluster"
 	"github.com/puvela/twinkv/internal/dev/devtest"
 	"github.com/puvela/twinkv/internal/node"
-	"github.com/puvela/twinkv/internal/ops/offline"
 	"github.com/puvela/twinkv/internal/storage/datadir"
 	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/kv"
+	"github.com/puvela/twinkv/internal/storage/offline"
 )
 
 var fixtureVersion = flag.String("write-fixtures", "", "version suffix of the new fixtures in testdata, such as v2")
