@@ -1,43 +1,28 @@
-// Package controller replicates the cluster's metadata and drives its modes and placement.
-//
-// The controllers of the primary site are the voters of one Raft group, and those of the secondary site
-// are its learners. A Controller is an env.Machine. Its leader has at most one change in flight and derives
-// it from fully applied state, so applying a change never fails. Nodes hear only of committed state.
-//
-// A controller votes only after a majority has compared its disk with what they remember of it. An empty
-// or rolled-back one joins under a new replica ID. Steady-state traffic and CPU time are proportional to
-// the number of nodes, and independent of the number of shards.
 package controller
 
 import (
-	"errors"
 	"log/slog"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/consensus"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/controller/leader"
+	"github.com/puvela/twinkv/internal/controller/metadata"
 	"github.com/puvela/twinkv/internal/core/alarm"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/core/wire"
 	"github.com/puvela/twinkv/internal/protocol/drift"
-	"github.com/puvela/twinkv/internal/protocol/mode"
-	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/disk"
 )
 
-const (
-	// tickInterval is the period of the leader's heartbeats and decisions.
-	tickInterval = 50 * time.Millisecond
-	// pauseThreshold is the gap between two ticks that shows that the process did not run.
-	pauseThreshold = 300 * time.Millisecond
-)
-
 // ErrRebuildRequired means that the disk is corrupt or rolled back. The caller restarts with an empty one.
-var ErrRebuildRequired = errors.New("controller's data directory must be rebuilt")
+var ErrRebuildRequired = consensus.ErrRebuildRequired
 
 // Options configure a Controller. Once a cluster exists, its state overrides the values from the cluster file.
 type Options struct {
@@ -58,36 +43,16 @@ type Options struct {
 type Controller struct {
 	environment env.Environment
 	options     Options
-	logger      *slog.Logger
-	incarnation base.IncarnationID
-	storage     storage
-	now         env.Instant
-	lastTickAt  env.Instant
-	// resumedAt is the end of the last pause that was longer than the validity of a report.
+	replica     *consensus.Replica
+	// leader is set while replica leads.
+	leader *leader.Leader
+
+	// now is the start of the running ReceiveFrame or Advance.
+	now        env.Instant
+	lastTickAt env.Instant
+	// resumedAt is the end of the last pause that was longer than the validity of a report, or zero.
 	resumedAt env.Instant
 
-	// state and group are nil until the controller founds or joins a group.
-	state *clusterState
-	group *raft.Group
-	// leader is set while the replica leads.
-	leader *leader
-	peers  []*peer // the other controllers, in order of discovery
-	outbox []outgoingMessage
-
-	// isVerified is set once a majority has found no rollback of this disk.
-	isVerified bool
-	// isContinuous is set once this process knows that no promotion took place while all voters were down.
-	isContinuous bool
-	// isSuperseded is set once a later generation has been heard.
-	isSuperseded bool
-	// remoteContact is the last frame from a storage node of the other site.
-	remoteContact env.Instant
-	// nodeStateID and nodeTopologyVersion are the highest that any storage node has reported in this generation.
-	nodeStateID         base.StateID
-	nodeTopologyVersion uint64
-
-	follower follower
-	founder  founder
 	// alarms concern this process.
 	alarms alarm.Set
 	drift  *drift.Monitor
@@ -98,168 +63,149 @@ type Controller struct {
 
 // New opens the controller's log in directory. Only an error that wraps ErrRebuildRequired is recoverable.
 func New(environment env.Environment, directory disk.FS, options Options) (*Controller, error) {
-	now := environment.GetInstant()
 	c := &Controller{
-		environment: environment, options: options, logger: options.Logger, now: now, lastTickAt: now.Add(-tickInterval),
-		incarnation:   base.IncarnationID(environment.GetRandom().Uint64() | 1),
-		remoteContact: now.Add(-time.Hour),
-		// An earlier process may have acknowledged a lease round just before this one started.
-		follower: follower{lastGrant: now},
-		founder:  founder{emptyNodes: map[base.NodeID]env.Instant{}},
+		environment: environment, options: options, lastTickAt: environment.GetInstant().Add(-timing.TickInterval),
+		siteProber: siteProber{heardAt: map[base.NodeID]env.Instant{}},
 	}
-	c.siteProber.heardAt = map[base.NodeID]env.Instant{}
 	c.drift = drift.NewMonitor(drift.File{
 		Self: options.Self, Nodes: options.Nodes, SiteNames: options.SiteNames, ShardCount: options.ShardCount,
-	}, options.Versions, &c.alarms, c.logger)
-	c.registerNodes(options.Nodes)
-	if err := c.openStorage(directory); err != nil {
+	}, options.Versions, &c.alarms, options.Logger)
+	var err error
+	c.replica, err = consensus.Open(environment, directory, replicaHost{c}, consensus.Options{
+		Self: options.Self, Versions: c.drift.GetSupportedVersions(), Logger: options.Logger,
+		Spec: metadata.Spec{
+			Nodes: options.Nodes, SiteNames: options.SiteNames, PrimarySite: options.PrimarySite,
+			ShardCount: options.ShardCount, ScatterWidth: options.ScatterWidth, Settings: options.Settings,
+		},
+	})
+	if err != nil {
 		return nil, err
 	}
 	return c, nil
 }
 
 // Close closes the log. No task may be running.
-func (c *Controller) Close() error { return c.storage.log.Close() }
+func (c *Controller) Close() error { return c.replica.Close() }
+
+// HasLeader reports whether the controller leads its group, or takes part in it and receives from the leader.
+func (c *Controller) HasLeader() bool {
+	return c.replica.IsActive() && (c.isLeading() || c.replica.HasLeaderContact())
+}
+
+func (c *Controller) isLeading() bool { return c.leader != nil && c.leader.IsReady() }
 
 // ReceiveFrame implements env.Machine.
 func (c *Controller) ReceiveFrame(_ env.Lane, frame []byte) {
-	c.now = c.environment.GetInstant()
+	c.now = c.replica.ReadClock()
 	header, payload, err := wire.DecodeFrame(frame)
-	if err == nil && (!c.checkFrame(&header) || header.Kind != wire.KindControl) {
-		return
-	}
-	var envelope controlpb.Envelope
 	if err == nil {
-		err = proto.Unmarshal(payload, &envelope)
-	}
-	if err == nil && envelope.Peer != nil {
-		err = c.receivePeerMessage(&header, envelope.Peer)
-	} else if err == nil {
-		err = c.receiveFromNode(&header, &envelope)
+		err = c.receivePayload(&header, payload)
 	}
 	if err != nil {
-		c.logger.Warn("dropped a control frame", "from", header.From, "error", err)
+		c.options.Logger.Warn("dropped a control frame", "from", header.From, "error", err)
 	}
 }
 
-func (c *Controller) receiveFromNode(header *wire.Header, envelope *controlpb.Envelope) error {
-	c.founder.observeNode(c.now, header)
-	if c.isForeign(header) {
+func (c *Controller) receivePayload(header *wire.Header, payload []byte) error {
+	if !c.checkFrame(header) || header.Kind != wire.KindControl {
+		return nil
+	}
+	var envelope controlpb.Envelope
+	if err := proto.Unmarshal(payload, &envelope); err != nil {
+		return err
+	}
+	if envelope.Peer != nil {
+		return c.replica.ReceivePeerMessage(header, envelope.Peer)
+	}
+	c.replica.ObserveClusterID(header)
+	if c.replica.IsForeign(header) {
 		return nil
 	}
 	if envelope.Promotion != nil {
-		return c.receivePromotion(header, envelope.Promotion)
+		return c.replica.ReceivePromotion(header, envelope.Promotion)
 	}
-	if c.state == nil {
-		return nil
-	}
-	c.observeGeneration(header.Generation)
-	node := c.state.topology.FindNode(header.From.GetNode())
-	if node == nil || node.Role != topology.RoleStorage {
-		return nil
-	}
-	c.siteProber.heardAt[node.ID] = c.now
-	if node.Site != c.options.Self.Site {
-		c.remoteContact = c.now
-	}
-	if header.Generation == c.state.topology.Generation {
-		c.nodeStateID = max(c.nodeStateID, header.StateID)
-		c.nodeTopologyVersion = max(c.nodeTopologyVersion, envelope.Report.GetTopologyVersion())
-	}
-	c.applyCommitted()
-	switch {
-	case envelope.AdminRequest != nil:
-		c.receiveAdminRequest(node.ID, envelope.AdminRequest)
-	case envelope.Report != nil && c.leader.isReady():
-		c.leader.receiveReport(node, header, envelope.Report)
-	case envelope.Report != nil:
-		evidence := &controlpb.ControllerEvidence{Witness: c.state.findRecord(node.ID).Witness}
-		c.sendEnvelope(node.ID, &controlpb.Envelope{Evidence: evidence})
+	if node := c.replica.ObserveNodeFrame(header, envelope.Report.GetTopologyVersion()); node != nil {
+		c.receiveFromNode(node, header, &envelope)
 	}
 	return nil
 }
 
-// isForeign reports whether a frame comes from another cluster.
-func (c *Controller) isForeign(header *wire.Header) bool {
-	return c.state != nil && header.ClusterID != 0 && header.ClusterID != c.state.topology.ClusterID
+func (c *Controller) receiveFromNode(node *topology.Node, header *wire.Header, envelope *controlpb.Envelope) {
+	c.siteProber.heardAt[node.ID] = c.now
+	c.applyCommitted()
+	switch {
+	case envelope.AdminRequest != nil:
+		c.receiveAdminRequest(node.ID, envelope.AdminRequest)
+	case envelope.Report != nil && c.isLeading():
+		c.leader.ReceiveReport(c.now, node, header, envelope.Report)
+	case envelope.Report != nil:
+		evidence := &controlpb.ControllerEvidence{Witness: c.replica.GetState().FindRecord(node.ID).Witness}
+		c.replica.SendEnvelope(node.ID, &controlpb.Envelope{Evidence: evidence})
+	}
 }
 
-// observeGeneration stops all participation in a generation that a promotion has ended.
-func (c *Controller) observeGeneration(generation base.Generation) {
-	if c.state != nil && generation > c.state.topology.Generation && !c.isSuperseded {
-		c.logger.Warn("a promotion has ended this generation", "generation", c.state.topology.Generation, "new_generation", generation)
-		c.isSuperseded = true
-		c.group.StepDown()
-		c.updateLeadership()
+// receiveAdminRequest passes a request to the leader. Any controller can return the history. A request that gets no
+// response is resent by its node.
+func (c *Controller) receiveAdminRequest(from base.NodeID, message *controlpb.AdminRequest) {
+	isHistory := message.Request.MessageIs(&twinkvv1.GetHistoryRequest{})
+	switch {
+	case isHistory && (c.isLeading() || message.AllowStale):
+		state := c.replica.GetState()
+		history := &twinkvv1.GetHistoryResponse{Events: state.Stored.Audit, Stale: !c.isLeading() || state.IsFenced()}
+		c.replica.SendEnvelope(from, controlpb.MakeAdminResponse(message.Id, history, nil))
+	case c.isLeading() && !c.isResuming():
+		c.leader.ReceiveAdminRequest(c.now, from, message)
 	}
+}
+
+// isResuming reports whether reports that were queued during a pause may still count. They look fresh when they are
+// read, so the leader does not know which nodes are up until they have expired.
+func (c *Controller) isResuming() bool {
+	if c.now.Sub(c.lastTickAt) >= timing.ReportTimeout {
+		return true
+	}
+	return c.resumedAt != 0 && c.now.Sub(c.resumedAt) < timing.ReportTimeout+timing.TickInterval
 }
 
 // Advance implements env.Machine.
 func (c *Controller) Advance() env.Instant {
-	c.now = c.environment.GetInstant()
+	c.now = c.replica.ReadClock()
 	c.checkTopology()
-	gap := c.now.Sub(c.lastTickAt)
-	if gap >= tickInterval {
-		c.lastTickAt = c.now
-		if gap >= mode.ReportTimeout {
-			c.resumedAt = c.now
-		}
-		if gap >= pauseThreshold {
-			c.resumeAfterPause()
-		}
-		c.tryFounding()
-		c.tickConsensus()
-		c.probeOwnSite()
-		c.drift.ExpireAlarms(c.now)
+	isTick := c.now.Sub(c.lastTickAt) >= timing.TickInterval
+	if isTick {
+		c.runTimers()
 	}
-	if c.group != nil {
+	if c.replica.GetState() != nil {
 		c.applyCommitted()
-		if c.leader.isReady() {
-			c.leader.advance(gap >= tickInterval)
-		}
-		c.flushGroup()
 	}
-	c.startWrite()
-	return c.lastTickAt.Add(tickInterval)
+	if c.isLeading() {
+		c.leader.Advance(c.now, isTick)
+	}
+	c.replica.Flush()
+	return c.lastTickAt.Add(timing.TickInterval)
 }
 
-// resumeAfterPause keeps the silence of a pause from counting as a failure of other processes.
-func (c *Controller) resumeAfterPause() {
-	c.postponeCampaign()
+func (c *Controller) runTimers() {
+	gap := c.now.Sub(c.lastTickAt)
+	c.lastTickAt = c.now
+	if gap >= timing.ReportTimeout {
+		c.resumedAt = c.now
+	}
+	if gap >= timing.ControllerPauseThreshold {
+		c.replica.Resume()
+		if c.leader != nil {
+			c.leader.Resume(c.now)
+		}
+	}
+	c.replica.Tick()
+	c.probeOwnSite()
+	c.drift.ExpireAlarms(c.now)
+}
+
+// applyCommitted applies what has committed, and lets the leader act on it.
+func (c *Controller) applyCommitted() {
+	c.replica.ApplyCommitted()
 	if c.leader != nil {
-		c.leader.quorumAt = c.now
-		c.leader.mode.Resume(c.now)
+		c.leader.ObserveApplied(c.now)
 	}
-}
-
-// hearsRemoteSite reports whether a storage node of the other site has been heard lately.
-func (c *Controller) hearsRemoteSite() bool { return c.now.Sub(c.remoteContact) < mode.ReportTimeout }
-
-// registerNodes makes nodes addressable and tracks the controllers among them.
-func (c *Controller) registerNodes(nodes []topology.Node) {
-	for _, node := range nodes {
-		if node.ID == c.options.Self.ID {
-			continue
-		}
-		c.environment.SetPeer(node)
-		if node.Role != topology.RoleController {
-			continue
-		}
-		if c.findPeer(node.ID) == nil {
-			c.peers = append(c.peers, &peer{node: node, last: &controlpb.PeerMessage{}})
-		}
-		c.findPeer(node.ID).node = node
-	}
-}
-
-func (c *Controller) sendEnvelope(to base.NodeID, envelope *controlpb.Envelope) {
-	header := wire.Header{
-		Version: c.getClusterVersion(), Kind: wire.KindControl, From: base.MakeStoreID(c.options.Self.ID, 0),
-		Incarnation: c.incarnation, Sequence: c.storage.durableSequence,
-	}
-	if c.state != nil {
-		header.ClusterID, header.Generation = c.state.topology.ClusterID, c.state.topology.Generation
-		header.From, header.StateID = c.group.GetID().GetStore(), c.state.mode.ActiveID
-	}
-	c.environment.SendFrame(to, env.LaneControl, wire.EncodeFrame(&header, controlpb.Marshal(envelope)))
 }

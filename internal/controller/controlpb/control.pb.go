@@ -1438,9 +1438,9 @@ type PeerMessage struct {
 	// Whether the sender's disk has passed the rollback check.
 	Verified bool `protobuf:"varint,4,opt,name=verified,proto3" json:"verified,omitempty"`
 	// Whether the sender has run ever since it learned that no promotion had taken place.
-	Continuous      bool `protobuf:"varint,5,opt,name=continuous,proto3" json:"continuous,omitempty"`
-	HearsRemoteSite bool `protobuf:"varint,6,opt,name=hears_remote_site,json=hearsRemoteSite,proto3" json:"hears_remote_site,omitempty"`
-	NeedsSnapshot   bool `protobuf:"varint,7,opt,name=needs_snapshot,json=needsSnapshot,proto3" json:"needs_snapshot,omitempty"`
+	GenerationConfirmed bool `protobuf:"varint,5,opt,name=generation_confirmed,json=generationConfirmed,proto3" json:"generation_confirmed,omitempty"`
+	ReachesRemoteSite   bool `protobuf:"varint,6,opt,name=reaches_remote_site,json=reachesRemoteSite,proto3" json:"reaches_remote_site,omitempty"`
+	NeedsSnapshot       bool `protobuf:"varint,7,opt,name=needs_snapshot,json=needsSnapshot,proto3" json:"needs_snapshot,omitempty"`
 	// The recipient's process and disk, as far as the sender knows them.
 	RecipientIncarnation uint64   `protobuf:"fixed64,8,opt,name=recipient_incarnation,json=recipientIncarnation,proto3" json:"recipient_incarnation,omitempty"`
 	Witness              *Witness `protobuf:"bytes,9,opt,name=witness,proto3" json:"witness,omitempty"`
@@ -1457,14 +1457,14 @@ type PeerMessage struct {
 	Snapshot    *Snapshot `protobuf:"bytes,16,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// The last audit events of a controller whose generation has ended.
 	AuditTail []*v1.AuditEvent `protobuf:"bytes,17,rep,name=audit_tail,json=auditTail,proto3" json:"audit_tail,omitempty"`
-	// The length of the sender's audit log, which ranks the candidates for founding a group.
+	// The length of the sender's audit log, which ranks the candidates for creating a group.
 	AuditCount    uint32                `protobuf:"varint,18,opt,name=audit_count,json=auditCount,proto3" json:"audit_count,omitempty"`
 	Alarms        []*v1.Alarm           `protobuf:"bytes,30,rep,name=alarms,proto3" json:"alarms,omitempty"`
 	Configuration *ProcessConfiguration `protobuf:"bytes,50,opt,name=configuration,proto3" json:"configuration,omitempty"`
-	// Whether the sender hears a majority of its own site's controllers, and of that site's node set.
-	HearsOwnSite  bool `protobuf:"varint,51,opt,name=hears_own_site,json=hearsOwnSite,proto3" json:"hears_own_site,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Whether the sender reaches a majority of its own site's controllers, and of that site's node set.
+	ReachesOwnSite bool `protobuf:"varint,51,opt,name=reaches_own_site,json=reachesOwnSite,proto3" json:"reaches_own_site,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PeerMessage) Reset() {
@@ -1525,16 +1525,16 @@ func (x *PeerMessage) GetVerified() bool {
 	return false
 }
 
-func (x *PeerMessage) GetContinuous() bool {
+func (x *PeerMessage) GetGenerationConfirmed() bool {
 	if x != nil {
-		return x.Continuous
+		return x.GenerationConfirmed
 	}
 	return false
 }
 
-func (x *PeerMessage) GetHearsRemoteSite() bool {
+func (x *PeerMessage) GetReachesRemoteSite() bool {
 	if x != nil {
-		return x.HearsRemoteSite
+		return x.ReachesRemoteSite
 	}
 	return false
 }
@@ -1637,9 +1637,9 @@ func (x *PeerMessage) GetConfiguration() *ProcessConfiguration {
 	return nil
 }
 
-func (x *PeerMessage) GetHearsOwnSite() bool {
+func (x *PeerMessage) GetReachesOwnSite() bool {
 	if x != nil {
-		return x.HearsOwnSite
+		return x.ReachesOwnSite
 	}
 	return false
 }
@@ -1956,16 +1956,14 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\rR\x04code\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x120\n" +
-	"\bresponse\x18\x04 \x01(\v2\x14.google.protobuf.AnyR\bresponse\"\xbe\x06\n" +
+	"\bresponse\x18\x04 \x01(\v2\x14.google.protobuf.AnyR\bresponse\"\xd9\x06\n" +
 	"\vPeerMessage\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12 \n" +
 	"\vestablished\x18\x03 \x01(\bR\vestablished\x12\x1a\n" +
-	"\bverified\x18\x04 \x01(\bR\bverified\x12\x1e\n" +
-	"\n" +
-	"continuous\x18\x05 \x01(\bR\n" +
-	"continuous\x12*\n" +
-	"\x11hears_remote_site\x18\x06 \x01(\bR\x0fhearsRemoteSite\x12%\n" +
+	"\bverified\x18\x04 \x01(\bR\bverified\x121\n" +
+	"\x14generation_confirmed\x18\x05 \x01(\bR\x13generationConfirmed\x12.\n" +
+	"\x13reaches_remote_site\x18\x06 \x01(\bR\x11reachesRemoteSite\x12%\n" +
 	"\x0eneeds_snapshot\x18\a \x01(\bR\rneedsSnapshot\x123\n" +
 	"\x15recipient_incarnation\x18\b \x01(\x06R\x14recipientIncarnation\x121\n" +
 	"\awitness\x18\t \x01(\v2\x17.twinkv.control.WitnessR\awitness\x12\x1c\n" +
@@ -1983,8 +1981,8 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\vaudit_count\x18\x12 \x01(\rR\n" +
 	"auditCount\x12(\n" +
 	"\x06alarms\x18\x1e \x03(\v2\x10.twinkv.v1.AlarmR\x06alarms\x12J\n" +
-	"\rconfiguration\x182 \x01(\v2$.twinkv.control.ProcessConfigurationR\rconfiguration\x12$\n" +
-	"\x0ehears_own_site\x183 \x01(\bR\fhearsOwnSiteB\x0f\n" +
+	"\rconfiguration\x182 \x01(\v2$.twinkv.control.ProcessConfigurationR\rconfiguration\x12(\n" +
+	"\x10reaches_own_site\x183 \x01(\bR\x0ereachesOwnSiteB\x0f\n" +
 	"\r_grant_age_ns\"\xde\x02\n" +
 	"\vAgentRecord\x12\x1e\n" +
 	"\n" +

@@ -27,7 +27,7 @@ type ClusterState struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId  uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	Generation uint32                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
-	// Identifies one founding of the controllers' Raft group.
+	// Identifies one bootstrap of the controllers' Raft group.
 	GroupId         uint64   `protobuf:"varint,3,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
 	SiteNames       []string `protobuf:"bytes,4,rep,name=site_names,json=siteNames,proto3" json:"site_names,omitempty"`
 	ScatterWidth    uint32   `protobuf:"varint,5,opt,name=scatter_width,json=scatterWidth,proto3" json:"scatter_width,omitempty"`

@@ -43,8 +43,8 @@ const (
 	TopologyResendInterval = 2 * ReportInterval
 	// SummaryInterval is the period at which nodes get the status that they show without a leader.
 	SummaryInterval = 8 * ReportInterval
-	// DiskMarkCommitInterval is the period at which the leader commits the nodes' log positions, for its successors.
-	DiskMarkCommitInterval = 8 * ReportInterval
+	// WitnessCommitInterval is the period at which the leader commits its witnesses, for its successors.
+	WitnessCommitInterval = 8 * ReportInterval
 	// ColdStartGrace covers an ordinary cold start, during which nodes should not log advice for the operator.
 	ColdStartGrace = 2 * FailoverInterval
 	// SurveyTimeout bounds the wait for the shards' leaders. It covers the elections after a node has stopped.

@@ -2,7 +2,6 @@ package agent
 
 import (
 	"slices"
-	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -12,19 +11,14 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
 )
 
 const (
 	maxCallCount = 256
 	// maxCallSize admits a PlaceShardsRequest that names every shard.
-	maxCallSize        = 640 << 10
-	callResendInterval = 250 * time.Millisecond
-	// queryTimeout covers the election of a controller leader.
-	queryTimeout     = time.Second
-	operationTimeout = 5 * time.Second
-	// leaderAbsence is the silence after which a query is answered without waiting for a leader.
-	leaderAbsence = 2 * time.Second
+	maxCallSize = 640 << 10
 )
 
 // adminCall is a request that waits for the controller leader.
@@ -46,16 +40,18 @@ func (a *Agent) SubmitAdmin(actor string, request proto.Message, done func(proto
 		done(nil, status.Errorf(codes.InvalidArgument, "encode the request: %v", err))
 		return
 	case len(packed.Value) > maxCallSize:
-		done(nil, status.Errorf(codes.InvalidArgument, "request size=%d exceeds %d bytes", len(packed.Value), maxCallSize))
+		done(nil, status.Errorf(codes.InvalidArgument, "request size=%d exceeds %d bytes",
+			len(packed.Value), maxCallSize))
 		return
 	case len(a.calls) >= maxCallCount:
 		done(nil, status.Errorf(codes.ResourceExhausted, "%d operator requests are already waiting", len(a.calls)))
 		return
 	}
-	now, timeout := a.environment.GetInstant(), operationTimeout
+	now, timeout := a.environment.GetInstant(), timing.AdminOperationTimeout
 	switch request.(type) {
 	case *twinkvv1.GetStatusRequest, *twinkvv1.ListShardsRequest:
-		if timeout = queryTimeout; a.leader.node == 0 || now.Sub(a.leader.heardAt) > leaderAbsence {
+		timeout = timing.AdminQueryTimeout
+		if a.leader.node == 0 || now.Sub(a.leader.heardAt) > timing.ControllerAbsentAfter {
 			timeout = 0
 		}
 	}
@@ -81,7 +77,8 @@ func (a *Agent) advanceCalls(now env.Instant) env.Instant {
 			return true
 		}
 		if now >= call.resendAt {
-			call.resendAt, call.message.AllowStale = now.Add(callResendInterval), now.Sub(a.leader.heardAt) > leaderAbsence
+			call.resendAt = now.Add(timing.AdminResendInterval)
+			call.message.AllowStale = now.Sub(a.leader.heardAt) > timing.ControllerAbsentAfter
 			a.sendEnvelope(now, &controlpb.Envelope{AdminRequest: call.message})
 		}
 		next = min(next, call.resendAt, call.deadline)
@@ -119,11 +116,13 @@ func (a *Agent) answerLocally(request proto.Message) (proto.Message, error) {
 		if a.topology != nil {
 			return a.GetLocalStatus(), nil
 		}
-		return nil, status.Errorf(codes.Unavailable, "no controller leader answers, and node %s has never been admitted", a.options.Self.Name)
+		return nil, status.Errorf(codes.Unavailable,
+			"no controller leader answers, and node %s has never been admitted", a.options.Self.Name)
 	case *twinkvv1.ListShardsRequest:
 		return &twinkvv1.ListShardsResponse{Stale: true}, nil
 	default:
-		return nil, status.Error(codes.Unavailable, "no controller leader answered; an action may still take effect, and is safe to repeat")
+		return nil, status.Error(codes.Unavailable,
+			"no controller leader answered; an action may still take effect, and is safe to repeat")
 	}
 }
 
@@ -145,7 +144,8 @@ func (a *Agent) GetLocalStatus() *twinkvv1.Status {
 	for index := range current.Nodes {
 		node := &current.Nodes[index]
 		described := controlpb.DescribeNode(current, node)
-		if peerIndex := slices.IndexFunc(peers, func(peer PeerReport) bool { return peer.Node == node.ID }); peerIndex >= 0 {
+		if peerIndex := slices.IndexFunc(peers,
+			func(peer PeerReport) bool { return peer.Node == node.ID }); peerIndex >= 0 {
 			described.Health = controlpb.HealthDown
 			if peers[peerIndex].Live {
 				described.Health = controlpb.HealthUp
@@ -153,7 +153,7 @@ func (a *Agent) GetLocalStatus() *twinkvv1.Status {
 		}
 		if node.ID == identity.Node {
 			described.Health = controlpb.HealthUp
-			if a.admittedUnder == 0 {
+			if a.admittedGeneration == 0 {
 				described.Health = controlpb.HealthJoining
 			}
 			described.Alarms = a.encodeAlarms()

@@ -2,7 +2,6 @@ package agent
 
 import (
 	"slices"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -10,10 +9,10 @@ import (
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/wire"
 	"github.com/puvela/twinkv/internal/protocol/drift"
-	"github.com/puvela/twinkv/internal/protocol/mode"
 )
 
 // Agent is a storage node's connection to the controllers.
@@ -25,40 +24,51 @@ type Agent struct {
 
 	leader controllerLeader
 	// poller last asked for a report. It may have joined the cluster after this node's last topology.
-	poller        base.NodeID
-	nextReportAt  env.Instant
-	challenge     uint64
-	refusal       string
-	admittedUnder base.Generation // zero until this process is admitted
+	poller       base.NodeID
+	nextReportAt env.Instant
+	// challenge is that of the last directive whose witness agreed with the disk. Every report returns it.
+	challenge uint64
+	// refusal is the last reason for which the leader did not admit this process, or "".
+	refusal string
+	// admittedGeneration is zero until this process is admitted.
+	admittedGeneration base.Generation
 
-	// topology has no layouts, and version zero, from a restart until the first update.
-	topology        *topology.Topology
-	shardCount      int
-	settings        topology.Settings
+	// topology has no layouts, and version zero, from a restart until the first update. shardCount is known then too.
+	topology   *topology.Topology
+	shardCount int
+	settings   topology.Settings
+	// settingsVersion is zero until a leader of this generation has sent settings to this process.
 	settingsVersion uint64
-	catchUpBudget   int64
+	// catchUpBudget is the last rate passed to the Host, in bytes per second.
+	catchUpBudget int64
 
-	record        *controlpb.AgentRecord // the latest value; replaced, never modified
-	durableRecord *controlpb.AgentRecord
+	// record is the last value passed to the Host, and durableRecord the last one that it has synced. Reports use
+	// only durableRecord. Both are replaced, never modified.
+	record, durableRecord *controlpb.AgentRecord
+	// leaseRequests is indexed by serial number, modulo its length. leaseSerial is the latest number.
 	leaseRequests [leaseRequestCount]leaseRequest
 	leaseSerial   uint64
 	// leaseExpiresAt is the deadline of the recorded lease, or zero if an earlier process obtained it.
 	leaseExpiresAt env.Instant
 	evidence       ControllerEvidence
 
+	// recoveredCount is how much of the Host's list of recovered shards for state recoveredID the leader has.
 	recoveredID    base.StateID
-	recoveredCount int // how much of the list for recoveredID the leader has
+	recoveredCount int
 	rates          rateMeter
-	// summarizedAt is the time of the last Load. Until distrustedUntil, a Load counts no shard as serving.
-	summarizedAt, distrustedUntil env.Instant
+	// summarizedAt is the time of the last Load. Until peersStaleUntil, a Load counts no shard as serving.
+	summarizedAt, peersStaleUntil env.Instant
 	// conditionsVersion is the ShardReport.ConditionsVersion whose list the leader has.
 	conditionsVersion uint64
 
-	promotion   *controlpb.Promotion // offered until a leader of its generation answers
+	// promotion is offered, from nextOfferAt on, until a leader of its generation answers.
+	promotion   *controlpb.Promotion
 	nextOfferAt env.Instant
 
+	// calls wait for the leader's response. callSerial is the ID of the latest one.
 	calls      []*adminCall
 	callSerial uint64
+	// lastStatus is the last summary that a leader has sent, or nil.
 	lastStatus *twinkvv1.Status
 }
 
@@ -155,13 +165,13 @@ func (a *Agent) registerControllers() {
 }
 
 func (a *Agent) hasLeader(now env.Instant) bool {
-	return a.leader.node != 0 && !a.leader.isSuspected && now.Sub(a.leader.heardAt) < mode.ReportTimeout
+	return a.leader.node != 0 && !a.leader.isSuspected && now.Sub(a.leader.heardAt) < timing.ReportTimeout
 }
 
 // hasMissedAnswer reports whether the last report went unanswered. The node then asks for no lease: after a
 // one-way cut, grants that it cannot receive would only delay the switch to async.
 func (a *Agent) hasMissedAnswer(now env.Instant) bool {
-	return now.Sub(a.leader.heardAt) > mode.ReportInterval*3/2
+	return now.Sub(a.leader.heardAt) > timing.DirectiveTimeout
 }
 
 // sendEnvelope sends to the controller leader, or to every controller if no leader has answered lately.
@@ -185,8 +195,9 @@ func (a *Agent) sendEnvelope(now env.Instant, envelope *controlpb.Envelope) {
 func (a *Agent) followLeader(header *wire.Header, term uint64) bool {
 	now := a.environment.GetInstant()
 	next := controllerLeader{node: header.From.GetNode(), generation: header.Generation, term: term, heardAt: now}
-	isOlder := next.generation < a.leader.generation || next.generation == a.leader.generation && next.term < a.leader.term
-	if isOlder && now.Sub(a.leader.heardAt) < 2*time.Second {
+	isOlder := next.generation < a.leader.generation ||
+		next.generation == a.leader.generation && next.term < a.leader.term
+	if isOlder && now.Sub(a.leader.heardAt) < timing.ControllerAbsentAfter {
 		return false
 	}
 	if next.node != a.leader.node || next.term != a.leader.term || next.generation != a.leader.generation {

@@ -28,11 +28,11 @@ func (a *Agent) receiveDirective(header *wire.Header, identity *Identity, direct
 		a.host.Rebuild(directive.RebuildReason)
 		return nil
 	}
-	if witness := directive.Witness; witness.GetDiskId() == identity.DiskID && a.host.IsRolledBack(controlpb.DecodeWitness(witness)) {
+	if witness := directive.Witness; a.isRolledBack(identity, witness) {
 		a.host.Rebuild(fmt.Sprintf("the disk was rolled back: the controller saw it at sequence=%d", witness.Sequence))
 		return nil
 	}
-	a.noteAdmissionProgress(directive)
+	a.recordAdmissionProgress(directive)
 	a.conditionsVersion = directive.ConditionsVersion
 	if directive.Summary != nil {
 		a.lastStatus = directive.Summary
@@ -43,7 +43,7 @@ func (a *Agent) receiveDirective(header *wire.Header, identity *Identity, direct
 	if directive.Refusal == controlpb.RefusalRemoved {
 		a.host.Retire()
 	}
-	if a.admittedUnder != header.Generation && directive.Admission == nil {
+	if a.admittedGeneration != header.Generation && directive.Admission == nil {
 		return nil
 	}
 	if err := a.updateTopology(header, directive); err != nil {
@@ -52,9 +52,10 @@ func (a *Agent) receiveDirective(header *wire.Header, identity *Identity, direct
 	// The record precedes the admission in the log, so no admitted disk lacks the prepared state.
 	a.updateRecord(header, directive)
 	a.host.ReceiveDiskDirective(directive.Disk)
-	if a.admittedUnder != header.Generation {
+	if a.admittedGeneration != header.Generation {
 		return a.acceptAdmission(header, directive.Admission)
 	}
+	// A delayed directive carries an earlier state ID, which a node never adopts (I5).
 	if header.StateID > identity.StateID {
 		a.host.AdoptStateID(header.StateID)
 	}
@@ -70,13 +71,14 @@ func (a *Agent) HasControllerContact() bool {
 	return a.leader.node != 0 && !a.hasMissedAnswer(a.environment.GetInstant())
 }
 
-func (a *Agent) noteAdmissionProgress(directive *controlpb.Directive) {
+func (a *Agent) recordAdmissionProgress(directive *controlpb.Directive) {
 	if directive.Challenge != 0 && directive.Challenge != a.challenge {
 		a.challenge = directive.Challenge
 		a.ReportNow()
 	}
 	if directive.Refusal != a.refusal {
-		if a.refusal = directive.Refusal; a.refusal != "" {
+		a.refusal = directive.Refusal
+		if a.refusal != "" {
 			a.options.Logger.Warn("the controller does not admit this node yet", "reason", a.refusal)
 		}
 	}
@@ -88,7 +90,8 @@ func (a *Agent) acceptAdmission(header *wire.Header, granted *controlpb.Admissio
 	}
 	admission := Admission{
 		ClusterID: header.ClusterID, Generation: header.Generation, StateID: header.StateID,
-		Store: base.MakeStoreID(a.options.Self.ID, base.DiskEpoch(granted.Epoch)), Bootstrap: len(granted.BootstrapLayouts) > 0,
+		Store:     base.MakeStoreID(a.options.Self.ID, base.DiskEpoch(granted.Epoch)),
+		Bootstrap: len(granted.BootstrapLayouts) > 0,
 	}
 	if admission.Bootstrap {
 		var err error
@@ -96,7 +99,7 @@ func (a *Agent) acceptAdmission(header *wire.Header, granted *controlpb.Admissio
 			return err
 		}
 	}
-	a.admittedUnder = header.Generation
+	a.admittedGeneration = header.Generation
 	a.host.Admit(admission)
 	a.ReportNow()
 	return nil
@@ -136,7 +139,8 @@ func (a *Agent) updateTopology(header *wire.Header, directive *controlpb.Directi
 			return err
 		}
 		if len(next.Layouts) == 0 || len(next.Layouts) != int(update.ShardCount) {
-			return fmt.Errorf("%w: topology has %d layouts, expected %d", codec.ErrMalformed, len(next.Layouts), update.ShardCount)
+			return fmt.Errorf("%w: topology has %d layouts, expected %d",
+				codec.ErrMalformed, len(next.Layouts), update.ShardCount)
 		}
 		if !a.checkMembership(next) {
 			return nil
@@ -145,7 +149,9 @@ func (a *Agent) updateTopology(header *wire.Header, directive *controlpb.Directi
 			changed, membershipChanged = nil, true
 		}
 		// After a restart, a persisted version of 1 would let SetPromotion restore the layouts of the promotion.
-		membershipChanged = membershipChanged || version == 1
+		if version == 1 {
+			membershipChanged = true
+		}
 		a.setTopology(next, changed)
 	}
 	if membershipChanged && a.topology != nil {

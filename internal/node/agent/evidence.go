@@ -31,7 +31,12 @@ func (a *Agent) receiveEvidence(header *wire.Header, identity *Identity, message
 	}
 	a.evidence = a.GetControllerEvidence()
 	a.evidence.StateID = max(a.evidence.StateID, header.StateID)
-	if witness := message.Witness; witness.GetDiskId() == identity.DiskID && a.host.IsRolledBack(controlpb.DecodeWitness(witness)) {
-		a.evidence.RollbackWitness = witness
+	if a.isRolledBack(identity, message.Witness) {
+		a.evidence.RollbackWitness = message.Witness
 	}
+}
+
+// isRolledBack reports whether witness, which may be nil, names the node's disk and a batch that it lacks.
+func (a *Agent) isRolledBack(identity *Identity, witness *controlpb.Witness) bool {
+	return witness.GetDiskId() == identity.DiskID && a.host.IsRolledBack(controlpb.DecodeWitness(witness))
 }

@@ -9,10 +9,9 @@ import (
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
 )
-
-const offerInterval = 500 * time.Millisecond
 
 // Promotion is the result of a forced promotion, from which the controllers of the new primary site start.
 type Promotion struct {
@@ -53,7 +52,8 @@ func (a *Agent) SetPromotion(promotion *Promotion) {
 		Topology: controlpb.EncodeTopology(promotion.Topology), Settings: controlpb.EncodeSettings(promotion.Settings),
 		Event: &twinkvv1.AuditEvent{
 			Time: timestamppb.New(promotion.Time), Kind: controlpb.EventPromotion, StateId: uint64(promotion.StateID),
-			Mode: promotion.StateID.GetMode().String(), Generation: uint32(generation), Actor: "operator", Detail: promotion.Summary,
+			Mode: promotion.StateID.GetMode().String(), Generation: uint32(generation), Actor: "operator",
+			Detail: promotion.Summary,
 		},
 	}
 	a.ReportNow()
@@ -61,7 +61,7 @@ func (a *Agent) SetPromotion(promotion *Promotion) {
 
 func (a *Agent) offerPromotion(now env.Instant) {
 	if a.promotion != nil && now >= a.nextOfferAt {
-		a.nextOfferAt = now.Add(offerInterval)
+		a.nextOfferAt = now.Add(timing.PromotionOfferInterval)
 		a.sendEnvelope(now, &controlpb.Envelope{Promotion: a.promotion})
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/invariants"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/wire"
 )
@@ -52,7 +53,8 @@ func (a *Agent) GetLease() Lease {
 	requestedAt := time.Unix(0, a.record.LeaseRequestedUnixNs)
 	lease := Lease{
 		StateID: base.StateID(a.record.LeaseStateId), RequestedAt: requestedAt,
-		Deadline: requestedAt.Add(time.Duration(a.record.LeaseNs)), GrantorOffset: time.Duration(a.record.LeaseGrantorOffsetNs),
+		Deadline:      requestedAt.Add(time.Duration(a.record.LeaseNs)),
+		GrantorOffset: time.Duration(a.record.LeaseGrantorOffsetNs),
 	}
 	lease.Remaining = lease.Deadline.Sub(a.environment.GetWallTime())
 	if a.leaseExpiresAt != 0 {
@@ -81,7 +83,8 @@ func (a *Agent) loadRecords() {
 	a.loadRecord(membershipRecordKey, &membership)
 	a.durableRecord = a.record
 	if membership.Topology != nil {
-		identity := &topology.Topology{ClusterID: base.ClusterID(membership.ClusterId), Generation: base.Generation(membership.Generation)}
+		identity := &topology.Topology{ClusterID: base.ClusterID(membership.ClusterId),
+			Generation: base.Generation(membership.Generation)}
 		a.topology, _, _ = membership.Topology.ApplyTo(identity) // Only layouts can be malformed, and it has none.
 		a.shardCount, a.settings = int(membership.Topology.ShardCount), controlpb.DecodeSettings(membership.Settings)
 	}
@@ -124,7 +127,9 @@ func (a *Agent) updateRecord(header *wire.Header, directive *controlpb.Directive
 		if grantor := a.topology.FindNode(header.From.GetNode()); grantor == nil || grantor.Site != a.options.Self.Site {
 			next.LeaseRequestedUnixNs = request.sentAt.UnixNano()
 		}
-		next.LeaseStateId, next.LeaseNs = uint64(header.StateID), request.sentAt.UnixNano()+directive.LeaseNs-next.LeaseRequestedUnixNs
+		// The lease runs from the request, which precedes its arrival, from which the controller counts it (I6).
+		next.LeaseStateId = uint64(header.StateID)
+		next.LeaseNs = request.sentAt.UnixNano() + directive.LeaseNs - next.LeaseRequestedUnixNs
 		receivedAt := request.sentAt.Add(a.environment.GetInstant().Sub(request.sentInstant))
 		next.LeaseGrantorOffsetNs = receivedAt.UnixNano() - directive.LeaseGrantedUnixNs
 		a.leaseExpiresAt = request.sentInstant.Add(time.Duration(directive.LeaseNs))
@@ -146,6 +151,10 @@ func (a *Agent) shortenLease(record *controlpb.AgentRecord, duration time.Durati
 }
 
 func (a *Agent) saveRecord(next *controlpb.AgentRecord) {
+	if next.Generation == a.record.Generation {
+		invariants.Assert(next.PreparedId >= a.record.PreparedId, "I5: the prepared state ID decreases")
+		invariants.Assert(next.LeaseStateId >= a.record.LeaseStateId, "I5: the state ID of the lease decreases")
+	}
 	a.record = next
 	a.host.SaveRecord(modeRecordKey, controlpb.Marshal(next), func() {
 		if next.PreparedId != a.durableRecord.PreparedId || next.Set.GetVersion() != a.durableRecord.Set.GetVersion() {
@@ -157,7 +166,8 @@ func (a *Agent) saveRecord(next *controlpb.AgentRecord) {
 
 // startLeaseRequest returns the serial number of a new request, or zero if the node needs no lease.
 func (a *Agent) startLeaseRequest(identity *Identity) uint64 {
-	if identity.Fenced || identity.StateID.GetMode() == base.ModeAsync || !slices.Contains(a.record.Set.GetNodes(), uint32(identity.Node)) {
+	if identity.Fenced || identity.StateID.GetMode() == base.ModeAsync ||
+		!slices.Contains(a.record.Set.GetNodes(), uint32(identity.Node)) {
 		return 0
 	}
 	a.leaseSerial++

@@ -8,17 +8,14 @@ import (
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/protocol/mode"
 )
 
 const (
-	// fastReportInterval applies while a mode decision depends on this node's next report.
-	fastReportInterval = 50 * time.Millisecond
 	// maxRecoveredCount bounds the recovered shards in one report.
 	maxRecoveredCount = 8192
-	// resumeDuration is the longest time for which the failure detector keeps a silent peer reachable.
-	resumeDuration = 1400 * time.Millisecond
-	rateWindow     = time.Second
+	rateWindow        = time.Second
 )
 
 // sendReport sends one report and returns the time until the next.
@@ -26,15 +23,17 @@ func (a *Agent) sendReport(now env.Instant) time.Duration {
 	identity := a.host.GetIdentity()
 	report := &controlpb.Report{
 		DiskId: identity.DiskID, Challenge: a.challenge, Fenced: identity.Fenced,
-		Admitted:        a.admittedUnder != 0 && a.admittedUnder == identity.Generation,
-		TopologyVersion: a.getTopologyVersion(cmp.Or(identity.Generation, a.leader.generation)), SettingsVersion: a.settingsVersion,
-		Alarms: a.encodeAlarms(), Unanswered: a.leader.node == 0 || now.Sub(a.leader.heardAt) >= mode.ReportTimeout, Configuration: controlpb.EncodeConfiguration(a.drift, a.topology),
+		Admitted:        a.admittedGeneration != 0 && a.admittedGeneration == identity.Generation,
+		TopologyVersion: a.getTopologyVersion(cmp.Or(identity.Generation, a.leader.generation)),
+		SettingsVersion: a.settingsVersion,
+		Alarms:          a.encodeAlarms(), Unanswered: a.leader.node == 0 || now.Sub(a.leader.heardAt) >= timing.ReportTimeout,
+		Configuration: controlpb.EncodeConfiguration(a.drift, a.topology),
 	}
 	if record := a.durableRecord; record.Generation == uint32(identity.Generation) {
 		report.PreparedId, report.SetVersion = record.PreparedId, record.Set.GetVersion()
 		report.LeaseSettingsVersion = record.LeaseSettingsVersion
 	}
-	interval := mode.ReportInterval
+	interval := timing.ReportInterval
 	if report.Admitted {
 		report.Disk = a.host.MakeDiskReport()
 		shards := a.host.CollectReport()
@@ -42,8 +41,9 @@ func (a *Agent) sendReport(now env.Instant) time.Duration {
 		if !a.hasMissedAnswer(now) {
 			report.LeaseRequest = a.startLeaseRequest(&identity)
 		}
-		if a.addRecoveredShards(report, &identity, &shards) || shards.BlockedCount > 0 && a.hasLeader(now) {
-			interval = fastReportInterval
+		a.addRecoveredShards(report, &identity, &shards)
+		if a.hasLeader(now) && (len(report.RecoveredShards) > 0 || shards.BlockedCount > 0) {
+			interval = timing.FastReportInterval
 		}
 	}
 	a.sendEnvelope(now, &controlpb.Envelope{Report: report})
@@ -54,10 +54,10 @@ func (a *Agent) encodeAlarms() []*twinkvv1.Alarm {
 	return controlpb.EncodeAlarms(a.options.Self.Name, a.host.GetAlarms().List())
 }
 
-// addRecoveredShards adds the recovered shards that the leader lacks, and reports whether there were any.
-func (a *Agent) addRecoveredShards(report *controlpb.Report, identity *Identity, shards *ShardReport) bool {
+// addRecoveredShards adds the recovered shards that the leader lacks.
+func (a *Agent) addRecoveredShards(report *controlpb.Report, identity *Identity, shards *ShardReport) {
 	if identity.StateID.GetMode() != base.ModeSyncRecover || shards.RecoveredStateID != identity.StateID {
-		return false
+		return
 	}
 	if a.recoveredID != shards.RecoveredStateID {
 		a.recoveredID, a.recoveredCount = shards.RecoveredStateID, 0
@@ -66,30 +66,35 @@ func (a *Agent) addRecoveredShards(report *controlpb.Report, identity *Identity,
 	added := shards.RecoveredShards[offset:min(offset+maxRecoveredCount, len(shards.RecoveredShards))]
 	report.RecoveredStateId, report.RecoveredOffset = uint64(a.recoveredID), uint32(offset)
 	report.RecoveredShards = controlpb.ConvertIDs[uint32](added)
-	return len(added) > 0 && a.hasLeader(a.environment.GetInstant())
 }
 
 func (a *Agent) summarizeLoad(now env.Instant, shards *ShardReport) *controlpb.Load {
 	load := &controlpb.Load{
-		ReplicaCount: uint32(shards.ReplicaCount), LeaderCount: uint32(shards.LeaderCount), ServingCount: uint32(shards.ServingCount),
-		BlockedCount: uint32(shards.BlockedCount), LaggingCount: uint32(shards.LaggingCount), UnsettledCount: uint32(shards.UnsettledCount),
-		DiskStalled: shards.DiskStalled, WriteLatencies: shards.WriteLatencies,
+		ReplicaCount: uint32(shards.ReplicaCount), LeaderCount: uint32(shards.LeaderCount),
+		ServingCount: uint32(shards.ServingCount),
+		BlockedCount: uint32(shards.BlockedCount), LaggingCount: uint32(shards.LaggingCount),
+		UnsettledCount: uint32(shards.UnsettledCount),
+		DiskStalled:    shards.DiskStalled, WriteLatencies: shards.WriteLatencies,
 		UnprotectedCount: uint32(shards.UnprotectedCount), UnconfirmedCount: uint32(shards.UnconfirmedCount),
-		LocalPeers: a.summarizePeers(shards.Peers, a.options.Self.Site), RemotePeers: a.summarizePeers(shards.Peers, a.options.Self.Site.GetOther()),
+		LocalPeers:    a.summarizePeers(shards.Peers, a.options.Self.Site),
+		RemotePeers:   a.summarizePeers(shards.Peers, a.options.Self.Site.GetOther()),
 		LagEntryCount: shards.LagEntryCount,
-		ArchiveBytes:  shards.ArchiveSize, CatchUpCount: uint32(shards.CatchUp.ShardCount), CatchUpRemainingBytes: shards.CatchUp.RemainingBytes,
+		ArchiveBytes:  shards.ArchiveSize, CatchUpCount: uint32(shards.CatchUp.ShardCount),
+		CatchUpRemainingBytes: shards.CatchUp.RemainingBytes,
 	}
 	for _, shard := range shards.Lagging[:min(len(shards.Lagging), MaxLaggingCount)] {
-		load.Lagging = append(load.Lagging, &twinkvv1.LaggingShard{Shard: uint32(shard.Shard), Reason: shard.Reason, LagEntryCount: shard.LagEntryCount})
+		load.Lagging = append(load.Lagging,
+			&twinkvv1.LaggingShard{Shard: uint32(shard.Shard), Reason: shard.Reason, LagEntryCount: shard.LagEntryCount})
 	}
 	if shards.ConditionsVersion != a.conditionsVersion {
-		load.Conditions = &controlpb.ShardConditions{Version: shards.ConditionsVersion, Groups: a.host.ListShardConditions()}
+		load.Conditions = &controlpb.ShardConditions{Version: shards.ConditionsVersion,
+			Groups: a.host.ListShardConditions()}
 	}
-	if a.summarizedAt != 0 && now.Sub(a.summarizedAt) > resumeDuration {
-		a.distrustedUntil = now.Add(resumeDuration)
+	if a.summarizedAt != 0 && now.Sub(a.summarizedAt) > timing.MaxDetectionTime {
+		a.peersStaleUntil = now.Add(timing.MaxDetectionTime)
 	}
 	a.summarizedAt = now
-	if now < a.distrustedUntil {
+	if now < a.peersStaleUntil {
 		// The failure detector discounts a pause, so the node's view of its peers is as old as the pause is long.
 		load.ServingCount = 0
 	}
@@ -122,7 +127,8 @@ type rateMeter struct {
 }
 
 func (m *rateMeter) fillLoad(now env.Instant, shards *ShardReport, load *controlpb.Load) {
-	counters := [...]uint64{shards.WriteCount, shards.SyncWriteCount, shards.ReadCount, shards.CrossSiteForegroundBytes, uint64(shards.CatchUp.ReceivedBytes)}
+	counters := [...]uint64{shards.WriteCount, shards.SyncWriteCount, shards.ReadCount, shards.CrossSiteForegroundBytes,
+		uint64(shards.CatchUp.ReceivedBytes)}
 	if m.sampledAt == 0 {
 		m.sampledAt, m.counters = now, counters
 	}

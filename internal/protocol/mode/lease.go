@@ -7,6 +7,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/invariants"
 )
 
 // driftDivisor lengthens each wait for a lease by 0.8%, which covers different rates of monotonic clocks.
@@ -17,7 +18,8 @@ type QuorumFunc func(test func(base.NodeID) bool) bool
 
 // Grant is a lease request that may be answered.
 type Grant struct {
-	Node        base.NodeID
+	Node base.NodeID
+	// Request is a serial number of the node's process Incarnation.
 	Incarnation base.IncarnationID
 	Request     uint64
 }
@@ -35,14 +37,21 @@ type leaseRequest struct {
 // returns what it was last told, or its start time. Any two quorums intersect, so a new leader learns an
 // upper bound of all earlier grants and waits only for the remainder of those leases.
 type Grantor struct {
-	self          base.NodeID
-	electionRule  QuorumFunc
-	round         uint64
-	requests      []leaseRequest
-	ackedRounds   map[base.NodeID]uint64
+	self base.NodeID
+	// electionRule is the quorum rule of the configuration in which self was elected.
+	electionRule QuorumFunc
+	// round is the number of the latest round.
+	round uint64
+	// requests wait for a round, in order of arrival.
+	requests []leaseRequest
+	// ackedRounds has the highest round that each controller has acknowledged.
+	ackedRounds map[base.NodeID]uint64
+	// reportedTimes has each controller's bound of the grants of earlier terms.
 	reportedTimes map[base.NodeID]env.Instant
-	inheritedTime env.Instant // env.Never until a quorum has answered
-	ownTime       env.Instant
+	// inheritedTime is the least bound that covers a quorum of reportedTimes, or env.Never until there is one.
+	inheritedTime env.Instant
+	// ownTime is the latest arrival of a request that a round of this term covers.
+	ownTime env.Instant
 }
 
 // NewGrantor returns the Grantor of leader self, which knows of no grant after lastGrant. electionRule is
@@ -123,6 +132,7 @@ func (g *Grantor) TakeGrants(rule QuorumFunc) []Grant {
 		if request.round == 0 || !rule(func(voter base.NodeID) bool { return g.ackedRounds[voter] >= request.round }) {
 			break
 		}
+		invariants.Assert(request.arrival <= g.ownTime, "I6: GetLastGrant does not cover a granted lease")
 		grants = append(grants, request.Grant)
 	}
 	g.requests = slices.Delete(g.requests, 0, len(grants))

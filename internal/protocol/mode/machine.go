@@ -7,18 +7,13 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/invariants"
+	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
 )
 
 const (
-	// ReportInterval is the longest time between two reports of a storage node.
-	ReportInterval = 250 * time.Millisecond
-	// ReportTimeout is the age at which a report no longer counts.
-	ReportTimeout = 3 * ReportInterval
-	// settleTime is how long a new or resumed leader collects reports before it acts on them.
-	settleTime = 150 * time.Millisecond
-	// episodeGap is how long the secondary site must be usable to end an episode of impairment.
-	episodeGap      = time.Second
+	// maxRecoverDelay bounds the doubling of recover_after with each relapse.
 	maxRecoverDelay = 5 * time.Minute
 	maxRelapseCount = 16
 	// relapseDecay is the time in sync that cancels one relapse.
@@ -27,13 +22,17 @@ const (
 
 // Report is what an admitted storage node says about its current disk. The IDs and versions are durable.
 type Report struct {
-	Site       base.SiteID
-	StateID    base.StateID
+	Site base.SiteID
+	// StateID is the node's active state.
+	StateID base.StateID
+	// PreparedID is the highest sync-recover state that the node would name in a promotion.
 	PreparedID base.StateID
+	// SetVersion is the version of its own site's NodeSet.
 	SetVersion uint64
 	// LeaseSettingsVersion is the version of the settings whose async_after bounds the node's lease.
 	LeaseSettingsVersion uint64
-	BlockedCount         int
+	// BlockedCount is the number of shards that it leads and that wait for the other site.
+	BlockedCount int
 	// RemotePeerCount is the number of the node's peers in the other site, of which LiveRemotePeerCount answer.
 	RemotePeerCount     int
 	LiveRemotePeerCount int
@@ -61,21 +60,29 @@ type Input struct {
 
 // Machine is the volatile part of the mode protocol during one controller leader's term.
 type Machine struct {
-	site      base.SiteID
-	grantor   *Grantor
-	reports   map[base.NodeID]timedReport
-	markers   markerSet
+	// site is the leader's own.
+	site    base.SiteID
+	grantor *Grantor
+	// reports has the last report of each admitted storage node.
+	reports map[base.NodeID]timedReport
+	markers markerSet
+	// settledAt is when every running node has had the time to report. Nothing is decided before it.
 	settledAt env.Instant
 
-	activeID     base.StateID // the state that the fields below refer to
-	granting     bool
-	preparedID   base.StateID
-	waitingFor   string
-	episodeStart env.Instant
-	lastImpaired env.Instant
-	stableSince  env.Instant
-	lastStable   env.Instant
-	decayStart   env.Instant
+	// activeID is the state of the last decision, which the fields below refer to.
+	activeID base.StateID
+	// isGranting is set while lease requests are accepted. It is never set in async mode.
+	isGranting bool
+	// preparedID is the sync-recover state that the node sets are asked to persist, or zero.
+	preparedID base.StateID
+	// waitingFor describes what prevented a mode switch in the last decision.
+	waitingFor string
+	// episodeStart and lastImpaired are the first and last decision of the latest episode of impairment.
+	episodeStart, lastImpaired env.Instant
+	// stableSince and lastStable are the first and last decision of the secondary site's latest period of stability.
+	stableSince, lastStable env.Instant
+	// decayStart is the start of the unimpaired time that counts towards relapseDecay.
+	decayStart env.Instant
 
 	// leaseDuration has been the lease duration since leaseChangedAt.
 	leaseDuration  time.Duration
@@ -86,12 +93,14 @@ type Machine struct {
 func NewMachine(now env.Instant, site base.SiteID, shardCount int, grantor *Grantor) *Machine {
 	return &Machine{
 		site: site, grantor: grantor, reports: map[base.NodeID]timedReport{},
-		markers: markerSet{recovered: make([]bool, shardCount)}, settledAt: now.Add(settleTime),
+		markers: markerSet{recovered: make([]bool, shardCount)}, settledAt: now.Add(timing.ReportCollectionTime),
 	}
 }
 
 // Resume tells the Machine that its process did not run for a while, so its reports are out of date.
-func (m *Machine) Resume(now env.Instant) { m.settledAt, m.granting = now.Add(settleTime), false }
+func (m *Machine) Resume(now env.Instant) {
+	m.settledAt, m.isGranting = now.Add(timing.ReportCollectionTime), false
+}
 
 // ObserveReport replaces the report of node.
 func (m *Machine) ObserveReport(now env.Instant, node base.NodeID, report Report) {
@@ -106,7 +115,7 @@ func (m *Machine) ObserveRecovered(id base.StateID, shards []base.ShardID) { m.m
 
 // RequestLease passes a request to the Grantor, unless grants are suspended.
 func (m *Machine) RequestLease(now env.Instant, grant Grant) {
-	if m.granting {
+	if m.isGranting {
 		m.grantor.RequestLease(now, grant)
 	}
 }
@@ -130,6 +139,9 @@ func (m *Machine) AreSetsSettled(input *Input) bool {
 // Decide returns the next State, or nil. If the active state differs, cause says why. The caller must apply
 // the result, and all other earlier changes, before it calls Decide again.
 func (m *Machine) Decide(input *Input) (next *State, cause string) {
+	if input.State.ActiveID < m.activeID {
+		invariants.Failf("I5: the applied stateID=%d is below the earlier stateID=%d", input.State.ActiveID, m.activeID)
+	}
 	if input.State.ActiveID != m.activeID {
 		m.activeID, m.preparedID = input.State.ActiveID, 0
 		m.stableSince, m.decayStart = 0, input.Now
@@ -141,18 +153,50 @@ func (m *Machine) Decide(input *Input) (next *State, cause string) {
 		return nil, ""
 	}
 	m.waitingFor = ""
-	if m.activeID.GetMode() == base.ModeAsync {
-		next, cause = m.decideRecovery(input)
-	} else if next, cause = m.decideAsync(input); next == nil {
-		next, cause = m.decideSync(input)
-	}
+	next, cause = m.decideSwitch(input)
 	if next == nil {
 		next = m.decideSets(input)
 	}
 	if next == nil {
 		next = m.releaseLeaseLimits(input)
 	}
+	if next != nil && next.ActiveID != m.activeID {
+		m.checkActivation(input, next.ActiveID)
+	}
 	return next, cause
+}
+
+// decideSwitch takes the next step of the cycle sync, async, sync-recover. Async can also follow sync-recover.
+func (m *Machine) decideSwitch(input *Input) (*State, string) {
+	if m.activeID.GetMode() == base.ModeAsync {
+		return m.decideRecovery(input)
+	}
+	if next, cause := m.decideAsync(input); next != nil {
+		return next, cause
+	}
+	return m.decideSync(input)
+}
+
+// checkActivation asserts the precondition of the state id, whichever rule has decided on it.
+func (m *Machine) checkActivation(input *Input, id base.StateID) {
+	if id <= m.activeID {
+		invariants.Failf("I5: stateID=%d does not follow the active stateID=%d", id, m.activeID)
+	}
+	switch id.GetMode() {
+	case base.ModeAsync:
+		expiry := m.grantor.GetExpiry(input.State.ComputeLongestLease(input.Settings.AsyncAfter))
+		if m.isGranting || input.Now <= expiry {
+			invariants.Failf("I6: async stateID=%d at instant=%d, with leases until instant=%d", id, input.Now, expiry)
+		}
+	case base.ModeSyncRecover:
+		if id != m.preparedID {
+			invariants.Failf("I8: sync-recover stateID=%d differs from preparedID=%d", id, m.preparedID)
+		}
+	case base.ModeSync:
+		if count := m.markers.countMissing(id - 1); count != 0 {
+			invariants.Failf("I7: sync stateID=%d while %d shards lack their recovery marker", id, count)
+		}
+	}
 }
 
 // decideAsync suspends grants while the secondary site is impaired, and leaves the two-site rule once
@@ -160,7 +204,7 @@ func (m *Machine) Decide(input *Input) (next *State, cause string) {
 func (m *Machine) decideAsync(input *Input) (*State, string) {
 	now, state := input.Now, input.State
 	cause := m.findImpairment(input)
-	inEpisode := m.lastImpaired != 0 && now.Sub(m.lastImpaired) < episodeGap
+	inEpisode := m.lastImpaired != 0 && now.Sub(m.lastImpaired) < timing.ImpairmentGap
 	if cause != "" {
 		if !inEpisode {
 			m.episodeStart = now
@@ -168,8 +212,9 @@ func (m *Machine) decideAsync(input *Input) (*State, string) {
 		m.lastImpaired = now
 	}
 	// Shards that unblock only briefly, for example with each leadership transfer, must not renew the leases forever.
-	m.granting = cause == "" && (!inEpisode || m.lastImpaired.Sub(m.episodeStart) < input.Settings.AsyncAfter)
-	if m.granting {
+	isLongEpisode := inEpisode && m.lastImpaired.Sub(m.episodeStart) >= input.Settings.AsyncAfter
+	m.isGranting = cause == "" && !isLongEpisode
+	if m.isGranting {
 		return nil, ""
 	}
 	m.grantor.DropRequests()
@@ -192,15 +237,17 @@ func (m *Machine) findImpairment(input *Input) string {
 	if input.State.Maintenance {
 		return "planned maintenance"
 	}
-	blockedCount, localCount, connected := 0, 0, input.Now.Sub(input.RemoteContact) < ReportTimeout
+	blockedCount, localCount, connected := 0, 0, input.Now.Sub(input.RemoteContact) < timing.ReportTimeout
 	for _, report := range m.reports {
-		if input.Now.Sub(report.arrival) >= ReportTimeout {
+		if input.Now.Sub(report.arrival) >= timing.ReportTimeout {
 			continue
 		}
 		blockedCount += report.BlockedCount
 		if report.Site == m.site {
 			localCount++
-			connected = connected || report.LiveRemotePeerCount > 0
+			if report.LiveRemotePeerCount > 0 {
+				connected = true
+			}
 		}
 	}
 	switch {
@@ -216,7 +263,7 @@ func (m *Machine) findImpairment(input *Input) string {
 // decideRecovery prepares and activates sync-recover once the secondary site has been stable for long enough.
 func (m *Machine) decideRecovery(input *Input) (*State, string) {
 	now, state := input.Now, input.State
-	m.granting = false
+	m.isGranting = false
 	if state.Maintenance {
 		m.waitingFor = "the end of planned maintenance"
 		return nil, ""
@@ -225,21 +272,24 @@ func (m *Machine) decideRecovery(input *Input) (*State, string) {
 		m.waitingFor = "a majority of the secondary site's storage nodes to be reachable"
 		return nil, ""
 	}
-	// A report still counts for ReportTimeout after an outage begins.
-	if m.stableSince == 0 || now.Sub(m.lastStable) >= input.Settings.AsyncAfter-ReportInterval {
+	// A report still counts for timing.ReportTimeout after an outage begins.
+	if m.stableSince == 0 || now.Sub(m.lastStable) >= input.Settings.AsyncAfter-timing.ReportInterval {
 		m.stableSince = now
 	}
 	m.lastStable = now
 	delay := state.ComputeRecoverDelay(input.Settings.RecoverAfter)
 	if remaining := delay - now.Sub(m.stableSince); remaining > 0 {
-		m.waitingFor = fmt.Sprintf("the secondary site to stay stable for %s more of %s", remaining.Round(time.Second), delay)
+		m.waitingFor = fmt.Sprintf("the secondary site to stay stable for %s more of %s",
+			remaining.Round(time.Second), delay)
 		return nil, ""
 	}
 	m.preparedID = state.ActiveID + 1
-	if !m.AreSetsSettled(input) || !state.hasMajorities(func(node base.NodeID) bool {
+	// A promotion reads a majority of the set, so it then learns that the async state before this one existed.
+	isPrepared := func(node base.NodeID) bool {
 		report := m.reports[node]
 		return report.PreparedID >= m.preparedID && report.SetVersion >= state.Sets[report.Site].Version
-	}) {
+	}
+	if !m.AreSetsSettled(input) || !state.hasMajorities(isPrepared) {
 		m.waitingFor = fmt.Sprintf("a majority of the secondary site's storage nodes to prepare state %d", m.preparedID)
 		return nil, ""
 	}
@@ -252,7 +302,7 @@ func (m *Machine) decideRecovery(input *Input) (*State, string) {
 func (m *Machine) isSecondaryStable(input *Input) bool {
 	isFresh := func(node base.NodeID) bool {
 		report, found := m.reports[node]
-		return found && input.Now.Sub(report.arrival) < ReportTimeout
+		return found && input.Now.Sub(report.arrival) < timing.ReportTimeout
 	}
 	connectedCount, isolatedCount := 0, 0
 	for node, report := range m.reports {
@@ -271,7 +321,7 @@ func (m *Machine) isSecondaryStable(input *Input) bool {
 func (m *Machine) decideSync(input *Input) (*State, string) {
 	state := input.State
 	switch {
-	case !m.granting:
+	case !m.isGranting:
 		m.decayStart = input.Now
 	case state.ActiveID.GetMode() == base.ModeSyncRecover:
 		if missingCount := m.markers.countMissing(state.ActiveID); missingCount > 0 {
@@ -282,7 +332,8 @@ func (m *Machine) decideSync(input *Input) (*State, string) {
 		return &state, "every shard committed its recovery marker in both sites"
 	case state.ConfirmedID != state.ActiveID:
 		if !state.hasMajorities(func(node base.NodeID) bool { return m.reports[node].StateID >= state.ActiveID }) {
-			m.waitingFor = fmt.Sprintf("a majority of the secondary site's storage nodes to persist state %d", state.ActiveID)
+			m.waitingFor = fmt.Sprintf("a majority of the secondary site's storage nodes to persist state %d",
+				state.ActiveID)
 			break
 		}
 		state.ConfirmedID = state.ActiveID
@@ -321,7 +372,8 @@ func (m *Machine) isSetPersisted(set NodeSet, input *Input) bool {
 
 // markerSet tracks which shards have committed the marker of one sync-recover state.
 type markerSet struct {
-	id        base.StateID
+	id base.StateID
+	// recovered is indexed by shard, and count of its elements are set.
 	recovered []bool
 	count     int
 }

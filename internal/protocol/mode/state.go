@@ -1,14 +1,3 @@
-// Package mode decides the cluster's replication state. It performs no I/O and reads no clock.
-//
-// The controllers replicate a State. Their leader feeds node reports to a Machine, commits each State that
-// the Machine returns before it asks again, and grants leases through a Grantor. Under that protocol:
-//
-//   - State IDs only increase, along the cycle sync, async, sync-recover.
-//   - An async state is proposed only after every lease of this and all earlier leaders has expired, or its
-//     holder has durably given it up.
-//   - A sync-recover state is proposed only after a majority of each node set has persisted it as prepared.
-//   - A sync state is proposed only after every shard has reported its recovery marker.
-//   - Any majority of the highest node set that its members hold intersects the majority that last prepared.
 package mode
 
 import (
@@ -21,6 +10,7 @@ import (
 // NodeSet is the set of a site's storage nodes that hold leases and prepared states, and of which a
 // promotion needs a majority.
 type NodeSet struct {
+	// Version increases with each change. A change adds or removes one node, or empties the set.
 	Version uint64
 	Nodes   []base.NodeID // Sorted.
 }
@@ -55,6 +45,7 @@ func (s NodeSet) stepTowards(target []base.NodeID) NodeSet {
 
 // State is the replicated part of the mode protocol.
 type State struct {
+	// ActiveID is the state that nodes adopt. It determines the mode.
 	ActiveID base.StateID
 	// ConfirmedID is the last sync state that a majority of each node set has persisted.
 	ConfirmedID base.StateID

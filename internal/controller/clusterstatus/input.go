@@ -1,0 +1,91 @@
+// Package clusterstatus builds the status of the cluster from what the controller leader knows. It decides nothing.
+//
+// The result is a function of an Input, and never claims more safety than that shows (I13): only the loads of nodes
+// that are up count, and a shard that none of them serves is unavailable.
+package clusterstatus
+
+import (
+	"time"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/controller/metadata"
+	"github.com/puvela/twinkv/internal/core/alarm"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/protocol/budget"
+)
+
+// Input is the leader's knowledge at one instant.
+type Input struct {
+	ClusterName string
+	// Self is the leader.
+	Self     topology.Node
+	WallTime time.Time
+	State    *metadata.State
+	// Processes is parallel to State.Topology.Nodes.
+	Processes []*Process
+
+	// AdmissionRefusal is why no storage node is admitted at present, or "".
+	AdmissionRefusal string
+	// WaitingFor describes what the next mode switch or recovery step waits for, and Operation the running moves.
+	WaitingFor, Operation string
+	// Alarms concern the whole cluster.
+	Alarms []alarm.Alarm
+	// Promotion is the verdict of the promotion that started this generation, or nil.
+	Promotion *twinkvv1.PromotionStatus
+	// IsPromotionReady is set if the secondary site could take over every shard.
+	IsPromotionReady bool
+	// PropagationTime is how long the active state took to become durable on every reachable node, or zero.
+	PropagationTime time.Duration
+	// RoundTripP99 is the leader's round trip to the controllers of each site.
+	RoundTripP99 [base.SiteCount]time.Duration
+	// ForegroundRate and CatchUpBudget are bytes per second on the link.
+	ForegroundRate, CatchUpBudget float64
+	Backlog                       budget.BacklogTrend
+}
+
+// Process is a storage node or a controller, as its last message shows it.
+type Process struct {
+	Node    *topology.Node
+	StateID base.StateID
+	Alarms  []*twinkvv1.Alarm
+	// Configuration is nil unless the process is live and admitted.
+	Configuration *controlpb.ProcessConfiguration
+	// ContactAge is the time since the last message, or since the leader became ready if there is none.
+	ContactAge time.Duration
+	// IsLive is set if that message has not expired.
+	IsLive bool
+	// IsAdmitted is set if it came from the admitted disk of Node.
+	IsAdmitted bool
+	// IsUp is set if the process is live and admitted, and its disk is not stalled.
+	IsUp bool
+
+	// ControllerRole is empty for a storage node.
+	ControllerRole string
+
+	// Load and Conditions are nil until the process of a storage node, Incarnation, reports them.
+	Incarnation base.IncarnationID
+	Load        *controlpb.Load
+	Conditions  *controlpb.ShardConditions
+	// IsUnanswered is set if a storage node does not receive the leader's directives.
+	IsUnanswered bool
+}
+
+// iterateStorageNodes yields each storage node that is not removed, in ID order.
+func (in *Input) iterateStorageNodes(yield func(*Process) bool) {
+	for _, process := range in.Processes {
+		if process.Node.Role == topology.RoleStorage && process.Node.State != topology.NodeRemoved && !yield(process) {
+			return
+		}
+	}
+}
+
+// iterateLoads yields the last Load of each storage node that is up.
+func (in *Input) iterateLoads(yield func(*Process, *controlpb.Load) bool) {
+	for process := range in.iterateStorageNodes {
+		if process.IsUp && process.Load != nil && !yield(process, process.Load) {
+			return
+		}
+	}
+}

@@ -1,0 +1,113 @@
+package clusterstatus
+
+import (
+	"cmp"
+	"slices"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/core/base"
+)
+
+// addShardCounts sums the counts of the shard leaders. A shard without a reporting leader is unavailable.
+func (in *Input) addShardCounts(result *twinkvv1.Status, servedCount uint32) {
+	var lagEntryCount uint64
+	for _, load := range in.iterateLoads {
+		result.ServingShardCount += load.ServingCount
+		result.LaggingShardCount += load.LaggingCount
+		result.BlockedShardCount += load.BlockedCount
+		result.UnsettledShardCount += load.UnsettledCount
+		result.UnprotectedShardCount += load.UnprotectedCount
+		result.UnconfirmedShardCount += load.UnconfirmedCount
+		lagEntryCount += load.LagEntryCount
+	}
+	// The reports of a shard's old and new leader can overlap. That only overstates a fault, but a sum of the
+	// serving shards could hide an unavailable one.
+	result.ServingShardCount = min(result.ServingShardCount, servedCount)
+	result.UnavailableShardCount = result.ShardCount - result.ServingShardCount
+	result.LaggingShardCount = min(result.LaggingShardCount, result.ShardCount)
+	result.UnprotectedShardCount = min(result.UnprotectedShardCount, result.ServingShardCount)
+	result.UnconfirmedShardCount = min(result.UnconfirmedShardCount, result.ServingShardCount)
+	if in.isLagKnown(result) {
+		result.SingleSiteWriteCount = &lagEntryCount // An entry holds at most one write.
+	}
+}
+
+// isLagKnown reports whether the leaders' lag bounds the writes that are in one site only.
+//
+// The lag of an unconfirmed shard presumes that unreachable replicas still have their disks. Status presumes
+// that only for a site that is cut off as a whole, outside sync mode. The lag is then what a promotion would
+// lose, and the mode already says that the second site is not guaranteed.
+func (in *Input) isLagKnown(result *twinkvv1.Status) bool {
+	if result.UnavailableShardCount > 0 {
+		return false
+	}
+	return result.UnconfirmedShardCount == 0 || result.Mode != base.ModeSync.String() && !result.Link.Up
+}
+
+// conditionSource identifies one version of a node's ShardConditions.
+type conditionSource struct {
+	incarnation base.IncarnationID
+	version     uint64
+}
+
+// conditionMap merges the ShardConditions of the nodes that are up. It is rebuilt only when sources change.
+type conditionMap struct {
+	sources     []conditionSource
+	conditions  []twinkvv1.ShardCondition // Indexed by shard.
+	servedCount uint32
+}
+
+func (b *Builder) mergeConditions(in *Input) *conditionMap {
+	var sources []conditionSource
+	for process := range in.iterateLoads {
+		sources = append(sources, conditionSource{process.Incarnation, process.Conditions.GetVersion()})
+	}
+	if b.conditions != nil && slices.Equal(sources, b.conditions.sources) {
+		return b.conditions
+	}
+	shardCount := len(in.State.Topology.Layouts)
+	merged := &conditionMap{sources: sources, conditions: make([]twinkvv1.ShardCondition, shardCount)}
+	for process := range in.iterateLoads {
+		for _, led := range process.Conditions.GetGroups() {
+			for _, shard := range led.Shards {
+				if int(shard) < len(merged.conditions) {
+					merged.conditions[shard] = max(merged.conditions[shard], led.Condition)
+				}
+			}
+		}
+	}
+	for _, condition := range merged.conditions {
+		if condition != twinkvv1.ShardCondition_SHARD_CONDITION_UNAVAILABLE {
+			merged.servedCount++
+		}
+	}
+	b.conditions = merged
+	return merged
+}
+
+// collectLaggingShards returns the lagging shards that nodes have named, the furthest behind first.
+func (in *Input) collectLaggingShards() (shards []*twinkvv1.LaggingShard) {
+	for process, load := range in.iterateLoads {
+		for _, shard := range load.Lagging {
+			shard.Leader = process.Node.Name
+			shards = append(shards, shard)
+		}
+	}
+	slices.SortStableFunc(shards, func(a, b *twinkvv1.LaggingShard) int {
+		return cmp.Or(cmp.Compare(b.LagEntryCount, a.LagEntryCount), cmp.Compare(a.Shard, b.Shard))
+	})
+	return shards
+}
+
+// ListShards returns the condition of every shard, and the lagging shards that nodes have named.
+func (b *Builder) ListShards(in *Input) *twinkvv1.ListShardsResponse {
+	response := &twinkvv1.ListShardsResponse{
+		LaggingShardCount: b.BuildStatus(in).LaggingShardCount, Conditions: b.mergeConditions(in).conditions,
+	}
+	for _, shard := range in.collectLaggingShards() {
+		response.Shards = append(response.Shards, &twinkvv1.ShardStatus{
+			Shard: shard.Shard, Lagging: true, Reason: shard.Reason, LagEntryCount: shard.LagEntryCount,
+		})
+	}
+	return response
+}

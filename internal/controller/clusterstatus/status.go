@@ -1,0 +1,122 @@
+package clusterstatus
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/topology"
+)
+
+const (
+	maxHistoryCount       = 16
+	maxLaggingSampleCount = 32
+	maxNamedNodeCount     = 5
+)
+
+func convertToMilliseconds(duration time.Duration) float64 {
+	return float64(duration.Microseconds()) / 1000
+}
+
+// Builder caches the parts of a status that take time proportional to the number of shards. Its zero value is ready.
+type Builder struct{ conditions *conditionMap }
+
+// BuildStatus returns the status of the cluster.
+func (b *Builder) BuildStatus(in *Input) *twinkvv1.Status {
+	result := in.describeState()
+	lagging := in.collectLaggingShards()
+	result.LaggingShards = lagging[:min(len(lagging), maxLaggingSampleCount)]
+	result.WaitingFor, result.Operation = in.WaitingFor, in.Operation
+	result.Promotion, result.PromotionReady = in.Promotion, in.IsPromotionReady
+	result.StatePropagationMs = convertToMilliseconds(in.PropagationTime)
+	result.Link = &twinkvv1.LinkStatus{ForegroundBytesPerSecond: in.ForegroundRate}
+	result.CatchUp = &twinkvv1.CatchUpStatus{BudgetBytesPerSecond: in.CatchUpBudget}
+	for _, process := range in.Processes {
+		result.Nodes = append(result.Nodes, in.describeProcess(process))
+	}
+	linkReasons := in.assessLink(result)
+	in.addShardCounts(result, b.mergeConditions(in).servedCount)
+	in.addTraffic(result)
+	in.addCatchUpEstimate(result.CatchUp)
+	result.DegradedReasons = append(in.listFaults(result), linkReasons...)
+	result.Alarms = controlpb.EncodeAlarms("", in.Alarms)
+	controlpb.CollectAlarms(result)
+	controlpb.SetHeadline(result)
+	return result
+}
+
+// describeState returns the part of the status that depends on no report.
+func (in *Input) describeState() *twinkvv1.Status {
+	state := in.State
+	current, roles, visibleID := state.Topology, state.Stored.Roles, state.Mode.GetVisibleID()
+	return &twinkvv1.Status{
+		ClusterName: in.ClusterName, Source: in.Self.Name, ObservedAt: timestamppb.New(in.WallTime),
+		Mode: visibleID.GetMode().String(), StateId: uint64(visibleID), History: in.listModeChanges(visibleID),
+		Generation: uint32(current.Generation), ClusterVersion: uint32(current.ClusterVersion),
+		PrimarySite:   current.SiteNames[current.PrimarySite],
+		SecondarySite: current.SiteNames[current.PrimarySite.GetOther()],
+		ShardCount:    uint32(len(current.Layouts)), Maintenance: state.Mode.Maintenance, Settings: state.Stored.Settings,
+		AwaitingRejoin: roles.AwaitingRejoin, SwitchoverRunning: roles.SwitchoverSite != nil,
+		LongestLeaseMs: state.Mode.ComputeLongestLease(state.Settings.AsyncAfter).Milliseconds(),
+	}
+}
+
+// listFaults returns the reasons, other than latency, for which the cluster is degraded.
+func (in *Input) listFaults(result *twinkvv1.Status) (reasons []string) {
+	if in.State.IsFenced() {
+		reasons = append(reasons, "this generation is fenced")
+	} else if in.AdmissionRefusal != "" {
+		reasons = append(reasons, in.AdmissionRefusal)
+	}
+	if result.Mode != base.ModeSync.String() {
+		reasons = append(reasons, "the mode is "+result.Mode+", so some writes may be in one site only")
+	}
+	for _, fault := range []struct {
+		count uint32
+		text  string
+	}{
+		{result.UnavailableShardCount, "unavailable: no leader with a majority"},
+		{result.BlockedShardCount, "blocked on the secondary site"},
+		{result.UnconfirmedShardCount, "without a reachable replica in the other site"},
+		{result.LaggingShardCount, "not current in both sites"},
+		{result.UnprotectedShardCount, "would stop with one more dead node"},
+	} {
+		if fault.count > 0 {
+			reasons = append(reasons, controlpb.FormatCount(fault.count, "shard")+" "+fault.text)
+		}
+	}
+	var names []string
+	for index, node := range result.Nodes {
+		if node.Health != controlpb.HealthUp && in.State.Topology.Nodes[index].State != topology.NodeRemoved {
+			names = append(names, node.Name)
+		}
+	}
+	if count := len(names); count > maxNamedNodeCount {
+		names = append(names[:maxNamedNodeCount], fmt.Sprintf("and %d more", count-maxNamedNodeCount))
+	}
+	if len(names) > 0 {
+		reasons = append(reasons, "not up: "+strings.Join(names, ", "))
+	}
+	return reasons
+}
+
+func (in *Input) listModeChanges(visibleID base.StateID) (changes []*twinkvv1.ModeChange) {
+	for _, event := range slices.Backward(in.State.Stored.Audit) {
+		if (event.Kind == controlpb.EventMode || event.Kind == controlpb.EventPromotion) &&
+			event.StateId <= uint64(visibleID) {
+			changes = append(changes,
+				&twinkvv1.ModeChange{Time: event.Time, StateId: event.StateId, Mode: event.Mode, Cause: event.Detail})
+		}
+		if len(changes) == maxHistoryCount {
+			break
+		}
+	}
+	slices.Reverse(changes)
+	return changes
+}

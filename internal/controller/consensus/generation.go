@@ -1,0 +1,92 @@
+package consensus
+
+import (
+	"math"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/controller/metadata"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/wire"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+)
+
+// NodeEvidence is what the frames of storage nodes have shown to this process, whether or not it leads.
+type NodeEvidence struct {
+	// RemoteContact is the arrival of the last frame from a storage node of the other site.
+	RemoteContact env.Instant
+	// StateID and TopologyVersion are the highest that any storage node has reported in this generation.
+	StateID         base.StateID
+	TopologyVersion uint64
+}
+
+// ObserveNodeFrame records a frame of the cluster from any process but a controller. topologyVersion is zero unless
+// the frame is a report. It returns the sender, or nil if that is not a storage node of the applied state.
+func (r *Replica) ObserveNodeFrame(header *wire.Header, topologyVersion uint64) *topology.Node {
+	if r.state == nil {
+		return nil
+	}
+	r.observeGeneration(header.Generation)
+	node := r.state.Topology.FindNode(header.From.GetNode())
+	if node == nil || node.Role != topology.RoleStorage {
+		return nil
+	}
+	if node.Site != r.options.Self.Site {
+		r.nodeEvidence.RemoteContact = r.now
+	}
+	if header.Generation == r.state.Topology.Generation {
+		r.nodeEvidence.StateID = max(r.nodeEvidence.StateID, header.StateID)
+		r.nodeEvidence.TopologyVersion = max(r.nodeEvidence.TopologyVersion, topologyVersion)
+	}
+	return node
+}
+
+// IsForeign reports whether a frame comes from another cluster.
+func (r *Replica) IsForeign(header *wire.Header) bool {
+	return r.state != nil && header.ClusterID != 0 && header.ClusterID != r.state.Topology.ClusterID
+}
+
+// observeGeneration stops all participation in a generation that a promotion has ended.
+func (r *Replica) observeGeneration(generation base.Generation) {
+	if r.state == nil || r.isSuperseded || generation <= r.state.Topology.Generation {
+		return
+	}
+	r.logger.Warn("a promotion has ended this generation",
+		"generation", r.state.Topology.Generation, "new_generation", generation)
+	r.isSuperseded = true
+	r.group.StepDown()
+	r.updateLeadership()
+}
+
+// listFinalEvents returns the audit log of a generation that has ended. An event that is in the Raft log but
+// not applied may have taken effect, so it is included and marked.
+func (r *Replica) listFinalEvents() []*twinkvv1.AuditEvent {
+	events := slices.Clone(r.state.Stored.Audit)
+	for _, entry := range r.listUnappliedEntries() {
+		var change controlpb.Change
+		if entry.Kind != raft.EntryNormal || proto.Unmarshal(entry.Data, &change) != nil {
+			continue
+		}
+		for _, event := range change.Events {
+			event.Detail += metadata.UnconfirmedSuffix
+			events = append(events, event)
+		}
+	}
+	return events
+}
+
+func (r *Replica) listUnappliedEntries() []raft.Entry {
+	return r.group.GetEntries(r.group.GetAppliedMeta().Index+1, r.group.GetLastID().Index, math.MaxInt32)
+}
+
+func (r *Replica) countAuditEvents() uint32 {
+	if r.state == nil {
+		return 0
+	}
+	return uint32(len(r.state.Stored.Audit))
+}

@@ -1,0 +1,119 @@
+package leader
+
+import (
+	"errors"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/timing"
+)
+
+const maxOperationCount = 64
+
+// operation is an operator's request to change the cluster.
+type operation struct {
+	// from is the forwarding node, which has assigned id.
+	from    base.NodeID
+	id      uint64
+	actor   string
+	request proto.Message
+	// survey is set once a removal or a retirement has started one.
+	survey removalSurvey
+	// response is set once the change is proposed.
+	response *twinkvv1.OperationResponse
+}
+
+// operationQueue holds the operations that are waiting, and the latest finished ones, so that a resent
+// request neither runs twice nor undoes a later one.
+type operationQueue struct {
+	waiting  []*operation
+	finished []*operation
+}
+
+// ReceiveAdminRequest answers a query that a storage node has forwarded, or queues an operation. It ignores the
+// request, which the node resends, until every running node has had the time to report.
+func (l *Leader) ReceiveAdminRequest(now env.Instant, from base.NodeID, message *controlpb.AdminRequest) {
+	l.now = now
+	if now.Sub(l.readyAt) < timing.ReportInterval {
+		return
+	}
+	request, err := message.Request.UnmarshalNew()
+	if err != nil {
+		l.sendAdminResponse(from, message.Id, nil, status.Errorf(codes.Unimplemented, "decode the request: %v", err))
+		return
+	}
+	l.receiveRequest(&operation{from: from, id: message.Id, actor: message.Actor, request: request})
+}
+
+func (l *Leader) receiveRequest(received *operation) {
+	isSame := func(known *operation) bool { return known.from == received.from && known.id == received.id }
+	queue := &l.operations
+	switch request := received.request.(type) {
+	case *twinkvv1.GetStatusRequest:
+		l.sendAdminResponse(received.from, received.id, l.buildStatus(), nil)
+	case *controlpb.PromotionRecord:
+		l.sendAdminResponse(received.from, received.id, l.exchangePromotionRecord(request), nil)
+	case *controlpb.ShardOffer:
+		grant, err := l.receiveOffer(received.from, request)
+		l.sendAdminResponse(received.from, received.id, grant, err)
+	case *twinkvv1.ListShardsRequest:
+		l.sendAdminResponse(received.from, received.id, l.statusBuilder.ListShards(l.collectStatusInput()), nil)
+	default:
+		if index := slices.IndexFunc(queue.finished, isSame); index >= 0 {
+			l.sendAdminResponse(received.from, received.id, queue.finished[index].response, nil)
+		} else if len(queue.waiting) < maxOperationCount && !slices.ContainsFunc(queue.waiting, isSame) {
+			queue.waiting, l.isDecisionDue = append(queue.waiting, received), true
+		}
+	}
+}
+
+func (l *Leader) sendAdminResponse(to base.NodeID, id uint64, response proto.Message, err error) {
+	if l.state.IsFenced() {
+		controlpb.MarkStale(response)
+	}
+	l.options.SendEnvelope(to, controlpb.MakeAdminResponse(id, response, err))
+}
+
+// decideOperation returns the change of the first waiting operation that is valid and has an effect.
+func (l *Leader) decideOperation() *controlpb.Change {
+	for queue := &l.operations; len(queue.waiting) > 0; queue.waiting = queue.waiting[1:] {
+		next := queue.waiting[0]
+		change, detail, err := l.planOperation(next.request)
+		if errors.Is(err, errSurveyPending) {
+			return nil
+		}
+		next.response = &twinkvv1.OperationResponse{Changed: change != nil, Detail: detail}
+		if change != nil {
+			change.Events = append(change.Events, l.makeEvent(controlpb.EventOperator, next.actor, detail))
+			return change
+		}
+		l.sendAdminResponse(next.from, next.id, next.response, err)
+	}
+	return nil
+}
+
+// finishOperation answers the proposed operation once its change is applied.
+func (l *Leader) finishOperation() {
+	queue := &l.operations
+	if len(queue.waiting) == 0 || queue.waiting[0].response == nil || !l.proposer.IsFullyApplied() {
+		return
+	}
+	done := queue.waiting[0]
+	queue.waiting = queue.waiting[1:]
+	queue.finished = append(queue.finished[max(0, len(queue.finished)+1-maxOperationCount):], done)
+	if _, isConfirmation := done.request.(*twinkvv1.ConfirmNoPromotionRequest); isConfirmation {
+		l.group.ConfirmGeneration()
+	}
+	if placement, isPlacement := done.request.(*twinkvv1.PlaceShardsRequest); isPlacement &&
+		len(placement.LateNodes) == 0 {
+		done.response.RecoveryEpochs = l.listImportEpochs(placement.Shards)
+	}
+	l.sendAdminResponse(done.from, done.id, done.response, nil)
+}

@@ -1,0 +1,104 @@
+package leader
+
+import (
+	"time"
+
+	"github.com/puvela/twinkv/internal/controller/clusterstatus"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/timing"
+	"github.com/puvela/twinkv/internal/protocol/budget"
+)
+
+// replicaOverhead is the need of a replica whose backlog is not estimated yet.
+const replicaOverhead = 256
+
+// computeCatchUpBudget returns the bytes per second that the secondary site may pull.
+func (l *Leader) computeCatchUpBudget() float64 {
+	return l.computeSiteBudget(l.state.Topology.PrimarySite.GetOther())
+}
+
+// computeSiteBudget returns the bytes per second that the nodes of site may pull from the other site.
+func (l *Leader) computeSiteBudget(site base.SiteID) float64 {
+	return l.computeSpareRate(site) * l.throttle.GetFactor()
+}
+
+func (l *Leader) computeSpareRate(site base.SiteID) float64 {
+	settings := l.state.Settings
+	linkBudget := settings.GetLinkBudget()
+	return budget.ComputeSpareRate(linkBudget, l.sumForegroundRates()[site.GetOther()])
+}
+
+// sumForegroundRates returns the bytes per second that each site sends to the other.
+func (l *Leader) sumForegroundRates() (rates [base.SiteCount]float64) {
+	for node, s := range l.iterateStorageNodes {
+		if l.isFresh(s) {
+			rates[node.Site] += s.report.Load.GetForegroundByteRate()
+		}
+	}
+	return rates
+}
+
+// computeForegroundRate returns the bytes per second in the busier direction of the link.
+func (l *Leader) computeForegroundRate() float64 {
+	rates := l.sumForegroundRates()
+	return max(rates[0], rates[1])
+}
+
+// divideBudget runs once per timing.ReportInterval. Each direction of the link has its own budget.
+func (l *Leader) divideBudget() {
+	l.updateThrottle()
+	for site := range base.SiteID(base.SiteCount) {
+		var sessions []*session
+		var demands []budget.Demand
+		for node, s := range l.iterateStorageNodes {
+			if node.Site != site {
+				continue
+			}
+			load, demand := s.report.Load, budget.Demand{IsUp: l.isUp(s), GrantedRate: float64(s.sentCatchUpBudget)}
+			if !demand.IsUp || load.GetCatchUpRemainingBytes() == 0 {
+				s.pullingSince = l.now
+			}
+			demand.RemainingSize = float64(load.GetCatchUpRemainingBytes() + replicaOverhead*int64(load.GetCatchUpCount()))
+			demand.MeasuredRate, demand.PullDuration = load.GetCatchUpByteRate(), l.now.Sub(s.pullingSince)
+			sessions, demands = append(sessions, s), append(demands, demand)
+		}
+		for i, rate := range budget.DivideRate(l.computeSiteBudget(site), demands) {
+			sessions[i].catchUpBudget = max(1, int64(rate))
+		}
+	}
+}
+
+func (l *Leader) updateThrottle() {
+	var writeRate, weightedLatency, pullRate float64
+	var replicaCount uint32
+	var crossingSize int64
+	for _, s := range l.iterateStorageNodes {
+		if load := s.report.Load; l.isUp(s) {
+			writeRate += load.GetWriteRate()
+			weightedLatency += load.GetWriteRate() * float64(clusterstatus.ComputePercentile(load.GetWriteLatencies(),
+				99))
+			pullRate += load.GetCatchUpByteRate()
+			replicaCount += load.GetCatchUpCount()
+			crossingSize += load.GetCatchUpRemainingBytes()
+		}
+	}
+	sample := budget.LatencySample{
+		WriteRate: writeRate, Utilization: pullRate / l.computeSpareRate(l.state.Topology.PrimarySite.GetOther()),
+		IsSteady:   replicaCount == 0 && l.state.Mode.ActiveID.GetMode() == base.ModeSync,
+		IsCrossing: crossingSize > 0, IsOutpaced: l.backlog.IsOutpaced(),
+	}
+	if writeRate > 0 {
+		sample.P99 = time.Duration(weightedLatency / writeRate)
+	}
+	l.throttle.Observe(sample, timing.ReportInterval)
+}
+
+func (l *Leader) sampleBacklog() {
+	var remainingSize int64
+	for _, s := range l.iterateStorageNodes {
+		if l.isUp(s) {
+			remainingSize += s.report.Load.GetCatchUpRemainingBytes()
+		}
+	}
+	l.backlog.AddSample(l.now, remainingSize)
+}

@@ -1,0 +1,81 @@
+package leader
+
+import (
+	"math"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/puvela/twinkv/internal/controller/consensus"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/protocol/drift"
+)
+
+// relocationInterval keeps two processes with one identity from flooding the audit log with their addresses.
+const relocationInterval = time.Second
+
+// findConfiguration returns what the admitted process of node has reported lately, or nil.
+func (l *Leader) findConfiguration(node *topology.Node) *controlpb.ProcessConfiguration {
+	if node.ID == l.options.Self.ID {
+		return controlpb.EncodeConfiguration(l.options.Drift, l.state.Topology)
+	}
+	if node.Role == topology.RoleController {
+		if peer := l.group.GetPeer(node.ID); l.isCurrentController(peer) {
+			return peer.Message.Configuration
+		}
+	} else if s := l.getSession(node.ID); s.isAdmitted && l.isFresh(s) {
+		return s.report.Configuration
+	}
+	return nil
+}
+
+// isCurrentController reports whether peer takes part in the group with the disk that was last admitted.
+func (l *Leader) isCurrentController(peer consensus.PeerView) bool {
+	return peer.IsParticipating && peer.Message.DiskId == l.state.FindRecord(peer.Node.ID).GetDiskId()
+}
+
+// decideRelocations records the addresses of the processes that have started at new ones.
+func (l *Leader) decideRelocations() *controlpb.Change {
+	if l.now < l.nextRelocationAt {
+		return nil
+	}
+	change := &controlpb.Change{}
+	for _, node := range l.state.Topology.Nodes {
+		spec := l.findConfiguration(&node).GetRelocation()
+		if spec == nil {
+			continue
+		}
+		listed := controlpb.DecodeNode(&controlpb.Node{Spec: spec})
+		if listed.ID != node.ID || !drift.IsRelocated(&listed, l.state.Topology) {
+			continue
+		}
+		l.addEvent(change, controlpb.EventNode, "%s started at new addresses, with peer address %s",
+			node.Name, spec.PeerAddress)
+		node.Addresses = listed.Addresses
+		record := proto.CloneOf(l.state.FindRecord(node.ID))
+		record.Node.Spec = controlpb.EncodeSpec(&node)
+		change.Nodes = append(change.Nodes, record)
+	}
+	if len(change.Nodes) == 0 {
+		return nil
+	}
+	l.nextRelocationAt = l.now.Add(relocationInterval)
+	return change
+}
+
+// decideClusterVersion raises the cluster version to the highest that every process supports. A process that does
+// not answer may have any binary, so it prevents that until it returns or is removed.
+func (l *Leader) decideClusterVersion() *controlpb.Change {
+	current, next := uint32(l.state.Topology.ClusterVersion), uint32(math.MaxUint8)
+	for _, node := range l.state.Topology.Nodes {
+		if node.State != topology.NodeRemoved {
+			next = min(next, l.findConfiguration(&node).GetMaxClusterVersion())
+		}
+		if next <= current {
+			return nil
+		}
+	}
+	return l.addEvent(&controlpb.Change{ClusterVersion: next}, controlpb.EventNode,
+		"raised the cluster version from %d to %d", current, next)
+}

@@ -1,0 +1,73 @@
+package leader
+
+import (
+	"fmt"
+	"strings"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/core/topology"
+)
+
+// makeDiskDirective returns what an admitted process needs to verify its disk. It uses only committed state: a
+// peer attaches again once the witness that ends its detachment is committed, so older evidence is never sent.
+func (l *Leader) makeDiskDirective(node *topology.Node, s *session) *controlpb.DiskDirective {
+	record := l.state.FindRecord(node.ID)
+	directive := &controlpb.DiskDirective{
+		CommittedSequence: record.Witness.GetSequence(),
+		Waived:            record.WaivedIncarnation == uint64(s.header.Incarnation),
+	}
+	s.witnessPushed = directive.CommittedSequence
+	directive.SurveyId, directive.SurveyedNodes = l.getSurvey()
+	if s.isAdmitted {
+		return directive
+	}
+	for _, other := range l.state.Stored.Nodes {
+		for _, witness := range other.Witness.GetDetached() {
+			if witness.Store == uint32(node.GetStore()) {
+				directive.Evidence = append(directive.Evidence,
+					&controlpb.DiskEvidence{PeerStore: other.Witness.Store, Witness: witness})
+			}
+		}
+	}
+	return directive
+}
+
+// isWitnessPushDue reports whether the witness that a node waits for is committed, and the node has not been told.
+func (l *Leader) isWitnessPushDue(node *topology.Node, s *session) bool {
+	awaited := s.report.Disk.GetAwaitedSequence()
+	return s.isAdmitted && s.witnessPushed < awaited && awaited <= l.state.FindRecord(node.ID).Witness.GetSequence()
+}
+
+// trustDisk lets the running processes of a node or a site vote without the answers of unreachable voters.
+func (l *Leader) trustDisk(request *twinkvv1.TrustDiskRequest) (*controlpb.Change, string, error) {
+	if request.ClusterName != l.options.ClusterName {
+		return nil, "", status.Errorf(codes.InvalidArgument, "cluster name=%q: this cluster is %q",
+			request.ClusterName, l.options.ClusterName)
+	}
+	change, isFound := &controlpb.Change{}, false
+	var names []string
+	for node, s := range l.iterateStorageNodes {
+		if !l.isUp(s) || request.Name != node.Name && request.Name != l.state.Topology.SiteNames[node.Site] {
+			continue
+		}
+		isFound = true
+		if record := proto.CloneOf(l.state.FindRecord(node.ID)); record.WaivedIncarnation != record.Incarnation {
+			record.WaivedIncarnation = record.Incarnation
+			change.Nodes, names = append(change.Nodes, record), append(names, node.Name)
+		}
+	}
+	if !isFound {
+		return nil, "", status.Errorf(codes.FailedPrecondition,
+			"name=%q: no storage node that is up has that name or site", request.Name)
+	}
+	if len(names) == 0 {
+		return nil, "the disks are already trusted", nil
+	}
+	return change, fmt.Sprintf("trusted the disks of %s without the answers of unreachable peers",
+		strings.Join(names, ", ")), nil
+}

@@ -1,0 +1,82 @@
+package leader
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/puvela/twinkv/internal/core/alarm"
+	"github.com/puvela/twinkv/internal/core/topology"
+)
+
+// The admission of a new disk retires the node's earlier one for good. But an empty directory may only be a volume
+// that is not mounted. So a new disk waits until each shard of the node has a leader and a majority without it:
+// every committed entry is then elsewhere. The wait delays no recovery, because a shard without a majority could
+// not add the new disk either.
+
+const (
+	alarmDiskMissing alarm.Kind = "disk-missing"
+
+	replacementRefusal = "the data directory is empty, and not every shard of this node is known to have a majority " +
+		"without its earlier disk; if this persists, mount that disk or see `twinkv status`"
+)
+
+// isReplacement reports whether the admission of the process of s would retire an earlier disk.
+func (l *Leader) isReplacement(node *topology.Node, s *session) bool {
+	if s.isAdmitted || !l.isFresh(s) || s.header.From.GetEpoch() != 0 {
+		return false
+	}
+	record := l.state.FindRecord(node.ID)
+	return record.DiskId != s.report.DiskId && !record.EpochUnused && l.findRefusal(node) == ""
+}
+
+// getSurvey returns the nodes that wait with a new disk or for their removal, and an ID that changes with their processes.
+func (l *Leader) getSurvey() (id uint64, nodes []uint32) {
+	removal := l.getRemovalSurvey()
+	id, nodes = removal.id, slices.Clone(removal.nodes)
+	for node, s := range l.iterateStorageNodes {
+		if l.isReplacement(node, s) {
+			id, nodes = id+uint64(s.header.Incarnation), append(nodes, uint32(node.ID)) // Incarnations are random.
+		}
+	}
+	return id, nodes
+}
+
+// isEarlierDiskNeeded reports whether some shard may need the disk that a new one of node would replace.
+func (l *Leader) isEarlierDiskNeeded(node *topology.Node) bool {
+	surveyID, _ := l.getSurvey()
+	layouts := l.state.Topology.Layouts
+	isIndependent := make([]bool, len(layouts))
+	for _, s := range l.iterateStorageNodes {
+		answer := s.report.Disk
+		if !l.isUp(s) || answer.GetSurveyId() != surveyID {
+			continue
+		}
+		if slices.Contains(answer.GetNeededNodes(), uint32(node.ID)) {
+			return true
+		}
+		for _, shard := range answer.GetIndependentShards() {
+			if int(shard) < len(layouts) {
+				isIndependent[shard] = true
+			}
+		}
+	}
+	for shard := range layouts {
+		if !isIndependent[shard] && slices.Contains(layouts[shard][:], node.ID) {
+			return true
+		}
+	}
+	return false
+}
+
+// updateMissingDiskAlarm takes the names of the nodes that have replacementRefusal.
+func (l *Leader) updateMissingDiskAlarm(names []string) {
+	if len(names) == 0 {
+		l.clusterAlarms.Clear(alarmDiskMissing)
+		return
+	}
+	l.clusterAlarms.Raise(alarmDiskMissing,
+		fmt.Sprintf("%[1]s started on an empty data directory, and some shards may have "+
+			"no majority without the earlier disks; mount those, or start the shards' other nodes; if the disks are lost, run "+
+			"`twinkv dr recover --dead-nodes %[1]s`", strings.Join(names, ",")))
+}

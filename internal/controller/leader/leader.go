@@ -1,0 +1,163 @@
+package leader
+
+import (
+	"log/slog"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/clusterstatus"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/controller/metadata"
+	"github.com/puvela/twinkv/internal/core/alarm"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/timing"
+	"github.com/puvela/twinkv/internal/protocol/budget"
+	"github.com/puvela/twinkv/internal/protocol/mode"
+)
+
+// Leader is the volatile state of one term of leadership.
+type Leader struct {
+	options     Options
+	environment env.Environment
+	logger      *slog.Logger
+	// state is the applied state. A Leader never modifies it.
+	state    *metadata.State
+	proposer Proposer
+	group    Group
+
+	// now is the argument of the running exported method.
+	now env.Instant
+	// readyAt is zero until every entry of earlier terms is applied.
+	readyAt env.Instant
+	// appliedIndex is the last entry that ObserveApplied has seen.
+	appliedIndex base.LogIndex
+	// isDecisionDue asks for a decision before the next tick.
+	isDecisionDue bool
+
+	sessions    map[base.NodeID]*session
+	published   publication
+	propagation propagation
+
+	// The volatile state of the deciders.
+	grantor     *mode.Grantor
+	modeMachine *mode.Machine
+	operations  operationQueue
+	movePlanner movePlanner
+	backlog     budget.BacklogTrend
+	throttle    budget.Throttle
+	lateNodes   offerTable
+	// receivedRecord merges the promotion records that nodes have sent since the last decision.
+	receivedRecord *controlpb.PromotionRecord
+	// witnessesCommittedAt is the last periodic commit of the sessions' witnesses.
+	witnessesCommittedAt env.Instant
+	// nextRelocationAt is the earliest time at which new addresses may be recorded.
+	nextRelocationAt env.Instant
+	// promotionReadyAt is the last time that the secondary site was found ready for a promotion.
+	promotionReadyAt env.Instant
+
+	// clusterAlarms concern the whole cluster. Each leader derives them again.
+	clusterAlarms alarm.Set
+	statusBuilder clusterstatus.Builder
+	// summary caches the result of getSummary, or is nil.
+	summary *twinkvv1.Status
+}
+
+// New returns the Leader of a term that has begun at now. state must remain the applied state for the whole term.
+func New(now env.Instant, state *metadata.State, proposer Proposer, group Group, options Options) *Leader {
+	grantor := group.GetGrantor()
+	return &Leader{
+		options: options, environment: options.Environment, logger: options.Logger,
+		state: state, proposer: proposer, group: group, now: now, witnessesCommittedAt: now,
+		grantor: grantor, modeMachine: mode.NewMachine(now, options.Self.Site, len(state.Topology.Layouts), grantor),
+		sessions: map[base.NodeID]*session{},
+	}
+}
+
+// IsReady reports whether l still leads, and has applied all that earlier leaders committed. Until then only Resume
+// and ObserveApplied may be called.
+func (l *Leader) IsReady() bool {
+	return l.readyAt != 0 && !l.isBehindNodes() && l.proposer.IsCurrent()
+}
+
+// isBehindNodes reports whether a storage node knows of a later state than this leader. Either the leader has
+// been replaced, or the disks of all controllers were rolled back together, which no witness among them
+// shows. Acting on the old state could reuse a state ID (I5) or grant a false lease (I6).
+func (l *Leader) isBehindNodes() bool {
+	evidence := l.group.GetNodeEvidence()
+	return evidence.StateID > l.state.Mode.ActiveID || evidence.TopologyVersion > l.state.Topology.Version
+}
+
+// Resume tells the Leader that its process did not run for a while, so its reports are out of date.
+func (l *Leader) Resume(now env.Instant) { l.modeMachine.Resume(now) }
+
+// ObserveApplied publishes the changes that have been applied since its last call.
+func (l *Leader) ObserveApplied(now env.Instant) {
+	l.now = now
+	applied := l.proposer.GetAppliedIndex()
+	if applied == l.appliedIndex {
+		return
+	}
+	l.appliedIndex, l.isDecisionDue = applied, true
+	if l.isBehindNodes() {
+		evidence := l.group.GetNodeEvidence()
+		l.logger.Error(
+			"storage nodes know a later state, so the controllers' disks were rolled back; this leader will not act",
+			"state_id", l.state.Mode.ActiveID, "node_state_id", evidence.StateID,
+			"topology_version", l.state.Topology.Version, "node_topology_version", evidence.TopologyVersion)
+		return
+	}
+	if l.readyAt == 0 {
+		l.readyAt = now
+		l.modeMachine.Resume(now)
+	}
+	l.publishChanges()
+	l.finishOperation()
+}
+
+// Advance proposes the next change and grants leases. isTick is set once per timing.TickInterval.
+func (l *Leader) Advance(now env.Instant, isTick bool) {
+	l.now = now
+	if isTick {
+		l.runTimers()
+	}
+	if (isTick || l.isDecisionDue) && l.proposer.CanPropose() {
+		l.isDecisionDue = false
+		if change := l.decideChange(); change != nil {
+			l.proposer.Propose(change)
+		} else if !l.state.IsFenced() {
+			l.group.ReconcileMembers(l.readyAt)
+		}
+		l.publishChanges()
+	}
+	l.sendLeaseGrants()
+}
+
+// runTimers does the periodic work that needs no change of the replicated state.
+func (l *Leader) runTimers() {
+	l.tryConfirmGeneration()
+	if l.grantor.GetRound()%uint64(timing.ReportInterval/timing.TickInterval) == 0 {
+		l.summary = nil
+		l.divideBudget()
+		l.updateLeaseAlarm()
+		l.updatePromotionAlarm()
+		l.sampleBacklog()
+	}
+}
+
+// decideChange returns the most urgent change, or nil. Every earlier change has been applied.
+func (l *Leader) decideChange() *controlpb.Change {
+	deciders := []func() *controlpb.Change{
+		l.decideFence, l.decideMode, l.decidePromotionRecord, l.decideImports,
+		l.decideOperation, l.decideAdmissions, l.decideRelocations, l.decideClusterVersion,
+		l.decideSwitchover, l.decideMoves, l.decideWitnesses,
+	}
+	if l.state.IsFenced() {
+		deciders = []func() *controlpb.Change{l.decideOperation}
+	}
+	for _, decide := range deciders {
+		if change := decide(); change != nil {
+			return change
+		}
+	}
+	return nil
+}

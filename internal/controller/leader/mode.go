@@ -1,0 +1,61 @@
+package leader
+
+import (
+	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/controller/metadata"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/invariants"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/protocol/mode"
+)
+
+// decideMode returns the next mode.State, with an audit event if it activates a state.
+func (l *Leader) decideMode() *controlpb.Change {
+	next, cause := l.modeMachine.Decide(l.makeModeInput())
+	if next == nil {
+		return nil
+	}
+	change := &controlpb.Change{Mode: metadata.EncodeMode(next)}
+	if next.ActiveID != l.state.Mode.ActiveID {
+		event := l.makeEvent(controlpb.EventMode, metadata.ControllerActor, cause)
+		event.StateId, event.Mode = uint64(next.ActiveID), next.ActiveID.GetMode().String()
+		change.Events = append(change.Events, event)
+	}
+	return change
+}
+
+// makeModeInput returns the input of the mode machine. A node joins its site's set with its first admission.
+func (l *Leader) makeModeInput() *mode.Input {
+	input := &mode.Input{
+		Now: l.now, State: l.state.Mode, RemoteContact: l.group.GetNodeEvidence().RemoteContact,
+		Settings: l.state.Settings, SettingsVersion: l.state.Stored.SettingsVersion,
+	}
+	roles := l.state.Stored.Roles
+	for index := range l.state.Topology.Nodes {
+		node, record := &l.state.Topology.Nodes[index], l.state.Stored.Nodes[index]
+		switch {
+		case node.Role != topology.RoleStorage:
+		case node.State == topology.NodeRemoved:
+			input.RemovedNodes = append(input.RemovedNodes, node.ID)
+		case node.Site == l.state.Topology.PrimarySite && roles.SwitchoverSite == nil:
+		case record.DiskId != 0 || l.state.Mode.Sets[node.Site].Contains(node.ID):
+			input.TargetSets[node.Site] = append(input.TargetSets[node.Site], node.ID)
+		}
+	}
+	return input
+}
+
+// sendLeaseGrants answers the lease requests whose round a majority of the controllers has acknowledged.
+func (l *Leader) sendLeaseGrants() {
+	for _, grant := range l.group.TakeGrants() {
+		// The mode machine drops all requests before it returns an async state, and accepts none until sync-recover.
+		if activeID := l.state.Mode.ActiveID; activeID.GetMode() == base.ModeAsync {
+			invariants.Failf("I6: node=%d is granted a lease in async stateID=%d", grant.Node, activeID)
+		}
+		duration := l.state.Mode.ComputeLeaseDuration(grant.Node, l.state.Settings.AsyncAfter)
+		l.sendDirective(l.state.Topology.FindNode(grant.Node), &controlpb.Directive{
+			LeaseRequest: grant.Request, LeaseNs: int64(duration),
+			LeaseGrantedUnixNs: l.environment.GetWallTime().UnixNano(),
+		}, grant.Incarnation)
+	}
+}

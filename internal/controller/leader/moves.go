@@ -1,0 +1,144 @@
+package leader
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/timing"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/protocol/placement"
+)
+
+// movePlanner paces replica moves. It plans only when its input has changed, so an idle cluster scans no shards.
+type movePlanner struct {
+	// plannedAt is the time of the last plan, which was made from input and nodes.
+	plannedAt env.Instant
+	input     planInput
+	nodes     []placement.Node
+	// description is the progress of the moves for status.
+	description string
+	// isRepairing is set once the start of the running repair is audited.
+	isRepairing bool
+	// filledVersion is a topology version in which no shard lacked secondary nodes.
+	filledVersion uint64
+	// majorityAt is the last time that most of the secondary site had not joined.
+	majorityAt env.Instant
+}
+
+type planInput struct {
+	version uint64
+	balance bool
+}
+
+func encodeMoves(moves []placement.Move) *controlpb.LayoutChanges {
+	changes, layouts := &controlpb.LayoutChanges{}, make([]topology.Layout, len(moves))
+	for index, move := range moves {
+		changes.Shards, layouts[index] = append(changes.Shards, uint32(move.Shard)), move.Layout
+	}
+	changes.Layouts = controlpb.PackLayouts(layouts)
+	return changes
+}
+
+// countUpNodes counts the storage nodes of site that are not removed, and those of them that are up.
+func (l *Leader) countUpNodes(site base.SiteID) (upCount, count int) {
+	for node, s := range l.iterateStorageNodes {
+		if node.Site == site {
+			count++
+			if l.isUp(s) {
+				upCount++
+			}
+		}
+	}
+	return upCount, count
+}
+
+func (l *Leader) listPlacementNodes() []placement.Node {
+	// While most of a site is silent, the cause is the link or the site, and no single node needs a repair.
+	var isSiteDown [base.SiteCount]bool
+	for site := range isSiteDown {
+		upCount, count := l.countUpNodes(base.SiteID(site))
+		isSiteDown[site] = 2*upCount < count
+	}
+	var nodes []placement.Node
+	for index, node := range l.state.Topology.Nodes {
+		if node.Role != topology.RoleStorage {
+			continue
+		}
+		s, isRetired := l.getSession(node.ID), l.state.Stored.Nodes[index].Retired || node.State == topology.NodeRemoved
+		if l.isUp(s) || isSiteDown[node.Site] {
+			s.upAt = l.now
+		}
+		nodes = append(nodes, placement.Node{
+			ID: node.ID, Site: node.Site, Rack: node.Rack, IsUp: l.isUp(s), IsRetired: isRetired,
+			IsLeaving: node.State != topology.NodeActive || isRetired ||
+				l.now.Sub(s.upAt) >= max(l.state.Settings.RepairAfter, 2*timing.ReportTimeout),
+			CurrentCount: int(s.report.Load.GetReplicaCount()) - int(s.report.Load.GetCatchUpCount()),
+		})
+	}
+	return nodes
+}
+
+func (l *Leader) decideMoves() *controlpb.Change {
+	m, current := &l.movePlanner, l.state.Topology
+	if l.state.Stored.Roles.SwitchoverSite != nil || l.now.Sub(max(m.plannedAt, l.readyAt)) < timing.ReportInterval {
+		return nil
+	}
+	m.plannedAt = l.now
+	if change := l.decideSecondaryReplicas(); change != nil {
+		return change
+	}
+	nodes := l.listPlacementNodes()
+	input := planInput{version: current.Version, balance: l.state.Mode.ActiveID.GetMode() == base.ModeSync}
+	if input == m.input && slices.Equal(nodes, m.nodes) {
+		return nil
+	}
+	m.input, m.nodes = input, nodes
+	plan := placement.PlanMoves(current.Layouts, nodes, current.PrimarySite, input.balance)
+	switch {
+	case plan.RepairCount > 0:
+		m.description = fmt.Sprintf("%d replicas wait for a new node", plan.RepairCount)
+	case plan.IsBalancing:
+		m.description = "rebalancing"
+	default:
+		m.description = ""
+	}
+	if plan.RepairCount == 0 {
+		m.isRepairing = false
+	}
+	if len(plan.Moves) == 0 {
+		return nil
+	}
+	change := &controlpb.Change{Layouts: encodeMoves(plan.Moves)}
+	if plan.RepairCount > 0 && !m.isRepairing {
+		m.isRepairing = true
+		l.addEvent(change, controlpb.EventNode, "started to rebuild %d replicas on other nodes", plan.RepairCount)
+	}
+	return change
+}
+
+// decideSecondaryReplicas gives the shards of a promoted site their replicas in the site that has rejoined.
+func (l *Leader) decideSecondaryReplicas() *controlpb.Change {
+	m, current := &l.movePlanner, l.state.Topology
+	upCount, count := l.countUpNodes(current.PrimarySite.GetOther())
+	if l.state.Stored.Roles.AwaitingRejoin || 2*upCount < count || upCount < 2 {
+		m.majorityAt = l.now
+		return nil
+	}
+	if m.filledVersion == current.Version ||
+		upCount < count && l.now.Sub(max(m.majorityAt, l.readyAt)) < timing.RejoinTimeout {
+		return nil
+	}
+	nodes := slices.DeleteFunc(slices.Clone(current.Nodes), func(node topology.Node) bool {
+		return node.Site != current.PrimarySite && !l.isUp(l.getSession(node.ID))
+	})
+	moves := placement.FillSecondary(current.Layouts, nodes, current.PrimarySite, int(l.state.Stored.ScatterWidth))
+	if len(moves) == 0 {
+		m.filledVersion = current.Version
+		return nil
+	}
+	return l.addEvent(&controlpb.Change{Layouts: encodeMoves(moves)}, controlpb.EventNode,
+		"placed %d shards on %d nodes of site %s", len(moves), upCount, current.SiteNames[current.PrimarySite.GetOther()])
+}

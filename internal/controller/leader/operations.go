@@ -1,0 +1,90 @@
+package leader
+
+import (
+	"fmt"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/controller/metadata"
+)
+
+// planOperation validates a request. It returns the change, or nil if there is nothing to change, and the
+// text for the operator and the audit log. An error has a gRPC status.
+func (l *Leader) planOperation(request proto.Message) (*controlpb.Change, string, error) {
+	if confirmation, isConfirmation := request.(*twinkvv1.ConfirmNoPromotionRequest); isConfirmation {
+		return l.confirmNoPromotion(confirmation.ClusterName)
+	}
+	if l.state.IsFenced() {
+		return nil, "", status.Error(codes.FailedPrecondition,
+			"this generation is fenced; run `twinkv dr promote` in the secondary site")
+	}
+	if !l.group.IsGenerationConfirmed() {
+		// This may be the former primary site, where the action would be accepted and have no effect.
+		return nil, "", status.Error(codes.FailedPrecondition, coldStartRefusal)
+	}
+	switch request := request.(type) {
+	case *twinkvv1.AddNodeRequest:
+		return l.addNode(request.Node, request.SiteName)
+	case *twinkvv1.DrainNodeRequest:
+		return l.drainNode(request.Name, request.Cancel)
+	case *twinkvv1.RemoveNodeRequest:
+		return l.removeNode(request.Name, request.ConfirmDataLoss)
+	case *twinkvv1.RetireNodesRequest:
+		return l.retireNodes(request.Names, request.Reason, request.ConfirmDataLoss)
+	case *twinkvv1.TrustDiskRequest:
+		return l.trustDisk(request)
+	case *twinkvv1.PlaceShardsRequest:
+		return l.placeShards(request)
+	case *twinkvv1.SetMaintenanceRequest:
+		return l.setMaintenance(request.Enabled)
+	case *twinkvv1.UpdateSettingsRequest:
+		return l.updateSettings(request.Settings)
+	case *twinkvv1.SwitchoverRequest:
+		return l.startSwitchover(request.Site)
+	case *twinkvv1.RejoinRequest:
+		return l.allowRejoin(request.ConfirmDataLoss)
+	case *twinkvv1.RecordBackupEventRequest:
+		return planBackupEvent(request.Detail)
+	default:
+		return nil, "", status.Errorf(codes.Unimplemented, "unknown request type %T", request)
+	}
+}
+
+func (l *Leader) setMaintenance(enabled bool) (*controlpb.Change, string, error) {
+	next := l.state.Mode
+	switch {
+	case next.Maintenance == enabled:
+		return nil, fmt.Sprintf("maintenance is already set to %t", enabled), nil
+	case l.state.Stored.Roles.SwitchoverSite != nil:
+		return nil, "", status.Error(codes.FailedPrecondition, "a switchover is running")
+	case enabled:
+		next.Maintenance = true
+		return &controlpb.Change{Mode: metadata.EncodeMode(&next)}, "started link maintenance", nil
+	default:
+		next.Maintenance, next.RelapseCount = false, 0
+		return &controlpb.Change{Mode: metadata.EncodeMode(&next)}, "ended link maintenance", nil
+	}
+}
+
+func (l *Leader) confirmNoPromotion(clusterName string) (*controlpb.Change, string, error) {
+	if clusterName != l.options.ClusterName {
+		return nil, "", status.Errorf(codes.InvalidArgument, "cluster name=%q: this cluster is %q",
+			clusterName, l.options.ClusterName)
+	}
+	for node, s := range l.iterateStorageNodes {
+		if s.report.Fenced && s.header.Generation == l.state.Topology.Generation {
+			return nil, "", status.Errorf(codes.FailedPrecondition, "node %s reports that this generation is fenced",
+				node.Name)
+		}
+	}
+	if l.group.IsGenerationConfirmed() {
+		return nil, "the controllers already admit nodes", nil
+	}
+	roles := proto.CloneOf(l.state.Stored.Roles)
+	roles.Fenced = false
+	return &controlpb.Change{Roles: roles}, "confirmed that no promotion took place", nil
+}

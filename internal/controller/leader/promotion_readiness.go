@@ -1,0 +1,73 @@
+package leader
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/puvela/twinkv/internal/controller/consensus"
+	"github.com/puvela/twinkv/internal/core/alarm"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/timing"
+)
+
+const alarmPromotionNotReady alarm.Kind = "promotion-not-ready"
+
+// findPromotionBlocker returns why the secondary site is not known to be able to take over every shard, or "".
+func (l *Leader) findPromotionBlocker() string {
+	site := l.state.Topology.PrimarySite.GetOther()
+	set := l.state.Mode.Sets[site]
+	var upNodes []base.NodeID
+	var laggingCount, uncoveredCount uint32
+	for node, s := range l.iterateStorageNodes {
+		if !l.isUp(s) {
+			continue
+		}
+		laggingCount += s.report.Load.GetLaggingCount()
+		if node.Site == site && s.report.SetVersion > 0 {
+			upNodes = append(upNodes, node.ID)
+		}
+	}
+	isUp := func(id base.NodeID) bool { return slices.Contains(upNodes, id) }
+	if !set.HasMajority(isUp) {
+		return "no majority of its storage nodes is known to be up"
+	}
+	reachesSite := func(peer consensus.PeerView) bool {
+		return l.isCurrentController(peer) && peer.Message.ReachesOwnSite
+	}
+	if !l.hasControllerMajority(site, l.isCurrentController) {
+		return "no majority of its controllers is known to be up"
+	}
+	if !l.hasControllerMajority(site, reachesSite) {
+		return "its controllers do not reach a majority of its own controllers and storage nodes"
+	}
+	for index := range l.state.Topology.Layouts {
+		if !slices.ContainsFunc(l.state.Topology.Layouts[index][:], isUp) {
+			uncoveredCount++
+		}
+	}
+	if count := max(uncoveredCount, laggingCount); count > 0 {
+		return fmt.Sprintf("%d shards have no current replica there", count)
+	}
+	return ""
+}
+
+// hasControllerMajority reports whether test holds for a majority of the controllers of site. It assumes that
+// test holds for this controller.
+func (l *Leader) hasControllerMajority(site base.SiteID, test func(consensus.PeerView) bool) bool {
+	return l.state.ListControllers(site).HasMajority(func(id base.NodeID) bool {
+		return id == l.options.Self.ID || test(l.group.GetPeer(id))
+	})
+}
+
+func (l *Leader) updatePromotionAlarm() {
+	blocker := l.findPromotionBlocker()
+	if blocker == "" {
+		l.promotionReadyAt = l.now
+		l.clusterAlarms.Clear(alarmPromotionNotReady)
+	} else if l.now.Sub(max(l.promotionReadyAt, l.readyAt)) >= timing.PromotionAlarmDelay {
+		current := l.state.Topology
+		l.clusterAlarms.Raise(alarmPromotionNotReady,
+			fmt.Sprintf("site %s is not ready for a promotion: %s",
+				current.SiteNames[current.PrimarySite.GetOther()], blocker))
+	}
+}

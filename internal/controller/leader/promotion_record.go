@@ -1,0 +1,112 @@
+package leader
+
+import (
+	"fmt"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/controller/metadata"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/wire"
+	"github.com/puvela/twinkv/internal/failover"
+)
+
+// getPromotionRecord returns the committed record of the promotion that started this generation, or nil.
+func (l *Leader) getPromotionRecord() *controlpb.PromotionRecord {
+	return l.state.Stored.Promotion.GetRecord()
+}
+
+// clonePromotionState returns a copy of the committed state for a Change.
+func (l *Leader) clonePromotionState() *controlpb.PromotionState {
+	next := &controlpb.PromotionState{}
+	proto.Merge(next, l.state.Stored.Promotion)
+	return next
+}
+
+// describePromotion returns the current verdict for the status, or nil.
+func (l *Leader) describePromotion() *twinkvv1.PromotionStatus {
+	described := failover.DescribePromotion(l.getPromotionRecord())
+	if described != nil {
+		described.UnexportedNodes = l.listUnexportedNodes()
+	}
+	return described
+}
+
+// exchangePromotionRecord notes a node's record for the next decision, and returns the committed one.
+func (l *Leader) exchangePromotionRecord(received *controlpb.PromotionRecord) *controlpb.PromotionRecord {
+	if received.Report.GetGeneration() == l.state.Stored.Generation {
+		l.receivedRecord, _ = failover.MergePromotionRecords(l.receivedRecord, received)
+		l.isDecisionDue = true
+	}
+	if committed := l.getPromotionRecord(); committed != nil {
+		return committed
+	}
+	return &controlpb.PromotionRecord{}
+}
+
+// isFromFencedGeneration reports whether a frame comes from a disk of the generation that the promotion ended.
+func (l *Leader) isFromFencedGeneration(header *wire.Header) bool {
+	return header.ClusterID == l.state.Topology.ClusterID && header.Generation != 0 &&
+		header.Generation+1 == l.state.Topology.Generation
+}
+
+// decidePromotionRecord commits what the nodes have sent and what this leader has observed, and audits each
+// new amendment.
+func (l *Leader) decidePromotionRecord() *controlpb.Change {
+	committed := l.getPromotionRecord()
+	record, isChanged := failover.MergePromotionRecords(committed, l.receivedRecord)
+	l.receivedRecord = nil
+	if record == nil {
+		return nil
+	}
+	observed := &controlpb.PromotionRecord{Report: record.Report}
+	if amendment := l.findAmendment(record, isChanged); amendment != nil {
+		observed.Amendments = append(observed.Amendments, amendment)
+	} else {
+		observed.ExportedStores = l.listStoresWithoutLoss(record)
+	}
+	if len(observed.Amendments)+len(observed.ExportedStores) > 0 {
+		record, _ = failover.MergePromotionRecords(record, observed)
+	} else if !isChanged {
+		return nil
+	}
+	change := &controlpb.Change{Promotion: l.clonePromotionState()}
+	change.Promotion.Record = record
+	for _, amendment := range record.Amendments[len(committed.GetAmendments()):] {
+		l.addEvent(change, controlpb.EventAmendment, "amended the promotion report: %s; %s",
+			amendment.Evidence, amendment.Change)
+	}
+	return change
+}
+
+// findAmendment compares record with the highest state of the fenced generation that a returning disk or controller
+// shows. The audit log gains such states only from a returning controller, so it is searched only for a new record.
+func (l *Leader) findAmendment(record *controlpb.PromotionRecord, includesAudit bool) *twinkvv1.Amendment {
+	var highest base.StateID
+	var source string
+	for node, s := range l.iterateStorageNodes {
+		if l.isFromFencedGeneration(&s.header) && s.header.StateID > highest {
+			highest, source = s.header.StateID, "the returning disk of "+node.Name
+		}
+	}
+	// This decision precedes the admission of a controller, with which it loses its state.
+	for _, peer := range l.group.ListPeers() {
+		if l.isFromFencedGeneration(&peer.Header) && peer.Header.StateID > highest {
+			highest, source = peer.Header.StateID, "the returning controller "+peer.Node.Name
+		}
+	}
+	var events []*twinkvv1.AuditEvent
+	if includesAudit {
+		events = l.state.Stored.Audit
+	}
+	for _, event := range events {
+		isConfirmed := !strings.HasSuffix(event.Detail, metadata.UnconfirmedSuffix)
+		if event.Generation+1 == l.state.Stored.Generation && base.StateID(event.StateId) > highest && isConfirmed {
+			highest, source = base.StateID(event.StateId), fmt.Sprintf("the history of generation %d", event.Generation)
+		}
+	}
+	return failover.AmendForStateID(record, highest, source, l.environment.GetWallTime())
+}

@@ -1,0 +1,219 @@
+package leader
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/protocol/placement"
+)
+
+// A promotion gives no layout to a shard whose replicas all missed it. When such a late node returns, it moves its
+// store aside, joins with an empty one, and offers the logs of the earlier store. The leader places the shard on
+// the node with the best log and grants it the import in one change, so two nodes never both continue a shard.
+// A grant names a store and ends with the import, so an outdated copy is never imported a second time.
+
+// shardOffer is the last ShardOffer of a node.
+type shardOffer struct {
+	store          base.StoreID
+	logs           []failover.ReplicaLog
+	importedShards []uint32
+}
+
+// offerTable is the leader's volatile knowledge of the late nodes' stores.
+type offerTable struct {
+	offers map[base.NodeID]*shardOffer
+	// isChanged is set if an offer has arrived since the last decision.
+	isChanged bool
+}
+
+func (l *Leader) isLate(node *topology.Node) bool {
+	return slices.Contains(l.getPromotionRecord().GetReport().GetMissingNodes(), node.Name)
+}
+
+func (l *Leader) hasUnplacedShards() bool {
+	return slices.Contains(l.state.Topology.Layouts, topology.Layout{})
+}
+
+// findGrant returns the unfinished imports of store, or nil.
+func findGrant(state *controlpb.PromotionState, store base.StoreID) *controlpb.ImportGrant {
+	for _, grant := range state.GetGrants() {
+		if base.StoreID(grant.Store) == store {
+			return grant
+		}
+	}
+	return nil
+}
+
+// receiveOffer notes an offer for the next decision, and returns the committed grant.
+func (l *Leader) receiveOffer(from base.NodeID, message *controlpb.ShardOffer) (*controlpb.ImportGrant, error) {
+	logs, err := failover.DecodeOfferedLogs(message.Logs, from, len(l.state.Topology.Layouts))
+	if err != nil {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
+	store := base.StoreID(message.Store)
+	if current := l.state.Topology.FindNode(from).GetStore(); store != current {
+		return nil, status.Errorf(codes.FailedPrecondition, "store=%s has been replaced by %s", store, current)
+	}
+	if l.lateNodes.offers == nil {
+		l.lateNodes.offers = map[base.NodeID]*shardOffer{}
+	}
+	l.lateNodes.offers[from] = &shardOffer{store: store, logs: logs, importedShards: message.ImportedShards}
+	l.lateNodes.isChanged = true
+	return &controlpb.ImportGrant{Store: message.Store,
+		Shards: findGrant(l.state.Stored.Promotion, store).GetShards()}, nil
+}
+
+// findOffer returns the offer of a late node that is up with the store that made it, or nil.
+func (l *Leader) findOffer(node *topology.Node) *shardOffer {
+	offer := l.lateNodes.offers[node.ID]
+	if offer != nil && offer.store == node.GetStore() && l.isUp(l.getSession(node.ID)) && l.isLate(node) {
+		return offer
+	}
+	return nil
+}
+
+// decideImports ends the grants of finished imports, or grants the shards whose late replicas have all returned.
+func (l *Leader) decideImports() *controlpb.Change {
+	if !l.lateNodes.isChanged {
+		return nil
+	}
+	l.lateNodes.isChanged = false
+	if change := l.endFinishedGrants(); change != nil {
+		return change
+	}
+	change, shardCount := l.grantImports(func(ranked []failover.ReplicaLog) bool {
+		// An absent member may hold acknowledged writes that the others lack.
+		return !slices.ContainsFunc(ranked[0].ListMemberNodes(l.state.Topology.PrimarySite), func(id base.NodeID) bool {
+			node := l.state.Topology.FindNode(id)
+			hasReturned := slices.ContainsFunc(ranked, func(log failover.ReplicaLog) bool {
+				return log.ID.GetNode() == id
+			})
+			return !hasReturned && (node == nil || l.isLate(node))
+		})
+	})
+	if change == nil {
+		return nil
+	}
+	return l.addEvent(change, controlpb.EventNode,
+		"%d unavailable shards continue from replicas that missed the promotion", shardCount)
+}
+
+func (l *Leader) endFinishedGrants() *controlpb.Change {
+	next, isChanged := l.clonePromotionState(), false
+	for _, grant := range next.Grants {
+		offer := l.lateNodes.offers[base.StoreID(grant.Store).GetNode()]
+		if offer != nil && offer.store == base.StoreID(grant.Store) {
+			grantedCount := len(grant.Shards)
+			grant.Shards = slices.DeleteFunc(grant.Shards, func(shard uint32) bool {
+				return slices.Contains(offer.importedShards, shard)
+			})
+			isChanged = isChanged || len(grant.Shards) < grantedCount
+		}
+	}
+	if !isChanged {
+		return nil
+	}
+	return &controlpb.Change{Promotion: next}
+}
+
+// grantImports places each unplaced shard whose ranked offered logs satisfy isReady. The change is nil if there is none.
+func (l *Leader) grantImports(
+	isReady func(ranked []failover.ReplicaLog) bool,
+) (change *controlpb.Change, shardCount int) {
+	logsByShard := map[base.ShardID][]failover.ReplicaLog{}
+	for node := range l.iterateStorageNodes {
+		if offer := l.findOffer(node); offer != nil {
+			for _, log := range offer.logs {
+				logsByShard[log.Shard] = append(logsByShard[log.Shard], log)
+			}
+		}
+	}
+	var moves []placement.Move
+	next := l.clonePromotionState()
+	for _, shard := range slices.Sorted(maps.Keys(logsByShard)) {
+		ranked := logsByShard[shard]
+		failover.RankLogs(ranked)
+		if l.state.Topology.Layouts[shard] != (topology.Layout{}) || !isReady(ranked) {
+			continue
+		}
+		node := l.state.Topology.FindNode(ranked[0].ID.GetNode())
+		if err := l.recordImport(next, &ranked[0], node.GetStore()); err != nil {
+			l.logger.Warn("ignored an offered replica", "node", node.Name, "error", err)
+			continue
+		}
+		grant := findGrant(next, node.GetStore())
+		if grant == nil {
+			grant = &controlpb.ImportGrant{Store: uint32(node.GetStore())}
+			next.Grants = append(next.Grants, grant)
+		}
+		grant.Shards = append(grant.Shards, uint32(shard))
+		moves = append(moves, placement.Move{Shard: shard, Layout: topology.Layout{topology.SlotLeader: node.ID}})
+	}
+	if len(moves) == 0 {
+		return nil, 0
+	}
+	return &controlpb.Change{Layouts: encodeMoves(moves), Promotion: next}, len(moves)
+}
+
+// readmitNodes grants the shards that the named late nodes hold, without waiting for their other replicas.
+func (l *Leader) readmitNodes(names []string) (*controlpb.Change, string, error) {
+	var ids []base.NodeID
+	for _, name := range names {
+		node, _, err := l.findNamedNode(name)
+		switch {
+		case err != nil:
+			return nil, "", err
+		case l.state.Topology.Generation == 1, l.getPromotionRecord() != nil && !l.isLate(node):
+			return nil, "", status.Errorf(codes.FailedPrecondition,
+				"%s is not a node of the promoted site that missed the promotion; `twinkv dr import` reads any other store", name)
+		case l.findOffer(node) == nil && l.hasUnplacedShards():
+			return nil, "", status.Errorf(codes.Unavailable,
+				"%s has not offered the store that it had before the promotion", name)
+		}
+		ids = append(ids, node.ID)
+	}
+	change, shardCount := l.grantImports(func(ranked []failover.ReplicaLog) bool {
+		return slices.ContainsFunc(ranked, func(log failover.ReplicaLog) bool {
+			return slices.Contains(ids, log.ID.GetNode())
+		})
+	})
+	unplaced := slices.DeleteFunc(slices.Clone(l.state.Topology.Layouts), func(layout topology.Layout) bool {
+		return layout != topology.Layout{}
+	})
+	return change, fmt.Sprintf("%d unavailable shards continue from %s, and %d remain unavailable",
+		shardCount, strings.Join(names, ", "), len(unplaced)-shardCount), nil
+}
+
+// describeRecoveryStep returns what the cluster waits for after a promotion, with the operator's command, or "".
+func (l *Leader) describeRecoveryStep() string {
+	var late []string
+	for node, s := range l.iterateStorageNodes {
+		if l.isLate(node) && !l.isFresh(s) {
+			late = append(late, node.Name)
+		}
+	}
+	unstarted := l.listUnstartedNodes()
+	switch unexported := l.listUnexportedNodes(); {
+	case len(unstarted) > 0:
+		return "`twinkv dr promote`, which has not finished on " + strings.Join(unstarted, ", ")
+	case l.hasUnplacedShards() && len(late) > 0:
+		return "the return of " + strings.Join(late, ", ") + "; without them, `twinkv dr readmit` or `twinkv dr import`"
+	case l.hasUnplacedShards():
+		return "`twinkv dr import` or `twinkv dr readmit` for the shards without a replica"
+	case len(unexported) > 0:
+		return "`twinkv dr reconcile` on the disks of " + strings.Join(unexported, ", ")
+	case l.state.Stored.Roles.AwaitingRejoin:
+		return "`twinkv dr rejoin`"
+	default:
+		return ""
+	}
+}

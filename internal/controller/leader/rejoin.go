@@ -1,0 +1,126 @@
+package leader
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/failover"
+)
+
+// A disk of the fenced generation may hold the only copy of acknowledged writes that the promotion dropped. It
+// rejoins only once they are exported, or an operator has confirmed their loss. The rule applies to each disk when
+// it appears, because a disk that returns after the rejoin can still disprove the verdict.
+
+const unexportedRefusal = "the disk may hold acknowledged writes that the promotion dropped; " +
+	"stop the node and run `twinkv dr reconcile`"
+
+// evaluateEarlierDisk is evaluateDisk for a disk from before the promotion.
+func (l *Leader) evaluateEarlierDisk(node *topology.Node, s *session) (refusal, rebuildReason string) {
+	switch {
+	case l.isLate(node) && l.hasUnplacedShards():
+		// The store stays whole in its quarantine directory, where both the import and an export read it.
+		return "", "the node missed a promotion, and offers this store for the shards that are unavailable"
+	case l.state.Stored.Roles.AwaitingRejoin && l.isLate(node):
+		return "the node missed a promotion; run `twinkv dr rejoin`", ""
+	case l.state.Stored.Roles.AwaitingRejoin:
+		return "the promotion has not finished on this node; run `twinkv dr promote` again", ""
+	case l.needsExport(s):
+		return unexportedRefusal, ""
+	default:
+		return "", fmt.Sprintf("the disk has generation=%d, and the cluster has generation=%d",
+			s.header.Generation, l.state.Topology.Generation)
+	}
+}
+
+// needsExport reports whether the disk of s must not rejoin yet.
+func (l *Leader) needsExport(s *session) bool {
+	record := l.getPromotionRecord()
+	switch {
+	case !l.isFromFencedGeneration(&s.header) || l.state.Stored.Promotion.GetExportWaived():
+		return false
+	case record == nil:
+		return true // No promoted node has reported the verdict yet.
+	case slices.Contains(record.ExportedStores, uint32(s.header.From)):
+		return false
+	default:
+		disprovesVerdict := failover.AmendForStateID(record, s.header.StateID, "", l.environment.GetWallTime()) != nil
+		return disprovesVerdict || len(failover.ListMissingStateIDs(record)) > 0
+	}
+}
+
+func (l *Leader) listUnexportedNodes() (names []string) {
+	for node, s := range l.iterateStorageNodes {
+		if l.isFresh(s) && l.needsExport(s) {
+			names = append(names, node.Name)
+		}
+	}
+	return names
+}
+
+// listStoresWithoutLoss returns the unexported stores of the fenced site if all of them have returned, and none
+// reached a state whose writes may be missing. A node persists a state ID before it acknowledges a write with it.
+func (l *Leader) listStoresWithoutLoss(record *controlpb.PromotionRecord) (stores []uint32) {
+	missingIDs := failover.ListMissingStateIDs(record)
+	if len(missingIDs) == 0 {
+		return nil
+	}
+	for node, s := range l.iterateStorageNodes {
+		switch {
+		case l.state.Topology.SiteNames[node.Site] == record.Report.PromotedSite:
+		case !l.isFromFencedGeneration(&s.header) || uint64(s.header.StateID) >= missingIDs[0]:
+			return nil
+		case !slices.Contains(record.ExportedStores, uint32(s.header.From)):
+			stores = append(stores, uint32(s.header.From))
+		}
+	}
+	return stores
+}
+
+// listUnstartedNodes returns the running nodes that are part of the promotion's plan and have not started it.
+// A rejoin would move their stores aside, although they are voters of the new generation.
+func (l *Leader) listUnstartedNodes() (names []string) {
+	for node, s := range l.iterateStorageNodes {
+		isPlanned := node.Site == l.state.Topology.PrimarySite && l.getPromotionRecord() != nil && !l.isLate(node)
+		if isPlanned && l.state.Stored.Roles.AwaitingRejoin && l.isFresh(s) && l.isFromFencedGeneration(&s.header) {
+			names = append(names, node.Name)
+		}
+	}
+	return names
+}
+
+func (l *Leader) allowRejoin(confirmation string) (*controlpb.Change, string, error) {
+	isConfirmed, err := l.parseConfirmation(confirmation)
+	if err != nil {
+		return nil, "", err
+	}
+	if names := l.listUnstartedNodes(); len(names) > 0 && !isConfirmed {
+		return nil, "", status.Errorf(codes.FailedPrecondition,
+			"the promotion has not finished on %s; run `twinkv dr promote` again", strings.Join(names, ", "))
+	}
+	if names := l.describePromotion().GetUnexportedNodes(); len(names) > 0 && !isConfirmed {
+		return nil, "", status.Errorf(codes.FailedPrecondition,
+			"the disks of %s may hold acknowledged writes that the promotion dropped; "+
+				"stop those nodes and export the writes with `twinkv dr reconcile`, or pass --confirm-data-loss CLUSTER_NAME", strings.Join(names, ", "))
+	}
+	site := l.state.Topology.SiteNames[l.state.Topology.PrimarySite.GetOther()]
+	change := &controlpb.Change{Roles: proto.CloneOf(l.state.Stored.Roles)}
+	detail := "allowed site " + site + " to rejoin as the secondary"
+	change.Roles.AwaitingRejoin = false
+	switch {
+	case isConfirmed && !l.state.Stored.Promotion.GetExportWaived():
+		change.Promotion = l.clonePromotionState()
+		change.Promotion.ExportWaived = true
+		return change, detail + ", without an export of the dropped writes", nil
+	case l.state.Stored.Roles.AwaitingRejoin:
+		return change, detail, nil
+	default:
+		return nil, "site " + site + " may already join", nil
+	}
+}

@@ -1,0 +1,96 @@
+package leader
+
+import (
+	"errors"
+	"slices"
+	"strings"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/timing"
+	"github.com/puvela/twinkv/internal/core/topology"
+)
+
+// errSurveyPending keeps an operation at the head of the queue.
+var errSurveyPending = errors.New("the operation waits for the answers to its survey")
+
+// parseConfirmation reports whether the operator has confirmed a loss of data by typing the cluster's name.
+func (l *Leader) parseConfirmation(confirmation string) (bool, error) {
+	if confirmation != "" && confirmation != l.options.ClusterName {
+		return false, status.Errorf(codes.InvalidArgument,
+			"the confirmation of data loss names cluster %q, but this is %q", confirmation, l.options.ClusterName)
+	}
+	return confirmation != "", nil
+}
+
+// removalSurvey asks the shards' leaders whether they keep a majority without nodes.
+type removalSurvey struct {
+	id        uint64
+	nodes     []uint32
+	startedAt env.Instant
+}
+
+// getRemovalSurvey returns the survey of the first waiting operation, which is zero if it has none.
+func (l *Leader) getRemovalSurvey() removalSurvey {
+	if len(l.operations.waiting) == 0 {
+		return removalSurvey{}
+	}
+	return l.operations.waiting[0].survey
+}
+
+// checkMajoritiesWithout fails unless every shard keeps a majority without the disks of nodes, or the loss is confirmed.
+// It applies to the first waiting operation, and returns errSurveyPending until that can be decided.
+//
+// Layouts cannot show a majority: they name the intended members, and a repair changes them before the new member
+// has any data. So the leaders are asked, as before the admission of a new disk.
+func (l *Leader) checkMajoritiesWithout(nodes []*topology.Node, confirmation string) error {
+	if isConfirmed, err := l.parseConfirmation(confirmation); isConfirmed || err != nil {
+		return err
+	}
+	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node *topology.Node) bool {
+		s := l.getSession(node.ID)
+		return l.state.FindRecord(node.ID).EpochUnused ||
+			l.isUp(s) && !l.isAssigned(node.ID) && s.report.Load.GetReplicaCount() == 0
+	})
+	if len(nodes) == 0 {
+		return nil
+	}
+	var names []string
+	var ids []uint32
+	for _, node := range nodes {
+		if l.isUp(l.getSession(node.ID)) {
+			return status.Errorf(codes.FailedPrecondition,
+				"%s is up and holds replicas; run `twinkv node drain %[1]s` first", node.Name)
+		}
+		names, ids = append(names, node.Name), append(ids, uint32(node.ID))
+	}
+	survey := &l.operations.waiting[0].survey
+	if survey.id == 0 {
+		*survey = removalSurvey{id: l.environment.GetRandom().Uint64() | 1, nodes: ids, startedAt: l.now}
+	}
+	// A shard of which no replica is running answers no survey, and may have its last copy on any node.
+	unavailableCount := l.getSummary().UnavailableShardCount
+	switch {
+	case unavailableCount == 0 && !slices.ContainsFunc(nodes, l.isEarlierDiskNeeded) && l.isSurveyAnswered():
+		return nil
+	case l.now.Sub(survey.startedAt) < timing.SurveyTimeout:
+		return errSurveyPending
+	default:
+		return status.Errorf(codes.FailedPrecondition,
+			"some shards have no majority without %s, which may hold their last copy; "+
+				"start the nodes that are down, run `twinkv dr recover` if they are lost, or pass --confirm-data-loss CLUSTER_NAME",
+			strings.Join(names, ", "))
+	}
+}
+
+func (l *Leader) isSurveyAnswered() bool {
+	id, _ := l.getSurvey()
+	for _, s := range l.iterateStorageNodes {
+		if l.isUp(s) && s.report.Load.GetLeaderCount() > 0 && s.report.Disk.GetSurveyId() != id {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,102 @@
+package leader
+
+import (
+	"fmt"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/protocol/placement"
+)
+
+// placeShards prepares an operator's import. It adds each target to its shard's layout, after which no late node is
+// granted that shard.
+func (l *Leader) placeShards(request *twinkvv1.PlaceShardsRequest) (*controlpb.Change, string, error) {
+	current := l.state.Topology
+	if len(request.LateNodes) > 0 {
+		return l.readmitNodes(request.LateNodes)
+	}
+	if len(request.Shards) != len(request.Nodes) {
+		return nil, "", status.Errorf(codes.InvalidArgument, "shard count=%d differs from node count=%d",
+			len(request.Shards), len(request.Nodes))
+	}
+	for node := range l.iterateStorageNodes {
+		for _, shard := range findGrant(l.state.Stored.Promotion, node.GetStore()).GetShards() {
+			if slices.Contains(request.Shards, shard) {
+				return nil, "", status.Errorf(codes.FailedPrecondition,
+					"%s is importing shard=%d; wait, or stop it and name it as dead", node.Name, shard)
+			}
+		}
+	}
+	var moves []placement.Move
+	for index, shard := range request.Shards {
+		node := current.FindNode(base.NodeID(request.Nodes[index]))
+		if int(shard) >= len(current.Layouts) || node == nil || node.Role != topology.RoleStorage ||
+			node.Site != current.PrimarySite {
+			return nil, "", status.Errorf(codes.InvalidArgument,
+				"shard=%d and node ID=%d: expected a shard and a storage node of the primary site",
+				shard, request.Nodes[index])
+		}
+		// Clients find a shard through its layout, and a repair needs one running node in it.
+		if layout := current.Layouts[shard]; !slices.Contains(layout[:], node.ID) {
+			if leader := current.FindNode(layout[topology.SlotLeader]); leader != nil && leader.Site != node.Site {
+				layout = placement.ExchangeSites(layout) // A switchover has not reached the shard yet.
+			}
+			layout[topology.SlotLeader] = node.ID
+			moves = append(moves, placement.Move{Shard: base.ShardID(shard), Layout: layout})
+		}
+	}
+	logs, err := failover.DecodeLogs(request.Logs, len(current.Layouts))
+	if err == nil && len(logs) != len(request.Shards) {
+		err = fmt.Errorf("log count=%d differs from shard count=%d", len(logs), len(request.Shards))
+	}
+	if err != nil {
+		return nil, "", status.Error(codes.InvalidArgument, err.Error())
+	}
+	change := &controlpb.Change{Promotion: l.clonePromotionState()}
+	for index := range logs {
+		target := current.FindNode(base.NodeID(request.Nodes[index]))
+		if err := l.recordImport(change.Promotion, &logs[index], target.GetStore()); err != nil {
+			return nil, "", status.Error(codes.FailedPrecondition, err.Error())
+		}
+	}
+	if len(moves) > 0 {
+		change.Layouts = encodeMoves(moves)
+	}
+	return change, fmt.Sprintf("started to import %d shards from stopped stores", len(request.Shards)), nil
+}
+
+// recordImport notes in next that target is to import log.
+//
+// An earlier import by another store may have served and then lost all of its replicas. Only this record remembers
+// its recovery epoch, whose versions must not be used again. A rerun on the same store uses up no epoch.
+func (l *Leader) recordImport(next *controlpb.PromotionState, log *failover.ReplicaLog, target base.StoreID) error {
+	if shardCount := len(l.state.Topology.Layouts); len(next.ImportEpochs) == 0 {
+		next.ImportStores, next.ImportEpochs = make([]uint32, shardCount), make([]uint32, shardCount)
+	}
+	minEpoch := next.ImportEpochs[log.Shard]
+	if next.ImportStores[log.Shard] != uint32(target) {
+		minEpoch++
+	}
+	term, err := failover.ComputeImportTerm(log, l.state.Topology.Generation, minEpoch)
+	if err != nil {
+		return err
+	}
+	next.ImportStores[log.Shard], next.ImportEpochs[log.Shard] = uint32(target), term.GetRecoveryEpoch()
+	failover.RecordResumedLog(next.Record, *log)
+	return nil
+}
+
+// listImportEpochs returns the committed recovery epochs of shards, which have all been placed for an import.
+func (l *Leader) listImportEpochs(shards []uint32) (epochs []uint32) {
+	for _, shard := range shards {
+		epochs = append(epochs, l.state.Stored.Promotion.ImportEpochs[shard])
+	}
+	return epochs
+}

@@ -1,0 +1,71 @@
+package leader
+
+import (
+	"cmp"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/clusterstatus"
+	"github.com/puvela/twinkv/internal/controller/consensus"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/topology"
+)
+
+// getSummary returns a recent status without the lists of nodes and shards.
+func (l *Leader) getSummary() *twinkvv1.Status {
+	if l.summary == nil {
+		l.summary = l.buildStatus()
+		l.summary.Nodes, l.summary.LaggingShards, l.summary.Settings = nil, nil, nil
+	}
+	return l.summary
+}
+
+func (l *Leader) buildStatus() *twinkvv1.Status {
+	return l.statusBuilder.BuildStatus(l.collectStatusInput())
+}
+
+func (l *Leader) collectStatusInput() *clusterstatus.Input {
+	input := &clusterstatus.Input{
+		ClusterName: l.options.ClusterName, Self: l.options.Self, WallTime: l.environment.GetWallTime(), State: l.state,
+		WaitingFor: cmp.Or(l.describeRecoveryStep(), l.modeMachine.GetWaitingFor()),
+		Operation:  l.movePlanner.description, Alarms: l.clusterAlarms.List(),
+		Promotion: l.describePromotion(), IsPromotionReady: l.findPromotionBlocker() == "",
+		ForegroundRate: l.computeForegroundRate(), CatchUpBudget: l.computeCatchUpBudget(), Backlog: l.backlog,
+	}
+	if !l.group.IsGenerationConfirmed() {
+		input.AdmissionRefusal = coldStartRefusal
+	}
+	if len(l.propagation.pending) == 0 {
+		input.PropagationTime = l.propagation.lastAt.Sub(l.propagation.activatedAt)
+	}
+	for site := range base.SiteID(base.SiteCount) {
+		input.RoundTripP99[site] = l.group.ComputeRoundTripP99(site)
+	}
+	for index := range l.state.Topology.Nodes {
+		input.Processes = append(input.Processes, l.describeProcess(&l.state.Topology.Nodes[index]))
+	}
+	return input
+}
+
+func (l *Leader) describeProcess(node *topology.Node) *clusterstatus.Process {
+	process := &clusterstatus.Process{Node: node, Configuration: l.findConfiguration(node)}
+	switch {
+	case node.ID == l.options.Self.ID:
+		process.ControllerRole, process.StateID = string(consensus.RoleLeader), l.state.Mode.ActiveID
+		process.IsLive, process.IsAdmitted, process.IsUp = true, true, true
+		process.Alarms = controlpb.EncodeAlarms(node.Name, l.options.ProcessAlarms.List())
+	case node.Role == topology.RoleController:
+		peer := l.group.GetPeer(node.ID)
+		isMember := peer.IsParticipating && peer.Role != consensus.RoleNone
+		process.ControllerRole, process.StateID = string(peer.Role), peer.Header.StateID
+		process.IsLive, process.IsAdmitted, process.IsUp = peer.IsLive, isMember, isMember
+		process.Alarms, process.ContactAge = peer.Message.Alarms, l.now.Sub(cmp.Or(peer.HeardAt, l.readyAt))
+	default:
+		s := l.getSession(node.ID)
+		process.StateID, process.Load, process.Conditions = s.header.StateID, s.report.Load, s.conditions
+		process.IsLive, process.IsAdmitted, process.IsUp = l.isFresh(s), s.isAdmitted, l.isUp(s)
+		process.Alarms, process.ContactAge = s.report.Alarms, l.now.Sub(cmp.Or(s.heardAt, l.readyAt))
+		process.Incarnation, process.IsUnanswered = s.header.Incarnation, s.report.Unanswered
+	}
+	return process
+}

@@ -1,0 +1,47 @@
+package metadata
+
+import (
+	"time"
+
+	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/protocol/mode"
+)
+
+// EncodeNodeSet converts set.
+func EncodeNodeSet(set mode.NodeSet) *controlpb.NodeSet {
+	return &controlpb.NodeSet{Version: set.Version, Nodes: controlpb.ConvertIDs[uint32](set.Nodes)}
+}
+
+// EncodeMode converts state.
+func EncodeMode(state *mode.State) *controlpb.ModeState {
+	var limits []*controlpb.LeaseLimit
+	for _, limit := range state.LeaseLimits {
+		limits = append(limits, &controlpb.LeaseLimit{Node: uint32(limit.Node), DurationNs: int64(limit.Duration)})
+	}
+	return &controlpb.ModeState{
+		ActiveId: uint64(state.ActiveID), ConfirmedId: uint64(state.ConfirmedID),
+		RelapseCount: uint32(state.RelapseCount),
+		Maintenance:  state.Maintenance, LeaseLimits: limits,
+		Sets: []*controlpb.NodeSet{EncodeNodeSet(state.Sets[0]), EncodeNodeSet(state.Sets[1])},
+	}
+}
+
+func decodeMode(stored *controlpb.ModeState) mode.State {
+	state := mode.State{
+		ActiveID: base.StateID(stored.GetActiveId()), ConfirmedID: base.StateID(stored.GetConfirmedId()),
+		RelapseCount: int(stored.GetRelapseCount()), Maintenance: stored.GetMaintenance(),
+	}
+	for site, set := range stored.GetSets() {
+		nodes := controlpb.ConvertIDs[base.NodeID](set.Nodes)
+		state.Sets[site%base.SiteCount] = mode.NodeSet{Version: set.Version, Nodes: nodes}
+	}
+	for _, limit := range stored.GetLeaseLimits() {
+		state.LeaseLimits = append(state.LeaseLimits,
+			mode.LeaseLimit{Node: base.NodeID(limit.Node), Duration: time.Duration(limit.DurationNs)})
+	}
+	if stored.GetPreviousLeaseNs() > 0 {
+		state.LimitLeases(time.Duration(stored.PreviousLeaseNs))
+	}
+	return state
+}

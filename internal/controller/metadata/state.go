@@ -1,0 +1,224 @@
+// Package metadata is the state that the controllers replicate: nodes, layouts, settings, mode and audit log.
+//
+// A State is a deterministic function of its first snapshot and the changes applied to it. Its active state ID never
+// decreases (I5), and its topology version increases with each change of nodes, layouts or site roles.
+package metadata
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/codec"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/version"
+	"github.com/puvela/twinkv/internal/protocol/mode"
+)
+
+const (
+	// ControllerActor is the actor of the audit events that no operator caused.
+	ControllerActor = "controller"
+	// UnconfirmedSuffix ends the detail of an audit event that may not have taken effect.
+	UnconfirmedSuffix = " (unconfirmed: the generation ended before this controller saw it commit)"
+	// maxAuditCount bounds the audit log. Each controller also writes every event to its own log output.
+	maxAuditCount = 10_000
+	// maxDeltaCount is the number of topology versions that a node can be behind and still get a delta.
+	maxDeltaCount = 64
+)
+
+// State is the applied state, with decoded views of its parts. Only ApplyChange modifies it.
+type State struct {
+	// Stored has everything but the layouts.
+	Stored *controlpb.ClusterState
+	// Topology is replaced by each change to it, never modified. Its Nodes are parallel to Stored.Nodes.
+	Topology *topology.Topology
+	Mode     mode.State
+	Settings topology.Settings
+
+	// deltas are the changes that led to the last topology versions, the newest last.
+	deltas []topologyDelta
+	// fullUpdate caches the encoded Topology.
+	fullUpdate *controlpb.TopologyUpdate
+}
+
+// topologyDelta is what one topology version changed.
+type topologyDelta struct {
+	shards []uint32
+	// changesNodes is set if anything but layouts changed.
+	changesNodes bool
+}
+
+// DecodeState takes ownership of stored.
+func DecodeState(stored *controlpb.ClusterState) (*State, error) {
+	layouts, err := controlpb.UnpackLayouts(stored.GetLayouts())
+	if err != nil {
+		return nil, err
+	}
+	lacksSpec := func(record *controlpb.NodeRecord) bool { return record.Node.GetSpec() == nil }
+	if len(layouts) == 0 || stored.Roles == nil || slices.ContainsFunc(stored.Nodes, lacksSpec) {
+		return nil, fmt.Errorf("%w: cluster state lacks layouts, roles or a node", codec.ErrMalformed)
+	}
+	stored.Layouts = nil
+	s := &State{Stored: stored, Mode: decodeMode(stored.Mode), Settings: controlpb.DecodeSettings(stored.Settings)}
+	s.rebuildTopology(layouts)
+	return s, nil
+}
+
+// Encode returns a message that shares memory with s, for immediate use.
+func (s *State) Encode() *controlpb.ClusterState {
+	stored := s.Stored
+	return &controlpb.ClusterState{
+		ClusterId: stored.ClusterId, Generation: stored.Generation, GroupId: stored.GroupId, SiteNames: stored.SiteNames,
+		ClusterVersion: stored.ClusterVersion, ScatterWidth: stored.ScatterWidth,
+		TopologyVersion: stored.TopologyVersion, Nodes: stored.Nodes,
+		Layouts: s.GetTopologyUpdate(0).Layouts.Layouts, BootstrapLayouts: stored.BootstrapLayouts,
+		SettingsVersion: stored.SettingsVersion, Settings: stored.Settings, Mode: stored.Mode, Roles: stored.Roles,
+		Audit: stored.Audit, Promotion: stored.Promotion,
+	}
+}
+
+func (s *State) rebuildTopology(layouts []topology.Layout) {
+	s.fullUpdate = nil
+	s.Topology = &topology.Topology{
+		ClusterID: base.ClusterID(s.Stored.ClusterId), Generation: base.Generation(s.Stored.Generation),
+		Version: s.Stored.TopologyVersion, PrimarySite: controlpb.DecodeSite(s.Stored.Roles.PrimarySite),
+		Layouts:        layouts,
+		ClusterVersion: version.DecodeStored(s.Stored.ClusterVersion),
+	}
+	copy(s.Topology.SiteNames[:], s.Stored.SiteNames)
+	for _, record := range s.Stored.Nodes {
+		s.Topology.Nodes = append(s.Topology.Nodes, controlpb.DecodeNode(record.Node))
+	}
+}
+
+func (s *State) searchRecord(id base.NodeID) (index int, found bool) {
+	return slices.BinarySearchFunc(s.Stored.Nodes, id, func(record *controlpb.NodeRecord, id base.NodeID) int {
+		return cmp.Compare(record.Node.Spec.Id, uint32(id))
+	})
+}
+
+// FindRecord returns the record of a node, or nil. The caller must not modify it.
+func (s *State) FindRecord(id base.NodeID) *controlpb.NodeRecord {
+	if index, found := s.searchRecord(id); found {
+		return s.Stored.Nodes[index]
+	}
+	return nil
+}
+
+// IsFenced reports whether a node has reported a fence against this generation.
+func (s *State) IsFenced() bool { return s.Stored.Roles.Fenced }
+
+// ListControllers returns the controllers of site that are not removed.
+func (s *State) ListControllers(site base.SiteID) (controllers mode.NodeSet) {
+	for _, node := range s.Topology.Nodes {
+		if node.Role == topology.RoleController && node.Site == site && node.State != topology.NodeRemoved {
+			controllers.Nodes = append(controllers.Nodes, node.ID)
+		}
+	}
+	return controllers
+}
+
+// CheckChange returns an error if change would violate I5. It runs before a proposal, and again in ApplyChange.
+func (s *State) CheckChange(change *controlpb.Change) error {
+	if change.Mode != nil && base.StateID(change.Mode.ActiveId) < s.Mode.ActiveID {
+		return fmt.Errorf("I5: stateID=%d is below the active stateID=%d", change.Mode.ActiveId, s.Mode.ActiveID)
+	}
+	return nil
+}
+
+// ApplyChange takes ownership of change, and replaces the parts that it sets. After an error s is unchanged.
+func (s *State) ApplyChange(change *controlpb.Change) error {
+	if err := s.CheckChange(change); err != nil {
+		return err
+	}
+	layouts, err := change.Layouts.ApplyTo(s.Topology.Layouts)
+	if err != nil {
+		return err
+	}
+	delta := topologyDelta{shards: change.Layouts.GetShards()}
+	for _, record := range change.Nodes {
+		index, found := s.searchRecord(base.NodeID(record.Node.Spec.Id))
+		if !found {
+			s.Stored.Nodes = slices.Insert(s.Stored.Nodes, index, &controlpb.NodeRecord{})
+		}
+		if !proto.Equal(s.Stored.Nodes[index].Node, record.Node) {
+			delta.changesNodes = true
+		}
+		s.Stored.Nodes[index] = record
+	}
+	for _, witness := range change.Witnesses {
+		s.FindRecord(base.StoreID(witness.Store).GetNode()).Witness = witness
+	}
+	if change.Settings != nil {
+		s.Stored.Settings, s.Settings = change.Settings, controlpb.DecodeSettings(change.Settings)
+		s.Stored.SettingsVersion++
+	}
+	if change.Mode != nil {
+		s.Stored.Mode, s.Mode = change.Mode, decodeMode(change.Mode)
+	}
+	if change.Roles != nil {
+		if change.Roles.PrimarySite != s.Stored.Roles.PrimarySite {
+			delta.changesNodes = true
+		}
+		s.Stored.Roles = change.Roles
+	}
+	if change.ClusterVersion != 0 {
+		s.Stored.ClusterVersion, delta.changesNodes = change.ClusterVersion, true
+	}
+	s.Stored.Promotion = cmp.Or(change.Promotion, s.Stored.Promotion)
+	s.appendAudit(change.Events)
+	if delta.changesNodes || len(delta.shards) > 0 {
+		s.Stored.TopologyVersion++
+		s.deltas = append(s.deltas[max(0, len(s.deltas)+1-maxDeltaCount):], delta)
+		s.rebuildTopology(layouts)
+	}
+	return nil
+}
+
+// appendAudit keeps the log ordered by generation, because a rejoining site brings events of an earlier one.
+func (s *State) appendAudit(events []*twinkvv1.AuditEvent) {
+	if len(events) == 0 {
+		return
+	}
+	audit := append(s.Stored.Audit, events...)
+	slices.SortStableFunc(audit, func(a, b *twinkvv1.AuditEvent) int { return cmp.Compare(a.Generation, b.Generation) })
+	s.Stored.Audit = audit[max(0, len(audit)-maxAuditCount):]
+}
+
+// GetTopologyUpdate returns what takes a node from baseVersion to the current topology.
+func (s *State) GetTopologyUpdate(baseVersion uint64) *controlpb.TopologyUpdate {
+	if s.fullUpdate == nil {
+		s.fullUpdate = controlpb.EncodeTopology(s.Topology)
+	}
+	full := s.fullUpdate
+	if baseVersion == 0 || baseVersion > full.Version || full.Version-baseVersion > uint64(len(s.deltas)) {
+		return full
+	}
+	update := &controlpb.TopologyUpdate{
+		BaseVersion: baseVersion, Version: full.Version, PrimarySite: full.PrimarySite, SiteNames: full.SiteNames,
+		ShardCount: full.ShardCount, ClusterVersion: full.ClusterVersion,
+	}
+	var shards []uint32
+	for _, delta := range s.deltas[len(s.deltas)-int(full.Version-baseVersion):] {
+		shards = append(shards, delta.shards...)
+		if delta.changesNodes {
+			update.Nodes = full.Nodes
+		}
+	}
+	if len(shards) > len(s.Topology.Layouts)/2 {
+		return full
+	}
+	if len(shards) > 0 {
+		layouts := make([]topology.Layout, len(shards))
+		for index, shard := range shards {
+			layouts[index] = s.Topology.Layouts[shard]
+		}
+		update.Layouts = &controlpb.LayoutChanges{Shards: shards, Layouts: controlpb.PackLayouts(layouts)}
+	}
+	return update
+}
