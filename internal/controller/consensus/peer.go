@@ -10,6 +10,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/wire"
+	"github.com/puvela/twinkv/internal/protocol/liveness"
 )
 
 // auditTailCount is the number of events that a rejoining controller carries into a later generation.
@@ -18,10 +19,10 @@ const auditTailCount = 256
 // peer is another controller.
 type peer struct {
 	node topology.Node
-	// last is its last message, and never nil. header and heardAt belong to that message.
+	// last is its last message, and never nil. header and contact belong to that message.
 	last    *controlpb.PeerMessage
 	header  wire.Header
-	heardAt env.Instant
+	contact liveness.Contact
 	// startedAt is the arrival of the first message of its running process.
 	startedAt env.Instant
 	// sentAt and snapshotSentAt are the last message and snapshot for it. Zero makes the next one due.
@@ -68,7 +69,7 @@ func (r *Replica) HasLeaderContact() bool {
 }
 
 func (r *Replica) isLive(other *peer) bool {
-	return other.heardAt != 0 && r.now.Sub(other.heardAt) < timing.ControllerSuspectTimeout
+	return other.contact.IsLive(r.now, timing.ControllerSuspectTimeout)
 }
 
 func (r *Replica) isInGroup(other *peer) bool {
@@ -196,7 +197,8 @@ func (p *peer) recordMessage(now env.Instant, header *wire.Header, message *cont
 	if header.Incarnation != p.header.Incarnation {
 		p.startedAt = now
 	}
-	p.header, p.last, p.heardAt = *header, message, now
+	p.header, p.last = *header, message
+	p.contact.RecordMessage(now)
 	// An unverified disk may be rolled back, and must not replace the witness that would show it.
 	isNewer := p.witness.GetDiskId() != message.DiskId || uint64(header.Sequence) >= p.witness.GetSequence()
 	if message.Verified && isNewer {

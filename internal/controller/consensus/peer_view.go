@@ -47,8 +47,9 @@ func (l *Leadership) ListPeers() []PeerView {
 func (l *Leadership) GetPeer(id base.NodeID) PeerView {
 	other, member := l.replica.findPeer(id), l.group.GetConfig().FindNode(id)
 	view := PeerView{
-		Node: other.node, Role: RoleVoter, Message: other.last, Header: other.header, HeardAt: other.heardAt,
-		IsLive: l.replica.isLive(other), IsParticipating: l.replica.isParticipating(other),
+		Node: other.node, Role: RoleVoter, Message: other.last, Header: other.header,
+		HeardAt: other.contact.GetInstant(),
+		IsLive:  l.replica.isLive(other), IsParticipating: l.replica.isParticipating(other),
 	}
 	if member == nil || !l.isValidMember(member.ID) {
 		view.Role = RoleNone
@@ -68,6 +69,7 @@ func (l *Leadership) HasQuorumWithout(replaced base.NodeID) bool {
 		if other == nil {
 			return id == l.replica.options.Self.ID
 		}
-		return other.heardAt.Sub(startedAt) > timing.TickInterval && other.last.DiskId == l.state.FindRecord(id).DiskId
+		return other.contact.GetInstant().Sub(startedAt) > timing.TickInterval &&
+			other.last.DiskId == l.state.FindRecord(id).DiskId
 	})
 }

@@ -164,7 +164,7 @@ func (r *Replica) Flush() {
 func (r *Replica) SendEnvelope(to base.NodeID, envelope *controlpb.Envelope) {
 	header := wire.Header{
 		Version: r.getClusterVersion(), Kind: wire.KindControl, From: base.MakeStoreID(r.options.Self.ID, 0),
-		Incarnation: r.incarnation, Sequence: r.storage.durableSequence,
+		Incarnation: r.incarnation, Sequence: r.storage.log.GetDurableSequence(),
 	}
 	if r.state != nil {
 		header.ClusterID, header.Generation = r.state.Topology.ClusterID, r.state.Topology.Generation

@@ -9,11 +9,11 @@ import (
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
-	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/disk"
+	"github.com/puvela/twinkv/internal/storage/raftlog"
 	"github.com/puvela/twinkv/internal/storage/wal"
 )
 
@@ -24,24 +24,27 @@ const (
 	checkpointSize       = 4 << 20
 )
 
-// storage is the write-ahead log, with at most one write in flight.
+// storage is the write-ahead log. Each batch is a controlpb.LogBatch.
 type storage struct {
-	log             *wal.Log
-	diskID          uint64
-	history         base.DiskHistory
-	durableSequence base.LogSequence
-	durableTerm     base.Term
+	log raftlog.Appender
+	// diskID is chosen at random when the log is created.
+	diskID uint64
+	// history lists the processes that have written to this disk.
+	history base.DiskHistory
+	// durableTerm is the Raft term of the last durable batch, or zero if that belongs to an earlier group.
+	durableTerm base.Term
 
-	// These fields describe the next batch.
-	appends         [][]byte
-	afterSync       []raft.Message
-	isDirty         bool
+	// appends are the encoded entries for the next batch.
+	appends [][]byte
+	// afterSync are the messages that wait until the next batch is durable.
+	afterSync []raft.Message
+	// isDirty is set if entries or the hard state have changed since the last batch.
+	isDirty bool
+	// needsCheckpoint makes the next batch hold the whole replica.
 	needsCheckpoint bool
 
-	writeStartedAt env.Instant // zero if no write is in flight
-	isPreparing    bool
-	batchCount     int // since the last checkpoint
-	byteCount      int
+	// batchCount and byteCount cover the batches since the last checkpoint.
+	batchCount, byteCount int
 }
 
 // replayedLog is the content of the log from its last checkpoint on.
@@ -78,19 +81,29 @@ func (r *replayedLog) addBatch(_ base.LogSequence, payload []byte) error {
 }
 
 // openStorage restores the replica, and makes the start of this process durable.
-func (r *Replica) openStorage(directory disk.FS) (err error) {
+func (r *Replica) openStorage(directory disk.FS) error {
 	replayed := replayedLog{supported: r.options.Versions}
-	s := &r.storage
-	if s.log, err = wal.Open(directory, wal.Options{SegmentSize: segmentSize}, replayed.addBatch); err == nil {
-		err = r.restoreReplica(&replayed)
-		if err == nil {
-			s.history, s.needsCheckpoint = s.history.Begin(r.incarnation, s.log.GetLastSequence()), true
-			s.durableSequence, err = s.log.Append(r.takeBatch())
-		}
-		if err != nil {
-			err = errors.Join(err, s.log.Close())
-		}
+	file, err := wal.Open(directory, wal.Options{SegmentSize: segmentSize}, replayed.addBatch)
+	if err != nil {
+		return classifyOpenError(err)
 	}
+	s := &r.storage
+	s.log = raftlog.MakeAppender(r.environment, file, func(err error) {
+		r.environment.Stop(fmt.Errorf("write the controller log: %w", err))
+	})
+	err = r.restoreReplica(&replayed)
+	if err == nil {
+		s.history, s.needsCheckpoint = s.history.Begin(r.incarnation, s.log.GetDurableSequence()), true
+		err = s.log.AppendBlocking(r.takeBatch())
+	}
+	if err != nil {
+		return classifyOpenError(errors.Join(err, s.log.Close()))
+	}
+	return nil
+}
+
+// classifyOpenError adds ErrRebuildRequired to an error that shows a damaged log.
+func classifyOpenError(err error) error {
 	if errors.Is(err, wal.ErrCorrupt) || errors.Is(err, codec.ErrMalformed) || errors.Is(err, raft.ErrLogGap) {
 		return fmt.Errorf("%w: %w", ErrRebuildRequired, err)
 	}
@@ -100,7 +113,7 @@ func (r *Replica) openStorage(directory disk.FS) (err error) {
 func (r *Replica) restoreReplica(replayed *replayedLog) error {
 	s, checkpoint := &r.storage, replayed.checkpoint
 	switch {
-	case checkpoint == nil && s.log.GetLastSequence() > 0:
+	case checkpoint == nil && s.log.GetDurableSequence() > 0:
 		return fmt.Errorf("%w: no checkpoint", wal.ErrCorrupt)
 	case checkpoint == nil:
 		s.diskID = r.environment.GetRandom().Uint64() | 1
@@ -177,63 +190,40 @@ func (r *Replica) takeBatch() []byte {
 // startWrite writes the next batch, if there is one and no write is in flight.
 func (r *Replica) startWrite() {
 	s := &r.storage
-	if s.writeStartedAt != 0 || !s.isDirty && !s.needsCheckpoint && len(s.afterSync) == 0 {
+	hasBatch := s.isDirty || s.needsCheckpoint || len(s.afterSync) > 0
+	if !hasBatch || s.log.IsWriting() {
 		return
 	}
-	s.needsCheckpoint = s.needsCheckpoint || s.batchCount >= checkpointBatchCount || s.byteCount >= checkpointSize
-	log, isCheckpoint, group, term, messages := s.log, s.needsCheckpoint, r.group, r.group.GetTerm(), s.afterSync
-	payload := r.takeBatch()
-	s.afterSync, s.writeStartedAt = nil, r.now
-	var sequence base.LogSequence
-	var err error
-	env.SubmitFunc(r.environment, env.QueueLog, func() { sequence, err = log.Append(payload) }, func() {
-		if err != nil {
-			r.environment.Stop(fmt.Errorf("write the controller log: %w", err))
-			return
-		}
-		r.now, s.writeStartedAt, s.durableSequence = r.environment.GetInstant(), 0, sequence
+	if s.batchCount >= checkpointBatchCount || s.byteCount >= checkpointSize {
+		s.needsCheckpoint = true
+	}
+	isCheckpoint, group, term, messages := s.needsCheckpoint, r.group, r.group.GetTerm(), s.afterSync
+	s.afterSync = nil
+	s.log.SubmitAppend(r.now, r.takeBatch(), func() {
+		r.ReadClock()
 		if group == r.group {
 			s.durableTerm = term
 			r.deliverAfterSync(messages)
 		}
-		r.startMaintenance(isCheckpoint)
-	})
-}
-
-// startMaintenance releases the segments before a checkpoint, and prepares the next segment.
-func (r *Replica) startMaintenance(afterCheckpoint bool) {
-	s := &r.storage
-	if s.isPreparing || !afterCheckpoint && !s.log.NeedsPrepare() {
-		return
-	}
-	s.isPreparing = true
-	log, sequence := s.log, s.durableSequence
-	var err error
-	env.SubmitFunc(r.environment, env.QueueFlush, func() {
-		if afterCheckpoint {
-			err = log.Release(sequence)
-		}
-		if err == nil {
-			err = log.Prepare()
-		}
-	}, func() {
-		if s.isPreparing = false; err != nil {
-			r.environment.Stop(fmt.Errorf("maintain the controller log: %w", err))
+		if isCheckpoint {
+			s.log.ReleaseSegments(s.log.GetDurableSequence(), s.log.PrepareSegment)
+		} else {
+			s.log.PrepareSegment()
 		}
 	})
 }
 
 func (r *Replica) isDiskStalled() bool {
-	return r.storage.writeStartedAt != 0 && r.now.Sub(r.storage.writeStartedAt) > timing.ControllerDiskTimeout
+	return r.storage.log.GetWriteDuration(r.now) > timing.ControllerDiskTimeout
 }
 
 // IsGroupDurable reports whether a restart is certain to find the current group.
 func (r *Replica) IsGroupDurable() bool {
-	return !r.storage.needsCheckpoint && r.storage.writeStartedAt == 0
+	return !r.storage.needsCheckpoint && !r.storage.log.IsWriting()
 }
 
 // isRolledBack reports whether witness, which may be nil, names this disk and a batch that it lacks.
 func (s *storage) isRolledBack(witness *controlpb.Witness) bool {
 	return witness.GetDiskId() == s.diskID &&
-		s.history.Contradicts(controlpb.DecodeWitness(witness), s.durableSequence)
+		s.history.Contradicts(controlpb.DecodeWitness(witness), s.log.GetDurableSequence())
 }

@@ -7,15 +7,16 @@ import (
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/wire"
+	"github.com/puvela/twinkv/internal/protocol/liveness"
 	"github.com/puvela/twinkv/internal/protocol/mode"
 )
 
 // session is the leader's knowledge of one storage node.
 type session struct {
-	// report is the last one, and never nil. header and heardAt belong to it.
+	// report is the last one, and never nil. header and contact belong to it.
 	report  *controlpb.Report
 	header  wire.Header
-	heardAt env.Instant
+	contact liveness.Contact
 	// isAdmitted is set if the report comes from the last admitted process, on the current disk.
 	isAdmitted bool
 	// witness is the highest sequence that an admitted process has reported. It may not be committed yet.
@@ -61,7 +62,7 @@ func (l *Leader) iterateStorageNodes(yield func(*topology.Node, *session) bool) 
 }
 
 func (l *Leader) isFresh(s *session) bool {
-	return s.heardAt != 0 && l.now.Sub(s.heardAt) < timing.ReportTimeout
+	return s.contact.IsLive(l.now, timing.ReportTimeout)
 }
 
 func (l *Leader) isUp(s *session) bool {
@@ -82,7 +83,8 @@ func (l *Leader) ReceiveReport(now env.Instant, node *topology.Node, header *wir
 	if header.StateID != s.header.StateID || affectsDecision(s.report, report) {
 		l.isDecisionDue = true
 	}
-	s.header, s.report, s.heardAt = *header, report, l.now
+	s.header, s.report = *header, report
+	s.contact.RecordMessage(now)
 	l.refreshAdmitted(node, s)
 	if s.isAdmitted {
 		l.observeAdmittedReport(node, s)

@@ -64,7 +64,7 @@ func (l *Leader) describeProcess(node *topology.Node) *clusterstatus.Process {
 		s := l.getSession(node.ID)
 		process.StateID, process.Load, process.Conditions = s.header.StateID, s.report.Load, s.conditions
 		process.IsLive, process.IsAdmitted, process.IsUp = l.isFresh(s), s.isAdmitted, l.isUp(s)
-		process.Alarms, process.ContactAge = s.report.Alarms, l.now.Sub(cmp.Or(s.heardAt, l.readyAt))
+		process.Alarms, process.ContactAge = s.report.Alarms, l.now.Sub(cmp.Or(s.contact.GetInstant(), l.readyAt))
 		process.Incarnation, process.IsUnanswered = s.header.Incarnation, s.report.Unanswered
 	}
 	return process
