@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/net/dial"
 )
@@ -72,7 +73,7 @@ func (t *Transport) probeAddress(node *topology.Node) (address string, err error
 		return "", err
 	}
 	defer conn.Close()
-	preface := dial.Preface{From: t.options.Self.ID, To: node.ID, ClusterName: t.options.ClusterName}
+	preface := t.makePreface(node, env.LaneControl)
 	err = dial.RunHandshake(ctx, conn, probeTimeout, func() error {
 		stream, err := dial.RequestConnection(conn, preface, t.options.Credentials.GetConfigSource(), node.Addresses.Peer)
 		if stream != nil {

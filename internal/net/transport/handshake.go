@@ -78,10 +78,7 @@ func (t *Transport) dialNode(ctx context.Context, node *topology.Node, lane env.
 	if err != nil {
 		return nil, err
 	}
-	preface := dial.Preface{
-		HandshakeRevision: dial.PeerHandshakeRevision, Lane: lane,
-		From: t.options.Self.ID, To: node.ID, ClusterName: t.options.ClusterName,
-	}
+	preface := t.makePreface(node, lane)
 	established := &connection{stream: conn, isPreferred: preface.From < preface.To}
 	err = dial.RunHandshake(ctx, conn, timeout, func() (err error) {
 		if established.socket, err = newSocket(conn); err == nil {
@@ -167,4 +164,11 @@ func (t *Transport) checkPreface(preface dial.Preface) error {
 // isProcessAbsent reports whether a dial was refused, or was closed without an answer, as a proxy does.
 func isProcessAbsent(err error) bool {
 	return errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, io.EOF)
+}
+
+func (t *Transport) makePreface(node *topology.Node, lane env.Lane) dial.Preface {
+	return dial.Preface{
+		HandshakeRevision: dial.PeerHandshakeRevision, Lane: lane,
+		From: t.options.Self.ID, To: node.ID, ClusterName: t.options.ClusterName,
+	}
 }

@@ -1,0 +1,35 @@
+package transport
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/topology"
+)
+
+func TestSecondProcessIsRefusedWhileFirstRuns(t *testing.T) {
+	startProcess := func(id base.NodeID) (*Transport, topology.Node) {
+		node := topology.Node{ID: id, Addresses: topology.Addresses{Peer: "127.0.0.1:0"}}
+		process, err := Listen(Options{Self: node, Receive: func(env.Lane, []byte) {}})
+		require.NoError(t, err)
+		t.Cleanup(process.Close)
+		node.Addresses.Peer = process.GetAddress()
+		return process, node
+	}
+	acceptor, acceptorNode := startProcess(1)
+	first, firstNode := startProcess(2)
+	second, _ := startProcess(2)
+	acceptor.SetPeer(firstNode)
+
+	_, err := second.dialNode(t.Context(), &acceptorNode, env.LaneControl, time.Minute)
+	require.ErrorContains(t, err, "is a duplicate")
+
+	first.Close()
+	established, err := second.dialNode(t.Context(), &acceptorNode, env.LaneControl, time.Minute)
+	require.NoError(t, err)
+	require.NoError(t, established.stream.Close())
+}
