@@ -22,16 +22,25 @@ read_counters() {
 		"$(awk -v device="$device" '$3 == device {bytes = $10 * 512; count = $8} END {printf "%.0f, %.0f", bytes, count}' /proc/diskstats)]"
 }
 
-before=$(read_counters)
-"$twinkv" bench --config "$directory/cluster/client.toml" --verify values -o json "$@" >"$directory/report.json" 2>"${TIMELINE:-/dev/null}" || true
-jq -c --argjson before "$before" --argjson after "$(read_counters)" --argjson hertz "$(getconf CLK_TCK)" '
+# The counters start again when a --preload ends.
+follow_progress() {
+	read_counters >"$directory/before.json"
+	while IFS= read -r line; do
+		echo "$line"
+		if [[ $line == preloaded* ]]; then read_counters >"$directory/before.json"; fi
+	done >"${TIMELINE:-/dev/null}"
+}
+
+"$twinkv" bench --config "$directory/cluster/client.toml" --verify values -o json "$@" 2>&1 >"$directory/report.json" | follow_progress || true
+jq -c --argjson before "$(<"$directory/before.json")" --argjson after "$(read_counters)" --argjson hertz "$(getconf CLK_TCK)" '
 	def round2: . * 100 | round / 100;
 	([.timeline[] | .write_count + .read_count] | add) as $count
-	| .errors as $errors
+	| .errors as $errors | .write_p99_ms_by_minute as $write_p99_ms_by_minute
 	| def per_operation(i): ($after[i] - $before[i]) / $count;
 	{writes_per_second, write_p50_ms, write_p99_ms, write_p999_ms, max_stall_ms, sync_fraction, error_count, wrong_answer_count}
 	+ if .reads_per_second > 0 then {reads_per_second, read_p50_ms, read_p99_ms} else {} end
 	+ if .reads_per_second == 0 and (.operations | length) > 1 then .operations | map({key: "\(.keys)_p99_ms", value: .p99_ms}) | from_entries else {} end
 	+ {machine_cpu_us: (per_operation(0) * 1e6 / $hertz), server_cpu_us: (per_operation(1) * 1e6 / $hertz),
 	   disk_bytes: per_operation(2), disk_requests: per_operation(3)}
-	| map_values(round2) + if $errors == {} then {} else {$errors} end' "$directory/report.json"
+	| map_values(round2) + if ($write_p99_ms_by_minute | length) > 1 then {$write_p99_ms_by_minute} else {} end
+	+ if $errors == {} then {} else {$errors} end' "$directory/report.json"

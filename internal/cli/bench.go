@@ -66,6 +66,7 @@ func newBenchCommand(globals *globalFlags) *cobra.Command {
 	flags.DurationVar(&bench.Warmup, "warmup", 0, "initial part of the duration that throughput, latency and stalls exclude")
 	flags.DurationVar(&bench.Timeout, "timeout", 0, "deadline of each operation (default: the cluster's max_write_stall)")
 	flags.IntVar(&bench.Concurrency, "concurrency", workload.DefaultConcurrency, "operations in flight with --rate 0")
+	flags.Uint64Var(&bench.PreloadCount, "preload", 0, "number of old records that are created before the run, for the keys 'records'")
 	flags.IntVar(&bench.connectionCount, "connections", 0, "least total number of connections (default: one per node)")
 	flags.IntVar(&bench.valueSize, "value-size", 0, "bytes per value (default: the workload's)")
 	flags.BoolVar(&bench.compressible, "compressible", false, "write values that compress to about a quarter (default: the workload's)")
@@ -84,7 +85,7 @@ func (b *benchFlags) prepareOptions(command *cobra.Command) (err error) {
 		return err
 	}
 	if command.Flags().Changed("value-size") {
-		b.Spec.ValueSize = b.valueSize
+		b.Spec.ValueSize, b.Spec.MaxValueSize = b.valueSize, 0
 	}
 	if command.Flags().Changed("compressible") {
 		b.Spec.Compressible = b.compressible
@@ -123,6 +124,9 @@ func runBench(command *cobra.Command, globals *globalFlags, bench *benchFlags) e
 	run, err := workload.Start(command.Context(), pool.Clients, bench.Options)
 	if err != nil {
 		return err
+	}
+	if bench.PreloadCount > 0 {
+		fmt.Fprintln(progress, "preloaded the old records; the run starts")
 	}
 	report, recorded := run.Wait()
 	var saveError error

@@ -3,6 +3,7 @@ package history
 import (
 	"bytes"
 	"encoding/binary"
+	"encoding/hex"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -11,7 +12,7 @@ import (
 // KeyClass is a family of keys.
 type KeyClass uint8
 
-// The classes. The last three have their account as their tag, so they share a shard.
+// The classes. ClassDebit, ClassCredit and ClassOutbox have their account as their tag, so they share a shard.
 const (
 	ClassPayment KeyClass = iota
 	ClassAccount
@@ -20,10 +21,12 @@ const (
 	ClassDebit
 	ClassCredit
 	ClassOutbox
+	// ClassRecord has a pseudorandom 128-bit ID in place of its serial number.
+	ClassRecord
 	classCount
 )
 
-var classNames = [classCount]string{"payment", "account", "hot", "shard", "debit", "credit", "outbox"}
+var classNames = [classCount]string{"payment", "account", "hot", "shard", "debit", "credit", "outbox", "record"}
 
 const (
 	serialBitCount  = 36
@@ -55,6 +58,8 @@ type Dataset struct {
 	// RunID is part of every key. Each run has its own, so all of its keys start absent.
 	RunID     uint64
 	ValueSize int
+	// MaxValueSize, unless zero, makes ValueSize the minimum of a distribution (see computeValueSize).
+	MaxValueSize int
 	// Compressible values are one quarter random bytes and three quarters repeated text.
 	Compressible bool
 }
@@ -63,7 +68,7 @@ type Dataset struct {
 func (d *Dataset) AppendKey(buffer []byte, id KeyID) []byte {
 	buffer = append(strconv.AppendUint(append(buffer, "bench/"...), d.RunID, 36), '/')
 	class := id.GetClass()
-	if class >= ClassDebit {
+	if class >= ClassDebit && class <= ClassOutbox {
 		buffer = append(strconv.AppendUint(append(buffer, '{'), id.GetAccount(), 10), "}/"...)
 	}
 	buffer = append(buffer, classNames[class]...)
@@ -72,9 +77,36 @@ func (d *Dataset) AppendKey(buffer []byte, id KeyID) []byte {
 		return appendSortableNumber(buffer, id.GetAccount())
 	case ClassPayment, ClassShard, ClassOutbox:
 		return appendSortableNumber(buffer, id.getSerial())
+	case ClassRecord:
+		return appendRandomID(append(buffer, '/'), id.getSerial())
 	default:
 		return buffer
 	}
+}
+
+// appendRandomID appends 32 hexadecimal digits that depend only on serial.
+func appendRandomID(buffer []byte, serial uint64) []byte {
+	var random rand.PCG
+	random.Seed(serial, serial)
+	var id [16]byte
+	binary.BigEndian.PutUint64(id[:], random.Uint64())
+	binary.BigEndian.PutUint64(id[8:], random.Uint64())
+	return hex.AppendEncode(buffer, id[:])
+}
+
+// GetMaxValueSize returns the size of the largest value.
+func (d *Dataset) GetMaxValueSize() int { return max(d.ValueSize, d.MaxValueSize) }
+
+// computeValueSize scales the range of sizes by the sixth power of a uniform fraction. Most values are
+// therefore small, and the mean is one seventh of the range above ValueSize.
+func (d *Dataset) computeValueSize(write WriteID) int {
+	var random rand.PCG
+	random.Seed(d.RunID, uint64(write))
+	fraction, extraSize := random.Uint64()>>32, uint64(d.GetMaxValueSize()-d.ValueSize)
+	for range 6 {
+		extraSize = extraSize * fraction >> 32
+	}
+	return d.ValueSize + int(extraSize)
 }
 
 // appendSortableNumber appends a slash and 11 decimal digits.
@@ -89,12 +121,12 @@ const compressibleText = `{"scheme":"instant","currency":"EUR","status":"settled
 
 // AppendValue appends the value that a write stores in a key. Every value of a run is different.
 func (d *Dataset) AppendValue(buffer []byte, key KeyID, write WriteID) []byte {
-	start := len(buffer)
-	end, randomEnd := start+d.ValueSize, start+d.ValueSize
+	start, size := len(buffer), d.computeValueSize(write)
+	end, randomEnd := start+size, start+size
 	if d.Compressible {
-		randomEnd = start + max(MinValueSize, d.ValueSize/4)
+		randomEnd = start + max(MinValueSize, size/4)
 	}
-	buffer = binary.LittleEndian.AppendUint64(slices.Grow(buffer, d.ValueSize+len(compressibleText)), uint64(write))
+	buffer = binary.LittleEndian.AppendUint64(slices.Grow(buffer, size+len(compressibleText)), uint64(write))
 	var random rand.PCG
 	random.Seed(d.RunID^uint64(key), uint64(write))
 	for len(buffer) < randomEnd {
@@ -108,7 +140,7 @@ func (d *Dataset) AppendValue(buffer []byte, key KeyID, write WriteID) []byte {
 
 // IdentifyValue returns the write that stores exactly this value in key, or CorruptValue.
 func (d *Dataset) IdentifyValue(key KeyID, value []byte) WriteID {
-	if len(value) != d.ValueSize {
+	if len(value) < d.ValueSize {
 		return CorruptValue
 	}
 	write := WriteID(binary.LittleEndian.Uint64(value))

@@ -33,6 +33,9 @@ func (h *History) Write(output io.Writer) error {
 	block = codec.AppendUvarint(block, h.Dataset.ValueSize)
 	block = codec.AppendBool(block, h.Dataset.Compressible)
 	block = codec.AppendUvarint(block, h.GetRecordCount())
+	if h.Dataset.MaxValueSize > 0 {
+		block = codec.AppendUvarint(block, h.Dataset.MaxValueSize)
+	}
 	_, err = encoder.Write(codec.AppendBytes(nil, block))
 	for chunkIndex := 0; chunkIndex < len(h.chunks) && err == nil; chunkIndex++ {
 		block = block[:0]
@@ -78,7 +81,10 @@ func readBlocks(input *bufio.Reader) (*History, error) {
 	}
 	dataset := Dataset{RunID: header.ReadUint64(), ValueSize: int(header.ReadUvarint()), Compressible: header.ReadBool()}
 	expectedCount := header.ReadUvarint()
-	if header.Finish() != nil || dataset.ValueSize < MinValueSize || dataset.ValueSize > command.MaxValueSize {
+	if header.GetRemaining() > 0 {
+		dataset.MaxValueSize = int(header.ReadUvarint())
+	}
+	if header.Finish() != nil || dataset.ValueSize < MinValueSize || dataset.GetMaxValueSize() > command.MaxValueSize {
 		return nil, fmt.Errorf("header: %w", codec.ErrMalformed)
 	}
 	history := &History{Dataset: dataset}

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/internal/core/base"
@@ -19,17 +20,28 @@ type keySpace struct {
 	shardKeys  []history.KeyID // Indexed by shard; nil unless an operation has KeysShards.
 	// accountVersions holds the version that each account was last seen with; nil without KindCompareAndSwap.
 	accountVersions []atomic.Uint64
+	// updates is nil unless a KindCompareAndSwap has KeysRecords.
+	updates *updateQueue
 
-	paymentCount, deletedPaymentCount, shardOperationCount atomic.Uint64
+	paymentCount, deletedPaymentCount, recordCount, shardOperationCount atomic.Uint64
 }
 
 func newKeySpace(spec *Spec, shardCount int) *keySpace {
 	space := &keySpace{
 		spec: spec, shardCount: shardCount,
-		dataset: history.Dataset{RunID: rand.Uint64() >> 18, ValueSize: spec.ValueSize, Compressible: spec.Compressible},
+		dataset: history.Dataset{
+			RunID: rand.Uint64() >> 18, Compressible: spec.Compressible,
+			ValueSize: spec.ValueSize, MaxValueSize: spec.MaxValueSize,
+		},
 	}
-	if slices.ContainsFunc(spec.Operations, func(o Operation) bool { return o.Kind == KindCompareAndSwap }) {
-		space.accountVersions = make([]atomic.Uint64, spec.AccountCount)
+	for _, operation := range spec.Operations {
+		switch {
+		case operation.Kind != KindCompareAndSwap:
+		case operation.Keys == KeysAccounts:
+			space.accountVersions = make([]atomic.Uint64, spec.AccountCount)
+		case operation.Keys == KeysRecords:
+			space.updates = &updateQueue{delay: time.Duration(spec.UpdateDelayMilliseconds) * time.Millisecond}
+		}
 	}
 	if slices.ContainsFunc(spec.Operations, func(o Operation) bool { return o.Keys == KeysShards }) {
 		space.shardKeys = findShardKeys(&space.dataset, shardCount)
@@ -53,6 +65,10 @@ func findShardKeys(dataset *history.Dataset, shardCount int) []history.KeyID {
 
 // rememberVersion gives later compare-and-swap operations the version that record saw.
 func (s *keySpace) rememberVersion(record *history.Record) {
+	isCreation := record.IsAcknowledgedWrite() && record.Conditional && record.Expected == 0
+	if s.updates != nil && record.Key.GetClass() == history.ClassRecord && isCreation {
+		s.updates.pushUpdate(pendingUpdate{record.Key, record.Version, record.Return})
+	}
 	if s.accountVersions != nil && record.Key.GetClass() == history.ClassAccount && record.Outcome <= history.OutcomeConditionFailed {
 		version := record.Version
 		if record.Kind == history.KindDelete {
@@ -102,6 +118,10 @@ func (g *generator) chooseKey(operation *Operation) history.KeyID {
 		return history.MakeKeyID(history.ClassHot, 0, 0)
 	case operation.Keys == KeysShards:
 		return g.shardKeys[(g.shardOperationCount.Add(1)-1)%uint64(g.shardCount)]
+	case operation.Keys == KeysRecords && operation.Kind == KindGet:
+		return history.MakeKeyID(history.ClassRecord, 0, 1+g.random.Uint64N(max(1, g.recordCount.Load())))
+	case operation.Keys == KeysRecords:
+		return history.MakeKeyID(history.ClassRecord, 0, g.recordCount.Add(1))
 	case operation.Kind == KindGet:
 		return g.makePaymentKey(1 + g.random.Uint64N(max(1, g.paymentCount.Load())))
 	case operation.Kind == KindDelete:
@@ -120,7 +140,18 @@ func (g *generator) makePaymentKey(ordinal uint64) history.KeyID {
 }
 
 // appendRecords appends one record per key of a new operation. Only the last can have a condition.
-func (g *generator) appendRecords(records []history.Record, operation *Operation, write history.WriteID) []history.Record {
+func (g *generator) appendRecords(
+	records []history.Record, operation *Operation, write history.WriteID, now time.Duration,
+) []history.Record {
+	if operation.Kind == KindCompareAndSwap && operation.Keys == KeysRecords {
+		update, found := g.updates.popDueUpdate(now)
+		if !found {
+			update.key = g.chooseKey(operation)
+		}
+		return append(records, history.Record{
+			Key: update.key, Kind: history.KindPut, Write: write, Conditional: true, Expected: update.version,
+		})
+	}
 	record := history.Record{Key: g.chooseKey(operation), Kind: history.KindPut, Write: write}
 	switch operation.Kind {
 	case KindGet:

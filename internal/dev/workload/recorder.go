@@ -57,6 +57,7 @@ type recorder struct {
 	shards  []shardState
 
 	byOperation    []latencies
+	writesByMinute []latencies
 	sendDelays     latencies
 	totalCount     int
 	bothSitesCount int
@@ -105,6 +106,11 @@ func (r *recorder) recordRequest(request *request) {
 	r.sendDelays.recordDuration(record.Call - request.scheduled)
 	if record.Kind.IsWrite() {
 		r.shards[request.shard].recordWrite(request.scheduled, record.Return, failure != nil)
+		minute := int((request.scheduled - r.options.Warmup) / time.Minute)
+		for len(r.writesByMinute) <= minute { // Two significant digits take 27 KB a minute.
+			r.writesByMinute = append(r.writesByMinute, latencies{hdrhistogram.New(1, maxLatency.Microseconds(), 2)})
+		}
+		r.writesByMinute[minute].recordDuration(latency)
 	}
 	switch {
 	case record.IsAcknowledgedWrite():
@@ -188,6 +194,9 @@ func (r *recorder) buildReport(start time.Time, elapsed, cpuTime time.Duration) 
 	}
 	report.WriteP50, report.WriteP99, report.WriteP999 = writes.getPercentile(50), writes.getPercentile(99), writes.getPercentile(99.9)
 	report.ReadP50, report.ReadP99 = reads.getPercentile(50), reads.getPercentile(99)
+	for _, minute := range r.writesByMinute {
+		report.WriteP99ByMinute = append(report.WriteP99ByMinute, minute.getPercentile(99))
+	}
 
 	syncCount := 0
 	for stateID, count := range report.WritesByStateID {

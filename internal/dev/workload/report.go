@@ -38,6 +38,8 @@ type Report struct {
 	WriteP999 Milliseconds `json:"write_p999_ms"`
 	ReadP50   Milliseconds `json:"read_p50_ms"`
 	ReadP99   Milliseconds `json:"read_p99_ms"`
+	// WriteP99ByMinute has the 99th percentile of the writes that were scheduled in each minute after the warmup.
+	WriteP99ByMinute []Milliseconds `json:"write_p99_ms_by_minute"`
 
 	// MaxStall is the longest time from a write's scheduled start to its answer or, if it failed, to the
 	// next answer to a write of its shard.

@@ -48,7 +48,8 @@ func (r *Run) submitOperation(g *generator, sequence uint64, scheduled time.Dura
 	next := acquireRequest()
 	next.run, next.scheduled, next.operationIndex = r, scheduled, g.chooseOperation()
 	next.client = r.clients[sequence%uint64(len(r.clients))]
-	next.records = g.appendRecords(next.records[:0], &g.spec.Operations[next.operationIndex], history.WriteID(sequence+1))
+	operation := &g.spec.Operations[next.operationIndex]
+	next.records = g.appendRecords(next.records[:0], operation, history.WriteID(r.firstWriteID+sequence), scheduled)
 	r.inFlight.Add(1)
 	if first := &next.records[0]; first.Kind == history.KindGet {
 		g.buffer = g.dataset.AppendKey(g.buffer[:0], first.Key)

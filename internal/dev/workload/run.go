@@ -20,6 +20,7 @@ const (
 	MaxRate = 10_000_000
 	// DefaultConcurrency is the number of operations in flight that saturates a large cluster.
 	DefaultConcurrency = 8192
+	maxPreloadCount    = 10_000_000_000
 
 	// generatorRate is the load that one goroutine generates with ample slack, in operations per second.
 	generatorRate = 16_000
@@ -39,6 +40,8 @@ type Options struct {
 	// Rate is in operations per second. Zero measures the peak, with Concurrency operations in flight.
 	Rate        int
 	Concurrency int
+	// PreloadCount is the number of KeysRecords that Start creates, with Concurrency in flight, before the run begins.
+	PreloadCount uint64
 	// Duration limits the time in which operations start. Zero means until Stop.
 	Duration time.Duration
 	// Warmup is the initial part of the run that only the timeline, the error counts and the History cover.
@@ -58,7 +61,9 @@ func (o *Options) Validate() error {
 	switch {
 	case o.Rate < 0 || o.Rate > MaxRate:
 		return fmt.Errorf("--rate=%d: must be from 0 to %d", o.Rate, MaxRate)
-	case o.Rate == 0 && o.Concurrency < 1:
+	case o.PreloadCount > maxPreloadCount:
+		return fmt.Errorf("--preload=%d: must be at most %d", o.PreloadCount, maxPreloadCount)
+	case (o.Rate == 0 || o.PreloadCount > 0) && o.Concurrency < 1:
 		return fmt.Errorf("--concurrency=%d: must be at least 1", o.Concurrency)
 	case o.Duration < 0 || o.Timeout < 0 || o.Warmup < 0:
 		return fmt.Errorf("--duration=%s, --timeout=%s and --warmup=%s must not be negative", o.Duration, o.Timeout, o.Warmup)
@@ -81,6 +86,8 @@ type Run struct {
 	cancel   context.CancelFunc
 	done     chan struct{}
 	report   *Report
+	// Operation n, from 0 up to but excluding operationLimit, has the write ID firstWriteID + n.
+	firstWriteID, operationLimit uint64
 }
 
 // Start begins to generate load, divided evenly among the clients. Canceling ctx has the effect of Stop.
@@ -91,13 +98,31 @@ func Start(ctx context.Context, clients []Client, options Options) (*Run, error)
 	if len(clients) == 0 {
 		return nil, errors.New("at least one client is required")
 	}
-	run := &Run{options: options, clients: clients, finished: make(chan *request, maxFinishedCount), done: make(chan struct{})}
+	run := newRun(clients, options)
+	if options.PreloadCount > 0 {
+		run.preloadRecords(ctx)
+	}
+	run.startLoad(ctx)
+	return run, nil
+}
+
+func newRun(clients []Client, options Options) *Run {
+	run := &Run{
+		options: options, clients: clients, finished: make(chan *request, maxFinishedCount), done: make(chan struct{}),
+		firstWriteID: 1, operationLimit: math.MaxUint64,
+	}
 	run.space = newKeySpace(options.Spec, clients[0].GetShardCount())
 	run.recorder = newRecorder(&options, run.space)
-	ctx, run.cancel = context.WithCancel(ctx)
-	run.start = time.Now()
-	go run.superviseLoad(ctx)
-	return run, nil
+	if perShard := options.Spec.OperationsPerShard; perShard > 0 {
+		run.operationLimit = uint64(perShard) * uint64(run.space.shardCount)
+	}
+	return run
+}
+
+func (r *Run) startLoad(ctx context.Context) {
+	ctx, r.cancel = context.WithCancel(ctx)
+	r.start = time.Now()
+	go r.superviseLoad(ctx)
 }
 
 // GetElapsed returns the time since the start of the run, on the clock of its History and timeline.
@@ -148,15 +173,11 @@ func (r *Run) runGenerators(ctx context.Context) {
 	if r.options.Rate == 0 {
 		generatorCount, r.window = 1+runtime.GOMAXPROCS(0)/8, make(chan struct{}, r.options.Concurrency)
 	}
-	operationLimit := uint64(math.MaxUint64)
-	if perShard := r.options.Spec.OperationsPerShard; perShard > 0 {
-		operationLimit = uint64(perShard) * uint64(r.space.shardCount)
-	}
 	var generators sync.WaitGroup
 	for index := range uint64(generatorCount) {
 		generators.Go(func() {
 			g := newGenerator(r.space, rand.New(rand.NewPCG(r.options.Seed, index)))
-			for sequence := index; sequence < operationLimit; sequence += uint64(generatorCount) {
+			for sequence := index; sequence < r.operationLimit; sequence += uint64(generatorCount) {
 				scheduled, isDue := r.waitUntilDue(ctx, sequence)
 				if !isDue {
 					return

@@ -220,6 +220,46 @@ func TestReferenceKeysAreSkewed(t *testing.T) {
 	require.Equal(t, 1, counts[history.MakeKeyID(history.ClassPayment, 0, 4000)])
 }
 
+func TestPaymentLifecycleUpdatesNewRecordsAndReadsOldOnes(t *testing.T) {
+	const preloadCount = 5000
+	spec, err := LoadSpec("payment-lifecycle")
+	require.NoError(t, err)
+	spec.OperationsPerShard, spec.UpdateDelayMilliseconds = 500, 1
+	store := newMemoryClient()
+	run, err := Start(t.Context(), []Client{store}, Options{Spec: spec, Concurrency: 16, PreloadCount: preloadCount})
+	require.NoError(t, err)
+	report, recorded := run.Wait()
+	require.Equal(t, 500*testShardCount, report.WriteCount+report.ReadCount)
+	require.NoError(t, Verify(t.Context(), store, recorded, VerifyOptions{}).GetError())
+
+	createdAt, updateCount, oldReadCount := map[history.KeyID]time.Duration{}, 0, 0
+	for record := range recorded.IterateRecords() {
+		if record.Kind == history.KindPut && record.Expected == 0 {
+			createdAt[record.Key] = record.Return
+		}
+	}
+	for record := range recorded.IterateRecords() {
+		if record.Expected != 0 {
+			updateCount++
+			require.GreaterOrEqual(t, record.Call-createdAt[record.Key], time.Millisecond)
+		}
+		if record.Kind == history.KindGet && record.Write != 0 && record.Write <= preloadCount {
+			oldReadCount++
+		}
+	}
+	require.Greater(t, updateCount, report.WriteCount/3)
+	require.Greater(t, oldReadCount, report.ReadCount/10)
+	require.Len(t, store.items, len(createdAt))
+
+	totalSize := 0
+	for _, item := range store.items {
+		require.GreaterOrEqual(t, len(item.Value), 100)
+		require.LessOrEqual(t, len(item.Value), 4096)
+		totalSize += len(item.Value)
+	}
+	require.InDelta(t, 670, totalSize/len(store.items), 50)
+}
+
 func TestParseSpecNamesMistakes(t *testing.T) {
 	const operation = "[[operation]]\r\nkind = 'put'\r\nkeys = 'payments'\r\nweight = 1\r\n"
 	spec, err := parseSpec([]byte("\ufeff" + operation))

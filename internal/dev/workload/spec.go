@@ -47,13 +47,17 @@ const (
 	KeysHot KeySet = "hot-key"
 	// KeysShards are one key in each shard, taken in turn.
 	KeysShards KeySet = "shards"
+	// KeysRecords are random IDs: a put takes a new one, and a get any earlier one. A compare-and-swap updates the
+	// oldest record that a put-if-absent created at least Spec.UpdateDelayMilliseconds ago, or else creates one.
+	KeysRecords KeySet = "records"
 )
 
 var (
-	allKeySets    = []KeySet{KeysPayments, KeysAccounts, KeysHot, KeysShards}
+	allKeySets    = []KeySet{KeysPayments, KeysAccounts, KeysHot, KeysShards, KeysRecords}
 	keySetsByKind = map[Kind][]KeySet{
-		KindGet: allKeySets, KindPut: allKeySets, KindDelete: allKeySets, KindPutIfAbsent: allKeySets,
-		KindCompareAndSwap: {KeysAccounts}, KindTransaction: {KeysAccounts},
+		KindGet: allKeySets, KindPut: allKeySets, KindPutIfAbsent: allKeySets,
+		KindDelete:         {KeysPayments, KeysAccounts, KeysHot, KeysShards},
+		KindCompareAndSwap: {KeysAccounts, KeysRecords}, KindTransaction: {KeysAccounts},
 	}
 )
 
@@ -72,6 +76,10 @@ type Spec struct {
 	AccountCount     int     `toml:"account_count"`
 	ZipfExponent     float64 `toml:"zipf_exponent"`
 	RequireBothSites bool    `toml:"require_both_sites"`
+	// MaxValueSize, unless zero, makes sizes vary from ValueSize to MaxValueSize.
+	MaxValueSize int `toml:"max_value_size"`
+	// UpdateDelayMilliseconds is the least time from the creation of one of KeysRecords to its compare-and-swap.
+	UpdateDelayMilliseconds uint32 `toml:"update_delay_ms"`
 	// MaxPaymentID, unless zero, is the payment ID after which the sequence starts again, to bound the data.
 	MaxPaymentID uint32 `toml:"max_payment_id"`
 	// OperationsPerShard, unless zero, ends the run after that many operations times the shard count.
@@ -110,7 +118,7 @@ func LoadSpec(nameOrPath string) (*Spec, error) {
 }
 
 func parseSpec(text []byte) (*Spec, error) {
-	spec := &Spec{ValueSize: 700, AccountCount: 1_000_000, ZipfExponent: 1.01}
+	spec := &Spec{ValueSize: 700, AccountCount: 1_000_000, ZipfExponent: 1.01, UpdateDelayMilliseconds: 3000}
 	err := toml.NewDecoder(bytes.NewReader(bytes.TrimPrefix(text, []byte("\ufeff")))).DisallowUnknownFields().Decode(spec)
 	if unknown, found := errors.AsType[*toml.StrictMissingError](err); found {
 		return nil, fmt.Errorf("unknown key:\n%s", unknown.String())
@@ -132,6 +140,8 @@ func (s *Spec) Validate() error {
 	}
 	check(s.ValueSize >= history.MinValueSize && s.ValueSize <= command.MaxValueSize,
 		"value_size=%d: must be from %d to %d", s.ValueSize, history.MinValueSize, command.MaxValueSize)
+	check(s.MaxValueSize == 0 || s.MaxValueSize >= s.ValueSize && s.MaxValueSize <= command.MaxValueSize,
+		"max_value_size=%d: must be from value_size=%d to %d, or 0", s.MaxValueSize, s.ValueSize, command.MaxValueSize)
 	check(s.AccountCount >= 1 && s.AccountCount <= history.MaxAccountCount,
 		"account_count=%d: must be from 1 to %d", s.AccountCount, history.MaxAccountCount)
 	check(s.ZipfExponent == 0 || s.ZipfExponent > 1 && s.ZipfExponent <= 10,

@@ -118,7 +118,7 @@ func readBackKeys(ctx context.Context, source Client, output *history.History, o
 // readKeys returns the number of keys that it read, and an error if that is not all of them. It repeats the
 // reads that were refused as overloaded, each time with fewer in flight.
 func (r *keyReader) readKeys(ctx context.Context, keys []history.KeyID, kind history.Kind) (readCount int, err error) {
-	concurrency := min(readBackConcurrency, readBackWindowSize/r.output.Dataset.ValueSize)
+	concurrency := min(readBackConcurrency, readBackWindowSize/r.output.Dataset.GetMaxValueSize())
 	for ; len(keys) > 0 && concurrency > 0; concurrency /= 4 {
 		count, refused, passErr := r.readPass(ctx, keys, kind, concurrency)
 		readCount, keys, err = readCount+count, refused, cmp.Or(passErr, err)
