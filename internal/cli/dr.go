@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/puvela/twinkv/internal/failover"
-	"github.com/puvela/twinkv/internal/server/failoverrpc"
+	"github.com/puvela/twinkv/internal/ops/failoverclient"
 )
 
 // drSubcommands are the constructors of the commands under `twinkv dr`. Append to it in an init function.
@@ -61,7 +61,7 @@ func (f *coordinatorFlags) newCoordinator(command *cobra.Command) (*failover.Coo
 	if err != nil {
 		return nil, err
 	}
-	coordinator := failoverrpc.NewCoordinator(command.Context(), endpoints, cmp.Or(f.operator, describeLocalUser()))
+	coordinator := failoverclient.NewCoordinator(command.Context(), endpoints, cmp.Or(f.operator, describeLocalUser()))
 	coordinator.ProbeTimeout = f.probeTimeout
 	return coordinator, nil
 }

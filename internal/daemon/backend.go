@@ -9,19 +9,11 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/daemon/loop"
-	"github.com/puvela/twinkv/internal/failover"
-	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/net/stream"
 	"github.com/puvela/twinkv/internal/node"
-	"github.com/puvela/twinkv/internal/node/agent"
-	"github.com/puvela/twinkv/internal/ops/backup"
-	"github.com/puvela/twinkv/internal/ops/backup/backuppb"
-	"github.com/puvela/twinkv/internal/ops/verify"
-	"github.com/puvela/twinkv/internal/ops/verify/verifypb"
 	"github.com/puvela/twinkv/internal/server"
 	"github.com/puvela/twinkv/internal/server/admin"
 	"github.com/puvela/twinkv/internal/server/dashboard"
-	"github.com/puvela/twinkv/internal/server/failoverrpc"
 	"github.com/puvela/twinkv/internal/server/metrics"
 )
 
@@ -42,23 +34,22 @@ type backend struct {
 	spare []command.Request
 }
 
+// nodeThread implements admin.Thread.
+type nodeThread struct{ *loop.Loop }
+
+func (t nodeThread) Await(ctx context.Context, start func(done func())) error {
+	_, err := loop.Await(ctx, t.Loop, func(done func(struct{})) { start(func() { done(struct{}{}) }) })
+	return err
+}
+
 func (p *Process) startServer(machineLoop *loop.Loop, machine *node.Node) (*server.Server, error) {
 	b := &backend{Node: machine, loop: machineLoop}
 	b.drain = b.drainRequests
-	b.admin = admin.NewService(func(ctx context.Context, function func(*agent.Agent)) error {
-		return machineLoop.Call(ctx, func() { function(machine.GetAgent()) })
-	})
+	b.admin = admin.NewService(nodeThread{machineLoop}, machine)
 	return server.Start(server.Options{
 		Self: p.Self.Node, Backend: b, Credentials: p.Credentials, Logger: p.Logger,
 		Dashboard: dashboard.New(b.admin), Gatherer: metrics.NewNodeRegistry(b),
-		RegisterServices: func(grpcServer *grpc.Server) {
-			b.admin.Register(grpcServer)
-			failoverrpc.RegisterService(grpcServer, p.Logger, func(ctx context.Context, request *failoverpb.Request) (failover.Reply, error) {
-				return loop.Await(ctx, machineLoop, func(done func(failover.Reply)) { machine.SubmitRecovery(request, done) })
-			})
-			backuppb.RegisterBackupServer(grpcServer, &backup.Service{Loop: machineLoop, Node: machine})
-			verifypb.RegisterVerifierServer(grpcServer, &verify.Service{Loop: machineLoop, Node: machine})
-		},
+		RegisterServices: func(grpcServer *grpc.Server) { b.admin.RegisterServices(grpcServer, p.Logger) },
 	})
 }
 
@@ -92,8 +83,7 @@ func (b *backend) drainRequests() {
 var _ stream.StateReportStore = (*backend)(nil)
 
 func (b *backend) StoreStateReport(ctx context.Context, report command.StateReport) error {
-	_, err := loop.Await(ctx, b.loop, func(done func(struct{})) { b.NoteClientState(report, func() { done(struct{}{}) }) })
-	return err
+	return nodeThread{b.loop}.Await(ctx, func(done func()) { b.NoteClientState(report, done) })
 }
 
 func (b *backend) GetStatus(ctx context.Context) (*twinkvv1.Status, error) {

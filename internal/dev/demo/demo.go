@@ -18,7 +18,7 @@ import (
 	"github.com/puvela/twinkv/internal/dev/workload"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/net/rpc"
-	"github.com/puvela/twinkv/internal/server/failoverrpc"
+	"github.com/puvela/twinkv/internal/ops/failoverclient"
 )
 
 const (
@@ -210,7 +210,7 @@ func (d *demo) destroyPrimary(ctx context.Context) error {
 }
 
 func (d *demo) promoteSecondary(ctx context.Context) error {
-	startedAt, coordinator := time.Now(), failoverrpc.NewCoordinator(ctx, d.endpoints, "demo")
+	startedAt, coordinator := time.Now(), failoverclient.NewCoordinator(ctx, d.endpoints, "demo")
 	if _, err := coordinator.FencePrimary(failover.FenceOptions{ClusterName: devcluster.ClusterName, PrimaryStoppedAt: d.stoppedAt}); err != nil {
 		return err
 	}

@@ -10,22 +10,22 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/puvela/twinkv/internal/ops/backup/backuppb"
+	"github.com/puvela/twinkv/internal/server/adminpb"
 	"github.com/puvela/twinkv/internal/storage/disk"
 )
 
 var testOptions = Options{Concurrency: 2}
 
 // buildBackup writes an empty shard, and one with three items in separate responses.
-func buildBackup(t require.TestingT) (*disk.Memory, *manifest, []*backuppb.Item) {
-	var items []*backuppb.Item
+func buildBackup(t require.TestingT) (*disk.Memory, *manifest, []*adminpb.Item) {
+	var items []*adminpb.Item
 	for index := range 3 {
-		items = append(items, &backuppb.Item{Key: []byte(strconv.Itoa(index)), Value: bytes.Repeat([]byte{0xff}, 100*index), Version: 7})
+		items = append(items, &adminpb.Item{Key: []byte(strconv.Itoa(index)), Value: bytes.Repeat([]byte{0xff}, 100*index), Version: 7})
 	}
 	directory := disk.NewMemory(rand.New(rand.NewPCG(1, 1)))
 	m := &manifest{Summary: Summary{FormatVersion: FormatVersion, ShardCount: 2}}
-	for shard, responses := range [][]*backuppb.CopyShardResponse{{{Index: 1}}, {{Index: 9, Items: items[:1]}, {Index: 9, Items: items[1:]}}} {
-		entry, err := writeShardFile(directory, shard, func() (response *backuppb.CopyShardResponse, err error) {
+	for shard, responses := range [][]*adminpb.CopyShardResponse{{{Index: 1}}, {{Index: 9, Items: items[:1]}, {Index: 9, Items: items[1:]}}} {
+		entry, err := writeShardFile(directory, shard, func() (response *adminpb.CopyShardResponse, err error) {
 			if len(responses) == 0 {
 				return nil, io.EOF
 			}
@@ -46,7 +46,7 @@ func TestBackupSurvivesPowerLoss(t *testing.T) {
 	summary, err := Verify(t.Context(), directory, testOptions)
 	require.NoError(t, err)
 	require.Equal(t, []int64{3, 303}, []int64{summary.KeyCount, summary.DataSize})
-	require.NoError(t, readShardFile(directory, 1, m.Shards[1], func(item *backuppb.Item) error {
+	require.NoError(t, readShardFile(directory, 1, m.Shards[1], func(item *adminpb.Item) error {
 		require.True(t, proto.Equal(expected[0], item))
 		expected = expected[1:]
 		return nil

@@ -8,7 +8,7 @@ import (
 	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/puvela/twinkv/internal/ops/backup/backuppb"
+	"github.com/puvela/twinkv/internal/server/adminpb"
 	"github.com/puvela/twinkv/internal/storage/disk"
 )
 
@@ -49,7 +49,7 @@ func exportShard(ctx context.Context, attempt *leaderAttempt, directory disk.FS,
 	if err != nil {
 		return shardEntry{}, err
 	}
-	return writeShardFile(directory, int(attempt.target.Shard), func() (*backuppb.CopyShardResponse, error) {
+	return writeShardFile(directory, int(attempt.target.Shard), func() (*adminpb.CopyShardResponse, error) {
 		attempt.silenceTimer.Reset(responseTimeout)
 		response, err := stream.Recv()
 		attempt.silenceTimer.Stop()

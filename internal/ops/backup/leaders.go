@@ -15,7 +15,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/net/shardmap"
-	"github.com/puvela/twinkv/internal/ops/backup/backuppb"
+	"github.com/puvela/twinkv/internal/server/adminpb"
 )
 
 const (
@@ -67,8 +67,8 @@ type leaderAttempt struct {
 	// ctx ends when silenceTimer fires, responseTimeout after the start unless the call resets it.
 	ctx          context.Context
 	silenceTimer *time.Timer
-	client       backuppb.BackupClient
-	target       *backuppb.ShardTarget
+	client       adminpb.BackupClient
+	target       *adminpb.ShardTarget
 }
 
 // newLeaderFinder fetches the shard map. The caller calls closeConnections.
@@ -90,7 +90,7 @@ func (f *leaderFinder) closeConnections() {
 func (f *leaderFinder) callLeader(ctx context.Context, shard int, call func(*leaderAttempt) error) error {
 	return f.options.retryAttempts(ctx, func() (isRetryable bool, err error) {
 		current, candidates := f.listCandidates(shard)
-		target := &backuppb.ShardTarget{ClusterId: uint64(current.ClusterID), Generation: uint32(current.Generation), Shard: uint32(shard)}
+		target := &adminpb.ShardTarget{ClusterId: uint64(current.ClusterID), Generation: uint32(current.Generation), Shard: uint32(shard)}
 		failure := errors.New("no node answered as its leader")
 		for _, id := range candidates {
 			node := current.FindNode(id)
@@ -109,7 +109,7 @@ func (f *leaderFinder) callLeader(ctx context.Context, shard int, call func(*lea
 	})
 }
 
-func (f *leaderFinder) callNode(ctx context.Context, node *topology.Node, target *backuppb.ShardTarget, call func(*leaderAttempt) error) error {
+func (f *leaderFinder) callNode(ctx context.Context, node *topology.Node, target *adminpb.ShardTarget, call func(*leaderAttempt) error) error {
 	connection, err := f.getConnection(node)
 	if err != nil {
 		return err
@@ -123,7 +123,7 @@ func (f *leaderFinder) callNode(ctx context.Context, node *topology.Node, target
 		f.failedAt[node.ID] = time.Now()
 	})
 	defer timer.Stop()
-	return call(&leaderAttempt{ctx: ctx, silenceTimer: timer, client: backuppb.NewBackupClient(connection), target: target})
+	return call(&leaderAttempt{ctx: ctx, silenceTimer: timer, client: adminpb.NewBackupClient(connection), target: target})
 }
 
 var errGenerationChanged = errors.New("the cluster was promoted or replaced meanwhile")

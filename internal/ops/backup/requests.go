@@ -6,9 +6,7 @@ import (
 	"fmt"
 	"math/big"
 
-	"github.com/puvela/twinkv/internal/core/base"
-	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/ops/backup/backuppb"
+	"github.com/puvela/twinkv/internal/server/adminpb"
 )
 
 // A restore writes each request ID to at most maxCopiesPerRequest shards, unless all copies together are at most
@@ -20,22 +18,6 @@ const (
 
 // ErrTooManyRequestCopies refuses a target shard count that would multiply the request IDs excessively.
 var ErrTooManyRequestCopies = errors.New("the request IDs do not fit the target's shard count")
-
-func encodeRequest(record command.RequestRecord) *backuppb.Item {
-	request := &backuppb.Request{Id: record.RequestID, Fingerprint: record.Fingerprint, Version: uint64(record.Result.Version)}
-	if record.Result.Status == command.StatusConditionFailed {
-		request.FailedCondition = new(uint32(record.Result.FailedCondition))
-	}
-	return &backuppb.Item{Request: request}
-}
-
-func decodeRequest(request *backuppb.Request) command.RequestRecord {
-	result := command.Result{Status: command.StatusApplied, Version: base.Version(request.Version)}
-	if request.FailedCondition != nil {
-		result.Status, result.FailedCondition = command.StatusConditionFailed, int(*request.FailedCondition)
-	}
-	return command.RequestRecord{RequestID: request.Id, Fingerprint: request.Fingerprint, Result: result}
-}
 
 // listTargetShards returns the shards of the target cluster that can hold a key of sourceShard. The record of a
 // request ID has no key, so it goes to all of them. A shard is a key's hash modulo the shard count, so the two
@@ -63,7 +45,7 @@ func (r *restorer) restoreRequests(ctx context.Context, shard int) (Totals, erro
 	if entry.RequestCount == 0 {
 		return entry.Totals, nil
 	}
-	var requests []*backuppb.Request
+	var requests []*adminpb.Request
 	flushRequests := func() error {
 		for _, target := range listTargetShards(shard, r.manifest.ShardCount, r.target.GetShardCount()) {
 			if err := r.importRequests(ctx, target, requests); err != nil {
@@ -73,7 +55,7 @@ func (r *restorer) restoreRequests(ctx context.Context, shard int) (Totals, erro
 		requests = nil
 		return nil
 	}
-	err := readShardFile(r.directory, shard, entry, func(item *backuppb.Item) error {
+	err := readShardFile(r.directory, shard, entry, func(item *adminpb.Item) error {
 		if item.Request != nil {
 			requests = append(requests, item.Request)
 		}
@@ -89,10 +71,10 @@ func (r *restorer) restoreRequests(ctx context.Context, shard int) (Totals, erro
 }
 
 // importRequests commits requests, which may be empty, in a shard of the target and in a term of at least minTerm.
-func (r *restorer) importRequests(ctx context.Context, shard int, requests []*backuppb.Request) error {
+func (r *restorer) importRequests(ctx context.Context, shard int, requests []*adminpb.Request) error {
 	return r.leaders.callLeader(ctx, shard, func(attempt *leaderAttempt) error {
 		_, err := attempt.client.ImportRequests(attempt.ctx,
-			&backuppb.ImportRequestsRequest{Target: attempt.target, MinTerm: r.minTerm, Requests: requests})
+			&adminpb.ImportRequestsRequest{Target: attempt.target, MinTerm: r.minTerm, Requests: requests})
 		return err
 	})
 }

@@ -10,13 +10,13 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/puvela/twinkv/client"
-	"github.com/puvela/twinkv/internal/ops/backup/backuppb"
+	"github.com/puvela/twinkv/internal/server/adminpb"
 	"github.com/puvela/twinkv/internal/storage/disk"
 )
 
 // A restore batch ends with the item that reaches either limit.
 const (
-	maxBatchItemCount = 1000
+	maxBatchItemCount = adminpb.MaxImportedRequestCount
 	maxBatchSize      = 256 << 10
 )
 
@@ -37,7 +37,7 @@ func Verify(ctx context.Context, directory disk.FS, options Options) (*Summary, 
 
 func verifyFiles(ctx context.Context, directory disk.FS, m *manifest, options Options) error {
 	return options.runShards(ctx, "verified", m.ShardCount, func(ctx context.Context, shard int) (Totals, error) {
-		return m.Shards[shard].Totals, readShardFile(directory, shard, m.Shards[shard], func(*backuppb.Item) error { return ctx.Err() })
+		return m.Shards[shard].Totals, readShardFile(directory, shard, m.Shards[shard], func(*adminpb.Item) error { return ctx.Err() })
 	})
 }
 
@@ -130,7 +130,7 @@ func (r *restorer) runPhases(ctx context.Context) error {
 
 func (r *restorer) restoreKeys(ctx context.Context, shard int) (Totals, error) {
 	entry, batch := r.manifest.Shards[shard], restoreBatch{options: &r.Options, target: r.target, limiter: r.limiter}
-	err := readShardFile(r.directory, shard, entry, func(item *backuppb.Item) error {
+	err := readShardFile(r.directory, shard, entry, func(item *adminpb.Item) error {
 		if item.Request != nil {
 			return nil
 		}
@@ -152,7 +152,7 @@ type restoreBatch struct {
 	itemCount, size int
 }
 
-func (b *restoreBatch) addItem(ctx context.Context, item *backuppb.Item) error {
+func (b *restoreBatch) addItem(ctx context.Context, item *adminpb.Item) error {
 	if b.transactions == nil {
 		b.transactions = map[uint32]*client.Transaction{}
 	}

@@ -14,11 +14,11 @@ import (
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/ops/backup/backuppb"
+	"github.com/puvela/twinkv/internal/server/adminpb"
 	"github.com/puvela/twinkv/internal/storage/disk"
 )
 
-// A shard file is a Zstandard stream of backuppb.Item messages, each preceded by its length as a varint.
+// A shard file is a Zstandard stream of adminpb.Item messages, each preceded by its length as a varint.
 const compressionWindowSize = 1 << 20
 
 func makeShardFileName(shard int) string { return fmt.Sprintf("shard-%06d.zst", shard) }
@@ -34,7 +34,7 @@ func (d *fileDigest) Write(data []byte) (int, error) {
 	return d.hash.Write(data)
 }
 
-func (d *fileDigest) addItem(item *backuppb.Item) {
+func (d *fileDigest) addItem(item *adminpb.Item) {
 	if item.Request != nil {
 		d.RequestCount++
 		return
@@ -48,7 +48,7 @@ func (d *fileDigest) makeEntry(index, version uint64) shardEntry {
 }
 
 // writeShardFile durably stores the responses of receive, which ends with io.EOF.
-func writeShardFile(directory disk.FS, shard int, receive func() (*backuppb.CopyShardResponse, error)) (entry shardEntry, err error) {
+func writeShardFile(directory disk.FS, shard int, receive func() (*adminpb.CopyShardResponse, error)) (entry shardEntry, err error) {
 	response, err := receive()
 	if err != nil {
 		return entry, err
@@ -83,7 +83,7 @@ func writeShardFile(directory disk.FS, shard int, receive func() (*backuppb.Copy
 }
 
 // readShardFile visits the items of a shard, and then compares the file with expected.
-func readShardFile(directory disk.FS, shard int, expected shardEntry, visit func(*backuppb.Item) error) error {
+func readShardFile(directory disk.FS, shard int, expected shardEntry, visit func(*adminpb.Item) error) error {
 	if expected.KeyCount == 0 && expected.RequestCount == 0 {
 		return nil
 	}
@@ -101,7 +101,7 @@ func readShardFile(directory disk.FS, shard int, expected shardEntry, visit func
 	}
 	defer decoder.Close()
 	for reader := bufio.NewReader(decoder); ; {
-		item := &backuppb.Item{}
+		item := &adminpb.Item{}
 		if err := (protodelim.UnmarshalOptions{MaxSize: command.MaxRequestSize}).UnmarshalFrom(reader, item); errors.Is(err, io.EOF) {
 			break
 		} else if err != nil {

@@ -2,19 +2,15 @@ package backup
 
 import (
 	"fmt"
-	"math"
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/server/adminpb"
 )
 
-const (
-	// laterPromotionCount is the number of promotions between a backup and the loss of its cluster after which
-	// all restored versions are still higher than those of the lost cluster.
-	laterPromotionCount = 3
-	// maxRestoreTerm leaves 2^24 elections before the lower 32 bits of a term overflow.
-	maxRestoreTerm = math.MaxUint32 - 1<<24
-)
+// laterPromotionCount is the number of promotions between a backup and the loss of its cluster after which
+// all restored versions are still higher than those of the lost cluster.
+const laterPromotionCount = 3
 
 // computeMinTerm returns the Raft term at which a cluster that is restored from m at now continues.
 //
@@ -33,7 +29,7 @@ func computeMinTerm(m *manifest, now time.Time) (uint32, error) {
 	const termsPerGeneration = uint64(base.VersionsPerGeneration/base.VersionsPerTerm) + 1
 	term := uint64(highest/base.VersionsPerTerm) + (laterPromotionCount+1)*termsPerGeneration
 	term += uint64(now.Unix()) % termsPerGeneration
-	if term > maxRestoreTerm {
+	if term > adminpb.MaxRestoreTerm {
 		return 0, fmt.Errorf("the backup's highest version=%d leaves no range of unused versions", highest)
 	}
 	return uint32(term), nil

@@ -12,8 +12,11 @@ import (
 	"google.golang.org/grpc"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
-	"github.com/puvela/twinkv/internal/ops/verify/verifypb"
+	"github.com/puvela/twinkv/internal/server/adminpb"
 )
+
+// MaxApplyTimeout is the highest value of Options.ApplyTimeout.
+const MaxApplyTimeout = adminpb.MaxApplyTimeout
 
 const (
 	// shardsPerNode sizes a round: each node holds about four times as many snapshots at once.
@@ -37,7 +40,7 @@ type Options struct {
 type storageNode struct {
 	id     uint32
 	name   string
-	client verifypb.VerifierClient
+	client adminpb.VerifierClient
 	// err is the node's last failure. Such a node is left out until the next pass.
 	err error
 }
@@ -54,7 +57,7 @@ func CompareReplicas(ctx context.Context, status *twinkvv1.Status, options Optio
 			return nil, fmt.Errorf("node=%s: %w", described.Name, err)
 		}
 		defer connection.Close()
-		nodes = append(nodes, &storageNode{id: described.Id, name: described.Name, client: verifypb.NewVerifierClient(connection)})
+		nodes = append(nodes, &storageNode{id: described.Id, name: described.Name, client: adminpb.NewVerifierClient(connection)})
 	}
 	shards := slices.Compact(slices.Sorted(slices.Values(options.Shards)))
 	for shard := uint32(0); len(options.Shards) == 0 && shard < status.ShardCount; shard++ {
@@ -68,7 +71,7 @@ func CompareReplicas(ctx context.Context, status *twinkvv1.Status, options Optio
 		for _, target := range nodes {
 			target.err = nil
 		}
-		for round := range slices.Chunk(shards, min(shardsPerNode*max(len(nodes), 1), maxRoundShardCount)) {
+		for round := range slices.Chunk(shards, min(shardsPerNode*max(len(nodes), 1), adminpb.MaxRoundShardCount)) {
 			replicas := runRound(ctx, nodes, round, options.ApplyTimeout)
 			if err := ctx.Err(); err != nil {
 				return nil, err
@@ -97,13 +100,13 @@ func CompareReplicas(ctx context.Context, status *twinkvv1.Status, options Optio
 
 type replicaChecksum struct {
 	node *storageNode
-	*verifypb.ReplicaChecksum
+	*adminpb.ReplicaChecksum
 }
 
 // runRound returns the checksums of the replicas that answered, by shard.
 func runRound(ctx context.Context, nodes []*storageNode, shards []uint32, applyTimeout time.Duration) map[uint32][]replicaChecksum {
-	request := &verifypb.ComputeChecksumsRequest{Token: rand.Uint64(), Shards: shards, ApplyTimeoutMs: applyTimeout.Milliseconds()}
-	responses := make([]*verifypb.ComputeChecksumsResponse, len(nodes))
+	request := &adminpb.ComputeChecksumsRequest{Token: rand.Uint64(), Shards: shards, ApplyTimeoutMs: applyTimeout.Milliseconds()}
+	responses := make([]*adminpb.ComputeChecksumsResponse, len(nodes))
 	var starting, running sync.WaitGroup
 	starting.Add(len(nodes))
 	for i, target := range nodes {
@@ -129,7 +132,7 @@ func runRound(ctx context.Context, nodes []*storageNode, shards []uint32, applyT
 }
 
 // fetchChecksums calls waitForAll between its two requests, so that no node misses the token.
-func (n *storageNode) fetchChecksums(ctx context.Context, request *verifypb.ComputeChecksumsRequest, waitForAll func()) (*verifypb.ComputeChecksumsResponse, error) {
+func (n *storageNode) fetchChecksums(ctx context.Context, request *adminpb.ComputeChecksumsRequest, waitForAll func()) (*adminpb.ComputeChecksumsResponse, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	startTimeout := time.Duration(request.ApplyTimeoutMs) * time.Millisecond
@@ -145,6 +148,6 @@ func (n *storageNode) fetchChecksums(ctx context.Context, request *verifypb.Comp
 		return nil, err
 	}
 	waitForAll()
-	_ = stream.Send(&verifypb.ComputeChecksumsRequest{})
+	_ = stream.Send(&adminpb.ComputeChecksumsRequest{})
 	return stream.Recv()
 }

@@ -2,9 +2,9 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        (unknown)
-// source: internal/ops/backup/backuppb/backup.proto
+// source: internal/server/adminpb/backup.proto
 
-package backuppb
+package adminpb
 
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
@@ -33,7 +33,7 @@ type ShardTarget struct {
 
 func (x *ShardTarget) Reset() {
 	*x = ShardTarget{}
-	mi := &file_internal_ops_backup_backuppb_backup_proto_msgTypes[0]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -45,7 +45,7 @@ func (x *ShardTarget) String() string {
 func (*ShardTarget) ProtoMessage() {}
 
 func (x *ShardTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ops_backup_backuppb_backup_proto_msgTypes[0]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -58,7 +58,7 @@ func (x *ShardTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardTarget.ProtoReflect.Descriptor instead.
 func (*ShardTarget) Descriptor() ([]byte, []int) {
-	return file_internal_ops_backup_backuppb_backup_proto_rawDescGZIP(), []int{0}
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *ShardTarget) GetClusterId() uint64 {
@@ -94,7 +94,7 @@ type CopyShardResponse struct {
 
 func (x *CopyShardResponse) Reset() {
 	*x = CopyShardResponse{}
-	mi := &file_internal_ops_backup_backuppb_backup_proto_msgTypes[1]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -106,7 +106,7 @@ func (x *CopyShardResponse) String() string {
 func (*CopyShardResponse) ProtoMessage() {}
 
 func (x *CopyShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ops_backup_backuppb_backup_proto_msgTypes[1]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -119,7 +119,7 @@ func (x *CopyShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyShardResponse.ProtoReflect.Descriptor instead.
 func (*CopyShardResponse) Descriptor() ([]byte, []int) {
-	return file_internal_ops_backup_backuppb_backup_proto_rawDescGZIP(), []int{1}
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *CopyShardResponse) GetIndex() uint64 {
@@ -156,7 +156,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_internal_ops_backup_backuppb_backup_proto_msgTypes[2]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -168,7 +168,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ops_backup_backuppb_backup_proto_msgTypes[2]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -181,7 +181,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_internal_ops_backup_backuppb_backup_proto_rawDescGZIP(), []int{2}
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Item) GetKey() []byte {
@@ -228,7 +228,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_internal_ops_backup_backuppb_backup_proto_msgTypes[3]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -240,7 +240,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ops_backup_backuppb_backup_proto_msgTypes[3]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -253,7 +253,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_internal_ops_backup_backuppb_backup_proto_rawDescGZIP(), []int{3}
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Request) GetId() []byte {
@@ -296,7 +296,7 @@ type ImportRequestsRequest struct {
 
 func (x *ImportRequestsRequest) Reset() {
 	*x = ImportRequestsRequest{}
-	mi := &file_internal_ops_backup_backuppb_backup_proto_msgTypes[4]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -308,7 +308,7 @@ func (x *ImportRequestsRequest) String() string {
 func (*ImportRequestsRequest) ProtoMessage() {}
 
 func (x *ImportRequestsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ops_backup_backuppb_backup_proto_msgTypes[4]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -321,7 +321,7 @@ func (x *ImportRequestsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRequestsRequest.ProtoReflect.Descriptor instead.
 func (*ImportRequestsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_ops_backup_backuppb_backup_proto_rawDescGZIP(), []int{4}
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ImportRequestsRequest) GetTarget() *ShardTarget {
@@ -353,7 +353,7 @@ type ImportRequestsResponse struct {
 
 func (x *ImportRequestsResponse) Reset() {
 	*x = ImportRequestsResponse{}
-	mi := &file_internal_ops_backup_backuppb_backup_proto_msgTypes[5]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -365,7 +365,7 @@ func (x *ImportRequestsResponse) String() string {
 func (*ImportRequestsResponse) ProtoMessage() {}
 
 func (x *ImportRequestsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ops_backup_backuppb_backup_proto_msgTypes[5]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -378,14 +378,14 @@ func (x *ImportRequestsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRequestsResponse.ProtoReflect.Descriptor instead.
 func (*ImportRequestsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_ops_backup_backuppb_backup_proto_rawDescGZIP(), []int{5}
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{5}
 }
 
-var File_internal_ops_backup_backuppb_backup_proto protoreflect.FileDescriptor
+var File_internal_server_adminpb_backup_proto protoreflect.FileDescriptor
 
-const file_internal_ops_backup_backuppb_backup_proto_rawDesc = "" +
+const file_internal_server_adminpb_backup_proto_rawDesc = "" +
 	"\n" +
-	")internal/ops/backup/backuppb/backup.proto\x12\rtwinkv.backup\"b\n" +
+	"$internal/server/adminpb/backup.proto\x12\rtwinkv.backup\"b\n" +
 	"\vShardTarget\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
@@ -415,22 +415,22 @@ const file_internal_ops_backup_backuppb_backup_proto_rawDesc = "" +
 	"\x16ImportRequestsResponse2\xb4\x01\n" +
 	"\x06Backup\x12K\n" +
 	"\tCopyShard\x12\x1a.twinkv.backup.ShardTarget\x1a .twinkv.backup.CopyShardResponse0\x01\x12]\n" +
-	"\x0eImportRequests\x12$.twinkv.backup.ImportRequestsRequest\x1a%.twinkv.backup.ImportRequestsResponseB7Z5github.com/puvela/twinkv/internal/ops/backup/backuppbb\x06proto3"
+	"\x0eImportRequests\x12$.twinkv.backup.ImportRequestsRequest\x1a%.twinkv.backup.ImportRequestsResponseB2Z0github.com/puvela/twinkv/internal/server/adminpbb\x06proto3"
 
 var (
-	file_internal_ops_backup_backuppb_backup_proto_rawDescOnce sync.Once
-	file_internal_ops_backup_backuppb_backup_proto_rawDescData []byte
+	file_internal_server_adminpb_backup_proto_rawDescOnce sync.Once
+	file_internal_server_adminpb_backup_proto_rawDescData []byte
 )
 
-func file_internal_ops_backup_backuppb_backup_proto_rawDescGZIP() []byte {
-	file_internal_ops_backup_backuppb_backup_proto_rawDescOnce.Do(func() {
-		file_internal_ops_backup_backuppb_backup_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_internal_ops_backup_backuppb_backup_proto_rawDesc), len(file_internal_ops_backup_backuppb_backup_proto_rawDesc)))
+func file_internal_server_adminpb_backup_proto_rawDescGZIP() []byte {
+	file_internal_server_adminpb_backup_proto_rawDescOnce.Do(func() {
+		file_internal_server_adminpb_backup_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_internal_server_adminpb_backup_proto_rawDesc), len(file_internal_server_adminpb_backup_proto_rawDesc)))
 	})
-	return file_internal_ops_backup_backuppb_backup_proto_rawDescData
+	return file_internal_server_adminpb_backup_proto_rawDescData
 }
 
-var file_internal_ops_backup_backuppb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
-var file_internal_ops_backup_backuppb_backup_proto_goTypes = []any{
+var file_internal_server_adminpb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_server_adminpb_backup_proto_goTypes = []any{
 	(*ShardTarget)(nil),            // 0: twinkv.backup.ShardTarget
 	(*CopyShardResponse)(nil),      // 1: twinkv.backup.CopyShardResponse
 	(*Item)(nil),                   // 2: twinkv.backup.Item
@@ -438,7 +438,7 @@ var file_internal_ops_backup_backuppb_backup_proto_goTypes = []any{
 	(*ImportRequestsRequest)(nil),  // 4: twinkv.backup.ImportRequestsRequest
 	(*ImportRequestsResponse)(nil), // 5: twinkv.backup.ImportRequestsResponse
 }
-var file_internal_ops_backup_backuppb_backup_proto_depIdxs = []int32{
+var file_internal_server_adminpb_backup_proto_depIdxs = []int32{
 	2, // 0: twinkv.backup.CopyShardResponse.items:type_name -> twinkv.backup.Item
 	3, // 1: twinkv.backup.Item.request:type_name -> twinkv.backup.Request
 	0, // 2: twinkv.backup.ImportRequestsRequest.target:type_name -> twinkv.backup.ShardTarget
@@ -454,27 +454,27 @@ var file_internal_ops_backup_backuppb_backup_proto_depIdxs = []int32{
 	0, // [0:4] is the sub-list for field type_name
 }
 
-func init() { file_internal_ops_backup_backuppb_backup_proto_init() }
-func file_internal_ops_backup_backuppb_backup_proto_init() {
-	if File_internal_ops_backup_backuppb_backup_proto != nil {
+func init() { file_internal_server_adminpb_backup_proto_init() }
+func file_internal_server_adminpb_backup_proto_init() {
+	if File_internal_server_adminpb_backup_proto != nil {
 		return
 	}
-	file_internal_ops_backup_backuppb_backup_proto_msgTypes[3].OneofWrappers = []any{}
+	file_internal_server_adminpb_backup_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ops_backup_backuppb_backup_proto_rawDesc), len(file_internal_ops_backup_backuppb_backup_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_server_adminpb_backup_proto_rawDesc), len(file_internal_server_adminpb_backup_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
-		GoTypes:           file_internal_ops_backup_backuppb_backup_proto_goTypes,
-		DependencyIndexes: file_internal_ops_backup_backuppb_backup_proto_depIdxs,
-		MessageInfos:      file_internal_ops_backup_backuppb_backup_proto_msgTypes,
+		GoTypes:           file_internal_server_adminpb_backup_proto_goTypes,
+		DependencyIndexes: file_internal_server_adminpb_backup_proto_depIdxs,
+		MessageInfos:      file_internal_server_adminpb_backup_proto_msgTypes,
 	}.Build()
-	File_internal_ops_backup_backuppb_backup_proto = out.File
-	file_internal_ops_backup_backuppb_backup_proto_goTypes = nil
-	file_internal_ops_backup_backuppb_backup_proto_depIdxs = nil
+	File_internal_server_adminpb_backup_proto = out.File
+	file_internal_server_adminpb_backup_proto_goTypes = nil
+	file_internal_server_adminpb_backup_proto_depIdxs = nil
 }

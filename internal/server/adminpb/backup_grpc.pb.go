@@ -2,9 +2,9 @@
 // versions:
 // - protoc-gen-go-grpc v1.6.2
 // - protoc             (unknown)
-// source: internal/ops/backup/backuppb/backup.proto
+// source: internal/server/adminpb/backup.proto
 
-package backuppb
+package adminpb
 
 import (
 	context "context"
@@ -169,5 +169,5 @@ var Backup_ServiceDesc = grpc.ServiceDesc{
 			ServerStreams: true,
 		},
 	},
-	Metadata: "internal/ops/backup/backuppb/backup.proto",
+	Metadata: "internal/server/adminpb/backup.proto",
 }

@@ -1,4 +1,4 @@
-package backup
+package admin
 
 import (
 	"context"
@@ -9,26 +9,25 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/daemon/loop"
 	"github.com/puvela/twinkv/internal/node"
-	"github.com/puvela/twinkv/internal/ops/backup/backuppb"
+	"github.com/puvela/twinkv/internal/server/adminpb"
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
 
 // maxExportCount bounds the exports that one node runs at once, and so its open snapshots.
 const maxExportCount = 8
 
-// Service implements backuppb.BackupServer on a storage node.
-type Service struct {
-	backuppb.UnimplementedBackupServer
-	Loop *loop.Loop
-	Node *node.Node
+// backupService implements adminpb.BackupServer on a storage node.
+type backupService struct {
+	adminpb.UnimplementedBackupServer
+	thread Thread
+	node   *node.Node
 
 	exportCount atomic.Int32
 }
 
-// CopyShard implements backuppb.BackupServer.
-func (s *Service) CopyShard(request *backuppb.ShardTarget, stream backuppb.Backup_CopyShardServer) error {
+// CopyShard implements adminpb.BackupServer.
+func (s *backupService) CopyShard(request *adminpb.ShardTarget, stream adminpb.Backup_CopyShardServer) error {
 	defer s.exportCount.Add(-1)
 	if s.exportCount.Add(1) > maxExportCount {
 		return status.Errorf(codes.Unavailable, "%d exports are running already", maxExportCount)
@@ -39,12 +38,13 @@ func (s *Service) CopyShard(request *backuppb.ShardTarget, stream backuppb.Backu
 	}
 	defer snapshot.Close()
 	applied := snapshot.GetMeta()
-	sendItems := func(items []*backuppb.Item) error {
+	sendItems := func(items []*adminpb.Item) error {
 		version := base.ComputeVersion(applied.Term, applied.Index)
-		return stream.Send(&backuppb.CopyShardResponse{Index: uint64(applied.Index), Version: uint64(version), Items: items})
+		return stream.Send(&adminpb.CopyShardResponse{Index: uint64(applied.Index), Version: uint64(version),
+			Items: items})
 	}
 	// The last page of keys shares its response with request IDs, so only an empty shard starts with an empty response.
-	var items []*backuppb.Item
+	var items []*adminpb.Item
 	for page, err := range snapshot.IteratePages(nil) {
 		if err == nil && len(items) > 0 {
 			items, err = nil, sendItems(items)
@@ -53,7 +53,7 @@ func (s *Service) CopyShard(request *backuppb.ShardTarget, stream backuppb.Backu
 			return status.Errorf(codes.Unavailable, "copy the keys of shard=%d: %v", request.Shard, err)
 		}
 		for _, item := range page {
-			items = append(items, &backuppb.Item{Key: item.Key, Value: item.Value, Version: uint64(item.Version)})
+			items = append(items, &adminpb.Item{Key: item.Key, Value: item.Value, Version: uint64(item.Version)})
 		}
 	}
 	for record, err := range snapshot.IterateRequests() {
@@ -63,19 +63,22 @@ func (s *Service) CopyShard(request *backuppb.ShardTarget, stream backuppb.Backu
 		if err != nil {
 			return status.Errorf(codes.Unavailable, "copy the request IDs of shard=%d: %v", request.Shard, err)
 		}
-		items = append(items, encodeRequest(record))
+		items = append(items, adminpb.EncodeRequest(record))
 	}
 	return sendItems(items)
 }
 
 // checkTarget runs on the node's thread.
-func (s *Service) checkTarget(target *backuppb.ShardTarget) error {
-	current := s.Node.GetTopology()
-	if current == nil || uint64(current.ClusterID) != target.GetClusterId() || uint32(current.Generation) != target.GetGeneration() {
-		return status.Errorf(codes.Unavailable, "node does not serve cluster=%x in generation=%d", target.GetClusterId(), target.GetGeneration())
+func (s *backupService) checkTarget(target *adminpb.ShardTarget) error {
+	current := s.node.GetTopology()
+	if current == nil || uint64(current.ClusterID) != target.GetClusterId() ||
+		uint32(current.Generation) != target.GetGeneration() {
+		return status.Errorf(codes.Unavailable, "node does not serve cluster=%x in generation=%d",
+			target.GetClusterId(), target.GetGeneration())
 	}
 	if int(target.GetShard()) >= len(current.Layouts) {
-		return status.Errorf(codes.InvalidArgument, "shard=%d, expected below shard count=%d", target.GetShard(), len(current.Layouts))
+		return status.Errorf(codes.InvalidArgument, "shard=%d, expected below shard count=%d",
+			target.GetShard(), len(current.Layouts))
 	}
 	return nil
 }
@@ -92,49 +95,53 @@ func (done importResponder) Respond(_ uint64, response *command.Response) {
 	done(nil)
 }
 
-// ImportRequests implements backuppb.BackupServer.
-func (s *Service) ImportRequests(ctx context.Context, request *backuppb.ImportRequestsRequest) (*backuppb.ImportRequestsResponse, error) {
-	if request.MinTerm > maxRestoreTerm || len(request.Requests) > maxBatchItemCount {
+// ImportRequests implements adminpb.BackupServer.
+func (s *backupService) ImportRequests(
+	ctx context.Context, request *adminpb.ImportRequestsRequest,
+) (*adminpb.ImportRequestsResponse, error) {
+	if request.MinTerm > adminpb.MaxRestoreTerm || len(request.Requests) > adminpb.MaxImportedRequestCount {
 		return nil, status.Errorf(codes.InvalidArgument, "min_term=%d and request count=%d, expected at most %d and %d",
-			request.MinTerm, len(request.Requests), maxRestoreTerm, maxBatchItemCount)
+			request.MinTerm, len(request.Requests), adminpb.MaxRestoreTerm, adminpb.MaxImportedRequestCount)
 	}
 	records := make([]command.RequestRecord, len(request.Requests))
 	for index, imported := range request.Requests {
-		records[index] = decodeRequest(imported)
+		records[index] = adminpb.DecodeRequest(imported)
 	}
 	// A committed entry that does not decode would stop every replica.
 	encoded := command.AppendImport(nil, records)
 	if err := command.DecodeCommand(encoded, &command.Command{}); err != nil {
 		return nil, status.Errorf(codes.InvalidArgument, "a request has an invalid id or failed_condition: %v", err)
 	}
-	failure, err := loop.Await(ctx, s.Loop, func(done func(error)) {
+	failure, err := awaitResult(ctx, s.thread, func(done func(error)) {
 		if err := s.checkTarget(request.Target); err != nil {
 			done(err)
 			return
 		}
-		s.Node.SubmitInTerm(request.MinTerm,
-			command.Request{Shard: base.ShardID(request.Target.Shard), Command: encoded, Responder: importResponder(done)})
+		s.node.SubmitInTerm(request.MinTerm,
+			command.Request{Shard: base.ShardID(request.Target.Shard), Command: encoded,
+				Responder: importResponder(done)})
 	})
 	if err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
-	return &backuppb.ImportRequestsResponse{}, failure
+	return &adminpb.ImportRequestsResponse{}, failure
 }
 
-func (s *Service) captureShard(ctx context.Context, request *backuppb.ShardTarget) (*kv.Snapshot, error) {
+func (s *backupService) captureShard(ctx context.Context, request *adminpb.ShardTarget) (*kv.Snapshot, error) {
 	type capture struct {
 		snapshot *kv.Snapshot
 		err      error
 	}
 	// The wait ignores cancellation, so that no snapshot is left open. The node answers within max_write_stall.
-	result, err := loop.Await(context.WithoutCancel(ctx), s.Loop, func(done func(capture)) {
+	result, err := awaitResult(context.WithoutCancel(ctx), s.thread, func(done func(capture)) {
 		if err := s.checkTarget(request); err != nil {
 			done(capture{err: err})
 			return
 		}
-		s.Node.CaptureShard(base.ShardID(request.Shard), func(snapshot *kv.Snapshot, code command.Code) {
+		s.node.CaptureShard(base.ShardID(request.Shard), func(snapshot *kv.Snapshot, code command.Code) {
 			if code != command.CodeOK {
-				done(capture{err: status.Errorf(codes.Unavailable, "node cannot read shard=%d as its leader (code=%d)", request.Shard, code)})
+				done(capture{err: status.Errorf(codes.Unavailable, "node cannot read shard=%d as its leader (code=%d)",
+					request.Shard, code)})
 				return
 			}
 			done(capture{snapshot: snapshot})

@@ -1,56 +1,21 @@
-// Package failoverrpc carries the requests of a failover.Coordinator to each failover.Participant over gRPC.
-package failoverrpc
+// Package failoverclient carries the requests of a failover.Coordinator to each failover.Participant over gRPC.
+package failoverclient
 
 import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"sync"
 	"time"
 
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/net/rpc"
-	"github.com/puvela/twinkv/internal/net/security"
 )
-
-// SubmitFunc passes a request to a node's Participant and waits for the reply.
-type SubmitFunc func(context.Context, *failoverpb.Request) (failover.Reply, error)
-
-type service struct {
-	failoverpb.UnimplementedRecoveryServer
-	submit SubmitFunc
-	logger *slog.Logger
-}
-
-// RegisterService serves a node's Participant on server.
-func RegisterService(server *grpc.Server, logger *slog.Logger, submit SubmitFunc) {
-	failoverpb.RegisterRecoveryServer(server, &service{submit: submit, logger: logger})
-}
-
-func (s *service) Execute(ctx context.Context, request *failoverpb.Request) (*failoverpb.Response, error) {
-	// The operator's name in a request is the caller's own statement. This record is authenticated.
-	if message := request.ProtoReflect(); request.Step != nil && request.GetRead() == nil {
-		caller, _ := peer.FromContext(ctx)
-		s.logger.Info("received a recovery step", "step", message.WhichOneof(message.Descriptor().Oneofs().ByName("step")).Name(),
-			"certificate", security.GetGRPCCaller(ctx).GetName(), "remote_address", caller.Addr.String())
-	}
-	reply, err := s.submit(ctx, request)
-	if err != nil {
-		return nil, status.Error(codes.Unavailable, err.Error())
-	}
-	if reply.Err != nil {
-		return nil, status.Error(codes.FailedPrecondition, reply.Err.Error())
-	}
-	return reply.Response, nil
-}
 
 // NewCoordinator returns a Coordinator that starts from the gRPC addresses endpoints. Its calls fail
 // once ctx has ended.
@@ -70,7 +35,9 @@ type grpcCaller struct {
 	endpoints rpc.Endpoints
 }
 
-func (c grpcCaller) CallNodes(nodes []topology.Node, request *failoverpb.Request, timeout time.Duration) []failover.Reply {
+func (c grpcCaller) CallNodes(
+	nodes []topology.Node, request *failoverpb.Request, timeout time.Duration,
+) []failover.Reply {
 	ctx, cancel := context.WithTimeout(c.ctx, timeout)
 	defer cancel()
 	replies := make([]failover.Reply, len(nodes))

@@ -1,9 +1,4 @@
-// Package verify compares the replicas of every shard while the cluster serves writes.
-//
-// All replicas of a shard are hashed at the same log index. The hash covers keys, values, versions and
-// deduplication records, so a missed delete changes it. A shard counts as matching only if every member
-// of its configuration at that index has answered.
-package verify
+package admin
 
 import (
 	"context"
@@ -14,25 +9,18 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/puvela/twinkv/internal/core/base"
-	"github.com/puvela/twinkv/internal/daemon/loop"
 	"github.com/puvela/twinkv/internal/node"
 	"github.com/puvela/twinkv/internal/node/partition"
-	"github.com/puvela/twinkv/internal/ops/verify/verifypb"
+	"github.com/puvela/twinkv/internal/server/adminpb"
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
 
-const (
-	maxRoundShardCount = 4096
-	// MaxApplyTimeout is the highest value of Options.ApplyTimeout.
-	MaxApplyTimeout = time.Minute
-)
-
-// Service implements verifypb.VerifierServer on a storage node. It hashes on the calling goroutine, one
+// verifyService implements adminpb.VerifierServer on a storage node. It hashes on the calling goroutine, one
 // replica at a time, so a verification uses at most one core of each node.
-type Service struct {
-	verifypb.UnimplementedVerifierServer
-	Loop *loop.Loop
-	Node *node.Node
+type verifyService struct {
+	adminpb.UnimplementedVerifierServer
+	thread Thread
+	node   *node.Node
 }
 
 type capture struct {
@@ -65,16 +53,18 @@ func (q *captureQueue) closeSnapshots() {
 	}
 }
 
-// ComputeChecksums implements verifypb.VerifierServer.
-func (s *Service) ComputeChecksums(stream verifypb.Verifier_ComputeChecksumsServer) error {
+// ComputeChecksums implements adminpb.VerifierServer.
+func (s *verifyService) ComputeChecksums(stream adminpb.Verifier_ComputeChecksumsServer) error {
 	ctx := stream.Context()
 	request, err := stream.Recv()
 	if err != nil {
 		return err
 	}
-	if len(request.Shards) > maxRoundShardCount || request.ApplyTimeoutMs < 1 || request.ApplyTimeoutMs > MaxApplyTimeout.Milliseconds() {
-		return status.Errorf(codes.InvalidArgument, "shard count=%d must be at most %d, and apply_timeout_ms=%d from 1 to %d",
-			len(request.Shards), maxRoundShardCount, request.ApplyTimeoutMs, MaxApplyTimeout.Milliseconds())
+	if len(request.Shards) > adminpb.MaxRoundShardCount || request.ApplyTimeoutMs < 1 ||
+		request.ApplyTimeoutMs > adminpb.MaxApplyTimeout.Milliseconds() {
+		return status.Errorf(codes.InvalidArgument,
+			"shard count=%d must be at most %d, and apply_timeout_ms=%d from 1 to %d",
+			len(request.Shards), adminpb.MaxRoundShardCount, request.ApplyTimeoutMs, adminpb.MaxApplyTimeout.Milliseconds())
 	}
 	shards := make([]base.ShardID, len(request.Shards))
 	for i, shard := range request.Shards {
@@ -83,22 +73,23 @@ func (s *Service) ComputeChecksums(stream verifypb.Verifier_ComputeChecksumsServ
 	queue := &captureQueue{captures: make(chan capture, len(shards))}
 	defer queue.closeSnapshots()
 	verification := &partition.Verification{Token: request.Token, Deliver: queue.addSnapshot}
-	defer s.Loop.Post(func() { s.Node.EndVerification(verification) })
+	defer s.thread.Post(func() { s.node.EndVerification(verification) })
 
 	var replicaCount int
 	var startError error
-	if err := s.Loop.Call(ctx, func() { replicaCount, startError = s.Node.StartVerification(verification, shards) }); err != nil {
+	if err := s.thread.Call(ctx,
+		func() { replicaCount, startError = s.node.StartVerification(verification, shards) }); err != nil {
 		return status.Error(codes.Unavailable, err.Error())
 	} else if startError != nil {
 		return status.Error(codes.ResourceExhausted, startError.Error())
 	}
-	if err := stream.Send(&verifypb.ComputeChecksumsResponse{}); err != nil {
+	if err := stream.Send(&adminpb.ComputeChecksumsResponse{}); err != nil {
 		return err
 	}
 	if _, err := stream.Recv(); err != nil {
 		return err
 	}
-	s.Loop.Post(func() { s.Node.ProposeVerification(verification) })
+	s.thread.Post(func() { s.node.ProposeVerification(verification) })
 	response, err := hashCaptures(ctx, queue, replicaCount, time.Duration(request.ApplyTimeoutMs)*time.Millisecond)
 	if err != nil {
 		return err
@@ -107,11 +98,14 @@ func (s *Service) ComputeChecksums(stream verifypb.Verifier_ComputeChecksumsServ
 }
 
 // hashCaptures hashes up to replicaCount snapshots. After applyTimeout it waits for no further one.
-func hashCaptures(ctx context.Context, queue *captureQueue, replicaCount int, applyTimeout time.Duration) (*verifypb.ComputeChecksumsResponse, error) {
+func hashCaptures(
+	ctx context.Context, queue *captureQueue, replicaCount int, applyTimeout time.Duration,
+) (*adminpb.ComputeChecksumsResponse, error) {
 	applyContext, cancel := context.WithTimeout(ctx, applyTimeout)
 	defer cancel()
-	response := &verifypb.ComputeChecksumsResponse{}
-	for len(response.Checksums) < replicaCount && ctx.Err() == nil && (applyContext.Err() == nil || len(queue.captures) > 0) {
+	response := &adminpb.ComputeChecksumsResponse{}
+	for len(response.Checksums) < replicaCount && ctx.Err() == nil &&
+		(applyContext.Err() == nil || len(queue.captures) > 0) {
 		select {
 		case <-applyContext.Done():
 		case captured := <-queue.captures:
@@ -125,12 +119,13 @@ func hashCaptures(ctx context.Context, queue *captureQueue, replicaCount int, ap
 	return response, nil
 }
 
-func hashCapture(captured capture) (*verifypb.ReplicaChecksum, error) {
+func hashCapture(captured capture) (*adminpb.ReplicaChecksum, error) {
 	defer captured.snapshot.Close()
 	checksum, err := captured.snapshot.ComputeChecksum()
 	meta := captured.snapshot.GetMeta()
-	result := &verifypb.ReplicaChecksum{
-		Shard: uint32(captured.shard), Index: uint64(meta.Index), Hash: checksum.Hash, KeyCount: checksum.KeyCount, DataBytes: checksum.DataSize,
+	result := &adminpb.ReplicaChecksum{
+		Shard: uint32(captured.shard), Index: uint64(meta.Index), Hash: checksum.Hash, KeyCount: checksum.KeyCount,
+		DataBytes: checksum.DataSize,
 	}
 	for _, member := range meta.Config.Members {
 		if !member.LogOnly {

@@ -2,9 +2,9 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        (unknown)
-// source: internal/ops/verify/verifypb/verify.proto
+// source: internal/server/adminpb/verify.proto
 
-package verifypb
+package adminpb
 
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
@@ -35,7 +35,7 @@ type ComputeChecksumsRequest struct {
 
 func (x *ComputeChecksumsRequest) Reset() {
 	*x = ComputeChecksumsRequest{}
-	mi := &file_internal_ops_verify_verifypb_verify_proto_msgTypes[0]
+	mi := &file_internal_server_adminpb_verify_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -47,7 +47,7 @@ func (x *ComputeChecksumsRequest) String() string {
 func (*ComputeChecksumsRequest) ProtoMessage() {}
 
 func (x *ComputeChecksumsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ops_verify_verifypb_verify_proto_msgTypes[0]
+	mi := &file_internal_server_adminpb_verify_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -60,7 +60,7 @@ func (x *ComputeChecksumsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComputeChecksumsRequest.ProtoReflect.Descriptor instead.
 func (*ComputeChecksumsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_ops_verify_verifypb_verify_proto_rawDescGZIP(), []int{0}
+	return file_internal_server_adminpb_verify_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *ComputeChecksumsRequest) GetToken() uint64 {
@@ -93,7 +93,7 @@ type ComputeChecksumsResponse struct {
 
 func (x *ComputeChecksumsResponse) Reset() {
 	*x = ComputeChecksumsResponse{}
-	mi := &file_internal_ops_verify_verifypb_verify_proto_msgTypes[1]
+	mi := &file_internal_server_adminpb_verify_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -105,7 +105,7 @@ func (x *ComputeChecksumsResponse) String() string {
 func (*ComputeChecksumsResponse) ProtoMessage() {}
 
 func (x *ComputeChecksumsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ops_verify_verifypb_verify_proto_msgTypes[1]
+	mi := &file_internal_server_adminpb_verify_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -118,7 +118,7 @@ func (x *ComputeChecksumsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComputeChecksumsResponse.ProtoReflect.Descriptor instead.
 func (*ComputeChecksumsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_ops_verify_verifypb_verify_proto_rawDescGZIP(), []int{1}
+	return file_internal_server_adminpb_verify_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *ComputeChecksumsResponse) GetChecksums() []*ReplicaChecksum {
@@ -144,7 +144,7 @@ type ReplicaChecksum struct {
 
 func (x *ReplicaChecksum) Reset() {
 	*x = ReplicaChecksum{}
-	mi := &file_internal_ops_verify_verifypb_verify_proto_msgTypes[2]
+	mi := &file_internal_server_adminpb_verify_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -156,7 +156,7 @@ func (x *ReplicaChecksum) String() string {
 func (*ReplicaChecksum) ProtoMessage() {}
 
 func (x *ReplicaChecksum) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ops_verify_verifypb_verify_proto_msgTypes[2]
+	mi := &file_internal_server_adminpb_verify_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -169,7 +169,7 @@ func (x *ReplicaChecksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaChecksum.ProtoReflect.Descriptor instead.
 func (*ReplicaChecksum) Descriptor() ([]byte, []int) {
-	return file_internal_ops_verify_verifypb_verify_proto_rawDescGZIP(), []int{2}
+	return file_internal_server_adminpb_verify_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ReplicaChecksum) GetShard() uint32 {
@@ -214,11 +214,11 @@ func (x *ReplicaChecksum) GetMemberNodes() []uint32 {
 	return nil
 }
 
-var File_internal_ops_verify_verifypb_verify_proto protoreflect.FileDescriptor
+var File_internal_server_adminpb_verify_proto protoreflect.FileDescriptor
 
-const file_internal_ops_verify_verifypb_verify_proto_rawDesc = "" +
+const file_internal_server_adminpb_verify_proto_rawDesc = "" +
 	"\n" +
-	")internal/ops/verify/verifypb/verify.proto\x12\rtwinkv.verify\"q\n" +
+	"$internal/server/adminpb/verify.proto\x12\rtwinkv.verify\"q\n" +
 	"\x17ComputeChecksumsRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\x12(\n" +
@@ -234,27 +234,27 @@ const file_internal_ops_verify_verifypb_verify_proto_rawDesc = "" +
 	"data_bytes\x18\x05 \x01(\x03R\tdataBytes\x12!\n" +
 	"\fmember_nodes\x18\x06 \x03(\rR\vmemberNodes2s\n" +
 	"\bVerifier\x12g\n" +
-	"\x10ComputeChecksums\x12&.twinkv.verify.ComputeChecksumsRequest\x1a'.twinkv.verify.ComputeChecksumsResponse(\x010\x01B7Z5github.com/puvela/twinkv/internal/ops/verify/verifypbb\x06proto3"
+	"\x10ComputeChecksums\x12&.twinkv.verify.ComputeChecksumsRequest\x1a'.twinkv.verify.ComputeChecksumsResponse(\x010\x01B2Z0github.com/puvela/twinkv/internal/server/adminpbb\x06proto3"
 
 var (
-	file_internal_ops_verify_verifypb_verify_proto_rawDescOnce sync.Once
-	file_internal_ops_verify_verifypb_verify_proto_rawDescData []byte
+	file_internal_server_adminpb_verify_proto_rawDescOnce sync.Once
+	file_internal_server_adminpb_verify_proto_rawDescData []byte
 )
 
-func file_internal_ops_verify_verifypb_verify_proto_rawDescGZIP() []byte {
-	file_internal_ops_verify_verifypb_verify_proto_rawDescOnce.Do(func() {
-		file_internal_ops_verify_verifypb_verify_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_internal_ops_verify_verifypb_verify_proto_rawDesc), len(file_internal_ops_verify_verifypb_verify_proto_rawDesc)))
+func file_internal_server_adminpb_verify_proto_rawDescGZIP() []byte {
+	file_internal_server_adminpb_verify_proto_rawDescOnce.Do(func() {
+		file_internal_server_adminpb_verify_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_internal_server_adminpb_verify_proto_rawDesc), len(file_internal_server_adminpb_verify_proto_rawDesc)))
 	})
-	return file_internal_ops_verify_verifypb_verify_proto_rawDescData
+	return file_internal_server_adminpb_verify_proto_rawDescData
 }
 
-var file_internal_ops_verify_verifypb_verify_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
-var file_internal_ops_verify_verifypb_verify_proto_goTypes = []any{
+var file_internal_server_adminpb_verify_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_server_adminpb_verify_proto_goTypes = []any{
 	(*ComputeChecksumsRequest)(nil),  // 0: twinkv.verify.ComputeChecksumsRequest
 	(*ComputeChecksumsResponse)(nil), // 1: twinkv.verify.ComputeChecksumsResponse
 	(*ReplicaChecksum)(nil),          // 2: twinkv.verify.ReplicaChecksum
 }
-var file_internal_ops_verify_verifypb_verify_proto_depIdxs = []int32{
+var file_internal_server_adminpb_verify_proto_depIdxs = []int32{
 	2, // 0: twinkv.verify.ComputeChecksumsResponse.checksums:type_name -> twinkv.verify.ReplicaChecksum
 	0, // 1: twinkv.verify.Verifier.ComputeChecksums:input_type -> twinkv.verify.ComputeChecksumsRequest
 	1, // 2: twinkv.verify.Verifier.ComputeChecksums:output_type -> twinkv.verify.ComputeChecksumsResponse
@@ -265,26 +265,26 @@ var file_internal_ops_verify_verifypb_verify_proto_depIdxs = []int32{
 	0, // [0:1] is the sub-list for field type_name
 }
 
-func init() { file_internal_ops_verify_verifypb_verify_proto_init() }
-func file_internal_ops_verify_verifypb_verify_proto_init() {
-	if File_internal_ops_verify_verifypb_verify_proto != nil {
+func init() { file_internal_server_adminpb_verify_proto_init() }
+func file_internal_server_adminpb_verify_proto_init() {
+	if File_internal_server_adminpb_verify_proto != nil {
 		return
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ops_verify_verifypb_verify_proto_rawDesc), len(file_internal_ops_verify_verifypb_verify_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_server_adminpb_verify_proto_rawDesc), len(file_internal_server_adminpb_verify_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
-		GoTypes:           file_internal_ops_verify_verifypb_verify_proto_goTypes,
-		DependencyIndexes: file_internal_ops_verify_verifypb_verify_proto_depIdxs,
-		MessageInfos:      file_internal_ops_verify_verifypb_verify_proto_msgTypes,
+		GoTypes:           file_internal_server_adminpb_verify_proto_goTypes,
+		DependencyIndexes: file_internal_server_adminpb_verify_proto_depIdxs,
+		MessageInfos:      file_internal_server_adminpb_verify_proto_msgTypes,
 	}.Build()
-	File_internal_ops_verify_verifypb_verify_proto = out.File
-	file_internal_ops_verify_verifypb_verify_proto_goTypes = nil
-	file_internal_ops_verify_verifypb_verify_proto_depIdxs = nil
+	File_internal_server_adminpb_verify_proto = out.File
+	file_internal_server_adminpb_verify_proto_goTypes = nil
+	file_internal_server_adminpb_verify_proto_depIdxs = nil
 }

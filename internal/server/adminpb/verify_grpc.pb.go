@@ -2,9 +2,9 @@
 // versions:
 // - protoc-gen-go-grpc v1.6.2
 // - protoc             (unknown)
-// source: internal/ops/verify/verifypb/verify.proto
+// source: internal/server/adminpb/verify.proto
 
-package verifypb
+package adminpb
 
 import (
 	context "context"
@@ -121,5 +121,5 @@ var Verifier_ServiceDesc = grpc.ServiceDesc{
 			ClientStreams: true,
 		},
 	},
-	Metadata: "internal/ops/verify/verifypb/verify.proto",
+	Metadata: "internal/server/adminpb/verify.proto",
 }

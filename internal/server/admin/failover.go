@@ -1,0 +1,42 @@
+package admin
+
+import (
+	"context"
+	"log/slog"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+
+	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/net/security"
+	"github.com/puvela/twinkv/internal/node"
+)
+
+// failoverService serves a node's failover.Participant.
+type failoverService struct {
+	failoverpb.UnimplementedRecoveryServer
+	thread Thread
+	node   *node.Node
+	logger *slog.Logger
+}
+
+// Execute implements failoverpb.RecoveryServer.
+func (s *failoverService) Execute(ctx context.Context, request *failoverpb.Request) (*failoverpb.Response, error) {
+	// The operator's name in a request is the caller's own statement. This record is authenticated.
+	if message := request.ProtoReflect(); request.Step != nil && request.GetRead() == nil {
+		caller, _ := peer.FromContext(ctx)
+		s.logger.Info("received a recovery step", "step",
+			message.WhichOneof(message.Descriptor().Oneofs().ByName("step")).Name(),
+			"certificate", security.GetGRPCCaller(ctx).GetName(), "remote_address", caller.Addr.String())
+	}
+	reply, err := awaitResult(ctx, s.thread, func(done func(failover.Reply)) { s.node.SubmitRecovery(request, done) })
+	if err != nil {
+		return nil, status.Error(codes.Unavailable, err.Error())
+	}
+	if reply.Err != nil {
+		return nil, status.Error(codes.FailedPrecondition, reply.Err.Error())
+	}
+	return reply.Response, nil
+}

@@ -1,0 +1,41 @@
+// Package adminpb has the gRPC services that storage nodes offer to `twinkv backup`, `restore` and `verify`, and the
+// limits that both sides share. Each service keeps its own protobuf package, which is part of its name on the wire.
+package adminpb
+
+import (
+	"math"
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+)
+
+const (
+	// MaxImportedRequestCount bounds ImportRequestsRequest.Requests.
+	MaxImportedRequestCount = 1000
+	// MaxRestoreTerm bounds ImportRequestsRequest.MinTerm. It leaves 2^24 elections before 32 bits overflow.
+	MaxRestoreTerm = math.MaxUint32 - 1<<24
+	// MaxRoundShardCount bounds ComputeChecksumsRequest.Shards.
+	MaxRoundShardCount = 4096
+	// MaxApplyTimeout bounds ComputeChecksumsRequest.ApplyTimeoutMs.
+	MaxApplyTimeout = time.Minute
+)
+
+// EncodeRequest converts record.
+func EncodeRequest(record command.RequestRecord) *Item {
+	request := &Request{Id: record.RequestID, Fingerprint: record.Fingerprint,
+		Version: uint64(record.Result.Version)}
+	if record.Result.Status == command.StatusConditionFailed {
+		request.FailedCondition = new(uint32(record.Result.FailedCondition))
+	}
+	return &Item{Request: request}
+}
+
+// DecodeRequest converts request.
+func DecodeRequest(request *Request) command.RequestRecord {
+	result := command.Result{Status: command.StatusApplied, Version: base.Version(request.Version)}
+	if request.FailedCondition != nil {
+		result.Status, result.FailedCondition = command.StatusConditionFailed, int(*request.FailedCondition)
+	}
+	return command.RequestRecord{RequestID: request.Id, Fingerprint: request.Fingerprint, Result: result}
+}
