@@ -27,11 +27,11 @@ func init() { registerCommand(newConfigCommand) }
 
 // configReport is the output of config check.
 type configReport struct {
-	Path     string           `json:"path"`
-	IsValid  bool             `json:"valid"`
-	Summary  string           `json:"summary"`
-	Mistakes []config.Mistake `json:"mistakes"`
-	Warnings []string         `json:"warnings"`
+	Path        string              `json:"path"`
+	IsValid     bool                `json:"valid"`
+	Summary     string              `json:"summary"`
+	Diagnostics []config.Diagnostic `json:"mistakes"`
+	Warnings    []string            `json:"warnings"`
 }
 
 func newConfigCommand(globals *globalFlags) *cobra.Command {
@@ -46,10 +46,10 @@ func newConfigCommand(globals *globalFlags) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			report := &configReport{Path: path, Mistakes: []config.Mistake{}, Warnings: []string{}}
+			report := &configReport{Path: path, Diagnostics: []config.Diagnostic{}, Warnings: []string{}}
 			checkErr := report.checkFile(name)
 			if invalid, isInvalid := errors.AsType[*config.Error](checkErr); isInvalid {
-				report.Mistakes = invalid.Mistakes
+				report.Diagnostics = invalid.Diagnostics
 			} else if checkErr != nil {
 				return attachExitCode(exitUsage, checkErr)
 			}
@@ -66,7 +66,7 @@ func newConfigCommand(globals *globalFlags) *cobra.Command {
 	return command
 }
 
-// fillTable omits the mistakes, which the command's error lists.
+// fillTable omits the diagnostics, which the command's error lists.
 func (r *configReport) fillTable(t *table) {
 	if r.IsValid {
 		t.addRow("Valid: " + r.Summary)

@@ -14,7 +14,7 @@ const DefaultIdentity = clientfile.DefaultIdentity
 // Client says how to reach a cluster.
 type Client = clientfile.Client
 
-// LoadClient reads a client file or a cluster file, and validates all of it. Mistakes are reported as an *Error.
+// LoadClient reads a client file or a cluster file, and validates all of it. Diagnostics are reported as an *Error.
 func LoadClient(path string) (*Client, error) {
 	client, _, err := LoadAny(path)
 	return client, err

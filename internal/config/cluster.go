@@ -14,7 +14,7 @@ import (
 // BitsPerMegabit converts the link_mbit key to Settings.LinkBitsPerSecond.
 const BitsPerMegabit = 1_000_000
 
-// Load reads and validates the cluster file at path. Mistakes are reported as an *Error.
+// Load reads and validates the cluster file at path. Diagnostics are reported as an *Error.
 func Load(path string) (*Cluster, error) {
 	content, err := os.ReadFile(path)
 	if err != nil {
@@ -53,9 +53,9 @@ func readSiteNames(root *tomltable.Table, cluster *Cluster) {
 	names := root.ReadStrings("sites")
 	switch {
 	case len(names) != base.SiteCount || names[0] == names[1]:
-		root.ReportMistake("sites", `expected exactly two different names, such as ["east", "west"]`)
+		root.ReportError("sites", `expected exactly two different names, such as ["east", "west"]`)
 	case tomltable.ValidateName(names[0]) != nil || tomltable.ValidateName(names[1]) != nil:
-		root.ReportMistake("sites", "each name %s", tomltable.NameRule)
+		root.ReportError("sites", "each name %s", tomltable.NameRule)
 	default:
 		cluster.SiteNames = [base.SiteCount]string(names)
 	}
@@ -66,7 +66,7 @@ func hasSites(cluster *Cluster) bool { return cluster.SiteNames[0] != "" }
 func readSite(t *tomltable.Table, key string, cluster *Cluster) base.SiteID {
 	site, found := cluster.FindSite(t.ReadString(key, ""))
 	if !found && hasSites(cluster) {
-		t.ReportMistake(key, "expected %q or %q", cluster.SiteNames[0], cluster.SiteNames[1])
+		t.ReportError(key, "expected %q or %q", cluster.SiteNames[0], cluster.SiteNames[1])
 	}
 	return site
 }
@@ -83,7 +83,7 @@ func readSettings(t *tomltable.Table) topology.Settings {
 		LinkBudgetPercent: t.ReadInteger("link_budget_percent", defaults.LinkBudgetPercent, 1, 100),
 	}
 	if settings.AsyncAfter < topology.MinAsyncAfter {
-		t.ReportMistake("async_after", "must be at least %s", topology.MinAsyncAfter)
+		t.ReportError("async_after", "must be at least %s", topology.MinAsyncAfter)
 	}
 	requireShorter(t, "async_after", settings.AsyncAfter, "max_write_stall", settings.MaxWriteStall)
 	requireShorter(t, "clock_margin", settings.ClockMargin, "async_after", settings.AsyncAfter)
@@ -94,10 +94,10 @@ func readSettings(t *tomltable.Table) topology.Settings {
 // requireShorter reports the key that the file sets if shorter is not less than longer.
 func requireShorter(t *tomltable.Table, shorterKey string, shorter time.Duration, longerKey string, longer time.Duration) {
 	switch {
-	case shorter < longer || t.HasMistake(shorterKey) || t.HasMistake(longerKey):
+	case shorter < longer || t.HasError(shorterKey) || t.HasError(longerKey):
 	case t.HasKey(shorterKey):
-		t.ReportMistake(shorterKey, "must be less than %s (%s)", longerKey, longer)
+		t.ReportError(shorterKey, "must be less than %s (%s)", longerKey, longer)
 	default:
-		t.ReportMistake(longerKey, "must be greater than %s (%s)", shorterKey, shorter)
+		t.ReportError(longerKey, "must be greater than %s (%s)", shorterKey, shorter)
 	}
 }

@@ -1,7 +1,7 @@
 // Package config reads and writes the cluster file and the client file.
 //
-// A file is either accepted whole or rejected with an Error that lists every mistake with its key
-// and value. Unknown keys are mistakes, and durations and sizes need a unit.
+// A file is either accepted whole or rejected with an Error that lists every diagnostic with its key
+// and value. Unknown keys are errors, and durations and sizes need a unit.
 package config
 
 import (
@@ -131,8 +131,8 @@ func (c *Cluster) GetEndpoints() []string {
 	return endpoints
 }
 
-// Error lists every Mistake of one file.
+// Error lists every Diagnostic of one file.
 type Error = tomltable.Error
 
-// Mistake is one defect of a file.
-type Mistake = tomltable.Mistake
+// Diagnostic is one defect of a file.
+type Diagnostic = tomltable.Diagnostic

@@ -30,12 +30,12 @@ func parseText(t *testing.T, text string) *Cluster {
 	return cluster
 }
 
-func listMistakes(t *testing.T, err error) []string {
+func listDiagnostics(t *testing.T, err error) []string {
 	invalid, isInvalid := errors.AsType[*Error](err)
 	require.True(t, isInvalid, "error=%v", err)
 	var lines []string
-	for _, mistake := range invalid.Mistakes {
-		lines = append(lines, mistake.String())
+	for _, diagnostic := range invalid.Diagnostics {
+		lines = append(lines, diagnostic.String())
 	}
 	return lines
 }
@@ -69,7 +69,7 @@ func TestParseAcceptsEditorVariants(t *testing.T) {
 	}
 }
 
-func TestParseNamesEachMistake(t *testing.T) {
+func TestParseNamesEachDiagnostic(t *testing.T) {
 	for _, test := range []struct{ original, replacement, expected string }{
 		{`shard_count`, `shard_cuont`, `shard_cuont = 20000: unknown key`},
 		{`20000`, `"20000"`, `shard_count = "20000": expected an integer`},
@@ -100,17 +100,17 @@ func TestParseNamesEachMistake(t *testing.T) {
 	} {
 		t.Run(test.expected, func(t *testing.T) {
 			_, err := Parse(samplePath, []byte(strings.Replace(readSample(t), test.original, test.replacement, 1)))
-			mistakes := listMistakes(t, err)
-			require.Len(t, mistakes, 1)
-			require.Contains(t, mistakes[0], test.expected)
+			diagnostics := listDiagnostics(t, err)
+			require.Len(t, diagnostics, 1)
+			require.Contains(t, diagnostics[0], test.expected)
 		})
 	}
 }
 
-func TestParseReportsAllMistakesAtOnce(t *testing.T) {
+func TestParseReportsAllDiagnosticsAtOnce(t *testing.T) {
 	text := strings.NewReplacer(`shard_count`, `shards`, `"3s"`, `3`, `id = 2`, `id = 1`, `rack = "r1"`, `rak = "r1"`).Replace(readSample(t))
 	_, err := Parse(samplePath, []byte(text))
-	require.Len(t, listMistakes(t, err), 4)
+	require.Len(t, listDiagnostics(t, err), 4)
 }
 
 func TestLoadClient(t *testing.T) {
@@ -130,7 +130,7 @@ func TestLoadClient(t *testing.T) {
 
 	require.NoError(t, os.WriteFile(path, []byte("endpoints = ['a', 'b:0']\nendpoint = 1"), 0o600))
 	_, err = LoadClient(path)
-	require.Len(t, listMistakes(t, err), 3)
+	require.Len(t, listDiagnostics(t, err), 3)
 }
 
 // FuzzParse checks that no input panics, and that an accepted file survives encoding.

@@ -31,7 +31,7 @@ type nodeReader struct {
 	defaults Node
 	// owners maps each value that must be unique to the key that has it.
 	owners map[uniqueValue]string
-	// hasUnknownSite suppresses layout mistakes that only follow from a misspelled site.
+	// hasUnknownSite suppresses layout diagnostics that only follow from a misspelled site.
 	hasUnknownSite bool
 	// exposedAddress is the first listening address that is not a loopback address.
 	exposedAddress string
@@ -61,7 +61,7 @@ func readNodes(root *tomltable.Table, cluster *Cluster) {
 		checkLayout(root, cluster)
 	}
 	if reader.exposedAddress != "" && cluster.Security == (Security{}) {
-		root.ReportMistake("security.certificate_directory",
+		root.ReportError("security.certificate_directory",
 			"required because %s is not a loopback address; to run without TLS, set security.allow_plaintext = true", reader.exposedAddress)
 	}
 }
@@ -80,14 +80,14 @@ func (r *nodeReader) readNode(t *tomltable.Table, role topology.Role) Node {
 	node.Site = readSite(t, "site", r.cluster)
 	node.Rack = t.ReadName("rack", node.Name)
 	node.DataDirectory = t.ReadPath("data_directory", filepath.Join(r.defaults.DataDirectory, node.Name))
-	r.hasUnknownSite = r.hasUnknownSite || t.HasMistake("site")
+	r.hasUnknownSite = r.hasUnknownSite || t.HasError("site")
 	r.requireUnique(t, "id", uniqueValue{"id", strconv.Itoa(int(node.ID))})
 	r.requireUnique(t, "name", uniqueValue{"name", node.Name})
 	if _, isSite := r.cluster.FindSite(node.Name); isSite {
-		t.ReportMistake("name", "is also the name of a site")
+		t.ReportError("name", "is also the name of a site")
 	}
 	node.Addresses = r.readAddresses(t, role)
-	if host, _, err := net.SplitHostPort(node.Addresses.Peer); err == nil && !t.HasMistake("name") {
+	if host, _, err := net.SplitHostPort(node.Addresses.Peer); err == nil && !t.HasError("name") {
 		r.requireUnique(t, "data_directory", uniqueValue{"directory", host + ":" + node.DataDirectory})
 	}
 	if role == topology.RoleStorage {
@@ -101,8 +101,8 @@ func (r *nodeReader) readNode(t *tomltable.Table, role topology.Role) Node {
 
 func (r *nodeReader) requireUnique(t *tomltable.Table, key string, value uniqueValue) {
 	if owner, isUsed := r.owners[value]; isUsed {
-		t.ReportMistake(key, "duplicate of %s (%s)", owner, value.value)
-	} else if !t.HasMistake(key) {
+		t.ReportError(key, "duplicate of %s (%s)", owner, value.value)
+	} else if !t.HasError(key) {
 		r.owners[value] = t.QualifyKey(key)
 	}
 }
@@ -111,7 +111,7 @@ func (r *nodeReader) readAddresses(t *tomltable.Table, role topology.Role) topol
 	host := t.ReadString("host", "")
 	if host != "" {
 		if err := clientfile.ValidateHost(host); err != nil {
-			t.ReportMistake("host", "%v", err)
+			t.ReportError("host", "%v", err)
 		}
 	}
 	if role == topology.RoleController {
@@ -135,8 +135,8 @@ func (r *nodeReader) readListenAddress(t *tomltable.Table, key, host string, def
 	address := r.readAddress(t, key)
 	if !t.HasKey(key) {
 		if host == "" {
-			t.ReportMistake("host", "this key is required because %s is not set", key)
-		} else if !t.HasMistake("host") {
+			t.ReportError("host", "this key is required because %s is not set", key)
+		} else if !t.HasError("host") {
 			address = net.JoinHostPort(host, strconv.Itoa(defaultPort))
 			key = "host"
 		}
@@ -154,7 +154,7 @@ func (r *nodeReader) readAddress(t *tomltable.Table, key string) string {
 		return ""
 	}
 	if err := clientfile.ValidateAddress(address); err != nil {
-		t.ReportMistake(key, "%v", err)
+		t.ReportError(key, "%v", err)
 		return ""
 	}
 	r.recordExposure(address)
@@ -184,13 +184,13 @@ func checkLayout(root *tomltable.Table, cluster *Cluster) {
 		}
 		siteTable := root.MakeEmptyTable("site[" + siteName + "]")
 		if storageCount < MinStorageNodesPerSite {
-			siteTable.ReportMistake("node", "the site has %d [[node]] tables and needs at least %d, one for each replica of a shard",
+			siteTable.ReportError("node", "the site has %d [[node]] tables and needs at least %d, one for each replica of a shard",
 				storageCount, MinStorageNodesPerSite)
 		} else if len(racks) < MinStorageNodesPerSite {
-			siteTable.ReportMistake("rack", "all %d storage nodes are in one rack, and the two replicas of a shard need different racks", storageCount)
+			siteTable.ReportError("rack", "all %d storage nodes are in one rack, and the two replicas of a shard need different racks", storageCount)
 		}
 		if controllerCount == 0 {
-			siteTable.ReportMistake("controller", "the site has no [[controller]] table and needs at least 1; 3 tolerate a failure")
+			siteTable.ReportError("controller", "the site has no [[controller]] table and needs at least 1; 3 tolerate a failure")
 		}
 	}
 }

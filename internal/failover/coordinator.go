@@ -10,16 +10,13 @@ import (
 
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 )
 
-const (
-	// DefaultProbeTimeout is the default of Coordinator.ProbeTimeout.
-	DefaultProbeTimeout = 2 * time.Second
-	// stepTimeout bounds a step on a node that has answered a probe.
-	stepTimeout = 30 * time.Second
-)
+// DefaultProbeTimeout is the default of Coordinator.ProbeTimeout.
+const DefaultProbeTimeout = timing.PromotionProbeTimeout
 
 var (
 	// ErrUnreachable reports that no storage node with a data directory answered.
@@ -48,20 +45,22 @@ type Coordinator struct {
 	ProbeTimeout time.Duration
 }
 
-// respondent is a node with its latest response.
-type respondent struct {
+// nodeResponse is a node with its latest response.
+type nodeResponse struct {
 	topology.Node
-	State    *failoverpb.NodeState
+	State *failoverpb.NodeState
+	// Logs, which are encoded ReplicaLogs, and the accepted Proposal are set only if the step asked for them.
 	Logs     []byte
 	Proposal *failoverpb.Proposal
 }
 
-func (r respondent) getStore() base.StoreID { return base.StoreID(r.State.GetStore()) }
+func (r nodeResponse) getStore() base.StoreID { return base.StoreID(r.State.GetStore()) }
 
 // clusterView is the result of probing every storage node.
 type clusterView struct {
 	// Topology is the newest that any node knows. It has no layouts.
 	*topology.Topology
+	// name, shardCount and settings come from the node that knows Topology.
 	name       string
 	shardCount int
 	settings   topology.Settings
@@ -69,7 +68,8 @@ type clusterView struct {
 	states map[base.NodeID]*failoverpb.NodeState
 	// rolledBack has the nodes whose disks contradict a witness.
 	rolledBack map[base.NodeID]*failoverpb.NodeState
-	clocks     map[base.NodeID]clockReading
+	// clocks relates the lease of each node that answered to the wall clock of this process.
+	clocks map[base.NodeID]clockReading
 	// areDisksAttested is PromoteOptions.ConfirmDisksIntact.
 	areDisksAttested bool
 }
@@ -84,7 +84,8 @@ func (c *Coordinator) probeCluster() (*clusterView, error) {
 	var lastError error
 	for targets := c.Seeds; len(targets) > 0; probed = append(probed, targets...) {
 		isSeedRound, sentAt := view.Topology == nil, c.GetWallTime()
-		for _, reply := range c.Caller.CallNodes(targets, &failoverpb.Request{}, cmp.Or(c.ProbeTimeout, DefaultProbeTimeout)) {
+		for _, reply := range c.Caller.CallNodes(targets, &failoverpb.Request{},
+			cmp.Or(c.ProbeTimeout, DefaultProbeTimeout)) {
 			if errors.Is(reply.Err, ErrForbidden) && isSeedRound {
 				return nil, reply.Err
 			}
@@ -119,11 +120,13 @@ func (v *clusterView) addState(state *failoverpb.NodeState, sentAt time.Time) er
 		return fmt.Errorf("node %s: %w", state.Name, err)
 	}
 	if v.Topology != nil && cluster.ClusterID != v.ClusterID {
-		return fmt.Errorf("the endpoints belong to different clusters: node %s has cluster ID=%x, another has %x", state.Name, cluster.ClusterID, v.ClusterID)
+		return fmt.Errorf("the endpoints belong to different clusters: node %s has cluster ID=%x, another has %x",
+			state.Name, cluster.ClusterID, v.ClusterID)
 	}
 	id := base.StoreID(state.Store).GetNode()
 	v.states[id], v.clocks[id] = state, alignLease(state.Lease, sentAt)
-	if v.Topology == nil || cmp.Or(cmp.Compare(cluster.Generation, v.Generation), cmp.Compare(cluster.Version, v.Version)) > 0 {
+	if v.Topology == nil || cmp.Or(cmp.Compare(cluster.Generation, v.Generation),
+		cmp.Compare(cluster.Version, v.Version)) > 0 {
 		v.Topology, v.name = cluster, state.ClusterName
 		v.shardCount, v.settings = int(state.Membership.Topology.GetShardCount()), controlpb.DecodeSettings(state.Membership.Settings)
 	}
@@ -150,10 +153,10 @@ func (v *clusterView) listNodes() []topology.Node {
 func (v *clusterView) getSecondarySite() base.SiteID { return v.PrimarySite.GetOther() }
 
 // listIntact returns the nodes of sites that answered from their current disk, in the newest generation.
-func (v *clusterView) listIntact(sites ...base.SiteID) []respondent {
-	var intact []respondent
+func (v *clusterView) listIntact(sites ...base.SiteID) []nodeResponse {
+	var intact []nodeResponse
 	for _, node := range v.listNodes() {
-		found := respondent{Node: node, State: v.states[node.ID]}
+		found := nodeResponse{Node: node, State: v.states[node.ID]}
 		if slices.Contains(sites, node.Site) && v.hasNewestStore(found) {
 			intact = append(intact, found)
 		}
@@ -162,7 +165,7 @@ func (v *clusterView) listIntact(sites ...base.SiteID) []respondent {
 }
 
 // listMissing returns the names of the nodes of site that are not among present.
-func (v *clusterView) listMissing(site base.SiteID, present []respondent) []string {
+func (v *clusterView) listMissing(site base.SiteID, present []nodeResponse) []string {
 	var names []string
 	for _, node := range v.listNodes() {
 		if node.Site == site && !containsNode(present, node.ID) {
@@ -180,7 +183,7 @@ func (v *clusterView) getNodeName(id base.NodeID) string {
 }
 
 // checkMajority fails unless present are a majority of the newest secondary node set that they know.
-func (v *clusterView) checkMajority(present []respondent, cause error) error {
+func (v *clusterView) checkMajority(present []nodeResponse, cause error) error {
 	count, hasQuorum := v.hasQuorum(present)
 	if hasQuorum {
 		return nil
@@ -190,11 +193,11 @@ func (v *clusterView) checkMajority(present []respondent, cause error) error {
 		ErrNoMajority, count, v.SiteNames[site], v.Generation, strings.Join(v.listMissing(site, present), ", ")), cause)
 }
 
-func containsNode(nodes []respondent, id base.NodeID) bool {
-	return slices.ContainsFunc(nodes, func(node respondent) bool { return node.ID == id })
+func containsNode(nodes []nodeResponse, id base.NodeID) bool {
+	return slices.ContainsFunc(nodes, func(node nodeResponse) bool { return node.ID == id })
 }
 
-func listNames(nodes []respondent) []string {
+func listNames(nodes []nodeResponse) []string {
 	names := make([]string, len(nodes))
 	for i := range nodes {
 		names[i] = nodes[i].Name
@@ -202,7 +205,7 @@ func listNames(nodes []respondent) []string {
 	return names
 }
 
-func listStates(nodes []respondent) []*failoverpb.NodeState {
+func listStates(nodes []nodeResponse) []*failoverpb.NodeState {
 	states := make([]*failoverpb.NodeState, len(nodes))
 	for i := range nodes {
 		states[i] = nodes[i].State
@@ -211,16 +214,19 @@ func listStates(nodes []respondent) []*failoverpb.NodeState {
 }
 
 // runStep sends one step to targets. It returns those that executed it, and the errors of the others.
-func (c *Coordinator) runStep(view *clusterView, targets []respondent, request *failoverpb.Request) ([]respondent, error) {
+func (c *Coordinator) runStep(
+	view *clusterView, targets []nodeResponse, request *failoverpb.Request,
+) ([]nodeResponse, error) {
 	request.ClusterId, request.Generation = uint64(view.ClusterID), cmp.Or(request.Generation, uint32(view.Generation))
 	nodes := make([]topology.Node, len(targets))
 	for i := range targets {
 		nodes[i] = targets[i].Node
 	}
-	var succeeded []respondent
+	var succeeded []nodeResponse
 	var failures []error
-	for i, reply := range c.Caller.CallNodes(nodes, request, stepTimeout) {
-		answered := respondent{nodes[i], reply.Response.GetState(), reply.Response.GetLogs(), reply.Response.GetProposal()}
+	for i, reply := range c.Caller.CallNodes(nodes, request, timing.PromotionStepTimeout) {
+		answered := nodeResponse{nodes[i], reply.Response.GetState(), reply.Response.GetLogs(),
+			reply.Response.GetProposal()}
 		if reply.Err == nil && answered.getStore() != targets[i].getStore() {
 			reply.Err = fmt.Errorf("store=%s answered, expected %s", answered.getStore(), targets[i].getStore())
 		}
@@ -234,8 +240,9 @@ func (c *Coordinator) runStep(view *clusterView, targets []respondent, request *
 }
 
 // readLogs returns the ranked logs of each shard on nodes, which must all answer in generation.
-func (c *Coordinator) readLogs(view *clusterView, nodes []respondent, generation uint32) ([][]ReplicaLog, error) {
-	nodes, err := c.runStep(view, nodes, &failoverpb.Request{Generation: generation, Step: &failoverpb.Request_Read{Read: &failoverpb.Read{Logs: true}}})
+func (c *Coordinator) readLogs(view *clusterView, nodes []nodeResponse, generation uint32) ([][]ReplicaLog, error) {
+	nodes, err := c.runStep(view, nodes,
+		&failoverpb.Request{Generation: generation, Step: &failoverpb.Request_Read{Read: &failoverpb.Read{Logs: true}}})
 	if err != nil {
 		return nil, err
 	}
@@ -243,7 +250,7 @@ func (c *Coordinator) readLogs(view *clusterView, nodes []respondent, generation
 }
 
 // groupLogs returns the ranked logs of each shard.
-func groupLogs(nodes []respondent, shardCount int) ([][]ReplicaLog, error) {
+func groupLogs(nodes []nodeResponse, shardCount int) ([][]ReplicaLog, error) {
 	logsByShard := make([][]ReplicaLog, shardCount)
 	for _, node := range nodes {
 		logs, err := decodeLogs(node.Logs, shardCount)

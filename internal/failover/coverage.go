@@ -55,12 +55,13 @@ func (c *Coordinator) readCoverage(view *clusterView, site base.SiteID) (SiteCov
 		nodes = view.listSurvivors()
 	}
 	// A node that fails here counts as missing.
-	nodes, _ = c.runStep(view, nodes, &failoverpb.Request{Step: &failoverpb.Request_Read{Read: &failoverpb.Read{Logs: true}}})
+	nodes, _ = c.runStep(view, nodes,
+		&failoverpb.Request{Step: &failoverpb.Request_Read{Read: &failoverpb.Read{Logs: true}}})
 	return view.computeCoverage(site, nodes)
 }
 
 // computeCoverage evaluates the logs that nodes have returned.
-func (v *clusterView) computeCoverage(site base.SiteID, nodes []respondent) (SiteCoverage, error) {
+func (v *clusterView) computeCoverage(site base.SiteID, nodes []nodeResponse) (SiteCoverage, error) {
 	coverage := SiteCoverage{
 		Site: v.SiteNames[site], IsPromotionTarget: site == v.getSecondarySite(), ShardCount: v.shardCount,
 		MissingNodes: append([]string{}, v.listMissing(site, nodes)...),
@@ -80,13 +81,15 @@ func (v *clusterView) checkCoverage(coverage SiteCoverage, confirmation string) 
 	if err != nil || isConfirmed || coverage.CoveredCount == coverage.ShardCount {
 		return err
 	}
-	return fmt.Errorf("%w: %s, so %d shards would become unavailable", ErrShardsUncovered, coverage, coverage.ShardCount-coverage.CoveredCount)
+	return fmt.Errorf("%w: %s, so %d shards would become unavailable",
+		ErrShardsUncovered, coverage, coverage.ShardCount-coverage.CoveredCount)
 }
 
 // parseConfirmation reports whether the operator has confirmed a loss of data.
 func (v *clusterView) parseConfirmation(confirmation string) (bool, error) {
 	if confirmation != "" && confirmation != v.name {
-		return false, fmt.Errorf("the confirmation of data loss names cluster %q, but the endpoints belong to %q", confirmation, v.name)
+		return false, fmt.Errorf("the confirmation of data loss names cluster %q, but the endpoints belong to %q",
+			confirmation, v.name)
 	}
 	return confirmation != "", nil
 }

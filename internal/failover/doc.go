@@ -5,6 +5,15 @@
 // Caller, so the simulation runs the same code as the CLI. A Participant is a storage node's half. The
 // choice of logs (log.go), the evidence (evidence.go) and the verdict (verdict.go) are pure functions.
 //
+// A promotion passes through these files in order:
+//
+//  1. coordinator.go probes every node, and survivors.go classifies their disks.
+//  2. fence.go stores the fence on the secondary site's nodes, which stop their part in the generation.
+//  3. promote.go reads their logs, and builds the plan: evidence.go bounds the state IDs, choice.go selects the
+//     replicas of each shard, and verdict.go names the writes that may be lost.
+//  4. participant.go accepts the plan on each node, and then has the node start the new generation.
+//  5. Package controller shows how the controllers follow. record.go gives them the report.
+//
 // Guarantees:
 //   - Promotion needs a fence and a majority of the secondary site's storage nodes, but no controller.
 //   - One generation has one plan. A majority agrees on it by single-decree Paxos before any node acts

@@ -116,7 +116,8 @@ func (e *evidence) computeBounds() (stateBounds, error) {
 	// A survivor can lead a shard, so no limit rules out a state that a survivor has activated.
 	bounds.highestAcked = max(bounds.active, min(proven, attested))
 	bounds.isAttested = bounds.highestAcked < proven
-	sentences = append(sentences, fmt.Sprintf("Therefore no write was acknowledged with a state ID above %d.", bounds.highestAcked))
+	sentences = append(sentences,
+		fmt.Sprintf("Therefore no write was acknowledged with a state ID above %d.", bounds.highestAcked))
 	bounds.explanation = strings.Join(sentences, " ")
 	return bounds, nil
 }
@@ -160,7 +161,8 @@ func (e *evidence) applyObservations(limit *stateLimit, ceiling base.StateID) er
 			limit.id = max(limit.id, observation.id)
 		case stated.GetMode() != base.ModeSync && !observation.isFromClient:
 			limit.id = noBound
-			limit.explanation = fmt.Sprintf("The stated state ID %d proves nothing, because %s a later state.", stated, observation.source)
+			limit.explanation = fmt.Sprintf("The stated state ID %d proves nothing, because %s a later state.",
+				stated, observation.source)
 		default:
 			return fmt.Errorf("%w: it rules out every state ID above %d, but %s a later state",
 				ErrEvidenceRefused, stated, observation.source)
@@ -193,14 +195,16 @@ func (e *evidence) limitByFencedPrimary() (*stateLimit, error) {
 }
 
 // collectEvidence gathers what fence, survivors and every other node that answered the probe know.
-func (v *clusterView) collectEvidence(fence *twinkvv1.Fence, survivors []respondent) *evidence {
+func (v *clusterView) collectEvidence(fence *twinkvv1.Fence, survivors []nodeResponse) *evidence {
 	e := &evidence{fence: fence, survivors: listStates(survivors), clockMargin: v.settings.ClockMargin}
 	e.currentLeases = make([]*failoverpb.Lease, len(survivors))
-	var current []respondent
+	var current []nodeResponse
 	for index, node := range survivors {
 		e.leases = append(e.leases, v.clocks[node.ID].lease)
 		e.addObservations(node.State)
-		e.survivorsControlMode = e.survivorsControlMode || node.State.Membership.GetTopology().GetPrimarySite() == uint32(node.Site)
+		if node.State.Membership.GetTopology().GetPrimarySite() == uint32(node.Site) {
+			e.survivorsControlMode = true
+		}
 		if v.isDiskCurrent(node) {
 			current, e.currentLeases[index] = append(current, node), e.leases[index]
 		}
@@ -213,7 +217,8 @@ func (v *clusterView) collectEvidence(fence *twinkvv1.Fence, survivors []respond
 		}
 	}
 	e.observations = append(e.observations,
-		stateObservation{id: base.StateID(fence.PrimaryStateId), source: "a fenced node of the primary site had activated"})
+		stateObservation{id: base.StateID(fence.PrimaryStateId),
+			source: "a fenced node of the primary site had activated"})
 	return e
 }
 
@@ -223,10 +228,13 @@ func (e *evidence) addObservations(state *failoverpb.NodeState) {
 		e.servingAt = seen.ServingAt.AsTime()
 	}
 	e.observations = append(e.observations,
-		stateObservation{id: base.StateID(seen.GetStateId()), source: "an earlier fence saw that the primary site had activated"},
+		stateObservation{id: base.StateID(seen.GetStateId()),
+			source: "an earlier fence saw that the primary site had activated"},
 		stateObservation{id: base.StateID(state.ActiveStateId), source: "node " + state.Name + " has activated"},
-		stateObservation{id: base.StateID(state.ControllerStateId), source: "a controller has told node " + state.Name + " of"},
+		stateObservation{id: base.StateID(state.ControllerStateId),
+			source: "a controller has told node " + state.Name + " of"},
 		stateObservation{
-			id: base.StateID(state.ClientStateId), source: "a client has told node " + state.Name + " that it received", isFromClient: true,
+			id: base.StateID(state.ClientStateId), source: "a client has told node " + state.Name + " that it received",
+			isFromClient: true,
 		})
 }

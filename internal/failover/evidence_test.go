@@ -32,10 +32,10 @@ func makeEvidence(fence *twinkvv1.Fence, states []*failoverpb.NodeState) *eviden
 		Topology: &topology.Topology{}, settings: topology.Settings{ClockMargin: 250 * time.Millisecond},
 		clocks: map[base.NodeID]clockReading{},
 	}
-	var survivors []respondent
+	var survivors []nodeResponse
 	for index, state := range states {
 		node := topology.Node{ID: base.NodeID(index + 1), Site: secondarySite}
-		survivors, view.clocks[node.ID] = append(survivors, respondent{Node: node, State: state}), clockReading{lease: state.Lease}
+		survivors, view.clocks[node.ID] = append(survivors, nodeResponse{Node: node, State: state}), clockReading{lease: state.Lease}
 	}
 	view.noteClocks(fence, survivors)
 	return view.collectEvidence(fence, survivors)

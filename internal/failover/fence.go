@@ -33,7 +33,8 @@ func (c *Coordinator) FencePrimary(options FenceOptions) (*twinkvv1.Fence, error
 		return nil, err
 	}
 	if options.ClusterName != view.name {
-		return nil, fmt.Errorf("the confirmation names cluster %q, but the endpoints belong to %q", options.ClusterName, view.name)
+		return nil, fmt.Errorf("the confirmation names cluster %q, but the endpoints belong to %q",
+			options.ClusterName, view.name)
 	}
 	if err := c.resolveFencedSite(view); err != nil {
 		return nil, err
@@ -74,7 +75,7 @@ func (c *Coordinator) FencePrimary(options FenceOptions) (*twinkvv1.Fence, error
 	return fence, nil
 }
 
-func (c *Coordinator) makeFence(view *clusterView, secondaries []respondent, options FenceOptions) *twinkvv1.Fence {
+func (c *Coordinator) makeFence(view *clusterView, secondaries []nodeResponse, options FenceOptions) *twinkvv1.Fence {
 	previous := findLatestFence(secondaries)
 	fence := &twinkvv1.Fence{
 		ClusterName: view.name, Generation: uint32(view.Generation), FencedSite: view.SiteNames[view.PrimarySite],
@@ -96,24 +97,30 @@ func (c *Coordinator) makeFence(view *clusterView, secondaries []respondent, opt
 }
 
 // checkPrimaries refuses a stop time while a node of the primary site still serves.
-func checkPrimaries(fence *twinkvv1.Fence, primaries []respondent) error {
-	index := slices.IndexFunc(primaries, func(node respondent) bool { return node.State.Admitted && !node.State.Fenced })
+func checkPrimaries(fence *twinkvv1.Fence, primaries []nodeResponse) error {
+	index := slices.IndexFunc(primaries, func(node nodeResponse) bool {
+		return node.State.Admitted && !node.State.Fenced
+	})
 	if fence.PrimaryStoppedAt != nil && index >= 0 {
-		return fmt.Errorf("%w: a primary stop time is given, but node %s of the primary site is serving", ErrEvidenceRefused, primaries[index].Name)
+		return fmt.Errorf("%w: a primary stop time is given, but node %s of the primary site is serving",
+			ErrEvidenceRefused, primaries[index].Name)
 	}
 	return nil
 }
 
-func notePrimaries(fence *twinkvv1.Fence, view *clusterView, primaries []respondent) {
-	fence.PrimaryNodes, fence.PrimaryComplete = listNames(primaries), len(view.listMissing(view.PrimarySite, primaries)) == 0
+func notePrimaries(fence *twinkvv1.Fence, view *clusterView, primaries []nodeResponse) {
+	fence.PrimaryNodes, fence.PrimaryComplete = listNames(primaries), len(view.listMissing(view.PrimarySite,
+		primaries)) == 0
 	for _, node := range primaries {
 		fence.PrimaryStateId = max(fence.PrimaryStateId, node.State.ActiveStateId)
-		fence.PrimaryComplete = fence.PrimaryComplete && node.State.DiskCurrent && node.State.Fenced
+		if !node.State.DiskCurrent || !node.State.Fenced {
+			fence.PrimaryComplete = false
+		}
 	}
 }
 
 // findLatestFence returns the confirmation with the highest revision, or nil.
-func findLatestFence(nodes []respondent) *twinkvv1.Fence {
+func findLatestFence(nodes []nodeResponse) *twinkvv1.Fence {
 	var latest *twinkvv1.Fence
 	for _, node := range nodes {
 		if node.State.Fence.GetRevision() > latest.GetRevision() {

@@ -49,7 +49,7 @@ type importPlan struct {
 	logs []ReplicaLog
 	// shardsByStore is parallel to ImportOptions.Stores.
 	shardsByStore [][]base.ShardID
-	targets       map[base.ShardID]respondent
+	targets       map[base.ShardID]nodeResponse
 	// incompleteCount counts the shards that are left out for ErrCopiesIncomplete.
 	incompleteCount int
 }
@@ -78,12 +78,14 @@ func (c *Coordinator) ImportShards(options ImportOptions) (*twinkvv1.ShardRecove
 }
 
 // listImportTargets returns the running nodes of the primary site.
-func (v *clusterView) listImportTargets(deadNodes []string) ([]respondent, error) {
+func (v *clusterView) listImportTargets(deadNodes []string) ([]nodeResponse, error) {
 	for _, node := range v.listNodes() {
 		// Such a node may yet start the plan of the promotion, and then continue a shard a second time.
 		generation := base.Generation(v.states[node.ID].GetGeneration())
-		if node.Site == v.PrimarySite && generation != 0 && generation < v.Generation && !slices.Contains(deadNodes, node.Name) {
-			return nil, fmt.Errorf("node %s is still in generation %d: finish the promotion, or name the node as dead", node.Name, generation)
+		if node.Site == v.PrimarySite && generation != 0 && generation < v.Generation &&
+			!slices.Contains(deadNodes, node.Name) {
+			return nil, fmt.Errorf("node %s is still in generation %d: finish the promotion, or name the node as dead",
+				node.Name, generation)
 		}
 	}
 	targets := v.listIntact(v.PrimarySite)
@@ -93,7 +95,9 @@ func (v *clusterView) listImportTargets(deadNodes []string) ([]respondent, error
 	return targets, nil
 }
 
-func (v *clusterView) planImport(options ImportOptions, deadNodes []string, liveLogs [][]ReplicaLog) (*importPlan, error) {
+func (v *clusterView) planImport(
+	options ImportOptions, deadNodes []string, liveLogs [][]ReplicaLog,
+) (*importPlan, error) {
 	isConfirmed, confirmationError := v.parseConfirmation(options.ConfirmDataLoss)
 	candidates, targetError := v.listImportTargets(deadNodes)
 	storedLogs, storeIndexes, storeError := v.groupStoredLogs(options.Stores)
@@ -101,7 +105,8 @@ func (v *clusterView) planImport(options ImportOptions, deadNodes []string, live
 		return nil, err
 	}
 	report := &twinkvv1.ShardRecoveryReport{Verdict: VerdictNoDataLoss}
-	plan := &importPlan{report: report, shardsByStore: make([][]base.ShardID, len(options.Stores)), targets: map[base.ShardID]respondent{}}
+	plan := &importPlan{report: report, shardsByStore: make([][]base.ShardID, len(options.Stores)),
+		targets: map[base.ShardID]nodeResponse{}}
 	isDamaged := func(log ReplicaLog) bool {
 		index, isStored := storeIndexes[log.ID.GetStore()]
 		return isStored && options.Stores[index].IsDamaged
@@ -145,12 +150,13 @@ func (v *clusterView) groupStoredLogs(stores []StoppedStore) ([][]ReplicaLog, ma
 	logsByShard, indexes := make([][]ReplicaLog, v.shardCount), map[base.StoreID]int{}
 	running := v.listIntact(0, 1)
 	for index, store := range stores {
-		isOldCopy := slices.ContainsFunc(running, func(node respondent) bool { return node.getStore() == store.ID })
+		isOldCopy := slices.ContainsFunc(running, func(node nodeResponse) bool { return node.getStore() == store.ID })
 		if store.ClusterID != v.ClusterID || isOldCopy {
 			continue
 		}
 		if _, isDuplicate := indexes[store.ID]; isDuplicate {
-			return nil, nil, fmt.Errorf("two directories hold store=%s of node %s; name only the newer one", store.ID, v.getNodeName(store.ID.GetNode()))
+			return nil, nil, fmt.Errorf("two directories hold store=%s of node %s; name only the newer one",
+				store.ID, v.getNodeName(store.ID.GetNode()))
 		}
 		indexes[store.ID] = index
 		for _, log := range store.Logs {
@@ -176,8 +182,9 @@ func rankAcrossRecoveries(logs []ReplicaLog) []ReplicaLog {
 }
 
 // chooseImportTarget prefers the node that had the replica, because the shard's layout probably names it.
-func chooseImportTarget(log *ReplicaLog, candidates []respondent) respondent {
-	if index := slices.IndexFunc(candidates, func(node respondent) bool { return node.ID == log.ID.GetNode() }); index >= 0 {
+func chooseImportTarget(log *ReplicaLog, candidates []nodeResponse) nodeResponse {
+	if index := slices.IndexFunc(candidates,
+		func(node nodeResponse) bool { return node.ID == log.ID.GetNode() }); index >= 0 {
 		return candidates[index]
 	}
 	return candidates[int(log.Shard)%len(candidates)]
@@ -210,13 +217,15 @@ func (c *Coordinator) executeImport(view *clusterView, plan *importPlan, options
 	}
 	for _, affected := range plan.report.Shards {
 		if live := liveLogs[affected.Shard]; len(live) > 0 && canElectLeader(live) {
-			return fmt.Errorf("shard=%d has resumed meanwhile, and nothing is imported; run the command again", affected.Shard)
+			return fmt.Errorf("shard=%d has resumed meanwhile, and nothing is imported; run the command again",
+				affected.Shard)
 		}
 	}
 	for index, shards := range plan.shardsByStore {
 		err := options.Stores[index].SendShards(shards, func(shard base.ShardID, chunk *failoverpb.ImportChunk) error {
 			chunk.MinRecoveryEpoch = epochs[shard]
-			_, err := c.runStep(view, []respondent{plan.targets[shard]}, &failoverpb.Request{Step: &failoverpb.Request_Import{Import: chunk}})
+			_, err := c.runStep(view, []nodeResponse{plan.targets[shard]},
+				&failoverpb.Request{Step: &failoverpb.Request_Import{Import: chunk}})
 			return err
 		})
 		if err != nil {

@@ -34,28 +34,36 @@ func (c *Coordinator) RecoverShards(options RecoverOptions) (*twinkvv1.ShardReco
 	if err != nil {
 		return nil, err
 	}
-	if report.DeadNodes, report.DryRun = deadNodes, options.DryRun; options.DryRun || len(report.Shards) == 0 {
+	report.DeadNodes, report.DryRun = deadNodes, options.DryRun
+	if options.DryRun || len(report.Shards) == 0 {
 		return report, nil
 	}
 	if err := c.retireDeadNodes(options, report); err != nil {
 		return nil, err
 	}
-	if _, err := c.runStep(view, view.listIntact(0, 1), &failoverpb.Request{Step: &failoverpb.Request_Force{Force: addChoices(&failoverpb.Choices{}, choices)}}); err != nil {
+	if _, err := c.runStep(view, view.listIntact(0, 1),
+		&failoverpb.Request{Step: &failoverpb.Request_Force{Force: addChoices(&failoverpb.Choices{},
+			choices)}}); err != nil {
 		return nil, errors.Join(errors.New("some shards are not forced yet"), err)
 	}
 	return report, nil
 }
 
 // surveyShards returns the names of the dead nodes, and the ranked logs of each shard on the others.
-func (c *Coordinator) surveyShards(options RecoverOptions) (view *clusterView, deadNodes []string, logsByShard [][]ReplicaLog, err error) {
-	if view, err = c.probeCluster(); err != nil {
+func (c *Coordinator) surveyShards(
+	options RecoverOptions,
+) (view *clusterView, deadNodes []string, logsByShard [][]ReplicaLog, err error) {
+	view, err = c.probeCluster()
+	if err != nil {
 		return nil, nil, nil, err
 	}
 	if options.ClusterName != view.name {
-		return nil, nil, nil, fmt.Errorf("the confirmation names cluster %q, but the endpoints belong to %q", options.ClusterName, view.name)
+		return nil, nil, nil, fmt.Errorf("the confirmation names cluster %q, but the endpoints belong to %q",
+			options.ClusterName, view.name)
 	}
 	survivors := view.listIntact(0, 1)
-	if deadNodes, err = view.resolveDeadNodes(options.DeadNodes, survivors); err != nil {
+	deadNodes, err = view.resolveDeadNodes(options.DeadNodes, survivors)
+	if err != nil {
 		return nil, nil, nil, err
 	}
 	logsByShard, err = c.readLogs(view, survivors, uint32(view.Generation))
@@ -77,12 +85,14 @@ func (c *Coordinator) retireDeadNodes(options RecoverOptions, report *twinkvv1.S
 }
 
 // resolveDeadNodes returns the names of the dead nodes, which must be exactly those that do not answer.
-func (v *clusterView) resolveDeadNodes(names []string, survivors []respondent) ([]string, error) {
+func (v *clusterView) resolveDeadNodes(names []string, survivors []nodeResponse) ([]string, error) {
 	nodes := v.listNodes()
 	isNamed := func(node topology.Node, name string) bool { return name == node.Name || name == v.SiteNames[node.Site] }
 	for _, name := range names {
 		// A removed node may be named. It is never admitted again, so it needs no retirement.
-		if !slices.ContainsFunc(v.Nodes, func(node topology.Node) bool { return node.Role == topology.RoleStorage && isNamed(node, name) }) {
+		if !slices.ContainsFunc(v.Nodes, func(node topology.Node) bool {
+			return node.Role == topology.RoleStorage && isNamed(node, name)
+		}) {
 			return nil, fmt.Errorf("dead node %q is neither a storage node nor a site of cluster %q", name, v.name)
 		}
 	}
@@ -111,7 +121,8 @@ func (v *clusterView) resolveDeadNodes(names []string, survivors []respondent) (
 }
 
 func planRecovery(view *clusterView, logsByShard [][]ReplicaLog) (*twinkvv1.ShardRecoveryReport, []Choice, error) {
-	report := &twinkvv1.ShardRecoveryReport{Verdict: VerdictNoDataLoss, Summary: "No shard has lost its majority, so nothing is forced."}
+	report := &twinkvv1.ShardRecoveryReport{Verdict: VerdictNoDataLoss,
+		Summary: "No shard has lost its majority, so nothing is forced."}
 	var choices []Choice
 	for shard, logs := range logsByShard {
 		affected := describeShard(shard, logs)
@@ -143,7 +154,8 @@ func planRecovery(view *clusterView, logsByShard [][]ReplicaLog) (*twinkvv1.Shar
 
 func checkRecoveryLimit(shard int, forcedTerm base.Term, generation base.Generation) error {
 	if forcedTerm.GetRecoveryEpoch() >= computeFirstEpoch(generation+1) {
-		return fmt.Errorf("shard=%d has reached the limit of %d forced recoveries in generation %d", shard, epochsPerGeneration-1, generation)
+		return fmt.Errorf("shard=%d has reached the limit of %d forced recoveries in generation %d",
+			shard, epochsPerGeneration-1, generation)
 	}
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/invariants"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/node/agent"
 )
@@ -51,9 +52,12 @@ type Reply struct {
 // Participant executes a Coordinator's requests on the node's thread, one at a time. It is the acceptor
 // of the plan's Paxos instance, and answers only after what it promises is durable.
 type Participant struct {
-	host      Host
-	record    *failoverpb.ParticipantRecord
-	proposal  *failoverpb.Proposal
+	host Host
+	// record has the fence, the promised ballot and the evidence. It may be ahead of its durable copy during a step.
+	record *failoverpb.ParticipantRecord
+	// proposal is the accepted or activated plan with the highest ballot. It is empty, not nil, if there is none.
+	proposal *failoverpb.Proposal
+	// promotion is the node's copy of the report and its amendments.
 	promotion recordReplica
 	// installers has the imports that lack their last chunk.
 	installers map[base.ShardID]ShardInstaller
@@ -70,7 +74,8 @@ type queuedRequest struct {
 func NewParticipant(host Host) (*Participant, error) {
 	p := &Participant{host: host, record: &failoverpb.ParticipantRecord{}, proposal: &failoverpb.Proposal{}}
 	p.installers = map[base.ShardID]ShardInstaller{}
-	err := errors.Join(proto.Unmarshal(host.LoadRecord(participantKey), p.record), proto.Unmarshal(host.LoadRecord(proposalKey), p.proposal))
+	err := errors.Join(proto.Unmarshal(host.LoadRecord(participantKey), p.record),
+		proto.Unmarshal(host.LoadRecord(proposalKey), p.proposal))
 	if err != nil {
 		return nil, fmt.Errorf("decode the recovery records: %w", err)
 	}
@@ -96,13 +101,15 @@ func decodePromotion(plan *failoverpb.Plan) (*agent.Promotion, error) {
 	}
 	report := plan.GetReport()
 	if len(cluster.Layouts) != plan.GetShardCount() || base.StateID(report.GetStateId()).GetMode() != base.ModeAsync {
-		return nil, fmt.Errorf("invalid plan: layout count=%d, shard count=%d, state ID=%d", len(cluster.Layouts), plan.GetShardCount(), report.GetStateId())
+		return nil, fmt.Errorf("invalid plan: layout count=%d, shard count=%d, state ID=%d",
+			len(cluster.Layouts), plan.GetShardCount(), report.GetStateId())
 	}
 	return &agent.Promotion{
 		Topology: cluster, Settings: controlpb.DecodeSettings(plan.Membership.Settings),
 		StateID: base.StateID(report.StateId), Time: report.PlannedAt.AsTime(),
 		Summary: fmt.Sprintf("%s fenced site %s and %s promoted site %s: %s. %s %s",
-			report.Fence.GetOperator(), report.Fence.GetFencedSite(), report.Operator, report.PromotedSite, report.Verdict, report.Summary, report.Evidence),
+			report.Fence.GetOperator(), report.Fence.GetFencedSite(), report.Operator, report.PromotedSite,
+			report.Verdict, report.Summary, report.Evidence),
 	}, nil
 }
 
@@ -112,7 +119,8 @@ func (p *Participant) NoteAdmission(admission agent.Admission) {
 	if p.record.AdmissionStateId != nil {
 		return
 	}
-	if p.record.AdmissionStateId = proto.Uint64(0); !admission.Bootstrap {
+	p.record.AdmissionStateId = proto.Uint64(0)
+	if !admission.Bootstrap {
 		*p.record.AdmissionStateId = uint64(admission.StateID)
 	}
 	p.saveRecord(nil)
@@ -127,14 +135,16 @@ func (p *Participant) SubmitRequest(request *failoverpb.Request, done func(Reply
 	switch {
 	case request.Step == nil:
 		// With the zero witness, the host reports a rollback that it has found by itself.
-		isRolledBack := p.host.IsRolledBack(base.Witness{}) || slices.ContainsFunc(request.Witnesses, func(witness *controlpb.Witness) bool {
-			return p.host.IsRolledBack(controlpb.DecodeWitness(witness))
-		})
+		isRolledBack := p.host.IsRolledBack(base.Witness{}) ||
+			slices.ContainsFunc(request.Witnesses, func(witness *controlpb.Witness) bool {
+				return p.host.IsRolledBack(controlpb.DecodeWitness(witness))
+			})
 		done(Reply{Response: &failoverpb.Response{State: p.describeNode(), RolledBack: isRolledBack}})
 	case len(p.queue) > maxQueuedRequestCount:
 		done(Reply{Err: fmt.Errorf("%d earlier recovery requests wait for the disk", len(p.queue))})
 	default:
-		if p.queue = append(p.queue, queuedRequest{request, done}); len(p.queue) == 1 {
+		p.queue = append(p.queue, queuedRequest{request, done})
+		if len(p.queue) == 1 {
 			p.executeNext()
 		}
 	}
@@ -148,7 +158,8 @@ func (p *Participant) executeNext() {
 			response.State, reply.Response = p.describeNode(), response
 		}
 		next.done(reply)
-		if p.queue = slices.Delete(p.queue, 0, 1); len(p.queue) > 0 {
+		p.queue = slices.Delete(p.queue, 0, 1)
+		if len(p.queue) > 0 {
 			p.executeNext()
 		}
 	})
@@ -158,7 +169,10 @@ func (p *Participant) describeNode() *failoverpb.NodeState {
 	state := p.host.DescribeNode()
 	state.AdmissionStateId, state.PromisedBallot = p.record.GetAdmissionStateId(), p.record.PromisedBallot
 	state.Promoted = state.Generation != 0 && p.proposal.Generation == state.Generation
-	state.DiskCurrent = state.DiskCurrent || state.Generation != 0 && p.record.CurrentDiskGeneration == state.Generation
+	// A fenced node acknowledges nothing more, so a disk that was current at the fence stays so after a restart.
+	if state.Generation != 0 && p.record.CurrentDiskGeneration == state.Generation {
+		state.DiskCurrent = true
+	}
 	state.ClientStateId = uint64(p.getClientStateID(base.Generation(state.Generation)))
 	state.Promotion = p.findRecord(base.Generation(state.Generation))
 	if p.record.PrimaryObservation.GetGeneration() == state.Generation {
@@ -172,12 +186,14 @@ func (p *Participant) describeNode() *failoverpb.NodeState {
 
 func (p *Participant) executeStep(request *failoverpb.Request, response *failoverpb.Response, done func(error)) {
 	state := p.describeNode()
-	if state.ClusterId == request.ClusterId && state.Promoted && request.GetActivate().GetGeneration() == p.proposal.Generation {
+	if state.ClusterId == request.ClusterId && state.Promoted &&
+		request.GetActivate().GetGeneration() == p.proposal.Generation {
 		done(nil)
 		return
 	}
 	if state.ClusterId == 0 || state.ClusterId != request.ClusterId || state.Generation != request.Generation {
-		done(fmt.Errorf("the node has cluster ID=%x and generation=%d, expected %x and %d", state.ClusterId, state.Generation, request.ClusterId, request.Generation))
+		done(fmt.Errorf("the node has cluster ID=%x and generation=%d, expected %x and %d",
+			state.ClusterId, state.Generation, request.ClusterId, request.Generation))
 		return
 	}
 	switch step := request.Step.(type) {
@@ -230,10 +246,13 @@ func (p *Participant) storeFence(state *failoverpb.NodeState, fence *twinkvv1.Fe
 	})
 }
 
-func (p *Participant) prepareBallot(state *failoverpb.NodeState, prepare *failoverpb.Prepare, response *failoverpb.Response, done func(error)) {
+func (p *Participant) prepareBallot(
+	state *failoverpb.NodeState, prepare *failoverpb.Prepare, response *failoverpb.Response, done func(error),
+) {
 	// Each ballot is promised once, so two coordinators never both get a majority for it.
 	if prepare.GetBallot() <= p.record.PromisedBallot {
-		done(fmt.Errorf("ballot=%d is not above the promised ballot=%d: another promotion is running", prepare.GetBallot(), p.record.PromisedBallot))
+		done(fmt.Errorf("ballot=%d is not above the promised ballot=%d: another promotion is running",
+			prepare.GetBallot(), p.record.PromisedBallot))
 		return
 	}
 	p.record.PromisedBallot = prepare.Ballot
@@ -255,7 +274,8 @@ func (p *Participant) acceptProposal(state *failoverpb.NodeState, proposal *fail
 	if err := checkProposal(state, proposal); err != nil {
 		done(err)
 	} else if proposal.Ballot != p.record.PromisedBallot {
-		done(fmt.Errorf("ballot=%d is not the promised ballot=%d: another promotion is running", proposal.Ballot, p.record.PromisedBallot))
+		done(fmt.Errorf("ballot=%d is not the promised ballot=%d: another promotion is running",
+			proposal.Ballot, p.record.PromisedBallot))
 	} else {
 		p.proposal = proposal
 		p.host.SaveRecord(proposalKey, controlpb.Marshal(proposal), func() { done(nil) })
@@ -283,6 +303,7 @@ func (p *Participant) activateProposal(state *failoverpb.NodeState, proposal *fa
 		p.proposal = proposal
 		p.host.SaveRecord(proposalKey, controlpb.Marshal(proposal), nil)
 	}
+	invariants.Assert(state.Fenced, "I8: a generation starts on a node that still takes part in the previous one")
 	p.host.StartGeneration(promotion, choices, done)
 }
 

@@ -61,7 +61,8 @@ func (c *Coordinator) PromoteSecondary(options PromoteOptions) (*twinkvv1.Promot
 	if err != nil {
 		return nil, err
 	}
-	if plan.Report.DryRun = options.DryRun; options.DryRun {
+	plan.Report.DryRun = options.DryRun
+	if options.DryRun {
 		return plan.Report, nil
 	}
 	if err := c.activateProposal(view, proposal, plan, options.AllowMissingNodes); err != nil {
@@ -87,8 +88,8 @@ func (c *Coordinator) readPlan(view *clusterView) (*failoverpb.Plan, error) {
 	return view.unpackAmendedPlan(proposal)
 }
 
-func (v *clusterView) listPromoted() []respondent {
-	return slices.DeleteFunc(v.listIntact(0, 1), func(node respondent) bool { return !node.State.Promoted })
+func (v *clusterView) listPromoted() []nodeResponse {
+	return slices.DeleteFunc(v.listIntact(0, 1), func(node nodeResponse) bool { return !node.State.Promoted })
 }
 
 // isAwaitingRejoin reports whether the newest generation has only the site that was promoted.
@@ -99,7 +100,8 @@ func (v *clusterView) isAwaitingRejoin() bool {
 func (c *Coordinator) readProposal(view *clusterView) (*failoverpb.Proposal, error) {
 	failures := []error{ErrNoPromotion}
 	for _, node := range view.listPromoted() {
-		answered, err := c.runStep(view, []respondent{node}, &failoverpb.Request{Step: &failoverpb.Request_Read{Read: &failoverpb.Read{Proposal: true}}})
+		answered, err := c.runStep(view, []nodeResponse{node},
+			&failoverpb.Request{Step: &failoverpb.Request_Read{Read: &failoverpb.Read{Proposal: true}}})
 		if err == nil && answered[0].Proposal.GetGeneration() == uint32(view.Generation) {
 			return answered[0].Proposal, nil
 		}
@@ -117,7 +119,8 @@ func (c *Coordinator) chooseProposal(view *clusterView, options PromoteOptions) 
 	}
 	fence := findLatestFence(survivors)
 	if fence == nil {
-		return nil, fmt.Errorf("%w: no node of site %s holds a fence against generation %d", ErrNotFenced, view.SiteNames[view.getSecondarySite()], view.Generation)
+		return nil, fmt.Errorf("%w: no node of site %s holds a fence against generation %d",
+			ErrNotFenced, view.SiteNames[view.getSecondarySite()], view.Generation)
 	}
 	proposal := &failoverpb.Proposal{Generation: uint32(view.Generation + 1)}
 	for _, node := range survivors {
@@ -135,9 +138,12 @@ func (c *Coordinator) chooseProposal(view *clusterView, options PromoteOptions) 
 		proposal.PackedPlan = accepted.PackedPlan
 	} else {
 		names := listNames(survivors)
-		missing := slices.DeleteFunc(slices.Clone(fence.SecondaryNodes), func(name string) bool { return slices.Contains(names, name) })
+		missing := slices.DeleteFunc(slices.Clone(fence.SecondaryNodes), func(name string) bool {
+			return slices.Contains(names, name)
+		})
 		if len(missing) > 0 && !options.AllowMissingNodes {
-			return nil, errors.Join(fmt.Errorf("%w: %s; nothing is promoted", ErrNodesMissing, strings.Join(missing, ", ")), cause)
+			return nil, errors.Join(fmt.Errorf("%w: %s; nothing is promoted",
+				ErrNodesMissing, strings.Join(missing, ", ")), cause)
 		}
 		coverage, err := view.computeCoverage(view.getSecondarySite(), survivors)
 		if err := cmp.Or(err, view.checkCoverage(coverage, options.ConfirmDataLoss)); err != nil && !options.DryRun {
@@ -152,11 +158,12 @@ func (c *Coordinator) chooseProposal(view *clusterView, options PromoteOptions) 
 	if options.DryRun {
 		return proposal, nil
 	}
-	return proposal, view.checkMajority(c.runStep(view, survivors, &failoverpb.Request{Step: &failoverpb.Request_Accept{Accept: proposal}}))
+	return proposal, view.checkMajority(c.runStep(view, survivors,
+		&failoverpb.Request{Step: &failoverpb.Request_Accept{Accept: proposal}}))
 }
 
 // findAcceptedProposal returns the proposal for generation with the highest ballot, or nil.
-func findAcceptedProposal(nodes []respondent, generation uint32) *failoverpb.Proposal {
+func findAcceptedProposal(nodes []nodeResponse, generation uint32) *failoverpb.Proposal {
 	var latest *failoverpb.Proposal
 	for _, node := range nodes {
 		if node.Proposal.GetGeneration() == generation && node.Proposal.Ballot > latest.GetBallot() {
@@ -166,7 +173,7 @@ func findAcceptedProposal(nodes []respondent, generation uint32) *failoverpb.Pro
 	return latest
 }
 
-func (c *Coordinator) buildPlan(view *clusterView, survivors []respondent) (*failoverpb.Plan, error) {
+func (c *Coordinator) buildPlan(view *clusterView, survivors []nodeResponse) (*failoverpb.Plan, error) {
 	fence := findLatestFence(survivors)
 	bounds, err := view.collectEvidence(fence, survivors).computeBounds()
 	if err != nil {
@@ -178,14 +185,16 @@ func (c *Coordinator) buildPlan(view *clusterView, survivors []respondent) (*fai
 	}
 	facts := collectSiteFacts(view, survivors, bounds)
 	next := &topology.Topology{
-		ClusterID: view.ClusterID, Generation: view.Generation + 1, Version: 1, PrimarySite: facts.site, ClusterVersion: view.ClusterVersion,
-		SiteNames: view.SiteNames, Nodes: slices.Clone(view.Nodes), Layouts: make([]topology.Layout, view.shardCount),
+		ClusterID: view.ClusterID, Generation: view.Generation + 1, Version: 1, PrimarySite: facts.site,
+		ClusterVersion: view.ClusterVersion,
+		SiteNames:      view.SiteNames, Nodes: slices.Clone(view.Nodes), Layouts: make([]topology.Layout, view.shardCount),
 	}
 	var choices []Choice
 	for shard, logs := range logsByShard {
 		if len(logs) > 0 {
 			choice := makeChoice(logs)
-			next.Layouts[shard] = topology.Layout{topology.SlotLeader: choice.Log.ID.GetNode(), topology.SlotPrimaryVoter: choice.Partner.GetNode()}
+			next.Layouts[shard] = topology.Layout{topology.SlotLeader: choice.Log.ID.GetNode(),
+				topology.SlotPrimaryVoter: choice.Partner.GetNode()}
 			choices = append(choices, choice)
 		}
 	}
@@ -196,6 +205,7 @@ func (c *Coordinator) buildPlan(view *clusterView, survivors []respondent) (*fai
 	}
 	report := facts.computeVerdict(logsByShard, view.getNodeName)
 	report.ClusterName, report.PromotedSite, report.Generation = view.name, view.SiteNames[facts.site], uint32(next.Generation)
+	// highestUsed bounds every state ID of the old generation, so none of them is reused (I5).
 	report.StateId = uint64((bounds.highestUsed + 1).GetNextAsync())
 	report.Operator, report.PlannedAt, report.Fence = c.Operator, timestamppb.New(c.GetWallTime()), fence
 	report.MissingNodes = view.listMissing(facts.site, survivors)
@@ -209,9 +219,10 @@ func (c *Coordinator) buildPlan(view *clusterView, survivors []respondent) (*fai
 	return plan, nil
 }
 
-func collectSiteFacts(view *clusterView, survivors []respondent, bounds stateBounds) *siteFacts {
+func collectSiteFacts(view *clusterView, survivors []nodeResponse, bounds stateBounds) *siteFacts {
 	facts := &siteFacts{
-		stateBounds: bounds, site: view.getSecondarySite(), stores: map[base.StoreID]bool{}, areDisksAttested: view.areDisksAttested,
+		stateBounds: bounds, site: view.getSecondarySite(), stores: map[base.StoreID]bool{},
+		areDisksAttested: view.areDisksAttested,
 	}
 	for _, node := range survivors {
 		facts.stores[node.getStore()] = view.isDiskCurrent(node)
@@ -238,11 +249,13 @@ func collectSiteFacts(view *clusterView, survivors []respondent, bounds stateBou
 
 // activateProposal starts the chosen plan on each of its stores that has not been replaced since. With
 // allowsMissing, up to half of them may fail to confirm.
-func (c *Coordinator) activateProposal(view *clusterView, proposal *failoverpb.Proposal, plan *failoverpb.Plan, allowsMissing bool) error {
+func (c *Coordinator) activateProposal(
+	view *clusterView, proposal *failoverpb.Proposal, plan *failoverpb.Plan, allowsMissing bool,
+) error {
 	stores := plan.Stores
 	// The plan does not rely on these disks being current.
 	unverifiedNames := slices.Concat(plan.Report.RolledBackNodes, plan.Report.RestartedNodes)
-	var targets []respondent
+	var targets []nodeResponse
 	var silent []string
 	for _, store := range stores {
 		node := view.FindNode(base.StoreID(store).GetNode())
@@ -255,14 +268,17 @@ func (c *Coordinator) activateProposal(view *clusterView, proposal *failoverpb.P
 		case state == nil:
 			silent = append(silent, node.Name)
 		default:
-			targets = append(targets, respondent{Node: *node, State: state})
+			targets = append(targets, nodeResponse{Node: *node, State: state})
 		}
 	}
-	request := &failoverpb.Request{Generation: proposal.Generation - 1, Step: &failoverpb.Request_Activate{Activate: proposal}}
+	request := &failoverpb.Request{Generation: proposal.Generation - 1,
+		Step: &failoverpb.Request_Activate{Activate: proposal}}
 	activated, cause := c.runStep(view, targets, request)
-	pending := append(silent, listNames(slices.DeleteFunc(targets, func(node respondent) bool { return containsNode(activated, node.ID) }))...)
+	isActivated := func(node nodeResponse) bool { return containsNode(activated, node.ID) }
+	pending := append(silent, listNames(slices.DeleteFunc(targets, isActivated))...)
 	if len(pending) > 0 && (!allowsMissing || 2*len(pending) > len(stores)) {
-		return errors.Join(fmt.Errorf("%w: %s; the plan is final, but they have not confirmed generation %d", ErrNodesMissing, strings.Join(pending, ", "), proposal.GetGeneration()), cause)
+		return errors.Join(fmt.Errorf("%w: %s; the plan is final, but they have not confirmed generation %d",
+			ErrNodesMissing, strings.Join(pending, ", "), proposal.GetGeneration()), cause)
 	}
 	return nil
 }

@@ -10,15 +10,12 @@ import (
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/node/agent"
 )
 
-const (
-	promotionRecordKey = "recovery/promotion"
-	// exchangeInterval is the minimum time between two exchanges of the record with the controller leader.
-	exchangeInterval = 200 * time.Millisecond
-)
+const promotionRecordKey = "recovery/promotion"
 
 // recordReplica is a promoted node's copy of the promotion's record.
 type recordReplica struct {
@@ -80,7 +77,8 @@ func (p *Participant) AmendReport(generation base.Generation, stateID base.State
 		return
 	}
 	if amendment := AmendForStateID(record, stateID, source, now); amendment != nil {
-		p.mergeRecord(&controlpb.PromotionRecord{Report: record.Report, Amendments: []*twinkvv1.Amendment{amendment}}, nil)
+		p.mergeRecord(&controlpb.PromotionRecord{Report: record.Report, Amendments: []*twinkvv1.Amendment{amendment}},
+			nil)
 	}
 }
 
@@ -101,8 +99,9 @@ func (p *Participant) ExchangeRecord(now env.Instant, generation base.Generation
 	if p.promotion.isShared && hasSameVerdict && shown.ResumedShardCount <= local.ResumedShardCount {
 		return
 	}
-	p.promotion.nextExchangeAt = now.Add(exchangeInterval)
-	request := &controlpb.PromotionRecord{Report: local.Report, Amendments: local.Amendments, ExportedStores: local.ExportedStores}
+	p.promotion.nextExchangeAt = now.Add(timing.PromotionRecordInterval)
+	request := &controlpb.PromotionRecord{Report: local.Report, Amendments: local.Amendments,
+		ExportedStores: local.ExportedStores}
 	controllers.SubmitAdmin("", request, func(response proto.Message, _ error) {
 		committed, _ := response.(*controlpb.PromotionRecord)
 		if committed.GetReport().GetGeneration() != p.promotion.record.Report.Generation {

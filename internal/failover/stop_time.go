@@ -57,7 +57,9 @@ func findMajorityLease(leases []*failoverpb.Lease) (deadline time.Time, limit ba
 	if len(held) < requiredCount {
 		return time.Time{}, 0, false
 	}
-	slices.SortStableFunc(held, func(a, b *failoverpb.Lease) int { return b.Deadline.AsTime().Compare(a.Deadline.AsTime()) })
+	slices.SortStableFunc(held, func(a, b *failoverpb.Lease) int {
+		return b.Deadline.AsTime().Compare(a.Deadline.AsTime())
+	})
 	for _, lease := range held[:requiredCount] {
 		limit = max(limit, base.StateID(lease.StateId+1).GetNextAsync()-1)
 	}
@@ -65,7 +67,7 @@ func findMajorityLease(leases []*failoverpb.Lease) (deadline time.Time, limit ba
 }
 
 // noteClocks records this machine's measurement in fence, because the promotion may run on another one.
-func (v *clusterView) noteClocks(fence *twinkvv1.Fence, survivors []respondent) {
+func (v *clusterView) noteClocks(fence *twinkvv1.Fence, survivors []nodeResponse) {
 	var leases []*failoverpb.Lease
 	for _, node := range survivors {
 		reading := v.clocks[node.ID]
@@ -115,7 +117,8 @@ func (e *evidence) limitByStopTime() (*stateLimit, error) {
 		return limit, nil
 	}
 	if base.StateID(e.fence.HighestAckedStateId) > id && !e.survivorsControlMode {
-		return nil, fmt.Errorf("%w, but the highest acknowledged state ID=%d cannot have started by then", refusal, e.fence.HighestAckedStateId)
+		return nil, fmt.Errorf("%w, but the highest acknowledged state ID=%d cannot have started by then",
+			refusal, e.fence.HighestAckedStateId)
 	}
 	limit.id = id
 	limit.explanation += fmt.Sprintf(" Leases held by the secondary site prevented async state %d until %s,"+

@@ -61,10 +61,10 @@ func (v *clusterView) findState(id base.NodeID) *failoverpb.NodeState {
 }
 
 // listSurvivors returns the nodes that take part in a fence or a promotion of the secondary site.
-func (v *clusterView) listSurvivors() []respondent {
+func (v *clusterView) listSurvivors() []nodeResponse {
 	survivors := v.listIntact(v.getSecondarySite())
 	for _, node := range v.listNodes() {
-		found := respondent{Node: node, State: v.rolledBack[node.ID]}
+		found := nodeResponse{Node: node, State: v.rolledBack[node.ID]}
 		if node.Site == v.getSecondarySite() && v.hasNewestStore(found) {
 			survivors = append(survivors, found)
 		}
@@ -73,18 +73,18 @@ func (v *clusterView) listSurvivors() []respondent {
 }
 
 // hasNewestStore reports whether node answered in the newest generation, from a store that was not replaced.
-func (v *clusterView) hasNewestStore(node respondent) bool {
+func (v *clusterView) hasNewestStore(node nodeResponse) bool {
 	return node.State.GetGeneration() == uint32(v.Generation) && node.getStore().GetEpoch() >= node.Epoch
 }
 
-func (v *clusterView) isRolledBack(node respondent) bool { return v.rolledBack[node.ID] != nil }
+func (v *clusterView) isRolledBack(node nodeResponse) bool { return v.rolledBack[node.ID] != nil }
 
-func (v *clusterView) isDiskCurrent(node respondent) bool {
+func (v *clusterView) isDiskCurrent(node nodeResponse) bool {
 	return !v.isRolledBack(node) && (node.State.DiskCurrent || v.areDisksAttested)
 }
 
 // findNewestSet returns the secondary node set with the highest version that nodes know, or nil.
-func findNewestSet(nodes []respondent) *controlpb.NodeSet {
+func findNewestSet(nodes []nodeResponse) *controlpb.NodeSet {
 	var set *controlpb.NodeSet
 	for _, node := range nodes {
 		if node.State.SiteSet.GetVersion() > set.GetVersion() {
@@ -94,7 +94,7 @@ func findNewestSet(nodes []respondent) *controlpb.NodeSet {
 	return set
 }
 
-func countMembers(set *controlpb.NodeSet, nodes []respondent) (count int) {
+func countMembers(set *controlpb.NodeSet, nodes []nodeResponse) (count int) {
 	for _, id := range set.GetNodes() {
 		if containsNode(nodes, base.NodeID(id)) {
 			count++
@@ -105,7 +105,7 @@ func countMembers(set *controlpb.NodeSet, nodes []respondent) (count int) {
 
 // hasQuorum reports whether present may decide a step. A rolled-back node may have forgotten a plan that it
 // accepted, so it counts only if the whole set answers: no absent node can then be executing another plan.
-func (v *clusterView) hasQuorum(present []respondent) (intactCount int, hasQuorum bool) {
+func (v *clusterView) hasQuorum(present []nodeResponse) (intactCount int, hasQuorum bool) {
 	set := findNewestSet(present)
 	size := len(set.GetNodes())
 	intactCount = countMembers(set, slices.DeleteFunc(slices.Clone(present), v.isRolledBack))

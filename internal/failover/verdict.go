@@ -7,6 +7,7 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/invariants"
 )
 
 // The values of a report's verdict.
@@ -97,7 +98,9 @@ func describeShard(shard int, logs []ReplicaLog) *twinkvv1.AffectedShard {
 }
 
 // computeVerdict returns the verdict's part of a report. logsByShard must be ranked.
-func (f *siteFacts) computeVerdict(logsByShard [][]ReplicaLog, getName func(base.NodeID) string) *twinkvv1.PromotionReport {
+func (f *siteFacts) computeVerdict(
+	logsByShard [][]ReplicaLog, getName func(base.NodeID) string,
+) *twinkvv1.PromotionReport {
 	report := &twinkvv1.PromotionReport{
 		Verdict: VerdictNoDataLoss, LastStateId: uint64(f.last), LastMode: f.last.GetMode().String(),
 		Evidence: f.explanation + f.explainDisks(), ShardCount: uint32(len(logsByShard)),
@@ -115,7 +118,8 @@ func (f *siteFacts) computeVerdict(logsByShard [][]ReplicaLog, getName func(base
 		}
 		affected := describeShard(shard, logs)
 		for _, id := range ids {
-			affected.PossiblyMissingStateIds, isNamed[id] = append(affected.PossiblyMissingStateIds, uint64(id)), true
+			affected.PossiblyMissingStateIds = append(affected.PossiblyMissingStateIds, uint64(id))
+			isNamed[id] = true
 		}
 		for _, node := range missing {
 			affected.MissingMembers = append(affected.MissingMembers, getName(node))
@@ -130,8 +134,12 @@ func (f *siteFacts) computeVerdict(logsByShard [][]ReplicaLog, getName func(base
 	}
 	for id, named := range isNamed {
 		if named {
-			report.Verdict, report.PossiblyMissingStateIds = VerdictPossibleDataLoss, append(report.PossiblyMissingStateIds, uint64(id))
+			report.Verdict = VerdictPossibleDataLoss
+			report.PossiblyMissingStateIds = append(report.PossiblyMissingStateIds, uint64(id))
 		}
+	}
+	if report.Verdict == VerdictNoDataLoss && len(report.Shards) > 0 {
+		invariants.Failf("I8: verdict=%s with %d affected shards", report.Verdict, len(report.Shards))
 	}
 	report.Summary = summarizeVerdict(report)
 	return report
@@ -153,15 +161,18 @@ func (f *siteFacts) explainDisks() (text string) {
 }
 
 func summarizeVerdict(report *twinkvv1.PromotionReport) string {
-	state := fmt.Sprintf("The last state that the secondary site persisted is %d (%s).", report.LastStateId, report.LastMode)
+	state := fmt.Sprintf("The last state that the secondary site persisted is %d (%s).",
+		report.LastStateId, report.LastMode)
 	if report.Verdict == VerdictNoDataLoss {
-		return fmt.Sprintf("No acknowledged write is lost. %s In all %d shards, every secondary replica that can have voted answered with an intact disk.", state, report.ShardCount)
+		return fmt.Sprintf("No acknowledged write is lost. %s In all %d shards, "+
+			"every secondary replica that can have voted answered with an intact disk.", state, report.ShardCount)
 	}
 	var ids []string
 	for _, id := range report.PossiblyMissingStateIds {
 		ids = append(ids, fmt.Sprintf("%d (%s)", id, base.StateID(id).GetMode()))
 	}
-	summary := fmt.Sprintf("Writes acknowledged with state ID %s may be lost, in %d of %d shards. Writes acknowledged with any other state ID are retained. %s",
+	summary := fmt.Sprintf("Writes acknowledged with state ID %s may be lost, in %d of %d shards. "+
+		"Writes acknowledged with any other state ID are retained. %s",
 		strings.Join(ids, ", "), len(report.Shards), report.ShardCount, state)
 	if report.UnavailableShardCount > 0 {
 		summary += fmt.Sprintf(" %d shards have no surviving replica and are unavailable.", report.UnavailableShardCount)

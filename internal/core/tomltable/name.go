@@ -26,7 +26,7 @@ func (t *Table) ReadName(key, defaultValue string) string {
 		return defaultValue
 	}
 	if err := ValidateName(name); err != nil {
-		t.ReportMistake(key, "%v", err)
+		t.ReportError(key, "%v", err)
 	}
 	return name
 }

@@ -1,4 +1,4 @@
-// Package tomltable reads typed values from a TOML document, and collects every mistake with its key and value.
+// Package tomltable reads typed values from a TOML document, and collects every diagnostic with its key and value.
 package tomltable
 
 import (
@@ -18,22 +18,22 @@ import (
 	"golang.org/x/text/transform"
 )
 
-// document collects the mistakes of one file.
+// document collects the diagnostics of one file.
 type document struct {
-	path     string
-	mistakes []Mistake
+	path        string
+	diagnostics []Diagnostic
 }
 
-// GetError returns an *Error with the mistakes of the whole document, or nil.
+// GetError returns an *Error with the diagnostics of the whole document, or nil.
 func (t *Table) GetError() error {
 	d := t.document
-	if len(d.mistakes) == 0 {
+	if len(d.diagnostics) == 0 {
 		return nil
 	}
-	return &Error{Path: d.path, Mistakes: d.mistakes}
+	return &Error{Path: d.path, Diagnostics: d.diagnostics}
 }
 
-// Table reads typed values from one TOML table. A read that finds a mistake records it and returns
+// Table reads typed values from one TOML table. A read that finds an error records it and returns
 // the default, so that parsing continues.
 type Table struct {
 	document  *document
@@ -50,34 +50,34 @@ func ParseDocument(path string, content []byte) (*Table, error) {
 	}
 	root := &Table{document: &document{path: path}}
 	if err := toml.Unmarshal(text, &root.values); err != nil {
-		return nil, &Error{Path: path, Mistakes: []Mistake{describeSyntaxError(text, err)}}
+		return nil, &Error{Path: path, Diagnostics: []Diagnostic{describeSyntaxError(text, err)}}
 	}
 	return root, nil
 }
 
-func describeSyntaxError(text []byte, err error) Mistake {
+func describeSyntaxError(text []byte, err error) Diagnostic {
 	reason := strings.TrimPrefix(err.Error(), "toml: ")
 	decodeError, hasPosition := errors.AsType[*toml.DecodeError](err)
 	if !hasPosition {
-		return Mistake{Key: "TOML syntax", Reason: reason}
+		return Diagnostic{Key: "TOML syntax", Reason: reason}
 	}
 	row, _ := decodeError.Position()
 	lines := strings.Split(string(text), "\n")
 	line := strings.TrimSpace(lines[min(max(row, 1), len(lines))-1])
-	return Mistake{Key: fmt.Sprintf("line %d (%.120q)", row, line), Reason: "invalid TOML: " + reason}
+	return Diagnostic{Key: fmt.Sprintf("line %d (%.120q)", row, line), Reason: "invalid TOML: " + reason}
 }
 
-// ReportMistake records a mistake in the value of key, unless that key already has one.
-func (t *Table) ReportMistake(key, format string, arguments ...any) {
-	mistake := Mistake{Key: t.prefix + key, Value: formatValue(t.values[key]), Reason: fmt.Sprintf(format, arguments...)}
-	if !t.HasMistake(key) {
-		t.document.mistakes = append(t.document.mistakes, mistake)
+// ReportError records an error in the value of key, unless that key already has one.
+func (t *Table) ReportError(key, format string, arguments ...any) {
+	diagnostic := Diagnostic{Key: t.prefix + key, Value: formatValue(t.values[key]), Reason: fmt.Sprintf(format, arguments...)}
+	if !t.HasError(key) {
+		t.document.diagnostics = append(t.document.diagnostics, diagnostic)
 	}
 }
 
-// HasMistake reports whether a mistake has been recorded for key.
-func (t *Table) HasMistake(key string) bool {
-	return slices.ContainsFunc(t.document.mistakes, func(mistake Mistake) bool { return mistake.Key == t.prefix+key })
+// HasError reports whether a diagnostic has been recorded for key.
+func (t *Table) HasError(key string) bool {
+	return slices.ContainsFunc(t.document.diagnostics, func(diagnostic Diagnostic) bool { return diagnostic.Key == t.prefix+key })
 }
 
 func formatValue(value any) string {
@@ -102,11 +102,11 @@ func formatValue(value any) string {
 // HasKey reports whether key is present.
 func (t *Table) HasKey(key string) bool { return t.values[key] != nil }
 
-// RequireKeys records a mistake for each of keys that is absent.
+// RequireKeys records a diagnostic for each of keys that is absent.
 func (t *Table) RequireKeys(keys ...string) {
 	for _, key := range keys {
 		if !t.HasKey(key) {
-			t.ReportMistake(key, "this key is required")
+			t.ReportError(key, "this key is required")
 		}
 	}
 }
@@ -116,7 +116,7 @@ func readValue[T any](t *Table, key, expectedType string) (value T, valid bool) 
 	t.knownKeys = append(t.knownKeys, key)
 	value, valid = t.values[key].(T)
 	if !valid && t.HasKey(key) {
-		t.ReportMistake(key, "expected %s", expectedType)
+		t.ReportError(key, "expected %s", expectedType)
 	}
 	return value, valid
 }
@@ -131,7 +131,7 @@ func (t *Table) ReadBool(key string) bool {
 func (t *Table) ReadString(key, defaultValue string) string {
 	value, valid := readValue[string](t, key, "a quoted string")
 	if valid && value == "" {
-		t.ReportMistake(key, "must not be empty")
+		t.ReportError(key, "must not be empty")
 	}
 	if value == "" {
 		return defaultValue
@@ -160,7 +160,7 @@ func (t *Table) ReadStrings(key string) []string {
 	for _, item := range items {
 		value, valid := item.(string)
 		if !valid {
-			t.ReportMistake(key, "expected %s", expectedType)
+			t.ReportError(key, "expected %s", expectedType)
 			return nil
 		}
 		values = append(values, value)
@@ -175,7 +175,7 @@ func (t *Table) ReadInteger(key string, defaultValue, minimum, maximum int) int 
 		return defaultValue
 	}
 	if value < int64(minimum) || value > int64(maximum) {
-		t.ReportMistake(key, "must be between %d and %d", minimum, maximum)
+		t.ReportError(key, "must be between %d and %d", minimum, maximum)
 		return defaultValue
 	}
 	return int(value)
@@ -191,9 +191,9 @@ func (t *Table) ReadDuration(key string, defaultValue time.Duration) time.Durati
 	value, err := time.ParseDuration(text)
 	switch {
 	case err != nil:
-		t.ReportMistake(key, "expected %s", expectedType)
+		t.ReportError(key, "expected %s", expectedType)
 	case value <= 0:
-		t.ReportMistake(key, "must be positive")
+		t.ReportError(key, "must be positive")
 	default:
 		return value
 	}
@@ -211,9 +211,9 @@ func (t *Table) ReadSize(key string, defaultValue, minimum, maximum int64) int64
 	value, err := humanize.ParseBytes(text)
 	switch {
 	case err != nil || !strings.ContainsFunc(text, unicode.IsLetter) || strings.Contains(text, ","):
-		t.ReportMistake(key, "expected %s", expectedType)
+		t.ReportError(key, "expected %s", expectedType)
 	case value < uint64(minimum) || value > uint64(maximum):
-		t.ReportMistake(key, "must be between %s and %s", humanize.IBytes(uint64(minimum)), humanize.IBytes(uint64(maximum)))
+		t.ReportError(key, "must be between %s and %s", humanize.IBytes(uint64(minimum)), humanize.IBytes(uint64(maximum)))
 	default:
 		return int64(value)
 	}
@@ -236,7 +236,7 @@ func (t *Table) ReadTables(key string) []*Table {
 	for i, item := range items {
 		values, valid := item.(map[string]any)
 		if !valid {
-			t.ReportMistake(key, "expected %s", expectedType)
+			t.ReportError(key, "expected %s", expectedType)
 			return nil
 		}
 		label, _ := values["name"].(string)
@@ -253,21 +253,21 @@ func (t *Table) ReadTables(key string) []*Table {
 func (t *Table) ReportUnknownKeys() {
 	for _, key := range slices.Sorted(maps.Keys(t.values)) {
 		if !slices.Contains(t.knownKeys, key) {
-			t.ReportMistake(key, "unknown key; the valid keys here are %s", strings.Join(t.knownKeys, ", "))
+			t.ReportError(key, "unknown key; the valid keys here are %s", strings.Join(t.knownKeys, ", "))
 		}
 	}
 }
 
-// ReportElementMistake records a mistake in one element of the array at key.
-func (t *Table) ReportElementMistake(key, element string, reason error) {
-	mistake := Mistake{Key: t.prefix + key, Value: formatValue(element), Reason: reason.Error()}
-	t.document.mistakes = append(t.document.mistakes, mistake)
+// ReportElementError records an error in one element of the array at key.
+func (t *Table) ReportElementError(key, element string, reason error) {
+	diagnostic := Diagnostic{Key: t.prefix + key, Value: formatValue(element), Reason: reason.Error()}
+	t.document.diagnostics = append(t.document.diagnostics, diagnostic)
 }
 
-// MakeEmptyTable returns a Table for the mistakes that belong to no table of the document.
+// MakeEmptyTable returns a Table for the diagnostics that belong to no table of the document.
 func (t *Table) MakeEmptyTable(name string) *Table {
 	return &Table{document: t.document, prefix: name + "."}
 }
 
-// QualifyKey returns the path of key from the root, as a Mistake names it.
+// QualifyKey returns the path of key from the root, as a Diagnostic names it.
 func (t *Table) QualifyKey(key string) string { return t.prefix + key }

@@ -66,11 +66,11 @@ func ReadClient(root *tomltable.Table) (*Client, error) {
 	root.RequireKeys("endpoints")
 	client := &Client{Endpoints: root.ReadStrings("endpoints")}
 	if len(client.Endpoints) == 0 {
-		root.ReportMistake("endpoints", "must list at least one gRPC address")
+		root.ReportError("endpoints", "must list at least one gRPC address")
 	}
 	for _, endpoint := range client.Endpoints {
 		if err := ValidateAddress(endpoint); err != nil {
-			root.ReportElementMistake("endpoints", endpoint, err)
+			root.ReportElementError("endpoints", endpoint, err)
 		}
 	}
 	security := root.ReadTable("security")
@@ -90,7 +90,7 @@ func ReadSecurity(t *tomltable.Table) Security {
 		AllowPlaintext:       t.ReadBool("allow_plaintext"),
 	}
 	if security.CertificateDirectory != "" && security.AllowPlaintext {
-		t.ReportMistake("allow_plaintext", "contradicts certificate_directory; set only one of them")
+		t.ReportError("allow_plaintext", "contradicts certificate_directory; set only one of them")
 	}
 	t.ReportUnknownKeys()
 	return security

@@ -10,11 +10,12 @@ import (
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/timing"
 )
 
 // Silence is counted in sweeps, not in elapsed time, so a pause of this process condemns no node.
 const (
-	sweepInterval = 25 * time.Millisecond
+	sweepInterval = timing.ClientSweepInterval
 	// pingSweepCount is the silence, 200 ms, after which a connection that awaits an answer sends a ping.
 	pingSweepCount = 8
 	// failureSweepCount is the silence, 650 ms, after which such a connection is abandoned.
@@ -31,9 +32,9 @@ var errSilent = errors.New("no answer to a ping or a handshake")
 // connection owns the Calls whose attempts are on one stream connection.
 type connection struct {
 	peer *peer
-	// slot is the index in peer.slots.
-	slot   int
-	stream Connection
+	// poolIndex is the index in peer.pool.
+	poolIndex int
+	stream    Connection
 	// isEstablished is set once requests may have left. Only the ConnectionHandler methods use it.
 	isEstablished bool
 
@@ -50,8 +51,8 @@ type connection struct {
 }
 
 // startConnection requires that the caller holds the mutex of owner.
-func startConnection(owner *peer, slot int) *connection {
-	c := &connection{peer: owner, slot: slot,
+func startConnection(owner *peer, poolIndex int) *connection {
+	c := &connection{peer: owner, poolIndex: poolIndex,
 		calls: map[uint64]*Call{}, earliestDeadline: noDeadline, unansweredCount: 1, dialDoublingCount: owner.dialDoublingCount}
 	// HandleHandshake, the first event, waits for the mutex of owner, so no event precedes this assignment.
 	c.stream = owner.router.options.Environment.OpenConnection(owner.node, owner.clusterID, c)
@@ -79,7 +80,7 @@ func (c *connection) HandleClose(err error) {
 	suspect := c.unansweredCount > 0
 	c.peer.throttle.inFlightCount.Add(-int64(len(calls)))
 	c.mutex.Unlock()
-	c.peer.clearSlot(c.slot, suspect)
+	c.peer.forgetConnection(c.poolIndex, suspect)
 	cause := fmt.Errorf("node=%s: %w", c.peer.node.Name, err)
 	for _, tag := range slices.Sorted(maps.Keys(calls)) {
 		calls[tag].endAttempt(c.isEstablished)
@@ -193,8 +194,8 @@ func (r *Router) sweepConnections() {
 		if member == nil {
 			continue
 		}
-		for index := range member.slots {
-			if open := member.slots[index].Load(); open != nil && open.checkProgress(now) {
+		for index := range member.pool {
+			if open := member.pool[index].Load(); open != nil && open.checkProgress(now) {
 				r.armSweep()
 			}
 		}

@@ -8,11 +8,12 @@ import (
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/timing"
 )
 
 const (
 	minBackoff = 4 * time.Millisecond
-	maxBackoff = 50 * time.Millisecond
+	maxBackoff = timing.ClientMaxBackoff
 	// probeSpacing stretches maxBackoff once more than 2,500 shards wait, as when a whole site is down,
 	// so that a Router sends at most about 50,000 probes a second.
 	probeSpacing = 20 * time.Microsecond
@@ -20,7 +21,7 @@ const (
 	// maxOutageBackoff. Otherwise the probes of all clients starve the surviving site, and the clients' own
 	// deadline checks. An election is over before this exceeds maxBackoff.
 	outageDivisor    = 16
-	maxOutageBackoff = 500 * time.Millisecond
+	maxOutageBackoff = timing.ClientMaxOutageBackoff
 )
 
 // retryQueues holds the Calls that wait for a leader. However many wait for one shard, only one of them,

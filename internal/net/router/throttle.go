@@ -4,11 +4,13 @@ import (
 	"errors"
 	"sync/atomic"
 	"time"
+
+	"github.com/puvela/twinkv/internal/core/timing"
 )
 
 const (
 	// throttleDuration is how long a node's refusal limits the attempts in flight to it.
-	throttleDuration = 2 * time.Second
+	throttleDuration = timing.ClientThrottleDuration
 	minInFlightLimit = 32
 	// answersPerIncrease raises the limit by an eighth per round trip, until the node refuses again.
 	answersPerIncrease = 8

@@ -27,9 +27,9 @@ const (
 	inFlightDuration = 250 * time.Millisecond
 	maxInFlightSize  = 32 << 20
 
-	slotDuration = 10 * time.Millisecond
-	// slotCount slots cover at least one second, however much of the newest slot has passed.
-	slotCount = int64(time.Second/slotDuration) + 1
+	bucketDuration = 10 * time.Millisecond
+	// bucketCount buckets cover at least one second, however much of the newest bucket has passed.
+	bucketCount = int64(time.Second/bucketDuration) + 1
 )
 
 // pacer limits the bytes that responses bring. A request reserves its largest response, and settles
@@ -45,17 +45,17 @@ type pacer struct {
 	// dueAt is when the tokens allow a request that is waiting for them, or zero.
 	dueAt        env.Instant
 	reservedSize int64
-	slots        [slotCount]int64 // Bytes received, by slot number modulo slotCount.
-	slotRates    [slotCount]int64 // The highest rate during each slot.
-	slotNumber   int64
-	windowSize   int64 // The sum of slots.
+	buckets      [bucketCount]int64 // Bytes received, by bucket number modulo bucketCount.
+	bucketRates  [bucketCount]int64 // The highest rate during each bucket.
+	bucketNumber int64
+	windowSize   int64 // The sum of buckets.
 }
 
 func (p *pacer) setRate(now env.Instant, bytesPerSecond int64) {
 	p.advanceTo(now)
 	p.rate = max(bytesPerSecond, MinBytesPerSecond)
 	p.tokens = min(p.tokens, float64(p.computeSize(burstDuration+maxLateDuration)))
-	p.slotRates[p.slotNumber%slotCount] = max(p.slotRates[p.slotNumber%slotCount], p.rate)
+	p.bucketRates[p.bucketNumber%bucketCount] = max(p.bucketRates[p.bucketNumber%bucketCount], p.rate)
 }
 
 func (p *pacer) computeSize(duration time.Duration) int64 {
@@ -73,12 +73,12 @@ func (p *pacer) advanceTo(now env.Instant) {
 		keptDuration, p.dueAt = burstDuration+min(now.Sub(p.dueAt), maxLateDuration), 0
 	}
 	p.tokens, p.refilledAt = max(p.tokens, min(p.tokens+refill, float64(p.computeSize(keptDuration)))), now
-	slotNumber := int64(now) / int64(slotDuration)
-	for number := max(p.slotNumber, slotNumber-slotCount) + 1; number <= slotNumber; number++ {
-		p.windowSize -= p.slots[number%slotCount]
-		p.slots[number%slotCount], p.slotRates[number%slotCount] = 0, p.rate
+	bucketNumber := int64(now) / int64(bucketDuration)
+	for number := max(p.bucketNumber, bucketNumber-bucketCount) + 1; number <= bucketNumber; number++ {
+		p.windowSize -= p.buckets[number%bucketCount]
+		p.buckets[number%bucketCount], p.bucketRates[number%bucketCount] = 0, p.rate
 	}
-	p.slotNumber = slotNumber
+	p.bucketNumber = bucketNumber
 }
 
 // computeReadyAt returns the earliest time to reserve size bytes: now, a later time to ask again, or
@@ -92,8 +92,8 @@ func (p *pacer) computeReadyAt(now env.Instant, size int64) env.Instant {
 	case p.tokens < 0:
 		p.dueAt = now.Add(time.Duration(-p.tokens/float64(p.rate)*float64(time.Second)) + time.Microsecond)
 		return p.dueAt
-	case p.windowSize+p.reservedSize+size > slices.Max(p.slotRates[:]):
-		return env.Instant((p.slotNumber + 1) * int64(slotDuration))
+	case p.windowSize+p.reservedSize+size > slices.Max(p.bucketRates[:]):
+		return env.Instant((p.bucketNumber + 1) * int64(bucketDuration))
 	}
 	return now
 }
@@ -111,6 +111,6 @@ func (p *pacer) settle(now env.Instant, reservedSize, receivedSize int64) {
 	p.advanceTo(now)
 	p.reservedSize -= reservedSize
 	p.tokens = min(p.tokens+float64(reservedSize-receivedSize), max(p.tokens, float64(p.computeSize(burstDuration))))
-	p.slots[p.slotNumber%slotCount] += receivedSize
+	p.buckets[p.bucketNumber%bucketCount] += receivedSize
 	p.windowSize += receivedSize
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/timing"
 )
 
 const (
@@ -14,7 +15,7 @@ const (
 	maxSweepCount = 512
 	// A transfer without a usable source polls with exponential backoff. The interval grows to
 	// basePollInterval plus pollCost for each transfer, which bounds the node's rate of polls.
-	basePollInterval = 200 * time.Millisecond
+	basePollInterval = timing.PullPollInterval
 	pollCost         = 500 * time.Microsecond
 	// A queued transfer renews its estimate and its choice of source every minRefreshInterval, or every
 	// refreshCost for each transfer if that is longer.

@@ -2,14 +2,14 @@ package catchup
 
 import (
 	"slices"
-	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
 )
 
 // inSiteSourceTimeout is how long a learner waits for a voter that is neither ahead of it nor pulling.
-const inSiteSourceTimeout = 3 * time.Second
+const inSiteSourceTimeout = timing.InSiteSourceTimeout
 
 // selectSource queues the transfer at the best source, or postpones it if there is none.
 //

@@ -6,6 +6,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
 )
 
@@ -13,7 +14,7 @@ const (
 	// maxRequestCount bounds the unanswered requests to one source, and so the pipeline of one shard.
 	maxRequestCount = 8
 	// A source that answers nothing for its timeout has lost its requests. The timeout then doubles.
-	minRequestTimeout = time.Second
+	minRequestTimeout = timing.PullRequestTimeout
 	maxTimeoutShift   = 4
 	// responseOverhead and resultOverhead bound the bytes of a response that are not data.
 	responseOverhead = 96

@@ -7,6 +7,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
 
@@ -17,8 +18,8 @@ const (
 	maxSessionCount = 16
 	// An unused session stays open for sessionTimeout, so that a transfer can resume after an outage.
 	// After its last chunk it stays for finishedSessionTimeout, in case that response is lost.
-	sessionTimeout         = 2 * time.Minute
-	finishedSessionTimeout = 10 * time.Second
+	sessionTimeout         = timing.SnapshotSessionTimeout
+	finishedSessionTimeout = timing.FinishedSessionTimeout
 	expiryInterval         = 5 * time.Second
 )
 
