@@ -59,6 +59,9 @@ func DecodeCommand(data []byte, command *Command) error {
 	case importFormat:
 		command.Imports = readImports(&reader)
 		return reader.Finish()
+	case undoFormat:
+		command.UndoTo = base.ReadEpoch(&reader)
+		return reader.Finish()
 	default:
 		reader.Fail()
 	}

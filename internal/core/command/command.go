@@ -21,6 +21,9 @@ type Command struct {
 	// Imports are request IDs that a restore adds to the shard. If it is not nil, the other fields are empty.
 	// AppendImport encodes such a Command.
 	Imports []RequestRecord
+	// UndoTo, unless zero, removes the effects of all entries from that epoch on, and the other fields are empty.
+	// AppendUndo encodes such a Command.
+	UndoTo base.Epoch
 }
 
 // Condition requires that Key has Version. Version zero requires that Key is absent.

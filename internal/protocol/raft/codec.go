@@ -14,6 +14,11 @@ const (
 	minEncodedEntrySize = 4
 	// maxLogIndex keeps index arithmetic on decoded values from overflowing.
 	maxLogIndex = 1 << 62
+	// entryKindBits is the width of an entry's kind. Its epoch is in the higher bits of the same varint.
+	entryKindBits = 3
+	// epochPrefix starts a SnapshotMeta that has an epoch. No encoded index starts with it, because it is a
+	// varint of zero with a redundant byte.
+	epochPrefix = "\x80\x00"
 	// logOnlyIndexBit holds IsLogOnly in the index of an encoded SnapshotMeta, whose stored format has no flags.
 	logOnlyIndexBit = 1 << 63
 )
@@ -64,7 +69,7 @@ func AppendEntries(buffer []byte, entries []Entry) []byte {
 	for i := range entries {
 		entry := &entries[i]
 		buffer = codec.AppendUvarint(buffer, entry.Term)
-		buffer = codec.AppendUvarint(buffer, entry.Kind)
+		buffer = codec.AppendUvarint(buffer, uint64(entry.Epoch)<<entryKindBits|uint64(entry.Kind))
 		buffer = codec.AppendUvarint(buffer, entry.Time)
 		buffer = codec.AppendBytes(buffer, entry.Data)
 	}
@@ -81,10 +86,12 @@ func ReadEntries(reader *codec.Reader, reuse []Entry) []Entry {
 	entries := slices.Grow(reuse[:0], count)
 	firstIndex := readIndex(reader)
 	for i := range count {
+		term, epochAndKind := reader.ReadUvarint(), readBounded(reader, uint64(base.MaxEpoch)<<entryKindBits-1)
 		entry := Entry{
 			Index: firstIndex + base.LogIndex(i),
-			Term:  base.Term(reader.ReadUvarint()),
-			Kind:  EntryKind(readBounded(reader, uint64(entryKindCount-1))),
+			Term:  base.Term(term),
+			Kind:  EntryKind(epochAndKind % (1 << entryKindBits)),
+			Epoch: base.Epoch(epochAndKind >> entryKindBits),
 			Time:  uint32(readBounded(reader, math.MaxUint32)),
 			Data:  reader.ReadBytes(),
 		}
@@ -109,7 +116,7 @@ func (e *Entry) hasValidData() bool {
 		reader.ReadUvarint()
 		return reader.Finish() == nil
 	default:
-		return true
+		return e.Kind < entryKindCount
 	}
 }
 
@@ -203,6 +210,9 @@ func ReadHardState(reader *codec.Reader) HardState {
 
 // AppendSnapshotMeta encodes meta.
 func AppendSnapshotMeta(buffer []byte, meta SnapshotMeta) []byte {
+	if meta.Epoch != 0 {
+		buffer = codec.AppendUvarint(append(buffer, epochPrefix...), meta.Epoch)
+	}
 	if meta.IsLogOnly {
 		meta.Index |= logOnlyIndexBit
 	}
@@ -211,6 +221,11 @@ func AppendSnapshotMeta(buffer []byte, meta SnapshotMeta) []byte {
 
 // ReadSnapshotMeta decodes what AppendSnapshotMeta wrote.
 func ReadSnapshotMeta(reader *codec.Reader) SnapshotMeta {
+	var epoch base.Epoch
+	if rest := *reader; string(rest.ReadFixed(len(epochPrefix))) == epochPrefix {
+		epoch = base.ReadEpoch(&rest)
+		*reader = rest
+	}
 	index := base.LogIndex(reader.ReadUvarint())
 	if index&^logOnlyIndexBit > maxLogIndex {
 		reader.Fail()
@@ -218,6 +233,7 @@ func ReadSnapshotMeta(reader *codec.Reader) SnapshotMeta {
 	return SnapshotMeta{
 		EntryID: EntryID{Index: index &^ logOnlyIndexBit, Term: base.Term(reader.ReadUvarint())},
 		Config:  ReadConfig(reader), Marker: base.StateID(reader.ReadUvarint()), IsLogOnly: index&logOnlyIndexBit != 0,
+		Epoch: epoch,
 	}
 }
 

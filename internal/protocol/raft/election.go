@@ -116,6 +116,7 @@ func (g *Group) handleVote(request *Message) {
 		g.state.Vote = request.From
 		g.host.SaveHardState(g.state)
 	}
+	response.Context = uint64(g.epoch)
 	g.sendAfterSync(response)
 }
 

@@ -16,5 +16,6 @@ func (g *Group) ForceConfig(term base.Term, config *Config) {
 	}
 	g.becomeFollower(0)
 	g.observeTerm(term)
-	g.mergeEntries(last, []Entry{{Index: last.Index + 1, Term: term, Kind: EntryConfig, Data: AppendConfig(nil, config)}})
+	entry := Entry{Index: last.Index + 1, Term: term, Kind: EntryConfig, Epoch: g.epoch, Data: AppendConfig(nil, config)}
+	g.mergeEntries(last, []Entry{entry})
 }

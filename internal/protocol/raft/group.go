@@ -22,6 +22,8 @@ type Group struct {
 	leader base.ReplicaID
 	state  HardState
 	retain base.LogIndex
+	// epoch is the highest epoch from the Host, from a voter, or of any entry that the log has held.
+	epoch base.Epoch
 
 	log     entryLog
 	applied SnapshotMeta
@@ -71,6 +73,7 @@ func (g *Group) restoreApplied(meta SnapshotMeta) {
 		g.log = entryLog{previous: meta.EntryID}
 	}
 	g.applied = meta
+	g.RaiseEpoch(meta.Epoch)
 	g.state.Commit = max(g.state.Commit, meta.Index)
 	g.rescanLog()
 }
@@ -87,10 +90,11 @@ func (g *Group) rescanLog() {
 	g.dropSupersededConfigs()
 }
 
-// scanEntries makes the configurations and markers among newly appended entries effective.
+// scanEntries makes the epochs, configurations and markers among newly appended entries effective.
 func (g *Group) scanEntries(entries []Entry) {
 	for i := range entries {
 		entry := &entries[i]
+		g.RaiseEpoch(entry.Epoch)
 		if entry.Kind == EntryConfig {
 			g.recordConfig(entry.Index, entry.DecodeConfig())
 		}
@@ -146,6 +150,7 @@ func (g *Group) Step(message *Message) {
 			g.startElection()
 		}
 	case message.Type == MessageVoteResponse && (g.role == RoleCandidate || g.role == RolePreCandidate):
+		g.RaiseEpoch(min(base.Epoch(message.Context), base.MaxEpoch-1))
 		if g.recordGrant(&g.votes, message) {
 			g.becomeLeader()
 		}

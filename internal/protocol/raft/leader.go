@@ -82,7 +82,7 @@ func (g *Group) checkProposal() error {
 
 func (g *Group) appendEntry(kind EntryKind, time uint32, data []byte) base.LogIndex {
 	index := g.log.getLastIndex() + 1
-	g.log.appendEntries(Entry{Index: index, Term: g.state.Term, Kind: kind, Time: time, Data: data})
+	g.log.appendEntries(Entry{Index: index, Term: g.state.Term, Kind: kind, Time: time, Epoch: g.epoch, Data: data})
 	g.scanEntries(g.log.getRange(index-1, index))
 	return index
 }

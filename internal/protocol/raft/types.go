@@ -49,7 +49,9 @@ type Entry struct {
 	Kind  EntryKind
 	// Time is the value passed to Propose. It is zero for other kinds than EntryNormal.
 	Time uint32
-	Data []byte
+	// Epoch is the epoch of the leader when it appended the entry (see Group.RaiseEpoch).
+	Epoch base.Epoch
+	Data  []byte
 }
 
 // GetID returns the entry's index and term.
@@ -82,11 +84,13 @@ type SnapshotMeta struct {
 	Marker base.StateID
 	// IsLogOnly is set if the state has none of the data that the entries produced; see Member.LogOnly.
 	IsLogOnly bool
+	// Epoch is the highest epoch of the applied entries.
+	Epoch base.Epoch
 }
 
 // Advance folds the next entry into m.
 func (m *SnapshotMeta) Advance(entry *Entry) {
-	m.EntryID = entry.GetID()
+	m.EntryID, m.Epoch = entry.GetID(), max(m.Epoch, entry.Epoch)
 	if entry.Kind == EntryConfig {
 		m.Config = entry.DecodeConfig()
 	}
@@ -115,7 +119,7 @@ const (
 	MessagePreVoteResponse
 	// MessageVote requests a vote in Term for a log that ends at (Index, LogTerm).
 	MessageVote
-	// MessageVoteResponse echoes Index and LogTerm.
+	// MessageVoteResponse echoes Index and LogTerm. Context is the epoch of the voter.
 	MessageVoteResponse
 	// MessageTimeoutNow tells the target of a leadership transfer to start an election.
 	MessageTimeoutNow

@@ -2,17 +2,18 @@ package kv
 
 import (
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"fmt"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/puvela/twinkv/internal/core/base"
-	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
+
+// maxCachedSize bounds the values that readVersion caches, and so the memory for the conditions of one command.
+const maxCachedSize = 8 << 10
 
 // Apply applies committed entries of any kind, which must follow the shard's applied index. If results
 // is not nil, results[i] receives the result of entries[i], which is zero unless that is a normal entry.
@@ -31,6 +32,10 @@ func (b *Batch) Apply(shard base.ShardID, entries []raft.Entry, results []comman
 		if entry.Index != handle.Applied.Index+1 {
 			return fmt.Errorf("shard=%d: entry index=%d does not follow applied index=%d", shard, entry.Index, handle.Applied.Index)
 		}
+		b.epoch = max(handle.Applied.Epoch, entry.Epoch)
+		if entry.Kind == raft.EntryConfig && entry.Term.GetRecoveryEpoch() != handle.Applied.Term.GetRecoveryEpoch() {
+			handle.RecoveredEpoch = b.epoch // Only raft.Group.ForceConfig starts a term with a configuration.
+		}
 		var result command.Result
 		if entry.Kind == raft.EntryNormal && !handle.Applied.IsLogOnly {
 			if result, err = b.applyCommand(handle, entry); err != nil {
@@ -42,6 +47,7 @@ func (b *Batch) Apply(shard base.ShardID, entries []raft.Entry, results []comman
 			if result.Status != command.StatusApplied || result.Replayed {
 				b.recordNoEffect(handle, entry.Index)
 			}
+			b.sealChanges(handle, entry.Index)
 		}
 		handle.Applied.Advance(entry)
 		if results != nil {
@@ -58,6 +64,9 @@ func (b *Batch) applyCommand(handle *shardHandle, entry *raft.Entry) (command.Re
 	version := base.ComputeVersion(entry.Term, entry.Index)
 	if b.command.Imports != nil { // An import leaves the clock unchanged, so a long restore expires nothing.
 		return command.Result{Status: command.StatusApplied, Version: version}, b.importRequests(handle)
+	}
+	if b.command.UndoTo != 0 {
+		return command.Result{Status: command.StatusApplied, Version: version}, b.undoEntries(handle, b.command.UndoTo)
 	}
 	b.advanceClock(handle, entry)
 	requestID := b.command.RequestID
@@ -77,21 +86,15 @@ func (b *Batch) applyCommand(handle *shardHandle, entry *raft.Entry) (command.Re
 	}
 	result, err := b.executeCommand(handle, version)
 	if err == nil {
-		b.recordRequest(handle, requestID, requestHash, requestRecord{fingerprint, result})
+		b.recordRequest(handle, requestID, requestHash, requestRecord{fingerprint, result, b.epoch})
 	}
 	return result, err
 }
 
 // executeCommand checks the conditions of b.command and performs its writes.
 func (b *Batch) executeCommand(handle *shardHandle, version base.Version) (command.Result, error) {
-	b.key = appendSlotPrefix(b.key[:0], kindData, handle.Shard, handle.slot)
 	for index, condition := range b.command.Conditions {
-		b.key = append(b.key[:slotPrefixSize], condition.Key...)
-		header, err := b.readHeader(b.key, versionSize)
-		var current base.Version
-		if err == nil && len(header) > 0 {
-			current, _, err = splitValue(b.key, header)
-		}
+		current, err := b.readVersion(handle, condition.Key)
 		if err != nil {
 			return command.Result{}, err
 		}
@@ -99,25 +102,38 @@ func (b *Batch) executeCommand(handle *shardHandle, version base.Version) (comma
 			return command.Result{Status: command.StatusConditionFailed, FailedCondition: index, Version: current}, nil
 		}
 	}
-	b.value = codec.AppendUint64(b.value[:0], version)
-	for _, write := range b.command.Writes {
-		b.key = append(b.key[:slotPrefixSize], write.Key...)
-		if write.Delete {
-			b.writes.Delete(b.key)
-			b.headers.Delete(b.key)
-		} else {
-			b.setReadable(b.key, b.value, write.Value)
+	for index := range b.command.Writes {
+		if err := b.writeKey(handle, &b.command.Writes[index], version); err != nil {
+			return command.Result{}, err
 		}
 	}
 	return command.Result{Status: command.StatusApplied, Version: version}, nil
 }
 
-// splitValue decodes the value of a kindData key.
-func splitValue(key, stored []byte) (base.Version, []byte, error) {
-	if len(stored) < versionSize {
-		return 0, nil, makeRecordError(key)
+// readVersion returns zero for an absent key. It caches the value, because a write of the key usually follows.
+func (b *Batch) readVersion(handle *shardHandle, key []byte) (base.Version, error) {
+	stored, err := b.readData(handle, key)
+	if err != nil {
+		return 0, err
 	}
-	return base.Version(binary.LittleEndian.Uint64(stored)), stored[versionSize:], nil
+	if len(stored) == 0 {
+		b.readable.Delete(b.key)
+		return 0, nil
+	}
+	if _, _, isCached := b.readable.Find(b.key); !isCached && len(stored) <= maxCachedSize {
+		b.readable.Set(b.key, stored, nil)
+	}
+	value, err := decodeValue(b.key, stored)
+	return value.version, err
+}
+
+// readData is readValue for a key of the user. It leaves the engine key in b.key.
+func (b *Batch) readData(handle *shardHandle, key []byte) ([]byte, error) {
+	b.key = append(appendSlotPrefix(b.key[:0], kindData, handle.Shard, handle.slot), key...)
+	if handle.gaps.findGap(key) != nil {
+		return nil, nil
+	}
+	return b.readValue(b.key)
 }
 
 func (b *Batch) recordNoEffect(handle *shardHandle, index base.LogIndex) {

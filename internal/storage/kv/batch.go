@@ -14,9 +14,10 @@ type Batch struct {
 	store  *Store
 	writes engine.WriteBatch
 	shards []*shardHandle // changed by this batch
-	// headers holds the keys that readHeader may look up, without the body of their values. Most batches
-	// never read, so it is indexed only on demand.
-	headers engine.ChangeList
+	// readable holds the keys that readValue may look up. Many batches never read, so it is indexed only on demand.
+	readable engine.ChangeList
+	// epoch is that of the entry that is being applied.
+	epoch base.Epoch
 
 	// Scratch space, to apply without allocating.
 	command    command.Command
@@ -54,7 +55,9 @@ func (b *Batch) CreateShard(shard base.ShardID, meta raft.SnapshotMeta) error {
 		exists:            true,
 		clock:             makeClock(shard, b.store.windowSeconds),
 		effectsKnownAfter: meta.Index,
+		replacementCount:  handle.replacementCount + 1,
 	}
+	handle.gaps = makeEmptyShardGaps()
 	handle.resetFilters(&b.store.filterBudget)
 	return nil
 }
@@ -65,7 +68,7 @@ func (b *Batch) DeleteShard(shard base.ShardID) error {
 	b.markChanged(handle)
 	b.discardInstall(handle)
 	b.discardContents(handle)
-	handle.shardRecord = shardRecord{ShardState: ShardState{Shard: shard}}
+	handle.shardRecord = shardRecord{ShardState: ShardState{Shard: shard}, replacementCount: handle.replacementCount}
 	handle.resetFilters(&b.store.filterBudget)
 	return nil
 }
@@ -74,7 +77,7 @@ func (b *Batch) DeleteShard(shard base.ShardID) error {
 func (b *Batch) discardContents(handle *shardHandle) {
 	if handle.exists {
 		deleteSlot(b.writes, handle.Shard, handle.slot)
-		deleteSlot(&b.headers, handle.Shard, handle.slot)
+		deleteSlot(&b.readable, handle.Shard, handle.slot)
 		b.discardArchive(handle)
 		b.deleteIndexRange(kindNoEffect, handle.Shard, handle.noEffectFirst, handle.noEffectLast)
 	}
@@ -98,23 +101,28 @@ func (b *Batch) Commit() error {
 		handle.publishRecord()
 	}
 	b.shards = b.shards[:0]
-	b.headers.Reset()
+	b.readable.Reset()
 	return nil
 }
 
-// setReadable stores header and body, and lets readHeader find header before Commit.
+// setReadable stores header and body, and lets readValue find them before Commit.
 func (b *Batch) setReadable(key, header, body []byte) {
 	b.writes.Set(key, header, body)
-	b.headers.Set(key, header, nil)
+	b.readable.Set(key, header, body)
 }
 
-// readHeader returns up to maxSize bytes of the value of key, valid until b.value changes. It returns no
-// bytes for an absent key.
-func (b *Batch) readHeader(key []byte, maxSize int) (header []byte, err error) {
-	b.headers.UpdateIndex()
-	if header, _, isChanged := b.headers.Find(key); isChanged {
-		return header, nil
+func (b *Batch) deleteReadable(key []byte) {
+	b.writes.Delete(key)
+	b.readable.Delete(key)
+}
+
+// readValue returns the value of key, valid until b.value changes. It returns no bytes for an absent key.
+func (b *Batch) readValue(key []byte) (value []byte, err error) {
+	b.readable.UpdateIndex()
+	if value, _, isChanged := b.readable.Find(key); isChanged {
+		return value, nil
 	}
-	b.value, _, err = b.store.engine.Get(key, b.value[:0], maxSize)
+	// A size other than engine.WholeValue selects the lookup that is faster for an absent key.
+	b.value, _, err = b.store.engine.Get(key, b.value[:0], maxStoredSize)
 	return b.value, err
 }

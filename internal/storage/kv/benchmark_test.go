@@ -32,7 +32,7 @@ func getProcessUsage(b *testing.B) (cpuTime time.Duration, writtenSize int64) {
 
 // BenchmarkApply includes flushes and compactions in its CPU time. Run it with -benchtime=1500000x.
 func BenchmarkApply(b *testing.B) {
-	for _, workload := range []string{"insert", "overwrite", "overwrite-uniform", "insert-if-absent"} {
+	for _, workload := range []string{"insert", "insert-random", "reference", "overwrite", "overwrite-uniform", "insert-if-absent"} {
 		b.Run(workload, func(b *testing.B) { runApplyBenchmark(b, workload) })
 	}
 }
@@ -57,13 +57,20 @@ func runApplyBenchmark(b *testing.B, workload string) {
 	for b.Loop() {
 		count++
 		write, keyNumber := &put.Writes[0], count
+		keyFormat := "payment/%012d"
 		switch workload {
+		case "insert-random":
+			keyNumber = random.Uint64N(1e12)
+		case "reference":
+			if count%10 < 3 {
+				keyFormat, keyNumber = "account/%012d", zipf.Uint64()
+			}
 		case "overwrite":
 			keyNumber = zipf.Uint64()
 		case "overwrite-uniform":
 			keyNumber = random.Uint64N(100_000)
 		}
-		write.Key, write.Value = fmt.Appendf(write.Key[:0], "payment/%012d", keyNumber), pool[random.IntN(len(pool)-700):][:700]
+		write.Key, write.Value = fmt.Appendf(write.Key[:0], keyFormat, keyNumber), pool[random.IntN(len(pool)-700):][:700]
 		if workload == "insert-if-absent" {
 			binary.BigEndian.PutUint64(write.Key[8:], random.Uint64())
 			put.Conditions = append(put.Conditions[:0], command.Condition{Key: write.Key})
@@ -73,7 +80,8 @@ func runApplyBenchmark(b *testing.B, workload string) {
 		indexes[shard]++
 		entries[0] = raft.Entry{
 			Index: indexes[shard], Term: 1, Kind: raft.EntryNormal, Time: uint32(count / benchmarkRate),
-			Data: command.AppendCommand(entries[0].Data[:0], &put),
+			Epoch: base.Epoch(1 + count/benchmarkRate),
+			Data:  command.AppendCommand(entries[0].Data[:0], &put),
 		}
 		if err = batch.Apply(shard, entries, nil); err == nil && count%benchmarkBatchCount == 0 {
 			commitStart := time.Now()

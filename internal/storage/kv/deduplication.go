@@ -1,8 +1,6 @@
 package kv
 
 import (
-	"encoding/binary"
-
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/puvela/twinkv/internal/core/base"
@@ -88,10 +86,19 @@ type requestRecord struct {
 	// fingerprint is the hash of the encoded command.
 	fingerprint uint64
 	result      command.Result
+	// epoch is that of the entry that produced result.
+	epoch base.Epoch
 }
+
+// requestEpochOffset is added to the epoch of a requestRecord, which is optional like the failed condition after it.
+// It exceeds command.MaxOperationCount, so the value of a varint says which of the two it is.
+const requestEpochOffset = 1 << 16
 
 func (r *requestRecord) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendUvarint(codec.AppendUint64(buffer, r.fingerprint), r.result.Version)
+	if r.epoch != 0 {
+		buffer = codec.AppendUvarint(buffer, r.epoch+requestEpochOffset)
+	}
 	if r.result.Status == command.StatusConditionFailed {
 		buffer = codec.AppendUvarint(buffer, r.result.FailedCondition)
 	}
@@ -102,6 +109,10 @@ func decodeRequestRecord(data []byte) (requestRecord, error) {
 	reader := codec.MakeReader(data)
 	r := requestRecord{fingerprint: reader.ReadUint64()}
 	r.result = command.Result{Status: command.StatusApplied, Version: base.Version(reader.ReadUvarint())}
+	rest := reader
+	if shifted := base.ReadEpoch(&rest); shifted > requestEpochOffset {
+		r.epoch, reader = shifted-requestEpochOffset, rest
+	}
 	if reader.GetRemaining() > 0 {
 		r.result.Status, r.result.FailedCondition = command.StatusConditionFailed, int(reader.ReadUvarint())
 	}
@@ -128,7 +139,7 @@ func (b *Batch) findRequest(handle *shardHandle, requestID []byte, requestHash u
 			continue
 		}
 		b.key = append(appendPeriodPrefix(b.key[:0], handle.Shard, handle.slot, period), requestID...)
-		data, err := b.readHeader(b.key, versionSize+2*binary.MaxVarintLen64)
+		data, err := b.readValue(b.key)
 		if err != nil {
 			return requestRecord{}, false, err
 		}

@@ -84,12 +84,14 @@ func (i *Installer) Commit(meta raft.SnapshotMeta) error {
 	batch.discardContents(handle)
 	batch.writes.Delete(appendSlotPrefix(nil, kindInstall, handle.Shard, i.slot))
 	handle.installer, handle.shardRecord = nil, shardRecord{
-		ShardState:        ShardState{Shard: handle.Shard, Applied: meta, Fault: i.fault},
+		ShardState:        ShardState{Shard: handle.Shard, Applied: meta, Fault: i.fault, HistoryBounds: i.header.history},
 		exists:            true,
 		slot:              i.slot,
 		clock:             i.header.clock,
 		effectsKnownAfter: meta.Index,
+		replacementCount:  handle.replacementCount + 1,
 	}
+	handle.gaps = keyGaps{}
 	handle.resetFilters(&batch.store.filterBudget)
 	return batch.Commit()
 }
@@ -106,7 +108,7 @@ func (i *Installer) Abort() error {
 func (b *Batch) discardInstall(handle *shardHandle) {
 	if handle.installer != nil {
 		deleteStagedSlot(b.writes, handle.Shard, handle.installer.slot)
-		deleteSlot(&b.headers, handle.Shard, handle.installer.slot)
+		deleteSlot(&b.readable, handle.Shard, handle.installer.slot)
 		handle.installer = nil
 	}
 }

@@ -16,8 +16,9 @@ type keyKind byte
 const (
 	// kindArchive is followed by the shard and the last index of a run of entries.
 	kindArchive keyKind = 'a'
-	// kindData is followed by the shard, the slot and the user's key. The value is the version, then the
-	// user's value.
+	// kindChanges is followed by the shard, the slot, and the epoch and log index of the last change in the value.
+	kindChanges keyKind = 'c'
+	// kindData is followed by the shard, the slot and the user's key. The value is a storedValue.
 	kindData keyKind = 'd'
 	// kindInstall is followed by the shard and a slot that holds an incomplete snapshot.
 	kindInstall keyKind = 'i'
@@ -29,6 +30,9 @@ const (
 	kindRequest keyKind = 'r'
 	// kindShard is followed by the shard. The value is a shardRecord.
 	kindShard keyKind = 's'
+	// kindUndo is followed by the shard, the slot, the user's escaped key, keyTerminator and the epoch in which the
+	// storedValue was replaced.
+	kindUndo keyKind = 'u'
 )
 
 const (
@@ -36,10 +40,19 @@ const (
 	slotPrefixSize  = shardPrefixSize + 1
 	periodSize      = 4
 	versionSize     = 8
+	epochSize       = 8
+	changesKeySize  = slotPrefixSize + epochSize + 8
+)
+
+// In a kindUndo key, escapedZero stands for a zero byte. keyTerminator sorts before it and before every other
+// byte, so the records are in the order of the user's keys.
+const (
+	escapedZero   = "\x00\xff"
+	keyTerminator = "\x00\x00"
 )
 
 // slotKinds are the kinds that a snapshot transfers, in key order.
-var slotKinds = [...]keyKind{kindData, kindRequest}
+var slotKinds = [...]keyKind{kindChanges, kindData, kindRequest, kindUndo}
 
 // slotID selects one of a shard's two key ranges. A snapshot is staged in the one that is not in use.
 type slotID uint8
@@ -58,6 +71,35 @@ func appendPeriodPrefix(buffer []byte, shard base.ShardID, slot slotID, period u
 
 func appendIndexKey(buffer []byte, kind keyKind, shard base.ShardID, index base.LogIndex) []byte {
 	return binary.BigEndian.AppendUint64(appendShardPrefix(buffer, kind, shard), uint64(index))
+}
+
+func appendChangesPrefix(buffer []byte, shard base.ShardID, slot slotID, epoch base.Epoch) []byte {
+	return binary.BigEndian.AppendUint64(appendSlotPrefix(buffer, kindChanges, shard, slot), uint64(epoch))
+}
+
+func appendEscaped(buffer, userKey []byte) []byte {
+	for {
+		before, after, found := bytes.Cut(userKey, []byte{0})
+		buffer = append(buffer, before...)
+		if !found {
+			return buffer
+		}
+		buffer, userKey = append(buffer, escapedZero...), after
+	}
+}
+
+func appendUndoKey(buffer []byte, shard base.ShardID, slot slotID, userKey []byte, replacedEpoch base.Epoch) []byte {
+	buffer = append(appendEscaped(appendSlotPrefix(buffer, kindUndo, shard, slot), userKey), keyTerminator...)
+	return binary.BigEndian.AppendUint64(buffer, uint64(replacedEpoch))
+}
+
+// decodeUndoKey decodes the part of a kindUndo key after the slot.
+func decodeUndoKey(suffix []byte) (userKey []byte, replacedEpoch base.Epoch, err error) {
+	escaped, epoch, _ := bytes.Cut(suffix, []byte(keyTerminator))
+	if len(epoch) != epochSize {
+		return nil, 0, makeRecordError([]byte{byte(kindUndo)})
+	}
+	return bytes.ReplaceAll(escaped, []byte(escapedZero), []byte{0}), base.Epoch(binary.BigEndian.Uint64(epoch)), nil
 }
 
 // makePrefixEnd returns the lowest key above all keys with prefix, which starts with a keyKind.

@@ -23,7 +23,7 @@ const (
 )
 
 var (
-	modelKeys       = []string{"a", "a\x00", "ab", "b", "\xff", "\xff\xff"}
+	modelKeys       = []string{"a", "a\x00", "ab", "b", "b\x00\x00", "b\x00\xff", "\xff", "\xff\xff"}
 	modelRequestIDs = []string{"", "p", "q", "r", "s", "t", "u"}
 )
 
@@ -91,6 +91,7 @@ func (m *modelShard) evaluateEntry(t require.TestingT, entry raft.Entry) command
 func generateLog(random *rand.Rand, length int) []raft.Entry {
 	pick := func(values []string) []byte { return []byte(values[random.IntN(len(values))]) }
 	log, term, now := []raft.Entry{}, base.Term(1), uint32(1e9)
+	var epoch base.Epoch
 	for index := base.LogIndex(1); int(index) <= length; index++ {
 		now += []uint32{0, 1, 2, 2, 2, 5000, 1<<32 - 5000}[random.IntN(7)]
 		entry := raft.Entry{Index: index, Term: term, Kind: raft.EntryNormal, Time: now}
@@ -115,6 +116,10 @@ func generateLog(random *rand.Rand, length int) []raft.Entry {
 			}
 			entry.Data = command.AppendCommand(nil, &c)
 		}
+		if random.IntN(4) == 0 {
+			epoch++
+		}
+		entry.Epoch = epoch
 		log = append(log, entry)
 	}
 	return log
@@ -130,14 +135,16 @@ type modelState [modelShardCount]modelPosition
 
 // storeModel drives a Store with prefixes of fixed logs.
 type storeModel struct {
-	harness    engineHarness
-	options    Options
-	store      *Store
-	batch      *Batch
-	logs       [modelShardCount][]raft.Entry
-	results    [modelShardCount][]command.Result
-	pending    modelState
-	candidates []modelState // the last flushed state, and each later committed one
+	harness engineHarness
+	options Options
+	store   *Store
+	batch   *Batch
+	logs    [modelShardCount][]raft.Entry
+	results [modelShardCount][]command.Result
+	pending modelState
+	// expiredBefore is the highest epoch that the test has passed to FindExpiredHistory.
+	expiredBefore [modelShardCount]base.Epoch
+	candidates    []modelState // the last flushed state, and each later committed one
 }
 
 func (m *storeModel) open(t *rapid.T, database engine.Engine) {
@@ -283,7 +290,8 @@ func (m *storeModel) verify(t *rapid.T) {
 		}
 		require.Equal(t, m.getEntryID(shard, position.applied), state.Applied.EntryID)
 		expected := evaluateLog(t, shard, m.logs[shard][:position.applied])
-		m.verifyQueries(t, shard, expected)
+		verifyQueries(t, expected, func(query *command.Query) (command.Page, error) { return m.store.Query(shard, query) })
+		m.verifyHistory(t, shard, m.logs[shard][:position.applied])
 		m.verifyArchive(t, state, position)
 		snapshot, err := m.store.OpenSnapshot(shard)
 		require.NoError(t, err)
@@ -303,13 +311,13 @@ func (m *storeModel) verify(t *rapid.T) {
 	}
 }
 
-func (m *storeModel) verifyQueries(t *rapid.T, shard base.ShardID, expected *modelShard) {
+func verifyQueries(t *rapid.T, expected *modelShard, runQuery func(*command.Query) (command.Page, error)) {
 	prefix := rapid.SampledFrom([]string{"", "a", "\xff"}).Draw(t, "prefix")
 	query := command.Query{Kind: command.QueryScan, Key: []byte(prefix), Limit: rapid.IntRange(1, 4).Draw(t, "limit")}
 	query.After = []byte(rapid.SampledFrom([]string{"", "a", "c"}).Draw(t, "after"))
 	var expectedPage command.Page
 	for _, key := range modelKeys {
-		page, err := m.store.Query(shard, &command.Query{Kind: command.QueryGet, Key: []byte(key)})
+		page, err := runQuery(&command.Query{Kind: command.QueryGet, Key: []byte(key)})
 		require.NoError(t, err)
 		item, found := expected.items[key]
 		if !found {
@@ -323,7 +331,7 @@ func (m *storeModel) verifyQueries(t *rapid.T, shard base.ShardID, expected *mod
 			}
 		}
 	}
-	page, err := m.store.Query(shard, &query)
+	page, err := runQuery(&query)
 	require.NoError(t, err)
 	require.Equal(t, expectedPage, page)
 }
@@ -380,8 +388,10 @@ func TestStoreMatchesModel(t *testing.T) {
 				t.Repeat(map[string]func(*rapid.T){
 					"apply1": m.apply, "apply2": m.apply, "apply3": m.apply, "archive1": m.archive, "archive2": m.archive, "trim": m.trim,
 					"delete": m.deleteShard, "install": m.install, "commit": m.commit, "flush": m.flush, "crash": m.crash, "verify": m.verify,
+					"expire": m.expireHistory,
 				})
 				m.verify(t)
+				m.verifyCompleteExpiry(t)
 				m.verifyNoLeak(t)
 			})
 		})

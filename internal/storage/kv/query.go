@@ -16,52 +16,91 @@ func (s *Store) Query(shard base.ShardID, query *command.Query) (command.Page, e
 	if err != nil {
 		return command.Page{}, err
 	}
-	page, err := runQuery(s.engine, &record, query)
+	page, err := pastReader{s.engine, &record, base.MaxEpoch}.runQuery(query)
 	return page, s.damage.observeError(shard, err)
 }
 
-func runQuery(reader engine.Reader, record *shardRecord, query *command.Query) (command.Page, error) {
-	if err := record.checkFault(); err != nil {
+func (p pastReader) runQuery(query *command.Query) (command.Page, error) {
+	if err := p.record.checkReadable(p.epoch); err != nil {
 		return command.Page{}, err
 	}
-	if record.Applied.IsLogOnly {
-		return command.Page{}, fmt.Errorf("shard=%d is log-only, and has no data to query", record.Shard)
-	}
-	key := make([]byte, 0, slotPrefixSize+len(query.Key))
-	key = append(appendSlotPrefix(key, kindData, record.Shard, record.slot), query.Key...)
 	switch query.Kind {
 	case command.QueryGet:
-		stored, found, err := reader.Get(key, nil, engine.WholeValue)
-		if err != nil || !found {
+		value, err := p.getValue(query.Key)
+		if err != nil || value.version == 0 {
 			return command.Page{}, err
 		}
-		version, value, err := splitValue(key, stored)
-		return command.Page{Items: []command.Item{{Value: value, Version: version}}}, err
+		return command.Page{Items: []command.Item{{Value: value.body, Version: value.version}}}, nil
 	case command.QueryScan:
-		return scanPage(reader, key, query)
+		return p.scanPage(query)
 	default:
 		return command.Page{}, fmt.Errorf("%w: query kind=%d is unknown", command.ErrInvalid, query.Kind)
 	}
 }
 
-func scanPage(reader engine.Reader, prefix []byte, query *command.Query) (page command.Page, err error) {
-	start := prefix
+// scanPage merges the current values that are old enough with the replaced ones.
+func (p pastReader) scanPage(query *command.Query) (command.Page, error) {
+	start, limit := query.Key, query.Limit
 	if len(query.After) > 0 && bytes.Compare(query.After, query.Key) >= 0 {
-		start = engine.MakeSuccessor(slices.Concat(prefix[:slotPrefixSize], query.After))
+		start = engine.MakeSuccessor(query.After)
 	}
-	limit, pageSize := query.Limit, 0
 	if limit <= 0 || limit > command.MaxPageItemCount {
 		limit = command.MaxPageItemCount
 	}
-	err = scanRange(reader, start, makePrefixEnd(prefix), func(key, stored []byte) (bool, error) {
-		if page.HasMore = len(page.Items) == limit || pageSize >= command.MaxPageSize; page.HasMore {
-			return false, nil
+	current, err := p.scanCurrentValues(query.Key, start, limit)
+	if err != nil || p.isCurrent() {
+		return current, err
+	}
+	replaced, err := p.scanReplacedValues(query.Key, start, findTruncationKey(current), limit)
+	if err != nil || len(replaced.Items) == 0 {
+		return current, err
+	}
+	// A page that is truncated fills the merged page by itself, so the merged page ends no later than it does.
+	items := slices.Concat(current.Items, replaced.Items)
+	slices.SortFunc(items, func(a, b command.Item) int { return bytes.Compare(a.Key, b.Key) })
+	merged := pageBuilder{limit: limit, page: command.Page{HasMore: current.HasMore || replaced.HasMore}}
+	for _, item := range items {
+		merged.addItem(item.Key, item.Value, item.Version)
+	}
+	return merged.page, nil
+}
+
+// findTruncationKey returns the last key of a page that stopped at a limit, or nil.
+func findTruncationKey(page command.Page) []byte {
+	if !page.HasMore {
+		return nil
+	}
+	return page.Items[len(page.Items)-1].Key
+}
+
+func (p pastReader) scanCurrentValues(prefix, start []byte, limit int) (command.Page, error) {
+	slotPrefix := appendSlotPrefix(nil, kindData, p.record.Shard, p.record.slot)
+	end := makePrefixEnd(slices.Concat(slotPrefix, prefix))
+	builder := pageBuilder{limit: limit}
+	err := scanRange(p.reader, slices.Concat(slotPrefix, start), end, func(key, stored []byte) (bool, error) {
+		value, err := decodeValue(key, stored)
+		if err != nil || value.epoch >= p.epoch {
+			return true, err
 		}
-		version, value, err := splitValue(key, stored)
-		data, keySize := slices.Concat(key[slotPrefixSize:], value), len(key)-slotPrefixSize
-		page.Items = append(page.Items, command.Item{Key: data[:keySize:keySize], Value: data[keySize:], Version: version})
-		pageSize += len(data)
-		return true, err
+		return builder.addItem(key[slotPrefixSize:], value.body, value.version), nil
 	})
-	return page, err
+	return builder.page, err
+}
+
+// pageBuilder collects up to limit items, or command.MaxPageSize bytes.
+type pageBuilder struct {
+	page        command.Page
+	limit, size int
+}
+
+// addItem copies its arguments. It returns false if the page was full.
+func (b *pageBuilder) addItem(key, value []byte, version base.Version) bool {
+	if len(b.page.Items) == b.limit || b.size >= command.MaxPageSize {
+		b.page.HasMore = true
+		return false
+	}
+	data := slices.Concat(key, value)
+	b.page.Items = append(b.page.Items, command.Item{Key: data[:len(key):len(key)], Value: data[len(key):], Version: version})
+	b.size += len(data)
+	return true
 }

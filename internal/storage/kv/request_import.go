@@ -6,17 +6,26 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 )
 
 // IterateRequests yields the request IDs that the snapshot remembers. It stops after an error.
 func (s *Snapshot) IterateRequests() iter.Seq2[command.RequestRecord, error] {
+	return s.IterateRequestsAt(base.MaxEpoch)
+}
+
+// IterateRequestsAt is IterateRequests for the request IDs that an entry below epoch applied first.
+func (s *Snapshot) IterateRequestsAt(epoch base.Epoch) iter.Seq2[command.RequestRecord, error] {
 	return func(yield func(command.RequestRecord, error) bool) {
 		prefix := appendSlotPrefix(nil, kindRequest, s.record.Shard, s.record.slot)
 		err := scanRange(s.view, prefix, makePrefixEnd(prefix), func(key, value []byte) (bool, error) {
 			record, err := decodeRequestRecord(value)
 			if err != nil || len(key) <= slotPrefixSize+periodSize {
 				return false, makeRecordError(key)
+			}
+			if record.epoch >= epoch {
+				return true, nil
 			}
 			requestID := bytes.Clone(key[slotPrefixSize+periodSize:])
 			return yield(command.RequestRecord{RequestID: requestID, Fingerprint: record.fingerprint, Result: record.result}, nil), nil
@@ -37,7 +46,7 @@ func (b *Batch) importRequests(handle *shardHandle) error {
 			return err
 		}
 		if !found {
-			b.recordRequest(handle, imported.RequestID, requestHash, requestRecord{imported.Fingerprint, imported.Result})
+			b.recordRequest(handle, imported.RequestID, requestHash, requestRecord{imported.Fingerprint, imported.Result, b.epoch})
 		}
 	}
 	return nil

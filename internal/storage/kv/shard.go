@@ -17,6 +17,7 @@ type ShardState struct {
 	// ArchiveSize is the encoded size of the archived entries.
 	ArchiveSize int64
 	Fault       Fault
+	HistoryBounds
 }
 
 // shardRecord is written by every batch that changes a shard.
@@ -30,6 +31,10 @@ type shardRecord struct {
 	// All kindNoEffect records are from noEffectFirst to noEffectLast, which are both zero if there are none.
 	// They are complete for the indexes above effectsKnownAfter.
 	noEffectFirst, noEffectLast, effectsKnownAfter base.LogIndex
+	// recentChanges follow those of the kindChanges records. Copies of the record share the array, so it is only appended to.
+	recentChanges []byte
+	// replacementCount counts the creations and installations of the shard in this process. It is not stored.
+	replacementCount uint32
 }
 
 func (r *shardRecord) appendTo(buffer []byte) []byte {
@@ -38,10 +43,8 @@ func (r *shardRecord) appendTo(buffer []byte) []byte {
 		buffer = codec.AppendUvarint(buffer, index)
 	}
 	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, r.ArchiveSize), r.archiveEnd)
-	if r.Fault == FaultDiscarded {
-		buffer = codec.AppendBool(buffer, true)
-	}
-	return buffer
+	buffer = appendHistoryBounds(codec.AppendBool(buffer, r.Fault == FaultDiscarded), &r.HistoryBounds)
+	return codec.AppendBytes(buffer, r.recentChanges)
 }
 
 func decodeShardRecord(shard base.ShardID, data []byte) (shardRecord, error) {
@@ -57,6 +60,9 @@ func decodeShardRecord(shard base.ShardID, data []byte) (shardRecord, error) {
 	if reader.GetRemaining() > 0 && reader.ReadBool() {
 		r.Fault = FaultDiscarded
 	}
+	if reader.GetRemaining() > 0 { // A record of format version 1 has no history.
+		r.HistoryBounds, r.recentChanges = readHistoryBounds(&reader), append([]byte(nil), reader.ReadBytes()...)
+	}
 	return r, reader.Finish()
 }
 
@@ -65,6 +71,7 @@ func decodeShardRecord(shard base.ShardID, data []byte) (shardRecord, error) {
 type shardHandle struct {
 	shardRecord
 	filters [periodCount]requestFilter // indexed like clock.recordCounts
+	gaps    keyGaps
 	// batch holds uncommitted changes to the shard, if it is not nil.
 	batch *Batch
 	// uncommittedRuns describes the archive records in batch.
@@ -82,7 +89,7 @@ func (h *shardHandle) getCommitted() shardRecord {
 }
 
 func (h *shardHandle) publishRecord() {
-	h.batch, h.uncommittedRuns = nil, nil
+	h.batch, h.uncommittedRuns, h.gaps.hasUncommittedKey = nil, nil, false
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.committed = h.shardRecord

@@ -16,7 +16,7 @@ import (
 	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
-// Snapshot is the state of one shard at one applied index: its keys and its deduplication records. Its
+// Snapshot is the state of one shard at one applied index: its keys, deduplication records and history. Its
 // methods are safe on any goroutine. While it is open, the engine keeps the data that was overwritten.
 //
 // A chunk consists of FormatVersion, the snapshot's header (appendHeader), the cursor of the chunk, the
@@ -57,15 +57,19 @@ func (s *Snapshot) GetEstimatedSize() int64 { return s.estimatedSize }
 
 // Query reads the snapshot as Store.Query reads the shard.
 func (s *Snapshot) Query(query *command.Query) (command.Page, error) {
-	page, err := runQuery(s.view, &s.record, query)
-	return page, s.damage.observeError(s.record.Shard, err)
+	return s.QueryAt(base.MaxEpoch, query)
 }
 
 // IteratePages yields all items whose key has prefix, in order, in at least one page. It stops after an error.
 func (s *Snapshot) IteratePages(prefix []byte) iter.Seq2[[]command.Item, error] {
+	return s.IteratePagesAt(base.MaxEpoch, prefix)
+}
+
+// IteratePagesAt is IteratePages for the state that QueryAt reads.
+func (s *Snapshot) IteratePagesAt(epoch base.Epoch, prefix []byte) iter.Seq2[[]command.Item, error] {
 	return func(yield func([]command.Item, error) bool) {
 		for query := (command.Query{Kind: command.QueryScan, Key: prefix}); ; {
-			page, err := s.Query(&query)
+			page, err := s.QueryAt(epoch, &query)
 			if !yield(page.Items, err) || err != nil || !page.HasMore {
 				return
 			}
@@ -83,9 +87,15 @@ type snapshotHeader struct {
 	id            raft.EntryID
 	windowSeconds uint32
 	clock         deduplicationClock
+	history       HistoryBounds
 }
 
 func (s *Snapshot) appendHeader(buffer []byte) []byte {
+	return appendHistoryBounds(s.appendReplicatedHeader(buffer), &s.record.HistoryBounds)
+}
+
+// appendReplicatedHeader appends the part of the header that is equal on all replicas.
+func (s *Snapshot) appendReplicatedHeader(buffer []byte) []byte {
 	buffer = raft.AppendEntryID(codec.AppendUvarint(buffer, s.record.Shard), s.record.Applied.EntryID)
 	buffer = codec.AppendUvarint(buffer, s.windowSeconds)
 	return s.record.clock.appendTo(buffer)
@@ -97,15 +107,16 @@ func readSnapshotHeader(reader *codec.Reader) snapshotHeader {
 		id:            raft.ReadEntryID(reader),
 		windowSeconds: uint32(reader.ReadUvarint()),
 		clock:         readClock(reader),
+		history:       readHistoryBounds(reader),
 	}
 }
 
-// scanRecords visits the records from cursor on, with their keys relative to the slot.
-func (s *Snapshot) scanRecords(cursor []byte, visit func(kind keyKind, key, value []byte) bool) error {
+// scanRecords visits the records of kinds from cursor on, with their keys relative to the slot.
+func (s *Snapshot) scanRecords(kinds []keyKind, cursor []byte, visit func(kind keyKind, key, value []byte) bool) error {
 	if err := s.record.checkFault(); err != nil {
 		return err
 	}
-	for _, kind := range slotKinds {
+	for _, kind := range kinds {
 		prefix := appendSlotPrefix(nil, kind, s.record.Shard, s.record.slot)
 		start, proceed := prefix, true
 		if len(cursor) > 0 && keyKind(cursor[0]) > kind {
@@ -117,6 +128,10 @@ func (s *Snapshot) scanRecords(cursor []byte, visit func(kind keyKind, key, valu
 			proceed = visit(kind, key[slotPrefixSize:], value)
 			return proceed
 		})
+		if err == nil && proceed && kind == kindChanges && len(s.record.recentChanges) > 0 {
+			// The recent changes are sent as the record that sealChanges would make of them.
+			proceed = visit(kind, s.record.appendRecentChangesKey(nil, s.record.Applied.Index)[slotPrefixSize:], s.record.recentChanges)
+		}
 		if err != nil || !proceed {
 			return s.damage.observeError(s.record.Shard, err)
 		}
@@ -133,7 +148,7 @@ func appendRecord(buffer []byte, kind keyKind, key, value []byte) []byte {
 func (s *Snapshot) ReadChunk(cursor []byte, maxBytes int) (chunk, next []byte, done bool, err error) {
 	chunk = codec.AppendBytes(s.appendHeader([]byte{FormatVersion}), cursor)
 	headerSize := len(chunk)
-	err = s.scanRecords(cursor, func(kind keyKind, key, value []byte) bool {
+	err = s.scanRecords(slotKinds[:], cursor, func(kind keyKind, key, value []byte) bool {
 		if len(chunk)-headerSize >= max(maxBytes, 1) {
 			next = append([]byte{byte(kind)}, key...)
 			return false
@@ -161,14 +176,15 @@ type Checksum struct {
 // ComputeChecksum reads the whole snapshot.
 func (s *Snapshot) ComputeChecksum() (Checksum, error) {
 	var checksum Checksum
-	digest, buffer := xxhash.New(), s.appendHeader(nil)
+	digest, buffer := xxhash.New(), s.appendReplicatedHeader(nil)
 	_, _ = digest.Write(buffer)
-	err := s.scanRecords(nil, func(kind keyKind, key, value []byte) bool {
+	err := s.scanRecords([]keyKind{kindData, kindRequest}, nil, func(kind keyKind, key, value []byte) bool {
 		buffer = appendRecord(buffer[:0], kind, key, value)
 		_, _ = digest.Write(buffer)
 		if kind == kindData {
 			checksum.KeyCount++
-			checksum.DataSize += int64(len(key) + len(value) - versionSize)
+			decoded, _ := decodeValue(nil, value) // A malformed value changes the hash.
+			checksum.DataSize += int64(len(key) + len(decoded.body))
 		} else {
 			checksum.RequestCount++
 		}
@@ -212,9 +228,20 @@ func decodeChunk(data []byte) (chunk, error) {
 }
 
 func (r *chunkRecord) isValid(period uint32) bool {
-	if r.kind == kindData {
-		return len(r.value) >= versionSize
+	switch r.kind {
+	case kindChanges:
+		return slotPrefixSize+len(r.key) == changesKeySize && visitChanges(r.value, func(change) {}) == nil
+	case kindData:
+		_, err := decodeValue(nil, r.value)
+		return err == nil
+	case kindRequest:
+		_, err := decodeRequestRecord(r.value)
+		return err == nil && len(r.key) > periodSize && period-binary.BigEndian.Uint32(r.key) < periodCount
+	case kindUndo:
+		_, _, keyErr := decodeUndoKey(r.key)
+		_, valueErr := decodeValue(nil, r.value)
+		return keyErr == nil && valueErr == nil
+	default:
+		return false
 	}
-	_, err := decodeRequestRecord(r.value)
-	return r.kind == kindRequest && err == nil && len(r.key) > periodSize && period-binary.BigEndian.Uint32(r.key) < periodCount
 }

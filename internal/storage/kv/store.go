@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	// FormatVersion is the version of all records, and of snapshot chunks.
-	FormatVersion = 1
+	// FormatVersion is the version of all records, and of snapshot chunks. Every record of version 1 is also
+	// valid in version 2, which added epochs and history.
+	FormatVersion = 2
 	// DefaultDeduplicationWindow is the default of Options.DeduplicationWindow.
 	DefaultDeduplicationWindow = 10 * time.Minute
 	defaultFilterMemorySize    = 128 << 20
@@ -106,8 +107,8 @@ func loadWindow(database engine.Engine, window time.Duration) (uint32, error) {
 		})
 	}
 	reader := codec.MakeReader(data)
-	if version := reader.ReadUvarint(); version != FormatVersion {
-		return 0, fmt.Errorf("applied state has format version %d; this program supports version %d", version, FormatVersion)
+	if version := reader.ReadUvarint(); version < 1 || version > FormatVersion {
+		return 0, fmt.Errorf("applied state has format version %d; this program supports versions 1 to %d", version, FormatVersion)
 	}
 	windowSeconds := uint32(reader.ReadUvarint())
 	if reader.Finish() != nil {

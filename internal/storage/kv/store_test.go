@@ -114,7 +114,7 @@ func TestOpenRefusesIncompatibleStore(t *testing.T) {
 	writes.Set([]byte{byte(kindMetadata)}, []byte{FormatVersion + 1}, nil)
 	require.NoError(t, writes.Commit())
 	_, err = Open(database, Options{})
-	require.ErrorContains(t, err, "format version 2")
+	require.ErrorContains(t, err, "format version 3")
 	require.NotErrorIs(t, err, engine.ErrCorrupt)
 
 	writes.Delete([]byte{byte(kindMetadata)})

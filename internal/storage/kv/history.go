@@ -1,0 +1,164 @@
+package kv
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/codec"
+	"github.com/puvela/twinkv/internal/core/command"
+)
+
+// The history of a shard has three parts (journal/history-layout.md):
+//
+//   - Each current value carries the epoch that wrote it.
+//   - The first change of a key in an epoch copies the replaced value to a kindUndo record. A value that was
+//     written in epoch w and replaced in epoch r belongs to the snapshots k with w < k <= r, so at most one value
+//     of a key belongs to a snapshot. A new key needs no undo record, and a deleted key no tombstone.
+//   - A list of the changed keys in epoch order, which finds the undo records to expire and the difference between
+//     two snapshots. Its end is in the shard's record, which each batch writes anyway.
+
+// maxRecentChangesSize is the size at which shardRecord.recentChanges become a kindChanges record.
+const maxRecentChangesSize = 256
+
+// ErrHistoryExpired reports a snapshot whose replaced values are no longer stored.
+var ErrHistoryExpired = errors.New("the history of the snapshot has expired")
+
+// HistoryBounds describe the history of one replica. Unlike its keys, they differ between replicas.
+type HistoryBounds struct {
+	// HistoryStart is the epoch of the oldest snapshot that can be read.
+	HistoryStart base.Epoch
+	// RecoveredEpoch is the epoch of the last forced recovery, which may have dropped entries of the snapshots
+	// up to it. Only a caller that knows the shard to be complete at such a snapshot may read it.
+	RecoveredEpoch base.Epoch
+	// All kindChanges records have an epoch from expiredBefore to lastChangeEpoch, which is zero before the first change.
+	expiredBefore, lastChangeEpoch base.Epoch
+	// undoneTo is the target of the last undo command.
+	undoneTo base.Epoch
+}
+
+// NeedsExpiry reports whether the replica may store history that no snapshot from epoch on needs.
+func (h *HistoryBounds) NeedsExpiry(epoch base.Epoch) bool {
+	return h.lastChangeEpoch != 0 && h.expiredBefore <= h.lastChangeEpoch && h.expiredBefore < epoch
+}
+
+func (h *HistoryBounds) listFields() [5]*base.Epoch {
+	return [...]*base.Epoch{&h.HistoryStart, &h.RecoveredEpoch, &h.expiredBefore, &h.lastChangeEpoch, &h.undoneTo}
+}
+
+func appendHistoryBounds(buffer []byte, bounds *HistoryBounds) []byte {
+	for _, epoch := range bounds.listFields() {
+		buffer = codec.AppendUvarint(buffer, *epoch)
+	}
+	return buffer
+}
+
+func readHistoryBounds(reader *codec.Reader) (bounds HistoryBounds) {
+	for _, epoch := range bounds.listFields() {
+		*epoch = base.ReadEpoch(reader)
+	}
+	return bounds
+}
+
+// change says that key was written or deleted in epoch.
+type change struct {
+	epoch base.Epoch
+	// hasUndo is set if a kindUndo record holds the replaced value.
+	hasUndo bool
+	key     []byte
+}
+
+func appendChange(buffer []byte, c change) []byte {
+	return codec.AppendBytes(codec.AppendBool(codec.AppendUvarint(buffer, c.epoch), c.hasUndo), c.key)
+}
+
+func readChange(reader *codec.Reader) change {
+	return change{epoch: base.ReadEpoch(reader), hasUndo: reader.ReadBool(), key: reader.ReadBytes()}
+}
+
+// visitChanges decodes a sequence of changes, whose keys alias data.
+func visitChanges(data []byte, visit func(change)) error {
+	for reader := codec.MakeReader(data); reader.GetRemaining() > 0; {
+		next := readChange(&reader)
+		if reader.GetError() != nil {
+			return makeRecordError([]byte{byte(kindChanges)})
+		}
+		visit(next)
+	}
+	return nil
+}
+
+// writeKey performs one write of the entry that is being applied, and records its history.
+func (b *Batch) writeKey(handle *shardHandle, write *command.Write, version base.Version) error {
+	if err := b.recordHistory(handle, write); errors.Is(err, ErrCorrupt) {
+		// The write replaces the unreadable value, so only the snapshots that contain that value are lost.
+		handle.HistoryStart = b.epoch + 1
+	} else if err != nil {
+		return err
+	}
+	if write.Delete {
+		version = 0
+	}
+	b.storeValue(handle, write.Key, storedValue{version: version, epoch: b.epoch, body: write.Value})
+	return nil
+}
+
+// storeValue makes value the current one of key. Version zero deletes key.
+func (b *Batch) storeValue(handle *shardHandle, key []byte, value storedValue) {
+	b.key = append(appendSlotPrefix(b.key[:0], kindData, handle.Shard, handle.slot), key...)
+	if value.version == 0 {
+		b.deleteReadable(b.key)
+		return
+	}
+	handle.gaps.addKey(key)
+	b.value = appendValueHeader(b.value[:0], value.version, value.epoch)
+	b.setReadable(b.key, b.value, value.body)
+}
+
+func (b *Batch) recordHistory(handle *shardHandle, write *command.Write) error {
+	if b.epoch < max(handle.HistoryStart, 1) {
+		return nil // Every readable snapshot contains this write.
+	}
+	stored, err := b.readData(handle, write.Key)
+	if err != nil {
+		return err
+	}
+	if len(stored) == 0 && write.Delete {
+		return nil
+	}
+	if len(stored) == 0 {
+		b.recordChange(handle, write.Key, false)
+		return b.learnGap(handle, write.Key)
+	}
+	replaced, err := decodeValue(b.key, stored)
+	if err != nil || replaced.epoch == b.epoch {
+		return err // A value that is written and replaced within one epoch is in no snapshot.
+	}
+	b.key = appendUndoKey(b.key[:0], handle.Shard, handle.slot, write.Key, b.epoch)
+	b.writes.Set(b.key, stored, nil)
+	b.recordChange(handle, write.Key, true)
+	return nil
+}
+
+func (b *Batch) recordChange(handle *shardHandle, key []byte, hasUndo bool) {
+	if handle.recentChanges == nil {
+		handle.recentChanges = make([]byte, 0, maxRecentChangesSize*5/4)
+	}
+	handle.recentChanges = appendChange(handle.recentChanges, change{epoch: b.epoch, hasUndo: hasUndo, key: key})
+	handle.lastChangeEpoch = b.epoch
+}
+
+// sealChanges moves the recent changes to a record of their own if they are large enough. index is that of the
+// entry that is being applied, which makes the key unique.
+func (b *Batch) sealChanges(handle *shardHandle, index base.LogIndex) {
+	if len(handle.recentChanges) <= maxRecentChangesSize {
+		return
+	}
+	b.key = handle.appendRecentChangesKey(b.key[:0], index)
+	b.writes.Set(b.key, handle.recentChanges, nil)
+	handle.recentChanges = nil // The committed record may still refer to the array.
+}
+
+func (r *shardRecord) appendRecentChangesKey(buffer []byte, index base.LogIndex) []byte {
+	return binary.BigEndian.AppendUint64(appendChangesPrefix(buffer, r.Shard, r.slot, r.lastChangeEpoch), uint64(index))
+}

@@ -1,0 +1,171 @@
+package kv
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"iter"
+	"maps"
+	"slices"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/storage/engine"
+)
+
+// OpenView is OpenSnapshot without the size estimate. It is safe on any goroutine.
+func (s *Store) OpenView(shard base.ShardID) (*Snapshot, error) {
+	view := s.engine.OpenView()
+	record, err := loadShardRecord(view, shard)
+	if err != nil {
+		return nil, errors.Join(s.damage.observeError(shard, err), view.Close())
+	}
+	return &Snapshot{view: view, record: record, windowSeconds: s.windowSeconds, damage: &s.damage}, nil
+}
+
+func loadShardRecord(reader engine.Reader, shard base.ShardID) (shardRecord, error) {
+	key := appendShardPrefix(nil, kindShard, shard)
+	data, found, err := reader.Get(key, nil, engine.WholeValue)
+	if err != nil {
+		return shardRecord{}, err
+	}
+	if !found {
+		return shardRecord{}, fmt.Errorf("%w: shard=%d", ErrShardNotFound, shard)
+	}
+	record, err := decodeShardRecord(shard, data)
+	if err != nil {
+		return shardRecord{}, makeRecordError(key)
+	}
+	return record, nil
+}
+
+// GetState returns the state of the shard when s was opened.
+func (s *Snapshot) GetState() ShardState { return s.record.ShardState }
+
+// QueryAt reads the state that the applied entries below epoch produced. That is the shard's part of a cluster-wide
+// snapshot only if the replica has applied all such entries, which the caller must know.
+func (s *Snapshot) QueryAt(epoch base.Epoch, query *command.Query) (command.Page, error) {
+	page, err := pastReader{s.view, &s.record, epoch}.runQuery(query)
+	return page, s.damage.observeError(s.record.Shard, err)
+}
+
+// IterateDifferences yields, in order, each key with prefix that an entry between the epochs origin and target
+// changed, as it is at target. An absent key has version zero. Either epoch may be the earlier one, and
+// base.MaxEpoch stands for the current state. It reads no other key, and it stops after an error.
+func (s *Snapshot) IterateDifferences(origin, target base.Epoch, prefix []byte) iter.Seq2[command.Item, error] {
+	return func(yield func(command.Item, error) bool) {
+		err := pastReader{s.view, &s.record, target}.visitDifferences(origin, prefix, func(key []byte, value storedValue) bool {
+			return yield(command.Item{Key: key, Value: value.body, Version: value.version}, nil)
+		})
+		if err != nil {
+			yield(command.Item{}, s.damage.observeError(s.record.Shard, err))
+		}
+	}
+}
+
+// pastReader reads the state that the entries below epoch produced.
+type pastReader struct {
+	reader engine.Reader
+	record *shardRecord
+	epoch  base.Epoch
+}
+
+// checkReadable fails unless the replica has its data, and the history back to epoch.
+func (r *shardRecord) checkReadable(epoch base.Epoch) error {
+	if r.Applied.IsLogOnly {
+		return fmt.Errorf("%w: shard=%d has a log-only replica here", ErrShardNotFound, r.Shard)
+	}
+	if epoch < r.HistoryStart {
+		return fmt.Errorf("%w: shard=%d, epoch=%d, expected at least %d", ErrHistoryExpired, r.Shard, epoch, r.HistoryStart)
+	}
+	return r.checkFault()
+}
+
+// isCurrent reports whether no key has changed since p.epoch.
+func (p pastReader) isCurrent() bool { return p.record.lastChangeEpoch < p.epoch }
+
+// getValue returns version zero for an absent key. The caller owns the body.
+func (p pastReader) getValue(userKey []byte) (value storedValue, err error) {
+	key := make([]byte, 0, slotPrefixSize+len(userKey))
+	key = append(appendSlotPrefix(key, kindData, p.record.Shard, p.record.slot), userKey...)
+	stored, found, err := p.reader.Get(key, nil, engine.WholeValue)
+	if err == nil && found {
+		value, err = decodeValue(key, stored)
+	}
+	if err != nil || p.isCurrent() || found && value.epoch < p.epoch {
+		return value, err
+	}
+	// Only the first value that was replaced in p.epoch or later can be old enough.
+	start := appendUndoKey(nil, p.record.Shard, p.record.slot, userKey, p.epoch)
+	end := appendUndoKey(nil, p.record.Shard, p.record.slot, userKey, base.MaxEpoch)
+	value = storedValue{}
+	err = scanRange(p.reader, start, end, func(key, stored []byte) (bool, error) {
+		replaced, err := decodeValue(key, bytes.Clone(stored))
+		if replaced.epoch < p.epoch {
+			value = replaced
+		}
+		return false, err
+	})
+	return value, err
+}
+
+// scanReplacedValues returns the first page of the items that exist at p.epoch and have been replaced since, among
+// the user keys from start that have prefix. If last is not nil, it ends with that key.
+func (p pastReader) scanReplacedValues(prefix, start, last []byte, limit int) (command.Page, error) {
+	slotPrefix := appendSlotPrefix(nil, kindUndo, p.record.Shard, p.record.slot)
+	end := makePrefixEnd(appendEscaped(slices.Clone(slotPrefix), prefix))
+	if last != nil {
+		end = appendUndoKey(nil, p.record.Shard, p.record.slot, last, base.MaxEpoch)
+	}
+	builder := pageBuilder{limit: limit}
+	err := scanRange(p.reader, appendEscaped(slotPrefix, start), end, func(key, stored []byte) (bool, error) {
+		value, err := decodeValue(key, stored)
+		if err != nil || value.epoch >= p.epoch {
+			return true, err
+		}
+		userKey, replacedEpoch, err := decodeUndoKey(key[slotPrefixSize:])
+		if err != nil || replacedEpoch < p.epoch {
+			return true, err
+		}
+		return builder.addItem(userKey, value.body, value.version), nil
+	})
+	return builder.page, err
+}
+
+// visitDifferences implements Snapshot.IterateDifferences with the target p.epoch. visit owns its arguments.
+func (p pastReader) visitDifferences(origin base.Epoch, prefix []byte, visit func([]byte, storedValue) bool) error {
+	keys, err := p.listChangedKeys(min(origin, p.epoch), max(origin, p.epoch), prefix)
+	if err != nil {
+		return err
+	}
+	for _, key := range keys {
+		value, err := p.getValue([]byte(key))
+		if err != nil || !visit([]byte(key), value) {
+			return err
+		}
+	}
+	return nil
+}
+
+// listChangedKeys returns the sorted keys with prefix that changed in the epochs from first up to but excluding end.
+func (p pastReader) listChangedKeys(first, end base.Epoch, prefix []byte) ([]string, error) {
+	if err := p.record.checkReadable(first); err != nil {
+		return nil, err
+	}
+	keys, hasReachedEnd := map[string]struct{}{}, false
+	addChange := func(c change) {
+		hasReachedEnd = c.epoch >= end
+		if c.epoch >= first && !hasReachedEnd && bytes.HasPrefix(c.key, prefix) {
+			keys[string(c.key)] = struct{}{}
+		}
+	}
+	start := appendChangesPrefix(nil, p.record.Shard, p.record.slot, first)
+	err := scanRange(p.reader, start, makePrefixEnd(start[:slotPrefixSize]), func(_, changes []byte) (bool, error) {
+		err := visitChanges(changes, addChange)
+		return !hasReachedEnd, err
+	})
+	if err == nil {
+		err = visitChanges(p.record.recentChanges, addChange)
+	}
+	return slices.Sorted(maps.Keys(keys)), err
+}

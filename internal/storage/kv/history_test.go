@@ -1,0 +1,181 @@
+package kv
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/engine"
+)
+
+// maxModelEpoch exceeds the epochs of most generated logs.
+const maxModelEpoch = 70
+
+func drawEpoch(t *rapid.T) base.Epoch {
+	return base.Epoch(rapid.IntRange(1, maxModelEpoch).Draw(t, "epoch"))
+}
+
+// truncateLog returns the entries below epoch.
+func truncateLog(log []raft.Entry, epoch base.Epoch) []raft.Entry {
+	return log[:sort.Search(len(log), func(index int) bool { return log[index].Epoch >= epoch })]
+}
+
+// expireHistory may change the shard between the search and the deletion.
+func (m *storeModel) expireHistory(t *rapid.T) {
+	shard, _ := m.drawShard(t)
+	epoch := drawEpoch(t)
+	expiry, err := m.store.FindExpiredHistory(shard, epoch, rapid.SampledFrom([]int{1, 1000}).Draw(t, "maxKeyCount"))
+	require.NoError(t, err)
+	rapid.SampledFrom([]func(*rapid.T){m.commit, m.apply, m.install, m.deleteShard}).Draw(t, "interleaved")(t)
+	m.batch.ExpireHistory(&expiry)
+	m.expiredBefore[shard] = max(m.expiredBefore[shard], epoch)
+}
+
+func (m *storeModel) verifyHistory(t *rapid.T, shard base.ShardID, log []raft.Entry) {
+	view, err := m.store.OpenView(shard)
+	require.NoError(t, err)
+	defer view.Close()
+	start := view.GetState().HistoryStart
+	require.LessOrEqual(t, start, m.expiredBefore[shard])
+	if start > 0 {
+		_, err = view.QueryAt(start-1, &command.Query{Kind: command.QueryScan})
+		require.ErrorIs(t, err, ErrHistoryExpired)
+	}
+	origin, target := max(start, drawEpoch(t)), max(start, drawEpoch(t))
+	expected := evaluateLog(t, shard, truncateLog(log, target))
+	verifyQueries(t, expected, func(query *command.Query) (command.Page, error) { return view.QueryAt(target, query) })
+
+	items := evaluateLog(t, shard, truncateLog(log, origin)).items
+	for item, err := range view.IterateDifferences(origin, target, nil) {
+		require.NoError(t, err)
+		items[string(item.Key)] = item
+	}
+	maps.DeleteFunc(items, func(_ string, item command.Item) bool { return item.Version == 0 })
+	require.Equal(t, expected.items, items)
+}
+
+// verifyCompleteExpiry expires all history. No record of it may remain.
+func (m *storeModel) verifyCompleteExpiry(t *rapid.T) {
+	m.crash(t) // This discards the staged snapshots.
+	for shard := range base.ShardID(modelShardCount) {
+		for state, _ := m.store.GetShardState(shard); state.NeedsExpiry(1000); state, _ = m.store.GetShardState(shard) {
+			expiry, err := m.store.FindExpiredHistory(shard, 1000, 10)
+			require.NoError(t, err)
+			m.batch.ExpireHistory(&expiry)
+			m.expiredBefore[shard] = 1000
+			m.commit(t)
+		}
+	}
+	for _, key := range listKeys(t, m.store.engine) {
+		require.NotContains(t, []keyKind{kindChanges, kindUndo}, keyKind(key[0]))
+	}
+}
+
+func makeUndo(previous raft.Entry, target base.Epoch) raft.Entry {
+	return raft.Entry{Index: previous.Index + 1, Term: previous.Term, Epoch: previous.Epoch, Data: command.AppendUndo(nil, target)}
+}
+
+func TestUndoRestoresKeysAndRequestIDs(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		log := generateLog(rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "logSeed"), 0)), 250)
+		for index := range log {
+			log[index].Time = 0 // No request ID expires.
+		}
+		target := drawEpoch(t)
+		expected := evaluateLog(t, 0, truncateLog(log, target))
+		for range 2 {
+			log = append(log, makeUndo(log[len(log)-1], target))
+		}
+		view, err := buildStore(t, engine.NewMemoryEngine(), Options{}, 0, log).OpenView(0)
+		require.NoError(t, err)
+		verifyQueries(t, expected, view.Query)
+		var requestIDs []string
+		for record, err := range view.IterateRequests() {
+			require.NoError(t, err)
+			requestIDs = append(requestIDs, string(record.RequestID))
+		}
+		require.ElementsMatch(t, slices.Collect(maps.Keys(expected.requests)), requestIDs)
+	})
+}
+
+func makeEpochPut(index base.LogIndex, epoch base.Epoch, key string) raft.Entry {
+	entry := makePut(index, 0, "", key, []byte{byte(index)})
+	entry.Epoch = epoch
+	return entry
+}
+
+func TestUndoWithoutHistoryRequiresRepair(t *testing.T) {
+	log := []raft.Entry{makeEpochPut(1, 1, "key"), makeEpochPut(2, 5, "key")}
+	store := buildStore(t, engine.NewMemoryEngine(), Options{}, 0, log)
+	expiry, err := store.FindExpiredHistory(0, 6, 10)
+	require.NoError(t, err)
+	batch := store.NewBatch()
+	batch.ExpireHistory(&expiry)
+	require.ErrorIs(t, batch.Apply(0, []raft.Entry{makeUndo(log[1], 3)}, nil), ErrCorrupt)
+	require.NoError(t, batch.Commit())
+	state, _ := store.GetShardState(0)
+	require.Equal(t, FaultApply, state.Fault)
+	require.EqualValues(t, 2, state.Applied.Index)
+}
+
+// dataLookupCounter counts the point lookups of users' keys.
+type dataLookupCounter struct {
+	engine.Engine
+	count int
+}
+
+func (e *dataLookupCounter) Get(key, buffer []byte, maxSize int) ([]byte, bool, error) {
+	if keyKind(key[0]) == kindData {
+		e.count++
+	}
+	return e.Engine.Get(key, buffer, maxSize)
+}
+
+func TestAscendingKeysNeedNoLookupAfterRestart(t *testing.T) {
+	database := &dataLookupCounter{Engine: engine.NewMemoryEngine()}
+	buildStore(t, database, Options{}, 0, []raft.Entry{makeEpochPut(1, 1, "z")})
+	store, err := Open(database, Options{})
+	require.NoError(t, err)
+	batch := store.NewBatch()
+	for index := base.LogIndex(2); index < 2000; index++ {
+		if index == 1000 {
+			database.count = 0
+		}
+		key := fmt.Sprintf("sequence-%d/%06d", index%2, index)
+		require.NoError(t, batch.Apply(0, []raft.Entry{makeEpochPut(index, 1, key)}, nil))
+		require.NoError(t, batch.Commit())
+	}
+	require.Zero(t, database.count)
+}
+
+func TestKeyGapsContainNoStoredKey(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		store := buildStore(t, engine.NewMemoryEngine(), Options{}, 0, nil)
+		batch, gaps, stored := store.NewBatch(), &store.getHandle(0).gaps, map[string]bool{}
+		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
+		for index := base.LogIndex(1); index < 200; index++ {
+			write := command.Write{Key: []byte{byte(random.IntN(40))}, Delete: random.IntN(2) == 0}
+			data := command.AppendCommand(nil, &command.Command{Writes: []command.Write{write}})
+			gaps.missCount = maxGapMissCount // Every new key may learn a gap.
+			require.NoError(t, batch.Apply(0, []raft.Entry{{Index: index, Term: 1, Epoch: 1, Data: data}}, nil))
+			if random.IntN(2) == 0 {
+				require.NoError(t, batch.Commit())
+			}
+			stored[string(write.Key)] = !write.Delete
+			for key, isStored := range stored {
+				if isStored && gaps.findGap([]byte(key)) != nil {
+					t.Fatalf("key=%q is stored and inside a gap", key)
+				}
+			}
+		}
+	})
+}

@@ -1,0 +1,46 @@
+package kv
+
+import (
+	"encoding/binary"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/codec"
+	"github.com/puvela/twinkv/internal/core/command"
+)
+
+const (
+	// hasEpochBit is set in a stored version that an epoch follows. Values of the first release have none.
+	hasEpochBit base.Version = 1 << 63
+	// maxStoredSize bounds an encoded storedValue.
+	maxStoredSize = versionSize + binary.MaxVarintLen64 + command.MaxRequestSize
+)
+
+// storedValue is the value of a kindData or kindUndo key.
+type storedValue struct {
+	version base.Version
+	// epoch is that of the entry that wrote the value.
+	epoch base.Epoch
+	body  []byte
+}
+
+// appendValueHeader appends the part of a storedValue that precedes its body.
+func appendValueHeader(buffer []byte, version base.Version, epoch base.Epoch) []byte {
+	if epoch == 0 {
+		return codec.AppendUint64(buffer, version)
+	}
+	return codec.AppendUvarint(codec.AppendUint64(buffer, version|hasEpochBit), epoch)
+}
+
+// decodeValue returns a value that aliases stored. The error names key.
+func decodeValue(key, stored []byte) (value storedValue, err error) {
+	reader := codec.MakeReader(stored)
+	value.version = base.Version(reader.ReadUint64())
+	if value.version&hasEpochBit != 0 {
+		value.version, value.epoch = value.version&^hasEpochBit, base.ReadEpoch(&reader)
+	}
+	if reader.GetError() != nil {
+		return storedValue{}, makeRecordError(key)
+	}
+	value.body = stored[len(stored)-reader.GetRemaining():]
+	return value, nil
+}
