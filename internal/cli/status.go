@@ -135,6 +135,9 @@ func addMeasuredRows(t *table, current *twinkvv1.Status) {
 	t.addRow("Shards", fmt.Sprintf("%d of %d serving, %d unavailable, %d unprotected, %d lagging, %d blocked",
 		current.ServingShardCount, current.ShardCount, current.UnavailableShardCount, current.UnprotectedShardCount,
 		current.LaggingShardCount, current.BlockedShardCount))
+	if current.ThirdVoterShardCount > 0 {
+		t.addRow("Third voters", fmt.Sprintf("%d shards have a temporary one in site %s", current.ThirdVoterShardCount, current.PrimarySite))
+	}
 	t.addRow("Traffic", fmt.Sprintf("%.0f writes/s (%.0f%% in sync, p50 %.1f ms, p99 %.1f ms), %.0f reads/s",
 		current.WritesPerSecond, 100*current.SyncFraction, current.WriteP50Ms, current.WriteP99Ms, current.ReadsPerSecond))
 	t.addRow("In one site only", describeSingleSiteWrites(current))

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/daemon/loop"
 	"github.com/puvela/twinkv/internal/node"
 	"github.com/puvela/twinkv/internal/storage/datadir"
@@ -81,13 +82,18 @@ func (p *Process) serveNode(ctx context.Context, machineLoop *loop.Loop, storePa
 // handOver moves the node's roles to its peers, and then stops it.
 func handOver(ctx context.Context, machineLoop *loop.Loop, machine *node.Node) {
 	defer machineLoop.Stop(context.Canceled)
-	ctx, cancel := context.WithTimeout(ctx, handoverTimeout)
-	defer cancel()
+	waitWhile(ctx, machineLoop, timing.SafeStopTimeout, machine.IsNeededForMajority)
 	machineLoop.Post(machine.BeginShutdown)
-	for hasDuties := true; hasDuties; time.Sleep(handoverPollInterval) {
-		// An error leaves hasDuties false: the timeout has passed or the node has stopped.
-		hasDuties, _ = loop.Await(ctx, machineLoop, func(done func(bool)) { done(machine.HasVotingDuties()) })
-	}
+	waitWhile(ctx, machineLoop, handoverTimeout, machine.HasVotingDuties)
 	machineLoop.Post(machine.Retire)
 	time.Sleep(handoverPollInterval) // The last heartbeats and responses are on their way out.
+}
+
+// waitWhile evaluates condition on the loop until it is false, timeout has passed or the node has stopped.
+func waitWhile(ctx context.Context, machineLoop *loop.Loop, timeout time.Duration, condition func() bool) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for holds := true; holds; time.Sleep(handoverPollInterval) {
+		holds, _ = loop.Await(ctx, machineLoop, func(done func(bool)) { done(condition()) }) // An error yields false.
+	}
 }

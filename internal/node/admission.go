@@ -90,6 +90,9 @@ func (n *Node) fence(done func()) {
 	}
 }
 
+// IsNeededForMajority reports whether a planned stop should wait, for a third voter or for a peer that is restarting.
+func (n *Node) IsNeededForMajority() bool { return n.partition.IsNeededForMajority() }
+
 // BeginShutdown hands the node's leaderships and secondary votes to its peers. See HasVotingDuties.
 func (n *Node) BeginShutdown() {
 	n.isStopping = true

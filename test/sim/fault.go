@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/internal/storage/watermark"
 )
@@ -15,6 +16,10 @@ func (p *Process) StopGracefully() {
 		return
 	}
 	c.recordFault("graceful stop", p)
+	c.RunUntil(timing.SafeStopTimeout, func() bool { return p.GetNode() != machine || !machine.IsNeededForMajority() })
+	if p.GetNode() != machine {
+		return
+	}
 	p.Call(machine.BeginShutdown)
 	c.RunUntil(3*time.Second, func() bool { return p.GetNode() != machine || !machine.HasVotingDuties() })
 	if p.GetNode() == machine {

@@ -17,6 +17,7 @@ func (in *Input) addShardCounts(result *twinkvv1.Status, servedCount uint32) {
 		result.BlockedShardCount += load.BlockedCount
 		result.UnsettledShardCount += load.UnsettledCount
 		result.UnprotectedShardCount += load.UnprotectedCount
+		result.ThirdVoterShardCount += load.ThirdVoterCount
 		result.UnconfirmedShardCount += load.UnconfirmedCount
 		lagEntryCount += load.LagEntryCount
 	}
@@ -26,6 +27,7 @@ func (in *Input) addShardCounts(result *twinkvv1.Status, servedCount uint32) {
 	result.UnavailableShardCount = result.ShardCount - result.ServingShardCount
 	result.LaggingShardCount = min(result.LaggingShardCount, result.ShardCount)
 	result.UnprotectedShardCount = min(result.UnprotectedShardCount, result.ServingShardCount)
+	result.ThirdVoterShardCount = min(result.ThirdVoterShardCount, result.ServingShardCount)
 	result.UnconfirmedShardCount = min(result.UnconfirmedShardCount, result.ServingShardCount)
 	if in.isLagKnown(result) {
 		result.SingleSiteWriteCount = &lagEntryCount // An entry holds at most one write.

@@ -391,6 +391,9 @@ type Load struct {
 	LagEntryCount    uint64 `protobuf:"varint,22,opt,name=lag_entry_count,json=lagEntryCount,proto3" json:"lag_entry_count,omitempty"`
 	UnprotectedCount uint32 `protobuf:"varint,23,opt,name=unprotected_count,json=unprotectedCount,proto3" json:"unprotected_count,omitempty"`
 	UnconfirmedCount uint32 `protobuf:"varint,24,opt,name=unconfirmed_count,json=unconfirmedCount,proto3" json:"unconfirmed_count,omitempty"`
+	ThirdVoterCount  uint32 `protobuf:"varint,40,opt,name=third_voter_count,json=thirdVoterCount,proto3" json:"third_voter_count,omitempty"`
+	// The part of replica_count that is log-only, or that no layout assigns to the node.
+	TemporaryCount uint32 `protobuf:"varint,41,opt,name=temporary_count,json=temporaryCount,proto3" json:"temporary_count,omitempty"`
 	// The buckets of the last second's write latencies that are not empty.
 	WriteLatencies []*LatencyBucket `protobuf:"bytes,25,rep,name=write_latencies,json=writeLatencies,proto3" json:"write_latencies,omitempty"`
 	// Set only while the version differs from Directive.conditions_version.
@@ -572,6 +575,20 @@ func (x *Load) GetUnprotectedCount() uint32 {
 func (x *Load) GetUnconfirmedCount() uint32 {
 	if x != nil {
 		return x.UnconfirmedCount
+	}
+	return 0
+}
+
+func (x *Load) GetThirdVoterCount() uint32 {
+	if x != nil {
+		return x.ThirdVoterCount
+	}
+	return 0
+}
+
+func (x *Load) GetTemporaryCount() uint32 {
+	if x != nil {
+		return x.TemporaryCount
 	}
 	return 0
 }
@@ -1858,7 +1875,7 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\x13max_cluster_version\x18\x02 \x01(\rR\x11maxClusterVersion\x123\n" +
 	"\n" +
 	"relocation\x18\x03 \x01(\v2\x13.twinkv.v1.NodeSpecR\n" +
-	"relocation\"\x8c\b\n" +
+	"relocation\"\xe1\b\n" +
 	"\x04Load\x12#\n" +
 	"\rreplica_count\x18\x01 \x01(\rR\freplicaCount\x12!\n" +
 	"\fleader_count\x18\x02 \x01(\rR\vleaderCount\x12#\n" +
@@ -1883,7 +1900,9 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\x12catch_up_byte_rate\x18\x15 \x01(\x01R\x0fcatchUpByteRate\x12&\n" +
 	"\x0flag_entry_count\x18\x16 \x01(\x04R\rlagEntryCount\x12+\n" +
 	"\x11unprotected_count\x18\x17 \x01(\rR\x10unprotectedCount\x12+\n" +
-	"\x11unconfirmed_count\x18\x18 \x01(\rR\x10unconfirmedCount\x12F\n" +
+	"\x11unconfirmed_count\x18\x18 \x01(\rR\x10unconfirmedCount\x12*\n" +
+	"\x11third_voter_count\x18( \x01(\rR\x0fthirdVoterCount\x12'\n" +
+	"\x0ftemporary_count\x18) \x01(\rR\x0etemporaryCount\x12F\n" +
 	"\x0fwrite_latencies\x18\x19 \x03(\v2\x1d.twinkv.control.LatencyBucketR\x0ewriteLatencies\x12?\n" +
 	"\n" +
 	"conditions\x18\x1a \x01(\v2\x1f.twinkv.control.ShardConditionsR\n" +

@@ -3,6 +3,7 @@ package leader
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
@@ -71,14 +72,24 @@ func (l *Leader) listPlacementNodes() []placement.Node {
 		if l.isUp(s) || isSiteDown[node.Site] {
 			s.upAt = l.now
 		}
+		load := s.report.Load
 		nodes = append(nodes, placement.Node{
 			ID: node.ID, Site: node.Site, Rack: node.Rack, IsUp: l.isUp(s), IsRetired: isRetired,
-			IsLeaving: node.State != topology.NodeActive || isRetired ||
-				l.now.Sub(s.upAt) >= max(l.state.Settings.RepairAfter, 2*timing.ReportTimeout),
-			CurrentCount: int(s.report.Load.GetReplicaCount()) - int(s.report.Load.GetCatchUpCount()),
+			IsLeaving:        node.State != topology.NodeActive || isRetired || l.now.Sub(s.upAt) >= l.getRepairDelay(node.Site),
+			CurrentCount:     int(load.GetReplicaCount()) - int(load.GetTemporaryCount()) - int(load.GetCatchUpCount()),
+			LeadsThirdVoters: load.GetThirdVoterCount() > 0,
 		})
 	}
 	return nodes
+}
+
+// getRepairDelay returns how long a node of site is down before its replicas are rebuilt elsewhere.
+func (l *Leader) getRepairDelay(site base.SiteID) time.Duration {
+	delay := l.state.Settings.RepairAfter
+	if site == l.state.Topology.PrimarySite && l.state.Mode.ActiveID.GetMode() != base.ModeSync {
+		delay = min(delay, timing.SingleSiteRepairDelay)
+	}
+	return max(delay, 2*timing.ReportTimeout)
 }
 
 func (l *Leader) decideMoves() *controlpb.Change {

@@ -72,7 +72,8 @@ type CatchUpReport struct {
 	ReceivedBytes int64
 }
 
-// ShardReport summarizes a node's replicas. All counts but ReplicaCount cover only the shards that it leads.
+// ShardReport summarizes a node's replicas. All counts but ReplicaCount and TemporaryCount cover only the shards
+// that it leads.
 type ShardReport struct {
 	ReplicaCount int
 	LeaderCount  int
@@ -88,6 +89,10 @@ type ShardReport struct {
 	UnsettledCount int
 	// UnprotectedCount counts the serving shards that one more dead node would stop.
 	UnprotectedCount int
+	// ThirdVoterCount counts the shards that have a temporary third voter.
+	ThirdVoterCount int
+	// TemporaryCount is the part of ReplicaCount that is log-only, or that no layout assigns to the node.
+	TemporaryCount int
 	// UnconfirmedCount counts the serving shards without a reachable replica in the other site.
 	UnconfirmedCount int
 	// ConditionsVersion increases whenever the result of Host.ListShardConditions changes.

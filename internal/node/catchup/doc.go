@@ -17,5 +17,6 @@
 //   - A snapshot is sent only to a replica whose next entry no preferred source retains. It is staged
 //     while the replica keeps running, and is durable before Raft learns of it.
 //   - A replica with damaged applied state pulls a snapshot too. A source never sends damaged data.
+//   - A log-only replica is a source of entries only, and its own snapshot has no data unless it is a repair.
 //   - Memory is bounded on both sides, whatever the size of the backlog.
 package catchup

@@ -74,7 +74,7 @@ func (i *install) writeChunk(store *kv.Store, shard base.ShardID, data []byte) e
 	if i.err == nil && i.writer == nil {
 		i.writer, i.err = store.BeginInstall(shard)
 	}
-	if i.err == nil {
+	if i.err == nil && !i.meta.IsLogOnly {
 		i.err = i.writer.WriteChunk(data)
 	}
 	return i.err

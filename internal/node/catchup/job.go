@@ -75,6 +75,12 @@ func (s *server) planPull(owner *peer, planned *part, answer *result) {
 	delete(owner.nextIndexes, planned.shard)
 	switch {
 	case planned.from > view.Commit:
+	case planned.isLogOnly:
+		meta := view.Applied
+		meta.IsLogOnly = true
+		answer.kind, answer.chunk = resultSnapshot, &snapshotChunk{meta: meta, isLast: true}
+	case planned.isSnapshot && view.Applied.IsLogOnly:
+		*answer = result{kind: resultAbsent}
 	case planned.isSnapshot:
 		s.planSnapshot(owner, planned, answer)
 	default:

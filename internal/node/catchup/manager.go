@@ -23,6 +23,8 @@ type ReplicaView struct {
 	FirstIndex, LastIndex base.LogIndex
 	// Config is the latest configuration. It is nil or has no members on an empty replica.
 	Config *raft.Config
+	// Applied is the Raft state at the applied index. Its IsLogOnly is valid on an empty replica too.
+	Applied raft.SnapshotMeta
 	// RepairIndex is not zero if the applied state is damaged. The replica then needs a snapshot at that index or
 	// a later one, from one of RepairSources, however current its log is. The log holds every entry after it.
 	RepairIndex   base.LogIndex
@@ -42,6 +44,7 @@ func MakeReplicaView(group *raft.Group) ReplicaView {
 		ID: group.GetID(), Leader: group.GetLeader(), Term: group.GetTerm(),
 		Commit: group.GetCommitIndex(), Retain: group.GetRetainIndex(), LeaderCommit: group.GetCatchUpTarget(),
 		FirstIndex: group.GetFirstIndex(), LastIndex: group.GetLastID().Index, Config: group.GetConfig(),
+		Applied: group.GetAppliedMeta(),
 	}
 }
 

@@ -70,6 +70,8 @@ type pull struct {
 	// isPipelined means that an earlier pull is unanswered: the source continues where that one ended.
 	isPipelined bool
 	isSnapshot  bool
+	// isLogOnly asks for a snapshot without data, which only says where the puller's log starts.
+	isLogOnly bool
 	// snapshotIndex and cursor identify the next chunk of a partly installed snapshot.
 	snapshotIndex base.LogIndex
 	cursor        []byte
@@ -86,6 +88,7 @@ func encodeRequest(request *request) []byte {
 		buffer = codec.AppendUvarint(buffer, pull.uncommittedCount)
 		buffer = codec.AppendBool(codec.AppendBool(buffer, pull.isPipelined), pull.isSnapshot)
 		if pull.isSnapshot {
+			buffer = codec.AppendBool(buffer, pull.isLogOnly)
 			buffer = codec.AppendBytes(codec.AppendUvarint(buffer, pull.snapshotIndex), pull.cursor)
 		}
 		buffer = codec.AppendUvarint(buffer, pull.fragmentOffset)
@@ -111,6 +114,7 @@ func decodeRequest(message envelope) (*request, error) {
 		pull.uncommittedCount = base.LogIndex(reader.ReadUvarint())
 		pull.isPipelined, pull.isSnapshot = reader.ReadBool(), reader.ReadBool()
 		if pull.isSnapshot {
+			pull.isLogOnly = reader.ReadBool()
 			pull.snapshotIndex, pull.cursor = base.LogIndex(reader.ReadUvarint()), reader.ReadBytes()
 		}
 		pull.fragmentOffset = readEncodingSize(&reader)

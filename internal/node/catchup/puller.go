@@ -57,7 +57,9 @@ type transfer struct {
 	priority   int64
 	refreshAt  env.Instant
 	isSnapshot bool
-	install    *install
+	// isLogOnly is set if that snapshot is one without data.
+	isLogOnly bool
+	install   *install
 	// hasInstalled means that the transfer is pulling the entries after a snapshot, which its source has pinned.
 	hasInstalled bool
 	// partial is nil unless an oversized result has arrived in part.

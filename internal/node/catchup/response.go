@@ -87,7 +87,7 @@ func (p *puller) handleResult(t *transfer, answer *result) {
 		p.excludeLater(t)
 		return
 	}
-	if view.RepairIndex != 0 && !t.isSnapshot { // The damage was found during a transfer of entries.
+	if view.RepairIndex != 0 && (!t.isSnapshot || t.isLogOnly) { // The repair began during another transfer.
 		p.selectSource(t)
 		return
 	}
@@ -113,7 +113,7 @@ func (p *puller) handleResult(t *transfer, answer *result) {
 		p.handleExhaustedSource(t, &view, answer)
 	case answer.kind == resultTrimmed:
 		p.markTrimmed(t)
-	case answer.kind == resultSnapshot && t.isSnapshot:
+	case answer.kind == resultSnapshot && t.isSnapshot && answer.chunk.meta.IsLogOnly == t.isLogOnly:
 		p.stageChunk(t, answer)
 	case answer.kind == resultStatus && t.isSnapshot && answer.remainingSize == 0:
 		// The source has no session for a pipelined pull to continue. Only a pull that is not pipelined opens one,

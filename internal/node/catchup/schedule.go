@@ -221,7 +221,7 @@ func (p *puller) sendRequest(now env.Instant, target *source, limiter *pacer) {
 func (t *transfer) makePull(view *ReplicaView) pull {
 	next := pull{
 		shard: t.shard, from: view.Commit + 1, uncommittedCount: view.LastIndex - view.Commit,
-		isPipelined: t.inFlightCount > 0, isSnapshot: t.isSnapshot,
+		isPipelined: t.inFlightCount > 0, isSnapshot: t.isSnapshot, isLogOnly: t.isLogOnly,
 	}
 	if t.isSnapshot {
 		next.from = view.getNeededIndex()

@@ -64,11 +64,10 @@ func (p *Partition) AnswerSurvey(startedAt env.Instant, report *controlpb.DiskRe
 			!slices.Contains(p.disk.SurveyedNodes, id.GetNode())
 	}
 	for r := range p.iterateReplicas {
-		layout := r.getLayout()
 		switch {
-		case r.leadership != nil && r.group.HasQuorumAmong(isRemaining):
+		case r.leadership != nil && !r.group.IsLogOnly() && r.group.HasQuorumAmong(isRemaining):
 			report.IndependentShards = append(report.IndependentShards, uint32(r.shard))
-		case r.leadership != nil, !r.hasReachableLeader() && slices.Contains(layout[:], p.options.Self.ID):
+		case r.leadership != nil, !r.hasReachableLeader() && r.isAssigned():
 			report.NeededNodes = r.appendSurveyedVoters(report.NeededNodes)
 		}
 	}

@@ -34,6 +34,9 @@ func (p *Partition) ListLogs() []failover.ReplicaLog {
 	var logs []failover.ReplicaLog
 	for r := range p.iterateReplicas {
 		if log, hasState := failover.DescribeLog(r.shard, &r.group); hasState {
+			if r.group.IsLogOnly() {
+				log.FirstIndex = r.getFirstKeptIndex()
+			}
 			logs = append(logs, log)
 		}
 	}

@@ -23,7 +23,7 @@ func (r *replica) getLagEntryCount() uint64 {
 	isUnconfirmed := r.leadership.status.has(statusUnconfirmed)
 	var remoteIndex base.LogIndex
 	for _, member := range r.getMembers() {
-		if member.Site == r.partition.options.Self.Site || r.isReplaced(member.ID) {
+		if member.Site == r.partition.options.Self.Site || member.LogOnly || r.isReplaced(member.ID) {
 			continue
 		}
 		if isUnconfirmed || r.IsReachable(member.ID) {

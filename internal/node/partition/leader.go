@@ -32,6 +32,7 @@ type slowRetry struct {
 type leadership struct {
 	term base.Term
 	requestQueues
+	thirdVoterState
 
 	// retriedAt starts the wait for the next probe of the members that have not acknowledged.
 	retriedAt env.Instant
@@ -71,7 +72,8 @@ func (r *replica) visitLeader() bool {
 	isPlanning := r.reconcileMembership()
 	isMarking := r.advanceMarker()
 	isWaiting := r.updateStatus()
-	return r.checkQuorum() || hasRequests || isPlanning || isMarking || isWaiting || r.group.NeedsPromptRetry()
+	isUnprotected := r.trackBareMajority()
+	return r.checkQuorum() || isUnprotected || hasRequests || isPlanning || isMarking || isWaiting || r.group.NeedsPromptRetry()
 }
 
 // scheduleSlowRetry queues a leader that waits only for members that are catching up.
@@ -151,9 +153,11 @@ func (r *replica) reconcileMembership() bool {
 		return false
 	}
 	view := r.buildView()
+	r.offerHost(view)
 	step := membership.PlanStep(view)
 	isSettled := membership.IsSettled(view)
 	r.setStatus(statusUnsettled, !isSettled)
+	r.setStatus(statusThirdVoter, membership.HasThirdVoter(view))
 	if step.IsEmpty() {
 		if isSettled && areReachableMembersCurrent(view) {
 			l.settledConfig, l.settledVersion = r.group.GetConfig(), p.planVersion
@@ -175,11 +179,11 @@ func (r *replica) reserveStep(step *membership.Step, view *membership.View) bool
 	case step.IsUrgent && !r.canDeferUrgentStep(view):
 		return true
 	case step.IsUrgent:
-		return p.controlPacer.TryReserve(budget.MembershipStepSize)
+		return p.controlPacer.TryReserve(r.getStepLinkSize())
 	case r.group.HasPendingConfig() || !r.group.HasCommittedInTerm():
 		return false
 	default:
-		return p.takeStep(budget.MembershipStepSize)
+		return p.takeStep(r.getStepLinkSize())
 	}
 }
 
@@ -193,6 +197,14 @@ func (r *replica) executeStep(step *membership.Step) {
 		r.leadership.transferAt = r.partition.now
 		r.markDirty()
 	}
+}
+
+// getStepLinkSize returns the bytes that a membership step sends across the link.
+func (r *replica) getStepLinkSize() int {
+	if !r.reachesRemoteMember() {
+		return 0
+	}
+	return budget.MembershipStepSize
 }
 
 func areReachableMembersCurrent(view *membership.View) bool {
@@ -211,6 +223,7 @@ func (r *replica) buildView() *membership.View {
 	*view = membership.View{
 		Leader: r.group.GetID(), Members: view.Members[:0], NextSerial: config.NextSerial,
 		IsTwoSite: r.group.IsTwoSiteRuleActive(),
+		IsAsync:   r.GetStateID().GetMode() == base.ModeAsync, HasBareMajority: r.leadership.hasBareMajority,
 	}
 	for _, member := range config.Members {
 		view.Members = append(view.Members, membership.Member{
@@ -218,6 +231,8 @@ func (r *replica) buildView() *membership.View {
 			Health:           r.getMemberHealth(member.ID),
 			IsCurrent:        r.isCurrent(member.ID),
 			ReachesOtherSite: p.reachesOtherSite(member, config),
+			LacksData:        r.group.IsMemberLogOnly(member),
+			IsDraining:       p.isDraining(member.ID.GetNode()),
 		})
 	}
 	for slot, id := range r.getLayout() {
@@ -238,10 +253,10 @@ func (r *replica) isCurrent(id base.ReplicaID) bool {
 		r.IsReachable(id)
 }
 
-// hasCurrentRemoteVoter reports whether a voter in the other site is current.
+// hasCurrentRemoteVoter reports whether a voter with data in the other site is current.
 func (r *replica) hasCurrentRemoteVoter() bool {
 	for _, member := range r.getMembers() {
-		if member.Voter && member.Site != r.partition.options.Self.Site && r.isCurrent(member.ID) {
+		if member.Voter && !member.LogOnly && member.Site != r.partition.options.Self.Site && r.isCurrent(member.ID) {
 			return true
 		}
 	}

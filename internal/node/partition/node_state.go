@@ -55,7 +55,7 @@ func (p *Partition) activateState() {
 
 // SetTopology replaces the nodes and layouts. current must not be modified afterwards.
 func (p *Partition) SetTopology(current *topology.Topology) {
-	p.topology = current
+	p.topology, p.thirdVoterHosts = current, nil
 	for _, remote := range p.peers {
 		p.updatePeerSite(remote)
 	}

@@ -76,6 +76,7 @@ func (p *Partition) SetInstant(now env.Instant) { p.now = now }
 // failed peer, and isStarved that the node is short of CPU.
 func (p *Partition) RunTick(isFailingOver, isStarved bool) {
 	p.advanceRepairs()
+	p.advanceCopies()
 	p.trimIdleArchives()
 	p.visitWatchedReplicas()
 	p.expireQueuedReads()

@@ -126,9 +126,10 @@ func (p *Partition) IteratePeerIDs(yield func(base.NodeID) bool) {
 // HaveNeighborsChanged reports whether a replica or its configuration has changed since CollectNeighbors.
 func (p *Partition) HaveNeighborsChanged() bool { return p.haveNeighborsChanged }
 
-// CollectNeighbors calls addNeighbor for the other members of every hosted shard, actual and intended.
+// CollectNeighbors calls addNeighbor for the other members of every hosted shard, actual and intended. It also
+// updates temporaryCount, which has the same inputs.
 func (p *Partition) CollectNeighbors(addNeighbor func(base.NodeID)) {
-	p.haveNeighborsChanged = false
+	p.haveNeighborsChanged, p.temporaryCount = false, 0
 	visitNode := func(id base.NodeID) {
 		if id != 0 && id != p.options.Self.ID {
 			addNeighbor(id)
@@ -140,6 +141,14 @@ func (p *Partition) CollectNeighbors(addNeighbor func(base.NodeID)) {
 		}
 		for _, id := range r.getLayout() {
 			visitNode(id)
+		}
+		if !r.isAssigned() || r.group.IsLogOnly() {
+			p.temporaryCount++
+		}
+		if r.leadership != nil && r.leadership.needsHost {
+			for _, id := range r.listHosts() {
+				visitNode(id)
+			}
 		}
 	}
 }

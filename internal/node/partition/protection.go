@@ -17,16 +17,17 @@ func (r *replica) isUnderReplicated() bool {
 	return slices.ContainsFunc(r.getMembers(), func(member raft.Member) bool { return !r.isKnownCurrent(member.ID) })
 }
 
-// isKnownCurrent excludes a member that has not answered yet, which a new leader presumes to be current.
+// isKnownCurrent excludes a member that has not answered yet, which a new leader presumes to be current, and one
+// that has stopped acknowledging although its node is reachable.
 func (r *replica) isKnownCurrent(id base.ReplicaID) bool {
 	progress, _ := r.group.GetProgress(id)
-	return progress.Match > 0 && r.isCurrent(id)
+	return progress.Match > 0 && !progress.IsStalled() && r.isCurrent(id)
 }
 
-// reachesRemoteMember reports whether the leader reaches a voter or learner in the other site.
+// reachesRemoteMember reports whether the leader reaches a voter or learner with data in the other site.
 func (r *replica) reachesRemoteMember() bool {
 	return slices.ContainsFunc(r.getMembers(), func(member raft.Member) bool {
-		return member.Site != r.partition.options.Self.Site && r.IsReachable(member.ID)
+		return !member.LogOnly && member.Site != r.partition.options.Self.Site && r.IsReachable(member.ID)
 	})
 }
 

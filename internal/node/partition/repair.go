@@ -44,12 +44,17 @@ type replicaDamage struct {
 
 // canApply reports whether the replica may hand committed entries to the store.
 func (r *replica) canApply() bool {
-	return r.damage == nil || !r.damage.isRepairing && !r.damage.hasApplyFailed
+	return !r.isPullingState() && (r.damage == nil || !r.damage.hasApplyFailed)
+}
+
+// isPullingState reports whether the replica pulls a snapshot however current its log is.
+func (r *replica) isPullingState() bool {
+	return r.damage != nil && r.damage.isRepairing || r.isCopying()
 }
 
 // describeRepair returns the RepairIndex and RepairSources of a catchup.ReplicaView.
 func (r *replica) describeRepair() (index base.LogIndex, sources []base.NodeID) {
-	if r.damage == nil || !r.damage.isRepairing {
+	if !r.isPullingState() {
 		return 0, nil
 	}
 	for _, member := range r.getMembers() {
@@ -108,8 +113,7 @@ func (p *Partition) scheduleRepairs() {
 	}
 	for _, shard := range p.repair.damagedShards {
 		r := p.findReplica(shard)
-		isPossible := p.isServing && r.leadership == nil && !r.hasConflict &&
-			slices.ContainsFunc(r.getMembers(), r.isRepairSource)
+		isPossible := r.canCopy()
 		switch {
 		case r.damage.isRepairing && !isPossible:
 			r.damage.isRepairing = false
@@ -124,8 +128,13 @@ func (p *Partition) scheduleRepairs() {
 	}
 }
 
+// canCopy reports whether the replica can replace its applied state by that of another member.
+func (r *replica) canCopy() bool {
+	return r.partition.isServing && r.leadership == nil && !r.hasConflict && slices.ContainsFunc(r.getMembers(), r.isRepairSource)
+}
+
 func (r *replica) isRepairSource(member raft.Member) bool {
-	return r.IsReachable(member.ID) && !r.partition.isDamagedOn(member.ID.GetNode(), r.shard)
+	return !r.group.IsMemberLogOnly(member) && r.IsReachable(member.ID) && !r.partition.isDamagedOn(member.ID.GetNode(), r.shard)
 }
 
 // finishRepair follows the installation of any snapshot.

@@ -18,6 +18,8 @@ type replica struct {
 	comparison *logComparison
 	// damage is nil unless the applied state has unreadable records.
 	damage *replicaDamage
+	// logOnly is nil unless the replica has been log-only.
+	logOnly *logOnlyState
 	// config is the latest configuration when the replica was last flushed.
 	config *raft.Config
 	// timerAt is when a replica that does not lead next campaigns, and inquiryAt when it asks about its removal.
@@ -78,6 +80,9 @@ func (r *replica) isLazy(message *raft.Message) bool {
 	member := config.FindMember(message.To)
 	if member == nil || member.IsLearner() {
 		return true
+	}
+	if member.LogOnly {
+		return message.Type == raft.MessageAppend && r.group.IsTwoSiteRuleActive() || r.hasCurrentLocalVoter()
 	}
 	isLocal := member.Site == r.partition.options.Self.Site
 	if message.Type == raft.MessageAppend {

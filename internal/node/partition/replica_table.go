@@ -9,6 +9,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/protocol/budget"
+	"github.com/puvela/twinkv/internal/protocol/placement"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
@@ -22,6 +23,12 @@ type replicaTable struct {
 	leaderCount  int
 	// removedSerials keeps a stale leader from creating a removed replica again, without its votes.
 	removedSerials map[base.ShardID]uint32
+	// temporaryCount is the number of replicas that are log-only, or that their layout omits.
+	temporaryCount int
+	// copying lists the log-only replicas that are copying their data.
+	copying []*replica
+	// thirdVoterHosts is nil until a shard needs it in the current topology.
+	thirdVoterHosts *placement.ThirdVoterHosts
 
 	// dirty lists the replicas that FlushReplicas must flush.
 	dirty []*replica
@@ -184,19 +191,25 @@ func (r *replica) visit() bool {
 		return r.visitLeader()
 	}
 	isCampaigning := r.visitFollower()
-	layout := r.getLayout()
-	if slices.Contains(layout[:], r.partition.options.Self.ID) {
-		return isCampaigning
+	isLogOnly := r.visitLogOnly()
+	if r.isAssigned() {
+		return isCampaigning || isLogOnly
 	}
 	// A voter that was removed while it was absent campaigns in vain, so it must ask too.
 	if r.partition.now >= r.inquiryAt {
 		r.inquiryAt = r.partition.now.Add(timing.InquiryInterval)
-		r.inquireAboutRemoval(layout)
+		r.inquireAboutRemoval(r.getLayout())
 	}
 	return true
 }
 
 func (r *replica) getLayout() topology.Layout { return r.partition.topology.Layouts[r.shard] }
+
+// isAssigned reports whether the shard's layout names this node.
+func (r *replica) isAssigned() bool {
+	layout := r.getLayout()
+	return slices.Contains(layout[:], r.partition.options.Self.ID)
+}
 
 func (r *replica) inquireAboutRemoval(layout topology.Layout) {
 	for _, id := range layout {

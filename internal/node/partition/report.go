@@ -26,6 +26,8 @@ func (p *Partition) CollectReport() agent.ShardReport {
 		CrossSiteForegroundBytes: p.statistics.crossSiteSize,
 		WriteLatencies:           p.statistics.lastLatencies,
 		UnprotectedCount:         p.statusCounts[statusUnprotected],
+		ThirdVoterCount:          p.statusCounts[statusThirdVoter],
+		TemporaryCount:           p.temporaryCount,
 		UnconfirmedCount:         p.statusCounts[statusUnconfirmed],
 		ConditionsVersion:        p.statistics.statusVersion,
 		ArchiveSize:              p.archiveSize,

@@ -84,7 +84,7 @@ func (p *Partition) checkRequest(r *replica, request *command.Request) command.C
 		return command.CodeNotServing
 	case r == nil || r.leadership == nil:
 		return command.CodeNotLeader
-	case !r.canApply():
+	case !r.canApply(), r.group.IsLogOnly():
 		return command.CodeNotLeader // It hands over as soon as an intact voter is current.
 	case !r.group.HasReachableQuorum():
 		return command.CodeNoMajority

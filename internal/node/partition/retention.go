@@ -13,14 +13,14 @@ import (
 const maxArchiveWriteSize = 256 << 10
 
 // compactLog frees the entries that are applied here and that every member holds.
-func (r *replica) compactLog() { r.group.Compact(r.group.GetRetainIndex()) }
+func (r *replica) compactLog() { r.group.Compact(r.group.GetDiscardIndex()) }
 
 // retainEntries moves the applied entries that some member lacks from memory to the archive, and trims
 // the archive to the same bound. It stops once it has moved maxSize bytes, and returns their size.
 func (r *replica) retainEntries(maxSize int) (size int) {
 	r.compactLog()
 	applied := r.group.GetAppliedMeta().Index
-	if retain := min(applied, r.group.GetRetainIndex()); retain > r.trimmedIndex {
+	if retain := min(applied, r.group.GetDiscardIndex()); retain > r.trimmedIndex {
 		r.trimmedIndex = retain
 		r.getApplyQueue().addUpdate(func(batch *kv.Batch) error { return batch.TrimArchive(r.shard, retain) })
 	}
@@ -53,7 +53,7 @@ func (p *Partition) limitArchive() {
 		if state, _ := p.store.GetShardState(r.shard); state.ArchiveFirst != 0 {
 			archives = append(archives, catchup.ArchiveExtent{
 				Shard: r.shard, First: state.ArchiveFirst, Last: state.ArchiveLast, Size: state.ArchiveSize,
-				IsIncomplete: state.ArchiveFirst > r.group.GetRetainIndex()+1,
+				IsIncomplete: state.ArchiveFirst > r.group.GetDiscardIndex()+1,
 			})
 		}
 	}

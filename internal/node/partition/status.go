@@ -20,6 +20,7 @@ const (
 	statusUnderReplicated
 	statusUnprotected
 	statusUnconfirmed
+	statusThirdVoter
 	statusCount
 )
 
@@ -54,7 +55,7 @@ func (r *replica) updateStatus() (isWaiting bool) {
 	} else if commit >= l.waitingIndex {
 		l.waitingIndex, l.waitingSince = majority, now
 	}
-	isServing := hasQuorum && r.group.HasCommittedInTerm()
+	isServing := hasQuorum && r.group.HasCommittedInTerm() && !r.group.IsLogOnly()
 	r.setStatus(statusServing, isServing)
 	r.setStatus(statusUnderReplicated, isServing && r.isUnderReplicated())
 	r.setStatus(statusUnprotected, isServing && !r.isProtected())
@@ -75,7 +76,7 @@ func (r *replica) isBlocked(wait time.Duration) bool {
 		return true
 	}
 	return wait >= timing.BlockedAfter && !slices.ContainsFunc(r.getMembers(), func(member raft.Member) bool {
-		return member.Voter && member.Site != p.options.Self.Site && r.isCurrent(member.ID) &&
+		return member.Voter && !member.LogOnly && member.Site != p.options.Self.Site && r.isCurrent(member.ID) &&
 			p.now.Sub(p.findPeer(member.ID.GetNode()).acknowledgedAt) < timing.BlockedAfter
 	})
 }
@@ -94,7 +95,7 @@ func (r *replica) explainLag() string {
 	}
 	reason := "the shard has no voter in the other site"
 	for _, member := range r.getMembers() {
-		if !member.Voter || member.Site == r.partition.options.Self.Site {
+		if !member.Voter || member.LogOnly || member.Site == r.partition.options.Self.Site {
 			continue
 		}
 		progress, _ := r.group.GetProgress(member.ID)

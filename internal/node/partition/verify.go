@@ -27,14 +27,15 @@ type Verification struct {
 
 func (v *Verification) encodeToken() []byte { return codec.AppendUint64(nil, v.Token) }
 
-// StartVerification watches for the token in those shards that have a replica here, and returns their number.
+// StartVerification watches for the token in those shards that have a replica with data here, and returns their number.
 func (p *Partition) StartVerification(verification *Verification, shards []base.ShardID) (replicaCount int, err error) {
 	if len(p.verifications) == maxVerificationCount {
 		return 0, fmt.Errorf("%d verifications are running already", maxVerificationCount)
 	}
 	sortedShards := slices.Compact(slices.Sorted(slices.Values(shards)))
 	verification.pendingShards = slices.DeleteFunc(sortedShards, func(shard base.ShardID) bool {
-		return p.findReplica(shard) == nil
+		r := p.findReplica(shard)
+		return r == nil || r.group.IsLogOnly()
 	})
 	p.verifications = append(p.verifications, verification)
 	return len(verification.pendingShards), nil
@@ -78,7 +79,7 @@ func (r *replica) applyEntries(entries []raft.Entry) {
 
 // takeVerification returns the verification whose token entry holds, the first time only.
 func (r *replica) takeVerification(entry *raft.Entry) *Verification {
-	if entry.Kind != raft.EntryNoop {
+	if entry.Kind != raft.EntryNoop || r.group.IsLogOnly() {
 		return nil
 	}
 	for _, verification := range r.partition.verifications {

@@ -28,6 +28,7 @@ func emitCluster(output emitter, status *twinkvv1.Status) {
 	output.emitGauge("cluster_blocked_shards", "Shards whose writes wait for the secondary site.", float64(status.BlockedShardCount))
 	output.emitGauge("cluster_unavailable_shards", "Shards that no reachable leader serves.", float64(status.UnavailableShardCount))
 	output.emitGauge("cluster_unprotected_shards", "Shards that one more dead node would stop.", float64(status.UnprotectedShardCount))
+	output.emitGauge("cluster_third_voter_shards", "Shards that have a temporary third voter.", float64(status.ThirdVoterShardCount))
 	output.emitGauge("cluster_unconfirmed_shards", "Shards without a reachable replica in the other site.", float64(status.UnconfirmedShardCount))
 	// Infinity is the only true upper bound of an unknown count. Unlike NaN or no series, it trips every threshold.
 	singleSiteCount := math.Inf(1)

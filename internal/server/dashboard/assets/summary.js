@@ -55,6 +55,7 @@ export function renderSummary(status) {
     Generation: status.generation,
     "Shards unavailable": formatCount(status.unavailable_shard_count),
     "Shards unprotected": formatCount(status.unprotected_shard_count),
+    "Shards with a third voter": formatCount(status.third_voter_shard_count),
     "Writes in one site only": describeSingleSiteWrites(status),
     "Ready for promotion": status.stale ? "unknown" : status.promotion_ready ? "yes" : "no",
   });

@@ -1,0 +1,102 @@
+package partition
+
+import (
+	"slices"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/timing"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/protocol/membership"
+	"github.com/puvela/twinkv/internal/protocol/placement"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/space"
+)
+
+// thirdVoterState is a leader's input to the rules of package membership for a temporary third voter.
+type thirdVoterState struct {
+	// unprotectedAt is when the shard last became unprotected, or zero while it is not.
+	unprotectedAt env.Instant
+	// hasBareMajority is set from timing.BareMajorityTimeout after unprotectedAt.
+	hasBareMajority bool
+	// needsHost makes the shard's possible hosts neighbors, so that their health is known.
+	needsHost bool
+}
+
+// trackBareMajority follows updateStatus, and reports whether the leader must be visited again.
+func (r *replica) trackBareMajority() bool {
+	l, now := r.leadership, r.partition.now
+	isUnprotected := l.status.has(statusUnprotected)
+	if !isUnprotected {
+		l.unprotectedAt = 0
+	} else if l.unprotectedAt == 0 {
+		l.unprotectedAt = now
+	}
+	hasBareMajority := isUnprotected && now.Sub(l.unprotectedAt) >= timing.BareMajorityTimeout
+	if hasBareMajority != l.hasBareMajority {
+		l.hasBareMajority, l.settledConfig = hasBareMajority, nil
+		return true
+	}
+	return isUnprotected && !hasBareMajority
+}
+
+// offerHost sets view.Host if the shard needs one.
+func (r *replica) offerHost(view *membership.View) {
+	needsHost := membership.NeedsHost(view)
+	if needsHost != r.leadership.needsHost {
+		r.leadership.needsHost, r.partition.haveNeighborsChanged = needsHost, true
+	}
+	if needsHost {
+		view.Host = r.chooseHost()
+	}
+}
+
+// chooseHost returns the first host that works, or zero until it is steady. The hosts are contacted together, and
+// the order in which they become steady must not decide.
+func (r *replica) chooseHost() base.StoreID {
+	p := r.partition
+	for _, id := range r.listHosts() {
+		store := p.topology.FindNode(id).GetStore()
+		health := p.getHealth(store)
+		switch {
+		case !health.Has(membership.Reachable), health.Has(membership.Degraded):
+		case r.group.GetConfig().FindNode(id) != nil, p.findPeer(id).Storage.SpaceLevel >= space.LevelLow:
+		case health.Has(membership.Steady):
+			return store
+		default:
+			return 0
+		}
+	}
+	return 0
+}
+
+func (r *replica) listHosts() []base.NodeID {
+	p := r.partition
+	if p.thirdVoterHosts == nil {
+		p.thirdVoterHosts = placement.PlanThirdVoters(p.topology)
+	}
+	return p.thirdVoterHosts.ListHosts(r.getLayout())
+}
+
+func (p *Partition) isDraining(id base.NodeID) bool {
+	node := p.topology.FindNode(id)
+	return node != nil && node.State != topology.NodeActive
+}
+
+// hasCurrentLocalVoter reports whether the leader and a voter with data in its site are a majority that needs no wait.
+func (r *replica) hasCurrentLocalVoter() bool {
+	return slices.ContainsFunc(r.getMembers(), func(member raft.Member) bool {
+		isPartner := member.Site == r.partition.options.Self.Site && member.ID != r.group.GetID()
+		return isPartner && member.Voter && !member.LogOnly && r.isCurrent(member.ID)
+	})
+}
+
+// IsNeededForMajority reports whether stopping now would stop a shard that can have a third voter.
+func (p *Partition) IsNeededForMajority() bool {
+	for r := range p.iterateReplicas {
+		if p.isServing && r.group.HasReachableQuorum() && !r.group.HasQuorumWithoutSelf() && len(r.listHosts()) > 0 {
+			return true
+		}
+	}
+	return false
+}
