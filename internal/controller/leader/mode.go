@@ -24,13 +24,15 @@ func (l *Leader) decideMode() *controlpb.Change {
 	return change
 }
 
-// makeModeInput returns the input of the mode machine. A node joins its site's set with its first admission.
+// makeModeInput returns the input of the mode machine. A site's first set has all of its nodes. A node that is
+// added later joins with its first admission.
 func (l *Leader) makeModeInput() *mode.Input {
 	input := &mode.Input{
 		Now: l.now, State: l.state.Mode, RemoteContact: l.group.GetNodeEvidence().RemoteContact,
 		Settings: l.state.Settings, SettingsVersion: l.state.Stored.SettingsVersion,
 	}
 	roles := l.state.Stored.Roles
+	var siteNodes [base.SiteCount][]base.NodeID
 	for index := range l.state.Topology.Nodes {
 		node, record := &l.state.Topology.Nodes[index], l.state.Stored.Nodes[index]
 		switch {
@@ -38,8 +40,16 @@ func (l *Leader) makeModeInput() *mode.Input {
 		case node.State == topology.NodeRemoved:
 			input.RemovedNodes = append(input.RemovedNodes, node.ID)
 		case node.Site == l.state.Topology.PrimarySite && roles.SwitchoverSite == nil:
-		case record.DiskId != 0 || l.state.Mode.Sets[node.Site].Contains(node.ID):
-			input.TargetSets[node.Site] = append(input.TargetSets[node.Site], node.ID)
+		default:
+			siteNodes[node.Site] = append(siteNodes[node.Site], node.ID)
+			if record.DiskId != 0 || l.state.Mode.Sets[node.Site].Contains(node.ID) {
+				input.TargetSets[node.Site] = append(input.TargetSets[node.Site], node.ID)
+			}
+		}
+	}
+	for site, set := range l.state.Mode.Sets {
+		if len(set.Nodes) == 0 && len(input.TargetSets[site]) > 0 {
+			input.TargetSets[site] = siteNodes[site]
 		}
 	}
 	return input

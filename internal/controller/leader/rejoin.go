@@ -49,6 +49,8 @@ func (l *Leader) needsExport(s *session) bool {
 		return true // No promoted node has reported the verdict yet.
 	case slices.Contains(record.ExportedStores, uint32(s.header.From)):
 		return false
+	case record.Report.Basis == failover.BasisAttested && len(record.Report.RestartedNodes) > 0:
+		return true // No state ID exposes a falsely attested disk. Only the export compares the logs.
 	default:
 		disprovesVerdict := failover.AmendForStateID(record, s.header.StateID, "", l.environment.GetWallTime()) != nil
 		return disprovesVerdict || len(failover.ListMissingStateIDs(record)) > 0

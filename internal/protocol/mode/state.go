@@ -30,7 +30,13 @@ func (s NodeSet) HasMajority(test func(base.NodeID) bool) bool {
 }
 
 // stepTowards returns the set that differs from s by one node and is closer to target. Additions come first.
+//
+// An empty set has no majority to intersect, so it becomes target at once. On the way through sets of one and two
+// nodes, the failure of a single node would block every further step.
 func (s NodeSet) stepTowards(target []base.NodeID) NodeSet {
+	if len(s.Nodes) == 0 {
+		return NodeSet{Version: s.Version + 1, Nodes: slices.Clone(target)}
+	}
 	next := NodeSet{Version: s.Version + 1, Nodes: slices.Clone(s.Nodes)}
 	for _, node := range target {
 		if index, found := slices.BinarySearch(next.Nodes, node); !found {
