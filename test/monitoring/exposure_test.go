@@ -44,8 +44,13 @@ func TestSingleSiteWriteCountSurvivesARestartAndFallsWithCatchUp(t *testing.T) {
 	_, err = connected.Scan(ctx, client.ScanOptions{}) // Every shard needs east-1 for a majority.
 	require.NoError(t, err)
 	time.Sleep(time.Second) // The controller leader has the report of the new process.
-	// A new leader counts its whole log until the other site answers it.
-	waitForStatus(func(status *twinkvv1.Status) bool { return status.GetSingleSiteWriteCount() >= writeCount })
+	// A new leader counts its whole log until the other site answers it, with the entries of elections and of
+	// configuration changes.
+	const maxControlEntryCount = 8
+	waitForStatus(func(status *twinkvv1.Status) bool {
+		count := status.GetSingleSiteWriteCount()
+		return writeCount <= count && count <= writeCount+maxControlEntryCount*uint64(status.ShardCount)
+	})
 
 	require.NoError(t, cluster.HealLink(ctx))
 	waitForStatus(func(status *twinkvv1.Status) bool {

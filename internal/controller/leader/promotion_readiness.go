@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/consensus"
 	"github.com/puvela/twinkv/internal/core/alarm"
 	"github.com/puvela/twinkv/internal/core/base"
@@ -48,7 +49,32 @@ func (l *Leader) findPromotionBlocker() string {
 	if count := max(uncoveredCount, laggingCount); count > 0 {
 		return fmt.Sprintf("%d shards have no current replica there", count)
 	}
+	if count := l.countUnconfirmedShards(); count > 0 {
+		return fmt.Sprintf("%d shards have no leader that reaches a replica there", count)
+	}
 	return ""
+}
+
+// countUnconfirmedShards counts the shards for which no leader reports a replica in the other site. A layout cannot
+// show that replica, because its node may be empty.
+func (l *Leader) countUnconfirmedShards() int {
+	isConfirmed := make([]bool, len(l.state.Topology.Layouts))
+	count := len(isConfirmed)
+	for _, s := range l.iterateStorageNodes {
+		for _, group := range s.conditions.GetGroups() {
+			if !l.isUp(s) || group.Condition == twinkvv1.ShardCondition_SHARD_CONDITION_UNCONFIRMED ||
+				group.Condition == twinkvv1.ShardCondition_SHARD_CONDITION_BLOCKED {
+				continue
+			}
+			for _, shard := range group.Shards {
+				if int(shard) < len(isConfirmed) && !isConfirmed[shard] {
+					isConfirmed[shard] = true
+					count--
+				}
+			}
+		}
+	}
+	return count
 }
 
 // hasControllerMajority reports whether test holds for a majority of the controllers of site. It assumes that
