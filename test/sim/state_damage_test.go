@@ -109,6 +109,32 @@ func TestUnreadableRangeIsKeptWithoutAnotherCopy(t *testing.T) {
 	})
 }
 
+// A copies shard 0 from B, and later shard 1 from L. By then B is gone, and the shard 0 of L is damaged.
+func TestUnreadableRangeIsKeptAfterItsSourceIsLost(t *testing.T) {
+	runStorageTest(t, "two sources", func(t *testing.T, c *Cluster, layout shardLayout) {
+		a, b, s, l := layout[0], layout[1], layout[2], layout[3]
+		s.Kill()
+		healLearner := c.Network.Block([]*Process{l}, c.GetNodes())
+		b.DamageValue(1, 0)
+		l.DamageValue(0, 0)
+		b.Storage.State.StartScrub()
+		l.Storage.State.StartScrub()
+		a.Storage.State.DamageRange(engine.KeyRange{Start: []byte("d"), End: []byte("e")})
+		getRepairCount := func() uint64 { return a.GetNode().CollectMeasurements().Storage.RepairedReplicaCount }
+		c.RunFor(10 * time.Second)
+		firstCount := getRepairCount()
+		require.Positive(t, firstCount)
+		b.Kill()
+		c.RunFor(2 * time.Second)
+		healLearner()
+		c.RunFor(10 * time.Second)
+		require.Greater(t, getRepairCount(), firstCount)
+		require.Len(t, a.Storage.State.TakeDamage().Ranges, 1)
+		c.startAllExcept()
+		c.PollUntil("the discarded range", time.Minute, func() bool { return len(a.Storage.State.TakeDamage().Ranges) == 0 })
+	})
+}
+
 func TestFullDiskRefusesOnlyPuts(t *testing.T) {
 	runStorageTest(t, "each replica", func(t *testing.T, c *Cluster, layout shardLayout) {
 		for _, p := range layout {

@@ -12,8 +12,9 @@ import (
 // rangeRepairState removes unreadable key ranges, which block compactions even after their shards are replaced.
 //
 // Discarding a range also removes its readable keys, and a snapshot that is staged in it. So each of its shards is
-// repaired first, which proves that another replica has a complete and readable copy. Then the range is discarded,
-// and the shards that have lost keys by that are repaired again.
+// repaired first, which proves that another replica has a complete and readable copy. That proof may be old when
+// the last shard is repaired, so each must also still have a source. Then the range is discarded, and the shards that
+// have lost keys by that are repaired again.
 type rangeRepairState struct {
 	// copiedShards have been repaired since a range was found. It is nil while no range is known.
 	copiedShards map[base.ShardID]bool
@@ -46,10 +47,15 @@ func (p *Partition) advanceRangeRepairs(ranges []engine.KeyRange) {
 	}
 }
 
-// requestMissingCopies marks the replicas in keys that have not been copied yet, and reports whether there are any.
+// requestMissingCopies marks the replicas in keys that have not been copied yet, and reports whether there are any,
+// or any without a source for the next copy.
 func (p *Partition) requestMissingCopies(keys engine.KeyRange) (isAnyMissing bool) {
 	for r := range p.iterateReplicas {
-		if p.repair.copiedShards[r.shard] || !kv.IsShardInRange(r.shard, keys) {
+		if !kv.IsShardInRange(r.shard, keys) {
+			continue
+		}
+		if p.repair.copiedShards[r.shard] {
+			isAnyMissing = isAnyMissing || !slices.ContainsFunc(r.getMembers(), r.isRepairSource)
 			continue
 		}
 		if _, hasState := p.store.GetShardState(r.shard); hasState {
