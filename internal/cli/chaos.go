@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/puvela/twinkv/internal/dev/chaos"
 	"github.com/puvela/twinkv/internal/dev/workload"
@@ -18,11 +19,12 @@ func init() { registerCommand(newChaosCommand) }
 
 type chaosFlags struct {
 	chaos.Options
-	workloadName   string
-	directory      string
-	cacheMebibytes int
-	ignoreTargets  bool
-	quiet          bool
+	workloadName        string
+	backlogWorkloadName string
+	directory           string
+	cacheMebibytes      int
+	ignoreTargets       bool
+	quiet               bool
 }
 
 func newChaosCommand(globals *globalFlags) *cobra.Command {
@@ -37,6 +39,9 @@ func newChaosCommand(globals *globalFlags) *cobra.Command {
 		RunE: func(command *cobra.Command, names []string) error {
 			if err := validateDevShapeFlags(shapeFlags, &options.Cluster); err != nil {
 				return err
+			}
+			if command.Flags().Changed("rate") {
+				options.CatchUp.WriteRate = options.Rate
 			}
 			scenarios, err := options.prepareScenarios(names)
 			if err != nil {
@@ -57,6 +62,7 @@ func newChaosCommand(globals *globalFlags) *cobra.Command {
 	flags.BoolVar(&options.KeepData, "keep-data", false, "keep the data directories with the logs")
 	flags.BoolVar(&options.ignoreTargets, "ignore-targets", false, "succeed even if a performance target is missed")
 	flags.BoolVar(&options.quiet, "quiet", false, "print no progress")
+	options.addCatchUpFlags(flags)
 	command.AddCommand(&cobra.Command{
 		Use: "list", Short: "List the scenarios", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -66,10 +72,25 @@ func newChaosCommand(globals *globalFlags) *cobra.Command {
 	return command
 }
 
+func (f *chaosFlags) addCatchUpFlags(flags *pflag.FlagSet) {
+	flags.IntVar(&f.CatchUp.Scale, "scale", 100, "catch-up: divisor of the 10 Gbit/s link and, without --rate, of 60,000 writes/s")
+	flags.UintVar(&f.CatchUp.WireMegabits, "wire-mbit", 0, "catch-up: bandwidth of the emulated link (default: scaled like the budget)")
+	flags.UintVar(&f.CatchUp.BacklogMegabytes, "backlog-mb", 150, "catch-up: size of the values written during the outage")
+	flags.UintVar(&f.CatchUp.ExistingMegabytes, "existing-mb", 0, "catch-up: size of the values written before the outage")
+	flags.StringVar(&f.backlogWorkloadName, "backlog-workload", "unique-records", "catch-up: workload that writes the backlog")
+	flags.Int64Var(&f.Cluster.MaxArchiveSize, "max-archive-bytes", 0, "max_archive_size of each storage node (default: that of a cluster file)")
+}
+
 // prepareScenarios validates the flags and the scenario names, and completes the embedded Options.
 func (f *chaosFlags) prepareScenarios(names []string) (scenarios []*chaos.Scenario, err error) {
 	if f.Spec, err = workload.LoadSpec(f.workloadName); err != nil {
 		return nil, err
+	}
+	if f.CatchUp.BacklogSpec, err = workload.LoadSpec(f.backlogWorkloadName); err != nil {
+		return nil, err
+	}
+	if f.CatchUp.Scale < 1 || f.CatchUp.Scale > chaos.MaxScale {
+		return nil, fmt.Errorf("--scale=%d must be from 1 to %d", f.CatchUp.Scale, chaos.MaxScale)
 	}
 	if f.Rate < 1 || f.Rate > workload.MaxRate || f.Duration < 0 {
 		return nil, fmt.Errorf("--rate=%d must be from 1 to %d, and --duration=%s must not be negative", f.Rate, workload.MaxRate, f.Duration)

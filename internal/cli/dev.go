@@ -29,6 +29,7 @@ func newDevCommand(globals *globalFlags) *cobra.Command {
 	command.PersistentFlags().DurationVar(&flags.timeout, "timeout", 3*time.Minute, "timeout for starting and stopping processes")
 	command.AddCommand(
 		newDevUpCommand(flags), newDevListCommand(flags), newDevDownCommand(flags), newDevAddCommand(flags), newDevLinkCommand(flags),
+		newDevDiskCommand(flags),
 		newDevTargetCommand(flags, "kill", "Kill processes with SIGKILL and wait until they are gone", (*devcluster.Cluster).KillProcesses),
 		newDevTargetCommand(flags, "stop", "Shut processes down gracefully and wait until they are gone", (*devcluster.Cluster).TerminateProcesses),
 		newDevTargetCommand(flags, "start", "Start stopped processes and wait until they listen", (*devcluster.Cluster).StartProcesses),

@@ -2,8 +2,8 @@
 // clients and operators can observe.
 //
 // Every scenario gets a new cluster. After its faults the cluster must return to sync by itself, every
-// recorded history must be linearizable, and every acknowledged write must be read back. All faults come
-// from outside the server processes: signals, the link emulator, packet filters and file systems.
+// recorded history must be linearizable, and every acknowledged write must be read back. Package devcluster
+// injects all faults, from outside the server processes.
 package chaos
 
 import (
@@ -35,6 +35,8 @@ type Options struct {
 	Duration time.Duration
 	// PacketDrops cuts the whole link with nftables, so that TCP retransmits and backs off. It needs root.
 	PacketDrops bool
+	// CatchUp applies to the catch-up scenarios.
+	CatchUp CatchUpOptions
 	// KeepData retains the data directories.
 	KeepData bool
 	// Progress receives a line for each event and each second of load.
@@ -78,6 +80,8 @@ type Result struct {
 	Events     []Event            `json:"events"`
 	Loads      []*Load            `json:"loads"`
 	Directory  string             `json:"directory"`
+	// CatchUp is set by the catch-up scenarios.
+	CatchUp *CatchUpResult `json:"catch_up,omitempty"`
 }
 
 // ListFailures returns the checks that did not pass, with or without the targets.

@@ -18,7 +18,8 @@ func makeTestOptions(t *testing.T) Options {
 	}
 	spec, err := workload.LoadSpec("mixed")
 	require.NoError(t, err)
-	return Options{Spec: spec, Rate: 300, Seed: 1, Progress: t.Output(), Cluster: devcluster.Options{
+	catchUp := CatchUpOptions{Scale: 200, BacklogMegabytes: 1, BacklogSpec: spec}
+	return Options{Spec: spec, Rate: 300, Seed: 1, CatchUp: catchUp, Progress: t.Output(), Cluster: devcluster.Options{
 		BinaryPath: devtest.GetBinaryPath(t), Directory: t.TempDir(), NodeCount: 4, ShardCount: 32,
 		Settings: topology.Settings{RecoverAfter: time.Second},
 	}}
@@ -30,6 +31,7 @@ func TestScenarios(t *testing.T) {
 		"link-cut": time.Second, "primary-kill": 2 * time.Second, "secondary-pause": 2 * time.Second,
 		"unmounted-disks": 0, "swapped-disks": 0, "deleted-disk": 0, "duplicate-process": 2 * time.Second,
 		"site-bit-flips": 0, "cluster-kill": 0, "promote-async": time.Second,
+		"remove-needed-nodes": 0, "promote-during-refill": 0, "rejoin-before-export": time.Second, "catch-up": time.Second,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

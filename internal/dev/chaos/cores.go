@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"strconv"
-	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -35,16 +34,12 @@ func (t *trial) reserveClientCores() {
 			if process.Role == devcluster.RoleLink {
 				assigned = clientCores
 			}
-			if err := setAffinity(ctx, process.PID, assigned); err != nil {
+			if err := devcluster.SetAffinity(ctx, process.PID, assigned); err != nil {
 				return err
 			}
 		}
 		t.recordFigure("server_core_count", float64(len(serverCores)))
-		t.cleanups = append(t.cleanups, func() error { return setAffinity(context.Background(), os.Getpid(), cores) })
-		return setAffinity(ctx, os.Getpid(), clientCores)
+		t.cleanups = append(t.cleanups, func() error { return devcluster.SetAffinity(context.Background(), os.Getpid(), cores) })
+		return devcluster.SetAffinity(ctx, os.Getpid(), clientCores)
 	})
-}
-
-func setAffinity(ctx context.Context, pid int, cores []string) error {
-	return runTool(ctx, "taskset", "--all-tasks", "--cpu-list", "--pid", strings.Join(cores, ","), strconv.Itoa(pid))
 }

@@ -1,12 +1,9 @@
 package chaos
 
 import (
-	"context"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
-	"time"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/dev/devcluster"
@@ -17,7 +14,19 @@ import (
 const flipSpacing = 16 << 10
 
 func makeDiskHang(site string) func(*trial) {
-	return func(t *trial) { maskFault(t.moveToVolume(t.chooseNode(site)).freezeWrites)(t) }
+	return func(t *trial) {
+		volume := t.moveToVolume(t.chooseNode(site))
+		maskFault(func(t *trial) func() {
+			t.runStep("freeze the volume", volume.FreezeWrites)
+			return func() { t.runStep("thaw the volume", volume.ThawWrites) }
+		})(t)
+	}
+}
+
+// failVolume returns a repair that needs the processes on volume to have exited.
+func (t *trial) failVolume(volume *devcluster.Volume) (repair func()) {
+	t.runStep("shut the volume down without a flush", volume.FailWrites)
+	return func() { t.runStep("mount the volume again", volume.RemountImage) }
 }
 
 // makeRebuild returns a script that damages one node of each site in turn, and requires its rebuild.
@@ -39,51 +48,27 @@ func makeRebuild(damage nodeFault) func(*trial) {
 
 // restoreOldDisk copies a node's data directory, lets the node acknowledge more writes, and restores the copy.
 func restoreOldDisk(t *trial, targets ...string) func() {
-	directory := t.config.FindNode(targets[0]).DataDirectory
-	copyPath := directory + ".old"
-	t.cleanups = append(t.cleanups, func() error { return os.RemoveAll(copyPath) })
-	resume := pauseProcesses(t, targets...)
-	t.runStep("copy "+directory, func(context.Context) error { return os.CopyFS(copyPath, os.DirFS(directory)) })
-	resume()
+	t.changeDisk("save", t.cluster.SaveDisk, targets[0])
 	t.sleepFor(settleTime)
 	t.waitForRecovery()
-	restart := wipeProcesses(t, targets...)
-	t.runStep("restore the copy", func(context.Context) error { return os.Rename(copyPath, directory) })
+	restart := killProcesses(t, targets...)
+	t.changeDisk("restore", t.cluster.RestoreDisk, targets[0])
 	return restart
 }
 
 func flipBits(t *trial, targets ...string) func() {
 	restart := killProcesses(t, targets...)
-	t.runStep("flip bits in its files", func(context.Context) error {
-		return filepath.WalkDir(t.config.FindNode(targets[0]).DataDirectory, func(path string, entry fs.DirEntry, err error) error {
-			if err != nil || entry.IsDir() {
-				return err
-			}
-			content, err := os.ReadFile(path)
-			if err != nil {
-				return err
-			}
-			for offset := t.random.IntN(2 * flipSpacing); offset < len(content); offset += 1 + t.random.IntN(2*flipSpacing) {
-				content[offset] ^= 3 << t.random.IntN(7) // The log would correct a single bit.
-			}
-			return os.WriteFile(path, content, 0o644)
-		})
-	})
+	t.corruptFiles(targets[0], devcluster.FileSelection{}, devcluster.FlipBitPairs(t.forkRandom(), flipSpacing))
 	return restart
 }
 
 // runDiskError requires a node to stop when its volume fails, and to return later.
 func runDiskError(t *trial) {
 	name := t.chooseNode(primarySite)
-	disk := t.moveToVolume(name)
+	volume := t.moveToVolume(name)
 	t.startLoad()
-	repair := disk.failWrites(t)
-	t.recordFigure("seconds_to_stop", t.runStep("wait for "+name+" to stop", func(ctx context.Context) error {
-		for ctx.Err() == nil && t.listProcesses(name)[0].State != devcluster.StateStopped {
-			time.Sleep(statusInterval)
-		}
-		return ctx.Err()
-	}).Seconds())
+	repair := t.failVolume(volume)
+	t.waitForExit(name)
 	lastLine := t.cluster.ReadLogTail(name, 1)
 	t.checkRequirement("the node stops and names the cause",
 		strings.Contains(lastLine, "input/output error"), "%s", lastLine)
@@ -111,7 +96,7 @@ func (t *trial) sumLogSizes() (mebibytes float64) {
 }
 
 func runPowerLoss(t *trial) {
-	volumes := map[string]*volume{}
+	volumes := map[string]*devcluster.Volume{}
 	for _, site := range []string{primarySite, secondarySite} {
 		volumes[site] = t.moveToVolume(listNames(t.listProcesses(site))...)
 	}
@@ -121,7 +106,7 @@ func runPowerLoss(t *trial) {
 		pauseProcesses(t, sites...)
 		var remounts []func()
 		for _, site := range sites {
-			remounts = append(remounts, volumes[site].failWrites(t))
+			remounts = append(remounts, t.failVolume(volumes[site]))
 		}
 		restart := addReboot(killProcesses)(t, sites...)
 		t.sleepFor(t.options.Duration)

@@ -2,12 +2,11 @@ package chaos
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"os"
-	"os/exec"
 	"slices"
 	"strings"
 	"time"
@@ -109,9 +108,9 @@ func (t *trial) countLogLines(text string) (count int) {
 	return count
 }
 
-// sumMemory returns the resident memory of all storage nodes, in MiB.
-func (t *trial) sumMemory() (mebibytes float64) {
-	for _, process := range t.listProcesses() {
+// sumMemory returns the resident memory of the storage nodes among targets, or of all, in MiB.
+func (t *trial) sumMemory(targets ...string) (mebibytes float64) {
+	for _, process := range t.listProcesses(targets...) {
 		if process.Role == devcluster.RoleStorage {
 			mebibytes += float64(process.RSSBytes) / (1 << 20)
 		}
@@ -188,7 +187,10 @@ func degradeLink(t *trial) func() {
 }
 
 func collapseBandwidth(t *trial) func() {
-	megabits := float64(t.config.Settings.LinkBitsPerSecond) / 1e6 / 100
+	return t.limitLink(float64(t.config.Settings.LinkBitsPerSecond) / 1e6 / 100)
+}
+
+func (t *trial) limitLink(megabits float64) (undo func()) {
 	return t.changeLink(fmt.Sprintf("limit the link to %g Mbit/s", megabits), func(ctx context.Context) error {
 		return t.cluster.SetLinkBandwidth(ctx, megabits)
 	})
@@ -196,34 +198,53 @@ func collapseBandwidth(t *trial) func() {
 
 func cutLink(t *trial) func() {
 	if t.options.PacketDrops {
-		return dropPackets(t)
+		t.cleanups = append(t.cleanups, func() error { return t.cluster.PassPackets(context.Background()) })
+		t.runStep("drop the link's packets", t.cluster.DropPackets)
+	} else {
+		t.runStep("cut the link", func(ctx context.Context) error { return t.cluster.CutLink(ctx, link.Cut{}) })
 	}
-	return t.changeLink("cut the link", func(ctx context.Context) error { return t.cluster.CutLink(ctx, link.Cut{}) })
+	return t.healCut
 }
 
-// dropPackets discards the packets to and from the link emulator's port, in an nftables table of its own.
-func dropPackets(t *trial) func() {
-	host, port, _ := net.SplitHostPort(t.config.Nodes[0].Addresses.CrossSitePeer) // The cluster file is valid.
-	table := "table ip twinkv_chaos_" + port
-	// The input hook drops silently; the output hook would return an error to the sender.
-	rules := fmt.Sprintf("add %s { chain input { type filter hook input priority 0; ip daddr %s tcp dport %s drop; ip saddr %[2]s tcp sport %[3]s drop; }; }",
-		table, host, port)
-	removeRules := func(ctx context.Context) error { return runTool(ctx, "nft", "add "+table+"; delete "+table) }
-	t.cleanups = append(t.cleanups, func() error { return removeRules(context.Background()) })
-	t.runStep("drop the link's packets", func(ctx context.Context) error { return runTool(ctx, "nft", rules) })
-	return func() { t.runStep("pass the link's packets", removeRules) }
-}
-
-func runTool(ctx context.Context, name string, arguments ...string) error {
-	_, err := readToolOutput(ctx, name, arguments...)
-	return err
-}
-
-// readToolOutput returns the stdout of a program. Its error includes the stderr.
-func readToolOutput(ctx context.Context, name string, arguments ...string) ([]byte, error) {
-	output, err := exec.CommandContext(ctx, name, arguments...).Output()
-	if failure, hasExited := errors.AsType[*exec.ExitError](err); hasExited {
-		err = fmt.Errorf("%s %s: %w: %s", name, strings.Join(arguments, " "), err, bytes.TrimSpace(failure.Stderr))
+// healCut reverts cutLink.
+func (t *trial) healCut() {
+	if t.options.PacketDrops {
+		t.runStep("pass the link's packets", t.cluster.PassPackets)
+	} else {
+		t.runStep("heal the link", t.cluster.HealLink)
 	}
-	return output, err
+}
+
+// changeDisk applies a disk fault of devcluster to the process called name.
+func (t *trial) changeDisk(verb string, change func(context.Context, string) error, name string) {
+	t.runStep(verb+" the disk of "+name, func(ctx context.Context) error { return change(ctx, name) })
+}
+
+// corruptFiles fails if selection matches no file.
+func (t *trial) corruptFiles(name string, selection devcluster.FileSelection, corrupt devcluster.Corruption) {
+	t.runStep("flip bits in "+cmp.Or(selection.Pattern, "the files")+" of "+name, func(ctx context.Context) error {
+		paths, err := t.cluster.CorruptFiles(ctx, name, selection, corrupt)
+		if err == nil && len(paths) == 0 {
+			return errors.New("no file matches")
+		}
+		return err
+	})
+}
+
+// moveToVolume restarts the named processes on a new volume. It returns nil if the trial has ended.
+func (t *trial) moveToVolume(names ...string) (volume *devcluster.Volume) {
+	restart := killProcesses(t, names...)
+	t.runStep("move their data to a volume", func(ctx context.Context) (err error) {
+		if volume, err = t.cluster.MoveToVolume(ctx, names...); err == nil {
+			t.cleanups = append(t.cleanups, volume.Remove)
+		}
+		return err
+	})
+	restart()
+	return volume
+}
+
+func (t *trial) waitForExit(name string) {
+	duration := t.runStep("wait for "+name+" to stop", func(ctx context.Context) error { return t.cluster.WaitForExit(ctx, name) })
+	t.recordFigure("seconds_to_stop", duration.Seconds())
 }

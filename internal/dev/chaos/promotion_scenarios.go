@@ -1,10 +1,8 @@
 package chaos
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
-	"os"
 	"slices"
 	"time"
 
@@ -20,15 +18,6 @@ type promotionReport struct {
 	Verdict         string         `json:"verdict"`
 	LastMode        string         `json:"last_mode"`
 	PossiblyMissing []base.StateID `json:"possibly_missing_state_ids"`
-}
-
-// runOperatorCommand runs twinkv as an operator would, and returns its JSON output.
-func (t *trial) runOperatorCommand(ctx context.Context, arguments ...string) ([]byte, error) {
-	self, err := os.Executable()
-	if err != nil {
-		return nil, err
-	}
-	return readToolOutput(ctx, cmp.Or(t.options.Cluster.BinaryPath, self), append(arguments, "--config", t.cluster.GetClientConfigPath(), "--output", "json")...)
 }
 
 // promoteSecondary destroys the primary site and promotes the secondary, while the load keeps running.
@@ -53,16 +42,16 @@ func makeFenceArguments(stoppedAt time.Time) []string {
 func (t *trial) runPromotion(stoppedAt time.Time) (report promotionReport) {
 	if !t.isPromoted {
 		t.runStep("try to promote without a fence", func(ctx context.Context) error {
-			_, err := t.runOperatorCommand(ctx, "dr", "promote")
+			_, err := t.cluster.RunCommand(ctx, "dr", "promote")
 			t.checkRequirement("P6: promotion without a fence is refused", err != nil, "%s", describeError(err))
 			return nil
 		})
 	}
 	duration := t.runStep("fence and promote", func(ctx context.Context) error {
-		if _, err := t.runOperatorCommand(ctx, makeFenceArguments(stoppedAt)...); err != nil {
+		if _, err := t.cluster.RunCommand(ctx, makeFenceArguments(stoppedAt)...); err != nil {
 			return err
 		}
-		output, err := t.runOperatorCommand(ctx, "dr", "promote")
+		output, err := t.cluster.RunCommand(ctx, "dr", "promote")
 		if err != nil {
 			return err
 		}

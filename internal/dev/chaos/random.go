@@ -11,6 +11,8 @@ const (
 	maxFaultGap          = 3 * time.Second
 	// rebuildOdds makes one round in this many a rebuild.
 	rebuildOdds = 6
+	// operatorErrorOdds makes one of this many other rounds an operator error.
+	operatorErrorOdds = 6
 )
 
 // makeFaultMenu returns the faults that destroy no data, so that any combination is recoverable.
@@ -49,13 +51,21 @@ func (t *trial) runRandomRound() (scheduled time.Duration) {
 	if t.random.IntN(rebuildOdds) == 0 {
 		// A shard survives the loss of one disk only while its other replicas are current.
 		t.waitForRecovery()
-		damages := []nodeFault{wipeProcesses, restoreOldDisk, addReboot(restoreOldDisk), deleteOpenDisk, unmountDisks, runDuplicate}
+		damages := []nodeFault{wipeProcesses, restoreOldDisk, addReboot(restoreOldDisk), deleteOpenDisk, unmountDisks, flipBits, runDuplicate}
 		restart := damages[t.random.IntN(len(damages))](t, t.chooseNode(devcluster.TargetAll))
 		scheduled = t.sleepRandomly(maxFaultGap)
 		restart()
 		t.sleepFor(settleTime)
 		t.waitForRecovery()
 		return scheduled
+	}
+	if t.random.IntN(operatorErrorOdds) == 0 {
+		// Whether a command must be refused is known only if no other fault is in effect.
+		t.waitForRecovery()
+		operatorErrors := []func(*trial){promoteDuringRefill, removeNeededNodes}
+		operatorErrors[t.random.IntN(len(operatorErrors))](t)
+		t.waitForRecovery()
+		return t.sleepRandomly(maxFaultGap)
 	}
 	menu := makeFaultMenu()
 	undos := make([]func(), 1+t.random.IntN(maxOverlappingFaults))
@@ -79,7 +89,7 @@ func runRandomSchedule(t *trial) {
 	t.finishLoad()
 	t.verifyLoads("before the promotion")
 
-	// The primary site is destroyed in sync, during the switch, in async, or during the recovery.
+	// The primary site is lost in sync, during the switch, in async, or during the recovery.
 	t.startLoad()
 	if t.random.IntN(4) > 0 {
 		heal := cutLink(t)
@@ -89,5 +99,9 @@ func runRandomSchedule(t *trial) {
 			t.sleepRandomly(maxFaultGap)
 		}
 	}
-	t.promoteSecondary()
+	if t.random.IntN(2) == 0 {
+		t.promoteSecondary()
+	} else {
+		rejoinBeforeExport(t)
+	}
 }

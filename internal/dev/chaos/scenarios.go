@@ -114,4 +114,23 @@ var Scenarios = []Scenario{
 	{Name: "secondary-loss", Summary: "The secondary site is destroyed: no write fails, and an empty site reaches sync",
 		Duration: 8 * time.Second, configure: shortenHysteresis, run: runSecondaryLoss},
 	{Name: "switchover", Summary: "The sites exchange their roles and back, in sync, with a stall of at most 2 s", run: runSwitchover},
+
+	{Name: "remove-needed-nodes", Summary: "The operator removes both stopped primary voters of a shard: refused, and the nodes return",
+		run: refuseOperatorError(removeNeededNodes)},
+	{Name: "promote-during-refill", Summary: "The operator fences and promotes while an empty secondary site is refilled: refused, with no write lost",
+		configure: shortenHysteresis, run: refuseOperatorError(promoteDuringRefill)},
+	{Name: "rejoin-before-export", Summary: "The operator rejoins the old primary site while only it has some writes: refused until the export",
+		Duration: 3 * time.Second, configure: shortenHysteresis, run: runRejoinBeforeExport},
+
+	makeCatchUp("catch-up", "The secondary site pulls the backlog of a link outage, within the link budget", catchUpVariant{}),
+	makeCatchUp("catch-up-idle", "A catch-up with no backlog and no load", catchUpVariant{isIdle: true}),
+	makeCatchUp("catch-up-huge-shard", "One shard has 100 times the mean backlog", catchUpVariant{hugeShardFactor: 100}),
+	makeCatchUp("catch-up-dominant-shard", "One shard has half as much backlog as all others together", catchUpVariant{hugeShardPercent: 50}),
+	makeCatchUp("catch-up-hot-shard", "One shard gets as many foreground writes as all others together", catchUpVariant{hasHotShard: true}),
+	makeCatchUp("catch-up-slow-node", "A secondary node is paused half of the time", catchUpVariant{disturb: throttleNode}),
+	makeCatchUp("catch-up-degraded-nodes", "Half of the secondary nodes answer 120 ms late, three times", catchUpVariant{disturb: degradeNodes}),
+	makeCatchUp("catch-up-restarts", "A node of each site restarts during the catch-up", catchUpVariant{disturb: restartNodes}),
+	makeCatchUp("catch-up-relapse", "The link is cut again during the catch-up", catchUpVariant{disturb: cutLinkAgain}),
+	makeCatchUp("catch-up-outpaced", "The link budget is below the write rate until status says so", catchUpVariant{disturb: lowerBudgetUntilOutpaced}),
+	makeCatchUp("catch-up-long", "Ten times the backlog, with the primary nodes' memory after each tenth", catchUpVariant{outageFactor: 10}),
 }

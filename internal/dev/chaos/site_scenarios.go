@@ -20,7 +20,7 @@ const switchoverStall = 2000
 
 func (t *trial) runCommandStep(arguments ...string) (output []byte, duration time.Duration) {
 	duration = t.runStep("twinkv "+strings.Join(arguments[:min(2, len(arguments))], " "), func(ctx context.Context) (err error) {
-		output, err = t.runOperatorCommand(ctx, arguments...)
+		output, err = t.cluster.RunCommand(ctx, arguments...)
 		return err
 	})
 	return output, duration
@@ -83,13 +83,18 @@ func runReconciliation(t *trial) {
 	t.checkExport(finished.MissingWrites)
 }
 
-// checkExport requires that `dr reconcile` lists every missing write.
-func (t *trial) checkExport(missing []history.MissingWrite) {
+// exportDroppedWrites runs `dr reconcile` on the stopped nodes of the old primary site.
+func (t *trial) exportDroppedWrites() (output []byte, duration time.Duration) {
 	arguments := []string{"dr", "reconcile"}
 	for _, process := range t.listProcesses(t.listNodes(primarySite, devcluster.RoleStorage)...) {
 		arguments = append(arguments, process.DataDirectory)
 	}
-	output, duration := t.runCommandStep(arguments...)
+	return t.runCommandStep(arguments...)
+}
+
+// checkExport requires that `dr reconcile` lists every missing write.
+func (t *trial) checkExport(missing []history.MissingWrite) {
+	output, duration := t.exportDroppedWrites()
 	type exportedWrite struct {
 		Key     string       `json:"key"`
 		Version base.Version `json:"version"`
@@ -150,7 +155,7 @@ func runInterruptedPromotion(t *trial) {
 			ctx, cancel := context.WithTimeout(t.ctx, delay)
 			victim, finished := t.chooseNode(secondarySite), make(chan error)
 			go func() {
-				_, err := t.runOperatorCommand(ctx, arguments...)
+				_, err := t.cluster.RunCommand(ctx, arguments...)
 				finished <- err
 			}()
 			t.sleepRandomly(delay)

@@ -2,10 +2,6 @@ package chaos
 
 import (
 	"context"
-	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"time"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
@@ -38,17 +34,15 @@ func runSiteBitFlips(t *trial) {
 	names := t.listNodes(primarySite, devcluster.RoleStorage)
 	restart := killProcesses(t, names...)
 	for index, name := range names {
-		store := filepath.Join(t.config.FindNode(name).DataDirectory, datadir.StoreDirectory)
 		for _, pattern := range []string{"wal/*.wal", "wal/wal.manifest", "state/MANIFEST-*", "state/*.blob", "state/*.sst"} {
-			t.runStep("flip a bit in "+pattern+" of "+name, func(context.Context) error {
-				return flipBitInLargestFile(store, pattern, 5+10*(index%2))
-			})
+			selection := devcluster.FileSelection{Pattern: datadir.StoreDirectory + "/" + pattern, IsLargestOnly: true}
+			t.corruptFiles(name, selection, devcluster.FlipBitAt(5+10*(index%2)))
 		}
 	}
 	restart()
 	t.startLoad()
 	t.runStep("read all replicas", func(ctx context.Context) error {
-		_, err := t.runOperatorCommand(ctx, "verify")
+		_, err := t.cluster.RunCommand(ctx, "verify")
 		t.logEvent("verify ended with: %v", err)
 		return nil
 	})
@@ -58,36 +52,16 @@ func runSiteBitFlips(t *trial) {
 	}).Seconds())
 	t.recordFigure("repair_count", float64(t.countLogLines("repaired a replica")))
 	t.checkNoFailure(t.finishLoad())
-	rebuilt := t.findNodeStatus(func(node *twinkvv1.NodeStatus) bool { return node.DiskEpoch > 1 })
-	t.checkRequirement("I11: no store is moved aside", rebuilt == nil, "%s", rebuilt.GetName())
-}
-
-func flipBitInLargestFile(directory, pattern string, offsetPercent int) error {
-	names, err := fs.Glob(os.DirFS(directory), pattern)
-	var path string
-	var largest []byte
-	for i := 0; i < len(names) && err == nil; i++ {
-		var content []byte
-		if content, err = os.ReadFile(filepath.Join(directory, names[i])); len(content) > len(largest) {
-			path, largest = filepath.Join(directory, names[i]), content
-		}
-	}
-	if err != nil {
-		return err
-	} else if largest == nil {
-		return fmt.Errorf("no file in %s matches %s", directory, pattern)
-	}
-	largest[len(largest)*offsetPercent/100] ^= 1
-	return os.WriteFile(path, largest, 0o600)
+	t.checkNoDiskReplaced()
 }
 
 // runDiskFull restarts a primary node on a volume without a free block.
 func runDiskFull(t *trial) {
 	name := t.chooseNode(primarySite)
-	disk := t.moveToVolume(name)
+	volume := t.moveToVolume(name)
 	t.startLoad()
 	restart := killProcesses(t, name)
-	freeSpace := disk.fillSpace(t)
+	t.runStep("fill the volume", volume.FillSpace)
 	t.checkNoFailure(t.stopLoad())
 	restart()
 	t.waitForStatus("the alarm", func(status *twinkvv1.Status) bool { return countAlarms(status, "disk-full") == 1 })
@@ -110,7 +84,7 @@ func runDiskFull(t *trial) {
 	t.checkRequirement("gets and deletes continue",
 		successCounts[history.KindGet] > 0 && successCounts[history.KindDelete] > 0 && failureCounts[history.KindDelete] == 0,
 		"succeeded=%v, failed=%v", successCounts, failureCounts)
-	freeSpace()
+	t.runStep("free the volume's space", volume.FreeSpace)
 	t.waitForStatus("the end of the alarm", func(status *twinkvv1.Status) bool { return countAlarms(status, "disk-full") == 0 })
 	t.startLoad()
 	t.checkMasked(t.finishLoad())

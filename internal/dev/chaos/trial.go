@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"sync"
 	"time"
@@ -69,6 +68,16 @@ func (t *trial) logEvent(format string, arguments ...any) {
 	t.result.Events = append(t.result.Events, event)
 	fmt.Fprintf(t.options.Progress, "%7.2f  == %s\n", event.Seconds, event.Text)
 }
+
+// printProgress prints a line that is not an Event.
+func (t *trial) printProgress(format string, arguments ...any) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	fmt.Fprintf(t.options.Progress, "%7.2f  %s\n", t.getSeconds(), fmt.Sprintf(format, arguments...))
+}
+
+// forkRandom returns a generator for draws whose number varies between runs, so that they do not shift the schedule.
+func (t *trial) forkRandom() *rand.Rand { return rand.New(rand.NewPCG(t.random.Uint64(), 0)) }
 
 // runStep logs description and runs action, unless the trial has ended. It returns the duration.
 func (t *trial) runStep(description string, action func(context.Context) error) time.Duration {
@@ -144,14 +153,12 @@ func (t *trial) startLoad() {
 	t.sleepFor(settleTime)
 }
 
-func (t *trial) startCustomLoad(connectionCount int, options workload.Options) {
+func (t *trial) startCustomLoad(connectionCount int, options workload.Options) *load {
 	next := &load{Load: Load{Report: &workload.Report{}}, recorded: &history.History{}}
 	t.loads = append(t.loads, next)
 	options.Seed, options.Concurrency = t.options.Seed, workload.DefaultConcurrency
-	options.OnInterval = func(interval workload.Interval) {
-		t.mutex.Lock()
-		defer t.mutex.Unlock()
-		fmt.Fprintf(t.options.Progress, "%7.2f  %s\n", t.getSeconds(), interval)
+	if options.OnInterval == nil {
+		options.OnInterval = func(interval workload.Interval) { t.printProgress("%s", interval) }
 	}
 	t.runStep(fmt.Sprintf("start load with rate=%d", options.Rate), func(ctx context.Context) error {
 		pool, err := workload.Connect(ctx, t.endpoints, connectionCount)
@@ -165,6 +172,7 @@ func (t *trial) startCustomLoad(connectionCount int, options workload.Options) {
 		next.pool, next.StartSeconds = pool, t.getSeconds()
 		return nil
 	})
+	return next
 }
 
 // getLoadTime returns the current time on the clock of the latest load's history.
@@ -183,16 +191,18 @@ func (t *trial) waitForLoad() *load {
 	return t.stopLoad()
 }
 
-// stopLoad stops the latest load and closes its connections.
-func (t *trial) stopLoad() *load {
-	latest := t.loads[len(t.loads)-1]
-	if latest.pool != nil {
-		latest.Report, latest.recorded = latest.run.Stop()
-		latest.pool.Close()
-		latest.pool = nil
-		t.result.Loads = append(t.result.Loads, &latest.Load)
+// stopLoad stops the latest load.
+func (t *trial) stopLoad() *load { return t.closeLoad(t.loads[len(t.loads)-1]) }
+
+// closeLoad stops started, closes its connections and adds it to the result.
+func (t *trial) closeLoad(started *load) *load {
+	if started.pool != nil {
+		started.Report, started.recorded = started.run.Stop()
+		started.pool.Close()
+		started.pool = nil
+		t.result.Loads = append(t.result.Loads, &started.Load)
 	}
-	return latest
+	return started
 }
 
 // finishLoad keeps the load running until the cluster has recovered, and then stops it.
@@ -247,11 +257,12 @@ func (t *trial) verifyLoads(occasion string) {
 // finishTrial runs the checks that every scenario has.
 func (t *trial) finishTrial() {
 	t.verifyLoads("at the end")
-	t.runStep("compare the replicas", func(ctx context.Context) error {
-		_, err := t.runOperatorCommand(ctx, "verify")
+	duration := t.runStep("compare the replicas", func(ctx context.Context) error {
+		_, err := t.cluster.RunCommand(ctx, "verify")
 		t.checkRequirement("the replicas of every shard have the same checksum", err == nil, "%s", describeError(err))
 		return nil
 	})
+	t.recordFigure("verify_seconds", duration.Seconds())
 	var longest workload.Milliseconds
 	for _, each := range t.loads {
 		longest = max(longest, each.MaxRequestTime)
@@ -270,10 +281,9 @@ func (t *trial) releaseResources() (err error) {
 	for _, cleanup := range slices.Backward(t.cleanups) {
 		err = errors.Join(err, cleanup())
 	}
-	if err = errors.Join(err, t.cluster.Stop()); t.config != nil && !t.options.KeepData {
-		for _, node := range t.config.Nodes {
-			err = errors.Join(err, os.RemoveAll(node.DataDirectory))
-		}
+	err = errors.Join(err, t.cluster.Stop())
+	if !t.options.KeepData {
+		err = errors.Join(err, t.cluster.DeleteData())
 	}
 	return err
 }

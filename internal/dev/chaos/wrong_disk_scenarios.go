@@ -2,20 +2,12 @@ package chaos
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io/fs"
-	"net"
-	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
-	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
@@ -40,19 +32,15 @@ func (t *trial) checkNoDiskReplaced() {
 
 // unmountDisks restarts the targets on empty directories. Its result restarts them on their disks.
 func unmountDisks(t *trial, targets ...string) func() {
-	restartAfter := func(description string, move func(directory string) error) {
+	restartAfter := func(verb string, change func(context.Context, string) error) {
 		restart := killProcesses(t, targets...)
 		for _, name := range targets {
-			t.runStep(description+" the disk of "+name, func(context.Context) error { return move(t.getDataDirectory(name)) })
+			t.changeDisk(verb, change, name)
 		}
 		restart()
 	}
-	restartAfter("unmount", func(directory string) error { return os.Rename(directory, directory+".unmounted") })
-	return func() {
-		restartAfter("mount", func(directory string) error {
-			return errors.Join(os.RemoveAll(directory), os.Rename(directory+".unmounted", directory))
-		})
-	}
+	restartAfter("unmount", t.cluster.UnmountDisk)
+	return func() { restartAfter("mount", t.cluster.MountDisk) }
 }
 
 func runUnmountedDisks(t *trial) {
@@ -73,16 +61,8 @@ func runUnmountedDisks(t *trial) {
 
 // deleteOpenDisk deletes the directory of a running node, which must then stop by itself.
 func deleteOpenDisk(t *trial, targets ...string) func() {
-	name := targets[0]
-	resume := pauseProcesses(t, name) // Otherwise it creates files during the deletion.
-	t.runStep("delete the directory of "+name, func(context.Context) error { return os.RemoveAll(t.getDataDirectory(name)) })
-	resume()
-	t.recordFigure("seconds_to_stop", t.runStep("wait for "+name+" to stop", func(ctx context.Context) error {
-		for ctx.Err() == nil && t.listProcesses(name)[0].State != devcluster.StateStopped {
-			time.Sleep(10 * time.Millisecond)
-		}
-		return ctx.Err()
-	}).Seconds())
+	t.changeDisk("delete", t.cluster.DeleteOpenDisk, targets[0])
+	t.waitForExit(targets[0])
 	return t.makeRestart(targets)
 }
 
@@ -97,10 +77,7 @@ func swapDisks(t *trial) func() {
 		owner := names[(index+1)%len(names)]
 		t.runStep("start "+name+" on the disk of "+owner, func(ctx context.Context) error {
 			directory := t.getDataDirectory(name)
-			exchange := func() error {
-				return unix.Renameat2(unix.AT_FDCWD, directory, unix.AT_FDCWD, t.getDataDirectory(owner), unix.RENAME_EXCHANGE)
-			}
-			if err := exchange(); err != nil {
+			if err := t.cluster.ExchangeDisks(ctx, name, owner); err != nil {
 				return err
 			}
 			filesBefore := describeFiles(directory)
@@ -108,7 +85,7 @@ func swapDisks(t *trial) func() {
 			t.checkRequirement(name+" refuses the disk of "+owner, strings.Contains(refusal, "belongs to another process"), "%s",
 				t.cluster.ReadLogTail(name, 1))
 			t.checkRequirement(name+" changes no file of "+owner, describeFiles(directory) == filesBefore, "")
-			return exchange()
+			return t.cluster.ExchangeDisks(ctx, name, owner)
 		})
 	}
 	return restart
@@ -126,71 +103,6 @@ func describeFiles(directory string) string {
 	return fmt.Sprint(text.String(), err)
 }
 
-// writeDuplicateConfig writes a cluster file in which the process name has other ports and directory.
-func (t *trial) writeDuplicateConfig(name, directory string) (path string, err error) {
-	cluster, err := t.cluster.LoadConfig()
-	if err != nil {
-		return "", err
-	}
-	self := cluster.FindNode(name)
-	self.DataDirectory = filepath.Join(directory, "data")
-	for _, address := range []*string{&self.Addresses.Peer, &self.Addresses.Stream, &self.Addresses.GRPC, &self.Addresses.HTTP} {
-		if *address == "" {
-			continue
-		}
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			return "", err
-		}
-		defer listener.Close()
-		*address = listener.Addr().String()
-	}
-	content, err := cluster.Encode(directory)
-	if err != nil {
-		return "", err
-	}
-	path = filepath.Join(directory, "cluster.toml")
-	return path, os.WriteFile(path, content, 0o644)
-}
-
-// startDuplicate starts a second process called name. Its result kills that process and returns its log.
-func (t *trial) startDuplicate(name string, isClone bool) (stop func() string) {
-	stop = func() string { return "" }
-	t.runStep("start a duplicate of "+name, func(ctx context.Context) error {
-		directory, err := os.MkdirTemp(filepath.Dir(t.getDataDirectory(name)), "duplicate-")
-		if err != nil {
-			return err
-		}
-		t.cleanups = append(t.cleanups, func() error { stop(); return os.RemoveAll(directory) })
-		configPath, err := t.writeDuplicateConfig(name, directory)
-		if err == nil && isClone {
-			err = errors.Join(t.cluster.PauseProcesses(ctx, name),
-				os.CopyFS(filepath.Join(directory, "data"), os.DirFS(t.getDataDirectory(name))), t.cluster.ResumeProcesses(ctx, name))
-		}
-		if err != nil {
-			return err
-		}
-		subcommand := "node"
-		if t.listProcesses(name)[0].Role == devcluster.RoleController {
-			subcommand = "controller"
-		}
-		var log strings.Builder
-		command := exec.CommandContext(t.ctx, t.cluster.GetBinaryPath(), subcommand, "--config", configPath, "--name", name)
-		command.Env, command.Stderr = append(command.Environ(), "RUNTIME_DIRECTORY="+directory), &log
-		command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: unix.SIGKILL}
-		if err := command.Start(); err != nil {
-			return err
-		}
-		stop = sync.OnceValue(func() string {
-			_ = command.Process.Kill() // It may have exited.
-			_ = command.Wait()         // The error is the signal.
-			return log.String()
-		})
-		return nil
-	})
-	return stop
-}
-
 func runDuplicates(t *trial) {
 	t.startLoad()
 	if t.ctx.Err() != nil {
@@ -203,14 +115,24 @@ func runDuplicates(t *trial) {
 	t.checkNoDiskReplaced()
 }
 
+// checkDuplicatesAreRefused runs a duplicate of each name for duration, and then until it has logged its refusal.
 func (t *trial) checkDuplicatesAreRefused(isClone bool, duration time.Duration, names ...string) {
-	var stops []func() string
-	for _, name := range names {
-		stops = append(stops, t.startDuplicate(name, isClone))
+	duplicates := make([]*devcluster.Duplicate, len(names))
+	for index, name := range names {
+		t.runStep("start a duplicate of "+name, func(ctx context.Context) (err error) {
+			if duplicates[index], err = t.cluster.StartDuplicate(ctx, name, isClone); err == nil {
+				t.cleanups = append(t.cleanups, duplicates[index].Remove)
+			}
+			return err
+		})
 	}
 	t.sleepFor(duration)
-	for index, stop := range stops {
-		t.checkRequirement("the duplicate of "+names[index]+" logs why it is refused", strings.Contains(stop(), "is a duplicate"), "")
+	for index, name := range names {
+		t.runStep("stop the duplicate of "+name, func(ctx context.Context) error {
+			err := devcluster.WaitForLogText(ctx, duplicates[index].GetLogPath(), "is a duplicate")
+			t.checkRequirement("the duplicate of "+name+" logs why it is refused", err == nil, "%s", describeError(err))
+			return duplicates[index].Remove()
+		})
 	}
 }
 

@@ -172,6 +172,11 @@ func (c *Cluster) DeleteFiles() error {
 	return nil
 }
 
+// DeleteData deletes the data directories of a stopped cluster with their copies, and keeps the logs.
+func (c *Cluster) DeleteData() error {
+	return os.RemoveAll(filepath.Join(c.directory, dataDirectoryName))
+}
+
 // WaitUntilStopped returns when ctx ends, or when any process stops a cluster that is not detached.
 func (c *Cluster) WaitUntilStopped(ctx context.Context) {
 	_ = pollUntil(ctx, 200*time.Millisecond, func() (bool, error) {

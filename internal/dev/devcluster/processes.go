@@ -1,6 +1,7 @@
 package devcluster
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -120,6 +121,19 @@ func (c *Cluster) ListProcesses(targets ...string) ([]Process, error) {
 	return processes, nil
 }
 
+// FindServer returns the storage node or controller called name.
+func (c *Cluster) FindServer(name string) (Process, error) {
+	processes, err := c.ListProcesses(TargetAll)
+	if err != nil {
+		return Process{}, err
+	}
+	index := slices.IndexFunc(processes, func(process Process) bool { return process.Name == name })
+	if index < 0 {
+		return Process{}, fmt.Errorf("%w %q: expected the name of a storage node or controller", ErrUnknownTarget, name)
+	}
+	return processes[index], nil
+}
+
 func isPaused(stat procfs.ProcStat) bool { return stat.State == "T" }
 
 // StartProcesses starts the targets that are stopped, and waits until they listen.
@@ -149,16 +163,24 @@ func (c *Cluster) StartProcesses(ctx context.Context, targets ...string) error {
 	return err
 }
 
+func (p *Process) makeServerArguments(configPath string) []string {
+	subcommand := "node"
+	if p.Role == RoleController {
+		subcommand = "controller"
+	}
+	return []string{subcommand, "--config", configPath, "--name", p.Name}
+}
+
 func (c *Cluster) spawnServer(process Process) error {
 	log, err := os.OpenFile(process.LogPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
 		return err
 	}
 	defer log.Close()
-	arguments, maxProcs := []string{"node", "--config", c.GetClusterConfigPath(), "--name", process.Name}, c.manifest.MaxProcs
+	arguments, maxProcs := process.makeServerArguments(c.GetClusterConfigPath()), c.manifest.MaxProcs
 	switch process.Role {
 	case RoleController:
-		arguments[0], maxProcs = "controller", 2
+		maxProcs = 2
 	case RoleLink:
 		arguments, maxProcs = []string{"dev", "link", "serve", "--dir", c.directory}, c.manifest.Link.LoopCount+2
 	}
@@ -260,16 +282,20 @@ func (c *Cluster) ResumeProcesses(_ context.Context, targets ...string) error {
 	return c.signalProcesses(targets, func(*processHandle) error { return nil }, unix.SIGCONT)
 }
 
-// WipeProcesses kills the targets and deletes their data directories.
-func (c *Cluster) WipeProcesses(ctx context.Context, targets ...string) error {
-	return c.runLocked(func() error {
-		if err := c.killLocked(ctx, targets); err != nil {
-			return err
-		}
-		processes, err := c.selectProcesses(targets)
-		for _, process := range processes {
-			err = errors.Join(err, os.RemoveAll(process.DataDirectory))
-		}
-		return err
+// WaitForExit waits until the process called name has stopped by itself.
+func (c *Cluster) WaitForExit(ctx context.Context, name string) error {
+	return c.signalProcesses([]string{name}, func(handle *processHandle) error { return handle.waitForExit(ctx) })
+}
+
+// WaitForLogText waits until the file at logPath contains text.
+func WaitForLogText(ctx context.Context, logPath, text string) error {
+	var content []byte
+	err := pollUntil(ctx, statusInterval, func() (_ bool, err error) {
+		content, err = os.ReadFile(logPath)
+		return bytes.Contains(content, []byte(text)), err
 	})
+	if err != nil {
+		return fmt.Errorf("wait for %q: %w; %s ends with:\n%s", text, err, logPath, content[max(0, len(content)-4096):])
+	}
+	return nil
 }

@@ -1,15 +1,14 @@
-package main
+package chaos
 
 import (
 	"slices"
 
 	"github.com/puvela/twinkv/internal/dev/link"
 	"github.com/puvela/twinkv/internal/dev/workload"
-	"github.com/puvela/twinkv/internal/ops/verify"
 )
 
-// phase summarizes the foreground load of one phase.
-type phase struct {
+// Phase summarizes the foreground load of one phase.
+type Phase struct {
 	P50      workload.Milliseconds `json:"p50_ms"`
 	P99      workload.Milliseconds `json:"p99_ms"`
 	MaxStall workload.Milliseconds `json:"max_stall_ms"`
@@ -21,12 +20,9 @@ type phase struct {
 	ErrorCount      int     `json:"error_count"`
 }
 
-// result holds the measurements of one scenario. Link figures cover the direction to the secondary site.
-type result struct {
-	Scenario  string `json:"scenario"`
-	Workload  string `json:"workload"`
-	NodeCount int    `json:"node_count"`
-	Scale     int    `json:"scale"`
+// CatchUpResult holds the measurements of a catch-up scenario. Link figures cover the direction to the secondary site.
+type CatchUpResult struct {
+	Scale int `json:"scale"`
 
 	// BacklogBytes is the size of a key and its value, times the operations acknowledged before the heal.
 	BacklogBytes int64 `json:"backlog_bytes"`
@@ -51,23 +47,20 @@ type result struct {
 	// Seconds holds the bulk and the other bytes of each second, in percent of the budget.
 	Seconds [][2]int64 `json:"percent_by_second"`
 
-	Steady *phase `json:"steady"`
-	Outage *phase `json:"outage"`
+	Steady *Phase `json:"steady"`
+	Outage *Phase `json:"outage"`
 	// Recovery lasts from the start of sync-recover until a second after the return to sync.
-	Recovery *phase `json:"recovery"`
+	Recovery *Phase `json:"recovery"`
 	// After is steady sync again. Its difference from Steady shows the machine's own variation.
-	After *phase `json:"after"`
+	After *Phase `json:"after"`
 	// ArchiveBytes is the status field at the heal, ExistingBytes the size of the records before the outage.
 	ArchiveBytes  int64 `json:"archive_bytes"`
 	ExistingBytes int64 `json:"existing_bytes"`
 	// PrimaryRSSMegabytes is the mean over the primary site's nodes, after each multiple of the backlog.
 	PrimaryRSSMegabytes []int64 `json:"primary_rss_mb,omitempty"`
-
-	Verify        *verify.Report `json:"verify"`
-	VerifySeconds float64        `json:"verify_seconds"`
 }
 
-func (r *result) summarizeLink(before, after *link.DirectionCounters, budget int64) {
+func (r *CatchUpResult) summarizeLink(before, after *link.DirectionCounters, budget int64) {
 	r.BudgetBytesPerSecond, r.BulkBytes = budget, after.Total.Bulk-before.Total.Bulk
 	r.OtherBytes = after.Total.GetSum() - before.Total.GetSum() - r.BulkBytes
 	if r.BacklogBytes > 0 {
