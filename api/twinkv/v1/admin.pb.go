@@ -206,7 +206,14 @@ type Status struct {
 	// The longest lease that a node may hold. It exceeds async_after until the nodes have given up earlier leases.
 	LongestLeaseMs int64 `protobuf:"varint,72,opt,name=longest_lease_ms,json=longestLeaseMs,proto3" json:"longest_lease_ms,omitempty"`
 	// The promotion that started this generation. Unset in generation 1.
-	Promotion     *PromotionStatus `protobuf:"bytes,50,opt,name=promotion,proto3" json:"promotion,omitempty"`
+	Promotion *PromotionStatus `protobuf:"bytes,50,opt,name=promotion,proto3" json:"promotion,omitempty"`
+	// Whether the secondary site could now prove, without an operator's evidence, that the cluster has not left sync.
+	// That needs async_policy manual or an arbiter.
+	SyncProvable bool `protobuf:"varint,100,opt,name=sync_provable,json=syncProvable,proto3" json:"sync_provable,omitempty"`
+	// One of up, down, fenced and unknown. Empty without an arbiter.
+	ArbiterHealth string `protobuf:"bytes,101,opt,name=arbiter_health,json=arbiterHealth,proto3" json:"arbiter_health,omitempty"`
+	// Set while writes fail because async_policy or the arbiter prevents the switch to async.
+	AsyncBlocked  bool `protobuf:"varint,102,opt,name=async_blocked,json=asyncBlocked,proto3" json:"async_blocked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -568,6 +575,27 @@ func (x *Status) GetPromotion() *PromotionStatus {
 		return x.Promotion
 	}
 	return nil
+}
+
+func (x *Status) GetSyncProvable() bool {
+	if x != nil {
+		return x.SyncProvable
+	}
+	return false
+}
+
+func (x *Status) GetArbiterHealth() string {
+	if x != nil {
+		return x.ArbiterHealth
+	}
+	return ""
+}
+
+func (x *Status) GetAsyncBlocked() bool {
+	if x != nil {
+		return x.AsyncBlocked
+	}
+	return false
 }
 
 // Alarm is a condition that needs an operator's attention.
@@ -1292,8 +1320,12 @@ type Settings struct {
 	RepairAfterMs     int64                  `protobuf:"varint,5,opt,name=repair_after_ms,json=repairAfterMs,proto3" json:"repair_after_ms,omitempty"`
 	LinkBitsPerSecond int64                  `protobuf:"varint,6,opt,name=link_bits_per_second,json=linkBitsPerSecond,proto3" json:"link_bits_per_second,omitempty"`
 	LinkBudgetPercent int32                  `protobuf:"varint,7,opt,name=link_budget_percent,json=linkBudgetPercent,proto3" json:"link_budget_percent,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// One of automatic and manual. Empty in the settings of a cluster that predates it, where it means automatic.
+	AsyncPolicy string `protobuf:"bytes,20,opt,name=async_policy,json=asyncPolicy,proto3" json:"async_policy,omitempty"`
+	// The arbiter's gRPC address. In an update, an empty address that is present removes the arbiter.
+	ArbiterAddress *string `protobuf:"bytes,21,opt,name=arbiter_address,json=arbiterAddress,proto3,oneof" json:"arbiter_address,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -1373,6 +1405,20 @@ func (x *Settings) GetLinkBudgetPercent() int32 {
 		return x.LinkBudgetPercent
 	}
 	return 0
+}
+
+func (x *Settings) GetAsyncPolicy() string {
+	if x != nil {
+		return x.AsyncPolicy
+	}
+	return ""
+}
+
+func (x *Settings) GetArbiterAddress() string {
+	if x != nil && x.ArbiterAddress != nil {
+		return *x.ArbiterAddress
+	}
+	return ""
 }
 
 type GetHistoryRequest struct {
@@ -2305,6 +2351,51 @@ func (x *SetMaintenanceRequest) GetEnabled() bool {
 	return false
 }
 
+type ForceAsyncRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Confirms that the secondary site is not being promoted.
+	ClusterName   string `protobuf:"bytes,1,opt,name=cluster_name,json=clusterName,proto3" json:"cluster_name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForceAsyncRequest) Reset() {
+	*x = ForceAsyncRequest{}
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForceAsyncRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForceAsyncRequest) ProtoMessage() {}
+
+func (x *ForceAsyncRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForceAsyncRequest.ProtoReflect.Descriptor instead.
+func (*ForceAsyncRequest) Descriptor() ([]byte, []int) {
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *ForceAsyncRequest) GetClusterName() string {
+	if x != nil {
+		return x.ClusterName
+	}
+	return ""
+}
+
 type UpdateSettingsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A zero field keeps its current value.
@@ -2315,7 +2406,7 @@ type UpdateSettingsRequest struct {
 
 func (x *UpdateSettingsRequest) Reset() {
 	*x = UpdateSettingsRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[24]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2327,7 +2418,7 @@ func (x *UpdateSettingsRequest) String() string {
 func (*UpdateSettingsRequest) ProtoMessage() {}
 
 func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[24]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2340,7 +2431,7 @@ func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *UpdateSettingsRequest) GetSettings() *Settings {
@@ -2360,7 +2451,7 @@ type SwitchoverRequest struct {
 
 func (x *SwitchoverRequest) Reset() {
 	*x = SwitchoverRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[25]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2372,7 +2463,7 @@ func (x *SwitchoverRequest) String() string {
 func (*SwitchoverRequest) ProtoMessage() {}
 
 func (x *SwitchoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[25]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2385,7 +2476,7 @@ func (x *SwitchoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchoverRequest.ProtoReflect.Descriptor instead.
 func (*SwitchoverRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SwitchoverRequest) GetSite() string {
@@ -2405,7 +2496,7 @@ type RejoinRequest struct {
 
 func (x *RejoinRequest) Reset() {
 	*x = RejoinRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[26]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2417,7 +2508,7 @@ func (x *RejoinRequest) String() string {
 func (*RejoinRequest) ProtoMessage() {}
 
 func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[26]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2430,7 +2521,7 @@ func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinRequest.ProtoReflect.Descriptor instead.
 func (*RejoinRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RejoinRequest) GetConfirmDataLoss() string {
@@ -2449,7 +2540,7 @@ type ConfirmNoPromotionRequest struct {
 
 func (x *ConfirmNoPromotionRequest) Reset() {
 	*x = ConfirmNoPromotionRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[27]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2461,7 +2552,7 @@ func (x *ConfirmNoPromotionRequest) String() string {
 func (*ConfirmNoPromotionRequest) ProtoMessage() {}
 
 func (x *ConfirmNoPromotionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[27]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2474,7 +2565,7 @@ func (x *ConfirmNoPromotionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmNoPromotionRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmNoPromotionRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ConfirmNoPromotionRequest) GetClusterName() string {
@@ -2495,7 +2586,7 @@ type TrustDiskRequest struct {
 
 func (x *TrustDiskRequest) Reset() {
 	*x = TrustDiskRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[28]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2507,7 +2598,7 @@ func (x *TrustDiskRequest) String() string {
 func (*TrustDiskRequest) ProtoMessage() {}
 
 func (x *TrustDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[28]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2520,7 +2611,7 @@ func (x *TrustDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustDiskRequest.ProtoReflect.Descriptor instead.
 func (*TrustDiskRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *TrustDiskRequest) GetName() string {
@@ -2546,7 +2637,7 @@ type RecordBackupEventRequest struct {
 
 func (x *RecordBackupEventRequest) Reset() {
 	*x = RecordBackupEventRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[29]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2558,7 +2649,7 @@ func (x *RecordBackupEventRequest) String() string {
 func (*RecordBackupEventRequest) ProtoMessage() {}
 
 func (x *RecordBackupEventRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[29]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2571,7 +2662,7 @@ func (x *RecordBackupEventRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordBackupEventRequest.ProtoReflect.Descriptor instead.
 func (*RecordBackupEventRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RecordBackupEventRequest) GetDetail() string {
@@ -2586,7 +2677,7 @@ var File_api_twinkv_v1_admin_proto protoreflect.FileDescriptor
 const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x19api/twinkv/v1/admin.proto\x12\ttwinkv.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xb3\x0f\n" +
+	"\x10GetStatusRequest\"\xa4\x10\n" +
 	"\x06Status\x12!\n" +
 	"\fcluster_name\x18\x01 \x01(\tR\vclusterName\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\tR\x04mode\x12\x19\n" +
@@ -2642,7 +2733,10 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\x0fcluster_version\x18F \x01(\rR\x0eclusterVersion\x12'\n" +
 	"\x0fpromotion_ready\x18G \x01(\bR\x0epromotionReady\x12(\n" +
 	"\x10longest_lease_ms\x18H \x01(\x03R\x0elongestLeaseMs\x128\n" +
-	"\tpromotion\x182 \x01(\v2\x1a.twinkv.v1.PromotionStatusR\tpromotionB\x1a\n" +
+	"\tpromotion\x182 \x01(\v2\x1a.twinkv.v1.PromotionStatusR\tpromotion\x12#\n" +
+	"\rsync_provable\x18d \x01(\bR\fsyncProvable\x12%\n" +
+	"\x0earbiter_health\x18e \x01(\tR\rarbiterHealth\x12#\n" +
+	"\rasync_blocked\x18f \x01(\bR\fasyncBlockedB\x1a\n" +
 	"\x18_single_site_write_count\"G\n" +
 	"\x05Alarm\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
@@ -2711,7 +2805,7 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12&\n" +
-	"\x0flag_entry_count\x18\x04 \x01(\x04R\rlagEntryCount\"\xb8\x02\n" +
+	"\x0flag_entry_count\x18\x04 \x01(\x04R\rlagEntryCount\"\x9d\x03\n" +
 	"\bSettings\x12+\n" +
 	"\x12max_write_stall_ms\x18\x01 \x01(\x03R\x0fmaxWriteStallMs\x12$\n" +
 	"\x0easync_after_ms\x18\x02 \x01(\x03R\fasyncAfterMs\x12(\n" +
@@ -2719,7 +2813,10 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\x0fclock_margin_ms\x18\x04 \x01(\x03R\rclockMarginMs\x12&\n" +
 	"\x0frepair_after_ms\x18\x05 \x01(\x03R\rrepairAfterMs\x12/\n" +
 	"\x14link_bits_per_second\x18\x06 \x01(\x03R\x11linkBitsPerSecond\x12.\n" +
-	"\x13link_budget_percent\x18\a \x01(\x05R\x11linkBudgetPercent\"\x13\n" +
+	"\x13link_budget_percent\x18\a \x01(\x05R\x11linkBudgetPercent\x12!\n" +
+	"\fasync_policy\x18\x14 \x01(\tR\vasyncPolicy\x12,\n" +
+	"\x0farbiter_address\x18\x15 \x01(\tH\x00R\x0earbiterAddress\x88\x01\x01B\x12\n" +
+	"\x10_arbiter_address\"\x13\n" +
 	"\x11GetHistoryRequest\"Y\n" +
 	"\x12GetHistoryResponse\x12-\n" +
 	"\x06events\x18\x01 \x03(\v2\x15.twinkv.v1.AuditEventR\x06events\x12\x14\n" +
@@ -2793,7 +2890,9 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"late_nodes\x18\x03 \x03(\tR\tlateNodes\x12\x12\n" +
 	"\x04logs\x18\x04 \x01(\fR\x04logs\"1\n" +
 	"\x15SetMaintenanceRequest\x12\x18\n" +
-	"\aenabled\x18\x01 \x01(\bR\aenabled\"H\n" +
+	"\aenabled\x18\x01 \x01(\bR\aenabled\"6\n" +
+	"\x11ForceAsyncRequest\x12!\n" +
+	"\fcluster_name\x18\x01 \x01(\tR\vclusterName\"H\n" +
 	"\x15UpdateSettingsRequest\x12/\n" +
 	"\bsettings\x18\x01 \x01(\v2\x13.twinkv.v1.SettingsR\bsettings\"'\n" +
 	"\x11SwitchoverRequest\x12\x12\n" +
@@ -2814,7 +2913,7 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\x1bSHARD_CONDITION_UNPROTECTED\x10\x03\x12\x1b\n" +
 	"\x17SHARD_CONDITION_LAGGING\x10\x04\x12\x1f\n" +
 	"\x1bSHARD_CONDITION_UNCONFIRMED\x10\x05\x12\x1b\n" +
-	"\x17SHARD_CONDITION_BLOCKED\x10\x062\xf2\b\n" +
+	"\x17SHARD_CONDITION_BLOCKED\x10\x062\xbc\t\n" +
 	"\x05Admin\x12;\n" +
 	"\tGetStatus\x12\x1b.twinkv.v1.GetStatusRequest\x1a\x11.twinkv.v1.Status\x12I\n" +
 	"\n" +
@@ -2827,7 +2926,9 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"RemoveNode\x12\x1c.twinkv.v1.RemoveNodeRequest\x1a\x1c.twinkv.v1.OperationResponse\x12J\n" +
 	"\vRetireNodes\x12\x1d.twinkv.v1.RetireNodesRequest\x1a\x1c.twinkv.v1.OperationResponse\x12J\n" +
 	"\vPlaceShards\x12\x1d.twinkv.v1.PlaceShardsRequest\x1a\x1c.twinkv.v1.OperationResponse\x12P\n" +
-	"\x0eSetMaintenance\x12 .twinkv.v1.SetMaintenanceRequest\x1a\x1c.twinkv.v1.OperationResponse\x12P\n" +
+	"\x0eSetMaintenance\x12 .twinkv.v1.SetMaintenanceRequest\x1a\x1c.twinkv.v1.OperationResponse\x12H\n" +
+	"\n" +
+	"ForceAsync\x12\x1c.twinkv.v1.ForceAsyncRequest\x1a\x1c.twinkv.v1.OperationResponse\x12P\n" +
 	"\x0eUpdateSettings\x12 .twinkv.v1.UpdateSettingsRequest\x1a\x1c.twinkv.v1.OperationResponse\x12H\n" +
 	"\n" +
 	"Switchover\x12\x1c.twinkv.v1.SwitchoverRequest\x1a\x1c.twinkv.v1.OperationResponse\x12@\n" +
@@ -2849,7 +2950,7 @@ func file_api_twinkv_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_twinkv_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_twinkv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_api_twinkv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_api_twinkv_v1_admin_proto_goTypes = []any{
 	(ShardCondition)(0),               // 0: twinkv.v1.ShardCondition
 	(*GetStatusRequest)(nil),          // 1: twinkv.v1.GetStatusRequest
@@ -2876,16 +2977,17 @@ var file_api_twinkv_v1_admin_proto_goTypes = []any{
 	(*RetireNodesRequest)(nil),        // 22: twinkv.v1.RetireNodesRequest
 	(*PlaceShardsRequest)(nil),        // 23: twinkv.v1.PlaceShardsRequest
 	(*SetMaintenanceRequest)(nil),     // 24: twinkv.v1.SetMaintenanceRequest
-	(*UpdateSettingsRequest)(nil),     // 25: twinkv.v1.UpdateSettingsRequest
-	(*SwitchoverRequest)(nil),         // 26: twinkv.v1.SwitchoverRequest
-	(*RejoinRequest)(nil),             // 27: twinkv.v1.RejoinRequest
-	(*ConfirmNoPromotionRequest)(nil), // 28: twinkv.v1.ConfirmNoPromotionRequest
-	(*TrustDiskRequest)(nil),          // 29: twinkv.v1.TrustDiskRequest
-	(*RecordBackupEventRequest)(nil),  // 30: twinkv.v1.RecordBackupEventRequest
-	(*timestamppb.Timestamp)(nil),     // 31: google.protobuf.Timestamp
+	(*ForceAsyncRequest)(nil),         // 25: twinkv.v1.ForceAsyncRequest
+	(*UpdateSettingsRequest)(nil),     // 26: twinkv.v1.UpdateSettingsRequest
+	(*SwitchoverRequest)(nil),         // 27: twinkv.v1.SwitchoverRequest
+	(*RejoinRequest)(nil),             // 28: twinkv.v1.RejoinRequest
+	(*ConfirmNoPromotionRequest)(nil), // 29: twinkv.v1.ConfirmNoPromotionRequest
+	(*TrustDiskRequest)(nil),          // 30: twinkv.v1.TrustDiskRequest
+	(*RecordBackupEventRequest)(nil),  // 31: twinkv.v1.RecordBackupEventRequest
+	(*timestamppb.Timestamp)(nil),     // 32: google.protobuf.Timestamp
 }
 var file_api_twinkv_v1_admin_proto_depIdxs = []int32{
-	31, // 0: twinkv.v1.Status.observed_at:type_name -> google.protobuf.Timestamp
+	32, // 0: twinkv.v1.Status.observed_at:type_name -> google.protobuf.Timestamp
 	9,  // 1: twinkv.v1.Status.lagging_shards:type_name -> twinkv.v1.LaggingShard
 	7,  // 2: twinkv.v1.Status.nodes:type_name -> twinkv.v1.NodeStatus
 	8,  // 3: twinkv.v1.Status.history:type_name -> twinkv.v1.ModeChange
@@ -2894,12 +2996,12 @@ var file_api_twinkv_v1_admin_proto_depIdxs = []int32{
 	10, // 6: twinkv.v1.Status.settings:type_name -> twinkv.v1.Settings
 	3,  // 7: twinkv.v1.Status.alarms:type_name -> twinkv.v1.Alarm
 	4,  // 8: twinkv.v1.Status.promotion:type_name -> twinkv.v1.PromotionStatus
-	31, // 9: twinkv.v1.PromotionStatus.promoted_at:type_name -> google.protobuf.Timestamp
-	31, // 10: twinkv.v1.CatchUpStatus.estimated_finish:type_name -> google.protobuf.Timestamp
+	32, // 9: twinkv.v1.PromotionStatus.promoted_at:type_name -> google.protobuf.Timestamp
+	32, // 10: twinkv.v1.CatchUpStatus.estimated_finish:type_name -> google.protobuf.Timestamp
 	3,  // 11: twinkv.v1.NodeStatus.alarms:type_name -> twinkv.v1.Alarm
-	31, // 12: twinkv.v1.ModeChange.time:type_name -> google.protobuf.Timestamp
+	32, // 12: twinkv.v1.ModeChange.time:type_name -> google.protobuf.Timestamp
 	13, // 13: twinkv.v1.GetHistoryResponse.events:type_name -> twinkv.v1.AuditEvent
-	31, // 14: twinkv.v1.AuditEvent.time:type_name -> google.protobuf.Timestamp
+	32, // 14: twinkv.v1.AuditEvent.time:type_name -> google.protobuf.Timestamp
 	16, // 15: twinkv.v1.ListShardsResponse.shards:type_name -> twinkv.v1.ShardStatus
 	0,  // 16: twinkv.v1.ListShardsResponse.conditions:type_name -> twinkv.v1.ShardCondition
 	18, // 17: twinkv.v1.AddNodeRequest.node:type_name -> twinkv.v1.NodeSpec
@@ -2913,29 +3015,31 @@ var file_api_twinkv_v1_admin_proto_depIdxs = []int32{
 	22, // 25: twinkv.v1.Admin.RetireNodes:input_type -> twinkv.v1.RetireNodesRequest
 	23, // 26: twinkv.v1.Admin.PlaceShards:input_type -> twinkv.v1.PlaceShardsRequest
 	24, // 27: twinkv.v1.Admin.SetMaintenance:input_type -> twinkv.v1.SetMaintenanceRequest
-	25, // 28: twinkv.v1.Admin.UpdateSettings:input_type -> twinkv.v1.UpdateSettingsRequest
-	26, // 29: twinkv.v1.Admin.Switchover:input_type -> twinkv.v1.SwitchoverRequest
-	27, // 30: twinkv.v1.Admin.Rejoin:input_type -> twinkv.v1.RejoinRequest
-	28, // 31: twinkv.v1.Admin.ConfirmNoPromotion:input_type -> twinkv.v1.ConfirmNoPromotionRequest
-	30, // 32: twinkv.v1.Admin.RecordBackupEvent:input_type -> twinkv.v1.RecordBackupEventRequest
-	29, // 33: twinkv.v1.Admin.TrustDisk:input_type -> twinkv.v1.TrustDiskRequest
-	2,  // 34: twinkv.v1.Admin.GetStatus:output_type -> twinkv.v1.Status
-	12, // 35: twinkv.v1.Admin.GetHistory:output_type -> twinkv.v1.GetHistoryResponse
-	15, // 36: twinkv.v1.Admin.ListShards:output_type -> twinkv.v1.ListShardsResponse
-	17, // 37: twinkv.v1.Admin.AddNode:output_type -> twinkv.v1.OperationResponse
-	17, // 38: twinkv.v1.Admin.DrainNode:output_type -> twinkv.v1.OperationResponse
-	17, // 39: twinkv.v1.Admin.RemoveNode:output_type -> twinkv.v1.OperationResponse
-	17, // 40: twinkv.v1.Admin.RetireNodes:output_type -> twinkv.v1.OperationResponse
-	17, // 41: twinkv.v1.Admin.PlaceShards:output_type -> twinkv.v1.OperationResponse
-	17, // 42: twinkv.v1.Admin.SetMaintenance:output_type -> twinkv.v1.OperationResponse
-	17, // 43: twinkv.v1.Admin.UpdateSettings:output_type -> twinkv.v1.OperationResponse
-	17, // 44: twinkv.v1.Admin.Switchover:output_type -> twinkv.v1.OperationResponse
-	17, // 45: twinkv.v1.Admin.Rejoin:output_type -> twinkv.v1.OperationResponse
-	17, // 46: twinkv.v1.Admin.ConfirmNoPromotion:output_type -> twinkv.v1.OperationResponse
-	17, // 47: twinkv.v1.Admin.RecordBackupEvent:output_type -> twinkv.v1.OperationResponse
-	17, // 48: twinkv.v1.Admin.TrustDisk:output_type -> twinkv.v1.OperationResponse
-	34, // [34:49] is the sub-list for method output_type
-	19, // [19:34] is the sub-list for method input_type
+	25, // 28: twinkv.v1.Admin.ForceAsync:input_type -> twinkv.v1.ForceAsyncRequest
+	26, // 29: twinkv.v1.Admin.UpdateSettings:input_type -> twinkv.v1.UpdateSettingsRequest
+	27, // 30: twinkv.v1.Admin.Switchover:input_type -> twinkv.v1.SwitchoverRequest
+	28, // 31: twinkv.v1.Admin.Rejoin:input_type -> twinkv.v1.RejoinRequest
+	29, // 32: twinkv.v1.Admin.ConfirmNoPromotion:input_type -> twinkv.v1.ConfirmNoPromotionRequest
+	31, // 33: twinkv.v1.Admin.RecordBackupEvent:input_type -> twinkv.v1.RecordBackupEventRequest
+	30, // 34: twinkv.v1.Admin.TrustDisk:input_type -> twinkv.v1.TrustDiskRequest
+	2,  // 35: twinkv.v1.Admin.GetStatus:output_type -> twinkv.v1.Status
+	12, // 36: twinkv.v1.Admin.GetHistory:output_type -> twinkv.v1.GetHistoryResponse
+	15, // 37: twinkv.v1.Admin.ListShards:output_type -> twinkv.v1.ListShardsResponse
+	17, // 38: twinkv.v1.Admin.AddNode:output_type -> twinkv.v1.OperationResponse
+	17, // 39: twinkv.v1.Admin.DrainNode:output_type -> twinkv.v1.OperationResponse
+	17, // 40: twinkv.v1.Admin.RemoveNode:output_type -> twinkv.v1.OperationResponse
+	17, // 41: twinkv.v1.Admin.RetireNodes:output_type -> twinkv.v1.OperationResponse
+	17, // 42: twinkv.v1.Admin.PlaceShards:output_type -> twinkv.v1.OperationResponse
+	17, // 43: twinkv.v1.Admin.SetMaintenance:output_type -> twinkv.v1.OperationResponse
+	17, // 44: twinkv.v1.Admin.ForceAsync:output_type -> twinkv.v1.OperationResponse
+	17, // 45: twinkv.v1.Admin.UpdateSettings:output_type -> twinkv.v1.OperationResponse
+	17, // 46: twinkv.v1.Admin.Switchover:output_type -> twinkv.v1.OperationResponse
+	17, // 47: twinkv.v1.Admin.Rejoin:output_type -> twinkv.v1.OperationResponse
+	17, // 48: twinkv.v1.Admin.ConfirmNoPromotion:output_type -> twinkv.v1.OperationResponse
+	17, // 49: twinkv.v1.Admin.RecordBackupEvent:output_type -> twinkv.v1.OperationResponse
+	17, // 50: twinkv.v1.Admin.TrustDisk:output_type -> twinkv.v1.OperationResponse
+	35, // [35:51] is the sub-list for method output_type
+	19, // [19:35] is the sub-list for method input_type
 	19, // [19:19] is the sub-list for extension type_name
 	19, // [19:19] is the sub-list for extension extendee
 	0,  // [0:19] is the sub-list for field type_name
@@ -2947,13 +3051,14 @@ func file_api_twinkv_v1_admin_proto_init() {
 		return
 	}
 	file_api_twinkv_v1_admin_proto_msgTypes[1].OneofWrappers = []any{}
+	file_api_twinkv_v1_admin_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_twinkv_v1_admin_proto_rawDesc), len(file_api_twinkv_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -28,6 +28,7 @@ const (
 	Admin_RetireNodes_FullMethodName        = "/twinkv.v1.Admin/RetireNodes"
 	Admin_PlaceShards_FullMethodName        = "/twinkv.v1.Admin/PlaceShards"
 	Admin_SetMaintenance_FullMethodName     = "/twinkv.v1.Admin/SetMaintenance"
+	Admin_ForceAsync_FullMethodName         = "/twinkv.v1.Admin/ForceAsync"
 	Admin_UpdateSettings_FullMethodName     = "/twinkv.v1.Admin/UpdateSettings"
 	Admin_Switchover_FullMethodName         = "/twinkv.v1.Admin/Switchover"
 	Admin_Rejoin_FullMethodName             = "/twinkv.v1.Admin/Rejoin"
@@ -58,6 +59,8 @@ type AdminClient interface {
 	PlaceShards(ctx context.Context, in *PlaceShardsRequest, opts ...grpc.CallOption) (*OperationResponse, error)
 	// SetMaintenance enters or leaves planned async mode.
 	SetMaintenance(ctx context.Context, in *SetMaintenanceRequest, opts ...grpc.CallOption) (*OperationResponse, error)
+	// ForceAsync starts the next async state although async_policy or the arbiter prevents it.
+	ForceAsync(ctx context.Context, in *ForceAsyncRequest, opts ...grpc.CallOption) (*OperationResponse, error)
 	UpdateSettings(ctx context.Context, in *UpdateSettingsRequest, opts ...grpc.CallOption) (*OperationResponse, error)
 	// Switchover exchanges the roles of the sites without leaving sync mode.
 	Switchover(ctx context.Context, in *SwitchoverRequest, opts ...grpc.CallOption) (*OperationResponse, error)
@@ -170,6 +173,16 @@ func (c *adminClient) SetMaintenance(ctx context.Context, in *SetMaintenanceRequ
 	return out, nil
 }
 
+func (c *adminClient) ForceAsync(ctx context.Context, in *ForceAsyncRequest, opts ...grpc.CallOption) (*OperationResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(OperationResponse)
+	err := c.cc.Invoke(ctx, Admin_ForceAsync_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) UpdateSettings(ctx context.Context, in *UpdateSettingsRequest, opts ...grpc.CallOption) (*OperationResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(OperationResponse)
@@ -252,6 +265,8 @@ type AdminServer interface {
 	PlaceShards(context.Context, *PlaceShardsRequest) (*OperationResponse, error)
 	// SetMaintenance enters or leaves planned async mode.
 	SetMaintenance(context.Context, *SetMaintenanceRequest) (*OperationResponse, error)
+	// ForceAsync starts the next async state although async_policy or the arbiter prevents it.
+	ForceAsync(context.Context, *ForceAsyncRequest) (*OperationResponse, error)
 	UpdateSettings(context.Context, *UpdateSettingsRequest) (*OperationResponse, error)
 	// Switchover exchanges the roles of the sites without leaving sync mode.
 	Switchover(context.Context, *SwitchoverRequest) (*OperationResponse, error)
@@ -300,6 +315,9 @@ func (UnimplementedAdminServer) PlaceShards(context.Context, *PlaceShardsRequest
 }
 func (UnimplementedAdminServer) SetMaintenance(context.Context, *SetMaintenanceRequest) (*OperationResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetMaintenance not implemented")
+}
+func (UnimplementedAdminServer) ForceAsync(context.Context, *ForceAsyncRequest) (*OperationResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ForceAsync not implemented")
 }
 func (UnimplementedAdminServer) UpdateSettings(context.Context, *UpdateSettingsRequest) (*OperationResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method UpdateSettings not implemented")
@@ -502,6 +520,24 @@ func _Admin_SetMaintenance_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_ForceAsync_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ForceAsyncRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).ForceAsync(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_ForceAsync_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).ForceAsync(ctx, req.(*ForceAsyncRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_UpdateSettings_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(UpdateSettingsRequest)
 	if err := dec(in); err != nil {
@@ -652,6 +688,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SetMaintenance",
 			Handler:    _Admin_SetMaintenance_Handler,
+		},
+		{
+			MethodName: "ForceAsync",
+			Handler:    _Admin_ForceAsync_Handler,
 		},
 		{
 			MethodName: "UpdateSettings",

@@ -54,6 +54,8 @@ type Fence struct {
 	// With primary_stopped_at: the largest measured offset between a secondary node, the controller that granted
 	// its lease, and the machine that ran the fence.
 	ClockOffsetMs uint64 `protobuf:"varint,15,opt,name=clock_offset_ms,json=clockOffsetMs,proto3" json:"clock_offset_ms,omitempty"`
+	// Unset if the secondary site knows of no arbiter.
+	Arbiter       *ArbiterFence `protobuf:"bytes,30,opt,name=arbiter,proto3" json:"arbiter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -193,6 +195,85 @@ func (x *Fence) GetClockOffsetMs() uint64 {
 	return 0
 }
 
+func (x *Fence) GetArbiter() *ArbiterFence {
+	if x != nil {
+		return x.Arbiter
+	}
+	return nil
+}
+
+// ArbiterFence is the result of fencing the arbiter.
+type ArbiterFence struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	// The ID of the arbiter's history. Zero if error is set.
+	Id uint64 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	// The highest async state ID that the primary site had recorded, or zero.
+	StateId uint64 `protobuf:"varint,3,opt,name=state_id,json=stateId,proto3" json:"state_id,omitempty"`
+	// Why the arbiter was not fenced.
+	Error         string `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArbiterFence) Reset() {
+	*x = ArbiterFence{}
+	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArbiterFence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArbiterFence) ProtoMessage() {}
+
+func (x *ArbiterFence) ProtoReflect() protoreflect.Message {
+	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArbiterFence.ProtoReflect.Descriptor instead.
+func (*ArbiterFence) Descriptor() ([]byte, []int) {
+	return file_api_twinkv_v1_recovery_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ArbiterFence) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *ArbiterFence) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *ArbiterFence) GetStateId() uint64 {
+	if x != nil {
+		return x.StateId
+	}
+	return 0
+}
+
+func (x *ArbiterFence) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
 // PromotionReport states what a forced promotion may have lost. The promoted nodes store it.
 type PromotionReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -232,13 +313,15 @@ type PromotionReport struct {
 	HighestAckedStateId uint64 `protobuf:"varint,22,opt,name=highest_acked_state_id,json=highestAckedStateId,proto3" json:"highest_acked_state_id,omitempty"`
 	// Nodes whose disks lack a write that a witness saw. They hold replicas, but prove nothing.
 	RolledBackNodes []string `protobuf:"bytes,23,rep,name=rolled_back_nodes,json=rolledBackNodes,proto3" json:"rolled_back_nodes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// What the verdict assumes if it relies on async_policy manual or on the arbiter. Otherwise empty.
+	Assumption    string `protobuf:"bytes,40,opt,name=assumption,proto3" json:"assumption,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PromotionReport) Reset() {
 	*x = PromotionReport{}
-	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[1]
+	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -250,7 +333,7 @@ func (x *PromotionReport) String() string {
 func (*PromotionReport) ProtoMessage() {}
 
 func (x *PromotionReport) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[1]
+	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -263,7 +346,7 @@ func (x *PromotionReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PromotionReport.ProtoReflect.Descriptor instead.
 func (*PromotionReport) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_recovery_proto_rawDescGZIP(), []int{1}
+	return file_api_twinkv_v1_recovery_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *PromotionReport) GetVerdict() string {
@@ -427,6 +510,13 @@ func (x *PromotionReport) GetRolledBackNodes() []string {
 	return nil
 }
 
+func (x *PromotionReport) GetAssumption() string {
+	if x != nil {
+		return x.Assumption
+	}
+	return ""
+}
+
 // Amendment is a correction of a PromotionReport.
 type Amendment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -443,7 +533,7 @@ type Amendment struct {
 
 func (x *Amendment) Reset() {
 	*x = Amendment{}
-	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[2]
+	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -455,7 +545,7 @@ func (x *Amendment) String() string {
 func (*Amendment) ProtoMessage() {}
 
 func (x *Amendment) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[2]
+	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -468,7 +558,7 @@ func (x *Amendment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Amendment.ProtoReflect.Descriptor instead.
 func (*Amendment) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_recovery_proto_rawDescGZIP(), []int{2}
+	return file_api_twinkv_v1_recovery_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Amendment) GetTime() *timestamppb.Timestamp {
@@ -510,7 +600,7 @@ type VersionRange struct {
 
 func (x *VersionRange) Reset() {
 	*x = VersionRange{}
-	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[3]
+	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -522,7 +612,7 @@ func (x *VersionRange) String() string {
 func (*VersionRange) ProtoMessage() {}
 
 func (x *VersionRange) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[3]
+	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -535,7 +625,7 @@ func (x *VersionRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionRange.ProtoReflect.Descriptor instead.
 func (*VersionRange) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_recovery_proto_rawDescGZIP(), []int{3}
+	return file_api_twinkv_v1_recovery_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *VersionRange) GetFirst() uint64 {
@@ -574,7 +664,7 @@ type AffectedShard struct {
 
 func (x *AffectedShard) Reset() {
 	*x = AffectedShard{}
-	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[4]
+	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -586,7 +676,7 @@ func (x *AffectedShard) String() string {
 func (*AffectedShard) ProtoMessage() {}
 
 func (x *AffectedShard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[4]
+	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -599,7 +689,7 @@ func (x *AffectedShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AffectedShard.ProtoReflect.Descriptor instead.
 func (*AffectedShard) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_recovery_proto_rawDescGZIP(), []int{4}
+	return file_api_twinkv_v1_recovery_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AffectedShard) GetShard() uint32 {
@@ -667,7 +757,7 @@ type ShardRecoveryReport struct {
 
 func (x *ShardRecoveryReport) Reset() {
 	*x = ShardRecoveryReport{}
-	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[5]
+	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -679,7 +769,7 @@ func (x *ShardRecoveryReport) String() string {
 func (*ShardRecoveryReport) ProtoMessage() {}
 
 func (x *ShardRecoveryReport) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[5]
+	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -692,7 +782,7 @@ func (x *ShardRecoveryReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRecoveryReport.ProtoReflect.Descriptor instead.
 func (*ShardRecoveryReport) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_recovery_proto_rawDescGZIP(), []int{5}
+	return file_api_twinkv_v1_recovery_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ShardRecoveryReport) GetVerdict() string {
@@ -741,7 +831,7 @@ var File_api_twinkv_v1_recovery_proto protoreflect.FileDescriptor
 
 const file_api_twinkv_v1_recovery_proto_rawDesc = "" +
 	"\n" +
-	"\x1capi/twinkv/v1/recovery.proto\x12\ttwinkv.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x94\x05\n" +
+	"\x1capi/twinkv/v1/recovery.proto\x12\ttwinkv.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xc7\x05\n" +
 	"\x05Fence\x12!\n" +
 	"\fcluster_name\x18\x01 \x01(\tR\vclusterName\x12\x1e\n" +
 	"\n" +
@@ -761,7 +851,13 @@ const file_api_twinkv_v1_recovery_proto_rawDesc = "" +
 	"\x10primary_state_id\x18\f \x01(\x04R\x0eprimaryStateId\x12)\n" +
 	"\x10primary_complete\x18\r \x01(\bR\x0fprimaryComplete\x12A\n" +
 	"\x0elease_deadline\x18\x0e \x01(\v2\x1a.google.protobuf.TimestampR\rleaseDeadline\x12&\n" +
-	"\x0fclock_offset_ms\x18\x0f \x01(\x04R\rclockOffsetMs\"\x80\a\n" +
+	"\x0fclock_offset_ms\x18\x0f \x01(\x04R\rclockOffsetMs\x121\n" +
+	"\aarbiter\x18\x1e \x01(\v2\x17.twinkv.v1.ArbiterFenceR\aarbiter\"i\n" +
+	"\fArbiterFence\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x19\n" +
+	"\bstate_id\x18\x03 \x01(\x04R\astateId\x12\x14\n" +
+	"\x05error\x18\x04 \x01(\tR\x05error\"\xa0\a\n" +
 	"\x0fPromotionReport\x12\x18\n" +
 	"\averdict\x18\x01 \x01(\tR\averdict\x12\"\n" +
 	"\rlast_state_id\x18\x02 \x01(\x04R\vlastStateId\x12\x1b\n" +
@@ -792,7 +888,10 @@ const file_api_twinkv_v1_recovery_proto_rawDesc = "" +
 	"amendments\x18\x15 \x03(\v2\x14.twinkv.v1.AmendmentR\n" +
 	"amendments\x123\n" +
 	"\x16highest_acked_state_id\x18\x16 \x01(\x04R\x13highestAckedStateId\x12*\n" +
-	"\x11rolled_back_nodes\x18\x17 \x03(\tR\x0frolledBackNodes\"\x8c\x01\n" +
+	"\x11rolled_back_nodes\x18\x17 \x03(\tR\x0frolledBackNodes\x12\x1e\n" +
+	"\n" +
+	"assumption\x18( \x01(\tR\n" +
+	"assumption\"\x8c\x01\n" +
 	"\tAmendment\x12.\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x1a\n" +
 	"\bevidence\x18\x02 \x01(\tR\bevidence\x12\x16\n" +
@@ -832,32 +931,34 @@ func file_api_twinkv_v1_recovery_proto_rawDescGZIP() []byte {
 	return file_api_twinkv_v1_recovery_proto_rawDescData
 }
 
-var file_api_twinkv_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_api_twinkv_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_api_twinkv_v1_recovery_proto_goTypes = []any{
 	(*Fence)(nil),                 // 0: twinkv.v1.Fence
-	(*PromotionReport)(nil),       // 1: twinkv.v1.PromotionReport
-	(*Amendment)(nil),             // 2: twinkv.v1.Amendment
-	(*VersionRange)(nil),          // 3: twinkv.v1.VersionRange
-	(*AffectedShard)(nil),         // 4: twinkv.v1.AffectedShard
-	(*ShardRecoveryReport)(nil),   // 5: twinkv.v1.ShardRecoveryReport
-	(*timestamppb.Timestamp)(nil), // 6: google.protobuf.Timestamp
+	(*ArbiterFence)(nil),          // 1: twinkv.v1.ArbiterFence
+	(*PromotionReport)(nil),       // 2: twinkv.v1.PromotionReport
+	(*Amendment)(nil),             // 3: twinkv.v1.Amendment
+	(*VersionRange)(nil),          // 4: twinkv.v1.VersionRange
+	(*AffectedShard)(nil),         // 5: twinkv.v1.AffectedShard
+	(*ShardRecoveryReport)(nil),   // 6: twinkv.v1.ShardRecoveryReport
+	(*timestamppb.Timestamp)(nil), // 7: google.protobuf.Timestamp
 }
 var file_api_twinkv_v1_recovery_proto_depIdxs = []int32{
-	6,  // 0: twinkv.v1.Fence.confirmed_at:type_name -> google.protobuf.Timestamp
-	6,  // 1: twinkv.v1.Fence.primary_stopped_at:type_name -> google.protobuf.Timestamp
-	6,  // 2: twinkv.v1.Fence.lease_deadline:type_name -> google.protobuf.Timestamp
-	6,  // 3: twinkv.v1.PromotionReport.planned_at:type_name -> google.protobuf.Timestamp
-	0,  // 4: twinkv.v1.PromotionReport.fence:type_name -> twinkv.v1.Fence
-	4,  // 5: twinkv.v1.PromotionReport.shards:type_name -> twinkv.v1.AffectedShard
-	2,  // 6: twinkv.v1.PromotionReport.amendments:type_name -> twinkv.v1.Amendment
-	6,  // 7: twinkv.v1.Amendment.time:type_name -> google.protobuf.Timestamp
-	3,  // 8: twinkv.v1.AffectedShard.retained_versions:type_name -> twinkv.v1.VersionRange
-	4,  // 9: twinkv.v1.ShardRecoveryReport.shards:type_name -> twinkv.v1.AffectedShard
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	7,  // 0: twinkv.v1.Fence.confirmed_at:type_name -> google.protobuf.Timestamp
+	7,  // 1: twinkv.v1.Fence.primary_stopped_at:type_name -> google.protobuf.Timestamp
+	7,  // 2: twinkv.v1.Fence.lease_deadline:type_name -> google.protobuf.Timestamp
+	1,  // 3: twinkv.v1.Fence.arbiter:type_name -> twinkv.v1.ArbiterFence
+	7,  // 4: twinkv.v1.PromotionReport.planned_at:type_name -> google.protobuf.Timestamp
+	0,  // 5: twinkv.v1.PromotionReport.fence:type_name -> twinkv.v1.Fence
+	5,  // 6: twinkv.v1.PromotionReport.shards:type_name -> twinkv.v1.AffectedShard
+	3,  // 7: twinkv.v1.PromotionReport.amendments:type_name -> twinkv.v1.Amendment
+	7,  // 8: twinkv.v1.Amendment.time:type_name -> google.protobuf.Timestamp
+	4,  // 9: twinkv.v1.AffectedShard.retained_versions:type_name -> twinkv.v1.VersionRange
+	5,  // 10: twinkv.v1.ShardRecoveryReport.shards:type_name -> twinkv.v1.AffectedShard
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_api_twinkv_v1_recovery_proto_init() }
@@ -865,14 +966,14 @@ func file_api_twinkv_v1_recovery_proto_init() {
 	if File_api_twinkv_v1_recovery_proto != nil {
 		return
 	}
-	file_api_twinkv_v1_recovery_proto_msgTypes[4].OneofWrappers = []any{}
+	file_api_twinkv_v1_recovery_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_twinkv_v1_recovery_proto_rawDesc), len(file_api_twinkv_v1_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

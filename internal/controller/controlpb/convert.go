@@ -3,6 +3,7 @@
 package controlpb
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"time"
@@ -92,12 +93,16 @@ func DescribeNode(current *topology.Topology, node *topology.Node) *twinkvv1.Nod
 
 // EncodeSettings converts settings. It rounds durations down to milliseconds.
 func EncodeSettings(settings topology.Settings) *twinkvv1.Settings {
-	return &twinkvv1.Settings{
+	encoded := &twinkvv1.Settings{
 		MaxWriteStallMs: settings.MaxWriteStall.Milliseconds(), AsyncAfterMs: settings.AsyncAfter.Milliseconds(),
 		RecoverAfterMs: settings.RecoverAfter.Milliseconds(), ClockMarginMs: settings.ClockMargin.Milliseconds(),
 		RepairAfterMs: settings.RepairAfter.Milliseconds(), LinkBitsPerSecond: settings.LinkBitsPerSecond,
-		LinkBudgetPercent: int32(settings.LinkBudgetPercent),
+		LinkBudgetPercent: int32(settings.LinkBudgetPercent), AsyncPolicy: string(settings.AsyncPolicy),
 	}
+	if settings.ArbiterAddress != "" {
+		encoded.ArbiterAddress = &settings.ArbiterAddress
+	}
+	return encoded
 }
 
 // DecodeSettings is the inverse of EncodeSettings.
@@ -110,6 +115,8 @@ func DecodeSettings(settings *twinkvv1.Settings) topology.Settings {
 		RepairAfter:       time.Duration(settings.GetRepairAfterMs()) * time.Millisecond,
 		LinkBitsPerSecond: settings.GetLinkBitsPerSecond(),
 		LinkBudgetPercent: int(settings.GetLinkBudgetPercent()),
+		AsyncPolicy:       cmp.Or(topology.AsyncPolicy(settings.GetAsyncPolicy()), topology.AsyncAutomatic),
+		ArbiterAddress:    settings.GetArbiterAddress(),
 	}
 }
 
@@ -191,8 +198,9 @@ func DescribeSettingsChange(previous, next *twinkvv1.Settings) (changes []string
 	fields := next.ProtoReflect().Descriptor().Fields()
 	for index := range fields.Len() {
 		field := fields.Get(index)
-		if from, to := previous.ProtoReflect().Get(field).Int(), next.ProtoReflect().Get(field).Int(); from != to {
-			changes = append(changes, fmt.Sprintf("%s from %d to %d", field.Name(), from, to))
+		from, to := previous.ProtoReflect().Get(field).Interface(), next.ProtoReflect().Get(field).Interface()
+		if from != to {
+			changes = append(changes, fmt.Sprintf("%s from %#v to %#v", field.Name(), from, to))
 		}
 	}
 	return changes

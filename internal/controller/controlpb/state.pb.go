@@ -608,10 +608,13 @@ type ModeState struct {
 	// Written only at cluster version 1: one lease limit for all members of the sets.
 	PreviousLeaseNs int64 `protobuf:"varint,5,opt,name=previous_lease_ns,json=previousLeaseNs,proto3" json:"previous_lease_ns,omitempty"`
 	// Indexed by site.
-	Sets          []*NodeSet    `protobuf:"bytes,6,rep,name=sets,proto3" json:"sets,omitempty"`
-	LeaseLimits   []*LeaseLimit `protobuf:"bytes,7,rep,name=lease_limits,json=leaseLimits,proto3" json:"lease_limits,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Sets           []*NodeSet    `protobuf:"bytes,6,rep,name=sets,proto3" json:"sets,omitempty"`
+	LeaseLimits    []*LeaseLimit `protobuf:"bytes,7,rep,name=lease_limits,json=leaseLimits,proto3" json:"lease_limits,omitempty"`
+	Guard          *AsyncGuard   `protobuf:"bytes,20,opt,name=guard,proto3" json:"guard,omitempty"`
+	PreviousGuards []*AsyncGuard `protobuf:"bytes,21,rep,name=previous_guards,json=previousGuards,proto3" json:"previous_guards,omitempty"`
+	ForcedId       uint64        `protobuf:"varint,22,opt,name=forced_id,json=forcedId,proto3" json:"forced_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ModeState) Reset() {
@@ -693,6 +696,88 @@ func (x *ModeState) GetLeaseLimits() []*LeaseLimit {
 	return nil
 }
 
+func (x *ModeState) GetGuard() *AsyncGuard {
+	if x != nil {
+		return x.Guard
+	}
+	return nil
+}
+
+func (x *ModeState) GetPreviousGuards() []*AsyncGuard {
+	if x != nil {
+		return x.PreviousGuards
+	}
+	return nil
+}
+
+func (x *ModeState) GetForcedId() uint64 {
+	if x != nil {
+		return x.ForcedId
+	}
+	return 0
+}
+
+// AsyncGuard is a mode.Guard.
+type AsyncGuard struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Manual         bool                   `protobuf:"varint,1,opt,name=manual,proto3" json:"manual,omitempty"`
+	ArbiterAddress string                 `protobuf:"bytes,2,opt,name=arbiter_address,json=arbiterAddress,proto3" json:"arbiter_address,omitempty"`
+	ArbiterId      uint64                 `protobuf:"fixed64,3,opt,name=arbiter_id,json=arbiterId,proto3" json:"arbiter_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *AsyncGuard) Reset() {
+	*x = AsyncGuard{}
+	mi := &file_internal_controller_controlpb_state_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AsyncGuard) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AsyncGuard) ProtoMessage() {}
+
+func (x *AsyncGuard) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_controlpb_state_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AsyncGuard.ProtoReflect.Descriptor instead.
+func (*AsyncGuard) Descriptor() ([]byte, []int) {
+	return file_internal_controller_controlpb_state_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *AsyncGuard) GetManual() bool {
+	if x != nil {
+		return x.Manual
+	}
+	return false
+}
+
+func (x *AsyncGuard) GetArbiterAddress() string {
+	if x != nil {
+		return x.ArbiterAddress
+	}
+	return ""
+}
+
+func (x *AsyncGuard) GetArbiterId() uint64 {
+	if x != nil {
+		return x.ArbiterId
+	}
+	return 0
+}
+
 // LeaseLimit is a mode.LeaseLimit.
 type LeaseLimit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -704,7 +789,7 @@ type LeaseLimit struct {
 
 func (x *LeaseLimit) Reset() {
 	*x = LeaseLimit{}
-	mi := &file_internal_controller_controlpb_state_proto_msgTypes[7]
+	mi := &file_internal_controller_controlpb_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -716,7 +801,7 @@ func (x *LeaseLimit) String() string {
 func (*LeaseLimit) ProtoMessage() {}
 
 func (x *LeaseLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_state_proto_msgTypes[7]
+	mi := &file_internal_controller_controlpb_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -729,7 +814,7 @@ func (x *LeaseLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseLimit.ProtoReflect.Descriptor instead.
 func (*LeaseLimit) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_controller_controlpb_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LeaseLimit) GetNode() uint32 {
@@ -747,16 +832,19 @@ func (x *LeaseLimit) GetDurationNs() int64 {
 }
 
 type NodeSet struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Nodes         []uint32               `protobuf:"varint,2,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Nodes   []uint32               `protobuf:"varint,2,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	// Set only in the copy of a storage node: the guard of this version, which covers the states after guarded_after_id.
+	Guard          *AsyncGuard `protobuf:"bytes,20,opt,name=guard,proto3" json:"guard,omitempty"`
+	GuardedAfterId uint64      `protobuf:"varint,21,opt,name=guarded_after_id,json=guardedAfterId,proto3" json:"guarded_after_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeSet) Reset() {
 	*x = NodeSet{}
-	mi := &file_internal_controller_controlpb_state_proto_msgTypes[8]
+	mi := &file_internal_controller_controlpb_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -768,7 +856,7 @@ func (x *NodeSet) String() string {
 func (*NodeSet) ProtoMessage() {}
 
 func (x *NodeSet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_state_proto_msgTypes[8]
+	mi := &file_internal_controller_controlpb_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -781,7 +869,7 @@ func (x *NodeSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSet.ProtoReflect.Descriptor instead.
 func (*NodeSet) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_controller_controlpb_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *NodeSet) GetVersion() uint64 {
@@ -798,6 +886,20 @@ func (x *NodeSet) GetNodes() []uint32 {
 	return nil
 }
 
+func (x *NodeSet) GetGuard() *AsyncGuard {
+	if x != nil {
+		return x.Guard
+	}
+	return nil
+}
+
+func (x *NodeSet) GetGuardedAfterId() uint64 {
+	if x != nil {
+		return x.GuardedAfterId
+	}
+	return 0
+}
+
 type SiteRoles struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	PrimarySite    uint32                 `protobuf:"varint,1,opt,name=primary_site,json=primarySite,proto3" json:"primary_site,omitempty"`
@@ -812,7 +914,7 @@ type SiteRoles struct {
 
 func (x *SiteRoles) Reset() {
 	*x = SiteRoles{}
-	mi := &file_internal_controller_controlpb_state_proto_msgTypes[9]
+	mi := &file_internal_controller_controlpb_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -824,7 +926,7 @@ func (x *SiteRoles) String() string {
 func (*SiteRoles) ProtoMessage() {}
 
 func (x *SiteRoles) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_state_proto_msgTypes[9]
+	mi := &file_internal_controller_controlpb_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -837,7 +939,7 @@ func (x *SiteRoles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteRoles.ProtoReflect.Descriptor instead.
 func (*SiteRoles) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_controller_controlpb_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SiteRoles) GetPrimarySite() uint32 {
@@ -879,7 +981,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_internal_controller_controlpb_state_proto_msgTypes[10]
+	mi := &file_internal_controller_controlpb_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -891,7 +993,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_state_proto_msgTypes[10]
+	mi := &file_internal_controller_controlpb_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -904,7 +1006,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_controller_controlpb_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Snapshot) GetMeta() []byte {
@@ -939,7 +1041,7 @@ type LogBatch struct {
 
 func (x *LogBatch) Reset() {
 	*x = LogBatch{}
-	mi := &file_internal_controller_controlpb_state_proto_msgTypes[11]
+	mi := &file_internal_controller_controlpb_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -951,7 +1053,7 @@ func (x *LogBatch) String() string {
 func (*LogBatch) ProtoMessage() {}
 
 func (x *LogBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_state_proto_msgTypes[11]
+	mi := &file_internal_controller_controlpb_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -964,7 +1066,7 @@ func (x *LogBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogBatch.ProtoReflect.Descriptor instead.
 func (*LogBatch) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_controller_controlpb_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LogBatch) GetFormatVersion() uint32 {
@@ -1015,7 +1117,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_controller_controlpb_state_proto_msgTypes[12]
+	mi := &file_internal_controller_controlpb_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1027,7 +1129,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_state_proto_msgTypes[12]
+	mi := &file_internal_controller_controlpb_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1040,7 +1142,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_controller_controlpb_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Checkpoint) GetNode() uint32 {
@@ -1088,7 +1190,7 @@ type DiskRun struct {
 
 func (x *DiskRun) Reset() {
 	*x = DiskRun{}
-	mi := &file_internal_controller_controlpb_state_proto_msgTypes[13]
+	mi := &file_internal_controller_controlpb_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1100,7 +1202,7 @@ func (x *DiskRun) String() string {
 func (*DiskRun) ProtoMessage() {}
 
 func (x *DiskRun) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_state_proto_msgTypes[13]
+	mi := &file_internal_controller_controlpb_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1113,7 +1215,7 @@ func (x *DiskRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskRun.ProtoReflect.Descriptor instead.
 func (*DiskRun) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_controller_controlpb_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DiskRun) GetIncarnation() uint64 {
@@ -1189,7 +1291,7 @@ const file_internal_controller_controlpb_state_proto_rawDesc = "" +
 	"\bdetached\x18\x05 \x03(\v2\x17.twinkv.control.WitnessR\bdetached\"A\n" +
 	"\rLayoutChanges\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12\x18\n" +
-	"\alayouts\x18\x02 \x01(\fR\alayouts\"\xaa\x02\n" +
+	"\alayouts\x18\x02 \x01(\fR\alayouts\"\xbe\x03\n" +
 	"\tModeState\x12\x1b\n" +
 	"\tactive_id\x18\x01 \x01(\x04R\bactiveId\x12!\n" +
 	"\fconfirmed_id\x18\x02 \x01(\x04R\vconfirmedId\x12#\n" +
@@ -1197,15 +1299,26 @@ const file_internal_controller_controlpb_state_proto_rawDesc = "" +
 	"\vmaintenance\x18\x04 \x01(\bR\vmaintenance\x12*\n" +
 	"\x11previous_lease_ns\x18\x05 \x01(\x03R\x0fpreviousLeaseNs\x12+\n" +
 	"\x04sets\x18\x06 \x03(\v2\x17.twinkv.control.NodeSetR\x04sets\x12=\n" +
-	"\flease_limits\x18\a \x03(\v2\x1a.twinkv.control.LeaseLimitR\vleaseLimits\"A\n" +
+	"\flease_limits\x18\a \x03(\v2\x1a.twinkv.control.LeaseLimitR\vleaseLimits\x120\n" +
+	"\x05guard\x18\x14 \x01(\v2\x1a.twinkv.control.AsyncGuardR\x05guard\x12C\n" +
+	"\x0fprevious_guards\x18\x15 \x03(\v2\x1a.twinkv.control.AsyncGuardR\x0epreviousGuards\x12\x1b\n" +
+	"\tforced_id\x18\x16 \x01(\x04R\bforcedId\"l\n" +
+	"\n" +
+	"AsyncGuard\x12\x16\n" +
+	"\x06manual\x18\x01 \x01(\bR\x06manual\x12'\n" +
+	"\x0farbiter_address\x18\x02 \x01(\tR\x0earbiterAddress\x12\x1d\n" +
+	"\n" +
+	"arbiter_id\x18\x03 \x01(\x06R\tarbiterId\"A\n" +
 	"\n" +
 	"LeaseLimit\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x1f\n" +
 	"\vduration_ns\x18\x02 \x01(\x03R\n" +
-	"durationNs\"9\n" +
+	"durationNs\"\x95\x01\n" +
 	"\aNodeSet\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
-	"\x05nodes\x18\x02 \x03(\rR\x05nodes\"\xb1\x01\n" +
+	"\x05nodes\x18\x02 \x03(\rR\x05nodes\x120\n" +
+	"\x05guard\x18\x14 \x01(\v2\x1a.twinkv.control.AsyncGuardR\x05guard\x12(\n" +
+	"\x10guarded_after_id\x18\x15 \x01(\x04R\x0eguardedAfterId\"\xb1\x01\n" +
 	"\tSiteRoles\x12!\n" +
 	"\fprimary_site\x18\x01 \x01(\rR\vprimarySite\x12'\n" +
 	"\x0fawaiting_rejoin\x18\x02 \x01(\bR\x0eawaitingRejoin\x12\x16\n" +
@@ -1248,7 +1361,7 @@ func file_internal_controller_controlpb_state_proto_rawDescGZIP() []byte {
 	return file_internal_controller_controlpb_state_proto_rawDescData
 }
 
-var file_internal_controller_controlpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_controller_controlpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_controller_controlpb_state_proto_goTypes = []any{
 	(*ClusterState)(nil),   // 0: twinkv.control.ClusterState
 	(*Change)(nil),         // 1: twinkv.control.Change
@@ -1257,49 +1370,53 @@ var file_internal_controller_controlpb_state_proto_goTypes = []any{
 	(*Witness)(nil),        // 4: twinkv.control.Witness
 	(*LayoutChanges)(nil),  // 5: twinkv.control.LayoutChanges
 	(*ModeState)(nil),      // 6: twinkv.control.ModeState
-	(*LeaseLimit)(nil),     // 7: twinkv.control.LeaseLimit
-	(*NodeSet)(nil),        // 8: twinkv.control.NodeSet
-	(*SiteRoles)(nil),      // 9: twinkv.control.SiteRoles
-	(*Snapshot)(nil),       // 10: twinkv.control.Snapshot
-	(*LogBatch)(nil),       // 11: twinkv.control.LogBatch
-	(*Checkpoint)(nil),     // 12: twinkv.control.Checkpoint
-	(*DiskRun)(nil),        // 13: twinkv.control.DiskRun
-	(*v1.Settings)(nil),    // 14: twinkv.v1.Settings
-	(*v1.AuditEvent)(nil),  // 15: twinkv.v1.AuditEvent
-	(*PromotionState)(nil), // 16: twinkv.control.PromotionState
-	(*v1.NodeSpec)(nil),    // 17: twinkv.v1.NodeSpec
+	(*AsyncGuard)(nil),     // 7: twinkv.control.AsyncGuard
+	(*LeaseLimit)(nil),     // 8: twinkv.control.LeaseLimit
+	(*NodeSet)(nil),        // 9: twinkv.control.NodeSet
+	(*SiteRoles)(nil),      // 10: twinkv.control.SiteRoles
+	(*Snapshot)(nil),       // 11: twinkv.control.Snapshot
+	(*LogBatch)(nil),       // 12: twinkv.control.LogBatch
+	(*Checkpoint)(nil),     // 13: twinkv.control.Checkpoint
+	(*DiskRun)(nil),        // 14: twinkv.control.DiskRun
+	(*v1.Settings)(nil),    // 15: twinkv.v1.Settings
+	(*v1.AuditEvent)(nil),  // 16: twinkv.v1.AuditEvent
+	(*PromotionState)(nil), // 17: twinkv.control.PromotionState
+	(*v1.NodeSpec)(nil),    // 18: twinkv.v1.NodeSpec
 }
 var file_internal_controller_controlpb_state_proto_depIdxs = []int32{
 	3,  // 0: twinkv.control.ClusterState.nodes:type_name -> twinkv.control.NodeRecord
-	14, // 1: twinkv.control.ClusterState.settings:type_name -> twinkv.v1.Settings
+	15, // 1: twinkv.control.ClusterState.settings:type_name -> twinkv.v1.Settings
 	6,  // 2: twinkv.control.ClusterState.mode:type_name -> twinkv.control.ModeState
-	9,  // 3: twinkv.control.ClusterState.roles:type_name -> twinkv.control.SiteRoles
-	15, // 4: twinkv.control.ClusterState.audit:type_name -> twinkv.v1.AuditEvent
-	16, // 5: twinkv.control.ClusterState.promotion:type_name -> twinkv.control.PromotionState
+	10, // 3: twinkv.control.ClusterState.roles:type_name -> twinkv.control.SiteRoles
+	16, // 4: twinkv.control.ClusterState.audit:type_name -> twinkv.v1.AuditEvent
+	17, // 5: twinkv.control.ClusterState.promotion:type_name -> twinkv.control.PromotionState
 	3,  // 6: twinkv.control.Change.nodes:type_name -> twinkv.control.NodeRecord
 	5,  // 7: twinkv.control.Change.layouts:type_name -> twinkv.control.LayoutChanges
-	14, // 8: twinkv.control.Change.settings:type_name -> twinkv.v1.Settings
+	15, // 8: twinkv.control.Change.settings:type_name -> twinkv.v1.Settings
 	6,  // 9: twinkv.control.Change.mode:type_name -> twinkv.control.ModeState
-	9,  // 10: twinkv.control.Change.roles:type_name -> twinkv.control.SiteRoles
-	15, // 11: twinkv.control.Change.events:type_name -> twinkv.v1.AuditEvent
+	10, // 10: twinkv.control.Change.roles:type_name -> twinkv.control.SiteRoles
+	16, // 11: twinkv.control.Change.events:type_name -> twinkv.v1.AuditEvent
 	4,  // 12: twinkv.control.Change.witnesses:type_name -> twinkv.control.Witness
-	16, // 13: twinkv.control.Change.promotion:type_name -> twinkv.control.PromotionState
-	17, // 14: twinkv.control.Node.spec:type_name -> twinkv.v1.NodeSpec
+	17, // 13: twinkv.control.Change.promotion:type_name -> twinkv.control.PromotionState
+	18, // 14: twinkv.control.Node.spec:type_name -> twinkv.v1.NodeSpec
 	2,  // 15: twinkv.control.NodeRecord.node:type_name -> twinkv.control.Node
 	4,  // 16: twinkv.control.NodeRecord.witness:type_name -> twinkv.control.Witness
 	4,  // 17: twinkv.control.Witness.detached:type_name -> twinkv.control.Witness
-	8,  // 18: twinkv.control.ModeState.sets:type_name -> twinkv.control.NodeSet
-	7,  // 19: twinkv.control.ModeState.lease_limits:type_name -> twinkv.control.LeaseLimit
-	0,  // 20: twinkv.control.Snapshot.state:type_name -> twinkv.control.ClusterState
-	12, // 21: twinkv.control.LogBatch.checkpoint:type_name -> twinkv.control.Checkpoint
-	4,  // 22: twinkv.control.LogBatch.witnesses:type_name -> twinkv.control.Witness
-	13, // 23: twinkv.control.Checkpoint.history:type_name -> twinkv.control.DiskRun
-	10, // 24: twinkv.control.Checkpoint.snapshot:type_name -> twinkv.control.Snapshot
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	9,  // 18: twinkv.control.ModeState.sets:type_name -> twinkv.control.NodeSet
+	8,  // 19: twinkv.control.ModeState.lease_limits:type_name -> twinkv.control.LeaseLimit
+	7,  // 20: twinkv.control.ModeState.guard:type_name -> twinkv.control.AsyncGuard
+	7,  // 21: twinkv.control.ModeState.previous_guards:type_name -> twinkv.control.AsyncGuard
+	7,  // 22: twinkv.control.NodeSet.guard:type_name -> twinkv.control.AsyncGuard
+	0,  // 23: twinkv.control.Snapshot.state:type_name -> twinkv.control.ClusterState
+	13, // 24: twinkv.control.LogBatch.checkpoint:type_name -> twinkv.control.Checkpoint
+	4,  // 25: twinkv.control.LogBatch.witnesses:type_name -> twinkv.control.Witness
+	14, // 26: twinkv.control.Checkpoint.history:type_name -> twinkv.control.DiskRun
+	11, // 27: twinkv.control.Checkpoint.snapshot:type_name -> twinkv.control.Snapshot
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_controlpb_state_proto_init() }
@@ -1308,14 +1425,14 @@ func file_internal_controller_controlpb_state_proto_init() {
 		return
 	}
 	file_internal_controller_controlpb_promotion_proto_init()
-	file_internal_controller_controlpb_state_proto_msgTypes[9].OneofWrappers = []any{}
+	file_internal_controller_controlpb_state_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_controller_controlpb_state_proto_rawDesc), len(file_internal_controller_controlpb_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

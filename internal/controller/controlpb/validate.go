@@ -6,6 +6,7 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/net/clientfile"
 )
 
 const (
@@ -31,6 +32,14 @@ func ValidateSettings(settings *twinkvv1.Settings) error {
 		if field.value < field.minimum || field.value > field.maximum {
 			return fmt.Errorf("%s=%d: must be from %d to %d (clock_margin < async_after < max_write_stall)",
 				field.name, field.value, field.minimum, field.maximum)
+		}
+	}
+	if !DecodeSettings(settings).AsyncPolicy.IsValid() {
+		return fmt.Errorf("async_policy=%q: expected automatic or manual", settings.AsyncPolicy)
+	}
+	if address := settings.GetArbiterAddress(); address != "" {
+		if err := clientfile.ValidateAddress(address); err != nil {
+			return fmt.Errorf("arbiter_address=%q: %w", address, err)
 		}
 	}
 	return nil

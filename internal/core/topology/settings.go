@@ -5,6 +5,19 @@ import "time"
 // MinAsyncAfter leaves room for a few lease requests and a controller election.
 const MinAsyncAfter = time.Second
 
+// AsyncPolicy says who may start a switch to async.
+type AsyncPolicy string
+
+const (
+	// AsyncAutomatic lets the controller switch when the secondary site is impaired.
+	AsyncAutomatic AsyncPolicy = "automatic"
+	// AsyncManual lets writes fail until the secondary site returns or an operator requests the switch.
+	AsyncManual AsyncPolicy = "manual"
+)
+
+// IsValid reports whether p is one of the constants.
+func (p AsyncPolicy) IsValid() bool { return p == AsyncAutomatic || p == AsyncManual }
+
 // Settings are the cluster-wide parameters. The cluster file gives their values at bootstrap; from
 // then on the controller owns them and distributes changes.
 type Settings struct {
@@ -22,6 +35,9 @@ type Settings struct {
 	LinkBitsPerSecond int64
 	// LinkBudgetPercent is the share of the link that foreground and catch-up traffic may use together.
 	LinkBudgetPercent int
+	AsyncPolicy       AsyncPolicy
+	// ArbiterAddress is the arbiter's gRPC address, or empty without an arbiter.
+	ArbiterAddress string
 }
 
 // GetLinkBudget returns the bytes per second that foreground and catch-up traffic may use together.
@@ -39,5 +55,6 @@ func MakeDefaultSettings() Settings {
 		RepairAfter:       5 * time.Minute,
 		LinkBitsPerSecond: 10_000_000_000,
 		LinkBudgetPercent: 70,
+		AsyncPolicy:       AsyncAutomatic,
 	}
 }
