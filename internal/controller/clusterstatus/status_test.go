@@ -1,0 +1,66 @@
+package clusterstatus
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/controller/metadata/metadatatest"
+)
+
+// makeHealthyInput returns a cluster in which node 5 serves the shards 0 and 1, and node 6 the shards 2 and 3.
+func makeHealthyInput(t *testing.T) *Input {
+	state := metadatatest.NewState(t)
+	input := &Input{State: state, Self: state.Topology.Nodes[0]}
+	for index := range state.Topology.Nodes {
+		process := &Process{Node: &state.Topology.Nodes[index], IsLive: true, IsAdmitted: true, IsUp: true}
+		input.Processes = append(input.Processes, process)
+	}
+	setServedShards(input.Processes[4], 0, 1)
+	setServedShards(input.Processes[5], 2, 3)
+	return input
+}
+
+func setServedShards(process *Process, shards ...uint32) {
+	process.Load = &controlpb.Load{ServingCount: uint32(len(shards))}
+	process.Conditions = &controlpb.ShardConditions{
+		Version: process.Conditions.GetVersion() + 1,
+		Groups:  []*controlpb.ConditionGroup{{Condition: twinkvv1.ShardCondition_SHARD_CONDITION_HEALTHY, Shards: shards}},
+	}
+}
+
+func TestLastReportOfDownNodeDoesNotCount(t *testing.T) {
+	var builder Builder
+	input := makeHealthyInput(t)
+	result := builder.BuildStatus(input)
+	require.Empty(t, result.DegradedReasons)
+	require.Equal(t, new(uint64(0)), result.SingleSiteWriteCount)
+
+	input.Processes[5].IsLive, input.Processes[5].IsUp = false, false
+	result = builder.BuildStatus(input)
+	require.EqualValues(t, 2, result.UnavailableShardCount)
+	require.Nil(t, result.SingleSiteWriteCount, "the lag of an unavailable shard is unknown")
+	require.Contains(t, result.DegradedReasons, "not up: process-6")
+}
+
+func TestOverlappingReportsHideNoUnavailableShard(t *testing.T) {
+	var builder Builder
+	input := makeHealthyInput(t)
+	require.Zero(t, builder.BuildStatus(input).UnavailableShardCount)
+	setServedShards(input.Processes[5], 1, 2)
+	require.EqualValues(t, 1, builder.BuildStatus(input).UnavailableShardCount)
+}
+
+func TestLinkStateFollowsAllSecondaryNodes(t *testing.T) {
+	var builder Builder
+	input := makeHealthyInput(t)
+	first, second := input.Processes[6], input.Processes[7]
+	first.IsUnanswered = true
+	require.Equal(t, controlpb.LinkUp, builder.BuildStatus(input).Link.State)
+	second.IsUnanswered = true
+	require.Equal(t, controlpb.LinkOneWay, builder.BuildStatus(input).Link.State)
+	first.IsLive, second.IsLive = false, false
+	require.Equal(t, controlpb.LinkDown, builder.BuildStatus(input).Link.State)
+}
