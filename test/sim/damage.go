@@ -54,19 +54,19 @@ func (c *Cluster) rollBackWithoutWitnesses(p *Process) (end func()) {
 	heal := c.Network.Block([]*Process{p}, slices.Concat(c.drawSubset(), DrawItem(c, [][]*Process{nil, c.GetControllers()})))
 	backup := p.CopyDisk()
 	c.RunFor(c.DrawDuration(0, DrawItem(c, []time.Duration{20 * time.Millisecond, 300 * time.Millisecond, 6 * time.Second})))
-	witnesses := DrawItem(c, [][]*Process{c.Processes, c.drawSubset(), c.drawSubset()})
-	for _, witness := range witnesses {
-		c.crash(witness)
+	crashed := DrawItem(c, [][]*Process{c.Processes, c.drawSubset(), c.drawSubset()})
+	for _, other := range crashed {
+		c.crash(other)
 	}
 	p.RestoreDisk(backup)
 	c.RunFor(c.DrawDuration(0, 2*maxRetransmissionTime))
 	heal()
 	for _, other := range slices.Concat(c.GetControllers(), c.drawSubset(), []*Process{p}) {
-		if other == p || slices.Contains(witnesses, other) {
+		if other == p || slices.Contains(crashed, other) {
 			other.Start()
 		}
 	}
-	return makeGroupStart(witnesses)
+	return makeGroupStart(crashed)
 }
 
 // rollBackLastCommit lets a leader and one other voter commit alone. One of them then loses that, and the other

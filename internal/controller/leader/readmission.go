@@ -116,7 +116,9 @@ func (l *Leader) endFinishedGrants() *controlpb.Change {
 			grant.Shards = slices.DeleteFunc(grant.Shards, func(shard uint32) bool {
 				return slices.Contains(offer.importedShards, shard)
 			})
-			isChanged = isChanged || len(grant.Shards) < grantedCount
+			if len(grant.Shards) < grantedCount {
+				isChanged = true
+			}
 		}
 	}
 	if !isChanged {

@@ -20,7 +20,7 @@ const (
 var ErrThrottled = errors.New("the shard's leader is overloaded, and this client has its share of requests there")
 
 // throttle keeps the excess of an overloaded node in the client. Receiving a request only to refuse it would
-// take CPU time from the accepted ones, and would queue them in the sockets, where no admission control is.
+// take CPU time from the accepted ones, and would queue them in the sockets, where nothing sheds load.
 type throttle struct {
 	inFlightCount atomic.Int64
 	// scaledLimit is in units of 1/answersPerIncrease attempts. It applies before expiry, which is on

@@ -103,7 +103,9 @@ func (c *Config) Validate() error {
 		if member.Suspended && !member.IsLearner() {
 			return fmt.Errorf("%w: voter=%s is suspended", ErrInvalidConfig, member.ID)
 		}
-		hasVoter = hasVoter || member.Voter
+		if member.Voter {
+			hasVoter = true
+		}
 	}
 	if !hasVoter {
 		return fmt.Errorf("%w: no voter", ErrInvalidConfig)
@@ -147,7 +149,9 @@ func (c *Config) planChange(target *Config) (*Config, error) {
 		if next != nil && next.LogOnly && !member.LogOnly {
 			return nil, fmt.Errorf("%w: member=%s cannot become log-only", ErrInvalidConfig, member.ID)
 		}
-		changesVoters = changesVoters || next != nil && next.Voter != member.Voter
+		if next != nil && next.Voter != member.Voter {
+			changesVoters = true
+		}
 	}
 	planned := target.Clone()
 	for i := range planned.Members {
@@ -180,7 +184,8 @@ func (c *Config) findSwapTarget(joint *Config) *Member {
 			changeCount++
 		}
 	}
-	if len(joint.Members) != len(c.Members) || changeCount != 2 || promoted == nil || demoted == nil || promoted.Site != demoted.Site {
+	if len(joint.Members) != len(c.Members) || changeCount != 2 || promoted == nil || demoted == nil ||
+		promoted.Site != demoted.Site {
 		return nil
 	}
 	return promoted

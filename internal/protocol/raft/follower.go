@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/invariants"
 )
 
 // contextCaughtUp marks the MessageAppendResponse that FinishCatchUp sends.
@@ -11,7 +12,7 @@ const contextCaughtUp = 1
 
 func (g *Group) stepFromLeader(message *Message) {
 	if g.role == RoleLeader {
-		panic(fmt.Sprintf("replica=%s and replica=%s both lead term=%d", g.id, message.From, g.state.Term))
+		invariants.Failf("replica=%s and replica=%s both lead term=%d", g.id, message.From, g.state.Term)
 	}
 	g.becomeFollower(message.From)
 	g.observeRetain(message)
@@ -76,6 +77,10 @@ func (g *Group) mergeEntries(previous EntryID, entries []Entry) {
 		return
 	}
 	if previous.Index < g.log.getLastIndex() {
+		if previous.Index < g.state.Commit {
+			invariants.Failf("I1: replica=%s truncates after index=%d, below commitIndex=%d",
+				g.id, previous.Index, g.state.Commit)
+		}
 		g.log.truncateAfter(previous.Index)
 		g.rescanLog()
 	}
@@ -103,7 +108,8 @@ func (g *Group) AppendCommitted(term base.Term, retain base.LogIndex, previous E
 		if previous.Index <= g.state.Commit && g.GetConfig() != emptyConfig {
 			cause = ErrLogConflict
 		}
-		return fmt.Errorf("%w: previous=%+v, commitIndex=%d, last=%+v", cause, previous, g.state.Commit, g.log.getLastID())
+		return fmt.Errorf("%w: previous=%+v, commitIndex=%d, last=%+v",
+			cause, previous, g.state.Commit, g.log.getLastID())
 	}
 	g.observeCommittedSource(term)
 	g.retain = max(g.retain, retain)
@@ -126,11 +132,11 @@ func (g *Group) observeCommittedSource(term base.Term) {
 // snapshot is older than the applied index and the entries in between are no longer in memory.
 func (g *Group) InstallSnapshot(term base.Term, meta SnapshotMeta) {
 	if meta.Index <= g.state.Commit && !g.log.hasEntry(meta.EntryID) {
-		panic(fmt.Sprintf("replica=%s: snapshot=%+v is not in the log, firstIndex=%d, commitIndex=%d",
-			g.id, meta.EntryID, g.GetFirstIndex(), g.state.Commit))
+		invariants.Failf("replica=%s: snapshot=%+v is not in the log, firstIndex=%d, commitIndex=%d",
+			g.id, meta.EntryID, g.GetFirstIndex(), g.state.Commit)
 	}
 	if meta.IsLogOnly && !g.IsLogOnly() {
-		panic(fmt.Sprintf("replica=%s: log-only snapshot=%+v would replace a state with data", g.id, meta.EntryID))
+		invariants.Failf("replica=%s: log-only snapshot=%+v would replace a state with data", g.id, meta.EntryID)
 	}
 	g.observeCommittedSource(max(term, meta.Term))
 	g.restoreApplied(meta)
@@ -140,6 +146,7 @@ func (g *Group) InstallSnapshot(term base.Term, meta SnapshotMeta) {
 // FinishCatchUp tells the leader, after a sync, that this replica holds the log through its commit index.
 func (g *Group) FinishCatchUp() {
 	if g.role == RoleFollower && g.leader != 0 {
-		g.sendAfterSync(Message{Type: MessageAppendResponse, To: g.leader, Index: g.state.Commit, Context: contextCaughtUp})
+		g.sendAfterSync(Message{Type: MessageAppendResponse, To: g.leader, Index: g.state.Commit,
+			Context: contextCaughtUp})
 	}
 }

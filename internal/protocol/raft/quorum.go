@@ -1,6 +1,9 @@
 package raft
 
-import "github.com/puvela/twinkv/internal/core/base"
+import (
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/invariants"
+)
 
 // memberValues holds one value per member, parallel to Config.Members.
 type memberValues [MaxMemberCount]uint64
@@ -53,7 +56,33 @@ func (c *Config) computeCommitIndex(matches *memberValues, isTwoSite bool) base.
 	if isTwoSite {
 		index = min(index, c.computeTwoSiteIndex(matches))
 	}
+	if invariants.Enabled && index > 0 {
+		c.checkCommitIndex(matches, index, isTwoSite)
+	}
 	return base.LogIndex(index)
+}
+
+// checkCommitIndex asserts I1 and I2 by counting the voters that hold index. It shares no code with the rule.
+func (c *Config) checkCommitIndex(matches *memberValues, index uint64, isTwoSite bool) {
+	var voterCount, holderCount int
+	var hasHolder [base.SiteCount]bool
+	for i, member := range c.Members {
+		if member.Voter {
+			voterCount++
+		}
+		if member.Voter && matches[i] >= index {
+			holderCount++
+		}
+		if !member.IsLearner() && !member.LogOnly && matches[i] >= index {
+			hasHolder[member.Site] = true
+		}
+	}
+	if 2*holderCount <= voterCount {
+		invariants.Failf("I1: index=%d commits on %d of %d voters", index, holderCount, voterCount)
+	}
+	if isTwoSite && (!hasHolder[0] || !hasHolder[1]) {
+		invariants.Failf("I2: index=%d commits under the two-site rule with voters in sites=%v", index, hasHolder)
+	}
 }
 
 // isTwoSiteRule reports whether commits need both sites in stateID, given the last marker in the log.

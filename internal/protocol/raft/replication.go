@@ -45,13 +45,17 @@ func (p Progress) IsStalled() bool { return p.stalledRetryCount == maxStalledRet
 type peer struct {
 	Member
 	Progress
+	// next is the index of the next entry to send.
 	next base.LogIndex
 	// closedWindowIndex is the last index of the previous window; openWindowSize counts bytes sent since.
-	closedWindowIndex      base.LogIndex
-	openWindowSize         int
+	closedWindowIndex base.LogIndex
+	openWindowSize    int
+	// sentCommit and sentRetain are the indexes in the last message to the member.
 	sentCommit, sentRetain base.LogIndex
-	readContext            uint64
-	isProbeSent            bool
+	// readContext is the highest one that the member has confirmed in this term.
+	readContext uint64
+	// isProbeSent is set while a probe waits for its response.
+	isProbeSent bool
 	// hasReportedData is set once the member has acknowledged entries with an applied state that has data.
 	hasReportedData bool
 	// retryCount is the number of Retry calls since the member last made progress.
@@ -119,7 +123,8 @@ func (g *Group) needsCatchUp(member *peer) bool {
 func (g *Group) canCommitWithoutProbes() bool {
 	var values memberValues
 	for i := range g.leadership.peers {
-		if member := &g.leadership.peers[i]; member.ID == g.id || member.State == ProgressReplicate && g.host.IsReachable(member.ID) {
+		if member := &g.leadership.peers[i]; member.ID == g.id ||
+			member.State == ProgressReplicate && g.host.IsReachable(member.ID) {
 			values[i] = 1
 		}
 	}
@@ -143,7 +148,8 @@ func (g *Group) sendAppend(member *peer, through base.LogIndex) (count, size int
 func (g *Group) sendCommit(member *peer) {
 	member.sentCommit, member.sentRetain = min(g.state.Commit, member.Match), g.getRetainFor(member)
 	message := Message{
-		Type: MessageCommit, To: member.ID, Commit: member.sentCommit, Retain: member.sentRetain, IsLogOnly: member.LogOnly,
+		Type: MessageCommit, To: member.ID, Commit: member.sentCommit, Retain: member.sentRetain,
+		IsLogOnly: member.LogOnly,
 	}
 	if member.State == ProgressCatchUp {
 		message.Type, message.Index, message.Commit = MessageCatchUp, member.Match, g.state.Commit
@@ -173,7 +179,8 @@ func (g *Group) sendCommits() {
 func (g *Group) isFullyAcknowledged() bool {
 	for i := range g.leadership.peers {
 		member := &g.leadership.peers[i]
-		if member.Match < g.leadership.savedIndex && (member.ID == g.id || member.State == ProgressReplicate && g.host.IsReachable(member.ID)) {
+		if member.Match < g.leadership.savedIndex &&
+			(member.ID == g.id || member.State == ProgressReplicate && g.host.IsReachable(member.ID)) {
 			return false
 		}
 	}
@@ -195,7 +202,8 @@ func (g *Group) handleAppendResponse(response *Message) {
 	isProgress := response.Index > member.Match
 	member.Match = max(member.Match, response.Index)
 	isConfirmed := member.State == ProgressProbe && response.Index+1 >= member.next ||
-		member.State == ProgressCatchUp && (response.Context == contextCaughtUp || member.Match == g.leadership.savedIndex)
+		member.State == ProgressCatchUp &&
+			(response.Context == contextCaughtUp || member.Match == g.leadership.savedIndex)
 	if isConfirmed {
 		member.setState(ProgressReplicate)
 		member.next = member.Match + 1
@@ -255,7 +263,8 @@ func (g *Group) needsRetry(includesCatchUp bool) bool {
 	}
 	for i := range g.leadership.peers {
 		member := &g.leadership.peers[i]
-		if (includesCatchUp || member.State != ProgressCatchUp) && (g.isAwaited(member) || g.isCommitOverdue(member)) && g.isReachablePeer(member) {
+		if (includesCatchUp || member.State != ProgressCatchUp) && (g.isAwaited(member) || g.isCommitOverdue(member)) &&
+			g.isReachablePeer(member) {
 			return true
 		}
 	}
