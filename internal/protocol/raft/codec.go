@@ -1,12 +1,12 @@
 package raft
 
 import (
-	"fmt"
 	"math"
 	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
+	"github.com/puvela/twinkv/internal/core/invariants"
 )
 
 const (
@@ -125,7 +125,7 @@ func (e *Entry) DecodeConfig() *Config {
 	reader := codec.MakeReader(e.Data)
 	config := ReadConfig(&reader)
 	if config == nil {
-		panic(fmt.Sprintf("entry index=%d term=%d holds no valid configuration", e.Index, e.Term))
+		invariants.Failf("entry index=%d term=%d holds no valid configuration", e.Index, e.Term)
 	}
 	return config
 }

@@ -1,9 +1,8 @@
 package raft
 
 import (
-	"fmt"
-
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/invariants"
 )
 
 // ForceConfig appends config as if the leader of term had proposed it, with no majority's consent. It is
@@ -12,7 +11,7 @@ import (
 func (g *Group) ForceConfig(term base.Term, config *Config) {
 	last := g.log.getLastID()
 	if term <= last.Term {
-		panic(fmt.Sprintf("replica=%s: forced term=%d does not exceed lastTerm=%d", g.id, term, last.Term))
+		invariants.Failf("replica=%s: forced term=%d does not exceed lastTerm=%d", g.id, term, last.Term)
 	}
 	g.becomeFollower(0)
 	g.observeTerm(term)

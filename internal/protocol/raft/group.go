@@ -2,10 +2,10 @@ package raft
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/invariants"
 )
 
 // configRecord is a configuration and the index of its entry, or of the snapshot that holds it.
@@ -16,23 +16,27 @@ type configRecord struct {
 
 // Group is one replica of one Raft group. It is not safe for concurrent use. A new Group may be copied, to embed it.
 type Group struct {
-	id     base.ReplicaID
-	host   Host
-	role   Role
+	id   base.ReplicaID
+	host Host
+	role Role
+	// leader is the known leader of state.Term, or zero.
 	leader base.ReplicaID
 	state  HardState
+	// retain is an index that every member is known to hold, so no replica needs to keep entries up to it.
 	retain base.LogIndex
 	// epoch is the highest epoch from the Host, from a voter, or of any entry that the log has held.
 	epoch base.Epoch
 
-	log     entryLog
+	log entryLog
+	// applied describes the last entry that TakeCommitted has returned, or the installed snapshot.
 	applied SnapshotMeta
 	// configs holds the committed configuration, then each uncommitted one in log order.
 	configs []configRecord
 	// latestConfig is that of the last element of configs. Reading it here saves a cache miss.
 	latestConfig *Config
-	marker       base.StateID
-	markerIndex  base.LogIndex
+	// marker is the state ID of the last recovery marker, committed or not, which is at or before markerIndex.
+	marker      base.StateID
+	markerIndex base.LogIndex
 	// catchUpTarget is the leader's commit index in the last MessageCatchUp.
 	catchUpTarget base.LogIndex
 	// logOnlyRetain is retain without the other site's learners. It must not reach a replica with data.
@@ -53,7 +57,7 @@ type Group struct {
 // state.Validate fails.
 func NewGroup(id base.ReplicaID, host Host, state InitialState) *Group {
 	if err := state.Validate(); err != nil {
-		panic(fmt.Sprintf("replica=%s: %v", id, err))
+		invariants.Failf("replica=%s: %v", id, err)
 	}
 	g := &Group{id: id, host: host, state: state.HardState}
 	g.log = entryLog{previous: state.Previous, entries: state.Entries, dataSize: sumDataSize(state.Entries)}
@@ -119,7 +123,7 @@ func (g *Group) advanceCommit(index base.LogIndex) {
 		return
 	}
 	if index > g.log.getLastIndex() {
-		panic(fmt.Sprintf("replica=%s: commitIndex=%d exceeds lastIndex=%d", g.id, index, g.log.getLastIndex()))
+		invariants.Failf("replica=%s: commitIndex=%d exceeds lastIndex=%d", g.id, index, g.log.getLastIndex())
 	}
 	g.state.Commit = index
 	g.dropSupersededConfigs()
@@ -206,7 +210,8 @@ func (g *Group) TakeCommitted(maxCount int) []Entry {
 
 // Compact drops the in-memory entries up to through, or up to the applied index if that is lower.
 func (g *Group) Compact(through base.LogIndex) {
-	if through = min(through, g.applied.Index); through > g.log.previous.Index {
+	through = min(through, g.applied.Index)
+	if through > g.log.previous.Index {
 		g.log.compactThrough(through)
 	}
 }
