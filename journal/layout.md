@@ -1,0 +1,80 @@
+# Splitting the controller, and one place for timeouts
+
+## The problem
+
+`internal/controller` was one package, in which `leader` embedded `*Controller`. Every decision could therefore reach the Raft group, the log and
+the peers, and the heartbeat code called back into decisions. Status was built from the same fields. Apart from a fuzz test and a percentile test, nothing
+could be tested without a simulated cluster. The package had its own log writer and its own liveness predicates.
+
+Timeouts were literals in a dozen packages, and some depended on others without saying so. The agent's `resumeDuration = 1400 ms` was the node's echo
+timeout plus its longest extension. A change of either would have made status count the shards of a resumed node too early.
+
+## The split
+
+| Package | Within the controller, depends on | Unit tests need |
+|---|---|---|
+| `metadata` | `controlpb` | Nothing |
+| `consensus` | `metadata`, and a `Host` of five methods | Three replicas on memory disks |
+| `clusterstatus` | `metadata` | An `Input` value |
+| `leader` | `metadata`, `clusterstatus`, the interfaces `Proposer` and `Group` | A stub of both interfaces |
+
+Options considered, but not built:
+
+- **Keep `leader` in the root package, and only remove the embedding.** The compiler would not stop the next decision from reaching the Controller again.
+- **Give `leader` only a proposal interface.** Lease rounds, the admission of controllers and the confirmation of the generation travel in heartbeats, not
+  in the log. Hence the second interface, `Group`. With 11 methods it is the widest boundary that remains.
+- **Put the lease rounds into `leader`.** A follower has to remember them, and has no `Leader`. `consensus` owns the `Grantor`, and lends it to the mode machine.
+- **Share the node's whole failure detector.** Controllers need no echoes, latency comparison or starvation extension, and their heartbeat is a
+  protobuf message. They share `liveness.Contact`. Likewise they share `raftlog.Appender` and not the record format, because their stored batches must still open.
+
+Two operations still read the status, on purpose: a switchover and a node removal are refused for what the operator can see.
+
+## Evidence that behavior did not change
+
+The simulation's digest covers the time and bytes of every frame and response.
+
+| Step | Runs | Result |
+|---|---|---|
+| The split, with `timing` and assertions in controller, mode and agent | 24 seeds of each of three scenarios: faults, promotions, operator errors | 72 of 72 digests equal |
+| Handlers, renames, and `timing` in failover, catch-up and router | 12 seeds of the same | 36 of 36 equal |
+
+The shared appender is a commit of its own, and was not compared by digest: it releases and prepares segments in two tasks instead of one, which changes the
+simulated schedule. The simulation's checkers and the stored fixtures cover it.
+
+## Timeouts
+
+`core/timing` has four base intervals: tick, heartbeat, report and failover. Every value stayed the same, so each formula was written for an existing number.
+Some are real derivations (`MaxDetectionTime`, `ControllerPauseThreshold`), and others only a scale (`StableAfter`). The tests of the orderings carry the
+weight. All of them held at the first run. The tightest is a shard's election, 950 ms against a `FailoverInterval` of 1 s.
+
+Batching delays, pacing, load shedding and log rate limits stayed in their packages. Nothing else depends on them.
+
+## Admin requests stay in frames
+
+A node forwards an operator's request to the controller leader in a control frame, with its own ID, resending and deadline. gRPC would replace those. But the simulation sends every
+operation and every status check through this path, under loss, reordering and changes of leader, and gRPC needs goroutines and sockets. The leader's deduplication would
+be needed with gRPC too, and controllers would need a gRPC listener. So the frames stay. They carry `Any` and a gRPC status, so a new RPC needs three lines
+in `server/admin/forward.go` and one case in `planOperation`. A generic handler built from the service descriptor would save those three lines, but would forward any
+future RPC without a decision to do so.
+
+## Small packages that stay
+
+`net/shardmap` imports the public API, so merging it into `core/topology` would make `core` depend on gRPC. `server/pbjson` prints 64-bit integers as numbers and
+unknown values as null. `protojson` prints such integers as strings, which would break the released JSON documents.
+
+## Names
+
+| Term | Its one meaning | The other uses became |
+|---|---|---|
+| witness | What one process remembers of another's durable log sequence | holder, for the process that remembers it |
+| admission | The controller's acceptance of a process and its disk | load shedding |
+| slot | A position in a shard's layout | bucket (pacer), pool index (router) |
+
+The hash table in `engine` keeps its slots, the standard term there. The JSON field `mistakes` of `twinkv config check` is released, and keeps its name.
+
+## A wrong guess
+
+The first unit test of a restart of all controllers found no leader after 1 s. The guess was equal random streams in the test, and separate streams changed nothing. A
+trace showed the cause: the campaign stagger counts only peers that have been heard, and the first election timeout is set before any has. Three voters that start in the same
+instant split the first vote, and the second campaign starts 500 ms later. That needs starts within one sync of each other and delays only a cold start, so the code is unchanged and
+the test allows two elections.
