@@ -78,6 +78,17 @@ var Scenarios = []Scenario{
 	{Name: "cut-controller-kill", Summary: "The link is cut five times, and the controller leader dies at a different moment of each switch",
 		configure: shortenHysteresis, run: runControllerKillDuringSwitch},
 
+	{Name: "third-voter", Summary: "The link is cut, and every shard gets a third voter within 15 s",
+		Duration: shortFault, MinNodeCount: 6, run: runThirdVoter},
+	{Name: "third-voter-flap", Summary: "The link is down for 3 s, and later up for 3 s; neither changes the voters",
+		MinNodeCount: 6, run: runThirdVoterFlap},
+	{Name: "node-then-link", Summary: "A primary node loses power, and 30 s later the link is cut",
+		Duration: 2 * longFault, MinNodeCount: 6, run: runNodeThenLink},
+	{Name: "only-site-power-loss", Summary: "Behind a cut link a node loses power, and a minute later its partner does",
+		Duration: time.Minute, MinNodeCount: 8, run: runOnlySitePowerLoss},
+	{Name: "only-site-restart", Summary: "After a promotion every process is restarted in turn, and then a disk is lost",
+		MinNodeCount: 6, run: runOnlySiteRestart},
+
 	{Name: "empty-disk", Summary: "A node of each site returns with an empty disk", run: makeRebuild(wipeProcesses)},
 	{Name: "old-disk", Summary: "A node of each site returns with an old copy of its disk", run: makeRebuild(restoreOldDisk)},
 	{Name: "old-disk-reboot", Summary: "A node of each site reboots with an old copy of its disk", run: makeRebuild(addReboot(restoreOldDisk))},

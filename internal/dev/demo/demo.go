@@ -83,6 +83,7 @@ func RunDemo(ctx context.Context, options Options) (_ *Result, err error) {
 		{"Heal the link. West catches up in sync-recover mode, then the cluster returns to sync", d.healLink},
 		{"Destroy east: kill its processes and delete its disks. West does not promote itself", d.destroyPrimary},
 		{"Fence east and promote west (twinkv dr fence, twinkv dr promote)", d.promoteSecondary},
+		{"Kill a node of west. Temporary third voters keep its shards available", d.killPromotedNode},
 		{"Start east with empty disks and make it the secondary (twinkv dr rejoin)", d.rejoinSite},
 		{"Read back every key and check the clients' history", d.verifyHistory},
 	}
