@@ -15,6 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/internal/dev/devcluster"
 )
 
@@ -61,6 +62,17 @@ func StartCluster(tb testing.TB, options devcluster.Options) *devcluster.Cluster
 		require.NoError(tb, cluster.Stop())
 	})
 	return cluster
+}
+
+// ConnectClient returns a client with the cluster's client file, which closes with the test.
+func ConnectClient(tb testing.TB, cluster *devcluster.Cluster) *client.Client {
+	tb.Helper()
+	options, err := client.LoadOptions(cluster.GetClientConfigPath())
+	require.NoError(tb, err)
+	connected, err := client.Connect(tb.Context(), options)
+	require.NoError(tb, err)
+	tb.Cleanup(connected.Close)
+	return connected
 }
 
 // Result is the outcome of one command.

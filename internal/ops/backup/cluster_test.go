@@ -22,15 +22,6 @@ import (
 	"github.com/puvela/twinkv/internal/ops/backup"
 )
 
-func connectClient(t *testing.T, cluster *devcluster.Cluster) *client.Client {
-	options, err := client.LoadOptions(cluster.GetClientConfigPath())
-	require.NoError(t, err)
-	connected, err := client.Connect(t.Context(), options)
-	require.NoError(t, err)
-	t.Cleanup(connected.Close)
-	return connected
-}
-
 func readAllKeys(t *testing.T, source *client.Client) map[string]string {
 	values := map[string]string{}
 	for item, err := range source.ScanAll(t.Context(), nil) {
@@ -75,7 +66,7 @@ func incrementPair(ctx context.Context, t *testing.T, target *client.Client, ack
 
 func TestBackupUnderLoadRestoresIntoOtherCluster(t *testing.T) {
 	source := devtest.StartCluster(t, devcluster.Options{NodeCount: 6, ShardCount: 24, TLS: true})
-	sourceClient := connectClient(t, source)
+	sourceClient := devtest.ConnectClient(t, source)
 	expected := writeStaticKeys(t, sourceClient)
 	ctx, stopWriter := context.WithCancel(t.Context())
 	var acknowledged atomic.Int64
@@ -101,7 +92,7 @@ func TestBackupUnderLoadRestoresIntoOtherCluster(t *testing.T) {
 	require.Zero(t, devtest.RunCommand(t, nil, "backup", "verify", path).ExitCode)
 
 	target := devtest.StartCluster(t, devcluster.Options{NodeCount: 4, ShardCount: 7})
-	targetClient := connectClient(t, target)
+	targetClient := devtest.ConnectClient(t, target)
 	damagedPath := t.TempDir()
 	require.NoError(t, os.CopyFS(damagedPath, os.DirFS(path)))
 	require.NoError(t, os.Truncate(filepath.Join(damagedPath, "shard-000023.zst"), 20))

@@ -56,7 +56,7 @@ func overwriteKeys(t *testing.T, target *client.Client, value string) (lowest, h
 
 func TestRestoreKeepsRequestIDsAndReusesNoVersion(t *testing.T) {
 	source := devtest.StartCluster(t, devcluster.Options{ShardCount: 6, ControllersPerSite: 1})
-	sourceClient, path := connectClient(t, source), filepath.Join(t.TempDir(), "backup")
+	sourceClient, path := devtest.ConnectClient(t, source), filepath.Join(t.TempDir(), "backup")
 	firstOutcomes := runRequests(t, sourceClient)
 	overwriteKeys(t, sourceClient, "in the backup")
 	expected := readAllKeys(t, sourceClient)
@@ -67,7 +67,7 @@ func TestRestoreKeepsRequestIDsAndReusesNoVersion(t *testing.T) {
 	require.NoError(t, source.Stop())
 
 	target := devtest.StartCluster(t, devcluster.Options{ShardCount: 4, ControllersPerSite: 1, TLS: true})
-	targetClient := connectClient(t, target)
+	targetClient := devtest.ConnectClient(t, target)
 	requireCommand(t, target, "restore", path)
 	require.Equal(t, firstOutcomes, runRequests(t, targetClient))
 	require.Equal(t, expected, readAllKeys(t, targetClient))

@@ -26,8 +26,6 @@ const (
 	east, west        = devcluster.SiteEast, devcluster.SiteWest
 )
 
-func isAsync(status *twinkvv1.Status) bool { return status.Mode == "async" }
-
 // A section with commands must be added to a test of this file.
 func TestEverySectionIsExecuted(t *testing.T) {
 	source, err := os.ReadFile("runbook_test.go")
@@ -42,46 +40,47 @@ func TestEverySectionIsExecuted(t *testing.T) {
 func TestPrimaryLossInSync(t *testing.T) {
 	f := newFixture(t, primaryLossPage, 4)
 	fence := []string{"dr", "fence", "--confirm-primary-fenced"}
-	f.requireRefusal(1, "is serving", append(fence, "dev", "--primary-stopped-at", time.Now().Format(time.RFC3339))...)
-	require.NoError(t, f.cluster.WipeProcesses(f.ctx, east))
-	f.requireRefusal(1, "Run 'twinkv dr fence' first", "dr", "promote")
-	f.requireRefusal(1, `names cluster "prod"`, append(fence, "prod", "--no-evidence")...)
-	f.requireRefusal(1, "granted a lease", append(fence, "dev", "--primary-stopped-at", "2020-01-01T00:00:00Z")...)
-	f.requireRefusal(2, "expected an RFC 3339 time", append(fence, "dev", "--primary-stopped-at", "yesterday")...)
-	f.requireRefusal(2, "at least one of the flags", append(fence, "dev")...)
+	f.RequireRefusal(1, "is serving", append(fence, "dev", "--primary-stopped-at", time.Now().Format(time.RFC3339))...)
+	require.NoError(t, f.Cluster.WipeProcesses(f.Context, east))
+	f.RequireRefusal(1, "Run 'twinkv dr fence' first", "dr", "promote")
+	f.RequireRefusal(1, `names cluster "prod"`, append(fence, "prod", "--no-evidence")...)
+	f.RequireRefusal(1, "granted a lease", append(fence, "dev", "--primary-stopped-at", "2020-01-01T00:00:00Z")...)
+	f.RequireRefusal(2, "expected an RFC 3339 time", append(fence, "dev", "--primary-stopped-at", "yesterday")...)
+	f.RequireRefusal(2, "at least one of the flags", append(fence, "dev")...)
 
 	f.runSection("With neither")
-	require.Contains(t, devtest.RunCommand(t, f.cluster, "dr", "promote", "--dry-run").Stdout, "possible-data-loss")
+	require.Contains(t, f.TryCommand("dr", "promote", "--dry-run").Stdout, "possible-data-loss")
 	f.runSection("With the highest state ID that any client received", "HIGHEST_STATE_ID=1")
 	require.Contains(t, f.runSection("2. Promote the secondary site"), "No acknowledged write is lost.")
 	stored := f.readReport("promotion-report.json")
 	require.Equal(t, report{Verdict: "no-data-loss", LastStateID: 1, LastMode: "sync", PossiblyMissing: []base.StateID{}, Evidence: stored.Evidence, Shards: []struct{}{}}, stored)
 
-	require.NoError(t, f.cluster.KillProcesses(f.ctx, west))
-	require.NoError(t, f.cluster.StartProcesses(f.ctx, west, east))
+	require.NoError(t, f.Cluster.KillProcesses(f.Context, west))
+	require.NoError(t, f.Cluster.StartProcesses(f.Context, west, east))
 	f.runSection("2. Promote the secondary site")
 	require.Equal(t, stored, f.readReport("promotion-report.json"))
 	f.runSection("4. Rejoin the old site")
-	require.Contains(t, devtest.RunCommand(t, f.cluster, "history").Stdout, "promoted site west: no-data-loss")
+	require.Contains(t, f.TryCommand("history").Stdout, "promoted site west: no-data-loss")
 	f.runSection("5. Fail back")
-	status := f.waitForStatus(func(status *twinkvv1.Status) bool { return status.PrimarySite == east })
+	status := f.WaitForStatus(func(status *twinkvv1.Status) bool { return status.PrimarySite == east })
 	require.Equal(t, "sync", status.Mode)
 	require.EqualValues(t, 2, status.Generation)
-	f.verifyLoad()
+	f.load.VerifyHistory()
 }
 
 func TestPrimaryLossInAsync(t *testing.T) {
 	f := newFixture(t, primaryLossPage, 4)
-	require.NoError(t, f.cluster.CutLink(f.ctx, link.Cut{}))
-	f.waitForStatus(isAsync)
+	require.NoError(t, f.Cluster.CutLink(f.Context, link.Cut{}))
+	f.WaitForMode("async")
 	time.Sleep(time.Second)
-	require.NoError(t, f.cluster.KillProcesses(f.ctx, east))
+	require.NoError(t, f.Cluster.KillProcesses(f.Context, east))
 	f.runSection("With the time by which it had stopped", "STOPPED_AT="+time.Now().Format(time.RFC3339))
 	f.runSection("2. Promote the secondary site")
 	stored := f.readReport("promotion-report.json")
 	require.Equal(t, "possible-data-loss", stored.Verdict)
 	require.Equal(t, []base.StateID{2}, stored.PossiblyMissing)
-	missing := f.verifyLoad(2).MissingWrites
+	_, verification := f.load.VerifyHistory(2)
+	missing := verification.MissingWrites
 	require.NotEmpty(t, missing)
 
 	f.runSection("3. Export the dropped writes", "OLD_DATA_DIRECTORIES=("+f.listDataDirectories(east)+")")
@@ -94,9 +93,9 @@ func TestPrimaryLossInAsync(t *testing.T) {
 	}
 	require.Subset(t, exported, missing)
 
-	require.NoError(t, f.cluster.HealLink(f.ctx))
-	require.NoError(t, f.cluster.StartProcesses(f.ctx, east))
-	f.requireRefusal(1, "skipped 2 stores of running nodes", "dr", "reconcile", f.cluster.GetDirectory()+"/data/east-1", f.cluster.GetDirectory()+"/data/east-2")
+	require.NoError(t, f.Cluster.HealLink(f.Context))
+	require.NoError(t, f.Cluster.StartProcesses(f.Context, east))
+	f.RequireRefusal(1, "skipped 2 stores of running nodes", "dr", "reconcile", f.Cluster.GetDirectory()+"/data/east-1", f.Cluster.GetDirectory()+"/data/east-2")
 	f.runSection("4. Rejoin the old site")
 	f.runSection("3. Export the dropped writes")
 	require.Equal(t, bytes.Count(export, []byte{'\n'}), bytes.Count(f.readFile("dropped.jsonl"), []byte{'\n'}))
@@ -110,26 +109,26 @@ func isServingAllShards(status *twinkvv1.Status) bool {
 func TestPrimaryLossWithUnavailableShards(t *testing.T) {
 	for name, restore := range map[string]func(f *fixture, voter, learner string){
 		"both nodes return": func(f *fixture, voter, learner string) {
-			require.NoError(f.t, f.cluster.StartProcesses(f.ctx, voter, learner))
+			require.NoError(f.T, f.Cluster.StartProcesses(f.Context, voter, learner))
 		},
 		"old primary's disks": func(f *fixture, voter, learner string) {
 			f.runSection("Import from the old site's disks", "MISSING_NODES="+voter+","+learner)
-			require.NoError(f.t, f.cluster.WipeProcesses(f.ctx, voter, learner))
-			require.NoError(f.t, f.cluster.StartProcesses(f.ctx, voter, learner))
+			require.NoError(f.T, f.Cluster.WipeProcesses(f.Context, voter, learner))
+			require.NoError(f.T, f.Cluster.StartProcesses(f.Context, voter, learner))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f, voter, learner := promoteWithoutShard(t)
 			restore(f, voter, learner)
-			f.waitForStatus(isServingAllShards)
-			require.NoError(t, f.cluster.StartProcesses(f.ctx, east))
-			f.requireRefusal(1, "dr reconcile", "dr", "rejoin")
-			require.NoError(t, f.cluster.KillProcesses(f.ctx, east))
+			f.WaitForStatus(isServingAllShards)
+			require.NoError(t, f.Cluster.StartProcesses(f.Context, east))
+			f.RequireRefusal(1, "dr reconcile", "dr", "rejoin")
+			require.NoError(t, f.Cluster.KillProcesses(f.Context, east))
 			f.runSection("3. Export the dropped writes")
-			require.NoError(t, f.cluster.StartProcesses(f.ctx, east))
+			require.NoError(t, f.Cluster.StartProcesses(f.Context, east))
 			f.runSection("4. Rejoin the old site")
 			require.Contains(t, f.runSection("4. Rejoin the old site"), "may already join")
-			f.verifyLoad()
+			f.load.VerifyHistory()
 		})
 	}
 }
@@ -139,70 +138,69 @@ func promoteWithoutShard(t *testing.T) (f *fixture, voter, learner string) {
 	f = newFixture(t, primaryLossPage, 10)
 	shard := f.findShard()
 	f.load.Stop()
-	require.Zero(t, devtest.RunCommand(t, f.cluster, "verify").ExitCode)
-	require.NoError(t, f.cluster.KillProcesses(f.ctx, east, shard.SecondaryVoter, shard.Learner))
+	f.RunCommand("verify")
+	require.NoError(t, f.Cluster.KillProcesses(f.Context, east, shard.SecondaryVoter, shard.Learner))
 	require.Contains(t, f.runSection("1. Fence the primary site"), shard.Learner)
-	f.requireRefusal(1, "would become unavailable", "dr", "fence", "--confirm-primary-fenced", "dev", "--no-evidence")
+	f.RequireRefusal(1, "would become unavailable", "dr", "fence", "--confirm-primary-fenced", "dev", "--no-evidence")
 	require.Contains(t, f.runSection("Promote without them", "OLD_DATA_DIRECTORIES=("+f.listDataDirectories(east)+")"), "unavailable")
-	f.waitForStatus(func(status *twinkvv1.Status) bool { return strings.Contains(status.WaitingFor, "the return of") })
+	f.WaitForStatus(func(status *twinkvv1.Status) bool { return strings.Contains(status.WaitingFor, "the return of") })
 	return f, shard.SecondaryVoter, shard.Learner
 }
 
 func TestPrimaryLossWithOneReturningNode(t *testing.T) {
 	f, voter, _ := promoteWithoutShard(t)
-	require.NoError(t, f.cluster.StartProcesses(f.ctx, voter))
+	require.NoError(t, f.Cluster.StartProcesses(f.Context, voter))
 	require.Contains(t, f.runSection("Continue from one returned node", "LATE_NODE="+voter), "0 remain unavailable")
 	require.Contains(t, f.runSection("Continue from one returned node"), "0 remain unavailable")
-	f.waitForStatus(isServingAllShards)
-	f.verifyLoad()
+	f.WaitForStatus(isServingAllShards)
+	f.load.VerifyHistory()
 }
 
 // Both primary voters of a shard stop in async and are removed. Their disks have writes that no other node has.
 func TestMajorityLossWithReadableDisks(t *testing.T) {
 	f := newFixture(t, majorityLossPage, 8)
 	shard := f.findShard()
-	require.NoError(t, f.cluster.CutLink(f.ctx, link.Cut{}))
-	f.waitForStatus(func(status *twinkvv1.Status) bool { return status.GetSingleSiteWriteCount() > 100 })
-	require.NoError(t, f.cluster.KillProcesses(f.ctx, shard.Leader, shard.PrimaryVoter))
-	require.NoError(t, f.cluster.HealLink(f.ctx))
-	f.waitForStatus(func(status *twinkvv1.Status) bool { return status.Mode == "sync-recover" })
+	require.NoError(t, f.Cluster.CutLink(f.Context, link.Cut{}))
+	f.WaitForStatus(func(status *twinkvv1.Status) bool { return status.GetSingleSiteWriteCount() > 100 })
+	require.NoError(t, f.Cluster.KillProcesses(f.Context, shard.Leader, shard.PrimaryVoter))
+	require.NoError(t, f.Cluster.HealLink(f.Context))
+	f.WaitForMode("sync-recover")
 	for _, name := range []string{shard.Leader, shard.PrimaryVoter} {
-		f.requireRefusal(1, "have no majority without "+name, "node", "remove", name)
-		result := devtest.RunCommand(t, f.cluster, "node", "remove", name, "--confirm-data-loss", "dev")
-		require.Zero(t, result.ExitCode, result.Stderr)
+		f.RequireRefusal(1, "have no majority without "+name, "node", "remove", name)
+		f.RunCommand("node", "remove", name, "--confirm-data-loss", "dev")
 	}
 	f.runSection("If a disk is readable", "DEAD_NODES="+shard.Leader+","+shard.PrimaryVoter,
 		"DATA_DIRECTORIES=("+f.listDataDirectories(shard.Leader, shard.PrimaryVoter)+")")
-	f.waitForStatus(func(status *twinkvv1.Status) bool { return isServingAllShards(status) && status.Mode == "sync" })
-	f.verifyLoad()
+	f.WaitForStatus(func(status *twinkvv1.Status) bool { return isServingAllShards(status) && status.Mode == "sync" })
+	f.load.VerifyHistory()
 }
 
 func TestSecondaryLoss(t *testing.T) {
 	f := newFixture(t, secondaryLossPage, 4)
-	require.NoError(t, f.cluster.WipeProcesses(f.ctx, west))
-	f.waitForStatus(isAsync)
+	require.NoError(t, f.Cluster.WipeProcesses(f.Context, west))
+	f.WaitForMode("async")
 	require.Contains(t, f.runSection("1. Confirm the state"), "async")
-	require.NoError(t, f.cluster.StartProcesses(f.ctx, west))
+	require.NoError(t, f.Cluster.StartProcesses(f.Context, west))
 	f.runSection("2. Replace the site")
-	f.waitForStatus(func(status *twinkvv1.Status) bool { return status.Mode == "sync" })
-	f.verifyLoad()
+	f.WaitForMode("sync")
+	f.load.VerifyHistory()
 }
 
 // Both primary voters die in sync, so the secondary voter has every acknowledged write.
 func TestMajorityLoss(t *testing.T) {
 	f := newFixture(t, majorityLossPage, 8)
 	shard := f.findShard()
-	f.requireRefusal(1, "answers with an intact disk", "dr", "recover", "--dead-nodes", shard.Leader, "--confirm-nodes-dead", "dev")
-	require.NoError(t, f.cluster.KillProcesses(f.ctx, shard.Leader, shard.PrimaryVoter))
+	f.RequireRefusal(1, "answers with an intact disk", "dr", "recover", "--dead-nodes", shard.Leader, "--confirm-nodes-dead", "dev")
+	require.NoError(t, f.Cluster.KillProcesses(f.Context, shard.Leader, shard.PrimaryVoter))
 	require.Contains(t, f.runSection("1. List the shards", "DEAD_NODES="+shard.Leader+","+shard.PrimaryVoter), "dry run")
 	require.Contains(t, f.runSection("2. Force them"), "forced a recovery")
 	require.NotEmpty(t, f.readReport("recovery-report.json").Shards)
 	require.Equal(t, 1, strings.Count(f.runSection("2. Force them"), "forced a recovery"))
 	require.Empty(t, f.readReport("recovery-report.json").Shards)
-	f.waitForStatus(func(status *twinkvv1.Status) bool {
+	f.WaitForStatus(func(status *twinkvv1.Status) bool {
 		return status.Mode == "sync" && status.ServingShardCount == status.ShardCount && status.LaggingShardCount+status.UnsettledShardCount == 0
 	})
-	f.verifyLoad()
+	f.load.VerifyHistory()
 }
 
 func TestDemo(t *testing.T) {

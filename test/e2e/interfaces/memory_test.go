@@ -9,13 +9,13 @@ import (
 
 	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/internal/dev/devcluster"
-	"github.com/puvela/twinkv/internal/dev/devtest"
+	"github.com/puvela/twinkv/test/e2e"
 )
 
 // The request is small, and the values that it asks for take 2 GiB.
 func TestWideBatchStaysWithinMemory(t *testing.T) {
-	cluster := devtest.StartCluster(t, devcluster.Options{})
-	through, key, value := connectDrivers(t, cluster, "east-1")[0], []byte("key"), makeRandomValue(client.MaxValueSize)
+	f := e2e.Start(t, devcluster.Options{})
+	through, key, value := connectDrivers(f, "east-1")[0], []byte("key"), makeRandomValue(client.MaxValueSize)
 	_, err := through.WriteKey(t.Context(), client.NewPut(key, value))
 	require.NoError(t, err)
 	results, err := through.RunBatch(t.Context(), slices.Repeat([]client.Operation{{GetKey: key}}, 2048))
@@ -23,7 +23,7 @@ func TestWideBatchStaysWithinMemory(t *testing.T) {
 	results = slices.DeleteFunc(results, func(result client.OperationResult) bool { return !slices.Equal(result.Item.Value, value) })
 	require.Len(t, results, client.MaxBatchResultSize/len(value))
 
-	processes, err := cluster.ListProcesses("east")
+	processes, err := f.Cluster.ListProcesses("east")
 	require.NoError(t, err)
 	for _, process := range processes {
 		handle, err := procfs.NewProc(process.PID)

@@ -2,7 +2,6 @@ package interfaces_test
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -13,8 +12,8 @@ import (
 	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/dev/devcluster"
-	"github.com/puvela/twinkv/internal/dev/devtest"
 	"github.com/puvela/twinkv/internal/dev/link"
+	"github.com/puvela/twinkv/test/e2e"
 )
 
 // checker drives one interface in one test, with keys of its own.
@@ -79,20 +78,17 @@ func runChecks(t *testing.T, drivers []namedDriver, checks map[string]func(check
 
 func TestOperations(t *testing.T) {
 	settings := topology.Settings{AsyncAfter: 2 * time.Second}
-	cluster := devtest.StartCluster(t, devcluster.Options{Settings: settings})
+	f := e2e.Start(t, devcluster.Options{Settings: settings})
 	// A node of the secondary site leads nothing, so it forwards every request across the link.
-	runChecks(t, connectDrivers(t, cluster, "west-1"), map[string]func(checker){
+	runChecks(t, connectDrivers(f, "west-1"), map[string]func(checker){
 		"single key": checkSingleKey, "conditions": checkConditions, "request ID": checkRequestID, "transaction": checkTransaction,
 		"batch": checkBatch, "scan": checkScan, "limits": checkLimits,
 		"transaction count limits": checkTransactionCountLimits, "batch count limit": checkBatchCountLimit,
 	})
 
-	drivers := connectDrivers(t, cluster, "east-1")
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	require.NoError(t, cluster.CutLink(ctx, link.Cut{}))
-	_, err := cluster.WaitForMode(ctx, "async")
-	require.NoError(t, err)
+	drivers := connectDrivers(f, "east-1")
+	require.NoError(t, f.Cluster.CutLink(f.Context, link.Cut{}))
+	f.WaitForMode("async")
 	runChecks(t, drivers, map[string]func(checker){"link cut": checkWritesWithoutSecondary})
 }
 

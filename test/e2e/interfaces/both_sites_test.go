@@ -10,8 +10,8 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/internal/dev/devcluster"
-	"github.com/puvela/twinkv/internal/dev/devtest"
 	"github.com/puvela/twinkv/internal/dev/link"
+	"github.com/puvela/twinkv/test/e2e"
 )
 
 // listBothSitesReads returns every form of a read of key, each with a parameter that requires both sites.
@@ -75,8 +75,8 @@ func getBatchError(results []client.OperationResult, err error) error {
 
 func TestReadsRequireBothSites(t *testing.T) {
 	t.Parallel()
-	cluster := devtest.StartCluster(t, devcluster.Options{ShardCount: 4})
-	drivers := connectDrivers(t, cluster, "east-1")
+	f := e2e.Start(t, devcluster.Options{ShardCount: 4})
+	drivers := connectDrivers(f, "east-1")
 	reads := listBothSitesReads(t, drivers, "balance")
 	_, err := drivers[0].Commit(t.Context(), client.NewPut([]byte("balance"), []byte("100")))
 	require.NoError(t, err)
@@ -84,9 +84,8 @@ func TestReadsRequireBothSites(t *testing.T) {
 		require.NoError(t, runRead(true), name)
 	}
 
-	require.NoError(t, cluster.CutLink(t.Context(), link.Cut{}))
-	_, err = cluster.WaitForMode(t.Context(), "async")
-	require.NoError(t, err)
+	require.NoError(t, f.Cluster.CutLink(t.Context(), link.Cut{}))
+	f.WaitForMode("async")
 	_, err = drivers[0].Commit(t.Context(), client.NewPut([]byte("balance"), []byte("70")))
 	require.NoError(t, err)
 	for name, runRead := range reads {

@@ -1,7 +1,6 @@
 package monitoring_test
 
 import (
-	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -12,36 +11,33 @@ import (
 	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/dev/devcluster"
-	"github.com/puvela/twinkv/internal/dev/devtest"
 	"github.com/puvela/twinkv/internal/dev/link"
+	"github.com/puvela/twinkv/test/e2e"
 )
 
 func TestSingleSiteWriteCountSurvivesARestartAndFallsWithCatchUp(t *testing.T) {
 	const writeCount = 50
-	cluster := devtest.StartCluster(t, devcluster.Options{Settings: topology.Settings{AsyncAfter: 2 * time.Second, RecoverAfter: time.Hour}})
-	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
-	defer cancel()
+	f := e2e.Start(t, devcluster.Options{Settings: topology.Settings{AsyncAfter: 2 * time.Second, RecoverAfter: time.Hour}})
 	waitForStatus := func(accept func(*twinkvv1.Status) bool) {
 		t.Helper()
-		_, err := cluster.WaitForStatus(ctx, func(status *twinkvv1.Status) bool {
+		f.WaitForStatus(func(status *twinkvv1.Status) bool {
 			return !status.Stale && status.Mode == "async" && status.ServingShardCount == status.ShardCount && accept(status)
 		})
-		require.NoError(t, err)
 	}
-	connected, err := client.Connect(ctx, client.Options{Endpoints: []string{findProcess(t, cluster, "east-1").GRPCAddress}})
+	connected, err := client.Connect(f.Context, client.Options{Endpoints: []string{f.FindServer("east-1").GRPCAddress}})
 	require.NoError(t, err)
 	defer connected.Close()
-	require.NoError(t, cluster.CutLink(ctx, link.Cut{}))
+	require.NoError(t, f.Cluster.CutLink(f.Context, link.Cut{}))
 	for index := range writeCount {
-		_, err := connected.Put(ctx, fmt.Append(nil, index), nil)
+		_, err := connected.Put(f.Context, fmt.Append(nil, index), nil)
 		require.NoError(t, err)
 	}
 	hasEveryWrite := func(status *twinkvv1.Status) bool { return status.GetSingleSiteWriteCount() == writeCount }
 	waitForStatus(hasEveryWrite)
 
-	require.NoError(t, cluster.KillProcesses(ctx, "east-1"))
-	require.NoError(t, cluster.StartProcesses(ctx, "east-1"))
-	_, err = connected.Scan(ctx, client.ScanOptions{}) // Every shard needs east-1 for a majority.
+	require.NoError(t, f.Cluster.KillProcesses(f.Context, "east-1"))
+	require.NoError(t, f.Cluster.StartProcesses(f.Context, "east-1"))
+	_, err = connected.Scan(f.Context, client.ScanOptions{}) // Every shard needs east-1 for a majority.
 	require.NoError(t, err)
 	time.Sleep(time.Second) // The controller leader has the report of the new process.
 	// A new leader counts its whole log until the other site answers it, with the entries of elections and of
@@ -52,7 +48,7 @@ func TestSingleSiteWriteCountSurvivesARestartAndFallsWithCatchUp(t *testing.T) {
 		return writeCount <= count && count <= writeCount+maxControlEntryCount*uint64(status.ShardCount)
 	})
 
-	require.NoError(t, cluster.HealLink(ctx))
+	require.NoError(t, f.Cluster.HealLink(f.Context))
 	waitForStatus(func(status *twinkvv1.Status) bool {
 		return status.SingleSiteWriteCount != nil && *status.SingleSiteWriteCount == 0
 	})

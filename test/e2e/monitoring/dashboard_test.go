@@ -23,13 +23,11 @@ import (
 	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/dev/devcluster"
-	"github.com/puvela/twinkv/internal/dev/devtest"
 	"github.com/puvela/twinkv/internal/dev/link"
 	"github.com/puvela/twinkv/internal/server/dashboard"
 	"github.com/puvela/twinkv/internal/server/pbjson"
+	"github.com/puvela/twinkv/test/e2e"
 )
-
-const testTimeout = 2 * time.Minute
 
 func findChromium(t *testing.T) string {
 	path, err := exec.LookPath("chromium")
@@ -49,7 +47,7 @@ func renderPage(t *testing.T, url string) string {
 	if os.Geteuid() == 0 {
 		arguments = append(arguments, "--no-sandbox") // Chromium does not start as root with its sandbox.
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	ctx, cancel := context.WithTimeout(t.Context(), e2e.Timeout)
 	defer cancel()
 	document, err := exec.CommandContext(ctx, findChromium(t), arguments...).Output()
 	require.NoError(t, err)
@@ -65,37 +63,24 @@ func requirePageText(t *testing.T, url string, expectedTexts ...string) string {
 	return document
 }
 
-func findProcess(t *testing.T, cluster *devcluster.Cluster, name string) devcluster.Process {
-	processes, err := cluster.ListProcesses(name)
-	require.NoError(t, err)
-	return processes[0]
-}
-
-func putKey(t *testing.T, cluster *devcluster.Cluster) {
-	result := devtest.RunCommand(t, cluster, "put", "key", "value")
-	require.Zero(t, result.ExitCode, result.Stderr)
-}
-
 func TestDashboardFollowsTheCluster(t *testing.T) {
 	findChromium(t)
-	cluster := devtest.StartCluster(t, devcluster.Options{Settings: topology.Settings{AsyncAfter: 2 * time.Second, RecoverAfter: time.Second}})
-	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
-	defer cancel()
+	f := e2e.Start(t, devcluster.Options{Settings: topology.Settings{AsyncAfter: 2 * time.Second, RecoverAfter: time.Second}})
 	waitForStatus := func(target string, accept func(*twinkvv1.Status) bool) {
 		require.Eventually(t, func() bool {
-			status, err := cluster.GetStatus(ctx, target)
+			status, err := f.Cluster.GetStatus(f.Context, target)
 			return err == nil && accept(status)
-		}, testTimeout, 100*time.Millisecond)
+		}, e2e.Timeout, 100*time.Millisecond)
 	}
-	primaryURL, secondaryURL := "http://"+findProcess(t, cluster, "east-1").HTTPAddress, "http://"+findProcess(t, cluster, "west-1").HTTPAddress
+	primaryURL, secondaryURL := "http://"+f.FindServer("east-1").HTTPAddress, "http://"+f.FindServer("west-1").HTTPAddress
 	requirePageText(t, secondaryURL, "Every acknowledged write is in both sites", "east (primary)", "west-2", "Link up", "in both sites: 64")
 
 	// The first node to serve can win every election. Its transfers would add entries that the cut delays.
 	waitForStatus("east-1", func(status *twinkvv1.Status) bool {
 		return !status.Stale && status.UnsettledShardCount == 0 && status.ServingShardCount == status.ShardCount
 	})
-	require.NoError(t, cluster.CutLink(ctx, link.Cut{}))
-	putKey(t, cluster)
+	require.NoError(t, f.Cluster.CutLink(f.Context, link.Cut{}))
+	f.RunCommand("put", "key", "value")
 	waitForStatus("east-1", func(status *twinkvv1.Status) bool {
 		return status.GetSingleSiteWriteCount() == 1 && status.BlockedShardCount == 0
 	})
@@ -103,20 +88,20 @@ func TestDashboardFollowsTheCluster(t *testing.T) {
 		"no replica reachable in the other site: 64<", "state 2")
 	require.NotContains(t, requirePageText(t, secondaryURL, "The mode is unknown: east does not answer west-1"), "state 1")
 
-	require.NoError(t, cluster.HealLink(ctx))
+	require.NoError(t, f.Cluster.HealLink(f.Context))
 	waitForStatus("west-1", func(status *twinkvv1.Status) bool { return !status.Stale && status.StateId == 4 })
-	require.NoError(t, cluster.KillProcesses(ctx, "east"))
+	require.NoError(t, f.Cluster.KillProcesses(f.Context, "east"))
 	waitForStatus("west-1", func(status *twinkvv1.Status) bool { return strings.Contains(status.Advice, "fence it") })
 	requirePageText(t, secondaryURL, "<dt>State ID</dt><dd>unknown</dd>", "west (secondary)", "unknown: 64",
 		"east-1 · unreachable", "2 of 2 storage nodes reachable from here")
 }
 
 func TestShardMapIsServedWithTLS(t *testing.T) {
-	cluster := devtest.StartCluster(t, devcluster.Options{TLS: true, ControllersPerSite: 1})
-	options, err := client.LoadOptions(cluster.GetClientConfigPath())
+	f := e2e.Start(t, devcluster.Options{TLS: true, ControllersPerSite: 1})
+	options, err := client.LoadOptions(f.Cluster.GetClientConfigPath())
 	require.NoError(t, err)
 	viewer := &http.Client{Transport: &http.Transport{TLSClientConfig: options.GetTLSConfig(), DisableKeepAlives: true}}
-	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "https://"+findProcess(t, cluster, "west-1").HTTPAddress+"/dashboard/shards", nil)
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "https://"+f.FindServer("west-1").HTTPAddress+"/dashboard/shards", nil)
 	require.NoError(t, err)
 	require.EventuallyWithT(t, func(collect *assert.CollectT) {
 		response, err := viewer.Do(request)
@@ -125,7 +110,7 @@ func TestShardMapIsServedWithTLS(t *testing.T) {
 		body, err := io.ReadAll(response.Body)
 		require.NoError(collect, err)
 		require.JSONEq(collect, "["+strings.Repeat("1,", 63)+"1]", string(body))
-	}, testTimeout, 100*time.Millisecond)
+	}, e2e.Timeout, 100*time.Millisecond)
 }
 
 func TestDashboardShowsMarkupAsText(t *testing.T) {

@@ -11,14 +11,14 @@ import (
 
 	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/internal/dev/devcluster"
-	"github.com/puvela/twinkv/internal/dev/devtest"
+	"github.com/puvela/twinkv/test/e2e"
 )
 
 // BenchmarkInterfaces times one request at a time, through a node of the primary site. A batch, a
 // transaction and a scan each cover three keys. Values are incompressible.
 func BenchmarkInterfaces(b *testing.B) {
-	cluster := devtest.StartCluster(b, devcluster.Options{NodeCount: 8, ShardCount: 1024})
-	drivers := connectDrivers(b, cluster, "east-1")
+	f := e2e.Start(b, devcluster.Options{NodeCount: 8, ShardCount: 1024})
+	drivers := connectDrivers(f, "east-1")
 	for _, size := range []int{100, client.MaxValueSize} {
 		value := makeRandomValue(size)
 		// Requests rotate over tags, so that they reach every leader.

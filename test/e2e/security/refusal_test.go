@@ -29,11 +29,11 @@ import (
 	_ "github.com/puvela/twinkv/internal/cli" // Registers the descriptors of every service.
 	"github.com/puvela/twinkv/internal/config"
 	"github.com/puvela/twinkv/internal/dev/devcluster"
-	"github.com/puvela/twinkv/internal/dev/devtest"
 	"github.com/puvela/twinkv/internal/net/dial"
 	"github.com/puvela/twinkv/internal/net/rpc"
 	"github.com/puvela/twinkv/internal/net/security"
 	"github.com/puvela/twinkv/internal/ops/ca"
+	"github.com/puvela/twinkv/test/e2e"
 )
 
 // The certificates that each kind of endpoint must accept. It must refuse all others.
@@ -59,16 +59,15 @@ type endpoint struct {
 }
 
 func TestEveryEndpointChecksTheCertificate(t *testing.T) {
-	cluster := devtest.StartCluster(t, devcluster.Options{TLS: true, ControllersPerSite: 1})
-	file, err := cluster.LoadConfig()
-	require.NoError(t, err)
+	f := e2e.Start(t, devcluster.Options{TLS: true, ControllersPerSite: 1})
+	file := f.LoadConfig()
 	sources := createCallers(t, file)
 	node, controller := file.FindNode("east-1"), file.FindNode("east-controller-1")
 	endpoints := slices.Concat(
 		listGRPCEndpoints(t, node, sources["operator"]), listHTTPEndpoints(node, controller), listStreamEndpoints(node),
 		[]endpoint{makePeerEndpoint(node), makePeerEndpoint(controller)})
 	t.Cleanup(func() { // It runs after the parallel subtests.
-		require.Regexp(t, `"refused a request".*"method":"/twinkv.*name=\\"test-read\\"`, cluster.ReadLogTail(node.Name, 10_000))
+		require.Regexp(t, `"refused a request".*"method":"/twinkv.*name=\\"test-read\\"`, f.Cluster.ReadLogTail(node.Name, 10_000))
 	})
 	for _, target := range endpoints {
 		t.Run(target.name, func(t *testing.T) {

@@ -4,12 +4,11 @@ package interfaces_test
 
 import (
 	"context"
-	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/client"
-	"github.com/puvela/twinkv/internal/dev/devcluster"
+	"github.com/puvela/twinkv/test/e2e"
 )
 
 // driver is one interface, in the Go client's terms. Failures of the store are *client.Error.
@@ -34,16 +33,15 @@ func (d goDriver) WriteKey(ctx context.Context, transaction *client.Transaction)
 }
 
 // connectDrivers returns every driver. The gRPC and HTTP drivers use only the node named entryNode.
-func connectDrivers(tb testing.TB, cluster *devcluster.Cluster, entryNode string) []namedDriver {
-	processes, err := cluster.ListProcesses(entryNode)
-	require.NoError(tb, err)
-	connected, err := client.Connect(tb.Context(), client.Options{Endpoints: []string{processes[0].GRPCAddress}})
+func connectDrivers(f *e2e.Fixture, entryNode string) []namedDriver {
+	tb, process := f.T, f.FindServer(entryNode)
+	connected, err := client.Connect(tb.Context(), client.Options{Endpoints: []string{process.GRPCAddress}})
 	require.NoError(tb, err)
 	tb.Cleanup(connected.Close)
 	return []namedDriver{
 		{goDriver{connected}, "go"},
-		{newGRPCDriver(tb, processes[0].GRPCAddress), "grpc"},
-		{httpDriver{"http://" + processes[0].HTTPAddress}, "http"},
-		{newCLIDriver(tb, cluster), "cli"},
+		{newGRPCDriver(tb, process.GRPCAddress), "grpc"},
+		{httpDriver{"http://" + process.HTTPAddress}, "http"},
+		{newCLIDriver(tb, f.Cluster), "cli"},
 	}
 }

@@ -1,7 +1,6 @@
 package operations
 
 import (
-	"context"
 	"fmt"
 	"net"
 	"os"
@@ -15,6 +14,7 @@ import (
 	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/internal/dev/devcluster"
 	"github.com/puvela/twinkv/internal/dev/devtest"
+	"github.com/puvela/twinkv/test/e2e"
 )
 
 // TestIdleConnectionsExhaustNoDescriptors holds more idle connections than the descriptor limit on every listener of a
@@ -29,15 +29,12 @@ func TestIdleConnectionsExhaustNoDescriptors(t *testing.T) {
 	err := os.WriteFile(binaryPath, []byte(script), 0o700)
 	syscall.ForkLock.RUnlock()
 	require.NoError(t, err)
-	cluster := devtest.StartCluster(t, devcluster.Options{BinaryPath: binaryPath, ControllersPerSite: 1, CacheSize: 16 << 20})
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
-	defer cancel()
-	file, err := cluster.LoadConfig()
-	require.NoError(t, err)
+	f := e2e.Start(t, devcluster.Options{BinaryPath: binaryPath, ControllersPerSite: 1, CacheSize: 16 << 20})
+	file := f.LoadConfig()
 	addresses := file.FindNode(nodeName).Addresses
 	for _, address := range []string{addresses.HTTP, addresses.GRPC, addresses.Stream, addresses.Peer} {
 		for range idleCount {
-			conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+			conn, err := new(net.Dialer).DialContext(f.Context, "tcp", address)
 			require.NoError(t, err)
 			t.Cleanup(func() { _ = conn.Close() })
 			if address == addresses.HTTP {
@@ -47,26 +44,25 @@ func TestIdleConnectionsExhaustNoDescriptors(t *testing.T) {
 		}
 	}
 
-	processes, err := cluster.ListProcesses(nodeName)
-	require.NoError(t, err)
-	descriptors, err := os.ReadDir(fmt.Sprintf("/proc/%d/fd", processes[0].PID))
+	process := f.FindServer(nodeName)
+	descriptors, err := os.ReadDir(fmt.Sprintf("/proc/%d/fd", process.PID))
 	require.NoError(t, err)
 	require.Less(t, len(descriptors), descriptorLimit*3/4)
 	start := time.Now()
-	writer, err := client.Connect(ctx, client.Options{Endpoints: []string{addresses.GRPC}})
+	writer, err := client.Connect(f.Context, client.Options{Endpoints: []string{addresses.GRPC}})
 	require.NoError(t, err)
 	defer writer.Close()
-	metrics, err := cluster.Fetch(ctx, processes[0], "/metrics")
+	metrics, err := f.Cluster.Fetch(f.Context, process, "/metrics")
 	require.NoError(t, err)
 	require.Regexp(t, `\ntwinkv_evicted_connections_total [1-9]`, string(metrics))
 	t.Logf("descriptor count=%d; new gRPC and HTTP clients were served in %s", len(descriptors), time.Since(start))
 
-	require.NoError(t, cluster.KillProcesses(ctx, "east-2"))
-	require.NoError(t, cluster.StartProcesses(ctx, "east-2"))
+	require.NoError(t, f.Cluster.KillProcesses(f.Context, "east-2"))
+	require.NoError(t, f.Cluster.StartProcesses(f.Context, "east-2"))
 	for index := range 100 { // Enough for a checkpoint.
-		_, err := writer.Put(ctx, fmt.Append(nil, "key", index), make([]byte, 256<<10))
+		_, err := writer.Put(f.Context, fmt.Append(nil, "key", index), make([]byte, 256<<10))
 		require.NoError(t, err)
 	}
-	require.NoError(t, cluster.WaitUntilReady(ctx))
-	require.NotContains(t, cluster.ReadLogTail(nodeName, 1000), "too many open files")
+	require.NoError(t, f.Cluster.WaitUntilReady(f.Context))
+	require.NotContains(t, f.Cluster.ReadLogTail(nodeName, 1000), "too many open files")
 }

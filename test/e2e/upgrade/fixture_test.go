@@ -2,7 +2,6 @@ package upgrade
 
 import (
 	"archive/zip"
-	"context"
 	"encoding/json"
 	"errors"
 	"flag"
@@ -12,14 +11,12 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
-	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
-	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/internal/dev/devcluster"
 	"github.com/puvela/twinkv/internal/dev/devtest"
+	"github.com/puvela/twinkv/test/e2e"
 )
 
 var (
@@ -60,15 +57,16 @@ func putWithOldClient(t *testing.T, directory, key, value string) uint64 {
 }
 
 // startOldCluster returns a running cluster of the old binary. Processes that the caller starts run the new one.
-func startOldCluster(t *testing.T, generation uint32) (*devcluster.Cluster, map[string]storedValue) {
+func startOldCluster(t *testing.T, generation uint32) (*e2e.Fixture, map[string]storedValue) {
 	if *oldBinaryPath == "" {
 		t.Skip("-old-binary is not set")
 	}
 	directory, contents := t.TempDir(), map[string]storedValue{}
 	runOldBinary(t, directory, "dev", "up", "--dir", directory, "--nodes=4", fmt.Sprint("--shards=", shardCount), "--detach")
-	cluster, err := devcluster.Open(directory, devtest.GetBinaryPath(t))
+	opened, err := devcluster.Open(directory, devtest.GetBinaryPath(t))
 	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, cluster.Stop()) })
+	t.Cleanup(func() { require.NoError(t, opened.Stop()) })
+	f := e2e.NewFixture(t, opened)
 	writeKeys := func(prefix string) {
 		for index := range keyCount {
 			key := fmt.Sprint(prefix, index)
@@ -80,75 +78,54 @@ func startOldCluster(t *testing.T, generation uint32) (*devcluster.Cluster, map[
 	}
 	writeKeys("east/")
 	if generation > 1 {
-		require.NoError(t, cluster.KillProcesses(t.Context(), devcluster.SiteEast))
+		require.NoError(t, f.Cluster.KillProcesses(t.Context(), devcluster.SiteEast))
 		runOldBinary(t, directory, "dr", "fence", "--confirm-primary-fenced=dev", "--highest-acked-state-id=1")
 		runOldBinary(t, directory, "dr", "promote")
 		writeKeys("west/")
 	}
-	return cluster, contents
+	return f, contents
 }
 
-func getDataPath(cluster *devcluster.Cluster) string {
-	return filepath.Join(cluster.GetDirectory(), "data")
+func getDataPath(f *e2e.Fixture) string {
+	return filepath.Join(f.Cluster.GetDirectory(), "data")
 }
 
 func getFixturePath(name string) string { return filepath.Join("testdata", name+"-v1.zip") }
 
-func writeFixture(t *testing.T, name string, cluster *devcluster.Cluster, contents map[string]storedValue) {
+func writeFixture(t *testing.T, name string, f *e2e.Fixture, contents map[string]storedValue) {
 	encoded, err := json.Marshal(contents)
 	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(filepath.Join(getDataPath(cluster), contentsName), encoded, 0o644))
+	require.NoError(t, os.WriteFile(filepath.Join(getDataPath(f), contentsName), encoded, 0o644))
 	file, err := os.Create(getFixturePath(name))
 	require.NoError(t, err)
 	archive := zip.NewWriter(file)
-	require.NoError(t, errors.Join(archive.AddFS(os.DirFS(getDataPath(cluster))), archive.Close(), file.Close()))
+	require.NoError(t, errors.Join(archive.AddFS(os.DirFS(getDataPath(f))), archive.Close(), file.Close()))
 }
 
 // loadFixture returns a stopped cluster with the fixture's data directories. All its addresses are new to them.
-func loadFixture(t *testing.T, name string) (cluster *devcluster.Cluster, contents map[string]storedValue) {
-	cluster = devtest.StartCluster(t, devcluster.Options{ShardCount: shardCount})
-	require.NoError(t, cluster.KillProcesses(t.Context(), devcluster.TargetAll))
+func loadFixture(t *testing.T, name string) (f *e2e.Fixture, contents map[string]storedValue) {
+	f = e2e.Start(t, devcluster.Options{ShardCount: shardCount})
+	require.NoError(t, f.Cluster.KillProcesses(t.Context(), devcluster.TargetAll))
 	archive, err := zip.OpenReader(getFixturePath(name))
 	require.NoError(t, err)
-	require.NoError(t, errors.Join(os.RemoveAll(getDataPath(cluster)), os.CopyFS(getDataPath(cluster), archive), archive.Close()))
-	encoded, err := os.ReadFile(filepath.Join(getDataPath(cluster), contentsName))
+	require.NoError(t, errors.Join(os.RemoveAll(getDataPath(f)), os.CopyFS(getDataPath(f), archive), archive.Close()))
+	encoded, err := os.ReadFile(filepath.Join(getDataPath(f), contentsName))
 	require.NoError(t, err)
 	require.NoError(t, json.Unmarshal(encoded, &contents))
-	return cluster, contents
+	return f, contents
 }
 
-func connectClient(t *testing.T, cluster *devcluster.Cluster) *client.Client {
-	options, err := client.LoadOptions(cluster.GetClientConfigPath())
-	require.NoError(t, err)
-	connected, err := client.Connect(t.Context(), options)
-	require.NoError(t, err)
-	t.Cleanup(connected.Close)
-	return connected
-}
-
-func scanContents(t *testing.T, cluster *devcluster.Cluster) map[string]storedValue {
+func scanContents(t *testing.T, f *e2e.Fixture) map[string]storedValue {
 	contents := map[string]storedValue{}
-	for item, err := range connectClient(t, cluster).ScanAll(t.Context(), nil) {
+	for item, err := range f.ConnectClient().ScanAll(t.Context(), nil) {
 		require.NoError(t, err)
 		contents[string(item.Key)] = storedValue{Value: string(item.Value), Version: item.Version}
 	}
 	return contents
 }
 
-func runNewBinary(t *testing.T, cluster *devcluster.Cluster, arguments ...string) {
-	result := devtest.RunCommand(t, cluster, arguments...)
-	require.Zero(t, result.ExitCode, "%v: %s%s", arguments, result.Stdout, result.Stderr)
-}
-
-func requireNoQuarantine(t *testing.T, cluster *devcluster.Cluster) {
-	paths, err := filepath.Glob(filepath.Join(getDataPath(cluster), "*", "quarantine-*"))
+func requireNoQuarantine(t *testing.T, f *e2e.Fixture) {
+	paths, err := filepath.Glob(filepath.Join(getDataPath(f), "*", "quarantine-*"))
 	require.NoError(t, err)
 	require.Empty(t, paths)
-}
-
-func waitForStatus(t *testing.T, cluster *devcluster.Cluster, accept func(*twinkvv1.Status) bool) {
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
-	defer cancel()
-	_, err := cluster.WaitForStatus(ctx, accept)
-	require.NoError(t, err)
 }

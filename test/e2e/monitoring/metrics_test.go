@@ -8,16 +8,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/dev/devcluster"
-	"github.com/puvela/twinkv/internal/dev/devtest"
+	"github.com/puvela/twinkv/test/e2e"
 )
 
 var metricNamePattern = regexp.MustCompile(`twinkv_[a-z_]*[a-z]\b`)
 
 func TestMetricsMatchTheAlertsAndTheManual(t *testing.T) {
-	cluster := devtest.StartCluster(t, devcluster.Options{TLS: true})
-	putKey(t, cluster)
+	f := e2e.Start(t, devcluster.Options{TLS: true})
+	f.RunCommand("put", "key", "value")
 	fetchText := func(name, path string) string {
-		body, err := cluster.Fetch(t.Context(), findProcess(t, cluster, name), path)
+		body, err := f.Cluster.Fetch(t.Context(), f.FindServer(name), path)
 		require.NoError(t, err)
 		return string(body)
 	}
@@ -30,12 +30,12 @@ func TestMetricsMatchTheAlertsAndTheManual(t *testing.T) {
 	}
 	require.NotRegexp(t, `[{,]shard\w*=`, metrics)
 
-	alerts, err := os.ReadFile("../../deploy/prometheus/alerts.yml")
+	alerts, err := os.ReadFile("../../../deploy/prometheus/alerts.yml")
 	require.NoError(t, err)
 	for _, name := range metricNamePattern.FindAllString(string(alerts), -1) {
 		require.Regexp(t, `\n`+name+`[ {]`, metrics)
 	}
-	manual, err := os.ReadFile("../../docs/operating/monitoring.md")
+	manual, err := os.ReadFile("../../../docs/operating/monitoring.md")
 	require.NoError(t, err)
 	for _, match := range regexp.MustCompile(`# TYPE (twinkv_\w+)`).FindAllStringSubmatch(metrics, -1) {
 		require.Contains(t, string(manual), "`"+match[1]+"`")

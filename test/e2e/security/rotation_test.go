@@ -14,11 +14,10 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/internal/dev/devcluster"
-	"github.com/puvela/twinkv/internal/dev/devtest"
 	"github.com/puvela/twinkv/internal/net/rpc"
 	"github.com/puvela/twinkv/internal/net/security"
+	"github.com/puvela/twinkv/test/e2e"
 )
 
 // reloadDelay exceeds the time after which every process uses changed files for new connections.
@@ -26,23 +25,15 @@ const reloadDelay = 1200 * time.Millisecond
 
 func TestAuthorityRotatesUnderLoadWithoutRestart(t *testing.T) {
 	t.Parallel()
-	cluster := devtest.StartCluster(t, devcluster.Options{TLS: true, ControllersPerSite: 1})
-	file, err := cluster.LoadConfig()
-	require.NoError(t, err)
-	runCert := func(arguments ...string) devtest.Result {
-		return devtest.RunCommand(t, nil, append([]string{"cert", "--config", cluster.GetClusterConfigPath()}, arguments...)...)
-	}
-	require.Zero(t, runCert("issue", "leaked", "--role", "write").ExitCode)
+	f := e2e.Start(t, devcluster.Options{TLS: true, ControllersPerSite: 1})
+	file := f.LoadConfig()
+	f.RunWithClusterFile("cert", "issue", "leaked", "--role", "write")
 	leakedFiles := security.LocateFiles(file.Security.CertificateDirectory, "leaked")
 	leaked, err := security.LoadClient(leakedFiles)
 	require.NoError(t, err)
 	leakedConnection := openIdleHTTPConnection(t, file.Nodes[0].Addresses.HTTP, leaked.GetConfigSource())
 
-	options, err := client.LoadOptions(cluster.GetClientConfigPath())
-	require.NoError(t, err)
-	writer, err := client.Connect(t.Context(), options)
-	require.NoError(t, err)
-	defer writer.Close()
+	writer := f.ConnectClient()
 	loadCtx, stopLoad := context.WithCancel(t.Context())
 	defer stopLoad()
 	var load errgroup.Group
@@ -57,13 +48,13 @@ func TestAuthorityRotatesUnderLoadWithoutRestart(t *testing.T) {
 		return nil
 	})
 
-	require.Zero(t, runCert("rotate-ca").ExitCode)
-	require.Contains(t, runCert("retire-ca").Stderr, "rotate or delete them first")
+	f.RunWithClusterFile("cert", "rotate-ca")
+	require.Contains(t, f.TryCommand("cert", "retire-ca", "--config", f.Cluster.GetClusterConfigPath()).Stderr, "rotate or delete them first")
 	require.NoError(t, os.Remove(leakedFiles.Certificate))
 	time.Sleep(reloadDelay)
-	require.Zero(t, runCert("rotate").ExitCode)
+	f.RunWithClusterFile("cert", "rotate")
 	time.Sleep(reloadDelay)
-	require.Zero(t, runCert("retire-ca").ExitCode)
+	f.RunWithClusterFile("cert", "retire-ca")
 
 	require.NoError(t, leakedConnection.SetReadDeadline(time.Now().Add(30*time.Second)))
 	_, err = leakedConnection.Read(make([]byte, 1))
@@ -72,7 +63,7 @@ func TestAuthorityRotatesUnderLoadWithoutRestart(t *testing.T) {
 	time.Sleep(3 * time.Second) // Every process has now replaced its connections.
 	stopLoad()
 	require.NoError(t, load.Wait())
-	require.Zero(t, devtest.RunCommand(t, cluster, "put", "after", "rotation").ExitCode)
+	f.RunCommand("put", "after", "rotation")
 	require.Error(t, callHTTP(t.Context(), leaked.GetConfigSource(), http.MethodGet, file.Nodes[0].Addresses.HTTP+"/healthz", ""))
 }
 
