@@ -90,7 +90,7 @@ func issueClientCertificate(cluster *config.Cluster, name string, role security.
 	if err := tomltable.ValidateName(name); err != nil {
 		return newUsageError("NAME=%q: %v", name, err)
 	}
-	if cluster.FindNode(name) != nil || ca.HasCertificate(cluster.Security.CertificateDirectory, name) {
+	if cluster.FindServer(name) != nil || ca.HasCertificate(cluster.Security.CertificateDirectory, name) {
 		return newUsageError("NAME=%q is in use; `twinkv cert rotate` replaces a certificate", name)
 	}
 	authority, err := ca.OpenClusterAuthority(cluster)
@@ -118,7 +118,7 @@ func rotateCertificates(cluster *config.Cluster, names []string, expiresAt time.
 		}
 	}
 	for _, summary := range summaries {
-		if node := cluster.FindNode(summary.Name); node != nil && summary.Role == security.RoleNode {
+		if node := cluster.FindServer(summary.Name); node != nil && len(summary.Hosts) > 0 {
 			summary.Hosts = node.ListHosts()
 		}
 		if err := authority.IssueCertificate(summary.Name, summary.Role, summary.Hosts, expiresAt); err != nil {

@@ -60,7 +60,7 @@ func newConfigCommand(globals *globalFlags) *cobra.Command {
 			return attachExitCode(exitUsage, checkErr)
 		},
 	}
-	check.Flags().StringVar(&name, "name", "", "also check the TLS files of this storage node or controller")
+	check.Flags().StringVar(&name, "name", "", "also check the TLS files of this storage node, controller or arbiter")
 	command := &cobra.Command{Use: "config", Short: "Check configuration files"}
 	command.AddCommand(check)
 	return command
@@ -96,7 +96,7 @@ func (r *configReport) checkFile(name string) error {
 	if name == "" {
 		return nil
 	}
-	node := cluster.FindNode(name)
+	node := cluster.FindServer(name)
 	if node == nil {
 		return fmt.Errorf("--name=%q: %s has no [[node]] or [[controller]] of that name", name, r.Path)
 	}

@@ -26,7 +26,8 @@ func newFenceCommand(globals *globalFlags) *cobra.Command {
 		Short: "Confirm that the primary site acknowledges no more writes",
 		Long: "Fence permanently stops the current generation on every node that it reaches, and stores the confirmation\n" +
 			"in the secondary site. It cannot stop a primary site that it cannot reach: cut that site off from its clients first.\n" +
-			"The evidence determines what 'dr promote' can prove about data loss.",
+			"The evidence determines what 'dr promote' can prove about data loss. With an arbiter or\n" +
+			"async_policy=manual, --no-evidence is enough.",
 		Args: cobra.NoArgs,
 	}
 	flags := addCoordinatorFlags(command, globals)
@@ -63,6 +64,11 @@ func newFenceCommand(globals *globalFlags) *cobra.Command {
 			t.addRow("Confirmed:", fence.ConfirmedAt.AsTime().Format(time.RFC3339)+" by "+fence.Operator)
 			t.addRow("Missing secondary nodes:", formatList(fence.MissingNodes))
 			t.addRow("Primary nodes reached and stopped:", len(fence.PrimaryNodes))
+			if arbiter := fence.Arbiter; arbiter.GetError() != "" {
+				t.addRow("Arbiter:", "NOT fenced; run this command again once it answers: "+arbiter.Error)
+			} else if arbiter != nil {
+				t.addRow("Arbiter:", "fenced at "+arbiter.Address)
+			}
 		})
 	}
 	return command
@@ -121,6 +127,9 @@ func fillPromotionTable(t *table, report *twinkvv1.PromotionReport) {
 		t.addRow("", amendment.Change)
 	}
 	t.addRow("Basis:", describeBasis(report.Basis))
+	if report.Assumption != "" {
+		t.addRow("Assumption:", report.Assumption)
+	}
 	addSentenceRows(t, "Evidence:", report.Evidence)
 	t.addRow("Possibly missing state IDs:", formatList(report.PossiblyMissingStateIds))
 	t.addRow("Fenced:", fmt.Sprintf("site %s at %s by %s", report.Fence.FencedSite, report.Fence.ConfirmedAt.AsTime().Format(time.RFC3339), report.Fence.Operator))

@@ -12,7 +12,7 @@ import (
 	"github.com/puvela/twinkv/internal/ops/ca"
 )
 
-func init() { registerCommand(newNodeCommand, newControllerCommand) }
+func init() { registerCommand(newNodeCommand, newControllerCommand, newArbiterCommand) }
 
 // nodeSubcommands are the constructors of the commands below `twinkv node`.
 var nodeSubcommands []commandConstructor
@@ -37,24 +37,53 @@ func newServerCommand(globals *globalFlags, role topology.Role, noun string, run
 	command := &cobra.Command{Args: cobra.NoArgs}
 	command.Flags().StringVar(&name, "name", "", "name of this "+noun+" in the cluster file (required)")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		path, err := globals.getConfigPath()
-		if err != nil {
-			return err
-		}
-		cluster, err := config.Load(path)
-		if err != nil {
-			return attachExitCode(exitUsage, err)
-		}
-		self := cluster.FindNode(name)
-		if self == nil || self.Role != role {
-			return newUsageError("--name=%q: %s has no %s of that name", name, path, noun)
-		}
-		logger := slog.New(slog.NewJSONHandler(command.ErrOrStderr(), nil)).With("node", name)
-		credentials, err := ca.LoadNode(cluster, self, logger)
-		if err != nil {
-			return err
-		}
-		return run(command.Context(), &daemon.Process{Cluster: cluster, Self: self, Credentials: credentials, Logger: logger})
+		return runServer(globals, command, run, func(cluster *config.Cluster, path string) (*config.Node, error) {
+			self := cluster.FindNode(name)
+			if self == nil || self.Role != role {
+				return nil, newUsageError("--name=%q: %s has no %s of that name", name, path, noun)
+			}
+			return self, nil
+		})
 	}
 	return command
+}
+
+func newArbiterCommand(globals *globalFlags) *cobra.Command {
+	command := &cobra.Command{
+		Use: "arbiter", Short: "Run the optional arbiter, which lets a promotion prove its verdict", Args: cobra.NoArgs,
+	}
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		return runServer(globals, command, daemon.RunArbiter, func(cluster *config.Cluster, path string) (*config.Node, error) {
+			if cluster.Arbiter == nil {
+				return nil, newUsageError("%s has no [arbiter] table", path)
+			}
+			return cluster.Arbiter, nil
+		})
+	}
+	return command
+}
+
+// runServer runs the process that findSelf selects from the cluster file.
+func runServer(
+	globals *globalFlags, command *cobra.Command, run func(context.Context, *daemon.Process) error,
+	findSelf func(cluster *config.Cluster, path string) (*config.Node, error),
+) error {
+	path, err := globals.getConfigPath()
+	if err != nil {
+		return err
+	}
+	cluster, err := config.Load(path)
+	if err != nil {
+		return attachExitCode(exitUsage, err)
+	}
+	self, err := findSelf(cluster, path)
+	if err != nil {
+		return err
+	}
+	logger := slog.New(slog.NewJSONHandler(command.ErrOrStderr(), nil)).With("node", self.Name)
+	credentials, err := ca.LoadNode(cluster, self, logger)
+	if err != nil {
+		return err
+	}
+	return run(command.Context(), &daemon.Process{Cluster: cluster, Self: self, Credentials: credentials, Logger: logger})
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -18,10 +19,13 @@ import (
 
 const dryRunDetail = "changed nothing; the settings are valid"
 
+// noArbiter is the value of --arbiter-address that removes the arbiter.
+const noArbiter = "none"
+
 func init() { registerCommand(newSettingsCommand, newMaintenanceCommand) }
 
 func newSettingsCommand(globals *globalFlags) *cobra.Command {
-	command := &cobra.Command{Use: "settings", Short: "Show or change the cluster-wide timeouts and the link budget"}
+	command := &cobra.Command{Use: "settings", Short: "Show or change the cluster-wide timeouts, async policy and link budget"}
 	command.AddCommand(newSettingsSetCommand(globals), &cobra.Command{
 		Use: "show", Short: "Show the settings in force", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -37,6 +41,8 @@ func newSettingsCommand(globals *globalFlags) *cobra.Command {
 			return globals.printResult(command, current.Settings, func(t *table) {
 				t.addRow("max_write_stall", settings.MaxWriteStall)
 				t.addRow("async_after", settings.AsyncAfter)
+				t.addRow("async_policy", settings.AsyncPolicy)
+				t.addRow("arbiter_address", cmp.Or(settings.ArbiterAddress, noArbiter))
 				t.addRow("recover_after", settings.RecoverAfter)
 				t.addRow("clock_margin", settings.ClockMargin)
 				t.addRow("repair_after", settings.RepairAfter)
@@ -56,6 +62,9 @@ func newSettingsSetCommand(globals *globalFlags) *cobra.Command {
 	values.DurationVar(&settings.RecoverAfter, "recover-after", 0, "how long the secondary site must be stable before sync-recover")
 	values.DurationVar(&settings.ClockMargin, "clock-margin", 0, "wall clock error that a promotion verdict tolerates")
 	values.DurationVar(&settings.RepairAfter, "repair-after", 0, "how long a node is down before its replicas are rebuilt")
+	values.StringVar((*string)(&settings.AsyncPolicy), "async-policy", "",
+		"automatic, or manual to let writes fail until an operator starts async")
+	values.StringVar(&settings.ArbiterAddress, "arbiter-address", "", "HOST:PORT of the arbiter, or "+noArbiter)
 	megabits := values.Uint32("link-mbit", 0, "capacity of the link between the sites")
 	percent := values.Uint8("link-budget-percent", 0, "share of the link for writes and catch-up together")
 	command := &cobra.Command{Use: "set", Short: "Change settings on the running cluster", Args: cobra.NoArgs}
@@ -67,6 +76,9 @@ func newSettingsSetCommand(globals *globalFlags) *cobra.Command {
 		}
 		settings.LinkBitsPerSecond, settings.LinkBudgetPercent = int64(*megabits)*config.BitsPerMegabit, int(*percent)
 		update := controlpb.EncodeSettings(settings)
+		if settings.ArbiterAddress == noArbiter {
+			update.ArbiterAddress = new("")
+		}
 		current, _, err := globals.fetchStatus(command.Context())
 		if err != nil {
 			return err
@@ -97,6 +109,9 @@ func validateSettingsFlags(values *pflag.FlagSet) (err error) {
 			return
 		}
 		count++
+		if flag.Value.String() == "" {
+			err = newUsageError("--%s: must not be empty", flag.Name)
+		}
 		if duration, parseErr := time.ParseDuration(flag.Value.String()); parseErr == nil && duration < time.Millisecond {
 			err = newUsageError("--%s=%s: must be positive, and a duration at least 1ms", flag.Name, flag.Value)
 		}

@@ -82,6 +82,10 @@ func readSettings(t *tomltable.Table) topology.Settings {
 		LinkBitsPerSecond: BitsPerMegabit * int64(t.ReadInteger("link_mbit", int(defaults.LinkBitsPerSecond/BitsPerMegabit), 1, 10_000_000)),
 		LinkBudgetPercent: t.ReadInteger("link_budget_percent", defaults.LinkBudgetPercent, 1, 100),
 	}
+	settings.AsyncPolicy = topology.AsyncPolicy(t.ReadString("async_policy", string(defaults.AsyncPolicy)))
+	if !settings.AsyncPolicy.IsValid() {
+		t.ReportError("async_policy", `expected "automatic" or "manual"`)
+	}
 	if settings.AsyncAfter < topology.MinAsyncAfter {
 		t.ReportError("async_after", "must be at least %s", topology.MinAsyncAfter)
 	}

@@ -46,6 +46,8 @@ type Cluster struct {
 	Security     Security
 	// Nodes holds the storage nodes and the controllers, sorted by ID.
 	Nodes []Node
+	// Arbiter is nil without an [arbiter] table. It has only a name, a data directory, and gRPC and HTTP addresses.
+	Arbiter *Node
 }
 
 // Security says how connections are protected.

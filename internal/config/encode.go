@@ -17,6 +17,7 @@ type clusterFile struct {
 	ScatterWidth int          `toml:"scatter_width"`
 	Settings     settingsFile `toml:"settings"`
 	Security     securityFile `toml:"security,omitempty"`
+	Arbiter      *arbiterFile `toml:"arbiter,omitempty"`
 	Controllers  []nodeFile   `toml:"controller"`
 	Nodes        []nodeFile   `toml:"node"`
 }
@@ -29,6 +30,7 @@ type settingsFile struct {
 	RepairAfter       string `toml:"repair_after"`
 	LinkMegabits      int64  `toml:"link_mbit"`
 	LinkBudgetPercent int    `toml:"link_budget_percent"`
+	AsyncPolicy       string `toml:"async_policy,omitempty"`
 }
 
 type securityFile struct {
@@ -69,6 +71,10 @@ func (c *Cluster) Encode(directory string) ([]byte, error) {
 			LinkBudgetPercent: c.Settings.LinkBudgetPercent,
 		},
 		Security: makeSecurityFile(c.Security, directory),
+	}
+	file.Arbiter = makeArbiterFile(c.Arbiter, directory)
+	if c.Settings.AsyncPolicy == topology.AsyncManual {
+		file.Settings.AsyncPolicy = string(topology.AsyncManual)
 	}
 	for _, node := range c.Nodes {
 		entry := nodeFile{

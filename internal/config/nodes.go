@@ -57,6 +57,7 @@ func readNodes(root *tomltable.Table, cluster *Cluster) {
 		cluster.Nodes = append(cluster.Nodes, reader.readNode(t, topology.RoleStorage))
 	}
 	slices.SortStableFunc(cluster.Nodes, func(a, b Node) int { return cmp.Compare(a.ID, b.ID) })
+	reader.readArbiter(root)
 	if hasSites(cluster) && !reader.hasUnknownSite {
 		checkLayout(root, cluster)
 	}
@@ -107,13 +108,18 @@ func (r *nodeReader) requireUnique(t *tomltable.Table, key string, value uniqueV
 	}
 }
 
-func (r *nodeReader) readAddresses(t *tomltable.Table, role topology.Role) topology.Addresses {
+func readHost(t *tomltable.Table) string {
 	host := t.ReadString("host", "")
 	if host != "" {
 		if err := clientfile.ValidateHost(host); err != nil {
 			t.ReportError("host", "%v", err)
 		}
 	}
+	return host
+}
+
+func (r *nodeReader) readAddresses(t *tomltable.Table, role topology.Role) topology.Addresses {
+	host := readHost(t)
 	if role == topology.RoleController {
 		return topology.Addresses{
 			Peer:          r.readListenAddress(t, "peer_address", host, defaultControllerPeerPort),

@@ -34,6 +34,8 @@ type Options struct {
 	ShardCount   int
 	ScatterWidth int
 	Settings     topology.Settings
+	// CallArbiter is used only while the settings name an arbiter.
+	CallArbiter leader.ArbiterCaller
 	// Versions defaults to the range of this binary.
 	Versions version.Range
 	Logger   *slog.Logger

@@ -20,6 +20,7 @@ func (p *Process) serveController(ctx context.Context, machineLoop *loop.Loop, s
 	machine, err := controller.New(machineLoop, log, controller.Options{
 		Self: p.Self.Node, ClusterName: cluster.Name, Nodes: cluster.GetNodes(), SiteNames: cluster.SiteNames, PrimarySite: cluster.PrimarySite,
 		ShardCount: cluster.ShardCount, ScatterWidth: cluster.ScatterWidth, Settings: cluster.Settings, Logger: p.Logger,
+		CallArbiter: p.makeArbiterCaller(machineLoop),
 	})
 	if err != nil {
 		return err

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/puvela/twinkv/internal/arbiter/arbiterpb"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/timing"
@@ -36,6 +37,8 @@ type Caller interface {
 // Coordinator runs the operator's procedures. It keeps no state between them.
 type Coordinator struct {
 	Caller Caller
+	// CallArbiter sends request to the arbiter at address, and waits for a bounded time.
+	CallArbiter func(address string, request *arbiterpb.Request) (*arbiterpb.State, error)
 	// Seeds are storage nodes to start from. They need only the fields that Caller uses.
 	Seeds []topology.Node
 	// Operator is the name for the report and the audit log.

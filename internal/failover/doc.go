@@ -20,7 +20,8 @@
 //     on it, so a procedure can be rerun after a crash at any step, or concurrently.
 //   - Given true evidence, every acknowledged write that is absent after a promotion carries a state ID
 //     that the report names for its shard.
-//   - A report whose basis is proven rests on no statement of an operator about states, times or disks.
+//   - A report whose basis is proven rests on no statement of an operator about states, times or disks. If it
+//     relies on the manual policy or the arbiter, it names a forced async state as its assumption (guard.go).
 //   - State IDs and key versions of the old generation are never reused.
 //   - Only a confirmation of data loss lets a fence or a promotion leave a shard without a replica (coverage.go).
 //     Such a shard never becomes empty. It is unavailable until it is imported from a stopped store (import.go).

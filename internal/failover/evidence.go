@@ -8,6 +8,7 @@ import (
 	"time"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 )
@@ -45,6 +46,9 @@ type evidence struct {
 	servingAt    time.Time
 	observations []stateObservation
 	clockMargin  time.Duration
+	// set is the newest node set of the survivors, and hasCurrentMajority is set if most of it has current disks.
+	set                *controlpb.NodeSet
+	hasCurrentMajority bool
 	// mayLackPreparedState is set if the nodes without a current disk are a majority by themselves.
 	mayLackPreparedState bool
 	// survivorsControlMode is set if a switchover has already made the surviving site the primary. Its own
@@ -59,6 +63,8 @@ type stateLimit struct {
 	// isAttested is set if the limit rests on what an operator entered.
 	isAttested  bool
 	explanation string
+	// assumption is what a limit that is not attested takes for granted, or empty.
+	assumption string
 }
 
 // stateObservation is a state ID that a process has activated, or that a client has received.
@@ -73,6 +79,7 @@ type stateObservation struct {
 // limitSources each return a limit, nil if their kind of evidence is absent, or an error if it contradicts itself.
 var limitSources = []func(*evidence) (*stateLimit, error){
 	(*evidence).limitByStopTime, (*evidence).limitByHighestAcked, (*evidence).limitByFencedPrimary,
+	(*evidence).limitByGuard, // Last, so that its assumption is made only if no other source proves as much.
 }
 
 // stateBounds are what the evidence shows about the old primary's states.
@@ -86,6 +93,8 @@ type stateBounds struct {
 	// isAttested is set if highestAcked would be higher without the operator's statements.
 	isAttested  bool
 	explanation string
+	// assumption is that of the limit that proves highestAcked.
+	assumption string
 }
 
 // computeBounds combines all limits and observations.
@@ -108,8 +117,8 @@ func (e *evidence) computeBounds() (stateBounds, error) {
 			continue
 		case limit.isAttested:
 			attested = min(attested, limit.id)
-		default:
-			proven = min(proven, limit.id)
+		case limit.id < proven:
+			proven, bounds.assumption = limit.id, limit.assumption
 		}
 		sentences = append(sentences, limit.explanation)
 	}
@@ -211,6 +220,7 @@ func (v *clusterView) collectEvidence(fence *twinkvv1.Fence, survivors []nodeRes
 	}
 	set := findNewestSet(survivors)
 	e.mayLackPreparedState = 2*countMembers(set, current) < len(set.GetNodes())
+	e.set, e.hasCurrentMajority = set, 2*countMembers(set, current) > len(set.GetNodes())
 	for _, node := range v.listNodes() {
 		if state := v.findState(node.ID); state.GetGeneration() == fence.Generation {
 			e.addObservations(state)

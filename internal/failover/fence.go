@@ -64,6 +64,7 @@ func (c *Coordinator) FencePrimary(options FenceOptions) (*twinkvv1.Fence, error
 	// A primary node that fails here counts as unreachable: the operator's confirmation covers it.
 	primaries, _ = c.runStep(view, primaries, &failoverpb.Request{Step: &failoverpb.Request_Fence{Fence: fence}})
 	fence = c.makeFence(view, secondaries, options)
+	fence.Arbiter = c.fenceArbiter(view, secondaries)
 	notePrimaries(fence, view, primaries)
 	secondaries, err = c.runStep(view, secondaries, &failoverpb.Request{Step: &failoverpb.Request_Fence{Fence: fence}})
 	if err := view.checkMajority(secondaries, err); err != nil {

@@ -104,7 +104,7 @@ func (f *siteFacts) computeVerdict(
 	report := &twinkvv1.PromotionReport{
 		Verdict: VerdictNoDataLoss, LastStateId: uint64(f.last), LastMode: f.last.GetMode().String(),
 		Evidence: f.explanation + f.explainDisks(), ShardCount: uint32(len(logsByShard)),
-		Basis: BasisProven, HighestAckedStateId: uint64(f.highestAcked),
+		Basis: BasisProven, HighestAckedStateId: uint64(f.highestAcked), Assumption: f.assumption,
 		RestartedNodes: f.unverifiedNodes, RolledBackNodes: f.rolledBackNodes,
 	}
 	if f.isAttested || f.areDisksAttested && len(f.unverifiedNodes) > 0 {

@@ -68,12 +68,12 @@ func (h *recoveryHost) DescribeNode() *failoverpb.NodeState {
 	if evidence.RollbackWitness != nil {
 		state.Witnesses = append(state.Witnesses, evidence.RollbackWitness)
 	}
-	if cluster, shardCount, siteNodes := n.agent.GetMembership(); cluster != nil {
+	if cluster, shardCount, _ := n.agent.GetMembership(); cluster != nil {
 		state.Membership = failoverpb.EncodeMembership(cluster, shardCount, n.agent.GetSettings())
 		if drift.IsRelocated(&n.options.Self, cluster) {
 			state.Relocation = controlpb.EncodeSpec(&n.options.Self)
 		}
-		state.SiteSet = &controlpb.NodeSet{Version: n.agent.GetSecondarySetVersion(), Nodes: controlpb.ConvertIDs[uint32](siteNodes)}
+		state.SiteSet = n.agent.GetSiteSet()
 	}
 	state.Witnesses = append(state.Witnesses, h.peers.listWitnesses(func(*peer) bool { return true })...)
 	return state

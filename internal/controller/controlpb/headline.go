@@ -32,6 +32,9 @@ const (
 // HealthOneWay is the NodeStatus.Health of a node that the controller leader hears, but that does not hear it.
 const HealthOneWay = "one-way"
 
+// HealthFenced is the Status.ArbiterHealth of an arbiter that has fenced the generation.
+const HealthFenced = "fenced"
+
 // HeadlineSafe is the only headline that claims that the loss of a site would lose nothing.
 const HeadlineSafe = "Every acknowledged write is in both sites"
 
@@ -120,6 +123,11 @@ const restartAdvice = "Restart or reconnect the nodes that are not up."
 func chooseAdvice(status *twinkvv1.Status) string {
 	isUnhealthy := func(node *twinkvv1.NodeStatus) bool { return node.Health != HealthUp && node.State != "removed" }
 	switch {
+	case status.ArbiterHealth == HealthFenced:
+		return fmt.Sprintf("An operator has fenced this generation. Ask a node of %s.", status.SecondarySite)
+	case status.AsyncBlocked:
+		return fmt.Sprintf("The cluster will not switch to async by itself. Restore the link and the nodes of %[1]s, "+
+			"or make sure that nobody promotes %[1]s and run `twinkv dr force-async`.", status.SecondarySite)
 	case !status.Link.GetUp():
 		return fmt.Sprintf("Check the link and the nodes of %s.", status.SecondarySite)
 	case slices.ContainsFunc(status.Nodes, isUnhealthy):

@@ -106,7 +106,7 @@ func (l *Leader) addUpdates(node *topology.Node, s *session, directive *controlp
 	}
 	set := state.Mode.Sets[node.Site]
 	if report.SetVersion < set.Version {
-		directive.Set = metadata.EncodeNodeSet(set)
+		directive.Set = metadata.EncodeGuardedSet(&state.Mode, node.Site)
 	}
 	if len(set.Nodes) > 0 {
 		directive.PreparedId = uint64(l.modeMachine.GetPreparedID())

@@ -37,6 +37,8 @@ type Leader struct {
 	sessions    map[base.NodeID]*session
 	published   publication
 	propagation propagation
+	// arbiter is accessed through getArbiterSession.
+	arbiter *arbiterSession
 
 	// The volatile state of the deciders.
 	grantor     *mode.Grantor
@@ -130,6 +132,7 @@ func (l *Leader) Advance(now env.Instant, isTick bool) {
 		l.publishChanges()
 	}
 	l.sendLeaseGrants()
+	l.pollArbiter()
 }
 
 // runTimers does the periodic work that needs no change of the replicated state.
@@ -139,6 +142,7 @@ func (l *Leader) runTimers() {
 		l.summary = nil
 		l.divideBudget()
 		l.updateLeaseAlarm()
+		l.updateArbiterAlarm()
 		l.updatePromotionAlarm()
 		l.sampleBacklog()
 	}

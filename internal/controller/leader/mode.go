@@ -30,6 +30,7 @@ func (l *Leader) makeModeInput() *mode.Input {
 	input := &mode.Input{
 		Now: l.now, State: l.state.Mode, RemoteContact: l.group.GetNodeEvidence().RemoteContact,
 		Settings: l.state.Settings, SettingsVersion: l.state.Stored.SettingsVersion,
+		Arbiter: l.getArbiterSession().reply,
 	}
 	roles := l.state.Stored.Roles
 	var siteNodes [base.SiteCount][]base.NodeID

@@ -41,6 +41,8 @@ func (l *Leader) planOperation(request proto.Message) (*controlpb.Change, string
 		return l.placeShards(request)
 	case *twinkvv1.SetMaintenanceRequest:
 		return l.setMaintenance(request.Enabled)
+	case *twinkvv1.ForceAsyncRequest:
+		return l.forceAsync(request.ClusterName)
 	case *twinkvv1.UpdateSettingsRequest:
 		return l.updateSettings(request.Settings)
 	case *twinkvv1.SwitchoverRequest:

@@ -50,6 +50,7 @@ type Options struct {
 	Environment  env.Environment
 	Logger       *slog.Logger
 	SendEnvelope func(to base.NodeID, envelope *controlpb.Envelope)
+	CallArbiter  ArbiterCaller
 	// Drift and ProcessAlarms hold what this process would report to another leader. A Leader only reads them.
 	Drift         *drift.Monitor
 	ProcessAlarms *alarm.Set

@@ -31,7 +31,9 @@ func (l *Leader) collectStatusInput() *clusterstatus.Input {
 		Operation:  l.movePlanner.description, Alarms: l.clusterAlarms.List(),
 		Promotion: l.describePromotion(), IsPromotionReady: l.findPromotionBlocker() == "",
 		ForegroundRate: l.computeForegroundRate(), CatchUpBudget: l.computeCatchUpBudget(), Backlog: l.backlog,
+		ArbiterHealth: l.describeArbiterHealth(), IsAsyncBlocked: l.modeMachine.IsAsyncBlocked(),
 	}
+	input.IsSyncProvable = l.modeMachine.IsSyncProvable(l.makeModeInput(), input.ArbiterHealth == controlpb.HealthUp)
 	if !l.group.IsGenerationConfirmed() {
 		input.AdmissionRefusal = coldStartRefusal
 	}

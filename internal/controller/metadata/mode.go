@@ -13,17 +13,44 @@ func EncodeNodeSet(set mode.NodeSet) *controlpb.NodeSet {
 	return &controlpb.NodeSet{Version: set.Version, Nodes: controlpb.ConvertIDs[uint32](set.Nodes)}
 }
 
+// EncodeGuardedSet returns the node set of site as its members store it.
+func EncodeGuardedSet(state *mode.State, site base.SiteID) *controlpb.NodeSet {
+	set := EncodeNodeSet(state.Sets[site])
+	if len(set.Nodes) > 0 && state.Guard != (mode.Guard{}) {
+		set.Guard, set.GuardedAfterId = encodeGuard(state.Guard), uint64(state.ActiveID)
+	}
+	return set
+}
+
+func encodeGuard(guard mode.Guard) *controlpb.AsyncGuard {
+	if guard == (mode.Guard{}) {
+		return nil
+	}
+	return &controlpb.AsyncGuard{Manual: guard.IsManual, ArbiterAddress: guard.ArbiterAddress, ArbiterId: guard.ArbiterID}
+}
+
+func decodeGuard(stored *controlpb.AsyncGuard) mode.Guard {
+	return mode.Guard{
+		IsManual: stored.GetManual(), ArbiterAddress: stored.GetArbiterAddress(), ArbiterID: stored.GetArbiterId(),
+	}
+}
+
 // EncodeMode converts state.
 func EncodeMode(state *mode.State) *controlpb.ModeState {
 	var limits []*controlpb.LeaseLimit
 	for _, limit := range state.LeaseLimits {
 		limits = append(limits, &controlpb.LeaseLimit{Node: uint32(limit.Node), DurationNs: int64(limit.Duration)})
 	}
+	var previousGuards []*controlpb.AsyncGuard
+	for _, guard := range state.PreviousGuards {
+		previousGuards = append(previousGuards, encodeGuard(guard))
+	}
 	return &controlpb.ModeState{
 		ActiveId: uint64(state.ActiveID), ConfirmedId: uint64(state.ConfirmedID),
 		RelapseCount: uint32(state.RelapseCount),
 		Maintenance:  state.Maintenance, LeaseLimits: limits,
-		Sets: []*controlpb.NodeSet{EncodeNodeSet(state.Sets[0]), EncodeNodeSet(state.Sets[1])},
+		Sets:  []*controlpb.NodeSet{EncodeNodeSet(state.Sets[0]), EncodeNodeSet(state.Sets[1])},
+		Guard: encodeGuard(state.Guard), PreviousGuards: previousGuards, ForcedId: uint64(state.ForcedID),
 	}
 }
 
@@ -31,6 +58,10 @@ func decodeMode(stored *controlpb.ModeState) mode.State {
 	state := mode.State{
 		ActiveID: base.StateID(stored.GetActiveId()), ConfirmedID: base.StateID(stored.GetConfirmedId()),
 		RelapseCount: int(stored.GetRelapseCount()), Maintenance: stored.GetMaintenance(),
+		Guard: decodeGuard(stored.GetGuard()), ForcedID: base.StateID(stored.GetForcedId()),
+	}
+	for _, guard := range stored.GetPreviousGuards() {
+		state.PreviousGuards = append(state.PreviousGuards, decodeGuard(guard))
 	}
 	for site, set := range stored.GetSets() {
 		nodes := controlpb.ConvertIDs[base.NodeID](set.Nodes)

@@ -65,10 +65,10 @@ func LoadClient(files Files) (*Credentials, error) {
 }
 
 // LoadServer reads the files of a server process, whose certificate must cover each of hosts.
-func LoadServer(files Files, clusterName string, hosts []string, logger *slog.Logger) (*Credentials, error) {
+func LoadServer(files Files, role Role, clusterName string, hosts []string, logger *slog.Logger) (*Credentials, error) {
 	return loadCredentials(&Credentials{files: files, logger: logger, check: func(loaded *material) error {
-		if identity := loaded.identity; identity.Role != RoleNode || identity.ClusterName != clusterName {
-			return fmt.Errorf("it has role=%s in cluster=%q, expected role=%s in cluster=%q", identity.Role, identity.ClusterName, RoleNode, clusterName)
+		if identity := loaded.identity; identity.Role != role || identity.ClusterName != clusterName {
+			return fmt.Errorf("it has role=%s in cluster=%q, expected role=%s in cluster=%q", identity.Role, identity.ClusterName, role, clusterName)
 		}
 		for _, host := range hosts {
 			if err := loaded.certificate.Leaf.VerifyHostname(host); err != nil {

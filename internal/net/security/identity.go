@@ -1,8 +1,8 @@
 // Package security implements mutual TLS: certificates that are reloaded without a restart, and roles.
 //
 // A certificate's subject is its identity: the common name is the holder, the organizational unit is
-// the role, and the organization is the cluster. Only node certificates are valid for servers. Each side
-// closes a connection once the other's certificate has expired or its authority is no longer trusted.
+// the role, and the organization is the cluster. Only node and arbiter certificates are valid for servers.
+// Each side closes a connection once the other's certificate has expired or its authority is no longer trusted.
 package security
 
 import (
@@ -31,6 +31,8 @@ const (
 	RoleOperator Role = "operator"
 	// RoleNode may use the peer protocol, and read and write keys to forward its clients' requests.
 	RoleNode Role = "node"
+	// RoleArbiter may request nothing, because the arbiter runs outside both sites.
+	RoleArbiter Role = "arbiter"
 )
 
 var includedRoles = map[Role][]Role{
@@ -38,6 +40,7 @@ var includedRoles = map[Role][]Role{
 	RoleWrite:    {RoleRead, RoleWrite},
 	RoleOperator: {RoleRead, RoleWrite, RoleOperator},
 	RoleNode:     {RoleRead, RoleWrite, RoleNode},
+	RoleArbiter:  {RoleArbiter},
 }
 
 // ErrForbidden means that a certificate lacks the required role.
@@ -54,7 +57,7 @@ type Identity struct {
 func ParseIdentity(certificate *x509.Certificate) (Identity, error) {
 	subject := certificate.Subject
 	if len(subject.Organization) != 1 || len(subject.OrganizationalUnit) != 1 || includedRoles[Role(subject.OrganizationalUnit[0])] == nil {
-		return Identity{}, fmt.Errorf("certificate subject=%q: expected one O, the cluster name, and one OU of read, write, operator or node", subject)
+		return Identity{}, fmt.Errorf("certificate subject=%q: expected one O, the cluster name, and one OU of read, write, operator, node or arbiter", subject)
 	}
 	return Identity{Name: subject.CommonName, Role: Role(subject.OrganizationalUnit[0]), ClusterName: subject.Organization[0]}, nil
 }

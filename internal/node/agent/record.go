@@ -69,8 +69,8 @@ func (a *Agent) GetMembership() (current *topology.Topology, shardCount int, sec
 	return a.topology, a.shardCount, controlpb.ConvertIDs[base.NodeID](a.record.Set.GetNodes())
 }
 
-// GetSecondarySetVersion orders the node sets that GetMembership returns on different nodes of one site.
-func (a *Agent) GetSecondarySetVersion() uint64 { return a.record.Set.GetVersion() }
+// GetSiteSet returns the node set of GetMembership with its version and guard, or nil. The caller must not modify it.
+func (a *Agent) GetSiteSet() *controlpb.NodeSet { return a.record.Set }
 
 // GetSettings returns the last known settings.
 func (a *Agent) GetSettings() topology.Settings { return a.settings }

@@ -102,7 +102,7 @@ func (a *Authority) IssueCertificate(name string, role security.Role, hosts []st
 		NotAfter: expiresAt, NotBefore: time.Now().Add(-backdating), BasicConstraintsValid: true,
 		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
-	if role == security.RoleNode {
+	if role == security.RoleNode || role == security.RoleArbiter {
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 	}
 	for _, host := range hosts {

@@ -117,14 +117,21 @@ func CreateMissingCertificates(cluster *config.Cluster, expiresAt time.Time) err
 	if err != nil {
 		return err
 	}
-	for i := range cluster.Nodes {
-		if node := &cluster.Nodes[i]; !HasCertificate(directory, node.Name) || node.Name == security.AuthorityName {
-			if err := authority.IssueCertificate(node.Name, security.RoleNode, node.ListHosts(), expiresAt); err != nil {
+	for _, node := range cluster.ListServers() {
+		if !HasCertificate(directory, node.Name) || node.Name == security.AuthorityName {
+			if err := authority.IssueCertificate(node.Name, getRole(cluster, node), node.ListHosts(), expiresAt); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+func getRole(cluster *config.Cluster, server *config.Node) security.Role {
+	if server == cluster.Arbiter {
+		return security.RoleArbiter
+	}
+	return security.RoleNode
 }
 
 // LoadNode reads the credentials of node from the certificate directory. It returns nil if cluster does not use TLS.
@@ -133,5 +140,5 @@ func LoadNode(cluster *config.Cluster, node *config.Node, logger *slog.Logger) (
 		return nil, nil
 	}
 	files := security.LocateFiles(cluster.Security.CertificateDirectory, node.Name)
-	return security.LoadServer(files, cluster.Name, node.ListHosts(), logger)
+	return security.LoadServer(files, getRole(cluster, node), cluster.Name, node.ListHosts(), logger)
 }

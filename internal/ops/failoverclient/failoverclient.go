@@ -11,6 +11,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/puvela/twinkv/internal/arbiter"
+	"github.com/puvela/twinkv/internal/arbiter/arbiterpb"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
@@ -24,6 +26,9 @@ func NewCoordinator(ctx context.Context, endpoints rpc.Endpoints, operator strin
 		operator += " (certificate " + endpoints.TLS().Certificates[0].Leaf.Subject.CommonName + ")"
 	}
 	coordinator := &failover.Coordinator{Caller: grpcCaller{ctx, endpoints}, Operator: operator, GetWallTime: time.Now}
+	coordinator.CallArbiter = func(address string, request *arbiterpb.Request) (*arbiterpb.State, error) {
+		return arbiter.SendRequest(ctx, endpoints, address, request)
+	}
 	for _, endpoint := range endpoints.Addresses {
 		coordinator.Seeds = append(coordinator.Seeds, topology.Node{Addresses: topology.Addresses{GRPC: endpoint}})
 	}

@@ -6,6 +6,8 @@
 //   - State IDs only increase, along the cycle sync, async, sync-recover.
 //   - An async state is proposed only after every lease of this and all earlier leaders has expired, or its
 //     holder has durably given it up.
+//   - With the manual policy or an arbiter, an async state that no operator has forced is proposed only after a
+//     majority of each node set or the arbiter has stored it (guard.go).
 //   - A sync-recover state is proposed only after a majority of each node set has persisted it as prepared.
 //   - A sync state is proposed only after every shard has reported its recovery marker.
 //   - Any majority of the highest node set that its members hold intersects the majority that last prepared.

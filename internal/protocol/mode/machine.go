@@ -25,7 +25,7 @@ type Report struct {
 	Site base.SiteID
 	// StateID is the node's active state.
 	StateID base.StateID
-	// PreparedID is the highest sync-recover state that the node would name in a promotion.
+	// PreparedID is the highest sync-recover or announced async state that the node would name in a promotion.
 	PreparedID base.StateID
 	// SetVersion is the version of its own site's NodeSet.
 	SetVersion uint64
@@ -56,6 +56,7 @@ type Input struct {
 	TargetSets [base.SiteCount][]base.NodeID
 	// RemovedNodes are gone for good, so a change of a set does not wait for them.
 	RemovedNodes []base.NodeID
+	Arbiter      ArbiterReply
 }
 
 // Machine is the volatile part of the mode protocol during one controller leader's term.
@@ -73,8 +74,12 @@ type Machine struct {
 	activeID base.StateID
 	// isGranting is set while lease requests are accepted. It is never set in async mode.
 	isGranting bool
-	// preparedID is the sync-recover state that the node sets are asked to persist, or zero.
+	// preparedID is the next state if the node sets are asked to persist it, or zero.
 	preparedID base.StateID
+	// announcedAt is when preparedID became the next async state, or zero.
+	announcedAt env.Instant
+	// isAsyncBlocked is the result of IsAsyncBlocked.
+	isAsyncBlocked bool
 	// waitingFor describes what prevented a mode switch in the last decision.
 	waitingFor string
 	// episodeStart and lastImpaired are the first and last decision of the latest episode of impairment.
@@ -144,7 +149,7 @@ func (m *Machine) Decide(input *Input) (next *State, cause string) {
 	}
 	if input.State.ActiveID != m.activeID {
 		m.activeID, m.preparedID = input.State.ActiveID, 0
-		m.stableSince, m.decayStart = 0, input.Now
+		m.announcedAt, m.stableSince, m.decayStart = 0, 0, input.Now
 	}
 	if input.Settings.AsyncAfter != m.leaseDuration {
 		m.leaseDuration, m.leaseChangedAt = input.Settings.AsyncAfter, input.Now
@@ -152,7 +157,10 @@ func (m *Machine) Decide(input *Input) (next *State, cause string) {
 	if input.Now < m.settledAt {
 		return nil, ""
 	}
-	m.waitingFor = ""
+	if next := m.decideGuard(input); next != nil {
+		return next, ""
+	}
+	m.waitingFor, m.isAsyncBlocked = "", false
 	next, cause = m.decideSwitch(input)
 	if next == nil {
 		next = m.decideSets(input)
@@ -188,6 +196,9 @@ func (m *Machine) checkActivation(input *Input, id base.StateID) {
 		if m.isGranting || input.Now <= expiry {
 			invariants.Failf("I6: async stateID=%d at instant=%d, with leases until instant=%d", id, input.Now, expiry)
 		}
+		if violation := m.findGuardViolation(input, id); violation != "" && id != input.State.ForcedID {
+			invariants.Failf("I8: async stateID=%d must wait for %s", id, violation)
+		}
 	case base.ModeSyncRecover:
 		if id != m.preparedID {
 			invariants.Failf("I8: sync-recover stateID=%d differs from preparedID=%d", id, m.preparedID)
@@ -203,6 +214,7 @@ func (m *Machine) checkActivation(input *Input, id base.StateID) {
 // every lease has expired.
 func (m *Machine) decideAsync(input *Input) (*State, string) {
 	now, state := input.Now, input.State
+	m.preparedID = 0
 	cause := m.findImpairment(input)
 	inEpisode := m.lastImpaired != 0 && now.Sub(m.lastImpaired) < timing.ImpairmentGap
 	if cause != "" {
@@ -215,6 +227,7 @@ func (m *Machine) decideAsync(input *Input) (*State, string) {
 	isLongEpisode := inEpisode && m.lastImpaired.Sub(m.episodeStart) >= input.Settings.AsyncAfter
 	m.isGranting = cause == "" && !isLongEpisode
 	if m.isGranting {
+		m.announcedAt = 0
 		return nil, ""
 	}
 	m.grantor.DropRequests()
@@ -226,6 +239,10 @@ func (m *Machine) decideAsync(input *Input) (*State, string) {
 		return nil, ""
 	}
 	state.ActiveID = state.ActiveID.GetNextAsync()
+	if waitingFor := m.announceAsync(input, state.ActiveID); waitingFor != "" {
+		m.waitingFor = waitingFor + ": " + cause
+		return nil, ""
+	}
 	if !state.Maintenance {
 		state.RelapseCount = min(state.RelapseCount+1, maxRelapseCount)
 	}
@@ -236,6 +253,10 @@ func (m *Machine) decideAsync(input *Input) (*State, string) {
 func (m *Machine) findImpairment(input *Input) string {
 	if input.State.Maintenance {
 		return "planned maintenance"
+	}
+	nextID := input.State.ActiveID.GetNextAsync()
+	if input.State.ForcedID == nextID {
+		return "an operator forced the switch"
 	}
 	blockedCount, localCount, connected := 0, 0, input.Now.Sub(input.RemoteContact) < timing.ReportTimeout
 	for _, report := range m.reports {
@@ -255,6 +276,8 @@ func (m *Machine) findImpairment(input *Input) string {
 		return "the secondary site is unreachable"
 	case blockedCount > 0:
 		return fmt.Sprintf("%d shards are blocked on the secondary site", blockedCount)
+	case !input.State.Guard.IsManual && m.isAnnounced(input, nextID):
+		return "the switch was announced before the secondary site recovered"
 	default:
 		return ""
 	}
@@ -285,11 +308,7 @@ func (m *Machine) decideRecovery(input *Input) (*State, string) {
 	}
 	m.preparedID = state.ActiveID + 1
 	// A promotion reads a majority of the set, so it then learns that the async state before this one existed.
-	isPrepared := func(node base.NodeID) bool {
-		report := m.reports[node]
-		return report.PreparedID >= m.preparedID && report.SetVersion >= state.Sets[report.Site].Version
-	}
-	if !m.AreSetsSettled(input) || !state.hasMajorities(isPrepared) {
+	if !m.AreSetsSettled(input) || !m.isPrepared(&state, m.preparedID) {
 		m.waitingFor = fmt.Sprintf("a majority of the secondary site's storage nodes to prepare state %d", m.preparedID)
 		return nil, ""
 	}

@@ -10,7 +10,8 @@ import (
 // NodeSet is the set of a site's storage nodes that hold leases and prepared states, and of which a
 // promotion needs a majority.
 type NodeSet struct {
-	// Version increases with each change. A change adds or removes one node, or empties the set.
+	// Version increases with each change. A change adds or removes one node, fills or empties the set, or
+	// replaces the Guard.
 	Version uint64
 	Nodes   []base.NodeID // Sorted.
 }
@@ -63,6 +64,13 @@ type State struct {
 	LeaseLimits []LeaseLimit
 	// Sets is indexed by site. The primary site's set is empty, except during a switchover.
 	Sets [base.SiteCount]NodeSet
+	// Guard belongs to the current versions of Sets.
+	Guard Guard
+	// PreviousGuards belong to earlier versions, which may be the newest that a majority has. It is replaced, never
+	// modified.
+	PreviousGuards []Guard
+	// ForcedID is the last async state that an operator has exempted from the guards, or zero.
+	ForcedID base.StateID
 }
 
 // GetVisibleID returns the state that status shows: a sync state only once it is confirmed.

@@ -92,6 +92,10 @@ func (s *Service) SetMaintenance(ctx context.Context, request *twinkvv1.SetMaint
 	return s.forwardOperation(ctx, request)
 }
 
+func (s *Service) ForceAsync(ctx context.Context, request *twinkvv1.ForceAsyncRequest) (*outcome, error) {
+	return s.forwardOperation(ctx, request)
+}
+
 func (s *Service) UpdateSettings(ctx context.Context, request *twinkvv1.UpdateSettingsRequest) (*outcome, error) {
 	return s.forwardOperation(ctx, request)
 }

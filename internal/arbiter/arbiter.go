@@ -1,0 +1,124 @@
+// Package arbiter is the optional process outside both sites that makes a promotion's verdict provable. It holds no
+// data, casts no Raft vote and promotes nothing.
+//
+// The primary site records an async state ID here before it activates it (mode/guard.go). A fence returns the highest
+// recorded ID (failover/guard.go). Among the replies that carry one State.Id and one generation:
+//
+//   - A fence returns every state ID that an earlier reply has acknowledged.
+//   - No reply acknowledges a new state ID after a fence.
+//
+// A disk cannot know that it was rolled back, and the only other witness of a record may have been destroyed. So the
+// Id survives a restart only if the host's watermark proves that the disk is current. Both sites rely only on the Id
+// that they have agreed on.
+package arbiter
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+
+	"github.com/cespare/xxhash/v2"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/puvela/twinkv/internal/arbiter/arbiterpb"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/storage/disk"
+	"github.com/puvela/twinkv/internal/storage/watermark"
+)
+
+const (
+	// stateFile holds a checksum and an arbiterpb.State.
+	stateFile    = "arbiter.state"
+	checksumSize = 8
+)
+
+// Arbiter is deterministic, and not safe for concurrent use.
+type Arbiter struct {
+	directory disk.FS
+	watermark *watermark.Record
+	logger    *slog.Logger
+	// state is durable.
+	state *arbiterpb.State
+}
+
+// Open loads the state in directory. Unless mark proves that it is current, it continues under newID, which must be
+// random and not zero.
+func Open(directory disk.FS, mark *watermark.Record, newID uint64, logger *slog.Logger) (*Arbiter, error) {
+	content, err := disk.ReadFile(directory, stateFile)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("read %s: %w", stateFile, err)
+	}
+	state, isValid := decodeState(content)
+	if err == nil && !isValid {
+		logger.Error("the state file is corrupt; starting empty", "file", stateFile)
+	}
+	witness, isSameHistory := mark.GetWitness(state.Id)
+	if !isValid || !isSameHistory || base.LogSequence(state.Sequence) < witness.Sequence {
+		state.Id, state.Sequence = newID, 0
+	}
+	a := &Arbiter{directory: directory, watermark: mark, logger: logger, state: state}
+	if err := a.saveState(proto.CloneOf(state)); err != nil {
+		return nil, err
+	}
+	return a, nil
+}
+
+// decodeState returns an empty state unless content has a valid checksum.
+func decodeState(content []byte) (state *arbiterpb.State, isValid bool) {
+	state = &arbiterpb.State{}
+	if len(content) < checksumSize || binary.LittleEndian.Uint64(content) != xxhash.Sum64(content[checksumSize:]) {
+		return state, false
+	}
+	if proto.Unmarshal(content[checksumSize:], state) != nil {
+		return &arbiterpb.State{}, false
+	}
+	return state, true
+}
+
+func (a *Arbiter) saveState(next *arbiterpb.State) error {
+	// A failed write may still reach the disk, so its sequence is never used again.
+	a.state.Sequence++
+	next.Sequence = a.state.Sequence
+	payload, err := proto.Marshal(next)
+	if err != nil {
+		return err
+	}
+	content := append(binary.LittleEndian.AppendUint64(nil, xxhash.Sum64(payload)), payload...)
+	if err := disk.ReplaceFile(a.directory, stateFile, content); err != nil {
+		return fmt.Errorf("write %s: %w", stateFile, err)
+	}
+	a.watermark.BeginIncarnation(next.Id, base.Witness{Sequence: base.LogSequence(next.Sequence)}, true)
+	a.state = next
+	a.logger.Info("saved the state", "id", fmt.Sprintf("%x", next.Id),
+		"generation", next.Generation, "state_id", next.StateId, "fenced", next.Fenced)
+	return nil
+}
+
+// HasCluster reports whether a cluster has used the arbiter.
+func (a *Arbiter) HasCluster() bool { return a.state.ClusterId != 0 }
+
+// ExecuteRequest returns the durable state after request. The first request binds the arbiter to its cluster.
+func (a *Arbiter) ExecuteRequest(request *arbiterpb.Request) (*arbiterpb.State, error) {
+	if request.ClusterId == 0 || request.Generation == 0 {
+		return nil, fmt.Errorf("cluster ID=%x, generation=%d: neither may be zero", request.ClusterId, request.Generation)
+	}
+	if a.HasCluster() && request.ClusterId != a.state.ClusterId {
+		return nil, fmt.Errorf("the arbiter's data directory belongs to cluster ID=%x, expected %x",
+			a.state.ClusterId, request.ClusterId)
+	}
+	next := proto.CloneOf(a.state)
+	if request.Generation > next.Generation {
+		next.ClusterId, next.Generation, next.StateId, next.Fenced = request.ClusterId, request.Generation, 0, false
+	}
+	if request.Generation == next.Generation && !next.Fenced {
+		next.StateId, next.Fenced = max(next.StateId, request.StateId), request.Fence
+	}
+	if !proto.Equal(next, a.state) {
+		if err := a.saveState(next); err != nil {
+			return nil, err
+		}
+	}
+	return proto.CloneOf(a.state), nil
+}

@@ -1,0 +1,73 @@
+package arbiter
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/puvela/twinkv/internal/arbiter/arbiterpb"
+	"github.com/puvela/twinkv/internal/core/timing"
+	"github.com/puvela/twinkv/internal/net/rpc"
+	"github.com/puvela/twinkv/internal/net/security"
+)
+
+// Service serves an Arbiter over gRPC.
+type Service struct {
+	arbiterpb.UnimplementedArbiterServer
+	mutex   sync.Mutex
+	arbiter *Arbiter
+}
+
+// NewService takes ownership of arbiter.
+func NewService(arbiter *Arbiter) *Service { return &Service{arbiter: arbiter} }
+
+// Execute lets an operator fence, and a controller record.
+func (s *Service) Execute(ctx context.Context, request *arbiterpb.Request) (*arbiterpb.State, error) {
+	role := security.RoleNode
+	if request.Fence {
+		role = security.RoleOperator
+	}
+	if err := security.GetGRPCCaller(ctx).CheckRole(role); err != nil {
+		return nil, status.Error(codes.PermissionDenied, err.Error())
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	state, err := s.arbiter.ExecuteRequest(request)
+	if err != nil {
+		return nil, status.Error(codes.FailedPrecondition, err.Error())
+	}
+	return state, nil
+}
+
+// HasCluster reports whether a cluster has used the arbiter.
+func (s *Service) HasCluster() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.arbiter.HasCluster()
+}
+
+// SendRequest calls the arbiter at address with the credentials of endpoints. Each call has its own connection, so no
+// reconnection backoff and no half-open connection delays it.
+func SendRequest(
+	ctx context.Context, endpoints rpc.Endpoints, address string, request *arbiterpb.Request,
+) (*arbiterpb.State, error) {
+	endpoints.Addresses = []string{address}
+	if err := endpoints.Validate(); err != nil {
+		return nil, err
+	}
+	connection, err := endpoints.Dial(address)
+	if err != nil {
+		return nil, err
+	}
+	defer connection.Close()
+	ctx, cancel := context.WithTimeout(ctx, timing.ArbiterCallTimeout)
+	defer cancel()
+	state, err := arbiterpb.NewArbiterClient(connection).Execute(ctx, request)
+	if err != nil {
+		return nil, errors.New(status.Convert(err).Message())
+	}
+	return state, nil
+}

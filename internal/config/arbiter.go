@@ -1,0 +1,69 @@
+package config
+
+import (
+	"path/filepath"
+
+	"github.com/puvela/twinkv/internal/core/tomltable"
+)
+
+// ArbiterName names the arbiter's process, certificate and default data directory.
+const ArbiterName = "arbiter"
+
+const (
+	defaultArbiterGRPCPort = 7420
+	defaultArbiterHTTPPort = 7421
+)
+
+// readArbiter reads the optional [arbiter] table, after all nodes.
+func (r *nodeReader) readArbiter(root *tomltable.Table) {
+	if !root.HasKey("arbiter") {
+		return
+	}
+	if _, isSite := r.cluster.FindSite(ArbiterName); isSite || r.cluster.FindNode(ArbiterName) != nil {
+		root.ReportError("arbiter", "the name %q is reserved for the arbiter, but a site or a node has it", ArbiterName)
+	}
+	t := root.ReadTable("arbiter")
+	arbiter := &Node{DataDirectory: t.ReadPath("data_directory", filepath.Join(r.defaults.DataDirectory, ArbiterName))}
+	arbiter.Name = ArbiterName
+	host := readHost(t)
+	arbiter.Addresses.GRPC = r.readListenAddress(t, "grpc_address", host, defaultArbiterGRPCPort)
+	arbiter.Addresses.HTTP = r.readListenAddress(t, "http_address", host, defaultArbiterHTTPPort)
+	t.ReportUnknownKeys()
+	r.cluster.Arbiter, r.cluster.Settings.ArbiterAddress = arbiter, arbiter.Addresses.GRPC
+}
+
+// ListServers returns the storage nodes, the controllers and the arbiter.
+func (c *Cluster) ListServers() []*Node {
+	var servers []*Node
+	for index := range c.Nodes {
+		servers = append(servers, &c.Nodes[index])
+	}
+	if c.Arbiter != nil {
+		servers = append(servers, c.Arbiter)
+	}
+	return servers
+}
+
+// FindServer returns the element of ListServers called name, or nil.
+func (c *Cluster) FindServer(name string) *Node {
+	if c.Arbiter != nil && name == ArbiterName {
+		return c.Arbiter
+	}
+	return c.FindNode(name)
+}
+
+type arbiterFile struct {
+	DataDirectory string `toml:"data_directory"`
+	GRPC          string `toml:"grpc_address"`
+	HTTP          string `toml:"http_address"`
+}
+
+func makeArbiterFile(arbiter *Node, directory string) *arbiterFile {
+	if arbiter == nil {
+		return nil
+	}
+	return &arbiterFile{
+		DataDirectory: makeRelativePath(directory, arbiter.DataDirectory),
+		GRPC:          arbiter.Addresses.GRPC, HTTP: arbiter.Addresses.HTTP,
+	}
+}

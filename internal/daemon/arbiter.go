@@ -1,0 +1,65 @@
+package daemon
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net"
+
+	"google.golang.org/grpc"
+
+	"github.com/puvela/twinkv/internal/arbiter"
+	"github.com/puvela/twinkv/internal/arbiter/arbiterpb"
+	"github.com/puvela/twinkv/internal/controller/leader"
+	"github.com/puvela/twinkv/internal/daemon/loop"
+	"github.com/puvela/twinkv/internal/net/rpc"
+	"github.com/puvela/twinkv/internal/server"
+	"github.com/puvela/twinkv/internal/server/metrics"
+	"github.com/puvela/twinkv/internal/storage/disk"
+)
+
+// RunArbiter runs the arbiter until ctx ends.
+func RunArbiter(ctx context.Context, p *Process) error {
+	directory, err := disk.OpenDirectory(p.Self.DataDirectory)
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	mark, err := p.mapWatermark()
+	if err != nil {
+		return err
+	}
+	machine, err := arbiter.Open(directory, mark, rand.Uint64()|1, p.Logger)
+	if err != nil {
+		return err
+	}
+	service := arbiter.NewService(machine)
+	stopMonitoring, err := server.StartMonitoring(
+		p.Self.Addresses.HTTP, p.Credentials, metrics.NewProcessRegistry(), service.HasCluster, p.Logger)
+	if err != nil {
+		return err
+	}
+	defer stopMonitoring()
+	listener, err := net.Listen("tcp", p.Self.Addresses.GRPC)
+	if err != nil {
+		return fmt.Errorf("grpc_address: %w", err)
+	}
+	grpcServer := grpc.NewServer(grpc.Creds(p.Credentials.GetGRPCCredentials()))
+	arbiterpb.RegisterArbiterServer(grpcServer, service)
+	defer context.AfterFunc(ctx, grpcServer.Stop)()
+	if err := grpcServer.Serve(listener); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+// makeArbiterCaller returns the means by which the controller on machineLoop reaches the arbiter.
+func (p *Process) makeArbiterCaller(machineLoop *loop.Loop) leader.ArbiterCaller {
+	endpoints := rpc.Endpoints{TLS: p.Credentials.GetConfigSource(), AllowPlaintext: p.Cluster.Security.AllowPlaintext}
+	return func(address string, request *arbiterpb.Request, done func(*arbiterpb.State, error)) {
+		go func() {
+			state, err := arbiter.SendRequest(machineLoop.GetContext(), endpoints, address, request)
+			machineLoop.Post(func() { done(state, err) })
+		}()
+	}
+}
