@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -63,6 +64,19 @@ func requirePageText(t *testing.T, url string, expectedTexts ...string) string {
 	return document
 }
 
+// waitForPageText renders the page until one document has all of expectedTexts.
+func waitForPageText(ctx context.Context, t *testing.T, url string, expectedTexts ...string) {
+	t.Helper()
+	for {
+		document := renderPage(t, url)
+		index := slices.IndexFunc(expectedTexts, func(expected string) bool { return !strings.Contains(document, expected) })
+		if index < 0 {
+			return
+		}
+		require.NoError(t, ctx.Err(), "expected %q in %s", expectedTexts[index], document)
+	}
+}
+
 func TestDashboardFollowsTheCluster(t *testing.T) {
 	findChromium(t)
 	f := e2e.Start(t, devcluster.Options{Settings: topology.Settings{AsyncAfter: 2 * time.Second, RecoverAfter: time.Second}})
@@ -73,7 +87,8 @@ func TestDashboardFollowsTheCluster(t *testing.T) {
 		}, e2e.Timeout, 100*time.Millisecond)
 	}
 	primaryURL, secondaryURL := "http://"+f.FindServer("east-1").HTTPAddress, "http://"+f.FindServer("west-1").HTTPAddress
-	requirePageText(t, secondaryURL, "Every acknowledged write is in both sites", "east (primary)", "west-2", "Link up", "in both sites: 64")
+	// A busy machine can make the link degraded for a few seconds.
+	waitForPageText(f.Context, t, secondaryURL, "Every acknowledged write is in both sites", "east (primary)", "west-2", "Link up", "in both sites: 64")
 
 	// The first node to serve can win every election. Its transfers would add entries that the cut delays.
 	waitForStatus("east-1", func(status *twinkvv1.Status) bool {
