@@ -63,6 +63,9 @@ func (c *Cluster) checkCommits(r *run) {
 		}
 		if group.GetRole() != observed.role && group.GetRole() == raft.RoleLeader {
 			c.checkLeaderCompleteness(r.process, shard, group)
+			if group.IsLogOnly() {
+				c.counts["log-only leader"]++
+			}
 		}
 		if group.GetConfig() != observed.config && group.GetRole() == raft.RoleLeader {
 			c.observeTransition(transitionConfig, r.process)
