@@ -1,7 +1,8 @@
 package catchup
 
 // snapshotEstimator corrects a source's estimates of snapshot sizes by the snapshots that have finished. The
-// estimates count whole blocks of the storage engine, so they are several times too high for small shards.
+// estimates count whole blocks of the storage engine, so they are several times too high for small shards. They also
+// omit the data that is not flushed, which may be all of a shard.
 type snapshotEstimator struct {
 	// These are decaying sums over the finished snapshots.
 	count, estimatedSize, actualSize float64
@@ -15,10 +16,19 @@ func (e *snapshotEstimator) recordSnapshot(estimatedSize, actualSize int64) {
 
 // correctEstimate scales estimatedSize down by the observed error, but not below the mean actual size. The largest
 // estimates finish first, and they have the largest errors, so the ratio alone would be too low for the others.
+//
+// An estimate of at most minSnapshotEstimate says nothing. Unflushed data does not grow with a shard's size, so
+// estimates that were too low are corrected by a sum, not by a ratio.
 func (e *snapshotEstimator) correctEstimate(estimatedSize int64) float64 {
 	size := float64(estimatedSize)
-	if e.estimatedSize == 0 {
+	switch {
+	case e.estimatedSize == 0:
 		return size
+	case estimatedSize <= minSnapshotEstimate:
+		return e.actualSize / e.count
+	case e.actualSize > e.estimatedSize:
+		return size + (e.actualSize-e.estimatedSize)/e.count
+	default:
+		return min(size, max(size*e.actualSize/e.estimatedSize, e.actualSize/e.count))
 	}
-	return min(size, max(size*e.actualSize/e.estimatedSize, e.actualSize/e.count))
 }
