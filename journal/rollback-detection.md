@@ -82,3 +82,10 @@ message to a peer that can expose it.
 
 Random rollbacks with random absent witnesses proved too weak: with the wait removed, 300 seeds of mostly disk faults still passed. The loss needs a commit
 on exactly two replicas inside the lost interval. `rollBackLastCommit` arranges that, and the same mutation then fails 3 of 100 such seeds.
+
+## An empty directory is no answer
+
+At first a rebooted replica stopped waiting for every surveyed node, so that the admission of a new disk could not deadlock. A model-labelled review
+lost a sync write that way twice: when the only other holder started without its volume, and when an operator asked to remove it, because the request alone started
+a survey. The wait now ends only if that node has a quarantined store, which shows that the volume is mounted and the store is gone. Always waiting was the
+simpler option, but then every rollback in a power loss of the whole cluster would need an operator. A new, empty disk in that situation does need `node trust-disk`.

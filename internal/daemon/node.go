@@ -59,6 +59,7 @@ func (p *Process) serveNode(ctx context.Context, machineLoop *loop.Loop, storePa
 		SiteNames: p.Cluster.SiteNames, ShardCount: p.Cluster.ShardCount,
 		ApplyQueueCount: p.Self.ApplyWorkerCount, MaxArchiveSize: p.Self.MaxArchiveSize, Watermark: record,
 		CheckpointSize: int(monitor.GetCheckpointSize()), GetDiskUsage: monitor.GetUsage,
+		HasQuarantinedStore: len(p.listQuarantineNames()) > 0,
 	})
 	if err != nil {
 		return err

@@ -27,9 +27,15 @@ const (
 	maxResumeInterval = 30 * time.Second
 )
 
+// listQuarantineNames returns the quarantine directories, the oldest first.
+func (p *Process) listQuarantineNames() []string {
+	names, _ := fs.Glob(os.DirFS(p.Self.DataDirectory), datadir.QuarantinePrefix+"*") // The pattern is valid.
+	return names
+}
+
 // resumeShards runs a reconcile.Resumer on the latest quarantined store until it has finished or the node stops.
 func (p *Process) resumeShards(machineLoop *loop.Loop, machine *node.Node) {
-	names, _ := fs.Glob(os.DirFS(p.Self.DataDirectory), datadir.QuarantinePrefix+"*") // The pattern is valid.
+	names := p.listQuarantineNames()
 	if len(names) == 0 {
 		return
 	}

@@ -144,7 +144,9 @@ func (n *Node) updateUnverifiedAlarm() {
 
 func (n *Node) makeDiskReport() *controlpb.DiskReport {
 	v := &n.verification
-	report := &controlpb.DiskReport{AwaitedSequence: uint64(v.awaitedSequence)}
+	report := &controlpb.DiskReport{
+		AwaitedSequence: uint64(v.awaitedSequence), HasQuarantinedStore: n.options.HasQuarantinedStore,
+	}
 	report.Detached = n.peers.listWitnesses(func(p *peer) bool { return p.attachment.state == stateDetached })
 	if v.surveyID != 0 && n.isServing {
 		report.SurveyId = v.surveyID
@@ -165,6 +167,7 @@ func (n *Node) receiveDiskDirective(directive *controlpb.DiskDirective) {
 	}
 	v := &n.verification
 	v.IsWaived = v.IsWaived || directive.GetWaived()
+	v.RebuildingNodes = controlpb.ConvertIDs[base.NodeID](directive.GetRebuildingNodes())
 	if id := directive.GetSurveyId(); id != v.surveyID {
 		v.surveyID, v.surveyStartedAt = id, n.now
 		v.SurveyedNodes = controlpb.ConvertIDs[base.NodeID](directive.GetSurveyedNodes())

@@ -47,6 +47,8 @@ type Options struct {
 	MaxArchiveSize int64
 	// GetDiskUsage must not block. Without it, space is unlimited.
 	GetDiskUsage func() space.Usage
+	// HasQuarantinedStore is set if the data directory holds an earlier store.
+	HasQuarantinedStore bool
 	// Watermark outlives the process, but not a reboot. Without one, each start counts as a reboot.
 	Watermark *watermark.Record
 	Logger    *slog.Logger

@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
@@ -22,6 +23,7 @@ func damageDisk(c *Cluster) func() {
 	switch c.Random.IntN(12) {
 	case 0:
 		p.WipeDisk()
+		c.scheduleWaivers(p)
 	case 1:
 		p.FlipDiskBit()
 	case 2:
@@ -99,6 +101,24 @@ func (c *Cluster) rollBackLastCommit(p *Process) (end func()) {
 	victim.Start()
 	c.RunFor(c.DrawDuration(0, 8*time.Second))
 	return holder.Start
+}
+
+// scheduleWaivers does the operator's part until the new disk of wiped is admitted: it trusts each rebooted node for
+// which the status says that it waits for wiped. No other node is damaged meanwhile, so the waiver is true.
+func (c *Cluster) scheduleWaivers(wiped *Process) {
+	lostStore := wiped.store
+	c.Schedule(time.Second, func() {
+		if wiped.Spec.Role != topology.RoleStorage || wiped.store != lostStore {
+			return
+		}
+		for _, raised := range c.GetSummary().GetAlarms() {
+			if raised.Kind == "disk-unverified" && strings.Contains(raised.Detail, wiped.Spec.Name) {
+				c.counts["waiver"]++
+				c.submitRequest(&twinkvv1.TrustDiskRequest{Name: raised.Node, ClusterName: ClusterName})
+			}
+		}
+		c.scheduleWaivers(wiped)
+	})
 }
 
 // startWithoutDisks runs p and up to two more processes of its role on empty directories for a while.

@@ -28,6 +28,8 @@ type Storage struct {
 	Log *disk.Memory
 	// State is unused by a controller.
 	State *engine.MemoryEngine
+	// hasQuarantinedStore is set if the directory has replaced a quarantined one on the same volume.
+	hasQuarantinedStore bool
 }
 
 // Process is a storage node or a controller, across its restarts.
@@ -124,9 +126,10 @@ func (p *Process) Start() {
 		r.machine, err = node.Open(r, p.Storage.Log, p.Storage.State, node.Options{
 			Self: file.self, ClusterName: ClusterName, Nodes: file.nodes, SiteNames: file.siteNames, Logger: p.makeLogger(),
 			ShardCount: c.Options.ShardCount, Versions: p.Versions,
-			Watermark:       p.watermark,
-			GetDiskUsage:    func() space.Usage { return p.DiskUsage },
-			ApplyQueueCount: 2, CheckpointSize: c.Options.CheckpointSize, MaxArchiveSize: c.Options.MaxArchiveSize,
+			Watermark:           p.watermark,
+			HasQuarantinedStore: p.Storage.hasQuarantinedStore,
+			GetDiskUsage:        func() space.Usage { return p.DiskUsage },
+			ApplyQueueCount:     2, CheckpointSize: c.Options.CheckpointSize, MaxArchiveSize: c.Options.MaxArchiveSize,
 		})
 	} else {
 		r.machine, err = controller.New(r, p.Storage.Log, controller.Options{
@@ -151,6 +154,7 @@ func (p *Process) handleStop(cause error) {
 		c.checkRebuild(p, cause)
 		p.Quarantined = append(p.Quarantined, p.Storage)
 		p.replaceStorage(p.makeEmptyStorage())
+		p.Storage.hasQuarantinedStore = true
 		p.Start()
 	case errors.Is(cause, drift.ErrSiteOrder):
 		p.isSiteOrderCorrected = true

@@ -68,6 +68,28 @@ func TestRolledBackVoterWaitsForOnlyOtherHolder(t *testing.T) {
 	}
 }
 
+// A has lost a write that only the disk of S holds. No accident on S may end the wait of A for that disk.
+func TestRolledBackVoterWaitsForSurveyedDisk(t *testing.T) {
+	t.Run("unmounted volume", func(t *testing.T) {
+		runSchedule(t, func(c *Cluster, a, _, s, _ *Process) {
+			c.loseUnwitnessedWrites(a, 1)
+			mount := s.UnmountDisk()
+			c.startAllExcept()
+			require.False(t, c.RunUntil(10*time.Second, func() bool { return c.FindLeader(0) != nil }))
+			c.waitForDegradedReason("until "+s.Spec.Name, "twinkv node trust-disk "+a.Spec.Name)
+			mount()
+		})
+	})
+	t.Run("unconfirmed removal", func(t *testing.T) {
+		runSchedule(t, func(c *Cluster, a, _, s, _ *Process) {
+			c.loseUnwitnessedWrites(a, 1)
+			c.startAllExcept(s)
+			c.RunFor(5 * time.Second)
+			require.ErrorContains(t, c.TryAdmin(&twinkvv1.RemoveNodeRequest{Name: s.Spec.Name}), "last copy")
+		})
+	})
+}
+
 func TestWaiverEndsWaitAndIsAudited(t *testing.T) {
 	runSchedule(t, func(c *Cluster, a, b, s, _ *Process) {
 		cutPowerOfAll(c.Processes)
@@ -201,6 +223,9 @@ func TestEmptyDirectoryWaitsForVoterThatStoppedWithIt(t *testing.T) {
 		b.Start()
 		c.RunFor(5 * time.Second)
 		require.Equal(t, base.DiskEpoch(1), c.GetTopology().FindNode(b.Spec.ID).Epoch)
+		s.Start() // Only the operator knows that the disk of B is wiped, not unmounted.
+		c.waitForDegradedReason("until "+b.Spec.Name, "twinkv node trust-disk "+s.Spec.Name)
+		c.RunAdmin(&twinkvv1.TrustDiskRequest{Name: s.Spec.Name, ClusterName: ClusterName})
 	})
 }
 
@@ -238,12 +263,22 @@ func TestReplicaPreservesCommittedEntryThatLeaderLacks(t *testing.T) {
 		c.RunAdmin(&twinkvv1.TrustDiskRequest{Name: SiteNames[east], ClusterName: ClusterName})
 		c.WaitUntil("a leader", 5*time.Second, func() bool { return c.FindLeader(0) != nil })
 		c.Network.Filter = func(*Frame) bool { clear(c.commits); return true }
+		c.RunFor(3 * time.Second) // L becomes the voter, so the shard keeps a majority when A is rebuilt.
 		for range 2 {
 			s.Kill()
 			s.Start()
 			c.RunFor(10 * time.Second)
 			c.waitForDegradedReason(s.Spec.Name, "committed writes that the leader of shard 0 lacks")
 			require.True(t, s.InspectDisk().HoldsEntry(0, lost.GetLastID()))
+		}
+		// Neither its removal from the shard nor a new member on the same store deletes the replica.
+		for _, request := range []*twinkvv1.DrainNodeRequest{
+			{Name: s.Spec.Name}, {Name: s.Spec.Name, Cancel: true}, {Name: layout[3].Spec.Name},
+		} {
+			c.RunAdmin(request)
+			c.RunFor(30 * time.Second)
+			require.Nil(t, c.FindLeader(0).GetGroup(0).GetConfig().FindMember(lost.GetID()))
+			require.True(t, s.InspectDisk().HoldsEntry(0, lost.GetLastID()), "%v", request)
 		}
 	})
 }

@@ -33,9 +33,11 @@ type DiskReport struct {
 	// The shards that the node leads with a majority that excludes the surveyed nodes.
 	IndependentShards []uint32 `protobuf:"varint,4,rep,packed,name=independent_shards,json=independentShards,proto3" json:"independent_shards,omitempty"`
 	// The surveyed nodes that vote in a shard of this node that has no leader.
-	NeededNodes   []uint32 `protobuf:"varint,5,rep,packed,name=needed_nodes,json=neededNodes,proto3" json:"needed_nodes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NeededNodes []uint32 `protobuf:"varint,5,rep,packed,name=needed_nodes,json=neededNodes,proto3" json:"needed_nodes,omitempty"`
+	// Whether the data directory holds a quarantined store, which shows that its volume is mounted.
+	HasQuarantinedStore bool `protobuf:"varint,6,opt,name=has_quarantined_store,json=hasQuarantinedStore,proto3" json:"has_quarantined_store,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *DiskReport) Reset() {
@@ -103,6 +105,13 @@ func (x *DiskReport) GetNeededNodes() []uint32 {
 	return nil
 }
 
+func (x *DiskReport) GetHasQuarantinedStore() bool {
+	if x != nil {
+		return x.HasQuarantinedStore
+	}
+	return false
+}
+
 // DiskDirective is what the controllers have committed about an admitted node's disk.
 type DiskDirective struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -115,8 +124,10 @@ type DiskDirective struct {
 	// While nodes wait for admission with a new disk, a survey asks which shards need their earlier disks.
 	SurveyId      uint64   `protobuf:"fixed64,4,opt,name=survey_id,json=surveyId,proto3" json:"survey_id,omitempty"`
 	SurveyedNodes []uint32 `protobuf:"varint,5,rep,packed,name=surveyed_nodes,json=surveyedNodes,proto3" json:"surveyed_nodes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The surveyed nodes that have quarantined their earlier stores.
+	RebuildingNodes []uint32 `protobuf:"varint,6,rep,packed,name=rebuilding_nodes,json=rebuildingNodes,proto3" json:"rebuilding_nodes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DiskDirective) Reset() {
@@ -184,6 +195,13 @@ func (x *DiskDirective) GetSurveyedNodes() []uint32 {
 	return nil
 }
 
+func (x *DiskDirective) GetRebuildingNodes() []uint32 {
+	if x != nil {
+		return x.RebuildingNodes
+	}
+	return nil
+}
+
 // DiskEvidence is the last that a peer saw of a disk before it detached from that node.
 type DiskEvidence struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -241,20 +259,22 @@ var File_internal_controller_controlpb_disk_proto protoreflect.FileDescriptor
 
 const file_internal_controller_controlpb_disk_proto_rawDesc = "" +
 	"\n" +
-	"(internal/controller/controlpb/disk.proto\x12\x0etwinkv.control\x1a)internal/controller/controlpb/state.proto\"\xdb\x01\n" +
+	"(internal/controller/controlpb/disk.proto\x12\x0etwinkv.control\x1a)internal/controller/controlpb/state.proto\"\x8f\x02\n" +
 	"\n" +
 	"DiskReport\x123\n" +
 	"\bdetached\x18\x01 \x03(\v2\x17.twinkv.control.WitnessR\bdetached\x12)\n" +
 	"\x10awaited_sequence\x18\x02 \x01(\x04R\x0fawaitedSequence\x12\x1b\n" +
 	"\tsurvey_id\x18\x03 \x01(\x06R\bsurveyId\x12-\n" +
 	"\x12independent_shards\x18\x04 \x03(\rR\x11independentShards\x12!\n" +
-	"\fneeded_nodes\x18\x05 \x03(\rR\vneededNodes\"\xd4\x01\n" +
+	"\fneeded_nodes\x18\x05 \x03(\rR\vneededNodes\x122\n" +
+	"\x15has_quarantined_store\x18\x06 \x01(\bR\x13hasQuarantinedStore\"\xff\x01\n" +
 	"\rDiskDirective\x12-\n" +
 	"\x12committed_sequence\x18\x01 \x01(\x04R\x11committedSequence\x128\n" +
 	"\bevidence\x18\x02 \x03(\v2\x1c.twinkv.control.DiskEvidenceR\bevidence\x12\x16\n" +
 	"\x06waived\x18\x03 \x01(\bR\x06waived\x12\x1b\n" +
 	"\tsurvey_id\x18\x04 \x01(\x06R\bsurveyId\x12%\n" +
-	"\x0esurveyed_nodes\x18\x05 \x03(\rR\rsurveyedNodes\"`\n" +
+	"\x0esurveyed_nodes\x18\x05 \x03(\rR\rsurveyedNodes\x12)\n" +
+	"\x10rebuilding_nodes\x18\x06 \x03(\rR\x0frebuildingNodes\"`\n" +
 	"\fDiskEvidence\x12\x1d\n" +
 	"\n" +
 	"peer_store\x18\x01 \x01(\rR\tpeerStore\x121\n" +

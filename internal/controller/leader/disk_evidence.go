@@ -23,6 +23,11 @@ func (l *Leader) makeDiskDirective(node *topology.Node, s *session) *controlpb.D
 	}
 	s.witnessPushed = directive.CommittedSequence
 	directive.SurveyId, directive.SurveyedNodes = l.getSurvey()
+	for other, otherSession := range l.iterateStorageNodes {
+		if otherSession.report.Disk.GetHasQuarantinedStore() && l.isReplacement(other, otherSession) {
+			directive.RebuildingNodes = append(directive.RebuildingNodes, uint32(other.ID))
+		}
+	}
 	if s.isAdmitted {
 		return directive
 	}

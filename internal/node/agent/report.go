@@ -34,8 +34,8 @@ func (a *Agent) sendReport(now env.Instant) time.Duration {
 		report.LeaseSettingsVersion = record.LeaseSettingsVersion
 	}
 	interval := timing.ReportInterval
+	report.Disk = a.host.MakeDiskReport()
 	if report.Admitted {
-		report.Disk = a.host.MakeDiskReport()
 		shards := a.host.CollectReport()
 		report.Load = a.summarizeLoad(now, &shards)
 		if !a.hasMissedAnswer(now) {

@@ -19,6 +19,8 @@ type DiskVerification struct {
 	HasSeenSync bool
 	// SurveyedNodes run on new disks, and wait for the controllers to admit them. The slice is never modified.
 	SurveyedNodes []base.NodeID
+	// RebuildingNodes are the surveyed nodes that have quarantined their earlier stores. The slice is never modified.
+	RebuildingNodes []base.NodeID
 }
 
 // HasComparisons reports whether a restarted replica had not seen a leader commit at the last FinishComparisons.

@@ -82,7 +82,7 @@ func (p *Partition) receiveRemovalItem(kind itemKind, shard base.ShardID, reader
 	case itemRemovalInquiry:
 		p.answerRemovalInquiry(shard, id)
 	case itemRemoved:
-		if r := p.findReplica(shard); r != nil && r.group.GetID() == id {
+		if r := p.findReplica(shard); r != nil && r.group.GetID() == id && !r.hasConflict {
 			p.removeReplica(r)
 		}
 	default:

@@ -164,10 +164,10 @@ func (r *replica) isWitnessChecked(id base.ReplicaID) bool {
 	return remote.EchoedAt != 0 && remote.Store == store || remote.WasDetachedAtStart || remote.EvidenceStore == store
 }
 
-// isStoreGone reports whether store was replaced, retired or removed, or its node runs on an empty directory. The
-// controllers admit that directory only once the shard has a leader, so waiting for the store would deadlock.
+// isStoreGone reports whether store was replaced, retired or removed, or quarantined by its own node. An empty
+// directory alone proves nothing, because the store's volume may only be unmounted.
 func (p *Partition) isStoreGone(store base.StoreID) bool {
-	if slices.Contains(p.disk.SurveyedNodes, store.GetNode()) {
+	if slices.Contains(p.disk.RebuildingNodes, store.GetNode()) {
 		return true
 	}
 	node := p.topology.FindNode(store.GetNode())

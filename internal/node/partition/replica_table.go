@@ -103,6 +103,7 @@ func (p *Partition) routeMessage(shard base.ShardID, message *raft.Message) {
 		return
 	}
 	switch {
+	case r != nil && r.hasConflict: // It may be the last copy of a committed entry.
 	case r != nil && r.group.GetID().GetSerial() < serial:
 		// A group adds a store again only after it has removed the store's earlier replica.
 		p.removeReplica(r)
