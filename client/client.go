@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/net/dial"
@@ -78,6 +79,8 @@ type Client struct {
 	// requestCount is shared with the views that WithBothSites returns, as is requestIDPrefix.
 	requestCount     *atomic.Uint64
 	requireBothSites bool
+	// snapshot is nil unless the Client is a view that WithSnapshot returned.
+	snapshot *base.Snapshot
 }
 
 // NewEmbedded returns the Client with which a twinkv server forwards requests. Applications use [Connect].

@@ -30,6 +30,8 @@ const (
 	// CodeSecondaryUnavailable means that no secondary voter is replicating, and that either the request
 	// requires both sites or the cluster stayed in sync mode until the deadline.
 	CodeSecondaryUnavailable Code = "secondary_unavailable"
+	// CodeSnapshotExpired means that the history of a snapshot is no longer stored.
+	CodeSnapshotExpired Code = "snapshot_expired"
 	// CodeNoMajority means that a majority of the shard's voters was unreachable until the deadline.
 	CodeNoMajority Code = "no_majority"
 	// CodeUnavailable means that no leader accepted the request before the deadline.
@@ -141,6 +143,9 @@ func convertFailure(outcome router.Outcome) *Error {
 		failure = newError(CodeOverloaded, "a queue of the shard's leader is full")
 	case outcome.Response.Code == command.CodeDiskFull:
 		failure = newError(CodeDiskFull, "the disk of one of the shard's replicas is full; delete keys or add space")
+	case outcome.Response.Code == command.CodeSnapshotExpired:
+		failure = newError(CodeSnapshotExpired, "the snapshot is older than history_retention or than a forced recovery, "+
+			"its history was dropped because a disk was nearly full, or it belongs to another cluster")
 	case outcome.Response.Code == command.CodeForbidden:
 		failure = newError(CodeForbidden, "a write requires a certificate with role=write")
 	case outcome.Response.Code == command.CodeSecondaryUnavailable:

@@ -47,7 +47,7 @@ func (c *Client) newGetCall(key []byte, callback func(Item, error)) *router.Call
 	call := &getCall{callback: callback}
 	call.Handler, call.Request.RequireBothSites = call, c.requireBothSites
 	call.Request.Shard = base.ShardID(c.ComputeShard(key))
-	call.Request.Query = command.Query{Kind: command.QueryGet, Key: bytes.Clone(key)}
+	call.Request.Query = command.Query{Kind: command.QueryGet, Key: bytes.Clone(key), Snapshot: c.snapshot}
 	return &call.Call
 }
 

@@ -24,7 +24,7 @@ const (
 
 // ScanOptions select one page of the keys with a prefix. If Prefix contains a complete {tag}, the keys are
 // in one shard: they come in order, and each page is a linearizable read. Otherwise they come shard by
-// shard, in order only within each.
+// shard, in order only within each. Only a scan of [Client.WithSnapshot] reads all pages at one instant.
 type ScanOptions struct {
 	Prefix []byte
 	// Cursor is that of the previous page, or empty.
@@ -103,6 +103,7 @@ type scanState struct {
 func (c *Client) newScan(options ScanOptions) (*scanState, error) {
 	scan := &scanState{endShard: c.GetShardCount()}
 	scan.query = command.Query{Kind: command.QueryScan, Key: bytes.Clone(options.Prefix), Limit: cmp.Or(options.Limit, MaxScanLimit)}
+	scan.query.Snapshot = c.snapshot
 	if _, found := topology.FindTag(options.Prefix); found {
 		scan.shard = int(c.ComputeShard(options.Prefix))
 		scan.endShard = scan.shard + 1
@@ -110,9 +111,13 @@ func (c *Client) newScan(options ScanOptions) (*scanState, error) {
 	if len(options.Cursor) > 0 {
 		reader := codec.MakeReader(options.Cursor)
 		shard, after := reader.ReadUvarint(), reader.ReadBytes()
-		if reader.Finish() != nil || shard < uint64(scan.shard) || shard >= uint64(scan.endShard) ||
+		var snapshot Snapshot
+		if reader.GetRemaining() > 0 {
+			snapshot.id = base.ReadSnapshot(&reader)
+		}
+		if reader.Finish() != nil || snapshot != c.GetSnapshot() || shard < uint64(scan.shard) || shard >= uint64(scan.endShard) ||
 			len(after) > 0 && !bytes.HasPrefix(after, options.Prefix) {
-			return nil, newError(CodeInvalid, "the cursor does not belong to a scan of this prefix")
+			return nil, newError(CodeInvalid, "the cursor does not belong to a scan of this prefix and snapshot")
 		}
 		scan.shard, scan.query.After = int(shard), bytes.Clone(after)
 	}
@@ -148,10 +153,14 @@ func (s *scanState) makePage() ScanPage {
 	if s.shard == s.endShard {
 		return ScanPage{Items: s.items}
 	}
-	return ScanPage{Items: s.items, Cursor: codec.AppendBytes(codec.AppendUvarint(nil, s.shard), s.query.After)}
+	cursor := codec.AppendBytes(codec.AppendUvarint(nil, s.shard), s.query.After)
+	if s.query.Snapshot != nil {
+		cursor = base.AppendSnapshot(cursor, *s.query.Snapshot)
+	}
+	return ScanPage{Items: s.items, Cursor: cursor}
 }
 
-type scanCall struct {
+type queryCall struct {
 	router.Call
 	unfinished *countdown
 	page       command.Page
@@ -159,13 +168,13 @@ type scanCall struct {
 }
 
 // readShards reads one page of each of the next count shards.
-func (c *Client) readShards(ctx context.Context, scan *scanState, count int) []*scanCall {
+func (c *Client) readShards(ctx context.Context, scan *scanState, count int) []*queryCall {
 	unfinished := newCountdown(count)
-	results, calls := make([]*scanCall, count), make([]*router.Call, count)
+	results, calls := make([]*queryCall, count), make([]*router.Call, count)
 	query := scan.query
 	query.Limit -= len(scan.items)
 	for offset := range count {
-		call := &scanCall{unfinished: unfinished}
+		call := &queryCall{unfinished: unfinished}
 		call.Handler, call.Request.Shard, call.Request.Query = call, base.ShardID(scan.shard+offset), query
 		call.Request.RequireBothSites = c.requireBothSites
 		results[offset], calls[offset], query.After = call, &call.Call, nil
@@ -175,7 +184,7 @@ func (c *Client) readShards(ctx context.Context, scan *scanState, count int) []*
 }
 
 // Finish implements router.Handler.
-func (c *scanCall) Finish(outcome router.Outcome) {
+func (c *queryCall) Finish(outcome router.Outcome) {
 	if c.err = convertFailure(outcome); c.err == nil {
 		c.page = command.Page{Items: slices.Clone(outcome.Response.Page.Items), HasMore: outcome.Response.Page.HasMore}
 	}

@@ -143,6 +143,10 @@ var commandPool = sync.Pool{New: func() any { return new(command.Command) }}
 
 // newWriteCall encodes transaction. If that is invalid, it runs callback and returns nil.
 func (c *Client) newWriteCall(transaction *Transaction, callback func(WriteResult, error)) *router.Call {
+	if c.snapshot != nil {
+		callback(WriteResult{}, newError(CodeInvalid, "a snapshot is read-only"))
+		return nil
+	}
 	scratch := commandPool.Get().(*command.Command)
 	defer commandPool.Put(scratch)
 	scratch.RequestID = append(scratch.RequestID[:0], transaction.RequestID...)

@@ -32,14 +32,30 @@ func addBothSitesFlag(command *cobra.Command) (selectView func(*client.Client) *
 	}
 }
 
+// addReadFlags adds the flags that select what a read command reads. It returns runWithClient for that view.
+func addReadFlags(session *clientSession) (runWithView func(run func(context.Context, *client.Client) error) error) {
+	selectView, flags := addBothSitesFlag(session.command), session.command.Flags()
+	token := flags.String("snapshot", "", "read the snapshot with this `TOKEN` from \"twinkv snapshot create\"")
+	asOf := flags.String("as-of", "", "read the last snapshot that was taken at or before this `RFC3339` time")
+	return func(run func(context.Context, *client.Client) error) error {
+		return session.runWithClient(func(ctx context.Context, connected *client.Client) error {
+			view, err := selectView(connected).SelectSnapshot(ctx, *token, *asOf)
+			if err != nil {
+				return err
+			}
+			return run(ctx, view)
+		})
+	}
+}
+
 func newGetCommand(globals *globalFlags) *cobra.Command {
 	command := &cobra.Command{Use: "get KEY", Short: "Read a key", Args: cobra.ExactArgs(1)}
 	session := newClientSession(globals, command)
-	selectView := addBothSitesFlag(command)
+	runWithView := addReadFlags(session)
 	raw := command.Flags().Bool("raw", false, "print exactly the bytes of the value")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
-		return session.runWithClient(func(ctx context.Context, connected *client.Client) error {
-			item, err := selectView(connected).Get(ctx, []byte(arguments[0]))
+		return runWithView(func(ctx context.Context, view *client.Client) error {
+			item, err := view.Get(ctx, []byte(arguments[0]))
 			if err != nil {
 				return fmt.Errorf("key=%.64q: %w", arguments[0], err)
 			}
@@ -64,7 +80,7 @@ func newScanCommand(globals *globalFlags) *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 	}
 	session := newClientSession(globals, command)
-	selectView := addBothSitesFlag(command)
+	runWithView := addReadFlags(session)
 	limit := command.Flags().Int("limit", 0, "stop after this many keys and print a cursor (default: all keys)")
 	cursorText := command.Flags().String("cursor", "", "continue the scan that printed this cursor")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
@@ -75,14 +91,14 @@ func newScanCommand(globals *globalFlags) *cobra.Command {
 		if err != nil {
 			return attachExitCode(exitUsage, err)
 		}
-		return session.runWithClient(func(ctx context.Context, connected *client.Client) error {
+		return runWithView(func(ctx context.Context, view *client.Client) error {
 			printer := &scanPrinter{clientSession: session}
 			options := client.ScanOptions{Prefix: []byte(arguments[0]), Cursor: cursor}
 			for {
 				if *limit > 0 {
 					options.Limit = min(*limit-printer.itemCount, client.MaxScanLimit)
 				}
-				page, err := selectView(connected).Scan(ctx, options)
+				page, err := view.Scan(ctx, options)
 				if err == nil {
 					err = printer.printItems(page.Items)
 				}

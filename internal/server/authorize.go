@@ -25,16 +25,17 @@ const (
 
 // rolesByMethod lists the gRPC methods that need less than the operator role.
 var rolesByMethod = map[string]security.Role{
-	twinkvv1.KV_Get_FullMethodName:           security.RoleRead,
-	twinkvv1.KV_Scan_FullMethodName:          security.RoleRead,
-	twinkvv1.KV_GetShardMap_FullMethodName:   security.RoleRead,
-	twinkvv1.KV_Batch_FullMethodName:         security.RoleRead, // The handler applies getBatchRole.
-	twinkvv1.KV_Put_FullMethodName:           security.RoleWrite,
-	twinkvv1.KV_Delete_FullMethodName:        security.RoleWrite,
-	twinkvv1.KV_Commit_FullMethodName:        security.RoleWrite,
-	twinkvv1.Admin_GetStatus_FullMethodName:  security.RoleRead,
-	twinkvv1.Admin_GetHistory_FullMethodName: security.RoleRead,
-	twinkvv1.Admin_ListShards_FullMethodName: security.RoleRead,
+	twinkvv1.KV_Get_FullMethodName:            security.RoleRead,
+	twinkvv1.KV_Scan_FullMethodName:           security.RoleRead,
+	twinkvv1.KV_CreateSnapshot_FullMethodName: security.RoleRead,
+	twinkvv1.KV_GetShardMap_FullMethodName:    security.RoleRead,
+	twinkvv1.KV_Batch_FullMethodName:          security.RoleRead, // The handler applies getBatchRole.
+	twinkvv1.KV_Put_FullMethodName:            security.RoleWrite,
+	twinkvv1.KV_Delete_FullMethodName:         security.RoleWrite,
+	twinkvv1.KV_Commit_FullMethodName:         security.RoleWrite,
+	twinkvv1.Admin_GetStatus_FullMethodName:   security.RoleRead,
+	twinkvv1.Admin_GetHistory_FullMethodName:  security.RoleRead,
+	twinkvv1.Admin_ListShards_FullMethodName:  security.RoleRead,
 
 	grpc_health_v1.Health_Check_FullMethodName: security.RoleRead,
 	grpc_health_v1.Health_List_FullMethodName:  security.RoleRead,
@@ -55,7 +56,7 @@ func getRequestRole(request *http.Request) security.Role {
 	switch path := request.URL.Path; {
 	case strings.HasPrefix(path, "/debug/"):
 		return security.RoleOperator
-	case request.Method == http.MethodGet || request.Method == http.MethodHead:
+	case request.Method == http.MethodGet || request.Method == http.MethodHead || path == snapshotPath:
 		return security.RoleRead
 	case path == "/v1/batch":
 		return security.RoleRead // The handler applies getBatchRole.

@@ -33,6 +33,7 @@ var statusesByCode = map[client.Code]struct {
 	client.CodeOverloaded:           {http.StatusTooManyRequests, codes.ResourceExhausted},
 	client.CodeDiskFull:             {http.StatusInsufficientStorage, codes.ResourceExhausted},
 	client.CodeSecondaryUnavailable: {http.StatusServiceUnavailable, codes.Unavailable},
+	client.CodeSnapshotExpired:      {http.StatusGone, codes.OutOfRange},
 	client.CodeNoMajority:           {http.StatusServiceUnavailable, codes.Unavailable},
 	client.CodeUnavailable:          {http.StatusServiceUnavailable, codes.Unavailable},
 	client.CodeClosed:               {http.StatusServiceUnavailable, codes.Unavailable},

@@ -38,6 +38,7 @@ func newForwarder(self topology.Node, tlsSource security.ConfigSource, backend B
 		RequestRefresh:     func(base.NodeID) { f.updateTopology() },
 		ConnectionsPerNode: 1,
 		MaxPendingSize:     maxForwardedSize,
+		LocalSite:          &self.Site,
 	})
 	f.client = client.NewEmbedded(f.router)
 	return f

@@ -15,6 +15,7 @@ import (
 	"github.com/puvela/twinkv/internal/net/router"
 	"github.com/puvela/twinkv/internal/net/security"
 	"github.com/puvela/twinkv/internal/net/shardmap"
+	"github.com/puvela/twinkv/internal/server/jsonapi"
 )
 
 // kvService implements the KV service. convertCallError turns its errors into statuses.
@@ -24,8 +25,33 @@ type kvService struct {
 	memory    *semaphore.Weighted
 }
 
+// readFields is what GetRequest, BatchRequest and ScanRequest share.
+type readFields interface {
+	GetRequireBothSites() bool
+	GetSnapshot() string
+	GetAsOf() string
+}
+
+func (s *kvService) selectView(ctx context.Context, fields readFields) (*client.Client, error) {
+	embedded, err := s.forwarder.getClient(fields.GetRequireBothSites())
+	if err != nil {
+		return nil, err
+	}
+	return embedded.SelectSnapshot(ctx, fields.GetSnapshot(), fields.GetAsOf())
+}
+
+func (s *kvService) CreateSnapshot(ctx context.Context, _ *twinkvv1.CreateSnapshotRequest) (*twinkvv1.CreateSnapshotResponse, error) {
+	embedded, err := s.forwarder.getClient(false)
+	if err != nil {
+		return nil, err
+	}
+	snapshot, err := embedded.CreateSnapshot(ctx)
+	document := jsonapi.MakeSnapshot(snapshot)
+	return &twinkvv1.CreateSnapshotResponse{Snapshot: document.Snapshot, Time: document.Time}, err
+}
+
 func (s *kvService) Get(ctx context.Context, request *twinkvv1.GetRequest) (*twinkvv1.GetResponse, error) {
-	embedded, err := s.forwarder.getClient(request.RequireBothSites)
+	embedded, err := s.selectView(ctx, request)
 	if err != nil {
 		return nil, err
 	}
@@ -54,7 +80,7 @@ func (s *kvService) commitTransaction(ctx context.Context, transaction *client.T
 }
 
 func (s *kvService) Batch(ctx context.Context, request *twinkvv1.BatchRequest) (*twinkvv1.BatchResponse, error) {
-	embedded, err := s.forwarder.getClient(request.RequireBothSites)
+	embedded, err := s.selectView(ctx, request)
 	if err != nil {
 		return nil, err
 	}
@@ -65,6 +91,9 @@ func (s *kvService) Batch(ctx context.Context, request *twinkvv1.BatchRequest) (
 	for index, operation := range request.Operations {
 		switch kind := operation.Kind.(type) {
 		case *twinkvv1.Operation_Get:
+			if kind.Get.Snapshot != "" || kind.Get.AsOf != "" {
+				return nil, newRefusal(client.CodeInvalid, "operations[%d] sets snapshot or as_of; set it for the whole batch", index)
+			}
 			operations[index] = client.Operation{GetKey: kind.Get.Key, RequireBothSites: kind.Get.RequireBothSites}
 		case *twinkvv1.Operation_Put:
 			operations[index].Transaction = decodePut(kind.Put)
@@ -91,12 +120,13 @@ func (s *kvService) Batch(ctx context.Context, request *twinkvv1.BatchRequest) (
 }
 
 func (s *kvService) Scan(ctx context.Context, request *twinkvv1.ScanRequest) (*twinkvv1.ScanResponse, error) {
-	embedded, err := s.forwarder.getClient(request.RequireBothSites)
+	embedded, err := s.selectView(ctx, request)
 	if err != nil {
 		return nil, err
 	}
 	page, err := embedded.Scan(ctx, client.ScanOptions{Prefix: request.Prefix, Cursor: request.Cursor, Limit: int(request.Limit)})
 	response := &twinkvv1.ScanResponse{Items: make([]*twinkvv1.Item, len(page.Items)), Cursor: page.Cursor}
+	response.Snapshot = embedded.GetSnapshot().String()
 	for index, item := range page.Items {
 		response.Items[index] = &twinkvv1.Item{Key: item.Key, Value: item.Value, Version: item.Version}
 	}

@@ -24,6 +24,7 @@ import (
 const (
 	keyPathPrefix     = "/v1/kv/"
 	scanPath          = "/v1/scan"
+	snapshotPath      = "/v1/snapshot"
 	readHeaderTimeout = 5 * time.Second
 	idleTimeout       = 2 * time.Minute
 )
@@ -72,6 +73,7 @@ func (s *Server) newHTTPHandler() http.Handler {
 	}
 	mux.Handle("/v1/status", route{http.MethodGet: s.serveStatus})
 	mux.Handle(scanPath, route{http.MethodGet: s.forwardTo(serveScan)})
+	mux.Handle(snapshotPath, route{http.MethodPost: s.forwardTo(serveCreateSnapshot)})
 	mux.Handle("/v1/txn", route{http.MethodPost: s.forwardTo(serveTransaction)})
 	mux.Handle("/v1/batch", route{http.MethodPost: s.forwardTo(serveBatch)})
 	keyRoute := route{

@@ -23,6 +23,8 @@ const (
 	headerIdempotencyKey   = "Idempotency-Key"
 	headerRequireBothSites = "Twinkv-Require-Both-Sites"
 	headerTimeout          = "Twinkv-Timeout"
+	headerSnapshot         = "Twinkv-Snapshot"
+	headerAsOf             = "Twinkv-As-Of"
 	headerReplayed         = "Twinkv-Replayed"
 )
 
@@ -62,6 +64,13 @@ func (s *Server) forwardTo(handle func(*exchange) error) handlerFunc {
 			ctx, cancel = context.WithTimeout(ctx, timeout)
 			defer cancel()
 		}
+		embedded, err = embedded.SelectSnapshot(ctx, request.Header.Get(headerSnapshot), request.Header.Get(headerAsOf))
+		if err != nil {
+			return err
+		}
+		if token := embedded.GetSnapshot().String(); token != "" {
+			writer.Header().Set(headerSnapshot, token)
+		}
 		memory := &reservation{memory: s.memory}
 		defer memory.releaseAll()
 		return handle(&exchange{writer: writer, request: request, client: embedded, ctx: ctx, memory: memory})
@@ -76,7 +85,8 @@ func validateRequest(request *http.Request) error {
 	}
 	for name, values := range request.Header {
 		switch name {
-		case headerIfMatch, headerIfNoneMatch, headerIdempotencyKey, headerRequireBothSites, headerTimeout:
+		case headerIfMatch, headerIfNoneMatch, headerIdempotencyKey, headerRequireBothSites, headerTimeout,
+			headerSnapshot, headerAsOf:
 			// An empty condition or request ID, as from an unset shell variable, must not be ignored.
 			if len(values) != 1 || values[0] == "" {
 				return fmt.Errorf("header %s=%.64q, expected one non-empty value", name, values)
@@ -85,7 +95,8 @@ func validateRequest(request *http.Request) error {
 			return fmt.Errorf("header %s is not supported", name)
 		default:
 			if strings.HasPrefix(name, headerPrefix) {
-				return fmt.Errorf("header %.64q is unknown, expected %s or %s", name, headerRequireBothSites, headerTimeout)
+				return fmt.Errorf("header %.64q is unknown, expected %s, %s, %s or %s",
+					name, headerSnapshot, headerAsOf, headerRequireBothSites, headerTimeout)
 			}
 		}
 	}
@@ -218,6 +229,18 @@ func serveScan(e *exchange) error {
 		}
 	}
 	writeJSON(e.writer, http.StatusOK, jsonapi.MakeScanPage(page))
+	return nil
+}
+
+func serveCreateSnapshot(e *exchange) error {
+	if e.client.GetSnapshot() != (client.Snapshot{}) {
+		return fmt.Errorf("headers %s and %s do not apply to %s", headerSnapshot, headerAsOf, snapshotPath)
+	}
+	snapshot, err := e.client.CreateSnapshot(e.ctx)
+	if err != nil {
+		return err
+	}
+	writeJSON(e.writer, http.StatusOK, jsonapi.MakeSnapshot(snapshot))
 	return nil
 }
 

@@ -26,8 +26,12 @@ type GetRequest struct {
 	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	// Answer only once a voter in each site holds the state that was read, so that it survives a promotion.
 	RequireBothSites bool `protobuf:"varint,2,opt,name=require_both_sites,json=requireBothSites,proto3" json:"require_both_sites,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Read the snapshot with this token instead of the current state.
+	Snapshot string `protobuf:"bytes,3,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// Read the last snapshot that was taken at or before this RFC 3339 time.
+	AsOf          string `protobuf:"bytes,4,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetRequest) Reset() {
@@ -72,6 +76,20 @@ func (x *GetRequest) GetRequireBothSites() bool {
 		return x.RequireBothSites
 	}
 	return false
+}
+
+func (x *GetRequest) GetSnapshot() string {
+	if x != nil {
+		return x.Snapshot
+	}
+	return ""
+}
+
+func (x *GetRequest) GetAsOf() string {
+	if x != nil {
+		return x.AsOf
+	}
+	return ""
 }
 
 type GetResponse struct {
@@ -573,8 +591,11 @@ type BatchRequest struct {
 	Operations []*Operation           `protobuf:"bytes,1,rep,name=operations,proto3" json:"operations,omitempty"`
 	// Sets require_both_sites for every operation.
 	RequireBothSites bool `protobuf:"varint,2,opt,name=require_both_sites,json=requireBothSites,proto3" json:"require_both_sites,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// As in GetRequest, for every operation. The gets of a batch must not set their own.
+	Snapshot      string `protobuf:"bytes,3,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	AsOf          string `protobuf:"bytes,4,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BatchRequest) Reset() {
@@ -619,6 +640,20 @@ func (x *BatchRequest) GetRequireBothSites() bool {
 		return x.RequireBothSites
 	}
 	return false
+}
+
+func (x *BatchRequest) GetSnapshot() string {
+	if x != nil {
+		return x.Snapshot
+	}
+	return ""
+}
+
+func (x *BatchRequest) GetAsOf() string {
+	if x != nil {
+		return x.AsOf
+	}
+	return ""
 }
 
 type Operation struct {
@@ -888,7 +923,9 @@ type ScanRequest struct {
 	// At most 1000, which is also the meaning of zero.
 	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	// As in GetRequest.
-	RequireBothSites bool `protobuf:"varint,4,opt,name=require_both_sites,json=requireBothSites,proto3" json:"require_both_sites,omitempty"`
+	RequireBothSites bool   `protobuf:"varint,4,opt,name=require_both_sites,json=requireBothSites,proto3" json:"require_both_sites,omitempty"`
+	Snapshot         string `protobuf:"bytes,5,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	AsOf             string `protobuf:"bytes,6,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -951,11 +988,27 @@ func (x *ScanRequest) GetRequireBothSites() bool {
 	return false
 }
 
+func (x *ScanRequest) GetSnapshot() string {
+	if x != nil {
+		return x.Snapshot
+	}
+	return ""
+}
+
+func (x *ScanRequest) GetAsOf() string {
+	if x != nil {
+		return x.AsOf
+	}
+	return ""
+}
+
 type ScanResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Items []*Item                `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
 	// Empty after the last page. A page with a cursor may have no items.
-	Cursor        []byte `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Cursor []byte `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// The token of the snapshot that was read, if any.
+	Snapshot      string `protobuf:"bytes,3,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1004,6 +1057,103 @@ func (x *ScanResponse) GetCursor() []byte {
 	return nil
 }
 
+func (x *ScanResponse) GetSnapshot() string {
+	if x != nil {
+		return x.Snapshot
+	}
+	return ""
+}
+
+type CreateSnapshotRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreateSnapshotRequest) Reset() {
+	*x = CreateSnapshotRequest{}
+	mi := &file_api_twinkv_v1_kv_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateSnapshotRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateSnapshotRequest) ProtoMessage() {}
+
+func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_twinkv_v1_kv_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateSnapshotRequest.ProtoReflect.Descriptor instead.
+func (*CreateSnapshotRequest) Descriptor() ([]byte, []int) {
+	return file_api_twinkv_v1_kv_proto_rawDescGZIP(), []int{14}
+}
+
+type CreateSnapshotResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The token, which is valid for the cluster's history_retention.
+	Snapshot string `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// When the snapshot was taken, in RFC 3339.
+	Time          string `protobuf:"bytes,2,opt,name=time,proto3" json:"time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreateSnapshotResponse) Reset() {
+	*x = CreateSnapshotResponse{}
+	mi := &file_api_twinkv_v1_kv_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateSnapshotResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateSnapshotResponse) ProtoMessage() {}
+
+func (x *CreateSnapshotResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_twinkv_v1_kv_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateSnapshotResponse.ProtoReflect.Descriptor instead.
+func (*CreateSnapshotResponse) Descriptor() ([]byte, []int) {
+	return file_api_twinkv_v1_kv_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *CreateSnapshotResponse) GetSnapshot() string {
+	if x != nil {
+		return x.Snapshot
+	}
+	return ""
+}
+
+func (x *CreateSnapshotResponse) GetTime() string {
+	if x != nil {
+		return x.Time
+	}
+	return ""
+}
+
 type Item struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1015,7 +1165,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_api_twinkv_v1_kv_proto_msgTypes[14]
+	mi := &file_api_twinkv_v1_kv_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1027,7 +1177,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_kv_proto_msgTypes[14]
+	mi := &file_api_twinkv_v1_kv_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1040,7 +1190,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_kv_proto_rawDescGZIP(), []int{14}
+	return file_api_twinkv_v1_kv_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Item) GetKey() []byte {
@@ -1082,7 +1232,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_api_twinkv_v1_kv_proto_msgTypes[15]
+	mi := &file_api_twinkv_v1_kv_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1094,7 +1244,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_kv_proto_msgTypes[15]
+	mi := &file_api_twinkv_v1_kv_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1107,7 +1257,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_kv_proto_rawDescGZIP(), []int{15}
+	return file_api_twinkv_v1_kv_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Error) GetCode() string {
@@ -1165,7 +1315,7 @@ type GetShardMapRequest struct {
 
 func (x *GetShardMapRequest) Reset() {
 	*x = GetShardMapRequest{}
-	mi := &file_api_twinkv_v1_kv_proto_msgTypes[16]
+	mi := &file_api_twinkv_v1_kv_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1177,7 +1327,7 @@ func (x *GetShardMapRequest) String() string {
 func (*GetShardMapRequest) ProtoMessage() {}
 
 func (x *GetShardMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_kv_proto_msgTypes[16]
+	mi := &file_api_twinkv_v1_kv_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1190,7 +1340,7 @@ func (x *GetShardMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetShardMapRequest.ProtoReflect.Descriptor instead.
 func (*GetShardMapRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_kv_proto_rawDescGZIP(), []int{16}
+	return file_api_twinkv_v1_kv_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetShardMapRequest) GetClusterId() uint64 {
@@ -1231,7 +1381,7 @@ type ShardMap struct {
 
 func (x *ShardMap) Reset() {
 	*x = ShardMap{}
-	mi := &file_api_twinkv_v1_kv_proto_msgTypes[17]
+	mi := &file_api_twinkv_v1_kv_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1243,7 +1393,7 @@ func (x *ShardMap) String() string {
 func (*ShardMap) ProtoMessage() {}
 
 func (x *ShardMap) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_kv_proto_msgTypes[17]
+	mi := &file_api_twinkv_v1_kv_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1256,7 +1406,7 @@ func (x *ShardMap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardMap.ProtoReflect.Descriptor instead.
 func (*ShardMap) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_kv_proto_rawDescGZIP(), []int{17}
+	return file_api_twinkv_v1_kv_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ShardMap) GetClusterId() uint64 {
@@ -1314,7 +1464,7 @@ type ShardMapNode struct {
 
 func (x *ShardMapNode) Reset() {
 	*x = ShardMapNode{}
-	mi := &file_api_twinkv_v1_kv_proto_msgTypes[18]
+	mi := &file_api_twinkv_v1_kv_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1326,7 +1476,7 @@ func (x *ShardMapNode) String() string {
 func (*ShardMapNode) ProtoMessage() {}
 
 func (x *ShardMapNode) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_kv_proto_msgTypes[18]
+	mi := &file_api_twinkv_v1_kv_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1339,7 +1489,7 @@ func (x *ShardMapNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardMapNode.ProtoReflect.Descriptor instead.
 func (*ShardMapNode) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_kv_proto_rawDescGZIP(), []int{18}
+	return file_api_twinkv_v1_kv_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ShardMapNode) GetId() uint32 {
@@ -1381,11 +1531,13 @@ var File_api_twinkv_v1_kv_proto protoreflect.FileDescriptor
 
 const file_api_twinkv_v1_kv_proto_rawDesc = "" +
 	"\n" +
-	"\x16api/twinkv/v1/kv.proto\x12\ttwinkv.v1\"L\n" +
+	"\x16api/twinkv/v1/kv.proto\x12\ttwinkv.v1\"}\n" +
 	"\n" +
 	"GetRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12,\n" +
-	"\x12require_both_sites\x18\x02 \x01(\bR\x10requireBothSites\"S\n" +
+	"\x12require_both_sites\x18\x02 \x01(\bR\x10requireBothSites\x12\x1a\n" +
+	"\bsnapshot\x18\x03 \x01(\tR\bsnapshot\x12\x13\n" +
+	"\x05as_of\x18\x04 \x01(\tR\x04asOf\"S\n" +
 	"\vGetResponse\x12\x14\n" +
 	"\x05found\x18\x01 \x01(\bR\x05found\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
@@ -1432,12 +1584,14 @@ const file_api_twinkv_v1_kv_proto_rawDesc = "" +
 	"both_sites\x18\x03 \x01(\bR\tbothSites\x12\x14\n" +
 	"\x05shard\x18\x04 \x01(\rR\x05shard\x12\x18\n" +
 	"\aversion\x18\x05 \x01(\x04R\aversion\x12\x1a\n" +
-	"\breplayed\x18\x06 \x01(\bR\breplayed\"r\n" +
+	"\breplayed\x18\x06 \x01(\bR\breplayed\"\xa3\x01\n" +
 	"\fBatchRequest\x124\n" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x14.twinkv.v1.OperationR\n" +
 	"operations\x12,\n" +
-	"\x12require_both_sites\x18\x02 \x01(\bR\x10requireBothSites\"\xd9\x01\n" +
+	"\x12require_both_sites\x18\x02 \x01(\bR\x10requireBothSites\x12\x1a\n" +
+	"\bsnapshot\x18\x03 \x01(\tR\bsnapshot\x12\x13\n" +
+	"\x05as_of\x18\x04 \x01(\tR\x04asOf\"\xd9\x01\n" +
 	"\tOperation\x12)\n" +
 	"\x03get\x18\x01 \x01(\v2\x15.twinkv.v1.GetRequestH\x00R\x03get\x12)\n" +
 	"\x03put\x18\x02 \x01(\v2\x15.twinkv.v1.PutRequestH\x00R\x03put\x122\n" +
@@ -1450,15 +1604,22 @@ const file_api_twinkv_v1_kv_proto_rawDesc = "" +
 	"\x03get\x18\x01 \x01(\v2\x16.twinkv.v1.GetResponseH\x00R\x03get\x120\n" +
 	"\x05write\x18\x02 \x01(\v2\x18.twinkv.v1.WriteResponseH\x00R\x05write\x12(\n" +
 	"\x05error\x18\x03 \x01(\v2\x10.twinkv.v1.ErrorH\x00R\x05errorB\x06\n" +
-	"\x04kind\"\x81\x01\n" +
+	"\x04kind\"\xb2\x01\n" +
 	"\vScanRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12,\n" +
-	"\x12require_both_sites\x18\x04 \x01(\bR\x10requireBothSites\"M\n" +
+	"\x12require_both_sites\x18\x04 \x01(\bR\x10requireBothSites\x12\x1a\n" +
+	"\bsnapshot\x18\x05 \x01(\tR\bsnapshot\x12\x13\n" +
+	"\x05as_of\x18\x06 \x01(\tR\x04asOf\"i\n" +
 	"\fScanResponse\x12%\n" +
 	"\x05items\x18\x01 \x03(\v2\x0f.twinkv.v1.ItemR\x05items\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"H\n" +
+	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12\x1a\n" +
+	"\bsnapshot\x18\x03 \x01(\tR\bsnapshot\"\x17\n" +
+	"\x15CreateSnapshotRequest\"H\n" +
+	"\x16CreateSnapshotResponse\x12\x1a\n" +
+	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x12\n" +
+	"\x04time\x18\x02 \x01(\tR\x04time\"H\n" +
 	"\x04Item\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
@@ -1493,14 +1654,15 @@ const file_api_twinkv_v1_kv_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
 	"\x04site\x18\x03 \x01(\rR\x04site\x12%\n" +
 	"\x0estream_address\x18\x04 \x01(\tR\rstreamAddress\x12!\n" +
-	"\fgrpc_address\x18\x05 \x01(\tR\vgrpcAddress2\xa4\x03\n" +
+	"\fgrpc_address\x18\x05 \x01(\tR\vgrpcAddress2\xfb\x03\n" +
 	"\x02KV\x124\n" +
 	"\x03Get\x12\x15.twinkv.v1.GetRequest\x1a\x16.twinkv.v1.GetResponse\x126\n" +
 	"\x03Put\x12\x15.twinkv.v1.PutRequest\x1a\x18.twinkv.v1.WriteResponse\x12<\n" +
 	"\x06Delete\x12\x18.twinkv.v1.DeleteRequest\x1a\x18.twinkv.v1.WriteResponse\x12:\n" +
 	"\x06Commit\x12\x16.twinkv.v1.Transaction\x1a\x18.twinkv.v1.WriteResponse\x12:\n" +
 	"\x05Batch\x12\x17.twinkv.v1.BatchRequest\x1a\x18.twinkv.v1.BatchResponse\x127\n" +
-	"\x04Scan\x12\x16.twinkv.v1.ScanRequest\x1a\x17.twinkv.v1.ScanResponse\x12A\n" +
+	"\x04Scan\x12\x16.twinkv.v1.ScanRequest\x1a\x17.twinkv.v1.ScanResponse\x12U\n" +
+	"\x0eCreateSnapshot\x12 .twinkv.v1.CreateSnapshotRequest\x1a!.twinkv.v1.CreateSnapshotResponse\x12A\n" +
 	"\vGetShardMap\x12\x1d.twinkv.v1.GetShardMapRequest\x1a\x13.twinkv.v1.ShardMapB1Z/github.com/puvela/twinkv/api/twinkv/v1;twinkvv1b\x06proto3"
 
 var (
@@ -1515,27 +1677,29 @@ func file_api_twinkv_v1_kv_proto_rawDescGZIP() []byte {
 	return file_api_twinkv_v1_kv_proto_rawDescData
 }
 
-var file_api_twinkv_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_api_twinkv_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_api_twinkv_v1_kv_proto_goTypes = []any{
-	(*GetRequest)(nil),         // 0: twinkv.v1.GetRequest
-	(*GetResponse)(nil),        // 1: twinkv.v1.GetResponse
-	(*PutRequest)(nil),         // 2: twinkv.v1.PutRequest
-	(*DeleteRequest)(nil),      // 3: twinkv.v1.DeleteRequest
-	(*Transaction)(nil),        // 4: twinkv.v1.Transaction
-	(*Condition)(nil),          // 5: twinkv.v1.Condition
-	(*Write)(nil),              // 6: twinkv.v1.Write
-	(*WriteResponse)(nil),      // 7: twinkv.v1.WriteResponse
-	(*BatchRequest)(nil),       // 8: twinkv.v1.BatchRequest
-	(*Operation)(nil),          // 9: twinkv.v1.Operation
-	(*BatchResponse)(nil),      // 10: twinkv.v1.BatchResponse
-	(*OperationResult)(nil),    // 11: twinkv.v1.OperationResult
-	(*ScanRequest)(nil),        // 12: twinkv.v1.ScanRequest
-	(*ScanResponse)(nil),       // 13: twinkv.v1.ScanResponse
-	(*Item)(nil),               // 14: twinkv.v1.Item
-	(*Error)(nil),              // 15: twinkv.v1.Error
-	(*GetShardMapRequest)(nil), // 16: twinkv.v1.GetShardMapRequest
-	(*ShardMap)(nil),           // 17: twinkv.v1.ShardMap
-	(*ShardMapNode)(nil),       // 18: twinkv.v1.ShardMapNode
+	(*GetRequest)(nil),             // 0: twinkv.v1.GetRequest
+	(*GetResponse)(nil),            // 1: twinkv.v1.GetResponse
+	(*PutRequest)(nil),             // 2: twinkv.v1.PutRequest
+	(*DeleteRequest)(nil),          // 3: twinkv.v1.DeleteRequest
+	(*Transaction)(nil),            // 4: twinkv.v1.Transaction
+	(*Condition)(nil),              // 5: twinkv.v1.Condition
+	(*Write)(nil),                  // 6: twinkv.v1.Write
+	(*WriteResponse)(nil),          // 7: twinkv.v1.WriteResponse
+	(*BatchRequest)(nil),           // 8: twinkv.v1.BatchRequest
+	(*Operation)(nil),              // 9: twinkv.v1.Operation
+	(*BatchResponse)(nil),          // 10: twinkv.v1.BatchResponse
+	(*OperationResult)(nil),        // 11: twinkv.v1.OperationResult
+	(*ScanRequest)(nil),            // 12: twinkv.v1.ScanRequest
+	(*ScanResponse)(nil),           // 13: twinkv.v1.ScanResponse
+	(*CreateSnapshotRequest)(nil),  // 14: twinkv.v1.CreateSnapshotRequest
+	(*CreateSnapshotResponse)(nil), // 15: twinkv.v1.CreateSnapshotResponse
+	(*Item)(nil),                   // 16: twinkv.v1.Item
+	(*Error)(nil),                  // 17: twinkv.v1.Error
+	(*GetShardMapRequest)(nil),     // 18: twinkv.v1.GetShardMapRequest
+	(*ShardMap)(nil),               // 19: twinkv.v1.ShardMap
+	(*ShardMapNode)(nil),           // 20: twinkv.v1.ShardMapNode
 }
 var file_api_twinkv_v1_kv_proto_depIdxs = []int32{
 	5,  // 0: twinkv.v1.Transaction.conditions:type_name -> twinkv.v1.Condition
@@ -1548,25 +1712,27 @@ var file_api_twinkv_v1_kv_proto_depIdxs = []int32{
 	11, // 7: twinkv.v1.BatchResponse.results:type_name -> twinkv.v1.OperationResult
 	1,  // 8: twinkv.v1.OperationResult.get:type_name -> twinkv.v1.GetResponse
 	7,  // 9: twinkv.v1.OperationResult.write:type_name -> twinkv.v1.WriteResponse
-	15, // 10: twinkv.v1.OperationResult.error:type_name -> twinkv.v1.Error
-	14, // 11: twinkv.v1.ScanResponse.items:type_name -> twinkv.v1.Item
-	18, // 12: twinkv.v1.ShardMap.nodes:type_name -> twinkv.v1.ShardMapNode
+	17, // 10: twinkv.v1.OperationResult.error:type_name -> twinkv.v1.Error
+	16, // 11: twinkv.v1.ScanResponse.items:type_name -> twinkv.v1.Item
+	20, // 12: twinkv.v1.ShardMap.nodes:type_name -> twinkv.v1.ShardMapNode
 	0,  // 13: twinkv.v1.KV.Get:input_type -> twinkv.v1.GetRequest
 	2,  // 14: twinkv.v1.KV.Put:input_type -> twinkv.v1.PutRequest
 	3,  // 15: twinkv.v1.KV.Delete:input_type -> twinkv.v1.DeleteRequest
 	4,  // 16: twinkv.v1.KV.Commit:input_type -> twinkv.v1.Transaction
 	8,  // 17: twinkv.v1.KV.Batch:input_type -> twinkv.v1.BatchRequest
 	12, // 18: twinkv.v1.KV.Scan:input_type -> twinkv.v1.ScanRequest
-	16, // 19: twinkv.v1.KV.GetShardMap:input_type -> twinkv.v1.GetShardMapRequest
-	1,  // 20: twinkv.v1.KV.Get:output_type -> twinkv.v1.GetResponse
-	7,  // 21: twinkv.v1.KV.Put:output_type -> twinkv.v1.WriteResponse
-	7,  // 22: twinkv.v1.KV.Delete:output_type -> twinkv.v1.WriteResponse
-	7,  // 23: twinkv.v1.KV.Commit:output_type -> twinkv.v1.WriteResponse
-	10, // 24: twinkv.v1.KV.Batch:output_type -> twinkv.v1.BatchResponse
-	13, // 25: twinkv.v1.KV.Scan:output_type -> twinkv.v1.ScanResponse
-	17, // 26: twinkv.v1.KV.GetShardMap:output_type -> twinkv.v1.ShardMap
-	20, // [20:27] is the sub-list for method output_type
-	13, // [13:20] is the sub-list for method input_type
+	14, // 19: twinkv.v1.KV.CreateSnapshot:input_type -> twinkv.v1.CreateSnapshotRequest
+	18, // 20: twinkv.v1.KV.GetShardMap:input_type -> twinkv.v1.GetShardMapRequest
+	1,  // 21: twinkv.v1.KV.Get:output_type -> twinkv.v1.GetResponse
+	7,  // 22: twinkv.v1.KV.Put:output_type -> twinkv.v1.WriteResponse
+	7,  // 23: twinkv.v1.KV.Delete:output_type -> twinkv.v1.WriteResponse
+	7,  // 24: twinkv.v1.KV.Commit:output_type -> twinkv.v1.WriteResponse
+	10, // 25: twinkv.v1.KV.Batch:output_type -> twinkv.v1.BatchResponse
+	13, // 26: twinkv.v1.KV.Scan:output_type -> twinkv.v1.ScanResponse
+	15, // 27: twinkv.v1.KV.CreateSnapshot:output_type -> twinkv.v1.CreateSnapshotResponse
+	19, // 28: twinkv.v1.KV.GetShardMap:output_type -> twinkv.v1.ShardMap
+	21, // [21:29] is the sub-list for method output_type
+	13, // [13:21] is the sub-list for method input_type
 	13, // [13:13] is the sub-list for extension type_name
 	13, // [13:13] is the sub-list for extension extendee
 	0,  // [0:13] is the sub-list for field type_name
@@ -1596,7 +1762,7 @@ func file_api_twinkv_v1_kv_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_twinkv_v1_kv_proto_rawDesc), len(file_api_twinkv_v1_kv_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

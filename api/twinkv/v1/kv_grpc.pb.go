@@ -19,13 +19,14 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	KV_Get_FullMethodName         = "/twinkv.v1.KV/Get"
-	KV_Put_FullMethodName         = "/twinkv.v1.KV/Put"
-	KV_Delete_FullMethodName      = "/twinkv.v1.KV/Delete"
-	KV_Commit_FullMethodName      = "/twinkv.v1.KV/Commit"
-	KV_Batch_FullMethodName       = "/twinkv.v1.KV/Batch"
-	KV_Scan_FullMethodName        = "/twinkv.v1.KV/Scan"
-	KV_GetShardMap_FullMethodName = "/twinkv.v1.KV/GetShardMap"
+	KV_Get_FullMethodName            = "/twinkv.v1.KV/Get"
+	KV_Put_FullMethodName            = "/twinkv.v1.KV/Put"
+	KV_Delete_FullMethodName         = "/twinkv.v1.KV/Delete"
+	KV_Commit_FullMethodName         = "/twinkv.v1.KV/Commit"
+	KV_Batch_FullMethodName          = "/twinkv.v1.KV/Batch"
+	KV_Scan_FullMethodName           = "/twinkv.v1.KV/Scan"
+	KV_CreateSnapshot_FullMethodName = "/twinkv.v1.KV/CreateSnapshot"
+	KV_GetShardMap_FullMethodName    = "/twinkv.v1.KV/GetShardMap"
 )
 
 // KVClient is the client API for KV service.
@@ -44,6 +45,8 @@ type KVClient interface {
 	// Batch runs independent operations concurrently, on any shards.
 	Batch(ctx context.Context, in *BatchRequest, opts ...grpc.CallOption) (*BatchResponse, error)
 	Scan(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (*ScanResponse, error)
+	// CreateSnapshot takes a snapshot of all shards, with every write that was acknowledged before the call.
+	CreateSnapshot(ctx context.Context, in *CreateSnapshotRequest, opts ...grpc.CallOption) (*CreateSnapshotResponse, error)
 	// GetShardMap serves clients that route to leaders by themselves.
 	GetShardMap(ctx context.Context, in *GetShardMapRequest, opts ...grpc.CallOption) (*ShardMap, error)
 }
@@ -116,6 +119,16 @@ func (c *kVClient) Scan(ctx context.Context, in *ScanRequest, opts ...grpc.CallO
 	return out, nil
 }
 
+func (c *kVClient) CreateSnapshot(ctx context.Context, in *CreateSnapshotRequest, opts ...grpc.CallOption) (*CreateSnapshotResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CreateSnapshotResponse)
+	err := c.cc.Invoke(ctx, KV_CreateSnapshot_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *kVClient) GetShardMap(ctx context.Context, in *GetShardMapRequest, opts ...grpc.CallOption) (*ShardMap, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ShardMap)
@@ -142,6 +155,8 @@ type KVServer interface {
 	// Batch runs independent operations concurrently, on any shards.
 	Batch(context.Context, *BatchRequest) (*BatchResponse, error)
 	Scan(context.Context, *ScanRequest) (*ScanResponse, error)
+	// CreateSnapshot takes a snapshot of all shards, with every write that was acknowledged before the call.
+	CreateSnapshot(context.Context, *CreateSnapshotRequest) (*CreateSnapshotResponse, error)
 	// GetShardMap serves clients that route to leaders by themselves.
 	GetShardMap(context.Context, *GetShardMapRequest) (*ShardMap, error)
 	mustEmbedUnimplementedKVServer()
@@ -171,6 +186,9 @@ func (UnimplementedKVServer) Batch(context.Context, *BatchRequest) (*BatchRespon
 }
 func (UnimplementedKVServer) Scan(context.Context, *ScanRequest) (*ScanResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Scan not implemented")
+}
+func (UnimplementedKVServer) CreateSnapshot(context.Context, *CreateSnapshotRequest) (*CreateSnapshotResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CreateSnapshot not implemented")
 }
 func (UnimplementedKVServer) GetShardMap(context.Context, *GetShardMapRequest) (*ShardMap, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetShardMap not implemented")
@@ -304,6 +322,24 @@ func _KV_Scan_Handler(srv interface{}, ctx context.Context, dec func(interface{}
 	return interceptor(ctx, in, info, handler)
 }
 
+func _KV_CreateSnapshot_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CreateSnapshotRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(KVServer).CreateSnapshot(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: KV_CreateSnapshot_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(KVServer).CreateSnapshot(ctx, req.(*CreateSnapshotRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _KV_GetShardMap_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetShardMapRequest)
 	if err := dec(in); err != nil {
@@ -352,6 +388,10 @@ var KV_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Scan",
 			Handler:    _KV_Scan_Handler,
+		},
+		{
+			MethodName: "CreateSnapshot",
+			Handler:    _KV_CreateSnapshot_Handler,
 		},
 		{
 			MethodName: "GetShardMap",

@@ -70,6 +70,10 @@ const (
 	QueryGet QueryKind = iota + 1
 	// QueryScan reads the keys with the prefix Key that sort after After, in order.
 	QueryScan
+	// QueryCreateSnapshot takes a snapshot of all shards.
+	QueryCreateSnapshot
+	// QueryFindSnapshot finds the last snapshot that was taken at or before Snapshot.UnixMilli.
+	QueryFindSnapshot
 )
 
 // The limits of one page of a scan. A page ends with the item that reaches MaxPageSize bytes.
@@ -78,12 +82,14 @@ const (
 	MaxPageSize      = 1 << 20
 )
 
-// Query is a linearizable read of one shard.
+// Query is a read of one shard. Without a Snapshot it is linearizable.
 type Query struct {
 	Kind  QueryKind
 	Key   []byte
 	After []byte
 	Limit int
+	// Snapshot, unless it is nil, replaces the current state. Any replica that holds it may then answer.
+	Snapshot *base.Snapshot
 }
 
 // Item is a key with its value. The Item of a QueryGet has no Key.

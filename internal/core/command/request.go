@@ -57,13 +57,18 @@ const (
 	CodeForbidden
 	// CodeDiskFull refuses a Command that stores data, because the disk of one of the shard's replicas is full.
 	CodeDiskFull
+	// CodeSnapshotExpired refuses a Query because the replica no longer has the history of its Snapshot.
+	CodeSnapshotExpired
+	// CodeSnapshotUnavailable refuses a Query because the replica does not hold all of its Snapshot yet, or because no
+	// snapshot can be taken now.
+	CodeSnapshotUnavailable
 	// CodeCount is the number of codes.
 	CodeCount
 )
 
 var codeNames = [CodeCount]string{
 	"ok", "invalid", "not_leader", "no_majority", "not_serving", "overloaded", "secondary_unavailable", "timeout", "leadership_lost", "forbidden",
-	"disk_full",
+	"disk_full", "snapshot_expired", "snapshot_unavailable",
 }
 
 func (c Code) String() string {

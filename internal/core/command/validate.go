@@ -70,6 +70,11 @@ func ValidateQuery(query *Query) error {
 			CheckLimit("prefix size", len(query.Key), MaxKeySize),
 			CheckLimit("cursor key size", len(query.After), MaxKeySize),
 			CheckLimit("scan limit", query.Limit, MaxPageItemCount))
+	case QueryCreateSnapshot, QueryFindSnapshot:
+		if hasTime := query.Snapshot != nil; hasTime != (query.Kind == QueryFindSnapshot) {
+			return fmt.Errorf("%w: query kind=%d with hasTime=%t", ErrInvalid, query.Kind, hasTime)
+		}
+		return nil
 	default:
 		return fmt.Errorf("%w: query kind=%d is unknown", ErrInvalid, query.Kind)
 	}
@@ -82,7 +87,7 @@ func ValidateRequest(request *Request, shardCount int, scratch *Command) error {
 		return fmt.Errorf("%w: shard=%d, expected below shardCount=%d", ErrInvalid, request.Shard, shardCount)
 	}
 	if request.Command == nil {
-		if err := ValidateQuery(&request.Query); err != nil || request.Query.Kind == QueryScan {
+		if err := ValidateQuery(&request.Query); err != nil || request.Query.Kind != QueryGet {
 			return err
 		}
 		return checkShard(request.Query.Key, request.Shard, shardCount)

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 )
 
@@ -67,6 +68,9 @@ type Call struct {
 	// isProbe makes a success release the shard's retry queue.
 	isProbe bool
 	cause   error
+	// triedNodes have been asked in the current pass of a replica read. hasTriedAllReplicas is set after its first pass.
+	triedNodes          []base.NodeID
+	hasTriedAllReplicas bool
 }
 
 // Cancel ends the Call with err unless it has ended. No attempt starts afterwards.
@@ -91,9 +95,9 @@ func (c *Call) endAttempt(mayBeAppended bool) {
 	c.state.And(^stateInFlight)
 }
 
-// setCause keeps ErrNoMajority and ErrBlocked, because the shard's other members then only report that they do not lead.
+// setCause keeps the informative causes, after which the shard's other members only report that they do not lead.
 func (c *Call) setCause(cause error) {
-	if !errors.Is(c.cause, ErrNoMajority) && !errors.Is(c.cause, ErrBlocked) {
+	if !errors.Is(c.cause, ErrNoMajority) && !errors.Is(c.cause, ErrBlocked) && !errors.Is(c.cause, errSnapshotIncomplete) {
 		c.cause = cause
 	}
 }

@@ -10,6 +10,7 @@
 package router
 
 import (
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,6 +32,8 @@ type Options struct {
 	ConnectionsPerNode int
 	// MaxPendingSize bounds the bytes of unfinished Calls.
 	MaxPendingSize int64
+	// LocalSite is the site whose replicas are asked first for a snapshot. Nil means the secondary site.
+	LocalSite *base.SiteID
 }
 
 // Router is safe for concurrent use. SetTopology must precede the first Submit.
@@ -128,7 +131,7 @@ func (r *Router) dispatchCall(call *Call, now time.Duration) {
 			r.expireCall(call)
 			return
 		}
-		target := r.table.Load().selectPeer(call.Request.Shard)
+		target := r.selectTarget(call)
 		if target == nil {
 			call.setCause(errUnreachable)
 			r.retries.addCall(call)
@@ -176,6 +179,8 @@ func (r *Router) handleResponse(call *Call, source base.NodeID, response *comman
 		cause = ErrNoMajority
 	case command.CodeNotServing:
 		cause = errNotServing
+	case command.CodeSnapshotExpired, command.CodeSnapshotUnavailable:
+		cause = r.classifySnapshotRefusal(call, response.Code)
 	default: // CodeTimeout, or a code of a later version, which proves nothing.
 		r.finishCall(call, nil, ErrTimeout)
 		return
@@ -212,6 +217,14 @@ func (r *Router) observeResponse(source base.NodeID, response *command.Response)
 // retryCall redirects the shard away from source, to hint if that is usable, and schedules the next attempt.
 func (r *Router) retryCall(call *Call, source, hint base.NodeID, cause error) {
 	call.setCause(cause)
+	if call.isReplicaRead() {
+		r.dispatchCall(call, r.getTime())
+		return
+	}
+	if errors.Is(cause, errSnapshotDelayed) { // source is the leader.
+		r.retries.addCall(call)
+		return
+	}
 	call.hopCount++
 	followedHint := r.table.Load().redirectShard(call.Request.Shard, source, hint)
 	// A hint that names an unreachable node means that no election has taken place yet.

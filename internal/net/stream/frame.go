@@ -80,8 +80,11 @@ func appendRequest(buffer []byte, request *command.Request) []byte {
 	} else {
 		buffer = codec.AppendUvarint(append(buffer, byte(request.Query.Kind)), request.Query.Limit)
 		buffer = codec.AppendBytes(codec.AppendBytes(buffer, request.Query.Key), request.Query.After)
-		if request.RequireBothSites {
-			buffer = codec.AppendBool(buffer, true)
+		if request.RequireBothSites || request.Query.Snapshot != nil {
+			buffer = codec.AppendBool(buffer, request.RequireBothSites)
+		}
+		if request.Query.Snapshot != nil {
+			buffer = base.AppendSnapshot(buffer, *request.Query.Snapshot)
 		}
 	}
 	return setPayloadSize(buffer, start)
@@ -105,8 +108,11 @@ func decodeRequest(header frameHeader, payload []byte) (command.Request, error) 
 			Key:   reader.ReadBytes(),
 			After: reader.ReadBytes(),
 		}
-		if reader.GetRemaining() > 0 { // The field is optional in a query.
+		if reader.GetRemaining() > 0 { // The remaining fields are optional in a query.
 			request.RequireBothSites = reader.ReadBool()
+		}
+		if reader.GetRemaining() > 0 {
+			request.Query.Snapshot = new(base.ReadSnapshot(&reader))
 		}
 	}
 	return request, reader.Finish()
