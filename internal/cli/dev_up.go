@@ -66,6 +66,7 @@ func newDevShapeFlags(options *devcluster.Options, cacheMebibytes *int) *pflag.F
 	flags.DurationVar(&options.Settings.AsyncAfter, "async-after", defaults.AsyncAfter, "outage after which the cluster switches to async")
 	flags.DurationVar(&options.Settings.RecoverAfter, "recover-after", defaults.RecoverAfter, "stable time before sync-recover starts")
 	flags.DurationVar(&options.Settings.RepairAfter, "repair-after", defaults.RepairAfter, "downtime after which a node's replicas are rebuilt elsewhere")
+	flags.DurationVar(&options.Settings.HistoryRetention, "history-retention", defaults.HistoryRetention, "how long snapshots stay readable")
 	flags.DurationVar(&options.Settings.ClockMargin, "clock-margin", defaults.ClockMargin, "clock error that a promotion verdict tolerates")
 	flags.BoolVar(&options.TLS, "tls", false, "create certificates and require mutual TLS on every endpoint")
 	flags.IntVar(&options.MaxProcs, "gomaxprocs", 0, "GOMAXPROCS of each storage node (default: cores per node, from 2 to 8)")

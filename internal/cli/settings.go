@@ -46,6 +46,7 @@ func newSettingsCommand(globals *globalFlags) *cobra.Command {
 				t.addRow("recover_after", settings.RecoverAfter)
 				t.addRow("clock_margin", settings.ClockMargin)
 				t.addRow("repair_after", settings.RepairAfter)
+				t.addRow("history_retention", settings.HistoryRetention)
 				t.addRow("link_mbit", settings.LinkBitsPerSecond/config.BitsPerMegabit)
 				t.addRow("link_budget_percent", settings.LinkBudgetPercent)
 			})
@@ -65,6 +66,7 @@ func newSettingsSetCommand(globals *globalFlags) *cobra.Command {
 	values.StringVar((*string)(&settings.AsyncPolicy), "async-policy", "",
 		"automatic, or manual to let writes fail until an operator starts async")
 	values.StringVar(&settings.ArbiterAddress, "arbiter-address", "", "HOST:PORT of the arbiter, or "+noArbiter)
+	values.DurationVar(&settings.HistoryRetention, "history-retention", 0, "how long snapshots stay readable")
 	megabits := values.Uint32("link-mbit", 0, "capacity of the link between the sites")
 	percent := values.Uint8("link-budget-percent", 0, "share of the link for writes and catch-up together")
 	command := &cobra.Command{Use: "set", Short: "Change settings on the running cluster", Args: cobra.NoArgs}

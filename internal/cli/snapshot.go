@@ -2,9 +2,12 @@ package cli
 
 import (
 	"context"
+	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/internal/server/jsonapi"
 )
@@ -36,4 +39,12 @@ func newSnapshotCommand(globals *globalFlags) *cobra.Command {
 	group := &cobra.Command{Use: "snapshot", Short: "Take consistent snapshots of all shards"}
 	group.AddCommand(command)
 	return group
+}
+
+func describeSecondarySnapshot(current *twinkvv1.Status) string {
+	if current.SecondarySnapshotAgeMs == nil {
+		return "unknown"
+	}
+	age := time.Duration(*current.SecondarySnapshotAgeMs) * time.Millisecond
+	return fmt.Sprintf("%s old, %s", age.Round(100*time.Millisecond), current.SecondarySnapshot)
 }

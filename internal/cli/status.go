@@ -141,6 +141,7 @@ func addMeasuredRows(t *table, current *twinkvv1.Status) {
 	t.addRow("Traffic", fmt.Sprintf("%.0f writes/s (%.0f%% in sync, p50 %.1f ms, p99 %.1f ms), %.0f reads/s",
 		current.WritesPerSecond, 100*current.SyncFraction, current.WriteP50Ms, current.WriteP99Ms, current.ReadsPerSecond))
 	t.addRow("In one site only", describeSingleSiteWrites(current))
+	t.addRow("Secondary snapshot", describeSecondarySnapshot(current))
 	if current.PromotionReady {
 		t.addRow("Promotion check", "passed: site "+current.SecondarySite+" could take over alone")
 	} else {

@@ -79,6 +79,7 @@ func readSettings(t *tomltable.Table) topology.Settings {
 		RecoverAfter:      t.ReadDuration("recover_after", defaults.RecoverAfter),
 		ClockMargin:       t.ReadDuration("clock_margin", defaults.ClockMargin),
 		RepairAfter:       t.ReadDuration("repair_after", defaults.RepairAfter),
+		HistoryRetention:  t.ReadDuration("history_retention", defaults.HistoryRetention),
 		LinkBitsPerSecond: BitsPerMegabit * int64(t.ReadInteger("link_mbit", int(defaults.LinkBitsPerSecond/BitsPerMegabit), 1, 10_000_000)),
 		LinkBudgetPercent: t.ReadInteger("link_budget_percent", defaults.LinkBudgetPercent, 1, 100),
 	}
@@ -88,6 +89,9 @@ func readSettings(t *tomltable.Table) topology.Settings {
 	}
 	if settings.AsyncAfter < topology.MinAsyncAfter {
 		t.ReportError("async_after", "must be at least %s", topology.MinAsyncAfter)
+	}
+	if settings.HistoryRetention < topology.MinHistoryRetention || settings.HistoryRetention > topology.MaxHistoryRetention {
+		t.ReportError("history_retention", "must be from %s to %s", topology.MinHistoryRetention, topology.MaxHistoryRetention)
 	}
 	requireShorter(t, "async_after", settings.AsyncAfter, "max_write_stall", settings.MaxWriteStall)
 	requireShorter(t, "clock_margin", settings.ClockMargin, "async_after", settings.AsyncAfter)

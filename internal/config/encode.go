@@ -28,6 +28,7 @@ type settingsFile struct {
 	RecoverAfter      string `toml:"recover_after"`
 	ClockMargin       string `toml:"clock_margin"`
 	RepairAfter       string `toml:"repair_after"`
+	HistoryRetention  string `toml:"history_retention"`
 	LinkMegabits      int64  `toml:"link_mbit"`
 	LinkBudgetPercent int    `toml:"link_budget_percent"`
 	AsyncPolicy       string `toml:"async_policy,omitempty"`
@@ -67,6 +68,7 @@ func (c *Cluster) Encode(directory string) ([]byte, error) {
 			RecoverAfter:      c.Settings.RecoverAfter.String(),
 			ClockMargin:       c.Settings.ClockMargin.String(),
 			RepairAfter:       c.Settings.RepairAfter.String(),
+			HistoryRetention:  c.Settings.HistoryRetention.String(),
 			LinkMegabits:      c.Settings.LinkBitsPerSecond / BitsPerMegabit,
 			LinkBudgetPercent: c.Settings.LinkBudgetPercent,
 		},

@@ -205,6 +205,10 @@ type Status struct {
 	PromotionReady bool `protobuf:"varint,71,opt,name=promotion_ready,json=promotionReady,proto3" json:"promotion_ready,omitempty"`
 	// The longest lease that a node may hold. It exceeds async_after until the nodes have given up earlier leases.
 	LongestLeaseMs int64 `protobuf:"varint,72,opt,name=longest_lease_ms,json=longestLeaseMs,proto3" json:"longest_lease_ms,omitempty"`
+	// The token of the newest snapshot that the secondary site holds completely. Empty if none is known.
+	SecondarySnapshot string `protobuf:"bytes,110,opt,name=secondary_snapshot,json=secondarySnapshot,proto3" json:"secondary_snapshot,omitempty"`
+	// Its age, from the clock of the node that took it to that of source. Absent if none is known.
+	SecondarySnapshotAgeMs *int64 `protobuf:"varint,111,opt,name=secondary_snapshot_age_ms,json=secondarySnapshotAgeMs,proto3,oneof" json:"secondary_snapshot_age_ms,omitempty"`
 	// The promotion that started this generation. Unset in generation 1.
 	Promotion *PromotionStatus `protobuf:"bytes,50,opt,name=promotion,proto3" json:"promotion,omitempty"`
 	// Whether the secondary site could now prove, without an operator's evidence, that the cluster has not left sync.
@@ -566,6 +570,20 @@ func (x *Status) GetPromotionReady() bool {
 func (x *Status) GetLongestLeaseMs() int64 {
 	if x != nil {
 		return x.LongestLeaseMs
+	}
+	return 0
+}
+
+func (x *Status) GetSecondarySnapshot() string {
+	if x != nil {
+		return x.SecondarySnapshot
+	}
+	return ""
+}
+
+func (x *Status) GetSecondarySnapshotAgeMs() int64 {
+	if x != nil && x.SecondarySnapshotAgeMs != nil {
+		return *x.SecondarySnapshotAgeMs
 	}
 	return 0
 }
@@ -1320,6 +1338,8 @@ type Settings struct {
 	RepairAfterMs     int64                  `protobuf:"varint,5,opt,name=repair_after_ms,json=repairAfterMs,proto3" json:"repair_after_ms,omitempty"`
 	LinkBitsPerSecond int64                  `protobuf:"varint,6,opt,name=link_bits_per_second,json=linkBitsPerSecond,proto3" json:"link_bits_per_second,omitempty"`
 	LinkBudgetPercent int32                  `protobuf:"varint,7,opt,name=link_budget_percent,json=linkBudgetPercent,proto3" json:"link_budget_percent,omitempty"`
+	// Zero in the settings of a cluster that predates it, where it means one hour.
+	HistoryRetentionMs int64 `protobuf:"varint,8,opt,name=history_retention_ms,json=historyRetentionMs,proto3" json:"history_retention_ms,omitempty"`
 	// One of automatic and manual. Empty in the settings of a cluster that predates it, where it means automatic.
 	AsyncPolicy string `protobuf:"bytes,20,opt,name=async_policy,json=asyncPolicy,proto3" json:"async_policy,omitempty"`
 	// The arbiter's gRPC address. In an update, an empty address that is present removes the arbiter.
@@ -1403,6 +1423,13 @@ func (x *Settings) GetLinkBitsPerSecond() int64 {
 func (x *Settings) GetLinkBudgetPercent() int32 {
 	if x != nil {
 		return x.LinkBudgetPercent
+	}
+	return 0
+}
+
+func (x *Settings) GetHistoryRetentionMs() int64 {
+	if x != nil {
+		return x.HistoryRetentionMs
 	}
 	return 0
 }
@@ -2677,7 +2704,7 @@ var File_api_twinkv_v1_admin_proto protoreflect.FileDescriptor
 const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x19api/twinkv/v1/admin.proto\x12\ttwinkv.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xa4\x10\n" +
+	"\x10GetStatusRequest\"\xb1\x11\n" +
 	"\x06Status\x12!\n" +
 	"\fcluster_name\x18\x01 \x01(\tR\vclusterName\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\tR\x04mode\x12\x19\n" +
@@ -2732,12 +2759,15 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\x06fenced\x18* \x01(\bR\x06fenced\x12'\n" +
 	"\x0fcluster_version\x18F \x01(\rR\x0eclusterVersion\x12'\n" +
 	"\x0fpromotion_ready\x18G \x01(\bR\x0epromotionReady\x12(\n" +
-	"\x10longest_lease_ms\x18H \x01(\x03R\x0elongestLeaseMs\x128\n" +
+	"\x10longest_lease_ms\x18H \x01(\x03R\x0elongestLeaseMs\x12-\n" +
+	"\x12secondary_snapshot\x18n \x01(\tR\x11secondarySnapshot\x12>\n" +
+	"\x19secondary_snapshot_age_ms\x18o \x01(\x03H\x01R\x16secondarySnapshotAgeMs\x88\x01\x01\x128\n" +
 	"\tpromotion\x182 \x01(\v2\x1a.twinkv.v1.PromotionStatusR\tpromotion\x12#\n" +
 	"\rsync_provable\x18d \x01(\bR\fsyncProvable\x12%\n" +
 	"\x0earbiter_health\x18e \x01(\tR\rarbiterHealth\x12#\n" +
 	"\rasync_blocked\x18f \x01(\bR\fasyncBlockedB\x1a\n" +
-	"\x18_single_site_write_count\"G\n" +
+	"\x18_single_site_write_countB\x1c\n" +
+	"\x1a_secondary_snapshot_age_ms\"G\n" +
 	"\x05Alarm\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x16\n" +
@@ -2805,7 +2835,7 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12&\n" +
-	"\x0flag_entry_count\x18\x04 \x01(\x04R\rlagEntryCount\"\x9d\x03\n" +
+	"\x0flag_entry_count\x18\x04 \x01(\x04R\rlagEntryCount\"\xcf\x03\n" +
 	"\bSettings\x12+\n" +
 	"\x12max_write_stall_ms\x18\x01 \x01(\x03R\x0fmaxWriteStallMs\x12$\n" +
 	"\x0easync_after_ms\x18\x02 \x01(\x03R\fasyncAfterMs\x12(\n" +
@@ -2813,7 +2843,8 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\x0fclock_margin_ms\x18\x04 \x01(\x03R\rclockMarginMs\x12&\n" +
 	"\x0frepair_after_ms\x18\x05 \x01(\x03R\rrepairAfterMs\x12/\n" +
 	"\x14link_bits_per_second\x18\x06 \x01(\x03R\x11linkBitsPerSecond\x12.\n" +
-	"\x13link_budget_percent\x18\a \x01(\x05R\x11linkBudgetPercent\x12!\n" +
+	"\x13link_budget_percent\x18\a \x01(\x05R\x11linkBudgetPercent\x120\n" +
+	"\x14history_retention_ms\x18\b \x01(\x03R\x12historyRetentionMs\x12!\n" +
 	"\fasync_policy\x18\x14 \x01(\tR\vasyncPolicy\x12,\n" +
 	"\x0farbiter_address\x18\x15 \x01(\tH\x00R\x0earbiterAddress\x88\x01\x01B\x12\n" +
 	"\x10_arbiter_address\"\x13\n" +

@@ -397,9 +397,12 @@ type Load struct {
 	// The buckets of the last second's write latencies that are not empty.
 	WriteLatencies []*LatencyBucket `protobuf:"bytes,25,rep,name=write_latencies,json=writeLatencies,proto3" json:"write_latencies,omitempty"`
 	// Set only while the version differs from Directive.conditions_version.
-	Conditions    *ShardConditions `protobuf:"bytes,26,opt,name=conditions,proto3" json:"conditions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Conditions *ShardConditions `protobuf:"bytes,26,opt,name=conditions,proto3" json:"conditions,omitempty"`
+	// On a secondary node, the token of the newest snapshot that it holds, and a bitmap of the shards that are exempt.
+	CompleteSnapshot string `protobuf:"bytes,110,opt,name=complete_snapshot,json=completeSnapshot,proto3" json:"complete_snapshot,omitempty"`
+	IncompleteShards []byte `protobuf:"bytes,111,opt,name=incomplete_shards,json=incompleteShards,proto3" json:"incomplete_shards,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Load) Reset() {
@@ -603,6 +606,20 @@ func (x *Load) GetWriteLatencies() []*LatencyBucket {
 func (x *Load) GetConditions() *ShardConditions {
 	if x != nil {
 		return x.Conditions
+	}
+	return nil
+}
+
+func (x *Load) GetCompleteSnapshot() string {
+	if x != nil {
+		return x.CompleteSnapshot
+	}
+	return ""
+}
+
+func (x *Load) GetIncompleteShards() []byte {
+	if x != nil {
+		return x.IncompleteShards
 	}
 	return nil
 }
@@ -867,8 +884,10 @@ type Directive struct {
 	Disk    *DiskDirective `protobuf:"bytes,18,opt,name=disk,proto3" json:"disk,omitempty"`
 	// The version of the node's ShardConditions that this leader holds.
 	ConditionsVersion uint64 `protobuf:"varint,31,opt,name=conditions_version,json=conditionsVersion,proto3" json:"conditions_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The epoch back to which the node must keep history for the secondary site. Zero if that is unknown.
+	SecondaryEpoch uint64 `protobuf:"varint,110,opt,name=secondary_epoch,json=secondaryEpoch,proto3" json:"secondary_epoch,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Directive) Reset() {
@@ -1037,6 +1056,13 @@ func (x *Directive) GetDisk() *DiskDirective {
 func (x *Directive) GetConditionsVersion() uint64 {
 	if x != nil {
 		return x.ConditionsVersion
+	}
+	return 0
+}
+
+func (x *Directive) GetSecondaryEpoch() uint64 {
+	if x != nil {
+		return x.SecondaryEpoch
 	}
 	return 0
 }
@@ -1875,7 +1901,7 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\x13max_cluster_version\x18\x02 \x01(\rR\x11maxClusterVersion\x123\n" +
 	"\n" +
 	"relocation\x18\x03 \x01(\v2\x13.twinkv.v1.NodeSpecR\n" +
-	"relocation\"\xe1\b\n" +
+	"relocation\"\xbb\t\n" +
 	"\x04Load\x12#\n" +
 	"\rreplica_count\x18\x01 \x01(\rR\freplicaCount\x12!\n" +
 	"\fleader_count\x18\x02 \x01(\rR\vleaderCount\x12#\n" +
@@ -1906,7 +1932,9 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\x0fwrite_latencies\x18\x19 \x03(\v2\x1d.twinkv.control.LatencyBucketR\x0ewriteLatencies\x12?\n" +
 	"\n" +
 	"conditions\x18\x1a \x01(\v2\x1f.twinkv.control.ShardConditionsR\n" +
-	"conditions\"I\n" +
+	"conditions\x12+\n" +
+	"\x11complete_snapshot\x18n \x01(\tR\x10completeSnapshot\x12+\n" +
+	"\x11incomplete_shards\x18o \x01(\fR\x10incompleteShards\"I\n" +
 	"\rLatencyBucket\x12\"\n" +
 	"\fmicroseconds\x18\x01 \x01(\x03R\fmicroseconds\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x03R\x05count\"c\n" +
@@ -1921,7 +1949,7 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\n" +
 	"live_count\x18\x02 \x01(\rR\tliveCount\x12\"\n" +
 	"\rround_trip_ns\x18\x03 \x01(\x03R\vroundTripNs\x12&\n" +
-	"\x0fsync_latency_ns\x18\x04 \x01(\x03R\rsyncLatencyNs\"\xc3\x06\n" +
+	"\x0fsync_latency_ns\x18\x04 \x01(\x03R\rsyncLatencyNs\"\xec\x06\n" +
 	"\tDirective\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x121\n" +
@@ -1944,7 +1972,8 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\x0fcatch_up_budget\x18\x10 \x01(\x03R\rcatchUpBudget\x12+\n" +
 	"\asummary\x18\x11 \x01(\v2\x11.twinkv.v1.StatusR\asummary\x121\n" +
 	"\x04disk\x18\x12 \x01(\v2\x1d.twinkv.control.DiskDirectiveR\x04disk\x12-\n" +
-	"\x12conditions_version\x18\x1f \x01(\x04R\x11conditionsVersion\"G\n" +
+	"\x12conditions_version\x18\x1f \x01(\x04R\x11conditionsVersion\x12'\n" +
+	"\x0fsecondary_epoch\x18n \x01(\x04R\x0esecondaryEpoch\"G\n" +
 	"\x12ControllerEvidence\x121\n" +
 	"\awitness\x18\x01 \x01(\v2\x17.twinkv.control.WitnessR\awitness\"N\n" +
 	"\tAdmission\x12\x14\n" +

@@ -98,6 +98,7 @@ func EncodeSettings(settings topology.Settings) *twinkvv1.Settings {
 		RecoverAfterMs: settings.RecoverAfter.Milliseconds(), ClockMarginMs: settings.ClockMargin.Milliseconds(),
 		RepairAfterMs: settings.RepairAfter.Milliseconds(), LinkBitsPerSecond: settings.LinkBitsPerSecond,
 		LinkBudgetPercent: int32(settings.LinkBudgetPercent), AsyncPolicy: string(settings.AsyncPolicy),
+		HistoryRetentionMs: settings.HistoryRetention.Milliseconds(),
 	}
 	if settings.ArbiterAddress != "" {
 		encoded.ArbiterAddress = &settings.ArbiterAddress
@@ -107,12 +108,14 @@ func EncodeSettings(settings topology.Settings) *twinkvv1.Settings {
 
 // DecodeSettings is the inverse of EncodeSettings.
 func DecodeSettings(settings *twinkvv1.Settings) topology.Settings {
+	retention := time.Duration(settings.GetHistoryRetentionMs()) * time.Millisecond
 	return topology.Settings{
 		MaxWriteStall:     time.Duration(settings.GetMaxWriteStallMs()) * time.Millisecond,
 		AsyncAfter:        time.Duration(settings.GetAsyncAfterMs()) * time.Millisecond,
 		RecoverAfter:      time.Duration(settings.GetRecoverAfterMs()) * time.Millisecond,
 		ClockMargin:       time.Duration(settings.GetClockMarginMs()) * time.Millisecond,
 		RepairAfter:       time.Duration(settings.GetRepairAfterMs()) * time.Millisecond,
+		HistoryRetention:  cmp.Or(retention, topology.MakeDefaultSettings().HistoryRetention),
 		LinkBitsPerSecond: settings.GetLinkBitsPerSecond(),
 		LinkBudgetPercent: int(settings.GetLinkBudgetPercent()),
 		AsyncPolicy:       cmp.Or(topology.AsyncPolicy(settings.GetAsyncPolicy()), topology.AsyncAutomatic),

@@ -34,6 +34,10 @@ func ValidateSettings(settings *twinkvv1.Settings) error {
 				field.name, field.value, field.minimum, field.maximum)
 		}
 	}
+	minRetention, maxRetention := topology.MinHistoryRetention.Milliseconds(), topology.MaxHistoryRetention.Milliseconds()
+	if retention := settings.HistoryRetentionMs; retention != 0 && (retention < minRetention || retention > maxRetention) {
+		return fmt.Errorf("history_retention_ms=%d: must be from %d to %d", retention, minRetention, maxRetention)
+	}
 	if !DecodeSettings(settings).AsyncPolicy.IsValid() {
 		return fmt.Errorf("async_policy=%q: expected automatic or manual", settings.AsyncPolicy)
 	}

@@ -114,5 +114,6 @@ func (l *Leader) addUpdates(node *topology.Node, s *session, directive *controlp
 	if s.recoveredID == state.Mode.ActiveID {
 		directive.RecoveredCount = s.recoveredCount
 	}
+	directive.SecondaryEpoch = uint64(l.getSecondarySnapshot().retainedEpoch)
 	directive.CatchUpBudget, s.sentCatchUpBudget = s.catchUpBudget, s.catchUpBudget
 }

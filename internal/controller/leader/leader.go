@@ -61,7 +61,8 @@ type Leader struct {
 	clusterAlarms alarm.Set
 	statusBuilder clusterstatus.Builder
 	// summary caches the result of getSummary, or is nil.
-	summary *twinkvv1.Status
+	summary           *twinkvv1.Status
+	secondarySnapshot secondarySnapshot
 }
 
 // New returns the Leader of a term that has begun at now. state must remain the applied state for the whole term.

@@ -21,7 +21,9 @@ func (l *Leader) getSummary() *twinkvv1.Status {
 }
 
 func (l *Leader) buildStatus() *twinkvv1.Status {
-	return l.statusBuilder.BuildStatus(l.collectStatusInput())
+	status := l.statusBuilder.BuildStatus(l.collectStatusInput())
+	l.addSecondarySnapshot(status)
+	return status
 }
 
 func (l *Leader) collectStatusInput() *clusterstatus.Input {

@@ -18,6 +18,12 @@ const (
 // IsValid reports whether p is one of the constants.
 func (p AsyncPolicy) IsValid() bool { return p == AsyncAutomatic || p == AsyncManual }
 
+// The range of Settings.HistoryRetention. The nodes remember the times of the snapshots of somewhat more than a day.
+const (
+	MinHistoryRetention = time.Second
+	MaxHistoryRetention = 24 * time.Hour
+)
+
 // Settings are the cluster-wide parameters. The cluster file gives their values at bootstrap; from
 // then on the controller owns them and distributes changes.
 type Settings struct {
@@ -31,6 +37,8 @@ type Settings struct {
 	ClockMargin time.Duration
 	// RepairAfter is how long a node must be down before its replicas are rebuilt elsewhere.
 	RepairAfter time.Duration
+	// HistoryRetention is how long snapshots stay readable.
+	HistoryRetention time.Duration
 	// LinkBitsPerSecond is the capacity of the link between the sites.
 	LinkBitsPerSecond int64
 	// LinkBudgetPercent is the share of the link that foreground and catch-up traffic may use together.
@@ -53,6 +61,7 @@ func MakeDefaultSettings() Settings {
 		RecoverAfter:      10 * time.Second,
 		ClockMargin:       250 * time.Millisecond,
 		RepairAfter:       5 * time.Minute,
+		HistoryRetention:  time.Hour,
 		LinkBitsPerSecond: 10_000_000_000,
 		LinkBudgetPercent: 70,
 		AsyncPolicy:       AsyncAutomatic,

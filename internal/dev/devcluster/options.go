@@ -87,6 +87,7 @@ func (o *Options) applyDefaults() (err error) {
 	o.Settings.RecoverAfter = cmp.Or(o.Settings.RecoverAfter, defaults.RecoverAfter)
 	o.Settings.ClockMargin = cmp.Or(o.Settings.ClockMargin, defaults.ClockMargin)
 	o.Settings.RepairAfter = cmp.Or(o.Settings.RepairAfter, defaults.RepairAfter)
+	o.Settings.HistoryRetention = cmp.Or(o.Settings.HistoryRetention, defaults.HistoryRetention)
 	o.Settings.LinkBudgetPercent = cmp.Or(o.Settings.LinkBudgetPercent, defaults.LinkBudgetPercent)
 	o.Settings.LinkBitsPerSecond = cmp.Or(o.Settings.LinkBitsPerSecond, int64(o.LinkMegabits)*config.BitsPerMegabit)
 	// With one processor, a blocking fdatasync would hold up the node until the runtime notices it.

@@ -82,6 +82,8 @@ func (p *Partition) checkRequest(r *replica, request *command.Request) command.C
 	switch {
 	case !p.isServing:
 		return command.CodeNotServing
+	case request.Query.Snapshot != nil || request.Query.Kind == command.QueryCreateSnapshot:
+		return command.CodeSnapshotUnavailable
 	case r == nil || r.leadership == nil:
 		return command.CodeNotLeader
 	case !r.canApply(), r.group.IsLogOnly():

@@ -24,5 +24,11 @@ func (g *Group) FindEpochBoundary(epoch base.Epoch) base.LogIndex {
 	return g.log.previous.Index + base.LogIndex(count)
 }
 
-// HasQuorum reports whether the voters that satisfy isIncluded are a quorum of the latest configuration.
-func (g *Group) HasQuorum(isIncluded func(base.ReplicaID) bool) bool { return g.hasQuorum(isIncluded) }
+// IsQuorum reports whether a set of members has a majority of the voters. Bit i of members stands for c.Members[i].
+func (c *Config) IsQuorum(members uint16) bool {
+	var values memberValues
+	for i := range c.Members {
+		values[i] = uint64(members >> i & 1)
+	}
+	return c.hasMajority(&values, 1)
+}

@@ -21,6 +21,9 @@ type Expiry struct {
 	before, requested base.Epoch
 }
 
+// GetShard returns the shard whose records are listed.
+func (e *Expiry) GetShard() base.ShardID { return e.shard }
+
 // GetKeyCount returns the number of records to delete.
 func (e *Expiry) GetKeyCount() int { return len(e.keys) }
 

@@ -1,0 +1,18 @@
+package timing
+
+// Snapshots across shards.
+const (
+	// SnapshotInterval is the period of snapshots, and so the resolution of a read at a past time.
+	SnapshotInterval = FailoverInterval
+	// MinSnapshotInterval separates the rounds that clients request.
+	MinSnapshotInterval = TickInterval / 2
+	// MaxResponseHold bounds the time for which a round delays a response. A round that needs longer is abandoned.
+	MaxResponseHold = TickInterval
+	// SnapshotRetryInterval is the timeout of a poll, and the time from the start of an abandoned round to the next.
+	SnapshotRetryInterval = 4 * MaxResponseHold
+	// SnapshotReportTimeout bounds the confirmation of the leaders, which needs one sync on a majority of each shard.
+	SnapshotReportTimeout = DiskTimeout
+	// ClosureDelay is the time after a round at which a leader examines its members. It exceeds the delays of a lazy
+	// append, its sync and its acknowledgment.
+	ClosureDelay = SnapshotInterval / 4
+)

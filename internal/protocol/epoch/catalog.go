@@ -1,0 +1,172 @@
+package epoch
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"strconv"
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/codec"
+	"github.com/puvela/twinkv/internal/core/timing"
+)
+
+const (
+	// A Catalog is stored as a ring of chunkCount records with chunkLength snapshots each: 36 hours at one a second.
+	chunkLength = 128
+	chunkCount  = 1024
+	// maxFetchCount bounds the snapshots of one kindRecords.
+	maxFetchCount = 1024
+)
+
+// record is the part of a base.Snapshot that differs within a generation.
+type record struct {
+	epoch     base.Epoch
+	unixMilli int64
+}
+
+// Catalog lists the newest snapshots of one generation, in the order of their epochs. Every node has a copy, which may
+// lack the latest ones. Each method returns the zero Snapshot if there is none.
+type Catalog struct {
+	cluster    base.ClusterID
+	generation base.Generation
+	records    []record
+	// firstChunk is the number of the chunk that starts with records[0]. Numbers increase across generations.
+	firstChunk int
+}
+
+func (c *Catalog) makeSnapshot(r record) base.Snapshot {
+	return base.Snapshot{Cluster: c.cluster, Generation: c.generation, Epoch: r.epoch, UnixMilli: r.unixMilli}
+}
+
+// getLastOf returns the last of the first count snapshots.
+func (c *Catalog) getLastOf(count int) base.Snapshot {
+	if count == 0 {
+		return base.Snapshot{}
+	}
+	return c.makeSnapshot(c.records[count-1])
+}
+
+func (c *Catalog) countThrough(epoch base.Epoch) int {
+	return sort.Search(len(c.records), func(index int) bool { return c.records[index].epoch > epoch })
+}
+
+// GetNewest returns the snapshot with the highest epoch.
+func (c *Catalog) GetNewest() base.Snapshot { return c.getLastOf(len(c.records)) }
+
+// FindByEpoch returns the newest snapshot whose epoch is at most epoch.
+func (c *Catalog) FindByEpoch(epoch base.Epoch) base.Snapshot {
+	return c.getLastOf(c.countThrough(epoch))
+}
+
+// FindByTime returns the newest snapshot whose time is at most unixMilli. The search is linear, because a clock that
+// steps back makes the times decrease.
+func (c *Catalog) FindByTime(unixMilli int64) base.Snapshot {
+	count := len(c.records)
+	for count > 0 && c.records[count-1].unixMilli > unixMilli {
+		count--
+	}
+	return c.getLastOf(count)
+}
+
+// FindOldestRetained returns the epoch of the oldest snapshot that must stay readable for retention, or zero for all.
+// Time counts up to the older of now and the newest snapshot, so one clock that is ahead expires nothing on other nodes.
+func (c *Catalog) FindOldestRetained(now time.Time, retention time.Duration) base.Epoch {
+	oldest := c.FindByTime(min(now.UnixMilli(), c.GetNewest().UnixMilli) - retention.Milliseconds())
+	if oldest.IsZero() && len(c.records) > (chunkCount-1)*chunkLength {
+		return c.records[0].epoch // A full catalog never reaches back further.
+	}
+	return oldest.Epoch
+}
+
+// appendRecords encodes the differences between consecutive records.
+func appendRecords(buffer []byte, records []record) []byte {
+	var previous record
+	for _, r := range records {
+		buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, r.epoch-previous.epoch), r.unixMilli-previous.unixMilli)
+		previous = r
+	}
+	return buffer
+}
+
+func readRecords(reader *codec.Reader) (records []record) {
+	for r := (record{}); reader.GetRemaining() > 0; records = append(records, r) {
+		r = record{epoch: r.epoch + base.ReadEpoch(reader), unixMilli: r.unixMilli + int64(reader.ReadUvarint())}
+	}
+	return records
+}
+
+func makeChunkKey(number int) string { return "snapshots/" + strconv.Itoa(number%chunkCount) }
+
+// getNextChunk returns the lowest number that no chunk has had.
+func (c *Catalog) getNextChunk() int {
+	return c.firstChunk + (len(c.records)+chunkLength-1)/chunkLength
+}
+
+// addRecords appends and saves those of added that are newer than all others.
+func (c *Catalog) addRecords(storage Records, added []record) {
+	previousCount := len(c.records)
+	for _, r := range added {
+		if r.epoch > c.GetNewest().Epoch {
+			c.records = append(c.records, r)
+		}
+	}
+	for start := previousCount; start < len(c.records); start += chunkLength {
+		start -= start % chunkLength
+		number := c.firstChunk + start/chunkLength
+		header := codec.AppendUvarint(codec.AppendUint64(codec.AppendUvarint(nil, number), c.cluster), c.generation)
+		storage.SaveRecord(makeChunkKey(number), appendRecords(header, c.records[start:min(start+chunkLength, len(c.records))]), nil)
+	}
+	for len(c.records) > chunkCount*chunkLength {
+		c.records, c.firstChunk = c.records[chunkLength:], c.firstChunk+1
+	}
+}
+
+func (c *Catalog) loadChunks(storage Records) error {
+	var chunks []Catalog
+	for index := range chunkCount {
+		reader := codec.MakeReader(storage.LoadRecord(makeChunkKey(index)))
+		if reader.GetRemaining() == 0 {
+			break
+		}
+		chunks = append(chunks, Catalog{
+			firstChunk: int(reader.ReadUvarint()), cluster: base.ClusterID(reader.ReadUint64()),
+			generation: base.Generation(reader.ReadUvarint()), records: readRecords(&reader),
+		})
+		if err := reader.Finish(); err != nil {
+			return err
+		}
+	}
+	slices.SortFunc(chunks, func(a, b Catalog) int { return cmp.Compare(a.firstChunk, b.firstChunk) })
+	for _, chunk := range chunks {
+		if chunk.cluster == c.cluster && chunk.generation == c.generation {
+			c.records = append(c.records, chunk.records...)
+		} else {
+			*c = chunk
+		}
+	}
+	return nil
+}
+
+// fetchRecords asks source for its snapshots if its newest one, sourceEpoch, is not in the catalog.
+func (m *Machine) fetchRecords(source base.NodeID, sourceEpoch base.Epoch) {
+	if newest := m.catalog.GetNewest().Epoch; newest < sourceEpoch && m.now >= m.fetchAt {
+		m.fetchAt = m.now.Add(timing.SnapshotRetryInterval)
+		m.sendMessage(source, message{kind: kindFetch, epoch: newest})
+	}
+}
+
+func (m *Machine) sendRecords(to base.NodeID, after base.Epoch) {
+	records := m.catalog.records[m.catalog.countThrough(after):]
+	m.sendMessage(to, message{kind: kindRecords, epoch: after, data: appendRecords(nil, records[:min(len(records), maxFetchCount)])})
+}
+
+func (m *Machine) handleRecords(received *message) {
+	reader := codec.MakeReader(received.data)
+	records := readRecords(&reader)
+	if reader.Finish() == nil && received.epoch <= m.catalog.GetNewest().Epoch { // Otherwise they would leave a gap.
+		m.catalog.addRecords(m.records, records)
+		m.fetchAt = 0
+	}
+}

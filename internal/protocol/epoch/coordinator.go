@@ -1,0 +1,151 @@
+package epoch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/timing"
+)
+
+// phase names the answer that a coordinator waits for.
+type phase uint8
+
+const (
+	phaseIdle phase = iota
+	phasePoll
+	phaseBegin
+	phaseReport
+)
+
+// coordinator is the state of the rounds that this node runs.
+type coordinator struct {
+	phase phase
+	// deadline ends the phase. In phaseIdle it starts the next round.
+	deadline env.Instant
+	// roundNumber counts the rounds that have started, the latest one at startedAt.
+	roundNumber uint64
+	startedAt   env.Instant
+	// requestedNumber is the highest result of RequestSnapshot.
+	requestedNumber uint64
+
+	// snapshot is the result if the round succeeds. During the poll, its epoch is the highest one of any node so far.
+	snapshot base.Snapshot
+	// leaders are the nodes that lead a shard, and awaited those whose answer in this phase is outstanding.
+	leaders, awaited []base.NodeID
+	// answeredCount is the number of shards that the answers of this phase cover, out of shardCount.
+	answeredCount, shardCount int
+}
+
+// RequestSnapshot starts a round soon. Each round from the returned number on starts after this call.
+func (m *Machine) RequestSnapshot() (roundNumber uint64) {
+	c := &m.coordinator
+	if c.phase == phaseIdle && c.requestedNumber <= c.roundNumber {
+		c.deadline = min(c.deadline, c.startedAt.Add(timing.MinSnapshotInterval))
+	}
+	c.requestedNumber = c.roundNumber + 1
+	return c.requestedNumber
+}
+
+func (m *Machine) advanceCoordinator(shardCount int) env.Instant {
+	c := &m.coordinator
+	if c.phase != phaseIdle && m.now >= c.deadline {
+		m.abandonRound()
+	}
+	if c.phase == phaseIdle && shardCount == 0 {
+		return env.Never
+	}
+	if c.phase == phaseIdle && m.now >= c.deadline {
+		c.roundNumber++
+		c.startedAt, c.shardCount, c.leaders = m.now, shardCount, nil
+		c.snapshot = m.catalog.makeSnapshot(record{epoch: m.catalog.GetNewest().Epoch})
+		// The instant distinguishes the answers of this poll from those of earlier ones.
+		poll := message{kind: kindPoll, id: uint64(c.startedAt)}
+		m.startPhase(phasePoll, append(m.host.ListReachableNodes(), m.self), poll, timing.SnapshotRetryInterval)
+	}
+	return c.deadline
+}
+
+func (m *Machine) startPhase(next phase, nodes []base.NodeID, request message, timeout time.Duration) {
+	c := &m.coordinator
+	c.phase, c.deadline, c.awaited, c.answeredCount = next, m.now.Add(timeout), slices.Clone(nodes), 0
+	for _, node := range nodes {
+		m.sendMessage(node, request)
+	}
+}
+
+// acceptAnswer counts the first answer of a node in the current phase, and reports whether this is it.
+func (c *coordinator) acceptAnswer(from base.NodeID, answer *message) bool {
+	index := slices.Index(c.awaited, from)
+	if index < 0 {
+		return false
+	}
+	c.awaited = slices.Delete(c.awaited, index, index+1)
+	c.answeredCount += int(answer.count)
+	return true
+}
+
+func (m *Machine) handleAnswer(from base.NodeID, answer *message) {
+	c := &m.coordinator
+	switch {
+	case c.phase == phaseIdle:
+	case c.phase == phasePoll:
+		if answer.kind == kindLeaders && answer.id == uint64(c.startedAt) && c.acceptAnswer(from, answer) {
+			m.handleLeaders(from, answer)
+		}
+	case answer.epoch != c.snapshot.Epoch:
+	case answer.kind == kindReport && answer.count == 0:
+		m.abandonRound()
+	case answer.kind == kindBegun && c.phase == phaseBegin:
+		if c.acceptAnswer(from, answer) && len(c.awaited) == 0 {
+			m.startPhase(phaseReport, c.leaders, message{kind: kindRelease, epoch: answer.epoch}, timing.SnapshotReportTimeout)
+		}
+	case answer.kind == kindReport && c.phase == phaseReport:
+		// Two nodes cannot both confirm one shard in a round, so this sum means that every shard is confirmed.
+		if c.acceptAnswer(from, answer) && c.answeredCount == c.shardCount {
+			m.publishSnapshot()
+		}
+	}
+}
+
+func (m *Machine) handleLeaders(from base.NodeID, answer *message) {
+	c := &m.coordinator
+	if answer.catalogEpoch > m.catalog.GetNewest().Epoch {
+		m.abandonRound() // A new record would leave a gap in the catalog. The missing ones are being fetched.
+		return
+	}
+	c.snapshot.Epoch = max(c.snapshot.Epoch, answer.epoch, answer.catalogEpoch)
+	if answer.count > 0 {
+		c.leaders = append(c.leaders, from)
+	}
+	if c.answeredCount == c.shardCount {
+		c.snapshot.Epoch++
+		c.snapshot.UnixMilli = max(m.host.GetWallTime().UnixMilli(), 0)
+		m.startPhase(phaseBegin, c.leaders, message{kind: kindBegin, epoch: c.snapshot.Epoch}, timing.MaxResponseHold)
+	}
+}
+
+func (m *Machine) abandonRound() {
+	c := &m.coordinator
+	if c.phase == phaseBegin {
+		for _, node := range c.leaders {
+			m.sendMessage(node, message{kind: kindAbort, epoch: c.snapshot.Epoch})
+		}
+	}
+	c.phase, c.deadline = phaseIdle, c.startedAt.Add(timing.SnapshotRetryInterval)
+}
+
+func (m *Machine) publishSnapshot() {
+	c := &m.coordinator
+	previous := m.catalog.GetNewest().Epoch
+	m.catalog.addRecords(m.records, []record{{c.snapshot.Epoch, c.snapshot.UnixMilli}})
+	for _, node := range c.leaders {
+		m.sendRecords(node, previous)
+	}
+	c.phase, c.deadline = phaseIdle, c.startedAt.Add(timing.SnapshotInterval)
+	if c.requestedNumber > c.roundNumber {
+		c.deadline = c.startedAt.Add(timing.MinSnapshotInterval)
+	}
+	m.host.PublishSnapshot(c.snapshot, c.roundNumber)
+}

@@ -1,0 +1,25 @@
+// Package epoch takes consistent snapshots of all shards, without clocks and without log entries of its own. It
+// performs no I/O. spec/snapshot.pml is its model.
+//
+// A leader tags each entry with its node's epoch. Snapshot k consists of the committed entries below epoch k. The
+// leader of one shard coordinates the round that creates it:
+//
+//  1. Poll: each node counts the shards that it leads. The round continues only if every shard has a leader, so an
+//     outage delays no response.
+//  2. Begin: each of those nodes adopts epoch k, and holds the responses that expose an entry of that epoch.
+//  3. Release: all have adopted k, so the responses leave. A node whose hold expires first fails the round.
+//  4. Claims: each leader asks its voters whether its term is still current. They first store k, and pass it to every
+//     leader that they elect later.
+//  5. Report: a majority of each shard has agreed, so k is a snapshot. It enters the Catalog.
+//  6. Closure: a little later, each leader tells its members which of their logs hold every entry below k.
+//
+// Guarantees for a published snapshot k:
+//
+//   - It is closed under real-time order. An entry of epoch k or higher is exposed only after step 3. Step 4 proves
+//     that the leaders of step 2 were still the only ones then, so every entry that is appended later has at least k.
+//   - It has every write that was acknowledged before the round started, because k exceeds each leader's epoch.
+//   - A replica for which Replica.HasApplied holds has all of it, and no further entry below k can commit.
+//
+// Messages may be lost, duplicated, delayed and reordered, and several nodes may coordinate at once: a node begins
+// each epoch at most once. Timeouts only abandon rounds. The epoch of an abandoned round is no snapshot.
+package epoch

@@ -1,0 +1,161 @@
+package epoch
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/codec"
+	"github.com/puvela/twinkv/internal/core/env"
+)
+
+// epochKey names the record that holds the epoch.
+const epochKey = "epoch"
+
+// Records is durable storage for small values. The last value with a key is valid.
+type Records interface {
+	// SaveRecord calls done, unless it is nil, once this and all earlier records and log entries are durable.
+	SaveRecord(key string, value []byte, done func())
+	LoadRecord(key string) []byte
+}
+
+// Host connects a Machine to the replicas and peers of its node.
+type Host interface {
+	GetWallTime() time.Time
+	// ListReachableNodes returns the other storage nodes that may answer a message, in a deterministic order.
+	ListReachableNodes() []base.NodeID
+	// SendMessage passes a copy of data to ReceiveMessage on another node.
+	SendMessage(to base.NodeID, data []byte)
+	// IterateLeaders yields the replicas that lead, in shard order.
+	IterateLeaders(yield func(*Replica) bool)
+	// FindReplica returns nil if the node has no replica of shard, or if that may have forgotten a term.
+	FindReplica(shard base.ShardID) *Replica
+	// ReleaseResponses sends the responses that were held because of Machine.MustHold.
+	ReleaseResponses()
+	// PublishSnapshot reports the result of the round that this node coordinated with roundNumber.
+	PublishSnapshot(snapshot base.Snapshot, roundNumber uint64)
+}
+
+// Machine is one node's part in the protocol. It is not safe for concurrent use.
+type Machine struct {
+	host    Host
+	records Records
+	self    base.NodeID
+	// now is the clock reading of the latest input.
+	now env.Instant
+
+	// epoch tags new entries. savedEpoch has been passed to records, and durableEpoch is durable.
+	epoch, savedEpoch, durableEpoch base.Epoch
+
+	catalog     Catalog
+	coordinator coordinator
+	leader      leaderState
+	member      memberState
+	progress    progressState
+	// fetchAt is the earliest time for the next kindFetch, unless an answer arrives first.
+	fetchAt env.Instant
+
+	// loopback holds the messages from this node to itself.
+	loopback []message
+	buffer   []byte
+}
+
+// Open restores a Machine from records. SetGeneration must precede every other call.
+func Open(host Host, records Records, self base.NodeID) (*Machine, error) {
+	m := &Machine{host: host, records: records, self: self}
+	m.leader.knownLists, m.member.lists = map[base.NodeID]uint64{}, map[base.NodeID]claimList{}
+	reader := codec.MakeReader(records.LoadRecord(epochKey))
+	if reader.GetRemaining() > 0 {
+		m.epoch = base.ReadEpoch(&reader)
+		m.savedEpoch, m.durableEpoch = m.epoch, m.epoch
+	}
+	if err := errors.Join(reader.Finish(), m.catalog.loadChunks(records), m.loadProgress()); err != nil {
+		return nil, fmt.Errorf("decode the snapshot records: %w", err)
+	}
+	return m, nil
+}
+
+// SetGeneration forgets the snapshots of other generations, whose epochs the new one may use again.
+func (m *Machine) SetGeneration(cluster base.ClusterID, generation base.Generation) {
+	if m.catalog.cluster != cluster || m.catalog.generation != generation {
+		m.catalog = Catalog{cluster: cluster, generation: generation, firstChunk: m.catalog.getNextChunk()}
+		m.StopRounds()
+	}
+}
+
+// StopRounds abandons the rounds in progress.
+func (m *Machine) StopRounds() {
+	m.endHold()
+	m.coordinator.phase, m.leader.round, m.leader.closing, m.loopback = phaseIdle, nil, nil, nil
+}
+
+// GetEpoch returns the epoch that the Host must pass to raft.Group.RaiseEpoch before each message and proposal.
+func (m *Machine) GetEpoch() base.Epoch { return m.epoch }
+
+// RaiseEpoch must be called with the epoch of each group that becomes a leader. The node then refuses to begin an epoch
+// that the group's log or voters have seen, whose entries an earlier leader may have exposed.
+func (m *Machine) RaiseEpoch(epoch base.Epoch) { m.epoch = max(m.epoch, epoch) }
+
+// GetCatalog returns the snapshots that the node knows.
+func (m *Machine) GetCatalog() *Catalog { return &m.catalog }
+
+// ReceiveMessage processes a message from another node. It does not retain data.
+func (m *Machine) ReceiveMessage(now env.Instant, from base.NodeID, data []byte) error {
+	received, err := decodeMessage(data)
+	if err != nil {
+		return err
+	}
+	m.now = now
+	m.handleMessage(from, &received)
+	m.fetchRecords(from, received.catalogEpoch)
+	return nil
+}
+
+func (m *Machine) handleMessage(from base.NodeID, received *message) {
+	switch received.kind {
+	case kindPoll:
+		m.handlePoll(from, received)
+	case kindBegin:
+		m.handleBegin(from, received.epoch)
+	case kindRelease, kindAbort:
+		m.handleRelease(from, received)
+	case kindLeaders, kindBegun, kindReport:
+		m.handleAnswer(from, received)
+	case kindClaims:
+		m.handleClaims(from, received)
+	case kindSupport, kindClaimsUnknown:
+		m.handleSupport(from, received)
+	case kindClosure:
+		m.handleClosure(from, received)
+	case kindFetch:
+		m.sendRecords(from, received.epoch)
+	case kindRecords:
+		m.handleRecords(received)
+	}
+}
+
+// Advance must be called after every group of inputs, and no later than the instant that it returns. shardCount is that
+// of the cluster if this node should coordinate, and otherwise zero.
+func (m *Machine) Advance(now env.Instant, shardCount int) env.Instant {
+	m.now = now
+	for {
+		deadline := min(m.advanceCoordinator(shardCount), m.advanceLeader())
+		if len(m.loopback) == 0 {
+			return deadline
+		}
+		next := m.loopback[0]
+		m.loopback = m.loopback[1:]
+		m.handleMessage(m.self, &next)
+	}
+}
+
+func (m *Machine) sendMessage(to base.NodeID, sent message) {
+	sent.catalogEpoch = m.catalog.GetNewest().Epoch
+	if to == m.self {
+		m.loopback = append(m.loopback, sent)
+		return
+	}
+	m.buffer = appendMessage(m.buffer[:0], &sent)
+	m.host.SendMessage(to, m.buffer)
+}

@@ -1,0 +1,121 @@
+package epoch
+
+import (
+	"bytes"
+	"iter"
+	"slices"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/codec"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/timing"
+	"github.com/puvela/twinkv/internal/core/topology"
+)
+
+const (
+	// completeKey names the record that holds Progress.Snapshot.
+	completeKey = "complete-snapshot"
+	// completeReplicasKey names the record that lists the replicas which hold that snapshot, as claims without a term.
+	completeReplicasKey = "complete-replicas"
+)
+
+// Progress says which snapshot a node holds completely.
+type Progress struct {
+	// Snapshot is the newest one whose entries are durable in the log of every shard that the layouts assign to the node,
+	// except for the Missing shards.
+	Snapshot base.Snapshot
+	// Missing has the shards whose replica is still being built. They do not hold Snapshot back.
+	Missing Bitmap
+}
+
+type progressState struct {
+	// saved has been passed to Records, with savedReplicas. durable is an earlier or the same value.
+	saved, durable Progress
+	savedReplicas  []byte
+	// updateAt is when UpdateProgress next examines the replicas.
+	updateAt env.Instant
+}
+
+func (m *Machine) loadProgress() error {
+	p := &m.progress
+	reader := codec.MakeReader(m.records.LoadRecord(completeKey))
+	if reader.GetRemaining() > 0 {
+		p.saved.Snapshot, p.savedReplicas = base.ReadSnapshot(&reader), m.records.LoadRecord(completeReplicasKey)
+	}
+	return reader.Finish()
+}
+
+// ResetReplicas reduces the knowledge about replicas to what is stored for the current generation. The Host calls it with
+// all its replicas, in shard order, after the first SetGeneration and whenever the generation changes.
+func (m *Machine) ResetReplicas(replicas iter.Seq[*Replica]) {
+	saved, serials := m.progress.saved.Snapshot, map[base.ShardID]uint32{}
+	if saved.Generation != m.catalog.generation {
+		m.progress = progressState{}
+	}
+	for _, c := range iterateClaims(m.progress.savedReplicas) {
+		serials[c.shard] = c.serial
+	}
+	for replica := range replicas {
+		replica.closedEpoch, replica.confirmedEpoch = 0, 0
+		if serial, isListed := serials[replica.Shard]; isListed && serial == replica.Group.GetID().GetSerial() {
+			replica.closedEpoch = saved.Epoch
+		}
+	}
+}
+
+// GetProgress returns the durable result of UpdateProgress.
+func (m *Machine) GetProgress() Progress { return m.progress.durable }
+
+// UpdateProgress should be called at every tick on a node of the secondary site. findReplica returns nil for a shard
+// of which the node has no replica with data.
+func (m *Machine) UpdateProgress(now env.Instant, layouts []topology.Layout, findReplica func(base.ShardID) *Replica) {
+	p := &m.progress
+	if now < p.updateAt {
+		return
+	}
+	p.updateAt = now.Add(timing.SnapshotInterval)
+	next, lowest := Progress{Snapshot: p.saved.Snapshot}, base.MaxEpoch
+	replicas := make([]byte, 0, len(p.savedReplicas))
+	for shard := range layouts {
+		if !slices.Contains(layouts[shard][:], m.self) {
+			continue
+		}
+		replica := findReplica(base.ShardID(shard))
+		if replica == nil || replica.GetCompleteEpoch() < max(next.Snapshot.Epoch, 1) {
+			next.Missing.Add(shard)
+			continue
+		}
+		lowest = min(lowest, replica.GetCompleteEpoch())
+		replicas = appendClaim(replicas, claim{shard: replica.Shard, serial: replica.Group.GetID().GetSerial()})
+	}
+	if found := m.catalog.FindByEpoch(lowest); len(replicas) > 0 && found.Epoch > next.Snapshot.Epoch {
+		next.Snapshot = found
+	}
+	// The list is true for the earlier snapshot too, so a crash between the two records is harmless.
+	isListChanged := !bytes.Equal(replicas, p.savedReplicas)
+	if isListChanged {
+		m.records.SaveRecord(completeReplicasKey, replicas, nil)
+	}
+	if isListChanged || next.Snapshot != p.durable.Snapshot || !bytes.Equal(next.Missing, p.saved.Missing) {
+		m.records.SaveRecord(completeKey, base.AppendSnapshot(nil, next.Snapshot), func() { p.durable = next })
+	}
+	p.saved, p.savedReplicas = next, replicas
+}
+
+// FindSecondarySnapshot returns the newest snapshot of which each shard has a complete replica in the secondary site, or
+// the zero value. progress is indexed by node ID.
+func FindSecondarySnapshot(layouts []topology.Layout, progress []Progress) base.Snapshot {
+	oldest := base.Snapshot{Epoch: base.MaxEpoch}
+	for shard := range layouts {
+		var newest base.Snapshot
+		for _, id := range layouts[shard][topology.SlotSecondaryVoter:] {
+			if int(id) < len(progress) && progress[id].Snapshot.Epoch > newest.Epoch && !progress[id].Missing.Contains(shard) {
+				newest = progress[id].Snapshot
+			}
+		}
+		if newest.Epoch < oldest.Epoch {
+			oldest = newest
+		}
+	}
+	return oldest
+}
