@@ -13,7 +13,8 @@ import (
 )
 
 // checkRetirements verifies I11 for each store that a node table newly excludes, by a higher epoch or a removal.
-func (c *Cluster) checkRetirements(nodes []*controlpb.Node) {
+// The stores of a generation before that of the table are covered by CheckPromotion and CheckExport instead.
+func (c *Cluster) checkRetirements(generation base.Generation, nodes []*controlpb.Node) {
 	for _, encoded := range nodes {
 		node := controlpb.DecodeNode(encoded)
 		for epoch := base.DiskEpoch(1); epoch <= node.Epoch; epoch++ {
@@ -23,7 +24,7 @@ func (c *Cluster) checkRetirements(nodes []*controlpb.Node) {
 				continue
 			}
 			store.isRetired = true
-			if !store.isDamaged && !store.isLossConfirmed && !c.AllowsRebuilds {
+			if !store.isDamaged && !store.isLossConfirmed && store.generation == generation {
 				c.counts["retirement of an intact disk"]++
 				c.checkStoreIsRedundant(id)
 			}

@@ -31,6 +31,7 @@ type leaseRecord struct {
 // observeLeaseReport records a lease request. If the node reports a change that may have shortened its lease, its
 // grants count only for the duration that its synced disk still claims.
 func (c *Cluster) observeLeaseReport(record *leaseRecord, frame *Frame, report *controlpb.Report) {
+	c.checkClaimedLease(frame)
 	key := leaseRequestKey{frame.Header.Incarnation, report.LeaseRequest}
 	if _, found := record.requestTimes[key]; !found && key.serial != 0 {
 		record.requestTimes[key] = c.now
@@ -66,5 +67,21 @@ func (c *Cluster) checkLeases(record *generationRecord) {
 		if start, found := record.asyncStarts[lease.asyncID]; found && start < deadline {
 			c.Failf("I6: async stateID=%d started at %s, but a lease of %s is valid until %s", lease.asyncID, start, lease.holder, deadline)
 		}
+	}
+}
+
+// checkClaimedLease verifies I6 for the lease that the sender of frame would present to a promotion. It does not
+// depend on observed grants, so it covers a delayed grant that revives a released lease.
+func (c *Cluster) checkClaimedLease(frame *Frame) {
+	holder, record := frame.From.GetNode(), c.getGenerationRecord(frame.Header.Generation)
+	// A restarted node measures its lease on the wall clock, and a rolled-back one may have released it.
+	hasWrongClock := c.counts["clock jump"]+c.counts["site clock skew"] > 0
+	if holder == nil || !holder.IsDiskVerified() || hasWrongClock {
+		return
+	}
+	lease := holder.GetAgent().GetLease()
+	asyncID, deadline := (lease.StateID + 1).GetNextAsync(), c.now+lease.Remaining
+	if start, found := record.asyncStarts[asyncID]; found && lease.StateID != 0 && start < deadline {
+		c.Failf("I6: async stateID=%d started at %s, but %s claims a lease until %s", asyncID, start, frame.From, deadline)
 	}
 }

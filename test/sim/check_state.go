@@ -14,7 +14,8 @@ import (
 
 // storeRecord is what has been seen of one admitted data directory.
 type storeRecord struct {
-	stateID base.StateID
+	generation base.Generation
+	stateID    base.StateID
 	// promises has, for each run of a peer, the highest log sequence in a frame of Raft messages that reached it.
 	promises map[*run]base.LogSequence
 	// witnessRuns and witnessDisks remember a batch that a rollback has lost.
@@ -82,6 +83,7 @@ func (c *Cluster) checkFrame(frame *Frame) {
 	isFromNode := from.Spec.Role == topology.RoleStorage
 	if isFromNode && header.From.GetEpoch() != 0 {
 		frame.store = c.checkNodeState(from, header.From, header.StateID)
+		frame.store.generation = max(frame.store.generation, header.Generation)
 		if header.Kind == wire.KindShardMessages || header.Kind == wire.KindCatchUp {
 			c.checkParticipation(from)
 			c.checkWitnessedRollback(from, frame.To)
@@ -216,7 +218,7 @@ func (c *Cluster) checkDirective(record *generationRecord, frame *Frame, directi
 	if directive.LeaseNs > 0 {
 		c.observeLeaseGrant(record, frame, directive)
 	}
-	c.checkRetirements(directive.Topology.GetNodes())
+	c.checkRetirements(frame.Header.Generation, directive.Topology.GetNodes())
 	if directive.Term < record.term {
 		return
 	}

@@ -255,6 +255,10 @@ func (c *statusChecker) checkShardCounts(status *twinkvv1.Status, bestStates map
 		c.Failf("I13: within %s only %d shards were serving, %d protected and %d confirmed, but the status is: %v",
 			maxStatusStaleness, len(bestStates), protectedCount, confirmedCount, status)
 	}
+	if status.PromotionReady && confirmedCount < status.ShardCount {
+		c.Failf("I13: within %s only %d shards were confirmed, but the status is ready for a promotion: %v",
+			maxStatusStaleness, confirmedCount, status)
+	}
 	if bound := status.SingleSiteWriteCount; bound != nil && *bound < singleSiteCount {
 		c.Failf("I13: at least %d entries have been in one site for %s, but the status is: %v", singleSiteCount, maxStatusStaleness, status)
 	}

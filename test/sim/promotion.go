@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -66,23 +67,30 @@ func (r *recoveryCaller) sendRequest(to base.NodeID, request *failoverpb.Request
 	p, request := r.cluster.GetProcess(to), proto.CloneOf(request)
 	r.cluster.Schedule(r.cluster.DrawDuration(0, maxDelay), func() {
 		p.Call(func() {
-			// A promotion adopts a rolled-back disk, and CheckPromotion accounts for what that lacks.
 			if p.store != nil && base.Generation(request.GetActivate().GetGeneration()) > p.GetNode().GetIdentity().Generation {
-				p.store.witnessRuns, p.store.witnessDisks = nil, nil
-				r.cluster.confirmSiteLoss(p.Spec.Site.GetOther())
+				p.adoptDisk(request.GetActivate())
 			}
 			p.GetNode().SubmitRecovery(request, done)
 		})
 	})
 }
 
-// confirmSiteLoss notes that a promotion retires the stores of site with the operator's consent.
-func (c *Cluster) confirmSiteLoss(site base.SiteID) {
-	for _, p := range c.GetSiteNodes(site) {
-		if p.store != nil {
-			p.store.isLossConfirmed = true
-		}
+// adoptDisk ends the checks of I9 for a rolled-back disk that proposal starts, whose report must name it as not
+// current. CheckPromotion then accounts for what the disk lacks.
+func (p *Process) adoptDisk(proposal *failoverpb.Proposal) {
+	plan, err := proposal.UnpackPlan()
+	if err != nil {
+		p.cluster.Failf("unpack the plan: %v", err)
 	}
+	if !slices.Contains(plan.Stores, uint32(p.GetNode().GetIdentity().Store)) {
+		return
+	}
+	hasLostBatch := slices.AppendSeq(slices.Collect(maps.Values(p.store.witnessRuns)), maps.Values(p.store.witnessDisks))
+	isNamed := slices.Contains(slices.Concat(plan.Report.RolledBackNodes, plan.Report.RestartedNodes), p.Spec.Name)
+	if slices.Contains(hasLostBatch, true) && !isNamed {
+		p.cluster.Failf("I9: the promotion counts the rolled-back disk of %s as current: %v", p, plan.Report)
+	}
+	p.store.witnessRuns, p.store.witnessDisks = nil, nil
 }
 
 // GetWallTime returns the true wall time.
@@ -214,14 +222,24 @@ func (c *Cluster) promoteUnderFaults(site base.SiteID, input operatorInput) *twi
 func isSamePromotion(earlier, later *twinkvv1.PromotionReport) bool {
 	expected := proto.CloneOf(earlier)
 	if len(later.Amendments) > len(earlier.Amendments) {
-		ids := expected.PossiblyMissingStateIds
+		var amendedIDs []uint64
 		for _, amendment := range later.Amendments {
-			ids = append(ids, amendment.StateIds...)
+			amendedIDs = append(amendedIDs, amendment.StateIds...)
 		}
-		slices.Sort(ids)
-		expected.Verdict, expected.PossiblyMissingStateIds = failover.VerdictPossibleDataLoss, slices.Compact(ids)
+		addAmendedIDs := func(ids []uint64) []uint64 {
+			return slices.Compact(slices.Sorted(slices.Values(slices.Concat(ids, amendedIDs))))
+		}
+		expected.Verdict = failover.VerdictPossibleDataLoss
+		expected.PossiblyMissingStateIds = addAmendedIDs(earlier.PossiblyMissingStateIds)
 		expected.Amendments, expected.Summary = later.Amendments, later.Summary
-		expected.Shards, expected.HighestAckedStateId = later.Shards, later.HighestAckedStateId
+		expected.Shards, expected.HighestAckedStateId = later.Shards, max(earlier.HighestAckedStateId, slices.Max(amendedIDs))
+		for _, affected := range earlier.Shards {
+			amended := proto.CloneOf(affected)
+			amended.PossiblyMissingStateIds = addAmendedIDs(affected.PossiblyMissingStateIds)
+			if !proto.Equal(amended, findAffectedShard(later.Shards, base.ShardID(affected.Shard))) {
+				return false
+			}
+		}
 	}
 	return proto.Equal(expected, later)
 }

@@ -165,7 +165,8 @@ func TestPromotionSurvivesCrashAtEveryStep(t *testing.T) {
 					_, err := c.NewCoordinator(nil).FencePrimary(evidence)
 					require.NoError(t, err)
 					// From step 4 on, the stored fence proves that a rebooted node's disk is current.
-					report, err := c.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{ConfirmDisksIntact: step < 4})
+					options := failover.PromoteOptions{ConfirmDisksIntact: victim != "command" && step < 4}
+					report, err := c.NewCoordinator(nil).PromoteSecondary(options)
 					require.NoError(t, err)
 					c.CheckPromotion(report)
 					requireVerdict(t, report)

@@ -57,6 +57,7 @@ var faults = []fault{
 	crashProcess, crashProcess, crashDuringWrite, crashControllerLeader, crashGroup, pauseProcess, stopGracefully,
 	cutLink, cutLink, cutLinkOneWay, flapLink, degradeLink, isolateProcess, splitRandomly, blockRandomRoutes, dropFrames,
 	hangDisk, slowDownDisk, failDisk, damageDisk, damageDisk, jumpClock, runOperatorAction, addProcess, editClusterFile,
+	runWrongCommand, runWrongCommand,
 }
 
 // InjectRandomFaults overlaps random faults for duration, and then ends them. Each call enables only some
