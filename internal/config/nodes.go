@@ -12,7 +12,6 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/tomltable"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/net/clientfile"
 )
 
 // The ports of a process that has a host key and no address of its own.
@@ -111,7 +110,7 @@ func (r *nodeReader) requireUnique(t *tomltable.Table, key string, value uniqueV
 func readHost(t *tomltable.Table) string {
 	host := t.ReadString("host", "")
 	if host != "" {
-		if err := clientfile.ValidateHost(host); err != nil {
+		if err := topology.ValidateHost(host); err != nil {
 			t.ReportError("host", "%v", err)
 		}
 	}
@@ -130,7 +129,7 @@ func (r *nodeReader) readAddresses(t *tomltable.Table, role topology.Role) topol
 	return topology.Addresses{
 		Peer:            r.readListenAddress(t, "peer_address", host, defaultPeerPort),
 		Stream:          r.readListenAddress(t, "stream_address", host, defaultStreamPort),
-		GRPC:            r.readListenAddress(t, "grpc_address", host, clientfile.DefaultGRPCPort),
+		GRPC:            r.readListenAddress(t, "grpc_address", host, topology.DefaultGRPCPort),
 		HTTP:            r.readListenAddress(t, "http_address", host, defaultHTTPPort),
 		CrossSitePeer:   r.readAddress(t, "cross_site_peer_address"),
 		CrossSiteStream: r.readAddress(t, "cross_site_stream_address"),
@@ -159,7 +158,7 @@ func (r *nodeReader) readAddress(t *tomltable.Table, key string) string {
 	if address == "" {
 		return ""
 	}
-	if err := clientfile.ValidateAddress(address); err != nil {
+	if err := topology.ValidateAddress(address); err != nil {
 		t.ReportError(key, "%v", err)
 		return ""
 	}
@@ -168,7 +167,7 @@ func (r *nodeReader) readAddress(t *tomltable.Table, key string) string {
 }
 
 func (r *nodeReader) recordExposure(address string) {
-	if r.exposedAddress == "" && !clientfile.IsLoopbackAddress(address) {
+	if r.exposedAddress == "" && !topology.IsLoopbackAddress(address) {
 		r.exposedAddress = address
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/puvela/twinkv/internal/daemon/loop"
 	"github.com/puvela/twinkv/internal/net/rpc"
 	"github.com/puvela/twinkv/internal/server"
+	"github.com/puvela/twinkv/internal/server/arbiterrpc"
 	"github.com/puvela/twinkv/internal/server/metrics"
 	"github.com/puvela/twinkv/internal/storage/disk"
 )
@@ -33,7 +34,7 @@ func RunArbiter(ctx context.Context, p *Process) error {
 	if err != nil {
 		return err
 	}
-	service := arbiter.NewService(machine)
+	service := arbiterrpc.NewService(machine)
 	stopMonitoring, err := server.StartMonitoring(
 		p.Self.Addresses.HTTP, p.Credentials, metrics.NewProcessRegistry(), service.HasCluster, p.Logger)
 	if err != nil {
@@ -58,7 +59,7 @@ func (p *Process) makeArbiterCaller(machineLoop *loop.Loop) leader.ArbiterCaller
 	endpoints := rpc.Endpoints{TLS: p.Credentials.GetConfigSource(), AllowPlaintext: p.Cluster.Security.AllowPlaintext}
 	return func(address string, request *arbiterpb.Request, done func(*arbiterpb.State, error)) {
 		go func() {
-			state, err := arbiter.SendRequest(machineLoop.GetContext(), endpoints, address, request)
+			state, err := arbiterrpc.SendRequest(machineLoop.GetContext(), endpoints, address, request)
 			machineLoop.Post(func() { done(state, err) })
 		}()
 	}

@@ -6,7 +6,6 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/net/clientfile"
 )
 
 const (
@@ -42,7 +41,7 @@ func ValidateSettings(settings *twinkvv1.Settings) error {
 		return fmt.Errorf("async_policy=%q: expected automatic or manual", settings.AsyncPolicy)
 	}
 	if address := settings.GetArbiterAddress(); address != "" {
-		if err := clientfile.ValidateAddress(address); err != nil {
+		if err := topology.ValidateAddress(address); err != nil {
 			return fmt.Errorf("arbiter_address=%q: %w", address, err)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"strconv"
 
 	"github.com/puvela/twinkv/internal/core/tomltable"
+	"github.com/puvela/twinkv/internal/core/topology"
 )
 
 // DefaultIdentity names the certificate that a client uses if its file names none.
@@ -50,7 +51,7 @@ func Load(path string) (*Client, error) {
 		if !node.HasKey("grpc_address") {
 			node.RequireKeys("host")
 		}
-		defaultAddress := net.JoinHostPort(node.ReadString("host", ""), strconv.Itoa(DefaultGRPCPort))
+		defaultAddress := net.JoinHostPort(node.ReadString("host", ""), strconv.Itoa(topology.DefaultGRPCPort))
 		client.Endpoints = append(client.Endpoints, node.ReadString("grpc_address", defaultAddress))
 	}
 	return client, root.GetError()
@@ -69,7 +70,7 @@ func ReadClient(root *tomltable.Table) (*Client, error) {
 		root.ReportError("endpoints", "must list at least one gRPC address")
 	}
 	for _, endpoint := range client.Endpoints {
-		if err := ValidateAddress(endpoint); err != nil {
+		if err := topology.ValidateAddress(endpoint); err != nil {
 			root.ReportElementError("endpoints", endpoint, err)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/health/grpc_health_v1"
 
+	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/net/clientfile"
 	"github.com/puvela/twinkv/internal/net/security"
 )
@@ -53,10 +54,10 @@ func LoadEndpoints(file *clientfile.Client, overrides security.Files) (Endpoints
 // Validate refuses plaintext to an address other than loopback, unless that is allowed.
 func (e Endpoints) Validate() error {
 	for _, address := range e.Addresses {
-		if err := clientfile.ValidateAddress(address); err != nil {
+		if err := topology.ValidateAddress(address); err != nil {
 			return fmt.Errorf("endpoint=%q: %w", address, err)
 		}
-		if e.TLS == nil && !e.AllowPlaintext && !clientfile.IsLoopbackAddress(address) {
+		if e.TLS == nil && !e.AllowPlaintext && !topology.IsLoopbackAddress(address) {
 			return fmt.Errorf("endpoint=%s is not a loopback address, so it needs TLS unless plaintext is explicitly allowed", address)
 		}
 	}

@@ -11,12 +11,12 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/puvela/twinkv/internal/arbiter"
 	"github.com/puvela/twinkv/internal/arbiter/arbiterpb"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/net/rpc"
+	"github.com/puvela/twinkv/internal/server/arbiterrpc"
 )
 
 // NewCoordinator returns a Coordinator that starts from the gRPC addresses endpoints. Its calls fail
@@ -27,7 +27,7 @@ func NewCoordinator(ctx context.Context, endpoints rpc.Endpoints, operator strin
 	}
 	coordinator := &failover.Coordinator{Caller: grpcCaller{ctx, endpoints}, Operator: operator, GetWallTime: time.Now}
 	coordinator.CallArbiter = func(address string, request *arbiterpb.Request) (*arbiterpb.State, error) {
-		return arbiter.SendRequest(ctx, endpoints, address, request)
+		return arbiterrpc.SendRequest(ctx, endpoints, address, request)
 	}
 	for _, endpoint := range endpoints.Addresses {
 		coordinator.Seeds = append(coordinator.Seeds, topology.Node{Addresses: topology.Addresses{GRPC: endpoint}})

@@ -95,6 +95,7 @@ func (m *Machine) isPrepared(state *State, id base.StateID) bool {
 // isAnnounced reports whether a node or the arbiter has stored the async state id. No verdict can rule that state
 // out any more, so the cluster passes through it even if the impairment has ended.
 func (m *Machine) isAnnounced(input *Input, id base.StateID) bool {
+	// Order-independent: any match gives the same result.
 	for _, report := range m.reports {
 		if report.PreparedID == id {
 			return true

@@ -259,6 +259,7 @@ func (m *Machine) findImpairment(input *Input) string {
 		return "an operator forced the switch"
 	}
 	blockedCount, localCount, connected := 0, 0, input.Now.Sub(input.RemoteContact) < timing.ReportTimeout
+	// Order-independent: the loop only accumulates.
 	for _, report := range m.reports {
 		if input.Now.Sub(report.arrival) >= timing.ReportTimeout {
 			continue
@@ -324,6 +325,7 @@ func (m *Machine) isSecondaryStable(input *Input) bool {
 		return found && input.Now.Sub(report.arrival) < timing.ReportTimeout
 	}
 	connectedCount, isolatedCount := 0, 0
+	// Order-independent: the loop only accumulates.
 	for node, report := range m.reports {
 		switch {
 		case report.Site != m.site || !isFresh(node):

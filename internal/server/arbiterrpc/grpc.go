@@ -1,4 +1,5 @@
-package arbiter
+// Package arbiterrpc carries the requests of package arbiter over gRPC.
+package arbiterrpc
 
 import (
 	"context"
@@ -8,6 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/puvela/twinkv/internal/arbiter"
 	"github.com/puvela/twinkv/internal/arbiter/arbiterpb"
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/net/rpc"
@@ -18,11 +20,11 @@ import (
 type Service struct {
 	arbiterpb.UnimplementedArbiterServer
 	mutex   sync.Mutex
-	arbiter *Arbiter
+	arbiter *arbiter.Arbiter
 }
 
 // NewService takes ownership of arbiter.
-func NewService(arbiter *Arbiter) *Service { return &Service{arbiter: arbiter} }
+func NewService(arbiter *arbiter.Arbiter) *Service { return &Service{arbiter: arbiter} }
 
 // Execute lets an operator fence, and a controller record.
 func (s *Service) Execute(ctx context.Context, request *arbiterpb.Request) (*arbiterpb.State, error) {

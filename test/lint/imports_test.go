@@ -1,0 +1,54 @@
+package lint
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+// layers lists the directories of each layer, lowest first. A package imports only its own layer and lower ones.
+var layers = [][]string{
+	{"internal/core"},
+	{"internal/protocol"},
+	{"internal/storage"},
+	{"api"},
+	{"internal/arbiter", "internal/controller", "internal/failover", "internal/node"},
+	{"internal/net", "internal/config"},
+	{"client"},
+	{"internal/server", "internal/ops"},
+	{"internal/daemon"},
+	{"internal/dev"},
+	{"internal/cli"},
+}
+
+func findLayerIndex(path string) int {
+	return slices.IndexFunc(layers, func(directories []string) bool { return isWithin(path, directories...) })
+}
+
+func TestImportsPointDownward(t *testing.T) {
+	for path, source := range loadPackages(t) {
+		layerIndex := findLayerIndex(path)
+		assert.GreaterOrEqual(t, layerIndex, 0, "%s belongs to no layer", path)
+		for _, imported := range listModuleImports(source) {
+			if findLayerIndex(imported) > layerIndex {
+				t.Errorf("%s imports %s, which is in a higher layer", path, imported)
+			}
+		}
+	}
+}
+
+func TestClientReachesOnlyPortablePackages(t *testing.T) {
+	byPath := loadPackages(t)
+	reached := []string{"client"}
+	for index := 0; index < len(reached); index++ {
+		for _, imported := range listModuleImports(byPath[reached[index]]) {
+			switch {
+			case !isWithin(imported, "api", "client", "internal/core", "internal/net"), isWithin(imported, "internal/net/transport"):
+				t.Errorf("the client reaches %s through %s", imported, reached[index])
+			case !slices.Contains(reached, imported):
+				reached = append(reached, imported)
+			}
+		}
+	}
+}
