@@ -70,7 +70,7 @@ unknown values as null. `protojson` prints such integers as strings, which would
 | admission | The controller's acceptance of a process and its disk | load shedding |
 | slot | A position in a shard's layout | bucket (pacer), pool index (router) |
 
-The hash table in `engine` keeps its slots, the standard term there. The JSON field `mistakes` of `twinkv config check` is released, and keeps its name.
+`kv` still uses slot for one of the two key ranges of a shard, which should become keyspace. The hash table in `engine` keeps its slots, the standard term there. The JSON field `mistakes` of `twinkv config check` is released, and keeps its name.
 
 ## A wrong guess
 
