@@ -52,6 +52,8 @@ func (h *agentHost) SetCatchUpBudget(bytesPerSecond int64) {
 	h.partition.SetCatchUpBudget(bytesPerSecond)
 }
 
+func (h *agentHost) SetSecondaryEpoch(epoch base.Epoch) { h.partition.SetSecondaryEpoch(epoch) }
+
 func (h *agentHost) ListShardConditions() []*controlpb.ConditionGroup {
 	return h.partition.ListShardConditions()
 }

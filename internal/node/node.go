@@ -140,6 +140,7 @@ func (n *Node) Advance() env.Instant {
 	for n.log.FinishEmptyBatch(n.now) {
 		n.partition.FlushReplicas()
 	}
+	deadline = min(deadline, n.partition.AdvanceSnapshots())
 	// Frames go first: the other site's round trip is longer than the local sync.
 	return min(deadline, n.partition.SendFrames(), n.log.SubmitBatch(n.now), n.partition.SubmitApplyTasks())
 }

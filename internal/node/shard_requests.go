@@ -4,6 +4,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/node/partition"
+	"github.com/puvela/twinkv/internal/protocol/epoch"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
@@ -45,3 +46,9 @@ func (n *Node) EndVerification(verification *partition.Verification) {
 
 // GetGroup returns the Raft state of the node's replica of shard, or nil. The caller must not change it.
 func (n *Node) GetGroup(shard base.ShardID) *raft.Group { return n.partition.GetGroup(shard) }
+
+// GetSnapshotCatalog returns the snapshots that the node knows. The caller must not keep it.
+func (n *Node) GetSnapshotCatalog() *epoch.Catalog { return n.partition.GetSnapshotCatalog() }
+
+// GetSnapshotProgress returns the newest snapshot that a node of the secondary site durably holds.
+func (n *Node) GetSnapshotProgress() epoch.Progress { return n.partition.GetSnapshotProgress() }

@@ -23,6 +23,9 @@ type Attempt struct {
 	// commitStateID is the node's state ID when it committed Entry.
 	commitStateID base.StateID
 	onResponse    func()
+	// epoch is that of Entry. predecessor is the exposed write with the highest epoch when Entry was appended.
+	epoch       base.Epoch
+	predecessor *Attempt
 }
 
 // SubmitAttempt gives operation to the node at once. The response completes the operation if it is CodeOK.
@@ -55,7 +58,8 @@ func (a *Attempt) submit() {
 	}
 	a.Process.GetNode().SubmitRequests(request)
 	if group != nil && group.GetLastID() != before {
-		a.Entry = group.GetLastID()
+		a.Entry, a.epoch = group.GetLastID(), group.GetEpoch()
+		a.predecessor = a.run.cluster.getSnapshotRecord(a.Process.GetNode().GetIdentity().Generation).exposed
 		observed := &a.run.shards[a.Operation.Shard]
 		observed.attempts = append(observed.attempts, a)
 	}
@@ -101,6 +105,7 @@ func (a *Attempt) Respond(_ uint64, response *command.Response) {
 		} else if a.Operation.request.RequireBothSites {
 			a.checkBothSitesRead()
 		}
+		a.checkEpochOrder()
 		c.checkNodeState(a.Process, a.Process.GetNode().GetIdentity().Store, response.StateID)
 		c.checkParticipation(a.Process)
 	}

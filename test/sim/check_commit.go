@@ -46,6 +46,7 @@ func (c *Cluster) checkCommits(r *run) {
 	if machine == nil || r.isStopped {
 		return
 	}
+	c.checkSnapshotOrder(machine.GetSnapshotCatalog().GetNewest())
 	for shard := range base.ShardID(len(r.shards)) {
 		group, observed := machine.GetGroup(shard), &r.shards[shard]
 		if group != observed.group {

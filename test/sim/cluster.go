@@ -76,6 +76,7 @@ type Cluster struct {
 	generation          base.Generation
 	generations         map[base.Generation]*generationRecord
 	commits             map[commitScope]*commitRecord
+	snapshots           map[base.Generation]*snapshotRecord
 	stores              map[base.StoreID]*storeRecord
 }
 
@@ -123,6 +124,7 @@ func newCluster(options Options) *Cluster {
 		Options: options, Random: rand.New(rand.NewPCG(options.Seed, 0)), digest: xxhash.New(), counts: map[string]int{},
 		generations: map[base.Generation]*generationRecord{}, commits: map[commitScope]*commitRecord{}, stores: map[base.StoreID]*storeRecord{},
 	}
+	c.snapshots = map[base.Generation]*snapshotRecord{}
 	c.Network = Network{cluster: c}
 	for _, role := range []topology.Role{topology.RoleStorage, topology.RoleController} {
 		count := options.NodeCount

@@ -21,6 +21,7 @@ func DrawOptions(seed uint64) Options {
 	settings.RecoverAfter = time.Duration(1+random.IntN(2)) * time.Second
 	settings.RepairAfter = []time.Duration{3 * time.Second, 10 * time.Second, 5 * time.Minute}[random.IntN(3)]
 	settings.LinkBitsPerSecond = []int64{1e6, 1e7, 1e10}[random.IntN(3)] // It limits only catch-up.
+	settings.HistoryRetention = []time.Duration{3 * time.Second, time.Hour}[seed%2]
 	return Options{
 		Seed: seed, NodeCount: []int{2, 3, 3, 3, 4}[random.IntN(5)], ShardCount: 1 + random.IntN(5),
 		Settings: settings, CheckpointSize: 8 << 10 << random.IntN(3), MaxArchiveSize: []int64{0, 0, 2 << 10}[random.IntN(3)],
@@ -34,6 +35,7 @@ func RunRandomScenario(c *Cluster) {
 		c.WaitUntilSettled()
 	}
 	c.StartClients(2+c.Random.IntN(5), c.DrawDuration(100*time.Millisecond, 400*time.Millisecond))
+	c.StartSnapshotClient(time.Second)
 	c.injectFaults(c.listFaults(), c.DrawDuration(10*time.Second, 40*time.Second))
 	if c.DrawChance(0.2) {
 		c.injectFaults(c.listFaults(), c.DrawDuration(10*time.Second, 40*time.Second))
@@ -48,6 +50,7 @@ func RunRandomScenario(c *Cluster) {
 		}
 	}
 	c.Converge()
+	c.CheckSnapshotProgress()
 }
 
 // fault starts a fault and returns the function that ends it.

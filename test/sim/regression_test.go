@@ -127,6 +127,7 @@ func TestLeaderThatLostItsLastBatchDefersToLongerLog(t *testing.T) {
 // A leader saves its witness of a follower with its next batch, so a crash can erase the only one.
 func TestFollowerThatLostItsLastBatchDefersToLongerLog(t *testing.T) {
 	runSchedule(t, func(c *Cluster, a, b, s, _ *Process) {
+		c.WaitBetweenSnapshotRounds() // The log writes of a round would leave witnesses.
 		backup := s.CopyDisk()
 		c.RunOperations(time.Second, c.NewPut(0, 0))
 		require.Less(t, b.GetGroup(0).GetLastID().Index, s.GetGroup(0).GetLastID().Index, "only A and S must hold the write")

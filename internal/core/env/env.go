@@ -50,6 +50,8 @@ const (
 	QueueFlush
 	// QueueBulk reads, compresses and decompresses catch-up data.
 	QueueBulk
+	// QueueHistory reads snapshots across shards, and finds expired history.
+	QueueHistory
 	// QueueApply is the first of the apply queues; apply worker i uses QueueApply + i.
 	QueueApply
 )

@@ -58,6 +58,7 @@ func (n *testNode) Retire()                                          { n.calls =
 func (n *testNode) AdoptStateID(id base.StateID)                     { n.identity.StateID = id }
 func (n *testNode) SetTopology(*topology.Topology, []base.ShardID)   {}
 func (n *testNode) SetSettings(topology.Settings)                    {}
+func (n *testNode) SetSecondaryEpoch(base.Epoch)                     {}
 func (n *testNode) SetCatchUpBudget(int64)                           {}
 func (n *testNode) CollectReport() ShardReport                       { return n.shards }
 func (n *testNode) ListShardConditions() []*controlpb.ConditionGroup { return nil }

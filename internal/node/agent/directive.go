@@ -63,6 +63,9 @@ func (a *Agent) receiveDirective(header *wire.Header, identity *Identity, direct
 		a.recoveredCount = int(directive.RecoveredCount)
 	}
 	a.setCatchUpBudget(directive.CatchUpBudget)
+	if directive.SecondaryEpoch != 0 {
+		a.host.SetSecondaryEpoch(base.Epoch(directive.SecondaryEpoch))
+	}
 	return nil
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/core/wire"
+	"github.com/puvela/twinkv/internal/protocol/epoch"
 )
 
 // Identity is what a node knows about itself from its own disk.
@@ -119,6 +120,7 @@ type ShardReport struct {
 	WriteLatencies []*controlpb.LatencyBucket
 	ArchiveSize    int64
 	CatchUp        CatchUpReport
+	Snapshots      epoch.Progress
 }
 
 // Host is the node that an Agent belongs to.
@@ -143,6 +145,8 @@ type Host interface {
 	SetSettings(settings topology.Settings)
 	// SetCatchUpBudget sets the rate at which this node may pull data from the other site.
 	SetCatchUpBudget(bytesPerSecond int64)
+	// SetSecondaryEpoch sets the epoch back to which the node keeps history for the secondary site.
+	SetSecondaryEpoch(epoch base.Epoch)
 	// CollectReport takes time proportional to the number of active shards. The Agent does not retain
 	// the slices of the result.
 	CollectReport() ShardReport

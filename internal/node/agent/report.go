@@ -87,6 +87,9 @@ func (a *Agent) summarizeLoad(now env.Instant, shards *ShardReport) *controlpb.L
 		load.Lagging = append(load.Lagging,
 			&twinkvv1.LaggingShard{Shard: uint32(shard.Shard), Reason: shard.Reason, LagEntryCount: shard.LagEntryCount})
 	}
+	if complete := shards.Snapshots; !complete.Snapshot.IsZero() {
+		load.CompleteSnapshot, load.IncompleteShards = complete.Snapshot.String(), complete.Missing
+	}
 	if shards.ConditionsVersion != a.conditionsVersion {
 		load.Conditions = &controlpb.ShardConditions{Version: shards.ConditionsVersion,
 			Groups: a.host.ListShardConditions()}

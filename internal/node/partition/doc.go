@@ -17,5 +17,6 @@
 //
 // Work is proportional to activity, not to the number of shards. An input puts a replica on the dirty
 // list, which FlushReplicas drains. A replica that waits for something (a leader, an acknowledgment, a
-// membership step) is on the watch list, which every tick visits. An idle replica is on neither.
+// membership step) is on the watch list, which every tick visits. An idle replica is on neither. Only
+// the snapshot round (snapshot_round.go) reads a few fields of every replica, once a second.
 package partition

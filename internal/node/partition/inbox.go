@@ -51,6 +51,10 @@ func (p *Partition) receiveShardMessages(sender *peer, payload []byte) error {
 			p.routeMessages(p.inbound[:count])
 			count = 0
 		}
+		if kind == itemEpoch {
+			p.receiveEpochItem(sender.id, &reader)
+			continue
+		}
 		if kind != itemMessage {
 			p.receiveRemovalItem(kind, shard, &reader)
 			continue

@@ -35,6 +35,9 @@ func (p *Partition) SetIdentity(identity raftlog.Identity) {
 		invariants.Failf("stateID=%d is below the active stateID=%d", identity.StateID, previous.StateID)
 	}
 	p.identity = identity
+	if identity.Generation != previous.Generation {
+		p.resetSnapshots()
+	}
 	if identity.StateID != previous.StateID {
 		p.activateState()
 	}
@@ -68,6 +71,7 @@ func (p *Partition) SetSettings(settings topology.Settings) { p.settings = setti
 // SetServing starts or stops the part in Raft. Stopping ends every leadership, and fails its requests.
 func (p *Partition) SetServing(isServing bool) {
 	p.isServing = isServing
+	p.snapshots.machine.StopRounds()
 	for r := range p.iterateReplicas {
 		if !isServing {
 			r.group.StepDown()

@@ -55,6 +55,9 @@ func Open(dependencies Dependencies, options Options, logged map[base.ShardID]*r
 	if err := p.recoverReplicas(logged); err != nil {
 		return nil, err
 	}
+	if err := p.openSnapshots(); err != nil {
+		return nil, err
+	}
 	if err := p.recoverConflicts(); err != nil {
 		return nil, err
 	}
@@ -64,6 +67,7 @@ func Open(dependencies Dependencies, options Options, logged map[base.ShardID]*r
 // Start is called once identity, with the incarnation of this process, is durable.
 func (p *Partition) Start(identity raftlog.Identity) {
 	p.identity = identity
+	p.resetSnapshots()
 	p.catchUp = catchup.New(p.environment, catchUpHost{p}, p.store, catchup.Options{Self: p.options.Self, Logger: p.logger})
 }
 

@@ -25,6 +25,8 @@ const (
 	itemRemovalInquiry
 	// itemRemoved answers that it has.
 	itemRemoved
+	// itemEpoch is a message of package epoch.
+	itemEpoch
 )
 
 // beginItem starts an item in the outbox of a peer.

@@ -56,6 +56,7 @@ type Partition struct {
 	repair        repairState
 	space         spaceState
 	statistics    statistics
+	snapshots     snapshotState
 	verifications []*Verification
 	// archiveSize is that at archiveLimitedAt, the last call of limitArchive.
 	archiveLimitedAt env.Instant
@@ -80,6 +81,7 @@ func (p *Partition) RunTick(isFailingOver, isStarved bool) {
 	p.trimIdleArchives()
 	p.visitWatchedReplicas()
 	p.expireQueuedReads()
+	p.runSnapshotTick()
 	p.updateLoadLimit(isFailingOver, isStarved)
 	p.statistics.rotate(p.now)
 }

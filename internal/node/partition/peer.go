@@ -135,6 +135,7 @@ func (p *Partition) CollectNeighbors(addNeighbor func(base.NodeID)) {
 			addNeighbor(id)
 		}
 	}
+	p.collectCoordinatorNeighbors(visitNode)
 	for r := range p.iterateReplicas {
 		for _, member := range r.getMembers() {
 			visitNode(member.ID.GetNode())

@@ -6,6 +6,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/protocol/epoch"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
@@ -41,7 +42,8 @@ type replica struct {
 	// hasConflict is set if a leader lacked one of the replica's committed entries.
 	hasConflict bool
 	// group is embedded by value, which saves a cache miss for each input.
-	group raft.Group
+	group  raft.Group
+	epochs epoch.Replica
 }
 
 // GetStateID implements raft.Host.
@@ -138,6 +140,7 @@ func (r *replica) step(message *raft.Message) {
 	if message.Type == raft.MessageAppendResponse && !message.Reject && message.From != message.To {
 		r.partition.findPeer(message.From.GetNode()).acknowledgedAt = r.partition.now
 	}
+	r.group.RaiseEpoch(r.partition.snapshots.machine.GetEpoch())
 	r.group.Step(message)
 	r.finishComparison()
 	if r.group.GetTerm() != term {
@@ -191,6 +194,10 @@ func (r *replica) updateLeadership() {
 		r.leadership = &leadership{term: r.group.GetTerm(), retriedAt: r.partition.now}
 		r.timerAt, r.attemptCount = 0, 0
 		r.partition.leaderCount++
+		r.partition.snapshots.machine.RaiseEpoch(r.group.GetEpoch())
+		if r.shard == command.CoordinatorShard {
+			r.partition.haveNeighborsChanged = true
+		}
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/protocol/budget"
+	"github.com/puvela/twinkv/internal/protocol/epoch"
 	"github.com/puvela/twinkv/internal/protocol/placement"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/kv"
@@ -85,6 +86,7 @@ func (p *Partition) addReplica(shard base.ShardID, id base.ReplicaID, state raft
 	}
 	r := &replica{partition: p, shard: shard}
 	r.group = *raft.NewGroup(id, r, state)
+	r.epochs = epoch.Replica{Shard: shard, Group: &r.group}
 	p.replicas[shard] = r
 	return r
 }

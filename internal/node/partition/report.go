@@ -31,6 +31,7 @@ func (p *Partition) CollectReport() agent.ShardReport {
 		UnconfirmedCount:         p.statusCounts[statusUnconfirmed],
 		ConditionsVersion:        p.statistics.statusVersion,
 		ArchiveSize:              p.archiveSize,
+		Snapshots:                p.GetSnapshotProgress(),
 		CatchUp: agent.CatchUpReport{
 			ShardCount: catchUp.ShardCount, RemainingBytes: catchUp.RemainingBytes, ReceivedBytes: catchUp.ReceivedBytes,
 		},

@@ -64,6 +64,12 @@ func (p *Partition) startRequest(request *command.Request) {
 	timeout = min(timeout, p.settings.MaxWriteStall-timing.DeadlineMargin)
 	w := waiter{responder: request.Responder, tag: request.Tag, acceptedAt: p.now, deadline: p.now.Add(timeout)}
 	r := p.findReplica(request.Shard)
+	if isSnapshotRequest(request) {
+		if code := p.startSnapshotRequest(w, request); code != command.CodeOK {
+			p.respond(&w, p.makeFailure(r, code))
+		}
+		return
+	}
 	code := p.checkRequest(r, request)
 	switch {
 	case code != command.CodeOK:
@@ -82,8 +88,6 @@ func (p *Partition) checkRequest(r *replica, request *command.Request) command.C
 	switch {
 	case !p.isServing:
 		return command.CodeNotServing
-	case request.Query.Snapshot != nil || request.Query.Kind == command.QueryCreateSnapshot:
-		return command.CodeSnapshotUnavailable
 	case r == nil || r.leadership == nil:
 		return command.CodeNotLeader
 	case !r.canApply(), r.group.IsLogOnly():
@@ -107,6 +111,7 @@ func (p *Partition) checkRequest(r *replica, request *command.Request) command.C
 }
 
 func (r *replica) acceptWrite(w waiter, request *command.Request) command.Code {
+	r.group.RaiseEpoch(r.partition.snapshots.machine.GetEpoch())
 	index, err := r.group.Propose(request.Command, r.partition.proposalTime)
 	if err != nil {
 		return command.CodeNotLeader

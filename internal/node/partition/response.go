@@ -79,5 +79,5 @@ func (r *replica) acknowledgeWrite(write *pendingWrite) {
 	response.BothSites = response.StateID.GetMode() == base.ModeSync || r.group.GetTwoSiteIndex() >= write.index
 	p.statistics.recordWrite(response, p.now.Sub(write.acceptedAt))
 	p.load.CompleteRequest(write.size, p.now.Sub(write.acceptedAt))
-	p.respond(&write.waiter, response)
+	r.respondWithState(&write.waiter, response)
 }

@@ -168,5 +168,7 @@ func (m *Machine) handleRecords(received *message) {
 	if reader.Finish() == nil && received.epoch <= m.catalog.GetNewest().Epoch { // Otherwise they would leave a gap.
 		m.catalog.addRecords(m.records, records)
 		m.fetchAt = 0
+		// A forced recovery makes a leader without the votes that would pass the epoch on.
+		m.RaiseEpoch(m.catalog.GetNewest().Epoch)
 	}
 }

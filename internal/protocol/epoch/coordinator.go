@@ -34,6 +34,8 @@ type coordinator struct {
 	snapshot base.Snapshot
 	// leaders are the nodes that lead a shard, and awaited those whose answer in this phase is outstanding.
 	leaders, awaited []base.NodeID
+	// releases answer the kindBegun so far.
+	releases []addressedMessage
 	// answeredCount is the number of shards that the answers of this phase cover, out of shardCount.
 	answeredCount, shardCount int
 }
@@ -58,21 +60,29 @@ func (m *Machine) advanceCoordinator(shardCount int) env.Instant {
 	}
 	if c.phase == phaseIdle && m.now >= c.deadline {
 		c.roundNumber++
-		c.startedAt, c.shardCount, c.leaders = m.now, shardCount, nil
+		c.startedAt, c.shardCount, c.leaders, c.releases = m.now, shardCount, nil, nil
 		c.snapshot = m.catalog.makeSnapshot(record{epoch: m.catalog.GetNewest().Epoch})
 		// The instant distinguishes the answers of this poll from those of earlier ones.
 		poll := message{kind: kindPoll, id: uint64(c.startedAt)}
-		m.startPhase(phasePoll, append(m.host.ListReachableNodes(), m.self), poll, timing.SnapshotRetryInterval)
+		m.startPhase(phasePoll, addressMessage(poll, append(m.host.ListReachableNodes(), m.self)), timing.SnapshotRetryInterval)
 	}
 	return c.deadline
 }
 
-func (m *Machine) startPhase(next phase, nodes []base.NodeID, request message, timeout time.Duration) {
+func (m *Machine) startPhase(next phase, requests []addressedMessage, timeout time.Duration) {
 	c := &m.coordinator
-	c.phase, c.deadline, c.awaited, c.answeredCount = next, m.now.Add(timeout), slices.Clone(nodes), 0
-	for _, node := range nodes {
-		m.sendMessage(node, request)
+	c.phase, c.deadline, c.awaited, c.answeredCount = next, m.now.Add(timeout), nil, 0
+	for _, request := range requests {
+		c.awaited = append(c.awaited, request.to)
+		m.sendMessage(request.to, request.message)
 	}
+}
+
+func addressMessage(sent message, nodes []base.NodeID) (copies []addressedMessage) {
+	for _, node := range nodes {
+		copies = append(copies, addressedMessage{node, sent})
+	}
+	return copies
 }
 
 // acceptAnswer counts the first answer of a node in the current phase, and reports whether this is it.
@@ -98,8 +108,8 @@ func (m *Machine) handleAnswer(from base.NodeID, answer *message) {
 	case answer.kind == kindReport && answer.count == 0:
 		m.abandonRound()
 	case answer.kind == kindBegun && c.phase == phaseBegin:
-		if c.acceptAnswer(from, answer) && len(c.awaited) == 0 {
-			m.startPhase(phaseReport, c.leaders, message{kind: kindRelease, epoch: answer.epoch}, timing.SnapshotReportTimeout)
+		if c.acceptAnswer(from, answer) {
+			m.handleBegun(from, answer)
 		}
 	case answer.kind == kindReport && c.phase == phaseReport:
 		// Two nodes cannot both confirm one shard in a round, so this sum means that every shard is confirmed.
@@ -122,7 +132,16 @@ func (m *Machine) handleLeaders(from base.NodeID, answer *message) {
 	if c.answeredCount == c.shardCount {
 		c.snapshot.Epoch++
 		c.snapshot.UnixMilli = max(m.host.GetWallTime().UnixMilli(), 0)
-		m.startPhase(phaseBegin, c.leaders, message{kind: kindBegin, epoch: c.snapshot.Epoch}, timing.MaxResponseHold)
+		begin := message{kind: kindBegin, epoch: c.snapshot.Epoch}
+		m.startPhase(phaseBegin, addressMessage(begin, c.leaders), timing.MaxResponseHold)
+	}
+}
+
+func (m *Machine) handleBegun(from base.NodeID, answer *message) {
+	c := &m.coordinator
+	c.releases = append(c.releases, addressedMessage{from, message{kind: kindRelease, epoch: answer.epoch, id: answer.id}})
+	if len(c.awaited) == 0 {
+		m.startPhase(phaseReport, c.releases, timing.SnapshotReportTimeout)
 	}
 }
 

@@ -90,7 +90,7 @@ func (m *Machine) handleBegin(from base.NodeID, epoch base.Epoch) {
 	m.epoch = epoch
 	l.round = &round{coordinator: from, epoch: epoch, leaderships: l.polled}
 	l.polled, l.holdDeadline = make([]leadership, 0, len(l.polled)), m.now.Add(timing.MaxResponseHold)
-	m.sendMessage(from, message{kind: kindBegun, epoch: epoch})
+	m.sendMessage(from, message{kind: kindBegun, epoch: epoch, id: uint64(m.incarnation)})
 }
 
 func (m *Machine) handleRelease(from base.NodeID, release *message) {
@@ -99,7 +99,7 @@ func (m *Machine) handleRelease(from base.NodeID, release *message) {
 		return
 	}
 	m.endHold()
-	if release.kind == kindAbort {
+	if release.kind == kindAbort || release.id != uint64(m.incarnation) {
 		return
 	}
 	l.round.buildClaims()

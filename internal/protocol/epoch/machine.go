@@ -39,9 +39,10 @@ type Host interface {
 
 // Machine is one node's part in the protocol. It is not safe for concurrent use.
 type Machine struct {
-	host    Host
-	records Records
-	self    base.NodeID
+	host        Host
+	records     Records
+	self        base.NodeID
+	incarnation base.IncarnationID
 	// now is the clock reading of the latest input.
 	now env.Instant
 
@@ -61,7 +62,7 @@ type Machine struct {
 	buffer   []byte
 }
 
-// Open restores a Machine from records. SetGeneration must precede every other call.
+// Open restores a Machine from records. SetIdentity must precede every other call.
 func Open(host Host, records Records, self base.NodeID) (*Machine, error) {
 	m := &Machine{host: host, records: records, self: self}
 	m.leader.knownLists, m.member.lists = map[base.NodeID]uint64{}, map[base.NodeID]claimList{}
@@ -73,11 +74,13 @@ func Open(host Host, records Records, self base.NodeID) (*Machine, error) {
 	if err := errors.Join(reader.Finish(), m.catalog.loadChunks(records), m.loadProgress()); err != nil {
 		return nil, fmt.Errorf("decode the snapshot records: %w", err)
 	}
+	m.RaiseEpoch(m.catalog.GetNewest().Epoch)
 	return m, nil
 }
 
-// SetGeneration forgets the snapshots of other generations, whose epochs the new one may use again.
-func (m *Machine) SetGeneration(cluster base.ClusterID, generation base.Generation) {
+// SetIdentity forgets the snapshots of other generations, whose epochs the new one may use again.
+func (m *Machine) SetIdentity(cluster base.ClusterID, generation base.Generation, incarnation base.IncarnationID) {
+	m.incarnation = incarnation
 	if m.catalog.cluster != cluster || m.catalog.generation != generation {
 		m.catalog = Catalog{cluster: cluster, generation: generation, firstChunk: m.catalog.getNextChunk()}
 		m.StopRounds()

@@ -15,10 +15,11 @@ const (
 	kindPoll messageKind = iota + 1
 	// kindLeaders has the count of shards that the sender leads, and its epoch.
 	kindLeaders
-	// kindBegin starts epoch and the hold. kindBegun confirms it.
+	// kindBegin starts epoch and the hold. kindBegun confirms it, with the sender's incarnation in id.
 	kindBegin
 	kindBegun
 	// kindRelease ends the hold of epoch, which every leader has begun. kindAbort ends it without that promise.
+	// kindRelease echoes the id of kindBegun, because a process that restarted may have begun the same epoch again, later.
 	kindRelease
 	kindAbort
 	// kindReport has the count of shards that the sender has confirmed in epoch. Zero fails the round.

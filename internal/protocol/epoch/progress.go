@@ -46,7 +46,7 @@ func (m *Machine) loadProgress() error {
 }
 
 // ResetReplicas reduces the knowledge about replicas to what is stored for the current generation. The Host calls it with
-// all its replicas, in shard order, after the first SetGeneration and whenever the generation changes.
+// all its replicas, in shard order, after the first SetIdentity and whenever the generation changes.
 func (m *Machine) ResetReplicas(replicas iter.Seq[*Replica]) {
 	saved, serials := m.progress.saved.Snapshot, map[base.ShardID]uint32{}
 	if saved.Generation != m.catalog.generation {

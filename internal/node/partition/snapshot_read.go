@@ -1,0 +1,190 @@
+package partition
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/timing"
+	"github.com/puvela/twinkv/internal/storage/kv"
+)
+
+const (
+	// maxSnapshotRequestCount bounds the unfinished reads of snapshots, and separately the requests for a new one.
+	maxSnapshotRequestCount = 4096
+	// maxFutureTime is how far a requested time may be ahead of the node's clock. The client waits for a nearer one.
+	maxFutureTime = 5 * time.Second
+)
+
+// snapshotRead is a query of a snapshot. It runs on env.QueueHistory, so a report delays no write.
+type snapshotRead struct {
+	waiter
+	// page is set by the worker.
+	page command.Page
+}
+
+func isSnapshotRequest(request *command.Request) bool {
+	return request.Query.Snapshot != nil || request.Query.Kind == command.QueryCreateSnapshot
+}
+
+// startSnapshotRequest returns the reason to refuse request, or CodeOK if it has taken w.
+func (p *Partition) startSnapshotRequest(w waiter, request *command.Request) command.Code {
+	s := &p.snapshots
+	switch {
+	case !p.isServing:
+		return command.CodeNotServing
+	case len(s.reads) >= maxSnapshotRequestCount || len(s.creations) >= maxSnapshotRequestCount:
+		return command.CodeSnapshotUnavailable // CodeOverloaded would make the client throttle its writes too.
+	case request.Query.Kind == command.QueryFindSnapshot:
+		return p.findSnapshot(w, request.Query.Snapshot.GetTime())
+	case request.Query.Kind != command.QueryCreateSnapshot:
+		return p.startSnapshotRead(w, request)
+	case !p.isSnapshotCoordinator():
+		return command.CodeNotLeader
+	default:
+		s.creations = append(s.creations, snapshotCreation{waiter: w, roundNumber: s.machine.RequestSnapshot()})
+		return command.CodeOK
+	}
+}
+
+// findSnapshot answers only once the catalog reaches past asOf, so every node gives the same answer at any time.
+func (p *Partition) findSnapshot(w waiter, asOf time.Time) command.Code {
+	catalog := p.GetSnapshotCatalog()
+	found := catalog.FindByTime(asOf.UnixMilli())
+	switch {
+	case found == catalog.GetNewest() && asOf.Sub(p.environment.GetWallTime()) > maxFutureTime:
+		return command.CodeInvalid
+	case found == catalog.GetNewest():
+		return command.CodeSnapshotUnavailable
+	case found.IsZero():
+		return command.CodeSnapshotExpired
+	default:
+		p.respondWithSnapshot(&w, found)
+		return command.CodeOK
+	}
+}
+
+func (p *Partition) respondWithSnapshot(w *waiter, snapshot base.Snapshot) {
+	response := p.makeResponse(command.CodeOK)
+	response.Page = command.MakeSnapshotPage(snapshot)
+	p.respond(w, response)
+}
+
+func (p *Partition) startSnapshotRead(w waiter, request *command.Request) command.Code {
+	r, query, requireBothSites := p.findReplica(request.Shard), request.Query, request.RequireBothSites
+	if requireBothSites && (r == nil || !p.isInSecondarySite() || !r.group.CanCampaign() || !r.epochs.IsDurable(query.Snapshot.Epoch)) {
+		return command.CodeSnapshotUnavailable
+	}
+	read := &snapshotRead{waiter: w}
+	p.snapshots.reads = append(p.snapshots.reads, read)
+	p.ReadAtSnapshot(request.Shard, *query.Snapshot, func(view *kv.Snapshot) (err error) {
+		read.page, err = view.QueryAt(query.Snapshot.Epoch, &query)
+		return errors.Join(err, view.Close())
+	}, func(code command.Code) {
+		index := slices.Index(p.snapshots.reads, read)
+		p.snapshots.reads = slices.Delete(p.snapshots.reads, index, index+1)
+		response := p.makeResponse(code)
+		if code == command.CodeOK {
+			p.statistics.readCount++
+			response.Page, response.BothSites = read.page, requireBothSites
+		}
+		p.respond(&read.waiter, response)
+	})
+	return command.CodeOK
+}
+
+// ReadAtSnapshot calls use on a worker with a view of shard that has every entry of snapshot, and the history back to it.
+// use must close the view, or pass it on. finish then runs on the partition's thread with CodeOK, or with the reason why
+// use failed or was not called. Any replica may serve it, in either site.
+func (p *Partition) ReadAtSnapshot(shard base.ShardID, snapshot base.Snapshot, use func(*kv.Snapshot) error, finish func(command.Code)) {
+	r := p.findReplica(shard)
+	if code := p.checkSnapshotRead(r, snapshot); code != command.CodeOK {
+		finish(code)
+		return
+	}
+	requiredIndex, code := r.group.GetAppliedMeta().Index, command.CodeOK
+	work := func() (err error) {
+		code, err = classifySnapshotError(useView(p.store, shard, snapshot.Epoch, requiredIndex, use))
+		return err
+	}
+	submit := func() {
+		p.submitStorageTask(env.QueueHistory, work, func() {
+			if !p.isServing && code == command.CodeOK {
+				code = command.CodeNotServing
+			}
+			finish(code)
+		})
+	}
+	if state, _ := p.store.GetShardState(shard); state.Applied.Index >= requiredIndex {
+		submit()
+	} else {
+		r.getApplyQueue().addBarrier(nil, submit)
+	}
+}
+
+func (p *Partition) checkSnapshotRead(r *replica, snapshot base.Snapshot) command.Code {
+	known := p.GetSnapshotCatalog().FindByEpoch(snapshot.Epoch)
+	switch {
+	case !p.isServing:
+		return command.CodeNotServing
+	case snapshot.Cluster != p.identity.ClusterID || snapshot.Generation < p.identity.Generation:
+		return command.CodeSnapshotExpired
+	case snapshot.Generation > p.identity.Generation:
+		return command.CodeSnapshotUnavailable
+	case snapshot.Epoch < p.snapshots.expiry.oldestRetained:
+		return command.CodeSnapshotExpired
+	case known.Epoch == snapshot.Epoch && known != snapshot: // Every node that knew the epoch was lost, and it was used again.
+		return command.CodeSnapshotExpired
+	case r == nil || r.hasConflict || r.isInstalling || !r.epochs.HasApplied(snapshot.Epoch):
+		return command.CodeSnapshotUnavailable
+	default:
+		return command.CodeOK
+	}
+}
+
+// useView repeats the checks on the view itself, because the shard may have been replaced since they were made.
+func useView(store *kv.Store, shard base.ShardID, epoch base.Epoch, requiredIndex base.LogIndex, use func(*kv.Snapshot) error) error {
+	view, err := store.OpenView(shard)
+	if err != nil {
+		return err
+	}
+	switch state := view.GetState(); {
+	case state.Applied.Index < requiredIndex || state.Applied.IsLogOnly:
+		return errors.Join(kv.ErrShardNotFound, view.Close())
+	case epoch <= state.RecoveredEpoch || epoch < state.HistoryStart:
+		return errors.Join(kv.ErrHistoryExpired, view.Close())
+	default:
+		return use(view)
+	}
+}
+
+// classifySnapshotError returns err only if it is not confined to one replica.
+func classifySnapshotError(err error) (command.Code, error) {
+	switch {
+	case errors.Is(err, kv.ErrHistoryExpired):
+		return command.CodeSnapshotExpired, nil
+	case errors.Is(err, kv.ErrShardNotFound) || errors.Is(err, kv.ErrCorrupt):
+		return command.CodeSnapshotUnavailable, nil
+	default:
+		return command.CodeOK, err
+	}
+}
+
+func (p *Partition) expireSnapshotRequests() {
+	s := &p.snapshots
+	for _, read := range s.reads {
+		if read.deadline <= p.now {
+			p.respond(&read.waiter, p.makeResponse(command.CodeTimeout))
+		}
+	}
+	s.creations = slices.DeleteFunc(s.creations, func(creation snapshotCreation) bool {
+		// The client retries. It then finds a new coordinator, or knows the cause when its own deadline passes.
+		if p.now >= min(creation.deadline, creation.acceptedAt.Add(timing.SnapshotInterval)) {
+			p.respond(&creation.waiter, p.makeResponse(command.CodeSnapshotUnavailable))
+		}
+		return creation.responder == nil
+	})
+}

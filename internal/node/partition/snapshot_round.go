@@ -1,0 +1,183 @@
+package partition
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/codec"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/protocol/epoch"
+	"github.com/puvela/twinkv/internal/protocol/placement"
+)
+
+// snapshotState connects the partition to package epoch.
+type snapshotState struct {
+	machine *epoch.Machine
+	// heldResponses wait for the end of the machine's hold.
+	heldResponses []heldResponse
+	// creations are the requests that wait for a round.
+	creations []snapshotCreation
+	// reads are the queries of snapshots that have not finished.
+	reads  []*snapshotRead
+	expiry expiryState
+}
+
+type heldResponse struct {
+	waiter
+	response command.Response
+}
+
+type snapshotCreation struct {
+	waiter
+	// roundNumber is that of the first round that starts after the request.
+	roundNumber uint64
+}
+
+// epochHost implements epoch.Host.
+type epochHost struct{ *Partition }
+
+func (p *Partition) openSnapshots() (err error) {
+	p.snapshots.machine, err = epoch.Open(epochHost{p}, p.log, p.options.Self.ID)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrInconsistent, err)
+	}
+	return nil
+}
+
+// resetSnapshots follows the start, and each change of the identity's generation.
+func (p *Partition) resetSnapshots() {
+	p.snapshots.expiry.secondaryEpoch, p.snapshots.expiry.oldestRetained = 0, 0
+	p.snapshots.machine.SetIdentity(p.identity.ClusterID, p.identity.Generation, p.identity.GetIncarnation())
+	p.snapshots.machine.ResetReplicas(func(yield func(*epoch.Replica) bool) {
+		p.iterateReplicas(func(r *replica) bool { return yield(&r.epochs) })
+	})
+}
+
+func (p *Partition) isSnapshotCoordinator() bool {
+	r := p.findReplica(command.CoordinatorShard)
+	return r != nil && r.leadership != nil
+}
+
+// collectCoordinatorNeighbors visits the nodes that a coordinator must exchange messages with.
+func (p *Partition) collectCoordinatorNeighbors(visit func(base.NodeID)) {
+	if p.isSnapshotCoordinator() {
+		for _, node := range placement.ListStorageNodes(p.topology.Nodes, p.topology.PrimarySite) {
+			visit(node.ID)
+		}
+	}
+}
+
+// AdvanceSnapshots runs the snapshot rounds, and returns when it must be called again.
+func (p *Partition) AdvanceSnapshots() env.Instant {
+	shardCount := 0
+	if p.isSnapshotCoordinator() {
+		shardCount = len(p.topology.Layouts)
+	}
+	return p.snapshots.machine.Advance(p.now, shardCount)
+}
+
+func (p *Partition) receiveEpochItem(from base.NodeID, reader *codec.Reader) {
+	if p.snapshots.machine.ReceiveMessage(p.now, from, reader.ReadBytes()) != nil {
+		reader.Fail()
+	}
+}
+
+func (p *Partition) runSnapshotTick() {
+	p.expireSnapshotRequests()
+	if !p.isServing {
+		return
+	}
+	if p.isInSecondarySite() {
+		p.snapshots.machine.UpdateProgress(p.now, p.topology.Layouts, func(shard base.ShardID) *epoch.Replica {
+			if r := p.findReplica(shard); r != nil && !r.group.IsLogOnly() && !r.hasConflict {
+				return &r.epochs
+			}
+			return nil
+		})
+	}
+	p.advanceHistoryExpiry()
+}
+
+func (p *Partition) isInSecondarySite() bool { return p.options.Self.Site != p.topology.PrimarySite }
+
+// GetSnapshotProgress returns the newest snapshot that a partition of the secondary site durably holds.
+func (p *Partition) GetSnapshotProgress() epoch.Progress { return p.snapshots.machine.GetProgress() }
+
+// GetSnapshotCatalog returns the snapshots that the partition knows. The caller must not keep it.
+func (p *Partition) GetSnapshotCatalog() *epoch.Catalog { return p.snapshots.machine.GetCatalog() }
+
+// respondWithState is respond for a response that depends on the applied state of r. While a round is starting the epoch
+// of that state, another leader may still use the previous epoch for a write that the response causes.
+func (r *replica) respondWithState(w *waiter, response *command.Response) {
+	s := &r.partition.snapshots
+	if s.machine.MustHold(r.group.GetAppliedEpoch()) {
+		s.heldResponses = append(s.heldResponses, heldResponse{*w, *response})
+		w.responder = nil
+		return
+	}
+	r.partition.respond(w, response)
+}
+
+// ReleaseResponses implements epoch.Host.
+func (h epochHost) ReleaseResponses() {
+	held := h.snapshots.heldResponses
+	h.snapshots.heldResponses = nil
+	for i := range held {
+		response := &held[i].response
+		if !h.isServing { // A fenced node acknowledges nothing.
+			response = h.makeResponse(command.CodeLeadershipLost)
+		}
+		h.respond(&held[i].waiter, response)
+	}
+}
+
+// PublishSnapshot implements epoch.Host.
+func (h epochHost) PublishSnapshot(snapshot base.Snapshot, roundNumber uint64) {
+	h.snapshots.creations = slices.DeleteFunc(h.snapshots.creations, func(creation snapshotCreation) bool {
+		if creation.roundNumber > roundNumber {
+			return false
+		}
+		h.respondWithSnapshot(&creation.waiter, snapshot)
+		return true
+	})
+}
+
+// GetWallTime implements epoch.Host.
+func (h epochHost) GetWallTime() time.Time { return h.environment.GetWallTime() }
+
+// ListReachableNodes implements epoch.Host.
+func (h epochHost) ListReachableNodes() (nodes []base.NodeID) {
+	for _, remote := range h.peers {
+		if remote.ExchangesMessages {
+			nodes = append(nodes, remote.id)
+		}
+	}
+	return nodes
+}
+
+// SendMessage implements epoch.Host.
+func (h epochHost) SendMessage(to base.NodeID, data []byte) {
+	if remote := h.findPeer(to); remote != nil && h.isReachable(remote.Store) {
+		h.beginItem(to, itemEpoch, command.CoordinatorShard, urgencyNow)
+		remote.outbox = codec.AppendBytes(remote.outbox, data)
+	}
+}
+
+// IterateLeaders implements epoch.Host.
+func (h epochHost) IterateLeaders(yield func(*epoch.Replica) bool) {
+	if h.leaderCount > 0 {
+		h.iterateReplicas(func(r *replica) bool { return r.leadership == nil || yield(&r.epochs) })
+	}
+}
+
+// FindReplica implements epoch.Host.
+func (h epochHost) FindReplica(shard base.ShardID) *epoch.Replica {
+	r := h.findReplica(shard)
+	if r == nil || r.hasConflict || r.comparison != nil && !r.isExemptFromComparison(r.group.GetTerm()) {
+		return nil
+	}
+	return &r.epochs
+}

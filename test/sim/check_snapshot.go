@@ -1,0 +1,128 @@
+package sim
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+)
+
+// snapshotRecord is what clients have observed about the epochs of one generation.
+type snapshotRecord struct {
+	// exposed is the write with the highest epoch that a response has acknowledged or read.
+	exposed *Attempt
+	// violations has, for each epoch that separates a write from one that preceded it, a description of the two.
+	violations map[base.Epoch]string
+	// pages has the first result of a scan of each shard at each epoch.
+	pages map[snapshotShard]string
+}
+
+type snapshotShard struct {
+	epoch base.Epoch
+	shard base.ShardID
+}
+
+func (c *Cluster) getSnapshotRecord(generation base.Generation) *snapshotRecord {
+	if c.snapshots[generation] == nil {
+		c.snapshots[generation] = &snapshotRecord{violations: map[base.Epoch]string{}, pages: map[snapshotShard]string{}}
+	}
+	return c.snapshots[generation]
+}
+
+// checkEpochOrder runs for each successful response. If the write has a lower epoch than one that was exposed before it
+// was submitted, then no epoch between the two may become a snapshot.
+func (a *Attempt) checkEpochOrder() {
+	c := a.run.cluster
+	record, exposed := c.getSnapshotRecord(a.Response.Generation), []*Attempt{a}
+	for _, item := range a.Response.Page.Items {
+		exposed = append(exposed, c.findWriter(a.Operation.Shard, item.Version))
+	}
+	for _, writer := range exposed {
+		if writer != nil && writer.Entry.Index != 0 && (record.exposed == nil || writer.epoch > record.exposed.epoch) {
+			record.exposed = writer
+		}
+	}
+	if a.Entry.Index == 0 || a.predecessor == nil || c.precedesForcedRecovery(a.predecessor) {
+		return
+	}
+	for epoch := a.epoch + 1; epoch <= a.predecessor.epoch; epoch++ {
+		record.violations[epoch] = fmt.Sprintf("it has %s, but lacks the earlier %s", a.Operation, a.predecessor.Operation)
+		c.counts["epoch of an abandoned round"]++
+		for _, p := range c.GetNodes() {
+			if p.GetNode() != nil {
+				c.checkSnapshotOrder(p.GetNode().GetSnapshotCatalog().FindByEpoch(epoch))
+			}
+		}
+	}
+}
+
+// precedesForcedRecovery reports whether the shard of attempt has since been recovered by force. That may drop the write,
+// and the snapshots before it cannot be read any more.
+func (c *Cluster) precedesForcedRecovery(attempt *Attempt) bool {
+	for scope := range c.commits {
+		if scope.shard == attempt.Operation.Shard && scope.recoveryEpoch > attempt.Entry.Term.GetRecoveryEpoch() {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *Cluster) checkSnapshotOrder(snapshot base.Snapshot) {
+	if violation, found := c.getSnapshotRecord(snapshot.Generation).violations[snapshot.Epoch]; found {
+		c.Failf("I12: epoch=%d is a snapshot, and %s", snapshot.Epoch, violation)
+	}
+}
+
+// checkSnapshotPage verifies a scan of a whole shard at a snapshot, which a replica in recoveryEpoch has answered. The
+// page must be the result of exactly the writes below the snapshot's epoch, on every replica and at every time.
+func (c *Cluster) checkSnapshotPage(snapshot base.Snapshot, shard base.ShardID, recoveryEpoch uint32, items []command.Item) {
+	c.checkSnapshotOrder(snapshot)
+	record, key, text := c.getSnapshotRecord(snapshot.Generation), snapshotShard{snapshot.Epoch, shard}, ""
+	var versions [KeyCount]base.Version
+	for _, item := range items {
+		text += fmt.Sprintf(" %s=%.8q@%d", item.Key, item.Value, item.Version)
+		versions[getKeyIndex(item.Key)] = item.Version
+		if writer := c.findWriter(shard, item.Version); writer != nil && writer.epoch >= snapshot.Epoch {
+			c.Failf("I12: the snapshot of epoch=%d has a write of epoch=%d: %s", snapshot.Epoch, writer.epoch, writer.Operation)
+		}
+	}
+	if first, found := record.pages[key]; found && first != text {
+		c.Failf("I12: shard=%d at epoch=%d was read as%s, and as%s", shard, snapshot.Epoch, first, text)
+	}
+	record.pages[key] = text
+	required, deleted := c.computeVersionBounds(snapshot.Epoch, shard, recoveryEpoch)
+	for index, version := range versions {
+		if cmp.Or(version, deleted[index]) < required[index] {
+			c.Failf("I12: shard=%d at epoch=%d lacks the acknowledged version=%d of key index=%d:%s",
+				shard, snapshot.Epoch, required[index], index, text)
+		}
+	}
+}
+
+// computeVersionBounds returns, for each key and among the entries below epoch, the highest version of a write that was
+// acknowledged in recoveryEpoch, and that of any deletion.
+func (c *Cluster) computeVersionBounds(epoch base.Epoch, shard base.ShardID, recoveryEpoch uint32) (required, deleted [KeyCount]base.Version) {
+	for _, operation := range c.Operations {
+		if operation.Shard != shard || !operation.IsWrite() {
+			continue
+		}
+		for _, attempt := range operation.Attempts {
+			if attempt.Entry.Index == 0 || attempt.epoch >= epoch {
+				continue
+			}
+			version := base.ComputeVersion(attempt.Entry.Term, attempt.Entry.Index)
+			isApplied := attempt.Response != nil && attempt.Response.Result == command.Result{Status: command.StatusApplied, Version: version}
+			for _, write := range operation.Command.Writes {
+				index := getKeyIndex(write.Key)
+				if isApplied && attempt.Entry.Term.GetRecoveryEpoch() == recoveryEpoch {
+					required[index] = max(required[index], version)
+				}
+				if write.Delete {
+					deleted[index] = max(deleted[index], version)
+				}
+			}
+		}
+	}
+	return required, deleted
+}

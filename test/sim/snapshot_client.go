@@ -1,0 +1,146 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/timing"
+)
+
+// chainLength is the number of dependent writes around each snapshot that the workload requests.
+const chainLength = 4
+
+// responderFunc adapts a function to command.Responder.
+type responderFunc func(*command.Response)
+
+// Respond implements command.Responder.
+func (f responderFunc) Respond(_ uint64, response *command.Response) { f(response) }
+
+// submitQuery gives a query that is not part of the linearizable history to the node, if that is running.
+func (p *Process) submitQuery(shard base.ShardID, query command.Query, done func(*command.Response)) {
+	r := p.run
+	p.Call(func() {
+		p.GetNode().SubmitRequests(command.Request{Shard: shard, Query: query, Responder: responderFunc(func(response *command.Response) {
+			if !r.isStopped {
+				done(response)
+			}
+		})})
+	})
+}
+
+// RequestSnapshot asks the coordinator once. It calls done if that returns a snapshot.
+func (c *Cluster) RequestSnapshot(done func(base.Snapshot)) {
+	coordinator := c.FindLeader(command.CoordinatorShard)
+	if coordinator == nil {
+		return
+	}
+	exposed := c.getSnapshotRecord(coordinator.GetNode().GetIdentity().Generation).exposed
+	coordinator.submitQuery(command.CoordinatorShard, command.Query{Kind: command.QueryCreateSnapshot}, func(response *command.Response) {
+		snapshot, err := command.DecodeSnapshotPage(response.Page)
+		if err != nil {
+			return
+		}
+		if exposed != nil && exposed.epoch >= snapshot.Epoch {
+			c.Failf("I12: the new snapshot of epoch=%d lacks the earlier %s", snapshot.Epoch, exposed.Operation)
+		}
+		c.counts["snapshot in "+response.StateID.GetMode().String()]++
+		done(snapshot)
+	})
+}
+
+// CreateSnapshot retries RequestSnapshot, and fails the simulation after timeout.
+func (c *Cluster) CreateSnapshot(timeout time.Duration) (snapshot base.Snapshot) {
+	c.PollUntil("a snapshot", timeout, func() bool {
+		c.RequestSnapshot(func(created base.Snapshot) { snapshot = created })
+		return c.RunUntil(pollInterval, func() bool { return !snapshot.IsZero() })
+	})
+	return snapshot
+}
+
+// ScanSnapshot asks the node once for all keys of shard at snapshot, verifies a successful answer, and calls done with
+// the code.
+func (p *Process) ScanSnapshot(snapshot base.Snapshot, shard base.ShardID, done func(command.Code)) {
+	c := p.cluster
+	var recoveryEpoch uint32
+	if group := p.GetGroup(shard); group != nil {
+		recoveryEpoch = group.GetAppliedMeta().Term.GetRecoveryEpoch()
+	}
+	query := command.Query{Kind: command.QueryScan, Key: c.GetKeyPrefix(shard), Limit: KeyCount, Snapshot: &snapshot}
+	p.submitQuery(shard, query, func(response *command.Response) {
+		c.counts["snapshot read "+response.Code.String()]++
+		if response.Code == command.CodeOK {
+			c.checkSnapshotPage(snapshot, shard, recoveryEpoch, response.Page.Items)
+		}
+		done(response.Code)
+	})
+}
+
+// WaitForSnapshotCode repeats ScanSnapshot until the node answers with expected.
+func (p *Process) WaitForSnapshotCode(snapshot base.Snapshot, shard base.ShardID, expected command.Code) {
+	hasAnswered := false
+	description := fmt.Sprintf("%s to answer %s for shard=%d at epoch=%d", p, expected, shard, snapshot.Epoch)
+	p.cluster.PollUntil(description, convergenceTimeout, func() bool {
+		p.ScanSnapshot(snapshot, shard, func(code command.Code) { hasAnswered = hasAnswered || code == expected })
+		return p.cluster.RunUntil(pollInterval, func() bool { return hasAnswered })
+	})
+}
+
+// StartSnapshotClient starts a client that, on average once per interval, requests a snapshot in the middle of a chain of
+// dependent writes, and reads snapshots of any age from any node.
+func (c *Cluster) StartSnapshotClient(interval time.Duration) {
+	worker := c.newClient()
+	worker.isActive, c.clients = true, append(c.clients, worker)
+	var runStep func()
+	runStep = func() {
+		if !worker.isActive {
+			return
+		}
+		worker.writeChain(chainLength)
+		c.Schedule(c.DrawDuration(0, 10*time.Millisecond), func() { c.RequestSnapshot(c.scanOnRandomNodes) })
+		if node := DrawItem(c, c.GetNodes()).GetNode(); node != nil {
+			catalog := node.GetSnapshotCatalog()
+			c.scanOnRandomNodes(catalog.FindByEpoch(base.Epoch(c.Random.Uint64N(uint64(catalog.GetNewest().Epoch) + 1))))
+		}
+		c.Schedule(c.DrawDuration(0, 2*interval), runStep)
+	}
+	runStep()
+}
+
+// writeChain sends each of count writes once the previous one has ended.
+func (w *client) writeChain(count int) {
+	c := w.cluster
+	if count > 0 && w.isActive {
+		put, deadline := c.NewPut(base.ShardID(c.Random.IntN(c.Options.ShardCount)), c.Random.IntN(KeyCount)), c.now+time.Second
+		w.retryOperation(put, func() bool { return w.isActive && c.now < deadline }, func() {
+			if put.Response != nil {
+				w.writeChain(count - 1)
+			}
+		})
+	}
+}
+
+func (c *Cluster) scanOnRandomNodes(snapshot base.Snapshot) {
+	for index := 0; index < 3*c.Options.ShardCount && !snapshot.IsZero(); index++ {
+		delay := c.DrawDuration(0, DrawItem(c, []time.Duration{time.Millisecond, time.Second}))
+		c.Schedule(delay, func() {
+			DrawItem(c, c.GetNodes()).ScanSnapshot(snapshot, base.ShardID(index%c.Options.ShardCount), func(command.Code) {})
+		})
+	}
+}
+
+// CheckSnapshotProgress expects a settled cluster. It waits until the secondary site holds a new snapshot.
+func (c *Cluster) CheckSnapshotProgress() {
+	created := c.CreateSnapshot(convergenceTimeout)
+	c.PollUntil("the secondary site to hold a new snapshot", convergenceTimeout, func() bool {
+		held, _ := base.ParseSnapshot(c.GetSummary().GetSecondarySnapshot())
+		return held.Epoch >= created.Epoch
+	})
+}
+
+// WaitBetweenSnapshotRounds returns when a round has ended with all its log writes, and the next is 400 ms away.
+func (c *Cluster) WaitBetweenSnapshotRounds() {
+	c.CreateSnapshot(convergenceTimeout)
+	c.RunFor(timing.SnapshotInterval * 16 / 10)
+}
