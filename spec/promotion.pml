@@ -6,6 +6,9 @@
  * destroyed in any state, so check_verdict runs after every transition, for every majority of
  * survivors and every kind of evidence. spec/README.md lists the abstractions.
  *
+ * WITH_GUARD replaces the leases and the shard with the manual policy and the arbiter. It checks that their
+ * limit is never below an activated state ID, so it can stand in for the highest acknowledged ID.
+ *
  * Each WITHOUT_* macro removes one mechanism. spec/check expects a counterexample for each.
  */
 
@@ -54,6 +57,83 @@ byte secondary_marker;      /* The latest marker that the secondary knows to be 
 short single_site_ids;      /* The IDs of the acknowledged writes that the secondary lacks. */
 byte highest_acked_id;
 
+#ifdef WITH_GUARD
+/* A guard is the primary's promise about switches to async: an enrolled arbiter ID, GUARD_MANUAL, or 0 for none. */
+#define MAX_ARBITER_ID 2
+#define GUARD_MANUAL 3
+#ifndef MAX_VERSION
+#define MAX_VERSION 2 /* 1 or 2 */
+#endif
+#define IS_MAJORITY(nodes) (((nodes) & ((nodes) - 1)) != 0)
+
+/* The committed log. The primary honors the guards from oldest_version through guard_version. */
+byte guards[MAX_VERSION + 1];
+byte guarded_after_id[MAX_VERSION + 1] = 1;
+byte guard_version, oldest_version;
+byte forced_id;
+
+byte node_version[NODE_COUNT];
+
+byte arbiter_id = 1;
+byte arbiter_state_id;
+bool is_arbiter_fenced;
+byte recorded_by;           /* The ID of the arbiter that acknowledged the next async state to the leader, or 0. */
+
+/* A fence against a primary that keeps running: first the arbiter's reply, then nodes 0 and 1. */
+byte fence_arbiter_id, fence_state_id;
+bool are_nodes_fenced;
+
+hidden byte known_version, announced_id, guard_limit, proof_holds, fence_holds;
+
+#define IS_HONORED(version) ((version) < oldest_version || guards[version] == 0 || guards[version] == recorded_by)
+#ifdef WITHOUT_ANNOUNCEMENT
+#define IS_ANNOUNCED (prepare_acks != 0)
+#else
+#define IS_ANNOUNCED IS_MAJORITY(prepare_acks)
+#endif
+#define GUARDS_SATISFIED (IS_ANNOUNCED || (IS_HONORED(0) && IS_HONORED(1) && IS_HONORED(MAX_VERSION)))
+#define IS_UNFENCED(node) (!are_nodes_fenced || (node) == 2)
+#ifdef WITHOUT_ARBITER_FENCE
+#define ARBITER_ACCEPTS true
+#else
+#define ARBITER_ACCEPTS (!is_arbiter_fenced)
+#endif
+#ifdef WITHOUT_PREVIOUS_GUARD
+#define GUARD_PERSISTED true
+#else
+#define HAS_GUARD(node) (node_version[node] == guard_version)
+#define GUARD_PERSISTED (HAS_GUARD(0) + HAS_GUARD(1) + HAS_GUARD(2) >= 2)
+#endif
+
+/* Sets guard_limit to the highest state ID that nodes a and b, with a reply of the arbiter, cannot rule out. */
+inline compute_guard_limit(a, b, reply_id, reply_state_id) {
+  known_version = MAX(node_version[a], node_version[b]);
+  announced_id = MAX(known_id[a], known_id[b]);
+#ifndef WITHOUT_GUARD_START
+  announced_id = MAX(announced_id, guarded_after_id[known_version]);
+#endif
+  guard_limit = NEXT_ASYNC(announced_id);
+  if
+  :: announced_id < guard_limit && forced_id != guard_limit /* The report's assumption. */ &&
+     (guards[known_version] == GUARD_MANUAL ||
+      (reply_id != 0 && guards[known_version] == reply_id && reply_state_id < guard_limit)) -> guard_limit--
+  :: else -> skip
+  fi
+}
+
+inline set_guard(guard) {
+  guard_version < MAX_VERSION && guards[guard_version] != guard ->
+  guard_version++; guards[guard_version] = guard; guarded_after_id[guard_version] = state_id
+}
+
+inline announce_async(node) {
+  IS_UNFENCED(node) -> known_id[node] = NEXT_ASYNC(state_id); prepare_acks = prepare_acks | (1 << node)
+}
+#else
+#define GUARDS_SATISFIED true
+#define IS_UNFENCED(node) true
+#endif
+
 hidden byte swapped_wait, survivor_id, upper_id, absent_node, evidence;
 hidden short named_ids;
 hidden byte i2_holds, i5_holds, i6_holds, i7_holds, i8_holds;
@@ -70,6 +150,11 @@ inline check_verdict() {
     survivor_id = MAX(known_id[(absent_node + 1) % NODE_COUNT], known_id[(absent_node + 2) % NODE_COUNT]);
     i5_holds = state_id <= NEXT_ASYNC(survivor_id);
     CHECK_MODE(i5_holds);
+#ifdef WITH_GUARD
+    compute_guard_limit((absent_node + 1) % NODE_COUNT, (absent_node + 2) % NODE_COUNT, arbiter_id, arbiter_state_id);
+    proof_holds = state_id <= guard_limit;
+    assert(proof_holds);
+#endif
     for (evidence : 0 .. 2) {
       upper_id = NEXT_ASYNC(survivor_id);
       if
@@ -82,6 +167,11 @@ inline check_verdict() {
       assert(i8_holds)
     }
   }
+#ifdef WITH_GUARD
+  compute_guard_limit(0, 1, fence_arbiter_id, fence_state_id);
+  fence_holds = !are_nodes_fenced || state_id <= guard_limit;
+  assert(fence_holds)
+#endif
 }
 
 inline replicate_log() {
@@ -99,6 +189,9 @@ inline acknowledge_write() {
 
 inline activate_state(id) {
   state_id = id;
+#ifdef WITH_GUARD
+  recorded_by = 0;
+#endif
   prepare_acks = 0
 }
 
@@ -121,7 +214,7 @@ inline fail_over(other) {
 }
 
 inline prepare_node(node) {
-  known_id[node] = state_id + 1;
+  IS_UNFENCED(node) -> known_id[node] = state_id + 1;
   prepare_acks = prepare_acks | (1 << node)
 }
 
@@ -150,9 +243,47 @@ inline prepare_node(node) {
 #endif
 
 active proctype cluster() {
+#ifdef WITH_GUARD
+  if
+  :: skip
+  :: guards[0] = GUARD_MANUAL
+  :: guards[0] = arbiter_id
+  fi;
+#endif
   do
   :: atomic {
     if
+#ifdef WITH_GUARD
+    /* An operator changes the policy or removes the arbiter, or the leader enrolls the running arbiter. */
+    :: set_guard(0)
+    :: set_guard(GUARD_MANUAL)
+    :: set_guard(arbiter_id)
+    :: IS_UNFENCED(0) -> node_version[0] = guard_version
+    :: IS_UNFENCED(1) -> node_version[1] = guard_version
+    :: node_version[2] = guard_version
+    :: GUARD_PERSISTED -> oldest_version = guard_version
+
+    /* The leader announces the next async state, or an operator forces it. A new leader starts again. */
+    :: !IS_ASYNC(state_id) && NEXT_ASYNC(state_id) <= MAX_STATE_ID ->
+      if
+      :: announce_async(0)
+      :: announce_async(1)
+      :: announce_async(2)
+      :: ARBITER_ACCEPTS -> arbiter_state_id = NEXT_ASYNC(state_id); recorded_by = arbiter_id
+      :: forced_id = NEXT_ASYNC(state_id); activate_state(forced_id)
+      :: recorded_by = 0; prepare_acks = 0
+      fi
+
+    /* The arbiter restarts with an empty or rolled-back disk. */
+    :: arbiter_id < MAX_ARBITER_ID ->
+#ifndef WITHOUT_ARBITER_ID
+      arbiter_id++;
+#endif
+      arbiter_state_id = 0; is_arbiter_fenced = false
+
+    :: fence_arbiter_id == 0 -> is_arbiter_fenced = true; fence_arbiter_id = arbiter_id; fence_state_id = arbiter_state_id
+    :: are_nodes_fenced = true
+#else
     /* Time. */
     :: d_step {
       decrement_timer(lease_wait[0]); decrement_timer(lease_wait[1]); decrement_timer(lease_wait[2]);
@@ -178,9 +309,10 @@ active proctype cluster() {
 #else
     :: lease_wait[1] = LEASE_TICKS
 #endif
+#endif
 
     /* Mode changes. */
-    :: !IS_ASYNC(state_id) && NEXT_ASYNC(state_id) <= MAX_STATE_ID && LEASES_EXPIRED ->
+    :: !IS_ASYNC(state_id) && NEXT_ASYNC(state_id) <= MAX_STATE_ID && LEASES_EXPIRED && GUARDS_SATISFIED ->
       activate_state(NEXT_ASYNC(state_id))
     :: IS_ASYNC(state_id) && state_id < MAX_STATE_ID ->
       if
@@ -195,10 +327,9 @@ active proctype cluster() {
       CHECK_MODE(i7_holds)
 
     /* Nodes adopt the active state. */
-    :: known_id[0] < state_id -> known_id[0] = state_id
-    :: known_id[1] < state_id -> known_id[1] = state_id
+    :: IS_UNFENCED(0) && known_id[0] < state_id -> known_id[0] = state_id
+    :: IS_UNFENCED(1) && known_id[1] < state_id -> known_id[1] = state_id
     :: known_id[2] < state_id -> known_id[2] = state_id
-    :: shard_state_id < state_id -> shard_state_id = state_id
 
     /* Node 2 loses its disk. Its admission carries the active state and voids its acknowledgment. */
     :: known_id[2] > state_id ->
@@ -207,13 +338,16 @@ active proctype cluster() {
       prepare_acks = prepare_acks & 3
 #endif
 
+#ifndef WITH_GUARD
     /* The shard. */
+    :: shard_state_id < state_id -> shard_state_id = state_id
     :: MAJORITY_RULE -> single_site_ids = single_site_ids | (1 << shard_state_id); acknowledge_write()
     :: replicate_log(); acknowledge_write()
     :: replicate_log()
     :: IS_RECOVER(shard_state_id) && marker != shard_state_id -> marker = shard_state_id
     :: marker != committed_marker -> marker = committed_marker /* An election drops an uncommitted marker. */
     :: secondary_marker != committed_marker -> secondary_marker = committed_marker
+#endif
     fi;
     d_step { check_verdict(); skip }
   }
