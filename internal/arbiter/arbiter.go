@@ -62,6 +62,7 @@ func Open(directory disk.FS, mark *watermark.Record, newID uint64, logger *slog.
 	if err := a.saveState(proto.CloneOf(state)); err != nil {
 		return nil, err
 	}
+	a.logState()
 	return a, nil
 }
 
@@ -91,9 +92,12 @@ func (a *Arbiter) saveState(next *arbiterpb.State) error {
 	}
 	a.watermark.BeginIncarnation(next.Id, base.Witness{Sequence: base.LogSequence(next.Sequence)}, true)
 	a.state = next
-	a.logger.Info("saved the state", "id", fmt.Sprintf("%x", next.Id),
-		"generation", next.Generation, "state_id", next.StateId, "fenced", next.Fenced)
 	return nil
+}
+
+func (a *Arbiter) logState() {
+	a.logger.Info("the state has changed", "id", fmt.Sprintf("%x", a.state.Id),
+		"generation", a.state.Generation, "state_id", a.state.StateId, "fenced", a.state.Fenced)
 }
 
 // HasCluster reports whether a cluster has used the arbiter.
@@ -115,10 +119,13 @@ func (a *Arbiter) ExecuteRequest(request *arbiterpb.Request) (*arbiterpb.State, 
 	if request.Generation == next.Generation && !next.Fenced {
 		next.StateId, next.Fenced = max(next.StateId, request.StateId), request.Fence
 	}
-	if !proto.Equal(next, a.state) {
-		if err := a.saveState(next); err != nil {
-			return nil, err
-		}
+	isChanged := !proto.Equal(next, a.state)
+	// A poll writes too, so that a full or failed disk raises the alarm before the link fails.
+	if err := a.saveState(next); err != nil {
+		return nil, err
+	}
+	if isChanged {
+		a.logState()
 	}
 	return proto.CloneOf(a.state), nil
 }

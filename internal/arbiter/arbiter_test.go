@@ -76,8 +76,8 @@ func TestRepliesOfOneIDAreMonotonic(t *testing.T) {
 				h.mark = &watermark.Record{}
 			case 5:
 				h.directory.SetFault(func(disk.Operation) error { return errors.New("injected") })
-				reply, _ := h.ExecuteRequest(&arbiterpb.Request{ClusterId: 7, Generation: 1, StateId: 1000})
-				require.NotEqualValues(t, 1000, reply.GetStateId())
+				_, err := h.ExecuteRequest(&arbiterpb.Request{ClusterId: 7, Generation: 1})
+				require.ErrorContains(t, err, "injected")
 				h.directory.SetFault(nil)
 			}
 			h.restartProcess(t)

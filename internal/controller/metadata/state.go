@@ -155,7 +155,12 @@ func (s *State) ApplyChange(change *controlpb.Change) error {
 		s.FindRecord(base.StoreID(witness.Store).GetNode()).Witness = witness
 	}
 	if change.Settings != nil {
-		s.Stored.Settings, s.Settings = change.Settings, controlpb.DecodeSettings(change.Settings)
+		// Nodes expose rolled-back controllers by the topology version, and a promotion may rely on these two settings.
+		next := controlpb.DecodeSettings(change.Settings)
+		if next.AsyncPolicy != s.Settings.AsyncPolicy || next.ArbiterAddress != s.Settings.ArbiterAddress {
+			delta.changesNodes = true
+		}
+		s.Stored.Settings, s.Settings = change.Settings, next
 		s.Stored.SettingsVersion++
 	}
 	if change.Mode != nil {
