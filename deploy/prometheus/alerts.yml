@@ -51,6 +51,19 @@ groups:
         annotations:
           summary: The secondary site could not take over every shard if the primary were lost.
 
+      - alert: TwinkvAsyncBlocked
+        expr: max by (job) (twinkv_cluster_async_blocked) == 1
+        labels: { severity: critical }
+        annotations:
+          summary: Writes fail until the secondary site returns or an operator forces async.
+
+      - alert: TwinkvArbiterUnavailable
+        expr: max by (job) (twinkv_cluster_arbiter_unavailable) == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: The arbiter is down or fenced, so a link outage would stop writes.
+
       - alert: TwinkvAlarm
         expr: max by (job, kind) (twinkv_cluster_alarms) > 0
         for: 1m

@@ -74,3 +74,16 @@ tests:
         exp_samples:
           - { labels: '{alertname="TwinkvDiskFull"}', value: 1 }
           - { labels: '{alertname="TwinkvDiskDamaged"}', value: 1 }
+
+  - name: a dead arbiter alerts after a minute, and a blocked switch at once
+    interval: 1m
+    input_series:
+      - { series: 'twinkv_cluster_arbiter_unavailable{job="twinkv"}', values: 1 1 }
+      - { series: 'twinkv_cluster_async_blocked{job="twinkv"}', values: 0 1 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertstate="firing"}', eval_time: 0m, exp_samples: [] }
+      - expr: 'count by (alertname) (ALERTS{alertstate="firing"})'
+        eval_time: 1m
+        exp_samples:
+          - { labels: '{alertname="TwinkvArbiterUnavailable"}', value: 1 }
+          - { labels: '{alertname="TwinkvAsyncBlocked"}', value: 1 }

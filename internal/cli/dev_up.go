@@ -68,6 +68,9 @@ func newDevShapeFlags(options *devcluster.Options, cacheMebibytes *int) *pflag.F
 	flags.DurationVar(&options.Settings.RepairAfter, "repair-after", defaults.RepairAfter, "downtime after which a node's replicas are rebuilt elsewhere")
 	flags.DurationVar(&options.Settings.HistoryRetention, "history-retention", defaults.HistoryRetention, "how long snapshots stay readable")
 	flags.DurationVar(&options.Settings.ClockMargin, "clock-margin", defaults.ClockMargin, "clock error that a promotion verdict tolerates")
+	flags.StringVar((*string)(&options.Settings.AsyncPolicy), "async-policy", string(defaults.AsyncPolicy),
+		"automatic, or manual to let writes fail until an operator starts async")
+	flags.BoolVar(&options.HasArbiter, "arbiter", false, "run an arbiter outside both sites")
 	flags.BoolVar(&options.TLS, "tls", false, "create certificates and require mutual TLS on every endpoint")
 	flags.IntVar(&options.MaxProcs, "gomaxprocs", 0, "GOMAXPROCS of each storage node (default: cores per node, from 2 to 8)")
 	flags.IntVar(cacheMebibytes, "cache-mib", 0, "block cache of each storage node in MiB (default: 2048 divided among the nodes, from 8 to 256)")
@@ -95,6 +98,9 @@ func validateDevShapeFlags(flags *pflag.FlagSet, options *devcluster.Options) er
 	})
 	if options.NodeCount > 0 && (options.NodeCount < 4 || options.NodeCount%2 != 0) {
 		errs = append(errs, fmt.Errorf("--nodes=%d: must be even and at least 4", options.NodeCount))
+	}
+	if policy := options.Settings.AsyncPolicy; flags.Changed("async-policy") && !policy.IsValid() {
+		errs = append(errs, fmt.Errorf("--async-policy=%q: expected automatic or manual", policy))
 	}
 	if index := slices.IndexFunc(options.Environment, func(pair string) bool { return !strings.Contains(pair, "=") }); index >= 0 {
 		errs = append(errs, fmt.Errorf("--env=%s: expected KEY=VALUE", options.Environment[index]))

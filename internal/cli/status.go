@@ -147,6 +147,12 @@ func addMeasuredRows(t *table, current *twinkvv1.Status) {
 	} else {
 		t.addRow("Promotion check", "NOT PASSED")
 	}
+	if current.ArbiterHealth != "" {
+		t.addRow("Arbiter", current.ArbiterHealth+" at "+current.Settings.GetArbiterAddress())
+	}
+	if current.SyncProvable {
+		t.addRow("Proof of sync", "site "+current.SecondarySite+" needs no evidence from an operator")
+	}
 	t.addRow("Cluster version", current.ClusterVersion)
 	if text := describeCatchUp(current.CatchUp); text != "" {
 		t.addRow("Catch-up", text)

@@ -16,6 +16,7 @@ const verdictNoDataLoss = "no-data-loss"
 // promotionReport is the part of the output of `dr promote` that the checks use.
 type promotionReport struct {
 	Verdict         string         `json:"verdict"`
+	Basis           string         `json:"basis"`
 	LastMode        string         `json:"last_mode"`
 	PossiblyMissing []base.StateID `json:"possibly_missing_state_ids"`
 }
@@ -34,7 +35,11 @@ func (t *trial) destroyPrimary() time.Time {
 	return stoppedAt
 }
 
+// makeFenceArguments gives no evidence if stoppedAt is zero.
 func makeFenceArguments(stoppedAt time.Time) []string {
+	if stoppedAt.IsZero() {
+		return []string{"dr", "fence", "--confirm-primary-fenced", devcluster.ClusterName, "--no-evidence"}
+	}
 	return []string{"dr", "fence", "--confirm-primary-fenced", devcluster.ClusterName, "--primary-stopped-at", stoppedAt.Format(time.RFC3339Nano)}
 }
 

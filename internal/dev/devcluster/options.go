@@ -23,7 +23,7 @@ const (
 	SiteWest = "west"
 	// LinkName is the name of the link emulator's process.
 	LinkName = "link"
-	// TargetAll selects every storage node and controller.
+	// TargetAll selects every storage node and controller, and the arbiter.
 	TargetAll = "all"
 )
 
@@ -55,6 +55,8 @@ type Options struct {
 	LinkMegabits int
 	// TLS creates certificates, and makes every connection use them.
 	TLS bool
+	// HasArbiter adds an arbiter, which no fault of the link affects.
+	HasArbiter bool
 	// Settings take their defaults field by field. LinkBitsPerSecond follows LinkMegabits.
 	Settings topology.Settings
 
@@ -84,6 +86,7 @@ func (o *Options) applyDefaults() (err error) {
 	defaults := topology.MakeDefaultSettings()
 	o.Settings.MaxWriteStall = cmp.Or(o.Settings.MaxWriteStall, defaults.MaxWriteStall)
 	o.Settings.AsyncAfter = cmp.Or(o.Settings.AsyncAfter, defaults.AsyncAfter)
+	o.Settings.AsyncPolicy = cmp.Or(o.Settings.AsyncPolicy, defaults.AsyncPolicy)
 	o.Settings.RecoverAfter = cmp.Or(o.Settings.RecoverAfter, defaults.RecoverAfter)
 	o.Settings.ClockMargin = cmp.Or(o.Settings.ClockMargin, defaults.ClockMargin)
 	o.Settings.RepairAfter = cmp.Or(o.Settings.RepairAfter, defaults.RepairAfter)
@@ -143,6 +146,12 @@ func planCluster(options *Options, ports *portReservation) (manifest, *config.Cl
 	}
 	if err := errors.Join(plan.Link.Validate(), ports.assignAddresses(&plan.Link.Address, &plan.LinkControlAddress)); err != nil {
 		return manifest{}, nil, err
+	}
+	if options.HasArbiter {
+		cluster.Arbiter = &config.Node{DataDirectory: filepath.Join(dataDirectoryName, config.ArbiterName)}
+		if err := ports.assignAddresses(&cluster.Arbiter.Addresses.GRPC, &cluster.Arbiter.Addresses.HTTP); err != nil {
+			return manifest{}, nil, err
+		}
 	}
 	countsPerSite := map[topology.Role]int{topology.RoleStorage: options.NodeCount / base.SiteCount, topology.RoleController: options.ControllersPerSite}
 	for _, role := range []topology.Role{topology.RoleStorage, topology.RoleController} {

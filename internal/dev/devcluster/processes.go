@@ -27,6 +27,7 @@ type Role string
 const (
 	RoleStorage    Role = "storage"
 	RoleController Role = "controller"
+	RoleArbiter    Role = "arbiter"
 	RoleLink       Role = "link"
 )
 
@@ -46,7 +47,7 @@ var ErrUnknownTarget = errors.New("unknown target")
 // Process describes one process of the cluster.
 type Process struct {
 	Name string `json:"name"`
-	// Site is empty for the link emulator.
+	// Site is empty for the arbiter and the link emulator.
 	Site  string `json:"site"`
 	Role  Role   `json:"role"`
 	State State  `json:"state"`
@@ -77,6 +78,12 @@ func (c *Cluster) selectProcesses(targets []string) ([]Process, error) {
 		processes = append(processes, Process{
 			Name: node.Name, Site: cluster.SiteNames[node.Site], Role: role, DataDirectory: node.DataDirectory,
 			HTTPAddress: node.Addresses.HTTP, GRPCAddress: node.Addresses.GRPC, PeerAddress: node.Addresses.Peer,
+		})
+	}
+	if arbiter := cluster.Arbiter; arbiter != nil {
+		processes = append(processes, Process{
+			Name: arbiter.Name, Role: RoleArbiter, DataDirectory: arbiter.DataDirectory,
+			HTTPAddress: arbiter.Addresses.HTTP, GRPCAddress: arbiter.Addresses.GRPC,
 		})
 	}
 	processes = append(processes, Process{Name: LinkName, Role: RoleLink, HTTPAddress: c.manifest.LinkControlAddress, PeerAddress: c.manifest.Link.Address})
@@ -164,6 +171,9 @@ func (c *Cluster) StartProcesses(ctx context.Context, targets ...string) error {
 }
 
 func (p *Process) makeServerArguments(configPath string) []string {
+	if p.Role == RoleArbiter {
+		return []string{"arbiter", "--config", configPath}
+	}
 	subcommand := "node"
 	if p.Role == RoleController {
 		subcommand = "controller"

@@ -21,6 +21,10 @@ func emitCluster(output emitter, status *twinkvv1.Status) {
 	output.emitFlag("cluster_degraded", "Whether the status lists a reason for degradation.", status.Degraded)
 	output.emitFlag("cluster_maintenance", "Whether an operator holds the cluster in async mode.", status.Maintenance)
 	output.emitFlag("cluster_promotion_ready", "Whether the secondary site could take over every shard alone.", status.PromotionReady)
+	output.emitFlag("cluster_sync_provable", "Whether the secondary site could prove sync without evidence.", status.SyncProvable)
+	output.emitFlag("cluster_async_blocked", "Whether the async policy or the arbiter blocks a switch.", status.AsyncBlocked)
+	output.emitFlag("cluster_arbiter_unavailable", "Whether the cluster has an arbiter that is not known to be up.",
+		status.ArbiterHealth != "" && status.ArbiterHealth != controlpb.HealthUp)
 	output.emitGauge("cluster_version", "The cluster version.", float64(status.ClusterVersion))
 	output.emitGauge("cluster_shards", "All shards.", float64(status.ShardCount))
 	output.emitGauge("cluster_serving_shards", "Shards with a leader that reaches a majority.", float64(status.ServingShardCount))

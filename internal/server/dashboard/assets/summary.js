@@ -31,6 +31,15 @@ function describeSingleSiteWrites({ stale, awaiting_rejoin: isAwaitingRejoin, si
   return count > 0 ? `≤ ${formatCount(count)}` : formatCount(count);
 }
 
+// describeGuard returns no figure unless the cluster has the manual policy or an arbiter.
+function describeGuard({ stale, settings, arbiter_health: arbiterHealth, sync_provable: isSyncProvable }) {
+  const figures = {};
+  if (settings?.async_policy === "manual") figures["Async policy"] = "manual";
+  if (settings?.arbiter_address) figures.Arbiter = arbiterHealth || "unknown";
+  if (Object.keys(figures).length > 0) figures["Sync provable"] = stale ? "unknown" : isSyncProvable ? "yes" : "no";
+  return figures;
+}
+
 function renderPromotion(promotion) {
   findElement("promotion").hidden = !promotion;
   if (!promotion) return;
@@ -58,6 +67,7 @@ export function renderSummary(status) {
     "Shards with a third voter": formatCount(status.third_voter_shard_count),
     "Writes in one site only": describeSingleSiteWrites(status),
     "Ready for promotion": status.stale ? "unknown" : status.promotion_ready ? "yes" : "no",
+    ...describeGuard(status),
   });
 }
 
