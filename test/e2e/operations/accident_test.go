@@ -1,0 +1,61 @@
+package operations
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/dev/devcluster"
+	"github.com/puvela/twinkv/internal/dev/link"
+	"github.com/puvela/twinkv/test/e2e"
+)
+
+// No client runs, so only the first fence learns of state 2.
+func TestRefusedFenceAndRejoinWithoutFirstNode(t *testing.T) {
+	f := e2e.Start(t, devcluster.Options{NodeCount: 6})
+	require.NoError(t, f.Cluster.CutLink(f.Context, link.Cut{}))
+	f.WaitForMode("async")
+	fence := []string{"dr", "fence", "--confirm-primary-fenced", "dev"}
+	f.RequireRefusal(1, "a later state", append(fence, "--highest-acked-state-id=1")...)
+	require.NoError(t, f.Cluster.WipeProcesses(f.Context, "east"))
+	f.RequireRefusal(1, "an earlier fence saw", append(fence, "--highest-acked-state-id=1")...)
+	f.RunCommand(append(fence, "--no-evidence")...)
+	require.Contains(t, f.TryCommand("dr", "promote").Stdout, "possible-data-loss")
+
+	require.NoError(t, f.Cluster.HealLink(f.Context))
+	f.RunCommand("dr", "rejoin", "--no-wait")
+	require.NoError(t, f.Cluster.StartProcesses(f.Context, "east-1"))
+	f.WaitForNode("east-1", func(node *twinkvv1.NodeStatus) bool { return node.Health == "up" })
+	require.NoError(t, f.Cluster.KillProcesses(f.Context, "east-1"))
+	require.NoError(t, f.Cluster.StartProcesses(f.Context, "east-2", "east-3"))
+	f.WaitForMode("sync")
+}
+
+func TestRebootWaitsForUnmountedDiskButNotForQuarantinedOne(t *testing.T) {
+	const name = "west-1"
+	f := e2e.Start(t, devcluster.Options{NodeCount: 6})
+	rebootAfter := func(changeDisk func() error) {
+		require.NoError(t, f.Cluster.KillProcesses(f.Context, "east", "west"))
+		require.NoError(t, f.Cluster.EraseWatermarks())
+		require.NoError(t, changeDisk())
+		require.NoError(t, f.Cluster.StartProcesses(f.Context, "east", "west"))
+	}
+	f.RunCommand("put", "key", "value")
+	rebootAfter(func() error {
+		require.NoError(t, f.Cluster.SaveDisk(f.Context, name))
+		return f.Cluster.UnmountDisk(f.Context, name)
+	})
+	f.WaitForStatus(func(status *twinkvv1.Status) bool {
+		return slices.ContainsFunc(status.Alarms, func(raised *twinkvv1.Alarm) bool { return raised.Kind == "disk-unverified" })
+	})
+	rebootAfter(func() error { return f.Cluster.MountDisk(f.Context, name) })
+	f.WaitForNode(name, func(node *twinkvv1.NodeStatus) bool { return node.Health == "up" && node.DiskEpoch == 1 })
+	f.WaitUntilSettled()
+
+	rebootAfter(func() error { return f.Cluster.RestoreDisk(f.Context, name) })
+	f.WaitForNode(name, func(node *twinkvv1.NodeStatus) bool { return node.Health == "up" && node.DiskEpoch == 2 })
+	f.WaitUntilSettled()
+	require.Contains(t, f.RunCommand("get", "key"), "value")
+}
