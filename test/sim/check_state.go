@@ -109,6 +109,9 @@ func (c *Cluster) checkFrame(frame *Frame) {
 	if envelope.Report != nil {
 		c.observeLeaseReport(&record.leases, frame, envelope.Report)
 	}
+	if envelope.Report != nil && c.observeReport != nil {
+		c.observeReport(from)
+	}
 	if envelope.Directive != nil {
 		c.checkDirective(record, frame, envelope.Directive)
 	}

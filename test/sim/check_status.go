@@ -62,6 +62,7 @@ func (c *Cluster) RunWithStatusChecks(scenario func(*Cluster)) {
 		peakIndexes: [base.SiteCount]map[*commitRecord]base.LogIndex{{}, {}},
 	}
 	checker.takeSamples()
+	c.observeReport = checker.sampleReporter
 	checker.requestStatuses(0)
 	scenario(c)
 	if c.IsSettled() { // A status that never claims anything would pass every other check.
@@ -101,13 +102,24 @@ func (c *statusChecker) takeSample() statusSample {
 			continue
 		}
 		c.runningAt[p.GetNode().GetIdentity().Store] = c.now
-		for shard := range base.ShardID(c.Options.ShardCount) {
-			if group := p.GetGroup(shard); group != nil && group.HasCommittedInTerm() {
-				sample.leaders = append(sample.leaders, c.sampleLeader(p, shard))
-			}
-		}
+		sample.leaders = c.appendLeaders(sample.leaders, p)
 	}
 	return sample
+}
+
+// sampleReporter adds the leaderships of a node that sends a report, because one may begin and end between two samples.
+func (c *statusChecker) sampleReporter(p *Process) {
+	latest := &c.samples[len(c.samples)-1]
+	latest.leaders = c.appendLeaders(latest.leaders, p)
+}
+
+func (c *statusChecker) appendLeaders(leaders []leaderSample, p *Process) []leaderSample {
+	for shard := range base.ShardID(c.Options.ShardCount) {
+		if group := p.GetGroup(shard); group != nil && group.HasCommittedInTerm() {
+			leaders = append(leaders, c.sampleLeader(p, shard))
+		}
+	}
+	return leaders
 }
 
 func (c *statusChecker) sampleLeader(p *Process, shard base.ShardID) leaderSample {

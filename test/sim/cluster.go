@@ -56,6 +56,8 @@ type Cluster struct {
 	Operations []*Operation
 	// AllowsRebuilds lets a process discard an intact disk, as it must after a promotion or a retirement.
 	AllowsRebuilds bool
+	// observeReport, if set, is called when a storage node sends a report.
+	observeReport func(*Process)
 	// HasChangedNodes disables the checks that assume that every storage node is still a member.
 	HasChangedNodes bool
 
