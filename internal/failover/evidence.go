@@ -33,6 +33,10 @@ const (
 
 const noBound base.StateID = math.MaxUint64
 
+// maxForgottenStateCount bounds the states that an operator can add to those on old disks. The report lists each
+// of them for every shard, so a mistyped ID must not be accepted.
+const maxForgottenStateCount = 99
+
 // evidence is everything that is known about the states of the fenced generation.
 type evidence struct {
 	fence *twinkvv1.Fence
@@ -145,6 +149,10 @@ func (e *evidence) computeCeiling() stateBounds {
 		if !observation.isFromClient {
 			known = max(known, observation.id)
 		}
+	}
+	stated := base.StateID(e.fence.HighestAckedStateId)
+	if e.mayLackPreparedState && stated <= known+maxForgottenStateCount {
+		known = max(known, stated) // Old disks do not refute it.
 	}
 	bounds.highestUsed = known.GetNextAsync()
 	if e.mayLackPreparedState {

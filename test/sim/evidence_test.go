@@ -90,3 +90,24 @@ func TestClientReportOfImpossibleGenerationIsIgnored(t *testing.T) {
 		requireVerdict(t, report)
 	})
 }
+
+// The old disks of the whole secondary site know nothing of three outages, and its controllers are down.
+func TestHighestAckedStateIDExceedsRolledBackDisks(t *testing.T) {
+	t.Parallel()
+	runScenario(t, Options{Seed: 1, NodeCount: 2, ShardCount: 1}, func(c *Cluster) {
+		c.WaitUntilSettled()
+		rollBack := c.scheduleRollback(0)
+		for range 3 {
+			c.cutLinkUntilAsync()()
+			c.WaitUntilSettled()
+		}
+		c.RunOperations(time.Second, c.NewPut(0, 0))
+		c.DestroySite(east)
+		cutPowerOfAll(c.GetControllers())
+		c.RunFor(2 * maxRetransmissionTime)
+		rollBack(west)
+		report, lost := c.Promote(c.MakeClientEvidence())
+		require.Len(t, lost, 1)
+		require.Contains(t, report.PossiblyMissingStateIds, uint64(10))
+	})
+}
