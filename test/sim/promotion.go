@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/failover"
@@ -244,11 +245,19 @@ func isSamePromotion(earlier, later *twinkvv1.PromotionReport) bool {
 	return proto.Equal(expected, later)
 }
 
+// hasIntactMajority counts the members of the newest node set that site has stored, which a new node joins late.
 func (c *Cluster) hasIntactMajority(site base.SiteID) bool {
-	intact := slices.DeleteFunc(slices.Clone(c.GetSiteNodes(site)), func(p *Process) bool {
+	var set *controlpb.NodeSet
+	for _, p := range c.GetSiteNodes(site) {
+		if stored := p.InspectDisk().GetAgentRecord().GetSet(); stored.GetVersion() > set.GetVersion() {
+			set = stored
+		}
+	}
+	intact := slices.DeleteFunc(slices.Clone(set.GetNodes()), func(id uint32) bool {
+		p := c.GetProcess(base.NodeID(id))
 		return p.isDamaged || p.isHeldDown || p.InspectDisk().Identity.ClusterID == 0
 	})
-	return 2*len(intact) > len(c.GetSiteNodes(site))
+	return 2*len(intact) > len(set.GetNodes())
 }
 
 // RunRandomPromotion destroys the primary site at a random instant of a faulty run, promotes under further

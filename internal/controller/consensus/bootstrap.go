@@ -3,6 +3,7 @@ package consensus
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -159,6 +160,11 @@ func (r *Replica) shouldCreateGroup(generation base.Generation) bool {
 			return false
 		}
 		if other.node.Site != self.Site || other.node.State == topology.NodeRemoved {
+			continue
+		}
+		// A controller that was added just before the disaster may be unknown to the survivors. It can create no group.
+		isOther := func(record *controlpb.NodeRecord) bool { return record.Node.Spec.Id == uint32(other.node.ID) }
+		if promoted := r.bootstrap.promoted; promoted != nil && !slices.ContainsFunc(promoted.Nodes, isOther) {
 			continue
 		}
 		order := cmp.Or(cmp.Compare(r.countAuditEvents(), other.last.AuditCount), cmp.Compare(other.node.ID, self.ID))
