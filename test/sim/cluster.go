@@ -52,6 +52,7 @@ type Cluster struct {
 	// Processes is indexed by node ID less one.
 	Processes []*Process
 	Network   Network
+	Arbiter   *ArbiterHost
 	// Operations holds everything that clients have started, in order.
 	Operations []*Operation
 	// AllowsRebuilds lets a process discard an intact disk, as it must after a promotion or a retirement.
@@ -74,12 +75,14 @@ type Cluster struct {
 	transitionProcess *Process
 	// hasDiscardedProcess is set once a request that destroys a disk may be in flight.
 	hasDiscardedProcess bool
-	finalRequests       []proto.Message
-	generation          base.Generation
-	generations         map[base.Generation]*generationRecord
-	commits             map[commitScope]*commitRecord
-	snapshots           map[base.Generation]*snapshotRecord
-	stores              map[base.StoreID]*storeRecord
+	// forcedStateIDs has the async states that an operator may have forced.
+	forcedStateIDs map[base.StateID]bool
+	finalRequests  []proto.Message
+	generation     base.Generation
+	generations    map[base.Generation]*generationRecord
+	commits        map[commitScope]*commitRecord
+	snapshots      map[base.Generation]*snapshotRecord
+	stores         map[base.StoreID]*storeRecord
 }
 
 // Result summarizes a simulation.
@@ -128,6 +131,7 @@ func newCluster(options Options) *Cluster {
 	}
 	c.snapshots = map[base.Generation]*snapshotRecord{}
 	c.Network = Network{cluster: c}
+	c.Arbiter, c.forcedStateIDs = newArbiterHost(c), map[base.StateID]bool{}
 	for _, role := range []topology.Role{topology.RoleStorage, topology.RoleController} {
 		count := options.NodeCount
 		if role == topology.RoleController {

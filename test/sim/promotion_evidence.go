@@ -83,10 +83,12 @@ func (c *Cluster) scheduleRollback(delay time.Duration) (rollBack func(site base
 // amendByClients verifies that a promotion is wrong only if it is attested and nothing could refute the operator. It
 // then delivers the clients' reports, and returns the amended report.
 func (c *Cluster) amendByClients(report *twinkvv1.PromotionReport, highestAcked base.StateID, mayBeWrong bool) *twinkvv1.PromotionReport {
+	isAssumptionFalse := c.checkProof(report)
 	if uint64(highestAcked) <= report.HighestAckedStateId {
 		return report
 	}
-	if !mayBeWrong || report.Basis != failover.BasisAttested {
+	mayBeWrong = mayBeWrong && report.Basis == failover.BasisAttested
+	if !mayBeWrong && !isAssumptionFalse {
 		c.Failf("I8: a client received stateID=%d, which the report rules out: %v", highestAcked, report)
 	}
 	c.ReportState(base.SiteID(slices.Index(SiteNames[:], report.PromotedSite)), base.Generation(report.Generation-1), highestAcked)

@@ -68,7 +68,7 @@ var faults = []fault{
 func (c *Cluster) InjectRandomFaults(duration time.Duration) { c.injectFaults(faults, duration) }
 
 func (c *Cluster) injectFaults(candidates []fault, duration time.Duration) {
-	var enabled []fault
+	enabled := c.listGuardFaults()
 	for range 2 + c.Random.IntN(10) {
 		enabled = append(enabled, DrawItem(c, candidates))
 	}
