@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/failover"
 )
 
@@ -58,5 +60,23 @@ func TestRejoinAfterAttestedDisksNeedsExport(t *testing.T) {
 		report = c.ReadPlan().Report
 		requireVerdict(t, report, 1)
 		require.Len(t, c.CheckPromotion(report), 50)
+	})
+}
+
+// Only the new controller has learned of its own addition, so it has the longest audit log and the promotion omits it.
+func TestPromotionOmitsNewController(t *testing.T) {
+	runDisasterTest(t, func(c *Cluster) {
+		heal := c.Network.Block(c.GetSite(east), c.GetSite(west))
+		added := c.AddProcess(topology.RoleController, west)
+		request := &twinkvv1.AddNodeRequest{Node: controlpb.EncodeSpec(&added.Spec)}
+		require.NoError(t, c.TryAdmin(request))
+		for _, p := range c.GetSite(west) { // They read the new cluster file.
+			p.Kill()
+			p.Start()
+		}
+		c.RunFor(2 * time.Second)
+		c.Promote(c.DestroySite(east))
+		require.NoError(t, c.TryAdmin(request))
+		heal()
 	})
 }
