@@ -122,9 +122,9 @@ func TestShortFlapChangesNoMembership(t *testing.T) {
 }
 
 func TestThirdVoterPassesOnItsEntries(t *testing.T) {
-	for name, putCount := range map[string]int{"from memory": 1, "from its archive": 300} {
+	for name, putCount := range map[string]int{"from memory": 1, "from an archive beyond its limit": 300} {
 		t.Run(name, func(t *testing.T) {
-			runThirdVoterTest(t, Options{}, func(c *Cluster, layout shardLayout) {
+			runThirdVoterTest(t, Options{MaxArchiveSize: 1 << 10}, func(c *Cluster, layout shardLayout) {
 				defer c.Network.CutLink()()
 				c.waitForThirdVoter()
 				c.dropEntriesTo(layout[topology.SlotPrimaryVoter])
@@ -140,15 +140,18 @@ func TestThirdVoterPassesOnItsEntries(t *testing.T) {
 	}
 }
 
-// The third voter has trimmed entries that the other voter lacks, so the leader's disk is their last copy.
+// The third voter cannot read entries that the other voter lacks, so the leader's disk is their last copy.
 func TestVoterBehindThirdVotersLog(t *testing.T) {
-	runThirdVoterTest(t, Options{MaxArchiveSize: 1 << 10}, func(c *Cluster, layout shardLayout) {
+	runThirdVoterTest(t, Options{}, func(c *Cluster, layout shardLayout) {
 		leader, partner := layout[topology.SlotLeader], layout[topology.SlotPrimaryVoter]
 		heal := c.Network.CutLink()
 		third := c.waitForThirdVoter()
 		c.dropEntriesTo(partner)
 		c.runPuts(300)
 		require.EqualValues(t, 1, fetchStatusThrough(third).UnprotectedShardCount)
+		for _, key := range third.listStateKeys([]byte{'a'}) {
+			third.Storage.State.DamageValue(key)
+		}
 		leader.CutPower()
 		defer leader.Start()
 		c.RunFor(100 * time.Millisecond)
@@ -295,4 +298,31 @@ func TestThirdVoterCopiesTheData(t *testing.T) {
 			})
 		})
 	}
+}
+
+// TestRandomFaultsWithThirdVoters starts the random faults during one that lasts. It takes the flags of TestRandomFaults.
+func TestRandomFaultsWithThirdVoters(t *testing.T) {
+	scenario := func(c *Cluster) {
+		c.WaitUntilSettled()
+		c.StartClients(2+c.Random.IntN(5), c.DrawDuration(100*time.Millisecond, 400*time.Millisecond))
+		var endFault func()
+		if c.DrawChance(0.6) {
+			endFault = c.Network.CutLink()
+		} else {
+			endFault = c.Network.Block([]*Process{c.FindLeader(0)}, c.Processes)
+		}
+		c.RunFor(c.DrawDuration(5*time.Second, 8*time.Second))
+		c.Schedule(c.DrawDuration(10*time.Second, 30*time.Second), endFault)
+		c.injectFaults(c.listFaults(), 30*time.Second)
+		c.confirmNoPromotion()
+		for shard := range base.ShardID(c.Options.ShardCount) {
+			c.RunOperations(availabilityTimeout, c.NewPut(shard, 0))
+		}
+		c.Converge()
+	}
+	runSeedsWithOptions(t, func(c *Cluster) { c.RunWithStatusChecks(scenario) }, func(seed uint64) Options {
+		options := DrawOptions(seed)
+		options.NodeCount = max(options.NodeCount, 3)
+		return options
+	})
 }

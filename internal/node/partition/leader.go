@@ -18,6 +18,8 @@ const (
 	// leadersPerStep leaders, and at least minStepsPerTick.
 	minStepsPerTick = 64
 	leadersPerStep  = 16
+	// thirdVoterStepCost spreads the two steps that all shards take for a third voter over 3 to 5 s.
+	thirdVoterStepCost = 3
 )
 
 // slowRetriesPerTick repeats raft.MessageCatchUp every 5 s on a node with 667 lagging shards.
@@ -125,9 +127,9 @@ func (p *Partition) renewStepBudget() {
 	p.controlPacer.StartTick(p.settings.GetLinkBudget()*leaderShare, timing.TickInterval)
 }
 
-// takeStep consumes one unit of this tick's pacing budget, and linkSize bytes of the link, if both are left.
-func (p *Partition) takeStep(linkSize int) bool {
-	p.stepBudget--
+// takeStep consumes cost units of this tick's pacing budget, and linkSize bytes of the link, if both are left.
+func (p *Partition) takeStep(cost, linkSize int) bool {
+	p.stepBudget -= cost
 	return p.stepBudget >= 0 && p.controlPacer.TryReserve(linkSize)
 }
 
@@ -182,8 +184,10 @@ func (r *replica) reserveStep(step *membership.Step, view *membership.View) bool
 		return p.controlPacer.TryReserve(r.getStepLinkSize())
 	case r.group.HasPendingConfig() || !r.group.HasCommittedInTerm():
 		return false
+	case step.Config != nil && slices.ContainsFunc(step.Config.Members, func(m raft.Member) bool { return m.LogOnly }):
+		return p.takeStep(thirdVoterStepCost, r.getStepLinkSize())
 	default:
-		return p.takeStep(r.getStepLinkSize())
+		return p.takeStep(1, r.getStepLinkSize())
 	}
 }
 

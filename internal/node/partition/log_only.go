@@ -78,6 +78,9 @@ func (p *Partition) advanceCopies() {
 // getFirstKeptIndex returns the first entry that the replica can send, from its archive or from memory.
 func (r *replica) getFirstKeptIndex() base.LogIndex {
 	first := r.group.GetFirstIndex()
+	if r.damage != nil {
+		return first
+	}
 	if state, _ := r.partition.store.GetShardState(r.shard); state.ArchiveFirst != 0 && state.ArchiveLast+1 >= first {
 		return state.ArchiveFirst
 	}

@@ -25,7 +25,7 @@ func (r *replica) advanceMarker() bool {
 	if !r.hasCurrentRemoteVoter() {
 		return false
 	}
-	if p.takeStep(budget.MarkerSize) && r.group.ProposeMarker(stateID) == nil {
+	if p.takeStep(1, budget.MarkerSize) && r.group.ProposeMarker(stateID) == nil {
 		r.markDirty()
 	}
 	return true

@@ -46,14 +46,24 @@ func (r *replica) archiveOldestEntries(through base.LogIndex, maxSize int) (size
 // limitArchive keeps the archive within Options.MaxArchiveSize. It runs once per checkpoint, after the
 // checkpoint's entries are archived, so the archive exceeds the limit by at most that many, and the
 // entries that running transfers have pinned.
+//
+// It spares the complete archive of a log-only replica. Those entries are not in any applied state here, so they
+// may be the second of only two copies. A repair ends their growth, and a full disk refuses puts.
 func (p *Partition) limitArchive() {
 	p.archiveLimitedAt = p.now
 	var archives []catchup.ArchiveExtent
+	var sparedSize int64
 	for r := range p.iterateReplicas {
-		if state, _ := p.store.GetShardState(r.shard); state.ArchiveFirst != 0 {
+		state, _ := p.store.GetShardState(r.shard)
+		isIncomplete := state.ArchiveFirst > r.group.GetDiscardIndex()+1
+		switch {
+		case state.ArchiveFirst == 0:
+		case r.group.IsLogOnly() && !isIncomplete:
+			sparedSize += state.ArchiveSize
+		default:
 			archives = append(archives, catchup.ArchiveExtent{
 				Shard: r.shard, First: state.ArchiveFirst, Last: state.ArchiveLast, Size: state.ArchiveSize,
-				IsIncomplete: state.ArchiveFirst > r.group.GetDiscardIndex()+1,
+				IsIncomplete: isIncomplete,
 			})
 		}
 	}
@@ -62,7 +72,8 @@ func (p *Partition) limitArchive() {
 		trimmedCount++
 		p.getApplyQueue(shard).addUpdate(func(batch *kv.Batch) error { return batch.TrimArchive(shard, through) })
 	}
-	p.archiveSize = p.catchUp.LimitArchives(archives, p.getMaxArchiveSize(), int64(p.options.CheckpointSize), trimArchive)
+	maxSize := max(p.getMaxArchiveSize()-sparedSize, 0)
+	p.archiveSize = sparedSize + p.catchUp.LimitArchives(archives, maxSize, int64(p.options.CheckpointSize), trimArchive)
 	if trimmedCount > 0 {
 		p.logger.Warn("the archive is full, so lagging replicas of the trimmed shards need a snapshot",
 			"max_archive_size", p.getMaxArchiveSize(), "trimmed_shard_count", trimmedCount)
