@@ -65,6 +65,28 @@ func (c *Choice) ForceGroup(group *raft.Group, cluster *topology.Topology) error
 	return nil
 }
 
+// listFormerLayouts returns layouts whose secondary slots name the members of fencedSite with data, voters first.
+func listFormerLayouts(choices []*Choice, fencedSite base.SiteID) []topology.Layout {
+	layouts := make([]topology.Layout, len(choices))
+	for shard, choice := range choices {
+		if choice == nil {
+			continue
+		}
+		var voters, learners []base.NodeID
+		for _, member := range choice.Log.computeLatest().Config.Members {
+			switch {
+			case member.Site != fencedSite || member.LogOnly:
+			case member.Voter:
+				voters = append(voters, member.ID.GetNode())
+			default:
+				learners = append(learners, member.ID.GetNode())
+			}
+		}
+		copy(layouts[shard][topology.SlotSecondaryVoter:], append(voters, learners...))
+	}
+	return layouts
+}
+
 // addChoices appends choices to message, and returns it.
 func addChoices(message *failoverpb.Choices, choices []Choice) *failoverpb.Choices {
 	for _, choice := range choices {

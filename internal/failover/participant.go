@@ -104,8 +104,13 @@ func decodePromotion(plan *failoverpb.Plan) (*agent.Promotion, error) {
 		return nil, fmt.Errorf("invalid plan: layout count=%d, shard count=%d, state ID=%d",
 			len(cluster.Layouts), plan.GetShardCount(), report.GetStateId())
 	}
+	choices, err := DecodeChoices(plan.Choices, plan.GetShardCount())
+	if err != nil {
+		return nil, fmt.Errorf("decode the plan's choices: %w", err)
+	}
 	return &agent.Promotion{
-		Topology: cluster, Settings: controlpb.DecodeSettings(plan.Membership.Settings),
+		FormerLayouts: listFormerLayouts(choices, cluster.PrimarySite.GetOther()),
+		Topology:      cluster, Settings: controlpb.DecodeSettings(plan.Membership.Settings),
 		StateID: base.StateID(report.StateId), Time: report.PlannedAt.AsTime(),
 		Summary: fmt.Sprintf("%s fenced site %s and %s promoted site %s: %s. %s %s",
 			report.Fence.GetOperator(), report.Fence.GetFencedSite(), report.Operator, report.PromotedSite,

@@ -1273,10 +1273,12 @@ func (x *TopologyUpdate) GetClusterVersion() uint32 {
 // Promotion is what a survivor of a promotion offers to the controllers of an earlier generation. The
 // frame header carries the cluster ID and the new generation.
 type Promotion struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Topology      *TopologyUpdate        `protobuf:"bytes,1,opt,name=topology,proto3" json:"topology,omitempty"`
-	Settings      *v1.Settings           `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
-	Event         *v1.AuditEvent         `protobuf:"bytes,3,opt,name=event,proto3" json:"event,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Topology *TopologyUpdate        `protobuf:"bytes,1,opt,name=topology,proto3" json:"topology,omitempty"`
+	Settings *v1.Settings           `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
+	Event    *v1.AuditEvent         `protobuf:"bytes,3,opt,name=event,proto3" json:"event,omitempty"`
+	// Packed layouts whose secondary slots name the nodes of the fenced site that held each shard.
+	FormerLayouts []byte `protobuf:"bytes,4,opt,name=former_layouts,json=formerLayouts,proto3" json:"former_layouts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1328,6 +1330,13 @@ func (x *Promotion) GetSettings() *v1.Settings {
 func (x *Promotion) GetEvent() *v1.AuditEvent {
 	if x != nil {
 		return x.Event
+	}
+	return nil
+}
+
+func (x *Promotion) GetFormerLayouts() []byte {
+	if x != nil {
+		return x.FormerLayouts
 	}
 	return nil
 }
@@ -1989,11 +1998,12 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"shardCount\x12*\n" +
 	"\x05nodes\x18\x06 \x03(\v2\x14.twinkv.control.NodeR\x05nodes\x127\n" +
 	"\alayouts\x18\a \x01(\v2\x1d.twinkv.control.LayoutChangesR\alayouts\x12'\n" +
-	"\x0fcluster_version\x18\b \x01(\rR\x0eclusterVersion\"\xa5\x01\n" +
+	"\x0fcluster_version\x18\b \x01(\rR\x0eclusterVersion\"\xcc\x01\n" +
 	"\tPromotion\x12:\n" +
 	"\btopology\x18\x01 \x01(\v2\x1e.twinkv.control.TopologyUpdateR\btopology\x12/\n" +
 	"\bsettings\x18\x02 \x01(\v2\x13.twinkv.v1.SettingsR\bsettings\x12+\n" +
-	"\x05event\x18\x03 \x01(\v2\x15.twinkv.v1.AuditEventR\x05event\"\x85\x01\n" +
+	"\x05event\x18\x03 \x01(\v2\x15.twinkv.v1.AuditEventR\x05event\x12%\n" +
+	"\x0eformer_layouts\x18\x04 \x01(\fR\rformerLayouts\"\x85\x01\n" +
 	"\fAdminRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12\x1f\n" +

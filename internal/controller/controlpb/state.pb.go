@@ -46,8 +46,10 @@ type ClusterState struct {
 	// A version.Version.
 	ClusterVersion uint32          `protobuf:"varint,15,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	Promotion      *PromotionState `protobuf:"bytes,30,opt,name=promotion,proto3" json:"promotion,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// That of the Promotion that started this generation.
+	FormerLayouts []byte `protobuf:"bytes,31,opt,name=former_layouts,json=formerLayouts,proto3" json:"former_layouts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterState) Reset() {
@@ -188,6 +190,13 @@ func (x *ClusterState) GetClusterVersion() uint32 {
 func (x *ClusterState) GetPromotion() *PromotionState {
 	if x != nil {
 		return x.Promotion
+	}
+	return nil
+}
+
+func (x *ClusterState) GetFormerLayouts() []byte {
+	if x != nil {
+		return x.FormerLayouts
 	}
 	return nil
 }
@@ -1236,7 +1245,7 @@ var File_internal_controller_controlpb_state_proto protoreflect.FileDescriptor
 
 const file_internal_controller_controlpb_state_proto_rawDesc = "" +
 	"\n" +
-	")internal/controller/controlpb/state.proto\x12\x0etwinkv.control\x1a\x19api/twinkv/v1/admin.proto\x1a-internal/controller/controlpb/promotion.proto\"\xa0\x05\n" +
+	")internal/controller/controlpb/state.proto\x12\x0etwinkv.control\x1a\x19api/twinkv/v1/admin.proto\x1a-internal/controller/controlpb/promotion.proto\"\xc7\x05\n" +
 	"\fClusterState\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
@@ -1258,7 +1267,8 @@ const file_internal_controller_controlpb_state_proto_rawDesc = "" +
 	"\x05roles\x18\r \x01(\v2\x19.twinkv.control.SiteRolesR\x05roles\x12+\n" +
 	"\x05audit\x18\x0e \x03(\v2\x15.twinkv.v1.AuditEventR\x05audit\x12'\n" +
 	"\x0fcluster_version\x18\x0f \x01(\rR\x0eclusterVersion\x12<\n" +
-	"\tpromotion\x18\x1e \x01(\v2\x1e.twinkv.control.PromotionStateR\tpromotion\"\xd1\x03\n" +
+	"\tpromotion\x18\x1e \x01(\v2\x1e.twinkv.control.PromotionStateR\tpromotion\x12%\n" +
+	"\x0eformer_layouts\x18\x1f \x01(\fR\rformerLayouts\"\xd1\x03\n" +
 	"\x06Change\x120\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x1a.twinkv.control.NodeRecordR\x05nodes\x127\n" +
 	"\alayouts\x18\x02 \x01(\v2\x1d.twinkv.control.LayoutChangesR\alayouts\x12/\n" +

@@ -150,6 +150,8 @@ func (l *Leader) decideSecondaryReplicas() *controlpb.Change {
 		m.filledVersion = current.Version
 		return nil
 	}
+	formerLayouts, _ := controlpb.UnpackLayouts(l.state.Stored.FormerLayouts) // Without them, more data is copied.
+	placement.RestoreFormerNodes(moves, formerLayouts, placement.ListStorageNodes(nodes, current.PrimarySite.GetOther()))
 	return l.addEvent(&controlpb.Change{Layouts: encodeMoves(moves)}, controlpb.EventNode,
 		"placed %d shards on %d nodes of site %s", len(moves), upCount, current.SiteNames[current.PrimarySite.GetOther()])
 }

@@ -64,7 +64,7 @@ func (s *Spec) MakeBootstrapState(
 func (s *Spec) MakePromotedState(promoted *topology.Topology, promotion *controlpb.Promotion) *controlpb.ClusterState {
 	modeState := &mode.State{ActiveID: base.StateID(promotion.Event.StateId)}
 	state := s.makeState(promoted, promotion.Settings, modeState, promotion.Event)
-	state.Roles.AwaitingRejoin = true
+	state.Roles.AwaitingRejoin, state.FormerLayouts = true, promotion.FormerLayouts
 	return state
 }
 

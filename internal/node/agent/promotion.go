@@ -17,7 +17,9 @@ import (
 type Promotion struct {
 	// Topology has the new generation and primary site. A shard without a surviving replica has a zero Layout.
 	Topology *topology.Topology
-	Settings topology.Settings
+	// FormerLayouts name, in their secondary slots, the nodes of the fenced site that held each shard.
+	FormerLayouts []topology.Layout
+	Settings      topology.Settings
 	// StateID is the async state that the generation starts in.
 	StateID base.StateID
 	Time    time.Time
@@ -50,6 +52,7 @@ func (a *Agent) SetPromotion(promotion *Promotion) {
 	a.leader, a.challenge, a.nextOfferAt = controllerLeader{}, 0, 0
 	a.promotion = &controlpb.Promotion{
 		Topology: controlpb.EncodeTopology(promotion.Topology), Settings: controlpb.EncodeSettings(promotion.Settings),
+		FormerLayouts: controlpb.PackLayouts(promotion.FormerLayouts),
 		Event: &twinkvv1.AuditEvent{
 			Time: timestamppb.New(promotion.Time), Kind: controlpb.EventPromotion, StateId: uint64(promotion.StateID),
 			Mode: promotion.StateID.GetMode().String(), Generation: uint32(generation), Actor: "operator",
