@@ -25,7 +25,8 @@ func newRejoinCommand(globals *globalFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "rejoin",
 		Short: "Make the old primary site, or an empty one, the secondary after a promotion",
-		Long: "Each node with a disk from before the promotion moves it to a quarantine directory and starts empty.\n" +
+		Long: "Each node with a disk from before the promotion moves it to a quarantine directory, and builds new replicas\n" +
+			"from that directory and from the changes since. Only the changes cross the link.\n" +
 			"A disk that may hold dropped writes rejoins only after 'dr reconcile' has exported them.\n" +
 			"If nodes of that site are running, the command waits until the cluster is in sync.",
 		Args: cobra.NoArgs,

@@ -12,6 +12,7 @@ import (
 	"github.com/puvela/twinkv/internal/storage/datadir"
 	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/offline"
 	"github.com/puvela/twinkv/internal/storage/space"
 )
 
@@ -54,12 +55,14 @@ func (p *Process) serveNode(ctx context.Context, machineLoop *loop.Loop, storePa
 	if err != nil {
 		return err
 	}
+	basis := offline.NewBasis(p.findQuarantinedStores(), p.Logger)
+	defer basis.CloseStores()
 	machine, err := node.Open(machineLoop, log, database, node.Options{
 		Self: p.Self.Node, ClusterName: p.Cluster.Name, Nodes: p.Cluster.GetNodes(), Logger: p.Logger,
 		SiteNames: p.Cluster.SiteNames, ShardCount: p.Cluster.ShardCount,
 		ApplyQueueCount: p.Self.ApplyWorkerCount, MaxArchiveSize: p.Self.MaxArchiveSize, Watermark: record,
 		CheckpointSize: int(monitor.GetCheckpointSize()), GetDiskUsage: monitor.GetUsage,
-		HasQuarantinedStore: len(p.listQuarantineNames()) > 0,
+		HasQuarantinedStore: len(p.listQuarantineNames()) > 0, Basis: basis,
 	})
 	if err != nil {
 		return err

@@ -33,6 +33,15 @@ func (p *Process) listQuarantineNames() []string {
 	return names
 }
 
+// findQuarantinedStores returns the stores in the readable quarantine directories, the oldest first.
+func (p *Process) findQuarantinedStores() (sources []offline.Source) {
+	for _, name := range p.listQuarantineNames() {
+		found, _ := offline.FindSources([]string{filepath.Join(p.Self.DataDirectory, name)}) // resumeShards reports it.
+		sources = append(sources, found...)
+	}
+	return sources
+}
+
 // resumeShards runs a reconcile.Resumer on the latest quarantined store until it has finished or the node stops.
 func (p *Process) resumeShards(machineLoop *loop.Loop, machine *node.Node) {
 	names := p.listQuarantineNames()

@@ -17,6 +17,7 @@ import (
 	"github.com/puvela/twinkv/internal/node/agent"
 	"github.com/puvela/twinkv/internal/node/partition"
 	"github.com/puvela/twinkv/internal/storage/kv"
+	"github.com/puvela/twinkv/internal/storage/offline"
 	"github.com/puvela/twinkv/internal/storage/raftlog"
 	"github.com/puvela/twinkv/internal/storage/space"
 	"github.com/puvela/twinkv/internal/storage/wal"
@@ -49,6 +50,8 @@ type Options struct {
 	GetDiskUsage func() space.Usage
 	// HasQuarantinedStore is set if the data directory holds an earlier store.
 	HasQuarantinedStore bool
+	// Basis reads those stores, and may be nil. The caller closes it after the node.
+	Basis *offline.Basis
 	// Watermark outlives the process, but not a reboot. Without one, each start counts as a reboot.
 	Watermark *watermark.Record
 	Logger    *slog.Logger

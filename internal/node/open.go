@@ -79,7 +79,7 @@ func (n *Node) recoverState(database engine.Engine, contents *raftlog.Contents) 
 		Stop: n.stopForStorageError,
 	}, partition.Options{
 		Self: n.options.Self, ApplyQueueCount: n.options.ApplyQueueCount,
-		CheckpointSize: n.options.CheckpointSize, MaxArchiveSize: n.options.MaxArchiveSize,
+		CheckpointSize: n.options.CheckpointSize, MaxArchiveSize: n.options.MaxArchiveSize, Basis: n.options.Basis,
 	}, contents.Replicas)
 	if err != nil {
 		return err

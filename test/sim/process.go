@@ -16,6 +16,7 @@ import (
 	"github.com/puvela/twinkv/internal/protocol/drift"
 	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/offline"
 	"github.com/puvela/twinkv/internal/storage/space"
 	"github.com/puvela/twinkv/internal/storage/watermark"
 )
@@ -128,13 +129,14 @@ func (p *Process) Start() {
 			ShardCount: c.Options.ShardCount, Versions: p.Versions,
 			Watermark:           p.watermark,
 			HasQuarantinedStore: p.Storage.hasQuarantinedStore,
+			Basis:               p.makeBasis(),
 			GetDiskUsage:        func() space.Usage { return p.DiskUsage },
 			ApplyQueueCount:     2, CheckpointSize: c.Options.CheckpointSize, MaxArchiveSize: c.Options.MaxArchiveSize,
 		})
 	} else {
 		r.machine, err = controller.New(r, p.Storage.Log, controller.Options{
 			Self: file.self, ClusterName: ClusterName, Nodes: file.nodes, SiteNames: file.siteNames, Logger: p.makeLogger(),
-			PrimarySite: file.primarySite, Versions: p.Versions,
+			PrimarySite: file.primarySite, Versions: p.Versions, CallArbiter: p.CallArbiter,
 			ShardCount: c.Options.ShardCount, ScatterWidth: 2, Settings: c.Options.Settings,
 		})
 	}
@@ -142,6 +144,18 @@ func (p *Process) Start() {
 		r.Stop(err)
 	}
 	r.scheduleAdvance(c.now)
+}
+
+// makeBasis returns the stores that the process has quarantined, unless their volume has been replaced.
+func (p *Process) makeBasis() *offline.Basis {
+	if !p.Storage.hasQuarantinedStore {
+		return nil
+	}
+	var sources []offline.Source
+	for _, storage := range p.Quarantined {
+		sources = append(sources, p.makeSource(storage))
+	}
+	return offline.NewBasis(sources, p.makeLogger())
 }
 
 // handleStop does what the daemon and its supervisor do when a machine stops itself.

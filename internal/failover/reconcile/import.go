@@ -3,12 +3,10 @@ package reconcile
 import (
 	"errors"
 	"fmt"
-	"math"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
-	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/kv"
 	"github.com/puvela/twinkv/internal/storage/offline"
 )
@@ -71,7 +69,7 @@ func sendShard(store *offline.Store, shard base.ShardID, send failover.ChunkSend
 		return errors.Join(errors.New("the store has no replica"), err)
 	}
 	log, _ := failover.DescribeLog(shard, group)
-	if err := applyWholeLog(store.State, shard, group); err != nil {
+	if err := offline.ApplyWholeLog(store.State, shard, group); err != nil {
 		return err
 	}
 	snapshot, err := store.State.OpenSnapshot(shard)
@@ -88,14 +86,4 @@ func sendShard(store *offline.Store, shard base.ShardID, send failover.ChunkSend
 			return err
 		}
 	}
-}
-
-// applyWholeLog also applies the entries above the commit index, which on disk is only a lower bound.
-func applyWholeLog(state *kv.Store, shard base.ShardID, group *raft.Group) error {
-	unapplied := group.GetEntries(group.GetAppliedMeta().Index+1, group.GetLastID().Index, math.MaxInt)
-	if len(unapplied) == 0 {
-		return nil
-	}
-	batch := state.NewBatch()
-	return errors.Join(batch.Apply(shard, unapplied, nil), batch.Commit())
 }

@@ -47,7 +47,7 @@ func (e *shardExport) run(store *offline.Store) (err error) {
 		err = e.exportState(previous)
 	}
 	if err == nil {
-		err = applyWholeLog(e.state, e.shard, e.group)
+		err = offline.ApplyWholeLog(e.state, e.shard, e.group)
 	}
 	for err == nil && first <= last {
 		var entries []raft.Entry

@@ -16,6 +16,8 @@
 //     has yet to send, whatever the archive's limit.
 //   - A snapshot is sent only to a replica whose next entry no preferred source retains. It is staged
 //     while the replica keeps running, and is durable before Raft learns of it.
+//   - After a promotion, a cross-site snapshot omits the records that the node's quarantined store holds. The result
+//     is that of a full copy, whatever that store contains.
 //   - A replica with damaged applied state pulls a snapshot too. A source never sends damaged data.
 //   - A log-only replica is a source of entries only, and its own snapshot has no data unless it is a repair.
 //   - Memory is bounded on both sides, whatever the size of the backlog.

@@ -284,14 +284,15 @@ func (p *part) readChunk(answer *result, freeSize int, isFirst bool) (size int, 
 		chunk := &snapshotChunk{meta: current.reader.GetMeta(), cursor: current.cursor}
 		// ReadChunk includes the record that passes its limit, and both cursors.
 		dataLimit := max(freeSize-freeSize/8-2*chunkOverhead-4*len(chunk.cursor), 1)
-		if chunk.data, chunk.nextCursor, chunk.isLast, err = current.reader.ReadChunk(chunk.cursor, dataLimit); err != nil {
+		advancedSize, err := p.readChunkData(chunk, dataLimit)
+		if err != nil {
 			return 0, err
 		}
 		size = chunkOverhead + len(chunk.data) + len(chunk.cursor) + len(chunk.nextCursor)
 		if isFirst || size <= freeSize {
 			answer.kind, answer.chunk = resultSnapshot, chunk
 			current.cursor, current.isFinished = chunk.nextCursor, chunk.isLast
-			current.sentSize += int64(len(chunk.data))
+			current.sentSize += int64(advancedSize)
 		}
 	}
 	if !current.isFinished {

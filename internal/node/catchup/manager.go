@@ -10,6 +10,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/kv"
+	"github.com/puvela/twinkv/internal/storage/offline"
 )
 
 // ReplicaView is the Raft state of one local replica.
@@ -84,6 +85,8 @@ type Options struct {
 	Logger *slog.Logger
 	// InSiteBytesPerSecond paces the pulls from the node's own site. Zero selects the default.
 	InSiteBytesPerSecond int64
+	// Basis is nil unless the node has a quarantined store. Its owner closes it after the Manager.
+	Basis *offline.Basis
 }
 
 // Report describes the node's pulls.
@@ -94,6 +97,8 @@ type Report struct {
 	RemainingBytes int64
 	// ReceivedBytes counts the bytes of all cross-site responses so far.
 	ReceivedBytes int64
+	// ReusedBytes counts the snapshot bytes that came from Options.Basis instead.
+	ReusedBytes int64
 }
 
 // dependencies are shared by the puller and the server.
@@ -129,6 +134,7 @@ func New(environment env.Environment, host Host, store *kv.Store, options Option
 	}
 	shared := dependencies{environment: environment, host: host, store: store, self: options.Self, logger: options.Logger}
 	puller := newPuller(shared, options.InSiteBytesPerSecond)
+	puller.basis = options.Basis
 	return &Manager{puller: puller, server: &server{dependencies: shared, isCrossing: puller.isCrossing}}
 }
 
@@ -163,7 +169,7 @@ func (m *Manager) ReceiveFrame(from base.StoreID, payload []byte) {
 // Advance fires timers and sends requests. It returns when it must be called again.
 func (m *Manager) Advance() env.Instant {
 	now := m.puller.environment.GetInstant()
-	return min(m.puller.advance(now), m.server.expirePeers(now))
+	return min(m.puller.advance(now), m.puller.closeIdleBasis(now), m.server.expirePeers(now))
 }
 
 // SetBudget sets the rate of cross-site pulls. A rate below MinBytesPerSecond is raised to it.

@@ -7,6 +7,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/wire"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/kv"
 )
 
 const (
@@ -75,6 +76,8 @@ type pull struct {
 	// snapshotIndex and cursor identify the next chunk of a partly installed snapshot.
 	snapshotIndex base.LogIndex
 	cursor        []byte
+	// delta, unless it is nil, asks for a step of that chunk's delta exchange. The answer replaces the chunk's data.
+	delta *kv.DeltaRequest
 	// The puller holds the first fragmentOffset bytes of the oversized result with fragmentChecksum.
 	fragmentOffset   int
 	fragmentChecksum uint64
@@ -90,6 +93,10 @@ func encodeRequest(request *request) []byte {
 		if pull.isSnapshot {
 			buffer = codec.AppendBool(buffer, pull.isLogOnly)
 			buffer = codec.AppendBytes(codec.AppendUvarint(buffer, pull.snapshotIndex), pull.cursor)
+			buffer = codec.AppendBool(buffer, pull.delta != nil)
+			if pull.delta != nil {
+				buffer = kv.AppendDeltaRequest(buffer, pull.delta)
+			}
 		}
 		buffer = codec.AppendUvarint(buffer, pull.fragmentOffset)
 		if pull.fragmentOffset > 0 {
@@ -116,6 +123,9 @@ func decodeRequest(message envelope) (*request, error) {
 		if pull.isSnapshot {
 			pull.isLogOnly = reader.ReadBool()
 			pull.snapshotIndex, pull.cursor = base.LogIndex(reader.ReadUvarint()), reader.ReadBytes()
+			if reader.ReadBool() {
+				pull.delta = kv.ReadDeltaRequest(&reader)
+			}
 		}
 		pull.fragmentOffset = readEncodingSize(&reader)
 		if pull.fragmentOffset > 0 {

@@ -60,6 +60,10 @@ type transfer struct {
 	// isLogOnly is set if that snapshot is one without data.
 	isLogOnly bool
 	install   *install
+	// isDelta is set if the snapshot's chunks are rebuilt from a basis, and isDeltaRunning while source.deltaCount
+	// includes the transfer. lacksBasis is set once that has proved useless. exchange is nil between two chunks.
+	isDelta, isDeltaRunning, lacksBasis bool
+	exchange                            *exchange
 	// hasInstalled means that the transfer is pulling the entries after a snapshot, which its source has pinned.
 	hasInstalled bool
 	// partial is nil unless an oversized result has arrived in part.
@@ -80,6 +84,7 @@ type transfer struct {
 // puller runs the transfers of the node's own replicas.
 type puller struct {
 	dependencies
+	deltaState
 	transfers        []*transfer
 	transfersByShard map[base.ShardID]*transfer
 	sources          []*source
@@ -104,6 +109,7 @@ func newPuller(shared dependencies, inSiteBytesPerSecond int64) *puller {
 	}
 	// A random first ID keeps a response to an earlier process from matching a request of this one.
 	p.nextRequestID = shared.environment.GetRandom().Uint64() >> 1
+	p.basisCloseAt = env.Never
 	now := shared.environment.GetInstant()
 	p.remotePacer.setRate(now, MinBytesPerSecond)
 	p.inSitePacer.setRate(now, inSiteBytesPerSecond)
@@ -137,6 +143,7 @@ func (p *puller) removeTransfer(removed *transfer) {
 func (t *transfer) detach() {
 	t.state = stateWaiting
 	t.attempt++
+	t.stopDelta()
 	t.inFlightCount, t.inFlightSize = 0, 0
 	t.updateQueue()
 }
@@ -213,5 +220,8 @@ func (p *puller) makeReport() Report {
 	if p.recentDataSize > 0 {
 		remainingSize *= min(p.recentWireSize/p.recentDataSize, 1)
 	}
-	return Report{ShardCount: len(p.transfers), RemainingBytes: int64(remainingSize), ReceivedBytes: p.receivedSize}
+	return Report{
+		ShardCount: len(p.transfers), RemainingBytes: int64(remainingSize),
+		ReceivedBytes: p.receivedSize, ReusedBytes: p.reusedSize,
+	}
 }

@@ -113,6 +113,8 @@ func (p *puller) handleResult(t *transfer, answer *result) {
 		p.handleExhaustedSource(t, &view, answer)
 	case answer.kind == resultTrimmed:
 		p.markTrimmed(t)
+	case answer.kind == resultSnapshot && t.isDeltaRunning:
+		p.rebuildChunk(t, answer)
 	case answer.kind == resultSnapshot && t.isSnapshot && answer.chunk.meta.IsLogOnly == t.isLogOnly:
 		p.stageChunk(t, answer)
 	case answer.kind == resultStatus && t.isSnapshot && answer.remainingSize == 0:

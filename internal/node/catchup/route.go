@@ -44,6 +44,7 @@ func (p *puller) selectSource(t *transfer) {
 	selected := p.getSource(best)
 	t.isSnapshot = view.Commit == 0 || view.RepairIndex != 0 || slices.Contains(t.trimmedNodes, best.ID)
 	t.isLogOnly = t.isSnapshot && view.Applied.IsLogOnly && view.RepairIndex == 0
+	t.isDelta = p.shouldUseDelta(t, selected, &view)
 	t.hasInstalled = t.hasInstalled && !t.isSnapshot
 	if selected != t.source || t.remainingSize == 0 {
 		t.isProbed = false

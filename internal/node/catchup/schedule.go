@@ -37,6 +37,8 @@ type source struct {
 	// progressAt is the last response, or the first request after a pause.
 	progressAt   env.Instant
 	timeoutCount int // Consecutive.
+	// deltaCount is the number of transfers with isDeltaRunning.
+	deltaCount int
 }
 
 type pendingRequest struct {
@@ -55,8 +57,8 @@ type pendingPull struct {
 func (p pendingPull) isObsolete() bool { return p.attempt != p.transfer.attempt }
 
 // transferQueue is a heap of the transfers that can use another request. Probes come first. Then come the transfers
-// that hold resources: the entries after a snapshot, a staged snapshot, or part of an oversized result. Then comes
-// the largest backlog, which would finish last.
+// that hold resources: the entries after a snapshot, a delta transfer, a staged snapshot, or part of an oversized
+// result. Then comes the largest backlog, which would finish last.
 type transferQueue []*transfer
 
 func (t *transfer) isBefore(other *transfer) bool {
@@ -65,6 +67,8 @@ func (t *transfer) isBefore(other *transfer) bool {
 		return !t.isProbed
 	case t.hasInstalled != other.hasInstalled:
 		return t.hasInstalled
+	case t.isDeltaRunning != other.isDeltaRunning:
+		return t.isDeltaRunning
 	case (t.install == nil) != (other.install == nil):
 		return t.install != nil
 	case (t.partial == nil) != (other.partial == nil):
@@ -99,7 +103,8 @@ func (q *transferQueue) Pop() any {
 
 // updateQueue must follow every change to the transfer that concerns its position in the queue.
 func (t *transfer) updateQueue() {
-	isReady := t.state == statePulling && (t.inFlightCount == 0 || t.isProbed && t.inFlightSize < t.remainingSize)
+	canPipeline := t.isProbed && !t.isDelta && t.inFlightSize < t.remainingSize
+	isReady := t.state == statePulling && (t.inFlightCount == 0 || canPipeline)
 	switch {
 	case isReady && t.heapIndex < 0:
 		heap.Push(&t.source.queue, t)
@@ -155,7 +160,7 @@ func (p *puller) sendRequests(now env.Instant, isRemote bool) env.Instant {
 	for {
 		var best *source
 		for _, candidate := range p.sources {
-			if candidate.isRemote == isRemote && len(candidate.queue) > 0 && len(candidate.requests) < maxRequestCount &&
+			if candidate.isRemote == isRemote && candidate.hasReadyTransfer() && len(candidate.requests) < maxRequestCount &&
 				(best == nil || candidate.queue[0].isBefore(best.queue[0])) {
 				best = candidate
 			}
@@ -165,6 +170,11 @@ func (p *puller) sendRequests(now env.Instant, isRemote bool) env.Instant {
 		}
 		if best.queue[0].isProbed && (p.bufferedSize >= maxBufferedSize || p.host.IsBackpressured()) {
 			return now.Add(backpressureDelay)
+		}
+		if best.queue[0].isDelta && best.queue[0].isProbed {
+			if readyAt := p.inSitePacer.computeReadyAt(now, 0); readyAt > now {
+				return readyAt
+			}
 		}
 		largestSize := int64(limiter.getChunkSize() + responseOverhead + resultOverhead*min(len(best.queue), maxPullCount))
 		if readyAt := limiter.computeReadyAt(now, largestSize); readyAt > now {
@@ -183,7 +193,7 @@ func (p *puller) sendRequest(now env.Instant, target *source, limiter *pacer) {
 		message.sizeLimit = limiter.getChunkSize()
 	}
 	freeSize := int64(message.sizeLimit)
-	for len(target.queue) > 0 && len(message.pulls) < maxPullCount {
+	for target.hasReadyTransfer() && len(message.pulls) < maxPullCount {
 		t := target.queue[0]
 		if t.isProbed == pending.isProbe || t.isProbed && freeSize <= 0 {
 			break
@@ -235,6 +245,9 @@ func (t *transfer) makePull(view *ReplicaView) pull {
 	case !t.isSnapshot && !t.isDivergent && t.isProbed && view.LastIndex < t.sourceCommit:
 		// The commit index is not durable, so after a restart much of the log only seems uncommitted.
 		next.from, next.uncommittedCount = view.LastIndex+1, 0
+	}
+	if t.isDelta && t.isProbed {
+		t.addDeltaRequest(&next)
 	}
 	return next
 }

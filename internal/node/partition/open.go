@@ -14,6 +14,7 @@ import (
 	"github.com/puvela/twinkv/internal/node/catchup"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/kv"
+	"github.com/puvela/twinkv/internal/storage/offline"
 	"github.com/puvela/twinkv/internal/storage/raftlog"
 )
 
@@ -26,6 +27,7 @@ type Options struct {
 	ApplyQueueCount int
 	CheckpointSize  int
 	MaxArchiveSize  int64
+	Basis           *offline.Basis
 }
 
 // Dependencies are all that a Partition shares with the rest of its node.
@@ -68,7 +70,9 @@ func Open(dependencies Dependencies, options Options, logged map[base.ShardID]*r
 func (p *Partition) Start(identity raftlog.Identity) {
 	p.identity = identity
 	p.resetSnapshots()
-	p.catchUp = catchup.New(p.environment, catchUpHost{p}, p.store, catchup.Options{Self: p.options.Self, Logger: p.logger})
+	p.catchUp = catchup.New(p.environment, catchUpHost{p}, p.store, catchup.Options{
+		Self: p.options.Self, Logger: p.logger, Basis: p.options.Basis,
+	})
 }
 
 // Close releases the open snapshots of a started partition. No task may be running.

@@ -48,6 +48,8 @@ type StorageMeasurements struct {
 	Disk                                  space.Usage
 	DamagedReplicaCount, DamagedFileCount int
 	RepairedReplicaCount                  uint64
+	// ReusedSize counts the snapshot bytes that came from a quarantined store instead of the other site.
+	ReusedSize int64
 }
 
 // MeasureStorage returns a copy that any goroutine may read.
@@ -55,6 +57,7 @@ func (p *Partition) MeasureStorage() StorageMeasurements {
 	return StorageMeasurements{
 		Disk: p.space.usage, DamagedReplicaCount: len(p.repair.damagedShards),
 		DamagedFileCount: p.repair.damagedFileCount, RepairedReplicaCount: p.repair.repairedCount,
+		ReusedSize: p.catchUp.GetReport().ReusedBytes,
 	}
 }
 

@@ -67,6 +67,8 @@ func emitNodeState(output emitter, measurements *node.Measurements) {
 	output.emitGauge("node_blocked_shards", "Led shards whose writes wait for the secondary site.", float64(report.BlockedCount))
 	output.emitGauge("node_archive_bytes", "Log entries retained on disk for lagging replicas.", float64(report.ArchiveSize))
 	output.emitGauge("node_catch_up_remaining_bytes", "Data that the node's replicas have yet to pull.", float64(report.CatchUp.RemainingBytes))
+	output.emitCounter("node_catch_up_reused_bytes_total", "Snapshot data read from a quarantined store instead of the other site.",
+		uint64(measurements.Storage.ReusedSize))
 	unreachableCount := 0
 	for _, peer := range report.Peers {
 		if !peer.Live {

@@ -146,7 +146,7 @@ func appendRecord(buffer []byte, kind keyKind, key, value []byte) []byte {
 // ReadChunk returns the records from cursor, which is nil for the first chunk, through the one that reaches
 // maxBytes. Any cursor may be read again. Even an empty shard has one chunk.
 func (s *Snapshot) ReadChunk(cursor []byte, maxBytes int) (chunk, next []byte, done bool, err error) {
-	chunk = codec.AppendBytes(s.appendHeader([]byte{FormatVersion}), cursor)
+	chunk = s.beginChunk(cursor)
 	headerSize := len(chunk)
 	err = s.scanRecords(slotKinds[:], cursor, func(kind keyKind, key, value []byte) bool {
 		if len(chunk)-headerSize >= max(maxBytes, 1) {
@@ -159,8 +159,18 @@ func (s *Snapshot) ReadChunk(cursor []byte, maxBytes int) (chunk, next []byte, d
 	if err != nil {
 		return nil, nil, false, err
 	}
-	chunk = codec.AppendBytes(append(chunk, 0), next)
-	return codec.AppendUint64(chunk, xxhash.Sum64(chunk)), next, next == nil, nil
+	return finishChunk(append(chunk, 0), next), next, next == nil, nil
+}
+
+// beginChunk returns the part of a chunk that precedes its records.
+func (s *Snapshot) beginChunk(cursor []byte) []byte {
+	return codec.AppendBytes(s.appendHeader([]byte{FormatVersion}), cursor)
+}
+
+// finishChunk appends the part of a chunk that follows its records and their terminator.
+func finishChunk(chunk, next []byte) []byte {
+	chunk = codec.AppendBytes(chunk, next)
+	return codec.AppendUint64(chunk, xxhash.Sum64(chunk))
 }
 
 // Checksum summarizes a Snapshot. Replicas of a shard at the same applied index have equal checksums.
@@ -215,16 +225,22 @@ func decodeChunk(data []byte) (chunk, error) {
 		return chunk{}, fmt.Errorf("%w: snapshot chunk has format version %d, expected %d", codec.ErrMalformed, data[0], FormatVersion)
 	}
 	reader := codec.MakeReader(data[1:end])
-	result := chunk{header: readSnapshotHeader(&reader), cursor: reader.ReadBytes()}
-	for kind := reader.ReadUint8(); kind != 0; kind = reader.ReadUint8() {
-		record := chunkRecord{keyKind(kind), reader.ReadBytes(), reader.ReadBytes()}
+	result := chunk{header: readSnapshotHeader(&reader), cursor: reader.ReadBytes(), records: readRecords(&reader)}
+	for _, record := range result.records {
 		if !record.isValid(result.header.clock.period) {
 			reader.Fail()
 		}
-		result.records = append(result.records, record)
 	}
 	result.next = bytes.Clone(reader.ReadBytes())
 	return result, reader.Finish()
+}
+
+// readRecords decodes records up to a zero byte. It does not validate them.
+func readRecords(reader *codec.Reader) (records []chunkRecord) {
+	for kind := reader.ReadUint8(); kind != 0; kind = reader.ReadUint8() {
+		records = append(records, chunkRecord{keyKind(kind), reader.ReadBytes(), reader.ReadBytes()})
+	}
+	return records
 }
 
 func (r *chunkRecord) isValid(period uint32) bool {

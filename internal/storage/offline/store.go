@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -73,6 +74,7 @@ type Store struct {
 	LogDamage error
 
 	name         string
+	closeFiles   func()
 	lastSequence base.LogSequence
 	logged       map[base.ShardID]*raftlog.Replica
 }
@@ -83,36 +85,52 @@ func VisitStore(source Source, visit func(*Store) error) error {
 }
 
 func visitStore(source Source, isTolerated func(logError error) bool, visit func(*Store) error) error {
-	directory, database, closeAll, err := source.Open()
+	store, err := openStore(source, isTolerated)
 	if err != nil {
 		return err
 	}
-	defer closeAll()
+	defer store.closeFiles()
+	return visit(store)
+}
+
+// openStore returns a Store on which the caller must call closeFiles.
+func openStore(source Source, isTolerated func(logError error) bool) (*Store, error) {
+	directory, database, closeAll, err := source.Open()
+	if err != nil {
+		return nil, err
+	}
+	store := &Store{name: source.Name, closeFiles: closeAll}
+	if err := store.loadFiles(directory, database, isTolerated); err != nil {
+		closeAll()
+		return nil, err
+	}
+	return store, nil
+}
+
+func (s *Store) loadFiles(directory disk.FS, database engine.Engine, isTolerated func(logError error) bool) (err error) {
 	contents := raftlog.NewContents()
-	store := &Store{name: source.Name, logged: contents.Replicas}
+	s.logged = contents.Replicas
 	switch log, err := wal.Open(directory, wal.Options{ReadOnly: true}, contents.ReplayBatch); {
 	case err == nil:
 		defer log.Close()
-		if store.lastSequence = log.GetLastSequence(); store.lastSequence == 0 {
-			return visit(store) // The node never wrote to it, so it belongs to no cluster.
+		if s.lastSequence = log.GetLastSequence(); s.lastSequence == 0 {
+			return nil // The node never wrote to it, so it belongs to no cluster.
 		}
 	case isTolerated(err):
-		store.LogDamage = fmt.Errorf("the latest entries may be missing: %w", err)
+		s.LogDamage = fmt.Errorf("the latest entries may be missing: %w", err)
 	default:
 		return fmt.Errorf("open the write-ahead log: %w", err)
 	}
-	if store.Identity, err = raftlog.DecodeIdentity(contents.Records); err != nil {
-		return errors.Join(store.LogDamage, err)
+	if s.Identity, err = raftlog.DecodeIdentity(contents.Records); err != nil {
+		return errors.Join(s.LogDamage, err)
 	}
-	if store.State, err = kv.Open(engine.NewOverlayEngine(database), kv.Options{}); err != nil {
+	if s.State, err = kv.Open(engine.NewOverlayEngine(database), kv.Options{}); err != nil {
 		return fmt.Errorf("open the applied state: %w", err)
 	}
-	if store.LogDamage != nil {
-		if err := store.adoptAppliedState(); err != nil {
-			return err
-		}
+	if s.LogDamage != nil {
+		return s.adoptAppliedState()
 	}
-	return visit(store)
+	return nil
 }
 
 // ListShards returns, in ascending order, the shards for which LoadGroup may return a log.
@@ -131,4 +149,15 @@ func (s *Store) LoadGroup(shard base.ShardID) (*raft.Group, error) {
 		return nil, fmt.Errorf("shard=%d: %w", shard, err)
 	}
 	return raft.NewGroup(logged.ID, nil, logged.InitialState), nil
+}
+
+// ApplyWholeLog applies the entries of a group from Store.LoadGroup, including those above the commit index, which
+// on disk is only a lower bound.
+func ApplyWholeLog(state *kv.Store, shard base.ShardID, group *raft.Group) error {
+	unapplied := group.GetEntries(group.GetAppliedMeta().Index+1, group.GetLastID().Index, math.MaxInt)
+	if len(unapplied) == 0 {
+		return nil
+	}
+	batch := state.NewBatch()
+	return errors.Join(batch.Apply(shard, unapplied, nil), batch.Commit())
 }

@@ -1,0 +1,168 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/wire"
+	"github.com/puvela/twinkv/internal/failover"
+)
+
+const (
+	// A shard of bulkKeyCount values spans two delta chunks.
+	bulkKeyCount  = 300
+	bulkValueSize = 4000
+	bulkShardSize = bulkKeyCount * bulkValueSize
+	// Each disaster changes 4*changeCount keys of each shard: 1 in 25.
+	changeCount = 3
+)
+
+// writeBulkKeys writes incompressible values to count keys of each shard, or deletes them if valueSize is zero.
+func (c *Cluster) writeBulkKeys(first, count, valueSize int) {
+	for number := first; number < first+count; number++ {
+		var operations []*Operation
+		for shard := range base.ShardID(c.Options.ShardCount) {
+			write := command.Write{Key: fmt.Appendf(nil, "bulk-%d-%d", shard, number), Delete: valueSize == 0}
+			for range valueSize {
+				write.Value = append(write.Value, byte(c.Random.Uint32()))
+			}
+			operations = append(operations, c.NewWrite(shard, command.Command{Writes: []command.Write{write}}))
+		}
+		c.RunOperations(time.Minute, operations...)
+	}
+}
+
+// divergeSites drops updates, deletes and inserts of the primary site by a promotion, and makes others afterwards.
+// It returns the size of the values that the old primary lacks.
+func (c *Cluster) divergeSites(primary base.SiteID, firstKey int) (changedSize int) {
+	changeKeys := func(first int) {
+		c.writeBulkKeys(first, changeCount, bulkValueSize)
+		c.writeBulkKeys(first+changeCount, changeCount, 0)
+		c.writeBulkKeys(first+bulkKeyCount, changeCount, bulkValueSize)
+	}
+	healLink := c.Network.CutLink()
+	changeKeys(firstKey)
+	// Promote would retry the dropped writes in the new generation.
+	_, err := c.NewCoordinator(nil).FencePrimary(c.DestroySite(primary))
+	if err == nil {
+		_, err = c.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{})
+	}
+	if err != nil {
+		c.Failf("fence and promote: %v", err)
+	}
+	healLink()
+	changeKeys(firstKey + 90)
+	return 4 * changeCount * bulkValueSize * c.Options.ShardCount
+}
+
+// measureRejoin returns the catch-up bytes that cross the link in both directions. It calls onFrame with each frame.
+func (c *Cluster) measureRejoin(site base.SiteID, onFrame func(*Frame)) (linkSize int) {
+	c.Network.Filter = func(frame *Frame) bool {
+		if frame.Header.Kind == wire.KindCatchUp && frame.From.Spec.Site != frame.To.Spec.Site {
+			linkSize += wire.HeaderSize + len(frame.Payload)
+			onFrame(frame)
+		}
+		return true
+	}
+	c.Rejoin(site)
+	c.WaitUntilSettled()
+	c.Network.Filter = nil
+	c.StopClients()
+	c.CheckReplicas()
+	return linkSize
+}
+
+func runWithBulkKeys(t *testing.T, shardCount int, scenario func(*Cluster)) {
+	t.Parallel()
+	runScenario(t, Options{Seed: 1, NodeCount: 4, ShardCount: shardCount, CheckpointSize: 256 << 10}, func(c *Cluster) {
+		c.WaitUntilSettled()
+		c.writeBulkKeys(0, bulkKeyCount, bulkValueSize)
+		scenario(c)
+	})
+}
+
+// Three shards on four nodes are placed irregularly, so only the promotion's plan says which nodes hold each.
+func TestRejoinTransfersOnlyChangesAfterEachPromotion(t *testing.T) {
+	runWithBulkKeys(t, 3, func(c *Cluster) {
+		for index, primary := range []base.SiteID{east, west, east} {
+			changedSize := c.divergeSites(primary, 10*index)
+			linkSize := c.measureRejoin(primary, func(*Frame) {})
+			t.Logf("linkSize=%d changedSize=%d", linkSize, changedSize)
+			require.Less(t, linkSize, changedSize*13/10)
+		}
+	})
+}
+
+// The sender or the receiver of one catch-up frame loses power.
+func TestIncrementalRejoinSurvivesCrashAtEveryFrame(t *testing.T) {
+	const frameCount = 12
+	for index := range 2 * frameCount {
+		t.Run(fmt.Sprint(index), func(t *testing.T) {
+			runWithBulkKeys(t, 1, func(c *Cluster) {
+				c.divergeSites(east, 0)
+				remainingCount := index / 2
+				linkSize := c.measureRejoin(east, func(frame *Frame) {
+					if remainingCount--; remainingCount == -1 {
+						victim := []*Process{frame.From, frame.To}[index%2]
+						c.Schedule(0, victim.CutPower)
+						c.Schedule(200*time.Millisecond, victim.Start)
+					}
+				})
+				require.Negative(t, remainingCount, "the rejoin had fewer frames")
+				require.Less(t, linkSize, bulkShardSize/5)
+			})
+		})
+	}
+}
+
+// Lost frames end sessions, so exchanges restart on snapshots that the clients have changed meanwhile.
+func TestIncrementalRejoinUnderLoadAndFrameLoss(t *testing.T) {
+	runWithBulkKeys(t, 3, func(c *Cluster) {
+		c.divergeSites(east, 0)
+		bulkCount := len(c.Operations)
+		c.StartClients(4, 10*time.Millisecond)
+		c.Network.LossRate = 0.02
+		c.Schedule(20*time.Second, func() { c.Network.LossRate = 0 })
+		require.Less(t, c.measureRejoin(east, func(*Frame) {}), bulkShardSize)
+		c.ResolveOperations()
+		c.CheckHistory(c.Operations[bulkCount:]) // The model has only the clients' keys.
+	})
+}
+
+func TestRejoinFromRolledBackDisksTransfersWhatTheyLack(t *testing.T) {
+	runWithBulkKeys(t, 1, func(c *Cluster) {
+		nodes := c.GetSiteNodes(east)
+		var backups []Backup
+		for _, p := range nodes {
+			backups = append(backups, p.CopyDisk())
+		}
+		const lateCount = 20
+		c.writeBulkKeys(200, lateCount, bulkValueSize)
+		// The disks lack the value and the undo record of each late update.
+		changedSize := c.divergeSites(east, 0) + 2*lateCount*bulkValueSize
+		for index, p := range nodes {
+			p.RestoreDisk(backups[index])
+		}
+		require.Less(t, c.measureRejoin(east, func(*Frame) {}), changedSize*13/10)
+	})
+}
+
+func TestRejoinCopiesOnlyShardsWithoutBasis(t *testing.T) {
+	runWithBulkKeys(t, 2, func(c *Cluster) {
+		wiped, kept := c.GetLayout(0), c.GetLayout(1)
+		changedSize := c.divergeSites(east, 0)
+		for _, p := range wiped[:2] {
+			require.False(t, slices.Contains(kept[:], p))
+			p.WipeDisk()
+		}
+		linkSize := c.measureRejoin(east, func(*Frame) {})
+		require.Greater(t, linkSize, bulkShardSize)
+		require.Less(t, linkSize, (bulkShardSize+changedSize)*11/10)
+	})
+}
