@@ -33,6 +33,7 @@ func TestScenarios(t *testing.T) {
 		"site-bit-flips": 0, "cluster-kill": 0, "only-site-restart": 0, "promote-async": time.Second,
 		"arbiter-rollback": time.Second, "manual-promote-cut": time.Second,
 		"remove-needed-nodes": 0, "promote-during-refill": 0, "rejoin-before-export": time.Second, "catch-up": time.Second,
+		"rejoin-incremental": time.Second,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

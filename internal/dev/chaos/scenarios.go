@@ -114,6 +114,8 @@ var Scenarios = []Scenario{
 		Duration: 3 * time.Second, run: runPromotionInAsync},
 	{Name: "promote-rejoin", Summary: "The primary site is destroyed in sync: no data loss, and an empty site rejoins and reaches sync",
 		configure: shortenHysteresis, run: runPromotionAndRejoin},
+	{Name: "rejoin-incremental", Summary: "The old primary rejoins with intact disks, and receives only what changed",
+		Duration: 2 * time.Second, configure: shortenHysteresis, run: runIncrementalRejoin},
 	{Name: "promote-reconcile", Summary: "After a promotion in async, the old disks give every missing write, and the old primary acknowledges nothing",
 		Duration: 3 * time.Second, configure: shortenHysteresis, run: runReconciliation},
 	{Name: "promote-recover", Summary: "The primary site is destroyed in sync-recover", configure: shortenHysteresis, run: runPromotionInRecovery},

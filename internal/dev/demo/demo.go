@@ -59,12 +59,13 @@ type demo struct {
 	// outputMutex orders the lines of the stages and of the load.
 	outputMutex sync.Mutex
 
-	cluster   *devcluster.Cluster
-	endpoints rpc.Endpoints
-	pool      *workload.Pool
-	load      *workload.Run
-	stoppedAt time.Time
-	result    Result
+	cluster     *devcluster.Cluster
+	endpoints   rpc.Endpoints
+	pool        *workload.Pool
+	load        *workload.Run
+	stoppedSite string
+	stoppedAt   time.Time
+	result      Result
 }
 
 // RunDemo starts a cluster, runs every stage and stops the cluster. It fails unless the promotion reports
@@ -85,6 +86,8 @@ func RunDemo(ctx context.Context, options Options) (_ *Result, err error) {
 		{"Fence east and promote west (twinkv dr fence, twinkv dr promote)", d.promoteSecondary},
 		{"Kill a node of west. Temporary third voters keep its shards available", d.killPromotedNode},
 		{"Start east with empty disks and make it the secondary (twinkv dr rejoin)", d.rejoinSite},
+		{"Kill west, whose disks stay intact, and promote east", d.promoteAfterPowerLoss},
+		{"Start west and make it the secondary. It receives only what changed (twinkv dr rejoin)", d.rejoinIncrementally},
 		{"Read back every key and check the clients' history", d.verifyHistory},
 	}
 	for index, stage := range stages {
@@ -203,7 +206,7 @@ func (d *demo) destroyPrimary(ctx context.Context) error {
 	if err := d.cluster.KillProcesses(ctx, devcluster.SiteEast); err != nil {
 		return err
 	}
-	d.stoppedAt = time.Now()
+	d.stoppedSite, d.stoppedAt = devcluster.SiteEast, time.Now()
 	if err := d.cluster.WipeProcesses(ctx, devcluster.SiteEast); err != nil {
 		return err
 	}
@@ -243,7 +246,7 @@ func (d *demo) rejoinSite(ctx context.Context) error {
 	if _, err := twinkvv1.NewAdminClient(connection).Rejoin(ctx, &twinkvv1.RejoinRequest{}); err != nil {
 		return err
 	}
-	if err := d.cluster.StartProcesses(ctx, devcluster.SiteEast); err != nil {
+	if err := d.cluster.StartProcesses(ctx, d.stoppedSite); err != nil {
 		return err
 	}
 	return d.waitForMode(ctx, base.ModeSync)
