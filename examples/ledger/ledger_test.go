@@ -8,8 +8,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strconv"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -81,31 +79,14 @@ func (f *fixture) promoteSecondary(primarySite string) {
 // checkTotal verifies that the balances and the payments in transit add up to the opening balances, and returns
 // the number of credits. No payment may be running.
 func (f *fixture) checkTotal() (creditCount int) {
-	values := map[string][]byte{}
-	for item, err := range f.store.ScanAll(f.t.Context(), nil) {
-		require.NoError(f.t, err)
-		values[string(item.Key)] = item.Value
-	}
-	var totalCents int64
-	for key, value := range values {
-		kind := strings.Split(key, "/")[1]
-		if kind == "balance" {
-			cents, err := strconv.ParseInt(string(value), 10, 64)
-			require.NoError(f.t, err)
-			totalCents += cents
-			continue
-		}
-		var p payment
-		require.NoError(f.t, json.Unmarshal(value, &p))
-		_, isCredited := values[string(makeKey(p.To, "credit/"+p.ID))]
-		if kind == "inbox" || kind == "outbox" && !isCredited {
-			totalCents += p.Cents
-		} else if kind == "credit" {
-			creditCount++
-		}
-	}
-	require.EqualValues(f.t, len(f.accounts)*testOpeningCents, totalCents)
-	return creditCount
+	result, err := auditAccounts(f.t.Context(), f.store, "")
+	require.NoError(f.t, err)
+	require.EqualValues(f.t, len(f.accounts)*testOpeningCents, result.totalCents)
+	return result.creditCount
+}
+
+func TestLiveAuditsBalance(t *testing.T) {
+	require.NoError(t, runLedger(t.Context(), startFixture(t).cluster.GetClientConfigPath()))
 }
 
 // The payer's shard loses its secondary replicas. Its debit then commits in the primary site alone, where a

@@ -1,5 +1,6 @@
 // Command ledger is a payment ledger on twinkv. Customers pay one hot merchant account concurrently, every
-// payment is submitted twice, and some senders stop halfway. It then checks that each cent moved once.
+// payment is submitted twice, and some senders stop halfway. It audits the books while that runs, and then checks
+// that each cent moved once.
 //
 //	go run ./examples/ledger --config DIR/client.toml
 package main
@@ -51,9 +52,18 @@ func runLedger(ctx context.Context, configPath string) error {
 	for index := range customerCount {
 		customers.Go(func() error { return runCustomer(ctx, books, fmt.Sprint(prefix, "-customer-", index), merchant) })
 	}
-	if err := customers.Wait(); err != nil {
+	finished := make(chan error, 1)
+	go func() { finished <- customers.Wait() }()
+	auditCount := 0
+	for ; auditCount == 0 || len(finished) == 0; auditCount++ {
+		if err := checkLiveTotal(ctx, store, prefix); err != nil {
+			return err
+		}
+	}
+	if err := <-finished; err != nil {
 		return err
 	}
+	fmt.Printf("%d audits at snapshots balanced while the payments ran\n", auditCount)
 	const expectedCents = customerCount * paymentsPerCustomer * paymentCents
 	if err := checkBalance(ctx, books, merchant, expectedCents); err != nil {
 		return err
@@ -61,6 +71,15 @@ func runLedger(ctx context.Context, configPath string) error {
 	fmt.Printf("%d payments, each submitted twice, moved %d cents exactly once (highest state ID %d)\n",
 		customerCount*paymentsPerCustomer, expectedCents, store.GetHighestStateID())
 	return nil
+}
+
+func checkLiveTotal(ctx context.Context, store *client.Client, accountPrefix string) error {
+	result, err := auditLive(ctx, store, accountPrefix)
+	expectedCents := int64(result.accountCount-1) * openingCents // The merchant starts with nothing.
+	if err == nil && result.totalCents != expectedCents {
+		err = fmt.Errorf("an audit found %d cents, expected %d", result.totalCents, expectedCents)
+	}
+	return err
 }
 
 func runCustomer(ctx context.Context, books ledger, customer, merchant string) error {

@@ -47,7 +47,8 @@ var (
 // callersByMethod lists the gRPC methods that are not for operators only.
 var callersByMethod = map[string][]string{
 	"Get": readers, "Scan": readers, "Batch": readers, "GetShardMap": readers, "Put": writers, "Delete": writers, "Commit": writers,
-	"GetStatus": readers, "GetHistory": readers, "ListShards": readers, "ListShardLevels": readers,
+	"CreateSnapshot": readers,
+	"GetStatus":      readers, "GetHistory": readers, "ListShards": readers, "ListShardLevels": readers,
 	"Check": readers, "List": readers, "Watch": readers, "ServerReflectionInfo": readers,
 }
 

@@ -1,0 +1,165 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/wire"
+	"github.com/puvela/twinkv/internal/storage/space"
+)
+
+func makeRetentionOptions(retention time.Duration) Options {
+	settings := topology.MakeDefaultSettings()
+	settings.RecoverAfter, settings.HistoryRetention = 2*time.Second, retention
+	return Options{Seed: 1, Settings: settings}
+}
+
+func (c *Cluster) overwriteAllShards() {
+	for shard := range base.ShardID(c.Options.ShardCount) {
+		c.RunOperations(time.Minute, c.NewPut(shard, 0))
+	}
+}
+
+// The frames from the coordinator reach one leader 20 ms late, so that leader uses the old epoch for several writes.
+func TestChainsSurviveDelayedSnapshotRounds(t *testing.T) {
+	t.Parallel()
+	runScenario(t, Options{Seed: 1}, func(c *Cluster) {
+		c.WaitUntilSettled()
+		for index, p := range c.GetNodes() {
+			p.WallOffset = time.Duration(index%3-1) * 5 * time.Second
+		}
+		coordinator, delayed := c.FindLeader(0), c.FindLeader(1)
+		require.NotSame(t, coordinator, delayed)
+		c.Network.Filter = func(frame *Frame) bool {
+			if frame.From == coordinator && frame.To == delayed && frame.Header.Kind == wire.KindShardMessages {
+				c.Network.getRoute(coordinator, delayed).lastArrival[frame.Lane] = c.now + 20*time.Millisecond
+			}
+			return true
+		}
+		worker := c.newClient()
+		worker.isActive, c.clients = true, append(c.clients, worker)
+		for range 10 {
+			worker.writeChain(20)
+			c.scanOnRandomNodes(c.CreateSnapshot(time.Second))
+		}
+		c.Network.Filter = nil
+	})
+}
+
+func TestSnapshotsContinueWithOneNodeDownInEveryMode(t *testing.T) {
+	t.Parallel()
+	runScenario(t, Options{Seed: 1, NodeCount: 4}, func(c *Cluster) {
+		c.WaitUntilSettled()
+		c.StartSnapshotClient(200 * time.Millisecond)
+		coordinator := c.FindLeader(0)
+		coordinator.Kill()
+		c.CreateSnapshot(2 * time.Second)
+		c.RunFor(10 * time.Second) // Third voters replace the dead node.
+		heal := c.Network.CutLink()
+		c.WaitUntil("a snapshot in async", time.Minute, func() bool { return c.counts["snapshot in async"] > 20 })
+		c.Network.LinkJitter = 20 * time.Millisecond
+		heal()
+		c.WaitUntil("sync-recover", time.Minute, func() bool {
+			return c.FindLeader(0).GetNode().GetIdentity().StateID.GetMode() == base.ModeSyncRecover
+		})
+		c.CreateSnapshot(time.Second)
+		require.Positive(t, c.counts["snapshot in sync-recover"])
+		c.Network.LinkJitter = 0
+		coordinator.Start()
+	})
+}
+
+func TestSecondarySnapshotIsAtMostTwoSecondsOld(t *testing.T) {
+	t.Parallel()
+	runScenario(t, Options{Seed: 1}, func(c *Cluster) {
+		c.WaitUntilSettled()
+		c.CheckSnapshotProgress()
+		c.StartClients(2, 100*time.Millisecond)
+		for range 200 {
+			c.RunFor(50 * time.Millisecond)
+			for _, p := range c.GetSiteNodes(west) {
+				progress := p.GetNode().GetSnapshotProgress()
+				require.Empty(t, progress.Missing)
+				require.Less(t, StartTime.Add(c.now).Sub(progress.Snapshot.GetTime()), 2*time.Second)
+			}
+		}
+	})
+}
+
+// The outage outlasts history_retention, the secondary site restarts in it, and its replicas are then replaced by shard
+// transfers.
+func TestHistoryOfSecondarySnapshotSurvivesOutage(t *testing.T) {
+	t.Parallel()
+	options := makeRetentionOptions(time.Second)
+	options.ShardCount, options.MaxArchiveSize = 1, 1
+	runScenario(t, options, func(c *Cluster) {
+		c.WaitUntilSettled()
+		c.overwriteAllShards()
+		c.CheckSnapshotProgress()
+		heal, voter := c.Network.CutLink(), c.GetLayout(0)[topology.SlotSecondaryVoter]
+		c.RunFor(time.Second)
+		held := voter.GetNode().GetSnapshotProgress().Snapshot
+		c.overwriteAllShards()
+		voter.WaitForSnapshotCode(c.CreateSnapshot(time.Minute), 0, command.CodeSnapshotUnavailable)
+		voter.CutPower()
+		for range 600 {
+			c.overwriteAllShards()
+			c.RunFor(50 * time.Millisecond)
+		}
+		voter.Start()
+		heal()
+		c.WaitUntil("a shard transfer", time.Minute, func() bool {
+			return voter.GetGroup(0) != nil && voter.GetGroup(0).GetAppliedMeta().Index > 600
+		})
+		_, err := voter.GetNode().GetStore().HasEffect(0, 300)
+		require.Error(t, err, "the replica must not have applied the log itself")
+		voter.WaitForSnapshotCode(held, 0, command.CodeOK)
+		voter.WaitForSnapshotCode(held, 0, command.CodeSnapshotExpired)
+	})
+}
+
+func TestHistoryIsDeletedByAgeAndByFullDisk(t *testing.T) {
+	t.Parallel()
+	runScenario(t, makeRetentionOptions(20*time.Second), func(c *Cluster) {
+		c.WaitUntilSettled()
+		c.overwriteAllShards()
+		snapshot := c.CreateSnapshot(time.Second)
+		c.overwriteAllShards()
+		full, other := c.GetLayout(0)[topology.SlotLearner], c.GetLayout(0)[topology.SlotLeader]
+		full.WaitForSnapshotCode(snapshot, 0, command.CodeOK)
+		c.RunFor(time.Second)
+		hasUndoRecords := func(p *Process) bool { return len(p.listStateKeys([]byte("u"))) > 0 }
+		require.True(t, hasUndoRecords(full))
+
+		full.DiskUsage.Level = space.LevelFull
+		c.PollUntil("the full node to delete its history", 3*time.Second, func() bool { return !hasUndoRecords(full) })
+		full.DiskUsage.Level = space.LevelNormal
+		full.WaitForSnapshotCode(snapshot, 0, command.CodeSnapshotExpired)
+		other.WaitForSnapshotCode(snapshot, 0, command.CodeOK)
+
+		other.WaitForSnapshotCode(snapshot, 0, command.CodeSnapshotExpired)
+		require.Greater(t, StartTime.Add(c.now).Sub(snapshot.GetTime()), 20*time.Second)
+		c.PollUntil("expired history to be deleted", time.Minute, func() bool { return !hasUndoRecords(other) })
+	})
+}
+
+func TestPromotionExpiresEarlierSnapshots(t *testing.T) {
+	t.Parallel()
+	runScenario(t, Options{Seed: 1}, func(c *Cluster) {
+		c.WaitUntilSettled()
+		c.overwriteAllShards()
+		earlier := c.CreateSnapshot(time.Second)
+		for _, p := range c.GetSite(east) {
+			p.holdDown()
+		}
+		c.CheckPromotion(c.promoteAfterRefusal(west, noEvidence))
+		c.overwriteAllShards()
+		c.FindLeader(0).WaitForSnapshotCode(earlier, 0, command.CodeSnapshotExpired)
+		c.FindLeader(0).WaitForSnapshotCode(c.CreateSnapshot(time.Minute), 0, command.CodeOK)
+	})
+}
