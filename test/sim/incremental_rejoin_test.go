@@ -10,6 +10,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/wire"
 	"github.com/puvela/twinkv/internal/failover"
 )
@@ -25,14 +26,19 @@ const (
 
 // writeBulkKeys writes incompressible values to count keys of each shard, or deletes them if valueSize is zero.
 func (c *Cluster) writeBulkKeys(first, count, valueSize int) {
-	for number := first; number < first+count; number++ {
+	const keysPerCommand = 10
+	for start, end := first, first+count; start < end; start += keysPerCommand {
 		var operations []*Operation
 		for shard := range base.ShardID(c.Options.ShardCount) {
-			write := command.Write{Key: fmt.Appendf(nil, "bulk-%d-%d", shard, number), Delete: valueSize == 0}
-			for range valueSize {
-				write.Value = append(write.Value, byte(c.Random.Uint32()))
+			var update command.Command
+			for number := start; number < min(start+keysPerCommand, end); number++ {
+				write := command.Write{Key: fmt.Appendf(nil, "bulk-%d-%d", shard, number), Delete: valueSize == 0}
+				for range valueSize {
+					write.Value = append(write.Value, byte(c.Random.Uint32()))
+				}
+				update.Writes = append(update.Writes, write)
 			}
-			operations = append(operations, c.NewWrite(shard, command.Command{Writes: []command.Write{write}}))
+			operations = append(operations, c.NewWrite(shard, update))
 		}
 		c.RunOperations(time.Minute, operations...)
 	}
@@ -87,7 +93,6 @@ func runWithBulkKeys(t *testing.T, shardCount int, scenario func(*Cluster)) {
 	})
 }
 
-// Three shards on four nodes are placed irregularly, so only the promotion's plan says which nodes hold each.
 func TestRejoinTransfersOnlyChangesAfterEachPromotion(t *testing.T) {
 	runWithBulkKeys(t, 3, func(c *Cluster) {
 		for index, primary := range []base.SiteID{east, west, east} {
@@ -96,6 +101,17 @@ func TestRejoinTransfersOnlyChangesAfterEachPromotion(t *testing.T) {
 			t.Logf("linkSize=%d changedSize=%d", linkSize, changedSize)
 			require.Less(t, linkSize, changedSize*13/10)
 		}
+	})
+}
+
+// The promoted site's layouts are irregular, so only the promotion's plan says which nodes of the old site hold a shard.
+func TestRejoinIsIncrementalAfterNodeMissedPromotion(t *testing.T) {
+	runWithBulkKeys(t, 2, func(c *Cluster) {
+		c.GetLayout(0)[topology.SlotLearner].holdDown()
+		changedSize := c.divergeSites(east, 0)
+		c.AllowsRebuilds = true
+		linkSize := c.measureRejoin(east, func(*Frame) { c.Schedule(0, func() { c.RestoreSite(west) }) })
+		require.Less(t, linkSize, changedSize*13/10)
 	})
 }
 

@@ -271,6 +271,11 @@ func RunRandomPromotion(c *Cluster) {
 			return
 		}
 		c.WaitUntilSettled()
+		if slices.ContainsFunc(c.GetNodes(), func(p *Process) bool {
+			return p.IsRunning() && p.GetNode().CollectMeasurements().Storage.ReusedSize > 0
+		}) {
+			c.counts["rejoin that reused a quarantined store"]++
+		}
 	}
 	c.Converge()
 }
