@@ -126,8 +126,13 @@ func TestThirdVoterPassesOnItsEntries(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runThirdVoterTest(t, Options{MaxArchiveSize: 1 << 10}, func(c *Cluster, layout shardLayout) {
 				defer c.Network.CutLink()()
-				c.waitForThirdVoter()
+				third := c.waitForThirdVoter()
 				c.dropEntriesTo(layout[topology.SlotPrimaryVoter])
+				c.runPuts(putCount)
+				for _, p := range []*Process{third, layout[topology.SlotLeader]} { // Both forget what the other voter holds.
+					p.Kill()
+					p.Start()
+				}
 				c.runPuts(putCount)
 				layout[topology.SlotLeader].WipeDisk()
 				defer layout[topology.SlotLeader].Start()

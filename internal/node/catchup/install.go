@@ -85,7 +85,7 @@ func (i *install) writeChunk(store *kv.Store, shard base.ShardID, data []byte) e
 func (p *puller) switchState(t *transfer, term base.Term) {
 	staged := t.install
 	view, exists := p.host.GetReplica(t.shard)
-	if !exists || staged.meta.Index < view.getNeededIndex() || !p.host.BeginInstall(t.shard) {
+	if !exists || staged.meta.Index < view.getNeededIndex() || p.commitHeldEntry(t, term) || !p.host.BeginInstall(t.shard) {
 		p.abortInstall(t)
 		p.postpone(t)
 		return
@@ -101,6 +101,14 @@ func (p *puller) switchState(t *transfer, term base.Term) {
 			p.host.FinishInstall(t.shard, term, &staged.meta)
 		})
 	})
+}
+
+// commitHeldEntry reports whether the staged snapshot is log-only and ends at an entry of the replica's log, which it
+// then commits. Installing it would discard entries that may have committed with this replica and only one other.
+// An entry that the replica lacks committed without it, so two replicas with data hold all entries up to that one.
+func (p *puller) commitHeldEntry(t *transfer, term base.Term) bool {
+	meta := t.install.meta
+	return meta.IsLogOnly && p.host.AppendCommitted(t.shard, term, 0, meta.EntryID, nil) == nil
 }
 
 func (p *puller) abortInstall(t *transfer) {

@@ -47,7 +47,7 @@ func (r *replica) archiveOldestEntries(through base.LogIndex, maxSize int) (size
 // checkpoint's entries are archived, so the archive exceeds the limit by at most that many, and the
 // entries that running transfers have pinned.
 //
-// It spares the complete archive of a log-only replica. Those entries are not in any applied state here, so they
+// It spares the archive of a log-only replica. Those entries are not in any applied state here, so they
 // may be the second of only two copies. A repair ends their growth, and a full disk refuses puts.
 func (p *Partition) limitArchive() {
 	p.archiveLimitedAt = p.now
@@ -55,15 +55,14 @@ func (p *Partition) limitArchive() {
 	var sparedSize int64
 	for r := range p.iterateReplicas {
 		state, _ := p.store.GetShardState(r.shard)
-		isIncomplete := state.ArchiveFirst > r.group.GetDiscardIndex()+1
 		switch {
 		case state.ArchiveFirst == 0:
-		case r.group.IsLogOnly() && !isIncomplete:
+		case r.group.IsLogOnly():
 			sparedSize += state.ArchiveSize
 		default:
 			archives = append(archives, catchup.ArchiveExtent{
 				Shard: r.shard, First: state.ArchiveFirst, Last: state.ArchiveLast, Size: state.ArchiveSize,
-				IsIncomplete: isIncomplete,
+				IsIncomplete: state.ArchiveFirst > r.group.GetDiscardIndex()+1,
 			})
 		}
 	}

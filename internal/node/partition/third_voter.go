@@ -26,7 +26,8 @@ type thirdVoterState struct {
 // trackBareMajority follows updateStatus, and reports whether the leader must be visited again.
 func (r *replica) trackBareMajority() bool {
 	l, now := r.leadership, r.partition.now
-	isUnprotected := l.status.has(statusUnprotected)
+	// A leader that is elected as the link fails serves only from the mode switch on, and that time counts too.
+	isUnprotected := l.status.has(statusUnprotected) || !l.status.has(statusServing) && !r.isProtected()
 	if !isUnprotected {
 		l.unprotectedAt = 0
 	} else if l.unprotectedAt == 0 {
