@@ -53,6 +53,8 @@ type pebbleEngine struct {
 	// incompleteFiles holds the names of the files that are being written, which the scrub skips.
 	incompleteFiles    sync.Map
 	compactionFailedAt atomic.Pointer[time.Time]
+	// ingestionCount numbers the files of writeTable.
+	ingestionCount atomic.Uint64
 
 	// maintenance counts the goroutines of repeatTask, which stopMaintenance ends.
 	maintenance     sync.WaitGroup

@@ -14,9 +14,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const (
@@ -25,8 +23,6 @@ const (
 	// Files whose damage persists are searched again after these intervals.
 	tableRecheckInterval = 10 * time.Second
 	blobRecheckInterval  = time.Minute
-	// replacementName is the table that ReplaceRange ingests.
-	replacementName = "replacement.tmp"
 )
 
 // damageTracker records which files are damaged, and which keys that makes unreadable.
@@ -241,20 +237,8 @@ func (e *pebbleEngine) exciseRange(span pebble.KeyRange, items []Item) error {
 	if len(items) == 0 {
 		return e.db.Excise(context.Background(), span)
 	}
-	path := filepath.Join(e.path, replacementName)
-	// After a crash, the name may still be a link to an ingested table.
-	if err := ignoreDeletedFile(e.files.Remove(path)); err != nil {
-		return err
-	}
-	file, err := e.files.Create(path, vfs.WriteCategoryUnspecified)
+	path, err := e.writeTable(slices.Values(items))
 	if err != nil {
-		return err
-	}
-	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), e.options.MakeWriterOptions(0, e.db.TableFormat()))
-	for _, item := range items {
-		err = errors.Join(err, writer.Set(item.Key, item.Value))
-	}
-	if err := errors.Join(err, writer.Close()); err != nil {
 		return err
 	}
 	_, err = e.db.IngestAndExcise(context.Background(), []string{path}, nil, nil, span)

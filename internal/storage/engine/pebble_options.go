@@ -24,6 +24,8 @@ const (
 	memTableCount = 4
 	// minSeparatedSize is the smallest value that is stored in a blob file, which compactions do not rewrite.
 	minSeparatedSize = 256
+	// lastLevel is the index of the level that holds about 90% of the keys.
+	lastLevel = 6
 )
 
 // PebbleOptions configures OpenPebble. The zero value is valid.

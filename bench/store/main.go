@@ -1,0 +1,175 @@
+// Command store measures the applied state of one node with many keys: the time to open it, the peak rate of
+// put-if-absent with random IDs beside reads of old records, and the memory. It checks every result.
+//
+//	go run ./bench/store -directory D -keys 380000000 -fill     # once; about 7 GB
+//	go run ./bench/store -directory D -keys 380000000
+package main
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"math/rand/v2"
+	"os"
+	"runtime/debug"
+	"runtime/pprof"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/puvela/twinkv/internal/config"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/kv"
+)
+
+const (
+	// shardCount and nodeWriteRate are the replicas and the writes per second of a node in the reference run.
+	shardCount    = 1333
+	nodeWriteRate = 4000
+	// batchWriteCount writes share a storage batch, and one read of an old record follows them.
+	batchWriteCount = 20
+	// checkpointWriteCount is about the number of writes between two checkpoints of the reference run.
+	checkpointWriteCount = 320_000
+	// heapHeadroomPercent is that of a node whose default cache is full.
+	heapHeadroomPercent = 37
+)
+
+var (
+	directory   = flag.String("directory", "", "directory of the store (required)")
+	keyCount    = flag.Uint64("keys", 1_000_000, "number of old keys, which have empty values")
+	isFilling   = flag.Bool("fill", false, "create the store, and measure nothing")
+	cacheSize   = flag.Int64("cache-mib", config.DefaultCacheSize>>20, "cache_size in MiB")
+	valueSize   = flag.Uint("value-size", 100, "bytes per new value")
+	writeCount  = flag.Int64("writes", 3_000_000, "number of writes to measure")
+	profilePath = flag.String("cpu-profile", "", "file for a CPU profile")
+)
+
+func main() {
+	flag.Parse()
+	if *directory == "" || *keyCount < shardCount {
+		log.Fatalf("-directory=%q must be set, and -keys=%d must be at least %d", *directory, *keyCount, shardCount)
+	}
+	debug.SetGCPercent(heapHeadroomPercent)
+	run := measureStore
+	if *isFilling {
+		run = fillStore
+	}
+	if *profilePath != "" {
+		file, err := os.Create(*profilePath)
+		if err = errors.Join(err, pprof.StartCPUProfile(file)); err != nil {
+			log.Fatal(err)
+		}
+	}
+	if err := run(); err != nil {
+		log.Fatal(err)
+	}
+	pprof.StopCPUProfile()
+}
+
+func openStore() (engine.Engine, *kv.Store, error) {
+	database, err := engine.OpenPebble(*directory, engine.PebbleOptions{CacheSize: *cacheSize << 20})
+	if err != nil {
+		return nil, nil, err
+	}
+	store, err := kv.Open(database, kv.Options{})
+	return database, store, err
+}
+
+func measureStore() error {
+	openStart := time.Now()
+	database, store, err := openStore()
+	if err != nil {
+		return err
+	}
+	start := time.Now()
+	var workers errgroup.Group
+	var startedCount atomic.Int64
+	for index := range config.DefaultApplyWorkerCount {
+		workers.Go(func() error { return runWorker(store, index, &startedCount, &workers) })
+	}
+	if err := workers.Wait(); err != nil {
+		return err
+	}
+	elapsed := time.Since(start)
+	var usage unix.Rusage
+	if err := errors.Join(store.Flush(), database.Close(), unix.Getrusage(unix.RUSAGE_SELF, &usage)); err != nil {
+		return err
+	}
+	return json.NewEncoder(os.Stdout).Encode(map[string]int64{
+		"key_count":               int64(*keyCount),
+		"open_ms":                 start.Sub(openStart).Milliseconds(),
+		"writes_per_second":       int64(float64(*writeCount) / elapsed.Seconds()),
+		"cpu_ns_per_write":        (usage.Utime.Nano() + usage.Stime.Nano()) / *writeCount,
+		"written_bytes_per_write": usage.Oublock * 512 / *writeCount,
+		"max_resident_mib":        usage.Maxrss >> 10,
+	})
+}
+
+// runWorker does the work of the apply worker with workerIndex, until all workers have started -writes writes.
+func runWorker(store *kv.Store, workerIndex int, startedCount *atomic.Int64, tasks *errgroup.Group) error {
+	const workerCount = config.DefaultApplyWorkerCount
+	batch, levelSizes := store.NewBatch(), listLevelSizes()
+	states, err := store.LoadShards()
+	if err != nil || len(states) != shardCount {
+		return errors.Join(err, fmt.Errorf("the store has %d shards, expected %d: use -fill first", len(states), shardCount))
+	}
+	insertion := command.Command{Conditions: make([]command.Condition, 1), Writes: make([]command.Write, 1)}
+	entries, results := make([]raft.Entry, 1), make([]command.Result, 1)
+	for count := startedCount.Add(batchWriteCount); count <= *writeCount; count = startedCount.Add(batchWriteCount) {
+		if count%checkpointWriteCount == 0 {
+			tasks.Go(store.Flush)
+		}
+		var shard base.ShardID
+		for range batchWriteCount {
+			shard = base.ShardID(rand.IntN(shardCount/workerCount)*workerCount + workerIndex)
+			randomizeInsertion(&insertion)
+			states[shard].Applied.Index++
+			index := states[shard].Applied.Index
+			entries[0] = raft.Entry{
+				Index: index, Term: 1, Kind: raft.EntryNormal, Time: uint32(index * shardCount / nodeWriteRate),
+				Data: command.AppendCommand(entries[0].Data[:0], &insertion),
+			}
+			if err := batch.Apply(shard, entries, results); err != nil {
+				return err
+			}
+			if results[0].Status != command.StatusApplied {
+				return fmt.Errorf("shard=%d: the put-if-absent of a new key has status=%d", shard, results[0].Status)
+			}
+		}
+		if err := errors.Join(batch.Commit(), readOldRecord(store, shard, levelSizes[0])); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func appendRandomBytes(buffer []byte, size uint) []byte {
+	for uint(len(buffer)) < size {
+		buffer = binary.LittleEndian.AppendUint64(buffer, rand.Uint64())
+	}
+	return buffer[:size]
+}
+
+// randomizeInsertion chooses an odd ID, which no old key has.
+func randomizeInsertion(insertion *command.Command) {
+	write := &insertion.Writes[0]
+	write.Key, write.Value = appendKey(write.Key[:0], rand.Uint64()|1), appendRandomBytes(write.Value[:0], *valueSize)
+	insertion.Conditions[0].Key, insertion.RequestID = write.Key, appendRandomBytes(insertion.RequestID[:0], 16)
+}
+
+func readOldRecord(store *kv.Store, shard base.ShardID, levelSize uint64) error {
+	key := appendKey(nil, computeOldID(shard, levelSize, rand.Uint64N(levelSize)))
+	page, err := store.Query(shard, &command.Query{Kind: command.QueryGet, Key: key})
+	if err == nil && (len(page.Items) != 1 || page.Items[0].Version != oldVersion) {
+		return fmt.Errorf("shard=%d: old key %s has the items %v: is -keys that of -fill?", shard, key, page.Items)
+	}
+	return err
+}

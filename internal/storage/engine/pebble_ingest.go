@@ -1,0 +1,49 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Ingester is implemented by the Engine of OpenPebble.
+type Ingester interface {
+	// IngestItems durably stores items, which are sorted by key, as one table that bypasses the memtables.
+	// Calls may be concurrent. No uncommitted or unflushed batch may change the same keys.
+	IngestItems(items iter.Seq[Item]) error
+}
+
+func (e *pebbleEngine) IngestItems(items iter.Seq[Item]) error {
+	path, err := e.writeTable(items)
+	if err == nil {
+		err = e.db.Ingest(context.Background(), []string{path})
+	}
+	return e.classifyError(err)
+}
+
+// writeTable returns the path of a new table for ingestion.
+func (e *pebbleEngine) writeTable(items iter.Seq[Item]) (string, error) {
+	path := filepath.Join(e.path, fmt.Sprintf("ingestion-%d.tmp", e.ingestionCount.Add(1)))
+	// After a crash, the name may still be a link to an ingested table.
+	if err := ignoreDeletedFile(e.files.Remove(path)); err != nil {
+		return "", err
+	}
+	file, err := e.files.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return "", err
+	}
+	options := e.options.MakeWriterOptions(lastLevel, e.db.TableFormat())
+	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
+	for item := range items {
+		if err = writer.Set(item.Key, item.Value); err != nil {
+			break
+		}
+	}
+	return path, errors.Join(err, writer.Close())
+}
