@@ -5,6 +5,7 @@
 #   bench/run.sh --rate 60000 --connections 2000 --duration 60s --warmup 10s     # the reference run
 #
 # Environment: TWINKV (bin/twinkv), NODES (60), SHARDS (20000), DEV_FLAGS (more flags for `dev up`),
+# CORES_PER_NODE (pins each storage node to its own cores; pass --gomaxprocs in DEV_FLAGS too),
 # TIMELINE (a file for the per-second figures). The data goes below TMPDIR, which must be on a real disk.
 set -euo pipefail
 twinkv=${TWINKV:-bin/twinkv}
@@ -12,6 +13,13 @@ directory=$(mktemp -d)
 trap '"$twinkv" dev down --dir "$directory/cluster" --delete >/dev/null; rm -rf "$directory"' EXIT
 # shellcheck disable=SC2086
 "$twinkv" dev up --dir "$directory/cluster" --nodes "${NODES:-60}" --shards "${SHARDS:-20000}" --detach ${DEV_FLAGS:-} >/dev/null
+if [[ ${CORES_PER_NODE:-} ]]; then
+	first_core=0
+	for pid in $("$twinkv" dev list --dir "$directory/cluster" -o json | jq '.[] | select(.role == "storage") | .pid'); do
+		taskset --all-tasks --pid --cpu-list "$first_core-$((first_core + CORES_PER_NODE - 1))" "$pid" >/dev/null
+		first_core=$((first_core + CORES_PER_NODE))
+	done
+fi
 device=$(basename "$(findmnt --noheadings --output SOURCE --target "$directory")")
 
 read_counters() {

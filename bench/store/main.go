@@ -48,7 +48,7 @@ var (
 	isFilling   = flag.Bool("fill", false, "create the store, and measure nothing")
 	cacheSize   = flag.Int64("cache-mib", config.DefaultCacheSize>>20, "cache_size in MiB")
 	valueSize   = flag.Uint("value-size", 100, "bytes per new value")
-	writeCount  = flag.Int64("writes", 3_000_000, "number of writes to measure")
+	writeCount  = flag.Int64("writes", 2_000_000, "number of writes with a cold cache, and again with a warm one")
 	profilePath = flag.String("cpu-profile", "", "file for a CPU profile")
 )
 
@@ -89,28 +89,33 @@ func measureStore() error {
 	if err != nil {
 		return err
 	}
+	openTime := time.Since(openStart)
+	coldRate, coldErr := measureWriteRate(store)
+	warmRate, warmErr := measureWriteRate(store)
+	var usage unix.Rusage
+	if err := errors.Join(coldErr, warmErr, store.Flush(), database.Close(), unix.Getrusage(unix.RUSAGE_SELF, &usage)); err != nil {
+		return err
+	}
+	return json.NewEncoder(os.Stdout).Encode(map[string]int64{
+		"key_count":               int64(*keyCount),
+		"open_ms":                 openTime.Milliseconds(),
+		"writes_per_second":       warmRate,
+		"cold_writes_per_second":  coldRate,
+		"cpu_ns_per_write":        (usage.Utime.Nano() + usage.Stime.Nano()) / (2 * *writeCount),
+		"written_bytes_per_write": usage.Oublock * 512 / (2 * *writeCount),
+		"max_resident_mib":        usage.Maxrss >> 10,
+	})
+}
+
+func measureWriteRate(store *kv.Store) (writesPerSecond int64, err error) {
 	start := time.Now()
 	var workers errgroup.Group
 	var startedCount atomic.Int64
 	for index := range config.DefaultApplyWorkerCount {
 		workers.Go(func() error { return runWorker(store, index, &startedCount, &workers) })
 	}
-	if err := workers.Wait(); err != nil {
-		return err
-	}
-	elapsed := time.Since(start)
-	var usage unix.Rusage
-	if err := errors.Join(store.Flush(), database.Close(), unix.Getrusage(unix.RUSAGE_SELF, &usage)); err != nil {
-		return err
-	}
-	return json.NewEncoder(os.Stdout).Encode(map[string]int64{
-		"key_count":               int64(*keyCount),
-		"open_ms":                 start.Sub(openStart).Milliseconds(),
-		"writes_per_second":       int64(float64(*writeCount) / elapsed.Seconds()),
-		"cpu_ns_per_write":        (usage.Utime.Nano() + usage.Stime.Nano()) / *writeCount,
-		"written_bytes_per_write": usage.Oublock * 512 / *writeCount,
-		"max_resident_mib":        usage.Maxrss >> 10,
-	})
+	err = workers.Wait()
+	return int64(float64(*writeCount) / time.Since(start).Seconds()), err
 }
 
 // runWorker does the work of the apply worker with workerIndex, until all workers have started -writes writes.

@@ -34,6 +34,7 @@ type pebbleEngine struct {
 	pebbleReader
 	db        *pebble.DB
 	buffer    writeBuffer
+	filter    *keyFilter
 	pacer     *writePacer
 	lock      *disk.Directory
 	logger    *slog.Logger
@@ -82,7 +83,7 @@ func OpenPebble(path string, options PebbleOptions) (Engine, error) {
 	e := &pebbleEngine{
 		lock: lock, logger: options.Logger, onFailure: options.OnFailure, failed: make(chan struct{}),
 		path: path, files: cmp.Or(options.FileSystem, vfs.Default), cache: pebble.NewCache(options.CacheSize),
-		pacer: newWritePacer(), stopMaintenance: cancel,
+		filter: newKeyFilter(), pacer: newWritePacer(), stopMaintenance: cancel,
 		damage: damageTracker{logger: options.Logger, files: map[string]*damagedFile{}},
 	}
 	defer e.cache.Unref() // The database holds its own reference.
@@ -105,11 +106,19 @@ func OpenPebble(path string, options PebbleOptions) (Engine, error) {
 	e.buffer.moveSize = int(options.MemTableSize / movesPerMemTable)
 	e.buffer.target = &pebbleBatch{engine: e, batch: e.db.NewBatch(pebble.WithMaxRetainedSizeBytes(2 * maxBufferGrowth * e.buffer.moveSize))}
 	if !options.ReadOnly {
+		loader := &filterLoader{engine: e, maxSize: options.getMaxFilterSize(), releaseCache: func() {}}
+		e.repeatTask(ctx, filterRefreshInterval, loader.refreshFilters)
+		e.repeatTask(ctx, backlogInterval, e.measureBacklog)
 		e.repeatTask(ctx, scrubInterval, e.scrubFiles)
 		e.repeatTask(ctx, locateInterval, e.locateDamage)
 		e.repeatTask(ctx, reclaimInterval, e.reclaimSpace)
 	}
 	return e, nil
+}
+
+func (e *pebbleEngine) measureBacklog(context.Context) error {
+	e.pacer.sublevelCount.Store(int64(len(e.db.DebugCurrentVersion().L0SublevelFiles)))
+	return nil
 }
 
 func (e *pebbleEngine) makeEventListener() *pebble.EventListener {
@@ -249,25 +258,11 @@ func (e *pebbleEngine) Get(key, buffer []byte, maxSize int) ([]byte, bool, error
 	if value, found, isChanged := e.buffer.get(key, buffer, maxSize); isChanged {
 		return value, found, e.getFailure()
 	}
-	if maxSize == WholeValue {
-		return e.pebbleReader.Get(key, buffer, maxSize)
+	// A key stays in the buffer until the filter has it, so the buffer must be searched first.
+	if !e.filter.mayContain(key) {
+		return buffer, false, e.getFailure()
 	}
-	return e.probeKey(key, buffer, maxSize)
-}
-
-// probeKey is Get for a condition or a request ID, whose key is usually absent. Pebble's own Get ignores the
-// Bloom filters of the last level, and so reads a data block for every absent key.
-func (e *pebbleEngine) probeKey(key, buffer []byte, maxSize int) (_ []byte, found bool, err error) {
-	iterator, err := e.db.NewIter(&pebble.IterOptions{UseL6Filters: true})
-	if err != nil {
-		return buffer, false, e.recordFailure(err)
-	}
-	if found = iterator.SeekPrefixGE(key); found { // With the default comparer, the prefix is the whole key.
-		var value []byte
-		value, err = iterator.ValueAndErr()
-		buffer = append(buffer, value[:min(len(value), maxSize)]...)
-	}
-	return buffer, found, e.classifyError(cmp.Or(err, iterator.Close()))
+	return e.pebbleReader.Get(key, buffer, maxSize)
 }
 
 func (e *pebbleEngine) Scan(start, end []byte, visit func(key, value []byte) bool) error {
@@ -300,7 +295,12 @@ func (e *pebbleEngine) Flush() error {
 		if err := e.buffer.moveChanges(); err != nil {
 			return err
 		}
-		return e.db.Flush()
+		source := e.filter.sealSource()
+		if err := e.db.Flush(); err != nil {
+			return err
+		}
+		e.filter.finishSource(source)
+		return nil
 	}))
 }
 
@@ -358,10 +358,13 @@ type pebbleBatch struct {
 	// samplers is indexed by changeKind, and belongs to one round of the garbageEstimate.
 	samplers [changeDeleteRange + 1]changeSampler
 	round    uint64
+	// filterHashes are those of the keys that batch sets.
+	filterHashes []uint64
 }
 
 func (b *pebbleBatch) Set(key, header, body []byte) {
 	b.sampleChange(changeSet, key, nil)
+	b.filterHashes = append(b.filterHashes, computeFilterHash(key))
 	operation := b.batch.SetDeferred(len(key), len(header)+len(body))
 	copy(operation.Key, key)
 	copy(operation.Value[copy(operation.Value, header):], body)
@@ -389,5 +392,8 @@ func (b *pebbleBatch) Commit() error {
 	}
 	b.engine.pacer.recordChanges(b.batch.Len())
 	b.engine.reclaim.changedSize.Add(int64(b.batch.Len()))
-	return b.engine.recordFailure(b.batch.Commit(pebble.NoSync))
+	err := b.batch.Commit(pebble.NoSync)
+	b.engine.filter.addHashes(b.filterHashes)
+	b.filterHashes = b.filterHashes[:0]
+	return b.engine.recordFailure(err)
 }

@@ -237,10 +237,11 @@ func (e *pebbleEngine) exciseRange(span pebble.KeyRange, items []Item) error {
 	if len(items) == 0 {
 		return e.db.Excise(context.Background(), span)
 	}
-	path, err := e.writeTable(slices.Values(items))
+	path, bounds, err := e.writeTable(slices.Values(items))
 	if err != nil {
 		return err
 	}
+	defer e.filter.finishSource(e.filter.addRangeSource(bounds))
 	_, err = e.db.IngestAndExcise(context.Background(), []string{path}, nil, nil, span)
 	return err
 }

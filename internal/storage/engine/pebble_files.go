@@ -48,8 +48,9 @@ func (f bufferedFS) Create(path string, category vfs.DiskWriteCategory) (vfs.Fil
 		f.engine.incompleteFiles.Delete(name)
 		return nil, err
 	}
+	paced := &pacedWriter{file: file, pacer: f.engine.pacer, resumedAt: time.Now()}
 	return &bufferedFile{
-		File: file, writer: bufio.NewWriterSize(pacedWriter{file, f.engine.pacer}, tableWriteSize),
+		File: file, writer: bufio.NewWriterSize(paced, tableWriteSize),
 		onClose: func() { time.AfterFunc(abandonedFileTimeout, func() { f.engine.incompleteFiles.Delete(name) }) },
 	}, nil
 }

@@ -76,7 +76,10 @@ func (b *pebbleBatch) sampleChange(kind changeKind, start, end []byte) {
 
 // measureKeys reads no blob file. After an error its result is too low, which only delays a compaction.
 func (e *pebbleEngine) measureKeys(start, end []byte) (size int64) {
-	iterator, err := e.db.NewIter(&pebble.IterOptions{UpperBound: end, UseL6Filters: true})
+	if end == nil && !e.filter.mayContain(start) {
+		return 0
+	}
+	iterator, err := e.db.NewIter(&pebble.IterOptions{UpperBound: end})
 	if err != nil {
 		return 0
 	}

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -20,23 +21,24 @@ type Ingester interface {
 }
 
 func (e *pebbleEngine) IngestItems(items iter.Seq[Item]) error {
-	path, err := e.writeTable(items)
+	path, bounds, err := e.writeTable(items)
 	if err == nil {
+		defer e.filter.finishSource(e.filter.addRangeSource(bounds))
 		err = e.db.Ingest(context.Background(), []string{path})
 	}
 	return e.classifyError(err)
 }
 
-// writeTable returns the path of a new table for ingestion.
-func (e *pebbleEngine) writeTable(items iter.Seq[Item]) (string, error) {
-	path := filepath.Join(e.path, fmt.Sprintf("ingestion-%d.tmp", e.ingestionCount.Add(1)))
+// writeTable returns the path of a new table. Its ingestion must be announced to the keyFilter, with bounds.
+func (e *pebbleEngine) writeTable(items iter.Seq[Item]) (path string, bounds KeyRange, err error) {
+	path = filepath.Join(e.path, fmt.Sprintf("ingestion-%d.tmp", e.ingestionCount.Add(1)))
 	// After a crash, the name may still be a link to an ingested table.
 	if err := ignoreDeletedFile(e.files.Remove(path)); err != nil {
-		return "", err
+		return "", bounds, err
 	}
 	file, err := e.files.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
-		return "", err
+		return "", bounds, err
 	}
 	options := e.options.MakeWriterOptions(lastLevel, e.db.TableFormat())
 	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
@@ -44,6 +46,10 @@ func (e *pebbleEngine) writeTable(items iter.Seq[Item]) (string, error) {
 		if err = writer.Set(item.Key, item.Value); err != nil {
 			break
 		}
+		if bounds.Start == nil {
+			bounds.Start = bytes.Clone(item.Key)
+		}
+		bounds.End = append(append(bounds.End[:0], item.Key...), 0)
 	}
-	return path, errors.Join(err, writer.Close())
+	return path, bounds, errors.Join(err, writer.Close())
 }

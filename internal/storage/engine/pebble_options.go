@@ -24,8 +24,14 @@ const (
 	memTableCount = 4
 	// minSeparatedSize is the smallest value that is stored in a blob file, which compactions do not rewrite.
 	minSeparatedSize = 256
+	// compactedSublevelCount is the number of flushes that one compaction of level 0 merges.
+	compactedSublevelCount = 8
 	// lastLevel is the index of the level that holds about 90% of the keys.
 	lastLevel = 6
+	// The filters of the last level take most of the memory, and have 1% false positives. A lookup tests up to a dozen
+	// filters of the other levels, which therefore get more bits for each key. One policy reads both kinds.
+	lastLevelFilterPolicy  = bloom.FilterPolicy(10)
+	upperLevelFilterPolicy = bloom.FilterPolicy(16)
 )
 
 // PebbleOptions configures OpenPebble. The zero value is valid.
@@ -63,6 +69,10 @@ func (o *PebbleOptions) applyDefaults() error {
 	return nil
 }
 
+// getMaxFilterSize returns the part of CacheSize that resident filters may take: two thirds of what two memtables leave.
+// That is enough for 450 million keys in 1 GiB.
+func (o *PebbleOptions) getMaxFilterSize() int64 { return (o.CacheSize - 2*o.MemTableSize) / 3 * 2 }
+
 func (o *PebbleOptions) makePebbleOptions(e *pebbleEngine) *pebble.Options {
 	options := &pebble.Options{
 		FS:                          bufferedFS{checkedFS{e.files, e}, e},
@@ -74,15 +84,16 @@ func (o *PebbleOptions) makePebbleOptions(e *pebbleEngine) *pebble.Options {
 		EventListener:               e.makeEventListener(),
 		MemTableSize:                uint64(o.MemTableSize),
 		MemTableStopWritesThreshold: memTableCount,
-		L0CompactionThreshold:       8,
-		// Tables hold mostly keys, so those of L0 add up to about one memtable. Compacting them rewrites the base level.
-		LBaseMaxBytes:              o.MemTableSize,
+		L0CompactionThreshold:       compactedSublevelCount,
+		// The size of a level includes its separated values. A base level that is smaller than one compaction of
+		// level 0 would be compacted again at once, and would add a level to every lookup.
+		LBaseMaxBytes:              2 * compactedSublevelCount * o.MemTableSize,
 		TargetFileSizes:            [...]int64{16 << 20, 16 << 20, 32 << 20, 64 << 20, 64 << 20, 128 << 20, 128 << 20},
 		L0StopWritesThreshold:      200,
 		MaxOpenFiles:               fdlimit.GetQuotas().StorageFileCount,
 		CompactionConcurrencyRange: func() (int, int) { return 1, max(1, runtime.GOMAXPROCS(0)/2) },
 	}
-	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	options.Levels[0].FilterPolicy, options.Levels[lastLevel].FilterPolicy = upperLevelFilterPolicy, lastLevelFilterPolicy
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	options.Experimental.EnableColumnarBlocks = func() bool { return true }
 	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
