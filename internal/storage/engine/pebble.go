@@ -125,6 +125,8 @@ func (e *pebbleEngine) makeEventListener() *pebble.EventListener {
 	return &pebble.EventListener{
 		BackgroundError:      e.handleBackgroundError,
 		BlobFileRewriteBegin: func(info pebble.BlobFileRewriteInfo) { e.rewriteInput.Store(&info.Input) },
+		// Pebble reports a failed rewrite only here, and repeats it at once.
+		BlobFileRewriteEnd: func(info pebble.BlobFileRewriteInfo) { e.handleBackgroundError(info.Err) },
 		FlushEnd: func(info pebble.FlushInfo) {
 			if errors.Is(info.Err, syscall.ENOSPC) {
 				_ = e.recordFailure(info.Err)

@@ -52,6 +52,11 @@ type checkedFS struct {
 }
 
 func (f checkedFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	if filepath.Ext(path) == blobExtension {
+		// Pebble disables readahead in the kernel, and its own ends when a scan alternates between more than five blob
+		// files. The kernel reads ahead only after adjacent reads.
+		options = nil
+	}
 	file, err := f.FS.Open(path, options...)
 	name := filepath.Base(path)
 	switch {
