@@ -19,6 +19,8 @@ type heartbeatState struct {
 	heartbeatAt env.Instant
 	// isStallAnnounced is set if the disk was stalled at the last tick.
 	isStallAnnounced bool
+	// isSlow is set if the node was slow at the last tick.
+	isSlow bool
 	// crossSiteHeartbeatSize is the size of all heartbeats that went to the other site.
 	crossSiteHeartbeatSize uint64
 }
@@ -59,6 +61,11 @@ func (n *Node) detectFailures(delay time.Duration) {
 	n.partition.DiscountPause(pause)
 	n.partition.SetTimeoutExtension(detector.GetTimeoutExtension())
 	n.peers.updatePeers(n.now)
+	if isSlow := detector.UpdateSlowness(n.now); isSlow != n.isSlow {
+		n.isSlow = isSlow
+		n.logger.Warn("changed the latency state", "slow", isSlow)
+		n.partition.SetSlow(isSlow)
+	}
 
 	if isStalled := n.partition.IsDiskStalled(); isStalled != n.isStallAnnounced {
 		n.isStallAnnounced = isStalled

@@ -39,6 +39,8 @@ type Network struct {
 	LinkJitter time.Duration
 	// LinkBytesPerSecond limits each direction between the sites. Zero means no limit.
 	LinkBytesPerSecond int
+	// GetExtraDelay, if set, returns a delay for each frame. Later frames of its lane wait for it.
+	GetExtraDelay func(*Frame) time.Duration
 	// Filter, if set, sees each frame as it is sent, and drops it by returning false.
 	Filter func(*Frame) bool
 
@@ -121,6 +123,9 @@ func (n *Network) drawDelay(frame *Frame) time.Duration {
 	delay := c.DrawDuration(20*time.Microsecond, 200*time.Microsecond)
 	if n.LossRate > 0 && c.DrawChance(n.LossRate) {
 		delay += c.DrawDuration(0, 3*retransmissionInterval)
+	}
+	if n.GetExtraDelay != nil {
+		delay += n.GetExtraDelay(frame)
 	}
 	site := frame.From.Spec.Site
 	if site == frame.To.Spec.Site {

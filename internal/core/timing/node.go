@@ -6,6 +6,13 @@ const (
 	MinHeartbeatInterval = HeartbeatInterval / 10
 	// SuspectTimeout is the silence after which a peer is unreachable. It tolerates five lost heartbeats.
 	SuspectTimeout = 6 * HeartbeatInterval
+	// ToleratedPause is the longest pause of a process, for scheduling or a compaction, that never counts as a failure.
+	ToleratedPause = 2 * HeartbeatInterval
+	// FastSuspectTimeout replaces SuspectTimeout for a peer that has been punctual and is the only one to fall silent.
+	// A pause can begin just before a heartbeat is due.
+	FastSuspectTimeout = HeartbeatInterval + ToleratedPause + MinHeartbeatInterval
+	// FastDetectionBackoff is how long FastSuspectTimeout does not apply to a peer that returned after exceeding it.
+	FastDetectionBackoff = 60 * FailoverInterval
 	// RefusalTimeout replaces SuspectTimeout once a peer's host refuses connections. It exceeds one heartbeat
 	// interval, so that the failure of a whole site is not mistaken for that of the first node to refuse.
 	RefusalTimeout = HeartbeatInterval + TickInterval
@@ -27,6 +34,12 @@ const (
 	// StableAfter is how long a peer must be reachable and not degraded before it gets its roles back, so that a
 	// flapping peer causes few leadership transfers.
 	StableAfter = 5 * FailoverInterval
+	// EpisodeInterval is the time within which late heartbeats count as one episode, so that one pause is one episode.
+	EpisodeInterval = ToleratedPause + TickInterval
+	// SlownessWindow is the period over which a node counts its episodes, and the least time for which it stays slow.
+	SlownessWindow = 10 * EpisodeInterval
+	// MaxSlownessHold bounds the doubling of that time.
+	MaxSlownessHold = 16 * SlownessWindow
 	// AbsentAfter is how long a peer must be unreachable before its learners are suspended. The elections that
 	// its failure causes come first.
 	AbsentAfter = 2 * FailoverInterval

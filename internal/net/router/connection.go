@@ -15,11 +15,10 @@ import (
 
 // Silence is counted in sweeps, not in elapsed time, so a pause of this process condemns no node.
 const (
-	sweepInterval = timing.ClientSweepInterval
-	// pingSweepCount is the silence, 200 ms, after which a connection that awaits an answer sends a ping.
-	pingSweepCount = 8
-	// failureSweepCount is the silence, 650 ms, after which such a connection is abandoned.
-	failureSweepCount = 26
+	sweepInterval         = timing.ClientSweepInterval
+	pingSweepCount        = int(timing.ClientPingAfter / sweepInterval)
+	fastFailureSweepCount = int(timing.ClientFastSilenceTimeout / sweepInterval)
+	failureSweepCount     = int(timing.ClientSilenceTimeout / sweepInterval)
 	// maxDialDoublingCount bounds the doubling of that limit, to 5.2 s, for a handshake that no Call waits
 	// for. With a fixed limit, a node whose handshakes are slow because of their number would never finish one.
 	maxDialDoublingCount = 3
@@ -35,7 +34,7 @@ type connection struct {
 	// poolIndex is the index in peer.pool.
 	poolIndex int
 	stream    Connection
-	// isEstablished is set once requests may have left. Only the ConnectionHandler methods use it.
+	// isEstablished is set once requests may have left. HandleHandshake sets it while it holds mutex.
 	isEstablished bool
 
 	mutex   sync.Mutex
@@ -65,8 +64,8 @@ func (c *connection) HandleHandshake(err error) {
 	if err != nil {
 		return
 	}
-	c.isEstablished = true
 	c.mutex.Lock()
+	c.isEstablished = true
 	c.unansweredCount--
 	c.silentSweepCount, c.dialDoublingCount = 0, 0
 	c.mutex.Unlock()
@@ -78,11 +77,11 @@ func (c *connection) HandleClose(err error) {
 	calls := c.calls
 	c.calls = nil
 	suspect := c.unansweredCount > 0
-	c.peer.throttle.inFlightCount.Add(-int64(len(calls)))
 	c.mutex.Unlock()
 	c.peer.forgetConnection(c.poolIndex, suspect)
 	cause := fmt.Errorf("node=%s: %w", c.peer.node.Name, err)
 	for _, tag := range slices.Sorted(maps.Keys(calls)) {
+		c.peer.getThrottle(calls[tag]).inFlightCount.Add(-1)
 		calls[tag].endAttempt(c.isEstablished)
 		c.peer.router.retryCall(calls[tag], c.peer.node.ID, 0, cause)
 	}
@@ -98,7 +97,7 @@ func (c *connection) sendCall(call *Call) bool {
 		c.silentSweepCount = 0
 	}
 	c.unansweredCount++
-	c.peer.throttle.inFlightCount.Add(1)
+	c.peer.getThrottle(call).inFlightCount.Add(1)
 	c.lastTag++
 	c.calls[c.lastTag] = call
 	c.earliestDeadline = min(c.earliestDeadline, call.deadline)
@@ -122,9 +121,9 @@ func (c *connection) Respond(tag uint64, response *command.Response) {
 	}
 	// A read that is refused before the node's state machine lacked memory for its page, which says nothing about the load.
 	if response.Code == command.CodeOverloaded && (response.Generation != 0 || call.Request.Command != nil) {
-		c.peer.throttle.observeRefusal(c.peer.router.getTime())
+		c.peer.getThrottle(call).observeRefusal(c.peer.router.getTime())
 	} else {
-		c.peer.throttle.observeAnswer()
+		c.peer.getThrottle(call).observeAnswer()
 	}
 	c.peer.router.handleResponse(call, c.peer.node.ID, response)
 }
@@ -140,8 +139,10 @@ func (c *connection) checkProgress(now time.Duration) bool {
 	silentSweepCount, silenceLimit := c.silentSweepCount, failureSweepCount
 	if len(c.calls) == 0 {
 		silenceLimit <<= c.dialDoublingCount
-	} else if c.peer.throttle.isActive(now) {
+	} else if c.peer.writeThrottle.isActive(now) || c.peer.readThrottle.isActive(now) {
 		silenceLimit *= 2 // Sending every Call again would add to the overload.
+	} else if c.isEstablished && c.peer.router.allowsFastFailure(now) {
+		silenceLimit = fastFailureSweepCount
 	}
 	expired := c.takeExpiredCalls(now)
 	c.mutex.Unlock()
@@ -151,9 +152,24 @@ func (c *connection) checkProgress(now time.Duration) bool {
 	if silentSweepCount == pingSweepCount {
 		c.stream.SendPing()
 	} else if silentSweepCount >= silenceLimit {
+		c.peer.router.recordSilence(now)
 		c.stream.Abort(errSilent)
 	}
 	return waiting
+}
+
+// allowsFastFailure reports whether timing.ClientFastSilenceTimeout applies. It does to the connections that fall silent
+// together, and then not for a while: on a busy host it would send the same Calls again and again.
+func (r *Router) allowsFastFailure(now time.Duration) bool {
+	remaining := time.Duration(r.backoffExpiry.Load()) - now
+	return remaining <= 0 || remaining > timing.FastDetectionBackoff
+}
+
+// recordSilence notes that a silent connection is abandoned at now.
+func (r *Router) recordSilence(now time.Duration) {
+	if int64(now) >= r.backoffExpiry.Load() {
+		r.backoffExpiry.Store(int64(now + timing.ClientFastSilenceTimeout + timing.FastDetectionBackoff))
+	}
 }
 
 // takeExpiredCalls removes the Calls whose deadline has passed, and returns them in submission order.
@@ -173,9 +189,9 @@ func (c *connection) takeExpiredCalls(now time.Duration) (expired []*Call) {
 	slices.Sort(expiredTags)
 	for _, tag := range expiredTags {
 		expired = append(expired, c.calls[tag])
+		c.peer.getThrottle(c.calls[tag]).inFlightCount.Add(-1)
 		delete(c.calls, tag)
 	}
-	c.peer.throttle.inFlightCount.Add(-int64(len(expired)))
 	return expired
 }
 

@@ -23,7 +23,8 @@ type peer struct {
 	// suspected is set from a failure until the next handshake. A suspected node gets no requests: the
 	// kernel of a paused process would accept them, and their outcome would become unknown.
 	suspected atomic.Bool
-	throttle  throttle
+	// A node sheds reads and writes separately, so that a flood of reads refuses no write.
+	writeThrottle, readThrottle throttle
 
 	// mutex serializes the stores to pool and suspected, and guards the fields below.
 	mutex        sync.Mutex
@@ -37,6 +38,13 @@ type peer struct {
 func newPeer(router *Router, node topology.Node, clusterID base.ClusterID) *peer {
 	return &peer{router: router, node: node, clusterID: clusterID,
 		pool: make([]atomic.Pointer[connection], router.options.ConnectionsPerNode)}
+}
+
+func (p *peer) getThrottle(call *Call) *throttle {
+	if call.Request.Command == nil {
+		return &p.readThrottle
+	}
+	return &p.writeThrottle
 }
 
 // checkAvailable reports whether the node may get requests. If not, it starts a handshake when one is due.

@@ -56,6 +56,8 @@ type Router struct {
 	retries    retryQueues
 	sweepTimer Timer
 	sweepArmed atomic.Bool
+	// backoffExpiry ends the period that recordSilence starts. It is on the clock of getTime.
+	backoffExpiry atomic.Int64
 }
 
 // New returns a Router with no topology.
@@ -138,7 +140,7 @@ func (r *Router) dispatchCall(call *Call, now time.Duration) {
 			return
 		}
 		// Only a retry can tell whether an earlier attempt was applied, so it is never refused here.
-		if call.state.Load()&stateMayBeAppended == 0 && target.throttle.shouldRefuse(now) {
+		if call.state.Load()&stateMayBeAppended == 0 && target.getThrottle(call).shouldRefuse(now) {
 			r.finishCall(call, nil, ErrThrottled)
 			return
 		}

@@ -23,6 +23,8 @@ type nodeState struct {
 	isStopping bool
 	// isStallAnnounced is set while the node tells its peers that its disk is stalled.
 	isStallAnnounced bool
+	// isSlow is set while the node is much slower than the others of its site.
+	isSlow bool
 	// timeoutExtension is added to timing.DiskTimeout while the node is starved of CPU.
 	timeoutExtension time.Duration
 	disk             DiskVerification
@@ -91,6 +93,12 @@ func (p *Partition) BeginShutdown() {
 // SetStallAnnounced says whether the node reports a stalled disk. Leaders that have a successor then step down.
 func (p *Partition) SetStallAnnounced(isAnnounced bool) {
 	p.isStallAnnounced = isAnnounced
+	p.invalidatePlans()
+}
+
+// SetSlow says whether the node is much slower than the others of its site. Its leaders then hand over within the site.
+func (p *Partition) SetSlow(isSlow bool) {
+	p.isSlow = isSlow
 	p.invalidatePlans()
 }
 

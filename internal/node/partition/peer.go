@@ -174,6 +174,9 @@ func (p *Partition) getHealth(store base.StoreID) membership.Health {
 		if p.isStopping {
 			return membership.Reachable | membership.Steady | membership.Degraded
 		}
+		if p.isSlow && len(p.repair.damagedShards) == 0 { // Slow would keep a damaged replica from some successors.
+			return membership.Reachable | membership.Steady | membership.Degraded | membership.Slow
+		}
 		return membership.Reachable | membership.Steady | membership.Stable
 	}
 	if node := p.topology.FindNode(store.GetNode()); node != nil && node.Epoch > store.GetEpoch() {

@@ -7,6 +7,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/protocol/epoch"
+	"github.com/puvela/twinkv/internal/protocol/membership"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
@@ -91,7 +92,20 @@ func (r *replica) isLazy(message *raft.Message) bool {
 		// The leader and the other site's voter are already a majority.
 		return isLocal && r.group.IsTwoSiteRuleActive() && r.hasReachableVoter(config, member.Site.GetOther())
 	}
-	return !isLocal && r.hasReachableVoter(config, member.Site.GetOther())
+	return !isLocal && r.hasPromptLocalVoter(config)
+}
+
+// hasPromptLocalVoter reports whether another voter in this site is reachable and not degraded.
+func (r *replica) hasPromptLocalVoter(config *raft.Config) bool {
+	p := r.partition
+	for i := range config.Members {
+		member := &config.Members[i]
+		isPartner := member.Voter && member.Site == p.options.Self.Site && member.ID.GetStore() != p.identity.Store
+		if isPartner && r.IsReachable(member.ID) && !p.findPeer(member.ID.GetNode()).Health.Has(membership.Degraded) {
+			return true
+		}
+	}
+	return false
 }
 
 // hasReachableVoter reports whether site has a reachable voter other than this replica.

@@ -27,7 +27,8 @@ type Detector struct {
 	// startedAt is when this process began to receive. No peer counts as absent for the time before it.
 	startedAt env.Instant
 	// peers is sorted by ID.
-	peers []*Peer
+	peers    []*Peer
+	slowness slownessMonitor
 }
 
 // MakeDetector returns the detector of the process incarnation in site.
@@ -83,13 +84,55 @@ func (d *Detector) UpdateHealth(now env.Instant, p *Peer) (changed membership.He
 	return previous ^ p.health
 }
 
+// UpdateSlowness runs at every tick. It reports whether this node is so slow that it should give up its roles.
+func (d *Detector) UpdateSlowness(now env.Instant) bool {
+	var sitePeaks []int
+	for _, p := range d.peers {
+		if p.Site == d.site && p.health.Has(membership.Reachable) {
+			sitePeaks = append(sitePeaks, p.peakCount)
+		}
+	}
+	d.slowness.updateVerdict(now, sitePeaks)
+	return d.slowness.isSlow
+}
+
+// GetNextExpiry returns the first instant after now at which a reachable peer reaches timing.FastSuspectTimeout.
+func (d *Detector) GetNextExpiry(now env.Instant) env.Instant {
+	next := env.Never
+	for _, p := range d.peers {
+		if expiry := d.getFastExpiry(p); expiry > now && p.health.Has(membership.Reachable) {
+			next = min(next, expiry)
+		}
+	}
+	return next
+}
+
+func (d *Detector) getFastExpiry(p *Peer) env.Instant {
+	return p.confirmation.GetInstant().Add(timing.FastSuspectTimeout + d.getExtension(p))
+}
+
+// isSilentAlone reports whether the silence of p shows its failure before timing.SuspectTimeout. Neither node may have
+// a record of late heartbeats, and another peer must still be heard, which rules out a fault of this node. If p is in
+// the other site, so must that peer be, which rules out a fault of the link or of that site.
+func (d *Detector) isSilentAlone(now env.Instant, p *Peer) bool {
+	heardAt := p.confirmation.GetInstant()
+	isPunctual := heardAt >= p.fastDetectionAt && max(p.peakCount, d.slowness.peakCount) < minSlowEpisodeCount
+	if now < d.getFastExpiry(p) || !isPunctual {
+		return false
+	}
+	return slices.ContainsFunc(d.peers, func(other *Peer) bool {
+		isWitness := other.Site == p.Site || p.Site == d.site
+		return isWitness && other.confirmation.GetInstant().Sub(heardAt) >= 2*timing.HeartbeatInterval
+	})
+}
+
 func (d *Detector) getExtension(p *Peer) time.Duration { return max(d.extension, p.timeoutExtension) }
 
 func (d *Detector) isReachable(now env.Instant, p *Peer) bool {
 	hasRecentHeartbeat := now.Sub(p.confirmation.GetInstant()) <= timing.SuspectTimeout+d.getExtension(p)
 	hasRecentEcho := now.Sub(p.echoedAt) <= timing.EchoTimeout+d.getExtension(p)
 	isCurrentStore := p.Witness.Store.GetEpoch() >= p.CurrentStore.GetEpoch()
-	return p.isHealthy && hasRecentHeartbeat && hasRecentEcho && isCurrentStore
+	return p.isHealthy && hasRecentHeartbeat && hasRecentEcho && isCurrentStore && !d.isSilentAlone(now, p)
 }
 
 func (d *Detector) markUnreachable(now env.Instant, p *Peer) {
@@ -107,7 +150,7 @@ func (d *Detector) markReachable(now env.Instant, p *Peer) {
 		p.health |= membership.Steady
 	}
 	p.isSlow = d.isSlow(p)
-	if p.isSlow || p.isStopping {
+	if p.isSlow || p.declaresSlowness || p.isStopping {
 		p.degradedAt = now
 		p.health |= membership.Degraded
 	}
@@ -116,12 +159,16 @@ func (d *Detector) markReachable(now env.Instant, p *Peer) {
 	}
 }
 
-// isSlow compares p with the other peers of its site, so a slow link makes none of them slow.
 func (d *Detector) isSlow(p *Peer) bool {
 	latency := p.getLatency()
 	if p.isSlow {
 		latency *= 2 // Hysteresis.
 	}
+	return d.isOutlier(p, latency)
+}
+
+// isOutlier compares a latency of p with the other peers of its site, so a slow link makes none of them an outlier.
+func (d *Detector) isOutlier(p *Peer, latency time.Duration) bool {
 	return slices.ContainsFunc(d.peers, func(other *Peer) bool {
 		return other != p && other.Site == p.Site && other.health.Has(membership.Steady) &&
 			latency > slowFactor*other.getLatency()+SlowMargin

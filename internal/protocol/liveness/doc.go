@@ -8,4 +8,5 @@
 //	heartbeat.go  the message, and the handshake that proves that packets flow in both directions
 //	peer.go       what the heartbeats of one peer have said
 //	detector.go   turns that into a membership.Health
+//	slowness.go   whether this node is itself much slower than the others of its site
 package liveness

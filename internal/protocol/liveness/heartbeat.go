@@ -41,6 +41,11 @@ type Heartbeat struct {
 	isNeighbor bool
 	// timeoutExtension is that of the sender's SchedulingMonitor.
 	timeoutExtension time.Duration
+	// wasLate is set if a heartbeat of the receiver has been late since the sender's previous one.
+	wasLate bool
+	// isSlow and peakCount are those of the sender's slownessMonitor.
+	isSlow    bool
+	peakCount int
 	// steadyPeers are the nodes in the other site that the sender is in contact with.
 	steadyPeers []base.NodeID
 }
@@ -52,6 +57,7 @@ func AppendHeartbeat(buffer []byte, h *Heartbeat) []byte {
 	buffer = codec.AppendBool(codec.AppendBool(buffer, h.IsHealthy), h.IsStopping)
 	buffer = codec.AppendBool(codec.AppendBool(buffer, h.isNeighbor), h.IsAttached)
 	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, h.SyncLatency), h.timeoutExtension)
+	buffer = codec.AppendUvarint(codec.AppendBool(codec.AppendBool(buffer, h.wasLate), h.isSlow), h.peakCount)
 	buffer = codec.AppendUvarint(buffer, len(h.steadyPeers))
 	for _, id := range h.steadyPeers {
 		buffer = codec.AppendUvarint(buffer, id)
@@ -73,6 +79,9 @@ func ReadHeartbeat(reader *codec.Reader) Heartbeat {
 		IsAttached:       reader.ReadBool(),
 		SyncLatency:      time.Duration(reader.ReadUvarint()),
 		timeoutExtension: time.Duration(reader.ReadUvarint()),
+		wasLate:          reader.ReadBool(),
+		isSlow:           reader.ReadBool(),
+		peakCount:        int(reader.ReadUvarint()),
 	}
 	for range reader.ReadCount() {
 		h.steadyPeers = append(h.steadyPeers, base.NodeID(reader.ReadUvarint()))
@@ -89,12 +98,13 @@ func (p *Peer) NeedsHeartbeats(now env.Instant) bool {
 func (d *Detector) PrepareHeartbeat(now env.Instant, to *Peer, h *Heartbeat) {
 	h.sentAt, h.Witness, h.isNeighbor, h.timeoutExtension = now, to.Witness, to.IsNeighbor, d.extension
 	h.echoIncarnation, h.echoSentAt, h.echoDelay = to.heardIncarnation, to.heardSentAt, now.Sub(to.heardAt)
+	h.wasLate, h.isSlow, h.peakCount = to.wasLate, d.slowness.isSlow, d.slowness.peakCount
 	for _, p := range d.peers {
 		if p.Site != d.site && p.health.Has(membership.Steady) {
 			h.steadyPeers = append(h.steadyPeers, p.ID)
 		}
 	}
-	to.sentAt = now
+	to.sentAt, to.wasLate = now, false
 }
 
 // HeartbeatResult tells the receiver of a heartbeat what to do.
@@ -129,6 +139,9 @@ func (d *Detector) ReceiveHeartbeat(
 	if echoesThisProcess {
 		result = p.acceptEcho(now, header, h, isAttached)
 	}
+	if result.HasEcho && p.health.Has(membership.Reachable) {
+		d.observeRoundTrip(now, p, h)
+	}
 	isHandshaking := isNewIncarnation || !wasReachable && (p.isHealthy || !echoesThisProcess)
 	result.NeedsReply = isHandshaking && now.Sub(p.sentAt) >= timing.MinHeartbeatInterval
 	return result
@@ -140,21 +153,33 @@ func (p *Peer) acceptEcho(now env.Instant, header *wire.Header, h *Heartbeat, is
 	switch {
 	case p.IsCheckedSender(header):
 		p.AdvanceWitness(header)
+		if gap := now.Sub(p.confirmation.GetInstant()); gap > timing.FastSuspectTimeout && gap < timing.MaxDetectionTime {
+			p.fastDetectionAt = now.Add(timing.FastDetectionBackoff)
+		}
 	case h.echoSentAt <= p.echoedAt:
 		return HeartbeatResult{} // Possibly a delayed heartbeat of an earlier incarnation.
 	default:
 		result.HasRestarted = true
 		p.Witness = header.GetWitness()
 		p.health, p.reachableSince, p.roundTrip = 0, 0, 0
+		p.fastDetectionAt = now.Add(timing.SlownessWindow)
 	}
 	p.confirmation.RecordMessage(now)
 	p.echoedAt = max(p.echoedAt, h.echoSentAt)
 	p.isHealthy = h.IsHealthy && h.IsAttached && isAttached
 	p.isStopping, p.syncLatency = h.IsStopping, h.SyncLatency
 	p.timeoutExtension, p.steadyPeers = h.timeoutExtension, h.steadyPeers
-	if p.health.Has(membership.Reachable) {
-		sample := max(now.Sub(h.echoSentAt)-h.echoDelay, 0)
-		p.roundTrip += (sample - p.roundTrip) / roundTripSampleCount
-	}
+	p.declaresSlowness, p.peakCount = h.isSlow, h.peakCount
 	return result
+}
+
+// observeRoundTrip measures the exchange that h completes.
+func (d *Detector) observeRoundTrip(now env.Instant, p *Peer, h *Heartbeat) {
+	sample := max(now.Sub(h.echoSentAt)-h.echoDelay, 0)
+	p.roundTrip += (sample - p.roundTrip) / roundTripSampleCount
+	p.wasLate = p.wasLate || d.isOutlier(p, sample+h.SyncLatency)
+	// A peer that is known to be slow explains its exchanges.
+	if !p.health.Has(membership.Degraded) && (h.wasLate || d.isOutlier(p, sample)) {
+		d.slowness.recordLateExchange(now, p.ID)
+	}
 }

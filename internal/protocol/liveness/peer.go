@@ -37,11 +37,18 @@ type Peer struct {
 	isHealthy bool
 	// These fields copy the latest Heartbeat with an echo.
 	isStopping       bool
+	declaresSlowness bool
+	peakCount        int
 	syncLatency      time.Duration
 	timeoutExtension time.Duration
 	steadyPeers      []base.NodeID
 	// roundTrip is a moving average over the echoes.
 	roundTrip time.Duration
+	// wasLate is the value for the next Heartbeat to the peer.
+	wasLate bool
+	// fastDetectionAt is the instant from which timing.FastSuspectTimeout may apply. A peer that has just started, or
+	// has survived such a silence, is likely to pause again.
+	fastDetectionAt env.Instant
 
 	// health and isSlow are the results of the last Detector.UpdateHealth.
 	health membership.Health
@@ -71,7 +78,7 @@ func (p *Peer) GetEchoedInstant() env.Instant { return p.echoedAt }
 // GetEarliestSuspicion returns the instant after which other nodes, whose ticks have another phase, may suspect
 // the peer if it stays silent.
 func (p *Peer) GetEarliestSuspicion() env.Instant {
-	return p.confirmation.GetInstant().Add(timing.SuspectTimeout - 2*timing.TickInterval)
+	return p.confirmation.GetInstant().Add(timing.FastSuspectTimeout - timing.TickInterval)
 }
 
 // MarkUnhealthy makes the peer unreachable until its next heartbeat with an echo.

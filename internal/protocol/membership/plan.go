@@ -30,6 +30,8 @@ const (
 	Replaced
 	// Absent stores have not been Reachable for longer than a brief interruption lasts.
 	Absent
+	// Slow is set for a leader that is Degraded only by its latency. It can still lead if its site has no successor.
+	Slow
 )
 
 // Has reports whether all of flags are set.

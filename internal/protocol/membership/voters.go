@@ -152,7 +152,9 @@ func (v *View) planTransfer() Step {
 	}
 	keepsContact := func(m *Member) bool { return m.ReachesOtherSite || !leader.ReachesOtherSite }
 	isNeeded := func(m *Member) bool {
-		return leader.Health.Has(Degraded) && keepsContact(m) || !leader.ReachesOtherSite && m.ReachesOtherSite
+		// A leader in the other site would wait for a slow store too, if that is the only current voter of its site.
+		isBetter := leader.Health.Has(Degraded) && (m.Site == leader.Site || !leader.Health.Has(Slow))
+		return isBetter && keepsContact(m) || !leader.ReachesOtherSite && m.ReachesOtherSite
 	}
 	if successor := v.chooseSuccessor(isNeeded); successor != 0 {
 		return Step{TransferTo: successor, IsUrgent: true}

@@ -1,0 +1,70 @@
+package liveness
+
+import (
+	"slices"
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/timing"
+)
+
+const (
+	// minSlowEpisodeCount is the least number of episodes within timing.SlownessWindow that makes a node slow.
+	minSlowEpisodeCount = 4
+	// peakDecayInterval is the time in which slownessMonitor.peakCount falls by one.
+	peakDecayInterval = 10 * time.Second
+)
+
+// slownessMonitor decides whether this node is slow. A late exchange of heartbeats does not show which end caused it,
+// but late exchanges with different peers have only this node in common. Added delay, packet loss, a slow disk and a
+// lack of CPU all cause them again and again, and one pause causes them once.
+type slownessMonitor struct {
+	// episodes are the instants of late exchanges within timing.SlownessWindow. Consecutive ones are at least
+	// timing.EpisodeInterval apart, and are with different peers. The last one was with lastPeer.
+	episodes []env.Instant
+	lastPeer base.NodeID
+	// peakCount is the recent maximum of len(episodes). It last changed at peakAt.
+	peakCount int
+	peakAt    env.Instant
+
+	isSlow bool
+	// exceededAt is when the episodes last exceeded the limit. The node stays slow for holdDuration after it.
+	exceededAt   env.Instant
+	holdDuration time.Duration
+}
+
+func (m *slownessMonitor) recordLateExchange(now env.Instant, peer base.NodeID) {
+	if count := len(m.episodes); count > 0 && (peer == m.lastPeer || now.Sub(m.episodes[count-1]) < timing.EpisodeInterval) {
+		return
+	}
+	m.episodes, m.lastPeer = append(m.episodes, now), peer
+}
+
+// updateVerdict compares this node with sitePeaks, the peakCount of each node that could take over its roles. A fault
+// that they share, such as a slow link or a busy host, thus makes none of them slow.
+func (m *slownessMonitor) updateVerdict(now env.Instant, sitePeaks []int) {
+	m.episodes = slices.DeleteFunc(m.episodes, func(at env.Instant) bool { return now.Sub(at) > timing.SlownessWindow })
+	count := len(m.episodes)
+	if count >= m.peakCount {
+		m.peakCount, m.peakAt = count, now
+	} else if now.Sub(m.peakAt) >= peakDecayInterval {
+		m.peakCount, m.peakAt = m.peakCount-1, now
+	}
+	if m.isSlow {
+		count *= 2 // Hysteresis.
+	}
+	slices.Sort(sitePeaks)
+	if len(sitePeaks) == 0 || count < minSlowEpisodeCount || count <= slowFactor*sitePeaks[len(sitePeaks)/2] {
+		m.isSlow = m.isSlow && now.Sub(m.exceededAt) < m.holdDuration
+		return
+	}
+	if !m.isSlow {
+		// A node may be slow only under the load of its roles. Each relapse doubles the time until it gets them back.
+		if now.Sub(m.exceededAt) > 2*timing.MaxSlownessHold {
+			m.holdDuration = 0
+		}
+		m.holdDuration = min(max(2*m.holdDuration, timing.SlownessWindow), timing.MaxSlownessHold)
+	}
+	m.isSlow, m.exceededAt = true, now
+}
