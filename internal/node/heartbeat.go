@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
@@ -17,6 +18,8 @@ import (
 type heartbeatState struct {
 	// heartbeatAt is when heartbeats last went to all peers.
 	heartbeatAt env.Instant
+	// expiryAt is when the silence of a peer next needs a tick, which may be before the regular one.
+	expiryAt env.Instant
 	// isStallAnnounced is set if the disk was stalled at the last tick.
 	isStallAnnounced bool
 	// isSlow is set if the node was slow at the last tick.
@@ -50,6 +53,11 @@ func decodeHeartbeat(payload []byte) (heartbeat, error) {
 	return h, reader.Finish()
 }
 
+// getNextTick returns when runTick is due.
+func (n *Node) getNextTick() env.Instant {
+	return min(n.lastTick.Add(timing.TickInterval), cmp.Or(n.expiryAt, env.Never))
+}
+
 // detectFailures checks the peers and this node's disk, and sends the heartbeats that are due. delay is how late
 // the tick runs.
 func (n *Node) detectFailures(delay time.Duration) {
@@ -61,6 +69,7 @@ func (n *Node) detectFailures(delay time.Duration) {
 	n.partition.DiscountPause(pause)
 	n.partition.SetTimeoutExtension(detector.GetTimeoutExtension())
 	n.peers.updatePeers(n.now)
+	n.expiryAt = detector.GetNextExpiry(n.now)
 	if isSlow := detector.UpdateSlowness(n.now); isSlow != n.isSlow {
 		n.isSlow = isSlow
 		n.logger.Warn("changed the latency state", "slow", isSlow)

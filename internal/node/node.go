@@ -135,10 +135,10 @@ func (n *Node) dispatchFrame(header *wire.Header, payload, frame []byte) error {
 // Advance implements env.Machine.
 func (n *Node) Advance() env.Instant {
 	n.readClock()
-	if n.now.Sub(n.lastTick) >= timing.TickInterval {
+	if n.now >= n.getNextTick() {
 		n.runTick()
 	}
-	deadline := min(n.lastTick.Add(timing.TickInterval), n.agent.Advance(), n.partition.AdvanceCatchUp())
+	deadline := min(n.getNextTick(), n.agent.Advance(), n.partition.AdvanceCatchUp())
 	n.partition.FlushReplicas()
 	for n.log.FinishEmptyBatch(n.now) {
 		n.partition.FlushReplicas()
