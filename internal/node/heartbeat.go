@@ -18,7 +18,7 @@ import (
 type heartbeatState struct {
 	// heartbeatAt is when heartbeats last went to all peers.
 	heartbeatAt env.Instant
-	// expiryAt is when the silence of a peer next needs a tick, which may be before the regular one.
+	// expiryAt is when a heartbeat or the silence of a peer next needs a tick, possibly before the regular one.
 	expiryAt env.Instant
 	// isStallAnnounced is set if the disk was stalled at the last tick.
 	isStallAnnounced bool
@@ -69,7 +69,6 @@ func (n *Node) detectFailures(delay time.Duration) {
 	n.partition.DiscountPause(pause)
 	n.partition.SetTimeoutExtension(detector.GetTimeoutExtension())
 	n.peers.updatePeers(n.now)
-	n.expiryAt = detector.GetNextExpiry(n.now)
 	if isSlow := detector.UpdateSlowness(n.now); isSlow != n.isSlow {
 		n.isSlow = isSlow
 		n.logger.Warn("changed the latency state", "slow", isSlow)
@@ -84,6 +83,7 @@ func (n *Node) detectFailures(delay time.Duration) {
 	} else if n.now.Sub(n.heartbeatAt) >= timing.HeartbeatInterval {
 		n.sendHeartbeats()
 	}
+	n.expiryAt = min(detector.GetNextExpiry(n.now), n.heartbeatAt.Add(timing.HeartbeatInterval))
 }
 
 func (n *Node) sendHeartbeats() {

@@ -52,9 +52,16 @@ const (
 	QueueBulk
 	// QueueHistory reads snapshots across shards, and finds expired history.
 	QueueHistory
+	// QueueScan runs scans, and gets of large values.
+	QueueScan
+	// QueueGet is the first of the GetQueueCount queues that run other gets.
+	QueueGet
 	// QueueApply is the first of the apply queues; apply worker i uses QueueApply + i.
-	QueueApply
+	QueueApply = QueueGet + GetQueueCount
 )
+
+// GetQueueCount is the number of gets that can wait for the disk at the same time.
+const GetQueueCount = 4
 
 // Task is blocking work that a Machine delegates.
 type Task interface {

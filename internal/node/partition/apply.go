@@ -8,7 +8,6 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/invariants"
-	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
@@ -20,8 +19,6 @@ const (
 	maxApplyBacklogSize = 64 << 20
 	// maxApplyBatchSize is the entry data after which a storage batch is committed.
 	maxApplyBatchSize = 1 << 20
-	// maxReadSize is the data after which a task pauses its reads, so that their answers leave memory.
-	maxReadSize = 8 << 20
 	// updateSizeEstimate stands for the unknown size of an update operation.
 	updateSizeEstimate = 16 << 10
 )
@@ -39,16 +36,12 @@ type applyQueue struct {
 	submittedAt env.Instant
 }
 
-// applyTask is the env.Task of an applyQueue. Reads run after all operations, which is linearizable
-// because they then observe a later committed state.
+// applyTask is the env.Task of an applyQueue.
 type applyTask struct {
 	queue      *applyQueue
 	operations []applyOperation
-	reads      []readOperation
 	results    []command.Result
 	size       int
-	// readCount is the number of reads that the last Run has finished.
-	readCount int
 	// hasRefusal is set if an operation isRefused.
 	hasRefusal bool
 	err        error
@@ -77,23 +70,6 @@ func (o *applyOperation) findWaitingReplica() *replica {
 		return o.replica
 	}
 	return nil
-}
-
-type readOperation struct {
-	waiter
-	shard base.ShardID
-	query command.Query
-	// bothSitesTerm is that of the pendingRead.
-	bothSitesTerm base.Term
-
-	// The worker sets the remaining fields.
-	page     command.Page
-	pageSize int
-	// isDamaged means that the query met unreadable data, and page is invalid.
-	isDamaged bool
-	// observedIndex is the applied index that page reflects, if bothSitesTerm is set. It can exceed the read
-	// index, because the query runs after all entries of its task.
-	observedIndex base.LogIndex
 }
 
 func newApplyQueue(p *Partition, queue env.Queue) *applyQueue {
@@ -138,12 +114,6 @@ func (q *applyQueue) addBarrier(run func() error, finish func()) {
 	q.add(applyOperation{run: run, finish: finish}, false)
 }
 
-func (q *applyQueue) addRead(shard base.ShardID, read *pendingRead) {
-	q.next.reads = append(q.next.reads,
-		readOperation{waiter: read.waiter, shard: shard, query: read.query, bothSitesTerm: read.bothSitesTerm})
-	q.deadline = min(q.deadline, q.partition.now)
-}
-
 // callAfterApply calls done once every operation queued so far is visible.
 func (p *Partition) callAfterApply(done func()) {
 	remaining := len(p.applyQueues)
@@ -163,9 +133,9 @@ func (p *Partition) isBackpressured() bool {
 		slices.ContainsFunc(p.applyQueues, func(q *applyQueue) bool { return q.next.size > maxApplyBacklogSize })
 }
 
-// SubmitApplyTasks starts the tasks that are due, and returns when the next one is.
+// SubmitApplyTasks starts the apply tasks and the lookups that are due, and returns when the next one is.
 func (p *Partition) SubmitApplyTasks() env.Instant {
-	deadline := env.Never
+	deadline := p.submitReadTasks()
 	for _, q := range p.applyQueues {
 		switch {
 		case q.submittedAt != 0 || p.repair.isApplyPaused:
@@ -181,46 +151,8 @@ func (p *Partition) SubmitApplyTasks() env.Instant {
 	return deadline
 }
 
-// expireQueuedReads answers the reads that wait for a stalled worker, once their deadline has passed or
-// another node may lead their shard.
-func (p *Partition) expireQueuedReads() {
-	for _, q := range p.applyQueues {
-		if q.submittedAt == 0 || p.now.Sub(q.submittedAt) < timing.TickInterval {
-			continue
-		}
-		for _, task := range []*applyTask{q.running, q.next} {
-			for i := range task.reads {
-				read := &task.reads[i]
-				if r := p.findReplica(read.shard); p.isStallAnnounced && (r == nil || r.leadership == nil) {
-					p.respond(&read.waiter, p.makeFailure(r, command.CodeNotLeader))
-				} else if read.deadline <= p.now {
-					p.respond(&read.waiter, p.makeResponse(command.CodeTimeout))
-				}
-			}
-		}
-	}
-}
-
 // Run implements env.Task.
-func (t *applyTask) Run() {
-	t.err = t.runOperations()
-	t.readCount = 0
-	for size := 0; t.readCount < len(t.reads) && size < maxReadSize && t.err == nil; t.readCount++ {
-		read := &t.reads[t.readCount]
-		read.page, t.err = t.queue.partition.store.Query(read.shard, &read.query)
-		if errors.Is(t.err, kv.ErrCorrupt) {
-			read.isDamaged, t.err = true, nil
-		}
-		for i := range read.page.Items {
-			read.pageSize += len(read.page.Items[i].Key) + len(read.page.Items[i].Value)
-		}
-		size += read.pageSize
-		if read.bothSitesTerm != 0 {
-			state, _ := t.queue.partition.store.GetShardState(read.shard) // Query fails if the shard does not exist.
-			read.observedIndex = state.Applied.Index
-		}
-	}
-}
+func (t *applyTask) Run() { t.err = t.runOperations() }
 
 func (t *applyTask) runOperations() error {
 	batch, batchSize := t.queue.batch, 0
@@ -291,18 +223,6 @@ func (t *applyTask) Finish() {
 			operation.finish()
 		}
 	})
-	for i := range t.readCount {
-		if read := &t.reads[i]; read.isDamaged {
-			p.refuseDamagedRead(read)
-		} else {
-			p.finishRead(read)
-		}
-	}
 	clear(t.operations)
-	t.operations, t.reads, t.results, t.size = t.operations[:0], slices.Delete(t.reads, 0, t.readCount), t.results[:0], 0
-	if len(t.reads) > 0 {
-		p.environment.SubmitTask(t.queue.queue, t)
-	} else {
-		t.queue.submittedAt = 0
-	}
+	t.operations, t.results, t.size, t.queue.submittedAt = t.operations[:0], t.results[:0], 0, 0
 }

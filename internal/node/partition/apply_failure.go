@@ -3,7 +3,6 @@ package partition
 import (
 	"slices"
 
-	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
@@ -43,10 +42,4 @@ func (r *replica) handleRefusedEntries() {
 			r.rewriteRecords()
 		}
 	}
-}
-
-// refuseDamagedRead makes the client retry, until an intact replica leads.
-func (p *Partition) refuseDamagedRead(read *readOperation) {
-	p.load.ReleaseRequest(0)
-	p.respond(&read.waiter, p.makeFailure(p.findReplica(read.shard), command.CodeNotLeader))
 }

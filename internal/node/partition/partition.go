@@ -49,6 +49,7 @@ type Partition struct {
 	heldAppends heldAppends
 
 	applyQueues   []*applyQueue
+	reads         readQueue
 	catchUp       *catchup.Manager
 	load          overload.Limiter
 	checkpoint    checkpointState
@@ -82,16 +83,17 @@ func (p *Partition) RunTick(isFailingOver, isStarved bool) {
 	p.visitWatchedReplicas()
 	p.expireQueuedReads()
 	p.runSnapshotTick()
-	p.updateLoadLimit(isFailingOver, isStarved)
+	p.updateLoadLimit(&p.load, "writes", isFailingOver, isStarved)
+	p.updateLoadLimit(&p.reads.getLoad, "reads", isFailingOver, isStarved)
 	p.statistics.rotate(p.now)
 }
 
-func (p *Partition) updateLoadLimit(isFailingOver, isStarved bool) {
-	wasShedding := p.load.IsShedding()
-	p.load.UpdateLimit(p.now, isFailingOver, isStarved)
-	if p.load.IsShedding() != wasShedding {
-		p.logger.Warn("changed the overload state", "shedding", !wasShedding,
-			"accepted_count", p.load.GetAcceptedCount(), "throughput", int(p.load.GetThroughput()))
+func (p *Partition) updateLoadLimit(load *overload.Limiter, requestKind string, isFailingOver, isStarved bool) {
+	wasShedding := load.IsShedding()
+	load.UpdateLimit(p.now, isFailingOver, isStarved)
+	if load.IsShedding() != wasShedding {
+		p.logger.Warn("changed the overload state", "shedding", !wasShedding, "requests", requestKind,
+			"accepted_count", load.GetAcceptedCount(), "throughput", int(load.GetThroughput()))
 	}
 }
 

@@ -1,26 +1,178 @@
 package partition
 
-import "github.com/puvela/twinkv/internal/core/command"
+import (
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/protocol/overload"
+)
 
-// finishRead answers a read whose query has run, unless it requires both sites and the other site lacks an
+// maxEarlyLookupCount is the number of accepted reads above which lookups wait for their confirmation. It bounds the
+// memory for pages that cannot be sent yet.
+const maxEarlyLookupCount = 2048
+
+// pendingRead is a linearizable read. It is answered after two steps, which may overlap:
+//
+//   - Confirmation: a majority has honored the leader's term since the read arrived, so no other leader had
+//     committed an entry by then.
+//   - Lookup: a worker has run the query on a state that includes index.
+//
+// The replica must lead throughout. Nothing replaces or deletes the state of a leader, so the lookup needs no
+// order with the apply worker beyond index.
+type pendingRead struct {
+	waiter
+	replica *replica
+	// leadership is the one that accepted the read.
+	leadership       *leadership
+	query            command.Query
+	requireBothSites bool
+	// context identifies the round of the confirmation.
+	context uint64
+	// index is a commit index that covers every write before the read. It is zero while the leader knows none.
+	index                base.LogIndex
+	isConfirmed, hasPage bool
+	// limiter counts the read with acquiredSize bytes. It is nil once the read has ended.
+	limiter      *overload.Limiter
+	acquiredSize int
+	// observedIndex is at least the applied index that page reflects.
+	observedIndex base.LogIndex
+
+	// The worker sets the remaining fields.
+	page     command.Page
+	pageSize int
+	// isDamaged means that the query met unreadable data, and page is invalid.
+	isDamaged bool
+}
+
+func (r *replica) acceptRead(w waiter, request *command.Request) command.Code {
+	context, err := r.group.RequestRead()
+	if err != nil {
+		return command.CodeNotLeader
+	}
+	l := r.leadership
+	read := &pendingRead{
+		waiter: w, replica: r, leadership: l, query: request.Query, requireBothSites: request.RequireBothSites, context: context,
+	}
+	if r.group.HasCommittedInTerm() {
+		read.index = r.group.GetCommitIndex()
+	}
+	read.setLimiter(&r.partition.reads.getLoad, 0)
+	l.unconfirmedReads, l.unstartedReads = append(l.unconfirmedReads, read), append(l.unstartedReads, read)
+	r.markDirty()
+	return command.CodeOK
+}
+
+// setLimiter moves read to limiter, which counts it with size bytes. Nil releases it.
+func (read *pendingRead) setLimiter(limiter *overload.Limiter, size int) {
+	if read.limiter != nil {
+		read.limiter.ReleaseRequest(read.acquiredSize)
+	}
+	if limiter != nil {
+		limiter.AcceptRequest(size)
+	}
+	read.limiter, read.acquiredSize = limiter, size
+}
+
+func (read *pendingRead) hasEnded() bool { return read.limiter == nil }
+
+// endWithFailure does nothing if read has ended.
+func (read *pendingRead) endWithFailure(code command.Code) {
+	p := read.replica.partition
+	read.setLimiter(nil, 0)
+	p.respond(&read.waiter, p.makeFailure(read.replica, code))
+}
+
+// checkExpiry fails read if its deadline or its leadership has passed, and reports whether it has ended.
+func (read *pendingRead) checkExpiry() bool {
+	switch r := read.replica; {
+	case read.hasEnded():
+	case r.leadership != read.leadership:
+		read.endWithFailure(command.CodeNotLeader)
+	case read.deadline <= r.partition.now:
+		read.endWithFailure(command.CodeTimeout)
+	}
+	return read.hasEnded()
+}
+
+// ConfirmRead implements raft.Host.
+func (r *replica) ConfirmRead(context uint64, index base.LogIndex) {
+	if r.leadership == nil {
+		return
+	}
+	for _, read := range r.leadership.unconfirmedReads {
+		if read.context > context {
+			break
+		}
+		read.isConfirmed = true
+		if read.index == 0 {
+			read.index = index
+		}
+	}
+}
+
+// advanceReads takes the steps that the latest changes of the Raft group and of the applied state allow.
+func (r *replica) advanceReads() {
+	l, count := r.leadership, 0
+	for ; count < len(l.unconfirmedReads) && l.unconfirmedReads[count].isConfirmed; count++ {
+		r.finishRead(l.unconfirmedReads[count])
+	}
+	l.unconfirmedReads = dropFront(l.unconfirmedReads, count)
+	if len(l.unstartedReads) > 0 && !l.isAwaitingApply {
+		r.startLookups()
+	}
+	r.respondToReplicatedReads()
+}
+
+// startLookups queues the reads whose index is visible in the store.
+func (r *replica) startLookups() {
+	p, l, count := r.partition, r.leadership, 0
+	state, _ := p.store.GetShardState(r.shard)
+	for ; count < len(l.unstartedReads); count++ {
+		read := l.unstartedReads[count]
+		canStartEarly := read.index != 0 && !read.isCostly() && p.reads.getLoad.GetAcceptedCount() <= maxEarlyLookupCount
+		if !read.isConfirmed && !canStartEarly || read.index > r.group.GetAppliedMeta().Index {
+			break
+		}
+		if read.index > state.Applied.Index {
+			l.isAwaitingApply = true
+			r.getApplyQueue().addBarrier(nil, func() {
+				l.isAwaitingApply = false
+				if r.leadership == l {
+					r.markDirty()
+				}
+			})
+			break
+		}
+		p.reads.addRead(read)
+	}
+	l.unstartedReads = dropFront(l.unstartedReads, count)
+}
+
+// receivePage takes the result of a lookup.
+func (r *replica) receivePage(read *pendingRead) {
+	if read.checkExpiry() {
+		return
+	}
+	if read.isDamaged || !r.canApply() {
+		read.endWithFailure(command.CodeNotLeader) // The client retries until an intact replica leads.
+		return
+	}
+	read.hasPage, read.observedIndex = true, r.group.GetAppliedMeta().Index
+	read.setLimiter(read.limiter, read.pageSize)
+	r.finishRead(read)
+}
+
+// finishRead answers a read that has completed both steps, unless it requires both sites and the other site lacks an
 // entry that the query observed.
 //
 // Once a secondary voter holds read.observedIndex, a promotion keeps that entry. The entry is committed and
 // belongs to the term in which the read was accepted, so every log that outranks that voter's contains it.
-func (p *Partition) finishRead(read *readOperation) {
-	r := p.findReplica(read.shard)
+func (r *replica) finishRead(read *pendingRead) {
 	switch {
-	// A former leader may have applied its successor's entries, which only the successor holds back during a snapshot round.
-	case r == nil || r.leadership == nil, read.bothSitesTerm != 0 && read.bothSitesTerm != r.leadership.term:
-		p.load.ReleaseRequest(0)
-		p.respond(&read.waiter, p.makeFailure(r, command.CodeNotLeader))
-	case read.bothSitesTerm == 0 || read.responder == nil || read.observedIndex <= r.group.GetTwoSiteIndex():
-		r.answerRead(read, 0)
+	case read.hasEnded() || !read.isConfirmed || !read.hasPage:
+	case !read.requireBothSites || read.observedIndex <= r.group.GetTwoSiteIndex():
+		r.answerRead(read)
 	default:
-		// The page stays in memory, so the read counts towards the node's limit with its size from here on.
-		p.load.ReleaseRequest(0)
-		p.load.AcceptRequest(read.pageSize)
-		r.leadership.singleSiteReads = append(r.leadership.singleSiteReads, *read)
+		r.leadership.singleSiteReads = append(r.leadership.singleSiteReads, read)
 		r.watch()
 	}
 }
@@ -29,18 +181,17 @@ func (p *Partition) finishRead(read *readOperation) {
 func (r *replica) respondToReplicatedReads() {
 	l, count := r.leadership, 0
 	for ; count < len(l.singleSiteReads) && l.singleSiteReads[count].observedIndex <= r.group.GetTwoSiteIndex(); count++ {
-		read := &l.singleSiteReads[count]
-		r.answerRead(read, read.pageSize)
+		r.finishRead(l.singleSiteReads[count])
 	}
 	l.singleSiteReads = dropFront(l.singleSiteReads, count)
 }
 
-// answerRead sends the page of read, which holds acquiredSize bytes of the node's load limit.
-func (r *replica) answerRead(read *readOperation, acquiredSize int) {
+func (r *replica) answerRead(read *pendingRead) {
 	p := r.partition
 	response := p.makeResponse(command.CodeOK)
-	response.Page, response.BothSites = read.page, read.bothSitesTerm != 0
+	response.Page, response.BothSites = read.page, read.requireBothSites
 	p.statistics.readCount++
-	p.load.CompleteRequest(acquiredSize, p.now.Sub(read.acceptedAt))
+	read.limiter.CompleteRequest(read.acquiredSize, p.now.Sub(read.acceptedAt))
+	read.limiter = nil
 	r.respondWithState(&read.waiter, response)
 }

@@ -18,7 +18,7 @@ import (
 type rangeRepairState struct {
 	// copiedShards have been repaired since a range was found. It is nil while no range is known.
 	copiedShards map[base.ShardID]bool
-	// isApplyPaused keeps new tasks from the apply workers, because kv.Store.DiscardRange needs exclusive access.
+	// isApplyPaused keeps new tasks from the apply and read workers, because kv.Store.DiscardRange needs exclusive access.
 	isApplyPaused bool
 	isDiscarding  bool
 }
@@ -42,7 +42,8 @@ func (p *Partition) advanceRangeRepairs(ranges []engine.KeyRange) {
 	}
 	copiedRanges := slices.DeleteFunc(ranges, p.requestMissingCopies)
 	s.isApplyPaused = len(copiedRanges) > 0
-	if s.isApplyPaused && !slices.ContainsFunc(p.applyQueues, func(q *applyQueue) bool { return q.submittedAt != 0 }) {
+	isApplying := slices.ContainsFunc(p.applyQueues, func(q *applyQueue) bool { return q.submittedAt != 0 })
+	if s.isApplyPaused && !isApplying && p.reads.isIdle() {
 		p.discardRanges(copiedRanges)
 	}
 }

@@ -189,9 +189,8 @@ func (r *replica) flush() {
 		r.compactLog()
 	}
 	if r.leadership != nil {
-		r.startConfirmedReads()
 		r.respondToReplicatedWrites()
-		r.respondToReplicatedReads()
+		r.advanceReads()
 		r.watch()
 	} else if !r.hasReachableLeader() {
 		r.watch()

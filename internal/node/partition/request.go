@@ -27,25 +27,22 @@ type pendingWrite struct {
 	result command.Result
 }
 
-type pendingRead struct {
-	waiter
-	query   command.Query
-	context uint64
-	// bothSitesTerm is the term that accepted a read which requires both sites, and zero for any other read.
-	bothSitesTerm base.Term
-	// index is zero until a majority has confirmed the leadership.
-	index base.LogIndex
-}
-
 // requestQueues hold a leader's accepted requests, each in the order of acceptance.
 type requestQueues struct {
 	// writes are not applied yet. A write that times out stays, because its entry still occupies memory.
 	writes []pendingWrite
 	// singleSiteWrites are applied, and wait for the other site because they require both.
 	singleSiteWrites []pendingWrite
-	reads            []pendingRead
+	// A new read is in both of these queues, which it leaves with its confirmation and the start of its lookup.
+	unconfirmedReads, unstartedReads []*pendingRead
+	// costlyReads wait for their turn in the readQueue, which also ends them.
+	costlyReads []*pendingRead
 	// singleSiteReads have their page, and wait for the other site because they require both.
-	singleSiteReads []readOperation
+	singleSiteReads []*pendingRead
+	// isAwaitingApply is set while unstartedReads wait for a barrier in the apply queue.
+	isAwaitingApply bool
+	// hasLargeValues is set if the latest get returned at least largePageSize bytes.
+	hasLargeValues bool
 }
 
 // SubmitRequests starts client requests. The node keeps no reference to the slice.
@@ -94,7 +91,9 @@ func (p *Partition) checkRequest(r *replica, request *command.Request) command.C
 		return command.CodeNotLeader // It hands over as soon as an intact voter is current.
 	case !r.group.HasReachableQuorum():
 		return command.CodeNoMajority
-	case p.load.ShouldRefuse(p.now) || request.Command != nil && p.isBackpressured():
+	case request.Command == nil && p.reads.shouldRefuse(p.now):
+		return command.CodeOverloaded
+	case request.Command != nil && (p.load.ShouldRefuse(p.now) || p.isBackpressured()):
 		return command.CodeOverloaded
 	case request.RequireBothSites && !r.group.IsTwoSiteRuleActive() && !r.hasCurrentRemoteVoter():
 		return command.CodeSecondaryUnavailable
@@ -123,42 +122,6 @@ func (r *replica) acceptWrite(w waiter, request *command.Request) command.Code {
 	return command.CodeOK
 }
 
-func (r *replica) acceptRead(w waiter, request *command.Request) command.Code {
-	context, err := r.group.RequestRead()
-	if err != nil {
-		return command.CodeNotLeader
-	}
-	read := pendingRead{waiter: w, query: request.Query, context: context}
-	if request.RequireBothSites {
-		read.bothSitesTerm = r.leadership.term
-	}
-	r.leadership.reads = append(r.leadership.reads, read)
-	r.partition.load.AcceptRequest(0)
-	r.markDirty()
-	return command.CodeOK
-}
-
-// ConfirmRead implements raft.Host.
-func (r *replica) ConfirmRead(context uint64, index base.LogIndex) {
-	if r.leadership == nil {
-		return
-	}
-	for i := range r.leadership.reads {
-		if read := &r.leadership.reads[i]; read.index == 0 && read.context <= context {
-			read.index = index
-		}
-	}
-}
-
-// startConfirmedReads queues reads behind the entries that they must observe.
-func (r *replica) startConfirmedReads() {
-	l, count := r.leadership, 0
-	for ; count < len(l.reads) && l.reads[count].index != 0 && l.reads[count].index <= r.group.GetAppliedMeta().Index; count++ {
-		r.getApplyQueue().addRead(r.shard, &l.reads[count])
-	}
-	l.reads = dropFront(l.reads, count)
-}
-
 // expireRequests fails the requests whose deadline has passed, and reports whether any still wait. Without
 // a majority it fails them all, so that their clients look for a leader that has one.
 func (r *replica) expireRequests() (isWaiting bool) {
@@ -172,23 +135,26 @@ func (r *replica) expireRequests() (isWaiting bool) {
 		}
 		isWaiting = isWaiting || w.responder != nil
 	}
-	expireAndRelease := func(w *waiter, size int) (isAnswered bool) {
-		expireWaiter(w)
-		if w.responder == nil {
-			p.load.ReleaseRequest(size)
-		}
-		return w.responder == nil
-	}
 	for i := range l.writes {
 		expireWaiter(&l.writes[i].waiter)
 	}
 	l.singleSiteWrites = slices.DeleteFunc(l.singleSiteWrites, func(write pendingWrite) bool {
-		return expireAndRelease(&write.waiter, write.size)
+		expireWaiter(&write.waiter)
+		if write.responder == nil {
+			p.load.ReleaseRequest(write.size)
+		}
+		return write.responder == nil
 	})
-	l.reads = slices.DeleteFunc(l.reads, func(read pendingRead) bool { return expireAndRelease(&read.waiter, 0) })
-	l.singleSiteReads = slices.DeleteFunc(l.singleSiteReads, func(read readOperation) bool {
-		return expireAndRelease(&read.waiter, read.pageSize)
-	})
+	expireRead := func(read *pendingRead) (isAnswered bool) {
+		expireWaiter(&read.waiter)
+		if read.responder == nil {
+			read.setLimiter(nil, 0)
+		}
+		return read.responder == nil
+	}
+	l.unconfirmedReads = slices.DeleteFunc(l.unconfirmedReads, expireRead)
+	l.unstartedReads = slices.DeleteFunc(l.unstartedReads, expireRead)
+	l.singleSiteReads = slices.DeleteFunc(l.singleSiteReads, expireRead)
 	return isWaiting
 }
 
@@ -202,13 +168,8 @@ func (r *replica) endLeadership(readCode command.Code) {
 		p.respond(&write.waiter, p.makeFailure(r, command.CodeLeadershipLost))
 		p.load.ReleaseRequest(write.size)
 	}
-	for i := range l.reads {
-		p.respond(&l.reads[i].waiter, p.makeFailure(r, readCode))
-		p.load.ReleaseRequest(0)
-	}
-	for i := range l.singleSiteReads {
-		p.respond(&l.singleSiteReads[i].waiter, p.makeFailure(r, readCode))
-		p.load.ReleaseRequest(l.singleSiteReads[i].pageSize)
+	for _, read := range slices.Concat(l.unconfirmedReads, l.unstartedReads, l.singleSiteReads) {
+		read.endWithFailure(readCode)
 	}
 	for status := range statusCount {
 		r.setStatus(status, false)

@@ -176,7 +176,8 @@ func (p *Peer) acceptEcho(now env.Instant, header *wire.Header, h *Heartbeat, is
 // observeRoundTrip measures the exchange that h completes.
 func (d *Detector) observeRoundTrip(now env.Instant, p *Peer, h *Heartbeat) {
 	sample := max(now.Sub(h.echoSentAt)-h.echoDelay, 0)
-	p.roundTrip += (sample - p.roundTrip) / roundTripSampleCount
+	// The bound keeps the two or three samples of one pause, at either end, from making the peer slow.
+	p.roundTrip += min(sample-p.roundTrip, p.roundTrip+2*SlowMargin) / roundTripSampleCount
 	p.wasLate = p.wasLate || d.isOutlier(p, sample+h.SyncLatency)
 	// A peer that is known to be slow explains its exchanges.
 	if !p.health.Has(membership.Degraded) && (h.wasLate || d.isOutlier(p, sample)) {

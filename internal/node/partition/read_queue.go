@@ -1,0 +1,200 @@
+package partition
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/protocol/overload"
+	"github.com/puvela/twinkv/internal/storage/kv"
+)
+
+const (
+	// A task ends after maxTaskReadCount reads or maxTaskReadSize bytes. Its answers are sent on the partition's
+	// thread, where writes wait for them.
+	maxTaskReadCount = 128
+	maxTaskReadSize  = 256 << 10
+	// largePageSize is the size from which the cost of a read depends on its data.
+	largePageSize = 64 << 10
+	// costlyRestFactor limits large pages to an eighth of one worker's time while the partition serves writes.
+	costlyRestFactor = 7
+)
+
+// readQueue runs the lookups of reads on workers of their own, so that no write waits for one. Costly reads, which are
+// scans and gets of large values, have a single worker, so that other gets do not wait for them either.
+type readQueue struct {
+	gets     []*pendingRead
+	getTasks [env.GetQueueCount]readTask
+	// getLoad sheds reads independently of writes.
+	getLoad overload.Limiter
+
+	// costlyShards have leadership.costlyReads, and take turns.
+	costlyShards []*leadership
+	costlyTask   readTask
+	// costlyStartAt is the earliest start of the next costlyTask.
+	costlyStartAt env.Instant
+	// costlyLoad has only its hard limits: a backlog of costly reads delays only their own shard.
+	costlyLoad overload.Limiter
+}
+
+// readTask is the env.Task of one read worker.
+type readTask struct {
+	partition *Partition
+	reads     []*pendingRead
+	// submittedAt is zero while the worker is idle.
+	submittedAt env.Instant
+	// Run has finished the first finishedCount reads, whose pages have size bytes.
+	finishedCount, size int
+	err                 error
+}
+
+// isCostly predicts the cost of a get from the previous one of its shard.
+func (read *pendingRead) isCostly() bool {
+	return read.query.Kind != command.QueryGet || read.leadership.hasLargeValues
+}
+
+func (q *readQueue) shouldRefuse(now env.Instant) bool {
+	return q.getLoad.ShouldRefuse(now) || q.costlyLoad.ShouldRefuse(now)
+}
+
+func (q *readQueue) isIdle() bool {
+	return q.costlyTask.submittedAt == 0 &&
+		!slices.ContainsFunc(q.getTasks[:], func(t readTask) bool { return t.submittedAt != 0 })
+}
+
+func (q *readQueue) addRead(read *pendingRead) {
+	if !read.isCostly() {
+		q.gets = append(q.gets, read)
+		return
+	}
+	l := read.leadership
+	if len(l.costlyReads) == 0 {
+		q.costlyShards = append(q.costlyShards, l)
+	}
+	l.costlyReads = append(l.costlyReads, read)
+	read.setLimiter(&q.costlyLoad, 0)
+}
+
+// submitReadTasks starts the idle workers that have work, and returns when the next one may start.
+func (p *Partition) submitReadTasks() env.Instant {
+	q := &p.reads
+	if p.repair.isApplyPaused {
+		return env.Never
+	}
+	for i := range q.getTasks {
+		if t := &q.getTasks[i]; t.submittedAt == 0 && len(q.gets) > 0 {
+			q.takeGets(t)
+			p.submitReadTask(env.QueueGet+env.Queue(i), t)
+		}
+	}
+	t := &q.costlyTask
+	if t.submittedAt != 0 || len(t.reads)+len(q.costlyShards) == 0 {
+		return env.Never
+	}
+	if q.costlyStartAt > p.now {
+		return q.costlyStartAt
+	}
+	if len(t.reads) == 0 {
+		q.takeCostlyReads(t)
+	}
+	p.submitReadTask(env.QueueScan, t)
+	return env.Never
+}
+
+func (p *Partition) submitReadTask(queue env.Queue, t *readTask) {
+	if len(t.reads) > 0 {
+		t.partition, t.submittedAt = p, p.now
+		p.environment.SubmitTask(queue, t)
+	}
+}
+
+func (q *readQueue) takeGets(t *readTask) {
+	count := 0
+	for ; count < len(q.gets) && len(t.reads) < maxTaskReadCount; count++ {
+		switch read := q.gets[count]; {
+		case read.hasEnded():
+		case read.isCostly():
+			q.addRead(read)
+		default:
+			t.reads = append(t.reads, read)
+		}
+	}
+	q.gets = dropFront(q.gets, count)
+}
+
+// takeCostlyReads takes one read of each shard.
+func (q *readQueue) takeCostlyReads(t *readTask) {
+	count := min(len(q.costlyShards), maxTaskReadCount)
+	for _, l := range q.costlyShards[:count] {
+		t.reads = append(t.reads, l.costlyReads[0])
+		l.costlyReads = dropFront(l.costlyReads, 1)
+		if len(l.costlyReads) > 0 {
+			q.costlyShards = append(q.costlyShards, l)
+		}
+	}
+	q.costlyShards = dropFront(q.costlyShards, count)
+}
+
+// expireQueuedReads answers the reads that wait for a worker, once their deadline or their leadership has passed.
+func (p *Partition) expireQueuedReads() {
+	q := &p.reads
+	q.gets = slices.DeleteFunc(q.gets, (*pendingRead).checkExpiry)
+	q.costlyShards = slices.DeleteFunc(q.costlyShards, func(l *leadership) bool {
+		l.costlyReads = slices.DeleteFunc(l.costlyReads, (*pendingRead).checkExpiry)
+		return len(l.costlyReads) == 0
+	})
+	q.costlyTask.expireReads()
+	for i := range q.getTasks {
+		q.getTasks[i].expireReads()
+	}
+}
+
+// expireReads leaves the slice unchanged, because the worker may be reading it.
+func (t *readTask) expireReads() {
+	for _, read := range t.reads {
+		read.checkExpiry()
+	}
+}
+
+// Run implements env.Task.
+func (t *readTask) Run() {
+	t.finishedCount, t.size = 0, 0
+	for ; t.finishedCount < len(t.reads) && t.size < maxTaskReadSize && t.err == nil; t.finishedCount++ {
+		read := t.reads[t.finishedCount]
+		read.page, t.err = t.partition.store.Query(read.replica.shard, &read.query)
+		// A shard is missing only if its leadership has ended since the read was queued.
+		if errors.Is(t.err, kv.ErrCorrupt) || errors.Is(t.err, kv.ErrShardNotFound) {
+			read.isDamaged, t.err = true, nil
+		}
+		for i := range read.page.Items {
+			read.pageSize += len(read.page.Items[i].Key) + len(read.page.Items[i].Value)
+		}
+		t.size += read.pageSize
+	}
+}
+
+// Finish implements env.Task.
+func (t *readTask) Finish() {
+	p, q := t.partition, &t.partition.reads
+	if t.err != nil {
+		p.stop(t.err)
+		return
+	}
+	p.now = p.environment.GetInstant()
+	for _, read := range t.reads[:t.finishedCount] {
+		if read.query.Kind == command.QueryGet {
+			read.leadership.hasLargeValues = read.pageSize >= largePageSize
+		}
+		read.replica.receivePage(read)
+	}
+	t.reads = slices.Delete(t.reads, 0, t.finishedCount)
+	switch {
+	case t != &q.costlyTask:
+		q.gets = slices.Insert(q.gets, 0, t.reads...) // takeGets classifies them again.
+		t.reads = slices.Delete(t.reads, 0, len(t.reads))
+	case t.size >= largePageSize && p.load.GetThroughput() >= 1:
+		q.costlyStartAt = p.now.Add(min(costlyRestFactor*p.now.Sub(t.submittedAt), lazyDelay))
+	}
+	t.submittedAt = 0
+}
