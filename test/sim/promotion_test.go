@@ -293,6 +293,7 @@ func TestSwappedLearnerDiesWithPrimary(t *testing.T) {
 		require.True(t, isVoterIn(a.GetGroup(0), l))
 		evidence := c.DestroySite(east)
 		l.holdDown()
+		c.RunFor(maxRetransmissionTime) // Otherwise a retransmission may still bring the write to S.
 		heal()
 		report, lost := c.Promote(evidence)
 		requireVerdict(t, report, 1)
