@@ -73,7 +73,7 @@ func (m *Machine) UpdateProgress(now env.Instant, layouts []topology.Layout, fin
 	if now < p.updateAt {
 		return
 	}
-	p.updateAt = now.Add(timing.SnapshotInterval)
+	p.updateAt = now.Add(timing.SnapshotInterval / 2) // In any phase, the result is less than two intervals old.
 	next, lowest := Progress{Snapshot: p.saved.Snapshot}, base.MaxEpoch
 	replicas := make([]byte, 0, len(p.savedReplicas))
 	for shard := range layouts {
