@@ -57,10 +57,10 @@ func ComputeSymbols(hashes []uint64, count int) []Symbol {
 // hashes of the other. It returns false if it needs more symbols.
 func FindDifference(remoteSymbols []Symbol, localHashes []uint64) (difference []uint64, isComplete bool) {
 	symbols := ComputeSymbols(localHashes, len(remoteSymbols))
-	pendingIndexes := make([]int, len(symbols))
+	pendingIndexes := make([]int, 0, len(symbols))
 	for index := range symbols {
 		symbols[index].combineWith(remoteSymbols[index])
-		pendingIndexes[index] = index
+		pendingIndexes = append(pendingIndexes, index)
 	}
 	// Each hash empties one symbol, so the second condition only ends the loop on invalid symbols.
 	for ; len(pendingIndexes) > 0 && len(difference) < len(symbols); pendingIndexes = pendingIndexes[1:] {

@@ -44,6 +44,9 @@ func runIncrementalRejoin(t *trial) {
 	}
 	t.checkExport(dropped.MissingWrites)
 
+	if megabits := t.options.CatchUp.WireMegabits; megabits != 0 {
+		t.setLinkCapacity(int(megabits))
+	}
 	bulkBefore, totalBefore := t.sumLinkBytes()
 	heal()
 	t.rejoinSite(primarySite)

@@ -9,6 +9,7 @@
 //   - A request ID is remembered for at least Options.DeduplicationWindow (see deduplicationClock).
 //   - A read at an epoch returns the state that the applied entries below it produced, or ErrHistoryExpired.
 //   - A snapshot replaces a shard atomically, and only when all of its chunks have arrived.
+//   - A delta exchange yields the sender's snapshot chunk, whatever the receiver's earlier copy of the shard holds.
 //   - Damaged data is never returned. ErrCorrupt fails only one call on one shard (see TakeDamage).
 //
 // All calls for one shard must come from one goroutine at a time, unless a method says otherwise.
