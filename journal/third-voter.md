@@ -1,0 +1,55 @@
+# A temporary third voter
+
+## Problem
+
+Without the other site a shard needed both primary voters. On 60 machines at 60,000 writes/s, one reboot behind a cut link stopped 1,333 shards and failed
+136,000 writes. After a fire that state lasts for weeks.
+
+## Log-only or full
+
+Both ran on 8 processes with 2,667 shards (667 leaders a node) at 4,000 writes/s. The full variant is the same code with one assignment removed from
+`observeRetain`, so that the new member pulls an ordinary snapshot. One run each, on a shared 32-core machine at a load average of 52 to 65: times and
+sizes are usable, latencies are rough.
+
+| Data | Third voter | Cut to protected | p99 of the worst second, before and meanwhile | Growth of the primary site's disks in 18 s |
+|---|---|---|---|---|
+| 42 MB | log-only | 9.7 s | 19 and 32 ms | 408 MB |
+| | full | 10.0 s | 18 and 48 ms | 615 MB |
+| 420 MB | log-only | 9.1 s | 13 and 23 ms | 272 MB |
+| | full | 11.2 s | 21 and 60 ms | 725 MB |
+
+At these sizes the timer dominates. By calculation, a node that takes half of 267 GB at the in-site limit of 128 MiB/s needs 17 minutes. So the voter
+starts log-only. What that gives up: after a second failure the shard has one copy of its data. Therefore a dead primary node is repaired after 35 s outside sync
+mode, and a voter that outlives `repair_after` copies the data in place. The 35 s is a compromise: a longer reboot starts moves that were not needed, and in one run the
+rebalancing afterwards took 80 s.
+
+## Choices
+
+Only the chosen options were built.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| How does a replica know that it has no data? | Its configuration: a truncation or its own removal would make it pass for an empty full replica. A bit of its ID: it could not become full in place, which a site of three nodes needs | A flag in the applied state, which travels with every snapshot and log description |
+| Does it count as its site in sync? | Yes, as the starting design had it. A write on it and the secondary voter survives the loss of the secondary only if a primary disk returns as well. After a switchover, a promotion would have to merge two logs | No. That schedule cannot arise, and the verdict needed no change. With both primary replicas down the cluster goes async |
+| How does a shorter full voter get its entries? | A transfer outside Raft | It wins the election, replicates and hands over. Spin finds a deadlock without that |
+| How does the vote cross sites? | Promote, then demote, as a switchover does. Four voters need three, so the new member could stop the shard | One joint step |
+| What starts it? | The absence of a node | 5 s without protection, which also covers a gray link, a long catch-up and a refill |
+| Who picks the host? | The controller | A function of the topology. A leader contacts six candidates, and only when it needs one |
+
+## What failed
+
+- The planner of repairs counted a majority in the layout. With one replica and a third voter it saw none, so it never repaired the shards that needed it most.
+- A voter that sent heartbeats and acknowledged nothing counted as protection until it was 1,024 entries behind. It is now stalled after five retries.
+- "A bounded log" was first read as "subject to the archive limit". Ordinary random seeds passed (900 of 900), because few faults outlast the timer. A sweep that starts
+  with a long fault lost a shard in 3 of 1,100 seeds: the limit trimmed what the absent voter lacked, and the only full copy was damaged. A full replica's archive
+  only saves a snapshot; this one is a copy of acknowledged writes. Sparing only complete archives was not enough, since a restart forgets the retain index.
+  The archive is now bounded by the repair, not by a size.
+- Reading the code for those seeds showed that a restarted voter could also restart its log at an entry that it held. The model allows a restart only beyond its log.
+- The first model deadlocked, wrongly: it omitted that a voter whose demotion is uncommitted still campaigns. With 7 entries it has 27 million states and no
+  violation. `spec/check` uses 5.
+
+## Pacing
+
+At the usual 64 steps a tick, 667 leaders were protected 7.7 s after the cut, and the worst second's p99 rose from 9 to 36 ms. Two alternating runs each of a quarter of that
+pace, and of skipping the flush when a voter joins, differed by less than the machine's noise. The steps now run at a third of the pace, since the time is available. That the p99
+stays within 1.5 times the steady one is not shown.
