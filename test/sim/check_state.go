@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -69,7 +70,9 @@ func (c *Cluster) isDamaged(store base.StoreID) bool {
 // checkRebuild verifies that a process discards only a directory that is damaged or has been superseded.
 func (c *Cluster) checkRebuild(p *Process, cause error) {
 	c.counts["rebuild"]++
-	if !p.isDamaged && !c.AllowsRebuilds {
+	// Such a node may return before the scenario expects it. It moves its store aside in order to import from it.
+	hasMissedPromotion := p.store != nil && p.store.generation < c.generation && strings.Contains(cause.Error(), "offers this store")
+	if !p.isDamaged && !c.AllowsRebuilds && !hasMissedPromotion {
 		c.Failf("%s discarded an intact disk: %v", p, cause)
 	}
 	if p.store != nil {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/timing"
+	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/internal/storage/watermark"
 )
@@ -95,19 +96,25 @@ type Backup struct {
 	store   *storeRecord
 	// sequence is the last batch of the copied log.
 	sequence base.LogSequence
+	// diskID is zero if no process has opened the directory.
+	diskID uint64
 }
 
 // CopyDisk returns a crash-consistent copy of the directory.
 func (p *Process) CopyDisk() Backup {
 	backup := Backup{storage: Storage{Log: p.Storage.Log.CloneSynced(), State: p.Storage.State.CloneFlushed()}, store: p.store}
-	if p.store != nil {
-		backup.sequence = p.InspectDisk().Sequence
+	if p.Spec.Role == topology.RoleStorage {
+		backup.sequence, backup.diskID = p.InspectDisk().Sequence, p.InspectDisk().Identity.DiskID
 	}
 	return backup
 }
 
 // RestoreDisk reboots the host and rolls its directory back to backup.
 func (p *Process) RestoreDisk(backup Backup) {
+	// A copy from before the first admission of a disk becomes the same store again.
+	if backup.store == nil && backup.diskID != 0 && backup.diskID == p.InspectDisk().Identity.DiskID {
+		backup.store = p.store
+	}
 	p.damageDisk("rollback", p.store != nil && p.store != backup.store)
 	if p.store != nil && p.store == backup.store {
 		p.recordWitnesses(backup.sequence)

@@ -90,6 +90,33 @@ func TestRolledBackVoterWaitsForSurveyedDisk(t *testing.T) {
 	})
 }
 
+// A loses all that it wrote since its first admission, so it creates its replicas a second time.
+func TestRolledBackVoterWaitsAfterSecondBootstrap(t *testing.T) {
+	t.Parallel()
+	runScenario(t, Options{ShardCount: 1}, func(c *Cluster) {
+		a, s := c.GetSiteNodes(east)[0], c.GetSiteNodes(west)[0]
+		heal := c.Network.Block([]*Process{a, s}, slices.Concat(c.GetSiteNodes(east)[1:], c.GetSiteNodes(west)[1:]))
+		c.startAllExcept()
+		backup := a.CopyDisk()
+		c.WaitUntil("the admissions", time.Minute, func() bool {
+			return !slices.ContainsFunc(c.GetNodes(), func(p *Process) bool { return !p.GetNode().IsServing() })
+		})
+		cutPowerOfAll(c.GetControllers()) // They commit no later witness.
+		c.WaitUntil("A to lead", time.Minute, func() bool { return c.FindLeader(0) == a })
+		b := c.GetLayout(0)[1]
+		record := b.watermark
+		c.WaitUntil("B to verify its disk", time.Second, b.GetNode().IsDiskVerified)
+		c.loseUnwitnessedWrites(a, 1)
+		b.watermark = record // B only restarts, so it waits for no voter.
+		a.RestoreDisk(backup)
+		heal()
+		c.startAllExcept(s)
+		require.False(t, c.RunUntil(10*time.Second, func() bool { return c.FindLeader(0) != nil }))
+		s.Start()
+		c.Converge()
+	})
+}
+
 func TestWaiverEndsWaitAndIsAudited(t *testing.T) {
 	runSchedule(t, func(c *Cluster, a, b, s, _ *Process) {
 		cutPowerOfAll(c.Processes)

@@ -44,6 +44,10 @@ func (p *Partition) BootstrapReplicas(layouts []topology.Layout, done func()) {
 			r := p.addReplica(replica.shard, replica.id, raft.InitialState{Applied: replica.meta})
 			r.SaveHardState(r.group.GetHardState())
 			p.log.SaveFlushedIndex(r.shard, replica.meta.Index)
+			// An earlier process may have created the same replica, in batches that the disk has lost.
+			if len(p.identity.History) > 1 {
+				r.startComparison()
+			}
 		}
 		done()
 	})
