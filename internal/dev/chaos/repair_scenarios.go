@@ -1,0 +1,93 @@
+package chaos
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/dev/devcluster"
+	"github.com/puvela/twinkv/internal/dev/workload"
+)
+
+const (
+	// referenceNodeSize is the data of one node of the reference deployment.
+	referenceNodeSize = 267_000 * megabyte
+	repairMinutes     = 15
+	repairP99Ratio    = 1.5
+)
+
+// makeRepair returns a scenario whose duration is that of the steady phases before the loss and after the repair.
+func makeRepair(name, summary, site string) Scenario {
+	return Scenario{
+		Name: name, Summary: summary, Duration: 10 * time.Second, MinNodeCount: 6,
+		configure: func(options *devcluster.Options) { options.Settings.RepairAfter = longFault },
+		run:       func(t *trial) { runRepair(t, site) },
+	}
+}
+
+func (t *trial) countReplicas(name string) (count int) {
+	for _, shard := range t.listShards() {
+		if slices.Contains([]string{shard.Leader, shard.PrimaryVoter, shard.SecondaryVoter, shard.Learner}, name) {
+			count++
+		}
+	}
+	return count
+}
+
+// startNextLoad replaces the latest load without a gap, and returns it.
+func (t *trial) startNextLoad() *load {
+	previous := t.loads[len(t.loads)-1]
+	t.startCustomLoad(t.options.ConnectionCount, workload.Options{Spec: t.options.Spec, Rate: t.options.Rate})
+	return t.closeLoad(previous)
+}
+
+// waitForRepair prints the progress of the running repair until it ends.
+func (t *trial) waitForRepair() {
+	var printedAt time.Time
+	t.runLongStep("wait for the end of the repair", catchUpTimeout, func(ctx context.Context) error {
+		return t.monitor.waitForStatus(ctx, func(status *twinkvv1.Status) bool {
+			if time.Since(printedAt) >= time.Second {
+				printedAt = time.Now()
+				t.printProgress("%s; %.0f MB/s cross the link", status.Operation, status.CatchUp.GetBytesPerSecond()/megabyte)
+			}
+			return status.Operation == "" && status.UnsettledShardCount == 0
+		})
+	})
+}
+
+func runRepair(t *trial, site string) {
+	existingSize := t.writeExistingData()
+	lost := t.chooseNode(site)
+	// The writes of the load are copied too, so the rate is a lower bound.
+	lostSize := float64(existingSize) * float64(t.countReplicas(lost)) / float64(t.result.ShardCount)
+	t.startLoad()
+	t.sleepFor(t.options.Duration) // The compactions of the existing data end.
+	t.startNextLoad()
+	t.sleepFor(t.options.Duration)
+	before := t.startNextLoad()
+
+	wipeProcesses(t, lost)
+	t.waitForStatus("the start of the repair", func(status *twinkvv1.Status) bool { return status.Operation != "" })
+	startedAt := time.Now()
+	degraded := t.startNextLoad()
+	t.waitForRepair()
+	seconds := time.Since(startedAt).Seconds()
+	during := t.startNextLoad()
+	t.sleepFor(t.options.Duration)
+	after := t.finishLoad()
+
+	t.checkMasked(degraded)
+	t.checkNoFailure(during)
+	t.checkRequirement("the lost node has no replica", t.countReplicas(lost) == 0, "node=%s", lost)
+	t.recordFigure("repair_seconds", seconds)
+	t.recordFigure("p99_before_ms", float64(before.WriteP99))
+	t.recordFigure("p99_during_repair_ms", float64(during.WriteP99))
+	t.recordFigure("p99_after_ms", float64(after.WriteP99))
+	if lostSize > 0 {
+		t.recordFigure("lost_mb", lostSize/megabyte)
+		t.recordFigure("repair_mb_per_second", lostSize/megabyte/seconds)
+		t.checkTarget("projected_267_gb_minutes", referenceNodeSize/lostSize*seconds/60, repairMinutes)
+		t.checkTarget("p99_ratio", float64(during.WriteP99/max(before.WriteP99, 0.001)), repairP99Ratio)
+	}
+}
