@@ -76,7 +76,7 @@ func (f *chaosFlags) addCatchUpFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&f.CatchUp.Scale, "scale", 100, "catch-up: divisor of the 10 Gbit/s link and, without --rate, of 60,000 writes/s")
 	flags.UintVar(&f.CatchUp.WireMegabits, "wire-mbit", 0, "catch-up: bandwidth of the emulated link (default: scaled like the budget)")
 	flags.UintVar(&f.CatchUp.BacklogMegabytes, "backlog-mb", 150, "catch-up: size of the values written during the outage")
-	flags.UintVar(&f.CatchUp.ExistingMegabytes, "existing-mb", 0, "catch-up, rejoin: size of the values written before the outage")
+	flags.UintVar(&f.CatchUp.ExistingMegabytes, "existing-mb", 0, "catch-up, rejoin, repair: size of the values written before the fault")
 	flags.StringVar(&f.backlogWorkloadName, "backlog-workload", "unique-records", "catch-up: workload that writes the backlog")
 	flags.Int64Var(&f.Cluster.MaxArchiveSize, "max-archive-bytes", 0, "max_archive_size of each storage node (default: that of a cluster file)")
 }

@@ -1,7 +1,6 @@
 package leader
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -21,8 +20,7 @@ type movePlanner struct {
 	nodes     []placement.Node
 	// description is the progress of the moves for status.
 	description string
-	// isRepairing is set once the start of the running repair is audited.
-	isRepairing bool
+	repair      repairProgress
 	// filledVersion is a topology version in which no shard lacked secondary nodes.
 	filledVersion uint64
 	// majorityAt is the last time that most of the secondary site had not joined.
@@ -32,6 +30,19 @@ type movePlanner struct {
 type planInput struct {
 	version uint64
 	balance bool
+}
+
+func (m *movePlanner) updateProgress(now env.Instant, plan *placement.Plan) {
+	m.description = ""
+	switch {
+	case plan.IsBalancing:
+		m.repair, m.description = repairProgress{}, "rebalancing"
+	case plan.RepairCount > 0 || m.repair.isRunning():
+		m.repair.setRemainingCount(now, plan.RepairCount+plan.IncomingCount)
+	}
+	if m.repair.isRunning() {
+		m.description = m.repair.describeProgress(now)
+	}
 }
 
 func encodeMoves(moves []placement.Move) *controlpb.LayoutChanges {
@@ -108,23 +119,13 @@ func (l *Leader) decideMoves() *controlpb.Change {
 	}
 	m.input, m.nodes = input, nodes
 	plan := placement.PlanMoves(current.Layouts, nodes, current.PrimarySite, input.balance)
-	switch {
-	case plan.RepairCount > 0:
-		m.description = fmt.Sprintf("%d replicas wait for a new node", plan.RepairCount)
-	case plan.IsBalancing:
-		m.description = "rebalancing"
-	default:
-		m.description = ""
-	}
-	if plan.RepairCount == 0 {
-		m.isRepairing = false
-	}
+	m.updateProgress(l.now, &plan)
 	if len(plan.Moves) == 0 {
 		return nil
 	}
 	change := &controlpb.Change{Layouts: encodeMoves(plan.Moves)}
-	if plan.RepairCount > 0 && !m.isRepairing {
-		m.isRepairing = true
+	if plan.RepairCount > 0 && !m.repair.isAudited {
+		m.repair.isAudited = true
 		l.addEvent(change, controlpb.EventNode, "started to rebuild %d replicas on other nodes", plan.RepairCount)
 	}
 	return change

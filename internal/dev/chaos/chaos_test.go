@@ -31,7 +31,7 @@ func TestScenarios(t *testing.T) {
 		"link-cut": time.Second, "primary-kill": 2 * time.Second, "secondary-pause": 2 * time.Second,
 		"unmounted-disks": 0, "swapped-disks": 0, "deleted-disk": 0, "duplicate-process": 2 * time.Second,
 		"site-bit-flips": 0, "cluster-kill": 0, "only-site-restart": 0, "promote-async": time.Second,
-		"arbiter-rollback": time.Second, "manual-promote-cut": time.Second,
+		"arbiter-rollback": time.Second, "manual-promote-cut": time.Second, "repair-primary": time.Second,
 		"remove-needed-nodes": 0, "promote-during-refill": 0, "rejoin-before-export": time.Second, "catch-up": time.Second,
 		"rejoin-incremental": time.Second,
 	} {

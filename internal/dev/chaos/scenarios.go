@@ -64,7 +64,7 @@ var Scenarios = []Scenario{
 	{Name: "rolling-restart", Summary: "Every process is restarted gracefully, one at a time", run: runRollingRestart},
 	{Name: "node-loss", Summary: "A node of each site never returns; its replicas are rebuilt elsewhere", MinNodeCount: 6, run: runNodeLoss,
 		configure: func(options *devcluster.Options) { options.Settings.RepairAfter = shortFault }},
-	makeRepair("repair-primary", "A primary node with its part of --existing-mb never returns: the repair's rate and p99", primarySite),
+	makeRepair("repair-primary", "A primary node with --existing-mb of data never returns: the repair's rate and p99", primarySite),
 	makeRepair("repair-secondary", "The same for a secondary node", secondarySite),
 
 	{Name: "link-cut", Summary: "The link is cut and healed: states 1, 2, 3 and 4, with no failed write", Duration: 3 * time.Second, run: runLinkCut},

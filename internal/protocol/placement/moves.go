@@ -35,6 +35,8 @@ type Plan struct {
 	Moves []Move
 	// RepairCount is the number of slots that are empty or on leaving nodes, before Moves.
 	RepairCount int
+	// IncomingCount is the number of replicas that running nodes are still copying, before Moves.
+	IncomingCount int
 	// IsBalancing is set if Moves evens out the load, or the pace defers such moves.
 	IsBalancing bool
 }
@@ -72,6 +74,12 @@ func PlanMoves(layouts []topology.Layout, nodes []Node, primarySite base.SiteID,
 	}
 	for _, layout := range layouts {
 		p.countLayout(layout, 1)
+	}
+	for _, node := range slices.Concat(p.staying[:]...) {
+		if node.IsUp {
+			// No move causes more than MaxIncomingCount, but a restart or an outage does.
+			p.plan.IncomingCount += min(max(node.replicaCount-node.CurrentCount, 0), MaxIncomingCount)
+		}
 	}
 	p.visitSlots(p.repairSlot)
 	if balance && p.plan.RepairCount == 0 {

@@ -187,5 +187,5 @@ func TestUnfinishedMovesUseCapacity(t *testing.T) {
 	for _, move := range plan.Moves {
 		layouts[move.Shard] = move.Layout
 	}
-	require.Equal(t, Plan{RepairCount: 100 - MaxIncomingCount}, PlanMoves(layouts, nodes, 0, true))
+	require.Equal(t, Plan{IncomingCount: 3 * MaxIncomingCount, RepairCount: 100 - MaxIncomingCount}, PlanMoves(layouts, nodes, 0, true))
 }

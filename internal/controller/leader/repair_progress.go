@@ -1,0 +1,39 @@
+package leader
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/env"
+)
+
+// repairProgress follows one repair or drain. The zero value means that none runs. A new controller leader counts
+// from the replicas that remain.
+type repairProgress struct {
+	startedAt env.Instant
+	// totalCount is the highest remainingCount so far.
+	totalCount, remainingCount int
+	// isAudited is set once the start is in the audit log.
+	isAudited bool
+}
+
+func (p *repairProgress) isRunning() bool { return p.remainingCount > 0 }
+
+// setRemainingCount takes the number of replicas that wait for a node or are being copied.
+func (p *repairProgress) setRemainingCount(now env.Instant, count int) {
+	if !p.isRunning() {
+		*p = repairProgress{startedAt: now}
+	}
+	p.totalCount, p.remainingCount = max(p.totalCount, count), count
+}
+
+// describeProgress assumes that the remaining replicas are as large as the rebuilt ones.
+func (p *repairProgress) describeProgress(now env.Instant) string {
+	rebuiltCount := p.totalCount - p.remainingCount
+	text := fmt.Sprintf("rebuilding replicas: %d of %d done", rebuiltCount, p.totalCount)
+	if rebuiltCount == 0 {
+		return text
+	}
+	remaining := now.Sub(p.startedAt) / time.Duration(rebuiltCount) * time.Duration(p.remainingCount)
+	return fmt.Sprintf("%s, about %s left", text, remaining.Round(time.Second))
+}

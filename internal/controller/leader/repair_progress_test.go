@@ -1,0 +1,25 @@
+package leader
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/puvela/twinkv/internal/core/env"
+)
+
+func TestRepairProgress(t *testing.T) {
+	var progress repairProgress
+	describeAt := func(minute time.Duration, remainingCount int) string {
+		now := env.Instant(minute * time.Minute)
+		progress.setRemainingCount(now, remainingCount)
+		return progress.describeProgress(now)
+	}
+	require.Equal(t, "rebuilding replicas: 0 of 100 done", describeAt(1, 100))
+	require.Equal(t, "rebuilding replicas: 25 of 100 done, about 6m0s left", describeAt(3, 75))
+	describeAt(9, 0)
+	require.False(t, progress.isRunning())
+	require.Equal(t, "rebuilding replicas: 0 of 10 done", describeAt(20, 10))
+	require.Equal(t, "rebuilding replicas: 5 of 10 done, about 1m0s left", describeAt(21, 5))
+}
