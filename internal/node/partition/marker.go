@@ -4,6 +4,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/protocol/budget"
 	"github.com/puvela/twinkv/internal/protocol/membership"
+	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
 // advanceMarker does a leader's part of sync-recover: it appends the recovery marker once the other
@@ -22,13 +23,32 @@ func (r *replica) advanceMarker() bool {
 		}
 		return false
 	}
-	if !r.hasCurrentRemoteVoter() {
+	if !p.markerGate.allowsMarker(stateID) || !r.hasCurrentRemoteVoter() {
 		return false
 	}
 	if p.takeStep(1, budget.MarkerSize) && r.group.ProposeMarker(stateID) == nil {
 		r.markDirty()
 	}
 	return true
+}
+
+// advanceMarkerGate follows the visits of a tick, which update the count that it reads.
+func (p *Partition) advanceMarkerGate() {
+	if p.markerGate.observeCount(p.now, p.identity.StateID, p.statusCounts[statusPulled]) {
+		p.isWatchAllDue = true
+	}
+}
+
+func (r *replica) hasPullingRemoteMember() bool {
+	for _, member := range r.getMembers() {
+		if member.Site == r.partition.options.Self.Site {
+			continue
+		}
+		if progress, _ := r.group.GetProgress(member.ID); progress.State == raft.ProgressCatchUp && r.IsReachable(member.ID) {
+			return true
+		}
+	}
+	return false
 }
 
 // isReplicatedEverywhere reports whether index is committed, on a voter in each site, and on every

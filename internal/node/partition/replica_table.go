@@ -49,6 +49,7 @@ type replicaTable struct {
 	statusCounts [statusCount]int
 	// recoveredShards have the marker of the active state ID in both sites.
 	recoveredShards []base.ShardID
+	markerGate      markerGate
 	lags            []shardLag // Indexed by shard.
 }
 
@@ -186,6 +187,7 @@ func (p *Partition) visitWatchedReplicas() {
 	})
 	clear(due)
 	p.spareWatched = due
+	p.advanceMarkerGate()
 }
 
 // visit runs the replica's timers, and reports whether it still has any.

@@ -9,7 +9,7 @@ import (
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
-// shardStatus is a property of a led shard that the controller counts.
+// shardStatus is a property of a led shard that the partition counts.
 type shardStatus uint8
 
 const (
@@ -21,10 +21,12 @@ const (
 	statusUnprotected
 	statusUnconfirmed
 	statusThirdVoter
+	// statusPulled is set outside sync mode while a member in the other site is catching up.
+	statusPulled
 	statusCount
 )
 
-type statusSet uint8
+type statusSet uint16
 
 func (s statusSet) has(status shardStatus) bool { return s&(1<<status) != 0 }
 
@@ -62,6 +64,7 @@ func (r *replica) updateStatus() (isWaiting bool) {
 	r.setStatus(statusUnconfirmed, isServing && !r.reachesRemoteMember())
 	r.setStatus(statusBlocked, hasQuorum && isWaiting && r.isBlocked(now.Sub(l.waitingSince)))
 	r.setStatus(statusLagging, r.explainLag() != "")
+	r.setStatus(statusPulled, r.GetStateID().GetMode() != base.ModeSync && r.hasPullingRemoteMember())
 	lag := shardLag{isLagging: l.status.has(statusLagging)}
 	if isServing { // Otherwise a successor reports the lag, or the shard is unavailable and its lag unknown.
 		lag.entryCount = r.getLagEntryCount()

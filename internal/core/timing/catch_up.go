@@ -1,0 +1,5 @@
+package timing
+
+// MarkerDeferralTimeout is how long a node defers its recovery markers while none of its shards finishes catching up.
+// One shard of a 300 GB backlog takes about a second.
+const MarkerDeferralTimeout = 10 * FailoverInterval

@@ -1,0 +1,37 @@
+package partition
+
+import (
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/timing"
+)
+
+// markerGate defers the recovery markers of a partition's leaders until the bulk of the catch-up is over.
+//
+// After its marker a shard commits in both sites, so its writes would wait for a secondary node whose log and
+// processors are busy with the backlog of the other shards. They would gain no guarantee: sync starts only after the
+// last marker, and until then every write is acknowledged as one that may be lost.
+type markerGate struct {
+	// stateID is the state that the other fields belong to.
+	stateID base.StateID
+	// lowestCount is the fewest shards that were catching up at any tick, first at progressAt.
+	lowestCount int
+	progressAt  env.Instant
+	// isOpen stays set until the state ends.
+	isOpen bool
+}
+
+// observeCount takes the number of led shards that a member in the other site is pulling. It reports whether this
+// call opened the gate. Only a new minimum counts as progress, so the gate opens even if catch-up never ends.
+func (g *markerGate) observeCount(now env.Instant, stateID base.StateID, pulledCount int) (hasOpened bool) {
+	if stateID.GetMode() != base.ModeSyncRecover || g.allowsMarker(stateID) {
+		return false
+	}
+	if stateID != g.stateID || pulledCount < g.lowestCount {
+		*g = markerGate{stateID: stateID, lowestCount: pulledCount, progressAt: now}
+	}
+	g.isOpen = pulledCount == 0 || now.Sub(g.progressAt) >= timing.MarkerDeferralTimeout
+	return g.isOpen
+}
+
+func (g *markerGate) allowsMarker(stateID base.StateID) bool { return g.isOpen && g.stateID == stateID }
