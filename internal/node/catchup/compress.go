@@ -40,8 +40,9 @@ type compressor struct {
 	backoffCount, skipCount int
 }
 
-// encodeResponse returns the payload of a response, compressed if that pays.
-func (c *compressor) encodeResponse(requestID uint64, body []byte) []byte {
+// compressResponse returns the compressed form of the payload raw if that pays, and otherwise raw.
+func (c *compressor) compressResponse(requestID uint64, raw []byte) []byte {
+	body := raw[envelopeSize:]
 	if c.skipCount > 0 {
 		c.skipCount--
 	} else if len(body) >= minCompressSize {
@@ -53,11 +54,7 @@ func (c *compressor) encodeResponse(requestID uint64, body []byte) []byte {
 		c.backoffCount = min(2*c.backoffCount+1, maxSkipCount)
 		c.skipCount = c.backoffCount
 	}
-	return encodeRawResponse(requestID, body)
-}
-
-func encodeRawResponse(requestID uint64, body []byte) []byte {
-	return append(makeEnvelope(kindResponse, requestID, len(body)), body...)
+	return raw
 }
 
 // decompressBody returns the uncompressed body of a response, at most wire.MaxFrameSize bytes.

@@ -171,14 +171,9 @@ func (s *server) finishWait(owner *peer) {
 	var payload []byte
 	var err error
 	env.SubmitFunc(s.environment, env.QueueBulk, func() {
-		var body []byte
-		if body, err = current.readBody(s.store); err != nil {
-			return
-		}
-		if owner.isRemote {
-			payload = owner.compressor.encodeResponse(current.request.id, body)
-		} else {
-			payload = encodeRawResponse(current.request.id, body)
+		payload, err = current.readResponse(s.store)
+		if err == nil && owner.isRemote {
+			payload = owner.compressor.compressResponse(current.request.id, payload)
 		}
 	}, func() {
 		if err != nil {
@@ -216,8 +211,8 @@ func (s *server) finishJob(owner *peer) {
 	s.startJob(owner)
 }
 
-// readBody fills the results with data until the size limit is used, and encodes them.
-func (j *job) readBody(store *kv.Store) ([]byte, error) {
+// readResponse fills the results with data until the size limit is used, and returns the uncompressed payload.
+func (j *job) readResponse(store *kv.Store) ([]byte, error) {
 	usedSize := 0
 	for i := range j.parts {
 		size, err := j.parts[i].readResult(store, &j.results[i], j.request.sizeLimit-usedSize, usedSize == 0)
@@ -226,7 +221,7 @@ func (j *job) readBody(store *kv.Store) ([]byte, error) {
 		}
 		usedSize += size
 	}
-	return appendResults(make([]byte, 0, usedSize+resultOverhead*len(j.parts)), j.results), nil
+	return appendResults(makeEnvelope(kindResponse, j.request.id, usedSize+responseOverhead+resultOverhead*len(j.parts)), j.results), nil
 }
 
 // readResult adds at most freeSize bytes to answer. If the first data of a response does not fit, it becomes an

@@ -43,7 +43,7 @@ func TestMessagesRoundTrip(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, makeSampleRequest(), decodedRequest)
 
-	message, err = decodeEnvelope(new(compressor).encodeResponse(7, appendResults(nil, makeSampleResults())))
+	message, err = decodeEnvelope(new(compressor).compressResponse(7, encodeRawResponse(7, appendResults(nil, makeSampleResults()))))
 	require.NoError(t, err)
 	require.Equal(t, kindCompressedResponse, message.kind)
 	decodedResults, err := decodeResults(message, len(makeSampleResults()))
@@ -76,20 +76,20 @@ func TestCompressionBacksOffAndResumes(t *testing.T) {
 	incompressible := make([]byte, 4096)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(incompressible)
 	for range 100 {
-		require.EqualValues(t, kindResponse, adaptive.encodeResponse(1, incompressible)[1])
+		require.EqualValues(t, kindResponse, adaptive.compressResponse(1, encodeRawResponse(1, incompressible))[1])
 	}
 	require.Equal(t, maxSkipCount, adaptive.backoffCount)
 	for range maxSkipCount {
-		adaptive.encodeResponse(1, make([]byte, 4096))
+		adaptive.compressResponse(1, encodeRawResponse(1, make([]byte, 4096)))
 	}
-	require.EqualValues(t, kindCompressedResponse, adaptive.encodeResponse(1, make([]byte, 4096))[1])
+	require.EqualValues(t, kindCompressedResponse, adaptive.compressResponse(1, encodeRawResponse(1, make([]byte, 4096)))[1])
 }
 
 // FuzzDecodeResults checks that a response either is refused or survives another round trip.
 func FuzzDecodeResults(f *testing.F) {
 	body := appendResults(nil, makeSampleResults())
 	f.Add(encodeRawResponse(1, body))
-	f.Add(new(compressor).encodeResponse(1, body))
+	f.Add(new(compressor).compressResponse(1, encodeRawResponse(1, body)))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		message, err := decodeEnvelope(payload)
 		var results []result
@@ -115,4 +115,8 @@ func FuzzServeRequest(f *testing.F) {
 		c.startCatchUp(voterNode)
 		require.Less(t, c.requireCaughtUp(voterNode), time.Second)
 	})
+}
+
+func encodeRawResponse(requestID uint64, body []byte) []byte {
+	return append(makeEnvelope(kindResponse, requestID, len(body)), body...)
 }

@@ -146,7 +146,9 @@ func appendRecord(buffer []byte, kind keyKind, key, value []byte) []byte {
 // ReadChunk returns the records from cursor, which is nil for the first chunk, through the one that reaches
 // maxBytes. Any cursor may be read again. Even an empty shard has one chunk.
 func (s *Snapshot) ReadChunk(cursor []byte, maxBytes int) (chunk, next []byte, done bool, err error) {
-	chunk = s.beginChunk(cursor)
+	// Growth by appending would allocate five times the chunk's size. An eighth is room for the last record.
+	expectedSize := int(min(int64(max(maxBytes, 0)), s.estimatedSize))
+	chunk = slices.Grow(s.beginChunk(cursor), expectedSize+expectedSize/8)
 	headerSize := len(chunk)
 	err = s.scanRecords(slotKinds[:], cursor, func(kind keyKind, key, value []byte) bool {
 		if len(chunk)-headerSize >= max(maxBytes, 1) {
