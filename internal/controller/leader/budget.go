@@ -96,7 +96,8 @@ func (l *Leader) updateThrottle() {
 func (l *Leader) sampleBacklog() {
 	var remainingSize int64
 	for _, s := range l.iterateStorageNodes {
-		if l.isUp(s) {
+		// In sync mode the link carries a repair, a few shards at a time, so the total has no trend.
+		if l.isUp(s) && l.state.Mode.ActiveID.GetMode() != base.ModeSync {
 			remainingSize += s.report.Load.GetCatchUpRemainingBytes()
 		}
 	}

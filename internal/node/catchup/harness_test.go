@@ -61,6 +61,7 @@ type testCluster struct {
 	linkIdleAt         env.Instant
 	// dropsNotices discards every kindNotice payload.
 	dropsNotices bool
+	hasSpareLink bool
 }
 
 type testNode struct {
@@ -73,6 +74,8 @@ type testNode struct {
 	wakeAt          env.Instant
 	isDown          bool
 	isBackpressured bool
+	// extraTaskDuration slows the bulk queue.
+	extraTaskDuration time.Duration
 	// pausedUntil delays the node's frames, which are then all delivered at once.
 	pausedUntil              env.Instant
 	installCount, flushCount int
@@ -294,6 +297,7 @@ func (n *testNode) GetInstant() env.Instant         { return n.cluster.now }
 func (n *testNode) GetRandom() *rand.Rand           { return n.cluster.random }
 func (n *testNode) GetTopology() *topology.Topology { return n.cluster.topology }
 func (n *testNode) IsBackpressured() bool           { return n.isBackpressured }
+func (n *testNode) HasSpareLink() bool              { return n.cluster.hasSpareLink }
 func (n *testNode) BeginInstall(base.ShardID) bool  { return true }
 
 func (n *testNode) IsReachable(store base.StoreID) bool {
@@ -301,7 +305,7 @@ func (n *testNode) IsReachable(store base.StoreID) bool {
 }
 
 func (n *testNode) SubmitTask(_ env.Queue, task env.Task) {
-	n.scheduleEvent(taskDuration, func() {
+	n.scheduleEvent(taskDuration+n.extraTaskDuration, func() {
 		task.Run()
 		task.Finish()
 	})

@@ -74,6 +74,8 @@ type Host interface {
 	FinishCatchUp(base.ShardID)
 	// IsBackpressured reports that the write-ahead log or the apply queues have a long backlog.
 	IsBackpressured() bool
+	// HasSpareLink reports that the other site is current, and that the link is no slower than a copy within a site.
+	HasSpareLink() bool
 }
 
 // DefaultInSiteBytesPerSecond is the default of Options.InSiteBytesPerSecond.

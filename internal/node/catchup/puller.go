@@ -77,6 +77,8 @@ type transfer struct {
 	hasCrossed bool
 	// stalledAt is when the site's voter was first seen to have nothing and to pull nothing, or zero.
 	stalledAt env.Instant
+	// offloadNode, unless zero, is the source that offloadSnapshots chose. It also has the entries after the snapshot pinned.
+	offloadNode base.NodeID
 	// excludedNodes are not ahead or do not answer; trimmedNodes can only send a snapshot.
 	excludedNodes, trimmedNodes []base.NodeID
 }
@@ -178,6 +180,8 @@ func (p *puller) advance(now env.Instant) env.Instant {
 		p.sweepAt = now.Add(sweepInterval)
 		isInFlight := p.expireRequests(now)
 		p.sweepTransfers(now)
+		p.sendRequests(now, false)
+		p.offloadSnapshots()
 		p.sendNotices()
 		if len(p.transfers) == 0 && !isInFlight {
 			p.sweepAt = env.Never

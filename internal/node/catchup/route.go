@@ -13,8 +13,8 @@ const inSiteSourceTimeout = timing.InSiteSourceTimeout
 
 // selectSource queues the transfer at the best source, or postpones it if there is none.
 //
-// The node's own site is preferred, even for a snapshot. Within a site, a source that may still have
-// the entries is preferred to one that is known to have trimmed them.
+// The node's own site is preferred, even for a snapshot, unless that was offloaded. Within a site, a source that may
+// still have the entries is preferred to one that is known to have trimmed them.
 func (p *puller) selectSource(t *transfer) {
 	t.detach()
 	view, exists := p.host.GetReplica(t.shard)
@@ -29,6 +29,9 @@ func (p *puller) selectSource(t *transfer) {
 		if candidate.Site != p.self.Site {
 			cost += 2
 		}
+		if candidate.ID == t.offloadNode {
+			cost = -1
+		}
 		if slices.Contains(t.trimmedNodes, candidate.ID) {
 			cost++
 		}
@@ -40,6 +43,9 @@ func (p *puller) selectSource(t *transfer) {
 		t.source, t.excludedNodes = nil, t.excludedNodes[:0]
 		p.postpone(t)
 		return
+	}
+	if best.ID != t.offloadNode {
+		t.offloadNode = 0
 	}
 	selected := p.getSource(best)
 	t.isSnapshot = view.Commit == 0 || view.RepairIndex != 0 || slices.Contains(t.trimmedNodes, best.ID)

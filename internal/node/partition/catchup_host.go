@@ -32,6 +32,10 @@ func (h catchUpHost) IsBackpressured() bool {
 		slices.ContainsFunc(h.applyQueues, func(q *applyQueue) bool { return q.next.size > maxCatchUpBacklogSize })
 }
 
+func (h catchUpHost) HasSpareLink() bool {
+	return h.identity.StateID.GetMode() == base.ModeSync && h.settings.GetLinkBudget() >= catchup.DefaultInSiteBytesPerSecond
+}
+
 func (h catchUpHost) SubmitOrdered(shard base.ShardID, run func() error, finish func()) {
 	h.flushDirtyReplica(shard)
 	h.getApplyQueue(shard).addBarrier(run, finish)
