@@ -11,8 +11,8 @@ import (
 
 func TestRepairProgress(t *testing.T) {
 	var progress repairProgress
-	describeAt := func(minute time.Duration, remainingCount int) string {
-		now := env.Instant(minute * time.Minute)
+	describeAt := func(minute, remainingCount int) string {
+		now := env.Instant(time.Duration(minute) * time.Minute)
 		progress.setRemainingCount(now, remainingCount)
 		return progress.describeProgress(now)
 	}
