@@ -29,19 +29,20 @@ type movePlanner struct {
 
 type planInput struct {
 	version uint64
-	balance bool
+	isSync  bool
+	// isRepairing defers balancing, whose copies would compete with those of the repair.
+	isRepairing bool
 }
 
 func (m *movePlanner) updateProgress(now env.Instant, plan *placement.Plan) {
-	m.description = ""
 	switch {
-	case plan.IsBalancing:
-		m.repair, m.description = repairProgress{}, "rebalancing"
 	case plan.RepairCount > 0 || m.repair.isRunning():
 		m.repair.setRemainingCount(now, plan.RepairCount+plan.IncomingCount)
-	}
-	if m.repair.isRunning() {
 		m.description = m.repair.describeProgress(now)
+	case plan.IsBalancing:
+		m.description = "rebalancing"
+	default:
+		m.description = ""
 	}
 }
 
@@ -113,12 +114,14 @@ func (l *Leader) decideMoves() *controlpb.Change {
 		return change
 	}
 	nodes := l.listPlacementNodes()
-	input := planInput{version: current.Version, balance: l.state.Mode.ActiveID.GetMode() == base.ModeSync}
+	input := planInput{
+		version: current.Version, isSync: l.state.Mode.ActiveID.GetMode() == base.ModeSync, isRepairing: m.repair.isRunning(),
+	}
 	if input == m.input && slices.Equal(nodes, m.nodes) {
 		return nil
 	}
 	m.input, m.nodes = input, nodes
-	plan := placement.PlanMoves(current.Layouts, nodes, current.PrimarySite, input.balance)
+	plan := placement.PlanMoves(current.Layouts, nodes, current.PrimarySite, input.isSync && !input.isRepairing)
 	m.updateProgress(l.now, &plan)
 	if len(plan.Moves) == 0 {
 		return nil

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -97,6 +98,10 @@ func (t *trial) startNextLoad() *load {
 	return t.closeLoad(previous)
 }
 
+func isRepairing(status *twinkvv1.Status) bool {
+	return strings.HasPrefix(status.Operation, "rebuilding")
+}
+
 // waitForRepair prints the progress of the running repair until it ends.
 func (t *trial) waitForRepair() {
 	var printedAt time.Time
@@ -106,7 +111,7 @@ func (t *trial) waitForRepair() {
 				printedAt = time.Now()
 				t.printProgress("%s; %.0f MB/s cross the link", status.Operation, status.CatchUp.GetBytesPerSecond()/megabyte)
 			}
-			return status.Operation == ""
+			return !isRepairing(status)
 		})
 	})
 }
@@ -124,7 +129,7 @@ func runRepair(t *trial, site string) {
 	before := t.startNextLoad()
 
 	wipeProcesses(t, lost)
-	t.waitForStatus("the start of the repair", func(status *twinkvv1.Status) bool { return status.Operation != "" })
+	t.waitForStatus("the start of the repair", isRepairing)
 	startedAt := time.Now()
 	degraded := t.startNextLoad()
 	t.waitForRepair()
