@@ -49,6 +49,8 @@ func (l *Leader) planOperation(request proto.Message) (*controlpb.Change, string
 		return l.startSwitchover(request.Site)
 	case *twinkvv1.RejoinRequest:
 		return l.allowRejoin(request.ConfirmDataLoss)
+	case *controlpb.RecordSalvageRequest:
+		return planSalvageEvent(request)
 	case *twinkvv1.RecordBackupEventRequest:
 		return planBackupEvent(request.Detail)
 	default:

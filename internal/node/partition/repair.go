@@ -7,6 +7,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/alarm"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
 
@@ -28,6 +29,8 @@ const (
 type repairState struct {
 	// damagedShards is sorted. Each has a replica whose damage is not nil, or that was removed since the last tick.
 	damagedShards []base.ShardID
+	// damagedRanges are those of the last kv.Damage. Tasks share the slice, so it is never changed in place.
+	damagedRanges []engine.KeyRange
 	// repairedCount and damagedFileCount cover the life of the process.
 	repairedCount    uint64
 	damagedFileCount int
@@ -40,6 +43,10 @@ type replicaDamage struct {
 	isRepairing bool
 	// hasApplyFailed is set once the store has refused the entry after the applied index.
 	hasApplyFailed bool
+	// salvageIndex is the log index of the last kv.SalvagePlan whose execution has started.
+	salvageIndex base.LogIndex
+	// isSalvaging is set until that execution has ended.
+	isSalvaging bool
 }
 
 // canApply reports whether the replica may hand committed entries to the store.
@@ -74,6 +81,7 @@ func (p *Partition) advanceRepairs() {
 			r.markDamaged()
 		}
 	}
+	p.repair.damagedRanges = slices.Clone(damage.Ranges)
 	p.advanceRangeRepairs(damage.Ranges)
 	p.repair.damagedShards = slices.DeleteFunc(p.repair.damagedShards, func(shard base.ShardID) bool {
 		r := p.findReplica(shard)
@@ -113,7 +121,9 @@ func (p *Partition) scheduleRepairs() {
 	}
 	for _, shard := range p.repair.damagedShards {
 		r := p.findReplica(shard)
-		isPossible := r.canCopy()
+		// The other replicas stop at a salvage plan, and copy its result from this one.
+		_, salvagedEntries := r.findSalvagePlan()
+		isPossible := r.canCopy() && len(salvagedEntries) == 0 && !r.damage.isSalvaging
 		switch {
 		case r.damage.isRepairing && !isPossible:
 			r.damage.isRepairing = false
@@ -125,6 +135,7 @@ func (p *Partition) scheduleRepairs() {
 		if r.damage.isRepairing {
 			p.catchUp.Start(shard)
 		}
+		r.maybeStartSalvage()
 	}
 }
 

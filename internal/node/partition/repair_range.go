@@ -52,7 +52,7 @@ func (p *Partition) advanceRangeRepairs(ranges []engine.KeyRange) {
 // or any without a source for the next copy.
 func (p *Partition) requestMissingCopies(keys engine.KeyRange) (isAnyMissing bool) {
 	for r := range p.iterateReplicas {
-		if !kv.IsShardInRange(r.shard, keys) {
+		if !kv.IsShardInRange(r.shard, keys) || r.isLossConfirmed(keys) {
 			continue
 		}
 		if p.repair.copiedShards[r.shard] {

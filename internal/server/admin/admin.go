@@ -52,5 +52,6 @@ func (s *Service) RegisterServices(server *grpc.Server, logger *slog.Logger) {
 	twinkvv1.RegisterAdminServer(server, s)
 	failoverpb.RegisterRecoveryServer(server, &failoverService{thread: s.thread, node: s.node, logger: logger})
 	adminpb.RegisterBackupServer(server, &backupService{thread: s.thread, node: s.node})
+	adminpb.RegisterSalvageServer(server, &salvageService{admin: s})
 	adminpb.RegisterVerifierServer(server, &verifyService{thread: s.thread, node: s.node})
 }

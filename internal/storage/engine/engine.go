@@ -55,6 +55,8 @@ type Engine interface {
 	Flush() error
 	// TakeDamage does no I/O. It returns each of Damage.Keys once, and Damage.Ranges until they are replaced.
 	TakeDamage() Damage
+	// FindUnreadableValues returns their keys. It fails with ErrCorrupt if a key in the range is itself unreadable.
+	FindUnreadableValues(searched KeyRange) (keys [][]byte, err error)
 	// ReplaceRange flushes, and then atomically and durably replaces all keys in a range, which it does not read,
 	// by items, which are sorted. No batch may be committed and no View opened during the call. Reads of the
 	// range in open views may fail afterwards. If it returns ErrCorrupt, it has replaced nothing.

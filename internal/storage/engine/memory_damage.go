@@ -63,3 +63,31 @@ func (e *MemoryEngine) ReplaceRange(replaced KeyRange, items []Item) error {
 	e.mutex.Unlock()
 	return e.Flush()
 }
+
+// FindUnreadableValues implements Engine.
+func (e *MemoryEngine) FindUnreadableValues(searched KeyRange) (keys [][]byte, err error) {
+	e.mutex.RLock()
+	defer e.mutex.RUnlock()
+	if slices.ContainsFunc(e.damage.Ranges, searched.Overlaps) {
+		return nil, errInjectedDamage
+	}
+	e.current.AscendRange(mutation{key: searched.Start}, mutation{key: searched.End}, func(item mutation) bool {
+		if item.isDamaged {
+			keys = append(keys, item.key)
+		}
+		return true
+	})
+	return keys, e.fault
+}
+
+// CloneIntact returns a copy of the current state without any injected damage.
+func (e *MemoryEngine) CloneIntact() *MemoryEngine {
+	e.mutex.RLock()
+	defer e.mutex.RUnlock()
+	clone := NewMemoryEngine()
+	e.current.Ascend(func(item mutation) bool {
+		clone.current.ReplaceOrInsert(mutation{key: item.key, value: item.value})
+		return true
+	})
+	return clone
+}

@@ -118,3 +118,34 @@ func visitNextBlobKeys(iterator *pebble.Iterator, start []byte, isSelected func(
 	}
 	return nil, iterator.Error()
 }
+
+func (e *pebbleEngine) FindUnreadableValues(searched KeyRange) (keys [][]byte, err error) {
+	if err := e.buffer.moveChanges(); err != nil {
+		return nil, err
+	}
+	for bytes.Compare(searched.Start, searched.End) < 0 {
+		key, err := e.findFirstUnreadableValue(searched)
+		if key == nil {
+			return keys, e.classifyError(err)
+		}
+		keys, searched.Start = append(keys, key), MakeSuccessor(key)
+	}
+	return keys, nil
+}
+
+func (e *pebbleEngine) findFirstUnreadableValue(searched KeyRange) (key []byte, err error) {
+	iterator, err := e.db.NewIter(&pebble.IterOptions{LowerBound: searched.Start, UpperBound: searched.End})
+	if err != nil {
+		return nil, err
+	}
+	defer iterator.Close() // It repeats an error that is handled here.
+	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
+		key = append(key[:0], iterator.Key()...)
+		if _, err := iterator.ValueAndErr(); isCorruption(err) {
+			return key, nil
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return nil, iterator.Error()
+}

@@ -32,6 +32,10 @@ func (b *Batch) Apply(shard base.ShardID, entries []raft.Entry, results []comman
 		if entry.Index != handle.Applied.Index+1 {
 			return fmt.Errorf("shard=%d: entry index=%d does not follow applied index=%d", shard, entry.Index, handle.Applied.Index)
 		}
+		if _, isSalvage := FindSalvagePlan(entry); isSalvage && !handle.Applied.IsLogOnly {
+			handle.Fault = FaultApply
+			return handle.checkFault()
+		}
 		b.epoch = max(handle.Applied.Epoch, entry.Epoch)
 		if entry.Kind == raft.EntryConfig && entry.Term.GetRecoveryEpoch() != handle.Applied.Term.GetRecoveryEpoch() {
 			handle.RecoveredEpoch = b.epoch // Only raft.Group.ForceConfig starts a term with a configuration.

@@ -13,7 +13,7 @@ import (
 	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
-// Fault says why a shard refuses to apply entries and to be read. Installing a snapshot clears it. A failed
+// Fault says why a shard refuses to apply entries and to be read. A snapshot or a salvage clears it. A failed
 // read sets no Fault, because the shard's other keys are still current.
 type Fault uint8
 
@@ -119,6 +119,7 @@ func (s *Store) DiscardRange(keys engine.KeyRange) error {
 		if installer := handle.installer; installer != nil {
 			if overlapsSlot(keys, shard, installer.slot) {
 				installer.fault = FaultDiscarded
+				installer.discarded = slices.Concat(installer.discarded, handle.computeRangeLoss(installer.slot, keys))
 			}
 			installItems = append(installItems, engine.Item{Key: appendSlotPrefix(nil, kindInstall, shard, installer.slot)})
 		}
@@ -139,6 +140,7 @@ func (b *Batch) prepareDiscard(handle *shardHandle, keys engine.KeyRange) {
 	b.markChanged(handle)
 	if overlapsSlot(keys, handle.Shard, handle.slot) {
 		handle.Fault = FaultDiscarded
+		handle.discarded = slices.Concat(handle.discarded, handle.computeRangeLoss(handle.slot, keys))
 	}
 	if overlapsPrefix(keys, appendShardPrefix(nil, kindArchive, handle.Shard)) {
 		b.discardArchive(handle)

@@ -26,8 +26,9 @@ type Installer struct {
 	// header is set by the first chunk. cursor is that of the expected chunk, and empty after the last.
 	header *snapshotHeader
 	cursor []byte
-	// fault is set when DiscardRange removes staged records.
-	fault Fault
+	// fault and discarded are set when DiscardRange removes staged records.
+	fault     Fault
+	discarded Loss
 }
 
 // BeginInstall starts to replace the contents of shard, which need not exist.
@@ -89,6 +90,7 @@ func (i *Installer) Commit(meta raft.SnapshotMeta) error {
 		slot:              i.slot,
 		clock:             i.header.clock,
 		effectsKnownAfter: meta.Index,
+		discarded:         i.discarded,
 		replacementCount:  handle.replacementCount + 1,
 	}
 	handle.gaps = keyGaps{}

@@ -33,6 +33,8 @@ type shardRecord struct {
 	noEffectFirst, noEffectLast, effectsKnownAfter base.LogIndex
 	// recentChanges follow those of the kindChanges records. Copies of the record share the array, so it is only appended to.
 	recentChanges []byte
+	// discarded holds the records that DiscardRange has removed. It is empty without FaultDiscarded.
+	discarded Loss
 	// replacementCount counts the creations and installations of the shard in this process. It is not stored.
 	replacementCount uint32
 }
@@ -44,7 +46,7 @@ func (r *shardRecord) appendTo(buffer []byte) []byte {
 	}
 	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, r.ArchiveSize), r.archiveEnd)
 	buffer = appendHistoryBounds(codec.AppendBool(buffer, r.Fault == FaultDiscarded), &r.HistoryBounds)
-	return codec.AppendBytes(buffer, r.recentChanges)
+	return r.discarded.appendTo(codec.AppendBytes(buffer, r.recentChanges))
 }
 
 func decodeShardRecord(shard base.ShardID, data []byte) (shardRecord, error) {
@@ -63,6 +65,7 @@ func decodeShardRecord(shard base.ShardID, data []byte) (shardRecord, error) {
 	if reader.GetRemaining() > 0 { // A record of format version 1 has no history.
 		r.HistoryBounds, r.recentChanges = readHistoryBounds(&reader), append([]byte(nil), reader.ReadBytes()...)
 	}
+	r.discarded = readLoss(&reader)
 	return r, reader.Finish()
 }
 

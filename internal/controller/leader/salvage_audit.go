@@ -1,0 +1,18 @@
+package leader
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/puvela/twinkv/internal/controller/controlpb"
+)
+
+// maxSalvageDetailLength bounds the list of lost records in an audit event.
+const maxSalvageDetailLength = 1000
+
+// planSalvageEvent returns a change that has no effect but its audit event.
+func planSalvageEvent(request *controlpb.RecordSalvageRequest) (*controlpb.Change, string, error) {
+	detail := fmt.Sprintf("salvage: confirmed the loss of %d records or ranges in shard %d: %.*s",
+		len(request.Records), request.Shard, maxSalvageDetailLength, strings.Join(request.Records, ", "))
+	return &controlpb.Change{}, detail, nil
+}

@@ -1,0 +1,67 @@
+package operations
+
+import (
+	"crypto/rand"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/puvela/twinkv/client"
+	"github.com/puvela/twinkv/internal/dev/devcluster"
+	"github.com/puvela/twinkv/test/e2e"
+)
+
+type salvageReport struct {
+	Token  string
+	Shards []struct{ Lost []string }
+}
+
+func TestSalvageOfShardWithoutIntactReplica(t *testing.T) {
+	t.Parallel()
+	f := e2e.Start(t, devcluster.Options{NodeCount: 4, ShardCount: 1, CacheSize: 8 << 20})
+	store := f.ConnectClient()
+	values := make([]string, 40) // Several memtables.
+	for index := range values {
+		values[index] = strings.Repeat(rand.Text(), 10_000)
+		_, err := store.Put(f.Context, fmt.Append(nil, index), []byte(values[index]))
+		require.NoError(t, err)
+	}
+	names := []string{"east-1", "east-2", "west-1", "west-2"}
+	require.NoError(t, f.Cluster.KillProcesses(f.Context, names...))
+	for _, name := range names {
+		selection := devcluster.FileSelection{Pattern: "store/state/*.blob", IsLargestOnly: true}
+		paths, err := f.Cluster.CorruptFiles(f.Context, name, selection, devcluster.FlipBitAt(50))
+		require.NoError(t, err)
+		require.Len(t, paths, 1)
+	}
+	require.NoError(t, f.Cluster.StartProcesses(f.Context, names...))
+
+	var report salvageReport
+	for ; report.Token == ""; time.Sleep(200 * time.Millisecond) {
+		require.NoError(t, f.Context.Err())
+		require.NotZero(t, f.TryCommand("verify").ExitCode) // It finds the damage sooner than the scrub.
+		report = e2e.RunJSON[salvageReport](f, "salvage")
+	}
+	lost := report.Shards[0].Lost
+	require.Len(t, lost, 1)
+	f.RequireRefusal(1, "does not match", "salvage", "--confirm-loss", "0123")
+	f.RunCommand("salvage", "--confirm-loss", report.Token)
+	require.Contains(t, f.RunCommand("history"), "salvage: confirmed the loss of 1 ")
+
+	for ; f.TryCommand("verify", "--apply-timeout", "1s").ExitCode != 0; time.Sleep(200 * time.Millisecond) {
+		require.NoError(t, f.Context.Err())
+	}
+	for index, expected := range values {
+		item, err := store.Get(f.Context, fmt.Append(nil, index))
+		if slices.Contains(lost, fmt.Sprintf(`key "%d"`, index)) {
+			require.Equal(t, client.CodeNotFound, client.GetCode(err))
+			continue
+		}
+		require.NoError(t, err)
+		require.Equal(t, expected, string(item.Value))
+	}
+}

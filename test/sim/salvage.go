@@ -1,0 +1,120 @@
+package sim
+
+import (
+	"errors"
+	"math"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/node/partition"
+	"github.com/puvela/twinkv/internal/storage/kv"
+)
+
+// repairRoundDuration is the time that the operator gives repairs before each look at the losses.
+const repairRoundDuration = 10 * time.Second
+
+// FindLosses returns what `twinkv salvage` lists for a running node.
+func (p *Process) FindLosses() (losses []partition.ShardLoss) {
+	isDone := false
+	p.Call(func() {
+		p.GetNode().FindLosses(func(found []partition.ShardLoss) { losses, isDone = found, true })
+	})
+	p.cluster.WaitUntil("the losses", time.Minute, func() bool { return isDone })
+	return losses
+}
+
+// SalvageShard confirms a loss while no client writes. checkSalvage waits for the result, and verifies that each key is
+// either in the loss and absent, or has the value that it would have without the damage.
+func (p *Process) SalvageShard(loss partition.ShardLoss) (checkSalvage func()) {
+	c, group := p.cluster, p.GetGroup(loss.Shard)
+	c.recordFault("salvage", []any{p, loss.Shard, loss.Plan.Loss.DescribeRanges()})
+	intact, err := kv.Open(p.Storage.State.CloneIntact(), kv.Options{})
+	if err != nil {
+		c.Failf("open the intact copy of %s: %v", p, err)
+	}
+	state, _ := intact.GetShardState(loss.Shard)
+	batch, last := intact.NewBatch(), group.GetLastID().Index
+	err = errors.Join(batch.Apply(loss.Shard, group.GetEntries(state.Applied.Index+1, last, math.MaxInt), nil), batch.Commit())
+	if err != nil {
+		c.Failf("apply the log to the intact copy of shard=%d: %v", loss.Shard, err)
+	}
+	p.Call(func() {
+		if err := p.GetNode().ProposeSalvage(loss.Shard, &loss.Plan); err != nil {
+			c.Failf("salvage shard=%d: %v", loss.Shard, err)
+		}
+	})
+	return func() {
+		c.PollUntil("the salvage", time.Minute, func() bool {
+			state, _ := p.GetNode().GetStore().GetShardState(loss.Shard)
+			return state.Applied.Index > last && state.Fault == kv.FaultNone
+		})
+		for index := range KeyCount {
+			query := &command.Query{Kind: command.QueryGet, Key: c.GetKey(loss.Shard, index)}
+			expected, _ := intact.Query(loss.Shard, query)
+			actual, err := p.GetNode().GetStore().Query(loss.Shard, query)
+			isDropped := loss.Plan.Loss.ContainsKey(query.Key) && len(actual.Items) == 0
+			if err != nil || !isDropped && !reflect.DeepEqual(expected, actual) {
+				c.Failf("key=%q has %+v and error=%v after the salvage, expected %+v", query.Key, actual, err, expected)
+			}
+		}
+	}
+}
+
+// RepairSite follows the runbook for damaged replicas until site has none. It reports whether that took a salvage.
+func (c *Cluster) RepairSite(site base.SiteID) (hasSalvaged bool) {
+	isDamaged := func(p *Process) bool {
+		return p.GetNode() != nil && p.GetNode().IsServing() && p.GetNode().CollectMeasurements().Storage.DamagedReplicaCount > 0
+	}
+	for round := range 12 {
+		for _, p := range c.GetSiteNodes(site) {
+			p.Storage.State.StartScrub()
+		}
+		c.RunFor(repairRoundDuration)
+		damaged := slices.DeleteFunc(slices.Clone(c.GetSiteNodes(site)), func(p *Process) bool { return !isDamaged(p) })
+		if len(damaged) == 0 {
+			return hasSalvaged
+		}
+		if round < 3 {
+			c.RestoreSite(site)
+			continue
+		}
+		c.StopClients()
+		c.RunFor(attemptTimeout)
+		// Shards that share an unreadable range wait until the loss of each is confirmed.
+		var checks []func()
+		for _, p := range damaged {
+			for _, loss := range p.FindLosses() {
+				c.Logf("LOSS %s %+v", p, loss)
+				if loss.Refusal == nil {
+					checks = append(checks, p.SalvageShard(loss))
+				}
+			}
+		}
+		for _, checkSalvage := range checks {
+			checkSalvage()
+			hasSalvaged = true
+		}
+	}
+	c.Failf("liveness: damaged replicas remain in site=%d", site)
+	return hasSalvaged
+}
+
+// checkSalvagedShards verifies that every shard serves, and has two equal replicas with data in site.
+func (c *Cluster) checkSalvagedShards(site base.SiteID) {
+	for shard := range base.ShardID(c.Options.ShardCount) {
+		c.RunOperations(time.Minute, c.NewScan(shard), c.NewPut(shard, 0))
+		c.PollUntil("two equal replicas", convergenceTimeout, func() bool {
+			leader := c.FindLeader(shard)
+			return leader != nil && slices.ContainsFunc(c.GetSiteNodes(site), func(p *Process) bool {
+				if p == leader || p.GetNode() == nil {
+					return false
+				}
+				_, exists := p.GetNode().GetStore().GetShardState(shard)
+				return exists && p.computeChecksum(shard) == leader.computeChecksum(shard)
+			})
+		})
+	}
+}

@@ -1,0 +1,104 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/storage/engine"
+)
+
+func damageEveryReplica(c *Cluster, layout shardLayout) {
+	for _, p := range layout {
+		p.DamageValue(0, 1)
+		p.Storage.State.StartScrub()
+	}
+	c.RunFor(repairRoundDuration)
+}
+
+// submitUndecidableWrite writes key 2 on the condition that key 1 is absent.
+func submitUndecidableWrite(c *Cluster) {
+	c.SubmitAttempt(c.FindLeader(0), c.NewWrite(0, command.Command{
+		Conditions: []command.Condition{{Key: c.GetKey(0, 1)}}, Writes: []command.Write{{Key: c.GetKey(0, 2)}},
+	}))
+	c.RunFor(repairRoundDuration)
+}
+
+// requireOnlyFirstKey requires four equal replicas of shard 0, with key 0 alone.
+func requireOnlyFirstKey(t *testing.T, c *Cluster) {
+	c.RunFor(repairRoundDuration)
+	c.WaitUntilSettled()
+	c.CheckReplicas()
+	scan := c.NewScan(0)
+	c.RunOperations(time.Minute, scan)
+	require.Len(t, scan.Response.Page.Items, 1)
+	require.Equal(t, c.GetKey(0, 0), scan.Response.Page.Items[0].Key)
+	c.RunOperations(time.Minute, c.NewPut(0, 1))
+}
+
+func TestSalvage(t *testing.T) {
+	for name, script := range map[string]func(*testing.T, *Cluster, shardLayout){
+		"a condition on the unreadable key": func(t *testing.T, c *Cluster, layout shardLayout) {
+			damageEveryReplica(c, layout)
+			require.NotEqual(t, command.CodeOK, c.runAttempt(c.NewGet(0, 1)))
+			submitUndecidableWrite(c)
+			loss := c.FindLeader(0).FindLosses()[0]
+			require.NoError(t, loss.Refusal)
+			require.Len(t, loss.Plan.Loss, 2)
+			require.True(t, loss.Plan.Loss.ContainsKey(c.GetKey(0, 2)))
+			c.FindLeader(0).SalvageShard(loss)()
+		},
+		"the loss grows after the listing": func(t *testing.T, c *Cluster, layout shardLayout) {
+			damageEveryReplica(c, layout)
+			leader := c.FindLeader(0)
+			loss := leader.FindLosses()[0]
+			submitUndecidableWrite(c)
+			for _, expectedCount := range []int{1, 0} {
+				leader.Call(func() { require.NoError(t, leader.GetNode().ProposeSalvage(0, &loss.Plan)) })
+				c.RunFor(repairRoundDuration)
+				losses := leader.FindLosses()
+				require.Len(t, losses, expectedCount)
+				if expectedCount > 0 {
+					loss = losses[0]
+				}
+			}
+		},
+		"the followers can read the dropped key": func(t *testing.T, c *Cluster, layout shardLayout) {
+			layout[0].DamageValue(0, 1)
+			for _, p := range layout[1:] {
+				p.DamageValue(0, 0)
+				p.Storage.State.StartScrub()
+			}
+			c.RunFor(repairRoundDuration)
+			layout[3].Pause()
+			c.RunFor(2 * time.Second)
+			require.ErrorContains(t, layout[0].FindLosses()[0].Refusal, "unreachable")
+			layout[3].Resume()
+			c.RunFor(repairRoundDuration)
+			layout[0].SalvageShard(layout[0].FindLosses()[0])()
+			layout[0].CutPower()
+			layout[0].Start()
+		},
+		"an unreadable range": func(_ *testing.T, c *Cluster, layout shardLayout) {
+			key := layout[0].listStateKeys([]byte{'d'})[1]
+			damageEveryReplica(c, layout)
+			leader := c.FindLeader(0)
+			leader.Storage.State.DamageRange(engine.KeyRange{Start: key, End: []byte("t")})
+			c.RunFor(repairRoundDuration)
+			leader.SalvageShard(leader.FindLosses()[0])()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runScenario(t, Options{Seed: *firstSeed, NodeCount: 2, ShardCount: 1}, func(c *Cluster) {
+				c.WaitUntilSettled()
+				c.RunOperations(time.Minute, c.NewPut(0, 0), c.NewPut(0, 1))
+				c.CheckReplicas()
+				script(t, c, c.GetLayout(0))
+				requireOnlyFirstKey(t, c)
+			})
+		})
+	}
+}
