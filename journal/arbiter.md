@@ -57,3 +57,18 @@ switch, permits no switch until an operator forces it. A snapshot that includes 
 With the shard, three guards and two async states, the search passed 12 million states without ending. The guard's property needs no shard: its limit is never
 below an activated state. That took 30 million states and 183 s, with no violation. To keep the check short it is split into two runs: two changes around one
 switch, and one change within two switches.
+
+## Results
+
+One run of each chaos scenario, with 8 nodes, 1,024 shards and 2,000 operations/s on a busy machine:
+
+| Scenario | Result |
+|---|---|
+| `arbiter-promote-sync`, `manual-promote-sync`, `manual-promote-cut` | `no-data-loss`, `proven`; fence and promotion in 0.5 to 0.8 s |
+| `arbiter-promote-cut`, `arbiter-rollback` | Async 4.0 s after the cut, no failed write; the report names state 2 |
+| `arbiter-faults` | Longest stall 34 ms, no mode change |
+| `arbiter-force`, `manual-force` | The override took 0.03 s and 1.2 s |
+
+A blocked switch lasts far longer than any earlier stay in sync behind a cut link. In one run 16 of 64 shards then counted as unavailable, and the headline sent the
+operator to the runbook for a lost majority. The likely cause is a change of leader just after the cut: a new leader cannot commit in its term without the secondary site.
+The blocked switch now takes precedence in the headline.

@@ -92,6 +92,9 @@ func assessCurrentStatus(status *twinkvv1.Status) (severity, headline, advice st
 			"see docs/operating/runbook-primary-loss.md."
 	}
 	switch {
+	case status.AsyncBlocked:
+		// A shard that changes its leader meanwhile is unavailable too, but needs no recovery of its majority.
+		return SeverityCritical, "Writes fail: the switch to async is blocked", advice
 	case status.UnavailableShardCount > 0:
 		return SeverityCritical,
 			fmt.Sprintf("%s of %s unavailable; their data is unconfirmed",
