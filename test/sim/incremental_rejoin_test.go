@@ -69,10 +69,17 @@ func (c *Cluster) divergeSites(primary base.SiteID, firstKey int) (changedSize i
 
 // measureRejoin returns the catch-up bytes that cross the link in both directions. It calls onFrame with each frame.
 func (c *Cluster) measureRejoin(site base.SiteID, onFrame func(*Frame)) (linkSize int) {
+	return c.measureFilteredRejoin(site, func(frame *Frame) bool {
+		onFrame(frame)
+		return true
+	})
+}
+
+func (c *Cluster) measureFilteredRejoin(site base.SiteID, isDelivered func(*Frame) bool) (linkSize int) {
 	c.Network.Filter = func(frame *Frame) bool {
 		if frame.Header.Kind == wire.KindCatchUp && frame.From.Spec.Site != frame.To.Spec.Site {
 			linkSize += wire.HeaderSize + len(frame.Payload)
-			onFrame(frame)
+			return isDelivered(frame)
 		}
 		return true
 	}
@@ -180,5 +187,38 @@ func TestRejoinCopiesOnlyShardsWithoutBasis(t *testing.T) {
 		linkSize := c.measureRejoin(east, func(*Frame) {})
 		require.Greater(t, linkSize, bulkShardSize)
 		require.Less(t, linkSize, (bulkShardSize+changedSize)*11/10)
+	})
+}
+
+// runOnSlowLink runs scenario on a link on which every answer with data is sent in fragments.
+func runOnSlowLink(t *testing.T, shardCount, keyCount int, scenario func(c *Cluster, changedSize int)) {
+	t.Parallel()
+	settings := topology.MakeDefaultSettings()
+	settings.LinkBitsPerSecond, settings.RecoverAfter = 4_000_000, 2*time.Second
+	options := Options{Seed: 1, NodeCount: 2, ShardCount: shardCount, Settings: settings, CheckpointSize: 1 << 20}
+	runScenario(t, options, func(c *Cluster) {
+		c.WaitUntilSettled()
+		c.writeBulkKeys(0, keyCount, bulkValueSize)
+		changedSize := c.divergeSites(east, 0)
+		c.Network.LinkBytesPerSecond = int(settings.LinkBitsPerSecond / 8)
+		scenario(c, changedSize)
+	})
+}
+
+// Each source has more shards than it serves at once.
+func TestIncrementalRejoinCrossesSlowLinkOnce(t *testing.T) {
+	runOnSlowLink(t, 48, 20, func(c *Cluster, changedSize int) {
+		require.Less(t, c.measureRejoin(east, func(*Frame) {}), changedSize*115/100, "no learner may cross the link")
+	})
+}
+
+func TestIncrementalRejoinResumesAfterLostFragments(t *testing.T) {
+	runOnSlowLink(t, 1, bulkKeyCount, func(c *Cluster, changedSize int) {
+		frameCount := 0
+		linkSize := c.measureFilteredRejoin(east, func(*Frame) bool {
+			frameCount++
+			return frameCount%7 != 0
+		})
+		require.Less(t, linkSize, 2*changedSize)
 	})
 }

@@ -68,10 +68,19 @@ func (t *transfer) addDeltaRequest(next *pull) {
 	}
 }
 
-// stopDelta abandons the transfer's exchange. The chunks that are staged remain.
+// selectDelta precedes the change of t.source to selected. An exchange continues only at the same source. Its
+// fragments end with it, or else the source would complete an answer to a request that no longer exists.
+func (t *transfer) selectDelta(selected *source, isDelta bool) {
+	if isDelta != t.isDelta || isDelta && selected != t.source {
+		t.exchange, t.partial = nil, nil
+	}
+	t.isDelta = isDelta
+}
+
+// stopDelta lets another transfer run against the source.
 func (t *transfer) stopDelta() {
 	if t.isDeltaRunning {
-		t.isDeltaRunning, t.exchange = false, nil
+		t.isDeltaRunning = false
 		t.source.deltaCount--
 	}
 }

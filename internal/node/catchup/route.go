@@ -39,7 +39,7 @@ func (p *puller) selectSource(t *transfer) {
 			best, bestCost = candidate, cost
 		}
 	}
-	if best == nil {
+	if best == nil || best.Site != p.self.Site && p.shouldDelayCrossing(t, &view) {
 		t.source, t.excludedNodes = nil, t.excludedNodes[:0]
 		p.postpone(t)
 		return
@@ -50,7 +50,7 @@ func (p *puller) selectSource(t *transfer) {
 	selected := p.getSource(best)
 	t.isSnapshot = view.Commit == 0 || view.RepairIndex != 0 || slices.Contains(t.trimmedNodes, best.ID)
 	t.isLogOnly = t.isSnapshot && view.Applied.IsLogOnly && view.RepairIndex == 0
-	t.isDelta = p.shouldUseDelta(t, selected, &view)
+	t.selectDelta(selected, p.shouldUseDelta(t, selected, &view))
 	t.hasInstalled = t.hasInstalled && !t.isSnapshot
 	if selected != t.source || t.remainingSize == 0 {
 		t.isProbed = false
