@@ -20,7 +20,7 @@ func runWithVictim(t *testing.T, name string, script func(t *testing.T, c *Clust
 	for role, slot := range commitSlots {
 		t.Run(name+" of "+role, func(t *testing.T) {
 			t.Parallel()
-			runScenario(t, Options{Seed: *firstSeed, NodeCount: 4, ShardCount: 16}, func(c *Cluster) {
+			runScenario(t, Options{Seed: *firstSeed, NodeCount: 2 + 2*int(*firstSeed%2), ShardCount: 16}, func(c *Cluster) {
 				c.WaitUntilSettled()
 				c.RunFor(timing.StableAfter + c.DrawDuration(0, timing.HeartbeatInterval))
 				script(t, c, c.GetLayout(0)[slot])

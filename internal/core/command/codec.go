@@ -80,6 +80,24 @@ func DecodeCommand(data []byte, command *Command) error {
 	return reader.Finish()
 }
 
+// ReachesKeyCount reports whether the encoded command in data has at least count conditions and writes together.
+func ReachesKeyCount(data []byte, count int) bool {
+	reader := codec.MakeReader(data)
+	if reader.ReadUint8() != FormatVersion {
+		return false
+	}
+	reader.ReadBytes()
+	conditionCount := reader.ReadCount()
+	if conditionCount >= count {
+		return true
+	}
+	for range conditionCount {
+		reader.ReadBytes()
+		reader.ReadUvarint()
+	}
+	return conditionCount+reader.ReadCount() >= count
+}
+
 // readOperationCount bounds the memory that decoding allocates.
 func readOperationCount(reader *codec.Reader) int {
 	count := reader.ReadCount()

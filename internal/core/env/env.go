@@ -52,6 +52,8 @@ const (
 	QueueBulk
 	// QueueHistory reads snapshots across shards, and finds expired history.
 	QueueHistory
+	// QueueLargeCommands applies the shards that have a command with many keys.
+	QueueLargeCommands
 	// QueueScan runs scans, and gets of large values.
 	QueueScan
 	// QueueGet is the first of the GetQueueCount queues that run other gets.

@@ -37,9 +37,9 @@ const (
 	// EpisodeInterval is the time within which late heartbeats count as one episode, so that one pause is one episode.
 	EpisodeInterval = ToleratedPause + TickInterval
 	// SlownessWindow is the period over which a node counts its episodes, and the least time for which it stays slow.
-	SlownessWindow = 10 * EpisodeInterval
+	SlownessWindow = 20 * EpisodeInterval
 	// MaxSlownessHold bounds the doubling of that time.
-	MaxSlownessHold = 16 * SlownessWindow
+	MaxSlownessHold = 8 * SlownessWindow
 	// AbsentAfter is how long a peer must be unreachable before its learners are suspended. The elections that
 	// its failure causes come first.
 	AbsentAfter = 2 * FailoverInterval

@@ -2,7 +2,6 @@ package chaos
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -40,16 +39,8 @@ func (t *trial) checkStillRecovering(recovering context.Context) {
 
 // throttleNode pauses one secondary node for half of every 100 ms.
 func throttleNode(recovering context.Context, t *trial) {
-	name := t.chooseNode(secondarySite)
-	t.runLongStep("pause "+name+" half of the time", catchUpTimeout, func(ctx context.Context) (err error) {
-		for err == nil && recovering.Err() == nil {
-			err = t.cluster.PauseProcesses(ctx, name)
-			time.Sleep(50 * time.Millisecond)
-			err = errors.Join(err, t.cluster.ResumeProcesses(ctx, name))
-			time.Sleep(50 * time.Millisecond)
-		}
-		return err
-	})
+	defer makeStarvation(t.chooseNode(secondarySite))(t)()
+	<-recovering.Done()
 }
 
 // degradeNodes delays the cross-site traffic of one node of each secondary pair, three times, long enough for its peers

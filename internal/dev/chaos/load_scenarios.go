@@ -36,13 +36,18 @@ func runOverload(t *trial) {
 	t.waitForRecovery()
 	t.recordFigure("peak_writes_per_second", peak.WritesPerSecond)
 	t.recordFigure("overload_writes_per_second", overload.WritesPerSecond)
-	t.checkTarget("goodput_loss_percent", 100-100*overload.WritesPerSecond/max(1, peak.WritesPerSecond), 20)
+	t.checkTarget("goodput_loss_percent", 100-100*overload.WritesPerSecond/max(1, peak.WritesPerSecond), 10)
 	t.checkRequirement("the excess is refused", overload.Errors[client.CodeOverloaded].Count > 0, "%v", overload.Errors)
 	t.checkTarget("send_delay_p99_ms", float64(overload.SendDelayP99), 1000)
-	t.checkTarget("max_refusal_ms", float64(overload.Errors[client.CodeOverloaded].MaxLatency), 1000)
+	t.checkTarget("max_refusal_ms", float64(overload.Errors[client.CodeOverloaded].MaxLatency), 100)
 	t.checkTarget("outcome_unknown_count", float64(overload.OutcomeUnknownCount), 0)
 	t.checkTarget("false_suspicion_count", float64(t.countSuspicions()-suspicionCount), 0)
 	t.checkNoModeChange(overload)
+}
+
+func runLinkOverload(t *trial) {
+	defer t.limitLink(100)()
+	runOverload(t)
 }
 
 func runReconnect(t *trial) {

@@ -23,7 +23,7 @@ const (
 	updateSizeEstimate = 16 << 10
 )
 
-// applyQueue feeds one worker. A shard always uses the same queue, which orders its storage operations.
+// applyQueue feeds one worker. A shard uses one queue at a time, which orders its storage operations.
 // One task runs at a time while the next one fills.
 type applyQueue struct {
 	partition *Partition
@@ -76,10 +76,6 @@ func newApplyQueue(p *Partition, queue env.Queue) *applyQueue {
 	q := &applyQueue{partition: p, queue: queue, batch: p.store.NewBatch(), deadline: env.Never}
 	q.next, q.running = &applyTask{queue: q}, &applyTask{queue: q}
 	return q
-}
-
-func (p *Partition) getApplyQueue(shard base.ShardID) *applyQueue {
-	return p.applyQueues[int(shard)%len(p.applyQueues)]
 }
 
 func (r *replica) getApplyQueue() *applyQueue { return r.partition.getApplyQueue(r.shard) }
@@ -135,10 +131,12 @@ func (p *Partition) isBackpressured() bool {
 
 // SubmitApplyTasks starts the apply tasks and the lookups that are due, and returns when the next one is.
 func (p *Partition) SubmitApplyTasks() env.Instant {
+	p.endIdleIsolation()
 	deadline := p.submitReadTasks()
 	for _, q := range p.applyQueues {
 		switch {
 		case q.submittedAt != 0 || p.repair.isApplyPaused:
+		case p.isolation.barrierCount > 0 && q == p.getIsolationQueue():
 		case q.deadline <= p.now:
 			invariants.Assert(len(q.running.operations) == 0, "an idle apply queue has unfinished operations")
 			q.next, q.running = q.running, q.next

@@ -11,15 +11,15 @@ func (t *applyTask) handleRefusals() {
 	t.hasRefusal = false
 	for i := range t.operations {
 		if operation := &t.operations[i]; operation.isRefused {
-			operation.replica.handleRefusedEntries()
+			operation.replica.handleRefusedEntries(t.queue)
 		}
 	}
 }
 
 // handleRefusedEntries returns the entries that the store has refused to the replica's log, which already counts them
-// as applied. The worker must be idle, and no barrier of its task may have finished.
-func (r *replica) handleRefusedEntries() {
-	p, queue := r.partition, r.getApplyQueue()
+// as applied. The worker of queue must be idle, and no barrier of its task may have finished.
+func (r *replica) handleRefusedEntries(queue *applyQueue) {
+	p := r.partition
 	state, _ := p.store.GetShardState(r.shard)
 	// A snapshot that was installed later in the same task covers the entries.
 	if r.isRemoved || state.Fault == kv.FaultNone || state.Applied.Index >= r.group.GetAppliedMeta().Index {
@@ -28,7 +28,11 @@ func (r *replica) handleRefusedEntries() {
 	r.markDamaged()
 	r.damage.hasApplyFailed = true
 	var entries []raft.Entry
-	for _, operation := range slices.Concat(queue.running.operations, queue.next.operations) {
+	operations := slices.Concat(queue.running.operations, queue.next.operations)
+	if current := r.getApplyQueue(); current != queue {
+		operations = append(operations, current.next.operations...)
+	}
+	for _, operation := range operations {
 		if operation.replica == r {
 			entries = append(entries, operation.entries...)
 		}

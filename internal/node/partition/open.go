@@ -54,6 +54,7 @@ func Open(dependencies Dependencies, options Options, logged map[base.ShardID]*r
 	for i := range options.ApplyQueueCount {
 		p.applyQueues = append(p.applyQueues, newApplyQueue(p, env.QueueApply+env.Queue(i)))
 	}
+	p.applyQueues = append(p.applyQueues, newApplyQueue(p, env.QueueLargeCommands))
 	if err := p.recoverReplicas(logged); err != nil {
 		return nil, err
 	}

@@ -49,6 +49,7 @@ type Partition struct {
 	heldAppends heldAppends
 
 	applyQueues   []*applyQueue
+	isolation     applyIsolation
 	reads         readQueue
 	catchUp       *catchup.Manager
 	load          overload.Limiter

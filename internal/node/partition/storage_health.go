@@ -65,7 +65,7 @@ func (p *Partition) MeasureStorage() StorageMeasurements {
 func (p *Partition) IsDiskStalled() bool {
 	isStalled := func(q *applyQueue) bool { return q.submittedAt != 0 && p.now.Sub(q.submittedAt) > timing.ApplyTimeout }
 	return p.log.GetWriteDuration(p.now) > timing.DiskTimeout+p.timeoutExtension ||
-		slices.ContainsFunc(p.applyQueues, isStalled)
+		slices.ContainsFunc(p.applyQueues[:len(p.applyQueues)-1], isStalled) // A large command may take longer.
 }
 
 // DiscountPause excludes pause from the duration of the apply tasks in flight.

@@ -58,6 +58,7 @@ func (p *Partition) EndVerification(verification *Verification) {
 
 // applyEntries queues committed entries, with a snapshot after each one that a verification watches for.
 func (r *replica) applyEntries(entries []raft.Entry) {
+	r.isolateLargeCommands(entries)
 	queue, start := r.getApplyQueue(), 0
 	for i := 0; i < len(entries) && len(r.partition.verifications) > 0; i++ {
 		if verification := r.takeVerification(&entries[i]); verification != nil {

@@ -162,7 +162,7 @@ func (p *Peer) acceptEcho(now env.Instant, header *wire.Header, h *Heartbeat, is
 		result.HasRestarted = true
 		p.Witness = header.GetWitness()
 		p.health, p.reachableSince, p.roundTrip = 0, 0, 0
-		p.fastDetectionAt = now.Add(timing.SlownessWindow)
+		p.fastDetectionAt = now.Add(timing.AbsentAfter)
 	}
 	p.confirmation.RecordMessage(now)
 	p.echoedAt = max(p.echoedAt, h.echoSentAt)
@@ -178,9 +178,11 @@ func (d *Detector) observeRoundTrip(now env.Instant, p *Peer, h *Heartbeat) {
 	sample := max(now.Sub(h.echoSentAt)-h.echoDelay, 0)
 	// The bound keeps the two or three samples of one pause, at either end, from making the peer slow.
 	p.roundTrip += min(sample-p.roundTrip, p.roundTrip+2*SlowMargin) / roundTripSampleCount
-	p.wasLate = p.wasLate || d.isOutlier(p, sample+h.SyncLatency)
+	// A peer in this site may be the only one, but no link explains its delay.
+	isLate := d.isOutlier(p, sample) || p.Site == d.site && sample > SlowMargin
+	p.wasLate = p.wasLate || isLate || d.isOutlier(p, sample+h.SyncLatency)
 	// A peer that is known to be slow explains its exchanges.
-	if !p.health.Has(membership.Degraded) && (h.wasLate || d.isOutlier(p, sample)) {
+	if !p.health.Has(membership.Degraded) && (h.wasLate || isLate) {
 		d.slowness.recordLateExchange(now, p.ID)
 	}
 }

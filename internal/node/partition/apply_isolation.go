@@ -1,0 +1,59 @@
+package partition
+
+import (
+	"slices"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+)
+
+const (
+	// largeKeyCount is the number of keys from which a command may occupy a worker for long: each key can have a large
+	// value, or need a disk read.
+	largeKeyCount = 32
+	// maxIsolatedShardCount keeps a load of large commands on all shards from depending on one worker.
+	maxIsolatedShardCount = 8
+)
+
+// applyIsolation moves a shard with a large command to the last apply queue, so that the other shards of its usual
+// queue do not wait for that command. The operations of a shard keep their order, because it enters that queue behind a
+// barrier of the usual one, and leaves only when that queue is empty.
+type applyIsolation struct {
+	shards []base.ShardID
+	// barrierCount is the number of those barriers that have not finished. The queue starts no task until it is zero.
+	barrierCount int
+}
+
+func (p *Partition) getIsolationQueue() *applyQueue { return p.applyQueues[len(p.applyQueues)-1] }
+
+// getApplyQueue returns the queue for the next operation of shard. It is valid until the partition's next input.
+func (p *Partition) getApplyQueue(shard base.ShardID) *applyQueue {
+	if slices.Contains(p.isolation.shards, shard) {
+		return p.getIsolationQueue()
+	}
+	return p.applyQueues[int(shard)%(len(p.applyQueues)-1)]
+}
+
+// isolateLargeCommands must precede the choice of a queue for entries.
+func (r *replica) isolateLargeCommands(entries []raft.Entry) {
+	s := &r.partition.isolation
+	for i := range entries {
+		if entries[i].Kind != raft.EntryNormal || !command.ReachesKeyCount(entries[i].Data, largeKeyCount) {
+			continue
+		}
+		if len(s.shards) < maxIsolatedShardCount && !slices.Contains(s.shards, r.shard) {
+			s.barrierCount++
+			r.getApplyQueue().addBarrier(nil, func() { s.barrierCount-- })
+			s.shards = append(s.shards, r.shard)
+		}
+		return
+	}
+}
+
+// endIdleIsolation returns the isolated shards to their usual queues if none has an unfinished operation.
+func (p *Partition) endIdleIsolation() {
+	if q := p.getIsolationQueue(); q.submittedAt == 0 && len(q.next.operations) == 0 {
+		p.isolation.shards = p.isolation.shards[:0]
+	}
+}
