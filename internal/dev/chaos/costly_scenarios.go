@@ -48,7 +48,7 @@ func runCostlyRequests(t *trial) {
 		return
 	}
 	defer pool.Close()
-	store, backupDirectory := pool.Clients[0], filepath.Join(t.options.Cluster.Directory, "backup")
+	store, backupDirectory := pool.Clients[0].(*client.Client), filepath.Join(t.options.Cluster.Directory, "backup")
 	transaction, batch := t.storeLargeValues(store)
 	for _, request := range []struct {
 		name string
