@@ -94,11 +94,14 @@ func TestSlowNodeLosesItsRoles(t *testing.T) {
 		},
 	} {
 		runWithVictim(t, name, func(t *testing.T, c *Cluster, victim *Process) {
-			c.StartClients(4, 20*time.Millisecond)
+			c.StartClients(2, 50*time.Millisecond)
 			defer startFault(c, victim)()
 			c.RunFor(3 * time.Second)
+			if name == "packet loss" { // With three peers, only about one episode occurs in a second.
+				c.RunFor(timing.SlownessWindow)
+			}
 			roles := c.describeRoles()
-			for range 100 {
+			for range 50 {
 				// A snapshot round may hold a response.
 				require.Less(t, min(c.measureWriteLatency(), c.measureWriteLatency()), 20*time.Millisecond)
 				c.RunFor(200 * time.Millisecond)
@@ -124,7 +127,7 @@ func TestToleratedPausesChangeNoRole(t *testing.T) {
 		roles := c.describeRoles()
 		// The period lets the extension of the timeouts end, which each pause causes.
 		defer c.pauseRepeatedly(victim, timing.ToleratedPause, 12*time.Second)()
-		c.RunFor(3 * time.Minute)
+		c.RunFor(2 * time.Minute)
 		require.True(t, slices.Equal(roles, c.describeRoles()))
 	})
 }

@@ -21,26 +21,6 @@ const (
 	silentStall    = 350
 )
 
-// latencyScenarios hold one node back, or add a costly load, and compare the latency of writes with that before.
-var latencyScenarios = []Scenario{
-	{Name: "slow-network", Summary: "A node of each site in turn answers 80 ms late", Duration: longFault,
-		run: makeSlowNode(func(_ *trial, name string) fault { return makeDelay(name) })},
-	{Name: "slow-packet-loss", Summary: "A node of each site in turn loses 5% of its packets", Duration: longFault,
-		NeedsRoot: true, run: makeSlowNode(makePacketLoss)},
-	{Name: "slow-disk", Summary: "The disk of a node of each site in turn is frozen half of the time", Duration: longFault,
-		NeedsRoot: true, run: makeSlowNode(makeSlowDisk)},
-	{Name: "slow-cpu", Summary: "A node of each site in turn is paused half of the time", Duration: longFault,
-		run: makeSlowNode(func(_ *trial, name string) fault { return makeStarvation(name) })},
-	{Name: "silent-node", Summary: "A node of each site pauses for 200 ms with no failover, then for longer: a stall of 350 ms",
-		Duration: 3 * time.Second, run: runSilentNode},
-	{Name: "costly-requests", Summary: "The largest transaction and batch, full scans and backups run beside the load",
-		Duration: shortFault, run: runCostlyRequests},
-	{Name: "read-flood", Summary: "Three times the sustainable rate of reads: writes keep their rate",
-		Duration: 10 * time.Second, run: runReadFlood},
-	{Name: "overload-link", Summary: "Three times the load that a link of 100 Mbit/s carries: refusals, and no mode change",
-		Duration: longFault, run: runLinkOverload},
-}
-
 // repeatStep runs action again and again in the background, until the result is called.
 func (t *trial) repeatStep(description string, action func(context.Context) error) (stop func()) {
 	running, cancel := context.WithCancel(t.ctx)

@@ -128,13 +128,10 @@ func (p *Partition) removeReplica(r *replica) {
 	p.log.SaveRemoval(r.shard, p.removedSerials[r.shard])
 	p.log.CallAfterSync(func() {
 		queue := r.getApplyQueue()
-		// Reads run at the end of their task, so the deletion must be in a later task.
+		queue.addUpdate(func(batch *kv.Batch) error { return batch.DeleteShard(r.shard) })
 		queue.addBarrier(nil, func() {
-			queue.addUpdate(func(batch *kv.Batch) error { return batch.DeleteShard(r.shard) })
-			queue.addBarrier(nil, func() {
-				p.replicas[r.shard] = nil
-				p.replicaCount--
-			})
+			p.replicas[r.shard] = nil
+			p.replicaCount--
 		})
 	})
 }
