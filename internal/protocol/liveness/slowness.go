@@ -12,6 +12,8 @@ import (
 const (
 	// minSlowEpisodeCount is the least number of episodes within timing.SlownessWindow that makes a node slow.
 	minSlowEpisodeCount = 4
+	// episodeFactor is how many times as many episodes as the others of its site a slow node has.
+	episodeFactor = 2
 	// peakDecayInterval is the time in which slownessMonitor.peakCount falls by one.
 	peakDecayInterval = 10 * time.Second
 )
@@ -55,7 +57,7 @@ func (m *slownessMonitor) updateVerdict(now env.Instant, sitePeaks []int) {
 		count *= 2 // Hysteresis.
 	}
 	slices.Sort(sitePeaks)
-	if len(sitePeaks) == 0 || count < minSlowEpisodeCount || count <= slowFactor*sitePeaks[len(sitePeaks)/2] {
+	if len(sitePeaks) == 0 || count < minSlowEpisodeCount || count <= episodeFactor*sitePeaks[len(sitePeaks)/2] {
 		m.isSlow = m.isSlow && now.Sub(m.exceededAt) < m.holdDuration
 		return
 	}
