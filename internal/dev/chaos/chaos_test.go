@@ -29,7 +29,7 @@ func makeTestOptions(t *testing.T) Options {
 func TestScenarios(t *testing.T) {
 	for name, duration := range map[string]time.Duration{
 		"link-cut": time.Second, "primary-kill": 2 * time.Second, "secondary-pause": 2 * time.Second,
-		"slow-cpu": 2 * time.Second,
+		"slow-cpu":        2 * time.Second,
 		"unmounted-disks": 0, "swapped-disks": 0, "deleted-disk": 0, "duplicate-process": 2 * time.Second,
 		"site-bit-flips": 0, "cluster-kill": 0, "only-site-restart": 0, "promote-async": time.Second,
 		"arbiter-rollback": time.Second, "manual-promote-cut": time.Second, "repair-primary": time.Second,
