@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/puvela/twinkv/client"
+	"github.com/puvela/twinkv/internal/dev/history"
 	"github.com/puvela/twinkv/internal/dev/workload"
 )
 
@@ -39,10 +40,20 @@ func runOverload(t *trial) {
 	t.checkTarget("goodput_loss_percent", 100-100*overload.WritesPerSecond/max(1, peak.WritesPerSecond), 10)
 	t.checkRequirement("the excess is refused", overload.Errors[client.CodeOverloaded].Count > 0, "%v", overload.Errors)
 	t.checkTarget("send_delay_p99_ms", float64(overload.SendDelayP99), 1000)
-	t.checkTarget("max_refusal_ms", float64(overload.Errors[client.CodeOverloaded].MaxLatency), 100)
+	t.checkTarget("max_refusal_ms", overload.findSlowestRefusal(overloadWarmup), 100)
 	t.checkTarget("outcome_unknown_count", float64(overload.OutcomeUnknownCount), 0)
 	t.checkTarget("false_suspicion_count", float64(t.countSuspicions()-suspicionCount), 0)
 	t.checkNoModeChange(overload)
+}
+
+// findSlowestRefusal returns the longest time from sending a request after from to its refusal, in milliseconds.
+func (l *load) findSlowestRefusal(from time.Duration) (slowest float64) {
+	for record := range l.recorded.IterateRecords() {
+		if record.Outcome == history.OutcomeNotApplied && record.Call >= from {
+			slowest = max(slowest, 1000*(record.Return-record.Call).Seconds())
+		}
+	}
+	return slowest
 }
 
 func runLinkOverload(t *trial) {

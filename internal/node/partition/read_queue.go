@@ -49,9 +49,19 @@ type readTask struct {
 	err                 error
 }
 
-// isCostly predicts the cost of a get from the previous one of its shard.
+// isCostly predicts the cost of a get from the previous one of its shard and connection.
 func (read *pendingRead) isCostly() bool {
-	return read.query.Kind != command.QueryGet || read.leadership.hasLargeValues
+	return read.query.Kind != command.QueryGet || read.responder == read.leadership.largeValueReader
+}
+
+func (read *pendingRead) recordCost() {
+	switch l := read.leadership; {
+	case read.query.Kind != command.QueryGet || read.hasEnded():
+	case read.pageSize >= largePageSize:
+		l.largeValueReader = read.responder
+	case l.largeValueReader == read.responder:
+		l.largeValueReader = nil
+	}
 }
 
 func (q *readQueue) shouldRefuse(now env.Instant) bool {
@@ -183,9 +193,7 @@ func (t *readTask) Finish() {
 	}
 	p.now = p.environment.GetInstant()
 	for _, read := range t.reads[:t.finishedCount] {
-		if read.query.Kind == command.QueryGet {
-			read.leadership.hasLargeValues = read.pageSize >= largePageSize
-		}
+		read.recordCost()
 		read.replica.receivePage(read)
 	}
 	t.reads = slices.Delete(t.reads, 0, t.finishedCount)

@@ -41,8 +41,8 @@ type requestQueues struct {
 	singleSiteReads []*pendingRead
 	// isAwaitingApply is set while unstartedReads wait for a barrier in the apply queue.
 	isAwaitingApply bool
-	// hasLargeValues is set if the latest get returned at least largePageSize bytes.
-	hasLargeValues bool
+	// largeValueReader is the latest connection to get a value of largePageSize bytes, until it gets a smaller one.
+	largeValueReader command.Responder
 }
 
 // SubmitRequests starts client requests. The node keeps no reference to the slice.

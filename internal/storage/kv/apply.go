@@ -97,10 +97,20 @@ func (b *Batch) applyCommand(handle *shardHandle, entry *raft.Entry) (command.Re
 
 // executeCommand checks the conditions of b.command and performs its writes.
 func (b *Batch) executeCommand(handle *shardHandle, version base.Version) (command.Result, error) {
+	var largeValueVersions map[string]base.Version // A repeated condition must not read such a value again.
 	for index, condition := range b.command.Conditions {
+		if known, isKnown := largeValueVersions[string(condition.Key)]; isKnown && known == condition.Version {
+			continue
+		}
 		current, err := b.readVersion(handle, condition.Key)
 		if err != nil {
 			return command.Result{}, err
+		}
+		if len(b.value) > maxCachedSize {
+			if largeValueVersions == nil {
+				largeValueVersions = map[string]base.Version{}
+			}
+			largeValueVersions[string(condition.Key)] = current
 		}
 		if current != condition.Version {
 			return command.Result{Status: command.StatusConditionFailed, FailedCondition: index, Version: current}, nil
