@@ -45,8 +45,8 @@ Only the chosen options were built.
   only saves a snapshot; this one is a copy of acknowledged writes. Sparing only complete archives was not enough, since a restart forgets the retain index.
   The archive is now bounded by the repair, not by a size.
 - Reading the code for those seeds showed that a restarted voter could also restart its log at an entry that it held. The model allows a restart only beyond its log.
-- The first model deadlocked, wrongly: it omitted that a voter whose demotion is uncommitted still campaigns. With 7 entries it has 27 million states and no
-  violation. `spec/check` uses 5.
+- The first model deadlocked, wrongly: it omitted that a voter whose demotion is uncommitted still campaigns. With 5 entries it has 13 million states and no
+  violation.
 
 ## Pacing
 

@@ -45,6 +45,8 @@ type leadership struct {
 	// settledConfig and settledVersion are the inputs for which the shard last matched its layout.
 	settledConfig  *raft.Config
 	settledVersion uint32
+	// deferredVersion is the planVersion at which the last plan had a step that was not urgent and had to wait, or zero.
+	deferredVersion uint32
 	// waitingIndex is a majority index that was not committed at waitingSince.
 	waitingIndex base.LogIndex
 	waitingSince env.Instant
@@ -154,6 +156,10 @@ func (r *replica) reconcileMembership() bool {
 	if l.settledConfig == r.group.GetConfig() && l.settledVersion == p.planVersion {
 		return false
 	}
+	if l.deferredVersion == p.planVersion && p.stepBudget <= 0 && len(l.writes) == 0 {
+		return true // Planning for every waiting shard in every tick would delay the writes of the others.
+	}
+	l.deferredVersion = 0
 	view := r.buildView()
 	r.offerHost(view)
 	step := membership.PlanStep(view)
@@ -168,6 +174,8 @@ func (r *replica) reconcileMembership() bool {
 	}
 	if r.reserveStep(&step, view) {
 		r.executeStep(&step)
+	} else if !step.IsUrgent && !r.group.IsLogOnly() {
+		l.deferredVersion = p.planVersion
 	}
 	return true
 }
