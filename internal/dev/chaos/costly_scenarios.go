@@ -3,10 +3,12 @@ package chaos
 import (
 	"context"
 	"crypto/rand"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/internal/dev/workload"
@@ -48,7 +50,7 @@ func runCostlyRequests(t *trial) {
 		return
 	}
 	defer pool.Close()
-	store, backupDirectory := pool.Clients[0].(*client.Client), filepath.Join(t.options.Cluster.Directory, "backup")
+	store := pool.Clients[0].(*client.Client)
 	transaction, batch := t.storeLargeValues(store)
 	for _, request := range []struct {
 		name string
@@ -65,7 +67,11 @@ func runCostlyRequests(t *trial) {
 			return nil
 		}},
 		{"backup", func(ctx context.Context) error {
-			_, err := t.cluster.RunCommand(ctx, "backup", backupDirectory)
+			backupDirectory, err := os.MkdirTemp("", "twinkv-backup")
+			if err != nil {
+				return err
+			}
+			_, err = t.cluster.RunCommand(ctx, "backup", backupDirectory)
 			return errors.Join(err, os.RemoveAll(backupDirectory))
 		}},
 	} {
@@ -79,23 +85,20 @@ func runCostlyRequests(t *trial) {
 	}
 }
 
-// runReads runs a load of gets that has no history, and returns its report.
-func (t *trial) runReads(options workload.Options) *workload.Report {
-	spec, report := *t.options.Spec, &workload.Report{}
-	spec.Operations = []workload.Operation{{Kind: workload.KindGet, Keys: workload.KeysAccounts, Weight: 1}}
-	options.Spec, options.SkipHistory, options.Concurrency = &spec, true, workload.DefaultConcurrency
-	t.runLongStep(fmt.Sprintf("read with rate=%d", options.Rate), stepTimeout+options.Duration, func(ctx context.Context) error {
-		pool, err := workload.Connect(ctx, t.endpoints, t.options.ConnectionCount)
-		if err != nil {
+// runReads sends gets from another process, whose garbage collection does not pause the measured load.
+func (t *trial) runReads(rate int, duration time.Duration) (report workload.Report) {
+	t.runLongStep(fmt.Sprintf("read with rate=%d", rate), stepTimeout+duration, func(ctx context.Context) error {
+		path := filepath.Join(t.options.Cluster.Directory, "reads.toml")
+		if err := os.WriteFile(path, []byte("[[operation]]\nkind = 'get'\nkeys = 'accounts'\nweight = 1\n"), 0o600); err != nil {
 			return err
 		}
-		defer pool.Close()
-		run, err := workload.Start(ctx, pool.Clients, options)
-		if err == nil {
-			run.Wait()
-			report, _ = run.Stop()
+		output, err := t.cluster.RunCommand(ctx,
+			"bench", "--workload", path, "--rate", fmt.Sprint(rate), "--duration", duration.String(), "--warmup", "0s")
+		// Refusals fail the command, but it still prints its report.
+		if parseError := json.Unmarshal(output, &report); parseError != nil {
+			return errors.Join(err, parseError)
 		}
-		return err
+		return nil
 	})
 	return report
 }
@@ -103,10 +106,10 @@ func (t *trial) runReads(options workload.Options) *workload.Report {
 func runReadFlood(t *trial) {
 	t.waitForRecovery()
 	t.reserveClientCores()
-	peak := t.runReads(workload.Options{Duration: peakDuration / 2})
+	peak := t.runReads(0, peakDuration/2)
 	steadyFrom, steadyUntil := t.startSteadyLoad()
 	suspicionCount := t.countSuspicions()
-	flood := t.runReads(workload.Options{Rate: 1 + int(3*peak.ReadsPerSecond), Duration: t.options.Duration})
+	flood := t.runReads(1+int(3*peak.ReadsPerSecond), t.options.Duration)
 	until := t.getLoadTime()
 	finished := t.finishLoad()
 	t.recordFigure("peak_reads_per_second", peak.ReadsPerSecond)
