@@ -6,11 +6,14 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/protocol/overload"
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
 
 const (
+	// maxAcceptedReadCount holds three of the largest batches. Unlike writes, reads do not wait for a mode switch.
+	maxAcceptedReadCount = 1 << 15
 	// A task ends after maxTaskReadCount reads or maxTaskReadSize bytes. Its answers are sent on the partition's
 	// thread, where writes wait for them.
 	maxTaskReadCount = 128
@@ -26,6 +29,8 @@ const (
 type readQueue struct {
 	gets     []*pendingRead
 	getTasks [env.GetQueueCount]readTask
+	// getsTakenAt is when a worker last took some of gets.
+	getsTakenAt env.Instant
 	// getLoad sheds reads independently of writes.
 	getLoad overload.Limiter
 
@@ -34,7 +39,7 @@ type readQueue struct {
 	costlyTask   readTask
 	// costlyStartAt is the earliest start of the next costlyTask.
 	costlyStartAt env.Instant
-	// costlyLoad has only its hard limits: a backlog of costly reads delays only their own shard.
+	// costlyLoad has only hard limits: a backlog of costly reads delays only those of its shard.
 	costlyLoad overload.Limiter
 }
 
@@ -65,7 +70,8 @@ func (read *pendingRead) recordCost() {
 }
 
 func (q *readQueue) shouldRefuse(now env.Instant) bool {
-	return q.getLoad.ShouldRefuse(now) || q.costlyLoad.ShouldRefuse(now)
+	isFull := max(q.getLoad.GetAcceptedCount(), q.costlyLoad.GetAcceptedCount()) >= maxAcceptedReadCount
+	return isFull || q.getLoad.ShouldRefuse(now) || q.costlyLoad.ShouldRefuse(now)
 }
 
 func (q *readQueue) isIdle() bool {
@@ -95,6 +101,7 @@ func (p *Partition) submitReadTasks() env.Instant {
 	for i := range q.getTasks {
 		if t := &q.getTasks[i]; t.submittedAt == 0 && len(q.gets) > 0 {
 			q.takeGets(t)
+			q.getsTakenAt = p.now
 			p.submitReadTask(env.QueueGet+env.Queue(i), t)
 		}
 	}
@@ -123,7 +130,7 @@ func (q *readQueue) takeGets(t *readTask) {
 	count := 0
 	for ; count < len(q.gets) && len(t.reads) < maxTaskReadCount; count++ {
 		switch read := q.gets[count]; {
-		case read.hasEnded():
+		case read.checkExpiry():
 		case read.isCostly():
 			q.addRead(read)
 		default:
@@ -149,7 +156,9 @@ func (q *readQueue) takeCostlyReads(t *readTask) {
 // expireQueuedReads answers the reads that wait for a worker, once their deadline or their leadership has passed.
 func (p *Partition) expireQueuedReads() {
 	q := &p.reads
-	q.gets = slices.DeleteFunc(q.gets, (*pendingRead).checkExpiry)
+	if p.now.Sub(q.getsTakenAt) >= timing.TickInterval { // Otherwise takeGets reaches them soon.
+		q.gets = slices.DeleteFunc(q.gets, (*pendingRead).checkExpiry)
+	}
 	q.costlyShards = slices.DeleteFunc(q.costlyShards, func(l *leadership) bool {
 		l.costlyReads = slices.DeleteFunc(l.costlyReads, (*pendingRead).checkExpiry)
 		return len(l.costlyReads) == 0
