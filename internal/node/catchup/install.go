@@ -91,15 +91,23 @@ func (p *puller) switchState(t *transfer, term base.Term) {
 		return
 	}
 	t.install = nil
+	finishInstall := func() {
+		if t.state == stateRemoved {
+			return
+		}
+		t.trimmedNodes, t.hasInstalled = nil, true
+		t.state, t.wakeAt = stateWaiting, 0
+		p.host.FinishInstall(t.shard, term, &staged.meta)
+	}
 	p.host.SubmitOrdered(t.shard, func() error { return staged.writer.Commit(staged.meta) }, func() {
-		p.host.SubmitFlush(func() {
-			if t.state == stateRemoved {
-				return
-			}
-			t.trimmedNodes, t.hasInstalled = nil, true
-			t.state, t.wakeAt = stateWaiting, 0
-			p.host.FinishInstall(t.shard, term, &staged.meta)
-		})
+		switch {
+		case t.state == stateRemoved:
+		case view.Commit == 0 && !staged.meta.IsLogOnly:
+			// No commit depends on an empty replica, so it can stay suspended. A third voter is urgent.
+			p.flusher.addWaiter(p.environment.GetInstant(), finishInstall)
+		default:
+			p.host.SubmitFlush(finishInstall)
+		}
 	})
 }
 

@@ -103,6 +103,7 @@ type puller struct {
 	// recentWireSize and recentDataSize are decaying sums over cross-site responses with data.
 	recentWireSize, recentDataSize float64
 	snapshotSizes                  snapshotEstimator
+	flusher                        installFlusher
 }
 
 func newPuller(shared dependencies, inSiteBytesPerSecond int64) *puller {
@@ -179,6 +180,7 @@ func (p *puller) advance(now env.Instant) env.Instant {
 	if now >= p.sweepAt {
 		p.sweepAt = now.Add(sweepInterval)
 		isInFlight := p.expireRequests(now)
+		p.flusher.submitIfDue(now, p.host, p.sources)
 		p.sweepTransfers(now)
 		p.sendRequests(now, false)
 		p.offloadSnapshots()
