@@ -2,7 +2,6 @@ package daemon
 
 import (
 	"context"
-	"sync"
 
 	"google.golang.org/grpc"
 
@@ -17,9 +16,6 @@ import (
 	"github.com/puvela/twinkv/internal/server/metrics"
 )
 
-// maxQueuedRequestCount bounds the requests that wait for the node's thread.
-const maxQueuedRequestCount = 1 << 16
-
 // backend implements server.Backend: it carries requests from the listeners to the node's thread.
 type backend struct {
 	*node.Node
@@ -28,8 +24,7 @@ type backend struct {
 	// drain is drainRequests, bound once.
 	drain func()
 
-	mutex  sync.Mutex
-	queued []command.Request
+	queue requestQueue
 	// spare belongs to the node's thread.
 	spare []command.Request
 }
@@ -54,27 +49,21 @@ func (p *Process) startServer(machineLoop *loop.Loop, machine *node.Node) (*serv
 }
 
 func (b *backend) SubmitRequests(requests []command.Request) {
-	b.mutex.Lock()
-	queuedCount := len(b.queued)
-	if queuedCount < maxQueuedRequestCount {
-		b.queued = append(b.queued, requests...)
-	}
-	b.mutex.Unlock()
-	if queuedCount == 0 {
+	refused, wasEmpty := b.queue.addRequests(requests)
+	if wasEmpty {
 		b.loop.Submit(b.drain)
 	}
-	if queuedCount >= maxQueuedRequestCount {
-		for i := range requests {
-			requests[i].Responder.Respond(requests[i].Tag, &command.Response{Code: command.CodeOverloaded})
-		}
+	for _, request := range refused {
+		// A client throttles its reads only after a refusal that has a generation.
+		request.Responder.Respond(request.Tag, &command.Response{Code: command.CodeOverloaded, Generation: b.GetTopology().Generation})
 	}
 }
 
 func (b *backend) drainRequests() {
-	b.mutex.Lock()
-	requests := b.queued
-	b.queued = b.spare[:0]
-	b.mutex.Unlock()
+	requests, hasMore := b.queue.takeRequests(b.spare)
+	if hasMore {
+		b.loop.Post(b.drain)
+	}
 	b.Node.SubmitRequests(requests...)
 	clear(requests)
 	b.spare = requests

@@ -24,6 +24,7 @@ type Request struct {
 }
 
 // Responder receives the Response to a Request.
+// The Responder of a get must be comparable, because the node accounts for large values by Responder.
 type Responder interface {
 	// Respond runs on the node's thread and must not block. The Response is valid only during the
 	// call; the Items of its Page may be retained.
