@@ -49,6 +49,7 @@ var (
 	cacheSize   = flag.Int64("cache-mib", config.DefaultCacheSize>>20, "cache_size in MiB")
 	valueSize   = flag.Uint("value-size", 100, "bytes per new value")
 	writeCount  = flag.Int64("writes", 2_000_000, "number of writes with a cold cache, and again with a warm one")
+	hasReads    = flag.Bool("reads", true, "read one old record after every 20 writes")
 	profilePath = flag.String("cpu-profile", "", "file for a CPU profile")
 )
 
@@ -149,7 +150,11 @@ func runWorker(store *kv.Store, workerIndex int, startedCount *atomic.Int64, tas
 				return fmt.Errorf("shard=%d: the put-if-absent of a new key has status=%d", shard, results[0].Status)
 			}
 		}
-		if err := errors.Join(batch.Commit(), readOldRecord(store, shard, levelSizes[0])); err != nil {
+		err := batch.Commit()
+		if err == nil && *hasReads {
+			err = readOldRecord(store, shard, levelSizes[0])
+		}
+		if err != nil {
 			return err
 		}
 	}

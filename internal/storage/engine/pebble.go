@@ -82,7 +82,7 @@ func OpenPebble(path string, options PebbleOptions) (Engine, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	e := &pebbleEngine{
 		lock: lock, logger: options.Logger, onFailure: options.OnFailure, failed: make(chan struct{}),
-		path: path, files: cmp.Or(options.FileSystem, vfs.Default), cache: pebble.NewCache(options.CacheSize),
+		path: path, files: cmp.Or(options.FileSystem, vfs.Default), cache: pebble.NewCache(options.getPebbleCacheSize()),
 		filter: newKeyFilter(), pacer: newWritePacer(), stopMaintenance: cancel,
 		damage: damageTracker{logger: options.Logger, files: map[string]*damagedFile{}},
 	}

@@ -69,6 +69,10 @@ func (o *PebbleOptions) applyDefaults() error {
 	return nil
 }
 
+// getPebbleCacheSize leaves an eighth of CacheSize for what Pebble does not count: the metadata of each cached block, and
+// the rounding of its allocation.
+func (o *PebbleOptions) getPebbleCacheSize() int64 { return o.CacheSize - o.CacheSize/8 }
+
 // getMaxFilterSize returns the part of CacheSize that resident filters may take: two thirds of what two memtables leave.
 // That is enough for 450 million keys in 1 GiB.
 func (o *PebbleOptions) getMaxFilterSize() int64 { return (o.CacheSize - 2*o.MemTableSize) / 3 * 2 }
