@@ -44,5 +44,5 @@ this way, because a peer's copy involves no guess.
 ## Open
 
 - If the only copy of a shard has one unreadable value, no snapshot can be taken, so no second voter can be filled. The simulation reached this by
-  destroying the primary site while the learner was empty, so random promotions do not inject this damage. A command that drops named keys is missing.
+  destroying the primary site while the learner was empty, which `salvage.md` has since solved.
 - An unreadable index or filter costs two copies of every shard in the table's range, and their entries wait in memory during the second.

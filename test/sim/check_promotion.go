@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -138,7 +139,15 @@ func (c *Cluster) CheckExport(site base.SiteID, lost []LostWrite) {
 		return nil
 	})
 	isDamaged := slices.ContainsFunc(c.GetSiteNodes(site), func(p *Process) bool { return p.isDamaged })
-	if err != nil || len(summary.Unreadable) > 0 && !isDamaged {
+	// The only copy of an entry may be a record that damageState has hit. The summary must then name its shard.
+	partialShards := map[base.ShardID]bool{}
+	for _, failure := range summary.Unreadable {
+		var shard base.ShardID
+		if _, err := fmt.Sscanf(failure.Error(), "shard=%d is exported only in part", &shard); err == nil && errors.Is(failure, engine.ErrCorrupt) {
+			partialShards[shard] = true
+		}
+	}
+	if err != nil || len(summary.Unreadable) > len(partialShards) && !isDamaged {
 		c.Failf("export the lost writes: %v %+v", err, summary)
 	}
 	checkWrites := func(operation *Operation, result command.Result, isExpected bool) {
@@ -149,7 +158,7 @@ func (c *Cluster) CheckExport(site base.SiteID, lost []LostWrite) {
 		}
 	}
 	for _, write := range lost {
-		if !isDamaged && !slices.Contains(summary.CompactedShards, write.Operation.Shard) {
+		if !isDamaged && !partialShards[write.Operation.Shard] && !slices.Contains(summary.CompactedShards, write.Operation.Shard) {
 			checkWrites(write.Operation, write.Acknowledgment.Result, true)
 			c.counts["exported write"]++
 		}

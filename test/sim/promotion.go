@@ -159,9 +159,12 @@ func (c *Cluster) Promote(evidence failover.FenceOptions) (*twinkvv1.PromotionRe
 func (c *Cluster) Rejoin(site base.SiteID) {
 	c.AllowsRebuilds = true
 	c.RestoreSite(site)
-	c.ExportDroppedWrites()
+	request := &twinkvv1.RejoinRequest{}
+	if isIncomplete := c.exportDroppedWrites(); isIncomplete {
+		request.ConfirmDataLoss = ClusterName
+	}
 	c.PollUntil("the rejoin", time.Minute, func() bool {
-		return c.TryAdmin(&twinkvv1.RejoinRequest{}) == nil && !c.GetSummary().GetAwaitingRejoin()
+		return c.TryAdmin(request) == nil && !c.GetSummary().GetAwaitingRejoin()
 	})
 }
 
@@ -305,7 +308,7 @@ func (c *Cluster) runDisaster() bool {
 		primary = c.findPrimarySite()
 		evidence = c.DestroySite(primary)
 	})
-	c.InjectRandomFaults(duration + time.Second)
+	c.injectFaults(c.listFaults(), duration+time.Second)
 	rollBack(primary.GetOther())
 	c.RunFor(c.DrawDuration(time.Second, 5*time.Second))
 	healLink()
@@ -335,6 +338,13 @@ func (c *Cluster) runDisaster() bool {
 	report = c.amendByClients(report, highestAcked, input.mayBeFalse && !haveClientsReported)
 	if report.UnavailableShardCount > 0 && !slices.ContainsFunc(c.GetSiteNodes(primary), func(p *Process) bool { return p.isDamaged }) {
 		report = c.restoreShards(primary.GetOther())
+	}
+	if c.Options.Seed%stateDamagePeriod == 0 && c.RepairSite(primary.GetOther()) {
+		// A salvage has deleted keys outside the clients' history, so the run ends with its own checks.
+		if report.UnavailableShardCount == 0 {
+			c.checkSalvagedShards(primary.GetOther())
+		}
+		return false
 	}
 	c.CheckExport(primary, c.CheckPromotion(report))
 	if report.UnavailableShardCount > 0 {

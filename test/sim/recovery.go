@@ -53,7 +53,10 @@ func (c *Cluster) ReadPlan() *failoverpb.Plan {
 }
 
 // ExportDroppedWrites does what `dr reconcile` does with the data directories of all nodes.
-func (c *Cluster) ExportDroppedWrites() {
+func (c *Cluster) ExportDroppedWrites() { c.exportDroppedWrites() }
+
+// exportDroppedWrites reports whether an unreadable record has left the export incomplete.
+func (c *Cluster) exportDroppedWrites() (isIncomplete bool) {
 	plan := c.ReadPlan()
 	summary, err := reconcile.ExportWrites(plan, c.listFormerStores(), func(*reconcile.Write) error { return nil })
 	if err == nil {
@@ -62,6 +65,7 @@ func (c *Cluster) ExportDroppedWrites() {
 	if err != nil {
 		c.Failf("export the dropped writes: %v", err)
 	}
+	return errors.Is(errors.Join(summary.Unreadable...), engine.ErrCorrupt)
 }
 
 // CallAdmin sends one request through the node, and waits for the result.

@@ -1,0 +1,40 @@
+package kv
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/puvela/twinkv/internal/storage/engine"
+)
+
+func TestRangeLossNamesOnlyRecordsOfItsSlot(t *testing.T) {
+	record := shardRecord{ShardState: ShardState{Shard: 7}}
+	makeKey := func(key string) []byte { return append(appendSlotPrefix(nil, kindData, 7, 0), key...) }
+	for _, test := range []struct {
+		start, end []byte
+		expected   []string
+	}{
+		{makeKey("a\n"), makeKey("a\n\x00"), []string{`key "a\n"`}},
+		{makeKey("a"), makeKey("c"), []string{`every key from "a" and below "c"`}},
+		{[]byte("a"), makeKey("c"), []string{`every key from "" and below "c"`}},
+		{makeKey("a"), []byte("s"), []string{`every key from "a" on`, "any request ID"}},
+		{appendSlotPrefix(nil, kindData, 7, 1), []byte("e"), []string{}},
+	} {
+		loss := record.computeRangeLoss(0, engine.KeyRange{Start: test.start, End: test.end})
+		require.Equal(t, test.expected, loss.DescribeRanges())
+	}
+}
+
+func FuzzDecodeSalvagePlan(f *testing.F) {
+	f.Add((&SalvagePlan{Replica: 5, Loss: Loss{makeSingleKeyRange([]byte("dkey")), makeSingleKeyRange([]byte("r"))}}).Encode())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		plan, err := DecodeSalvagePlan(data)
+		if err != nil {
+			return
+		}
+		decoded, err := DecodeSalvagePlan(plan.Encode())
+		require.NoError(t, err)
+		require.Equal(t, plan.Loss.DescribeRanges(), decoded.Loss.DescribeRanges())
+	})
+}

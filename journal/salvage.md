@@ -1,0 +1,34 @@
+# A shard without an intact replica
+
+## Problem
+
+A repair copies a snapshot, and a snapshot fails at the first unreadable record. With one bad value in a shard's only copy, no partner could be filled. The
+first condition on that key then stopped the shard's apply for good. The random promotions found this by destroying the primary site while the learner was
+empty, and had excluded state damage since.
+
+## Options
+
+| Option | Judgment |
+|---|---|
+| The operator deletes the key with `twinkv delete` | Works until an entry is stuck: the deletion queues behind it. No help for request IDs, history or unreadable tables |
+| Snapshots skip or mark unreadable values | The copy would differ from an intact replica that returns later, and nobody confirms the loss |
+| An offline tool drops the records on the stopped node | The same divergence. It needs the promise that every other replica is gone, which nothing enforces |
+| A command that every replica applies, and that deletes named keys | Entries before it still have different outcomes on replicas that can read different records |
+| **A log entry that names one replica and the confirmed loss. Every other replica refuses it, and copies the result** | Chosen. A stuck leader can still commit, and the existing repair does the copying |
+
+## What is lost
+
+The first design dropped only the unreadable keys, and evaluated the stuck entries against their absence. That is wrong: the destroyed primary site may have
+acknowledged a transaction whose condition is now unreadable, and its writes to other keys would vanish without a report. So the keys that such a command writes
+join the loss, transitively, and the same holds for a command whose request ID is unreadable, because it may be a retry. This deletes a readable old value in
+the case where nobody ever applied the command. The replica cannot tell the cases apart.
+
+The history goes too, because a past snapshot would show a lost key as absent. The loss can grow between the listing and its execution, through new entries. The store then
+refuses, and the operator lists again. An unreadable table block is excised first, and the shard's record keeps the excised bounds, so a crash between the two steps forgets nothing.
+
+## Open
+
+- A table block names a range, not its keys. The range also takes the readable, newer values within its bounds.
+- A pending undo of a consistent promotion needs the history, so it blocks a salvage.
+- Two replicas with different damage together hold every key. They are not merged: the leader's unreadable keys are lost.
+- The plan must commit, so a shard that also lacks its majority needs `dr recover` first.
