@@ -53,3 +53,10 @@ Only the chosen options were built.
 At the usual 64 steps a tick, 667 leaders were protected 7.7 s after the cut, and the worst second's p99 rose from 9 to 36 ms. Two alternating runs each of a quarter of that
 pace, and of skipping the flush when a voter joins, differed by less than the machine's noise. The steps now run at a third of the pace, since the time is available. That the p99
 stays within 1.5 times the steady one is not shown.
+
+Planning was a cost too. A shard that waited for its turn was planned in every tick: without that, the worst p99 at 3,333 leaders a node was 63 instead of 152 ms, in one
+run each. And a shard with a third voter never matches its layout, so every write planned it again. Both now keep their last result.
+
+A run on 60 machines showed two leadership moves that only hurt. When the link returned, leaders handed over to a partner that had seen it first; that rule no longer
+applies in async mode. A returning node got leaderships while it still pulled its backlog, with stalls of 2 s; it now gets them afterwards. These causes are inferred from
+the timeline, and the run has not been repeated.

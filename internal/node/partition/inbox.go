@@ -27,6 +27,7 @@ func (p *Partition) ReceiveFrame(header *wire.Header, payload []byte) error {
 		}
 		return p.receiveShardMessages(sender, payload)
 	case wire.KindCatchUp:
+		p.getPeer(header.From.GetNode()).catchUpAt = p.now
 		p.catchUp.ReceiveFrame(header.From, payload)
 		return nil
 	default:

@@ -42,7 +42,8 @@ type leadership struct {
 	transferAt env.Instant
 	// quorumLostAt is since when the leader reaches some voters but no majority, or zero.
 	quorumLostAt env.Instant
-	// settledConfig and settledVersion are the inputs for which the shard last matched its layout.
+	// settledConfig and settledVersion are the inputs for which the shard last matched its layout,
+	// or had a third voter and nothing to do.
 	settledConfig  *raft.Config
 	settledVersion uint32
 	// deferredVersion is the planVersion at which the last plan had a step that was not urgent and had to wait, or zero.
@@ -153,7 +154,7 @@ func (r *replica) reconcileMembership() bool {
 		}
 		return true
 	}
-	if l.settledConfig == r.group.GetConfig() && l.settledVersion == p.planVersion {
+	if l.settledConfig == r.group.GetConfig() && l.settledVersion == p.planVersion && !r.hasCopiedMember() {
 		return false
 	}
 	if l.deferredVersion == p.planVersion && p.stepBudget <= 0 && len(l.writes) == 0 {
@@ -167,7 +168,7 @@ func (r *replica) reconcileMembership() bool {
 	r.setStatus(statusUnsettled, !isSettled)
 	r.setStatus(statusThirdVoter, membership.HasThirdVoter(view))
 	if step.IsEmpty() {
-		if isSettled && areReachableMembersCurrent(view) {
+		if (isSettled || l.status.has(statusThirdVoter) && !l.needsHost) && areReachableMembersCurrent(view) {
 			l.settledConfig, l.settledVersion = r.group.GetConfig(), p.planVersion
 		}
 		return false // The step that is possible next follows a message or a change of planVersion.
@@ -192,6 +193,8 @@ func (r *replica) reserveStep(step *membership.Step, view *membership.View) bool
 		return p.controlPacer.TryReserve(r.getStepLinkSize())
 	case r.group.HasPendingConfig() || !r.group.HasCommittedInTerm():
 		return false
+	case step.TransferTo != 0 && p.isCatchingUpLocally(step.TransferTo.GetNode()):
+		return false // The writes of the shard would wait behind the backlog of the node's other shards.
 	case step.Config != nil && slices.ContainsFunc(step.Config.Members, func(m raft.Member) bool { return m.LogOnly }):
 		return p.takeStep(thirdVoterStepCost, r.getStepLinkSize())
 	default:
@@ -217,6 +220,17 @@ func (r *replica) getStepLinkSize() int {
 		return 0
 	}
 	return budget.MembershipStepSize
+}
+
+// isCatchingUpLocally reports whether a node of this site has just exchanged catch-up data with this one.
+func (p *Partition) isCatchingUpLocally(id base.NodeID) bool {
+	remote := p.getPeer(id)
+	return remote.site == p.options.Self.Site && remote.catchUpAt != 0 && p.now.Sub(remote.catchUpAt) < timing.FailoverInterval
+}
+
+// hasCopiedMember reports whether a member that is configured as log-only has the data by now.
+func (r *replica) hasCopiedMember() bool {
+	return slices.ContainsFunc(r.getMembers(), func(m raft.Member) bool { return m.LogOnly && !r.group.IsMemberLogOnly(m) })
 }
 
 func areReachableMembersCurrent(view *membership.View) bool {

@@ -37,6 +37,8 @@ type peer struct {
 	PeerState
 	// acknowledgedAt is when the peer last acknowledged entries of any shard.
 	acknowledgedAt env.Instant
+	// catchUpAt is when the peer last sent a catch-up frame, or zero.
+	catchUpAt env.Instant
 	// outbox is the next frame of shard messages, or empty. It must be sent at deadline.
 	outbox   []byte
 	deadline env.Instant

@@ -27,6 +27,7 @@ func TestPlanThirdVoter(t *testing.T) {
 		"primary node returns behind a cut link": {
 			stopPartner, {func(s *testShard) { s.cutLink(); delete(s.health, 2) }, []string{"1* 2 (10) (11) 3~"}},
 		},
+		"link returns to the other voter first": {cutLink, {func(s *testShard) { s.isolated = 1 }, nil}},
 		"third voter dies": {cutLink, {func(s *testShard) { s.health[3] = Absent }, []string{
 			"1* 2 (10) (11) 3~ (4)~", "1* 2 (10) (11) (3)~ 4~", "1* 2 (10) (11) 4~",
 		}}},

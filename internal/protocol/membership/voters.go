@@ -154,7 +154,9 @@ func (v *View) planTransfer() Step {
 	isNeeded := func(m *Member) bool {
 		// A leader in the other site would wait for a slow store too, if that is the only current voter of its site.
 		isBetter := leader.Health.Has(Degraded) && (m.Site == leader.Site || !leader.Health.Has(Slow))
-		return isBetter && keepsContact(m) || !leader.ReachesOtherSite && m.ReachesOtherSite
+		// In async mode no write waits for the link, and every node sees it return at another moment.
+		regainsContact := !v.IsAsync && !leader.ReachesOtherSite && m.ReachesOtherSite
+		return isBetter && keepsContact(m) || regainsContact
 	}
 	if successor := v.chooseSuccessor(isNeeded); successor != 0 {
 		return Step{TransferTo: successor, IsUrgent: true}
