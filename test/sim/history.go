@@ -148,15 +148,30 @@ func (m shardModel) allowsRead(query *command.Query, items []command.Item) bool 
 	})
 }
 
-var model = porcupine.Model{
-	Init: func() any { return shardModel{} },
-	Step: func(state, input, _ any) (bool, any) {
-		operation := input.(*Operation)
-		if operation.IsWrite() {
-			return state.(shardModel).applyWrite(operation.Command, operation.Response.Result)
+// makeModel returns the specification for history. Versions must increase, so an order that skips an applied write
+// can never be completed. Rejecting it at once keeps the search from trying every subset of the concurrent writes.
+func makeModel(history []porcupine.Operation) porcupine.Model {
+	var versions []base.Version
+	for _, entry := range history {
+		operation := entry.Input.(*Operation)
+		if result := operation.Response.Result; operation.IsWrite() && result.Status == command.StatusApplied {
+			versions = append(versions, result.Version)
 		}
-		return state.(shardModel).allowsRead(&operation.Query, operation.Response.Page.Items), state
-	},
+	}
+	slices.Sort(versions)
+	return porcupine.Model{
+		Init: func() any { return shardModel{} },
+		Step: func(state, input, _ any) (bool, any) {
+			current, operation := state.(shardModel), input.(*Operation)
+			if !operation.IsWrite() {
+				return current.allowsRead(&operation.Query, operation.Response.Page.Items), state
+			}
+			isAllowed, next := current.applyWrite(operation.Command, operation.Response.Result)
+			index, _ := slices.BinarySearch(versions, next.lastVersion)
+			skipsWrite := index > 0 && versions[index-1] > current.lastVersion
+			return isAllowed && !skipsWrite, next
+		},
+	}
 }
 
 // CheckHistory verifies that the completed operations are linearizable, as if the others had no effect.
@@ -169,7 +184,7 @@ func (c *Cluster) CheckHistory(operations []*Operation) {
 				history = append(history, porcupine.Operation{Input: operation, Call: int64(operation.StartedAt), Return: int64(operation.EndedAt)})
 			}
 		}
-		if !porcupine.CheckOperations(model, history) {
+		if !porcupine.CheckOperations(makeModel(history), history) {
 			var text strings.Builder
 			for _, operation := range history {
 				fmt.Fprintln(&text, operation.Input)
