@@ -149,3 +149,23 @@ func TestContactExpires(t *testing.T) {
 	require.True(t, contact.IsLive(14, 5))
 	require.False(t, contact.IsLive(15, 5))
 }
+
+// silenceFirstPeer delivers only the heartbeats of the second peer, and returns the health of the first after
+// timing.FastSuspectTimeout.
+func (f *fixture) silenceFirstPeer() membership.Health {
+	for range 3 {
+		f.now = f.now.Add(timing.HeartbeatInterval)
+		f.deliverHeartbeat(f.second, 1, f.makeEcho())
+	}
+	return f.advanceClock(timing.FastSuspectTimeout - 3*timing.HeartbeatInterval)
+}
+
+func TestFalseEarlySuspicionIsNotRepeated(t *testing.T) {
+	f := newFixture()
+	f.exchangeHeartbeats(timing.StableAfter, nil)
+	require.False(t, f.silenceFirstPeer().Has(membership.Reachable))
+	f.exchangeHeartbeats(timing.StableAfter, nil)
+	require.True(t, f.silenceFirstPeer().Has(membership.Reachable))
+	f.exchangeHeartbeats(timing.FastDetectionBackoff+time.Second, nil)
+	require.False(t, f.silenceFirstPeer().Has(membership.Reachable))
+}

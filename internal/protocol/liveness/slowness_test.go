@@ -1,0 +1,52 @@
+package liveness
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/timing"
+)
+
+// recordEpisodes records count late exchanges from start on, with peerCount peers in turn. It returns the last instant.
+func recordEpisodes(m *slownessMonitor, start env.Instant, count, peerCount int, sitePeaks ...int) (now env.Instant) {
+	for index := range count {
+		now = start.Add(time.Duration(index) * timing.EpisodeInterval)
+		m.recordLateExchange(now, base.NodeID(1+index%peerCount))
+		m.updateVerdict(now, sitePeaks)
+	}
+	return now
+}
+
+func TestSlownessNeedsSeveralPeersAndABetterNode(t *testing.T) {
+	for name, test := range map[string]struct {
+		count, peerCount int
+		sitePeaks        []int
+		expected         bool
+	}{
+		"own fault":        {4, 2, []int{0}, true},
+		"few episodes":     {3, 2, []int{0}, false},
+		"fault of a peer":  {20, 1, []int{0}, false},
+		"shared fault":     {20, 2, []int{0, 15, 20}, false},
+		"alone in my site": {20, 2, nil, false},
+	} {
+		var m slownessMonitor
+		recordEpisodes(&m, env.Instant(time.Hour), test.count, test.peerCount, test.sitePeaks...)
+		require.Equal(t, test.expected, m.isSlow, name)
+	}
+}
+
+func TestRelapseDoublesTheHold(t *testing.T) {
+	var m slownessMonitor
+	now := env.Instant(time.Hour)
+	for _, factor := range []time.Duration{1, 2, 4, 8, 8} {
+		now = recordEpisodes(&m, now, minSlowEpisodeCount, 2, 0).Add(factor * timing.SlownessWindow)
+		m.updateVerdict(now-1, []int{0})
+		require.True(t, m.isSlow)
+		m.updateVerdict(now+1, []int{0})
+		require.False(t, m.isSlow)
+	}
+}
