@@ -26,9 +26,15 @@ the case where nobody ever applied the command. The replica cannot tell the case
 The history goes too, because a past snapshot would show a lost key as absent. The loss can grow between the listing and its execution, through new entries. The store then
 refuses, and the operator lists again. An unreadable table block is excised first, and the shard's record keeps the excised bounds, so a crash between the two steps forgets nothing.
 
+## Committing the plan
+
+**Wrong guess:** that a stuck leader can always commit. The scripted tests passed, but two of 400 random promotions with damage (seeds 708 and 836) did not: a promotion makes
+a lagging learner the second voter, so the plan waited for the snapshot that it was meant to make possible. Applying an uncommitted plan would have needed an exception
+to the commit rule. Instead the leader demotes that voter in one step, which is an ordinary safe Raft change when there are exactly two. The planner promotes it again.
+
 ## Open
 
 - A table block names a range, not its keys. The range also takes the readable, newer values within its bounds.
 - A pending undo of a consistent promotion needs the history, so it blocks a salvage.
 - Two replicas with different damage together hold every key. They are not merged: the leader's unreadable keys are lost.
-- The plan must commit, so a shard that also lacks its majority needs `dr recover` first.
+- The plan must commit, so it waits in a shard with three voters of which two need a snapshot.

@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
@@ -101,4 +103,34 @@ func TestSalvage(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The learner becomes the second voter, and needs a snapshot that the damaged voter cannot produce.
+func TestSalvageOfOnlyCopyAfterPromotion(t *testing.T) {
+	t.Parallel()
+	runScenario(t, Options{Seed: *firstSeed, NodeCount: 2, ShardCount: 1, CheckpointSize: 8 << 10}, func(c *Cluster) {
+		c.WaitUntilSettled()
+		layout := c.GetLayout(0)
+		voter := layout[topology.SlotSecondaryVoter]
+		layout[topology.SlotLearner].holdDown()
+		for index := range 200 {
+			c.RunOperations(time.Minute, c.NewPut(0, index%2))
+		}
+		c.RunFor(time.Second)
+		evidence := c.DestroySite(east)
+		for _, key := range voter.listStateKeys([]byte{'a'}) {
+			voter.Storage.State.DamageValue(key)
+		}
+		voter.DamageValue(0, 1)
+		c.RestoreSite(west)
+		c.RunFor(time.Second)
+		_, err := c.NewCoordinator(nil).FencePrimary(evidence)
+		require.NoError(t, err)
+		_, err = c.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{})
+		require.NoError(t, err)
+		c.RunFor(repairRoundDuration)
+		require.False(t, voter.GetGroup(0).HasCommittedInTerm())
+		require.True(t, c.RepairSite(west))
+		c.checkSalvagedShards(west)
+	})
 }

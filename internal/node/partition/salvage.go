@@ -94,6 +94,7 @@ func (p *Partition) ProposeSalvage(shard base.ShardID, plan *kv.SalvagePlan) err
 		return fmt.Errorf("shard=%d: plan size=%d exceeds %d", shard, len(data), command.MaxRequestSize)
 	}
 	r.markDirty()
+	r.group.DemoteLaggingPartner() // It waits for a snapshot, which needs the plan to commit first.
 	return r.group.ProposeNoop(data)
 }
 

@@ -1,0 +1,45 @@
+package raft
+
+import "slices"
+
+// DemoteLaggingPartner makes a leader the only voter, if the only other one cannot receive entries. A joint
+// configuration would need that voter's acknowledgment. It does nothing unless the change is safe.
+//
+// With two voters, every quorum contains the leader, as does every quorum of the new configuration. So no other replica
+// can be elected or commit under either. The change is unsafe only if a third configuration may be in use.
+func (g *Group) DemoteLaggingPartner() {
+	if g.checkProposal() != nil || !g.isOnlyUsableConfig() {
+		return
+	}
+	config := *g.GetConfig()
+	config.Members = slices.Clone(config.Members)
+	demotedCount := 0
+	for index := range config.Members {
+		member := &config.Members[index]
+		progress, _ := g.GetProgress(member.ID)
+		switch {
+		case member.OutgoingVoter || member.ID == g.id && !member.Voter:
+			return
+		case member.ID == g.id || !member.Voter:
+		case progress.State == ProgressReplicate:
+			return
+		default:
+			member.Voter = false
+			demotedCount++
+		}
+	}
+	if demotedCount == 1 {
+		g.appendConfig(&config)
+	}
+}
+
+// isOnlyUsableConfig reports whether no configuration but the leader's latest can elect a leader or commit.
+func (g *Group) isOnlyUsableConfig() bool {
+	if !g.HasPendingConfig() {
+		// A third member may hold a change of an earlier leader, until an entry of this term supersedes it.
+		return g.HasCommittedInTerm() || len(g.GetConfig().Members) == 2
+	}
+	// Only ForceConfig starts a recovery epoch, and its caller guarantees that no earlier configuration commits again.
+	index := g.configs[len(g.configs)-1].index
+	return g.log.getID(index).Term.GetRecoveryEpoch() > g.log.getID(index-1).Term.GetRecoveryEpoch()
+}

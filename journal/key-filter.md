@@ -1,0 +1,35 @@
+# Lookups of absent keys
+
+## Problem
+
+Half of a clearing house's writes are put-if-absent with a random ID, and history makes every other put of a new key look it up too. Each lookup opened a Pebble
+iterator on up to 13 tables, and read their filters through the block cache. A miss loads a whole filter, 240 KB or more, and values evict it again. `bench/store`, on 8 shared cores:
+126,000 writes/s with 1 million keys, 42,000 with 380 million, and 17,000 when the cache has 256 MiB.
+
+The roofline is one cache miss for each level, about 3 µs, plus 1% of a block read.
+
+## Options
+
+| Option | Judgment |
+|---|---|
+| Smaller tables, so smaller filters | Bounds a miss, but leaves the iterators and the eviction |
+| One filter for the whole store | One cache miss, but it must be stored or rebuilt from 380 million keys, and cannot forget or grow |
+| Map the filter blocks into memory | The kernel would page them, but a page that is read again has no checksum: one flipped bit would make a key absent |
+| **Keep Pebble's own filter blocks in the heap, verified once, and add a filter for unflushed keys** | Chosen. No format change. A stale list of tables is still a superset, so it is refreshed only after a checkpoint |
+| Versions in a key of their own, so that a condition reads no value | Not built. It adds a key to every write, and history needs the replaced value anyway |
+
+A key that may be present goes to Pebble's `Get`, which stops at the newest version and skips the last level's filters. The iterator had searched every level, even for a record
+that was written three seconds earlier.
+
+## Results
+
+Single runs on shared cores, so only large differences count:
+
+| Keys, cache | Writes/s before, after | CPU µs per write |
+|---|---|---|
+| 1 million, 1 GiB | 126,000 to 200,000 | 27 to 19 |
+| 380 million, 1 GiB | 42,000 to 113,000; 132,000 with the larger base level | 47 to 31 |
+| 380 million, 256 MiB | 17,000 to 26,000 | 135 to 129 |
+
+The last row is still a cliff: a table without a resident filter costs a `Get` through all levels. Resident memory reached 1,802 MiB against a budget of 1,792, so
+Pebble now gets seven eighths of `cache_size`. What remains at 380 million keys is the filters' cache misses, which do not overlap (4 µs), and false positives.
