@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -254,15 +255,15 @@ func (p *part) readEntries(store *kv.Store, answer *result, freeSize int, isFirs
 	if freeSize <= 0 {
 		return 0, nil
 	}
-	entries := p.memoryEntries
+	entries, sliceSize := p.memoryEntries, min(cmp.Or(p.sliceSize, freeSize), freeSize)
 	if p.isArchived {
-		if answer.previous, entries, err = store.ReadArchive(p.shard, p.from, freeSize); err != nil {
+		if answer.previous, entries, err = store.ReadArchive(p.shard, p.from, sliceSize); err != nil {
 			return 0, err
 		}
 	}
 	for i := range entries {
 		entrySize := len(entries[i].Data) + entryOverhead
-		if size+entrySize > freeSize && (i > 0 || !isFirst) {
+		if i > 0 && size+entrySize > sliceSize || !isFirst && entrySize > freeSize {
 			break
 		}
 		size += entrySize

@@ -70,7 +70,9 @@ type pull struct {
 	uncommittedCount base.LogIndex
 	// isPipelined means that an earlier pull is unanswered: the source continues where that one ended.
 	isPipelined bool
-	isSnapshot  bool
+	// sliceSize, unless zero, limits the entries of the result to that many bytes, or to one entry.
+	sliceSize  int
+	isSnapshot bool
 	// isLogOnly asks for a snapshot without data, which only says where the puller's log starts.
 	isLogOnly bool
 	// snapshotIndex and cursor identify the next chunk of a partly installed snapshot.
@@ -97,6 +99,8 @@ func encodeRequest(request *request) []byte {
 			if pull.delta != nil {
 				buffer = kv.AppendDeltaRequest(buffer, pull.delta)
 			}
+		} else {
+			buffer = codec.AppendUvarint(buffer, pull.sliceSize)
 		}
 		buffer = codec.AppendUvarint(buffer, pull.fragmentOffset)
 		if pull.fragmentOffset > 0 {
@@ -126,6 +130,8 @@ func decodeRequest(message envelope) (*request, error) {
 			if reader.ReadBool() {
 				pull.delta = kv.ReadDeltaRequest(&reader)
 			}
+		} else {
+			pull.sliceSize = readEncodingSize(&reader)
 		}
 		pull.fragmentOffset = readEncodingSize(&reader)
 		if pull.fragmentOffset > 0 {

@@ -66,6 +66,7 @@ type transfer struct {
 	exchange                            *exchange
 	// hasInstalled means that the transfer is pulling the entries after a snapshot, which its source has pinned.
 	hasInstalled bool
+	slicing
 	// partial is nil unless an oversized result has arrived in part.
 	partial *partialResult
 

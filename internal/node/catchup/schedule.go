@@ -58,7 +58,7 @@ func (p pendingPull) isObsolete() bool { return p.attempt != p.transfer.attempt 
 
 // transferQueue is a heap of the transfers that can use another request. Probes come first. Then come the transfers
 // that hold resources: the entries after a snapshot, a delta transfer, a staged snapshot, or part of an oversized
-// result. Then comes the largest backlog, which would finish last.
+// result. Then comes the lowest epoch (slicing.go), and then the largest backlog, which would finish last.
 type transferQueue []*transfer
 
 func (t *transfer) isBefore(other *transfer) bool {
@@ -73,6 +73,8 @@ func (t *transfer) isBefore(other *transfer) bool {
 		return t.install != nil
 	case (t.partial == nil) != (other.partial == nil):
 		return t.partial != nil
+	case t.epoch != other.epoch:
+		return t.epoch < other.epoch
 	case t.priority != other.priority:
 		return t.priority > other.priority
 	}
@@ -103,7 +105,7 @@ func (q *transferQueue) Pop() any {
 
 // updateQueue must follow every change to the transfer that concerns its position in the queue.
 func (t *transfer) updateQueue() {
-	canPipeline := t.isProbed && !t.isDelta && t.inFlightSize < t.remainingSize
+	canPipeline := t.isProbed && !t.isDelta && t.inFlightSize < t.getPullableSize()
 	isReady := t.state == statePulling && (t.inFlightCount == 0 || canPipeline)
 	switch {
 	case isReady && t.heapIndex < 0:
@@ -199,7 +201,7 @@ func (p *puller) sendRequest(now env.Instant, target *source, limiter *pacer) {
 			break
 		}
 		// A shard that the next request can hold whole is not split, which would read its archive twice.
-		if unrequestedSize := t.remainingSize - t.inFlightSize; t.isProbed && unrequestedSize > freeSize && unrequestedSize <= int64(message.sizeLimit) {
+		if unrequestedSize := t.getPullableSize() - t.inFlightSize; t.isProbed && unrequestedSize > freeSize && unrequestedSize <= int64(message.sizeLimit) {
 			break
 		}
 		view, exists := p.host.GetReplica(t.shard)
@@ -208,7 +210,7 @@ func (p *puller) sendRequest(now env.Instant, target *source, limiter *pacer) {
 			continue
 		}
 		// Afterwards the transfer has left the queue, or the chunk is full, so no shard is pulled twice.
-		expectedSize := min(max(t.remainingSize-t.inFlightSize, 1), freeSize)
+		expectedSize := min(max(t.getPullableSize()-t.inFlightSize, 1), freeSize)
 		freeSize -= expectedSize
 		message.pulls = append(message.pulls, t.makePull(&view))
 		pending.pulls = append(pending.pulls, pendingPull{transfer: t, attempt: t.attempt, expectedSize: expectedSize})
@@ -235,6 +237,8 @@ func (t *transfer) makePull(view *ReplicaView) pull {
 	}
 	if t.isSnapshot {
 		next.from = view.getNeededIndex()
+	} else if size := t.getPullableSize(); size < t.remainingSize {
+		next.sliceSize = int(min(size-t.inFlightSize, maxChunkSize))
 	}
 	if t.partial != nil {
 		next.fragmentOffset, next.fragmentChecksum = len(t.partial.encoding), t.partial.checksum

@@ -1,0 +1,45 @@
+package catchup
+
+import (
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+)
+
+const (
+	// A backlog crosses the link in about sliceCount slices. Each costs the source one seek in its archive, and a
+	// consistent promotion removes about one slice of each shard.
+	sliceCount   = 12
+	minSliceSize = 512
+	// maxSlicedFactor ends the slicing once a transfer has pulled that multiple of its largest backlog. With one slice
+	// for each round trip, it would otherwise never catch up with the writes of its shard.
+	maxSlicedFactor = 2
+)
+
+// slicing orders the cross-site transfers of a node by epoch. A snapshot is complete only when every shard has it, so
+// pulling one whole shard after another would complete none until the last shard.
+type slicing struct {
+	// epoch is the highest in the replica's committed log. It is zero within a site, where the order does not matter.
+	epoch base.Epoch
+	// pulledSize counts the bytes of the entries that the transfer has received.
+	pulledSize int64
+}
+
+// updateSlicing follows each result. entries are those of the result.
+func (t *transfer) updateSlicing(view *ReplicaView, entries []raft.Entry) {
+	t.pulledSize += int64(computeEntriesSize(entries))
+	t.epoch = max(t.epoch, view.Applied.Epoch)
+	if len(entries) > 0 {
+		t.epoch = max(t.epoch, entries[len(entries)-1].Epoch)
+	}
+	if !t.source.isRemote {
+		t.epoch = 0
+	}
+}
+
+// getPullableSize returns the bytes that the transfer may request before those with a lower epoch take precedence.
+func (t *transfer) getPullableSize() int64 {
+	if t.isSnapshot || t.hasInstalled || t.epoch == 0 || t.pulledSize >= maxSlicedFactor*t.priority {
+		return t.remainingSize
+	}
+	return min(t.remainingSize, max(t.priority/sliceCount, minSliceSize))
+}
