@@ -27,6 +27,8 @@ const (
 	CodeOverloaded Code = "overloaded"
 	// CodeDiskFull means that a node of the shard has no space for puts. Gets and deletes still work.
 	CodeDiskFull Code = "disk_full"
+	// CodeWritesHeld means that an operator holds all writes after a promotion. Reads still work.
+	CodeWritesHeld Code = "writes_held"
 	// CodeSecondaryUnavailable means that no secondary voter is replicating, and that either the request
 	// requires both sites or the cluster stayed in sync mode until the deadline.
 	CodeSecondaryUnavailable Code = "secondary_unavailable"
@@ -143,6 +145,8 @@ func convertFailure(outcome router.Outcome) *Error {
 		failure = newError(CodeOverloaded, "a queue of the shard's leader is full")
 	case outcome.Response.Code == command.CodeDiskFull:
 		failure = newError(CodeDiskFull, "the disk of one of the shard's replicas is full; delete keys or add space")
+	case outcome.Response.Code == command.CodeWritesHeld:
+		failure = newError(CodeWritesHeld, "writes are held until an operator runs 'twinkv dr resume-writes'")
 	case outcome.Response.Code == command.CodeSnapshotExpired:
 		failure = newError(CodeSnapshotExpired, "the snapshot is older than history_retention or than a forced recovery, "+
 			"its history was dropped because a disk was nearly full, or it belongs to another cluster")

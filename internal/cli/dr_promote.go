@@ -85,6 +85,7 @@ func newPromoteCommand(globals *globalFlags) *cobra.Command {
 	flags.addOperatorFlag(command)
 	var options failover.PromoteOptions
 	command.Flags().BoolVar(&options.DryRun, "dry-run", false, "print the report and change nothing")
+	command.Flags().BoolVar(&options.HoldWrites, "hold-writes", false, "refuse client writes until 'dr resume-writes'")
 	command.Flags().BoolVar(&options.AllowMissingNodes, "allow-missing-nodes", false, "proceed without nodes that stopped answering after the fence")
 	addDataLossFlag(command, &options.ConfirmDataLoss, "proceed although the secondary site has no replica of some shards")
 	command.Flags().BoolVar(&options.ConfirmDisksIntact, "confirm-disks-intact", false,

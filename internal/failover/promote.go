@@ -36,6 +36,8 @@ type PromoteOptions struct {
 	// ConfirmDisksIntact attests that no restarted node has an older disk than before. It does not apply to a
 	// disk that a witness contradicts.
 	ConfirmDisksIntact bool
+	// HoldWrites starts the new generation with topology.Settings.WritesHeld.
+	HoldWrites bool
 }
 
 // PromoteSecondary makes the fenced secondary site the primary of a new generation. If an earlier run has
@@ -149,7 +151,7 @@ func (c *Coordinator) chooseProposal(view *clusterView, options PromoteOptions) 
 		if err := cmp.Or(err, view.checkCoverage(coverage, options.ConfirmDataLoss)); err != nil && !options.DryRun {
 			return nil, err
 		}
-		plan, err := c.buildPlan(view, survivors)
+		plan, err := c.buildPlan(view, survivors, options)
 		if err != nil {
 			return nil, err
 		}
@@ -173,7 +175,9 @@ func findAcceptedProposal(nodes []nodeResponse, generation uint32) *failoverpb.P
 	return latest
 }
 
-func (c *Coordinator) buildPlan(view *clusterView, survivors []nodeResponse) (*failoverpb.Plan, error) {
+func (c *Coordinator) buildPlan(
+	view *clusterView, survivors []nodeResponse, options PromoteOptions,
+) (*failoverpb.Plan, error) {
 	fence := findLatestFence(survivors)
 	bounds, err := view.collectEvidence(fence, survivors).computeBounds()
 	if err != nil {
@@ -214,7 +218,10 @@ func (c *Coordinator) buildPlan(view *clusterView, survivors []nodeResponse) (*f
 		next.FindNode(node.ID).Epoch = node.getStore().GetEpoch()
 		plan.Stores = append(plan.Stores, node.State.Store)
 	}
-	plan.Membership = failoverpb.EncodeMembership(next, view.shardCount, view.settings)
+	settings := view.settings
+	settings.WritesHeld = settings.WritesHeld || options.HoldWrites
+	report.HoldWrites = settings.WritesHeld
+	plan.Membership = failoverpb.EncodeMembership(next, view.shardCount, settings)
 	plan.Membership.Topology = controlpb.EncodeTopology(next)
 	return plan, nil
 }

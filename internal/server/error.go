@@ -31,6 +31,7 @@ var statusesByCode = map[client.Code]struct {
 	client.CodeInvalid:              {http.StatusBadRequest, codes.InvalidArgument},
 	client.CodeLimitExceeded:        {http.StatusRequestEntityTooLarge, codes.InvalidArgument},
 	client.CodeOverloaded:           {http.StatusTooManyRequests, codes.ResourceExhausted},
+	client.CodeWritesHeld:           {http.StatusServiceUnavailable, codes.Unavailable},
 	client.CodeDiskFull:             {http.StatusInsufficientStorage, codes.ResourceExhausted},
 	client.CodeSecondaryUnavailable: {http.StatusServiceUnavailable, codes.Unavailable},
 	client.CodeSnapshotExpired:      {http.StatusGone, codes.OutOfRange},

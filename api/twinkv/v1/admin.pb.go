@@ -1344,8 +1344,10 @@ type Settings struct {
 	AsyncPolicy string `protobuf:"bytes,20,opt,name=async_policy,json=asyncPolicy,proto3" json:"async_policy,omitempty"`
 	// The arbiter's gRPC address. In an update, an empty address that is present removes the arbiter.
 	ArbiterAddress *string `protobuf:"bytes,21,opt,name=arbiter_address,json=arbiterAddress,proto3,oneof" json:"arbiter_address,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set from `dr promote --hold-writes` until `dr resume-writes`. Client writes then fail with writes_held.
+	WritesHeld    *bool `protobuf:"varint,30,opt,name=writes_held,json=writesHeld,proto3,oneof" json:"writes_held,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -1446,6 +1448,13 @@ func (x *Settings) GetArbiterAddress() string {
 		return *x.ArbiterAddress
 	}
 	return ""
+}
+
+func (x *Settings) GetWritesHeld() bool {
+	if x != nil && x.WritesHeld != nil {
+		return *x.WritesHeld
+	}
+	return false
 }
 
 type GetHistoryRequest struct {
@@ -2835,7 +2844,7 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12&\n" +
-	"\x0flag_entry_count\x18\x04 \x01(\x04R\rlagEntryCount\"\xcf\x03\n" +
+	"\x0flag_entry_count\x18\x04 \x01(\x04R\rlagEntryCount\"\x85\x04\n" +
 	"\bSettings\x12+\n" +
 	"\x12max_write_stall_ms\x18\x01 \x01(\x03R\x0fmaxWriteStallMs\x12$\n" +
 	"\x0easync_after_ms\x18\x02 \x01(\x03R\fasyncAfterMs\x12(\n" +
@@ -2846,8 +2855,11 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\x13link_budget_percent\x18\a \x01(\x05R\x11linkBudgetPercent\x120\n" +
 	"\x14history_retention_ms\x18\b \x01(\x03R\x12historyRetentionMs\x12!\n" +
 	"\fasync_policy\x18\x14 \x01(\tR\vasyncPolicy\x12,\n" +
-	"\x0farbiter_address\x18\x15 \x01(\tH\x00R\x0earbiterAddress\x88\x01\x01B\x12\n" +
-	"\x10_arbiter_address\"\x13\n" +
+	"\x0farbiter_address\x18\x15 \x01(\tH\x00R\x0earbiterAddress\x88\x01\x01\x12$\n" +
+	"\vwrites_held\x18\x1e \x01(\bH\x01R\n" +
+	"writesHeld\x88\x01\x01B\x12\n" +
+	"\x10_arbiter_addressB\x0e\n" +
+	"\f_writes_held\"\x13\n" +
 	"\x11GetHistoryRequest\"Y\n" +
 	"\x12GetHistoryResponse\x12-\n" +
 	"\x06events\x18\x01 \x03(\v2\x15.twinkv.v1.AuditEventR\x06events\x12\x14\n" +

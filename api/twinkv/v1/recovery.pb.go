@@ -314,7 +314,17 @@ type PromotionReport struct {
 	// Nodes whose disks lack a write that a witness saw. They hold replicas, but prove nothing.
 	RolledBackNodes []string `protobuf:"bytes,23,rep,name=rolled_back_nodes,json=rolledBackNodes,proto3" json:"rolled_back_nodes,omitempty"`
 	// What the verdict assumes if it relies on async_policy manual or on the arbiter. Otherwise empty.
-	Assumption    string `protobuf:"bytes,40,opt,name=assumption,proto3" json:"assumption,omitempty"`
+	Assumption string `protobuf:"bytes,40,opt,name=assumption,proto3" json:"assumption,omitempty"`
+	// Whether it is proven that no retained write was sent after a missing write had been acknowledged or read.
+	Consistent bool `protobuf:"varint,50,opt,name=consistent,proto3" json:"consistent,omitempty"`
+	// The reason for the value of consistent, in plain sentences.
+	Consistency string `protobuf:"bytes,51,opt,name=consistency,proto3" json:"consistency,omitempty"`
+	// The token of the snapshot that equals the retained writes, or empty.
+	Snapshot string `protobuf:"bytes,52,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// What --consistent removed. In every dry run, what it would remove. Otherwise unset.
+	Removal *Removal `protobuf:"bytes,53,opt,name=removal,proto3" json:"removal,omitempty"`
+	// Whether the new generation starts with client writes held.
+	HoldWrites    bool `protobuf:"varint,54,opt,name=hold_writes,json=holdWrites,proto3" json:"hold_writes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -517,6 +527,138 @@ func (x *PromotionReport) GetAssumption() string {
 	return ""
 }
 
+func (x *PromotionReport) GetConsistent() bool {
+	if x != nil {
+		return x.Consistent
+	}
+	return false
+}
+
+func (x *PromotionReport) GetConsistency() string {
+	if x != nil {
+		return x.Consistency
+	}
+	return ""
+}
+
+func (x *PromotionReport) GetSnapshot() string {
+	if x != nil {
+		return x.Snapshot
+	}
+	return ""
+}
+
+func (x *PromotionReport) GetRemoval() *Removal {
+	if x != nil {
+		return x.Removal
+	}
+	return nil
+}
+
+func (x *PromotionReport) GetHoldWrites() bool {
+	if x != nil {
+		return x.HoldWrites
+	}
+	return false
+}
+
+// Removal describes the surviving writes that follow the newest complete snapshot.
+type Removal struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Why --consistent is impossible. If it is set, the other fields are unset.
+	Refusal      string                 `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	SnapshotTime *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=snapshot_time,json=snapshotTime,proto3" json:"snapshot_time,omitempty"`
+	ShardCount   uint32                 `protobuf:"varint,3,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	KeyCount     uint64                 `protobuf:"varint,4,opt,name=key_count,json=keyCount,proto3" json:"key_count,omitempty"`
+	// The size of those keys and of their removed values.
+	ByteCount uint64 `protobuf:"varint,5,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	// The shards that keep writes after the snapshot, because those may have been acknowledged as in both sites.
+	ProtectedShardCount uint32 `protobuf:"varint,6,opt,name=protected_shard_count,json=protectedShardCount,proto3" json:"protected_shard_count,omitempty"`
+	// The file with the removed writes, on the machine of the operator.
+	ExportPath    string `protobuf:"bytes,7,opt,name=export_path,json=exportPath,proto3" json:"export_path,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Removal) Reset() {
+	*x = Removal{}
+	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Removal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Removal) ProtoMessage() {}
+
+func (x *Removal) ProtoReflect() protoreflect.Message {
+	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Removal.ProtoReflect.Descriptor instead.
+func (*Removal) Descriptor() ([]byte, []int) {
+	return file_api_twinkv_v1_recovery_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Removal) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
+}
+
+func (x *Removal) GetSnapshotTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.SnapshotTime
+	}
+	return nil
+}
+
+func (x *Removal) GetShardCount() uint32 {
+	if x != nil {
+		return x.ShardCount
+	}
+	return 0
+}
+
+func (x *Removal) GetKeyCount() uint64 {
+	if x != nil {
+		return x.KeyCount
+	}
+	return 0
+}
+
+func (x *Removal) GetByteCount() uint64 {
+	if x != nil {
+		return x.ByteCount
+	}
+	return 0
+}
+
+func (x *Removal) GetProtectedShardCount() uint32 {
+	if x != nil {
+		return x.ProtectedShardCount
+	}
+	return 0
+}
+
+func (x *Removal) GetExportPath() string {
+	if x != nil {
+		return x.ExportPath
+	}
+	return ""
+}
+
 // Amendment is a correction of a PromotionReport.
 type Amendment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -533,7 +675,7 @@ type Amendment struct {
 
 func (x *Amendment) Reset() {
 	*x = Amendment{}
-	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[3]
+	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -545,7 +687,7 @@ func (x *Amendment) String() string {
 func (*Amendment) ProtoMessage() {}
 
 func (x *Amendment) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[3]
+	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -558,7 +700,7 @@ func (x *Amendment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Amendment.ProtoReflect.Descriptor instead.
 func (*Amendment) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_recovery_proto_rawDescGZIP(), []int{3}
+	return file_api_twinkv_v1_recovery_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Amendment) GetTime() *timestamppb.Timestamp {
@@ -600,7 +742,7 @@ type VersionRange struct {
 
 func (x *VersionRange) Reset() {
 	*x = VersionRange{}
-	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[4]
+	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -612,7 +754,7 @@ func (x *VersionRange) String() string {
 func (*VersionRange) ProtoMessage() {}
 
 func (x *VersionRange) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[4]
+	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -625,7 +767,7 @@ func (x *VersionRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionRange.ProtoReflect.Descriptor instead.
 func (*VersionRange) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_recovery_proto_rawDescGZIP(), []int{4}
+	return file_api_twinkv_v1_recovery_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *VersionRange) GetFirst() uint64 {
@@ -658,13 +800,15 @@ type AffectedShard struct {
 	Unavailable bool `protobuf:"varint,6,opt,name=unavailable,proto3" json:"unavailable,omitempty"`
 	// An acknowledged write was retained exactly if its version is in one of these ascending ranges.
 	RetainedVersions []*VersionRange `protobuf:"bytes,7,rep,name=retained_versions,json=retainedVersions,proto3" json:"retained_versions,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The versions of the surviving writes that --consistent removed.
+	RemovedVersions *VersionRange `protobuf:"bytes,8,opt,name=removed_versions,json=removedVersions,proto3" json:"removed_versions,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *AffectedShard) Reset() {
 	*x = AffectedShard{}
-	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[5]
+	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +820,7 @@ func (x *AffectedShard) String() string {
 func (*AffectedShard) ProtoMessage() {}
 
 func (x *AffectedShard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[5]
+	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +833,7 @@ func (x *AffectedShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AffectedShard.ProtoReflect.Descriptor instead.
 func (*AffectedShard) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_recovery_proto_rawDescGZIP(), []int{5}
+	return file_api_twinkv_v1_recovery_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AffectedShard) GetShard() uint32 {
@@ -741,6 +885,13 @@ func (x *AffectedShard) GetRetainedVersions() []*VersionRange {
 	return nil
 }
 
+func (x *AffectedShard) GetRemovedVersions() *VersionRange {
+	if x != nil {
+		return x.RemovedVersions
+	}
+	return nil
+}
+
 // ShardRecoveryReport is the result of forcing the shards that have lost their majority.
 type ShardRecoveryReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -757,7 +908,7 @@ type ShardRecoveryReport struct {
 
 func (x *ShardRecoveryReport) Reset() {
 	*x = ShardRecoveryReport{}
-	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[6]
+	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -769,7 +920,7 @@ func (x *ShardRecoveryReport) String() string {
 func (*ShardRecoveryReport) ProtoMessage() {}
 
 func (x *ShardRecoveryReport) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[6]
+	mi := &file_api_twinkv_v1_recovery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -782,7 +933,7 @@ func (x *ShardRecoveryReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRecoveryReport.ProtoReflect.Descriptor instead.
 func (*ShardRecoveryReport) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_recovery_proto_rawDescGZIP(), []int{6}
+	return file_api_twinkv_v1_recovery_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ShardRecoveryReport) GetVerdict() string {
@@ -857,7 +1008,7 @@ const file_api_twinkv_v1_recovery_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x19\n" +
 	"\bstate_id\x18\x03 \x01(\x04R\astateId\x12\x14\n" +
-	"\x05error\x18\x04 \x01(\tR\x05error\"\xa0\a\n" +
+	"\x05error\x18\x04 \x01(\tR\x05error\"\xcd\b\n" +
 	"\x0fPromotionReport\x12\x18\n" +
 	"\averdict\x18\x01 \x01(\tR\averdict\x12\"\n" +
 	"\rlast_state_id\x18\x02 \x01(\x04R\vlastStateId\x12\x1b\n" +
@@ -891,7 +1042,26 @@ const file_api_twinkv_v1_recovery_proto_rawDesc = "" +
 	"\x11rolled_back_nodes\x18\x17 \x03(\tR\x0frolledBackNodes\x12\x1e\n" +
 	"\n" +
 	"assumption\x18( \x01(\tR\n" +
-	"assumption\"\x8c\x01\n" +
+	"assumption\x12\x1e\n" +
+	"\n" +
+	"consistent\x182 \x01(\bR\n" +
+	"consistent\x12 \n" +
+	"\vconsistency\x183 \x01(\tR\vconsistency\x12\x1a\n" +
+	"\bsnapshot\x184 \x01(\tR\bsnapshot\x12,\n" +
+	"\aremoval\x185 \x01(\v2\x12.twinkv.v1.RemovalR\aremoval\x12\x1f\n" +
+	"\vhold_writes\x186 \x01(\bR\n" +
+	"holdWrites\"\x96\x02\n" +
+	"\aRemoval\x12\x18\n" +
+	"\arefusal\x18\x01 \x01(\tR\arefusal\x12?\n" +
+	"\rsnapshot_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\fsnapshotTime\x12\x1f\n" +
+	"\vshard_count\x18\x03 \x01(\rR\n" +
+	"shardCount\x12\x1b\n" +
+	"\tkey_count\x18\x04 \x01(\x04R\bkeyCount\x12\x1d\n" +
+	"\n" +
+	"byte_count\x18\x05 \x01(\x04R\tbyteCount\x122\n" +
+	"\x15protected_shard_count\x18\x06 \x01(\rR\x13protectedShardCount\x12\x1f\n" +
+	"\vexport_path\x18\a \x01(\tR\n" +
+	"exportPath\"\x8c\x01\n" +
 	"\tAmendment\x12.\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x1a\n" +
 	"\bevidence\x18\x02 \x01(\tR\bevidence\x12\x16\n" +
@@ -899,7 +1069,7 @@ const file_api_twinkv_v1_recovery_proto_rawDesc = "" +
 	"\tstate_ids\x18\x04 \x03(\x04R\bstateIds\"8\n" +
 	"\fVersionRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x04R\x04last\"\x9c\x03\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\"\xe0\x03\n" +
 	"\rAffectedShard\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x127\n" +
 	"\x15last_retained_version\x18\x02 \x01(\x04H\x00R\x13lastRetainedVersion\x88\x01\x01\x129\n" +
@@ -907,7 +1077,8 @@ const file_api_twinkv_v1_recovery_proto_rawDesc = "" +
 	"\x1apossibly_missing_state_ids\x18\x04 \x03(\x04R\x17possiblyMissingStateIds\x12'\n" +
 	"\x0fmissing_members\x18\x05 \x03(\tR\x0emissingMembers\x12 \n" +
 	"\vunavailable\x18\x06 \x01(\bR\vunavailable\x12D\n" +
-	"\x11retained_versions\x18\a \x03(\v2\x17.twinkv.v1.VersionRangeR\x10retainedVersionsB\x18\n" +
+	"\x11retained_versions\x18\a \x03(\v2\x17.twinkv.v1.VersionRangeR\x10retainedVersions\x12B\n" +
+	"\x10removed_versions\x18\b \x01(\v2\x17.twinkv.v1.VersionRangeR\x0fremovedVersionsB\x18\n" +
 	"\x16_last_retained_versionB\x19\n" +
 	"\x17_last_committed_version\"\xeb\x01\n" +
 	"\x13ShardRecoveryReport\x12\x18\n" +
@@ -931,34 +1102,38 @@ func file_api_twinkv_v1_recovery_proto_rawDescGZIP() []byte {
 	return file_api_twinkv_v1_recovery_proto_rawDescData
 }
 
-var file_api_twinkv_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_api_twinkv_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_api_twinkv_v1_recovery_proto_goTypes = []any{
 	(*Fence)(nil),                 // 0: twinkv.v1.Fence
 	(*ArbiterFence)(nil),          // 1: twinkv.v1.ArbiterFence
 	(*PromotionReport)(nil),       // 2: twinkv.v1.PromotionReport
-	(*Amendment)(nil),             // 3: twinkv.v1.Amendment
-	(*VersionRange)(nil),          // 4: twinkv.v1.VersionRange
-	(*AffectedShard)(nil),         // 5: twinkv.v1.AffectedShard
-	(*ShardRecoveryReport)(nil),   // 6: twinkv.v1.ShardRecoveryReport
-	(*timestamppb.Timestamp)(nil), // 7: google.protobuf.Timestamp
+	(*Removal)(nil),               // 3: twinkv.v1.Removal
+	(*Amendment)(nil),             // 4: twinkv.v1.Amendment
+	(*VersionRange)(nil),          // 5: twinkv.v1.VersionRange
+	(*AffectedShard)(nil),         // 6: twinkv.v1.AffectedShard
+	(*ShardRecoveryReport)(nil),   // 7: twinkv.v1.ShardRecoveryReport
+	(*timestamppb.Timestamp)(nil), // 8: google.protobuf.Timestamp
 }
 var file_api_twinkv_v1_recovery_proto_depIdxs = []int32{
-	7,  // 0: twinkv.v1.Fence.confirmed_at:type_name -> google.protobuf.Timestamp
-	7,  // 1: twinkv.v1.Fence.primary_stopped_at:type_name -> google.protobuf.Timestamp
-	7,  // 2: twinkv.v1.Fence.lease_deadline:type_name -> google.protobuf.Timestamp
+	8,  // 0: twinkv.v1.Fence.confirmed_at:type_name -> google.protobuf.Timestamp
+	8,  // 1: twinkv.v1.Fence.primary_stopped_at:type_name -> google.protobuf.Timestamp
+	8,  // 2: twinkv.v1.Fence.lease_deadline:type_name -> google.protobuf.Timestamp
 	1,  // 3: twinkv.v1.Fence.arbiter:type_name -> twinkv.v1.ArbiterFence
-	7,  // 4: twinkv.v1.PromotionReport.planned_at:type_name -> google.protobuf.Timestamp
+	8,  // 4: twinkv.v1.PromotionReport.planned_at:type_name -> google.protobuf.Timestamp
 	0,  // 5: twinkv.v1.PromotionReport.fence:type_name -> twinkv.v1.Fence
-	5,  // 6: twinkv.v1.PromotionReport.shards:type_name -> twinkv.v1.AffectedShard
-	3,  // 7: twinkv.v1.PromotionReport.amendments:type_name -> twinkv.v1.Amendment
-	7,  // 8: twinkv.v1.Amendment.time:type_name -> google.protobuf.Timestamp
-	4,  // 9: twinkv.v1.AffectedShard.retained_versions:type_name -> twinkv.v1.VersionRange
-	5,  // 10: twinkv.v1.ShardRecoveryReport.shards:type_name -> twinkv.v1.AffectedShard
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	6,  // 6: twinkv.v1.PromotionReport.shards:type_name -> twinkv.v1.AffectedShard
+	4,  // 7: twinkv.v1.PromotionReport.amendments:type_name -> twinkv.v1.Amendment
+	3,  // 8: twinkv.v1.PromotionReport.removal:type_name -> twinkv.v1.Removal
+	8,  // 9: twinkv.v1.Removal.snapshot_time:type_name -> google.protobuf.Timestamp
+	8,  // 10: twinkv.v1.Amendment.time:type_name -> google.protobuf.Timestamp
+	5,  // 11: twinkv.v1.AffectedShard.retained_versions:type_name -> twinkv.v1.VersionRange
+	5,  // 12: twinkv.v1.AffectedShard.removed_versions:type_name -> twinkv.v1.VersionRange
+	6,  // 13: twinkv.v1.ShardRecoveryReport.shards:type_name -> twinkv.v1.AffectedShard
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_api_twinkv_v1_recovery_proto_init() }
@@ -966,14 +1141,14 @@ func file_api_twinkv_v1_recovery_proto_init() {
 	if File_api_twinkv_v1_recovery_proto != nil {
 		return
 	}
-	file_api_twinkv_v1_recovery_proto_msgTypes[5].OneofWrappers = []any{}
+	file_api_twinkv_v1_recovery_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_twinkv_v1_recovery_proto_rawDesc), len(file_api_twinkv_v1_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -103,6 +103,9 @@ func EncodeSettings(settings topology.Settings) *twinkvv1.Settings {
 	if settings.ArbiterAddress != "" {
 		encoded.ArbiterAddress = &settings.ArbiterAddress
 	}
+	if settings.WritesHeld {
+		encoded.WritesHeld = new(true)
+	}
 	return encoded
 }
 
@@ -120,6 +123,7 @@ func DecodeSettings(settings *twinkvv1.Settings) topology.Settings {
 		LinkBudgetPercent: int(settings.GetLinkBudgetPercent()),
 		AsyncPolicy:       cmp.Or(topology.AsyncPolicy(settings.GetAsyncPolicy()), topology.AsyncAutomatic),
 		ArbiterAddress:    settings.GetArbiterAddress(),
+		WritesHeld:        settings.GetWritesHeld(),
 	}
 }
 

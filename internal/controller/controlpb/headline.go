@@ -100,6 +100,9 @@ func assessCurrentStatus(status *twinkvv1.Status) (severity, headline, advice st
 			fmt.Sprintf("%s of %s unavailable; their data is unconfirmed",
 				humanize.Comma(int64(status.UnavailableShardCount)), FormatCount(status.ShardCount, "shard")),
 			unavailableAdvice
+	case status.Settings.GetWritesHeld():
+		return SeverityCritical, "Writes are held",
+			"Put the exported writes back with `twinkv dr reconcile apply`, and then run `twinkv dr resume-writes`."
 	case len(status.Promotion.GetUnexportedNodes()) > 0:
 		return SeverityCritical, "Disks that may hold dropped writes cannot rejoin",
 			fmt.Sprintf("Stop %s and run `twinkv dr reconcile`.", strings.Join(status.Promotion.UnexportedNodes, ", "))

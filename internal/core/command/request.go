@@ -63,13 +63,15 @@ const (
 	// CodeSnapshotUnavailable refuses a Query because the replica does not hold all of its Snapshot yet, or because no
 	// snapshot can be taken now.
 	CodeSnapshotUnavailable
+	// CodeWritesHeld refuses the Command of a client while topology.Settings.WritesHeld is set.
+	CodeWritesHeld
 	// CodeCount is the number of codes.
 	CodeCount
 )
 
 var codeNames = [CodeCount]string{
 	"ok", "invalid", "not_leader", "no_majority", "not_serving", "overloaded", "secondary_unavailable", "timeout", "leadership_lost", "forbidden",
-	"disk_full", "snapshot_expired", "snapshot_unavailable",
+	"disk_full", "snapshot_expired", "snapshot_unavailable", "writes_held",
 }
 
 func (c Code) String() string {

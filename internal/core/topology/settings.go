@@ -46,6 +46,8 @@ type Settings struct {
 	AsyncPolicy       AsyncPolicy
 	// ArbiterAddress is the arbiter's gRPC address, or empty without an arbiter.
 	ArbiterAddress string
+	// WritesHeld refuses all client writes. A promotion sets it, and the cluster file cannot.
+	WritesHeld bool
 }
 
 // GetLinkBudget returns the bytes per second that foreground and catch-up traffic may use together.

@@ -41,6 +41,8 @@ type Request struct {
 	//	*Request_Amend
 	//	*Request_Import
 	//	*Request_Observe
+	//	*Request_Survey
+	//	*Request_ReadChanges
 	Step isRequest_Step `protobuf_oneof:"step"`
 	// Without a step: what other nodes remember, for the node to compare with its own disk.
 	Witnesses     []*controlpb.Witness `protobuf:"bytes,9,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
@@ -180,6 +182,24 @@ func (x *Request) GetObserve() *PrimaryObservation {
 	return nil
 }
 
+func (x *Request) GetSurvey() *Survey {
+	if x != nil {
+		if x, ok := x.Step.(*Request_Survey); ok {
+			return x.Survey
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetReadChanges() *ReadChanges {
+	if x != nil {
+		if x, ok := x.Step.(*Request_ReadChanges); ok {
+			return x.ReadChanges
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetWitnesses() []*controlpb.Witness {
 	if x != nil {
 		return x.Witnesses
@@ -236,6 +256,16 @@ type Request_Observe struct {
 	Observe *PrimaryObservation `protobuf:"bytes,22,opt,name=observe,proto3,oneof"`
 }
 
+type Request_Survey struct {
+	// Returns the epochs of the node's replicas, and changes nothing.
+	Survey *Survey `protobuf:"bytes,23,opt,name=survey,proto3,oneof"`
+}
+
+type Request_ReadChanges struct {
+	// Returns writes that follow a snapshot, and changes nothing.
+	ReadChanges *ReadChanges `protobuf:"bytes,24,opt,name=read_changes,json=readChanges,proto3,oneof"`
+}
+
 func (*Request_Fence) isRequest_Step() {}
 
 func (*Request_Prepare) isRequest_Step() {}
@@ -253,6 +283,10 @@ func (*Request_Amend) isRequest_Step() {}
 func (*Request_Import) isRequest_Step() {}
 
 func (*Request_Observe) isRequest_Step() {}
+
+func (*Request_Survey) isRequest_Step() {}
+
+func (*Request_ReadChanges) isRequest_Step() {}
 
 type Prepare struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -508,7 +542,10 @@ type Response struct {
 	Logs     []byte    `protobuf:"bytes,2,opt,name=logs,proto3" json:"logs,omitempty"`
 	Proposal *Proposal `protobuf:"bytes,3,opt,name=proposal,proto3" json:"proposal,omitempty"`
 	// Set if a witness of the request has seen a write that the disk lacks.
-	RolledBack    bool `protobuf:"varint,4,opt,name=rolled_back,json=rolledBack,proto3" json:"rolled_back,omitempty"`
+	RolledBack bool          `protobuf:"varint,4,opt,name=rolled_back,json=rolledBack,proto3" json:"rolled_back,omitempty"`
+	Survey     *SurveyResult `protobuf:"bytes,5,opt,name=survey,proto3" json:"survey,omitempty"`
+	// At least one page if the request has a cursor for the node's store.
+	Changes       []*ChangePage `protobuf:"bytes,6,rep,name=changes,proto3" json:"changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -571,6 +608,400 @@ func (x *Response) GetRolledBack() bool {
 	return false
 }
 
+func (x *Response) GetSurvey() *SurveyResult {
+	if x != nil {
+		return x.Survey
+	}
+	return nil
+}
+
+func (x *Response) GetChanges() []*ChangePage {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+type Survey struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unless zero, the result has only the newest snapshot up to this epoch.
+	MaxSnapshotEpoch uint64 `protobuf:"varint,1,opt,name=max_snapshot_epoch,json=maxSnapshotEpoch,proto3" json:"max_snapshot_epoch,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *Survey) Reset() {
+	*x = Survey{}
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Survey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Survey) ProtoMessage() {}
+
+func (x *Survey) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Survey.ProtoReflect.Descriptor instead.
+func (*Survey) Descriptor() ([]byte, []int) {
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Survey) GetMaxSnapshotEpoch() uint64 {
+	if x != nil {
+		return x.MaxSnapshotEpoch
+	}
+	return 0
+}
+
+type SurveyResult struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A snapshot token, or empty.
+	Snapshot string `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// No entry that the node confirmed for an acknowledgment in sync, before its active state, has a higher epoch.
+	SyncEpoch     uint64           `protobuf:"varint,2,opt,name=sync_epoch,json=syncEpoch,proto3" json:"sync_epoch,omitempty"`
+	Replicas      []*ReplicaEpochs `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SurveyResult) Reset() {
+	*x = SurveyResult{}
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SurveyResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SurveyResult) ProtoMessage() {}
+
+func (x *SurveyResult) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SurveyResult.ProtoReflect.Descriptor instead.
+func (*SurveyResult) Descriptor() ([]byte, []int) {
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *SurveyResult) GetSnapshot() string {
+	if x != nil {
+		return x.Snapshot
+	}
+	return ""
+}
+
+func (x *SurveyResult) GetSyncEpoch() uint64 {
+	if x != nil {
+		return x.SyncEpoch
+	}
+	return 0
+}
+
+func (x *SurveyResult) GetReplicas() []*ReplicaEpochs {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
+// ReplicaEpochs describes the whole log of a replica with data.
+type ReplicaEpochs struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The log has every committed entry below this epoch.
+	Complete uint64 `protobuf:"varint,2,opt,name=complete,proto3" json:"complete,omitempty"`
+	// No command has a higher epoch.
+	LastCommand uint64 `protobuf:"varint,3,opt,name=last_command,json=lastCommand,proto3" json:"last_command,omitempty"`
+	// Outside sync, no response has promised that a command with a higher epoch is in both sites.
+	Pinned uint64 `protobuf:"varint,4,opt,name=pinned,proto3" json:"pinned,omitempty"`
+	// The lowest epoch to which the replica can return.
+	HistoryStart uint64 `protobuf:"varint,5,opt,name=history_start,json=historyStart,proto3" json:"history_start,omitempty"`
+	// The epoch of the last forced recovery, or zero.
+	Recovered     uint64 `protobuf:"varint,6,opt,name=recovered,proto3" json:"recovered,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicaEpochs) Reset() {
+	*x = ReplicaEpochs{}
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaEpochs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaEpochs) ProtoMessage() {}
+
+func (x *ReplicaEpochs) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaEpochs.ProtoReflect.Descriptor instead.
+func (*ReplicaEpochs) Descriptor() ([]byte, []int) {
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ReplicaEpochs) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ReplicaEpochs) GetComplete() uint64 {
+	if x != nil {
+		return x.Complete
+	}
+	return 0
+}
+
+func (x *ReplicaEpochs) GetLastCommand() uint64 {
+	if x != nil {
+		return x.LastCommand
+	}
+	return 0
+}
+
+func (x *ReplicaEpochs) GetPinned() uint64 {
+	if x != nil {
+		return x.Pinned
+	}
+	return 0
+}
+
+func (x *ReplicaEpochs) GetHistoryStart() uint64 {
+	if x != nil {
+		return x.HistoryStart
+	}
+	return 0
+}
+
+func (x *ReplicaEpochs) GetRecovered() uint64 {
+	if x != nil {
+		return x.Recovered
+	}
+	return 0
+}
+
+type ReadChanges struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cursors       []*ChangeCursor        `protobuf:"bytes,1,rep,name=cursors,proto3" json:"cursors,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadChanges) Reset() {
+	*x = ReadChanges{}
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadChanges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadChanges) ProtoMessage() {}
+
+func (x *ReadChanges) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadChanges.ProtoReflect.Descriptor instead.
+func (*ReadChanges) Descriptor() ([]byte, []int) {
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ReadChanges) GetCursors() []*ChangeCursor {
+	if x != nil {
+		return x.Cursors
+	}
+	return nil
+}
+
+// ChangeCursor selects the keys after after_key that the commands from epoch on have changed.
+type ChangeCursor struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Store         uint32                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
+	Shard         uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	AfterKey      []byte                 `protobuf:"bytes,4,opt,name=after_key,json=afterKey,proto3" json:"after_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeCursor) Reset() {
+	*x = ChangeCursor{}
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeCursor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeCursor) ProtoMessage() {}
+
+func (x *ChangeCursor) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeCursor.ProtoReflect.Descriptor instead.
+func (*ChangeCursor) Descriptor() ([]byte, []int) {
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ChangeCursor) GetStore() uint32 {
+	if x != nil {
+		return x.Store
+	}
+	return 0
+}
+
+func (x *ChangeCursor) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ChangeCursor) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *ChangeCursor) GetAfterKey() []byte {
+	if x != nil {
+		return x.AfterKey
+	}
+	return nil
+}
+
+type ChangePage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// An encoded command.Reapplication. Only the last page has request IDs.
+	Data []byte `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	// The version of the first of those commands, or zero if there is none.
+	FirstVersion  uint64 `protobuf:"varint,3,opt,name=first_version,json=firstVersion,proto3" json:"first_version,omitempty"`
+	HasMore       bool   `protobuf:"varint,4,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangePage) Reset() {
+	*x = ChangePage{}
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangePage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangePage) ProtoMessage() {}
+
+func (x *ChangePage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangePage.ProtoReflect.Descriptor instead.
+func (*ChangePage) Descriptor() ([]byte, []int) {
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ChangePage) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ChangePage) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *ChangePage) GetFirstVersion() uint64 {
+	if x != nil {
+		return x.FirstVersion
+	}
+	return 0
+}
+
+func (x *ChangePage) GetHasMore() bool {
+	if x != nil {
+		return x.HasMore
+	}
+	return false
+}
+
 type NodeState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The node's entry in its cluster file. Set only while it listens at addresses that membership lacks.
@@ -614,7 +1045,7 @@ type NodeState struct {
 
 func (x *NodeState) Reset() {
 	*x = NodeState{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[6]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -626,7 +1057,7 @@ func (x *NodeState) String() string {
 func (*NodeState) ProtoMessage() {}
 
 func (x *NodeState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[6]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -639,7 +1070,7 @@ func (x *NodeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeState.ProtoReflect.Descriptor instead.
 func (*NodeState) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{6}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *NodeState) GetRelocation() *v1.NodeSpec {
@@ -820,7 +1251,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[7]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -832,7 +1263,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[7]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -845,7 +1276,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{7}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Lease) GetStateId() uint64 {
@@ -897,7 +1328,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[8]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +1340,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[8]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +1353,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{8}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Proposal) GetBallot() uint64 {
@@ -961,7 +1392,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[9]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -973,7 +1404,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[9]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -986,7 +1417,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{9}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Plan) GetMembership() *controlpb.MembershipRecord {
@@ -1028,7 +1459,7 @@ type Choices struct {
 
 func (x *Choices) Reset() {
 	*x = Choices{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[10]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1040,7 +1471,7 @@ func (x *Choices) String() string {
 func (*Choices) ProtoMessage() {}
 
 func (x *Choices) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[10]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1053,7 +1484,7 @@ func (x *Choices) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Choices.ProtoReflect.Descriptor instead.
 func (*Choices) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{10}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Choices) GetLogs() []byte {
@@ -1088,7 +1519,7 @@ type ParticipantRecord struct {
 
 func (x *ParticipantRecord) Reset() {
 	*x = ParticipantRecord{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[11]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1100,7 +1531,7 @@ func (x *ParticipantRecord) String() string {
 func (*ParticipantRecord) ProtoMessage() {}
 
 func (x *ParticipantRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[11]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1113,7 +1544,7 @@ func (x *ParticipantRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantRecord.ProtoReflect.Descriptor instead.
 func (*ParticipantRecord) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{11}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ParticipantRecord) GetFence() *v1.Fence {
@@ -1169,7 +1600,7 @@ type ClientState struct {
 
 func (x *ClientState) Reset() {
 	*x = ClientState{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[12]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1181,7 +1612,7 @@ func (x *ClientState) String() string {
 func (*ClientState) ProtoMessage() {}
 
 func (x *ClientState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[12]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1194,7 +1625,7 @@ func (x *ClientState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientState.ProtoReflect.Descriptor instead.
 func (*ClientState) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{12}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ClientState) GetGeneration() uint32 {
@@ -1215,7 +1646,7 @@ var File_internal_failover_failoverpb_failover_proto protoreflect.FileDescriptor
 
 const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\n" +
-	"+internal/failover/failoverpb/failover.proto\x12\x0ftwinkv.recovery\x1a\x19api/twinkv/v1/admin.proto\x1a\x1capi/twinkv/v1/recovery.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a+internal/controller/controlpb/control.proto\x1a-internal/controller/controlpb/promotion.proto\x1a)internal/controller/controlpb/state.proto\"\xe6\x04\n" +
+	"+internal/failover/failoverpb/failover.proto\x12\x0ftwinkv.recovery\x1a\x19api/twinkv/v1/admin.proto\x1a\x1capi/twinkv/v1/recovery.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a+internal/controller/controlpb/control.proto\x1a-internal/controller/controlpb/promotion.proto\x1a)internal/controller/controlpb/state.proto\"\xdc\x05\n" +
 	"\aRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
@@ -1230,7 +1661,9 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\x05force\x18\b \x01(\v2\x18.twinkv.recovery.ChoicesH\x00R\x05force\x127\n" +
 	"\x05amend\x18\x14 \x01(\v2\x1f.twinkv.control.PromotionRecordH\x00R\x05amend\x126\n" +
 	"\x06import\x18\x15 \x01(\v2\x1c.twinkv.recovery.ImportChunkH\x00R\x06import\x12?\n" +
-	"\aobserve\x18\x16 \x01(\v2#.twinkv.recovery.PrimaryObservationH\x00R\aobserve\x125\n" +
+	"\aobserve\x18\x16 \x01(\v2#.twinkv.recovery.PrimaryObservationH\x00R\aobserve\x121\n" +
+	"\x06survey\x18\x17 \x01(\v2\x17.twinkv.recovery.SurveyH\x00R\x06survey\x12A\n" +
+	"\fread_changes\x18\x18 \x01(\v2\x1c.twinkv.recovery.ReadChangesH\x00R\vreadChanges\x125\n" +
 	"\twitnesses\x18\t \x03(\v2\x17.twinkv.control.WitnessR\twitnessesB\x06\n" +
 	"\x04step\"I\n" +
 	"\aPrepare\x12\x16\n" +
@@ -1251,13 +1684,42 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\x12min_recovery_epoch\x18\x05 \x01(\rR\x10minRecoveryEpoch\"6\n" +
 	"\x04Read\x12\x12\n" +
 	"\x04logs\x18\x01 \x01(\bR\x04logs\x12\x1a\n" +
-	"\bproposal\x18\x02 \x01(\bR\bproposal\"\xa8\x01\n" +
+	"\bproposal\x18\x02 \x01(\bR\bproposal\"\x96\x02\n" +
 	"\bResponse\x120\n" +
 	"\x05state\x18\x01 \x01(\v2\x1a.twinkv.recovery.NodeStateR\x05state\x12\x12\n" +
 	"\x04logs\x18\x02 \x01(\fR\x04logs\x125\n" +
 	"\bproposal\x18\x03 \x01(\v2\x19.twinkv.recovery.ProposalR\bproposal\x12\x1f\n" +
 	"\vrolled_back\x18\x04 \x01(\bR\n" +
-	"rolledBack\"\xda\a\n" +
+	"rolledBack\x125\n" +
+	"\x06survey\x18\x05 \x01(\v2\x1d.twinkv.recovery.SurveyResultR\x06survey\x125\n" +
+	"\achanges\x18\x06 \x03(\v2\x1b.twinkv.recovery.ChangePageR\achanges\"6\n" +
+	"\x06Survey\x12,\n" +
+	"\x12max_snapshot_epoch\x18\x01 \x01(\x04R\x10maxSnapshotEpoch\"\x85\x01\n" +
+	"\fSurveyResult\x12\x1a\n" +
+	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x1d\n" +
+	"\n" +
+	"sync_epoch\x18\x02 \x01(\x04R\tsyncEpoch\x12:\n" +
+	"\breplicas\x18\x03 \x03(\v2\x1e.twinkv.recovery.ReplicaEpochsR\breplicas\"\xbf\x01\n" +
+	"\rReplicaEpochs\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
+	"\bcomplete\x18\x02 \x01(\x04R\bcomplete\x12!\n" +
+	"\flast_command\x18\x03 \x01(\x04R\vlastCommand\x12\x16\n" +
+	"\x06pinned\x18\x04 \x01(\x04R\x06pinned\x12#\n" +
+	"\rhistory_start\x18\x05 \x01(\x04R\fhistoryStart\x12\x1c\n" +
+	"\trecovered\x18\x06 \x01(\x04R\trecovered\"F\n" +
+	"\vReadChanges\x127\n" +
+	"\acursors\x18\x01 \x03(\v2\x1d.twinkv.recovery.ChangeCursorR\acursors\"m\n" +
+	"\fChangeCursor\x12\x14\n" +
+	"\x05store\x18\x01 \x01(\rR\x05store\x12\x14\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1b\n" +
+	"\tafter_key\x18\x04 \x01(\fR\bafterKey\"v\n" +
+	"\n" +
+	"ChangePage\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\x12#\n" +
+	"\rfirst_version\x18\x03 \x01(\x04R\ffirstVersion\x12\x19\n" +
+	"\bhas_more\x18\x04 \x01(\bR\ahasMore\"\xda\a\n" +
 	"\tNodeState\x123\n" +
 	"\n" +
 	"relocation\x182 \x01(\v2\x13.twinkv.v1.NodeSpecR\n" +
@@ -1341,7 +1803,7 @@ func file_internal_failover_failoverpb_failover_proto_rawDescGZIP() []byte {
 	return file_internal_failover_failoverpb_failover_proto_rawDescData
 }
 
-var file_internal_failover_failoverpb_failover_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_failover_failoverpb_failover_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_failover_failoverpb_failover_proto_goTypes = []any{
 	(*Request)(nil),                    // 0: twinkv.recovery.Request
 	(*Prepare)(nil),                    // 1: twinkv.recovery.Prepare
@@ -1349,60 +1811,72 @@ var file_internal_failover_failoverpb_failover_proto_goTypes = []any{
 	(*ImportChunk)(nil),                // 3: twinkv.recovery.ImportChunk
 	(*Read)(nil),                       // 4: twinkv.recovery.Read
 	(*Response)(nil),                   // 5: twinkv.recovery.Response
-	(*NodeState)(nil),                  // 6: twinkv.recovery.NodeState
-	(*Lease)(nil),                      // 7: twinkv.recovery.Lease
-	(*Proposal)(nil),                   // 8: twinkv.recovery.Proposal
-	(*Plan)(nil),                       // 9: twinkv.recovery.Plan
-	(*Choices)(nil),                    // 10: twinkv.recovery.Choices
-	(*ParticipantRecord)(nil),          // 11: twinkv.recovery.ParticipantRecord
-	(*ClientState)(nil),                // 12: twinkv.recovery.ClientState
-	(*v1.Fence)(nil),                   // 13: twinkv.v1.Fence
-	(*controlpb.PromotionRecord)(nil),  // 14: twinkv.control.PromotionRecord
-	(*controlpb.Witness)(nil),          // 15: twinkv.control.Witness
-	(*timestamppb.Timestamp)(nil),      // 16: google.protobuf.Timestamp
-	(*v1.NodeSpec)(nil),                // 17: twinkv.v1.NodeSpec
-	(*controlpb.MembershipRecord)(nil), // 18: twinkv.control.MembershipRecord
-	(*controlpb.NodeSet)(nil),          // 19: twinkv.control.NodeSet
-	(*v1.PromotionReport)(nil),         // 20: twinkv.v1.PromotionReport
+	(*Survey)(nil),                     // 6: twinkv.recovery.Survey
+	(*SurveyResult)(nil),               // 7: twinkv.recovery.SurveyResult
+	(*ReplicaEpochs)(nil),              // 8: twinkv.recovery.ReplicaEpochs
+	(*ReadChanges)(nil),                // 9: twinkv.recovery.ReadChanges
+	(*ChangeCursor)(nil),               // 10: twinkv.recovery.ChangeCursor
+	(*ChangePage)(nil),                 // 11: twinkv.recovery.ChangePage
+	(*NodeState)(nil),                  // 12: twinkv.recovery.NodeState
+	(*Lease)(nil),                      // 13: twinkv.recovery.Lease
+	(*Proposal)(nil),                   // 14: twinkv.recovery.Proposal
+	(*Plan)(nil),                       // 15: twinkv.recovery.Plan
+	(*Choices)(nil),                    // 16: twinkv.recovery.Choices
+	(*ParticipantRecord)(nil),          // 17: twinkv.recovery.ParticipantRecord
+	(*ClientState)(nil),                // 18: twinkv.recovery.ClientState
+	(*v1.Fence)(nil),                   // 19: twinkv.v1.Fence
+	(*controlpb.PromotionRecord)(nil),  // 20: twinkv.control.PromotionRecord
+	(*controlpb.Witness)(nil),          // 21: twinkv.control.Witness
+	(*timestamppb.Timestamp)(nil),      // 22: google.protobuf.Timestamp
+	(*v1.NodeSpec)(nil),                // 23: twinkv.v1.NodeSpec
+	(*controlpb.MembershipRecord)(nil), // 24: twinkv.control.MembershipRecord
+	(*controlpb.NodeSet)(nil),          // 25: twinkv.control.NodeSet
+	(*v1.PromotionReport)(nil),         // 26: twinkv.v1.PromotionReport
 }
 var file_internal_failover_failoverpb_failover_proto_depIdxs = []int32{
-	13, // 0: twinkv.recovery.Request.fence:type_name -> twinkv.v1.Fence
+	19, // 0: twinkv.recovery.Request.fence:type_name -> twinkv.v1.Fence
 	1,  // 1: twinkv.recovery.Request.prepare:type_name -> twinkv.recovery.Prepare
-	8,  // 2: twinkv.recovery.Request.accept:type_name -> twinkv.recovery.Proposal
-	8,  // 3: twinkv.recovery.Request.activate:type_name -> twinkv.recovery.Proposal
+	14, // 2: twinkv.recovery.Request.accept:type_name -> twinkv.recovery.Proposal
+	14, // 3: twinkv.recovery.Request.activate:type_name -> twinkv.recovery.Proposal
 	4,  // 4: twinkv.recovery.Request.read:type_name -> twinkv.recovery.Read
-	10, // 5: twinkv.recovery.Request.force:type_name -> twinkv.recovery.Choices
-	14, // 6: twinkv.recovery.Request.amend:type_name -> twinkv.control.PromotionRecord
+	16, // 5: twinkv.recovery.Request.force:type_name -> twinkv.recovery.Choices
+	20, // 6: twinkv.recovery.Request.amend:type_name -> twinkv.control.PromotionRecord
 	3,  // 7: twinkv.recovery.Request.import:type_name -> twinkv.recovery.ImportChunk
 	2,  // 8: twinkv.recovery.Request.observe:type_name -> twinkv.recovery.PrimaryObservation
-	15, // 9: twinkv.recovery.Request.witnesses:type_name -> twinkv.control.Witness
-	13, // 10: twinkv.recovery.Prepare.fence:type_name -> twinkv.v1.Fence
-	16, // 11: twinkv.recovery.PrimaryObservation.serving_at:type_name -> google.protobuf.Timestamp
-	6,  // 12: twinkv.recovery.Response.state:type_name -> twinkv.recovery.NodeState
-	8,  // 13: twinkv.recovery.Response.proposal:type_name -> twinkv.recovery.Proposal
-	17, // 14: twinkv.recovery.NodeState.relocation:type_name -> twinkv.v1.NodeSpec
-	7,  // 15: twinkv.recovery.NodeState.lease:type_name -> twinkv.recovery.Lease
-	13, // 16: twinkv.recovery.NodeState.fence:type_name -> twinkv.v1.Fence
-	18, // 17: twinkv.recovery.NodeState.membership:type_name -> twinkv.control.MembershipRecord
-	19, // 18: twinkv.recovery.NodeState.site_set:type_name -> twinkv.control.NodeSet
-	15, // 19: twinkv.recovery.NodeState.witnesses:type_name -> twinkv.control.Witness
-	2,  // 20: twinkv.recovery.NodeState.primary_observation:type_name -> twinkv.recovery.PrimaryObservation
-	14, // 21: twinkv.recovery.NodeState.promotion:type_name -> twinkv.control.PromotionRecord
-	16, // 22: twinkv.recovery.Lease.requested_at:type_name -> google.protobuf.Timestamp
-	16, // 23: twinkv.recovery.Lease.deadline:type_name -> google.protobuf.Timestamp
-	18, // 24: twinkv.recovery.Plan.membership:type_name -> twinkv.control.MembershipRecord
-	10, // 25: twinkv.recovery.Plan.choices:type_name -> twinkv.recovery.Choices
-	20, // 26: twinkv.recovery.Plan.report:type_name -> twinkv.v1.PromotionReport
-	13, // 27: twinkv.recovery.ParticipantRecord.fence:type_name -> twinkv.v1.Fence
-	12, // 28: twinkv.recovery.ParticipantRecord.client_states:type_name -> twinkv.recovery.ClientState
-	2,  // 29: twinkv.recovery.ParticipantRecord.primary_observation:type_name -> twinkv.recovery.PrimaryObservation
-	0,  // 30: twinkv.recovery.Recovery.Execute:input_type -> twinkv.recovery.Request
-	5,  // 31: twinkv.recovery.Recovery.Execute:output_type -> twinkv.recovery.Response
-	31, // [31:32] is the sub-list for method output_type
-	30, // [30:31] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	6,  // 9: twinkv.recovery.Request.survey:type_name -> twinkv.recovery.Survey
+	9,  // 10: twinkv.recovery.Request.read_changes:type_name -> twinkv.recovery.ReadChanges
+	21, // 11: twinkv.recovery.Request.witnesses:type_name -> twinkv.control.Witness
+	19, // 12: twinkv.recovery.Prepare.fence:type_name -> twinkv.v1.Fence
+	22, // 13: twinkv.recovery.PrimaryObservation.serving_at:type_name -> google.protobuf.Timestamp
+	12, // 14: twinkv.recovery.Response.state:type_name -> twinkv.recovery.NodeState
+	14, // 15: twinkv.recovery.Response.proposal:type_name -> twinkv.recovery.Proposal
+	7,  // 16: twinkv.recovery.Response.survey:type_name -> twinkv.recovery.SurveyResult
+	11, // 17: twinkv.recovery.Response.changes:type_name -> twinkv.recovery.ChangePage
+	8,  // 18: twinkv.recovery.SurveyResult.replicas:type_name -> twinkv.recovery.ReplicaEpochs
+	10, // 19: twinkv.recovery.ReadChanges.cursors:type_name -> twinkv.recovery.ChangeCursor
+	23, // 20: twinkv.recovery.NodeState.relocation:type_name -> twinkv.v1.NodeSpec
+	13, // 21: twinkv.recovery.NodeState.lease:type_name -> twinkv.recovery.Lease
+	19, // 22: twinkv.recovery.NodeState.fence:type_name -> twinkv.v1.Fence
+	24, // 23: twinkv.recovery.NodeState.membership:type_name -> twinkv.control.MembershipRecord
+	25, // 24: twinkv.recovery.NodeState.site_set:type_name -> twinkv.control.NodeSet
+	21, // 25: twinkv.recovery.NodeState.witnesses:type_name -> twinkv.control.Witness
+	2,  // 26: twinkv.recovery.NodeState.primary_observation:type_name -> twinkv.recovery.PrimaryObservation
+	20, // 27: twinkv.recovery.NodeState.promotion:type_name -> twinkv.control.PromotionRecord
+	22, // 28: twinkv.recovery.Lease.requested_at:type_name -> google.protobuf.Timestamp
+	22, // 29: twinkv.recovery.Lease.deadline:type_name -> google.protobuf.Timestamp
+	24, // 30: twinkv.recovery.Plan.membership:type_name -> twinkv.control.MembershipRecord
+	16, // 31: twinkv.recovery.Plan.choices:type_name -> twinkv.recovery.Choices
+	26, // 32: twinkv.recovery.Plan.report:type_name -> twinkv.v1.PromotionReport
+	19, // 33: twinkv.recovery.ParticipantRecord.fence:type_name -> twinkv.v1.Fence
+	18, // 34: twinkv.recovery.ParticipantRecord.client_states:type_name -> twinkv.recovery.ClientState
+	2,  // 35: twinkv.recovery.ParticipantRecord.primary_observation:type_name -> twinkv.recovery.PrimaryObservation
+	0,  // 36: twinkv.recovery.Recovery.Execute:input_type -> twinkv.recovery.Request
+	5,  // 37: twinkv.recovery.Recovery.Execute:output_type -> twinkv.recovery.Response
+	37, // [37:38] is the sub-list for method output_type
+	36, // [36:37] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_internal_failover_failoverpb_failover_proto_init() }
@@ -1420,15 +1894,17 @@ func file_internal_failover_failoverpb_failover_proto_init() {
 		(*Request_Amend)(nil),
 		(*Request_Import)(nil),
 		(*Request_Observe)(nil),
+		(*Request_Survey)(nil),
+		(*Request_ReadChanges)(nil),
 	}
-	file_internal_failover_failoverpb_failover_proto_msgTypes[11].OneofWrappers = []any{}
+	file_internal_failover_failoverpb_failover_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_failover_failoverpb_failover_proto_rawDesc), len(file_internal_failover_failoverpb_failover_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -167,7 +167,7 @@ func (r *Router) handleResponse(call *Call, source base.NodeID, response *comman
 		if !call.Request.RequireBothSites {
 			cause = ErrBlocked
 		}
-	case command.CodeOverloaded, command.CodeDiskFull:
+	case command.CodeOverloaded, command.CodeDiskFull, command.CodeWritesHeld:
 		// A refusal is final unless only a retry can tell whether the write was applied.
 		if call.Request.Command != nil && call.state.Load()&stateMayBeAppended != 0 {
 			call.endAttempt(false)
