@@ -60,6 +60,7 @@ func (a *Attempt) submit() {
 	if group != nil && group.GetLastID() != before {
 		a.Entry, a.epoch = group.GetLastID(), group.GetEpoch()
 		a.predecessor = a.run.cluster.getSnapshotRecord(a.Process.GetNode().GetIdentity().Generation).exposed
+		a.run.cluster.appendedAttempts = append(a.run.cluster.appendedAttempts, a)
 		observed := &a.run.shards[a.Operation.Shard]
 		observed.attempts = append(observed.attempts, a)
 	}

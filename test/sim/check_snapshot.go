@@ -103,24 +103,20 @@ func (c *Cluster) checkSnapshotPage(snapshot base.Snapshot, shard base.ShardID, 
 // computeVersionBounds returns, for each key and among the entries below epoch, the highest version of a write that was
 // acknowledged in recoveryEpoch, and that of any deletion.
 func (c *Cluster) computeVersionBounds(epoch base.Epoch, shard base.ShardID, recoveryEpoch uint32) (required, deleted [KeyCount]base.Version) {
-	for _, operation := range c.Operations {
-		if operation.Shard != shard || !operation.IsWrite() {
+	for _, attempt := range c.appendedAttempts {
+		if attempt.Operation.Shard != shard || attempt.epoch >= epoch {
 			continue
 		}
-		for _, attempt := range operation.Attempts {
-			if attempt.Entry.Index == 0 || attempt.epoch >= epoch {
-				continue
+		version := base.ComputeVersion(attempt.Entry.Term, attempt.Entry.Index)
+		isApplied := attempt.Response != nil && attempt.Response.Result.Status == command.StatusApplied &&
+			attempt.Response.Result.Version == version
+		for _, write := range attempt.Operation.Command.Writes {
+			index := getKeyIndex(write.Key)
+			if isApplied && attempt.Entry.Term.GetRecoveryEpoch() == recoveryEpoch {
+				required[index] = max(required[index], version)
 			}
-			version := base.ComputeVersion(attempt.Entry.Term, attempt.Entry.Index)
-			isApplied := attempt.Response != nil && attempt.Response.Result == command.Result{Status: command.StatusApplied, Version: version}
-			for _, write := range operation.Command.Writes {
-				index := getKeyIndex(write.Key)
-				if isApplied && attempt.Entry.Term.GetRecoveryEpoch() == recoveryEpoch {
-					required[index] = max(required[index], version)
-				}
-				if write.Delete {
-					deleted[index] = max(deleted[index], version)
-				}
+			if write.Delete {
+				deleted[index] = max(deleted[index], version)
 			}
 		}
 	}

@@ -73,6 +73,8 @@ type Cluster struct {
 	clients           []*client
 	awaitedTransition transition
 	transitionProcess *Process
+	// appendedAttempts have an Entry. They include the repetitions that are not among Operations.
+	appendedAttempts []*Attempt
 	// hasDiscardedProcess is set once a request that destroys a disk may be in flight.
 	hasDiscardedProcess bool
 	// forcedStateIDs has the async states that an operator may have forced.

@@ -31,7 +31,7 @@ func (c *Cluster) listFaults() []fault {
 func damageState(c *Cluster) func() {
 	p := c.GetSiteNodes(base.SiteID(c.Random.IntN(base.SiteCount)))[0]
 	// The kinds of package kv, except those that a node reads to open its store.
-	keys := p.listStateKeys([]byte{DrawItem(c, []byte("adddnrr"))})
+	keys := p.listStateKeys([]byte{DrawItem(c, []byte("acdddnrru"))})
 	if len(keys) == 0 {
 		return func() {}
 	}
