@@ -269,6 +269,7 @@ func (c *Cluster) hasIntactMajority(site base.SiteID) bool {
 func RunRandomPromotion(c *Cluster) {
 	c.WaitUntilSettled()
 	c.StartClients(2+c.Random.IntN(5), c.DrawDuration(50*time.Millisecond, 300*time.Millisecond))
+	c.StartSnapshotClient(time.Second)
 	for range 1 + c.Random.IntN(4)/3 {
 		if !c.runDisaster() {
 			return

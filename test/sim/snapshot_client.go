@@ -92,12 +92,17 @@ func (p *Process) WaitForSnapshotCode(snapshot base.Snapshot, shard base.ShardID
 func (c *Cluster) StartSnapshotClient(interval time.Duration) {
 	worker := c.newClient()
 	worker.isActive, c.clients = true, append(c.clients, worker)
+	isChainRunning := false
 	var runStep func()
 	runStep = func() {
 		if !worker.isActive {
 			return
 		}
-		worker.writeChain(chainLength)
+		// Many overlapping writes would make the linearizability check exponential.
+		if !isChainRunning {
+			isChainRunning = true
+			worker.writeChain(chainLength, func() { isChainRunning = false })
+		}
 		c.Schedule(c.DrawDuration(0, 10*time.Millisecond), func() { c.RequestSnapshot(c.scanOnRandomNodes) })
 		if node := DrawItem(c, c.GetNodes()).GetNode(); node != nil {
 			catalog := node.GetSnapshotCatalog()
@@ -108,17 +113,15 @@ func (c *Cluster) StartSnapshotClient(interval time.Duration) {
 	runStep()
 }
 
-// writeChain sends each of count writes once the previous one has ended.
-func (w *client) writeChain(count int) {
+// writeChain sends each of count writes once the previous one is acknowledged, and then calls done.
+func (w *client) writeChain(count int, done func()) {
 	c := w.cluster
-	if count > 0 && w.isActive {
-		put, deadline := c.NewPut(base.ShardID(c.Random.IntN(c.Options.ShardCount)), c.Random.IntN(KeyCount)), c.now+time.Second
-		w.retryOperation(put, func() bool { return w.isActive && c.now < deadline }, func() {
-			if put.Response != nil {
-				w.writeChain(count - 1)
-			}
-		})
+	if count == 0 || !w.isActive {
+		done()
+		return
 	}
+	put := c.NewPut(base.ShardID(c.Random.IntN(c.Options.ShardCount)), c.Random.IntN(KeyCount))
+	w.retryOperation(put, func() bool { return w.isActive }, func() { w.writeChain(count-1, done) })
 }
 
 func (c *Cluster) scanOnRandomNodes(snapshot base.Snapshot) {

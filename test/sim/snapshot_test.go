@@ -44,7 +44,7 @@ func TestChainsSurviveDelayedSnapshotRounds(t *testing.T) {
 		worker := c.newClient()
 		worker.isActive, c.clients = true, append(c.clients, worker)
 		for range 10 {
-			worker.writeChain(20)
+			worker.writeChain(20, func() {})
 			c.scanOnRandomNodes(c.CreateSnapshot(time.Second))
 		}
 		c.Network.Filter = nil
