@@ -37,11 +37,14 @@ type benchFlags struct {
 	historyPath     string
 	verifyLevel     string
 	quiet           bool
+	interfaceName   string
+	proxyAddresses  []string
 }
 
 // benchResult is the output of bench.
 type benchResult struct {
 	Workload        string `json:"workload"`
+	Interface       string `json:"interface"`
 	ValueSize       int    `json:"value_size"`
 	ConnectionCount int    `json:"connection_count"`
 	VerifyLevel     string `json:"verify"`
@@ -68,6 +71,8 @@ func newBenchCommand(globals *globalFlags) *cobra.Command {
 	flags.IntVar(&bench.Concurrency, "concurrency", workload.DefaultConcurrency, "operations in flight with --rate 0")
 	flags.Uint64Var(&bench.PreloadCount, "preload", 0, "number of old records that are created before the run, for the keys 'records'")
 	flags.IntVar(&bench.connectionCount, "connections", 0, "least total number of connections (default: one per node)")
+	flags.StringVar(&bench.interfaceName, "interface", workload.InterfaceGo, "how requests are sent: go, grpc (unary calls) or http")
+	flags.StringSliceVar(&bench.proxyAddresses, "proxies", nil, "host:port of proxies for --interface grpc or http (default: the primary site's nodes)")
 	flags.IntVar(&bench.valueSize, "value-size", 0, "bytes per value (default: the workload's)")
 	flags.BoolVar(&bench.compressible, "compressible", false, "write values that compress to about a quarter (default: the workload's)")
 	flags.Uint64Var(&bench.Seed, "seed", 1, "seed of the operation mix and the key choice")
@@ -97,7 +102,8 @@ func (b *benchFlags) prepareOptions(command *cobra.Command) (err error) {
 		return fmt.Errorf("--verify=%q: must be full, answers or values", b.verifyLevel)
 	}
 	b.SkipHistory = b.verifyLevel == verifyValues && b.historyPath == ""
-	return errors.Join(b.Validate(), workload.ValidateConnectionCount(b.connectionCount))
+	return errors.Join(b.Validate(), workload.ValidateConnectionCount(b.connectionCount),
+		workload.ValidateInterface(b.interfaceName, b.proxyAddresses, b.connectionCount))
 }
 
 func runBench(command *cobra.Command, globals *globalFlags, bench *benchFlags) error {
@@ -109,6 +115,10 @@ func runBench(command *cobra.Command, globals *globalFlags, bench *benchFlags) e
 		return err
 	}
 	defer pool.Close()
+	reader := pool.Clients[0]
+	if err := pool.SelectInterface(bench.interfaceName, bench.proxyAddresses); err != nil {
+		return err
+	}
 	var historyFile *os.File
 	if bench.historyPath != "" {
 		if historyFile, err = os.Create(bench.historyPath); err != nil {
@@ -133,8 +143,8 @@ func runBench(command *cobra.Command, globals *globalFlags, bench *benchFlags) e
 	if historyFile != nil {
 		saveError = errors.Join(recorded.Write(historyFile), historyFile.Sync())
 	}
-	result := benchResult{bench.workloadName, bench.Spec.ValueSize, pool.ConnectionCount, bench.verifyLevel, nil, report}
-	verifyError := verifyBench(command.Context(), &result, pool.Clients[0], recorded, progress)
+	result := benchResult{bench.workloadName, bench.interfaceName, bench.Spec.ValueSize, pool.ConnectionCount, bench.verifyLevel, nil, report}
+	verifyError := verifyBench(command.Context(), &result, reader, recorded, progress)
 	return errors.Join(saveError, verifyError, globals.printResult(command, result, func(output *table) {
 		addReportRows(output, report)
 		addVerificationRows(output, result.Verification)

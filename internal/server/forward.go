@@ -59,8 +59,5 @@ func (f *forwarder) getClient(requireBothSites bool) (*client.Client, error) {
 	if !f.updateTopology() {
 		return nil, errNotAdmitted
 	}
-	if requireBothSites {
-		return f.client.WithBothSites(), nil
-	}
-	return f.client, nil
+	return selectSites(f.client, requireBothSites), nil
 }

@@ -25,10 +25,10 @@ const (
 	keepaliveInterval  = 30 * time.Second
 )
 
-func (s *Server) newGRPCServer() *grpc.Server {
-	meter := &callMeter{refusals: newRefusalLog(s.options.Logger)}
+func (f *frontend) newGRPCServer() *grpc.Server {
+	meter := &callMeter{refusals: newRefusalLog(f.logger)}
 	server := grpc.NewServer(
-		grpc.Creds(s.options.Credentials.GetGRPCCredentials()),
+		grpc.Creds(f.credentials.GetGRPCCredentials()),
 		grpc.MaxRecvMsgSize(maxMessageSize),
 		grpc.MaxHeaderListSize(maxHeaderSize),
 		grpc.MaxConcurrentStreams(maxCallCountPerConnection),
@@ -39,11 +39,7 @@ func (s *Server) newGRPCServer() *grpc.Server {
 		grpc.ChainUnaryInterceptor(convertCallError, meterUnaryCall),
 		grpc.StreamInterceptor(meterStreamCall),
 	)
-	twinkvv1.RegisterKVServer(server, &kvService{forwarder: s.forwarder, memory: s.memory})
-	if s.options.RegisterServices != nil {
-		s.options.RegisterServices(server)
-	}
-	grpc_health_v1.RegisterHealthServer(server, &healthService{Server: health.NewServer(), backend: s.options.Backend})
+	grpc_health_v1.RegisterHealthServer(server, &healthService{Server: health.NewServer(), backend: f.status})
 	reflection.Register(server)
 	return server
 }
@@ -69,11 +65,11 @@ func convertToStatus(failure *client.Error) error {
 	return detailed.Err()
 }
 
-// healthService reports Backend.IsReady for the whole server and for the KV service. It polls only while
+// healthService reports IsReady for the whole server and for the KV service. It polls only while
 // a caller watches, so an idle node does no work for it.
 type healthService struct {
 	*health.Server
-	backend Backend
+	backend statusSource
 }
 
 func (h *healthService) updateStatus() {

@@ -21,8 +21,8 @@ import (
 // kvService implements the KV service. convertCallError turns its errors into statuses.
 type kvService struct {
 	twinkvv1.UnimplementedKVServer
-	forwarder *forwarder
-	memory    *semaphore.Weighted
+	clients clientSource
+	memory  *semaphore.Weighted
 }
 
 // readFields is what GetRequest, BatchRequest and ScanRequest share.
@@ -33,7 +33,7 @@ type readFields interface {
 }
 
 func (s *kvService) selectView(ctx context.Context, fields readFields) (*client.Client, error) {
-	embedded, err := s.forwarder.getClient(fields.GetRequireBothSites())
+	embedded, err := s.clients.getClient(fields.GetRequireBothSites())
 	if err != nil {
 		return nil, err
 	}
@@ -41,7 +41,7 @@ func (s *kvService) selectView(ctx context.Context, fields readFields) (*client.
 }
 
 func (s *kvService) CreateSnapshot(ctx context.Context, _ *twinkvv1.CreateSnapshotRequest) (*twinkvv1.CreateSnapshotResponse, error) {
-	embedded, err := s.forwarder.getClient(false)
+	embedded, err := s.clients.getClient(false)
 	if err != nil {
 		return nil, err
 	}
@@ -71,7 +71,7 @@ func (s *kvService) Commit(ctx context.Context, request *twinkvv1.Transaction) (
 }
 
 func (s *kvService) commitTransaction(ctx context.Context, transaction *client.Transaction) (*twinkvv1.WriteResponse, error) {
-	embedded, err := s.forwarder.getClient(false)
+	embedded, err := s.clients.getClient(false)
 	if err != nil {
 		return nil, err
 	}
@@ -133,9 +133,14 @@ func (s *kvService) Scan(ctx context.Context, request *twinkvv1.ScanRequest) (*t
 	return response, err
 }
 
-func (s *kvService) GetShardMap(_ context.Context, request *twinkvv1.GetShardMapRequest) (*twinkvv1.ShardMap, error) {
-	backend := s.forwarder.backend
-	current := backend.GetTopology()
+// nodeKVService adds the method that only a storage node serves.
+type nodeKVService struct {
+	*kvService
+	backend Backend
+}
+
+func (s *nodeKVService) GetShardMap(_ context.Context, request *twinkvv1.GetShardMapRequest) (*twinkvv1.ShardMap, error) {
+	current := s.backend.GetTopology()
 	if current == nil {
 		return nil, errNotAdmitted
 	}
@@ -144,7 +149,7 @@ func (s *kvService) GetShardMap(_ context.Context, request *twinkvv1.GetShardMap
 	}
 	response := &twinkvv1.ShardMap{
 		ClusterId: uint64(current.ClusterID), Generation: uint32(current.Generation), Version: current.Version,
-		MaxWriteStallMs: backend.GetSettings().MaxWriteStall.Milliseconds(),
+		MaxWriteStallMs: s.backend.GetSettings().MaxWriteStall.Milliseconds(),
 	}
 	if router.IsNewer(current.Generation, current.Version, &topology.Topology{Generation: base.Generation(request.Generation), Version: request.Version}) {
 		shardmap.AddPlacement(response, current)

@@ -15,6 +15,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/server/jsonapi"
@@ -65,19 +67,19 @@ func newHTTPServer(handler http.Handler, logger *slog.Logger) *http.Server {
 	}
 }
 
-func (s *Server) newHTTPHandler() http.Handler {
-	mux := newMonitoringMux(s.newGatherer(), s.options.Credentials, s.options.Backend.IsReady)
-	if s.options.Dashboard != nil {
-		mux.Handle("/{$}", s.options.Dashboard)
-		mux.Handle("/dashboard/", s.options.Dashboard)
+func (f *frontend) newHTTPHandler(gatherer prometheus.Gatherer, dashboard http.Handler) http.Handler {
+	mux := newMonitoringMux(gatherer, f.credentials, f.status.IsReady)
+	if dashboard != nil {
+		mux.Handle("/{$}", dashboard)
+		mux.Handle("/dashboard/", dashboard)
 	}
-	mux.Handle("/v1/status", route{http.MethodGet: s.serveStatus})
-	mux.Handle(scanPath, route{http.MethodGet: s.forwardTo(serveScan)})
-	mux.Handle(snapshotPath, route{http.MethodPost: s.forwardTo(serveCreateSnapshot)})
-	mux.Handle("/v1/txn", route{http.MethodPost: s.forwardTo(serveTransaction)})
-	mux.Handle("/v1/batch", route{http.MethodPost: s.forwardTo(serveBatch)})
+	mux.Handle("/v1/status", route{http.MethodGet: f.serveStatus})
+	mux.Handle(scanPath, route{http.MethodGet: f.forwardTo(serveScan)})
+	mux.Handle(snapshotPath, route{http.MethodPost: f.forwardTo(serveCreateSnapshot)})
+	mux.Handle("/v1/txn", route{http.MethodPost: f.forwardTo(serveTransaction)})
+	mux.Handle("/v1/batch", route{http.MethodPost: f.forwardTo(serveBatch)})
 	keyRoute := route{
-		http.MethodGet: s.forwardTo(serveGet), http.MethodPut: s.forwardTo(servePut), http.MethodDelete: s.forwardTo(serveDelete),
+		http.MethodGet: f.forwardTo(serveGet), http.MethodPut: f.forwardTo(servePut), http.MethodDelete: f.forwardTo(serveDelete),
 	}
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("X-Content-Type-Options", "nosniff")
@@ -90,8 +92,8 @@ func (s *Server) newHTTPHandler() http.Handler {
 	})
 }
 
-func (s *Server) serveStatus(writer http.ResponseWriter, request *http.Request) error {
-	status, err := s.options.Backend.GetStatus(request.Context())
+func (f *frontend) serveStatus(writer http.ResponseWriter, request *http.Request) error {
+	status, err := f.status.GetStatus(request.Context())
 	if err != nil {
 		return newRefusal(client.CodeUnavailable, "get the status: %v", err)
 	}

@@ -39,7 +39,7 @@ type exchange struct {
 }
 
 // forwardTo adapts a handler that needs the embedded client.
-func (s *Server) forwardTo(handle func(*exchange) error) handlerFunc {
+func (f *frontend) forwardTo(handle func(*exchange) error) handlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) error {
 		if err := validateRequest(request); err != nil {
 			return err
@@ -49,7 +49,7 @@ func (s *Server) forwardTo(handle func(*exchange) error) handlerFunc {
 		if err != nil {
 			return fmt.Errorf("header %s=%.64q, expected true or false", headerRequireBothSites, bothSitesText)
 		}
-		embedded, err := s.forwarder.getClient(requireBothSites)
+		embedded, err := f.clients.getClient(requireBothSites)
 		if err != nil {
 			return err
 		}
@@ -71,7 +71,7 @@ func (s *Server) forwardTo(handle func(*exchange) error) handlerFunc {
 		if token := embedded.GetSnapshot().String(); token != "" {
 			writer.Header().Set(headerSnapshot, token)
 		}
-		memory := &reservation{memory: s.memory}
+		memory := &reservation{memory: f.memory}
 		defer memory.releaseAll()
 		return handle(&exchange{writer: writer, request: request, client: embedded, ctx: ctx, memory: memory})
 	}

@@ -1,4 +1,5 @@
-// Package server serves a storage node's client listeners: the Go client's stream, gRPC and HTTP.
+// Package server serves a storage node's client listeners: the Go client's stream, gRPC and HTTP. A Proxy
+// serves the last two beside an application.
 //
 // Unary gRPC and HTTP requests go through an embedded Go client, so any node accepts any request, and
 // routing and retries exist once. Buffers for large requests and responses share one memory limit, and a
@@ -73,8 +74,7 @@ type Server struct {
 	addresses      topology.Addresses
 	streamListener net.Listener
 	streams        *stream.Server
-	grpcServer     *grpc.Server
-	httpServer     *http.Server
+	frontend       *frontend
 	goroutines     sync.WaitGroup
 }
 
@@ -85,25 +85,26 @@ func Start(options Options) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	grpcListener, err := listenTCP("grpc_address", options.Self.Addresses.GRPC, limiter)
-	if err != nil {
-		return nil, errors.Join(err, streamListener.Close())
-	}
-	httpListener, err := listenTCP("http_address", options.Self.Addresses.HTTP, limiter)
-	if err != nil {
-		return nil, errors.Join(err, streamListener.Close(), grpcListener.Close())
-	}
 	s := &Server{options: options, memory: semaphore.NewWeighted(maxBufferMemory), limiter: limiter, streamListener: streamListener}
-	s.addresses = topology.Addresses{Stream: streamListener.Addr().String(), GRPC: grpcListener.Addr().String(), HTTP: httpListener.Addr().String()}
 	s.streams = stream.NewServer(options.Backend, s.memory)
 	s.forwarder = newForwarder(options.Self, options.Credentials.GetConfigSource(), options.Backend, s.streams)
-	s.grpcServer = s.newGRPCServer()
-	s.httpServer = newHTTPServer(s.newHTTPHandler(), options.Logger)
-	// Each Serve retries temporary failures, and returns once Close has closed its listener.
+	s.frontend = &frontend{
+		clients: s.forwarder, status: options.Backend, memory: s.memory, credentials: options.Credentials, logger: options.Logger,
+	}
+	handler := s.frontend.newHTTPHandler(s.newGatherer(), options.Dashboard)
+	if s.addresses, err = s.frontend.startServers(options.Self.Addresses, limiter, s.registerServices, handler); err != nil {
+		return nil, errors.Join(err, streamListener.Close())
+	}
+	s.addresses.Stream = streamListener.Addr().String()
 	s.goroutines.Go(func() { s.streams.Serve(streamListener) })
-	s.goroutines.Go(func() { _ = s.grpcServer.Serve(meteredListener{grpcListener, s.memory}) })
-	s.goroutines.Go(func() { _ = s.httpServer.Serve(options.Credentials.WrapListener(httpListener)) })
 	return s, nil
+}
+
+func (s *Server) registerServices(grpcServer *grpc.Server) {
+	twinkvv1.RegisterKVServer(grpcServer, &nodeKVService{kvService: s.frontend.newKVService(), backend: s.options.Backend})
+	if s.options.RegisterServices != nil {
+		s.options.RegisterServices(grpcServer)
+	}
 }
 
 func listenTCP(name, address string, limiter *connlimit.Limiter) (net.Listener, error) {
@@ -121,13 +122,7 @@ func (s *Server) GetAddresses() topology.Addresses { return s.addresses }
 func (s *Server) Close() {
 	_ = s.streamListener.Close()
 	s.streams.Close()
-	ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
-	defer cancel()
-	context.AfterFunc(ctx, s.grpcServer.Stop)
-	s.goroutines.Go(s.grpcServer.GracefulStop)
-	if s.httpServer.Shutdown(ctx) != nil {
-		_ = s.httpServer.Close()
-	}
+	s.frontend.stopServers(shutdownTimeout)
 	s.goroutines.Wait()
 	s.forwarder.router.Close()
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/internal/net/rpc"
 )
@@ -19,6 +20,9 @@ type Pool struct {
 	// ConnectionCount is the number of connections once every node of the primary site gets requests.
 	ConnectionCount int
 	closers         []func()
+	endpoints       rpc.Endpoints
+	// primaryNodes are the active storage nodes of the primary site.
+	primaryNodes []*twinkvv1.NodeStatus
 }
 
 // ValidateConnectionCount checks an argument for Connect.
@@ -36,14 +40,16 @@ func Connect(ctx context.Context, endpoints rpc.Endpoints, connectionCount int) 
 	if err != nil {
 		return nil, err
 	}
-	nodeCount := 0
+	pool := &Pool{endpoints: endpoints}
 	for _, node := range status.Nodes {
 		if node.Site == status.PrimarySite && node.Role == "storage" && node.State == "active" {
-			nodeCount++
+			pool.primaryNodes = append(pool.primaryNodes, node)
 		}
 	}
+	nodeCount := len(pool.primaryNodes)
 	perNode := max(1, (connectionCount+nodeCount-1)/max(1, nodeCount))
-	pool, clientCount := &Pool{ConnectionCount: perNode * nodeCount}, min(perNode, maxClientCount)
+	pool.ConnectionCount = perNode * nodeCount
+	clientCount := min(perNode, maxClientCount)
 	for index := range clientCount {
 		connected, err := client.Connect(ctx, client.Options{
 			Endpoints: endpoints.Addresses, GetTLSConfig: endpoints.TLS, AllowPlaintext: endpoints.AllowPlaintext,

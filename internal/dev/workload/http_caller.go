@@ -1,0 +1,114 @@
+package workload
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+
+	"github.com/puvela/twinkv/client"
+	"github.com/puvela/twinkv/internal/net/rpc"
+	"github.com/puvela/twinkv/internal/server/jsonapi"
+)
+
+// maxHTTPConnectionCount bounds the connections to one server. Further calls wait for one.
+const maxHTTPConnectionCount = 2048
+
+// httpCaller makes HTTP/1.1 calls, each on a connection of its own that later calls reuse.
+type httpCaller struct {
+	transport *http.Transport
+	baseURL   string
+}
+
+// keyDocument is a condition or a write in the body of /v1/txn.
+type keyDocument struct {
+	Key     []byte `json:"key_base64"`
+	Version uint64 `json:"version,omitempty"`
+	Absent  bool   `json:"absent,omitempty"`
+	Value   []byte `json:"value_base64,omitzero"`
+	Delete  bool   `json:"delete,omitempty"`
+}
+
+func connectHTTP(endpoints rpc.Endpoints, address string) (caller, error) {
+	transport := &http.Transport{MaxConnsPerHost: maxHTTPConnectionCount, MaxIdleConnsPerHost: maxHTTPConnectionCount, DisableCompression: true}
+	if endpoints.TLS == nil {
+		return &httpCaller{transport, "http://" + address}, nil
+	}
+	transport.TLSClientConfig = endpoints.TLS.MakeConfig(address)
+	return &httpCaller{transport, "https://" + address}, nil
+}
+
+func (c *httpCaller) closeConnections() { c.transport.CloseIdleConnections() }
+
+// sendRequest returns the body and the ETag of a response with status 200.
+func (c *httpCaller) sendRequest(ctx context.Context, method, path string, header http.Header, body []byte) ([]byte, string, error) {
+	request, err := http.NewRequestWithContext(ctx, method, c.baseURL+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, "", err
+	}
+	request.Header = header
+	response, err := c.transport.RoundTrip(request)
+	if err != nil {
+		return nil, "", err
+	}
+	defer response.Body.Close()
+	if body, err = io.ReadAll(response.Body); err != nil || response.StatusCode == http.StatusOK {
+		return body, response.Header.Get("ETag"), err
+	}
+	document := jsonapi.Error{CurrentVersion: new(uint64)}
+	if err := json.Unmarshal(body, &document); err != nil {
+		return nil, "", fmt.Errorf("decode a response with status=%d: %w", response.StatusCode, err)
+	}
+	return nil, "", &client.Error{Code: document.Code, Outcome: document.Outcome, Message: document.Message, CurrentVersion: *document.CurrentVersion}
+}
+
+func formatKeyPath(key []byte) string { return "/v1/kv/" + url.PathEscape(string(key)) }
+
+func (c *httpCaller) getItem(ctx context.Context, key []byte) (client.Item, error) {
+	value, entityTag, err := c.sendRequest(ctx, http.MethodGet, formatKeyPath(key), http.Header{}, nil)
+	if err != nil {
+		return client.Item{}, err
+	}
+	version, err := strconv.ParseUint(strings.Trim(entityTag, `"`), 10, 64)
+	return client.Item{Key: key, Value: value, Version: version}, err
+}
+
+func (c *httpCaller) commitTransaction(ctx context.Context, transaction *client.Transaction) (client.WriteResult, error) {
+	body, err := c.sendTransaction(ctx, transaction)
+	var result jsonapi.WriteResult
+	if err == nil {
+		err = json.Unmarshal(body, &result)
+	}
+	return client.WriteResult(result), err
+}
+
+// sendTransaction uses PUT for one unconditional put, and /v1/txn otherwise.
+func (c *httpCaller) sendTransaction(ctx context.Context, transaction *client.Transaction) (body []byte, err error) {
+	header := http.Header{}
+	if transaction.RequireBothSites {
+		header.Set("Twinkv-Require-Both-Sites", "true")
+	}
+	if len(transaction.RequestID) > 0 {
+		header.Set("Idempotency-Key", string(transaction.RequestID))
+	}
+	if write := transaction.Writes[0]; len(transaction.Writes) == 1 && len(transaction.Conditions) == 0 && !write.Delete {
+		body, _, err = c.sendRequest(ctx, http.MethodPut, formatKeyPath(write.Key), header, write.Value)
+		return body, err
+	}
+	document := map[string][]keyDocument{}
+	for _, condition := range transaction.Conditions {
+		document["conditions"] = append(document["conditions"], keyDocument{Key: condition.Key, Version: condition.Version, Absent: condition.Version == 0})
+	}
+	for _, write := range transaction.Writes {
+		document["writes"] = append(document["writes"], keyDocument{Key: write.Key, Value: write.Value, Delete: write.Delete})
+	}
+	if body, err = json.Marshal(document); err == nil {
+		body, _, err = c.sendRequest(ctx, http.MethodPost, "/v1/txn", header, body)
+	}
+	return body, err
+}

@@ -1,0 +1,78 @@
+package workload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/puvela/twinkv/client"
+	"github.com/puvela/twinkv/internal/net/rpc"
+)
+
+// The interfaces through which a Pool can send requests.
+const (
+	InterfaceGo   = "go"
+	InterfaceGRPC = "grpc"
+	InterfaceHTTP = "http"
+)
+
+// defaultCallTimeout ends a gRPC or HTTP call to a server that hangs. A running server answers earlier.
+const defaultCallTimeout = 30 * time.Second
+
+// ValidateInterface checks the arguments for Pool.SelectInterface, and their combination with that of Connect.
+func ValidateInterface(name string, proxyAddresses []string, connectionCount int) error {
+	switch {
+	case name != InterfaceGo && name != InterfaceGRPC && name != InterfaceHTTP:
+		return fmt.Errorf("--interface=%q: must be go, grpc or http", name)
+	case name == InterfaceGo && len(proxyAddresses) > 0:
+		return errors.New("--proxies requires --interface grpc or http")
+	case name != InterfaceGo && connectionCount > 0:
+		return fmt.Errorf("--connections=%d requires --interface go", connectionCount)
+	default:
+		return rpc.Endpoints{Addresses: proxyAddresses}.Validate()
+	}
+}
+
+// SelectInterface replaces p.Clients with one client for each proxy or, without proxies, for each storage node of the
+// primary site. It changes nothing for InterfaceGo.
+func (p *Pool) SelectInterface(name string, proxyAddresses []string) error {
+	if name == InterfaceGo {
+		return nil
+	}
+	targets := rpc.Endpoints{Addresses: proxyAddresses}
+	if len(proxyAddresses) == 0 {
+		targets.TLS = p.endpoints.TLS
+		for _, node := range p.primaryNodes {
+			address := node.GrpcAddress
+			if name == InterfaceHTTP {
+				address = node.HttpAddress
+			}
+			targets.Addresses = append(targets.Addresses, address)
+		}
+	}
+	if len(targets.Addresses) == 0 {
+		return errors.New("the status lists no active storage node in the primary site")
+	}
+	connect := connectGRPC
+	if name == InterfaceHTTP {
+		connect = connectHTTP
+	}
+	goClient, workers := p.Clients[0], &callWorkers{tasks: make(chan func())}
+	p.Clients, p.ConnectionCount, p.closers = nil, 0, append(p.closers, workers.stopWorkers)
+	for _, address := range targets.Addresses {
+		connected, err := connect(targets, address)
+		if err != nil {
+			return err
+		}
+		p.Clients, p.closers = append(p.Clients, &callClient{goClient, workers, connected}), append(p.closers, connected.closeConnections)
+	}
+	return nil
+}
+
+// caller makes blocking calls to one server. A failure that the server reported is a *client.Error.
+type caller interface {
+	getItem(ctx context.Context, key []byte) (client.Item, error)
+	commitTransaction(context.Context, *client.Transaction) (client.WriteResult, error)
+	closeConnections()
+}

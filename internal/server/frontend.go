@@ -1,0 +1,85 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/client"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/net/connlimit"
+	"github.com/puvela/twinkv/internal/net/security"
+)
+
+// clientSource provides the Go client that executes a request.
+type clientSource interface {
+	getClient(requireBothSites bool) (*client.Client, error)
+}
+
+// statusSource answers the probes and /v1/status. Its methods may be called from any goroutine.
+type statusSource interface {
+	GetStatus(context.Context) (*twinkvv1.Status, error)
+	IsReady() bool
+}
+
+// frontend serves gRPC and HTTP through a Go client, for a storage node or for a Proxy.
+type frontend struct {
+	clients clientSource
+	status  statusSource
+	memory  *semaphore.Weighted
+	// credentials are nil if the listeners use plaintext.
+	credentials *security.Credentials
+	logger      *slog.Logger
+
+	grpcServer *grpc.Server
+	httpServer *http.Server
+	goroutines sync.WaitGroup
+}
+
+func (f *frontend) newKVService() *kvService { return &kvService{clients: f.clients, memory: f.memory} }
+
+// startServers listens on addresses.GRPC and addresses.HTTP, and returns the addresses that it is bound to.
+func (f *frontend) startServers(
+	addresses topology.Addresses, limiter *connlimit.Limiter, registerServices func(*grpc.Server), handler http.Handler,
+) (topology.Addresses, error) {
+	grpcListener, err := listenTCP("grpc_address", addresses.GRPC, limiter)
+	if err != nil {
+		return topology.Addresses{}, err
+	}
+	httpListener, err := listenTCP("http_address", addresses.HTTP, limiter)
+	if err != nil {
+		return topology.Addresses{}, errors.Join(err, grpcListener.Close())
+	}
+	f.grpcServer, f.httpServer = f.newGRPCServer(), newHTTPServer(handler, f.logger)
+	registerServices(f.grpcServer)
+	// Each Serve retries temporary failures, and returns once stopServers has closed its listener.
+	f.goroutines.Go(func() { _ = f.grpcServer.Serve(meteredListener{grpcListener, f.memory}) })
+	f.goroutines.Go(func() { _ = f.httpServer.Serve(f.credentials.WrapListener(httpListener)) })
+	return topology.Addresses{GRPC: grpcListener.Addr().String(), HTTP: httpListener.Addr().String()}, nil
+}
+
+// stopServers closes the listeners, and gives running requests timeout to finish.
+func (f *frontend) stopServers(timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	context.AfterFunc(ctx, f.grpcServer.Stop)
+	f.goroutines.Go(f.grpcServer.GracefulStop)
+	if f.httpServer.Shutdown(ctx) != nil {
+		_ = f.httpServer.Close()
+	}
+	f.goroutines.Wait()
+}
+
+func selectSites(embedded *client.Client, requireBothSites bool) *client.Client {
+	if requireBothSites {
+		return embedded.WithBothSites()
+	}
+	return embedded
+}
