@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,8 +19,11 @@ import (
 )
 
 const (
-	maxBackupConcurrency   = 256
-	backupProgressInterval = 2 * time.Second
+	// Reading a shard keeps a core busy, while writing one mostly waits for commits.
+	defaultReadConcurrency  = 8
+	defaultWriteConcurrency = 32
+	maxBackupConcurrency    = 256
+	backupProgressInterval  = 2 * time.Second
 )
 
 func init() { registerCommand(newBackupCommand, newRestoreCommand) }
@@ -30,12 +34,12 @@ type backupFlags struct {
 	rateLimit string
 }
 
-// backupAction runs one of the commands on an open directory.
-type backupAction func(ctx context.Context, directory disk.FS, options backup.Options) (*backup.Summary, error)
+// backupAction runs backup, backup verify or restore.
+type backupAction func(ctx context.Context, paths []string, options backup.Options) (*backup.Summary, error)
 
-func addBackupFlags(command *cobra.Command) *backupFlags {
+func addBackupFlags(command *cobra.Command, concurrency int) *backupFlags {
 	f := &backupFlags{}
-	command.Flags().IntVar(&f.options.Concurrency, "concurrency", 8, "number of shard files in progress")
+	command.Flags().IntVar(&f.options.Concurrency, "concurrency", concurrency, "number of shards in progress")
 	command.Flags().StringVar(&f.rateLimit, "rate-limit", "0", "bytes of keys and values per second, such as 200MiB; 0 means no limit")
 	command.Flags().DurationVar(&f.options.RetryTimeout, "retry-timeout", time.Minute, "how long a shard may stay unavailable")
 	return f
@@ -66,57 +70,107 @@ func (f *backupFlags) buildOptions(command *cobra.Command) (backup.Options, erro
 	return options, nil
 }
 
-// makeRunner returns the RunE of a command whose only argument is the backup directory.
-func (f *backupFlags) makeRunner(globals *globalFlags, open func(string) (*disk.Directory, error), action backupAction) func(*cobra.Command, []string) error {
+// makeRunner returns the RunE of a command whose arguments are backup directories.
+func (f *backupFlags) makeRunner(globals *globalFlags, action backupAction) func(*cobra.Command, []string) error {
 	return func(command *cobra.Command, arguments []string) error {
 		options, err := f.buildOptions(command)
 		if err != nil {
 			return err
 		}
-		directory, err := open(arguments[0])
+		summary, err := action(command.Context(), arguments, options)
 		if err != nil {
-			return attachExitCode(exitUsage, err)
-		}
-		defer directory.Close()
-		summary, err := action(command.Context(), directory, options)
-		if err != nil {
-			return fmt.Errorf("%s: %w", arguments[0], err)
+			return err
 		}
 		return globals.printResult(command, summary, func(t *table) {
-			t.addRow("CLUSTER", "GENERATION", "STARTED", "SHARDS", "KEYS", "REQUEST IDS", "DATA", "FILES")
-			t.addRow(summary.ClusterID, summary.Generation, summary.StartedAt.Format(time.RFC3339), summary.ShardCount, summary.KeyCount,
-				summary.RequestCount, humanize.IBytes(uint64(summary.DataSize)), humanize.IBytes(uint64(summary.FileSize)))
+			t.addRow("CLUSTER", "GENERATION", "AS OF", "SHARDS", "KEYS", "REQUEST IDS", "DATA", "FILES")
+			t.addRow(summary.ClusterID, summary.Generation, cmp.Or(summary.SnapshotTime, summary.StartedAt).Format(time.RFC3339Nano),
+				summary.ShardCount, summary.KeyCount, summary.RequestCount,
+				humanize.IBytes(uint64(summary.DataSize)), humanize.IBytes(uint64(summary.FileSize)))
 		})
 	}
+}
+
+// openBackup reads the manifest at path. The caller closes the result.
+func openBackup(path string) (*backup.Backup, error) {
+	directory, err := disk.OpenDirectoryReadOnly(path)
+	if err != nil {
+		return nil, attachExitCode(exitUsage, err)
+	}
+	return backup.Open(path, directory)
 }
 
 func newBackupCommand(globals *globalFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "backup DIRECTORY",
-		Short: "Copy all keys and request IDs into a new or empty directory, while the cluster keeps serving",
+		Short: "Copy one snapshot of all keys and request IDs into a new or empty directory",
 		Args:  cobra.ExactArgs(1),
 	}
-	command.RunE = addBackupFlags(command).makeRunner(globals, disk.OpenDirectory,
-		func(ctx context.Context, directory disk.FS, options backup.Options) (*backup.Summary, error) {
-			source, err := globals.makeBackupCluster(command)
+	basePath := command.Flags().String("incremental-from", "", "copy only the changes since the backup in this `directory`")
+	command.RunE = addBackupFlags(command, defaultReadConcurrency).makeRunner(globals,
+		func(ctx context.Context, paths []string, options backup.Options) (summary *backup.Summary, err error) {
+			var previous *backup.Backup
+			if command.Flags().Changed("incremental-from") {
+				if previous, err = openBackup(*basePath); err != nil {
+					return nil, err
+				}
+				defer previous.Close()
+			}
+			directory, err := disk.OpenDirectory(paths[0])
+			if err != nil {
+				return nil, attachExitCode(exitUsage, err)
+			}
+			defer directory.Close()
+			source, err := globals.connectBackupCluster(command)
 			if err != nil {
 				return nil, err
 			}
-			return backup.Create(ctx, source, directory, options)
+			defer source.Client.Close()
+			summary, err = backup.Create(ctx, source, directory, previous, options)
+			if err != nil {
+				return nil, fmt.Errorf("%s: %w", paths[0], err)
+			}
+			if summary.ScannedShardCount > 0 {
+				fmt.Fprintf(command.ErrOrStderr(), "%d shards had no history back to the previous backup, and were read in full. "+
+					"The times between the two backups cannot be restored.\n", summary.ScannedShardCount)
+			}
+			return summary, nil
 		})
-	verify := &cobra.Command{Use: "verify DIRECTORY", Short: "Compare a backup with its checksums; needs no cluster", Args: cobra.ExactArgs(1)}
-	verify.RunE = addBackupFlags(verify).makeRunner(globals, disk.OpenDirectoryReadOnly, backup.Verify)
-	command.AddCommand(verify)
+	command.AddCommand(newBackupVerifyCommand(globals))
 	return command
 }
 
-func (g *globalFlags) makeBackupCluster(command *cobra.Command) (backup.Cluster, error) {
+func newBackupVerifyCommand(globals *globalFlags) *cobra.Command {
+	command := &cobra.Command{
+		Use: "verify DIRECTORY", Short: "Compare a backup with its checksums; needs no cluster", Args: cobra.ExactArgs(1),
+	}
+	command.RunE = addBackupFlags(command, defaultReadConcurrency).makeRunner(globals,
+		func(ctx context.Context, paths []string, options backup.Options) (*backup.Summary, error) {
+			opened, err := openBackup(paths[0])
+			if err != nil {
+				return nil, err
+			}
+			defer opened.Close()
+			return opened.Verify(ctx, options)
+		})
+	return command
+}
+
+// connectBackupCluster returns a Cluster whose Client the caller closes.
+func (g *globalFlags) connectBackupCluster(command *cobra.Command) (backup.Cluster, error) {
 	endpoints, err := g.resolveEndpoints()
+	if err != nil {
+		return backup.Cluster{}, err
+	}
+	connected, err := g.connectClient(command.Context())
 	return backup.Cluster{
+		Client:        connected,
 		Dial:          endpoints.Dial,
 		FetchShardMap: func(ctx context.Context) (*twinkvv1.ShardMap, error) { return g.fetchShardMap(ctx, endpoints) },
 		RecordEvent: func(ctx context.Context, detail string) error {
-			request := &twinkvv1.RecordBackupEventRequest{Detail: fmt.Sprintf("%s (directory %.200q)", detail, command.Flags().Arg(0))}
+			request := &twinkvv1.RecordBackupEventRequest{Detail: detail}
+			if paths := command.Flags().Args(); len(paths) > 0 {
+				request.Detail += fmt.Sprintf(" (directory %.200q)", paths[len(paths)-1])
+			}
 			_, err := callAdminWithContext(ctx, g, func(ctx context.Context, admin twinkvv1.AdminClient) (*twinkvv1.OperationResponse, error) {
 				return admin.RecordBackupEvent(ctx, request)
 			})
@@ -137,28 +191,47 @@ func (g *globalFlags) fetchShardMap(ctx context.Context, endpoints rpc.Endpoints
 	return shardMap, nil
 }
 
+// addAsOfFlag adds --as-of as an RFC 3339 time.
+func addAsOfFlag(command *cobra.Command, usage string) *time.Time {
+	return command.Flags().Time("as-of", time.Time{}, []string{time.RFC3339}, usage+" (RFC 3339)")
+}
+
 func newRestoreCommand(globals *globalFlags) *cobra.Command {
 	command := &cobra.Command{
-		Use:   "restore DIRECTORY",
-		Short: "Write the keys and request IDs of a backup into an empty cluster of any size",
-		Args:  cobra.ExactArgs(1),
+		Use:   "restore DIRECTORY...",
+		Short: "Write a full backup, and its incremental backups, into an empty cluster of any size",
+		Args:  cobra.MinimumNArgs(1),
 	}
-	overwrite := command.Flags().Bool("overwrite", false, "accept a cluster that holds keys, and replace those that are in the backup")
-	discardRequestIDs := command.Flags().Bool("discard-request-ids", false,
+	var restore backup.RestoreOptions
+	flags := command.Flags()
+	flags.BoolVar(&restore.Overwrite, "overwrite", false, "accept a cluster that holds keys, and replace those that are in the backup")
+	flags.BoolVar(&restore.DiscardRequestIDs, "discard-request-ids", false,
 		"restore only the keys; a retry of a write that is in the backup then applies again")
-	command.RunE = addBackupFlags(command).makeRunner(globals, disk.OpenDirectoryReadOnly,
-		func(ctx context.Context, directory disk.FS, options backup.Options) (*backup.Summary, error) {
-			cluster, err := globals.makeBackupCluster(command)
+	flags.Uint64Var((*uint64)(&restore.KnownVersion), "known-version", 0,
+		"any version that the last lost cluster returned; the restored versions exceed all of that cluster's")
+	prefix := flags.String("prefix", "", "restore only the keys with this prefix")
+	asOf := addAsOfFlag(command, "restore the last snapshot at or before this time")
+	command.RunE = addBackupFlags(command, defaultWriteConcurrency).makeRunner(globals,
+		func(ctx context.Context, paths []string, options backup.Options) (*backup.Summary, error) {
+			restore.Options, restore.Prefix = options, []byte(*prefix)
+			if flags.Changed("as-of") {
+				restore.AsOf = asOf
+			}
+			var backups []*backup.Backup
+			for _, path := range paths {
+				opened, err := openBackup(path)
+				if err != nil {
+					return nil, err
+				}
+				defer opened.Close()
+				backups = append(backups, opened)
+			}
+			cluster, err := globals.connectBackupCluster(command)
 			if err != nil {
 				return nil, err
 			}
-			target, err := globals.connectClient(ctx)
-			if err != nil {
-				return nil, err
-			}
-			defer target.Close()
-			summary, err := backup.Restore(ctx, directory, cluster, target,
-				backup.RestoreOptions{Options: options, Overwrite: *overwrite, DiscardRequestIDs: *discardRequestIDs})
+			defer cluster.Client.Close()
+			summary, err := backup.Restore(ctx, backups, cluster, restore)
 			switch {
 			case errors.Is(err, backup.ErrNotEmpty):
 				err = fmt.Errorf("%w; --overwrite replaces existing keys", err)

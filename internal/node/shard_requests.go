@@ -1,6 +1,8 @@
 package node
 
 import (
+	"time"
+
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/node/partition"
@@ -23,10 +25,18 @@ func (n *Node) SubmitInTerm(minTerm uint32, request command.Request) {
 	n.partition.SubmitInTerm(minTerm, request)
 }
 
-// CaptureShard starts a linearizable read of a whole shard. deliver must close the snapshot.
-func (n *Node) CaptureShard(shard base.ShardID, deliver func(*kv.Snapshot, command.Code)) {
+// ReadAtSnapshot calls use with a view of shard that holds snapshot. use must close the view.
+func (n *Node) ReadAtSnapshot(
+	shard base.ShardID, snapshot base.Snapshot, use func(*kv.Snapshot) error, finish func(command.Code),
+) {
 	n.readClock()
-	n.partition.CaptureShard(shard, deliver)
+	n.partition.ReadAtSnapshot(shard, snapshot, use, finish)
+}
+
+// HoldHistory keeps the snapshots from oldest on readable for duration.
+func (n *Node) HoldHistory(oldest base.Epoch, duration time.Duration) {
+	n.readClock()
+	n.partition.HoldHistory(oldest, duration)
 }
 
 // StartVerification watches for the token in those shards that have a replica here, and returns their number.

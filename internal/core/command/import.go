@@ -16,6 +16,8 @@ type RequestRecord struct {
 	Fingerprint uint64
 	// Result has StatusApplied or StatusConditionFailed.
 	Result Result
+	// Epoch is that of the entry that produced Result. An import does not carry it.
+	Epoch base.Epoch
 }
 
 // AppendImport appends the encoding of a Command whose Imports are records.

@@ -29,6 +29,7 @@ type expiryState struct {
 	secondaryEpoch base.Epoch
 	// oldestRetained is the epoch of the oldest snapshot that is readable while there is disk space.
 	oldestRetained base.Epoch
+	holds          historyHolds
 	// The running step covers remainingCount more shards from nextShard. The next one starts at stepAt.
 	nextShard, remainingCount int
 	stepAt                    env.Instant
@@ -50,7 +51,7 @@ func (p *Partition) advanceHistoryExpiry() {
 	if own := p.GetSnapshotProgress().Snapshot; p.isInSecondarySite() && !own.IsZero() {
 		pinned = min(pinned, own.Epoch)
 	}
-	e.oldestRetained = min(byTime(p.settings.HistoryRetention), pinned)
+	e.oldestRetained = min(byTime(p.settings.HistoryRetention), pinned, e.holds.findOldestEpoch(p.now))
 	e.stepAt, e.remainingCount = env.Never, len(p.replicas)
 	switch level, shortRetention := p.space.usage.Level, min(p.settings.HistoryRetention, lowSpaceRetention); {
 	case level >= space.LevelFull:

@@ -23,8 +23,11 @@ func buildBackup(t require.TestingT) (*disk.Memory, *manifest, []*adminpb.Item) 
 		items = append(items, &adminpb.Item{Key: []byte(strconv.Itoa(index)), Value: bytes.Repeat([]byte{0xff}, 100*index), Version: 7})
 	}
 	directory := disk.NewMemory(rand.New(rand.NewPCG(1, 1)))
-	m := &manifest{Summary: Summary{FormatVersion: FormatVersion, ShardCount: 2}}
-	for shard, responses := range [][]*adminpb.CopyShardResponse{{{Index: 1}}, {{Index: 9, Items: items[:1]}, {Index: 9, Items: items[1:]}}} {
+	m := &manifest{Summary: Summary{FormatVersion: FormatVersion, ShardCount: 2, Snapshot: makeSnapshot(1).String()}}
+	summary := &adminpb.CopySummary{Version: 9}
+	for shard, responses := range [][]*adminpb.CopyShardResponse{
+		{{Summary: summary}}, {{Items: items[:1]}, {Items: items[1:], Summary: summary}},
+	} {
 		entry, err := writeShardFile(directory, shard, func() (response *adminpb.CopyShardResponse, err error) {
 			if len(responses) == 0 {
 				return nil, io.EOF
@@ -40,17 +43,25 @@ func buildBackup(t require.TestingT) (*disk.Memory, *manifest, []*adminpb.Item) 
 	return directory, m, items
 }
 
+func verifyDirectory(t *testing.T, directory disk.FS) (*Summary, error) {
+	backup, err := Open("backup", directory)
+	if err != nil {
+		return nil, err
+	}
+	return backup.Verify(t.Context(), testOptions)
+}
+
 func TestBackupSurvivesPowerLoss(t *testing.T) {
 	directory, m, expected := buildBackup(t)
 	directory.Crash()
-	summary, err := Verify(t.Context(), directory, testOptions)
+	summary, err := verifyDirectory(t, directory)
 	require.NoError(t, err)
 	require.Equal(t, []int64{3, 303}, []int64{summary.KeyCount, summary.DataSize})
-	require.NoError(t, readShardFile(directory, 1, m.Shards[1], func(item *adminpb.Item) error {
+	for item, err := range (&Backup{directory: directory, manifest: m}).iterateItems(1) {
+		require.NoError(t, err)
 		require.True(t, proto.Equal(expected[0], item))
 		expected = expected[1:]
-		return nil
-	}))
+	}
 	require.Empty(t, expected)
 }
 
@@ -63,10 +74,19 @@ func TestVerifyDetectsDamage(t *testing.T) {
 		func(d *disk.Memory) error { return d.RemoveFile(name) },
 		func(d *disk.Memory) error { return d.RemoveFile(manifestName) },
 		func(d *disk.Memory) error { return disk.ReplaceFile(d, manifestName, []byte("{")) },
-		func(d *disk.Memory) error { return writeManifest(d, &manifest{m.Summary, m.Shards[:1]}) },
-		func(d *disk.Memory) error { return writeManifest(d, &manifest{m.Summary, make([]shardEntry, 2)}) },
+		func(d *disk.Memory) error {
+			return writeManifest(d, &manifest{Summary: m.Summary, Shards: m.Shards[:1]})
+		},
+		func(d *disk.Memory) error {
+			return writeManifest(d, &manifest{Summary: m.Summary, Shards: make([]shardEntry, 2)})
+		},
 		func(d *disk.Memory) error { return disk.ReplaceFile(d, name, append(bytes.Clone(data), 0)) },
 	}
+	manifestData, err := disk.ReadFile(original, manifestName)
+	require.NoError(t, err)
+	damages = append(damages, func(d *disk.Memory) error {
+		return disk.ReplaceFile(d, manifestName, bytes.Replace(manifestData, []byte(`"version": 9`), []byte(`"version": 8`), 1))
+	})
 	for offset := range data {
 		damages = append(damages,
 			func(d *disk.Memory) error { return disk.ReplaceFile(d, name, data[:offset]) },
@@ -78,7 +98,7 @@ func TestVerifyDetectsDamage(t *testing.T) {
 	for index, damage := range damages {
 		directory := original.Clone()
 		require.NoError(t, damage(directory))
-		_, err := Verify(t.Context(), directory, testOptions)
+		_, err := verifyDirectory(t, directory)
 		require.ErrorIs(t, err, ErrDamaged, "damage=%d", index)
 	}
 }
@@ -87,6 +107,6 @@ func TestVerifyRefusesNewerFormat(t *testing.T) {
 	directory, m, _ := buildBackup(t)
 	m.FormatVersion++
 	require.NoError(t, writeManifest(directory, m))
-	_, err := Verify(t.Context(), directory, testOptions)
+	_, err := verifyDirectory(t, directory)
 	require.ErrorContains(t, err, "format_version=3")
 }

@@ -23,7 +23,7 @@ func FuzzVerify(f *testing.F) {
 	f.Fuzz(func(t *testing.T, isManifest bool, data []byte) {
 		directory := original.Clone()
 		require.NoError(t, disk.ReplaceFile(directory, names[isManifest], data))
-		_, err := Verify(t.Context(), directory, testOptions)
+		_, err := verifyDirectory(t, directory)
 		if bytes.Equal(data, contents[isManifest]) {
 			require.NoError(t, err)
 		} else if !isManifest {

@@ -1,23 +1,27 @@
 // Package backup copies the keys and request IDs of a running cluster into a directory, and from there into any cluster.
 //
-// The copy of each shard is its state at one log index, so no transaction is split, and it holds every
-// write acknowledged before the backup started. Different shards are copied at different times. A directory
-// with a manifest is complete and durable. Restore checks every file before its first write.
+// A backup is one snapshot of all shards, which holds every write acknowledged before the backup started. An
+// incremental backup holds the changes since the snapshot of another backup. A directory with a manifest is complete and
+// durable. Restore checks every file that it needs before its first write. Revert returns keys to a snapshot in place.
 package backup
 
 import (
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"time"
 
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/server/adminpb"
 	"github.com/puvela/twinkv/internal/storage/disk"
 )
 
 const (
-	// FormatVersion is the version of the manifest and of the shard files. Version 1 has no request IDs and no
-	// shardEntry.Version.
+	// FormatVersion is the version of the manifest and of the shard files. Version 1 has only keys, which are
+	// not those of one snapshot.
 	FormatVersion = 2
 	manifestName  = "manifest.json"
 )
@@ -33,6 +37,15 @@ type Summary struct {
 	StartedAt     time.Time `json:"started_at"`
 	FinishedAt    time.Time `json:"finished_at"`
 	ShardCount    int       `json:"shard_count"`
+	// Snapshot is the token of the copied snapshot, and SnapshotTime its time.
+	Snapshot     string    `json:"snapshot,omitempty"`
+	SnapshotTime time.Time `json:"snapshot_time,omitzero"`
+	// BaseSnapshot is the Snapshot of the backup that an incremental backup continues.
+	BaseSnapshot string `json:"base_snapshot,omitempty"`
+	// ScannedShardCount counts the shards of an incremental backup whose history did not reach back to BaseSnapshot.
+	ScannedShardCount int `json:"scanned_shard_count"`
+	// PrimaryShardCount counts the shards that were read in the primary site.
+	PrimaryShardCount int `json:"primary_shard_count"`
 	Totals
 }
 
@@ -54,12 +67,24 @@ func (t *Totals) add(other Totals) {
 	t.RequestCount += other.RequestCount
 }
 
+func (t *Totals) addItem(item *adminpb.Item) {
+	if item.Request != nil {
+		t.RequestCount++
+		return
+	}
+	t.KeyCount++
+	t.DataSize += int64(len(item.Key) + len(item.Value))
+}
+
 // shardEntry describes the copy of one shard. A shard without keys and request IDs has no file and no checksum.
 type shardEntry struct {
-	Index uint64 `json:"index"`
-	// Version is that of the entry at Index.
-	Version uint64 `json:"version"`
-	SHA256  string `json:"sha256,omitempty"`
+	// Version, Content and OldestRequestEpoch are those of the adminpb.CopySummary.
+	Version            uint64              `json:"version"`
+	Content            adminpb.CopyContent `json:"content,omitempty"`
+	OldestRequestEpoch uint64              `json:"oldest_request_epoch,omitempty"`
+	// KeyVersion is the base_version of the next incremental backup.
+	KeyVersion uint64 `json:"key_version,omitempty"`
+	SHA256     string `json:"sha256,omitempty"`
 	Totals
 }
 
@@ -67,6 +92,29 @@ type manifest struct {
 	Summary
 	// Shards is indexed by shard.
 	Shards []shardEntry `json:"shards"`
+	// EarlierSnapshots are the tokens between BaseSnapshot and Snapshot, unless ScannedShardCount is positive.
+	EarlierSnapshots []string `json:"earlier_snapshots,omitempty"`
+	// Checksum is the result of computeChecksum.
+	Checksum string `json:"checksum,omitempty"`
+
+	// snapshots has the decoded EarlierSnapshots and Snapshot. It is empty in format version 1.
+	snapshots []base.Snapshot
+}
+
+// computeChecksum returns the SHA-256 of the compact JSON encoding of m without its Checksum.
+func (m *manifest) computeChecksum() (string, error) {
+	content := *m
+	content.Checksum = ""
+	data, err := json.Marshal(content)
+	return fmt.Sprintf("%x", sha256.Sum256(data)), err
+}
+
+// getSnapshot returns the zero value in format version 1.
+func (m *manifest) getSnapshot() base.Snapshot {
+	if len(m.snapshots) == 0 {
+		return base.Snapshot{}
+	}
+	return m.snapshots[len(m.snapshots)-1]
 }
 
 func (m *manifest) computeTotals() (totals Totals) {
@@ -76,7 +124,11 @@ func (m *manifest) computeTotals() (totals Totals) {
 	return totals
 }
 
-func writeManifest(directory disk.FS, m *manifest) error {
+func writeManifest(directory disk.FS, m *manifest) (err error) {
+	m.Checksum, err = m.computeChecksum()
+	if err != nil {
+		return err
+	}
 	data, err := json.MarshalIndent(m, "", " ")
 	if err != nil {
 		return err
@@ -104,6 +156,19 @@ func readManifest(directory disk.FS) (*manifest, error) {
 	}
 	if m.ShardCount < 1 || len(m.Shards) != m.ShardCount || m.computeTotals() != m.Totals {
 		return nil, fmt.Errorf("%w: the shards of %s do not add up to its totals", ErrDamaged, manifestName)
+	}
+	if m.FormatVersion == 1 && m.Checksum == "" {
+		return m, nil
+	}
+	if checksum, err := m.computeChecksum(); err != nil || checksum != m.Checksum {
+		return nil, fmt.Errorf("%w: %s has checksum=%s, expected %.64q", ErrDamaged, manifestName, checksum, m.Checksum)
+	}
+	for _, token := range slices.Concat(m.EarlierSnapshots, []string{m.Snapshot}) {
+		snapshot, err := base.ParseSnapshot(token)
+		if err != nil {
+			return nil, fmt.Errorf("%w: %s: %w", ErrDamaged, manifestName, err)
+		}
+		m.snapshots = append(m.snapshots, snapshot)
 	}
 	return m, nil
 }

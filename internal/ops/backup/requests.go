@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"slices"
 
 	"github.com/puvela/twinkv/internal/server/adminpb"
 )
@@ -30,7 +31,7 @@ func listTargetShards(sourceShard, sourceCount, targetCount int) (shards []int) 
 	return shards
 }
 
-func checkRequestCopies(m *manifest, targetCount int) error {
+func checkRequestCopies(m *Summary, targetCount int) error {
 	copyCount := len(listTargetShards(0, m.ShardCount, targetCount))
 	if copyCount <= maxCopiesPerRequest || m.RequestCount <= smallCopyCount/int64(copyCount) {
 		return nil
@@ -39,40 +40,25 @@ func checkRequestCopies(m *manifest, targetCount int) error {
 		ErrTooManyRequestCopies, m.ShardCount, targetCount, m.RequestCount, copyCount, maxCopiesPerRequest)
 }
 
-// restoreRequests imports the request IDs of one shard file.
+// restoreRequests imports the request IDs of one shard of the backup.
 func (r *restorer) restoreRequests(ctx context.Context, shard int) (Totals, error) {
-	entry := r.manifest.Shards[shard]
-	if entry.RequestCount == 0 {
-		return entry.Totals, nil
+	requests, err := r.chain.listRequests(shard)
+	if err != nil {
+		return Totals{}, err
 	}
-	var requests []*adminpb.Request
-	flushRequests := func() error {
-		for _, target := range listTargetShards(shard, r.manifest.ShardCount, r.target.GetShardCount()) {
-			if err := r.importRequests(ctx, target, requests); err != nil {
-				return err
+	for batch := range slices.Chunk(requests, maxBatchItemCount) {
+		for _, target := range listTargetShards(shard, r.summary.ShardCount, r.target.GetShardCount()) {
+			if err := r.importRequests(ctx, target, batch); err != nil {
+				return Totals{}, err
 			}
 		}
-		requests = nil
-		return nil
 	}
-	err := readShardFile(r.directory, shard, entry, func(item *adminpb.Item) error {
-		if item.Request != nil {
-			requests = append(requests, item.Request)
-		}
-		if len(requests) < maxBatchItemCount {
-			return nil
-		}
-		return flushRequests()
-	})
-	if err == nil && len(requests) > 0 {
-		err = flushRequests()
-	}
-	return entry.Totals, err
+	return Totals{RequestCount: int64(len(requests))}, nil
 }
 
 // importRequests commits requests, which may be empty, in a shard of the target and in a term of at least minTerm.
 func (r *restorer) importRequests(ctx context.Context, shard int, requests []*adminpb.Request) error {
-	return r.leaders.callLeader(ctx, shard, func(attempt *leaderAttempt) error {
+	return r.nodes.callLeader(ctx, shard, func(attempt *nodeAttempt) error {
 		_, err := attempt.client.ImportRequests(attempt.ctx,
 			&adminpb.ImportRequestsRequest{Target: attempt.target, MinTerm: r.minTerm, Requests: requests})
 		return err

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/topology"
 )
 
 const (
@@ -18,7 +19,7 @@ const (
 	maxRetryDelay = 2 * time.Second
 )
 
-// Options configures Create, Verify and Restore.
+// Options configures Create, Verify, Restore and Revert.
 type Options struct {
 	// Concurrency is the number of shard files in progress, at least 1.
 	Concurrency int
@@ -37,8 +38,24 @@ type Progress struct {
 	Totals
 }
 
-// runShards calls run for each shard, and stops at the first error.
-func (o *Options) runShards(ctx context.Context, phase string, shardCount int, run func(context.Context, int) (Totals, error)) error {
+// shardFunc processes one shard, and returns the totals of what it has processed.
+type shardFunc func(ctx context.Context, shard int) (Totals, error)
+
+// restrictToPrefix returns a function that calls run only for the shards that can hold a key with prefix.
+func restrictToPrefix(prefix []byte, shardCount int, run shardFunc) shardFunc {
+	_, hasTag := topology.FindTag(prefix)
+	return func(ctx context.Context, shard int) (Totals, error) {
+		if hasTag && shard != int(topology.ComputeShard(prefix, shardCount)) {
+			return Totals{}, nil
+		}
+		return run(ctx, shard)
+	}
+}
+
+// runShards returns the sum of the results of run for each shard. It stops at the first error.
+func (o *Options) runShards(
+	ctx context.Context, phase string, shardCount int, run shardFunc,
+) (Totals, error) {
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(o.Concurrency)
 	var mutex sync.Mutex
@@ -63,9 +80,9 @@ func (o *Options) runShards(ctx context.Context, phase string, shardCount int, r
 		})
 	}
 	if err := group.Wait(); err != nil {
-		return err
+		return Totals{}, err
 	}
-	return ctx.Err()
+	return progress.Totals, ctx.Err()
 }
 
 func (o *Options) makeLimiter() *rate.Limiter {

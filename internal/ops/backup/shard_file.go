@@ -9,6 +9,7 @@ import (
 	"hash"
 	"io"
 	"math"
+	"sync"
 
 	"github.com/klauspost/compress/zstd"
 	"google.golang.org/protobuf/encoding/protodelim"
@@ -23,7 +24,21 @@ const compressionWindowSize = 1 << 20
 
 func makeShardFileName(shard int) string { return fmt.Sprintf("shard-%06d.zst", shard) }
 
-// fileDigest computes the shardEntry of a file from its bytes and its items.
+// An encoder or a decoder allocates more than a small shard holds, so they are reused. With a concurrency of 1 they
+// start no goroutine. Their constructors fail only for invalid options.
+var (
+	encoderPool = sync.Pool{New: func() any {
+		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
+			zstd.WithWindowSize(compressionWindowSize))
+		return encoder
+	}}
+	decoderPool = sync.Pool{New: func() any {
+		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(compressionWindowSize))
+		return decoder
+	}}
+)
+
+// fileDigest computes the checksum and the totals of a file from its bytes and its items.
 type fileDigest struct {
 	hash hash.Hash
 	Totals
@@ -34,87 +49,84 @@ func (d *fileDigest) Write(data []byte) (int, error) {
 	return d.hash.Write(data)
 }
 
-func (d *fileDigest) addItem(item *adminpb.Item) {
-	if item.Request != nil {
-		d.RequestCount++
-		return
-	}
-	d.KeyCount++
-	d.DataSize += int64(len(item.Key) + len(item.Value))
+func (d *fileDigest) formatChecksum() string { return hex.EncodeToString(d.hash.Sum(nil)) }
+
+// receiveFunc returns the next response of an export. The last one has the summary.
+type receiveFunc func() (*adminpb.CopyShardResponse, error)
+
+func makeShardEntry(summary *adminpb.CopySummary) shardEntry {
+	return shardEntry{Version: summary.Version, Content: summary.Content, OldestRequestEpoch: summary.OldestRequestEpoch}
 }
 
-func (d *fileDigest) makeEntry(index, version uint64) shardEntry {
-	return shardEntry{Index: index, Version: version, SHA256: hex.EncodeToString(d.hash.Sum(nil)), Totals: d.Totals}
-}
-
-// writeShardFile durably stores the responses of receive, which ends with io.EOF.
-func writeShardFile(directory disk.FS, shard int, receive func() (*adminpb.CopyShardResponse, error)) (entry shardEntry, err error) {
+// writeShardFile durably stores the responses of receive.
+func writeShardFile(directory disk.FS, shard int, receive receiveFunc) (entry shardEntry, err error) {
 	response, err := receive()
 	if err != nil {
 		return entry, err
 	}
-	index, version := response.Index, response.Version
-	if len(response.Items) == 0 {
-		return shardEntry{Index: index, Version: version}, nil
+	if len(response.Items) == 0 && response.Summary != nil {
+		return makeShardEntry(response.Summary), nil
 	}
 	file, err := directory.CreateFile(makeShardFileName(shard))
 	if err != nil {
 		return entry, err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
-	digest := &fileDigest{hash: sha256.New()}
-	encoder, err := zstd.NewWriter(io.MultiWriter(io.NewOffsetWriter(file, 0), digest),
-		zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(compressionWindowSize))
-	for ; err == nil; response, err = receive() {
+	digest, encoder := &fileDigest{hash: sha256.New()}, encoderPool.Get().(*zstd.Encoder)
+	defer encoderPool.Put(encoder)
+	encoder.Reset(io.MultiWriter(io.NewOffsetWriter(file, 0), digest))
+	var keyVersion uint64
+	for {
 		for _, item := range response.Items {
 			digest.addItem(item)
+			keyVersion = max(keyVersion, item.Version)
 			if _, err := protodelim.MarshalTo(encoder, item); err != nil {
 				return entry, err
 			}
 		}
-	}
-	if !errors.Is(err, io.EOF) {
-		return entry, err
+		if response.Summary != nil {
+			break
+		}
+		if response, err = receive(); err != nil {
+			return entry, err
+		}
 	}
 	if err := encoder.Close(); err != nil {
 		return entry, err
 	}
-	return digest.makeEntry(index, version), file.Sync()
+	entry = makeShardEntry(response.Summary)
+	entry.KeyVersion, entry.SHA256, entry.Totals = keyVersion, digest.formatChecksum(), digest.Totals
+	return entry, file.Sync()
 }
 
-// readShardFile visits the items of a shard, and then compares the file with expected.
-func readShardFile(directory disk.FS, shard int, expected shardEntry, visit func(*adminpb.Item) error) error {
-	if expected.KeyCount == 0 && expected.RequestCount == 0 {
-		return nil
-	}
-	name := makeShardFileName(shard)
+// readShardFile visits the items of a file until visit returns false, and then compares the file with expected.
+func readShardFile(directory disk.FS, name string, expected shardEntry, visit func(*adminpb.Item) bool) error {
 	file, err := directory.OpenFile(name)
-	if err != nil {
-		return fmt.Errorf("%w: %w", ErrDamaged, err)
-	}
-	defer file.Close()
-	digest := &fileDigest{hash: sha256.New()}
-	decoder, err := zstd.NewReader(io.TeeReader(io.NewSectionReader(file, 0, math.MaxInt64), digest),
-		zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(compressionWindowSize))
 	if err != nil {
 		return err
 	}
-	defer decoder.Close()
+	defer file.Close()
+	digest, decoder := &fileDigest{hash: sha256.New()}, decoderPool.Get().(*zstd.Decoder)
+	defer decoderPool.Put(decoder)
+	if err := decoder.Reset(io.TeeReader(io.NewSectionReader(file, 0, math.MaxInt64), digest)); err != nil {
+		return err
+	}
 	for reader := bufio.NewReader(decoder); ; {
 		item := &adminpb.Item{}
-		if err := (protodelim.UnmarshalOptions{MaxSize: command.MaxRequestSize}).UnmarshalFrom(reader, item); errors.Is(err, io.EOF) {
+		err := protodelim.UnmarshalOptions{MaxSize: command.MaxRequestSize}.UnmarshalFrom(reader, item)
+		if errors.Is(err, io.EOF) {
 			break
 		} else if err != nil {
-			return fmt.Errorf("%w: %s: %w", ErrDamaged, name, err)
-		}
-		digest.addItem(item)
-		if err := visit(item); err != nil {
 			return err
 		}
+		digest.addItem(item)
+		if !visit(item) {
+			return nil
+		}
 	}
-	if actual := digest.makeEntry(expected.Index, expected.Version); actual != expected {
-		return fmt.Errorf("%w: %s has sha256=%s and %d keys, expected sha256=%s and %d keys",
-			ErrDamaged, name, actual.SHA256, actual.KeyCount, expected.SHA256, expected.KeyCount)
+	if digest.formatChecksum() != expected.SHA256 || digest.Totals != expected.Totals {
+		return fmt.Errorf("found sha256=%s and %d keys, expected sha256=%.64s and %d keys",
+			digest.formatChecksum(), digest.KeyCount, expected.SHA256, expected.KeyCount)
 	}
 	return nil
 }

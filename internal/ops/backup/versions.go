@@ -20,9 +20,11 @@ const laterPromotionCount = 3
 // Another cluster may have been restored from the same backup earlier, and be lost too. The term therefore also
 // grows with the time of the restore, by one million versions per second, which is more than a shard issues.
 // That offset wraps around after one generation's versions (203 days), so that versions stay below 2^53.
-func computeMinTerm(m *manifest, now time.Time) (uint32, error) {
+//
+// knownVersion replaces the versions of m if it is higher, so one version of the last cluster orders the two.
+func computeMinTerm(m *manifest, knownVersion base.Version, now time.Time) (uint32, error) {
 	// A manifest of format version 1 has no versions, and its cluster has never skipped a term.
-	highest := base.Version(max(m.Generation, 1)-1) * base.VersionsPerGeneration
+	highest := max(knownVersion, base.Version(max(m.Generation, 1)-1)*base.VersionsPerGeneration)
 	for _, entry := range m.Shards {
 		highest = max(highest, base.Version(entry.Version))
 	}
@@ -30,7 +32,7 @@ func computeMinTerm(m *manifest, now time.Time) (uint32, error) {
 	term := uint64(highest/base.VersionsPerTerm) + (laterPromotionCount+1)*termsPerGeneration
 	term += uint64(now.Unix()) % termsPerGeneration
 	if term > adminpb.MaxRestoreTerm {
-		return 0, fmt.Errorf("the backup's highest version=%d leaves no range of unused versions", highest)
+		return 0, fmt.Errorf("the highest known version=%d leaves no range of unused versions", highest)
 	}
 	return uint32(term), nil
 }

@@ -28,7 +28,7 @@ func TestRestoredVersionsExceedThoseOfTheLostCluster(t *testing.T) {
 			}
 			lost := computeVersion((generation+laterPromotionCount)*base.EpochsPerGeneration-1, 100_000, 1<<39)
 			var err error
-			term, err = computeMinTerm(m, time.Unix(rapid.Int64Range(0, 1<<33).Draw(t, "now"), 0))
+			term, err = computeMinTerm(m, 0, time.Unix(rapid.Int64Range(0, 1<<33).Draw(t, "now"), 0))
 			require.NoError(t, err)
 			require.Greater(t, computeVersion(0, 0, 1), lost)
 			require.Less(t, lost, base.Version(1<<53))
@@ -38,12 +38,12 @@ func TestRestoredVersionsExceedThoseOfTheLostCluster(t *testing.T) {
 
 func TestLaterRestoreOfOneBackupHasHigherVersions(t *testing.T) {
 	m, now := &manifest{Summary: Summary{Generation: 1}}, time.Unix(1_800_000_000, 0)
-	earlier, _ := computeMinTerm(m, now)
-	later, _ := computeMinTerm(m, now.Add(time.Hour))
+	earlier, _ := computeMinTerm(m, 0, now)
+	later, _ := computeMinTerm(m, 0, now.Add(time.Hour))
 	require.Equal(t, earlier+3600, later)
 
 	m.Shards = []shardEntry{{Version: 1 << 63}}
-	_, err := computeMinTerm(m, now)
+	_, err := computeMinTerm(m, 0, now)
 	require.ErrorContains(t, err, "no range of unused versions")
 }
 
@@ -61,6 +61,6 @@ func TestTargetShardsIncludeTheShardOfEveryKey(t *testing.T) {
 
 func TestRestoreRefusesExcessiveCopiesOfRequestIDs(t *testing.T) {
 	m := &manifest{Summary: Summary{ShardCount: 20_000, Totals: Totals{RequestCount: 50_000_000}}}
-	require.NoError(t, checkRequestCopies(m, 30_000))
-	require.ErrorIs(t, checkRequestCopies(m, 20_001), ErrTooManyRequestCopies)
+	require.NoError(t, checkRequestCopies(&m.Summary, 30_000))
+	require.ErrorIs(t, checkRequestCopies(&m.Summary, 20_001), ErrTooManyRequestCopies)
 }

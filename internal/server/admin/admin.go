@@ -8,6 +8,7 @@ import (
 	"context"
 	"log/slog"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
@@ -51,7 +52,8 @@ func NewService(thread Thread, machine *node.Node) *Service {
 func (s *Service) RegisterServices(server *grpc.Server, logger *slog.Logger) {
 	twinkvv1.RegisterAdminServer(server, s)
 	failoverpb.RegisterRecoveryServer(server, &failoverService{thread: s.thread, node: s.node, logger: logger})
-	adminpb.RegisterBackupServer(server, &backupService{thread: s.thread, node: s.node})
+	adminpb.RegisterBackupServer(server,
+		&backupService{thread: s.thread, node: s.node, exports: semaphore.NewWeighted(maxExportCount)})
 	adminpb.RegisterSalvageServer(server, &salvageService{admin: s})
 	adminpb.RegisterVerifierServer(server, &verifyService{thread: s.thread, node: s.node})
 }

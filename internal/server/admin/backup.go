@@ -2,8 +2,9 @@ package admin
 
 import (
 	"context"
-	"sync/atomic"
+	"slices"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -11,11 +12,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/node"
 	"github.com/puvela/twinkv/internal/server/adminpb"
-	"github.com/puvela/twinkv/internal/storage/kv"
 )
-
-// maxExportCount bounds the exports that one node runs at once, and so its open snapshots.
-const maxExportCount = 8
 
 // backupService implements adminpb.BackupServer on a storage node.
 type backupService struct {
@@ -23,49 +20,8 @@ type backupService struct {
 	thread Thread
 	node   *node.Node
 
-	exportCount atomic.Int32
-}
-
-// CopyShard implements adminpb.BackupServer.
-func (s *backupService) CopyShard(request *adminpb.ShardTarget, stream adminpb.Backup_CopyShardServer) error {
-	defer s.exportCount.Add(-1)
-	if s.exportCount.Add(1) > maxExportCount {
-		return status.Errorf(codes.Unavailable, "%d exports are running already", maxExportCount)
-	}
-	snapshot, err := s.captureShard(stream.Context(), request)
-	if err != nil {
-		return err
-	}
-	defer snapshot.Close()
-	applied := snapshot.GetMeta()
-	sendItems := func(items []*adminpb.Item) error {
-		version := base.ComputeVersion(applied.Term, applied.Index)
-		return stream.Send(&adminpb.CopyShardResponse{Index: uint64(applied.Index), Version: uint64(version),
-			Items: items})
-	}
-	// The last page of keys shares its response with request IDs, so only an empty shard starts with an empty response.
-	var items []*adminpb.Item
-	for page, err := range snapshot.IteratePages(nil) {
-		if err == nil && len(items) > 0 {
-			items, err = nil, sendItems(items)
-		}
-		if err != nil {
-			return status.Errorf(codes.Unavailable, "copy the keys of shard=%d: %v", request.Shard, err)
-		}
-		for _, item := range page {
-			items = append(items, &adminpb.Item{Key: item.Key, Value: item.Value, Version: uint64(item.Version)})
-		}
-	}
-	for record, err := range snapshot.IterateRequests() {
-		if err == nil && len(items) >= command.MaxPageItemCount {
-			items, err = nil, sendItems(items)
-		}
-		if err != nil {
-			return status.Errorf(codes.Unavailable, "copy the request IDs of shard=%d: %v", request.Shard, err)
-		}
-		items = append(items, adminpb.EncodeRequest(record))
-	}
-	return sendItems(items)
+	// exports has maxExportCount units.
+	exports *semaphore.Weighted
 }
 
 // checkTarget runs on the node's thread.
@@ -112,43 +68,75 @@ func (s *backupService) ImportRequests(
 	if err := command.DecodeCommand(encoded, &command.Command{}); err != nil {
 		return nil, status.Errorf(codes.InvalidArgument, "a request has an invalid id or failed_condition: %v", err)
 	}
-	failure, err := awaitResult(ctx, s.thread, func(done func(error)) {
-		if err := s.checkTarget(request.Target); err != nil {
-			done(err)
-			return
-		}
+	return &adminpb.ImportRequestsResponse{}, s.awaitTarget(ctx, request.Target, func(done func(error)) {
 		s.node.SubmitInTerm(request.MinTerm,
 			command.Request{Shard: base.ShardID(request.Target.Shard), Command: encoded,
 				Responder: importResponder(done)})
 	})
-	if err != nil {
-		return nil, status.Error(codes.Unavailable, err.Error())
-	}
-	return &adminpb.ImportRequestsResponse{}, failure
 }
 
-func (s *backupService) captureShard(ctx context.Context, request *adminpb.ShardTarget) (*kv.Snapshot, error) {
-	type capture struct {
-		snapshot *kv.Snapshot
-		err      error
+// HoldHistory implements adminpb.BackupServer.
+func (s *backupService) HoldHistory(
+	ctx context.Context, request *adminpb.HoldHistoryRequest,
+) (*adminpb.HoldHistoryResponse, error) {
+	snapshot, err := base.ParseSnapshot(request.Snapshot)
+	if err != nil {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
-	// The wait ignores cancellation, so that no snapshot is left open. The node answers within max_write_stall.
-	result, err := awaitResult(context.WithoutCancel(ctx), s.thread, func(done func(capture)) {
-		if err := s.checkTarget(request); err != nil {
-			done(capture{err: err})
+	target := &adminpb.ShardTarget{ClusterId: uint64(snapshot.Cluster), Generation: uint32(snapshot.Generation)}
+	return &adminpb.HoldHistoryResponse{}, s.awaitTarget(ctx, target, func(done func(error)) {
+		s.node.HoldHistory(snapshot.Epoch, adminpb.HistoryHoldDuration)
+		done(nil)
+	})
+}
+
+// ListSnapshots implements adminpb.BackupServer.
+func (s *backupService) ListSnapshots(
+	ctx context.Context, request *adminpb.CopyShardRequest,
+) (*adminpb.ListSnapshotsResponse, error) {
+	interval, err := parseInterval(request)
+	if err != nil {
+		return nil, err
+	}
+	response := &adminpb.ListSnapshotsResponse{}
+	var snapshots []base.Snapshot
+	err = s.awaitTarget(ctx, request.Target, func(done func(error)) {
+		catalog := s.node.GetSnapshotCatalog()
+		if catalog.GetNewest().Epoch < interval.last.Epoch {
+			done(status.Errorf(codes.Unavailable, "node does not know snapshot=%s yet", interval.last))
 			return
 		}
-		s.node.CaptureShard(base.ShardID(request.Shard), func(snapshot *kv.Snapshot, code command.Code) {
-			if code != command.CodeOK {
-				done(capture{err: status.Errorf(codes.Unavailable, "node cannot read shard=%d as its leader (code=%d)",
-					request.Shard, code)})
-				return
-			}
-			done(capture{snapshot: snapshot})
-		})
+		found := catalog.FindByEpoch(interval.last.Epoch - 1)
+		for ; found.Epoch > interval.first.Epoch; found = catalog.FindByEpoch(found.Epoch - 1) {
+			snapshots = append(snapshots, found)
+		}
+		if found.Epoch == interval.first.Epoch && found != interval.first {
+			// Every node that knew the epoch was lost, and it was used again.
+			done(status.Errorf(codes.FailedPrecondition, "the cluster has lost base snapshot=%s", interval.first))
+			return
+		}
+		done(nil)
 	})
 	if err != nil {
-		return nil, status.Error(codes.Unavailable, err.Error())
+		return nil, err
 	}
-	return result.snapshot, result.err
+	for _, snapshot := range slices.Backward(snapshots) {
+		response.Snapshots = append(response.Snapshots, snapshot.String())
+	}
+	return response, nil
+}
+
+// awaitTarget runs start on the node's thread if the node serves target, and returns the argument of done.
+func (s *backupService) awaitTarget(ctx context.Context, target *adminpb.ShardTarget, start func(done func(error))) error {
+	failure, err := awaitResult(ctx, s.thread, func(done func(error)) {
+		if err := s.checkTarget(target); err != nil {
+			done(err)
+			return
+		}
+		start(done)
+	})
+	if err != nil {
+		return status.Error(codes.Unavailable, err.Error())
+	}
+	return failure
 }

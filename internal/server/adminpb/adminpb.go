@@ -15,6 +15,8 @@ const (
 	MaxImportedRequestCount = 1000
 	// MaxRestoreTerm bounds ImportRequestsRequest.MinTerm. It leaves 2^24 elections before 32 bits overflow.
 	MaxRestoreTerm = math.MaxUint32 - 1<<24
+	// HistoryHoldDuration is how long one call of HoldHistory lasts.
+	HistoryHoldDuration = time.Minute
 	// MaxRoundShardCount bounds ComputeChecksumsRequest.Shards.
 	MaxRoundShardCount = 4096
 	// MaxApplyTimeout bounds ComputeChecksumsRequest.ApplyTimeoutMs.
@@ -28,7 +30,7 @@ func EncodeRequest(record command.RequestRecord) *Item {
 	if record.Result.Status == command.StatusConditionFailed {
 		request.FailedCondition = new(uint32(record.Result.FailedCondition))
 	}
-	return &Item{Request: request}
+	return &Item{Request: request, Epoch: uint64(record.Epoch)}
 }
 
 // DecodeRequest converts request.

@@ -21,6 +21,110 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type CopyContent int32
+
+const (
+	// Every key with its value, and every request ID.
+	CopyContent_COPY_CONTENT_FULL CopyContent = 0
+	// Every key, and the values and request IDs that base_snapshot lacks.
+	CopyContent_COPY_CONTENT_KEYS CopyContent = 1
+	// An item for each key and epoch with a change since base_snapshot, and the request IDs that base_snapshot lacks.
+	CopyContent_COPY_CONTENT_REVISIONS CopyContent = 2
+)
+
+// Enum value maps for CopyContent.
+var (
+	CopyContent_name = map[int32]string{
+		0: "COPY_CONTENT_FULL",
+		1: "COPY_CONTENT_KEYS",
+		2: "COPY_CONTENT_REVISIONS",
+	}
+	CopyContent_value = map[string]int32{
+		"COPY_CONTENT_FULL":      0,
+		"COPY_CONTENT_KEYS":      1,
+		"COPY_CONTENT_REVISIONS": 2,
+	}
+)
+
+func (x CopyContent) Enum() *CopyContent {
+	p := new(CopyContent)
+	*p = x
+	return p
+}
+
+func (x CopyContent) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (CopyContent) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_server_adminpb_backup_proto_enumTypes[0].Descriptor()
+}
+
+func (CopyContent) Type() protoreflect.EnumType {
+	return &file_internal_server_adminpb_backup_proto_enumTypes[0]
+}
+
+func (x CopyContent) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use CopyContent.Descriptor instead.
+func (CopyContent) EnumDescriptor() ([]byte, []int) {
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{0}
+}
+
+type ItemKind int32
+
+const (
+	// The key has value.
+	ItemKind_ITEM_KIND_VALUE ItemKind = 0
+	// The key does not exist.
+	ItemKind_ITEM_KIND_ABSENT ItemKind = 1
+	// The key has the value that it has, with the same version, at base_snapshot.
+	ItemKind_ITEM_KIND_UNCHANGED ItemKind = 2
+)
+
+// Enum value maps for ItemKind.
+var (
+	ItemKind_name = map[int32]string{
+		0: "ITEM_KIND_VALUE",
+		1: "ITEM_KIND_ABSENT",
+		2: "ITEM_KIND_UNCHANGED",
+	}
+	ItemKind_value = map[string]int32{
+		"ITEM_KIND_VALUE":     0,
+		"ITEM_KIND_ABSENT":    1,
+		"ITEM_KIND_UNCHANGED": 2,
+	}
+)
+
+func (x ItemKind) Enum() *ItemKind {
+	p := new(ItemKind)
+	*p = x
+	return p
+}
+
+func (x ItemKind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ItemKind) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_server_adminpb_backup_proto_enumTypes[1].Descriptor()
+}
+
+func (ItemKind) Type() protoreflect.EnumType {
+	return &file_internal_server_adminpb_backup_proto_enumTypes[1]
+}
+
+func (x ItemKind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ItemKind.Descriptor instead.
+func (ItemKind) EnumDescriptor() ([]byte, []int) {
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{1}
+}
+
 type ShardTarget struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The node refuses the call if it belongs to another cluster or generation.
@@ -82,19 +186,97 @@ func (x *ShardTarget) GetShard() uint32 {
 	return 0
 }
 
+type CopyShardRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Target *ShardTarget           `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
+	// A token.
+	Snapshot string `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// The token of an earlier snapshot. If it is set, CopyShard omits the values and request IDs that this one has.
+	BaseSnapshot string `protobuf:"bytes,3,opt,name=base_snapshot,json=baseSnapshot,proto3" json:"base_snapshot,omitempty"`
+	// For CopyShard: at least the version of each of the shard's keys at base_snapshot, and below all later versions.
+	BaseVersion uint64 `protobuf:"varint,4,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
+	// For ListDifferences: selects the keys.
+	Prefix        []byte `protobuf:"bytes,5,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyShardRequest) Reset() {
+	*x = CopyShardRequest{}
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyShardRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyShardRequest) ProtoMessage() {}
+
+func (x *CopyShardRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyShardRequest.ProtoReflect.Descriptor instead.
+func (*CopyShardRequest) Descriptor() ([]byte, []int) {
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *CopyShardRequest) GetTarget() *ShardTarget {
+	if x != nil {
+		return x.Target
+	}
+	return nil
+}
+
+func (x *CopyShardRequest) GetSnapshot() string {
+	if x != nil {
+		return x.Snapshot
+	}
+	return ""
+}
+
+func (x *CopyShardRequest) GetBaseSnapshot() string {
+	if x != nil {
+		return x.BaseSnapshot
+	}
+	return ""
+}
+
+func (x *CopyShardRequest) GetBaseVersion() uint64 {
+	if x != nil {
+		return x.BaseVersion
+	}
+	return 0
+}
+
+func (x *CopyShardRequest) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
 type CopyShardResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Items []*Item                `protobuf:"bytes,2,rep,name=items,proto3" json:"items,omitempty"`
-	// The version of the entry at index. The shard has issued no higher one up to that entry.
-	Version       uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Items         []*Item                `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
+	Summary       *CopySummary           `protobuf:"bytes,2,opt,name=summary,proto3" json:"summary,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CopyShardResponse) Reset() {
 	*x = CopyShardResponse{}
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[1]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -106,7 +288,7 @@ func (x *CopyShardResponse) String() string {
 func (*CopyShardResponse) ProtoMessage() {}
 
 func (x *CopyShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[1]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -119,14 +301,7 @@ func (x *CopyShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyShardResponse.ProtoReflect.Descriptor instead.
 func (*CopyShardResponse) Descriptor() ([]byte, []int) {
-	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *CopyShardResponse) GetIndex() uint64 {
-	if x != nil {
-		return x.Index
-	}
-	return 0
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *CopyShardResponse) GetItems() []*Item {
@@ -136,27 +311,217 @@ func (x *CopyShardResponse) GetItems() []*Item {
 	return nil
 }
 
-func (x *CopyShardResponse) GetVersion() uint64 {
+func (x *CopyShardResponse) GetSummary() *CopySummary {
+	if x != nil {
+		return x.Summary
+	}
+	return nil
+}
+
+type CopySummary struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The version of the replica's last applied entry. No key of the snapshot has a higher one.
+	Version uint64      `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Content CopyContent `protobuf:"varint,2,opt,name=content,proto3,enum=twinkv.backup.CopyContent" json:"content,omitempty"`
+	// The request IDs of earlier epochs have expired.
+	OldestRequestEpoch uint64 `protobuf:"varint,3,opt,name=oldest_request_epoch,json=oldestRequestEpoch,proto3" json:"oldest_request_epoch,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *CopySummary) Reset() {
+	*x = CopySummary{}
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopySummary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopySummary) ProtoMessage() {}
+
+func (x *CopySummary) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopySummary.ProtoReflect.Descriptor instead.
+func (*CopySummary) Descriptor() ([]byte, []int) {
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *CopySummary) GetVersion() uint64 {
 	if x != nil {
 		return x.Version
 	}
 	return 0
 }
 
-// Item is a key, or has only request.
-type Item struct {
+func (x *CopySummary) GetContent() CopyContent {
+	if x != nil {
+		return x.Content
+	}
+	return CopyContent_COPY_CONTENT_FULL
+}
+
+func (x *CopySummary) GetOldestRequestEpoch() uint64 {
+	if x != nil {
+		return x.OldestRequestEpoch
+	}
+	return 0
+}
+
+type ListSnapshotsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Tokens, in the order of their epochs.
+	Snapshots     []string `protobuf:"bytes,1,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListSnapshotsResponse) Reset() {
+	*x = ListSnapshotsResponse{}
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSnapshotsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSnapshotsResponse) ProtoMessage() {}
+
+func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
+func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ListSnapshotsResponse) GetSnapshots() []string {
+	if x != nil {
+		return x.Snapshots
+	}
+	return nil
+}
+
+type HoldHistoryRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
-	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
-	Request       *Request               `protobuf:"bytes,4,opt,name=request,proto3" json:"request,omitempty"`
+	Snapshot      string                 `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HoldHistoryRequest) Reset() {
+	*x = HoldHistoryRequest{}
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HoldHistoryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HoldHistoryRequest) ProtoMessage() {}
+
+func (x *HoldHistoryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HoldHistoryRequest.ProtoReflect.Descriptor instead.
+func (*HoldHistoryRequest) Descriptor() ([]byte, []int) {
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *HoldHistoryRequest) GetSnapshot() string {
+	if x != nil {
+		return x.Snapshot
+	}
+	return ""
+}
+
+type HoldHistoryResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HoldHistoryResponse) Reset() {
+	*x = HoldHistoryResponse{}
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HoldHistoryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HoldHistoryResponse) ProtoMessage() {}
+
+func (x *HoldHistoryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HoldHistoryResponse.ProtoReflect.Descriptor instead.
+func (*HoldHistoryResponse) Descriptor() ([]byte, []int) {
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{6}
+}
+
+// Item is a key, or has only request and epoch.
+type Item struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Key     []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value   []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	Version uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	Request *Request               `protobuf:"bytes,4,opt,name=request,proto3" json:"request,omitempty"`
+	// The item belongs to the snapshots with a higher epoch. A key has one only with COPY_CONTENT_REVISIONS.
+	Epoch         uint64   `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Kind          ItemKind `protobuf:"varint,6,opt,name=kind,proto3,enum=twinkv.backup.ItemKind" json:"kind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[2]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -168,7 +533,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[2]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -181,7 +546,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{2}
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Item) GetKey() []byte {
@@ -212,6 +577,20 @@ func (x *Item) GetRequest() *Request {
 	return nil
 }
 
+func (x *Item) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Item) GetKind() ItemKind {
+	if x != nil {
+		return x.Kind
+	}
+	return ItemKind_ITEM_KIND_VALUE
+}
+
 // Request is the first result of a request ID.
 type Request struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -228,7 +607,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[3]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -240,7 +619,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[3]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -253,7 +632,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{3}
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Request) GetId() []byte {
@@ -296,7 +675,7 @@ type ImportRequestsRequest struct {
 
 func (x *ImportRequestsRequest) Reset() {
 	*x = ImportRequestsRequest{}
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[4]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -308,7 +687,7 @@ func (x *ImportRequestsRequest) String() string {
 func (*ImportRequestsRequest) ProtoMessage() {}
 
 func (x *ImportRequestsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[4]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -321,7 +700,7 @@ func (x *ImportRequestsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRequestsRequest.ProtoReflect.Descriptor instead.
 func (*ImportRequestsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{4}
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ImportRequestsRequest) GetTarget() *ShardTarget {
@@ -353,7 +732,7 @@ type ImportRequestsResponse struct {
 
 func (x *ImportRequestsResponse) Reset() {
 	*x = ImportRequestsResponse{}
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[5]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -365,7 +744,7 @@ func (x *ImportRequestsResponse) String() string {
 func (*ImportRequestsResponse) ProtoMessage() {}
 
 func (x *ImportRequestsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[5]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -378,7 +757,7 @@ func (x *ImportRequestsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRequestsResponse.ProtoReflect.Descriptor instead.
 func (*ImportRequestsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{5}
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{10}
 }
 
 var File_internal_server_adminpb_backup_proto protoreflect.FileDescriptor
@@ -392,16 +771,32 @@ const file_internal_server_adminpb_backup_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x02 \x01(\rR\n" +
 	"generation\x12\x14\n" +
-	"\x05shard\x18\x03 \x01(\rR\x05shard\"n\n" +
-	"\x11CopyShardResponse\x12\x14\n" +
-	"\x05index\x18\x01 \x01(\x04R\x05index\x12)\n" +
-	"\x05items\x18\x02 \x03(\v2\x13.twinkv.backup.ItemR\x05items\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"z\n" +
+	"\x05shard\x18\x03 \x01(\rR\x05shard\"\xc2\x01\n" +
+	"\x10CopyShardRequest\x122\n" +
+	"\x06target\x18\x01 \x01(\v2\x1a.twinkv.backup.ShardTargetR\x06target\x12\x1a\n" +
+	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\x12#\n" +
+	"\rbase_snapshot\x18\x03 \x01(\tR\fbaseSnapshot\x12!\n" +
+	"\fbase_version\x18\x04 \x01(\x04R\vbaseVersion\x12\x16\n" +
+	"\x06prefix\x18\x05 \x01(\fR\x06prefix\"t\n" +
+	"\x11CopyShardResponse\x12)\n" +
+	"\x05items\x18\x01 \x03(\v2\x13.twinkv.backup.ItemR\x05items\x124\n" +
+	"\asummary\x18\x02 \x01(\v2\x1a.twinkv.backup.CopySummaryR\asummary\"\x8f\x01\n" +
+	"\vCopySummary\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x124\n" +
+	"\acontent\x18\x02 \x01(\x0e2\x1a.twinkv.backup.CopyContentR\acontent\x120\n" +
+	"\x14oldest_request_epoch\x18\x03 \x01(\x04R\x12oldestRequestEpoch\"5\n" +
+	"\x15ListSnapshotsResponse\x12\x1c\n" +
+	"\tsnapshots\x18\x01 \x03(\tR\tsnapshots\"0\n" +
+	"\x12HoldHistoryRequest\x12\x1a\n" +
+	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\"\x15\n" +
+	"\x13HoldHistoryResponse\"\xbd\x01\n" +
 	"\x04Item\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x120\n" +
-	"\arequest\x18\x04 \x01(\v2\x16.twinkv.backup.RequestR\arequest\"\x9a\x01\n" +
+	"\arequest\x18\x04 \x01(\v2\x16.twinkv.backup.RequestR\arequest\x12\x14\n" +
+	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x12+\n" +
+	"\x04kind\x18\x06 \x01(\x0e2\x17.twinkv.backup.ItemKindR\x04kind\"\x9a\x01\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\x12\x18\n" +
@@ -412,9 +807,20 @@ const file_internal_server_adminpb_backup_proto_rawDesc = "" +
 	"\x06target\x18\x01 \x01(\v2\x1a.twinkv.backup.ShardTargetR\x06target\x12\x19\n" +
 	"\bmin_term\x18\x02 \x01(\rR\aminTerm\x122\n" +
 	"\brequests\x18\x03 \x03(\v2\x16.twinkv.backup.RequestR\brequests\"\x18\n" +
-	"\x16ImportRequestsResponse2\xb4\x01\n" +
-	"\x06Backup\x12K\n" +
-	"\tCopyShard\x12\x1a.twinkv.backup.ShardTarget\x1a .twinkv.backup.CopyShardResponse0\x01\x12]\n" +
+	"\x16ImportRequestsResponse*W\n" +
+	"\vCopyContent\x12\x15\n" +
+	"\x11COPY_CONTENT_FULL\x10\x00\x12\x15\n" +
+	"\x11COPY_CONTENT_KEYS\x10\x01\x12\x1a\n" +
+	"\x16COPY_CONTENT_REVISIONS\x10\x02*N\n" +
+	"\bItemKind\x12\x13\n" +
+	"\x0fITEM_KIND_VALUE\x10\x00\x12\x14\n" +
+	"\x10ITEM_KIND_ABSENT\x10\x01\x12\x17\n" +
+	"\x13ITEM_KIND_UNCHANGED\x10\x022\xbf\x03\n" +
+	"\x06Backup\x12P\n" +
+	"\tCopyShard\x12\x1f.twinkv.backup.CopyShardRequest\x1a .twinkv.backup.CopyShardResponse0\x01\x12V\n" +
+	"\x0fListDifferences\x12\x1f.twinkv.backup.CopyShardRequest\x1a .twinkv.backup.CopyShardResponse0\x01\x12V\n" +
+	"\rListSnapshots\x12\x1f.twinkv.backup.CopyShardRequest\x1a$.twinkv.backup.ListSnapshotsResponse\x12T\n" +
+	"\vHoldHistory\x12!.twinkv.backup.HoldHistoryRequest\x1a\".twinkv.backup.HoldHistoryResponse\x12]\n" +
 	"\x0eImportRequests\x12$.twinkv.backup.ImportRequestsRequest\x1a%.twinkv.backup.ImportRequestsResponseB2Z0github.com/puvela/twinkv/internal/server/adminpbb\x06proto3"
 
 var (
@@ -429,29 +835,47 @@ func file_internal_server_adminpb_backup_proto_rawDescGZIP() []byte {
 	return file_internal_server_adminpb_backup_proto_rawDescData
 }
 
-var file_internal_server_adminpb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_server_adminpb_backup_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_internal_server_adminpb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_server_adminpb_backup_proto_goTypes = []any{
-	(*ShardTarget)(nil),            // 0: twinkv.backup.ShardTarget
-	(*CopyShardResponse)(nil),      // 1: twinkv.backup.CopyShardResponse
-	(*Item)(nil),                   // 2: twinkv.backup.Item
-	(*Request)(nil),                // 3: twinkv.backup.Request
-	(*ImportRequestsRequest)(nil),  // 4: twinkv.backup.ImportRequestsRequest
-	(*ImportRequestsResponse)(nil), // 5: twinkv.backup.ImportRequestsResponse
+	(CopyContent)(0),               // 0: twinkv.backup.CopyContent
+	(ItemKind)(0),                  // 1: twinkv.backup.ItemKind
+	(*ShardTarget)(nil),            // 2: twinkv.backup.ShardTarget
+	(*CopyShardRequest)(nil),       // 3: twinkv.backup.CopyShardRequest
+	(*CopyShardResponse)(nil),      // 4: twinkv.backup.CopyShardResponse
+	(*CopySummary)(nil),            // 5: twinkv.backup.CopySummary
+	(*ListSnapshotsResponse)(nil),  // 6: twinkv.backup.ListSnapshotsResponse
+	(*HoldHistoryRequest)(nil),     // 7: twinkv.backup.HoldHistoryRequest
+	(*HoldHistoryResponse)(nil),    // 8: twinkv.backup.HoldHistoryResponse
+	(*Item)(nil),                   // 9: twinkv.backup.Item
+	(*Request)(nil),                // 10: twinkv.backup.Request
+	(*ImportRequestsRequest)(nil),  // 11: twinkv.backup.ImportRequestsRequest
+	(*ImportRequestsResponse)(nil), // 12: twinkv.backup.ImportRequestsResponse
 }
 var file_internal_server_adminpb_backup_proto_depIdxs = []int32{
-	2, // 0: twinkv.backup.CopyShardResponse.items:type_name -> twinkv.backup.Item
-	3, // 1: twinkv.backup.Item.request:type_name -> twinkv.backup.Request
-	0, // 2: twinkv.backup.ImportRequestsRequest.target:type_name -> twinkv.backup.ShardTarget
-	3, // 3: twinkv.backup.ImportRequestsRequest.requests:type_name -> twinkv.backup.Request
-	0, // 4: twinkv.backup.Backup.CopyShard:input_type -> twinkv.backup.ShardTarget
-	4, // 5: twinkv.backup.Backup.ImportRequests:input_type -> twinkv.backup.ImportRequestsRequest
-	1, // 6: twinkv.backup.Backup.CopyShard:output_type -> twinkv.backup.CopyShardResponse
-	5, // 7: twinkv.backup.Backup.ImportRequests:output_type -> twinkv.backup.ImportRequestsResponse
-	6, // [6:8] is the sub-list for method output_type
-	4, // [4:6] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	2,  // 0: twinkv.backup.CopyShardRequest.target:type_name -> twinkv.backup.ShardTarget
+	9,  // 1: twinkv.backup.CopyShardResponse.items:type_name -> twinkv.backup.Item
+	5,  // 2: twinkv.backup.CopyShardResponse.summary:type_name -> twinkv.backup.CopySummary
+	0,  // 3: twinkv.backup.CopySummary.content:type_name -> twinkv.backup.CopyContent
+	10, // 4: twinkv.backup.Item.request:type_name -> twinkv.backup.Request
+	1,  // 5: twinkv.backup.Item.kind:type_name -> twinkv.backup.ItemKind
+	2,  // 6: twinkv.backup.ImportRequestsRequest.target:type_name -> twinkv.backup.ShardTarget
+	10, // 7: twinkv.backup.ImportRequestsRequest.requests:type_name -> twinkv.backup.Request
+	3,  // 8: twinkv.backup.Backup.CopyShard:input_type -> twinkv.backup.CopyShardRequest
+	3,  // 9: twinkv.backup.Backup.ListDifferences:input_type -> twinkv.backup.CopyShardRequest
+	3,  // 10: twinkv.backup.Backup.ListSnapshots:input_type -> twinkv.backup.CopyShardRequest
+	7,  // 11: twinkv.backup.Backup.HoldHistory:input_type -> twinkv.backup.HoldHistoryRequest
+	11, // 12: twinkv.backup.Backup.ImportRequests:input_type -> twinkv.backup.ImportRequestsRequest
+	4,  // 13: twinkv.backup.Backup.CopyShard:output_type -> twinkv.backup.CopyShardResponse
+	4,  // 14: twinkv.backup.Backup.ListDifferences:output_type -> twinkv.backup.CopyShardResponse
+	6,  // 15: twinkv.backup.Backup.ListSnapshots:output_type -> twinkv.backup.ListSnapshotsResponse
+	8,  // 16: twinkv.backup.Backup.HoldHistory:output_type -> twinkv.backup.HoldHistoryResponse
+	12, // 17: twinkv.backup.Backup.ImportRequests:output_type -> twinkv.backup.ImportRequestsResponse
+	13, // [13:18] is the sub-list for method output_type
+	8,  // [8:13] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_server_adminpb_backup_proto_init() }
@@ -459,19 +883,20 @@ func file_internal_server_adminpb_backup_proto_init() {
 	if File_internal_server_adminpb_backup_proto != nil {
 		return
 	}
-	file_internal_server_adminpb_backup_proto_msgTypes[3].OneofWrappers = []any{}
+	file_internal_server_adminpb_backup_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_server_adminpb_backup_proto_rawDesc), len(file_internal_server_adminpb_backup_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   6,
+			NumEnums:      2,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_internal_server_adminpb_backup_proto_goTypes,
 		DependencyIndexes: file_internal_server_adminpb_backup_proto_depIdxs,
+		EnumInfos:         file_internal_server_adminpb_backup_proto_enumTypes,
 		MessageInfos:      file_internal_server_adminpb_backup_proto_msgTypes,
 	}.Build()
 	File_internal_server_adminpb_backup_proto = out.File

@@ -19,20 +19,31 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Backup_CopyShard_FullMethodName      = "/twinkv.backup.Backup/CopyShard"
-	Backup_ImportRequests_FullMethodName = "/twinkv.backup.Backup/ImportRequests"
+	Backup_CopyShard_FullMethodName       = "/twinkv.backup.Backup/CopyShard"
+	Backup_ListDifferences_FullMethodName = "/twinkv.backup.Backup/ListDifferences"
+	Backup_ListSnapshots_FullMethodName   = "/twinkv.backup.Backup/ListSnapshots"
+	Backup_HoldHistory_FullMethodName     = "/twinkv.backup.Backup/HoldHistory"
+	Backup_ImportRequests_FullMethodName  = "/twinkv.backup.Backup/ImportRequests"
 )
 
 // BackupClient is the client API for Backup service.
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// Backup exports and imports the data of the shards that one storage node leads. UNAVAILABLE means retry at the leader.
+// Backup exports and imports the data of one storage node's shards. UNAVAILABLE means retry at another replica, and
+// OUT_OF_RANGE that this replica no longer has the history of a snapshot.
 type BackupClient interface {
-	// CopyShard streams all keys of a shard, in order, and then its request IDs, as of one log index. That index
-	// covers every write acknowledged before the call. There is at least one response.
-	CopyShard(ctx context.Context, in *ShardTarget, opts ...grpc.CallOption) (grpc.ServerStreamingClient[CopyShardResponse], error)
-	// ImportRequests commits request IDs to a shard. It is idempotent.
+	// CopyShard streams the keys of a shard at a snapshot, in order, and then its request IDs. Any replica serves it.
+	// The last response has the summary.
+	CopyShard(ctx context.Context, in *CopyShardRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[CopyShardResponse], error)
+	// ListDifferences streams, in order, each key whose value at base_snapshot differs from that at snapshot, as it is at
+	// base_snapshot. Its version is the one at snapshot, or zero if it is absent there.
+	ListDifferences(ctx context.Context, in *CopyShardRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[CopyShardResponse], error)
+	// ListSnapshots returns the snapshots after base_snapshot and before snapshot.
+	ListSnapshots(ctx context.Context, in *CopyShardRequest, opts ...grpc.CallOption) (*ListSnapshotsResponse, error)
+	// HoldHistory keeps the node's history back to a snapshot for one minute, unless disk space is low.
+	HoldHistory(ctx context.Context, in *HoldHistoryRequest, opts ...grpc.CallOption) (*HoldHistoryResponse, error)
+	// ImportRequests commits request IDs to a shard that the node leads. It is idempotent.
 	ImportRequests(ctx context.Context, in *ImportRequestsRequest, opts ...grpc.CallOption) (*ImportRequestsResponse, error)
 }
 
@@ -44,13 +55,13 @@ func NewBackupClient(cc grpc.ClientConnInterface) BackupClient {
 	return &backupClient{cc}
 }
 
-func (c *backupClient) CopyShard(ctx context.Context, in *ShardTarget, opts ...grpc.CallOption) (grpc.ServerStreamingClient[CopyShardResponse], error) {
+func (c *backupClient) CopyShard(ctx context.Context, in *CopyShardRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[CopyShardResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Backup_ServiceDesc.Streams[0], Backup_CopyShard_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
-	x := &grpc.GenericClientStream[ShardTarget, CopyShardResponse]{ClientStream: stream}
+	x := &grpc.GenericClientStream[CopyShardRequest, CopyShardResponse]{ClientStream: stream}
 	if err := x.ClientStream.SendMsg(in); err != nil {
 		return nil, err
 	}
@@ -62,6 +73,45 @@ func (c *backupClient) CopyShard(ctx context.Context, in *ShardTarget, opts ...g
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Backup_CopyShardClient = grpc.ServerStreamingClient[CopyShardResponse]
+
+func (c *backupClient) ListDifferences(ctx context.Context, in *CopyShardRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[CopyShardResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Backup_ServiceDesc.Streams[1], Backup_ListDifferences_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[CopyShardRequest, CopyShardResponse]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Backup_ListDifferencesClient = grpc.ServerStreamingClient[CopyShardResponse]
+
+func (c *backupClient) ListSnapshots(ctx context.Context, in *CopyShardRequest, opts ...grpc.CallOption) (*ListSnapshotsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListSnapshotsResponse)
+	err := c.cc.Invoke(ctx, Backup_ListSnapshots_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *backupClient) HoldHistory(ctx context.Context, in *HoldHistoryRequest, opts ...grpc.CallOption) (*HoldHistoryResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(HoldHistoryResponse)
+	err := c.cc.Invoke(ctx, Backup_HoldHistory_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
 
 func (c *backupClient) ImportRequests(ctx context.Context, in *ImportRequestsRequest, opts ...grpc.CallOption) (*ImportRequestsResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -77,12 +127,20 @@ func (c *backupClient) ImportRequests(ctx context.Context, in *ImportRequestsReq
 // All implementations must embed UnimplementedBackupServer
 // for forward compatibility.
 //
-// Backup exports and imports the data of the shards that one storage node leads. UNAVAILABLE means retry at the leader.
+// Backup exports and imports the data of one storage node's shards. UNAVAILABLE means retry at another replica, and
+// OUT_OF_RANGE that this replica no longer has the history of a snapshot.
 type BackupServer interface {
-	// CopyShard streams all keys of a shard, in order, and then its request IDs, as of one log index. That index
-	// covers every write acknowledged before the call. There is at least one response.
-	CopyShard(*ShardTarget, grpc.ServerStreamingServer[CopyShardResponse]) error
-	// ImportRequests commits request IDs to a shard. It is idempotent.
+	// CopyShard streams the keys of a shard at a snapshot, in order, and then its request IDs. Any replica serves it.
+	// The last response has the summary.
+	CopyShard(*CopyShardRequest, grpc.ServerStreamingServer[CopyShardResponse]) error
+	// ListDifferences streams, in order, each key whose value at base_snapshot differs from that at snapshot, as it is at
+	// base_snapshot. Its version is the one at snapshot, or zero if it is absent there.
+	ListDifferences(*CopyShardRequest, grpc.ServerStreamingServer[CopyShardResponse]) error
+	// ListSnapshots returns the snapshots after base_snapshot and before snapshot.
+	ListSnapshots(context.Context, *CopyShardRequest) (*ListSnapshotsResponse, error)
+	// HoldHistory keeps the node's history back to a snapshot for one minute, unless disk space is low.
+	HoldHistory(context.Context, *HoldHistoryRequest) (*HoldHistoryResponse, error)
+	// ImportRequests commits request IDs to a shard that the node leads. It is idempotent.
 	ImportRequests(context.Context, *ImportRequestsRequest) (*ImportRequestsResponse, error)
 	mustEmbedUnimplementedBackupServer()
 }
@@ -94,8 +152,17 @@ type BackupServer interface {
 // pointer dereference when methods are called.
 type UnimplementedBackupServer struct{}
 
-func (UnimplementedBackupServer) CopyShard(*ShardTarget, grpc.ServerStreamingServer[CopyShardResponse]) error {
+func (UnimplementedBackupServer) CopyShard(*CopyShardRequest, grpc.ServerStreamingServer[CopyShardResponse]) error {
 	return status.Error(codes.Unimplemented, "method CopyShard not implemented")
+}
+func (UnimplementedBackupServer) ListDifferences(*CopyShardRequest, grpc.ServerStreamingServer[CopyShardResponse]) error {
+	return status.Error(codes.Unimplemented, "method ListDifferences not implemented")
+}
+func (UnimplementedBackupServer) ListSnapshots(context.Context, *CopyShardRequest) (*ListSnapshotsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListSnapshots not implemented")
+}
+func (UnimplementedBackupServer) HoldHistory(context.Context, *HoldHistoryRequest) (*HoldHistoryResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method HoldHistory not implemented")
 }
 func (UnimplementedBackupServer) ImportRequests(context.Context, *ImportRequestsRequest) (*ImportRequestsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ImportRequests not implemented")
@@ -122,15 +189,62 @@ func RegisterBackupServer(s grpc.ServiceRegistrar, srv BackupServer) {
 }
 
 func _Backup_CopyShard_Handler(srv interface{}, stream grpc.ServerStream) error {
-	m := new(ShardTarget)
+	m := new(CopyShardRequest)
 	if err := stream.RecvMsg(m); err != nil {
 		return err
 	}
-	return srv.(BackupServer).CopyShard(m, &grpc.GenericServerStream[ShardTarget, CopyShardResponse]{ServerStream: stream})
+	return srv.(BackupServer).CopyShard(m, &grpc.GenericServerStream[CopyShardRequest, CopyShardResponse]{ServerStream: stream})
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Backup_CopyShardServer = grpc.ServerStreamingServer[CopyShardResponse]
+
+func _Backup_ListDifferences_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(CopyShardRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(BackupServer).ListDifferences(m, &grpc.GenericServerStream[CopyShardRequest, CopyShardResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Backup_ListDifferencesServer = grpc.ServerStreamingServer[CopyShardResponse]
+
+func _Backup_ListSnapshots_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CopyShardRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupServer).ListSnapshots(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Backup_ListSnapshots_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupServer).ListSnapshots(ctx, req.(*CopyShardRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Backup_HoldHistory_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(HoldHistoryRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupServer).HoldHistory(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Backup_HoldHistory_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupServer).HoldHistory(ctx, req.(*HoldHistoryRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
 
 func _Backup_ImportRequests_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ImportRequestsRequest)
@@ -158,6 +272,14 @@ var Backup_ServiceDesc = grpc.ServiceDesc{
 	HandlerType: (*BackupServer)(nil),
 	Methods: []grpc.MethodDesc{
 		{
+			MethodName: "ListSnapshots",
+			Handler:    _Backup_ListSnapshots_Handler,
+		},
+		{
+			MethodName: "HoldHistory",
+			Handler:    _Backup_HoldHistory_Handler,
+		},
+		{
 			MethodName: "ImportRequests",
 			Handler:    _Backup_ImportRequests_Handler,
 		},
@@ -166,6 +288,11 @@ var Backup_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "CopyShard",
 			Handler:       _Backup_CopyShard_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "ListDifferences",
+			Handler:       _Backup_ListDifferences_Handler,
 			ServerStreams: true,
 		},
 	},

@@ -149,23 +149,34 @@ func (p pastReader) visitDifferences(origin base.Epoch, prefix []byte, visit fun
 
 // listChangedKeys returns the sorted keys with prefix that changed in the epochs from first up to but excluding end.
 func (p pastReader) listChangedKeys(first, end base.Epoch, prefix []byte) ([]string, error) {
-	if err := p.record.checkReadable(first); err != nil {
-		return nil, err
-	}
-	keys, hasReachedEnd := map[string]struct{}{}, false
-	addChange := func(c change) {
-		hasReachedEnd = c.epoch >= end
-		if c.epoch >= first && !hasReachedEnd && bytes.HasPrefix(c.key, prefix) {
+	keys := map[string]struct{}{}
+	err := p.scanChanges(first, end, func(c change) {
+		if bytes.HasPrefix(c.key, prefix) {
 			keys[string(c.key)] = struct{}{}
+		}
+	})
+	return slices.Sorted(maps.Keys(keys)), err
+}
+
+// scanChanges visits the changes of the epochs from first up to but excluding end, in epoch order.
+func (p pastReader) scanChanges(first, end base.Epoch, visit func(change)) error {
+	if err := p.record.checkReadable(first); err != nil {
+		return err
+	}
+	hasReachedEnd := false
+	filterChange := func(c change) {
+		hasReachedEnd = c.epoch >= end
+		if c.epoch >= first && !hasReachedEnd {
+			visit(c)
 		}
 	}
 	start := appendChangesPrefix(nil, p.record.Shard, p.record.slot, first)
 	err := scanRange(p.reader, start, makePrefixEnd(start[:slotPrefixSize]), func(_, changes []byte) (bool, error) {
-		err := visitChanges(changes, addChange)
+		err := visitChanges(changes, filterChange)
 		return !hasReachedEnd, err
 	})
-	if err == nil {
-		err = visitChanges(p.record.recentChanges, addChange)
+	if err != nil {
+		return err
 	}
-	return slices.Sorted(maps.Keys(keys)), err
+	return visitChanges(p.record.recentChanges, filterChange)
 }

@@ -28,7 +28,9 @@ func (s *Snapshot) IterateRequestsAt(epoch base.Epoch) iter.Seq2[command.Request
 				return true, nil
 			}
 			requestID := bytes.Clone(key[slotPrefixSize+periodSize:])
-			return yield(command.RequestRecord{RequestID: requestID, Fingerprint: record.fingerprint, Result: record.result}, nil), nil
+			return yield(command.RequestRecord{
+				RequestID: requestID, Fingerprint: record.fingerprint, Result: record.result, Epoch: record.epoch,
+			}, nil), nil
 		})
 		if err != nil {
 			yield(command.RequestRecord{}, err)

@@ -1,0 +1,82 @@
+package cli
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/puvela/twinkv/internal/ops/backup"
+)
+
+func init() { registerCommand(newRevertCommand) }
+
+func newRevertCommand(globals *globalFlags) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "revert --as-of TIME --prefix PREFIX (--dry-run | --confirm CLUSTER_NAME)",
+		Short: "Return the keys with a prefix to their values at a past time, as new writes",
+		Args:  cobra.NoArgs,
+	}
+	flags, sharedFlags := command.Flags(), addBackupFlags(command, defaultWriteConcurrency)
+	asOf := addAsOfFlag(command, "return to the last snapshot at or before this time, within history_retention")
+	prefix := flags.String("prefix", "", `revert the keys with this prefix; "" selects all keys`)
+	isDryRun := flags.Bool("dry-run", false, "count the keys that would change, and write nothing")
+	confirmation := flags.String("confirm", "", "the cluster's name, to overwrite and delete the keys")
+	command.RunE = func(*cobra.Command, []string) error {
+		options, err := sharedFlags.buildOptions(command)
+		switch {
+		case err != nil:
+			return err
+		case !flags.Changed("as-of") || !flags.Changed("prefix"):
+			return newUsageError("--as-of and --prefix are required")
+		case !*isDryRun && *confirmation == "":
+			return newUsageError("review the changes with --dry-run, then pass the cluster's name as --confirm")
+		case !*isDryRun:
+			current, _, err := globals.fetchStatus(command.Context())
+			if err != nil {
+				return err
+			}
+			if *confirmation != current.ClusterName {
+				return newUsageError("--confirm=%q: the cluster's name is %q", *confirmation, current.ClusterName)
+			}
+		}
+		cluster, err := globals.connectBackupCluster(command)
+		if err != nil {
+			return err
+		}
+		defer cluster.Client.Close()
+		report, err := backup.Revert(command.Context(), cluster,
+			backup.RevertOptions{Options: options, AsOf: *asOf, Prefix: []byte(*prefix), IsDryRun: *isDryRun})
+		if err != nil {
+			return err
+		}
+		return printRevertReport(globals, command, report)
+	}
+	return command
+}
+
+func printRevertReport(globals *globalFlags, command *cobra.Command, report *backup.RevertReport) error {
+	err := globals.printResult(command, report, func(t *table) {
+		t.addRow("AS OF", "COMPARED WITH", "RECREATED", "REPLACED", "DELETED", "CONFLICTS")
+		t.addRow(report.AsOf.Format(time.RFC3339Nano), report.ComparedAt.Format(time.RFC3339Nano),
+			report.Recreated.Count, report.Replaced.Count, report.Deleted.Count, report.Conflicts.Count)
+		t.addRow()
+		addExamples := func(label string, keys backup.KeySample) {
+			for _, key := range keys.Examples {
+				t.addRow(label, key)
+			}
+		}
+		addExamples("recreated", report.Recreated)
+		addExamples("replaced", report.Replaced)
+		addExamples("deleted", report.Deleted)
+		addExamples("conflict", report.Conflicts)
+		if report.IsDryRun {
+			t.addRow("Dry run: nothing was written.")
+		}
+	})
+	if err == nil && report.Conflicts.Count > 0 {
+		return fmt.Errorf("%d keys were written during the revert, and keep those values; stop their writers and run it again",
+			report.Conflicts.Count)
+	}
+	return err
+}

@@ -1,0 +1,71 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+
+	"github.com/puvela/twinkv/internal/server/adminpb"
+	"github.com/puvela/twinkv/internal/storage/disk"
+)
+
+// Backup is a directory with a valid manifest.
+type Backup struct {
+	// path names directory in errors.
+	path      string
+	directory disk.FS
+	*manifest
+}
+
+// Open reads the manifest of directory. It takes ownership of directory, and the caller closes the result.
+func Open(path string, directory disk.FS) (*Backup, error) {
+	m, err := readManifest(directory)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("%s: %w", path, err), directory.Close())
+	}
+	return &Backup{path: path, directory: directory, manifest: m}, nil
+}
+
+// Close closes the directory.
+func (b *Backup) Close() error { return b.directory.Close() }
+
+// Verify reads the whole backup and compares it with its manifest.
+func (b *Backup) Verify(ctx context.Context, options Options) (*Summary, error) {
+	_, err := options.runShards(ctx, "verified", b.ShardCount, func(ctx context.Context, shard int) (Totals, error) {
+		for _, err := range b.iterateItems(shard) {
+			if err := cmp.Or(err, ctx.Err()); err != nil {
+				return Totals{}, err
+			}
+		}
+		return b.Shards[shard].Totals, nil
+	})
+	return &b.Summary, err
+}
+
+// iterateItems yields the items of a shard, and then an error if its file differs from the manifest.
+func (b *Backup) iterateItems(shard int) iter.Seq2[*adminpb.Item, error] {
+	return func(yield func(*adminpb.Item, error) bool) {
+		expected, name := b.Shards[shard], makeShardFileName(shard)
+		if expected.KeyCount == 0 && expected.RequestCount == 0 {
+			return
+		}
+		err := readShardFile(b.directory, name, expected, func(item *adminpb.Item) bool { return yield(item, nil) })
+		if err != nil {
+			yield(nil, fmt.Errorf("%s: %w: %s: %w", b.path, ErrDamaged, name, err))
+		}
+	}
+}
+
+// checkSuccessor fails unless an incremental backup of next's cluster and generation can continue b.
+func (b *Backup) checkSuccessor(next *Summary) error {
+	if b.getSnapshot().IsZero() {
+		return fmt.Errorf("%w: %s has format_version=%d, which is not a snapshot", ErrBrokenChain, b.path, b.FormatVersion)
+	}
+	if b.ClusterID != next.ClusterID || b.Generation != next.Generation || b.ShardCount != next.ShardCount {
+		return fmt.Errorf("%w: %s is of cluster=%.16s in generation=%d, expected cluster=%.16s in generation=%d",
+			ErrBrokenChain, b.path, b.ClusterID, b.Generation, next.ClusterID, next.Generation)
+	}
+	return nil
+}

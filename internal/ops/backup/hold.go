@@ -1,0 +1,75 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/puvela/twinkv/client"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/server/adminpb"
+)
+
+const (
+	// holdRenewalInterval is far below adminpb.HistoryHoldDuration, because a restarted node has no hold until the next
+	// renewal.
+	holdRenewalInterval = time.Second
+	// holdTimeout bounds the wait for a silent node. That node then comes last among the candidates of its shards.
+	holdTimeout = 3 * time.Second
+)
+
+// createSnapshot takes a snapshot of all shards.
+func (f *nodeCaller) createSnapshot(ctx context.Context) (base.Snapshot, error) {
+	var snapshot client.Snapshot
+	err := f.options.retryAttempts(ctx, func() (isRetryable bool, err error) {
+		snapshot, err = f.Client.CreateSnapshot(ctx)
+		return isTransient(err), err
+	})
+	if err != nil {
+		return base.Snapshot{}, fmt.Errorf("take a snapshot, which needs a leader for every shard: %w", err)
+	}
+	return base.ParseSnapshot(snapshot.String())
+}
+
+// holdHistory makes the storage nodes keep their history back to oldest, beyond history_retention, until at most
+// adminpb.HistoryHoldDuration after the call of stopRenewal.
+func (f *nodeCaller) holdHistory(ctx context.Context, oldest base.Snapshot) (stopRenewal func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	f.renewHolds(ctx, oldest)
+	var renewal sync.WaitGroup
+	renewal.Go(func() {
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(holdRenewalInterval):
+				f.renewHolds(ctx, oldest)
+			}
+		}
+	})
+	return func() {
+		cancel()
+		renewal.Wait()
+	}
+}
+
+func (f *nodeCaller) renewHolds(ctx context.Context, oldest base.Snapshot) {
+	current := f.getTopology()
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	for _, node := range current.Nodes {
+		if node.Role != topology.RoleStorage {
+			continue
+		}
+		calls.Go(func() {
+			// One replica of each shard suffices. If none keeps the history, the read fails with ErrHistoryExpired.
+			_ = f.callNode(ctx, current, &node, 0, func(attempt *nodeAttempt) error {
+				attempt.silenceTimer.Reset(holdTimeout)
+				_, err := attempt.client.HoldHistory(attempt.ctx, &adminpb.HoldHistoryRequest{Snapshot: oldest.String()})
+				return err
+			})
+		})
+	}
+}

@@ -1,0 +1,255 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/client"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/net/shardmap"
+	"github.com/puvela/twinkv/internal/server/adminpb"
+)
+
+const (
+	// responseTimeout is how long a node may be silent before the call moves to another.
+	responseTimeout = 15 * time.Second
+	// snapshotPropagationTimeout is how long reads of a new snapshot wait for the secondary site to hold it.
+	snapshotPropagationTimeout = 2 * time.Second
+	// minMapAge limits how often failures refresh the shard map.
+	minMapAge = time.Second
+)
+
+// Cluster gives access to the source of a backup, or to the target of a restore.
+type Cluster struct {
+	Client        *client.Client
+	FetchShardMap func(context.Context) (*twinkvv1.ShardMap, error)
+	Dial          func(address string) (*grpc.ClientConn, error)
+	// RecordEvent appends to the cluster's audit log, which needs the operator role.
+	RecordEvent func(ctx context.Context, detail string) error
+}
+
+// runAudited calls run only after the audit log has recorded the start of operation, and then records its end.
+func (c Cluster) runAudited(ctx context.Context, operation string, run func() (Totals, error)) error {
+	if err := c.RecordEvent(ctx, "started "+operation); err != nil {
+		return fmt.Errorf("record the start in the audit log: %w", err)
+	}
+	totals, err := run()
+	detail := fmt.Sprintf("finished %s: %d keys, %d request IDs", operation, totals.KeyCount, totals.RequestCount)
+	if err != nil {
+		detail = "did not finish " + operation
+	}
+	if auditError := c.RecordEvent(context.WithoutCancel(ctx), detail); auditError != nil {
+		return errors.Join(err, fmt.Errorf("%s, but the audit log lacks that event: %w", detail, auditError))
+	}
+	return err
+}
+
+// nodeCaller sends calls of the Backup service to the nodes of a shard.
+type nodeCaller struct {
+	Cluster
+	options Options
+
+	mutex       sync.Mutex // Guards the fields below.
+	topology    *topology.Topology
+	fetchedAt   time.Time
+	connections map[base.NodeID]*grpc.ClientConn
+	// failedAt orders the attempts, so that a silent node does not delay each of its shards.
+	failedAt map[base.NodeID]time.Time
+}
+
+// nodeAttempt is one call to one node.
+type nodeAttempt struct {
+	// ctx ends when silenceTimer fires, responseTimeout after the start unless the call resets it.
+	ctx             context.Context
+	silenceTimer    *time.Timer
+	client          adminpb.BackupClient
+	target          *adminpb.ShardTarget
+	isInPrimarySite bool
+}
+
+// newNodeCaller fetches the shard map. The caller calls closeConnections.
+func newNodeCaller(ctx context.Context, cluster Cluster, options Options) (*nodeCaller, error) {
+	f := &nodeCaller{
+		Cluster: cluster, options: options,
+		connections: map[base.NodeID]*grpc.ClientConn{}, failedAt: map[base.NodeID]time.Time{},
+	}
+	return f, f.refreshTopology(ctx)
+}
+
+func (f *nodeCaller) closeConnections() {
+	for _, connection := range f.connections {
+		_ = connection.Close()
+	}
+}
+
+// callLeader tries the nodes of shard in rounds, until one accepts call or RetryTimeout has passed.
+func (f *nodeCaller) callLeader(ctx context.Context, shard int, call func(*nodeAttempt) error) error {
+	return f.options.retryAttempts(ctx, func() (bool, error) {
+		current, candidates := f.listCandidates(shard, false)
+		return f.tryNodes(ctx, current, shard, candidates, call)
+	})
+}
+
+// callReplica is callLeader for a read of a snapshot that was created at createdAt. It tries the secondary site first.
+func (f *nodeCaller) callReplica(ctx context.Context, shard int, createdAt time.Time, call func(*nodeAttempt) error) error {
+	for time.Since(createdAt) < snapshotPropagationTimeout {
+		current, candidates := f.listCandidates(shard, true)
+		candidates = slices.DeleteFunc(candidates, func(node *topology.Node) bool {
+			return node.Site == current.PrimarySite
+		})
+		if isRetryable, err := f.tryNodes(ctx, current, shard, candidates, call); errors.Is(err, ErrHistoryExpired) {
+			break
+		} else if !isRetryable {
+			return err
+		}
+		time.Sleep(minRetryDelay)
+	}
+	return f.options.retryAttempts(ctx, func() (bool, error) {
+		current, candidates := f.listCandidates(shard, true)
+		return f.tryNodes(ctx, current, shard, candidates, call)
+	})
+}
+
+// tryNodes calls the candidates in order, until one succeeds.
+func (f *nodeCaller) tryNodes(
+	ctx context.Context, current *topology.Topology, shard int, candidates []*topology.Node, call func(*nodeAttempt) error,
+) (isRetryable bool, err error) {
+	failure, expiredCount := errors.New("no node served the call"), 0
+	for _, node := range candidates {
+		err := f.callNode(ctx, current, node, shard, call)
+		code := status.Code(err)
+		switch {
+		case err == nil:
+			return false, nil
+		case code == codes.OutOfRange:
+			expiredCount++
+		case ctx.Err() != nil || code != codes.Unavailable && code != codes.Canceled:
+			return false, fmt.Errorf("node=%s: %w", node.Name, err)
+		}
+		failure = fmt.Errorf("%w; node=%s: %w", failure, node.Name, err)
+	}
+	if expiredCount > 0 && expiredCount == len(candidates) {
+		return false, ErrHistoryExpired
+	}
+	if err := f.refreshTopology(ctx); errors.Is(err, errGenerationChanged) {
+		return false, err
+	}
+	return true, failure
+}
+
+func (f *nodeCaller) callNode(
+	ctx context.Context, current *topology.Topology, node *topology.Node, shard int, call func(*nodeAttempt) error,
+) error {
+	connection, err := f.getConnection(node)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	timer := time.AfterFunc(responseTimeout, func() {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		f.failedAt[node.ID] = time.Now()
+		cancel()
+	})
+	defer timer.Stop()
+	target := &adminpb.ShardTarget{
+		ClusterId: uint64(current.ClusterID), Generation: uint32(current.Generation), Shard: uint32(shard),
+	}
+	return call(&nodeAttempt{
+		ctx: ctx, silenceTimer: timer, client: adminpb.NewBackupClient(connection), target: target,
+		isInPrimarySite: node.Site == current.PrimarySite,
+	})
+}
+
+// makeReceiver returns a function that reads stream at the rate of limiter. Only the wait for the node counts as silence.
+func (a *nodeAttempt) makeReceiver(stream grpc.ServerStreamingClient[adminpb.CopyShardResponse], limiter *rate.Limiter) receiveFunc {
+	return func() (*adminpb.CopyShardResponse, error) {
+		a.silenceTimer.Reset(responseTimeout)
+		response, err := stream.Recv()
+		a.silenceTimer.Stop()
+		if err != nil {
+			return nil, err
+		}
+		return response, status.FromContextError(limiter.WaitN(a.ctx, proto.Size(response))).Err()
+	}
+}
+
+func (f *nodeCaller) getTopology() *topology.Topology {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.topology
+}
+
+// ErrHistoryExpired reports a snapshot that no replica of a shard can read any more.
+var ErrHistoryExpired = errors.New("no replica has the history of the snapshot: it is older than history_retention, " +
+	"or low disk space, a salvage or a forced recovery has removed it")
+
+var errGenerationChanged = errors.New("the cluster was promoted or replaced meanwhile")
+
+func (f *nodeCaller) refreshTopology(ctx context.Context) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if time.Since(f.fetchedAt) < minMapAge {
+		return nil
+	}
+	message, err := f.FetchShardMap(ctx)
+	if f.fetchedAt = time.Now(); err != nil {
+		return err
+	}
+	next, err := shardmap.DecodeTopology(message)
+	if err != nil {
+		return err
+	}
+	if f.topology != nil && (next.ClusterID != f.topology.ClusterID || next.Generation != f.topology.Generation) {
+		return errGenerationChanged
+	}
+	f.topology = next
+	return nil
+}
+
+// listCandidates returns the shard's nodes, with those that were silent recently last. The others are in layout
+// order, which starts with the leader, or else in the opposite order, which starts with the secondary site's learner:
+// no write waits for that replica.
+func (f *nodeCaller) listCandidates(shard int, prefersSecondary bool) (*topology.Topology, []*topology.Node) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	ids := slices.Clone(f.topology.Layouts[shard][:])
+	if prefersSecondary {
+		slices.Reverse(ids)
+	}
+	var healthy, failed []*topology.Node
+	for _, id := range ids {
+		if node := f.topology.FindNode(id); node == nil {
+			continue
+		} else if time.Since(f.failedAt[id]) > time.Minute {
+			healthy = append(healthy, node)
+		} else {
+			failed = append(failed, node)
+		}
+	}
+	return f.topology, append(healthy, failed...)
+}
+
+func (f *nodeCaller) getConnection(node *topology.Node) (connection *grpc.ClientConn, err error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if connection = f.connections[node.ID]; connection == nil {
+		if connection, err = f.Dial(node.Addresses.GRPC); err == nil {
+			f.connections[node.ID] = connection
+		}
+	}
+	return connection, err
+}

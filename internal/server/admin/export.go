@@ -1,0 +1,235 @@
+package admin
+
+import (
+	"bytes"
+	"context"
+	"errors"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/server/adminpb"
+	"github.com/puvela/twinkv/internal/storage/kv"
+)
+
+// maxExportCount bounds the exports that one node runs at once, and so its open views. Further ones wait.
+const maxExportCount = 8
+
+type exportStream = grpc.ServerStreamingServer[adminpb.CopyShardResponse]
+
+// snapshotInterval has the base_snapshot and the snapshot of a request. first is zero in a full backup.
+type snapshotInterval struct{ first, last base.Snapshot }
+
+func parseInterval(request *adminpb.CopyShardRequest) (snapshotInterval, error) {
+	last, err := base.ParseSnapshot(request.Snapshot)
+	if err != nil {
+		return snapshotInterval{}, status.Error(codes.InvalidArgument, err.Error())
+	}
+	if request.BaseSnapshot == "" {
+		return snapshotInterval{last: last}, nil
+	}
+	first, err := base.ParseSnapshot(request.BaseSnapshot)
+	if err != nil || first.Cluster != last.Cluster || first.Generation != last.Generation || first.Epoch >= last.Epoch {
+		return snapshotInterval{}, status.Errorf(codes.InvalidArgument,
+			"base_snapshot=%.80q, expected an earlier snapshot of the generation of snapshot=%s", request.BaseSnapshot, last)
+	}
+	return snapshotInterval{first, last}, nil
+}
+
+// shardExport sends the items of one call in pages.
+type shardExport struct {
+	snapshotInterval
+	request *adminpb.CopyShardRequest
+	view    *kv.Snapshot
+	stream  exportStream
+	// items are not sent yet. Their keys and values have pendingSize bytes.
+	items       []*adminpb.Item
+	pendingSize int
+	summary     adminpb.CopySummary
+}
+
+// CopyShard implements adminpb.BackupServer.
+func (s *backupService) CopyShard(request *adminpb.CopyShardRequest, stream exportStream) error {
+	return s.runExport(request, stream, (*shardExport).copyShard)
+}
+
+// ListDifferences implements adminpb.BackupServer.
+func (s *backupService) ListDifferences(request *adminpb.CopyShardRequest, stream exportStream) error {
+	if request.BaseSnapshot == "" {
+		return status.Error(codes.InvalidArgument, "base_snapshot is empty, expected a token")
+	}
+	return s.runExport(request, stream, (*shardExport).copyDifferences)
+}
+
+func (s *backupService) runExport(request *adminpb.CopyShardRequest, stream exportStream, run func(*shardExport) error) error {
+	interval, err := parseInterval(request)
+	if err != nil {
+		return err
+	}
+	if err := s.exports.Acquire(stream.Context(), 1); err != nil {
+		return status.FromContextError(err).Err()
+	}
+	defer s.exports.Release(1)
+	view, err := s.openView(stream.Context(), request.Target, interval.last)
+	if err != nil {
+		return err
+	}
+	defer view.Close()
+	export := &shardExport{snapshotInterval: interval, request: request, view: view, stream: stream}
+	switch err := run(export); {
+	case errors.Is(err, kv.ErrHistoryExpired):
+		return status.Error(codes.OutOfRange, err.Error())
+	case err != nil:
+		return status.Errorf(codes.Unavailable, "copy shard=%d: %v", request.Target.Shard, err)
+	}
+	return stream.Send(&adminpb.CopyShardResponse{Items: export.items, Summary: &export.summary})
+}
+
+// openView returns a view of the target shard that holds snapshot. The caller closes it.
+func (s *backupService) openView(ctx context.Context, target *adminpb.ShardTarget, snapshot base.Snapshot) (*kv.Snapshot, error) {
+	views := make(chan *kv.Snapshot, 1)
+	keepView := func(view *kv.Snapshot) error {
+		views <- view
+		return nil
+	}
+	// The wait ignores cancellation, so that no view is left open. It depends only on the node's own disk.
+	err := s.awaitTarget(context.WithoutCancel(ctx), target, func(done func(error)) {
+		s.node.ReadAtSnapshot(base.ShardID(target.Shard), snapshot, keepView, func(code command.Code) {
+			switch code {
+			case command.CodeOK:
+				done(nil)
+			case command.CodeSnapshotExpired:
+				done(status.Error(codes.OutOfRange, kv.ErrHistoryExpired.Error()))
+			default:
+				done(status.Errorf(codes.Unavailable, "node cannot read the snapshot (code=%s)", code))
+			}
+		})
+	})
+	if err == nil {
+		return <-views, nil
+	}
+	if len(views) > 0 {
+		_ = (<-views).Close()
+	}
+	return nil, err
+}
+
+func (e *shardExport) addItem(item *adminpb.Item) error {
+	e.items, e.pendingSize = append(e.items, item), e.pendingSize+len(item.Key)+len(item.Value)
+	if len(e.items) < command.MaxPageItemCount && e.pendingSize < command.MaxPageSize {
+		return nil
+	}
+	response := &adminpb.CopyShardResponse{Items: e.items}
+	e.items, e.pendingSize = nil, 0
+	return e.stream.Send(response)
+}
+
+func encodeItem(item command.Item) *adminpb.Item {
+	if item.Version == 0 {
+		return &adminpb.Item{Key: item.Key, Kind: adminpb.ItemKind_ITEM_KIND_ABSENT}
+	}
+	return &adminpb.Item{Key: item.Key, Value: item.Value, Version: uint64(item.Version)}
+}
+
+func (e *shardExport) copyShard() (err error) {
+	state := e.view.GetState()
+	e.summary.Version = uint64(base.ComputeVersion(state.Applied.Term, state.Applied.Index))
+	firstEpoch := e.first.Epoch
+	switch {
+	case firstEpoch <= state.RecoveredEpoch:
+		// There is no base, or a forced recovery may have dropped entries that the base has.
+		e.summary.Content, firstEpoch = adminpb.CopyContent_COPY_CONTENT_FULL, 0
+		err = e.copyKeys(0)
+	case firstEpoch < state.HistoryStart:
+		e.summary.Content = adminpb.CopyContent_COPY_CONTENT_KEYS
+		err = e.copyKeys(base.Version(e.request.BaseVersion))
+	default:
+		e.summary.Content = adminpb.CopyContent_COPY_CONTENT_REVISIONS
+		err = e.copyRevisions()
+	}
+	if err != nil {
+		return err
+	}
+	return e.copyRequests(firstEpoch)
+}
+
+// copyKeys lists every key. Versions increase along a shard's log, so the base has the values up to baseVersion.
+func (e *shardExport) copyKeys(baseVersion base.Version) error {
+	for page, err := range e.view.IteratePagesAt(e.last.Epoch, nil) {
+		if err != nil {
+			return err
+		}
+		for _, item := range page {
+			encoded := encodeItem(item)
+			if item.Version <= baseVersion {
+				encoded.Kind, encoded.Value = adminpb.ItemKind_ITEM_KIND_UNCHANGED, nil
+			}
+			if err := e.addItem(encoded); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (e *shardExport) copyRevisions() error {
+	for revision, err := range e.view.IterateRevisions(e.first.Epoch, e.last.Epoch) {
+		if err != nil {
+			return err
+		}
+		encoded := encodeItem(revision.Item)
+		encoded.Epoch = uint64(revision.Epoch)
+		if err := e.addItem(encoded); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (e *shardExport) copyRequests(firstEpoch base.Epoch) error {
+	e.summary.OldestRequestEpoch = uint64(e.last.Epoch)
+	for record, err := range e.view.IterateRequestsAt(e.last.Epoch) {
+		if err != nil {
+			return err
+		}
+		e.summary.OldestRequestEpoch = min(e.summary.OldestRequestEpoch, uint64(record.Epoch))
+		if record.Epoch < firstEpoch {
+			continue
+		}
+		if err := e.addItem(adminpb.EncodeRequest(record)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (e *shardExport) copyDifferences() error {
+	if e.first.Epoch <= e.view.GetState().RecoveredEpoch {
+		return kv.ErrHistoryExpired
+	}
+	for past, err := range e.view.IterateDifferences(e.last.Epoch, e.first.Epoch, e.request.Prefix) {
+		if err != nil {
+			return err
+		}
+		page, err := e.view.QueryAt(e.last.Epoch, &command.Query{Kind: command.QueryGet, Key: past.Key})
+		if err != nil {
+			return err
+		}
+		var current command.Item
+		if len(page.Items) > 0 {
+			current = page.Items[0]
+		}
+		if (past.Version == 0) == (current.Version == 0) && bytes.Equal(past.Value, current.Value) {
+			continue
+		}
+		encoded := encodeItem(past)
+		encoded.Version = uint64(current.Version)
+		if err := e.addItem(encoded); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,48 @@
+package kv
+
+import (
+	"iter"
+	"maps"
+	"slices"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+)
+
+// Revision is the state in which the entries of Epoch left a key. An absent key has version zero.
+type Revision struct {
+	command.Item
+	Epoch base.Epoch
+}
+
+// IterateRevisions yields a Revision for each key and each epoch that changed it, from first up to but excluding end,
+// ordered by key and then by epoch. Applied to the snapshot first, those below an epoch produce that epoch's snapshot.
+// It reads no other key, and it stops after an error.
+func (s *Snapshot) IterateRevisions(first, end base.Epoch) iter.Seq2[Revision, error] {
+	return func(yield func(Revision, error) bool) {
+		if err := s.visitRevisions(first, end, func(revision Revision) bool { return yield(revision, nil) }); err != nil {
+			yield(Revision{}, s.damage.observeError(s.record.Shard, err))
+		}
+	}
+}
+
+func (s *Snapshot) visitRevisions(first, end base.Epoch, visit func(Revision) bool) error {
+	epochsByKey := map[string][]base.Epoch{}
+	err := pastReader{s.view, &s.record, end}.scanChanges(first, end, func(c change) {
+		epochsByKey[string(c.key)] = append(epochsByKey[string(c.key)], c.epoch)
+	})
+	if err != nil {
+		return err
+	}
+	for _, key := range slices.Sorted(maps.Keys(epochsByKey)) {
+		// A key that is deleted and created again within one epoch is listed twice.
+		for _, epoch := range slices.Compact(epochsByKey[key]) {
+			value, err := pastReader{s.view, &s.record, epoch + 1}.getValue([]byte(key))
+			item := command.Item{Key: []byte(key), Value: value.body, Version: value.version}
+			if err != nil || !visit(Revision{Item: item, Epoch: epoch}) {
+				return err
+			}
+		}
+	}
+	return nil
+}
