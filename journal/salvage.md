@@ -34,6 +34,7 @@ to the commit rule. Instead the leader demotes that voter in one step, which is 
 
 ## Open
 
+- A repair discards an unreadable range while a source is reachable. If that source dies in the same instant (seed 2488), the range needs a salvage.
 - A table block names a range, not its keys. The range also takes the readable, newer values within its bounds.
 - A pending undo of a consistent promotion needs the history, so it blocks a salvage.
 - Two replicas with different damage together hold every key. They are not merged: the leader's unreadable keys are lost.
