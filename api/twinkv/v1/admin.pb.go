@@ -2978,7 +2978,9 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\x06Rejoin\x12\x18.twinkv.v1.RejoinRequest\x1a\x1c.twinkv.v1.OperationResponse\x12X\n" +
 	"\x12ConfirmNoPromotion\x12$.twinkv.v1.ConfirmNoPromotionRequest\x1a\x1c.twinkv.v1.OperationResponse\x12V\n" +
 	"\x11RecordBackupEvent\x12#.twinkv.v1.RecordBackupEventRequest\x1a\x1c.twinkv.v1.OperationResponse\x12F\n" +
-	"\tTrustDisk\x12\x1b.twinkv.v1.TrustDiskRequest\x1a\x1c.twinkv.v1.OperationResponseB1Z/github.com/puvela/twinkv/api/twinkv/v1;twinkvv1b\x06proto3"
+	"\tTrustDisk\x12\x1b.twinkv.v1.TrustDiskRequest\x1a\x1c.twinkv.v1.OperationResponseB\\\n" +
+	"\x1bcom.github.puvela.twinkv.v1B\n" +
+	"AdminProtoP\x01Z/github.com/puvela/twinkv/api/twinkv/v1;twinkvv1b\x06proto3"
 
 var (
 	file_api_twinkv_v1_admin_proto_rawDescOnce sync.Once

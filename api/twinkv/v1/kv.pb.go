@@ -1663,7 +1663,8 @@ const file_api_twinkv_v1_kv_proto_rawDesc = "" +
 	"\x05Batch\x12\x17.twinkv.v1.BatchRequest\x1a\x18.twinkv.v1.BatchResponse\x127\n" +
 	"\x04Scan\x12\x16.twinkv.v1.ScanRequest\x1a\x17.twinkv.v1.ScanResponse\x12U\n" +
 	"\x0eCreateSnapshot\x12 .twinkv.v1.CreateSnapshotRequest\x1a!.twinkv.v1.CreateSnapshotResponse\x12A\n" +
-	"\vGetShardMap\x12\x1d.twinkv.v1.GetShardMapRequest\x1a\x13.twinkv.v1.ShardMapB1Z/github.com/puvela/twinkv/api/twinkv/v1;twinkvv1b\x06proto3"
+	"\vGetShardMap\x12\x1d.twinkv.v1.GetShardMapRequest\x1a\x13.twinkv.v1.ShardMapBY\n" +
+	"\x1bcom.github.puvela.twinkv.v1B\aKvProtoP\x01Z/github.com/puvela/twinkv/api/twinkv/v1;twinkvv1b\x06proto3"
 
 var (
 	file_api_twinkv_v1_kv_proto_rawDescOnce sync.Once

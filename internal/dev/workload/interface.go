@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/puvela/twinkv/client"
@@ -20,6 +21,9 @@ const (
 // defaultCallTimeout ends a gRPC or HTTP call to a server that hangs. A running server answers earlier.
 const defaultCallTimeout = 30 * time.Second
 
+// grpcConnectionCount is the number of connections to each server. One goroutine reads each, which bounds its rate.
+const grpcConnectionCount = 4
+
 // ValidateInterface checks the arguments for Pool.SelectInterface, and their combination with that of Connect.
 func ValidateInterface(name string, proxyAddresses []string, connectionCount int) error {
 	switch {
@@ -34,7 +38,7 @@ func ValidateInterface(name string, proxyAddresses []string, connectionCount int
 	}
 }
 
-// SelectInterface replaces p.Clients with one client for each proxy or, without proxies, for each storage node of the
+// SelectInterface replaces p.Clients with clients for each proxy or, without proxies, for each storage node of the
 // primary site. It changes nothing for InterfaceGo.
 func (p *Pool) SelectInterface(name string, proxyAddresses []string) error {
 	if name == InterfaceGo {
@@ -54,9 +58,9 @@ func (p *Pool) SelectInterface(name string, proxyAddresses []string) error {
 	if len(targets.Addresses) == 0 {
 		return errors.New("the status lists no active storage node in the primary site")
 	}
-	connect := connectGRPC
-	if name == InterfaceHTTP {
-		connect = connectHTTP
+	connect := connectHTTP
+	if name == InterfaceGRPC {
+		connect, targets.Addresses = connectGRPC, slices.Repeat(targets.Addresses, grpcConnectionCount)
 	}
 	goClient, workers := p.Clients[0], &callWorkers{tasks: make(chan func())}
 	p.Clients, p.ConnectionCount, p.closers = nil, 0, append(p.closers, workers.stopWorkers)
