@@ -16,7 +16,7 @@
 #define MAX_STATE_ID 8
 #endif
 #define LEASE_TICKS 2
-#define NODE_COUNT 3
+#define SERVER_COUNT 3
 
 #define IS_SYNC(id) ((id) % 3 == 1)
 #define IS_ASYNC(id) ((id) % 3 == 2)
@@ -41,7 +41,7 @@ byte deposed_state_id;      /* The last state of a deposed leader that has not n
 byte prepare_acks;          /* The nodes that acknowledged the prepared state, as a bit set. */
 
 /* The secondary nodes. known_id is the higher of the durable active and prepared IDs. */
-byte known_id[NODE_COUNT] = 1;
+byte known_id[SERVER_COUNT] = 1;
 
 /* The lease of node 0. Nodes are symmetric, and the verdict uses one lease. */
 byte request_left;          /* Ticks left of the lease that the request in flight asks for. */
@@ -72,7 +72,7 @@ byte guarded_after_id[MAX_VERSION + 1] = 1;
 byte guard_version, oldest_version;
 byte forced_id;
 
-byte node_version[NODE_COUNT];
+byte node_version[SERVER_COUNT];
 
 byte arbiter_id = 1;
 byte arbiter_state_id;
@@ -146,12 +146,12 @@ hidden byte i2_holds, i5_holds, i6_holds, i7_holds, i8_holds;
 
 /* evidence: 0 is none, 1 the time at which the primary stopped, 2 the highest acknowledged ID. */
 inline check_verdict() {
-  for (absent_node : 0 .. NODE_COUNT - 1) {
-    survivor_id = MAX(known_id[(absent_node + 1) % NODE_COUNT], known_id[(absent_node + 2) % NODE_COUNT]);
+  for (absent_node : 0 .. SERVER_COUNT - 1) {
+    survivor_id = MAX(known_id[(absent_node + 1) % SERVER_COUNT], known_id[(absent_node + 2) % SERVER_COUNT]);
     i5_holds = state_id <= NEXT_ASYNC(survivor_id);
     CHECK_MODE(i5_holds);
 #ifdef WITH_GUARD
-    compute_guard_limit((absent_node + 1) % NODE_COUNT, (absent_node + 2) % NODE_COUNT, arbiter_id, arbiter_state_id);
+    compute_guard_limit((absent_node + 1) % SERVER_COUNT, (absent_node + 2) % SERVER_COUNT, arbiter_id, arbiter_state_id);
     proof_holds = state_id <= guard_limit;
     assert(proof_holds);
 #endif

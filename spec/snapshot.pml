@@ -7,7 +7,7 @@
  * may be duplicated and reordered. A secondary replica of shard 1 may be promoted in any state.
  */
 
-#define NODE_COUNT 3
+#define SERVER_COUNT 3
 #ifndef MAX_EPOCH
 #define MAX_EPOCH 1
 #define MAX_FAULT_COUNT 3
@@ -16,16 +16,16 @@
 #define AT(node, shard) (2 * (node) + (shard))
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
 
-byte epoch[NODE_COUNT], durable_epoch[NODE_COUNT];
-byte term[2 * NODE_COUNT];
-bool leads[2 * NODE_COUNT];
+byte epoch[SERVER_COUNT], durable_epoch[SERVER_COUNT];
+byte term[2 * SERVER_COUNT];
+bool leads[2 * SERVER_COUNT];
 byte fault_count;
 
 /* A node's part in the last round that it began. */
-byte round_epoch[NODE_COUNT];
-bool is_holding[NODE_COUNT], is_released[NODE_COUNT];
-bool is_first_begin[NODE_COUNT];   /* The coordinator echoes the incarnation of the first answer. */
-bool is_claimed[2 * NODE_COUNT];
+byte round_epoch[SERVER_COUNT];
+bool is_holding[SERVER_COUNT], is_released[SERVER_COUNT];
+bool is_first_begin[SERVER_COUNT];   /* The coordinator echoes the incarnation of the first answer. */
+bool is_claimed[2 * SERVER_COUNT];
 
 /* By epoch: the nodes that the coordinator awaits, those that have begun, and the confirmed shards. All are bit sets. */
 byte participants[MAX_EPOCH + 1], begun[MAX_EPOCH + 1], confirmed[MAX_EPOCH + 1];
@@ -153,14 +153,14 @@ inline begin_round(node, next) {
   }
 }
 
-active [NODE_COUNT] proctype storage_node() {
+active [SERVER_COUNT] proctype storage_node() {
   participants[1] != 0;
 end:
   do
-  :: step_majority(_pid, (_pid + 1) % NODE_COUNT, 0)
-  :: step_majority(_pid, (_pid + 2) % NODE_COUNT, 0)
-  :: step_majority(_pid, (_pid + 1) % NODE_COUNT, 1)
-  :: step_majority(_pid, (_pid + 2) % NODE_COUNT, 1)
+  :: step_majority(_pid, (_pid + 1) % SERVER_COUNT, 0)
+  :: step_majority(_pid, (_pid + 2) % SERVER_COUNT, 0)
+  :: step_majority(_pid, (_pid + 1) % SERVER_COUNT, 1)
+  :: step_majority(_pid, (_pid + 2) % SERVER_COUNT, 1)
   :: begin_round(_pid, 1)
 #if MAX_EPOCH > 1
   :: begin_round(_pid, 2)

@@ -8,6 +8,9 @@ const (
 	MinSnapshotInterval = TickInterval / 2
 	// MaxResponseHold bounds the time for which a round delays a response. A round that needs longer is abandoned.
 	MaxResponseHold = TickInterval
+	// MinResponseHold replaces it in the first attempt of a periodic round. A held write was accepted during the hold, so
+	// that attempt makes no write slower than this in total. Each attempt whose hold expires doubles the limit.
+	MinResponseHold = MaxResponseHold / 4
 	// SnapshotRetryInterval is the timeout of a poll, and the time from the start of an abandoned round to the next.
 	SnapshotRetryInterval = 4 * MaxResponseHold
 	// SnapshotReportTimeout bounds the confirmation of the leaders, which needs one sync on a majority of each shard.

@@ -29,6 +29,8 @@ type coordinator struct {
 	startedAt   env.Instant
 	// requestedNumber is the highest result of RequestSnapshot.
 	requestedNumber uint64
+	// holdLimit bounds the hold of the current or the next round.
+	holdLimit time.Duration
 
 	// snapshot is the result if the round succeeds. During the poll, its epoch is the highest one of any node so far.
 	snapshot base.Snapshot
@@ -132,8 +134,12 @@ func (m *Machine) handleLeaders(from base.NodeID, answer *message) {
 	if c.answeredCount == c.shardCount {
 		c.snapshot.Epoch++
 		c.snapshot.UnixMilli = max(m.host.GetWallTime().UnixMilli(), 0)
-		begin := message{kind: kindBegin, epoch: c.snapshot.Epoch}
-		m.startPhase(phaseBegin, addressMessage(begin, c.leaders), timing.MaxResponseHold)
+		c.holdLimit = max(c.holdLimit, timing.MinResponseHold)
+		if c.requestedNumber >= c.roundNumber {
+			c.holdLimit = timing.MaxResponseHold
+		}
+		begin := message{kind: kindBegin, epoch: c.snapshot.Epoch, count: uint32(c.holdLimit.Microseconds())}
+		m.startPhase(phaseBegin, addressMessage(begin, c.leaders), c.holdLimit)
 	}
 }
 
@@ -152,7 +158,11 @@ func (m *Machine) abandonRound() {
 			m.sendMessage(node, message{kind: kindAbort, epoch: c.snapshot.Epoch})
 		}
 	}
-	c.phase, c.deadline = phaseIdle, c.startedAt.Add(timing.SnapshotRetryInterval)
+	c.deadline = c.startedAt.Add(timing.SnapshotRetryInterval)
+	if c.phase != phasePoll && c.holdLimit < timing.MaxResponseHold {
+		c.holdLimit, c.deadline = 2*c.holdLimit, c.startedAt.Add(timing.SnapshotRetryInterval/2)
+	}
+	c.phase = phaseIdle
 }
 
 func (m *Machine) publishSnapshot() {
@@ -162,7 +172,7 @@ func (m *Machine) publishSnapshot() {
 	for _, node := range c.leaders {
 		m.sendRecords(node, previous)
 	}
-	c.phase, c.deadline = phaseIdle, c.startedAt.Add(timing.SnapshotInterval)
+	c.phase, c.deadline, c.holdLimit = phaseIdle, c.startedAt.Add(timing.SnapshotInterval), timing.MinResponseHold
 	if c.requestedNumber > c.roundNumber {
 		c.deadline = c.startedAt.Add(timing.MinSnapshotInterval)
 	}

@@ -101,7 +101,7 @@ func (n *testNode) deliverMessages(t *testing.T, messages ...message) []message 
 }
 
 func (n *testNode) beginEpoch(t *testing.T, epoch base.Epoch) []message {
-	return n.deliverMessages(t, message{kind: kindPoll}, message{kind: kindBegin, epoch: epoch})
+	return n.deliverMessages(t, message{kind: kindPoll}, message{kind: kindBegin, epoch: epoch, count: 1e6})
 }
 
 func TestLeaderReportsOnlyOnceEpochIsDurable(t *testing.T) {

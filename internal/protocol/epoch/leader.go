@@ -2,6 +2,7 @@ package epoch
 
 import (
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -80,7 +81,7 @@ func (m *Machine) handlePoll(from base.NodeID, poll *message) {
 	m.sendMessage(from, message{kind: kindLeaders, id: poll.id, epoch: m.epoch, count: uint32(len(l.polled))})
 }
 
-func (m *Machine) handleBegin(from base.NodeID, epoch base.Epoch) {
+func (m *Machine) handleBegin(from base.NodeID, epoch base.Epoch, holdLimit time.Duration) {
 	l := &m.leader
 	if epoch <= m.epoch || len(l.polled) == 0 { // Entries of that epoch may have been exposed already.
 		m.sendMessage(from, message{kind: kindReport, epoch: epoch})
@@ -89,7 +90,7 @@ func (m *Machine) handleBegin(from base.NodeID, epoch base.Epoch) {
 	m.endHold()
 	m.epoch = epoch
 	l.round = &round{coordinator: from, epoch: epoch, leaderships: l.polled}
-	l.polled, l.holdDeadline = make([]leadership, 0, len(l.polled)), m.now.Add(timing.MaxResponseHold)
+	l.polled, l.holdDeadline = make([]leadership, 0, len(l.polled)), m.now.Add(min(holdLimit, timing.MaxResponseHold))
 	m.sendMessage(from, message{kind: kindBegun, epoch: epoch, id: uint64(m.incarnation)})
 }
 

@@ -120,7 +120,7 @@ func (m *Machine) handleMessage(from base.NodeID, received *message) {
 	case kindPoll:
 		m.handlePoll(from, received)
 	case kindBegin:
-		m.handleBegin(from, received.epoch)
+		m.handleBegin(from, received.epoch, time.Duration(received.count)*time.Microsecond)
 	case kindRelease, kindAbort:
 		m.handleRelease(from, received)
 	case kindLeaders, kindBegun, kindReport:

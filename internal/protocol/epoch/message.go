@@ -15,7 +15,8 @@ const (
 	kindPoll messageKind = iota + 1
 	// kindLeaders has the count of shards that the sender leads, and its epoch.
 	kindLeaders
-	// kindBegin starts epoch and the hold. kindBegun confirms it, with the sender's incarnation in id.
+	// kindBegin starts epoch, and a hold of at most count microseconds.
+	// kindBegun confirms it, with the sender's incarnation in id.
 	kindBegin
 	kindBegun
 	// kindRelease ends the hold of epoch, which every leader has begun. kindAbort ends it without that promise.
