@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -11,6 +12,7 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/ops/exportfile"
 )
 
 // maxAffectedRowCount bounds the shards in a table. JSON output lists all of them.
@@ -85,6 +87,8 @@ func newPromoteCommand(globals *globalFlags) *cobra.Command {
 	flags.addOperatorFlag(command)
 	var options failover.PromoteOptions
 	command.Flags().BoolVar(&options.DryRun, "dry-run", false, "print the report and change nothing")
+	isConsistent := command.Flags().Bool("consistent", false, "return to the newest complete snapshot, and export the later writes")
+	exportDirectory := command.Flags().String("export-directory", ".", "directory for the export of --consistent")
 	command.Flags().BoolVar(&options.HoldWrites, "hold-writes", false, "refuse client writes until 'dr resume-writes'")
 	command.Flags().BoolVar(&options.AllowMissingNodes, "allow-missing-nodes", false, "proceed without nodes that stopped answering after the fence")
 	addDataLossFlag(command, &options.ConfirmDataLoss, "proceed although the secondary site has no replica of some shards")
@@ -95,9 +99,21 @@ func newPromoteCommand(globals *globalFlags) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if *isConsistent {
+			options.CreateExport = exportfile.Directory(*exportDirectory).CreateRemovalExport
+		}
 		report, err := coordinator.PromoteSecondary(options)
+		if errors.Is(err, failover.ErrInconsistent) {
+			return fmt.Errorf("%w\n'twinkv dr promote --hold-writes' keeps every surviving write, and lets no client write", err)
+		}
 		if err != nil {
 			return explainRecoveryError(err)
+		}
+		if *isConsistent && !report.Consistent {
+			command.PrintErrln("Warning: the retained writes are not proven consistent. " + report.Consistency)
+		}
+		if options.HoldWrites && !report.HoldWrites {
+			command.PrintErrln("Warning: writes are not held, because an earlier run chose the plan without --hold-writes.")
 		}
 		return globals.printResult(command, report, func(t *table) { fillPromotionTable(t, report) })
 	}
@@ -132,6 +148,7 @@ func fillPromotionTable(t *table, report *twinkvv1.PromotionReport) {
 		t.addRow("Assumption:", report.Assumption)
 	}
 	addSentenceRows(t, "Evidence:", report.Evidence)
+	addConsistencyRows(t, report)
 	t.addRow("Possibly missing state IDs:", formatList(report.PossiblyMissingStateIds))
 	t.addRow("Fenced:", fmt.Sprintf("site %s at %s by %s", report.Fence.FencedSite, report.Fence.ConfirmedAt.AsTime().Format(time.RFC3339), report.Fence.Operator))
 	generationLabel := "New generation:"
@@ -146,6 +163,34 @@ func fillPromotionTable(t *table, report *twinkvv1.PromotionReport) {
 	t.addRow("Restarted nodes with unverified disks:", formatList(report.RestartedNodes))
 	t.addRow("Rolled-back nodes:", formatList(report.RolledBackNodes))
 	addShardRows(t, report.Shards)
+}
+
+func addConsistencyRows(t *table, report *twinkvv1.PromotionReport) {
+	t.addRow("Consistent:", map[bool]string{true: "yes", false: "not proven"}[report.Consistent])
+	addSentenceRows(t, "", report.Consistency)
+	removal, label := report.Removal, "Removed:"
+	if report.DryRun {
+		label = "--consistent would remove:"
+	}
+	switch {
+	case removal == nil:
+	case removal.Refusal != "":
+		t.addRow("--consistent is impossible:", removal.Refusal)
+	case removal.ShardCount == 0:
+		t.addRow(label, "nothing")
+	default:
+		t.addRow(label, fmt.Sprintf("the writes after %s to %d keys (%d bytes) in %d shards",
+			removal.SnapshotTime.AsTime().Format(time.RFC3339), removal.KeyCount, removal.ByteCount, removal.ShardCount))
+	}
+	if count := removal.GetProtectedShardCount(); count > 0 {
+		t.addRow("", fmt.Sprintf("%d shards keep later writes that may have been acknowledged as in both sites", count))
+	}
+	if path := removal.GetExportPath(); path != "" {
+		t.addRow("Exported to:", path)
+	}
+	if report.HoldWrites {
+		t.addRow("Client writes:", "held until 'twinkv dr resume-writes'")
+	}
 }
 
 // describeBasis treats a report without a basis, which an earlier release stored, as attested.

@@ -1,48 +1,19 @@
 package cli
 
 import (
-	"bufio"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
-	"github.com/puvela/twinkv/internal/server/jsonapi"
+	"github.com/puvela/twinkv/internal/ops/exportfile"
 	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/internal/storage/offline"
 )
 
 func init() { drSubcommands = append(drSubcommands, newReconcileCommand) }
-
-// droppedWrite is one line of the export.
-type droppedWrite struct {
-	jsonapi.Key
-	jsonapi.Value
-	Delete          bool      `json:"delete"`
-	Version         uint64    `json:"version"`
-	Shard           uint32    `json:"shard"`
-	RequestID       *string   `json:"request_id,omitempty"`
-	BinaryRequestID []byte    `json:"request_id_base64,omitempty"`
-	Time            time.Time `json:"time,omitzero"`
-	Committed       bool      `json:"committed"`
-}
-
-func makeDroppedWrite(write *reconcile.Write) droppedWrite {
-	line := droppedWrite{Delete: write.Delete, Version: uint64(write.Version), Shard: uint32(write.Shard), Time: write.Time, Committed: write.Committed}
-	item := jsonapi.MakeItem(client.Item{Key: write.Key, Value: write.Value})
-	if line.Key = item.Key; !write.Delete {
-		line.Value = item.Value
-	}
-	if len(write.RequestID) > 0 {
-		line.RequestID, line.BinaryRequestID = jsonapi.EncodeBytes(write.RequestID)
-	}
-	return line
-}
 
 func newReconcileCommand(globals *globalFlags) *cobra.Command {
 	command := &cobra.Command{
@@ -53,6 +24,7 @@ func newReconcileCommand(globals *globalFlags) *cobra.Command {
 			"The writes go to stdout and a summary to stderr. The cluster then lets the exported stores rejoin.",
 		Args: cobra.MinimumNArgs(1),
 	}
+	command.AddCommand(newReconcileApplyCommand(globals))
 	flags := addCoordinatorFlags(command, globals)
 	command.RunE = func(command *cobra.Command, directories []string) error {
 		sources, err := offline.FindSources(directories)
@@ -67,11 +39,9 @@ func newReconcileCommand(globals *globalFlags) *cobra.Command {
 		if err != nil {
 			return explainRecoveryError(err)
 		}
-		output := bufio.NewWriter(command.OutOrStdout())
-		encoder := json.NewEncoder(output)
-		encoder.SetEscapeHTML(false)
+		output := exportfile.NewWriter(command.OutOrStdout(), exportfile.MakeOrigin(plan))
 		summary, err := reconcile.ExportWrites(plan, sources, func(write *reconcile.Write) error {
-			return errors.Join(command.Context().Err(), encoder.Encode(makeDroppedWrite(write)))
+			return errors.Join(command.Context().Err(), output.WriteDropped(write))
 		})
 		if err := errors.Join(err, output.Flush()); err != nil {
 			return err

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/protocol/raft"
@@ -21,6 +22,8 @@ type Choice struct {
 	Log ReplicaLog
 	// Partner is the second best survivor with data, or zero.
 	Partner base.ReplicaID
+	// UndoTo, unless zero, is the first epoch whose writes a consistent promotion removes.
+	UndoTo base.Epoch
 }
 
 func makeChoice(ranked []ReplicaLog) Choice {
@@ -61,7 +64,11 @@ func (c *Choice) ForceGroup(group *raft.Group, cluster *topology.Topology) error
 			config.Members = append(config.Members, raft.Member{ID: id, Site: node.Site, Voter: true})
 		}
 	}
-	group.ForceConfig(term, config)
+	var commands [][]byte
+	if c.UndoTo != 0 {
+		commands = append(commands, command.AppendUndo(nil, c.UndoTo))
+	}
+	group.ForceConfig(term, config, commands...)
 	return nil
 }
 
@@ -92,6 +99,9 @@ func addChoices(message *failoverpb.Choices, choices []Choice) *failoverpb.Choic
 	for _, choice := range choices {
 		message.Logs = appendLogs(message.Logs, []ReplicaLog{choice.Log})
 		message.Partners = append(message.Partners, uint64(choice.Partner))
+		if choice.UndoTo != 0 {
+			message.Undos = append(message.Undos, &failoverpb.Undo{Shard: uint32(choice.Log.Shard), Epoch: uint64(choice.UndoTo)})
+		}
 	}
 	return message
 }
@@ -108,6 +118,12 @@ func DecodeChoices(message *failoverpb.Choices, shardCount int) ([]*Choice, erro
 	choices := make([]*Choice, shardCount)
 	for i, log := range logs {
 		choices[log.Shard] = &Choice{Log: log, Partner: base.ReplicaID(message.Partners[i])}
+	}
+	for _, undo := range message.GetUndos() {
+		if int(undo.Shard) >= shardCount || choices[undo.Shard] == nil || base.Epoch(undo.Epoch) >= base.MaxEpoch {
+			return nil, fmt.Errorf("invalid undo of shard=%d to epoch=%d", undo.Shard, undo.Epoch)
+		}
+		choices[undo.Shard].UndoTo = base.Epoch(undo.Epoch)
 	}
 	return choices, nil
 }

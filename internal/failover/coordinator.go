@@ -52,9 +52,12 @@ type Coordinator struct {
 type nodeResponse struct {
 	topology.Node
 	State *failoverpb.NodeState
-	// Logs, which are encoded ReplicaLogs, and the accepted Proposal are set only if the step asked for them.
-	Logs     []byte
-	Proposal *failoverpb.Proposal
+	// The other fields are set only if the step asked for them. Logs are encoded ReplicaLogs.
+	Logs      []byte
+	Proposal  *failoverpb.Proposal
+	Survey    *failoverpb.SurveyResult
+	Changes   []*failoverpb.ChangePage
+	Reapplied *failoverpb.ReapplyResult
 }
 
 func (r nodeResponse) getStore() base.StoreID { return base.StoreID(r.State.GetStore()) }
@@ -229,7 +232,8 @@ func (c *Coordinator) runStep(
 	var failures []error
 	for i, reply := range c.Caller.CallNodes(nodes, request, timing.PromotionStepTimeout) {
 		answered := nodeResponse{nodes[i], reply.Response.GetState(), reply.Response.GetLogs(),
-			reply.Response.GetProposal()}
+			reply.Response.GetProposal(), reply.Response.GetSurvey(), reply.Response.GetChanges(),
+			reply.Response.GetReapplied()}
 		if reply.Err == nil && answered.getStore() != targets[i].getStore() {
 			reply.Err = fmt.Errorf("store=%s answered, expected %s", answered.getStore(), targets[i].getStore())
 		}

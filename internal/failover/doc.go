@@ -10,7 +10,8 @@
 //  1. coordinator.go probes every node, and survivors.go classifies their disks.
 //  2. fence.go stores the fence on the secondary site's nodes, which stop their part in the generation.
 //  3. promote.go reads their logs, and builds the plan: evidence.go bounds the state IDs, choice.go selects the
-//     replicas of each shard, and verdict.go names the writes that may be lost.
+//     replicas of each shard, and verdict.go names the writes that may be lost. consistency.go compares the
+//     chosen logs with the newest complete snapshot, and removal.go exports the writes after it.
 //  4. participant.go accepts the plan on each node, and then has the node start the new generation.
 //  5. Package controller shows how the controllers follow. record.go gives them the report.
 //
@@ -22,6 +23,8 @@
 //     that the report names for its shard.
 //   - A report whose basis is proven rests on no statement of an operator about states, times or disks. If it
 //     relies on the manual policy or the arbiter, it names a forced async state as its assumption (guard.go).
+//   - A plan removes surviving writes only after their export is durable, and none that may have been acknowledged in
+//     sync or as in both sites. The undo command is forced together with the configuration, so it precedes every write.
 //   - State IDs and key versions of the old generation are never reused.
 //   - Only a confirmation of data loss lets a fence or a promotion leave a shard without a replica (coverage.go).
 //     Such a shard never becomes empty. It is unavailable until it is imported from a stopped store (import.go).

@@ -34,11 +34,16 @@ type Host interface {
 	// durable, and no log can change any more.
 	Fence(done func())
 	ListLogs() []ReplicaLog
+	// SurveyEpochs and ReadChanges describe the replicas as if their whole logs were applied.
+	SurveyEpochs(request *failoverpb.Survey, done func(*failoverpb.SurveyResult))
+	ReadChanges(cursors []*failoverpb.ChangeCursor, done func([]*failoverpb.ChangePage, error))
 	// StartGeneration forces the chosen replicas, removes the replicas that are not voters of their choice,
 	// and then durably enters the promotion's generation and serves. It can be repeated after a crash.
 	StartGeneration(promotion *agent.Promotion, choices []*Choice, done func(error))
 	// ForceShards forces the chosen replicas, and calls done when that is durable.
 	ForceShards(choices []*Choice, done func(error))
+	// ReapplyCommands proposes the commands in order. After a refusal it proposes no more of that shard.
+	ReapplyCommands(commands []*failoverpb.ShardCommand, done func(*failoverpb.ReapplyResult))
 	// BeginImport starts to replace the node's replica of a shard, if it has one.
 	BeginImport(shard ImportedShard) ShardInstaller
 }
@@ -213,6 +218,18 @@ func (p *Participant) executeStep(request *failoverpb.Request, response *failove
 	case *failoverpb.Request_Read:
 		p.fillResponse(step.Read, response)
 		done(nil)
+	case *failoverpb.Request_Survey:
+		p.host.SurveyEpochs(step.Survey, func(result *failoverpb.SurveyResult) {
+			response.Survey = result
+			done(nil)
+		})
+	case *failoverpb.Request_ReadChanges:
+		p.host.ReadChanges(step.ReadChanges.GetCursors(), func(pages []*failoverpb.ChangePage, err error) {
+			response.Changes = pages
+			done(err)
+		})
+	case *failoverpb.Request_Reapply:
+		p.reapplyCommands(state, step.Reapply.GetCommands(), response, done)
 	case *failoverpb.Request_Force:
 		p.forceShards(state, step.Force, done)
 	case *failoverpb.Request_Import:

@@ -38,6 +38,8 @@ type PromoteOptions struct {
 	ConfirmDisksIntact bool
 	// HoldWrites starts the new generation with topology.Settings.WritesHeld.
 	HoldWrites bool
+	// CreateExport, unless it is nil, requests a consistent promotion. name is unique to one attempt.
+	CreateExport func(name string, cluster *topology.Topology) (RemovalExport, error)
 }
 
 // PromoteSecondary makes the fenced secondary site the primary of a new generation. If an earlier run has
@@ -213,6 +215,9 @@ func (c *Coordinator) buildPlan(
 	report.StateId = uint64((bounds.highestUsed + 1).GetNextAsync())
 	report.Operator, report.PlannedAt, report.Fence = c.Operator, timestamppb.New(c.GetWallTime()), fence
 	report.MissingNodes = view.listMissing(facts.site, survivors)
+	if err := c.planConsistency(view, survivors, facts, logsByShard, choices, report, options); err != nil {
+		return nil, err
+	}
 	plan := &failoverpb.Plan{Choices: addChoices(&failoverpb.Choices{}, choices), Report: report}
 	for _, node := range survivors {
 		next.FindNode(node.ID).Epoch = node.getStore().GetEpoch()

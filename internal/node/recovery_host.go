@@ -92,6 +92,18 @@ func (h *recoveryHost) Fence(done func()) {
 
 func (h *recoveryHost) ListLogs() []failover.ReplicaLog { return h.partition.ListLogs() }
 
+func (h *recoveryHost) SurveyEpochs(request *failoverpb.Survey, done func(*failoverpb.SurveyResult)) {
+	h.partition.SurveyEpochs(request, done)
+}
+
+func (h *recoveryHost) ReadChanges(cursors []*failoverpb.ChangeCursor, done func([]*failoverpb.ChangePage, error)) {
+	h.partition.ReadChanges(cursors, done)
+}
+
+func (h *recoveryHost) ReapplyCommands(commands []*failoverpb.ShardCommand, done func(*failoverpb.ReapplyResult)) {
+	h.partition.ReapplyCommands(commands, done)
+}
+
 func (h *recoveryHost) ForceShards(choices []*failover.Choice, done func(error)) {
 	h.partition.ForceShards(choices, done)
 }

@@ -62,6 +62,9 @@ func DecodeCommand(data []byte, command *Command) error {
 	case undoFormat:
 		command.UndoTo = base.ReadEpoch(&reader)
 		return reader.Finish()
+	case reapplicationFormat:
+		command.Reapplication = readReapplication(&reader)
+		return reader.Finish()
 	default:
 		reader.Fail()
 	}

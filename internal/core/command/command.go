@@ -24,6 +24,8 @@ type Command struct {
 	// UndoTo, unless zero, removes the effects of all entries from that epoch on, and the other fields are empty.
 	// AppendUndo encodes such a Command.
 	UndoTo base.Epoch
+	// Reapplication, unless it is nil, puts exported writes back, and the other fields are empty.
+	Reapplication *Reapplication
 }
 
 // Condition requires that Key has Version. Version zero requires that Key is absent.
@@ -49,6 +51,10 @@ const (
 	StatusConditionFailed
 	// StatusRequestIDReused means that RequestID belongs to a different Command and nothing was written.
 	StatusRequestIDReused
+	// StatusApplicable means that a Reapplication with IsDryRun would be applied.
+	StatusApplicable
+	// StatusOutOfOrder means that the shard has not processed Reapplication.After, and nothing was written.
+	StatusOutOfOrder
 )
 
 // Result is what applying a Command returns.

@@ -43,6 +43,7 @@ type Request struct {
 	//	*Request_Observe
 	//	*Request_Survey
 	//	*Request_ReadChanges
+	//	*Request_Reapply
 	Step isRequest_Step `protobuf_oneof:"step"`
 	// Without a step: what other nodes remember, for the node to compare with its own disk.
 	Witnesses     []*controlpb.Witness `protobuf:"bytes,9,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
@@ -200,6 +201,15 @@ func (x *Request) GetReadChanges() *ReadChanges {
 	return nil
 }
 
+func (x *Request) GetReapply() *Reapply {
+	if x != nil {
+		if x, ok := x.Step.(*Request_Reapply); ok {
+			return x.Reapply
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetWitnesses() []*controlpb.Witness {
 	if x != nil {
 		return x.Witnesses
@@ -266,6 +276,11 @@ type Request_ReadChanges struct {
 	ReadChanges *ReadChanges `protobuf:"bytes,24,opt,name=read_changes,json=readChanges,proto3,oneof"`
 }
 
+type Request_Reapply struct {
+	// Puts exported transactions back into the shards that the node leads.
+	Reapply *Reapply `protobuf:"bytes,25,opt,name=reapply,proto3,oneof"`
+}
+
 func (*Request_Fence) isRequest_Step() {}
 
 func (*Request_Prepare) isRequest_Step() {}
@@ -287,6 +302,8 @@ func (*Request_Observe) isRequest_Step() {}
 func (*Request_Survey) isRequest_Step() {}
 
 func (*Request_ReadChanges) isRequest_Step() {}
+
+func (*Request_Reapply) isRequest_Step() {}
 
 type Prepare struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -545,7 +562,8 @@ type Response struct {
 	RolledBack bool          `protobuf:"varint,4,opt,name=rolled_back,json=rolledBack,proto3" json:"rolled_back,omitempty"`
 	Survey     *SurveyResult `protobuf:"bytes,5,opt,name=survey,proto3" json:"survey,omitempty"`
 	// At least one page if the request has a cursor for the node's store.
-	Changes       []*ChangePage `protobuf:"bytes,6,rep,name=changes,proto3" json:"changes,omitempty"`
+	Changes       []*ChangePage  `protobuf:"bytes,6,rep,name=changes,proto3" json:"changes,omitempty"`
+	Reapplied     *ReapplyResult `protobuf:"bytes,7,opt,name=reapplied,proto3" json:"reapplied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -622,17 +640,253 @@ func (x *Response) GetChanges() []*ChangePage {
 	return nil
 }
 
+func (x *Response) GetReapplied() *ReapplyResult {
+	if x != nil {
+		return x.Reapplied
+	}
+	return nil
+}
+
+type Reapply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Commands      []*ShardCommand        `protobuf:"bytes,1,rep,name=commands,proto3" json:"commands,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reapply) Reset() {
+	*x = Reapply{}
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reapply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reapply) ProtoMessage() {}
+
+func (x *Reapply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reapply.ProtoReflect.Descriptor instead.
+func (*Reapply) Descriptor() ([]byte, []int) {
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Reapply) GetCommands() []*ShardCommand {
+	if x != nil {
+		return x.Commands
+	}
+	return nil
+}
+
+type ShardCommand struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// An encoded command.Reapplication.
+	Data          []byte `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardCommand) Reset() {
+	*x = ShardCommand{}
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardCommand) ProtoMessage() {}
+
+func (x *ShardCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardCommand.ProtoReflect.Descriptor instead.
+func (*ShardCommand) Descriptor() ([]byte, []int) {
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ShardCommand) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ShardCommand) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+type ReapplyResult struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each command.
+	Results       []*CommandResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	LedShards     []uint32         `protobuf:"varint,2,rep,packed,name=led_shards,json=ledShards,proto3" json:"led_shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReapplyResult) Reset() {
+	*x = ReapplyResult{}
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReapplyResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReapplyResult) ProtoMessage() {}
+
+func (x *ReapplyResult) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReapplyResult.ProtoReflect.Descriptor instead.
+func (*ReapplyResult) Descriptor() ([]byte, []int) {
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ReapplyResult) GetResults() []*CommandResult {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+func (x *ReapplyResult) GetLedShards() []uint32 {
+	if x != nil {
+		return x.LedShards
+	}
+	return nil
+}
+
+// CommandResult is a command.Code and, if that is CodeOK, a command.Result.
+type CommandResult struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Code            uint32                 `protobuf:"varint,1,opt,name=code,proto3" json:"code,omitempty"`
+	Status          uint32                 `protobuf:"varint,2,opt,name=status,proto3" json:"status,omitempty"`
+	Replayed        bool                   `protobuf:"varint,3,opt,name=replayed,proto3" json:"replayed,omitempty"`
+	FailedCondition uint32                 `protobuf:"varint,4,opt,name=failed_condition,json=failedCondition,proto3" json:"failed_condition,omitempty"`
+	Version         uint64                 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *CommandResult) Reset() {
+	*x = CommandResult{}
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommandResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommandResult) ProtoMessage() {}
+
+func (x *CommandResult) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommandResult.ProtoReflect.Descriptor instead.
+func (*CommandResult) Descriptor() ([]byte, []int) {
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *CommandResult) GetCode() uint32 {
+	if x != nil {
+		return x.Code
+	}
+	return 0
+}
+
+func (x *CommandResult) GetStatus() uint32 {
+	if x != nil {
+		return x.Status
+	}
+	return 0
+}
+
+func (x *CommandResult) GetReplayed() bool {
+	if x != nil {
+		return x.Replayed
+	}
+	return false
+}
+
+func (x *CommandResult) GetFailedCondition() uint32 {
+	if x != nil {
+		return x.FailedCondition
+	}
+	return 0
+}
+
+func (x *CommandResult) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 type Survey struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unless zero, the result has only the newest snapshot up to this epoch.
 	MaxSnapshotEpoch uint64 `protobuf:"varint,1,opt,name=max_snapshot_epoch,json=maxSnapshotEpoch,proto3" json:"max_snapshot_epoch,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The highest active state ID of any survivor.
+	StateId       uint64 `protobuf:"varint,2,opt,name=state_id,json=stateId,proto3" json:"state_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[6]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -644,7 +898,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[6]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -657,7 +911,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{6}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Survey) GetMaxSnapshotEpoch() uint64 {
@@ -667,11 +921,18 @@ func (x *Survey) GetMaxSnapshotEpoch() uint64 {
 	return 0
 }
 
+func (x *Survey) GetStateId() uint64 {
+	if x != nil {
+		return x.StateId
+	}
+	return 0
+}
+
 type SurveyResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A snapshot token, or empty.
 	Snapshot string `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	// No entry that the node confirmed for an acknowledgment in sync, before its active state, has a higher epoch.
+	// No entry that the node confirmed for an acknowledgment in sync, before Survey.state_id, has a higher epoch.
 	SyncEpoch     uint64           `protobuf:"varint,2,opt,name=sync_epoch,json=syncEpoch,proto3" json:"sync_epoch,omitempty"`
 	Replicas      []*ReplicaEpochs `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -680,7 +941,7 @@ type SurveyResult struct {
 
 func (x *SurveyResult) Reset() {
 	*x = SurveyResult{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[7]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -692,7 +953,7 @@ func (x *SurveyResult) String() string {
 func (*SurveyResult) ProtoMessage() {}
 
 func (x *SurveyResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[7]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -705,7 +966,7 @@ func (x *SurveyResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyResult.ProtoReflect.Descriptor instead.
 func (*SurveyResult) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{7}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SurveyResult) GetSnapshot() string {
@@ -749,7 +1010,7 @@ type ReplicaEpochs struct {
 
 func (x *ReplicaEpochs) Reset() {
 	*x = ReplicaEpochs{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[8]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -761,7 +1022,7 @@ func (x *ReplicaEpochs) String() string {
 func (*ReplicaEpochs) ProtoMessage() {}
 
 func (x *ReplicaEpochs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[8]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -774,7 +1035,7 @@ func (x *ReplicaEpochs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaEpochs.ProtoReflect.Descriptor instead.
 func (*ReplicaEpochs) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{8}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReplicaEpochs) GetShard() uint32 {
@@ -828,7 +1089,7 @@ type ReadChanges struct {
 
 func (x *ReadChanges) Reset() {
 	*x = ReadChanges{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[9]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -840,7 +1101,7 @@ func (x *ReadChanges) String() string {
 func (*ReadChanges) ProtoMessage() {}
 
 func (x *ReadChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[9]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -853,7 +1114,7 @@ func (x *ReadChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChanges.ProtoReflect.Descriptor instead.
 func (*ReadChanges) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{9}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadChanges) GetCursors() []*ChangeCursor {
@@ -863,20 +1124,20 @@ func (x *ReadChanges) GetCursors() []*ChangeCursor {
 	return nil
 }
 
-// ChangeCursor selects the keys after after_key that the commands from epoch on have changed.
+// ChangeCursor selects what the commands from epoch on have changed, except the first offset keys and request IDs.
 type ChangeCursor struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Store         uint32                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
 	Shard         uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
 	Epoch         uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	AfterKey      []byte                 `protobuf:"bytes,4,opt,name=after_key,json=afterKey,proto3" json:"after_key,omitempty"`
+	Offset        uint32                 `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChangeCursor) Reset() {
 	*x = ChangeCursor{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[10]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -888,7 +1149,7 @@ func (x *ChangeCursor) String() string {
 func (*ChangeCursor) ProtoMessage() {}
 
 func (x *ChangeCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[10]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -901,7 +1162,7 @@ func (x *ChangeCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeCursor.ProtoReflect.Descriptor instead.
 func (*ChangeCursor) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{10}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ChangeCursor) GetStore() uint32 {
@@ -925,17 +1186,17 @@ func (x *ChangeCursor) GetEpoch() uint64 {
 	return 0
 }
 
-func (x *ChangeCursor) GetAfterKey() []byte {
+func (x *ChangeCursor) GetOffset() uint32 {
 	if x != nil {
-		return x.AfterKey
+		return x.Offset
 	}
-	return nil
+	return 0
 }
 
 type ChangePage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	// An encoded command.Reapplication. Only the last page has request IDs.
+	// An encoded command.Reapplication.
 	Data []byte `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
 	// The version of the first of those commands, or zero if there is none.
 	FirstVersion  uint64 `protobuf:"varint,3,opt,name=first_version,json=firstVersion,proto3" json:"first_version,omitempty"`
@@ -946,7 +1207,7 @@ type ChangePage struct {
 
 func (x *ChangePage) Reset() {
 	*x = ChangePage{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[11]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -958,7 +1219,7 @@ func (x *ChangePage) String() string {
 func (*ChangePage) ProtoMessage() {}
 
 func (x *ChangePage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[11]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -971,7 +1232,7 @@ func (x *ChangePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangePage.ProtoReflect.Descriptor instead.
 func (*ChangePage) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{11}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ChangePage) GetShard() uint32 {
@@ -1045,7 +1306,7 @@ type NodeState struct {
 
 func (x *NodeState) Reset() {
 	*x = NodeState{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[12]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1057,7 +1318,7 @@ func (x *NodeState) String() string {
 func (*NodeState) ProtoMessage() {}
 
 func (x *NodeState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[12]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1070,7 +1331,7 @@ func (x *NodeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeState.ProtoReflect.Descriptor instead.
 func (*NodeState) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{12}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *NodeState) GetRelocation() *v1.NodeSpec {
@@ -1251,7 +1512,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[13]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1263,7 +1524,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[13]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1276,7 +1537,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{13}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Lease) GetStateId() uint64 {
@@ -1328,7 +1589,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[14]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1340,7 +1601,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[14]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1353,7 +1614,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{14}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Proposal) GetBallot() uint64 {
@@ -1392,7 +1653,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[15]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1404,7 +1665,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[15]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1417,7 +1678,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{15}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Plan) GetMembership() *controlpb.MembershipRecord {
@@ -1453,13 +1714,14 @@ type Choices struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Logs          []byte                 `protobuf:"bytes,1,opt,name=logs,proto3" json:"logs,omitempty"`
 	Partners      []uint64               `protobuf:"fixed64,2,rep,packed,name=partners,proto3" json:"partners,omitempty"`
+	Undos         []*Undo                `protobuf:"bytes,3,rep,name=undos,proto3" json:"undos,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Choices) Reset() {
 	*x = Choices{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[16]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1471,7 +1733,7 @@ func (x *Choices) String() string {
 func (*Choices) ProtoMessage() {}
 
 func (x *Choices) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[16]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1484,7 +1746,7 @@ func (x *Choices) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Choices.ProtoReflect.Descriptor instead.
 func (*Choices) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{16}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Choices) GetLogs() []byte {
@@ -1499,6 +1761,66 @@ func (x *Choices) GetPartners() []uint64 {
 		return x.Partners
 	}
 	return nil
+}
+
+func (x *Choices) GetUndos() []*Undo {
+	if x != nil {
+		return x.Undos
+	}
+	return nil
+}
+
+// Undo is a failover.Choice.UndoTo that is not zero.
+type Undo struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Undo) Reset() {
+	*x = Undo{}
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Undo) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Undo) ProtoMessage() {}
+
+func (x *Undo) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Undo.ProtoReflect.Descriptor instead.
+func (*Undo) Descriptor() ([]byte, []int) {
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Undo) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *Undo) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
 }
 
 // ParticipantRecord is what a node stores besides its Proposal.
@@ -1519,7 +1841,7 @@ type ParticipantRecord struct {
 
 func (x *ParticipantRecord) Reset() {
 	*x = ParticipantRecord{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[17]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1531,7 +1853,7 @@ func (x *ParticipantRecord) String() string {
 func (*ParticipantRecord) ProtoMessage() {}
 
 func (x *ParticipantRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[17]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1544,7 +1866,7 @@ func (x *ParticipantRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantRecord.ProtoReflect.Descriptor instead.
 func (*ParticipantRecord) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{17}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ParticipantRecord) GetFence() *v1.Fence {
@@ -1600,7 +1922,7 @@ type ClientState struct {
 
 func (x *ClientState) Reset() {
 	*x = ClientState{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[18]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1612,7 +1934,7 @@ func (x *ClientState) String() string {
 func (*ClientState) ProtoMessage() {}
 
 func (x *ClientState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[18]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1625,7 +1947,7 @@ func (x *ClientState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientState.ProtoReflect.Descriptor instead.
 func (*ClientState) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{18}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ClientState) GetGeneration() uint32 {
@@ -1646,7 +1968,7 @@ var File_internal_failover_failoverpb_failover_proto protoreflect.FileDescriptor
 
 const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\n" +
-	"+internal/failover/failoverpb/failover.proto\x12\x0ftwinkv.recovery\x1a\x19api/twinkv/v1/admin.proto\x1a\x1capi/twinkv/v1/recovery.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a+internal/controller/controlpb/control.proto\x1a-internal/controller/controlpb/promotion.proto\x1a)internal/controller/controlpb/state.proto\"\xdc\x05\n" +
+	"+internal/failover/failoverpb/failover.proto\x12\x0ftwinkv.recovery\x1a\x19api/twinkv/v1/admin.proto\x1a\x1capi/twinkv/v1/recovery.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a+internal/controller/controlpb/control.proto\x1a-internal/controller/controlpb/promotion.proto\x1a)internal/controller/controlpb/state.proto\"\x92\x06\n" +
 	"\aRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
@@ -1663,7 +1985,8 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\x06import\x18\x15 \x01(\v2\x1c.twinkv.recovery.ImportChunkH\x00R\x06import\x12?\n" +
 	"\aobserve\x18\x16 \x01(\v2#.twinkv.recovery.PrimaryObservationH\x00R\aobserve\x121\n" +
 	"\x06survey\x18\x17 \x01(\v2\x17.twinkv.recovery.SurveyH\x00R\x06survey\x12A\n" +
-	"\fread_changes\x18\x18 \x01(\v2\x1c.twinkv.recovery.ReadChangesH\x00R\vreadChanges\x125\n" +
+	"\fread_changes\x18\x18 \x01(\v2\x1c.twinkv.recovery.ReadChangesH\x00R\vreadChanges\x124\n" +
+	"\areapply\x18\x19 \x01(\v2\x18.twinkv.recovery.ReapplyH\x00R\areapply\x125\n" +
 	"\twitnesses\x18\t \x03(\v2\x17.twinkv.control.WitnessR\twitnessesB\x06\n" +
 	"\x04step\"I\n" +
 	"\aPrepare\x12\x16\n" +
@@ -1684,7 +2007,7 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\x12min_recovery_epoch\x18\x05 \x01(\rR\x10minRecoveryEpoch\"6\n" +
 	"\x04Read\x12\x12\n" +
 	"\x04logs\x18\x01 \x01(\bR\x04logs\x12\x1a\n" +
-	"\bproposal\x18\x02 \x01(\bR\bproposal\"\x96\x02\n" +
+	"\bproposal\x18\x02 \x01(\bR\bproposal\"\xd4\x02\n" +
 	"\bResponse\x120\n" +
 	"\x05state\x18\x01 \x01(\v2\x1a.twinkv.recovery.NodeStateR\x05state\x12\x12\n" +
 	"\x04logs\x18\x02 \x01(\fR\x04logs\x125\n" +
@@ -1692,9 +2015,26 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\vrolled_back\x18\x04 \x01(\bR\n" +
 	"rolledBack\x125\n" +
 	"\x06survey\x18\x05 \x01(\v2\x1d.twinkv.recovery.SurveyResultR\x06survey\x125\n" +
-	"\achanges\x18\x06 \x03(\v2\x1b.twinkv.recovery.ChangePageR\achanges\"6\n" +
+	"\achanges\x18\x06 \x03(\v2\x1b.twinkv.recovery.ChangePageR\achanges\x12<\n" +
+	"\treapplied\x18\a \x01(\v2\x1e.twinkv.recovery.ReapplyResultR\treapplied\"D\n" +
+	"\aReapply\x129\n" +
+	"\bcommands\x18\x01 \x03(\v2\x1d.twinkv.recovery.ShardCommandR\bcommands\"8\n" +
+	"\fShardCommand\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"h\n" +
+	"\rReapplyResult\x128\n" +
+	"\aresults\x18\x01 \x03(\v2\x1e.twinkv.recovery.CommandResultR\aresults\x12\x1d\n" +
+	"\n" +
+	"led_shards\x18\x02 \x03(\rR\tledShards\"\x9c\x01\n" +
+	"\rCommandResult\x12\x12\n" +
+	"\x04code\x18\x01 \x01(\rR\x04code\x12\x16\n" +
+	"\x06status\x18\x02 \x01(\rR\x06status\x12\x1a\n" +
+	"\breplayed\x18\x03 \x01(\bR\breplayed\x12)\n" +
+	"\x10failed_condition\x18\x04 \x01(\rR\x0ffailedCondition\x12\x18\n" +
+	"\aversion\x18\x05 \x01(\x04R\aversion\"Q\n" +
 	"\x06Survey\x12,\n" +
-	"\x12max_snapshot_epoch\x18\x01 \x01(\x04R\x10maxSnapshotEpoch\"\x85\x01\n" +
+	"\x12max_snapshot_epoch\x18\x01 \x01(\x04R\x10maxSnapshotEpoch\x12\x19\n" +
+	"\bstate_id\x18\x02 \x01(\x04R\astateId\"\x85\x01\n" +
 	"\fSurveyResult\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x1d\n" +
 	"\n" +
@@ -1708,12 +2048,12 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\rhistory_start\x18\x05 \x01(\x04R\fhistoryStart\x12\x1c\n" +
 	"\trecovered\x18\x06 \x01(\x04R\trecovered\"F\n" +
 	"\vReadChanges\x127\n" +
-	"\acursors\x18\x01 \x03(\v2\x1d.twinkv.recovery.ChangeCursorR\acursors\"m\n" +
+	"\acursors\x18\x01 \x03(\v2\x1d.twinkv.recovery.ChangeCursorR\acursors\"h\n" +
 	"\fChangeCursor\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1b\n" +
-	"\tafter_key\x18\x04 \x01(\fR\bafterKey\"v\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x16\n" +
+	"\x06offset\x18\x04 \x01(\rR\x06offset\"v\n" +
 	"\n" +
 	"ChangePage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
@@ -1771,10 +2111,14 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"membership\x12\x16\n" +
 	"\x06stores\x18\x02 \x03(\rR\x06stores\x122\n" +
 	"\achoices\x18\x03 \x01(\v2\x18.twinkv.recovery.ChoicesR\achoices\x122\n" +
-	"\x06report\x18\x04 \x01(\v2\x1a.twinkv.v1.PromotionReportR\x06report\"9\n" +
+	"\x06report\x18\x04 \x01(\v2\x1a.twinkv.v1.PromotionReportR\x06report\"f\n" +
 	"\aChoices\x12\x12\n" +
 	"\x04logs\x18\x01 \x01(\fR\x04logs\x12\x1a\n" +
-	"\bpartners\x18\x02 \x03(\x06R\bpartners\"\xff\x02\n" +
+	"\bpartners\x18\x02 \x03(\x06R\bpartners\x12+\n" +
+	"\x05undos\x18\x03 \x03(\v2\x15.twinkv.recovery.UndoR\x05undos\"2\n" +
+	"\x04Undo\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xff\x02\n" +
 	"\x11ParticipantRecord\x12&\n" +
 	"\x05fence\x18\x01 \x01(\v2\x10.twinkv.v1.FenceR\x05fence\x12'\n" +
 	"\x0fpromised_ballot\x18\x02 \x01(\x04R\x0epromisedBallot\x121\n" +
@@ -1803,7 +2147,7 @@ func file_internal_failover_failoverpb_failover_proto_rawDescGZIP() []byte {
 	return file_internal_failover_failoverpb_failover_proto_rawDescData
 }
 
-var file_internal_failover_failoverpb_failover_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_failover_failoverpb_failover_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_failover_failoverpb_failover_proto_goTypes = []any{
 	(*Request)(nil),                    // 0: twinkv.recovery.Request
 	(*Prepare)(nil),                    // 1: twinkv.recovery.Prepare
@@ -1811,72 +2155,82 @@ var file_internal_failover_failoverpb_failover_proto_goTypes = []any{
 	(*ImportChunk)(nil),                // 3: twinkv.recovery.ImportChunk
 	(*Read)(nil),                       // 4: twinkv.recovery.Read
 	(*Response)(nil),                   // 5: twinkv.recovery.Response
-	(*Survey)(nil),                     // 6: twinkv.recovery.Survey
-	(*SurveyResult)(nil),               // 7: twinkv.recovery.SurveyResult
-	(*ReplicaEpochs)(nil),              // 8: twinkv.recovery.ReplicaEpochs
-	(*ReadChanges)(nil),                // 9: twinkv.recovery.ReadChanges
-	(*ChangeCursor)(nil),               // 10: twinkv.recovery.ChangeCursor
-	(*ChangePage)(nil),                 // 11: twinkv.recovery.ChangePage
-	(*NodeState)(nil),                  // 12: twinkv.recovery.NodeState
-	(*Lease)(nil),                      // 13: twinkv.recovery.Lease
-	(*Proposal)(nil),                   // 14: twinkv.recovery.Proposal
-	(*Plan)(nil),                       // 15: twinkv.recovery.Plan
-	(*Choices)(nil),                    // 16: twinkv.recovery.Choices
-	(*ParticipantRecord)(nil),          // 17: twinkv.recovery.ParticipantRecord
-	(*ClientState)(nil),                // 18: twinkv.recovery.ClientState
-	(*v1.Fence)(nil),                   // 19: twinkv.v1.Fence
-	(*controlpb.PromotionRecord)(nil),  // 20: twinkv.control.PromotionRecord
-	(*controlpb.Witness)(nil),          // 21: twinkv.control.Witness
-	(*timestamppb.Timestamp)(nil),      // 22: google.protobuf.Timestamp
-	(*v1.NodeSpec)(nil),                // 23: twinkv.v1.NodeSpec
-	(*controlpb.MembershipRecord)(nil), // 24: twinkv.control.MembershipRecord
-	(*controlpb.NodeSet)(nil),          // 25: twinkv.control.NodeSet
-	(*v1.PromotionReport)(nil),         // 26: twinkv.v1.PromotionReport
+	(*Reapply)(nil),                    // 6: twinkv.recovery.Reapply
+	(*ShardCommand)(nil),               // 7: twinkv.recovery.ShardCommand
+	(*ReapplyResult)(nil),              // 8: twinkv.recovery.ReapplyResult
+	(*CommandResult)(nil),              // 9: twinkv.recovery.CommandResult
+	(*Survey)(nil),                     // 10: twinkv.recovery.Survey
+	(*SurveyResult)(nil),               // 11: twinkv.recovery.SurveyResult
+	(*ReplicaEpochs)(nil),              // 12: twinkv.recovery.ReplicaEpochs
+	(*ReadChanges)(nil),                // 13: twinkv.recovery.ReadChanges
+	(*ChangeCursor)(nil),               // 14: twinkv.recovery.ChangeCursor
+	(*ChangePage)(nil),                 // 15: twinkv.recovery.ChangePage
+	(*NodeState)(nil),                  // 16: twinkv.recovery.NodeState
+	(*Lease)(nil),                      // 17: twinkv.recovery.Lease
+	(*Proposal)(nil),                   // 18: twinkv.recovery.Proposal
+	(*Plan)(nil),                       // 19: twinkv.recovery.Plan
+	(*Choices)(nil),                    // 20: twinkv.recovery.Choices
+	(*Undo)(nil),                       // 21: twinkv.recovery.Undo
+	(*ParticipantRecord)(nil),          // 22: twinkv.recovery.ParticipantRecord
+	(*ClientState)(nil),                // 23: twinkv.recovery.ClientState
+	(*v1.Fence)(nil),                   // 24: twinkv.v1.Fence
+	(*controlpb.PromotionRecord)(nil),  // 25: twinkv.control.PromotionRecord
+	(*controlpb.Witness)(nil),          // 26: twinkv.control.Witness
+	(*timestamppb.Timestamp)(nil),      // 27: google.protobuf.Timestamp
+	(*v1.NodeSpec)(nil),                // 28: twinkv.v1.NodeSpec
+	(*controlpb.MembershipRecord)(nil), // 29: twinkv.control.MembershipRecord
+	(*controlpb.NodeSet)(nil),          // 30: twinkv.control.NodeSet
+	(*v1.PromotionReport)(nil),         // 31: twinkv.v1.PromotionReport
 }
 var file_internal_failover_failoverpb_failover_proto_depIdxs = []int32{
-	19, // 0: twinkv.recovery.Request.fence:type_name -> twinkv.v1.Fence
+	24, // 0: twinkv.recovery.Request.fence:type_name -> twinkv.v1.Fence
 	1,  // 1: twinkv.recovery.Request.prepare:type_name -> twinkv.recovery.Prepare
-	14, // 2: twinkv.recovery.Request.accept:type_name -> twinkv.recovery.Proposal
-	14, // 3: twinkv.recovery.Request.activate:type_name -> twinkv.recovery.Proposal
+	18, // 2: twinkv.recovery.Request.accept:type_name -> twinkv.recovery.Proposal
+	18, // 3: twinkv.recovery.Request.activate:type_name -> twinkv.recovery.Proposal
 	4,  // 4: twinkv.recovery.Request.read:type_name -> twinkv.recovery.Read
-	16, // 5: twinkv.recovery.Request.force:type_name -> twinkv.recovery.Choices
-	20, // 6: twinkv.recovery.Request.amend:type_name -> twinkv.control.PromotionRecord
+	20, // 5: twinkv.recovery.Request.force:type_name -> twinkv.recovery.Choices
+	25, // 6: twinkv.recovery.Request.amend:type_name -> twinkv.control.PromotionRecord
 	3,  // 7: twinkv.recovery.Request.import:type_name -> twinkv.recovery.ImportChunk
 	2,  // 8: twinkv.recovery.Request.observe:type_name -> twinkv.recovery.PrimaryObservation
-	6,  // 9: twinkv.recovery.Request.survey:type_name -> twinkv.recovery.Survey
-	9,  // 10: twinkv.recovery.Request.read_changes:type_name -> twinkv.recovery.ReadChanges
-	21, // 11: twinkv.recovery.Request.witnesses:type_name -> twinkv.control.Witness
-	19, // 12: twinkv.recovery.Prepare.fence:type_name -> twinkv.v1.Fence
-	22, // 13: twinkv.recovery.PrimaryObservation.serving_at:type_name -> google.protobuf.Timestamp
-	12, // 14: twinkv.recovery.Response.state:type_name -> twinkv.recovery.NodeState
-	14, // 15: twinkv.recovery.Response.proposal:type_name -> twinkv.recovery.Proposal
-	7,  // 16: twinkv.recovery.Response.survey:type_name -> twinkv.recovery.SurveyResult
-	11, // 17: twinkv.recovery.Response.changes:type_name -> twinkv.recovery.ChangePage
-	8,  // 18: twinkv.recovery.SurveyResult.replicas:type_name -> twinkv.recovery.ReplicaEpochs
-	10, // 19: twinkv.recovery.ReadChanges.cursors:type_name -> twinkv.recovery.ChangeCursor
-	23, // 20: twinkv.recovery.NodeState.relocation:type_name -> twinkv.v1.NodeSpec
-	13, // 21: twinkv.recovery.NodeState.lease:type_name -> twinkv.recovery.Lease
-	19, // 22: twinkv.recovery.NodeState.fence:type_name -> twinkv.v1.Fence
-	24, // 23: twinkv.recovery.NodeState.membership:type_name -> twinkv.control.MembershipRecord
-	25, // 24: twinkv.recovery.NodeState.site_set:type_name -> twinkv.control.NodeSet
-	21, // 25: twinkv.recovery.NodeState.witnesses:type_name -> twinkv.control.Witness
-	2,  // 26: twinkv.recovery.NodeState.primary_observation:type_name -> twinkv.recovery.PrimaryObservation
-	20, // 27: twinkv.recovery.NodeState.promotion:type_name -> twinkv.control.PromotionRecord
-	22, // 28: twinkv.recovery.Lease.requested_at:type_name -> google.protobuf.Timestamp
-	22, // 29: twinkv.recovery.Lease.deadline:type_name -> google.protobuf.Timestamp
-	24, // 30: twinkv.recovery.Plan.membership:type_name -> twinkv.control.MembershipRecord
-	16, // 31: twinkv.recovery.Plan.choices:type_name -> twinkv.recovery.Choices
-	26, // 32: twinkv.recovery.Plan.report:type_name -> twinkv.v1.PromotionReport
-	19, // 33: twinkv.recovery.ParticipantRecord.fence:type_name -> twinkv.v1.Fence
-	18, // 34: twinkv.recovery.ParticipantRecord.client_states:type_name -> twinkv.recovery.ClientState
-	2,  // 35: twinkv.recovery.ParticipantRecord.primary_observation:type_name -> twinkv.recovery.PrimaryObservation
-	0,  // 36: twinkv.recovery.Recovery.Execute:input_type -> twinkv.recovery.Request
-	5,  // 37: twinkv.recovery.Recovery.Execute:output_type -> twinkv.recovery.Response
-	37, // [37:38] is the sub-list for method output_type
-	36, // [36:37] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	10, // 9: twinkv.recovery.Request.survey:type_name -> twinkv.recovery.Survey
+	13, // 10: twinkv.recovery.Request.read_changes:type_name -> twinkv.recovery.ReadChanges
+	6,  // 11: twinkv.recovery.Request.reapply:type_name -> twinkv.recovery.Reapply
+	26, // 12: twinkv.recovery.Request.witnesses:type_name -> twinkv.control.Witness
+	24, // 13: twinkv.recovery.Prepare.fence:type_name -> twinkv.v1.Fence
+	27, // 14: twinkv.recovery.PrimaryObservation.serving_at:type_name -> google.protobuf.Timestamp
+	16, // 15: twinkv.recovery.Response.state:type_name -> twinkv.recovery.NodeState
+	18, // 16: twinkv.recovery.Response.proposal:type_name -> twinkv.recovery.Proposal
+	11, // 17: twinkv.recovery.Response.survey:type_name -> twinkv.recovery.SurveyResult
+	15, // 18: twinkv.recovery.Response.changes:type_name -> twinkv.recovery.ChangePage
+	8,  // 19: twinkv.recovery.Response.reapplied:type_name -> twinkv.recovery.ReapplyResult
+	7,  // 20: twinkv.recovery.Reapply.commands:type_name -> twinkv.recovery.ShardCommand
+	9,  // 21: twinkv.recovery.ReapplyResult.results:type_name -> twinkv.recovery.CommandResult
+	12, // 22: twinkv.recovery.SurveyResult.replicas:type_name -> twinkv.recovery.ReplicaEpochs
+	14, // 23: twinkv.recovery.ReadChanges.cursors:type_name -> twinkv.recovery.ChangeCursor
+	28, // 24: twinkv.recovery.NodeState.relocation:type_name -> twinkv.v1.NodeSpec
+	17, // 25: twinkv.recovery.NodeState.lease:type_name -> twinkv.recovery.Lease
+	24, // 26: twinkv.recovery.NodeState.fence:type_name -> twinkv.v1.Fence
+	29, // 27: twinkv.recovery.NodeState.membership:type_name -> twinkv.control.MembershipRecord
+	30, // 28: twinkv.recovery.NodeState.site_set:type_name -> twinkv.control.NodeSet
+	26, // 29: twinkv.recovery.NodeState.witnesses:type_name -> twinkv.control.Witness
+	2,  // 30: twinkv.recovery.NodeState.primary_observation:type_name -> twinkv.recovery.PrimaryObservation
+	25, // 31: twinkv.recovery.NodeState.promotion:type_name -> twinkv.control.PromotionRecord
+	27, // 32: twinkv.recovery.Lease.requested_at:type_name -> google.protobuf.Timestamp
+	27, // 33: twinkv.recovery.Lease.deadline:type_name -> google.protobuf.Timestamp
+	29, // 34: twinkv.recovery.Plan.membership:type_name -> twinkv.control.MembershipRecord
+	20, // 35: twinkv.recovery.Plan.choices:type_name -> twinkv.recovery.Choices
+	31, // 36: twinkv.recovery.Plan.report:type_name -> twinkv.v1.PromotionReport
+	21, // 37: twinkv.recovery.Choices.undos:type_name -> twinkv.recovery.Undo
+	24, // 38: twinkv.recovery.ParticipantRecord.fence:type_name -> twinkv.v1.Fence
+	23, // 39: twinkv.recovery.ParticipantRecord.client_states:type_name -> twinkv.recovery.ClientState
+	2,  // 40: twinkv.recovery.ParticipantRecord.primary_observation:type_name -> twinkv.recovery.PrimaryObservation
+	0,  // 41: twinkv.recovery.Recovery.Execute:input_type -> twinkv.recovery.Request
+	5,  // 42: twinkv.recovery.Recovery.Execute:output_type -> twinkv.recovery.Response
+	42, // [42:43] is the sub-list for method output_type
+	41, // [41:42] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_internal_failover_failoverpb_failover_proto_init() }
@@ -1896,15 +2250,16 @@ func file_internal_failover_failoverpb_failover_proto_init() {
 		(*Request_Observe)(nil),
 		(*Request_Survey)(nil),
 		(*Request_ReadChanges)(nil),
+		(*Request_Reapply)(nil),
 	}
-	file_internal_failover_failoverpb_failover_proto_msgTypes[17].OneofWrappers = []any{}
+	file_internal_failover_failoverpb_failover_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_failover_failoverpb_failover_proto_rawDesc), len(file_internal_failover_failoverpb_failover_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

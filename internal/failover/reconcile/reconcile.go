@@ -23,11 +23,13 @@ import (
 
 // Write is one dropped write. Its slices are valid only during the call that it is passed to.
 type Write struct {
-	command.Write
+	command.ExportedWrite
 	Shard base.ShardID
-	// Version is the one that the write's acknowledgment carried.
-	Version   base.Version
-	RequestID []byte
+	// Transaction is the same for consecutive writes that must be put back together, and at least their Version.
+	Transaction base.Version
+	RequestID   []byte
+	// Fingerprint is that of the command with RequestID.
+	Fingerprint uint64
 	// Time is the old leader's clock, in whole seconds. It is zero for a write that only the applied state held.
 	Time time.Time
 	// Committed is set if a store knew that the write had committed. Otherwise it may or may not have.

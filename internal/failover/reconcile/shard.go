@@ -6,6 +6,8 @@ import (
 	"math"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/failover"
@@ -29,13 +31,15 @@ type shardExport struct {
 	state       *kv.Store
 	group       *raft.Group
 	isCompacted bool
+	// isPresent says whether a key exists, according to the entries that have been exported.
+	isPresent map[string]bool
 }
 
 func (e *shardExport) run(store *offline.Store) (err error) {
 	if e.group, err = store.LoadGroup(e.shard); err != nil {
 		return err
 	}
-	e.state = store.State
+	e.state, e.isPresent = store.State, map[string]bool{}
 	state, _ := e.state.GetShardState(e.shard)
 	first, last := e.group.GetFirstIndex(), e.group.GetLastID().Index
 	if state.ArchiveFirst != 0 && state.ArchiveLast+1 >= first {
@@ -99,16 +103,46 @@ func (e *shardExport) exportCurrentWrites(entry *raft.Entry) error {
 func (e *shardExport) exportWrites(entry *raft.Entry, isIncluded func(*command.Write) (bool, error)) error {
 	var decoded command.Command
 	err := command.DecodeCommand(entry.Data, &decoded)
+	if decoded.Reapplication != nil {
+		for _, write := range decoded.Reapplication.Writes {
+			decoded.Writes = append(decoded.Writes, write.Write)
+		}
+	}
+	version, fingerprint := base.ComputeVersion(entry.Term, entry.Index), xxhash.Sum64(entry.Data)
+	for _, condition := range decoded.Conditions {
+		e.isPresent[string(condition.Key)] = condition.Version != 0
+	}
 	for i := 0; i < len(decoded.Writes) && err == nil; i++ {
 		var included bool
 		if included, err = isIncluded(&decoded.Writes[i]); included && err == nil {
 			err = e.emit(&Write{
-				Write: decoded.Writes[i], Shard: e.shard, Version: base.ComputeVersion(entry.Term, entry.Index),
+				ExportedWrite: command.ExportedWrite{
+					Write: decoded.Writes[i], Version: version, Existed: e.wasPresent(decoded.Writes[i].Key, entry.Epoch),
+				},
+				Shard: e.shard, Transaction: version, Fingerprint: fingerprint,
 				RequestID: decoded.RequestID, Time: time.Unix(int64(entry.Time), 0).UTC(), Committed: entry.Index <= e.commit,
 			})
 		}
 	}
+	for _, write := range decoded.Writes {
+		e.isPresent[string(write.Key)] = !write.Delete
+	}
 	return err
+}
+
+// wasPresent reports whether key existed before the next exported write, which has epoch. Without an earlier exported
+// write or a condition, it knows only the start of epoch. Without the history, it returns false.
+func (e *shardExport) wasPresent(key []byte, epoch base.Epoch) bool {
+	if isPresent, isKnown := e.isPresent[string(key)]; isKnown {
+		return isPresent
+	}
+	view, err := e.state.OpenView(e.shard)
+	if err != nil {
+		return false
+	}
+	defer view.Close()
+	page, err := view.QueryAt(epoch, &command.Query{Kind: command.QueryGet, Key: key})
+	return err == nil && len(page.Items) > 0
 }
 
 // exportState exports the keys that the entries up to through wrote and the promoted log may lack.
@@ -124,7 +158,13 @@ func (e *shardExport) exportState(through raft.EntryID) error {
 		for i := 0; i < len(page.Items) && err == nil; i++ {
 			item := &page.Items[i]
 			if item.Version > base.ComputeVersion(after.Term, after.Index) && item.Version <= base.ComputeVersion(through.Term, through.Index) {
-				err = e.emit(&Write{Write: command.Write{Key: item.Key, Value: item.Value}, Shard: e.shard, Version: item.Version, Committed: true})
+				err = e.emit(&Write{
+					ExportedWrite: command.ExportedWrite{
+						Write: command.Write{Key: item.Key, Value: item.Value}, Version: item.Version,
+						Existed: e.wasPresent(item.Key, e.retained.Committed.Epoch),
+					},
+					Shard: e.shard, Transaction: base.ComputeVersion(through.Term, through.Index), Committed: true,
+				})
 			}
 			query.After = item.Key
 		}

@@ -40,6 +40,7 @@ func (p *Partition) SetIdentity(identity raftlog.Identity) {
 	if identity.Generation != previous.Generation {
 		p.resetSnapshots()
 	}
+	p.updateSyncBound()
 	if identity.StateID != previous.StateID {
 		p.activateState()
 	}

@@ -71,6 +71,7 @@ func Open(dependencies Dependencies, options Options, logged map[base.ShardID]*r
 func (p *Partition) Start(identity raftlog.Identity) {
 	p.identity = identity
 	p.resetSnapshots()
+	p.updateSyncBound()
 	p.catchUp = catchup.New(p.environment, catchUpHost{p}, p.store, catchup.Options{
 		Self: p.options.Self, Logger: p.logger, Basis: p.options.Basis,
 	})

@@ -169,10 +169,12 @@ func (r *replica) receivePage(read *pendingRead) {
 func (r *replica) finishRead(read *pendingRead) {
 	switch {
 	case read.hasEnded() || !read.isConfirmed || !read.hasPage:
-	case !read.requireBothSites || read.observedIndex <= r.group.GetTwoSiteIndex():
+	case !read.requireBothSites || read.observedIndex <= r.getBothSitesIndex():
 		r.answerRead(read)
 	default:
 		r.leadership.singleSiteReads = append(r.leadership.singleSiteReads, read)
+		r.leadership.pins.requiredIndex = max(r.leadership.pins.requiredIndex, read.observedIndex)
+		r.markDirty()
 		r.watch()
 	}
 }
@@ -180,7 +182,7 @@ func (r *replica) finishRead(read *pendingRead) {
 // respondToReplicatedReads answers the reads that waited for the other site and now have it.
 func (r *replica) respondToReplicatedReads() {
 	l, count := r.leadership, 0
-	for ; count < len(l.singleSiteReads) && l.singleSiteReads[count].observedIndex <= r.group.GetTwoSiteIndex(); count++ {
+	for ; count < len(l.singleSiteReads) && l.singleSiteReads[count].observedIndex <= r.getBothSitesIndex(); count++ {
 		r.finishRead(l.singleSiteReads[count])
 	}
 	l.singleSiteReads = dropFront(l.singleSiteReads, count)

@@ -176,6 +176,7 @@ func (r *replica) markDirty() {
 
 // flush turns the changes of the Raft group into output.
 func (r *replica) flush() {
+	r.proposePin()
 	r.group.Flush()
 	r.updateLeadership()
 	if config := r.group.GetConfig(); config != r.config {

@@ -33,6 +33,7 @@ type requestQueues struct {
 	writes []pendingWrite
 	// singleSiteWrites are applied, and wait for the other site because they require both.
 	singleSiteWrites []pendingWrite
+	pins             pinState
 	// A new read is in both of these queues, which it leaves with its confirmation and the start of its lookup.
 	unconfirmedReads, unstartedReads []*pendingRead
 	// costlyReads wait for their turn in the readQueue, which also ends them.
@@ -119,6 +120,9 @@ func (r *replica) acceptWrite(w waiter, request *command.Request) command.Code {
 	}
 	r.leadership.writes = append(r.leadership.writes,
 		pendingWrite{waiter: w, index: index, size: len(request.Command), requireBothSites: request.RequireBothSites})
+	if request.RequireBothSites {
+		r.leadership.pins.requiredIndex = index
+	}
 	r.partition.load.AcceptRequest(len(request.Command))
 	r.markDirty()
 	return command.CodeOK

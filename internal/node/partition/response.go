@@ -50,7 +50,7 @@ func (r *replica) finishWrites(entries []raft.Entry, results []command.Result) {
 		}
 		count++
 		write.result = results[i]
-		if write.requireBothSites && write.responder != nil && r.group.GetTwoSiteIndex() < write.index {
+		if write.requireBothSites && write.responder != nil && r.getBothSitesIndex() < write.index {
 			l.singleSiteWrites = append(l.singleSiteWrites, *write)
 		} else {
 			r.acknowledgeWrite(write)
@@ -62,7 +62,7 @@ func (r *replica) finishWrites(entries []raft.Entry, results []command.Result) {
 // respondToReplicatedWrites acknowledges the writes that waited for the other site and now have it.
 func (r *replica) respondToReplicatedWrites() {
 	l, count := r.leadership, 0
-	for ; count < len(l.singleSiteWrites) && l.singleSiteWrites[count].index <= r.group.GetTwoSiteIndex(); count++ {
+	for ; count < len(l.singleSiteWrites) && l.singleSiteWrites[count].index <= r.getBothSitesIndex(); count++ {
 		r.acknowledgeWrite(&l.singleSiteWrites[count])
 	}
 	l.singleSiteWrites = dropFront(l.singleSiteWrites, count)
@@ -76,7 +76,7 @@ func (r *replica) acknowledgeWrite(write *pendingWrite) {
 	response := p.makeResponse(command.CodeOK)
 	response.Result = write.result
 	// In sync the commit itself proves it, even if a learner swap has changed the voters since.
-	response.BothSites = response.StateID.GetMode() == base.ModeSync || r.group.GetTwoSiteIndex() >= write.index
+	response.BothSites = response.StateID.GetMode() == base.ModeSync || r.getBothSitesIndex() >= write.index
 	p.statistics.recordWrite(response, p.now.Sub(write.acceptedAt))
 	p.load.CompleteRequest(write.size, p.now.Sub(write.acceptedAt))
 	r.respondWithState(&write.waiter, response)

@@ -8,7 +8,9 @@ import (
 // ForceConfig appends config as if the leader of term had proposed it, with no majority's consent. It is
 // unsafe: entries that committed without this replica are lost. The caller must ensure that the earlier
 // configuration can never commit again, and that no other replica is forced with the same term.
-func (g *Group) ForceConfig(term base.Term, config *Config) {
+//
+// commands follow config in the same call of Host.SaveEntries, so a crash keeps all of them or none.
+func (g *Group) ForceConfig(term base.Term, config *Config, commands ...[]byte) {
 	last := g.log.getLastID()
 	if term <= last.Term {
 		invariants.Failf("replica=%s: forced term=%d does not exceed lastTerm=%d", g.id, term, last.Term)
@@ -16,5 +18,10 @@ func (g *Group) ForceConfig(term base.Term, config *Config) {
 	g.becomeFollower(0)
 	g.observeTerm(term)
 	entry := Entry{Index: last.Index + 1, Term: term, Kind: EntryConfig, Epoch: g.epoch, Data: AppendConfig(nil, config)}
-	g.mergeEntries(last, []Entry{entry})
+	entries := []Entry{entry}
+	for _, data := range commands {
+		entry.Index, entry.Kind, entry.Data = entry.Index+1, EntryNormal, data
+		entries = append(entries, entry)
+	}
+	g.mergeEntries(last, entries)
 }

@@ -25,7 +25,8 @@ type failoverService struct {
 // Execute implements failoverpb.RecoveryServer.
 func (s *failoverService) Execute(ctx context.Context, request *failoverpb.Request) (*failoverpb.Response, error) {
 	// The operator's name in a request is the caller's own statement. This record is authenticated.
-	if message := request.ProtoReflect(); request.Step != nil && request.GetRead() == nil {
+	isRead := request.GetRead() != nil || request.GetSurvey() != nil || request.GetReadChanges() != nil
+	if message := request.ProtoReflect(); request.Step != nil && !isRead {
 		caller, _ := peer.FromContext(ctx)
 		s.logger.Info("received a recovery step", "step",
 			message.WhichOneof(message.Descriptor().Oneofs().ByName("step")).Name(),

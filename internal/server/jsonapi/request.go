@@ -151,7 +151,8 @@ func (*condition) markListElement() {}
 func (*write) markListElement()     {}
 func (*operation) markListElement() {}
 
-func decodeBytes(name string, text *string, binary []byte) ([]byte, error) {
+// DecodeBytes returns the field called name, which a document has either as text or as binary.
+func DecodeBytes(name string, text *string, binary []byte) ([]byte, error) {
 	if (text == nil) == (binary == nil) {
 		return nil, fmt.Errorf("expected exactly one of %q and %q", name, name+"_base64")
 	}
@@ -161,7 +162,7 @@ func decodeBytes(name string, text *string, binary []byte) ([]byte, error) {
 	return binary, nil
 }
 
-func (k Key) decodeKey() ([]byte, error) { return decodeBytes("key", k.Text, k.Binary) }
+func (k Key) decodeKey() ([]byte, error) { return DecodeBytes("key", k.Text, k.Binary) }
 
 func (w write) convert() (client.Write, error) {
 	key, err := w.decodeKey()
@@ -174,7 +175,7 @@ func (w write) convert() (client.Write, error) {
 		}
 		return client.Write{Key: key, Delete: true}, nil
 	}
-	value, err := decodeBytes("value", w.Value.Text, w.Value.Binary)
+	value, err := DecodeBytes("value", w.Value.Text, w.Value.Binary)
 	return client.Write{Key: key, Value: value}, err
 }
 

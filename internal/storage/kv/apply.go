@@ -40,6 +40,9 @@ func (b *Batch) Apply(shard base.ShardID, entries []raft.Entry, results []comman
 		if entry.Kind == raft.EntryConfig && entry.Term.GetRecoveryEpoch() != handle.Applied.Term.GetRecoveryEpoch() {
 			handle.RecoveredEpoch = b.epoch // Only raft.Group.ForceConfig starts a term with a configuration.
 		}
+		if IsPin(entry) {
+			handle.PinnedEpoch = handle.lastChangeEpoch
+		}
 		var result command.Result
 		if entry.Kind == raft.EntryNormal && !handle.Applied.IsLogOnly {
 			if result, err = b.applyCommand(handle, entry); err != nil {
@@ -66,6 +69,10 @@ func (b *Batch) applyCommand(handle *shardHandle, entry *raft.Entry) (command.Re
 		return command.Result{}, err
 	}
 	version := base.ComputeVersion(entry.Term, entry.Index)
+	b.recordEpochStart(handle, version)
+	if b.command.Reapplication != nil {
+		return b.reapplyWrites(handle, b.command.Reapplication, entry.Term)
+	}
 	if b.command.Imports != nil { // An import leaves the clock unchanged, so a long restore expires nothing.
 		return command.Result{Status: command.StatusApplied, Version: version}, b.importRequests(handle)
 	}

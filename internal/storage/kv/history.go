@@ -31,6 +31,8 @@ type HistoryBounds struct {
 	// RecoveredEpoch is the epoch of the last forced recovery, which may have dropped entries of the snapshots
 	// up to it. Only a caller that knows the shard to be complete at such a snapshot may read it.
 	RecoveredEpoch base.Epoch
+	// PinnedEpoch is that of the last command before the last pin.
+	PinnedEpoch base.Epoch
 	// All kindChanges records have an epoch from expiredBefore to lastChangeEpoch, which is zero before the first change.
 	expiredBefore, lastChangeEpoch base.Epoch
 	// undoneTo is the target of the last undo command.
@@ -42,8 +44,11 @@ func (h *HistoryBounds) NeedsExpiry(epoch base.Epoch) bool {
 	return h.lastChangeEpoch != 0 && h.expiredBefore <= h.lastChangeEpoch && h.expiredBefore < epoch
 }
 
-func (h *HistoryBounds) listFields() [5]*base.Epoch {
-	return [...]*base.Epoch{&h.HistoryStart, &h.RecoveredEpoch, &h.expiredBefore, &h.lastChangeEpoch, &h.undoneTo}
+// GetLastCommandEpoch returns the epoch of the last applied command, or zero.
+func (h *HistoryBounds) GetLastCommandEpoch() base.Epoch { return h.lastChangeEpoch }
+
+func (h *HistoryBounds) listFields() [6]*base.Epoch {
+	return [...]*base.Epoch{&h.HistoryStart, &h.RecoveredEpoch, &h.expiredBefore, &h.lastChangeEpoch, &h.undoneTo, &h.PinnedEpoch}
 }
 
 func appendHistoryBounds(buffer []byte, bounds *HistoryBounds) []byte {
@@ -60,24 +65,43 @@ func readHistoryBounds(reader *codec.Reader) (bounds HistoryBounds) {
 	return bounds
 }
 
-// change says that key was written or deleted in epoch.
+// change says that key was written or deleted in epoch. One without a key precedes the others of its epoch.
 type change struct {
 	epoch base.Epoch
 	// hasUndo is set if a kindUndo record holds the replaced value.
 	hasUndo bool
 	key     []byte
+	// firstVersion is that of the first command of epoch. It is set if key is empty.
+	firstVersion base.Version
 }
 
 func appendChange(buffer []byte, c change) []byte {
-	return codec.AppendBytes(codec.AppendBool(codec.AppendUvarint(buffer, c.epoch), c.hasUndo), c.key)
+	buffer = codec.AppendBytes(codec.AppendBool(codec.AppendUvarint(buffer, c.epoch), c.hasUndo), c.key)
+	if len(c.key) == 0 {
+		buffer = codec.AppendUvarint(buffer, c.firstVersion)
+	}
+	return buffer
 }
 
 func readChange(reader *codec.Reader) change {
-	return change{epoch: base.ReadEpoch(reader), hasUndo: reader.ReadBool(), key: reader.ReadBytes()}
+	c := change{epoch: base.ReadEpoch(reader), hasUndo: reader.ReadBool(), key: reader.ReadBytes()}
+	if len(c.key) == 0 {
+		c.firstVersion = base.Version(reader.ReadUvarint())
+	}
+	return c
 }
 
-// visitChanges decodes a sequence of changes, whose keys alias data.
+// visitChanges is visitAllChanges for the changes that have a key.
 func visitChanges(data []byte, visit func(change)) error {
+	return visitAllChanges(data, func(c change) {
+		if len(c.key) > 0 {
+			visit(c)
+		}
+	})
+}
+
+// visitAllChanges decodes a sequence of changes, whose keys alias data.
+func visitAllChanges(data []byte, visit func(change)) error {
 	for reader := codec.MakeReader(data); reader.GetRemaining() > 0; {
 		next := readChange(&reader)
 		if reader.GetError() != nil {
@@ -127,7 +151,7 @@ func (b *Batch) recordHistory(handle *shardHandle, write *command.Write) error {
 		return nil
 	}
 	if len(stored) == 0 {
-		b.recordChange(handle, write.Key, false)
+		handle.recordChange(change{epoch: b.epoch, key: write.Key})
 		return b.learnGap(handle, write.Key)
 	}
 	replaced, err := decodeValue(b.key, stored)
@@ -136,16 +160,23 @@ func (b *Batch) recordHistory(handle *shardHandle, write *command.Write) error {
 	}
 	b.key = appendUndoKey(b.key[:0], handle.Shard, handle.slot, write.Key, b.epoch)
 	b.writes.Set(b.key, stored, nil)
-	b.recordChange(handle, write.Key, true)
+	handle.recordChange(change{epoch: b.epoch, hasUndo: true, key: write.Key})
 	return nil
 }
 
-func (b *Batch) recordChange(handle *shardHandle, key []byte, hasUndo bool) {
-	if handle.recentChanges == nil {
-		handle.recentChanges = make([]byte, 0, maxRecentChangesSize*5/4)
+// recordEpochStart notes the version of the first command of an epoch, at which a consistent promotion divides the
+// retained versions from the removed ones.
+func (b *Batch) recordEpochStart(handle *shardHandle, version base.Version) {
+	if b.epoch > handle.lastChangeEpoch {
+		handle.recordChange(change{epoch: b.epoch, firstVersion: version})
 	}
-	handle.recentChanges = appendChange(handle.recentChanges, change{epoch: b.epoch, hasUndo: hasUndo, key: key})
-	handle.lastChangeEpoch = b.epoch
+}
+
+func (r *shardRecord) recordChange(c change) {
+	if r.recentChanges == nil {
+		r.recentChanges = make([]byte, 0, maxRecentChangesSize*5/4)
+	}
+	r.recentChanges, r.lastChangeEpoch = appendChange(r.recentChanges, c), c.epoch
 }
 
 // sealChanges moves the recent changes to a record of their own if they are large enough. index is that of the

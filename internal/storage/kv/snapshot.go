@@ -254,7 +254,8 @@ func (r *chunkRecord) isValid(period uint32) bool {
 		return err == nil
 	case kindRequest:
 		_, err := decodeRequestRecord(r.value)
-		return err == nil && len(r.key) > periodSize && period-binary.BigEndian.Uint32(r.key) < periodCount
+		return err == nil && len(r.key) > periodSize &&
+			(period-binary.BigEndian.Uint32(r.key) < periodCount || isReapplicationRecord(r.key))
 	case kindUndo:
 		_, _, keyErr := decodeUndoKey(r.key)
 		_, valueErr := decodeValue(nil, r.value)

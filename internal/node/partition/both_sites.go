@@ -1,0 +1,83 @@
+package partition
+
+import (
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/codec"
+	"github.com/puvela/twinkv/internal/storage/kv"
+)
+
+// A consistent promotion must keep every entry of which a response has said that both sites hold it. The secondary
+// site learns of such responses in two ways, neither of which costs an ordinary write anything:
+//
+//   - In sync, every response says so. A node records a bound on their epochs when it leaves that state.
+//   - In any other state, a leader says so only of the entries before a pin that has committed in both sites.
+
+const syncBoundKey = "sync-bound"
+
+// pinState tracks the pins of one leadership.
+type pinState struct {
+	// requiredIndex is the highest that a request has needed in both sites.
+	requiredIndex base.LogIndex
+	// confirmedIndex is that of the last pin that has committed in both sites, and pendingIndexes those of the later ones.
+	confirmedIndex base.LogIndex
+	pendingIndexes []base.LogIndex
+}
+
+// proposePin appends a pin if a request waits for one. It travels with the write, and so adds no round trip.
+func (r *replica) proposePin() {
+	l := r.leadership
+	if l == nil || l.pins.requiredIndex <= l.pins.confirmedIndex || r.GetStateID().GetMode() == base.ModeSync {
+		return
+	}
+	pending := l.pins.pendingIndexes
+	isProposed := len(pending) > 0 && l.pins.requiredIndex <= pending[len(pending)-1]
+	if isProposed || len(l.writes)+len(l.singleSiteWrites)+len(l.singleSiteReads) == 0 {
+		return
+	}
+	if r.group.ProposeNoop([]byte(kv.PinData)) == nil {
+		l.pins.pendingIndexes = append(l.pins.pendingIndexes, r.group.GetLastID().Index)
+	}
+}
+
+// getBothSitesIndex returns the last entry of which the leader may say that both sites hold it.
+func (r *replica) getBothSitesIndex() base.LogIndex {
+	if r.GetStateID().GetMode() == base.ModeSync {
+		return r.group.GetTwoSiteIndex()
+	}
+	pins := &r.leadership.pins
+	for len(pins.pendingIndexes) > 0 && pins.pendingIndexes[0] <= min(r.group.GetCommitIndex(), r.group.GetTwoSiteIndex()) {
+		pins.confirmedIndex = pins.pendingIndexes[0]
+		pins.pendingIndexes = dropFront(pins.pendingIndexes, 1)
+	}
+	return pins.confirmedIndex
+}
+
+// loadSyncBound returns the result of computeSyncBound for the state in which the node last saved it.
+func (p *Partition) loadSyncBound() (base.StateID, base.Epoch) {
+	reader := codec.MakeReader(p.log.GetLatestRecord(syncBoundKey))
+	return base.StateID(reader.ReadUvarint()), base.ReadEpoch(&reader) // Both are zero without a record.
+}
+
+// computeSyncBound returns the highest epoch that this node can have confirmed for a response in a sync state before
+// stateID. A leader adopts the state of each frame first, so such an entry was here before the node activated a later
+// state. The node may not have heard of the sync state itself, but it then has the marker that precedes it.
+func (p *Partition) computeSyncBound(stateID base.StateID) base.Epoch {
+	savedID, bound := p.loadSyncBound()
+	if savedID >= stateID {
+		return bound
+	}
+	for r := range p.iterateReplicas {
+		if markerID, _ := r.group.GetMarker(); savedID.GetMode() == base.ModeSync || markerID >= savedID {
+			bound = max(bound, r.group.GetEpoch())
+		}
+	}
+	return bound
+}
+
+// updateSyncBound must precede the first entry of each state.
+func (p *Partition) updateSyncBound() {
+	stateID := p.identity.StateID
+	if savedID, _ := p.loadSyncBound(); savedID != stateID {
+		p.log.SaveRecord(syncBoundKey, codec.AppendUvarint(codec.AppendUvarint(nil, stateID), p.computeSyncBound(stateID)), nil)
+	}
+}

@@ -1,0 +1,52 @@
+package partition
+
+import (
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/failover/failoverpb"
+)
+
+// reapplyResponder collects the responses to the commands of one call of ReapplyCommands.
+type reapplyResponder struct {
+	result       *failoverpb.ReapplyResult
+	pendingCount int
+	done         func(*failoverpb.ReapplyResult)
+}
+
+// ReapplyCommands implements that method of failover.Host. A log commits a prefix of the commands that it receives in
+// one term, so a shard never processes a command without the earlier ones.
+func (p *Partition) ReapplyCommands(commands []*failoverpb.ShardCommand, done func(*failoverpb.ReapplyResult)) {
+	result := &failoverpb.ReapplyResult{Results: make([]*failoverpb.CommandResult, len(commands))}
+	for r := range p.iterateReplicas {
+		if r.leadership != nil {
+			result.LedShards = append(result.LedShards, uint32(r.shard))
+		}
+	}
+	responder := &reapplyResponder{result: result, pendingCount: len(commands) + 1, done: done}
+	refusals := map[uint32]*failoverpb.CommandResult{}
+	for index, next := range commands {
+		if refusal := refusals[next.Shard]; refusal != nil {
+			responder.Respond(uint64(index), p.makeResponse(command.Code(refusal.Code)))
+			continue
+		}
+		p.SubmitRequests(command.Request{Shard: base.ShardID(next.Shard), Command: next.Data, Tag: uint64(index), Responder: responder})
+		refusals[next.Shard] = result.Results[index] // Only a refusal is answered at once.
+	}
+	responder.finishStep()
+}
+
+// Respond implements command.Responder.
+func (r *reapplyResponder) Respond(index uint64, response *command.Response) {
+	r.result.Results[index] = &failoverpb.CommandResult{
+		Code: uint32(response.Code), Status: uint32(response.Result.Status), Replayed: response.Result.Replayed,
+		FailedCondition: uint32(response.Result.FailedCondition), Version: uint64(response.Result.Version),
+	}
+	r.finishStep()
+}
+
+func (r *reapplyResponder) finishStep() {
+	r.pendingCount--
+	if r.pendingCount == 0 {
+		r.done(r.result)
+	}
+}

@@ -1,0 +1,110 @@
+package kv
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/engine"
+)
+
+// PinData is the data of a pin: a raft.EntryNoop that keeps a consistent promotion from removing any earlier entry.
+const PinData = "pin"
+
+// IsPin reports whether entry is a pin.
+func IsPin(entry *raft.Entry) bool {
+	return entry.Kind == raft.EntryNoop && string(entry.Data) == PinData
+}
+
+// OpenOverlay returns a copy of s that keeps its changes in memory. s must not change while the copy is in use.
+func (s *Store) OpenOverlay() (*Store, error) {
+	return Open(engine.NewOverlayEngine(s.engine), Options{})
+}
+
+// RemovalPage is part of what an undo would remove from a shard.
+type RemovalPage struct {
+	// Reapplication has the current state of the changed keys, and the Version of the last applied entry, which also
+	// stands for that of each delete. Requests follow the last key.
+	command.Reapplication
+	// FirstVersion is that of the first removed command, or zero if there is none.
+	FirstVersion base.Version
+	HasMore      bool
+}
+
+// ReadRemoval returns the page of an undo to epoch that follows the first offset keys and request IDs.
+func (s *Snapshot) ReadRemoval(epoch base.Epoch, offset int) (page RemovalPage, err error) {
+	past, current := pastReader{s.view, &s.record, epoch}, pastReader{s.view, &s.record, base.MaxEpoch}
+	page.Version = base.ComputeVersion(s.record.Applied.Term, s.record.Applied.Index)
+	page.FirstVersion, err = past.findFirstVersion()
+	keys, listError := past.listChangedKeys(epoch, base.MaxEpoch, nil)
+	if err := cmp.Or(err, listError); err != nil {
+		return page, err
+	}
+	size := 0
+	for _, key := range keys[min(offset, len(keys)):] {
+		if size >= command.MaxRequestSize || len(page.Writes) == command.MaxOperationCount {
+			page.HasMore = true
+			return page, nil
+		}
+		before, beforeError := past.getValue([]byte(key))
+		after, afterError := current.getValue([]byte(key))
+		if err := cmp.Or(beforeError, afterError); err != nil {
+			return page, err
+		}
+		size += len(key) + len(after.body)
+		page.Writes = append(page.Writes, command.ExportedWrite{
+			Write:   command.Write{Key: []byte(key), Value: after.body, Delete: after.version == 0},
+			Version: cmp.Or(after.version, page.Version), Existed: before.version != 0,
+		})
+	}
+	for request, err := range s.iterateRequestsFrom(epoch) {
+		if err != nil {
+			return page, err
+		}
+		if request.Result.Status == command.StatusApplied {
+			page.Requests = append(page.Requests, request)
+		}
+	}
+	page.Requests = slices.Delete(page.Requests, 0, min(max(offset-len(keys), 0), len(page.Requests)))
+	page.HasMore = len(page.Requests) > command.MaxOperationCount
+	page.Requests = page.Requests[:min(len(page.Requests), command.MaxOperationCount)]
+	return page, nil
+}
+
+// findFirstVersion returns the version of the first command from p.epoch on, or zero.
+func (p pastReader) findFirstVersion() (version base.Version, err error) {
+	search := func(_, changes []byte) (bool, error) {
+		err := visitAllChanges(changes, func(c change) {
+			if c.epoch >= p.epoch {
+				version = cmp.Or(version, c.firstVersion)
+			}
+		})
+		return version == 0, err
+	}
+	start := appendChangesPrefix(nil, p.record.Shard, p.record.slot, p.epoch)
+	if err = scanRange(p.reader, start, makePrefixEnd(start[:slotPrefixSize]), search); err == nil {
+		_, err = search(nil, p.record.recentChanges)
+	}
+	return version, err
+}
+
+// iterateRequestsFrom yields the request IDs that an entry from epoch on applied first.
+func (s *Snapshot) iterateRequestsFrom(epoch base.Epoch) iter.Seq2[command.RequestRecord, error] {
+	return func(yield func(command.RequestRecord, error) bool) {
+		prefix := appendSlotPrefix(nil, kindRequest, s.record.Shard, s.record.slot)
+		err := scanRange(s.view, prefix, makePrefixEnd(prefix), func(key, value []byte) (bool, error) {
+			record, err := decodeRequestRecord(value)
+			if err != nil || record.epoch < epoch || isReapplicationRecord(key[slotPrefixSize:]) {
+				return true, err
+			}
+			requestID := slices.Clone(key[slotPrefixSize+periodSize:])
+			return yield(command.RequestRecord{RequestID: requestID, Fingerprint: record.fingerprint, Result: record.result}, nil), nil
+		})
+		if err != nil {
+			yield(command.RequestRecord{}, err)
+		}
+	}
+}
