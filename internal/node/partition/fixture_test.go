@@ -62,7 +62,7 @@ func newTestMember(t testing.TB, self topology.Node) *testMember {
 		Stop: stop,
 	}, Options{Self: self, ApplyQueueCount: 1, CheckpointSize: 1 << 20, MaxArchiveSize: 1 << 30}, contents.Replicas)
 	require.NoError(t, err)
-	m.Start(raftlog.Identity{Store: self.GetStore(), History: base.DiskHistory{}.Begin(1, 0), StateID: 3})
+	m.Start(raftlog.Identity{Store: self.GetStore(), History: base.DiskHistory{}.Begin(1, 0), StateID: base.InitialStateID})
 	t.Cleanup(m.Close)
 	m.SetSettings(topology.MakeDefaultSettings())
 	m.SetTopology(testTopology)
