@@ -151,9 +151,6 @@ func (b *Batch) readVersion(handle *shardHandle, key []byte) (base.Version, erro
 // readData is readValue for a key of the user. It leaves the engine key in b.key.
 func (b *Batch) readData(handle *shardHandle, key []byte) ([]byte, error) {
 	b.key = append(appendSlotPrefix(b.key[:0], kindData, handle.Shard, handle.slot), key...)
-	if handle.gaps.findGap(key) != nil {
-		return nil, nil
-	}
 	return b.readValue(b.key)
 }
 

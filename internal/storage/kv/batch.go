@@ -57,7 +57,6 @@ func (b *Batch) CreateShard(shard base.ShardID, meta raft.SnapshotMeta) error {
 		effectsKnownAfter: meta.Index,
 		replacementCount:  handle.replacementCount + 1,
 	}
-	handle.gaps = makeEmptyShardGaps()
 	handle.resetFilters(&b.store.filterBudget)
 	return nil
 }

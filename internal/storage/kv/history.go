@@ -134,7 +134,6 @@ func (b *Batch) storeValue(handle *shardHandle, key []byte, value storedValue) {
 		b.deleteReadable(b.key)
 		return
 	}
-	handle.gaps.addKey(key)
 	b.value = appendValueHeader(b.value[:0], value.version, value.epoch)
 	b.setReadable(b.key, b.value, value.body)
 }
@@ -152,7 +151,7 @@ func (b *Batch) recordHistory(handle *shardHandle, write *command.Write) error {
 	}
 	if len(stored) == 0 {
 		handle.recordChange(change{epoch: b.epoch, key: write.Key})
-		return b.learnGap(handle, write.Key)
+		return nil
 	}
 	replaced, err := decodeValue(b.key, stored)
 	if err != nil || replaced.epoch == b.epoch {

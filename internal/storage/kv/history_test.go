@@ -1,7 +1,6 @@
 package kv
 
 import (
-	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -125,57 +124,4 @@ func TestUndoWithoutHistoryRequiresRepair(t *testing.T) {
 	state, _ := store.GetShardState(0)
 	require.Equal(t, FaultApply, state.Fault)
 	require.EqualValues(t, 2, state.Applied.Index)
-}
-
-// dataLookupCounter counts the point lookups of users' keys.
-type dataLookupCounter struct {
-	engine.Engine
-	count int
-}
-
-func (e *dataLookupCounter) Get(key, buffer []byte, maxSize int) ([]byte, bool, error) {
-	if keyKind(key[0]) == kindData {
-		e.count++
-	}
-	return e.Engine.Get(key, buffer, maxSize)
-}
-
-func TestAscendingKeysNeedNoLookupAfterRestart(t *testing.T) {
-	database := &dataLookupCounter{Engine: engine.NewMemoryEngine()}
-	buildStore(t, database, Options{}, 0, []raft.Entry{makeEpochPut(1, 1, "z")})
-	store, err := Open(database, Options{})
-	require.NoError(t, err)
-	batch := store.NewBatch()
-	for index := base.LogIndex(2); index < 2000; index++ {
-		if index == 1000 {
-			database.count = 0
-		}
-		key := fmt.Sprintf("sequence-%d/%06d", index%2, index)
-		require.NoError(t, batch.Apply(0, []raft.Entry{makeEpochPut(index, 1, key)}, nil))
-		require.NoError(t, batch.Commit())
-	}
-	require.Zero(t, database.count)
-}
-
-func TestKeyGapsContainNoStoredKey(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		store := buildStore(t, engine.NewMemoryEngine(), Options{}, 0, nil)
-		batch, gaps, stored := store.NewBatch(), &store.getHandle(0).gaps, map[string]bool{}
-		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
-		for index := base.LogIndex(1); index < 200; index++ {
-			write := command.Write{Key: []byte{byte(random.IntN(40))}, Delete: random.IntN(2) == 0}
-			data := command.AppendCommand(nil, &command.Command{Writes: []command.Write{write}})
-			gaps.missCount = maxGapMissCount // Every new key may learn a gap.
-			require.NoError(t, batch.Apply(0, []raft.Entry{{Index: index, Term: 1, Epoch: 1, Data: data}}, nil))
-			if random.IntN(2) == 0 {
-				require.NoError(t, batch.Commit())
-			}
-			stored[string(write.Key)] = !write.Delete
-			for key, isStored := range stored {
-				if isStored && gaps.findGap([]byte(key)) != nil {
-					t.Fatalf("key=%q is stored and inside a gap", key)
-				}
-			}
-		}
-	})
 }

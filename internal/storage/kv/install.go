@@ -93,7 +93,6 @@ func (i *Installer) Commit(meta raft.SnapshotMeta) error {
 		discarded:         i.discarded,
 		replacementCount:  handle.replacementCount + 1,
 	}
-	handle.gaps = keyGaps{}
 	handle.resetFilters(&batch.store.filterBudget)
 	return batch.Commit()
 }

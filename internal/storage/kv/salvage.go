@@ -155,7 +155,7 @@ func (s *Store) SalvageShard(shard base.ShardID, entries []raft.Entry) error {
 	original := handle.shardRecord
 	defer handle.resetFilters(&s.filterBudget)
 	if err := batch.applySalvage(handle, plan.Loss, entries); err != nil {
-		handle.shardRecord, handle.gaps = original, keyGaps{}
+		handle.shardRecord = original
 		handle.publishRecord()
 		return err
 	}

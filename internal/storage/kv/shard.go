@@ -74,7 +74,6 @@ func decodeShardRecord(shard base.ShardID, data []byte) (shardRecord, error) {
 type shardHandle struct {
 	shardRecord
 	filters [periodCount]requestFilter // indexed like clock.recordCounts
-	gaps    keyGaps
 	// batch holds uncommitted changes to the shard, if it is not nil.
 	batch *Batch
 	// uncommittedRuns describes the archive records in batch.
@@ -92,7 +91,7 @@ func (h *shardHandle) getCommitted() shardRecord {
 }
 
 func (h *shardHandle) publishRecord() {
-	h.batch, h.uncommittedRuns, h.gaps.hasUncommittedKey = nil, nil, false
+	h.batch, h.uncommittedRuns = nil, nil
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.committed = h.shardRecord

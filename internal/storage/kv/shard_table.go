@@ -63,10 +63,8 @@ func (b *Batch) Prefetch(shard base.ShardID) {
 	if h := b.store.findHandle(shard); h != nil {
 		b.prefetchSum += uint64(h.Shard) + uint64(h.clock.age) + uint64(h.effectsKnownAfter) + uint64(len(h.uncommittedRuns)) +
 			uint64(len(h.filters[0].words)+len(h.filters[1].words)+len(h.filters[2].words))
-		for _, data := range [...][]byte{h.recentChanges, h.gaps.gaps[0].low} {
-			for offset := 0; offset < len(data); offset += cacheLineSize {
-				b.prefetchSum += uint64(data[offset])
-			}
+		for offset := 0; offset < len(h.recentChanges); offset += cacheLineSize {
+			b.prefetchSum += uint64(h.recentChanges[offset])
 		}
 	}
 }
