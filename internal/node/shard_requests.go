@@ -34,9 +34,9 @@ func (n *Node) ReadAtSnapshot(
 }
 
 // HoldHistory keeps the snapshots from oldest on readable for duration.
-func (n *Node) HoldHistory(oldest base.Epoch, duration time.Duration) {
+func (n *Node) HoldHistory(holdID uint64, oldest base.Epoch, duration time.Duration) {
 	n.readClock()
-	n.partition.HoldHistory(oldest, duration)
+	n.partition.HoldHistory(holdID, oldest, duration)
 }
 
 // StartVerification watches for the token in those shards that have a replica here, and returns their number.

@@ -10,6 +10,7 @@ import (
 
 // historyHold keeps the snapshots from epoch on readable until expiresAt.
 type historyHold struct {
+	id        uint64
 	epoch     base.Epoch
 	expiresAt env.Instant
 }
@@ -19,7 +20,7 @@ type historyHold struct {
 type historyHolds []historyHold
 
 func (h *historyHolds) addHold(now env.Instant, added historyHold) {
-	isObsolete := func(hold historyHold) bool { return hold.epoch == added.epoch || hold.expiresAt <= now }
+	isObsolete := func(hold historyHold) bool { return hold.id == added.id || hold.expiresAt <= now }
 	*h = append(slices.DeleteFunc(*h, isObsolete), added)
 }
 
@@ -35,9 +36,10 @@ func (h *historyHolds) findOldestEpoch(now env.Instant) base.Epoch {
 }
 
 // HoldHistory keeps the snapshots from oldest on readable for duration, unless disk space is low.
-func (p *Partition) HoldHistory(oldest base.Epoch, duration time.Duration) {
+// It replaces the earlier hold with holdID.
+func (p *Partition) HoldHistory(holdID uint64, oldest base.Epoch, duration time.Duration) {
 	e := &p.snapshots.expiry
-	e.holds.addHold(p.now, historyHold{epoch: oldest, expiresAt: p.now.Add(duration)})
+	e.holds.addHold(p.now, historyHold{id: holdID, epoch: oldest, expiresAt: p.now.Add(duration)})
 	// A replica that has already deleted such history still refuses the read, by its HistoryStart.
 	e.oldestRetained = min(e.oldestRetained, oldest)
 }

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -33,29 +34,31 @@ func (f *nodeCaller) createSnapshot(ctx context.Context) (base.Snapshot, error) 
 	return base.ParseSnapshot(snapshot.String())
 }
 
-// holdHistory makes the storage nodes keep their history back to oldest, beyond history_retention, until at most
-// adminpb.HistoryHoldDuration after the call of stopRenewal.
+// holdHistory makes the storage nodes keep their history back to oldest, beyond history_retention, until the call of
+// stopRenewal.
 func (f *nodeCaller) holdHistory(ctx context.Context, oldest base.Snapshot) (stopRenewal func()) {
-	ctx, cancel := context.WithCancel(ctx)
-	f.renewHolds(ctx, oldest)
+	request := &adminpb.HoldHistoryRequest{Snapshot: oldest.String(), HoldId: rand.Uint64()}
+	f.broadcastHold(ctx, request)
+	stop := make(chan struct{})
 	var renewal sync.WaitGroup
 	renewal.Go(func() {
 		for {
 			select {
-			case <-ctx.Done():
+			case <-stop:
 				return
 			case <-time.After(holdRenewalInterval):
-				f.renewHolds(ctx, oldest)
+				f.broadcastHold(ctx, request)
 			}
 		}
 	})
 	return func() {
-		cancel()
+		close(stop)
 		renewal.Wait()
+		f.broadcastHold(ctx, &adminpb.HoldHistoryRequest{Snapshot: request.Snapshot, HoldId: request.HoldId, Release: true})
 	}
 }
 
-func (f *nodeCaller) renewHolds(ctx context.Context, oldest base.Snapshot) {
+func (f *nodeCaller) broadcastHold(ctx context.Context, request *adminpb.HoldHistoryRequest) {
 	current := f.getTopology()
 	var calls sync.WaitGroup
 	defer calls.Wait()
@@ -67,7 +70,7 @@ func (f *nodeCaller) renewHolds(ctx context.Context, oldest base.Snapshot) {
 			// One replica of each shard suffices. If none keeps the history, the read fails with ErrHistoryExpired.
 			_ = f.callNode(ctx, current, &node, 0, func(attempt *nodeAttempt) error {
 				attempt.silenceTimer.Reset(holdTimeout)
-				_, err := attempt.client.HoldHistory(attempt.ctx, &adminpb.HoldHistoryRequest{Snapshot: oldest.String()})
+				_, err := attempt.client.HoldHistory(attempt.ctx, request)
 				return err
 			})
 		})

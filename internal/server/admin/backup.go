@@ -83,9 +83,13 @@ func (s *backupService) HoldHistory(
 	if err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
+	duration := adminpb.HistoryHoldDuration
+	if request.Release {
+		duration = 0
+	}
 	target := &adminpb.ShardTarget{ClusterId: uint64(snapshot.Cluster), Generation: uint32(snapshot.Generation)}
 	return &adminpb.HoldHistoryResponse{}, s.awaitTarget(ctx, target, func(done func(error)) {
-		s.node.HoldHistory(snapshot.Epoch, adminpb.HistoryHoldDuration)
+		s.node.HoldHistory(request.HoldId, snapshot.Epoch, duration)
 		done(nil)
 	})
 }

@@ -426,8 +426,12 @@ func (x *ListSnapshotsResponse) GetSnapshots() []string {
 }
 
 type HoldHistoryRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Snapshot      string                 `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Snapshot string                 `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// Chosen at random by the caller, so that it releases no other caller's hold.
+	HoldId uint64 `protobuf:"fixed64,2,opt,name=hold_id,json=holdId,proto3" json:"hold_id,omitempty"`
+	// Ends the hold instead of renewing it.
+	Release       bool `protobuf:"varint,3,opt,name=release,proto3" json:"release,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -467,6 +471,20 @@ func (x *HoldHistoryRequest) GetSnapshot() string {
 		return x.Snapshot
 	}
 	return ""
+}
+
+func (x *HoldHistoryRequest) GetHoldId() uint64 {
+	if x != nil {
+		return x.HoldId
+	}
+	return 0
+}
+
+func (x *HoldHistoryRequest) GetRelease() bool {
+	if x != nil {
+		return x.Release
+	}
+	return false
 }
 
 type HoldHistoryResponse struct {
@@ -786,9 +804,11 @@ const file_internal_server_adminpb_backup_proto_rawDesc = "" +
 	"\acontent\x18\x02 \x01(\x0e2\x1a.twinkv.backup.CopyContentR\acontent\x120\n" +
 	"\x14oldest_request_epoch\x18\x03 \x01(\x04R\x12oldestRequestEpoch\"5\n" +
 	"\x15ListSnapshotsResponse\x12\x1c\n" +
-	"\tsnapshots\x18\x01 \x03(\tR\tsnapshots\"0\n" +
+	"\tsnapshots\x18\x01 \x03(\tR\tsnapshots\"c\n" +
 	"\x12HoldHistoryRequest\x12\x1a\n" +
-	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\"\x15\n" +
+	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x17\n" +
+	"\ahold_id\x18\x02 \x01(\x06R\x06holdId\x12\x18\n" +
+	"\arelease\x18\x03 \x01(\bR\arelease\"\x15\n" +
 	"\x13HoldHistoryResponse\"\xbd\x01\n" +
 	"\x04Item\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +

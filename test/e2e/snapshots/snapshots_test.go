@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
+	"flag"
 	"fmt"
 	"io"
 	"net/http"
@@ -33,6 +34,8 @@ const (
 	ringSize   = 16
 )
 
+var shardCount = flag.Int("shards", 32, "shard count of the clusters")
+
 // fixture has a connection of each interface to a node that the tests never stop.
 type fixture struct {
 	*e2e.Fixture
@@ -44,7 +47,7 @@ type fixture struct {
 
 func startFixture(t *testing.T) *fixture {
 	settings := topology.Settings{AsyncAfter: 1500 * time.Millisecond, RecoverAfter: time.Second}
-	f := &fixture{Fixture: e2e.Start(t, devcluster.Options{NodeCount: 8, ShardCount: 32, Settings: settings})}
+	f := &fixture{Fixture: e2e.Start(t, devcluster.Options{NodeCount: 8, ShardCount: *shardCount, Settings: settings})}
 	f.store = f.ConnectClient()
 	connection, err := grpc.NewClient(f.FindServer("east-2").GRPCAddress, grpc.WithTransportCredentials(insecure.NewCredentials()))
 	require.NoError(t, err)
@@ -168,16 +171,37 @@ func (f *fixture) checkNewSnapshots() {
 	}
 }
 
-func TestSnapshotsHoldOnlyPrefixesOfChains(t *testing.T) {
-	f := startFixture(t)
-	ctx, stopChains := context.WithCancel(f.Context)
+// startChains runs the chains until the call of stopChains.
+func (f *fixture) startChains() (stopChains func()) {
+	ctx, cancel := context.WithCancel(f.Context)
 	var chains sync.WaitGroup
-	defer chains.Wait()
-	defer stopChains()
 	for chain := range chainCount {
 		keyURL := f.makeURL("east-4", "/v1/kv/")
 		chains.Go(func() { f.runChain(ctx, chain, keyURL) })
 	}
+	return func() {
+		cancel()
+		chains.Wait()
+	}
+}
+
+// enterSyncRecover heals the cut link. The backlog takes minutes at the budget, so the mode stays sync-recover.
+func (f *fixture) enterSyncRecover() {
+	f.RunCommand("settings", "set", "--link-mbit", "1")
+	for index := range 32 {
+		value := make([]byte, client.MaxValueSize)
+		_, _ = rand.Read(value)
+		key := fmt.Append(nil, "{backlog}", index)
+		_, err := f.store.Commit(f.Context, &client.Transaction{Writes: []client.Write{{Key: key, Value: value}, {Key: key, Delete: true}}})
+		require.NoError(f.T, err)
+	}
+	require.NoError(f.T, f.Cluster.HealLink(f.Context))
+	f.WaitForMode("sync-recover")
+}
+
+func TestSnapshotsHoldOnlyPrefixesOfChains(t *testing.T) {
+	f := startFixture(t)
+	defer f.startChains()()
 	f.checkNewSnapshots()
 	first, err := f.store.CreateSnapshot(f.Context)
 	require.NoError(t, err)
@@ -194,17 +218,7 @@ func TestSnapshotsHoldOnlyPrefixesOfChains(t *testing.T) {
 	f.checkNewSnapshots()
 	f.requirePrefix(f.scanHTTP("west-1", held), 0) // The secondary site answers alone.
 
-	// The backlog takes minutes at this budget, so the mode stays sync-recover.
-	f.RunCommand("settings", "set", "--link-mbit", "1")
-	for index := range 32 {
-		value := make([]byte, client.MaxValueSize)
-		_, _ = rand.Read(value)
-		key := fmt.Append(nil, "{backlog}", index)
-		_, err = f.store.Commit(f.Context, &client.Transaction{Writes: []client.Write{{Key: key, Value: value}, {Key: key, Delete: true}}})
-		require.NoError(t, err)
-	}
-	require.NoError(t, f.Cluster.HealLink(f.Context))
-	f.WaitForMode("sync-recover")
+	f.enterSyncRecover()
 	f.checkNewSnapshots()
 	require.Equal(t, "sync-recover", f.WaitForStatus(func(*twinkvv1.Status) bool { return true }).Mode)
 	require.Equal(t, firstValues, f.scanEverywhere(first))
