@@ -10,14 +10,14 @@ import (
 )
 
 // The admission of a new disk retires the node's earlier one for good. But an empty directory may only be a volume
-// that is not mounted. So a new disk waits until each shard of the node has a leader and a majority without it:
-// every committed entry is then elsewhere. The wait delays no recovery, because a shard without a majority could
-// not add the new disk either.
+// that is not mounted. So a new disk waits until each shard has a leader and a majority without it: every committed
+// entry is then elsewhere. The wait keeps no shard unavailable, because one without a majority could not add the new
+// disk either.
 
 const (
 	alarmDiskMissing alarm.Kind = "disk-missing"
 
-	replacementRefusal = "the data directory is empty, and not every shard of this node is known to have a majority " +
+	replacementRefusal = "the data directory is empty, and not every shard is known to have a majority " +
 		"without its earlier disk; if this persists, mount that disk or see `twinkv status`"
 )
 
@@ -61,8 +61,13 @@ func (l *Leader) isEarlierDiskNeeded(node *topology.Node) bool {
 			}
 		}
 	}
+	// A repair removes a node from the layouts before any shard has replaced it, and the replicas that know its vote
+	// may be silent. So layouts narrow the question only for a disk that this generation never admitted, or that its
+	// own node has quarantined.
+	mayVoteAnywhere := l.state.FindRecord(node.ID).DiskId != 0 &&
+		!l.getSession(node.ID).report.Disk.GetHasQuarantinedStore()
 	for shard := range layouts {
-		if !isIndependent[shard] && slices.Contains(layouts[shard][:], node.ID) {
+		if !isIndependent[shard] && (mayVoteAnywhere || slices.Contains(layouts[shard][:], node.ID)) {
 			return true
 		}
 	}
