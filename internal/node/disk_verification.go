@@ -32,8 +32,8 @@ const (
 
 // diskVerification is a node's knowledge about whether its disk is current.
 type diskVerification struct {
-	// IsVerified is set by the watermark at the start, or else once no replica compares its log any more.
-	// publishVerification must follow each change.
+	// IsVerified is set by the watermark at the start, or else once no replica compares its log any more and
+	// absentShards is empty. publishVerification must follow each change.
 	partition.DiskVerification
 	// rollback is the evidence of a lost batch that was found before the admission, or nil. The node is rebuilt
 	// when a controller admits it. Until then a promotion may still need the disk, as the best that is left.
@@ -42,6 +42,11 @@ type diskVerification struct {
 	watermark *watermark.Record
 	// servingAt is the first tick in which the node served.
 	servingAt env.Instant
+	// isNewDisk is set if this process created the disk, which can therefore have lost nothing.
+	isNewDisk bool
+	// absentShards were assigned to the node at servingAt, but had no replica. A rollback may have erased such a
+	// replica with all that it acknowledged, so the disk proves nothing to a promotion until a leader has refilled it.
+	absentShards []base.ShardID
 	// awaitedSequence is the batch with the last change of an attachment.
 	awaitedSequence base.LogSequence
 	// surveyID identifies the controllers' question whether any shard needs the earlier disks of SurveyedNodes.
@@ -104,14 +109,18 @@ func (n *Node) advanceVerification() {
 	v := &n.verification
 	if v.servingAt == 0 {
 		v.servingAt = n.now
+		if !v.IsVerified && !v.isNewDisk {
+			v.absentShards = n.partition.ListAbsentShards()
+		}
 	}
+	v.absentShards = slices.DeleteFunc(v.absentShards, n.partition.IsRefilled)
 	v.HasSeenSync = v.HasSeenSync || n.savedIdentity.StateID.GetMode() == base.ModeSync
 	n.publishVerification()
 	if n.partition.HasComparisons() {
 		n.partition.FinishComparisons()
 		n.updateUnverifiedAlarm()
 	}
-	if !n.partition.HasComparisons() && !v.IsVerified {
+	if !n.partition.HasComparisons() && len(v.absentShards) == 0 && !v.IsVerified {
 		v.IsVerified = true
 		n.publishVerification()
 		v.watermark.MarkVerified()

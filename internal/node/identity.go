@@ -26,6 +26,7 @@ func (n *Node) recoverIdentity(records map[string][]byte) (err error) {
 	if n.log.GetDurableSequence() == 0 {
 		diskID := n.environment.GetRandom().Uint64() | 1
 		n.identity = raftlog.Identity{DiskID: diskID, Store: base.MakeStoreID(n.options.Self.ID, 0)}
+		n.verification.isNewDisk = true
 		return nil
 	}
 	if n.identity, err = raftlog.DecodeIdentity(records); err != nil {

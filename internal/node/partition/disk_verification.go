@@ -39,6 +39,24 @@ func (p *Partition) FinishComparisons() {
 	})
 }
 
+// ListAbsentShards returns the shards whose layout names this node, and of which it has no replica.
+func (p *Partition) ListAbsentShards() (shards []base.ShardID) {
+	for shard := range base.ShardID(len(p.topology.Layouts)) {
+		if p.findReplica(shard) == nil && p.isAssigned(shard) {
+			shards = append(shards, shard)
+		}
+	}
+	return shards
+}
+
+// IsRefilled reports whether an absent shard has since received all committed entries, or has left this node.
+func (p *Partition) IsRefilled(shard base.ShardID) bool {
+	if r := p.findReplica(shard); r != nil {
+		return r.hasSeenLeaderCommit()
+	}
+	return !p.isAssigned(shard)
+}
+
 // ListAwaitedNodes returns the unreachable nodes that keep restarted replicas from voting, and the number of those
 // replicas. It must directly follow FinishComparisons.
 func (p *Partition) ListAwaitedNodes() (nodes []base.NodeID, shardCount int) {

@@ -47,12 +47,14 @@ func (r *replica) startComparison() {
 // finishComparison ends the comparison once the replica has committed an entry of the current leader. It then
 // holds every entry that committed in an earlier term, and the leader has checked its part in this one.
 func (r *replica) finishComparison() {
-	if r.comparison == nil || r.group.GetLeader() == 0 {
-		return
-	}
-	if term, _ := r.group.GetEntryTerm(r.group.GetCommitIndex()); term == r.group.GetTerm() {
+	if r.comparison != nil && r.hasSeenLeaderCommit() {
 		r.comparison = nil
 	}
+}
+
+func (r *replica) hasSeenLeaderCommit() bool {
+	term, _ := r.group.GetEntryTerm(r.group.GetCommitIndex())
+	return r.group.GetLeader() != 0 && term == r.group.GetTerm()
 }
 
 // checkMessage reports whether the group may process message. The sender repeats a message that is dropped.

@@ -208,10 +208,11 @@ func (r *replica) visit() bool {
 func (r *replica) getLayout() topology.Layout { return r.partition.topology.Layouts[r.shard] }
 
 // isAssigned reports whether the shard's layout names this node.
-func (r *replica) isAssigned() bool {
-	layout := r.getLayout()
-	return slices.Contains(layout[:], r.partition.options.Self.ID)
+func (p *Partition) isAssigned(shard base.ShardID) bool {
+	return slices.Contains(p.topology.Layouts[shard][:], p.options.Self.ID)
 }
+
+func (r *replica) isAssigned() bool { return r.partition.isAssigned(r.shard) }
 
 func (r *replica) inquireAboutRemoval(layout topology.Layout) {
 	for _, id := range layout {
