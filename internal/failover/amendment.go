@@ -117,6 +117,14 @@ func describeStateIDs(ids []uint64) string {
 	return strings.Join(texts, ", ")
 }
 
+// describeMissingStates completes "state ID ..." for ids, the possibly missing ones of report with any amendments.
+func describeMissingStates(report *twinkvv1.PromotionReport, ids []uint64) string {
+	if report.LaterStatesPossiblyMissing {
+		return describeStateIDs(ids) + " or any higher one of the fenced site"
+	}
+	return describeStateIDs(ids)
+}
+
 // DescribePromotion returns the amended verdict of record, or nil if record is nil.
 func DescribePromotion(record *controlpb.PromotionRecord) *twinkvv1.PromotionStatus {
 	if record == nil {
@@ -129,7 +137,8 @@ func DescribePromotion(record *controlpb.PromotionRecord) *twinkvv1.PromotionSta
 	}
 	if ids := status.PossiblyMissingStateIds; len(ids) > 0 {
 		status.Verdict = VerdictPossibleDataLoss
-		status.Summary = fmt.Sprintf("Writes acknowledged with state ID %s may be lost.", describeStateIDs(ids))
+		status.Summary = fmt.Sprintf("Writes acknowledged with state ID %s may be lost.",
+			describeMissingStates(record.Report, ids))
 	}
 	return status
 }

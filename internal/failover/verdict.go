@@ -106,6 +106,7 @@ func (f *siteFacts) computeVerdict(
 		Evidence: f.explanation + f.explainDisks(), ShardCount: uint32(len(logsByShard)),
 		Basis: BasisProven, HighestAckedStateId: uint64(f.highestAcked), Assumption: f.assumption,
 		RestartedNodes: f.unverifiedNodes, RolledBackNodes: f.rolledBackNodes,
+		LaterStatesPossiblyMissing: f.isUnbounded,
 	}
 	if f.isAttested || f.areDisksAttested && len(f.unverifiedNodes) > 0 {
 		report.Basis = BasisAttested
@@ -167,13 +168,9 @@ func summarizeVerdict(report *twinkvv1.PromotionReport) string {
 		return fmt.Sprintf("No acknowledged write is lost. %s In all %d shards, "+
 			"every secondary replica that can have voted answered with an intact disk.", state, report.ShardCount)
 	}
-	var ids []string
-	for _, id := range report.PossiblyMissingStateIds {
-		ids = append(ids, fmt.Sprintf("%d (%s)", id, base.StateID(id).GetMode()))
-	}
 	summary := fmt.Sprintf("Writes acknowledged with state ID %s may be lost, in %d of %d shards. "+
 		"Writes acknowledged with any other state ID are retained. %s",
-		strings.Join(ids, ", "), len(report.Shards), report.ShardCount, state)
+		describeMissingStates(report, report.PossiblyMissingStateIds), len(report.Shards), report.ShardCount, state)
 	if report.UnavailableShardCount > 0 {
 		summary += fmt.Sprintf(" %d shards have no surviving replica and are unavailable.", report.UnavailableShardCount)
 	}

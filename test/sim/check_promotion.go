@@ -36,7 +36,9 @@ func (c *Cluster) CheckPromotion(report *twinkvv1.PromotionReport) []LostWrite {
 	lost := c.findLostWrites(report.Shards, func(response *command.Response) bool { return response.Generation == previous })
 	for _, write := range lost {
 		stateID, affected := uint64(write.Acknowledgment.StateID), findAffectedShard(report.Shards, write.Operation.Shard)
-		if !slices.Contains(affected.GetPossiblyMissingStateIds(), stateID) || !slices.Contains(report.PossiblyMissingStateIds, stateID) {
+		isListed := slices.Contains(affected.GetPossiblyMissingStateIds(), stateID) && slices.Contains(report.PossiblyMissingStateIds, stateID)
+		isLater := affected != nil && report.LaterStatesPossiblyMissing && stateID > report.HighestAckedStateId
+		if !isListed && !isLater {
 			c.Failf("I8: a write acknowledged with stateID=%d and %+v is absent: %s\nreport: %v", stateID, write.Acknowledgment.Result, write.Operation, report)
 		}
 	}

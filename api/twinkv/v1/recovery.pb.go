@@ -315,6 +315,9 @@ type PromotionReport struct {
 	RolledBackNodes []string `protobuf:"bytes,23,rep,name=rolled_back_nodes,json=rolledBackNodes,proto3" json:"rolled_back_nodes,omitempty"`
 	// What the verdict assumes if it relies on async_policy manual or on the arbiter. Otherwise empty.
 	Assumption string `protobuf:"bytes,40,opt,name=assumption,proto3" json:"assumption,omitempty"`
+	// Set if most disks may be old copies and no evidence limits the states that they have forgotten. Every state ID
+	// of the fenced generation above highest_acked_state_id then counts as possibly missing too, in every shard.
+	LaterStatesPossiblyMissing bool `protobuf:"varint,41,opt,name=later_states_possibly_missing,json=laterStatesPossiblyMissing,proto3" json:"later_states_possibly_missing,omitempty"`
 	// Whether it is proven that no retained write was sent after a missing write had been acknowledged or read.
 	Consistent bool `protobuf:"varint,50,opt,name=consistent,proto3" json:"consistent,omitempty"`
 	// The reason for the value of consistent, in plain sentences.
@@ -525,6 +528,13 @@ func (x *PromotionReport) GetAssumption() string {
 		return x.Assumption
 	}
 	return ""
+}
+
+func (x *PromotionReport) GetLaterStatesPossiblyMissing() bool {
+	if x != nil {
+		return x.LaterStatesPossiblyMissing
+	}
+	return false
 }
 
 func (x *PromotionReport) GetConsistent() bool {
@@ -1008,7 +1018,7 @@ const file_api_twinkv_v1_recovery_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x19\n" +
 	"\bstate_id\x18\x03 \x01(\x04R\astateId\x12\x14\n" +
-	"\x05error\x18\x04 \x01(\tR\x05error\"\xcd\b\n" +
+	"\x05error\x18\x04 \x01(\tR\x05error\"\x90\t\n" +
 	"\x0fPromotionReport\x12\x18\n" +
 	"\averdict\x18\x01 \x01(\tR\averdict\x12\"\n" +
 	"\rlast_state_id\x18\x02 \x01(\x04R\vlastStateId\x12\x1b\n" +
@@ -1042,7 +1052,8 @@ const file_api_twinkv_v1_recovery_proto_rawDesc = "" +
 	"\x11rolled_back_nodes\x18\x17 \x03(\tR\x0frolledBackNodes\x12\x1e\n" +
 	"\n" +
 	"assumption\x18( \x01(\tR\n" +
-	"assumption\x12\x1e\n" +
+	"assumption\x12A\n" +
+	"\x1dlater_states_possibly_missing\x18) \x01(\bR\x1alaterStatesPossiblyMissing\x12\x1e\n" +
 	"\n" +
 	"consistent\x182 \x01(\bR\n" +
 	"consistent\x12 \n" +

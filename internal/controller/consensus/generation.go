@@ -59,6 +59,9 @@ func (r *Replica) observeGeneration(generation base.Generation) {
 	r.logger.Warn("a promotion has ended this generation",
 		"generation", r.state.Topology.Generation, "new_generation", generation)
 	r.isSuperseded = true
+	for _, other := range r.peers {
+		other.witness = nil // It must not count again once this replica has joined the new group.
+	}
 	r.group.StepDown()
 	r.updateLeadership()
 }

@@ -153,7 +153,10 @@ func (r *Replica) ReceivePeerMessage(header *wire.Header, message *controlpb.Pee
 	if other == nil || r.IsForeign(header) && r.IsEstablished() && message.Established {
 		return nil
 	}
-	if r.storage.isRolledBack(message.Witness) {
+	// A promotion starts a new group on each disk as it is. If the fenced site's witnesses still applied, its return
+	// could make every voter of that group discard its disk.
+	isFromEndedGeneration := r.state != nil && header.Generation != 0 && header.Generation < r.state.Topology.Generation
+	if !isFromEndedGeneration && r.storage.isRolledBack(message.Witness) {
 		r.environment.Stop(fmt.Errorf("%w: it was rolled back: controller %s saw it at sequence=%d",
 			ErrRebuildRequired, other.node.Name, message.Witness.Sequence))
 		return nil
