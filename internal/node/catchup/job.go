@@ -199,7 +199,8 @@ func (s *server) finishJob(owner *peer) {
 			if len(answer.entries) > 0 || finished.isPipelined {
 				owner.nextIndexes[finished.shard] = finished.from + base.LogIndex(len(answer.entries))
 			}
-		case finished.isSessionNew && (answer.chunk == nil || answer.chunk.isLast):
+		// The next step of a delta exchange needs the same snapshot, which a shard under writes cannot open again.
+		case finished.isSessionNew && (answer.chunk == nil || answer.chunk.isLast && finished.delta == nil):
 			s.closeSession(finished.session)
 		default:
 			s.keepSession(owner, finished.session)
