@@ -2,6 +2,7 @@ package leader
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -125,9 +126,11 @@ func (l *Leader) decideSwitchover() *controlpb.Change {
 }
 
 // isExchangeComplete reports whether every shard is served from the new primary site. The shards of a node
-// that is down cannot settle, so unsettledCount matters only if every node is up.
+// that is down or removed cannot settle, and no repair starts before the switchover ends. So unsettledCount matters
+// only if every node is up.
 func (l *Leader) isExchangeComplete(unsettledCount int) bool {
-	servingCount, isEveryNodeUp := 0, true
+	awaitsRepair := func(node topology.Node) bool { return node.State == topology.NodeRemoved && l.isAssigned(node.ID) }
+	servingCount, isEveryNodeUp := 0, !slices.ContainsFunc(l.state.Topology.Nodes, awaitsRepair)
 	for node, s := range l.iterateStorageNodes {
 		if !l.isUp(s) {
 			isEveryNodeUp = false
