@@ -141,7 +141,9 @@ func (c *Controller) receiveFromNode(node *topology.Node, header *wire.Header, e
 	case envelope.Report != nil && c.isLeading():
 		c.leader.ReceiveReport(c.now, node, header, envelope.Report)
 	case envelope.Report != nil:
-		evidence := &controlpb.ControllerEvidence{Witness: c.replica.GetState().FindRecord(node.ID).Witness}
+		evidence := &controlpb.ControllerEvidence{
+			Witness: c.replica.GetState().FindRecord(node.ID).Witness, Removed: node.State == topology.NodeRemoved,
+		}
 		c.replica.SendEnvelope(node.ID, &controlpb.Envelope{Evidence: evidence})
 	}
 }

@@ -76,7 +76,7 @@ func (c *Cluster) isShardSettled(shard base.ShardID) bool {
 	}
 	for _, p := range c.GetNodes() {
 		slot, replica := slices.Index(layout[:], p), p.GetGroup(shard)
-		if slot < 0 && (replica == nil || !p.GetNode().IsServing()) {
+		if slot < 0 && (replica == nil || !p.GetNode().IsServing() || p.cannotLearnOfRemoval()) {
 			continue
 		}
 		if slot < 0 || replica == nil {
@@ -91,8 +91,20 @@ func (c *Cluster) isShardSettled(shard base.ShardID) bool {
 	return true
 }
 
+// cannotLearnOfRemoval reports whether a running node was removed, and every controller has since changed its address.
+func (p *Process) cannotLearnOfRemoval() bool {
+	node := p.cluster.GetTopology().FindNode(p.Spec.ID)
+	isAddressKnown := func(controller *Process) bool {
+		route, address := p.run.peers[controller.Spec.ID], controller.Spec.Addresses.Peer
+		return route.address == address || route.fileAddress == address
+	}
+	return node != nil && node.State == topology.NodeRemoved && !slices.ContainsFunc(p.cluster.controllers, isAddressKnown)
+}
+
 // WaitUntilSettled waits for IsSettled.
-func (c *Cluster) WaitUntilSettled() {
+func (c *Cluster) WaitUntilSettled() { c.waitForRecovery(c.IsSettled) }
+
+func (c *Cluster) waitForRecovery(isFinished func() bool) {
 	// Only the delay before sync-recover may be long.
 	deadline := c.now + convergenceTimeout
 	c.PollUntil("sync with every shard in its layout", recoveryTimeout, func() bool {
@@ -102,7 +114,7 @@ func (c *Cluster) WaitUntilSettled() {
 		if c.now > deadline {
 			c.Failf("liveness: not settled after %s outside async", convergenceTimeout)
 		}
-		return c.IsSettled()
+		return isFinished()
 	})
 }
 
@@ -122,7 +134,7 @@ func (c *Cluster) Converge() {
 	c.CheckReplicas()
 	c.PollUntil("every serving node to verify its disk", convergenceTimeout, func() bool {
 		return !slices.ContainsFunc(c.GetNodes(), func(p *Process) bool {
-			return p.GetNode() != nil && p.GetNode().IsServing() && !p.GetNode().IsDiskVerified()
+			return p.GetNode() != nil && p.GetNode().IsServing() && !p.GetNode().IsDiskVerified() && !p.cannotLearnOfRemoval()
 		})
 	})
 }

@@ -268,7 +268,7 @@ func TestHistoryAmendsVerdict(t *testing.T) {
 		for _, p := range controllers {
 			p.holdDown()
 		}
-		c.RunFor(time.Second)
+		c.RunFor(maxRetransmissionTime + time.Second) // A delayed frame of the primary site would show the state first.
 		c.Network.Filter = nil
 		requireVerdict(t, c.promoteAfterRefusal(west, evidence))
 		c.RestoreSite(west)

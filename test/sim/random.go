@@ -46,8 +46,13 @@ func RunRandomScenario(c *Cluster) {
 	}
 	if c.DrawChance(0.5) {
 		for shard := range base.ShardID(c.Options.ShardCount) {
-			c.RunOperations(availabilityTimeout, c.NewPut(shard, 0))
+			if !c.lacksIntactCopy(shard) {
+				c.RunOperations(availabilityTimeout, c.NewPut(shard, 0))
+			}
 		}
+	}
+	if c.Options.Seed%stateDamagePeriod == 0 && c.salvageLostCopies() {
+		return
 	}
 	c.Converge()
 	c.CheckSnapshotProgress()

@@ -1072,7 +1072,9 @@ func (x *Directive) GetSecondaryEpoch() uint64 {
 type ControllerEvidence struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The committed witness of the reporting node's disk.
-	Witness       *Witness `protobuf:"bytes,1,opt,name=witness,proto3" json:"witness,omitempty"`
+	Witness *Witness `protobuf:"bytes,1,opt,name=witness,proto3" json:"witness,omitempty"`
+	// Set if the node was removed. The leader no longer contacts such a node, which may not know the leader's address.
+	Removed       bool `protobuf:"varint,2,opt,name=removed,proto3" json:"removed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1112,6 +1114,13 @@ func (x *ControllerEvidence) GetWitness() *Witness {
 		return x.Witness
 	}
 	return nil
+}
+
+func (x *ControllerEvidence) GetRemoved() bool {
+	if x != nil {
+		return x.Removed
+	}
+	return false
 }
 
 type Admission struct {
@@ -1709,8 +1718,10 @@ type AgentRecord struct {
 	LeaseGrantorOffsetNs int64 `protobuf:"varint,10,opt,name=lease_grantor_offset_ns,json=leaseGrantorOffsetNs,proto3" json:"lease_grantor_offset_ns,omitempty"`
 	// The node has given up every lease that is longer than async_after in this version of the settings.
 	LeaseSettingsVersion uint64 `protobuf:"varint,20,opt,name=lease_settings_version,json=leaseSettingsVersion,proto3" json:"lease_settings_version,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Set if the last directive came from a controller of the node's own site.
+	ControlledLocally bool `protobuf:"varint,21,opt,name=controlled_locally,json=controlledLocally,proto3" json:"controlled_locally,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *AgentRecord) Reset() {
@@ -1797,6 +1808,13 @@ func (x *AgentRecord) GetLeaseSettingsVersion() uint64 {
 		return x.LeaseSettingsVersion
 	}
 	return 0
+}
+
+func (x *AgentRecord) GetControlledLocally() bool {
+	if x != nil {
+		return x.ControlledLocally
+	}
+	return false
 }
 
 // MembershipRecord is what a storage node persists of the topology: everything but the layouts.
@@ -1982,9 +2000,10 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\asummary\x18\x11 \x01(\v2\x11.twinkv.v1.StatusR\asummary\x121\n" +
 	"\x04disk\x18\x12 \x01(\v2\x1d.twinkv.control.DiskDirectiveR\x04disk\x12-\n" +
 	"\x12conditions_version\x18\x1f \x01(\x04R\x11conditionsVersion\x12'\n" +
-	"\x0fsecondary_epoch\x18n \x01(\x04R\x0esecondaryEpoch\"G\n" +
+	"\x0fsecondary_epoch\x18n \x01(\x04R\x0esecondaryEpoch\"a\n" +
 	"\x12ControllerEvidence\x121\n" +
-	"\awitness\x18\x01 \x01(\v2\x17.twinkv.control.WitnessR\awitness\"N\n" +
+	"\awitness\x18\x01 \x01(\v2\x17.twinkv.control.WitnessR\awitness\x12\x18\n" +
+	"\aremoved\x18\x02 \x01(\bR\aremoved\"N\n" +
 	"\tAdmission\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12+\n" +
 	"\x11bootstrap_layouts\x18\x02 \x01(\fR\x10bootstrapLayouts\"\xbe\x02\n" +
@@ -2041,7 +2060,7 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\x06alarms\x18\x1e \x03(\v2\x10.twinkv.v1.AlarmR\x06alarms\x12J\n" +
 	"\rconfiguration\x182 \x01(\v2$.twinkv.control.ProcessConfigurationR\rconfiguration\x12(\n" +
 	"\x10reaches_own_site\x183 \x01(\bR\x0ereachesOwnSiteB\x0f\n" +
-	"\r_grant_age_ns\"\xde\x02\n" +
+	"\r_grant_age_ns\"\x8d\x03\n" +
 	"\vAgentRecord\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\rR\n" +
@@ -2054,7 +2073,8 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\blease_ns\x18\x06 \x01(\x03R\aleaseNs\x125\n" +
 	"\x17lease_grantor_offset_ns\x18\n" +
 	" \x01(\x03R\x14leaseGrantorOffsetNs\x124\n" +
-	"\x16lease_settings_version\x18\x14 \x01(\x04R\x14leaseSettingsVersion\"\xbe\x01\n" +
+	"\x16lease_settings_version\x18\x14 \x01(\x04R\x14leaseSettingsVersion\x12-\n" +
+	"\x12controlled_locally\x18\x15 \x01(\bR\x11controlledLocally\"\xbe\x01\n" +
 	"\x10MembershipRecord\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +

@@ -29,6 +29,9 @@ func (a *Agent) receiveEvidence(header *wire.Header, identity *Identity, message
 	if header.Generation != identity.Generation {
 		return
 	}
+	if message.Removed {
+		a.host.Retire()
+	}
 	a.evidence = a.GetControllerEvidence()
 	a.evidence.StateID = max(a.evidence.StateID, header.StateID)
 	if a.isRolledBack(identity, message.Witness) {

@@ -45,6 +45,9 @@ type leaseRequest struct {
 // GetPreparedID returns the highest state that the node has prepared in its generation, or zero.
 func (a *Agent) GetPreparedID() base.StateID { return base.StateID(a.record.PreparedId) }
 
+// IsControlledLocally reports whether the last controller leader that the node followed is in its own site.
+func (a *Agent) IsControlledLocally() bool { return a.record.ControlledLocally }
+
 // GetLease returns the last lease that the node was granted in its generation.
 func (a *Agent) GetLease() Lease {
 	if a.record.LeaseStateId == 0 {
@@ -111,6 +114,10 @@ func (a *Agent) updateRecord(header *wire.Header, directive *controlpb.Directive
 	if next.Generation != uint32(header.Generation) {
 		next = &controlpb.AgentRecord{Generation: uint32(header.Generation)}
 	}
+	if a.topology != nil { // Otherwise the node is not admitted, and activates no state.
+		sender := a.topology.FindNode(header.From.GetNode())
+		next.ControlledLocally = sender != nil && sender.Site == a.options.Self.Site
+	}
 	next.PreparedId = max(next.PreparedId, directive.PreparedId)
 	if directive.Set.GetVersion() > next.Set.GetVersion() {
 		next.Set = directive.Set
@@ -124,7 +131,7 @@ func (a *Agent) updateRecord(header *wire.Header, directive *controlpb.Directive
 	}
 	request := a.leaseRequests[directive.LeaseRequest%leaseRequestCount]
 	if directive.LeaseNs > 0 && request.serial == directive.LeaseRequest && uint64(header.StateID) >= next.LeaseStateId {
-		if grantor := a.topology.FindNode(header.From.GetNode()); grantor == nil || grantor.Site != a.options.Self.Site {
+		if !next.ControlledLocally {
 			next.LeaseRequestedUnixNs = request.sentAt.UnixNano()
 		}
 		// The lease runs from the request, which precedes its arrival, from which the controller counts it (I6).

@@ -1,0 +1,86 @@
+package sim
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/kv"
+)
+
+// damageState spares two replicas of each shard, but both may be further behind than the retained log reaches. No
+// intact copy of the current state then exists, and only an operator's salvage can end the damage.
+
+// lacksIntactCopy reports whether no replica without damage can obtain the committed entries of shard. It examines
+// the disks, and nothing that a node has concluded about them.
+func (c *Cluster) lacksIntactCopy(shard base.ShardID) bool {
+	var intactLast base.LogIndex
+	var damaged []*Process
+	for _, p := range c.GetNodes() {
+		group := p.GetGroup(shard)
+		switch {
+		case !p.IsRunning():
+			return false
+		case group == nil || group.IsLogOnly():
+		case p.getShardState(shard).Fault != kv.FaultNone || p.hasUnreadableRecords(shard, "dr"):
+			damaged = append(damaged, p)
+		default:
+			intactLast = max(intactLast, group.GetLastID().Index)
+		}
+	}
+	hasNextEntry := func(p *Process) bool {
+		first := p.GetGroup(shard).GetFirstIndex()
+		if archived := p.getShardState(shard).ArchiveFirst; archived != 0 && !p.hasUnreadableRecords(shard, "a") {
+			first = min(first, archived)
+		}
+		return first <= intactLast+1
+	}
+	// Every entry has committed on two replicas, so the damage of one is no excuse.
+	return len(damaged) > 1 && !slices.ContainsFunc(damaged, hasNextEntry)
+}
+
+func (p *Process) getShardState(shard base.ShardID) kv.ShardState {
+	state, _ := p.GetNode().GetStore().GetShardState(shard)
+	return state
+}
+
+// hasUnreadableRecords searches the given key kinds of package kv, without the node learning the result.
+func (p *Process) hasUnreadableRecords(shard base.ShardID, kinds string) bool {
+	return slices.ContainsFunc([]byte(kinds), func(kind byte) bool {
+		keys, err := p.Storage.State.FindUnreadableValues(engine.KeyRange{
+			Start: binary.BigEndian.AppendUint32([]byte{kind}, uint32(shard)),
+			End:   binary.BigEndian.AppendUint32([]byte{kind}, uint32(shard)+1),
+		})
+		return err != nil || len(keys) > 0
+	})
+}
+
+// salvageLostCopies waits until the cluster has settled or a shard lacksIntactCopy. In the second case it follows the
+// runbook. A salvage deletes keys outside the clients' history, so if it returns true, it has made the final checks.
+func (c *Cluster) salvageLostCopies() (hasSalvaged bool) {
+	c.sendFinalRequests()
+	var lostShards []base.ShardID
+	c.waitForRecovery(func() bool {
+		for shard := range base.ShardID(c.Options.ShardCount) {
+			if c.lacksIntactCopy(shard) {
+				lostShards = append(lostShards, shard)
+			}
+		}
+		return len(lostShards) > 0 || c.IsSettled()
+	})
+	if len(lostShards) == 0 {
+		return false
+	}
+	c.StopClients()
+	c.RunFor(attemptTimeout)
+	c.CheckHistory(c.Operations)
+	c.PollUntil("a leader", convergenceTimeout, func() bool { return c.FindLeader(lostShards[0]) != nil })
+	if !c.RepairSite(c.FindLeader(lostShards[0]).Spec.Site) {
+		return false
+	}
+	c.WaitUntilSettled()
+	c.checkSalvagedShards(c.findPrimarySite())
+	c.CheckReplicas()
+	return true
+}

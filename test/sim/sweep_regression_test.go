@@ -1,0 +1,170 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/wire"
+)
+
+// A repair has removed A from the layout, and the replicas that know it as a voter are down.
+func TestEmptyDirectoryWaitsAfterRepairChangedLayout(t *testing.T) {
+	t.Parallel()
+	options := Options{Seed: 1, NodeCount: 4, ShardCount: 1, Settings: topology.MakeDefaultSettings()}
+	options.Settings.RepairAfter = 3 * time.Second
+	runScenario(t, options, func(c *Cluster) {
+		c.WaitUntilSettled()
+		c.RunOperations(time.Second, c.NewPut(0, 0))
+		layout := c.GetLayout(0)
+		a := layout[0]
+		a.Kill()
+		layout[2].Kill()
+		c.PollUntil("the repair", time.Minute, func() bool {
+			return !slices.Contains(c.GetTopology().Layouts[0][:], a.Spec.ID)
+		})
+		layout[1].Kill()
+		layout[3].Kill()
+		mount := a.UnmountDisk()
+		a.Start()
+		c.RunFor(5 * time.Second)
+		require.EqualValues(t, 1, c.GetTopology().FindNode(a.Spec.ID).Epoch)
+		mount()
+		makeGroupStart(layout[:])()
+		c.Converge()
+	})
+}
+
+// The shard fits in one chunk, and its applied index advances between any two steps of the delta exchange.
+func TestIncrementalRejoinFinishesUnderWrites(t *testing.T) {
+	t.Parallel()
+	runScenario(t, Options{Seed: 1, NodeCount: 2, ShardCount: 1}, func(c *Cluster) {
+		c.WaitUntilSettled()
+		c.writeBulkKeys(0, 100, 200)
+		c.divergeSites(east, 0)
+		c.Network.GetExtraDelay = func(frame *Frame) time.Duration {
+			if frame.Header.Kind == wire.KindCatchUp {
+				return 300 * time.Millisecond
+			}
+			return 0
+		}
+		c.StartClients(4, 15*time.Millisecond)
+		c.Rejoin(east)
+		c.PollUntil("the snapshot", 10*time.Second, func() bool {
+			return slices.ContainsFunc(c.GetSiteNodes(east), func(p *Process) bool {
+				return len(p.Quarantined) > 0 && p.IsRunning() && p.getShardState(0).Applied.Index > 0
+			})
+		})
+		c.Network.GetExtraDelay = nil
+		c.WaitUntilSettled()
+	})
+}
+
+func TestSwitchoverDirectlyAfterRemovalFinishes(t *testing.T) {
+	runSchedule(t, func(c *Cluster, a, _, _, _ *Process) {
+		a.holdDown()
+		c.RunFor(2 * time.Second)
+		c.RunAdmin(&twinkvv1.RemoveNodeRequest{Name: a.Spec.Name})
+		c.RunAdmin(&twinkvv1.SwitchoverRequest{Site: SiteNames[west]})
+	})
+}
+
+func TestRemovedNodeLearnsOfRemovalFromControllerFollower(t *testing.T) {
+	runSchedule(t, func(c *Cluster, _, _, _, l *Process) {
+		c.Network.Filter = func(frame *Frame) bool { return frame.From != l && frame.To != l }
+		c.RunFor(2 * time.Second)
+		c.RunAdmin(&twinkvv1.RemoveNodeRequest{Name: l.Spec.Name})
+		for _, p := range c.GetControllers() {
+			if p.Spec.Site == east {
+				p.ChangeAddresses()
+			}
+		}
+		c.RestoreSite(east)
+		c.Network.Filter = nil
+		c.WaitUntil("the removed node to stop", 5*time.Second, func() bool { return !l.GetNode().IsServing() })
+	})
+}
+
+// A node is restored from a copy that precedes its replica. The controllers have no witness of that, and admit it
+// while it hears no peer.
+func TestDiskWithoutAssignedReplicaIsUnverified(t *testing.T) {
+	runPromotionSchedule(t, func(c *Cluster, _, _, s, l *Process) {
+		spare := c.findSpareSecondary(s, l)
+		healNodes := c.Network.Block([]*Process{spare}, c.GetNodes())
+		c.RunAdmin(&twinkvv1.DrainNodeRequest{Name: s.Spec.Name})
+		c.RunFor(3 * time.Second)
+		c.Network.Filter = func(frame *Frame) bool { return frame.From != spare || frame.Header.Kind != wire.KindControl }
+		backup := spare.CopyDisk()
+		healNodes()
+		c.WaitUntil("the deletion", time.Minute, func() bool { return s.GetGroup(0) == nil })
+		c.RunOperations(time.Second, c.NewPut(0, 0))
+		c.Network.Filter = func(frame *Frame) bool { return frame.To != spare || frame.Header.Kind == wire.KindControl }
+		c.RunFor(10 * time.Millisecond)
+		spare.RestoreDisk(backup)
+		spare.Start()
+		c.WaitUntil("the admission", time.Minute, spare.GetNode().IsServing)
+		c.RunFor(time.Second)
+		require.False(t, spare.GetNode().IsDiskVerified())
+		c.Promote(c.DestroySite(east))
+		c.RunAdmin(&twinkvv1.DrainNodeRequest{Name: s.Spec.Name, Cancel: true})
+	})
+}
+
+// The whole secondary site is restored from copies that are four outages old, and the operator has no evidence.
+func TestReportCoversForgottenStates(t *testing.T) {
+	t.Parallel()
+	runScenario(t, Options{Seed: 1, NodeCount: 2, ShardCount: 1}, func(c *Cluster) {
+		c.WaitUntilSettled()
+		var backups []Backup
+		for _, p := range c.GetSite(west) {
+			backups = append(backups, p.CopyDisk())
+		}
+		for outage := range base.StateID(4) {
+			c.RunAdmin(&twinkvv1.SetMaintenanceRequest{Enabled: true})
+			c.waitForState(3*outage + 2)
+			c.RunAdmin(&twinkvv1.SetMaintenanceRequest{})
+			c.WaitUntilSettled()
+		}
+		c.RunOperations(time.Second, c.NewPut(0, 0))
+		c.DestroySite(east)
+		c.DestroySite(west)
+		c.RunFor(2 * maxRetransmissionTime)
+		for index, p := range c.GetSite(west) {
+			p.RestoreDisk(backups[index])
+		}
+		c.RestoreSite(west)
+		report, lost := c.Promote(noEvidence)
+		require.Len(t, lost, 1)
+		require.True(t, report.LaterStatesPossiblyMissing)
+		require.Contains(t, report.Summary, "or any higher one")
+		c.RestoreSite(east)
+		c.RunFor(2 * recordDelay)
+		require.Contains(t, c.ReadPlan().Report.PossiblyMissingStateIds, uint64(13))
+		c.Rejoin(east)
+		c.Converge()
+	})
+}
+
+func TestSalvageWhileIntactReplicasLackTrimmedEntries(t *testing.T) {
+	t.Parallel()
+	options := Options{Seed: 1, NodeCount: 2, ShardCount: 1, CheckpointSize: 8 << 10, MaxArchiveSize: 2 << 10}
+	runScenario(t, options, func(c *Cluster) {
+		c.WaitUntilSettled()
+		layout := c.GetLayout(0)
+		layout[1].Kill()
+		layout[3].Kill()
+		c.RunOperations(time.Minute, c.NewPut(0, 0))
+		c.writeBulkKeys(0, 200, 400)
+		layout[0].DamageValue(0, 0)
+		makeGroupStart(layout[:])()
+		require.False(t, c.lacksIntactCopy(0))
+		layout[2].DamageValue(0, 0)
+		c.Operations = nil // The history's model has no bulk keys.
+		require.True(t, c.salvageLostCopies())
+	})
+}
