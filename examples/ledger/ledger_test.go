@@ -37,14 +37,14 @@ type fixture struct {
 
 func startFixture(t *testing.T) *fixture {
 	settings := topology.Settings{AsyncAfter: 1500 * time.Millisecond, RecoverAfter: time.Second}
-	f := &fixture{t: t, cluster: devtest.StartCluster(t, devcluster.Options{NodeCount: 8, ShardCount: 16, Settings: settings})}
+	f := &fixture{t: t, cluster: devtest.StartCluster(t, devcluster.Options{NodeCount: 8, ShardCount: *shardCount, Settings: settings})}
 	options, err := client.LoadOptions(f.cluster.GetClientConfigPath())
 	require.NoError(t, err)
 	f.store, err = client.Connect(t.Context(), options)
 	require.NoError(t, err)
 	t.Cleanup(f.store.Close)
 	f.books = newLedger(f.store)
-	for index := range 16 {
+	for index := range max(16, *chainCount) {
 		f.accounts = append(f.accounts, fmt.Sprint("account-", index))
 		require.NoError(t, f.books.openAccount(t.Context(), f.accounts[index], testOpeningCents))
 	}

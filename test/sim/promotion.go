@@ -190,6 +190,11 @@ func (c *Cluster) promoteUnderFaults(site base.SiteID, input operatorInput) *twi
 		coordinator.GetWallTime = func() time.Time { return c.GetWallTime().Add(input.clockOffset) }
 		return coordinator
 	}
+	var options failover.PromoteOptions
+	removals := removalRecorder{}
+	if c.DrawChance(0.6) {
+		options.CreateExport, options.HoldWrites = removals.createExport, c.DrawChance(0.5)
+	}
 	var reports []*twinkvv1.PromotionReport
 	isFenced := false
 	for attemptCount := 0; len(reports) < 2; attemptCount++ {
@@ -197,7 +202,8 @@ func (c *Cluster) promoteUnderFaults(site base.SiteID, input operatorInput) *twi
 		var report *twinkvv1.PromotionReport
 		var err error
 		if isFenced && c.DrawChance(0.8) {
-			report, err = newCoordinator().PromoteSecondary(failover.PromoteOptions{ConfirmDataLoss: evidence.ConfirmDataLoss})
+			options.ConfirmDataLoss = evidence.ConfirmDataLoss
+			report, err = newCoordinator().PromoteSecondary(options)
 		} else if _, err = newCoordinator().FencePrimary(evidence); err == nil {
 			isFenced = true
 		}
@@ -208,6 +214,9 @@ func (c *Cluster) promoteUnderFaults(site base.SiteID, input operatorInput) *twi
 		case errors.Is(err, failover.ErrEvidenceRefused):
 			c.counts["evidence refused"]++
 			evidence, isFenced = failover.FenceOptions{ClusterName: ClusterName}, false
+		case errors.Is(err, failover.ErrInconsistent):
+			c.counts["consistent promotion refused"]++
+			options.CreateExport = nil
 		case errors.Is(err, failover.ErrShardsUncovered):
 			evidence.ConfirmDataLoss = ClusterName
 		case attemptCount > 60 && errors.Is(err, failover.ErrNoMajority) && !c.hasIntactMajority(site):
@@ -220,6 +229,10 @@ func (c *Cluster) promoteUnderFaults(site base.SiteID, input operatorInput) *twi
 		c.Failf("a rerun of the promotion reported {%v} after {%v}", reports[1], reports[0])
 	}
 	c.RunFor(1100 * time.Millisecond) // The last crash ends.
+	removals.checkExport(c, reports[0])
+	if reports[0].HoldWrites {
+		c.ResumeWrites()
+	}
 	return reports[0]
 }
 
@@ -236,6 +249,9 @@ func isSamePromotion(earlier, later *twinkvv1.PromotionReport) bool {
 		}
 		expected.Verdict = failover.VerdictPossibleDataLoss
 		expected.PossiblyMissingStateIds = addAmendedIDs(earlier.PossiblyMissingStateIds)
+		if earlier.Snapshot == "" {
+			expected.Consistent, expected.Consistency = false, later.Consistency
+		}
 		expected.Amendments, expected.Summary = later.Amendments, later.Summary
 		expected.Shards, expected.HighestAckedStateId = later.Shards, max(earlier.HighestAckedStateId, slices.Max(amendedIDs))
 		for _, affected := range earlier.Shards {
@@ -290,6 +306,10 @@ func (c *Cluster) runDisaster() bool {
 	var primary base.SiteID
 	duration := c.DrawDuration(2*time.Second, 30*time.Second)
 	secondary := c.findPrimarySite().GetOther()
+	if c.DrawChance(0.4) {
+		duration = c.DrawDuration(time.Second, 5*time.Second)
+		c.Schedule(duration+time.Second, c.startUnevenReplication(secondary))
+	}
 	hasLongDownNode := c.Options.NodeCount > 2 && c.DrawChance(0.25)
 	if hasLongDownNode {
 		DrawItem(c, c.GetSiteNodes(secondary)).holdDown()
@@ -347,7 +367,7 @@ func (c *Cluster) runDisaster() bool {
 		}
 		return false
 	}
-	c.CheckExport(primary, c.CheckPromotion(report))
+	c.CheckExport(primary, c.CheckConsistentPromotion(report))
 	if report.UnavailableShardCount > 0 {
 		c.counts["promotion with an unavailable shard"]++
 		return false
