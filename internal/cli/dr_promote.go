@@ -149,7 +149,11 @@ func fillPromotionTable(t *table, report *twinkvv1.PromotionReport) {
 	}
 	addSentenceRows(t, "Evidence:", report.Evidence)
 	addConsistencyRows(t, report)
-	t.addRow("Possibly missing state IDs:", formatList(report.PossiblyMissingStateIds))
+	missingIDs := formatList(report.PossiblyMissingStateIds)
+	if report.LaterStatesPossiblyMissing {
+		missingIDs += ", and any higher one of the fenced site"
+	}
+	t.addRow("Possibly missing state IDs:", missingIDs)
 	t.addRow("Fenced:", fmt.Sprintf("site %s at %s by %s", report.Fence.FencedSite, report.Fence.ConfirmedAt.AsTime().Format(time.RFC3339), report.Fence.Operator))
 	generationLabel := "New generation:"
 	if report.DryRun {

@@ -55,8 +55,8 @@ type evidence struct {
 	hasCurrentMajority bool
 	// mayLackPreparedState is set if the nodes without a current disk are a majority by themselves.
 	mayLackPreparedState bool
-	// survivorsControlMode is set if a switchover has already made the surviving site the primary. Its own
-	// controllers then start states after the other site has stopped.
+	// survivorsControlMode is set if a switchover has already made the surviving site the primary, or has not yet
+	// moved the controllers' voters away from it. Its own controllers then start states after the other site has stopped.
 	survivorsControlMode bool
 }
 
@@ -226,7 +226,7 @@ func (v *clusterView) collectEvidence(fence *twinkvv1.Fence, survivors []nodeRes
 	for index, node := range survivors {
 		e.leases = append(e.leases, v.clocks[node.ID].lease)
 		e.addObservations(node.State)
-		if node.State.Membership.GetTopology().GetPrimarySite() == uint32(node.Site) {
+		if node.State.ControlledLocally || node.State.Membership.GetTopology().GetPrimarySite() == uint32(node.Site) {
 			e.survivorsControlMode = true
 		}
 		if v.isDiskCurrent(node) {

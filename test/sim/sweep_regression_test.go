@@ -168,3 +168,27 @@ func TestSalvageWhileIntactReplicasLackTrimmedEntries(t *testing.T) {
 		require.True(t, c.salvageLostCopies())
 	})
 }
+
+// The sites have exchanged their roles, but the controllers' voters have not moved. The surviving site therefore
+// starts async state 2 after the true stop time.
+func TestStopTimeIsAcceptedBeforeControllerVotersMove(t *testing.T) {
+	t.Parallel()
+	runScenario(t, Options{Seed: 1}, func(c *Cluster) {
+		c.WaitUntilSettled()
+		c.StartClients(2, 100*time.Millisecond)
+		c.RunFor(2 * time.Second)
+		for _, p := range c.GetControllers() {
+			if p.Spec.Site == west {
+				p.holdDown()
+			}
+		}
+		c.RunAdmin(&twinkvv1.SwitchoverRequest{Site: SiteNames[west]})
+		c.WaitUntil("the new primary site", time.Minute, func() bool { return c.GetTopology().PrimarySite == west })
+		c.RunFor(300 * time.Millisecond)
+		evidence := c.DestroySite(west)
+		c.waitForState(2)
+		c.RunFor(time.Second)
+		c.recoverFromSiteLoss(west, evidence)
+		c.Converge()
+	})
+}
