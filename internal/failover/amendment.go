@@ -191,6 +191,9 @@ func amendPlan(plan *failoverpb.Plan, record *controlpb.PromotionRecord) error {
 	report.Verdict, report.PossiblyMissingStateIds = status.Verdict, status.PossiblyMissingStateIds
 	report.HighestAckedStateId = max(report.HighestAckedStateId, slices.Max(amendedIDs))
 	report.Shards, report.Amendments = shards, record.Amendments
+	if report.Consistent && report.Snapshot == "" {
+		report.Consistent, report.Consistency = false, "It followed from the verdict, which later evidence has disproved."
+	}
 	return nil
 }
 
