@@ -32,6 +32,9 @@ Each shard remembered up to three intervals without keys, so that an ascending s
 the gain with one sequence. On 60 machines, learning took 17% of a primary node's CPU: a scan first moves the write buffer into Pebble, on the
 apply worker, before the acknowledgment. The lookups took another 18% there, before the resident filters. Gaps were removed.
 
+With resident filters and without gaps, the same benchmark gives 17.3 µs for ascending new keys against 11.6 without history, and 20.9 against 11.5 for the
+reference mix. One ascending sequence is therefore slower than it was with gaps.
+
 ## On a cluster
 
 Eight nodes, 2,667 shards and 8,000 writes/s of the reference mix, with resident filters and key gaps, against the same binary without rounds. The machine had a
