@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Times backup, incremental backup, verify and restore with 700-byte values, on local clusters of 8 nodes.
-# Usage, after `make build`: bench/backup/run SHARD_COUNT KEY_COUNT WRITE_RATE
+# Usage, after `make build`: bench/backup.sh SHARD_COUNT KEY_COUNT WRITE_RATE
 set -euo pipefail
 shard_count=$1 key_count=$2 write_rate=$3
 twinkv=$PWD/bin/twinkv
@@ -34,4 +34,4 @@ time_command "incremental backup" backup incremental --incremental-from full
 "$twinkv" dev down --dir cluster >/dev/null 2>&1
 rm -rf cluster
 start_cluster
-time_command restore restore full incremental ${RESTORE_FLAGS:-}
+time_command restore restore full incremental

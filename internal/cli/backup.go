@@ -19,11 +19,8 @@ import (
 )
 
 const (
-	// Reading a shard keeps a core busy, while writing one mostly waits for commits.
-	defaultReadConcurrency  = 8
-	defaultWriteConcurrency = 32
-	maxBackupConcurrency    = 256
-	backupProgressInterval  = 2 * time.Second
+	maxBackupConcurrency   = 256
+	backupProgressInterval = 2 * time.Second
 )
 
 func init() { registerCommand(newBackupCommand, newRestoreCommand) }
@@ -37,9 +34,9 @@ type backupFlags struct {
 // backupAction runs backup, backup verify or restore.
 type backupAction func(ctx context.Context, paths []string, options backup.Options) (*backup.Summary, error)
 
-func addBackupFlags(command *cobra.Command, concurrency int) *backupFlags {
+func addBackupFlags(command *cobra.Command) *backupFlags {
 	f := &backupFlags{}
-	command.Flags().IntVar(&f.options.Concurrency, "concurrency", concurrency, "number of shards in progress")
+	command.Flags().IntVar(&f.options.Concurrency, "concurrency", 32, "number of shards in progress")
 	command.Flags().StringVar(&f.rateLimit, "rate-limit", "0", "bytes of keys and values per second, such as 200MiB; 0 means no limit")
 	command.Flags().DurationVar(&f.options.RetryTimeout, "retry-timeout", time.Minute, "how long a shard may stay unavailable")
 	return f
@@ -106,7 +103,7 @@ func newBackupCommand(globals *globalFlags) *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 	}
 	basePath := command.Flags().String("incremental-from", "", "copy only the changes since the backup in this `directory`")
-	command.RunE = addBackupFlags(command, defaultReadConcurrency).makeRunner(globals,
+	command.RunE = addBackupFlags(command).makeRunner(globals,
 		func(ctx context.Context, paths []string, options backup.Options) (summary *backup.Summary, err error) {
 			var previous *backup.Backup
 			if command.Flags().Changed("incremental-from") {
@@ -143,7 +140,7 @@ func newBackupVerifyCommand(globals *globalFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use: "verify DIRECTORY", Short: "Compare a backup with its checksums; needs no cluster", Args: cobra.ExactArgs(1),
 	}
-	command.RunE = addBackupFlags(command, defaultReadConcurrency).makeRunner(globals,
+	command.RunE = addBackupFlags(command).makeRunner(globals,
 		func(ctx context.Context, paths []string, options backup.Options) (*backup.Summary, error) {
 			opened, err := openBackup(paths[0])
 			if err != nil {
@@ -211,7 +208,7 @@ func newRestoreCommand(globals *globalFlags) *cobra.Command {
 		"any version that the last lost cluster returned; the restored versions exceed all of that cluster's")
 	prefix := flags.String("prefix", "", "restore only the keys with this prefix")
 	asOf := addAsOfFlag(command, "restore the last snapshot at or before this time")
-	command.RunE = addBackupFlags(command, defaultWriteConcurrency).makeRunner(globals,
+	command.RunE = addBackupFlags(command).makeRunner(globals,
 		func(ctx context.Context, paths []string, options backup.Options) (*backup.Summary, error) {
 			restore.Options, restore.Prefix = options, []byte(*prefix)
 			if flags.Changed("as-of") {

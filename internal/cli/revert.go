@@ -17,7 +17,7 @@ func newRevertCommand(globals *globalFlags) *cobra.Command {
 		Short: "Return the keys with a prefix to their values at a past time, as new writes",
 		Args:  cobra.NoArgs,
 	}
-	flags, sharedFlags := command.Flags(), addBackupFlags(command, defaultWriteConcurrency)
+	flags, sharedFlags := command.Flags(), addBackupFlags(command)
 	asOf := addAsOfFlag(command, "return to the last snapshot at or before this time, within history_retention")
 	prefix := flags.String("prefix", "", `revert the keys with this prefix; "" selects all keys`)
 	isDryRun := flags.Bool("dry-run", false, "count the keys that would change, and write nothing")

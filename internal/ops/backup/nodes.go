@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -27,6 +28,8 @@ const (
 	responseTimeout = 15 * time.Second
 	// snapshotPropagationTimeout is how long reads of a new snapshot wait for the secondary site to hold it.
 	snapshotPropagationTimeout = 2 * time.Second
+	// maxReadsPerNode leaves a node most of its cores and its disk for the writes, at any Options.Concurrency.
+	maxReadsPerNode = 2
 	// minMapAge limits how often failures refresh the shard map.
 	minMapAge = time.Second
 )
@@ -67,6 +70,8 @@ type nodeCaller struct {
 	connections map[base.NodeID]*grpc.ClientConn
 	// failedAt orders the attempts, so that a silent node does not delay each of its shards.
 	failedAt map[base.NodeID]time.Time
+	// readSemaphores have maxReadsPerNode units each.
+	readSemaphores map[base.NodeID]*semaphore.Weighted
 }
 
 // nodeAttempt is one call to one node.
@@ -76,6 +81,7 @@ type nodeAttempt struct {
 	silenceTimer    *time.Timer
 	client          adminpb.BackupClient
 	target          *adminpb.ShardTarget
+	node            base.NodeID
 	isInPrimarySite bool
 }
 
@@ -84,6 +90,7 @@ func newNodeCaller(ctx context.Context, cluster Cluster, options Options) (*node
 	f := &nodeCaller{
 		Cluster: cluster, options: options,
 		connections: map[base.NodeID]*grpc.ClientConn{}, failedAt: map[base.NodeID]time.Time{},
+		readSemaphores: map[base.NodeID]*semaphore.Weighted{},
 	}
 	return f, f.refreshTopology(ctx)
 }
@@ -103,7 +110,8 @@ func (f *nodeCaller) callLeader(ctx context.Context, shard int, call func(*nodeA
 }
 
 // callReplica is callLeader for a read of a snapshot that was created at createdAt. It tries the secondary site first.
-func (f *nodeCaller) callReplica(ctx context.Context, shard int, createdAt time.Time, call func(*nodeAttempt) error) error {
+func (f *nodeCaller) callReplica(ctx context.Context, shard int, createdAt time.Time, read func(*nodeAttempt) error) error {
+	call := func(attempt *nodeAttempt) error { return f.runRead(attempt, read) }
 	for time.Since(createdAt) < snapshotPropagationTimeout {
 		current, candidates := f.listCandidates(shard, true)
 		candidates = slices.DeleteFunc(candidates, func(node *topology.Node) bool {
@@ -120,6 +128,26 @@ func (f *nodeCaller) callReplica(ctx context.Context, shard int, createdAt time.
 		current, candidates := f.listCandidates(shard, true)
 		return f.tryNodes(ctx, current, shard, candidates, call)
 	})
+}
+
+// runRead calls read once the node runs fewer than maxReadsPerNode others.
+func (f *nodeCaller) runRead(attempt *nodeAttempt, read func(*nodeAttempt) error) error {
+	f.mutex.Lock()
+	reads, queuedAt := f.readSemaphores[attempt.node], time.Now()
+	f.mutex.Unlock()
+	attempt.silenceTimer.Stop()
+	if err := reads.Acquire(attempt.ctx, 1); err != nil {
+		return status.FromContextError(err).Err()
+	}
+	defer reads.Release(1)
+	f.mutex.Lock()
+	failedAt := f.failedAt[attempt.node]
+	f.mutex.Unlock()
+	if failedAt.After(queuedAt) {
+		return status.Error(codes.Unavailable, "another call to the node has timed out")
+	}
+	attempt.silenceTimer.Reset(responseTimeout)
+	return read(attempt)
 }
 
 // tryNodes calls the candidates in order, until one succeeds.
@@ -170,7 +198,7 @@ func (f *nodeCaller) callNode(
 	}
 	return call(&nodeAttempt{
 		ctx: ctx, silenceTimer: timer, client: adminpb.NewBackupClient(connection), target: target,
-		isInPrimarySite: node.Site == current.PrimarySite,
+		node: node.ID, isInPrimarySite: node.Site == current.PrimarySite,
 	})
 }
 
@@ -248,7 +276,7 @@ func (f *nodeCaller) getConnection(node *topology.Node) (connection *grpc.Client
 	defer f.mutex.Unlock()
 	if connection = f.connections[node.ID]; connection == nil {
 		if connection, err = f.Dial(node.Addresses.GRPC); err == nil {
-			f.connections[node.ID] = connection
+			f.connections[node.ID], f.readSemaphores[node.ID] = connection, semaphore.NewWeighted(maxReadsPerNode)
 		}
 	}
 	return connection, err
