@@ -23,6 +23,15 @@ Unix time alone was considered: it fails as soon as the backup's own bound excee
 What remains: after a fourth promotion, or between two clusters from one backup, the versions are not ordered, and differ only because each cluster occupies a
 small part of each range. The skips use up the 32 bits after about 48 restores in a chain.
 
+No function of the backup alone can close that: a cluster that was restored from it may have been promoted any number of times.
+
+| Option | Judgment |
+|---|---|
+| Record each restore in the backup's directory | Backups are read-only or copied, so the record is missing just when it matters |
+| Make promotions skip to a version that is derived from the time | It would order all clusters, but makes a promotion's safety depend on clocks, and changes `ComputeVersion` for stored entries |
+| Skip more than four ranges | Moves the limit, and shortens the chain of restores in proportion |
+| `--known-version` | Added. It closes both cases, but only when the operator has a version from the lost cluster |
+
 ## Request IDs
 
 A record holds the hash of its command and no key, so with another shard count its target shard is unknown. Storing a key hash would add bytes to every write.

@@ -42,6 +42,10 @@ func TestLaterRestoreOfOneBackupHasHigherVersions(t *testing.T) {
 	later, _ := computeMinTerm(m, 0, now.Add(time.Hour))
 	require.Equal(t, earlier+3600, later)
 
+	promotedVersion := base.ComputeVersion(base.MakeRecoveryTerm(9*base.EpochsPerGeneration)+base.Term(earlier), 1)
+	informed, _ := computeMinTerm(m, promotedVersion, now.Add(-time.Hour))
+	require.Greater(t, base.ComputeVersion(base.Term(informed), 1), promotedVersion+base.VersionsPerGeneration)
+
 	m.Shards = []shardEntry{{Version: 1 << 63}}
 	_, err := computeMinTerm(m, 0, now)
 	require.ErrorContains(t, err, "no range of unused versions")
