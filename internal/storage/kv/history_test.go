@@ -60,6 +60,18 @@ func (m *storeModel) verifyHistory(t *rapid.T, shard base.ShardID, log []raft.En
 	}
 	maps.DeleteFunc(items, func(_ string, item command.Item) bool { return item.Version == 0 })
 	require.Equal(t, expected.items, items)
+
+	first, end := min(origin, target), max(target, drawEpoch(t))
+	items = evaluateLog(t, shard, truncateLog(log, first)).items
+	for revision, err := range view.IterateRevisions(first, end) {
+		require.NoError(t, err)
+		require.True(t, revision.Epoch >= first && revision.Epoch < end)
+		if revision.Epoch < target {
+			items[string(revision.Key)] = revision.Item
+		}
+	}
+	maps.DeleteFunc(items, func(_ string, item command.Item) bool { return item.Version == 0 })
+	require.Equal(t, expected.items, items)
 }
 
 // verifyCompleteExpiry expires all history. No record of it may remain.
