@@ -82,10 +82,13 @@ func (l *Leader) updateThrottle() {
 			crossingSize += load.GetCatchUpRemainingBytes()
 		}
 	}
+	// In sync mode the link carries a repair. Throttling it would move the work to the lost node's partners, which
+	// are the busiest nodes.
+	isSync := l.state.Mode.ActiveID.GetMode() == base.ModeSync
 	sample := budget.LatencySample{
 		WriteRate: writeRate, Utilization: pullRate / l.computeSpareRate(l.state.Topology.PrimarySite.GetOther()),
-		IsSteady:   replicaCount == 0 && l.state.Mode.ActiveID.GetMode() == base.ModeSync,
-		IsCrossing: crossingSize > 0, IsOutpaced: l.backlog.IsOutpaced(),
+		IsSteady:   replicaCount == 0 && isSync,
+		IsCrossing: crossingSize > 0 && !isSync, IsOutpaced: l.backlog.IsOutpaced(),
 	}
 	if writeRate > 0 {
 		sample.P99 = time.Duration(weightedLatency / writeRate)

@@ -322,6 +322,9 @@ func TestRandomFaultsConverge(t *testing.T) {
 		for _, node := range c.nodes {
 			node.isDown = false
 		}
+		// An answer from before the last write may be in flight, and ends its transfer. A real leader then sends the
+		// rest or another MessageCatchUp, so the final one must follow that answer.
+		c.runFor(100 * time.Millisecond)
 		c.startCatchUp(voterNode, learnerNode)
 		c.requireCaughtUp(voterNode, learnerNode)
 		c.runFor(time.Minute)

@@ -42,3 +42,13 @@ func TestOffloadedSnapshotsReturnAfterLinkFailure(t *testing.T) {
 	c.nodes[leaderNode].isDown, c.nodes[followerNode].isDown = true, true
 	c.requireCaughtUp(learnerNode)
 }
+
+func TestBusySourceIsNotAskedTwice(t *testing.T) {
+	c := startRebuild(t, false, 1<<30)
+	c.nodes[voterNode].extraTaskDuration = 2 * minRequestTimeout
+	puller := c.nodes[learnerNode].manager.puller
+	hasTimedOut := func() bool { return len(puller.sources) > 0 && puller.sources[0].timeoutCount > 0 }
+	c.runUntil(time.Minute, hasTimedOut)
+	require.False(t, hasTimedOut())
+	require.Positive(t, c.nodes[learnerNode].installCount)
+}

@@ -256,6 +256,18 @@ func (t *transfer) makePull(view *ReplicaView) pull {
 	return next
 }
 
+// getTimeout requires an unanswered request. A source still serves the requests that a puller has abandoned, so a
+// timeout that is only due to its load adds to that load.
+func (s *source) getTimeout() time.Duration {
+	timeout := minRequestTimeout << min(s.timeoutCount, maxTimeoutShift)
+	t := s.requests[0].pulls[0].transfer
+	isRebuilding := t.isSnapshot && !t.isLogOnly || t.hasInstalled
+	if isRebuilding && (!s.isRemote || t.offloadNode != 0) {
+		return max(timeout, timing.SnapshotRequestTimeout)
+	}
+	return timeout
+}
+
 // expireRequests fails the requests to unreachable and silent sources. It reports whether any remain.
 func (p *puller) expireRequests(now env.Instant) (isInFlight bool) {
 	for _, target := range p.sources {
@@ -263,7 +275,7 @@ func (p *puller) expireRequests(now env.Instant) (isInFlight bool) {
 		if len(target.requests) == 0 {
 			continue
 		}
-		isTimedOut := now.Sub(target.progressAt) >= minRequestTimeout<<min(target.timeoutCount, maxTimeoutShift)
+		isTimedOut := now.Sub(target.progressAt) >= target.getTimeout()
 		if isTimedOut {
 			target.timeoutCount++
 			p.logger.Warn("catch-up source timed out", "source", target.store, "timeout_count", target.timeoutCount)
