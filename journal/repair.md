@@ -1,0 +1,84 @@
+# Repair at real size
+
+## Problem
+
+A node with 267 GB must be rebuilt within 15 minutes, which is 297 MB/s, at a p99 of at most 1.5 times steady. With scatter width 1 every byte
+came from the lost node's partner, which also leads twice as many shards. **Neither target has been shown to hold.**
+
+## Roofline
+
+| Resource | Need | Limit |
+|---|---|---|
+| A source's one reading goroutine | 297 MB/s alone, 99 as one of three | 110 to 210 MB/s from the page cache |
+| A source's disk | The same | 11 to 31 MB/s with one 4 KiB read at a time |
+| The link | 198 MB/s for two of three sources | About 750 MB/s of spare budget |
+| Each of 28 destinations | 11 MB/s | Paced at 134 MB/s |
+| The controller's pacing | Busy sources | 28 × 32 of 1,333 replicas are assigned at once, so it is no limit |
+
+One source cannot reach the target, and three barely can. Destinations were already spread over the site.
+
+## Reading a shard
+
+`BenchmarkScanScatteredShards` has 700-byte values under random keys in 100 blob files. Pebble opens files with `FADV_RANDOM`, and keeps its own
+readahead state for only five blob files, so every block was a synchronous read. We now leave the kernel's readahead on. MB/s, alternating, on a busy disk:
+
+| Scan | Before | After |
+|---|---|---|
+| Every shard, cold | 31, 14, 11 | 101, 118, 139 |
+| Every 16th shard, cold | 35, 29, 15 | 73, 18, 25 |
+| Every shard, from the page cache | 181, 209, 148 | 152, 165, 111 |
+
+Verify and backup read every shard and gain. The second row shows no reliable gain, and it resembles a source whose data far exceeds its memory.
+Fetching a chunk's values file by file, with one read for each, is the next step. It was not built.
+
+## Sources
+
+A fixed third of the shards for each replica would be ruinous on a slow link. The puller instead moves a waiting snapshot from a saturated source
+to an idle one, so sources share the work by their speed, with no new message.
+
+`twinkv chaos repair-primary --nodes 16 --gomaxprocs 2 --existing-mb 1200 --rate 16000 --workload reference`, alternating on an otherwise idle
+machine with one disk. The second row also shares flushes for 2 s; the two were not measured apart.
+
+| Sources | MB/s | p99 before, ms | p99 during, ms |
+|---|---|---|---|
+| The partner | 102, 117, 115 | 9.1, 9.4, 6.8 | 36, 26, 29 |
+| All three replicas | 239, 238, 265 | 7.4, 6.9, 6.7 | 53, 71, 55 |
+
+The rate includes about a second in which the link budget is being divided. The faster repair costs latency. Here six destinations take 40 MB/s
+each, through the disk that all logs sync to, and the sources carry a quarter of all writes.
+
+## What separate machines showed
+
+One run on 60 machines with 2 cores, 5.5 GB a node and 60,000 writes/s reached only 45 MB/s, and p99 rose from 40 ms to between 150 and 370.
+The primary machines that we sampled had no idle CPU. We have no profile of a source. Three changes followed, none measured alone:
+
+| Evidence | Change |
+|---|---|
+| Destinations logged 1 s timeouts of the one source that all of them shared. Each abandons up to 4 MB of requests, which the source still serves | 5 s for a repair |
+| Destinations spent 10 to 24% of a core compacting, and under 1% staging chunks. We infer that a flush every 2 s fills level 0 | New replicas share a flush for up to 8 s |
+| None directly: the latency throttle lowers only the cross-site rate, which moves work to the partner | It is off in sync mode. A `link_mbit` above the link's real speed is then not corrected |
+
+Peers also kept changing between degraded and not, which delays the handover of leadership to rebuilt replicas. That is unchanged.
+
+## Scatter width
+
+The default stays 1. This table is computed, not measured. A second failure matters if it hits a partner during the repair, so the risk is the
+number of partners divided by the number of sources.
+
+| Width | Sources | A partner's leaders | Relative risk |
+|---|---|---|---|
+| 1 | 3 | 2 times | 0.33 |
+| 2 | 5 | 1.5 times | 0.40 |
+| 4 | 9 | 1.25 times | 0.44 |
+
+Width 4 also costs 4% CPU at all times (write-path.md). It is the option to measure if three sources stay too slow.
+
+## Ingesting sorted files
+
+Not built. In one profile of a destination, staging and memtable insertion took 0.8 s, flushes 0.6 s and compactions 1.8 s of 4.7 s. Ingestion would
+save the first two, but an ingested table holds its values inline until a compaction rewrites them. Fewer flushes address the largest part.
+
+## Progress
+
+Status used to count replicas without a node, and fell silent once all were assigned. Balancing started at that moment too, which made our first
+measurement end early and report 419 MB/s. Both now wait for the last copy.
