@@ -72,8 +72,8 @@ func (c *creator) copySnapshot(ctx context.Context) error {
 	m := c.manifest
 	m.Snapshot, m.SnapshotTime, m.BaseSnapshot = snapshot.String(), snapshot.GetTime(), baseSnapshot.String()
 	c.createdAt = time.Now()
-	stopRenewal := c.nodes.holdHistory(ctx, cmp.Or(baseSnapshot, snapshot))
-	defer stopRenewal()
+	releaseHold := c.nodes.holdHistory(ctx, cmp.Or(baseSnapshot, snapshot))
+	defer releaseHold()
 	m.Totals, err = c.nodes.options.runShards(ctx, "copied", m.ShardCount, func(ctx context.Context, shard int) (Totals, error) {
 		err := c.nodes.callReplica(ctx, shard, c.createdAt, c.copyShard)
 		return m.Shards[shard].Totals, err

@@ -35,8 +35,8 @@ func (f *nodeCaller) createSnapshot(ctx context.Context) (base.Snapshot, error) 
 }
 
 // holdHistory makes the storage nodes keep their history back to oldest, beyond history_retention, until the call of
-// stopRenewal.
-func (f *nodeCaller) holdHistory(ctx context.Context, oldest base.Snapshot) (stopRenewal func()) {
+// releaseHold.
+func (f *nodeCaller) holdHistory(ctx context.Context, oldest base.Snapshot) (releaseHold func()) {
 	request := &adminpb.HoldHistoryRequest{Snapshot: oldest.String(), HoldId: rand.Uint64()}
 	f.broadcastHold(ctx, request)
 	stop := make(chan struct{})

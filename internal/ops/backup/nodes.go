@@ -168,11 +168,11 @@ func (f *nodeCaller) tryNodes(
 		}
 		failure = fmt.Errorf("%w; node=%s: %w", failure, node.Name, err)
 	}
-	if expiredCount > 0 && expiredCount == len(candidates) {
-		return false, ErrHistoryExpired
-	}
 	if err := f.refreshTopology(ctx); errors.Is(err, errGenerationChanged) {
 		return false, err
+	}
+	if expiredCount > 0 { // A replica that is unavailable may still have the history.
+		return expiredCount < len(candidates), fmt.Errorf("%w (%w)", ErrHistoryExpired, failure)
 	}
 	return true, failure
 }
@@ -221,7 +221,7 @@ func (f *nodeCaller) getTopology() *topology.Topology {
 	return f.topology
 }
 
-// ErrHistoryExpired reports a snapshot that no replica of a shard can read any more.
+// ErrHistoryExpired reports a snapshot that no available replica of a shard can read any more.
 var ErrHistoryExpired = errors.New("no replica has the history of the snapshot: it is older than history_retention, " +
 	"or low disk space, a salvage or a forced recovery has removed it")
 

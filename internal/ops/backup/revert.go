@@ -74,8 +74,8 @@ func Revert(ctx context.Context, cluster Cluster, options RevertOptions) (*Rever
 		return nil, err
 	}
 	defer r.nodes.closeConnections()
-	stopRenewal := r.nodes.holdHistory(ctx, r.past)
-	defer stopRenewal()
+	releaseHold := r.nodes.holdHistory(ctx, r.past)
+	defer releaseHold()
 	if r.current, err = r.nodes.createSnapshot(ctx); err != nil {
 		return nil, err
 	}

@@ -244,4 +244,12 @@ func TestIncrementalBackupOfExpiredBase(t *testing.T) {
 	require.Equal(t, f.readKeys(f.store, ""), f.restoreKeys())
 	asOf := formatAsOfFlag(incremental.SnapshotTime.Add(-time.Millisecond))
 	f.target.RequireRefusal(1, "do not cover", "restore", f.paths[0], f.paths[1], asOf)
+
+	asOf = formatAsOfFlag(full.SnapshotTime)
+	for f.TryCommand("revert", "--prefix=", asOf, "--dry-run").ExitCode == 0 { // Until every replica of one shard has expired it.
+		time.Sleep(2 * time.Second)
+	}
+	values := f.readKeys(f.store, "")
+	f.RequireRefusal(1, "older than history_retention", "revert", "--prefix=", asOf, confirmFlag)
+	require.Equal(t, values, f.readKeys(f.store, ""))
 }
