@@ -63,7 +63,12 @@ func (c *Coordinator) planConsistency(
 	report.Removal.SnapshotTime = timestamppb.New(time.UnixMilli(survey.snapshot.UnixMilli))
 	report.Removal.ProtectedShardCount = uint32(pinnedCount)
 	removals := survey.listRemovals(choices)
-	if err := c.exportRemovals(view, survivors, removals, report.Removal, options); err != nil || !isRequested {
+	err = c.exportRemovals(view, survivors, removals, report.Removal, options)
+	if options.DryRun && errors.Is(err, ErrInconsistent) {
+		report.Removal = &twinkvv1.Removal{Refusal: err.Error()}
+		return nil
+	}
+	if err != nil || !isRequested {
 		return err
 	}
 	recordRemovals(report, removals, facts.listRemovableStateIDs(choices))

@@ -101,6 +101,9 @@ func (c *Coordinator) readRemovals(
 func (r *shardRemoval) addPage(
 	page *failoverpb.ChangePage, summary *twinkvv1.Removal, emit func(base.ShardID, *command.Reapplication) error,
 ) error {
+	if len(page.Data) == 0 {
+		return fmt.Errorf("%w: the chosen replica is damaged", ErrInconsistent)
+	}
 	decoded, err := command.DecodeReapplication(page.Data)
 	if err != nil {
 		return err

@@ -253,7 +253,7 @@ func (p *part) readResult(store *kv.Store, answer *result, freeSize int, isFirst
 
 // readEntries adds the entries that fit in freeSize. The first entry of a response need not fit.
 func (p *part) readEntries(store *kv.Store, answer *result, freeSize int, isFirst bool) (size int, err error) {
-	if freeSize <= 0 {
+	if freeSize <= 0 && p.isArchived {
 		return 0, nil
 	}
 	entries, sliceSize := p.memoryEntries, min(cmp.Or(p.sliceSize, freeSize), freeSize)
@@ -264,7 +264,8 @@ func (p *part) readEntries(store *kv.Store, answer *result, freeSize int, isFirs
 	}
 	for i := range entries {
 		entrySize := len(entries[i].Data) + entryOverhead
-		if i > 0 && size+entrySize > sliceSize || !isFirst && entrySize > freeSize {
+		if freeSize <= 0 || i > 0 && size+entrySize > sliceSize || !isFirst && entrySize > freeSize {
+			answer.nextEpoch, answer.nextIndex = entries[i].Epoch, entries[i].Index
 			break
 		}
 		size += entrySize

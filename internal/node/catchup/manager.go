@@ -66,6 +66,8 @@ type Host interface {
 	// SubmitFlush calls finish after a kv.Store.Flush that started after the call.
 	SubmitFlush(finish func())
 	AppendCommitted(shard base.ShardID, term base.Term, retain base.LogIndex, previous raft.EntryID, entries []raft.Entry) error
+	// RaiseCompleteEpoch says that the committed log of the replica has every entry below epoch.
+	RaiseCompleteEpoch(shard base.ShardID, epoch base.Epoch)
 	// BeginInstall suspends the replica's Raft input and apply until FinishInstall. It returns false,
 	// and suspends nothing, if the replica is the leader.
 	BeginInstall(base.ShardID) bool

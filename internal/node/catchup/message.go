@@ -202,6 +202,9 @@ type result struct {
 	commit, retain base.LogIndex
 	// remainingSize estimates the uncompressed bytes that follow this result.
 	remainingSize int64
+	// nextEpoch, unless zero, is that of the committed entry at nextIndex, which is the first after this result.
+	nextEpoch base.Epoch
+	nextIndex base.LogIndex
 
 	previous raft.EntryID
 	entries  []raft.Entry
@@ -225,6 +228,10 @@ func appendResults(buffer []byte, results []result) []byte {
 		buffer = codec.AppendBool(append(buffer, byte(result.kind)), result.isCrossing)
 		buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, result.term), result.commit)
 		buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, result.retain), min(result.remainingSize, maxRemainingSize))
+		buffer = codec.AppendUvarint(buffer, result.nextEpoch)
+		if result.nextEpoch != 0 {
+			buffer = codec.AppendUvarint(buffer, result.nextIndex)
+		}
 		buffer = appendResultData(buffer, result)
 	}
 	return buffer
@@ -271,6 +278,10 @@ func readResult(reader *codec.Reader, result *result) {
 	result.kind, result.isCrossing = resultKind(reader.ReadUint8()), reader.ReadBool()
 	result.term, result.commit = base.Term(reader.ReadUvarint()), base.LogIndex(reader.ReadUvarint())
 	result.retain, result.remainingSize = base.LogIndex(reader.ReadUvarint()), int64(min(reader.ReadUvarint(), maxRemainingSize))
+	result.nextEpoch = base.ReadEpoch(reader)
+	if result.nextEpoch != 0 {
+		result.nextIndex = base.LogIndex(reader.ReadUvarint())
+	}
 	readResultData(reader, result)
 }
 

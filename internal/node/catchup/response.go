@@ -108,7 +108,7 @@ func (p *puller) handleResult(t *transfer, answer *result) {
 		}
 		view, _ = p.host.GetReplica(t.shard)
 	}
-	t.updateSlicing(&view, answer.entries)
+	p.updateSlicing(t, &view, answer)
 	switch {
 	case answer.commit < view.getNeededIndex():
 		p.handleExhaustedSource(t, &view, answer)

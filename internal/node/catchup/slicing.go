@@ -2,7 +2,6 @@ package catchup
 
 import (
 	"github.com/puvela/twinkv/internal/core/base"
-	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
 const (
@@ -18,18 +17,24 @@ const (
 // slicing orders the cross-site transfers of a node by epoch. A snapshot is complete only when every shard has it, so
 // pulling one whole shard after another would complete none until the last shard.
 type slicing struct {
-	// epoch is the highest in the replica's committed log. It is zero within a site, where the order does not matter.
+	// The replica has every committed entry below epoch. It is zero within a site, where the order does not matter.
 	epoch base.Epoch
 	// pulledSize counts the bytes of the entries that the transfer has received.
 	pulledSize int64
 }
 
-// updateSlicing follows each result. entries are those of the result.
-func (t *transfer) updateSlicing(view *ReplicaView, entries []raft.Entry) {
+// updateSlicing follows each result.
+func (p *puller) updateSlicing(t *transfer, view *ReplicaView, answer *result) {
+	entries := answer.entries
 	t.pulledSize += int64(computeEntriesSize(entries))
 	t.epoch = max(t.epoch, view.Applied.Epoch)
 	if len(entries) > 0 {
 		t.epoch = max(t.epoch, entries[len(entries)-1].Epoch)
+	}
+	// Without this knowledge, a shard with few writes would need an entry from far beyond the snapshot to complete it.
+	if answer.nextEpoch != 0 && answer.nextIndex <= view.Commit+1 && answer.term.GetRecoveryEpoch() == view.Applied.Term.GetRecoveryEpoch() {
+		t.epoch = max(t.epoch, answer.nextEpoch)
+		p.host.RaiseCompleteEpoch(t.shard, answer.nextEpoch)
 	}
 	if !t.source.isRemote {
 		t.epoch = 0

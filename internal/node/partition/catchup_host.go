@@ -76,6 +76,12 @@ func (h catchUpHost) AppendCommitted(
 	return r.group.AppendCommitted(term, retain, previous, entries)
 }
 
+func (h catchUpHost) RaiseCompleteEpoch(shard base.ShardID, epoch base.Epoch) {
+	if r := h.findReplica(shard); r != nil {
+		r.epochs.RaisePulledEpoch(epoch)
+	}
+}
+
 func (h catchUpHost) BeginInstall(shard base.ShardID) bool {
 	r := h.findReplica(shard)
 	if r == nil || r.leadership != nil || !h.isServing {

@@ -88,7 +88,9 @@ func readChangePages(store *kv.Store, reads []changeRead) (pages []*failoverpb.C
 	for size := 0; len(pages) < len(reads) && size < maxChangesSize; {
 		read := reads[len(pages)]
 		page, err := read.readPage(overlay)
-		if err != nil {
+		if errors.Is(err, kv.ErrCorrupt) { // A page without data reports damage.
+			page = &failoverpb.ChangePage{Shard: read.cursor.Shard}
+		} else if err != nil {
 			return nil, fmt.Errorf("read the changes of shard=%d from epoch=%d: %w", read.cursor.Shard, read.cursor.Epoch, err)
 		}
 		pages, size = append(pages, page), size+len(page.Data)

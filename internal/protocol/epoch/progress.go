@@ -56,7 +56,7 @@ func (m *Machine) ResetReplicas(replicas iter.Seq[*Replica]) {
 		serials[c.shard] = c.serial
 	}
 	for replica := range replicas {
-		replica.closedEpoch, replica.confirmedEpoch = 0, 0
+		replica.closedEpoch, replica.confirmedEpoch, replica.pulledEpoch = 0, 0, 0
 		if serial, isListed := serials[replica.Shard]; isListed && serial == replica.Group.GetID().GetSerial() {
 			replica.closedEpoch = saved.Epoch
 		}

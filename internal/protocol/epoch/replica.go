@@ -11,6 +11,8 @@ type Replica struct {
 	Group *raft.Group
 	// closedEpoch is the highest epoch below which the replica is known to hold, durably, every entry that can commit.
 	closedEpoch base.Epoch
+	// pulledEpoch is that of a committed entry whose predecessor the replica holds.
+	pulledEpoch base.Epoch
 	// In confirmedTerm the replica led with the support of a majority that had stored confirmedEpoch. Until a later term
 	// changes its log, that log has every entry below confirmedEpoch that can commit.
 	confirmedEpoch base.Epoch
@@ -19,8 +21,11 @@ type Replica struct {
 
 // GetCompleteEpoch returns the highest epoch below which the log is known to have every entry that can commit.
 func (r *Replica) GetCompleteEpoch() base.Epoch {
-	return max(r.closedEpoch, r.Group.GetAppliedEpoch()) // Epochs never decrease along a log.
+	return max(r.closedEpoch, r.pulledEpoch, r.Group.GetAppliedEpoch()) // Epochs never decrease along a log.
 }
+
+// RaisePulledEpoch takes the epoch of the committed entry that follows the replica's committed log.
+func (r *Replica) RaisePulledEpoch(epoch base.Epoch) { r.pulledEpoch = max(r.pulledEpoch, epoch) }
 
 // HasApplied reports whether raft.Group.TakeCommitted has returned every entry below epoch that can commit.
 func (r *Replica) HasApplied(epoch base.Epoch) bool {
