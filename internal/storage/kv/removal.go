@@ -2,7 +2,6 @@ package kv
 
 import (
 	"cmp"
-	"iter"
 	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
@@ -60,11 +59,11 @@ func (s *Snapshot) ReadRemoval(epoch base.Epoch, offset int) (page RemovalPage, 
 			Version: cmp.Or(after.version, page.Version), Existed: before.version != 0,
 		})
 	}
-	for request, err := range s.iterateRequestsFrom(epoch) {
+	for request, err := range s.IterateRequestsAt(base.MaxEpoch) {
 		if err != nil {
 			return page, err
 		}
-		if request.Result.Status == command.StatusApplied {
+		if request.Epoch >= epoch && request.Result.Status == command.StatusApplied {
 			page.Requests = append(page.Requests, request)
 		}
 	}
@@ -89,22 +88,4 @@ func (p pastReader) findFirstVersion() (version base.Version, err error) {
 		_, err = search(nil, p.record.recentChanges)
 	}
 	return version, err
-}
-
-// iterateRequestsFrom yields the request IDs that an entry from epoch on applied first.
-func (s *Snapshot) iterateRequestsFrom(epoch base.Epoch) iter.Seq2[command.RequestRecord, error] {
-	return func(yield func(command.RequestRecord, error) bool) {
-		prefix := appendSlotPrefix(nil, kindRequest, s.record.Shard, s.record.slot)
-		err := scanRange(s.view, prefix, makePrefixEnd(prefix), func(key, value []byte) (bool, error) {
-			record, err := decodeRequestRecord(value)
-			if err != nil || record.epoch < epoch || isReapplicationRecord(key[slotPrefixSize:]) {
-				return true, err
-			}
-			requestID := slices.Clone(key[slotPrefixSize+periodSize:])
-			return yield(command.RequestRecord{RequestID: requestID, Fingerprint: record.fingerprint, Result: record.result}, nil), nil
-		})
-		if err != nil {
-			yield(command.RequestRecord{}, err)
-		}
-	}
 }

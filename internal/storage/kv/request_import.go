@@ -24,7 +24,7 @@ func (s *Snapshot) IterateRequestsAt(epoch base.Epoch) iter.Seq2[command.Request
 			if err != nil || len(key) <= slotPrefixSize+periodSize {
 				return false, makeRecordError(key)
 			}
-			if record.epoch >= epoch {
+			if record.epoch >= epoch || isReapplicationRecord(key[slotPrefixSize:]) {
 				return true, nil
 			}
 			requestID := bytes.Clone(key[slotPrefixSize+periodSize:])
