@@ -19,7 +19,8 @@ func newRevertCommand(globals *globalFlags) *cobra.Command {
 	}
 	flags, sharedFlags := command.Flags(), addBackupFlags(command)
 	asOf := addAsOfFlag(command, "return to the last snapshot at or before this time, within history_retention")
-	prefix := flags.String("prefix", "", `revert the keys with this prefix; "" selects all keys`)
+	prefix := flags.String("prefix", "", "revert the keys with this prefix")
+	selectsAllKeys := flags.Bool("all-keys", false, "revert every key, instead of --prefix")
 	isDryRun := flags.Bool("dry-run", false, "count the keys that would change, and write nothing")
 	confirmation := flags.String("confirm", "", "the cluster's name, to overwrite and delete the keys")
 	command.RunE = func(*cobra.Command, []string) error {
@@ -27,8 +28,8 @@ func newRevertCommand(globals *globalFlags) *cobra.Command {
 		switch {
 		case err != nil:
 			return err
-		case !flags.Changed("as-of") || !flags.Changed("prefix"):
-			return newUsageError("--as-of and --prefix are required")
+		case !flags.Changed("as-of") || flags.Changed("prefix") == *selectsAllKeys:
+			return newUsageError("--as-of and exactly one of --prefix and --all-keys are required")
 		case !*isDryRun && *confirmation == "":
 			return newUsageError("review the changes with --dry-run, then pass the cluster's name as --confirm")
 		case !*isDryRun:

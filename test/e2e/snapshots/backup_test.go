@@ -246,10 +246,10 @@ func TestIncrementalBackupOfExpiredBase(t *testing.T) {
 	f.target.RequireRefusal(1, "do not cover", "restore", f.paths[0], f.paths[1], asOf)
 
 	asOf = formatAsOfFlag(full.SnapshotTime)
-	for f.TryCommand("revert", "--prefix=", asOf, "--dry-run").ExitCode == 0 { // Until every replica of one shard has expired it.
+	for f.TryCommand("revert", "--all-keys", asOf, "--dry-run").ExitCode == 0 { // Until every replica of one shard has expired it.
 		time.Sleep(2 * time.Second)
 	}
 	values := f.readKeys(f.store, "")
-	f.RequireRefusal(1, "older than history_retention", "revert", "--prefix=", asOf, confirmFlag)
+	f.RequireRefusal(1, "older than history_retention", "revert", "--all-keys", asOf, confirmFlag)
 	require.Equal(t, values, f.readKeys(f.store, ""))
 }
