@@ -3,7 +3,6 @@ package devcluster
 import (
 	"context"
 	"errors"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -15,6 +14,8 @@ import (
 // Duplicate is a second server process with the name of another, on ports and a directory of its own.
 type Duplicate struct {
 	directory string
+	// ports stay reserved until Remove.
+	ports portReservation
 }
 
 // StartDuplicate starts a Duplicate of name, on a copy of its data directory if isClone is set, or else on an empty one.
@@ -67,12 +68,9 @@ func (d *Duplicate) writeConfig(original *Cluster, name string) error {
 		if *address == "" {
 			continue
 		}
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
+		if err := d.ports.assignAddresses(address); err != nil {
 			return err
 		}
-		defer listener.Close()
-		*address = listener.Addr().String()
 	}
 	content, err := cluster.Encode(d.directory)
 	if err != nil {
@@ -83,6 +81,7 @@ func (d *Duplicate) writeConfig(original *Cluster, name string) error {
 
 // Remove kills the process and deletes its files. A repeated call does nothing.
 func (d *Duplicate) Remove() error {
+	defer d.ports.releasePorts()
 	handle, err := openProcess(d.getIdentityPath())
 	if handle != nil {
 		defer handle.release()

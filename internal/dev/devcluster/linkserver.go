@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/netip"
 	"os"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -78,11 +79,15 @@ func (s *linkServer) loadCluster() (*config.Cluster, error) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, node := range cluster.Nodes {
+	nodes := slices.Clone(cluster.Nodes)
+	if cluster.Arbiter != nil {
+		nodes = append(nodes, *cluster.Arbiter)
+	}
+	for _, node := range nodes {
 		for _, text := range []string{node.Addresses.Peer, node.Addresses.Stream, node.Addresses.GRPC, node.Addresses.HTTP} {
 			if address, err := netip.ParseAddrPort(text); err == nil && address.Addr().Is4() {
 				// This fails while a process listens on the port, which then needs no reservation.
-				_, _ = s.ports.reserveAddress(address)
+				_ = s.ports.reserveAddress(address)
 			}
 		}
 	}

@@ -1,21 +1,36 @@
 package devcluster
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/netip"
 
 	"golang.org/x/sys/unix"
 )
 
+// A cluster's ports lie below Linux's default ephemeral range. So no outgoing connection takes one while nothing
+// reserves it, as when the cluster or its link process is stopped.
+const (
+	minPort   = 11000
+	portCount = 32768 - minPort
+)
+
 // portReservation holds sockets that are bound with SO_REUSEADDR and do not listen. A server can
-// still listen on such a port, but the kernel gives it to no one who asks for any free port. The link
-// process holds the cluster's ports, so that a killed node finds its own free when it restarts.
-type portReservation struct{ descriptors map[netip.AddrPort]int }
+// still listen on such a port, but no other cluster selects it. The link process holds the cluster's
+// ports, so that a killed node finds its own free when it restarts.
+type portReservation struct {
+	descriptors map[netip.AddrPort]int
+	// nextPort is the next candidate, or zero before the first. Consecutive ports overlap those of a stopped
+	// cluster less often than independent ones would.
+	nextPort int
+}
 
 // assignAddresses reserves a free loopback port for each of addresses.
 func (r *portReservation) assignAddresses(addresses ...*string) error {
 	for _, address := range addresses {
-		reserved, err := r.reserveAddress(netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), 0))
+		reserved, err := r.reserveFreeAddress()
 		if err != nil {
 			return fmt.Errorf("reserve a loopback port: %w", err)
 		}
@@ -24,37 +39,54 @@ func (r *portReservation) assignAddresses(addresses ...*string) error {
 	return nil
 }
 
-func (r *portReservation) reserveAddress(address netip.AddrPort) (netip.AddrPort, error) {
-	if _, isHeld := r.descriptors[address]; isHeld {
-		return address, nil
+func (r *portReservation) reserveFreeAddress() (address netip.AddrPort, err error) {
+	r.nextPort = cmp.Or(r.nextPort, minPort+rand.N(portCount))
+	for range portCount {
+		address = netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), uint16(r.nextPort))
+		r.nextPort = minPort + (r.nextPort+1-minPort)%portCount
+		if err = r.holdSocket(address, true); !errors.Is(err, unix.EADDRINUSE) {
+			break
+		}
 	}
+	return address, err
+}
+
+// reserveAddress reserves an address that another portReservation may hold too.
+func (r *portReservation) reserveAddress(address netip.AddrPort) error {
+	if _, isHeld := r.descriptors[address]; isHeld {
+		return nil
+	}
+	return r.holdSocket(address, false)
+}
+
+func (r *portReservation) holdSocket(address netip.AddrPort, mustBeUnused bool) error {
 	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
-		return address, err
+		return err
 	}
-	if address, err = bindSocket(fd, address); err != nil {
+	if err := bindSocket(fd, address, mustBeUnused); err != nil {
 		_ = unix.Close(fd)
-		return address, err
+		return err
 	}
 	if r.descriptors == nil {
 		r.descriptors = map[netip.AddrPort]int{}
 	}
 	r.descriptors[address] = fd
-	return address, nil
+	return nil
 }
 
-func bindSocket(fd int, address netip.AddrPort) (netip.AddrPort, error) {
-	if err := unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1); err != nil {
-		return address, err
+// bindSocket leaves SO_REUSEADDR set. A bind that precedes the option fails if any socket has the port.
+func bindSocket(fd int, address netip.AddrPort, mustBeUnused bool) error {
+	allowReuse := func() error { return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1) }
+	if !mustBeUnused {
+		if err := allowReuse(); err != nil {
+			return err
+		}
 	}
 	if err := unix.Bind(fd, &unix.SockaddrInet4{Addr: address.Addr().As4(), Port: int(address.Port())}); err != nil {
-		return address, err
+		return err
 	}
-	bound, err := unix.Getsockname(fd)
-	if err != nil {
-		return address, err
-	}
-	return netip.AddrPortFrom(address.Addr(), uint16(bound.(*unix.SockaddrInet4).Port)), nil
+	return allowReuse()
 }
 
 func (r *portReservation) releasePorts() {
