@@ -24,7 +24,7 @@ measure_peak() {
   local label=$1 node_ticks proxy_ticks report
   shift
   node_ticks=$(sum_cpu_ticks "${node_pids[@]}") proxy_ticks=$(sum_cpu_ticks "${proxy_pids[@]}")
-  report=$("$twinkv" bench --workload unique-records --value-size 256 --rate "${RATE:-0}" --concurrency "${CONCURRENCY:-2048}" \
+  report=$(GOGC=800 "$twinkv" bench --workload unique-records --value-size 256 --rate "${RATE:-0}" --concurrency "${CONCURRENCY:-2048}" \
     --duration "${seconds}s" --verify values --quiet --output json "$@")
   jq --raw-output --arg name "$label" --argjson scale "$((1000000 / $(getconf CLK_TCK) / seconds))" \
     --argjson nodes "$(($(sum_cpu_ticks "${node_pids[@]}") - node_ticks))" \
