@@ -17,6 +17,12 @@ type Load struct {
 // StartLoad starts rate operations per second.
 func (f *Fixture) StartLoad(rate int) *Load {
 	f.T.Helper()
+	return f.StartInterfaceLoad(rate, workload.InterfaceGo)
+}
+
+// StartInterfaceLoad is StartLoad with the arguments of workload.Pool.SelectInterface.
+func (f *Fixture) StartInterfaceLoad(rate int, interfaceName string, proxyAddresses ...string) *Load {
+	f.T.Helper()
 	endpoints, err := f.Cluster.LoadEndpoints()
 	require.NoError(f.T, err)
 	spec, err := workload.LoadSpec("mixed")
@@ -24,6 +30,7 @@ func (f *Fixture) StartLoad(rate int) *Load {
 	pool, err := workload.Connect(f.Context, endpoints, 0)
 	require.NoError(f.T, err)
 	f.T.Cleanup(pool.Close)
+	require.NoError(f.T, pool.SelectInterface(interfaceName, proxyAddresses))
 	run, err := workload.Start(f.Context, pool.Clients, workload.Options{Spec: spec, Rate: rate})
 	require.NoError(f.T, err)
 	return &Load{Run: run, fixture: f, pool: pool}

@@ -17,7 +17,7 @@ type httpDriver struct{ baseURL string }
 
 var httpStatusesByCode = map[client.Code]int{
 	client.CodeNotFound: 404, client.CodeConditionFailed: 412, client.CodeLimitExceeded: 413, client.CodeInvalid: 400,
-	client.CodeRequestIDReused: 422, client.CodeSecondaryUnavailable: 503,
+	client.CodeRequestIDReused: 422, client.CodeSecondaryUnavailable: 503, client.CodeForbidden: 403,
 }
 
 // sendRequest sends header, and then copies the ETag of the response into it.

@@ -1,0 +1,113 @@
+package interfaces_test
+
+import (
+	"io"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/client"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/dev/devcluster"
+	"github.com/puvela/twinkv/internal/dev/devtest"
+	"github.com/puvela/twinkv/internal/dev/link"
+	"github.com/puvela/twinkv/internal/dev/workload"
+	"github.com/puvela/twinkv/test/e2e"
+)
+
+func connectProxyDrivers(t *testing.T, proxy e2e.Proxy) []namedDriver {
+	return []namedDriver{{newGRPCDriver(t, proxy.GRPCAddress), "grpc"}, {httpDriver{"http://" + proxy.HTTPAddress}, "http"}}
+}
+
+// requireResponse sends a GET request to proxy, and returns the body. An empty host selects the default Host header.
+func requireResponse(t *testing.T, expectedStatus int, proxy e2e.Proxy, host, path string) string {
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+proxy.HTTPAddress+path, nil)
+	require.NoError(t, err)
+	request.Host = host
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	require.Equal(t, expectedStatus, response.StatusCode, "path=%s: %s", path, body)
+	return string(body)
+}
+
+func TestProxyOperationsAndEvidence(t *testing.T) {
+	f := e2e.Start(t, devcluster.Options{Settings: topology.Settings{AsyncAfter: 2 * time.Second}})
+	proxy := f.StartProxy()
+	drivers := connectProxyDrivers(t, proxy)
+	runChecks(t, drivers, map[string]func(checker){
+		"single key": checkSingleKey, "conditions": checkConditions, "request ID": checkRequestID, "transaction": checkTransaction,
+		"batch": checkBatch, "scan": checkScan, "limits": checkLimits,
+	})
+	for _, path := range []string{"/healthz", "/readyz", "/v1/status"} {
+		requireResponse(t, http.StatusOK, proxy, "", path)
+	}
+
+	// Only the proxy can tell the secondary site of the async state.
+	require.NoError(t, f.Cluster.CutLink(f.Context, link.Cut{}))
+	f.WaitForMode("async")
+	// The status shows the state before the leaders activate it. Ordinary writes wait until they have.
+	runChecks(t, drivers, map[string]func(checker){"async batch": checkBatch})
+	runChecks(t, drivers, map[string]func(checker){"link cut": checkWritesWithoutSecondary})
+	require.NoError(t, f.Cluster.KillProcesses(f.Context, devcluster.SiteEast))
+	requireResponse(t, http.StatusServiceUnavailable, proxy, "", "/readyz")
+	requireResponse(t, http.StatusOK, proxy, "", "/healthz")
+	require.Contains(t, requireResponse(t, http.StatusOK, proxy, "", "/metrics"), "\ntwinkv_proxy_highest_state_id 2\n")
+	f.RequireRefusal(1, "a client has told node", "dr", "fence", "--confirm-primary-fenced", "dev", "--highest-acked-state-id=1")
+}
+
+func TestProxyCallsSucceedWhileNodeHangs(t *testing.T) {
+	f := e2e.Start(t, devcluster.Options{})
+	proxy := f.StartProxy()
+	loads := map[string]*e2e.Load{
+		workload.InterfaceGRPC: f.StartInterfaceLoad(300, workload.InterfaceGRPC, proxy.GRPCAddress),
+		workload.InterfaceHTTP: f.StartInterfaceLoad(300, workload.InterfaceHTTP, proxy.HTTPAddress),
+	}
+	runChecks(t, connectProxyDrivers(t, proxy), map[string]func(checker){"batch": checkBatch})
+	require.NoError(t, f.Cluster.PauseProcesses(f.Context, "east-1"))
+	f.WaitForNode("east-1", func(node *twinkvv1.NodeStatus) bool { return node.Health != "up" })
+	for name, load := range loads {
+		report, _ := load.VerifyHistory()
+		require.Zero(t, report.ErrorCount, name)
+		t.Logf("interface=%s: write_count=%d max_stall_ms=%.0f", name, report.WriteCount, report.MaxStall)
+	}
+}
+
+func TestProxyKeepsRoleLimits(t *testing.T) {
+	f := e2e.Start(t, devcluster.Options{TLS: true})
+	f.RunCommand("put", "key", "value")
+	f.RunWithClusterFile("cert", "issue", "reader", "--role", "read")
+	reader, operator := f.StartProxy("--identity", "reader"), f.StartProxy()
+	for _, named := range connectProxyDrivers(t, reader) {
+		checker{named, t}.requireRefusedWrite(client.CodeForbidden, client.NewDelete([]byte("key")))
+		results, err := named.RunBatch(f.Context, []client.Operation{{Transaction: client.NewDelete([]byte("key"))}})
+		require.NoError(t, err)
+		checker{named, t}.requireRefusal(client.CodeForbidden, results[0].Err)
+		item, err := named.Get(f.Context, []byte("key"))
+		require.NoError(t, err)
+		require.Equal(t, "value", string(item.Value))
+	}
+	requireResponse(t, http.StatusForbidden, reader, "", "/debug/pprof/")
+	requireResponse(t, http.StatusOK, operator, "", "/debug/pprof/")
+	requireResponse(t, http.StatusOK, reader, "localhost:7411", "/v1/kv/key")
+	requireResponse(t, http.StatusForbidden, reader, "other.invalid:7411", "/v1/kv/key")
+
+	result := devtest.RunCommand(t, nil, "history", "--endpoints", operator.GRPCAddress)
+	require.Contains(t, result.Stderr, "unknown service twinkv.v1.Admin")
+}
+
+// The command has no endpoints, so it could not listen even if it accepted an address.
+func TestProxyRefusesNonLoopbackAddress(t *testing.T) {
+	for _, flag := range []string{"--grpc-address", "--http-address"} {
+		for _, address := range []string{":0", "0.0.0.0:0", "[::]:0", "127.0.0.1"} {
+			result := devtest.RunCommand(t, nil, "proxy", "--config", "", flag, address)
+			require.Equal(t, 2, result.ExitCode)
+			require.Contains(t, result.Stderr, "expected a loopback host:port")
+		}
+	}
+}
