@@ -33,3 +33,20 @@ Single runs on shared cores, so only large differences count:
 
 The last row is still a cliff: a table without a resident filter costs a `Get` through all levels. Resident memory reached 1,802 MiB against a budget of 1,792, so
 Pebble now gets seven eighths of `cache_size`. What remains at 380 million keys is the filters' cache misses, which do not overlap (4 µs), and false positives.
+
+## Repeated on a quiet machine
+
+Three alternating runs with the default cache, 8 cores each, and about a million writes. The tables were in the kernel's page cache.
+
+| Writes/s, with 5% reads | 1 million keys | 380 million keys | Ratio |
+|---|---|---|---|
+| Before (db293ee) | 107, 130, 112 thousand | 78, 91, 104 thousand | 0.73, 0.70, 0.93 |
+| After, first 640,000 writes | 168, 209, 204 thousand | 85, 115, 119 thousand | 0.51, 0.55, 0.58 |
+| After, next 640,000 | 150, 195, 214 thousand | 128, 153, 148 thousand | 0.85, 0.78, 0.69 |
+| The same without reads | 173, 224, 233 thousand | 151, 181, 184 thousand | 0.87, 0.81, 0.79 |
+
+So the ratio of 0.33 in the first measurement was mostly the shared machine: the old filters also fit the default cache while values are empty. The change raises the rate at both
+sizes, not the ratio. Its protection against eviction by large values was not measured.
+
+The cluster's peak, in runs of 5 s, gave no usable ratio to put. Puts reached 157, 72 and 181 thousand a second, put-if-absent 155, 81 and 77, and transactions 85, 90 and 75.
+Five of the nine runs had failed operations, of unrecorded kinds. Server CPU per operation was steadier: 63 to 71, 70 to 76, and 133 to 159 µs.
