@@ -1099,7 +1099,8 @@ const file_api_twinkv_v1_recovery_proto_rawDesc = "" +
 	"dead_nodes\x18\x03 \x03(\tR\tdeadNodes\x126\n" +
 	"\x17unavailable_shard_count\x18\x04 \x01(\rR\x15unavailableShardCount\x12\x17\n" +
 	"\adry_run\x18\x05 \x01(\bR\x06dryRun\x120\n" +
-	"\x06shards\x18\x06 \x03(\v2\x18.twinkv.v1.AffectedShardR\x06shardsB1Z/github.com/puvela/twinkv/api/twinkv/v1;twinkvv1b\x06proto3"
+	"\x06shards\x18\x06 \x03(\v2\x18.twinkv.v1.AffectedShardR\x06shardsB_\n" +
+	"\x1bcom.github.puvela.twinkv.v1B\rRecoveryProtoP\x01Z/github.com/puvela/twinkv/api/twinkv/v1;twinkvv1b\x06proto3"
 
 var (
 	file_api_twinkv_v1_recovery_proto_rawDescOnce sync.Once
