@@ -148,3 +148,33 @@ func TestBusyHostChangesNoRole(t *testing.T) {
 		require.Equal(t, term, c.FindLeader(0).GetGroup(0).GetTerm())
 	})
 }
+
+// The delays are those of loaded virtual machines: a p99 of 40 ms, and now and then up to 200 ms or a slow sync.
+func TestOrdinaryJitterChangesNoRole(t *testing.T) {
+	t.Parallel()
+	runScenario(t, Options{Seed: *firstSeed, NodeCount: 2, ShardCount: 1}, func(c *Cluster) {
+		c.WaitUntilSettled()
+		c.Network.GetExtraDelay = func(*Frame) time.Duration {
+			switch {
+			case c.DrawChance(0.001):
+				return c.DrawDuration(0, timing.ToleratedPause)
+			case c.DrawChance(0.01):
+				return c.DrawDuration(0, 50*time.Millisecond)
+			default:
+				return c.DrawDuration(0, 4*time.Millisecond)
+			}
+		}
+		roles := c.describeRoles()
+		for range 20 {
+			p := DrawItem(c, c.GetNodes())
+			p.DiskLatency = 100 * time.Millisecond
+			c.measureWriteLatency()
+			p.DiskLatency = 0
+			for range 100 {
+				c.measureWriteLatency()
+			}
+			c.RunFor(5 * time.Second)
+		}
+		require.True(t, slices.Equal(roles, c.describeRoles()))
+	})
+}

@@ -34,6 +34,8 @@ const (
 	// StableAfter is how long a peer must be reachable and not degraded before it gets its roles back, so that a
 	// flapping peer causes few leadership transfers.
 	StableAfter = 5 * FailoverInterval
+	// DegradedAfter is how long the latency of a peer must stay high, which rules out a compaction or a burst of load.
+	DegradedAfter = 2 * FailoverInterval
 	// EpisodeInterval is the time within which late heartbeats count as one episode, so that one pause is one episode.
 	EpisodeInterval = ToleratedPause + TickInterval
 	// SlownessWindow is the period over which a node counts its episodes, and the least time for which it stays slow.

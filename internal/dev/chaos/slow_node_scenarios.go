@@ -59,7 +59,11 @@ func makePacketLoss(t *trial, name string) fault {
 	t.cleanups = append(t.cleanups, func() error { return t.cluster.PassPackets(context.Background()) })
 	return func(t *trial) func() {
 		t.runStep(fmt.Sprintf("drop %d%% of the packets of %s", slowLossPercent, name), func(ctx context.Context) error {
-			return t.cluster.DropSomePackets(ctx, t.config.FindNode(name).Addresses.Peer, slowLossPercent)
+			processes, err := t.cluster.ListProcesses(name)
+			if err != nil {
+				return err
+			}
+			return t.cluster.DropSomePackets(ctx, processes[0].PID, slowLossPercent)
 		})
 		return func() { t.runStep("pass all packets", t.cluster.PassPackets) }
 	}

@@ -116,7 +116,7 @@ func (d *Detector) getFastExpiry(p *Peer) env.Instant {
 // the other site, so must that peer be, which rules out a fault of the link or of that site.
 func (d *Detector) isSilentAlone(now env.Instant, p *Peer) bool {
 	heardAt := p.confirmation.GetInstant()
-	isPunctual := heardAt >= p.fastDetectionAt && max(p.peakCount, d.slowness.peakCount) < 2*minSlowEpisodeCount
+	isPunctual := heardAt >= p.fastDetectionAt && max(p.peakCount, d.slowness.peakCount) < minSlowEpisodeCount*3/2
 	if now < d.getFastExpiry(p) || !isPunctual {
 		return false
 	}
@@ -136,7 +136,7 @@ func (d *Detector) isReachable(now env.Instant, p *Peer) bool {
 }
 
 func (d *Detector) markUnreachable(now env.Instant, p *Peer) {
-	p.health, p.reachableSince, p.isSlow = 0, 0, false
+	p.health, p.reachableSince, p.outlierSince, p.isSlow = 0, 0, 0, false
 	if now.Sub(max(p.reachableAt, d.startedAt)) >= timing.AbsentAfter {
 		p.health = membership.Absent
 	}
@@ -149,7 +149,12 @@ func (d *Detector) markReachable(now env.Instant, p *Peer) {
 	if isInContact && now.Sub(p.reachableSince) >= timing.SteadyAfter {
 		p.health |= membership.Steady
 	}
-	p.isSlow = d.isSlow(p)
+	if d.isSlow(p) {
+		p.outlierSince = cmp.Or(p.outlierSince, now)
+	} else {
+		p.outlierSince = 0
+	}
+	p.isSlow = p.outlierSince != 0 && now.Sub(p.outlierSince) >= timing.DegradedAfter
 	if p.isSlow || p.declaresSlowness || p.isStopping {
 		p.degradedAt = now
 		p.health |= membership.Degraded

@@ -133,6 +133,8 @@ func TestLocalPauseDoesNotCountAsSilence(t *testing.T) {
 
 func TestSlowPeerIsDegraded(t *testing.T) {
 	f := newFixture()
+	f.exchangeHeartbeats(timing.DegradedAfter, func(h *Heartbeat) { h.SyncLatency = 2 * SlowMargin })
+	require.False(t, f.first.GetHealth().Has(membership.Degraded), "a short episode changes nothing")
 	f.exchangeHeartbeats(time.Second, func(h *Heartbeat) { h.SyncLatency = 2 * SlowMargin })
 	require.True(t, f.first.GetHealth().Has(membership.Degraded))
 	require.False(t, f.second.GetHealth().Has(membership.Degraded))

@@ -41,8 +41,8 @@ type Heartbeat struct {
 	isNeighbor bool
 	// timeoutExtension is that of the sender's SchedulingMonitor.
 	timeoutExtension time.Duration
-	// wasLate is set if a heartbeat of the receiver has been late since the sender's previous one.
-	wasLate bool
+	// lateDelay is the delay of the receiver's worst late heartbeat since the sender's previous one, or zero.
+	lateDelay time.Duration
 	// isSlow and peakCount are those of the sender's slownessMonitor.
 	isSlow    bool
 	peakCount int
@@ -57,7 +57,7 @@ func AppendHeartbeat(buffer []byte, h *Heartbeat) []byte {
 	buffer = codec.AppendBool(codec.AppendBool(buffer, h.IsHealthy), h.IsStopping)
 	buffer = codec.AppendBool(codec.AppendBool(buffer, h.isNeighbor), h.IsAttached)
 	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, h.SyncLatency), h.timeoutExtension)
-	buffer = codec.AppendUvarint(codec.AppendBool(codec.AppendBool(buffer, h.wasLate), h.isSlow), h.peakCount)
+	buffer = codec.AppendUvarint(codec.AppendBool(codec.AppendUvarint(buffer, h.lateDelay), h.isSlow), h.peakCount)
 	buffer = codec.AppendUvarint(buffer, len(h.steadyPeers))
 	for _, id := range h.steadyPeers {
 		buffer = codec.AppendUvarint(buffer, id)
@@ -79,7 +79,7 @@ func ReadHeartbeat(reader *codec.Reader) Heartbeat {
 		IsAttached:       reader.ReadBool(),
 		SyncLatency:      time.Duration(reader.ReadUvarint()),
 		timeoutExtension: time.Duration(reader.ReadUvarint()),
-		wasLate:          reader.ReadBool(),
+		lateDelay:        time.Duration(reader.ReadUvarint()),
 		isSlow:           reader.ReadBool(),
 		peakCount:        int(reader.ReadUvarint()),
 	}
@@ -98,13 +98,13 @@ func (p *Peer) NeedsHeartbeats(now env.Instant) bool {
 func (d *Detector) PrepareHeartbeat(now env.Instant, to *Peer, h *Heartbeat) {
 	h.sentAt, h.Witness, h.isNeighbor, h.timeoutExtension = now, to.Witness, to.IsNeighbor, d.extension
 	h.echoIncarnation, h.echoSentAt, h.echoDelay = to.heardIncarnation, to.heardSentAt, now.Sub(to.heardAt)
-	h.wasLate, h.isSlow, h.peakCount = to.wasLate, d.slowness.isSlow, d.slowness.peakCount
+	h.lateDelay, h.isSlow, h.peakCount = to.lateDelay, d.slowness.isSlow, d.slowness.peakCount
 	for _, p := range d.peers {
 		if p.Site != d.site && p.health.Has(membership.Steady) {
 			h.steadyPeers = append(h.steadyPeers, p.ID)
 		}
 	}
-	to.sentAt, to.wasLate = now, false
+	to.sentAt, to.lateDelay = now, 0
 }
 
 // HeartbeatResult tells the receiver of a heartbeat what to do.
@@ -180,9 +180,11 @@ func (d *Detector) observeRoundTrip(now env.Instant, p *Peer, h *Heartbeat) {
 	p.roundTrip += min(sample-p.roundTrip, p.roundTrip+2*SlowMargin) / roundTripSampleCount
 	// A peer in this site may be the only one, but no link explains its delay.
 	isLate := d.isOutlier(p, sample) || p.Site == d.site && sample > SlowMargin
-	p.wasLate = p.wasLate || isLate || d.isOutlier(p, sample+h.SyncLatency)
+	if isLate || d.isOutlier(p, sample+h.SyncLatency) {
+		p.lateDelay = max(p.lateDelay, sample+h.SyncLatency)
+	}
 	// A peer that is known to be slow explains its exchanges.
-	if !p.health.Has(membership.Degraded) && (h.wasLate || isLate) {
-		d.slowness.recordLateExchange(now, p.ID)
+	if !p.health.Has(membership.Degraded) && (h.lateDelay > 0 || isLate) {
+		d.slowness.recordLateExchange(now, p.ID, max(h.lateDelay, sample))
 	}
 }

@@ -44,8 +44,8 @@ type Peer struct {
 	steadyPeers      []base.NodeID
 	// roundTrip is a moving average over the echoes.
 	roundTrip time.Duration
-	// wasLate is the value for the next Heartbeat to the peer.
-	wasLate bool
+	// lateDelay is the value for the next Heartbeat to the peer.
+	lateDelay time.Duration
 	// fastDetectionAt is the instant from which timing.FastSuspectTimeout may apply. A peer that has just started, or
 	// has survived such a silence, is likely to pause again.
 	fastDetectionAt env.Instant
@@ -53,6 +53,8 @@ type Peer struct {
 	// health and isSlow are the results of the last Detector.UpdateHealth.
 	health membership.Health
 	isSlow bool
+	// outlierSince starts the current period in which the latency is an outlier, and is zero outside one.
+	outlierSince env.Instant
 	// reachableSince starts the current period of reachability, and is zero outside one.
 	reachableSince env.Instant
 	// reachableAt and degradedAt are when the peer last was in that state.

@@ -11,7 +11,9 @@ import (
 
 const (
 	// minSlowEpisodeCount is the least number of episodes within timing.SlownessWindow that makes a node slow.
-	minSlowEpisodeCount = 4
+	minSlowEpisodeCount = 8
+	// An exchange that is later than severeDelay counts as two episodes. Healthy machines rarely exceed it.
+	severeDelay = 3 * SlowMargin
 	// episodeFactor is how many times as many episodes as the others of its site a slow node has.
 	episodeFactor = 2
 	// peakDecayInterval is the time in which slownessMonitor.peakCount falls by one.
@@ -22,7 +24,7 @@ const (
 // but late exchanges with different peers have only this node in common. Added delay, packet loss, a slow disk and a
 // lack of CPU all cause them again and again, and one pause causes them once.
 type slownessMonitor struct {
-	// episodes are the instants of late exchanges within timing.SlownessWindow. Consecutive ones are at least
+	// episodes are the instants of late exchanges within timing.SlownessWindow. Consecutive exchanges are at least
 	// timing.EpisodeInterval apart, and are with different peers. The last one was with lastPeer.
 	episodes []env.Instant
 	lastPeer base.NodeID
@@ -36,11 +38,14 @@ type slownessMonitor struct {
 	holdDuration time.Duration
 }
 
-func (m *slownessMonitor) recordLateExchange(now env.Instant, peer base.NodeID) {
+func (m *slownessMonitor) recordLateExchange(now env.Instant, peer base.NodeID, delay time.Duration) {
 	if count := len(m.episodes); count > 0 && (peer == m.lastPeer || now.Sub(m.episodes[count-1]) < timing.EpisodeInterval) {
 		return
 	}
 	m.episodes, m.lastPeer = append(m.episodes, now), peer
+	if delay > severeDelay {
+		m.episodes = append(m.episodes, now)
+	}
 }
 
 // updateVerdict compares this node with sitePeaks, the peakCount of each node that could take over its roles. A fault

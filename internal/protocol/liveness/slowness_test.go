@@ -15,7 +15,7 @@ import (
 func recordEpisodes(m *slownessMonitor, start env.Instant, count, peerCount int, sitePeaks ...int) (now env.Instant) {
 	for index := range count {
 		now = start.Add(time.Duration(index) * timing.EpisodeInterval)
-		m.recordLateExchange(now, base.NodeID(1+index%peerCount))
+		m.recordLateExchange(now, base.NodeID(1+index%peerCount), SlowMargin)
 		m.updateVerdict(now, sitePeaks)
 	}
 	return now
@@ -27,8 +27,8 @@ func TestSlownessNeedsSeveralPeersAndABetterNode(t *testing.T) {
 		sitePeaks        []int
 		expected         bool
 	}{
-		"own fault":        {4, 2, []int{0}, true},
-		"few episodes":     {3, 2, []int{0}, false},
+		"own fault":        {8, 2, []int{0}, true},
+		"few episodes":     {7, 2, []int{0}, false},
 		"fault of a peer":  {20, 1, []int{0}, false},
 		"shared fault":     {20, 2, []int{0, 15, 20}, false},
 		"alone in my site": {20, 2, nil, false},
