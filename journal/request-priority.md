@@ -1,0 +1,29 @@
+# Writes before other work
+
+## Problem
+
+One legal request stalled the writes of unrelated shards for 3.5 s, because reads and large transactions ran on the shared apply workers.
+Reads and writes also shared every queue limit, and the client's throttle.
+
+## Changes
+
+| Change | Result |
+|---|---|
+| Lookups run on their own workers, during their confirmation | Read p50 at 200,000 operations/s: 1.90, 1.78, 1.83 ms before; 1.32, 1.80, 1.70 ms after, alternately. The target of 0.8 ms is missed |
+| A shard with a command of 32 keys moves to an extra apply worker | Other shards go on, but its own writes still stalled for 2.2 s |
+| A command reads a large value once, however many conditions name it | Longest stall 18 ms. Ten thousand *different* values of 1 MiB still stall their own shard |
+| Scans and large gets share one paced worker | Write p99 is 1.16 times steady beside the largest batch, 1.21 beside scans, 1.30 beside the transaction; one run. That batch now takes 8.5 s |
+| Separate limits for reads, in the node and in the client | Under three times the peak of reads, 1,157 writes were still refused |
+| At most 32,768 reads, and a separate queue in front of the loop | No failed write. Write p99 is 119 ms against 20, and 19% of the peak of reads is served; one run with one thread for each node |
+
+## Wrong guesses
+
+- "The limiter for writes suits reads." It lets a queue grow by a second of work, which was 300,000 reads.
+- "A read waits for its worker." A profile of a leader shows 30% in system calls, 19% in the scheduler and 12% in the lookup. Confirmations
+  already share a frame for each iteration of the loop. A minimum interval between those frames is the next thing to try.
+
+## Overload
+
+Behind a link of 100 Mbit/s, three times the peak caused no mode change and no suspicion in two runs, and the slowest refusal took 18 ms.
+With 60 nodes on 16 cores the targets are still missed: 85% of goodput, 71 false suspicions, and a refusal after 1.3 s. No outcome was unknown.
+See [Overload](overload.md) for that limit.
