@@ -82,3 +82,5 @@ save the first two, but an ingested table holds its values inline until a compac
 
 Status used to count replicas without a node, and fell silent once all were assigned. Balancing started at that moment too, which made our first
 measurement end early and report 419 MB/s. Both now wait for the last copy.
+A small repair still ended after an implausible 0.43 s. A new replica counts as current until its transfer starts, so the count must now stay at zero
+for 750 ms. The rates above precede that change.

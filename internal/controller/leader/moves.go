@@ -38,7 +38,9 @@ func (m *movePlanner) updateProgress(now env.Instant, plan *placement.Plan) {
 	switch {
 	case plan.RepairCount > 0 || m.repair.isRunning():
 		m.repair.setRemainingCount(now, plan.RepairCount+plan.IncomingCount)
-		m.description = m.repair.describeProgress(now)
+		if m.repair.isRunning() { // Otherwise the next plan, which may balance, replaces the description.
+			m.description = m.repair.describeProgress(now)
+		}
 	case plan.IsBalancing:
 		m.description = "rebalancing"
 	default:
@@ -117,7 +119,7 @@ func (l *Leader) decideMoves() *controlpb.Change {
 	input := planInput{
 		version: current.Version, isSync: l.state.Mode.ActiveID.GetMode() == base.ModeSync, isRepairing: m.repair.isRunning(),
 	}
-	if input == m.input && slices.Equal(nodes, m.nodes) {
+	if input == m.input && slices.Equal(nodes, m.nodes) && !m.repair.isConfirming() {
 		return nil
 	}
 	m.input, m.nodes = input, nodes

@@ -5,19 +5,26 @@ import (
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/timing"
 )
 
 // repairProgress follows one repair or drain. The zero value means that none runs. A new controller leader counts
 // from the replicas that remain.
 type repairProgress struct {
 	startedAt env.Instant
+	// zeroSince is since when remainingCount is zero, or zero.
+	zeroSince env.Instant
 	// totalCount is the highest remainingCount so far.
 	totalCount, remainingCount int
 	// isAudited is set once the start is in the audit log.
 	isAudited bool
 }
 
-func (p *repairProgress) isRunning() bool { return p.remainingCount > 0 }
+func (p *repairProgress) isRunning() bool { return p.totalCount > 0 }
+
+// isConfirming reports that no replica seems to remain. A new replica counts as current until its transfer starts, so
+// the repair ends only once later reports agree.
+func (p *repairProgress) isConfirming() bool { return p.zeroSince != 0 }
 
 // setRemainingCount takes the number of replicas that wait for a node or are being copied.
 func (p *repairProgress) setRemainingCount(now env.Instant, count int) {
@@ -25,6 +32,14 @@ func (p *repairProgress) setRemainingCount(now env.Instant, count int) {
 		*p = repairProgress{startedAt: now}
 	}
 	p.totalCount, p.remainingCount = max(p.totalCount, count), count
+	switch {
+	case count > 0:
+		p.zeroSince = 0
+	case p.zeroSince == 0:
+		p.zeroSince = now
+	case now.Sub(p.zeroSince) >= timing.ReportTimeout:
+		*p = repairProgress{}
+	}
 }
 
 // describeProgress assumes that the remaining replicas are as large as the rebuilt ones.

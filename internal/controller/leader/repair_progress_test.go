@@ -17,8 +17,11 @@ func TestRepairProgress(t *testing.T) {
 		return progress.describeProgress(now)
 	}
 	require.Equal(t, "rebuilding replicas: 0 of 100 done", describeAt(1, 100))
+	describeAt(2, 0)
+	require.True(t, progress.isRunning(), "one report does not end the repair")
 	require.Equal(t, "rebuilding replicas: 25 of 100 done, about 6m0s left", describeAt(3, 75))
 	describeAt(9, 0)
+	describeAt(10, 0)
 	require.False(t, progress.isRunning())
 	require.Equal(t, "rebuilding replicas: 0 of 10 done", describeAt(20, 10))
 	require.Equal(t, "rebuilding replicas: 5 of 10 done, about 1m0s left", describeAt(21, 5))
