@@ -42,8 +42,8 @@ func TestSlownessNeedsSeveralPeersAndABetterNode(t *testing.T) {
 func TestRelapseDoublesTheHold(t *testing.T) {
 	var m slownessMonitor
 	now := env.Instant(time.Hour)
-	for _, factor := range []time.Duration{1, 2, 4, 8, 8} {
-		now = recordEpisodes(&m, now, minSlowEpisodeCount, 2, 0).Add(factor * timing.SlownessWindow)
+	for _, factor := range []int{1, 2, 4, 8, 8} {
+		now = recordEpisodes(&m, now, minSlowEpisodeCount, 2, 0).Add(time.Duration(factor) * timing.SlownessWindow)
 		m.updateVerdict(now-1, []int{0})
 		require.True(t, m.isSlow)
 		m.updateVerdict(now+1, []int{0})
