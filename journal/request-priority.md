@@ -24,6 +24,9 @@ Reads and writes also shared every queue limit, and the client's throttle.
 
 ## Overload
 
+A closed loop that started on an idle node was sometimes shed for the whole run: its queue was long before the throughput was known.
+During the first 2 s the queue must now also still be growing.
+
 Behind a link of 100 Mbit/s, three times the peak caused no mode change and no suspicion in two runs, and the slowest refusal took 18 ms.
 With 60 nodes on 16 cores the targets are still missed: 85% of goodput, 71 false suspicions, and a refusal after 1.3 s. No outcome was unknown.
 See [Overload](overload.md) for that limit.

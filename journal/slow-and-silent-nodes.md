@@ -21,7 +21,10 @@ CPU all repeat, so one rule covers them. A mean round trip would not: 5% of loss
 The same 60 machines logged 1,019 degradations by the older pairwise rule, which believed a single slow sync. It now needs 2 s without
 interruption. The simulation also showed that a node's own pause made a *peer* slow in its average, so one sample now moves that average by a bounded step.
 
-Loss is found statistically. With three peers the simulation needs more than 3 s in about a third of its runs, so its test allows 8 s.
+At a closed-loop peak on four nodes, a saturated leader called itself slow in three of three runs, and throughput halved. A node with 4,096 unfinished
+writes now keeps its roles, and no node hands over to one that is saturated or sheds load. No leader moved in four further runs.
+
+Loss is found statistically. An earlier rule needed more than 3 s in about a third of the simulated runs, so its test allows 8 s.
 A slow leader hands over only within its site: a leader in the other site would wait for the same node.
 
 ## A silent node

@@ -69,6 +69,8 @@ func (n *Node) detectFailures(delay time.Duration) {
 	n.partition.DiscountPause(pause)
 	n.partition.SetTimeoutExtension(detector.GetTimeoutExtension())
 	n.peers.updatePeers(n.now)
+	isSaturated, isShedding := n.partition.DescribeLoad()
+	detector.ObserveLoad(n.now, isSaturated, isShedding)
 	if isSlow := detector.UpdateSlowness(n.now); isSlow != n.isSlow {
 		n.isSlow = isSlow
 		n.logger.Warn("changed the latency state", "slow", isSlow)

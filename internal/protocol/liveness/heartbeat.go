@@ -98,7 +98,7 @@ func (p *Peer) NeedsHeartbeats(now env.Instant) bool {
 func (d *Detector) PrepareHeartbeat(now env.Instant, to *Peer, h *Heartbeat) {
 	h.sentAt, h.Witness, h.isNeighbor, h.timeoutExtension = now, to.Witness, to.IsNeighbor, d.extension
 	h.echoIncarnation, h.echoSentAt, h.echoDelay = to.heardIncarnation, to.heardSentAt, now.Sub(to.heardAt)
-	h.lateDelay, h.isSlow, h.peakCount = to.lateDelay, d.slowness.isSlow, d.slowness.peakCount
+	h.lateDelay, h.isSlow, h.peakCount = to.lateDelay, d.slowness.isSlow, d.slowness.getAnnouncedPeak(now)
 	for _, p := range d.peers {
 		if p.Site != d.site && p.health.Has(membership.Steady) {
 			h.steadyPeers = append(h.steadyPeers, p.ID)

@@ -31,6 +31,8 @@ type slownessMonitor struct {
 	// peakCount is the recent maximum of len(episodes). It last changed at peakAt.
 	peakCount int
 	peakAt    env.Instant
+	// saturation and overload are when the node last had a long queue, and that or refusals.
+	saturation, overload Contact
 
 	isSlow bool
 	// exceededAt is when the episodes last exceeded the limit. The node stays slow for holdDuration after it.
@@ -48,6 +50,26 @@ func (m *slownessMonitor) recordLateExchange(now env.Instant, peer base.NodeID, 
 	}
 }
 
+// ObserveLoad should precede UpdateSlowness. isSaturated says that the node has a long queue of writes, and isShedding
+// that it refuses some.
+func (d *Detector) ObserveLoad(now env.Instant, isSaturated, isShedding bool) {
+	if isSaturated {
+		d.slowness.saturation.RecordMessage(now)
+	}
+	if isSaturated || isShedding {
+		d.slowness.overload.RecordMessage(now)
+	}
+}
+
+// getAnnouncedPeak returns the peakCount for heartbeats. An overloaded node announces the highest possible one, so that
+// its peers neither give it their roles nor suspect it early.
+func (m *slownessMonitor) getAnnouncedPeak(now env.Instant) int {
+	if m.overload.IsLive(now, timing.SlownessWindow) {
+		return 2 * int(timing.SlownessWindow/timing.EpisodeInterval+1)
+	}
+	return m.peakCount
+}
+
 // updateVerdict compares this node with sitePeaks, the peakCount of each node that could take over its roles. A fault
 // that they share, such as a slow link or a busy host, thus makes none of them slow.
 func (m *slownessMonitor) updateVerdict(now env.Instant, sitePeaks []int) {
@@ -62,7 +84,9 @@ func (m *slownessMonitor) updateVerdict(now env.Instant, sitePeaks []int) {
 		count *= 2 // Hysteresis.
 	}
 	slices.Sort(sitePeaks)
-	if len(sitePeaks) == 0 || count < minSlowEpisodeCount || count <= episodeFactor*sitePeaks[len(sitePeaks)/2] {
+	// Giving the roles of a saturated node to another would only saturate that one.
+	canHandOver := len(sitePeaks) > 0 && !m.saturation.IsLive(now, timing.SlownessWindow)
+	if !canHandOver || count < minSlowEpisodeCount || count <= episodeFactor*sitePeaks[len(sitePeaks)/2] {
 		m.isSlow = m.isSlow && now.Sub(m.exceededAt) < m.holdDuration
 		return
 	}

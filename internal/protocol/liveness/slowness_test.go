@@ -50,3 +50,17 @@ func TestRelapseDoublesTheHold(t *testing.T) {
 		require.False(t, m.isSlow)
 	}
 }
+
+func TestLoadMovesNoRoles(t *testing.T) {
+	var saturated, shedding, partner Detector
+	now := env.Instant(time.Hour)
+	saturated.ObserveLoad(now, true, false)
+	recordEpisodes(&saturated.slowness, now, 20, 2, 0)
+	require.False(t, saturated.slowness.isSlow)
+
+	shedding.ObserveLoad(now, false, true)
+	recordEpisodes(&partner.slowness, now, 20, 2, shedding.slowness.getAnnouncedPeak(now))
+	require.False(t, partner.slowness.isSlow)
+	recordEpisodes(&shedding.slowness, now, 20, 2, 0)
+	require.True(t, shedding.slowness.isSlow, "a fault makes a node refuse even a light load")
+}

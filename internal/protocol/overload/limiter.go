@@ -57,6 +57,9 @@ type Limiter struct {
 	longSince         env.Instant
 	lowestCount       int
 	highestThroughput float64
+	// previousCount is acceptedCount at windowStart, and shrunkAt ends the last window in which it did not grow.
+	previousCount int
+	shrunkAt      env.Instant
 }
 
 // ShouldRefuse reports whether a request that arrives at now must be refused. A refusal keeps the limit in force.
@@ -111,8 +114,13 @@ func (l *Limiter) UpdateLimit(now env.Instant, isFailingOver, isStarved bool) {
 	}
 	l.lowestCount, l.highestThroughput = min(l.lowestCount, l.acceptedCount), max(l.highestThroughput, l.throughput)
 	growth := l.acceptedCount - l.lowestCount
+	if l.acceptedCount <= l.previousCount {
+		l.shrunkAt = now
+	}
+	// The queue of a closed loop that starts on an idle node is long before the throughput is known, but stops growing.
+	isStillGrowing := isStarved || now.Sub(l.shrunkAt) >= overloadAfter
 	hasGrown := growth > int(l.highestThroughput*maxQueueGrowth.Seconds()) &&
-		(growth > minGrowthCount || now.Sub(l.longSince) >= warmupTime)
+		(growth > minGrowthCount && isStillGrowing || now.Sub(l.longSince) >= warmupTime)
 	if l.limit == 0 && hasGrown && now.Sub(l.longSince) >= overloadAfter {
 		l.refusedAt = now
 	}
@@ -124,7 +132,7 @@ func (l *Limiter) UpdateLimit(now env.Instant, isFailingOver, isStarved bool) {
 	if l.refusedAt != 0 && now.Sub(min(l.refusedAt, l.completedAt)) < relaxAfter {
 		l.limit = max(minAcceptedLimit, int(l.throughput*targetQueueDelay.Seconds()))
 	}
-	l.windowStart, l.completedCount, l.hasFastRequest = now, 0, false
+	l.windowStart, l.completedCount, l.hasFastRequest, l.previousCount = now, 0, false, l.acceptedCount
 }
 
 // IsShedding reports whether a limit below the hard limits is in force.

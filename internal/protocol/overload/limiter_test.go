@@ -72,3 +72,10 @@ func TestLimiterKeepsQueueOfClosedLoop(t *testing.T) {
 	m.runFor(20*time.Second, 10, func() int { return 10_000 - len(m.acceptedTimes) })
 	require.Zero(t, m.refusedCount)
 }
+
+func TestLimiterKeepsClosedLoopThatStartsGradually(t *testing.T) {
+	var m queueModel
+	m.runFor(time.Second, 20, func() int { return 0 })
+	m.runFor(5*time.Second, 20, func() int { return min(100, 14_000-len(m.acceptedTimes)) })
+	require.Zero(t, m.refusedCount)
+}
