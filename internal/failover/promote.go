@@ -275,8 +275,11 @@ func (c *Coordinator) activateProposal(
 		if slices.Contains(unverifiedNames, node.Name) {
 			state = view.findState(node.ID)
 		}
+		isRetired := node.Epoch > base.StoreID(store).GetEpoch() || node.State == topology.NodeRemoved
 		switch {
-		case state.GetGeneration() == proposal.Generation, node.Epoch > base.StoreID(store).GetEpoch(), node.State == topology.NodeRemoved:
+		case state.GetGeneration() == proposal.Generation:
+		// The plan overrides a topology of the old generation that has appeared since it was chosen.
+		case isRetired && uint32(view.Generation) == proposal.Generation:
 		case state == nil:
 			silent = append(silent, node.Name)
 		default:

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/invariants"
 	"github.com/puvela/twinkv/internal/core/timing"
@@ -24,6 +25,9 @@ type admissionState struct {
 	isStopping bool
 	// isRetired keeps this process from ever serving again.
 	isRetired bool
+	// removedIn is the generation whose controllers have removed the node, or zero. A promotion can adopt the node
+	// without knowing of that, and its plan then needs the node's replicas.
+	removedIn base.Generation
 }
 
 func (n *Node) admit(admission agent.Admission) {
@@ -69,7 +73,8 @@ func (n *Node) updateServing() {
 	n.peers.detector.SetStartInstant(n.openedAt)
 	isChecked := n.IsDiskVerified() || n.now.Sub(n.openedAt) > timing.DiskCheckTimeout ||
 		!slices.ContainsFunc(n.peers.sorted, isUnchecked)
-	isServing := n.isAdmitted && !n.savedIdentity.Fenced && !n.isRetired && (n.isServing || isChecked)
+	isMember := n.isAdmitted && n.removedIn != n.identity.Generation
+	isServing := isMember && !n.savedIdentity.Fenced && !n.isRetired && (n.isServing || isChecked)
 	if isServing == n.isServing {
 		return
 	}
@@ -88,6 +93,12 @@ func (n *Node) fence(done func()) {
 		invariants.Assert(!n.isServing, "a fenced node is serving")
 		n.saveIdentity(done)
 	}
+}
+
+// handleRemoval stops serving for the rest of the node's generation.
+func (n *Node) handleRemoval() {
+	n.removedIn = cmp.Or(n.identity.Generation, n.savedIdentity.Generation) // The first admission may not be durable yet.
+	n.updateServing()
 }
 
 // IsNeededForMajority reports whether a planned stop should wait, for a third voter or for a peer that is restarting.

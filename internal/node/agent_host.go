@@ -24,7 +24,7 @@ func (h *agentHost) MakeHeader(kind wire.Kind) wire.Header  { return h.node.make
 func (h *agentHost) IsRolledBack(witness base.Witness) bool { return h.node.isRolledBack(witness) }
 func (h *agentHost) MakeDiskReport() *controlpb.DiskReport  { return h.node.makeDiskReport() }
 func (h *agentHost) Admit(admission agent.Admission)        { h.node.admit(admission) }
-func (h *agentHost) Retire()                                { h.node.Retire() }
+func (h *agentHost) Retire()                                { h.node.handleRemoval() }
 func (h *agentHost) AdoptStateID(id base.StateID)           { h.node.adoptStateID(id) }
 func (h *agentHost) SetSettings(settings topology.Settings) { h.node.setSettings(settings) }
 func (h *agentHost) CollectReport() agent.ShardReport       { return h.node.CollectReport() }

@@ -146,6 +146,17 @@ func (t *peerTable) appendChangedWitnesses(payload []byte) []byte {
 	return payload
 }
 
+// resetWitnesses follows a promotion, which adopts each disk as it is. A witness of the old generation must neither
+// start a rebuild, nor reject an adopted disk as replaced by one that the promoted topology does not know.
+func (t *peerTable) resetWitnesses(promoted *topology.Topology) {
+	for _, p := range t.sorted {
+		p.Witness.Sequence = 0
+		if node := promoted.FindNode(p.ID); node != nil && p.Witness.Store.GetEpoch() > node.Epoch {
+			p.Witness = base.Witness{Store: base.MakeStoreID(p.ID, 0)} // The log indexes witnesses by node ID.
+		}
+	}
+}
+
 // markWitnessesUnsaved makes the next batch hold every witness.
 func (t *peerTable) markWitnessesUnsaved() {
 	for _, p := range t.sorted {

@@ -119,10 +119,7 @@ func (h *recoveryHost) StartGeneration(promotion *agent.Promotion, choices []*fa
 		done(err)
 		return
 	}
-	// The plan has adopted each disk as it is, so a witness of the old generation must not start a rebuild.
-	for _, p := range h.peers.sorted {
-		p.Witness.Sequence = 0
-	}
+	h.peers.resetWitnesses(promotion.Topology)
 	saved := &n.savedIdentity
 	saved.Generation, saved.StateID, saved.Fenced = promotion.Topology.Generation, promotion.StateID, false
 	n.saveIdentity(func() {

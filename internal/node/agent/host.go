@@ -134,7 +134,7 @@ type Host interface {
 	ReceiveDiskDirective(directive *controlpb.DiskDirective)
 	// Rebuild stops the node, moves its directory aside and restarts it empty.
 	Rebuild(reason string)
-	// Retire ends the node's part in Raft for good.
+	// Retire ends the node's part in Raft, because its generation has removed it.
 	Retire()
 	// Admit is called after SetTopology and SetSettings, once for each process and generation.
 	Admit(admission Admission)
