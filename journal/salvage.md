@@ -32,6 +32,12 @@ refuses, and the operator lists again. An unreadable table block is excised firs
 a lagging learner the second voter, so the plan waited for the snapshot that it was meant to make possible. Applying an uncommitted plan would have needed an exception
 to the commit rule. Instead the leader demotes that voter in one step, which is an ordinary safe Raft change when there are exactly two. The planner promotes it again.
 
+A model-labelled review found that the sole voter then acknowledged writes from one disk, which is known to be damaged. It now fails the pending writes and refuses new
+ones until a second voter exists. The flag is in the configuration, because one in memory would not survive a restart. Refusing writes on every sole voter would have stopped
+the shards that a promotion starts from one surviving replica.
+
+**Wrong guess:** that a salvage ends the damage. A source kept its unreadable snapshot open, and the puller resumed it after every salvage (seed 3301092). A failed read now closes it.
+
 ## Open
 
 - A repair discards an unreadable range while a source is reachable. If that source dies in the same instant (seed 2488), the range needs a salvage.

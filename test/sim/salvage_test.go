@@ -130,7 +130,22 @@ func TestSalvageOfOnlyCopyAfterPromotion(t *testing.T) {
 		require.NoError(t, err)
 		c.RunFor(repairRoundDuration)
 		require.False(t, voter.GetGroup(0).HasCommittedInTerm())
-		require.True(t, c.RepairSite(west))
+		loss := voter.FindLosses()[0]
+		require.NoError(t, loss.Refusal)
+		// The partner cannot copy the result, so no write may be acknowledged, even after a restart.
+		heal := c.Network.Block([]*Process{voter}, []*Process{layout[topology.SlotLearner]})
+		var checkSalvage func()
+		c.Schedule(5*time.Millisecond, func() { checkSalvage = voter.SalvageShard(loss) })
+		require.Equal(t, command.CodeLeadershipLost, c.runAttempt(c.NewPut(0, 0)))
+		checkSalvage()
+		for range 2 {
+			require.Equal(t, command.CodeNoMajority, c.runAttempt(c.NewPut(0, 0)))
+			require.Equal(t, command.CodeOK, c.runAttempt(c.NewGet(0, 0)))
+			voter.Kill()
+			voter.Start()
+			c.RunFor(repairRoundDuration)
+		}
+		heal()
 		c.checkSalvagedShards(west)
 	})
 }

@@ -102,6 +102,8 @@ func (p *Partition) checkRequest(r *replica, request *command.Request) command.C
 		return command.CodeSecondaryUnavailable
 	case request.Command == nil:
 		return command.CodeOK
+	case r.group.GetConfig().NeedsPartner():
+		return command.CodeNoMajority
 	case r.lacksSpaceFor(request.Command):
 		return command.CodeDiskFull
 	// A shard that has been blocked for the whole window must not use up the node's memory limit.

@@ -95,6 +95,11 @@ func (p *Partition) ProposeSalvage(shard base.ShardID, plan *kv.SalvagePlan) err
 	}
 	r.markDirty()
 	r.group.DemoteLaggingPartner() // It waits for a snapshot, which needs the plan to commit first.
+	if r.group.GetConfig().NeedsPartner() {
+		for index := range r.leadership.writes { // Their entries are about to commit on this disk alone.
+			p.respond(&r.leadership.writes[index].waiter, p.makeFailure(r, command.CodeLeadershipLost))
+		}
+	}
 	return r.group.ProposeNoop(data)
 }
 

@@ -141,6 +141,7 @@ const (
 	flagOutgoingVoter byte = 1 << iota
 	flagSuspended
 	flagLogOnly
+	flagNeedsPartner
 )
 
 func encodeMemberFlags(member Member) (flags byte) {
@@ -152,6 +153,9 @@ func encodeMemberFlags(member Member) (flags byte) {
 	}
 	if member.LogOnly {
 		flags |= flagLogOnly
+	}
+	if member.NeedsPartner {
+		flags |= flagNeedsPartner
 	}
 	return flags
 }
@@ -188,6 +192,7 @@ func ReadConfig(reader *codec.Reader) *Config {
 		config.Members[i].OutgoingVoter = flags&flagOutgoingVoter != 0
 		config.Members[i].Suspended = flags&flagSuspended != 0
 		config.Members[i].LogOnly = flags&flagLogOnly != 0
+		config.Members[i].NeedsPartner = flags&flagNeedsPartner != 0
 	}
 	config.NextSerial = uint32(readBounded(reader, math.MaxUint32))
 	if reader.GetError() != nil || config.Validate() != nil {

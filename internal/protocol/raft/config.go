@@ -23,6 +23,8 @@ type Member struct {
 	Suspended bool
 	// LogOnly marks a member that may have no data; see log_only.go. It can be set only on a new member.
 	LogOnly bool
+	// NeedsPartner marks the voter that DemoteLaggingPartner has left alone. The next change of voters clears it.
+	NeedsPartner bool
 }
 
 // IsLearner reports whether the member belongs to neither voter set.
@@ -156,6 +158,7 @@ func (c *Config) planChange(target *Config) (*Config, error) {
 	planned := target.Clone()
 	for i := range planned.Members {
 		member := &planned.Members[i]
+		member.NeedsPartner = !changesVoters && member.Voter && c.NeedsPartner()
 		serial := member.ID.GetSerial()
 		if c.FindMember(member.ID) == nil && (member.Voter || serial < c.NextSerial || serial >= target.NextSerial) {
 			return nil, fmt.Errorf("%w: new member=%s must be a learner with a serial in [%d, %d)",

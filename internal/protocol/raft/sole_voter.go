@@ -29,8 +29,15 @@ func (g *Group) DemoteLaggingPartner() {
 		}
 	}
 	if demotedCount == 1 {
+		config.FindMember(g.id).NeedsPartner = true
 		g.appendConfig(&config)
 	}
+}
+
+// NeedsPartner reports whether c has one voter because of DemoteLaggingPartner. An entry then commits on one disk, so
+// the host must acknowledge no write.
+func (c *Config) NeedsPartner() bool {
+	return slices.ContainsFunc(c.Members, func(member Member) bool { return member.NeedsPartner })
 }
 
 // isOnlyUsableConfig reports whether no configuration but the leader's latest can elect a leader or commit.
