@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/puvela/twinkv/internal/config"
@@ -125,7 +127,21 @@ func (o Options) describeShape() string {
 
 // WasCreatedWith reports whether Start, given options, would create the same kind of cluster.
 func (c *Cluster) WasCreatedWith(options Options) bool {
-	return options.applyDefaults() == nil && options.describeShape() == c.manifest.Shape
+	var defaults Options
+	if options.applyDefaults() != nil || defaults.applyDefaults() != nil {
+		return false
+	}
+	// The shape of an earlier release lacks the fields that were added since. Those must have their defaults.
+	stored, defaultFields := splitShape(c.manifest.Shape), splitShape(defaults.describeShape())
+	isAdded := func(field string) bool {
+		return !slices.Contains(stored, field) && slices.Contains(defaultFields, field)
+	}
+	return slices.Equal(stored, slices.DeleteFunc(splitShape(options.describeShape()), isAdded))
+}
+
+// splitShape returns the sorted Name:value fields in a result of describeShape.
+func splitShape(shape string) []string {
+	return slices.Sorted(strings.FieldsFuncSeq(shape, func(r rune) bool { return strings.ContainsRune(" {}", r) }))
 }
 
 // planCluster assigns names, IDs and ports.
