@@ -60,23 +60,20 @@ func (p *Process) hasUnreadableRecords(shard base.ShardID, kinds string) bool {
 // runbook. A salvage deletes keys outside the clients' history, so if it returns true, it has made the final checks.
 func (c *Cluster) salvageLostCopies() (hasSalvaged bool) {
 	c.sendFinalRequests()
-	var lostShards []base.ShardID
+	isCopyLost := false
 	c.waitForRecovery(func() bool {
 		for shard := range base.ShardID(c.Options.ShardCount) {
-			if c.lacksIntactCopy(shard) {
-				lostShards = append(lostShards, shard)
-			}
+			isCopyLost = isCopyLost || c.lacksIntactCopy(shard)
 		}
-		return len(lostShards) > 0 || c.IsSettled()
+		return isCopyLost || c.IsSettled()
 	})
-	if len(lostShards) == 0 {
+	if !isCopyLost {
 		return false
 	}
 	c.StopClients()
 	c.RunFor(attemptTimeout)
 	c.CheckHistory(c.Operations)
-	c.PollUntil("a leader", convergenceTimeout, func() bool { return c.FindLeader(lostShards[0]) != nil })
-	if !c.RepairSite(c.FindLeader(lostShards[0]).Spec.Site) {
+	if !c.RepairSite(0, 1) {
 		return false
 	}
 	c.WaitUntilSettled()

@@ -65,22 +65,28 @@ func (p *Process) SalvageShard(loss partition.ShardLoss) (checkSalvage func()) {
 	}
 }
 
-// RepairSite follows the runbook for damaged replicas until site has none. It reports whether that took a salvage.
-func (c *Cluster) RepairSite(site base.SiteID) (hasSalvaged bool) {
+// RepairSite follows the runbook for damaged replicas until sites have none. It reports whether that took a salvage.
+func (c *Cluster) RepairSite(sites ...base.SiteID) (hasSalvaged bool) {
+	var nodes []*Process
+	for _, site := range sites {
+		nodes = append(nodes, c.GetSiteNodes(site)...)
+	}
 	isDamaged := func(p *Process) bool {
 		return p.GetNode() != nil && p.GetNode().IsServing() && p.GetNode().CollectMeasurements().Storage.DamagedReplicaCount > 0
 	}
 	for round := range 12 {
-		for _, p := range c.GetSiteNodes(site) {
+		for _, p := range nodes {
 			p.Storage.State.StartScrub()
 		}
 		c.RunFor(repairRoundDuration)
-		damaged := slices.DeleteFunc(slices.Clone(c.GetSiteNodes(site)), func(p *Process) bool { return !isDamaged(p) })
+		damaged := slices.DeleteFunc(slices.Clone(nodes), func(p *Process) bool { return !isDamaged(p) })
 		if len(damaged) == 0 {
 			return hasSalvaged
 		}
 		if round < 3 {
-			c.RestoreSite(site)
+			for _, site := range sites {
+				c.RestoreSite(site)
+			}
 			continue
 		}
 		c.StopClients()
@@ -100,7 +106,7 @@ func (c *Cluster) RepairSite(site base.SiteID) (hasSalvaged bool) {
 			hasSalvaged = true
 		}
 	}
-	c.Failf("liveness: damaged replicas remain in site=%d", site)
+	c.Failf("liveness: damaged replicas remain in sites=%v", sites)
 	return hasSalvaged
 }
 

@@ -35,6 +35,7 @@ type peer struct {
 	id   base.NodeID
 	site base.SiteID
 	PeerState
+	contact contact
 	// acknowledgedAt is when the peer last acknowledged entries of any shard.
 	acknowledgedAt env.Instant
 	// catchUpAt is when the peer last sent a catch-up frame, or zero.
@@ -51,7 +52,8 @@ func (p *Partition) SetPeer(id base.NodeID, state PeerState) {
 	remote := p.getPeer(id)
 	previous := remote.PeerState
 	remote.PeerState = state
-	if state.Health != previous.Health || !slices.Equal(state.SteadyPeers, previous.SteadyPeers) ||
+	hasContactChanged := remote.contact.updateState(p.now, &state)
+	if hasContactChanged || state.Health != previous.Health || !slices.Equal(state.SteadyPeers, previous.SteadyPeers) ||
 		!slices.Equal(state.Storage.DamagedShards, previous.Storage.DamagedShards) {
 		p.invalidatePlans()
 	}
@@ -202,7 +204,7 @@ func (p *Partition) reachesOtherSite(member raft.Member, config *raft.Config) bo
 		if other.Site == member.Site || p.getHealth(other.ID.GetStore()).Has(membership.Replaced) {
 			continue
 		}
-		if member.ID.GetStore() == p.identity.Store && p.isReachable(other.ID.GetStore()) ||
+		if member.ID.GetStore() == p.identity.Store && p.hasContact(other.ID.GetStore()) ||
 			remote != nil && slices.Contains(remote.SteadyPeers, other.ID.GetNode()) {
 			return true
 		}
