@@ -10,9 +10,11 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/kv"
 	"github.com/puvela/twinkv/internal/storage/offline"
 )
 
@@ -132,35 +134,33 @@ func (c *Cluster) CheckExport(site base.SiteID, lost []LostWrite) {
 			return p.Storage.Log.Clone(), p.Storage.State.Clone(), func() {}, nil
 		}})
 	}
-	exported := map[string]bool{}
-	describe := func(write *command.Write, version base.Version) string {
-		return fmt.Sprintf("%s=%s delete=%t version=%d", write.Key, bytes.TrimSpace(write.Value), write.Delete, version)
-	}
-	summary, err := reconcile.ExportWrites(plan, sources, func(write *reconcile.Write) error {
-		exported[describe(&write.Write, write.Version)] = true
-		return nil
-	})
+	exported, summary := c.collectExport(plan, sources)
 	isDamaged := slices.ContainsFunc(c.GetSiteNodes(site), func(p *Process) bool { return p.isDamaged })
 	// The only copy of an entry may be a record that damageState has hit. The summary must then name its shard.
-	partialShards := map[base.ShardID]bool{}
+	// Such a shard maps to the writes that its intact replicas hold, which are still required.
+	partialShards := map[base.ShardID]map[string]bool{}
 	for _, failure := range summary.Unreadable {
 		var shard base.ShardID
 		if _, err := fmt.Sscanf(failure.Error(), "shard=%d is exported only in part", &shard); err == nil && errors.Is(failure, engine.ErrCorrupt) {
-			partialShards[shard] = true
+			partialShards[shard], _ = c.collectExport(plan, c.dropDamagedSources(sources, shard))
 		}
 	}
-	if err != nil || len(summary.Unreadable) > len(partialShards) && !isDamaged {
-		c.Failf("export the lost writes: %v %+v", err, summary)
+	if len(summary.Unreadable) > len(partialShards) && !isDamaged {
+		c.Failf("export the lost writes: %+v", summary)
 	}
 	checkWrites := func(operation *Operation, result command.Result, isExpected bool) {
 		for i := range operation.Command.Writes {
-			if text := describe(&operation.Command.Writes[i], result.Version); result.Status == command.StatusApplied && exported[text] != isExpected {
+			text := describeExportedWrite(&operation.Command.Writes[i], result.Version)
+			if intact, isPartial := partialShards[operation.Shard]; isExpected && isPartial && !intact[text] {
+				continue
+			}
+			if result.Status == command.StatusApplied && exported[text] != isExpected {
 				c.Failf("the export has %q: %t, expected %t; summary: %+v", text, exported[text], isExpected, summary)
 			}
 		}
 	}
 	for _, write := range lost {
-		if !isDamaged && !partialShards[write.Operation.Shard] && !slices.Contains(summary.CompactedShards, write.Operation.Shard) {
+		if !isDamaged && !slices.Contains(summary.CompactedShards, write.Operation.Shard) {
 			checkWrites(write.Operation, write.Acknowledgment.Result, true)
 			c.counts["exported write"]++
 		}
@@ -172,4 +172,40 @@ func (c *Cluster) CheckExport(site base.SiteID, lost []LostWrite) {
 		}
 	}
 	c.counts["export from a compacted log"] += len(summary.CompactedShards)
+}
+
+func describeExportedWrite(write *command.Write, version base.Version) string {
+	return fmt.Sprintf("%s=%s delete=%t version=%d", write.Key, bytes.TrimSpace(write.Value), write.Delete, version)
+}
+
+// collectExport returns the set of exported writes, in the format of describeExportedWrite.
+func (c *Cluster) collectExport(plan *failoverpb.Plan, sources []offline.Source) (map[string]bool, *reconcile.Summary) {
+	exported := map[string]bool{}
+	summary, err := reconcile.ExportWrites(plan, sources, func(write *reconcile.Write) error {
+		exported[describeExportedWrite(&write.Write, write.Version)] = true
+		return nil
+	})
+	if err != nil {
+		c.Failf("export the lost writes: %v", err)
+	}
+	return exported, summary
+}
+
+// dropDamagedSources returns the sources without unreadable or discarded records of shard, and fails if that is all.
+func (c *Cluster) dropDamagedSources(sources []offline.Source, shard base.ShardID) []offline.Source {
+	intact := slices.DeleteFunc(slices.Clone(sources), func(source offline.Source) bool {
+		nodes := c.GetNodes()
+		p := nodes[slices.IndexFunc(nodes, func(p *Process) bool { return p.String() == source.Name })]
+		store, err := kv.Open(p.Storage.State.CloneIntact(), kv.Options{})
+		if err != nil {
+			c.Failf("open the intact copy of %s: %v", p, err)
+		}
+		state, _ := store.GetShardState(shard)
+		return state.Fault == kv.FaultDiscarded || p.hasUnreadableRecords(shard, "acdnru")
+	})
+	if len(intact) == len(sources) {
+		c.Failf("the export names shard=%d as unreadable, but no replica of it is damaged", shard)
+	}
+	c.counts["partial export"]++
+	return intact
 }
