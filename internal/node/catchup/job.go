@@ -271,6 +271,9 @@ func (p *part) readEntries(store *kv.Store, answer *result, freeSize int, isFirs
 		size += entrySize
 		answer.kind, answer.entries = resultEntries, entries[:i+1]
 	}
+	if p.isArchived && p.sliceSize != 0 && answer.nextEpoch == 0 {
+		p.findNextEpoch(store, answer)
+	}
 	answer.remainingSize = max(answer.remainingSize-int64(size), 0)
 	return size, nil
 }

@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/storage/kv"
 )
 
 const (
@@ -47,4 +48,16 @@ func (t *transfer) getPullableSize() int64 {
 		return t.remainingSize
 	}
 	return min(t.remainingSize, max(t.priority/sliceCount, minSliceSize))
+}
+
+// findNextEpoch adds the epoch of the entry that follows a slice of the archive, if the source can read that entry.
+func (p *part) findNextEpoch(store *kv.Store, answer *result) {
+	index := p.from + base.LogIndex(len(answer.entries))
+	following := p.memoryEntries
+	if len(following) == 0 || following[0].Index != index {
+		_, following, _ = store.ReadArchive(p.shard, index, 1) // The next pull reports an error.
+	}
+	if len(following) > 0 {
+		answer.nextEpoch, answer.nextIndex = following[0].Epoch, index
+	}
 }
