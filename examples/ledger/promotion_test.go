@@ -18,6 +18,7 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/client"
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/dev/devcluster"
 	"github.com/puvela/twinkv/internal/dev/devtest"
 	"github.com/puvela/twinkv/internal/dev/link"
@@ -86,13 +87,15 @@ func (f *fixture) countChainSteps() (totalCount int) {
 	return totalCount
 }
 
-// stopDuringCatchUp kills the primary site once the status shows that most of the backlog is copied.
-func (f *fixture) stopDuringCatchUp() {
+// stopDuringCatchUp kills the primary site once part of the backlog is copied. The first estimates of the backlog vary
+// widely, so it also waits for a complete snapshot that was taken after minTime.
+func (f *fixture) stopDuringCatchUp(minTime time.Time) {
 	var backlogSize uint64
 	_, err := f.cluster.WaitForStatus(f.t.Context(), func(status *twinkvv1.Status) bool {
 		remainingSize := status.CatchUp.GetRemainingBytes()
 		backlogSize = max(backlogSize, remainingSize)
-		return remainingSize < backlogSize**remainingPercent/100 || status.Mode == "sync"
+		complete, _ := base.ParseSnapshot(status.SecondarySnapshot)
+		return remainingSize <= backlogSize**remainingPercent/100 && complete.UnixMilli > minTime.UnixMilli()
 	})
 	require.NoError(f.t, err)
 	require.NoError(f.t, f.cluster.KillProcesses(f.t.Context(), devcluster.SiteEast))
@@ -119,12 +122,12 @@ func TestConsistentPromotionDuringCatchUp(t *testing.T) {
 	_, err := f.cluster.WaitForMode(ctx, "async")
 	require.NoError(t, err)
 	var load chainLoad
-	stopChains := load.startChains(f)
+	stopChains, loadStartedAt := load.startChains(f), time.Now()
 	defer stopChains()
 	time.Sleep(*backlogDuration)
 	backlogCount := load.stepCount.Load()
 	require.NoError(t, f.cluster.HealLink(ctx))
-	f.stopDuringCatchUp()
+	f.stopDuringCatchUp(loadStartedAt.Add(time.Second))
 	stopChains()
 	f.runCommand("dr", "fence", "--confirm-primary-fenced", devcluster.ClusterName, "--no-evidence")
 
