@@ -143,7 +143,9 @@ func (c *Coordinator) chooseProposal(view *clusterView, options PromoteOptions) 
 	} else {
 		names := listNames(survivors)
 		missing := slices.DeleteFunc(slices.Clone(fence.SecondaryNodes), func(name string) bool {
-			return slices.Contains(names, name)
+			// A node that returned after the fence may know of a removal that the others had missed.
+			isMember := slices.ContainsFunc(view.listNodes(), func(node topology.Node) bool { return node.Name == name })
+			return slices.Contains(names, name) || !isMember
 		})
 		if len(missing) > 0 && !options.AllowMissingNodes {
 			return nil, errors.Join(fmt.Errorf("%w: %s; nothing is promoted",
