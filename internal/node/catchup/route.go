@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
@@ -102,14 +103,25 @@ func (p *puller) findInSiteSource(shard base.ShardID, view *ReplicaView) base.No
 			return 0
 		}
 		// The layout's voter never waits: the voter in its configuration may be waiting for it.
-		for _, member := range view.Config.Members {
-			if member.Voter && member.Site == p.self.Site && member.ID.GetNode() != p.self.ID && layout[topology.SlotSecondaryVoter] != p.self.ID {
-				return member.ID.GetNode()
-			}
+		if voter := p.findInSiteVoter(view); voter != 0 && layout[topology.SlotSecondaryVoter] != p.self.ID {
+			return voter
 		}
 	}
 	if layout[topology.SlotLearner] == p.self.ID {
 		return layout[topology.SlotSecondaryVoter]
+	}
+	return 0
+}
+
+// findInSiteVoter returns another node of this site that votes in the replica's configuration, or zero.
+func (p *puller) findInSiteVoter(view *ReplicaView) base.NodeID {
+	if view.Config == nil {
+		return 0
+	}
+	for _, member := range view.Config.Members {
+		if member.Voter && member.Site == p.self.Site && member.ID.GetNode() != p.self.ID {
+			return member.ID.GetNode()
+		}
 	}
 	return 0
 }
@@ -150,7 +162,9 @@ func (p *puller) excludeSource(t *transfer) {
 func (p *puller) refreshTransfer(t *transfer) {
 	t.refreshAt = p.computeRefreshInstant()
 	view, _ := p.host.GetReplica(t.shard)
-	if inSiteSource := p.findInSiteSource(t.shard, &view); t.source.isRemote && inSiteSource != 0 {
+	// The layout's voter waits for nobody, but it too returns to a member that holds its vote.
+	inSiteSource := cmp.Or(p.findInSiteSource(t.shard, &view), p.findInSiteVoter(&view))
+	if t.source.isRemote && inSiteSource != 0 {
 		if node := p.host.GetTopology().FindNode(inSiteSource); node != nil && p.host.IsReachable(node.GetStore()) {
 			t.excludedNodes = t.excludedNodes[:0]
 			p.selectSource(t)
