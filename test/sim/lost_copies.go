@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
@@ -72,7 +74,7 @@ func (c *Cluster) salvageLostCopies() (hasSalvaged bool) {
 	}
 	c.StopClients()
 	c.RunFor(attemptTimeout)
-	c.CheckHistory(c.Operations)
+	c.CheckHistory(slices.Concat(c.Operations, c.deriveUnknownOutcomes()))
 	if !c.RepairSite(0, 1) {
 		return false
 	}
@@ -80,4 +82,43 @@ func (c *Cluster) salvageLostCopies() (hasSalvaged bool) {
 	c.checkSalvagedShards(c.findPrimarySite())
 	c.CheckReplicas()
 	return true
+}
+
+// deriveUnknownOutcomes returns a completed copy of each committed write that has no response. Its result follows
+// from the order of the log, because a shard that cannot apply entries answers no retry.
+func (c *Cluster) deriveUnknownOutcomes() (completed []*Operation) {
+	var committed []*Attempt
+	for _, operation := range c.Operations {
+		for _, attempt := range operation.Attempts {
+			if entry := attempt.Entry; entry.Index != 0 {
+				record := c.getCommitRecord(operation.Shard, entry.Term)
+				if entry.Index <= record.index && record.terms[entry.Index] == entry.Term {
+					committed = append(committed, attempt)
+				}
+			}
+		}
+	}
+	slices.SortStableFunc(committed, func(a, b *Attempt) int { return cmp.Compare(a.Entry.Index, b.Entry.Index) })
+	models, isApplied := map[base.ShardID]shardModel{}, map[*Operation]bool{}
+	for _, attempt := range committed {
+		operation := attempt.Operation
+		if isApplied[operation] {
+			continue
+		}
+		isApplied[operation] = true
+		model := models[operation.Shard]
+		result := command.Result{Status: command.StatusApplied, Version: base.ComputeVersion(attempt.Entry.Term, attempt.Entry.Index)}
+		for index, condition := range slices.Backward(operation.Command.Conditions) {
+			if version := model.versions[getKeyIndex(condition.Key)]; version != condition.Version {
+				result = command.Result{Status: command.StatusConditionFailed, FailedCondition: index, Version: version}
+			}
+		}
+		_, models[operation.Shard] = model.applyWrite(operation.Command, result)
+		if operation.IsOutcomeUnknown() {
+			derived := *operation
+			derived.Response, derived.EndedAt = &command.Response{Result: result}, c.now
+			completed = append(completed, &derived)
+		}
+	}
+	return completed
 }

@@ -192,3 +192,52 @@ func TestStopTimeIsAcceptedBeforeControllerVotersMove(t *testing.T) {
 		c.Converge()
 	})
 }
+
+// Only a node that missed the fence knows that another one, which took part in it, was removed.
+func TestPromotionExpectsNoRemovedNode(t *testing.T) {
+	t.Parallel()
+	runScenario(t, Options{Seed: 1, ShardCount: 1}, func(c *Cluster) {
+		c.WaitUntilSettled()
+		s, l := c.GetLayout(0)[topology.SlotSecondaryVoter], c.GetLayout(0)[topology.SlotLearner]
+		removed := c.findSpareSecondary(s, l)
+		removed.Kill()
+		c.RunFor(2 * time.Second)
+		s.Kill()
+		c.Network.Filter = func(frame *Frame) bool { return frame.To != s && frame.To != removed }
+		c.RunAdmin(&twinkvv1.RemoveNodeRequest{Name: removed.Spec.Name})
+		c.RunFor(500 * time.Millisecond)
+		c.DestroySite(east)
+		l.Kill()
+		c.Network.Filter = nil
+		makeGroupStart([]*Process{s, removed})()
+		_, err := c.NewCoordinator(nil).FencePrimary(noEvidence)
+		require.NoError(t, err)
+		l.Start()
+		c.Promote(noEvidence)
+	})
+}
+
+// S is the layout's voter, but L holds the vote. L answers no pull for a while, so S starts to cross the slow link.
+func TestLayoutVoterReturnsToInSiteSource(t *testing.T) {
+	t.Parallel()
+	options := Options{Seed: 1, NodeCount: 2, ShardCount: 1, CheckpointSize: 256 << 10, Settings: topology.MakeDefaultSettings()}
+	options.Settings.LinkBitsPerSecond = 1e6
+	runScenario(t, options, func(c *Cluster) {
+		c.WaitUntilSettled()
+		s, l := c.GetLayout(0)[topology.SlotSecondaryVoter], c.GetLayout(0)[topology.SlotLearner]
+		s.Kill()
+		c.RunFor(2 * time.Second)
+		c.writeBulkKeys(0, 1000, bulkValueSize)
+		hasCrossed := false
+		c.Network.Filter = func(frame *Frame) bool {
+			if frame.From != s || frame.Header.Kind != wire.KindCatchUp {
+				return true
+			}
+			hasCrossed = hasCrossed || frame.To != l
+			return hasCrossed
+		}
+		s.Start()
+		c.WaitUntil("a pull across the link", time.Minute, func() bool { return hasCrossed })
+		c.PollUntil("the catch-up", 20*time.Second, c.IsSettled)
+	})
+}

@@ -1,5 +1,11 @@
 package sim
 
+import (
+	"slices"
+
+	"github.com/puvela/twinkv/internal/storage/watermark"
+)
+
 // RestoreDiskWithoutReboot is RestoreDisk on a host that keeps its memory.
 func (p *Process) RestoreDiskWithoutReboot(backup Backup) {
 	record := p.watermark
@@ -41,5 +47,28 @@ func (p *Process) CloneDisk() (returnToOriginal func()) {
 	return func() {
 		p.RestoreDisk(original)
 		p.watermark = record // It agrees with the original, and proves nothing about the copy's writes.
+		p.scheduleRebootWithoutWitness(record)
 	}
+}
+
+// scheduleRebootWithoutWitness reboots the original's host if a disaster takes every witness of the copy's writes.
+// With the watermark, no input would then distinguish the return from an ordinary restart.
+func (p *Process) scheduleRebootWithoutWitness(record *watermark.Record) {
+	c, store := p.cluster, p.store
+	c.Schedule(pollInterval, func() {
+		if store == nil || p.store != store || p.watermark != record {
+			return
+		}
+		witnesses := c.SelectProcesses(func(other *Process) bool {
+			return store.witnessRuns[other.run] || store.witnessDisks[other.store]
+		})
+		isHeldDown := func(other *Process) bool { return other.isHeldDown }
+		isSiteDestroyed := len(slices.DeleteFunc(c.GetSite(p.Spec.Site.GetOther()), isHeldDown)) == 0
+		if !isSiteDestroyed || len(slices.DeleteFunc(witnesses, isHeldDown)) > 0 {
+			p.scheduleRebootWithoutWitness(record)
+			return
+		}
+		p.CutPower()
+		p.Start()
+	})
 }

@@ -1,0 +1,48 @@
+# What the sweeps of new seeds found
+
+About one seed in 1,000 failed. Each cause below has a scripted test, most of them in `test/sim/sweep_regression_test.go`.
+
+## The layout is not the membership
+
+An empty directory was admitted although a shard needed its earlier disk (I11). A repair had already removed the node from the layout, so only a
+follower's survey answer protected it. The survey's ID changed when another waiting node stopped, and for one report interval no answer counted.
+
+| Option | Result |
+|---|---|
+| Wait until every running node has answered | Fails if the shard's replicas are down |
+| Also wait for the nodes of each layout | Fails once repairs have replaced those too |
+| Require a leader's answer for every shard | Chosen. A new disk now waits while any shard is unavailable |
+
+A node that has quarantined its store keeps the old rule, because its earlier disk is gone in any case.
+
+## A rollback past the creation of a replica
+
+A disk was verified when no replica compared its log, which is trivially true of a replica that the rollback erased. No seed showed it, but a script
+produced `no-data-loss` with such a disk counted as current. Starting a log comparison for each new replica would have raised terms and deposed leaders. Delaying only
+the verification changes no vote. It relies on the layout, so it misses a replica that was created and unassigned within the 2 s between two witnesses.
+
+## Old disks forget any number of states
+
+With a secondary site restored from copies that were four outages old, the report ended at state 5 and the new generation started at 8, but 13 had been
+used. Listing 100 further IDs would cost 2 million numbers at 20,000 shards and still be a guess, so the report has a flag instead. The new generation
+skips 99 IDs, so that amendments can name the forgotten ones. Beyond 33 forgotten outages, only the generation tells the IDs apart.
+
+The same script found that the returning controllers' witnesses made all three promoted controllers discard their disks. Those witnesses now end with
+their generation, as those of storage nodes did.
+
+## Liveness
+
+- A delta exchange for a shard of one chunk closed its snapshot after the first answer. Under writes it started again for ever.
+- A switchover waited for the shards of a removed node, and the repair waited for the switchover.
+- When the other site refused connections, a leader lost contact before its successor's last heartbeat had expired, and handed over. With async
+  blocked the successor served no reads: 16 of 30 simulated site kills, and none of 60 afterwards. A leader that really fails while async is blocked
+  still takes its shard's reads with it.
+- The successor of a replaced voter displaced the log-only voter instead of joining it, which left two voters during a link outage.
+- The layout's voter never returned to a source in its own site that had timed out once.
+
+## Faults that the harness must not ask to be masked
+
+- Two damaged replicas, and two intact ones behind the trimmed log. The same record may be unreadable in both, so no repair exists. The harness checks
+  that condition on the disks, and then follows the salvage runbook. Merging two replicas with different damage would save some of these cases; it is not built.
+- A copy of a directory runs on another host, every witness of it burns, and the original returns with its watermark. No input differs from that of a
+  restart. The harness reboots the host in that case.
