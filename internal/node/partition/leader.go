@@ -42,8 +42,8 @@ type leadership struct {
 	transferAt env.Instant
 	// quorumLostAt is since when the leader reaches some voters but no majority, or zero.
 	quorumLostAt env.Instant
-	// settledConfig and settledVersion are the inputs for which the shard last matched its layout,
-	// or had a third voter and nothing to do.
+	// settledConfig and settledVersion are the inputs for which the plan was last empty, and stays so whatever the
+	// members acknowledge. The shard need not match its layout: a degraded node keeps it from that for a long time.
 	settledConfig  *raft.Config
 	settledVersion uint32
 	// deferredVersion is the planVersion at which the last plan had a step that was not urgent and had to wait, or zero.
@@ -168,7 +168,9 @@ func (r *replica) reconcileMembership() bool {
 	r.setStatus(statusUnsettled, !isSettled)
 	r.setStatus(statusThirdVoter, membership.HasThirdVoter(view))
 	if step.IsEmpty() {
-		if (isSettled || l.status.has(statusThirdVoter) && !l.needsHost) && areReachableMembersCurrent(view) {
+		// The choice of a host for a third voter has inputs that planVersion does not cover.
+		mayNeedHost := l.needsHost || view.HasBareMajority && !l.status.has(statusThirdVoter)
+		if (isSettled || !mayNeedHost) && areReachableMembersCurrent(view) {
 			l.settledConfig, l.settledVersion = r.group.GetConfig(), p.planVersion
 		}
 		return false // The step that is possible next follows a message or a change of planVersion.
