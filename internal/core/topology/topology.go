@@ -3,8 +3,7 @@ package topology
 
 import (
 	"bytes"
-	"cmp"
-	"slices"
+	"sort"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -88,10 +87,9 @@ type Topology struct {
 
 // FindNode returns the node with the given ID, or nil.
 func (t *Topology) FindNode(id base.NodeID) *Node {
-	index, found := slices.BinarySearchFunc(t.Nodes, id, func(node Node, id base.NodeID) int {
-		return cmp.Compare(node.ID, id)
-	})
-	if !found {
+	// slices.BinarySearchFunc would copy a Node for each comparison, and a leader's tick calls this for each member.
+	index := sort.Search(len(t.Nodes), func(index int) bool { return t.Nodes[index].ID >= id })
+	if index == len(t.Nodes) || t.Nodes[index].ID != id {
 		return nil
 	}
 	return &t.Nodes[index]

@@ -40,6 +40,10 @@ func (r *replica) isReplaced(id base.ReplicaID) bool {
 }
 
 func (r *replica) setLag(lag shardLag) {
+	if r.leadership.lag == lag {
+		return
+	}
+	r.leadership.lag = lag
 	p := r.partition
 	p.lags = append(p.lags, make([]shardLag, max(int(r.shard)+1-len(p.lags), 0))...)
 	p.statistics.lagEntryCount += lag.entryCount - p.lags[r.shard].entryCount

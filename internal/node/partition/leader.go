@@ -54,6 +54,8 @@ type leadership struct {
 	// recoveredStateID is the last sync-recover state whose marker is in both sites.
 	recoveredStateID base.StateID
 	status           statusSet
+	// lag equals the shard's entry of replicaTable.lags, so that an unchanged one costs no cache miss.
+	lag shardLag
 }
 
 // visitLeader runs a leader's timers, and reports whether it still has any.

@@ -33,7 +33,7 @@ func handleInputs[T any](p *Partition, inputs []T, findReplica func(*T) *replica
 	}
 }
 
-// prefetchReplicas has one loop for each level of pointers.
+// prefetchReplicas has one loop for each level of pointers. Each loads one field of every cache line that an input uses.
 func prefetchReplicas(replicas []*replica) (sum uint64) {
 	for _, r := range replicas {
 		sum += uint64(r.timerAt) + r.group.PrefetchState()
@@ -41,7 +41,7 @@ func prefetchReplicas(replicas []*replica) (sum uint64) {
 	for _, r := range replicas {
 		sum += r.group.PrefetchReferences()
 		if l := r.leadership; l != nil {
-			sum += uint64(l.term) + uint64(l.retriedAt) + uint64(l.status)
+			sum += uint64(l.term) + uint64(len(l.unconfirmedReads)+len(l.singleSiteReads)) + uint64(l.retriedAt) + uint64(l.status)
 		}
 	}
 	for _, r := range replicas {

@@ -168,8 +168,22 @@ func (h epochHost) SendMessage(to base.NodeID, data []byte) {
 
 // IterateLeaders implements epoch.Host.
 func (h epochHost) IterateLeaders(yield func(*epoch.Replica) bool) {
-	if h.leaderCount > 0 {
-		h.iterateReplicas(func(r *replica) bool { return r.leadership == nil || yield(&r.epochs) })
+	if h.leaderCount == 0 {
+		return
+	}
+	for group := range slices.Chunk(h.replicas, prefetchCount) {
+		leaders := make([]*replica, 0, prefetchCount)
+		for _, r := range group {
+			if r != nil && r.leadership != nil {
+				leaders = append(leaders, r)
+			}
+		}
+		h.prefetchSum += prefetchReplicas(leaders)
+		for _, r := range leaders {
+			if !yield(&r.epochs) {
+				return
+			}
+		}
 	}
 }
 

@@ -12,6 +12,9 @@ import (
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
+// prefetchCount is the number of Raft groups whose cache misses overlap.
+const prefetchCount = 32
+
 // leaderState is the node's part in a round for the shards that it leads.
 type leaderState struct {
 	// polled are the leaderships at the last poll, until a round takes them.
@@ -29,11 +32,13 @@ type leaderState struct {
 // leadership is a shard that the node has led in one term since before the round began.
 type leadership struct {
 	replica *Replica
-	term    base.Term
-	// config is the latest configuration when the claims were sent. Bit i of supporters stands for its member i.
-	config      *raft.Config
-	supporters  uint16
-	isConfirmed bool
+	// group is replica.Group, which saves a cache miss.
+	group *raft.Group
+	term  base.Term
+	// config is the latest configuration when the claims were sent. Bit i of each set stands for its member i.
+	config                      *raft.Config
+	supporters, completeMembers uint16
+	isConfirmed                 bool
 }
 
 type round struct {
@@ -44,6 +49,8 @@ type round struct {
 	members        []*memberNode
 	confirmedCount int
 	closureCount   int
+	// prefetchSum has no meaning. It keeps the loads of iterateLeaderships.
+	prefetchSum uint64
 }
 
 // memberNode holds the claims that one node gets in a round, which may be this node.
@@ -75,7 +82,7 @@ func (m *Machine) handlePoll(from base.NodeID, poll *message) {
 	for replica := range m.host.IterateLeaders {
 		// Until a leader has committed in its term, a successor can still commit older entries that its log lacks.
 		if replica.Group.HasCommittedInTerm() && replica.Group.HasReachableQuorum() {
-			l.polled = append(l.polled, leadership{replica: replica, term: replica.Group.GetTerm()})
+			l.polled = append(l.polled, leadership{replica: replica, group: replica.Group, term: replica.Group.GetTerm()})
 		}
 	}
 	m.sendMessage(from, message{kind: kindLeaders, id: poll.id, epoch: m.epoch, count: uint32(len(l.polled))})
@@ -113,7 +120,7 @@ func (m *Machine) handleRelease(from base.NodeID, release *message) {
 }
 
 func (l *leadership) isCurrent() bool {
-	return l.replica.Group.GetRole() == raft.RoleLeader && l.replica.Group.GetTerm() == l.term
+	return l.group.GetRole() == raft.RoleLeader && l.group.GetTerm() == l.term
 }
 
 func (r *round) findMember(id base.NodeID) *memberNode {
@@ -123,15 +130,33 @@ func (r *round) findMember(id base.NodeID) *memberNode {
 	return nil
 }
 
-func (r *round) buildClaims() {
+// iterateLeaderships loads the Raft groups of several leaderships before it yields them, so that their cache misses
+// overlap. Writes wait while the node's thread visits them.
+func (r *round) iterateLeaderships(yield func(int, *leadership) bool) {
 	for index := range r.leaderships {
-		led := &r.leaderships[index]
+		if index%prefetchCount == 0 {
+			next := r.leaderships[index:min(index+prefetchCount, len(r.leaderships))]
+			for i := range next {
+				r.prefetchSum += next[i].group.PrefetchState()
+			}
+			for i := range next {
+				r.prefetchSum += next[i].group.PrefetchReferences()
+			}
+		}
+		if !yield(index, &r.leaderships[index]) {
+			return
+		}
+	}
+}
+
+func (r *round) buildClaims() {
+	for index, led := range r.iterateLeaderships {
 		if !led.isCurrent() {
 			continue
 		}
 		// A later configuration then has the epoch too, so a leader that is elected under it finds the epoch in its log.
-		led.replica.Group.RaiseEpoch(r.epoch)
-		led.config = led.replica.Group.GetConfig()
+		led.group.RaiseEpoch(r.epoch)
+		led.config = led.group.GetConfig()
 		for memberIndex := range led.config.Members {
 			id := led.config.Members[memberIndex].ID
 			member := r.findMember(id.GetNode())
@@ -218,11 +243,14 @@ func (m *Machine) advanceLeader() env.Instant {
 
 // sendClosures reports whether the round needs no further kindClosure: all members are complete, or the next round is near.
 func (m *Machine) sendClosures(r *round) (isFinished bool) {
+	for _, led := range r.iterateLeaderships {
+		led.completeMembers = led.findCompleteMembers(r.epoch)
+	}
 	isFinished = true
 	for _, member := range r.members {
 		var incomplete Bitmap
 		for index, position := range member.positions {
-			if !r.leaderships[position.leadership].isCompleteOn(int(position.member), r.epoch) {
+			if r.leaderships[position.leadership].completeMembers&(1<<position.member) == 0 {
 				incomplete.Add(index)
 			}
 		}
@@ -233,13 +261,18 @@ func (m *Machine) sendClosures(r *round) (isFinished bool) {
 	return isFinished || r.closureCount+1 >= int(timing.SnapshotInterval/timing.ClosureDelay)
 }
 
-// isCompleteOn reports whether a member durably holds every entry below epoch that can commit. Those entries must be
-// committed, or one successor could overwrite them on the member and the next one commit them.
-func (l *leadership) isCompleteOn(memberIndex int, epoch base.Epoch) bool {
+// findCompleteMembers returns the members that durably hold every entry below epoch that can commit. Those entries must be
+// committed, or one successor could overwrite them on a member and the next one commit them.
+func (l *leadership) findCompleteMembers(epoch base.Epoch) (members uint16) {
 	if !l.isConfirmed || !l.isCurrent() {
-		return false
+		return 0
 	}
-	group := l.replica.Group
-	progress, _ := group.GetProgress(l.config.Members[memberIndex].ID)
-	return group.FindEpochBoundary(epoch) <= min(progress.Match, group.GetCommitIndex())
+	boundary := l.group.FindEpochBoundary(epoch)
+	for index := range l.config.Members {
+		progress, _ := l.group.GetProgress(l.config.Members[index].ID)
+		if boundary <= min(progress.Match, l.group.GetCommitIndex()) {
+			members |= 1 << index
+		}
+	}
+	return members
 }
