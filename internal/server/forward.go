@@ -26,11 +26,10 @@ type forwarder struct {
 
 func newForwarder(self topology.Node, tlsSource security.ConfigSource, backend Backend, streams *stream.Server) *forwarder {
 	f := &forwarder{backend: backend}
-	dialer := dial.NewPacedDialer(self, tlsSource)
 	f.router = router.New(router.Options{
 		Environment: streamdriver.New(func(ctx context.Context, target topology.Node) (net.Conn, error) {
 			if target.ID != self.ID {
-				return dialer.OpenStream(ctx, target)
+				return dial.OpenStream(ctx, &self, target, tlsSource)
 			}
 			clientEnd, serverEnd := net.Pipe()
 			streams.AddConnection(serverEnd)

@@ -5,21 +5,12 @@ import (
 	"fmt"
 	"net"
 
-	"golang.org/x/time/rate"
-
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/net/security"
 )
 
 // OpenStream connects to the stream address of target. self is nil for a client that is not a server.
 func OpenStream(ctx context.Context, self *topology.Node, target topology.Node, source security.ConfigSource) (net.Conn, error) {
-	return openStream(ctx, self, target, source, nil)
-}
-
-// openStream waits for limiter, if that is set, between the TCP connect and the handshake.
-func openStream(
-	ctx context.Context, self *topology.Node, target topology.Node, source security.ConfigSource, limiter *rate.Limiter,
-) (net.Conn, error) {
 	address := SelectAddress(self, &target, target.Addresses.Stream, target.Addresses.CrossSiteStream)
 	conn, err := ConnectTCP(ctx, address)
 	if err != nil {
@@ -31,11 +22,6 @@ func openStream(
 	}
 	var stream net.Conn = conn
 	err = RunHandshake(ctx, conn, HandshakeTimeout, func() (err error) {
-		if limiter != nil {
-			if err := limiter.Wait(ctx); err != nil {
-				return err
-			}
-		}
 		blocking, err := NewSocket(conn)
 		if err != nil {
 			return err

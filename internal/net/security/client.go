@@ -26,6 +26,9 @@ func (c *Credentials) GetConfigSource() ConfigSource {
 func (source ConfigSource) MakeConfig(address string) *tls.Config {
 	tlsConfig := source().Clone()
 	tlsConfig.ServerName, _, _ = net.SplitHostPort(address)
+	if sessions := tlsConfig.ClientSessionCache; sessions != nil {
+		tlsConfig.ClientSessionCache = addressSessionCache{sessions, address}
+	}
 	return tlsConfig
 }
 

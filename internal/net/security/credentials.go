@@ -43,6 +43,7 @@ type material struct {
 	roots       *x509.CertPool
 	certificate tls.Certificate
 	identity    Identity
+	resumption  resumptionState
 }
 
 // Credentials are an identity and the authorities that it trusts. They follow changes of their files,
@@ -50,7 +51,7 @@ type material struct {
 type Credentials struct {
 	files  Files
 	logger *slog.Logger
-	// check, if set, is a further condition on the certificate.
+	// check is a further condition on the certificate of a server. It is nil in a client.
 	check func(*material) error
 
 	mutex     sync.Mutex // Guards the fields below.
@@ -109,6 +110,7 @@ func (c *Credentials) reloadFiles() (err error) {
 	if c.current != nil {
 		c.logger.Info("reloaded the TLS files", "certificate", c.files.Certificate, "expires_at", loaded.certificate.Leaf.NotAfter)
 	}
+	loaded.resumption = newResumptionState(c.check != nil)
 	c.current = loaded
 	return nil
 }
@@ -161,5 +163,6 @@ func (m *material) makeConfig() *tls.Config {
 		Certificates:                []tls.Certificate{m.certificate},
 		RootCAs:                     m.roots,
 		DynamicRecordSizingDisabled: true,
+		ClientSessionCache:          m.resumption.sessions,
 	}
 }

@@ -18,7 +18,8 @@ func (c *Credentials) prepareServer(conn net.Conn) (net.Conn, *tls.Config) {
 	current := c.getMaterial()
 	config := current.makeConfig()
 	config.ClientAuth, config.ClientCAs = tls.RequireAndVerifyClientCert, current.roots
-	config.SessionTicketsDisabled = true
+	config.WrapSession = current.resumption.ticketKeys.EncryptTicket
+	config.UnwrapSession = current.resumption.ticketKeys.DecryptTicket
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		identity, err := Caller{&state}.getIdentity()
 		if err != nil {
