@@ -23,6 +23,8 @@ const (
 	maxHeaderSize      = 32 << 10
 	healthPollInterval = 250 * time.Millisecond
 	keepaliveInterval  = 30 * time.Second
+	// callWorkerCount goroutines keep their stacks between calls. Each further concurrent call starts a goroutine.
+	callWorkerCount = 512
 )
 
 func (f *frontend) newGRPCServer() *grpc.Server {
@@ -32,6 +34,7 @@ func (f *frontend) newGRPCServer() *grpc.Server {
 		grpc.MaxRecvMsgSize(maxMessageSize),
 		grpc.MaxHeaderListSize(maxHeaderSize),
 		grpc.MaxConcurrentStreams(maxCallCountPerConnection),
+		grpc.NumStreamWorkers(callWorkerCount),
 		grpc.ConnectionTimeout(transferTimeout),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval, Timeout: transferTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),

@@ -112,10 +112,13 @@ type callMeter struct {
 
 // meteredCall is in the context of every call, under meteredCallKey.
 type meteredCall struct {
+	meter      *callMeter
 	connection *meteredConnection
 	// receiveTimer cancels a call whose request does not arrive.
 	receiveTimer *time.Timer
 	received     atomic.Bool
+	// stopCleanup returns true if it has prevented the releaseCall that follows the end of the context.
+	stopCleanup func() bool
 }
 
 type meteredCallKey struct{}
@@ -132,13 +135,23 @@ func (m *callMeter) admitCall(ctx context.Context, info *tap.Info) (context.Cont
 		return nil, convertToStatus(newRefusal(client.CodeOverloaded, "the node is running maxCallCount=%d calls", maxCallCount))
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	call := &meteredCall{connection: caller.Addr.(meteredAddress).connection, receiveTimer: time.AfterFunc(transferTimeout, cancel)}
+	call := &meteredCall{meter: m, connection: caller.Addr.(meteredAddress).connection, receiveTimer: time.AfterFunc(transferTimeout, cancel)}
 	call.connection.adjustUsage(1, 0, 0)
-	context.AfterFunc(ctx, func() {
-		call.finishReceiving(0)
-		m.callCount.Add(-1)
-	})
+	call.stopCleanup = context.AfterFunc(ctx, call.releaseCall)
 	return context.WithValue(ctx, meteredCallKey{}, call), nil
+}
+
+// releaseCall runs once for each admitted call.
+func (c *meteredCall) releaseCall() {
+	c.finishReceiving(0)
+	c.meter.callCount.Add(-1)
+}
+
+// finishCall saves the goroutine that would release the call once its context ends.
+func (c *meteredCall) finishCall() {
+	if c.stopCleanup() {
+		c.releaseCall()
+	}
 }
 
 func (c *meteredCall) finishReceiving(size int) {
@@ -152,6 +165,7 @@ func (c *meteredCall) finishReceiving(size int) {
 // results are sent regardless, and only its values are dropped.
 func meterUnaryCall(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
 	call := ctx.Value(meteredCallKey{}).(*meteredCall)
+	defer call.finishCall()
 	call.finishReceiving(proto.Size(request.(proto.Message)))
 	response, err := handler(ctx, request)
 	if err != nil {

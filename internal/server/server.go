@@ -9,7 +9,6 @@ package server
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
@@ -105,14 +104,6 @@ func (s *Server) registerServices(grpcServer *grpc.Server) {
 	if s.options.RegisterServices != nil {
 		s.options.RegisterServices(grpcServer)
 	}
-}
-
-func listenTCP(name, address string, limiter *connlimit.Limiter) (net.Listener, error) {
-	listener, err := net.Listen("tcp", address)
-	if err != nil {
-		return nil, fmt.Errorf("listen on %s: %w", name, err)
-	}
-	return limiter.WrapListener(listener), nil
 }
 
 // GetAddresses returns the addresses that the listeners are bound to.
