@@ -19,7 +19,7 @@ import (
 
 var discardLogger = slog.New(slog.DiscardHandler)
 
-func createCluster(t *testing.T) (*config.Cluster, *ca.Authority) {
+func createCluster(t testing.TB) (*config.Cluster, *ca.Authority) {
 	cluster := &config.Cluster{
 		Name: "test", Security: config.Security{CertificateDirectory: t.TempDir()},
 		Nodes: []config.Node{{Node: topology.Node{Name: "east-1", Addresses: topology.Addresses{Peer: "127.0.0.1:1", HTTP: "localhost:2"}}}},

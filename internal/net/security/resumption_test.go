@@ -16,7 +16,7 @@ import (
 )
 
 // startNameServer answers each connection with the name in the caller's certificate.
-func startNameServer(t *testing.T, server *security.Credentials) (address string) {
+func startNameServer(t testing.TB, server *security.Credentials) (address string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	listener = server.WrapListener(listener)
@@ -33,7 +33,7 @@ func startNameServer(t *testing.T, server *security.Credentials) (address string
 }
 
 // fetchCallerName returns an empty name if the handshake fails.
-func fetchCallerName(t *testing.T, source security.ConfigSource, address string) (name string, isResumed bool) {
+func fetchCallerName(t testing.TB, source security.ConfigSource, address string) (name string, isResumed bool) {
 	socket, err := net.Dial("tcp", address)
 	require.NoError(t, err)
 	conn := source.NewClientConn(socket, address)
@@ -86,6 +86,26 @@ func TestSessionResumesUntilCertificateIsInvalid(t *testing.T) {
 			}
 			name, _ := fetchCallerName(t, source, address)
 			require.Empty(t, name)
+		})
+	}
+}
+
+// BenchmarkHandshake times both sides of a connection. Run it with -cpu 1.
+func BenchmarkHandshake(b *testing.B) {
+	cluster, _ := createCluster(b)
+	server, err := ca.LoadNode(cluster, &cluster.Nodes[0], discardLogger)
+	require.NoError(b, err)
+	address := startNameServer(b, server)
+	for _, kind := range []string{"full", "resumed"} {
+		tlsConfig := server.GetConfigSource()()
+		if kind == "full" {
+			tlsConfig.ClientSessionCache = nil
+		}
+		b.Run(kind, func(b *testing.B) {
+			for b.Loop() {
+				name, _ := fetchCallerName(b, func() *tls.Config { return tlsConfig }, address)
+				require.Equal(b, "east-1", name)
+			}
 		})
 	}
 }
