@@ -21,13 +21,14 @@ type DialFunc func(ctx context.Context, target topology.Node) (net.Conn, error)
 // Driver is the router.Environment of one Router.
 type Driver struct {
 	stateReporter
+	dial       DialFunc
 	start      time.Time
 	goroutines sync.WaitGroup
 }
 
 // New returns a Driver whose clock starts at zero.
 func New(dial DialFunc) *Driver {
-	return &Driver{stateReporter: stateReporter{dial: dial, deliveries: map[*reportDelivery]struct{}{}}, start: time.Now()}
+	return &Driver{stateReporter: stateReporter{dial: dial, deliveries: map[*reportDelivery]struct{}{}}, dial: dial, start: time.Now()}
 }
 
 // GetTime implements router.Environment.
