@@ -199,6 +199,9 @@ func (s *server) finishJob(owner *peer) {
 			if len(answer.entries) > 0 || finished.isPipelined {
 				owner.nextIndexes[finished.shard] = finished.from + base.LogIndex(len(answer.entries))
 			}
+		// The snapshot is unreadable, and stays so after a repair. A pull that resumed it would report new damage.
+		case answer.kind == resultAbsent:
+			s.closeSession(finished.session)
 		// The next step of a delta exchange needs the same snapshot, which a shard under writes cannot open again.
 		case finished.isSessionNew && (answer.chunk == nil || answer.chunk.isLast && finished.delta == nil):
 			s.closeSession(finished.session)
