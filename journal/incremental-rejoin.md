@@ -60,6 +60,21 @@ of the changes are dropped writes, and updates of hot accounts coalesce, which e
 The last two rows miss the target of 1.3. Each shard has a fixed cost of about 1.7 KB: 0.45 KB of catch-up traffic, and 1.3 KB on the other lanes, which carry
 its membership changes and recovery marker. By extrapolation, 20,000 shards meet the target from about 90 MB of changes, which is 2 s of the peak load.
 
+## The fixed cost of a shard
+
+A simulated rejoin of 1,000 shards sent, for each shard, 1,140 bytes of Raft frames, 500 of catch-up, 260 of control messages and 130 of heartbeats. The guess had been
+retries, and a traced shard had none: its 25 messages add two learners, move the vote and commit the marker. Merging steps would save a few of them, and change safety rules.
+But all shards send nearly the same bytes at the same time, so frames that cross the link outside sync mode, and hold no write, are now compressed with zstd.
+
+At 20,000 shards, one run each. The second row's first figure is that of the table above.
+
+| Changes | Link bytes before | After | Ratio before and after |
+|---|---|---|---|
+| 2.9 MB | 34.1 MB | 15.7 MB | 11.6, 5.4 |
+| 26.4 MB | 56.5 MB | 38.8 MB | 2.14, 1.47 |
+
+The fixed cost is now about 0.65 KB, and the target of 1.3 is still missed at 26 MB. By extrapolation it is met from about 40 MB of changes. Catch-up alone has a ratio of 1.23.
+
 ## What went wrong
 
 - **Learners crossed the link too.** In one run, 192 of 256 shards crossed twice. A leader creates the learner before its node has the layout or a heartbeat

@@ -60,3 +60,26 @@ run each. And a shard with a third voter never matches its layout, so every writ
 A run on 60 machines showed two leadership moves that only hurt. When the link returned, leaders handed over to a partner that had seen it first; that rule no longer
 applies in async mode. A returning node got leaderships while it still pulled its backlog, with stalls of 2 s; it now gets them afterwards. These causes are inferred from
 the timeline, and the run has not been repeated.
+
+## Slow nodes
+
+A second run on 60 machines had slow nodes. The causes below come from its logs, and simulation tests reproduce them. That run has not been repeated.
+
+**Protection took 16.5 s**, with a plateau at 1,566 shards. Three nodes declared themselves slow 7 to 8 s after the cut, during the steps, and handed over. The 5 s timer
+belonged to a leadership, so each successor waited again, and first removed the learner that its predecessor had added. The timer now starts when the voter was last
+heard. The first suspects, the two machines that were slow later, were not marked slow at that time. Treating a log-only learner as proof of an expired timer was rejected: a
+new leader would undo a withdrawal. So a handover still restarts the timer if the missing voter keeps echoing heartbeats.
+
+Reading found three more waits. The steps took 4.9 s at 1,334 leaders and 3.2 s at 667; their pace is now proportional. A degraded node was never a host, even if it was the
+only one. A transfer that waited for its target's backlog blocked the addition of the voter; the addition now comes first.
+
+**A restart stalled writes for 1.7 s.** The partner led both nodes' shards and had declared itself slow. Its handover was urgent, which bypassed the pacing and the wait for
+the backlog, so up to 1,334 leaderships could move 0.4 s after the restart. Third voters were not being withdrawn. A slow leader still commits, so its handover is now paced,
+and needs a successor that has been healthy for 5 s and pulls nothing. Only requests and notices show that: with responses too, a slow node that pulls would never hand over.
+
+## A lost write, found by review
+
+The review is model-labelled. The partner stops acknowledging but is less than 1,024 entries behind, so writes commit on the leader and the third voter. That voter's node is drained.
+Its successor's log starts after those writes, and the leader and the two third voters are a majority of both configurations. The old one was then deleted, with the second copy.
+Losing the leader's disk lost acknowledged writes. A log-only learner is now removed only once two members with data hold the latest configuration entry
+(`TestReplacedThirdVoterKeepsSecondCopy`). The Spin model was not extended to this schedule.

@@ -153,8 +153,9 @@ func (m *Manager) Cancel(shard base.ShardID) {
 	}
 }
 
-// ReceiveFrame handles the payload of a wire.KindCatchUp frame, which it may retain.
-func (m *Manager) ReceiveFrame(from base.StoreID, payload []byte) {
+// ReceiveFrame handles the payload of a wire.KindCatchUp frame, which it may retain. It reports whether the frame shows
+// that its sender is catching up, as opposed to serving this node.
+func (m *Manager) ReceiveFrame(from base.StoreID, payload []byte) (isSenderPulling bool) {
 	envelope, err := decodeEnvelope(payload)
 	switch {
 	case err != nil:
@@ -168,6 +169,7 @@ func (m *Manager) ReceiveFrame(from base.StoreID, payload []byte) {
 	if err != nil {
 		m.puller.logger.Warn("dropped a catch-up frame", "from", from, "error", err)
 	}
+	return envelope.kind == kindRequest || envelope.kind == kindNotice
 }
 
 // Advance fires timers and sends requests. It returns when it must be called again.

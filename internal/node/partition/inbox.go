@@ -27,8 +27,9 @@ func (p *Partition) ReceiveFrame(header *wire.Header, payload []byte) error {
 		}
 		return p.receiveShardMessages(sender, payload)
 	case wire.KindCatchUp:
-		p.getPeer(header.From.GetNode()).catchUpAt = p.now
-		p.catchUp.ReceiveFrame(header.From, payload)
+		if p.catchUp.ReceiveFrame(header.From, payload) {
+			sender.catchUpAt = p.now
+		}
 		return nil
 	default:
 		return fmt.Errorf("unknown frame kind=%d", header.Kind)
@@ -41,8 +42,12 @@ type inboundMessage struct {
 }
 
 func (p *Partition) receiveShardMessages(sender *peer, payload []byte) error {
-	reader := codec.MakeReader(payload)
-	p.isLazyInput = reader.ReadBool()
+	items, isLazy, err := decodeShardPayload(payload)
+	if err != nil {
+		return err
+	}
+	reader := codec.MakeReader(items)
+	p.isLazyInput = isLazy
 	// Dropping entries is the flow control of a follower that cannot keep up: the leader probes again.
 	acceptsEntries := !p.isBackpressured()
 	count := 0

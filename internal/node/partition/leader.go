@@ -18,8 +18,6 @@ const (
 	// leadersPerStep leaders, and at least minStepsPerTick.
 	minStepsPerTick = 64
 	leadersPerStep  = 16
-	// thirdVoterStepCost spreads the two steps that all shards take for a third voter over 3 to 5 s.
-	thirdVoterStepCost = 3
 )
 
 // slowRetriesPerTick repeats raft.MessageCatchUp every 5 s on a node with 667 lagging shards.
@@ -127,13 +125,17 @@ func (r *replica) checkQuorum() (isPending bool) {
 
 // renewStepBudget starts a tick. The node's part of the link budget is that of the shards that it leads.
 func (p *Partition) renewStepBudget() {
-	p.stepBudget = max(minStepsPerTick, p.leaderCount/leadersPerStep)
+	p.stepBudget = p.getStepsPerTick()
 	leaderShare := float64(p.leaderCount) / float64(max(len(p.replicas), 1))
 	p.controlPacer.StartTick(p.settings.GetLinkBudget()*leaderShare, timing.TickInterval)
 }
 
+func (p *Partition) getStepsPerTick() float64 {
+	return float64(max(minStepsPerTick, p.leaderCount/leadersPerStep))
+}
+
 // takeStep consumes cost units of this tick's pacing budget, and linkSize bytes of the link, if both are left.
-func (p *Partition) takeStep(cost, linkSize int) bool {
+func (p *Partition) takeStep(cost float64, linkSize int) bool {
 	p.stepBudget -= cost
 	return p.stepBudget >= 0 && p.controlPacer.TryReserve(linkSize)
 }
@@ -200,7 +202,7 @@ func (r *replica) reserveStep(step *membership.Step, view *membership.View) bool
 	case step.TransferTo != 0 && p.isCatchingUpLocally(step.TransferTo.GetNode()):
 		return false // The writes of the shard would wait behind the backlog of the node's other shards.
 	case step.Config != nil && slices.ContainsFunc(step.Config.Members, func(m raft.Member) bool { return m.LogOnly }):
-		return p.takeStep(thirdVoterStepCost, r.getStepLinkSize())
+		return p.takeStep(p.getThirdVoterStepCost(), r.getStepLinkSize())
 	default:
 		return p.takeStep(1, r.getStepLinkSize())
 	}
@@ -226,7 +228,7 @@ func (r *replica) getStepLinkSize() int {
 	return budget.MembershipStepSize
 }
 
-// isCatchingUpLocally reports whether a node of this site has just exchanged catch-up data with this one.
+// isCatchingUpLocally reports whether a node of this site has just shown that it pulls a backlog.
 func (p *Partition) isCatchingUpLocally(id base.NodeID) bool {
 	remote := p.getPeer(id)
 	return remote.site == p.options.Self.Site && remote.catchUpAt != 0 && p.now.Sub(remote.catchUpAt) < timing.FailoverInterval
@@ -239,7 +241,8 @@ func (r *replica) hasCopiedMember() bool {
 
 func areReachableMembersCurrent(view *membership.View) bool {
 	for i := range view.Members {
-		if member := &view.Members[i]; member.Health.Has(membership.Reachable) && !member.IsCurrent {
+		member := &view.Members[i]
+		if member.Health.Has(membership.Reachable) && (!member.IsCurrent || member.LacksConfig) {
 			return false
 		}
 	}
@@ -262,6 +265,7 @@ func (r *replica) buildView() *membership.View {
 			IsCurrent:        r.isCurrent(member.ID),
 			ReachesOtherSite: p.reachesOtherSite(member, config),
 			LacksData:        r.group.IsMemberLogOnly(member),
+			LacksConfig:      !r.group.HoldsLatestConfig(member.ID),
 			IsDraining:       p.isDraining(member.ID.GetNode()),
 		})
 	}

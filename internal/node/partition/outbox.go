@@ -1,6 +1,8 @@
 package partition
 
 import (
+	"slices"
+
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/env"
@@ -14,8 +16,8 @@ const maxReusedOutboxSize = 1 << 20
 // maxShardFrameSize is the size after which a frame of shard messages is sent without waiting.
 const maxShardFrameSize = 256 << 10
 
-// itemKind is the first byte of an item. A KindShardMessages payload is a byte that says whether the
-// frame is lazy, followed by items; each item continues with its shard.
+// itemKind is the first byte of an item. A KindShardMessages payload is a byte of frame flags,
+// followed by items; each item continues with its shard.
 type itemKind uint8
 
 const (
@@ -46,12 +48,15 @@ func (p *Partition) beginItem(to base.NodeID, kind itemKind, shard base.ShardID,
 func (p *Partition) sendShardMessage(shard base.ShardID, message *raft.Message, u urgency) {
 	remote := p.beginItem(message.To.GetNode(), itemMessage, shard, u)
 	remote.outbox = raft.AppendMessage(remote.outbox, message)
+	remote.hasWrites = remote.hasWrites || slices.ContainsFunc(message.Entries, isWriteEntry)
 	// A full frame gains nothing from waiting, here or for its acknowledgment. The delays would limit a member to one
 	// flow control window per lazyDelay, so it would fall behind a busy shard without bound.
 	if u == urgencyLazy && len(remote.outbox) >= maxShardFrameSize {
 		remote.deadline, remote.isUrgent = p.now, true
 	}
 }
+
+func isWriteEntry(entry raft.Entry) bool { return entry.Kind == raft.EntryNormal }
 
 func (p *Partition) sendRemovalItem(to base.NodeID, kind itemKind, shard base.ShardID, id base.ReplicaID) {
 	remote := p.beginItem(to, kind, shard, urgencyLazy)
@@ -75,12 +80,15 @@ func (p *Partition) sendOutbox(remote *peer) {
 	wire.PutHeader(remote.outbox, &header)
 	codec.AppendBool(remote.outbox[:wire.HeaderSize], !remote.isUrgent)
 	if remote.site != p.options.Self.Site {
+		if !remote.hasWrites && p.identity.StateID.GetMode() != base.ModeSync {
+			remote.outbox = compressShardFrame(remote.outbox)
+		}
 		p.statistics.crossSiteSize += uint64(len(remote.outbox))
 	}
 	if remote.ExchangesMessages {
 		p.environment.SendFrame(remote.id, env.LaneForeground, remote.outbox)
 	}
-	remote.outbox, remote.deadline, remote.isUrgent = remote.outbox[:0], env.Never, false
+	remote.outbox, remote.deadline, remote.isUrgent, remote.hasWrites = remote.outbox[:0], env.Never, false, false
 	if cap(remote.outbox) > maxReusedOutboxSize {
 		remote.outbox = nil
 	}

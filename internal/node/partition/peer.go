@@ -38,13 +38,15 @@ type peer struct {
 	contact contact
 	// acknowledgedAt is when the peer last acknowledged entries of any shard.
 	acknowledgedAt env.Instant
-	// catchUpAt is when the peer last sent a catch-up frame, or zero.
+	// catchUpAt is when the peer last sent a catch-up request or notice, or zero.
 	catchUpAt env.Instant
 	// outbox is the next frame of shard messages, or empty. It must be sent at deadline.
 	outbox   []byte
 	deadline env.Instant
 	// isUrgent is set if a client waits for an item of outbox.
 	isUrgent bool
+	// hasWrites is set if an item of outbox has an entry of kind raft.EntryNormal.
+	hasWrites bool
 }
 
 // SetPeer replaces the state of a peer. Replication to it resumes if it has become reachable.

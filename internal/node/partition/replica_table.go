@@ -44,7 +44,7 @@ type replicaTable struct {
 	isWatchAllDue bool
 	// controlPacer and stepBudget hold the link bytes and the steps that are left for paced work in this tick.
 	controlPacer budget.ControlPacer
-	stepBudget   int
+	stepBudget   float64
 	// statusCounts has the number of leaders with each shardStatus.
 	statusCounts [statusCount]int
 	// recoveredShards have the marker of the active state ID in both sites.

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
@@ -11,6 +12,13 @@ import (
 	"github.com/puvela/twinkv/internal/protocol/placement"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/space"
+)
+
+// Each tick allows one step for a third voter per leadersPerThirdVoterStep leaders, and at least minThirdVoterStepCount.
+// The two steps that all shards take together therefore last about 3.2 s at most, however many shards a node leads.
+const (
+	leadersPerThirdVoterStep = 32
+	minThirdVoterStepCount   = 21
 )
 
 // thirdVoterState is a leader's input to the rules of package membership for a temporary third voter.
@@ -31,7 +39,7 @@ func (r *replica) trackBareMajority() bool {
 	if !isUnprotected {
 		l.unprotectedAt = 0
 	} else if l.unprotectedAt == 0 {
-		l.unprotectedAt = now
+		l.unprotectedAt = r.estimateProtectionLoss()
 	}
 	hasBareMajority := isUnprotected && now.Sub(l.unprotectedAt) >= timing.BareMajorityTimeout
 	if hasBareMajority != l.hasBareMajority {
@@ -39,6 +47,24 @@ func (r *replica) trackBareMajority() bool {
 		return true
 	}
 	return isUnprotected && !hasBareMajority
+}
+
+// estimateProtectionLoss returns when the first voter became unreachable, and at the latest now. That may precede the
+// leadership, so a handover does not restart timing.BareMajorityTimeout.
+func (r *replica) estimateProtectionLoss() env.Instant {
+	lostAt := r.partition.now
+	for _, member := range r.getMembers() {
+		remote := r.partition.findPeer(member.ID.GetNode())
+		if member.Voter && !r.IsReachable(member.ID) && remote != nil && remote.EchoedAt != 0 {
+			lostAt = min(lostAt, remote.EchoedAt.Add(timing.SuspectTimeout+timing.HeartbeatInterval))
+		}
+	}
+	return lostAt
+}
+
+// getThirdVoterStepCost returns the units of stepBudget that a step with a log-only member consumes.
+func (p *Partition) getThirdVoterStepCost() float64 {
+	return p.getStepsPerTick() / max(minThirdVoterStepCount, float64(p.leaderCount)/leadersPerThirdVoterStep)
 }
 
 // offerHost sets view.Host if the shard needs one.
@@ -53,22 +79,26 @@ func (r *replica) offerHost(view *membership.View) {
 }
 
 // chooseHost returns the first host that works, or zero until it is steady. The hosts are contacted together, and
-// the order in which they become steady must not decide.
+// the order in which they become steady must not decide. A degraded host is chosen only if there is no other.
 func (r *replica) chooseHost() base.StoreID {
 	p := r.partition
+	var degradedHost base.StoreID
 	for _, id := range r.listHosts() {
 		store := p.topology.FindNode(id).GetStore()
 		health := p.getHealth(store)
 		switch {
-		case !health.Has(membership.Reachable), health.Has(membership.Degraded):
+		case !health.Has(membership.Reachable):
 		case r.group.GetConfig().FindNode(id) != nil, p.findPeer(id).Storage.SpaceLevel >= space.LevelLow:
+		case health.Has(membership.Degraded | membership.Steady):
+			degradedHost = cmp.Or(degradedHost, store)
+		case health.Has(membership.Degraded):
 		case health.Has(membership.Steady):
 			return store
 		default:
 			return 0
 		}
 	}
-	return 0
+	return degradedHost
 }
 
 func (r *replica) listHosts() []base.NodeID {

@@ -49,6 +49,8 @@ type Member struct {
 	ReachesOtherSite bool
 	// LacksData is set unless the member is known to have the shard's data. LogOnly follows it with a delay.
 	LacksData bool
+	// LacksConfig is set unless the member is known to hold the log through the latest configuration.
+	LacksConfig bool
 	// IsDraining is set when the member's node is to give up all its replicas.
 	IsDraining bool
 }
@@ -212,6 +214,8 @@ func (v *View) planRemoval() Step {
 		switch {
 		case v.findSlot(member.ID) < topology.SlotCount:
 		case !member.Voter && v.isAvailableThirdVoter(member) && v.needsThirdVoter() && v.countMembers(v.isAvailableThirdVoter) == 1:
+		// A log-only successor lacks the earlier entries, so this member may hold their second copy.
+		case !member.Voter && member.LacksData && v.countMembers(holdsDataAndConfig) < 2:
 		case !member.Voter && (member.LacksData || !member.Health.Has(Reachable) || v.isSitePopulated(member.Site)):
 			return Step{Config: v.copyConfig(member.ID)}
 		// A replaced voter never answers again. Demoting the other site's voter under the two-site rule
@@ -222,6 +226,8 @@ func (v *View) planRemoval() Step {
 	}
 	return Step{}
 }
+
+func holdsDataAndConfig(member *Member) bool { return !member.LacksData && !member.LacksConfig }
 
 // isSitePopulated reports whether every store that the layout has in site is a current member with data.
 func (v *View) isSitePopulated(site base.SiteID) bool {

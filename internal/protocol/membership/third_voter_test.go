@@ -39,7 +39,8 @@ func TestPlanThirdVoter(t *testing.T) {
 			{func(s *testShard) { s.leader, s.health[1] = s.config.FindNode(3).ID, Absent }, []string{"1 2* (10) (11) 3~"}},
 			{func(s *testShard) { s.layout = topology.Layout{3, 2, 10, 11} }, nil},
 			{func(s *testShard) { s.filled = 3 }, []string{
-				"1 2* (10) (11) 3", "1 2 (10) (11) 3*", "1 2 (10) (11) 3* (4)~", "(1) 2 (10) (11) 3* 4~", "2 (10) (11) 3* 4~",
+				"1 2* (10) (11) 3", "1 2* (10) (11) 3 (4)~", "(1) 2* (10) (11) 3 4~", "(1) 2 (10) (11) 3* 4~",
+				"2 (10) (11) 3* 4~",
 			}},
 		},
 	} {

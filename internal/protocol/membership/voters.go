@@ -152,14 +152,24 @@ func (v *View) planTransfer() Step {
 	}
 	keepsContact := func(m *Member) bool { return m.ReachesOtherSite || !leader.ReachesOtherSite }
 	isNeeded := func(m *Member) bool {
-		// A leader in the other site would wait for a slow store too, if that is the only current voter of its site.
-		isBetter := leader.Health.Has(Degraded) && (m.Site == leader.Site || !leader.Health.Has(Slow))
+		isBetter := leader.Health.Has(Degraded) && !leader.Health.Has(Slow)
 		// In async mode no write waits for the link, and every node sees it return at another moment.
 		regainsContact := !v.IsAsync && !leader.ReachesOtherSite && m.ReachesOtherSite
 		return isBetter && keepsContact(m) || regainsContact
 	}
 	if successor := v.chooseSuccessor(isNeeded); successor != 0 {
 		return Step{TransferTo: successor, IsUrgent: true}
+	}
+	if v.Host != 0 {
+		return Step{} // The remaining transfers can wait for a backlog of any size, and planThirdVoter must not.
+	}
+	// A slow leader still commits, so its handover is paced, and spares a node that has just started. A leader in the
+	// other site would wait for the slow store too, if that is the only current voter of its site.
+	isFaster := func(m *Member) bool {
+		return leader.Health.Has(Slow) && m.Site == leader.Site && m.Health.Has(Stable) && keepsContact(m)
+	}
+	if successor := v.chooseSuccessor(isFaster); successor != 0 {
+		return Step{TransferTo: successor}
 	}
 	return Step{TransferTo: v.chooseSuccessor(func(m *Member) bool {
 		isBetterSite := m.Site != leader.Site && m.Site == v.Targets[topology.SlotLeader].Site

@@ -110,6 +110,12 @@ func (g *Group) GetProgress(id base.ReplicaID) (Progress, bool) {
 	return Progress{}, false
 }
 
+// HoldsLatestConfig reports whether a leader knows that member id holds the log through the latest configuration.
+func (g *Group) HoldsLatestConfig(id base.ReplicaID) bool {
+	member := g.findPeer(id)
+	return member != nil && member.Match >= g.configs[len(g.configs)-1].index
+}
+
 // GetTransferTarget returns the target of the leadership transfer in progress, or zero.
 func (g *Group) GetTransferTarget() base.ReplicaID {
 	if g.role != RoleLeader {
