@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"bytes"
 	"crypto/rand"
 	"fmt"
 	"slices"
@@ -33,10 +34,16 @@ func TestSalvageOfShardWithoutIntactReplica(t *testing.T) {
 	names := []string{"east-1", "east-2", "west-1", "west-2"}
 	require.NoError(t, f.Cluster.KillProcesses(f.Context, names...))
 	for _, name := range names {
-		selection := devcluster.FileSelection{Pattern: "store/state/*.blob", IsLargestOnly: true}
-		paths, err := f.Cluster.CorruptFiles(f.Context, name, selection, devcluster.FlipBitAt(50))
+		// The value must be the same on each node, or a repair can combine the readable parts of two replicas.
+		selection, isDamaged := devcluster.FileSelection{Pattern: "store/state/*.blob"}, false
+		_, err := f.Cluster.CorruptFiles(f.Context, name, selection, func(content []byte) {
+			if offset := bytes.Index(content, []byte(values[0][:16])); offset >= 0 {
+				content[offset] ^= 1
+				isDamaged = true
+			}
+		})
 		require.NoError(t, err)
-		require.Len(t, paths, 1)
+		require.True(t, isDamaged)
 	}
 	require.NoError(t, f.Cluster.StartProcesses(f.Context, names...))
 
