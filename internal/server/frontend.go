@@ -34,6 +34,8 @@ type frontend struct {
 	clients clientSource
 	status  statusSource
 	memory  *semaphore.Weighted
+	// maxStreamCount bounds the gRPC calls of one connection. Further ones wait in the caller, outside any deadline here.
+	maxStreamCount uint32
 	// credentials are nil if the listeners use plaintext.
 	credentials *security.Credentials
 	logger      *slog.Logger

@@ -33,7 +33,7 @@ func (f *frontend) newGRPCServer() *grpc.Server {
 		grpc.Creds(f.credentials.GetGRPCCredentials()),
 		grpc.MaxRecvMsgSize(maxMessageSize),
 		grpc.MaxHeaderListSize(maxHeaderSize),
-		grpc.MaxConcurrentStreams(maxCallCountPerConnection),
+		grpc.MaxConcurrentStreams(f.maxStreamCount),
 		grpc.NumStreamWorkers(callWorkerCount),
 		grpc.ConnectionTimeout(transferTimeout),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval, Timeout: transferTimeout}),

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"net/http"
 	"net/url"
@@ -65,6 +66,8 @@ func ValidateProxyAddress(name, address string) error {
 func StartProxy(options ProxyOptions) (*Proxy, error) {
 	p := &Proxy{options: options}
 	p.frontend = &frontend{clients: p, status: p, memory: semaphore.NewWeighted(maxBufferMemory), logger: options.Logger}
+	// An application usually has one connection. Beyond maxCallCount its calls are refused, so none waits.
+	p.frontend.maxStreamCount = math.MaxUint32
 	registerServices := func(grpcServer *grpc.Server) { twinkvv1.RegisterKVServer(grpcServer, p.frontend.newKVService()) }
 	handler := p.restrictRequests(p.frontend.newHTTPHandler(options.Gatherer, nil))
 	limiter := connlimit.New(fdlimit.GetQuotas().ClientConnectionCount)

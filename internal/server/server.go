@@ -89,6 +89,7 @@ func Start(options Options) (*Server, error) {
 	s.forwarder = newForwarder(options.Self, options.Credentials.GetConfigSource(), options.Backend, s.streams)
 	s.frontend = &frontend{
 		clients: s.forwarder, status: options.Backend, memory: s.memory, credentials: options.Credentials, logger: options.Logger,
+		maxStreamCount: maxCallCountPerConnection,
 	}
 	handler := s.frontend.newHTTPHandler(s.newGatherer(), options.Dashboard)
 	if s.addresses, err = s.frontend.startServers(options.Self.Addresses, limiter, s.registerServices, handler); err != nil {

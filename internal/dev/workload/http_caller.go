@@ -17,7 +17,7 @@ import (
 )
 
 // maxHTTPConnectionCount bounds the connections to one server. Further calls wait for one.
-const maxHTTPConnectionCount = 2048
+const maxHTTPConnectionCount = 16384
 
 // httpCaller makes HTTP/1.1 calls, each on a connection of its own that later calls reuse.
 type httpCaller struct {

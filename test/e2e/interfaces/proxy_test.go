@@ -1,8 +1,10 @@
 package interfaces_test
 
 import (
+	"context"
 	"io"
 	"net/http"
+	"sync"
 	"testing"
 	"time"
 
@@ -55,10 +57,30 @@ func TestProxyOperationsAndEvidence(t *testing.T) {
 	runChecks(t, drivers, map[string]func(checker){"async batch": checkBatch})
 	runChecks(t, drivers, map[string]func(checker){"link cut": checkWritesWithoutSecondary})
 	require.NoError(t, f.Cluster.KillProcesses(f.Context, devcluster.SiteEast))
+	requireAnswersDuringOutage(t, drivers[0])
 	requireResponse(t, http.StatusServiceUnavailable, proxy, "", "/readyz")
 	requireResponse(t, http.StatusOK, proxy, "", "/healthz")
 	require.Contains(t, requireResponse(t, http.StatusOK, proxy, "", "/metrics"), "\ntwinkv_proxy_highest_state_id 2\n")
 	f.RequireRefusal(1, "a client has told node", "dr", "fence", "--confirm-primary-fenced", "dev", "--highest-acked-state-id=1")
+}
+
+// requireAnswersDuringOutage makes more calls on one connection than a node admits. The proxy answers each after 9 s,
+// so a call that had to wait for another would be canceled.
+func requireAnswersDuringOutage(t *testing.T, through driver) {
+	// A deadline would reach the proxy, and shorten its timeout.
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	defer time.AfterFunc(16*time.Second, cancel).Stop()
+	failures := make([]error, 1500)
+	var calls sync.WaitGroup
+	for index := range failures {
+		calls.Go(func() { _, failures[index] = through.WriteKey(ctx, client.NewPut([]byte("key"), nil)) })
+	}
+	calls.Wait()
+	require.NoError(t, ctx.Err())
+	for _, err := range failures {
+		require.NotEmpty(t, client.GetCode(err), err)
+	}
 }
 
 func TestProxyCallsSucceedWhileNodeHangs(t *testing.T) {
