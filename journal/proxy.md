@@ -1,0 +1,73 @@
+# The proxy, and the cost of gRPC and HTTP
+
+## Problem
+
+A gRPC or HTTP caller depended on the node that it called. If that node hung, no deadline of ours applied, and after a promotion the caller had to find the
+other site by itself. The Go client already solves both, so `twinkv proxy` puts the nodes' handlers (`server.frontend`) in front of one.
+
+## Authentication
+
+| Option | Judgment |
+|---|---|
+| Verify callers' certificates, and forward with a stronger one | Needs a server certificate on every application machine, and a second place that enforces roles |
+| Loopback only, with the application's own certificate | Chosen. The nodes enforce the role, and the proxy holds no more than the application did |
+
+The price is that every local process has that role. Two checks remain in the proxy: pprof needs the operator role, and a `Host` other than loopback is
+refused, because a browser treats a rebound DNS name as the same origin.
+
+## A hung node
+
+Eight nodes with TLS, 1,024 shards, the mixed workload, and SIGSTOP of a primary node. The machine had 32 cores and a load average of 96 to 200 from other work.
+No call failed in any of these runs.
+
+| Longest stall in three runs, ms | Go client | gRPC proxy | HTTP proxy |
+|---|---|---|---|
+| 2,000/s each; one cluster, three hangs 10 s apart | | 355, 772, 1,353 | 388, 830, 1,261 |
+| 2,000/s each; new clusters, while tests were compiling | | 832, 1,658, 2,312 | 908, 6,803, 3,820 |
+| 1,000/s each; new clusters, the proxy under `setsid` like the nodes | 376, 369, 289 | 386, 391, 299 | 341, 386, 298 |
+
+Only the last row has a control, and there the proxy adds at most 23 ms. CPU starvation is the likely cause of the other rows; we have no profile of them.
+
+We assumed that the Go client's deadline would bound every call. With the whole primary site stopped, gRPC calls took up to 16.3 s: the proxy advertised the
+nodes' limit of 1,024 streams a connection, and the caller's library queued the rest. The proxy now advertises no limit, and refuses calls beyond 16,384.
+HTTP calls took 24.7 s, because of the load generator's own limit of 2,048 connections. Afterwards the longest calls took 9.1 s through both, against
+9.0 s in the Go client. Under the conditions of the second row they took 9.8 and 11.4 s.
+
+## CPU time per call
+
+In a profile of the proxy, our handler and the Go client were 12% of a gRPC call, stack growth 8%, the meter's admission 4%, and writes to the nodes 10%.
+For HTTP, system calls were 31% and the scheduler 15%. `bench/interfaces.sh` on 32 idle cores, three runs of 2 s each:
+
+| us per write | gRPC, proxy | gRPC, nodes | HTTP, proxy | HTTP, nodes |
+|---|---|---|---|---|
+| Start | 113, 88, 90 | 150, 119, 126 | 128, 128, 124 | 208, 148, 170 |
+| A: the stream writer yields before a small write | 89, 84, 85 | 127, 118, 124 | 132, 120, 122 | 183, 159, 154 |
+| B: 512 reused gRPC goroutines | 82, 78, 79 | 123, 122, 116 | 132, 128, 127 | 174, 158, 154 |
+| A, B, C (no goroutine to release a call) and D (raw system calls) | 76, 78, 74 | 117, 120, 116 | 120, 122, 113 | 152, 158, 146 |
+
+C and D were measured alone only on a busy machine, where they were within the noise: 71 to 82 and 70 to 81 us against 70 to 77 for gRPC, and for D 83 to 98
+against 87 to 100 for HTTP. B, C and D are kept. A is not, because it adds two atomic operations to every request of the Go client. That exact combination
+has not been timed.
+
+The targets are missed: at nodes, 74% and 52% of the Go client with the same 2,048 in flight, against 70% and 48% at the start, which is within the spread.
+A write costs the nodes 37 us, and a unary call adds about 80 us, mostly in the gRPC library and the runtime. While servers and callers share the cores,
+only another HTTP/2 or HTTP/1.1 implementation would close that gap. `Batch` spreads the cost over many operations.
+
+## Handshakes after a heal
+
+`bench/heal.sh`: 60 nodes with TLS on 32 idle cores, all forwarding, three runs.
+
+| | TLS in the first second | In the next two | Longest call, after a cut of 5.3 s |
+|---|---|---|---|
+| Start | 5.5 to 6.0 CPU seconds of 15 to 16 | 0.02 to 0.04 | 6.1 to 6.3 s |
+| Commit 4a6154f: 20 repeated handshakes a second for each forwarder | 3.5 to 4.1 | 1.4 to 1.8 | 7.9 s |
+
+Pacing was removed. It delayed the calls that it was meant to protect, and the guess behind it was wrong. Of the dialing sides' TLS time on 8 nodes, forwarding
+connections had only 0.08 s, peer connections 0.16 s, and state reports 0.18 s: every forwarder connects to every secondary node for each new state ID.
+
+| Change | Gain |
+|---|---|
+| Session resumption between servers | `BenchmarkHandshake`: 0.97 to 1.13 ms of CPU against 1.48 to 1.52. The key exchange remains. Six heals of 8 nodes: 0.62 s against 0.75 |
+| A forwarder delays each report by a random time, up to 50 ms a node and 3 s | 0.55 s against 0.62, within the noise. With 8 nodes the delay stays inside the measured second |
+
+Neither delays a request. Neither has run with 60 nodes, nor on the 2-core machines on which calls took 10.13 s. The peer connections still reconnect all at once.
