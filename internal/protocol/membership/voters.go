@@ -46,7 +46,10 @@ func (v *View) rankVoter(member *Member) voterRank {
 
 // computeQuota returns the number of voters that site should have while no vote moves between the sites.
 func (v *View) computeQuota(site base.SiteID) (quota int) {
-	if v.areAllVotesInPrimary() {
+	// The removal of a replaced voter leaves two. Its successor must then join the log-only voter, not displace it.
+	hasLogOnlyVoter := v.countMembers(func(m *Member) bool { return m.Voter && m.LacksData }) > 0
+	hasSecondaryVoter := v.countMembers(func(m *Member) bool { return m.Voter && m.Site != v.getPrimarySite() }) > 0
+	if v.areAllVotesInPrimary() || hasLogOnlyVoter && !hasSecondaryVoter && v.isSecondaryUnfit() {
 		if site == v.getPrimarySite() {
 			return voterCount
 		}
