@@ -158,7 +158,9 @@ func (p *puller) appendEntries(t *transfer, view *ReplicaView, answer *result) b
 
 func (p *puller) noteProgress(t *transfer) {
 	t.pollInterval = 0
-	p.queueNotices(t)
+	if t.takeNotice() {
+		p.queueNotices(t)
+	}
 	if !t.source.isRemote {
 		t.stalledAt = 0
 	}

@@ -13,22 +13,25 @@ const (
 	// maxSlicedFactor ends the slicing once a transfer has pulled that multiple of its largest backlog. With one slice
 	// for each round trip, it would otherwise never catch up with the writes of its shard.
 	maxSlicedFactor = 2
+	// minNoticeSize keeps a learner from pulling each small slice separately.
+	minNoticeSize = efficientChunkSize
 )
 
 // slicing orders the cross-site transfers of a node by epoch. A snapshot is complete only when every shard has it, so
 // pulling one whole shard after another would complete none until the last shard.
 type slicing struct {
-	// The replica has every committed entry below epoch. It is zero within a site, where the order does not matter.
+	// epoch is where the committed log of the replica ends. It is zero only within a site, where the order does not matter.
 	epoch base.Epoch
-	// pulledSize counts the bytes of the entries that the transfer has received.
-	pulledSize int64
+	// pulledSize counts the bytes of the entries that the transfer has received. noticeSize is its value at the
+	// last notice to the learner.
+	pulledSize, noticeSize int64
 }
 
 // updateSlicing follows each result.
 func (p *puller) updateSlicing(t *transfer, view *ReplicaView, answer *result) {
 	entries := answer.entries
 	t.pulledSize += int64(computeEntriesSize(entries))
-	t.epoch = max(t.epoch, view.Applied.Epoch)
+	t.epoch = max(t.epoch, view.Applied.Epoch, 1) // A shard that has no write yet has epoch zero.
 	if len(entries) > 0 {
 		t.epoch = max(t.epoch, entries[len(entries)-1].Epoch)
 	}
@@ -60,4 +63,14 @@ func (p *part) findNextEpoch(store *kv.Store, answer *result) {
 	if len(following) > 0 {
 		answer.nextEpoch, answer.nextIndex = following[0].Epoch, index
 	}
+}
+
+// takeNotice reports whether the learner should hear of the latest progress. It always hears of the end.
+func (t *transfer) takeNotice() bool {
+	isSliced := t.getPullableSize() < t.remainingSize
+	if isSliced && t.pulledSize-t.noticeSize < minNoticeSize {
+		return false
+	}
+	t.noticeSize = t.pulledSize
+	return true
 }

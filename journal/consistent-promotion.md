@@ -1,0 +1,44 @@
+# Consistent promotion and reapplication
+
+## Problem
+
+A promotion during catch-up kept 248 credits without their debit. Clients resumed at once, and replaying the export by hand made the imbalance worse.
+
+## Decisions
+
+| Question | Chosen | Rejected, without building it |
+|---|---|---|
+| When is the export made? | Between the two Paxos phases, into a file named after the ballot. Every accepted plan then has a durable export | After the undo: the removed values are gone. One file name: an earlier ballot's plan can still win after a later run has overwritten its file |
+| How does the undo come first? | It is appended in the same log record as the forced configuration | The first leader proposes it: every later leader would need to know whether that had happened |
+| Where do retained versions end? | The change list notes the first version of each epoch, about 6 to 12 bytes for each shard and epoch with a write | Deriving it from values fails for deletes and overwrites |
+| Which writes were sync? | Each node records its highest epoch when it leaves a state that may have been sync | An entry in every shard at the switch to async, which is the worst moment for 20,000 entries |
+| Which were acknowledged as in both sites, outside sync? | A pin follows the request in the log, and the response waits for it. Ordinary writes no longer claim both sites there | Protecting every shard after its marker: one current shard would block the promotion. Waiting for the complete snapshot: such requests would fail throughout a catch-up |
+| How is "unchanged since" decided? | Writes return with their original versions, and every newer version is higher | The previous version of each key: the old site has trimmed those entries |
+| How is "once" kept? | One position for each shard, and a record for each key with a conflict | Request IDs expire after 10 minutes, and are optional |
+
+Keeping a write of both sites and returning to a snapshot can contradict each other. The write wins, the report says `consistent: false`, and the
+command demands held writes.
+
+## Catch-up order
+
+`TestConsistentPromotionDuringCatchUp`, 20,000 shards, 8 nodes on a shared machine with a load average of 40 to 110. 96 senders alternate between a payment and a
+2 KiB key of a chain, also during the catch-up. The outage lasts 30 s. The figures count chain keys.
+
+| Version | Backlog | Acknowledged | Copied | Kept | Kept of backlog | Served after |
+|---|---|---|---|---|---|---|
+| 12 slices, lowest epoch first | 53,050 | 58,726 | 49,654 | 16,568 | 31% | 2.2 s |
+| A result names the epoch of the next entry | 49,789 | 56,752 | 41,766 | 8,954 | 18% | 3.6 s |
+| The same, with a 20 s outage | 47,721 | 61,508 | 49,089 | 39,910 | 84% | 1.4 s |
+| Also after a slice of the archive | 51,179 | 58,538 | 45,173 | 26,136 | 51% | 1.6 s |
+| | 83,109 | 131,504 | 107,340 | 94,957 | All | 1.5 s |
+| | 57,970 | 70,181 | 54,297 | 27,593 | 48% | 2.1 s |
+| | 40,041 | 47,584 | 36,852 | 18,301 | 46% | 2.3 s |
+| Shards at epoch zero are sliced too | 45,851 | 56,818 | 45,532 | 38,609 | 84% | 1.8 s |
+| | 53,130 | 57,630 | 43,537 | 40,144 | 76% | 2.1 s |
+| Small slices share a notice | 51,975 | 64,895 | 50,319 | 43,786 | 84% | 2.3 s |
+
+The first guess was that a shard with three entries must overshoot to prove its epoch. That is true, but the larger cause was a bug: epoch zero meant
+"within a site", so a shard that had never been written was pulled whole. A dump of each shard's epoch showed 4,053 untouched shards after half of the
+catch-up. Slicing all shards then made a learner send 7,126 pulls in a test that allows 4,000, so small slices now share a notice.
+
+Applying both exports took 6.5 to 8.4 s for 115,000 to 122,000 transactions, without a conflict.
