@@ -18,12 +18,14 @@ func (l *Leader) findPromotionBlocker() string {
 	site := l.state.Topology.PrimarySite.GetOther()
 	set := l.state.Mode.Sets[site]
 	var upNodes []base.NodeID
-	var laggingCount, uncoveredCount uint32
+	var laggingCount, uncoveredCount, servingCount, unconfirmedCount uint32
 	for node, s := range l.iterateStorageNodes {
 		if !l.isUp(s) {
 			continue
 		}
 		laggingCount += s.report.Load.GetLaggingCount()
+		servingCount += s.report.Load.GetServingCount()
+		unconfirmedCount += s.report.Load.GetUnconfirmedCount()
 		if node.Site == site && s.report.SetVersion > 0 {
 			upNodes = append(upNodes, node.ID)
 		}
@@ -49,7 +51,9 @@ func (l *Leader) findPromotionBlocker() string {
 	if count := max(uncoveredCount, laggingCount); count > 0 {
 		return fmt.Sprintf("%d shards have no current replica there", count)
 	}
-	if count := l.countUnconfirmedShards(); count > 0 {
+	// The lists of shards follow the counts with a delay, so those of a node that resumes predate its pause.
+	unconfirmedCount += uint32(max(len(l.state.Topology.Layouts)-int(servingCount), 0))
+	if count := max(l.countUnconfirmedShards(), int(unconfirmedCount)); count > 0 {
 		return fmt.Sprintf("%d shards have no leader that reaches a replica there", count)
 	}
 	return ""
