@@ -215,7 +215,7 @@ func (v *View) planRemoval() Step {
 		case v.findSlot(member.ID) < topology.SlotCount:
 		case !member.Voter && v.isAvailableThirdVoter(member) && v.needsThirdVoter() && v.countMembers(v.isAvailableThirdVoter) == 1:
 		// A log-only successor lacks the earlier entries, so this member may hold their second copy.
-		case !member.Voter && member.LacksData && v.countMembers(holdsDataAndConfig) < 2:
+		case !member.Voter && member.LacksData && !member.Health.Has(Replaced) && v.countMembers(holdsDataAndConfig) < 2:
 		case !member.Voter && (member.LacksData || !member.Health.Has(Reachable) || v.isSitePopulated(member.Site)):
 			return Step{Config: v.copyConfig(member.ID)}
 		// A replaced voter never answers again. Demoting the other site's voter under the two-site rule

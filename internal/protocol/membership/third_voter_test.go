@@ -78,3 +78,20 @@ func TestThirdVoterRestoresProtection(t *testing.T) {
 		require.True(t, IsSettled(shard.buildView()), shard.describe())
 	})
 }
+
+// A lost disk holds no copy, and its member would keep the node from becoming the second replica.
+func TestLogOnlyLearnerWithSecondCopyStaysUntilReplaced(t *testing.T) {
+	shard := newTestShard()
+	shard.hosts = []base.NodeID{3}
+	shard.cutLink()
+	shard.config = PlanStep(shard.buildView()).Config
+	view := shard.buildView()
+	for index := 1; index < len(view.Members); index++ {
+		view.Members[index].LacksConfig = true
+	}
+	learner := view.findMember(shard.config.FindNode(3).ID)
+	learner.Health = Absent
+	require.True(t, view.planRemoval().IsEmpty())
+	learner.Health = Replaced
+	require.Nil(t, view.planRemoval().Config.FindMember(learner.ID))
+}
