@@ -63,6 +63,23 @@ func TestAsyncStateReleasesBlockedWrite(t *testing.T) {
 	require.Panics(t, func() { c.leader.SetIdentity(identity) })
 }
 
+func TestAcknowledgmentBelowCommitStateIDPanics(t *testing.T) {
+	c := newTestCluster(t)
+	c.secondary.isDisconnected = true
+	c.submitWrite(c.leader, 0)
+	c.runFor(time.Second)
+	previous, identity := c.leader.identity, c.leader.identity
+	identity.StateID = identity.StateID.GetNextAsync()
+	c.leader.SetIdentity(identity)
+	c.runUntilIdle()
+	r := c.leader.findReplica(0)
+	require.Equal(t, identity.StateID, r.group.GetCommitStateID())
+
+	c.leader.identity = previous
+	expected := "invariant violated: I3: shard=0: acknowledgment of index=1 has stateID=1 below commitStateID=2"
+	require.PanicsWithValue(t, expected, func() { r.acknowledgeWrite(&pendingWrite{index: 1}) })
+}
+
 func TestEndOfServingLeavesOutcomeUnknown(t *testing.T) {
 	c := newTestCluster(t)
 	c.submitWrite(c.leader, 0)

@@ -75,6 +75,11 @@ func (r *replica) acknowledgeWrite(write *pendingWrite) {
 	}
 	response := p.makeResponse(command.CodeOK)
 	response.Result = write.result
+	// An earlier ID could name a sync state for an entry that committed in one site.
+	if commitStateID := r.group.GetCommitStateID(); response.StateID < commitStateID {
+		invariants.Failf("I3: shard=%d: acknowledgment of index=%d has stateID=%d below commitStateID=%d",
+			r.shard, write.index, response.StateID, commitStateID)
+	}
 	// In sync the commit itself proves it, even if a learner swap has changed the voters since.
 	response.BothSites = response.StateID.GetMode() == base.ModeSync || r.getBothSitesIndex() >= write.index
 	p.statistics.recordWrite(response, p.now.Sub(write.acceptedAt))

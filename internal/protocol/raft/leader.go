@@ -14,6 +14,8 @@ type leadership struct {
 	site  base.SiteID
 	// firstIndex is the index of the first entry of the leader's term.
 	firstIndex base.LogIndex
+	// commitStateID is the Host's state ID when the commit index last advanced in this term.
+	commitStateID base.StateID
 	// savedIndex is the last index passed to SaveEntries. Later entries are not sent.
 	savedIndex     base.LogIndex
 	transferTarget base.ReplicaID
@@ -200,8 +202,10 @@ func (g *Group) RefreshCommit() {
 		return
 	}
 	matches := g.collectMatches()
-	index := g.GetConfig().computeCommitIndex(&matches, g.IsTwoSiteRuleActive())
+	stateID := g.host.GetStateID()
+	index := g.GetConfig().computeCommitIndex(&matches, isTwoSiteRule(stateID, g.marker))
 	if index > g.state.Commit && index >= g.leadership.firstIndex {
+		g.leadership.commitStateID = stateID
 		g.advanceCommit(index)
 		g.confirmReads()
 		if config := g.GetConfig(); !g.HasPendingConfig() && config.IsJoint() {
@@ -214,6 +218,15 @@ func (g *Group) RefreshCommit() {
 		lowest = min(lowest, g.leadership.peers[i].Match)
 	}
 	g.retain = max(g.retain, lowest)
+}
+
+// GetCommitStateID returns the state ID under which the leader last advanced its commit index. It is zero before the
+// first commit of the term, and on a replica that does not lead.
+func (g *Group) GetCommitStateID() base.StateID {
+	if g.role != RoleLeader {
+		return 0
+	}
+	return g.leadership.commitStateID
 }
 
 // TransferLeadership makes the voter with ID to start an election once it holds the whole log. The
