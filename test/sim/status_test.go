@@ -61,6 +61,28 @@ func TestStatusOfWipedSecondaryPair(t *testing.T) {
 	})
 }
 
+// A log-only third voter protects the shard, but is no copy of its data.
+func TestStatusOfDeadPrimaryNodesWithThirdVoter(t *testing.T) {
+	runStatusScenario(t, func(c *Cluster, layout [topology.SlotCount]*Process) {
+		observer := layout[topology.SlotLearner]
+		layout[topology.SlotPrimaryVoter].Kill()
+		c.RunFor(maxStatusStaleness)
+		require.EqualValues(t, 1, fetchStatusThrough(observer).UnprotectedShardCount)
+
+		c.RunFor(2 * maxStatusStaleness)
+		status := fetchStatusThrough(observer)
+		require.Equal(t, controlpb.SeverityWarning, status.Severity)
+		require.Zero(t, status.UnprotectedShardCount)
+		require.EqualValues(t, 1, status.ThirdVoterShardCount)
+
+		layout[topology.SlotLeader].Kill()
+		c.RunFor(2 * maxStatusStaleness)
+		status = fetchStatusThrough(observer)
+		require.Equal(t, controlpb.SeverityCritical, status.Severity)
+		require.Nil(t, status.SingleSiteWriteCount)
+	})
+}
+
 func TestStatusOfDeadPrimaryNodes(t *testing.T) {
 	runStatusScenario(t, func(c *Cluster, layout [topology.SlotCount]*Process) {
 		voter, observer := layout[topology.SlotPrimaryVoter], layout[topology.SlotLearner]

@@ -41,6 +41,8 @@ func runOverload(t *trial) {
 	t.checkRequirement("the excess is refused", overload.Errors[client.CodeOverloaded].Count > 0, "%v", overload.Errors)
 	t.checkTarget("send_delay_p99_ms", float64(overload.SendDelayP99), 1000)
 	t.checkTarget("max_refusal_ms", overload.findSlowestRefusal(overloadWarmup), 100)
+	// This bound includes the warmup and the generator's send delay.
+	t.checkTarget("max_scheduled_refusal_ms", float64(overload.Errors[client.CodeOverloaded].MaxLatency), 1000)
 	t.checkTarget("outcome_unknown_count", float64(overload.OutcomeUnknownCount), 0)
 	t.checkTarget("false_suspicion_count", float64(t.countSuspicions()-suspicionCount), 0)
 	t.checkNoModeChange(overload)
