@@ -49,17 +49,19 @@ type process struct {
 }
 
 type status struct {
-	ClusterName         string `json:"cluster_name"`
-	Mode                string `json:"mode"`
-	PrimarySite         string `json:"primary_site"`
-	SecondarySite       string `json:"secondary_site"`
-	Stale               bool   `json:"stale"`
-	ShardCount          int    `json:"shard_count"`
-	ServingShardCount   int    `json:"serving_shard_count"`
-	UnsettledShardCount int    `json:"unsettled_shard_count"`
-	Operation           string `json:"operation"`
-	WaitingFor          string `json:"waiting_for"`
-	Nodes               []struct {
+	ClusterName           string `json:"cluster_name"`
+	Mode                  string `json:"mode"`
+	PrimarySite           string `json:"primary_site"`
+	SecondarySite         string `json:"secondary_site"`
+	Stale                 bool   `json:"stale"`
+	ShardCount            int    `json:"shard_count"`
+	ServingShardCount     int    `json:"serving_shard_count"`
+	UnsettledShardCount   int    `json:"unsettled_shard_count"`
+	UnprotectedShardCount int    `json:"unprotected_shard_count"`
+	ThirdVoterShardCount  int    `json:"third_voter_shard_count"`
+	Operation             string `json:"operation"`
+	WaitingFor            string `json:"waiting_for"`
+	Nodes                 []struct {
 		Name           string `json:"name"`
 		Health         string `json:"health"`
 		ControllerRole string `json:"controller_role"`
@@ -225,6 +227,8 @@ func (d *driver) waitUntilHealthy() {
 	d.healthy = d.waitForStatus("sync with every node up and every shard settled", func(current status) bool {
 		d.restartDamagedNodes()
 		isHealthy := current.Mode == "sync" && current.ServingShardCount == current.ShardCount && current.UnsettledShardCount == 0 && current.Operation == ""
+		// The scenarios derive each shard's voters from its layout, which has no third voter.
+		isHealthy = isHealthy && current.ThirdVoterShardCount == 0
 		for _, node := range current.Nodes {
 			isHealthy = isHealthy && node.Health == "up" && node.ControllerRole != "none"
 		}

@@ -33,6 +33,7 @@ var scenarios = map[string]func(*driver){
 	"gray-link":            (*driver).degradeLink,
 	"cut-and-kill-leader":  (*driver).cutLinkAndKillControllerLeader,
 	"no-majority":          (*driver).removeMajority,
+	"third-voters":         (*driver).killNodesWithThirdVoters,
 	"secondary-site-wipe":  (*driver).wipeSecondarySite,
 	"primary-site-restart": func(d *driver) { d.restartSite(d.healthy.PrimarySite) },
 	"both-sites-restart":   func(d *driver) { d.restartSite("all") },
@@ -129,17 +130,23 @@ func (d *driver) cutLinkAndKillControllerLeader() {
 	d.runDev("start", d.findControllerLeader())
 }
 
-// removeMajority cuts the link and kills one primary node, which leaves its shards with one reachable voter.
-func (d *driver) removeMajority() {
-	var layouts []struct {
-		Shard        uint32 `json:"shard"`
-		Leader       string `json:"leader"`
-		PrimaryVoter string `json:"primary_voter"`
-	}
+type shardLayout struct {
+	Shard        uint32 `json:"shard"`
+	Leader       string `json:"leader"`
+	PrimaryVoter string `json:"primary_voter"`
+}
+
+func (d *driver) listLayouts() (layouts []shardLayout) {
 	d.checkError(d.decodeCommand(d.ctx, &layouts, "shard", "list"))
+	return layouts
+}
+
+// removeMajority cuts the link and kills one primary node before its shards can add a third voter, which leaves them
+// with one reachable voter.
+func (d *driver) removeMajority() {
 	name := d.chooseProcess(d.healthy.PrimarySite, roleStorage).Name
 	event := record.Event{Kind: record.EventNoMajority, Detail: name}
-	for _, layout := range layouts {
+	for _, layout := range d.listLayouts() {
 		if layout.Leader == name || layout.PrimaryVoter == name {
 			event.Shards = append(event.Shards, layout.Shard)
 		}
@@ -148,6 +155,36 @@ func (d *driver) removeMajority() {
 		d.runDev("kill", name)
 		d.recordDuring(event, func() { d.sleepFor(d.getOutageDuration()) })
 		d.runDev("start", name)
+	})
+}
+
+// killNodesWithThirdVoters cuts the link, waits for third voters, and kills both primary replicas of one shard in turn.
+// Every shard must serve after the first failure. After the second, the shards of that pair must acknowledge nothing.
+func (d *driver) killNodesWithThirdVoters() {
+	layouts := d.listLayouts()
+	if len(layouts) == 0 {
+		return
+	}
+	chosen := layouts[d.drawInteger(len(layouts))]
+	pair := []string{chosen.Leader, chosen.PrimaryVoter}
+	event := record.Event{Kind: record.EventNoMajority, Detail: strings.Join(pair, ",")}
+	for _, layout := range layouts {
+		if slices.Contains(pair, layout.Leader) && slices.Contains(pair, layout.PrimaryVoter) {
+			event.Shards = append(event.Shards, layout.Shard)
+		}
+	}
+	d.separateSites(func() {
+		d.waitForStatus("a third voter for every shard", func(current status) bool {
+			return current.ThirdVoterShardCount == current.ShardCount && current.UnprotectedShardCount == 0
+		})
+		d.runDev("kill", chosen.Leader)
+		d.sleepFor(d.getAsyncAfter())
+		d.waitForStatus("every shard serving without "+chosen.Leader, func(current status) bool {
+			return current.ServingShardCount == current.ShardCount
+		})
+		d.runDev("kill", chosen.PrimaryVoter)
+		d.recordDuring(event, func() { d.sleepFor(d.getAsyncAfter()) })
+		d.runDev("start", chosen.Leader, chosen.PrimaryVoter)
 	})
 }
 
