@@ -80,6 +80,8 @@ func TestStatusOfDeadPrimaryNodesWithThirdVoter(t *testing.T) {
 		status = fetchStatusThrough(observer)
 		require.Equal(t, controlpb.SeverityCritical, status.Severity)
 		require.Nil(t, status.SingleSiteWriteCount)
+		require.Contains(t, status.DegradedReasons,
+			"site west is not ready for a promotion: 1 shards are not current in both sites")
 	})
 }
 

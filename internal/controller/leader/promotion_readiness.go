@@ -48,13 +48,17 @@ func (l *Leader) findPromotionBlocker() string {
 			uncoveredCount++
 		}
 	}
-	if count := max(uncoveredCount, laggingCount); count > 0 {
-		return fmt.Sprintf("%d shards have no current replica there", count)
+	if uncoveredCount > 0 {
+		return fmt.Sprintf("%d shards have no current replica there", uncoveredCount)
+	}
+	// If a shard's leader is in the secondary site, the lagging replicas are those of the primary site.
+	if laggingCount > 0 {
+		return fmt.Sprintf("%d shards are not current in both sites", laggingCount)
 	}
 	// The lists of shards follow the counts with a delay, so those of a node that resumes predate its pause.
 	unconfirmedCount += uint32(max(len(l.state.Topology.Layouts)-int(servingCount), 0))
 	if count := max(l.countUnconfirmedShards(), int(unconfirmedCount)); count > 0 {
-		return fmt.Sprintf("%d shards have no leader that reaches a replica there", count)
+		return fmt.Sprintf("%d shards have no leader that reaches a replica in each site", count)
 	}
 	return ""
 }
