@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/puvela/twinkv/internal/core/fdlimit"
@@ -30,8 +29,8 @@ const (
 	lastLevel = 6
 	// The filters of the last level take most of the memory, and have 1% false positives. A lookup tests up to a dozen
 	// filters of the other levels, which therefore get more bits for each key. One policy reads both kinds.
-	lastLevelFilterPolicy  = bloom.FilterPolicy(10)
-	upperLevelFilterPolicy = bloom.FilterPolicy(16)
+	lastLevelFilterPolicy  = lineFilterPolicy(10)
+	upperLevelFilterPolicy = lineFilterPolicy(16)
 )
 
 // PebbleOptions configures OpenPebble. The zero value is valid.
@@ -83,6 +82,7 @@ func (o *PebbleOptions) makePebbleOptions(e *pebbleEngine) *pebble.Options {
 		ReadOnly:                    o.ReadOnly,
 		DisableWAL:                  true,
 		FormatMajorVersion:          pebble.FormatValueSeparation,
+		Filters:                     map[string]pebble.FilterPolicy{builtinFilterPolicy.Name(): builtinFilterPolicy},
 		Cache:                       e.cache,
 		Logger:                      e,
 		EventListener:               e.makeEventListener(),

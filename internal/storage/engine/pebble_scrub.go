@@ -152,7 +152,7 @@ type openedTable struct {
 	// Damage in one of dataBlocks concerns its own keys. Damage in one of sharedBlocks concerns the whole table.
 	dataBlocks, sharedBlocks []block.Handle
 	// filterBlock is one of sharedBlocks, or zero.
-	filterBlock block.Handle
+	filterBlock sstable.NamedBlockHandle
 }
 
 // openTable verifies the footer, the index and the properties.
@@ -175,7 +175,7 @@ func (e *pebbleEngine) openTable(name string) (*openedTable, error) {
 	}
 	shared := append(layout.ValueBlock, layout.ValueIndex, layout.RangeDel, layout.Properties, layout.BlobReferenceIndex)
 	for _, filter := range layout.Filter {
-		shared, table.filterBlock = append(shared, filter.Handle), filter.Handle
+		shared, table.filterBlock = append(shared, filter.Handle), filter
 	}
 	table.sharedBlocks = slices.DeleteFunc(shared, func(extent block.Handle) bool { return extent.Length == 0 })
 	return table, nil

@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"runtime"
 	"slices"
 	"sort"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -23,7 +25,7 @@ type tableFilters struct {
 	// Each run is sorted, and its tables do not overlap.
 	runs [][]tableFilter
 	// blocksByName holds the resident filters of runs, which have totalSize bytes.
-	blocksByName map[string][]byte
+	blocksByName map[string]filterBlock
 	totalSize    int64
 	// hasDeletedFile is set if a compaction deleted a table before its filter was read.
 	hasDeletedFile bool
@@ -33,12 +35,23 @@ type tableFilter struct {
 	// startPrefix is computePrefix(bounds.Start), so that a search rarely reads a key.
 	startPrefix uint64
 	bounds      KeyRange
-	// block is empty if the filter is not resident. Every key within bounds then matches.
-	block []byte
+	filterBlock
 }
 
+// filterBlock is the filter of one file. At most one field is set. Without one, the filter is not resident and matches
+// every key.
+type filterBlock struct {
+	lines lineFilter
+	// builtin has the format of builtinFilterPolicy.
+	builtin []byte
+}
+
+// usualRunCount is the number of runs up to which a lookup does not allocate.
+const usualRunCount = 24
+
 func (t *tableFilters) mayContain(key []byte) bool {
-	prefix := computePrefix(key)
+	prefix, hash := computePrefix(key), computeLineHash(key)
+	candidates := make([]*tableFilter, 0, usualRunCount)
 	for _, run := range t.runs {
 		next := sort.Search(len(run), func(index int) bool {
 			if table := &run[index]; table.startPrefix != prefix {
@@ -46,16 +59,27 @@ func (t *tableFilters) mayContain(key []byte) bool {
 			}
 			return bytes.Compare(run[index].bounds.Start, key) > 0
 		})
-		if next > 0 && run[next-1].mayContain(key) {
-			return true
+		if next > 0 {
+			candidates = append(candidates, &run[next-1])
 		}
 	}
-	return false
+	// This loop only loads the lines, so that their cache misses overlap.
+	var prefetchSum byte
+	for _, table := range candidates {
+		if table.lines != nil {
+			prefetchSum += table.lines.getLine(hash)[0]
+		}
+	}
+	runtime.KeepAlive(prefetchSum)
+	return slices.ContainsFunc(candidates, func(table *tableFilter) bool { return table.mayContain(key, hash) })
 }
 
-// mayContain requires that key is not below t.bounds.Start.
-func (t *tableFilter) mayContain(key []byte) bool {
-	if len(t.block) > 0 && !lastLevelFilterPolicy.MayContain(pebble.TableFilter, t.block, key) {
+// mayContain requires that key is not below t.bounds.Start, and that hash is computeLineHash(key).
+func (t *tableFilter) mayContain(key []byte, hash uint64) bool {
+	if t.lines != nil && !t.lines.mayContain(hash) {
+		return false
+	}
+	if t.builtin != nil && !builtinFilterPolicy.MayContain(pebble.TableFilter, t.builtin, key) {
 		return false
 	}
 	return bytes.Compare(key, t.bounds.End) < 0
@@ -99,13 +123,13 @@ func (l *filterLoader) loadFilters(ctx context.Context, previous tableFilters) (
 	if err != nil {
 		return tableFilters{}, err
 	}
-	loaded := tableFilters{blocksByName: map[string][]byte{}}
+	loaded := tableFilters{blocksByName: map[string]filterBlock{}}
 	var tables []tableFilter
 	for _, table := range slices.Concat(levels...) {
 		name := table.BackingSSTNum.String() + tableExtension
-		filterBlock, isResident := loaded.blocksByName[name] // Virtual tables share a file.
+		filter, isResident := loaded.blocksByName[name] // Virtual tables share a file.
 		if !isResident && loaded.totalSize < l.maxSize {
-			filterBlock, err = l.findFilterBlock(name, previous)
+			filter, err = l.findFilterBlock(name, previous)
 			switch {
 			case errors.Is(err, fs.ErrNotExist):
 				loaded.hasDeletedFile = true
@@ -114,34 +138,42 @@ func (l *filterLoader) loadFilters(ctx context.Context, previous tableFilters) (
 			case err != nil || ctx.Err() != nil:
 				return tableFilters{}, errors.Join(err, ctx.Err())
 			}
-			loaded.blocksByName[name] = filterBlock
-			loaded.totalSize += int64(cap(filterBlock))
+			loaded.blocksByName[name] = filter
+			loaded.totalSize += int64(cap(filter.lines) + cap(filter.builtin))
 		}
 		bounds := KeyRange{table.Smallest.UserKey, MakeSuccessor(table.Largest.UserKey)}
-		tables = append(tables, tableFilter{computePrefix(bounds.Start), bounds, filterBlock})
+		tables = append(tables, tableFilter{computePrefix(bounds.Start), bounds, filter})
 	}
 	loaded.runs = partitionIntoRuns(tables)
 	return loaded, nil
 }
 
-// findFilterBlock returns nil for a table without a filter. It verifies the checksum of a block that it reads.
-func (l *filterLoader) findFilterBlock(name string, previous tableFilters) ([]byte, error) {
-	if filterBlock, isResident := previous.blocksByName[name]; isResident {
-		return filterBlock, nil
+// findFilterBlock returns zero for a table without a filter of a known format. It verifies the checksum of a
+// block that it reads.
+func (l *filterLoader) findFilterBlock(name string, previous tableFilters) (filterBlock, error) {
+	if filter, isResident := previous.blocksByName[name]; isResident {
+		return filter, nil
 	}
 	table, err := l.engine.openTable(name)
 	if err != nil {
-		return nil, err
+		return filterBlock{}, err
 	}
 	defer table.reader.Close()
-	extent := table.filterBlock
+	extent := table.filterBlock.Handle
 	if extent.Length == 0 {
-		return nil, nil
+		return filterBlock{}, nil
 	}
 	if err := table.checkBlock(extent); err != nil {
-		return nil, err
+		return filterBlock{}, err
 	}
 	isUncompressed := block.CompressionIndicator(table.buffer[extent.Length]) == block.NoCompressionIndicator
 	invariants.Assert(isUncompressed, "Pebble has compressed a filter block")
-	return table.buffer[:extent.Length], nil
+	switch data := table.buffer[:extent.Length]; strings.TrimPrefix(table.filterBlock.Name, "fullfilter.") {
+	case lineFilterName:
+		return filterBlock{lines: data}, nil
+	case builtinFilterPolicy.Name():
+		return filterBlock{builtin: data}, nil
+	default:
+		return filterBlock{}, nil
+	}
 }
