@@ -176,6 +176,13 @@ func (l *ChangeList) Find(key []byte) (value []byte, exists, isChanged bool) {
 	return l.getValue(&l.changes[index]), l.changes[index].kind == changeSet, true
 }
 
+// FindChange is Find for all changes. It returns no value for a deleted key.
+func (l *ChangeList) FindChange(key []byte) (value []byte, isChanged bool) {
+	l.UpdateIndex()
+	value, _, isChanged = l.Find(key)
+	return value, isChanged
+}
+
 // Reset removes all changes and keeps the memory.
 func (l *ChangeList) Reset() {
 	l.lastByKey.reset(l.indexedCount)

@@ -40,6 +40,8 @@ type Writer interface {
 // WriteBatch is a Writer for an Engine.
 type WriteBatch interface {
 	Writer
+	// FindChange reports whether an uncommitted change affects key, and returns the value that it leaves, if any.
+	FindChange(key []byte) (value []byte, isChanged bool)
 	// Commit makes the changes visible atomically, but not durable, and empties the WriteBatch.
 	Commit() error
 }

@@ -36,23 +36,25 @@ func applyMutations(tree *memoryTree, mutations []mutation) {
 }
 
 type memoryBatch struct {
-	mutations []mutation
-	commit    func([]mutation) error
-}
-
-func (b *memoryBatch) Set(key, header, body []byte) {
-	b.mutations = append(b.mutations, mutation{key: bytes.Clone(key), value: slices.Concat(header, body)})
-}
-
-func (b *memoryBatch) Delete(key []byte) { b.DeleteRange(key, MakeSuccessor(key)) }
-
-func (b *memoryBatch) DeleteRange(start, end []byte) {
-	b.mutations = append(b.mutations, mutation{key: bytes.Clone(start), end: bytes.Clone(end)})
+	ChangeList
+	commit func([]mutation) error
 }
 
 func (b *memoryBatch) Commit() error {
-	mutations := b.mutations
-	b.mutations = nil
+	defer b.Reset()
+	mutations := make([]mutation, len(b.changes))
+	for index := range mutations {
+		c, converted := &b.changes[index], &mutations[index]
+		converted.key = bytes.Clone(b.getKey(c))
+		switch c.kind {
+		case changeSet:
+			converted.value = bytes.Clone(b.getValue(c))
+		case changeDelete:
+			converted.end = MakeSuccessor(converted.key)
+		case changeDeleteRange:
+			converted.end = bytes.Clone(b.getValue(c))
+		}
+	}
 	return b.commit(mutations)
 }
 

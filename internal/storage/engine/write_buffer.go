@@ -13,7 +13,7 @@ type writeBuffer struct {
 	moves    sync.WaitGroup
 
 	moveMutex sync.Mutex // Serializes moves, and guards target and scratch.
-	target    WriteBatch
+	target    *pebbleBatch
 	scratch   []sortItem
 
 	mutex          sync.RWMutex // Guards the fields below. During a move, nothing modifies moving.

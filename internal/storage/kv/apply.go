@@ -138,11 +138,11 @@ func (b *Batch) readVersion(handle *shardHandle, key []byte) (base.Version, erro
 		return 0, err
 	}
 	if len(stored) == 0 {
-		b.readable.Delete(b.key)
+		b.conditionValues.Delete(b.key)
 		return 0, nil
 	}
-	if _, _, isCached := b.readable.Find(b.key); !isCached && len(stored) <= maxCachedSize {
-		b.readable.Set(b.key, stored, nil)
+	if _, isCached := b.conditionValues.FindChange(b.key); !isCached && len(stored) <= maxCachedSize {
+		b.conditionValues.Set(b.key, stored, nil)
 	}
 	value, err := decodeValue(b.key, stored)
 	return value.version, err

@@ -14,8 +14,8 @@ type Batch struct {
 	store  *Store
 	writes engine.WriteBatch
 	shards []*shardHandle // changed by this batch
-	// readable holds the keys that readValue may look up. Many batches never read, so it is indexed only on demand.
-	readable engine.ChangeList
+	// conditionValues caches what conditions have read. A change in writes takes precedence.
+	conditionValues engine.ChangeList
 	// epoch is that of the entry that is being applied.
 	epoch base.Epoch
 
@@ -76,7 +76,6 @@ func (b *Batch) DeleteShard(shard base.ShardID) error {
 func (b *Batch) discardContents(handle *shardHandle) {
 	if handle.exists {
 		deleteSlot(b.writes, handle.Shard, handle.slot)
-		deleteSlot(&b.readable, handle.Shard, handle.slot)
 		b.discardArchive(handle)
 		b.deleteIndexRange(kindNoEffect, handle.Shard, handle.noEffectFirst, handle.noEffectLast)
 	}
@@ -100,28 +99,18 @@ func (b *Batch) Commit() error {
 		handle.publishRecord()
 	}
 	b.shards = b.shards[:0]
-	b.readable.Reset()
+	b.conditionValues.Reset()
 	return nil
-}
-
-// setReadable stores header and body, and lets readValue find them before Commit.
-func (b *Batch) setReadable(key, header, body []byte) {
-	b.writes.Set(key, header, body)
-	b.readable.Set(key, header, body)
-}
-
-func (b *Batch) deleteReadable(key []byte) {
-	b.writes.Delete(key)
-	b.readable.Delete(key)
 }
 
 // readValue returns the value of key, valid until b.value changes. It returns no bytes for an absent key.
 func (b *Batch) readValue(key []byte) (value []byte, err error) {
-	b.readable.UpdateIndex()
-	if value, _, isChanged := b.readable.Find(key); isChanged {
+	if value, isChanged := b.writes.FindChange(key); isChanged {
 		return value, nil
 	}
-	// A size other than engine.WholeValue selects the lookup that is faster for an absent key.
+	if value, isCached := b.conditionValues.FindChange(key); isCached {
+		return value, nil
+	}
 	b.value, _, err = b.store.engine.Get(key, b.value[:0], maxStoredSize)
 	return b.value, err
 }

@@ -122,7 +122,7 @@ func decodeRequestRecord(data []byte) (requestRecord, error) {
 func (b *Batch) recordRequest(handle *shardHandle, requestID []byte, requestHash uint64, record requestRecord) {
 	b.key = append(appendPeriodPrefix(b.key[:0], handle.Shard, handle.slot, handle.clock.period), requestID...)
 	b.value = record.appendTo(b.value[:0])
-	b.setReadable(b.key, b.value, nil)
+	b.writes.Set(b.key, b.value, nil)
 	handle.clock.recordCounts[0]++
 	handle.filters[0].add(requestHash, &b.store.filterBudget)
 }

@@ -131,11 +131,11 @@ func (b *Batch) writeKey(handle *shardHandle, write *command.Write, version base
 func (b *Batch) storeValue(handle *shardHandle, key []byte, value storedValue) {
 	b.key = append(appendSlotPrefix(b.key[:0], kindData, handle.Shard, handle.slot), key...)
 	if value.version == 0 {
-		b.deleteReadable(b.key)
+		b.writes.Delete(b.key)
 		return
 	}
 	b.value = appendValueHeader(b.value[:0], value.version, value.epoch)
-	b.setReadable(b.key, b.value, value.body)
+	b.writes.Set(b.key, b.value, value.body)
 }
 
 func (b *Batch) recordHistory(handle *shardHandle, write *command.Write) error {

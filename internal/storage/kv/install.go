@@ -109,7 +109,6 @@ func (i *Installer) Abort() error {
 func (b *Batch) discardInstall(handle *shardHandle) {
 	if handle.installer != nil {
 		deleteStagedSlot(b.writes, handle.Shard, handle.installer.slot)
-		deleteSlot(&b.readable, handle.Shard, handle.installer.slot)
 		handle.installer = nil
 	}
 }

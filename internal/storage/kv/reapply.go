@@ -137,5 +137,5 @@ func (r reapplier) loadRecord(key []byte) (requestRecord, error) {
 
 func (r reapplier) saveRecord(key []byte, version base.Version) {
 	record := requestRecord{r.RemainingPartCount, command.Result{Status: command.StatusApplied, Version: version}, r.batch.epoch}
-	r.batch.setReadable(r.makeRecordKey(key), record.appendTo(nil), nil)
+	r.batch.writes.Set(r.makeRecordKey(key), record.appendTo(nil), nil)
 }

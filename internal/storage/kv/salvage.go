@@ -170,7 +170,7 @@ func (b *Batch) applySalvage(handle *shardHandle, confirmed Loss, entries []raft
 		key := append(appendSlotPrefix(nil, keyKind(lost.Start[0]), handle.Shard, handle.slot), lost.Start[1:]...)
 		// A value that has been overwritten since the plan is readable again, and stays.
 		if _, err := b.readValue(key); errors.Is(err, ErrCorrupt) {
-			b.deleteReadable(key)
+			b.writes.Delete(key)
 			unreadable = append(unreadable, makeSingleKeyRange(lost.Start))
 		} else if err != nil {
 			return err

@@ -36,7 +36,7 @@ func (b *Batch) undoEntries(handle *shardHandle, target base.Epoch) error {
 		return errors.Join(err, requestErr)
 	}
 	for _, key := range requestKeys {
-		b.deleteReadable(key)
+		b.writes.Delete(key)
 	}
 	for index, key := range keys {
 		b.storeValue(handle, key, values[index])
