@@ -50,3 +50,18 @@ sizes, not the ratio. Its protection against eviction by large values was not me
 
 The cluster's peak, in runs of 5 s, gave no usable ratio to put. Puts reached 157, 72 and 181 thousand a second, put-if-absent 155, 81 and 77, and transactions 85, 90 and 75.
 Five of the nine runs had failed operations, of unrecorded kinds. Server CPU per operation was steadier: 63 to 71, 70 to 76, and 133 to 159 µs.
+
+## A filter format of our own
+
+At the peak, lookups of new keys took 15% of all CPU: a third in the filters' cache misses, and a third in Pebble's `Get` after a false positive. Sixteen bits per
+key should have made those rare, but Pebble's filter does not reach the theoretical rate. False positives among 200,000 absent sequential keys:
+
+| Bits per key, keys in the table | Pebble's filter | One bit in each word of a cache line, from xxHash64 |
+|---|---|---|
+| 16, 5,000 | 1.04% | 0.09% |
+| 16, 200,000 | 0.29% | 0.09% |
+| 10, 5,000 | 1.80% | 1.06% |
+| 10, 200,000 | 0.89% | 1.01% |
+
+Pebble also hides its hash, so a lookup could not load the lines of all tables before it tested the first. Now it does. A large table of the last level is slightly
+worse than before, and the store with 380 million keys was not measured again. Existing tables keep their filters until a compaction rewrites them.

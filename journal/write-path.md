@@ -120,3 +120,44 @@ run 48,611. Their kinds were not kept, so their cause is unknown; `bench/run.sh`
 | Conditions evaluated once, by the leader, before the proposal | It would save three of four lookups, but adds a stage to every conditional write and fails on a shard with writes in flight |
 | A read's lookup in parallel with its ReadIndex round | Two of about ten stages. Not enough for 1 ms at 200,000 operations/s, where every stage queues |
 | Hedging across connections on a gray link | A gray link already loses no throughput (`docs/internals/chaos.md`) |
+
+## The cost of snapshots
+
+Snapshots, third voters and shard conditions made the write path slower than the first release. The target was 10%, and it is missed.
+`DURATION=15s bench/targets.sh reference peak`, three alternating runs on a quiet machine. Its host was busy during the first pair. No operation failed.
+
+| | Reference p99 | Reference CPU per write | Peak, thousand writes/s | Peak CPU per write |
+|---|---|---|---|---|
+| dd09ec1 | 86, 24, 19 ms | 253, 192, 193 µs | 213, 229, 244 | 63, 62, 58 µs |
+| With the four changes below | 52, 39, 37 ms | 247, 243, 239 µs | 182, 189, 193 | 87, 83, 85 µs |
+
+A second series, on another such machine, divides the cost. The last two rows are diagnostic builds with one line changed each, and give wrong snapshots or none.
+
+| | Reference p99 | Reference CPU per write | Peak, thousand writes/s | Peak CPU per write |
+|---|---|---|---|---|
+| Before the four changes (24adf4d) | | | 157, 185, 182 | 104, 89, 90 µs |
+| With them | 75, 26, 23 ms | 277, 242, 247 µs | 176, 191, 190 | 91, 84, 86 µs |
+| `recordHistory` returns at once | 23, 21, 16 ms | 218, 220, 219 µs | 184, 215, 203 | 73, 65, 66 µs |
+| No rounds either | 19, 23, 18 ms | 209, 215, 210 µs | | |
+
+So history costs 5 µs for each replica's write of a new key, and 6 to 7 µs in the reference mix. Rounds cost about 8 µs per write at the reference rate. About
+17 µs of the reference run are unexplained.
+
+| Change | Evidence for it alone (shared machine) |
+|---|---|
+| An empty membership plan is kept although the shard does not match its layout | Planning took 19% of a saturated leader's thread while its partner was degraded. A healthy cluster gains nothing. Not measured again in that state |
+| Prefetching covers the whole leadership state and the rounds' visits; `FindNode` copies no node; an unchanged lag is not stored | Before it, rounds took 5%, the uncovered lines 4% and the lag 4% of that thread |
+| Table filters of our own (`key-filter.md`) | `BenchmarkApply/insert`: 20.1, 20.3, 22.4 to 19.7, 19.9, 21.0 µs. The reference mix is unchanged |
+| A batch searches its own writes instead of a second copy | The same benchmark: to 18.8, 19.5, 20.6 µs. The reference mix is unchanged |
+
+The leader's thread was the wrong first suspect: the four changes together gain 4%, and the build without history another 5 to 13%. The tick's visits still take
+about a quarter of that thread, because each write causes one.
+
+Considered, but not built:
+
+- **Key gaps inside the engine**, narrowed when the write buffer moves and learned in the background. They would remove the filter tests for sequential IDs,
+  an estimated 6% of the peak's CPU, but slow random IDs, and an error would hide a key.
+- **A cache of overwritten values.** Pebble's `Get` is 16% of the store's CPU in the reference mix. An estimated half of those calls would hit.
+- **Acknowledging before the history is recorded.** It saves no CPU, and the request ID must still be looked up first.
+
+Only versioned keys (`history-layout.md`) remove the lookup itself.
