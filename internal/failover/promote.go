@@ -143,8 +143,11 @@ func (c *Coordinator) chooseProposal(view *clusterView, options PromoteOptions) 
 	} else {
 		names := listNames(survivors)
 		missing := slices.DeleteFunc(slices.Clone(fence.SecondaryNodes), func(name string) bool {
-			// A node that returned after the fence may know of a removal that the others had missed.
-			isMember := slices.ContainsFunc(view.listNodes(), func(node topology.Node) bool { return node.Name == name })
+			// A node that returned after the fence may know of a removal or retirement that the others had missed.
+			isMember := slices.ContainsFunc(view.listNodes(), func(node topology.Node) bool {
+				epoch := base.StoreID(view.findState(node.ID).GetStore()).GetEpoch()
+				return node.Name == name && (epoch == 0 || epoch >= node.Epoch)
+			})
 			return slices.Contains(names, name) || !isMember
 		})
 		if len(missing) > 0 && !options.AllowMissingNodes {
@@ -206,8 +209,9 @@ func (c *Coordinator) buildPlan(
 			choices = append(choices, choice)
 		}
 	}
+	// Any node but a survivor, in either site, may have had a store of which the survivors never heard.
 	for i := range next.Nodes {
-		if node := &next.Nodes[i]; node.Site != facts.site && node.Role == topology.RoleStorage {
+		if node := &next.Nodes[i]; node.Role == topology.RoleStorage {
 			node.Epoch += base.DiskEpochGap
 		}
 	}

@@ -195,6 +195,24 @@ func TestStopTimeIsAcceptedBeforeControllerVotersMove(t *testing.T) {
 
 // Only a node that missed the fence knows that another one, which took part in it, was removed.
 func TestPromotionExpectsNoRemovedNode(t *testing.T) {
+	runPromotionAfterUnknownRemoval(t, func(c *Cluster, name string) { c.RunAdmin(&twinkvv1.RemoveNodeRequest{Name: name}) })
+}
+
+func TestPromotionExpectsNoRetiredDisk(t *testing.T) {
+	runPromotionAfterUnknownRemoval(t, func(c *Cluster, name string) {
+		c.RunAdmin(&twinkvv1.RetireNodesRequest{Names: []string{name}})
+	})
+}
+
+func TestPromotionSkipsEpochsOfMissingNode(t *testing.T) {
+	runPromotionSchedule(t, func(c *Cluster, _, _, _, l *Process) {
+		l.holdDown()
+		c.Promote(c.DestroySite(east))
+		require.Greater(t, c.GetTopology().FindNode(l.Spec.ID).Epoch, base.DiskEpochGap)
+	})
+}
+
+func runPromotionAfterUnknownRemoval(t *testing.T, removeNode func(c *Cluster, name string)) {
 	t.Parallel()
 	runScenario(t, Options{Seed: 1, ShardCount: 1}, func(c *Cluster) {
 		c.WaitUntilSettled()
@@ -204,7 +222,7 @@ func TestPromotionExpectsNoRemovedNode(t *testing.T) {
 		c.RunFor(2 * time.Second)
 		s.Kill()
 		c.Network.Filter = func(frame *Frame) bool { return frame.To != s && frame.To != removed }
-		c.RunAdmin(&twinkvv1.RemoveNodeRequest{Name: removed.Spec.Name})
+		removeNode(c, removed.Spec.Name)
 		c.RunFor(500 * time.Millisecond)
 		c.DestroySite(east)
 		l.Kill()
