@@ -134,6 +134,7 @@ func TestFollowerThatLostItsLastBatchDefersToLongerLog(t *testing.T) {
 		a.Kill()
 		s.RestoreDisk(backup)
 		heal := c.Network.Block([]*Process{a}, []*Process{b})
+		c.RunFor(time.Second)                  // B suspects A, and is campaigning when S starts.
 		a.DiskLatency = 200 * time.Millisecond // B campaigns before A can win.
 		a.Start()
 		s.Start()
