@@ -51,6 +51,24 @@ func TestLaterRestoreOfOneBackupHasHigherVersions(t *testing.T) {
 	require.ErrorContains(t, err, "no range of unused versions")
 }
 
+// Each forced recovery shifts a range by 12.7 days of restore time, so restores at a shorter interval cannot overlap.
+func TestRestoresOfOneBackupWithinTwelveDaysShareNoVersion(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		const maxElectionCount, maxIndex = 3000, 500_000_000
+		m := &manifest{Summary: Summary{Generation: 1}}
+		computeRange := func(unixSeconds int64) (first, last base.Version) {
+			minTerm, err := computeMinTerm(m, 0, time.Unix(unixSeconds, 0))
+			require.NoError(t, err)
+			term := base.MakeRecoveryTerm(rapid.Uint32Range(0, 100).Draw(t, "recoveryEpoch")) + base.Term(minTerm)
+			return base.ComputeVersion(term, 1), base.ComputeVersion(term+maxElectionCount, maxIndex)
+		}
+		unixSeconds := rapid.Int64Range(0, 1<<33).Draw(t, "unixSeconds")
+		earlierFirst, earlierLast := computeRange(unixSeconds)
+		laterFirst, laterLast := computeRange(unixSeconds + rapid.Int64Range(3600, 12*24*3600).Draw(t, "intervalSeconds"))
+		require.Greater(t, max(earlierFirst, laterFirst), min(earlierLast, laterLast))
+	})
+}
+
 func TestTargetShardsIncludeTheShardOfEveryKey(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		sourceCount, targetCount := rapid.IntRange(1, 100).Draw(t, "sourceCount"), rapid.IntRange(1, 100).Draw(t, "targetCount")
