@@ -15,7 +15,8 @@ import (
 const (
 	// maxSnapshotRequestCount bounds the unfinished reads of snapshots, and separately the requests for a new one.
 	maxSnapshotRequestCount = 4096
-	// maxFutureTime is how far a requested time may be ahead of the node's clock. The client waits for a nearer one.
+	// maxFutureTime is how far a requested time may be ahead of both the node's clock and its newest snapshot.
+	// The client waits for a nearer one.
 	maxFutureTime = 5 * time.Second
 )
 
@@ -54,8 +55,10 @@ func (p *Partition) startSnapshotRequest(w waiter, request *command.Request) com
 func (p *Partition) findSnapshot(w waiter, asOf time.Time) command.Code {
 	catalog := p.GetSnapshotCatalog()
 	found := catalog.FindByTime(asOf.UnixMilli())
+	// Only the coordinator can tell that asOf is in the future, because its clock determines the times of snapshots.
+	futureDuration := min(asOf.Sub(p.environment.GetWallTime()), asOf.Sub(found.GetTime()))
 	switch {
-	case found == catalog.GetNewest() && asOf.Sub(p.environment.GetWallTime()) > maxFutureTime:
+	case found == catalog.GetNewest() && futureDuration > maxFutureTime && p.isSnapshotCoordinator():
 		return command.CodeInvalid
 	case found == catalog.GetNewest():
 		return command.CodeSnapshotUnavailable

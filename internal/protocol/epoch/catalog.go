@@ -18,6 +18,8 @@ const (
 	chunkCount  = 1024
 	// maxFetchCount bounds the snapshots of one kindRecords.
 	maxFetchCount = 1024
+	// maxClockSkew is the largest backward difference of the coordinators' clocks across which times still increase.
+	maxClockSkew = time.Minute
 )
 
 // record is the part of a base.Snapshot that differs within a generation.
@@ -60,8 +62,19 @@ func (c *Catalog) FindByEpoch(epoch base.Epoch) base.Snapshot {
 	return c.getLastOf(c.countThrough(epoch))
 }
 
+// computeNextUnixMilli returns the time of a snapshot that is taken at now. It exceeds the newest one's, so a past
+// time keeps selecting the same snapshot after a node with a slower clock has become the coordinator. Beyond
+// maxClockSkew it follows now: otherwise one clock that was years ahead would determine all later times.
+func (c *Catalog) computeNextUnixMilli(now time.Time) int64 {
+	unixMilli, minUnixMilli := max(now.UnixMilli(), 0), c.GetNewest().UnixMilli+1
+	if minUnixMilli-unixMilli > maxClockSkew.Milliseconds() {
+		return unixMilli
+	}
+	return max(unixMilli, minUnixMilli)
+}
+
 // FindByTime returns the newest snapshot whose time is at most unixMilli. The search is linear, because a clock that
-// steps back makes the times decrease.
+// steps back by more than maxClockSkew makes the times decrease.
 func (c *Catalog) FindByTime(unixMilli int64) base.Snapshot {
 	count := len(c.records)
 	for count > 0 && c.records[count-1].unixMilli > unixMilli {

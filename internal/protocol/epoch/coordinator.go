@@ -133,7 +133,7 @@ func (m *Machine) handleLeaders(from base.NodeID, answer *message) {
 	}
 	if c.answeredCount == c.shardCount {
 		c.snapshot.Epoch++
-		c.snapshot.UnixMilli = max(m.host.GetWallTime().UnixMilli(), 0)
+		c.snapshot.UnixMilli = m.catalog.computeNextUnixMilli(m.host.GetWallTime())
 		c.holdLimit = max(c.holdLimit, timing.MinResponseHold)
 		if c.requestedNumber >= c.roundNumber {
 			c.holdLimit = timing.MaxResponseHold

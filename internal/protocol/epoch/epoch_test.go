@@ -208,6 +208,16 @@ func TestCatalogSurvivesWrapAroundAndPromotion(t *testing.T) {
 	require.Equal(t, base.Snapshot{Cluster: 1, Generation: 2, Epoch: 4, UnixMilli: 40}, catalog.FindByTime(45))
 }
 
+func TestSnapshotTimesIncreaseWithinMaxClockSkew(t *testing.T) {
+	newest := time.Unix(1_800_000_000, 0)
+	catalog := Catalog{records: []record{{1, newest.UnixMilli()}}}
+	for clockOffset, expectedOffset := range map[time.Duration]time.Duration{
+		time.Second: time.Second, 0: time.Millisecond, -59 * time.Second: time.Millisecond, -time.Hour: -time.Hour,
+	} {
+		require.Equal(t, newest.Add(expectedOffset).UnixMilli(), catalog.computeNextUnixMilli(newest.Add(clockOffset)))
+	}
+}
+
 func FuzzReceiveMessage(f *testing.F) {
 	for kind := kindPoll; kind <= kindRecords; kind++ {
 		f.Add(appendMessage(nil, &message{kind: kind, epoch: 5, id: 1, data: []byte{0, 1, 2}}))

@@ -22,7 +22,7 @@ import (
 	"github.com/puvela/twinkv/test/e2e"
 )
 
-var loadRate = flag.Int("rate", 0, "operations per second beside the chains of TestBackupsHoldOnlyPrefixesOfChains")
+var loadRate = flag.Int("rate", 0, "operations per second beside the chains, in the tests that back them up")
 
 // backupFixture takes a full backup and then incremental ones, and restores them into a second cluster.
 type backupFixture struct {
@@ -32,9 +32,11 @@ type backupFixture struct {
 	paths       []string
 }
 
-func startBackupFixture(t *testing.T) *backupFixture {
-	target := e2e.Start(t, devcluster.Options{NodeCount: 4, ShardCount: 8, ControllersPerSite: 1})
-	return &backupFixture{fixture: startFixture(t), target: target, targetStore: target.ConnectClient()}
+func startBackupFixture(t *testing.T) *backupFixture { return startFixture(t).startRestoreTarget() }
+
+func (f *fixture) startRestoreTarget() *backupFixture {
+	target := e2e.Start(f.T, devcluster.Options{NodeCount: 4, ShardCount: 8, ControllersPerSite: 1})
+	return &backupFixture{fixture: f, target: target, targetStore: target.ConnectClient()}
 }
 
 func (f *fixture) readKeys(store *client.Client, prefix string) map[string]string {

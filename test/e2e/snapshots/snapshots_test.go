@@ -45,9 +45,13 @@ type fixture struct {
 	acknowledged [chainCount]atomic.Int64
 }
 
-func startFixture(t *testing.T) *fixture {
+func startFixture(t *testing.T) *fixture { return startFixtureWithBinary(t, "") }
+
+// startFixtureWithBinary uses the ordinary build if binaryPath is empty.
+func startFixtureWithBinary(t *testing.T, binaryPath string) *fixture {
 	settings := topology.Settings{AsyncAfter: 1500 * time.Millisecond, RecoverAfter: time.Second}
-	f := &fixture{Fixture: e2e.Start(t, devcluster.Options{NodeCount: 8, ShardCount: *shardCount, Settings: settings})}
+	options := devcluster.Options{BinaryPath: binaryPath, NodeCount: 8, ShardCount: *shardCount, Settings: settings}
+	f := &fixture{Fixture: e2e.Start(t, options)}
 	f.store = f.ConnectClient()
 	connection, err := grpc.NewClient(f.FindServer("east-2").GRPCAddress, grpc.WithTransportCredentials(insecure.NewCredentials()))
 	require.NoError(t, err)
