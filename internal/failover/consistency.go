@@ -49,7 +49,8 @@ func (c *Coordinator) planConsistency(
 	if report.Consistent || survey.syncEpoch == base.MaxEpoch {
 		return nil
 	}
-	if report.Removal.Refusal = survey.findObstacle(); report.Removal.Refusal != "" {
+	report.Removal.Refusal = survey.findObstacle()
+	if report.Removal.Refusal != "" {
 		if options.DryRun {
 			return nil
 		}

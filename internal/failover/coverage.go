@@ -42,7 +42,8 @@ func (c *Coordinator) MeasureCoverage() ([]SiteCoverage, error) {
 	}
 	coverages := make([]SiteCoverage, base.SiteCount)
 	for site := range coverages {
-		if coverages[site], err = c.readCoverage(view, base.SiteID(site)); err != nil {
+		coverages[site], err = c.readCoverage(view, base.SiteID(site))
+		if err != nil {
 			return nil, err
 		}
 	}

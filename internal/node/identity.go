@@ -29,7 +29,8 @@ func (n *Node) recoverIdentity(records map[string][]byte) (err error) {
 		n.verification.isNewDisk = true
 		return nil
 	}
-	if n.identity, err = raftlog.DecodeIdentity(records); err != nil {
+	n.identity, err = raftlog.DecodeIdentity(records)
+	if err != nil {
 		return fmt.Errorf("%w: %w", ErrRebuildRequired, err)
 	}
 	if owner := n.identity.Store.GetNode(); owner != n.options.Self.ID {
@@ -77,7 +78,8 @@ func (n *Node) adoptStateID(id base.StateID) {
 
 // holdFrame keeps a frame until its state ID is durable here. Dropping it is equivalent to packet loss.
 func (n *Node) holdFrame(frame []byte) {
-	if n.heldFrameSize += len(frame); n.heldFrameSize <= maxHeldFrameSize {
+	n.heldFrameSize += len(frame)
+	if n.heldFrameSize <= maxHeldFrameSize {
 		n.heldFrames = append(n.heldFrames, frame)
 	}
 }

@@ -68,7 +68,8 @@ func Open(environment env.Environment, fs disk.FS, database engine.Engine, optio
 }
 
 func (n *Node) recoverState(database engine.Engine, contents *raftlog.Contents) (err error) {
-	if n.store, err = kv.Open(database, kv.Options{}); err != nil {
+	n.store, err = kv.Open(database, kv.Options{})
+	if err != nil {
 		return fmt.Errorf("open the applied state: %w", err)
 	}
 	if err := n.recoverIdentity(contents.Records); err != nil {

@@ -26,7 +26,8 @@ type recoveryHost struct {
 // which may not have heard of it before the restart.
 func (n *Node) openRecovery() (err error) {
 	host := &recoveryHost{node: n, log: n.log, partition: n.partition, peers: n.peers}
-	if n.recovery, err = failover.NewParticipant(host); err != nil {
+	n.recovery, err = failover.NewParticipant(host)
+	if err != nil {
 		return fmt.Errorf("%w: %w", ErrRebuildRequired, err)
 	}
 	promotion, err := n.recovery.FindPromotion(n.identity.Generation)

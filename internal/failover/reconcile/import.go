@@ -79,7 +79,8 @@ func sendShard(store *offline.Store, shard base.ShardID, send failover.ChunkSend
 	defer snapshot.Close()
 	for cursor := []byte(nil); ; {
 		chunk := &failoverpb.ImportChunk{Log: failover.EncodeLogs(log), First: cursor == nil}
-		if chunk.Data, cursor, chunk.Last, err = snapshot.ReadChunk(cursor, importChunkSize); err != nil {
+		chunk.Data, cursor, chunk.Last, err = snapshot.ReadChunk(cursor, importChunkSize)
+		if err != nil {
 			return err
 		}
 		if err := send(shard, chunk); err != nil || chunk.Last {

@@ -36,7 +36,8 @@ type shardExport struct {
 }
 
 func (e *shardExport) run(store *offline.Store) (err error) {
-	if e.group, err = store.LoadGroup(e.shard); err != nil {
+	e.group, err = store.LoadGroup(e.shard)
+	if err != nil {
 		return err
 	}
 	e.state, e.isPresent = store.State, map[string]bool{}

@@ -98,7 +98,8 @@ func (a *Agent) acceptAdmission(header *wire.Header, granted *controlpb.Admissio
 	}
 	if admission.Bootstrap {
 		var err error
-		if admission.BootstrapLayouts, err = controlpb.UnpackLayouts(granted.BootstrapLayouts); err != nil {
+		admission.BootstrapLayouts, err = controlpb.UnpackLayouts(granted.BootstrapLayouts)
+		if err != nil {
 			return err
 		}
 	}

@@ -166,7 +166,8 @@ func (s *server) submitOrdered(owner *peer, shard base.ShardID, run func() error
 // finishWait starts the last stage of the peer's job once no other task remains.
 func (s *server) finishWait(owner *peer) {
 	current := owner.job
-	if current.waitCount--; current.waitCount > 0 {
+	current.waitCount--
+	if current.waitCount > 0 {
 		return
 	}
 	var payload []byte
@@ -261,7 +262,8 @@ func (p *part) readEntries(store *kv.Store, answer *result, freeSize int, isFirs
 	}
 	entries, sliceSize := p.memoryEntries, min(cmp.Or(p.sliceSize, freeSize), freeSize)
 	if p.isArchived {
-		if answer.previous, entries, err = store.ReadArchive(p.shard, p.from, sliceSize); err != nil {
+		answer.previous, entries, err = store.ReadArchive(p.shard, p.from, sliceSize)
+		if err != nil {
 			return 0, err
 		}
 	}

@@ -196,7 +196,8 @@ func (p *puller) advance(now env.Instant) env.Instant {
 func (p *puller) sweepTransfers(now env.Instant) {
 	for range min(len(p.transfers), maxSweepCount) {
 		// The sweep runs backwards because selectSource may remove the transfer.
-		if p.sweepIndex--; p.sweepIndex < 0 || p.sweepIndex >= len(p.transfers) {
+		p.sweepIndex--
+		if p.sweepIndex < 0 || p.sweepIndex >= len(p.transfers) {
 			p.sweepIndex = len(p.transfers) - 1
 		}
 		switch t := p.transfers[p.sweepIndex]; {

@@ -57,7 +57,8 @@ func (i *shardImport) WriteChunk(data []byte, isLast bool, done func(error)) {
 
 func (i *shardImport) stageChunk(data []byte, isLast bool) (err error) {
 	if i.installer == nil {
-		if i.installer, err = i.partition.store.BeginInstall(i.Shard); err != nil {
+		i.installer, err = i.partition.store.BeginInstall(i.Shard)
+		if err != nil {
 			return err
 		}
 	}

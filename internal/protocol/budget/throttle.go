@@ -73,7 +73,8 @@ func (t *Throttle) Observe(sample LatencySample, interval time.Duration) {
 		return
 	}
 	latency, factor := computeQuantile(t.recent, 0.5), t.GetFactor()
-	if t.floorLatency = min(t.floorLatency, latency); t.floorCount >= floorSampleCount {
+	t.floorLatency = min(t.floorLatency, latency)
+	if t.floorCount >= floorSampleCount {
 		t.floorLatency = latency
 	}
 	baseline := max(computeQuantile(t.baseline, 0.75), t.floorLatency)
@@ -87,7 +88,8 @@ func (t *Throttle) Observe(sample LatencySample, interval time.Duration) {
 	}
 	factor *= math.Pow(changePerSecond, interval.Seconds())
 	floor := t.peakUtilization * minPeakShare
-	if t.floorCount++; factor > floor {
+	t.floorCount++
+	if factor > floor {
 		t.floorCount = 0
 	}
 	t.reduction = 1 - min(max(factor, floor), 1)

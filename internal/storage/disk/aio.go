@@ -64,7 +64,8 @@ func newAsyncWriter() (*asyncWriter, error) {
 	}
 	w := &asyncWriter{signal: os.NewFile(uintptr(fd), "aio")}
 	w.step, w.requests[0] = w.advanceWrite, &w.request
-	if w.poller, err = w.signal.SyscallConn(); err != nil {
+	w.poller, err = w.signal.SyscallConn()
+	if err != nil {
 		return nil, errors.Join(err, w.signal.Close())
 	}
 	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&w.context)), 0); errno != 0 {

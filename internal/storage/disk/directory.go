@@ -142,7 +142,8 @@ type directoryFile struct {
 // WriteDurably bypasses the page cache. O_DSYNC gives each write the guarantee of fdatasync.
 func (f *directoryFile) WriteDurably(data []byte, offset int64) (err error) {
 	if f.direct == nil {
-		if f.size, err = f.GetSize(); err != nil {
+		f.size, err = f.GetSize()
+		if err != nil {
 			return err
 		}
 		f.direct, err = os.OpenFile(f.Name(), os.O_WRONLY|syscall.O_DIRECT|syscall.O_DSYNC, 0)

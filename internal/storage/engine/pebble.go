@@ -9,7 +9,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"path/filepath"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -20,13 +19,6 @@ import (
 
 	"github.com/puvela/twinkv/internal/storage/disk"
 )
-
-// failedCallTimeout bounds OpenPebble and Close after a failure, which may have left Pebble's locks held.
-const failedCallTimeout = 5 * time.Second
-
-// ErrStillRunning reports that a failed engine has not stopped. Pebble may still create and delete files
-// by their path, so this process must not use that path again.
-var ErrStillRunning = errors.New("storage operations are still running")
 
 // pebbleEngine fails permanently at its first I/O error, because Pebble would retry a failed flush forever.
 // It survives damaged files, and compactions that lack space.
@@ -90,7 +82,8 @@ func OpenPebble(path string, options PebbleOptions) (Engine, error) {
 	e.reclaim.isSpaceLow, e.reclaim.garbage.sizes = options.IsSpaceLow, e.loadGarbageEstimate()
 	e.options = options.makePebbleOptions(e)
 	err = e.waitForCall(failedCallTimeout, func() (err error) {
-		if e.db, err = pebble.Open(path, e.options); err == nil {
+		e.db, err = pebble.Open(path, e.options)
+		if err == nil {
 			err = e.checkBlobFilesExist()
 		}
 		return classifyOpenError(err)
@@ -145,18 +138,6 @@ func (e *pebbleEngine) makeEventListener() *pebble.EventListener {
 	}
 }
 
-func (e *pebbleEngine) handleBackgroundError(err error) {
-	switch {
-	case err == nil || errors.Is(err, pebble.ErrCancelledCompaction) || errors.Is(err, context.Canceled):
-	case isCorruption(err) || errors.Is(err, syscall.ENOSPC):
-		// A failed compaction leaves its inputs in place.
-		e.compactionFailedAt.Store(new(time.Now()))
-		e.damage.recordFailedCompaction(err)
-	default:
-		_ = e.recordFailure(err)
-	}
-}
-
 // repeatTask runs task after each pause of interval, until the engine fails or is closed.
 func (e *pebbleEngine) repeatTask(ctx context.Context, interval time.Duration, task func(context.Context) error) {
 	e.maintenance.Go(func() {
@@ -172,70 +153,6 @@ func sleepFor(ctx context.Context, duration time.Duration) error {
 	case <-time.After(duration):
 	}
 	return ctx.Err()
-}
-
-func isCorruption(err error) bool { return errors.Is(markCorruption(err), ErrCorrupt) }
-
-// markCorruption makes Pebble's corruption errors match ErrCorrupt.
-func markCorruption(err error) error {
-	if err != nil && pebble.IsCorruptionError(err) && !errors.Is(err, ErrCorrupt) {
-		return fmt.Errorf("%w: %w", ErrCorrupt, err)
-	}
-	return err
-}
-
-// classifyError is recordFailure for a call that reads files. Corruption fails only that call.
-func (e *pebbleEngine) classifyError(err error) error {
-	if isCorruption(err) {
-		return markCorruption(err)
-	}
-	return e.recordFailure(err)
-}
-
-// classifyOpenError marks damage that Pebble does not: a missing or truncated table, and an unreadable
-// manifest or options file. An error of the operating system, or a newer format, is not damage.
-func classifyOpenError(err error) error {
-	var errno syscall.Errno
-	if err == nil || strings.Contains(err.Error(), "unknown format major version") ||
-		errors.As(err, &errno) && !errors.Is(errno, fs.ErrNotExist) {
-		return err
-	}
-	return fmt.Errorf("%w: %w", ErrCorrupt, err)
-}
-
-// waitForCall runs call, but stops waiting for it once the engine has been failed for timeout.
-func (e *pebbleEngine) waitForCall(timeout time.Duration, call func() error) error {
-	done := make(chan error, 1)
-	go func() { done <- call() }()
-	select {
-	case err := <-done:
-		return err
-	case <-e.failed:
-	}
-	select {
-	case <-done: //nolint:errcheck // The first failure is the cause.
-		return e.getFailure()
-	case <-time.After(timeout):
-		return fmt.Errorf("%w; %w", e.getFailure(), ErrStillRunning)
-	}
-}
-
-func (e *pebbleEngine) getFailure() error {
-	if failure := e.failure.Load(); failure != nil {
-		return *failure
-	}
-	return nil
-}
-
-// recordFailure returns the engine's first failure, or nil if err is nil and there was none.
-func (e *pebbleEngine) recordFailure(err error) error {
-	if err != nil {
-		if failure := fmt.Errorf("storage engine: %w", err); e.failure.CompareAndSwap(nil, &failure) {
-			close(e.failed)
-			go e.onFailure(failure)
-		}
-	}
-	return e.getFailure()
 }
 
 // Infof implements pebble.Logger.

@@ -106,7 +106,8 @@ func (e *pebbleEngine) visitBlobKeys(ctx context.Context, isSelected func(id uin
 func visitNextBlobKeys(iterator *pebble.Iterator, start []byte, isSelected func(uint64) bool, visit func(*pebble.Iterator) error) ([]byte, error) {
 	count := 0
 	for isValid := iterator.SeekGE(start); isValid; isValid = iterator.Next() {
-		if count++; count > locateStepCount {
+		count++
+		if count > locateStepCount {
 			return bytes.Clone(iterator.Key()), nil
 		}
 		if fetcher := iterator.LazyValue().Fetcher; fetcher != nil && isSelected(uint64(fetcher.BlobFileID)) {

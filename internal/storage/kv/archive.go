@@ -130,7 +130,8 @@ func (b *Batch) trimNoEffectRecords(handle *shardHandle, through base.LogIndex) 
 		b.markChanged(handle)
 		handle.effectsKnownAfter = min(through, handle.noEffectLast)
 		b.deleteIndexRange(kindNoEffect, handle.Shard, handle.noEffectFirst, handle.effectsKnownAfter)
-		if handle.noEffectFirst = through + 1; through >= handle.noEffectLast {
+		handle.noEffectFirst = through + 1
+		if through >= handle.noEffectLast {
 			handle.noEffectFirst, handle.noEffectLast = 0, 0
 		}
 	}

@@ -113,7 +113,8 @@ func (s *Store) loadFiles(directory disk.FS, database engine.Engine, isTolerated
 	switch log, err := wal.Open(directory, wal.Options{ReadOnly: true}, contents.ReplayBatch); {
 	case err == nil:
 		defer log.Close()
-		if s.lastSequence = log.GetLastSequence(); s.lastSequence == 0 {
+		s.lastSequence = log.GetLastSequence()
+		if s.lastSequence == 0 {
 			return nil // The node never wrote to it, so it belongs to no cluster.
 		}
 	case isTolerated(err):
@@ -121,10 +122,12 @@ func (s *Store) loadFiles(directory disk.FS, database engine.Engine, isTolerated
 	default:
 		return fmt.Errorf("open the write-ahead log: %w", err)
 	}
-	if s.Identity, err = raftlog.DecodeIdentity(contents.Records); err != nil {
+	s.Identity, err = raftlog.DecodeIdentity(contents.Records)
+	if err != nil {
 		return errors.Join(s.LogDamage, err)
 	}
-	if s.State, err = kv.Open(engine.NewOverlayEngine(database), kv.Options{}); err != nil {
+	s.State, err = kv.Open(engine.NewOverlayEngine(database), kv.Options{})
+	if err != nil {
 		return fmt.Errorf("open the applied state: %w", err)
 	}
 	if s.LogDamage != nil {

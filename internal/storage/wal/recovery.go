@@ -73,7 +73,8 @@ func (l *Log) loadManifest() ([]string, error) {
 	if correctManifest(data) {
 		l.correctedBitCount++
 	}
-	if l.manifest, err = decodeManifest(data); err != nil {
+	l.manifest, err = decodeManifest(data)
+	if err != nil {
 		return nil, err
 	}
 	for _, current := range l.segments {
@@ -82,7 +83,8 @@ func (l *Log) loadManifest() ([]string, error) {
 			return nil, fmt.Errorf("%w: segment %s is missing", ErrCorrupt, current.getName())
 		}
 		names = slices.Delete(names, index, index+1)
-		if current.file, err = l.directory.OpenFile(current.getName()); err != nil {
+		current.file, err = l.directory.OpenFile(current.getName())
+		if err != nil {
 			return nil, err
 		}
 		size, err := current.file.GetSize()

@@ -46,7 +46,8 @@ func (l *Log) addSpareSegment(maxSize int64) error {
 		added.number, added.size = max(added.number, current.number+1), max(added.size, 2*current.size)
 	}
 	added.size = min(added.size, maxSize, l.segmentSize)
-	if added.file, err = l.directory.CreateFile(added.getName()); err != nil {
+	added.file, err = l.directory.CreateFile(added.getName())
+	if err != nil {
 		return l.recordFailure(err)
 	}
 	next.segments = append(slices.Clone(next.segments), added)

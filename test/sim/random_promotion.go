@@ -1,0 +1,244 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/failoverpb"
+)
+
+// promoteUnderFaults repeats fence and promote, while it kills the command and the nodes of site at random
+// steps. It returns nil if the promotion is impossible.
+func (c *Cluster) promoteUnderFaults(site base.SiteID, input operatorInput) *twinkvv1.PromotionReport {
+	evidence := input.fence
+	faultCount := c.Random.IntN(5)
+	injectFault := func(*failoverpb.Request) bool {
+		if faultCount == 0 || !c.DrawChance(0.25) {
+			return false
+		}
+		if faultCount--; c.DrawChance(0.5) {
+			c.recordFault("command kill", "operator")
+			return true
+		}
+		p := DrawItem(c, c.GetSite(site))
+		c.Schedule(c.DrawDuration(0, 4*time.Millisecond), func() { c.Schedule(c.DrawDuration(0, time.Second), c.crash(p)) })
+		return false
+	}
+	newCoordinator := func() *failover.Coordinator {
+		coordinator := c.NewCoordinator(injectFault)
+		coordinator.GetWallTime = func() time.Time { return c.GetWallTime().Add(input.clockOffset) }
+		return coordinator
+	}
+	var options failover.PromoteOptions
+	removals := removalRecorder{}
+	if c.DrawChance(0.6) {
+		options.CreateExport, options.HoldWrites = removals.createExport, c.DrawChance(0.5)
+	}
+	var reports []*twinkvv1.PromotionReport
+	isFenced := false
+	for attemptCount := 0; len(reports) < 2; attemptCount++ {
+		c.RunFor(c.DrawDuration(0, 300*time.Millisecond))
+		var report *twinkvv1.PromotionReport
+		var err error
+		if isFenced && c.DrawChance(0.8) {
+			options.ConfirmDataLoss = evidence.ConfirmDataLoss
+			report, err = newCoordinator().PromoteSecondary(options)
+		} else if _, err = newCoordinator().FencePrimary(evidence); err == nil {
+			isFenced = true
+		}
+		c.Logf("RECOVERY report={%v} error=%v", report, err)
+		switch {
+		case report != nil:
+			reports = append(reports, report)
+		case errors.Is(err, failover.ErrEvidenceRefused):
+			c.counts["evidence refused"]++
+			evidence, isFenced = failover.FenceOptions{ClusterName: ClusterName}, false
+		case errors.Is(err, failover.ErrInconsistent):
+			c.counts["consistent promotion refused"]++
+			options.CreateExport = nil
+		case errors.Is(err, failover.ErrShardsUncovered):
+			evidence.ConfirmDataLoss = ClusterName
+		case attemptCount > 60 && errors.Is(err, failover.ErrNoMajority) && !c.hasIntactMajority(site):
+			return nil
+		case attemptCount > 80:
+			c.Failf("liveness: the promotion does not finish: %v", err)
+		}
+	}
+	if !isSamePromotion(reports[0], reports[1]) {
+		c.Failf("a rerun of the promotion reported {%v} after {%v}", reports[1], reports[0])
+	}
+	c.RunFor(1100 * time.Millisecond) // The last crash ends.
+	removals.checkExport(c, reports[0])
+	if reports[0].HoldWrites {
+		c.ResumeWrites()
+	}
+	return reports[0]
+}
+
+// isSamePromotion reports whether later equals earlier, apart from the state IDs that further amendments add.
+func isSamePromotion(earlier, later *twinkvv1.PromotionReport) bool {
+	expected := proto.CloneOf(earlier)
+	if len(later.Amendments) > len(earlier.Amendments) {
+		var amendedIDs []uint64
+		for _, amendment := range later.Amendments {
+			amendedIDs = append(amendedIDs, amendment.StateIds...)
+		}
+		addAmendedIDs := func(ids []uint64) []uint64 {
+			return slices.Compact(slices.Sorted(slices.Values(slices.Concat(ids, amendedIDs))))
+		}
+		expected.Verdict = failover.VerdictPossibleDataLoss
+		expected.PossiblyMissingStateIds = addAmendedIDs(earlier.PossiblyMissingStateIds)
+		if earlier.Snapshot == "" {
+			expected.Consistent, expected.Consistency = false, later.Consistency
+		}
+		expected.Amendments, expected.Summary = later.Amendments, later.Summary
+		expected.Shards, expected.HighestAckedStateId = later.Shards, max(earlier.HighestAckedStateId, slices.Max(amendedIDs))
+		for _, affected := range earlier.Shards {
+			amended := proto.CloneOf(affected)
+			amended.PossiblyMissingStateIds = addAmendedIDs(affected.PossiblyMissingStateIds)
+			if !proto.Equal(amended, findAffectedShard(later.Shards, base.ShardID(affected.Shard))) {
+				return false
+			}
+		}
+	}
+	return proto.Equal(expected, later)
+}
+
+// hasIntactMajority counts the members of the newest node set that site has stored, which a new node joins late.
+func (c *Cluster) hasIntactMajority(site base.SiteID) bool {
+	var set *controlpb.NodeSet
+	for _, p := range c.GetSiteNodes(site) {
+		if stored := p.InspectDisk().GetAgentRecord().GetSet(); stored.GetVersion() > set.GetVersion() {
+			set = stored
+		}
+	}
+	intact := slices.DeleteFunc(slices.Clone(set.GetNodes()), func(id uint32) bool {
+		p := c.GetProcess(base.NodeID(id))
+		return p.isDamaged || p.isHeldDown || p.InspectDisk().Identity.ClusterID == 0
+	})
+	return 2*len(intact) > len(set.GetNodes())
+}
+
+// RunRandomPromotion destroys the primary site at a random instant of a faulty run, promotes under further
+// faults, checks I8 and the export of lost writes, and then rejoins and checks convergence.
+func RunRandomPromotion(c *Cluster) {
+	c.WaitUntilSettled()
+	c.StartClients(2+c.Random.IntN(5), c.DrawDuration(50*time.Millisecond, 300*time.Millisecond))
+	c.StartSnapshotClient(time.Second)
+	for range 1 + c.Random.IntN(4)/3 {
+		if !c.runDisaster() {
+			return
+		}
+		c.WaitUntilSettled()
+		if slices.ContainsFunc(c.GetNodes(), func(p *Process) bool {
+			return p.IsRunning() && p.GetNode().CollectMeasurements().Storage.ReusedSize > 0
+		}) {
+			c.counts["rejoin that reused a quarantined store"]++
+		}
+	}
+	c.Converge()
+}
+
+// runDisaster runs one cycle from faults to rejoin. It returns false if too much was destroyed for that.
+func (c *Cluster) runDisaster() bool {
+	var evidence failover.FenceOptions
+	var primary base.SiteID
+	duration := c.DrawDuration(2*time.Second, 30*time.Second)
+	secondary := c.findPrimarySite().GetOther()
+	if c.DrawChance(0.4) {
+		duration = c.DrawDuration(time.Second, 5*time.Second)
+		c.Schedule(duration+time.Second, c.startUnevenReplication(secondary))
+	}
+	hasLongDownNode := c.Options.NodeCount > 2 && c.DrawChance(0.25)
+	if hasLongDownNode {
+		DrawItem(c, c.GetSiteNodes(secondary)).holdDown()
+	}
+	if c.DrawChance(0.25) {
+		c.skewSiteClocks(secondary, c.DrawDuration(-10*time.Second, 10*time.Second))
+	}
+	rollBack := func(base.SiteID) {}
+	if c.DrawChance(0.15) {
+		rollBack = c.scheduleRollback(c.DrawDuration(0, duration))
+	}
+	healLink := func() {}
+	if c.DrawChance(0.15) { // Only then can false evidence hide a state from every survivor.
+		healLink = c.Network.CutLink()
+	}
+	c.scheduleDisaster(duration, func() {
+		primary = c.findPrimarySite()
+		evidence = c.DestroySite(primary)
+	})
+	c.injectFaults(c.listFaults(), duration+time.Second)
+	rollBack(primary.GetOther())
+	c.RunFor(c.DrawDuration(time.Second, 5*time.Second))
+	healLink()
+	survivors := c.GetSiteNodes(primary.GetOther())
+	if c.Options.NodeCount > 2 && !hasLongDownNode && c.DrawChance(0.3) {
+		DrawItem(c, survivors).holdDown()
+	}
+	if c.DrawChance(0.1) {
+		c.skewSiteClocks(primary.GetOther(), 0)
+	}
+	highestAcked := c.MakeClientEvidence().HighestAckedStateID
+	input := c.drawOperatorInput(evidence.PrimaryStoppedAt, highestAcked, survivors)
+	haveClientsReported := c.DrawChance(0.4)
+	if haveClientsReported {
+		c.ReportState(primary.GetOther(), c.generation, highestAcked)
+	}
+	report := c.promoteUnderFaults(primary.GetOther(), input)
+	if report == nil {
+		c.counts["promotion without a majority"]++
+		return false
+	}
+	c.counts[fmt.Sprintf("promotion in %s: %s", report.LastMode, report.Verdict)]++
+	if hasLongDownNode && len(report.MissingNodes) > 0 {
+		c.counts["promotion with a long-down node: "+report.Verdict]++
+	}
+	c.counts["promotion with a rolled-back node"] += min(1, len(report.RolledBackNodes))
+	report = c.amendByClients(report, highestAcked, input.mayBeFalse && !haveClientsReported)
+	if report.UnavailableShardCount > 0 && !slices.ContainsFunc(c.GetSiteNodes(primary), func(p *Process) bool { return p.isDamaged }) {
+		report = c.restoreShards(primary.GetOther())
+	}
+	if c.Options.Seed%stateDamagePeriod == 0 && c.RepairSite(primary.GetOther()) {
+		// A salvage has deleted keys outside the clients' history, so the run ends with its own checks.
+		if report.UnavailableShardCount == 0 {
+			c.checkSalvagedShards(primary.GetOther())
+		}
+		return false
+	}
+	c.CheckExport(primary, c.CheckConsistentPromotion(report))
+	if report.UnavailableShardCount > 0 {
+		c.counts["promotion with an unavailable shard"]++
+		return false
+	}
+	c.RestoreSite(primary.GetOther())
+	if c.DrawChance(0.5) {
+		c.RestoreSite(primary)
+		c.RunFor(c.DrawDuration(0, 5*time.Second))
+	}
+	c.Rejoin(primary)
+	c.sendFinalRequests()
+	return true
+}
+
+// scheduleDisaster calls destroy within duration, often just after a change of state.
+func (c *Cluster) scheduleDisaster(duration time.Duration, destroy func()) {
+	deadline, stateID := c.now+duration, c.GetStateID()+base.StateID(1+c.Random.IntN(4))
+	var poll func()
+	poll = func() {
+		if c.now >= deadline || c.GetStateID() >= stateID {
+			c.Schedule(c.DrawDuration(0, DrawItem(c, []time.Duration{time.Millisecond, 50 * time.Millisecond, 500 * time.Millisecond})), destroy)
+		} else {
+			c.Schedule(2*time.Millisecond, poll)
+		}
+	}
+	poll()
+}
