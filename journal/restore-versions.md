@@ -32,6 +32,20 @@ No function of the backup alone can close that: a cluster that was restored from
 | Skip more than four ranges | Moves the limit, and shortens the chain of restores in proportion |
 | `--known-version` | Added. It closes both cases, but only when the operator has a version from the lost cluster |
 
+### Probability of a reuse without `--known-version`
+
+This is calculated, with correct clocks. A shard's range is `w` terms wide: its elections, plus its entries divided by a million. A year of the reference load with
+1,000 elections gives about 1,100. A restore starts one term higher each second, and a recovery epoch adds 1,099,512 terms, or 12.7 days. So the ranges of two
+clusters overlap only if the interval between their restores is within `w` seconds of a multiple of 12.7 days.
+
+| Interval | Overlap |
+|---|---|
+| Below `w` seconds | If the first cluster gains more terms than the interval has seconds. Certain for restores in the same second |
+| One hour to 12 days | None, after any promotions. A property test holds this |
+| Longer | At most `2w` / 1,099,512 = 0.2%, and only if forced recoveries or the wrap-around make up that exact multiple |
+
+A wrong result also needs the same key to receive the same version. A random offset would separate simultaneous restores, but lose the certainty of the second row.
+
 ## Request IDs
 
 A record holds the hash of its command and no key, so with another shard count its target shard is unknown. Storing a key hash would add bytes to every write.

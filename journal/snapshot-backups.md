@@ -29,8 +29,21 @@ named no reason for the expiry, because it did that only when all four replicas 
 | Log entries | Logs are truncated long before the history expires, and a restore would have to evaluate conditions on versions that it has changed |
 | The value of each changed key in each epoch | Chosen. Any snapshot in between is a filter on the epoch. A hot key costs at most one value for each snapshot |
 
-A revision takes at most two lookups: the current value, and then one undo record. That is the bound of twice the changed bytes. It counts values, not disk blocks, which
-were not measured. Request IDs have no index by epoch, so a node also scans those of the last 10 to 17 minutes, and sends only the new ones. 150,000 writes of 700 bytes gave 97 MB.
+A revision takes at most two lookups: the current value, and then one undo record. That is the bound of twice the changed bytes. It counts values, not disk blocks.
+Request IDs have no index by epoch, so a node also scans those of the last 10 to 17 minutes, and sends only the new ones. 150,000 writes of 700 bytes gave 97 MB.
+
+These are the bytes that 8 nodes read (`rchar`, minus the idle rate), in one run: 32 shards, 300,000 keys with 712 bytes each, all their request IDs still
+remembered, and a cache of 8 MiB. With 256 MiB the cache hid most reads, even after a restart.
+
+| Changes | Changed MB | Read MB | Ratio |
+|---|---|---|---|
+| 15,000 inserts | 10.68 | 18.25 | 1.7 |
+| 15,000 random updates | 10.68 | 24.13 | 2.3 |
+| 3,000 random updates | 2.14 | 10.37 | 4.9 |
+| 100 inserts | 0.07 | 7.31 | 103 |
+
+So the target is missed after a burst of writes. The constant 7 MB is about 24 bytes for each request ID; without it the first three ratios are 1.0 to 1.6.
+An index by epoch would add a record to every write. Skipping old deduplication periods changes the shard record, and a period lasts 5.5 minutes. Neither was built.
 
 If the history no longer reaches the previous backup, nothing records the deletions. The node then lists every key, and omits the value if its version is at most the highest in the
 previous backup's shard: versions increase along a log. The restore compares each such version with the earlier backups before it writes. A forced recovery can drop
