@@ -43,6 +43,7 @@ func damageDisk(c *Cluster) func() {
 		backup := p.CopyDisk()
 		c.RunFor(c.DrawDuration(0, 4*time.Second))
 		DrawItem(c, []func(Backup){p.RestoreDisk, p.RestoreDiskWithoutReboot})(backup)
+		c.scheduleWaiversIfEmpty(p, backup)
 	}
 	return p.Start
 }
@@ -61,6 +62,7 @@ func (c *Cluster) rollBackWithoutWitnesses(p *Process) (end func()) {
 		c.crash(other)
 	}
 	p.RestoreDisk(backup)
+	c.scheduleWaiversIfEmpty(p, backup)
 	c.RunFor(c.DrawDuration(0, 2*maxRetransmissionTime))
 	heal()
 	for _, other := range slices.Concat(c.GetControllers(), c.drawSubset(), []*Process{p}) {
@@ -119,6 +121,13 @@ func (c *Cluster) scheduleWaivers(wiped *Process) {
 		}
 		c.scheduleWaivers(wiped)
 	})
+}
+
+// scheduleWaiversIfEmpty treats the rollback to a directory that no process had opened as the wipe that it is.
+func (c *Cluster) scheduleWaiversIfEmpty(restored *Process, backup Backup) {
+	if backup.diskID == 0 {
+		c.scheduleWaivers(restored)
+	}
 }
 
 // startWithoutDisks runs p and up to two more processes of its role on empty directories for a while.
