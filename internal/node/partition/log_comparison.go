@@ -31,7 +31,7 @@ type logComparison struct {
 	answers         []preVoteAnswer
 }
 
-// preVoteAnswer has the last entry of a voter that rejected a pre-vote, or that of the request if it granted one.
+// preVoteAnswer has the entry of raft.Group.RejectPreVote, or that of the request if the voter granted it.
 type preVoteAnswer struct {
 	from base.ReplicaID
 	last raft.EntryID

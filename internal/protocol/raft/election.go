@@ -90,8 +90,17 @@ func (g *Group) handlePreVote(request *Message) {
 	}
 }
 
-// RejectPreVote answers request with the replica's last entry. The Host may call it instead of Step.
-func (g *Group) RejectPreVote(request *Message) { g.answerPreVote(request, g.log.getLastID(), true) }
+// RejectPreVote answers request with the last entry that can have committed by this replica's acknowledgment. The Host
+// may call it instead of Step.
+func (g *Group) RejectPreVote(request *Message) {
+	entry := g.log.getLastID()
+	// A learner counted only for entries before its demotion, which it knows to be committed. A restarted voter with
+	// an old configuration must not wait for a candidate with the later ones, because there may be none.
+	if !g.CanCampaign() {
+		entry = g.log.getID(max(g.state.Commit, g.log.previous.Index))
+	}
+	g.answerPreVote(request, entry, true)
+}
 
 func (g *Group) answerPreVote(request *Message, entry EntryID, isRejected bool) {
 	response := Message{Type: MessagePreVoteResponse, To: request.From, Index: entry.Index, LogTerm: entry.Term, Reject: isRejected}
