@@ -68,9 +68,9 @@ unknown values as null. `protojson` prints such integers as strings, which would
 |---|---|---|
 | witness | What one process remembers of another's durable log sequence | holder, for the process that remembers it |
 | admission | The controller's acceptance of a process and its disk | load shedding |
-| slot | A position in a shard's layout | bucket (pacer), pool index (router) |
+| slot | A position in a shard's layout | bucket (pacer), pool index (router), keyspace (kv) |
 
-`kv` still uses slot for one of the two key ranges of a shard, which should become keyspace. The hash table in `engine` keeps its slots, the standard term there. The JSON field `mistakes` of `twinkv config check` is released, and keeps its name.
+The hash table in `engine` keeps its slots, the standard term there. The JSON field `mistakes` of `twinkv config check` is released, and keeps its name.
 
 ## A wrong guess
 

@@ -150,7 +150,7 @@ func (b *Batch) readVersion(handle *shardHandle, key []byte) (base.Version, erro
 
 // readData is readValue for a key of the user. It leaves the engine key in b.key.
 func (b *Batch) readData(handle *shardHandle, key []byte) ([]byte, error) {
-	b.key = append(appendSlotPrefix(b.key[:0], kindData, handle.Shard, handle.slot), key...)
+	b.key = append(appendKeyspacePrefix(b.key[:0], kindData, handle.Shard, handle.keyspace), key...)
 	return b.readValue(b.key)
 }
 

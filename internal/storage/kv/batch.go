@@ -75,7 +75,7 @@ func (b *Batch) DeleteShard(shard base.ShardID) error {
 // discardContents deletes every record of the shard, except its shardRecord and a staged snapshot.
 func (b *Batch) discardContents(handle *shardHandle) {
 	if handle.exists {
-		deleteSlot(b.writes, handle.Shard, handle.slot)
+		deleteKeyspace(b.writes, handle.Shard, handle.keyspace)
 		b.discardArchive(handle)
 		b.deleteIndexRange(kindNoEffect, handle.Shard, handle.noEffectFirst, handle.noEffectLast)
 	}

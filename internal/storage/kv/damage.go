@@ -91,15 +91,15 @@ func overlapsPrefix(keys engine.KeyRange, prefix []byte) bool {
 	return keys.Overlaps(engine.KeyRange{Start: prefix, End: makePrefixEnd(prefix)})
 }
 
-func overlapsSlot(keys engine.KeyRange, shard base.ShardID, slot slotID) bool {
-	return slices.ContainsFunc(slotKinds[:], func(kind keyKind) bool {
-		return overlapsPrefix(keys, appendSlotPrefix(nil, kind, shard, slot))
+func overlapsKeyspace(keys engine.KeyRange, shard base.ShardID, keyspace keyspaceID) bool {
+	return slices.ContainsFunc(keyspaceKinds[:], func(kind keyKind) bool {
+		return overlapsPrefix(keys, appendKeyspacePrefix(nil, kind, shard, keyspace))
 	})
 }
 
 // IsShardInRange reports whether DiscardRange(keys) can remove keys or deduplication records of shard.
 func IsShardInRange(shard base.ShardID, keys engine.KeyRange) bool {
-	return overlapsSlot(keys, shard, 0) || overlapsSlot(keys, shard, 1)
+	return overlapsKeyspace(keys, shard, 0) || overlapsKeyspace(keys, shard, 1)
 }
 
 // EstimateSize returns the approximate size of all shards on disk. It is safe on any goroutine.
@@ -111,17 +111,17 @@ func (s *Store) EstimateSize() (int64, error) { return s.engine.EstimateSize([]b
 func (s *Store) DiscardRange(keys engine.KeyRange) error {
 	batch := s.NewBatch()
 	var installItems, shardItems []engine.Item
-	for shard := range base.ShardID(len(s.getSlots())) {
+	for shard := range base.ShardID(len(s.getHandles())) {
 		handle := s.findHandle(shard)
 		if handle == nil {
 			continue
 		}
 		if installer := handle.installer; installer != nil {
-			if overlapsSlot(keys, shard, installer.slot) {
+			if overlapsKeyspace(keys, shard, installer.keyspace) {
 				installer.fault = FaultDiscarded
-				installer.discarded = slices.Concat(installer.discarded, handle.computeRangeLoss(installer.slot, keys))
+				installer.discarded = slices.Concat(installer.discarded, handle.computeRangeLoss(installer.keyspace, keys))
 			}
-			installItems = append(installItems, engine.Item{Key: appendSlotPrefix(nil, kindInstall, shard, installer.slot)})
+			installItems = append(installItems, engine.Item{Key: appendKeyspacePrefix(nil, kindInstall, shard, installer.keyspace)})
 		}
 		if handle.exists {
 			batch.prepareDiscard(handle, keys)
@@ -138,9 +138,9 @@ func (s *Store) DiscardRange(keys engine.KeyRange) error {
 // prepareDiscard makes the record of a shard true without the records in keys.
 func (b *Batch) prepareDiscard(handle *shardHandle, keys engine.KeyRange) {
 	b.markChanged(handle)
-	if overlapsSlot(keys, handle.Shard, handle.slot) {
+	if overlapsKeyspace(keys, handle.Shard, handle.keyspace) {
 		handle.Fault = FaultDiscarded
-		handle.discarded = slices.Concat(handle.discarded, handle.computeRangeLoss(handle.slot, keys))
+		handle.discarded = slices.Concat(handle.discarded, handle.computeRangeLoss(handle.keyspace, keys))
 	}
 	if overlapsPrefix(keys, appendShardPrefix(nil, kindArchive, handle.Shard)) {
 		b.discardArchive(handle)

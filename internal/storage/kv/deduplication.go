@@ -72,7 +72,7 @@ func (b *Batch) advanceClock(handle *shardHandle, entry *raft.Entry) {
 	}
 	const oldest = periodCount - 1
 	if clock.recordCounts[oldest] > 0 {
-		deletePrefix(b.writes, appendPeriodPrefix(nil, handle.Shard, handle.slot, clock.period-oldest))
+		deletePrefix(b.writes, appendPeriodPrefix(nil, handle.Shard, handle.keyspace, clock.period-oldest))
 	}
 	handle.filters[oldest].release(&b.store.filterBudget)
 	copy(handle.filters[1:], handle.filters[:])
@@ -120,7 +120,7 @@ func decodeRequestRecord(data []byte) (requestRecord, error) {
 }
 
 func (b *Batch) recordRequest(handle *shardHandle, requestID []byte, requestHash uint64, record requestRecord) {
-	b.key = append(appendPeriodPrefix(b.key[:0], handle.Shard, handle.slot, handle.clock.period), requestID...)
+	b.key = append(appendPeriodPrefix(b.key[:0], handle.Shard, handle.keyspace, handle.clock.period), requestID...)
 	b.value = record.appendTo(b.value[:0])
 	b.writes.Set(b.key, b.value, nil)
 	handle.clock.recordCounts[0]++
@@ -138,7 +138,7 @@ func (b *Batch) findRequest(handle *shardHandle, requestID []byte, requestHash u
 		if !filter.mayContain(requestHash) {
 			continue
 		}
-		b.key = append(appendPeriodPrefix(b.key[:0], handle.Shard, handle.slot, period), requestID...)
+		b.key = append(appendPeriodPrefix(b.key[:0], handle.Shard, handle.keyspace, period), requestID...)
 		data, err := b.readValue(b.key)
 		if err != nil {
 			return requestRecord{}, false, err
@@ -168,7 +168,7 @@ func (h *shardHandle) resetFilters(budget *filterBudget) {
 
 // extendFilter adds the next committed records of period to filter. recordRequest adds the newer ones.
 func (b *Batch) extendFilter(handle *shardHandle, filter *requestFilter, period uint32) error {
-	prefix := appendPeriodPrefix(nil, handle.Shard, handle.slot, period)
+	prefix := appendPeriodPrefix(nil, handle.Shard, handle.keyspace, period)
 	start, end := append(prefix, filter.nextRequestID...), makePrefixEnd(prefix)
 	filter.state, filter.nextRequestID = filterComplete, ""
 	remainingCount := rebuildStepCount

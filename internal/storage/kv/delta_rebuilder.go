@@ -95,7 +95,7 @@ func (r *ChunkRebuilder) readSummary(reader *codec.Reader, next []byte, basis *S
 func (s *Snapshot) listCandidates(header *snapshotHeader, cursor, next []byte) (candidates []chunkRecord) {
 	size := 0
 	// Damage ends the scan. The sender supplies the records that follow it.
-	_ = s.scanRecords(slotKinds[:], cursor, func(kind keyKind, key, value []byte) bool {
+	_ = s.scanRecords(keyspaceKinds[:], cursor, func(kind keyKind, key, value []byte) bool {
 		record := chunkRecord{kind, key, value}
 		if len(next) > 0 && compareRecords(record, chunkRecord{kind: keyKind(next[0]), key: next[1:]}) >= 0 {
 			return false
@@ -136,7 +136,7 @@ func findUndoRecord(basis *Snapshot, undoKey []byte, hash uint64) (chunkRecord, 
 		return chunkRecord{}, false
 	}
 	for _, stored := range []chunkRecord{{kind: kindData, key: userKey}, {kind: kindUndo, key: undoKey}} {
-		key := append(appendSlotPrefix(nil, stored.kind, basis.record.Shard, basis.record.slot), stored.key...)
+		key := append(appendKeyspacePrefix(nil, stored.kind, basis.record.Shard, basis.record.keyspace), stored.key...)
 		value, found, err := basis.view.Get(key, nil, engine.WholeValue)
 		if record := (chunkRecord{kindUndo, undoKey, value}); found && err == nil && record.computeHash() == hash {
 			return record, true

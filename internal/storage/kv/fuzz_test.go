@@ -9,7 +9,7 @@ import (
 )
 
 func FuzzDecodeRecords(f *testing.F) {
-	f.Add((&shardRecord{slot: 1, clock: makeClock(0, 600), archiveEnd: 9, noEffectLast: 3}).appendTo(nil))
+	f.Add((&shardRecord{keyspace: 1, clock: makeClock(0, 600), archiveEnd: 9, noEffectLast: 3}).appendTo(nil))
 	f.Add((&requestRecord{fingerprint: 1, result: command.Result{Status: command.StatusConditionFailed, Version: 2, FailedCondition: 3}}).appendTo(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if record, err := decodeShardRecord(0, data); err == nil {

@@ -129,7 +129,7 @@ func (b *Batch) writeKey(handle *shardHandle, write *command.Write, version base
 
 // storeValue makes value the current one of key. Version zero deletes key.
 func (b *Batch) storeValue(handle *shardHandle, key []byte, value storedValue) {
-	b.key = append(appendSlotPrefix(b.key[:0], kindData, handle.Shard, handle.slot), key...)
+	b.key = append(appendKeyspacePrefix(b.key[:0], kindData, handle.Shard, handle.keyspace), key...)
 	if value.version == 0 {
 		b.writes.Delete(b.key)
 		return
@@ -157,7 +157,7 @@ func (b *Batch) recordHistory(handle *shardHandle, write *command.Write) error {
 	if err != nil || replaced.epoch == b.epoch {
 		return err // A value that is written and replaced within one epoch is in no snapshot.
 	}
-	b.key = appendUndoKey(b.key[:0], handle.Shard, handle.slot, write.Key, b.epoch)
+	b.key = appendUndoKey(b.key[:0], handle.Shard, handle.keyspace, write.Key, b.epoch)
 	b.writes.Set(b.key, stored, nil)
 	handle.recordChange(change{epoch: b.epoch, hasUndo: true, key: write.Key})
 	return nil
@@ -190,5 +190,5 @@ func (b *Batch) sealChanges(handle *shardHandle, index base.LogIndex) {
 }
 
 func (r *shardRecord) appendRecentChangesKey(buffer []byte, index base.LogIndex) []byte {
-	return binary.BigEndian.AppendUint64(appendChangesPrefix(buffer, r.Shard, r.slot, r.lastChangeEpoch), uint64(index))
+	return binary.BigEndian.AppendUint64(appendChangesPrefix(buffer, r.Shard, r.keyspace, r.lastChangeEpoch), uint64(index))
 }

@@ -36,20 +36,20 @@ func (s *Store) FindExpiredHistory(shard base.ShardID, epoch base.Epoch, maxKeyC
 	expiry := Expiry{
 		shard: shard, applied: record.Applied, replacementCount: record.replacementCount, before: epoch, requested: epoch,
 	}
-	start := appendChangesPrefix(nil, shard, record.slot, record.expiredBefore)
-	end := appendChangesPrefix(nil, shard, record.slot, epoch)
+	start := appendChangesPrefix(nil, shard, record.keyspace, record.expiredBefore)
+	end := appendChangesPrefix(nil, shard, record.keyspace, epoch)
 	err := scanRange(s.engine, start, end, func(key, changes []byte) (bool, error) {
 		if len(key) != changesKeySize {
 			return false, makeRecordError(key)
 		}
 		if len(expiry.keys) >= maxKeyCount {
-			expiry.before = base.Epoch(binary.BigEndian.Uint64(key[slotPrefixSize:]))
+			expiry.before = base.Epoch(binary.BigEndian.Uint64(key[keyspacePrefixSize:]))
 			return false, nil
 		}
 		expiry.keys = append(expiry.keys, bytes.Clone(key))
 		return true, visitChanges(changes, func(c change) {
 			if c.hasUndo {
-				expiry.keys = append(expiry.keys, appendUndoKey(nil, shard, record.slot, c.key, c.epoch))
+				expiry.keys = append(expiry.keys, appendUndoKey(nil, shard, record.keyspace, c.key, c.epoch))
 			}
 		})
 	})
@@ -73,7 +73,7 @@ func (b *Batch) ExpireHistory(expiry *Expiry) {
 			break
 		}
 		if oldest.hasUndo {
-			b.key = appendUndoKey(b.key[:0], handle.Shard, handle.slot, oldest.key, oldest.epoch)
+			b.key = appendUndoKey(b.key[:0], handle.Shard, handle.keyspace, oldest.key, oldest.epoch)
 			b.writes.Delete(b.key)
 		}
 		handle.recentChanges = reader.ReadFixed(reader.GetRemaining())

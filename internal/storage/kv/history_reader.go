@@ -86,8 +86,8 @@ func (p pastReader) isCurrent() bool { return p.record.lastChangeEpoch < p.epoch
 
 // getValue returns version zero for an absent key. The caller owns the body.
 func (p pastReader) getValue(userKey []byte) (value storedValue, err error) {
-	key := make([]byte, 0, slotPrefixSize+len(userKey))
-	key = append(appendSlotPrefix(key, kindData, p.record.Shard, p.record.slot), userKey...)
+	key := make([]byte, 0, keyspacePrefixSize+len(userKey))
+	key = append(appendKeyspacePrefix(key, kindData, p.record.Shard, p.record.keyspace), userKey...)
 	stored, found, err := p.reader.Get(key, nil, engine.WholeValue)
 	if err == nil && found {
 		value, err = decodeValue(key, stored)
@@ -96,8 +96,8 @@ func (p pastReader) getValue(userKey []byte) (value storedValue, err error) {
 		return value, err
 	}
 	// Only the first value that was replaced in p.epoch or later can be old enough.
-	start := appendUndoKey(nil, p.record.Shard, p.record.slot, userKey, p.epoch)
-	end := appendUndoKey(nil, p.record.Shard, p.record.slot, userKey, base.MaxEpoch)
+	start := appendUndoKey(nil, p.record.Shard, p.record.keyspace, userKey, p.epoch)
+	end := appendUndoKey(nil, p.record.Shard, p.record.keyspace, userKey, base.MaxEpoch)
 	value = storedValue{}
 	err = scanRange(p.reader, start, end, func(key, stored []byte) (bool, error) {
 		replaced, err := decodeValue(key, bytes.Clone(stored))
@@ -112,18 +112,18 @@ func (p pastReader) getValue(userKey []byte) (value storedValue, err error) {
 // scanReplacedValues returns the first page of the items that exist at p.epoch and have been replaced since, among
 // the user keys from start that have prefix. If last is not nil, it ends with that key.
 func (p pastReader) scanReplacedValues(prefix, start, last []byte, limit int) (command.Page, error) {
-	slotPrefix := appendSlotPrefix(nil, kindUndo, p.record.Shard, p.record.slot)
-	end := makePrefixEnd(appendEscaped(slices.Clone(slotPrefix), prefix))
+	keyspacePrefix := appendKeyspacePrefix(nil, kindUndo, p.record.Shard, p.record.keyspace)
+	end := makePrefixEnd(appendEscaped(slices.Clone(keyspacePrefix), prefix))
 	if last != nil {
-		end = appendUndoKey(nil, p.record.Shard, p.record.slot, last, base.MaxEpoch)
+		end = appendUndoKey(nil, p.record.Shard, p.record.keyspace, last, base.MaxEpoch)
 	}
 	builder := pageBuilder{limit: limit}
-	err := scanRange(p.reader, appendEscaped(slotPrefix, start), end, func(key, stored []byte) (bool, error) {
+	err := scanRange(p.reader, appendEscaped(keyspacePrefix, start), end, func(key, stored []byte) (bool, error) {
 		value, err := decodeValue(key, stored)
 		if err != nil || value.epoch >= p.epoch {
 			return true, err
 		}
-		userKey, replacedEpoch, err := decodeUndoKey(key[slotPrefixSize:])
+		userKey, replacedEpoch, err := decodeUndoKey(key[keyspacePrefixSize:])
 		if err != nil || replacedEpoch < p.epoch {
 			return true, err
 		}
@@ -170,8 +170,8 @@ func (p pastReader) scanChanges(first, end base.Epoch, visit func(change)) error
 			visit(c)
 		}
 	}
-	start := appendChangesPrefix(nil, p.record.Shard, p.record.slot, first)
-	err := scanRange(p.reader, start, makePrefixEnd(start[:slotPrefixSize]), func(_, changes []byte) (bool, error) {
+	start := appendChangesPrefix(nil, p.record.Shard, p.record.keyspace, first)
+	err := scanRange(p.reader, start, makePrefixEnd(start[:keyspacePrefixSize]), func(_, changes []byte) (bool, error) {
 		err := visitChanges(changes, filterChange)
 		return !hasReachedEnd, err
 	})

@@ -20,9 +20,9 @@ var ErrInstallEnded = errors.New("snapshot installation has ended")
 // uncommitted changes to the shard during a call. An error that matches codec.ErrMalformed or
 // ErrInstallEnded changes nothing; any other is a failure of the engine.
 type Installer struct {
-	batch  *Batch
-	handle *shardHandle
-	slot   slotID
+	batch    *Batch
+	handle   *shardHandle
+	keyspace keyspaceID
 	// header is set by the first chunk. cursor is that of the expected chunk, and empty after the last.
 	header *snapshotHeader
 	cursor []byte
@@ -35,9 +35,9 @@ type Installer struct {
 func (s *Store) BeginInstall(shard base.ShardID) (*Installer, error) {
 	batch, handle := s.NewBatch(), s.getHandle(shard)
 	batch.discardInstall(handle)
-	// A shard that is created meanwhile uses slot 0, like the record of one that does not exist.
-	handle.installer = &Installer{batch: batch, handle: handle, slot: 1 - handle.slot}
-	batch.writes.Set(appendSlotPrefix(nil, kindInstall, shard, handle.installer.slot), nil, nil)
+	// A shard that is created meanwhile uses keyspace 0, like the record of one that does not exist.
+	handle.installer = &Installer{batch: batch, handle: handle, keyspace: 1 - handle.keyspace}
+	batch.writes.Set(appendKeyspacePrefix(nil, kindInstall, shard, handle.installer.keyspace), nil, nil)
 	return handle.installer, batch.Commit()
 }
 
@@ -61,7 +61,7 @@ func (i *Installer) WriteChunk(data []byte) error {
 	}
 	i.header, i.cursor = &header, decoded.next
 	for _, record := range decoded.records {
-		i.batch.key = append(appendSlotPrefix(i.batch.key[:0], record.kind, shard, i.slot), record.key...)
+		i.batch.key = append(appendKeyspacePrefix(i.batch.key[:0], record.kind, shard, i.keyspace), record.key...)
 		i.batch.writes.Set(i.batch.key, record.value, nil)
 	}
 	return i.batch.Commit()
@@ -83,11 +83,11 @@ func (i *Installer) Commit(meta raft.SnapshotMeta) error {
 	}
 	batch.markChanged(handle)
 	batch.discardContents(handle)
-	batch.writes.Delete(appendSlotPrefix(nil, kindInstall, handle.Shard, i.slot))
+	batch.writes.Delete(appendKeyspacePrefix(nil, kindInstall, handle.Shard, i.keyspace))
 	handle.installer, handle.shardRecord = nil, shardRecord{
 		ShardState:        ShardState{Shard: handle.Shard, Applied: meta, Fault: i.fault, HistoryBounds: i.header.history},
 		exists:            true,
-		slot:              i.slot,
+		keyspace:          i.keyspace,
 		clock:             i.header.clock,
 		effectsKnownAfter: meta.Index,
 		discarded:         i.discarded,
@@ -108,24 +108,24 @@ func (i *Installer) Abort() error {
 
 func (b *Batch) discardInstall(handle *shardHandle) {
 	if handle.installer != nil {
-		deleteStagedSlot(b.writes, handle.Shard, handle.installer.slot)
+		deleteStagedKeyspace(b.writes, handle.Shard, handle.installer.keyspace)
 		handle.installer = nil
 	}
 }
 
-func deleteStagedSlot(writes engine.WriteBatch, shard base.ShardID, slot slotID) {
-	deleteSlot(writes, shard, slot)
-	writes.Delete(appendSlotPrefix(nil, kindInstall, shard, slot))
+func deleteStagedKeyspace(writes engine.WriteBatch, shard base.ShardID, keyspace keyspaceID) {
+	deleteKeyspace(writes, shard, keyspace)
+	writes.Delete(appendKeyspacePrefix(nil, kindInstall, shard, keyspace))
 }
 
 // discardIncompleteInstalls deletes the snapshots that a previous process was staging.
 func discardIncompleteInstalls(reader engine.Reader, writes engine.WriteBatch) error {
 	prefix := []byte{byte(kindInstall)}
 	return scanRange(reader, prefix, makePrefixEnd(prefix), func(key, _ []byte) (bool, error) {
-		if len(key) != slotPrefixSize {
+		if len(key) != keyspacePrefixSize {
 			return false, makeRecordError(key)
 		}
-		deleteStagedSlot(writes, base.ShardID(binary.BigEndian.Uint32(key[1:])), slotID(key[shardPrefixSize]))
+		deleteStagedKeyspace(writes, base.ShardID(binary.BigEndian.Uint32(key[1:])), keyspaceID(key[shardPrefixSize]))
 		return true, nil
 	})
 }

@@ -16,32 +16,32 @@ type keyKind byte
 const (
 	// kindArchive is followed by the shard and the last index of a run of entries.
 	kindArchive keyKind = 'a'
-	// kindChanges is followed by the shard, the slot, and the epoch and log index of the last change in the value.
+	// kindChanges is followed by the shard, the keyspace, and the epoch and log index of the last change in the value.
 	kindChanges keyKind = 'c'
-	// kindData is followed by the shard, the slot and the user's key. The value is a storedValue.
+	// kindData is followed by the shard, the keyspace and the user's key. The value is a storedValue.
 	kindData keyKind = 'd'
-	// kindInstall is followed by the shard and a slot that holds an incomplete snapshot.
+	// kindInstall is followed by the shard and a keyspace that holds an incomplete snapshot.
 	kindInstall keyKind = 'i'
 	// kindMetadata is the key of the storeRecord.
 	kindMetadata keyKind = 'm'
 	// kindNoEffect is followed by the shard and the index of a command that wrote nothing.
 	kindNoEffect keyKind = 'n'
-	// kindRequest is followed by the shard, the slot, the period and the request ID. The value is a requestRecord.
+	// kindRequest is followed by the shard, the keyspace, the period and the request ID. The value is a requestRecord.
 	kindRequest keyKind = 'r'
 	// kindShard is followed by the shard. The value is a shardRecord.
 	kindShard keyKind = 's'
-	// kindUndo is followed by the shard, the slot, the user's escaped key, keyTerminator and the epoch in which the
+	// kindUndo is followed by the shard, the keyspace, the user's escaped key, keyTerminator and the epoch in which the
 	// storedValue was replaced.
 	kindUndo keyKind = 'u'
 )
 
 const (
-	shardPrefixSize = 5
-	slotPrefixSize  = shardPrefixSize + 1
-	periodSize      = 4
-	versionSize     = 8
-	epochSize       = 8
-	changesKeySize  = slotPrefixSize + epochSize + 8
+	shardPrefixSize    = 5
+	keyspacePrefixSize = shardPrefixSize + 1
+	periodSize         = 4
+	versionSize        = 8
+	epochSize          = 8
+	changesKeySize     = keyspacePrefixSize + epochSize + 8
 )
 
 // In a kindUndo key, escapedZero stands for a zero byte. keyTerminator sorts before it and before every other
@@ -51,30 +51,30 @@ const (
 	keyTerminator = "\x00\x00"
 )
 
-// slotKinds are the kinds that a snapshot transfers, in key order.
-var slotKinds = [...]keyKind{kindChanges, kindData, kindRequest, kindUndo}
+// keyspaceKinds are the kinds that a snapshot transfers, in key order.
+var keyspaceKinds = [...]keyKind{kindChanges, kindData, kindRequest, kindUndo}
 
-// slotID selects one of a shard's two key ranges. A snapshot is staged in the one that is not in use.
-type slotID uint8
+// keyspaceID selects one of a shard's two key ranges. A snapshot is staged in the one that is not in use.
+type keyspaceID uint8
 
 func appendShardPrefix(buffer []byte, kind keyKind, shard base.ShardID) []byte {
 	return binary.BigEndian.AppendUint32(append(buffer, byte(kind)), uint32(shard))
 }
 
-func appendSlotPrefix(buffer []byte, kind keyKind, shard base.ShardID, slot slotID) []byte {
-	return append(appendShardPrefix(buffer, kind, shard), byte(slot))
+func appendKeyspacePrefix(buffer []byte, kind keyKind, shard base.ShardID, keyspace keyspaceID) []byte {
+	return append(appendShardPrefix(buffer, kind, shard), byte(keyspace))
 }
 
-func appendPeriodPrefix(buffer []byte, shard base.ShardID, slot slotID, period uint32) []byte {
-	return binary.BigEndian.AppendUint32(appendSlotPrefix(buffer, kindRequest, shard, slot), period)
+func appendPeriodPrefix(buffer []byte, shard base.ShardID, keyspace keyspaceID, period uint32) []byte {
+	return binary.BigEndian.AppendUint32(appendKeyspacePrefix(buffer, kindRequest, shard, keyspace), period)
 }
 
 func appendIndexKey(buffer []byte, kind keyKind, shard base.ShardID, index base.LogIndex) []byte {
 	return binary.BigEndian.AppendUint64(appendShardPrefix(buffer, kind, shard), uint64(index))
 }
 
-func appendChangesPrefix(buffer []byte, shard base.ShardID, slot slotID, epoch base.Epoch) []byte {
-	return binary.BigEndian.AppendUint64(appendSlotPrefix(buffer, kindChanges, shard, slot), uint64(epoch))
+func appendChangesPrefix(buffer []byte, shard base.ShardID, keyspace keyspaceID, epoch base.Epoch) []byte {
+	return binary.BigEndian.AppendUint64(appendKeyspacePrefix(buffer, kindChanges, shard, keyspace), uint64(epoch))
 }
 
 func appendEscaped(buffer, userKey []byte) []byte {
@@ -88,12 +88,12 @@ func appendEscaped(buffer, userKey []byte) []byte {
 	}
 }
 
-func appendUndoKey(buffer []byte, shard base.ShardID, slot slotID, userKey []byte, replacedEpoch base.Epoch) []byte {
-	buffer = append(appendEscaped(appendSlotPrefix(buffer, kindUndo, shard, slot), userKey), keyTerminator...)
+func appendUndoKey(buffer []byte, shard base.ShardID, keyspace keyspaceID, userKey []byte, replacedEpoch base.Epoch) []byte {
+	buffer = append(appendEscaped(appendKeyspacePrefix(buffer, kindUndo, shard, keyspace), userKey), keyTerminator...)
 	return binary.BigEndian.AppendUint64(buffer, uint64(replacedEpoch))
 }
 
-// decodeUndoKey decodes the part of a kindUndo key after the slot.
+// decodeUndoKey decodes the part of a kindUndo key after the keyspace.
 func decodeUndoKey(suffix []byte) (userKey []byte, replacedEpoch base.Epoch, err error) {
 	escaped, epoch, _ := bytes.Cut(suffix, []byte(keyTerminator))
 	if len(epoch) != epochSize {
@@ -116,9 +116,9 @@ func deletePrefix(writes engine.Writer, prefix []byte) {
 	writes.DeleteRange(prefix, makePrefixEnd(prefix))
 }
 
-func deleteSlot(writes engine.Writer, shard base.ShardID, slot slotID) {
-	for _, kind := range slotKinds {
-		deletePrefix(writes, appendSlotPrefix(nil, kind, shard, slot))
+func deleteKeyspace(writes engine.Writer, shard base.ShardID, keyspace keyspaceID) {
+	for _, kind := range keyspaceKinds {
+		deletePrefix(writes, appendKeyspacePrefix(nil, kind, shard, keyspace))
 	}
 }
 
@@ -137,5 +137,5 @@ func scanRange(reader engine.Reader, start, end []byte, visit func(key, value []
 
 // makeRecordError omits the user's part of key.
 func makeRecordError(key []byte) error {
-	return fmt.Errorf("%w: malformed record with key prefix %x", engine.ErrCorrupt, key[:min(len(key), slotPrefixSize)])
+	return fmt.Errorf("%w: malformed record with key prefix %x", engine.ErrCorrupt, key[:min(len(key), keyspacePrefixSize)])
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // Loss is a set of keys and request IDs of one shard. Each bound is a keyKind and the part of an engine key after the
-// slot, so a Loss means the same on every replica.
+// keyspace, so a Loss means the same on every replica.
 type Loss []engine.KeyRange
 
 // lossKinds are the kinds of records that results depend on.
@@ -27,10 +27,10 @@ func isSingleKey(keys engine.KeyRange) bool {
 	return bytes.Equal(keys.End, engine.MakeSuccessor(keys.Start))
 }
 
-// computeRangeLoss returns the records that slot of the shard has within the engine's keys.
-func (r *shardRecord) computeRangeLoss(slot slotID, keys engine.KeyRange) (loss Loss) {
+// computeRangeLoss returns the records that keyspace of the shard has within the engine's keys.
+func (r *shardRecord) computeRangeLoss(keyspace keyspaceID, keys engine.KeyRange) (loss Loss) {
 	for _, kind := range lossKinds {
-		prefix := appendSlotPrefix(nil, kind, r.Shard, slot)
+		prefix := appendKeyspacePrefix(nil, kind, r.Shard, keyspace)
 		if !overlapsPrefix(keys, prefix) {
 			continue
 		}

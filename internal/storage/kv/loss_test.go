@@ -8,9 +8,9 @@ import (
 	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
-func TestRangeLossNamesOnlyRecordsOfItsSlot(t *testing.T) {
+func TestRangeLossNamesOnlyRecordsOfItsKeyspace(t *testing.T) {
 	record := shardRecord{ShardState: ShardState{Shard: 7}}
-	makeKey := func(key string) []byte { return append(appendSlotPrefix(nil, kindData, 7, 0), key...) }
+	makeKey := func(key string) []byte { return append(appendKeyspacePrefix(nil, kindData, 7, 0), key...) }
 	for _, test := range []struct {
 		start, end []byte
 		expected   []string
@@ -19,7 +19,7 @@ func TestRangeLossNamesOnlyRecordsOfItsSlot(t *testing.T) {
 		{makeKey("a"), makeKey("c"), []string{`every key from "a" and below "c"`}},
 		{[]byte("a"), makeKey("c"), []string{`every key from "" and below "c"`}},
 		{makeKey("a"), []byte("s"), []string{`every key from "a" on`, "any request ID"}},
-		{appendSlotPrefix(nil, kindData, 7, 1), []byte("e"), []string{}},
+		{appendKeyspacePrefix(nil, kindData, 7, 1), []byte("e"), []string{}},
 	} {
 		loss := record.computeRangeLoss(0, engine.KeyRange{Start: test.start, End: test.end})
 		require.Equal(t, test.expected, loss.DescribeRanges())

@@ -74,15 +74,15 @@ func findTruncationKey(page command.Page) []byte {
 }
 
 func (p pastReader) scanCurrentValues(prefix, start []byte, limit int) (command.Page, error) {
-	slotPrefix := appendSlotPrefix(nil, kindData, p.record.Shard, p.record.slot)
-	end := makePrefixEnd(slices.Concat(slotPrefix, prefix))
+	keyspacePrefix := appendKeyspacePrefix(nil, kindData, p.record.Shard, p.record.keyspace)
+	end := makePrefixEnd(slices.Concat(keyspacePrefix, prefix))
 	builder := pageBuilder{limit: limit}
-	err := scanRange(p.reader, slices.Concat(slotPrefix, start), end, func(key, stored []byte) (bool, error) {
+	err := scanRange(p.reader, slices.Concat(keyspacePrefix, start), end, func(key, stored []byte) (bool, error) {
 		value, err := decodeValue(key, stored)
 		if err != nil || value.epoch >= p.epoch {
 			return true, err
 		}
-		return builder.addItem(key[slotPrefixSize:], value.body, value.version), nil
+		return builder.addItem(key[keyspacePrefixSize:], value.body, value.version), nil
 	})
 	return builder.page, err
 }

@@ -20,7 +20,7 @@ import (
 //     that was not applied, so they conflict too.
 const reapplicationPeriod = 0
 
-// isReapplicationRecord takes the part of a kindRequest key that follows the slot.
+// isReapplicationRecord takes the part of a kindRequest key that follows the keyspace.
 func isReapplicationRecord(key []byte) bool {
 	return binary.BigEndian.Uint32(key) == reapplicationPeriod
 }
@@ -116,7 +116,7 @@ func (r reapplier) performWrites() error {
 }
 
 func (r reapplier) makeRecordKey(key []byte) []byte {
-	prefix := appendPeriodPrefix(nil, r.handle.Shard, r.handle.slot, reapplicationPeriod)
+	prefix := appendPeriodPrefix(nil, r.handle.Shard, r.handle.keyspace, reapplicationPeriod)
 	hash := sha256.Sum256(key)
 	return append(codec.AppendUvarint(prefix, countPromotions(r.term)), hash[:]...)
 }

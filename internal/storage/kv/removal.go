@@ -83,8 +83,8 @@ func (p pastReader) findFirstVersion() (version base.Version, err error) {
 		})
 		return version == 0, err
 	}
-	start := appendChangesPrefix(nil, p.record.Shard, p.record.slot, p.epoch)
-	if err = scanRange(p.reader, start, makePrefixEnd(start[:slotPrefixSize]), search); err == nil {
+	start := appendChangesPrefix(nil, p.record.Shard, p.record.keyspace, p.epoch)
+	if err = scanRange(p.reader, start, makePrefixEnd(start[:keyspacePrefixSize]), search); err == nil {
 		_, err = search(nil, p.record.recentChanges)
 	}
 	return version, err

@@ -18,16 +18,16 @@ func (s *Snapshot) IterateRequests() iter.Seq2[command.RequestRecord, error] {
 // IterateRequestsAt is IterateRequests for the request IDs that an entry below epoch applied first.
 func (s *Snapshot) IterateRequestsAt(epoch base.Epoch) iter.Seq2[command.RequestRecord, error] {
 	return func(yield func(command.RequestRecord, error) bool) {
-		prefix := appendSlotPrefix(nil, kindRequest, s.record.Shard, s.record.slot)
+		prefix := appendKeyspacePrefix(nil, kindRequest, s.record.Shard, s.record.keyspace)
 		err := scanRange(s.view, prefix, makePrefixEnd(prefix), func(key, value []byte) (bool, error) {
 			record, err := decodeRequestRecord(value)
-			if err != nil || len(key) <= slotPrefixSize+periodSize {
+			if err != nil || len(key) <= keyspacePrefixSize+periodSize {
 				return false, makeRecordError(key)
 			}
-			if record.epoch >= epoch || isReapplicationRecord(key[slotPrefixSize:]) {
+			if record.epoch >= epoch || isReapplicationRecord(key[keyspacePrefixSize:]) {
 				return true, nil
 			}
-			requestID := bytes.Clone(key[slotPrefixSize+periodSize:])
+			requestID := bytes.Clone(key[keyspacePrefixSize+periodSize:])
 			return yield(command.RequestRecord{
 				RequestID: requestID, Fingerprint: record.fingerprint, Result: record.result, Epoch: record.epoch,
 			}, nil), nil

@@ -55,7 +55,7 @@ func FindSalvagePlan(entry *raft.Entry) (plan SalvagePlan, found bool) {
 // ComputeRangeLoss returns the records of shard that DiscardRange(keys) would remove. It does no I/O.
 func (s *Store) ComputeRangeLoss(shard base.ShardID, keys engine.KeyRange) Loss {
 	record := s.getCommitted(shard)
-	return record.computeRangeLoss(record.slot, keys)
+	return record.computeRangeLoss(record.keyspace, keys)
 }
 
 // FindUnreadableRecords reads the whole shard, except for damagedRanges, which are those of Damage. It is safe on any
@@ -67,17 +67,17 @@ func (s *Store) FindUnreadableRecords(shard base.ShardID, damagedRanges []engine
 	}
 	loss := slices.Clone(record.discarded)
 	for _, damaged := range damagedRanges {
-		loss = append(loss, record.computeRangeLoss(record.slot, damaged)...)
+		loss = append(loss, record.computeRangeLoss(record.keyspace, damaged)...)
 	}
 	for _, kind := range lossKinds {
-		prefix := appendSlotPrefix(nil, kind, shard, record.slot)
+		prefix := appendKeyspacePrefix(nil, kind, shard, record.keyspace)
 		for _, part := range subtractRanges(engine.KeyRange{Start: prefix, End: makePrefixEnd(prefix)}, damagedRanges) {
 			keys, err := s.engine.FindUnreadableValues(part)
 			if err != nil {
 				return nil, fmt.Errorf("shard=%d has damage whose keys are not located yet: %w", shard, err)
 			}
 			for _, key := range keys {
-				loss = append(loss, makeSingleKeyRange(makeLossKey(kind, key[slotPrefixSize:])))
+				loss = append(loss, makeSingleKeyRange(makeLossKey(kind, key[keyspacePrefixSize:])))
 			}
 		}
 	}
@@ -167,7 +167,7 @@ func (b *Batch) applySalvage(handle *shardHandle, confirmed Loss, entries []raft
 	b.markChanged(handle)
 	unreadable := slices.Clone(handle.discarded)
 	for _, lost := range confirmed {
-		key := append(appendSlotPrefix(nil, keyKind(lost.Start[0]), handle.Shard, handle.slot), lost.Start[1:]...)
+		key := append(appendKeyspacePrefix(nil, keyKind(lost.Start[0]), handle.Shard, handle.keyspace), lost.Start[1:]...)
 		// A value that has been overwritten since the plan is readable again, and stays.
 		if _, err := b.readValue(key); errors.Is(err, ErrCorrupt) {
 			b.writes.Delete(key)
@@ -205,6 +205,6 @@ func (b *Batch) discardHistory(handle *shardHandle, entries []raft.Entry) {
 	}
 	handle.recentChanges = nil
 	for _, kind := range [...]keyKind{kindChanges, kindUndo} {
-		deletePrefix(b.writes, appendSlotPrefix(nil, kind, handle.Shard, handle.slot))
+		deletePrefix(b.writes, appendKeyspacePrefix(nil, kind, handle.Shard, handle.keyspace))
 	}
 }

@@ -23,9 +23,9 @@ type ShardState struct {
 // shardRecord is written by every batch that changes a shard.
 type shardRecord struct {
 	ShardState
-	exists bool
-	slot   slotID
-	clock  deduplicationClock
+	exists   bool
+	keyspace keyspaceID
+	clock    deduplicationClock
 	// archiveEnd is the number of bytes archived since the archive was last empty.
 	archiveEnd int64
 	// All kindNoEffect records are from noEffectFirst to noEffectLast, which are both zero if there are none.
@@ -40,7 +40,7 @@ type shardRecord struct {
 }
 
 func (r *shardRecord) appendTo(buffer []byte) []byte {
-	buffer = r.clock.appendTo(raft.AppendSnapshotMeta(codec.AppendBool(buffer, r.slot == 1), r.Applied))
+	buffer = r.clock.appendTo(raft.AppendSnapshotMeta(codec.AppendBool(buffer, r.keyspace == 1), r.Applied))
 	for _, index := range [...]base.LogIndex{r.ArchiveFirst, r.ArchiveLast, r.noEffectFirst, r.noEffectLast, r.effectsKnownAfter} {
 		buffer = codec.AppendUvarint(buffer, index)
 	}
@@ -52,7 +52,7 @@ func (r *shardRecord) appendTo(buffer []byte) []byte {
 func decodeShardRecord(shard base.ShardID, data []byte) (shardRecord, error) {
 	reader, r := codec.MakeReader(data), shardRecord{exists: true}
 	if reader.ReadBool() {
-		r.slot = 1
+		r.keyspace = 1
 	}
 	r.Shard, r.Applied, r.clock = shard, raft.ReadSnapshotMeta(&reader), readClock(&reader)
 	for _, index := range [...]*base.LogIndex{&r.ArchiveFirst, &r.ArchiveLast, &r.noEffectFirst, &r.noEffectLast, &r.effectsKnownAfter} {

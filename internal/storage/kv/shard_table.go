@@ -9,21 +9,21 @@ import (
 
 // shardTable maps shards to their handles. A lookup takes no lock. The zero value is empty.
 type shardTable struct {
-	mutex sync.Mutex // serializes changes
-	slots atomic.Pointer[[]atomic.Pointer[shardHandle]]
+	mutex   sync.Mutex // serializes changes
+	handles atomic.Pointer[[]atomic.Pointer[shardHandle]]
 }
 
-func (t *shardTable) getSlots() []atomic.Pointer[shardHandle] {
-	if slots := t.slots.Load(); slots != nil {
-		return *slots
+func (t *shardTable) getHandles() []atomic.Pointer[shardHandle] {
+	if handles := t.handles.Load(); handles != nil {
+		return *handles
 	}
 	return nil
 }
 
 // findHandle returns nil if no handle of shard has been created.
 func (t *shardTable) findHandle(shard base.ShardID) *shardHandle {
-	if slots := t.getSlots(); int(shard) < len(slots) {
-		return slots[shard].Load()
+	if handles := t.getHandles(); int(shard) < len(handles) {
+		return handles[shard].Load()
 	}
 	return nil
 }
@@ -35,16 +35,16 @@ func (t *shardTable) getHandle(shard base.ShardID) *shardHandle {
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if slots := t.getSlots(); int(shard) >= len(slots) {
+	if handles := t.getHandles(); int(shard) >= len(handles) {
 		grown := make([]atomic.Pointer[shardHandle], 2*int(shard)+1)
-		for index := range slots {
-			grown[index].Store(slots[index].Load())
+		for index := range handles {
+			grown[index].Store(handles[index].Load())
 		}
-		t.slots.Store(&grown)
+		t.handles.Store(&grown)
 	}
-	slot, record := &t.getSlots()[shard], shardRecord{ShardState: ShardState{Shard: shard}}
-	slot.CompareAndSwap(nil, &shardHandle{shardRecord: record, committed: record})
-	return slot.Load()
+	pointer, record := &t.getHandles()[shard], shardRecord{ShardState: ShardState{Shard: shard}}
+	pointer.CompareAndSwap(nil, &shardHandle{shardRecord: record, committed: record})
+	return pointer.Load()
 }
 
 // getCommitted creates no handle, so the shard of an invalid request cannot grow the table.

@@ -20,7 +20,7 @@ import (
 // methods are safe on any goroutine. While it is open, the engine keeps the data that was overwritten.
 //
 // A chunk consists of FormatVersion, the snapshot's header (appendHeader), the cursor of the chunk, the
-// records (kind, key without the slot prefix, value), a zero byte, the next cursor, and an XXH64 of all
+// records (kind, key without the keyspace prefix, value), a zero byte, the next cursor, and an XXH64 of all
 // that. A cursor is the kind and key of a record. It is empty at the start and at the end.
 type Snapshot struct {
 	view          engine.View
@@ -37,8 +37,8 @@ func (s *Store) OpenSnapshot(shard base.ShardID) (*Snapshot, error) {
 		return nil, err
 	}
 	snapshot := &Snapshot{record: record, windowSeconds: s.windowSeconds, damage: &s.damage}
-	for _, kind := range slotKinds {
-		prefix := appendSlotPrefix(nil, kind, shard, record.slot)
+	for _, kind := range keyspaceKinds {
+		prefix := appendKeyspacePrefix(nil, kind, shard, record.keyspace)
 		size, err := s.engine.EstimateSize(prefix, makePrefixEnd(prefix))
 		if err != nil {
 			return nil, err
@@ -111,13 +111,13 @@ func readSnapshotHeader(reader *codec.Reader) snapshotHeader {
 	}
 }
 
-// scanRecords visits the records of kinds from cursor on, with their keys relative to the slot.
+// scanRecords visits the records of kinds from cursor on, with their keys relative to the keyspace.
 func (s *Snapshot) scanRecords(kinds []keyKind, cursor []byte, visit func(kind keyKind, key, value []byte) bool) error {
 	if err := s.record.checkFault(); err != nil {
 		return err
 	}
 	for _, kind := range kinds {
-		prefix := appendSlotPrefix(nil, kind, s.record.Shard, s.record.slot)
+		prefix := appendKeyspacePrefix(nil, kind, s.record.Shard, s.record.keyspace)
 		start, proceed := prefix, true
 		if len(cursor) > 0 && keyKind(cursor[0]) > kind {
 			continue
@@ -125,12 +125,12 @@ func (s *Snapshot) scanRecords(kinds []keyKind, cursor []byte, visit func(kind k
 			start = slices.Concat(prefix, cursor[1:])
 		}
 		err := s.view.Scan(start, makePrefixEnd(prefix), func(key, value []byte) bool {
-			proceed = visit(kind, key[slotPrefixSize:], value)
+			proceed = visit(kind, key[keyspacePrefixSize:], value)
 			return proceed
 		})
 		if err == nil && proceed && kind == kindChanges && len(s.record.recentChanges) > 0 {
 			// The recent changes are sent as the record that sealChanges would make of them.
-			proceed = visit(kind, s.record.appendRecentChangesKey(nil, s.record.Applied.Index)[slotPrefixSize:], s.record.recentChanges)
+			proceed = visit(kind, s.record.appendRecentChangesKey(nil, s.record.Applied.Index)[keyspacePrefixSize:], s.record.recentChanges)
 		}
 		if err != nil || !proceed {
 			return s.damage.observeError(s.record.Shard, err)
@@ -150,7 +150,7 @@ func (s *Snapshot) ReadChunk(cursor []byte, maxBytes int) (chunk, next []byte, d
 	expectedSize := int(min(int64(max(maxBytes, 0)), s.estimatedSize))
 	chunk = slices.Grow(s.beginChunk(cursor), expectedSize+expectedSize/8)
 	headerSize := len(chunk)
-	err = s.scanRecords(slotKinds[:], cursor, func(kind keyKind, key, value []byte) bool {
+	err = s.scanRecords(keyspaceKinds[:], cursor, func(kind keyKind, key, value []byte) bool {
 		if len(chunk)-headerSize >= max(maxBytes, 1) {
 			next = append([]byte{byte(kind)}, key...)
 			return false
@@ -248,7 +248,7 @@ func readRecords(reader *codec.Reader) (records []chunkRecord) {
 func (r *chunkRecord) isValid(period uint32) bool {
 	switch r.kind {
 	case kindChanges:
-		return slotPrefixSize+len(r.key) == changesKeySize && visitChanges(r.value, func(change) {}) == nil
+		return keyspacePrefixSize+len(r.key) == changesKeySize && visitChanges(r.value, func(change) {}) == nil
 	case kindData:
 		_, err := decodeValue(nil, r.value)
 		return err == nil

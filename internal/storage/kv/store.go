@@ -129,7 +129,7 @@ func (s *Store) Flush() error { return s.engine.Flush() }
 // LoadShards returns the state of every shard, in order. It is safe on any goroutine.
 func (s *Store) LoadShards() ([]ShardState, error) {
 	var states []ShardState
-	for shard := range base.ShardID(len(s.getSlots())) {
+	for shard := range base.ShardID(len(s.getHandles())) {
 		if state, exists := s.GetShardState(shard); exists {
 			states = append(states, state)
 		}

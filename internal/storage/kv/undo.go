@@ -47,7 +47,7 @@ func (b *Batch) undoEntries(handle *shardHandle, target base.Epoch) error {
 
 // listRequestKeysFrom returns the engine keys of the request IDs that were first applied in epoch or later.
 func (b *Batch) listRequestKeysFrom(handle *shardHandle, epoch base.Epoch) (keys [][]byte, err error) {
-	prefix := appendSlotPrefix(nil, kindRequest, handle.Shard, handle.slot)
+	prefix := appendKeyspacePrefix(nil, kindRequest, handle.Shard, handle.keyspace)
 	err = scanRange(b.store.engine, prefix, makePrefixEnd(prefix), func(key, value []byte) (bool, error) {
 		record, err := decodeRequestRecord(value)
 		if err != nil {
