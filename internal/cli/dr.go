@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/ops/failoverclient"
 )
 
@@ -64,6 +65,19 @@ func (f *coordinatorFlags) newCoordinator(command *cobra.Command) (*failover.Coo
 	coordinator := failoverclient.NewCoordinator(command.Context(), endpoints, cmp.Or(f.operator, describeLocalUser()))
 	coordinator.ProbeTimeout = f.probeTimeout
 	return coordinator, nil
+}
+
+// readPlan returns the stored plan of the last promotion, and the coordinator that read it.
+func (f *coordinatorFlags) readPlan(command *cobra.Command) (*failover.Coordinator, *failoverpb.Plan, error) {
+	coordinator, err := f.newCoordinator(command)
+	if err != nil {
+		return nil, nil, err
+	}
+	plan, err := coordinator.ReadPlan()
+	if err != nil {
+		return nil, nil, explainRecoveryError(err)
+	}
+	return coordinator, plan, nil
 }
 
 func describeLocalUser() string {

@@ -124,13 +124,9 @@ func newReportCommand(globals *globalFlags) *cobra.Command {
 	command := &cobra.Command{Use: "report", Short: "Print the stored report of the last promotion", Args: cobra.NoArgs}
 	flags := addCoordinatorFlags(command, globals)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		coordinator, err := flags.newCoordinator(command)
+		_, plan, err := flags.readPlan(command)
 		if err != nil {
 			return err
-		}
-		plan, err := coordinator.ReadPlan()
-		if err != nil {
-			return explainRecoveryError(err)
 		}
 		return globals.printResult(command, plan.Report, func(t *table) { fillPromotionTable(t, plan.Report) })
 	}

@@ -31,13 +31,9 @@ func newReconcileCommand(globals *globalFlags) *cobra.Command {
 		if err != nil {
 			return attachExitCode(exitUsage, err)
 		}
-		coordinator, err := flags.newCoordinator(command)
+		coordinator, plan, err := flags.readPlan(command)
 		if err != nil {
 			return err
-		}
-		plan, err := coordinator.ReadPlan()
-		if err != nil {
-			return explainRecoveryError(err)
 		}
 		output := exportfile.NewWriter(command.OutOrStdout(), exportfile.MakeOrigin(plan))
 		summary, err := reconcile.ExportWrites(plan, sources, func(write *reconcile.Write) error {

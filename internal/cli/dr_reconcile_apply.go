@@ -52,13 +52,9 @@ func newReconcileApplyCommand(globals *globalFlags) *cobra.Command {
 	}}
 	command.Flags().BoolVar(&options.DryRun, "dry-run", false, "list the conflicts and change no key")
 	command.RunE = func(command *cobra.Command, paths []string) error {
-		coordinator, err := flags.newCoordinator(command)
+		coordinator, plan, err := flags.readPlan(command)
 		if err != nil {
 			return err
-		}
-		plan, err := coordinator.ReadPlan()
-		if err != nil {
-			return explainRecoveryError(err)
 		}
 		transactions, err := readExports(paths, plan)
 		if err != nil {
