@@ -20,7 +20,7 @@ func describeHistory(c *sim.Cluster) (text string) {
 	return text
 }
 
-func TestPromotionFoundsGroupAndKeepsAuditLog(t *testing.T) {
+func TestPromotionBootstrapsGroupAndKeepsAuditLog(t *testing.T) {
 	for name, damage := range map[string]func(controllers []*sim.Process){
 		"intact":        func([]*sim.Process) {},
 		"first is dead": func(controllers []*sim.Process) { controllers[0].Kill() },
