@@ -44,6 +44,21 @@ A probe was also repeated with its entries: ten copies of a 500 KB entry in 4 s,
 
 The 1.07 counts catch-up responses. With heartbeats, markers, swaps and new writes, the link carried 1.34 and 1.38 times the backlog plus those writes.
 
+## Writes above the link budget
+
+Three seeds of `TestRandomPromotions` stayed in sync-recover. They combined values of up to 400 KiB with a link setting of 1 or 10 Mbit/s, which the
+simulated network does not enforce. Counted over intervals of 10 s in sync-recover, in kB/s:
+
+| Seed | Link budget | Values offered by clients | Foreground traffic on the link | Catch-up |
+|---|---|---|---|---|
+| 4104539 | 87.5 | 850 to 1,450 | 1,100 to 2,400 | Under 10 |
+| 5105439 | 87.5 | 950 to 1,190 | 1,370 to 1,980 | Under 10 |
+| 5107585, last 50 s | 875 | 710 to 1,210 | 790 to 1,930 | Under 10 |
+
+Foreground traffic alone exceeded the budget, so catch-up ran at its minimum rate, as designed. With such a setting the simulated clients now write only
+small values while the test waits for sync. The deadline is unchanged, and the backlog still holds large values. Drawing large values only with a
+fast link would have removed that case. The consequence for a cluster remains: with `link_mbit` below its write traffic, catch-up may not finish.
+
 ## The estimate of a refill
 
 The engine estimates a snapshot in whole blocks, so `remaining_bytes` was 3 to 4 times too high for shards of 35 to 60 KB. The puller now scales it by
