@@ -176,6 +176,7 @@ func (r *shardRecord) recordChange(c change) {
 		r.recentChanges = make([]byte, 0, maxRecentChangesSize*5/4)
 	}
 	r.recentChanges, r.lastChangeEpoch = appendChange(r.recentChanges, c), c.epoch
+	r.expiredBefore = min(r.expiredBefore, c.epoch) // A lagging replica applies epochs that have already expired.
 }
 
 // sealChanges moves the recent changes to a record of their own if they are large enough. index is that of the

@@ -137,3 +137,25 @@ func TestUndoWithoutHistoryRequiresRepair(t *testing.T) {
 	require.Equal(t, FaultApply, state.Fault)
 	require.EqualValues(t, 2, state.Applied.Index)
 }
+
+func TestLaggingReplicaExpiresEpochsThatItAppliesLate(t *testing.T) {
+	store := buildStore(t, engine.NewMemoryEngine(), Options{}, 0, []raft.Entry{makeEpochPut(1, 1, "key")})
+	batch := store.NewBatch()
+	expireHistory := func() {
+		expiry, err := store.FindExpiredHistory(0, 1000, 1000)
+		require.NoError(t, err)
+		batch.ExpireHistory(&expiry)
+		require.NoError(t, batch.Commit())
+	}
+	expireHistory()
+	for index := base.LogIndex(2); index < 200; index++ {
+		require.NoError(t, batch.Apply(0, []raft.Entry{makeEpochPut(index, base.Epoch(index), "key")}, nil))
+	}
+	require.NoError(t, batch.Commit())
+	state, _ := store.GetShardState(0)
+	require.True(t, state.NeedsExpiry(1000))
+	expireHistory()
+	for _, key := range listKeys(t, store.engine) {
+		require.NotEqual(t, kindChanges, keyKind(key[0]))
+	}
+}
