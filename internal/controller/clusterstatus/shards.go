@@ -26,6 +26,7 @@ func (in *Input) addShardCounts(result *twinkvv1.Status, servedCount uint32) {
 	result.ServingShardCount = min(result.ServingShardCount, servedCount)
 	result.UnavailableShardCount = result.ShardCount - result.ServingShardCount
 	result.LaggingShardCount = min(result.LaggingShardCount, result.ShardCount)
+	result.UnsettledShardCount = min(result.UnsettledShardCount, result.ShardCount)
 	result.UnprotectedShardCount = min(result.UnprotectedShardCount, result.ServingShardCount)
 	result.ThirdVoterShardCount = min(result.ThirdVoterShardCount, result.ServingShardCount)
 	result.UnconfirmedShardCount = min(result.UnconfirmedShardCount, result.ServingShardCount)
