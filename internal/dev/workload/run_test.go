@@ -12,6 +12,7 @@ import (
 
 	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/dev/history"
 )
 
@@ -19,13 +20,16 @@ const testShardCount = 64
 
 // memoryClient is a correct store. intercept, if set, replaces the handling of a write.
 type memoryClient struct {
-	mutex     sync.Mutex
-	items     map[string]client.Item
-	version   uint64
-	intercept func(transaction *client.Transaction) (client.WriteResult, error)
+	mutex         sync.Mutex
+	items         map[string]client.Item
+	version       uint64
+	writtenShards map[base.ShardID]bool
+	intercept     func(transaction *client.Transaction) (client.WriteResult, error)
 }
 
-func newMemoryClient() *memoryClient { return &memoryClient{items: map[string]client.Item{}} }
+func newMemoryClient() *memoryClient {
+	return &memoryClient{items: map[string]client.Item{}, writtenShards: map[base.ShardID]bool{}}
+}
 
 func (m *memoryClient) GetShardCount() int    { return testShardCount }
 func (m *memoryClient) GetGeneration() uint32 { return 1 }
@@ -60,6 +64,7 @@ func (m *memoryClient) applyTransaction(transaction *client.Transaction) (client
 		}
 	}
 	for _, write := range transaction.Writes {
+		m.writtenShards[topology.ComputeShard(write.Key, testShardCount)] = true
 		if m.items[string(write.Key)] = (client.Item{Value: bytes.Clone(write.Value), Version: m.version}); write.Delete {
 			delete(m.items, string(write.Key))
 		}
@@ -89,7 +94,10 @@ func TestBuiltinWorkloadsPassOnCorrectStore(t *testing.T) {
 				expectedCount = testShardCount
 			}
 			require.Equal(t, expectedCount, report.WriteCount+report.ReadCount+report.ConditionFailedCount)
-			require.Equal(t, testShardCount, report.WrittenShardCount)
+			require.Equal(t, len(store.writtenShards), report.WrittenShardCount)
+			if name != "read-mostly" { // Its 640 writes to random keys miss a shard in some runs.
+				require.Equal(t, testShardCount, report.WrittenShardCount)
+			}
 			require.Equal(t, 1.0, report.SyncFraction)
 			require.Zero(t, report.ErrorCount)
 			verification := Verify(t.Context(), store, recorded, VerifyOptions{})
