@@ -102,7 +102,8 @@ func (r *shardRemoval) addPage(
 	page *failoverpb.ChangePage, summary *twinkvv1.Removal, emit func(base.ShardID, *command.Reapplication) error,
 ) error {
 	if len(page.Data) == 0 {
-		return fmt.Errorf("%w: the chosen replica is damaged", ErrInconsistent)
+		return fmt.Errorf("%w: the chosen replica is damaged or lacks the history back to epoch=%d",
+			ErrInconsistent, r.cursor.Epoch)
 	}
 	decoded, err := command.DecodeReapplication(page.Data)
 	if err != nil {

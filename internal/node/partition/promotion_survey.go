@@ -88,7 +88,9 @@ func readChangePages(store *kv.Store, reads []changeRead) (pages []*failoverpb.C
 	for size := 0; len(pages) < len(reads) && size < maxChangesSize; {
 		read := reads[len(pages)]
 		page, err := read.readPage(overlay)
-		if errors.Is(err, kv.ErrCorrupt) { // A page without data reports damage.
+		// A page without data reports that the replica cannot return to the epoch, which no retry changes. HistoryStart
+		// exceeds the surveyed one if an unapplied entry overwrites an unreadable value, or if the disk has become full.
+		if errors.Is(err, kv.ErrCorrupt) || errors.Is(err, kv.ErrHistoryExpired) {
 			page = &failoverpb.ChangePage{Shard: read.cursor.Shard}
 		} else if err != nil {
 			return nil, fmt.Errorf("read the changes of shard=%d from epoch=%d: %w", read.cursor.Shard, read.cursor.Epoch, err)
