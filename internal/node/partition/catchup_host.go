@@ -41,8 +41,9 @@ func (h catchUpHost) SubmitOrdered(shard base.ShardID, run func() error, finish 
 	h.getApplyQueue(shard).addBarrier(run, finish)
 }
 
+// SendBulk drops payload unless ExchangesMessages is set for the peer, as sendOutbox does (I9).
 func (h catchUpHost) SendBulk(to base.NodeID, payload []byte) {
-	if h.isServing {
+	if remote := h.findPeer(to); h.isServing && remote != nil && remote.ExchangesMessages {
 		header := h.log.MakeHeader(&h.identity, wire.KindCatchUp)
 		h.environment.SendFrame(to, env.LaneBulk, wire.EncodeFrame(&header, payload))
 	}

@@ -127,7 +127,11 @@ func (h epochHost) ReleaseResponses() {
 	h.snapshots.heldResponses = nil
 	for i := range held {
 		response := &held[i].response
-		if !h.isServing { // A fenced node acknowledges nothing.
+		if h.isServing && response.Generation == h.identity.Generation {
+			// The node may have used a later state ID during the hold (I5). Any ID read after the commit is valid (I3).
+			response.StateID = h.identity.StateID
+			response.BothSites = response.BothSites || response.StateID.GetMode() == base.ModeSync
+		} else { // A node acknowledges nothing from before a fence.
 			response = h.makeResponse(command.CodeLeadershipLost)
 		}
 		h.respond(&held[i].waiter, response)
