@@ -9,3 +9,6 @@ is the regression test.
 
 One case has no test. A leader counts a learner from the moment that it appends its promotion, before the learner has that entry. Joint consensus
 then still requires a majority of the old voters, but that majority can lie in one site, which `isCoveredByOtherSite` does not expect.
+
+A rolled-back follower that had lost a whole swap won an election with the old voter, and lost a write. It now also asks each reachable learner
+(`TestRolledBackFollowerWaitsForPromotedLearner`). An unreachable learner is still checked only by its witness.

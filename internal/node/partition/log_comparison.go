@@ -144,7 +144,7 @@ func (r *replica) isCoveredByOtherSite(voter raft.Member, last raft.EntryID) boo
 		switch {
 		case member.Site == voter.Site:
 		case member.IsLearner():
-			if !r.isWitnessChecked(member.ID) { // A swap that the disk lost may have made it the voter.
+			if !r.isLearnerChecked(member.ID, last) { // A swap that the disk lost may have made it the voter.
 				return false
 			}
 		case r.comparison.isAtMost(member.ID, last):
@@ -222,4 +222,25 @@ func (c *logComparison) isAtMost(voter base.ReplicaID, last raft.EntryID) bool {
 		hasAnswered = hasAnswered || answer.from == voter
 	}
 	return hasAnswered
+}
+
+// isLearnerChecked reports whether the learner id cannot have committed an entry beyond last with this replica.
+func (r *replica) isLearnerChecked(id base.ReplicaID, last raft.EntryID) bool {
+	return r.isWitnessChecked(id) && (r.comparison.isAtMost(id, last) || !r.IsReachable(id))
+}
+
+// queryLearners sends the pre-vote of a comparing replica to the learners, whose grants the group does not count.
+func (r *replica) queryLearners() {
+	if r.comparison == nil || r.isExemptFromComparison(r.group.GetTerm()) {
+		return
+	}
+	last := r.group.GetLastID()
+	for _, member := range r.getMembers() {
+		if member.IsLearner() && member.Site != r.partition.options.Self.Site {
+			r.partition.sendShardMessage(r.shard, &raft.Message{
+				Type: raft.MessagePreVote, From: r.group.GetID(), To: member.ID, Term: r.group.GetTerm(),
+				Index: last.Index, LogTerm: last.Term,
+			}, urgencyLazy)
+		}
+	}
 }
