@@ -41,6 +41,27 @@ The simulation's digest covers the time and bytes of every frame and response.
 The shared appender is a commit of its own, and was not compared by digest: it releases and prepares segments in two tasks instead of one, which changes the
 simulated schedule. The simulation's checkers and the stored fixtures cover it.
 
+## Performance before and after
+
+`bench/targets.sh reference peak` on 32 cores, alternating between 08109f1 (before the split of the node and the controller) and f46fbe4 (after it), with no
+warm-up run. The target is a regression of at most 5%. Rows are in execution order. The vCPU wait is the host's figure for the whole run.
+
+| Run | Reference writes/s | p50, ms | p99, ms | Server CPU per write, µs | Peak writes/s | Server CPU per write, µs | vCPU wait, s |
+|---|---|---|---|---|---|---|---|
+| Before 1 | 59,872 | 47.33 | 2,922.50 | 262.3 | 176,921 | 72.1 | 192.9 |
+| After 1 | 59,960 | 12.32 | 39.46 | 218.7 | 181,996 | 70.4 | 55.9 |
+| Before 2 | 59,946 | 9.50 | 25.22 | 214.8 | 188,636 | 65.9 | 8.3 |
+| After 2 | 59,967 | 8.12 | 19.47 | 205.1 | 216,809 | 61.8 | 0.8 |
+| Before 3 | 59,968 | 7.94 | 16.35 | 206.4 | 223,861 | 61.8 | 2.2 |
+| After 3 | 59,965 | 7.64 | 15.19 | 207.8 | 224,801 | 61.3 | 1.8 |
+| Before 4 | 59,963 | 7.46 | 14.50 | 213.6 | 227,877 | 60.2 | 1.1 |
+| After 4 | 59,970 | 7.49 | 15.87 | 211.2 | 230,151 | 59.8 | 1.3 |
+| Ratio of medians, after / before | 1.00 | 0.90 | 0.85 | 0.98 | 1.07 | 0.96 | |
+
+The medians meet the target. They are no evidence of a speedup: both commits got faster during the series, and the older one always ran first. In the last two pairs,
+throughput and CPU differ by about 1%, and p99 by -7% and +9%. The first reference run, which had the highest vCPU wait, rejected 4,139 operations as `overloaded` and
+stalled for 3.6 s. No other run had an error, and none had a wrong answer or a write outside sync.
+
 ## Timeouts
 
 `core/timing` has four base intervals: tick, heartbeat, report and failover. Every value stayed the same, so each formula was written for an existing number.
