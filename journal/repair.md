@@ -73,6 +73,18 @@ number of partners divided by the number of sources.
 
 Width 4 also costs 4% CPU at all times (write-path.md). It is the option to measure if three sources stay too slow.
 
+Measured later on 60 machines with 4 cores, at 60,000 writes/s, one run each:
+
+| Width | Commit | Lost data | Time | MB/s | Steady p99 | p99 during the repair |
+|---|---|---|---|---|---|---|
+| 1 | 62fbf3c | 5.4 GB | 44 s | 122 | 27 ms | 24 to 36 ms |
+| 4 | acc033f | 5.2 GB | 22 s | 238 | 22 ms | 25 to 37 ms |
+
+In both runs the first 9 to 11 s completed under 10% of the replicas, probably because they share a flush for 8 s, so a longer repair should be faster than these
+rates. At width 1 the reading goroutine of each source was busy 58 to 77% of the time. On the one that we examined, 40% of that was `calloc` for blob blocks
+that enter the block cache. The next steps are width 4 as the default, reads that bypass the cache, and a second reading goroutine. The default is still 1, because
+the third voter's scenarios have not run at width 4 on 60 nodes, where two failures share a shard four times as often.
+
 ## Ingesting sorted files
 
 Not built. In one profile of a destination, staging and memtable insertion took 0.8 s, flushes 0.6 s and compactions 1.8 s of 4.7 s. Ingestion would

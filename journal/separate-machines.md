@@ -79,3 +79,26 @@ peer connections, or from session resumption. The next check's longest forwarded
   A script error gave a fourth series 8,190, 4,095 and 2,730 writes in flight for each primary node, so it says nothing about scaling. It did show that
   a closed loop far beyond the peak stalls single shards through refusals, for up to 8.8 s on 12 nodes.
 - `twinkv verify` reads only 30 to 50 MB/s a node. The likely cause is that a shard's values are spread over many blob files, and read one at a time.
+
+## One site left: every run
+
+60 storage machines, 20,000 shards and 60,000 writes/s. The schedule cuts the link at 25 s, takes the power from one node at 45 s and from another with
+its controller at 105 s, and heals at 130 s. A restart also deletes the node's watermark, as a reboot would.
+
+| Commit, cores | Steady p99 | Protected after | Stalls at the power losses | What went wrong |
+|---|---|---|---|---|
+| 9cbd688, 2 | 34 to 45 ms | 8.5 s | 0.77 and 1.2 s | 1.95 s when the first node took its roles back. At the heal, 1.5 s and 1,547 refusals |
+| ae09c7f, 4 | 23 to 26 ms | 16.5 s | 0.38 and 0.75 s | Slow nodes handed over midway, and each successor restarted the 5 s timer. 1.7 s when a slow node handed over to a restarted one |
+| acc033f, 4 | 21 to 22 ms | 11 s | 0.31 and 0.69 s | p99 was still 33 to 38 ms 20 s after sync had returned. We did not find out why |
+
+None of these faults had appeared on one machine. They came from features that were each right alone: real machines differ in speed, so the
+detection of slow nodes is active in every other scenario.
+
+- A profile of the first build with snapshots had 35% of a primary node's CPU in the recording of history. On the same 2-core machines, p99 was 27 ms
+  against 18 ms for dd09ec1, in one run each.
+- On 2 cores the tunnels take as much CPU as the node. Such runs measure the tunnels, so the later ones use 4.
+- The rolling restart was to end with a wiped node that restarts. Our script started it before its port was free, so it stayed down and its replicas were
+  rebuilt elsewhere. The refill of an empty disk in the only site has run only on 12 nodes.
+- The rejoin's link bytes are the sum of the TCP counters of the promoted site's sockets to the other site. A connection that closed meanwhile is not counted.
+- Filling the stores with 220,000 writes/s of 2 KiB had a p99 of 410 ms, and 44,000 refusals in its second half. That is the ageing which the
+  short runs hide.
