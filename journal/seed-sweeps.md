@@ -46,3 +46,32 @@ their generation, as those of storage nodes did.
   that condition on the disks, and then follows the salvage runbook. Merging two replicas with different damage would save some of these cases; it is not built.
 - A copy of a directory runs on another host, every witness of it burns, and the original returns with its watermark. No input differs from that of a
   restart. The harness reboots the host in that case.
+
+## Sweeps
+
+Each sweep used new seeds, and fixes followed each but the last two.
+
+| Commit | Seeds | Failures |
+|---|---|---|
+| 9cbd688 | 3,300 | 3 |
+| be60d85 | 5,600 | 5 |
+| ae09c7f | 15,120 | 15 |
+| 62fbf3c | 14,000 | 6 |
+| b2a396d | 20,020 | 7 |
+| e19464c | 20,020 | 4 |
+| e19464c, from seed 1 | 13,020 | 4 |
+
+The sweep of b2a396d found that an answer which a snapshot round held kept an old state ID, and that catch-up frames skipped the check of a peer's witness.
+
+## Open seeds
+
+These fail on e19464c. Only the symptoms have been read; the causes are guesses.
+
+| Test | Seeds | Symptom |
+|---|---|---|
+| Faults; promotions | 3718, 4763; 6109555 | I11: a node refuses another node's disk, but the disk's last sequence has changed. Opening the log probably syncs or drops a torn batch before the owner is known. A real process checks the owner file first, except on a directory of dd09ec1 |
+| Promotions | 6107772 | I13: in generation 3, status omits an entry that has been in one site for 5 s |
+| Promotions | 5107391 | I9: a rolled-back learner, whose only witness is dead, catches up and then counts as current. Its log equals the voter's, so the check may be too strict |
+| Faults | 6008047 | Two shards stay unavailable while an empty disk waits for admission |
+| Faults | 6009392, 1969 | The cluster does not settle. In the first, damaged replicas wait for an intact copy |
+| Faults | 9294 | No controller leader answers |
