@@ -22,6 +22,8 @@ type storeRecord struct {
 	// witnessRuns and witnessDisks remember a batch that a rollback has lost.
 	witnessRuns  map[*run]bool
 	witnessDisks map[*storeRecord]bool
+	// lostImages has the contents of the disk before each rollback.
+	lostImages []*DiskImage
 	// isDamaged excuses the store from holding its data. isBanned is set if it may take no part at all.
 	isDamaged, isBanned bool
 	// isUnmounted is set while the store is intact, but the checks cannot read it.
@@ -112,8 +114,8 @@ func (c *Cluster) checkFrame(frame *Frame) {
 	if envelope.Report != nil {
 		c.observeLeaseReport(&record.leases, frame, envelope.Report)
 	}
-	if envelope.Report != nil && c.observeReport != nil {
-		c.observeReport(from)
+	if envelope.Report != nil && c.observeLeader != nil {
+		c.observeLeader(from)
 	}
 	if envelope.Directive != nil {
 		c.checkDirective(record, frame, envelope.Directive)

@@ -62,7 +62,7 @@ func (c *Cluster) RunWithStatusChecks(scenario func(*Cluster)) {
 		peakIndexes: [base.SiteCount]map[*commitRecord]base.LogIndex{{}, {}},
 	}
 	checker.takeSamples()
-	c.observeReport = checker.sampleReporter
+	c.observeLeader = checker.sampleProcess
 	checker.requestStatuses(0)
 	scenario(c)
 	if c.IsSettled() { // A status that never claims anything would pass every other check.
@@ -102,21 +102,34 @@ func (c *statusChecker) takeSample() statusSample {
 			continue
 		}
 		c.runningAt[p.GetNode().GetIdentity().Store] = c.now
-		sample.leaders = c.appendLeaders(sample.leaders, p)
+		sample.leaders = c.mergeLeaders(sample.leaders, p)
 	}
 	return sample
 }
 
-// sampleReporter adds the leaderships of a node that sends a report, because one may begin and end between two samples.
-func (c *statusChecker) sampleReporter(p *Process) {
+// sampleProcess merges the leaderships of p into the latest sample. A leadership may begin and end between two
+// samples, and so may an interval without lag.
+func (c *statusChecker) sampleProcess(p *Process) {
 	latest := &c.samples[len(c.samples)-1]
-	latest.leaders = c.appendLeaders(latest.leaders, p)
+	latest.leaders = c.mergeLeaders(latest.leaders, p)
 }
 
-func (c *statusChecker) appendLeaders(leaders []leaderSample, p *Process) []leaderSample {
+// mergeLeaders adds the leaderships of p. For one that leaders already has, it keeps the lower counts.
+func (c *statusChecker) mergeLeaders(leaders []leaderSample, p *Process) []leaderSample {
 	for shard := range base.ShardID(c.Options.ShardCount) {
-		if group := p.GetGroup(shard); group != nil && group.HasCommittedInTerm() {
+		group := p.GetGroup(shard)
+		if group == nil || !group.HasCommittedInTerm() {
+			continue
+		}
+		index := slices.IndexFunc(leaders, func(known leaderSample) bool {
+			return known.process == p && known.shard == shard && known.config == group.GetConfig()
+		})
+		if index < 0 {
 			leaders = append(leaders, c.sampleLeader(p, shard))
+		} else if known := &leaders[index]; known.missingCount > 0 {
+			current := c.sampleLeader(p, shard)
+			known.missingCount = min(known.missingCount, current.missingCount)
+			known.unsentCount = min(known.unsentCount, current.unsentCount)
 		}
 	}
 	return leaders

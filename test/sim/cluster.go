@@ -57,8 +57,8 @@ type Cluster struct {
 	Operations []*Operation
 	// AllowsRebuilds lets a process discard an intact disk, as it must after a promotion or a retirement.
 	AllowsRebuilds bool
-	// observeReport, if set, is called when a storage node sends a report.
-	observeReport func(*Process)
+	// observeLeader, if set, is called when a process sends a report, and before it receives a cross-site frame.
+	observeLeader func(*Process)
 	// HasChangedNodes disables the checks that assume that every storage node is still a member.
 	HasChangedNodes bool
 

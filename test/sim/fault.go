@@ -118,6 +118,7 @@ func (p *Process) RestoreDisk(backup Backup) {
 	p.damageDisk("rollback", p.store != nil && p.store != backup.store)
 	if p.store != nil && p.store == backup.store {
 		p.recordWitnesses(backup.sequence)
+		p.store.lostImages = append(p.store.lostImages, p.InspectDisk())
 	}
 	p.watermark = &watermark.Record{}
 	p.replaceStorage(Storage{Log: backup.storage.Log.Clone(), State: backup.storage.State.Clone()})

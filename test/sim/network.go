@@ -184,6 +184,9 @@ func (n *Network) tryDelivery(route *route, frame *Frame) bool {
 		if frame.Header.Kind == wire.KindShardMessages {
 			frame.store.promises[r] = max(frame.store.promises[r], frame.Header.Sequence)
 		}
+		if n.cluster.observeLeader != nil && frame.From.Spec.Site != frame.To.Spec.Site {
+			n.cluster.observeLeader(frame.To)
+		}
 		route.deliveredAt = n.cluster.now
 		r.machine.ReceiveFrame(frame.Lane, frame.data)
 	})

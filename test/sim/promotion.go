@@ -75,7 +75,7 @@ func (r *recoveryCaller) sendRequest(to base.NodeID, request *failoverpb.Request
 }
 
 // adoptDisk ends the checks of I9 for a rolled-back disk that proposal starts, whose report must name it as not
-// current. CheckPromotion then accounts for what the disk lacks.
+// current unless it has recovered all that it lost. CheckPromotion then accounts for what the disk lacks.
 func (p *Process) adoptDisk(proposal *failoverpb.Proposal) {
 	plan, err := proposal.UnpackPlan()
 	if err != nil {
@@ -87,9 +87,14 @@ func (p *Process) adoptDisk(proposal *failoverpb.Proposal) {
 	hasLostBatch := slices.AppendSeq(slices.Collect(maps.Values(p.store.witnessRuns)), maps.Values(p.store.witnessDisks))
 	isNamed := slices.Contains(slices.Concat(plan.Report.RolledBackNodes, plan.Report.RestartedNodes), p.Spec.Name)
 	if slices.Contains(hasLostBatch, true) && !isNamed {
-		p.cluster.Failf("I9: the promotion counts the rolled-back disk of %s as current: %v", p, plan.Report)
+		for _, lost := range p.store.lostImages {
+			if err := p.checkRecovered(lost); err != nil {
+				p.cluster.Failf("I9: the promotion counts the rolled-back disk of %s as current, but %v: %v", p, err, plan.Report)
+			}
+		}
+		p.cluster.counts["promotion of a recovered disk"]++
 	}
-	p.store.witnessRuns, p.store.witnessDisks = nil, nil
+	p.store.witnessRuns, p.store.witnessDisks, p.store.lostImages = nil, nil, nil
 }
 
 // GetWallTime returns the true wall time.
