@@ -168,12 +168,16 @@ func (g *globalFlags) connectBackupCluster(command *cobra.Command) (backup.Clust
 			if paths := command.Flags().Args(); len(paths) > 0 {
 				request.Detail += fmt.Sprintf(" (directory %.200q)", paths[len(paths)-1])
 			}
-			_, err := callAdminWithContext(ctx, g, func(ctx context.Context, admin twinkvv1.AdminClient) (*twinkvv1.OperationResponse, error) {
-				return admin.RecordBackupEvent(ctx, request)
-			})
-			return err
+			return g.recordAuditEvent(ctx, request)
 		},
 	}, err
+}
+
+func (g *globalFlags) recordAuditEvent(ctx context.Context, request *twinkvv1.RecordBackupEventRequest) error {
+	_, err := callAdminWithContext(ctx, g, func(ctx context.Context, admin twinkvv1.AdminClient) (*twinkvv1.OperationResponse, error) {
+		return admin.RecordBackupEvent(ctx, request)
+	})
+	return err
 }
 
 func (g *globalFlags) fetchShardMap(ctx context.Context, endpoints rpc.Endpoints) (*twinkvv1.ShardMap, error) {

@@ -2665,8 +2665,10 @@ func (x *TrustDiskRequest) GetClusterName() string {
 }
 
 type RecordBackupEventRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Detail        string                 `protobuf:"bytes,1,opt,name=detail,proto3" json:"detail,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Detail string                 `protobuf:"bytes,1,opt,name=detail,proto3" json:"detail,omitempty"`
+	// The event is one of `dr reconcile apply`.
+	Reconcile     bool `protobuf:"varint,2,opt,name=reconcile,proto3" json:"reconcile,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2706,6 +2708,13 @@ func (x *RecordBackupEventRequest) GetDetail() string {
 		return x.Detail
 	}
 	return ""
+}
+
+func (x *RecordBackupEventRequest) GetReconcile() bool {
+	if x != nil {
+		return x.Reconcile
+	}
+	return false
 }
 
 var File_api_twinkv_v1_admin_proto protoreflect.FileDescriptor
@@ -2946,9 +2955,10 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\fcluster_name\x18\x01 \x01(\tR\vclusterName\"I\n" +
 	"\x10TrustDiskRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
-	"\fcluster_name\x18\x02 \x01(\tR\vclusterName\"2\n" +
+	"\fcluster_name\x18\x02 \x01(\tR\vclusterName\"P\n" +
 	"\x18RecordBackupEventRequest\x12\x16\n" +
-	"\x06detail\x18\x01 \x01(\tR\x06detail*\xf0\x01\n" +
+	"\x06detail\x18\x01 \x01(\tR\x06detail\x12\x1c\n" +
+	"\treconcile\x18\x02 \x01(\bR\treconcile*\xf0\x01\n" +
 	"\x0eShardCondition\x12\x1f\n" +
 	"\x1bSHARD_CONDITION_UNAVAILABLE\x10\x00\x12\x1b\n" +
 	"\x17SHARD_CONDITION_HEALTHY\x10\x01\x12$\n" +

@@ -69,7 +69,7 @@ type AdminClient interface {
 	Rejoin(ctx context.Context, in *RejoinRequest, opts ...grpc.CallOption) (*OperationResponse, error)
 	// ConfirmNoPromotion lets restarted controllers admit nodes without hearing from the secondary site.
 	ConfirmNoPromotion(ctx context.Context, in *ConfirmNoPromotionRequest, opts ...grpc.CallOption) (*OperationResponse, error)
-	// RecordBackupEvent adds the start or the end of a backup or of a restore to the audit log.
+	// RecordBackupEvent adds the start or the end of a backup, a restore or a reconciliation to the audit log.
 	RecordBackupEvent(ctx context.Context, in *RecordBackupEventRequest, opts ...grpc.CallOption) (*OperationResponse, error)
 	// TrustDisk lets a rebooted storage node vote although the peers that could verify its disk are down.
 	TrustDisk(ctx context.Context, in *TrustDiskRequest, opts ...grpc.CallOption) (*OperationResponse, error)
@@ -275,7 +275,7 @@ type AdminServer interface {
 	Rejoin(context.Context, *RejoinRequest) (*OperationResponse, error)
 	// ConfirmNoPromotion lets restarted controllers admit nodes without hearing from the secondary site.
 	ConfirmNoPromotion(context.Context, *ConfirmNoPromotionRequest) (*OperationResponse, error)
-	// RecordBackupEvent adds the start or the end of a backup or of a restore to the audit log.
+	// RecordBackupEvent adds the start or the end of a backup, a restore or a reconciliation to the audit log.
 	RecordBackupEvent(context.Context, *RecordBackupEventRequest) (*OperationResponse, error)
 	// TrustDisk lets a rebooted storage node vote although the peers that could verify its disk are down.
 	TrustDisk(context.Context, *TrustDiskRequest) (*OperationResponse, error)

@@ -4,6 +4,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 )
 
@@ -11,10 +12,14 @@ const maxBackupDetailSize = 4 << 10
 
 // planBackupEvent returns a change that has no effect but its audit event. The prefix keeps the operator's
 // text from imitating any other event.
-func planBackupEvent(detail string) (*controlpb.Change, string, error) {
+func planBackupEvent(request *twinkvv1.RecordBackupEventRequest) (*controlpb.Change, string, error) {
+	detail, prefix := request.Detail, "backup: "
+	if request.Reconcile {
+		prefix = "reconcile: "
+	}
 	if len(detail) == 0 || len(detail) > maxBackupDetailSize {
 		return nil, "", status.Errorf(codes.InvalidArgument, "detail size=%d, expected from 1 to %d",
 			len(detail), maxBackupDetailSize)
 	}
-	return &controlpb.Change{}, "backup: " + detail, nil
+	return &controlpb.Change{}, prefix + detail, nil
 }

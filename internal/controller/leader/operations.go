@@ -52,7 +52,7 @@ func (l *Leader) planOperation(request proto.Message) (*controlpb.Change, string
 	case *controlpb.RecordSalvageRequest:
 		return planSalvageEvent(request)
 	case *twinkvv1.RecordBackupEventRequest:
-		return planBackupEvent(request.Detail)
+		return planBackupEvent(request)
 	default:
 		return nil, "", status.Errorf(codes.Unimplemented, "unknown request type %T", request)
 	}
