@@ -261,13 +261,14 @@ func (r *pebbleReader) Scan(start, end []byte, visit func(key, value []byte) boo
 	if err != nil {
 		return r.engine.recordFailure(err)
 	}
+	values := makeScanValueReader(r.engine.options.MaxOpenFiles)
 	for valid := iterator.First(); valid; valid = iterator.Next() {
 		var value []byte
-		if value, err = iterator.ValueAndErr(); err != nil || !visit(iterator.Key(), value) {
+		if value, err = values.readValue(iterator); err != nil || !visit(iterator.Key(), value) {
 			break
 		}
 	}
-	return r.engine.classifyError(cmp.Or(err, iterator.Close()))
+	return r.engine.classifyError(cmp.Or(err, values.releaseFetchers(), iterator.Close()))
 }
 
 // pebbleBatch ignores the errors of pebble.Batch, which only an indexed batch returns.
