@@ -17,6 +17,12 @@ const (
 	CodeNotFound Code = "not_found"
 	// CodeConditionFailed means that a condition did not hold and nothing was written.
 	CodeConditionFailed Code = "condition_failed"
+	// CodeOutOfBounds means that the sum of an [Addition] is outside its bounds, and nothing was written.
+	CodeOutOfBounds Code = "out_of_bounds"
+	// CodeOverflow means that the sum of an [Addition] does not fit in an int64, and nothing was written.
+	CodeOverflow Code = "overflow"
+	// CodeNotInteger means that the key of an [Addition] does not hold a decimal int64, and nothing was written.
+	CodeNotInteger Code = "not_integer"
 	// CodeRequestIDReused means that the request ID belongs to a different write of the same shard.
 	CodeRequestIDReused Code = "request_id_reused"
 	// CodeInvalid means that the request is malformed.
@@ -71,6 +77,10 @@ type Error struct {
 	FailedCondition int
 	// CurrentVersion is the version of that condition's key, or zero if it is absent.
 	CurrentVersion uint64
+	// FailedWrite is the index of the write whose [Addition] failed.
+	FailedWrite int
+	// CurrentValue is the value to which it would have added, with [CodeOutOfBounds] and [CodeOverflow].
+	CurrentValue int64
 	// StateID is that of the node's final answer, or zero if there was none.
 	StateID uint64
 

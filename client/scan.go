@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"iter"
+	"math"
 	"slices"
 	"time"
 
@@ -20,17 +21,24 @@ const (
 	maxScanWindow = 128
 	// maxScanDuration is the time after which a scan of many shards returns the page that it has.
 	maxScanDuration = time.Second
+	// mergedCursorShard replaces the shard in a cursor whose key is the position in all shards.
+	mergedCursorShard = math.MaxUint32
 )
 
-// ScanOptions select one page of the keys with a prefix. If Prefix contains a complete {tag}, the keys are
-// in one shard: they come in order, and each page is a linearizable read. Otherwise they come shard by
-// shard, in order only within each. Only a scan of [Client.WithSnapshot] reads all pages at one instant.
+// ScanOptions select one page of the keys with a prefix, in key order. If Prefix contains a complete {tag}, the keys
+// are in one shard, and each page is a linearizable read. Otherwise the read of each key is linearizable. Only a scan of
+// [Client.WithSnapshot] reads all shards and pages at one instant.
 type ScanOptions struct {
 	Prefix []byte
-	// Cursor is that of the previous page, or empty.
+	// Start, unless empty, skips the keys below it.
+	Start []byte
+	// Cursor is that of the previous page, or empty. Prefix, Start and Unordered must be the same for every page.
 	Cursor []byte
 	// Limit bounds the items. Zero means [MaxScanLimit]. A page also ends once it holds 1 MiB.
 	Limit int
+	// Unordered returns the keys shard by shard, in order only within each. All pages together then visit each
+	// shard once, whereas every ordered page without a {tag} visits all of them.
+	Unordered bool
 }
 
 // ScanPage is one page of a scan.
@@ -40,11 +48,10 @@ type ScanPage struct {
 	Cursor []byte
 }
 
-// ScanAll iterates over all keys with prefix, in the order of [ScanOptions]. It stops after an error.
+// ScanAll iterates over the items of [Client.ScanPages] for prefix, in key order. It stops after an error.
 func (c *Client) ScanAll(ctx context.Context, prefix []byte) iter.Seq2[Item, error] {
 	return func(yield func(Item, error) bool) {
-		for options := (ScanOptions{Prefix: prefix}); ; {
-			page, err := c.Scan(ctx, options)
+		for page, err := range c.ScanPages(ctx, ScanOptions{Prefix: prefix}) {
 			if err != nil {
 				yield(Item{}, err)
 				return
@@ -54,7 +61,22 @@ func (c *Client) ScanAll(ctx context.Context, prefix []byte) iter.Seq2[Item, err
 					return
 				}
 			}
-			if options.Cursor = page.Cursor; page.Cursor == nil {
+		}
+	}
+}
+
+// ScanPages iterates over the page that options select and all later ones. It stops after an error. Later pages of an
+// ordered scan without a {tag} grow up to 32 MiB, which makes it much cheaper than repeated calls of [Client.Scan].
+func (c *Client) ScanPages(ctx context.Context, options ScanOptions) iter.Seq2[ScanPage, error] {
+	return func(yield func(ScanPage, error) bool) {
+		scan, err := c.newScan(options)
+		if err != nil {
+			yield(ScanPage{}, err)
+			return
+		}
+		for {
+			page, err := c.readPage(ctx, scan)
+			if !yield(page, err) || page.Cursor == nil {
 				return
 			}
 		}
@@ -67,27 +89,45 @@ func (c *Client) Scan(ctx context.Context, options ScanOptions) (ScanPage, error
 	if err != nil {
 		return ScanPage{}, err
 	}
+	return c.readPage(ctx, scan)
+}
+
+// readPage advances scan by one page.
+func (c *Client) readPage(ctx context.Context, scan *scanState) (ScanPage, error) {
+	timeout := c.router.GetMaxTimeout()
 	if _, found := ctx.Deadline(); !found && c.timeout > 0 {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, c.timeout)
-		defer cancel()
+		timeout = min(timeout, c.timeout)
 	}
-	ctx, cancel := context.WithTimeout(ctx, c.router.GetMaxTimeout())
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	start := time.Now()
 	deadline, _ := ctx.Deadline()
+	readItems := c.readShardPages
+	if scan.isMerged {
+		readItems = c.readMergedPage
+	}
+	scan.items, scan.size = nil, 0
+	if err := readItems(ctx, scan, min(maxScanDuration, time.Until(deadline)/2)); err != nil {
+		return ScanPage{}, err
+	}
+	scan.query.After = bytes.Clone(scan.query.After) // The caller owns the items.
+	return scan.makePage(), nil
+}
+
+// readShardPages reads consecutive shards until the page is full or maxDuration has passed.
+func (c *Client) readShardPages(ctx context.Context, scan *scanState, maxDuration time.Duration) error {
+	start := time.Now()
 	// The window doubles, so that a dense prefix wastes few reads and a sparse one needs few round trips.
 	for window := 1; ; window = min(2*window, maxScanWindow) {
 		for _, call := range c.readShards(ctx, scan, min(window, scan.endShard-scan.shard)) {
 			if call.err != nil {
-				return ScanPage{}, call.err
+				return call.err
 			}
 			if !scan.addPage(call.page) {
-				return scan.makePage(), nil
+				return nil
 			}
 		}
-		if scan.shard == scan.endShard || time.Since(start) > min(maxScanDuration, deadline.Sub(start)/2) {
-			return scan.makePage(), nil
+		if scan.shard == scan.endShard || time.Since(start) > maxDuration {
+			return nil
 		}
 	}
 }
@@ -98,6 +138,9 @@ type scanState struct {
 	shard, endShard int
 	items           []Item
 	size            int
+	// isMerged is set if each page reads all shards, with up to mergedLimit items. shard is then zero before the end.
+	isMerged    bool
+	mergedLimit int
 }
 
 func (c *Client) newScan(options ScanOptions) (*scanState, error) {
@@ -108,6 +151,10 @@ func (c *Client) newScan(options ScanOptions) (*scanState, error) {
 		scan.shard = int(c.ComputeShard(options.Prefix))
 		scan.endShard = scan.shard + 1
 	}
+	if len(options.Start) > 0 {
+		scan.query.Scope = &command.ScanScope{First: bytes.Clone(options.Start)}
+	}
+	scan.isMerged, scan.mergedLimit = !options.Unordered && scan.endShard-scan.shard > 1, scan.query.Limit
 	if len(options.Cursor) > 0 {
 		reader := codec.MakeReader(options.Cursor)
 		shard, after := reader.ReadUvarint(), reader.ReadBytes()
@@ -115,9 +162,13 @@ func (c *Client) newScan(options ScanOptions) (*scanState, error) {
 		if reader.GetRemaining() > 0 {
 			snapshot.id = base.ReadSnapshot(&reader)
 		}
-		if reader.Finish() != nil || snapshot != c.GetSnapshot() || shard < uint64(scan.shard) || shard >= uint64(scan.endShard) ||
+		isExpectedShard := shard >= uint64(scan.shard) && shard < uint64(scan.endShard)
+		if scan.isMerged {
+			isExpectedShard, shard = shard == mergedCursorShard, 0
+		}
+		if reader.Finish() != nil || snapshot != c.GetSnapshot() || !isExpectedShard ||
 			len(after) > 0 && !bytes.HasPrefix(after, options.Prefix) {
-			return nil, newError(CodeInvalid, "the cursor does not belong to a scan of this prefix and snapshot")
+			return nil, newError(CodeInvalid, "the cursor does not belong to a scan of this prefix, order and snapshot")
 		}
 		scan.shard, scan.query.After = int(shard), bytes.Clone(after)
 	}
@@ -134,7 +185,7 @@ func (s *scanState) addPage(page command.Page) bool {
 		if s.isFull() {
 			return false
 		}
-		s.items = append(s.items, Item{Key: item.Key, Value: item.Value, Version: uint64(item.Version)})
+		s.items = append(s.items, convertItem(item))
 		s.size += len(item.Key) + len(item.Value)
 		s.query.After = item.Key
 	}
@@ -145,6 +196,10 @@ func (s *scanState) addPage(page command.Page) bool {
 	return !s.isFull()
 }
 
+func convertItem(item command.Item) Item {
+	return Item{Key: item.Key, Value: item.Value, Version: uint64(item.Version)}
+}
+
 func (s *scanState) isFull() bool {
 	return len(s.items) >= s.query.Limit || s.size >= command.MaxPageSize
 }
@@ -153,7 +208,11 @@ func (s *scanState) makePage() ScanPage {
 	if s.shard == s.endShard {
 		return ScanPage{Items: s.items}
 	}
-	cursor := codec.AppendBytes(codec.AppendUvarint(nil, s.shard), s.query.After)
+	shard := uint64(s.shard)
+	if s.isMerged {
+		shard = mergedCursorShard
+	}
+	cursor := codec.AppendBytes(codec.AppendUvarint(nil, shard), s.query.After)
 	if s.query.Snapshot != nil {
 		cursor = base.AppendSnapshot(cursor, *s.query.Snapshot)
 	}

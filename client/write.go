@@ -25,8 +25,8 @@ const (
 	ModeSyncRecover Mode = "sync-recover"
 )
 
-// Transaction applies all Writes atomically, in order, if all Conditions hold. Its keys must be in one
-// shard: give them the same {tag}.
+// Transaction applies all Writes atomically, in order, if all Conditions hold. Its keys must have the
+// same {tag}.
 type Transaction struct {
 	Conditions []Condition
 	Writes     []Write
@@ -44,11 +44,12 @@ type Condition struct {
 	Version uint64
 }
 
-// Write sets Key to Value, or deletes Key.
+// Write sets Key to Value, deletes Key, or adds to it.
 type Write struct {
 	Key    []byte
 	Value  []byte
 	Delete bool
+	Add    *Addition
 }
 
 // WriteResult acknowledges a write.
@@ -63,6 +64,8 @@ type WriteResult struct {
 	Version uint64
 	// Replayed is set if an earlier attempt with the same request ID produced this result.
 	Replayed bool
+	// Counters has the new value for each write with an [Addition], in their order.
+	Counters []int64
 }
 
 // WriteOption modifies a put or a delete.
@@ -158,7 +161,8 @@ func (c *Client) newWriteCall(transaction *Transaction, callback func(WriteResul
 		scratch.Conditions = append(scratch.Conditions, command.Condition{Key: condition.Key, Version: base.Version(condition.Version)})
 	}
 	for _, write := range transaction.Writes {
-		scratch.Writes = append(scratch.Writes, command.Write(write))
+		scratch.Writes = append(scratch.Writes,
+			command.Write{Key: write.Key, Value: write.Value, Delete: write.Delete, Add: convertAddition(write.Add)})
 	}
 	shard, err := command.ValidateCommand(scratch, c.GetShardCount())
 	if err != nil {
@@ -180,6 +184,7 @@ func (c *writeCall) Finish(outcome router.Outcome) {
 			c.callback(WriteResult{
 				StateID: uint64(response.StateID), Mode: Mode(response.StateID.GetMode().String()), BothSites: response.BothSites,
 				Shard: uint32(c.Request.Shard), Version: uint64(response.Result.Version), Replayed: response.Result.Replayed,
+				Counters: response.Result.Counters.ListValues(),
 			}, nil)
 			return
 		}
@@ -202,6 +207,8 @@ func convertRejection(response *command.Response) *Error {
 	if result := response.Result; result.Status == command.StatusConditionFailed {
 		failure = newError(CodeConditionFailed, fmt.Sprintf("condition index=%d does not hold: current version=%d", result.FailedCondition, result.Version))
 		failure.FailedCondition, failure.CurrentVersion = result.FailedCondition, uint64(result.Version)
+	} else if result.Status.IsAdditionFailure() {
+		failure = convertAdditionFailure(result)
 	}
 	failure.StateID = uint64(response.StateID)
 	return failure

@@ -58,7 +58,7 @@ func attachClientExitCode(err error) error {
 	switch client.GetCode(err) {
 	case client.CodeNotFound:
 		return attachExitCode(exitNotFound, err)
-	case client.CodeConditionFailed:
+	case client.CodeConditionFailed, client.CodeOutOfBounds:
 		return attachExitCode(exitConditionFailed, err)
 	case client.CodeInvalid, client.CodeLimitExceeded:
 		return attachExitCode(exitUsage, err)

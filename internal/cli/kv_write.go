@@ -51,8 +51,13 @@ func (s *writeSession) commitTransaction(transaction *client.Transaction) error 
 			return err
 		}
 		return s.printResult(s.command, jsonapi.WriteResult(result), func(rows *table) {
-			rows.addRow("VERSION", "SHARD", "STATE ID", "MODE", "BOTH SITES")
-			rows.addRow(result.Version, result.Shard, result.StateID, result.Mode, result.BothSites)
+			columns := []any{"VERSION", "SHARD", "STATE ID", "MODE", "BOTH SITES"}
+			cells := []any{result.Version, result.Shard, result.StateID, result.Mode, result.BothSites}
+			if len(result.Counters) > 0 {
+				columns, cells = append(columns, "COUNTERS"), append(cells, fmt.Sprint(result.Counters))
+			}
+			rows.addRow(columns...)
+			rows.addRow(cells...)
 		})
 	})
 }
@@ -112,8 +117,8 @@ func newTransactionCommand(globals *globalFlags) *cobra.Command {
 		Short: "Apply conditions and writes on the keys of one {tag} atomically",
 		Long:  "Apply conditions and writes on the keys of one {tag} atomically. The JSON document comes from FILE or stdin.",
 		Example: `  twinkv txn <<'END'
-  {"conditions": [{"key": "{acct-7}/balance", "version": 42}, {"key": "{acct-7}/outbox/9", "absent": true}],
-   "writes": [{"key": "{acct-7}/balance", "value": "70"}, {"key": "{acct-7}/outbox/9", "value": "pay 30"},
+  {"conditions": [{"key": "{acct-7}/hold/9", "version": 42}, {"key": "{acct-7}/outbox/9", "absent": true}],
+   "writes": [{"key": "{acct-7}/balance", "add": -30, "min": 0}, {"key": "{acct-7}/outbox/9", "value": "pay 30"},
               {"key": "{acct-7}/hold/9", "delete": true}]}
 END`,
 		Args: cobra.MaximumNArgs(1),
@@ -166,7 +171,11 @@ func addBatchRows(rows *table, operations []client.Operation, results []client.O
 		case result.Err != nil:
 			rows.addRow(index, client.GetCode(result.Err), "-", result.Err)
 		case operations[index].Transaction != nil:
-			rows.addRow(index, "written", result.Write.Version, fmt.Sprintf("state_id=%d mode=%s", result.Write.StateID, result.Write.Mode))
+			detail := fmt.Sprintf("state_id=%d mode=%s", result.Write.StateID, result.Write.Mode)
+			if len(result.Write.Counters) > 0 {
+				detail += fmt.Sprintf(" counters=%d", result.Write.Counters)
+			}
+			rows.addRow(index, "written", result.Write.Version, detail)
 		default:
 			rows.addRow(index, "found", result.Item.Version, string(result.Item.Value))
 		}

@@ -27,6 +27,9 @@ var statusesByCode = map[client.Code]struct {
 }{
 	client.CodeNotFound:             {http.StatusNotFound, codes.NotFound},
 	client.CodeConditionFailed:      {http.StatusPreconditionFailed, codes.FailedPrecondition},
+	client.CodeOutOfBounds:          {http.StatusPreconditionFailed, codes.FailedPrecondition},
+	client.CodeOverflow:             {http.StatusConflict, codes.FailedPrecondition},
+	client.CodeNotInteger:           {http.StatusConflict, codes.FailedPrecondition},
 	client.CodeRequestIDReused:      {http.StatusUnprocessableEntity, codes.AlreadyExists},
 	client.CodeInvalid:              {http.StatusBadRequest, codes.InvalidArgument},
 	client.CodeLimitExceeded:        {http.StatusRequestEntityTooLarge, codes.InvalidArgument},

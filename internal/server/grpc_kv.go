@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"fmt"
 
 	"strings"
 
@@ -67,7 +68,11 @@ func (s *kvService) Delete(ctx context.Context, request *twinkvv1.DeleteRequest)
 }
 
 func (s *kvService) Commit(ctx context.Context, request *twinkvv1.Transaction) (*twinkvv1.WriteResponse, error) {
-	return s.commitTransaction(ctx, decodeTransaction(request))
+	transaction, err := decodeTransaction(request)
+	if err != nil {
+		return nil, classifyError(err)
+	}
+	return s.commitTransaction(ctx, transaction)
 }
 
 func (s *kvService) commitTransaction(ctx context.Context, transaction *client.Transaction) (*twinkvv1.WriteResponse, error) {
@@ -100,7 +105,10 @@ func (s *kvService) Batch(ctx context.Context, request *twinkvv1.BatchRequest) (
 		case *twinkvv1.Operation_Delete:
 			operations[index].Transaction = decodeDelete(kind.Delete)
 		case *twinkvv1.Operation_Transaction:
-			operations[index].Transaction = decodeTransaction(kind.Transaction)
+			operations[index].Transaction, err = decodeTransaction(kind.Transaction)
+			if err != nil {
+				return nil, newRefusal(client.CodeInvalid, "operations[%d]: %v", index, err)
+			}
 		default:
 			return nil, newRefusal(client.CodeInvalid, "operations[%d] has no kind", index)
 		}
@@ -124,7 +132,10 @@ func (s *kvService) Scan(ctx context.Context, request *twinkvv1.ScanRequest) (*t
 	if err != nil {
 		return nil, err
 	}
-	page, err := embedded.Scan(ctx, client.ScanOptions{Prefix: request.Prefix, Cursor: request.Cursor, Limit: int(request.Limit)})
+	page, err := embedded.Scan(ctx, client.ScanOptions{
+		Prefix: request.Prefix, Start: request.Start, Unordered: request.Unordered,
+		Cursor: request.Cursor, Limit: int(request.Limit),
+	})
 	response := &twinkvv1.ScanResponse{Items: make([]*twinkvv1.Item, len(page.Items)), Cursor: page.Cursor}
 	response.Snapshot = embedded.GetSnapshot().String()
 	for index, item := range page.Items {
@@ -183,15 +194,20 @@ func applyWriteFields(transaction *client.Transaction, ifVersion *uint64, fields
 	return transaction
 }
 
-func decodeTransaction(request *twinkvv1.Transaction) *client.Transaction {
+func decodeTransaction(request *twinkvv1.Transaction) (*client.Transaction, error) {
 	transaction := &client.Transaction{RequestID: request.RequestId, RequireBothSites: request.RequireBothSites}
 	for _, condition := range request.Conditions {
 		transaction.Conditions = append(transaction.Conditions, client.Condition{Key: condition.Key, Version: condition.Version})
 	}
-	for _, write := range request.Writes {
-		transaction.Writes = append(transaction.Writes, client.Write{Key: write.Key, Value: write.Value, Delete: write.Delete})
+	for index, write := range request.Writes {
+		addition, err := jsonapi.MakeAddition(write.Add, write.Min, write.Max)
+		if err != nil {
+			return nil, fmt.Errorf("writes[%d]: %w", index, err)
+		}
+		transaction.Writes = append(transaction.Writes,
+			client.Write{Key: write.Key, Value: write.Value, Delete: write.Delete, Add: addition})
 	}
-	return transaction
+	return transaction, nil
 }
 
 func encodeGetResponse(item client.Item, err error) (*twinkvv1.GetResponse, error) {
@@ -204,7 +220,7 @@ func encodeGetResponse(item client.Item, err error) (*twinkvv1.GetResponse, erro
 func encodeWriteResponse(result client.WriteResult) *twinkvv1.WriteResponse {
 	return &twinkvv1.WriteResponse{
 		StateId: result.StateID, Mode: string(result.Mode), BothSites: result.BothSites,
-		Shard: result.Shard, Version: result.Version, Replayed: result.Replayed,
+		Shard: result.Shard, Version: result.Version, Replayed: result.Replayed, Counters: result.Counters,
 	}
 }
 
@@ -224,5 +240,6 @@ func encodeError(failure *client.Error) *twinkvv1.Error {
 	return &twinkvv1.Error{
 		Code: string(failure.Code), Outcome: string(failure.Outcome), Message: strings.ToValidUTF8(failure.Message, "?"),
 		RequestId: failure.RequestID, FailedCondition: uint32(failure.FailedCondition), CurrentVersion: failure.CurrentVersion,
+		FailedWrite: uint32(failure.FailedWrite), CurrentValue: failure.CurrentValue,
 	}
 }

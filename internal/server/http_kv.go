@@ -256,6 +256,12 @@ func parseScanQuery(rawQuery string) (options client.ScanOptions, err error) {
 		switch text := values[0]; name {
 		case "prefix":
 			options.Prefix = []byte(text)
+		case "start":
+			options.Start = []byte(text)
+		case "unordered":
+			if options.Unordered, err = strconv.ParseBool(text); err != nil {
+				err = fmt.Errorf("unordered=%.64q, expected true or false", text)
+			}
 		case "cursor":
 			options.Cursor, err = jsonapi.DecodeCursor(text)
 		case "limit":
@@ -263,7 +269,7 @@ func parseScanQuery(rawQuery string) (options client.ScanOptions, err error) {
 				err = fmt.Errorf("limit=%.64q, expected an integer", text)
 			}
 		default:
-			err = fmt.Errorf("query parameter %.64q is unknown, expected prefix, cursor or limit", name)
+			err = fmt.Errorf("query parameter %.64q is unknown, expected prefix, start, unordered, cursor or limit", name)
 		}
 		if err != nil {
 			return options, err

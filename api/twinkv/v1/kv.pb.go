@@ -438,11 +438,17 @@ func (x *Condition) GetVersion() uint64 {
 	return 0
 }
 
+// Write sets key to value, deletes key, or adds to it.
 type Write struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
-	Delete        bool                   `protobuf:"varint,3,opt,name=delete,proto3" json:"delete,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Key    []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value  []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	Delete bool                   `protobuf:"varint,3,opt,name=delete,proto3" json:"delete,omitempty"`
+	// The amount to add to the decimal 64-bit integer that key holds. An absent key counts as zero.
+	Add *int64 `protobuf:"zigzag64,4,opt,name=add,proto3,oneof" json:"add,omitempty"`
+	// Inclusive bounds of the sum. Outside them, the transaction fails with out_of_bounds.
+	Min           *int64 `protobuf:"zigzag64,5,opt,name=min,proto3,oneof" json:"min,omitempty"`
+	Max           *int64 `protobuf:"zigzag64,6,opt,name=max,proto3,oneof" json:"max,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -498,6 +504,27 @@ func (x *Write) GetDelete() bool {
 	return false
 }
 
+func (x *Write) GetAdd() int64 {
+	if x != nil && x.Add != nil {
+		return *x.Add
+	}
+	return 0
+}
+
+func (x *Write) GetMin() int64 {
+	if x != nil && x.Min != nil {
+		return *x.Min
+	}
+	return 0
+}
+
+func (x *Write) GetMax() int64 {
+	if x != nil && x.Max != nil {
+		return *x.Max
+	}
+	return 0
+}
+
 // WriteResponse acknowledges a write.
 type WriteResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -509,7 +536,9 @@ type WriteResponse struct {
 	Shard     uint32 `protobuf:"varint,4,opt,name=shard,proto3" json:"shard,omitempty"`
 	Version   uint64 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
 	// Set if an earlier attempt with the same request ID produced this result.
-	Replayed      bool `protobuf:"varint,6,opt,name=replayed,proto3" json:"replayed,omitempty"`
+	Replayed bool `protobuf:"varint,6,opt,name=replayed,proto3" json:"replayed,omitempty"`
+	// The new value for each write with add, in their order.
+	Counters      []int64 `protobuf:"zigzag64,7,rep,packed,name=counters,proto3" json:"counters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -584,6 +613,13 @@ func (x *WriteResponse) GetReplayed() bool {
 		return x.Replayed
 	}
 	return false
+}
+
+func (x *WriteResponse) GetCounters() []int64 {
+	if x != nil {
+		return x.Counters
+	}
+	return nil
 }
 
 type BatchRequest struct {
@@ -913,8 +949,7 @@ func (*OperationResult_Write) isOperationResult_Kind() {}
 
 func (*OperationResult_Error) isOperationResult_Kind() {}
 
-// ScanRequest reads one page. A prefix with a complete {tag} is read in key order. Any other prefix is
-// read shard by shard.
+// ScanRequest reads one page of the keys with prefix, in key order.
 type ScanRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Prefix []byte                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
@@ -926,8 +961,12 @@ type ScanRequest struct {
 	RequireBothSites bool   `protobuf:"varint,4,opt,name=require_both_sites,json=requireBothSites,proto3" json:"require_both_sites,omitempty"`
 	Snapshot         string `protobuf:"bytes,5,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	AsOf             string `protobuf:"bytes,6,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Skip the keys below this one.
+	Start []byte `protobuf:"bytes,7,opt,name=start,proto3" json:"start,omitempty"`
+	// Read shard by shard, which is cheaper for many pages of a prefix without a complete {tag}.
+	Unordered     bool `protobuf:"varint,8,opt,name=unordered,proto3" json:"unordered,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ScanRequest) Reset() {
@@ -1000,6 +1039,20 @@ func (x *ScanRequest) GetAsOf() string {
 		return x.AsOf
 	}
 	return ""
+}
+
+func (x *ScanRequest) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *ScanRequest) GetUnordered() bool {
+	if x != nil {
+		return x.Unordered
+	}
+	return false
 }
 
 type ScanResponse struct {
@@ -1226,8 +1279,11 @@ type Error struct {
 	// For condition_failed: the index of the condition, and the version of its key.
 	FailedCondition uint32 `protobuf:"varint,5,opt,name=failed_condition,json=failedCondition,proto3" json:"failed_condition,omitempty"`
 	CurrentVersion  uint64 `protobuf:"varint,6,opt,name=current_version,json=currentVersion,proto3" json:"current_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// For out_of_bounds, overflow and not_integer: the index of the write. For the first two: the value of its key.
+	FailedWrite   uint32 `protobuf:"varint,7,opt,name=failed_write,json=failedWrite,proto3" json:"failed_write,omitempty"`
+	CurrentValue  int64  `protobuf:"zigzag64,8,opt,name=current_value,json=currentValue,proto3" json:"current_value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
@@ -1298,6 +1354,20 @@ func (x *Error) GetFailedCondition() uint32 {
 func (x *Error) GetCurrentVersion() uint64 {
 	if x != nil {
 		return x.CurrentVersion
+	}
+	return 0
+}
+
+func (x *Error) GetFailedWrite() uint32 {
+	if x != nil {
+		return x.FailedWrite
+	}
+	return 0
+}
+
+func (x *Error) GetCurrentValue() int64 {
+	if x != nil {
+		return x.CurrentValue
 	}
 	return 0
 }
@@ -1572,11 +1642,17 @@ const file_api_twinkv_v1_kv_proto_rawDesc = "" +
 	"\x12require_both_sites\x18\x04 \x01(\bR\x10requireBothSites\"7\n" +
 	"\tCondition\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"G\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xa4\x01\n" +
 	"\x05Write\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
-	"\x06delete\x18\x03 \x01(\bR\x06delete\"\xa9\x01\n" +
+	"\x06delete\x18\x03 \x01(\bR\x06delete\x12\x15\n" +
+	"\x03add\x18\x04 \x01(\x12H\x00R\x03add\x88\x01\x01\x12\x15\n" +
+	"\x03min\x18\x05 \x01(\x12H\x01R\x03min\x88\x01\x01\x12\x15\n" +
+	"\x03max\x18\x06 \x01(\x12H\x02R\x03max\x88\x01\x01B\x06\n" +
+	"\x04_addB\x06\n" +
+	"\x04_minB\x06\n" +
+	"\x04_max\"\xc5\x01\n" +
 	"\rWriteResponse\x12\x19\n" +
 	"\bstate_id\x18\x01 \x01(\x04R\astateId\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\tR\x04mode\x12\x1d\n" +
@@ -1584,7 +1660,8 @@ const file_api_twinkv_v1_kv_proto_rawDesc = "" +
 	"both_sites\x18\x03 \x01(\bR\tbothSites\x12\x14\n" +
 	"\x05shard\x18\x04 \x01(\rR\x05shard\x12\x18\n" +
 	"\aversion\x18\x05 \x01(\x04R\aversion\x12\x1a\n" +
-	"\breplayed\x18\x06 \x01(\bR\breplayed\"\xa3\x01\n" +
+	"\breplayed\x18\x06 \x01(\bR\breplayed\x12\x1a\n" +
+	"\bcounters\x18\a \x03(\x12R\bcounters\"\xa3\x01\n" +
 	"\fBatchRequest\x124\n" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x14.twinkv.v1.OperationR\n" +
@@ -1604,14 +1681,16 @@ const file_api_twinkv_v1_kv_proto_rawDesc = "" +
 	"\x03get\x18\x01 \x01(\v2\x16.twinkv.v1.GetResponseH\x00R\x03get\x120\n" +
 	"\x05write\x18\x02 \x01(\v2\x18.twinkv.v1.WriteResponseH\x00R\x05write\x12(\n" +
 	"\x05error\x18\x03 \x01(\v2\x10.twinkv.v1.ErrorH\x00R\x05errorB\x06\n" +
-	"\x04kind\"\xb2\x01\n" +
+	"\x04kind\"\xe6\x01\n" +
 	"\vScanRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12,\n" +
 	"\x12require_both_sites\x18\x04 \x01(\bR\x10requireBothSites\x12\x1a\n" +
 	"\bsnapshot\x18\x05 \x01(\tR\bsnapshot\x12\x13\n" +
-	"\x05as_of\x18\x06 \x01(\tR\x04asOf\"i\n" +
+	"\x05as_of\x18\x06 \x01(\tR\x04asOf\x12\x14\n" +
+	"\x05start\x18\a \x01(\fR\x05start\x12\x1c\n" +
+	"\tunordered\x18\b \x01(\bR\tunordered\"i\n" +
 	"\fScanResponse\x12%\n" +
 	"\x05items\x18\x01 \x03(\v2\x0f.twinkv.v1.ItemR\x05items\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12\x1a\n" +
@@ -1623,7 +1702,7 @@ const file_api_twinkv_v1_kv_proto_rawDesc = "" +
 	"\x04Item\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"\xc2\x01\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\x8a\x02\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\aoutcome\x18\x02 \x01(\tR\aoutcome\x12\x18\n" +
@@ -1631,7 +1710,9 @@ const file_api_twinkv_v1_kv_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x04 \x01(\fR\trequestId\x12)\n" +
 	"\x10failed_condition\x18\x05 \x01(\rR\x0ffailedCondition\x12'\n" +
-	"\x0fcurrent_version\x18\x06 \x01(\x04R\x0ecurrentVersion\"m\n" +
+	"\x0fcurrent_version\x18\x06 \x01(\x04R\x0ecurrentVersion\x12!\n" +
+	"\ffailed_write\x18\a \x01(\rR\vfailedWrite\x12#\n" +
+	"\rcurrent_value\x18\b \x01(\x12R\fcurrentValue\"m\n" +
 	"\x12GetShardMapRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
@@ -1746,6 +1827,7 @@ func file_api_twinkv_v1_kv_proto_init() {
 	}
 	file_api_twinkv_v1_kv_proto_msgTypes[2].OneofWrappers = []any{}
 	file_api_twinkv_v1_kv_proto_msgTypes[3].OneofWrappers = []any{}
+	file_api_twinkv_v1_kv_proto_msgTypes[6].OneofWrappers = []any{}
 	file_api_twinkv_v1_kv_proto_msgTypes[9].OneofWrappers = []any{
 		(*Operation_Get)(nil),
 		(*Operation_Put)(nil),

@@ -11,6 +11,16 @@ import (
 // FormatVersion is the first byte of an encoded Command.
 const FormatVersion = 1
 
+// The byte that follows the key of an encoded Write.
+const (
+	writePut = iota
+	writeDelete
+	// writeAdd exists from version.Negotiated on. The three fields of its Addition follow, in additionSize bytes.
+	writeAdd
+)
+
+const additionSize = 3 * counterSize
+
 // AppendCommand appends the encoding of command: FormatVersion, RequestID, Conditions, then Writes.
 func AppendCommand(buffer []byte, command *Command) []byte {
 	buffer = codec.AppendBytes(append(buffer, FormatVersion), command.RequestID)
@@ -20,9 +30,15 @@ func AppendCommand(buffer []byte, command *Command) []byte {
 	}
 	buffer = codec.AppendUvarint(buffer, len(command.Writes))
 	for _, write := range command.Writes {
-		buffer = codec.AppendBool(codec.AppendBytes(buffer, write.Key), write.Delete)
-		if !write.Delete {
-			buffer = codec.AppendBytes(buffer, write.Value)
+		buffer = codec.AppendBytes(buffer, write.Key)
+		switch {
+		case write.Add != nil:
+			buffer = codec.AppendUint64(append(buffer, writeAdd), write.Add.Amount)
+			buffer = codec.AppendUint64(codec.AppendUint64(buffer, write.Add.Min), write.Add.Max)
+		case write.Delete:
+			buffer = append(buffer, writeDelete)
+		default:
+			buffer = codec.AppendBytes(append(buffer, writePut), write.Value)
 		}
 	}
 	return buffer
@@ -37,7 +53,9 @@ func ComputeEncodedSize(command *Command) int {
 	}
 	for _, write := range command.Writes {
 		size += computeBytesSize(write.Key) + 1
-		if !write.Delete {
+		if write.Add != nil {
+			size += additionSize
+		} else if !write.Delete {
 			size += computeBytesSize(write.Value)
 		}
 	}
@@ -74,9 +92,16 @@ func DecodeCommand(data []byte, command *Command) error {
 			Condition{Key: reader.ReadBytes(), Version: base.Version(reader.ReadUvarint())})
 	}
 	for range readOperationCount(&reader) {
-		write := Write{Key: reader.ReadBytes(), Delete: reader.ReadBool()}
-		if !write.Delete {
+		write := Write{Key: reader.ReadBytes()}
+		switch reader.ReadUint8() {
+		case writePut:
 			write.Value = reader.ReadBytes()
+		case writeDelete:
+			write.Delete = true
+		case writeAdd:
+			write.Add = &Addition{int64(reader.ReadUint64()), int64(reader.ReadUint64()), int64(reader.ReadUint64())}
+		default:
+			reader.Fail()
 		}
 		command.Writes = append(command.Writes, write)
 	}

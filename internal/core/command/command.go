@@ -34,11 +34,13 @@ type Condition struct {
 	Version base.Version
 }
 
-// Write sets or deletes one key.
+// Write sets one key, deletes it or adds to it.
 type Write struct {
 	Key    []byte
 	Value  []byte
 	Delete bool
+	// Add, unless it is nil, computes the value. Value and Delete are then unset.
+	Add *Addition
 }
 
 // Status is the deterministic outcome of a committed Command.
@@ -55,6 +57,12 @@ const (
 	StatusApplicable
 	// StatusOutOfOrder means that the shard has not processed Reapplication.After, and nothing was written.
 	StatusOutOfOrder
+	// StatusOutOfBounds means that the sum of an Addition is outside its bounds, and nothing was written.
+	StatusOutOfBounds
+	// StatusOverflow means that the sum of an Addition is not a 64-bit integer, and nothing was written.
+	StatusOverflow
+	// StatusNotInteger means that ParseCounter refuses the value that an Addition reads, and nothing was written.
+	StatusNotInteger
 )
 
 // Result is what applying a Command returns.
@@ -62,10 +70,12 @@ type Result struct {
 	Status Status
 	// Replayed is set when an earlier Command with the same RequestID produced this Result.
 	Replayed bool
-	// FailedCondition is the index of the first Condition that did not hold.
+	// FailedCondition is the index of the first Condition that did not hold, or of the Write whose Addition failed.
 	FailedCondition int
 	// Version is that of the written keys, or the current version of the failed Condition's key.
 	Version base.Version
+	// Counters has the sum of each Addition, or with StatusOutOfBounds and StatusOverflow the value that it read.
+	Counters Counters
 }
 
 // QueryKind selects a read operation.
@@ -96,6 +106,8 @@ type Query struct {
 	Limit int
 	// Snapshot, unless it is nil, replaces the current state. Any replica that holds it may then answer.
 	Snapshot *base.Snapshot
+	// Scope is nil unless Kind is QueryScan. Nothing modifies it after the Query is submitted.
+	Scope *ScanScope
 }
 
 // Item is a key with its value. The Item of a QueryGet has no Key.
@@ -110,4 +122,6 @@ type Page struct {
 	Items []Item
 	// HasMore is set when a scan stopped at a limit.
 	HasMore bool
+	// RefusedShards are those of ScanScope.Shards whose keys Items may lack.
+	RefusedShards []base.ShardID
 }

@@ -1,6 +1,7 @@
 package command
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 
@@ -18,7 +19,7 @@ var (
 	ErrLimitExceeded = errors.New("limit exceeded")
 )
 
-// ValidateCommand checks the limits of command and returns the shard that holds all of its keys.
+// ValidateCommand checks the limits of command and that its keys share a tag, and returns their shard.
 func ValidateCommand(command *Command, shardCount int) (base.ShardID, error) {
 	if len(command.Writes) == 0 {
 		return 0, fmt.Errorf("%w: write count=0, expected at least 1", ErrInvalid)
@@ -26,50 +27,58 @@ func ValidateCommand(command *Command, shardCount int) (base.ShardID, error) {
 	err := errors.Join(
 		CheckLimit("write count", len(command.Writes), MaxOperationCount),
 		CheckLimit("condition count", len(command.Conditions), MaxOperationCount),
+		CheckLimit("addition count", command.CountAdditions(), MaxAdditionCount),
 		CheckLimit("request ID size", len(command.RequestID), MaxRequestIDSize))
 	if err != nil {
 		return 0, err
 	}
-	shard := topology.ComputeShard(command.Writes[0].Key, shardCount)
-	for index, write := range command.Writes {
-		err = validateKey(write.Key)
-		if err == nil && index > 0 {
-			err = checkShard(write.Key, shard, shardCount)
-		}
-		if err == nil && write.Delete && len(write.Value) > 0 {
-			err = fmt.Errorf("%w: write index=%d is a delete with a value", ErrInvalid, index)
-		}
-		if err == nil {
-			err = CheckLimit("value size", len(write.Value), MaxValueSize)
-		}
-		if err != nil {
+	firstKey := command.Writes[0].Key
+	for index := range command.Writes {
+		if err := validateWrite(&command.Writes[index], index, firstKey); err != nil {
 			return 0, err
 		}
 	}
 	for _, condition := range command.Conditions {
-		if err = validateKey(condition.Key); err == nil {
-			err = checkShard(condition.Key, shard, shardCount)
-		}
-		if err != nil {
+		if err := validateTransactionKey(condition.Key, firstKey); err != nil {
 			return 0, err
 		}
 	}
+	shard := topology.ComputeShard(firstKey, shardCount)
 	return shard, CheckLimit("request size", ComputeEncodedSize(command), MaxRequestSize)
 }
 
-// ValidateQuery checks the kind and the limits of query. A scan's Limit is from 1 to MaxPageItemCount.
+func validateWrite(write *Write, index int, firstKey []byte) error {
+	switch err := validateTransactionKey(write.Key, firstKey); {
+	case err != nil:
+		return err
+	case write.Add != nil:
+		return validateAddition(write, index)
+	case write.Delete && len(write.Value) > 0:
+		return fmt.Errorf("%w: write index=%d is a delete with a value", ErrInvalid, index)
+	default:
+		return CheckLimit("value size", len(write.Value), MaxValueSize)
+	}
+}
+
+// validateTransactionKey compares tags and not shards, so that the result does not depend on the shard count.
+func validateTransactionKey(key, firstKey []byte) error {
+	if err := validateKey(key); err != nil || bytes.Equal(key, firstKey) {
+		return err
+	}
+	if !bytes.Equal(topology.GetRoutingKey(key), topology.GetRoutingKey(firstKey)) {
+		return fmt.Errorf("%w: key=%.64q and key=%.64q: the keys of a transaction must share a {tag}",
+			ErrInvalid, firstKey, key)
+	}
+	return nil
+}
+
+// ValidateQuery checks the kind and the limits of query.
 func ValidateQuery(query *Query) error {
 	switch query.Kind {
 	case QueryGet:
 		return validateKey(query.Key)
 	case QueryScan:
-		if query.Limit < 1 {
-			return fmt.Errorf("%w: scan limit=%d, expected at least 1", ErrInvalid, query.Limit)
-		}
-		return errors.Join(
-			CheckLimit("prefix size", len(query.Key), MaxKeySize),
-			CheckLimit("cursor key size", len(query.After), MaxKeySize),
-			CheckLimit("scan limit", query.Limit, MaxPageItemCount))
+		return validateScan(query)
 	case QueryCreateSnapshot, QueryFindSnapshot:
 		if hasTime := query.Snapshot != nil; hasTime != (query.Kind == QueryFindSnapshot) {
 			return fmt.Errorf("%w: query kind=%d with hasTime=%t", ErrInvalid, query.Kind, hasTime)
@@ -87,8 +96,11 @@ func ValidateRequest(request *Request, shardCount int, scratch *Command) error {
 		return fmt.Errorf("%w: shard=%d, expected below shardCount=%d", ErrInvalid, request.Shard, shardCount)
 	}
 	if request.Command == nil {
-		if err := ValidateQuery(&request.Query); err != nil || request.Query.Kind != QueryGet {
+		if err := ValidateQuery(&request.Query); err != nil {
 			return err
+		}
+		if request.Query.Kind != QueryGet {
+			return checkScannedShards(&request.Query, shardCount)
 		}
 		return checkShard(request.Query.Key, request.Shard, shardCount)
 	}
@@ -119,8 +131,7 @@ func validateKey(key []byte) error {
 
 func checkShard(key []byte, expected base.ShardID, shardCount int) error {
 	if shard := topology.ComputeShard(key, shardCount); shard != expected {
-		return fmt.Errorf("%w: key=%.64q belongs to shard=%d, expected shard=%d; the keys of a transaction must share a {tag}",
-			ErrInvalid, key, shard, expected)
+		return fmt.Errorf("%w: key=%.64q belongs to shard=%d, expected shard=%d", ErrInvalid, key, shard, expected)
 	}
 	return nil
 }

@@ -102,10 +102,15 @@ func FindTag(key []byte) (tag []byte, found bool) {
 	return tag, opened && closed && len(tag) > 0
 }
 
-// ComputeShard returns the shard of key: the hash of its tag if it has one, otherwise of the whole key.
-func ComputeShard(key []byte, shardCount int) base.ShardID {
+// GetRoutingKey returns the tag of key if it has one, and otherwise the whole key.
+func GetRoutingKey(key []byte) []byte {
 	if tag, found := FindTag(key); found {
-		key = tag
+		return tag
 	}
-	return base.ShardID(xxhash.Sum64(key) % uint64(shardCount))
+	return key
+}
+
+// ComputeShard returns the shard of key, from the hash of its routing key.
+func ComputeShard(key []byte, shardCount int) base.ShardID {
+	return base.ShardID(xxhash.Sum64(GetRoutingKey(key)) % uint64(shardCount))
 }

@@ -60,6 +60,8 @@ type Call struct {
 	// Request has Shard, and Command or Query. Its Timeout covers all attempts; zero means the maximum.
 	Request command.Request
 	Handler Handler
+	// Node, unless zero, gets the only attempt.
+	Node base.NodeID
 
 	state    atomic.Uint32
 	deadline time.Duration // On Router.getTime's clock.

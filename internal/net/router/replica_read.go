@@ -27,6 +27,9 @@ func (c *Call) isReplicaRead() bool { return c.Request.Query.Snapshot != nil }
 
 // selectTarget returns the node for the next attempt of call, or nil.
 func (r *Router) selectTarget(call *Call) *peer {
+	if call.Node != 0 {
+		return r.table.Load().findAvailablePeer(call.Node)
+	}
 	if !call.isReplicaRead() {
 		return r.table.Load().selectPeer(call.Request.Shard)
 	}
@@ -39,16 +42,21 @@ func (r *Router) selectTarget(call *Call) *peer {
 	return target
 }
 
-func (r *Router) findUntriedReplica(call *Call) *peer {
-	table := r.table.Load()
-	layout, slots := &table.topology.Layouts[call.Request.Shard], secondaryFirst
+// listReplicas returns the nodes that may hold a snapshot of shard, in the order in which they are asked.
+func (r *Router) listReplicas(table *routingTable, shard base.ShardID) [5]base.NodeID {
+	layout, slots := &table.topology.Layouts[shard], secondaryFirst
 	leader := table.findPeer(layout[topology.SlotLeader])
 	if r.options.LocalSite != nil && leader != nil && leader.node.Site == *r.options.LocalSite {
 		slots = primaryFirst
 	}
 	// During a move, the actual leader may be outside the layout.
-	presumedLeader := base.NodeID(table.targets[call.Request.Shard].Load())
-	for _, id := range [...]base.NodeID{layout[slots[0]], layout[slots[1]], layout[slots[2]], layout[slots[3]], presumedLeader} {
+	presumedLeader := base.NodeID(table.targets[shard].Load())
+	return [...]base.NodeID{layout[slots[0]], layout[slots[1]], layout[slots[2]], layout[slots[3]], presumedLeader}
+}
+
+func (r *Router) findUntriedReplica(call *Call) *peer {
+	table := r.table.Load()
+	for _, id := range r.listReplicas(table, call.Request.Shard) {
 		if slices.Contains(call.triedNodes, id) {
 			continue
 		}

@@ -134,6 +134,10 @@ func (r *Router) dispatchCall(call *Call, now time.Duration) {
 			return
 		}
 		target := r.selectTarget(call)
+		if target == nil && call.Node != 0 {
+			r.finishCall(call, nil, ErrNodeRefused)
+			return
+		}
 		if target == nil {
 			call.setCause(errUnreachable)
 			r.retries.addCall(call)
@@ -218,6 +222,10 @@ func (r *Router) observeResponse(source base.NodeID, response *command.Response)
 
 // retryCall redirects the shard away from source, to hint if that is usable, and schedules the next attempt.
 func (r *Router) retryCall(call *Call, source, hint base.NodeID, cause error) {
+	if call.Node != 0 {
+		r.finishCall(call, nil, ErrNodeRefused)
+		return
+	}
 	call.setCause(cause)
 	if call.isReplicaRead() {
 		r.dispatchCall(call, r.getTime())

@@ -9,6 +9,7 @@ package stream
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
@@ -38,6 +39,9 @@ const (
 	// kindStateReport has a generation and a state ID from a client. The server confirms it without a payload.
 	kindStateReport
 )
+
+// scopedScanKind replaces command.QueryScan in a query that has a scope.
+const scopedScanKind = 0x80 | command.QueryScan
 
 type frameHeader struct {
 	payloadSize int
@@ -78,7 +82,13 @@ func appendRequest(buffer []byte, request *command.Request) []byte {
 	if kind == kindCommand {
 		buffer = append(codec.AppendBool(buffer, request.RequireBothSites), request.Command...)
 	} else {
-		buffer = codec.AppendUvarint(append(buffer, byte(request.Query.Kind)), request.Query.Limit)
+		if scope := request.Query.Scope; scope != nil {
+			buffer = codec.AppendBytes(codec.AppendBytes(append(buffer, byte(scopedScanKind)), scope.First), scope.Last)
+			buffer = appendShards(buffer, scope.Shards)
+		} else {
+			buffer = append(buffer, byte(request.Query.Kind))
+		}
+		buffer = codec.AppendUvarint(buffer, request.Query.Limit)
 		buffer = codec.AppendBytes(codec.AppendBytes(buffer, request.Query.Key), request.Query.After)
 		if request.RequireBothSites || request.Query.Snapshot != nil {
 			buffer = codec.AppendBool(buffer, request.RequireBothSites)
@@ -102,12 +112,14 @@ func decodeRequest(header frameHeader, payload []byte) (command.Request, error) 
 		request.RequireBothSites = reader.ReadBool()
 		request.Command = reader.ReadFixed(reader.GetRemaining())
 	} else {
-		request.Query = command.Query{
-			Kind:  command.QueryKind(reader.ReadUint8()),
-			Limit: int(readBounded(&reader, math.MaxInt32)),
-			Key:   reader.ReadBytes(),
-			After: reader.ReadBytes(),
+		query := &request.Query
+		query.Kind = command.QueryKind(reader.ReadUint8())
+		if query.Kind == scopedScanKind {
+			query.Kind = command.QueryScan
+			query.Scope = &command.ScanScope{First: reader.ReadBytes(), Last: reader.ReadBytes(), Shards: readShards(&reader)}
 		}
+		query.Limit = int(readBounded(&reader, math.MaxInt32))
+		query.Key, query.After = reader.ReadBytes(), reader.ReadBytes()
 		if reader.GetRemaining() > 0 { // The remaining fields are optional in a query.
 			request.RequireBothSites = reader.ReadBool()
 		}
@@ -116,6 +128,27 @@ func decodeRequest(header frameHeader, payload []byte) (command.Request, error) 
 		}
 	}
 	return request, reader.Finish()
+}
+
+func appendShards(buffer []byte, shards []base.ShardID) []byte {
+	buffer = codec.AppendUvarint(buffer, len(shards))
+	for _, shard := range shards {
+		buffer = codec.AppendUvarint(buffer, shard)
+	}
+	return buffer
+}
+
+func readShards(reader *codec.Reader) (shards []base.ShardID) {
+	count := reader.ReadCount()
+	if count > command.MaxScanShardCount {
+		reader.Fail()
+		return nil
+	}
+	shards = slices.Grow(shards, count)
+	for range count {
+		shards = append(shards, base.ShardID(readBounded(reader, math.MaxUint32)))
+	}
+	return shards
 }
 
 func readBounded(reader *codec.Reader, limit uint64) uint64 {
@@ -142,6 +175,10 @@ func appendResponse(buffer []byte, tag uint64, response *command.Response) []byt
 	for _, item := range response.Page.Items {
 		buffer = codec.AppendUvarint(codec.AppendBytes(codec.AppendBytes(buffer, item.Key), item.Value), item.Version)
 	}
+	// The remaining fields are optional. No request of the first release's client leads to them.
+	if response.Result.Counters != "" || len(response.Page.RefusedShards) > 0 {
+		buffer = appendShards(codec.AppendBytes(buffer, response.Result.Counters), response.Page.RefusedShards)
+	}
 	return setPayloadSize(buffer, start)
 }
 
@@ -163,9 +200,12 @@ func decodeResponse(payload []byte, response *command.Response) error {
 		},
 		Page: command.Page{HasMore: reader.ReadBool(), Items: response.Page.Items[:0]},
 	}
-	for range readBounded(&reader, command.MaxPageItemCount) {
+	for range readBounded(&reader, command.MaxNodePageItemCount) {
 		response.Page.Items = append(response.Page.Items,
 			command.Item{Key: reader.ReadBytes(), Value: reader.ReadBytes(), Version: base.Version(reader.ReadUvarint())})
+	}
+	if reader.GetRemaining() > 0 {
+		response.Result.Counters, response.Page.RefusedShards = command.ReadCounters(&reader), readShards(&reader)
 	}
 	return reader.Finish()
 }

@@ -22,6 +22,10 @@ func TestRequestRoundTrip(t *testing.T) {
 			expected.Command, expected.RequireBothSites = data.Draw(t, "command"), rapid.Bool().Draw(t, "requireBothSites")
 		} else {
 			expected.Query = command.Query{Kind: command.QueryScan, Key: data.Draw(t, "key"), After: data.Draw(t, "after"), Limit: rapid.IntRange(0, 5000).Draw(t, "limit")}
+			if rapid.Bool().Draw(t, "hasScope") {
+				shards := rapid.SliceOfN(rapid.Make[base.ShardID](), 1, 9).Draw(t, "shards")
+				expected.Query.Scope = &command.ScanScope{First: data.Draw(t, "first"), Last: data.Draw(t, "last"), Shards: shards}
+			}
 		}
 		frame := appendRequest([]byte("earlier"), &expected)[len("earlier"):]
 		require.Equal(t, len(frame)-headerSize, decodeHeader(frame).payloadSize)
@@ -35,8 +39,14 @@ func TestResponseRoundTrip(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		expected := rapid.Make[command.Response]().Draw(t, "response")
 		expected.Result.FailedCondition = rapid.IntRange(0, command.MaxOperationCount).Draw(t, "failedCondition")
+		expected.Result.Counters = command.MakeCounters(rapid.SliceOfN(rapid.Int64(), 0, 5).Draw(t, "counters")...)
 		if len(expected.Page.Items) == 0 {
 			expected.Page.Items = nil
+		}
+		if len(expected.Page.RefusedShards) == 0 {
+			expected.Page.RefusedShards = nil
+		}
+		if expected.Page.Items == nil && expected.Page.RefusedShards == nil && expected.Result.Counters == "" {
 			require.LessOrEqual(t, len(appendResponse(nil, 0, &expected))-headerSize, maxPlainResponseSize)
 		}
 		var decoded command.Response

@@ -31,6 +31,8 @@ type Server struct {
 	transferTimeout time.Duration
 	goroutines      sync.WaitGroup
 	responseCounts  [command.CodeCount]atomic.Uint64
+	// acceptedScans and runningScans count node scans.
+	acceptedScans, runningScans *semaphore.Weighted
 
 	mutex       sync.Mutex
 	connections map[net.Conn]struct{} // Nil after Close.
@@ -42,6 +44,8 @@ func NewServer(backend Backend, memory *semaphore.Weighted) *Server {
 		backend:         backend,
 		memory:          memory,
 		transferTimeout: defaultTransferTimeout,
+		acceptedScans:   semaphore.NewWeighted(maxAcceptedScanCount),
+		runningScans:    semaphore.NewWeighted(maxRunningScanCount),
 		connections:     map[net.Conn]struct{}{},
 	}
 }

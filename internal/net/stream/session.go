@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"context"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -36,6 +37,8 @@ type session struct {
 	canWrite  bool
 	reader    *frameReader
 	writer    *frameWriter
+	// startNodeScan starts a scan that is canceled when the connection ends.
+	startNodeScan func(command.Request)
 
 	// The reading goroutine owns these fields.
 	batch           []command.Request
@@ -55,6 +58,9 @@ func serveSession(server *Server, connection net.Conn) {
 	s.canWrite = security.GetConnectionCaller(connection).CheckRole(security.RoleWrite) == nil
 	s.reader = newFrameReader(connection, server.transferTimeout, s.noteReceived)
 	s.writer = newFrameWriter(server.memory)
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	s.startNodeScan = func(request command.Request) { server.startNodeScan(ctx, request) }
 	var writers sync.WaitGroup
 	writers.Go(func() { s.writer.writeFrames(connection, server.transferTimeout) })
 	for s.readFrame() == nil {
@@ -142,6 +148,10 @@ func (s *session) addRequest(header frameHeader, payload []byte) {
 		return
 	}
 	request.Responder = s
+	if request.Query.IsNodeScan() {
+		s.startNodeScan(request)
+		return
+	}
 	s.batch = append(s.batch, request)
 }
 

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/puvela/twinkv/client"
+	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/server/adminpb"
 )
 
@@ -18,7 +19,7 @@ const (
 	maxBatchSize      = 256 << 10
 )
 
-// writeBatch collects one transaction for each shard of the target cluster.
+// writeBatch collects one transaction for each tag, and for each key without a tag.
 type writeBatch struct {
 	options *Options
 	target  *client.Client
@@ -28,21 +29,21 @@ type writeBatch struct {
 	reportCommit   func(*client.Transaction)
 	reportConflict func(key []byte)
 
-	transactions    map[uint32]*client.Transaction
+	transactions    map[string]*client.Transaction
 	itemCount, size int
 }
 
 // addWrite takes either no condition for any write of b, or one for each.
 func (b *writeBatch) addWrite(ctx context.Context, write client.Write, conditions ...client.Condition) error {
 	if b.transactions == nil {
-		b.transactions = map[uint32]*client.Transaction{}
+		b.transactions = map[string]*client.Transaction{}
 	}
-	shard := b.target.ComputeShard(write.Key)
-	transaction := b.transactions[shard]
+	routingKey := string(topology.GetRoutingKey(write.Key))
+	transaction := b.transactions[routingKey]
 	if transaction == nil {
 		// Every retry has the same request ID, so a delayed attempt cannot overwrite a later write.
 		transaction = &client.Transaction{RequestID: []byte(rand.Text())}
-		b.transactions[shard] = transaction
+		b.transactions[routingKey] = transaction
 	}
 	transaction.Writes = append(transaction.Writes, write)
 	transaction.Conditions = append(transaction.Conditions, conditions...)

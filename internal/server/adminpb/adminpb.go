@@ -3,6 +3,7 @@
 package adminpb
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -26,8 +27,11 @@ const (
 // EncodeRequest converts record.
 func EncodeRequest(record command.RequestRecord) *Item {
 	request := &Request{Id: record.RequestID, Fingerprint: record.Fingerprint,
-		Version: uint64(record.Result.Version)}
-	if record.Result.Status == command.StatusConditionFailed {
+		Version: uint64(record.Result.Version), Counters: record.Result.Counters.ListValues()}
+	if record.Result.Status.IsAdditionFailure() {
+		request.AdditionFailure = uint32(record.Result.Status)
+	}
+	if record.Result.Status != command.StatusApplied {
 		request.FailedCondition = new(uint32(record.Result.FailedCondition))
 	}
 	return &Item{Request: request, Epoch: uint64(record.Epoch)}
@@ -39,5 +43,7 @@ func DecodeRequest(request *Request) command.RequestRecord {
 	if request.FailedCondition != nil {
 		result.Status, result.FailedCondition = command.StatusConditionFailed, int(*request.FailedCondition)
 	}
+	result.Status = cmp.Or(command.Status(request.AdditionFailure), result.Status)
+	result.Counters = command.MakeCounters(request.Counters...)
 	return command.RequestRecord{RequestID: request.Id, Fingerprint: request.Fingerprint, Result: result}
 }

@@ -617,10 +617,14 @@ type Request struct {
 	Fingerprint uint64 `protobuf:"fixed64,2,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	// The version of the written keys, or of the key of failed_condition.
 	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
-	// The index of the condition that did not hold. Unset if the command was applied.
+	// The index of the condition that did not hold, or of the addition that failed. Unset if the command was applied.
 	FailedCondition *uint32 `protobuf:"varint,4,opt,name=failed_condition,json=failedCondition,proto3,oneof" json:"failed_condition,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The command.Status of a failed addition, or zero.
+	AdditionFailure uint32 `protobuf:"varint,5,opt,name=addition_failure,json=additionFailure,proto3" json:"addition_failure,omitempty"`
+	// The values of command.Result.Counters.
+	Counters      []int64 `protobuf:"zigzag64,6,rep,packed,name=counters,proto3" json:"counters,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
@@ -679,6 +683,20 @@ func (x *Request) GetFailedCondition() uint32 {
 		return *x.FailedCondition
 	}
 	return 0
+}
+
+func (x *Request) GetAdditionFailure() uint32 {
+	if x != nil {
+		return x.AdditionFailure
+	}
+	return 0
+}
+
+func (x *Request) GetCounters() []int64 {
+	if x != nil {
+		return x.Counters
+	}
+	return nil
 }
 
 type ImportRequestsRequest struct {
@@ -816,12 +834,14 @@ const file_internal_server_adminpb_backup_proto_rawDesc = "" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x120\n" +
 	"\arequest\x18\x04 \x01(\v2\x16.twinkv.backup.RequestR\arequest\x12\x14\n" +
 	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x12+\n" +
-	"\x04kind\x18\x06 \x01(\x0e2\x17.twinkv.backup.ItemKindR\x04kind\"\x9a\x01\n" +
+	"\x04kind\x18\x06 \x01(\x0e2\x17.twinkv.backup.ItemKindR\x04kind\"\xe1\x01\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12.\n" +
-	"\x10failed_condition\x18\x04 \x01(\rH\x00R\x0ffailedCondition\x88\x01\x01B\x13\n" +
+	"\x10failed_condition\x18\x04 \x01(\rH\x00R\x0ffailedCondition\x88\x01\x01\x12)\n" +
+	"\x10addition_failure\x18\x05 \x01(\rR\x0fadditionFailure\x12\x1a\n" +
+	"\bcounters\x18\x06 \x03(\x12R\bcountersB\x13\n" +
 	"\x11_failed_condition\"\x9a\x01\n" +
 	"\x15ImportRequestsRequest\x122\n" +
 	"\x06target\x18\x01 \x01(\v2\x1a.twinkv.backup.ShardTargetR\x06target\x12\x19\n" +

@@ -41,7 +41,10 @@ type condition struct {
 type write struct {
 	Key
 	Value
-	Delete bool `json:"delete"`
+	Delete bool   `json:"delete"`
+	Add    *int64 `json:"add,omitempty"`
+	Min    *int64 `json:"min,omitempty"`
+	Max    *int64 `json:"max,omitempty"`
 }
 
 type writeOptions struct {
@@ -164,13 +167,31 @@ func DecodeBytes(name string, text *string, binary []byte) ([]byte, error) {
 
 func (k Key) decodeKey() ([]byte, error) { return DecodeBytes("key", k.Text, k.Binary) }
 
+// MakeAddition converts the optional fields add, min and max of a write. It returns nil if there is none.
+func MakeAddition(amount, minimum, maximum *int64) (addition *client.Addition, err error) {
+	if amount != nil {
+		addition = &client.Addition{Amount: *amount, Min: minimum, Max: maximum}
+	} else if minimum != nil || maximum != nil {
+		err = errors.New(`"min" and "max" require "add"`)
+	}
+	return addition, err
+}
+
 func (w write) convert() (client.Write, error) {
 	key, err := w.decodeKey()
 	if err != nil {
 		return client.Write{}, err
 	}
+	hasValue := w.Value.Text != nil || w.Value.Binary != nil
+	addition, err := MakeAddition(w.Add, w.Min, w.Max)
+	if addition != nil && (hasValue || w.Delete) {
+		err = errors.New(`"add" takes no value and no "delete"`)
+	}
+	if addition != nil || err != nil {
+		return client.Write{Key: key, Add: addition}, err
+	}
 	if w.Delete {
-		if w.Value.Text != nil || w.Value.Binary != nil {
+		if hasValue {
 			return client.Write{}, errors.New("a delete takes no value")
 		}
 		return client.Write{Key: key, Delete: true}, nil

@@ -24,7 +24,8 @@ type WriteResult struct {
 	Shard     uint32      `json:"shard"`
 	Version   uint64      `json:"version"`
 	// Replayed is left out, so that a retry returns the same document as the first attempt.
-	Replayed bool `json:"-"`
+	Replayed bool    `json:"-"`
+	Counters []int64 `json:"counters,omitempty"`
 }
 
 // Error is a client.Error.
@@ -35,6 +36,8 @@ type Error struct {
 	RequestID       string         `json:"request_id,omitempty"`
 	FailedCondition *int           `json:"failed_condition,omitempty"`
 	CurrentVersion  *uint64        `json:"current_version,omitempty"`
+	FailedWrite     *int           `json:"failed_write,omitempty"`
+	CurrentValue    *int64         `json:"current_value,omitempty"`
 }
 
 // OperationResult has exactly one of its fields.
@@ -94,8 +97,14 @@ func MakeItem(item client.Item) Item {
 // MakeError converts failure.
 func MakeError(failure *client.Error) Error {
 	result := Error{Code: failure.Code, Outcome: failure.Outcome, Message: failure.Message, RequestID: string(failure.RequestID)}
-	if failure.Code == client.CodeConditionFailed {
+	switch failure.Code {
+	case client.CodeConditionFailed:
 		result.FailedCondition, result.CurrentVersion = &failure.FailedCondition, &failure.CurrentVersion
+	case client.CodeOutOfBounds, client.CodeOverflow:
+		result.FailedWrite, result.CurrentValue = &failure.FailedWrite, &failure.CurrentValue
+	case client.CodeNotInteger:
+		result.FailedWrite = &failure.FailedWrite
+	default:
 	}
 	return result
 }

@@ -52,7 +52,9 @@ func (b *Batch) Apply(shard base.ShardID, entries []raft.Entry, results []comman
 				return fmt.Errorf("shard=%d: apply index=%d: %w", shard, entry.Index, err)
 			}
 			if result.Status != command.StatusApplied || result.Replayed {
-				b.recordNoEffect(handle, entry.Index)
+				b.recordEffect(handle, entry.Index, "")
+			} else if result.Counters != "" {
+				b.recordEffect(handle, entry.Index, result.Counters)
 			}
 			b.sealChanges(handle, entry.Index)
 		}
@@ -123,12 +125,17 @@ func (b *Batch) executeCommand(handle *shardHandle, version base.Version) (comma
 			return command.Result{Status: command.StatusConditionFailed, FailedCondition: index, Version: current}, nil
 		}
 	}
+	result, err := b.evaluateAdditions(handle)
+	if err != nil || result.Status != command.StatusApplied {
+		return result, err
+	}
 	for index := range b.command.Writes {
 		if err := b.writeKey(handle, &b.command.Writes[index], version); err != nil {
 			return command.Result{}, err
 		}
 	}
-	return command.Result{Status: command.StatusApplied, Version: version}, nil
+	result.Version = version
+	return result, nil
 }
 
 // readVersion returns zero for an absent key. It caches the value, because a write of the key usually follows.
@@ -154,27 +161,29 @@ func (b *Batch) readData(handle *shardHandle, key []byte) ([]byte, error) {
 	return b.readValue(b.key)
 }
 
-func (b *Batch) recordNoEffect(handle *shardHandle, index base.LogIndex) {
+// recordEffect stores what the entry at index does not tell by itself: its sums or, without any, that it wrote nothing.
+func (b *Batch) recordEffect(handle *shardHandle, index base.LogIndex, sums command.Counters) {
 	b.key = appendIndexKey(b.key[:0], kindNoEffect, handle.Shard, index)
-	b.writes.Set(b.key, nil, nil)
+	b.value = append(b.value[:0], sums...)
+	b.writes.Set(b.key, b.value, nil)
 	handle.noEffectFirst, handle.noEffectLast = cmp.Or(handle.noEffectFirst, index), index
 }
 
-// HasEffect reports whether the applied normal entry at index performed its writes, as opposed to failing
-// a condition or repeating a request ID. It may fail for an index that TrimArchive has passed, and fails
-// for one that an installed snapshot covers.
-func (s *Store) HasEffect(shard base.ShardID, index base.LogIndex) (bool, error) {
+// ReadEffect reports whether the applied normal entry at index performed its writes, as opposed to failing
+// or repeating a request ID, and returns the sums of its additions. It may fail for an index that TrimArchive has
+// passed, and fails for one that an installed snapshot covers.
+func (s *Store) ReadEffect(shard base.ShardID, index base.LogIndex) (hasEffect bool, sums command.Counters, err error) {
 	record, err := s.findRecord(shard)
 	if err != nil {
-		return false, err
+		return false, "", err
 	}
 	if index <= record.effectsKnownAfter || index > record.Applied.Index {
-		return false, fmt.Errorf("%w: shard=%d, index=%d, expected above %d and at most %d",
+		return false, "", fmt.Errorf("%w: shard=%d, index=%d, expected above %d and at most %d",
 			ErrEffectUnknown, shard, index, record.effectsKnownAfter, record.Applied.Index)
 	}
 	if index < record.noEffectFirst || index > record.noEffectLast {
-		return true, nil
+		return true, "", nil
 	}
-	_, found, err := s.engine.Get(appendIndexKey(nil, kindNoEffect, shard, index), nil, 0)
-	return !found, err
+	value, found, err := s.engine.Get(appendIndexKey(nil, kindNoEffect, shard, index), nil, 0)
+	return !found || len(value) > 0, command.Counters(value), err
 }

@@ -95,7 +95,7 @@ func (b *Batch) deleteIndexRange(kind keyKind, shard base.ShardID, first, last b
 	}
 }
 
-// TrimArchive drops the archived entries, and the records for HasEffect, up to and including through.
+// TrimArchive drops the archived entries, and the records for ReadEffect, up to and including through.
 // The owner must call it as the retain index advances, even if the archive is empty. It is cheap and
 // changes nothing when there is nothing to drop.
 func (b *Batch) TrimArchive(shard base.ShardID, through base.LogIndex) error {

@@ -99,6 +99,9 @@ func (r *requestRecord) appendTo(buffer []byte) []byte {
 	if r.epoch != 0 {
 		buffer = codec.AppendUvarint(buffer, r.epoch+requestEpochOffset)
 	}
+	if r.result.HasCounterOutcome() {
+		return r.result.AppendCounterOutcome(codec.AppendUvarint(buffer, r.result.FailedCondition))
+	}
 	if r.result.Status == command.StatusConditionFailed {
 		buffer = codec.AppendUvarint(buffer, r.result.FailedCondition)
 	}
@@ -115,6 +118,9 @@ func decodeRequestRecord(data []byte) (requestRecord, error) {
 	}
 	if reader.GetRemaining() > 0 {
 		r.result.Status, r.result.FailedCondition = command.StatusConditionFailed, int(reader.ReadUvarint())
+	}
+	if reader.GetRemaining() > 0 {
+		r.result.ReadCounterOutcome(&reader)
 	}
 	return r, reader.Finish()
 }

@@ -24,7 +24,8 @@ const (
 	kindInstall keyKind = 'i'
 	// kindMetadata is the key of the storeRecord.
 	kindMetadata keyKind = 'm'
-	// kindNoEffect is followed by the shard and the index of a command that wrote nothing.
+	// kindNoEffect is followed by the shard and the index of a command. The value is empty if that wrote nothing, and
+	// otherwise has the sums of its additions. Any other command has no record.
 	kindNoEffect keyKind = 'n'
 	// kindRequest is followed by the shard, the keyspace, the period and the request ID. The value is a requestRecord.
 	kindRequest keyKind = 'r'

@@ -300,7 +300,7 @@ func (m *storeModel) verify(t *rapid.T) {
 		require.EqualValues(t, len(expected.items), checksum.KeyCount)
 		require.EqualValues(t, len(expected.requests), checksum.RequestCount)
 		for offset, result := range expected.results {
-			hasEffect, err := m.store.HasEffect(shard, base.LogIndex(offset+1))
+			hasEffect, _, err := m.store.ReadEffect(shard, base.LogIndex(offset+1))
 			if offset < position.unknownTo && err != nil {
 				require.ErrorIs(t, err, ErrEffectUnknown)
 			} else if result.Status != 0 {

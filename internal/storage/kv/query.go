@@ -44,14 +44,25 @@ func (p pastReader) scanPage(query *command.Query) (command.Page, error) {
 	if len(query.After) > 0 && bytes.Compare(query.After, query.Key) >= 0 {
 		start = engine.MakeSuccessor(query.After)
 	}
+	scope := query.GetScope()
+	if bytes.Compare(scope.First, start) > 0 {
+		start = scope.First
+	}
+	var last []byte
+	if len(scope.Last) > 0 && bytes.HasPrefix(scope.Last, query.Key) {
+		last = scope.Last
+	}
 	if limit <= 0 || limit > command.MaxPageItemCount {
 		limit = command.MaxPageItemCount
 	}
-	current, err := p.scanCurrentValues(query.Key, start, limit)
+	current, err := p.scanCurrentValues(query.Key, start, last, limit)
 	if err != nil || p.isCurrent() {
 		return current, err
 	}
-	replaced, err := p.scanReplacedValues(query.Key, start, findTruncationKey(current), limit)
+	if current.HasMore {
+		last = current.Items[len(current.Items)-1].Key
+	}
+	replaced, err := p.scanReplacedValues(query.Key, start, last, limit)
 	if err != nil || len(replaced.Items) == 0 {
 		return current, err
 	}
@@ -65,17 +76,13 @@ func (p pastReader) scanPage(query *command.Query) (command.Page, error) {
 	return merged.page, nil
 }
 
-// findTruncationKey returns the last key of a page that stopped at a limit, or nil.
-func findTruncationKey(page command.Page) []byte {
-	if !page.HasMore {
-		return nil
-	}
-	return page.Items[len(page.Items)-1].Key
-}
-
-func (p pastReader) scanCurrentValues(prefix, start []byte, limit int) (command.Page, error) {
+// scanCurrentValues ends with the key last, which has prefix, unless that is nil.
+func (p pastReader) scanCurrentValues(prefix, start, last []byte, limit int) (command.Page, error) {
 	keyspacePrefix := appendKeyspacePrefix(nil, kindData, p.record.Shard, p.record.keyspace)
 	end := makePrefixEnd(slices.Concat(keyspacePrefix, prefix))
+	if last != nil {
+		end = slices.Concat(keyspacePrefix, last, []byte{0})
+	}
 	builder := pageBuilder{limit: limit}
 	err := scanRange(p.reader, slices.Concat(keyspacePrefix, start), end, func(key, stored []byte) (bool, error) {
 		value, err := decodeValue(key, stored)

@@ -104,9 +104,9 @@ func (s *Store) AddDependentKeys(shard base.ShardID, unreadable Loss, entries []
 	return mergeRanges(loss), err
 }
 
-// replaceUndecidableEntries finds the commands with a lost condition or request ID. Another replica may have applied and
-// acknowledged such a command with either outcome, so the keys that it writes are lost too, and it is replaced by their
-// deletion. The same holds after an earlier SalvagePlan, which another replica may have executed.
+// replaceUndecidableEntries finds the commands with a lost condition, counter or request ID. Another replica may have
+// applied and acknowledged such a command with either outcome, so the keys that it writes are lost too, and it is replaced
+// by their deletion. The same holds after an earlier SalvagePlan, which another replica may have executed.
 func (r *shardRecord) replaceUndecidableEntries(unreadable Loss, entries []raft.Entry) (Loss, []raft.Entry, error) {
 	loss, replaced := slices.Clone(unreadable), slices.Clone(entries)
 	var decoded command.Command
@@ -127,7 +127,10 @@ func (r *shardRecord) replaceUndecidableEntries(unreadable Loss, entries []raft.
 		}
 		isLost := func(condition command.Condition) bool { return loss.ContainsKey(condition.Key) }
 		isRequestLost := len(decoded.RequestID) > 0 && loss.containsRequest(r.clock.period, decoded.RequestID)
-		if !isRequestLost && !slices.ContainsFunc(decoded.Conditions, isLost) {
+		isCounterLost := slices.ContainsFunc(decoded.Writes, func(write command.Write) bool {
+			return write.Add != nil && loss.ContainsKey(write.Key)
+		})
+		if !isRequestLost && !isCounterLost && !slices.ContainsFunc(decoded.Conditions, isLost) {
 			continue
 		}
 		var deletion command.Command

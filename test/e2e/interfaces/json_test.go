@@ -98,6 +98,7 @@ type writeDocument struct {
 	Shard     uint32      `json:"shard"`
 	Version   uint64      `json:"version"`
 	Replayed  bool        `json:"-"`
+	Counters  []int64     `json:"counters"`
 }
 
 type errorDocument struct {

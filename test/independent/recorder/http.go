@@ -38,6 +38,7 @@ type jsonWriteResult struct {
 	Shard     uint32      `json:"shard"`
 	Version   uint64      `json:"version"`
 	Replayed  bool        `json:"replayed"`
+	Counters  []int64     `json:"counters"`
 }
 
 type jsonError struct {

@@ -1,0 +1,121 @@
+// Package scanmerge computes one ordered page from the ordered pages of many sources. A node merges its shards with
+// it, and a client merges the nodes. It keeps no state between pages, so a cursor is only the last key.
+package scanmerge
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"github.com/puvela/twinkv/internal/core/command"
+)
+
+// limitGrowth multiplies the limit of a source each time that its page ends before the merged one.
+const limitGrowth = 8
+
+// Read asks for up to Limit keys of Source that sort after After.
+type Read[Source any] struct {
+	Source Source
+	After  []byte
+	Limit  int
+}
+
+// Result ends a Read.
+type Result[Source any] struct {
+	Read[Source]
+	// Items are in key order. There is at least one if HasMore is set.
+	Items   []command.Item
+	HasMore bool
+	// Retries cover the part of the source that Items do not. They may return some of the same keys.
+	Retries []Read[Source]
+	// Err ends the merge.
+	Err error
+}
+
+// Options describe one merged page.
+type Options[Source any] struct {
+	// The page ends with the item that reaches Limit items or MaxSize bytes.
+	Limit, MaxSize int
+	// The number of unfinished reads starts at InitialWindow, and grows by one with each Result up to MaxWindow. With
+	// large values, the page is then full while few reads have started, and the others skip most keys.
+	InitialWindow, MaxWindow int
+	// StartReads causes one send to results for each of reads, which never blocks. A read may omit the keys above
+	// lastKey, unless that is nil.
+	StartReads func(reads []Read[Source], lastKey []byte, results chan<- Result[Source])
+}
+
+// ReadPage returns the lowest keys of all sources. A full page always has HasMore. Apart from unconsumed results, it
+// holds at most twice the items and bytes of a page.
+func ReadPage[Source any](ctx context.Context, reads []Read[Source], options Options[Source]) (command.Page, error) {
+	m := merger[Source]{
+		Options: options, lowest: lowestItems{limit: options.Limit, maxSize: options.MaxSize},
+		window: options.InitialWindow, results: make(chan Result[Source], options.MaxWindow), queued: reads,
+	}
+	for len(m.queued) > 0 {
+		if err := m.runRound(ctx); err != nil {
+			return command.Page{}, err
+		}
+		m.lowest.truncateItems()
+		// The lowest sources come first, because their keys may make the reads of the others unnecessary.
+		slices.SortFunc(m.continuations, func(a, b Read[Source]) int { return bytes.Compare(a.After, b.After) })
+		m.queued, m.continuations = m.continuations, nil
+	}
+	return command.Page{Items: m.lowest.items, HasMore: m.lowest.lastKey != nil}, nil
+}
+
+type merger[Source any] struct {
+	Options[Source]
+	lowest  lowestItems
+	results chan Result[Source]
+	// queued belong to the current round, and continuations to the next one.
+	queued, continuations []Read[Source]
+	// unfinishedCount is at most window, which is at most the capacity of results.
+	unfinishedCount, window int
+}
+
+func (m *merger[Source]) runRound(ctx context.Context) error {
+	for ctx.Err() == nil {
+		// Refilling only half of the window or more lets reads share frames and wakeups.
+		if m.unfinishedCount <= m.window/2 {
+			m.fillWindow()
+		}
+		if m.unfinishedCount == 0 {
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+		case result := <-m.results:
+			if result.Err != nil {
+				return result.Err
+			}
+			m.addResult(&result)
+		}
+	}
+	return ctx.Err()
+}
+
+func (m *merger[Source]) fillWindow() {
+	reads := m.queued[:0]
+	for ; len(m.queued) > 0 && m.unfinishedCount < m.window; m.queued = m.queued[1:] {
+		if m.lowest.needsKeysAfter(m.queued[0].After) {
+			reads = append(reads, m.queued[0])
+			m.unfinishedCount++
+		}
+	}
+	if len(reads) > 0 {
+		m.StartReads(reads, m.lowest.lastKey, m.results)
+	}
+}
+
+func (m *merger[Source]) addResult(result *Result[Source]) {
+	m.unfinishedCount--
+	m.window = min(m.window+1, m.MaxWindow)
+	m.lowest.addItems(result.Items)
+	m.queued = append(m.queued, result.Retries...)
+	if result.HasMore {
+		m.continuations = append(m.continuations, Read[Source]{
+			Source: result.Source, Limit: min(limitGrowth*result.Limit, m.Limit),
+			After: bytes.Clone(result.Items[len(result.Items)-1].Key), // The key shares its array with the value.
+		})
+	}
+}

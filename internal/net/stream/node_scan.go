@@ -1,0 +1,138 @@
+package stream
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/net/scanmerge"
+)
+
+const (
+	// Of the maxAcceptedScanCount node scans, only maxRunningScanCount hold pages. The others wait.
+	maxAcceptedScanCount = 256
+	maxRunningScanCount  = 3
+	// A node scan has from initialScanWindow to maxScanWindow unanswered requests at the Backend.
+	initialScanWindow = 32
+	maxScanWindow     = 1024
+	// defaultScanTimeout applies to a request without a Timeout.
+	defaultScanTimeout = time.Minute
+)
+
+var errScanOverloaded = errors.New("the backend is overloaded")
+
+// nodeScan answers a query with ScanScope.Shards. It submits ordinary scans of single shards, so each key has the
+// guarantees of such a scan, and the merge takes no time on the node's thread.
+type nodeScan struct {
+	backend  Backend
+	request  command.Request
+	deadline time.Time
+
+	mutex sync.Mutex // Guards response.
+	// response has the lowest Generation of all answers, so that a client accepts no item of a fenced generation.
+	response command.Response
+}
+
+// startNodeScan never blocks.
+func (s *Server) startNodeScan(ctx context.Context, request command.Request) {
+	if !s.acceptedScans.TryAcquire(1) {
+		request.Responder.Respond(request.Tag, &command.Response{Code: command.CodeOverloaded})
+		return
+	}
+	s.goroutines.Go(func() {
+		defer s.acceptedScans.Release(1)
+		scan := &nodeScan{backend: s.backend, request: request}
+		scan.deadline = time.Now().Add(cmp.Or(request.Timeout, defaultScanTimeout))
+		ctx, cancel := context.WithDeadline(ctx, scan.deadline)
+		defer cancel()
+		response := &command.Response{Code: command.CodeTimeout}
+		if s.runningScans.Acquire(ctx, 1) == nil {
+			defer s.runningScans.Release(1)
+			response = scan.mergeShards(ctx)
+		}
+		request.Responder.Respond(request.Tag, response)
+	})
+}
+
+func (s *nodeScan) mergeShards(ctx context.Context) *command.Response {
+	query := &s.request.Query
+	reads := make([]scanmerge.Read[base.ShardID], len(query.Scope.Shards))
+	// Hashed keys rarely give a shard more than this share of the page.
+	shardLimit := min(2*query.Limit/len(reads)+3, query.Limit)
+	for index, shard := range query.Scope.Shards {
+		reads[index] = scanmerge.Read[base.ShardID]{Source: shard, After: query.After, Limit: shardLimit}
+	}
+	page, err := scanmerge.ReadPage(ctx, reads, scanmerge.Options[base.ShardID]{
+		Limit: query.Limit, MaxSize: min(command.ComputePageSize(query.Limit), command.MaxNodePageSize),
+		InitialWindow: initialScanWindow, MaxWindow: maxScanWindow, StartReads: s.startReads,
+	})
+	switch {
+	case errors.Is(err, errScanOverloaded):
+		return &command.Response{Code: command.CodeOverloaded}
+	case err != nil:
+		return &command.Response{Code: command.CodeTimeout}
+	case s.response.Generation == 0: // Every shard has refused.
+		return &command.Response{Code: command.CodeNotLeader}
+	}
+	s.response.Page.Items, s.response.Page.HasMore = page.Items, page.HasMore
+	s.response.BothSites = s.request.RequireBothSites
+	return &s.response
+}
+
+func (s *nodeScan) startReads(
+	reads []scanmerge.Read[base.ShardID], lastKey []byte, results chan<- scanmerge.Result[base.ShardID],
+) {
+	if lastKey == nil {
+		lastKey = s.request.Query.Scope.Last
+	}
+	template := s.request
+	template.Query.Scope = &command.ScanScope{First: s.request.Query.Scope.First, Last: lastKey}
+	template.Timeout = max(time.Until(s.deadline), time.Millisecond)
+	template.Responder = &shardReads{scan: s, reads: reads, results: results}
+	requests := make([]command.Request, len(reads))
+	for index, read := range reads {
+		template.Tag, template.Shard = uint64(index), read.Source
+		template.Query.After, template.Query.Limit = read.After, min(read.Limit, command.MaxPageItemCount)
+		requests[index] = template
+	}
+	s.backend.SubmitRequests(requests)
+}
+
+// recordAnswer keeps everything of answer but its items.
+func (s *nodeScan) recordAnswer(shard base.ShardID, answer *command.Response) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	merged := &s.response
+	if answer.Code != command.CodeOK {
+		merged.Page.RefusedShards = append(merged.Page.RefusedShards, shard)
+		return
+	}
+	if merged.Generation == 0 || answer.Generation < merged.Generation {
+		merged.Generation, merged.TopologyVersion, merged.StateID = answer.Generation, 0, 0
+	}
+	if answer.Generation == merged.Generation {
+		merged.TopologyVersion = max(merged.TopologyVersion, answer.TopologyVersion)
+		merged.StateID = max(merged.StateID, answer.StateID)
+	}
+}
+
+// shardReads is the Responder of requests whose Tag is an index of reads.
+type shardReads struct {
+	scan    *nodeScan
+	reads   []scanmerge.Read[base.ShardID]
+	results chan<- scanmerge.Result[base.ShardID]
+}
+
+// Respond implements command.Responder.
+func (r *shardReads) Respond(tag uint64, response *command.Response) {
+	result := scanmerge.Result[base.ShardID]{Read: r.reads[tag], Items: response.Page.Items, HasMore: response.Page.HasMore}
+	if response.Code == command.CodeOverloaded {
+		result.Err = errScanOverloaded
+	}
+	r.scan.recordAnswer(result.Source, response)
+	r.results <- result
+}
