@@ -40,6 +40,8 @@ type Options struct {
 	MaxArchiveSize int64
 	// LargeValueRate is the share of the workload's values that may span messages and snapshot chunks.
 	LargeValueRate float64
+	// UsesGoroutines runs the parallel steps of the nodes concurrently, as in production. The result is the same.
+	UsesGoroutines bool
 	// Log, if set, receives the faults and the logs of all processes.
 	Log io.Writer
 }

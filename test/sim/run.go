@@ -30,7 +30,8 @@ type run struct {
 	process *Process
 	cluster *Cluster
 	machine env.Machine
-	peers   [maxProcessCount + 1]peerRoute
+	parallelScheduler
+	peers [maxProcessCount + 1]peerRoute
 	// clockOffset makes the monotonic clocks of different runs unrelated.
 	clockOffset time.Duration
 	advanceAt   time.Duration
@@ -53,15 +54,21 @@ func newRun(p *Process) *run {
 	c := p.cluster
 	return &run{
 		process: p, cluster: c, startedAt: c.now, advanceAt: never, shards: make([]shardObservation, c.Options.ShardCount),
-		clockOffset: DrawItem(c, []time.Duration{time.Nanosecond, time.Second, time.Hour}) - c.now,
+		clockOffset:       DrawItem(c, []time.Duration{time.Nanosecond, time.Second, time.Hour}) - c.now,
+		parallelScheduler: makeParallelScheduler(p),
 	}
 }
 
 func (r *run) GetInstant() env.Instant { return env.Instant(r.cluster.now + r.clockOffset) }
 func (r *run) GetWallTime() time.Time  { return StartTime.Add(r.cluster.now + r.process.WallOffset) }
-func (r *run) GetRandom() *rand.Rand   { return r.process.random }
+
+func (r *run) GetRandom() *rand.Rand {
+	r.assertSerial()
+	return r.process.random
+}
 
 func (r *run) SendFrame(to base.NodeID, lane env.Lane, frame []byte) {
+	r.assertSerial()
 	if !r.isStopped && r.connectTo(r.cluster.GetProcess(to)) {
 		r.cluster.Network.sendFrame(r.process, r.cluster.GetProcess(to), lane, slices.Clone(frame))
 	}
@@ -138,6 +145,7 @@ func (r *run) advance() {
 }
 
 func (r *run) SubmitTask(queue env.Queue, task env.Task) {
+	r.assertSerial()
 	if r.queues[queue] = append(r.queues[queue], task); len(r.queues[queue]) == 1 {
 		r.startTask(queue)
 	}

@@ -1,8 +1,8 @@
 // Package env is the boundary between deterministic state machines and the outside world.
 //
-// A storage node and a controller are each one Machine. A Machine is single-threaded: it starts no
-// goroutine, reads no clock and opens no socket, and it never depends on map iteration order. Package
-// loop drives it in production and package sim drives it from a seed.
+// A storage node and a controller are each one Machine. A Machine is single-threaded, except within
+// Environment.RunParallel. It starts no goroutine, reads no clock and opens no socket, and it never depends
+// on map iteration order. Package loop drives it in production and package sim drives it from a seed.
 package env
 
 import (
@@ -73,7 +73,7 @@ type Task interface {
 	Finish()
 }
 
-// Environment is everything that a Machine may use. Its methods never block.
+// Environment is everything that a Machine may use. Its methods never wait for I/O.
 type Environment interface {
 	// GetInstant reads the monotonic clock.
 	GetInstant() Instant
@@ -88,6 +88,11 @@ type Environment interface {
 	SendFrame(to base.NodeID, lane Lane, frame []byte)
 	// SubmitTask appends task to queue. The Machine bounds the number of its outstanding tasks.
 	SubmitTask(queue Queue, task Task)
+	// ChooseParallelism returns the number of parts, at least 1, into which to divide inputCount small inputs.
+	ChooseParallelism(inputCount int) int
+	// RunParallel calls work for each index below count, in any order or concurrently, and returns after the last call.
+	// No call may change what another one uses, or use the Environment, so the result is deterministic.
+	RunParallel(count int, work func(index int))
 	// Stop ends the Machine with cause. No frame is sent after it, and no further input is delivered.
 	Stop(cause error)
 }

@@ -304,6 +304,9 @@ func (n *testNode) IsReachable(store base.StoreID) bool {
 	return !n.cluster.nodes[store.GetNode()].isDown
 }
 
+func (n *testNode) ChooseParallelism(int) int  { return 1 }
+func (n *testNode) RunParallel(int, func(int)) { panic("catch-up has no parallel steps") }
+
 func (n *testNode) SubmitTask(_ env.Queue, task env.Task) {
 	n.scheduleEvent(taskDuration+n.extraTaskDuration, func() {
 		task.Run()

@@ -23,6 +23,8 @@ type Environment struct {
 	Now       env.Instant
 	Frames    []Frame
 	StopCause error
+	// Parallelism is the result of ChooseParallelism. Zero means 1.
+	Parallelism int
 
 	random *rand.Rand
 	// tasks are those of all queues, in submission order.
@@ -43,6 +45,16 @@ func (e *Environment) Stop(cause error)                      { e.StopCause = cau
 
 func (e *Environment) SendFrame(to base.NodeID, _ env.Lane, frame []byte) {
 	e.Frames = append(e.Frames, Frame{To: to, Data: slices.Clone(frame)})
+}
+
+// ChooseParallelism implements env.Environment.
+func (e *Environment) ChooseParallelism(int) int { return max(e.Parallelism, 1) }
+
+// RunParallel implements env.Environment. It calls work in descending order.
+func (e *Environment) RunParallel(count int, work func(index int)) {
+	for index := count - 1; index >= 0; index-- {
+		work(index)
+	}
 }
 
 // RunNextTask runs and finishes the oldest task, and reports whether there was one.
