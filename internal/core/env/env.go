@@ -48,7 +48,7 @@ const (
 	QueueLog Queue = iota
 	// QueueFlush runs slow storage maintenance.
 	QueueFlush
-	// QueueBulk reads, compresses and decompresses catch-up data.
+	// QueueBulk decodes the catch-up data that a node receives.
 	QueueBulk
 	// QueueHistory reads snapshots across shards, and finds expired history.
 	QueueHistory
@@ -58,12 +58,17 @@ const (
 	QueueScan
 	// QueueGet is the first of the GetQueueCount queues that run other gets.
 	QueueGet
+	// QueueBulkRead is the first of the BulkReadQueueCount queues that read and compress catch-up data.
+	QueueBulkRead = QueueGet + GetQueueCount
 	// QueueApply is the first of the apply queues; apply worker i uses QueueApply + i.
-	QueueApply = QueueGet + GetQueueCount
+	QueueApply = QueueBulkRead + BulkReadQueueCount
 )
 
 // GetQueueCount is the number of gets that can wait for the disk at the same time.
 const GetQueueCount = 4
+
+// BulkReadQueueCount is the number of catch-up requests that can wait for the disk at the same time.
+const BulkReadQueueCount = 2
 
 // Task is blocking work that a Machine delegates.
 type Task interface {
