@@ -86,6 +86,9 @@ func (c *Cluster) checkRebuild(p *Process, cause error) {
 func (c *Cluster) checkFrame(frame *Frame) {
 	header, from := &frame.Header, frame.From
 	isFromNode := from.Spec.Role == topology.RoleStorage
+	if header.From.GetEpoch() != 0 {
+		from.Storage.isAdmitted = true
+	}
 	if isFromNode && header.From.GetEpoch() != 0 {
 		frame.store = c.checkNodeState(from, header.From, header.StateID)
 		frame.store.generation = max(frame.store.generation, header.Generation)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
@@ -28,7 +29,7 @@ func (c *Cluster) lacksIntactCopy(shard base.ShardID) bool {
 		case p.getShardState(shard).Fault != kv.FaultNone || p.hasUnreadableRecords(shard, "dr"):
 			damaged = append(damaged, p)
 		default:
-			intactLast = max(intactLast, group.GetLastID().Index)
+			intactLast = max(intactLast, c.findLastCommittedIndex(shard, group))
 		}
 	}
 	hasNextEntry := func(p *Process) bool {
@@ -40,6 +41,18 @@ func (c *Cluster) lacksIntactCopy(shard base.ShardID) bool {
 	}
 	// Every entry has committed on two replicas, so the damage of one is no excuse.
 	return len(damaged) > 1 && !slices.ContainsFunc(damaged, hasNextEntry)
+}
+
+// findLastCommittedIndex returns the last entry of group that any replica has committed. Later entries may be those of
+// a deposed leader, which no committed entry can follow.
+func (c *Cluster) findLastCommittedIndex(shard base.ShardID, group *raft.Group) base.LogIndex {
+	committedTerms := c.getCommitRecord(shard, group.GetTerm()).terms
+	for index := group.GetLastID().Index; index > group.GetCommitIndex(); index-- {
+		if term, _ := group.GetEntryTerm(index); term == committedTerms[index] {
+			return index
+		}
+	}
+	return group.GetCommitIndex()
 }
 
 func (p *Process) getShardState(shard base.ShardID) kv.ShardState {

@@ -31,6 +31,8 @@ type Storage struct {
 	State *engine.MemoryEngine
 	// hasQuarantinedStore is set if the directory has replaced a quarantined one on the same volume.
 	hasQuarantinedStore bool
+	// isAdmitted is set once a process has sent a frame with the disk epoch of this directory.
+	isAdmitted bool
 }
 
 // Process is a storage node or a controller, across its restarts.

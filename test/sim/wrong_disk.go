@@ -48,6 +48,7 @@ func (p *Process) CloneDisk() (returnToOriginal func()) {
 		p.RestoreDisk(original)
 		p.watermark = record // It agrees with the original, and proves nothing about the copy's writes.
 		p.scheduleRebootWithoutWitness(record)
+		p.cluster.scheduleWaiversIfEmpty(p, original)
 	}
 }
 

@@ -82,6 +82,7 @@ func (l *Leader) updateMissingDiskAlarm(names []string) {
 	}
 	l.clusterAlarms.Raise(alarmDiskMissing,
 		fmt.Sprintf("%[1]s started on an empty data directory, and some shards may have "+
-			"no majority without the earlier disks; mount those, or start the shards' other nodes; if the disks are lost, run "+
+			"no majority without the earlier disks; mount those, or start the shards' other nodes; if the disks are lost, "+
+			"first resolve any disk-unverified alarm, and only if this one persists run "+
 			"`twinkv dr recover --dead-nodes %[1]s`", strings.Join(names, ",")))
 }
