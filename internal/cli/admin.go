@@ -11,12 +11,13 @@ import (
 	"google.golang.org/grpc/status"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/net/rpc"
 )
 
 const (
-	// adminTimeout bounds one call of the Admin service, which itself waits 5 s for a controller leader.
-	adminTimeout     = 10 * time.Second
+	// adminTimeout bounds one call of the Admin service, which a running node answers within MaxAdminOperationTime.
+	adminTimeout     = timing.MaxAdminOperationTime + 5*time.Second
 	progressInterval = 200 * time.Millisecond
 )
 

@@ -28,13 +28,21 @@ type operation struct {
 	survey removalSurvey
 	// response is set once the change is proposed.
 	response *twinkvv1.OperationResponse
+	// refusal is set if the operation finished with an error.
+	refusal error
 }
 
 // operationQueue holds the operations that are waiting, and the latest finished ones, so that a resent
-// request neither runs twice nor undoes a later one.
+// request neither runs twice, nor undoes a later one, nor takes effect after the operator got its refusal.
 type operationQueue struct {
 	waiting  []*operation
 	finished []*operation
+}
+
+// finishFirst moves the first waiting operation to finished.
+func (q *operationQueue) finishFirst() {
+	q.finished = append(q.finished[max(0, len(q.finished)+1-maxOperationCount):], q.waiting[0])
+	q.waiting = q.waiting[1:]
 }
 
 // ReceiveAdminRequest answers a query that a storage node has forwarded, or queues an operation. It ignores the
@@ -67,7 +75,7 @@ func (l *Leader) receiveRequest(received *operation) {
 		l.sendAdminResponse(received.from, received.id, l.statusBuilder.ListShards(l.collectStatusInput()), nil)
 	default:
 		if index := slices.IndexFunc(queue.finished, isSame); index >= 0 {
-			l.sendAdminResponse(received.from, received.id, queue.finished[index].response, nil)
+			l.sendAdminResponse(received.from, received.id, queue.finished[index].response, queue.finished[index].refusal)
 		} else if len(queue.waiting) < maxOperationCount && !slices.ContainsFunc(queue.waiting, isSame) {
 			queue.waiting, l.isDecisionDue = append(queue.waiting, received), true
 		}
@@ -83,7 +91,7 @@ func (l *Leader) sendAdminResponse(to base.NodeID, id uint64, response proto.Mes
 
 // decideOperation returns the change of the first waiting operation that is valid and has an effect.
 func (l *Leader) decideOperation() *controlpb.Change {
-	for queue := &l.operations; len(queue.waiting) > 0; queue.waiting = queue.waiting[1:] {
+	for queue := &l.operations; len(queue.waiting) > 0; queue.finishFirst() {
 		next := queue.waiting[0]
 		change, detail, err := l.planOperation(next.request)
 		if errors.Is(err, errSurveyPending) {
@@ -94,6 +102,7 @@ func (l *Leader) decideOperation() *controlpb.Change {
 			change.Events = append(change.Events, l.makeEvent(controlpb.EventOperator, next.actor, detail))
 			return change
 		}
+		next.refusal = err
 		l.sendAdminResponse(next.from, next.id, next.response, err)
 	}
 	return nil
@@ -106,8 +115,7 @@ func (l *Leader) finishOperation() {
 		return
 	}
 	done := queue.waiting[0]
-	queue.waiting = queue.waiting[1:]
-	queue.finished = append(queue.finished[max(0, len(queue.finished)+1-maxOperationCount):], done)
+	queue.finishFirst()
 	if _, isConfirmation := done.request.(*twinkvv1.ConfirmNoPromotionRequest); isConfirmation {
 		l.group.ConfirmGeneration()
 	}

@@ -113,8 +113,11 @@ const (
 	AdminResendInterval = ReportInterval
 	// AdminQueryTimeout covers the election of a controller leader.
 	AdminQueryTimeout = FailoverInterval
-	// AdminOperationTimeout covers an election, a survey of the shards' leaders, and the commit.
-	AdminOperationTimeout = SurveyTimeout + 2*FailoverInterval
+	// AdminOperationTimeout is the time without any leader after which an operation fails. It covers several elections.
+	AdminOperationTimeout = 5 * FailoverInterval
+	// MaxAdminOperationTime bounds an operation while there is a leader. The operation may wait for the surveys of
+	// earlier ones, and each new leader starts its survey again.
+	MaxAdminOperationTime = 5 * (SurveyTimeout + FailoverInterval)
 	// PromotionOfferInterval is the period at which a promoted node sends the new topology, which is large, to
 	// controllers that have no leader yet.
 	PromotionOfferInterval = 2 * ReportInterval

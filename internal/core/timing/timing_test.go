@@ -66,7 +66,8 @@ func TestElectionOrderings(t *testing.T) {
 		{"a query survives an election", controllerElectionTime, AdminQueryTimeout},
 		{"an election is no absence of the controllers", controllerElectionTime + ReportInterval, ControllerAbsentAfter},
 		{"a survey outlasts the slowest election", MaxDetectionTime + 2*CampaignStagger + ReportInterval, SurveyTimeout},
-		{"an operation outlasts an election and a survey", controllerElectionTime + SurveyTimeout, AdminOperationTimeout},
+		{"an operation survives a stalled leader", ControllerDiskTimeout + 2*controllerElectionTime, AdminOperationTimeout},
+		{"an operation outlasts a repeated survey", 2 * (controllerElectionTime + SurveyTimeout), MaxAdminOperationTime},
 	})
 }
 

@@ -27,7 +27,8 @@ type adminCall struct {
 	message  *controlpb.AdminRequest
 	done     func(proto.Message, error)
 	resendAt env.Instant
-	deadline env.Instant
+	// deadline moves towards maxDeadline while the node hears from a leader.
+	deadline, maxDeadline env.Instant
 }
 
 // SubmitAdmin forwards a request of the Admin service to the controller leader, and calls done once, on the
@@ -47,17 +48,18 @@ func (a *Agent) SubmitAdmin(actor string, request proto.Message, done func(proto
 		done(nil, status.Errorf(codes.ResourceExhausted, "%d operator requests are already waiting", len(a.calls)))
 		return
 	}
-	now, timeout := a.environment.GetInstant(), timing.AdminOperationTimeout
+	now, timeout, maxDuration := a.environment.GetInstant(), timing.AdminOperationTimeout, timing.MaxAdminOperationTime
 	switch request.(type) {
 	case *twinkvv1.GetStatusRequest, *twinkvv1.ListShardsRequest:
 		timeout = timing.AdminQueryTimeout
 		if a.leader.node == 0 || now.Sub(a.leader.heardAt) > timing.ControllerAbsentAfter {
 			timeout = 0
 		}
+		maxDuration = timeout
 	}
 	a.callSerial++
 	a.calls = append(a.calls, &adminCall{
-		request: request, done: done, deadline: now.Add(timeout),
+		request: request, done: done, deadline: now.Add(timeout), maxDeadline: now.Add(maxDuration),
 		message: &controlpb.AdminRequest{Id: a.callSerial, Actor: actor, Request: packed},
 	})
 }
@@ -72,6 +74,7 @@ func (a *Agent) advanceCalls(now env.Instant) env.Instant {
 	next := env.Never
 	var expired []*adminCall
 	a.calls = slices.DeleteFunc(a.calls, func(call *adminCall) bool {
+		call.deadline = min(max(call.deadline, a.leader.heardAt.Add(timing.AdminOperationTimeout)), call.maxDeadline)
 		if now >= call.deadline {
 			expired = append(expired, call)
 			return true
