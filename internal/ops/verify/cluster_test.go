@@ -3,8 +3,8 @@ package verify_test
 import (
 	"context"
 	"encoding/json"
-	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -21,22 +21,24 @@ import (
 	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
+const testTimeout = 4 * time.Minute
+
 func makeTestContext(t *testing.T) context.Context {
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
 	return ctx
 }
 
-func startLoad(t *testing.T, cluster *devcluster.Cluster, name string, valueSize, rate int, duration time.Duration) *workload.Run {
+func startLoad(t *testing.T, cluster *devcluster.Cluster, valueSize int, options workload.Options) *workload.Run {
 	endpoints, err := cluster.LoadEndpoints()
 	require.NoError(t, err)
 	pool, err := workload.Connect(t.Context(), endpoints, 0)
 	require.NoError(t, err)
 	t.Cleanup(pool.Close)
-	spec, err := workload.LoadSpec(name)
+	options.Spec, err = workload.LoadSpec("heavy-deletes")
 	require.NoError(t, err)
-	spec.ValueSize = valueSize
-	run, err := workload.Start(t.Context(), pool.Clients, workload.Options{Spec: spec, Rate: rate, Duration: duration, SkipHistory: true})
+	options.Spec.ValueSize, options.SkipHistory = valueSize, true
+	run, err := workload.Start(t.Context(), pool.Clients, options)
 	require.NoError(t, err)
 	return run
 }
@@ -62,7 +64,7 @@ func addStaleKey(t *testing.T, process devcluster.Process) {
 
 func TestVerifyFindsAbsentAndDifferentReplicas(t *testing.T) {
 	ctx, cluster := makeTestContext(t), devtest.StartCluster(t, devcluster.Options{})
-	run := startLoad(t, cluster, "heavy-deletes", 100, 1000, 0)
+	run := startLoad(t, cluster, 100, workload.Options{Rate: 1000})
 	for range 3 {
 		report := runVerify(t, cluster, 0)
 		require.Equal(t, 64, report.MatchingCount)
@@ -95,9 +97,16 @@ func TestReplicasMatchAfterOutageBeyondArchiveLimit(t *testing.T) {
 	require.NoError(t, cluster.CutLink(ctx, link.Cut{}))
 	_, err := cluster.WaitForMode(ctx, "async")
 	require.NoError(t, err)
-	// About 80 MB of values, of which 15 MB are not deleted.
-	written, _ := startLoad(t, cluster, "heavy-deletes", 50_000, 1000, 3*time.Second).Wait()
-	require.Zero(t, written.ErrorCount)
+	// A closed loop adapts to the disk. A fixed rate would overload a slow one.
+	const minWriteCount = 3000 // About 80 MB of values, of which 15 MB are not deleted.
+	var writeCount atomic.Int64
+	run := startLoad(t, cluster, 50_000, workload.Options{Concurrency: 8, OnInterval: func(interval workload.Interval) {
+		writeCount.Add(int64(interval.WriteCount))
+	}})
+	require.Eventually(t, func() bool { return writeCount.Load() >= minWriteCount }, testTimeout, 10*time.Millisecond)
+	require.NoError(t, devcluster.WaitForLogText(ctx, cluster.GetLogPath("east-1"), "the archive is full"))
+	written, _ := run.Stop()
+	require.Zero(t, written.ErrorCount, written.Errors)
 	status, err := cluster.WaitForStatus(ctx, func(status *twinkvv1.Status) bool { return status.CatchUp.GetArchiveBytes() > 0 })
 	require.NoError(t, err)
 	require.LessOrEqual(t, status.CatchUp.ArchiveBytes, uint64(2*maxArchiveSize), "the archives of two primary nodes")
@@ -106,7 +115,4 @@ func TestReplicasMatchAfterOutageBeyondArchiveLimit(t *testing.T) {
 	_, err = cluster.WaitForMode(ctx, "sync")
 	require.NoError(t, err)
 	require.Positive(t, runVerify(t, cluster, 0).KeyCount)
-	output, err := os.ReadFile(cluster.GetLogPath("east-1"))
-	require.NoError(t, err)
-	require.Contains(t, string(output), "the archive is full")
 }
