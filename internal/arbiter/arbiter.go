@@ -24,13 +24,13 @@ import (
 
 	"github.com/puvela/twinkv/internal/arbiter/arbiterpb"
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/storage/datadir"
 	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/internal/storage/watermark"
 )
 
 const (
-	// stateFile holds a checksum and an arbiterpb.State.
-	stateFile    = "arbiter.state"
+	stateFile    = datadir.ArbiterFile
 	checksumSize = 8
 )
 
@@ -59,8 +59,11 @@ func Open(directory disk.FS, mark *watermark.Record, newID uint64, logger *slog.
 		state.Id, state.Sequence = newID, 0
 	}
 	a := &Arbiter{directory: directory, watermark: mark, logger: logger, state: state}
-	if err := a.saveState(proto.CloneOf(state)); err != nil {
-		return nil, err
+	// A bound directory may belong to another cluster. The first accepted request saves the state before its reply.
+	if !a.HasCluster() {
+		if err := a.saveState(proto.CloneOf(state)); err != nil {
+			return nil, err
+		}
 	}
 	a.logState()
 	return a, nil

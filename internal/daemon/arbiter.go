@@ -12,15 +12,18 @@ import (
 	"github.com/puvela/twinkv/internal/arbiter/arbiterpb"
 	"github.com/puvela/twinkv/internal/controller/leader"
 	"github.com/puvela/twinkv/internal/daemon/loop"
-	"github.com/puvela/twinkv/internal/net/rpc"
 	"github.com/puvela/twinkv/internal/server"
 	"github.com/puvela/twinkv/internal/server/arbiterrpc"
 	"github.com/puvela/twinkv/internal/server/metrics"
+	"github.com/puvela/twinkv/internal/storage/datadir"
 	"github.com/puvela/twinkv/internal/storage/disk"
 )
 
 // RunArbiter runs the arbiter until ctx ends.
 func RunArbiter(ctx context.Context, p *Process) error {
+	if err := datadir.CheckAbsent(p.Self.DataDirectory, datadir.StoreDirectory); err != nil {
+		return err
+	}
 	directory, err := disk.OpenDirectory(p.Self.DataDirectory)
 	if err != nil {
 		return err
@@ -56,7 +59,7 @@ func RunArbiter(ctx context.Context, p *Process) error {
 
 // makeArbiterCaller returns the means by which the controller on machineLoop reaches the arbiter.
 func (p *Process) makeArbiterCaller(machineLoop *loop.Loop) leader.ArbiterCaller {
-	endpoints := rpc.Endpoints{TLS: p.Credentials.GetConfigSource(), AllowPlaintext: p.Cluster.Security.AllowPlaintext}
+	endpoints := p.getEndpoints()
 	return func(address string, request *arbiterpb.Request, done func(*arbiterpb.State, error)) {
 		go func() {
 			state, err := arbiterrpc.SendRequest(machineLoop.GetContext(), endpoints, address, request)

@@ -27,6 +27,9 @@ type serveFunc func(ctx context.Context, machineLoop *loop.Loop, storePath strin
 func (p *Process) runWithRebuild(ctx context.Context, errRebuild error, serve serveFunc) error {
 	dataDirectory := p.Self.DataDirectory
 	storePath := filepath.Join(dataDirectory, datadir.StoreDirectory)
+	if err := datadir.CheckAbsent(dataDirectory, datadir.ArbiterFile); err != nil {
+		return err
+	}
 	for ctx.Err() == nil {
 		err := p.serveStore(ctx, storePath, serve)
 		if errors.Is(err, context.Canceled) {
@@ -60,6 +63,9 @@ func (p *Process) serveStore(ctx context.Context, storePath string, serve serveF
 	log, err := disk.OpenDirectory(filepath.Join(storePath, datadir.LogDirectory))
 	if err != nil {
 		return err
+	}
+	if err := p.checkLogOwner(ctx, log); err != nil {
+		return errors.Join(err, log.Close())
 	}
 	machineLoop, stopLoop, err := p.startLoop(ctx)
 	if err != nil {

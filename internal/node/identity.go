@@ -33,10 +33,6 @@ func (n *Node) recoverIdentity(records map[string][]byte) (err error) {
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrRebuildRequired, err)
 	}
-	if owner := n.identity.Store.GetNode(); owner != n.options.Self.ID {
-		return fmt.Errorf("the data directory belongs to node id=%d, not to %q with id=%d",
-			owner, n.options.Self.Name, n.options.Self.ID)
-	}
 	return nil
 }
 

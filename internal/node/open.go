@@ -39,7 +39,7 @@ func Open(environment env.Environment, fs disk.FS, database engine.Engine, optio
 	contents := raftlog.NewContents()
 	contents.Supported = options.Versions
 	segmentSize := int64(options.CheckpointSize / segmentsPerCheckpoint)
-	file, err := wal.Open(fs, wal.Options{SegmentSize: segmentSize}, contents.ReplayBatch)
+	file, err := wal.Open(fs, wal.Options{SegmentSize: segmentSize}, makeOwnedReplay(contents, options.Self.ID))
 	if err != nil {
 		return nil, ClassifyStorageError(fmt.Errorf("open the write-ahead log: %w", err))
 	}

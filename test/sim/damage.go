@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -9,7 +8,6 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/node"
 )
 
 // damageDisk destroys synced data. No shard survives arbitrary loss, so it affects one controller in a
@@ -157,22 +155,6 @@ func (c *Cluster) startWithoutDisks(p *Process) (end func()) {
 		mount()
 	}
 	return makeGroupStart(group)
-}
-
-// startOnForeignDisk requires a node to refuse the disk of another, without asking for its rebuild.
-func (c *Cluster) startOnForeignDisk() (end func()) {
-	p, owner := DrawItem(c, c.GetNodes()), DrawItem(c, c.GetNodes())
-	p.Kill()
-	owner.CutPower()
-	if sequence := owner.InspectDisk().Sequence; p != owner && sequence > 0 {
-		_, err := node.Open(newRun(p), owner.Storage.Log, owner.Storage.State, node.Options{Self: p.Spec, Watermark: p.watermark})
-		owner.isImageStale = true
-		if err == nil || errors.Is(err, node.ErrRebuildRequired) || owner.InspectDisk().Sequence != sequence {
-			c.Failf("I11: %s did not leave the disk of %s alone: error=%v", p, owner, err)
-		}
-		c.recordFault("swapped disk", []*Process{p, owner})
-	}
-	return makeGroupStart([]*Process{p, owner})
 }
 
 func makeGroupStart(group []*Process) func() {

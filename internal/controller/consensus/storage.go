@@ -53,6 +53,7 @@ type replayedLog struct {
 	raftState  raft.InitialState
 	witnesses  []*controlpb.Witness
 	supported  version.Range
+	selfID     base.NodeID
 }
 
 func (r *replayedLog) addBatch(_ base.LogSequence, payload []byte) error {
@@ -63,8 +64,12 @@ func (r *replayedLog) addBatch(_ base.LogSequence, payload []byte) error {
 	if stored := version.DecodeStored(batch.FormatVersion); stored > r.supported.Max {
 		return r.supported.CheckVersion("the data directory", stored)
 	}
+	// An error ends wal.Open before it changes a file.
+	if err := getLogOwner(batch.Checkpoint).CheckNodeID(r.selfID); err != nil {
+		return err
+	}
 	if batch.Checkpoint != nil {
-		*r = replayedLog{checkpoint: batch.Checkpoint, supported: r.supported}
+		*r = replayedLog{checkpoint: batch.Checkpoint, supported: r.supported, selfID: r.selfID}
 	}
 	r.witnesses = batch.Witnesses
 	var err error
@@ -82,7 +87,7 @@ func (r *replayedLog) addBatch(_ base.LogSequence, payload []byte) error {
 
 // openStorage restores the replica, and makes the start of this process durable.
 func (r *Replica) openStorage(directory disk.FS) error {
-	replayed := replayedLog{supported: r.options.Versions}
+	replayed := replayedLog{supported: r.options.Versions, selfID: r.options.Self.ID}
 	file, err := wal.Open(directory, wal.Options{SegmentSize: segmentSize}, replayed.addBatch)
 	if err != nil {
 		return classifyOpenError(err)
@@ -118,9 +123,6 @@ func (r *Replica) restoreReplica(replayed *replayedLog) error {
 	case checkpoint == nil:
 		s.diskID = r.environment.GetRandom().Uint64() | 1
 		return nil
-	case checkpoint.Node != uint32(r.options.Self.ID):
-		return fmt.Errorf("the data directory belongs to controller id=%d, not to id=%d",
-			checkpoint.Node, r.options.Self.ID)
 	}
 	s.diskID = checkpoint.DiskId
 	for _, run := range checkpoint.History {

@@ -13,4 +13,6 @@ const (
 	StateDirectory = "state"
 	// QuarantinePrefix starts the names of earlier stores. They are never deleted automatically.
 	QuarantinePrefix = "quarantine-"
+	// ArbiterFile is all that the arbiter's data directory holds: a checksum and an arbiterpb.State.
+	ArbiterFile = "arbiter.state"
 )

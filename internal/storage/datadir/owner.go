@@ -65,3 +65,15 @@ func (o Owner) CheckStore(storePath string) error {
 func (o Owner) MarkStore(storePath string) error {
 	return os.WriteFile(filepath.Join(storePath, o.GetFileName()), nil, 0o600)
 }
+
+// CheckAbsent fails if directory has the entry name, which only a process of another role creates.
+func CheckAbsent(directory, name string) error {
+	switch _, err := os.Lstat(filepath.Join(directory, name)); {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case err != nil:
+		return err
+	default:
+		return fmt.Errorf("%s belongs to another process: it contains %s", directory, name)
+	}
+}

@@ -1,0 +1,61 @@
+package sim
+
+import (
+	"errors"
+	"maps"
+	"strings"
+
+	"github.com/puvela/twinkv/internal/controller"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/node"
+	"github.com/puvela/twinkv/internal/storage/disk"
+)
+
+// startOnForeignDisk requires a storage node to refuse the disk of another.
+func (c *Cluster) startOnForeignDisk() (end func()) {
+	p, owner := DrawItem(c, c.GetNodes()), DrawItem(c, c.GetNodes())
+	p.Kill()
+	owner.CutPower()
+	if p != owner && owner.InspectDisk().Sequence > 0 {
+		c.checkDiskRefusal(p, owner)
+	}
+	return makeGroupStart([]*Process{p, owner})
+}
+
+// checkDiskRefusal requires p to refuse the disk of owner, which is down, without changing a byte or asking for a rebuild.
+func (c *Cluster) checkDiskRefusal(p, owner *Process) {
+	c.recordFault("swapped disk", []*Process{p, owner})
+	expected := owner.readLogFiles()
+	var err error
+	if p.Spec.Role == topology.RoleStorage { // The engine is nil, so that any access to the applied state panics.
+		_, err = node.Open(newRun(p), owner.Storage.Log, nil, node.Options{Self: p.Spec, Watermark: p.watermark})
+	} else {
+		r := newRun(p)
+		file := r.loadFile()
+		_, err = controller.New(r, owner.Storage.Log, controller.Options{
+			Self: file.self, ClusterName: ClusterName, Nodes: file.nodes, SiteNames: file.siteNames, Logger: p.makeLogger(),
+			PrimarySite: file.primarySite, ShardCount: c.Options.ShardCount, ScatterWidth: 2, Settings: c.Options.Settings,
+		})
+	}
+	isRebuild := errors.Is(err, node.ErrRebuildRequired) || errors.Is(err, controller.ErrRebuildRequired)
+	if err == nil || isRebuild || !strings.Contains(err.Error(), "belongs to") {
+		c.Failf("I11: %s did not refuse the disk of %s: error=%v", p, owner, err)
+	}
+	if !maps.Equal(expected, owner.readLogFiles()) {
+		c.Failf("I11: %s changed the disk of %s", p, owner)
+	}
+}
+
+// readLogFiles returns the contents of each file of the write-ahead log, by name.
+func (p *Process) readLogFiles() map[string]string {
+	names, err := p.Storage.Log.ListFiles()
+	files := map[string]string{}
+	for _, name := range names {
+		data, readError := disk.ReadFile(p.Storage.Log, name)
+		files[name], err = string(data), errors.Join(err, readError)
+	}
+	if err != nil {
+		p.cluster.Failf("read the log of %s: %v", p, err)
+	}
+	return files
+}
