@@ -3,6 +3,7 @@ package engine
 import (
 	"hash/maphash"
 	"math/bits"
+	"runtime"
 )
 
 const minSlotCount = 64
@@ -29,6 +30,20 @@ func (t changeIndex) findSlot(hash uint32, isMatch func(position uint32) bool) *
 	for probe := hash; ; probe++ {
 		if slot := t.getFirstSlot(probe); slot.position == 0 || slot.hash == hash && isMatch(slot.position) {
 			return slot
+		}
+	}
+}
+
+// markPresentHashes sets isPresent[i] if a key has hashes[i]. It reads no key.
+func (t changeIndex) markPresentHashes(hashes []uint32, isPresent []bool) {
+	var prefetchSum uint32
+	for _, hash := range hashes {
+		prefetchSum += t.getFirstSlot(hash).hash
+	}
+	runtime.KeepAlive(prefetchSum)
+	for index, hash := range hashes {
+		if t.findSlot(hash, func(uint32) bool { return true }).position != 0 {
+			isPresent[index] = true
 		}
 	}
 }

@@ -2,9 +2,11 @@ package engine
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
+	"math"
 	"slices"
+
+	"github.com/puvela/twinkv/internal/core/invariants"
 )
 
 type changeKind uint8
@@ -16,21 +18,35 @@ const (
 	changeDeleteRange
 )
 
+// A position is one more than the index of a change. Zero means no change.
 type change struct {
-	keyStart, valueStart, end int
 	// prefix holds the first eight bytes of the key, so that most comparisons do not read the key.
-	prefix       uint64
-	kind         changeKind
-	isSuperseded bool
+	prefix                    uint64
+	keyStart, valueStart, end uint32
+	// previous and next are the positions of the adjacent changes of the same key, not counting range deletions.
+	previous, next uint32
+	kind           changeKind
+}
+
+// rangeDeletion repeats the prefixes of the bounds of a changeDeleteRange, so that a search reads few keys.
+type rangeDeletion struct {
+	startPrefix, endPrefix uint64
+	position               uint32
+}
+
+// changeLog is a sequence of changes. Its arrays are only appended to, except for change.next. So a copy of it stays
+// readable without a lock while the original grows.
+type changeLog struct {
+	data           []byte
+	changes        []change
+	rangeDeletions []rangeDeletion
 }
 
 // ChangeList is a sequence of changes that can be searched by key. Appending touches only its end.
 type ChangeList struct {
-	data    []byte
-	changes []change
-	// lastByKey and rangeIndexes cover changes[:indexedCount].
+	changeLog
+	// lastByKey, rangeDeletions and the links between changes cover changes[:indexedCount].
 	lastByKey    changeIndex
-	rangeIndexes []int
 	indexedCount int
 	// prefetchSum has no meaning. It keeps loads whose only purpose is to fill the processor's cache.
 	prefetchSum uint64
@@ -38,21 +54,70 @@ type ChangeList struct {
 
 const (
 	// prefetchCount is the number of changes whose cache misses overlap.
-	prefetchCount   = 32
-	cacheLineSize   = 64
-	maxPrefetchSize = 4 * cacheLineSize
+	prefetchCount = 32
+	cacheLineSize = 64
 )
 
 func computePrefix(key []byte) uint64 {
+	if len(key) >= 8 {
+		return binary.BigEndian.Uint64(key)
+	}
 	var prefix [8]byte
 	copy(prefix[:], key)
 	return binary.BigEndian.Uint64(prefix[:])
 }
 
+func (l *changeLog) getKey(c *change) []byte   { return l.data[c.keyStart:c.valueStart:c.valueStart] }
+func (l *changeLog) getValue(c *change) []byte { return l.data[c.valueStart:c.end:c.end] }
+
+func (l *changeLog) getRange(deletion rangeDeletion) KeyRange {
+	c := &l.changes[deletion.position-1]
+	return KeyRange{l.getKey(c), l.getValue(c)}
+}
+
+// getHead returns the first count changes.
+func (l *changeLog) getHead(count int) changeLog {
+	deletions := l.rangeDeletions
+	for len(deletions) > 0 && int(deletions[len(deletions)-1].position) > count {
+		deletions = deletions[:len(deletions)-1]
+	}
+	return changeLog{l.data, l.changes[:count], deletions}
+}
+
+// findDeletionEnd returns the end of a range that contains key and was deleted after position, or nil.
+func (l *changeLog) findDeletionEnd(key []byte, position uint32) []byte {
+	prefix := computePrefix(key)
+	for _, deletion := range slices.Backward(l.rangeDeletions) {
+		if deletion.position < position {
+			break
+		}
+		if deletion.startPrefix <= prefix && prefix <= deletion.endPrefix && l.getRange(deletion).Contains(key) {
+			return l.getRange(deletion).End
+		}
+	}
+	return nil
+}
+
+// resolveKey reports whether a change affects key, and if so whether key exists afterwards. position is that of the
+// last change of key, not counting range deletions.
+func (l *changeLog) resolveKey(key []byte, position uint32) (value []byte, exists, isChanged bool) {
+	if l.findDeletionEnd(key, position) != nil {
+		return nil, false, true
+	}
+	if position == 0 {
+		return nil, false, false
+	}
+	c := &l.changes[position-1]
+	return l.getValue(c), c.kind == changeSet, true
+}
+
 func (l *ChangeList) add(kind changeKind, key, header, body []byte) {
-	start := len(l.data)
+	start := uint32(len(l.data))
 	l.data = append(append(append(l.data, key...), header...), body...)
-	l.changes = append(l.changes, change{kind: kind, keyStart: start, valueStart: start + len(key), end: len(l.data), prefix: computePrefix(key)})
+	invariants.Assert(len(l.data) <= math.MaxUint32, "a change list exceeds 4 GiB")
+	l.changes = append(l.changes, change{
+		kind: kind, prefix: computePrefix(key), keyStart: start, valueStart: start + uint32(len(key)), end: uint32(len(l.data)),
+	})
 }
 
 // Set implements Writer.
@@ -64,70 +129,18 @@ func (l *ChangeList) Delete(key []byte) { l.add(changeDelete, key, nil, nil) }
 // DeleteRange implements Writer.
 func (l *ChangeList) DeleteRange(start, end []byte) { l.add(changeDeleteRange, start, end, nil) }
 
-func (l *ChangeList) getKey(c *change) []byte   { return l.data[c.keyStart:c.valueStart] }
-func (l *ChangeList) getValue(c *change) []byte { return l.data[c.valueStart:c.end] }
-
-func (l *ChangeList) copyChange(c *change, target Writer) {
-	switch c.kind {
-	case changeSet:
-		target.Set(l.getKey(c), l.getValue(c), nil)
-	case changeDelete:
-		target.Delete(l.getKey(c))
-	case changeDeleteRange:
-		target.DeleteRange(l.getKey(c), l.getValue(c))
+func (l *ChangeList) appendChanges(source *changeLog) {
+	for index := range source.changes {
+		c := &source.changes[index]
+		l.add(c.kind, source.getKey(c), source.getValue(c), nil)
 	}
 }
 
-func (l *ChangeList) copyTo(target Writer) {
-	for index := range l.changes {
-		l.copyChange(&l.changes[index], target)
-	}
-}
-
-type sortItem struct {
-	prefix uint64
-	index  int
-}
-
-// copySortedTo has the effect of copyTo. It omits superseded changes, and sorts those between two range
-// deletions by prefix. All changes must be indexed. It returns scratch for reuse.
-func (l *ChangeList) copySortedTo(target Writer, scratch []sortItem) []sortItem {
-	copyRun := func() {
-		slices.SortFunc(scratch, func(a, b sortItem) int {
-			if a.prefix != b.prefix {
-				return cmp.Compare(a.prefix, b.prefix)
-			}
-			return a.index - b.index
-		})
-		for group := range slices.Chunk(scratch, prefetchCount) {
-			for _, item := range group {
-				c := &l.changes[item.index]
-				for offset := c.keyStart; offset < min(c.end, c.keyStart+maxPrefetchSize); offset += cacheLineSize {
-					l.prefetchSum += uint64(l.data[offset])
-				}
-			}
-			for _, item := range group {
-				l.copyChange(&l.changes[item.index], target)
-			}
-		}
-		scratch = scratch[:0]
-	}
-	for index := range l.changes {
-		if c := &l.changes[index]; c.kind == changeDeleteRange {
-			copyRun()
-			l.copyChange(c, target)
-		} else if !c.isSuperseded {
-			scratch = append(scratch, sortItem{c.prefix, index})
-		}
-	}
-	copyRun()
-	return scratch
-}
-
-// UpdateIndex makes all changes visible to Find.
-func (l *ChangeList) UpdateIndex() {
+// updateIndex makes all changes visible to findInHead.
+func (l *ChangeList) updateIndex() {
 	l.lastByKey.reserve(len(l.changes))
-	for group := range slices.Chunk(l.changes[l.indexedCount:], prefetchCount) {
+	for l.indexedCount < len(l.changes) {
+		group := l.changes[l.indexedCount:min(l.indexedCount+prefetchCount, len(l.changes))]
 		var hashes [prefetchCount]uint32
 		for i := range group {
 			hashes[i] = hashKey(l.getKey(&group[i]))
@@ -136,55 +149,52 @@ func (l *ChangeList) UpdateIndex() {
 			l.prefetchSum += uint64(l.lastByKey.getFirstSlot(hash).hash)
 		}
 		for i := range group {
-			if c := &group[i]; c.kind == changeDeleteRange {
-				l.rangeIndexes = append(l.rangeIndexes, l.indexedCount)
-			} else {
-				slot := l.findSlot(l.getKey(c), hashes[i])
-				if slot.position != 0 {
-					l.changes[slot.position-1].isSuperseded = true
-				}
-				*slot = indexSlot{hash: hashes[i], position: uint32(l.indexedCount + 1)}
-			}
-			l.indexedCount++
+			l.indexNextChange(hashes[i])
 		}
 	}
+}
+
+func (l *ChangeList) indexNextChange(hash uint32) {
+	c := &l.changes[l.indexedCount]
+	l.indexedCount++
+	position := uint32(l.indexedCount)
+	if c.kind == changeDeleteRange {
+		l.rangeDeletions = append(l.rangeDeletions, rangeDeletion{c.prefix, computePrefix(l.getValue(c)), position})
+		return
+	}
+	slot := l.findSlot(l.getKey(c), hash)
+	if slot.position != 0 {
+		c.previous, l.changes[slot.position-1].next = slot.position, position
+	}
+	*slot = indexSlot{hash: hash, position: position}
 }
 
 func (l *ChangeList) findSlot(key []byte, hash uint32) *indexSlot {
-	return l.lastByKey.findSlot(hash, func(position uint32) bool {
-		c := &l.changes[position-1]
-		return c.valueStart-c.keyStart == len(key) && c.prefix == computePrefix(key) && (len(key) <= 8 || bytes.Equal(l.getKey(c), key))
-	})
+	return l.lastByKey.findSlot(hash, func(position uint32) bool { return bytes.Equal(l.getKey(&l.changes[position-1]), key) })
 }
 
-// Find reports whether an indexed change affects key, and if so whether key exists afterwards.
-func (l *ChangeList) Find(key []byte) (value []byte, exists, isChanged bool) {
-	if l.indexedCount == 0 {
+// findInHead is resolveKey for the first count changes, which must be indexed.
+func (l *ChangeList) findInHead(key []byte, count int) (value []byte, exists, isChanged bool) {
+	if count == 0 {
 		return nil, false, false
 	}
-	index := int(l.findSlot(key, hashKey(key)).position) - 1
-	for _, rangeIndex := range slices.Backward(l.rangeIndexes) {
-		if c := &l.changes[rangeIndex]; rangeIndex < index {
-			break
-		} else if bytes.Compare(l.getKey(c), key) <= 0 && bytes.Compare(key, l.getValue(c)) < 0 {
-			return nil, false, true
-		}
+	position := l.findSlot(key, hashKey(key)).position
+	for int(position) > count {
+		position = l.changes[position-1].previous
 	}
-	if index < 0 {
-		return nil, false, false
-	}
-	return l.getValue(&l.changes[index]), l.changes[index].kind == changeSet, true
+	head := l.getHead(count)
+	return head.resolveKey(key, position)
 }
 
-// FindChange is Find for all changes. It returns no value for a deleted key.
+// FindChange reports whether a change affects key, and returns the value that it leaves, if any.
 func (l *ChangeList) FindChange(key []byte) (value []byte, isChanged bool) {
-	l.UpdateIndex()
-	value, _, isChanged = l.Find(key)
+	l.updateIndex()
+	value, _, isChanged = l.findInHead(key, len(l.changes))
 	return value, isChanged
 }
 
 // Reset removes all changes and keeps the memory.
 func (l *ChangeList) Reset() {
 	l.lastByKey.reset(l.indexedCount)
-	l.data, l.changes, l.rangeIndexes, l.indexedCount = l.data[:0], l.changes[:0], l.rangeIndexes[:0], 0
+	l.changeLog, l.indexedCount = changeLog{l.data[:0], l.changes[:0], l.rangeDeletions[:0]}, 0
 }

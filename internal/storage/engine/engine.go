@@ -42,6 +42,8 @@ type WriteBatch interface {
 	Writer
 	// FindChange reports whether an uncommitted change affects key, and returns the value that it leaves, if any.
 	FindChange(key []byte) (value []byte, isChanged bool)
+	// DeferRecord makes a change of record part of the batch. No batch may change its key in another way.
+	DeferRecord(record DeferredRecord)
 	// Commit makes the changes visible atomically, but not durable, and empties the WriteBatch.
 	Commit() error
 }
@@ -49,6 +51,9 @@ type WriteBatch interface {
 // Engine is an ordered key-value store. After a crash it holds a prefix of the committed batches.
 type Engine interface {
 	Reader
+	// MarkPossibleKeys sets isPossible[i] unless keys[i] is certainly absent. It does no I/O, and its cache misses
+	// overlap, so it is much cheaper than a Get of each key.
+	MarkPossibleKeys(keys [][]byte, isPossible []bool)
 	NewWriteBatch() WriteBatch
 	OpenView() View
 	// EstimateSize returns the approximate stored size of a key range. It never returns ErrCorrupt.

@@ -13,7 +13,8 @@ import (
 )
 
 func newTestLoader(e *pebbleEngine, maxSize int64) *filterLoader {
-	return &filterLoader{engine: e, maxSize: maxSize, releaseCache: func() {}}
+	e.loader.maxSize = maxSize
+	return e.loader
 }
 
 func TestKeyFilterRejectsAbsentKeys(t *testing.T) {
@@ -30,7 +31,7 @@ func TestKeyFilterRejectsAbsentKeys(t *testing.T) {
 	require.Less(t, matchCount, testKeyCount/50)
 }
 
-// Refreshes and lookups run concurrently with every operation that moves keys: commits, moves, flushes, ingestions,
+// Refreshes and lookups run concurrently with every operation that moves keys: commits, flushes, ingestions,
 // replacements and compactions.
 func TestKeyFilterNeverHidesKey(t *testing.T) {
 	for _, maxSize := range []int64{300, 1 << 20} {
@@ -60,7 +61,7 @@ func TestKeyFilterNeverHidesKey(t *testing.T) {
 		}
 		tasks.Wait()
 		require.NoError(t, errors.Join(e.Flush(), loader.refreshFilters(t.Context())))
-		require.Len(t, e.filter.sources, 1)
+		require.Empty(t, e.filter.sources)
 		checkStoredKeys()
 		require.NoError(t, e.Close())
 	}
@@ -74,12 +75,10 @@ func storeKeyRandomly(t *testing.T, e *pebbleEngine, random *rand.Rand, key []by
 		return e.IngestItems(slices.Values([]Item{{Key: key}}))
 	case 1:
 		return e.ReplaceRange(KeyRange{key, MakeSuccessor(key)}, []Item{{Key: key}})
-	case 2:
+	case 2, 4, 5:
 		return errors.Join(writes.Commit(), e.Flush())
 	case 3:
 		return errors.Join(writes.Commit(), e.db.Compact(t.Context(), allKeys.Start, allKeys.End, false))
-	case 4, 5, 6, 7, 8, 9:
-		return errors.Join(writes.Commit(), e.buffer.moveChanges())
 	default:
 		return writes.Commit()
 	}

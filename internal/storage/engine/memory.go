@@ -36,12 +36,16 @@ func applyMutations(tree *memoryTree, mutations []mutation) {
 }
 
 type memoryBatch struct {
-	ChangeList
+	recordBatch
 	commit func([]mutation) error
 }
 
 func (b *memoryBatch) Commit() error {
-	defer b.Reset()
+	defer b.resetBatch()
+	for _, record := range b.records {
+		record.PublishChange()
+		b.addRecord(record)
+	}
 	mutations := make([]mutation, len(b.changes))
 	for index := range mutations {
 		c, converted := &b.changes[index], &mutations[index]
@@ -127,6 +131,15 @@ func (e *MemoryEngine) Get(key, buffer []byte, maxSize int) ([]byte, bool, error
 		return buffer, false, errInjectedDamage
 	}
 	return append(buffer, item.value[:min(len(item.value), maxSize)]...), found, e.fault
+}
+
+// MarkPossibleKeys implements Engine.
+func (e *MemoryEngine) MarkPossibleKeys(keys [][]byte, isPossible []bool) {
+	for index, key := range keys {
+		if _, found, err := e.Get(key, nil, 0); found || err != nil {
+			isPossible[index] = true
+		}
+	}
 }
 
 // Scan implements Reader.

@@ -44,6 +44,11 @@ func (e *overlayEngine) Get(key, buffer []byte, maxSize int) ([]byte, bool, erro
 	return e.Engine.Get(key, buffer, maxSize)
 }
 
+func (e *overlayEngine) MarkPossibleKeys(keys [][]byte, isPossible []bool) {
+	e.upper.MarkPossibleKeys(keys, isPossible)
+	e.Engine.MarkPossibleKeys(keys, isPossible)
+}
+
 func (e *overlayEngine) Scan(start, end []byte, visit func(key, value []byte) bool) error {
 	e.mutex.RLock()
 	defer e.mutex.RUnlock()

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -23,10 +22,11 @@ import (
 // pebbleEngine fails permanently at its first I/O error, because Pebble would retry a failed flush forever.
 // It survives damaged files, and compactions that lack space.
 type pebbleEngine struct {
-	pebbleReader
 	db        *pebble.DB
-	buffer    writeBuffer
+	buffer    *writeBuffer
+	flush     flushState
 	filter    *keyFilter
+	loader    *filterLoader
 	pacer     *writePacer
 	lock      *disk.Directory
 	logger    *slog.Logger
@@ -75,7 +75,7 @@ func OpenPebble(path string, options PebbleOptions) (Engine, error) {
 	e := &pebbleEngine{
 		lock: lock, logger: options.Logger, onFailure: options.OnFailure, failed: make(chan struct{}),
 		path: path, files: cmp.Or(options.FileSystem, vfs.Default), cache: pebble.NewCache(options.getPebbleCacheSize()),
-		filter: newKeyFilter(), pacer: newWritePacer(), stopMaintenance: cancel,
+		buffer: newWriteBuffer(int(options.SegmentSize)), filter: newKeyFilter(), pacer: newWritePacer(), stopMaintenance: cancel,
 		damage: damageTracker{logger: options.Logger, files: map[string]*damagedFile{}},
 	}
 	defer e.cache.Unref() // The database holds its own reference.
@@ -95,12 +95,10 @@ func OpenPebble(path string, options PebbleOptions) (Engine, error) {
 		}
 		return nil, errors.Join(fmt.Errorf("open %s: %w", path, err), release())
 	}
-	e.pebbleReader = pebbleReader{engine: e, source: e.db}
-	e.buffer.moveSize = int(options.MemTableSize / movesPerMemTable)
-	e.buffer.target = &pebbleBatch{engine: e, batch: e.db.NewBatch(pebble.WithMaxRetainedSizeBytes(2 * maxBufferGrowth * e.buffer.moveSize))}
+	e.loader = &filterLoader{engine: e, maxSize: options.getMaxFilterSize(), releaseCache: func() {}}
 	if !options.ReadOnly {
-		loader := &filterLoader{engine: e, maxSize: options.getMaxFilterSize(), releaseCache: func() {}}
-		e.repeatTask(ctx, filterRefreshInterval, loader.refreshFilters)
+		e.cache.Reserve(e.buffer.stallSize) // Pebble adds the batch that it is flushing.
+		e.repeatTask(ctx, filterRefreshInterval, e.loader.refreshFilters)
 		e.repeatTask(ctx, backlogInterval, e.measureBacklog)
 		e.repeatTask(ctx, scrubInterval, e.scrubFiles)
 		e.repeatTask(ctx, locateInterval, e.locateDamage)
@@ -173,31 +171,6 @@ func (e *pebbleEngine) Fatalf(format string, arguments ...any) {
 
 func (e *pebbleEngine) NewWriteBatch() WriteBatch { return &bufferedBatch{engine: e} }
 
-func (e *pebbleEngine) Get(key, buffer []byte, maxSize int) ([]byte, bool, error) {
-	if value, found, isChanged := e.buffer.get(key, buffer, maxSize); isChanged {
-		return value, found, e.getFailure()
-	}
-	// A key stays in the buffer until the filter has it, so the buffer must be searched first.
-	if !e.filter.mayContain(key) {
-		return buffer, false, e.getFailure()
-	}
-	return e.pebbleReader.Get(key, buffer, maxSize)
-}
-
-func (e *pebbleEngine) Scan(start, end []byte, visit func(key, value []byte) bool) error {
-	if err := e.buffer.moveChanges(); err != nil {
-		return err
-	}
-	return e.pebbleReader.Scan(start, end, visit)
-}
-
-func (e *pebbleEngine) OpenView() View {
-	_ = e.buffer.moveChanges() // After a failure, every read of the view fails.
-	view := &pebbleView{pebbleReader: pebbleReader{engine: e, source: e.db.NewSnapshot()}}
-	e.views.Store(view, nil)
-	return view
-}
-
 func (e *pebbleEngine) EstimateSize(start, end []byte) (int64, error) {
 	size, err := e.db.EstimateDiskUsage(start, end)
 	if isCorruption(err) {
@@ -206,114 +179,15 @@ func (e *pebbleEngine) EstimateSize(start, end []byte) (int64, error) {
 	return int64(size), e.recordFailure(err)
 }
 
-func (e *pebbleEngine) Flush() error {
-	if err := e.getFailure(); err != nil {
-		return err
-	}
-	return e.recordFailure(e.waitForCall(0, func() error {
-		if err := e.buffer.moveChanges(); err != nil {
-			return err
-		}
-		source := e.filter.sealSource()
-		if err := e.db.Flush(); err != nil {
-			return err
-		}
-		e.filter.finishSource(source)
-		return nil
-	}))
-}
-
 func (e *pebbleEngine) Close() error {
 	err := e.waitForCall(failedCallTimeout, func() (err error) {
 		e.stopMaintenance()
 		e.maintenance.Wait()
-		e.buffer.moves.Wait()
+		e.flush.background.Wait()
 		for view := range e.views.Range {
 			err = errors.Join(err, view.(View).Close())
 		}
 		return errors.Join(err, e.db.Close())
 	})
 	return errors.Join(err, e.lock.Close())
-}
-
-type pebbleReader struct {
-	engine *pebbleEngine
-	source pebble.Reader
-}
-
-func (r *pebbleReader) Get(key, buffer []byte, maxSize int) (_ []byte, _ bool, err error) {
-	value, closer, err := r.source.Get(key)
-	if err == pebble.ErrNotFound { //nolint:errorlint // Pebble returns it unwrapped, and this path is hot.
-		return buffer, false, r.engine.getFailure()
-	}
-	if err != nil {
-		return buffer, false, r.engine.classifyError(err)
-	}
-	buffer = append(buffer, value[:min(len(value), maxSize)]...)
-	return buffer, true, r.engine.classifyError(closer.Close()) // Only Close reports an unreadable blob file.
-}
-
-func (r *pebbleReader) Scan(start, end []byte, visit func(key, value []byte) bool) (err error) {
-	if bytes.Compare(start, end) >= 0 {
-		return nil
-	}
-	iterator, err := r.source.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
-	if err != nil {
-		return r.engine.recordFailure(err)
-	}
-	values := makeScanValueReader(r.engine.options.MaxOpenFiles)
-	for valid := iterator.First(); valid; valid = iterator.Next() {
-		var value []byte
-		if value, err = values.readValue(iterator); err != nil || !visit(iterator.Key(), value) {
-			break
-		}
-	}
-	return r.engine.classifyError(cmp.Or(err, values.releaseFetchers(), iterator.Close()))
-}
-
-// pebbleBatch ignores the errors of pebble.Batch, which only an indexed batch returns.
-type pebbleBatch struct {
-	engine *pebbleEngine
-	batch  *pebble.Batch
-	// samplers is indexed by changeKind, and belongs to one round of the garbageEstimate.
-	samplers [changeDeleteRange + 1]changeSampler
-	round    uint64
-	// filterHashes are those of the keys that batch sets.
-	filterHashes []uint64
-}
-
-func (b *pebbleBatch) Set(key, header, body []byte) {
-	b.sampleChange(changeSet, key, nil)
-	b.filterHashes = append(b.filterHashes, computeFilterHash(key))
-	operation := b.batch.SetDeferred(len(key), len(header)+len(body))
-	copy(operation.Key, key)
-	copy(operation.Value[copy(operation.Value, header):], body)
-	_ = operation.Finish()
-}
-
-func (b *pebbleBatch) Delete(key []byte) {
-	b.sampleChange(changeDelete, key, nil)
-	_ = b.batch.Delete(key, nil)
-}
-
-func (b *pebbleBatch) DeleteRange(start, end []byte) {
-	b.sampleChange(changeDeleteRange, start, end)
-	_ = b.batch.DeleteRange(start, end, nil)
-}
-
-func (b *pebbleBatch) Commit() error {
-	defer b.batch.Reset()
-	if round := b.engine.reclaim.garbage.round.Load(); round != b.round {
-		b.round = round
-		clear(b.samplers[:])
-	}
-	if err := b.engine.getFailure(); err != nil || b.batch.Empty() {
-		return err
-	}
-	b.engine.pacer.recordChanges(b.batch.Len())
-	b.engine.reclaim.changedSize.Add(int64(b.batch.Len()))
-	err := b.batch.Commit(pebble.NoSync)
-	b.engine.filter.addHashes(b.filterHashes)
-	b.filterHashes = b.filterHashes[:0]
-	return b.engine.recordFailure(err)
 }

@@ -33,6 +33,9 @@ func (e *pebbleEngine) checkRewriteInput() error {
 // locateBlobDamage visits every key, because a blob file does not name the keys of its values. It reads only the
 // values that may be in the damaged files.
 func (e *pebbleEngine) locateBlobDamage(ctx context.Context, damagedNames []string) (keyCount int, err error) {
+	if err := e.flushSegment(false); err != nil { // A buffered change may have replaced a damaged value.
+		return 0, err
+	}
 	names, err := e.files.List(e.path)
 	if err != nil {
 		return 0, err
@@ -71,9 +74,9 @@ func (e *pebbleEngine) evacuateBlobFiles(ctx context.Context, names []string) er
 	e.damage.mutex.Unlock()
 	err := e.visitBlobKeys(ctx, func(id uint64) bool { return isDamaged[id] }, func(iterator *pebble.Iterator) error {
 		// No batch reaches Pebble between the read and the write, so the write changes no value.
-		e.buffer.moveMutex.Lock()
-		defer e.buffer.moveMutex.Unlock()
-		value, found, err := e.pebbleReader.Get(iterator.Key(), nil, WholeValue)
+		e.flush.mutex.Lock()
+		defer e.flush.mutex.Unlock()
+		value, found, err := e.getCurrentState().getFlushedValue(iterator.Key(), nil, WholeValue)
 		if err != nil || !found {
 			return err
 		}
@@ -121,7 +124,7 @@ func visitNextBlobKeys(iterator *pebble.Iterator, start []byte, isSelected func(
 }
 
 func (e *pebbleEngine) FindUnreadableValues(searched KeyRange) (keys [][]byte, err error) {
-	if err := e.buffer.moveChanges(); err != nil {
+	if err := e.flushRange(searched); err != nil {
 		return nil, err
 	}
 	for bytes.Compare(searched.Start, searched.End) < 0 {

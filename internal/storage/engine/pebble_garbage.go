@@ -4,7 +4,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -22,9 +21,6 @@ const (
 
 // garbageEstimate holds the bytes that overwrites and deletions have made unreachable, by bucket.
 type garbageEstimate struct {
-	// round restarts the sampling when it changes.
-	round atomic.Uint64
-
 	mutex sync.Mutex
 	sizes map[string]int64
 }
@@ -66,12 +62,41 @@ func (s *changeSampler) takeWeight() int {
 	return s.stratumSize
 }
 
-// sampleChange must be called before the change is committed. end is nil for a single key.
-func (b *pebbleBatch) sampleChange(kind changeKind, start, end []byte) {
-	if weight := b.samplers[kind].takeWeight(); weight > 0 {
-		size := b.engine.measureKeys(start, end)
-		b.engine.reclaim.garbage.addSize(string(start[:min(len(start), bucketSize)]), int64(weight)*size)
+// garbageSampler is the state of sampleChanges.
+type garbageSampler struct {
+	// byKind is indexed by changeKind, and belongs to one round of reclaimSpace.
+	byKind [changeDeleteRange + 1]changeSampler
+	// sampledEnd is the sequence up to which the changes have been offered to byKind.
+	sampledEnd sequence
+}
+
+// sampleChanges adds the garbage that the new changes of log produce in the tables. log starts at the sequence start,
+// and Pebble must hold all earlier changes and none of these. It requires flush.mutex.
+func (e *pebbleEngine) sampleChanges(log *changeLog, start sequence) {
+	sampler := &e.flush.sampler
+	for index := int(sampler.sampledEnd - start); index < len(log.changes); index++ {
+		c := &log.changes[index]
+		if c.previous != 0 {
+			continue // The replaced value never reaches a table.
+		}
+		if weight := sampler.byKind[c.kind].takeWeight(); weight > 0 {
+			key, end := log.getKey(c), []byte(nil)
+			if c.kind == changeDeleteRange {
+				end = log.getValue(c)
+			}
+			e.reclaim.garbage.addSize(string(key[:min(len(key), bucketSize)]), int64(weight)*e.measureKeys(key, end))
+		}
 	}
+	sampler.sampledEnd = start + sequence(len(log.changes))
+}
+
+// finishSamplingRound brings the garbage estimate up to date without a flush.
+func (e *pebbleEngine) finishSamplingRound() {
+	e.flush.mutex.Lock()
+	defer e.flush.mutex.Unlock()
+	log, start := e.buffer.getActiveChanges()
+	e.sampleChanges(&log, start)
+	clear(e.flush.sampler.byKind[:])
 }
 
 // measureKeys reads no blob file. After an error its result is too low, which only delays a compaction.

@@ -15,13 +15,17 @@ import (
 
 // Ingester is implemented by the Engine of OpenPebble.
 type Ingester interface {
-	// IngestItems durably stores items, which are sorted by key, as one table that bypasses the memtables.
-	// Calls may be concurrent. No uncommitted or unflushed batch may change the same keys.
+	// IngestItems durably stores items, which are sorted by key, as one table that bypasses the write buffer.
+	// Calls may be concurrent. No batch may change a key between the first and the last during the call.
+	// An open View may see the items.
 	IngestItems(items iter.Seq[Item]) error
 }
 
 func (e *pebbleEngine) IngestItems(items iter.Seq[Item]) error {
 	path, bounds, err := e.writeTable(items)
+	if err == nil {
+		err = e.flushRange(bounds)
+	}
 	if err == nil {
 		defer e.filter.finishSource(e.filter.addRangeSource(bounds))
 		err = e.db.Ingest(context.Background(), []string{path})

@@ -15,12 +15,12 @@ import (
 
 const (
 	defaultCacheSize = 256 << 20
-	minMemTableSize  = 1 << 20
-	maxMemTableSize  = 64 << 20
-	// movesPerMemTable sets writeBuffer.moveSize.
-	movesPerMemTable = 8
-	// memTableCount is the number of full memtables at which writes stall.
-	memTableCount = 4
+	minSegmentSize   = 1 << 20
+	maxSegmentSize   = 64 << 20
+	// memTableSize is so small that Pebble flushes almost every batch without a memtable.
+	memTableSize = 256 << 10
+	// maxQueuedSize exceeds every segment, so only the writeBuffer limits the unflushed changes.
+	maxQueuedSize = 1 << 30
 	// minSeparatedSize is the smallest value that is stored in a blob file, which compactions do not rewrite.
 	minSeparatedSize = 256
 	// compactedSublevelCount is the number of flushes that one compaction of level 0 merges.
@@ -35,10 +35,11 @@ const (
 
 // PebbleOptions configures OpenPebble. The zero value is valid.
 type PebbleOptions struct {
-	// CacheSize is the memory for the block cache and the memtables together. The default is 256 MiB.
+	// CacheSize is the memory for the block cache and the write buffer together. The default is 256 MiB.
 	CacheSize int64
-	// MemTableSize defaults to a quarter of CacheSize, at least 1 MiB and at most 64 MiB.
-	MemTableSize int64
+	// SegmentSize is the size of the buffered changes that starts a flush. It defaults to a quarter of CacheSize, at least
+	// 1 MiB and at most 64 MiB.
+	SegmentSize int64
 	// ReadOnly opens an existing database without changing it. See NewOverlayEngine.
 	ReadOnly bool
 	// OnFailure is called once, on its own goroutine, at the first I/O error, including those of background
@@ -53,11 +54,11 @@ type PebbleOptions struct {
 }
 
 func (o *PebbleOptions) applyDefaults() error {
-	if o.CacheSize < 0 || o.MemTableSize < 0 {
-		return fmt.Errorf("CacheSize=%d, MemTableSize=%d: must not be negative", o.CacheSize, o.MemTableSize)
+	if o.CacheSize < 0 || o.SegmentSize < 0 {
+		return fmt.Errorf("CacheSize=%d, SegmentSize=%d: must not be negative", o.CacheSize, o.SegmentSize)
 	}
 	o.CacheSize = cmp.Or(o.CacheSize, defaultCacheSize)
-	o.MemTableSize = cmp.Or(o.MemTableSize, min(max(o.CacheSize/4, minMemTableSize), maxMemTableSize))
+	o.SegmentSize = cmp.Or(o.SegmentSize, min(max(o.CacheSize/4, minSegmentSize), maxSegmentSize))
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	if o.IsSpaceLow == nil {
 		o.IsSpaceLow = func() bool { return false }
@@ -72,9 +73,9 @@ func (o *PebbleOptions) applyDefaults() error {
 // the rounding of its allocation.
 func (o *PebbleOptions) getPebbleCacheSize() int64 { return o.CacheSize - o.CacheSize/8 }
 
-// getMaxFilterSize returns the part of CacheSize that resident filters may take: two thirds of what two memtables leave.
+// getMaxFilterSize returns the part of CacheSize that resident filters may take: two thirds of what two segments leave.
 // That is enough for 450 million keys in 1 GiB.
-func (o *PebbleOptions) getMaxFilterSize() int64 { return (o.CacheSize - 2*o.MemTableSize) / 3 * 2 }
+func (o *PebbleOptions) getMaxFilterSize() int64 { return (o.CacheSize - 2*o.SegmentSize) / 3 * 2 }
 
 func (o *PebbleOptions) makePebbleOptions(e *pebbleEngine) *pebble.Options {
 	options := &pebble.Options{
@@ -86,12 +87,12 @@ func (o *PebbleOptions) makePebbleOptions(e *pebbleEngine) *pebble.Options {
 		Cache:                       e.cache,
 		Logger:                      e,
 		EventListener:               e.makeEventListener(),
-		MemTableSize:                uint64(o.MemTableSize),
-		MemTableStopWritesThreshold: memTableCount,
+		MemTableSize:                memTableSize,
+		MemTableStopWritesThreshold: maxQueuedSize / memTableSize,
 		L0CompactionThreshold:       compactedSublevelCount,
 		// The size of a level includes its separated values. A base level that is smaller than one compaction of
 		// level 0 would be compacted again at once, and would add a level to every lookup.
-		LBaseMaxBytes:              2 * compactedSublevelCount * o.MemTableSize,
+		LBaseMaxBytes:              2 * compactedSublevelCount * o.SegmentSize,
 		TargetFileSizes:            [...]int64{16 << 20, 16 << 20, 32 << 20, 64 << 20, 64 << 20, 128 << 20, 128 << 20},
 		L0StopWritesThreshold:      200,
 		MaxOpenFiles:               fdlimit.GetQuotas().StorageFileCount,

@@ -79,10 +79,7 @@ type region struct {
 
 // reclaimSpace compacts the regions that hold enough garbage. It does no I/O if nothing has changed.
 func (e *pebbleEngine) reclaimSpace(ctx context.Context) error {
-	e.reclaim.garbage.round.Add(1)
-	if err := e.buffer.moveChanges(); err != nil {
-		return err
-	}
+	e.finishSamplingRound()
 	changedSize := e.reclaim.changedSize.Swap(0)
 	e.reclaim.isBusy.Store(changedSize > busySize)
 	if changedSize > 0 {
@@ -131,6 +128,9 @@ func (e *pebbleEngine) reclaimRegion(ctx context.Context, candidate region) erro
 	}
 	size, err := e.EstimateSize(candidate.Start, candidate.End)
 	if err != nil || float64(candidate.garbageSize) < policy.minRatio*float64(size) {
+		return err
+	}
+	if err := e.flushSegment(false); err != nil {
 		return err
 	}
 	// An open view may keep the garbage. Halving the estimate then gives a bounded number of further attempts.

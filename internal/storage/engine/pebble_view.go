@@ -9,12 +9,41 @@ import (
 
 var errReplacedRange = fmt.Errorf("%w: an unreadable key range was replaced after the view was opened", ErrCorrupt)
 
-// pebbleView is a Pebble snapshot. ReplaceRange removes keys even from an open snapshot, so each read checks
-// afterwards whether its result may be incomplete.
+// pebbleView reads the live tables and the buffer up to openedAt. Before Pebble receives a later change, the view
+// takes a Pebble snapshot, so it never keeps a segment in memory.
+//
+// ReplaceRange removes keys even from an open snapshot, so each read checks afterwards whether its result may be
+// incomplete.
 type pebbleView struct {
-	pebbleReader
-	mutex          sync.Mutex
+	engine   *pebbleEngine
+	openedAt sequence
+
+	// mutex guards the fields below. A read holds it until it has fixed its state of the tables.
+	mutex          sync.RWMutex
+	state          storedState
+	isClosed       bool
 	replacedRanges []KeyRange
+}
+
+func (e *pebbleEngine) OpenView() View {
+	view := &pebbleView{engine: e}
+	e.buffer.markSequence(func(current sequence) {
+		view.openedAt, view.state = current, storedState{e, e.db, current}
+		e.views.Store(view, nil)
+	})
+	return view
+}
+
+// takeSnapshotAt is called when Pebble holds exactly the changes up to at, and is about to receive more.
+func (v *pebbleView) takeSnapshotAt(at sequence) {
+	if at != v.openedAt {
+		return
+	}
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if !v.isClosed {
+		v.state = storedState{engine: v.engine, tables: v.engine.db.NewSnapshot()}
+	}
 }
 
 func (v *pebbleView) addReplacedRange(replaced KeyRange) {
@@ -24,8 +53,8 @@ func (v *pebbleView) addReplacedRange(replaced KeyRange) {
 }
 
 func (v *pebbleView) checkRange(read KeyRange) error {
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
+	v.mutex.RLock()
+	defer v.mutex.RUnlock()
 	if slices.ContainsFunc(v.replacedRanges, read.Overlaps) {
 		return errReplacedRange
 	}
@@ -33,18 +62,27 @@ func (v *pebbleView) checkRange(read KeyRange) error {
 }
 
 func (v *pebbleView) Get(key, buffer []byte, maxSize int) ([]byte, bool, error) {
-	value, found, err := v.pebbleReader.Get(key, buffer, maxSize)
+	v.mutex.RLock()
+	value, found, err := v.state.getValue(key, buffer, maxSize)
+	v.mutex.RUnlock()
 	return value, found, cmp.Or(err, v.checkRange(KeyRange{key, MakeSuccessor(key)}))
 }
 
 func (v *pebbleView) Scan(start, end []byte, visit func(key, value []byte) bool) error {
-	err := v.pebbleReader.Scan(start, end, visit)
-	return cmp.Or(err, v.checkRange(KeyRange{start, end}))
+	v.mutex.RLock()
+	runScan := v.state.prepareScan(KeyRange{start, end})
+	v.mutex.RUnlock()
+	return cmp.Or(runScan(visit), v.checkRange(KeyRange{start, end}))
 }
 
 func (v *pebbleView) Close() error {
-	if _, open := v.engine.views.LoadAndDelete(v); !open {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	hasSnapshot := !v.isClosed && v.state.tables != v.engine.db
+	v.isClosed = true
+	v.engine.views.Delete(v)
+	if !hasSnapshot {
 		return nil
 	}
-	return v.source.Close()
+	return v.state.tables.Close()
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sort"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -46,32 +47,65 @@ type filterBlock struct {
 	builtin []byte
 }
 
-// usualRunCount is the number of runs up to which a lookup does not allocate.
-const usualRunCount = 24
+// maxProbeCount is the number of filter lines whose cache misses overlap.
+const maxProbeCount = 48
 
-func (t *tableFilters) mayContain(key []byte) bool {
-	prefix, hash := computePrefix(key), computeLineHash(key)
-	candidates := make([]*tableFilter, 0, usualRunCount)
-	for _, run := range t.runs {
-		next := sort.Search(len(run), func(index int) bool {
-			if table := &run[index]; table.startPrefix != prefix {
-				return table.startPrefix > prefix
+// filterProbe is the test of one key against one table. hash is computeLineHash of the key.
+type filterProbe struct {
+	table    *tableFilter
+	hash     uint64
+	keyIndex int
+}
+
+// markPossibleKeys sets isPossible[i] if a table may hold keys[i].
+func (t *tableFilters) markPossibleKeys(keys [][]byte, isPossible []bool) {
+	probes := make([]filterProbe, 0, maxProbeCount)
+	for index, key := range keys {
+		if isPossible[index] {
+			continue
+		}
+		if len(probes)+len(t.runs) > maxProbeCount {
+			runProbes(probes, keys, isPossible)
+			probes = probes[:0]
+		}
+		prefix, hash := computePrefix(key), computeLineHash(key)
+		for _, run := range t.runs {
+			if table := findTable(run, key, prefix); table != nil {
+				probes = append(probes, filterProbe{table, hash, index})
 			}
-			return bytes.Compare(run[index].bounds.Start, key) > 0
-		})
-		if next > 0 {
-			candidates = append(candidates, &run[next-1])
 		}
 	}
+	runProbes(probes, keys, isPossible)
+}
+
+// findTable returns the last table of run that starts at or below key, or nil. prefix is computePrefix(key).
+func findTable(run []tableFilter, key []byte, prefix uint64) *tableFilter {
+	next := sort.Search(len(run), func(index int) bool {
+		if table := &run[index]; table.startPrefix != prefix {
+			return table.startPrefix > prefix
+		}
+		return bytes.Compare(run[index].bounds.Start, key) > 0
+	})
+	if next == 0 {
+		return nil
+	}
+	return &run[next-1]
+}
+
+func runProbes(probes []filterProbe, keys [][]byte, isPossible []bool) {
 	// This loop only loads the lines, so that their cache misses overlap.
 	var prefetchSum byte
-	for _, table := range candidates {
-		if table.lines != nil {
-			prefetchSum += table.lines.getLine(hash)[0]
+	for _, probe := range probes {
+		if lines := probe.table.lines; lines != nil {
+			prefetchSum += lines.getLine(probe.hash)[0]
 		}
 	}
 	runtime.KeepAlive(prefetchSum)
-	return slices.ContainsFunc(candidates, func(table *tableFilter) bool { return table.mayContain(key, hash) })
+	for _, probe := range probes {
+		if probe.table.mayContain(keys[probe.keyIndex], probe.hash) {
+			isPossible[probe.keyIndex] = true
+		}
+	}
 }
 
 // mayContain requires that key is not below t.bounds.Start, and that hash is computeLineHash(key).
@@ -102,11 +136,32 @@ func partitionIntoRuns(tables []tableFilter) (runs [][]tableFilter) {
 type filterLoader struct {
 	engine *pebbleEngine
 	// No further filter is read once the resident ones have maxSize bytes.
-	maxSize      int64
+	maxSize int64
+
+	mutex        sync.Mutex // Serializes the listings, and guards releaseCache.
 	releaseCache func()
 }
 
 func (l *filterLoader) refreshFilters(ctx context.Context) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.replaceFilters(ctx)
+}
+
+// coverNewTables follows a flush. Afterwards the keyFilter matches the keys of all tables.
+func (l *filterLoader) coverNewTables(ctx context.Context) error {
+	filter := l.engine.filter
+	if !l.mutex.TryLock() {
+		// The first listing of a large store takes seconds. Instead of waiting, every key matches until the next one.
+		filter.finishSource(filter.addRangeSource(allKeys))
+		return nil
+	}
+	defer l.mutex.Unlock()
+	filter.finishSource(filter.addRangeSource(KeyRange{})) // It matches nothing, and makes a listing due.
+	return l.replaceFilters(ctx)
+}
+
+func (l *filterLoader) replaceFilters(ctx context.Context) error {
 	return l.engine.filter.replaceTables(func(previous tableFilters) (tableFilters, error) {
 		loaded, err := l.loadFilters(ctx, previous)
 		if err == nil {

@@ -1,80 +1,180 @@
 package engine
 
-import "sync"
+import (
+	"math"
+	"sync"
+	"sync/atomic"
+)
 
-// writeBuffer collects committed batches and moves them into Pebble together, in the background. An
-// insertion into a memtable costs mostly cache misses, which insertions in key order share. The buffer also
-// merges changes of the same key, and hides short write stalls (journal/applied-state.md).
+const (
+	// changeOverhead is the memory that a change needs besides its key and value.
+	changeOverhead = 64
+	// maxRangeDeletionCount fills a segment, because a lookup of an existing key searches them linearly.
+	maxRangeDeletionCount = 8192
+)
+
+// sequence is a number of changes since the engine was opened. It names the state after that many.
+type sequence uint64
+
+// latestSequence stands for the current state.
+const latestSequence sequence = math.MaxUint64
+
+// segment is a part of the writeBuffer that is flushed as a whole. All its changes are indexed.
+type segment struct {
+	ChangeList
+	// start is the sequence before the first change.
+	start sequence
+	order sortedRuns
+	// scanCount is the number of scans that read the segment without the buffer's mutex.
+	scanCount atomic.Int32
+}
+
+func (s *segment) getEnd() sequence { return s.start + sequence(len(s.changes)) }
+
+// countChangesAt returns the number of the segment's changes that belong to the state at.
+func (s *segment) countChangesAt(at sequence) int {
+	return int(min(max(at, s.start), s.getEnd()) - s.start)
+}
+
+// writeBuffer holds the committed changes that are not in tables yet. It replaces Pebble's memtable, whose insertions
+// cost a chain of cache misses each. A change is appended, and entered in a hash table. Sorting waits for the flush, or
+// for a scan (journal/write-buffer.md). It is safe for concurrent use.
 //
-// Each move is one batch, so Pebble always holds a prefix of the committed batches.
+// Invariant: the tables hold every change before sealed.start, and the keyFilter knows their keys. Pebble holds no change
+// after the end of sealed.
 type writeBuffer struct {
-	// moveSize starts a move. At maxBufferGrowth times as much, commit waits for it.
-	moveSize int
-	moves    sync.WaitGroup
+	// The active segment needs a flush at flushSize. At stallSize, waitForRoom blocks.
+	flushSize, stallSize int
 
-	moveMutex sync.Mutex // Serializes moves, and guards target and scratch.
-	target    *pebbleBatch
-	scratch   []sortItem
-
-	mutex          sync.RWMutex // Guards the fields below. During a move, nothing modifies moving.
-	active, moving ChangeList
-	isScheduled    bool
+	mutex sync.RWMutex // Guards the fields below.
+	// active receives the changes. sealed precedes it, and is empty unless a flush is running.
+	active, sealed *segment
+	// isFlushRequested is set once commit has reported that active is full.
+	isFlushRequested bool
+	// deferredRecords have published changes that active does not have yet.
+	deferredRecords []DeferredRecord
+	sealing         sync.Cond
 }
 
-const maxBufferGrowth = 2
-
-func (b *writeBuffer) commit(changes *ChangeList) error {
-	b.mutex.Lock()
-	changes.copyTo(&b.active)
-	b.active.UpdateIndex()
-	size := len(b.active.data)
-	if size >= b.moveSize && !b.isScheduled {
-		b.isScheduled = true
-		b.moves.Go(func() { _ = b.moveChanges() }) // The engine remembers a failure.
-	}
-	b.mutex.Unlock()
-	if size >= maxBufferGrowth*b.moveSize {
-		return b.moveChanges()
-	}
-	return nil
+func newWriteBuffer(flushSize int) *writeBuffer {
+	b := &writeBuffer{flushSize: flushSize, stallSize: flushSize * 3 / 2, active: &segment{}, sealed: &segment{}}
+	b.sealing.L = &b.mutex
+	return b
 }
 
-// moveChanges returns once Pebble holds every batch that was committed before the call.
-func (b *writeBuffer) moveChanges() error {
-	b.moveMutex.Lock()
-	defer b.moveMutex.Unlock()
-	b.mutex.Lock()
-	b.active, b.moving, b.isScheduled = b.moving, b.active, false
-	b.mutex.Unlock()
-	b.scratch = b.moving.copySortedTo(b.target, b.scratch)
-	err := b.target.Commit()
+// getActiveSize requires the mutex.
+func (b *writeBuffer) getActiveSize() int {
+	s := b.active
+	return max(len(s.data)+changeOverhead*len(s.changes), len(s.rangeDeletions)*b.flushSize/maxRangeDeletionCount)
+}
+
+// commit makes a batch visible. It reports once for each segment that the caller must start a flush.
+func (b *writeBuffer) commit(batch *recordBatch) (needsFlush, isStalled bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.moving.Reset()
-	return err
+	if size := len(b.active.data) + len(batch.data); size > b.flushSize/64 && cap(b.active.data) < b.stallSize {
+		// Growing in steps would copy the segment many times while readers wait.
+		b.active.data = append(make([]byte, 0, b.stallSize), b.active.data...)
+	}
+	b.active.appendChanges(&batch.changeLog)
+	b.active.updateIndex()
+	for _, record := range batch.records {
+		if record.PublishChange() {
+			b.deferredRecords = append(b.deferredRecords, record)
+		}
+	}
+	size := b.getActiveSize()
+	needsFlush = size >= b.flushSize && !b.isFlushRequested
+	b.isFlushRequested = size >= b.flushSize
+	return needsFlush, size >= b.stallSize
 }
 
-// get is Reader.Get for a key that the buffer changes.
-func (b *writeBuffer) get(key, buffer []byte, maxSize int) (result []byte, found, isChanged bool) {
+// waitForRoom returns once the active segment is below stallSize, or no flush is outstanding that would replace it.
+func (b *writeBuffer) waitForRoom() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for b.isFlushRequested && b.getActiveSize() >= b.stallSize {
+		b.sealing.Wait()
+	}
+}
+
+// storeDeferredRecords requires the mutex for writing. Afterwards the end of active is the end of a batch.
+func (b *writeBuffer) storeDeferredRecords() {
+	for _, record := range b.deferredRecords {
+		b.active.addRecord(record)
+	}
+	b.active.updateIndex()
+	clear(b.deferredRecords)
+	b.deferredRecords = b.deferredRecords[:0]
+}
+
+// markSequence passes the current sequence to mark. No segment is sealed during the call.
+func (b *writeBuffer) markSequence(mark func(current sequence)) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.storeDeferredRecords()
+	mark(b.active.getEnd())
+}
+
+// getActiveChanges returns the changes of the active segment, which are valid until it is sealed, and its start.
+func (b *writeBuffer) getActiveChanges() (changeLog, sequence) {
 	b.mutex.RLock()
 	defer b.mutex.RUnlock()
-	value, found, isChanged := b.active.Find(key)
+	return b.active.changeLog, b.active.start
+}
+
+// sealSegment starts a flush, which releaseSegment must end before the next. It returns nil if the buffer is empty, or
+// if onlyIfFull is set and the segment that commit reported has been sealed already.
+func (b *writeBuffer) sealSegment(onlyIfFull bool) *segment {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if onlyIfFull && !b.isFlushRequested {
+		return nil
+	}
+	b.storeDeferredRecords()
+	if len(b.active.changes) == 0 {
+		return nil
+	}
+	b.active, b.sealed = b.sealed, b.active
+	b.active.start, b.isFlushRequested = b.sealed.getEnd(), false
+	b.sealing.Broadcast()
+	return b.sealed
+}
+
+// releaseSegment empties the sealed segment. Its memory is used again, unless a scan still reads it.
+func (b *writeBuffer) releaseSegment() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	empty := &segment{start: b.active.start}
+	if b.sealed.scanCount.Load() == 0 {
+		empty.ChangeList = b.sealed.ChangeList
+		empty.Reset()
+	}
+	b.sealed = empty
+}
+
+// get is Reader.Get at a sequence, for a key that the buffer changes.
+func (b *writeBuffer) get(at sequence, key, buffer []byte, maxSize int) (result []byte, found, isChanged bool) {
+	b.mutex.RLock()
+	defer b.mutex.RUnlock()
+	value, found, isChanged := b.active.findInHead(key, b.active.countChangesAt(at))
 	if !isChanged {
-		value, found, isChanged = b.moving.Find(key)
+		value, found, isChanged = b.sealed.findInHead(key, b.sealed.countChangesAt(at))
 	}
 	return append(buffer, value[:min(len(value), maxSize)]...), found, isChanged
 }
 
-// bufferedBatch is the WriteBatch of a pebbleEngine.
-type bufferedBatch struct {
-	ChangeList
-	engine *pebbleEngine
-}
-
-func (b *bufferedBatch) Commit() error {
-	defer b.Reset()
-	if err := b.engine.getFailure(); err != nil {
-		return err
+// markPossibleKeys sets isPossible[i] if the buffer may hold a value of keys[i]. It takes up to prefetchCount keys.
+func (b *writeBuffer) markPossibleKeys(keys [][]byte, isPossible []bool) {
+	hashes := make([]uint32, 0, prefetchCount)
+	for _, key := range keys {
+		hashes = append(hashes, hashKey(key))
 	}
-	return b.engine.buffer.commit(&b.ChangeList)
+	b.mutex.RLock()
+	defer b.mutex.RUnlock()
+	for _, s := range [...]*segment{b.active, b.sealed} {
+		if len(s.changes) > 0 {
+			s.lastByKey.markPresentHashes(hashes, isPossible)
+		}
+	}
 }

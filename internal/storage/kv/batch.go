@@ -84,19 +84,10 @@ func (b *Batch) discardContents(handle *shardHandle) {
 // Commit makes the changes visible atomically. They are durable after the next Store.Flush.
 func (b *Batch) Commit() error {
 	for _, handle := range b.shards {
-		b.key = appendShardPrefix(b.key[:0], kindShard, handle.Shard)
-		if handle.exists {
-			b.value = handle.appendTo(b.value[:0])
-			b.writes.Set(b.key, b.value, nil)
-		} else {
-			b.writes.Delete(b.key)
-		}
+		b.writes.DeferRecord(handle)
 	}
 	if err := b.writes.Commit(); err != nil {
 		return err
-	}
-	for _, handle := range b.shards {
-		handle.publishRecord()
 	}
 	b.shards = b.shards[:0]
 	b.conditionValues.Reset()

@@ -62,7 +62,7 @@ func (h *pebbleHarness) crashEngine(t require.TestingT, random *rand.Rand) engin
 	h.files = h.files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(2), RNG: random})
 	h.closeEngine(t)
 	var err error
-	h.engine, err = engine.OpenPebble(h.path, engine.PebbleOptions{CacheSize: 1 << 20, MemTableSize: 128 << 10, FileSystem: h.files})
+	h.engine, err = engine.OpenPebble(h.path, engine.PebbleOptions{CacheSize: 1 << 20, SegmentSize: 128 << 10, FileSystem: h.files})
 	require.NoError(t, err)
 	return h.engine
 }

@@ -148,7 +148,7 @@ func TestReadOnlyOverlayLeavesFilesUnchanged(t *testing.T) {
 }
 
 func TestShardsRunConcurrently(t *testing.T) {
-	database, err := engine.OpenPebble(t.TempDir(), engine.PebbleOptions{MemTableSize: 256 << 10})
+	database, err := engine.OpenPebble(t.TempDir(), engine.PebbleOptions{SegmentSize: 256 << 10})
 	require.NoError(t, err)
 	defer database.Close()
 	store, err := Open(database, Options{})

@@ -20,7 +20,7 @@ type ShardState struct {
 	HistoryBounds
 }
 
-// shardRecord is written by every batch that changes a shard.
+// shardRecord changes with every batch that changes a shard.
 type shardRecord struct {
 	ShardState
 	exists   bool
@@ -82,6 +82,8 @@ type shardHandle struct {
 
 	mutex     sync.Mutex
 	committed shardRecord
+	// hasDeferredChange is set from PublishChange until TakeChange.
+	hasDeferredChange bool
 }
 
 func (h *shardHandle) getCommitted() shardRecord {
@@ -95,4 +97,23 @@ func (h *shardHandle) publishRecord() {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.committed = h.shardRecord
+}
+
+// PublishChange implements engine.DeferredRecord.
+func (h *shardHandle) PublishChange() (isFirst bool) {
+	h.publishRecord()
+	isFirst, h.hasDeferredChange = !h.hasDeferredChange, true
+	return isFirst
+}
+
+// TakeChange implements engine.DeferredRecord.
+func (h *shardHandle) TakeChange(buffer []byte) (result []byte, keySize int) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.hasDeferredChange = false
+	buffer = appendShardPrefix(buffer, kindShard, h.committed.Shard)
+	if h.committed.exists {
+		buffer = h.committed.appendTo(buffer)
+	}
+	return buffer, shardPrefixSize
 }

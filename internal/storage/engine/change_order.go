@@ -1,0 +1,179 @@
+package engine
+
+import (
+	"bytes"
+	"cmp"
+	"runtime"
+	"slices"
+	"sort"
+	"sync"
+)
+
+// sortItem refers to a change that is not a range deletion.
+type sortItem struct {
+	prefix uint64
+	// keyStart and keyEnd repeat the location of the key, which saves a cache miss.
+	keyStart, keyEnd uint32
+	position         uint32
+}
+
+func (l *changeLog) makeItem(index int) sortItem {
+	c := &l.changes[index]
+	return sortItem{c.prefix, c.keyStart, c.valueStart, uint32(index + 1)}
+}
+
+func (l *changeLog) getItemKey(item sortItem) []byte {
+	return l.data[item.keyStart:item.keyEnd:item.keyEnd]
+}
+
+// compareItems orders by key, and the changes of one key from the last to the first.
+func (l *changeLog) compareItems(a, b sortItem) int {
+	if a.prefix != b.prefix {
+		return cmp.Compare(a.prefix, b.prefix)
+	}
+	if order := bytes.Compare(l.getItemKey(a), l.getItemKey(b)); order != 0 {
+		return order
+	}
+	return cmp.Compare(b.position, a.position)
+}
+
+// itemSorter keeps its arrays between uses.
+type itemSorter struct{ items, spare []sortItem }
+
+// sortItems puts s.items into the order of compareItems. It reads keys only to order the items with equal prefixes.
+func (s *itemSorter) sortItems(log *changeLog) {
+	s.sortByPrefix()
+	var prefetchSum byte
+	for start, loadedCount := 0, 0; start < len(s.items); {
+		end := start + 1
+		for end < len(s.items) && s.items[end].prefix == s.items[start].prefix {
+			end++
+		}
+		if loadedCount < end {
+			for ; loadedCount < min(end+prefetchCount, len(s.items)); loadedCount++ {
+				prefetchSum += log.data[s.items[loadedCount].keyStart] + log.data[s.items[loadedCount].keyEnd-1]
+			}
+		}
+		slices.SortFunc(s.items[start:end], log.compareItems)
+		start = end
+	}
+	runtime.KeepAlive(prefetchSum)
+}
+
+// sortByPrefix is a radix sort that skips the bytes in which no two prefixes differ.
+func (s *itemSorter) sortByPrefix() {
+	var differingBits uint64
+	for _, item := range s.items {
+		differingBits |= item.prefix ^ s.items[0].prefix
+	}
+	s.spare = slices.Grow(s.spare[:0], len(s.items))[:len(s.items)]
+	for shift := 0; shift < 64; shift += 8 {
+		if byte(differingBits>>shift) == 0 {
+			continue
+		}
+		var offsets [256]int
+		for _, item := range s.items {
+			offsets[byte(item.prefix>>shift)]++
+		}
+		total := 0
+		for digit, count := range &offsets {
+			offsets[digit], total = total, total+count
+		}
+		for _, item := range s.items {
+			offset := &offsets[byte(item.prefix>>shift)]
+			s.spare[*offset] = item
+			*offset++
+		}
+		s.items, s.spare = s.spare, s.items
+	}
+}
+
+// listFinalChanges returns, in key order, those changes from index start on that no later change replaces. It omits the
+// range deletions. log must be the head of a list that no longer grows. The result is valid until the next call.
+func (s *itemSorter) listFinalChanges(log *changeLog, start int) []sortItem {
+	s.items = slices.Grow(s.items[:0], len(log.changes)-start)
+	for index := start; index < len(log.changes); index++ {
+		c := &log.changes[index]
+		if isReplaced := c.next != 0 && int(c.next) <= len(log.changes); !isReplaced && c.kind != changeDeleteRange {
+			s.items = append(s.items, log.makeItem(index))
+		}
+	}
+	s.sortItems(log)
+	for _, deletion := range log.rangeDeletions {
+		covered := log.selectItems(s.items, log.getRange(deletion))
+		for index := range covered {
+			if covered[index].position < deletion.position {
+				covered[index].position = 0
+			}
+		}
+	}
+	return slices.DeleteFunc(s.items, func(item sortItem) bool { return item.position == 0 })
+}
+
+// selectItems returns the part of sorted whose keys are within bounds.
+func (l *changeLog) selectItems(sorted []sortItem, bounds KeyRange) []sortItem {
+	sorted = sorted[l.countItemsBelow(sorted, bounds.Start):]
+	return sorted[:l.countItemsBelow(sorted, bounds.End)]
+}
+
+func (l *changeLog) countItemsBelow(sorted []sortItem, key []byte) int {
+	prefix := computePrefix(key)
+	return sort.Search(len(sorted), func(index int) bool {
+		if sorted[index].prefix != prefix {
+			return sorted[index].prefix > prefix
+		}
+		return bytes.Compare(l.getItemKey(sorted[index]), key) >= 0
+	})
+}
+
+// sortedRuns order the changes of a growing list for scans. They are built on demand, so they cost nothing while there
+// is no scan. The zero value is empty. It is safe for concurrent use.
+type sortedRuns struct {
+	mutex sync.Mutex
+	// runs cover the first sortedCount changes. Each is immutable, and more than twice as long as the next.
+	runs        [][]sortItem
+	sortedCount int
+}
+
+// selectRuns returns the changes within bounds. getLog returns the current contents of the list.
+func (r *sortedRuns) selectRuns(getLog func() changeLog, bounds KeyRange) (selected [][]sortItem) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	log := getLog()
+	var sorter itemSorter
+	sorter.items = make([]sortItem, 0, len(log.changes)-r.sortedCount)
+	for ; r.sortedCount < len(log.changes); r.sortedCount++ {
+		if log.changes[r.sortedCount].kind != changeDeleteRange {
+			sorter.items = append(sorter.items, log.makeItem(r.sortedCount))
+		}
+	}
+	if len(sorter.items) > 0 {
+		sorter.sortItems(&log)
+		r.addRun(&log, sorter.items)
+	}
+	for _, run := range r.runs {
+		if items := log.selectItems(run, bounds); len(items) > 0 {
+			selected = append(selected, items)
+		}
+	}
+	return selected
+}
+
+func (r *sortedRuns) addRun(log *changeLog, run []sortItem) {
+	for last := len(r.runs) - 1; last >= 0 && len(r.runs[last]) <= 2*len(run); last-- {
+		run = log.mergeRuns(r.runs[last], run)
+		r.runs = slices.Delete(r.runs, last, last+1)
+	}
+	r.runs = append(r.runs, run)
+}
+
+func (l *changeLog) mergeRuns(a, b []sortItem) []sortItem {
+	merged := make([]sortItem, 0, len(a)+len(b))
+	for len(a) > 0 && len(b) > 0 {
+		if l.compareItems(a[0], b[0]) > 0 {
+			a, b = b, a
+		}
+		merged, a = append(merged, a[0]), a[1:]
+	}
+	return append(append(merged, a...), b...)
+}
