@@ -19,10 +19,16 @@ import (
 // ErrInconsistent refuses a consistent promotion that cannot return to a snapshot.
 var ErrInconsistent = errors.New("a consistent promotion is impossible")
 
+// errSurvivorLost reports a node that stopped answering between the two phases of Paxos.
+var errSurvivorLost = errors.New("compare the replicas with the snapshots; nothing is promoted")
+
 // epochSurvey compares the chosen logs with the newest snapshot that they all hold.
 type epochSurvey struct {
 	// chosen has the epochs of each shard's chosen replica, or nil if there is none.
 	chosen []*failoverpb.ReplicaEpochs
+	// equalPartners has the epochs of each Choice.Partner whose log equals the chosen one. Such a partner can supply the
+	// export, and then repairs a chosen replica that fails at the undo command.
+	equalPartners map[base.ShardID]*failoverpb.ReplicaEpochs
 	// snapshot is zero if no snapshot is complete.
 	snapshot base.Snapshot
 	// syncEpoch is at least the epoch of every surviving write that was acknowledged in sync. It is base.MaxEpoch if
@@ -88,7 +94,10 @@ func (c *Coordinator) surveyEpochs(
 	if err != nil {
 		return nil, err
 	}
-	survey := &epochSurvey{chosen: make([]*failoverpb.ReplicaEpochs, len(logsByShard))}
+	survey := &epochSurvey{
+		chosen:        make([]*failoverpb.ReplicaEpochs, len(logsByShard)),
+		equalPartners: map[base.ShardID]*failoverpb.ReplicaEpochs{},
+	}
 	if facts.mayBeInSync(logsByShard) {
 		survey.syncEpoch = base.MaxEpoch
 	}
@@ -113,7 +122,7 @@ func (c *Coordinator) surveyEpochs(
 func (c *Coordinator) runRead(view *clusterView, survivors []nodeResponse, request *failoverpb.Request) ([]nodeResponse, error) {
 	nodes, err := c.runStep(view, survivors, request)
 	if err != nil {
-		return nil, fmt.Errorf("compare the replicas with the snapshots; nothing is promoted: %w", err)
+		return nil, fmt.Errorf("%w: %w", errSurvivorLost, err)
 	}
 	return nodes, nil
 }
@@ -134,6 +143,9 @@ func (s *epochSurvey) addReplicas(nodes []nodeResponse, logsByShard [][]ReplicaL
 			}
 			if rank == 0 {
 				s.chosen[epochs.Shard] = epochs
+			}
+			if rank == 1 && logs[1].GetLastID() == logs[0].GetLastID() {
+				s.equalPartners[base.ShardID(epochs.Shard)] = epochs
 			}
 			// What is known about a prefix of the chosen log holds for that log too.
 			if last := logs[rank].GetLastID(); logs[0].HoldsEntry(last) || len(logs[rank].Tail) == 0 {
@@ -186,6 +198,10 @@ func (s *epochSurvey) hasLaterRecovery(epochs *failoverpb.ReplicaEpochs) bool {
 }
 
 func (s *epochSurvey) lacksHistory(epochs *failoverpb.ReplicaEpochs) bool {
+	partner := s.equalPartners[base.ShardID(epochs.GetShard())]
+	if partner != nil && base.Epoch(partner.HistoryStart) <= s.snapshot.Epoch {
+		return false
+	}
 	return s.hasLaterCommand(epochs) && base.Epoch(epochs.GetHistoryStart()) > s.snapshot.Epoch
 }
 

@@ -25,6 +25,9 @@ var (
 	ErrNoPromotion = errors.New("no reachable node holds a promotion report for the current generation")
 )
 
+// maxPromotionAttemptCount bounds the ballots of one call of PromoteSecondary.
+const maxPromotionAttemptCount = 3
+
 // PromoteOptions configure PromoteSecondary.
 type PromoteOptions struct {
 	// DryRun computes the report and changes nothing.
@@ -45,6 +48,17 @@ type PromoteOptions struct {
 // PromoteSecondary makes the fenced secondary site the primary of a new generation. If an earlier run has
 // chosen a plan, it completes that plan and returns the same report.
 func (c *Coordinator) PromoteSecondary(options PromoteOptions) (*twinkvv1.PromotionReport, error) {
+	for attemptCount := 1; ; attemptCount++ {
+		// A plan must not choose the logs of a node that is known to be down, because only that node could start those
+		// shards. So the export does not just continue at another replica: a new ballot chooses among the others.
+		report, err := c.attemptPromotion(options)
+		if !errors.Is(err, errSurvivorLost) || attemptCount == maxPromotionAttemptCount {
+			return report, err
+		}
+	}
+}
+
+func (c *Coordinator) attemptPromotion(options PromoteOptions) (*twinkvv1.PromotionReport, error) {
 	view, err := c.probeCluster()
 	if err != nil {
 		return nil, err

@@ -26,6 +26,8 @@ type RemovalExport interface {
 type shardRemoval struct {
 	choice *Choice
 	cursor *failoverpb.ChangeCursor
+	// canUsePartner is set if choice.Partner has the same log, and cursor has not moved to it yet.
+	canUsePartner bool
 	// removed collects the pages, until the last one sets versions.
 	removed  command.Reapplication
 	versions *twinkvv1.VersionRange
@@ -38,7 +40,9 @@ func (s *epochSurvey) listRemovals(choices []Choice) (removals []*shardRemoval) 
 		epochs := s.chosen[log.Shard]
 		if target := max(uint64(s.snapshot.Epoch), epochs.Pinned+1); epochs.LastCommand >= target {
 			cursor := &failoverpb.ChangeCursor{Store: uint32(log.ID.GetStore()), Shard: uint32(log.Shard), Epoch: target}
-			removals = append(removals, &shardRemoval{choice: &choices[index], cursor: cursor})
+			removals = append(removals, &shardRemoval{
+				choice: &choices[index], cursor: cursor, canUsePartner: s.equalPartners[log.Shard] != nil,
+			})
 		}
 	}
 	return removals
@@ -101,8 +105,14 @@ func (c *Coordinator) readRemovals(
 func (r *shardRemoval) addPage(
 	page *failoverpb.ChangePage, summary *twinkvv1.Removal, emit func(base.ShardID, *command.Reapplication) error,
 ) error {
+	if len(page.Data) == 0 && r.canUsePartner {
+		r.cursor.Store, r.cursor.Offset = uint32(r.choice.Partner.GetStore()), 0
+		r.removed, r.canUsePartner = command.Reapplication{}, false
+		return nil
+	}
 	if len(page.Data) == 0 {
-		return fmt.Errorf("%w: the chosen replica is damaged or lacks the history back to epoch=%d",
+		return fmt.Errorf("%w: the chosen replica is damaged or lacks the history back to epoch=%d, "+
+			"and no intact replica has the same log",
 			ErrInconsistent, r.cursor.Epoch)
 	}
 	decoded, err := command.DecodeReapplication(page.Data)
@@ -112,10 +122,6 @@ func (r *shardRemoval) addPage(
 	if page.FirstVersion == 0 {
 		return fmt.Errorf("the history has no command from epoch=%d on", r.cursor.Epoch)
 	}
-	for _, write := range decoded.Writes {
-		summary.KeyCount++
-		summary.ByteCount += uint64(len(write.Key) + len(write.Value))
-	}
 	r.cursor.Offset += uint32(len(decoded.Writes) + len(decoded.Requests))
 	r.removed.Version = decoded.Version
 	r.removed.Writes = append(r.removed.Writes, decoded.Writes...)
@@ -124,6 +130,10 @@ func (r *shardRemoval) addPage(
 		return nil
 	}
 	removed := r.removed
+	for _, write := range removed.Writes {
+		summary.KeyCount++
+		summary.ByteCount += uint64(len(write.Key) + len(write.Value))
+	}
 	r.removed, r.versions = command.Reapplication{}, &twinkvv1.VersionRange{First: page.FirstVersion, Last: uint64(decoded.Version)}
 	return emit(base.ShardID(page.Shard), &removed)
 }
