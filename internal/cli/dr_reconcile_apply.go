@@ -1,15 +1,18 @@
 package cli
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
-	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/internal/ops/exportfile"
 	"github.com/puvela/twinkv/internal/server/jsonapi"
@@ -56,11 +59,37 @@ func newReconcileApplyCommand(globals *globalFlags) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		transactions, err := readExports(paths, plan)
-		if err != nil {
-			return attachExitCode(exitUsage, fmt.Errorf("%w; nothing is applied", err))
+		index := exportfile.NewIndex(exportfile.MakeOrigin(plan), plan.GetShardCount())
+		for _, path := range paths {
+			file, err := os.Open(path)
+			if err == nil {
+				defer file.Close()
+				err = index.AddFile(path, file)
+			}
+			if err != nil {
+				return attachExitCode(exitUsage, fmt.Errorf("%w; nothing is applied", err))
+			}
+		}
+		recordEvent := func(detail string) error {
+			if options.DryRun {
+				return nil
+			}
+			detail += fmt.Sprintf(" (generation=%d, files %.500q)", plan.Report.Generation-1, strings.Join(paths, ", "))
+			request := &twinkvv1.RecordBackupEventRequest{Detail: detail, Reconcile: true}
+			return globals.recordAuditEvent(context.WithoutCancel(command.Context()), request)
+		}
+		if err := recordEvent("started to apply exports"); err != nil {
+			return fmt.Errorf("record the start in the audit log: %w; nothing is applied", err)
+		}
+		transactions := func(yield func(*reconcile.Transaction, error) bool) {
+			index.IterateTransactions(func(next *reconcile.Transaction, err error) bool {
+				return yield(next, cmp.Or(err, command.Context().Err()))
+			})
 		}
 		summary, err := reconcile.ApplyTransactions(coordinator, plan, transactions, options)
+		if auditError := recordEvent(describeApplyOutcome(summary, err)); auditError != nil {
+			err = errors.Join(err, fmt.Errorf("record the end in the audit log: %w", auditError))
+		}
 		if err == nil && len(summary.Conflicts) > 0 {
 			err = attachExitCode(exitConditionFailed, fmt.Errorf("%d transactions have a conflict", len(summary.Conflicts)))
 		}
@@ -69,25 +98,19 @@ func newReconcileApplyCommand(globals *globalFlags) *cobra.Command {
 	return command
 }
 
-func readExports(paths []string, plan *failoverpb.Plan) (transactions []reconcile.Transaction, err error) {
-	for _, path := range paths {
-		file, err := os.Open(path)
-		if err != nil {
-			return nil, err
-		}
-		parsed, err := exportfile.ReadTransactions(file, exportfile.MakeOrigin(plan), plan.GetShardCount())
-		if err := errors.Join(err, file.Close()); err != nil {
-			return nil, fmt.Errorf("%s: %w", path, err)
-		}
-		transactions = append(transactions, parsed...)
+func describeApplyOutcome(summary *reconcile.ApplySummary, err error) string {
+	outcome := "finished"
+	if err != nil {
+		outcome = "did not finish"
 	}
-	return transactions, nil
+	return fmt.Sprintf("%s applying exports: %d transactions applied, %d skipped, %d conflicts",
+		outcome, summary.AppliedCount, summary.SkippedCount, len(summary.Conflicts))
 }
 
 func printApplySummary(globals *globalFlags, command *cobra.Command, summary *reconcile.ApplySummary, isDryRun bool) error {
 	result := applyResult{isDryRun, summary.AppliedCount, summary.SkippedCount, []applyConflict{}}
 	for _, conflict := range summary.Conflicts {
-		listed := applyConflict{Shard: conflict.Shard, Transaction: conflict.Version, WriteCount: len(conflict.Writes), Reason: conflict.Reason}
+		listed := applyConflict{Shard: conflict.Shard, Transaction: conflict.Version, WriteCount: conflict.WriteCount, Reason: conflict.Reason}
 		if conflict.Key != nil {
 			listed.Text, listed.Binary = jsonapi.EncodeBytes(conflict.Key)
 		}
@@ -102,7 +125,7 @@ func printApplySummary(globals *globalFlags, command *cobra.Command, summary *re
 			t.addRow("SHARD", "TRANSACTION", "WRITES", "REASON", "KEY")
 		}
 		for _, conflict := range summary.Conflicts {
-			t.addRow(conflict.Shard, conflict.Version, len(conflict.Writes), conflict.Reason, quoteUnprintable(string(conflict.Key)))
+			t.addRow(conflict.Shard, conflict.Version, conflict.WriteCount, conflict.Reason, quoteUnprintable(string(conflict.Key)))
 		}
 	})
 }

@@ -31,31 +31,37 @@ func ComputeFirstVersion(generation base.Generation) base.Version {
 	return base.ComputeVersion(base.MakeRecoveryTerm(computeFirstEpoch(generation)), 0)
 }
 
-// RunReapplications executes queues on the shard leaders of generation. After a round without progress it calls
-// waitForRetry with the number of consecutive such rounds, and fails if that returns false.
-func (c *Coordinator) RunReapplications(generation uint32, queues []*ReapplicationQueue, waitForRetry func(int) bool) error {
+// Reapplier executes commands on the shard leaders of one generation.
+type Reapplier struct {
+	coordinator  *Coordinator
+	view         *clusterView
+	generation   uint32
+	waitForRetry func(failureCount int) bool
+}
+
+// NewReapplier probes the cluster. After a round without progress, the Reapplier calls waitForRetry with the number of
+// consecutive such rounds, and fails if that returns false.
+func (c *Coordinator) NewReapplier(generation uint32, waitForRetry func(failureCount int) bool) (*Reapplier, error) {
 	view, err := c.probeCluster()
-	if err != nil {
-		return err
-	}
-	for _, queue := range queues {
-		index := slices.IndexFunc(queue.Commands, func(next command.Reapplication) bool { return next.IsPart })
-		if index >= 0 && !view.settings.WritesHeld {
-			return fmt.Errorf("transaction=%d of shard=%d needs several commands, which are atomic only while writes are "+
-				"held; nothing is applied", queue.Commands[index].Version, queue.Shard)
-		}
-	}
+	return &Reapplier{coordinator: c, view: view, generation: generation, waitForRetry: waitForRetry}, err
+}
+
+// AreWritesHeld reports the setting at the last probe.
+func (r *Reapplier) AreWritesHeld() bool { return r.view.settings.WritesHeld }
+
+// RunQueues executes queues, which are of different shards.
+func (r *Reapplier) RunQueues(queues []*ReapplicationQueue) (err error) {
 	pending := slices.DeleteFunc(slices.Clone(queues), (*ReapplicationQueue).isFinished)
 	for failureCount := 0; len(pending) > 0; {
-		finishedCount, cause := c.runReapplyRound(view, generation, pending)
+		finishedCount, cause := r.coordinator.runReapplyRound(r.view, r.generation, pending)
 		pending = slices.DeleteFunc(pending, (*ReapplicationQueue).isFinished)
 		failureCount++
 		if finishedCount > 0 {
 			failureCount = 0
-		} else if !waitForRetry(failureCount) {
+		} else if !r.waitForRetry(failureCount) {
 			return errors.Join(fmt.Errorf("no leader accepts the transactions of %d shards, such as shard=%d",
 				len(pending), pending[0].Shard), cause)
-		} else if view, err = c.probeCluster(); err != nil {
+		} else if r.view, err = r.coordinator.probeCluster(); err != nil {
 			return err
 		}
 	}

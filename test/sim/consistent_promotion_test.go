@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -70,7 +71,17 @@ func (u *unevenCluster) promoteConsistently(options failover.PromoteOptions) (*t
 func (u *unevenCluster) applyTransactions(transactions []reconcile.Transaction, isDryRun bool) (*reconcile.ApplySummary, error) {
 	plan, err := u.NewCoordinator(nil).ReadPlan()
 	require.NoError(u.t, err)
-	return reconcile.ApplyTransactions(u.NewCoordinator(nil), plan, transactions, reconcile.ApplyOptions{
+	sorted := slices.SortedFunc(slices.Values(transactions), func(a, b reconcile.Transaction) int {
+		return cmp.Or(cmp.Compare(a.Shard, b.Shard), cmp.Compare(a.Version, b.Version))
+	})
+	sequence := func(yield func(*reconcile.Transaction, error) bool) {
+		for index := range sorted {
+			if !yield(&sorted[index], nil) {
+				return
+			}
+		}
+	}
+	return reconcile.ApplyTransactions(u.NewCoordinator(nil), plan, sequence, reconcile.ApplyOptions{
 		DryRun: isDryRun,
 		WaitForRetry: func(failureCount int) bool {
 			u.RunFor(250 * time.Millisecond)
@@ -152,7 +163,7 @@ func makeTransaction(write *Operation) reconcile.Transaction {
 		{RequestID: write.Command.RequestID, Fingerprint: xxhash.Sum64(write.request.Command), Result: result},
 	}}
 	for _, next := range write.Command.Writes {
-		exported.Writes = append(exported.Writes, command.ExportedWrite{Write: next, Version: result.Version, Existed: true})
+		exported.Writes = append(exported.Writes, command.ExportedWrite{Write: next, Version: result.Version})
 	}
 	return reconcile.Transaction{Shard: write.Shard, Reapplication: exported}
 }
@@ -234,18 +245,47 @@ func TestConflictStopsDependentTransactions(t *testing.T) {
 					expectedReason, retainedVersion = reconcile.ReasonRequestRepeated, u.getVersion(1)
 				}
 				changedVersion := u.getVersion(0)
-				for runIndex, isDryRun := range []bool{true, false, false} {
+				for _, isDryRun := range []bool{true, false, false} {
 					summary, err := u.applyTransactions(transactions, isDryRun)
 					require.NoError(t, err)
 					require.Len(t, summary.Conflicts, 2)
 					require.Equal(t, reconcile.ReasonEarlierConflict, summary.Conflicts[1].Reason)
-					if runIndex < 2 {
-						require.Equal(t, expectedReason, summary.Conflicts[0].Reason)
-					}
+					require.Equal(t, expectedReason, summary.Conflicts[0].Reason)
 				}
 				require.Equal(t, []base.Version{changedVersion, retainedVersion, transactions[2].Version},
 					[]base.Version{u.getVersion(0), u.getVersion(1), u.getVersion(2)})
 			})
 		})
 	}
+}
+
+// The dropped transactions create the keys 0, 1 and 2. After the promotion, a client writes and deletes key 0, and
+// deletes the absent key 1.
+func TestExportDoesNotRestoreKeyDeletedAfterPromotion(t *testing.T) {
+	runUnevenScenario(t, func(u *unevenCluster) {
+		shard := u.currentShard
+		u.cutLinkUntilAsync()
+		var transactions []reconcile.Transaction
+		for index := range 3 {
+			transactions = append(transactions, makeTransaction(u.runOperation(u.NewPut(shard, index))))
+		}
+		u.fencePrimary()
+		_, err := u.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{})
+		require.NoError(t, err)
+		u.runOperation(u.NewPut(shard, 0))
+		for index := range 2 {
+			u.runOperation(u.NewWrite(shard, command.Command{Writes: []command.Write{{Key: u.GetKey(shard, index), Delete: true}}}))
+		}
+		for _, isDryRun := range []bool{true, false, false} {
+			summary, err := u.applyTransactions(transactions, isDryRun)
+			require.NoError(t, err)
+			require.Len(t, summary.Conflicts, 2)
+			for index, conflict := range summary.Conflicts {
+				require.Equal(t, reconcile.ReasonKeyChanged, conflict.Reason)
+				require.Equal(t, u.GetKey(shard, index), conflict.Key)
+			}
+		}
+		require.Equal(t, []base.Version{0, 0, transactions[2].Version},
+			[]base.Version{u.getVersion(0), u.getVersion(1), u.getVersion(2)})
+	})
 }

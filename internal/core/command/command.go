@@ -57,6 +57,8 @@ const (
 	StatusApplicable
 	// StatusOutOfOrder means that the shard has not processed Reapplication.After, and nothing was written.
 	StatusOutOfOrder
+	// StatusDeletesUnknown means that a client may have deleted a key of a Reapplication, and nothing was written.
+	StatusDeletesUnknown
 	// StatusOutOfBounds means that the sum of an Addition is outside its bounds, and nothing was written.
 	StatusOutOfBounds
 	// StatusOverflow means that the sum of an Addition is not a 64-bit integer, and nothing was written.

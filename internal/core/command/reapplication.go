@@ -14,8 +14,6 @@ type ExportedWrite struct {
 	Write
 	// Version is the one that its acknowledgment carried.
 	Version base.Version
-	// Existed is set if the key is known to have had a value before the transaction.
-	Existed bool
 }
 
 // Reapplication puts one exported transaction back, with its original versions and request IDs, unless one of its keys
@@ -41,7 +39,7 @@ func AppendReapplication(buffer []byte, r *Reapplication) []byte {
 	buffer = codec.AppendUvarint(buffer, len(r.Writes))
 	for _, write := range r.Writes {
 		buffer = codec.AppendBool(codec.AppendBytes(codec.AppendBytes(buffer, write.Key), write.Value), write.Delete)
-		buffer = codec.AppendBool(codec.AppendUvarint(buffer, write.Version), write.Existed)
+		buffer = codec.AppendUvarint(buffer, write.Version)
 	}
 	return AppendImport(buffer, r.Requests)
 }
@@ -54,7 +52,7 @@ func readReapplication(reader *codec.Reader) *Reapplication {
 	for range readOperationCount(reader) {
 		write := ExportedWrite{
 			Write:   Write{Key: reader.ReadBytes(), Value: reader.ReadBytes(), Delete: reader.ReadBool()},
-			Version: base.Version(reader.ReadUvarint()), Existed: reader.ReadBool(),
+			Version: base.Version(reader.ReadUvarint()),
 		}
 		if len(write.Key) == 0 || write.Version == 0 || write.Version > r.Version {
 			reader.Fail()

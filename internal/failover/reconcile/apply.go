@@ -1,9 +1,9 @@
 package reconcile
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
@@ -18,10 +18,20 @@ const (
 	maxPartCount = 1000
 )
 
+// maxWindowSize bounds the transactions in memory, except for the last one. Each key and request ID counts for
+// itemOverhead more than its bytes.
+const (
+	maxWindowSize = 32 << 20
+	itemOverhead  = 256
+)
+
 // The values of Conflict.Reason.
 const (
 	// ReasonKeyChanged means that the key has been written or deleted since the promotion.
 	ReasonKeyChanged = "key_changed"
+	// ReasonPossiblyDeleted means that the key is absent, and that its shard no longer knows which keys have been
+	// deleted since the promotion.
+	ReasonPossiblyDeleted = "possibly_deleted"
 	// ReasonEarlierConflict means that an earlier transaction with the key was not applied.
 	ReasonEarlierConflict = "earlier_conflict"
 	// ReasonRequestRepeated means that a client has used a request ID of the transaction since the promotion.
@@ -38,10 +48,16 @@ type Transaction struct {
 	command.Reapplication
 }
 
-// Conflict is a Transaction that is not applied.
+// TransactionSequence yields transactions ordered by shard and version, and stops after an error. It can be iterated
+// repeatedly.
+type TransactionSequence = iter.Seq2[*Transaction, error]
+
+// Conflict describes a Transaction that is not applied.
 type Conflict struct {
-	*Transaction
-	Reason string
+	Shard      base.ShardID
+	Version    base.Version
+	WriteCount int
+	Reason     string
 	// Key is the first one with that reason, or nil.
 	Key []byte
 }
@@ -49,7 +65,7 @@ type Conflict struct {
 // ApplyOptions configure ApplyTransactions.
 type ApplyOptions struct {
 	DryRun bool
-	// WaitForRetry is the argument of failover.Coordinator.RunReapplications.
+	// WaitForRetry is the argument of failover.Coordinator.NewReapplier.
 	WaitForRetry func(failureCount int) bool
 }
 
@@ -63,66 +79,121 @@ type ApplySummary struct {
 // ApplyTransactions puts the exported transactions of the promotion of plan back. It is safe to repeat, and then lists
 // the same conflicts. After an error, the summary covers the transactions that were processed.
 func ApplyTransactions(
-	coordinator *failover.Coordinator, plan *failoverpb.Plan, transactions []Transaction, options ApplyOptions,
+	coordinator *failover.Coordinator, plan *failoverpb.Plan, transactions TransactionSequence, options ApplyOptions,
 ) (*ApplySummary, error) {
-	removedVersions := make([]base.Version, plan.GetShardCount())
+	summary := &ApplySummary{}
+	reapplier, err := coordinator.NewReapplier(plan.Report.Generation, options.WaitForRetry)
+	if err == nil && !reapplier.AreWritesHeld() {
+		err = visitWholeTransactions(transactions, checkSingleCommand)
+	}
+	if err != nil {
+		return summary, err
+	}
+	window := applyWindow{
+		reapplier: reapplier, summary: summary, isDryRun: options.DryRun, exportPath: plan.Report.Removal.GetExportPath(),
+		removedVersions: make([]base.Version, plan.GetShardCount()),
+	}
 	for _, affected := range plan.Report.Shards {
-		removedVersions[affected.Shard] = base.Version(affected.RemovedVersions.GetLast())
+		window.removedVersions[affected.Shard] = base.Version(affected.RemovedVersions.GetLast())
 	}
-	summary, groups := &ApplySummary{}, groupTransactions(transactions)
-	var queues []*failover.ReapplicationQueue
-	for _, group := range groups {
-		queues = append(queues, buildQueue(group, removedVersions[group[0].Shard], options))
+	if err := visitWholeTransactions(transactions, window.addTransaction); err != nil {
+		return summary, err
 	}
-	err := coordinator.RunReapplications(plan.Report.Generation, queues, options.WaitForRetry)
-	for index, queue := range queues {
-		if !summary.addResults(groups[index], queue) && err == nil {
-			err = fmt.Errorf("shard=%d: %w: %s", queue.Shard, ErrRemovalFirst, plan.Report.Removal.GetExportPath())
-		}
-	}
-	return summary, err
+	return summary, window.applyGroups()
 }
 
-// groupTransactions returns the transactions of each shard in order. It merges the pieces of a transaction that the
-// export read from several damaged stores.
-func groupTransactions(transactions []Transaction) (groups [][]Transaction) {
-	sorted := slices.SortedStableFunc(slices.Values(transactions), func(a, b Transaction) int {
-		return cmp.Or(cmp.Compare(a.Shard, b.Shard), cmp.Compare(a.Version, b.Version))
-	})
-	for index, next := range sorted {
-		if index == 0 || next.Shard != sorted[index-1].Shard {
-			groups = append(groups, []Transaction{next})
+// visitWholeTransactions merges the pieces of a transaction that the export read from several damaged stores.
+func visitWholeTransactions(transactions TransactionSequence, visit func(*Transaction) error) error {
+	var whole *Transaction
+	for next, err := range transactions {
+		if err != nil {
+			return err
+		}
+		if whole != nil && whole.Shard == next.Shard && whole.Version == next.Version {
+			whole.Writes, whole.Requests = slices.Concat(whole.Writes, next.Writes), slices.Concat(whole.Requests, next.Requests)
 			continue
 		}
-		group := groups[len(groups)-1]
-		if last := &group[len(group)-1]; last.Version == next.Version {
-			last.Writes, last.Requests = slices.Concat(last.Writes, next.Writes), slices.Concat(last.Requests, next.Requests)
-		} else {
-			groups[len(groups)-1] = append(group, next)
-		}
-	}
-	return groups
-}
-
-// buildQueue takes the transactions of one shard, and the version of its removed transaction or zero.
-func buildQueue(group []Transaction, removedVersion base.Version, options ApplyOptions) *failover.ReapplicationQueue {
-	queue, isWritten := &failover.ReapplicationQueue{Shard: group[0].Shard}, map[string]bool{}
-	for _, transaction := range group {
-		next := transaction.Reapplication
-		next.IsDryRun = options.DryRun
-		if group[0].Version > removedVersion {
-			next.After = removedVersion
-		}
-		if options.DryRun { // The shard does not see the keys that the earlier transactions would create.
-			next.Writes = slices.Clone(next.Writes)
-			for index, write := range next.Writes {
-				next.Writes[index].Existed = write.Existed && !isWritten[string(write.Key)]
-				isWritten[string(write.Key)] = true
+		if whole != nil {
+			if err := visit(whole); err != nil {
+				return err
 			}
 		}
-		queue.Commands = append(queue.Commands, splitTransaction(next)...)
+		whole = new(*next)
 	}
-	return queue
+	if whole == nil {
+		return nil
+	}
+	return visit(whole)
+}
+
+func checkSingleCommand(transaction *Transaction) error {
+	if splitTransaction(transaction.Reapplication)[0].IsPart {
+		return fmt.Errorf("transaction=%d of shard=%d needs several commands, which are atomic only while writes are "+
+			"held; nothing is applied", transaction.Version, transaction.Shard)
+	}
+	return nil
+}
+
+// applyWindow collects consecutive transactions, and applies them together.
+type applyWindow struct {
+	reapplier *failover.Reapplier
+	summary   *ApplySummary
+	isDryRun  bool
+	// removedVersions has the version of each shard's transaction in the file at exportPath, or zero.
+	removedVersions []base.Version
+	exportPath      string
+
+	groups []*shardGroup
+	size   int
+}
+
+// shardGroup is the part of one shard in an applyWindow.
+type shardGroup struct {
+	transactions []*Transaction
+	queue        failover.ReapplicationQueue
+	// after is the command.Reapplication.After of all transactions of the shard.
+	after base.Version
+	// hasConflict has the keys of the shard's conflicts, also those of earlier windows.
+	hasConflict map[string]bool
+}
+
+func (w *applyWindow) addTransaction(transaction *Transaction) error {
+	if len(w.groups) == 0 || w.groups[len(w.groups)-1].queue.Shard != transaction.Shard {
+		group := &shardGroup{queue: failover.ReapplicationQueue{Shard: transaction.Shard}, hasConflict: map[string]bool{}}
+		if removedVersion := w.removedVersions[transaction.Shard]; transaction.Version > removedVersion {
+			group.after = removedVersion
+		}
+		w.groups = append(w.groups, group)
+	}
+	group, whole := w.groups[len(w.groups)-1], transaction.Reapplication
+	whole.IsDryRun, whole.After = w.isDryRun, group.after
+	group.transactions = append(group.transactions, transaction)
+	group.queue.Commands = append(group.queue.Commands, splitTransaction(whole)...)
+	w.size += itemOverhead * (1 + len(whole.Writes) + len(whole.Requests))
+	for _, write := range whole.Writes {
+		w.size += len(write.Key) + len(write.Value)
+	}
+	if w.size < maxWindowSize {
+		return nil
+	}
+	return w.applyGroups()
+}
+
+// applyGroups empties the window. The last shard keeps its group, because it may have more transactions.
+func (w *applyWindow) applyGroups() error {
+	var queues []*failover.ReapplicationQueue
+	for _, group := range w.groups {
+		queues = append(queues, &group.queue)
+	}
+	err := w.reapplier.RunQueues(queues)
+	for _, group := range w.groups {
+		if !w.summary.addResults(group) && err == nil {
+			err = fmt.Errorf("shard=%d: %w: %s", group.queue.Shard, ErrRemovalFirst, w.exportPath)
+		}
+		group.transactions, group.queue.Commands, group.queue.Results = nil, nil, nil
+	}
+	w.groups, w.size = slices.Delete(w.groups, 0, max(len(w.groups)-1, 0)), 0
+	return err
 }
 
 // splitTransaction returns whole by itself if it is within the limits of a client's transaction.
@@ -156,9 +227,9 @@ func splitTransaction(whole command.Reapplication) (parts []command.Reapplicatio
 
 // addResults counts the transactions of group whose commands all have a result. It returns false if the shard refused
 // their order.
-func (s *ApplySummary) addResults(group []Transaction, queue *failover.ReapplicationQueue) bool {
-	hasConflict := map[string]bool{}
-	for index, start := 0, 0; index < len(group); index++ {
+func (s *ApplySummary) addResults(group *shardGroup) bool {
+	queue, start := &group.queue, 0
+	for _, transaction := range group.transactions {
 		end := start + 1 + int(queue.Commands[start].RemainingPartCount)
 		if end > len(queue.Results) {
 			break
@@ -166,12 +237,12 @@ func (s *ApplySummary) addResults(group []Transaction, queue *failover.Reapplica
 		if queue.Results[start].Status == command.StatusOutOfOrder {
 			return false
 		}
-		conflict := findConflict(&group[index], queue.Commands[start:end], queue.Results[start:end], hasConflict)
+		reason, key := findConflict(transaction, queue.Commands[start:end], queue.Results[start:end], group.hasConflict)
 		switch {
-		case conflict.Reason != "":
-			s.Conflicts = append(s.Conflicts, conflict)
-			for _, write := range conflict.Writes {
-				hasConflict[string(write.Key)] = true
+		case reason != "":
+			s.Conflicts = append(s.Conflicts, Conflict{queue.Shard, transaction.Version, len(transaction.Writes), reason, key})
+			for _, write := range transaction.Writes {
+				group.hasConflict[string(write.Key)] = true
 			}
 		case queue.Results[end-1].Replayed:
 			s.SkippedCount++
@@ -183,21 +254,26 @@ func (s *ApplySummary) addResults(group []Transaction, queue *failover.Reapplica
 	return true
 }
 
-// findConflict returns a Conflict without a Reason if transaction has none. In a dry run, only hasConflict knows the
-// keys of the earlier conflicts.
-func findConflict(transaction *Transaction, parts []command.Reapplication, results []command.Result, hasConflict map[string]bool) Conflict {
+// findConflict returns an empty reason if transaction has no conflict. In a dry run, only hasConflict knows the keys of
+// the earlier conflicts.
+func findConflict(
+	transaction *Transaction, parts []command.Reapplication, results []command.Result, hasConflict map[string]bool,
+) (reason string, key []byte) {
 	for _, write := range transaction.Writes {
 		if hasConflict[string(write.Key)] {
-			return Conflict{transaction, ReasonEarlierConflict, write.Key}
+			return ReasonEarlierConflict, write.Key
 		}
 	}
 	for index, result := range results {
-		if result.Status == command.StatusRequestIDReused {
-			return Conflict{transaction, ReasonRequestRepeated, nil}
-		}
-		if result.Status == command.StatusConditionFailed {
-			return Conflict{transaction, ReasonKeyChanged, parts[index].Writes[result.FailedCondition].Key}
+		switch result.Status {
+		case command.StatusRequestIDReused:
+			return ReasonRequestRepeated, nil
+		case command.StatusConditionFailed:
+			return ReasonKeyChanged, parts[index].Writes[result.FailedCondition].Key
+		case command.StatusDeletesUnknown:
+			return ReasonPossiblyDeleted, parts[index].Writes[result.FailedCondition].Key
+		default:
 		}
 	}
-	return Conflict{}
+	return "", nil
 }

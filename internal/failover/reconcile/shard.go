@@ -31,8 +31,6 @@ type shardExport struct {
 	state       *kv.Store
 	group       *raft.Group
 	isCompacted bool
-	// isPresent says whether a key exists, according to the entries that have been exported.
-	isPresent map[string]bool
 }
 
 func (e *shardExport) run(store *offline.Store) (err error) {
@@ -40,7 +38,7 @@ func (e *shardExport) run(store *offline.Store) (err error) {
 	if err != nil {
 		return err
 	}
-	e.state, e.isPresent = store.State, map[string]bool{}
+	e.state = store.State
 	state, _ := e.state.GetShardState(e.shard)
 	first, last := e.group.GetFirstIndex(), e.group.GetLastID().Index
 	if state.ArchiveFirst != 0 && state.ArchiveLast+1 >= first {
@@ -110,40 +108,17 @@ func (e *shardExport) exportWrites(entry *raft.Entry, isIncluded func(*command.W
 		}
 	}
 	version, fingerprint := base.ComputeVersion(entry.Term, entry.Index), xxhash.Sum64(entry.Data)
-	for _, condition := range decoded.Conditions {
-		e.isPresent[string(condition.Key)] = condition.Version != 0
-	}
 	for i := 0; i < len(decoded.Writes) && err == nil; i++ {
 		var included bool
 		if included, err = isIncluded(&decoded.Writes[i]); included && err == nil {
 			err = e.emit(&Write{
-				ExportedWrite: command.ExportedWrite{
-					Write: decoded.Writes[i], Version: version, Existed: e.wasPresent(decoded.Writes[i].Key, entry.Epoch),
-				},
-				Shard: e.shard, Transaction: version, Fingerprint: fingerprint,
+				ExportedWrite: command.ExportedWrite{Write: decoded.Writes[i], Version: version},
+				Shard:         e.shard, Transaction: version, Fingerprint: fingerprint,
 				RequestID: decoded.RequestID, Time: time.Unix(int64(entry.Time), 0).UTC(), Committed: entry.Index <= e.commit,
 			})
 		}
 	}
-	for _, write := range decoded.Writes {
-		e.isPresent[string(write.Key)] = !write.Delete
-	}
 	return err
-}
-
-// wasPresent reports whether key existed before the next exported write, which has epoch. Without an earlier exported
-// write or a condition, it knows only the start of epoch. Without the history, it returns false.
-func (e *shardExport) wasPresent(key []byte, epoch base.Epoch) bool {
-	if isPresent, isKnown := e.isPresent[string(key)]; isKnown {
-		return isPresent
-	}
-	view, err := e.state.OpenView(e.shard)
-	if err != nil {
-		return false
-	}
-	defer view.Close()
-	page, err := view.QueryAt(epoch, &command.Query{Kind: command.QueryGet, Key: key})
-	return err == nil && len(page.Items) > 0
 }
 
 // exportState exports the keys that the entries up to through wrote and the promoted log may lack.
@@ -162,7 +137,6 @@ func (e *shardExport) exportState(through raft.EntryID) error {
 				err = e.emit(&Write{
 					ExportedWrite: command.ExportedWrite{
 						Write: command.Write{Key: item.Key, Value: item.Value}, Version: item.Version,
-						Existed: e.wasPresent(item.Key, e.retained.Committed.Epoch),
 					},
 					Shard: e.shard, Transaction: base.ComputeVersion(through.Term, through.Index), Committed: true,
 				})

@@ -1,12 +1,15 @@
 package exportfile
 
 import (
-	"bytes"
+	"io"
+	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 )
@@ -16,7 +19,7 @@ var (
 	testRemoval = command.Reapplication{
 		Version: 9,
 		Writes: []command.ExportedWrite{
-			{Write: command.Write{Key: []byte("a"), Value: []byte{0xff}}, Version: 7, Existed: true},
+			{Write: command.Write{Key: []byte("a"), Value: []byte{0xff}}, Version: 7},
 			{Write: command.Write{Key: []byte{0xfe}, Delete: true}, Version: 9},
 			{Write: command.Write{Key: []byte("empty"), Value: []byte{}}, Version: 8},
 		},
@@ -35,8 +38,59 @@ func encodeTestExport(t testing.TB) string {
 	return output.String()
 }
 
+func readTransactions(shardCount int, files ...string) (transactions []reconcile.Transaction, err error) {
+	index := NewIndex(testOrigin, shardCount)
+	for _, text := range files {
+		if err := index.AddFile("export", strings.NewReader(text)); err != nil {
+			return nil, err
+		}
+	}
+	for transaction, err := range index.IterateTransactions {
+		if err != nil {
+			return nil, err
+		}
+		transactions = append(transactions, *transaction)
+	}
+	return transactions, nil
+}
+
+func TestIndexSortsTransactionsOfAllFiles(t *testing.T) {
+	const shardCount, transactionCount = 3, 60
+	var expected []reconcile.Transaction
+	for index := range transactionCount {
+		shard, version := base.ShardID(index*shardCount/transactionCount), base.Version(index+1)
+		expected = append(expected, reconcile.Transaction{Shard: shard, Reapplication: command.Reapplication{Version: version}})
+	}
+	for seed := range uint64(20) {
+		var files []string
+		for indexes := range slices.Chunk(rand.New(rand.NewPCG(seed, 0)).Perm(transactionCount), 25) {
+			var output strings.Builder
+			writer := NewWriter(&output, testOrigin)
+			for _, index := range indexes {
+				require.NoError(t, writer.WriteRemoval(expected[index].Shard, &expected[index].Reapplication))
+			}
+			require.NoError(t, writer.Flush())
+			files = append(files, strings.Replace(output.String(), "\n", "\r\n", int(seed)))
+		}
+		transactions, err := readTransactions(shardCount, files...)
+		require.NoError(t, err)
+		require.Equal(t, expected, transactions)
+	}
+}
+
+func TestTruncationAfterValidationIsReported(t *testing.T) {
+	index, file := NewIndex(testOrigin, 1), strings.NewReader(encodeTestExport(t))
+	require.NoError(t, index.AddFile("export", file))
+	file.Reset("")
+	var failure error
+	for _, err := range index.IterateTransactions {
+		failure = err
+	}
+	require.ErrorIs(t, failure, io.ErrUnexpectedEOF)
+}
+
 func TestRemovalSurvivesRoundTrip(t *testing.T) {
-	transactions, err := ReadTransactions(strings.NewReader(encodeTestExport(t)), testOrigin, 1)
+	transactions, err := readTransactions(1, encodeTestExport(t))
 	require.NoError(t, err)
 	require.Equal(t, []reconcile.Transaction{{Reapplication: testRemoval}}, transactions)
 }
@@ -44,7 +98,7 @@ func TestRemovalSurvivesRoundTrip(t *testing.T) {
 func TestTruncatedTransactionIsRefused(t *testing.T) {
 	text := strings.TrimSpace(encodeTestExport(t))
 	for size := 1; size < len(text); size++ {
-		_, err := ReadTransactions(strings.NewReader(text[:size]), testOrigin, 1)
+		_, err := readTransactions(1, text[:size])
 		require.Error(t, err, "size=%d", size)
 	}
 }
@@ -59,9 +113,9 @@ func TestErrorNamesInvalidField(t *testing.T) {
 		{`"key":"a"`, `"key":""`, "key size=0"},
 		{`"delete":false`, `"delete":true`, "a delete with a value"},
 		{`"request_id":"first"`, `"request_id":""`, "request ID size=0"},
-		{`"existed"`, `"exists"`, "exists"},
+		{`"committed"`, `"commit"`, "commit"},
 	} {
-		_, err := ReadTransactions(strings.NewReader(strings.Replace(encodeTestExport(t), edit.old, edit.replacement, 1)), testOrigin, 1)
+		_, err := readTransactions(1, strings.Replace(encodeTestExport(t), edit.old, edit.replacement, 1))
 		require.ErrorContains(t, err, "line 1: ")
 		require.ErrorContains(t, err, edit.expected)
 	}
@@ -71,7 +125,7 @@ func TestErrorNamesInvalidField(t *testing.T) {
 func FuzzReadTransactions(f *testing.F) {
 	f.Add([]byte(encodeTestExport(f)))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		transactions, _ := ReadTransactions(bytes.NewReader(data), testOrigin, 1)
+		transactions, _ := readTransactions(1, string(data))
 		for _, transaction := range transactions {
 			encoded := command.AppendReapplication(nil, &transaction.Reapplication)
 			decoded, err := command.DecodeReapplication(encoded)

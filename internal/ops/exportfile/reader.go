@@ -18,60 +18,72 @@ import (
 // maxLineSize holds the largest key and value with each byte escaped as six.
 const maxLineSize = 7 * command.MaxValueSize
 
-// ReadTransactions parses a whole export of origin, for a cluster with shardCount shards. It fails if any line is
-// invalid, or if a transaction lacks a line.
-func ReadTransactions(input io.Reader, origin Origin, shardCount int) ([]reconcile.Transaction, error) {
-	r, scanner, lineNumber := reader{origin: origin, shardCount: shardCount}, bufio.NewScanner(input), 1
-	scanner.Buffer(nil, maxLineSize)
-	for ; scanner.Scan(); lineNumber++ {
-		if err := r.addLine(scanner.Bytes()); err != nil {
-			return nil, fmt.Errorf("line %d: %w", lineNumber, err)
+// reader parses the transactions in a part of an export of origin, for a cluster with shardCount shards.
+type reader struct {
+	origin     Origin
+	shardCount int
+	scanner    *bufio.Scanner
+	// lineCount and size describe the input that has been parsed.
+	lineCount int
+	size      int64
+}
+
+func newReader(input io.Reader, origin Origin, shardCount int) *reader {
+	r := &reader{origin: origin, shardCount: shardCount, scanner: bufio.NewScanner(input)}
+	r.scanner.Buffer(nil, maxLineSize)
+	r.scanner.Split(func(data []byte, isAtEnd bool) (int, []byte, error) {
+		size, token, err := bufio.ScanLines(data, isAtEnd)
+		r.size += int64(size)
+		return size, token, err
+	})
+	return r
+}
+
+// readTransaction returns nil at the end of the input. It fails if a line is invalid or missing.
+func (r *reader) readTransaction() (*reconcile.Transaction, error) {
+	transaction, err := r.parseLines()
+	if err != nil {
+		return nil, fmt.Errorf("line %d: %w", r.lineCount, err)
+	}
+	return transaction, nil
+}
+
+func (r *reader) parseLines() (*reconcile.Transaction, error) {
+	next, err := r.readLine()
+	if next == nil {
+		return nil, err
+	}
+	transaction := &reconcile.Transaction{Shard: next.Shard, Reapplication: command.Reapplication{Version: next.Transaction}}
+	for missingCount := next.LineCount - 1; ; missingCount-- {
+		if err := errors.Join(next.addWrite(transaction, r.shardCount), next.addRequest(transaction)); err != nil {
+			return nil, err
+		}
+		if missingCount == 0 {
+			return transaction, nil
+		}
+		if next, err = r.readLine(); err != nil {
+			return nil, err
+		}
+		if next == nil || next.Shard != transaction.Shard || next.Transaction != transaction.Version {
+			return nil, fmt.Errorf("transaction=%d of shard=%d lacks %d lines", transaction.Version, transaction.Shard, missingCount)
 		}
 	}
-	if err := cmp.Or(scanner.Err(), r.checkComplete()); err != nil {
-		return nil, fmt.Errorf("line %d: %w", lineNumber, err)
-	}
-	return r.transactions, nil
 }
 
-type reader struct {
-	origin       Origin
-	shardCount   int
-	transactions []reconcile.Transaction
-	// missingCount is the number of lines that the last transaction still lacks.
-	missingCount int
-}
-
-func (r *reader) getLastTransaction() *reconcile.Transaction {
-	return &r.transactions[len(r.transactions)-1]
-}
-
-func (r *reader) checkComplete() error {
-	if r.missingCount == 0 {
-		return nil
+// readLine returns nil at the end of the input, and with an error.
+func (r *reader) readLine() (*line, error) {
+	r.lineCount++
+	if !r.scanner.Scan() {
+		return nil, r.scanner.Err()
 	}
-	last := r.getLastTransaction()
-	return fmt.Errorf("transaction=%d of shard=%d lacks %d lines", last.Version, last.Shard, r.missingCount)
-}
-
-func (r *reader) addLine(data []byte) error {
-	var next line
-	if err := json.Unmarshal(data, &next, json.RejectUnknownMembers(true)); err != nil {
-		return err
+	next := &line{}
+	if err := json.Unmarshal(r.scanner.Bytes(), next, json.RejectUnknownMembers(true)); err != nil {
+		return nil, err
 	}
-	if err := r.checkLine(&next); err != nil {
-		return err
+	if err := r.checkLine(next); err != nil {
+		return nil, err
 	}
-	if r.missingCount == 0 {
-		started := reconcile.Transaction{Shard: next.Shard, Reapplication: command.Reapplication{Version: next.Transaction}}
-		r.transactions, r.missingCount = append(r.transactions, started), next.LineCount
-	}
-	transaction := r.getLastTransaction()
-	if next.Shard != transaction.Shard || next.Transaction != transaction.Version {
-		return r.checkComplete()
-	}
-	r.missingCount--
-	return errors.Join(next.addWrite(transaction, r.shardCount), next.addRequest(transaction))
+	return next, nil
 }
 
 func (r *reader) checkLine(l *line) error {
@@ -96,7 +108,7 @@ func (l *line) addWrite(transaction *reconcile.Transaction, shardCount int) (err
 	if l.Key.Text == nil && l.Key.Binary == nil && !hasValue && !l.Delete {
 		return nil
 	}
-	write := command.ExportedWrite{Write: command.Write{Delete: l.Delete}, Version: l.Version, Existed: l.Existed}
+	write := command.ExportedWrite{Write: command.Write{Delete: l.Delete}, Version: l.Version}
 	write.Key, err = jsonapi.DecodeBytes("key", l.Key.Text, l.Key.Binary)
 	if err == nil && (hasValue || !l.Delete) {
 		write.Value, err = jsonapi.DecodeBytes("value", l.Value.Text, l.Value.Binary)

@@ -46,7 +46,6 @@ type line struct {
 	Fingerprint     uint64       `json:"request_fingerprint,omitzero,string"`
 	Time            time.Time    `json:"time,omitzero"`
 	Committed       bool         `json:"committed"`
-	Existed         bool         `json:"existed,omitzero"`
 	// A transaction is LineCount consecutive lines with the same Shard and Transaction.
 	Transaction base.Version `json:"transaction"`
 	LineCount   int          `json:"line_count"`
@@ -55,7 +54,7 @@ type line struct {
 
 // makeLine returns a line that shares no memory with write.
 func makeLine(write *command.ExportedWrite) line {
-	result := line{Delete: write.Delete, Version: write.Version, Existed: write.Existed}
+	result := line{Delete: write.Delete, Version: write.Version}
 	result.Key.Text, result.Key.Binary = jsonapi.EncodeBytes(bytes.Clone(write.Key))
 	if !write.Delete {
 		result.Value.Text, result.Value.Binary = jsonapi.EncodeBytes(bytes.Clone(write.Value))

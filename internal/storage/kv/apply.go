@@ -81,6 +81,7 @@ func (b *Batch) applyCommand(handle *shardHandle, entry *raft.Entry) (command.Re
 	if b.command.UndoTo != 0 {
 		return command.Result{Status: command.StatusApplied, Version: version}, b.undoEntries(handle, b.command.UndoTo)
 	}
+	b.startTombstones(handle, entry)
 	b.advanceClock(handle, entry)
 	requestID := b.command.RequestID
 	if len(requestID) == 0 {
@@ -128,6 +129,9 @@ func (b *Batch) executeCommand(handle *shardHandle, version base.Version) (comma
 	result, err := b.evaluateAdditions(handle)
 	if err != nil || result.Status != command.StatusApplied {
 		return result, err
+	}
+	if err := b.recordTombstones(handle, b.command.Writes); err != nil {
+		return command.Result{}, err
 	}
 	for index := range b.command.Writes {
 		if err := b.writeKey(handle, &b.command.Writes[index], version); err != nil {

@@ -17,7 +17,9 @@ import (
 //
 //   - nothing, for the position of the last Reapplication. The fingerprint holds its RemainingPartCount.
 //   - a key, for the first Reapplication with that key that had a conflict. Later writes of the key build on the one
-//     that was not applied, so they conflict too.
+//     that was not applied, so they conflict too. The fingerprint holds the command.Status of the conflict.
+//
+// The period also holds the tombstones.
 const reapplicationPeriod = 0
 
 // isReapplicationRecord takes the part of a kindRequest key that follows the keyspace.
@@ -37,8 +39,9 @@ type reapplier struct {
 	term   base.Term
 }
 
-// reapplyWrites returns StatusConditionFailed with the index of a write whose key has changed, or
-// StatusRequestIDReused if a client has repeated the transaction. Replayed means that the position has passed.
+// reapplyWrites returns StatusConditionFailed with the index of a write whose key has changed, StatusDeletesUnknown with
+// that of a key that may have, or StatusRequestIDReused if a client has repeated the transaction.
+// Replayed means that the position has passed.
 func (b *Batch) reapplyWrites(handle *shardHandle, exported *command.Reapplication, term base.Term) (command.Result, error) {
 	r := reapplier{exported, b, handle, term}
 	last, err := r.loadRecord(nil)
@@ -51,33 +54,33 @@ func (b *Batch) reapplyWrites(handle *shardHandle, exported *command.Reapplicati
 	if !hasPassed(r.After, 0) {
 		return command.Result{Status: command.StatusOutOfOrder}, nil
 	}
-	conflictVersions := make([]base.Version, len(r.Writes))
+	conflicts := make([]requestRecord, len(r.Writes))
 	for index := range r.Writes {
-		conflict, err := r.loadRecord(r.Writes[index].Key)
-		if err != nil {
+		if conflicts[index], err = r.loadRecord(r.Writes[index].Key); err != nil {
 			return command.Result{}, err
 		}
-		conflictVersions[index] = conflict.result.Version
 	}
-	result, err := r.findConflict(conflictVersions, hasPassed(r.Version, r.RemainingPartCount))
+	result, err := r.findConflict(conflicts, hasPassed(r.Version, r.RemainingPartCount))
 	if err != nil || result.Replayed || r.IsDryRun {
 		return result, err
 	}
-	r.saveRecord(nil, r.Version)
+	r.saveRecord(nil, r.RemainingPartCount)
 	if result.Status == command.StatusApplicable {
 		return command.Result{Status: command.StatusApplied, Version: r.Version}, r.performWrites()
 	}
 	for index := range r.Writes {
-		r.saveRecord(r.Writes[index].Key, cmp.Or(conflictVersions[index], r.Version))
+		if conflicts[index].result.Version == 0 {
+			r.saveRecord(r.Writes[index].Key, uint64(result.Status))
+		}
 	}
 	return result, nil
 }
 
-// findConflict returns StatusApplicable if there is none. conflictVersions has the first conflict of each key, or zero.
-func (r reapplier) findConflict(conflictVersions []base.Version, hasPassed bool) (command.Result, error) {
-	for index, version := range conflictVersions {
-		if version != 0 && version <= r.Version {
-			return command.Result{Status: command.StatusConditionFailed, FailedCondition: index, Replayed: hasPassed}, nil
+// findConflict returns StatusApplicable if there is none. conflicts has the first conflict of each key, or zero.
+func (r reapplier) findConflict(conflicts []requestRecord, hasPassed bool) (command.Result, error) {
+	for index, conflict := range conflicts {
+		if version := conflict.result.Version; version != 0 && version <= r.Version {
+			return command.Result{Status: command.Status(conflict.fingerprint), FailedCondition: index, Replayed: hasPassed}, nil
 		}
 	}
 	if hasPassed {
@@ -94,9 +97,14 @@ func (r reapplier) findConflict(conflictVersions []base.Version, hasPassed bool)
 	for index, write := range r.Writes {
 		// Every version of the new generation is above the exported ones.
 		current, err := r.batch.readVersion(r.handle, write.Key)
-		isDeleted := current == 0 && write.Existed && !write.Delete
-		if current >= write.Version || hasClientWrite && (isDeleted || r.IsPart) || err != nil {
+		if current >= write.Version || hasClientWrite && r.IsPart || err != nil {
 			return command.Result{Status: command.StatusConditionFailed, FailedCondition: index, Version: current}, err
+		}
+		if current != 0 || !hasClientWrite {
+			continue
+		}
+		if status, err := r.batch.checkTombstone(r.handle, write.Key); status != command.StatusApplicable {
+			return command.Result{Status: status, FailedCondition: index}, err
 		}
 	}
 	return command.Result{Status: command.StatusApplicable}, nil
@@ -123,19 +131,22 @@ func (r reapplier) makeRecordKey(key []byte) []byte {
 
 // loadRecord returns the zero value if there is no record.
 func (r reapplier) loadRecord(key []byte) (requestRecord, error) {
-	recordKey := r.makeRecordKey(key)
-	data, err := r.batch.readValue(recordKey)
-	if err != nil || len(data) == 0 {
-		return requestRecord{}, err
-	}
-	record, err := decodeRequestRecord(data)
-	if err != nil {
-		return requestRecord{}, makeRecordError(recordKey)
-	}
-	return record, nil
+	record, _, err := r.batch.loadRequestRecord(r.makeRecordKey(key))
+	return record, err
 }
 
-func (r reapplier) saveRecord(key []byte, version base.Version) {
-	record := requestRecord{r.RemainingPartCount, command.Result{Status: command.StatusApplied, Version: version}, r.batch.epoch}
+func (r reapplier) saveRecord(key []byte, fingerprint uint64) {
+	record := requestRecord{fingerprint, command.Result{Status: command.StatusApplied, Version: r.Version}, r.batch.epoch}
 	r.batch.writes.Set(r.makeRecordKey(key), record.appendTo(nil), nil)
+}
+
+func (b *Batch) loadRequestRecord(recordKey []byte) (record requestRecord, found bool, err error) {
+	data, err := b.readValue(recordKey)
+	if err != nil || len(data) == 0 {
+		return requestRecord{}, false, err
+	}
+	if record, err = decodeRequestRecord(data); err != nil {
+		return requestRecord{}, false, makeRecordError(recordKey)
+	}
+	return record, true, nil
 }

@@ -48,15 +48,14 @@ func (s *Snapshot) ReadRemoval(epoch base.Epoch, offset int) (page RemovalPage, 
 			page.HasMore = true
 			return page, nil
 		}
-		before, beforeError := past.getValue([]byte(key))
-		after, afterError := current.getValue([]byte(key))
-		if err := cmp.Or(beforeError, afterError); err != nil {
+		after, err := current.getValue([]byte(key))
+		if err != nil {
 			return page, err
 		}
 		size += len(key) + len(after.body)
 		page.Writes = append(page.Writes, command.ExportedWrite{
 			Write:   command.Write{Key: []byte(key), Value: after.body, Delete: after.version == 0},
-			Version: cmp.Or(after.version, page.Version), Existed: before.version != 0,
+			Version: cmp.Or(after.version, page.Version),
 		})
 	}
 	for request, err := range s.IterateRequestsAt(base.MaxEpoch) {

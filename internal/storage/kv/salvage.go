@@ -189,6 +189,7 @@ func (b *Batch) applySalvage(handle *shardHandle, confirmed Loss, entries []raft
 	handle.Fault, handle.discarded = FaultNone, nil
 	b.discardHistory(handle, entries)
 	b.discardArchive(handle)
+	b.discardTombstones(handle)
 	for distance := range handle.filters {
 		handle.filters[distance].release(&b.store.filterBudget) // Completing one would scan the unreadable records.
 	}

@@ -1,0 +1,89 @@
+package kv
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/engine"
+)
+
+// promotedShard applies commands to shard 0 after promotionCount promotions.
+type promotedShard struct {
+	t              *testing.T
+	store          *Store
+	promotionCount uint32
+	epoch          base.Epoch
+}
+
+func newPromotedShard(t *testing.T) *promotedShard {
+	return &promotedShard{t: t, store: buildStore(t, engine.NewMemoryEngine(), Options{}, 0, nil), promotionCount: 1, epoch: 1}
+}
+
+func (s *promotedShard) applyCommand(data []byte) command.Status {
+	state, _ := s.store.GetShardState(0)
+	entry := raft.Entry{
+		Index: state.Applied.Index + 1, Term: base.MakeRecoveryTerm(s.promotionCount*base.EpochsPerGeneration) + 1,
+		Kind: raft.EntryNormal, Epoch: s.epoch, Data: data,
+	}
+	batch, results := s.store.NewBatch(), make([]command.Result, 1)
+	require.NoError(s.t, batch.Apply(0, []raft.Entry{entry}, results))
+	require.NoError(s.t, batch.Commit())
+	return results[0].Status
+}
+
+func (s *promotedShard) deleteKey(key string, deleteCount int) {
+	deletes := slices.Repeat([]command.Write{{Key: []byte(key), Delete: true}}, deleteCount)
+	for writes := range slices.Chunk(deletes, command.MaxOperationCount) {
+		require.Equal(s.t, command.StatusApplied, s.applyCommand(command.AppendCommand(nil, &command.Command{Writes: writes})))
+	}
+}
+
+func (s *promotedShard) previewReapplication(key string) command.Status {
+	return s.applyCommand(command.AppendReapplication(nil, &command.Reapplication{
+		Version: 1, IsDryRun: true, Writes: []command.ExportedWrite{{Write: command.Write{Key: []byte(key)}, Version: 1}},
+	}))
+}
+
+func (s *promotedShard) countRequestRecords() int {
+	return len(slices.DeleteFunc(listKeys(s.t, s.store.engine), func(key string) bool { return keyKind(key[0]) != kindRequest }))
+}
+
+func TestDeletesBeyondTombstoneLimitAreUnknown(t *testing.T) {
+	shard := newPromotedShard(t)
+	shard.deleteKey("deleted", maxTombstoneCount)
+	require.Equal(t, command.StatusConditionFailed, shard.previewReapplication("deleted"))
+	require.Equal(t, command.StatusApplicable, shard.previewReapplication("other"))
+	shard.deleteKey("other", 1)
+	shard.deleteKey("third", 1)
+	require.Equal(t, command.StatusDeletesUnknown, shard.previewReapplication("other"))
+	require.Zero(t, shard.countRequestRecords())
+}
+
+func TestTombstonesBelongToOnePromotion(t *testing.T) {
+	shard := newPromotedShard(t)
+	shard.promotionCount = 0
+	shard.deleteKey("first", 1)
+	require.Zero(t, shard.countRequestRecords())
+	shard.promotionCount++
+	shard.deleteKey("first", 1)
+	shard.promotionCount++
+	require.Equal(t, command.StatusApplicable, shard.previewReapplication("first"))
+	shard.deleteKey("second", 1)
+	require.Equal(t, command.StatusApplicable, shard.previewReapplication("first"))
+	require.Equal(t, command.StatusConditionFailed, shard.previewReapplication("second"))
+	require.Equal(t, 2, shard.countRequestRecords())
+}
+
+func TestDeletesOfFirstReleaseAreUnknown(t *testing.T) {
+	shard := newPromotedShard(t)
+	shard.epoch = 0
+	shard.deleteKey("first", 1)
+	shard.epoch++
+	shard.deleteKey("second", 1)
+	require.Equal(t, command.StatusDeletesUnknown, shard.previewReapplication("first"))
+}
