@@ -41,7 +41,9 @@ type applyTask struct {
 	queue      *applyQueue
 	operations []applyOperation
 	results    []command.Result
-	size       int
+	// applied has the results for the operations with waiters. The worker fills it.
+	applied []appliedEntries
+	size    int
 	// hasRefusal is set if an operation isRefused.
 	hasRefusal bool
 	err        error
@@ -65,11 +67,23 @@ type applyOperation struct {
 	finish func()
 }
 
-func (o *applyOperation) findWaitingReplica() *replica {
-	if o.hasWaiters {
-		return o.replica
-	}
-	return nil
+// committedEntries are on their way to an apply queue. The fields are computed while the replica is in the cache.
+type committedEntries struct {
+	replica *replica
+	entries []raft.Entry
+	size    int
+	shard   base.ShardID
+	// hasWaiters is set when the results of entries are needed.
+	hasWaiters      bool
+	hasLargeCommand bool
+}
+
+// appliedEntries have results that writes wait for.
+type appliedEntries struct {
+	replica *replica
+	shard   base.ShardID
+	entries []raft.Entry
+	results []command.Result
 }
 
 func newApplyQueue(p *Partition, queue env.Queue) *applyQueue {
@@ -81,18 +95,47 @@ func newApplyQueue(p *Partition, queue env.Queue) *applyQueue {
 func (r *replica) getApplyQueue() *applyQueue { return r.partition.getApplyQueue(r.shard) }
 
 func (q *applyQueue) add(operation applyOperation, isLazy bool) {
+	q.partition.assertSerial()
 	q.next.operations = append(q.next.operations, operation)
 	q.next.size += operation.size
 	q.deadline = min(q.deadline, q.partition.getDeadline(makeUrgency(isLazy)))
 }
 
-func (q *applyQueue) addEntries(r *replica, entries []raft.Entry) {
-	operation := applyOperation{replica: r, shard: r.shard, entries: entries}
-	operation.hasWaiters = r.leadership != nil && len(r.leadership.writes) > 0
+func (r *replica) describeEntries(entries []raft.Entry) committedEntries {
+	committed := committedEntries{replica: r, shard: r.shard, entries: entries, hasLargeCommand: hasLargeCommand(entries)}
+	committed.hasWaiters = r.leadership != nil && len(r.leadership.writes) > 0
 	for i := range entries {
-		operation.size += len(entries[i].Data)
+		committed.size += len(entries[i].Data)
 	}
-	q.add(operation, !operation.hasWaiters)
+	return committed
+}
+
+// applyEntries passes committed entries to the shard's apply queue.
+func (r *replica) applyEntries(entries []raft.Entry) {
+	committed := r.describeEntries(entries)
+	if output := r.getStripe().output; output != nil {
+		output.committed = append(output.committed, committed)
+		return
+	}
+	r.partition.queueCommittedEntries(&committed)
+}
+
+func (p *Partition) queueCommittedEntries(committed *committedEntries) {
+	if committed.hasLargeCommand {
+		p.isolateShard(committed.shard)
+	}
+	if len(p.verifications) > 0 {
+		committed.replica.applyWithVerifications(committed.entries)
+		return
+	}
+	p.getApplyQueue(committed.shard).addEntries(*committed)
+}
+
+func (q *applyQueue) addEntries(committed committedEntries) {
+	q.add(applyOperation{
+		replica: committed.replica, shard: committed.shard, entries: committed.entries, size: committed.size,
+		hasWaiters: committed.hasWaiters,
+	}, !committed.hasWaiters)
 }
 
 func (q *applyQueue) addUpdate(update func(*kv.Batch) error) {
@@ -171,6 +214,8 @@ func (t *applyTask) runOperations() error {
 			err = batch.Apply(operation.shard, operation.entries, results)
 			if errors.Is(err, kv.ErrCorrupt) {
 				operation.isRefused, t.hasRefusal, err = true, true, nil
+			} else if operation.hasWaiters {
+				t.applied = append(t.applied, appliedEntries{operation.replica, operation.shard, operation.entries, results})
 			}
 		case operation.update != nil:
 			batchSize += max(operation.size, updateSizeEstimate)
@@ -209,18 +254,19 @@ func (t *applyTask) Finish() {
 	if t.hasRefusal {
 		t.handleRefusals()
 	}
-	results := t.results
-	handleInputs(p, t.operations, (*applyOperation).findWaitingReplica, func(operation *applyOperation) {
-		switch {
-		case operation.hasWaiters:
-			if !operation.isRefused {
-				operation.replica.finishWrites(operation.entries, results)
-			}
-			results = results[len(operation.entries):]
-		case operation.finish != nil:
-			operation.finish()
-		}
+	handleInputs(p, t.applied, inputHandler[appliedEntries]{
+		getShard:   func(applied *appliedEntries) base.ShardID { return applied.shard },
+		isParallel: func(r *replica, applied *appliedEntries) bool { return applied.replica == r },
+		handle: func(_ *Partition, applied *appliedEntries) {
+			applied.replica.finishWrites(applied.entries, applied.results)
+		},
 	})
+	t.applied = slices.Delete(t.applied, 0, len(t.applied))
+	for i := range t.operations {
+		if finish := t.operations[i].finish; finish != nil {
+			finish()
+		}
+	}
 	clear(t.operations)
 	t.operations, t.results, t.size, t.queue.submittedAt = t.operations[:0], t.results[:0], 0, 0
 }

@@ -35,19 +35,18 @@ func (p *Partition) getApplyQueue(shard base.ShardID) *applyQueue {
 	return p.applyQueues[int(shard)%(len(p.applyQueues)-1)]
 }
 
-// isolateLargeCommands must precede the choice of a queue for entries.
-func (r *replica) isolateLargeCommands(entries []raft.Entry) {
-	s := &r.partition.isolation
-	for i := range entries {
-		if entries[i].Kind != raft.EntryNormal || !command.ReachesKeyCount(entries[i].Data, largeKeyCount) {
-			continue
-		}
-		if len(s.shards) < maxIsolatedShardCount && !slices.Contains(s.shards, r.shard) {
-			s.barrierCount++
-			r.getApplyQueue().addBarrier(nil, func() { s.barrierCount-- })
-			s.shards = append(s.shards, r.shard)
-		}
-		return
+func hasLargeCommand(entries []raft.Entry) bool {
+	return slices.ContainsFunc(entries, func(entry raft.Entry) bool {
+		return entry.Kind == raft.EntryNormal && command.ReachesKeyCount(entry.Data, largeKeyCount)
+	})
+}
+
+// isolateShard must precede the choice of a queue for a large command of shard.
+func (p *Partition) isolateShard(shard base.ShardID) {
+	if s := &p.isolation; len(s.shards) < maxIsolatedShardCount && !slices.Contains(s.shards, shard) {
+		s.barrierCount++
+		p.getApplyQueue(shard).addBarrier(nil, func() { s.barrierCount-- })
+		s.shards = append(s.shards, shard)
 	}
 }
 

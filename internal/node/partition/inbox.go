@@ -41,21 +41,42 @@ type inboundMessage struct {
 	raft.Message
 }
 
+// maxInboundCount bounds the decoded messages, and separately their entries, that wait to be handled together.
+const maxInboundCount = 4096
+
+// inboundMessages are decoded messages of one frame. Their Entries are parts of entries.
+type inboundMessages struct {
+	messages []inboundMessage
+	entries  []raft.Entry
+}
+
+// readMessage appends the next message of reader, and returns it.
+func (m *inboundMessages) readMessage(shard base.ShardID, reader *codec.Reader) *inboundMessage {
+	m.messages = append(m.messages, inboundMessage{shard: shard})
+	message := &m.messages[len(m.messages)-1]
+	message.Entries = m.entries[len(m.entries):]
+	raft.ReadMessage(reader, &message.Message)
+	m.entries = append(m.entries, message.Entries...) // They are there already, unless the array was too small.
+	return message
+}
+
+func (m *inboundMessages) isFull() bool {
+	return max(len(m.messages), len(m.entries)) >= maxInboundCount
+}
+
 func (p *Partition) receiveShardMessages(sender *peer, payload []byte) error {
 	items, isLazy, err := decodeShardPayload(payload)
 	if err != nil {
 		return err
 	}
 	reader := codec.MakeReader(items)
-	p.isLazyInput = isLazy
+	p.serial.isLazyInput = isLazy
 	// Dropping entries is the flow control of a follower that cannot keep up: the leader probes again.
 	acceptsEntries := !p.isBackpressured()
-	count := 0
 	for reader.GetRemaining() > 0 {
 		kind, shard := itemKind(reader.ReadUint8()), base.ShardID(reader.ReadUvarint())
-		if kind != itemMessage || count == len(p.inbound) {
-			p.routeMessages(p.inbound[:count])
-			count = 0
+		if kind != itemMessage || p.inbound.isFull() {
+			p.routeInboundMessages()
 		}
 		if kind == itemEpoch {
 			p.receiveEpochItem(sender.id, &reader)
@@ -65,25 +86,29 @@ func (p *Partition) receiveShardMessages(sender *peer, payload []byte) error {
 			p.receiveRemovalItem(kind, shard, &reader)
 			continue
 		}
-		message := &p.inbound[count]
-		message.shard = shard
-		raft.ReadMessage(&reader, &message.Message)
+		message := p.inbound.readMessage(shard, &reader)
 		isValid := reader.GetError() == nil && message.From.GetStore() == sender.Store
-		if isValid && (acceptsEntries || len(message.Entries) == 0) {
-			count++
+		if !isValid || !acceptsEntries && len(message.Entries) > 0 {
+			p.inbound.messages = p.inbound.messages[:len(p.inbound.messages)-1]
+		} else if message.Type == raft.MessageAppendResponse && !message.Reject {
+			sender.acknowledgedAt = p.now
 		}
 	}
-	p.routeMessages(p.inbound[:count])
-	p.isLazyInput = false
+	p.routeInboundMessages()
+	p.serial.isLazyInput = false
 	return reader.GetError()
 }
 
-func (p *Partition) routeMessages(messages []inboundMessage) {
-	findReplica := func(m *inboundMessage) *replica { return p.findReplicaIncludingRemoved(m.shard) }
-	handleInputs(p, messages, findReplica, func(m *inboundMessage) {
-		p.routeMessage(m.shard, &m.Message)
-		clear(m.Entries) // They refer to the frame.
+func (p *Partition) routeInboundMessages() {
+	inbound := &p.inbound
+	handleInputs(p, inbound.messages, inputHandler[inboundMessage]{
+		getShard:   func(m *inboundMessage) base.ShardID { return m.shard },
+		isParallel: func(r *replica, m *inboundMessage) bool { return r.canStepInParallel(&m.Message) },
+		handle:     func(p *Partition, m *inboundMessage) { p.routeMessage(m.shard, &m.Message) },
 	})
+	clear(inbound.messages) // Both refer to the frame.
+	clear(inbound.entries)
+	inbound.messages, inbound.entries = inbound.messages[:0], inbound.entries[:0]
 }
 
 func (p *Partition) receiveRemovalItem(kind itemKind, shard base.ShardID, reader *codec.Reader) {

@@ -45,9 +45,11 @@ func (r *replica) setLag(lag shardLag) {
 	}
 	r.leadership.lag = lag
 	p := r.partition
-	p.lags = append(p.lags, make([]shardLag, max(int(r.shard)+1-len(p.lags), 0))...)
-	p.statistics.lagEntryCount += lag.entryCount - p.lags[r.shard].entryCount
-	p.lags[r.shard] = lag
+	p.runSerially(r.shard, func() {
+		p.lags = append(p.lags, make([]shardLag, max(int(r.shard)+1-len(p.lags), 0))...)
+		p.statistics.lagEntryCount += lag.entryCount - p.lags[r.shard].entryCount
+		p.lags[r.shard] = lag
+	})
 }
 
 // measureLag returns the shards that are furthest behind, and the lag of all led shards together.

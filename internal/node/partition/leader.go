@@ -69,10 +69,8 @@ func (r *replica) visitLeader() bool {
 	if !r.group.NeedsPromptRetry() {
 		l.retriedAt = now
 		r.scheduleSlowRetry()
-	} else if now.Sub(l.retriedAt) >= max(timing.ProbeRetryInterval, r.partition.controlPacer.AddWaitingLeader()) {
-		l.retriedAt = now
-		r.group.Retry()
-		r.markDirty()
+	} else {
+		r.maybeRetry()
 	}
 	isPlanning := r.reconcileMembership()
 	isMarking := r.advanceMarker()
@@ -81,11 +79,24 @@ func (r *replica) visitLeader() bool {
 	return r.checkQuorum() || isUnprotected || hasRequests || isPlanning || isMarking || isWaiting || r.group.NeedsPromptRetry()
 }
 
+// maybeRetry runs at every tick of a leader that awaits an acknowledgment.
+func (r *replica) maybeRetry() {
+	p, l := r.partition, r.leadership
+	r.getStripe().waitingLeaderCount++
+	if p.now.Sub(l.retriedAt) >= max(timing.ProbeRetryInterval, p.controlPacer.GetRetryInterval()) {
+		l.retriedAt = p.now
+		r.group.Retry()
+		r.markDirty()
+	}
+}
+
 // scheduleSlowRetry queues a leader that waits only for members that are catching up.
 func (r *replica) scheduleSlowRetry() {
 	if p := r.partition; !r.hasSlowRetry && r.group.NeedsRetry() {
 		r.hasSlowRetry = true
-		p.slowRetries = append(p.slowRetries, slowRetry{replica: r, dueAt: p.now.Add(timing.ProbeRetryInterval)})
+		p.runSerially(r.shard, func() {
+			p.slowRetries = append(p.slowRetries, slowRetry{replica: r, dueAt: p.now.Add(timing.ProbeRetryInterval)})
+		})
 	}
 }
 
@@ -148,6 +159,12 @@ func (r *replica) canDeferUrgentStep(view *membership.View) bool {
 		!slices.ContainsFunc(view.Members, isUnreachableVoter)
 }
 
+// hasSettledPlan reports whether the leader's last plan was empty, and its inputs are unchanged.
+func (r *replica) hasSettledPlan() bool {
+	l := r.leadership
+	return l.settledConfig == r.group.GetConfig() && l.settledVersion == r.partition.planVersion && !r.hasCopiedMember()
+}
+
 // reconcileMembership takes the next step towards the layout, and reports whether one is outstanding.
 func (r *replica) reconcileMembership() bool {
 	p, l := r.partition, r.leadership
@@ -158,7 +175,7 @@ func (r *replica) reconcileMembership() bool {
 		}
 		return true
 	}
-	if l.settledConfig == r.group.GetConfig() && l.settledVersion == p.planVersion && !r.hasCopiedMember() {
+	if r.hasSettledPlan() {
 		return false
 	}
 	if l.deferredVersion == p.planVersion && p.stepBudget <= 0 && len(l.writes) == 0 {

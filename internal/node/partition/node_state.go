@@ -50,7 +50,7 @@ func (p *Partition) SetIdentity(identity raftlog.Identity) {
 // to be woken; sync-recover also needs a marker from every leader.
 func (p *Partition) activateState() {
 	p.recoveredShards = nil
-	for _, r := range p.watched {
+	for _, r := range p.serial.watched {
 		if r.leadership != nil {
 			r.group.RefreshCommit()
 			r.markDirty()

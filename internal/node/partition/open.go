@@ -51,6 +51,7 @@ func Open(dependencies Dependencies, options Options, logged map[base.ShardID]*r
 		options: options, now: dependencies.Environment.GetInstant(),
 		statistics: makeStatistics(), heldAppends: heldAppends{},
 	}
+	p.serial.records = &p.log.Buffer
 	for i := range options.ApplyQueueCount {
 		p.applyQueues = append(p.applyQueues, newApplyQueue(p, env.QueueApply+env.Queue(i)))
 	}

@@ -33,6 +33,22 @@ const (
 
 // beginItem starts an item in the outbox of a peer.
 func (p *Partition) beginItem(to base.NodeID, kind itemKind, shard base.ShardID, u urgency) *peer {
+	remote := p.prepareOutbox(to, u)
+	remote.outbox = appendItemHeader(remote.outbox, kind, shard)
+	return remote
+}
+
+func appendItemHeader(buffer []byte, kind itemKind, shard base.ShardID) []byte {
+	return codec.AppendUvarint(append(buffer, byte(kind)), shard)
+}
+
+func appendMessageItem(buffer []byte, shard base.ShardID, message *raft.Message) []byte {
+	return raft.AppendMessage(appendItemHeader(buffer, itemMessage, shard), message)
+}
+
+// prepareOutbox returns the peer to, whose outbox the caller must extend by whole items.
+func (p *Partition) prepareOutbox(to base.NodeID, u urgency) *peer {
+	p.assertSerial()
 	remote := p.getPeer(to)
 	if len(remote.outbox) >= maxShardFrameSize {
 		p.sendOutbox(remote)
@@ -40,15 +56,23 @@ func (p *Partition) beginItem(to base.NodeID, kind itemKind, shard base.ShardID,
 	if len(remote.outbox) == 0 {
 		remote.outbox = append(remote.outbox, make([]byte, wire.HeaderSize+1)...)
 	}
-	remote.outbox = codec.AppendUvarint(append(remote.outbox, byte(kind)), shard)
 	remote.deadline, remote.isUrgent = min(remote.deadline, p.getDeadline(u)), remote.isUrgent || u != urgencyLazy
 	return remote
 }
 
 func (p *Partition) sendShardMessage(shard base.ShardID, message *raft.Message, u urgency) {
-	remote := p.beginItem(message.To.GetNode(), itemMessage, shard, u)
-	remote.outbox = raft.AppendMessage(remote.outbox, message)
-	remote.hasWrites = remote.hasWrites || slices.ContainsFunc(message.Entries, isWriteEntry)
+	if output := p.getStripe(shard).output; output != nil {
+		output.addMessage(shard, message, u)
+		return
+	}
+	remote := p.prepareOutbox(message.To.GetNode(), u)
+	remote.outbox = appendMessageItem(remote.outbox, shard, message)
+	p.finishMessageItems(remote, u, slices.ContainsFunc(message.Entries, isWriteEntry))
+}
+
+// finishMessageItems follows the addition of Raft messages to the outbox of remote.
+func (p *Partition) finishMessageItems(remote *peer, u urgency, hasWrites bool) {
+	remote.hasWrites = remote.hasWrites || hasWrites
 	// A full frame gains nothing from waiting, here or for its acknowledgment. The delays would limit a member to one
 	// flow control window per lazyDelay, so it would fall behind a busy shard without bound.
 	if u == urgencyLazy && len(remote.outbox) >= maxShardFrameSize {

@@ -32,12 +32,11 @@ type Partition struct {
 	// proposalTime is the timestamp of proposalClock when the latest requests were submitted.
 	proposalTime  uint32
 	proposalClock proposalClock
-	// isLazyInput is set while the partition handles input that no client waits for.
-	isLazyInput bool
 	// roundAt is when the latest round of proposals starts.
 	roundAt env.Instant
 
 	replicaTable
+	stripeTable
 	// peers is sorted by ID; peersByID is indexed by it.
 	peers     []*peer
 	peersByID []*peer
@@ -65,11 +64,9 @@ type Partition struct {
 	archiveSize      int64
 
 	// Reused buffers of the hot path.
-	inbound  [prefetchCount]inboundMessage
+	inbound  inboundMessages
 	response command.Response
 	view     membership.View
-	// prefetchSum has no meaning. It keeps the loads of handleInputs.
-	prefetchSum uint64
 }
 
 // SetInstant sets the clock reading for the calls that follow.

@@ -1,6 +1,6 @@
 package partition
 
-import "slices"
+import "github.com/puvela/twinkv/internal/core/base"
 
 const (
 	// prefetchCount is the number of inputs whose replicas are loaded together.
@@ -9,28 +9,18 @@ const (
 	maxDirtyCount = 256
 )
 
-// handleInputs calls handle for each input, in order. findReplica may return nil.
+// prefetchShards loads the replicas of count shards, at most prefetchCount. The caller must store the result.
 //
 // With thousands of shards, most of an input's time is a chain of cache misses on its replica. Loops that
 // only load the replicas let the processor wait for many misses at once (journal/write-path.md).
-func handleInputs[T any](p *Partition, inputs []T, findReplica func(*T) *replica, handle func(*T)) {
-	for group := range slices.Chunk(inputs, prefetchCount) {
-		var replicas [prefetchCount]*replica
-		count := 0
-		for i := range group {
-			replicas[count] = findReplica(&group[i])
-			if replicas[count] != nil {
-				count++
-			}
-		}
-		p.prefetchSum += prefetchReplicas(replicas[:count])
-		for i := range group {
-			handle(&group[i])
-		}
-		if len(p.dirty) >= maxDirtyCount {
-			p.FlushReplicas()
+func (p *Partition) prefetchShards(count int, getShard func(index int) base.ShardID) uint64 {
+	replicas := make([]*replica, 0, prefetchCount)
+	for i := range count {
+		if r := p.findReplicaIncludingRemoved(getShard(i)); r != nil {
+			replicas = append(replicas, r)
 		}
 	}
+	return prefetchReplicas(replicas)
 }
 
 // prefetchReplicas has one loop for each level of pointers. Each loads one field of every cache line that an input uses.

@@ -195,5 +195,5 @@ func (r *replica) answerRead(read *pendingRead) {
 	p.statistics.readCount++
 	read.limiter.CompleteRequest(read.acquiredSize, p.now.Sub(read.acceptedAt))
 	read.limiter = nil
-	r.respondWithState(&read.waiter, response)
+	p.respondWithState(&read.waiter, response, r.group.GetAppliedEpoch())
 }

@@ -32,7 +32,7 @@ type replica struct {
 	shard        base.ShardID
 	// attemptCount sets the backoff between campaigns. It is zero while none is scheduled.
 	attemptCount uint8
-	// isDirty, hasSlowRetry and isWatched say whether the replica is on that list of the replicaTable.
+	// isDirty, hasSlowRetry and isWatched say whether the replica is on that list.
 	isDirty      bool
 	hasSlowRetry bool
 	isWatched    bool
@@ -42,6 +42,8 @@ type replica struct {
 	isRemoved bool
 	// hasConflict is set if a leader lacked one of the replica's committed entries.
 	hasConflict bool
+	// hasPostponedInput keeps the remaining inputs of a parallel step behind one that must be handled serially.
+	hasPostponedInput bool
 	// group is embedded by value, which saves a cache miss for each input.
 	group  raft.Group
 	epochs epoch.Replica
@@ -74,7 +76,7 @@ func (r *replica) isLazy(message *raft.Message) bool {
 	case raft.MessageCommit, raft.MessageCatchUp:
 		return true
 	case raft.MessageAppendResponse, raft.MessageReadResponse:
-		return r.partition.isLazyInput
+		return r.getStripe().isLazyInput
 	case raft.MessageAppend, raft.MessageRead:
 	default:
 		return false
@@ -121,22 +123,28 @@ func (r *replica) hasReachableVoter(config *raft.Config, site base.SiteID) bool 
 
 // SendMessageAfterSync implements raft.Host.
 func (r *replica) SendMessageAfterSync(message *raft.Message) {
-	p := r.partition
-	u := makeUrgency(p.isLazyInput)
+	p, s := r.partition, r.getStripe()
+	u := makeUrgency(s.isLazyInput)
 	if message.To == message.From && message.Type == raft.MessageAppendResponse {
 		u = urgencyRound
 	}
-	p.log.AddWaiter(SyncedMessage{sender: r, message: *message, isLazy: p.isLazyInput}, p.getDeadline(u))
+	synced := SyncedMessage{sender: r, message: *message, shard: r.shard, isLazy: s.isLazyInput}
+	if s.output != nil {
+		s.records.AppendWaiter(synced)
+		s.output.syncUrgency = min(s.output.syncUrgency, u)
+		return
+	}
+	p.log.AddWaiter(synced, p.getDeadline(u))
 }
 
 // SaveHardState implements raft.Host.
 func (r *replica) SaveHardState(state raft.HardState) {
-	r.partition.log.SaveHardState(r.shard, r.group.GetID(), state)
+	r.getStripe().records.SaveHardState(r.shard, r.group.GetID(), state)
 }
 
 // SaveEntries implements raft.Host.
 func (r *replica) SaveEntries(previous raft.EntryID, entries []raft.Entry) {
-	r.partition.log.SaveEntries(r.shard, previous, entries)
+	r.getStripe().records.SaveEntries(r.shard, previous, entries)
 }
 
 // RequestCatchUp implements raft.Host.
@@ -150,9 +158,6 @@ func (r *replica) step(message *raft.Message) {
 	term := r.group.GetTerm()
 	if message.Type == raft.MessagePreVote {
 		r.observePreVote(message.From)
-	}
-	if message.Type == raft.MessageAppendResponse && !message.Reject && message.From != message.To {
-		r.partition.findPeer(message.From.GetNode()).acknowledgedAt = r.partition.now
 	}
 	r.group.RaiseEpoch(r.partition.snapshots.machine.GetEpoch())
 	r.group.Step(message)
@@ -170,7 +175,8 @@ func (r *replica) step(message *raft.Message) {
 func (r *replica) markDirty() {
 	if !r.isDirty {
 		r.isDirty = true
-		r.partition.dirty = append(r.partition.dirty, r)
+		s := r.getStripe()
+		s.dirty = append(s.dirty, r)
 	}
 }
 
@@ -205,6 +211,7 @@ func (r *replica) updateLeadership() {
 		r.endLeadership(command.CodeNotLeader)
 	}
 	if isLeader && r.leadership == nil {
+		r.partition.assertSerial()
 		r.leadership = &leadership{term: r.group.GetTerm(), retriedAt: r.partition.now}
 		r.timerAt, r.attemptCount = 0, 0
 		r.partition.leaderCount++

@@ -31,10 +31,7 @@ type replicaTable struct {
 	// thirdVoterHosts is nil until a shard needs it in the current topology.
 	thirdVoterHosts *placement.ThirdVoterHosts
 
-	// dirty lists the replicas that FlushReplicas must flush.
-	dirty []*replica
-	// watched lists the replicas that the next tick visits. spareWatched is the array of the previous list.
-	watched      []*replica
+	// spareWatched is the array of the previous watch list.
 	spareWatched []*replica
 	// slowRetries lists the leaders that wait only for catch-up, in the order of dueAt.
 	slowRetries []slowRetry
@@ -138,26 +135,28 @@ func (p *Partition) removeReplica(r *replica) {
 
 // FlushReplicas turns the changes of all Raft groups into log records, outbox items and apply operations.
 func (p *Partition) FlushReplicas() {
-	for i := 0; i < len(p.dirty); i++ { //nolint:intrange // flush can append to p.dirty.
-		r := p.dirty[i]
+	for i := 0; i < len(p.serial.dirty); i++ { //nolint:intrange // flush can append to p.serial.dirty.
+		r := p.serial.dirty[i]
 		r.isDirty = false
 		if !r.isRemoved {
 			r.flush()
 		}
 	}
-	p.dirty = p.dirty[:0]
+	p.serial.dirty = p.serial.dirty[:0]
 }
 
 // watch schedules visit for every tick until it returns false.
 func (r *replica) watch() {
 	if !r.isWatched {
 		r.isWatched = true
-		r.partition.watched = append(r.partition.watched, r)
+		s := r.getStripe()
+		s.watched = append(s.watched, r)
 	}
 }
 
 // invalidatePlans makes the next tick visit every replica.
 func (p *Partition) invalidatePlans() {
+	p.assertSerial()
 	p.planVersion++
 	p.isWatchAllDue = true
 }
@@ -174,14 +173,20 @@ func (p *Partition) visitWatchedReplicas() {
 	}
 	p.runSlowRetries()
 	p.renewStepBudget()
-	due := p.watched
-	p.watched = p.spareWatched[:0]
-	handleInputs(p, due, func(r **replica) *replica { return *r }, func(r **replica) {
-		(*r).isWatched = false
-		if !(*r).isRemoved && (*r).visit() {
-			(*r).watch()
-		}
+	due := p.serial.watched
+	p.serial.watched = p.spareWatched[:0]
+	handleInputs(p, due, inputHandler[*replica]{
+		getShard:   func(r **replica) base.ShardID { return (*r).shard },
+		isParallel: func(r *replica, watched **replica) bool { return r == *watched && r.canVisitInParallel() },
+		handle: func(_ *Partition, r **replica) {
+			(*r).isWatched = false
+			if !(*r).isRemoved && (*r).visit() {
+				(*r).watch()
+			}
+		},
 	})
+	p.controlPacer.AddWaitingLeaders(p.serial.waitingLeaderCount)
+	p.serial.waitingLeaderCount = 0
 	clear(due)
 	p.spareWatched = due
 	p.advanceMarkerGate()

@@ -49,8 +49,22 @@ type requestQueues struct {
 // SubmitRequests starts client requests. The node keeps no reference to the slice.
 func (p *Partition) SubmitRequests(requests ...command.Request) {
 	p.proposalTime = p.proposalClock.getTimestamp(p.now, p.environment.GetWallTime())
-	findReplica := func(request *command.Request) *replica { return p.findReplicaIncludingRemoved(request.Shard) }
-	handleInputs(p, requests, findReplica, p.startRequest)
+	handler := inputHandler[command.Request]{
+		getShard:   func(request *command.Request) base.ShardID { return request.Shard },
+		isParallel: (*replica).canStartInParallel,
+		handle:     (*Partition).startRequest,
+	}
+	count := p.countAdmissibleWrites(requests)
+	handleInputs(p, requests[:count], handler)
+	handleSerially(p, requests[count:], handler)
+}
+
+// countAdmissibleWrites returns the length of the prefix of requests that has only writes, and that the limiter accepts.
+func (p *Partition) countAdmissibleWrites(requests []command.Request) (count int) {
+	for size := 0; count < len(requests) && requests[count].Command != nil && p.load.HasRoomAfter(count, size); count++ {
+		size += len(requests[count].Command)
+	}
+	return count
 }
 
 func (p *Partition) startRequest(request *command.Request) {
@@ -77,8 +91,12 @@ func (p *Partition) startRequest(request *command.Request) {
 		code = r.acceptWrite(w, request)
 	}
 	if code != command.CodeOK {
-		p.respond(&w, p.makeFailure(r, code))
+		p.refuseRequest(request.Shard, w, code)
 	}
+}
+
+func (p *Partition) refuseRequest(shard base.ShardID, w waiter, code command.Code) {
+	p.runSerially(shard, func() { p.respond(&w, p.makeFailure(p.findReplica(shard), code)) })
 }
 
 // checkRequest returns the reason to refuse a request, or CodeOK.
@@ -125,7 +143,11 @@ func (r *replica) acceptWrite(w waiter, request *command.Request) command.Code {
 	if request.RequireBothSites {
 		r.leadership.pins.requiredIndex = index
 	}
-	r.partition.load.AcceptRequest(len(request.Command))
+	if output := r.getStripe().output; output != nil {
+		output.acceptedSizes = append(output.acceptedSizes, len(request.Command))
+	} else {
+		r.partition.load.AcceptRequest(len(request.Command))
+	}
 	r.markDirty()
 	return command.CodeOK
 }

@@ -9,6 +9,7 @@ import (
 
 // makeResponse returns the node's reusable response. Its state ID is read here, after the commit.
 func (p *Partition) makeResponse(code command.Code) *command.Response {
+	p.assertSerial()
 	p.response = command.Response{Code: code, Generation: p.identity.Generation, StateID: p.identity.StateID}
 	if p.topology != nil {
 		p.response.TopologyVersion = p.topology.Version
@@ -73,16 +74,37 @@ func (r *replica) acknowledgeWrite(write *pendingWrite) {
 	if commit := r.group.GetCommitIndex(); write.index > commit {
 		invariants.Failf("shard=%d: acknowledgment of index=%d exceeds commit index=%d", r.shard, write.index, commit)
 	}
-	response := p.makeResponse(command.CodeOK)
-	response.Result = write.result
+	stateID := p.identity.StateID
 	// An earlier ID could name a sync state for an entry that committed in one site.
-	if commitStateID := r.group.GetCommitStateID(); response.StateID < commitStateID {
+	if commitStateID := r.group.GetCommitStateID(); stateID < commitStateID {
 		invariants.Failf("I3: shard=%d: acknowledgment of index=%d has stateID=%d below commitStateID=%d",
-			r.shard, write.index, response.StateID, commitStateID)
+			r.shard, write.index, stateID, commitStateID)
 	}
 	// In sync the commit itself proves it, even if a learner swap has changed the voters since.
-	response.BothSites = response.StateID.GetMode() == base.ModeSync || r.getBothSitesIndex() >= write.index
-	p.statistics.recordWrite(response, p.now.Sub(write.acceptedAt))
-	p.load.CompleteRequest(write.size, p.now.Sub(write.acceptedAt))
-	r.respondWithState(&write.waiter, response)
+	isInBothSites := stateID.GetMode() == base.ModeSync || r.getBothSitesIndex() >= write.index
+	a := acknowledgment{write.waiter, write.result, write.size, r.group.GetAppliedEpoch(), isInBothSites}
+	write.responder = nil
+	if output := r.getStripe().output; output != nil {
+		output.acknowledgments = append(output.acknowledgments, a)
+		return
+	}
+	p.sendAcknowledgment(&a)
+}
+
+// acknowledgment is the outcome of an applied write. It is sent within the same input, and so with the same state ID.
+type acknowledgment struct {
+	waiter
+	result command.Result
+	// size is what the limiter counts for the write.
+	size          int
+	appliedEpoch  base.Epoch
+	isInBothSites bool
+}
+
+func (p *Partition) sendAcknowledgment(a *acknowledgment) {
+	response := p.makeResponse(command.CodeOK)
+	response.Result, response.BothSites = a.result, a.isInBothSites
+	p.statistics.recordWrite(response, p.now.Sub(a.acceptedAt))
+	p.load.CompleteRequest(a.size, p.now.Sub(a.acceptedAt))
+	p.respondWithState(&a.waiter, response, a.appliedEpoch)
 }

@@ -109,16 +109,16 @@ func (p *Partition) GetSnapshotProgress() epoch.Progress { return p.snapshots.ma
 // GetSnapshotCatalog returns the snapshots that the partition knows. The caller must not keep it.
 func (p *Partition) GetSnapshotCatalog() *epoch.Catalog { return p.snapshots.machine.GetCatalog() }
 
-// respondWithState is respond for a response that depends on the applied state of r. While a round is starting the epoch
-// of that state, another leader may still use the previous epoch for a write that the response causes.
-func (r *replica) respondWithState(w *waiter, response *command.Response) {
-	s := &r.partition.snapshots
-	if s.machine.MustHold(r.group.GetAppliedEpoch()) {
+// respondWithState is respond for a response that depends on an applied state with appliedEpoch. While a round is
+// starting that epoch, another leader may still use the previous epoch for a write that the response causes.
+func (p *Partition) respondWithState(w *waiter, response *command.Response, appliedEpoch base.Epoch) {
+	s := &p.snapshots
+	if s.machine.MustHold(appliedEpoch) {
 		s.heldResponses = append(s.heldResponses, heldResponse{*w, *response})
 		w.responder = nil
 		return
 	}
-	r.partition.respond(w, response)
+	p.respond(w, response)
 }
 
 // ReleaseResponses implements epoch.Host.
@@ -182,7 +182,7 @@ func (h epochHost) IterateLeaders(yield func(*epoch.Replica) bool) {
 				leaders = append(leaders, r)
 			}
 		}
-		h.prefetchSum += prefetchReplicas(leaders)
+		h.serial.prefetchSum += prefetchReplicas(leaders)
 		for _, r := range leaders {
 			if !yield(&r.epochs) {
 				return

@@ -36,12 +36,14 @@ func (r *replica) setStatus(status shardStatus, value bool) {
 		return
 	}
 	r.leadership.status ^= 1 << status
-	r.partition.statistics.statusVersion++
-	if value {
-		r.partition.statusCounts[status]++
-	} else {
-		r.partition.statusCounts[status]--
-	}
+	r.partition.runSerially(r.shard, func() {
+		r.partition.statistics.statusVersion++
+		if value {
+			r.partition.statusCounts[status]++
+		} else {
+			r.partition.statusCounts[status]--
+		}
+	})
 }
 
 // updateStatus reports whether the shard waits for the other site. Such a shard stays on the watch list,

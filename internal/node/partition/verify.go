@@ -56,13 +56,12 @@ func (p *Partition) EndVerification(verification *Verification) {
 	p.verifications = slices.DeleteFunc(p.verifications, func(other *Verification) bool { return other == verification })
 }
 
-// applyEntries queues committed entries, with a snapshot after each one that a verification watches for.
-func (r *replica) applyEntries(entries []raft.Entry) {
-	r.isolateLargeCommands(entries)
+// applyWithVerifications queues committed entries, with a snapshot after each one that a verification watches for.
+func (r *replica) applyWithVerifications(entries []raft.Entry) {
 	queue, start := r.getApplyQueue(), 0
-	for i := 0; i < len(entries) && len(r.partition.verifications) > 0; i++ {
+	for i := range entries {
 		if verification := r.takeVerification(&entries[i]); verification != nil {
-			queue.addEntries(r, entries[start:i+1])
+			queue.addEntries(r.describeEntries(entries[start : i+1]))
 			start = i + 1
 			queue.addBarrier(func() error {
 				snapshot, err := r.partition.store.OpenSnapshot(r.shard)
@@ -74,7 +73,7 @@ func (r *replica) applyEntries(entries []raft.Entry) {
 		}
 	}
 	if start < len(entries) {
-		queue.addEntries(r, entries[start:])
+		queue.addEntries(r.describeEntries(entries[start:]))
 	}
 }
 

@@ -50,10 +50,11 @@ func (p *ControlPacer) TryReserve(size int) bool {
 	return true
 }
 
-// AddWaitingLeader counts a leader that awaits an acknowledgment, once per tick. It returns the shortest interval at
-// which all such leaders may retry.
-func (p *ControlPacer) AddWaitingLeader() time.Duration {
-	p.waitingCount++
+// AddWaitingLeaders counts the leaders that await an acknowledgment in this tick.
+func (p *ControlPacer) AddWaitingLeaders(count int) { p.waitingCount += count }
+
+// GetRetryInterval returns the shortest interval at which all leaders that await an acknowledgment may retry.
+func (p *ControlPacer) GetRetryInterval() time.Duration {
 	seconds := float64(p.previousWaitingCount*retrySize) / (max(p.rate, minControlRate) * retryShare)
 	return time.Duration(seconds * float64(time.Second))
 }

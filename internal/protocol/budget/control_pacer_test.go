@@ -20,7 +20,8 @@ func TestControlTrafficStaysWithinItsShare(t *testing.T) {
 		for range tickCount {
 			pacer.StartTick(rate, tickInterval)
 			for range leaderCount {
-				retryInterval = pacer.AddWaitingLeader()
+				pacer.AddWaitingLeaders(1)
+				retryInterval = pacer.GetRetryInterval()
 				if pacer.TryReserve(MembershipStepSize) {
 					stepSize += MembershipStepSize
 				}

@@ -68,7 +68,14 @@ func (l *Limiter) ShouldRefuse(now env.Instant) bool {
 		l.refusedAt = now
 		return true
 	}
-	return l.acceptedCount >= maxAcceptedCount || l.acceptedSize >= maxAcceptedSize
+	return !l.HasRoomAfter(0, 0)
+}
+
+// HasRoomAfter reports whether ShouldRefuse would return false after count more requests with size bytes in all.
+// ShouldRefuse changes nothing when it returns false.
+func (l *Limiter) HasRoomAfter(count, size int) bool {
+	count, size = l.acceptedCount+count, l.acceptedSize+size
+	return (l.limit == 0 || count < l.limit) && count < maxAcceptedCount && size < maxAcceptedSize
 }
 
 // AcceptRequest counts a request of size bytes until ReleaseRequest or CompleteRequest.

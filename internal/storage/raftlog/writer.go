@@ -4,10 +4,8 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/version"
-	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/internal/storage/wal"
 )
@@ -18,9 +16,9 @@ const (
 	// maxEntriesRecordSize is the entry data size after which entries go to the next record.
 	maxEntriesRecordSize = 4 << 20
 	// maxReusedPayloadSize bounds the buffer that is kept between batches.
-	maxReusedPayloadSize = 1 << 20
+	maxReusedPayloadSize = 4 << 20
 	// eagerBatchSize is the payload size from which a batch is written before its deadline.
-	eagerBatchSize = maxReusedPayloadSize / 2
+	eagerBatchSize = 512 << 10
 	// batchHeaderSize is the size of the version that starts a batch.
 	batchHeaderSize = 1
 )
@@ -41,15 +39,13 @@ type Hooks[Waiter any] struct {
 // written once something waits for it. Waiter is a value that does so without the allocation of a callback.
 type Writer[Waiter any] struct {
 	Appender
+	Buffer[Waiter]
 	hooks Hooks[Waiter]
-	// version is the highest cluster version that the node knows. It starts each batch and each frame.
-	version version.Version
-	// waiting batches have not been submitted; the last one is open.
-	waiting []*batch[Waiter]
+
 	// deadline is when the first waiting batch must be submitted.
 	deadline env.Instant
-	// submitted is the batch in flight, or nil. spare is a finished batch whose buffers the next one reuses, or nil.
-	submitted, spare *batch[Waiter]
+	// submitted is the batch in flight, or nil.
+	submitted *batch[Waiter]
 	// onDurable is finishSubmittedBatch, bound once so that a batch allocates nothing.
 	onDurable func()
 	// submittedSize is the disk space of the batches that this Writer has submitted.
@@ -58,20 +54,13 @@ type Writer[Waiter any] struct {
 	durableRecords, latestRecords map[string][]byte
 }
 
-// batch is the records of one write, with everything that waits for them.
-type batch[Waiter any] struct {
-	payload   []byte
-	waiters   []Waiter
-	callbacks []func()
-}
-
 // NewWriter takes ownership of file, whose replay gave contents.
 func NewWriter[Waiter any](
 	environment env.Environment, file *wal.Log, contents *Contents, hooks Hooks[Waiter],
 ) *Writer[Waiter] {
 	w := &Writer[Waiter]{
 		Appender: MakeAppender(environment, file, hooks.Stop), hooks: hooks, deadline: env.Never,
-		version: max(contents.Version, contents.Supported.Min), durableRecords: map[string][]byte{},
+		Buffer: Buffer[Waiter]{version: max(contents.Version, contents.Supported.Min)}, durableRecords: map[string][]byte{},
 	}
 	for key, value := range contents.Records {
 		w.durableRecords[key] = slices.Clone(value) // A copy, so that the replayed batch can be freed.
@@ -88,57 +77,26 @@ func (w *Writer[Waiter]) RaiseVersion(next version.Version) {
 	}
 }
 
-func (w *Writer[Waiter]) getOpenBatch() *batch[Waiter] {
-	count := len(w.waiting)
-	if count > 0 && len(w.waiting[count-1].payload) < maxBatchSize {
-		return w.waiting[count-1]
-	}
-	b := w.spare
-	if b == nil {
-		b = &batch[Waiter]{}
-	}
-	b.payload = append(b.payload[:0], byte(w.version))
-	w.waiting, w.spare = append(w.waiting, b), nil
-	return b
-}
-
-// SaveHardState logs the hard state of the replica id. A new id discards the earlier records of shard.
-func (w *Writer[Waiter]) SaveHardState(shard base.ShardID, id base.ReplicaID, state raft.HardState) {
-	b := w.getOpenBatch()
-	b.payload = appendReplicaRecord(b.payload, shard, id, state)
-}
-
-// SaveEntries logs entries, which replace those of shard after previous.
-func (w *Writer[Waiter]) SaveEntries(shard base.ShardID, previous raft.EntryID, entries []raft.Entry) {
-	for len(entries) > 0 {
-		count := 0
-		for size := 0; count < len(entries) && size < maxEntriesRecordSize; count++ {
-			size += len(entries[count].Data)
-		}
-		b := w.getOpenBatch()
-		b.payload = appendEntriesRecord(b.payload, shard, previous, entries[:count])
-		previous, entries = entries[count-1].GetID(), entries[count:]
-	}
-}
-
-// SaveRemoval logs that the replica of shard with the given serial number is removed.
-func (w *Writer[Waiter]) SaveRemoval(shard base.ShardID, serial uint32) {
-	b := w.getOpenBatch()
-	b.payload = appendRemovedRecord(b.payload, shard, serial)
-}
-
-// SaveFlushedIndex logs that the applied state of shard on the disk has reached index.
-func (w *Writer[Waiter]) SaveFlushedIndex(shard base.ShardID, index base.LogIndex) {
-	b := w.getOpenBatch()
-	b.payload = appendFlushedRecord(b.payload, shard, index)
-}
-
 // AddWaiter passes waiter to Hooks.ReleaseWaiters once every record saved so far is durable. The write starts by
 // deadline, or else right after the batch in flight.
 func (w *Writer[Waiter]) AddWaiter(waiter Waiter, deadline env.Instant) {
-	b := w.getOpenBatch()
-	b.waiters = append(b.waiters, waiter)
+	w.AppendWaiter(waiter)
 	w.deadline = min(w.deadline, deadline)
+}
+
+// DrainBuffer moves the records and waiters of source behind those saved so far. deadline applies to the waiters, as
+// in AddWaiter.
+func (w *Writer[Waiter]) DrainBuffer(source *Buffer[Waiter], deadline env.Instant) {
+	for _, drained := range source.waiting {
+		b := w.getOpenBatch()
+		b.payload = append(b.payload, drained.payload[batchHeaderSize:]...)
+		b.waiters = append(b.waiters, drained.waiters...)
+		if len(drained.waiters) > 0 {
+			w.deadline = min(w.deadline, deadline)
+		}
+		source.recycleBatch(drained)
+	}
+	source.waiting = slices.Delete(source.waiting, 0, len(source.waiting))
 }
 
 // CallAfterSync calls done once every record saved so far is durable. The write is due at once.
@@ -210,9 +168,5 @@ func (w *Writer[Waiter]) releaseBatch(now env.Instant, b *batch[Waiter]) {
 	for _, done := range b.callbacks {
 		done()
 	}
-	if cap(b.payload) <= maxReusedPayloadSize {
-		clear(b.waiters)
-		b.waiters, b.callbacks = b.waiters[:0], nil
-		w.spare = b
-	}
+	w.recycleBatch(b)
 }

@@ -1,0 +1,113 @@
+package partition
+
+import (
+	"slices"
+
+	"github.com/puvela/twinkv/internal/core/base"
+)
+
+// A parallel step handles a large group of inputs on several threads:
+//
+//  1. The shards are divided among stripes, and each stripe handles the inputs of its shards in order. A stripe changes
+//     only its own replicas and buffers. All other state is constant meanwhile, so a state ID, a fence or an epoch
+//     changes only between steps, and for all shards at once.
+//  2. A stripe postpones an input that could change anything else (parallel_rules.go), and every later input of that
+//     shard.
+//  3. Once all stripes have finished, their output is merged, and the postponed inputs are handled serially.
+//
+// The result equals that of a serial order which keeps the order within each shard. It depends on the number of
+// stripes, but not on the timing of their threads. The number may differ from step to step.
+
+// inputHandler describes one type of input.
+type inputHandler[T any] struct {
+	getShard func(*T) base.ShardID
+	// isParallel reports whether handle changes only the given replica, which isSteady, and its stripe.
+	isParallel func(*replica, *T) bool
+	handle     func(*Partition, *T)
+}
+
+// handleInputs calls handler.handle for each input. The inputs of one shard keep their order.
+func handleInputs[T any](p *Partition, inputs []T, handler inputHandler[T]) {
+	if len(inputs) == 0 {
+		return
+	}
+	if count := p.environment.ChooseParallelism(len(inputs)); count > 1 && !p.isMerging {
+		runParallelStep(p, inputs, handler, count)
+	} else {
+		handleSerially(p, inputs, handler)
+	}
+}
+
+// handleSerially calls handler.handle for each input, in order.
+func handleSerially[T any](p *Partition, inputs []T, handler inputHandler[T]) {
+	p.assertSerial()
+	for group := range slices.Chunk(inputs, prefetchCount) {
+		p.serial.prefetchSum += p.prefetchShards(len(group), func(i int) base.ShardID { return handler.getShard(&group[i]) })
+		for i := range group {
+			handler.handle(p, &group[i])
+		}
+		if len(p.serial.dirty) >= maxDirtyCount {
+			p.FlushReplicas()
+		}
+	}
+}
+
+func runParallelStep[T any](p *Partition, inputs []T, handler inputHandler[T], stripeCount int) {
+	p.assertSerial()
+	p.activateStripes(stripeCount)
+	for i := range inputs {
+		s := p.getStripe(handler.getShard(&inputs[i]))
+		s.inputIndexes = append(s.inputIndexes, int32(i))
+	}
+	stripes := p.activeStripes
+	p.environment.RunParallel(stripeCount, func(index int) { runStripe(p, stripes[index], inputs, handler) })
+	p.activeStripes, p.isMerging = stripes[:0], true
+	p.mergeStripes(stripes)
+	var postponed []T
+	for _, s := range stripes {
+		for _, index := range s.postponedIndexes {
+			if r := p.findReplicaIncludingRemoved(handler.getShard(&inputs[index])); r != nil {
+				r.hasPostponedInput = false
+			}
+			postponed = append(postponed, inputs[index])
+		}
+	}
+	p.isMerging = false
+	handleSerially(p, postponed, handler)
+}
+
+// runStripe runs concurrently with the other stripes of its step.
+func runStripe[T any](p *Partition, s *stripe, inputs []T, handler inputHandler[T]) {
+	for group := range slices.Chunk(s.inputIndexes, prefetchCount) {
+		s.prefetchSum += p.prefetchShards(len(group), func(i int) base.ShardID { return handler.getShard(&inputs[group[i]]) })
+		for _, index := range group {
+			input := &inputs[index]
+			switch r := p.findReplicaIncludingRemoved(handler.getShard(input)); {
+			case r == nil:
+				s.postponedIndexes = append(s.postponedIndexes, index)
+			case r.hasPostponedInput || !r.isSteady() || !handler.isParallel(r, input):
+				r.hasPostponedInput = true
+				s.postponedIndexes = append(s.postponedIndexes, index)
+			default:
+				handler.handle(p, input)
+			}
+		}
+		if len(s.dirty) >= maxDirtyCount {
+			s.flushInParallel()
+		}
+	}
+	s.flushInParallel()
+}
+
+// flushInParallel is FlushReplicas within a parallel step.
+func (s *stripe) flushInParallel() {
+	for i := 0; i < len(s.dirty); i++ { //nolint:intrange // flush can append to s.dirty.
+		if r := s.dirty[i]; r.canFlushInParallel() {
+			r.isDirty = false
+			r.flush()
+		} else {
+			s.output.unflushed = append(s.output.unflushed, r)
+		}
+	}
+	s.dirty = s.dirty[:0]
+}

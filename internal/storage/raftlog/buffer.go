@@ -1,0 +1,84 @@
+package raftlog
+
+import (
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/version"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+)
+
+// Buffer collects records in batches. A Writer has one. Another thread can fill its own, starting from the zero value,
+// for Writer.DrainBuffer.
+type Buffer[Waiter any] struct {
+	// version is the highest cluster version that a Writer knows. It starts each batch and each frame.
+	version version.Version
+	// waiting batches have not been submitted; the last one is open.
+	waiting []*batch[Waiter]
+	// spare is a finished batch whose buffers the next one reuses, or nil.
+	spare *batch[Waiter]
+}
+
+// batch is the records of one write, with everything that waits for them.
+type batch[Waiter any] struct {
+	payload   []byte
+	waiters   []Waiter
+	callbacks []func()
+}
+
+func (r *Buffer[Waiter]) getOpenBatch() *batch[Waiter] {
+	count := len(r.waiting)
+	if count > 0 && len(r.waiting[count-1].payload) < maxBatchSize {
+		return r.waiting[count-1]
+	}
+	b := r.spare
+	if b == nil {
+		b = &batch[Waiter]{}
+	}
+	b.payload = append(b.payload[:0], byte(r.version))
+	r.waiting, r.spare = append(r.waiting, b), nil
+	return b
+}
+
+// SaveHardState logs the hard state of the replica id. A new id discards the earlier records of shard.
+func (r *Buffer[Waiter]) SaveHardState(shard base.ShardID, id base.ReplicaID, state raft.HardState) {
+	b := r.getOpenBatch()
+	b.payload = appendReplicaRecord(b.payload, shard, id, state)
+}
+
+// SaveEntries logs entries, which replace those of shard after previous.
+func (r *Buffer[Waiter]) SaveEntries(shard base.ShardID, previous raft.EntryID, entries []raft.Entry) {
+	for len(entries) > 0 {
+		count := 0
+		for size := 0; count < len(entries) && size < maxEntriesRecordSize; count++ {
+			size += len(entries[count].Data)
+		}
+		b := r.getOpenBatch()
+		b.payload = appendEntriesRecord(b.payload, shard, previous, entries[:count])
+		previous, entries = entries[count-1].GetID(), entries[count:]
+	}
+}
+
+// SaveRemoval logs that the replica of shard with the given serial number is removed.
+func (r *Buffer[Waiter]) SaveRemoval(shard base.ShardID, serial uint32) {
+	b := r.getOpenBatch()
+	b.payload = appendRemovedRecord(b.payload, shard, serial)
+}
+
+// SaveFlushedIndex logs that the applied state of shard on the disk has reached index.
+func (r *Buffer[Waiter]) SaveFlushedIndex(shard base.ShardID, index base.LogIndex) {
+	b := r.getOpenBatch()
+	b.payload = appendFlushedRecord(b.payload, shard, index)
+}
+
+// AppendWaiter makes waiter depend on every record saved so far. It sets no deadline.
+func (r *Buffer[Waiter]) AppendWaiter(waiter Waiter) {
+	b := r.getOpenBatch()
+	b.waiters = append(b.waiters, waiter)
+}
+
+func (r *Buffer[Waiter]) recycleBatch(b *batch[Waiter]) {
+	if cap(b.payload) <= maxReusedPayloadSize {
+		clear(b.waiters)
+		b.waiters, b.callbacks = b.waiters[:0], nil
+		r.spare = b
+	}
+}
