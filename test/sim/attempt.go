@@ -58,7 +58,8 @@ func (a *Attempt) submit() {
 	}
 	a.Process.GetNode().SubmitRequests(request)
 	if group != nil && group.GetLastID() != before {
-		a.Entry, a.epoch = group.GetLastID(), group.GetEpoch()
+		// A pin may already follow the write.
+		a.Entry, a.epoch = raft.EntryID{Index: before.Index + 1, Term: group.GetTerm()}, group.GetEpoch()
 		a.predecessor = a.run.cluster.getSnapshotRecord(a.Process.GetNode().GetIdentity().Generation).exposed
 		a.run.cluster.appendedAttempts = append(a.run.cluster.appendedAttempts, a)
 		observed := &a.run.shards[a.Operation.Shard]

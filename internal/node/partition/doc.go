@@ -1,4 +1,4 @@
-// Package partition hosts the replicas of a subset of a node's shards. A node has one partition, with all of them.
+// Package partition hosts a node's part of the cluster: the replicas of all its shards.
 //
 // A write passes through these files in order:
 //
@@ -14,6 +14,9 @@
 // node-wide fact, which the node sets through the methods in node_state.go and through SetPeer and SetDiskUsage.
 // The node calls SetInstant before an input, and FlushReplicas, SendFrames and SubmitApplyTasks after each group
 // of inputs.
+//
+// A large group of inputs is handled on several threads (parallel_step.go). Code that parallel_rules.go admits to such
+// a step may change only its replica and that replica's stripe, and uses runSerially for anything else.
 //
 // Work is proportional to activity, not to the number of shards. An input puts a replica on the dirty
 // list, which FlushReplicas drains. A replica that waits for something (a leader, an acknowledgment, a

@@ -14,7 +14,7 @@ import (
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
 
-// Partition hosts the replicas of a subset of a node's shards. Its methods run on the thread of an env.Machine.
+// Partition hosts the replicas of a node. Its methods run on the thread of an env.Machine.
 type Partition struct {
 	// These fields are the Dependencies.
 	environment env.Environment

@@ -82,7 +82,7 @@ func (r *replica) acknowledgeWrite(write *pendingWrite) {
 	}
 	// In sync the commit itself proves it, even if a learner swap has changed the voters since.
 	isInBothSites := stateID.GetMode() == base.ModeSync || r.getBothSitesIndex() >= write.index
-	a := acknowledgment{write.waiter, write.result, write.size, r.group.GetAppliedEpoch(), isInBothSites}
+	a := acknowledgment{*write, r.group.GetAppliedEpoch(), isInBothSites}
 	write.responder = nil
 	if output := r.getStripe().output; output != nil {
 		output.acknowledgments = append(output.acknowledgments, a)
@@ -93,18 +93,16 @@ func (r *replica) acknowledgeWrite(write *pendingWrite) {
 
 // acknowledgment is the outcome of an applied write. It is sent within the same input, and so with the same state ID.
 type acknowledgment struct {
-	waiter
-	result command.Result
-	// size is what the limiter counts for the write.
-	size          int
+	write         pendingWrite
 	appliedEpoch  base.Epoch
 	isInBothSites bool
 }
 
 func (p *Partition) sendAcknowledgment(a *acknowledgment) {
-	response := p.makeResponse(command.CodeOK)
-	response.Result, response.BothSites = a.result, a.isInBothSites
-	p.statistics.recordWrite(response, p.now.Sub(a.acceptedAt))
-	p.load.CompleteRequest(a.size, p.now.Sub(a.acceptedAt))
-	p.respondWithState(&a.waiter, response, a.appliedEpoch)
+	write, response := &a.write, p.makeResponse(command.CodeOK)
+	response.Result = write.result
+	response.BothSites = a.isInBothSites
+	p.statistics.recordWrite(response, p.now.Sub(write.acceptedAt))
+	p.load.CompleteRequest(write.size, p.now.Sub(write.acceptedAt))
+	p.respondWithState(&write.waiter, response, a.appliedEpoch)
 }
