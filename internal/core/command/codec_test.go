@@ -20,6 +20,9 @@ func generateCommand(t *rapid.T) Command {
 	for range rapid.IntRange(0, 3).Draw(t, "writeCount") {
 		write := Write{Key: data.Draw(t, "key"), Delete: rapid.Bool().Draw(t, "delete")}
 		if !write.Delete {
+			write.Add = rapid.Make[*Addition]().Draw(t, "addition")
+		}
+		if !write.Delete && write.Add == nil {
 			write.Value = data.Draw(t, "value")
 		}
 		command.Writes = append(command.Writes, write)
@@ -107,4 +110,19 @@ func TestImportRoundTripsAndIsRefusedFromClients(t *testing.T) {
 	}
 	require.Error(t, DecodeCommand(AppendImport(nil, []RequestRecord{{}}), &decoded))
 	require.ErrorIs(t, ValidateRequest(&Request{Command: encoded}, 1, &decoded), ErrInvalid)
+}
+
+func TestServerRefusesDifferentTagsInOneShard(t *testing.T) {
+	for keys, isValid := range map[[2]string]bool{
+		{"x{a}", "{a}y"}: true, {"a", "a"}: true, {"a", "{a}b"}: true,
+		{"{a}", "{b}"}: false, {"a", "b"}: false, {"{}a", "{}b"}: false, {"{a}", "{b}{a}"}: false,
+	} {
+		first, second := []byte(keys[0]), []byte(keys[1])
+		for _, update := range []Command{
+			{Writes: []Write{{Key: first}, {Key: second}}}, {Writes: []Write{{Key: first}}, Conditions: []Condition{{Key: second}}},
+		} {
+			err := ValidateRequest(&Request{Command: AppendCommand(nil, &update)}, 1, &Command{})
+			require.Equal(t, isValid, err == nil, keys)
+		}
+	}
 }

@@ -212,7 +212,7 @@ func splitTransaction(whole command.Reapplication) (parts []command.Reapplicatio
 		part.Writes = append(part.Writes, write)
 	}
 	for _, request := range whole.Requests {
-		part := reserveSize(len(request.RequestID))
+		part := reserveSize(request.GetSize())
 		part.Requests = append(part.Requests, request)
 	}
 	if totalSize <= command.MaxRequestSize && len(whole.Writes)+max(len(whole.Requests)-1, 0) <= command.MaxOperationCount &&

@@ -30,6 +30,10 @@ type Write struct {
 	RequestID   []byte
 	// Fingerprint is that of the command with RequestID.
 	Fingerprint uint64
+	// Counters are those of its result. They may be missing in Summary.CompactedShards.
+	Counters command.Counters
+	// Addition, unless it is nil, produced Value.
+	Addition *command.Addition
 	// Time is the old leader's clock, in whole seconds. It is zero for a write that only the applied state held.
 	Time time.Time
 	// Committed is set if a store knew that the write had committed. Otherwise it may or may not have.

@@ -80,26 +80,44 @@ func (e *shardExport) exportEntry(entry *raft.Entry) error {
 	if entry.Kind != raft.EntryNormal || e.isRetained(entry.GetID()) {
 		return nil
 	}
-	hasEffect, err := e.state.HasEffect(e.shard, entry.Index)
+	hasEffect, sums, err := e.state.ReadEffect(e.shard, entry.Index)
 	if errors.Is(err, kv.ErrEffectUnknown) {
 		return e.exportCurrentWrites(entry)
 	}
 	if err != nil || !hasEffect {
 		return err
 	}
-	return e.exportWrites(entry, func(*command.Write) (bool, error) { return true, nil })
+	remainingSums := sums.ListValues()
+	return e.exportWrites(entry, sums, func(write *command.Write) (bool, error) {
+		if write.Add == nil {
+			return true, nil
+		}
+		if len(remainingSums) == 0 {
+			return false, fmt.Errorf("the sum of an addition at index=%d is not stored", entry.Index)
+		}
+		write.SetCounter(remainingSums[0])
+		remainingSums = remainingSums[1:]
+		return true, nil
+	})
 }
 
 // exportCurrentWrites exports the writes of an entry with an unknown outcome that the applied state proves.
 func (e *shardExport) exportCurrentWrites(entry *raft.Entry) error {
 	e.isCompacted = true
-	return e.exportWrites(entry, func(write *command.Write) (bool, error) {
+	return e.exportWrites(entry, "", func(write *command.Write) (bool, error) {
 		page, err := e.state.Query(e.shard, &command.Query{Kind: command.QueryGet, Key: write.Key})
-		return len(page.Items) > 0 && page.Items[0].Version == base.ComputeVersion(entry.Term, entry.Index), err
+		isCurrent := len(page.Items) > 0 && page.Items[0].Version == base.ComputeVersion(entry.Term, entry.Index)
+		if isCurrent && write.Add != nil {
+			write.Value, write.Add = page.Items[0].Value, nil
+		}
+		return isCurrent, err
 	})
 }
 
-func (e *shardExport) exportWrites(entry *raft.Entry, isIncluded func(*command.Write) (bool, error)) error {
+// exportWrites exports the writes that resolveWrite includes. That also replaces an addition by the put of its sum.
+func (e *shardExport) exportWrites(
+	entry *raft.Entry, sums command.Counters, resolveWrite func(*command.Write) (isIncluded bool, err error),
+) error {
 	var decoded command.Command
 	err := command.DecodeCommand(entry.Data, &decoded)
 	if decoded.Reapplication != nil {
@@ -110,10 +128,11 @@ func (e *shardExport) exportWrites(entry *raft.Entry, isIncluded func(*command.W
 	version, fingerprint := base.ComputeVersion(entry.Term, entry.Index), xxhash.Sum64(entry.Data)
 	for i := 0; i < len(decoded.Writes) && err == nil; i++ {
 		var included bool
-		if included, err = isIncluded(&decoded.Writes[i]); included && err == nil {
+		addition := decoded.Writes[i].Add
+		if included, err = resolveWrite(&decoded.Writes[i]); included && err == nil {
 			err = e.emit(&Write{
 				ExportedWrite: command.ExportedWrite{Write: decoded.Writes[i], Version: version},
-				Shard:         e.shard, Transaction: version, Fingerprint: fingerprint,
+				Shard:         e.shard, Transaction: version, Fingerprint: fingerprint, Counters: sums, Addition: addition,
 				RequestID: decoded.RequestID, Time: time.Unix(int64(entry.Time), 0).UTC(), Committed: entry.Index <= e.commit,
 			})
 		}

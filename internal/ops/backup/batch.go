@@ -10,6 +10,7 @@ import (
 
 	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/ops/retry"
 	"github.com/puvela/twinkv/internal/server/adminpb"
 )
 
@@ -64,7 +65,7 @@ func (b *writeBatch) commit(ctx context.Context) error {
 	for err == nil && len(pending) > 0 {
 		err = b.options.retryAttempts(ctx, func() (isRetryable bool, err error) {
 			pending, err = b.runOperations(ctx, pending)
-			return isTransient(err), err
+			return retry.IsTransient(err), err
 		})
 	}
 	return err
@@ -84,7 +85,7 @@ func (b *writeBatch) runOperations(ctx context.Context, operations []client.Oper
 			if b.reportCommit != nil {
 				b.reportCommit(transaction)
 			}
-		case isTransient(result.Err):
+		case retry.IsTransient(result.Err):
 			pending, err = append(pending, operations[index]), result.Err
 		case errors.As(result.Err, &failure) && failure.Code == client.CodeConditionFailed:
 			failedIndex := failure.FailedCondition
@@ -100,15 +101,4 @@ func (b *writeBatch) runOperations(ctx context.Context, operations []client.Oper
 		}
 	}
 	return pending, err
-}
-
-// isTransient reports whether a request that failed with the client's err may succeed unchanged.
-func isTransient(err error) bool {
-	switch client.GetCode(err) {
-	case client.CodeOverloaded, client.CodeSecondaryUnavailable, client.CodeNoMajority, client.CodeUnavailable,
-		client.CodeTimeout:
-		return true
-	default:
-		return false
-	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/ops/retry"
 	"github.com/puvela/twinkv/internal/server/adminpb"
 )
 
@@ -26,7 +27,7 @@ func (f *nodeCaller) createSnapshot(ctx context.Context) (base.Snapshot, error) 
 	var snapshot client.Snapshot
 	err := f.options.retryAttempts(ctx, func() (isRetryable bool, err error) {
 		snapshot, err = f.Client.CreateSnapshot(ctx)
-		return isTransient(err), err
+		return retry.IsTransient(err), err
 	})
 	if err != nil {
 		return base.Snapshot{}, fmt.Errorf("take a snapshot, which needs a leader for every shard: %w", err)

@@ -12,11 +12,11 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/ops/retry"
 )
 
 const (
 	minRetryDelay = 50 * time.Millisecond
-	maxRetryDelay = 2 * time.Second
 )
 
 // Options configures Create, Verify, Restore and Revert.
@@ -94,22 +94,5 @@ func (o *Options) makeLimiter() *rate.Limiter {
 
 // retryAttempts repeats attempt while it fails with a retryable error, for RetryTimeout from the first failure.
 func (o *Options) retryAttempts(ctx context.Context, attempt func() (isRetryable bool, err error)) error {
-	var deadline time.Time
-	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
-		isRetryable, err := attempt()
-		if err == nil || !isRetryable {
-			return err
-		}
-		if deadline.IsZero() {
-			deadline = time.Now().Add(o.RetryTimeout)
-		}
-		if time.Now().After(deadline) {
-			return fmt.Errorf("still failing after %s: %w", o.RetryTimeout, err)
-		}
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(delay):
-		}
-	}
+	return retry.RunAttempts(ctx, o.RetryTimeout, attempt)
 }

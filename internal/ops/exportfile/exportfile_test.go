@@ -25,7 +25,9 @@ var (
 		},
 		Requests: []command.RequestRecord{
 			{RequestID: []byte("first"), Fingerprint: 1 << 63, Result: command.Result{Status: command.StatusApplied, Version: 7}},
-			{RequestID: []byte{0xfd}, Fingerprint: 2, Result: command.Result{Status: command.StatusApplied, Version: 5}},
+			{RequestID: []byte{0xfd}, Fingerprint: 2, Result: command.Result{
+				Status: command.StatusApplied, Version: 5, Counters: command.MakeCounters(-1, 1<<62+1),
+			}},
 		},
 	}
 )

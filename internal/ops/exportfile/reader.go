@@ -126,7 +126,8 @@ func (l *line) addRequest(transaction *reconcile.Transaction) error {
 		err = fmt.Errorf("request ID size=%d, expected 1 to %d", len(requestID), command.MaxRequestIDSize)
 	}
 	transaction.Requests = append(transaction.Requests, command.RequestRecord{
-		RequestID: requestID, Fingerprint: l.Fingerprint, Result: command.Result{Status: command.StatusApplied, Version: l.Version},
+		RequestID: requestID, Fingerprint: l.Fingerprint,
+		Result: command.Result{Status: command.StatusApplied, Version: l.Version, Counters: command.MakeCounters(l.Counters...)},
 	})
-	return err
+	return cmp.Or(err, command.CheckLimit("counter count", len(l.Counters), command.MaxAdditionCount))
 }

@@ -44,8 +44,11 @@ type line struct {
 	RequestID       *string      `json:"request_id,omitempty"`
 	BinaryRequestID []byte       `json:"request_id_base64,omitempty"`
 	Fingerprint     uint64       `json:"request_fingerprint,omitzero,string"`
+	Counters        []int64      `json:"request_counters,omitempty"`
 	Time            time.Time    `json:"time,omitzero"`
 	Committed       bool         `json:"committed"`
+	// Add is the amount that produced the value, for an operator who resolves a conflict.
+	Add *int64 `json:"add,omitempty"`
 	// A transaction is LineCount consecutive lines with the same Shard and Transaction.
 	Transaction base.Version `json:"transaction"`
 	LineCount   int          `json:"line_count"`
@@ -62,10 +65,10 @@ func makeLine(write *command.ExportedWrite) line {
 	return result
 }
 
-func (l *line) setRequest(requestID []byte, fingerprint uint64) {
+func (l *line) setRequest(requestID []byte, fingerprint uint64, counters command.Counters) {
 	if len(requestID) > 0 {
 		l.RequestID, l.BinaryRequestID = jsonapi.EncodeBytes(bytes.Clone(requestID))
-		l.Fingerprint = fingerprint
+		l.Fingerprint, l.Counters = fingerprint, counters.ListValues()
 	}
 }
 
@@ -88,7 +91,10 @@ func NewWriter(output io.Writer, origin Origin) *Writer {
 func (w *Writer) WriteDropped(write *reconcile.Write) error {
 	next := makeLine(&write.ExportedWrite)
 	next.Time, next.Committed = write.Time, write.Committed
-	next.setRequest(write.RequestID, write.Fingerprint)
+	next.setRequest(write.RequestID, write.Fingerprint, write.Counters)
+	if write.Addition != nil {
+		next.Add = new(write.Addition.Amount)
+	}
 	return w.addLines(write.Shard, write.Transaction, next)
 }
 
@@ -105,7 +111,7 @@ func (w *Writer) WriteRemoval(shard base.ShardID, removed *command.Reapplication
 			index, lines = len(lines), append(lines, line{Version: request.Result.Version})
 		}
 		delete(indexesByVersion, request.Result.Version)
-		lines[index].setRequest(request.RequestID, request.Fingerprint)
+		lines[index].setRequest(request.RequestID, request.Fingerprint, request.Result.Counters)
 	}
 	if len(lines) == 0 { // The shard must still pass this position before it accepts its dropped writes.
 		lines = append(lines, line{Version: removed.Version})

@@ -10,6 +10,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
 // maxCachedSize bounds the values that readVersion caches, and so the memory for the conditions of one command.
@@ -188,6 +189,6 @@ func (s *Store) ReadEffect(shard base.ShardID, index base.LogIndex) (hasEffect b
 	if index < record.noEffectFirst || index > record.noEffectLast {
 		return true, "", nil
 	}
-	value, found, err := s.engine.Get(appendIndexKey(nil, kindNoEffect, shard, index), nil, 0)
+	value, found, err := s.engine.Get(appendIndexKey(nil, kindNoEffect, shard, index), nil, engine.WholeValue)
 	return !found || len(value) > 0, command.Counters(value), err
 }

@@ -1,7 +1,6 @@
 package kv
 
 import (
-	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 )
 
@@ -43,10 +42,4 @@ func (b *Batch) readCounter(
 	value, err := decodeValue(b.key, stored)
 	counter, isInteger = command.ParseCounter(value.body)
 	return counter, isInteger, err
-}
-
-// HasEffect is ReadEffect without the sums.
-func (s *Store) HasEffect(shard base.ShardID, index base.LogIndex) (bool, error) {
-	hasEffect, _, err := s.ReadEffect(shard, index)
-	return hasEffect, err
 }

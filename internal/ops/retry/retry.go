@@ -1,0 +1,48 @@
+// Package retry repeats the steps of long operator commands through elections and overload.
+package retry
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/puvela/twinkv/client"
+)
+
+const (
+	minDelay = 50 * time.Millisecond
+	maxDelay = 2 * time.Second
+)
+
+// RunAttempts repeats attempt with a backoff while it fails retryably, for up to timeout after its first failure.
+func RunAttempts(ctx context.Context, timeout time.Duration, attempt func() (isRetryable bool, err error)) error {
+	var deadline time.Time
+	for delay := minDelay; ; delay = min(2*delay, maxDelay) {
+		isRetryable, err := attempt()
+		if err == nil || !isRetryable {
+			return err
+		}
+		if deadline.IsZero() {
+			deadline = time.Now().Add(timeout)
+		}
+		if time.Now().After(deadline) {
+			return fmt.Errorf("still failing after %s: %w", timeout, err)
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(delay):
+		}
+	}
+}
+
+// IsTransient reports whether a request that failed with the client's err may succeed unchanged.
+func IsTransient(err error) bool {
+	switch client.GetCode(err) {
+	case client.CodeOverloaded, client.CodeSecondaryUnavailable, client.CodeNoMajority, client.CodeUnavailable,
+		client.CodeTimeout:
+		return true
+	default:
+		return false
+	}
+}
