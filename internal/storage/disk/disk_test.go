@@ -135,3 +135,24 @@ func TestDurableWriteUsesSynchronousDescriptor(t *testing.T) {
 	require.NoError(t, err)
 	require.NotZero(t, flags&unix.O_DSYNC)
 }
+
+func TestSyncedCloneIsIndependent(t *testing.T) {
+	original := NewMemory(rand.New(rand.NewPCG(1, 1)))
+	require.NoError(t, ReplaceFile(original, "a", []byte("0")))
+	writeByte := func(system *Memory, value byte) {
+		file, err := system.OpenFile("a")
+		require.NoError(t, err)
+		_, err = file.WriteAt([]byte{value}, 0)
+		require.NoError(t, err)
+	}
+	written, flipped, unchanged := original.CloneSynced(), original.CloneSynced(), original.CloneSynced()
+	writeByte(written, 'w')
+	flipped.FlipBit("a", 0)
+	writeByte(original, 'o')
+	expected := map[*Memory]string{original: "o", written: "w", flipped: "1", unchanged: "0", original.CloneSynced(): "0"}
+	for system, content := range expected {
+		data, err := ReadFile(system, "a")
+		require.NoError(t, err)
+		require.Equal(t, content, string(data))
+	}
+}

@@ -75,11 +75,7 @@ func (m *Memory) CloneSynced() *Memory {
 	defer m.mutex.Unlock()
 	clone := NewMemory(m.random)
 	for name, file := range m.listings[0] {
-		data := slices.Clone(file.data)
-		for start, sector := range file.syncedSectors {
-			copy(data[start:], sector[:])
-		}
-		clone.listings[0][name] = &inode{data: data[:file.syncedSize], syncedSize: file.syncedSize}
+		clone.listings[0][name] = file.cloneSynced()
 	}
 	return clone
 }
@@ -88,7 +84,7 @@ func (m *Memory) CloneSynced() *Memory {
 func (m *Memory) FlipBit(name string, bitIndex int64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.getListing()[name].data[bitIndex/8] ^= 1 << (bitIndex % 8)
+	m.getListing()[name].getWritableData()[bitIndex/8] ^= 1 << (bitIndex % 8)
 }
 
 // FlipRandomBit inverts one bit of a random nonzero byte of a random file. It reports whether there was one.
@@ -97,7 +93,7 @@ func (m *Memory) FlipRandomBit() bool {
 	defer m.mutex.Unlock()
 	names := slices.Sorted(maps.Keys(m.getListing()))
 	for _, nameIndex := range m.random.Perm(len(names)) {
-		data := m.getListing()[names[nameIndex]].data
+		data := m.getListing()[names[nameIndex]].getWritableData()
 		var offsets []int
 		for offset, value := range data {
 			if value != 0 {

@@ -14,20 +14,47 @@ type inode struct {
 	data       []byte
 	syncedSize int
 	// syncedSectors maps the offset of each sector with unsynced changes to its durable content.
-	syncedSectors map[int][SectorSize]byte
+	syncedSectors map[int]*[SectorSize]byte
+	// isShared is set while an inode of another Memory may refer to data.
+	isShared bool
+}
+
+// zeroSector is the durable content beyond the end of a file. It is never modified.
+var zeroSector [SectorSize]byte
+
+// getWritableData returns data, which no other inode refers to afterwards.
+func (n *inode) getWritableData() []byte {
+	if n.isShared {
+		n.data, n.isShared = slices.Clone(n.data), false
+	}
+	return n.data
+}
+
+// cloneSynced returns an inode with the durable content.
+func (n *inode) cloneSynced() *inode {
+	n.isShared = true
+	clone := &inode{data: n.data, syncedSize: n.syncedSize, isShared: true}
+	for start, sector := range n.syncedSectors {
+		copy(clone.getWritableData()[start:], sector[:])
+	}
+	clone.data = clone.data[:n.syncedSize]
+	return clone
 }
 
 func (n *inode) write(data []byte, offset int) {
 	end := offset + len(data)
-	n.data = append(n.data, make([]byte, max(0, end-len(n.data)))...)
+	n.data = append(n.getWritableData(), make([]byte, max(0, end-len(n.data)))...)
 	if n.syncedSectors == nil {
-		n.syncedSectors = map[int][SectorSize]byte{}
+		n.syncedSectors = map[int]*[SectorSize]byte{}
 	}
 	for start := offset - offset%SectorSize; start < end; start += SectorSize {
-		if _, found := n.syncedSectors[start]; !found {
-			var sector [SectorSize]byte
-			copy(sector[:], n.data[start:])
-			n.syncedSectors[start] = sector
+		switch {
+		case n.syncedSectors[start] != nil:
+		case start >= n.syncedSize:
+			n.syncedSectors[start] = &zeroSector
+		default:
+			n.syncedSectors[start] = new([SectorSize]byte)
+			copy(n.syncedSectors[start][:], n.data[start:])
 		}
 	}
 	copy(n.data[offset:], data)
@@ -42,7 +69,7 @@ func (n *inode) crash(random *rand.Rand) {
 	dropProbability := []float64{0, 0.1, 0.5, 1}[random.IntN(4)]
 	for _, start := range slices.Sorted(maps.Keys(n.syncedSectors)) {
 		if sector := n.syncedSectors[start]; random.Float64() < dropProbability {
-			copy(n.data[start:], sector[:])
+			copy(n.getWritableData()[start:], sector[:])
 		}
 	}
 	if random.Float64() < dropProbability {

@@ -162,13 +162,14 @@ type tornRange struct {
 // that the absent batch had been synced.
 func (l *Log) checkTail(activeData, nextData []byte) ([]tornRange, error) {
 	var tornRanges []tornRange
-	absentSequence := l.GetLastSequence() + 1
+	absentSequence, firstBlock := l.GetLastSequence()+1, make([]byte, disk.BlockSize)
 	for index, current := range l.segments[l.activeIndex:] {
 		data, torn := nextData, tornRange{file: current.file}
 		if index == 0 {
 			data, torn.start = activeData, l.offset
 		} else if index > 1 {
-			data = make([]byte, disk.BlockSize)
+			data = firstBlock
+			clear(data)
 			if _, err := current.file.ReadAt(data, 0); err != nil && !errors.Is(err, io.EOF) {
 				return nil, err
 			}
