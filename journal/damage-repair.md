@@ -35,6 +35,20 @@ A scan by key would be served from the block cache, and reads blob files at rand
 keys. With 512 random bytes in a blob file and a table of both running partners (100 MB, 64 shards), 10 and 14 repairs ended within 15 s, without any read
 by a client. Damage near the end of a table made a third node repair all 64 shards twice, within 30 s. All 4,000 keys were readable afterwards.
 
+## Damage that no key depends on
+
+Seeds 8015756 and 8001852 ended with a leader whose keys were all readable, and whose history was not. A snapshot includes the history, so the two intact
+replicas behind the trimmed log could not be filled, and the shard stayed out of sync until an operator confirmed an empty loss. With the roles
+exchanged, that salvage would have deleted a key which the follower could read.
+
+| Option | Judgment |
+|---|---|
+| The leader confirms an empty salvage by itself | No help for a follower. It needs every member, and makes all of them copy the shard |
+| A snapshot omits unreadable history | Its header has the history's bounds, and is sent before the damage is met. The source stays damaged |
+| **The replica drops its own history or archive** | Chosen. Neither is replicated state, so it needs no log entry, and the replica is then an ordinary source |
+
+It waits 15 s for a copy, which would keep the history. It does not run while an undo is in the log.
+
 ## Log and manifests
 
 No peer can supply a node's votes, and a second log would double the writes. CRC-32C locates a single flipped bit, so that is corrected on reading, with no
@@ -45,4 +59,5 @@ this way, because a peer's copy involves no guess.
 
 - If the only copy of a shard has one unreadable value, no snapshot can be taken, so no second voter can be filled. The simulation reached this by
   destroying the primary site while the learner was empty, which `salvage.md` has since solved.
+- A copy replaces the archive too. In seed 6009392 that removed the last copy of an entry that two intact replicas lacked, before further damage.
 - An unreadable index or filter costs two copies of every shard in the table's range, and their entries wait in memory during the second.

@@ -47,11 +47,17 @@ type replicaDamage struct {
 	salvageIndex base.LogIndex
 	// isSalvaging is set until that execution has ended.
 	isSalvaging bool
+	local       localRepair
 }
 
 // canApply reports whether the replica may hand committed entries to the store.
 func (r *replica) canApply() bool {
-	return !r.isPullingState() && (r.damage == nil || !r.damage.hasApplyFailed)
+	return !r.isPullingState() && (r.damage == nil || !r.damage.hasApplyFailed && !r.damage.isChangingState())
+}
+
+// isChangingState reports whether a salvage or a local repair needs exclusive access to the applied state.
+func (d *replicaDamage) isChangingState() bool {
+	return d.isSalvaging || d.local.stage == localRepairDiscarding
 }
 
 // isPullingState reports whether the replica pulls a snapshot however current its log is.
@@ -103,7 +109,7 @@ func (r *replica) markDamaged() {
 		return
 	}
 	p := r.partition
-	r.damage = &replicaDamage{}
+	r.damage = &replicaDamage{local: localRepair{waitingSince: p.now}}
 	if index, isListed := slices.BinarySearch(p.repair.damagedShards, r.shard); !isListed {
 		p.repair.damagedShards = slices.Insert(p.repair.damagedShards, index, r.shard)
 	}
@@ -123,7 +129,7 @@ func (p *Partition) scheduleRepairs() {
 		r := p.findReplica(shard)
 		// The other replicas stop at a salvage plan, and copy its result from this one.
 		_, salvagedEntries := r.findSalvagePlan()
-		isPossible := r.canCopy() && len(salvagedEntries) == 0 && !r.damage.isSalvaging
+		isPossible := r.canCopy() && len(salvagedEntries) == 0 && !r.damage.isChangingState()
 		switch {
 		case r.damage.isRepairing && !isPossible:
 			r.damage.isRepairing = false
@@ -136,6 +142,7 @@ func (p *Partition) scheduleRepairs() {
 			p.catchUp.Start(shard)
 		}
 		r.maybeStartSalvage()
+		r.advanceLocalRepair(isPossible && !r.damage.isRepairing)
 	}
 }
 

@@ -52,7 +52,7 @@ func (p *Partition) advanceRangeRepairs(ranges []engine.KeyRange) {
 // or any without a source for the next copy.
 func (p *Partition) requestMissingCopies(keys engine.KeyRange) (isAnyMissing bool) {
 	for r := range p.iterateReplicas {
-		if !kv.IsShardInRange(r.shard, keys) || r.isLossConfirmed(keys) {
+		if !kv.IsShardInRange(r.shard, keys) || r.isLossConfirmed(keys) || r.isRangeAuxiliary(keys) {
 			continue
 		}
 		if p.repair.copiedShards[r.shard] {
@@ -65,6 +65,12 @@ func (p *Partition) requestMissingCopies(keys engine.KeyRange) (isAnyMissing boo
 		}
 	}
 	return isAnyMissing
+}
+
+// hasDamagedRange reports whether the discarding of a range may still remove records of the replica.
+func (r *replica) hasDamagedRange() bool {
+	isInRange := func(keys engine.KeyRange) bool { return kv.IsShardInRange(r.shard, keys) }
+	return r.partition.repair.isDiscarding || slices.ContainsFunc(r.partition.repair.damagedRanges, isInRange)
 }
 
 func (p *Partition) discardRanges(ranges []engine.KeyRange) {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
@@ -128,12 +127,11 @@ func (r *replica) isLossConfirmed(keys engine.KeyRange) bool {
 // maybeStartSalvage executes a committed plan once the unreadable ranges of the shard have been discarded.
 func (r *replica) maybeStartSalvage() {
 	p := r.partition
-	isInRange := func(keys engine.KeyRange) bool { return kv.IsShardInRange(r.shard, keys) }
-	if p.repair.isDiscarding || slices.ContainsFunc(p.repair.damagedRanges, isInRange) {
+	if r.hasDamagedRange() {
 		return
 	}
 	_, entries := r.findSalvagePlan()
-	if len(entries) == 0 || r.isInstalling || r.isPullingState() || r.damage.isSalvaging {
+	if len(entries) == 0 || r.isInstalling || r.isPullingState() || r.damage.isChangingState() {
 		return
 	}
 	last := entries[len(entries)-1].Index

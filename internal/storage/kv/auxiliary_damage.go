@@ -1,0 +1,78 @@
+package kv
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/engine"
+)
+
+// AuxiliaryDamage names the unreadable records of a shard that are not part of its replicated state. Replicas retain
+// different amounts of them anyway, so one replica can drop them without the others.
+type AuxiliaryDamage struct {
+	// IncludesHistory is set if earlier snapshots cannot be read completely.
+	IncludesHistory bool
+	// IncludesArchive is set if archived entries, or the records for HasEffect, are unreadable.
+	IncludesArchive bool
+}
+
+// FindAuxiliaryDamage reads the whole shard, except for damagedRanges, which are those of Damage. It returns ErrCorrupt
+// if a key or a request ID is unreadable too. It is safe on any goroutine.
+func (s *Store) FindAuxiliaryDamage(shard base.ShardID, damagedRanges []engine.KeyRange) (AuxiliaryDamage, error) {
+	loss, err := s.FindUnreadableRecords(shard, damagedRanges)
+	if err != nil {
+		return AuxiliaryDamage{}, err
+	}
+	if len(loss) > 0 {
+		return AuxiliaryDamage{}, fmt.Errorf("%w: shard=%d has unreadable keys or request IDs", ErrCorrupt, shard)
+	}
+	isUnreadable := func(prefix []byte) bool {
+		keys := engine.KeyRange{Start: prefix, End: makePrefixEnd(prefix)}
+		if slices.ContainsFunc(damagedRanges, keys.Overlaps) {
+			return true
+		}
+		found, err := s.engine.FindUnreadableValues(keys)
+		return err != nil || len(found) > 0
+	}
+	record := s.getCommitted(shard)
+	return AuxiliaryDamage{
+		IncludesHistory: record.Fault == FaultDiscarded ||
+			isUnreadable(appendKeyspacePrefix(nil, kindChanges, shard, record.keyspace)) ||
+			isUnreadable(appendKeyspacePrefix(nil, kindUndo, shard, record.keyspace)),
+		IncludesArchive: isUnreadable(appendShardPrefix(nil, kindArchive, shard)) ||
+			isUnreadable(appendShardPrefix(nil, kindNoEffect, shard)),
+	}, nil
+}
+
+// DiscardAuxiliaryDamage drops the records that FindAuxiliaryDamage has named, and clears the shard's Fault. With
+// ErrCorrupt it has changed nothing, because the Fault has another cause. No Batch may have uncommitted changes to the
+// shard.
+func (s *Store) DiscardAuxiliaryDamage(shard base.ShardID, damage AuxiliaryDamage) error {
+	batch := s.NewBatch()
+	handle, err := batch.findHandle(shard)
+	if err != nil {
+		return err
+	}
+	if handle.Fault == FaultApply || len(handle.discarded) > 0 {
+		return handle.checkFault()
+	}
+	batch.markChanged(handle)
+	if damage.IncludesHistory || handle.Fault == FaultDiscarded {
+		batch.discardHistory(handle, nil)
+	}
+	if damage.IncludesArchive {
+		batch.discardArchive(handle)
+		batch.trimNoEffectRecords(handle, handle.Applied.Index)
+	}
+	handle.Fault = FaultNone
+	return batch.Commit()
+}
+
+// NeedsHistory reports whether applying entry reads the history.
+func NeedsHistory(entry raft.Entry) bool {
+	var decoded command.Command
+	return entry.Kind == raft.EntryNormal && command.DecodeCommand(entry.Data, &decoded) == nil && decoded.UndoTo != 0
+}
