@@ -39,6 +39,8 @@ their generation, as those of storage nodes did.
   still takes its shard's reads with it.
 - The successor of a replaced voter displaced the log-only voter instead of joining it, which left two voters during a link outage.
 - The layout's voter never returned to a source in its own site that had timed out once.
+- A replica with unreadable history could send no snapshot, although it had every key (8015756, 8001852; see `damage-repair.md`).
+- The primary site got new addresses before the bootstrap. The running secondary nodes dialed the old ones, and no controller dialed them (8501342).
 
 ## Faults that the harness must not ask to be masked
 
@@ -46,6 +48,29 @@ their generation, as those of storage nodes did.
   that condition on the disks, and then follows the salvage runbook. Merging two replicas with different damage would save some of these cases; it is not built.
 - A copy of a directory runs on another host, every witness of it burns, and the original returns with its watermark. No input differs from that of a
   restart. The harness reboots the host in that case.
+
+## Waits that were right
+
+In five seeds the cluster waited for an operator, and the harness had missed that it was one.
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 6008047, 1969 | A directory was cloned before its first start, so the return to the original wiped it. A rebooted voter waited for that disk (I9) | The harness gives the waiver, as after any wipe. `disk-missing` had advised a forced recovery, and now names the waiver first |
+| 6009392 | An intact log reached the first retained index, but with entries of a deposed leader | The harness compares terms before it expects a repair without a salvage |
+| 9294 | Two of four controller voters had joined on empty directories, and both mounts hid those at once. The guess of address changes was wrong | The rule against hiding several admitted directories covered only storage nodes. The manual now has the way back |
+| 8011609 | Two of four secondary disks were replaced, and then all controllers restarted | The harness confirms that no promotion took place whenever half of a site's disks may be lost. Half of the nodes would intersect any majority of the same node set, but not one of an adjacent set |
+
+## Cost of a seed
+
+Each commit recovers a copy of the voters' synced logs, and those copies were 40% of all allocated bytes. CPU seconds for 24 seeds, one run each on a loaded machine:
+
+| Change | CPU | Memory on 4 cores |
+|---|---|---|
+| None | 34.1 | 487 MB |
+| Copy files on write; reuse one block for the spare segments | 24.8 | 463 MB |
+| Also a GC target of 400% | 18.1 | 962 MB |
+
+Replaying the logs is still 23%. An incremental replay would no longer run the recovery code at every commit.
 
 ## Sweeps
 
@@ -72,6 +97,3 @@ These fail on e19464c. Only the symptoms have been read; the causes are guesses.
 | Faults; promotions | 3718, 4763; 6109555 | I11: a node refuses another node's disk, but the disk's last sequence has changed. Opening the log probably syncs or drops a torn batch before the owner is known. A real process checks the owner file first, except on a directory of dd09ec1 |
 | Promotions | 6107772 | I13: in generation 3, status omits an entry that has been in one site for 5 s |
 | Promotions | 5107391 | I9: a rolled-back learner, whose only witness is dead, catches up and then counts as current. Its log equals the voter's, so the check may be too strict |
-| Faults | 6008047 | Two shards stay unavailable while an empty disk waits for admission |
-| Faults | 6009392, 1969 | The cluster does not settle. In the first, damaged replicas wait for an intact copy |
-| Faults | 9294 | No controller leader answers |

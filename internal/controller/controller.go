@@ -202,7 +202,7 @@ func (c *Controller) runTimers() {
 		}
 	}
 	c.replica.Tick()
-	c.probeOwnSite()
+	c.probeNodes()
 	c.drift.ExpireAlarms(c.now)
 }
 

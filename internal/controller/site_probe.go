@@ -18,11 +18,12 @@ type siteProber struct {
 	heardAt map[base.NodeID]env.Instant
 }
 
-// probeOwnSite sends an empty envelope, which a storage node answers with another. The probes also connect a
-// controller that has new addresses to nodes that cannot learn them because the primary site is lost.
-func (c *Controller) probeOwnSite() {
-	nodes, primarySite := c.options.Nodes, c.options.Self.Site.GetOther()
-	if state := c.replica.GetState(); state != nil {
+// probeNodes sends an empty envelope, which a storage node answers with another. The probes also connect a controller
+// that has new addresses to nodes that cannot learn them, because the primary site is lost or no cluster exists yet.
+// A bootstrap needs answers from the other site, so a controller without a state probes both sites.
+func (c *Controller) probeNodes() {
+	nodes, primarySite, state := c.options.Nodes, c.options.Self.Site.GetOther(), c.replica.GetState()
+	if state != nil {
 		nodes, primarySite = state.Topology.Nodes, state.Topology.PrimarySite
 	}
 	if primarySite == c.options.Self.Site || c.now < c.siteProber.nextProbeAt {
@@ -30,7 +31,8 @@ func (c *Controller) probeOwnSite() {
 	}
 	c.siteProber.nextProbeAt = c.now.Add(timing.SiteProbeInterval)
 	for _, node := range nodes {
-		if node.Role == topology.RoleStorage && node.Site == c.options.Self.Site && node.State != topology.NodeRemoved {
+		isProbedSite := state == nil || node.Site == c.options.Self.Site
+		if node.Role == topology.RoleStorage && isProbedSite && node.State != topology.NodeRemoved {
 			c.replica.SendEnvelope(node.ID, &controlpb.Envelope{})
 		}
 	}

@@ -140,11 +140,15 @@ func (c *Cluster) startWithoutDisks(p *Process) (end func()) {
 		})))
 	}
 	var mounts []func()
+	admittedCount := 0
 	for _, member := range group {
-		store, mount := member.store, member.UnmountDisk()
+		mount := member.UnmountDisk()
 		mounts = append(mounts, func() {
+			if member.Storage.isAdmitted {
+				admittedCount++
+			}
 			// Hiding several new stores that have become voters would be the loss of several disks.
-			if len(group) == 1 || member.store == store {
+			if !member.Storage.isAdmitted || admittedCount == 1 {
 				mount()
 			}
 		})

@@ -91,9 +91,10 @@ func addProcess(c *Cluster) func() {
 }
 
 // confirmNoPromotion does the operator's part after a restart of all controllers. They wait for a majority
-// of intact disks in the secondary site, which two nodes with a lost disk do not have.
+// of intact disks in the secondary site, which it lacks once half of its disks are lost.
 func (c *Cluster) confirmNoPromotion() {
-	if c.Options.NodeCount == 2 && slices.ContainsFunc(c.GetNodes(), func(p *Process) bool { return p.isDamaged }) {
+	damaged := slices.DeleteFunc(slices.Clone(c.GetNodes()), func(p *Process) bool { return !p.isDamaged })
+	if 2*len(damaged) >= c.Options.NodeCount {
 		c.RunFor(2 * time.Second)
 		c.RunAdmin(&twinkvv1.ConfirmNoPromotionRequest{ClusterName: ClusterName})
 	}

@@ -77,3 +77,20 @@ func TestSalvageWhileIntactReplicaHasDivergentLog(t *testing.T) {
 		require.True(t, c.salvageLostCopies())
 	})
 }
+
+// The running nodes of the secondary site know only the earlier addresses, so the controllers must dial them.
+func TestBootstrapAfterPrimaryAddressesChanged(t *testing.T) {
+	t.Parallel()
+	runScenario(t, Options{Seed: 1, ShardCount: 1}, func(c *Cluster) {
+		heal := c.Network.CutLink()
+		c.RunFor(time.Second)
+		for _, p := range c.GetSite(east) {
+			p.ChangeAddresses()
+		}
+		c.RunFor(2 * maxRetransmissionTime)
+		heal()
+		c.RunFor(2 * maxRetransmissionTime)
+		c.RestoreSite(east)
+		c.Converge()
+	})
+}
