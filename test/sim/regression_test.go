@@ -105,7 +105,7 @@ func TestLeaderThatLostItsLastBatchDefersToLongerLog(t *testing.T) {
 	for name, areFollowersConnected := range map[string]bool{"connected followers": true, "separated followers": false} {
 		t.Run(name, func(t *testing.T) {
 			runSchedule(t, func(c *Cluster, a, b, s, _ *Process) {
-				c.RunFor(time.Second)
+				c.WaitBetweenSnapshotRounds() // The log writes of a round would leave witnesses.
 				backup, write := a.CopyDisk(), c.NewPut(0, 0)
 				c.RunOperations(time.Second, write)
 				require.Less(t, b.GetGroup(0).GetLastID().Index, s.GetGroup(0).GetLastID().Index, "only A and S must hold the write")
