@@ -318,6 +318,9 @@ type PromotionReport struct {
 	// Set if most disks may be old copies and no evidence limits the states that they have forgotten. Every state ID
 	// of the fenced generation above highest_acked_state_id then counts as possibly missing too, in every shard.
 	LaterStatesPossiblyMissing bool `protobuf:"varint,41,opt,name=later_states_possibly_missing,json=laterStatesPossiblyMissing,proto3" json:"later_states_possibly_missing,omitempty"`
+	// Unless zero, the verdict assumes that no storage node of the fenced site activated a higher state ID. The higher
+	// ones are those that the promoted site started by itself, because a switchover was running.
+	HighestFencedSiteStateId uint64 `protobuf:"varint,42,opt,name=highest_fenced_site_state_id,json=highestFencedSiteStateId,proto3" json:"highest_fenced_site_state_id,omitempty"`
 	// Whether it is proven that no retained write was sent after a missing write had been acknowledged or read.
 	Consistent bool `protobuf:"varint,50,opt,name=consistent,proto3" json:"consistent,omitempty"`
 	// The reason for the value of consistent, in plain sentences.
@@ -535,6 +538,13 @@ func (x *PromotionReport) GetLaterStatesPossiblyMissing() bool {
 		return x.LaterStatesPossiblyMissing
 	}
 	return false
+}
+
+func (x *PromotionReport) GetHighestFencedSiteStateId() uint64 {
+	if x != nil {
+		return x.HighestFencedSiteStateId
+	}
+	return 0
 }
 
 func (x *PromotionReport) GetConsistent() bool {
@@ -1018,7 +1028,7 @@ const file_api_twinkv_v1_recovery_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x19\n" +
 	"\bstate_id\x18\x03 \x01(\x04R\astateId\x12\x14\n" +
-	"\x05error\x18\x04 \x01(\tR\x05error\"\x90\t\n" +
+	"\x05error\x18\x04 \x01(\tR\x05error\"\xd0\t\n" +
 	"\x0fPromotionReport\x12\x18\n" +
 	"\averdict\x18\x01 \x01(\tR\averdict\x12\"\n" +
 	"\rlast_state_id\x18\x02 \x01(\x04R\vlastStateId\x12\x1b\n" +
@@ -1053,7 +1063,8 @@ const file_api_twinkv_v1_recovery_proto_rawDesc = "" +
 	"\n" +
 	"assumption\x18( \x01(\tR\n" +
 	"assumption\x12A\n" +
-	"\x1dlater_states_possibly_missing\x18) \x01(\bR\x1alaterStatesPossiblyMissing\x12\x1e\n" +
+	"\x1dlater_states_possibly_missing\x18) \x01(\bR\x1alaterStatesPossiblyMissing\x12>\n" +
+	"\x1chighest_fenced_site_state_id\x18* \x01(\x04R\x18highestFencedSiteStateId\x12\x1e\n" +
 	"\n" +
 	"consistent\x182 \x01(\bR\n" +
 	"consistent\x12 \n" +

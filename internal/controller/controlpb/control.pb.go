@@ -368,25 +368,27 @@ func (x *ProcessConfiguration) GetRelocation() *v1.NodeSpec {
 
 // Load summarizes a node's replicas, traffic and peers. Rates cover about the last second.
 type Load struct {
-	state                 protoimpl.MessageState `protogen:"open.v1"`
-	ReplicaCount          uint32                 `protobuf:"varint,1,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
-	LeaderCount           uint32                 `protobuf:"varint,2,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
-	ServingCount          uint32                 `protobuf:"varint,3,opt,name=serving_count,json=servingCount,proto3" json:"serving_count,omitempty"`
-	BlockedCount          uint32                 `protobuf:"varint,4,opt,name=blocked_count,json=blockedCount,proto3" json:"blocked_count,omitempty"`
-	LaggingCount          uint32                 `protobuf:"varint,5,opt,name=lagging_count,json=laggingCount,proto3" json:"lagging_count,omitempty"`
-	UnsettledCount        uint32                 `protobuf:"varint,6,opt,name=unsettled_count,json=unsettledCount,proto3" json:"unsettled_count,omitempty"`
-	Lagging               []*v1.LaggingShard     `protobuf:"bytes,7,rep,name=lagging,proto3" json:"lagging,omitempty"`
-	DiskStalled           bool                   `protobuf:"varint,8,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"`
-	LocalPeers            *PeerSummary           `protobuf:"bytes,9,opt,name=local_peers,json=localPeers,proto3" json:"local_peers,omitempty"`
-	RemotePeers           *PeerSummary           `protobuf:"bytes,10,opt,name=remote_peers,json=remotePeers,proto3" json:"remote_peers,omitempty"`
-	WriteRate             float64                `protobuf:"fixed64,11,opt,name=write_rate,json=writeRate,proto3" json:"write_rate,omitempty"`
-	SyncWriteRate         float64                `protobuf:"fixed64,12,opt,name=sync_write_rate,json=syncWriteRate,proto3" json:"sync_write_rate,omitempty"`
-	ReadRate              float64                `protobuf:"fixed64,13,opt,name=read_rate,json=readRate,proto3" json:"read_rate,omitempty"`
-	ForegroundByteRate    float64                `protobuf:"fixed64,14,opt,name=foreground_byte_rate,json=foregroundByteRate,proto3" json:"foreground_byte_rate,omitempty"`
-	ArchiveBytes          int64                  `protobuf:"varint,18,opt,name=archive_bytes,json=archiveBytes,proto3" json:"archive_bytes,omitempty"`
-	CatchUpCount          uint32                 `protobuf:"varint,19,opt,name=catch_up_count,json=catchUpCount,proto3" json:"catch_up_count,omitempty"`
-	CatchUpRemainingBytes int64                  `protobuf:"varint,20,opt,name=catch_up_remaining_bytes,json=catchUpRemainingBytes,proto3" json:"catch_up_remaining_bytes,omitempty"`
-	CatchUpByteRate       float64                `protobuf:"fixed64,21,opt,name=catch_up_byte_rate,json=catchUpByteRate,proto3" json:"catch_up_byte_rate,omitempty"`
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	ReplicaCount       uint32                 `protobuf:"varint,1,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	LeaderCount        uint32                 `protobuf:"varint,2,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
+	ServingCount       uint32                 `protobuf:"varint,3,opt,name=serving_count,json=servingCount,proto3" json:"serving_count,omitempty"`
+	BlockedCount       uint32                 `protobuf:"varint,4,opt,name=blocked_count,json=blockedCount,proto3" json:"blocked_count,omitempty"`
+	LaggingCount       uint32                 `protobuf:"varint,5,opt,name=lagging_count,json=laggingCount,proto3" json:"lagging_count,omitempty"`
+	UnsettledCount     uint32                 `protobuf:"varint,6,opt,name=unsettled_count,json=unsettledCount,proto3" json:"unsettled_count,omitempty"`
+	Lagging            []*v1.LaggingShard     `protobuf:"bytes,7,rep,name=lagging,proto3" json:"lagging,omitempty"`
+	DiskStalled        bool                   `protobuf:"varint,8,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"`
+	LocalPeers         *PeerSummary           `protobuf:"bytes,9,opt,name=local_peers,json=localPeers,proto3" json:"local_peers,omitempty"`
+	RemotePeers        *PeerSummary           `protobuf:"bytes,10,opt,name=remote_peers,json=remotePeers,proto3" json:"remote_peers,omitempty"`
+	WriteRate          float64                `protobuf:"fixed64,11,opt,name=write_rate,json=writeRate,proto3" json:"write_rate,omitempty"`
+	SyncWriteRate      float64                `protobuf:"fixed64,12,opt,name=sync_write_rate,json=syncWriteRate,proto3" json:"sync_write_rate,omitempty"`
+	ReadRate           float64                `protobuf:"fixed64,13,opt,name=read_rate,json=readRate,proto3" json:"read_rate,omitempty"`
+	ForegroundByteRate float64                `protobuf:"fixed64,14,opt,name=foreground_byte_rate,json=foregroundByteRate,proto3" json:"foreground_byte_rate,omitempty"`
+	// Bytes per second of the commands that lagging shards have accepted.
+	LaggingByteRate       float64 `protobuf:"fixed64,42,opt,name=lagging_byte_rate,json=laggingByteRate,proto3" json:"lagging_byte_rate,omitempty"`
+	ArchiveBytes          int64   `protobuf:"varint,18,opt,name=archive_bytes,json=archiveBytes,proto3" json:"archive_bytes,omitempty"`
+	CatchUpCount          uint32  `protobuf:"varint,19,opt,name=catch_up_count,json=catchUpCount,proto3" json:"catch_up_count,omitempty"`
+	CatchUpRemainingBytes int64   `protobuf:"varint,20,opt,name=catch_up_remaining_bytes,json=catchUpRemainingBytes,proto3" json:"catch_up_remaining_bytes,omitempty"`
+	CatchUpByteRate       float64 `protobuf:"fixed64,21,opt,name=catch_up_byte_rate,json=catchUpByteRate,proto3" json:"catch_up_byte_rate,omitempty"`
 	// Committed entries of the led shards that no replica in the other site is known to hold.
 	LagEntryCount    uint64 `protobuf:"varint,22,opt,name=lag_entry_count,json=lagEntryCount,proto3" json:"lag_entry_count,omitempty"`
 	UnprotectedCount uint32 `protobuf:"varint,23,opt,name=unprotected_count,json=unprotectedCount,proto3" json:"unprotected_count,omitempty"`
@@ -529,6 +531,13 @@ func (x *Load) GetReadRate() float64 {
 func (x *Load) GetForegroundByteRate() float64 {
 	if x != nil {
 		return x.ForegroundByteRate
+	}
+	return 0
+}
+
+func (x *Load) GetLaggingByteRate() float64 {
+	if x != nil {
+		return x.LaggingByteRate
 	}
 	return 0
 }
@@ -1928,7 +1937,7 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\x13max_cluster_version\x18\x02 \x01(\rR\x11maxClusterVersion\x123\n" +
 	"\n" +
 	"relocation\x18\x03 \x01(\v2\x13.twinkv.v1.NodeSpecR\n" +
-	"relocation\"\xbb\t\n" +
+	"relocation\"\xe7\t\n" +
 	"\x04Load\x12#\n" +
 	"\rreplica_count\x18\x01 \x01(\rR\freplicaCount\x12!\n" +
 	"\fleader_count\x18\x02 \x01(\rR\vleaderCount\x12#\n" +
@@ -1946,7 +1955,8 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"write_rate\x18\v \x01(\x01R\twriteRate\x12&\n" +
 	"\x0fsync_write_rate\x18\f \x01(\x01R\rsyncWriteRate\x12\x1b\n" +
 	"\tread_rate\x18\r \x01(\x01R\breadRate\x120\n" +
-	"\x14foreground_byte_rate\x18\x0e \x01(\x01R\x12foregroundByteRate\x12#\n" +
+	"\x14foreground_byte_rate\x18\x0e \x01(\x01R\x12foregroundByteRate\x12*\n" +
+	"\x11lagging_byte_rate\x18* \x01(\x01R\x0flaggingByteRate\x12#\n" +
 	"\rarchive_bytes\x18\x12 \x01(\x03R\farchiveBytes\x12$\n" +
 	"\x0ecatch_up_count\x18\x13 \x01(\rR\fcatchUpCount\x127\n" +
 	"\x18catch_up_remaining_bytes\x18\x14 \x01(\x03R\x15catchUpRemainingBytes\x12+\n" +

@@ -1300,6 +1300,8 @@ type NodeState struct {
 	PrimaryObservation *PrimaryObservation `protobuf:"bytes,21,opt,name=primary_observation,json=primaryObservation,proto3" json:"primary_observation,omitempty"`
 	// Whether the last controller leader that the node followed is in its own site.
 	ControlledLocally bool `protobuf:"varint,60,opt,name=controlled_locally,json=controlledLocally,proto3" json:"controlled_locally,omitempty"`
+	// The highest state ID in a heartbeat that this process has received from the other site, or zero.
+	RemoteStateId uint64 `protobuf:"varint,61,opt,name=remote_state_id,json=remoteStateId,proto3" json:"remote_state_id,omitempty"`
 	// Set if promoted is.
 	Promotion     *controlpb.PromotionRecord `protobuf:"bytes,30,opt,name=promotion,proto3" json:"promotion,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1495,6 +1497,13 @@ func (x *NodeState) GetControlledLocally() bool {
 		return x.ControlledLocally
 	}
 	return false
+}
+
+func (x *NodeState) GetRemoteStateId() uint64 {
+	if x != nil {
+		return x.RemoteStateId
+	}
+	return 0
 }
 
 func (x *NodeState) GetPromotion() *controlpb.PromotionRecord {
@@ -2068,7 +2077,7 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12#\n" +
 	"\rfirst_version\x18\x03 \x01(\x04R\ffirstVersion\x12\x19\n" +
-	"\bhas_more\x18\x04 \x01(\bR\ahasMore\"\x89\b\n" +
+	"\bhas_more\x18\x04 \x01(\bR\ahasMore\"\xb1\b\n" +
 	"\tNodeState\x123\n" +
 	"\n" +
 	"relocation\x182 \x01(\v2\x13.twinkv.v1.NodeSpecR\n" +
@@ -2100,7 +2109,8 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\x0fclient_state_id\x18\x13 \x01(\x04R\rclientStateId\x12.\n" +
 	"\x13controller_state_id\x18\x14 \x01(\x04R\x11controllerStateId\x12T\n" +
 	"\x13primary_observation\x18\x15 \x01(\v2#.twinkv.recovery.PrimaryObservationR\x12primaryObservation\x12-\n" +
-	"\x12controlled_locally\x18< \x01(\bR\x11controlledLocally\x12=\n" +
+	"\x12controlled_locally\x18< \x01(\bR\x11controlledLocally\x12&\n" +
+	"\x0fremote_state_id\x18= \x01(\x04R\rremoteStateId\x12=\n" +
 	"\tpromotion\x18\x1e \x01(\v2\x1f.twinkv.control.PromotionRecordR\tpromotion\"\xe8\x01\n" +
 	"\x05Lease\x12\x19\n" +
 	"\bstate_id\x18\x01 \x01(\x04R\astateId\x12=\n" +
