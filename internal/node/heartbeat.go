@@ -26,6 +26,8 @@ type heartbeatState struct {
 	isSlow bool
 	// crossSiteHeartbeatSize is the size of all heartbeats that went to the other site.
 	crossSiteHeartbeatSize uint64
+	// remoteStateID is the highest state ID in a heartbeat from the other site. It is evidence for a promotion.
+	remoteStateID base.StateID
 }
 
 // heartbeat is the payload of a wire.KindHeartbeat frame.
@@ -125,6 +127,9 @@ func (n *Node) receiveHeartbeat(header *wire.Header, payload []byte) error {
 		return nil
 	}
 	p := n.peers.getPeer(header.From.GetNode())
+	if p.Site != n.options.Self.Site {
+		n.remoteStateID = max(n.remoteStateID, header.StateID)
+	}
 	isAttached := p.attachment.state == stateAttached
 	result := n.peers.detector.ReceiveHeartbeat(n.now, &p.Peer, header, &h.Heartbeat, isAttached)
 	if result.HasRestarted {

@@ -56,7 +56,7 @@ func (h *recoveryHost) DescribeNode() *failoverpb.NodeState {
 		ClusterId: uint64(n.identity.ClusterID), Generation: uint32(n.identity.Generation), Store: uint32(n.identity.Store),
 		ActiveStateId: uint64(n.identity.StateID), PreparedStateId: uint64(n.agent.GetPreparedID()),
 		Admitted: n.isAdmitted, DiskCurrent: n.IsDiskVerified(), Fenced: n.savedIdentity.Fenced,
-		ControlledLocally: n.agent.IsControlledLocally(),
+		ControlledLocally: n.agent.IsControlledLocally(), RemoteStateId: uint64(n.remoteStateID),
 	}
 	if lease := n.agent.GetLease(); lease.StateID != 0 {
 		state.Lease = &failoverpb.Lease{

@@ -116,6 +116,8 @@ type ShardReport struct {
 	SingleSiteWriteCount     uint64
 	ReadCount                uint64
 	CrossSiteForegroundBytes uint64
+	// LaggingWriteBytes counts the commands of shards that were not current in the other site.
+	LaggingWriteBytes uint64
 	// WriteLatencies covers the last second.
 	WriteLatencies []*controlpb.LatencyBucket
 	ArchiveSize    int64

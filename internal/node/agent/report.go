@@ -126,13 +126,13 @@ func (a *Agent) summarizePeers(peers []PeerReport, site base.SiteID) *controlpb.
 // rateMeter turns cumulative counters into rates.
 type rateMeter struct {
 	sampledAt env.Instant
-	counters  [5]uint64
-	rates     [5]float64
+	counters  [6]uint64
+	rates     [6]float64
 }
 
 func (m *rateMeter) fillLoad(now env.Instant, shards *ShardReport, load *controlpb.Load) {
 	counters := [...]uint64{shards.WriteCount, shards.SyncWriteCount, shards.ReadCount, shards.CrossSiteForegroundBytes,
-		uint64(shards.CatchUp.ReceivedBytes)}
+		uint64(shards.CatchUp.ReceivedBytes), shards.LaggingWriteBytes}
 	if m.sampledAt == 0 {
 		m.sampledAt, m.counters = now, counters
 	}
@@ -143,5 +143,5 @@ func (m *rateMeter) fillLoad(now env.Instant, shards *ShardReport, load *control
 		m.sampledAt, m.counters = now, counters
 	}
 	load.WriteRate, load.SyncWriteRate, load.ReadRate = m.rates[0], m.rates[1], m.rates[2]
-	load.ForegroundByteRate, load.CatchUpByteRate = m.rates[3], m.rates[4]
+	load.ForegroundByteRate, load.CatchUpByteRate, load.LaggingByteRate = m.rates[3], m.rates[4], m.rates[5]
 }

@@ -24,6 +24,7 @@ func (p *Partition) CollectReport() agent.ShardReport {
 		SingleSiteWriteCount:     p.statistics.singleSiteWriteCount,
 		ReadCount:                p.statistics.readCount,
 		CrossSiteForegroundBytes: p.statistics.crossSiteSize,
+		LaggingWriteBytes:        p.statistics.laggingWriteSize,
 		WriteLatencies:           p.statistics.lastLatencies,
 		UnprotectedCount:         p.statusCounts[statusUnprotected],
 		ThirdVoterCount:          p.statusCounts[statusThirdVoter],

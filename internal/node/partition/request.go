@@ -146,6 +146,9 @@ func (r *replica) acceptWrite(w waiter, request *command.Request) command.Code {
 	if output := r.getStripe().output; output != nil {
 		output.acceptedSizes = append(output.acceptedSizes, len(request.Command))
 	} else {
+		if r.leadership.status.has(statusLagging) {
+			r.partition.statistics.laggingWriteSize += uint64(len(request.Command))
+		}
 		r.partition.load.AcceptRequest(len(request.Command))
 	}
 	r.markDirty()

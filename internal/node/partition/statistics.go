@@ -27,6 +27,8 @@ type statistics struct {
 
 	// statusVersion increases with every change of the statusSet of a shard.
 	statusVersion uint64
+	// laggingWriteSize is the size of the commands that shards with statusLagging have accepted.
+	laggingWriteSize uint64
 	// lagEntryCount is the sum over replicaTable.lags.
 	lagEntryCount uint64
 
