@@ -104,7 +104,7 @@ func (p *puller) switchState(t *transfer, term base.Term) {
 		case t.state == stateRemoved:
 		case view.Commit == 0 && !staged.meta.IsLogOnly:
 			// No commit depends on an empty replica, so it can stay suspended. A third voter is urgent.
-			p.flusher.addWaiter(p.environment.GetInstant(), finishInstall)
+			p.flusher.addWaiter(p.environment.GetInstant(), staged.receivedSize, finishInstall)
 		default:
 			p.host.SubmitFlush(finishInstall)
 		}

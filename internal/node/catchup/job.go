@@ -20,7 +20,7 @@ const (
 )
 
 // job serves one request in three stages. The node's thread plans each pull. The apply queues open
-// snapshots and confirm that entries are trimmed. env.QueueBulk reads, encodes and compresses.
+// snapshots and confirm that entries are trimmed. The peer's read queue reads, encodes and compresses.
 type job struct {
 	request *request
 	parts   []part
@@ -42,10 +42,18 @@ type part struct {
 	isContinuation bool
 }
 
-func (s *server) startJob(owner *peer) {
-	if owner.job != nil || len(owner.queue) == 0 {
-		return
+// scheduleJob starts the next request of an idle peer, or queues the peer for admission.
+func (s *server) scheduleJob(owner *peer) {
+	switch {
+	case owner.job != nil || owner.isWaiting || len(owner.queue) == 0:
+	case owner.queue[0].needsAdmission():
+		s.pacer.waiting, owner.isWaiting = append(s.pacer.waiting, owner), true
+	default:
+		s.startJob(owner)
 	}
+}
+
+func (s *server) startJob(owner *peer) {
 	next := owner.queue[0]
 	started := &job{request: next, parts: make([]part, len(next.pulls)), results: make([]result, len(next.pulls)), waitCount: 1}
 	owner.job, owner.queue = started, owner.queue[1:]
@@ -171,9 +179,11 @@ func (s *server) finishWait(owner *peer) {
 		return
 	}
 	var payload []byte
+	var readSize int
 	var err error
-	env.SubmitFunc(s.environment, env.QueueBulk, func() {
+	env.SubmitFunc(s.environment, owner.getReadQueue(), func() {
 		payload, err = current.readResponse(s.store)
+		readSize = len(payload)
 		if err == nil && owner.isRemote {
 			payload = owner.compressor.compressResponse(current.request.id, payload)
 		}
@@ -182,6 +192,9 @@ func (s *server) finishWait(owner *peer) {
 			// The node handles a failed read like a failed apply.
 			s.host.SubmitOrdered(current.parts[0].shard, func() error { return err }, func() {})
 			return
+		}
+		if current.request.needsAdmission() {
+			s.pacer.chargeSize(s.environment.GetInstant(), current.request, readSize-current.request.sizeLimit)
 		}
 		s.host.SendBulk(owner.node, payload)
 		s.finishJob(owner)
@@ -214,7 +227,7 @@ func (s *server) finishJob(owner *peer) {
 		}
 	}
 	owner.job = nil
-	s.startJob(owner)
+	s.scheduleJob(owner)
 }
 
 // readResponse fills the results with data until the size limit is used, and returns the uncompressed payload.

@@ -175,7 +175,7 @@ func (m *Manager) ReceiveFrame(from base.StoreID, payload []byte) (isSenderPulli
 // Advance fires timers and sends requests. It returns when it must be called again.
 func (m *Manager) Advance() env.Instant {
 	now := m.puller.environment.GetInstant()
-	return min(m.puller.advance(now), m.puller.closeIdleBasis(now), m.server.expirePeers(now))
+	return min(m.puller.advance(now), m.puller.closeIdleBasis(now), m.server.admitRequests(now), m.server.expirePeers(now))
 }
 
 // SetBudget sets the rate of cross-site pulls. A rate below MinBytesPerSecond is raised to it.

@@ -57,7 +57,9 @@ func decodeEnvelope(payload []byte) (envelope, error) {
 type request struct {
 	id        uint64
 	sizeLimit int
-	pulls     []pull
+	// sourceCount is the number of nodes that the puller is pulling from.
+	sourceCount int
+	pulls       []pull
 }
 
 // pull is the part of a request that concerns one shard.
@@ -87,7 +89,8 @@ type pull struct {
 
 func encodeRequest(request *request) []byte {
 	buffer := makeEnvelope(kindRequest, request.id, 8*(len(request.pulls)+1))
-	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, request.sizeLimit), len(request.pulls))
+	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, request.sizeLimit), request.sourceCount)
+	buffer = codec.AppendUvarint(buffer, len(request.pulls))
 	for _, pull := range request.pulls {
 		buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, pull.shard), pull.from)
 		buffer = codec.AppendUvarint(buffer, pull.uncommittedCount)
@@ -112,12 +115,15 @@ func encodeRequest(request *request) []byte {
 
 func decodeRequest(message envelope) (*request, error) {
 	reader := codec.MakeReader(message.body)
-	sizeLimit, pullCount := reader.ReadUvarint(), reader.ReadCount()
-	if sizeLimit > maxChunkSize || pullCount > maxPullCount {
-		return nil, fmt.Errorf("%w: request with sizeLimit=%d (at most %d) and pullCount=%d (at most %d)",
-			codec.ErrMalformed, sizeLimit, maxChunkSize, pullCount, maxPullCount)
+	sizeLimit, sourceCount, pullCount := reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadCount()
+	if sizeLimit > maxChunkSize || sourceCount > maxSourceCount || pullCount > maxPullCount {
+		return nil, fmt.Errorf(
+			"%w: request with sizeLimit=%d (at most %d), sourceCount=%d (at most %d) and pullCount=%d (at most %d)",
+			codec.ErrMalformed, sizeLimit, maxChunkSize, sourceCount, maxSourceCount, pullCount, maxPullCount)
 	}
-	decoded := &request{id: message.requestID, sizeLimit: int(sizeLimit), pulls: make([]pull, pullCount)}
+	decoded := &request{
+		id: message.requestID, sizeLimit: int(sizeLimit), sourceCount: int(sourceCount), pulls: make([]pull, pullCount),
+	}
 	shards := make(map[base.ShardID]bool, pullCount)
 	for i := range decoded.pulls {
 		pull := &decoded.pulls[i]

@@ -15,7 +15,7 @@ import (
 )
 
 func makeSampleRequest() *request {
-	return &request{id: 7, sizeLimit: 4096, pulls: []pull{
+	return &request{id: 7, sizeLimit: 4096, sourceCount: 9, pulls: []pull{
 		{shard: 0, from: 2, uncommittedCount: 3, isPipelined: true, fragmentOffset: 5, fragmentChecksum: 6},
 		{shard: 1, from: 1, isSnapshot: true, snapshotIndex: 9, cursor: []byte("cursor")},
 	}}
@@ -59,6 +59,7 @@ func TestInvalidMessagesAreRefused(t *testing.T) {
 
 	for _, invalid := range []*request{
 		{sizeLimit: maxChunkSize + 1},
+		{sourceCount: maxSourceCount + 1},
 		{pulls: []pull{{shard: 1, from: 0}}},
 		{pulls: []pull{{shard: 1, from: 1}, {shard: 1, from: 1}}},
 	} {

@@ -116,7 +116,7 @@ func (p *puller) sendRequests(now env.Instant, isRemote bool) env.Instant {
 				return readyAt
 			}
 		}
-		largestSize := int64(limiter.getChunkSize() + responseOverhead + resultOverhead*min(len(best.queue), maxPullCount))
+		largestSize := int64(p.computeChunkSize(best) + responseOverhead + resultOverhead*min(len(best.queue), maxPullCount))
 		if readyAt := limiter.computeReadyAt(now, largestSize); readyAt > now {
 			return readyAt
 		}
@@ -124,13 +124,23 @@ func (p *puller) sendRequests(now env.Instant, isRemote bool) env.Instant {
 	}
 }
 
+// computeChunkSize returns the size limit of the next request to target. A small chunk of a snapshot uses only a part
+// of each block that its source reads. Snapshots are offloaded only across a fast link, so theirs can be larger.
+func (p *puller) computeChunkSize(target *source) int {
+	limiter := p.getPacer(target.isRemote)
+	if target.queue[0].offloadNode == 0 {
+		return limiter.getChunkSize()
+	}
+	return max(limiter.getChunkSize(), min(int(limiter.computeSize(maxChunkDuration)), p.inSitePacer.getChunkSize()))
+}
+
 // sendRequest sends either the queue's probes, or pulls from its head until they fill a chunk.
 func (p *puller) sendRequest(now env.Instant, target *source, limiter *pacer) {
 	p.nextRequestID++
-	message := request{id: p.nextRequestID}
+	message := request{id: p.nextRequestID, sourceCount: p.countActiveSources(now)}
 	pending := &pendingRequest{id: message.id, isProbe: !target.queue[0].isProbed}
 	if !pending.isProbe {
-		message.sizeLimit = limiter.getChunkSize()
+		message.sizeLimit = p.computeChunkSize(target)
 	}
 	freeSize := int64(message.sizeLimit)
 	for target.hasReadyTransfer() && len(message.pulls) < maxPullCount {

@@ -29,6 +29,7 @@ type server struct {
 	isCrossing func(base.ShardID) bool
 	peers      []*peer
 	expireAt   env.Instant
+	pacer      sourcePacer
 }
 
 // peer is a node that pulls from this one. Its requests are served one at a time, in order, which lets
@@ -39,12 +40,18 @@ type peer struct {
 	queue    []*request
 	job      *job // The request being served, or nil.
 	usedAt   env.Instant
+	// isWaiting is set while sourcePacer.waiting has the peer.
+	isWaiting bool
 	// nextIndexes holds, by shard, the entry after those sent last.
 	nextIndexes map[base.ShardID]base.LogIndex
 	sessions    []*session         // Least recently used first.
 	oversized   []*oversizedResult // Least recently used first.
 	pins        map[base.ShardID]*archivePin
-	compressor  compressor // Belongs to env.QueueBulk.
+	compressor  compressor // Belongs to the peer's read queue.
+}
+
+func (p *peer) getReadQueue() env.Queue {
+	return env.QueueBulkRead + env.Queue(p.node%env.BulkReadQueueCount)
 }
 
 // session is an open snapshot that needs more than one chunk. While a job uses it, it belongs to the job.
@@ -77,7 +84,7 @@ func (s *server) receiveRequest(from base.NodeID, message envelope) error {
 		sender.queue = slices.Delete(sender.queue, 0, 1)
 	}
 	sender.queue = append(sender.queue, received)
-	s.startJob(sender)
+	s.scheduleJob(sender)
 	return nil
 }
 
@@ -141,7 +148,8 @@ func (s *server) expirePeers(now env.Instant) env.Instant {
 				idle.dropOversized(0)
 			}
 			maps.DeleteFunc(idle.pins, func(_ base.ShardID, pin *archivePin) bool { return now >= pin.expireAt })
-			return idle.job == nil && len(idle.sessions)+len(idle.pins) == 0 && now.Sub(idle.usedAt) >= finishedSessionTimeout
+			isUnused := idle.job == nil && len(idle.queue)+len(idle.sessions)+len(idle.pins) == 0
+			return isUnused && now.Sub(idle.usedAt) >= finishedSessionTimeout
 		})
 	}
 	if len(s.peers) == 0 {

@@ -1,0 +1,43 @@
+package catchup
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/puvela/twinkv/internal/core/base"
+)
+
+func TestSourceDividesItsShareOfRepairRateAmongPullers(t *testing.T) {
+	for _, sourceCount := range []int{1, 9} {
+		c := newTestCluster(t, 1)
+		c.commitEntries(0, 256, 32<<10)
+		leader, startedAt := c.nodes[leaderNode], c.now
+		leader.scheduleEvent(0, func() {
+			for _, puller := range []base.NodeID{voterNode, learnerNode} {
+				for index := range maxRequestCount {
+					leader.manager.ReceiveFrame(base.MakeStoreID(puller, 1), encodeRequest(&request{
+						sizeLimit: maxChunkSize, sourceCount: sourceCount,
+						pulls: []pull{{from: 1, isSnapshot: true, isPipelined: index > 0}},
+					}))
+				}
+			}
+		})
+		c.runFor(time.Second)
+		require.Len(t, c.link, 2*maxRequestCount)
+		// The last response is sent before its bytes are paid off.
+		last := c.link[len(c.link)-1]
+		rate := float64(c.sumLinkSize(voterNode, learnerNode)-last.size) / (last.at.Sub(startedAt) + burstDuration).Seconds()
+		require.InEpsilon(t, repairBytesPerSecond/max(sourceCount, minSourceCount), rate, 0.1)
+		require.NotEqual(t, last.to, c.link[len(c.link)-2].to, "the pullers alternate")
+	}
+}
+
+func TestPullerCountsOnlyRecentSources(t *testing.T) {
+	c := startRebuild(t, true, 1<<30)
+	c.requireCaughtUp(learnerNode)
+	puller := c.nodes[learnerNode].manager.puller
+	require.Equal(t, 3, puller.countActiveSources(c.now))
+	require.Zero(t, puller.countActiveSources(c.now.Add(time.Minute)))
+}
