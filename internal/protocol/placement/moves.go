@@ -12,6 +12,8 @@ const (
 	MaxIncomingCount = 32
 	// maxLeaderMoveCount bounds the leader changes of one plan.
 	maxLeaderMoveCount = 64
+	// visitStride is odd, because the two nodes of a pair lead alternate shards.
+	visitStride = 61
 )
 
 // Node is the planner's view of a storage node.
@@ -106,11 +108,17 @@ func (p *planner) getSite(slot int) base.SiteID {
 }
 
 // visitSlots visits each slot of a site in which the shard has a replica. mate is the site's other slot.
+//
+// Consecutive shards have the same nodes, and a plan moves only the first shards that it visits. The stride spreads
+// those over all sources.
 func (p *planner) visitSlots(visit func(shard base.ShardID, slot int, holder, mate *plannedNode)) {
-	for shard, layout := range p.layouts {
-		for slot, node := range layout {
-			if node != 0 || layout[slot^1] != 0 {
-				visit(base.ShardID(shard), slot, p.nodes[node], p.nodes[layout[slot^1]])
+	for offset := range visitStride {
+		for shard := offset; shard < len(p.layouts); shard += visitStride {
+			layout := p.layouts[shard]
+			for slot, node := range layout {
+				if node != 0 || layout[slot^1] != 0 {
+					visit(base.ShardID(shard), slot, p.nodes[node], p.nodes[layout[slot^1]])
+				}
 			}
 		}
 	}
