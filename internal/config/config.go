@@ -17,7 +17,7 @@ import (
 // Defaults of the keys that a cluster file may omit.
 const (
 	DefaultShardCount       = 1024
-	DefaultScatterWidth     = 1
+	DefaultScatterWidth     = 4
 	DefaultDataDirectory    = "/var/lib/twinkv"
 	DefaultCacheSize        = 1 << 30
 	DefaultApplyWorkerCount = 4

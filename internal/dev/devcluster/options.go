@@ -125,8 +125,17 @@ func (o Options) describeShape() string {
 	return fmt.Sprintf("%+v", o)
 }
 
-// WasCreatedWith reports whether Start, given options, would create the same kind of cluster.
+// WasCreatedWith reports whether Start, given options, would create the same kind of cluster. The default scatter
+// width also matches 1, which was the default of the first release.
 func (c *Cluster) WasCreatedWith(options Options) bool {
+	earlier := options
+	if cmp.Or(options.ScatterWidth, config.DefaultScatterWidth) == config.DefaultScatterWidth {
+		earlier.ScatterWidth = 1
+	}
+	return c.hasShape(options) || c.hasShape(earlier)
+}
+
+func (c *Cluster) hasShape(options Options) bool {
 	var defaults Options
 	if options.applyDefaults() != nil || defaults.applyDefaults() != nil {
 		return false
