@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# Times backup, incremental backup, verify and restore with 700-byte values, on local clusters of 8 nodes.
+# Times backup, verify and restore with 700-byte values, on local clusters of 8 nodes. With a WRITE_RATE above 0, it
+# instead prints the write p99 beside repeated backups and scans.
 # Usage, after `make build`: bench/backup.sh SHARD_COUNT KEY_COUNT WRITE_RATE
 set -euo pipefail
 shard_count=$1 key_count=$2 write_rate=$3
@@ -21,17 +22,36 @@ time_command() {
 
 run_load() { "$twinkv" bench --quiet --value-size 700 --verify values "$@"; }
 
+# measure_p99 prints its first argument, and the write p99 while the twinkv command in the others repeats.
+measure_p99() {
+  local deadline=$((SECONDS + 10)) run_count=0
+  run_load --rate "$write_rate" --duration 9s --warmup 2s --output json >load.json 2>errors.txt &
+  sleep 1
+  while (($# > 1 && SECONDS < deadline)); do
+    timeout $((deadline - SECONDS)) "$twinkv" "${@:2}" >/dev/null 2>progress.txt || (($? == 124))
+    run_count=$((run_count + 1))
+    rm -rf repeated
+  done
+  wait
+  echo "p99 $1: $(jq .write_p99_ms load.json) ms ($run_count started) $(grep -s ^copied progress.txt | tail -n 1)"
+  rm -f progress.txt
+}
+
 start_cluster
 run_load --workload read-mostly --preload "$key_count" --duration 1s >/dev/null 2>&1
-time_command "idle backup" backup idle
-time_command "backup verify" backup verify idle
-rm -r idle
+sleep 3 # The nodes throttle a backup until they have been idle for two snapshots.
+if ((write_rate > 0)); then
+  measure_p99 steady
+  measure_p99 "beside backups" backup repeated
+  measure_p99 "beside scans" scan ""
+  measure_p99 "beside scans of a snapshot" scan "" --snapshot "$("$twinkv" snapshot create --output json | jq -r .snapshot)"
+  measure_p99 steady
+  exit
+fi
+time_command backup backup full
+time_command "backup verify" backup verify full
 time_command "replica verify" verify
-run_load --rate "$write_rate" --duration 15s >load.txt 2>&1 &
-time_command "backup under load" backup full
-wait
-time_command "incremental backup" backup incremental --incremental-from full
 "$twinkv" dev down --dir cluster >/dev/null 2>&1
 rm -rf cluster
 start_cluster
-time_command restore restore full incremental
+time_command restore restore full

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime/debug"
 	"strings"
 	"time"
 
@@ -21,6 +22,8 @@ import (
 const (
 	maxBackupConcurrency   = 256
 	backupProgressInterval = 2 * time.Second
+	// backupGCPercent suits a small live heap through which all data passes.
+	backupGCPercent = 300
 )
 
 func init() { registerCommand(newBackupCommand, newRestoreCommand) }
@@ -74,6 +77,7 @@ func (f *backupFlags) makeRunner(globals *globalFlags, action backupAction) func
 		if err != nil {
 			return err
 		}
+		debug.SetGCPercent(backupGCPercent)
 		summary, err := action(command.Context(), arguments, options)
 		if err != nil {
 			return err
@@ -103,6 +107,7 @@ func newBackupCommand(globals *globalFlags) *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 	}
 	basePath := command.Flags().String("incremental-from", "", "copy only the changes since the backup in this `directory`")
+	isUnthrottled := command.Flags().Bool("unthrottled", false, "read at full speed even while clients write, which delays them")
 	command.RunE = addBackupFlags(command).makeRunner(globals,
 		func(ctx context.Context, paths []string, options backup.Options) (summary *backup.Summary, err error) {
 			var previous *backup.Backup
@@ -122,7 +127,8 @@ func newBackupCommand(globals *globalFlags) *cobra.Command {
 				return nil, err
 			}
 			defer source.Client.Close()
-			summary, err = backup.Create(ctx, source, directory, previous, options)
+			summary, err = backup.Create(ctx, source, directory, previous,
+				backup.CreateOptions{Options: options, Unthrottled: *isUnthrottled})
 			if err != nil {
 				return nil, fmt.Errorf("%s: %w", paths[0], err)
 			}

@@ -46,12 +46,23 @@ func (b *Backup) Verify(ctx context.Context, options Options) (*Summary, error) 
 
 // iterateItems yields the items of a shard, and then an error if its file differs from the manifest.
 func (b *Backup) iterateItems(shard int) iter.Seq2[*adminpb.Item, error] {
+	return b.iterateFile(shard, readShardFile)
+}
+
+// iterateRequests is iterateItems for the request IDs of a verified file.
+func (b *Backup) iterateRequests(shard int) iter.Seq2[*adminpb.Item, error] {
+	return b.iterateFile(shard, readShardRequests)
+}
+
+func (b *Backup) iterateFile(
+	shard int, readFile func(disk.FS, string, shardEntry, func(*adminpb.Item) bool) error,
+) iter.Seq2[*adminpb.Item, error] {
 	return func(yield func(*adminpb.Item, error) bool) {
 		expected, name := b.Shards[shard], makeShardFileName(shard)
 		if expected.KeyCount == 0 && expected.RequestCount == 0 {
 			return
 		}
-		err := readShardFile(b.directory, name, expected, func(item *adminpb.Item) bool { return yield(item, nil) })
+		err := readFile(b.directory, name, expected, func(item *adminpb.Item) bool { return yield(item, nil) })
 		if err != nil {
 			yield(nil, fmt.Errorf("%s: %w: %s: %w", b.path, ErrDamaged, name, err))
 		}

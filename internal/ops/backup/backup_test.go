@@ -16,6 +16,25 @@ import (
 
 var testOptions = Options{Concurrency: 2}
 
+func encodePage(t require.TestingT, items []*adminpb.Item) *adminpb.FilePage {
+	encoder := adminpb.AcquirePageEncoder()
+	defer adminpb.ReleasePageEncoder(encoder)
+	for _, item := range items {
+		require.NoError(t, encoder.AddItem(item))
+	}
+	return encoder.TakePage()
+}
+
+func makeReceiver(responses ...*adminpb.CopyShardResponse) receiveFunc {
+	return func() (response *adminpb.CopyShardResponse, err error) {
+		if len(responses) == 0 {
+			return nil, io.EOF
+		}
+		response, responses = responses[0], responses[1:]
+		return response, nil
+	}
+}
+
 // buildBackup writes an empty shard, and one with three items in separate responses.
 func buildBackup(t require.TestingT) (*disk.Memory, *manifest, []*adminpb.Item) {
 	var items []*adminpb.Item
@@ -26,15 +45,9 @@ func buildBackup(t require.TestingT) (*disk.Memory, *manifest, []*adminpb.Item) 
 	m := &manifest{Summary: Summary{FormatVersion: FormatVersion, ShardCount: 2, Snapshot: makeSnapshot(1).String()}}
 	summary := &adminpb.CopySummary{Version: 9}
 	for shard, responses := range [][]*adminpb.CopyShardResponse{
-		{{Summary: summary}}, {{Items: items[:1]}, {Items: items[1:], Summary: summary}},
+		{{Summary: summary}}, {{Page: encodePage(t, items[:1])}, {Page: encodePage(t, items[1:]), Summary: summary}},
 	} {
-		entry, err := writeShardFile(directory, shard, func() (response *adminpb.CopyShardResponse, err error) {
-			if len(responses) == 0 {
-				return nil, io.EOF
-			}
-			response, responses = responses[0], responses[1:]
-			return response, nil
-		})
+		entry, err := writeShardFile(directory, shard, makeReceiver(responses...))
 		require.NoError(t, err)
 		m.Shards = append(m.Shards, entry)
 	}

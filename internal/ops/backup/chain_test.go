@@ -32,9 +32,11 @@ func makeSnapshot(epoch int) base.Snapshot {
 // writeLayer writes a backup of one shard at epoch. A baseEpoch of zero makes it a full backup.
 func writeLayer(t require.TestingT, baseEpoch, epoch int, summary *adminpb.CopySummary, items ...*adminpb.Item) *Backup {
 	directory := disk.NewMemory(rand.New(rand.NewPCG(1, 1)))
-	entry, err := writeShardFile(directory, 0, func() (*adminpb.CopyShardResponse, error) {
-		return &adminpb.CopyShardResponse{Items: items, Summary: summary}, nil
-	})
+	keys := slices.DeleteFunc(slices.Clone(items), func(item *adminpb.Item) bool { return item.Request != nil })
+	entry, err := writeShardFile(directory, 0, makeReceiver(
+		&adminpb.CopyShardResponse{Page: encodePage(t, keys)},
+		&adminpb.CopyShardResponse{Page: encodePage(t, items[len(keys):])},
+		&adminpb.CopyShardResponse{Summary: summary}))
 	require.NoError(t, err)
 	m := &manifest{Shards: []shardEntry{entry}, Summary: Summary{
 		FormatVersion: FormatVersion, ShardCount: 1, Totals: entry.Totals,
@@ -81,7 +83,7 @@ func (m shardModel) exportItems(content adminpb.CopyContent, baseEpoch, epoch in
 	}
 	slices.SortStableFunc(items, func(a, b *adminpb.Item) int { return bytes.Compare(a.Key, b.Key) })
 	for _, write := range m[baseEpoch:epoch] {
-		items = append(items, &adminpb.Item{Epoch: write.Epoch, Request: &adminpb.Request{Version: write.Epoch}})
+		items = append(items, &adminpb.Item{Epoch: write.Epoch, Request: &adminpb.Request{Version: write.Epoch, Period: uint32(write.Epoch)}})
 	}
 	return items
 }
@@ -103,7 +105,7 @@ func (m shardModel) checkChain(t *rapid.T, selected *chain, prefix string) {
 	require.Len(t, expected, int(totals.KeyCount))
 	requests, err := selected.listRequests(0)
 	require.NoError(t, err)
-	oldestEpoch := selected.getNewest().Shards[0].OldestRequestEpoch
+	oldestEpoch := uint64(selected.getNewest().Shards[0].OldestRequestPeriod)
 	require.Len(t, requests, max(0, epoch-int(oldestEpoch)))
 	require.Len(t, requests, int(totals.RequestCount))
 	for _, request := range requests {
@@ -126,7 +128,7 @@ func TestChainRestoresEveryCoveredSnapshot(t *testing.T) {
 		isCovered, content := map[int]bool{}, contentFull
 		for baseEpoch := 0; baseEpoch < 18; {
 			epoch := baseEpoch + rapid.IntRange(3, 6).Draw(t, "epochCount")
-			summary := &adminpb.CopySummary{Content: content, OldestRequestEpoch: uint64(max(0, epoch-8))}
+			summary := &adminpb.CopySummary{Content: content, OldestRequestPeriod: uint32(max(0, epoch-8)), NewestRequestPeriod: uint32(epoch - 1)}
 			backups = append(backups, writeLayer(t, baseEpoch, epoch, summary, model.exportItems(content, baseEpoch, epoch)...))
 			for covered := baseEpoch + 1; covered <= epoch; covered++ {
 				isCovered[covered] = covered == epoch || content == contentRevisions

@@ -15,14 +15,22 @@ import (
 	"github.com/puvela/twinkv/internal/storage/disk"
 )
 
+// CreateOptions configures Create.
+type CreateOptions struct {
+	Options
+	// Unthrottled makes the nodes read at full speed even while they apply writes.
+	Unthrottled bool
+}
+
 // creator is one run of Create.
 type creator struct {
 	directory disk.FS
 	// previous is nil in a full backup.
-	previous *Backup
-	manifest *manifest
-	nodes    *nodeCaller
-	limiter  *rate.Limiter
+	previous      *Backup
+	manifest      *manifest
+	nodes         *nodeCaller
+	limiter       *rate.Limiter
+	isUnthrottled bool
 	// createdAt is the local time of the snapshot.
 	createdAt         time.Time
 	primaryShardCount atomic.Int64
@@ -30,14 +38,14 @@ type creator struct {
 
 // Create copies a new snapshot of the cluster into directory, which must be empty. If previous is not nil, it copies
 // only the changes since that backup.
-func Create(ctx context.Context, source Cluster, directory disk.FS, previous *Backup, options Options) (*Summary, error) {
+func Create(ctx context.Context, source Cluster, directory disk.FS, previous *Backup, options CreateOptions) (*Summary, error) {
 	if names, err := directory.ListFiles(); err != nil {
 		return nil, err
 	} else if len(names) > 0 {
 		return nil, fmt.Errorf("the directory is not empty: it holds %q", names[0])
 	}
 	m := &manifest{Summary: Summary{FormatVersion: FormatVersion, StartedAt: time.Now().UTC()}}
-	nodes, err := newNodeCaller(ctx, source, options)
+	nodes, err := newNodeCaller(ctx, source, options.Options)
 	if err != nil {
 		return nil, err
 	}
@@ -50,7 +58,10 @@ func Create(ctx context.Context, source Cluster, directory disk.FS, previous *Ba
 			return nil, fmt.Errorf("%w; take a full backup", err)
 		}
 	}
-	c := &creator{directory: directory, previous: previous, manifest: m, nodes: nodes, limiter: options.makeLimiter()}
+	c := &creator{
+		directory: directory, previous: previous, manifest: m, nodes: nodes,
+		limiter: options.makeLimiter(), isUnthrottled: options.Unthrottled,
+	}
 	return &m.Summary, source.runAudited(ctx, m.formatName(), func() (Totals, error) {
 		if err := c.copySnapshot(ctx); err != nil {
 			return Totals{}, err
@@ -87,6 +98,7 @@ func (c *creator) copySnapshot(ctx context.Context) error {
 func (c *creator) makeRequest(attempt *nodeAttempt) *adminpb.CopyShardRequest {
 	return &adminpb.CopyShardRequest{
 		Target: attempt.target, Snapshot: c.manifest.Snapshot, BaseSnapshot: c.manifest.BaseSnapshot,
+		Unthrottled: c.isUnthrottled,
 	}
 }
 

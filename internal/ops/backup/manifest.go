@@ -78,10 +78,13 @@ func (t *Totals) addItem(item *adminpb.Item) {
 
 // shardEntry describes the copy of one shard. A shard without keys and request IDs has no file and no checksum.
 type shardEntry struct {
-	// Version, Content and OldestRequestEpoch are those of the adminpb.CopySummary.
-	Version            uint64              `json:"version"`
-	Content            adminpb.CopyContent `json:"content,omitempty"`
-	OldestRequestEpoch uint64              `json:"oldest_request_epoch,omitempty"`
+	// Version, Content and the periods are those of the adminpb.CopySummary.
+	Version             uint64              `json:"version"`
+	Content             adminpb.CopyContent `json:"content,omitempty"`
+	OldestRequestPeriod uint32              `json:"oldest_request_period,omitempty"`
+	NewestRequestPeriod uint32              `json:"newest_request_period,omitempty"`
+	// RequestOffset is the end of the last frame with a key.
+	RequestOffset int64 `json:"request_offset,omitempty"`
 	// KeyVersion is the base_version of the next incremental backup.
 	KeyVersion uint64 `json:"key_version,omitempty"`
 	SHA256     string `json:"sha256,omitempty"`

@@ -41,7 +41,7 @@ func (c *chain) isInSnapshot(item *adminpb.Item) bool {
 
 // isLiveRequest reports whether item is a request ID of the snapshot that the source remembered at the last backup.
 func (c *chain) isLiveRequest(shard int, item *adminpb.Item) bool {
-	return item.Request != nil && c.isInSnapshot(item) && item.Epoch >= c.getNewest().Shards[shard].OldestRequestEpoch
+	return item.Request != nil && c.isInSnapshot(item) && item.Request.Period >= c.getNewest().Shards[shard].OldestRequestPeriod
 }
 
 // visitKeys visits the keys with prefix that shard has at the snapshot, in order. It returns their totals, with the
@@ -125,11 +125,11 @@ func (c *chain) applyLayer(cursor *shardCursor, key []byte, previous *adminpb.It
 // the newest backup come first.
 func (c *chain) listRequests(shard int) (requests []*adminpb.Request, err error) {
 	for _, backup := range slices.Backward(c.listLayers(shard)) {
-		hasExpired := uint64(backup.getSnapshot().Epoch) <= c.getNewest().Shards[shard].OldestRequestEpoch
+		hasExpired := backup.Shards[shard].NewestRequestPeriod < c.getNewest().Shards[shard].OldestRequestPeriod
 		if hasExpired || backup.Shards[shard].RequestCount == 0 {
 			continue
 		}
-		for item, err := range backup.iterateItems(shard) {
+		for item, err := range backup.iterateRequests(shard) {
 			if err != nil {
 				return nil, err
 			}

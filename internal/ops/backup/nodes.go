@@ -13,7 +13,6 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/client"
@@ -28,8 +27,8 @@ const (
 	responseTimeout = 15 * time.Second
 	// snapshotPropagationTimeout is how long reads of a new snapshot wait for the secondary site to hold it.
 	snapshotPropagationTimeout = 2 * time.Second
-	// maxReadsPerNode leaves a node most of its cores and its disk for the writes, at any Options.Concurrency.
-	maxReadsPerNode = 2
+	// maxReadsPerNode is half of the reads that a node runs at once, so that two commands do not wait for each other.
+	maxReadsPerNode = 4
 	// minMapAge limits how often failures refresh the shard map.
 	minMapAge = time.Second
 )
@@ -211,7 +210,7 @@ func (a *nodeAttempt) makeReceiver(stream grpc.ServerStreamingClient[adminpb.Cop
 		if err != nil {
 			return nil, err
 		}
-		return response, status.FromContextError(limiter.WaitN(a.ctx, proto.Size(response))).Err()
+		return response, status.FromContextError(limiter.WaitN(a.ctx, int(response.Page.GetDataBytes()))).Err()
 	}
 }
 

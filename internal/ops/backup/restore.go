@@ -123,17 +123,6 @@ func (r *restorer) runPhases(ctx context.Context) error {
 	return err
 }
 
-func (r *restorer) restoreKeys(ctx context.Context, shard int) (Totals, error) {
-	batch := writeBatch{options: &r.Options, target: r.target, limiter: r.limiter}
-	totals, err := r.chain.visitKeys(shard, r.Prefix, func(item *adminpb.Item) error {
-		return batch.addWrite(ctx, client.Write{Key: item.Key, Value: item.Value})
-	})
-	if err != nil {
-		return totals, err
-	}
-	return totals, batch.commit(ctx)
-}
-
 // runSourceShards is runShards for the shards of the backup that can hold a key with r.Prefix.
 func (r *restorer) runSourceShards(ctx context.Context, phase string, run shardFunc) (Totals, error) {
 	return r.runShards(ctx, phase, r.summary.ShardCount, restrictToPrefix(r.Prefix, r.summary.ShardCount, run))

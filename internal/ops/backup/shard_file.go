@@ -19,24 +19,18 @@ import (
 	"github.com/puvela/twinkv/internal/storage/disk"
 )
 
-// A shard file is a Zstandard stream of adminpb.Item messages, each preceded by its length as a varint.
-const compressionWindowSize = 1 << 20
+// A shard file is the concatenation of the frames of its adminpb.FilePages.
+
+const readBufferSize = 64 << 10
 
 func makeShardFileName(shard int) string { return fmt.Sprintf("shard-%06d.zst", shard) }
 
-// An encoder or a decoder allocates more than a small shard holds, so they are reused. With a concurrency of 1 they
-// start no goroutine. Their constructors fail only for invalid options.
-var (
-	encoderPool = sync.Pool{New: func() any {
-		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
-			zstd.WithWindowSize(compressionWindowSize))
-		return encoder
-	}}
-	decoderPool = sync.Pool{New: func() any {
-		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(compressionWindowSize))
-		return decoder
-	}}
-)
+// A decoder allocates more than a small shard holds, so it is reused. With a concurrency of 1 it starts no goroutine.
+// Its constructor fails only for invalid options.
+var decoderPool = sync.Pool{New: func() any {
+	decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(adminpb.CompressionWindowSize))
+	return decoder
+}}
 
 // fileDigest computes the checksum and the totals of a file from its bytes and its items.
 type fileDigest struct {
@@ -55,7 +49,10 @@ func (d *fileDigest) formatChecksum() string { return hex.EncodeToString(d.hash.
 type receiveFunc func() (*adminpb.CopyShardResponse, error)
 
 func makeShardEntry(summary *adminpb.CopySummary) shardEntry {
-	return shardEntry{Version: summary.Version, Content: summary.Content, OldestRequestEpoch: summary.OldestRequestEpoch}
+	return shardEntry{
+		Version: summary.Version, Content: summary.Content,
+		OldestRequestPeriod: summary.OldestRequestPeriod, NewestRequestPeriod: summary.NewestRequestPeriod,
+	}
 }
 
 // writeShardFile durably stores the responses of receive.
@@ -64,7 +61,7 @@ func writeShardFile(directory disk.FS, shard int, receive receiveFunc) (entry sh
 	if err != nil {
 		return entry, err
 	}
-	if len(response.Items) == 0 && response.Summary != nil {
+	if response.Page == nil && response.Summary != nil {
 		return makeShardEntry(response.Summary), nil
 	}
 	file, err := directory.CreateFile(makeShardFileName(shard))
@@ -72,17 +69,18 @@ func writeShardFile(directory disk.FS, shard int, receive receiveFunc) (entry sh
 		return entry, err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
-	digest, encoder := &fileDigest{hash: sha256.New()}, encoderPool.Get().(*zstd.Encoder)
-	defer encoderPool.Put(encoder)
-	encoder.Reset(io.MultiWriter(io.NewOffsetWriter(file, 0), digest))
+	digest := &fileDigest{hash: sha256.New()}
+	output := io.MultiWriter(io.NewOffsetWriter(file, 0), digest)
 	var keyVersion uint64
+	var requestOffset int64
 	for {
-		for _, item := range response.Items {
-			digest.addItem(item)
-			keyVersion = max(keyVersion, item.Version)
-			if _, err := protodelim.MarshalTo(encoder, item); err != nil {
-				return entry, err
-			}
+		page := response.Page
+		if _, err := output.Write(page.GetFrame()); err != nil {
+			return entry, err
+		}
+		digest.add(Totals{KeyCount: page.GetKeyCount(), RequestCount: page.GetRequestCount(), DataSize: page.GetDataBytes()})
+		if page.GetKeyCount() > 0 {
+			keyVersion, requestOffset = max(keyVersion, page.KeyVersion), digest.FileSize
 		}
 		if response.Summary != nil {
 			break
@@ -91,42 +89,63 @@ func writeShardFile(directory disk.FS, shard int, receive receiveFunc) (entry sh
 			return entry, err
 		}
 	}
-	if err := encoder.Close(); err != nil {
-		return entry, err
-	}
 	entry = makeShardEntry(response.Summary)
 	entry.KeyVersion, entry.SHA256, entry.Totals = keyVersion, digest.formatChecksum(), digest.Totals
+	entry.RequestOffset = requestOffset
 	return entry, file.Sync()
 }
 
 // readShardFile visits the items of a file until visit returns false, and then compares the file with expected.
 func readShardFile(directory disk.FS, name string, expected shardEntry, visit func(*adminpb.Item) bool) error {
-	file, err := directory.OpenFile(name)
-	if err != nil {
+	digest := &fileDigest{hash: sha256.New()}
+	if isComplete, err := decodeItems(directory, name, 0, digest, visit); !isComplete {
 		return err
-	}
-	defer file.Close()
-	digest, decoder := &fileDigest{hash: sha256.New()}, decoderPool.Get().(*zstd.Decoder)
-	defer decoderPool.Put(decoder)
-	if err := decoder.Reset(io.TeeReader(io.NewSectionReader(file, 0, math.MaxInt64), digest)); err != nil {
-		return err
-	}
-	for reader := bufio.NewReader(decoder); ; {
-		item := &adminpb.Item{}
-		err := protodelim.UnmarshalOptions{MaxSize: command.MaxRequestSize}.UnmarshalFrom(reader, item)
-		if errors.Is(err, io.EOF) {
-			break
-		} else if err != nil {
-			return err
-		}
-		digest.addItem(item)
-		if !visit(item) {
-			return nil
-		}
 	}
 	if digest.formatChecksum() != expected.SHA256 || digest.Totals != expected.Totals {
 		return fmt.Errorf("found sha256=%s and %d keys, expected sha256=%.64s and %d keys",
 			digest.formatChecksum(), digest.KeyCount, expected.SHA256, expected.KeyCount)
 	}
 	return nil
+}
+
+// readShardRequests visits the request IDs of a file without reading its keys. Only the checksums of their frames and
+// their number protect them, so readShardFile must have checked the file before.
+func readShardRequests(directory disk.FS, name string, expected shardEntry, visit func(*adminpb.Item) bool) error {
+	digest := &fileDigest{hash: sha256.New()}
+	if isComplete, err := decodeItems(directory, name, expected.RequestOffset, digest, visit); !isComplete {
+		return err
+	}
+	if digest.RequestCount != expected.RequestCount {
+		return fmt.Errorf("found %d request IDs, expected %d", digest.RequestCount, expected.RequestCount)
+	}
+	return nil
+}
+
+// decodeItems adds the file from offset on to digest. It reports whether visit has accepted every item.
+func decodeItems(
+	directory disk.FS, name string, offset int64, digest *fileDigest, visit func(*adminpb.Item) bool,
+) (isComplete bool, err error) {
+	file, err := directory.OpenFile(name)
+	if err != nil {
+		return false, err
+	}
+	defer file.Close()
+	decoder := decoderPool.Get().(*zstd.Decoder)
+	defer decoderPool.Put(decoder)
+	if err := decoder.Reset(io.TeeReader(io.NewSectionReader(file, offset, math.MaxInt64), digest)); err != nil {
+		return false, err
+	}
+	for reader := bufio.NewReaderSize(decoder, readBufferSize); ; {
+		item := &adminpb.Item{}
+		err := protodelim.UnmarshalOptions{MaxSize: command.MaxRequestSize}.UnmarshalFrom(reader, item)
+		if errors.Is(err, io.EOF) {
+			return true, nil
+		} else if err != nil {
+			return false, err
+		}
+		digest.addItem(item)
+		if !visit(item) {
+			return false, nil
+		}
+	}
 }

@@ -52,8 +52,12 @@ func NewService(thread Thread, machine *node.Node) *Service {
 func (s *Service) RegisterServices(server *grpc.Server, logger *slog.Logger) {
 	twinkvv1.RegisterAdminServer(server, s)
 	failoverpb.RegisterRecoveryServer(server, &failoverService{thread: s.thread, node: s.node, logger: logger})
+	pacer := newBulkPacer(func(ctx context.Context) bool {
+		isLoaded, err := awaitResult(ctx, s.thread, func(done func(bool)) { done(s.node.IsApplyingWrites()) })
+		return isLoaded || err != nil
+	})
 	adminpb.RegisterBackupServer(server,
-		&backupService{thread: s.thread, node: s.node, exports: semaphore.NewWeighted(maxExportCount)})
+		&backupService{thread: s.thread, node: s.node, pacer: pacer, exports: semaphore.NewWeighted(maxExportCount)})
 	adminpb.RegisterSalvageServer(server, &salvageService{admin: s})
-	adminpb.RegisterVerifierServer(server, &verifyService{thread: s.thread, node: s.node})
+	adminpb.RegisterVerifierServer(server, &verifyService{thread: s.thread, node: s.node, pacer: pacer})
 }

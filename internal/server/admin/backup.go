@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"golang.org/x/sync/semaphore"
@@ -19,6 +20,7 @@ type backupService struct {
 	adminpb.UnimplementedBackupServer
 	thread Thread
 	node   *node.Node
+	pacer  *bulkPacer
 
 	// exports has maxExportCount units.
 	exports *semaphore.Weighted
@@ -49,6 +51,48 @@ func (done importResponder) Respond(_ uint64, response *command.Response) {
 		return
 	}
 	done(nil)
+}
+
+// ImportKeys implements adminpb.BackupServer.
+func (s *backupService) ImportKeys(ctx context.Context, request *adminpb.ImportKeysRequest) (*adminpb.ImportKeysResponse, error) {
+	var shardCount int
+	err := s.awaitTarget(ctx, request.Target, func(done func(error)) {
+		shardCount = len(s.node.GetTopology().Layouts)
+		done(nil)
+	})
+	if err != nil {
+		return nil, err
+	}
+	shard := base.ShardID(request.Target.Shard)
+	if err := validateKeyImport(request.Command, shard, shardCount); err != nil {
+		return nil, status.Errorf(codes.InvalidArgument, "command: %v", err)
+	}
+	return &adminpb.ImportKeysResponse{}, s.awaitTarget(ctx, request.Target, func(done func(error)) {
+		s.node.SubmitInTerm(0, command.Request{Shard: shard, Command: request.Command, Responder: importResponder(done)})
+	})
+}
+
+// validateKeyImport checks the limits of a client's command, except that the keys need only share shard.
+func validateKeyImport(data []byte, shard base.ShardID, shardCount int) error {
+	var decoded command.Command
+	if err := command.DecodeCommand(data, &decoded); err != nil {
+		return err
+	}
+	if len(decoded.Writes) == 0 || len(decoded.Conditions) > 0 || decoded.CountAdditions() > 0 {
+		return fmt.Errorf("write count=%d, condition count=%d and addition count=%d, expected only writes",
+			len(decoded.Writes), len(decoded.Conditions), decoded.CountAdditions())
+	}
+	single := command.Command{RequestID: decoded.RequestID}
+	for single.Writes = range slices.Chunk(decoded.Writes, 1) {
+		keyShard, err := command.ValidateCommand(&single, shardCount)
+		if err != nil {
+			return err
+		}
+		if keyShard != shard {
+			return fmt.Errorf("key=%.64q belongs to shard=%d, expected shard=%d", single.Writes[0].Key, keyShard, shard)
+		}
+	}
+	return command.CheckLimit("request size", len(data), command.MaxRequestSize)
 }
 
 // ImportRequests implements adminpb.BackupServer.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -17,6 +18,9 @@ import (
 
 // maxExportCount bounds the exports that one node runs at once, and so its open views. Further ones wait.
 const maxExportCount = 8
+
+// filePageSize is the size, before compression, at which an adminpb.FilePage ends.
+const filePageSize = 512 << 10
 
 type exportStream = grpc.ServerStreamingServer[adminpb.CopyShardResponse]
 
@@ -49,6 +53,11 @@ type shardExport struct {
 	items       []*adminpb.Item
 	pendingSize int
 	summary     adminpb.CopySummary
+	// encoder replaces items in CopyShard.
+	encoder *adminpb.PageEncoder
+	// resumedAt is when the export last stopped waiting for the caller or for pacer.
+	pacer     *bulkPacer
+	resumedAt time.Time
 }
 
 // CopyShard implements adminpb.BackupServer.
@@ -78,7 +87,11 @@ func (s *backupService) runExport(request *adminpb.CopyShardRequest, stream expo
 		return err
 	}
 	defer view.Close()
-	export := &shardExport{snapshotInterval: interval, request: request, view: view, stream: stream}
+	export := &shardExport{
+		snapshotInterval: interval, request: request, view: view, stream: stream,
+		encoder: adminpb.AcquirePageEncoder(), pacer: s.pacer, resumedAt: time.Now(),
+	}
+	defer adminpb.ReleasePageEncoder(export.encoder)
 	switch err := run(export); {
 	case errors.Is(err, kv.ErrHistoryExpired):
 		return status.Error(codes.OutOfRange, err.Error())
@@ -127,6 +140,27 @@ func (e *shardExport) addItem(item *adminpb.Item) error {
 	return e.stream.Send(response)
 }
 
+func (e *shardExport) addFileItem(item *adminpb.Item) error {
+	if err := e.encoder.AddItem(item); err != nil || e.encoder.GetPendingSize() < filePageSize {
+		return err
+	}
+	return e.sendFilePage()
+}
+
+// sendFilePage sends the pending items, if any, and then yields to the node's writes.
+func (e *shardExport) sendFilePage() (err error) {
+	page := e.encoder.TakePage()
+	workDuration := time.Since(e.resumedAt)
+	if page != nil {
+		err = e.stream.Send(&adminpb.CopyShardResponse{Page: page})
+	}
+	if err == nil && !e.request.Unthrottled {
+		err = e.pacer.pauseAfterWork(e.stream.Context(), workDuration)
+	}
+	e.resumedAt = time.Now()
+	return err
+}
+
 func encodeItem(item command.Item) *adminpb.Item {
 	if item.Version == 0 {
 		return &adminpb.Item{Key: item.Key, Kind: adminpb.ItemKind_ITEM_KIND_ABSENT}
@@ -153,6 +187,9 @@ func (e *shardExport) copyShard() (err error) {
 	if err != nil {
 		return err
 	}
+	if err := e.sendFilePage(); err != nil {
+		return err
+	}
 	return e.copyRequests(firstEpoch)
 }
 
@@ -167,7 +204,7 @@ func (e *shardExport) copyKeys(baseVersion base.Version) error {
 			if item.Version <= baseVersion {
 				encoded.Kind, encoded.Value = adminpb.ItemKind_ITEM_KIND_UNCHANGED, nil
 			}
-			if err := e.addItem(encoded); err != nil {
+			if err := e.addFileItem(encoded); err != nil {
 				return err
 			}
 		}
@@ -182,7 +219,7 @@ func (e *shardExport) copyRevisions() error {
 		}
 		encoded := encodeItem(revision.Item)
 		encoded.Epoch = uint64(revision.Epoch)
-		if err := e.addItem(encoded); err != nil {
+		if err := e.addFileItem(encoded); err != nil {
 			return err
 		}
 	}
@@ -190,20 +227,18 @@ func (e *shardExport) copyRevisions() error {
 }
 
 func (e *shardExport) copyRequests(firstEpoch base.Epoch) error {
-	e.summary.OldestRequestEpoch = uint64(e.last.Epoch)
-	for record, err := range e.view.IterateRequestsAt(e.last.Epoch) {
+	e.summary.OldestRequestPeriod, e.summary.NewestRequestPeriod = e.view.GetRequestPeriods()
+	for record, err := range e.view.IterateRequests(firstEpoch, e.last.Epoch) {
 		if err != nil {
 			return err
 		}
-		e.summary.OldestRequestEpoch = min(e.summary.OldestRequestEpoch, uint64(record.Epoch))
-		if record.Epoch < firstEpoch {
-			continue
-		}
-		if err := e.addItem(adminpb.EncodeRequest(record)); err != nil {
+		encoded := adminpb.EncodeRequest(record.RequestRecord)
+		encoded.Request.Period = record.Period
+		if err := e.addFileItem(encoded); err != nil {
 			return err
 		}
 	}
-	return nil
+	return e.sendFilePage()
 }
 
 func (e *shardExport) copyDifferences() error {

@@ -2,9 +2,12 @@ package admin
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -15,12 +18,12 @@ import (
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
 
-// verifyService implements adminpb.VerifierServer on a storage node. It hashes on the calling goroutine, one
-// replica at a time, so a verification uses at most one core of each node.
+// verifyService implements adminpb.VerifierServer on a storage node.
 type verifyService struct {
 	adminpb.UnimplementedVerifierServer
 	thread Thread
 	node   *node.Node
+	pacer  *bulkPacer
 }
 
 type capture struct {
@@ -90,7 +93,7 @@ func (s *verifyService) ComputeChecksums(stream adminpb.Verifier_ComputeChecksum
 		return err
 	}
 	s.thread.Post(func() { s.node.ProposeVerification(verification) })
-	response, err := hashCaptures(ctx, queue, replicaCount, time.Duration(request.ApplyTimeoutMs)*time.Millisecond)
+	response, err := s.hashCaptures(ctx, queue, replicaCount, time.Duration(request.ApplyTimeoutMs)*time.Millisecond)
 	if err != nil {
 		return err
 	}
@@ -98,25 +101,35 @@ func (s *verifyService) ComputeChecksums(stream adminpb.Verifier_ComputeChecksum
 }
 
 // hashCaptures hashes up to replicaCount snapshots. After applyTimeout it waits for no further one.
-func hashCaptures(
+// It uses one processor while the node applies writes, and all but one otherwise.
+func (s *verifyService) hashCaptures(
 	ctx context.Context, queue *captureQueue, replicaCount int, applyTimeout time.Duration,
 ) (*adminpb.ComputeChecksumsResponse, error) {
+	group, ctx := errgroup.WithContext(ctx)
 	applyContext, cancel := context.WithTimeout(ctx, applyTimeout)
 	defer cancel()
-	response := &adminpb.ComputeChecksumsResponse{}
-	for len(response.Checksums) < replicaCount && ctx.Err() == nil &&
-		(applyContext.Err() == nil || len(queue.captures) > 0) {
+	workerCount := int64(max(runtime.GOMAXPROCS(0)-1, 1))
+	workers, checksums, count := semaphore.NewWeighted(workerCount), make([]*adminpb.ReplicaChecksum, replicaCount), 0
+	for count < replicaCount && ctx.Err() == nil && (applyContext.Err() == nil || len(queue.captures) > 0) {
 		select {
 		case <-applyContext.Done():
 		case captured := <-queue.captures:
-			checksum, err := hashCapture(captured)
-			if err != nil {
-				return nil, status.Errorf(codes.DataLoss, "read shard=%d: %v", captured.shard, err)
+			weight, index := int64(1), count
+			if s.pacer.isNodeLoaded(ctx) {
+				weight = workerCount
 			}
-			response.Checksums = append(response.Checksums, checksum)
+			_ = workers.Acquire(context.WithoutCancel(ctx), weight) // Only a cancellation could fail it.
+			count++
+			group.Go(func() (err error) {
+				defer workers.Release(weight)
+				if checksums[index], err = hashCapture(captured); err != nil {
+					return status.Errorf(codes.DataLoss, "read shard=%d: %v", captured.shard, err)
+				}
+				return nil
+			})
 		}
 	}
-	return response, nil
+	return &adminpb.ComputeChecksumsResponse{Checksums: checksums[:count]}, group.Wait()
 }
 
 func hashCapture(captured capture) (*adminpb.ReplicaChecksum, error) {

@@ -196,7 +196,9 @@ type CopyShardRequest struct {
 	// For CopyShard: at least the version of each of the shard's keys at base_snapshot, and below all later versions.
 	BaseVersion uint64 `protobuf:"varint,4,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
 	// For ListDifferences: selects the keys.
-	Prefix        []byte `protobuf:"bytes,5,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Prefix []byte `protobuf:"bytes,5,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// For CopyShard: read at full speed even while the node applies writes.
+	Unthrottled   bool `protobuf:"varint,6,opt,name=unthrottled,proto3" json:"unthrottled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -266,10 +268,20 @@ func (x *CopyShardRequest) GetPrefix() []byte {
 	return nil
 }
 
+func (x *CopyShardRequest) GetUnthrottled() bool {
+	if x != nil {
+		return x.Unthrottled
+	}
+	return false
+}
+
 type CopyShardResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Items         []*Item                `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
-	Summary       *CopySummary           `protobuf:"bytes,2,opt,name=summary,proto3" json:"summary,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Set by ListDifferences.
+	Items   []*Item      `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
+	Summary *CopySummary `protobuf:"bytes,2,opt,name=summary,proto3" json:"summary,omitempty"`
+	// Set by CopyShard, unless the response has no items.
+	Page          *FilePage `protobuf:"bytes,3,opt,name=page,proto3" json:"page,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -318,20 +330,108 @@ func (x *CopyShardResponse) GetSummary() *CopySummary {
 	return nil
 }
 
+func (x *CopyShardResponse) GetPage() *FilePage {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
+// FilePage is the next part of a shard's file in a backup. It has either keys or request IDs.
+type FilePage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A Zstandard frame of Item messages, each preceded by its length as a varint.
+	Frame        []byte `protobuf:"bytes,1,opt,name=frame,proto3" json:"frame,omitempty"`
+	KeyCount     int64  `protobuf:"varint,2,opt,name=key_count,json=keyCount,proto3" json:"key_count,omitempty"`
+	RequestCount int64  `protobuf:"varint,3,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
+	// The size of the keys and their values.
+	DataBytes int64 `protobuf:"varint,4,opt,name=data_bytes,json=dataBytes,proto3" json:"data_bytes,omitempty"`
+	// The highest version of the keys.
+	KeyVersion    uint64 `protobuf:"varint,5,opt,name=key_version,json=keyVersion,proto3" json:"key_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FilePage) Reset() {
+	*x = FilePage{}
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FilePage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FilePage) ProtoMessage() {}
+
+func (x *FilePage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FilePage.ProtoReflect.Descriptor instead.
+func (*FilePage) Descriptor() ([]byte, []int) {
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *FilePage) GetFrame() []byte {
+	if x != nil {
+		return x.Frame
+	}
+	return nil
+}
+
+func (x *FilePage) GetKeyCount() int64 {
+	if x != nil {
+		return x.KeyCount
+	}
+	return 0
+}
+
+func (x *FilePage) GetRequestCount() int64 {
+	if x != nil {
+		return x.RequestCount
+	}
+	return 0
+}
+
+func (x *FilePage) GetDataBytes() int64 {
+	if x != nil {
+		return x.DataBytes
+	}
+	return 0
+}
+
+func (x *FilePage) GetKeyVersion() uint64 {
+	if x != nil {
+		return x.KeyVersion
+	}
+	return 0
+}
+
 type CopySummary struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The version of the replica's last applied entry. No key of the snapshot has a higher one.
 	Version uint64      `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Content CopyContent `protobuf:"varint,2,opt,name=content,proto3,enum=twinkv.backup.CopyContent" json:"content,omitempty"`
-	// The request IDs of earlier epochs have expired.
-	OldestRequestEpoch uint64 `protobuf:"varint,3,opt,name=oldest_request_epoch,json=oldestRequestEpoch,proto3" json:"oldest_request_epoch,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The range of the periods whose request IDs the shard remembers.
+	OldestRequestPeriod uint32 `protobuf:"varint,3,opt,name=oldest_request_period,json=oldestRequestPeriod,proto3" json:"oldest_request_period,omitempty"`
+	NewestRequestPeriod uint32 `protobuf:"varint,4,opt,name=newest_request_period,json=newestRequestPeriod,proto3" json:"newest_request_period,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *CopySummary) Reset() {
 	*x = CopySummary{}
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[3]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -343,7 +443,7 @@ func (x *CopySummary) String() string {
 func (*CopySummary) ProtoMessage() {}
 
 func (x *CopySummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[3]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -356,7 +456,7 @@ func (x *CopySummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopySummary.ProtoReflect.Descriptor instead.
 func (*CopySummary) Descriptor() ([]byte, []int) {
-	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{3}
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CopySummary) GetVersion() uint64 {
@@ -373,9 +473,16 @@ func (x *CopySummary) GetContent() CopyContent {
 	return CopyContent_COPY_CONTENT_FULL
 }
 
-func (x *CopySummary) GetOldestRequestEpoch() uint64 {
+func (x *CopySummary) GetOldestRequestPeriod() uint32 {
 	if x != nil {
-		return x.OldestRequestEpoch
+		return x.OldestRequestPeriod
+	}
+	return 0
+}
+
+func (x *CopySummary) GetNewestRequestPeriod() uint32 {
+	if x != nil {
+		return x.NewestRequestPeriod
 	}
 	return 0
 }
@@ -390,7 +497,7 @@ type ListSnapshotsResponse struct {
 
 func (x *ListSnapshotsResponse) Reset() {
 	*x = ListSnapshotsResponse{}
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[4]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -402,7 +509,7 @@ func (x *ListSnapshotsResponse) String() string {
 func (*ListSnapshotsResponse) ProtoMessage() {}
 
 func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[4]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -415,7 +522,7 @@ func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{4}
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ListSnapshotsResponse) GetSnapshots() []string {
@@ -438,7 +545,7 @@ type HoldHistoryRequest struct {
 
 func (x *HoldHistoryRequest) Reset() {
 	*x = HoldHistoryRequest{}
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[5]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -450,7 +557,7 @@ func (x *HoldHistoryRequest) String() string {
 func (*HoldHistoryRequest) ProtoMessage() {}
 
 func (x *HoldHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[5]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -463,7 +570,7 @@ func (x *HoldHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldHistoryRequest.ProtoReflect.Descriptor instead.
 func (*HoldHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{5}
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *HoldHistoryRequest) GetSnapshot() string {
@@ -495,7 +602,7 @@ type HoldHistoryResponse struct {
 
 func (x *HoldHistoryResponse) Reset() {
 	*x = HoldHistoryResponse{}
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[6]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -507,7 +614,7 @@ func (x *HoldHistoryResponse) String() string {
 func (*HoldHistoryResponse) ProtoMessage() {}
 
 func (x *HoldHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[6]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -520,7 +627,7 @@ func (x *HoldHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldHistoryResponse.ProtoReflect.Descriptor instead.
 func (*HoldHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{6}
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{7}
 }
 
 // Item is a key, or has only request and epoch.
@@ -539,7 +646,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[7]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -551,7 +658,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[7]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -564,7 +671,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{7}
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Item) GetKey() []byte {
@@ -622,14 +729,16 @@ type Request struct {
 	// The command.Status of a failed addition, or zero.
 	AdditionFailure uint32 `protobuf:"varint,5,opt,name=addition_failure,json=additionFailure,proto3" json:"addition_failure,omitempty"`
 	// The values of command.Result.Counters.
-	Counters      []int64 `protobuf:"zigzag64,6,rep,packed,name=counters,proto3" json:"counters,omitempty"`
+	Counters []int64 `protobuf:"zigzag64,6,rep,packed,name=counters,proto3" json:"counters,omitempty"`
+	// The request IDs of one period expire together. Periods increase along a shard's log.
+	Period        uint32 `protobuf:"varint,7,opt,name=period,proto3" json:"period,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[8]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -641,7 +750,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[8]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -654,7 +763,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{8}
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Request) GetId() []byte {
@@ -699,6 +808,102 @@ func (x *Request) GetCounters() []int64 {
 	return nil
 }
 
+func (x *Request) GetPeriod() uint32 {
+	if x != nil {
+		return x.Period
+	}
+	return 0
+}
+
+type ImportKeysRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Target *ShardTarget           `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
+	// An encoded command.Command without conditions. Its request ID makes the call idempotent.
+	Command       []byte `protobuf:"bytes,2,opt,name=command,proto3" json:"command,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportKeysRequest) Reset() {
+	*x = ImportKeysRequest{}
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportKeysRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportKeysRequest) ProtoMessage() {}
+
+func (x *ImportKeysRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportKeysRequest.ProtoReflect.Descriptor instead.
+func (*ImportKeysRequest) Descriptor() ([]byte, []int) {
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ImportKeysRequest) GetTarget() *ShardTarget {
+	if x != nil {
+		return x.Target
+	}
+	return nil
+}
+
+func (x *ImportKeysRequest) GetCommand() []byte {
+	if x != nil {
+		return x.Command
+	}
+	return nil
+}
+
+type ImportKeysResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportKeysResponse) Reset() {
+	*x = ImportKeysResponse{}
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportKeysResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportKeysResponse) ProtoMessage() {}
+
+func (x *ImportKeysResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportKeysResponse.ProtoReflect.Descriptor instead.
+func (*ImportKeysResponse) Descriptor() ([]byte, []int) {
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{11}
+}
+
 type ImportRequestsRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Target *ShardTarget           `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
@@ -711,7 +916,7 @@ type ImportRequestsRequest struct {
 
 func (x *ImportRequestsRequest) Reset() {
 	*x = ImportRequestsRequest{}
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[9]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -723,7 +928,7 @@ func (x *ImportRequestsRequest) String() string {
 func (*ImportRequestsRequest) ProtoMessage() {}
 
 func (x *ImportRequestsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[9]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -736,7 +941,7 @@ func (x *ImportRequestsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRequestsRequest.ProtoReflect.Descriptor instead.
 func (*ImportRequestsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{9}
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ImportRequestsRequest) GetTarget() *ShardTarget {
@@ -768,7 +973,7 @@ type ImportRequestsResponse struct {
 
 func (x *ImportRequestsResponse) Reset() {
 	*x = ImportRequestsResponse{}
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[10]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -780,7 +985,7 @@ func (x *ImportRequestsResponse) String() string {
 func (*ImportRequestsResponse) ProtoMessage() {}
 
 func (x *ImportRequestsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[10]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -793,7 +998,7 @@ func (x *ImportRequestsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRequestsResponse.ProtoReflect.Descriptor instead.
 func (*ImportRequestsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{10}
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{13}
 }
 
 var File_internal_server_adminpb_backup_proto protoreflect.FileDescriptor
@@ -807,20 +1012,31 @@ const file_internal_server_adminpb_backup_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x02 \x01(\rR\n" +
 	"generation\x12\x14\n" +
-	"\x05shard\x18\x03 \x01(\rR\x05shard\"\xc2\x01\n" +
+	"\x05shard\x18\x03 \x01(\rR\x05shard\"\xe4\x01\n" +
 	"\x10CopyShardRequest\x122\n" +
 	"\x06target\x18\x01 \x01(\v2\x1a.twinkv.backup.ShardTargetR\x06target\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\x12#\n" +
 	"\rbase_snapshot\x18\x03 \x01(\tR\fbaseSnapshot\x12!\n" +
 	"\fbase_version\x18\x04 \x01(\x04R\vbaseVersion\x12\x16\n" +
-	"\x06prefix\x18\x05 \x01(\fR\x06prefix\"t\n" +
+	"\x06prefix\x18\x05 \x01(\fR\x06prefix\x12 \n" +
+	"\vunthrottled\x18\x06 \x01(\bR\vunthrottled\"\xa1\x01\n" +
 	"\x11CopyShardResponse\x12)\n" +
 	"\x05items\x18\x01 \x03(\v2\x13.twinkv.backup.ItemR\x05items\x124\n" +
-	"\asummary\x18\x02 \x01(\v2\x1a.twinkv.backup.CopySummaryR\asummary\"\x8f\x01\n" +
+	"\asummary\x18\x02 \x01(\v2\x1a.twinkv.backup.CopySummaryR\asummary\x12+\n" +
+	"\x04page\x18\x03 \x01(\v2\x17.twinkv.backup.FilePageR\x04page\"\xa2\x01\n" +
+	"\bFilePage\x12\x14\n" +
+	"\x05frame\x18\x01 \x01(\fR\x05frame\x12\x1b\n" +
+	"\tkey_count\x18\x02 \x01(\x03R\bkeyCount\x12#\n" +
+	"\rrequest_count\x18\x03 \x01(\x03R\frequestCount\x12\x1d\n" +
+	"\n" +
+	"data_bytes\x18\x04 \x01(\x03R\tdataBytes\x12\x1f\n" +
+	"\vkey_version\x18\x05 \x01(\x04R\n" +
+	"keyVersion\"\xc5\x01\n" +
 	"\vCopySummary\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x124\n" +
-	"\acontent\x18\x02 \x01(\x0e2\x1a.twinkv.backup.CopyContentR\acontent\x120\n" +
-	"\x14oldest_request_epoch\x18\x03 \x01(\x04R\x12oldestRequestEpoch\"5\n" +
+	"\acontent\x18\x02 \x01(\x0e2\x1a.twinkv.backup.CopyContentR\acontent\x122\n" +
+	"\x15oldest_request_period\x18\x03 \x01(\rR\x13oldestRequestPeriod\x122\n" +
+	"\x15newest_request_period\x18\x04 \x01(\rR\x13newestRequestPeriod\"5\n" +
 	"\x15ListSnapshotsResponse\x12\x1c\n" +
 	"\tsnapshots\x18\x01 \x03(\tR\tsnapshots\"c\n" +
 	"\x12HoldHistoryRequest\x12\x1a\n" +
@@ -834,15 +1050,20 @@ const file_internal_server_adminpb_backup_proto_rawDesc = "" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x120\n" +
 	"\arequest\x18\x04 \x01(\v2\x16.twinkv.backup.RequestR\arequest\x12\x14\n" +
 	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x12+\n" +
-	"\x04kind\x18\x06 \x01(\x0e2\x17.twinkv.backup.ItemKindR\x04kind\"\xe1\x01\n" +
+	"\x04kind\x18\x06 \x01(\x0e2\x17.twinkv.backup.ItemKindR\x04kind\"\xf9\x01\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12.\n" +
 	"\x10failed_condition\x18\x04 \x01(\rH\x00R\x0ffailedCondition\x88\x01\x01\x12)\n" +
 	"\x10addition_failure\x18\x05 \x01(\rR\x0fadditionFailure\x12\x1a\n" +
-	"\bcounters\x18\x06 \x03(\x12R\bcountersB\x13\n" +
-	"\x11_failed_condition\"\x9a\x01\n" +
+	"\bcounters\x18\x06 \x03(\x12R\bcounters\x12\x16\n" +
+	"\x06period\x18\a \x01(\rR\x06periodB\x13\n" +
+	"\x11_failed_condition\"a\n" +
+	"\x11ImportKeysRequest\x122\n" +
+	"\x06target\x18\x01 \x01(\v2\x1a.twinkv.backup.ShardTargetR\x06target\x12\x18\n" +
+	"\acommand\x18\x02 \x01(\fR\acommand\"\x14\n" +
+	"\x12ImportKeysResponse\"\x9a\x01\n" +
 	"\x15ImportRequestsRequest\x122\n" +
 	"\x06target\x18\x01 \x01(\v2\x1a.twinkv.backup.ShardTargetR\x06target\x12\x19\n" +
 	"\bmin_term\x18\x02 \x01(\rR\aminTerm\x122\n" +
@@ -855,12 +1076,14 @@ const file_internal_server_adminpb_backup_proto_rawDesc = "" +
 	"\bItemKind\x12\x13\n" +
 	"\x0fITEM_KIND_VALUE\x10\x00\x12\x14\n" +
 	"\x10ITEM_KIND_ABSENT\x10\x01\x12\x17\n" +
-	"\x13ITEM_KIND_UNCHANGED\x10\x022\xbf\x03\n" +
+	"\x13ITEM_KIND_UNCHANGED\x10\x022\x92\x04\n" +
 	"\x06Backup\x12P\n" +
 	"\tCopyShard\x12\x1f.twinkv.backup.CopyShardRequest\x1a .twinkv.backup.CopyShardResponse0\x01\x12V\n" +
 	"\x0fListDifferences\x12\x1f.twinkv.backup.CopyShardRequest\x1a .twinkv.backup.CopyShardResponse0\x01\x12V\n" +
 	"\rListSnapshots\x12\x1f.twinkv.backup.CopyShardRequest\x1a$.twinkv.backup.ListSnapshotsResponse\x12T\n" +
-	"\vHoldHistory\x12!.twinkv.backup.HoldHistoryRequest\x1a\".twinkv.backup.HoldHistoryResponse\x12]\n" +
+	"\vHoldHistory\x12!.twinkv.backup.HoldHistoryRequest\x1a\".twinkv.backup.HoldHistoryResponse\x12Q\n" +
+	"\n" +
+	"ImportKeys\x12 .twinkv.backup.ImportKeysRequest\x1a!.twinkv.backup.ImportKeysResponse\x12]\n" +
 	"\x0eImportRequests\x12$.twinkv.backup.ImportRequestsRequest\x1a%.twinkv.backup.ImportRequestsResponseB2Z0github.com/puvela/twinkv/internal/server/adminpbb\x06proto3"
 
 var (
@@ -876,46 +1099,53 @@ func file_internal_server_adminpb_backup_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_server_adminpb_backup_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_server_adminpb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_server_adminpb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_server_adminpb_backup_proto_goTypes = []any{
 	(CopyContent)(0),               // 0: twinkv.backup.CopyContent
 	(ItemKind)(0),                  // 1: twinkv.backup.ItemKind
 	(*ShardTarget)(nil),            // 2: twinkv.backup.ShardTarget
 	(*CopyShardRequest)(nil),       // 3: twinkv.backup.CopyShardRequest
 	(*CopyShardResponse)(nil),      // 4: twinkv.backup.CopyShardResponse
-	(*CopySummary)(nil),            // 5: twinkv.backup.CopySummary
-	(*ListSnapshotsResponse)(nil),  // 6: twinkv.backup.ListSnapshotsResponse
-	(*HoldHistoryRequest)(nil),     // 7: twinkv.backup.HoldHistoryRequest
-	(*HoldHistoryResponse)(nil),    // 8: twinkv.backup.HoldHistoryResponse
-	(*Item)(nil),                   // 9: twinkv.backup.Item
-	(*Request)(nil),                // 10: twinkv.backup.Request
-	(*ImportRequestsRequest)(nil),  // 11: twinkv.backup.ImportRequestsRequest
-	(*ImportRequestsResponse)(nil), // 12: twinkv.backup.ImportRequestsResponse
+	(*FilePage)(nil),               // 5: twinkv.backup.FilePage
+	(*CopySummary)(nil),            // 6: twinkv.backup.CopySummary
+	(*ListSnapshotsResponse)(nil),  // 7: twinkv.backup.ListSnapshotsResponse
+	(*HoldHistoryRequest)(nil),     // 8: twinkv.backup.HoldHistoryRequest
+	(*HoldHistoryResponse)(nil),    // 9: twinkv.backup.HoldHistoryResponse
+	(*Item)(nil),                   // 10: twinkv.backup.Item
+	(*Request)(nil),                // 11: twinkv.backup.Request
+	(*ImportKeysRequest)(nil),      // 12: twinkv.backup.ImportKeysRequest
+	(*ImportKeysResponse)(nil),     // 13: twinkv.backup.ImportKeysResponse
+	(*ImportRequestsRequest)(nil),  // 14: twinkv.backup.ImportRequestsRequest
+	(*ImportRequestsResponse)(nil), // 15: twinkv.backup.ImportRequestsResponse
 }
 var file_internal_server_adminpb_backup_proto_depIdxs = []int32{
 	2,  // 0: twinkv.backup.CopyShardRequest.target:type_name -> twinkv.backup.ShardTarget
-	9,  // 1: twinkv.backup.CopyShardResponse.items:type_name -> twinkv.backup.Item
-	5,  // 2: twinkv.backup.CopyShardResponse.summary:type_name -> twinkv.backup.CopySummary
-	0,  // 3: twinkv.backup.CopySummary.content:type_name -> twinkv.backup.CopyContent
-	10, // 4: twinkv.backup.Item.request:type_name -> twinkv.backup.Request
-	1,  // 5: twinkv.backup.Item.kind:type_name -> twinkv.backup.ItemKind
-	2,  // 6: twinkv.backup.ImportRequestsRequest.target:type_name -> twinkv.backup.ShardTarget
-	10, // 7: twinkv.backup.ImportRequestsRequest.requests:type_name -> twinkv.backup.Request
-	3,  // 8: twinkv.backup.Backup.CopyShard:input_type -> twinkv.backup.CopyShardRequest
-	3,  // 9: twinkv.backup.Backup.ListDifferences:input_type -> twinkv.backup.CopyShardRequest
-	3,  // 10: twinkv.backup.Backup.ListSnapshots:input_type -> twinkv.backup.CopyShardRequest
-	7,  // 11: twinkv.backup.Backup.HoldHistory:input_type -> twinkv.backup.HoldHistoryRequest
-	11, // 12: twinkv.backup.Backup.ImportRequests:input_type -> twinkv.backup.ImportRequestsRequest
-	4,  // 13: twinkv.backup.Backup.CopyShard:output_type -> twinkv.backup.CopyShardResponse
-	4,  // 14: twinkv.backup.Backup.ListDifferences:output_type -> twinkv.backup.CopyShardResponse
-	6,  // 15: twinkv.backup.Backup.ListSnapshots:output_type -> twinkv.backup.ListSnapshotsResponse
-	8,  // 16: twinkv.backup.Backup.HoldHistory:output_type -> twinkv.backup.HoldHistoryResponse
-	12, // 17: twinkv.backup.Backup.ImportRequests:output_type -> twinkv.backup.ImportRequestsResponse
-	13, // [13:18] is the sub-list for method output_type
-	8,  // [8:13] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	10, // 1: twinkv.backup.CopyShardResponse.items:type_name -> twinkv.backup.Item
+	6,  // 2: twinkv.backup.CopyShardResponse.summary:type_name -> twinkv.backup.CopySummary
+	5,  // 3: twinkv.backup.CopyShardResponse.page:type_name -> twinkv.backup.FilePage
+	0,  // 4: twinkv.backup.CopySummary.content:type_name -> twinkv.backup.CopyContent
+	11, // 5: twinkv.backup.Item.request:type_name -> twinkv.backup.Request
+	1,  // 6: twinkv.backup.Item.kind:type_name -> twinkv.backup.ItemKind
+	2,  // 7: twinkv.backup.ImportKeysRequest.target:type_name -> twinkv.backup.ShardTarget
+	2,  // 8: twinkv.backup.ImportRequestsRequest.target:type_name -> twinkv.backup.ShardTarget
+	11, // 9: twinkv.backup.ImportRequestsRequest.requests:type_name -> twinkv.backup.Request
+	3,  // 10: twinkv.backup.Backup.CopyShard:input_type -> twinkv.backup.CopyShardRequest
+	3,  // 11: twinkv.backup.Backup.ListDifferences:input_type -> twinkv.backup.CopyShardRequest
+	3,  // 12: twinkv.backup.Backup.ListSnapshots:input_type -> twinkv.backup.CopyShardRequest
+	8,  // 13: twinkv.backup.Backup.HoldHistory:input_type -> twinkv.backup.HoldHistoryRequest
+	12, // 14: twinkv.backup.Backup.ImportKeys:input_type -> twinkv.backup.ImportKeysRequest
+	14, // 15: twinkv.backup.Backup.ImportRequests:input_type -> twinkv.backup.ImportRequestsRequest
+	4,  // 16: twinkv.backup.Backup.CopyShard:output_type -> twinkv.backup.CopyShardResponse
+	4,  // 17: twinkv.backup.Backup.ListDifferences:output_type -> twinkv.backup.CopyShardResponse
+	7,  // 18: twinkv.backup.Backup.ListSnapshots:output_type -> twinkv.backup.ListSnapshotsResponse
+	9,  // 19: twinkv.backup.Backup.HoldHistory:output_type -> twinkv.backup.HoldHistoryResponse
+	13, // 20: twinkv.backup.Backup.ImportKeys:output_type -> twinkv.backup.ImportKeysResponse
+	15, // 21: twinkv.backup.Backup.ImportRequests:output_type -> twinkv.backup.ImportRequestsResponse
+	16, // [16:22] is the sub-list for method output_type
+	10, // [10:16] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_server_adminpb_backup_proto_init() }
@@ -923,14 +1153,14 @@ func file_internal_server_adminpb_backup_proto_init() {
 	if File_internal_server_adminpb_backup_proto != nil {
 		return
 	}
-	file_internal_server_adminpb_backup_proto_msgTypes[8].OneofWrappers = []any{}
+	file_internal_server_adminpb_backup_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_server_adminpb_backup_proto_rawDesc), len(file_internal_server_adminpb_backup_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   11,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -23,6 +23,7 @@ const (
 	Backup_ListDifferences_FullMethodName = "/twinkv.backup.Backup/ListDifferences"
 	Backup_ListSnapshots_FullMethodName   = "/twinkv.backup.Backup/ListSnapshots"
 	Backup_HoldHistory_FullMethodName     = "/twinkv.backup.Backup/HoldHistory"
+	Backup_ImportKeys_FullMethodName      = "/twinkv.backup.Backup/ImportKeys"
 	Backup_ImportRequests_FullMethodName  = "/twinkv.backup.Backup/ImportRequests"
 )
 
@@ -43,6 +44,8 @@ type BackupClient interface {
 	ListSnapshots(ctx context.Context, in *CopyShardRequest, opts ...grpc.CallOption) (*ListSnapshotsResponse, error)
 	// HoldHistory keeps the node's history back to a snapshot for one minute, unless disk space is low.
 	HoldHistory(ctx context.Context, in *HoldHistoryRequest, opts ...grpc.CallOption) (*HoldHistoryResponse, error)
+	// ImportKeys commits keys with any tags to a shard that the node leads.
+	ImportKeys(ctx context.Context, in *ImportKeysRequest, opts ...grpc.CallOption) (*ImportKeysResponse, error)
 	// ImportRequests commits request IDs to a shard that the node leads. It is idempotent.
 	ImportRequests(ctx context.Context, in *ImportRequestsRequest, opts ...grpc.CallOption) (*ImportRequestsResponse, error)
 }
@@ -113,6 +116,16 @@ func (c *backupClient) HoldHistory(ctx context.Context, in *HoldHistoryRequest, 
 	return out, nil
 }
 
+func (c *backupClient) ImportKeys(ctx context.Context, in *ImportKeysRequest, opts ...grpc.CallOption) (*ImportKeysResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ImportKeysResponse)
+	err := c.cc.Invoke(ctx, Backup_ImportKeys_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *backupClient) ImportRequests(ctx context.Context, in *ImportRequestsRequest, opts ...grpc.CallOption) (*ImportRequestsResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ImportRequestsResponse)
@@ -140,6 +153,8 @@ type BackupServer interface {
 	ListSnapshots(context.Context, *CopyShardRequest) (*ListSnapshotsResponse, error)
 	// HoldHistory keeps the node's history back to a snapshot for one minute, unless disk space is low.
 	HoldHistory(context.Context, *HoldHistoryRequest) (*HoldHistoryResponse, error)
+	// ImportKeys commits keys with any tags to a shard that the node leads.
+	ImportKeys(context.Context, *ImportKeysRequest) (*ImportKeysResponse, error)
 	// ImportRequests commits request IDs to a shard that the node leads. It is idempotent.
 	ImportRequests(context.Context, *ImportRequestsRequest) (*ImportRequestsResponse, error)
 	mustEmbedUnimplementedBackupServer()
@@ -163,6 +178,9 @@ func (UnimplementedBackupServer) ListSnapshots(context.Context, *CopyShardReques
 }
 func (UnimplementedBackupServer) HoldHistory(context.Context, *HoldHistoryRequest) (*HoldHistoryResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method HoldHistory not implemented")
+}
+func (UnimplementedBackupServer) ImportKeys(context.Context, *ImportKeysRequest) (*ImportKeysResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ImportKeys not implemented")
 }
 func (UnimplementedBackupServer) ImportRequests(context.Context, *ImportRequestsRequest) (*ImportRequestsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ImportRequests not implemented")
@@ -246,6 +264,24 @@ func _Backup_HoldHistory_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Backup_ImportKeys_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ImportKeysRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupServer).ImportKeys(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Backup_ImportKeys_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupServer).ImportKeys(ctx, req.(*ImportKeysRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Backup_ImportRequests_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ImportRequestsRequest)
 	if err := dec(in); err != nil {
@@ -278,6 +314,10 @@ var Backup_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "HoldHistory",
 			Handler:    _Backup_HoldHistory_Handler,
+		},
+		{
+			MethodName: "ImportKeys",
+			Handler:    _Backup_ImportKeys_Handler,
 		},
 		{
 			MethodName: "ImportRequests",

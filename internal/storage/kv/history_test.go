@@ -110,7 +110,7 @@ func TestUndoRestoresKeysAndRequestIDs(t *testing.T) {
 		require.NoError(t, err)
 		verifyQueries(t, expected, view.Query)
 		var requestIDs []string
-		for record, err := range view.IterateRequests() {
+		for record, err := range view.IterateRequests(0, base.MaxEpoch) {
 			require.NoError(t, err)
 			requestIDs = append(requestIDs, string(record.RequestID))
 		}

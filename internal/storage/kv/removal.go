@@ -58,12 +58,12 @@ func (s *Snapshot) ReadRemoval(epoch base.Epoch, offset int) (page RemovalPage, 
 			Version: cmp.Or(after.version, page.Version),
 		})
 	}
-	for request, err := range s.IterateRequestsAt(base.MaxEpoch) {
+	for request, err := range s.IterateRequests(epoch, base.MaxEpoch) {
 		if err != nil {
 			return page, err
 		}
-		if request.Epoch >= epoch && request.Result.Status == command.StatusApplied {
-			page.Requests = append(page.Requests, request)
+		if request.Result.Status == command.StatusApplied {
+			page.Requests = append(page.Requests, request.RequestRecord)
 		}
 	}
 	page.Requests = slices.Delete(page.Requests, 0, min(max(offset-len(keys), 0), len(page.Requests)))

@@ -10,30 +10,44 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 )
 
-// IterateRequests yields the request IDs that the snapshot remembers. It stops after an error.
-func (s *Snapshot) IterateRequests() iter.Seq2[command.RequestRecord, error] {
-	return s.IterateRequestsAt(base.MaxEpoch)
+// StoredRequest is a remembered request ID. Those of one Period expire together.
+type StoredRequest struct {
+	command.RequestRecord
+	Period uint32
 }
 
-// IterateRequestsAt is IterateRequests for the request IDs that an entry below epoch applied first.
-func (s *Snapshot) IterateRequestsAt(epoch base.Epoch) iter.Seq2[command.RequestRecord, error] {
-	return func(yield func(command.RequestRecord, error) bool) {
-		prefix := appendKeyspacePrefix(nil, kindRequest, s.record.Shard, s.record.keyspace)
-		err := scanRange(s.view, prefix, makePrefixEnd(prefix), func(key, value []byte) (bool, error) {
-			record, err := decodeRequestRecord(value)
-			if err != nil || len(key) <= keyspacePrefixSize+periodSize {
-				return false, makeRecordError(key)
+// GetRequestPeriods returns the range of the periods whose request IDs are remembered.
+func (s *Snapshot) GetRequestPeriods() (oldest, newest uint32) {
+	return s.record.clock.period - (periodCount - 1), s.record.clock.period
+}
+
+// IterateRequests yields the remembered request IDs that were first applied in the epochs from first up to but
+// excluding end. It reads no period that ended before first, and it stops after an error.
+func (s *Snapshot) IterateRequests(first, end base.Epoch) iter.Seq2[StoredRequest, error] {
+	return func(yield func(StoredRequest, error) bool) {
+		oldest, newest := s.GetRequestPeriods()
+		// Epochs and periods both increase along the log, so no record of the unread periods exceeds highestEpoch.
+		highestEpoch, proceed := s.record.GetLastCommandEpoch(), true
+		for period := newest; period >= oldest && highestEpoch >= first && proceed; period-- {
+			prefix := appendPeriodPrefix(nil, s.record.Shard, s.record.keyspace, period)
+			err := scanRange(s.view, prefix, makePrefixEnd(prefix), func(key, value []byte) (bool, error) {
+				record, err := decodeRequestRecord(value)
+				if err != nil || len(key) == len(prefix) {
+					return false, makeRecordError(key)
+				}
+				highestEpoch = min(highestEpoch, record.epoch)
+				if record.epoch >= first && record.epoch < end {
+					proceed = yield(StoredRequest{Period: period, RequestRecord: command.RequestRecord{
+						RequestID: bytes.Clone(key[len(prefix):]), Fingerprint: record.fingerprint,
+						Result: record.result, Epoch: record.epoch,
+					}}, nil)
+				}
+				return proceed, nil
+			})
+			if err != nil && proceed {
+				yield(StoredRequest{}, err)
+				return
 			}
-			if record.epoch >= epoch || isReapplicationRecord(key[keyspacePrefixSize:]) {
-				return true, nil
-			}
-			requestID := bytes.Clone(key[keyspacePrefixSize+periodSize:])
-			return yield(command.RequestRecord{
-				RequestID: requestID, Fingerprint: record.fingerprint, Result: record.result, Epoch: record.epoch,
-			}, nil), nil
-		})
-		if err != nil {
-			yield(command.RequestRecord{}, err)
 		}
 	}
 }

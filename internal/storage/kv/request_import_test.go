@@ -1,0 +1,54 @@
+package kv
+
+import (
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/engine"
+)
+
+// recordCountingView counts the records that its scans visit.
+type recordCountingView struct {
+	engine.View
+	recordCount int
+}
+
+func (v *recordCountingView) Scan(start, end []byte, visit func(key, value []byte) bool) error {
+	return v.View.Scan(start, end, func(key, value []byte) bool {
+		v.recordCount++
+		return visit(key, value)
+	})
+}
+
+func TestIterateRequestsSkipsEarlierPeriods(t *testing.T) {
+	const commandCount, commandsPerPeriod = 90, 33
+	var log []raft.Entry
+	for index := 1; index <= commandCount; index++ {
+		entry := makePut(base.LogIndex(index), uint32(10*index), strconv.Itoa(index), "key", nil)
+		entry.Epoch = base.Epoch(index)
+		log = append(log, entry)
+	}
+	snapshot, err := buildStore(t, engine.NewMemoryEngine(), Options{}, 0, log).OpenView(0)
+	require.NoError(t, err)
+	defer snapshot.Close()
+	view := &recordCountingView{View: snapshot.view}
+	snapshot.view = view
+	for first := base.Epoch(1); first <= commandCount+1; first++ {
+		var expected, actual []base.Epoch
+		for epoch := first; epoch < commandCount; epoch++ {
+			expected = append(expected, epoch)
+		}
+		view.recordCount = 0
+		for request, err := range snapshot.IterateRequests(first, commandCount) {
+			require.NoError(t, err)
+			actual = append(actual, request.Epoch)
+		}
+		require.ElementsMatch(t, expected, actual)
+		require.LessOrEqual(t, view.recordCount, len(expected)+1+commandsPerPeriod)
+	}
+	require.Zero(t, view.recordCount, "the shard has no command in the last interval")
+}
