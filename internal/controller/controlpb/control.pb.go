@@ -143,8 +143,10 @@ type Report struct {
 	Configuration *ProcessConfiguration `protobuf:"bytes,50,opt,name=configuration,proto3" json:"configuration,omitempty"`
 	// The AgentRecord's lease_settings_version.
 	LeaseSettingsVersion uint64 `protobuf:"varint,51,opt,name=lease_settings_version,json=leaseSettingsVersion,proto3" json:"lease_settings_version,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Whether the node has stored a lease, and has not given it up. It may have expired.
+	HasLease      bool `protobuf:"varint,57,opt,name=has_lease,json=hasLease,proto3" json:"has_lease,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -301,6 +303,13 @@ func (x *Report) GetLeaseSettingsVersion() uint64 {
 		return x.LeaseSettingsVersion
 	}
 	return 0
+}
+
+func (x *Report) GetHasLease() bool {
+	if x != nil {
+		return x.HasLease
+	}
+	return false
 }
 
 // ProcessConfiguration is what a process tells the controller leader about its binary and its cluster file.
@@ -1907,7 +1916,7 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\x0eadmin_response\x18\x04 \x01(\v2\x1d.twinkv.control.AdminResponseR\radminResponse\x12/\n" +
 	"\x04peer\x18\x05 \x01(\v2\x1b.twinkv.control.PeerMessageR\x04peer\x127\n" +
 	"\tpromotion\x18\x06 \x01(\v2\x19.twinkv.control.PromotionR\tpromotion\x12>\n" +
-	"\bevidence\x18\t \x01(\v2\".twinkv.control.ControllerEvidenceR\bevidence\"\xda\x05\n" +
+	"\bevidence\x18\t \x01(\v2\".twinkv.control.ControllerEvidenceR\bevidence\"\xf7\x05\n" +
 	"\x06Report\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x1a\n" +
 	"\badmitted\x18\x02 \x01(\bR\badmitted\x12\x1c\n" +
@@ -1931,7 +1940,8 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"unanswered\x18\x1f \x01(\bR\n" +
 	"unanswered\x12J\n" +
 	"\rconfiguration\x182 \x01(\v2$.twinkv.control.ProcessConfigurationR\rconfiguration\x124\n" +
-	"\x16lease_settings_version\x183 \x01(\x04R\x14leaseSettingsVersion\"\xab\x01\n" +
+	"\x16lease_settings_version\x183 \x01(\x04R\x14leaseSettingsVersion\x12\x1b\n" +
+	"\thas_lease\x189 \x01(\bR\bhasLease\"\xab\x01\n" +
 	"\x14ProcessConfiguration\x12.\n" +
 	"\x13min_cluster_version\x18\x01 \x01(\rR\x11minClusterVersion\x12.\n" +
 	"\x13max_cluster_version\x18\x02 \x01(\rR\x11maxClusterVersion\x123\n" +
