@@ -23,12 +23,14 @@ measure_target() {
 	peak-200-shards) SHARDS=200 run_peak --workload unique-records ;;
 	peak-tls) DEV_FLAGS="--tls ${DEV_FLAGS:-}" run_peak --workload unique-records ;;
 	put-if-absent | transactions | hot-key) run_peak --workload "$1" ;;
+	debits) NODES=8 "$run" "${timing[@]}" --rate 32000 --workload conditional-debits --verify full ;;
+	debits-peak) NODES=8 "$run" "${timing[@]}" --rate 0 --workload conditional-debits --verify full ;;
 	reads) NODES=8 "$run" "${timing[@]}" --rate 200000 --workload read-mostly ;;
 	*) echo "unknown measurement: $1" >&2 && return 2 ;;
 	esac
 }
 
-(($#)) || set -- reference unique-60-nodes hot-key-60-nodes peak peak-200-shards peak-tls put-if-absent transactions hot-key reads
+(($#)) || set -- reference unique-60-nodes hot-key-60-nodes peak peak-200-shards peak-tls put-if-absent transactions hot-key reads debits debits-peak
 for name; do
 	echo "$name $(measure_target "$name")"
 done

@@ -4,16 +4,78 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
 	"github.com/puvela/twinkv/client"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/server/servertest"
 )
 
+// spreadLeaders makes each of three nodes lead a third of the shards. A change of the result moves every leader.
+func spreadLeaders(cluster *servertest.Cluster) *atomic.Uint32 {
+	offset := &atomic.Uint32{}
+	for _, node := range cluster.Nodes {
+		node.Intercept(func(request *command.Request, execute func() *command.Response) *command.Response {
+			if leader := base.NodeID(1 + (uint32(request.Shard)+offset.Load())%3); leader != node.ID {
+				return &command.Response{Code: command.CodeNotLeader, Leader: leader}
+			}
+			return execute()
+		})
+	}
+	return offset
+}
+
+func TestScanFailsWithoutOneShard(t *testing.T) {
+	cluster, connected := startCluster(t, client.Options{Timeout: 300 * time.Millisecond})
+	cluster.Nodes[0].Intercept(func(request *command.Request, execute func() *command.Response) *command.Response {
+		if request.Shard == 9 {
+			return &command.Response{Code: command.CodeNoMajority}
+		}
+		return execute()
+	})
+	_, err := connected.Scan(t.Context(), client.ScanOptions{})
+	require.Contains(t, []client.Code{client.CodeNoMajority, client.CodeTimeout, client.CodeUnavailable}, client.GetCode(err))
+}
+
+func TestFullScanReadsEachKeyFewTimes(t *testing.T) {
+	const keyCount = 40_000
+	cluster, connected := startCluster(t, client.Options{})
+	for tag := range 200 {
+		transaction := &client.Transaction{}
+		for index := range keyCount / 400 { // One half of the keys alternates between shards, and the other has runs.
+			transaction.Writes = append(transaction.Writes,
+				client.Write{Key: fmt.Appendf(nil, "%d{%d}", index, tag)}, client.Write{Key: fmt.Appendf(nil, "{%d}%d", tag, index)})
+		}
+		_, err := connected.Commit(t.Context(), transaction)
+		require.NoError(t, err)
+	}
+	var queryCount, readItemCount atomic.Int64
+	cluster.Nodes[0].Intercept(func(_ *command.Request, execute func() *command.Response) *command.Response {
+		response := execute()
+		queryCount.Add(1)
+		readItemCount.Add(int64(len(response.Page.Items)))
+		return response
+	})
+	var keys []string
+	for item, err := range connected.ScanAll(t.Context(), nil) {
+		require.NoError(t, err)
+		keys = append(keys, string(item.Key))
+	}
+	require.True(t, slices.IsSorted(keys))
+	require.Len(t, slices.Compact(keys), keyCount)
+	t.Logf("queryCount=%d readItemCount=%d", queryCount.Load(), readItemCount.Load())
+	require.Less(t, readItemCount.Load(), int64(4*keyCount))
+	require.Less(t, queryCount.Load(), int64(keyCount/client.MaxScanLimit*servertest.ShardCount))
+}
+
 func TestScanReturnsEachKeyOnce(t *testing.T) {
-	_, connected := startCluster(t, client.Options{})
+	cluster, connected := startCluster(t, client.Options{})
 	var keys []string
 	var operations []client.Operation
 	for index := range 300 {
@@ -23,11 +85,15 @@ func TestScanReturnsEachKeyOnce(t *testing.T) {
 	_, err := connected.RunBatch(t.Context(), operations)
 	require.NoError(t, err)
 	slices.Sort(keys)
+	leaderOffset := spreadLeaders(cluster)
 	rapid.Check(t, func(t *rapid.T) {
 		prefix := rapid.SampledFrom([]string{"", "a/", "a/{t", "a/{t}", "a/{t}/1", "b{2}", "missing"}).Draw(t, "prefix")
 		options := client.ScanOptions{Prefix: []byte(prefix), Limit: rapid.IntRange(5, 400).Draw(t, "limit")}
+		options.Start = []byte(rapid.SampledFrom([]string{"", "a", "a/150", "a/{t}/150", "b{2}", "c"}).Draw(t, "start"))
+		options.Unordered = rapid.Bool().Draw(t, "unordered")
 		actual := []string{}
 		for more := true; more; more = options.Cursor != nil {
+			leaderOffset.Store(rapid.Uint32Range(0, 1).Draw(t, "leaderOffset"))
 			page, err := connected.Scan(t.Context(), options)
 			require.NoError(t, err)
 			require.LessOrEqual(t, len(page.Items), options.Limit)
@@ -37,10 +103,11 @@ func TestScanReturnsEachKeyOnce(t *testing.T) {
 			}
 			options.Cursor = page.Cursor
 		}
-		if !strings.Contains(prefix, "}") {
+		if options.Unordered && !strings.Contains(prefix, "}") {
 			slices.Sort(actual)
 		}
-		require.Equal(t, slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return !strings.HasPrefix(key, prefix) }), actual)
+		isSkipped := func(key string) bool { return !strings.HasPrefix(key, prefix) || key < string(options.Start) }
+		require.Equal(t, slices.DeleteFunc(slices.Clone(keys), isSkipped), actual)
 	})
 }
 

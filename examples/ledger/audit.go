@@ -12,7 +12,7 @@ import (
 
 // audit adds up the ledger. No payment changes totalCents.
 type audit struct {
-	// totalCents has the balances, the credits that they do not include yet, and the debits without a credit.
+	// totalCents has the balances and the debits without a credit.
 	totalCents                int64
 	accountCount, creditCount int
 }
@@ -49,8 +49,6 @@ func auditAccounts(ctx context.Context, store *client.Client, accountPrefix stri
 		case "balance":
 			result.totalCents += p.Cents
 			result.accountCount++
-		case "inbox":
-			result.totalCents += p.Cents
 		case "outbox":
 			outboxCents[p.ID] = p.Cents
 		case "credit":

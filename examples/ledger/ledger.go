@@ -12,13 +12,12 @@ import (
 
 // An account's keys share the tag {ACCOUNT}, so one transaction can change several of them:
 //
-//	{ACCOUNT}/balance     the settled balance in cents
+//	{ACCOUNT}/balance     the balance in cents
 //	{ACCOUNT}/debit/ID    the permanent record of a debit, which makes it idempotent
 //	{ACCOUNT}/outbox/ID   a debit whose credit may not have been posted yet
 //	{ACCOUNT}/credit/ID   the permanent record of a credit, which makes it idempotent
-//	{ACCOUNT}/inbox/ID    a credit that the balance does not include yet
 //
-// A credit touches only keys of its own, so concurrent credits to a hot account never conflict.
+// A posting adds to the balance without reading it, so concurrent postings to a hot account never conflict.
 
 var errInsufficientFunds = errors.New("insufficient funds")
 
@@ -44,24 +43,17 @@ func newLedger(store *client.Client) ledger { return ledger{store.WithBothSites(
 
 func makeKey(account, name string) []byte { return []byte("{" + account + "}/" + name) }
 
-func makeBalanceWrite(account string, cents int64) client.Write {
-	return client.Write{Key: makeKey(account, "balance"), Value: strconv.AppendInt(nil, cents, 10)}
-}
-
 func (l ledger) openAccount(ctx context.Context, account string, cents int64) error {
-	write := makeBalanceWrite(account, cents)
-	_, err := l.store.Put(ctx, write.Key, write.Value, client.IfAbsent())
+	_, err := l.store.Put(ctx, makeKey(account, "balance"), strconv.AppendInt(nil, cents, 10), client.IfAbsent())
 	return err
 }
 
-// getBalance returns the settled balance, and the condition that it is still current.
-func (l ledger) getBalance(ctx context.Context, account string) (int64, client.Condition, error) {
+func (l ledger) getBalance(ctx context.Context, account string) (int64, error) {
 	item, err := l.store.Get(ctx, makeKey(account, "balance"))
 	if err != nil {
-		return 0, client.Condition{}, fmt.Errorf("read the balance of account=%s: %w", account, err)
+		return 0, fmt.Errorf("read the balance of account=%s: %w", account, err)
 	}
-	cents, err := strconv.ParseInt(string(item.Value), 10, 64)
-	return cents, client.Condition{Key: item.Key, Version: item.Version}, err
+	return strconv.ParseInt(string(item.Value), 10, 64)
 }
 
 // postPayment moves money exactly once, however often it is called. After any error other than
@@ -76,29 +68,21 @@ func (l ledger) postPayment(ctx context.Context, p payment) error {
 // postDebit writes the balance, the debit record and the outbox record atomically.
 func (l ledger) postDebit(ctx context.Context, p payment) error {
 	record := makeKey(p.From, "debit/"+p.ID)
-	for {
-		cents, isCurrent, err := l.getBalance(ctx, p.From)
-		if err != nil {
-			return err
-		}
-		// If the balance includes this debit, the read that follows it finds the record.
-		if _, err = l.store.Get(ctx, record); client.GetCode(err) != client.CodeNotFound {
-			return err
-		}
-		if cents < p.Cents {
-			return fmt.Errorf("%w: account=%s has %d cents, payment=%s needs %d", errInsufficientFunds, p.From, cents, p.ID, p.Cents)
-		}
-		_, err = l.store.Commit(ctx, &client.Transaction{
-			Conditions: []client.Condition{isCurrent, {Key: record}},
-			Writes: []client.Write{
-				makeBalanceWrite(p.From, cents-p.Cents),
-				{Key: record, Value: p.encode()},
-				{Key: makeKey(p.From, "outbox/"+p.ID), Value: p.encode()},
-			},
-		})
-		if client.GetCode(err) != client.CodeConditionFailed {
-			return err
-		}
+	_, err := l.store.Commit(ctx, &client.Transaction{
+		Conditions: []client.Condition{{Key: record}},
+		Writes: []client.Write{
+			{Key: makeKey(p.From, "balance"), Add: &client.Addition{Amount: -p.Cents, Min: new(int64(0))}},
+			{Key: record, Value: p.encode()},
+			{Key: makeKey(p.From, "outbox/"+p.ID), Value: p.encode()},
+		},
+	})
+	switch client.GetCode(err) {
+	case client.CodeConditionFailed: // Conditions precede bounds, so a repeated debit succeeds at any balance.
+		return nil
+	case client.CodeOutOfBounds:
+		return fmt.Errorf("%w: account=%s, payment=%s needs %d cents: %w", errInsufficientFunds, p.From, p.ID, p.Cents, err)
+	default:
+		return err
 	}
 }
 
@@ -107,7 +91,10 @@ func (l ledger) postCredit(ctx context.Context, p payment) error {
 	record := makeKey(p.To, "credit/"+p.ID)
 	_, err := l.store.Commit(ctx, &client.Transaction{
 		Conditions: []client.Condition{{Key: record}},
-		Writes:     []client.Write{{Key: record, Value: p.encode()}, {Key: makeKey(p.To, "inbox/"+p.ID), Value: p.encode()}},
+		Writes: []client.Write{
+			{Key: makeKey(p.To, "balance"), Add: &client.Addition{Amount: p.Cents}},
+			{Key: record, Value: p.encode()},
+		},
 	})
 	if err != nil && client.GetCode(err) != client.CodeConditionFailed {
 		return err
@@ -131,31 +118,4 @@ func (l ledger) relayOutbox(ctx context.Context, account string) error {
 		}
 	}
 	return nil
-}
-
-// settleInbox adds the inbox to the balance, one page in each transaction, and returns the balance.
-func (l ledger) settleInbox(ctx context.Context, account string) (int64, error) {
-	for {
-		cents, isCurrent, err := l.getBalance(ctx, account)
-		if err != nil {
-			return 0, err
-		}
-		page, err := l.store.Scan(ctx, client.ScanOptions{Prefix: makeKey(account, "inbox/")})
-		if err != nil || len(page.Items) == 0 {
-			return cents, err
-		}
-		transaction := &client.Transaction{Conditions: []client.Condition{isCurrent}}
-		for _, item := range page.Items {
-			var p payment
-			if err := json.Unmarshal(item.Value, &p); err != nil {
-				return 0, err
-			}
-			cents += p.Cents
-			transaction.Writes = append(transaction.Writes, client.Write{Key: item.Key, Delete: true})
-		}
-		transaction.Writes = append(transaction.Writes, makeBalanceWrite(account, cents))
-		if _, err = l.store.Commit(ctx, transaction); err != nil && client.GetCode(err) != client.CodeConditionFailed {
-			return 0, err
-		}
-	}
 }

@@ -131,7 +131,6 @@ func (f *fixture) runPayments(ctx context.Context, random *rand.Rand) {
 			isFinished = err == nil || errors.Is(err, errInsufficientFunds)
 			// A failure leaves records that a later call picks up.
 			_ = f.books.relayOutbox(attemptContext, p.From)
-			_, _ = f.books.settleInbox(attemptContext, p.To)
 			cancel()
 		}
 	}

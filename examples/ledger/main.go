@@ -107,7 +107,7 @@ func runCustomer(ctx context.Context, books ledger, customer, merchant string) e
 }
 
 func checkBalance(ctx context.Context, books ledger, account string, expectedCents int64) error {
-	cents, err := books.settleInbox(ctx, account)
+	cents, err := books.getBalance(ctx, account)
 	if err == nil && cents != expectedCents {
 		err = fmt.Errorf("account=%s has %d cents, expected %d", account, cents, expectedCents)
 	}

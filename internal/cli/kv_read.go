@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/puvela/twinkv/client"
+	"github.com/puvela/twinkv/internal/ops/bulk"
 	"github.com/puvela/twinkv/internal/server/jsonapi"
 )
 
@@ -72,15 +73,35 @@ func newGetCommand(globals *globalFlags) *cobra.Command {
 	return command
 }
 
+// addScanFlags adds the flags that scan and export share.
+func addScanFlags(command *cobra.Command) *client.ScanOptions {
+	options := &client.ScanOptions{}
+	command.Flags().Var((*keyFlag)(&options.Start), "start", "skip the keys below this one")
+	command.Flags().BoolVar(&options.Unordered, "unordered", false, "read shard by shard, which is cheaper for many keys")
+	return options
+}
+
+// keyFlag is a pflag.Value that takes the bytes of its argument.
+type keyFlag []byte
+
+func (f *keyFlag) String() string { return string(*f) }
+
+func (*keyFlag) Type() string { return "key" }
+
+func (f *keyFlag) Set(value string) error {
+	*f = keyFlag(value)
+	return nil
+}
+
 func newScanCommand(globals *globalFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "scan PREFIX",
-		Short: "List the keys with a prefix",
-		Long:  "List the keys with a prefix: in order if it contains a complete {tag}, and otherwise shard by shard.",
+		Short: "List the keys with a prefix, in order",
 		Args:  cobra.ExactArgs(1),
 	}
 	session := newClientSession(globals, command)
 	runWithView := addReadFlags(session)
+	options := addScanFlags(command)
 	limit := command.Flags().Int("limit", 0, "stop after this many keys and print a cursor (default: all keys)")
 	cursorText := command.Flags().String("cursor", "", "continue the scan that printed this cursor")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
@@ -92,23 +113,12 @@ func newScanCommand(globals *globalFlags) *cobra.Command {
 			return attachExitCode(exitUsage, err)
 		}
 		return runWithView(func(ctx context.Context, view *client.Client) error {
+			options.Prefix, options.Cursor = []byte(arguments[0]), cursor
 			printer := &scanPrinter{clientSession: session}
-			options := client.ScanOptions{Prefix: []byte(arguments[0]), Cursor: cursor}
-			for {
-				if *limit > 0 {
-					options.Limit = min(*limit-printer.itemCount, client.MaxScanLimit)
-				}
-				page, err := view.Scan(ctx, options)
-				if err == nil {
-					err = printer.printItems(page.Items)
-				}
-				if err != nil {
-					return err
-				}
-				if options.Cursor = page.Cursor; page.Cursor == nil || *limit > 0 && printer.itemCount == *limit {
-					return printer.printEnd(page.Cursor)
-				}
+			if *limit > 0 {
+				return printer.printFirstKeys(ctx, view, *options, *limit)
 			}
+			return printer.printAllKeys(ctx, view, *options)
 		})
 	}
 	return command
@@ -120,6 +130,35 @@ type scanPrinter struct {
 	*clientSession
 	itemCount int
 	started   bool
+}
+
+func (p *scanPrinter) printAllKeys(ctx context.Context, view *client.Client, options client.ScanOptions) error {
+	for page, err := range view.ScanPages(ctx, options) {
+		if err == nil {
+			err = p.printItems(page.Items)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return p.printEnd(nil)
+}
+
+func (p *scanPrinter) printFirstKeys(ctx context.Context, view *client.Client, options client.ScanOptions, limit int) error {
+	for {
+		options.Limit = min(limit-p.itemCount, client.MaxScanLimit)
+		page, err := view.Scan(ctx, options)
+		if err == nil {
+			err = p.printItems(page.Items)
+		}
+		if err != nil {
+			return err
+		}
+		if page.Cursor == nil || p.itemCount == limit {
+			return p.printEnd(page.Cursor)
+		}
+		options.Cursor = page.Cursor
+	}
 }
 
 func (p *scanPrinter) printItems(items []client.Item) error {
@@ -135,7 +174,7 @@ func (p *scanPrinter) printItems(items []client.Item) error {
 	}
 	var buffer bytes.Buffer
 	if !started {
-		buffer.WriteString("{\"items\": [\n")
+		buffer.WriteString(bulk.ScanHeader + "\n")
 	}
 	encoder := json.NewEncoder(&buffer)
 	encoder.SetEscapeHTML(false)
@@ -155,7 +194,7 @@ func (p *scanPrinter) printItems(items []client.Item) error {
 func (p *scanPrinter) printEnd(cursor []byte) (err error) {
 	text := jsonapi.EncodeCursor(cursor)
 	if p.output == outputJSON {
-		_, err = fmt.Fprintf(p.command.OutOrStdout(), "\n], \"cursor\": %q}\n", text)
+		_, err = fmt.Fprintf(p.command.OutOrStdout(), "\n%s%q}\n", bulk.ScanFooter, text)
 	} else if cursor != nil {
 		_, err = fmt.Fprintf(p.command.ErrOrStderr(), "More keys may follow: continue with --cursor=%s\n", text)
 	}

@@ -83,7 +83,11 @@ func checkBucket(dataset *Dataset, views []view, bucket []*Record) (findings Fin
 		err := checkAcknowledgments(records)
 		for index := 0; index < len(views) && err == nil; index++ {
 			projected = views[index].projectRecords(projected[:0], records)
-			err = checkOrder(deriveOrder(projected))
+			if key.GetClass() == ClassBalance {
+				err = checkCounter(projected)
+			} else {
+				err = checkOrder(deriveOrder(projected))
+			}
 		}
 		if err != nil {
 			findings.Violations = append(findings.Violations, Violation{string(dataset.AppendKey(nil, key)), err.Error()})

@@ -23,10 +23,14 @@ const (
 	ClassOutbox
 	// ClassRecord has a pseudorandom 128-bit ID in place of its serial number.
 	ClassRecord
+	// ClassBalance holds a counter, which only KindAdd writes.
+	ClassBalance
 	classCount
 )
 
-var classNames = [classCount]string{"payment", "account", "hot", "shard", "debit", "credit", "outbox", "record"}
+var classNames = [classCount]string{
+	"payment", "account", "hot", "shard", "debit", "credit", "outbox", "record", "balance",
+}
 
 const (
 	serialBitCount  = 36

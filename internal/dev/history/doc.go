@@ -12,4 +12,7 @@
 // A correct history is never rejected. An incorrect one can be accepted in one case: a write with an
 // unknown outcome that no get returned may explain one otherwise unexplained version or absence of its
 // key, regardless of its own condition, at any time after the first such write was sent.
+//
+// A counter must never be below its bound, and each value must be the previous one plus the amount of its addition.
+// Additions with an unknown outcome may explain any changes up to their number and their total amounts.
 package history

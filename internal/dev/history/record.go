@@ -25,13 +25,15 @@ const (
 	KindDelete
 	// KindReadBack is a get that was sent after all writes had ended.
 	KindReadBack
+	// KindAdd adds WriteID.ComputeAmount to a counter. It has OutcomeConditionFailed below CounterMinimum.
+	KindAdd
 	kindCount
 )
 
-func (k Kind) String() string { return [...]string{"get", "put", "delete", "read-back"}[k] }
+func (k Kind) String() string { return [...]string{"get", "put", "delete", "read-back", "add"}[k] }
 
 // IsWrite reports whether the operation can change its key.
-func (k Kind) IsWrite() bool { return k == KindPut || k == KindDelete }
+func (k Kind) IsWrite() bool { return k == KindPut || k == KindDelete || k == KindAdd }
 
 // Outcome is how an operation ended.
 type Outcome uint8
@@ -59,7 +61,7 @@ type Record struct {
 	Call, Return time.Duration
 	// Version is the version written or read, or the current version when a condition failed.
 	Version base.Version
-	// Expected is the version that a Conditional write requires. Zero requires absence.
+	// Expected is the version that a Conditional write requires. Zero requires absence. See also SetCounter.
 	Expected base.Version
 	StateID  base.StateID
 	// Generation is the cluster's generation when the operation returned.
@@ -79,6 +81,12 @@ func (r *Record) String() string {
 	text := fmt.Sprintf("%s write_id=%d", r.Kind, r.Write)
 	if r.Write == CorruptValue {
 		text = fmt.Sprintf("%s of a corrupt value", r.Kind)
+	}
+	if r.Kind == KindAdd {
+		text += fmt.Sprintf(" amount=%d", r.Write.ComputeAmount())
+	}
+	if r.Key.GetClass() == ClassBalance {
+		text += fmt.Sprintf(" counter=%d", r.GetCounter())
 	}
 	if r.Conditional {
 		text += fmt.Sprintf(" if_version=%d", r.Expected)

@@ -114,6 +114,8 @@ func (g *generator) chooseKey(operation *Operation) history.KeyID {
 		return history.MakeKeyID(history.ClassAccount, g.zipf.Uint64(), 0)
 	case operation.Keys == KeysAccounts:
 		return history.MakeKeyID(history.ClassAccount, g.random.Uint64N(uint64(g.spec.AccountCount)), 0)
+	case operation.Keys == KeysBalance:
+		return history.MakeKeyID(history.ClassBalance, 0, 0)
 	case operation.Keys == KeysHot:
 		return history.MakeKeyID(history.ClassHot, 0, 0)
 	case operation.Keys == KeysShards:
@@ -158,6 +160,8 @@ func (g *generator) appendRecords(
 		record.Kind, record.Write = history.KindGet, 0
 	case KindDelete:
 		record.Kind = history.KindDelete
+	case KindAdd:
+		record.Kind = history.KindAdd
 	case KindPutIfAbsent:
 		record.Conditional = true
 	case KindCompareAndSwap:
@@ -182,7 +186,9 @@ func (g *generator) buildTransaction(records []history.Record) *client.Transacti
 		g.buffer = g.dataset.AppendKey(g.buffer, record.Key)
 		valueStart := len(g.buffer)
 		write := client.Write{Key: g.buffer[keyStart:], Delete: record.Kind == history.KindDelete}
-		if !write.Delete {
+		if record.Kind == history.KindAdd {
+			write.Add = &client.Addition{Amount: record.Write.ComputeAmount(), Min: new(int64(history.CounterMinimum))}
+		} else if !write.Delete {
 			g.buffer = g.dataset.AppendValue(g.buffer, record.Key, record.Write)
 			write.Value = g.buffer[valueStart:]
 		}

@@ -41,7 +41,11 @@ func (c *grpcCaller) commitTransaction(ctx context.Context, transaction *client.
 		request.Conditions = append(request.Conditions, &twinkvv1.Condition{Key: condition.Key, Version: condition.Version})
 	}
 	for _, write := range transaction.Writes {
-		request.Writes = append(request.Writes, &twinkvv1.Write{Key: write.Key, Value: write.Value, Delete: write.Delete})
+		message := &twinkvv1.Write{Key: write.Key, Value: write.Value, Delete: write.Delete}
+		if write.Add != nil {
+			message.Add, message.Min, message.Max = &write.Add.Amount, write.Add.Min, write.Add.Max
+		}
+		request.Writes = append(request.Writes, message)
 	}
 	response, err := c.service.Commit(ctx, request)
 	if err != nil {
@@ -49,7 +53,7 @@ func (c *grpcCaller) commitTransaction(ctx context.Context, transaction *client.
 	}
 	return client.WriteResult{
 		StateID: response.StateId, Mode: client.Mode(response.Mode), BothSites: response.BothSites,
-		Shard: response.Shard, Version: response.Version,
+		Shard: response.Shard, Version: response.Version, Counters: response.Counters,
 	}, nil
 }
 
@@ -58,7 +62,7 @@ func decodeStatus(err error) error {
 		if failure, isError := detail.(*twinkvv1.Error); isError {
 			return &client.Error{
 				Code: client.Code(failure.Code), Outcome: client.Outcome(failure.Outcome), Message: failure.Message,
-				CurrentVersion: failure.CurrentVersion,
+				CurrentVersion: failure.CurrentVersion, CurrentValue: failure.CurrentValue,
 			}
 		}
 	}

@@ -32,6 +32,8 @@ type keyDocument struct {
 	Absent  bool   `json:"absent,omitempty"`
 	Value   []byte `json:"value_base64,omitzero"`
 	Delete  bool   `json:"delete,omitempty"`
+	Add     *int64 `json:"add,omitempty"`
+	Min     *int64 `json:"min,omitempty"`
 }
 
 func connectHTTP(endpoints rpc.Endpoints, address string) (caller, error) {
@@ -60,11 +62,14 @@ func (c *httpCaller) sendRequest(ctx context.Context, method, path string, heade
 	if body, err = io.ReadAll(response.Body); err != nil || response.StatusCode == http.StatusOK {
 		return body, response.Header.Get("ETag"), err
 	}
-	document := jsonapi.Error{CurrentVersion: new(uint64)}
+	document := jsonapi.Error{CurrentVersion: new(uint64), CurrentValue: new(int64)}
 	if err := json.Unmarshal(body, &document); err != nil {
 		return nil, "", fmt.Errorf("decode a response with status=%d: %w", response.StatusCode, err)
 	}
-	return nil, "", &client.Error{Code: document.Code, Outcome: document.Outcome, Message: document.Message, CurrentVersion: *document.CurrentVersion}
+	return nil, "", &client.Error{
+		Code: document.Code, Outcome: document.Outcome, Message: document.Message,
+		CurrentVersion: *document.CurrentVersion, CurrentValue: *document.CurrentValue,
+	}
 }
 
 func formatKeyPath(key []byte) string { return "/v1/kv/" + url.PathEscape(string(key)) }
@@ -96,7 +101,8 @@ func (c *httpCaller) sendTransaction(ctx context.Context, transaction *client.Tr
 	if len(transaction.RequestID) > 0 {
 		header.Set("Idempotency-Key", string(transaction.RequestID))
 	}
-	if write := transaction.Writes[0]; len(transaction.Writes) == 1 && len(transaction.Conditions) == 0 && !write.Delete {
+	isSingleWrite := len(transaction.Writes) == 1 && len(transaction.Conditions) == 0
+	if write := transaction.Writes[0]; isSingleWrite && !write.Delete && write.Add == nil {
 		body, _, err = c.sendRequest(ctx, http.MethodPut, formatKeyPath(write.Key), header, write.Value)
 		return body, err
 	}
@@ -105,7 +111,11 @@ func (c *httpCaller) sendTransaction(ctx context.Context, transaction *client.Tr
 		document["conditions"] = append(document["conditions"], keyDocument{Key: condition.Key, Version: condition.Version, Absent: condition.Version == 0})
 	}
 	for _, write := range transaction.Writes {
-		document["writes"] = append(document["writes"], keyDocument{Key: write.Key, Value: write.Value, Delete: write.Delete})
+		element := keyDocument{Key: write.Key, Value: write.Value, Delete: write.Delete}
+		if write.Add != nil {
+			element.Add, element.Min = &write.Add.Amount, write.Add.Min
+		}
+		document["writes"] = append(document["writes"], element)
 	}
 	if body, err = json.Marshal(document); err == nil {
 		body, _, err = c.sendRequest(ctx, http.MethodPost, "/v1/txn", header, body)

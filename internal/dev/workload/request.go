@@ -7,6 +7,7 @@ import (
 
 	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/dev/history"
 )
@@ -66,6 +67,13 @@ func (r *Run) submitOperation(g *generator, sequence uint64, scheduled time.Dura
 // fillGetResult completes the record of a get, and returns err unless it only means that the key is absent.
 func fillGetResult(record *history.Record, dataset *history.Dataset, item client.Item, err error) error {
 	switch {
+	case err == nil && record.Key.GetClass() == history.ClassBalance:
+		counter, isInteger := command.ParseCounter(item.Value)
+		record.Version = base.Version(item.Version)
+		record.SetCounter(counter)
+		if !isInteger {
+			record.Write = history.CorruptValue
+		}
 	case err == nil:
 		record.Version, record.Write = base.Version(item.Version), dataset.IdentifyValue(record.Key, item.Value)
 	case client.GetCode(err) != client.CodeNotFound:
@@ -90,8 +98,15 @@ func (q *request) finishWrite(result client.WriteResult, err error) {
 			record.Outcome = history.OutcomeNotApplied
 		}
 	}
-	if failure, found := errors.AsType[*client.Error](err); found && failure.Code == client.CodeConditionFailed {
-		conditional := &q.records[len(q.records)-1]
+	conditional := &q.records[len(q.records)-1]
+	if len(result.Counters) > 0 {
+		conditional.SetCounter(result.Counters[0])
+	}
+	failure, found := errors.AsType[*client.Error](err)
+	if found && failure.Code == client.CodeOutOfBounds {
+		conditional.SetCounter(failure.CurrentValue)
+	}
+	if found && (failure.Code == client.CodeConditionFailed || failure.Code == client.CodeOutOfBounds) {
 		conditional.Outcome, conditional.Version, err = history.OutcomeConditionFailed, base.Version(failure.CurrentVersion), nil
 		conditional.BothSites = failure.Outcome == client.OutcomeNotApplied
 	}

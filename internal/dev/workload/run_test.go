@@ -3,7 +3,10 @@ package workload
 import (
 	"bytes"
 	"context"
+	"maps"
+	"math"
 	"slices"
+	"strconv"
 	"sync"
 	"testing"
 	"time"
@@ -63,13 +66,22 @@ func (m *memoryClient) applyTransaction(transaction *client.Transaction) (client
 			return client.WriteResult{}, &client.Error{Code: client.CodeConditionFailed, CurrentVersion: current}
 		}
 	}
+	var counters []int64
 	for _, write := range transaction.Writes {
+		if write.Add != nil {
+			current, _ := strconv.ParseInt(string(m.items[string(write.Key)].Value), 10, 64)
+			sum := current + write.Add.Amount
+			if sum < *write.Add.Min {
+				return client.WriteResult{}, &client.Error{Code: client.CodeOutOfBounds, CurrentValue: current}
+			}
+			write.Value, counters = strconv.AppendInt(nil, sum, 10), append(counters, sum)
+		}
 		m.writtenShards[topology.ComputeShard(write.Key, testShardCount)] = true
 		if m.items[string(write.Key)] = (client.Item{Value: bytes.Clone(write.Value), Version: m.version}); write.Delete {
 			delete(m.items, string(write.Key))
 		}
 	}
-	return client.WriteResult{StateID: 1, BothSites: true, Version: m.version}, nil
+	return client.WriteResult{StateID: 1, BothSites: true, Version: m.version, Counters: counters}, nil
 }
 
 // runWorkload runs 6,400 operations of a built-in workload, unless it has its own limit.
@@ -95,7 +107,10 @@ func TestBuiltinWorkloadsPassOnCorrectStore(t *testing.T) {
 			}
 			require.Equal(t, expectedCount, report.WriteCount+report.ReadCount+report.ConditionFailedCount)
 			require.Equal(t, len(store.writtenShards), report.WrittenShardCount)
-			if name != "read-mostly" { // Its 640 writes to random keys miss a shard in some runs.
+			if name == "conditional-debits" {
+				require.Equal(t, 1, report.WrittenShardCount)
+				require.Positive(t, report.ConditionFailedCount)
+			} else if name != "read-mostly" { // Its 640 writes to random keys miss a shard in some runs.
 				require.Equal(t, testShardCount, report.WrittenShardCount)
 			}
 			require.Equal(t, 1.0, report.SyncFraction)
@@ -105,6 +120,55 @@ func TestBuiltinWorkloadsPassOnCorrectStore(t *testing.T) {
 			require.GreaterOrEqual(t, verification.ReadBackCount, len(store.items))
 		})
 	}
+}
+
+func TestVerifyJudgesFaultyCounters(t *testing.T) {
+	for fault, isCorrect := range map[string]bool{
+		"response lost": true, "request lost": true, "bound ignored": false, "applied twice": false, "update lost": false,
+		"refused but applied": false, "refused within the bound": false, "refused with a stale value": false,
+	} {
+		t.Run(fault, func(t *testing.T) {
+			store := newMemoryClient()
+			store.intercept = func(transaction *client.Transaction) (client.WriteResult, error) {
+				if store.version%5 != 0 {
+					return store.applyTransaction(transaction)
+				}
+				return store.applyFaultyAddition(transaction, fault)
+			}
+			_, recorded := runWorkload(t, store, "conditional-debits", 0)
+			verification := Verify(t.Context(), store, recorded, VerifyOptions{})
+			require.Equal(t, isCorrect, verification.WrongAnswerCount == 0, verification.GetError())
+		})
+	}
+}
+
+func (m *memoryClient) applyFaultyAddition(transaction *client.Transaction, fault string) (client.WriteResult, error) {
+	failure, addition := &client.Error{Code: client.CodeTimeout, Outcome: client.OutcomeUnknown}, transaction.Writes[0].Add
+	if fault == "bound ignored" {
+		*addition.Min = math.MinInt64
+	}
+	if fault == "refused within the bound" {
+		*addition.Min = 500
+	}
+	originalItems := maps.Clone(m.items)
+	result, err := m.applyTransaction(transaction)
+	switch {
+	case fault == "response lost":
+	case fault == "request lost":
+		m.items = originalItems
+	case fault == "refused but applied":
+		failure.Outcome = client.OutcomeNotApplied
+	case fault == "refused with a stale value" && addition.Amount < 0:
+		m.items, failure = originalItems, &client.Error{Code: client.CodeOutOfBounds}
+	case fault == "applied twice":
+		return m.applyTransaction(transaction)
+	case fault == "update lost":
+		m.items = originalItems
+		return result, err
+	default:
+		return result, err
+	}
+	return client.WriteResult{}, failure
 }
 
 func TestVerifyJudgesFaultyStores(t *testing.T) {

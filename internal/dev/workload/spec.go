@@ -33,6 +33,8 @@ const (
 	KindCompareAndSwap Kind = "compare-and-swap"
 	// KindTransaction writes an account's debit and credit keys and creates an outbox record.
 	KindTransaction Kind = "transaction"
+	// KindAdd debits a counter unless that takes it below zero, and sometimes credits it.
+	KindAdd Kind = "add"
 )
 
 // KeySet selects the keys of an operation.
@@ -50,12 +52,15 @@ const (
 	// KeysRecords are random IDs: a put takes a new one, and a get any earlier one. A compare-and-swap updates the
 	// oldest record that a put-if-absent created at least Spec.UpdateDelayMilliseconds ago, or else creates one.
 	KeysRecords KeySet = "records"
+	// KeysBalance is a single counter.
+	KeysBalance KeySet = "balance"
 )
 
 var (
 	allKeySets    = []KeySet{KeysPayments, KeysAccounts, KeysHot, KeysShards, KeysRecords}
 	keySetsByKind = map[Kind][]KeySet{
-		KindGet: allKeySets, KindPut: allKeySets, KindPutIfAbsent: allKeySets,
+		KindGet: append(slices.Clone(allKeySets), KeysBalance), KindAdd: {KeysBalance},
+		KindPut: allKeySets, KindPutIfAbsent: allKeySets,
 		KindDelete:         {KeysPayments, KeysAccounts, KeysHot, KeysShards},
 		KindCompareAndSwap: {KeysAccounts, KeysRecords}, KindTransaction: {KeysAccounts},
 	}
@@ -149,7 +154,8 @@ func (s *Spec) Validate() error {
 	check(len(s.Operations) > 0, "at least one [[operation]] is required")
 	for index, operation := range s.Operations {
 		keySets, isKnown := keySetsByKind[operation.Kind]
-		check(isKnown, "operation %d: kind=%q: must be get, put, delete, put-if-absent, compare-and-swap or transaction", index+1, operation.Kind)
+		check(isKnown, "operation %d: kind=%q: must be get, put, delete, put-if-absent, compare-and-swap, transaction or add",
+			index+1, operation.Kind)
 		check(!isKnown || slices.Contains(keySets, operation.Keys),
 			"operation %d: keys=%q: must be one of %q for kind=%q", index+1, operation.Keys, keySets, operation.Kind)
 		check(operation.Weight > 0, "operation %d: weight=0: must be at least 1", index+1)

@@ -22,9 +22,13 @@ func newCLIDriver(tb testing.TB, cluster *devcluster.Cluster) cliDriver {
 }
 
 var (
-	exitCodesByCode  = map[client.Code]int{client.CodeInvalid: 2, client.CodeLimitExceeded: 2, client.CodeNotFound: 4, client.CodeConditionFailed: 5}
+	exitCodesByCode = map[client.Code]int{
+		client.CodeInvalid: 2, client.CodeLimitExceeded: 2, client.CodeNotFound: 4, client.CodeConditionFailed: 5,
+		client.CodeOutOfBounds: 5,
+	}
 	failurePattern   = regexp.MustCompile(`(\w+) \((not-applied|outcome-unknown)`)
 	conditionPattern = regexp.MustCompile(`condition index=(\d+) does not hold: current version=(\d+)`)
+	additionPattern  = regexp.MustCompile(`write index=(\d+): [^:]*(?:: current value=(-?\d+))?`)
 )
 
 func (d cliDriver) runCommand(ctx context.Context, stdin []byte, arguments ...string) ([]byte, error) {
@@ -43,6 +47,10 @@ func (d cliDriver) runCommand(ctx context.Context, stdin []byte, arguments ...st
 	if match := conditionPattern.FindStringSubmatch(stderr.String()); match != nil {
 		failure.FailedCondition, _ = strconv.Atoi(match[1])
 		failure.CurrentVersion, _ = strconv.ParseUint(match[2], 10, 64)
+	}
+	if match := additionPattern.FindStringSubmatch(stderr.String()); match != nil {
+		failure.FailedWrite, _ = strconv.Atoi(match[1])
+		failure.CurrentValue, _ = strconv.ParseInt(match[2], 10, 64)
 	}
 	return stdout, failure
 }
@@ -84,5 +92,11 @@ func (d cliDriver) RunBatch(ctx context.Context, operations []client.Operation) 
 }
 
 func (d cliDriver) Scan(ctx context.Context, options client.ScanOptions) (client.ScanPage, error) {
-	return decodeScanPage(d.runCommand(ctx, nil, "scan", "--limit", strconv.Itoa(options.Limit), "--cursor", string(options.Cursor), "--", string(options.Prefix)))
+	arguments := []string{
+		"scan", "--limit", strconv.Itoa(options.Limit), "--cursor", string(options.Cursor), fmt.Sprint("--unordered=", options.Unordered),
+	}
+	if len(options.Start) > 0 {
+		arguments = append(arguments, "--start", string(options.Start))
+	}
+	return decodeScanPage(d.runCommand(ctx, nil, append(arguments, "--", string(options.Prefix))...))
 }

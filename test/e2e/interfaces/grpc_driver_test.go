@@ -26,6 +26,7 @@ func convertErrorMessage(message *twinkvv1.Error) error {
 	return &client.Error{
 		Code: client.Code(message.Code), Outcome: client.Outcome(message.Outcome), Message: message.Message,
 		RequestID: message.RequestId, FailedCondition: int(message.FailedCondition), CurrentVersion: message.CurrentVersion,
+		FailedWrite: int(message.FailedWrite), CurrentValue: message.CurrentValue,
 	}
 }
 
@@ -46,7 +47,7 @@ func convertGetResponse(key []byte, response *twinkvv1.GetResponse) (client.Item
 func convertWriteResponse(response *twinkvv1.WriteResponse, err error) (client.WriteResult, error) {
 	return client.WriteResult{
 		StateID: response.GetStateId(), Mode: client.Mode(response.GetMode()), BothSites: response.GetBothSites(),
-		Shard: response.GetShard(), Version: response.GetVersion(),
+		Shard: response.GetShard(), Version: response.GetVersion(), Counters: response.GetCounters(),
 	}, convertStatus(err)
 }
 
@@ -57,6 +58,9 @@ func makeTransactionMessage(transaction *client.Transaction) *twinkvv1.Transacti
 	}
 	for _, write := range transaction.Writes {
 		message.Writes = append(message.Writes, &twinkvv1.Write{Key: write.Key, Value: write.Value, Delete: write.Delete})
+		if last := message.Writes[len(message.Writes)-1]; write.Add != nil {
+			last.Add, last.Min, last.Max = &write.Add.Amount, write.Add.Min, write.Add.Max
+		}
 	}
 	return message
 }
@@ -126,7 +130,8 @@ func (d grpcDriver) RunBatch(ctx context.Context, operations []client.Operation)
 }
 
 func (d grpcDriver) Scan(ctx context.Context, options client.ScanOptions) (client.ScanPage, error) {
-	response, err := d.service.Scan(ctx, &twinkvv1.ScanRequest{Prefix: options.Prefix, Cursor: options.Cursor, Limit: uint32(options.Limit)})
+	response, err := d.service.Scan(ctx, &twinkvv1.ScanRequest{Prefix: options.Prefix, Start: options.Start, Unordered: options.Unordered,
+		Cursor: options.Cursor, Limit: uint32(options.Limit)})
 	page := client.ScanPage{Cursor: response.GetCursor()}
 	for _, item := range response.GetItems() {
 		page.Items = append(page.Items, client.Item{Key: item.Key, Value: item.Value, Version: item.Version})

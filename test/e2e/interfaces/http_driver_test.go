@@ -17,6 +17,7 @@ type httpDriver struct{ baseURL string }
 
 var httpStatusesByCode = map[client.Code]int{
 	client.CodeNotFound: 404, client.CodeConditionFailed: 412, client.CodeLimitExceeded: 413, client.CodeInvalid: 400,
+	client.CodeOutOfBounds: 412, client.CodeOverflow: 409, client.CodeNotInteger: 409,
 	client.CodeRequestIDReused: 422, client.CodeSecondaryUnavailable: 503, client.CodeForbidden: 403,
 }
 
@@ -85,5 +86,7 @@ func (d httpDriver) RunBatch(ctx context.Context, operations []client.Operation)
 
 func (d httpDriver) Scan(ctx context.Context, options client.ScanOptions) (client.ScanPage, error) {
 	query := url.Values{"prefix": {string(options.Prefix)}, "cursor": {string(options.Cursor)}, "limit": {strconv.Itoa(options.Limit)}}
+	query.Set("start", string(options.Start))
+	query.Set("unordered", strconv.FormatBool(options.Unordered))
 	return decodeScanPage(d.sendRequest(ctx, http.MethodGet, "/v1/scan?"+query.Encode(), http.Header{}, nil))
 }

@@ -24,7 +24,14 @@ func setBytes(document object, name string, data []byte) object {
 
 func makeWriteObject(write client.Write) object {
 	document := setBytes(object{}, "key", write.Key)
-	if !write.Delete {
+	if write.Add != nil {
+		document["add"] = write.Add.Amount
+		for name, bound := range map[string]*int64{"min": write.Add.Min, "max": write.Add.Max} {
+			if bound != nil {
+				document[name] = bound
+			}
+		}
+	} else if !write.Delete {
 		setBytes(document, "value", write.Value)
 	}
 	return document
@@ -107,13 +114,18 @@ type errorDocument struct {
 	Message         string         `json:"message"`
 	FailedCondition int            `json:"failed_condition"`
 	CurrentVersion  uint64         `json:"current_version"`
+	FailedWrite     int            `json:"failed_write"`
+	CurrentValue    int64          `json:"current_value"`
 }
 
 func (d *errorDocument) convert() error {
 	if d == nil {
 		return nil
 	}
-	return &client.Error{Code: d.Code, Outcome: d.Outcome, Message: d.Message, FailedCondition: d.FailedCondition, CurrentVersion: d.CurrentVersion}
+	return &client.Error{
+		Code: d.Code, Outcome: d.Outcome, Message: d.Message, FailedCondition: d.FailedCondition, CurrentVersion: d.CurrentVersion,
+		FailedWrite: d.FailedWrite, CurrentValue: d.CurrentValue,
+	}
 }
 
 func decodeDocument[T any](data []byte, err error) (document T, _ error) {

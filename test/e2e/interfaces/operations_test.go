@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -82,7 +83,7 @@ func TestOperations(t *testing.T) {
 	// A node of the secondary site leads nothing, so it forwards every request across the link.
 	runChecks(t, connectDrivers(f, "west-1"), map[string]func(checker){
 		"single key": checkSingleKey, "conditions": checkConditions, "request ID": checkRequestID, "transaction": checkTransaction,
-		"batch": checkBatch, "scan": checkScan, "limits": checkLimits,
+		"batch": checkBatch, "scan": checkScan, "limits": checkLimits, "counters": checkCounters, "tags": checkTags,
 		"transaction count limits": checkTransactionCountLimits, "batch count limit": checkBatchCountLimit,
 	})
 
@@ -186,11 +187,15 @@ func checkBatch(c checker) {
 	c.requireValue(c.makeKey("{t}b"), nil, results[6].Write.Version)
 }
 
-func (c checker) scanKeys(prefix []byte, limit int) (keys []string) {
-	for options := (client.ScanOptions{Prefix: prefix, Limit: limit}); ; {
+func (c checker) scanKeys(prefix []byte, limit int) []string {
+	return c.scanPages(client.ScanOptions{Prefix: prefix, Limit: limit})
+}
+
+func (c checker) scanPages(options client.ScanOptions) (keys []string) {
+	for {
 		page, err := c.Scan(c.t.Context(), options)
 		require.NoError(c.t, err)
-		require.LessOrEqual(c.t, len(page.Items), limit)
+		require.LessOrEqual(c.t, len(page.Items), options.Limit)
 		for _, item := range page.Items {
 			require.Equal(c.t, item.Key, item.Value)
 			keys = append(keys, string(item.Key))
@@ -212,7 +217,12 @@ func checkScan(c checker) {
 	require.NoError(c.t, err)
 	require.Equal(c.t, keys[:25], c.scanKeys(c.makeKey("{tag}/"), 10))
 	require.Equal(c.t, keys[10:20], c.scanKeys(c.makeKey("{tag}/1"), 10))
-	require.ElementsMatch(c.t, keys, c.scanKeys(c.makeKey(""), 15))
+	slices.Sort(keys)
+	require.Equal(c.t, keys, c.scanKeys(c.makeKey(""), 15))
+	options := client.ScanOptions{Prefix: c.makeKey(""), Start: []byte(keys[20]), Limit: 17}
+	require.Equal(c.t, keys[20:], c.scanPages(options))
+	options.Unordered = true
+	require.ElementsMatch(c.t, keys[20:], c.scanPages(options))
 	require.Empty(c.t, c.scanKeys(c.makeKey("absent"), 10))
 }
 
