@@ -235,12 +235,12 @@ func (t *applyTask) runOperations() error {
 	return nil
 }
 
+// prefetchShards stops at the first operation without entries, which may change a shard through another batch.
 func (t *applyTask) prefetchShards(operations []applyOperation) {
-	for i := range operations {
-		if operation := &operations[i]; operation.entries != nil {
-			t.queue.batch.Prefetch(operation.shard)
-		}
+	for i := 0; i < len(operations) && operations[i].entries != nil; i++ {
+		t.queue.batch.PlanApply(operations[i].shard, operations[i].entries)
 	}
+	t.queue.batch.Prefetch()
 }
 
 // Finish implements env.Task.

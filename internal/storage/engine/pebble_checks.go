@@ -154,7 +154,7 @@ func openBlobFile(file vfs.File, name string, damage *damageTracker) (vfs.File, 
 }
 
 func (f blobFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	size, err := f.File.ReadAt(buffer, offset)
+	size, err := readBlock(f.File, buffer, offset)
 	var isIntact bool
 	switch {
 	case errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO):
@@ -178,7 +178,7 @@ type tableFile struct {
 }
 
 func (f tableFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	size, err := f.File.ReadAt(buffer, offset)
+	size, err := readBlock(f.File, buffer, offset)
 	// Before the owner repairs damage, corruption would cost the whole store, and the device may only be absent.
 	if errors.Is(err, syscall.EIO) && f.engine.damage.isPolled.Load() {
 		err = fmt.Errorf("%w: %s", pebble.ErrCorruption, err.Error())

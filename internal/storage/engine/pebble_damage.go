@@ -218,6 +218,7 @@ func (e *pebbleEngine) ReplaceRange(replaced KeyRange, items []Item) error {
 	for view := range e.views.Range {
 		view.(*pebbleView).addReplacedRange(replaced)
 	}
+	e.buffer.forgetFlushedSegment()
 	if err := e.exciseRange(pebble.KeyRange(replaced), items); err != nil {
 		return e.classifyError(err)
 	}

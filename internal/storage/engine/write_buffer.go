@@ -40,8 +40,8 @@ func (s *segment) countChangesAt(at sequence) int {
 // cost a chain of cache misses each. A change is appended, and entered in a hash table. Sorting waits for the flush, or
 // for a scan (journal/write-buffer.md). It is safe for concurrent use.
 //
-// Invariant: the tables hold every change before sealed.start, and the keyFilter knows their keys. Pebble holds no change
-// after the end of sealed.
+// Invariant: the tables hold every change that is in neither active nor sealed, and the keyFilter knows their keys.
+// Pebble holds no change of active.
 type writeBuffer struct {
 	// The active segment needs a flush at flushSize. At stallSize, waitForRoom blocks.
 	flushSize, stallSize int
@@ -49,6 +49,8 @@ type writeBuffer struct {
 	mutex sync.RWMutex // Guards the fields below.
 	// active receives the changes. sealed precedes it, and is empty unless a flush is running.
 	active, sealed *segment
+	// flushed precedes sealed, and tables have its changes. Until the next segment needs its memory, it saves reading them.
+	flushed *segment
 	// isFlushRequested is set once commit has reported that active is full.
 	isFlushRequested bool
 	// deferredRecords have published changes that active does not have yet.
@@ -57,7 +59,8 @@ type writeBuffer struct {
 }
 
 func newWriteBuffer(flushSize int) *writeBuffer {
-	b := &writeBuffer{flushSize: flushSize, stallSize: flushSize * 3 / 2, active: &segment{}, sealed: &segment{}}
+	b := &writeBuffer{flushSize: flushSize, stallSize: flushSize * 3 / 2}
+	b.active, b.sealed, b.flushed = &segment{}, &segment{}, &segment{}
 	b.sealing.L = &b.mutex
 	return b
 }
@@ -135,33 +138,40 @@ func (b *writeBuffer) sealSegment(onlyIfFull bool) *segment {
 	if len(b.active.changes) == 0 {
 		return nil
 	}
-	b.active, b.sealed = b.sealed, b.active
-	b.active.start, b.isFlushRequested = b.sealed.getEnd(), false
+	next := &segment{start: b.active.getEnd()}
+	if b.flushed.scanCount.Load() == 0 {
+		next.ChangeList = b.flushed.ChangeList
+		next.Reset()
+	}
+	b.active, b.sealed, b.flushed, b.isFlushRequested = next, b.active, &segment{}, false
 	b.sealing.Broadcast()
 	return b.sealed
 }
 
-// releaseSegment empties the sealed segment. Its memory is used again, unless a scan still reads it.
+// releaseSegment ends a flush.
 func (b *writeBuffer) releaseSegment() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	empty := &segment{start: b.active.start}
-	if b.sealed.scanCount.Load() == 0 {
-		empty.ChangeList = b.sealed.ChangeList
-		empty.Reset()
-	}
-	b.sealed = empty
+	b.sealed, b.flushed = &segment{}, b.sealed
+}
+
+// forgetFlushedSegment must precede a change of the tables that bypasses the buffer.
+func (b *writeBuffer) forgetFlushedSegment() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.flushed = &segment{}
 }
 
 // get is Reader.Get at a sequence, for a key that the buffer changes.
 func (b *writeBuffer) get(at sequence, key, buffer []byte, maxSize int) (result []byte, found, isChanged bool) {
 	b.mutex.RLock()
 	defer b.mutex.RUnlock()
-	value, found, isChanged := b.active.findInHead(key, b.active.countChangesAt(at))
-	if !isChanged {
-		value, found, isChanged = b.sealed.findInHead(key, b.sealed.countChangesAt(at))
+	for _, s := range [...]*segment{b.active, b.sealed, b.flushed} {
+		if value, found, isChanged := s.findInHead(key, s.countChangesAt(at)); isChanged {
+			return append(buffer, value[:min(len(value), maxSize)]...), found, true
+		}
 	}
-	return append(buffer, value[:min(len(value), maxSize)]...), found, isChanged
+	return buffer, false, false
 }
 
 // markPossibleKeys sets isPossible[i] if the buffer may hold a value of keys[i]. It takes up to prefetchCount keys.

@@ -30,6 +30,9 @@ func (f Filter) MayContain(hash uint64) bool {
 	return *f.getWord(hash)&mask == mask
 }
 
+// LoadWord brings the word of hash into the processor's cache, and returns it.
+func (f Filter) LoadWord(hash uint64) uint64 { return *f.getWord(hash) }
+
 func (f Filter) getWord(hash uint64) *uint64 {
 	index, _ := bits.Mul64(hash, uint64(len(f)))
 	return &f[index]

@@ -14,7 +14,7 @@ type Batch struct {
 	store  *Store
 	writes engine.WriteBatch
 	shards []*shardHandle // changed by this batch
-	// conditionValues caches what conditions have read. A change in writes takes precedence.
+	// conditionValues caches what conditions and Prefetch have read. A change in writes takes precedence.
 	conditionValues engine.ChangeList
 	// epoch is that of the entry that is being applied.
 	epoch base.Epoch
@@ -22,8 +22,7 @@ type Batch struct {
 	// Scratch space, to apply without allocating.
 	command    command.Command
 	key, value []byte
-	// prefetchSum has no meaning. It keeps the loads of Prefetch.
-	prefetchSum uint64
+	prefetch   prefetchState
 }
 
 // NewBatch returns an empty Batch for use by one goroutine at a time.

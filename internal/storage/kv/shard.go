@@ -70,7 +70,7 @@ func decodeShardRecord(shard base.ShardID, data []byte) (shardRecord, error) {
 }
 
 // shardHandle is the in-memory state of one shard. Only the shard's goroutine uses the embedded record,
-// which includes uncommitted changes, and the other fields above mutex.
+// which includes uncommitted changes, and the other fields above committed.
 type shardHandle struct {
 	shardRecord
 	filters [periodCount]requestFilter // indexed like clock.recordCounts
@@ -80,9 +80,10 @@ type shardHandle struct {
 	uncommittedRuns []archiveRun
 	installer       *Installer
 
-	mutex     sync.Mutex
+	// committed is written by the shard's goroutine, with mutex held.
 	committed shardRecord
-	// hasDeferredChange is set from PublishChange until TakeChange.
+	mutex     sync.Mutex
+	// hasDeferredChange is set from PublishChange until TakeChange. The engine orders their calls.
 	hasDeferredChange bool
 }
 

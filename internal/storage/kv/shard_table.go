@@ -54,17 +54,3 @@ func (t *shardTable) getCommitted(shard base.ShardID) shardRecord {
 	}
 	return shardRecord{ShardState: ShardState{Shard: shard}}
 }
-
-const cacheLineSize = 64
-
-// Prefetch loads the state of shard into the processor's cache. Called for several shards before their
-// Apply, it lets the processor wait for the cache misses together.
-func (b *Batch) Prefetch(shard base.ShardID) {
-	if h := b.store.findHandle(shard); h != nil {
-		b.prefetchSum += uint64(h.Shard) + uint64(h.clock.age) + uint64(h.effectsKnownAfter) + uint64(len(h.uncommittedRuns)) +
-			uint64(len(h.filters[0].words)+len(h.filters[1].words)+len(h.filters[2].words))
-		for offset := 0; offset < len(h.recentChanges); offset += cacheLineSize {
-			b.prefetchSum += uint64(h.recentChanges[offset])
-		}
-	}
-}
