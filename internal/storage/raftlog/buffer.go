@@ -1,10 +1,15 @@
 package raftlog
 
 import (
+	"slices"
+
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
+
+// maxSpareCount covers the open batch and the one in flight. With fewer, a busy log grows a new buffer for most writes.
+const maxSpareCount = 2
 
 // Buffer collects records in batches. A Writer has one. Another thread can fill its own, starting from the zero value,
 // for Writer.DrainBuffer.
@@ -13,8 +18,8 @@ type Buffer[Waiter any] struct {
 	version version.Version
 	// waiting batches have not been submitted; the last one is open.
 	waiting []*batch[Waiter]
-	// spare is a finished batch whose buffers the next one reuses, or nil.
-	spare *batch[Waiter]
+	// spares are finished batches whose buffers the next ones reuse.
+	spares []*batch[Waiter]
 }
 
 // batch is the records of one write, with everything that waits for them.
@@ -29,12 +34,13 @@ func (r *Buffer[Waiter]) getOpenBatch() *batch[Waiter] {
 	if count > 0 && len(r.waiting[count-1].payload) < maxBatchSize {
 		return r.waiting[count-1]
 	}
-	b := r.spare
-	if b == nil {
-		b = &batch[Waiter]{}
+	if len(r.spares) == 0 {
+		r.spares = append(r.spares, &batch[Waiter]{})
 	}
+	last := len(r.spares) - 1
+	b := r.spares[last]
 	b.payload = append(b.payload[:0], byte(r.version))
-	r.waiting, r.spare = append(r.waiting, b), nil
+	r.waiting, r.spares = append(r.waiting, b), slices.Delete(r.spares, last, last+1)
 	return b
 }
 
@@ -76,9 +82,9 @@ func (r *Buffer[Waiter]) AppendWaiter(waiter Waiter) {
 }
 
 func (r *Buffer[Waiter]) recycleBatch(b *batch[Waiter]) {
-	if cap(b.payload) <= maxReusedPayloadSize {
+	if cap(b.payload) <= maxReusedPayloadSize && len(r.spares) < maxSpareCount {
 		clear(b.waiters)
 		b.waiters, b.callbacks = b.waiters[:0], nil
-		r.spare = b
+		r.spares = append(r.spares, b)
 	}
 }
