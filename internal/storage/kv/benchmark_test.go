@@ -51,8 +51,9 @@ func runApplyBenchmark(b *testing.B, workload string) {
 	random, pool := rand.New(source), make([]byte, 64<<20)
 	_, _ = source.Read(pool)
 	zipf := rand.NewZipf(random, 1.01, 1, 1e6)
-	put, entries := command.Command{RequestID: make([]byte, 16), Writes: make([]command.Write, 1)}, make([]raft.Entry, 1)
-	count, longestCommit := uint64(0), time.Duration(0)
+	put, entries := command.Command{RequestID: make([]byte, 16), Writes: make([]command.Write, 1)}, make([]raft.Entry, benchmarkBatchCount)
+	var shards [benchmarkBatchCount]base.ShardID
+	count, longestBatch := uint64(0), time.Duration(0)
 	startTime, startSize := getProcessUsage(b)
 	for b.Loop() {
 		count++
@@ -78,15 +79,17 @@ func runApplyBenchmark(b *testing.B, workload string) {
 		binary.LittleEndian.PutUint64(put.RequestID, random.Uint64())
 		shard := base.ShardID(keyNumber * 0x9e3779b97f4a7c15 >> 32 % benchmarkShardCount)
 		indexes[shard]++
-		entries[0] = raft.Entry{
+		entry := &entries[(count-1)%benchmarkBatchCount]
+		shards[(count-1)%benchmarkBatchCount] = shard
+		*entry = raft.Entry{
 			Index: indexes[shard], Term: 1, Kind: raft.EntryNormal, Time: uint32(count / benchmarkRate),
 			Epoch: base.Epoch(1 + count/benchmarkRate),
-			Data:  command.AppendCommand(entries[0].Data[:0], &put),
+			Data:  command.AppendCommand(entry.Data[:0], &put),
 		}
-		if err = batch.Apply(shard, entries, nil); err == nil && count%benchmarkBatchCount == 0 {
-			commitStart := time.Now()
-			err = batch.Commit()
-			longestCommit = max(longestCommit, time.Since(commitStart))
+		if count%benchmarkBatchCount == 0 {
+			batchStart := time.Now()
+			err = applyBenchmarkBatch(batch, shards[:], entries)
+			longestBatch = max(longestBatch, time.Since(batchStart))
 		}
 		if err == nil && count%benchmarkFlushCount == 0 {
 			err = store.Flush()
@@ -97,9 +100,23 @@ func runApplyBenchmark(b *testing.B, workload string) {
 	}
 	endTime, endSize := getProcessUsage(b)
 	b.ReportMetric(float64((endTime-startTime).Microseconds())/float64(count), "cpu-µs/op")
-	b.ReportMetric(longestCommit.Seconds()*1000, "longest-commit-ms")
+	b.ReportMetric(longestBatch.Seconds()*1000, "longest-batch-ms")
 	b.ReportMetric(float64(endSize-startSize)/float64(count), "written-B/op")
 	size, err := database.EstimateSize([]byte{0}, []byte{0xff})
 	require.NoError(b, err)
 	b.ReportMetric(float64(size)/1e6, "disk-MB")
+}
+
+// applyBenchmarkBatch applies entries[i] to shards[i], as a node's apply task does.
+func applyBenchmarkBatch(batch *Batch, shards []base.ShardID, entries []raft.Entry) error {
+	for index, shard := range shards {
+		batch.PlanApply(shard, entries[index:index+1])
+	}
+	batch.Prefetch()
+	for index, shard := range shards {
+		if err := batch.Apply(shard, entries[index:index+1], nil); err != nil {
+			return err
+		}
+	}
+	return batch.Commit()
 }

@@ -180,6 +180,10 @@ func (m *storeModel) apply(t *rapid.T) {
 	shard, position := m.drawShard(t)
 	end := min(position.applied+rapid.IntRange(1, 60).Draw(t, "count"), len(m.logs[shard]))
 	results := make([]command.Result, end-position.applied)
+	if rapid.Bool().Draw(t, "isPrefetched") {
+		m.batch.PlanApply(shard, m.logs[shard][position.applied:])
+		m.batch.Prefetch()
+	}
 	require.NoError(t, m.batch.Apply(shard, m.logs[shard][position.applied:end], results))
 	require.Equal(t, m.results[shard][position.applied:end], results)
 	position.applied = end
