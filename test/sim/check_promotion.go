@@ -149,8 +149,8 @@ func (c *Cluster) CheckExport(site base.SiteID, lost []LostWrite) {
 		c.Failf("export the lost writes: %+v", summary)
 	}
 	checkWrites := func(operation *Operation, result command.Result, isExpected bool) {
-		for i := range operation.Command.Writes {
-			text := describeExportedWrite(&operation.Command.Writes[i], result.Version)
+		for _, write := range listEffectiveWrites(operation.Command, result) {
+			text := describeExportedWrite(&write, result.Version)
 			if intact, isPartial := partialShards[operation.Shard]; isExpected && isPartial && !intact[text] {
 				continue
 			}

@@ -128,6 +128,7 @@ func (w *client) drawOperation() *Operation {
 				size = c.Random.IntN(400 << 10)
 			}
 			write.Value = append(fmt.Append(nil, len(c.Operations)), bytes.Repeat([]byte{' '}, size)...)
+			write = c.drawCounterWrite(write)
 		}
 		update.Writes = append(update.Writes, write)
 	}
@@ -146,6 +147,12 @@ func (w *client) observeVersions(operation *Operation) {
 	versions, result := &w.versions[operation.Shard], operation.Response.Result
 	if result.Status == command.StatusConditionFailed {
 		versions[getKeyIndex(operation.Command.Conditions[result.FailedCondition].Key)] = result.Version
+		return
+	}
+	if result.HasCounterOutcome() {
+		w.cluster.counts[fmt.Sprintf("addition with status=%d", result.Status)]++
+	}
+	if result.Status != command.StatusApplied {
 		return
 	}
 	for _, write := range operation.Command.Writes {

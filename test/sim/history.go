@@ -50,6 +50,9 @@ func (o *Operation) String() string {
 		}
 		for _, write := range o.Command.Writes {
 			text += fmt.Sprintf(" %s=%.8q", write.Key, write.Value)
+			if write.Add != nil {
+				text += fmt.Sprintf("%+v", *write.Add)
+			}
 		}
 	}
 	if o.Response != nil {
@@ -113,23 +116,39 @@ type shardModel struct {
 	lastVersion base.Version
 }
 
-func (m shardModel) applyWrite(update *command.Command, result command.Result) (bool, shardModel) {
+// executeWrite returns the result of update if its entry has version, and the state after it.
+func (m shardModel) executeWrite(update *command.Command, version base.Version) (command.Result, shardModel) {
 	for index, condition := range update.Conditions {
-		if version := m.versions[getKeyIndex(condition.Key)]; version != condition.Version {
-			return result.Status == command.StatusConditionFailed && result.FailedCondition == index && result.Version == version, m
+		if current := m.versions[getKeyIndex(condition.Key)]; current != condition.Version {
+			return command.Result{Status: command.StatusConditionFailed, FailedCondition: index, Version: current}, m
 		}
 	}
-	if result.Status != command.StatusApplied || result.Version <= m.lastVersion {
-		return false, m
-	}
-	m.lastVersion = result.Version
-	for _, write := range update.Writes {
-		index := getKeyIndex(write.Key)
-		if m.values[index], m.versions[index] = string(write.Value), result.Version; write.Delete {
-			m.values[index], m.versions[index] = "", 0
+	next := m
+	next.lastVersion = version
+	var sums []int64
+	for writeIndex, write := range update.Writes {
+		index, value := getKeyIndex(write.Key), string(write.Value)
+		if write.Add != nil {
+			if next.versions[index] == 0 {
+				next.values[index] = "0"
+			}
+			counters, status := evaluateAddition(next.values[index], write.Add)
+			if status != command.StatusApplied {
+				return command.Result{Status: status, FailedCondition: writeIndex, Counters: command.MakeCounters(counters...)}, m
+			}
+			value, sums = fmt.Sprint(counters[0]), append(sums, counters...)
+		}
+		if next.values[index], next.versions[index] = value, version; write.Delete {
+			next.values[index], next.versions[index] = "", 0
 		}
 	}
-	return true, m
+	return command.Result{Status: command.StatusApplied, Version: version, Counters: command.MakeCounters(sums...)}, next
+}
+
+func (m shardModel) applyWrite(update *command.Command, result command.Result) (bool, shardModel) {
+	expected, next := m.executeWrite(update, max(result.Version, 1)) // A failed addition has no version.
+	expected.Replayed = result.Replayed
+	return result == expected && (result.Status != command.StatusApplied || result.Version > m.lastVersion), next
 }
 
 func (m shardModel) allowsRead(query *command.Query, items []command.Item) bool {

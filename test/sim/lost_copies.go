@@ -119,14 +119,9 @@ func (c *Cluster) deriveUnknownOutcomes() (completed []*Operation) {
 			continue
 		}
 		isApplied[operation] = true
-		model := models[operation.Shard]
-		result := command.Result{Status: command.StatusApplied, Version: base.ComputeVersion(attempt.Entry.Term, attempt.Entry.Index)}
-		for index, condition := range slices.Backward(operation.Command.Conditions) {
-			if version := model.versions[getKeyIndex(condition.Key)]; version != condition.Version {
-				result = command.Result{Status: command.StatusConditionFailed, FailedCondition: index, Version: version}
-			}
-		}
-		_, models[operation.Shard] = model.applyWrite(operation.Command, result)
+		version := base.ComputeVersion(attempt.Entry.Term, attempt.Entry.Index)
+		result, next := models[operation.Shard].executeWrite(operation.Command, version)
+		models[operation.Shard] = next
 		if operation.IsOutcomeUnknown() {
 			derived := *operation
 			derived.Response, derived.EndedAt = &command.Response{Result: result}, c.now
