@@ -54,15 +54,18 @@ const (
 	QueueHistory
 	// QueueLargeCommands applies the shards that have a command with many keys.
 	QueueLargeCommands
-	// QueueScan runs scans, and gets of large values.
+	// QueueScan is the first of the ScanQueueCount queues that run scans, and gets of large values.
 	QueueScan
 	// QueueGet is the first of the GetQueueCount queues that run other gets.
-	QueueGet
+	QueueGet = QueueScan + ScanQueueCount
 	// QueueBulkRead is the first of the BulkReadQueueCount queues that read and compress catch-up data.
 	QueueBulkRead = QueueGet + GetQueueCount
 	// QueueApply is the first of the apply queues; apply worker i uses QueueApply + i.
 	QueueApply = QueueBulkRead + BulkReadQueueCount
 )
+
+// ScanQueueCount is the number of workers that a scan of many shards uses.
+const ScanQueueCount = 4
 
 // GetQueueCount is the number of gets that can wait for the disk at the same time.
 const GetQueueCount = 4

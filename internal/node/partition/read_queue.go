@@ -22,10 +22,12 @@ const (
 	largePageSize = 64 << 10
 	// costlyRestFactor limits large pages to an eighth of one worker's time while the partition serves writes.
 	costlyRestFactor = 7
+	// minParallelShardCount is the number of shards with a waiting costly read from which more than one worker starts.
+	minParallelShardCount = 32
 )
 
 // readQueue runs the lookups of reads on workers of their own, so that no write waits for one. Costly reads, which are
-// scans and gets of large values, have a single worker, so that other gets do not wait for them either.
+// scans and gets of large values, have separate workers, so that other gets do not wait for them either.
 type readQueue struct {
 	gets     []*pendingRead
 	getTasks [env.GetQueueCount]readTask
@@ -36,8 +38,8 @@ type readQueue struct {
 
 	// costlyShards have leadership.costlyReads, and take turns.
 	costlyShards []*leadership
-	costlyTask   readTask
-	// costlyStartAt is the earliest start of the next costlyTask.
+	costlyTasks  [env.ScanQueueCount]readTask
+	// costlyStartAt is the earliest start of any of costlyTasks.
 	costlyStartAt env.Instant
 	// costlyLoad has only hard limits: a backlog of costly reads delays only those of its shard.
 	costlyLoad overload.Limiter
@@ -47,6 +49,8 @@ type readQueue struct {
 type readTask struct {
 	partition *Partition
 	reads     []*pendingRead
+	// isCostly is set if reads came from readQueue.costlyShards.
+	isCostly bool
 	// submittedAt is zero while the worker is idle.
 	submittedAt env.Instant
 	// Run has finished the first finishedCount reads, whose pages have size bytes.
@@ -75,8 +79,18 @@ func (q *readQueue) shouldRefuse(now env.Instant) bool {
 }
 
 func (q *readQueue) isIdle() bool {
-	return q.costlyTask.submittedAt == 0 &&
-		!slices.ContainsFunc(q.getTasks[:], func(t readTask) bool { return t.submittedAt != 0 })
+	isRunning := func(t *readTask) bool { return t.submittedAt != 0 }
+	return !slices.ContainsFunc(q.listTasks(), isRunning)
+}
+
+func (q *readQueue) listTasks() []*readTask {
+	tasks := make([]*readTask, 0, env.ScanQueueCount+env.GetQueueCount)
+	for _, group := range [...][]readTask{q.costlyTasks[:], q.getTasks[:]} {
+		for i := range group {
+			tasks = append(tasks, &group[i])
+		}
+	}
+	return tasks
 }
 
 func (q *readQueue) addRead(read *pendingRead) {
@@ -105,17 +119,19 @@ func (p *Partition) submitReadTasks() env.Instant {
 			p.submitReadTask(env.QueueGet+env.Queue(i), t)
 		}
 	}
-	t := &q.costlyTask
-	if t.submittedAt != 0 || len(t.reads)+len(q.costlyShards) == 0 {
-		return env.Never
+	minShardCount := 1
+	for i := range q.costlyTasks {
+		if t := &q.costlyTasks[i]; t.submittedAt == 0 && (len(t.reads) > 0 || len(q.costlyShards) >= minShardCount) {
+			if q.costlyStartAt > p.now {
+				return q.costlyStartAt
+			}
+			if len(t.reads) == 0 {
+				q.takeCostlyReads(t)
+			}
+			p.submitReadTask(env.QueueScan+env.Queue(i), t)
+		}
+		minShardCount = minParallelShardCount
 	}
-	if q.costlyStartAt > p.now {
-		return q.costlyStartAt
-	}
-	if len(t.reads) == 0 {
-		q.takeCostlyReads(t)
-	}
-	p.submitReadTask(env.QueueScan, t)
 	return env.Never
 }
 
@@ -142,6 +158,7 @@ func (q *readQueue) takeGets(t *readTask) {
 
 // takeCostlyReads takes one read of each shard.
 func (q *readQueue) takeCostlyReads(t *readTask) {
+	t.isCostly = true
 	count := min(len(q.costlyShards), maxTaskReadCount)
 	for _, l := range q.costlyShards[:count] {
 		t.reads = append(t.reads, l.costlyReads[0])
@@ -163,9 +180,8 @@ func (p *Partition) expireQueuedReads() {
 		l.costlyReads = slices.DeleteFunc(l.costlyReads, (*pendingRead).checkExpiry)
 		return len(l.costlyReads) == 0
 	})
-	q.costlyTask.expireReads()
-	for i := range q.getTasks {
-		q.getTasks[i].expireReads()
+	for _, t := range q.listTasks() {
+		t.expireReads()
 	}
 }
 
@@ -207,11 +223,12 @@ func (t *readTask) Finish() {
 	}
 	t.reads = slices.Delete(t.reads, 0, t.finishedCount)
 	switch {
-	case t != &q.costlyTask:
+	case !t.isCostly:
 		q.gets = slices.Insert(q.gets, 0, t.reads...) // takeGets classifies them again.
 		t.reads = slices.Delete(t.reads, 0, len(t.reads))
 	case t.size >= largePageSize && p.load.GetThroughput() >= 1:
-		q.costlyStartAt = p.now.Add(min(costlyRestFactor*p.now.Sub(t.submittedAt), lazyDelay))
+		// The pauses of concurrent tasks add up.
+		q.costlyStartAt = max(q.costlyStartAt, p.now).Add(min(costlyRestFactor*p.now.Sub(t.submittedAt), lazyDelay))
 	}
 	t.submittedAt = 0
 }
