@@ -23,6 +23,8 @@ type NodeEvidence struct {
 	// StateID and TopologyVersion are the highest that any storage node has reported in this generation.
 	StateID         base.StateID
 	TopologyVersion uint64
+	// hasFrame is set once a frame of any storage node has arrived.
+	hasFrame bool
 }
 
 // ObserveNodeFrame records a frame of the cluster from any process but a controller. topologyVersion is zero unless
@@ -36,6 +38,7 @@ func (r *Replica) ObserveNodeFrame(header *wire.Header, topologyVersion uint64) 
 	if node == nil || node.Role != topology.RoleStorage {
 		return nil
 	}
+	r.nodeEvidence.hasFrame = true
 	if node.Site != r.options.Self.Site {
 		r.nodeEvidence.RemoteContact = r.now
 	}

@@ -83,6 +83,8 @@ type Replica struct {
 	isGenerationConfirmed bool
 	// isSuperseded is set once a frame of a later generation has arrived.
 	isSuperseded bool
+	// hasLoggedLack is set while the log is known to end before the state that storage nodes report.
+	hasLoggedLack bool
 
 	nodeEvidence NodeEvidence
 	rounds       receivedRounds
@@ -209,6 +211,9 @@ func (r *Replica) stepRaftMessage(other *peer, data []byte) error {
 	if err := reader.Finish(); err != nil {
 		return err
 	}
+	if message.Type == raft.MessagePreVote && r.leadership == nil && !r.mayElect(message.GetEntryID()) {
+		return nil
+	}
 	if message.To == r.group.GetID() && message.From.GetStore() == other.header.From {
 		r.group.Step(&message)
 		if message.Type == raft.MessageVote {
@@ -233,7 +238,9 @@ func (r *Replica) postponeCampaign() {
 
 func (r *Replica) startCampaign() {
 	r.group.ForgetLeader()
-	r.group.Campaign()
+	if r.mayElect(r.group.GetLastID()) {
+		r.group.Campaign()
+	}
 	jitter := time.Duration(r.environment.GetRandom().Int64N(int64(2 * timing.ControllerCampaignInterval)))
 	r.campaignAt = r.now.Add(timing.ControllerCampaignInterval + jitter)
 }
@@ -271,14 +278,7 @@ func (r *Replica) applyEntries() (events []*twinkvv1.AuditEvent) {
 		if entry.Kind != raft.EntryNormal {
 			continue
 		}
-		var change controlpb.Change
-		err := proto.Unmarshal(entry.Data, &change)
-		if err == nil {
-			err = r.state.ApplyChange(&change)
-		}
-		if err != nil {
-			invariants.Failf("committed controller entry index=%d is invalid: %v", entry.Index, err)
-		}
+		change := applyEntry(r.state, &entry)
 		if len(change.Nodes) > 0 {
 			r.registerNodes(r.state.Topology.Nodes)
 		}
@@ -295,4 +295,17 @@ func (r *Replica) applyEntries() (events []*twinkvv1.AuditEvent) {
 		r.group.Compact(applied - retainedEntryCount)
 	}
 	return events
+}
+
+// applyEntry applies a raft.EntryNormal to the state that precedes it, and returns its change.
+func applyEntry(state *metadata.State, entry *raft.Entry) *controlpb.Change {
+	change := &controlpb.Change{}
+	err := proto.Unmarshal(entry.Data, change)
+	if err == nil {
+		err = state.ApplyChange(change)
+	}
+	if err != nil {
+		invariants.Failf("controller entry index=%d is invalid: %v", entry.Index, err)
+	}
+	return change
 }

@@ -1,0 +1,63 @@
+package consensus
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/puvela/twinkv/internal/controller/metadata"
+	"github.com/puvela/twinkv/internal/core/invariants"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+)
+
+// A majority verifies a restarted disk, so a rolled-back voter and a lagging one can form a quorum while the only
+// holder of a committed change is down. Their leader would overwrite that change. Storage nodes report only
+// committed state, so a log that ends before it must not win an election.
+
+// IsAheadOf reports whether a storage node knows a change that state lacks.
+func (e NodeEvidence) IsAheadOf(state *metadata.State) bool {
+	return e.StateID > state.Mode.ActiveID || e.TopologyVersion > state.Topology.Version
+}
+
+// mayElect reports whether this replica may start or grant a pre-vote for a log that ends at last.
+func (r *Replica) mayElect(last raft.EntryID) bool {
+	if r.group.GetLastID().IsBehind(last) {
+		return true // The candidate has applied this rule to its own log.
+	}
+	if !r.nodeEvidence.hasFrame {
+		return !r.hasUncheckedVoter()
+	}
+	lacksState := r.lacksReportedState()
+	if lacksState && !r.hasLoggedLack {
+		r.logger.Warn("storage nodes know a later state than this controller's log; waiting for a controller that has it",
+			"node_state_id", r.nodeEvidence.StateID, "node_topology_version", r.nodeEvidence.TopologyVersion)
+	}
+	r.hasLoggedLack = lacksState
+	return !lacksState
+}
+
+// hasUncheckedVoter reports whether some voter has not compared its witness with this process's disk.
+func (r *Replica) hasUncheckedVoter() bool {
+	return slices.ContainsFunc(r.group.GetConfig().Members, func(member raft.Member) bool {
+		other := r.findPeer(member.ID.GetNode())
+		return !member.IsLearner() && other != nil && !other.hasCheckedDisk
+	})
+}
+
+// lacksReportedState reports whether the nodes would still be ahead if the whole log were applied.
+func (r *Replica) lacksReportedState() bool {
+	unapplied := r.listUnappliedEntries()
+	if isAhead := r.nodeEvidence.IsAheadOf(r.state); !isAhead || len(unapplied) == 0 {
+		return isAhead
+	}
+	latest, err := metadata.DecodeState(proto.CloneOf(r.state.Encode()))
+	if err != nil {
+		invariants.Failf("copy the applied state: %v", err)
+	}
+	for _, entry := range unapplied {
+		if entry.Kind == raft.EntryNormal {
+			applyEntry(latest, &entry)
+		}
+	}
+	return r.nodeEvidence.IsAheadOf(latest)
+}
