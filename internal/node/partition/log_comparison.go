@@ -35,6 +35,8 @@ type logComparison struct {
 type preVoteAnswer struct {
 	from base.ReplicaID
 	last raft.EntryID
+	// representsSite is raft.Message.RepresentsSite.
+	representsSite bool
 }
 
 // startComparison is called for each replica that the disk holds at the start.
@@ -67,12 +69,13 @@ func (r *replica) checkMessage(message *raft.Message) bool {
 		return true
 	}
 	r.skipForgottenTerms(message.Term)
+	answer := preVoteAnswer{from: message.From, last: last, representsSite: message.RepresentsSite}
 	switch message.Type {
 	case raft.MessagePreVoteResponse:
-		c.recordAnswer(preVoteAnswer{from: message.From, last: last})
+		c.recordAnswer(answer)
 		return message.Reject || len(r.listAwaited(last)) == 0
 	case raft.MessagePreVote, raft.MessageVote:
-		c.recordAnswer(preVoteAnswer{from: message.From, last: last})
+		c.recordAnswer(answer)
 		// The group rejects an old term and a shorter log by itself.
 		if message.Term < r.group.GetTerm() || last.IsBehind(r.group.GetLastID()) || len(r.listAwaited(last)) == 0 {
 			return true
@@ -144,7 +147,7 @@ func (r *replica) isCoveredByOtherSite(voter raft.Member, last raft.EntryID) boo
 		switch {
 		case member.Site == voter.Site:
 		case member.IsLearner():
-			if !r.isLearnerChecked(member.ID, last) { // A swap that the disk lost may have made it the voter.
+			if !r.isLearnerChecked(member, last) {
 				return false
 			}
 		case r.comparison.isAtMost(member.ID, last):
@@ -224,9 +227,14 @@ func (c *logComparison) isAtMost(voter base.ReplicaID, last raft.EntryID) bool {
 	return hasAnswered
 }
 
-// isLearnerChecked reports whether the learner id cannot have committed an entry beyond last with this replica.
-func (r *replica) isLearnerChecked(id base.ReplicaID, last raft.EntryID) bool {
-	return r.isWitnessChecked(id) && (r.comparison.isAtMost(id, last) || !r.IsReachable(id))
+// isLearnerChecked reports whether learner cannot have committed an entry beyond last. A swap that the disk lost may
+// have made it the voter. Its witness proves nothing, because followers acknowledge only to the leader.
+func (r *replica) isLearnerChecked(learner raft.Member, last raft.EntryID) bool {
+	representsLearner := func(answer preVoteAnswer) bool {
+		sender := r.group.GetConfig().FindMember(answer.from)
+		return answer.representsSite && sender != nil && sender.Site == learner.Site && !last.IsBehind(answer.last)
+	}
+	return r.comparison.isAtMost(learner.ID, last) || slices.ContainsFunc(r.comparison.answers, representsLearner)
 }
 
 // queryLearners sends the pre-vote of a comparing replica to the learners, whose grants the group does not count.

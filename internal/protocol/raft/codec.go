@@ -246,6 +246,7 @@ func ReadSnapshotMeta(reader *codec.Reader) SnapshotMeta {
 const (
 	messageFlagReject byte = 1 << iota
 	messageFlagLogOnly
+	messageFlagRepresentsSite
 )
 
 func encodeMessageFlags(message *Message) (flags byte) {
@@ -254,6 +255,9 @@ func encodeMessageFlags(message *Message) (flags byte) {
 	}
 	if message.IsLogOnly {
 		flags |= messageFlagLogOnly
+	}
+	if message.RepresentsSite {
+		flags |= messageFlagRepresentsSite
 	}
 	return flags
 }
@@ -274,7 +278,7 @@ func AppendMessage(buffer []byte, message *Message) []byte {
 // ReadMessage decodes what AppendMessage wrote. It reuses message.Entries, and each Data aliases the input.
 func ReadMessage(reader *codec.Reader, message *Message) {
 	messageType := MessageType(readBounded(reader, uint64(messageTypeCount-1)))
-	flags := byte(readBounded(reader, uint64(messageFlagReject|messageFlagLogOnly)))
+	flags := byte(readBounded(reader, uint64(messageFlagReject|messageFlagLogOnly|messageFlagRepresentsSite)))
 	*message = Message{
 		Type:      messageType,
 		Reject:    flags&messageFlagReject != 0,
@@ -289,6 +293,7 @@ func ReadMessage(reader *codec.Reader, message *Message) {
 		Context:   reader.ReadUvarint(),
 		Entries:   ReadEntries(reader, message.Entries),
 	}
+	message.RepresentsSite = flags&messageFlagRepresentsSite != 0
 	if len(message.Entries) > 0 && message.Entries[0].Index != message.Index+1 {
 		reader.Fail()
 	}

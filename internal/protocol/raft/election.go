@@ -66,7 +66,9 @@ func (g *Group) requestVotes(messageType MessageType) {
 	last := g.log.getLastID()
 	for _, member := range g.GetConfig().Members {
 		if member.ID != g.id && !member.IsLearner() {
-			g.send(Message{Type: messageType, To: member.ID, Index: last.Index, LogTerm: last.Term})
+			g.send(Message{
+				Type: messageType, To: member.ID, Index: last.Index, LogTerm: last.Term, RepresentsSite: g.representsSite(),
+			})
 		}
 	}
 }
@@ -104,6 +106,7 @@ func (g *Group) RejectPreVote(request *Message) {
 
 func (g *Group) answerPreVote(request *Message, entry EntryID, isRejected bool) {
 	response := Message{Type: MessagePreVoteResponse, To: request.From, Index: entry.Index, LogTerm: entry.Term, Reject: isRejected}
+	response.RepresentsSite = g.representsSite()
 	if g.state.Vote == request.From {
 		g.sendAfterSync(response)
 	} else {

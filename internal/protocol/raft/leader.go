@@ -203,7 +203,11 @@ func (g *Group) RefreshCommit() {
 	}
 	matches := g.collectMatches()
 	stateID := g.host.GetStateID()
-	index := g.GetConfig().computeCommitIndex(&matches, isTwoSiteRule(stateID, g.marker))
+	isTwoSite := isTwoSiteRule(stateID, g.marker)
+	if isTwoSite && g.HasPendingConfig() {
+		g.omitUninformedVoters(&matches)
+	}
+	index := g.GetConfig().computeCommitIndex(&matches, isTwoSite)
 	if index > g.state.Commit && index >= g.leadership.firstIndex {
 		g.leadership.commitStateID = stateID
 		g.advanceCommit(index)

@@ -39,3 +39,31 @@ func (g *Group) FindCommittedConflict(message *Message) base.LogIndex {
 	}
 	return 0
 }
+
+// omitUninformedVoters clears the match index of each learner that the pending configuration promotes, until it holds
+// that entry. Before then RejectPreVote omits its uncommitted entries, so a restarted voter could not find them there.
+func (g *Group) omitUninformedVoters(matches *memberValues) {
+	latest := g.configs[len(g.configs)-1]
+	for i, member := range latest.config.Members {
+		if matches[i] < uint64(latest.index) && !g.GetCommittedConfig().hasVoter(member.ID) {
+			matches[i] = 0
+		}
+	}
+}
+
+// representsSite returns Message.RepresentsSite. Under the two-site rule, this replica must acknowledge the end of
+// a suspension, or a new member, before either can vote for the site.
+func (g *Group) representsSite() bool {
+	for _, record := range g.configs {
+		self := record.config.FindMember(g.id)
+		if self == nil || self.IsLearner() {
+			return false
+		}
+		for _, member := range record.config.Members {
+			if member.Site == self.Site && member.ID != g.id && !member.Suspended {
+				return false
+			}
+		}
+	}
+	return true
+}

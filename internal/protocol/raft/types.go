@@ -148,14 +148,17 @@ type Message struct {
 	Reject bool
 	// IsLogOnly describes the follower: as its leader has configured it, or in an acknowledgment, as it is.
 	IsLogOnly bool
-	From, To  base.ReplicaID
-	Term      base.Term
-	Index     base.LogIndex
-	LogTerm   base.Term
-	Commit    base.LogIndex
-	Retain    base.LogIndex
-	Context   uint64
-	Entries   []Entry
+	// RepresentsSite, in a vote request or a pre-vote's answer, is set if every other member in the sender's site is
+	// suspended. Each entry that committed under the two-site rule is then in the sender's log.
+	RepresentsSite bool
+	From, To       base.ReplicaID
+	Term           base.Term
+	Index          base.LogIndex
+	LogTerm        base.Term
+	Commit         base.LogIndex
+	Retain         base.LogIndex
+	Context        uint64
+	Entries        []Entry
 }
 
 // Role is a replica's part in its current term. A learner is a follower.
