@@ -72,7 +72,7 @@ func (p *Process) hasUnreadableRecords(shard base.ShardID, kinds string) bool {
 }
 
 // salvageLostCopies waits until the cluster has settled or a shard lacksIntactCopy. In the second case it follows the
-// runbook. A salvage deletes keys outside the clients' history, so if it returns true, it has made the final checks.
+// runbook. If it returns true, it has checked the history so far, and restartHistory must precede Converge.
 func (c *Cluster) salvageLostCopies() (hasSalvaged bool) {
 	c.sendFinalRequests()
 	isCopyLost := false

@@ -46,16 +46,28 @@ func RunRandomScenario(c *Cluster) {
 	}
 	if c.DrawChance(0.5) {
 		for shard := range base.ShardID(c.Options.ShardCount) {
-			if !c.lacksIntactCopy(shard) {
-				c.RunOperations(availabilityTimeout, c.NewPut(shard, 0))
-			}
+			c.checkAvailability(shard)
 		}
 	}
 	if c.Options.Seed%stateDamagePeriod == 0 && c.salvageLostCopies() {
-		return
+		c.restartHistory()
 	}
 	c.Converge()
 	c.CheckSnapshotProgress()
+}
+
+// checkAvailability requires a write to succeed, unless the shard lacks an intact copy. That is known only once every
+// node runs, which may be a moment after the end of the faults.
+func (c *Cluster) checkAvailability(shard base.ShardID) {
+	if c.lacksIntactCopy(shard) {
+		return
+	}
+	isAwaited, isDone := true, false
+	c.newClient().retryOperation(c.NewPut(shard, 0), func() bool { return isAwaited }, func() { isDone = true })
+	if !c.RunUntil(availabilityTimeout, func() bool { return isDone }) && !c.lacksIntactCopy(shard) {
+		c.Failf("liveness: waited %s for a write to shard=%d", availabilityTimeout, shard)
+	}
+	isAwaited = false
 }
 
 // fault starts a fault and returns the function that ends it.

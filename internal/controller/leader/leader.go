@@ -86,8 +86,7 @@ func (l *Leader) IsReady() bool {
 // been replaced, or the disks of all controllers were rolled back together, which no witness among them
 // shows. Acting on the old state could reuse a state ID (I5) or grant a false lease (I6).
 func (l *Leader) isBehindNodes() bool {
-	evidence := l.group.GetNodeEvidence()
-	return evidence.StateID > l.state.Mode.ActiveID || evidence.TopologyVersion > l.state.Topology.Version
+	return l.group.GetNodeEvidence().IsAheadOf(l.state)
 }
 
 // Resume tells the Leader that its process did not run for a while, so its reports are out of date.
