@@ -1,7 +1,6 @@
 package node
 
-// IsApplyingWrites reports whether a replica has applied a command in the current epoch or the one before it. Those last
-// about a second each.
+// IsApplyingWrites reports whether a replica has applied a command in the last one or two seconds.
 func (n *Node) IsApplyingWrites() bool {
-	return n.store.HasCommandSince(max(n.GetSnapshotCatalog().GetNewest().Epoch, 1) - 1)
+	return n.store.HasRecentCommand(n.GetSnapshotCatalog().GetNewest().Epoch)
 }

@@ -81,12 +81,34 @@ func (p *Partition) startSnapshotRead(w waiter, request *command.Request) comman
 	if requireBothSites && (r == nil || !p.isInSecondarySite() || !r.group.CanCampaign() || !r.epochs.IsDurable(query.Snapshot.Epoch)) {
 		return command.CodeSnapshotUnavailable
 	}
+	if code := p.checkSnapshotRead(r, *query.Snapshot); code != command.CodeOK {
+		return code // The client need not wait for the queue before it tries another replica.
+	}
 	read := &snapshotRead{waiter: w}
 	p.snapshots.reads = append(p.snapshots.reads, read)
-	p.ReadAtSnapshot(request.Shard, *query.Snapshot, func(view *kv.Snapshot) (err error) {
-		read.page, err = view.QueryAt(query.Snapshot.Epoch, &query)
+	shard := request.Shard
+	if query.Kind == command.QueryGet {
+		p.runSnapshotRead(read, shard, &query, requireBothSites)
+	} else {
+		start := func() { p.runSnapshotRead(read, shard, &query, requireBothSites) }
+		p.snapshots.scans.waiting = append(p.snapshots.scans.waiting, start)
+	}
+	return command.CodeOK
+}
+
+func (p *Partition) runSnapshotRead(read *snapshotRead, shard base.ShardID, query *command.Query, requireBothSites bool) {
+	use := func(view *kv.Snapshot) (err error) {
+		read.page, err = view.QueryAt(query.Snapshot.Epoch, query)
 		return errors.Join(err, view.Close())
-	}, func(code command.Code) {
+	}
+	finish := func(code command.Code) {
+		if query.Kind != command.QueryGet {
+			pageSize := 0
+			for _, item := range read.page.Items {
+				pageSize += len(item.Key) + len(item.Value)
+			}
+			p.snapshots.scans.finishScan(p.environment.GetInstant(), pageSize)
+		}
 		index := slices.Index(p.snapshots.reads, read)
 		p.snapshots.reads = slices.Delete(p.snapshots.reads, index, index+1)
 		response := p.makeResponse(code)
@@ -95,8 +117,12 @@ func (p *Partition) startSnapshotRead(w waiter, request *command.Request) comman
 			response.Page, response.BothSites = read.page, requireBothSites
 		}
 		p.respond(&read.waiter, response)
-	})
-	return command.CodeOK
+	}
+	if read.deadline <= p.now {
+		finish(command.CodeTimeout)
+		return
+	}
+	p.ReadAtSnapshot(shard, *query.Snapshot, use, finish)
 }
 
 // ReadAtSnapshot calls use on a worker with a view of shard that has every entry of snapshot, and the history back to it.

@@ -22,6 +22,7 @@ type snapshotState struct {
 	creations []snapshotCreation
 	// reads are the queries of snapshots that have not finished.
 	reads  []*snapshotRead
+	scans  scanPacer
 	expiry expiryState
 }
 
@@ -70,13 +71,16 @@ func (p *Partition) collectCoordinatorNeighbors(visit func(base.NodeID)) {
 	}
 }
 
-// AdvanceSnapshots runs the snapshot rounds, and returns when it must be called again.
+// AdvanceSnapshots runs the snapshot rounds and scans, and returns when it must be called again.
 func (p *Partition) AdvanceSnapshots() env.Instant {
 	shardCount := 0
 	if p.isSnapshotCoordinator() {
 		shardCount = len(p.topology.Layouts)
 	}
-	return p.snapshots.machine.Advance(p.now, shardCount)
+	scanDeadline := p.snapshots.scans.startScans(p.now, func() bool {
+		return p.store.HasRecentCommand(p.GetSnapshotCatalog().GetNewest().Epoch)
+	})
+	return min(scanDeadline, p.snapshots.machine.Advance(p.now, shardCount))
 }
 
 func (p *Partition) receiveEpochItem(from base.NodeID, reader *codec.Reader) {

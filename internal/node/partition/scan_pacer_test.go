@@ -1,0 +1,39 @@
+package partition
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/puvela/twinkv/internal/core/env"
+)
+
+func TestOnlyLargeScansUnderLoadArePaced(t *testing.T) {
+	const scanCount, scanDuration = 1000, 100 * time.Microsecond
+	for _, test := range []struct {
+		isLoaded                 bool
+		pageSize, expectedFactor int
+	}{
+		{false, largePageSize, 1}, {true, 100, 1}, {true, largePageSize / 4, costlyRestFactor + 1},
+		{true, 4 * maxTaskReadSize, costlyRestFactor + 1},
+	} {
+		var pacer scanPacer
+		var now env.Instant
+		startedCount := 0
+		for range scanCount {
+			pacer.waiting = append(pacer.waiting, func() { startedCount++ })
+		}
+		for finishedCount := 0; finishedCount < scanCount; {
+			deadline := pacer.startScans(now, func() bool { return test.isLoaded })
+			if startedCount == finishedCount {
+				require.NotEqual(t, env.Never, deadline)
+				now = deadline
+				continue
+			}
+			now, finishedCount = now.Add(scanDuration), finishedCount+1
+			pacer.finishScan(now, test.pageSize)
+		}
+		require.InEpsilon(t, test.expectedFactor, float64(now.Sub(0))/float64(scanCount*scanDuration), 0.02, "%+v", test)
+	}
+}
