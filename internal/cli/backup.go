@@ -216,6 +216,8 @@ func newRestoreCommand(globals *globalFlags) *cobra.Command {
 		"restore only the keys; a retry of a write that is in the backup then applies again")
 	flags.Uint64Var((*uint64)(&restore.KnownVersion), "known-version", 0,
 		"any version that the last lost cluster returned; the restored versions exceed all of that cluster's")
+	flags.BoolVar(&restore.IsUnrecorded, "no-record", false,
+		"do not record the restore in the backup; another restore of it may then repeat versions")
 	prefix := flags.String("prefix", "", "restore only the keys with this prefix")
 	asOf := addAsOfFlag(command, "restore the last snapshot at or before this time")
 	command.RunE = addBackupFlags(command).makeRunner(globals,
@@ -242,6 +244,9 @@ func newRestoreCommand(globals *globalFlags) *cobra.Command {
 			switch {
 			case errors.Is(err, backup.ErrNotEmpty):
 				err = fmt.Errorf("%w; --overwrite replaces existing keys", err)
+			case errors.Is(err, backup.ErrUnrecordedRestore):
+				err = fmt.Errorf("%w; pass --no-record, and also --known-version if applications have used a cluster "+
+					"that was restored from this backup", err)
 			case errors.Is(err, backup.ErrTooManyRequestCopies):
 				err = fmt.Errorf("%w; use a shard count with a larger common divisor, or --discard-request-ids", err)
 			case err == nil && summary.FormatVersion == 1:

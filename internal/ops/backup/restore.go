@@ -32,6 +32,8 @@ type RestoreOptions struct {
 	Prefix []byte
 	// KnownVersion is a version that a cluster issued after the backup, or zero. See computeMinTerm.
 	KnownVersion base.Version
+	// IsUnrecorded neither reads nor writes the backup's record of restores. See reserveTerm.
+	IsUnrecorded bool
 }
 
 // restorer is one run of Restore.
@@ -68,6 +70,12 @@ func Restore(ctx context.Context, backups []*Backup, cluster Cluster, options Re
 	r.summary = r.chain.makeSummary()
 	if err := r.checkPreconditions(ctx); err != nil {
 		return nil, err
+	}
+	if !options.IsUnrecorded {
+		r.minTerm, err = reserveTerm(whole.backups[0].path, r.minTerm)
+		if err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrUnrecordedRestore, err)
+		}
 	}
 	r.nodes, err = newNodeCaller(ctx, cluster, options.Options)
 	if err != nil {

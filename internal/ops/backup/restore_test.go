@@ -1,7 +1,9 @@
 package backup_test
 
 import (
+	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -87,4 +89,16 @@ func TestRestoreKeepsRequestIDsAndReusesNoVersion(t *testing.T) {
 	promoteWest(t, target)
 	promotedVersion, _ := overwriteKeys(t, targetClient, "after the promotion")
 	require.Greater(t, promotedVersion, liveVersion)
+	require.NoError(t, target.Stop())
+
+	// The second restore follows within seconds, and must leave room for the terms that reboots of the first skip.
+	second := devtest.StartCluster(t, devcluster.Options{ShardCount: 4, ControllersPerSite: 1})
+	requireCommand(t, second, "restore", path)
+	secondVersion, _ := overwriteKeys(t, devtest.ConnectClient(t, second), "second")
+	require.Greater(t, max(secondVersion, liveVersion)-min(secondVersion, liveVersion), uint64(16e9))
+
+	recordPath := filepath.Join(path, "restores")
+	require.NoError(t, errors.Join(os.Remove(recordPath), os.Mkdir(recordPath, 0o700))) // Unwritable for root too.
+	require.Contains(t, devtest.RunCommand(t, second, "restore", path, "--overwrite").Stderr, "--no-record")
+	requireCommand(t, second, "restore", path, "--overwrite", "--no-record")
 }

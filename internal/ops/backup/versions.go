@@ -17,7 +17,7 @@ const laterPromotionCount = 3
 // The source cluster kept issuing versions after the backup, and nothing records how many. But they stay within
 // base.VersionsPerGeneration for each generation, so skipping whole generations passes them.
 //
-// Another cluster may have been restored from the same backup earlier, and be lost too. The term therefore also
+// A cluster may have been restored from another copy of the backup, unknown to reserveTerm. The term therefore also
 // grows with the time of the restore, by one million versions per second, which is more than a shard issues.
 // That offset wraps around after one generation's versions (203 days), so that versions stay below 2^53.
 //

@@ -1,0 +1,90 @@
+package backup
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/server/adminpb"
+	"github.com/puvela/twinkv/internal/storage/disk"
+)
+
+const (
+	// restoreRecordName is a file in a full backup. It has the first Raft term of each restore, in decimal.
+	restoreRecordName = "restores"
+	// reservedTermCount separates the terms of two restores. An election uses one term, a million entries use one, and
+	// a reboot up to 1,024.
+	reservedTermCount = 1 << 14
+	// termsPerEpoch is the shift of a shard's versions by each forced recovery, in terms.
+	termsPerEpoch = int64(base.VersionsPerGeneration / base.EpochsPerGeneration / base.VersionsPerTerm)
+	// separatedRestoreCount is the number of recent restores that stay disjoint after such shifts. Each excludes
+	// 2*reservedTermCount of termsPerEpoch, and some terms must remain.
+	separatedRestoreCount = 30
+)
+
+// ErrUnrecordedRestore refuses a restore whose versions a later restore of the same backup could repeat.
+var ErrUnrecordedRestore = errors.New("cannot record the restore in the backup's directory")
+
+// reserveTerm returns a term of at least minTerm whose versions no earlier restore from directory uses. It records the
+// term durably. The lock on the record serializes concurrent restores.
+func reserveTerm(directory string, minTerm uint32) (uint32, error) {
+	file, err := os.OpenFile(filepath.Join(directory, restoreRecordName), os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX); err != nil {
+		return 0, fmt.Errorf("lock %s: %w", file.Name(), err)
+	}
+	usedTerms, err := readUsedTerms(file)
+	if err != nil {
+		return 0, fmt.Errorf("read %s: %w", file.Name(), err)
+	}
+	term := int64(minTerm)
+	for term <= adminpb.MaxRestoreTerm && isTermReserved(term, usedTerms) {
+		term += reservedTermCount
+	}
+	if term > adminpb.MaxRestoreTerm {
+		return 0, fmt.Errorf("the restores in %s leave no range of unused versions", file.Name())
+	}
+	// The leading newline ends a number that an interrupted write has truncated.
+	if _, err := fmt.Fprintf(file, "\n%d", term); err != nil {
+		return 0, err
+	}
+	return uint32(term), errors.Join(file.Sync(), disk.SyncPath(directory))
+}
+
+func readUsedTerms(record io.Reader) (terms []int64, err error) {
+	data, err := io.ReadAll(record)
+	if err != nil {
+		return nil, err
+	}
+	for field := range strings.FieldsSeq(string(data)) {
+		term, err := strconv.ParseUint(field, 10, 32)
+		if err != nil {
+			return nil, fmt.Errorf("term=%.20q is not a 32-bit number", field)
+		}
+		terms = append(terms, int64(term))
+	}
+	return terms, nil
+}
+
+// isTermReserved reports whether the versions from term on may overlap those from one of usedTerms, oldest first.
+func isTermReserved(term int64, usedTerms []int64) bool {
+	for index, used := range usedTerms {
+		distance := max(term-used, used-term)
+		if len(usedTerms)-index <= separatedRestoreCount {
+			distance = min(distance%termsPerEpoch, termsPerEpoch-distance%termsPerEpoch)
+		}
+		if distance < reservedTermCount {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,59 @@
+package backup
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/puvela/twinkv/internal/core/base"
+)
+
+func TestRecordedRestoresShareNoVersion(t *testing.T) {
+	directory := t.TempDir()
+	rapid.Check(t, func(t *rapid.T) {
+		const electionCount, lastIndex = 15_000, 1_000_000_000
+		require.NoError(t, os.RemoveAll(filepath.Join(directory, restoreRecordName)))
+		var ranges [][2]base.Version
+		for range 3 {
+			clockTerm := rapid.Int64Range(1, 20_000).Draw(t, "seconds") + rapid.Int64Range(0, 3).Draw(t, "shift")*termsPerEpoch
+			minTerm, err := reserveTerm(directory, uint32(clockTerm))
+			require.NoError(t, err)
+			term := base.MakeRecoveryTerm(rapid.Uint32Range(0, 4).Draw(t, "recoveryEpoch")) + base.Term(minTerm)
+			first, last := base.ComputeVersion(term, 1), base.ComputeVersion(term+electionCount, lastIndex)
+			for _, earlier := range ranges {
+				require.Greater(t, max(first, earlier[0]), min(last, earlier[1]))
+			}
+			ranges = append(ranges, [2]base.Version{first, last})
+		}
+	})
+}
+
+func TestConcurrentRestoresReserveDistinctTerms(t *testing.T) {
+	directory, terms := t.TempDir(), make([]uint32, 80)
+	var restores sync.WaitGroup
+	for index := range terms {
+		restores.Go(func() {
+			var err error
+			terms[index], err = reserveTerm(directory, 1)
+			assert.NoError(t, err)
+		})
+	}
+	restores.Wait()
+	slices.Sort(terms)
+	for index, term := range terms {
+		require.EqualValues(t, 1+index*reservedTermCount, term)
+	}
+}
+
+func TestMalformedRestoreRecordIsRefused(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(directory, restoreRecordName), []byte("12\nx"), 0o600))
+	_, err := reserveTerm(directory, 1)
+	require.ErrorContains(t, err, `term="x" is not a 32-bit number`)
+}
