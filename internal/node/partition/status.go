@@ -23,6 +23,8 @@ const (
 	statusThirdVoter
 	// statusPulled is set outside sync mode while a member in the other site is catching up.
 	statusPulled
+	// statusSingleDisk is set while the leader acknowledges writes that only its own disk holds.
+	statusSingleDisk
 	statusCount
 )
 
@@ -42,6 +44,9 @@ func (r *replica) setStatus(status shardStatus, value bool) {
 			r.partition.statusCounts[status]++
 		} else {
 			r.partition.statusCounts[status]--
+		}
+		if status == statusSingleDisk {
+			r.partition.updateSingleDiskAlarm()
 		}
 	})
 }
@@ -63,6 +68,7 @@ func (r *replica) updateStatus() (isWaiting bool) {
 	r.setStatus(statusServing, isServing)
 	r.setStatus(statusUnderReplicated, isServing && r.isUnderReplicated())
 	r.setStatus(statusUnprotected, isServing && !r.isProtected())
+	r.setStatus(statusSingleDisk, l.status.has(statusUnprotected) && r.commitsAlone())
 	r.setStatus(statusUnconfirmed, isServing && !r.reachesRemoteMember())
 	r.setStatus(statusBlocked, hasQuorum && isWaiting && r.isBlocked(now.Sub(l.waitingSince)))
 	r.setStatus(statusLagging, r.explainLag() != "")
