@@ -30,6 +30,16 @@ layouts and disk epochs would stay old. The leader stops acting instead. Its fir
 received as leader, and the simulation's I5 check caught it announcing the old state before that. Every controller now remembers the highest
 state that any node has shown it.
 
+Seed 8006671 needed only one rollback. The leader and that follower had committed a change while the third controller was cut off, and the leader then lost power.
+The other two verified each other and overwrote the change, so no leader ever acted again. A script with the nodes cut off as well violated I5.
+
+| Option | Judgment |
+|---|---|
+| A rebooted controller waits for every voter | One machine that does not boot after a power loss would stop the whole cluster |
+| No pre-vote for a log that ends before the state that nodes report | Chosen. Such a log can never win legitimately. With a voter unheard, the controller first waits for any node |
+
+A change that none of the reachable nodes knows can still be overwritten in that double fault.
+
 ## Cold start
 
 Only secondary nodes with their original disks count as evidence that no promotion took place. Otherwise a fenced node that is wiped, together

@@ -32,7 +32,19 @@ No function of the backup alone can close that: a cluster that was restored from
 | Skip more than four ranges | Moves the limit, and shortens the chain of restores in proportion |
 | `--known-version` | Added. It closes both cases, but only when the operator has a version from the lost cluster |
 
-### Probability of a reuse without `--known-version`
+### A record after all
+
+A reboot skips 1,024 terms, so the first cluster can overtake a restore that follows it by 17 minutes.
+
+| Option | Judgment |
+|---|---|
+| 1,000 terms per second | The offset wraps within hours, and the certainty for one hour to 12 days is lost |
+| An offset that grows with the square root of the backup's age | Always ordered, but 370 terms a minute for a backup of 30 days |
+| A record in the backup, and a refusal if it cannot be written | Chosen. It reserves 16,384 terms, also modulo the shift of a forced recovery |
+
+The refusal answers half of the objection above. For a separate copy of the backup, only the time remains.
+
+### Probability of a reuse without a record or `--known-version`
 
 This is calculated, with correct clocks. A shard's range is `w` terms wide: its elections, plus its entries divided by a million. A year of the reference load with
 1,000 elections gives about 1,100. A restore starts one term higher each second, and a recovery epoch adds 1,099,512 terms, or 12.7 days. So the ranges of two

@@ -47,7 +47,9 @@ their generation, as those of storage nodes did.
 - Two damaged replicas, and two intact ones behind the trimmed log. The same record may be unreadable in both, so no repair exists. The harness checks
   that condition on the disks, and then follows the salvage runbook. Merging two replicas with different damage would save some of these cases; it is not built.
 - A copy of a directory runs on another host, every witness of it burns, and the original returns with its watermark. No input differs from that of a
-  restart. The harness reboots the host in that case.
+  restart. The harness reboots the host in that case. `TestPromotionDetectsOriginalOfClonedDisk` shows that nodes or controllers of the surviving
+  site each suffice without a reboot. Distrusting every watermark that no controller has confirmed would close the case, but each process restart during
+  a disaster would then turn `no-data-loss` into `possible-data-loss`.
 
 ## Waits that were right
 
@@ -72,6 +74,29 @@ Each commit recovers a copy of the voters' synced logs, and those copies were 40
 
 Replaying the logs is still 23%. An incremental replay would no longer run the recovery code at every commit.
 
+## A refused disk was recovered first
+
+Seeds 3718, 4763, 8007490 and 6109555: the log was synced and its torn batch erased before anyone read the owner. The replay now fails at the first
+record of another process. On real processes the ballast and Pebble also came first, so the daemon reads the log up to that record before it opens them.
+The check compares every byte of the log now, instead of its last sequence.
+
+A cluster file has no cluster ID, so nothing local tells two clusters of one name apart.
+
+| Option | Judgment |
+|---|---|
+| A cluster ID in the file | Safe only if the operator adds it |
+| Write nothing until a controller answers | Pebble writes when it opens, and a promotion has no controller |
+| Ask the site's other storage nodes before opening | Chosen. A cold start of the whole site cannot tell, and still opens the store |
+
+## Two checks that were wrong
+
+- Seeds 6107772, 8106636 and 8101776 (I13). In the first, the lag really was zero at 57.566 s, between two samples that each saw an entry in flight. The check now
+  also samples a leader before each cross-site frame. Its bound of 5 s is unchanged.
+- Seeds 5107391 and 8106541 (I9). The rolled-back disk had received every lost entry again. The check asked whether a batch had ever been lost, although
+  such a disk is current by design. It now compares the state IDs, terms and logs with the disk's image from before the rollback.
+
+Seed 8004820 asked whether a shard had an intact copy 0.3 s before its last damaged node had started. The question is now repeated at the write's deadline.
+
 ## Sweeps
 
 Each sweep used new seeds, and fixes followed each but the last two.
@@ -87,13 +112,3 @@ Each sweep used new seeds, and fixes followed each but the last two.
 | e19464c, from seed 1 | 13,020 | 4 |
 
 The sweep of b2a396d found that an answer which a snapshot round held kept an old state ID, and that catch-up frames skipped the check of a peer's witness.
-
-## Open seeds
-
-These fail on e19464c. Only the symptoms have been read; the causes are guesses.
-
-| Test | Seeds | Symptom |
-|---|---|---|
-| Faults; promotions | 3718, 4763; 6109555 | I11: a node refuses another node's disk, but the disk's last sequence has changed. Opening the log probably syncs or drops a torn batch before the owner is known. A real process checks the owner file first, except on a directory of dd09ec1 |
-| Promotions | 6107772 | I13: in generation 3, status omits an entry that has been in one site for 5 s |
-| Promotions | 5107391 | I9: a rolled-back learner, whose only witness is dead, catches up and then counts as current. Its log equals the voter's, so the check may be too strict |
