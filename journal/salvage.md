@@ -38,10 +38,22 @@ the shards that a promotion starts from one surviving replica.
 
 **Wrong guess:** that a salvage ends the damage. A source kept its unreadable snapshot open, and the puller resumed it after every salvage (seed 3301092). A failed read now closes it.
 
+**Wrong guess:** that the plan can also wait for two lagging voters of three. Under a committed configuration a majority holds every committed entry, so one other
+voter needs no snapshot. Only a forced configuration breaks that, and it has at most two voters. A voter that has lost its disk is unreachable instead, and `dr recover` then forces one.
+
+## A pending undo
+
+The undo of a consistent promotion reads the history, which a salvage drops, so the salvage was refused and the shard never served again.
+
+| Option | Judgment |
+|---|---|
+| Undo what is readable, and delete the other keys | With unreadable change records, those keys are unknown |
+| **Skip the undo, as one more line of the loss** | Chosen. The shard keeps writes that did commit. It gives up only its consistency with the other shards |
+
+A later command with a condition or a request ID counts as undecidable, because another replica may have evaluated it after the undo.
+
 ## Open
 
 - A repair discards an unreadable range while a source is reachable. If that source dies in the same instant (seed 2488), the range needs a salvage.
 - A table block names a range, not its keys. The range also takes the readable, newer values within its bounds.
-- A pending undo of a consistent promotion needs the history, so it blocks a salvage.
 - Two replicas with different damage together hold every key. They are not merged: the leader's unreadable keys are lost.
-- The plan must commit, so it waits in a shard with three voters of which two need a snapshot.

@@ -10,6 +10,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/node/partition"
+	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
 
@@ -37,7 +38,11 @@ func (p *Process) SalvageShard(loss partition.ShardLoss) (checkSalvage func()) {
 	}
 	state, _ := intact.GetShardState(loss.Shard)
 	batch, last := intact.NewBatch(), group.GetLastID().Index
-	err = errors.Join(batch.Apply(loss.Shard, group.GetEntries(state.Applied.Index+1, last, math.MaxInt), nil), batch.Commit())
+	entries := slices.Clone(group.GetEntries(state.Applied.Index+1, last, math.MaxInt))
+	if index := slices.IndexFunc(entries, kv.NeedsHistory); index >= 0 && loss.Plan.Loss.SkipsUndo() {
+		entries[index].Kind, entries[index].Data = raft.EntryNoop, nil
+	}
+	err = errors.Join(batch.Apply(loss.Shard, entries, nil), batch.Commit())
 	// A range that was discarded just before its source was destroyed leaves nothing to compare the values with.
 	isComparable := state.Fault != kv.FaultDiscarded
 	if err != nil && isComparable {

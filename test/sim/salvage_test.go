@@ -9,6 +9,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
@@ -147,5 +148,37 @@ func TestSalvageOfOnlyCopyAfterPromotion(t *testing.T) {
 		}
 		heal()
 		c.checkSalvagedShards(west)
+	})
+}
+
+// The value that the undo restores becomes unreadable on both survivors after the export.
+func TestSalvageSkipsUndoWithoutHistory(t *testing.T) {
+	runUnevenScenario(t, func(u *unevenCluster) {
+		u.runOperation(u.NewPut(u.currentShard, 0))
+		u.startUnevenReplication(west)
+		u.runOperation(u.NewPut(u.cutShard, 0))
+		removed := u.runOperation(u.NewPut(u.currentShard, 0))
+		layout := u.GetLayout(u.currentShard)
+		u.fencePrimary()
+		report, err := u.NewCoordinator(func(request *failoverpb.Request) bool {
+			if request.GetAccept() != nil {
+				damageRecords(t, layout[topology.SlotSecondaryVoter], 'u')
+				layout[topology.SlotLearner].DamageValue(u.currentShard, 0)
+			}
+			return false
+		}).PromoteSecondary(failover.PromoteOptions{CreateExport: u.removals.createExport})
+		require.NoError(t, err)
+		require.EqualValues(t, 1, report.Removal.KeyCount)
+		u.RunFor(3 * repairRoundDuration)
+		leader := u.FindLeader(u.currentShard)
+		losses := leader.FindLosses()
+		require.Len(t, losses, 1)
+		require.NoError(t, losses[0].Refusal)
+		require.Equal(t, []string{"the consistent promotion's removal: the shard keeps its writes after the snapshot"},
+			losses[0].Plan.Loss.DescribeRanges())
+		leader.SalvageShard(losses[0])()
+		require.Equal(t, removed.Response.Result.Version, u.getVersion(0))
+		u.RunFor(repairRoundDuration)
+		u.checkSalvagedShards(west)
 	})
 }

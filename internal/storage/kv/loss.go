@@ -17,6 +17,12 @@ type Loss []engine.KeyRange
 // lossKinds are the kinds of records that results depend on.
 var lossKinds = [...]keyKind{kindData, kindRequest}
 
+// undoLoss stands in a Loss for a pending undo, which is skipped because a salvage drops the history that it needs.
+var undoLoss = engine.KeyRange{Start: makeLossKey(kindUndo, nil), End: makeLossKey(kindUndo+1, nil)}
+
+// SkipsUndo reports whether the shard keeps the writes that a consistent promotion was to remove.
+func (l Loss) SkipsUndo() bool { return l.Covers(Loss{undoLoss}) }
+
 func makeLossKey(kind keyKind, suffix []byte) []byte { return append([]byte{byte(kind)}, suffix...) }
 
 func makeSingleKeyRange(key []byte) engine.KeyRange {
@@ -83,6 +89,8 @@ func (l Loss) DescribeRanges() []string {
 		header, first := lost.Start[:min(headerSize, len(lost.Start))], lost.Start[min(headerSize, len(lost.Start)):]
 		end, hasSameHeader := bytes.CutPrefix(lost.End, header)
 		switch {
+		case keyKind(lost.Start[0]) == kindUndo:
+			lines[index] = "the consistent promotion's removal: the shard keeps its writes after the snapshot"
 		case isSingleKey(lost):
 			lines[index] = fmt.Sprintf("%s %q", noun, first)
 		case hasSameHeader && len(header) == headerSize:

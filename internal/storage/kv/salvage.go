@@ -122,15 +122,10 @@ func (r *shardRecord) replaceUndecidableEntries(unreadable Loss, entries []raft.
 			return nil, nil, err
 		}
 		if decoded.UndoTo != 0 && decoded.UndoTo != r.undoneTo {
-			return nil, nil, fmt.Errorf("%w: shard=%d: a salvage drops the history that the undo at index=%d needs",
-				ErrCorrupt, r.Shard, entry.Index)
+			loss, entry.Kind, entry.Data = append(loss, undoLoss), raft.EntryNoop, nil
+			continue
 		}
-		isLost := func(condition command.Condition) bool { return loss.ContainsKey(condition.Key) }
-		isRequestLost := len(decoded.RequestID) > 0 && loss.containsRequest(r.clock.period, decoded.RequestID)
-		isCounterLost := slices.ContainsFunc(decoded.Writes, func(write command.Write) bool {
-			return write.Add != nil && loss.ContainsKey(write.Key)
-		})
-		if !isRequestLost && !isCounterLost && !slices.ContainsFunc(decoded.Conditions, isLost) {
+		if !r.isUndecidable(&decoded, loss) {
 			continue
 		}
 		var deletion command.Command
@@ -143,6 +138,20 @@ func (r *shardRecord) replaceUndecidableEntries(unreadable Loss, entries []raft.
 		entry.Data = command.AppendCommand(nil, &deletion)
 	}
 	return loss, replaced, nil
+}
+
+// isUndecidable reports whether the outcome of a command depends on a record in loss. After a skipped undo, any record
+// may differ from that of a replica which has applied it.
+func (r *shardRecord) isUndecidable(decoded *command.Command, loss Loss) bool {
+	skipsUndo := loss.SkipsUndo()
+	isConditionLost := slices.ContainsFunc(decoded.Conditions, func(condition command.Condition) bool {
+		return skipsUndo || loss.ContainsKey(condition.Key)
+	})
+	isCounterLost := slices.ContainsFunc(decoded.Writes, func(write command.Write) bool {
+		return write.Add != nil && (skipsUndo || loss.ContainsKey(write.Key))
+	})
+	isRequestLost := len(decoded.RequestID) > 0 && (skipsUndo || loss.containsRequest(r.clock.period, decoded.RequestID))
+	return isConditionLost || isCounterLost || isRequestLost
 }
 
 // SalvageShard atomically and durably drops the unreadable records, the history and the archive of shard, and applies
