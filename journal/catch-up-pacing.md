@@ -47,6 +47,20 @@ What failed or was dropped:
 - Reserving a hot shard's eventual rate on the leader was designed but not built. It needs a new report field, and does nothing for elections.
 - The guess that the shared disk caused the raised p99 was wrong: memory-backed directories show it too.
 
+## Writes above the budget
+
+Catch-up got what foreground traffic left, or 5% of the budget. A lagging shard's new writes come out of that too, so under a load above the budget the
+cluster never returned to sync, although the same load runs in sync without limit. The random simulation hid this by sending only small values during recovery.
+
+| Option | Judgment |
+|---|---|
+| A higher minimum share | Any fixed share is outpaced by some load |
+| Raise the rate while the backlog does not shrink | The estimate also rises while replicas discover their backlog, or a node stalls. Nothing bounds the increase |
+| The puller measures the growth of its source's log | It sees none during a snapshot, which then loses its pinned entries |
+| **Leaders count the bytes that lagging shards accept, and catch-up gets at least twice that** | Chosen. Sync sends each write to two replicas, so the link carries no more than it will afterwards. The backlog shrinks as fast as it grew |
+
+The measurement is up to 2 s old. A burst of 30,000 writes/s just before a heal took one second to 1.21 times the budget, so the minimum applies only 3 s into a catch-up.
+
 ## Still open
 
 - p99 in sync-recover. With `--wire-mbit 10000 --max-procs 4`, the quietest seconds equal steady sync (3.0 to 3.5 ms), so about 1 ms is the scaled link's

@@ -16,9 +16,6 @@ const (
 	// operationTimeout is how long a client of the workload retries.
 	operationTimeout = 6 * time.Second
 	responseLossRate = 0.02
-	// largeValueBytesPerSecond bounds the mean link traffic of a workload with large values: 6 clients with 20
-	// operations per second write 2.2 MB/s, and each value crosses to two replicas.
-	largeValueBytesPerSecond = 5_000_000
 )
 
 // client reaches every node whatever the partitions, and keeps using a leader until that one fails it.
@@ -28,8 +25,6 @@ type client struct {
 	// versions holds the last version that the client has seen of each key, by shard.
 	versions [][KeyCount]base.Version
 	isActive bool
-	// omitsLargeValues overrides Options.LargeValueRate.
-	omitsLargeValues bool
 	// routed, if set, replaces retryOperation in the workload. The other clients remain, because they also
 	// overlap their attempts and trust nodes of an old generation, as a client in another language may.
 	routed *routedClient
@@ -72,18 +67,6 @@ func (c *Cluster) StopClients() {
 	c.clients = nil
 }
 
-// limitWorkloadToLinkBudget makes the clients write only small values, if large ones can exceed the link budget.
-// Catch-up gets the budget that writes leave, so it cannot finish under such a load.
-func (c *Cluster) limitWorkloadToLinkBudget() (restore func()) {
-	setOmission := func(omitsLargeValues bool) {
-		for _, worker := range c.clients {
-			worker.omitsLargeValues = omitsLargeValues
-		}
-	}
-	setOmission(c.Options.Settings.GetLinkBudget() < largeValueBytesPerSecond)
-	return func() { setOmission(false) }
-}
-
 func (w *client) scheduleOperation(interval time.Duration) {
 	c := w.cluster
 	c.Schedule(c.DrawDuration(0, 2*interval), func() {
@@ -124,7 +107,7 @@ func (w *client) drawOperation() *Operation {
 		write := command.Write{Key: c.GetKey(shard, c.Random.IntN(KeyCount)), Delete: c.DrawChance(0.1)}
 		if !write.Delete {
 			size := c.Random.IntN(700)
-			if c.DrawChance(c.Options.LargeValueRate) && !w.omitsLargeValues {
+			if c.DrawChance(c.Options.LargeValueRate) {
 				size = c.Random.IntN(400 << 10)
 			}
 			write.Value = append(fmt.Append(nil, len(c.Operations)), bytes.Repeat([]byte{' '}, size)...)

@@ -105,7 +105,6 @@ func (p *Process) cannotLearnOfRemoval() bool {
 func (c *Cluster) WaitUntilSettled() { c.waitForRecovery(c.IsSettled) }
 
 func (c *Cluster) waitForRecovery(isFinished func() bool) {
-	defer c.limitWorkloadToLinkBudget()()
 	// Only the delay before sync-recover may be long.
 	deadline := c.now + convergenceTimeout
 	c.PollUntil("sync with every shard in its layout", recoveryTimeout, func() bool {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/core/topology"
 )
 
 // A reboots as S loses its disk. The empty directory waits for a leader, and A waits for the disk of S.
@@ -92,5 +93,21 @@ func TestBootstrapAfterPrimaryAddressesChanged(t *testing.T) {
 		c.RunFor(2 * maxRetransmissionTime)
 		c.RestoreSite(east)
 		c.Converge()
+	})
+}
+
+// The link is fast, but one shard's writes alone are twice the budget.
+func TestCatchUpFinishesWhileWritesExceedBudget(t *testing.T) {
+	t.Parallel()
+	options := Options{Seed: *firstSeed, NodeCount: 2, ShardCount: 1, Settings: topology.MakeDefaultSettings()}
+	options.Settings.LinkBitsPerSecond, options.Settings.RecoverAfter = 1e6, time.Second
+	runScenario(t, options, func(c *Cluster) {
+		c.WaitUntilSettled()
+		heal := c.cutLinkUntilAsync()
+		c.Schedule(5*time.Second, heal)
+		c.PollUntil("sync", 30*time.Second, func() bool {
+			c.StartAttempt(c.FindLeader(0), c.newLargePut(18_000), c.CompleteOperation)
+			return c.IsSettled()
+		})
 	})
 }

@@ -12,6 +12,9 @@ import (
 // replicaOverhead is the need of a replica whose backlog is not estimated yet.
 const replicaOverhead = 256
 
+// laggingRateDelay exceeds the age of the writes in a reported rate.
+const laggingRateDelay = 3 * time.Second
+
 // computeCatchUpBudget returns the bytes per second that the secondary site may pull.
 func (l *Leader) computeCatchUpBudget() float64 {
 	return l.computeSiteBudget(l.state.Topology.PrimarySite.GetOther())
@@ -23,9 +26,27 @@ func (l *Leader) computeSiteBudget(site base.SiteID) float64 {
 }
 
 func (l *Leader) computeSpareRate(site base.SiteID) float64 {
-	settings := l.state.Settings
-	linkBudget := settings.GetLinkBudget()
-	return budget.ComputeSpareRate(linkBudget, l.sumForegroundRates()[site.GetOther()])
+	foregroundRate := l.sumForegroundRates()[site.GetOther()]
+	return budget.ComputeSpareRate(l.state.Settings.GetLinkBudget(), foregroundRate, l.sumLaggingRate(site))
+}
+
+// sumLaggingRate returns the bytes per second by which writes extend the backlog of site. It is zero at the start of a
+// catch-up, when the measurement still describes the outage.
+func (l *Leader) sumLaggingRate(site base.SiteID) (rate float64) {
+	var pullDuration time.Duration
+	for node, s := range l.iterateStorageNodes {
+		switch {
+		case !l.isFresh(s):
+		case node.Site != site:
+			rate += s.report.Load.GetLaggingByteRate()
+		case s.report.Load.GetCatchUpRemainingBytes() > 0:
+			pullDuration = max(pullDuration, l.now.Sub(s.pullingSince))
+		}
+	}
+	if pullDuration < laggingRateDelay {
+		return 0
+	}
+	return rate
 }
 
 // sumForegroundRates returns the bytes per second that each site sends to the other.

@@ -86,11 +86,10 @@ func cutLinkAgain(recovering context.Context, t *trial) {
 	t.setLinkCapacity(t.options.CatchUp.getLinkMegabits()) // The heal has removed the limit too.
 }
 
-// lowerBudgetUntilOutpaced keeps the budget below the write rate until the status says so.
-func lowerBudgetUntilOutpaced(recovering context.Context, t *trial) {
+// lowerBudget keeps the budget below the write rate until the return to sync.
+func lowerBudget(recovering context.Context, t *trial) {
 	t.changeSetting("--link-budget-percent", 2)
-	t.waitForStatus("outpaced", func(status *twinkvv1.Status) bool { return status.CatchUp.GetOutpaced() || recovering.Err() != nil })
-	t.sleepFor(time.Second)
 	t.checkStillRecovering(recovering)
+	<-recovering.Done()
 	t.changeSetting("--link-budget-percent", t.config.Settings.LinkBudgetPercent)
 }

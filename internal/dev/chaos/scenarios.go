@@ -180,6 +180,6 @@ var Scenarios = []Scenario{
 	makeCatchUp("catch-up-degraded-nodes", "Half of the secondary nodes answer 120 ms late, three times", catchUpVariant{disturb: degradeNodes}),
 	makeCatchUp("catch-up-restarts", "A node of each site restarts during the catch-up", catchUpVariant{disturb: restartNodes}),
 	makeCatchUp("catch-up-relapse", "The link is cut again during the catch-up", catchUpVariant{disturb: cutLinkAgain}),
-	makeCatchUp("catch-up-outpaced", "The link budget is below the write rate until status says so", catchUpVariant{disturb: lowerBudgetUntilOutpaced}),
+	makeCatchUp("catch-up-outpaced", "The link budget is below the write rate throughout the catch-up", catchUpVariant{disturb: lowerBudget}),
 	makeCatchUp("catch-up-long", "Ten times the backlog, with the primary nodes' memory after each tenth", catchUpVariant{outageFactor: 10}),
 }

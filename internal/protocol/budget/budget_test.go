@@ -9,8 +9,9 @@ import (
 )
 
 func TestForegroundTrafficComesFirst(t *testing.T) {
-	require.InDelta(t, 855, ComputeSpareRate(1000, 100), 0.001)
-	require.InDelta(t, 50, ComputeSpareRate(1000, 2000), 0.001)
+	require.InDelta(t, 855, ComputeSpareRate(1000, 100, 400), 0.001)
+	require.InDelta(t, 50, ComputeSpareRate(1000, 2000, 0), 0.001)
+	require.InDelta(t, 800, ComputeSpareRate(1000, 2000, 400), 0.001)
 }
 
 func TestDivideRate(t *testing.T) {

@@ -14,6 +14,9 @@ const (
 	overheadShare = 0.03
 	// minSpareShare of the link budget goes to catch-up however much foreground traffic there is.
 	minSpareShare = 0.05
+	// Catch-up gets at least laggingFactor times the rate of the writes that it must also copy, or it would never end.
+	// A current shard sends each write to two replicas across the link, so that is no more traffic than sync will cause.
+	laggingFactor = 2
 
 	// While no node pulls, each holds an equal part of idleShare, so that it can start before it is heard.
 	// While some do, the others share standbyShare.
@@ -27,9 +30,11 @@ const (
 	minCapShare    = 0.25
 )
 
-// ComputeSpareRate returns the bytes per second of linkBudget that foregroundRate leaves to catch-up.
-func ComputeSpareRate(linkBudget, foregroundRate float64) float64 {
-	return max(linkBudget*(1-overheadShare)-foregroundRate*ForegroundMargin, linkBudget*minSpareShare)
+// ComputeSpareRate returns the bytes per second of linkBudget that foregroundRate leaves to catch-up. laggingRate is
+// that of the writes to shards which catch up.
+func ComputeSpareRate(linkBudget, foregroundRate, laggingRate float64) float64 {
+	unusedRate := linkBudget*(1-overheadShare) - foregroundRate*ForegroundMargin
+	return max(unusedRate, linkBudget*minSpareShare, laggingRate*laggingFactor)
 }
 
 // Demand describes one node of the pulling site. Rates are in bytes per second.
