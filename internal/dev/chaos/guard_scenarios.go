@@ -33,7 +33,7 @@ func (t *trial) waitForBlockedAsync() {
 func (t *trial) promoteWithoutEvidence(missingIDs ...base.StateID) {
 	report, _ := t.finishPromotion(t.runPromotion(time.Time{}))
 	t.checkRequirement("I8: the right verdict without evidence, with basis proven",
-		report.Basis == "proven" && slices.Equal(report.PossiblyMissing, missingIDs), "%+v", report)
+		report.Basis == "proven" && slices.Equal(report.listMissingStateIDs(), missingIDs), "%+v", report)
 }
 
 func runProofInSync(t *trial) {

@@ -15,10 +15,23 @@ const verdictNoDataLoss = "no-data-loss"
 
 // promotionReport is the part of the output of `dr promote` that the checks use.
 type promotionReport struct {
-	Verdict         string         `json:"verdict"`
-	Basis           string         `json:"basis"`
-	LastMode        string         `json:"last_mode"`
-	PossiblyMissing []base.StateID `json:"possibly_missing_state_ids"`
+	Verdict                    string         `json:"verdict"`
+	Basis                      string         `json:"basis"`
+	LastMode                   string         `json:"last_mode"`
+	PossiblyMissing            []base.StateID `json:"possibly_missing_state_ids"`
+	LaterStatesPossiblyMissing bool           `json:"later_states_possibly_missing"`
+	HighestAckedStateID        base.StateID   `json:"highest_acked_state_id"`
+	// StateID is the first one of the new generation.
+	StateID base.StateID `json:"state_id"`
+}
+
+// listMissingStateIDs returns every state ID of the fenced generation whose writes the report allows to be absent.
+func (r promotionReport) listMissingStateIDs() []base.StateID {
+	ids := slices.Clone(r.PossiblyMissing)
+	for id := r.HighestAckedStateID + 1; r.LaterStatesPossiblyMissing && id < r.StateID; id++ {
+		ids = append(ids, id)
+	}
+	return ids
 }
 
 // promoteSecondary destroys the primary site and promotes the secondary, while the load keeps running.
@@ -63,12 +76,13 @@ func (t *trial) runPromotion(stoppedAt time.Time) (report promotionReport) {
 		t.isPromoted = true
 		return json.Unmarshal(output, &report)
 	})
-	t.logEvent("verdict=%s last_mode=%s possibly_missing_state_ids=%v", report.Verdict, report.LastMode, report.PossiblyMissing)
+	t.logEvent("verdict=%s last_mode=%s possibly_missing_state_ids=%v later_states_possibly_missing=%t",
+		report.Verdict, report.LastMode, report.PossiblyMissing, report.LaterStatesPossiblyMissing)
 	duration += t.waitForStatus("every shard to serve", func(status *twinkvv1.Status) bool {
 		return status.Generation > 1 && status.ServingShardCount == status.ShardCount
 	})
 	t.checkTarget("promotion_seconds", duration.Seconds(), 10)
-	t.checkRequirement("P7: the verdict agrees with the state IDs", (report.Verdict == verdictNoDataLoss) == (len(report.PossiblyMissing) == 0), "%+v", report)
+	t.checkRequirement("P7: the verdict agrees with the state IDs", (report.Verdict == verdictNoDataLoss) == (len(report.listMissingStateIDs()) == 0), "%+v", report)
 	return report
 }
 
@@ -77,7 +91,7 @@ func (t *trial) runPromotion(stoppedAt time.Time) (report promotionReport) {
 func (t *trial) finishPromotion(report promotionReport) (promotionReport, *load) {
 	t.sleepFor(settleTime)
 	finished := t.stopLoad()
-	finished.possiblyMissing = report.PossiblyMissing
+	finished.possiblyMissing = report.listMissingStateIDs()
 	return report, finished
 }
 
@@ -95,5 +109,5 @@ func runPromotionInAsync(t *trial) {
 	t.waitForMode(base.ModeAsync)
 	t.sleepFor(t.options.Duration)
 	report, _ := t.promoteSecondary()
-	t.checkRequirement("P7: the report names exactly the async state", slices.Equal(report.PossiblyMissing, []base.StateID{2}), "%+v", report)
+	t.checkRequirement("P7: the report names exactly the async state", slices.Equal(report.listMissingStateIDs(), []base.StateID{2}), "%+v", report)
 }

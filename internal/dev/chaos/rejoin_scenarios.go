@@ -36,7 +36,7 @@ func runIncrementalRejoin(t *trial) {
 	t.waitForMode(base.ModeAsync)
 	dropped := writeFor(t.options.Duration / droppedDivisor)
 	killProcesses(t, primarySite)
-	dropped.possiblyMissing = t.runPromotion(time.Now()).PossiblyMissing
+	dropped.possiblyMissing = t.runPromotion(time.Now()).listMissingStateIDs()
 	added := writeFor(t.options.Duration - t.options.Duration/droppedDivisor)
 	t.verifyLoads("after the promotion")
 	if t.ctx.Err() != nil {

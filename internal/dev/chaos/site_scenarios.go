@@ -70,7 +70,7 @@ func runReconciliation(t *trial) {
 	t.sleepFor(t.options.Duration)
 	restart := killProcesses(t, primarySite)
 	report, finished := t.finishPromotion(t.runPromotion(time.Now()))
-	t.checkRequirement("P7: the report names exactly the async state", slices.Equal(report.PossiblyMissing, []base.StateID{2}), "%+v", report)
+	t.checkRequirement("P7: the report names exactly the async state", slices.Equal(report.listMissingStateIDs(), []base.StateID{2}), "%+v", report)
 	t.verifyLoads("after the promotion")
 	if t.ctx.Err() != nil {
 		return

@@ -112,7 +112,7 @@ func runOnlySiteRestart(t *trial) {
 	t.startLoad()
 	report := t.runPromotion(t.destroyPrimary())
 	t.checkTarget("protection_seconds", t.waitForProtection(secondarySite).Seconds(), protectionSeconds)
-	t.restartLoad().possiblyMissing = report.PossiblyMissing
+	t.restartLoad().possiblyMissing = report.listMissingStateIDs()
 	for _, name := range slices.Concat(t.listNodes(secondarySite, devcluster.RoleStorage), t.listNodes(secondarySite, devcluster.RoleController)) {
 		start := terminateProcesses(t, name)
 		t.sleepFor(settleTime)

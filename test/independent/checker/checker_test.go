@@ -109,6 +109,11 @@ func newFixture() *fixture {
 	return f
 }
 
+func (f *fixture) reportOnlyStatesAbove(stateID uint64) {
+	f.promotion.PossiblyMissingStateIDs, f.promotion.Shards[0].PossiblyMissingStateIDs = nil, nil
+	f.promotion.LaterStatesPossiblyMissing, f.promotion.HighestAckedStateID = true, stateID
+}
+
 func TestCorrectRecordsPass(t *testing.T) {
 	for name, change := range map[string]func(*fixture){
 		"unchanged":                          func(*fixture) {},
@@ -122,6 +127,7 @@ func TestCorrectRecordsPass(t *testing.T) {
 			f.addWrite([]record.Mutation{{Key: keyA, Delete: true}}, nil, makeFailure(51, record.CodeConnectionFailed, record.OutcomeUnknown, 0), makeAcknowledgment(52, 17, 2))
 			f.export.Generation = 0
 		},
+		"a dropped write of a forgotten state": func(f *fixture) { f.reportOnlyStatesAbove(1) },
 		"a dropped write that is applied again": func(f *fixture) {
 			f.asyncWrite.Attempts = append(f.asyncWrite.Attempts, makeAcknowledgment(72, secondGeneration+18, 5))
 		},
@@ -173,6 +179,11 @@ func TestWrongRecordsFail(t *testing.T) {
 		{PromiseOperatorOnly, "a new primary without a switchover", func(f *fixture) { f.addStatus(46, 2, 1, "west") }},
 		{PromiseOperatorOnly, "a fenced site that acknowledges", func(f *fixture) { f.asyncWrite.Attempts[0] = makeAcknowledgment(52, 16, 2) }},
 		{PromiseReport, "an unnamed state", func(f *fixture) { f.promotion.Shards[0].PossiblyMissingStateIDs = nil }},
+		{PromiseReport, "an unnamed state that is not forgotten", func(f *fixture) { f.reportOnlyStatesAbove(2) }},
+		{PromiseReport, "no data loss despite forgotten states", func(f *fixture) {
+			f.reportOnlyStatesAbove(1)
+			f.promotion.Verdict, f.promotion.Shards = record.VerdictNoDataLoss, nil
+		}},
 		{PromiseReport, "an unexpected verdict", func(f *fixture) { f.promotion.ExpectedVerdict = record.VerdictNoDataLoss }},
 		{PromiseReport, "a dropped write that is present", func(f *fixture) { f.lateGet.Items[0] = makeItem(keyA, 16, f.asyncWrite) }},
 		{PromiseSyncStatus, "sync before catch-up", func(f *fixture) { f.addStatus(46, 4, 1, "east") }},

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/puvela/twinkv/test/independent/record"
@@ -31,7 +32,8 @@ func (c *checker) checkPromotionReports() {
 			}
 		}
 		if report.Verdict == record.VerdictNoDataLoss {
-			isConsistent = isConsistent && isSync(report.LastStateID) && len(report.Shards) == 0 && len(report.PossiblyMissingStateIDs) == 0
+			isConsistent = isConsistent && isSync(cmp.Or(report.HighestFencedSiteStateID, report.LastStateID)) &&
+				len(report.Shards) == 0 && len(report.PossiblyMissingStateIDs) == 0 && !report.LaterStatesPossiblyMissing
 		}
 		if c.fails(PromiseReport, isConsistent && (report.ExpectedVerdict == "" || report.ExpectedVerdict == report.Verdict)) {
 			c.addExample(PromiseReport, "generation=%d: verdict=%s (expected %q), last_state_id=%d, possibly_missing_state_ids=%v, %d shards, evidence: %s",
@@ -78,13 +80,14 @@ func (c *checker) checkSurvival(effect *effect, attempt record.Attempt) {
 	}
 	shard := promotion.affectedShards[attempt.Shard]
 	hasAllMembers := shard == nil || len(shard.MissingMembers) == 0
+	isLaterState := promotion.LaterStatesPossiblyMissing && attempt.StateID > promotion.HighestAckedStateID
 	for _, protection := range []struct {
 		promise string
 		applies bool
 	}{
 		{PromiseBothSites, hasAllMembers && attempt.BothSites},
 		{PromiseSyncStatus, hasAllMembers && attempt.StateID < promotion.lastSyncStateID},
-		{PromiseReport, shard == nil || !slices.Contains(shard.PossiblyMissingStateIDs, attempt.StateID)},
+		{PromiseReport, shard == nil || !isLaterState && !slices.Contains(shard.PossiblyMissingStateIDs, attempt.StateID)},
 	} {
 		if protection.applies && c.fails(protection.promise, effect.droppedBy == nil) {
 			c.addExample(protection.promise, "generation=%d dropped write=%d with the acknowledgment %+v; the report has %+v", promotion.Generation, effect.write.ID, attempt, *shard)

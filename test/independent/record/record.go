@@ -180,6 +180,12 @@ type Promotion struct {
 	StateID                 uint64          `json:"state_id"`
 	MissingNodes            []string        `json:"missing_nodes"`
 	Shards                  []AffectedShard `json:"shards"`
+
+	HighestAckedStateID uint64 `json:"highest_acked_state_id"`
+	// LaterStatesPossiblyMissing adds every state ID above HighestAckedStateID to those of each shard.
+	LaterStatesPossiblyMissing bool `json:"later_states_possibly_missing"`
+	// HighestFencedSiteStateID is set if only the promoted site took part in the later states.
+	HighestFencedSiteStateID uint64 `json:"highest_fenced_site_state_id"`
 }
 
 // The verdicts of a Promotion.
