@@ -37,3 +37,20 @@ now repeated one at a time in each shard.
 1,000 seeds of `TestRandomPromotions`: 1,227 promotions, of which 495 were `no-data-loss`, with 1,094 killed commands and 4,939 lost writes,
 all of them named by their report. Three other seeds failed. Two reused the disk epoch of a node that only the old primary had added, which
 is fixed. In one, a flipped bit made a running node's log unreadable, and the I5 check mistook that for a state ID that was not durable.
+
+## A site that is lost during a switchover
+
+The controller leader may then be among the survivors. It starts async after `async_after`, and the verdict named that state, although nothing was lost.
+
+| Option | Judgment |
+|---|---|
+| No automatic async during a switchover | The verdict needs no change, but a link cut would stop every shard instead of some |
+| Prove that no write was acknowledged in that state | False: the shards with a majority in the surviving site serve |
+| **Prove that the lost site never activated the state** | Chosen. The leases and the stop time show it, and the survivors then hold every write of that state |
+
+The old verdict was right whatever the operator entered, and this one is attested. So the survivors compare the stop time with the state IDs in the other site's
+heartbeats, and the report stores the assumption for returning disks to refute. A lost site that restarts within a second of the promotion can still receive delayed frames with
+that state. The report is then amended without need: 3 of 19 simulated runs.
+
+Requiring `no-data-loss` in the random operator errors found a second cause, in 1 of those 19. The roles changed once the old primary site had stored its node set,
+which is one report before it has leases. The switchover now waits for the leases.

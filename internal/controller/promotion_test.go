@@ -67,7 +67,9 @@ func TestSiteLossDuringSwitchover(t *testing.T) {
 					c.RunFor(time.Duration(milliseconds) * time.Millisecond)
 					evidence := c.DestroySite(lost)
 					c.RunFor(time.Second)
-					if lost == east && !fetchStatus(t, c, c.GetSiteNodes(west)[0]).SwitchoverRunning {
+					// A stale status may be from before the switchover.
+					isFinished := func(status *twinkvv1.Status) bool { return !status.SwitchoverRunning && !status.Stale }
+					if lost == east && isFinished(fetchStatus(t, c, c.GetSiteNodes(west)[0])) {
 						// The switchover had finished, so this is the loss of a secondary site.
 						writeEveryShard(c)
 						require.Equal(t, base.StateID(2), c.GetStateID())

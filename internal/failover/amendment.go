@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -82,7 +83,15 @@ func AmendForStateID(record *controlpb.PromotionRecord, stateID base.StateID, so
 	if record == nil || stateID <= getHighestAssumedStateID(record.Report) {
 		return nil
 	}
-	assumed := getHighestAssumedStateID(record.Report)
+	return AmendForFencedSite(record, stateID, source, now)
+}
+
+// AmendForFencedSite is AmendForStateID for a source in the fenced site. That also disproves a report for which only
+// the promoted site activated stateID.
+func AmendForFencedSite(
+	record *controlpb.PromotionRecord, stateID base.StateID, source string, now time.Time,
+) *twinkvv1.Amendment {
+	assumed := cmp.Or(base.StateID(record.Report.HighestFencedSiteStateId), getHighestAssumedStateID(record.Report))
 	evidence := fmt.Sprintf("%s shows state ID %d (%s), but the verdict assumed that none above %d was used",
 		source, stateID, stateID.GetMode(), assumed)
 	return NewAmendment(record, assumed+1, stateID, evidence, now)

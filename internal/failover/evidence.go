@@ -58,6 +58,8 @@ type evidence struct {
 	// survivorsControlMode is set if a switchover has already made the surviving site the primary, or has not yet
 	// moved the controllers' voters away from it. Its own controllers then start states after the other site has stopped.
 	survivorsControlMode bool
+	// fencedSiteStateID is the highest state ID that a storage node of the fenced site is known to have activated.
+	fencedSiteStateID base.StateID
 }
 
 // stateLimit claims that no write was acknowledged with a state ID above id.
@@ -101,6 +103,8 @@ type stateBounds struct {
 	explanation string
 	// assumption is that of the limit that proves highestAcked.
 	assumption string
+	// fencedSiteLimit is the result of limitFencedSite.
+	fencedSiteLimit *stateLimit
 }
 
 // computeBounds combines all limits and observations.
@@ -139,6 +143,7 @@ func (e *evidence) computeBounds() (stateBounds, error) {
 		bounds.highestUsed = (bounds.highestUsed + maxForgottenStateCount).GetNextAsync()
 	}
 	bounds.explanation = strings.Join(append(sentences, conclusion), " ")
+	bounds.fencedSiteLimit = e.limitFencedSite()
 	return bounds, nil
 }
 
@@ -226,6 +231,8 @@ func (v *clusterView) collectEvidence(fence *twinkvv1.Fence, survivors []nodeRes
 	for index, node := range survivors {
 		e.leases = append(e.leases, v.clocks[node.ID].lease)
 		e.addObservations(node.State)
+		e.fencedSiteStateID = max(e.fencedSiteStateID,
+			base.StateID(max(node.State.RemoteStateId, node.State.PrimaryObservation.GetStateId(), fence.PrimaryStateId)))
 		if node.State.ControlledLocally || node.State.Membership.GetTopology().GetPrimarySite() == uint32(node.Site) {
 			e.survivorsControlMode = true
 		}
@@ -239,6 +246,9 @@ func (v *clusterView) collectEvidence(fence *twinkvv1.Fence, survivors []nodeRes
 	for _, node := range v.listNodes() {
 		if state := v.findState(node.ID); state.GetGeneration() == fence.Generation {
 			e.addObservations(state)
+			if node.Site == v.PrimarySite {
+				e.fencedSiteStateID = max(e.fencedSiteStateID, base.StateID(state.ActiveStateId))
+			}
 		}
 	}
 	e.observations = append(e.observations,

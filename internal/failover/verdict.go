@@ -48,14 +48,15 @@ type siteFacts struct {
 //  4. Later sync state IDs. They follow a marker that the log lacks, and an async state in which the members may
 //     have changed without this site. They are named unless every store of the site answered with a current disk.
 //
-// By the evidence, no write carries a state ID above highestAcked.
+// By the evidence, no write carries a state ID above highestAcked. switchover.go has an exception to group 3.
 func (f *siteFacts) assessShard(logs []ReplicaLog) (ids []base.StateID, missing []base.NodeID) {
 	var marker base.StateID
 	if len(logs) > 0 {
 		marker, missing = f.findMissingMembers(logs)
 	}
 	for id := max(marker, base.InitialStateID); id <= f.highestAcked; id++ {
-		isRetained := id <= marker+1 || id.GetMode() == base.ModeSync && id >= f.completeFrom
+		isRetained := id <= marker+1 || id.GetMode() == base.ModeSync && id >= f.completeFrom ||
+			f.isConfinedToSurvivors(id)
 		if !isRetained || len(logs) == 0 || len(missing) > 0 {
 			ids = append(ids, id)
 		}
@@ -111,6 +112,13 @@ func (f *siteFacts) computeVerdict(
 	if f.isAttested || f.areDisksAttested && len(f.unverifiedNodes) > 0 {
 		report.Basis = BasisAttested
 	}
+	if f.isConfinedToSurvivors(f.highestAcked) {
+		report.HighestFencedSiteStateId = uint64(f.fencedSiteLimit.id)
+		report.Evidence += f.explainConfinement()
+		if f.fencedSiteLimit.isAttested {
+			report.Basis = BasisAttested
+		}
+	}
 	isNamed := make([]bool, f.highestUsed+1)
 	for shard, logs := range logsByShard {
 		ids, missing := f.assessShard(logs)
@@ -130,7 +138,7 @@ func (f *siteFacts) computeVerdict(
 		}
 		report.Shards = append(report.Shards, affected)
 	}
-	if len(report.Shards) == 0 && f.last.GetMode() != base.ModeSync {
+	if len(report.Shards) == 0 && f.last.GetMode() != base.ModeSync && report.HighestFencedSiteStateId == 0 {
 		isNamed[f.last] = true // Only sync promises zero data loss.
 	}
 	for id, named := range isNamed {

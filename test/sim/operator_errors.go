@@ -81,7 +81,9 @@ func (c *Cluster) promoteDuringSwitchover() {
 	c.WaitUntil("the new primary site", time.Minute, func() bool { return c.GetTopology().PrimarySite == 1 })
 	c.RunUntil(c.DrawDuration(0, time.Second), func() bool { return c.GetLayout(0)[topology.SlotLeader].Spec.Site == 1 })
 	lostSite := base.SiteID(c.Random.IntN(base.SiteCount))
-	c.recoverFromSiteLoss(lostSite, c.DestroySite(lostSite))
+	if verdict := c.recoverFromSiteLoss(lostSite, c.DestroySite(lostSite)); verdict != failover.VerdictNoDataLoss {
+		c.Failf("P7: a site was lost in sync during a switchover, but the promotion has verdict=%s", verdict)
+	}
 }
 
 // promoteWithoutNodes stops secondary replicas of one shard with the primary site, as far as a majority remains.
@@ -110,10 +112,12 @@ func (c *Cluster) dropCrossSiteFrames() (heal func()) {
 	return func() { c.Network.Filter = nil }
 }
 
-// recoverFromSiteLoss follows the runbook, except that it tries to rejoin before the export.
-func (c *Cluster) recoverFromSiteLoss(lostSite base.SiteID, evidence failover.FenceOptions) {
+// recoverFromSiteLoss follows the runbook, except that it tries to rejoin before the export. It returns the verdict
+// without amendments.
+func (c *Cluster) recoverFromSiteLoss(lostSite base.SiteID, evidence failover.FenceOptions) (verdict string) {
 	c.RunFor(c.DrawDuration(100*time.Millisecond, 8*time.Second))
 	report := c.promoteAfterRefusal(lostSite.GetOther(), evidence)
+	verdict = report.Verdict
 	if report.UnavailableShardCount > 0 {
 		c.restoreShards(lostSite.GetOther())
 	}
@@ -143,6 +147,7 @@ func (c *Cluster) recoverFromSiteLoss(lostSite base.SiteID, evidence failover.Fe
 		c.CheckExport(lostSite, lost)
 	}
 	c.Rejoin(lostSite)
+	return verdict
 }
 
 func (p *Process) holdsVersion(shard base.ShardID, version base.Version) bool {

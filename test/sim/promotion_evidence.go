@@ -8,6 +8,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/reconcile"
 )
 
 // ReportState gives a client's report to each running storage node of site, and waits until they have stored it.
@@ -98,4 +99,28 @@ func (c *Cluster) amendByClients(report *twinkvv1.PromotionReport, highestAcked 
 	}
 	c.counts["promotion amended by a client"]++
 	return plan.Report
+}
+
+// amendByFencedDisks verifies that only a false stop time hides a state of fencedSite from a promotion during a
+// switchover. It then records what an export from that site would find, and returns the amended report.
+func (c *Cluster) amendByFencedDisks(
+	report *twinkvv1.PromotionReport, fencedSite base.SiteID, mayBeFalse bool,
+) *twinkvv1.PromotionReport {
+	if report.HighestFencedSiteStateId == 0 {
+		return report
+	}
+	var summary reconcile.Summary
+	for _, p := range c.GetSiteNodes(fencedSite) {
+		summary.HighestStateID = max(summary.HighestStateID, p.InspectDisk().Identity.StateID)
+	}
+	if uint64(summary.HighestStateID) <= report.HighestFencedSiteStateId {
+		return report
+	}
+	if !mayBeFalse || report.Basis != failover.BasisAttested {
+		c.Failf("I8: the fenced site activated stateID=%d, which the report rules out: %v", summary.HighestStateID, report)
+	}
+	if _, err := reconcile.RecordExport(c.NewCoordinator(nil), c.ReadPlan(), &summary); err != nil {
+		c.Failf("record the export: %v", err)
+	}
+	return c.ReadPlan().Report
 }

@@ -204,6 +204,7 @@ func (c *Cluster) runDisaster() bool {
 	}
 	c.counts["promotion with a rolled-back node"] += min(1, len(report.RolledBackNodes))
 	report = c.amendByClients(report, highestAcked, input.mayBeFalse && !haveClientsReported)
+	report = c.amendByFencedDisks(report, primary, input.mayBeFalse)
 	if report.UnavailableShardCount > 0 && !slices.ContainsFunc(c.GetSiteNodes(primary), func(p *Process) bool { return p.isDamaged }) {
 		report = c.restoreShards(primary.GetOther())
 	}

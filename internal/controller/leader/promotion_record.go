@@ -10,6 +10,7 @@ import (
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/controller/metadata"
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/wire"
 	"github.com/puvela/twinkv/internal/failover"
 )
@@ -82,22 +83,38 @@ func (l *Leader) decidePromotionRecord() *controlpb.Change {
 	return change
 }
 
+// amendForProcess returns the amendment that follows from the state ID in a process's header, or nil. The evidence
+// names the process after sourcePrefix.
+func (l *Leader) amendForProcess(
+	record *controlpb.PromotionRecord, node *topology.Node, header *wire.Header, sourcePrefix string,
+) *twinkvv1.Amendment {
+	if !l.isFromFencedGeneration(header) {
+		return nil
+	}
+	source, now := sourcePrefix+node.Name, l.environment.GetWallTime()
+	if l.state.Topology.SiteNames[node.Site] == record.Report.PromotedSite {
+		return failover.AmendForStateID(record, header.StateID, source, now)
+	}
+	return failover.AmendForFencedSite(record, header.StateID, source, now)
+}
+
 // findAmendment compares record with the highest state of the fenced generation that a returning disk or controller
 // shows. The audit log gains such states only from a returning controller, so it is searched only for a new record.
-func (l *Leader) findAmendment(record *controlpb.PromotionRecord, includesAudit bool) *twinkvv1.Amendment {
-	var highest base.StateID
-	var source string
-	for node, s := range l.iterateStorageNodes {
-		if l.isFromFencedGeneration(&s.header) && s.header.StateID > highest {
-			highest, source = s.header.StateID, "the returning disk of "+node.Name
+func (l *Leader) findAmendment(record *controlpb.PromotionRecord, includesAudit bool) (largest *twinkvv1.Amendment) {
+	keepLargest := func(amendment *twinkvv1.Amendment) {
+		if len(amendment.GetStateIds()) > len(largest.GetStateIds()) {
+			largest = amendment
 		}
+	}
+	for node, s := range l.iterateStorageNodes {
+		keepLargest(l.amendForProcess(record, node, &s.header, "the returning disk of "))
 	}
 	// This decision precedes the admission of a controller, with which it loses its state.
 	for _, peer := range l.group.ListPeers() {
-		if l.isFromFencedGeneration(&peer.Header) && peer.Header.StateID > highest {
-			highest, source = peer.Header.StateID, "the returning controller "+peer.Node.Name
-		}
+		keepLargest(l.amendForProcess(record, &peer.Node, &peer.Header, "the returning controller "))
 	}
+	var highest base.StateID
+	var source string
 	var events []*twinkvv1.AuditEvent
 	if includesAudit {
 		events = l.state.Stored.Audit
@@ -108,5 +125,6 @@ func (l *Leader) findAmendment(record *controlpb.PromotionRecord, includesAudit 
 			highest, source = base.StateID(event.StateId), fmt.Sprintf("the history of generation %d", event.Generation)
 		}
 	}
-	return failover.AmendForStateID(record, highest, source, l.environment.GetWallTime())
+	keepLargest(failover.AmendForStateID(record, highest, source, l.environment.GetWallTime()))
+	return largest
 }

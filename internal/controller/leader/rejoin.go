@@ -31,7 +31,7 @@ func (l *Leader) evaluateEarlierDisk(node *topology.Node, s *session) (refusal, 
 		return "the node missed a promotion; run `twinkv dr rejoin`", ""
 	case l.state.Stored.Roles.AwaitingRejoin:
 		return "the promotion has not finished on this node; run `twinkv dr promote` again", ""
-	case l.needsExport(s):
+	case l.needsExport(node, s):
 		return unexportedRefusal, ""
 	default:
 		return "", fmt.Sprintf("the disk has generation=%d, and the cluster has generation=%d",
@@ -40,7 +40,7 @@ func (l *Leader) evaluateEarlierDisk(node *topology.Node, s *session) (refusal, 
 }
 
 // needsExport reports whether the disk of s must not rejoin yet.
-func (l *Leader) needsExport(s *session) bool {
+func (l *Leader) needsExport(node *topology.Node, s *session) bool {
 	record := l.getPromotionRecord()
 	switch {
 	case !l.isFromFencedGeneration(&s.header) || l.state.Stored.Promotion.GetExportWaived():
@@ -52,14 +52,14 @@ func (l *Leader) needsExport(s *session) bool {
 	case record.Report.Basis == failover.BasisAttested && len(record.Report.RestartedNodes) > 0:
 		return true // No state ID exposes a falsely attested disk. Only the export compares the logs.
 	default:
-		disprovesVerdict := failover.AmendForStateID(record, s.header.StateID, "", l.environment.GetWallTime()) != nil
+		disprovesVerdict := l.amendForProcess(record, node, &s.header, "") != nil
 		return disprovesVerdict || len(failover.ListMissingStateIDs(record)) > 0
 	}
 }
 
 func (l *Leader) listUnexportedNodes() (names []string) {
 	for node, s := range l.iterateStorageNodes {
-		if l.isFresh(s) && l.needsExport(s) {
+		if l.isFresh(s) && l.needsExport(node, s) {
 			names = append(names, node.Name)
 		}
 	}

@@ -85,7 +85,10 @@ func (l *Leader) decideSwitchover() *controlpb.Change {
 				"canceled the switchover, because the cluster left sync")
 		}
 		l.movePlanner.description = "switchover: giving leases to both sites"
-		if !l.modeMachine.AreSetsSettled(l.makeModeInput()) {
+		// Without leases, a promotion of the present primary site could not prove that the mode stayed sync.
+		hasLease := func(id base.NodeID) bool { return l.getSession(id).report.HasLease }
+		if !l.modeMachine.AreSetsSettled(l.makeModeInput()) ||
+			!l.state.Mode.Sets[current.PrimarySite].HasMajority(hasLease) {
 			return nil
 		}
 		roles.PrimarySite = *roles.SwitchoverSite

@@ -16,7 +16,7 @@ func RecordExport(coordinator *failover.Coordinator, plan *failoverpb.Plan, summ
 	err = coordinator.UpdateRecord(plan.Report.Generation, func(record *controlpb.PromotionRecord) {
 		record.ExportedStores = append(record.ExportedStores, controlpb.ConvertIDs[uint32](summary.ExportedStores)...)
 		source, now := fmt.Sprintf("the export by %s", coordinator.Operator), coordinator.GetWallTime()
-		amendment = failover.AmendForStateID(record, summary.HighestStateID, source, now)
+		amendment = failover.AmendForFencedSite(record, summary.HighestStateID, source, now)
 		if amendment == nil && summary.UnreportedShardCount > 0 {
 			// No later state explains the loss, and entries store no state ID, so any state may be affected.
 			evidence := fmt.Sprintf("%s has committed writes of %d shards that the report does not list", source, summary.UnreportedShardCount)

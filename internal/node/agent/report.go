@@ -31,7 +31,7 @@ func (a *Agent) sendReport(now env.Instant) time.Duration {
 	}
 	if record := a.durableRecord; record.Generation == uint32(identity.Generation) {
 		report.PreparedId, report.SetVersion = record.PreparedId, record.Set.GetVersion()
-		report.LeaseSettingsVersion = record.LeaseSettingsVersion
+		report.LeaseSettingsVersion, report.HasLease = record.LeaseSettingsVersion, record.LeaseNs > 0
 	}
 	interval := timing.ReportInterval
 	report.Disk = a.host.MakeDiskReport()
