@@ -12,6 +12,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/wire"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
@@ -100,14 +101,21 @@ func TestQueuedReadPrecedesDeletionOfItsReplica(t *testing.T) {
 	})
 }
 
+// writeWithoutWitness runs a put while the heartbeats and reports of p, which carry its log sequence, are lost.
+func (c *Cluster) writeWithoutWitness(p *Process) {
+	c.Network.Filter = func(frame *Frame) bool { return frame.From != p || frame.Header.Kind == wire.KindShardMessages }
+	c.RunOperations(time.Second, c.NewPut(0, 0))
+	c.Network.Filter = nil
+}
+
 // A leader sends an entry before its own sync, so no frame shows that its disk held the entry.
 func TestLeaderThatLostItsLastBatchDefersToLongerLog(t *testing.T) {
 	for name, areFollowersConnected := range map[string]bool{"connected followers": true, "separated followers": false} {
 		t.Run(name, func(t *testing.T) {
 			runSchedule(t, func(c *Cluster, a, b, s, _ *Process) {
 				c.WaitBetweenSnapshotRounds() // The log writes of a round would leave witnesses.
-				backup, write := a.CopyDisk(), c.NewPut(0, 0)
-				c.RunOperations(time.Second, write)
+				backup := a.CopyDisk()
+				c.writeWithoutWitness(a)
 				require.Less(t, b.GetGroup(0).GetLastID().Index, s.GetGroup(0).GetLastID().Index, "only A and S must hold the write")
 				a.RestoreDisk(backup)
 				heal := func() {}
@@ -129,7 +137,7 @@ func TestFollowerThatLostItsLastBatchDefersToLongerLog(t *testing.T) {
 	runSchedule(t, func(c *Cluster, a, b, s, _ *Process) {
 		c.WaitBetweenSnapshotRounds() // The log writes of a round would leave witnesses.
 		backup := s.CopyDisk()
-		c.RunOperations(time.Second, c.NewPut(0, 0))
+		c.writeWithoutWitness(s)
 		require.Less(t, b.GetGroup(0).GetLastID().Index, s.GetGroup(0).GetLastID().Index, "only A and S must hold the write")
 		a.Kill()
 		s.RestoreDisk(backup)
