@@ -109,9 +109,23 @@ func DecodeBatch(data []byte) ([]client.Operation, error) {
 // in memory than its shortest text.
 const maxElementCount = 4 * client.MaxOperationCount
 
-// decodeDocument does not use encoding/json, which is several times slower on large values, replaces
-// invalid UTF-8, and accepts duplicate and wrongly capitalized names.
+// nullRejection is shared, because it caches its lookups by type.
+var nullRejection = json.UnmarshalFromFunc(rejectNull)
+
+// decodeDocument is decodeStrictly for a document with lists.
 func decodeDocument(data []byte, document any) error {
+	elementCount := 0
+	countElement := json.UnmarshalFromFunc(func(*jsontext.Decoder, listElement) error {
+		elementCount++
+		// ErrUnsupported continues with the default decoding.
+		return cmp.Or(command.CheckLimit("element count", elementCount, maxElementCount), errors.ErrUnsupported)
+	})
+	return decodeStrictly(data, document, json.JoinUnmarshalers(nullRejection, countElement))
+}
+
+// decodeStrictly does not use encoding/json, which is several times slower on large values, replaces
+// invalid UTF-8, and accepts duplicate and wrongly capitalized names.
+func decodeStrictly(data []byte, document any, unmarshalers *json.Unmarshalers) error {
 	if err := command.CheckLimit("document size", len(data), MaxDocumentSize); err != nil {
 		return err
 	}
@@ -119,14 +133,7 @@ func decodeDocument(data []byte, document any) error {
 	if bytes.HasPrefix(data, []byte("\xff\xfe")) || bytes.HasPrefix(data, []byte("\xfe\xff")) {
 		return errors.New("invalid JSON document: it has the byte order mark of UTF-16, expected UTF-8")
 	}
-	elementCount := 0
-	countElement := json.UnmarshalFromFunc(func(*jsontext.Decoder, listElement) error {
-		elementCount++
-		// ErrUnsupported continues with the default decoding.
-		return cmp.Or(command.CheckLimit("element count", elementCount, maxElementCount), errors.ErrUnsupported)
-	})
-	err := json.Unmarshal(data, document, json.RejectUnknownMembers(true),
-		json.WithUnmarshalers(json.JoinUnmarshalers(json.UnmarshalFromFunc(rejectNull), countElement)))
+	err := json.Unmarshal(data, document, json.RejectUnknownMembers(true), json.WithUnmarshalers(unmarshalers))
 	if failure, found := errors.AsType[*json.SemanticError](err); found {
 		// Its own text names Go types, and can quote a value.
 		cause := cmp.Or(failure.Err, fmt.Errorf("unexpected JSON kind=%s", failure.JSONKind))

@@ -67,8 +67,13 @@ func (s *Snapshot) ReadRemoval(epoch base.Epoch, offset int) (page RemovalPage, 
 		}
 	}
 	page.Requests = slices.Delete(page.Requests, 0, min(max(offset-len(keys), 0), len(page.Requests)))
-	page.HasMore = len(page.Requests) > command.MaxOperationCount
-	page.Requests = page.Requests[:min(len(page.Requests), command.MaxOperationCount)]
+	for index := range page.Requests {
+		if size >= command.MaxRequestSize || index == command.MaxOperationCount {
+			page.Requests, page.HasMore = page.Requests[:index], true
+			break
+		}
+		size += page.Requests[index].GetSize()
+	}
 	return page, nil
 }
 
