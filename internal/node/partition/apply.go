@@ -17,8 +17,8 @@ const (
 	maxLogBacklogCount = 8
 	// maxApplyBacklogSize is the unapplied entry data of one queue above which the node accepts no more.
 	maxApplyBacklogSize = 64 << 20
-	// maxApplyBatchSize is the entry data after which a storage batch is committed.
-	maxApplyBatchSize = 1 << 20
+	// maxApplyBatchSize is the size after which a storage batch is committed. It fits in the processor's cache.
+	maxApplyBatchSize = 256 << 10
 	// updateSizeEstimate stands for the unknown size of an update operation.
 	updateSizeEstimate = 16 << 10
 )
@@ -211,7 +211,7 @@ func (t *applyTask) runOperations() error {
 				results = t.results[start:]
 			}
 			batchSize += operation.size + 1
-			err = batch.Apply(operation.shard, operation.entries, results)
+			err = batch.ApplyInParts(operation.shard, operation.entries, results, maxApplyBatchSize)
 			if errors.Is(err, kv.ErrCorrupt) {
 				operation.isRefused, t.hasRefusal, err = true, true, nil
 			} else if operation.hasWaiters {

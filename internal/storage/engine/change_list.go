@@ -193,6 +193,9 @@ func (l *ChangeList) FindChange(key []byte) (value []byte, isChanged bool) {
 	return value, isChanged
 }
 
+// GetSize implements WriteBatch.
+func (l *ChangeList) GetSize() int { return len(l.data) }
+
 // Reset removes all changes and keeps the memory.
 func (l *ChangeList) Reset() {
 	l.lastByKey.reset(l.indexedCount)

@@ -42,6 +42,8 @@ type WriteBatch interface {
 	Writer
 	// FindChange reports whether an uncommitted change affects key, and returns the value that it leaves, if any.
 	FindChange(key []byte) (value []byte, isChanged bool)
+	// GetSize returns the bytes of the keys and values of the uncommitted changes.
+	GetSize() int
 	// DeferRecord makes a change of record part of the batch. No batch may change its key in another way.
 	DeferRecord(record DeferredRecord)
 	// Commit makes the changes visible atomically, but not durable, and empties the WriteBatch.

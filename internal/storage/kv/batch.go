@@ -80,6 +80,22 @@ func (b *Batch) discardContents(handle *shardHandle) {
 	}
 }
 
+// ApplyInParts is Apply, except that it commits between two entries whenever the changes exceed maxSize bytes. The size
+// of entries does not bound them, because the history copies each replaced value.
+func (b *Batch) ApplyInParts(shard base.ShardID, entries []raft.Entry, results []command.Result, maxSize int) error {
+	for index := range entries {
+		if b.writes.GetSize() > maxSize {
+			if err := b.Commit(); err != nil {
+				return err
+			}
+		}
+		if err := b.Apply(shard, entries[index:index+1], results[min(index, len(results)):]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // Commit makes the changes visible atomically. They are durable after the next Store.Flush.
 func (b *Batch) Commit() error {
 	for _, handle := range b.shards {
