@@ -39,6 +39,20 @@ func (p lineFilterPolicy) NewWriter(pebble.FilterType) pebble.FilterWriter {
 	return &lineFilterWriter{bitsPerKey: int(p)}
 }
 
+// lastLevelFilterPolicy writes smaller filters once the resident ones of filter have maxPreciseSize bytes.
+type lastLevelFilterPolicy struct {
+	lineFilterPolicy
+	filter         *keyFilter
+	maxPreciseSize int64
+}
+
+func (p lastLevelFilterPolicy) NewWriter(filterType pebble.FilterType) pebble.FilterWriter {
+	if p.filter.getResidentSize() < p.maxPreciseSize {
+		return preciseFilterPolicy.NewWriter(filterType)
+	}
+	return compactFilterPolicy.NewWriter(filterType)
+}
+
 func computeLineHash(key []byte) uint64 { return xxhash.Sum64(key) }
 
 // lineFilter has at least one line.

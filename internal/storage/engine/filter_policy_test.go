@@ -32,7 +32,7 @@ func countMatches(policy pebble.FilterPolicy, filter []byte, firstNumber, keyCou
 
 func TestLineFilterMatchesAllKeysAndFewOthers(t *testing.T) {
 	const absentCount = 200_000
-	for policy, maxRate := range map[lineFilterPolicy]float64{lastLevelFilterPolicy: 0.013, upperLevelFilterPolicy: 0.0015} {
+	for policy, maxRate := range map[lineFilterPolicy]float64{compactFilterPolicy: 0.013, preciseFilterPolicy: 0.0015} {
 		for _, keyCount := range []int{0, 1, 5000, 200_000} {
 			filter := buildFilter(policy, keyCount)
 			require.Equal(t, keyCount, countMatches(policy, filter, 0, keyCount))
@@ -44,7 +44,7 @@ func TestLineFilterMatchesAllKeysAndFewOthers(t *testing.T) {
 
 // A stored filter that is read with another hash or layout would hide keys.
 func TestLineFilterFormatIsStable(t *testing.T) {
-	require.Equal(t, "twinkv.LineFilter1", upperLevelFilterPolicy.Name())
+	require.Equal(t, "twinkv.LineFilter1", preciseFilterPolicy.Name())
 	require.Equal(t, uint64(0xfdbc3253477b900b), xxhash.Sum64(buildFilter(lineFilterPolicy(16), 1000)))
 }
 
@@ -72,4 +72,17 @@ func TestFiltersOfFirstReleaseStayResident(t *testing.T) {
 		}
 	}
 	require.Less(t, matchCount, keyCount/20)
+}
+
+func TestLastLevelFiltersShrinkInLargeStore(t *testing.T) {
+	const keyCount = 10_000
+	policy := lastLevelFilterPolicy{filter: newKeyFilter(), maxPreciseSize: 100}
+	for residentSize, expectedBitCount := range map[int64]int{99: 16, 100: 10} {
+		policy.filter.tables.totalSize = residentSize
+		writer := policy.NewWriter(pebble.TableFilter)
+		for number := range keyCount {
+			writer.AddKey(makeSequentialKey(number))
+		}
+		require.Equal(t, expectedBitCount, 8*len(writer.Finish(nil))/keyCount)
+	}
 }

@@ -49,6 +49,12 @@ func (f *keyFilter) mayContain(key []byte) bool {
 	return isPossible[0]
 }
 
+func (f *keyFilter) getResidentSize() int64 {
+	f.mutex.RLock()
+	defer f.mutex.RUnlock()
+	return f.tables.totalSize
+}
+
 // addRangeSource precedes the ingestion of keys within bounds.
 func (f *keyFilter) addRangeSource(bounds KeyRange) *keySource {
 	f.mutex.Lock()

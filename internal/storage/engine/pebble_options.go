@@ -27,10 +27,11 @@ const (
 	compactedSublevelCount = 8
 	// lastLevel is the index of the level that holds about 90% of the keys.
 	lastLevel = 6
-	// The filters of the last level take most of the memory, and have 1% false positives. A lookup tests up to a dozen
-	// filters of the other levels, which therefore get more bits for each key. One policy reads both kinds.
-	lastLevelFilterPolicy  = lineFilterPolicy(10)
-	upperLevelFilterPolicy = lineFilterPolicy(16)
+	// A lookup tests up to a dozen filters, so they have 0.09% false positives. Those of the last level take most of the
+	// memory. They have 1% once the resident filters exceed 1/preciseFilterDivisor of their limit.
+	preciseFilterPolicy  = lineFilterPolicy(16)
+	compactFilterPolicy  = lineFilterPolicy(10)
+	preciseFilterDivisor = 8
 )
 
 // PebbleOptions configures OpenPebble. The zero value is valid.
@@ -89,7 +90,7 @@ func (o *PebbleOptions) makePebbleOptions(e *pebbleEngine) *pebble.Options {
 		EventListener:               e.makeEventListener(),
 		MemTableSize:                memTableSize,
 		MemTableStopWritesThreshold: maxQueuedSize / memTableSize,
-		L0CompactionThreshold:       compactedSublevelCount,
+		L0CompactionThreshold:       2 * compactedSublevelCount, // Pebble counts each sublevel twice.
 		// The size of a level includes its separated values. A base level that is smaller than one compaction of
 		// level 0 would be compacted again at once, and would add a level to every lookup.
 		LBaseMaxBytes:              2 * compactedSublevelCount * o.SegmentSize,
@@ -98,7 +99,10 @@ func (o *PebbleOptions) makePebbleOptions(e *pebbleEngine) *pebble.Options {
 		MaxOpenFiles:               fdlimit.GetQuotas().StorageFileCount,
 		CompactionConcurrencyRange: func() (int, int) { return 1, max(1, runtime.GOMAXPROCS(0)/2) },
 	}
-	options.Levels[0].FilterPolicy, options.Levels[lastLevel].FilterPolicy = upperLevelFilterPolicy, lastLevelFilterPolicy
+	options.Levels[0].FilterPolicy = preciseFilterPolicy
+	options.Levels[lastLevel].FilterPolicy = lastLevelFilterPolicy{
+		filter: e.filter, maxPreciseSize: o.getMaxFilterSize() / preciseFilterDivisor,
+	}
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	options.Experimental.EnableColumnarBlocks = func() bool { return true }
 	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
