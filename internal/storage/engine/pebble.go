@@ -15,6 +15,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 
 	"github.com/puvela/twinkv/internal/storage/disk"
 )
@@ -112,7 +113,11 @@ func (e *pebbleEngine) measureBacklog(context.Context) error {
 	return nil
 }
 
+// stallLogInterval limits the warnings about write stalls, which can follow every flush.
+const stallLogInterval = 10 * time.Second
+
 func (e *pebbleEngine) makeEventListener() *pebble.EventListener {
+	stallLog := &rate.Sometimes{Interval: stallLogInterval}
 	return &pebble.EventListener{
 		BackgroundError:      e.handleBackgroundError,
 		BlobFileRewriteBegin: func(info pebble.BlobFileRewriteInfo) { e.rewriteInput.Store(&info.Input) },
@@ -131,7 +136,7 @@ func (e *pebbleEngine) makeEventListener() *pebble.EventListener {
 		},
 		WriteStallBegin: func(info pebble.WriteStallBeginInfo) {
 			e.pacer.recordOverload()
-			e.logger.Warn("storage engine stalls writes", "reason", info.Reason)
+			stallLog.Do(func() { e.logger.Warn("storage engine stalls writes", "reason", info.Reason) })
 		},
 	}
 }
