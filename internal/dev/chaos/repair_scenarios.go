@@ -129,7 +129,13 @@ func runRepair(t *trial, site string) {
 	before := t.startNextLoad()
 
 	wipeProcesses(t, lost)
-	t.waitForStatus("the start of the repair", isRepairing)
+	t.waitForStatus("the start of the repair", func(status *twinkvv1.Status) bool {
+		// A small repair can start and end between two polls.
+		isEmptied := func(node *twinkvv1.NodeStatus) bool {
+			return node.Name == lost && node.Health == "down" && node.ReplicaCount == 0
+		}
+		return isRepairing(status) || slices.ContainsFunc(status.Nodes, isEmptied)
+	})
 	startedAt := time.Now()
 	degraded := t.startNextLoad()
 	t.waitForRepair()

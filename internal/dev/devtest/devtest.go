@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"os/exec"
 	"strings"
 	"sync"
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/internal/dev/devcluster"
@@ -21,14 +23,31 @@ import (
 
 const startTimeout = 2 * time.Minute
 
-// buildBinary leaves the executable in the Go build cache, where the tests of all packages share it.
+// buildBinary leaves the executable in the Go build cache, where the tests of all packages share it. It locks the
+// module's directory, or each concurrent test process would compile every package.
 var buildBinary = sync.OnceValues(func() (string, error) {
-	output, err := exec.Command("go", "tool", "-n", "twinkv").Output()
+	modulePath, err := runGo("list", "-m", "-f", "{{.Dir}}")
+	if err != nil {
+		return "", err
+	}
+	directory, err := os.Open(modulePath)
+	if err != nil {
+		return "", err
+	}
+	defer directory.Close()
+	if err := unix.Flock(int(directory.Fd()), unix.LOCK_EX); err != nil {
+		return "", fmt.Errorf("lock %s: %w", modulePath, err)
+	}
+	return runGo("tool", "-n", "twinkv")
+})
+
+func runGo(arguments ...string) (string, error) {
+	output, err := exec.Command("go", arguments...).Output()
 	if exitError, hasExited := errors.AsType[*exec.ExitError](err); hasExited {
 		err = fmt.Errorf("%w: %s", err, exitError.Stderr)
 	}
 	return strings.TrimSpace(string(output)), err
-})
+}
 
 // GetBinaryPath builds the twinkv executable, once per test process.
 func GetBinaryPath(tb testing.TB) string {

@@ -63,7 +63,7 @@ func addStaleKey(t *testing.T, process devcluster.Process) {
 }
 
 func TestVerifyFindsAbsentAndDifferentReplicas(t *testing.T) {
-	ctx, cluster := makeTestContext(t), devtest.StartCluster(t, devcluster.Options{})
+	cluster, ctx := devtest.StartCluster(t, devcluster.Options{}), makeTestContext(t)
 	run := startLoad(t, cluster, 100, workload.Options{Rate: 1000})
 	for range 3 {
 		report := runVerify(t, cluster, 0)
@@ -91,9 +91,10 @@ func TestVerifyFindsAbsentAndDifferentReplicas(t *testing.T) {
 
 func TestReplicasMatchAfterOutageBeyondArchiveLimit(t *testing.T) {
 	const maxArchiveSize = 16 << 20
-	ctx, cluster := makeTestContext(t), devtest.StartCluster(t, devcluster.Options{
+	cluster := devtest.StartCluster(t, devcluster.Options{
 		CacheSize: 8 << 20, MaxArchiveSize: maxArchiveSize, Settings: topology.Settings{RecoverAfter: time.Second},
 	})
+	ctx := makeTestContext(t)
 	require.NoError(t, cluster.CutLink(ctx, link.Cut{}))
 	_, err := cluster.WaitForMode(ctx, "async")
 	require.NoError(t, err)

@@ -64,14 +64,14 @@ func requirePageText(t *testing.T, url string, expectedTexts ...string) string {
 	return document
 }
 
-// waitForPageText renders the page until one document has all of expectedTexts.
-func waitForPageText(ctx context.Context, t *testing.T, url string, expectedTexts ...string) {
+// waitForPageText renders the page until one document has all of expectedTexts, and returns it.
+func waitForPageText(ctx context.Context, t *testing.T, url string, expectedTexts ...string) string {
 	t.Helper()
 	for {
 		document := renderPage(t, url)
 		index := slices.IndexFunc(expectedTexts, func(expected string) bool { return !strings.Contains(document, expected) })
 		if index < 0 {
-			return
+			return document
 		}
 		require.NoError(t, ctx.Err(), "expected %q in %s", expectedTexts[index], document)
 	}
@@ -99,15 +99,16 @@ func TestDashboardFollowsTheCluster(t *testing.T) {
 	waitForStatus("east-1", func(status *twinkvv1.Status) bool {
 		return status.GetSingleSiteWriteCount() == 1 && status.BlockedShardCount == 0
 	})
-	requirePageText(t, primaryURL, "Up to 1 acknowledged write in one site only", "Secondary unreachable",
+	waitForPageText(f.Context, t, primaryURL, "Up to 1 acknowledged write in one site only", "Secondary unreachable",
 		"no replica reachable in the other site: 64<", "state 2")
-	require.NotContains(t, requirePageText(t, secondaryURL, "The mode is unknown: east does not answer west-1"), "state 1")
+	document := waitForPageText(f.Context, t, secondaryURL, "The mode is unknown: east does not answer west-1")
+	require.NotContains(t, document, "state 1")
 
 	require.NoError(t, f.Cluster.HealLink(f.Context))
 	waitForStatus("west-1", func(status *twinkvv1.Status) bool { return !status.Stale && status.StateId == 4 })
 	require.NoError(t, f.Cluster.KillProcesses(f.Context, "east"))
 	waitForStatus("west-1", func(status *twinkvv1.Status) bool { return strings.Contains(status.Advice, "fence it") })
-	requirePageText(t, secondaryURL, "<dt>State ID</dt><dd>unknown</dd>", "west (secondary)", "unknown: 64",
+	waitForPageText(f.Context, t, secondaryURL, "<dt>State ID</dt><dd>unknown</dd>", "west (secondary)", "unknown: 64",
 		"east-1 · unreachable", "2 of 2 storage nodes reachable from here")
 }
 

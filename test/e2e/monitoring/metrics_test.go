@@ -3,6 +3,7 @@ package monitoring_test
 import (
 	"os"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -21,7 +22,11 @@ func TestMetricsMatchTheAlertsAndTheManual(t *testing.T) {
 		require.NoError(t, err)
 		return string(body)
 	}
-	metrics := fetchText("east-1", "/metrics") + fetchText("east-2", "/metrics")
+	var metrics string
+	for !strings.Contains(metrics, "\ntwinkv_controller_reachable 1\n") { // An election hides the cluster's metrics.
+		require.NoError(t, f.Context.Err())
+		metrics = fetchText("east-1", "/metrics") + fetchText("east-2", "/metrics")
+	}
 	for _, line := range []string{
 		`twinkv_cluster_mode{mode="sync"} 1`, `twinkv_cluster_mode{mode="async"} 0`, "twinkv_cluster_shards 64", "twinkv_node_state_id 1",
 		"twinkv_sync_writes_total 1", `twinkv_write_duration_seconds_bucket{le="10"} 1`,

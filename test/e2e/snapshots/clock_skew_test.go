@@ -76,7 +76,9 @@ func buildSkewedBinary(t *testing.T, sign int) string {
 	}})
 	require.NoError(t, err)
 	wrapperPath := writeFile("twinkv", fmt.Sprintf(wrapperFormat, sign))
-	output, err = exec.CommandContext(t.Context(), "go", "build", "-overlay", writeFile("overlay.json", string(overlay)),
+	// The overlay recompiles every package, which must not starve the servers of other tests.
+	overlayPath := writeFile("overlay.json", string(overlay))
+	output, err = exec.CommandContext(t.Context(), "nice", "go", "build", "-overlay", overlayPath,
 		"-o", wrapperPath+".bin", "github.com/puvela/twinkv/cmd/twinkv").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	return wrapperPath
