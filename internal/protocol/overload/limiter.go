@@ -21,6 +21,9 @@ const (
 	maxQueueGrowth = time.Second
 	minGrowthCount = 2048
 	warmupTime     = 2 * time.Second
+	// rampTime is how long the queue of a node that does not know its capacity may fill without that counting as
+	// growth. On a starved node a closed loop takes that long to start, and its first large batch to complete.
+	rampTime = time.Second
 	// targetQueueDelay is the latency that an overloaded node keeps its accepted requests within.
 	targetQueueDelay = 250 * time.Millisecond
 	// relaxAfter is how long the limit outlasts the last refusal or completion.
@@ -57,6 +60,10 @@ type Limiter struct {
 	longSince         env.Instant
 	lowestCount       int
 	highestThroughput float64
+	// capacity is the highest throughput since the start of the latest such run that lasted warmupTime. It is known
+	// once measuredTime, the total of the windows with a long queue and no stall, has reached warmupTime.
+	capacity     float64
+	measuredTime time.Duration
 	// previousCount is acceptedCount at windowStart, and shrunkAt ends the last window in which it did not grow.
 	previousCount int
 	shrunkAt      env.Instant
@@ -120,15 +127,18 @@ func (l *Limiter) UpdateLimit(now env.Instant, isFailingOver, isStarved bool) {
 		l.lowestCount, l.highestThroughput = l.acceptedCount, 0
 	}
 	l.lowestCount, l.highestThroughput = min(l.lowestCount, l.acceptedCount), max(l.highestThroughput, l.throughput)
-	growth := l.acceptedCount - l.lowestCount
+	if l.acceptedCount >= minAcceptedLimit && !isStalled {
+		l.capacity, l.measuredTime = max(l.capacity, l.throughput), l.measuredTime+window
+	}
+	if duration := now.Sub(l.longSince); duration >= warmupTime {
+		l.capacity = l.highestThroughput
+	} else if duration < rampTime && l.measuredTime < warmupTime {
+		l.lowestCount = l.acceptedCount
+	}
 	if l.acceptedCount <= l.previousCount {
 		l.shrunkAt = now
 	}
-	// The queue of a closed loop that starts on an idle node is long before the throughput is known, but stops growing.
-	isStillGrowing := isStarved || now.Sub(l.shrunkAt) >= overloadAfter
-	hasGrown := growth > int(l.highestThroughput*maxQueueGrowth.Seconds()) &&
-		(growth > minGrowthCount && isStillGrowing || now.Sub(l.longSince) >= warmupTime)
-	if l.limit == 0 && hasGrown && now.Sub(l.longSince) >= overloadAfter {
+	if l.limit == 0 && l.isOverloaded(now, isStarved) {
 		l.refusedAt = now
 	}
 	if l.completedCount > 0 || isStarved {
@@ -140,6 +150,21 @@ func (l *Limiter) UpdateLimit(now env.Instant, isFailingOver, isStarved bool) {
 		l.limit = max(minAcceptedLimit, int(l.throughput*targetQueueDelay.Seconds()))
 	}
 	l.windowStart, l.completedCount, l.hasFastRequest, l.previousCount = now, 0, false, l.acceptedCount
+}
+
+// isOverloaded judges the current run of windows with a long queue.
+func (l *Limiter) isOverloaded(now env.Instant, isStarved bool) bool {
+	duration, growth := now.Sub(l.longSince), float64(l.acceptedCount-l.lowestCount)
+	switch {
+	case duration < overloadAfter || growth <= l.highestThroughput*maxQueueGrowth.Seconds():
+		return false
+	case duration >= warmupTime:
+		return true
+	default:
+		// The queue of a closed loop stops growing. That of a starved node also does, while it reads no requests.
+		isStillGrowing := isStarved || now.Sub(l.shrunkAt) >= overloadAfter
+		return isStillGrowing && growth > max(minGrowthCount, l.capacity*maxQueueGrowth.Seconds())
+	}
 }
 
 // IsShedding reports whether a limit below the hard limits is in force.

@@ -17,6 +17,7 @@ type queueModel struct {
 	completedCount int
 	refusedCount   int
 	lastLatency    time.Duration
+	isStarved      bool
 }
 
 // runFor offers countArrivals() requests in each step, and completes up to capacity of them. A capacity
@@ -36,7 +37,7 @@ func (m *queueModel) runFor(duration time.Duration, capacity int, countArrivals 
 			m.limiter.CompleteRequest(0, m.lastLatency)
 			m.completedCount++
 		}
-		m.limiter.UpdateLimit(m.now, capacity == 0, false)
+		m.limiter.UpdateLimit(m.now, capacity == 0, m.isStarved)
 	}
 }
 
@@ -78,4 +79,31 @@ func TestLimiterKeepsClosedLoopThatStartsGradually(t *testing.T) {
 	m.runFor(time.Second, 20, func() int { return 0 })
 	m.runFor(5*time.Second, 20, func() int { return min(100, 14_000-len(m.acceptedTimes)) })
 	require.Zero(t, m.refusedCount)
+}
+
+// startSlowClosedLoop fills a window of 8,000 requests in 800 ms, during which none completes.
+func (m *queueModel) startSlowClosedLoop() {
+	countArrivals := func() int { return min(10, 8000-len(m.acceptedTimes)) }
+	m.runFor(800*time.Millisecond, 0, countArrivals)
+	m.runFor(5*time.Second, 10, countArrivals)
+}
+
+func TestStarvedLimiterKeepsClosedLoopWithLateFirstBatch(t *testing.T) {
+	m := queueModel{isStarved: true}
+	for range 2 { // The second loop finds the capacity known.
+		m.runFor(10*time.Second, 10, func() int { return 0 })
+		m.startSlowClosedLoop()
+		require.Zero(t, m.refusedCount)
+	}
+}
+
+func TestLimiterShedsSoonerOnceCapacityIsKnown(t *testing.T) {
+	var m queueModel
+	for _, maxDelay := range []time.Duration{1500 * time.Millisecond, 800 * time.Millisecond} {
+		m.runFor(10*time.Second, 10, func() int { return 0 })
+		require.False(t, m.limiter.IsShedding())
+		m.runFor(maxDelay, 10, func() int { return 30 })
+		require.True(t, m.limiter.IsShedding(), maxDelay)
+		m.runFor(5*time.Second, 10, func() int { return 30 })
+	}
 }
