@@ -35,3 +35,22 @@ starved nodes saw some peer as not steady all the time, which turned the limiter
 
 The queue may grow by one second of work before the first refusal, so that a short pause fails no write. A node with a twelfth of a core
 then needs over a second for one iteration of its loop, and its peers suspect it.
+
+## Closed loops on a starved machine
+
+A closed loop of 16,384 writes, with four nodes and the generator on one shared core, was refused in most runs. A trace of every window showed why.
+A round trip there takes 0.5 to 0.8 s and completes in one burst. The limiter judged after 400 ms, with an estimate of 50 to 500 writes/s for a node that does
+9,000. A starved node need not even see its queue still growing. Refused operations restart at once, so the limit then often stayed for the whole run.
+We had taken this for a regression, but dd09ec1 does the same; a slower write path only reaches it on a less starved machine.
+
+Each row is nine concurrent runs of 10 s per binary, on rotating cores of a shared machine. A cell has the runs with a refusal, and all refusals.
+
+| Change | dd09ec1 | Before | After |
+|---|---|---|---|
+| Judge only after 1.4 s while the capacity is unknown | 9; 479,000 | 9; 617,000 | 8; 257,000 |
+| Instead, do not count the first second as growth; 2 s of one long queue show the capacity | 9; 544,000 | 9; 479,000 | 3; 103,000 |
+| **The same, but 2 s of long queues in total show it** | 7; 388,000 | 6; 375,000 | **2; 58,000** |
+
+The second row caused 11, 0 and 7 false suspicions in `overload` (8 nodes on 2 cores) against none before. The third caused none, against 0, 2 and 0.
+The cost is a later first refusal: the slowest request of that scenario took 2.8 to 3.1 s instead of 1.3 to 2.6 s. It has not been rerun with 60 nodes.
+A closed loop that holds more than a second of one node's work can still be shed: when its window moves to that node, that looks like overload.
