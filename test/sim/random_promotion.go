@@ -208,17 +208,17 @@ func (c *Cluster) runDisaster() bool {
 	if report.UnavailableShardCount > 0 && !slices.ContainsFunc(c.GetSiteNodes(primary), func(p *Process) bool { return p.isDamaged }) {
 		report = c.restoreShards(primary.GetOther())
 	}
-	if c.Options.Seed%stateDamagePeriod == 0 && c.RepairSite(primary.GetOther()) {
-		// A salvage has deleted keys outside the clients' history, so the run ends with its own checks.
-		if report.UnavailableShardCount == 0 {
-			c.checkSalvagedShards(primary.GetOther())
-		}
-		return false
+	hasSalvaged := c.Options.Seed%stateDamagePeriod == 0 && c.RepairSite(primary.GetOther())
+	if !hasSalvaged { // These checks replay request IDs, whose records a salvage may have deleted.
+		c.CheckExport(primary, c.CheckConsistentPromotion(report))
 	}
-	c.CheckExport(primary, c.CheckConsistentPromotion(report))
 	if report.UnavailableShardCount > 0 {
 		c.counts["promotion with an unavailable shard"]++
 		return false
+	}
+	if hasSalvaged {
+		c.checkSalvagedShards(primary.GetOther())
+		c.restartHistory()
 	}
 	c.RestoreSite(primary.GetOther())
 	if c.DrawChance(0.5) {
