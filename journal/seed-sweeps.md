@@ -96,6 +96,10 @@ A cluster file has no cluster ID, so nothing local tells two clusters of one nam
   such a disk is current by design. It now compares the state IDs, terms and logs with the disk's image from before the rollback.
 
 Seed 8004820 asked whether a shard had an intact copy 0.3 s before its last damaged node had started. The question is now repeated at the write's deadline.
+In seed 9100025 the simulated operator named a dead node that had never joined, which `dr import` rightly refuses. Seed 8006671 is in `controller-identity.md`.
+
+A run used to end after a salvage. It now deletes every key, starts a new history, rejoins and converges; 11 such promotions passed. A promotion that is followed by a
+salvage still skips the comparison of its report with the lost writes.
 
 ## Sweeps
 

@@ -142,8 +142,10 @@ func (c *Cluster) MakeImportOptions() failover.ImportOptions {
 			return placed, err
 		},
 	}
+	current := c.GetTopology()
 	for _, p := range c.GetNodes() {
-		if !p.IsRunning() {
+		isMember := current == nil || current.FindNode(p.Spec.ID) != nil // A disaster can interrupt `node add`.
+		if isMember && !p.IsRunning() {
 			options.DeadNodes = append(options.DeadNodes, p.Spec.Name)
 		}
 	}
