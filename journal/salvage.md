@@ -56,4 +56,5 @@ A later command with a condition or a request ID counts as undecidable, because 
 
 - A repair discards an unreadable range while a source is reachable. If that source dies in the same instant (seed 2488), the range needs a salvage.
 - A table block names a range, not its keys. The range also takes the readable, newer values within its bounds.
-- Two replicas with different damage together hold every key. They are not merged: the leader's unreadable keys are lost.
+- Two replicas with different damage together hold every key. They are not merged: the operator reads the listed keys from the other disk with `twinkv inspect`, and
+  writes them again. That does not cover a range, a request ID, or a replica that cannot apply its own log.

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"errors"
 	"fmt"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -17,6 +18,7 @@ func init() { registerCommand(newInspectCommand) }
 
 type inspectFlags struct {
 	shards                 []uint
+	quotedKeys             []string
 	verify, replicas, keys bool
 }
 
@@ -33,6 +35,9 @@ func newInspectCommand(globals *globalFlags) *cobra.Command {
 			if flags.keys && globals.output == outputJSON {
 				return newUsageError("--keys prints text lines, and cannot be combined with --output=json")
 			}
+			if len(flags.quotedKeys) > 0 && (len(flags.shards) != 1 || globals.output != outputJSON) {
+				return newUsageError("--read-key needs --output=json and exactly one --shard")
+			}
 			sources, err := offline.FindSources(directories)
 			if err != nil {
 				return attachExitCode(exitUsage, err)
@@ -46,6 +51,8 @@ func newInspectCommand(globals *globalFlags) *cobra.Command {
 	command.Flags().BoolVar(&flags.replicas, "replicas", false, "list the replicas in the table; JSON always does")
 	command.Flags().BoolVar(&flags.verify, "verify", false, "read all keys and archived entries, and compute each replica's checksum")
 	command.Flags().BoolVar(&flags.keys, "keys", false, "print the shard, version, value size and quoted key of each key, instead of the table")
+	command.Flags().StringArrayVar(&flags.quotedKeys, "read-key", nil,
+		"key whose value to print, in double quotes as 'twinkv salvage' lists it; repeatable")
 	return command
 }
 
@@ -53,6 +60,13 @@ func runInspect(command *cobra.Command, globals *globalFlags, sources []offline.
 	options := offline.InspectOptions{Verify: flags.verify}
 	for _, shard := range flags.shards {
 		options.Shards = append(options.Shards, base.ShardID(min(shard, 1<<32-1)))
+	}
+	for _, quoted := range flags.quotedKeys {
+		key, err := strconv.Unquote(quoted)
+		if err != nil || key == "" {
+			return newUsageError("--read-key=%s: expected a key in double quotes, such as '\"account/7\"'", quoted)
+		}
+		options.Keys = append(options.Keys, []byte(key))
 	}
 	output := bufio.NewWriter(command.OutOrStdout())
 	if flags.keys {

@@ -44,6 +44,8 @@ type ReplicaReport struct {
 	IsLogOnly bool `json:"log_only,omitempty"`
 	// Contents is set by InspectOptions.Verify.
 	Contents *Contents `json:"contents,omitempty"`
+	// Values is parallel to InspectOptions.Keys, or empty if the log cannot be applied.
+	Values []ValueReport `json:"values,omitempty"`
 	// Damage says why the replica could not be read completely.
 	Damage string `json:"damage,omitempty"`
 }
@@ -62,6 +64,8 @@ type InspectOptions struct {
 	Shards []base.ShardID
 	// Verify reads all keys and archived entries, so that damage anywhere in them is an error.
 	Verify bool
+	// Keys are read from each replica at its LastIndex.
+	Keys [][]byte
 	// VisitSnapshot, if not nil, receives the state of each replica at its LastIndex.
 	VisitSnapshot func(base.ShardID, *kv.Snapshot) error
 }
@@ -108,8 +112,8 @@ func (s *Store) inspectReplica(state kv.ShardState, options InspectOptions) (*Re
 		return nil, nil
 	}
 	replica = describeReplica(state, group)
-	if options.Verify || options.VisitSnapshot != nil || state.Fault != kv.FaultNone {
-		replica.Contents, err = s.readContents(state, group, options)
+	if options.Verify || len(options.Keys) > 0 || options.VisitSnapshot != nil || state.Fault != kv.FaultNone {
+		replica.Contents, err = s.readContents(state, group, options, &replica)
 	}
 	return &replica, err
 }
@@ -133,8 +137,11 @@ func describeReplica(state kv.ShardState, group *raft.Group) ReplicaReport {
 	return replica
 }
 
-// readContents applies the whole log in memory, because the commit index on disk lags, and reads the result.
-func (s *Store) readContents(state kv.ShardState, group *raft.Group, options InspectOptions) (*Contents, error) {
+// readContents applies the whole log in memory, because the commit index on disk lags, and reads the result. It
+// sets the Values of replica.
+func (s *Store) readContents(
+	state kv.ShardState, group *raft.Group, options InspectOptions, replica *ReplicaReport,
+) (*Contents, error) {
 	batch := s.State.NewBatch()
 	if err := batch.Apply(state.Shard, group.GetEntries(state.Applied.Index+1, group.GetLastID().Index, math.MaxInt), nil); err != nil {
 		return nil, err
@@ -147,6 +154,7 @@ func (s *Store) readContents(state kv.ShardState, group *raft.Group, options Ins
 		return nil, err
 	}
 	defer snapshot.Close()
+	replica.Values = readValues(snapshot, options.Keys)
 	if options.VisitSnapshot != nil {
 		err = options.VisitSnapshot(state.Shard, snapshot)
 	}

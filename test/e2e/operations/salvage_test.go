@@ -3,6 +3,7 @@ package operations
 import (
 	"bytes"
 	"crypto/rand"
+	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/internal/dev/devcluster"
+	"github.com/puvela/twinkv/internal/storage/offline"
 	"github.com/puvela/twinkv/test/e2e"
 )
 
@@ -21,9 +23,8 @@ type salvageReport struct {
 	Shards []struct{ Lost []string }
 }
 
-func TestSalvageOfShardWithoutIntactReplica(t *testing.T) {
-	t.Parallel()
-	f := e2e.Start(t, devcluster.Options{NodeCount: 4, ShardCount: 1, CacheSize: 8 << 20})
+// writeBlobValues returns the values of the keys "0", "1" and so on.
+func writeBlobValues(t *testing.T, f *e2e.Fixture) []string {
 	store := f.ConnectClient()
 	values := make([]string, 40) // Several memtables.
 	for index := range values {
@@ -31,19 +32,50 @@ func TestSalvageOfShardWithoutIntactReplica(t *testing.T) {
 		_, err := store.Put(f.Context, fmt.Append(nil, index), []byte(values[index]))
 		require.NoError(t, err)
 	}
+	return values
+}
+
+// damageValue flips a bit of value on a stopped node.
+func damageValue(t *testing.T, f *e2e.Fixture, name, value string) {
+	selection, isDamaged := devcluster.FileSelection{Pattern: "store/state/*.blob"}, false
+	_, err := f.Cluster.CorruptFiles(f.Context, name, selection, func(content []byte) {
+		if offset := bytes.Index(content, []byte(value[:16])); offset >= 0 {
+			content[offset] ^= 1
+			isDamaged = true
+		}
+	})
+	require.NoError(t, err)
+	require.True(t, isDamaged)
+}
+
+func TestInspectReadsKeyOfDamagedReplica(t *testing.T) {
+	t.Parallel()
+	f := e2e.Start(t, devcluster.Options{NodeCount: 4, ShardCount: 1, CacheSize: 8 << 20})
+	values := writeBlobValues(t, f)
+	f.RunCommand("verify") // Every replica is current afterwards.
+	require.NoError(t, f.Cluster.KillProcesses(f.Context, "east-2"))
+	damageValue(t, f, "east-2", values[0])
+	inspect := []string{"inspect", f.FindServer("east-2").DataDirectory, "--shard", "0", "-o", "json"}
+	f.RequireRefusal(2, "double quotes", append(inspect, "--read-key", "39")...)
+	result := f.TryCommand(append(inspect, "--read-key", `"0"`, "--read-key", `"39"`, "--read-key", `"absent"`)...)
+	var reports []offline.Report
+	require.NoError(t, json.Unmarshal([]byte(result.Stdout), &reports))
+	found := reports[0].Replicas[0].Values
+	require.Len(t, found, 3, "%s", result.Stdout)
+	require.NotEmpty(t, found[0].Error)
+	require.Equal(t, values[39], string(found[1].Value))
+	require.Equal(t, offline.ValueReport{Key: `"absent"`}, found[2])
+}
+
+func TestSalvageOfShardWithoutIntactReplica(t *testing.T) {
+	t.Parallel()
+	f := e2e.Start(t, devcluster.Options{NodeCount: 4, ShardCount: 1, CacheSize: 8 << 20})
+	store, values := f.ConnectClient(), writeBlobValues(t, f)
 	names := []string{"east-1", "east-2", "west-1", "west-2"}
 	require.NoError(t, f.Cluster.KillProcesses(f.Context, names...))
 	for _, name := range names {
 		// The value must be the same on each node, or a repair can combine the readable parts of two replicas.
-		selection, isDamaged := devcluster.FileSelection{Pattern: "store/state/*.blob"}, false
-		_, err := f.Cluster.CorruptFiles(f.Context, name, selection, func(content []byte) {
-			if offset := bytes.Index(content, []byte(values[0][:16])); offset >= 0 {
-				content[offset] ^= 1
-				isDamaged = true
-			}
-		})
-		require.NoError(t, err)
-		require.True(t, isDamaged)
+		damageValue(t, f, name, values[0])
 	}
 	require.NoError(t, f.Cluster.StartProcesses(f.Context, names...))
 
