@@ -97,6 +97,11 @@ func (r *Reader) ReadUint64() uint64 {
 
 // ReadUvarint reads what AppendUvarint wrote.
 func (r *Reader) ReadUvarint() uint64 {
+	if len(r.data) > 1 && r.data[0] < 0x80 { // Most values take one byte.
+		value := r.data[0]
+		r.data = r.data[1:]
+		return uint64(value)
+	}
 	value, size := binary.Uvarint(r.data)
 	if size <= 0 {
 		r.Fail()

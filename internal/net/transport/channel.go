@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"net"
 	"sync"
@@ -20,6 +21,8 @@ const (
 	collisionWindow   = time.Second
 	minRedialInterval = 10 * time.Millisecond
 	maxRedialInterval = 200 * time.Millisecond
+	// maxRecordSize is the plaintext of a full TLS record.
+	maxRecordSize = 16 << 10
 )
 
 // maxBacklogSizes bounds the unsent bytes of each lane of a peer. One frame may exceed the bound.
@@ -64,10 +67,10 @@ func (c *channel) sendFrame(frame []byte) bool {
 		if c.current.socket.getBacklogSize() >= maxBacklogSizes[c.lane] {
 			return false
 		}
-		c.scratch = appendFrame(c.scratch, frame)
-		isWritten := c.writeLocked(c.scratch)
-		c.scratch = resetBuffer(c.scratch)
-		if isWritten {
+		// The length shares a TLS record with the start of the frame. The rest needs no copy.
+		headSize := min(len(frame), maxRecordSize-lengthSize)
+		c.scratch = append(binary.LittleEndian.AppendUint32(c.scratch[:0], uint32(len(frame))), frame[:headSize]...)
+		if c.writeLocked(c.scratch, frame[headSize:]) {
 			return true
 		}
 	}
@@ -82,11 +85,14 @@ func (c *channel) sendFrame(frame []byte) bool {
 	return true
 }
 
-// writeLocked writes encoded frames to the current connection, and closes it if that fails.
-func (c *channel) writeLocked(frames []byte) bool {
+// writeLocked writes encoded frames, in two parts, to the current connection, and closes it if that fails.
+func (c *channel) writeLocked(head, tail []byte) bool {
 	c.needsCheck = true
 	c.current.socket.cork()
-	_, err := c.current.stream.Write(frames)
+	_, err := c.current.stream.Write(head)
+	if err == nil && len(tail) > 0 {
+		_, err = c.current.stream.Write(tail)
+	}
 	if errors.Join(err, c.current.socket.uncork()) == nil {
 		return true
 	}
@@ -99,8 +105,8 @@ func (c *channel) writeLocked(frames []byte) bool {
 func (c *channel) resumeLocked() {
 	c.isStalled = false
 	c.stopDialLocked()
-	if frames := append(c.oldQueue, c.queue...); len(frames) > 0 {
-		c.writeLocked(frames)
+	if len(c.oldQueue)+len(c.queue) > 0 {
+		c.writeLocked(c.oldQueue, c.queue)
 	}
 	c.oldQueue, c.queue = nil, nil
 }

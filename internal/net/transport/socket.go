@@ -15,7 +15,15 @@ import (
 // maxRetainedBufferSize bounds the capacity that an idle write buffer keeps.
 const maxRetainedBufferSize = 512 << 10
 
-// socket is a TCP connection whose writes never block. A write goes to the kernel inline; only what
+// maxInlineWriteSize is the size above which a system call takes longer than starting a goroutine for it.
+const maxInlineWriteSize = 64 << 10
+
+// backlogBuffers has the buffers that were drained, up to maxPooledBufferSize each.
+var backlogBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+const maxPooledBufferSize = 4 << 20
+
+// socket is a TCP connection whose writes never block. A small write goes to the kernel inline; only what
 // the kernel does not take is buffered, and a goroutine exists only while that backlog does.
 type socket struct {
 	*dial.Socket
@@ -58,6 +66,9 @@ func (s *socket) Write(data []byte) (int, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.writeErr == nil {
+		if s.pending == nil {
+			s.pending = *backlogBuffers.Get().(*[]byte)
+		}
 		s.pending = append(s.pending, data...)
 		s.flushLocked()
 	}
@@ -86,28 +97,33 @@ func (s *socket) flushLocked() {
 		return
 	}
 	s.writtenSize = 0
-	if err := s.raw.Write(s.writeFunc); err != nil {
-		s.failLocked(err)
+	if len(s.pending) <= maxInlineWriteSize {
+		if err := s.raw.Write(s.writeFunc); err != nil {
+			s.failLocked(err)
+		}
 	}
 	switch {
 	case s.writeErr != nil:
 	case s.writtenSize == len(s.pending):
 		s.pending = resetBuffer(s.pending)
 	default:
-		backlog := s.pending[s.writtenSize:]
-		s.pending, s.drainingSize = nil, len(backlog)
-		go s.drainBacklog(backlog)
+		go s.drainBacklog(s.pending, s.writtenSize)
+		s.pending, s.drainingSize = nil, len(s.pending)-s.writtenSize
 	}
 }
 
-func (s *socket) drainBacklog(backlog []byte) {
-	for len(backlog) > 0 {
-		_, err := s.TCPConn.Write(backlog)
+// drainBacklog writes backlog from start on, and then what has been written to s meanwhile.
+func (s *socket) drainBacklog(backlog []byte, start int) {
+	for ; len(backlog) > 0; start = 0 {
+		_, err := s.TCPConn.Write(backlog[start:])
+		if cap(backlog) <= maxPooledBufferSize {
+			backlogBuffers.Put(new(backlog[:0]))
+		}
 		s.mutex.Lock()
 		if err != nil {
 			s.failLocked(err)
 		}
-		backlog, s.pending = s.pending, resetBuffer(backlog)
+		backlog, s.pending = s.pending, nil
 		s.drainingSize = len(backlog)
 		if len(backlog) == 0 && s.shouldCloseWrite {
 			_ = s.CloseWrite()

@@ -44,6 +44,10 @@ type testMember struct {
 }
 
 func newTestMember(t testing.TB, self topology.Node) *testMember {
+	return newMemberOf(t, testTopology, self)
+}
+
+func newMemberOf(t testing.TB, cluster *topology.Topology, self topology.Node) *testMember {
 	m := &testMember{driver: envtest.NewEnvironment()}
 	stop := func(err error) { require.NoError(t, err) }
 	contents := raftlog.NewContents()
@@ -65,8 +69,8 @@ func newTestMember(t testing.TB, self topology.Node) *testMember {
 	m.Start(raftlog.Identity{Store: self.GetStore(), History: base.DiskHistory{}.Begin(1, 0), StateID: base.InitialStateID})
 	t.Cleanup(m.Close)
 	m.SetSettings(topology.MakeDefaultSettings())
-	m.SetTopology(testTopology)
-	for _, node := range testTopology.Nodes {
+	m.SetTopology(cluster)
+	for _, node := range cluster.Nodes {
 		if node.ID != self.ID {
 			health := membership.Reachable | membership.Steady | membership.Stable
 			m.SetPeer(node.ID, PeerState{Store: node.GetStore(), Health: health, ExchangesMessages: true})
@@ -78,23 +82,25 @@ func newTestMember(t testing.TB, self topology.Node) *testMember {
 
 // testCluster connects three partitions in sync mode. It is the command.Responder of its writes.
 type testCluster struct {
-	t                 *testing.T
+	t                 testing.TB
 	members           []*testMember
 	leader, secondary *testMember
 	responses         []command.Response
 }
 
-func newTestCluster(t *testing.T) *testCluster {
+func newTestCluster(t *testing.T) *testCluster { return newClusterOf(t, testTopology) }
+
+func newClusterOf(t testing.TB, cluster *topology.Topology) *testCluster {
 	c := &testCluster{t: t}
-	for _, node := range testTopology.Nodes {
-		m := newTestMember(t, node)
-		m.BootstrapReplicas(testTopology.Layouts, func() {})
+	for _, node := range cluster.Nodes {
+		m := newMemberOf(t, cluster, node)
+		m.BootstrapReplicas(cluster.Layouts, func() {})
 		c.members = append(c.members, m)
 	}
 	c.leader, c.secondary = c.members[0], c.members[2]
 	c.runUntilIdle()
 	c.runFor(time.Second)
-	require.Equal(t, testShardCount, c.leader.CollectReport().ServingCount)
+	require.Equal(t, len(cluster.Layouts), c.leader.CollectReport().ServingCount)
 	return c
 }
 

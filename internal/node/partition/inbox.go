@@ -2,6 +2,7 @@ package partition
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
@@ -36,33 +37,21 @@ func (p *Partition) ReceiveFrame(header *wire.Header, payload []byte) error {
 	}
 }
 
-type inboundMessage struct {
+// inboundItem is a Raft message that its stripe has not decoded yet. data refers to the frame.
+type inboundItem struct {
 	shard base.ShardID
-	raft.Message
+	// sender is the store that the frame came from.
+	sender base.StoreID
+	data   []byte
 }
 
-// maxInboundCount bounds the decoded messages, and separately their entries, that wait to be handled together.
-const maxInboundCount = 4096
+// frameResult is a set of facts about the messages of a frame.
+type frameResult uint8
 
-// inboundMessages are decoded messages of one frame. Their Entries are parts of entries.
-type inboundMessages struct {
-	messages []inboundMessage
-	entries  []raft.Entry
-}
-
-// readMessage appends the next message of reader, and returns it.
-func (m *inboundMessages) readMessage(shard base.ShardID, reader *codec.Reader) *inboundMessage {
-	m.messages = append(m.messages, inboundMessage{shard: shard})
-	message := &m.messages[len(m.messages)-1]
-	message.Entries = m.entries[len(m.entries):]
-	raft.ReadMessage(reader, &message.Message)
-	m.entries = append(m.entries, message.Entries...) // They are there already, unless the array was too small.
-	return message
-}
-
-func (m *inboundMessages) isFull() bool {
-	return max(len(m.messages), len(m.entries)) >= maxInboundCount
-}
+const (
+	frameHasAcknowledgment frameResult = 1 << iota
+	frameHasMalformedMessage
+)
 
 func (p *Partition) receiveShardMessages(sender *peer, payload []byte) error {
 	items, isLazy, err := decodeShardPayload(payload)
@@ -74,41 +63,66 @@ func (p *Partition) receiveShardMessages(sender *peer, payload []byte) error {
 	// Dropping entries is the flow control of a follower that cannot keep up: the leader probes again.
 	acceptsEntries := !p.isBackpressured()
 	for reader.GetRemaining() > 0 {
-		kind, shard := itemKind(reader.ReadUint8()), base.ShardID(reader.ReadUvarint())
-		if kind != itemMessage || p.inbound.isFull() {
-			p.routeInboundMessages()
-		}
-		if kind == itemEpoch {
+		switch kind, shard := itemKind(reader.ReadUint8()), base.ShardID(reader.ReadUvarint()); kind {
+		case itemMessage, itemMessageWithEntries:
+			if data := reader.ReadBytes(); kind == itemMessage || acceptsEntries {
+				p.inbound = append(p.inbound, inboundItem{shard, sender.Store, data})
+			}
+		case itemEpoch:
+			p.routeInboundItems()
 			p.receiveEpochItem(sender.id, &reader)
-			continue
-		}
-		if kind != itemMessage {
+		default:
+			p.routeInboundItems()
 			p.receiveRemovalItem(kind, shard, &reader)
-			continue
-		}
-		message := p.inbound.readMessage(shard, &reader)
-		isValid := reader.GetError() == nil && message.From.GetStore() == sender.Store
-		if !isValid || !acceptsEntries && len(message.Entries) > 0 {
-			p.inbound.messages = p.inbound.messages[:len(p.inbound.messages)-1]
-		} else if message.Type == raft.MessageAppendResponse && !message.Reject {
-			sender.acknowledgedAt = p.now
 		}
 	}
-	p.routeInboundMessages()
+	p.routeInboundItems()
 	p.serial.isLazyInput = false
+	result := p.serial.takeFrameResult()
+	if result&frameHasAcknowledgment != 0 {
+		sender.acknowledgedAt = p.now
+	}
+	if result&frameHasMalformedMessage != 0 {
+		reader.Fail()
+	}
 	return reader.GetError()
 }
 
-func (p *Partition) routeInboundMessages() {
-	inbound := &p.inbound
-	handleInputs(p, inbound.messages, inputHandler[inboundMessage]{
-		getShard:   func(m *inboundMessage) base.ShardID { return m.shard },
-		isParallel: func(r *replica, m *inboundMessage) bool { return r.canStepInParallel(&m.Message) },
-		handle:     func(p *Partition, m *inboundMessage) { p.routeMessage(m.shard, &m.Message) },
+func (p *Partition) routeInboundItems() {
+	handleInputs(p, p.inbound, inputHandler[inboundItem]{
+		getShard:   func(item *inboundItem) base.ShardID { return item.shard },
+		getData:    func(item *inboundItem) []byte { return item.data },
+		decode:     func(p *Partition, item *inboundItem) bool { return p.getStripe(item.shard).decodeMessage(item) },
+		isParallel: func(r *replica, _ *inboundItem) bool { return r.canStepInParallel(&r.getStripe().message) },
+		handle:     func(p *Partition, item *inboundItem) { p.routeMessage(item.shard, &p.getStripe(item.shard).message) },
 	})
-	clear(inbound.messages) // Both refer to the frame.
-	clear(inbound.entries)
-	inbound.messages, inbound.entries = inbound.messages[:0], inbound.entries[:0]
+	p.inbound = slices.Delete(p.inbound, 0, len(p.inbound))
+}
+
+// decodeMessage sets s.message, and reports whether it is valid.
+func (s *stripe) decodeMessage(item *inboundItem) bool {
+	reader, message := codec.MakeReader(item.data), &s.message
+	clear(message.Entries)
+	raft.ReadMessage(&reader, message)
+	if reader.Finish() != nil {
+		s.frameResult |= frameHasMalformedMessage
+		return false
+	}
+	if message.From.GetStore() != item.sender {
+		return false
+	}
+	if message.Type == raft.MessageAppendResponse && !message.Reject {
+		s.frameResult |= frameHasAcknowledgment
+	}
+	return true
+}
+
+// takeFrameResult also drops the stripe's references to the frame.
+func (s *stripe) takeFrameResult() frameResult {
+	result := s.frameResult
+	s.frameResult = 0
+	clear(s.message.Entries)
+	return result
 }
 
 func (p *Partition) receiveRemovalItem(kind itemKind, shard base.ShardID, reader *codec.Reader) {

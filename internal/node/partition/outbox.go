@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
@@ -21,7 +22,7 @@ const maxShardFrameSize = 256 << 10
 type itemKind uint8
 
 const (
-	// itemMessage is a Raft message.
+	// itemMessage is the size and encoding of a Raft message without entries.
 	itemMessage itemKind = iota + 1
 	// itemRemovalInquiry asks whether a replica ID has been removed from its group.
 	itemRemovalInquiry
@@ -29,6 +30,8 @@ const (
 	itemRemoved
 	// itemEpoch is a message of package epoch.
 	itemEpoch
+	// itemMessageWithEntries is like itemMessage. A receiver that cannot keep up drops it without decoding it.
+	itemMessageWithEntries
 )
 
 // beginItem starts an item in the outbox of a peer.
@@ -42,8 +45,22 @@ func appendItemHeader(buffer []byte, kind itemKind, shard base.ShardID) []byte {
 	return codec.AppendUvarint(append(buffer, byte(kind)), shard)
 }
 
+// appendMessageItem puts a size before the message, so that the receiver can leave the decoding to the stripes.
 func appendMessageItem(buffer []byte, shard base.ShardID, message *raft.Message) []byte {
-	return raft.AppendMessage(appendItemHeader(buffer, itemMessage, shard), message)
+	kind, reservedSize := itemMessage, 1
+	if len(message.Entries) > 0 {
+		kind, reservedSize = itemMessageWithEntries, 2
+	}
+	buffer = append(appendItemHeader(buffer, kind, shard), make([]byte, reservedSize)...)
+	start := len(buffer)
+	buffer = raft.AppendMessage(buffer, message)
+	// The message moves only if its size needs more or fewer bytes than are reserved.
+	size := codec.AppendUvarint(make([]byte, 0, binary.MaxVarintLen64), len(buffer)-start)
+	if len(size) != reservedSize {
+		return slices.Replace(buffer, start-reservedSize, start, size...)
+	}
+	copy(buffer[start-reservedSize:], size)
+	return buffer
 }
 
 // prepareOutbox returns the peer to, whose outbox the caller must extend by whole items.

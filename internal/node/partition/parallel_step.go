@@ -21,6 +21,11 @@ import (
 // inputHandler describes one type of input.
 type inputHandler[T any] struct {
 	getShard func(*T) base.ShardID
+	// getData, unless it is nil, returns bytes that handle reads, so that they can be prefetched.
+	getData func(*T) []byte
+	// decode, unless it is nil, precedes isParallel and handle. It fills the scratch space of the stripe, or returns
+	// false to drop the input.
+	decode func(*Partition, *T) bool
 	// isParallel reports whether handle changes only the given replica, which isSteady, and its stripe.
 	isParallel func(*replica, *T) bool
 	handle     func(*Partition, *T)
@@ -44,7 +49,9 @@ func handleSerially[T any](p *Partition, inputs []T, handler inputHandler[T]) {
 	for group := range slices.Chunk(inputs, prefetchCount) {
 		p.serial.prefetchSum += p.prefetchShards(len(group), func(i int) base.ShardID { return handler.getShard(&group[i]) })
 		for i := range group {
-			handler.handle(p, &group[i])
+			if handler.decode == nil || handler.decode(p, &group[i]) {
+				handler.handle(p, &group[i])
+			}
 		}
 		if len(p.serial.dirty) >= maxDirtyCount {
 			p.FlushReplicas()
@@ -80,9 +87,13 @@ func runParallelStep[T any](p *Partition, inputs []T, handler inputHandler[T], s
 func runStripe[T any](p *Partition, s *stripe, inputs []T, handler inputHandler[T]) {
 	for group := range slices.Chunk(s.inputIndexes, prefetchCount) {
 		s.prefetchSum += p.prefetchShards(len(group), func(i int) base.ShardID { return handler.getShard(&inputs[group[i]]) })
+		for i := 0; i < len(group) && handler.getData != nil; i++ {
+			s.prefetchSum += prefetchData(handler.getData(&inputs[group[i]]))
+		}
 		for _, index := range group {
 			input := &inputs[index]
 			switch r := p.findReplicaIncludingRemoved(handler.getShard(input)); {
+			case handler.decode != nil && !handler.decode(p, input):
 			case r == nil:
 				s.postponedIndexes = append(s.postponedIndexes, index)
 			case r.hasPostponedInput || !r.isSteady() || !handler.isParallel(r, input):
@@ -101,6 +112,9 @@ func runStripe[T any](p *Partition, s *stripe, inputs []T, handler inputHandler[
 
 // flushInParallel is FlushReplicas within a parallel step.
 func (s *stripe) flushInParallel() {
+	for _, r := range s.dirty {
+		s.prefetchSum += r.group.PrefetchCommitted()
+	}
 	for i := 0; i < len(s.dirty); i++ { //nolint:intrange // flush can append to s.dirty.
 		if r := s.dirty[i]; r.canFlushInParallel() {
 			r.isDirty = false

@@ -64,7 +64,7 @@ type Partition struct {
 	archiveSize      int64
 
 	// Reused buffers of the hot path.
-	inbound  inboundMessages
+	inbound  []inboundItem
 	response command.Response
 	view     membership.View
 }

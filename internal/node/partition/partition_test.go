@@ -126,7 +126,7 @@ func TestCheckpointArchivesEntriesOfLaggingMember(t *testing.T) {
 // FuzzReceiveShardMessages checks that no payload creates a replica of another store or of an unknown shard.
 func FuzzReceiveShardMessages(f *testing.F) {
 	localStore, senderStore := base.MakeStoreID(1, 1), base.MakeStoreID(2, 1)
-	payload := slices.Clip(raft.AppendMessage([]byte{0, byte(itemMessage), 1}, &raft.Message{
+	payload := slices.Clip(appendMessageItem([]byte{0}, 1, &raft.Message{
 		Type: raft.MessageAppend, From: base.MakeReplicaID(senderStore, 1), To: base.MakeReplicaID(localStore, 2),
 		Term: 1, Index: 1, LogTerm: 1,
 		Entries: []raft.Entry{{Index: 2, Term: 1, Data: []byte("data")}, {Index: 3, Term: 1, Data: []byte("data")}},

@@ -7,6 +7,9 @@ const (
 	prefetchCount = 32
 	// maxDirtyCount is the number of replicas that still fit in the processor's cache when they are flushed.
 	maxDirtyCount = 256
+	cacheLineSize = 64
+	// maxPrefetchSize is the part of an input's data that is loaded ahead. The processor finds the rest by itself.
+	maxPrefetchSize = 8 * cacheLineSize
 )
 
 // prefetchShards loads the replicas of count shards, at most prefetchCount. The caller must store the result.
@@ -14,19 +17,30 @@ const (
 // With thousands of shards, most of an input's time is a chain of cache misses on its replica. Loops that
 // only load the replicas let the processor wait for many misses at once (journal/write-path.md).
 func (p *Partition) prefetchShards(count int, getShard func(index int) base.ShardID) uint64 {
-	replicas := make([]*replica, 0, prefetchCount)
+	var shards [prefetchCount]base.ShardID
 	for i := range count {
-		if r := p.findReplicaIncludingRemoved(getShard(i)); r != nil {
+		shards[i] = getShard(i)
+	}
+	replicas := make([]*replica, 0, prefetchCount)
+	for _, shard := range shards[:count] {
+		if r := p.findReplicaIncludingRemoved(shard); r != nil {
 			replicas = append(replicas, r)
 		}
 	}
 	return prefetchReplicas(replicas)
 }
 
+func prefetchData(data []byte) (sum uint64) {
+	for offset := 0; offset < min(len(data), maxPrefetchSize); offset += cacheLineSize {
+		sum += uint64(data[offset])
+	}
+	return sum
+}
+
 // prefetchReplicas has one loop for each level of pointers. Each loads one field of every cache line that an input uses.
 func prefetchReplicas(replicas []*replica) (sum uint64) {
 	for _, r := range replicas {
-		sum += uint64(r.timerAt) + r.group.PrefetchState()
+		sum += uint64(r.partition.now) + uint64(r.shard) + r.group.PrefetchState()
 	}
 	for _, r := range replicas {
 		sum += r.group.PrefetchReferences()

@@ -32,7 +32,7 @@ type replicaTable struct {
 	thirdVoterHosts *placement.ThirdVoterHosts
 
 	// spareWatched is the array of the previous watch list.
-	spareWatched []*replica
+	spareWatched []watchedReplica
 	// slowRetries lists the leaders that wait only for catch-up, in the order of dueAt.
 	slowRetries []slowRetry
 	// planVersion increases whenever an input of membership.PlanStep changes for all shards.
@@ -145,12 +145,18 @@ func (p *Partition) FlushReplicas() {
 	p.serial.dirty = p.serial.dirty[:0]
 }
 
+// watchedReplica is an entry of the watch list. Its copy of the shard saves a cache miss.
+type watchedReplica struct {
+	*replica
+	shard base.ShardID
+}
+
 // watch schedules visit for every tick until it returns false.
 func (r *replica) watch() {
 	if !r.isWatched {
 		r.isWatched = true
 		s := r.getStripe()
-		s.watched = append(s.watched, r)
+		s.watched = append(s.watched, watchedReplica{r, r.shard})
 	}
 }
 
@@ -175,13 +181,13 @@ func (p *Partition) visitWatchedReplicas() {
 	p.renewStepBudget()
 	due := p.serial.watched
 	p.serial.watched = p.spareWatched[:0]
-	handleInputs(p, due, inputHandler[*replica]{
-		getShard:   func(r **replica) base.ShardID { return (*r).shard },
-		isParallel: func(r *replica, watched **replica) bool { return r == *watched && r.canVisitInParallel() },
-		handle: func(_ *Partition, r **replica) {
-			(*r).isWatched = false
-			if !(*r).isRemoved && (*r).visit() {
-				(*r).watch()
+	handleInputs(p, due, inputHandler[watchedReplica]{
+		getShard:   func(watched *watchedReplica) base.ShardID { return watched.shard },
+		isParallel: func(r *replica, watched *watchedReplica) bool { return r == watched.replica && r.canVisitInParallel() },
+		handle: func(_ *Partition, r *watchedReplica) {
+			r.isWatched = false
+			if !r.isRemoved && r.visit() {
+				r.watch()
 			}
 		},
 	})

@@ -51,6 +51,7 @@ func (p *Partition) SubmitRequests(requests ...command.Request) {
 	p.proposalTime = p.proposalClock.getTimestamp(p.now, p.environment.GetWallTime())
 	handler := inputHandler[command.Request]{
 		getShard:   func(request *command.Request) base.ShardID { return request.Shard },
+		getData:    func(request *command.Request) []byte { return request.Command },
 		isParallel: (*replica).canStartInParallel,
 		handle:     (*Partition).startRequest,
 	}

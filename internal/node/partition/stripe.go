@@ -3,6 +3,7 @@ package partition
 import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/invariants"
+	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/raftlog"
 )
 
@@ -13,9 +14,12 @@ const stripeHashFactor = 0x9E3779B1
 // stripe is the mutable state that the replicas on one thread share. See parallel_step.go.
 type stripe struct {
 	// dirty lists the replicas that must be flushed, and watched those that the next tick visits.
-	dirty, watched []*replica
+	dirty   []*replica
+	watched []watchedReplica
 	// isLazyInput is set while the stripe handles input that no client waits for.
 	isLazyInput bool
+	// frameResult describes the messages of the current frame that the stripe has decoded.
+	frameResult frameResult
 	// waitingLeaderCount counts the leaders of this tick that await an acknowledgment.
 	waitingLeaderCount int
 	// records receives the log records. That of the serial stripe belongs to the Log.
@@ -24,8 +28,10 @@ type stripe struct {
 	output *stripeOutput
 	// inputIndexes are the stripe's inputs in the running step. postponedIndexes are those that it has not handled.
 	inputIndexes, postponedIndexes []int32
-	// prefetchSum has no meaning. It keeps the loads of prefetchReplicas.
+	// prefetchSum has no meaning. It keeps the loads of prefetch.go.
 	prefetchSum uint64
+	// message is the decoded form of the current inboundItem.
+	message raft.Message
 	// The padding keeps the next stripe out of the same pair of cache lines.
 	_ [128]byte
 }
@@ -106,6 +112,7 @@ func (p *Partition) mergeStripes(stripes []*stripe) {
 		moveItems(&p.serial.watched, &s.watched)
 		p.serial.waitingLeaderCount += s.waitingLeaderCount
 		s.waitingLeaderCount = 0
+		p.serial.frameResult |= s.takeFrameResult()
 	}
 	// A responder may submit a request for any shard, whose earlier output must be merged by then.
 	for _, s := range stripes {

@@ -18,3 +18,11 @@ func (g *Group) PrefetchReferences() (sum uint64) {
 	}
 	return sum
 }
+
+// PrefetchCommitted is PrefetchState for the start of the data that TakeCommitted returns next.
+func (g *Group) PrefetchCommitted() uint64 {
+	if entries := g.log.getRange(g.applied.Index, g.state.Commit); len(entries) > 0 && len(entries[0].Data) > 0 {
+		return uint64(entries[0].Data[0])
+	}
+	return 0
+}
