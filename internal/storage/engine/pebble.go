@@ -82,6 +82,9 @@ func OpenPebble(path string, options PebbleOptions) (Engine, error) {
 	defer e.cache.Unref() // The database holds its own reference.
 	e.reclaim.isSpaceLow, e.reclaim.garbage.sizes = options.IsSpaceLow, e.loadGarbageEstimate()
 	e.options = options.makePebbleOptions(e)
+	e.buffer.reportStall = func() {
+		e.options.EventListener.WriteStallBegin(pebble.WriteStallBeginInfo{Reason: "the write buffer is full"})
+	}
 	err = e.waitForCall(failedCallTimeout, func() (err error) {
 		e.db, err = pebble.Open(path, e.options)
 		if err == nil {
@@ -98,7 +101,8 @@ func OpenPebble(path string, options PebbleOptions) (Engine, error) {
 	}
 	e.loader = &filterLoader{engine: e, maxSize: options.getMaxFilterSize(), releaseCache: func() {}}
 	if !options.ReadOnly {
-		e.cache.Reserve(e.buffer.stallSize) // Pebble adds the batch that it is flushing.
+		// Of two segments, one is half full on average. Pebble adds the batch that it is flushing.
+		e.cache.Reserve(e.buffer.flushSize * 3 / 2)
 		e.repeatTask(ctx, filterRefreshInterval, e.loader.refreshFilters)
 		e.repeatTask(ctx, backlogInterval, e.measureBacklog)
 		e.repeatTask(ctx, scrubInterval, e.scrubFiles)

@@ -9,6 +9,8 @@ import (
 const (
 	// changeOverhead is the memory that a change needs besides its key and value.
 	changeOverhead = 64
+	// maxOverflowSize bounds what a full segment accepts while the flush of its predecessor waits for the disk.
+	maxOverflowSize = 32 << 20
 	// maxRangeDeletionCount fills a segment, because a lookup of an existing key searches them linearly.
 	maxRangeDeletionCount = 8192
 )
@@ -45,6 +47,8 @@ func (s *segment) countChangesAt(at sequence) int {
 type writeBuffer struct {
 	// The active segment needs a flush at flushSize. At stallSize, waitForRoom blocks.
 	flushSize, stallSize int
+	// reportStall is called before waitForRoom may block.
+	reportStall func()
 
 	mutex sync.RWMutex // Guards the fields below.
 	// active receives the changes. sealed precedes it, and is empty unless a flush is running.
@@ -59,7 +63,7 @@ type writeBuffer struct {
 }
 
 func newWriteBuffer(flushSize int) *writeBuffer {
-	b := &writeBuffer{flushSize: flushSize, stallSize: flushSize * 3 / 2}
+	b := &writeBuffer{flushSize: flushSize, stallSize: flushSize + min(2*flushSize, maxOverflowSize)}
 	b.active, b.sealed, b.flushed = &segment{}, &segment{}, &segment{}
 	b.sealing.L = &b.mutex
 	return b
@@ -94,6 +98,7 @@ func (b *writeBuffer) commit(batch *recordBatch) (needsFlush, isStalled bool) {
 
 // waitForRoom returns once the active segment is below stallSize, or no flush is outstanding that would replace it.
 func (b *writeBuffer) waitForRoom() {
+	b.reportStall()
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	for b.isFlushRequested && b.getActiveSize() >= b.stallSize {
