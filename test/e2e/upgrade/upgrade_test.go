@@ -3,6 +3,7 @@ package upgrade
 import (
 	"encoding/json"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -99,6 +100,12 @@ func TestVersionsRefuseEachOtherWithoutHarm(t *testing.T) {
 	require.NoError(t, f.Cluster.StartProcesses(t.Context(), upgraded...))
 	for _, name := range append([]string{"east-1", "west-controller-2"}, upgraded...) {
 		f.WaitForLogText(name, "this upgrade needs a full stop of the cluster")
+		// A process answers peers before it has opened its data directory, and HTTP only afterwards.
+		process := f.FindServer(name)
+		require.Eventually(t, func() bool {
+			_, err := f.Cluster.Fetch(f.Context, process, "/healthz")
+			return err == nil
+		}, e2e.Timeout, 20*time.Millisecond)
 	}
 
 	require.NoError(t, f.Cluster.KillProcesses(t.Context(), devcluster.TargetAll))
