@@ -10,7 +10,10 @@ import (
 // every leader that it votes for from now on. To keep the bound, the Host repeats the call after a restart.
 func (g *Group) RaiseEpoch(epoch base.Epoch) { g.epoch = max(g.epoch, epoch) }
 
-// GetEpoch returns the epoch of the next entry that the replica would append. No entry of its log has a higher one.
+// FollowEpoch makes the replica call RaiseEpoch(*source) before each entry that it appends as a leader.
+func (g *Group) FollowEpoch(source *base.Epoch) { g.followedEpoch = source }
+
+// GetEpoch returns the highest argument of RaiseEpoch so far. No entry of its log has a higher one.
 func (g *Group) GetEpoch() base.Epoch { return g.epoch }
 
 // GetAppliedEpoch returns the epoch of the last entry that TakeCommitted returned.

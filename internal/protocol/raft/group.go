@@ -26,6 +26,8 @@ type Group struct {
 	retain base.LogIndex
 	// epoch is the highest epoch from the Host, from a voter, or of any entry that the log has held.
 	epoch base.Epoch
+	// followedEpoch is the argument of FollowEpoch, or nil.
+	followedEpoch *base.Epoch
 
 	log entryLog
 	// applied describes the last entry that TakeCommitted has returned, or the installed snapshot.

@@ -83,6 +83,9 @@ func (g *Group) checkProposal() error {
 }
 
 func (g *Group) appendEntry(kind EntryKind, time uint32, data []byte) base.LogIndex {
+	if g.followedEpoch != nil {
+		g.RaiseEpoch(*g.followedEpoch)
+	}
 	index := g.log.getLastIndex() + 1
 	g.log.appendEntries(Entry{Index: index, Term: g.state.Term, Kind: kind, Time: time, Epoch: g.epoch, Data: data})
 	g.scanEntries(g.log.getRange(index-1, index))
