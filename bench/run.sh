@@ -6,6 +6,7 @@
 #
 # Environment: TWINKV (bin/twinkv), NODES (60), SHARDS (20000), DEV_FLAGS (more flags for `dev up`),
 # CORES_PER_NODE (pins each storage node to its own cores; pass --gomaxprocs in DEV_FLAGS too),
+# KILLED_NODE (a node that is killed 15 s before the load starts),
 # TIMELINE (a file for the per-second figures). The data goes below TMPDIR, which must be on a real disk.
 set -euo pipefail
 twinkv=${TWINKV:-bin/twinkv}
@@ -13,9 +14,13 @@ directory=$(mktemp -d)
 trap '"$twinkv" dev down --dir "$directory/cluster" --delete >/dev/null; rm -rf "$directory"' EXIT
 # shellcheck disable=SC2086
 "$twinkv" dev up --dir "$directory/cluster" --nodes "${NODES:-60}" --shards "${SHARDS:-20000}" --detach ${DEV_FLAGS:-} >/dev/null
+if [[ ${KILLED_NODE:-} ]]; then
+	"$twinkv" dev kill --dir "$directory/cluster" "$KILLED_NODE" >/dev/null
+	sleep 15 # Its shards elect leaders and add third voters.
+fi
 if [[ ${CORES_PER_NODE:-} ]]; then
 	first_core=0
-	for pid in $("$twinkv" dev list --dir "$directory/cluster" -o json | jq '.[] | select(.role == "storage") | .pid'); do
+	for pid in $("$twinkv" dev list --dir "$directory/cluster" -o json | jq '.[] | select(.role == "storage" and .state == "running") | .pid'); do
 		taskset --all-tasks --pid --cpu-list "$first_core-$((first_core + CORES_PER_NODE - 1))" "$pid" >/dev/null
 		first_core=$((first_core + CORES_PER_NODE))
 	done
@@ -24,7 +29,7 @@ device=$(basename "$(findmnt --noheadings --output SOURCE --target "$directory")
 
 read_counters() {
 	local pids
-	pids=$("$twinkv" dev list --dir "$directory/cluster" -o json | jq -r '.[] | select(.role != "link") | "/proc/\(.pid)/stat"')
+	pids=$("$twinkv" dev list --dir "$directory/cluster" -o json | jq -r '.[] | select(.role != "link" and .state == "running") | "/proc/\(.pid)/stat"')
 	# shellcheck disable=SC2086
 	echo "[$(awk '/^cpu / {print $2 + $3 + $4 + $7 + $8}' /proc/stat), $(awk '{sum += $14 + $15} END {print sum}' $pids)," \
 		"$(awk -v device="$device" '$3 == device {bytes = $10 * 512; count = $8} END {printf "%.0f, %.0f", bytes, count}' /proc/diskstats)]"

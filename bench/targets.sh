@@ -14,6 +14,12 @@ run_peak() {
 	NODES=4 DEV_FLAGS="--rtt 0s ${DEV_FLAGS:-}" "$run" "${timing[@]}" --rate 0 --value-size 256 --concurrency "${CONCURRENCY:-16384}" "$@"
 }
 
+# 60,000 conditional writes/s on six nodes with four cores each.
+run_six_nodes() {
+	NODES=6 CORES_PER_NODE=4 DEV_FLAGS="--gomaxprocs 4 ${DEV_FLAGS:-}" \
+		"$run" "${timing[@]}" --rate 63200 --connections 200 --workload payment-lifecycle --preload 200000 --verify answers
+}
+
 measure_target() {
 	case $1 in
 	reference) "$run" "${timing[@]}" --rate 60000 --connections 2000 ;;
@@ -25,6 +31,8 @@ measure_target() {
 	put-if-absent | transactions | hot-key) run_peak --workload "$1" ;;
 	debits) NODES=8 "$run" "${timing[@]}" --rate 32000 --workload conditional-debits --verify full ;;
 	debits-peak) NODES=8 "$run" "${timing[@]}" --rate 0 --workload conditional-debits --verify full ;;
+	six-nodes) run_six_nodes ;;
+	six-nodes-one-dead) KILLED_NODE=east-1 run_six_nodes ;;
 	reads) NODES=8 "$run" "${timing[@]}" --rate 200000 --workload read-mostly ;;
 	*) echo "unknown measurement: $1" >&2 && return 2 ;;
 	esac
