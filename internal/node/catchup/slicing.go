@@ -1,6 +1,8 @@
 package catchup
 
 import (
+	"time"
+
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
@@ -10,6 +12,9 @@ const (
 	// consistent promotion removes about one slice of each shard.
 	sliceCount   = 12
 	minSliceSize = 512
+	// A slice grows to chunkDuration of the budget, which bounds the source's seeks per second, as long as one slice
+	// of every transfer crosses the link within sliceRoundDuration.
+	sliceRoundDuration = 3 * time.Second
 	// maxSlicedFactor ends the slicing once a transfer has pulled that multiple of its largest backlog. With one slice
 	// for each round trip, it would otherwise never catch up with the writes of its shard.
 	maxSlicedFactor = 2
@@ -25,12 +30,16 @@ type slicing struct {
 	// pulledSize counts the bytes of the entries that the transfer has received. noticeSize is its value at the
 	// last notice to the learner.
 	pulledSize, noticeSize int64
+	// sliceSize is set once the transfer is probed.
+	sliceSize int64
 }
 
 // updateSlicing follows each result.
 func (p *puller) updateSlicing(t *transfer, view *ReplicaView, answer *result) {
 	entries := answer.entries
 	t.pulledSize += int64(computeEntriesSize(entries))
+	affordableSize := p.remotePacer.computeSize(sliceRoundDuration) / int64(len(p.transfers))
+	t.sliceSize = max(t.priority/sliceCount, min(affordableSize, p.remotePacer.computeSize(chunkDuration)), minSliceSize)
 	t.epoch = max(t.epoch, view.Applied.Epoch, 1) // A shard that has no write yet has epoch zero.
 	if len(entries) > 0 {
 		t.epoch = max(t.epoch, entries[len(entries)-1].Epoch)
@@ -50,7 +59,7 @@ func (t *transfer) getPullableSize() int64 {
 	if t.isSnapshot || t.hasInstalled || t.epoch == 0 || t.pulledSize >= maxSlicedFactor*t.priority {
 		return t.remainingSize
 	}
-	return min(t.remainingSize, max(t.priority/sliceCount, minSliceSize))
+	return min(t.remainingSize, t.sliceSize)
 }
 
 // findNextEpoch adds the epoch of the entry that follows a slice of the archive, if the source can read that entry.
