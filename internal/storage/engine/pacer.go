@@ -19,9 +19,10 @@ const (
 	unpacedSublevelCount = compactedSublevelCount * 3
 	// backlogInterval is the pause before each measurement of that depth.
 	backlogInterval = time.Second
-	// Above maxPacedRate bytes of changes per second, flushes and compactions need their full speed.
-	maxPacedRate    = 12 << 20
-	maxPacedBurst   = 32 << 20
+	// Above maxPacedRate bytes of changes per second, flushes and compactions need their full speed. The rate covers the
+	// destination of a repair, and the burst covers the archive writes of one checkpoint.
+	maxPacedRate    = 32 << 20
+	maxPacedBurst   = 96 << 20
 	unpacedDuration = 3 * time.Second
 )
 
@@ -29,7 +30,7 @@ const (
 // node waits behind them neither for the disk nor for a processor (journal/aged-store.md). It is safe for concurrent use.
 type writePacer struct {
 	changes *rate.Limiter
-	// overloadedAt is when the changes last exceeded maxPacedRate, or stalled.
+	// overloadedAt is when the changes last exceeded maxPacedRate, outran a flush, or stalled.
 	overloadedAt atomic.Pointer[time.Time]
 	// sublevelCount is the depth of level 0, which grows while compactions are behind.
 	sublevelCount atomic.Int64

@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/batchrepr"
@@ -22,6 +23,8 @@ const (
 type flushState struct {
 	// background counts the goroutines that flush a full segment.
 	background sync.WaitGroup
+	// isRunning is set while a segment is being flushed.
+	isRunning atomic.Bool
 	// mutex is held while changes enter Pebble or are sampled. It guards the fields below.
 	mutex   sync.Mutex
 	sorter  itemSorter
@@ -43,11 +46,13 @@ func (b *bufferedBatch) Commit() error {
 	e.pacer.recordChanges(len(b.data))
 	e.reclaim.changedSize.Add(int64(len(b.data)))
 	needsFlush, isStalled := e.buffer.commit(&b.recordBatch)
+	if isStalled || needsFlush && e.flush.isRunning.Load() {
+		e.pacer.recordOverload()
+	}
 	if needsFlush {
 		e.flush.background.Go(func() { _ = e.flushSegment(true) }) // The engine remembers a failure.
 	}
 	if isStalled {
-		e.pacer.recordOverload()
 		e.buffer.waitForRoom()
 	}
 	return nil
@@ -76,6 +81,8 @@ func (e *pebbleEngine) flushSegment(onlyIfFull bool) error {
 	if sealed == nil {
 		return e.getFailure()
 	}
+	e.flush.isRunning.Store(true)
+	defer e.flush.isRunning.Store(false)
 	defer e.buffer.releaseSegment() // After a failure, every read fails.
 	if err := e.getFailure(); err != nil {
 		return err
