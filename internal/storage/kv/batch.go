@@ -73,11 +73,15 @@ func (b *Batch) DeleteShard(shard base.ShardID) error {
 
 // discardContents deletes every record of the shard, except its shardRecord and a staged snapshot.
 func (b *Batch) discardContents(handle *shardHandle) {
-	if handle.exists {
-		deleteKeyspace(b.writes, handle.Shard, handle.keyspace)
-		b.discardArchive(handle)
-		b.deleteIndexRange(kindNoEffect, handle.Shard, handle.noEffectFirst, handle.noEffectLast)
+	if !handle.exists {
+		return
 	}
+	// A log-only shard has an empty keyspace. All third voters are removed together, and range deletions slow every read.
+	if !handle.Applied.IsLogOnly {
+		deleteKeyspace(b.writes, handle.Shard, handle.keyspace)
+	}
+	b.discardArchive(handle)
+	b.deleteIndexRange(kindNoEffect, handle.Shard, handle.noEffectFirst, handle.noEffectLast)
 }
 
 // ApplyInParts is Apply, except that it commits between two entries whenever the changes exceed maxSize bytes. The size

@@ -1,0 +1,42 @@
+package kv
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/engine"
+)
+
+func TestDeletedLogOnlyShardLeavesNoRecord(t *testing.T) {
+	database := engine.NewMemoryEngine()
+	store, err := Open(database, Options{})
+	require.NoError(t, err)
+	listKeys := func() (keys []string) {
+		require.NoError(t, database.Scan([]byte{0}, []byte{0xff}, func(key, _ []byte) bool {
+			keys = append(keys, string(key))
+			return true
+		}))
+		return keys
+	}
+	initialKeys := listKeys()
+	data := command.AppendCommand(nil, &command.Command{
+		RequestID: []byte("request"), Writes: []command.Write{{Key: []byte("key"), Value: []byte("value")}},
+	})
+	var entries []raft.Entry
+	for index := range base.LogIndex(40) {
+		entries = append(entries, raft.Entry{Index: index + 1, Term: 1, Kind: raft.EntryNormal, Data: data})
+	}
+	batch := store.NewBatch()
+	require.NoError(t, batch.CreateShard(0, raft.SnapshotMeta{Config: &raft.Config{}, IsLogOnly: true}))
+	require.NoError(t, batch.Apply(0, entries, nil))
+	require.NoError(t, batch.Archive(0, raft.EntryID{}, entries))
+	require.NoError(t, batch.Commit())
+	require.Greater(t, len(listKeys()), len(initialKeys))
+	require.NoError(t, batch.DeleteShard(0))
+	require.NoError(t, batch.Commit())
+	require.Equal(t, initialKeys, listKeys())
+}
