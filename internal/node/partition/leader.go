@@ -68,7 +68,9 @@ func (r *replica) visitLeader() bool {
 	hasRequests := r.expireRequests()
 	if !r.group.NeedsPromptRetry() {
 		l.retriedAt = now
-		r.scheduleSlowRetry()
+		if r.group.NeedsRetry() {
+			r.scheduleSlowRetry()
+		}
 	} else {
 		r.maybeRetry()
 	}
@@ -90,9 +92,10 @@ func (r *replica) maybeRetry() {
 	}
 }
 
-// scheduleSlowRetry queues a leader that waits only for members that are catching up.
+// scheduleSlowRetry queues a replica whose timers are not urgent: a leader that waits only for members that are
+// catching up, or a follower that is log-only or absent from the layout.
 func (r *replica) scheduleSlowRetry() {
-	if p := r.partition; !r.hasSlowRetry && r.group.NeedsRetry() {
+	if p := r.partition; !r.hasSlowRetry {
 		r.hasSlowRetry = true
 		p.runSerially(r.shard, func() {
 			p.slowRetries = append(p.slowRetries, slowRetry{replica: r, dueAt: p.now.Add(timing.ProbeRetryInterval)})
@@ -100,13 +103,17 @@ func (r *replica) scheduleSlowRetry() {
 	}
 }
 
-// runSlowRetries does a fixed amount of work per tick. After an outage every shard waits for catch-up,
-// and visiting them all would delay the writes of the node.
+// runSlowRetries does a fixed amount of work per tick. After an outage every shard has a third voter and waits for
+// catch-up, and visiting them all would delay the writes of the node.
 func (p *Partition) runSlowRetries() {
 	for count := 0; count < slowRetriesPerTick && len(p.slowRetries) > 0 && p.slowRetries[0].dueAt <= p.now; count++ {
 		r := p.slowRetries[0].replica
 		p.slowRetries[0], p.slowRetries, r.hasSlowRetry = slowRetry{}, p.slowRetries[1:], false
-		if !r.isRemoved && !r.group.NeedsPromptRetry() && r.group.NeedsRetry() {
+		switch {
+		case r.isRemoved:
+		case r.leadership == nil:
+			r.watch()
+		case !r.group.NeedsPromptRetry() && r.group.NeedsRetry():
 			r.group.Retry()
 			r.markDirty()
 		}

@@ -33,7 +33,7 @@ type replicaTable struct {
 
 	// spareWatched is the array of the previous watch list.
 	spareWatched []watchedReplica
-	// slowRetries lists the leaders that wait only for catch-up, in the order of dueAt.
+	// slowRetries lists the replicas of scheduleSlowRetry, in the order of dueAt.
 	slowRetries []slowRetry
 	// planVersion increases whenever an input of membership.PlanStep changes for all shards.
 	planVersion uint32
@@ -198,22 +198,22 @@ func (p *Partition) visitWatchedReplicas() {
 	p.advanceMarkerGate()
 }
 
-// visit runs the replica's timers, and reports whether it still has any.
+// visit runs the replica's timers, and reports whether it needs a visit in the next tick.
 func (r *replica) visit() bool {
 	if r.leadership != nil {
 		return r.visitLeader()
 	}
 	isCampaigning := r.visitFollower()
 	isLogOnly := r.visitLogOnly()
-	if r.isAssigned() {
-		return isCampaigning || isLogOnly
+	if isLogOnly || !r.isAssigned() {
+		r.scheduleSlowRetry()
 	}
 	// A voter that was removed while it was absent campaigns in vain, so it must ask too.
-	if r.partition.now >= r.inquiryAt {
+	if !r.isAssigned() && r.partition.now >= r.inquiryAt {
 		r.inquiryAt = r.partition.now.Add(timing.InquiryInterval)
 		r.inquireAboutRemoval(r.getLayout())
 	}
-	return true
+	return isCampaigning
 }
 
 func (r *replica) getLayout() topology.Layout { return r.partition.topology.Layouts[r.shard] }
