@@ -1,6 +1,10 @@
 package catchup
 
-import "github.com/puvela/twinkv/internal/core/base"
+import (
+	"slices"
+
+	"github.com/puvela/twinkv/internal/core/base"
+)
 
 // ArchiveExtent describes the archive of one shard, which is not empty.
 type ArchiveExtent struct {
@@ -39,6 +43,7 @@ func shrinkArchives(archives []ArchiveExtent, maxSize int64, trim TrimFunc) (tot
 	for _, archive := range archives {
 		totalSize += archive.Size
 	}
+	original := slices.Clone(archives)
 	for totalSize > maxSize {
 		sparedSize := maxSize / int64(8*len(archives))
 		computeRank := func(archive ArchiveExtent) int64 {
@@ -58,7 +63,12 @@ func shrinkArchives(archives []ArchiveExtent, maxSize int64, trim TrimFunc) (tot
 		keptSize := int64(float64(victim.Size) * float64(keptCount) / float64(entryCount))
 		totalSize -= victim.Size - keptSize
 		victim.First, victim.Size, victim.IsIncomplete = victim.Last-keptCount+1, keptSize, true
-		trim(victim.Shard, victim.First-1)
+	}
+	// A partial trim reads the archive on the apply queue, so each shard gets only its last one.
+	for i, archive := range archives {
+		if archive.First != original[i].First {
+			trim(archive.Shard, archive.First-1)
+		}
 	}
 	return totalSize
 }

@@ -34,7 +34,10 @@ func TestShrinkArchivesMeetsLimit(t *testing.T) {
 			initialSize += archives[i].Size
 		}
 		maxSize := rapid.Int64Range(0, 1<<32).Draw(t, "maxSize")
+		isTrimmed := map[base.ShardID]bool{}
 		totalSize := shrinkArchives(archives, maxSize, func(shard base.ShardID, through base.LogIndex) {
+			require.False(t, isTrimmed[shard], "shard=%d is trimmed twice", shard)
+			isTrimmed[shard] = true
 			require.Greater(t, initialSize, maxSize)
 			require.LessOrEqual(t, through, archives[shard].Last)
 		})
