@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Times backup, verify and restore with 700-byte values, on local clusters of 8 nodes. With a WRITE_RATE above 0, it
-# instead prints the write p99 beside repeated backups and scans.
+# Times backup, verify and restore with 700-byte values, on local clusters of NODES nodes (default 8).
+# With a WRITE_RATE above 0, it instead prints the write p99 beside repeated backups and scans.
 # Usage, after `make build`: bench/backup.sh SHARD_COUNT KEY_COUNT WRITE_RATE
 set -euo pipefail
 shard_count=$1 key_count=$2 write_rate=$3
@@ -10,7 +10,7 @@ cd "$directory"
 trap '"$twinkv" dev down --dir cluster >/dev/null 2>&1; rm -rf "$directory"' EXIT
 export TWINKV_CONFIG=$directory/cluster/client.toml
 
-start_cluster() { "$twinkv" dev up --detach --dir cluster --shards "$shard_count" >/dev/null 2>&1; }
+start_cluster() { "$twinkv" dev up --detach --dir cluster --nodes "${NODES:-8}" --shards "$shard_count" >/dev/null 2>&1; }
 
 # time_command prints its first argument, the duration of the twinkv command in the others, and that command's counts.
 time_command() {
@@ -41,11 +41,13 @@ start_cluster
 run_load --workload read-mostly --preload "$key_count" --duration 1s >/dev/null 2>&1
 sleep 3 # The nodes throttle a backup until they have been idle for two snapshots.
 if ((write_rate > 0)); then
+  time_command backup backup full >/dev/null
   measure_p99 steady
   measure_p99 "beside backups" backup repeated
   measure_p99 "beside scans" scan ""
   measure_p99 "beside scans of a snapshot" scan "" --snapshot "$("$twinkv" snapshot create --output json | jq -r .snapshot)"
   measure_p99 steady
+  measure_p99 "beside incremental backups" backup repeated --incremental-from full
   exit
 fi
 time_command backup backup full

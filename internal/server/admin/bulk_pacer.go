@@ -5,13 +5,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 )
 
 const (
 	// pacedWorkShare is the part of one processor's time that all paced reads of a node get while it applies writes.
 	pacedWorkShare = 0.125
-	// maxPacedWork bounds the work that one step is charged for, and so the pause after a stall of the disk.
+	// maxPacedWork bounds the work that one step is charged for, and so the pause after it.
 	maxPacedWork = 25 * time.Millisecond
 	// loadCheckInterval is the lifetime of a result of checkLoad.
 	loadCheckInterval = 250 * time.Millisecond
@@ -40,8 +41,15 @@ func (p *bulkPacer) isNodeLoaded(ctx context.Context) bool {
 	return p.isLoaded.Load()
 }
 
-// pauseAfterWork waits for as long as a step of workDuration requires. That duration includes the waits for the disk and
-// for a processor, so a node that is short of either yields more.
+// readThreadTime returns the processor time of the calling thread. Waits for the disk are not charged, because an
+// incremental backup of uncached keys would then be slower than the writes that it copies.
+func readThreadTime() time.Duration {
+	var used unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &used) // It fails only for invalid arguments.
+	return time.Duration(used.Nano())
+}
+
+// pauseAfterWork waits for as long as a step with workDuration of processor time requires.
 func (p *bulkPacer) pauseAfterWork(ctx context.Context, workDuration time.Duration) error {
 	if !p.isNodeLoaded(ctx) {
 		return nil

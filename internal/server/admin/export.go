@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"runtime"
 	"time"
 
 	"google.golang.org/grpc"
@@ -55,9 +56,9 @@ type shardExport struct {
 	summary     adminpb.CopySummary
 	// encoder replaces items in CopyShard.
 	encoder *adminpb.PageEncoder
-	// resumedAt is when the export last stopped waiting for the caller or for pacer.
-	pacer     *bulkPacer
-	resumedAt time.Time
+	// pacer has been charged for the thread's processor time up to chargedTime.
+	pacer       *bulkPacer
+	chargedTime time.Duration
 }
 
 // CopyShard implements adminpb.BackupServer.
@@ -87,9 +88,11 @@ func (s *backupService) runExport(request *adminpb.CopyShardRequest, stream expo
 		return err
 	}
 	defer view.Close()
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
 	export := &shardExport{
 		snapshotInterval: interval, request: request, view: view, stream: stream,
-		encoder: adminpb.AcquirePageEncoder(), pacer: s.pacer, resumedAt: time.Now(),
+		encoder: adminpb.AcquirePageEncoder(), pacer: s.pacer, chargedTime: readThreadTime(),
 	}
 	defer adminpb.ReleasePageEncoder(export.encoder)
 	switch err := run(export); {
@@ -148,17 +151,21 @@ func (e *shardExport) addFileItem(item *adminpb.Item) error {
 }
 
 // sendFilePage sends the pending items, if any, and then yields to the node's writes.
-func (e *shardExport) sendFilePage() (err error) {
-	page := e.encoder.TakePage()
-	workDuration := time.Since(e.resumedAt)
-	if page != nil {
-		err = e.stream.Send(&adminpb.CopyShardResponse{Page: page})
+func (e *shardExport) sendFilePage() error {
+	if page := e.encoder.TakePage(); page != nil {
+		if err := e.stream.Send(&adminpb.CopyShardResponse{Page: page}); err != nil {
+			return err
+		}
 	}
-	if err == nil && !e.request.Unthrottled {
-		err = e.pacer.pauseAfterWork(e.stream.Context(), workDuration)
+	if e.request.Unthrottled {
+		return nil
 	}
-	e.resumedAt = time.Now()
-	return err
+	workDuration := readThreadTime() - e.chargedTime
+	e.chargedTime += workDuration
+	if e.summary.Content == adminpb.CopyContent_COPY_CONTENT_REVISIONS {
+		workDuration /= 2 // Each revision needs a lookup, and the backup must be faster than the writes.
+	}
+	return e.pacer.pauseAfterWork(e.stream.Context(), workDuration)
 }
 
 func encodeItem(item command.Item) *adminpb.Item {
