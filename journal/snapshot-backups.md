@@ -75,3 +75,5 @@ files on each replica would avoid most of that, and was not built.
 
 `TestBackupsHoldOnlyPrefixesOfChains -shards 20000 -rate 3000` passed on an overloaded machine: 8 backups of 7 to 23 s and at most 134 MB, and 12 restores, in sync, with a node down,
 in async and in sync-recover. In sync, no shard was read from the primary site.
+
+[Backup throughput](backup-throughput.md) continues with these targets.
