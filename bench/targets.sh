@@ -38,7 +38,8 @@ measure_target() {
 	esac
 }
 
-(($#)) || set -- reference unique-60-nodes hot-key-60-nodes peak peak-200-shards peak-tls put-if-absent transactions hot-key reads debits debits-peak
+(($#)) || set -- reference unique-60-nodes hot-key-60-nodes peak peak-200-shards peak-tls put-if-absent transactions hot-key reads debits debits-peak \
+	six-nodes six-nodes-one-dead
 for name; do
 	echo "$name $(measure_target "$name")"
 done

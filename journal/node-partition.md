@@ -16,7 +16,8 @@ test of its own, and several loops in one process were impossible while a replic
 - The log writer was embedded in `Node`. The partition reaches it through a pointer, one more load per record, because a node has one log.
 - The controller's batches are protobuf messages, so only the `Appender` is common to both.
 
-The log writer, the store and the alarm set are still shared objects, and the setters are direct calls. Several loops need messages for them.
+The log writer, the store and the alarm set are still shared objects, and the setters are direct calls. Several loops would need messages for them;
+`parallel-steps.md` says what was built instead.
 
 ## Same behavior
 

@@ -10,7 +10,7 @@ CPU than with 200 shards, and a mode switch that reaches every shard in 100 ms.
 
 | Decision | Alternative | Reason |
 |---|---|---|
-| One single-threaded machine per node, with blocking work as tasks | One loop per core, each with a share of the shards | A node takes 2,000 writes/s in the reference run, so batches are small already, and several loops would divide them further. One machine has no locks, and the simulation runs it unchanged. The price is a ceiling of about 120,000 led writes/s per node (`write-path.md`) |
+| One single-threaded machine per node, with blocking work as tasks | One loop per core, each with a share of the shards | A node takes 2,000 writes/s in the reference run, so batches are small already, and several loops would divide them further. One machine has no locks, and the simulation runs it unchanged. The price was a ceiling of about 120,000 led writes/s per node (`write-path.md`), until `parallel-steps.md` |
 | A dirty list and a watch list | A tick for each shard | An idle replica is on neither list and costs no CPU. A mode switch changes one field and visits only the shards that wait |
 | Liveness per node pair | Heartbeats per shard, with quiescence | A failure is one event that starts all elections in a batch. Nothing has to be woken first |
 | The controller publishes a layout, and each leader plans its next step from it | The controller sends membership commands | Commands need per-shard tracking, retries and a controller that is up. One pure function covers learner swap, repair, drain, rejoin and switchover, and a new leader resumes with no state |

@@ -8,6 +8,7 @@ func (g *Group) PrefetchState() uint64 {
 
 // PrefetchReferences is PrefetchState for what the Group points to.
 func (g *Group) PrefetchReferences() (sum uint64) {
+	sum = uint64(len(g.latestConfig.Members))
 	if entries := g.log.entries; len(entries) > 0 {
 		sum += uint64(entries[len(entries)-1].Index)
 	}
@@ -17,6 +18,14 @@ func (g *Group) PrefetchReferences() (sum uint64) {
 			uint64(p[2].next) + uint64(p[3].ID) + uint64(p[3].retryCount)
 	}
 	return sum
+}
+
+// PrefetchMembers follows PrefetchReferences. Only the groups of a new cluster share their configurations.
+func (g *Group) PrefetchMembers() uint64 {
+	if members := g.latestConfig.Members; len(members) > 0 {
+		return uint64(members[0].ID) + uint64(members[len(members)-1].ID)
+	}
+	return 0
 }
 
 // PrefetchCommitted is PrefetchState for the start of the data that TakeCommitted returns next.
