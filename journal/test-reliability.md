@@ -9,6 +9,8 @@ Two tests failed on a fresh machine that pass on one with a warm build cache. Ru
 | Every cluster starts four minutes late, and starved | `go tool` reused little of what `go test` had compiled, and each test process built the server at once | One builds, under a lock. CI runs these packages a few at a time, after the simulations |
 | The archive test has errors, or its archive is not full | An open loop of 27 MB/s for 3 s | A closed loop, until the archive is full |
 | `repair-primary` hangs | It polled for a status that lasts about a second | It also accepts the repair's result |
+| The old binary opens an upgraded controller's directory | The test killed the new process after its first handshake, before it had opened the directory | It waits for `/healthz` |
+| A fence is refused with another cause | The status shows async before a node has activated it | The test waits for the node |
 
 The first guess for `node remove` was an election. Killing storage nodes causes none; a scripted simulation showed the resent request.
 A new leader does not know its predecessor's refusals, so a request that is delayed in the network across an election can still run.

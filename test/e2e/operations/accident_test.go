@@ -16,7 +16,7 @@ import (
 func TestRefusedFenceAndRejoinWithoutFirstNode(t *testing.T) {
 	f := e2e.Start(t, devcluster.Options{NodeCount: 6})
 	require.NoError(t, f.Cluster.CutLink(f.Context, link.Cut{}))
-	f.WaitForMode("async")
+	f.WaitForLogText("east-1", `"state_id":2`) // The status shows the state before a node has activated it.
 	fence := []string{"dr", "fence", "--confirm-primary-fenced", "dev"}
 	f.RequireRefusal(1, "a later state", append(fence, "--highest-acked-state-id=1")...)
 	require.NoError(t, f.Cluster.WipeProcesses(f.Context, "east"))

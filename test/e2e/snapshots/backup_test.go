@@ -50,7 +50,9 @@ func (f *fixture) readKeys(store *client.Client, prefix string) map[string]strin
 
 // writeKeys sets keyCount keys with prefix to value, or deletes them if value is empty.
 func (f *fixture) writeKeys(prefix string, keyCount int, value string) {
+	const maxInFlightSize = 4 << 20 // A node with a slow disk may refuse a larger burst as overloaded.
 	var writers errgroup.Group
+	writers.SetLimit(maxInFlightSize / max(len(value), 1))
 	for index := range keyCount {
 		writers.Go(func() error {
 			write := client.Write{Key: fmt.Append(nil, prefix, index), Value: []byte(value), Delete: value == ""}
