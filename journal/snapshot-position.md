@@ -41,3 +41,29 @@ writes do not grow with the shard count, because the list of leaderships travels
 The hold first had a fixed limit of 50 ms. On 60 virtual machines with round-trip tails of 20 ms, the p99 rose from 18 to 27 ms, in a build that also had
 the forced moves of [history-layout.md](history-layout.md); the two were not separated. A periodic round now starts with 12.5 ms, and doubles that
 only after a failure. Its gain has not been measured.
+
+## Rounds without idle replicas
+
+The five passes were replaced by what the previous round found. The partition counts changes of terms, roles, configurations and layouts. While that count stands still:
+
+| Pass | Replacement |
+|---|---|
+| Poll and claims | The same roster and the same lists |
+| A member's check | The list was accepted at this count |
+| Support | One quorum test for each distinct sequence of member nodes, plus one for each rejected claim |
+| Closure | Only leaders that had an input since all their members held the whole log. The replicas of a list share one closed epoch |
+| Progress | One witness for each list. The lowest shared epoch is exact if its witness is not further ahead |
+
+Only a result without an exception is reused, so a missed change can matter only if it turns a positive answer negative. Builds with the tag `invariants` repeat the
+passes on which safety depends, and compare. A leader now reads its node's epoch when it appends, instead of being told in each round.
+
+Four idle nodes with 20,000 shards, on a busy machine, in three consecutive intervals:
+
+| | CPU ms per second | Of that in package `epoch` |
+|---|---|---|
+| dd09ec1 | 59, 61, 58 | |
+| Five passes | 169, 164, 167 | 44 |
+| Reused results | 117, 110, 109 | 0.6 |
+
+The rest is wake-ups and heartbeats, which do not grow with the shard count. A dense table of each replica's term and role, with unchanged passes, was estimated
+to gain only a factor of six. A checkpoint saves every hard state, so it causes one full round.

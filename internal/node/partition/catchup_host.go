@@ -101,6 +101,7 @@ func (h catchUpHost) FinishInstall(shard base.ShardID, term base.Term, meta *raf
 	r.isInstalling = false
 	if meta != nil {
 		r.group.InstallSnapshot(term, *meta)
+		r.invalidateRounds()
 		r.finishRepair()
 		h.log.SaveFlushedIndex(shard, meta.Index)
 	}

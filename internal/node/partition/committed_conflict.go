@@ -36,6 +36,7 @@ func (r *replica) detectConflict(message *raft.Message) bool {
 
 func (r *replica) suspendForConflict() {
 	r.hasConflict = true
+	r.invalidateRounds()
 	r.group.StepDown()
 	r.updateLeadership()
 	r.partition.alarms.Raise(alarmCommittedConflict, fmt.Sprintf("this node holds committed writes that the leader of "+

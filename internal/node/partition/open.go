@@ -56,10 +56,10 @@ func Open(dependencies Dependencies, options Options, logged map[base.ShardID]*r
 		p.applyQueues = append(p.applyQueues, newApplyQueue(p, env.QueueApply+env.Queue(i)))
 	}
 	p.applyQueues = append(p.applyQueues, newApplyQueue(p, env.QueueLargeCommands))
-	if err := p.recoverReplicas(logged); err != nil {
+	if err := p.openSnapshots(); err != nil {
 		return nil, err
 	}
-	if err := p.openSnapshots(); err != nil {
+	if err := p.recoverReplicas(logged); err != nil {
 		return nil, err
 	}
 	if err := p.recoverConflicts(); err != nil {

@@ -139,6 +139,7 @@ func (r *replica) SendMessageAfterSync(message *raft.Message) {
 
 // SaveHardState implements raft.Host.
 func (r *replica) SaveHardState(state raft.HardState) {
+	r.invalidateRounds()
 	r.getStripe().records.SaveHardState(r.shard, r.group.GetID(), state)
 }
 
@@ -187,6 +188,7 @@ func (r *replica) flush() {
 	r.updateLeadership()
 	if config := r.group.GetConfig(); config != r.config {
 		r.config, r.partition.haveNeighborsChanged = config, true
+		r.invalidateRounds()
 		r.watch()
 	}
 	if !r.isInstalling && r.canApply() {
@@ -196,6 +198,7 @@ func (r *replica) flush() {
 		r.compactLog()
 	}
 	if r.leadership != nil {
+		r.epochs.ObserveChange()
 		r.respondToReplicatedWrites()
 		r.advanceReads()
 		r.watch()
@@ -215,6 +218,7 @@ func (r *replica) updateLeadership() {
 		r.leadership = &leadership{term: r.group.GetTerm(), retriedAt: r.partition.now}
 		r.timerAt, r.attemptCount = 0, 0
 		r.partition.leaderCount++
+		r.invalidateRounds()
 		r.partition.snapshots.machine.RaiseEpoch(r.group.GetEpoch())
 		if r.shard == command.CoordinatorShard {
 			r.partition.haveNeighborsChanged = true

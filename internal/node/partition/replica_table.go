@@ -9,7 +9,6 @@ import (
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/protocol/budget"
-	"github.com/puvela/twinkv/internal/protocol/epoch"
 	"github.com/puvela/twinkv/internal/protocol/placement"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/kv"
@@ -84,7 +83,8 @@ func (p *Partition) addReplica(shard base.ShardID, id base.ReplicaID, state raft
 	}
 	r := &replica{partition: p, shard: shard}
 	r.group = *raft.NewGroup(id, r, state)
-	r.epochs = epoch.Replica{Shard: shard, Group: &r.group}
+	r.epochs = p.snapshots.machine.MakeReplica(shard, &r.group)
+	r.invalidateRounds()
 	p.replicas[shard] = r
 	return r
 }
@@ -121,6 +121,7 @@ func (p *Partition) removeReplica(r *replica) {
 	r.endLeadership(command.CodeNotLeader)
 	p.catchUp.Cancel(r.shard)
 	r.isRemoved, p.haveNeighborsChanged = true, true
+	r.invalidateRounds()
 	p.removedSerials[r.shard] = r.group.GetID().GetSerial()
 	p.log.SaveRemoval(r.shard, p.removedSerials[r.shard])
 	p.log.CallAfterSync(func() {

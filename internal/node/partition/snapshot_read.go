@@ -167,7 +167,7 @@ func (p *Partition) checkSnapshotRead(r *replica, snapshot base.Snapshot) comman
 		return command.CodeSnapshotExpired
 	case known.Epoch == snapshot.Epoch && known != snapshot: // Every node that knew the epoch was lost, and it was used again.
 		return command.CodeSnapshotExpired
-	case r == nil || r.hasConflict || r.isInstalling || !r.epochs.HasApplied(snapshot.Epoch):
+	case r == nil || r.hasConflict || r.isInstalling || !p.snapshots.machine.HasApplied(&r.epochs, snapshot.Epoch):
 		return command.CodeSnapshotUnavailable
 	default:
 		return command.CodeOK

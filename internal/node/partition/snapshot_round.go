@@ -16,6 +16,10 @@ import (
 // snapshotState connects the partition to package epoch.
 type snapshotState struct {
 	machine *epoch.Machine
+	// changeCount counts the calls of invalidateRounds.
+	changeCount uint64
+	// observedLeaderCount is the partition's leaderCount at the last GetReplicaVersion.
+	observedLeaderCount int
 	// heldResponses wait for the end of the machine's hold.
 	heldResponses []heldResponse
 	// creations are the requests that wait for a round.
@@ -202,4 +206,24 @@ func (h epochHost) FindReplica(shard base.ShardID) *epoch.Replica {
 		return nil
 	}
 	return &r.epochs
+}
+
+// invalidateRounds must accompany each change that epoch.Host.GetReplicaVersion lists, unless invalidatePlans does
+// or a leadership ends.
+func (r *replica) invalidateRounds() {
+	r.partition.runSerially(r.shard, func() { r.partition.snapshots.changeCount++ })
+}
+
+// GetReplicaVersion implements epoch.Host.
+func (h epochHost) GetReplicaVersion() uint64 {
+	for _, r := range h.serial.dirty { // flush has not reported their changes yet.
+		r.epochs.ObserveChange()
+		if r.config != r.group.GetConfig() {
+			r.invalidateRounds()
+		}
+	}
+	if s := &h.snapshots; s.observedLeaderCount != h.leaderCount { // A leadership has ended.
+		s.changeCount, s.observedLeaderCount = s.changeCount+1, h.leaderCount
+	}
+	return 1 + h.snapshots.changeCount + uint64(h.planVersion)
 }

@@ -18,7 +18,10 @@
 //   - It is closed under real-time order. An entry of epoch k or higher is exposed only after step 3. Step 4 proves
 //     that the leaders of step 2 were still the only ones then, so every entry that is appended later has at least k.
 //   - It has every write that was acknowledged before the round started, because k exceeds each leader's epoch.
-//   - A replica for which Replica.HasApplied holds has all of it, and no further entry below k can commit.
+//   - A replica for which Machine.HasApplied holds has all of it, and no further entry below k can commit.
+//
+// While no term, role or configuration changes, a round visits only the leaders that have had an input since the last one.
+// Everything else repeats what the first such round found (see Host.GetReplicaVersion).
 //
 // Messages may be lost, duplicated, delayed and reordered, and several nodes may coordinate at once: a node begins
 // each epoch at most once. Timeouts only abandon rounds. The epoch of an abandoned round is no snapshot.

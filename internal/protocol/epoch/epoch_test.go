@@ -9,6 +9,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/invariants"
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/protocol/raft"
@@ -28,6 +29,9 @@ type testNode struct {
 	pendingSaves []func()
 	sent         []message
 	incarnation  base.IncarnationID
+	// changeCount is added to the replica version. visitCount counts the requests for the replica.
+	changeCount uint64
+	visitCount  int
 }
 
 type raftHost struct {
@@ -40,13 +44,19 @@ func (*raftHost) SaveHardState(raft.HardState)           {}
 func (*raftHost) SaveEntries(raft.EntryID, []raft.Entry) {}
 func (h *raftHost) SendMessageAfterSync(m *raft.Message) { h.messages = append(h.messages, *m) }
 
-func (*testNode) GetWallTime() time.Time                     { return time.Unix(0, 0) }
-func (*testNode) ListReachableNodes() []base.NodeID          { return nil }
-func (*testNode) ReleaseResponses()                          {}
-func (*testNode) PublishSnapshot(base.Snapshot, uint64)      {}
-func (n *testNode) IterateLeaders(yield func(*Replica) bool) { yield(&n.replica) }
-func (n *testNode) FindReplica(base.ShardID) *Replica        { return &n.replica }
-func (n *testNode) LoadRecord(key string) []byte             { return n.records[key] }
+func (*testNode) GetWallTime() time.Time                { return time.Unix(0, 0) }
+func (*testNode) ListReachableNodes() []base.NodeID     { return nil }
+func (*testNode) ReleaseResponses()                     {}
+func (*testNode) PublishSnapshot(base.Snapshot, uint64) {}
+func (n *testNode) GetReplicaVersion() uint64           { return 1 + n.changeCount }
+func (n *testNode) LoadRecord(key string) []byte        { return n.records[key] }
+
+func (n *testNode) IterateLeaders(yield func(*Replica) bool) { yield(n.FindReplica(0)) }
+
+func (n *testNode) FindReplica(base.ShardID) *Replica {
+	n.visitCount++
+	return &n.replica
+}
 
 func (n *testNode) SendMessage(_ base.NodeID, data []byte) {
 	sent, _ := decodeMessage(slices.Clone(data))
@@ -76,10 +86,10 @@ func (n *testNode) restartNode(t *testing.T) *testNode {
 	for group.Campaign(); len(host.messages) > 0; host.messages = host.messages[1:] {
 		group.Step(&host.messages[0])
 	}
-	n.replica, n.pendingSaves = Replica{Group: group}, nil
 	var err error
 	n.machine, err = Open(n, n, selfNode)
 	require.NoError(t, err)
+	n.replica, n.pendingSaves = n.machine.MakeReplica(0, group), nil
 	n.incarnation++
 	n.machine.SetIdentity(1, 1, n.incarnation)
 	n.machine.ResetReplicas(n.IterateLeaders)
@@ -229,4 +239,55 @@ func FuzzReceiveMessage(f *testing.F) {
 		n.syncRecords()
 		require.GreaterOrEqual(t, n.machine.GetEpoch(), base.Epoch(5))
 	})
+}
+
+// runRound returns whether the node has confirmed its leadership in epoch.
+func (n *testNode) runRound(t *testing.T, epoch base.Epoch, beforeRelease func()) bool {
+	n.beginEpoch(t, epoch)
+	beforeRelease()
+	n.deliverMessages(t, message{kind: kindRelease, epoch: epoch, id: 1})
+	n.syncRecords()
+	isConfirmed := slices.ContainsFunc(n.sent, func(sent message) bool { return sent.kind == kindReport && sent.count == 1 })
+	n.deliverMessages(t, message{kind: kindRecords, data: appendRecords(nil, []record{{epoch, 100}})})
+	now := env.Instant(0).Add(time.Duration(epoch) * timing.SnapshotInterval)
+	n.machine.Advance(now, 0)
+	n.machine.UpdateProgress(now, []topology.Layout{{2: selfNode}}, n.FindReplica)
+	n.syncRecords()
+	return isConfirmed
+}
+
+func TestRoundsVisitNoIdleReplica(t *testing.T) {
+	n := startNode(t)
+	require.True(t, n.runRound(t, 1, func() {}))
+	n.visitCount = 0
+	for epoch := base.Epoch(2); epoch < 5; epoch++ {
+		require.True(t, n.runRound(t, epoch, func() {}))
+		require.True(t, n.replica.IsDurable(epoch))
+		require.False(t, n.machine.HasApplied(&n.replica, epoch+1))
+		require.Equal(t, epoch, n.machine.GetProgress().Snapshot.Epoch)
+		require.Empty(t, n.machine.leader.round.listUnsettledIndexes())
+	}
+	require.Equal(t, invariants.Enabled, n.visitCount > 0, "only the expensive checks visit the replica")
+}
+
+func TestUncommittedEntryOfIdleLeaderDelaysClosure(t *testing.T) {
+	n := startNode(t)
+	require.True(t, n.runRound(t, 1, func() {}))
+	require.NoError(t, n.replica.Group.ProposeNoop(nil))
+	require.EqualValues(t, 1, n.replica.Group.GetEpoch())
+	n.replica.ObserveChange()
+	require.True(t, n.runRound(t, 2, func() {}))
+	require.False(t, n.replica.IsDurable(2))
+	require.False(t, n.machine.HasApplied(&n.replica, 2))
+	require.EqualValues(t, 1, n.machine.GetProgress().Snapshot.Epoch)
+}
+
+func TestLeadershipThatEndsAfterPollIsNotConfirmed(t *testing.T) {
+	n := startNode(t)
+	require.True(t, n.runRound(t, 1, func() {}))
+	require.False(t, n.runRound(t, 2, func() {
+		n.replica.Group.StepDown()
+		n.changeCount++
+	}))
+	require.False(t, n.replica.IsDurable(2))
 }

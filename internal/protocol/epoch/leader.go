@@ -1,68 +1,29 @@
 package epoch
 
 import (
-	"slices"
 	"time"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/timing"
-	"github.com/puvela/twinkv/internal/protocol/raft"
 )
-
-// prefetchCount is the number of Raft groups whose cache misses overlap.
-const prefetchCount = 32
 
 // leaderState is the node's part in a round for the shards that it leads.
 type leaderState struct {
-	// polled are the leaderships at the last poll, until a round takes them.
-	polled []leadership
+	// polled has the leaderships at the last poll, or is nil. isPollUnused is set until a round takes them.
+	polled       *roster
+	isPollUnused bool
 	// round is the last round that the node began, or nil. Its responses are held while holdDeadline is not zero.
 	round        *round
 	holdDeadline env.Instant
+	// confirmed is the last round that has confirmed all its leaderships, or nil.
+	confirmed *round
 	// closing is the round whose kindClosure is due at closureAt, or nil.
 	closing   *round
 	closureAt env.Instant
 	// knownLists has the hash of the claims that each node last answered.
 	knownLists map[base.NodeID]uint64
 }
-
-// leadership is a shard that the node has led in one term since before the round began.
-type leadership struct {
-	replica *Replica
-	// group is replica.Group, which saves a cache miss.
-	group *raft.Group
-	term  base.Term
-	// config is the latest configuration when the claims were sent. Bit i of each set stands for its member i.
-	config                      *raft.Config
-	supporters, completeMembers uint16
-	isConfirmed                 bool
-}
-
-type round struct {
-	coordinator base.NodeID
-	epoch       base.Epoch
-	leaderships []leadership
-	// members is empty until the release. confirmedCount counts the leaderships with isConfirmed.
-	members        []*memberNode
-	confirmedCount int
-	closureCount   int
-	// prefetchSum has no meaning. It keeps the loads of iterateLeaderships.
-	prefetchSum uint64
-}
-
-// memberNode holds the claims that one node gets in a round, which may be this node.
-type memberNode struct {
-	id   base.NodeID
-	list claimList
-	// positions is parallel to the claims.
-	positions []memberPosition
-}
-
-// memberPosition has an index into round.leaderships, and one into the members of that leadership's config.
-type memberPosition struct{ leadership, member int32 }
 
 // MustHold reports whether a response that exposes an entry of epoch must wait for Host.ReleaseResponses.
 func (m *Machine) MustHold(epoch base.Epoch) bool {
@@ -78,26 +39,24 @@ func (m *Machine) endHold() {
 
 func (m *Machine) handlePoll(from base.NodeID, poll *message) {
 	l := &m.leader
-	l.polled = l.polled[:0]
-	for replica := range m.host.IterateLeaders {
-		// Until a leader has committed in its term, a successor can still commit older entries that its log lacks.
-		if replica.Group.HasCommittedInTerm() && replica.Group.HasReachableQuorum() {
-			l.polled = append(l.polled, leadership{replica: replica, group: replica.Group, term: replica.Group.GetTerm()})
-		}
+	if l.polled == nil || l.polled.version != m.host.GetReplicaVersion() {
+		l.polled = collectRoster(m.host)
 	}
-	m.sendMessage(from, message{kind: kindLeaders, id: poll.id, epoch: m.epoch, count: uint32(len(l.polled))})
+	count := len(l.polled.leaderships)
+	l.isPollUnused = count > 0
+	m.sendMessage(from, message{kind: kindLeaders, id: poll.id, epoch: m.epoch, count: uint32(count)})
 }
 
 func (m *Machine) handleBegin(from base.NodeID, epoch base.Epoch, holdLimit time.Duration) {
 	l := &m.leader
-	if epoch <= m.epoch || len(l.polled) == 0 { // Entries of that epoch may have been exposed already.
+	if epoch <= m.epoch || !l.isPollUnused { // Entries of that epoch may have been exposed already.
 		m.sendMessage(from, message{kind: kindReport, epoch: epoch})
 		return
 	}
 	m.endHold()
 	m.epoch = epoch
-	l.round = &round{coordinator: from, epoch: epoch, leaderships: l.polled}
-	l.polled, l.holdDeadline = make([]leadership, 0, len(l.polled)), m.now.Add(min(holdLimit, timing.MaxResponseHold))
+	l.round = &round{roster: l.polled, coordinator: from, epoch: epoch, rejecters: map[int]uint16{}}
+	l.isPollUnused, l.holdDeadline = false, m.now.Add(min(holdLimit, timing.MaxResponseHold))
 	m.sendMessage(from, message{kind: kindBegun, epoch: epoch, id: uint64(m.incarnation)})
 }
 
@@ -110,66 +69,13 @@ func (m *Machine) handleRelease(from base.NodeID, release *message) {
 	if release.kind == kindAbort || release.id != uint64(m.incarnation) {
 		return
 	}
-	l.round.buildClaims()
+	// A later configuration has the round's epoch too, so a leader that is elected under it finds the epoch in its log.
+	l.round.roster, l.round.hasClaims = l.round.updateClaims(m.host.GetReplicaVersion()), true
 	for _, member := range l.round.members {
 		m.sendClaims(member)
 	}
 	if l.closing == nil {
 		l.closing, l.closureAt = l.round, m.now.Add(timing.ClosureDelay)
-	}
-}
-
-func (l *leadership) isCurrent() bool {
-	return l.group.GetRole() == raft.RoleLeader && l.group.GetTerm() == l.term
-}
-
-func (r *round) findMember(id base.NodeID) *memberNode {
-	if index := slices.IndexFunc(r.members, func(member *memberNode) bool { return member.id == id }); index >= 0 {
-		return r.members[index]
-	}
-	return nil
-}
-
-// iterateLeaderships loads the Raft groups of several leaderships before it yields them, so that their cache misses
-// overlap. Writes wait while the node's thread visits them.
-func (r *round) iterateLeaderships(yield func(int, *leadership) bool) {
-	for index := range r.leaderships {
-		if index%prefetchCount == 0 {
-			next := r.leaderships[index:min(index+prefetchCount, len(r.leaderships))]
-			for i := range next {
-				r.prefetchSum += next[i].group.PrefetchState()
-			}
-			for i := range next {
-				r.prefetchSum += next[i].group.PrefetchReferences()
-			}
-		}
-		if !yield(index, &r.leaderships[index]) {
-			return
-		}
-	}
-}
-
-func (r *round) buildClaims() {
-	for index, led := range r.iterateLeaderships {
-		if !led.isCurrent() {
-			continue
-		}
-		// A later configuration then has the epoch too, so a leader that is elected under it finds the epoch in its log.
-		led.group.RaiseEpoch(r.epoch)
-		led.config = led.group.GetConfig()
-		for memberIndex := range led.config.Members {
-			id := led.config.Members[memberIndex].ID
-			member := r.findMember(id.GetNode())
-			if member == nil {
-				member = &memberNode{id: id.GetNode()}
-				r.members = append(r.members, member)
-			}
-			member.list.data = appendClaim(member.list.data, claim{shard: led.replica.Shard, serial: id.GetSerial(), term: led.term})
-			member.positions = append(member.positions, memberPosition{int32(index), int32(memberIndex)})
-		}
-	}
-	for _, member := range r.members {
-		member.list.hash = xxhash.Sum64(member.list.data)
 	}
 }
 
@@ -183,7 +89,7 @@ func (m *Machine) sendClaims(member *memberNode) {
 
 func (m *Machine) handleSupport(from base.NodeID, support *message) {
 	r := m.leader.round
-	if r == nil || r.epoch != support.epoch {
+	if r == nil || !r.hasClaims || r.epoch != support.epoch {
 		return
 	}
 	member := r.findMember(from)
@@ -196,23 +102,14 @@ func (m *Machine) handleSupport(from base.NodeID, support *message) {
 		return
 	}
 	m.leader.knownLists[from] = support.id
-	if r.confirmedCount == len(r.leaderships) {
+	if r.isConfirmed {
 		return
 	}
-	for index, position := range member.positions {
-		led := &r.leaderships[position.leadership]
-		if led.isConfirmed || Bitmap(support.data).Contains(index) {
-			continue
-		}
-		led.supporters |= 1 << position.member
-		if led.config.IsQuorum(led.supporters) {
-			led.isConfirmed, led.replica.confirmedEpoch, led.replica.confirmedTerm = true, r.epoch, led.term
-			r.confirmedCount++
-		}
-	}
-	if r.confirmedCount == len(r.leaderships) {
-		m.sendMessage(r.coordinator, message{kind: kindReport, epoch: r.epoch, count: uint32(r.confirmedCount)})
-	} else if slices.ContainsFunc(r.leaderships, func(led leadership) bool { return !led.isConfirmed && !led.isCurrent() }) {
+	r.addSupport(member, support.data)
+	if r.isConfirmed {
+		m.leader.confirmed = r
+		m.sendMessage(r.coordinator, message{kind: kindReport, epoch: r.epoch, count: uint32(len(r.leaderships))})
+	} else if r.version != m.host.GetReplicaVersion() && r.hasLostLeadership() {
 		m.sendMessage(r.coordinator, message{kind: kindReport, epoch: r.epoch})
 	}
 }
@@ -243,36 +140,19 @@ func (m *Machine) advanceLeader() env.Instant {
 
 // sendClosures reports whether the round needs no further kindClosure: all members are complete, or the next round is near.
 func (m *Machine) sendClosures(r *round) (isFinished bool) {
-	for _, led := range r.iterateLeaderships {
-		led.completeMembers = led.findCompleteMembers(r.epoch)
+	if !r.hasClaims {
+		return true
 	}
-	isFinished = true
+	incompleteMembers := r.findIncompleteMembers(m.host.GetReplicaVersion())
 	for _, member := range r.members {
 		var incomplete Bitmap
-		for index, position := range member.positions {
-			if r.leaderships[position.leadership].completeMembers&(1<<position.member) == 0 {
+		for index := 0; len(incompleteMembers) > 0 && index < len(member.positions); index++ {
+			if position := member.positions[index]; incompleteMembers[int(position.leadership)]&(1<<position.member) != 0 {
 				incomplete.Add(index)
 			}
 		}
 		m.sendMessage(member.id, message{kind: kindClosure, epoch: r.epoch, id: member.list.hash, data: incomplete})
-		isFinished = isFinished && incomplete == nil
 	}
 	r.closureCount++
-	return isFinished || r.closureCount+1 >= int(timing.SnapshotInterval/timing.ClosureDelay)
-}
-
-// findCompleteMembers returns the members that durably hold every entry below epoch that can commit. Those entries must be
-// committed, or one successor could overwrite them on a member and the next one commit them.
-func (l *leadership) findCompleteMembers(epoch base.Epoch) (members uint16) {
-	if !l.isConfirmed || !l.isCurrent() {
-		return 0
-	}
-	boundary := l.group.FindEpochBoundary(epoch)
-	for index := range l.config.Members {
-		progress, _ := l.group.GetProgress(l.config.Members[index].ID)
-		if boundary <= min(progress.Match, l.group.GetCommitIndex()) {
-			members |= 1 << index
-		}
-	}
-	return members
+	return len(incompleteMembers) == 0 || r.closureCount+1 >= int(timing.SnapshotInterval/timing.ClosureDelay)
 }

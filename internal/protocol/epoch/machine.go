@@ -8,6 +8,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
 // epochKey names the record that holds the epoch.
@@ -31,6 +32,10 @@ type Host interface {
 	IterateLeaders(yield func(*Replica) bool)
 	// FindReplica returns nil if the node has no replica of shard, or if that may have forgotten a term.
 	FindReplica(shard base.ShardID) *Replica
+	// GetReplicaVersion returns a positive number that has changed if, since the previous call, a replica was added or
+	// removed or has changed its term, role or configuration, the layouts have changed, or FindReplica or the argument of
+	// UpdateProgress no longer returns a replica.
+	GetReplicaVersion() uint64
 	// ReleaseResponses sends the responses that were held because of Machine.MustHold.
 	ReleaseResponses()
 	// PublishSnapshot reports the result of the round that this node coordinated with roundNumber.
@@ -65,7 +70,7 @@ type Machine struct {
 // Open restores a Machine from records. SetIdentity must precede every other call.
 func Open(host Host, records Records, self base.NodeID) (*Machine, error) {
 	m := &Machine{host: host, records: records, self: self}
-	m.leader.knownLists, m.member.lists = map[base.NodeID]uint64{}, map[base.NodeID]claimList{}
+	m.leader.knownLists, m.member.lists = map[base.NodeID]uint64{}, map[base.NodeID]*receivedClaims{}
 	reader := codec.MakeReader(records.LoadRecord(epochKey))
 	if reader.GetRemaining() > 0 {
 		m.epoch = base.ReadEpoch(&reader)
@@ -93,8 +98,14 @@ func (m *Machine) StopRounds() {
 	m.coordinator.phase, m.leader.round, m.leader.closing, m.loopback = phaseIdle, nil, nil, nil
 }
 
-// GetEpoch returns the epoch that the Host must pass to raft.Group.RaiseEpoch before each message and proposal.
+// GetEpoch returns the epoch that the Host must pass to raft.Group.RaiseEpoch before each message.
 func (m *Machine) GetEpoch() base.Epoch { return m.epoch }
+
+// MakeReplica returns the state of a new replica, whose group then tags its entries with at least the node's epoch.
+func (m *Machine) MakeReplica(shard base.ShardID, group *raft.Group) Replica {
+	group.FollowEpoch(&m.epoch)
+	return Replica{Shard: shard, Group: group}
+}
 
 // RaiseEpoch must be called with the epoch of each group that becomes a leader. The node then refuses to begin an epoch
 // that the group's log or voters have seen, whose entries an earlier leader may have exposed.

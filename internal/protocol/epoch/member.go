@@ -6,6 +6,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
+	"github.com/puvela/twinkv/internal/core/invariants"
 )
 
 // claimList is a sequence of encoded claims. It changes only with a leadership or a membership, so most messages carry
@@ -15,10 +16,25 @@ type claimList struct {
 	data []byte
 }
 
+// receivedClaims is the last claimList of one node.
+type receivedClaims struct {
+	claimList
+	// At acceptedVersion, a result of Host.GetReplicaVersion, no claim was rejected, and all claimed replicas got closure.
+	// It is zero if that has not happened.
+	acceptedVersion uint64
+	closure         *sharedClosure
+}
+
+// sharedClosure has the highest epoch of the kindClosure messages that covered all claims of list.
+type sharedClosure struct {
+	list  *receivedClaims
+	epoch base.Epoch
+}
+
 // memberState is the node's part in a round for the shards of which it is a member.
 type memberState struct {
 	// lists has the last claims of each node.
-	lists map[base.NodeID]claimList
+	lists map[base.NodeID]*receivedClaims
 	// unsynced are the answers that wait until their epoch is durable.
 	unsynced []addressedMessage
 }
@@ -39,20 +55,14 @@ func (m *Machine) findClaimedReplica(c claim) *Replica {
 // least the claims' epoch to any that it elects from now on.
 func (m *Machine) handleClaims(from base.NodeID, claims *message) {
 	if len(claims.data) > 0 {
-		m.member.lists[from] = claimList{hash: claims.id, data: bytes.Clone(claims.data)}
+		m.member.lists[from] = &receivedClaims{claimList: claimList{hash: claims.id, data: bytes.Clone(claims.data)}}
 	}
 	list := m.member.lists[from]
-	if list.hash != claims.id {
+	if list == nil || list.hash != claims.id {
 		m.sendMessage(from, message{kind: kindClaimsUnknown, epoch: claims.epoch, id: claims.id})
 		return
 	}
-	var rejected Bitmap
-	for index, c := range iterateClaims(list.data) {
-		if replica := m.findClaimedReplica(c); replica == nil || replica.Group.GetTerm() > c.term {
-			rejected.Add(index)
-		}
-	}
-	support := message{kind: kindSupport, epoch: claims.epoch, id: claims.id, data: rejected}
+	support := message{kind: kindSupport, epoch: claims.epoch, id: claims.id, data: m.findRejectedClaims(list)}
 	m.member.unsynced = slices.DeleteFunc(m.member.unsynced, func(earlier addressedMessage) bool { return earlier.to == from })
 	m.member.unsynced = append(m.member.unsynced, addressedMessage{from, support})
 	m.RaiseEpoch(claims.epoch)
@@ -64,6 +74,40 @@ func (m *Machine) handleClaims(from base.NodeID, claims *message) {
 		})
 	}
 	m.sendDurableSupport()
+}
+
+func (m *Machine) findRejectedClaims(list *receivedClaims) (rejected Bitmap) {
+	version := m.host.GetReplicaVersion()
+	if list.acceptedVersion == version && !invariants.Enabled {
+		return nil
+	}
+	var accepted []*Replica
+	for index, c := range iterateClaims(list.data) {
+		if replica := m.findClaimedReplica(c); replica == nil || replica.Group.GetTerm() > c.term {
+			rejected.Add(index)
+		} else {
+			accepted = append(accepted, replica)
+		}
+	}
+	if list.acceptedVersion == version {
+		invariants.Assert(rejected == nil, "a claimed replica changed within a replica version")
+	} else if rejected == nil {
+		m.shareClosure(list, accepted)
+		list.acceptedVersion = version
+	}
+	return rejected
+}
+
+// shareClosure gives replicas, which are all those of list, a new sharedClosure.
+func (m *Machine) shareClosure(list *receivedClaims, replicas []*Replica) {
+	list.closure = &sharedClosure{list: list}
+	for _, replica := range replicas {
+		if previous := replica.closure; previous != nil && previous.list.closure == previous {
+			previous.list.acceptedVersion = 0 // Its closure no longer reaches this replica.
+		}
+		replica.closedEpoch, replica.closure = replica.getClosedEpoch(), list.closure
+	}
+	m.progress.witnessVersion = 0
 }
 
 func (m *Machine) sendDurableSupport() {
@@ -78,7 +122,12 @@ func (m *Machine) sendDurableSupport() {
 
 func (m *Machine) handleClosure(from base.NodeID, closure *message) {
 	list := m.member.lists[from]
-	if list.hash != closure.id {
+	if list == nil || list.hash != closure.id {
+		return
+	}
+	m.progress.updateAt = 0
+	if len(closure.data) == 0 && list.acceptedVersion == m.host.GetReplicaVersion() {
+		list.closure.epoch = max(list.closure.epoch, closure.epoch)
 		return
 	}
 	for index, c := range iterateClaims(list.data) {
@@ -86,5 +135,4 @@ func (m *Machine) handleClosure(from base.NodeID, closure *message) {
 			replica.closedEpoch = max(replica.closedEpoch, closure.epoch)
 		}
 	}
-	m.progress.updateAt = 0
 }

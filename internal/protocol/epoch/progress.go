@@ -8,6 +8,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/invariants"
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
 )
@@ -34,6 +35,10 @@ type progressState struct {
 	savedReplicas  []byte
 	// updateAt is when UpdateProgress next examines the replicas.
 	updateAt env.Instant
+	// At witnessVersion, a result of Host.GetReplicaVersion, every assigned replica shared its closure with one of
+	// witnesses, and none was missing. It is zero otherwise.
+	witnessVersion uint64
+	witnesses      []*Replica
 }
 
 func (m *Machine) loadProgress() error {
@@ -52,11 +57,15 @@ func (m *Machine) ResetReplicas(replicas iter.Seq[*Replica]) {
 	if saved.Generation != m.catalog.generation {
 		m.progress = progressState{}
 	}
+	m.leader.confirmed, m.progress.witnessVersion = nil, 0
 	for _, c := range iterateClaims(m.progress.savedReplicas) {
 		serials[c.shard] = c.serial
 	}
 	for replica := range replicas {
-		replica.closedEpoch, replica.confirmedEpoch, replica.pulledEpoch = 0, 0, 0
+		if replica.closure != nil {
+			replica.closure.list.acceptedVersion = 0
+		}
+		replica.closedEpoch, replica.closure, replica.pulledEpoch = 0, nil, 0
 		if serial, isListed := serials[replica.Shard]; isListed && serial == replica.Group.GetID().GetSerial() {
 			replica.closedEpoch = saved.Epoch
 		}
@@ -74,19 +83,13 @@ func (m *Machine) UpdateProgress(now env.Instant, layouts []topology.Layout, fin
 		return
 	}
 	p.updateAt = now.Add(timing.SnapshotInterval / 2) // In any phase, the result is less than two intervals old.
-	next, lowest := Progress{Snapshot: p.saved.Snapshot}, base.MaxEpoch
-	replicas := make([]byte, 0, len(p.savedReplicas))
-	for shard := range layouts {
-		if !slices.Contains(layouts[shard][:], m.self) {
-			continue
-		}
-		replica := findReplica(base.ShardID(shard))
-		if replica == nil || replica.GetCompleteEpoch() < max(next.Snapshot.Epoch, 1) {
-			next.Missing.Add(shard)
-			continue
-		}
-		lowest = min(lowest, replica.GetCompleteEpoch())
-		replicas = appendClaim(replicas, claim{shard: replica.Shard, serial: replica.Group.GetID().GetSerial()})
+	next, replicas := Progress{Snapshot: p.saved.Snapshot}, p.savedReplicas
+	lowest, isKnown := m.findLowestByWitnesses()
+	if !isKnown || invariants.Enabled {
+		expected := lowest
+		lowest, replicas, next.Missing = m.examineReplicas(layouts, findReplica)
+		invariants.Assert(!isKnown || lowest == expected && next.Missing == nil && bytes.Equal(replicas, p.savedReplicas),
+			"an assigned replica changed within a replica version")
 	}
 	if found := m.catalog.FindByEpoch(lowest); len(replicas) > 0 && found.Epoch > next.Snapshot.Epoch {
 		next.Snapshot = found
@@ -100,6 +103,57 @@ func (m *Machine) UpdateProgress(now env.Instant, layouts []topology.Layout, fin
 		m.records.SaveRecord(completeKey, base.AppendSnapshot(nil, next.Snapshot), func() { p.durable = next })
 	}
 	p.saved, p.savedReplicas = next, replicas
+}
+
+// findLowestByWitnesses returns the lowest complete epoch of the assigned replicas, if the witnesses determine it. No
+// replica is below its closure, so it is the lowest closure if a witness is not above that.
+func (m *Machine) findLowestByWitnesses() (lowest base.Epoch, isKnown bool) {
+	p := &m.progress
+	if p.witnessVersion != m.host.GetReplicaVersion() {
+		return 0, false
+	}
+	lowest, lowestClosure := base.MaxEpoch, base.MaxEpoch
+	for _, witness := range p.witnesses {
+		lowest, lowestClosure = min(lowest, witness.GetCompleteEpoch()), min(lowestClosure, witness.closure.epoch)
+	}
+	return lowest, lowest == lowestClosure && lowest >= max(p.saved.Snapshot.Epoch, 1)
+}
+
+// examineReplicas returns the lowest complete epoch and the list of the assigned replicas that are not missing. It
+// chooses the replica with the oldest entries as the witness of each closure.
+func (m *Machine) examineReplicas(
+	layouts []topology.Layout, findReplica func(base.ShardID) *Replica,
+) (lowest base.Epoch, replicas []byte, missing Bitmap) {
+	p := &m.progress
+	lowest, replicas = base.MaxEpoch, make([]byte, 0, len(p.savedReplicas))
+	p.witnessVersion, p.witnesses = m.host.GetReplicaVersion(), nil
+	for shard := range layouts {
+		if !slices.Contains(layouts[shard][:], m.self) {
+			continue
+		}
+		replica := findReplica(base.ShardID(shard))
+		if replica == nil || replica.GetCompleteEpoch() < max(p.saved.Snapshot.Epoch, 1) {
+			missing.Add(shard)
+			p.witnessVersion = 0
+			continue
+		}
+		p.offerWitness(replica)
+		lowest = min(lowest, replica.GetCompleteEpoch())
+		replicas = appendClaim(replicas, claim{shard: replica.Shard, serial: replica.Group.GetID().GetSerial()})
+	}
+	return lowest, replicas, missing
+}
+
+func (p *progressState) offerWitness(replica *Replica) {
+	index := slices.IndexFunc(p.witnesses, func(witness *Replica) bool { return witness.closure == replica.closure })
+	switch {
+	case replica.closure == nil:
+		p.witnessVersion = 0
+	case index < 0:
+		p.witnesses = append(p.witnesses, replica)
+	case replica.Group.GetAppliedEpoch() < p.witnesses[index].Group.GetAppliedEpoch():
+		p.witnesses[index] = replica
+	}
 }
 
 // FindSecondarySnapshot returns the newest snapshot of which each shard has a complete replica in the secondary site, or

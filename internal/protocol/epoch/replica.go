@@ -5,36 +5,53 @@ import (
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
-// Replica is what a Machine knows about one replica. The Host creates it with Shard and Group.
+// Replica is what a Machine knows about one replica. The Host gets it from Machine.MakeReplica.
 type Replica struct {
 	Shard base.ShardID
 	Group *raft.Group
 	// closedEpoch is the highest epoch below which the replica is known to hold, durably, every entry that can commit.
 	closedEpoch base.Epoch
+	// closure is nil, or has a further value of closedEpoch that the replica shares with others.
+	closure *sharedClosure
 	// pulledEpoch is that of a committed entry whose predecessor the replica holds.
 	pulledEpoch base.Epoch
-	// In confirmedTerm the replica led with the support of a majority that had stored confirmedEpoch. Until a later term
-	// changes its log, that log has every entry below confirmedEpoch that can commit.
-	confirmedEpoch base.Epoch
-	confirmedTerm  base.Term
+	// isSettled is nil, or the replica's element of roster.isSettled.
+	isSettled *bool
+}
+
+// ObserveChange must follow each change of a leader's log, commit index or progress, at the latest during the next
+// Host.GetReplicaVersion. It may run concurrently for different replicas.
+func (r *Replica) ObserveChange() {
+	if r.isSettled != nil {
+		*r.isSettled, r.isSettled = false, nil
+	}
+}
+
+func (r *Replica) getClosedEpoch() base.Epoch {
+	if r.closure == nil {
+		return r.closedEpoch
+	}
+	return max(r.closedEpoch, r.closure.epoch)
 }
 
 // GetCompleteEpoch returns the highest epoch below which the log is known to have every entry that can commit.
 func (r *Replica) GetCompleteEpoch() base.Epoch {
-	return max(r.closedEpoch, r.pulledEpoch, r.Group.GetAppliedEpoch()) // Epochs never decrease along a log.
+	return max(r.getClosedEpoch(), r.pulledEpoch, r.Group.GetAppliedEpoch()) // Epochs never decrease along a log.
 }
 
 // RaisePulledEpoch takes the epoch of the committed entry that follows the replica's committed log.
 func (r *Replica) RaisePulledEpoch(epoch base.Epoch) { r.pulledEpoch = max(r.pulledEpoch, epoch) }
 
-// HasApplied reports whether raft.Group.TakeCommitted has returned every entry below epoch that can commit.
-func (r *Replica) HasApplied(epoch base.Epoch) bool {
+// HasApplied reports whether raft.Group.TakeCommitted has returned every entry of r below epoch that can commit.
+func (m *Machine) HasApplied(r *Replica, epoch base.Epoch) bool {
 	complete := r.GetCompleteEpoch()
-	if r.confirmedTerm == r.Group.GetTerm() {
-		complete = max(complete, r.confirmedEpoch)
+	// A confirmed leader had the support of a majority that had stored the round's epoch. Until a later term changes its
+	// log, that log has every entry below that epoch that can commit.
+	if confirmed := m.leader.confirmed; epoch > complete && confirmed != nil && confirmed.hasLeadership(r) {
+		complete = confirmed.epoch
 	}
 	return epoch <= complete && r.Group.FindEpochBoundary(epoch) <= r.Group.GetAppliedMeta().Index
 }
 
 // IsDurable reports whether a leader has confirmed that every entry below epoch that can commit is on the replica's disk.
-func (r *Replica) IsDurable(epoch base.Epoch) bool { return epoch <= r.closedEpoch }
+func (r *Replica) IsDurable(epoch base.Epoch) bool { return epoch <= r.getClosedEpoch() }
