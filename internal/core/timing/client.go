@@ -17,6 +17,8 @@ const (
 	ClientMaxBackoff = ClientSweepInterval
 	// ClientMaxOutageBackoff replaces it for a shard that has had no leader for much longer than an election.
 	ClientMaxOutageBackoff = FailoverInterval / 2
+	// ClientHandoverDuration is the time after a redirect in which a node may still be transferring its other leaderships.
+	ClientHandoverDuration = FailoverInterval
 	// ClientThrottleDuration is how long a node's refusal limits the attempts in flight to it. It outlasts the
 	// burst of retries after an election.
 	ClientThrottleDuration = 2 * FailoverInterval

@@ -70,6 +70,8 @@ type Call struct {
 	// isProbe makes a success release the shard's retry queue.
 	isProbe bool
 	cause   error
+	// bypassedPeer is the presumed leader if the latest attempt went to its successor instead, or else nil.
+	bypassedPeer *peer
 	// triedNodes have been asked in the current pass of a replica read. hasTriedAllReplicas is set after its first pass.
 	triedNodes          []base.NodeID
 	hasTriedAllReplicas bool

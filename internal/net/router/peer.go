@@ -23,6 +23,9 @@ type peer struct {
 	// suspected is set from a failure until the next handshake. A suspected node gets no requests: the
 	// kernel of a paused process would accept them, and their outcome would become unknown.
 	suspected atomic.Bool
+	// handoverExpiry is not zero while first attempts bypass the node. From that time, on the clock of Router.getTime,
+	// a refusal by a successor ends the bypass.
+	handoverExpiry atomic.Int64
 	// A node sheds reads and writes separately, so that a flood of reads refuses no write.
 	writeThrottle, readThrottle throttle
 

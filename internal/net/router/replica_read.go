@@ -31,7 +31,7 @@ func (r *Router) selectTarget(call *Call) *peer {
 		return r.table.Load().findAvailablePeer(call.Node)
 	}
 	if !call.isReplicaRead() {
-		return r.table.Load().selectPeer(call.Request.Shard)
+		return r.table.Load().selectLeader(call)
 	}
 	target := r.findUntriedReplica(call)
 	if target == nil {

@@ -163,6 +163,9 @@ func (r *Router) dispatchCall(call *Call, now time.Duration) {
 // handleResponse ends or retries call after source answered its attempt.
 func (r *Router) handleResponse(call *Call, source base.NodeID, response *command.Response) {
 	isCurrent := r.observeResponse(source, response)
+	if call.bypassedPeer != nil {
+		r.observeBypass(call, source, response.Code)
+	}
 	var cause error
 	switch response.Code {
 	case command.CodeOK, command.CodeInvalid, command.CodeForbidden:
@@ -236,6 +239,7 @@ func (r *Router) retryCall(call *Call, source, hint base.NodeID, cause error) {
 		return
 	}
 	call.hopCount++
+	r.observeRedirect(call.Request.Shard, source, hint)
 	followedHint := r.table.Load().redirectShard(call.Request.Shard, source, hint)
 	// A hint that names an unreachable node means that no election has taken place yet.
 	if call.hopCount < maxHopCount && (followedHint || hint == 0) {
