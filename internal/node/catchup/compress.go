@@ -13,8 +13,12 @@ import (
 const (
 	// Compression pays if it saves at least 1/minSavingDivisor of a body.
 	minSavingDivisor = 32
-	minCompressSize  = 256
-	maxSkipCount     = 32
+	// Only a puller with a high budget requests bodies above largeBodySize. Compressing at that rate takes a tenth of
+	// a processor from the source's writes, so it must save more.
+	largeBodySize         = 2 * efficientChunkSize
+	minLargeSavingDivisor = 8
+	minCompressSize       = 256
+	maxSkipCount          = 32
 )
 
 // EncodeAll and DecodeAll are deterministic and start no goroutines, so all Managers share the codecs.
@@ -47,7 +51,7 @@ func (c *compressor) compressResponse(requestID uint64, raw []byte) []byte {
 		c.skipCount--
 	} else if len(body) >= minCompressSize {
 		payload := getEncoder().EncodeAll(body, makeEnvelope(kindCompressedResponse, requestID, len(body)))
-		if len(payload)-envelopeSize <= len(body)-len(body)/minSavingDivisor {
+		if len(payload)-envelopeSize <= len(body)-computeMinSaving(len(body)) {
 			c.backoffCount = 0
 			return payload
 		}
@@ -55,6 +59,13 @@ func (c *compressor) compressResponse(requestID uint64, raw []byte) []byte {
 		c.skipCount = c.backoffCount
 	}
 	return raw
+}
+
+func computeMinSaving(bodySize int) int {
+	if bodySize > largeBodySize {
+		return bodySize / minLargeSavingDivisor
+	}
+	return bodySize / minSavingDivisor
 }
 
 // decompressBody returns the uncompressed body of a response, at most wire.MaxFrameSize bytes.
