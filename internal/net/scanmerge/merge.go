@@ -75,8 +75,8 @@ type merger[Source any] struct {
 
 func (m *merger[Source]) runRound(ctx context.Context) error {
 	for ctx.Err() == nil {
-		// Refilling only half of the window or more lets reads share frames and wakeups.
-		if m.unfinishedCount <= m.window/2 {
+		// Refilling a quarter of the window at once lets reads share frames, and keeps the sources busy.
+		if m.unfinishedCount <= m.window*3/4 {
 			m.fillWindow()
 		}
 		if m.unfinishedCount == 0 {

@@ -195,9 +195,10 @@ func (t *readTask) expireReads() {
 // Run implements env.Task.
 func (t *readTask) Run() {
 	t.finishedCount, t.size = 0, 0
+	session := t.partition.store.OpenReadSession()
 	for ; t.finishedCount < len(t.reads) && t.size < maxTaskReadSize && t.err == nil; t.finishedCount++ {
 		read := t.reads[t.finishedCount]
-		read.page, t.err = t.partition.store.Query(read.replica.shard, &read.query)
+		read.page, t.err = t.partition.store.QueryThrough(session, read.replica.shard, &read.query)
 		// A shard is missing only if its leadership has ended since the read was queued.
 		if errors.Is(t.err, kv.ErrCorrupt) || errors.Is(t.err, kv.ErrShardNotFound) {
 			read.isDamaged, t.err = true, nil
@@ -207,6 +208,7 @@ func (t *readTask) Run() {
 		}
 		t.size += read.pageSize
 	}
+	t.err = errors.Join(t.err, session.Close())
 }
 
 // Finish implements env.Task.

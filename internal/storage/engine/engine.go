@@ -58,6 +58,7 @@ type Engine interface {
 	MarkPossibleKeys(keys [][]byte, isPossible []bool)
 	NewWriteBatch() WriteBatch
 	OpenView() View
+	OpenReadSession() ReadSession
 	// EstimateSize returns the approximate stored size of a key range. It never returns ErrCorrupt.
 	EstimateSize(start, end []byte) (int64, error)
 	// Flush makes every batch that was committed before the call durable.

@@ -12,11 +12,19 @@ import (
 
 // Query reads the committed state of shard. The caller owns the returned Page.
 func (s *Store) Query(shard base.ShardID, query *command.Query) (command.Page, error) {
+	return s.QueryThrough(s.engine, shard, query)
+}
+
+// OpenReadSession returns a reader for QueryThrough. The caller must close it.
+func (s *Store) OpenReadSession() engine.ReadSession { return s.engine.OpenReadSession() }
+
+// QueryThrough is Query with a reader of the store's current state.
+func (s *Store) QueryThrough(reader engine.Reader, shard base.ShardID, query *command.Query) (command.Page, error) {
 	record, err := s.findRecord(shard)
 	if err != nil {
 		return command.Page{}, err
 	}
-	page, err := pastReader{s.engine, &record, base.MaxEpoch}.runQuery(query)
+	page, err := pastReader{reader, &record, base.MaxEpoch}.runQuery(query)
 	return page, s.damage.observeError(shard, err)
 }
 
