@@ -11,6 +11,7 @@ Two tests failed on a fresh machine that pass on one with a warm build cache. Ru
 | `repair-primary` hangs | It polled for a status that lasts about a second | It also accepts the repair's result |
 | The old binary opens an upgraded controller's directory | The test killed the new process after its first handshake, before it had opened the directory | It waits for `/healthz` |
 | A fence is refused with another cause | The status shows async before a node has activated it | The test waits for the node |
+| The independent checker finds a rejected write applied | A caller abandoned an attempt, and its repetition was rejected in async. A promotion 2 s later dropped that rejection, while a node could still be forwarding the first attempt | This check now uses the same lifetime of a write as the check of unseen effects |
 
 The first guess for `node remove` was an election. Killing storage nodes causes none; a scripted simulation showed the resent request.
 A new leader does not know its predecessor's refusals, so a request that is delayed in the network across an election can still run.

@@ -114,6 +114,13 @@ func (f *fixture) reportOnlyStatesAbove(stateID uint64) {
 	f.promotion.LaterStatesPossiblyMissing, f.promotion.HighestAckedStateID = true, stateID
 }
 
+func (f *fixture) abandonAndRejectNewWrite(start int64) {
+	f.newWrite.Attempts = []record.Attempt{
+		makeFailure(start, record.CodeConnectionFailed, record.OutcomeUnknown, 0),
+		makeFailure(start+1, record.CodeConditionFailed, record.OutcomeNotApplied, 16),
+	}
+}
+
 func TestCorrectRecordsPass(t *testing.T) {
 	for name, change := range map[string]func(*fixture){
 		"unchanged":                          func(*fixture) {},
@@ -126,6 +133,10 @@ func TestCorrectRecordsPass(t *testing.T) {
 			f.promotion.FencedAt, f.newWrite.Conditions, f.lateGet.Items, f.readBack.Items = 54e9, nil, nil, f.readBack.Items[:1]
 			f.addWrite([]record.Mutation{{Key: keyA, Delete: true}}, nil, makeFailure(51, record.CodeConnectionFailed, record.OutcomeUnknown, 0), makeAcknowledgment(52, 17, 2))
 			f.export.Generation = 0
+		},
+		"an abandoned attempt that outlives its dropped rejection": func(f *fixture) {
+			f.promotion.FencedAt = 54e9
+			f.abandonAndRejectNewWrite(51)
 		},
 		"a dropped write of a forgotten state": func(f *fixture) { f.reportOnlyStatesAbove(1) },
 		"a dropped write that is applied again": func(f *fixture) {
@@ -147,6 +158,7 @@ func TestWrongRecordsFail(t *testing.T) {
 		promise, name string
 		change        func(*fixture)
 	}{
+		{PromiseNotApplied, "an effect after every attempt has expired", func(f *fixture) { f.abandonAndRejectNewWrite(44) }},
 		{PromiseStateID, "no state ID", func(f *fixture) { f.syncWrite.Attempts[0].StateID = 0 }},
 		{PromiseStateID, "a state that was not active yet", func(f *fixture) { f.first.Attempts[0] = makeAcknowledgment(0, 10, 2) }},
 		{PromiseStateID, "a decreasing status", func(f *fixture) { f.addStatus(46, 1, 1, "east") }},

@@ -124,9 +124,9 @@ func (c *checker) isInterruptedByLoss(interval record.Interval, shard uint32) bo
 	})
 }
 
-// mayHaveUnseenEffect reports whether w may have been applied with a version that no response shows.
-func (c *checker) mayHaveUnseenEffect(w *write) bool {
-	lifetime, hasUnknownOutcome := record.Interval{Start: w.start}, false
+// computeLifetime returns the interval in which an attempt of w can reach a leader.
+func (c *checker) computeLifetime(w *write) (lifetime record.Interval, hasUnknownOutcome bool) {
+	lifetime.Start = w.start
 	for _, attempt := range w.Attempts {
 		lifetime.End = max(lifetime.End, attempt.End)
 		// A node keeps retrying a forwarded write until its deadline, even if the caller has disconnected.
@@ -134,6 +134,12 @@ func (c *checker) mayHaveUnseenEffect(w *write) bool {
 			lifetime.End, hasUnknownOutcome = max(lifetime.End, attempt.Start+int64(c.maxWriteStall)), true
 		}
 	}
+	return lifetime, hasUnknownOutcome
+}
+
+// mayHaveUnseenEffect reports whether w may have been applied with a version that no response shows.
+func (c *checker) mayHaveUnseenEffect(w *write) bool {
+	lifetime, hasUnknownOutcome := c.computeLifetime(w)
 	if len(w.effects) == 0 {
 		return hasUnknownOutcome
 	}
@@ -167,11 +173,13 @@ func (c *checker) checkRepetitions(w *write) {
 	if first == nil || first.Code == "" {
 		return
 	}
-	// A rejected write has no effect, unless a promotion dropped the rejection and retained an earlier attempt.
+	// A rejected write has no effect, unless a promotion dropped the rejection and retained an earlier attempt,
+	// or a node was still forwarding one.
+	lifetime, _ := c.computeLifetime(w)
 	for _, effect := range w.effects {
 		promotion := c.findEndingPromotion(effect.version)
 		isLossy := promotion != nil && promotion.affectedShards[w.Shard] != nil
-		if c.fails(PromiseNotApplied, isLossy || c.isInterruptedByLoss(record.Interval{Start: w.Attempts[0].Start, End: w.Attempts[len(w.Attempts)-1].End}, w.Shard)) {
+		if c.fails(PromiseNotApplied, isLossy || c.isInterruptedByLoss(lifetime, w.Shard)) {
 			c.addExample(PromiseNotApplied, "write=%d has version=%d although it was rejected: %+v", w.ID, effect.version, w.Attempts)
 		}
 	}
