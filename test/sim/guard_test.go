@@ -120,6 +120,7 @@ func TestGuardOutlastsRollbackOfControllers(t *testing.T) {
 	t.Parallel()
 	runScenario(t, Options{Seed: 1, ShardCount: 1}, func(c *Cluster) {
 		c.WaitUntilSettled()
+		c.RunFor(time.Second) // Copies from the middle of a commit would expose each other as rolled back.
 		var backups []Backup
 		for _, p := range c.GetControllers() {
 			backups = append(backups, p.CopyDisk())
