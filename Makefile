@@ -6,7 +6,7 @@ build:
 	go build -o bin/twinkv ./cmd/twinkv
 
 test:
-	go test ./...
+	test/run
 
 lint:
 	go vet ./...
