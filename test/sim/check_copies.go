@@ -27,6 +27,7 @@ func (c *Cluster) checkRetirements(generation base.Generation, nodes []*controlp
 			if !store.isDamaged && !store.isLossConfirmed && store.generation == generation {
 				c.counts["retirement of an intact disk"]++
 				c.checkStoreIsRedundant(id)
+				store.wasRetiredIntact = true
 			}
 			store.isDamaged = store.isDamaged || c.GetProcess(node.ID).isDamaged
 		}

@@ -26,6 +26,8 @@ type storeRecord struct {
 	lostImages []*DiskImage
 	// isDamaged excuses the store from holding its data. isBanned is set if it may take no part at all.
 	isDamaged, isBanned bool
+	// wasRetiredIntact is set if the controllers retired the store before any fault had damaged it.
+	wasRetiredIntact bool
 	// isUnmounted is set while the store is intact, but the checks cannot read it.
 	isUnmounted bool
 	// isRetired is set once the controllers reject the store for good, and isLossConfirmed if an operator asked for that.

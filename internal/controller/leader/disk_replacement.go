@@ -10,9 +10,9 @@ import (
 )
 
 // The admission of a new disk retires the node's earlier one for good. But an empty directory may only be a volume
-// that is not mounted. So a new disk waits until each shard has a leader and a majority without it: every committed
-// entry is then elsewhere. The wait keeps no shard unavailable, because one without a majority could not add the new
-// disk either.
+// that is not mounted. So a new disk waits until each shard has a leader that can commit without it: every
+// committed entry is then elsewhere. The wait keeps no shard unavailable, because one that cannot commit could not add
+// the new disk either.
 
 const (
 	alarmDiskMissing alarm.Kind = "disk-missing"
@@ -81,8 +81,8 @@ func (l *Leader) updateMissingDiskAlarm(names []string) {
 		return
 	}
 	l.clusterAlarms.Raise(alarmDiskMissing,
-		fmt.Sprintf("%[1]s started on an empty data directory, and some shards may have "+
-			"no majority without the earlier disks; mount those, or start the shards' other nodes; if the disks are lost, "+
-			"first resolve any disk-unverified alarm, and only if this one persists run "+
+		fmt.Sprintf("%[1]s started on an empty data directory, and some shards may be "+
+			"blocked without the earlier disks; mount those, or start the shards' other nodes; if the disks are lost, "+
+			"first resolve any disk-unverified alarm or blocked switch to async, and only if this one persists run "+
 			"`twinkv dr recover --dead-nodes %[1]s`", strings.Join(names, ",")))
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
 // DiskVerification is the node's knowledge about disks that may have lost synced writes. See logComparison.
@@ -85,11 +86,29 @@ func (p *Partition) AnswerSurvey(startedAt env.Instant, report *controlpb.DiskRe
 	}
 	for r := range p.iterateReplicas {
 		switch {
+		case r.leadership != nil && r.needsSurveyedSite(isRemaining):
+			r.exposeBlockedCommit()
 		case r.leadership != nil && !r.group.IsLogOnly() && r.group.HasQuorumAmong(isRemaining):
 			report.IndependentShards = append(report.IndependentShards, uint32(r.shard))
 		case r.leadership != nil, !r.hasReachableLeader() && r.isAssigned():
 			report.NeededNodes = r.appendSurveyedVoters(report.NeededNodes)
 		}
+	}
+}
+
+// needsSurveyedSite reports whether a shard with a surveyed member keeps a majority, but not the voter in each site
+// that the two-site rule requires. Without the earlier disk it would commit nothing before the next async state.
+func (r *replica) needsSurveyedSite(isRemaining func(base.ReplicaID) bool) bool {
+	isSurveyed := func(m raft.Member) bool { return slices.Contains(r.partition.disk.SurveyedNodes, m.ID.GetNode()) }
+	return slices.ContainsFunc(r.getMembers(), isSurveyed) &&
+		r.group.HasQuorumAmong(isRemaining) && !r.group.CanCommitAmong(isRemaining)
+}
+
+// exposeBlockedCommit gives an idle leader an entry to wait for. Only a blocked shard makes the controllers start
+// async, which ends the wait of a disk that is really new.
+func (r *replica) exposeBlockedCommit() {
+	if r.group.GetLastID().Index == r.group.GetCommitIndex() && r.group.ProposeNoop(nil) == nil {
+		r.markDirty()
 	}
 }
 

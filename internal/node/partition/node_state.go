@@ -75,6 +75,13 @@ func (p *Partition) SetSettings(settings topology.Settings) { p.settings = setti
 func (p *Partition) SetServing(isServing bool) {
 	p.isServing = isServing
 	p.snapshots.machine.StopRounds()
+	if !isServing {
+		// A later round may belong to another generation, which can lack writes that preceded these requests.
+		for i := range p.snapshots.creations {
+			p.respond(&p.snapshots.creations[i].waiter, p.makeResponse(command.CodeNotServing))
+		}
+		p.snapshots.creations = nil
+	}
 	for r := range p.iterateReplicas {
 		if !isServing {
 			r.group.StepDown()

@@ -98,7 +98,7 @@ func PlanStep(view *View) Step {
 		return transfer
 	}
 	if slices.ContainsFunc(view.Members, func(m Member) bool { return m.OutgoingVoter }) {
-		return Step{}
+		return view.planSwapDuringJoint()
 	}
 	if step := view.planVoteMove(); !step.IsEmpty() {
 		return step

@@ -46,10 +46,7 @@ func (v *View) rankVoter(member *Member) voterRank {
 
 // computeQuota returns the number of voters that site should have while no vote moves between the sites.
 func (v *View) computeQuota(site base.SiteID) (quota int) {
-	// The removal of a replaced voter leaves two. Its successor must then join the log-only voter, not displace it.
-	hasLogOnlyVoter := v.countMembers(func(m *Member) bool { return m.Voter && m.LacksData }) > 0
-	hasSecondaryVoter := v.countMembers(func(m *Member) bool { return m.Voter && m.Site != v.getPrimarySite() }) > 0
-	if v.areAllVotesInPrimary() || hasLogOnlyVoter && !hasSecondaryVoter && v.isSecondaryUnfit() {
+	if v.areAllVotesInPrimary() || v.hasVacantVote() {
 		if site == v.getPrimarySite() {
 			return voterCount
 		}
@@ -61,6 +58,18 @@ func (v *View) computeQuota(site base.SiteID) (quota int) {
 		}
 	}
 	return quota
+}
+
+// hasVacantVote reports whether the secondary site neither has nor can take a vote. The removal of a replaced voter
+// then leaves two. Its successor must join them: if it displaced one, the loss of either disk would end the majority.
+// Only a pair of voters with data gives up one that is drained.
+func (v *View) hasVacantVote() bool {
+	if v.countMembers(func(m *Member) bool { return m.Voter && m.Site != v.getPrimarySite() }) > 0 {
+		return false
+	}
+	hasLogOnlyVoter := v.countMembers(func(m *Member) bool { return m.Voter && m.LacksData }) > 0
+	hasLeavingVoter := v.countMembers(func(m *Member) bool { return m.Voter && v.isLeaving(m) }) > 0
+	return v.isSecondaryUnfit() && (hasLogOnlyVoter || !hasLeavingVoter)
 }
 
 // chooseVoters returns the best members of site, at most quota. At most one of them is log-only.
@@ -106,6 +115,15 @@ func (v *View) planVoters(site base.SiteID) Step {
 		}
 	}
 	return v.planVoterSet(voters)
+}
+
+// planSwapDuringJoint returns the only change that must not wait for a joint configuration to commit: the swap of the
+// other site's failed voter, without which the two-site rule commits nothing.
+func (v *View) planSwapDuringJoint() Step {
+	if step := v.planVoters(v.findMember(v.Leader).Site.GetOther()); v.IsTwoSite && step.IsUrgent {
+		return step
+	}
+	return Step{}
 }
 
 // planVoterSet makes voters the only voters.

@@ -133,6 +133,7 @@ func (g *Group) ProposeConfig(target *Config) error {
 	}
 	latest := g.configs[len(g.configs)-1]
 	if latest.config.IsJoint() {
+		g.leaveJointForSwap(target)
 		return ErrConfigPending
 	}
 	planned, err := latest.config.planChange(target)
@@ -143,8 +144,7 @@ func (g *Group) ProposeConfig(target *Config) error {
 		return fmt.Errorf("%w: leader=%s must remain a voter", ErrInvalidConfig, g.id)
 	}
 	stableIndex := g.state.Commit
-	// The other site must already know that the member can vote, or a forced promotion would not ask for it.
-	if promoted := latest.config.findSwapTarget(planned); promoted != nil && g.GetCommittedConfig().isPromotable(promoted.ID) {
+	if g.isKnownSwap(latest.config, planned) {
 		stableIndex = max(stableIndex, g.GetMajorityIndex())
 	}
 	if stableIndex < max(latest.index, g.leadership.firstIndex) {
@@ -152,6 +152,26 @@ func (g *Group) ProposeConfig(target *Config) error {
 	}
 	g.appendConfig(planned)
 	return nil
+}
+
+// isKnownSwap reports whether the change from current to joint is a learner swap whose target the committed
+// configuration allows to vote. A forced promotion would not ask for any other member.
+func (g *Group) isKnownSwap(current, joint *Config) bool {
+	promoted := current.findSwapTarget(joint)
+	return promoted != nil && g.GetCommittedConfig().isPromotable(promoted.ID)
+}
+
+// leaveJointForSwap ends the latest configuration, which is joint and uncommitted, if target is a learner swap that
+// waits for it. Once both majorities hold it and an entry of the leader's term, every later leader has it.
+func (g *Group) leaveJointForSwap(target *Config) {
+	joint := g.configs[len(g.configs)-1]
+	if g.GetMajorityIndex() < max(joint.index, g.leadership.firstIndex) {
+		return
+	}
+	next := joint.config.leaveJoint()
+	if planned, err := next.planChange(target); err == nil && next.hasVoter(g.id) && g.isKnownSwap(next, planned) {
+		g.appendConfig(next)
+	}
 }
 
 func (g *Group) appendConfig(config *Config) {

@@ -12,6 +12,17 @@ func (g *Group) HasQuorumAmong(isIncluded func(base.ReplicaID) bool) bool {
 	return g.hasQuorum(isIncluded)
 }
 
+// CanCommitAmong is HasQuorumAmong together with the two-site rule, while that is active.
+func (g *Group) CanCommitAmong(isIncluded func(base.ReplicaID) bool) bool {
+	var matches memberValues
+	for i, member := range g.GetConfig().Members {
+		if isIncluded(member.ID) {
+			matches[i] = 1
+		}
+	}
+	return g.GetConfig().computeCommitIndex(&matches, g.IsTwoSiteRuleActive()) > 0
+}
+
 // FindCommittedConflict returns an index at which the sender of message, a current leader, has another entry
 // than the one that this replica committed, or zero. Raft excludes that unless a disk has lost synced data.
 func (g *Group) FindCommittedConflict(message *Message) base.LogIndex {

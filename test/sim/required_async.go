@@ -1,0 +1,33 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+)
+
+// scheduleRequiredAsync does the operator's part after the faults have ended: it forces a blocked switch to async, but
+// only while a shard can never again commit under the two-site rule. Every other block must end by itself.
+func (c *Cluster) scheduleRequiredAsync() {
+	for shard := range base.ShardID(c.Options.ShardCount) {
+		if c.hasLostEveryRemoteVoter(shard) && c.GetSummary().GetAsyncBlocked() {
+			c.counts["async forced by lost disks"]++
+			c.submitForce(c.FindLeader(shard))
+			break
+		}
+	}
+	c.Schedule(time.Second, c.scheduleRequiredAsync)
+}
+
+// hasLostEveryRemoteVoter reports whether faults have destroyed the disk of each member in the leader's other site that
+// the committed configuration allows to vote. An intact disk that the controllers have retired does not count.
+func (c *Cluster) hasLostEveryRemoteVoter(shard base.ShardID) bool {
+	leader := c.FindLeader(shard)
+	return leader != nil && !slices.ContainsFunc(leader.GetGroup(shard).GetCommittedConfig().Members, func(m raft.Member) bool {
+		store := c.stores[m.ID.GetStore()]
+		isDestroyed := store != nil && store.isDamaged && !store.wasRetiredIntact
+		return m.Site != leader.Spec.Site && !m.Suspended && !m.LogOnly && !isDestroyed
+	})
+}
