@@ -20,7 +20,9 @@ func DrawOptions(seed uint64) Options {
 	settings.AsyncAfter = time.Duration(2+random.IntN(3)) * time.Second
 	settings.RecoverAfter = time.Duration(1+random.IntN(2)) * time.Second
 	settings.RepairAfter = []time.Duration{3 * time.Second, 10 * time.Second, 5 * time.Minute}[random.IntN(3)]
-	settings.LinkBitsPerSecond = []int64{1e6, 1e7, 1e10}[random.IntN(3)] // It limits only catch-up.
+	// The budget is 0.7, 7 or 7,000 Mbit/s. Each link can carry the heaviest workload, which is 40 Mbit/s in sync.
+	linkIndex := random.IntN(3)
+	settings.LinkBitsPerSecond, settings.LinkBudgetPercent = []int64{7e7, 7e7, 1e10}[linkIndex], []int{1, 10, 70}[linkIndex]
 	settings.HistoryRetention = []time.Duration{3 * time.Second, time.Hour}[seed%2]
 	return Options{
 		Seed: seed, NodeCount: []int{2, 3, 3, 3, 4}[random.IntN(5)], ShardCount: 1 + random.IntN(5),
@@ -41,6 +43,7 @@ func RunRandomScenario(c *Cluster) {
 		c.injectFaults(c.listFaults(), c.DrawDuration(10*time.Second, 40*time.Second))
 	}
 	c.confirmNoPromotion()
+	c.scheduleRequiredAsync()
 	if c.DrawChance(0.7) { // An idle cluster must recover too.
 		c.StopClients()
 	}
@@ -62,9 +65,12 @@ func (c *Cluster) checkAvailability(shard base.ShardID) {
 	if c.lacksIntactCopy(shard) {
 		return
 	}
-	isAwaited, isDone := true, false
+	isAwaited, isDone, deadline := true, false, c.now+availabilityTimeout
 	c.newClient().retryOperation(c.NewPut(shard, 0), func() bool { return isAwaited }, func() { isDone = true })
-	if !c.RunUntil(availabilityTimeout, func() bool { return isDone }) && !c.lacksIntactCopy(shard) {
+	isStopped := func(p *Process) bool { return !p.IsRunning() }
+	c.RunUntil(availabilityTimeout, func() bool { return isDone || !slices.ContainsFunc(c.GetNodes(), isStopped) })
+	// A copy that the nodes make unusable from here on is no excuse.
+	if !c.lacksIntactCopy(shard) && !c.RunUntil(deadline-c.now, func() bool { return isDone }) {
 		c.Failf("liveness: waited %s for a write to shard=%d", availabilityTimeout, shard)
 	}
 	isAwaited = false

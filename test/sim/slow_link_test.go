@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -44,6 +45,38 @@ func TestLearnerSwapsOfAllShardsFitASlowLink(t *testing.T) {
 		c.PollUntil("the handover", time.Minute, func() bool { return !stopping.GetNode().HasVotingDuties() })
 		require.Equal(t, base.InitialStateID, c.GetStateID())
 		require.LessOrEqual(t, slices.Max(slices.Collect(maps.Values(sizesByInterval))), linkBytesPerSecond/10)
+	})
+}
+
+// TestCatchUpDoesNotSaturateLink writes at 70% of the link's capacity, so twice the write rate would exceed it.
+func TestCatchUpDoesNotSaturateLink(t *testing.T) {
+	t.Parallel()
+	const linkBytesPerSecond, secondCount = 250_000, 15
+	settings := topology.MakeDefaultSettings()
+	settings.LinkBitsPerSecond = 8 * linkBytesPerSecond
+	options := Options{Seed: *firstSeed, NodeCount: 2, ShardCount: 1, Settings: settings, CheckpointSize: 1 << 20}
+	runScenario(t, options, func(c *Cluster) {
+		c.WaitUntilSettled()
+		heal, random := c.cutLinkUntilAsync(), rand.NewChaCha8([32]byte{})
+		runWrites := func(duration time.Duration) {
+			for deadline := c.now + duration; c.now < deadline; c.RunFor(time.Second / 10) {
+				write := command.Write{Key: fmt.Append(c.GetKey(0, 0), c.now), Value: make([]byte, linkBytesPerSecond*7/100)}
+				_, _ = random.Read(write.Value) // It never fails.
+				c.StartAttempt(c.FindLeader(0), c.NewWrite(0, command.Command{Writes: []command.Write{write}}), nil)
+			}
+		}
+		runWrites(10 * time.Second)
+		heal()
+		runWrites(5 * time.Second)
+		sentSize := 0
+		c.Network.Filter = func(frame *Frame) bool {
+			if frame.From.Spec.Site == east && frame.To.Spec.Site == west {
+				sentSize += len(frame.data)
+			}
+			return true
+		}
+		runWrites(secondCount * time.Second)
+		require.InDelta(t, 0.875, float64(sentSize)/secondCount/linkBytesPerSecond, 0.1)
 	})
 }
 

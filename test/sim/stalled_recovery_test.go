@@ -100,7 +100,8 @@ func TestBootstrapAfterPrimaryAddressesChanged(t *testing.T) {
 func TestCatchUpFinishesWhileWritesExceedBudget(t *testing.T) {
 	t.Parallel()
 	options := Options{Seed: *firstSeed, NodeCount: 2, ShardCount: 1, Settings: topology.MakeDefaultSettings()}
-	options.Settings.LinkBitsPerSecond, options.Settings.RecoverAfter = 1e6, time.Second
+	options.Settings.LinkBitsPerSecond, options.Settings.LinkBudgetPercent = 7e6, 10
+	options.Settings.RecoverAfter = time.Second
 	runScenario(t, options, func(c *Cluster) {
 		c.WaitUntilSettled()
 		heal := c.cutLinkUntilAsync()

@@ -27,7 +27,8 @@ func (l *Leader) computeSiteBudget(site base.SiteID) float64 {
 
 func (l *Leader) computeSpareRate(site base.SiteID) float64 {
 	foregroundRate := l.sumForegroundRates()[site.GetOther()]
-	return budget.ComputeSpareRate(l.state.Settings.GetLinkBudget(), foregroundRate, l.sumLaggingRate(site))
+	linkCapacity := float64(l.state.Settings.LinkBitsPerSecond) / 8
+	return budget.ComputeSpareRate(linkCapacity, l.state.Settings.GetLinkBudget(), foregroundRate, l.sumLaggingRate(site))
 }
 
 // sumLaggingRate returns the bytes per second by which writes extend the backlog of site. It is zero at the start of a

@@ -144,12 +144,15 @@ func (r *replica) acceptWrite(w waiter, request *command.Request) command.Code {
 	if request.RequireBothSites {
 		r.leadership.pins.requiredIndex = index
 	}
+	laggingSize := uint64(0)
+	if r.leadership.status.has(statusLagging) {
+		laggingSize = uint64(len(request.Command))
+	}
 	if output := r.getStripe().output; output != nil {
 		output.acceptedSizes = append(output.acceptedSizes, len(request.Command))
+		output.laggingWriteSize += laggingSize
 	} else {
-		if r.leadership.status.has(statusLagging) {
-			r.partition.statistics.laggingWriteSize += uint64(len(request.Command))
-		}
+		r.partition.statistics.laggingWriteSize += laggingSize
 		r.partition.load.AcceptRequest(len(request.Command))
 	}
 	r.markDirty()

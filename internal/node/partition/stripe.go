@@ -46,6 +46,8 @@ type stripeOutput struct {
 	acknowledgments []acknowledgment
 	// acceptedSizes are those of the new writes, which the limiter must count.
 	acceptedSizes []int
+	// laggingWriteSize is the increment of statistics.laggingWriteSize.
+	laggingWriteSize uint64
 	// unflushed lists the dirty replicas that only the serial stripe may flush.
 	unflushed []*replica
 	// actions are the arguments of runSerially.
@@ -108,6 +110,8 @@ func (p *Partition) mergeStripes(stripes []*stripe) {
 		}
 		drainItems(&s.output.committed, p.queueCommittedEntries)
 		drainItems(&s.output.acceptedSizes, func(size *int) { p.load.AcceptRequest(*size) })
+		p.statistics.laggingWriteSize += s.output.laggingWriteSize
+		s.output.laggingWriteSize = 0
 		moveItems(&p.serial.dirty, &s.output.unflushed)
 		moveItems(&p.serial.watched, &s.watched)
 		p.serial.waitingLeaderCount += s.waitingLeaderCount

@@ -9,9 +9,14 @@ import (
 )
 
 func TestForegroundTrafficComesFirst(t *testing.T) {
-	require.InDelta(t, 855, ComputeSpareRate(1000, 100, 400), 0.001)
-	require.InDelta(t, 50, ComputeSpareRate(1000, 2000, 0), 0.001)
-	require.InDelta(t, 800, ComputeSpareRate(1000, 2000, 400), 0.001)
+	require.InDelta(t, 855, ComputeSpareRate(10_000, 1000, 100, 400), 0.001)
+	require.InDelta(t, 50, ComputeSpareRate(10_000, 1000, 2000, 0), 0.001)
+	require.InDelta(t, 800, ComputeSpareRate(10_000, 1000, 2000, 400), 0.001)
+}
+
+func TestLaggingWritesDoNotSaturateLink(t *testing.T) {
+	require.InDelta(t, 900, ComputeSpareRate(1000, 700, 0, 600), 0.001)
+	require.InDelta(t, 670, ComputeSpareRate(1000, 700, 200, 600), 0.001)
 }
 
 func TestDivideRate(t *testing.T) {

@@ -17,6 +17,9 @@ const (
 	// Catch-up gets at least laggingFactor times the rate of the writes that it must also copy, or it would never end.
 	// A current shard sends each write to two replicas across the link, so that is no more traffic than sync will cause.
 	laggingFactor = 2
+	// That minimum and the foreground traffic together stay within maxLinkShare of the link's capacity. A full link
+	// would queue heartbeats and the writes of current shards, and could not carry such a load in sync anyway.
+	maxLinkShare = 0.9
 
 	// While no node pulls, each holds an equal part of idleShare, so that it can start before it is heard.
 	// While some do, the others share standbyShare.
@@ -31,10 +34,11 @@ const (
 )
 
 // ComputeSpareRate returns the bytes per second of linkBudget that foregroundRate leaves to catch-up. laggingRate is
-// that of the writes to shards which catch up.
-func ComputeSpareRate(linkBudget, foregroundRate, laggingRate float64) float64 {
+// that of the writes to shards which catch up. It can raise the result above linkBudget, but not to linkCapacity.
+func ComputeSpareRate(linkCapacity, linkBudget, foregroundRate, laggingRate float64) float64 {
 	unusedRate := linkBudget*(1-overheadShare) - foregroundRate*ForegroundMargin
-	return max(unusedRate, linkBudget*minSpareShare, laggingRate*laggingFactor)
+	maxRate := linkCapacity*maxLinkShare - foregroundRate*ForegroundMargin
+	return max(unusedRate, linkBudget*minSpareShare, min(laggingRate*laggingFactor, maxRate))
 }
 
 // Demand describes one node of the pulling site. Rates are in bytes per second.
