@@ -69,6 +69,14 @@ func (c *Cluster) findLostWrites(shards []*twinkvv1.AffectedShard, isEarlier fun
 			operation.Response = nil
 		case operation.IsWrite() && affected.GetUnavailable():
 			lost = append(lost, LostWrite{operation, operation.Response})
+		case operation.IsWrite() && c.isInConfirmedLoss(operation, affected):
+			// No repetition can tell, but the report's versions must still agree with its state IDs and with the export.
+			c.counts["write in a confirmed loss"]++
+			isApplied := operation.Response.Result.Status == command.StatusApplied
+			if affected != nil && isApplied && !containsVersion(operation.Response, affected.RetainedVersions...) {
+				lost = append(lost, LostWrite{operation, operation.Response})
+				operation.Response, operation.Attempts = nil, nil
+			}
 		case operation.IsWrite():
 			repetition := &Operation{Shard: operation.Shard, Command: operation.Command, request: command.Request{Shard: operation.Shard, Command: operation.request.Command}}
 			originals, repetitions = append(originals, operation), append(repetitions, repetition)

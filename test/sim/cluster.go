@@ -57,6 +57,8 @@ type Cluster struct {
 	Arbiter   *ArbiterHost
 	// Operations holds everything that clients have started, in order.
 	Operations []*Operation
+	// confirmedLosses are those of the salvages since the clients' history began.
+	confirmedLosses []confirmedLoss
 	// AllowsRebuilds lets a process discard an intact disk, as it must after a promotion or a retirement.
 	AllowsRebuilds bool
 	// observeLeader, if set, is called when a process sends a report, and before it receives a cross-site frame.

@@ -93,9 +93,16 @@ func addProcess(c *Cluster) func() {
 // confirmNoPromotion does the operator's part after a restart of all controllers. They wait for a majority
 // of intact disks in the secondary site, which it lacks once half of its disks are lost.
 func (c *Cluster) confirmNoPromotion() {
-	damaged := slices.DeleteFunc(slices.Clone(c.GetNodes()), func(p *Process) bool { return !p.isDamaged })
-	if 2*len(damaged) >= c.Options.NodeCount {
-		c.RunFor(2 * time.Second)
+	hasLostHalf := func(site base.SiteID) bool {
+		return 2*len(slices.DeleteFunc(c.GetSiteNodes(site), func(p *Process) bool { return !p.isDamaged })) >= c.Options.NodeCount
+	}
+	if !hasLostHalf(0) && !hasLostHalf(1) {
+		return
+	}
+	c.RunFor(2 * time.Second)
+	// During an election or a switchover, either site may become the secondary.
+	leader := c.GetControllerLeader()
+	if leader == nil || c.GetSummary().GetSwitchoverRunning() || hasLostHalf(leader.Spec.Site.GetOther()) {
 		c.RunAdmin(&twinkvv1.ConfirmNoPromotionRequest{ClusterName: ClusterName})
 	}
 }

@@ -209,9 +209,7 @@ func (c *Cluster) runDisaster() bool {
 		report = c.restoreShards(primary.GetOther())
 	}
 	hasSalvaged := c.Options.Seed%stateDamagePeriod == 0 && c.RepairSite(primary.GetOther())
-	if !hasSalvaged { // These checks replay request IDs, whose records a salvage may have deleted.
-		c.CheckExport(primary, c.CheckConsistentPromotion(report))
-	}
+	c.CheckExport(primary, c.CheckConsistentPromotion(report))
 	if report.UnavailableShardCount > 0 {
 		c.counts["promotion with an unavailable shard"]++
 		return false

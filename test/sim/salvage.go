@@ -32,6 +32,7 @@ func (p *Process) FindLosses() (losses []partition.ShardLoss) {
 func (p *Process) SalvageShard(loss partition.ShardLoss) (checkSalvage func()) {
 	c, group := p.cluster, p.GetGroup(loss.Shard)
 	c.recordFault("salvage", []any{p, loss.Shard, loss.Plan.Loss.DescribeRanges()})
+	c.confirmedLosses = append(c.confirmedLosses, confirmedLoss{loss.Shard, loss.Plan.Loss})
 	intact, err := kv.Open(p.Storage.State.CloneIntact(), kv.Options{})
 	if err != nil {
 		c.Failf("open the intact copy of %s: %v", p, err)

@@ -1,0 +1,45 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/kv"
+)
+
+// confirmedLoss is what the operator has allowed one salvage to drop.
+type confirmedLoss struct {
+	shard base.ShardID
+	kv.Loss
+}
+
+// containsRequestID reports whether the loss has the record of id in any period.
+func (l confirmedLoss) containsRequestID(id []byte) bool {
+	const headerSize = 5 // The kind and the period.
+	return slices.ContainsFunc(l.Loss, func(lost engine.KeyRange) bool {
+		if lost.Start[0] != 'r' {
+			return false
+		}
+		if len(lost.Start) < headerSize || !bytes.HasPrefix(lost.End, lost.Start[:headerSize]) {
+			return true // The operator has confirmed "any request ID".
+		}
+		return bytes.Compare(lost.Start[headerSize:], id) <= 0 && bytes.Compare(id, lost.End[headerSize:]) < 0
+	})
+}
+
+// isInConfirmedLoss reports whether a salvage may have changed the result of repeating an acknowledged write: the loss
+// has its request ID, one of its keys, or its removal by a consistent promotion. affected may be nil.
+func (c *Cluster) isInConfirmedLoss(operation *Operation, affected *twinkvv1.AffectedShard) bool {
+	return slices.ContainsFunc(c.confirmedLosses, func(loss confirmedLoss) bool {
+		if loss.shard != operation.Shard {
+			return false
+		}
+		isKeyLost := func(write command.Write) bool { return loss.ContainsKey(write.Key) }
+		return loss.containsRequestID(operation.Command.RequestID) || slices.ContainsFunc(operation.Command.Writes, isKeyLost) ||
+			loss.SkipsUndo() && containsVersion(operation.Response, affected.GetRemovedVersions())
+	})
+}
