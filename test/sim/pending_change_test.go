@@ -46,13 +46,19 @@ func TestNewDiskJoinsThirdVoterWithData(t *testing.T) {
 		defer c.Network.CutLink()()
 		b, host := layout[1], c.waitForThirdVoter()
 		c.PollUntil("the copy", time.Minute, func() bool { return !c.getLeaderConfig().FindNode(host.Spec.ID).LogOnly })
-		for range 2 {
-			b.WipeDisk()
-			b.Start()
-			c.RunFor(20 * time.Second)
-			c.runPuts(1)
-			require.True(t, c.getLeaderConfig().FindNode(b.Spec.ID).Voter)
-		}
+		b.WipeDisk()
+		b.Start()
+		c.RunFor(3 * time.Second)
+		// A new leader does not know for how long the shard has had a bare majority.
+		leader := c.FindLeader(0)
+		leader.Call(func() { require.NoError(t, leader.GetGroup(0).TransferLeadership(host.GetGroup(0).GetID())) })
+		c.PollUntil("the new disk to vote", time.Minute, func() bool {
+			group := b.GetGroup(0)
+			return group != nil && group.CanCampaign() && !group.HasPendingConfig()
+		})
+		b.WipeDisk()
+		b.Start()
+		c.runPuts(1)
 	})
 }
 

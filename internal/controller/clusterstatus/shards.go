@@ -9,7 +9,7 @@ import (
 )
 
 // addShardCounts sums the counts of the shard leaders. A shard without a reporting leader is unavailable.
-func (in *Input) addShardCounts(result *twinkvv1.Status, servedCount uint32) {
+func (in *Input) addShardCounts(result *twinkvv1.Status, merged *conditionMap) {
 	var lagEntryCount uint64
 	for _, load := range in.iterateLoads {
 		result.ServingShardCount += load.ServingCount
@@ -23,7 +23,10 @@ func (in *Input) addShardCounts(result *twinkvv1.Status, servedCount uint32) {
 	}
 	// The reports of a shard's old and new leader can overlap. That only overstates a fault, but a sum of the
 	// serving shards could hide an unavailable one.
-	result.ServingShardCount = min(result.ServingShardCount, servedCount)
+	result.ServingShardCount = min(result.ServingShardCount, merged.servedCount)
+	if merged.servedCount < result.ShardCount {
+		lagEntryCount += in.addHandovers(result, merged.conditions)
+	}
 	result.UnavailableShardCount = result.ShardCount - result.ServingShardCount
 	result.LaggingShardCount = min(result.LaggingShardCount, result.ShardCount)
 	result.UnsettledShardCount = min(result.UnsettledShardCount, result.ShardCount)

@@ -42,7 +42,7 @@ func (b *Builder) BuildStatus(in *Input) *twinkvv1.Status {
 		result.Nodes = append(result.Nodes, in.describeProcess(process))
 	}
 	linkReasons := in.assessLink(result)
-	in.addShardCounts(result, b.mergeConditions(in).servedCount)
+	in.addShardCounts(result, b.mergeConditions(in))
 	in.addTraffic(result)
 	in.addCatchUpEstimate(result.CatchUp)
 	result.DegradedReasons = append(in.listFaults(result), linkReasons...)

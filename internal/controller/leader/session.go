@@ -1,6 +1,9 @@
 package leader
 
 import (
+	"slices"
+
+	"github.com/puvela/twinkv/internal/controller/clusterstatus"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
@@ -25,6 +28,8 @@ type session struct {
 	upAt env.Instant
 	// conditions is the last list of this process, or nil.
 	conditions *controlpb.ShardConditions
+	// handovers are the recent reports that had more leaders than the following one.
+	handovers []clusterstatus.Handover
 
 	// recoveredCount is the received length of the process's list of shards that are recovered in state recoveredID.
 	recoveredID    base.StateID
@@ -69,6 +74,14 @@ func (l *Leader) isUp(s *session) bool {
 	return s.isAdmitted && l.isFresh(s) && !s.report.Load.GetDiskStalled()
 }
 
+// pruneHandovers drops the expired handovers of s, and returns the others.
+func (l *Leader) pruneHandovers(s *session) []clusterstatus.Handover {
+	s.handovers = slices.DeleteFunc(s.handovers, func(handover clusterstatus.Handover) bool {
+		return l.now.Sub(handover.ReceivedAt) >= timing.ReportTimeout
+	})
+	return s.handovers
+}
+
 // ReceiveReport records the report of a storage node, and answers it with a directive.
 func (l *Leader) ReceiveReport(now env.Instant, node *topology.Node, header *wire.Header, report *controlpb.Report) {
 	l.now = now
@@ -76,6 +89,9 @@ func (l *Leader) ReceiveReport(now env.Instant, node *topology.Node, header *wir
 	if header.Incarnation != s.header.Incarnation {
 		s.recoveredID, s.topologySentAt, s.summarySentAt = 0, 0, 0
 		s.conditions = nil
+	} else if l.isUp(s) && report.Load.GetLeaderCount() < s.report.Load.GetLeaderCount() {
+		s.handovers = append(l.pruneHandovers(s),
+			clusterstatus.Handover{ReceivedAt: s.contact.GetInstant(), Load: s.report.Load, Conditions: s.conditions})
 	}
 	if conditions := report.Load.GetConditions(); conditions.GetVersion() > s.conditions.GetVersion() {
 		s.conditions = conditions
