@@ -61,6 +61,12 @@ cluster never returned to sync, although the same load runs in sync without limi
 
 The measurement is up to 2 s old. A burst of 30,000 writes/s just before a heal took one second to 1.21 times the budget, so the minimum applies only 3 s into a catch-up.
 
+The minimum first had no upper bound, on the argument that sync sends as much. But a load that sync cannot carry is legal in async. With writes at 70% of a
+40 Mbit/s link, real processes filled it to 99.6% in each of 12 seconds. The minimum now ends where catch-up and foreground traffic reach 90% of the link,
+which measured 81 to 89% (one run each). The first simulated test of this stayed within the budget for a wrong reason: parallel steps did not count their
+writes, so a busy node lost the minimum. With that fixed and no bound, it sent 1.46 times the link. The random simulation used to declare a link of 1 Mbit/s
+and write 18; it now gets the same budgets as small shares of a link that carries its load.
+
 ## Still open
 
 - p99 in sync-recover. With `--wire-mbit 10000 --max-procs 4`, the quietest seconds equal steady sync (3.0 to 3.5 ms), so about 1 ms is the scaled link's

@@ -98,12 +98,40 @@ A cluster file has no cluster ID, so nothing local tells two clusters of one nam
 Seed 8004820 asked whether a shard had an intact copy 0.3 s before its last damaged node had started. The question is now repeated at the write's deadline.
 In seed 9100025 the simulated operator named a dead node that had never joined, which `dr import` rightly refuses. Seed 8006671 is in `controller-identity.md`.
 
-A run used to end after a salvage. It now deletes every key, starts a new history, rejoins and converges; 11 such promotions passed. A promotion that is followed by a
-salvage still skips the comparison of its report with the lost writes.
+A run used to end after a salvage. It now deletes every key, starts a new history, rejoins and converges; 11 such promotions passed. The report and the export are
+checked after a salvage too. Only a write whose key, request ID or skipped removal is in a confirmed loss is judged by the report instead of a repetition.
+
+## Three seeds of 1f73192
+
+Their scripts are in `test/sim/pending_change_test.go`, and fail without the fixes.
+
+- 9106666 (I12). A snapshot request waited on a cut-off leader, outlived the fence, and was answered by the next generation. It now ends at the fence.
+- 9600378. Behind a cut link, a new disk displaced a third voter that had copied the data, and then failed. The earlier fix had covered only log-only
+  voters. The first script passed without the fix: the timer of the bare majority wins the race, unless a change of leader restarts it.
+- 9500773, with the manual policy, had two causes. A learner swap waited for a joint configuration that only the failed voter could commit. The leader now leaves
+  it once both majorities hold it, which is all that Raft needs and adds no voter; `spec/` has not been extended for that step. And empty directories had retired a shard's
+  last secondary voter, because the survey asked only for a majority. It now applies the two-site rule. That alone left an idle cluster with wiped disks waiting for ever,
+  since only a blocked shard starts async, so such a leader appends a no-op.
+
+If a voter's disk is destroyed while its learner is suspended or destroyed, only async helps. The harness forces it in exactly that case.
+
+## A second review of changed checks
+
+This review is model-labelled.
+
+| Change | Judgment |
+|---|---|
+| 3462f0f, 04e9a9d, 0dbdf76, d3f8807, 9af0ff0 | Each accepts only what it derives from the disks or the report states, and lost writes are still compared |
+| 5a693ea, c1ff258, a94542c | They correct a test's setup, and keep its assertions |
+| 2bd422e, f13bf84 | They wait for the same conditions, without assuming a speed |
+| `trust-disk` after a wipe; at most one hidden admitted directory | Documented operator steps, and the limit of one lost disk |
+| 2efdb8e | Too lax: a copy that the nodes lost during the 12 s of the write excused it. The question is now asked when all nodes first run |
+| `confirm-no-promotion` | Too lax: damaged disks of the primary site counted towards half of the secondary's. Narrowed |
+| 5fac854 | Could saturate the link; see `catch-up-pacing.md` |
 
 ## Sweeps
 
-Each sweep used new seeds, and fixes followed each but the last two.
+Each sweep used new seeds, and fixes followed each.
 
 | Commit | Seeds | Failures |
 |---|---|---|
@@ -114,5 +142,7 @@ Each sweep used new seeds, and fixes followed each but the last two.
 | b2a396d | 20,020 | 7 |
 | e19464c | 20,020 | 4 |
 | e19464c, from seed 1 | 13,020 | 4 |
+| 8cfed40 | 42,800 | 10 |
+| 1f73192 | 25,970 | 3 |
 
 The sweep of b2a396d found that an answer which a snapshot round held kept an old state ID, and that catch-up frames skipped the check of a peer's witness.

@@ -36,6 +36,20 @@ link. Leaders now send each shard's condition in their report, only while the co
 state sends nothing. The merged map also caps the sum of serving shards, in which an old and a new leader could hide an
 unavailable shard.
 
+## Handovers
+
+One sample, 10 s after a promotion from single replicas, showed 85 of 256 shards unavailable: the leaderships of one of three nodes. Six reruns on real
+processes, polled for 25 s each, showed none. Pausing a node for 1 s gave exactly 85 for about 0.1 s, five seconds later, while a write to every shard succeeded.
+The node was getting its leaderships back, and the old leaders had reported before it. That the first sample had this cause is an inference.
+
+| Option | Judgment |
+|---|---|
+| A new leader reports at once | Shortens the gap to one tick, and does not close it |
+| The old leader keeps counting the shard | Its counts also drive mode switches and moves |
+| The status keeps the report from before a handover until it expires, for the shards that no other names | Chosen. No claim gets older than `ReportTimeout` |
+
+`promotion_ready` still drops during such a gap.
+
 ## What the simulation found
 
 `test/sim/check_status.go` compares five statuses a second with the replicas and the frames really delivered. Its first
