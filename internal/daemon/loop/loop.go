@@ -250,21 +250,33 @@ func (l *Loop) Stop(cause error) { l.stop(cause) }
 func (l *Loop) SubmitTask(queue env.Queue, task env.Task) {
 	tasks := l.queues[queue]
 	if tasks == nil {
-		tasks = newMailbox[env.Task]()
+		tasks = l.newTaskQueue(queue)
 		l.queues[queue] = tasks
 		l.workers.Go(func() { l.runQueue(tasks) })
 	}
 	tasks.put(task)
 }
 
+// newTaskQueue gives only the log a pollerSignal. Its tasks soon wait for the disk, whereas a long task could occupy the
+// only running thread while no other polls the network.
+func (l *Loop) newTaskQueue(queue env.Queue) *mailbox[env.Task] {
+	tasks := newMailbox[env.Task]()
+	if queue != env.QueueLog {
+		return tasks
+	}
+	signal, err := newPollerSignal()
+	if err != nil {
+		l.stop(err)
+		return tasks
+	}
+	context.AfterFunc(l.context, signal.close)
+	tasks.signal = signal
+	return tasks
+}
+
 func (l *Loop) runQueue(queue *mailbox[env.Task]) {
 	var tasks []env.Task
-	for {
-		select {
-		case <-queue.ready:
-		case <-l.context.Done():
-			return
-		}
+	for queue.waitForItems(l.context) {
 		tasks = queue.takeAll(tasks)
 		for _, task := range tasks {
 			if l.context.Err() != nil {
