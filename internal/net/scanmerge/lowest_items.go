@@ -15,6 +15,8 @@ type lowestItems struct {
 	size  int
 	// lastKey is nil until a limit is reached, and never rises. No key up to it has been dropped.
 	lastKey []byte
+	// mayHaveMore is set once a key above lastKey has been dropped, or may have been left unread.
+	mayHaveMore bool
 }
 
 func (l *lowestItems) needsKeysAfter(key []byte) bool {
@@ -25,6 +27,7 @@ func (l *lowestItems) needsKeysAfter(key []byte) bool {
 func (l *lowestItems) addItems(items []command.Item) {
 	for _, item := range items {
 		if !l.needsKeysAfter(item.Key) {
+			l.mayHaveMore = true
 			return
 		}
 		l.items = append(l.items, item)
@@ -43,6 +46,7 @@ func (l *lowestItems) truncateItems() {
 	for index, item := range l.items {
 		l.size += len(item.Key) + len(item.Value)
 		if index+1 == l.limit || l.size >= l.maxSize {
+			l.mayHaveMore = l.mayHaveMore || index+1 < len(l.items)
 			l.items, l.lastKey = slices.Delete(l.items, index+1, len(l.items)), item.Key
 			return
 		}

@@ -44,7 +44,7 @@ type Options[Source any] struct {
 	StartReads func(reads []Read[Source], lastKey []byte, results chan<- Result[Source])
 }
 
-// ReadPage returns the lowest keys of all sources. A full page always has HasMore. Apart from unconsumed results, it
+// ReadPage returns the lowest keys of all sources. Only a full page has HasMore. Apart from unconsumed results, it
 // holds at most twice the items and bytes of a page.
 func ReadPage[Source any](ctx context.Context, reads []Read[Source], options Options[Source]) (command.Page, error) {
 	m := merger[Source]{
@@ -60,7 +60,7 @@ func ReadPage[Source any](ctx context.Context, reads []Read[Source], options Opt
 		slices.SortFunc(m.continuations, func(a, b Read[Source]) int { return bytes.Compare(a.After, b.After) })
 		m.queued, m.continuations = m.continuations, nil
 	}
-	return command.Page{Items: m.lowest.items, HasMore: m.lowest.lastKey != nil}, nil
+	return command.Page{Items: m.lowest.items, HasMore: m.lowest.mayHaveMore}, nil
 }
 
 type merger[Source any] struct {
@@ -97,6 +97,8 @@ func (m *merger[Source]) runRound(ctx context.Context) error {
 func (m *merger[Source]) fillWindow() {
 	reads := m.queued[:0]
 	for ; len(m.queued) > 0 && m.unfinishedCount < m.window; m.queued = m.queued[1:] {
+		// With a lastKey, the read is either skipped or bounded.
+		m.lowest.mayHaveMore = m.lowest.mayHaveMore || m.lowest.lastKey != nil
 		if m.lowest.needsKeysAfter(m.queued[0].After) {
 			reads = append(reads, m.queued[0])
 			m.unfinishedCount++

@@ -38,14 +38,15 @@ func TestPageHasTheLowestKeys(t *testing.T) {
 			},
 		}
 		var expected command.Page
-		size := 0
+		size, isFull := 0, false
 		for index := range rapid.IntRange(0, 200).Draw(t, "keyCount") {
 			item := command.Item{Key: fmt.Appendf(nil, "%03d", index), Value: make([]byte, rapid.IntRange(0, 50).Draw(t, "size"))}
 			source := rapid.IntRange(0, len(sources)-1).Draw(t, "source")
 			sources[source] = append(sources[source], item)
-			if !expected.HasMore {
+			expected.HasMore = isFull
+			if !isFull {
 				expected.Items, size = append(expected.Items, item), size+len(item.Key)+len(item.Value)
-				expected.HasMore = len(expected.Items) == options.Limit || size >= options.MaxSize
+				isFull = len(expected.Items) == options.Limit || size >= options.MaxSize
 			}
 		}
 		var reads []Read[int]
@@ -54,6 +55,7 @@ func TestPageHasTheLowestKeys(t *testing.T) {
 		}
 		actual, err := ReadPage(t.Context(), reads, options)
 		require.NoError(t, err)
+		expected.HasMore = expected.HasMore || isFull && actual.HasMore // A full last page may have either value.
 		require.Equal(t, expected, actual)
 	})
 }
@@ -80,6 +82,19 @@ func TestLargeValuesOfMostSourcesAreNotRead(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []command.Item{{Key: []byte("0000"), Value: value}}, page.Items)
 	require.Less(t, readValueCount, 40)
+}
+
+func TestFullLastPageNeedsNoFurtherPage(t *testing.T) {
+	items := []command.Item{{Key: []byte("a")}, {Key: []byte("b")}}
+	page, err := ReadPage(t.Context(), make([]Read[int], 2), Options[int]{
+		Limit: 2, MaxSize: 10, InitialWindow: 2, MaxWindow: 2,
+		StartReads: func(_ []Read[int], _ []byte, results chan<- Result[int]) {
+			results <- Result[int]{Items: items[1:]}
+			results <- Result[int]{Items: items[:1]}
+		},
+	})
+	require.NoError(t, err)
+	require.Equal(t, command.Page{Items: items}, page)
 }
 
 func TestFailureReturnsNoItems(t *testing.T) {
