@@ -7,6 +7,7 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/daemon/loop"
 	"github.com/puvela/twinkv/internal/net/stream"
 	"github.com/puvela/twinkv/internal/node"
@@ -24,7 +25,7 @@ type backend struct {
 	// drain is drainRequests, bound once.
 	drain func()
 
-	queue requestQueue
+	queue *requestQueue
 	// spare belongs to the node's thread.
 	spare []command.Request
 }
@@ -37,10 +38,14 @@ func (t nodeThread) Await(ctx context.Context, start func(done func())) error {
 	return err
 }
 
-func (p *Process) startServer(machineLoop *loop.Loop, machine *node.Node) (*server.Server, error) {
-	b := &backend{Node: machine, loop: machineLoop}
+func newBackend(machineLoop *loop.Loop, machine *node.Node) *backend {
+	b := &backend{Node: machine, loop: machineLoop, queue: newRequestQueue()}
 	b.drain = b.drainRequests
 	b.admin = admin.NewService(nodeThread{machineLoop}, machine)
+	return b
+}
+
+func (p *Process) startServer(b *backend) (*server.Server, error) {
 	return server.Start(server.Options{
 		Self: p.Self.Node, Backend: b, Credentials: p.Credentials, Logger: p.Logger,
 		Dashboard: dashboard.New(b.admin), Gatherer: metrics.NewNodeRegistry(b),
@@ -49,10 +54,27 @@ func (p *Process) startServer(machineLoop *loop.Loop, machine *node.Node) (*serv
 }
 
 func (b *backend) SubmitRequests(requests []command.Request) {
-	refused, wasEmpty := b.queue.addRequests(requests)
-	if wasEmpty {
+	refused, isFirst := b.queue.addRequests(requests)
+	b.refuseRequests(refused)
+	if isFirst {
 		b.loop.Submit(b.drain)
 	}
+}
+
+// Advance implements env.Machine. It passes the node's limit on writes to the queue.
+func (b *backend) Advance() env.Instant {
+	deadline := b.Node.Advance()
+	refused, hasRefused := b.queue.setWriteLimit(b.GetFreeWriteCount())
+	if hasRefused {
+		b.RecordWriteRefusal()
+	}
+	if len(refused) > 0 {
+		go b.refuseRequests(refused)
+	}
+	return deadline
+}
+
+func (b *backend) refuseRequests(refused []command.Request) {
 	for _, request := range refused {
 		// A client throttles its reads only after a refusal that has a generation.
 		request.Responder.Respond(request.Tag, &command.Response{Code: command.CodeOverloaded, Generation: b.GetTopology().Generation})

@@ -71,13 +71,14 @@ func (p *Process) serveNode(ctx context.Context, machineLoop *loop.Loop, storePa
 	if err := p.claimStore(machineLoop, storePath); err != nil {
 		return err
 	}
-	listeners, err := p.startServer(machineLoop, machine)
+	nodeBackend := newBackend(machineLoop, machine)
+	listeners, err := p.startServer(nodeBackend)
 	if err != nil {
 		return err
 	}
 	defer context.AfterFunc(ctx, func() { handOver(context.WithoutCancel(ctx), machineLoop, machine) })()
 	go p.resumeShards(machineLoop, machine)
-	err = machineLoop.Run(machine)
+	err = machineLoop.Run(nodeBackend)
 	listeners.Close() // First, so that a task on a hung disk holds no client.
 	machineLoop.WaitForTasks()
 	return err

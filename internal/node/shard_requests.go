@@ -19,6 +19,12 @@ func (n *Node) SubmitRequests(requests ...command.Request) {
 	n.partition.SubmitRequests(requests...)
 }
 
+// GetFreeWriteCount returns the number of further writes that load shedding allows, or overload.NoLimit.
+func (n *Node) GetFreeWriteCount() int { return n.partition.GetFreeWriteCount() }
+
+// RecordWriteRefusal notes that the caller has refused a write beyond GetFreeWriteCount.
+func (n *Node) RecordWriteRefusal() { n.partition.RecordWriteRefusal() }
+
 // SubmitInTerm starts a write whose entry must have at least minTerm.
 func (n *Node) SubmitInTerm(minTerm uint32, request command.Request) {
 	n.readClock()

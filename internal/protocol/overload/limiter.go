@@ -2,6 +2,7 @@
 package overload
 
 import (
+	"math"
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/env"
@@ -33,6 +34,9 @@ const (
 	// minAcceptedLimit keeps batches efficient while load is shed.
 	minAcceptedLimit = 256
 )
+
+// NoLimit is the result of Limiter.GetFreeCount while no load is shed.
+const NoLimit = math.MaxInt
 
 // Limiter bounds the accepted requests. A queue that grows because a peer or the link is down must be kept,
 // since its writes succeed after the learner swap or the mode switch. So must the backlog that drains
@@ -83,6 +87,21 @@ func (l *Limiter) ShouldRefuse(now env.Instant) bool {
 func (l *Limiter) HasRoomAfter(count, size int) bool {
 	count, size = l.acceptedCount+count, l.acceptedSize+size
 	return (l.limit == 0 || count < l.limit) && count < maxAcceptedCount && size < maxAcceptedSize
+}
+
+// GetFreeCount returns the number of further requests that the limit allows while load is shed, and otherwise NoLimit.
+func (l *Limiter) GetFreeCount() int {
+	if l.limit == 0 {
+		return NoLimit
+	}
+	return max(l.limit-l.acceptedCount, 0)
+}
+
+// RecordRefusal keeps the limit in force after a request beyond GetFreeCount was refused without ShouldRefuse.
+func (l *Limiter) RecordRefusal(now env.Instant) {
+	if l.limit != 0 {
+		l.refusedAt = now
+	}
 }
 
 // AcceptRequest counts a request of size bytes until ReleaseRequest or CompleteRequest.

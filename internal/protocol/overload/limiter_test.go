@@ -107,3 +107,15 @@ func TestLimiterShedsSoonerOnceCapacityIsKnown(t *testing.T) {
 		m.runFor(5*time.Second, 10, func() int { return 30 })
 	}
 }
+
+func TestRecordedRefusalsKeepTheLimit(t *testing.T) {
+	var m queueModel
+	m.runFor(5*time.Second, 10, func() int { m.limiter.RecordRefusal(m.now); return 5 })
+	require.Equal(t, NoLimit, m.limiter.GetFreeCount(), "a recorded refusal starts no limit")
+	m.runFor(5*time.Second, 10, func() int { return 30 })
+	m.refusedCount, m.completedCount = 0, 0
+	m.runFor(5*relaxAfter, 10, func() int { m.limiter.RecordRefusal(m.now); return min(30, m.limiter.GetFreeCount()) })
+	require.Zero(t, m.refusedCount)
+	require.Equal(t, 50_000, m.completedCount)
+	require.InDelta(t, targetQueueDelay, m.lastLatency, float64(targetQueueDelay/10))
+}
