@@ -69,7 +69,7 @@ func (n *Node) detectFailures(delay time.Duration) {
 	detector.DiscountPause(pause)
 	n.log.DiscountPause(pause)
 	n.partition.DiscountPause(pause)
-	n.partition.SetTimeoutExtension(detector.GetTimeoutExtension())
+	n.partition.SetTimeoutExtension(detector.GetDiskTimeoutExtension())
 	n.peers.updatePeers(n.now)
 	isSaturated, isShedding := n.partition.DescribeLoad()
 	detector.ObserveLoad(n.now, isSaturated, isShedding)

@@ -130,7 +130,8 @@ func (t *peerTable) updateHealth(now env.Instant, p *peer) {
 	if changed&(membership.Reachable|membership.Degraded) != 0 && p.IsNeighbor {
 		health := p.GetHealth()
 		t.logger.Info("changed a peer's health", "peer", p.Witness.Store.String(),
-			"reachable", health.Has(membership.Reachable), "degraded", health.Has(membership.Degraded))
+			"reachable", health.Has(membership.Reachable), "degraded", health.Has(membership.Degraded),
+			"failure", t.detector.FindFailure(now, &p.Peer))
 	}
 	t.publishPeer(p)
 }

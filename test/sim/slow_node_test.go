@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -146,6 +147,34 @@ func TestBusyHostChangesNoRole(t *testing.T) {
 			c.RunFor(100 * time.Millisecond)
 		}
 		require.Equal(t, term, c.FindLeader(0).GetGroup(0).GetTerm())
+	})
+}
+
+func TestStallOfAllDisksCausesNoSuspicion(t *testing.T) {
+	t.Parallel()
+	var log strings.Builder
+	runScenario(t, Options{Seed: *firstSeed, NodeCount: 4, ShardCount: 16, Log: &log}, func(c *Cluster) {
+		c.WaitUntilSettled()
+		c.RunFor(timing.StableAfter)
+		roles := c.describeRoles()
+		for _, p := range c.GetNodes() {
+			p.DiskLatency = 2 * timing.DiskTimeout
+		}
+		for range 30 {
+			for shard := range base.ShardID(c.Options.ShardCount) {
+				if leader := c.FindLeader(shard); leader != nil {
+					c.StartAttempt(leader, c.NewPut(shard, 0), c.CompleteOperation)
+				}
+			}
+			c.RunFor(timing.HeartbeatInterval)
+		}
+		for _, p := range c.GetNodes() {
+			p.DiskLatency = 0
+		}
+		c.RunFor(timing.StableAfter)
+		require.Zero(t, strings.Count(log.String(), "reachable=false"))
+		require.True(t, slices.Equal(roles, c.describeRoles()))
+		require.Equal(t, base.InitialStateID, c.GetStateID())
 	})
 }
 

@@ -3,6 +3,7 @@ package partition
 import (
 	"errors"
 	"slices"
+	"sync/atomic"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
@@ -32,8 +33,10 @@ type applyQueue struct {
 	// next collects operations. running belongs to the worker while submittedAt is not zero.
 	next, running *applyTask
 	// deadline is when next must be submitted.
-	deadline    env.Instant
-	submittedAt env.Instant
+	deadline env.Instant
+	// submittedAt starts timing.ApplyTimeout. It advances when the worker has set hasProgressed.
+	submittedAt   env.Instant
+	hasProgressed atomic.Bool
 }
 
 // applyTask is the env.Task of an applyQueue.
@@ -224,6 +227,7 @@ func (t *applyTask) runOperations() error {
 		isCommitDue := batchSize > maxApplyBatchSize || operation.run != nil || i == len(t.operations)-1
 		if err == nil && batchSize > 0 && isCommitDue {
 			batchSize, err = 0, batch.Commit()
+			t.queue.hasProgressed.Store(true)
 		}
 		if err == nil && operation.run != nil {
 			err = operation.run()

@@ -75,6 +75,7 @@ func (p *Partition) SetInstant(now env.Instant) { p.now = now }
 // RunTick runs the timers, once per timing.TickInterval. isFailingOver says that requests may be waiting for a
 // failed peer, and isStarved that the node is short of CPU.
 func (p *Partition) RunTick(isFailingOver, isStarved bool) {
+	p.observeApplyProgress()
 	p.advanceRepairs()
 	p.advanceCopies()
 	p.trimIdleArchives()

@@ -68,6 +68,17 @@ func (p *Partition) IsDiskStalled() bool {
 		slices.ContainsFunc(p.applyQueues[:len(p.applyQueues)-1], isStalled) // A large command may take longer.
 }
 
+// observeApplyProgress restarts the timeout of each apply task that has committed a storage batch. Under overload one
+// task holds seconds of work, and only a task without progress shows a stalled disk.
+func (p *Partition) observeApplyProgress() {
+	for _, q := range p.applyQueues {
+		hasProgressed := q.hasProgressed.Swap(false)
+		if hasProgressed && q.submittedAt != 0 {
+			q.submittedAt = p.now
+		}
+	}
+}
+
 // DiscountPause excludes pause from the duration of the apply tasks in flight.
 func (p *Partition) DiscountPause(pause liveness.Pause) {
 	for _, q := range p.applyQueues {

@@ -76,7 +76,7 @@ func (d *Detector) HasRecentFailure(now env.Instant, window time.Duration) bool 
 // UpdateHealth recomputes the health of p, and returns the flags that have changed.
 func (d *Detector) UpdateHealth(now env.Instant, p *Peer) (changed membership.Health) {
 	previous := p.health
-	if d.isReachable(now, p) {
+	if d.FindFailure(now, p) == "" {
 		d.markReachable(now, p)
 	} else {
 		d.markUnreachable(now, p)
@@ -128,11 +128,22 @@ func (d *Detector) isSilentAlone(now env.Instant, p *Peer) bool {
 
 func (d *Detector) getExtension(p *Peer) time.Duration { return max(d.extension, p.timeoutExtension) }
 
-func (d *Detector) isReachable(now env.Instant, p *Peer) bool {
-	hasRecentHeartbeat := now.Sub(p.confirmation.GetInstant()) <= timing.SuspectTimeout+d.getExtension(p)
-	hasRecentEcho := now.Sub(p.echoedAt) <= timing.EchoTimeout+d.getExtension(p)
-	isCurrentStore := p.Witness.Store.GetEpoch() >= p.CurrentStore.GetEpoch()
-	return p.isHealthy && hasRecentHeartbeat && hasRecentEcho && isCurrentStore && !d.isSilentAlone(now, p)
+// FindFailure returns the reason why p is unreachable at now, or an empty string if it is reachable.
+func (d *Detector) FindFailure(now env.Instant, p *Peer) string {
+	switch {
+	case !p.isHealthy:
+		return "unhealthy"
+	case now.Sub(p.confirmation.GetInstant()) > timing.SuspectTimeout+d.getExtension(p):
+		return "heartbeat timeout"
+	case now.Sub(p.echoedAt) > timing.EchoTimeout+d.getExtension(p):
+		return "echo timeout"
+	case p.Witness.Store.GetEpoch() < p.CurrentStore.GetEpoch():
+		return "replaced store"
+	case d.isSilentAlone(now, p):
+		return "fast heartbeat timeout"
+	default:
+		return ""
+	}
 }
 
 func (d *Detector) markUnreachable(now env.Instant, p *Peer) {
