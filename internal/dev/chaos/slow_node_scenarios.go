@@ -13,6 +13,8 @@ import (
 const (
 	slowRoundTrip   = 80 * time.Millisecond
 	slowLossPercent = 5
+	// minSlowNodeClientCount is the least number of clients, each of which must learn of a handover.
+	minSlowNodeClientCount = 8
 	// reactionTime is the time after the start of a fault from which the latency must be normal again.
 	reactionTime = 3 * time.Second
 	// steadyDuration is the time for which the latency without a fault is measured.
@@ -110,6 +112,7 @@ func (t *trial) checkP99Ratio(prefix string, p99, steadyP99 float64) {
 // makeSlowNode returns a script that applies the result of prepare to a node of each site in turn.
 func makeSlowNode(prepare func(t *trial, name string) fault) func(*trial) {
 	return func(t *trial) {
+		t.options.ConnectionCount = max(t.options.ConnectionCount, minSlowNodeClientCount*t.options.Cluster.NodeCount)
 		for _, site := range []string{primarySite, secondarySite} {
 			start := prepare(t, t.chooseNode(site))
 			steadyFrom, steadyUntil := t.startSteadyLoad()
