@@ -29,6 +29,7 @@ func (h catchUpHost) SubmitFlush(finish func())           { h.flushStore(finish)
 // a backlog that catch-up has queued.
 func (h catchUpHost) IsBackpressured() bool {
 	return h.isBackpressured() || h.log.GetBacklogCount() > 1 || h.space.usage.Level == space.LevelExhausted ||
+		h.store.IsBufferFull() ||
 		slices.ContainsFunc(h.applyQueues, func(q *applyQueue) bool { return q.next.size > maxCatchUpBacklogSize })
 }
 

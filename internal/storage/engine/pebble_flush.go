@@ -58,6 +58,14 @@ func (b *bufferedBatch) Commit() error {
 	return nil
 }
 
+// Buffered is implemented by the Engine of OpenPebble.
+type Buffered interface {
+	// IsBufferFull reports that commits will soon have to wait for a flush. It never blocks.
+	IsBufferFull() bool
+}
+
+func (e *pebbleEngine) IsBufferFull() bool { return e.buffer.isFull.Load() }
+
 func (e *pebbleEngine) Flush() error {
 	if err := e.getFailure(); err != nil {
 		return err

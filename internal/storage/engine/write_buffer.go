@@ -47,6 +47,8 @@ func (s *segment) countChangesAt(at sequence) int {
 type writeBuffer struct {
 	// The active segment needs a flush at flushSize. At stallSize, waitForRoom blocks.
 	flushSize, stallSize int
+	// isFull equals isFlushRequested, for a reader that must not wait for the mutex.
+	isFull atomic.Bool
 	// reportStall is called before waitForRoom may block.
 	reportStall func()
 
@@ -93,6 +95,9 @@ func (b *writeBuffer) commit(batch *recordBatch) (needsFlush, isStalled bool) {
 	size := b.getActiveSize()
 	needsFlush = size >= b.flushSize && !b.isFlushRequested
 	b.isFlushRequested = size >= b.flushSize
+	if needsFlush {
+		b.isFull.Store(true)
+	}
 	return needsFlush, size >= b.stallSize
 }
 
@@ -134,6 +139,7 @@ func (b *writeBuffer) getActiveChanges() (changeLog, sequence) {
 // sealSegment starts a flush, which releaseSegment must end before the next. It returns nil if the buffer is empty, or
 // if onlyIfFull is set and the segment that commit reported has been sealed already.
 func (b *writeBuffer) sealSegment(onlyIfFull bool) *segment {
+	allocated := b.allocateNextData()
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if onlyIfFull && !b.isFlushRequested {
@@ -148,9 +154,26 @@ func (b *writeBuffer) sealSegment(onlyIfFull bool) *segment {
 		next.ChangeList = b.flushed.ChangeList
 		next.Reset()
 	}
+	if allocated != nil {
+		next.data = allocated
+	}
+	b.isFull.Store(false)
 	b.active, b.sealed, b.flushed, b.isFlushRequested = next, b.active, &segment{}, false
 	b.sealing.Broadcast()
 	return b.sealed
+}
+
+// allocateNextData returns the memory of the next segment, or nil if flushed can supply it or the load is too low to
+// need it. Clearing that much memory can take 500 ms, so commit must not do it under the mutex.
+func (b *writeBuffer) allocateNextData() []byte {
+	b.mutex.RLock()
+	isNeeded := len(b.active.data) > b.flushSize/64
+	isReusable := b.flushed.scanCount.Load() == 0 && cap(b.flushed.data) >= b.stallSize
+	b.mutex.RUnlock()
+	if isReusable || !isNeeded {
+		return nil
+	}
+	return make([]byte, 0, b.stallSize)
 }
 
 // releaseSegment ends a flush.
