@@ -9,9 +9,8 @@ import (
 )
 
 const (
-	// repairBytesPerSecond is the rate of all sources of a repair together. It is twice the rate that rebuilds 267 GB
-	// in 15 minutes.
-	repairBytesPerSecond = 600_000_000
+	// repairBytesPerSecond is the rate of all sources of a repair together. It rebuilds 267 GB in 11 minutes.
+	repairBytesPerSecond = 420_000_000
 	// One source sends from 1/maxSourceCount to 1/minSourceCount of that rate.
 	minSourceCount = 4
 	maxSourceCount = 32
