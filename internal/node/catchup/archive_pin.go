@@ -41,7 +41,7 @@ func (p *peer) updatePin(finished *part, answer *result, now env.Instant) {
 	case finished.isSessionNew && answer.chunk == nil:
 		delete(p.pins, finished.shard) // The snapshot was opened only for its size.
 	case finished.session != nil && pin != nil:
-		pin.transferSize = max(finished.session.reader.GetEstimatedSize(), finished.session.sentSize)
+		pin.transferSize = max(finished.session.estimatedSize, finished.session.sentSize)
 	case finished.isSnapshot:
 	case answer.remainingSize == 0 && pin != nil:
 		// Entries are still added until the leader has resumed replication.

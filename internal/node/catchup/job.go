@@ -299,6 +299,7 @@ func (p *part) readEntries(store *kv.Store, answer *result, freeSize int, isFirs
 // readChunk adds the session's next chunk, if it fits in freeSize or is the first of the response.
 func (p *part) readChunk(answer *result, freeSize int, isFirst bool) (size int, err error) {
 	current := p.session
+	current.estimatedSize = current.reader.GetEstimatedSize()
 	if freeSize > 0 && !current.isFinished {
 		chunk := &snapshotChunk{meta: current.reader.GetMeta(), cursor: current.cursor}
 		// ReadChunk includes the record that passes its limit, and both cursors.
@@ -316,7 +317,7 @@ func (p *part) readChunk(answer *result, freeSize int, isFirst bool) (size int, 
 	}
 	if !current.isFinished {
 		// The estimate omits unflushed data, so a snapshot that exceeds it is assumed to go on.
-		answer.remainingSize = max(current.reader.GetEstimatedSize()-current.sentSize, current.sentSize/4, 1)
+		answer.remainingSize = max(current.estimatedSize-current.sentSize, current.sentSize/4, 1)
 	}
 	return size, nil
 }

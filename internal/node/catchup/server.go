@@ -63,6 +63,8 @@ type session struct {
 	cursor     []byte
 	isFinished bool
 	sentSize   int64
+	// estimatedSize is set on the read queue, because the estimate reads the disk.
+	estimatedSize int64
 }
 
 func (s *server) receiveRequest(from base.NodeID, message envelope) error {

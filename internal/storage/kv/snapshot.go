@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"sync"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -26,7 +27,7 @@ type Snapshot struct {
 	view          engine.View
 	record        shardRecord
 	windowSeconds uint32
-	estimatedSize int64
+	estimateSize  func() int64
 	damage        *damageSet
 }
 
@@ -37,14 +38,14 @@ func (s *Store) OpenSnapshot(shard base.ShardID) (*Snapshot, error) {
 		return nil, err
 	}
 	snapshot := &Snapshot{record: record, windowSeconds: s.windowSeconds, damage: &s.damage}
-	for _, kind := range keyspaceKinds {
-		prefix := appendKeyspacePrefix(nil, kind, shard, record.keyspace)
-		size, err := s.engine.EstimateSize(prefix, makePrefixEnd(prefix))
-		if err != nil {
-			return nil, err
+	snapshot.estimateSize = sync.OnceValue(func() (totalSize int64) {
+		for _, kind := range keyspaceKinds {
+			prefix := appendKeyspacePrefix(nil, kind, shard, record.keyspace)
+			size, _ := s.engine.EstimateSize(prefix, makePrefixEnd(prefix)) // After a failure, every read of the engine fails.
+			totalSize += size
 		}
-		snapshot.estimatedSize += size
-	}
+		return totalSize
+	})
 	snapshot.view = s.engine.OpenView()
 	return snapshot, nil
 }
@@ -52,8 +53,9 @@ func (s *Store) OpenSnapshot(shard base.ShardID) (*Snapshot, error) {
 // GetMeta returns the Raft state at the snapshot's index.
 func (s *Snapshot) GetMeta() raft.SnapshotMeta { return s.record.Applied }
 
-// GetEstimatedSize returns the approximate size on disk, which omits data that is not flushed yet.
-func (s *Snapshot) GetEstimatedSize() int64 { return s.estimatedSize }
+// GetEstimatedSize returns the approximate size on disk, which omits data that is not flushed yet. The first call
+// reads the indexes of all tables that overlap the shard, which takes too long for an apply queue.
+func (s *Snapshot) GetEstimatedSize() int64 { return s.estimateSize() }
 
 // Query reads the snapshot as Store.Query reads the shard.
 func (s *Snapshot) Query(query *command.Query) (command.Page, error) {
@@ -147,7 +149,7 @@ func appendRecord(buffer []byte, kind keyKind, key, value []byte) []byte {
 // maxBytes. Any cursor may be read again. Even an empty shard has one chunk.
 func (s *Snapshot) ReadChunk(cursor []byte, maxBytes int) (chunk, next []byte, done bool, err error) {
 	// Growth by appending would allocate five times the chunk's size. An eighth is room for the last record.
-	expectedSize := int(min(int64(max(maxBytes, 0)), s.estimatedSize))
+	expectedSize := int(min(int64(max(maxBytes, 0)), s.GetEstimatedSize()))
 	chunk = slices.Grow(s.beginChunk(cursor), expectedSize+expectedSize/8)
 	headerSize := len(chunk)
 	err = s.scanRecords(keyspaceKinds[:], cursor, func(kind keyKind, key, value []byte) bool {
