@@ -89,13 +89,15 @@ func (s *itemSorter) sortByPrefix() {
 }
 
 // listFinalChanges returns, in key order, those changes from index start on that no later change replaces. It omits the
-// range deletions. log must be the head of a list that no longer grows. The result is valid until the next call.
-func (s *itemSorter) listFinalChanges(log *changeLog, start int) []sortItem {
+// range deletions. log must be the head of a list that no longer grows. items is valid until the next call.
+// maxSize bounds the total size of their keys and values.
+func (s *itemSorter) listFinalChanges(log *changeLog, start int) (items []sortItem, maxSize int) {
 	s.items = slices.Grow(s.items[:0], len(log.changes)-start)
 	for index := start; index < len(log.changes); index++ {
 		c := &log.changes[index]
 		if isReplaced := c.next != 0 && int(c.next) <= len(log.changes); !isReplaced && c.kind != changeDeleteRange {
 			s.items = append(s.items, log.makeItem(index))
+			maxSize += int(c.end - c.keyStart)
 		}
 	}
 	s.sortItems(log)
@@ -107,7 +109,7 @@ func (s *itemSorter) listFinalChanges(log *changeLog, start int) []sortItem {
 			}
 		}
 	}
-	return slices.DeleteFunc(s.items, func(item sortItem) bool { return item.position == 0 })
+	return slices.DeleteFunc(s.items, func(item sortItem) bool { return item.position == 0 }), maxSize
 }
 
 // selectItems returns the part of sorted whose keys are within bounds.

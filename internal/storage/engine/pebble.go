@@ -101,8 +101,8 @@ func OpenPebble(path string, options PebbleOptions) (Engine, error) {
 	}
 	e.loader = &filterLoader{engine: e, maxSize: options.getMaxFilterSize(), releaseCache: func() {}}
 	if !options.ReadOnly {
-		// Of two segments, one is half full on average. Pebble adds the batch that it is flushing.
-		e.cache.Reserve(e.buffer.flushSize * 3 / 2)
+		// Pebble adds the batch that it is flushing. A small cache keeps half of its size for blocks.
+		e.cache.Reserve(min(2*e.buffer.stallSize, int(e.cache.MaxSize()/2)))
 		e.repeatTask(ctx, filterRefreshInterval, e.loader.refreshFilters)
 		e.repeatTask(ctx, backlogInterval, e.measureBacklog)
 		e.repeatTask(ctx, scrubInterval, e.scrubFiles)

@@ -143,15 +143,18 @@ func (e *pebbleEngine) commitSegment(sealed *segment) error {
 // encodeBatch returns a batch with the effect of the changes of log from index start on. It ignores the errors of
 // pebble.Batch, which only an indexed batch returns.
 func (e *pebbleEngine) encodeBatch(log *changeLog, start int) *pebble.Batch {
-	changes := log.changes[start:]
-	size := int(changes[len(changes)-1].end-changes[0].keyStart) + maxEncodingOverhead*len(changes)
-	batch := e.db.NewBatch(pebble.WithInitialSizeBytes(batchrepr.HeaderLen + size))
+	items, size := e.flush.sorter.listFinalChanges(log, start)
+	for _, deletion := range log.rangeDeletions {
+		size += len(log.getRange(deletion).Start) + len(log.getRange(deletion).End)
+	}
+	size += batchrepr.HeaderLen + maxEncodingOverhead*(len(items)+len(log.rangeDeletions))
+	batch := e.db.NewBatch(pebble.WithInitialSizeBytes(size))
 	for _, deletion := range log.rangeDeletions {
 		if deleted := log.getRange(deletion); int(deletion.position) > start {
 			_ = batch.DeleteRange(deleted.Start, deleted.End, nil)
 		}
 	}
-	for group := range slices.Chunk(e.flush.sorter.listFinalChanges(log, start), prefetchCount) {
+	for group := range slices.Chunk(items, prefetchCount) {
 		prefetchChanges(log, group)
 		for _, item := range group {
 			if c := &log.changes[item.position-1]; c.kind == changeSet {

@@ -38,8 +38,7 @@ const (
 type PebbleOptions struct {
 	// CacheSize is the memory for the block cache and the write buffer together. The default is 256 MiB.
 	CacheSize int64
-	// SegmentSize is the size of the buffered changes that starts a flush. It defaults to a quarter of CacheSize, at least
-	// 1 MiB and at most 64 MiB.
+	// SegmentSize is the size of the buffered changes that starts a flush. The default is computeSegmentSize(CacheSize).
 	SegmentSize int64
 	// ReadOnly opens an existing database without changing it. See NewOverlayEngine.
 	ReadOnly bool
@@ -59,7 +58,7 @@ func (o *PebbleOptions) applyDefaults() error {
 		return fmt.Errorf("CacheSize=%d, SegmentSize=%d: must not be negative", o.CacheSize, o.SegmentSize)
 	}
 	o.CacheSize = cmp.Or(o.CacheSize, defaultCacheSize)
-	o.SegmentSize = cmp.Or(o.SegmentSize, min(max(o.CacheSize/4, minSegmentSize), maxSegmentSize))
+	o.SegmentSize = cmp.Or(o.SegmentSize, computeSegmentSize(o.CacheSize))
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	if o.IsSpaceLow == nil {
 		o.IsSpaceLow = func() bool { return false }
@@ -68,6 +67,12 @@ func (o *PebbleOptions) applyDefaults() error {
 		o.OnFailure = func(error) {}
 	}
 	return nil
+}
+
+// computeSegmentSize returns a quarter of a small cacheSize, and reaches maxSegmentSize at 1 GiB. While it flushes, the
+// write buffer needs about four times the result.
+func computeSegmentSize(cacheSize int64) int64 {
+	return max(minSegmentSize, min(cacheSize/4, maxSegmentSize/2+cacheSize/32, maxSegmentSize))
 }
 
 // getPebbleCacheSize leaves an eighth of CacheSize for what Pebble does not count: the metadata of each cached block, and

@@ -10,7 +10,7 @@ const (
 	// changeOverhead is the memory that a change needs besides its key and value.
 	changeOverhead = 64
 	// maxOverflowSize bounds what a full segment accepts while the flush of its predecessor waits for the disk.
-	maxOverflowSize = 32 << 20
+	maxOverflowSize = 16 << 20
 	// maxRangeDeletionCount fills a segment, because a lookup of an existing key searches them linearly.
 	maxRangeDeletionCount = 8192
 )
