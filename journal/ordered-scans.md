@@ -39,8 +39,10 @@ Profiles are from 1,024 shards on a busy machine. A leader spends 35 to 40 us of
 one seek in each of Pebble's levels, and a sixth is the node's loop with the read's confirmation. At that cost, 5,000 shards need 45 to 50 ms
 of all four cores. A leader of 512 shards answered in 14 to 19 ms; one of 60 nodes leads 667.
 
-My guess was that four workers would give nearly four times the speed. They gave about two. Samples showed 2.6 workers busy on average. I could
-not profile 20,000 shards, so the rest is unexplained: compactions after the writes, and cold blocks, are candidates.
+Four workers seemed to give only twice the speed, and I suspected compactions or cold blocks. A timeline at 20,000 shards showed the cause:
+1,000 keys fill a page exactly, and a full page always had a cursor, so each scan in the table visited all shards twice. The merge now
+knows when it has left nothing out. One later run on a busy machine, with half the writes, gave 116 ms, and 148 ms beside writes.
+It is not comparable with the table. A window of 4,096 reads that grows four times as fast gave no gain above the noise.
 
 After those runs, a worker keeps one iterator for all shards of a task. That takes 5,000 lookups in small shards from 106 to 114 ms
 to 65 to 71 ms (`BenchmarkScanOfManyShards`). With 470 keys in a shard, it and an earlier refill of the window save only 7 to 12% of the leader's CPU.
