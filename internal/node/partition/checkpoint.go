@@ -67,7 +67,10 @@ func (p *Partition) RunCheckpointStep(logGrowth int) (hasMore bool) {
 	overdueEnd := shardCount * logGrowth * checkpointGrowthDivisor / p.options.CheckpointSize
 	end := min(max(c.nextShard+1+shardCount/checkpointStepCount, overdueEnd), shardCount)
 	logSize := max(logGrowth, c.previousLogSize)
-	freeSize := archiveStepSize + archiveGrowthFactor*(logSize-c.previousLogSize)
+	freeSize := archiveGrowthFactor * (logSize - c.previousLogSize)
+	if !p.store.IsBufferFull() { // Otherwise these bytes would make every write wait for the running flush.
+		freeSize += archiveStepSize
+	}
 	c.previousLogSize = logSize
 	for ; c.nextShard < end; c.nextShard++ {
 		r := p.findReplica(base.ShardID(c.nextShard))
