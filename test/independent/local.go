@@ -26,10 +26,12 @@ func recordLocalCluster(ctx context.Context, options localOptions) (err error) {
 	faults.ClusterDirectory, faults.RecordDirectory = filepath.Join(options.directory, "cluster"), options.getRecordDirectory()
 	faults.ConfigPath = filepath.Join(faults.ClusterDirectory, "client.toml")
 	load.ConfigPath, load.Directory = faults.ConfigPath, faults.RecordDirectory
+	load.BinaryPath, load.Restrictions = faults.BinaryPath, &recorder.Restrictions{}
+	faults.Restrictions = load.Restrictions
 	if err := errors.Join(os.MkdirAll(options.directory, 0o755), os.Mkdir(faults.RecordDirectory, 0o755)); err != nil {
 		return err
 	}
-	if _, err := faults.RunCommand(ctx, append([]string{"dev", "up", "--detach", "--dir", faults.ClusterDirectory}, options.clusterFlags...)...); err != nil {
+	if _, err := faults.RunCommand(ctx, append([]string{"dev", "up", "--detach", "--arbiter", "--dir", faults.ClusterDirectory}, options.clusterFlags...)...); err != nil {
 		return err
 	}
 	defer func() {

@@ -68,6 +68,7 @@ func newRecordCommand() *cobra.Command {
 		},
 	}
 	addLoadFlags(command, &options)
+	command.Flags().StringVar(&options.BinaryPath, "binary", "bin/twinkv", "the twinkv executable, which runs the proxy")
 	return command
 }
 

@@ -8,6 +8,8 @@ import (
 	"github.com/puvela/twinkv/test/independent/record"
 )
 
+const kindOversizedWrite = "oversized-write"
+
 // checkCalls checks what each response promises by itself.
 func (c *checker) checkCalls() {
 	for _, status := range c.Statuses {
@@ -15,8 +17,12 @@ func (c *checker) checkCalls() {
 	}
 	current := c.listCurrentStatuses()
 	for _, write := range c.Writes {
+		kind := "write"
+		if isOversized(write) {
+			kind = kindOversizedWrite
+		}
 		for _, attempt := range write.Attempts {
-			c.checkCall("write", attempt.Call, c.maxWriteStall)
+			c.checkCall(kind, attempt.Call, attempt.GetDuration())
 			c.checkLimits(write, attempt)
 			c.checkMajority(write, attempt)
 			if attempt.Code == "" {
@@ -26,17 +32,37 @@ func (c *checker) checkCalls() {
 		}
 	}
 	for _, read := range c.Reads {
-		if read.PageCount == 0 {
-			c.checkCall("get", read.Call, c.maxWriteStall)
-		} else {
-			c.checkCall("scan", read.Call, c.maxWriteStall*time.Duration(read.PageCount))
+		c.checkReadCall("", read)
+	}
+	for _, snapshot := range c.Snapshots {
+		if snapshot.Source != record.SourceSecondary || snapshot.Code != "" {
+			c.checkCall("snapshot", snapshot.Call, snapshot.GetDuration())
+		}
+		for _, read := range snapshot.Reads {
+			c.checkReadCall("snapshot-", read)
 		}
 	}
 	c.result.Figures["seconds"] = int64(record.Interval{Start: c.Statuses[0].Start, End: c.Statuses[len(c.Statuses)-1].End}.GetDuration().Seconds())
 	c.result.Figures["status_polls"] = int64(len(c.Statuses))
 }
 
-func (c *checker) checkCall(kind string, call record.Call, limit time.Duration) {
+func (c *checker) checkReadCall(kindPrefix string, read *record.Read) {
+	if read.PageCount == 0 {
+		c.checkCall(kindPrefix+"get", read.Call, read.GetDuration())
+	} else {
+		c.checkCall(kindPrefix+"scan", read.Call, read.LongestPage)
+	}
+}
+
+// isToUnresponsiveNode reports whether call depended on a node that did not run. Its caller needs its own timeout.
+func (c *checker) isToUnresponsiveNode(call record.Call) bool {
+	return call.Node != "" && c.findEvent(record.EventUnresponsive, func(event *record.Event) bool {
+		return event.Overlaps(call.Interval) && (len(event.Nodes) == 0 || slices.Contains(event.Nodes, call.Node))
+	}) != nil
+}
+
+// checkCall checks the outcome of call, and the duration of its longest request.
+func (c *checker) checkCall(kind string, call record.Call, duration time.Duration) {
 	figures := c.result.Figures
 	figures["calls"]++
 	figures["calls/"+kind]++
@@ -47,34 +73,45 @@ func (c *checker) checkCall(kind string, call record.Call, limit time.Duration) 
 	if c.fails(PromiseDeadline, call.Code == "" || call.Outcome == record.OutcomeNotApplied || call.Outcome == record.OutcomeUnknown) {
 		c.addExample(PromiseDeadline, "%s %s at %s failed with code=%s and outcome=%q", call.Transport, kind, formatInterval(call.Interval), call.Code, call.Outcome)
 	}
-	// A gRPC or HTTP caller depends on one node, and needs a timeout of its own if that node does not run.
-	if call.Transport != "go" && c.findEvent(record.EventUnresponsive, func(event *record.Event) bool { return event.Overlaps(call.Interval) }) != nil {
+	if c.isToUnresponsiveNode(call) {
+		name := "longest_call_to_unresponsive_node_ms/" + call.Transport
+		figures[name] = max(figures[name], duration.Milliseconds())
 		return
 	}
-	if kind != "scan" {
-		name := "longest_call_ms/" + call.Transport
-		figures[name] = max(figures[name], call.GetDuration().Milliseconds())
-	}
-	if c.fails(PromiseDeadline, call.GetDuration() <= limit+c.options.DeadlineTolerance) {
+	name := "longest_call_ms/" + call.Transport
+	figures[name] = max(figures[name], duration.Milliseconds())
+	if c.fails(PromiseDeadline, duration <= c.maxWriteStall+c.options.DeadlineTolerance) {
 		figures["late_calls/"+call.Transport]++
-		c.addExample(PromiseDeadline, "%s %s at %s took %s with code=%q, limit=%s", call.Transport, kind, formatInterval(call.Interval), call.GetDuration(), call.Code, limit)
+		c.addExample(PromiseDeadline, "%s %s at %s took %s with code=%q, node=%q, max_write_stall=%s",
+			call.Transport, kind, formatInterval(call.Interval), duration, call.Code, call.Node, c.maxWriteStall)
+	}
+	// The Go client and the proxy outlast every fault of the cluster. An HTTP server may close the connection
+	// instead of reading an oversized body.
+	needsResponse := call.Node == "" && !call.HasShortDeadline && kind != kindOversizedWrite
+	if needsResponse && c.fails(PromiseDeadline, call.Code != record.CodeConnectionFailed) {
+		c.addExample(PromiseDeadline, "%s %s at %s got no response", call.Transport, kind, formatInterval(call.Interval))
 	}
 }
 
-func (c *checker) checkLimits(write *record.Write, attempt record.Attempt) {
-	requestSize, isWithinLimits := 0, true
+func isOversized(write *record.Write) bool {
+	requestSize := 0
 	for _, mutation := range write.Mutations {
+		if len(mutation.Key) > 4<<10 || mutation.ValueSize > 1<<20 {
+			return true
+		}
 		requestSize += len(mutation.Key) + mutation.ValueSize
-		isWithinLimits = isWithinLimits && len(mutation.Key) <= 4<<10 && mutation.ValueSize <= 1<<20
 	}
+	return requestSize > 4<<20
+}
+
+func (c *checker) checkLimits(write *record.Write, attempt record.Attempt) {
 	holds := attempt.Code != record.CodeLimitExceeded
-	if !isWithinLimits || requestSize > 4<<20 {
-		c.result.Figures["oversized_writes"]++
+	if isOversized(write) {
 		// The recorder's own short deadline, a dead node or a full queue can come before the size check.
 		holds = attempt.Code == record.CodeConnectionFailed || attempt.Code == record.CodeNoResponse || attempt.Outcome == record.OutcomeNotApplied
 	}
 	if c.fails(PromiseLimits, holds) {
-		c.addExample(PromiseLimits, "write=%d of size=%d ended with code=%q, outcome=%q", write.ID, requestSize, attempt.Code, attempt.Outcome)
+		c.addExample(PromiseLimits, "write=%d with is_oversized=%t ended with code=%q, outcome=%q", write.ID, isOversized(write), attempt.Code, attempt.Outcome)
 	}
 }
 
@@ -119,8 +156,8 @@ func (c *checker) checkSeparation(write *record.Write, attempt record.Attempt) {
 
 func (c *checker) checkMajority(write *record.Write, attempt record.Attempt) {
 	for _, event := range c.eventsByKind[record.EventNoMajority] {
-		isAffected := event.Contains(attempt.Interval) && (len(event.Shards) == 0 || slices.Contains(event.Shards, write.Shard))
-		if isAffected && c.fails(PromiseMajority, attempt.Code != "" && attempt.Code != record.CodeConditionFailed) {
+		isAffected := event.Contains(attempt.Interval) && event.AffectsShard(write.Shard)
+		if isAffected && c.fails(PromiseMajority, attempt.Code != "" && !isRejection(attempt.Code)) {
 			c.addExample(PromiseMajority, "write=%d of shard=%d committed without a majority at %s", write.ID, write.Shard, formatInterval(attempt.Interval))
 		}
 	}

@@ -16,23 +16,34 @@ import (
 
 // The promises under which violations are reported.
 const (
-	PromiseStateID       = "P1"
-	PromiseBothSites     = "P2"
-	PromiseLinearizable  = "P3"
-	PromiseMajority      = "P4"
-	PromiseDeadline      = "P5"
-	PromiseOperatorOnly  = "P6"
-	PromiseReport        = "P7"
-	PromiseSyncStatus    = "P8"
-	PromiseNotApplied    = "not-applied"
-	PromiseVersions      = "versions"
-	PromiseDeduplication = "deduplication"
-	PromiseConditions    = "conditions"
-	PromiseAtomicity     = "atomicity"
-	PromiseScans         = "scans"
-	PromiseLimits        = "limits"
-	PromiseValues        = "values"
-	PromiseExport        = "export"
+	PromiseStateID           = "P1"
+	PromiseBothSites         = "P2"
+	PromiseLinearizable      = "P3"
+	PromiseMajority          = "P4"
+	PromiseDeadline          = "P5"
+	PromiseOperatorOnly      = "P6"
+	PromiseReport            = "P7"
+	PromiseSyncStatus        = "P8"
+	PromiseLastCopy          = "I11"
+	PromiseSnapshots         = "I12"
+	PromiseStatusSafety      = "I13"
+	PromiseBothSitesReads    = "both-sites-reads"
+	PromiseAmendments        = "amendments"
+	PromiseConsistency       = "consistent-promotion"
+	PromiseBlockedWrites     = "blocked-writes"
+	PromiseThirdVoter        = "third-voter"
+	PromiseRejoin            = "rejoin"
+	PromiseSecondarySnapshot = "secondary-snapshot"
+	PromiseCounters          = "counters"
+	PromiseNotApplied        = "not-applied"
+	PromiseVersions          = "versions"
+	PromiseDeduplication     = "deduplication"
+	PromiseConditions        = "conditions"
+	PromiseAtomicity         = "atomicity"
+	PromiseScans             = "scans"
+	PromiseLimits            = "limits"
+	PromiseValues            = "values"
+	PromiseExport            = "export"
 	// PromiseOperations covers what the driver sees by itself: recovery, replica checksums and crashes.
 	PromiseOperations = "operations"
 )
@@ -101,7 +112,12 @@ func CheckRecord(input *record.Record, options Options) *Result {
 		c.checkKey(c.keys[name])
 	}
 	c.checkConditions()
+	c.checkPages()
+	c.checkCounters()
 	c.checkSnapshots()
+	c.checkConsistentPromotions()
+	c.checkStatusSafety()
+	c.checkEvents()
 	c.checkExports()
 	return c.result
 }

@@ -27,6 +27,9 @@ func makeAcknowledgment(start int64, version, stateID uint64) record.Attempt {
 func makeFailure(start int64, code, outcome string, version uint64) record.Attempt {
 	attempt := record.Attempt{Call: makeCall(start, start+1), Version: version}
 	attempt.Code, attempt.Outcome = code, outcome
+	if code == record.CodeConnectionFailed {
+		attempt.Transport, attempt.Node = record.TransportGRPC, "west-1"
+	}
 	return attempt
 }
 
@@ -42,6 +45,7 @@ type fixture struct {
 	record.Record
 	first, transfer, rejected, refused, unknown, deletion, syncWrite, asyncWrite, newWrite *record.Write
 	earlyGet, absentGet, snapshot, lateGet, readBack                                       *record.Read
+	cutStatus                                                                              *record.Status
 	promotion                                                                              *record.Promotion
 	export                                                                                 *record.Event
 }
@@ -57,10 +61,11 @@ func (f *fixture) addRead(start int64, key string, pageCount int, items ...recor
 	return f.Reads[len(f.Reads)-1]
 }
 
-func (f *fixture) addStatus(start int64, stateID uint64, generation uint32, primarySite string) {
+func (f *fixture) addStatus(start int64, stateID uint64, generation uint32, primarySite string) *record.Status {
 	f.Statuses = append(f.Statuses, &record.Status{
 		Interval: makeCall(start, start+1).Interval, StateID: stateID, Mode: getMode(stateID), Generation: generation, PrimarySite: primarySite, MaxWriteStallMs: 10_000,
 	})
+	return f.Statuses[len(f.Statuses)-1]
 }
 
 func (f *fixture) addEvent(start, end int64, event record.Event) *record.Event {
@@ -102,16 +107,18 @@ func newFixture() *fixture {
 	f.lateGet = f.addRead(64, keyA, 0, makeItem(keyA, 15, f.syncWrite))
 	f.newWrite = f.addWrite(putB, []record.Condition{{Key: keyA, Version: 15}}, makeAcknowledgment(66, secondGeneration+17, 5))
 	f.readBack = f.addRead(70, "", 3, makeItem(keyB, secondGeneration+17, f.newWrite), makeItem(keyA, 15, f.syncWrite))
-	f.readBack.IsReadBack = true
+	f.readBack.IsReadBack, f.readBack.IsUnordered = true, true
 	f.addStatus(3, 1, 1, "east")
-	f.addStatus(44, 2, 1, "east")
-	f.addStatus(68, 5, 2, "west")
+	f.cutStatus = f.addStatus(44, 2, 1, "east")
+	f.cutStatus.ShardCount, f.cutStatus.ThirdVoterShardCount, f.cutStatus.SingleSiteWriteCount = 1, 1, new(uint64(1))
+	f.addStatus(68, 5, 2, "west").Verdict = record.VerdictPossibleDataLoss
 	return f
 }
 
 func (f *fixture) reportOnlyStatesAbove(stateID uint64) {
 	f.promotion.PossiblyMissingStateIDs, f.promotion.Shards[0].PossiblyMissingStateIDs = nil, nil
 	f.promotion.LaterStatesPossiblyMissing, f.promotion.HighestAckedStateID = true, stateID
+	f.promotion.RestartedNodes = []string{"west-1", "west-2"}
 }
 
 func (f *fixture) abandonAndRejectNewWrite(start int64) {
@@ -122,13 +129,13 @@ func (f *fixture) abandonAndRejectNewWrite(start int64) {
 }
 
 func TestCorrectRecordsPass(t *testing.T) {
-	for name, change := range map[string]func(*fixture){
+	runCorrectRecords(t, map[string]func(*fixture){
 		"unchanged":                          func(*fixture) {},
 		"a scan before a concurrent write":   func(f *fixture) { f.snapshot.Items = f.earlyGet.Items },
 		"a delete with an unknown outcome":   func(f *fixture) { f.deletion.Attempts[0] = makeFailure(14, "timeout", record.OutcomeUnknown, 0) },
 		"a read that the old site answered":  func(f *fixture) { f.addRead(49, keyA, 0, makeItem(keyA, 16, f.asyncWrite)) },
 		"a replay in the new generation":     func(f *fixture) { f.syncWrite.Attempts = append(f.syncWrite.Attempts, makeReplay(66, 15, 5)) },
-		"a stale status behind the cut link": func(f *fixture) { f.addStatus(46, 1, 1, "east"); f.Statuses[3].Stale = true },
+		"a stale status behind the cut link": func(f *fixture) { f.addStatus(46, 0, 1, "east").Stale = true },
 		"an abandoned attempt that outlives the promotion": func(f *fixture) {
 			f.promotion.FencedAt, f.newWrite.Conditions, f.lateGet.Items, f.readBack.Items = 54e9, nil, nil, f.readBack.Items[:1]
 			f.addWrite([]record.Mutation{{Key: keyA, Delete: true}}, nil, makeFailure(51, record.CodeConnectionFailed, record.OutcomeUnknown, 0), makeAcknowledgment(52, 17, 2))
@@ -142,7 +149,11 @@ func TestCorrectRecordsPass(t *testing.T) {
 		"a dropped write that is applied again": func(f *fixture) {
 			f.asyncWrite.Attempts = append(f.asyncWrite.Attempts, makeAcknowledgment(72, secondGeneration+18, 5))
 		},
-	} {
+	})
+}
+
+func runCorrectRecords(t *testing.T, changes map[string]func(*fixture)) {
+	for name, change := range changes {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture()
 			change(f)
@@ -153,11 +164,14 @@ func TestCorrectRecordsPass(t *testing.T) {
 	}
 }
 
+// wrongRecord is a change of the fixture that violates promise.
+type wrongRecord struct {
+	promise, name string
+	change        func(*fixture)
+}
+
 func TestWrongRecordsFail(t *testing.T) {
-	for _, test := range []struct {
-		promise, name string
-		change        func(*fixture)
-	}{
+	runWrongRecords(t, []wrongRecord{
 		{PromiseNotApplied, "an effect after every attempt has expired", func(f *fixture) { f.abandonAndRejectNewWrite(44) }},
 		{PromiseStateID, "no state ID", func(f *fixture) { f.syncWrite.Attempts[0].StateID = 0 }},
 		{PromiseStateID, "a state that was not active yet", func(f *fixture) { f.first.Attempts[0] = makeAcknowledgment(0, 10, 2) }},
@@ -222,7 +236,11 @@ func TestWrongRecordsFail(t *testing.T) {
 		{PromiseExport, "an incomplete export", func(f *fixture) { f.export.ExportedWrites = nil }},
 		{PromiseOperations, "a failure of the driver", func(f *fixture) { f.addEvent(1, 2, record.Event{Kind: record.EventFailure}) }},
 		{PromiseOperations, "no read-back", func(f *fixture) { f.readBack.IsReadBack = false }},
-	} {
+	})
+}
+
+func runWrongRecords(t *testing.T, tests []wrongRecord) {
+	for _, test := range tests {
 		t.Run(test.promise+"/"+test.name, func(t *testing.T) {
 			f := newFixture()
 			test.change(f)

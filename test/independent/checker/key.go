@@ -17,6 +17,9 @@ type key struct {
 	// effects are sorted by version once checkKey has run.
 	effects      []*effect
 	observations []observation
+	// isCounter is set if a write adds to the key. counterItems are then the results of its reads.
+	isCounter    bool
+	counterItems []record.Item
 	// unseenPutStarts and unseenDeleteStarts belong to writes that may have been applied with an unknown version.
 	unseenPutStarts, unseenDeleteStarts []int64
 	// usedDeleteCount unseen deletes have explained an absence, the last one an absence that ended at lastDeleteUse.
@@ -32,6 +35,8 @@ type observation struct {
 	effect *effect
 	// isWrite is set if the effect itself happened in the Interval.
 	isWrite bool
+	// requireBothSites is set if the observed state must survive a promotion.
+	requireBothSites bool
 }
 
 func (c *checker) addKey(name string, shard uint32) *key {
@@ -99,8 +104,12 @@ func (c *checker) checkKey(k *key) {
 		current := &k.observations[index]
 		bound := findLowerBound(bounds, current)
 		if current.version == 0 && !k.resolveAbsence(current, bound.version) {
-			c.fails(PromiseLinearizable, false)
-			c.addExample(PromiseLinearizable, "key=%.80q, shard=%d was absent at %s, after version=%d at %s",
+			promise := PromiseLinearizable
+			if current.requireBothSites {
+				promise = PromiseBothSitesReads
+			}
+			c.fails(promise, false)
+			c.addExample(promise, "key=%.80q, shard=%d was absent at %s, after version=%d at %s",
 				k.name, k.shard, formatInterval(current.Interval), bound.version, formatInterval(bound.Interval))
 			continue
 		}
@@ -111,7 +120,7 @@ func (c *checker) checkKey(k *key) {
 		var invalidatedBy *promotion
 		if current.effect != nil && current.effect.droppedBy != nil {
 			invalidatedBy = current.effect.droppedBy
-			if c.fails(PromiseReport, current.Start <= invalidatedBy.FencedAt) {
+			if c.fails(PromiseReport, !invalidatedBy.mustHideDropped(current.Interval)) {
 				c.addExample(PromiseReport, "key=%.80q, shard=%d had version=%d at %s, which the report calls dropped", k.name, k.shard, current.version, formatInterval(current.Interval))
 			}
 		}
@@ -126,7 +135,7 @@ func (c *checker) checkKey(k *key) {
 func findLowerBound(bounds map[*promotion][]*observation, current *observation) *observation {
 	highest := &observation{}
 	for promotion, list := range bounds {
-		if promotion != nil && current.End >= promotion.Start {
+		if promotion != nil && promotion.mayHideDropped(current.Interval) {
 			continue
 		}
 		if count := sort.Search(len(list), func(index int) bool { return list[index].End >= current.Start }); count > 0 && list[count-1].version > highest.version {
@@ -146,7 +155,7 @@ func (c *checker) resolveVersions(k *key) {
 		}
 		position := k.findEffectIndex(current.version)
 		if position == len(k.effects) || k.effects[position].version != current.version {
-			created := &effect{version: current.version, end: math.MaxInt64}
+			created := &effect{version: current.version, end: math.MaxInt64, firstReadEnd: math.MaxInt64}
 			c.applyReport(created, k.shard)
 			k.effects = slices.Insert(k.effects, position, created)
 			unseenCount++
@@ -170,7 +179,8 @@ func (k *key) resolveAbsence(current *observation, lowerBound uint64) bool {
 	}
 	var deletion *effect
 	for _, candidate := range k.effects[k.findEffectIndex(lowerBound):] {
-		isInvisible := candidate.droppedBy != nil && current.Start > candidate.droppedBy.FencedAt
+		isInvisible := candidate.droppedBy != nil && candidate.droppedBy.mustHideDropped(current.Interval) ||
+			current.requireBothSites && candidate.isSingleSite(k.shard, current.End)
 		if k.isDelete(candidate) && !isInvisible && (candidate.write.start <= current.End || candidate.droppedBy == nil) {
 			deletion = candidate
 			break

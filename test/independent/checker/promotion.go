@@ -14,12 +14,38 @@ type promotion struct {
 	affectedShards map[uint32]*record.AffectedShard
 	// lastSyncStateID is the highest state that a status poll showed as sync in the old generation.
 	lastSyncStateID uint64
+	// lastSyncStatusStart is the start of the last such poll. Whatever was answered before it is in both sites.
+	lastSyncStatusStart int64
+	// reportedAt is the time by which the verdict was final: the end of the promotion, or of its amendment.
+	reportedAt int64
+	// restoration is the "dr reconcile apply" that put the dropped writes back, or nil.
+	restoration *record.Event
+}
+
+// mayHideDropped reports whether the dropped writes can be absent at some instant of interval.
+func (p *promotion) mayHideDropped(interval record.Interval) bool {
+	return interval.End >= p.Start && (p.restoration == nil || interval.Start <= p.restoration.End)
+}
+
+// mustHideDropped reports whether the dropped writes are absent throughout interval.
+func (p *promotion) mustHideDropped(interval record.Interval) bool {
+	return interval.Start > p.FencedAt && !p.mayBeRestoredAt(interval.End)
+}
+
+func (p *promotion) mayBeRestoredAt(instant int64) bool {
+	return p.restoration != nil && instant >= p.restoration.Start
 }
 
 // checkPromotionReports checks that each report is consistent in itself, and indexes it.
 func (c *checker) checkPromotionReports() {
 	for _, event := range c.eventsByKind[record.EventPromotion] {
 		report := &promotion{Interval: event.Interval, Promotion: event.Promotion, affectedShards: map[uint32]*record.AffectedShard{}}
+		report.restoration = c.findEvent(record.EventRestoration, func(event *record.Event) bool {
+			return event.Generation+1 == report.Generation
+		})
+		c.checkBasis(report)
+		c.applyAmendments(report)
+		c.checkReportExceptions(report)
 		c.promotions = append(c.promotions, report)
 		c.result.Figures["verdicts/"+report.Verdict]++
 		isConsistent := report.LastMode == getMode(report.LastStateID) && report.StateID > report.LastStateID
@@ -42,6 +68,7 @@ func (c *checker) checkPromotionReports() {
 		for _, status := range c.listCurrentStatuses() {
 			if status.Generation+1 == report.Generation && isSync(status.StateID) {
 				report.lastSyncStateID = max(report.lastSyncStateID, status.StateID)
+				report.lastSyncStatusStart = status.Start
 			}
 		}
 		if c.fails(PromiseSyncStatus, report.LastStateID >= report.lastSyncStateID) {
@@ -75,7 +102,7 @@ func (c *checker) applyReport(effect *effect, shardIndex uint32) {
 // checkSurvival checks that the report does not call effect dropped if its acknowledgment has promised otherwise.
 func (c *checker) checkSurvival(effect *effect, attempt record.Attempt) {
 	promotion := c.findEndingPromotion(effect.version)
-	if promotion == nil {
+	if promotion == nil || promotion.mayBeRestoredAt(attempt.End) {
 		return
 	}
 	shard := promotion.affectedShards[attempt.Shard]
@@ -110,6 +137,11 @@ func (c *checker) checkExports() {
 			}
 			c.result.Figures["dropped_acknowledged_writes"]++
 			if c.findEvent(record.EventExport, func(event *record.Event) bool { return event.Generation == getGeneration(effect.version) }) == nil {
+				continue
+			}
+			// The promotion's own export merges the writes that it removed. The reads after a restoration check that one.
+			if effect.droppedBy.restoration != nil && effect.droppedBy.affectedShards[write.Shard].RemovesVersion(effect.version) {
+				c.result.Figures["removed_acknowledged_writes"]++
 				continue
 			}
 			for _, mutation := range write.Mutations {

@@ -25,6 +25,8 @@ type effect struct {
 	// end is the earliest time at which the effect was acknowledged, or math.MaxInt64.
 	end            int64
 	isAcknowledged bool
+	// firstReadEnd is the earliest time at which a read returned the effect, or math.MaxInt64.
+	firstReadEnd int64
 	// droppedBy is the promotion that dropped the effect, or nil.
 	droppedBy *promotion
 }
@@ -39,7 +41,21 @@ func (w *write) findMutation(keyName string) *record.Mutation {
 
 // isInHistoryOf reports whether e precedes, in the same history, whatever has a later version.
 func (e *effect) isInHistoryOf(version uint64) bool {
-	return e.droppedBy == nil || getGeneration(version) < e.droppedBy.Generation
+	return e.droppedBy == nil || e.droppedBy.restoration != nil || getGeneration(version) < e.droppedBy.Generation
+}
+
+// getExposureTime returns the earliest time at which e was acknowledged or read, or math.MaxInt64.
+func (e *effect) getExposureTime() int64 { return min(e.end, e.firstReadEnd) }
+
+// isSingleSite reports whether only one site held e until instant: a promotion dropped it, although it had every
+// secondary member of shard.
+func (e *effect) isSingleSite(shard uint32, instant int64) bool {
+	return e.droppedBy != nil && !e.droppedBy.mayBeRestoredAt(instant) && len(e.droppedBy.affectedShards[shard].MissingMembers) == 0
+}
+
+// isRejection reports whether code is a result that the shard stores under the request ID.
+func isRejection(code string) bool {
+	return code == record.CodeConditionFailed || code == record.CodeOutOfBounds
 }
 
 // collectWrites creates the keys, and the effects that acknowledgments show.
@@ -60,6 +76,7 @@ func (c *checker) collectWrites() {
 		for _, mutation := range entry.Mutations {
 			key := c.addKey(mutation.Key, entry.Shard)
 			key.firstWriteStart = min(key.firstWriteStart, entry.start)
+			key.isCounter = key.isCounter || mutation.Add != nil
 		}
 		for _, condition := range entry.Conditions {
 			c.addKey(condition.Key, entry.Shard)
@@ -76,7 +93,7 @@ func (c *checker) addEffect(w *write, version uint64) *effect {
 			return known
 		}
 	}
-	created := &effect{write: w, version: version, end: math.MaxInt64}
+	created := &effect{write: w, version: version, end: math.MaxInt64, firstReadEnd: math.MaxInt64}
 	c.applyReport(created, w.Shard)
 	w.effects = append(w.effects, created)
 	return created
@@ -152,34 +169,77 @@ func (c *checker) checkRepetitions(w *write) {
 	var first *record.Attempt
 	for index := range w.Attempts {
 		attempt := &w.Attempts[index]
-		if attempt.Code != "" && attempt.Code != record.CodeConditionFailed && attempt.Code != record.CodeRequestIDReused {
+		if attempt.Code != "" && !isRejection(attempt.Code) && attempt.Code != record.CodeRequestIDReused {
 			continue
 		}
 		if attempt.Code == record.CodeConditionFailed {
 			c.collectFailedCondition(w, attempt)
 		}
-		if first == nil || c.isInterruptedByLoss(record.Interval{Start: first.Start, End: attempt.End}, w.Shard) {
+		if first == nil || c.mayForgetResult(w, first, attempt.End) {
 			first = attempt
 			continue
 		}
 		c.result.Figures["repetitions"]++
 		c.result.Figures["longest_repetition_delay_s"] = max(c.result.Figures["longest_repetition_delay_s"], (attempt.Start-first.End)/1e9)
-		isEqual := attempt.Code == first.Code && attempt.Version == first.Version && attempt.FailedCondition == first.FailedCondition
+		isEqual := attempt.Code == first.Code && attempt.Version == first.Version && attempt.FailedCondition == first.FailedCondition &&
+			slices.Equal(attempt.Counters, first.Counters)
 		// An HTTP batch does not mark a replay.
 		if c.fails(PromiseDeduplication, isEqual && (attempt.Code != "" || attempt.Replayed || attempt.Transport == "http")) {
 			c.addExample(PromiseDeduplication, "write=%d was answered with %+v and then with %+v", w.ID, *first, *attempt)
 		}
 	}
-	if first == nil || first.Code == "" {
-		return
+	if first != nil && first.Code != "" {
+		c.checkRejectedWrite(w, first)
 	}
-	// A rejected write has no effect, unless a promotion dropped the rejection and retained an earlier attempt,
-	// or a node was still forwarding one.
+}
+
+// findPromotionDropping returns the promotion that may have dropped the result of attempt, or nil.
+func (c *checker) findPromotionDropping(w *write, attempt *record.Attempt) *promotion {
+	if attempt.Code == "" {
+		if dropping := c.addEffect(w, attempt.Version).droppedBy; dropping != nil && dropping.restoration == nil {
+			return dropping
+		}
+		return nil
+	}
+	// A rejection has no version, so the report does not decide about it.
+	for _, next := range c.promotions {
+		shard := next.affectedShards[w.Shard]
+		if attempt.Start > next.FencedAt || shard == nil {
+			continue
+		}
+		isInBothSites := w.RequireBothSites || isSync(attempt.StateID) || attempt.End < next.lastSyncStatusStart
+		if !isInBothSites || len(shard.MissingMembers) > 0 {
+			return next
+		}
+	}
+	return nil
+}
+
+// mayForgetResult reports whether the shard may have lost the result of attempt by deadline.
+func (c *checker) mayForgetResult(w *write, attempt *record.Attempt, deadline int64) bool {
+	dropping := c.findPromotionDropping(w, attempt)
+	return dropping != nil && dropping.Start <= deadline
+}
+
+// checkRejectedWrite checks that w, whose last result is rejection, has an effect only in another history.
+func (c *checker) checkRejectedWrite(w *write, rejection *record.Attempt) {
 	lifetime, _ := c.computeLifetime(w)
+	dropping := c.findPromotionDropping(w, rejection)
 	for _, effect := range w.effects {
-		promotion := c.findEndingPromotion(effect.version)
-		isLossy := promotion != nil && promotion.affectedShards[w.Shard] != nil
-		if c.fails(PromiseNotApplied, isLossy || c.isInterruptedByLoss(lifetime, w.Shard)) {
+		var isExplained bool
+		switch {
+		case effect.droppedBy != nil && effect.droppedBy.Start <= rejection.End:
+			// The promotion dropped the effect, and a repetition was evaluated again.
+			isExplained = effect.droppedBy.restoration == nil
+		case dropping == nil:
+		case getGeneration(effect.version) < dropping.Generation:
+			// The promotion dropped the rejection, and retained an earlier attempt that had been overwritten.
+			isExplained = effect.droppedBy == nil
+		default:
+			// The promotion dropped the rejection while a node was still forwarding an attempt.
+			isExplained = lifetime.End >= dropping.Start
+		}
+		if c.fails(PromiseNotApplied, isExplained) {
 			c.addExample(PromiseNotApplied, "write=%d has version=%d although it was rejected: %+v", w.ID, effect.version, w.Attempts)
 		}
 	}

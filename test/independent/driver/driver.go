@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/puvela/twinkv/test/independent/record"
+	"github.com/puvela/twinkv/test/independent/recorder"
 )
 
 const (
@@ -28,7 +29,7 @@ const (
 // Options configure InjectFaults.
 type Options struct {
 	Operator
-	// ClusterDirectory is the --dir of a running "twinkv dev" cluster.
+	// ClusterDirectory is the --dir of a running "twinkv dev" cluster with an arbiter.
 	ClusterDirectory string
 	// LinkCPUs, if not empty, is a list for taskset. A real link does not slow down when the servers are busy.
 	LinkCPUs string
@@ -37,6 +38,8 @@ type Options struct {
 	Duration  time.Duration
 	Seed      uint64
 	Logger    *slog.Logger
+	// Restrictions are those of the running recorder.
+	Restrictions *recorder.Restrictions
 }
 
 type process struct {
@@ -45,12 +48,14 @@ type process struct {
 	Role          string `json:"role"`
 	State         string `json:"state"`
 	PID           int    `json:"pid"`
+	GRPCAddress   string `json:"grpc_address"`
 	DataDirectory string `json:"data_directory"`
 }
 
 type status struct {
 	ClusterName           string `json:"cluster_name"`
 	Mode                  string `json:"mode"`
+	StateID               uint64 `json:"state_id"`
 	PrimarySite           string `json:"primary_site"`
 	SecondarySite         string `json:"secondary_site"`
 	Stale                 bool   `json:"stale"`
@@ -61,7 +66,15 @@ type status struct {
 	ThirdVoterShardCount  int    `json:"third_voter_shard_count"`
 	Operation             string `json:"operation"`
 	WaitingFor            string `json:"waiting_for"`
-	Nodes                 []struct {
+	SecondarySnapshot     string `json:"secondary_snapshot"`
+	SyncProvable          bool   `json:"sync_provable"`
+	AsyncBlocked          bool   `json:"async_blocked"`
+	SwitchoverRunning     bool   `json:"switchover_running"`
+	Promotion             struct {
+		Amended         bool     `json:"amended"`
+		UnexportedNodes []string `json:"unexported_nodes"`
+	} `json:"promotion"`
+	Nodes []struct {
 		Name           string `json:"name"`
 		Health         string `json:"health"`
 		ControllerRole string `json:"controller_role"`
@@ -97,6 +110,7 @@ func InjectFaults(ctx context.Context, options Options) error {
 	d.ctx, d.fail = context.WithCancelCause(ctx)
 	defer d.fail(nil)
 	d.waitUntilHealthy()
+	d.removeGuard()
 	for _, link := range d.listProcesses("", "link") {
 		if options.LinkCPUs != "" {
 			d.checkError(exec.CommandContext(d.ctx, "taskset", "--all-tasks", "--pid", "--cpu-list", options.LinkCPUs, strconv.Itoa(link.PID)).Run())

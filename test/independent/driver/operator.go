@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"os"
 	"os/exec"
 	"strconv"
 	"strings"
@@ -23,6 +24,7 @@ const (
 	EvidenceStopTime Evidence = "stop-time"
 	EvidenceStateID  Evidence = "state-id"
 	EvidenceNone     Evidence = "none"
+	evidenceFalse    Evidence = "false"
 )
 
 // Operator runs twinkv commands against any cluster, and adds their results to a record.
@@ -66,12 +68,25 @@ type PromotionRequest struct {
 	StoppedAt time.Time
 	// ExpectedVerdict is empty if both verdicts are allowed.
 	ExpectedVerdict string
+	// FalseEvidence holds the flags of "dr fence" for evidenceFalse.
+	FalseEvidence []string
+	// IsInSwitchover is set if the surviving site may lead shards of the old generation until the fence.
+	IsInSwitchover bool
+	// PromoteFlags are passed to "dr promote".
+	PromoteFlags []string
 }
 
-// PromoteSecondary fences the primary site with true evidence, promotes the secondary, and records the report.
+// PromoteSecondary fences the primary site, promotes the secondary, and records the report.
 func (o Operator) PromoteSecondary(ctx context.Context, request PromotionRequest) (*record.Promotion, error) {
+	if err := o.fencePrimary(ctx, request); err != nil {
+		return nil, err
+	}
+	return o.promoteFenced(ctx, request)
+}
+
+func (o Operator) fencePrimary(ctx context.Context, request PromotionRequest) error {
 	if _, err := o.RunCommand(ctx, "dr", "promote"); err == nil {
-		return nil, fmt.Errorf("cluster=%s was promoted without a fence", request.ClusterName)
+		return fmt.Errorf("cluster=%s was promoted without a fence", request.ClusterName)
 	}
 	arguments := []string{"dr", "fence", "--confirm-primary-fenced", request.ClusterName}
 	switch request.Evidence {
@@ -81,33 +96,55 @@ func (o Operator) PromoteSecondary(ctx context.Context, request PromotionRequest
 		time.Sleep(time.Second) // The recorder receives the last responses, and publishes their state ID.
 		stateID, err := record.LoadHighestStateID(o.RecordDirectory)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		arguments = append(arguments, "--highest-acked-state-id", strconv.FormatUint(stateID, 10))
+	case evidenceFalse:
+		arguments = append(arguments, request.FalseEvidence...)
 	case EvidenceNone:
 		arguments = append(arguments, "--no-evidence")
 	default:
-		return nil, fmt.Errorf("evidence=%q, expected %s, %s or %s", request.Evidence, EvidenceStopTime, EvidenceStateID, EvidenceNone)
+		return fmt.Errorf("evidence=%q, expected %s, %s or %s", request.Evidence, EvidenceStopTime, EvidenceStateID, EvidenceNone)
 	}
-	if _, err := o.RunCommand(ctx, arguments...); err != nil {
-		return nil, err
+	_, err := o.RunCommand(ctx, arguments...)
+	return err
+}
+
+// deriveBasis returns the basis that the manual requires, or the empty string if it allows both.
+func (r PromotionRequest) deriveBasis() string {
+	switch r.Evidence {
+	case EvidenceNone:
+		return record.BasisProven
+	case evidenceFalse:
+		return record.BasisAttested
 	}
+	return ""
+}
+
+func (o Operator) promoteFenced(ctx context.Context, request PromotionRequest) (*record.Promotion, error) {
 	start := record.GetTime()
-	report := &record.Promotion{FencedAt: start, ExpectedVerdict: request.ExpectedVerdict}
-	if !request.StoppedAt.IsZero() {
+	report := &record.Promotion{
+		FencedAt: start, ExpectedVerdict: request.ExpectedVerdict, ExpectedBasis: request.deriveBasis(),
+		HasFalseEvidence: request.Evidence == evidenceFalse,
+	}
+	if !request.StoppedAt.IsZero() && !request.IsInSwitchover {
 		report.FencedAt = request.StoppedAt.UnixNano()
 	}
-	if err := o.decodeCommand(ctx, report, "dr", "promote"); err != nil {
+	if err := o.decodeCommand(ctx, report, append([]string{"dr", "promote"}, request.PromoteFlags...)...); err != nil {
 		return nil, err
 	}
 	return report, o.appendEvent(start, record.Event{Kind: record.EventPromotion, Detail: string(request.Evidence), Promotion: report})
 }
 
-// exportDroppedWrites records the output of "dr reconcile" for the primary site of generation.
-func (o Operator) exportDroppedWrites(ctx context.Context, generation uint32, directories []string) error {
+// exportDroppedWrites records the output of "dr reconcile" for the primary site of generation, and
+// stores it at exportPath.
+func (o Operator) exportDroppedWrites(ctx context.Context, generation uint32, directories []string, exportPath string) error {
 	start := record.GetTime()
 	output, err := o.RunCommand(ctx, append([]string{"dr", "reconcile"}, directories...)...)
 	if err != nil {
+		return err
+	}
+	if err := os.WriteFile(exportPath, output, 0o644); err != nil {
 		return err
 	}
 	event := record.Event{Kind: record.EventExport, Generation: generation}

@@ -1,9 +1,11 @@
 package driver
 
 import (
-	"slices"
+	"os"
+	"path/filepath"
 	"time"
 
+	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/test/independent/record"
 )
 
@@ -21,8 +23,7 @@ func (d *driver) promoteInSync(evidence Evidence, expectedVerdict string) {
 func (d *driver) promoteInAsync(evidence Evidence) {
 	request := PromotionRequest{Evidence: evidence, ExpectedVerdict: record.VerdictPossibleDataLoss}
 	d.separateSites(func() {
-		d.waitForMode("async")
-		d.sleepFor(d.getAsyncAfter() / 2)
+		d.waitForAsyncAcknowledgments()
 		request.StoppedAt = d.stopPrimarySite()
 	})
 	d.followRunbook(request)
@@ -82,36 +83,83 @@ func (d *driver) promoteAndWait(request PromotionRequest) *record.Promotion {
 	if d.checkError(err); err != nil {
 		return nil
 	}
-	d.Logger.Info("promoted", "verdict", report.Verdict, "last_state_id", report.LastStateID, "possibly_missing_state_ids", report.PossiblyMissingStateIDs)
+	d.Logger.Info("promoted", "verdict", report.Verdict, "basis", report.Basis, "consistent", report.Consistent,
+		"last_state_id", report.LastStateID, "possibly_missing_state_ids", report.PossiblyMissingStateIDs)
 	d.waitForStatus("every shard serving", func(current status) bool {
 		return current.PrimarySite == d.healthy.SecondarySite && current.ServingShardCount == current.ShardCount
 	})
 	return report
 }
 
-// rejoinOldSite exports the dropped writes, and rejoins the old site and lateNodes, on their old disks or on empty ones.
-func (d *driver) rejoinOldSite(report *record.Promotion, lateNodes ...string) {
+// promoteWithThirdVoters loses the primary site while the secondary voters are learners, or get their votes back.
+func (d *driver) promoteWithThirdVoters() {
+	d.separateSites(d.waitForThirdVoters)
+	d.sleepUpTo(8 * time.Second) // The votes return once the link has been up for 5 s.
+	d.followRunbook(PromotionRequest{Evidence: EvidenceStopTime, StoppedAt: d.stopPrimarySite()})
+}
+
+// promoteDuringSwitchover loses the old primary site at a random step of a switchover.
+func (d *driver) promoteDuringSwitchover() {
+	var report *record.Promotion
+	d.recordDuring(record.Event{Kind: record.EventSwitchover}, func() {
+		// Without a delay, a small cluster finishes before the next command.
+		d.runDev("link", "delay", "--node", d.chooseProcess(d.healthy.SecondarySite, roleStorage).Name, "--extra", "150ms")
+		d.startSwitchover("--no-wait")
+		d.sleepUpTo(time.Second)
+		stoppedAt := d.stopPrimarySite()
+		d.runDev("link", "heal")
+		d.sleepFor(2 * d.getAsyncAfter())
+		var current status
+		if err := d.decodeCommand(d.ctx, &current, "status"); err == nil && !current.Stale && !current.SwitchoverRunning {
+			d.runDev("start", d.healthy.PrimarySite) // The switchover had finished.
+			return
+		}
+		report = d.promoteAndWait(PromotionRequest{Evidence: EvidenceStopTime, StoppedAt: stoppedAt, IsInSwitchover: true})
+	})
+	d.rejoinOldSite(report)
+}
+
+// promoteConsistently loses the primary site during a catch-up, returns to a snapshot with held writes, and puts
+// all exported writes back. A request that requires both sites keeps its shard ahead of the snapshot.
+func (d *driver) promoteConsistently(omitBothSites bool) {
+	d.Restrictions.OmitBothSites.Store(omitBothSites)
+	defer d.Restrictions.OmitBothSites.Store(false)
+	d.separateSites(func() {
+		d.waitForMode("async")
+		d.sleepFor(3 * time.Second) // The cluster takes a snapshot each second.
+	})
+	// Maintenance keeps the cluster in async while the secondary completes a snapshot. Then some shards fall behind.
+	d.runCommand("maintenance", "start")
+	healedAt := time.Now()
+	d.waitForStatus("a secondary_snapshot from after the outage", func(current status) bool {
+		snapshot, err := client.ParseSnapshot(current.SecondarySnapshot)
+		return err == nil && snapshot.GetTime().After(healedAt)
+	})
+	layout := d.chooseLayout()
+	d.runDev("link", "cut", "--nodes", layout.SecondaryVoter+","+layout.Learner)
+	d.sleepFor(2 * time.Second)
+	request := PromotionRequest{
+		Evidence: EvidenceStopTime, StoppedAt: d.stopPrimarySite(),
+		ExpectedVerdict: record.VerdictPossibleDataLoss,
+	}
+	d.runDev("link", "heal")
+	exportDirectory, err := os.MkdirTemp(d.ClusterDirectory, "removed-")
+	d.checkError(err)
+	request.PromoteFlags = []string{"--consistent", "--hold-writes", "--export-directory", exportDirectory}
+	report := d.promoteAndWait(request)
 	if report == nil {
 		return
 	}
-	oldSite := d.healthy.PrimarySite
-	d.runDev("kill", oldSite)
-	if report.Verdict == record.VerdictPossibleDataLoss {
-		var directories []string
-		for _, node := range d.listProcesses(oldSite, roleStorage) {
-			directories = append(directories, node.DataDirectory)
-		}
-		for _, node := range d.listProcesses(d.healthy.SecondarySite, roleStorage) {
-			if slices.Contains(lateNodes, node.Name) {
-				directories = append(directories, node.DataDirectory)
-			}
-		}
-		d.checkError(d.exportDroppedWrites(d.ctx, report.Generation-1, directories))
-	}
-	if d.drawInteger(3) == 0 {
-		d.runDev("wipe", oldSite)
-	}
-	d.runDev(append([]string{"start", oldSite}, lateNodes...)...)
-	d.sleepFor(d.getAsyncAfter())
-	d.runCommand("dr", "rejoin")
+	d.recordDuring(record.Event{Kind: record.EventWritesBlocked, Detail: "--hold-writes"}, func() {
+		paths, err := filepath.Glob(filepath.Join(exportDirectory, "twinkv-removed-*.jsonl"))
+		d.checkError(err)
+		paths = append(paths, d.exportOldSite(report))
+		d.recordDuring(record.Event{Kind: record.EventRestoration, Generation: report.Generation - 1}, func() {
+			d.runCommand(append([]string{"dr", "reconcile", "apply"}, paths...)...)
+		})
+		d.runCommand(append([]string{"dr", "reconcile", "apply"}, paths...)...) // A rerun applies nothing twice.
+		d.sleepFor(time.Second)
+	})
+	d.runCommand("dr", "resume-writes")
+	d.startAndRejoin(d.healthy.PrimarySite)
 }

@@ -13,6 +13,8 @@ import (
 const (
 	roleStorage    = "storage"
 	roleController = "controller"
+	// statusSettleTime exceeds the 2.5 s within which the status has to show a fault.
+	statusSettleTime = 5 * time.Second
 )
 
 // Each scenario starts in a healthy cluster, and ends with no fault in force.
@@ -26,7 +28,7 @@ var scenarios = map[string]func(*driver){
 	"wipe-controller":      func(d *driver) { d.wipeDisk(roleController) },
 	"old-controller-disk":  func(d *driver) { d.restoreOldDisk(roleController) },
 	"kill-controllers":     (*driver).killControllers,
-	"cut-link":             func(d *driver) { d.cutLink(2 * d.getAsyncAfter()) },
+	"cut-link":             (*driver).cutLinkOnly,
 	"cut-link-one-way":     func(d *driver) { d.cutLink(2*d.getAsyncAfter(), "--from", d.chooseProcess("", roleStorage).Site) },
 	"cut-node":             (*driver).cutNode,
 	"flap-link":            (*driver).flapLink,
@@ -42,6 +44,29 @@ var scenarios = map[string]func(*driver){
 	"overlap-1":            (*driver).overlapFaults,
 	"overlap-2":            (*driver).overlapFaults,
 	"overlap-3":            (*driver).overlapFaults,
+	"hang-node":            (*driver).hangNode,
+	"overlap-switchover":   (*driver).disturbSwitchover,
+	"overlap-rejoin":       (*driver).disturbRejoin,
+	"incremental-rejoin":   (*driver).measureRejoin,
+
+	"unmounted-disks":     (*driver).unmountNeededDisks,
+	"swapped-disks":       (*driver).swapDisks,
+	"old-disk-reboot":     (*driver).rebootOnOldDisk,
+	"duplicate-process":   (*driver).startDuplicateProcess,
+	"remove-needed-nodes": (*driver).removeNeededNodes,
+	"fence-during-refill": (*driver).fenceDuringRefill,
+	"refuted-evidence":    (*driver).enterRefutedEvidence,
+	"amended-verdict":     (*driver).enterUnrefutedEvidence,
+
+	"promote-arbiter-sync":          (*driver).promoteWithArbiterInSync,
+	"promote-arbiter-async":         (*driver).promoteWithArbiterInAsync,
+	"promote-arbiter-down":          (*driver).promoteAfterArbiterOutage,
+	"promote-manual-cut":            func(d *driver) { d.promoteUnderManualPolicy(false) },
+	"promote-manual-forced":         func(d *driver) { d.promoteUnderManualPolicy(true) },
+	"promote-consistent":            func(d *driver) { d.promoteConsistently(true) },
+	"promote-consistent-both-sites": func(d *driver) { d.promoteConsistently(false) },
+	"promote-third-voters":          (*driver).promoteWithThirdVoters,
+	"promote-in-switchover":         (*driver).promoteDuringSwitchover,
 
 	"promote-sync-stop-time":  func(d *driver) { d.promoteInSync(EvidenceStopTime, record.VerdictNoDataLoss) },
 	"promote-sync-state-id":   func(d *driver) { d.promoteInSync(EvidenceStateID, record.VerdictNoDataLoss) },
@@ -67,9 +92,18 @@ func (d *driver) killProcesses(names ...string) {
 }
 
 func (d *driver) pauseProcess(name string) {
-	d.recordDuring(record.Event{Kind: record.EventUnresponsive, Detail: name}, func() {
+	d.pauseDuring(name, func() { d.sleepUpTo(2 * d.getAsyncAfter()) })
+}
+
+// hangNode pauses a leader for longer than max_write_stall, and cuts the link, so that its shards cannot answer.
+func (d *driver) hangNode() {
+	d.pauseDuring(d.chooseProcess(d.healthy.PrimarySite, roleStorage).Name, func() { d.cutLink(d.getOutageDuration()) })
+}
+
+func (d *driver) pauseDuring(name string, function func()) {
+	d.recordDuring(record.Event{Kind: record.EventUnresponsive, Nodes: []string{name}}, func() {
 		d.runDev("pause", name)
-		d.sleepUpTo(2 * d.getAsyncAfter())
+		function()
 		d.runDev("resume", name)
 	})
 }
@@ -99,12 +133,18 @@ func (d *driver) findControllerLeader() (name string) {
 // separateSites cuts the link while function runs.
 func (d *driver) separateSites(function func(), flags ...string) {
 	d.runDev(append([]string{"link", "cut"}, flags...)...)
-	d.recordDuring(record.Event{Kind: record.EventSitesSeparated}, function)
+	d.recordDuring(record.Event{Kind: record.EventSitesSeparated, IsOneWay: slices.Contains(flags, "--from")}, function)
 	d.runDev("link", "heal")
 }
 
 func (d *driver) cutLink(duration time.Duration, flags ...string) {
 	d.separateSites(func() { d.sleepFor(duration) }, flags...)
+}
+
+func (d *driver) cutLinkOnly() {
+	d.separateSites(func() {
+		d.recordDuring(record.Event{Kind: record.EventSecondaryIntact}, func() { d.sleepFor(d.getOutageDuration()) })
+	})
 }
 
 func (d *driver) applyLinkFault(arguments ...string) {
@@ -131,9 +171,11 @@ func (d *driver) cutLinkAndKillControllerLeader() {
 }
 
 type shardLayout struct {
-	Shard        uint32 `json:"shard"`
-	Leader       string `json:"leader"`
-	PrimaryVoter string `json:"primary_voter"`
+	Shard          uint32 `json:"shard"`
+	Leader         string `json:"leader"`
+	PrimaryVoter   string `json:"primary_voter"`
+	SecondaryVoter string `json:"secondary_voter"`
+	Learner        string `json:"learner"`
 }
 
 func (d *driver) listLayouts() (layouts []shardLayout) {
@@ -141,16 +183,37 @@ func (d *driver) listLayouts() (layouts []shardLayout) {
 	return layouts
 }
 
+// chooseLayout returns that of a random shard, or the zero value if the driver has stopped.
+func (d *driver) chooseLayout() shardLayout {
+	layouts := d.listLayouts()
+	if len(layouts) == 0 {
+		return shardLayout{}
+	}
+	return layouts[d.drawInteger(len(layouts))]
+}
+
+// makeShardEvent returns an event for the shards that have a primary replica on each of nodes.
+func (d *driver) makeShardEvent(kind string, nodes ...string) record.Event {
+	event := record.Event{Kind: kind, Nodes: nodes}
+	for _, layout := range d.listLayouts() {
+		if !slices.ContainsFunc(nodes, func(name string) bool { return name != layout.Leader && name != layout.PrimaryVoter }) {
+			event.Shards = append(event.Shards, layout.Shard)
+		}
+	}
+	return event
+}
+
+func (d *driver) waitForThirdVoters() {
+	d.waitForStatus("a third voter for every shard", func(current status) bool {
+		return current.ThirdVoterShardCount == current.ShardCount && current.UnprotectedShardCount == 0
+	})
+}
+
 // removeMajority cuts the link and kills one primary node before its shards can add a third voter, which leaves them
 // with one reachable voter.
 func (d *driver) removeMajority() {
 	name := d.chooseProcess(d.healthy.PrimarySite, roleStorage).Name
-	event := record.Event{Kind: record.EventNoMajority, Detail: name}
-	for _, layout := range d.listLayouts() {
-		if layout.Leader == name || layout.PrimaryVoter == name {
-			event.Shards = append(event.Shards, layout.Shard)
-		}
-	}
+	event := d.makeShardEvent(record.EventNoMajority, name)
 	d.separateSites(func() {
 		d.runDev("kill", name)
 		d.recordDuring(event, func() { d.sleepFor(d.getOutageDuration()) })
@@ -161,29 +224,18 @@ func (d *driver) removeMajority() {
 // killNodesWithThirdVoters cuts the link, waits for third voters, and kills both primary replicas of one shard in turn.
 // Every shard must serve after the first failure. After the second, the shards of that pair must acknowledge nothing.
 func (d *driver) killNodesWithThirdVoters() {
-	layouts := d.listLayouts()
-	if len(layouts) == 0 {
-		return
-	}
-	chosen := layouts[d.drawInteger(len(layouts))]
-	pair := []string{chosen.Leader, chosen.PrimaryVoter}
-	event := record.Event{Kind: record.EventNoMajority, Detail: strings.Join(pair, ",")}
-	for _, layout := range layouts {
-		if slices.Contains(pair, layout.Leader) && slices.Contains(pair, layout.PrimaryVoter) {
-			event.Shards = append(event.Shards, layout.Shard)
-		}
-	}
+	chosen := d.chooseLayout()
+	bareMajority := d.makeShardEvent(record.EventBareMajority, chosen.Leader)
+	event := d.makeShardEvent(record.EventNoMajority, chosen.Leader, chosen.PrimaryVoter)
 	d.separateSites(func() {
-		d.waitForStatus("a third voter for every shard", func(current status) bool {
-			return current.ThirdVoterShardCount == current.ShardCount && current.UnprotectedShardCount == 0
-		})
+		d.waitForThirdVoters()
 		d.runDev("kill", chosen.Leader)
-		d.sleepFor(d.getAsyncAfter())
+		d.recordDuring(bareMajority, func() { d.sleepFor(statusSettleTime) })
 		d.waitForStatus("every shard serving without "+chosen.Leader, func(current status) bool {
 			return current.ServingShardCount == current.ShardCount
 		})
 		d.runDev("kill", chosen.PrimaryVoter)
-		d.recordDuring(event, func() { d.sleepFor(d.getAsyncAfter()) })
+		d.recordDuring(event, func() { d.sleepFor(statusSettleTime) })
 		d.runDev("start", chosen.Leader, chosen.PrimaryVoter)
 	})
 }
@@ -202,23 +254,36 @@ func (d *driver) restartSite(target string) {
 	d.runDev("start", target)
 }
 
-// switchSites retries while the cluster refuses the switchover because it has begun to move replicas.
 func (d *driver) switchSites() {
-	d.recordDuring(record.Event{Kind: record.EventSwitchover}, func() {
-		for target := d.healthy.SecondarySite; ; d.waitUntilHealthy() {
-			if _, err := d.RunCommand(d.ctx, "dr", "switchover", "--to", target); err == nil || !strings.Contains(err.Error(), "replicas are moving") {
-				d.checkError(err)
-				return
-			}
+	d.recordDuring(record.Event{Kind: record.EventSwitchover}, func() { d.startSwitchover() })
+}
+
+// startSwitchover retries while the cluster refuses the switchover because it has begun to move replicas.
+func (d *driver) startSwitchover(flags ...string) {
+	for arguments := append([]string{"dr", "switchover", "--to", d.healthy.SecondarySite}, flags...); ; d.waitUntilHealthy() {
+		if _, err := d.RunCommand(d.ctx, arguments...); err == nil || !strings.Contains(err.Error(), "replicas are moving") {
+			d.checkError(err)
+			return
 		}
+	}
+}
+
+// disturbSwitchover kills a node and cuts the link during a switchover.
+func (d *driver) disturbSwitchover() {
+	d.recordDuring(record.Event{Kind: record.EventSwitchover}, func() {
+		d.startSwitchover("--no-wait")
+		d.runAtRandomOffsets(time.Second, d.killAnyNode, func() { d.cutLink(2 * d.getAsyncAfter()) })
+		d.waitUntilHealthy()
 	})
 }
+
+func (d *driver) killAnyNode() { d.killProcesses(d.chooseProcess("", roleStorage).Name) }
 
 // drainNode moves the replicas of one node away while another node fails, and lets them move back.
 func (d *driver) drainNode() {
 	name := d.chooseProcess("", roleStorage).Name
 	d.runCommand("node", "drain", name, "--no-wait")
-	d.killProcesses(d.chooseProcess("", roleStorage).Name)
+	d.killAnyNode()
 	d.runCommand("node", "drain", name, "--cancel", "--no-wait")
 }
 
@@ -228,15 +293,18 @@ func (d *driver) overlapFaults() {
 	diskFaults := []func(){func() { d.wipeDisk(roleStorage) }, func() { d.restoreOldDisk(roleStorage) }}
 	linkFaults := []func(){d.flapLink, d.degradeLink, d.cutNode, func() { d.cutLink(2 * d.getAsyncAfter()) }}
 	controllerFaults := []func(){func() { d.pauseProcess(d.findControllerLeader()) }, func() { d.killProcesses(d.findControllerLeader()) }}
-	var faults sync.WaitGroup
-	for _, fault := range []func(){
-		diskFaults[d.drawInteger(len(diskFaults))], linkFaults[d.drawInteger(len(linkFaults))], controllerFaults[d.drawInteger(len(controllerFaults))],
-		d.pauseNode, func() { d.killProcesses(d.chooseProcess("", roleStorage).Name) },
-	} {
-		faults.Go(func() {
-			d.sleepUpTo(2 * d.getAsyncAfter())
+	d.runAtRandomOffsets(2*d.getAsyncAfter(), diskFaults[d.drawInteger(len(diskFaults))], linkFaults[d.drawInteger(len(linkFaults))],
+		controllerFaults[d.drawInteger(len(controllerFaults))], d.pauseNode, d.killAnyNode)
+}
+
+// runAtRandomOffsets starts each fault within maxOffset, and waits for all of them.
+func (d *driver) runAtRandomOffsets(maxOffset time.Duration, faults ...func()) {
+	var group sync.WaitGroup
+	for _, fault := range faults {
+		group.Go(func() {
+			d.sleepUpTo(maxOffset)
 			fault()
 		})
 	}
-	faults.Wait()
+	group.Wait()
 }

@@ -23,9 +23,10 @@ const (
 
 // Line is one line of the operations file. Exactly one field is set.
 type Line struct {
-	Write  *Write  `json:"write,omitempty"`
-	Read   *Read   `json:"read,omitempty"`
-	Status *Status `json:"status,omitempty"`
+	Write    *Write    `json:"write,omitempty"`
+	Read     *Read     `json:"read,omitempty"`
+	Snapshot *Snapshot `json:"snapshot,omitempty"`
+	Status   *Status   `json:"status,omitempty"`
 }
 
 // Writer creates the operations file of a record. It is safe for concurrent use.
@@ -123,6 +124,8 @@ func (r *Record) addLine(line *Line) {
 		r.Writes = append(r.Writes, line.Write)
 	case line.Read != nil:
 		r.Reads = append(r.Reads, line.Read)
+	case line.Snapshot != nil:
+		r.Snapshots = append(r.Snapshots, line.Snapshot)
 	case line.Status != nil:
 		r.Statuses = append(r.Statuses, line.Status)
 	}

@@ -3,10 +3,7 @@
 // A record is a directory of JSON-lines files. All times are Unix nanoseconds of one machine's clock.
 package record
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 // The outcomes of a failed call.
 const (
@@ -17,6 +14,8 @@ const (
 // The error codes that the checker interprets.
 const (
 	CodeConditionFailed = "condition_failed"
+	CodeOutOfBounds     = "out_of_bounds"
+	CodeOverloaded      = "overloaded"
 	CodeRequestIDReused = "request_id_reused"
 	CodeLimitExceeded   = "limit_exceeded"
 	// CodeConnectionFailed is the recorder's code for a gRPC or HTTP call that ended without a response.
@@ -25,12 +24,22 @@ const (
 	CodeNoResponse = "no_response"
 )
 
+// The values of Call.Transport. TransportGRPC and TransportHTTP call one storage node.
+const (
+	TransportGo        = "go"
+	TransportGRPC      = "grpc"
+	TransportHTTP      = "http"
+	TransportProxyGRPC = "proxy-grpc"
+	TransportProxyHTTP = "proxy-http"
+)
+
 // Record is the content of one directory.
 type Record struct {
-	Writes   []*Write
-	Reads    []*Read
-	Statuses []*Status
-	Events   []*Event
+	Writes    []*Write
+	Reads     []*Read
+	Snapshots []*Snapshot
+	Statuses  []*Status
+	Events    []*Event
 }
 
 // Interval is the time from the start of something to its end.
@@ -56,10 +65,13 @@ func GetTime() int64 { return clockOrigin.UnixNano() + int64(time.Since(clockOri
 // Call is one request and its response. Code is empty on success.
 type Call struct {
 	Interval
-	// Transport is go, grpc or http.
 	Transport string `json:"transport"`
 	Code      string `json:"code,omitempty"`
 	Outcome   string `json:"outcome,omitempty"`
+	// Node is the storage node that TransportGRPC or TransportHTTP called.
+	Node string `json:"node,omitempty"`
+	// HasShortDeadline is set if the caller's own deadline may have ended the call.
+	HasShortDeadline bool `json:"has_short_deadline,omitempty"`
 }
 
 // Write is one transaction, with every call that sent it. A put or a delete is a transaction of one key.
@@ -82,12 +94,23 @@ type Condition struct {
 	Version uint64 `json:"version"`
 }
 
-// Mutation puts a value of ValueSize bytes, or deletes Key.
+// Mutation puts a value of ValueSize bytes, deletes Key, or adds to it.
 type Mutation struct {
-	Key       string `json:"key"`
-	ValueSize int    `json:"value_size,omitempty"`
-	Delete    bool   `json:"delete,omitempty"`
+	Key       string    `json:"key"`
+	ValueSize int       `json:"value_size,omitempty"`
+	Delete    bool      `json:"delete,omitempty"`
+	Add       *Addition `json:"add,omitempty"`
 }
+
+// Addition adds Amount to a counter if the sum is within the inclusive bounds. A Write has at most one.
+type Addition struct {
+	Amount int64 `json:"amount"`
+	Min    int64 `json:"min"`
+	Max    int64 `json:"max"`
+}
+
+// AllowsSum reports whether sum is within the bounds.
+func (a *Addition) AllowsSum(sum int64) bool { return a.Min <= sum && sum <= a.Max }
 
 // Attempt is one Call of a Write.
 type Attempt struct {
@@ -100,6 +123,8 @@ type Attempt struct {
 	Shard           uint32 `json:"shard,omitempty"`
 	BothSites       bool   `json:"both_sites,omitempty"`
 	Replayed        bool   `json:"replayed,omitempty"`
+	// Counters are the sums of the acknowledgment or, with CodeOutOfBounds, the current value.
+	Counters []int64 `json:"counters,omitempty"`
 }
 
 // Read is a get of Key, or a scan of the prefix Key. The Call of a scan spans all of its pages.
@@ -110,6 +135,12 @@ type Read struct {
 	PageCount int `json:"page_count,omitempty"`
 	// IsTagged is set for a scan whose prefix contains a complete {tag}.
 	IsTagged bool `json:"is_tagged,omitempty"`
+	// StartKey, IsUnordered and RequireBothSites are the options of the request.
+	StartKey         string `json:"start_key,omitempty"`
+	IsUnordered      bool   `json:"is_unordered,omitempty"`
+	RequireBothSites bool   `json:"require_both_sites,omitempty"`
+	// LongestPage is the longest duration of one request of a scan.
+	LongestPage time.Duration `json:"longest_page,omitempty"`
 	// IsReadBack is set for the scan of all keys after the last write.
 	IsReadBack bool   `json:"is_read_back,omitempty"`
 	Items      []Item `json:"items,omitempty"`
@@ -121,6 +152,26 @@ type Item struct {
 	Version uint64 `json:"version"`
 	// WriteID is that of the Write whose value equals the returned bytes, or zero if there is none.
 	WriteID uint64 `json:"write_id"`
+	// Counter is set if the value is a decimal integer.
+	Counter *int64 `json:"counter,omitempty"`
+}
+
+// The values of Snapshot.Source.
+const (
+	// SourceCreated is a snapshot that the Call took.
+	SourceCreated = "created"
+	// SourceAsOf is the snapshot that a past time selected.
+	SourceAsOf = "as-of"
+	// SourceSecondary is the secondary_snapshot of a status. It is read through the nodes of that site.
+	SourceSecondary = "secondary"
+)
+
+// Snapshot is the Call that returned a token, and the sequential Reads with that token.
+type Snapshot struct {
+	Call
+	Source string  `json:"source"`
+	Token  string  `json:"token,omitempty"`
+	Reads  []*Read `json:"reads,omitempty"`
 }
 
 // Status is the answer to one status poll.
@@ -132,90 +183,15 @@ type Status struct {
 	PrimarySite     string `json:"primary_site"`
 	Stale           bool   `json:"stale,omitempty"`
 	MaxWriteStallMs int64  `json:"max_write_stall_ms"`
-}
 
-// The kinds of Event that the checker interprets. It only counts the others.
-const (
-	// EventSitesSeparated: throughout the Interval, no message passed from the primary site to the secondary, or none back.
-	EventSitesSeparated = "sites-separated"
-	// EventNoMajority: throughout the Interval, Shards (all, if empty) had no majority of running, connected voters.
-	EventNoMajority = "no-majority"
-	// EventUnresponsive: during the Interval, a storage node may have held connections without serving them.
-	EventUnresponsive = "unresponsive"
-	// EventSwitchover: an operator exchanged the roles of the sites within the Interval.
-	EventSwitchover = "switchover"
-	// EventPromotion: "dr promote" ran within the Interval.
-	EventPromotion = "promotion"
-	// EventExport: "dr reconcile" read all disks that the Generation's primary site had.
-	EventExport = "export"
-	// EventFailure: the driver itself saw a broken promise, which Detail describes.
-	EventFailure = "failure"
-)
-
-// Event is a fact that only the injector of faults knows.
-type Event struct {
-	Interval
-	Kind      string     `json:"kind"`
-	Detail    string     `json:"detail,omitempty"`
-	Shards    []uint32   `json:"shards,omitempty"`
-	Promotion *Promotion `json:"promotion,omitempty"`
-	// Generation and ExportedWrites belong to EventExport.
-	Generation     uint32          `json:"generation,omitempty"`
-	ExportedWrites []ExportedWrite `json:"exported_writes,omitempty"`
-}
-
-// Promotion is the output of "dr promote -o json", and what the driver knows about its circumstances.
-type Promotion struct {
-	// FencedAt is a time after which the old primary site answered no request.
-	FencedAt int64 `json:"fenced_at"`
-	// ExpectedVerdict is empty if the documentation allows both verdicts.
-	ExpectedVerdict string `json:"expected_verdict,omitempty"`
-
-	Verdict                 string          `json:"verdict"`
-	LastStateID             uint64          `json:"last_state_id"`
-	LastMode                string          `json:"last_mode"`
-	PossiblyMissingStateIDs []uint64        `json:"possibly_missing_state_ids"`
-	Evidence                string          `json:"evidence"`
-	Generation              uint32          `json:"generation"`
-	StateID                 uint64          `json:"state_id"`
-	MissingNodes            []string        `json:"missing_nodes"`
-	Shards                  []AffectedShard `json:"shards"`
-
-	HighestAckedStateID uint64 `json:"highest_acked_state_id"`
-	// LaterStatesPossiblyMissing adds every state ID above HighestAckedStateID to those of each shard.
-	LaterStatesPossiblyMissing bool `json:"later_states_possibly_missing"`
-	// HighestFencedSiteStateID is set if only the promoted site took part in the later states.
-	HighestFencedSiteStateID uint64 `json:"highest_fenced_site_state_id"`
-}
-
-// The verdicts of a Promotion.
-const (
-	VerdictNoDataLoss       = "no-data-loss"
-	VerdictPossibleDataLoss = "possible-data-loss"
-)
-
-// AffectedShard is a shard that may have lost writes in a Promotion.
-type AffectedShard struct {
-	Shard                   uint32         `json:"shard"`
-	RetainedVersions        []VersionRange `json:"retained_versions"`
-	PossiblyMissingStateIDs []uint64       `json:"possibly_missing_state_ids"`
-	MissingMembers          []string       `json:"missing_members,omitempty"`
-}
-
-// VersionRange includes both of its ends.
-type VersionRange struct {
-	First uint64 `json:"first"`
-	Last  uint64 `json:"last"`
-}
-
-// RetainsVersion reports whether the report claims that the write with version was retained.
-func (s *AffectedShard) RetainsVersion(version uint64) bool {
-	return slices.ContainsFunc(s.RetainedVersions, func(r VersionRange) bool { return r.First <= version && version <= r.Last })
-}
-
-// ExportedWrite is one line of "dr reconcile".
-type ExportedWrite struct {
-	Key       string `json:"key"`
-	Version   uint64 `json:"version"`
-	RequestID string `json:"request_id"`
+	Severity  string `json:"severity,omitempty"`
+	LinkState string `json:"link_state,omitempty"`
+	// Verdict is that of the promotion that began Generation.
+	Verdict string `json:"verdict,omitempty"`
+	// SingleSiteWriteCount is nil if the status shows it as unknown.
+	SingleSiteWriteCount  *uint64 `json:"single_site_write_count,omitempty"`
+	ShardCount            int     `json:"shard_count,omitempty"`
+	UnavailableShardCount int     `json:"unavailable_shard_count,omitempty"`
+	UnprotectedShardCount int     `json:"unprotected_shard_count,omitempty"`
+	ThirdVoterShardCount  int     `json:"third_voter_shard_count,omitempty"`
 }

@@ -14,6 +14,7 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/client"
+	"github.com/puvela/twinkv/test/independent/record"
 )
 
 const (
@@ -24,7 +25,7 @@ const (
 	responseMargin = 5 * time.Second
 )
 
-// connectTransports opens Go clients, and gRPC and HTTP clients for every storage node in the status.
+// connectTransports opens Go clients, a proxy, and gRPC and HTTP clients for every storage node in the status.
 func (r *recorder) connectTransports(ctx context.Context) error {
 	options, err := client.LoadOptions(r.options.ConfigPath)
 	if err != nil {
@@ -35,10 +36,20 @@ func (r *recorder) connectTransports(ctx context.Context) error {
 		return err
 	}
 	timeout := time.Duration(status.Settings.MaxWriteStallMs)*time.Millisecond + responseMargin
-	r.goTransport = &transport{name: "go", timeout: timeout}
-	grpcTransport := &transport{name: "grpc", timeout: timeout, slots: make(chan struct{}, grpcSlotCount)}
-	httpTransport := &transport{name: "http", timeout: timeout, slots: make(chan struct{}, httpSlotCount)}
-	r.weightedTransports = []*transport{r.goTransport, r.goTransport, r.goTransport, r.goTransport, grpcTransport, httpTransport}
+	newTransport := func(name string, slotCount int) *transport {
+		created := &transport{name: name, timeout: timeout, slots: make(chan struct{}, slotCount)}
+		r.weightedTransports = append(r.weightedTransports, created, r.goTransport)
+		return created
+	}
+	r.goTransport = &transport{name: record.TransportGo, timeout: timeout}
+	r.grpcTransport = newTransport(record.TransportGRPC, grpcSlotCount)
+	httpTransport := newTransport(record.TransportHTTP, httpSlotCount)
+	proxyGRPC, proxyHTTP, err := r.startProxy()
+	if err != nil {
+		return err
+	}
+	newTransport(record.TransportProxyGRPC, grpcSlotCount).endpoints = []endpoint{{store: proxyGRPC}}
+	newTransport(record.TransportProxyHTTP, httpSlotCount).endpoints = []endpoint{{store: proxyHTTP}}
 	for range goClientCount {
 		goClient, err := client.Connect(ctx, options)
 		if err != nil {
@@ -46,7 +57,7 @@ func (r *recorder) connectTransports(ctx context.Context) error {
 		}
 		r.closers = append(r.closers, goClient.Close)
 		r.goClients = append(r.goClients, goClient)
-		r.goTransport.stores = append(r.goTransport.stores, goClient)
+		r.goTransport.endpoints = append(r.goTransport.endpoints, endpoint{store: goStore{goClient}})
 	}
 	scheme, connectionPool := "http://", &http.Transport{MaxIdleConnsPerHost: 8}
 	if options.GetTLSConfig != nil {
@@ -62,8 +73,10 @@ func (r *recorder) connectTransports(ctx context.Context) error {
 			return err
 		}
 		r.adminClients = append(r.adminClients, twinkvv1.NewAdminClient(connection))
-		grpcTransport.stores = append(grpcTransport.stores, grpcStore{twinkvv1.NewKVClient(connection)})
-		httpTransport.stores = append(httpTransport.stores, httpStore{&http.Client{Transport: connectionPool}, scheme + node.HttpAddress})
+		grpcNode := grpcStore{service: twinkvv1.NewKVClient(connection)}
+		httpNode := httpStore{client: &http.Client{Transport: connectionPool}, baseURL: scheme + node.HttpAddress}
+		r.grpcTransport.endpoints = append(r.grpcTransport.endpoints, endpoint{grpcNode, node.Name, node.Site})
+		httpTransport.endpoints = append(httpTransport.endpoints, endpoint{httpNode, node.Name, node.Site})
 	}
 	return nil
 }

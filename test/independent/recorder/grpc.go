@@ -9,11 +9,29 @@ import (
 	"github.com/puvela/twinkv/client"
 )
 
-// grpcStore sends unary calls to one storage node.
-type grpcStore struct{ service twinkvv1.KVClient }
+// grpcStore sends unary calls to one storage node or proxy.
+type grpcStore struct {
+	service twinkvv1.KVClient
+	view
+}
+
+func (s grpcStore) selectView(options view) store {
+	s.view = options
+	return s
+}
+
+func (s grpcStore) CreateSnapshot(ctx context.Context) (client.Snapshot, error) {
+	response, err := s.service.CreateSnapshot(ctx, &twinkvv1.CreateSnapshotRequest{})
+	if err != nil {
+		return client.Snapshot{}, convertGRPCError(err)
+	}
+	return client.ParseSnapshot(response.Snapshot)
+}
 
 func (s grpcStore) Get(ctx context.Context, key []byte) (client.Item, error) {
-	response, err := s.service.Get(ctx, &twinkvv1.GetRequest{Key: key})
+	response, err := s.service.Get(ctx, &twinkvv1.GetRequest{
+		Key: key, Snapshot: s.snapshot.String(), RequireBothSites: s.requireBothSites,
+	})
 	if err != nil {
 		return client.Item{}, convertGRPCError(err)
 	}
@@ -35,7 +53,7 @@ func (s grpcStore) Commit(ctx context.Context, transaction *client.Transaction) 
 }
 
 func (s grpcStore) RunBatch(ctx context.Context, operations []client.Operation) ([]client.OperationResult, error) {
-	request := &twinkvv1.BatchRequest{}
+	request := &twinkvv1.BatchRequest{Snapshot: s.snapshot.String(), RequireBothSites: s.requireBothSites}
 	for _, operation := range operations {
 		request.Operations = append(request.Operations, encodeOperation(operation))
 	}
@@ -55,7 +73,10 @@ func (s grpcStore) RunBatch(ctx context.Context, operations []client.Operation) 
 }
 
 func (s grpcStore) Scan(ctx context.Context, options client.ScanOptions) (client.ScanPage, error) {
-	response, err := s.service.Scan(ctx, &twinkvv1.ScanRequest{Prefix: options.Prefix, Cursor: options.Cursor, Limit: uint32(options.Limit)})
+	response, err := s.service.Scan(ctx, &twinkvv1.ScanRequest{
+		Prefix: options.Prefix, Start: options.Start, Cursor: options.Cursor, Limit: uint32(options.Limit),
+		Unordered: options.Unordered, Snapshot: s.snapshot.String(), RequireBothSites: s.requireBothSites,
+	})
 	page := client.ScanPage{Cursor: response.GetCursor()}
 	for _, item := range response.GetItems() {
 		page.Items = append(page.Items, client.Item{Key: item.Key, Value: item.Value, Version: item.Version})
@@ -66,7 +87,9 @@ func (s grpcStore) Scan(ctx context.Context, options client.ScanOptions) (client
 func encodeOperation(operation client.Operation) *twinkvv1.Operation {
 	transaction := operation.Transaction
 	if transaction == nil {
-		return &twinkvv1.Operation{Kind: &twinkvv1.Operation_Get{Get: &twinkvv1.GetRequest{Key: operation.GetKey}}}
+		return &twinkvv1.Operation{Kind: &twinkvv1.Operation_Get{Get: &twinkvv1.GetRequest{
+			Key: operation.GetKey, RequireBothSites: operation.RequireBothSites,
+		}}}
 	}
 	if write, isSingle := findSingleWrite(transaction); isSingle {
 		var ifVersion *uint64
@@ -87,7 +110,11 @@ func encodeOperation(operation client.Operation) *twinkvv1.Operation {
 		message.Conditions = append(message.Conditions, &twinkvv1.Condition{Key: condition.Key, Version: condition.Version})
 	}
 	for _, write := range transaction.Writes {
-		message.Writes = append(message.Writes, &twinkvv1.Write{Key: write.Key, Value: write.Value, Delete: write.Delete})
+		encoded := &twinkvv1.Write{Key: write.Key, Value: write.Value, Delete: write.Delete}
+		if write.Add != nil {
+			encoded.Add, encoded.Min, encoded.Max = &write.Add.Amount, write.Add.Min, write.Add.Max
+		}
+		message.Writes = append(message.Writes, encoded)
 	}
 	return &twinkvv1.Operation{Kind: &twinkvv1.Operation_Transaction{Transaction: message}}
 }
@@ -103,6 +130,7 @@ func convertWriteResponse(response *twinkvv1.WriteResponse) client.WriteResult {
 	return client.WriteResult{
 		StateID: response.GetStateId(), Mode: client.Mode(response.GetMode()), BothSites: response.GetBothSites(),
 		Shard: response.GetShard(), Version: response.GetVersion(), Replayed: response.GetReplayed(),
+		Counters: response.GetCounters(),
 	}
 }
 
@@ -120,5 +148,6 @@ func convertErrorMessage(message *twinkvv1.Error) error {
 	return &client.Error{
 		Code: client.Code(message.Code), Outcome: client.Outcome(message.Outcome), Message: message.Message,
 		FailedCondition: int(message.FailedCondition), CurrentVersion: message.CurrentVersion,
+		CurrentValue: message.CurrentValue,
 	}
 }

@@ -14,10 +14,30 @@ import (
 	"github.com/puvela/twinkv/client"
 )
 
-// httpStore sends HTTP requests to one storage node.
+// httpStore sends HTTP requests to one storage node or proxy.
 type httpStore struct {
 	client  *http.Client
 	baseURL string
+	view
+}
+
+func (s httpStore) selectView(options view) store {
+	s.view = options
+	return s
+}
+
+func (s httpStore) CreateSnapshot(ctx context.Context) (client.Snapshot, error) {
+	body, _, err := s.sendRequest(ctx, http.MethodPost, "/v1/snapshot", nil, nil)
+	var response struct {
+		Snapshot string `json:"snapshot"`
+	}
+	if err == nil {
+		err = json.Unmarshal(body, &response)
+	}
+	if err != nil {
+		return client.Snapshot{}, err
+	}
+	return client.ParseSnapshot(response.Snapshot)
 }
 
 type jsonItem struct {
@@ -47,10 +67,14 @@ type jsonError struct {
 	Message         string         `json:"message"`
 	FailedCondition int            `json:"failed_condition"`
 	CurrentVersion  uint64         `json:"current_version"`
+	CurrentValue    int64          `json:"current_value"`
 }
 
 func (e jsonError) convertError() error {
-	return &client.Error{Code: e.Code, Outcome: e.Outcome, Message: e.Message, FailedCondition: e.FailedCondition, CurrentVersion: e.CurrentVersion}
+	return &client.Error{
+		Code: e.Code, Outcome: e.Outcome, Message: e.Message,
+		FailedCondition: e.FailedCondition, CurrentVersion: e.CurrentVersion, CurrentValue: e.CurrentValue,
+	}
 }
 
 type jsonObject = map[string]any
@@ -69,6 +93,12 @@ func (s httpStore) sendRequest(ctx context.Context, method, path string, header 
 	}
 	if header != nil {
 		request.Header = header
+	}
+	if token := s.snapshot.String(); token != "" {
+		request.Header.Set("Twinkv-Snapshot", token)
+	}
+	if s.requireBothSites {
+		request.Header.Set("Twinkv-Require-Both-Sites", "true")
 	}
 	response, err := s.client.Do(request)
 	if err != nil {
@@ -101,9 +131,7 @@ func (s httpStore) Commit(ctx context.Context, transaction *client.Transaction) 
 			method = http.MethodDelete
 		}
 		header.Set("Idempotency-Key", string(transaction.RequestID))
-		if transaction.RequireBothSites {
-			header.Set("Twinkv-Require-Both-Sites", "true")
-		}
+		s.requireBothSites = transaction.RequireBothSites
 		for _, condition := range transaction.Conditions {
 			if condition.Version == 0 {
 				header.Set("If-None-Match", "*")
@@ -127,7 +155,8 @@ func (s httpStore) RunBatch(ctx context.Context, operations []client.Operation) 
 	var documents []jsonObject
 	for _, operation := range operations {
 		if operation.Transaction == nil {
-			documents = append(documents, jsonObject{"get": jsonObject{"key": string(operation.GetKey)}})
+			get := jsonObject{"key": string(operation.GetKey), "require_both_sites": operation.RequireBothSites}
+			documents = append(documents, jsonObject{"get": get})
 		} else {
 			documents = append(documents, jsonObject{"transaction": encodeTransactionDocument(operation.Transaction)})
 		}
@@ -156,6 +185,12 @@ func (s httpStore) RunBatch(ctx context.Context, operations []client.Operation) 
 
 func (s httpStore) Scan(ctx context.Context, options client.ScanOptions) (client.ScanPage, error) {
 	query := url.Values{"prefix": {string(options.Prefix)}, "limit": {strconv.Itoa(options.Limit)}}
+	if len(options.Start) > 0 {
+		query.Set("start", string(options.Start))
+	}
+	if options.Unordered {
+		query.Set("unordered", "true")
+	}
 	if len(options.Cursor) > 0 {
 		query.Set("cursor", string(options.Cursor))
 	}
@@ -186,6 +221,8 @@ func encodeTransactionDocument(transaction *client.Transaction) jsonObject {
 	for _, write := range transaction.Writes {
 		if write.Delete {
 			writes = append(writes, jsonObject{"key": string(write.Key), "delete": true})
+		} else if add := write.Add; add != nil {
+			writes = append(writes, jsonObject{"key": string(write.Key), "add": add.Amount, "min": add.Min, "max": add.Max})
 		} else {
 			writes = append(writes, jsonObject{"key": string(write.Key), "value_base64": write.Value})
 		}

@@ -1,8 +1,9 @@
-// Package recorder sends a mixed workload to a running cluster through the Go client, gRPC and HTTP, and
-// records every request and response. It injects no fault and judges nothing.
+// Package recorder sends a mixed workload to a running cluster through the Go client, gRPC, HTTP and a proxy,
+// and records every request and response. It injects no fault and judges nothing.
 package recorder
 
 import (
+	"cmp"
 	"context"
 	cryptorand "crypto/rand"
 	"errors"
@@ -29,12 +30,16 @@ const (
 type Options struct {
 	// ConfigPath names a client file or a cluster file.
 	ConfigPath string
+	// BinaryPath is the twinkv executable, which runs the proxy.
+	BinaryPath string
 	// Directory receives the record.
 	Directory string
 	// Rate is the number of actions that start each second. An action is a request, or a short sequence.
 	Rate int
 	// GroupCount is the number of {tag} groups. A few of them get most requests.
 	GroupCount int
+	// Restrictions may change while Record runs. Nil means none.
+	Restrictions *Restrictions
 }
 
 type recorder struct {
@@ -48,12 +53,15 @@ type recorder struct {
 	goClients          []*client.Client
 	adminClients       []twinkvv1.AdminClient
 	goTransport        *transport
+	grpcTransport      *transport
 	weightedTransports []*transport
 	closers            []func()
 
-	groups         []group
-	writeCount     atomic.Uint64
-	paymentCount   atomic.Uint64
+	groups     []group
+	writeCount atomic.Uint64
+	payments   paymentLog
+	// lastStatus is the last answer that was not stale.
+	lastStatus     atomic.Pointer[twinkvv1.Status]
 	highestStateID atomic.Uint64
 	// actions also counts the delayed repetitions of writes.
 	actions sync.WaitGroup
@@ -64,6 +72,7 @@ func Record(ctx context.Context, options Options) (err error) {
 	if options.Rate < 1 || options.GroupCount < 1 {
 		return fmt.Errorf("rate=%d and group count=%d must be at least 1", options.Rate, options.GroupCount)
 	}
+	options.Restrictions = cmp.Or(options.Restrictions, &Restrictions{})
 	r := &recorder{options: options, prefix: cryptorand.Text()[:6] + "/", stopped: ctx.Done(), groups: make([]group, options.GroupCount)}
 	defer func() {
 		for _, closeConnection := range r.closers {
@@ -80,7 +89,8 @@ func Record(ctx context.Context, options Options) (err error) {
 	r.actions.Go(func() { saveError = r.publishHighestStateID() })
 	r.runPeriodically(statusInterval, r.pollStatus)
 	r.runPeriodically(2*time.Second, r.writeAtLimit)
-	r.runPeriodically(20*time.Second, r.scanRecentPayments)
+	r.runPeriodically(5*time.Second, r.scanRecentPayments)
+	r.runPeriodically(snapshotInterval, r.readSnapshot)
 	r.generateActions()
 	r.actions.Wait()
 	readBackError := r.readBack()
@@ -131,9 +141,16 @@ func (r *recorder) pollStatus() {
 	if err != nil {
 		return
 	}
+	if !status.Stale {
+		r.lastStatus.Store(status)
+	}
 	r.writer.AppendLine(record.Line{Status: &record.Status{
 		Interval: record.Interval{Start: start, End: record.GetTime()}, Mode: status.Mode, StateID: status.StateId, Generation: status.Generation,
 		PrimarySite: status.PrimarySite, Stale: status.Stale, MaxWriteStallMs: status.GetSettings().GetMaxWriteStallMs(),
+		Severity: status.Severity, LinkState: status.GetLink().GetState(), Verdict: status.GetPromotion().GetVerdict(),
+		SingleSiteWriteCount: status.SingleSiteWriteCount, ShardCount: int(status.ShardCount),
+		UnavailableShardCount: int(status.UnavailableShardCount), UnprotectedShardCount: int(status.UnprotectedShardCount),
+		ThirdVoterShardCount: int(status.ThirdVoterShardCount),
 	}})
 }
 
@@ -161,8 +178,9 @@ func (r *recorder) publishHighestStateID() error {
 
 // readBack scans every key of this run.
 func (r *recorder) readBack() error {
-	read := &record.Read{Key: r.prefix, IsReadBack: true, Call: record.Call{Transport: "go", Interval: record.Interval{Start: record.GetTime()}}}
-	err := scanPages(context.Background(), r.goClients[0], read, client.MaxScanLimit, readBackTimeout)
+	read := &record.Read{Key: r.prefix, IsReadBack: true, IsUnordered: true}
+	read.Transport, read.Start = record.TransportGo, record.GetTime()
+	err := scanPages(context.Background(), goStore{r.goClients[0]}, read, client.MaxScanLimit, readBackTimeout)
 	if err != nil {
 		return fmt.Errorf("read back prefix=%q: %w", r.prefix, err)
 	}

@@ -6,8 +6,8 @@ import (
 	"math/rand/v2"
 	"strings"
 	"sync/atomic"
+	"time"
 
-	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/test/independent/record"
 )
 
@@ -15,12 +15,17 @@ import (
 //
 //	{gG}/k/N   overwritten and deleted; the keys of group G are in one shard
 //	{gG}/r/N   written once, by a transaction, so the read-back shows whether that was applied
+//	{cG}/k/sum  a counter; each addition also puts {cG}/k/last and {cG}/r/N
 //	p/N        written once, with sequential N, in any shard
 //	{limit}/   at or beyond a size limit
 const (
 	groupKeyCount        = 4
 	minValueSize         = 24
 	maxOrdinaryValueSize = 200
+	counterCount         = 8
+	// maxCounterValue and maxAmount make about one addition in four exceed a bound.
+	maxCounterValue = 1_000_000
+	maxAmount       = maxCounterValue / 2
 )
 
 // group holds the last version that any response showed for each key, as a guess for conditions.
@@ -71,12 +76,14 @@ func (r *recorder) runAction() {
 	switch draw := rand.IntN(100); {
 	case draw < 60:
 		r.runWrite(r.chooseWrite())
+	case draw < 62:
+		r.runScan(&record.Read{Key: r.chooseCounterPrefix() + "k/", IsTagged: true}, groupKeyCount+1)
 	case draw < 88:
 		r.runGet(r.chooseKey())
 	case draw < 96:
-		r.runScan(r.formatGroupPrefix(r.chooseGroup()), true, groupKeyCount+1)
+		r.runScan(&record.Read{Key: r.formatGroupPrefix(r.chooseGroup()), IsTagged: true}, groupKeyCount+1)
 	case draw < 98:
-		r.runScan(r.formatGroupPrefix(r.chooseGroup()), true, 1+rand.IntN(2))
+		r.runScan(&record.Read{Key: r.formatGroupPrefix(r.chooseGroup()), IsTagged: true}, 1+rand.IntN(2))
 	default:
 		var keys []string
 		var writes []*record.Write
@@ -88,7 +95,7 @@ func (r *recorder) runAction() {
 }
 
 func (r *recorder) chooseKey() string {
-	if count := r.paymentCount.Load(); count > 0 && rand.IntN(4) == 0 {
+	if count := r.payments.countBefore(time.Now()); count > 0 && rand.IntN(4) == 0 {
 		age := uint64(math.Pow(float64(count), rand.Float64()))
 		return r.formatPaymentKey(count + 1 - age)
 	}
@@ -99,10 +106,12 @@ func (r *recorder) chooseWrite() *record.Write {
 	groupIndex, keyIndexes := r.chooseGroup(), rand.Perm(groupKeyCount)
 	key := r.formatGroupKey(groupIndex, keyIndexes[0])
 	switch draw := rand.IntN(100); {
-	case draw < 35:
-		key = r.formatPaymentKey(r.paymentCount.Add(1))
+	case draw < 8:
+		return r.newAddition()
+	case draw < 40:
+		key = r.formatPaymentKey(r.payments.addPayment())
 		return r.newWrite([]record.Condition{{Key: key}}, newPut(key))
-	case draw < 60:
+	case draw < 62:
 		return r.newWrite(nil, newMutation(key))
 	case draw < 80:
 		return r.newWrite([]record.Condition{r.guessCondition(groupIndex, keyIndexes[0])}, newMutation(key))
@@ -116,10 +125,31 @@ func (r *recorder) chooseWrite() *record.Write {
 	return write
 }
 
-// scanRecentPayments scans every shard for up to 1,000 consecutive keys.
+func (r *recorder) chooseCounterPrefix() string {
+	return fmt.Sprintf("%s{c%d}/", r.prefix, rand.IntN(counterCount))
+}
+
+// newAddition also puts a key of its own, so that the read-back shows the version of every retained addition.
+func (r *recorder) newAddition() *record.Write {
+	prefix := r.chooseCounterPrefix()
+	addition := &record.Addition{Amount: rand.Int64N(2*maxAmount+1) - maxAmount, Max: maxCounterValue}
+	write := r.newWrite(nil, record.Mutation{Key: prefix + "k/sum", Add: addition}, newPut(prefix+"k/last"))
+	write.Mutations = append(write.Mutations, newPut(fmt.Sprint(prefix, "r/", write.ID)))
+	return write
+}
+
+// drawBothSites makes one request in eight require both sites.
+func (r *recorder) drawBothSites() bool {
+	return rand.IntN(8) == 0 && !r.options.Restrictions.OmitBothSites.Load()
+}
+
+// scanRecentPayments scans every shard for the last 300 payments, in about two pages.
 func (r *recorder) scanRecentPayments() {
-	key := r.formatPaymentKey(r.paymentCount.Load())
-	r.runScan(key[:len(key)-3], false, client.MaxScanLimit)
+	count := r.payments.countBefore(time.Now())
+	key := r.formatPaymentKey(count)
+	r.runScan(&record.Read{
+		Key: key[:len(key)-3], StartKey: r.formatPaymentKey(count - min(count, 300)), IsUnordered: rand.IntN(4) == 0,
+	}, 250)
 }
 
 // writeAtLimit writes a key, a value or a request of the largest size, or of one byte more, and reads it.

@@ -18,12 +18,12 @@ const (
 	maxRepeatDelay = 8*time.Minute + 20*time.Second
 )
 
-// newWrite gives the transaction its IDs. One in eight requires both sites.
+// newWrite gives the transaction its IDs.
 func (r *recorder) newWrite(conditions []record.Condition, mutations ...record.Mutation) *record.Write {
 	writeID := r.writeCount.Add(1)
 	return &record.Write{
 		ID: writeID, RequestID: fmt.Sprint(r.prefix, writeID), Conditions: conditions, Mutations: mutations,
-		RequireBothSites: rand.IntN(8) == 0, Shard: r.goClients[0].ComputeShard([]byte(mutations[0].Key)),
+		RequireBothSites: r.drawBothSites(), Shard: r.goClients[0].ComputeShard([]byte(mutations[0].Key)),
 	}
 }
 
@@ -34,7 +34,9 @@ func buildTransaction(write *record.Write) *client.Transaction {
 	}
 	for _, mutation := range write.Mutations {
 		entry := client.Write{Key: []byte(mutation.Key), Delete: mutation.Delete}
-		if !mutation.Delete {
+		if add := mutation.Add; add != nil {
+			entry.Add = &client.Addition{Amount: add.Amount, Min: &add.Min, Max: &add.Max}
+		} else if !mutation.Delete {
 			entry.Value = encodeValue(write.ID, mutation.Key, mutation.ValueSize)
 		}
 		transaction.Writes = append(transaction.Writes, entry)
@@ -44,10 +46,13 @@ func buildTransaction(write *record.Write) *client.Transaction {
 
 // sendWrite makes one attempt. One in fifty has a deadline so short that it often expires in flight.
 func (r *recorder) sendWrite(write *record.Write) {
+	if len(write.Attempts) > 0 && write.RequireBothSites && r.options.Restrictions.OmitBothSites.Load() {
+		return
+	}
 	var result client.WriteResult
-	transaction := buildTransaction(write)
+	transaction, hasShortDeadline := buildTransaction(write), rand.IntN(50) == 0
 	call, err := r.runCall(func(ctx context.Context, target store) (err error) {
-		if rand.IntN(50) == 0 {
+		if hasShortDeadline {
 			var cancel context.CancelFunc
 			ctx, cancel = context.WithTimeout(ctx, rand.N(10*time.Millisecond))
 			defer cancel()
@@ -55,6 +60,7 @@ func (r *recorder) sendWrite(write *record.Write) {
 		result, err = target.Commit(ctx, transaction)
 		return err
 	})
+	call.HasShortDeadline = hasShortDeadline
 	r.addAttempt(write, call, result, err)
 }
 
@@ -63,9 +69,14 @@ func (r *recorder) addAttempt(write *record.Write, call record.Call, result clie
 	if err != nil {
 		failure := setFailure(&attempt.Call, err)
 		attempt.Version, attempt.FailedCondition = failure.CurrentVersion, failure.FailedCondition
+		attempt.StateID = failure.StateID
+		if failure.Code == client.CodeOutOfBounds {
+			attempt.Counters = []int64{failure.CurrentValue}
+		}
 	} else {
 		attempt.Version, attempt.StateID, attempt.Mode = result.Version, result.StateID, string(result.Mode)
 		attempt.Shard, attempt.BothSites, attempt.Replayed = result.Shard, result.BothSites, result.Replayed
+		attempt.Counters = result.Counters
 		r.raiseHighestStateID(result.StateID)
 		for _, mutation := range write.Mutations {
 			if mutation.Delete {
@@ -100,107 +111,11 @@ func (r *recorder) finishWrite(write *record.Write) {
 			r.writer.AppendLine(record.Line{Write: write})
 		})
 		return
-	case draw == 4 && code == "" && write.Mutations[0].ValueSize < maxOrdinaryValueSize:
+	case draw == 4 && code == "" && write.Mutations[0].Add == nil && write.Mutations[0].ValueSize < maxOrdinaryValueSize:
 		other := r.newWrite(nil, newPut(write.Mutations[0].Key))
 		other.RequestID = write.RequestID
 		r.sendWrite(other)
 		r.writer.AppendLine(record.Line{Write: other})
 	}
 	r.writer.AppendLine(record.Line{Write: write})
-}
-
-func (r *recorder) runGet(key string) {
-	var item client.Item
-	call, err := r.runCall(func(ctx context.Context, target store) (err error) {
-		item, err = target.Get(ctx, []byte(key))
-		return err
-	})
-	r.finishGet(key, call, item, err)
-}
-
-func (r *recorder) finishGet(key string, call record.Call, item client.Item, err error) {
-	read := &record.Read{Call: call, Key: key}
-	switch {
-	case err == nil:
-		read.Items = []record.Item{convertItem(item)}
-		r.rememberVersion(key, item.Version)
-	case client.GetCode(err) == client.CodeNotFound:
-		r.rememberVersion(key, 0)
-	default:
-		setFailure(&read.Call, err)
-	}
-	r.writer.AppendLine(record.Line{Read: read})
-}
-
-func convertItem(item client.Item) record.Item {
-	key := string(item.Key)
-	return record.Item{Key: key, Version: item.Version, WriteID: decodeWriteID(key, item.Value)}
-}
-
-// runBatch sends gets and writes in one request, and records each of them with the interval of the whole.
-func (r *recorder) runBatch(keys []string, writes []*record.Write) {
-	var operations []client.Operation
-	for _, key := range keys {
-		operations = append(operations, client.Operation{GetKey: []byte(key)})
-	}
-	for _, write := range writes {
-		operations = append(operations, client.Operation{Transaction: buildTransaction(write)})
-	}
-	var results []client.OperationResult
-	call, err := r.runCall(func(ctx context.Context, target store) (err error) {
-		results, err = target.RunBatch(ctx, operations)
-		return err
-	})
-	if err == nil && len(results) != len(operations) {
-		err = &client.Error{Code: "wrong_result_count"} // The checker rejects an error without an outcome.
-	}
-	for index := range operations {
-		result := client.OperationResult{Err: err}
-		if err == nil {
-			result = results[index]
-		}
-		if index < len(keys) {
-			r.finishGet(keys[index], call, result.Item, result.Err)
-			continue
-		}
-		write := writes[index-len(keys)]
-		r.addAttempt(write, call, result.Write, result.Err)
-		r.actions.Go(func() { r.finishWrite(write) })
-	}
-}
-
-// runScan reads all pages of prefix through one store, and returns the items.
-func (r *recorder) runScan(prefix string, isTagged bool, limit int) []record.Item {
-	read := &record.Read{Key: prefix, IsTagged: isTagged}
-	call, err := r.runCall(func(ctx context.Context, target store) error { return scanPages(ctx, target, read, limit, 0) })
-	if read.Call = call; err != nil {
-		setFailure(&read.Call, err)
-		read.Items = nil
-	}
-	r.writer.AppendLine(record.Line{Read: read})
-	return read.Items
-}
-
-// scanPages adds the pages of read.Key to read. It retries a failed page for pageTimeout.
-func scanPages(ctx context.Context, target store, read *record.Read, limit int, pageTimeout time.Duration) error {
-	options := client.ScanOptions{Prefix: []byte(read.Key), Limit: limit}
-	for deadline := time.Now().Add(pageTimeout); ; {
-		read.PageCount++
-		page, err := target.Scan(ctx, options)
-		if err != nil && time.Now().Before(deadline) {
-			time.Sleep(retryInterval)
-			continue
-		} else if err != nil {
-			return err
-		}
-		if len(page.Items) > limit {
-			return &client.Error{Code: "wrong_item_count"} // The checker rejects an error without an outcome.
-		}
-		for _, item := range page.Items {
-			read.Items = append(read.Items, convertItem(item))
-		}
-		if options.Cursor, deadline = page.Cursor, time.Now().Add(pageTimeout); len(page.Cursor) == 0 {
-			return nil
-		}
-	}
 }
