@@ -67,3 +67,5 @@ kept, because it also rewrites values that are never overwritten.
 | Corruption is reported as an error | Not for blob files: a missing or damaged one panics. Reads recover; a compaction's panic is found in the crash report at the next start |
 | `Get` returns the error of a blob read | Only through its `Closer`, which the engine checks |
 | A damaged manifest fails `Open` | Not always, since a damaged end looks like a torn write. The node compares applied indexes with its log |
+
+The write buffer has since replaced the memtable ([write-buffer.md](write-buffer.md)).

@@ -47,3 +47,5 @@ load average of 40 to 80 on 32 cores, so latency and throughput varied by more t
 
 A profile of the reference mix put 4% of the CPU in reading and recording replaced values. The target of 10% is not shown to be met. The next step is to read
 replaced values when the write buffer moves its sorted changes, with one iterator and after the acknowledgment.
+
+That step was examined and not built. The layout stayed, and [write-buffer.md](write-buffer.md) has what replaced it.

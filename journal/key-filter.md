@@ -65,3 +65,5 @@ key should have made those rare, but Pebble's filter does not reach the theoreti
 
 Pebble also hides its hash, so a lookup could not load the lines of all tables before it tested the first. Now it does. A large table of the last level is slightly
 worse than before, and the store with 380 million keys was not measured again. Existing tables keep their filters until a compaction rewrites them.
+
+The filter of unflushed keys was later removed with the memtable ([write-buffer.md](write-buffer.md)).

@@ -134,7 +134,6 @@ func (p *Partition) checkRequest(r *replica, request *command.Request) command.C
 }
 
 func (r *replica) acceptWrite(w waiter, request *command.Request) command.Code {
-	r.group.RaiseEpoch(r.partition.snapshots.machine.GetEpoch())
 	index, err := r.group.Propose(request.Command, r.partition.proposalTime)
 	if err != nil {
 		return command.CodeNotLeader
