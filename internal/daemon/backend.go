@@ -9,19 +9,22 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/daemon/loop"
+	"github.com/puvela/twinkv/internal/net/rpc"
 	"github.com/puvela/twinkv/internal/net/stream"
 	"github.com/puvela/twinkv/internal/node"
 	"github.com/puvela/twinkv/internal/server"
 	"github.com/puvela/twinkv/internal/server/admin"
 	"github.com/puvela/twinkv/internal/server/dashboard"
+	"github.com/puvela/twinkv/internal/server/hotspot"
 	"github.com/puvela/twinkv/internal/server/metrics"
 )
 
 // backend implements server.Backend: it carries requests from the listeners to the node's thread.
 type backend struct {
 	*node.Node
-	loop  *loop.Loop
-	admin *admin.Service
+	loop    *loop.Loop
+	admin   *admin.Service
+	sampler *hotspot.Sampler
 	// drain is drainRequests, bound once.
 	drain func()
 
@@ -38,10 +41,13 @@ func (t nodeThread) Await(ctx context.Context, start func(done func())) error {
 	return err
 }
 
-func newBackend(machineLoop *loop.Loop, machine *node.Node) *backend {
-	b := &backend{Node: machine, loop: machineLoop, queue: newRequestQueue()}
+// newBackend samples requests until ctx ends.
+func (p *Process) newBackend(ctx context.Context, machineLoop *loop.Loop, machine *node.Node) *backend {
+	b := &backend{Node: machine, loop: machineLoop, queue: newRequestQueue(), sampler: hotspot.StartSampler(ctx)}
 	b.drain = b.drainRequests
-	b.admin = admin.NewService(nodeThread{machineLoop}, machine)
+	b.admin = admin.NewService(nodeThread{machineLoop}, machine, admin.Options{
+		Self: p.Self.Node, Peers: rpc.Endpoints{TLS: p.Credentials.GetConfigSource()}, Sampler: b.sampler,
+	})
 	return b
 }
 
@@ -54,6 +60,7 @@ func (p *Process) startServer(b *backend) (*server.Server, error) {
 }
 
 func (b *backend) SubmitRequests(requests []command.Request) {
+	b.sampler.ObserveRequests(requests)
 	refused, isFirst := b.queue.addRequests(requests)
 	b.refuseRequests(refused)
 	if isFirst {

@@ -6,12 +6,16 @@ import (
 
 	"github.com/puvela/twinkv/internal/daemon/loop"
 	"github.com/puvela/twinkv/internal/node"
+	"github.com/puvela/twinkv/internal/server/hotspot"
 )
 
 // GetMeasurements implements metrics.NodeSource.
 func (b *backend) GetMeasurements(ctx context.Context) (node.Measurements, error) {
 	return loop.Await(ctx, b.loop, func(done func(node.Measurements)) { done(b.CollectMeasurements()) })
 }
+
+// GetHotspots implements metrics.NodeSource.
+func (b *backend) GetHotspots() hotspot.Report { return b.sampler.ComputeReport(time.Now()) }
 
 // readinessTimeout is how long a probe waits for the machine's thread.
 const readinessTimeout = 3 * time.Second

@@ -71,7 +71,9 @@ func (p *Process) serveNode(ctx context.Context, machineLoop *loop.Loop, storePa
 	if err := p.claimStore(machineLoop, storePath); err != nil {
 		return err
 	}
-	nodeBackend := newBackend(machineLoop, machine)
+	backendContext, stopBackend := context.WithCancel(ctx)
+	defer stopBackend()
+	nodeBackend := p.newBackend(backendContext, machineLoop, machine)
 	listeners, err := p.startServer(nodeBackend)
 	if err != nil {
 		return err

@@ -35,6 +35,7 @@ var rolesByMethod = map[string]security.Role{
 	twinkvv1.KV_Commit_FullMethodName:         security.RoleWrite,
 	twinkvv1.Admin_GetStatus_FullMethodName:   security.RoleRead,
 	twinkvv1.Admin_GetHistory_FullMethodName:  security.RoleRead,
+	twinkvv1.Admin_GetUsage_FullMethodName:    security.RoleRead, // It returns keys, so it needs the role of Scan.
 	twinkvv1.Admin_ListShards_FullMethodName:  security.RoleRead,
 
 	grpc_health_v1.Health_Check_FullMethodName: security.RoleRead,

@@ -2717,6 +2717,593 @@ func (x *RecordBackupEventRequest) GetReconcile() bool {
 	return false
 }
 
+type GetUsageRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The maximum length of each list of shards or keys. Zero means 10.
+	Limit uint32 `protobuf:"varint,1,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Describe only the node that answers, instead of all storage nodes.
+	LocalOnly     bool `protobuf:"varint,2,opt,name=local_only,json=localOnly,proto3" json:"local_only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetUsageRequest) Reset() {
+	*x = GetUsageRequest{}
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetUsageRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetUsageRequest) ProtoMessage() {}
+
+func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetUsageRequest.ProtoReflect.Descriptor instead.
+func (*GetUsageRequest) Descriptor() ([]byte, []int) {
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *GetUsageRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *GetUsageRequest) GetLocalOnly() bool {
+	if x != nil {
+		return x.LocalOnly
+	}
+	return false
+}
+
+// Usage shows where the requests and the data of a cluster are concentrated.
+type Usage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Set if a node has an error. The lists then lack its requests, and the sizes of the shards that it leads.
+	Partial    bool   `protobuf:"varint,1,opt,name=partial,proto3" json:"partial,omitempty"`
+	ShardCount uint32 `protobuf:"varint,2,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	// The number of shards from which largest_shards was selected.
+	MeasuredShardCount uint32 `protobuf:"varint,3,opt,name=measured_shard_count,json=measuredShardCount,proto3" json:"measured_shard_count,omitempty"`
+	// The next two lists are in descending order of writes plus reads.
+	HotShards     []*HotShard  `protobuf:"bytes,4,rep,name=hot_shards,json=hotShards,proto3" json:"hot_shards,omitempty"`
+	HotKeys       []*HotKey    `protobuf:"bytes,5,rep,name=hot_keys,json=hotKeys,proto3" json:"hot_keys,omitempty"`
+	LargestShards []*ShardSize `protobuf:"bytes,6,rep,name=largest_shards,json=largestShards,proto3" json:"largest_shards,omitempty"`
+	Nodes         []*NodeUsage `protobuf:"bytes,7,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Usage) Reset() {
+	*x = Usage{}
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Usage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Usage) ProtoMessage() {}
+
+func (x *Usage) ProtoReflect() protoreflect.Message {
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Usage.ProtoReflect.Descriptor instead.
+func (*Usage) Descriptor() ([]byte, []int) {
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *Usage) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
+}
+
+func (x *Usage) GetShardCount() uint32 {
+	if x != nil {
+		return x.ShardCount
+	}
+	return 0
+}
+
+func (x *Usage) GetMeasuredShardCount() uint32 {
+	if x != nil {
+		return x.MeasuredShardCount
+	}
+	return 0
+}
+
+func (x *Usage) GetHotShards() []*HotShard {
+	if x != nil {
+		return x.HotShards
+	}
+	return nil
+}
+
+func (x *Usage) GetHotKeys() []*HotKey {
+	if x != nil {
+		return x.HotKeys
+	}
+	return nil
+}
+
+func (x *Usage) GetLargestShards() []*ShardSize {
+	if x != nil {
+		return x.LargestShards
+	}
+	return nil
+}
+
+func (x *Usage) GetNodes() []*NodeUsage {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+// RequestRate is estimated from a random sample of the attempts of the last 5 to 10 seconds, refused ones included.
+type RequestRate struct {
+	state                 protoimpl.MessageState `protogen:"open.v1"`
+	WritesPerSecond       float64                `protobuf:"fixed64,1,opt,name=writes_per_second,json=writesPerSecond,proto3" json:"writes_per_second,omitempty"`
+	ReadsPerSecond        float64                `protobuf:"fixed64,2,opt,name=reads_per_second,json=readsPerSecond,proto3" json:"reads_per_second,omitempty"`
+	WrittenBytesPerSecond float64                `protobuf:"fixed64,3,opt,name=written_bytes_per_second,json=writtenBytesPerSecond,proto3" json:"written_bytes_per_second,omitempty"`
+	// The relative error of the estimate is about 1/sqrt(sample_count).
+	SampleCount   uint32 `protobuf:"varint,4,opt,name=sample_count,json=sampleCount,proto3" json:"sample_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RequestRate) Reset() {
+	*x = RequestRate{}
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RequestRate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RequestRate) ProtoMessage() {}
+
+func (x *RequestRate) ProtoReflect() protoreflect.Message {
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RequestRate.ProtoReflect.Descriptor instead.
+func (*RequestRate) Descriptor() ([]byte, []int) {
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *RequestRate) GetWritesPerSecond() float64 {
+	if x != nil {
+		return x.WritesPerSecond
+	}
+	return 0
+}
+
+func (x *RequestRate) GetReadsPerSecond() float64 {
+	if x != nil {
+		return x.ReadsPerSecond
+	}
+	return 0
+}
+
+func (x *RequestRate) GetWrittenBytesPerSecond() float64 {
+	if x != nil {
+		return x.WrittenBytesPerSecond
+	}
+	return 0
+}
+
+func (x *RequestRate) GetSampleCount() uint32 {
+	if x != nil {
+		return x.SampleCount
+	}
+	return 0
+}
+
+type HotShard struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The node that receives most of the requests.
+	Node          string       `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	Rate          *RequestRate `protobuf:"bytes,3,opt,name=rate,proto3" json:"rate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HotShard) Reset() {
+	*x = HotShard{}
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HotShard) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HotShard) ProtoMessage() {}
+
+func (x *HotShard) ProtoReflect() protoreflect.Message {
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HotShard.ProtoReflect.Descriptor instead.
+func (*HotShard) Descriptor() ([]byte, []int) {
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *HotShard) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *HotShard) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *HotShard) GetRate() *RequestRate {
+	if x != nil {
+		return x.Rate
+	}
+	return nil
+}
+
+type HotKey struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	KeyBytes []byte                 `protobuf:"bytes,1,opt,name=key_bytes,json=keyBytes,proto3" json:"key_bytes,omitempty"`
+	// The key in double quotes, with the escapes of Go for each byte or character that is not printable.
+	QuotedKey string `protobuf:"bytes,2,opt,name=quoted_key,json=quotedKey,proto3" json:"quoted_key,omitempty"`
+	Shard     uint32 `protobuf:"varint,3,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The node that receives most of the requests.
+	Node          string       `protobuf:"bytes,4,opt,name=node,proto3" json:"node,omitempty"`
+	Rate          *RequestRate `protobuf:"bytes,5,opt,name=rate,proto3" json:"rate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HotKey) Reset() {
+	*x = HotKey{}
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HotKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HotKey) ProtoMessage() {}
+
+func (x *HotKey) ProtoReflect() protoreflect.Message {
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HotKey.ProtoReflect.Descriptor instead.
+func (*HotKey) Descriptor() ([]byte, []int) {
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *HotKey) GetKeyBytes() []byte {
+	if x != nil {
+		return x.KeyBytes
+	}
+	return nil
+}
+
+func (x *HotKey) GetQuotedKey() string {
+	if x != nil {
+		return x.QuotedKey
+	}
+	return ""
+}
+
+func (x *HotKey) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *HotKey) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *HotKey) GetRate() *RequestRate {
+	if x != nil {
+		return x.Rate
+	}
+	return nil
+}
+
+type ShardSize struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The leader, whose replica was measured.
+	Node string `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	// An estimate of the keys, values, history and request IDs on disk, without unflushed writes. Up to a minute old.
+	SizeBytes     int64 `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardSize) Reset() {
+	*x = ShardSize{}
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardSize) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardSize) ProtoMessage() {}
+
+func (x *ShardSize) ProtoReflect() protoreflect.Message {
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardSize.ProtoReflect.Descriptor instead.
+func (*ShardSize) Descriptor() ([]byte, []int) {
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *ShardSize) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ShardSize) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *ShardSize) GetSizeBytes() int64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
+type NodeUsage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Site  string                 `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
+	// Why the node gave no answer. The fields below are then absent.
+	Error         string       `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	Rate          *RequestRate `protobuf:"bytes,4,opt,name=rate,proto3" json:"rate,omitempty"`
+	Disk          *DiskUsage   `protobuf:"bytes,5,opt,name=disk,proto3" json:"disk,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeUsage) Reset() {
+	*x = NodeUsage{}
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeUsage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeUsage) ProtoMessage() {}
+
+func (x *NodeUsage) ProtoReflect() protoreflect.Message {
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeUsage.ProtoReflect.Descriptor instead.
+func (*NodeUsage) Descriptor() ([]byte, []int) {
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *NodeUsage) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *NodeUsage) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *NodeUsage) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
+func (x *NodeUsage) GetRate() *RequestRate {
+	if x != nil {
+		return x.Rate
+	}
+	return nil
+}
+
+func (x *NodeUsage) GetDisk() *DiskUsage {
+	if x != nil {
+		return x.Disk
+	}
+	return nil
+}
+
+type DiskUsage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Of the file system that holds the data directory.
+	TotalBytes int64 `protobuf:"varint,1,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
+	FreeBytes  int64 `protobuf:"varint,2,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	// The free space that remains until puts are refused.
+	WritableBytes int64 `protobuf:"varint,3,opt,name=writable_bytes,json=writableBytes,proto3" json:"writable_bytes,omitempty"`
+	// The files of the applied state of all replicas.
+	StateBytes int64 `protobuf:"varint,4,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
+	// An estimate of what compactions must rewrite until every level is within its target size.
+	CompactionDebtBytes int64 `protobuf:"varint,5,opt,name=compaction_debt_bytes,json=compactionDebtBytes,proto3" json:"compaction_debt_bytes,omitempty"`
+	// Overlapping flushes that no compaction has merged yet. Each adds to the cost of a scan.
+	Level0SublevelCount uint32 `protobuf:"varint,6,opt,name=level0_sublevel_count,json=level0SublevelCount,proto3" json:"level0_sublevel_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *DiskUsage) Reset() {
+	*x = DiskUsage{}
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiskUsage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiskUsage) ProtoMessage() {}
+
+func (x *DiskUsage) ProtoReflect() protoreflect.Message {
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiskUsage.ProtoReflect.Descriptor instead.
+func (*DiskUsage) Descriptor() ([]byte, []int) {
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *DiskUsage) GetTotalBytes() int64 {
+	if x != nil {
+		return x.TotalBytes
+	}
+	return 0
+}
+
+func (x *DiskUsage) GetFreeBytes() int64 {
+	if x != nil {
+		return x.FreeBytes
+	}
+	return 0
+}
+
+func (x *DiskUsage) GetWritableBytes() int64 {
+	if x != nil {
+		return x.WritableBytes
+	}
+	return 0
+}
+
+func (x *DiskUsage) GetStateBytes() int64 {
+	if x != nil {
+		return x.StateBytes
+	}
+	return 0
+}
+
+func (x *DiskUsage) GetCompactionDebtBytes() int64 {
+	if x != nil {
+		return x.CompactionDebtBytes
+	}
+	return 0
+}
+
+func (x *DiskUsage) GetLevel0SublevelCount() uint32 {
+	if x != nil {
+		return x.Level0SublevelCount
+	}
+	return 0
+}
+
 var File_api_twinkv_v1_admin_proto protoreflect.FileDescriptor
 
 const file_api_twinkv_v1_admin_proto_rawDesc = "" +
@@ -2958,7 +3545,58 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\fcluster_name\x18\x02 \x01(\tR\vclusterName\"P\n" +
 	"\x18RecordBackupEventRequest\x12\x16\n" +
 	"\x06detail\x18\x01 \x01(\tR\x06detail\x12\x1c\n" +
-	"\treconcile\x18\x02 \x01(\bR\treconcile*\xf0\x01\n" +
+	"\treconcile\x18\x02 \x01(\bR\treconcile\"F\n" +
+	"\x0fGetUsageRequest\x12\x14\n" +
+	"\x05limit\x18\x01 \x01(\rR\x05limit\x12\x1d\n" +
+	"\n" +
+	"local_only\x18\x02 \x01(\bR\tlocalOnly\"\xbf\x02\n" +
+	"\x05Usage\x12\x18\n" +
+	"\apartial\x18\x01 \x01(\bR\apartial\x12\x1f\n" +
+	"\vshard_count\x18\x02 \x01(\rR\n" +
+	"shardCount\x120\n" +
+	"\x14measured_shard_count\x18\x03 \x01(\rR\x12measuredShardCount\x122\n" +
+	"\n" +
+	"hot_shards\x18\x04 \x03(\v2\x13.twinkv.v1.HotShardR\thotShards\x12,\n" +
+	"\bhot_keys\x18\x05 \x03(\v2\x11.twinkv.v1.HotKeyR\ahotKeys\x12;\n" +
+	"\x0elargest_shards\x18\x06 \x03(\v2\x14.twinkv.v1.ShardSizeR\rlargestShards\x12*\n" +
+	"\x05nodes\x18\a \x03(\v2\x14.twinkv.v1.NodeUsageR\x05nodes\"\xbf\x01\n" +
+	"\vRequestRate\x12*\n" +
+	"\x11writes_per_second\x18\x01 \x01(\x01R\x0fwritesPerSecond\x12(\n" +
+	"\x10reads_per_second\x18\x02 \x01(\x01R\x0ereadsPerSecond\x127\n" +
+	"\x18written_bytes_per_second\x18\x03 \x01(\x01R\x15writtenBytesPerSecond\x12!\n" +
+	"\fsample_count\x18\x04 \x01(\rR\vsampleCount\"`\n" +
+	"\bHotShard\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
+	"\x04node\x18\x02 \x01(\tR\x04node\x12*\n" +
+	"\x04rate\x18\x03 \x01(\v2\x16.twinkv.v1.RequestRateR\x04rate\"\x9a\x01\n" +
+	"\x06HotKey\x12\x1b\n" +
+	"\tkey_bytes\x18\x01 \x01(\fR\bkeyBytes\x12\x1d\n" +
+	"\n" +
+	"quoted_key\x18\x02 \x01(\tR\tquotedKey\x12\x14\n" +
+	"\x05shard\x18\x03 \x01(\rR\x05shard\x12\x12\n" +
+	"\x04node\x18\x04 \x01(\tR\x04node\x12*\n" +
+	"\x04rate\x18\x05 \x01(\v2\x16.twinkv.v1.RequestRateR\x04rate\"T\n" +
+	"\tShardSize\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
+	"\x04node\x18\x02 \x01(\tR\x04node\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\x03 \x01(\x03R\tsizeBytes\"\x9f\x01\n" +
+	"\tNodeUsage\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04site\x18\x02 \x01(\tR\x04site\x12\x14\n" +
+	"\x05error\x18\x03 \x01(\tR\x05error\x12*\n" +
+	"\x04rate\x18\x04 \x01(\v2\x16.twinkv.v1.RequestRateR\x04rate\x12(\n" +
+	"\x04disk\x18\x05 \x01(\v2\x14.twinkv.v1.DiskUsageR\x04disk\"\xfb\x01\n" +
+	"\tDiskUsage\x12\x1f\n" +
+	"\vtotal_bytes\x18\x01 \x01(\x03R\n" +
+	"totalBytes\x12\x1d\n" +
+	"\n" +
+	"free_bytes\x18\x02 \x01(\x03R\tfreeBytes\x12%\n" +
+	"\x0ewritable_bytes\x18\x03 \x01(\x03R\rwritableBytes\x12\x1f\n" +
+	"\vstate_bytes\x18\x04 \x01(\x03R\n" +
+	"stateBytes\x122\n" +
+	"\x15compaction_debt_bytes\x18\x05 \x01(\x03R\x13compactionDebtBytes\x122\n" +
+	"\x15level0_sublevel_count\x18\x06 \x01(\rR\x13level0SublevelCount*\xf0\x01\n" +
 	"\x0eShardCondition\x12\x1f\n" +
 	"\x1bSHARD_CONDITION_UNAVAILABLE\x10\x00\x12\x1b\n" +
 	"\x17SHARD_CONDITION_HEALTHY\x10\x01\x12$\n" +
@@ -2966,13 +3604,14 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\x1bSHARD_CONDITION_UNPROTECTED\x10\x03\x12\x1b\n" +
 	"\x17SHARD_CONDITION_LAGGING\x10\x04\x12\x1f\n" +
 	"\x1bSHARD_CONDITION_UNCONFIRMED\x10\x05\x12\x1b\n" +
-	"\x17SHARD_CONDITION_BLOCKED\x10\x062\xbc\t\n" +
+	"\x17SHARD_CONDITION_BLOCKED\x10\x062\xf6\t\n" +
 	"\x05Admin\x12;\n" +
 	"\tGetStatus\x12\x1b.twinkv.v1.GetStatusRequest\x1a\x11.twinkv.v1.Status\x12I\n" +
 	"\n" +
 	"GetHistory\x12\x1c.twinkv.v1.GetHistoryRequest\x1a\x1d.twinkv.v1.GetHistoryResponse\x12I\n" +
 	"\n" +
-	"ListShards\x12\x1c.twinkv.v1.ListShardsRequest\x1a\x1d.twinkv.v1.ListShardsResponse\x12B\n" +
+	"ListShards\x12\x1c.twinkv.v1.ListShardsRequest\x1a\x1d.twinkv.v1.ListShardsResponse\x128\n" +
+	"\bGetUsage\x12\x1a.twinkv.v1.GetUsageRequest\x1a\x10.twinkv.v1.Usage\x12B\n" +
 	"\aAddNode\x12\x19.twinkv.v1.AddNodeRequest\x1a\x1c.twinkv.v1.OperationResponse\x12F\n" +
 	"\tDrainNode\x12\x1b.twinkv.v1.DrainNodeRequest\x1a\x1c.twinkv.v1.OperationResponse\x12H\n" +
 	"\n" +
@@ -3005,7 +3644,7 @@ func file_api_twinkv_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_twinkv_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_twinkv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_api_twinkv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_api_twinkv_v1_admin_proto_goTypes = []any{
 	(ShardCondition)(0),               // 0: twinkv.v1.ShardCondition
 	(*GetStatusRequest)(nil),          // 1: twinkv.v1.GetStatusRequest
@@ -3039,10 +3678,18 @@ var file_api_twinkv_v1_admin_proto_goTypes = []any{
 	(*ConfirmNoPromotionRequest)(nil), // 29: twinkv.v1.ConfirmNoPromotionRequest
 	(*TrustDiskRequest)(nil),          // 30: twinkv.v1.TrustDiskRequest
 	(*RecordBackupEventRequest)(nil),  // 31: twinkv.v1.RecordBackupEventRequest
-	(*timestamppb.Timestamp)(nil),     // 32: google.protobuf.Timestamp
+	(*GetUsageRequest)(nil),           // 32: twinkv.v1.GetUsageRequest
+	(*Usage)(nil),                     // 33: twinkv.v1.Usage
+	(*RequestRate)(nil),               // 34: twinkv.v1.RequestRate
+	(*HotShard)(nil),                  // 35: twinkv.v1.HotShard
+	(*HotKey)(nil),                    // 36: twinkv.v1.HotKey
+	(*ShardSize)(nil),                 // 37: twinkv.v1.ShardSize
+	(*NodeUsage)(nil),                 // 38: twinkv.v1.NodeUsage
+	(*DiskUsage)(nil),                 // 39: twinkv.v1.DiskUsage
+	(*timestamppb.Timestamp)(nil),     // 40: google.protobuf.Timestamp
 }
 var file_api_twinkv_v1_admin_proto_depIdxs = []int32{
-	32, // 0: twinkv.v1.Status.observed_at:type_name -> google.protobuf.Timestamp
+	40, // 0: twinkv.v1.Status.observed_at:type_name -> google.protobuf.Timestamp
 	9,  // 1: twinkv.v1.Status.lagging_shards:type_name -> twinkv.v1.LaggingShard
 	7,  // 2: twinkv.v1.Status.nodes:type_name -> twinkv.v1.NodeStatus
 	8,  // 3: twinkv.v1.Status.history:type_name -> twinkv.v1.ModeChange
@@ -3051,53 +3698,63 @@ var file_api_twinkv_v1_admin_proto_depIdxs = []int32{
 	10, // 6: twinkv.v1.Status.settings:type_name -> twinkv.v1.Settings
 	3,  // 7: twinkv.v1.Status.alarms:type_name -> twinkv.v1.Alarm
 	4,  // 8: twinkv.v1.Status.promotion:type_name -> twinkv.v1.PromotionStatus
-	32, // 9: twinkv.v1.PromotionStatus.promoted_at:type_name -> google.protobuf.Timestamp
-	32, // 10: twinkv.v1.CatchUpStatus.estimated_finish:type_name -> google.protobuf.Timestamp
+	40, // 9: twinkv.v1.PromotionStatus.promoted_at:type_name -> google.protobuf.Timestamp
+	40, // 10: twinkv.v1.CatchUpStatus.estimated_finish:type_name -> google.protobuf.Timestamp
 	3,  // 11: twinkv.v1.NodeStatus.alarms:type_name -> twinkv.v1.Alarm
-	32, // 12: twinkv.v1.ModeChange.time:type_name -> google.protobuf.Timestamp
+	40, // 12: twinkv.v1.ModeChange.time:type_name -> google.protobuf.Timestamp
 	13, // 13: twinkv.v1.GetHistoryResponse.events:type_name -> twinkv.v1.AuditEvent
-	32, // 14: twinkv.v1.AuditEvent.time:type_name -> google.protobuf.Timestamp
+	40, // 14: twinkv.v1.AuditEvent.time:type_name -> google.protobuf.Timestamp
 	16, // 15: twinkv.v1.ListShardsResponse.shards:type_name -> twinkv.v1.ShardStatus
 	0,  // 16: twinkv.v1.ListShardsResponse.conditions:type_name -> twinkv.v1.ShardCondition
 	18, // 17: twinkv.v1.AddNodeRequest.node:type_name -> twinkv.v1.NodeSpec
 	10, // 18: twinkv.v1.UpdateSettingsRequest.settings:type_name -> twinkv.v1.Settings
-	1,  // 19: twinkv.v1.Admin.GetStatus:input_type -> twinkv.v1.GetStatusRequest
-	11, // 20: twinkv.v1.Admin.GetHistory:input_type -> twinkv.v1.GetHistoryRequest
-	14, // 21: twinkv.v1.Admin.ListShards:input_type -> twinkv.v1.ListShardsRequest
-	19, // 22: twinkv.v1.Admin.AddNode:input_type -> twinkv.v1.AddNodeRequest
-	20, // 23: twinkv.v1.Admin.DrainNode:input_type -> twinkv.v1.DrainNodeRequest
-	21, // 24: twinkv.v1.Admin.RemoveNode:input_type -> twinkv.v1.RemoveNodeRequest
-	22, // 25: twinkv.v1.Admin.RetireNodes:input_type -> twinkv.v1.RetireNodesRequest
-	23, // 26: twinkv.v1.Admin.PlaceShards:input_type -> twinkv.v1.PlaceShardsRequest
-	24, // 27: twinkv.v1.Admin.SetMaintenance:input_type -> twinkv.v1.SetMaintenanceRequest
-	25, // 28: twinkv.v1.Admin.ForceAsync:input_type -> twinkv.v1.ForceAsyncRequest
-	26, // 29: twinkv.v1.Admin.UpdateSettings:input_type -> twinkv.v1.UpdateSettingsRequest
-	27, // 30: twinkv.v1.Admin.Switchover:input_type -> twinkv.v1.SwitchoverRequest
-	28, // 31: twinkv.v1.Admin.Rejoin:input_type -> twinkv.v1.RejoinRequest
-	29, // 32: twinkv.v1.Admin.ConfirmNoPromotion:input_type -> twinkv.v1.ConfirmNoPromotionRequest
-	31, // 33: twinkv.v1.Admin.RecordBackupEvent:input_type -> twinkv.v1.RecordBackupEventRequest
-	30, // 34: twinkv.v1.Admin.TrustDisk:input_type -> twinkv.v1.TrustDiskRequest
-	2,  // 35: twinkv.v1.Admin.GetStatus:output_type -> twinkv.v1.Status
-	12, // 36: twinkv.v1.Admin.GetHistory:output_type -> twinkv.v1.GetHistoryResponse
-	15, // 37: twinkv.v1.Admin.ListShards:output_type -> twinkv.v1.ListShardsResponse
-	17, // 38: twinkv.v1.Admin.AddNode:output_type -> twinkv.v1.OperationResponse
-	17, // 39: twinkv.v1.Admin.DrainNode:output_type -> twinkv.v1.OperationResponse
-	17, // 40: twinkv.v1.Admin.RemoveNode:output_type -> twinkv.v1.OperationResponse
-	17, // 41: twinkv.v1.Admin.RetireNodes:output_type -> twinkv.v1.OperationResponse
-	17, // 42: twinkv.v1.Admin.PlaceShards:output_type -> twinkv.v1.OperationResponse
-	17, // 43: twinkv.v1.Admin.SetMaintenance:output_type -> twinkv.v1.OperationResponse
-	17, // 44: twinkv.v1.Admin.ForceAsync:output_type -> twinkv.v1.OperationResponse
-	17, // 45: twinkv.v1.Admin.UpdateSettings:output_type -> twinkv.v1.OperationResponse
-	17, // 46: twinkv.v1.Admin.Switchover:output_type -> twinkv.v1.OperationResponse
-	17, // 47: twinkv.v1.Admin.Rejoin:output_type -> twinkv.v1.OperationResponse
-	17, // 48: twinkv.v1.Admin.ConfirmNoPromotion:output_type -> twinkv.v1.OperationResponse
-	17, // 49: twinkv.v1.Admin.RecordBackupEvent:output_type -> twinkv.v1.OperationResponse
-	17, // 50: twinkv.v1.Admin.TrustDisk:output_type -> twinkv.v1.OperationResponse
-	35, // [35:51] is the sub-list for method output_type
-	19, // [19:35] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	35, // 19: twinkv.v1.Usage.hot_shards:type_name -> twinkv.v1.HotShard
+	36, // 20: twinkv.v1.Usage.hot_keys:type_name -> twinkv.v1.HotKey
+	37, // 21: twinkv.v1.Usage.largest_shards:type_name -> twinkv.v1.ShardSize
+	38, // 22: twinkv.v1.Usage.nodes:type_name -> twinkv.v1.NodeUsage
+	34, // 23: twinkv.v1.HotShard.rate:type_name -> twinkv.v1.RequestRate
+	34, // 24: twinkv.v1.HotKey.rate:type_name -> twinkv.v1.RequestRate
+	34, // 25: twinkv.v1.NodeUsage.rate:type_name -> twinkv.v1.RequestRate
+	39, // 26: twinkv.v1.NodeUsage.disk:type_name -> twinkv.v1.DiskUsage
+	1,  // 27: twinkv.v1.Admin.GetStatus:input_type -> twinkv.v1.GetStatusRequest
+	11, // 28: twinkv.v1.Admin.GetHistory:input_type -> twinkv.v1.GetHistoryRequest
+	14, // 29: twinkv.v1.Admin.ListShards:input_type -> twinkv.v1.ListShardsRequest
+	32, // 30: twinkv.v1.Admin.GetUsage:input_type -> twinkv.v1.GetUsageRequest
+	19, // 31: twinkv.v1.Admin.AddNode:input_type -> twinkv.v1.AddNodeRequest
+	20, // 32: twinkv.v1.Admin.DrainNode:input_type -> twinkv.v1.DrainNodeRequest
+	21, // 33: twinkv.v1.Admin.RemoveNode:input_type -> twinkv.v1.RemoveNodeRequest
+	22, // 34: twinkv.v1.Admin.RetireNodes:input_type -> twinkv.v1.RetireNodesRequest
+	23, // 35: twinkv.v1.Admin.PlaceShards:input_type -> twinkv.v1.PlaceShardsRequest
+	24, // 36: twinkv.v1.Admin.SetMaintenance:input_type -> twinkv.v1.SetMaintenanceRequest
+	25, // 37: twinkv.v1.Admin.ForceAsync:input_type -> twinkv.v1.ForceAsyncRequest
+	26, // 38: twinkv.v1.Admin.UpdateSettings:input_type -> twinkv.v1.UpdateSettingsRequest
+	27, // 39: twinkv.v1.Admin.Switchover:input_type -> twinkv.v1.SwitchoverRequest
+	28, // 40: twinkv.v1.Admin.Rejoin:input_type -> twinkv.v1.RejoinRequest
+	29, // 41: twinkv.v1.Admin.ConfirmNoPromotion:input_type -> twinkv.v1.ConfirmNoPromotionRequest
+	31, // 42: twinkv.v1.Admin.RecordBackupEvent:input_type -> twinkv.v1.RecordBackupEventRequest
+	30, // 43: twinkv.v1.Admin.TrustDisk:input_type -> twinkv.v1.TrustDiskRequest
+	2,  // 44: twinkv.v1.Admin.GetStatus:output_type -> twinkv.v1.Status
+	12, // 45: twinkv.v1.Admin.GetHistory:output_type -> twinkv.v1.GetHistoryResponse
+	15, // 46: twinkv.v1.Admin.ListShards:output_type -> twinkv.v1.ListShardsResponse
+	33, // 47: twinkv.v1.Admin.GetUsage:output_type -> twinkv.v1.Usage
+	17, // 48: twinkv.v1.Admin.AddNode:output_type -> twinkv.v1.OperationResponse
+	17, // 49: twinkv.v1.Admin.DrainNode:output_type -> twinkv.v1.OperationResponse
+	17, // 50: twinkv.v1.Admin.RemoveNode:output_type -> twinkv.v1.OperationResponse
+	17, // 51: twinkv.v1.Admin.RetireNodes:output_type -> twinkv.v1.OperationResponse
+	17, // 52: twinkv.v1.Admin.PlaceShards:output_type -> twinkv.v1.OperationResponse
+	17, // 53: twinkv.v1.Admin.SetMaintenance:output_type -> twinkv.v1.OperationResponse
+	17, // 54: twinkv.v1.Admin.ForceAsync:output_type -> twinkv.v1.OperationResponse
+	17, // 55: twinkv.v1.Admin.UpdateSettings:output_type -> twinkv.v1.OperationResponse
+	17, // 56: twinkv.v1.Admin.Switchover:output_type -> twinkv.v1.OperationResponse
+	17, // 57: twinkv.v1.Admin.Rejoin:output_type -> twinkv.v1.OperationResponse
+	17, // 58: twinkv.v1.Admin.ConfirmNoPromotion:output_type -> twinkv.v1.OperationResponse
+	17, // 59: twinkv.v1.Admin.RecordBackupEvent:output_type -> twinkv.v1.OperationResponse
+	17, // 60: twinkv.v1.Admin.TrustDisk:output_type -> twinkv.v1.OperationResponse
+	44, // [44:61] is the sub-list for method output_type
+	27, // [27:44] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_api_twinkv_v1_admin_proto_init() }
@@ -3113,7 +3770,7 @@ func file_api_twinkv_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_twinkv_v1_admin_proto_rawDesc), len(file_api_twinkv_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   31,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -22,6 +22,7 @@ const (
 	Admin_GetStatus_FullMethodName          = "/twinkv.v1.Admin/GetStatus"
 	Admin_GetHistory_FullMethodName         = "/twinkv.v1.Admin/GetHistory"
 	Admin_ListShards_FullMethodName         = "/twinkv.v1.Admin/ListShards"
+	Admin_GetUsage_FullMethodName           = "/twinkv.v1.Admin/GetUsage"
 	Admin_AddNode_FullMethodName            = "/twinkv.v1.Admin/AddNode"
 	Admin_DrainNode_FullMethodName          = "/twinkv.v1.Admin/DrainNode"
 	Admin_RemoveNode_FullMethodName         = "/twinkv.v1.Admin/RemoveNode"
@@ -47,6 +48,8 @@ type AdminClient interface {
 	GetStatus(ctx context.Context, in *GetStatusRequest, opts ...grpc.CallOption) (*Status, error)
 	GetHistory(ctx context.Context, in *GetHistoryRequest, opts ...grpc.CallOption) (*GetHistoryResponse, error)
 	ListShards(ctx context.Context, in *ListShardsRequest, opts ...grpc.CallOption) (*ListShardsResponse, error)
+	// GetUsage asks the storage nodes instead of the controller. Its answer holds keys.
+	GetUsage(ctx context.Context, in *GetUsageRequest, opts ...grpc.CallOption) (*Usage, error)
 	// AddNode adds a storage node or a controller.
 	AddNode(ctx context.Context, in *AddNodeRequest, opts ...grpc.CallOption) (*OperationResponse, error)
 	// DrainNode moves every replica off a storage node.
@@ -107,6 +110,16 @@ func (c *adminClient) ListShards(ctx context.Context, in *ListShardsRequest, opt
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListShardsResponse)
 	err := c.cc.Invoke(ctx, Admin_ListShards_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) GetUsage(ctx context.Context, in *GetUsageRequest, opts ...grpc.CallOption) (*Usage, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Usage)
+	err := c.cc.Invoke(ctx, Admin_GetUsage_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -253,6 +266,8 @@ type AdminServer interface {
 	GetStatus(context.Context, *GetStatusRequest) (*Status, error)
 	GetHistory(context.Context, *GetHistoryRequest) (*GetHistoryResponse, error)
 	ListShards(context.Context, *ListShardsRequest) (*ListShardsResponse, error)
+	// GetUsage asks the storage nodes instead of the controller. Its answer holds keys.
+	GetUsage(context.Context, *GetUsageRequest) (*Usage, error)
 	// AddNode adds a storage node or a controller.
 	AddNode(context.Context, *AddNodeRequest) (*OperationResponse, error)
 	// DrainNode moves every replica off a storage node.
@@ -297,6 +312,9 @@ func (UnimplementedAdminServer) GetHistory(context.Context, *GetHistoryRequest) 
 }
 func (UnimplementedAdminServer) ListShards(context.Context, *ListShardsRequest) (*ListShardsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListShards not implemented")
+}
+func (UnimplementedAdminServer) GetUsage(context.Context, *GetUsageRequest) (*Usage, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetUsage not implemented")
 }
 func (UnimplementedAdminServer) AddNode(context.Context, *AddNodeRequest) (*OperationResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method AddNode not implemented")
@@ -408,6 +426,24 @@ func _Admin_ListShards_Handler(srv interface{}, ctx context.Context, dec func(in
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AdminServer).ListShards(ctx, req.(*ListShardsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_GetUsage_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetUsageRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).GetUsage(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_GetUsage_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).GetUsage(ctx, req.(*GetUsageRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -664,6 +700,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListShards",
 			Handler:    _Admin_ListShards_Handler,
+		},
+		{
+			MethodName: "GetUsage",
+			Handler:    _Admin_GetUsage_Handler,
 		},
 		{
 			MethodName: "AddNode",

@@ -7,6 +7,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/protocol/liveness"
 	"github.com/puvela/twinkv/internal/protocol/membership"
+	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/space"
 )
 
@@ -46,6 +47,7 @@ func (r *replica) getMemberHealth(id base.ReplicaID) membership.Health {
 // StorageMeasurements describes the node's disk. The counts of files and repairs cover the life of the process.
 type StorageMeasurements struct {
 	Disk                                  space.Usage
+	Engine                                engine.Usage
 	DamagedReplicaCount, DamagedFileCount int
 	RepairedReplicaCount                  uint64
 	// ReusedSize counts the snapshot bytes that came from a quarantined store instead of the other site.
@@ -55,7 +57,7 @@ type StorageMeasurements struct {
 // MeasureStorage returns a copy that any goroutine may read.
 func (p *Partition) MeasureStorage() StorageMeasurements {
 	return StorageMeasurements{
-		Disk: p.space.usage, DamagedReplicaCount: len(p.repair.damagedShards),
+		Disk: p.space.usage, Engine: p.store.GetUsage(), DamagedReplicaCount: len(p.repair.damagedShards),
 		DamagedFileCount: p.repair.damagedFileCount, RepairedReplicaCount: p.repair.repairedCount,
 		ReusedSize: p.catchUp.GetReport().ReusedBytes,
 	}

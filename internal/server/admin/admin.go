@@ -12,9 +12,12 @@ import (
 	"google.golang.org/grpc"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/net/rpc"
 	"github.com/puvela/twinkv/internal/node"
 	"github.com/puvela/twinkv/internal/server/adminpb"
+	"github.com/puvela/twinkv/internal/server/hotspot"
 )
 
 // Thread runs functions on the node's thread. Call and Await fail once ctx ends or the node stops, and their
@@ -43,9 +46,20 @@ func awaitResult[T any](ctx context.Context, thread Thread, start func(done func
 	return result, nil
 }
 
+// Options are what a Service needs beside its node.
+type Options struct {
+	Self topology.Node
+	// Peers dials the gRPC address of any storage node, with the credentials of Self.
+	Peers rpc.Endpoints
+	// Sampler observes the requests of the node.
+	Sampler *hotspot.Sampler
+}
+
 // NewService returns the Admin service of machine, which runs on thread.
-func NewService(thread Thread, machine *node.Node) *Service {
-	return &Service{thread: thread, node: machine}
+func NewService(thread Thread, machine *node.Node, options Options) *Service {
+	s := &Service{thread: thread, node: machine, options: options}
+	s.sizes = newShardSizeCache(s.estimateShardSizes)
+	return s
 }
 
 // RegisterServices adds s, and the other services of its node, to server.

@@ -13,11 +13,15 @@ import (
 	"github.com/puvela/twinkv/internal/node"
 )
 
+var errNoShardMap = status.Error(codes.Unavailable, "the node has not received the shard map from a controller")
+
 // Service is the Admin service. It is safe for concurrent use.
 type Service struct {
 	twinkvv1.UnimplementedAdminServer
-	thread Thread
-	node   *node.Node
+	thread  Thread
+	node    *node.Node
+	options Options
+	sizes   *shardSizeCache
 }
 
 // ListShards adds the node's own copy of the layouts to the controller's list of lagging shards.
@@ -33,7 +37,7 @@ func (s *Service) ListShards(
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
 	if current == nil || len(current.Layouts) == 0 {
-		return nil, status.Error(codes.Unavailable, "the node has not received the shard map from a controller")
+		return nil, errNoShardMap
 	}
 	response.Shards = slices.DeleteFunc(response.Shards, func(shard *twinkvv1.ShardStatus) bool {
 		return int(shard.Shard) >= len(current.Layouts)

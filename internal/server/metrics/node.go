@@ -13,6 +13,7 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/node"
 	"github.com/puvela/twinkv/internal/node/partition"
+	"github.com/puvela/twinkv/internal/server/hotspot"
 )
 
 // sourceTimeout bounds each call of a NodeSource.
@@ -22,6 +23,7 @@ const sourceTimeout = 3 * time.Second
 type NodeSource interface {
 	GetMeasurements(context.Context) (node.Measurements, error)
 	GetStatus(context.Context) (*twinkvv1.Status, error)
+	GetHotspots() hotspot.Report
 }
 
 // NewProcessRegistry returns a registry with the metrics of the Go runtime and of the process.
@@ -35,6 +37,7 @@ func NewProcessRegistry() *prometheus.Registry {
 func NewNodeRegistry(source NodeSource) *prometheus.Registry {
 	registry := NewProcessRegistry()
 	registry.MustRegister(collector(func(ctx context.Context, output emitter) {
+		emitHotspots(output, source.GetHotspots())
 		measurements, err := source.GetMeasurements(ctx)
 		output.emitFlag("node_responsive", "Whether the node's thread answered this scrape.", err == nil)
 		if err == nil {
@@ -76,6 +79,13 @@ func emitNodeState(output emitter, measurements *node.Measurements) {
 		}
 	}
 	output.emitGauge("node_unreachable_peers", "Nodes that share a shard with this node and do not answer it.", float64(unreachableCount))
+}
+
+func emitHotspots(output emitter, report hotspot.Report) {
+	output.emitGauge("node_hottest_shard_requests_per_second", "Sampled request rate of the node's hottest shard.",
+		hotspot.GetHighestRate(report.Shards))
+	output.emitGauge("node_hottest_key_requests_per_second", "Sampled request rate of the node's hottest key.",
+		hotspot.GetHighestRate(report.Keys))
 }
 
 func emitNodeTraffic(output emitter, measurements *node.Measurements) {

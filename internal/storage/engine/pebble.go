@@ -40,6 +40,7 @@ type pebbleEngine struct {
 	cache   *pebble.Cache
 	damage  damageTracker
 	reclaim reclaimState
+	usage   atomic.Pointer[Usage]
 	// hasAllBlobFiles is set by checkBlobFilesExist.
 	hasAllBlobFiles atomic.Bool
 	// rewriteInput is the blob file of the latest rewrite.
@@ -100,11 +101,13 @@ func OpenPebble(path string, options PebbleOptions) (Engine, error) {
 		return nil, errors.Join(fmt.Errorf("open %s: %w", path, err), release())
 	}
 	e.loader = &filterLoader{engine: e, maxSize: options.getMaxFilterSize(), releaseCache: func() {}}
+	_ = e.measureUsage(ctx) // It never fails.
 	if !options.ReadOnly {
 		// Pebble adds the batch that it is flushing. A small cache keeps half of its size for blocks.
 		e.cache.Reserve(min(2*e.buffer.stallSize, int(e.cache.MaxSize()/2)))
 		e.repeatTask(ctx, filterRefreshInterval, e.loader.refreshFilters)
 		e.repeatTask(ctx, backlogInterval, e.measureBacklog)
+		e.repeatTask(ctx, usageInterval, e.measureUsage)
 		e.repeatTask(ctx, scrubInterval, e.scrubFiles)
 		e.repeatTask(ctx, locateInterval, e.locateDamage)
 		e.repeatTask(ctx, reclaimInterval, e.reclaimSpace)

@@ -38,14 +38,7 @@ func (s *Store) OpenSnapshot(shard base.ShardID) (*Snapshot, error) {
 		return nil, err
 	}
 	snapshot := &Snapshot{record: record, windowSeconds: s.windowSeconds, damage: &s.damage}
-	snapshot.estimateSize = sync.OnceValue(func() (totalSize int64) {
-		for _, kind := range keyspaceKinds {
-			prefix := appendKeyspacePrefix(nil, kind, shard, record.keyspace)
-			size, _ := s.engine.EstimateSize(prefix, makePrefixEnd(prefix)) // After a failure, every read of the engine fails.
-			totalSize += size
-		}
-		return totalSize
-	})
+	snapshot.estimateSize = sync.OnceValue(func() int64 { return s.estimateKeyspaceSize(shard, record.keyspace) })
 	snapshot.view = s.engine.OpenView()
 	return snapshot, nil
 }

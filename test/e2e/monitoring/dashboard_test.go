@@ -142,6 +142,7 @@ func TestDashboardShowsMarkupAsText(t *testing.T) {
 	}
 	mux := http.NewServeMux()
 	mux.Handle("/", dashboard.New(nil))
+	mux.Handle("/dashboard/usage", http.NotFoundHandler())
 	mux.HandleFunc("/v1/status", func(writer http.ResponseWriter, _ *http.Request) {
 		_ = json.NewEncoder(writer).Encode(pbjson.Wrap(status))
 	})
@@ -159,6 +160,7 @@ func TestDashboardLinksToOtherNodesAfterItsNodeFails(t *testing.T) {
 	var hasAnswered atomic.Bool
 	mux := http.NewServeMux()
 	mux.Handle("/", dashboard.New(nil))
+	mux.Handle("/dashboard/usage", http.NotFoundHandler())
 	mux.HandleFunc("/v1/status", func(writer http.ResponseWriter, _ *http.Request) {
 		if hasAnswered.Swap(true) {
 			writer.WriteHeader(http.StatusServiceUnavailable)

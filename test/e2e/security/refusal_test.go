@@ -47,8 +47,8 @@ var (
 // callersByMethod lists the gRPC methods that are not for operators only.
 var callersByMethod = map[string][]string{
 	"Get": readers, "Scan": readers, "Batch": readers, "GetShardMap": readers, "Put": writers, "Delete": writers, "Commit": writers,
-	"CreateSnapshot": readers,
-	"GetStatus":      readers, "GetHistory": readers, "ListShards": readers, "ListShardLevels": readers,
+	"CreateSnapshot": readers, "GetUsage": readers,
+	"GetStatus": readers, "GetHistory": readers, "ListShards": readers, "ListShardLevels": readers,
 	"Check": readers, "List": readers, "Watch": readers, "ServerReflectionInfo": readers,
 }
 
@@ -206,7 +206,7 @@ func listHTTPEndpoints(node, controller *config.Node) []endpoint {
 			addEndpoint(target, http.MethodGet, path, "", operators)
 		}
 	}
-	for _, path := range []string{"/", "/dashboard/main.js", "/dashboard/shards", "/v1/status", "/v1/kv/absent", "/v1/scan?prefix=a"} {
+	for _, path := range []string{"/", "/dashboard/main.js", "/dashboard/shards", "/dashboard/usage", "/v1/status", "/v1/kv/absent", "/v1/scan?prefix=a"} {
 		addEndpoint(node, http.MethodGet, path, "", readers)
 	}
 	addEndpoint(node, http.MethodPut, "/v1/kv/key", "value", writers)

@@ -4,9 +4,12 @@ import { addSample } from "./plots.js";
 import { renderCatchUp, renderLaggingShards, renderTimeline } from "./recovery.js";
 import { CONDITION_HEALTHY, CONDITION_UNKNOWN, renderShardMap } from "./shard-map.js";
 import { renderOutage, renderSites, renderSummary } from "./summary.js";
+import { renderUsage, renderUsageError } from "./usage.js";
 
 // Nodes measure latency in windows of one second. A longer interval would skip the window that ends a stall.
 const POLL_INTERVAL_MS = 500;
+// Each poll of the usage reaches every storage node.
+const USAGE_POLL_INTERVAL_MS = 5000;
 const FETCH_TIMEOUT_MS = 5000;
 
 let latestStatus;
@@ -41,4 +44,10 @@ async function refreshPage() {
   setTimeout(refreshPage, POLL_INTERVAL_MS);
 }
 
+async function refreshUsage() {
+  await fetchJson("dashboard/usage").then(renderUsage).catch(renderUsageError);
+  setTimeout(refreshUsage, USAGE_POLL_INTERVAL_MS);
+}
+
 refreshPage();
+refreshUsage();

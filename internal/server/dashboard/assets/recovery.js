@@ -1,6 +1,6 @@
 // The mode timeline, catch-up progress and the shards that are furthest behind.
 
-import { MODE_TONES, createElement, findElement, formatBytes, formatCount, formatDuration, formatNoun, formatTime, setChildren, setFigures } from "./dom.js";
+import { MODE_TONES, createElement, createRow, findElement, formatBytes, formatCount, formatDuration, formatNoun, formatTime, setChildren, setFigures } from "./dom.js";
 
 const MAX_LAGGING_ROW_COUNT = 5;
 
@@ -51,7 +51,6 @@ export function renderCatchUp(status) {
 }
 
 export function renderLaggingShards({ stale, lagging_shards: shards }) {
-  const createRow = (tag, ...cells) => createElement("tr", {}, ...cells.map((cell) => createElement(tag, {}, cell)));
   const rows = shards.slice(0, stale ? 0 : MAX_LAGGING_ROW_COUNT).map((shard) =>
     createRow("td", shard.shard, shard.leader, formatCount(shard.lag_entry_count), shard.reason));
   setChildren("lagging-shards", ...(rows.length > 0 ? [createRow("th", "Shard", "Leader", "Lag", "Reason"), ...rows] : []));

@@ -1,0 +1,122 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/node/partition"
+	"github.com/puvela/twinkv/internal/server/hotspot"
+)
+
+const (
+	defaultUsageLimit = 10
+	// nodeUsageTimeout is how long a silent node delays the answer. It exceeds sizeTimeout.
+	nodeUsageTimeout = 3 * time.Second
+)
+
+// GetUsage asks every storage node directly, so it needs no controller.
+func (s *Service) GetUsage(ctx context.Context, request *twinkvv1.GetUsageRequest) (*twinkvv1.Usage, error) {
+	current := s.node.GetTopology()
+	if current == nil || len(current.Layouts) == 0 {
+		return nil, errNoShardMap
+	}
+	limit := cmp.Or(request.Limit, defaultUsageLimit)
+	if request.LocalOnly {
+		return s.measureLocalUsage(ctx, current, limit)
+	}
+	nodes := slices.DeleteFunc(slices.Clone(current.Nodes), func(node topology.Node) bool {
+		return node.Role != topology.RoleStorage || node.State == topology.NodeRemoved
+	})
+	parts := make([]*twinkvv1.Usage, len(nodes))
+	var calls sync.WaitGroup
+	for index, node := range nodes {
+		calls.Go(func() {
+			var err error
+			if parts[index], err = s.fetchNodeUsage(ctx, node, limit); err != nil {
+				cause := fmt.Sprintf("%s: %s", status.Code(err), status.Convert(err).Message())
+				failed := &twinkvv1.NodeUsage{Name: node.Name, Site: current.SiteNames[node.Site], Error: cause}
+				parts[index] = &twinkvv1.Usage{Partial: true, Nodes: []*twinkvv1.NodeUsage{failed}}
+			}
+		})
+	}
+	calls.Wait()
+	return mergeUsages(len(current.Layouts), limit, parts...), nil
+}
+
+func (s *Service) fetchNodeUsage(ctx context.Context, node topology.Node, limit uint32) (*twinkvv1.Usage, error) {
+	ctx, cancel := context.WithTimeout(ctx, nodeUsageTimeout)
+	defer cancel()
+	connection, err := s.options.Peers.Dial(node.Addresses.GRPC)
+	if err != nil {
+		return nil, err
+	}
+	defer connection.Close()
+	return twinkvv1.NewAdminClient(connection).GetUsage(ctx, &twinkvv1.GetUsageRequest{Limit: limit, LocalOnly: true})
+}
+
+func (s *Service) measureLocalUsage(ctx context.Context, current *topology.Topology, limit uint32) (*twinkvv1.Usage, error) {
+	var storage partition.StorageMeasurements
+	var ledShards []base.ShardID
+	err := s.thread.Call(ctx, func() {
+		storage, ledShards = s.node.CollectMeasurements().Storage, s.node.ListLedShards(len(current.Layouts))
+	})
+	if err != nil {
+		return nil, status.Error(codes.Unavailable, err.Error())
+	}
+	self, sizes, report := s.options.Self, s.sizes.listSizes(ctx, ledShards), s.options.Sampler.ComputeReport(time.Now())
+	for _, shard := range report.Shards {
+		shard.Node = self.Name
+	}
+	for _, key := range report.Keys {
+		key.Node = self.Name
+	}
+	for _, size := range sizes {
+		size.Node = self.Name
+	}
+	disk := &twinkvv1.DiskUsage{
+		TotalBytes: storage.Disk.TotalSize, FreeBytes: storage.Disk.FreeSize, WritableBytes: storage.Disk.GetWritableSize(),
+		StateBytes: storage.Engine.FileSize, CompactionDebtBytes: storage.Engine.CompactionDebt,
+		Level0SublevelCount: uint32(storage.Engine.SublevelCount),
+	}
+	return mergeUsages(len(current.Layouts), limit, &twinkvv1.Usage{
+		MeasuredShardCount: uint32(len(sizes)), HotShards: report.Shards, HotKeys: report.Keys, LargestShards: sizes,
+		Nodes: []*twinkvv1.NodeUsage{{Name: self.Name, Site: current.SiteNames[self.Site], Rate: report.Total, Disk: disk}},
+	}), nil
+}
+
+func (s *Service) estimateShardSizes(ctx context.Context, shards []base.ShardID) ([]int64, error) {
+	return awaitResult(ctx, s.thread, func(done func([]int64)) { s.node.EstimateShardSizes(shards, done) })
+}
+
+// mergeUsages takes ownership of parts, and keeps the first limit entries of each list.
+func mergeUsages(shardCount int, limit uint32, parts ...*twinkvv1.Usage) *twinkvv1.Usage {
+	merged := &twinkvv1.Usage{ShardCount: uint32(shardCount)}
+	for _, part := range parts {
+		merged.Partial = merged.Partial || part.Partial
+		// During an election, two nodes can report one shard.
+		merged.MeasuredShardCount = min(merged.MeasuredShardCount+part.MeasuredShardCount, merged.ShardCount)
+		merged.HotShards = append(merged.HotShards, part.HotShards...)
+		merged.HotKeys = append(merged.HotKeys, part.HotKeys...)
+		merged.LargestShards = append(merged.LargestShards, part.LargestShards...)
+		merged.Nodes = append(merged.Nodes, part.Nodes...)
+	}
+	slices.SortFunc(merged.LargestShards, func(a, b *twinkvv1.ShardSize) int {
+		return cmp.Or(cmp.Compare(b.SizeBytes, a.SizeBytes), cmp.Compare(a.Shard, b.Shard))
+	})
+	merged.LargestShards = truncateList(merged.LargestShards, limit)
+	merged.HotShards = truncateList(hotspot.MergeEntries(merged.HotShards, (*twinkvv1.HotShard).GetShard), limit)
+	merged.HotKeys = truncateList(hotspot.MergeEntries(merged.HotKeys, (*twinkvv1.HotKey).GetQuotedKey), limit)
+	return merged
+}
+
+func truncateList[T any](list []T, limit uint32) []T { return list[:min(len(list), int(limit))] }
