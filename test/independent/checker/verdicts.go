@@ -46,6 +46,11 @@ func (c *checker) checkReportExceptions(report *promotion) {
 // checkConsistentPromotions checks that a report with "consistent" retains no write that was sent after a dropped one
 // had been acknowledged or read.
 func (c *checker) checkConsistentPromotions() {
+	for _, report := range c.promotions {
+		if report.MustBeConsistent && c.fails(PromiseConsistency, report.Consistent) {
+			c.addExample(PromiseConsistency, "generation=%d has consistent=false: %s", report.Generation, report.Consistency)
+		}
+	}
 	firstDropped := map[*promotion]*effect{}
 	for _, write := range c.writesByID {
 		for _, effect := range write.effects {

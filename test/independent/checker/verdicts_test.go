@@ -51,6 +51,7 @@ func TestVerdicts(t *testing.T) {
 		{PromiseReport, "accepted refuted evidence", func(f *fixture) { f.addEvent(56, 57, record.Event{Kind: record.EventFalseEvidence}) }},
 		{PromiseReport, "forgotten states on current disks", func(f *fixture) { f.reportOnlyStatesAbove(1); f.promotion.RestartedNodes = nil }},
 		{PromiseReport, "a fenced site's state without a switchover", func(f *fixture) { f.promotion.HighestFencedSiteStateID = 1 }},
+		{PromiseConsistency, "no return to a snapshot", func(f *fixture) { f.promotion.MustBeConsistent = true }},
 		{PromiseConsistency, "a write without an earlier one", func(f *fixture) { f.promotion.Consistent = true; f.addOtherShardWrite(46, 2) }},
 		{PromiseLinearizable, "a write that is not restored", func(f *fixture) {
 			f.restoreExport()

@@ -72,6 +72,8 @@ type PromotionRequest struct {
 	FalseEvidence []string
 	// IsInSwitchover is set if the surviving site may lead shards of the old generation until the fence.
 	IsInSwitchover bool
+	// MustBeConsistent is set if the report has to say that the retained writes are a snapshot.
+	MustBeConsistent bool
 	// PromoteFlags are passed to "dr promote".
 	PromoteFlags []string
 }
@@ -125,7 +127,7 @@ func (o Operator) promoteFenced(ctx context.Context, request PromotionRequest) (
 	start := record.GetTime()
 	report := &record.Promotion{
 		FencedAt: start, ExpectedVerdict: request.ExpectedVerdict, ExpectedBasis: request.deriveBasis(),
-		HasFalseEvidence: request.Evidence == evidenceFalse,
+		HasFalseEvidence: request.Evidence == evidenceFalse, MustBeConsistent: request.MustBeConsistent,
 	}
 	if !request.StoppedAt.IsZero() && !request.IsInSwitchover {
 		report.FencedAt = request.StoppedAt.UnixNano()

@@ -124,6 +124,7 @@ func (d *driver) promoteDuringSwitchover() {
 func (d *driver) promoteConsistently(omitBothSites bool) {
 	d.Restrictions.OmitBothSites.Store(omitBothSites)
 	defer d.Restrictions.OmitBothSites.Store(false)
+	d.sleepFor(d.getAsyncAfter()) // The earlier requests end before the cut.
 	d.separateSites(func() {
 		d.waitForMode("async")
 		d.sleepFor(3 * time.Second) // The cluster takes a snapshot each second.
@@ -140,7 +141,7 @@ func (d *driver) promoteConsistently(omitBothSites bool) {
 	d.sleepFor(2 * time.Second)
 	request := PromotionRequest{
 		Evidence: EvidenceStopTime, StoppedAt: d.stopPrimarySite(),
-		ExpectedVerdict: record.VerdictPossibleDataLoss,
+		ExpectedVerdict: record.VerdictPossibleDataLoss, MustBeConsistent: omitBothSites,
 	}
 	d.runDev("link", "heal")
 	exportDirectory, err := os.MkdirTemp(d.ClusterDirectory, "removed-")

@@ -70,23 +70,27 @@ type Promotion struct {
 	ExpectedVerdict string `json:"expected_verdict,omitempty"`
 	// ExpectedBasis is empty if the documentation allows both.
 	ExpectedBasis string `json:"expected_basis,omitempty"`
+	// MustBeConsistent is set if the documentation requires Consistent.
+	MustBeConsistent bool `json:"must_be_consistent,omitempty"`
 	// HasFalseEvidence is set if the operator's evidence was false, and nothing could refute it at the fence.
 	HasFalseEvidence bool `json:"has_false_evidence,omitempty"`
 
-	Verdict                 string          `json:"verdict"`
-	LastStateID             uint64          `json:"last_state_id"`
-	LastMode                string          `json:"last_mode"`
-	PossiblyMissingStateIDs []uint64        `json:"possibly_missing_state_ids"`
-	Evidence                string          `json:"evidence"`
-	Generation              uint32          `json:"generation"`
-	StateID                 uint64          `json:"state_id"`
-	MissingNodes            []string        `json:"missing_nodes"`
-	RestartedNodes          []string        `json:"restarted_nodes"`
-	RolledBackNodes         []string        `json:"rolled_back_nodes"`
-	Basis                   string          `json:"basis"`
-	Consistent              bool            `json:"consistent"`
-	Amendments              []Amendment     `json:"amendments"`
-	Shards                  []AffectedShard `json:"shards"`
+	Verdict                 string   `json:"verdict"`
+	LastStateID             uint64   `json:"last_state_id"`
+	LastMode                string   `json:"last_mode"`
+	PossiblyMissingStateIDs []uint64 `json:"possibly_missing_state_ids"`
+	Evidence                string   `json:"evidence"`
+	Generation              uint32   `json:"generation"`
+	StateID                 uint64   `json:"state_id"`
+	MissingNodes            []string `json:"missing_nodes"`
+	RestartedNodes          []string `json:"restarted_nodes"`
+	RolledBackNodes         []string `json:"rolled_back_nodes"`
+	Basis                   string   `json:"basis"`
+	Consistent              bool     `json:"consistent"`
+	// Consistency explains Consistent.
+	Consistency string          `json:"consistency"`
+	Amendments  []Amendment     `json:"amendments"`
+	Shards      []AffectedShard `json:"shards"`
 
 	HighestAckedStateID uint64 `json:"highest_acked_state_id"`
 	// LaterStatesPossiblyMissing adds every state ID above HighestAckedStateID to those of each shard.
