@@ -29,6 +29,7 @@ const (
 // leaderships to its peers.
 func RunNode(ctx context.Context, process *Process) error {
 	startCollectorTuning()
+	raiseProcessorCount()
 	return process.runWithRebuild(ctx, node.ErrRebuildRequired, process.serveNode)
 }
 
