@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
-	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
 )
 
@@ -154,7 +153,7 @@ func (c *Cluster) crash(p *Process) (end func()) {
 func crashProcess(c *Cluster) func() { return c.crash(c.drawVictim()) }
 
 func crashDuringWrite(c *Cluster) func() {
-	p, queue := c.drawVictim(), DrawItem(c, []env.Queue{env.QueueLog, env.QueueFlush})
+	p, queue := c.drawVictim(), DrawItem(c, diskQueues)
 	c.RunUntil(time.Second, func() bool { return p.run != nil && len(p.run.queues[queue]) > 0 })
 	c.RunFor(c.DrawDuration(0, 500*time.Microsecond))
 	return c.crash(p)

@@ -22,6 +22,9 @@ const (
 	queueCount       = env.QueueApply + 2
 )
 
+// diskQueues have the tasks that write files.
+var diskQueues = []env.Queue{env.QueueLog, env.QueueLogSegments, env.QueueFlush}
+
 // StartTime is the true wall time at which every simulation starts.
 var StartTime = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
 
@@ -154,7 +157,7 @@ func (r *run) SubmitTask(queue env.Queue, task env.Task) {
 // drawTaskDelay returns half of the duration of a task.
 func (r *run) drawTaskDelay(queue env.Queue) time.Duration {
 	limit := 500 * time.Microsecond
-	if queue == env.QueueFlush || r.cluster.DrawChance(0.02) {
+	if queue == env.QueueLogSegments || queue == env.QueueFlush || r.cluster.DrawChance(0.02) {
 		limit *= 20
 	}
 	return r.cluster.DrawDuration(10*time.Microsecond, limit) + r.process.DiskLatency/2
@@ -192,11 +195,11 @@ func (r *run) startTask(queue env.Queue) {
 
 // interruptTasks runs the waiting disk tasks up to a random file operation, as a crash in their middle would.
 func (r *run) interruptTasks() {
-	for _, queue := range []env.Queue{env.QueueLog, env.QueueFlush} {
+	for _, queue := range diskQueues {
 		if len(r.queues[queue]) > 0 && !r.hasRun[queue] && !r.isStopped {
 			r.cluster.counts["interrupted write"]++
-			r.process.failOperations(r.cluster.Random.IntN(1+4*int(queue)), func(operation disk.Operation) bool {
-				return queue == env.QueueFlush || operation == disk.OperationSync
+			r.process.failOperations(r.cluster.Random.IntN(1+4*min(int(queue), 1)), func(operation disk.Operation) bool {
+				return queue != env.QueueLog || operation == disk.OperationSync
 			})
 			r.queues[queue][0].Run()
 		}

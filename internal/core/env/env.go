@@ -46,6 +46,8 @@ type Queue uint8
 const (
 	// QueueLog writes the write-ahead log.
 	QueueLog Queue = iota
+	// QueueLogSegments creates and releases the segments of that log. Behind a flush, a busy log would run out of them.
+	QueueLogSegments
 	// QueueFlush runs slow storage maintenance.
 	QueueFlush
 	// QueueBulk decodes the catch-up data that a node receives.

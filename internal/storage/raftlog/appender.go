@@ -109,7 +109,7 @@ func (a *Appender) ReleaseSegments(firstNeeded base.LogSequence, done func()) {
 }
 
 func (a *Appender) submitMaintenance(work func() error, done func()) {
-	env.SubmitFallible(a.environment, env.QueueFlush, work, done, a.stop)
+	env.SubmitFallible(a.environment, env.QueueLogSegments, work, done, a.stop)
 }
 
 // Close closes the file. No task may be running.
