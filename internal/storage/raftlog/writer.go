@@ -15,8 +15,8 @@ const (
 	maxBatchSize = 8 << 20
 	// maxEntriesRecordSize is the entry data size after which entries go to the next record.
 	maxEntriesRecordSize = 4 << 20
-	// maxReusedPayloadSize bounds the buffer that is kept between batches.
-	maxReusedPayloadSize = 4 << 20
+	// maxReusedPayloadSize bounds the buffer that is kept between batches. It covers a full batch.
+	maxReusedPayloadSize = maxBatchSize + maxEntriesRecordSize
 	// eagerBatchSize is the payload size from which a batch is written before its deadline.
 	eagerBatchSize = 512 << 10
 	// batchHeaderSize is the size of the version that starts a batch.

@@ -24,7 +24,7 @@ const (
 	// DefaultSegmentSize is the default of Options.SegmentSize.
 	DefaultSegmentSize = 8 << 20
 	// maxRetainedBufferSize limits the write buffer that is kept between appends.
-	maxRetainedBufferSize = 4 << 20
+	maxRetainedBufferSize = 12 << 20
 )
 
 // ErrCorrupt reports damage in synced data, as opposed to a torn tail.
