@@ -13,6 +13,10 @@ import (
 // maxCallsPerBatch bounds the concurrent calls of a batch that spans many shards of a target with another shard count.
 const maxCallsPerBatch = 32
 
+// maxImportSize is the size of the keys and values that ends a batch. gRPC clears a buffer of 1 MiB for each message
+// above 32 KiB, on both sides, so a message should nearly fill one.
+const maxImportSize = 768 << 10
+
 // restoreKeys imports the keys of one shard of the backup.
 func (r *restorer) restoreKeys(ctx context.Context, shard int) (Totals, error) {
 	writesByShard, pending := map[uint32][]command.Write{}, Totals{}
@@ -20,11 +24,12 @@ func (r *restorer) restoreKeys(ctx context.Context, shard int) (Totals, error) {
 		target := r.target.ComputeShard(item.Key)
 		writesByShard[target] = append(writesByShard[target], command.Write{Key: item.Key, Value: item.Value})
 		pending.addItem(item)
-		if pending.KeyCount < maxBatchItemCount && pending.DataSize < maxBatchSize {
+		if pending.KeyCount < maxBatchItemCount && pending.DataSize < maxImportSize {
 			return nil
 		}
 		err := r.importKeys(ctx, writesByShard, pending.DataSize)
-		writesByShard, pending = map[uint32][]command.Write{}, Totals{}
+		// If the shard counts are equal, the next batch has the same target.
+		writesByShard, pending = map[uint32][]command.Write{target: writesByShard[target][:0]}, Totals{}
 		return err
 	})
 	if err != nil {
@@ -41,6 +46,9 @@ func (r *restorer) importKeys(ctx context.Context, writesByShard map[uint32][]co
 	calls, ctx := errgroup.WithContext(ctx)
 	calls.SetLimit(maxCallsPerBatch)
 	for shard, writes := range writesByShard {
+		if len(writes) == 0 {
+			continue
+		}
 		// Every retry has the same request ID, so a delayed attempt cannot overwrite a later write.
 		imported := &command.Command{RequestID: []byte(rand.Text()), Writes: writes}
 		encoded := command.AppendCommand(make([]byte, 0, command.ComputeEncodedSize(imported)), imported)

@@ -69,6 +69,8 @@ type nodeCaller struct {
 	connections map[base.NodeID]*grpc.ClientConn
 	// failedAt orders the attempts, so that a silent node does not delay each of its shards.
 	failedAt map[base.NodeID]time.Time
+	// leaders has the node that accepted the last callLeader of each shard.
+	leaders map[int]base.NodeID
 	// readSemaphores have maxReadsPerNode units each.
 	readSemaphores map[base.NodeID]*semaphore.Weighted
 }
@@ -89,7 +91,7 @@ func newNodeCaller(ctx context.Context, cluster Cluster, options Options) (*node
 	f := &nodeCaller{
 		Cluster: cluster, options: options,
 		connections: map[base.NodeID]*grpc.ClientConn{}, failedAt: map[base.NodeID]time.Time{},
-		readSemaphores: map[base.NodeID]*semaphore.Weighted{},
+		leaders: map[int]base.NodeID{}, readSemaphores: map[base.NodeID]*semaphore.Weighted{},
 	}
 	return f, f.refreshTopology(ctx)
 }
@@ -102,9 +104,18 @@ func (f *nodeCaller) closeConnections() {
 
 // callLeader tries the nodes of shard in rounds, until one accepts call or RetryTimeout has passed.
 func (f *nodeCaller) callLeader(ctx context.Context, shard int, call func(*nodeAttempt) error) error {
+	callAndRecordLeader := func(attempt *nodeAttempt) error {
+		if err := call(attempt); err != nil {
+			return err
+		}
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		f.leaders[shard] = attempt.node
+		return nil
+	}
 	return f.options.retryAttempts(ctx, func() (bool, error) {
 		current, candidates := f.listCandidates(shard, false)
-		return f.tryNodes(ctx, current, shard, candidates, call)
+		return f.tryNodes(ctx, current, shard, candidates, callAndRecordLeader)
 	})
 }
 
@@ -248,7 +259,7 @@ func (f *nodeCaller) refreshTopology(ctx context.Context) error {
 }
 
 // listCandidates returns the shard's nodes, with those that were silent recently last. The others are in layout
-// order, which starts with the leader, or else in the opposite order, which starts with the secondary site's learner:
+// order after the last known leader, or else in the opposite order, which starts with the secondary site's learner:
 // no write waits for that replica.
 func (f *nodeCaller) listCandidates(shard int, prefersSecondary bool) (*topology.Topology, []*topology.Node) {
 	f.mutex.Lock()
@@ -256,6 +267,9 @@ func (f *nodeCaller) listCandidates(shard int, prefersSecondary bool) (*topology
 	ids := slices.Clone(f.topology.Layouts[shard][:])
 	if prefersSecondary {
 		slices.Reverse(ids)
+	} else if leader, isKnown := f.leaders[shard]; isKnown && slices.Contains(ids, leader) {
+		index := slices.Index(ids, leader)
+		ids[0], ids[index] = leader, ids[0]
 	}
 	var healthy, failed []*topology.Node
 	for _, id := range ids {

@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"bufio"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
@@ -12,16 +11,12 @@ import (
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
-	"google.golang.org/protobuf/encoding/protodelim"
 
-	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/server/adminpb"
 	"github.com/puvela/twinkv/internal/storage/disk"
 )
 
 // A shard file is the concatenation of the frames of its adminpb.FilePages.
-
-const readBufferSize = 64 << 10
 
 func makeShardFileName(shard int) string { return fmt.Sprintf("shard-%06d.zst", shard) }
 
@@ -135,9 +130,8 @@ func decodeItems(
 	if err := decoder.Reset(io.TeeReader(io.NewSectionReader(file, offset, math.MaxInt64), digest)); err != nil {
 		return false, err
 	}
-	for reader := bufio.NewReaderSize(decoder, readBufferSize); ; {
-		item := &adminpb.Item{}
-		err := protodelim.UnmarshalOptions{MaxSize: command.MaxRequestSize}.UnmarshalFrom(reader, item)
+	for reader := (&itemReader{source: decoder}); ; {
+		item, err := reader.readItem()
 		if errors.Is(err, io.EOF) {
 			return true, nil
 		} else if err != nil {
