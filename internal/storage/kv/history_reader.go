@@ -163,6 +163,9 @@ func (p pastReader) scanChanges(first, end base.Epoch, visit func(change)) error
 	if err := p.record.checkReadable(first); err != nil {
 		return err
 	}
+	if p.record.lastChangeEpoch < first {
+		return nil
+	}
 	hasReachedEnd := false
 	filterChange := func(c change) {
 		hasReachedEnd = c.epoch >= end

@@ -1,0 +1,47 @@
+package kv
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/engine"
+)
+
+// scanCountingView counts the calls of Scan.
+type scanCountingView struct {
+	engine.View
+	scanCount int
+}
+
+func (v *scanCountingView) Scan(start, end []byte, visit func(key, value []byte) bool) error {
+	v.scanCount++
+	return v.View.Scan(start, end, visit)
+}
+
+func TestUnchangedShardIsNotScanned(t *testing.T) {
+	put := makePut(1, 1, "request", "key", []byte("value"))
+	put.Epoch = 5
+	snapshot, err := buildStore(t, engine.NewMemoryEngine(), Options{}, 0, []raft.Entry{put}).OpenView(0)
+	require.NoError(t, err)
+	defer snapshot.Close()
+	view := &scanCountingView{View: snapshot.view}
+	snapshot.view = view
+	countItems := func(first base.Epoch) (itemCount int) {
+		for _, err := range snapshot.IterateRevisions(first, base.MaxEpoch) {
+			require.NoError(t, err)
+			itemCount++
+		}
+		for _, err := range snapshot.IterateRequests(first, base.MaxEpoch) {
+			require.NoError(t, err)
+			itemCount++
+		}
+		return itemCount
+	}
+	require.Zero(t, countItems(put.Epoch+1))
+	require.Zero(t, view.scanCount)
+	require.Equal(t, 2, countItems(put.Epoch))
+	require.Positive(t, view.scanCount)
+}
