@@ -2,6 +2,7 @@ package engine
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"path/filepath"
 	"time"
@@ -48,34 +49,44 @@ func (f bufferedFS) Create(path string, category vfs.DiskWriteCategory) (vfs.Fil
 		f.engine.incompleteFiles.Delete(name)
 		return nil, err
 	}
-	paced := &pacedWriter{file: file, pacer: f.engine.pacer, resumedAt: time.Now()}
-	return &bufferedFile{
-		File: file, writer: bufio.NewWriterSize(paced, tableWriteSize),
-		onClose: func() { time.AfterFunc(abandonedFileTimeout, func() { f.engine.incompleteFiles.Delete(name) }) },
-	}, nil
+	return newBufferedFile(file, f.engine.pacer, func() {
+		time.AfterFunc(abandonedFileTimeout, func() { f.engine.incompleteFiles.Delete(name) })
+	}), nil
 }
 
 // bufferedFile is written sequentially, synced and closed before Pebble reads it through another handle.
 type bufferedFile struct {
 	vfs.File
-	writer  *bufio.Writer
-	onClose func()
+	// writer writes to background.
+	writer     *bufio.Writer
+	background *backgroundWriter
+	onClose    func()
+}
+
+func newBufferedFile(file vfs.File, pacer *writePacer, onClose func()) *bufferedFile {
+	background := &backgroundWriter{output: &pacedWriter{file: file, pacer: pacer, resumedAt: time.Now()}}
+	return &bufferedFile{
+		File: file, writer: bufio.NewWriterSize(background, tableWriteSize), background: background, onClose: onClose,
+	}
 }
 
 func (f *bufferedFile) Write(data []byte) (int, error) { return f.writer.Write(data) }
 
-func (f *bufferedFile) Sync() error { return errors.Join(f.writer.Flush(), f.File.Sync()) }
+func (f *bufferedFile) finishWrites() error {
+	return cmp.Or(f.writer.Flush(), f.background.waitForWrite())
+}
 
-func (f *bufferedFile) SyncData() error { return errors.Join(f.writer.Flush(), f.File.SyncData()) }
+func (f *bufferedFile) Sync() error { return errors.Join(f.finishWrites(), f.File.Sync()) }
 
-func (f *bufferedFile) SyncTo(length int64) (bool, error) {
-	if err := f.writer.Flush(); err != nil {
-		return false, err
-	}
-	return f.File.SyncTo(length)
+func (f *bufferedFile) SyncData() error { return errors.Join(f.finishWrites(), f.File.SyncData()) }
+
+// SyncTo only schedules the writeback. Without isFullSync, Pebble relies on no durability.
+func (f *bufferedFile) SyncTo(length int64) (isFullSync bool, err error) {
+	f.background.writebackLength = length
+	return false, nil
 }
 
 func (f *bufferedFile) Close() error {
 	defer f.onClose()
-	return errors.Join(f.writer.Flush(), f.File.Close())
+	return errors.Join(f.finishWrites(), f.File.Close())
 }
