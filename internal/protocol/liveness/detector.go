@@ -120,6 +120,13 @@ func (d *Detector) isSilentAlone(now env.Instant, p *Peer) bool {
 	if now < d.getFastExpiry(p) || !isPunctual {
 		return false
 	}
+	// An overloaded leader also overloads its followers, which pause before they can announce a timeout extension.
+	isOverloaded := func(other *Peer) bool {
+		return other.peakCount == overloadedPeakCount && other.health.Has(membership.Reachable)
+	}
+	if d.slowness.getAnnouncedPeak(now) == overloadedPeakCount || slices.ContainsFunc(d.peers, isOverloaded) {
+		return false
+	}
 	return slices.ContainsFunc(d.peers, func(other *Peer) bool {
 		isWitness := other.Site == p.Site || p.Site == d.site
 		return isWitness && other.confirmation.GetInstant().Sub(heardAt) >= 2*timing.HeartbeatInterval

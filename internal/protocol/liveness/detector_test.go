@@ -171,3 +171,19 @@ func TestFalseEarlySuspicionIsNotRepeated(t *testing.T) {
 	f.exchangeHeartbeats(timing.FastDetectionBackoff+time.Second, nil)
 	require.False(t, f.silenceFirstPeer().Has(membership.Reachable))
 }
+
+func TestOverloadDisablesFastDetection(t *testing.T) {
+	for _, overloadedNode := range []string{"none", "self", "other peer"} {
+		f := newFixture()
+		f.exchangeHeartbeats(timing.StableAfter, nil)
+		f.now = f.now.Add(timing.FastSuspectTimeout)
+		f.ObserveLoad(f.now, false, overloadedNode == "self")
+		h := f.makeEcho()
+		if overloadedNode == "other peer" {
+			h.peakCount = overloadedPeakCount
+		}
+		f.deliverHeartbeat(f.second, 1, h)
+		require.Equal(t, overloadedNode != "none", f.advanceClock(0).Has(membership.Reachable), overloadedNode)
+		require.Zero(t, f.advanceClock(timing.SuspectTimeout), overloadedNode)
+	}
+}

@@ -16,6 +16,8 @@ const (
 	severeDelay = 3 * SlowMargin
 	// episodeFactor is how many times as many episodes as the others of its site a slow node has.
 	episodeFactor = 2
+	// overloadedPeakCount exceeds every possible number of episodes.
+	overloadedPeakCount = 2*int(timing.SlownessWindow/timing.EpisodeInterval+1) + 1
 	// peakDecayInterval is the time in which slownessMonitor.peakCount falls by one.
 	peakDecayInterval = 10 * time.Second
 )
@@ -61,11 +63,11 @@ func (d *Detector) ObserveLoad(now env.Instant, isSaturated, isShedding bool) {
 	}
 }
 
-// getAnnouncedPeak returns the peakCount for heartbeats. An overloaded node announces the highest possible one, so that
+// getAnnouncedPeak returns the peakCount for heartbeats. An overloaded node announces overloadedPeakCount, so that
 // its peers neither give it their roles nor suspect it early.
 func (m *slownessMonitor) getAnnouncedPeak(now env.Instant) int {
 	if m.overload.IsLive(now, timing.SlownessWindow) {
-		return 2 * int(timing.SlownessWindow/timing.EpisodeInterval+1)
+		return overloadedPeakCount
 	}
 	return m.peakCount
 }
