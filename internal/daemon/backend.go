@@ -61,24 +61,27 @@ func (p *Process) startServer(b *backend) (*server.Server, error) {
 
 func (b *backend) SubmitRequests(requests []command.Request) {
 	b.sampler.ObserveRequests(requests)
-	refused, isFirst := b.queue.addRequests(requests)
+	refused, needsTake := b.queue.addRequests(requests)
 	b.refuseRequests(refused)
-	if isFirst {
+	if needsTake {
 		b.loop.Submit(b.drain)
 	}
 }
 
-// Advance implements env.Machine. It passes the node's limit on writes to the queue.
+// Advance implements env.Machine.
 func (b *backend) Advance() env.Instant {
 	deadline := b.Node.Advance()
-	refused, hasRefused := b.queue.setWriteLimit(b.GetFreeWriteCount())
-	if hasRefused {
-		b.RecordWriteRefusal()
-	}
-	if len(refused) > 0 {
-		go b.refuseRequests(refused)
-	}
+	b.updateQueueLimits()
 	return deadline
+}
+
+// updateQueueLimits passes the node's limits to the queue, and the queue's refusals to the node.
+func (b *backend) updateQueueLimits() {
+	hasRefusedWrite, hasRefusedRead, needsTake := b.queue.setFreeCounts(b.GetFreeCounts())
+	b.RecordRefusals(hasRefusedWrite, hasRefusedRead)
+	if needsTake {
+		b.loop.Post(b.drain)
+	}
 }
 
 func (b *backend) refuseRequests(refused []command.Request) {
@@ -89,13 +92,14 @@ func (b *backend) refuseRequests(refused []command.Request) {
 }
 
 func (b *backend) drainRequests() {
-	requests, hasMore := b.queue.takeRequests(b.spare)
-	if hasMore {
+	requests, needsTake := b.queue.takeRequests(b.spare)
+	if needsTake {
 		b.loop.Post(b.drain)
 	}
 	b.Node.SubmitRequests(requests...)
 	clear(requests)
 	b.spare = requests
+	b.updateQueueLimits()
 }
 
 var _ stream.StateReportStore = (*backend)(nil)

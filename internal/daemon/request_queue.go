@@ -1,10 +1,10 @@
 package daemon
 
 import (
-	"slices"
 	"sync"
 
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/protocol/overload"
 )
 
 const (
@@ -15,67 +15,84 @@ const (
 )
 
 // requestQueue holds the requests that wait for the node's thread. Writes have their own limit, and precede reads.
+//
+// While the node sheds load, the queue refuses the excess on arrival, so that a refusal neither waits for that thread
+// nor takes its time. A request that it has admitted stays until the node can accept it.
 type requestQueue struct {
 	mutex         sync.Mutex
 	writes, reads []command.Request
-	// writeLimit is the maximum length of writes. Only the node's thread changes it, and so reads it without mutex.
-	writeLimit int
-	// hasRefusedWrite is set if writeLimit has refused a write since the last setWriteLimit.
-	hasRefusedWrite bool
+	// The node accepts freeWriteCount and freeReadCount more requests. Only its thread changes them, and so reads
+	// them without mutex.
+	freeWriteCount, freeReadCount int
+	// hasRefusedWrite and hasRefusedRead cover the time since the last setFreeCounts.
+	hasRefusedWrite, hasRefusedRead bool
+	// isScheduled is set from a result needsTake until the takeRequests that follows.
+	isScheduled bool
 }
 
-func newRequestQueue() *requestQueue { return &requestQueue{writeLimit: maxQueuedWriteCount} }
-
-// setWriteLimit limits the queued writes to freeCount, so that a refusal neither waits for the node's thread nor takes
-// its time. It returns the queued writes beyond that, and whether any write was refused since the previous call.
-func (q *requestQueue) setWriteLimit(freeCount int) (refused []command.Request, hasRefused bool) {
-	limit := min(freeCount, maxQueuedWriteCount)
-	if limit == maxQueuedWriteCount && q.writeLimit == maxQueuedWriteCount {
-		return nil, false
-	}
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if len(q.writes) > limit {
-		refused = slices.Clone(q.writes[limit:])
-		q.writes = slices.Delete(q.writes, limit, len(q.writes))
-	}
-	hasRefused = q.hasRefusedWrite || len(refused) > 0
-	q.writeLimit, q.hasRefusedWrite = limit, false
-	return refused, hasRefused
+func newRequestQueue() *requestQueue {
+	return &requestQueue{freeWriteCount: overload.NoLimit, freeReadCount: overload.NoLimit}
 }
 
-// addRequests returns the requests that do not fit. If isFirst, the caller must schedule takeRequests.
-func (q *requestQueue) addRequests(requests []command.Request) (refused []command.Request, isFirst bool) {
+// addRequests returns the requests that do not fit. If needsTake, the caller must schedule takeRequests.
+func (q *requestQueue) addRequests(requests []command.Request) (refused []command.Request, needsTake bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	wasEmpty := len(q.writes)+len(q.reads) == 0
 	for i := range requests {
 		switch isRead := requests[i].Command == nil; {
-		case isRead && len(q.reads) < maxQueuedReadCount:
+		case isRead && len(q.reads) < min(q.freeReadCount, maxQueuedReadCount):
 			q.reads = append(q.reads, requests[i])
-		case !isRead && len(q.writes) < q.writeLimit:
+		case isRead:
+			refused, q.hasRefusedRead = append(refused, requests[i]), true
+		case len(q.writes) < min(q.freeWriteCount, maxQueuedWriteCount):
 			q.writes = append(q.writes, requests[i])
 		default:
-			refused = append(refused, requests[i])
-			q.hasRefusedWrite = q.hasRefusedWrite || !isRead
+			refused, q.hasRefusedWrite = append(refused, requests[i]), true
 		}
 	}
-	return refused, wasEmpty && len(refused) < len(requests)
+	return refused, q.scheduleTakeLocked()
 }
 
-// takeRequests returns the requests of one iteration, and takes ownership of spare. If hasMore, the caller must
-// schedule it again.
-func (q *requestQueue) takeRequests(spare []command.Request) (requests []command.Request, hasMore bool) {
+// setFreeCounts sets how many more requests the node accepts, or overload.NoLimit, and reports the refusals since the
+// previous call with a limit. If needsTake, the caller must schedule takeRequests.
+func (q *requestQueue) setFreeCounts(writeCount, readCount int) (hasRefusedWrite, hasRefusedRead, needsTake bool) {
+	if min(writeCount, readCount, q.freeWriteCount, q.freeReadCount) == overload.NoLimit {
+		return false, false, false
+	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	count := min(len(q.reads), maxReadsPerIteration)
-	requests, q.writes = q.writes, spare[:0]
-	requests = append(requests, q.reads[:count]...)
-	clear(q.reads[:count])
-	if count == len(q.reads) {
+	hasRefusedWrite, hasRefusedRead = q.hasRefusedWrite, q.hasRefusedRead
+	q.freeWriteCount, q.freeReadCount = writeCount, readCount
+	q.hasRefusedWrite, q.hasRefusedRead = false, false
+	return hasRefusedWrite, hasRefusedRead, q.scheduleTakeLocked()
+}
+
+// takeRequests returns the requests of one iteration, and takes ownership of spare. setFreeCounts must precede the
+// next call. If needsTake, the caller must schedule that call.
+func (q *requestQueue) takeRequests(spare []command.Request) (requests []command.Request, needsTake bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	writeCount := min(len(q.writes), q.freeWriteCount)
+	remainingWrites := append(spare[:0], q.writes[writeCount:]...)
+	clear(q.writes[writeCount:])
+	requests, q.writes = q.writes[:writeCount], remainingWrites
+
+	readCount := min(len(q.reads), q.freeReadCount, maxReadsPerIteration)
+	requests = append(requests, q.reads[:readCount]...)
+	clear(q.reads[:readCount])
+	if readCount == len(q.reads) {
 		q.reads = q.reads[:0]
 	} else {
-		q.reads = q.reads[count:]
+		q.reads = q.reads[readCount:]
 	}
-	return requests, len(q.reads) > 0
+	q.isScheduled = false
+	return requests, q.scheduleTakeLocked()
+}
+
+// scheduleTakeLocked reports whether takeRequests would return a request, and is not scheduled yet.
+func (q *requestQueue) scheduleTakeLocked() (needsTake bool) {
+	isReady := min(len(q.writes), q.freeWriteCount) > 0 || min(len(q.reads), q.freeReadCount) > 0
+	needsTake = isReady && !q.isScheduled
+	q.isScheduled = q.isScheduled || isReady
+	return needsTake
 }

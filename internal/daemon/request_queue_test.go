@@ -11,13 +11,13 @@ import (
 
 func TestWritePrecedesFloodOfReads(t *testing.T) {
 	queue := newRequestQueue()
-	refused, isFirst := queue.addRequests(make([]command.Request, maxQueuedReadCount+1))
+	refused, needsTake := queue.addRequests(make([]command.Request, maxQueuedReadCount+1))
 	require.Len(t, refused, 1)
-	require.True(t, isFirst)
+	require.True(t, needsTake)
 	write := command.Request{Command: []byte{1}}
-	refused, isFirst = queue.addRequests([]command.Request{write})
+	refused, needsTake = queue.addRequests([]command.Request{write})
 	require.Empty(t, refused)
-	require.False(t, isFirst)
+	require.False(t, needsTake)
 
 	requests, hasMore := queue.takeRequests(nil)
 	require.Len(t, requests, 1+maxReadsPerIteration)
@@ -30,27 +30,43 @@ func TestWritePrecedesFloodOfReads(t *testing.T) {
 	require.Equal(t, maxQueuedReadCount, readCount)
 }
 
-func TestQueueRefusesWritesBeyondTheFreeCount(t *testing.T) {
-	queue := newRequestQueue()
-	writes := []command.Request{{Command: []byte{1}}, {Command: []byte{2}}, {Command: []byte{3}}}
-	queue.addRequests(writes)
-	refused, hasRefused := queue.setWriteLimit(1)
-	require.Equal(t, writes[1:], refused)
-	require.True(t, hasRefused)
-	requests, _ := queue.takeRequests(nil)
-	require.Equal(t, writes[:1], requests)
+func TestQueueRefusesOnlyOnArrival(t *testing.T) {
+	for _, isWrite := range []bool{true, false} {
+		queue := newRequestQueue()
+		data, otherData := []byte{1}, []byte(nil)
+		setFreeCount := func(count int) (hasRefused, needsTake bool) {
+			if isWrite {
+				hasRefused, _, needsTake = queue.setFreeCounts(count, overload.NoLimit)
+			} else {
+				_, hasRefused, needsTake = queue.setFreeCounts(overload.NoLimit, count)
+			}
+			return hasRefused, needsTake
+		}
+		if !isWrite {
+			data, otherData = otherData, data
+		}
+		requests := []command.Request{{Tag: 1, Command: data}, {Tag: 2, Command: data}, {Tag: 3, Command: data}}
+		queue.addRequests(requests)
+		hasRefused, needsTake := setFreeCount(0)
+		require.False(t, hasRefused || needsTake)
+		taken, needsTake := queue.takeRequests(nil)
+		require.Empty(t, taken)
+		require.False(t, needsTake)
 
-	_, hasRefused = queue.setWriteLimit(0)
-	require.False(t, hasRefused)
-	refused, isFirst := queue.addRequests(writes)
-	require.Equal(t, writes, refused)
-	require.False(t, isFirst, "a refusal must not wake the node's thread")
-	refused, isFirst = queue.addRequests(make([]command.Request, 1))
-	require.Empty(t, refused, "reads have their own limit")
-	require.True(t, isFirst)
+		refused, needsTake := queue.addRequests(requests)
+		require.Equal(t, requests, refused)
+		require.False(t, needsTake, "a refusal must not wake the node's thread")
+		hasRefused, needsTake = setFreeCount(1)
+		require.True(t, hasRefused && needsTake)
+		refused, _ = queue.addRequests([]command.Request{{Command: otherData}})
+		require.Empty(t, refused, "reads and writes have separate limits")
+		taken, _ = queue.takeRequests(nil)
+		require.ElementsMatch(t, []command.Request{requests[0], {Command: otherData}}, taken)
 
-	_, hasRefused = queue.setWriteLimit(overload.NoLimit)
-	require.True(t, hasRefused)
-	refused, _ = queue.addRequests(writes)
-	require.Empty(t, refused)
+		hasRefused, _ = setFreeCount(overload.NoLimit)
+		require.False(t, hasRefused)
+		taken, needsTake = queue.takeRequests(nil)
+		require.Equal(t, requests[1:], taken)
+		require.False(t, needsTake)
+	}
 }

@@ -19,11 +19,13 @@ func (n *Node) SubmitRequests(requests ...command.Request) {
 	n.partition.SubmitRequests(requests...)
 }
 
-// GetFreeWriteCount returns the number of further writes that load shedding allows, or overload.NoLimit.
-func (n *Node) GetFreeWriteCount() int { return n.partition.GetFreeWriteCount() }
+// GetFreeCounts returns the numbers of further writes and reads that load shedding allows, or overload.NoLimit.
+func (n *Node) GetFreeCounts() (writeCount, readCount int) { return n.partition.GetFreeCounts() }
 
-// RecordWriteRefusal notes that the caller has refused a write beyond GetFreeWriteCount.
-func (n *Node) RecordWriteRefusal() { n.partition.RecordWriteRefusal() }
+// RecordRefusals notes whether the caller has refused a write or a read beyond GetFreeCounts.
+func (n *Node) RecordRefusals(hasRefusedWrite, hasRefusedRead bool) {
+	n.partition.RecordRefusals(hasRefusedWrite, hasRefusedRead)
+}
 
 // SubmitInTerm starts a write whose entry must have at least minTerm.
 func (n *Node) SubmitInTerm(minTerm uint32, request command.Request) {

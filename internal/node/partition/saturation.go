@@ -8,8 +8,17 @@ func (p *Partition) DescribeLoad() (isSaturated, isShedding bool) {
 	return p.load.GetAcceptedCount() >= saturatedWriteCount, p.load.IsShedding()
 }
 
-// GetFreeWriteCount returns the number of further writes that load shedding allows, or overload.NoLimit.
-func (p *Partition) GetFreeWriteCount() int { return p.load.GetFreeCount() }
+// GetFreeCounts returns the numbers of further writes and reads that load shedding allows, or overload.NoLimit.
+func (p *Partition) GetFreeCounts() (writeCount, readCount int) {
+	return p.load.GetFreeCount(), p.reads.getLoad.GetFreeCount()
+}
 
-// RecordWriteRefusal notes that the caller has refused a write beyond GetFreeWriteCount.
-func (p *Partition) RecordWriteRefusal() { p.load.RecordRefusal(p.now) }
+// RecordRefusals notes whether the caller has refused a write or a read beyond GetFreeCounts.
+func (p *Partition) RecordRefusals(hasRefusedWrite, hasRefusedRead bool) {
+	if hasRefusedWrite {
+		p.load.RecordRefusal(p.now)
+	}
+	if hasRefusedRead {
+		p.reads.getLoad.RecordRefusal(p.now)
+	}
+}
