@@ -28,3 +28,4 @@ averages from 40 to 108:
 
 The noise is as large as the effect, and the ratios of 1.4 to 2.0 miss the target of 1.3. The primary nodes still read and compress their archives,
 and here share one disk with the secondary nodes. `TestNoCommitWaitsForANodeThatPulls` shows that the dependency itself is gone.
+[catch-up-latency.md](catch-up-latency.md) has the later changes.
