@@ -28,7 +28,8 @@ func (c *checker) checkStatusSafety() {
 		facts := record.Interval{Start: status.Start - int64(maxStatusAge+c.options.DeadlineTolerance), End: status.End}
 		for _, report := range c.promotions {
 			if report.Generation == status.Generation && report.reportedAt < facts.Start {
-				c.checkClaim(status, status.Verdict == report.Verdict, "the report has verdict="+report.Verdict)
+				c.checkClaim(status, status.Verdict == report.Verdict || status.Verdict == record.VerdictPossibleDataLoss,
+					"the report has verdict="+report.Verdict)
 			}
 		}
 		for _, event := range c.Events {

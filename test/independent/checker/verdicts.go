@@ -10,13 +10,18 @@ func (c *checker) checkBasis(report *promotion) {
 	}
 }
 
-// applyAmendments requires that a report is amended exactly if its evidence was false. Only then does the final
+// applyAmendments requires that a report is amended if its evidence was false. Only then does the final
 // report replace it, so that the later checks judge the amendment.
 func (c *checker) applyAmendments(report *promotion) {
 	report.reportedAt = report.End
 	final := c.findEvent(record.EventFinalReport, func(event *record.Event) bool {
 		return event.Promotion.Generation == report.Generation && len(event.Promotion.Amendments) > 0
 	})
+	// Any state above highest_acked_state_id amends a report, even if no write used it. The original is still true.
+	if final != nil && report.MayHaveUnusedState && final.Promotion.HighestAckedStateID > report.HighestAckedStateID {
+		c.result.Figures["amendments_by_unused_states"]++
+		return
+	}
 	if c.fails(PromiseAmendments, (final != nil) == report.HasFalseEvidence) {
 		c.addExample(PromiseAmendments, "generation=%d has has_false_evidence=%t, but is_amended=%t",
 			report.Generation, report.HasFalseEvidence, final != nil)

@@ -23,6 +23,13 @@ func (f *fixture) restoreExport() {
 	f.lateGet.Items[0], f.readBack.Items[1], f.newWrite.Conditions[0].Version = restored, restored, 16
 }
 
+// amendByUnusedState adds an amendment although the evidence was true.
+func (f *fixture) amendByUnusedState() {
+	final := &record.Promotion{Generation: 2, HighestAckedStateID: 3, Amendments: []record.Amendment{{}}}
+	f.addEvent(62, 63, record.Event{Kind: record.EventFinalReport, Promotion: final})
+	f.promotion.MayHaveUnusedState = true
+}
+
 func TestVerdicts(t *testing.T) {
 	runCorrectRecords(t, map[string]func(*fixture){
 		"an amendment of false evidence": func(f *fixture) { f.amendReport() },
@@ -36,6 +43,7 @@ func TestVerdicts(t *testing.T) {
 			f.restoreExport()
 			f.lateGet.RequireBothSites, f.asyncWrite.Attempts = true, append(f.asyncWrite.Attempts, makeReplay(72, 16, 7))
 		},
+		"an amendment by an unused state": (*fixture).amendByUnusedState,
 		"a site lost in a switchover": func(f *fixture) {
 			f.promotion.HighestFencedSiteStateID = 2
 			f.addEvent(49, 61, record.Event{Kind: record.EventSwitchover})
@@ -44,6 +52,10 @@ func TestVerdicts(t *testing.T) {
 	runWrongRecords(t, []wrongRecord{
 		{PromiseAmendments, "false evidence without an amendment", func(f *fixture) { f.amendReport().Amendments = nil }},
 		{PromiseAmendments, "an amendment despite true evidence", func(f *fixture) { f.amendReport(); f.promotion.HasFalseEvidence = false }},
+		{PromiseLinearizable, "a loss that only an amendment by an unused state covers", func(f *fixture) {
+			f.amendByUnusedState()
+			f.promotion.Shards = nil
+		}},
 		{PromiseReport, "an amendment without the lost state", func(f *fixture) { f.amendReport().Shards[0].PossiblyMissingStateIDs = nil }},
 		{PromiseReport, "a proof from a statement", func(f *fixture) {
 			f.promotion.Basis, f.promotion.ExpectedBasis = record.BasisProven, record.BasisAttested

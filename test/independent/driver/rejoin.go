@@ -31,11 +31,14 @@ func (d *driver) rejoinOldSite(report *record.Promotion, lateNodes ...string) {
 	d.startAndRejoin(append(lateNodes, d.healthy.PrimarySite)...)
 }
 
-// exportOldSite stops the old site, exports its disks and those of lateNodes if the runbook requires it, and returns
+// exportOldSite stops the old site, exports its disks and those of lateNodes if the rejoin may need that, and returns
 // the path of the export.
 func (d *driver) exportOldSite(report *record.Promotion, lateNodes ...string) (exportPath string) {
 	d.runDev("kill", d.healthy.PrimarySite)
-	if report == nil || report.Verdict == record.VerdictNoDataLoss && !report.HasFalseEvidence {
+	if report == nil {
+		return ""
+	}
+	if mayBeAmended := report.HasFalseEvidence || report.MayHaveUnusedState; report.Verdict == record.VerdictNoDataLoss && !mayBeAmended {
 		return ""
 	}
 	var directories []string

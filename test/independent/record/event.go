@@ -72,6 +72,8 @@ type Promotion struct {
 	ExpectedBasis string `json:"expected_basis,omitempty"`
 	// MustBeConsistent is set if the documentation requires Consistent.
 	MustBeConsistent bool `json:"must_be_consistent,omitempty"`
+	// MayHaveUnusedState is set if true evidence leaves room for a later state that no client received.
+	MayHaveUnusedState bool `json:"may_have_unused_state,omitempty"`
 	// HasFalseEvidence is set if the operator's evidence was false, and nothing could refute it at the fence.
 	HasFalseEvidence bool `json:"has_false_evidence,omitempty"`
 
