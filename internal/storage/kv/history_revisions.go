@@ -7,6 +7,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
 // Revision is the state in which the entries of Epoch left a key. An absent key has version zero.
@@ -36,8 +37,9 @@ func (s *Snapshot) visitRevisions(first, end base.Epoch, visit func(Revision) bo
 	}
 	for _, key := range slices.Sorted(maps.Keys(epochsByKey)) {
 		// A key that is deleted and created again within one epoch is listed twice.
-		for _, epoch := range slices.Compact(epochsByKey[key]) {
-			value, err := pastReader{s.view, &s.record, epoch + 1}.getValue([]byte(key))
+		epochs := slices.Compact(epochsByKey[key])
+		for index, epoch := range epochs {
+			value, err := s.readRevision([]byte(key), epoch, epochs[index+1:])
 			item := command.Item{Key: []byte(key), Value: value.body, Version: value.version}
 			if err != nil || !visit(Revision{Item: item, Epoch: epoch}) {
 				return err
@@ -45,4 +47,18 @@ func (s *Snapshot) visitRevisions(first, end base.Epoch, visit func(Revision) bo
 		}
 	}
 	return nil
+}
+
+// readRevision returns the value that epoch left in userKey. laterEpochs are those of its next changes, if known.
+func (s *Snapshot) readRevision(userKey []byte, epoch base.Epoch, laterEpochs []base.Epoch) (storedValue, error) {
+	if len(laterEpochs) == 0 {
+		return pastReader{s.view, &s.record, epoch + 1}.getValue(userKey)
+	}
+	// getValue would find the same record with a scan. That bypasses the block cache, so it reads a block for each value.
+	key := appendUndoKey(nil, s.record.Shard, s.record.keyspace, userKey, laterEpochs[0])
+	stored, found, err := s.view.Get(key, nil, engine.WholeValue)
+	if err != nil || !found {
+		return storedValue{}, err
+	}
+	return decodeValue(key, stored)
 }
