@@ -1,6 +1,8 @@
 package partition
 
 import (
+	"slices"
+
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/storage/kv"
@@ -16,7 +18,7 @@ const syncBoundKey = "sync-bound"
 
 // pinState tracks the pins of one leadership.
 type pinState struct {
-	// requiredIndex is the highest that a request has needed in both sites.
+	// requiredIndex is at least the highest that a waiting request needs in both sites, and that no pin follows yet.
 	requiredIndex base.LogIndex
 	// confirmedIndex is that of the last pin that has committed in both sites, and pendingIndexes those of the later ones.
 	confirmedIndex base.LogIndex
@@ -29,14 +31,31 @@ func (r *replica) proposePin() {
 	if l == nil || l.pins.requiredIndex <= l.pins.confirmedIndex || r.GetStateID().GetMode() == base.ModeSync {
 		return
 	}
-	pending := l.pins.pendingIndexes
-	isProposed := len(pending) > 0 && l.pins.requiredIndex <= pending[len(pending)-1]
-	if isProposed || len(l.writes)+len(l.singleSiteWrites)+len(l.singleSiteReads) == 0 {
+	pinnedIndex := l.pins.confirmedIndex
+	if pending := l.pins.pendingIndexes; len(pending) > 0 {
+		pinnedIndex = pending[len(pending)-1]
+	}
+	if l.pins.requiredIndex <= pinnedIndex {
+		return
+	}
+	if !l.needsBothSitesAfter(pinnedIndex) {
+		// The request was answered in sync, or has expired. No consistent promotion could remove what a pin follows.
+		l.pins.requiredIndex = 0
 		return
 	}
 	if r.group.ProposeNoop([]byte(kv.PinData)) == nil {
 		l.pins.pendingIndexes = append(l.pins.pendingIndexes, r.group.GetLastID().Index)
 	}
+}
+
+// needsBothSitesAfter reports whether an unanswered request needs an entry after index in both sites.
+func (q *requestQueues) needsBothSitesAfter(index base.LogIndex) bool {
+	isWaitingWrite := func(write pendingWrite) bool {
+		return write.requireBothSites && write.responder != nil && write.index > index
+	}
+	isWaitingRead := func(read *pendingRead) bool { return read.responder != nil && read.observedIndex > index }
+	return slices.ContainsFunc(q.writes, isWaitingWrite) || slices.ContainsFunc(q.singleSiteReads, isWaitingRead) ||
+		slices.ContainsFunc(q.singleSiteWrites, isWaitingWrite)
 }
 
 // getBothSitesIndex returns the last entry of which the leader may say that both sites hold it.
