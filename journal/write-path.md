@@ -161,3 +161,44 @@ Considered, but not built:
 - **Acknowledging before the history is recorded.** It saves no CPU, and the request ID must still be looked up first.
 
 Only versioned keys (`history-layout.md`) remove the lookup itself.
+
+## After the write buffer
+
+[write-buffer.md](write-buffer.md) corrects the attribution above, and has the changes in the store. Outside it:
+
+| Change, alone | Evidence, from variants that ran at the same time on a busy machine | Kept |
+|---|---|---|
+| The log keeps two spare batches instead of one | Growing new ones was half of all allocation at the peak. CPU was not measured alone | Yes |
+| The log's worker is started through an eventfd, not a channel | 262, 264, 246, 270, 282 to 247, 259, 242, 274, 266 µs; 8% fewer context switches | Yes |
+| The same for apply workers | 274, 266 to 265, 272 µs | No: a long task would also leave the network unpolled |
+| No cgo (quiet, consecutive runs of the whole reference run) | 241, 242, 236 to 235, 236, 225 µs | Yes |
+| Profile-guided optimization | 279, 275 to 272, 266 µs | In `make` only, so the tests do not build twice |
+| Lazy deadlines on one grid for all peers | 279 to 282 µs | No |
+| Off-path replicas wait 80 ms instead of 40 | 275 to 272 µs | No |
+
+Those runs are a sixth of the reference run: 10 nodes, 3,333 shards and 10,000 writes/s. It also shows what the new default scatter width costs, in frames and heartbeats:
+
+| | Server CPU µs per write | p99 ms |
+|---|---|---|
+| dd09ec1, width 1 | 234, 215, 220 | 30, 39, 45 |
+| Current, width 1 | 247, 225, 227 | 29, 57, 59 |
+| Current, width 4 | 265, 236, 238 | 30, 50, 45 |
+
+With `history_retention` of 10 s, one pair of runs of 100 s took 310 µs against 300, so expiry adds about 3% that no short run shows.
+
+Two series of three alternating runs on a quiet machine, with default settings. Its host was very busy during the first pair of the second series.
+
+| | Reference p99 ms | Reference CPU µs | Peak, thousand writes/s | Peak CPU µs |
+|---|---|---|---|---|
+| dd09ec1 | 33, 23, 26 | 255, 203, 200 | 216, 235, 212 | 62, 57, 63 |
+| f8d2c03, with cgo and parallel steps | 29, 22, 35 | 241, 242, 236 | 246, 233, 255 | 68, 71, 65 |
+| dd09ec1 | 293, 28, 19 | 261, 191, 195 | 226, 115, 237 | 60, 68, 55 |
+| 4acd9b9 | 770, 33, 23 | 240, 222, 225 | 172, 264, 262 | 82, 65, 66 |
+
+The limit of 10% is met for the peak's throughput, and missed for the reference run's CPU (15%) and p99 (19%).
+
+**120 µs is out of the store's reach.** In a profile of 284 µs on the busy machine, the whole store takes 65. The scheduler and its monitor take 64, client sockets 37, the node with its peers' sockets
+73, the log 17, and interrupts and page faults 18. A write costs 2.2 context switches, one of them because each request wakes the node by itself. Reading
+client sockets once for each round would remove that one, but would delay reads by up to 5 ms. It was not built.
+
+**Transactions stay at 35% of puts.** Two of their three keys are overwrites, so each replica reads two old values and writes six records instead of two.
