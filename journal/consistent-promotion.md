@@ -42,3 +42,9 @@ The first guess was that a shard with three entries must overshoot to prove its 
 catch-up. Slicing all shards then made a learner send 7,126 pulls in a test that allows 4,000, so small slices now share a notice.
 
 Applying both exports took 6.5 to 8.4 s for 115,000 to 122,000 transactions, without a conflict.
+
+## A pin without a request
+
+In three of three runs of the independent check, a promotion was not consistent although no request had required both sites after the snapshot. One that was
+answered in sync had left its index behind, and the shard's next ordinary write in async got the pin. The simulation accepts a refused consistent promotion,
+so it saw nothing. A leader now appends a pin only for a request that still waits.

@@ -28,3 +28,10 @@ the lowest possibly missing state.
 
 Once the old site had returned, `dr report` found no promoted node: the old nodes' witnesses condemned disks that the promotion had adopted although
 they were rolled back. Witnesses now apply only within their generation.
+
+## A state that no node used
+
+The independent check saw a proven `no-data-loss` amended. Behind a cut link, the controllers had committed async just as the fence stopped every storage node,
+and a returning controller showed that state. Controllers and the history now amend nothing if every storage node of both sites answered with a current disk.
+A complete fence of the primary site alone would not do: during a switchover, missing nodes of the promoted site can be a shard's majority. With such a
+node, or with attested evidence, an unused state still amends the report. Disks and clients always do.

@@ -77,6 +77,14 @@ func getHighestAssumedStateID(report *twinkvv1.PromotionReport) base.StateID {
 	return highest
 }
 
+// KnowsEveryNodeState reports whether the promotion stopped every storage node of both sites, and read its state ID
+// from a current disk. A node persists a state ID before it acknowledges a write with it (I5). A later state that only
+// controllers know then carries no write, and disproves nothing.
+func KnowsEveryNodeState(report *twinkvv1.PromotionReport) bool {
+	unknownCount := len(report.MissingNodes) + len(report.RestartedNodes) + len(report.RolledBackNodes)
+	return report.Fence.GetPrimaryComplete() && unknownCount == 0
+}
+
 // AmendForStateID returns the amendment that follows from source having seen stateID in the fenced generation, or
 // nil if the amended report already accounts for that state. record may be nil.
 func AmendForStateID(record *controlpb.PromotionRecord, stateID base.StateID, source string, now time.Time) *twinkvv1.Amendment {

@@ -109,6 +109,9 @@ func (l *Leader) findAmendment(record *controlpb.PromotionRecord, includesAudit 
 	for node, s := range l.iterateStorageNodes {
 		keepLargest(l.amendForProcess(record, node, &s.header, "the returning disk of "))
 	}
+	if failover.KnowsEveryNodeState(record.Report) {
+		return largest
+	}
 	// This decision precedes the admission of a controller, with which it loses its state.
 	for _, peer := range l.group.ListPeers() {
 		keepLargest(l.amendForProcess(record, &peer.Node, &peer.Header, "the returning controller "))
