@@ -18,10 +18,13 @@ var (
 	configPath   = flag.String("config", os.Getenv("TWINKV_CONFIG"), "path of client.toml")
 	prefix       = flag.String("prefix", "", "prefix of the scanned keys")
 	scanCount    = flag.Int("count", 11, "number of complete scans")
+	maxDuration  = flag.Duration("duration", time.Hour, "time after which the current scan is abandoned")
 	usesSnapshot = flag.Bool("snapshot", false, "read a snapshot")
 )
 
 type report struct {
+	ScanCount int `json:"scans"`
+	// KeyCount is the sum over all scans.
 	KeyCount  int   `json:"keys"`
 	IsOrdered bool  `json:"ordered"`
 	Median    int64 `json:"p50_ms"`
@@ -52,20 +55,35 @@ func measureScans(ctx context.Context) error {
 		}
 		store = store.WithSnapshot(snapshot)
 	}
-	result, durations := report{IsOrdered: true}, make([]int64, max(*scanCount, 1))
-	for index := range durations {
-		start, previousKey := time.Now(), []byte(nil)
-		result.KeyCount = 0
-		for item, err := range store.ScanAll(ctx, []byte(*prefix)) {
-			if err != nil {
-				return err
-			}
-			result.IsOrdered = result.IsOrdered && bytes.Compare(previousKey, item.Key) < 0
-			result.KeyCount, previousKey = result.KeyCount+1, item.Key
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	time.AfterFunc(*maxDuration, cancel) // A deadline would shrink the pages.
+	result := report{IsOrdered: true}
+	var durations []int64
+	for len(durations) < *scanCount {
+		start := time.Now()
+		if err := scanKeys(ctx, store, &result); ctx.Err() != nil {
+			break
+		} else if err != nil {
+			return err
 		}
-		durations[index] = time.Since(start).Milliseconds()
+		durations = append(durations, time.Since(start).Milliseconds())
 	}
-	slices.Sort(durations)
-	result.Median, result.Maximum = durations[len(durations)/2], slices.Max(durations)
+	if result.ScanCount = len(durations); result.ScanCount > 0 {
+		slices.Sort(durations)
+		result.Median, result.Maximum = durations[len(durations)/2], slices.Max(durations)
+	}
 	return json.NewEncoder(os.Stdout).Encode(result)
+}
+
+func scanKeys(ctx context.Context, store *client.Client, result *report) error {
+	var previousKey []byte
+	for item, err := range store.ScanAll(ctx, []byte(*prefix)) {
+		if err != nil {
+			return err
+		}
+		result.IsOrdered = result.IsOrdered && bytes.Compare(previousKey, item.Key) < 0
+		result.KeyCount, previousKey = result.KeyCount+1, item.Key
+	}
+	return nil
 }
