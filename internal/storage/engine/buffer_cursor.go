@@ -14,6 +14,8 @@ type bufferCursor struct {
 	// key is nil after the last key. exists is false if the buffer has deleted it.
 	key, value []byte
 	exists     bool
+	// isSorted is set once the layers have allRuns.
+	isSorted bool
 }
 
 type cursorLayer struct {
@@ -22,6 +24,10 @@ type cursorLayer struct {
 	head changeLog
 	// runs have the remaining changes. They may include positions beyond head.
 	runs [][]sortItem
+	// allRuns order the changes of sorted, which starts with head. allDeletions are all range deletions of head.
+	sorted       changeLog
+	allRuns      [][]sortItem
+	allDeletions []rangeDeletion
 }
 
 // openCursor calls openTables while no segment is sealed or released, so that the tables and the cursor together have
@@ -49,18 +55,37 @@ func (c *bufferCursor) release() {
 	}
 }
 
-// seekFirst sorts the changes that no earlier scan has sorted. Commits do not wait for it.
-func (c *bufferCursor) seekFirst() {
-	startPrefix, endPrefix := computePrefix(c.bounds.Start), computePrefix(c.bounds.End)
+// sortLayers sorts the changes that no earlier scan has sorted. Commits do not wait for it.
+func (c *bufferCursor) sortLayers() {
 	for index := range c.layers {
 		layer := &c.layers[index]
-		layer.runs = layer.segment.order.selectRuns(func() changeLog {
+		layer.allDeletions = layer.head.rangeDeletions
+		layer.sorted, layer.allRuns = layer.segment.order.listRuns(func() changeLog {
 			c.buffer.mutex.RLock()
 			defer c.buffer.mutex.RUnlock()
 			return layer.segment.changeLog
-		}, c.bounds)
+		})
+	}
+	c.isSorted = true
+}
+
+// seekFirst moves to the lowest key within c.bounds, which may have changed since the previous call.
+func (c *bufferCursor) seekFirst() {
+	if !c.isSorted {
+		c.sortLayers()
+	}
+	c.key = nil
+	startPrefix, endPrefix := computePrefix(c.bounds.Start), computePrefix(c.bounds.End)
+	for index := range c.layers {
+		layer := &c.layers[index]
+		layer.runs = layer.runs[:0]
+		for _, run := range layer.allRuns {
+			if items := layer.sorted.selectItems(run, c.bounds); len(items) > 0 {
+				layer.runs = append(layer.runs, items)
+			}
+		}
 		var overlapping []rangeDeletion
-		for _, deletion := range layer.head.rangeDeletions {
+		for _, deletion := range layer.allDeletions {
 			isNear := deletion.startPrefix <= endPrefix && startPrefix <= deletion.endPrefix
 			if isNear && layer.head.getRange(deletion).Overlaps(c.bounds) {
 				overlapping = append(overlapping, deletion)

@@ -115,6 +115,9 @@ func (s *itemSorter) listFinalChanges(log *changeLog, start int) (items []sortIt
 // selectItems returns the part of sorted whose keys are within bounds.
 func (l *changeLog) selectItems(sorted []sortItem, bounds KeyRange) []sortItem {
 	sorted = sorted[l.countItemsBelow(sorted, bounds.Start):]
+	if l.countItemsBelow(sorted[:min(len(sorted), 1)], bounds.End) == 0 {
+		return nil // This common case needs no second search.
+	}
 	return sorted[:l.countItemsBelow(sorted, bounds.End)]
 }
 
@@ -137,8 +140,8 @@ type sortedRuns struct {
 	sortedCount int
 }
 
-// selectRuns returns the changes within bounds. getLog returns the current contents of the list.
-func (r *sortedRuns) selectRuns(getLog func() changeLog, bounds KeyRange) (selected [][]sortItem) {
+// listRuns returns the current contents of the list, which it reads with getLog, and the runs of all its changes.
+func (r *sortedRuns) listRuns(getLog func() changeLog) (changeLog, [][]sortItem) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	log := getLog()
@@ -153,12 +156,7 @@ func (r *sortedRuns) selectRuns(getLog func() changeLog, bounds KeyRange) (selec
 		sorter.sortItems(&log)
 		r.addRun(&log, sorter.items)
 	}
-	for _, run := range r.runs {
-		if items := log.selectItems(run, bounds); len(items) > 0 {
-			selected = append(selected, items)
-		}
-	}
-	return selected
+	return log, slices.Clone(r.runs)
 }
 
 func (r *sortedRuns) addRun(log *changeLog, run []sortItem) {

@@ -90,6 +90,7 @@ func (o *PebbleOptions) makePebbleOptions(e *pebbleEngine) *pebble.Options {
 		DisableWAL:                  true,
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		Filters:                     map[string]pebble.FilterPolicy{builtinFilterPolicy.Name(): builtinFilterPolicy},
+		BlockPropertyCollectors:     []func() pebble.BlockPropertyCollector{newSummaryCollector},
 		Cache:                       e.cache,
 		Logger:                      e,
 		EventListener:               e.makeEventListener(),

@@ -66,8 +66,10 @@ func (s storedState) prepareScan(bounds KeyRange) (runScan func(visit func(key, 
 	}
 	var iterator *pebble.Iterator
 	var err error
+	var filter summaryFilter
+	filter.setBounds(bounds)
 	cursor := s.engine.buffer.openCursor(s.at, bounds, func() {
-		iterator, err = s.tables.NewIter(&pebble.IterOptions{LowerBound: bounds.Start, UpperBound: bounds.End})
+		iterator, err = s.tables.NewIter(filter.makeIteratorOptions(bounds))
 	})
 	return func(visit func(key, value []byte) bool) error {
 		defer cursor.release()

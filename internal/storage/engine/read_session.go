@@ -7,8 +7,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// ReadSession reads the current state exactly as its Engine does, for one goroutine and a short time. Its scans are
-// cheaper if each range follows the previous one closely.
+// ReadSession is a Reader for one goroutine and a short time. Each read sees all batches that were committed before
+// the session was opened, and possibly later ones. Its scans are cheaper if each range follows the previous one closely.
 type ReadSession interface {
 	Reader
 	Close() error
@@ -26,47 +26,63 @@ func (e *overlayEngine) OpenReadSession() ReadSession { return plainSession{e} }
 
 func (e *pebbleEngine) OpenReadSession() ReadSession { return &pebbleSession{Reader: e, engine: e} }
 
-// pebbleSession keeps its iterator between scans, and with it the open tables and their current blocks.
+// pebbleSession keeps the state of its first scan, and with it the open tables and their current blocks. Later scans
+// take no lock that a commit needs.
 type pebbleSession struct {
 	Reader
-	engine   *pebbleEngine
+	engine *pebbleEngine
+	// cursor is nil before the first scan and after a failed one. The fields below are then invalid.
+	cursor   *bufferCursor
 	iterator *pebble.Iterator
-	// flushed was writeBuffer.flushed when iterator was opened. That pointer changes whenever changes leave the buffer
-	// or bypass it. Until then, iterator and the buffer together have every change.
-	flushed *segment
+	// filter is that of iterator.
+	filter summaryFilter
+	values scanValueReader
 }
 
 func (s *pebbleSession) Scan(start, end []byte, visit func(key, value []byte) bool) error {
 	if bytes.Compare(start, end) >= 0 {
 		return nil
 	}
-	var err error
-	previous := s.iterator
-	cursor := s.engine.buffer.openCursor(latestSequence, KeyRange{start, end}, func() {
-		if previous == nil || s.flushed != s.engine.buffer.flushed {
-			s.flushed = s.engine.buffer.flushed
-			s.iterator, err = s.engine.db.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
+	bounds := KeyRange{start, end}
+	switch hasFilterChanged := s.filter.setBounds(bounds); {
+	case s.cursor == nil:
+		if err := s.openState(bounds); err != nil {
+			return err
 		}
-	})
-	defer cursor.release()
-	if previous != nil && previous != s.iterator {
-		err = cmp.Or(err, previous.Close())
+	case hasFilterChanged:
+		s.iterator.SetOptions(s.filter.makeIteratorOptions(bounds)) // It keeps its version of the tables.
+	default:
+		s.iterator.SetBounds(start, end)
 	}
+	s.cursor.bounds = bounds
+	err := mergeKeys(s.cursor, s.iterator, s.values.readValue, visit)
 	if err != nil {
-		return s.engine.recordFailure(err)
-	}
-	s.iterator.SetBounds(start, end)
-	values := makeScanValueReader(s.engine.options.MaxOpenFiles)
-	err = cmp.Or(mergeKeys(cursor, s.iterator, values.readValue, visit), values.releaseFetchers())
-	if err != nil {
-		_, s.iterator = s.iterator.Close(), nil // A failed iterator would repeat err in later scans.
+		_ = s.closeState() // A failed iterator would repeat err in later scans.
 	}
 	return s.engine.classifyError(err)
 }
 
+func (s *pebbleSession) openState(bounds KeyRange) (err error) {
+	cursor := s.engine.buffer.openCursor(latestSequence, bounds, func() {
+		s.iterator, err = s.engine.db.NewIter(s.filter.makeIteratorOptions(bounds))
+	})
+	if err != nil {
+		cursor.release()
+		return s.engine.recordFailure(err)
+	}
+	s.cursor, s.values = cursor, makeScanValueReader(s.engine.options.MaxOpenFiles)
+	return nil
+}
+
+func (s *pebbleSession) closeState() error {
+	s.cursor.release()
+	s.cursor = nil
+	return cmp.Or(s.values.releaseFetchers(), s.iterator.Close())
+}
+
 func (s *pebbleSession) Close() error {
-	if s.iterator == nil {
+	if s.cursor == nil {
 		return nil
 	}
-	return s.engine.classifyError(s.iterator.Close())
+	return s.engine.classifyError(s.closeState())
 }

@@ -19,7 +19,7 @@ const (
 	// kindChanges is followed by the shard, the keyspace, and the epoch and log index of the last change in the value.
 	kindChanges keyKind = 'c'
 	// kindData is followed by the shard, the keyspace and the user's key. The value is a storedValue.
-	kindData keyKind = 'd'
+	kindData keyKind = engine.SummarizedKind
 	// kindInstall is followed by the shard and a keyspace that holds an incomplete snapshot.
 	kindInstall keyKind = 'i'
 	// kindMetadata is the key of the storeRecord.
@@ -38,7 +38,7 @@ const (
 
 const (
 	shardPrefixSize    = 5
-	keyspacePrefixSize = shardPrefixSize + 1
+	keyspacePrefixSize = engine.SummarizedHeaderSize
 	periodSize         = 4
 	versionSize        = 8
 	epochSize          = 8
