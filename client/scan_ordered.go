@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/net/router"
@@ -21,10 +23,20 @@ const (
 	maxMergedSize      = 32 << 20
 )
 
+const (
+	// estimateLastKey reads one in sampleDivisor shards.
+	sampleDivisor = 128
+	// targetFillPercent leaves room in a page for the error of that estimate.
+	targetFillPercent = 85
+)
+
 type (
 	groupRead   = scanmerge.Read[router.ShardGroup]
 	groupResult = scanmerge.Result[router.ShardGroup]
 )
+
+// pageLimits end a merged page with the item that reaches itemCount items or size bytes.
+type pageLimits struct{ itemCount, size int }
 
 // orderedScan reads one page of all shards in key order. It asks each node for the shards that it presumably serves.
 // Shards that a node refuses go to the next candidate, and finally to the router one by one.
@@ -32,29 +44,26 @@ type orderedScan struct {
 	client   *Client
 	query    command.Query
 	deadline time.Time
+	// lastKey, unless nil, is the inclusive end of the page.
+	lastKey []byte
 }
 
 // readMergedPage reads one page of all shards. It sizes the next one to take at most maxDuration.
-func (c *Client) readMergedPage(ctx context.Context, scan *scanState, maxDuration time.Duration) error {
-	start, limit := time.Now(), scan.mergedLimit
+func (c *Client) readMergedPage(ctx context.Context, scan *scanState, maxDuration time.Duration) (err error) {
+	start := time.Now()
+	limits := pageLimits{scan.mergedLimit, min(command.ComputePageSize(scan.mergedLimit), maxMergedSize)}
 	shards := make([]base.ShardID, c.GetShardCount())
 	for index := range shards {
 		shards[index] = base.ShardID(index)
 	}
 	ordered := &orderedScan{client: c, query: scan.query}
 	ordered.deadline, _ = ctx.Deadline()
-	reads := ordered.planReads(groupRead{After: scan.query.After}, shards)
-	for index := range reads {
-		// Any one node can fill a page of Scan, which therefore needs no second request.
-		reads[index].Limit = min(limit/len(reads)+MaxScanLimit, limit)
+	if limits.size > command.MaxPageSize {
+		if ordered.lastKey, err = ordered.estimateLastKey(ctx, shards, limits); err != nil {
+			return err
+		}
 	}
-	page, err := scanmerge.ReadPage(ctx, reads, scanmerge.Options[router.ShardGroup]{
-		Limit: limit, MaxSize: min(command.ComputePageSize(limit), maxMergedSize),
-		InitialWindow: maxScanWindow, MaxWindow: maxScanWindow, StartReads: ordered.startReads,
-	})
-	if err != nil && GetCode(err) == "" {
-		return wrapError(err)
-	}
+	page, err := ordered.mergeShards(ctx, shards, limits)
 	if err != nil {
 		return err
 	}
@@ -62,12 +71,56 @@ func (c *Client) readMergedPage(ctx context.Context, scan *scanState, maxDuratio
 	for index, item := range page.Items {
 		scan.items[index], scan.query.After = convertItem(item), item.Key
 	}
-	if !page.HasMore {
+	switch {
+	case page.HasMore:
+	case ordered.lastKey != nil:
+		scan.query.After = ordered.lastKey
+	default:
 		scan.shard = scan.endShard
 	}
 	growth := min(maxDuration.Seconds()/time.Since(start).Seconds(), maxMergedGrowth)
-	scan.mergedLimit = min(max(int(growth*float64(limit)), scan.query.Limit), maxMergedItemCount)
+	scan.mergedLimit = min(max(int(growth*float64(limits.itemCount)), scan.query.Limit), maxMergedItemCount)
 	return nil
+}
+
+// estimateLastKey returns a key up to which shards hold about targetFillPercent of limits, or nil if all their keys may
+// fit. With that bound, a shard reads no key that the merge then drops. Keys are hashed, so a sample of the shards
+// reaches its share of limits at about the same key. A bad estimate costs only time.
+func (s *orderedScan) estimateLastKey(ctx context.Context, shards []base.ShardID, limits pageLimits) ([]byte, error) {
+	sampleCount := max(len(shards)/sampleDivisor, 1)
+	scaleLimit := func(limit int) int { return max(limit/100*targetFillPercent*sampleCount/len(shards), 1) }
+	// The sample moves with the cursor, so that a shard with one large {tag} does not shorten every page.
+	first := int(xxhash.Sum64(s.query.After) % uint64(len(shards)-sampleCount+1))
+	sampleLimits := pageLimits{scaleLimit(limits.itemCount), scaleLimit(limits.size)}
+	page, err := s.mergeShards(ctx, shards[first:first+sampleCount], sampleLimits)
+	if err != nil || !page.HasMore {
+		return nil, err
+	}
+	return page.Items[len(page.Items)-1].Key, nil
+}
+
+func (s *orderedScan) mergeShards(ctx context.Context, shards []base.ShardID, limits pageLimits) (command.Page, error) {
+	// The share of each chunk fits into one response. A second request would visit its shards again.
+	chunkSize := max(len(shards)*command.MaxPageSize/limits.size, 1)
+	var reads []groupRead
+	for _, read := range s.planReads(groupRead{After: s.query.After}, shards) {
+		for read.Source.Shards = range slices.Chunk(read.Source.Shards, chunkSize) {
+			reads = append(reads, read)
+		}
+	}
+	for index := range reads {
+		// Any one node can fill a page of Scan, which therefore needs no second request.
+		share := limits.itemCount * len(reads[index].Source.Shards) / len(shards)
+		reads[index].Limit = min(share+MaxScanLimit, limits.itemCount)
+	}
+	page, err := scanmerge.ReadPage(ctx, reads, scanmerge.Options[router.ShardGroup]{
+		Limit: limits.itemCount, MaxSize: limits.size,
+		InitialWindow: maxScanWindow, MaxWindow: maxScanWindow, StartReads: s.startReads,
+	})
+	if err != nil && GetCode(err) == "" {
+		return page, wrapError(err)
+	}
+	return page, err
 }
 
 // planReads returns the reads that replace failed for shards.
@@ -79,6 +132,9 @@ func (s *orderedScan) planReads(failed groupRead, shards []base.ShardID) (reads 
 }
 
 func (s *orderedScan) startReads(reads []groupRead, lastKey []byte, results chan<- groupResult) {
+	if lastKey == nil {
+		lastKey = s.lastKey
+	}
 	for _, read := range reads {
 		query, scope := s.query, command.ScanScope{First: s.query.GetScope().First, Last: lastKey}
 		query.Scope, query.After, query.Limit = &scope, read.After, min(read.Limit, command.MaxPageItemCount)

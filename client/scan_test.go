@@ -70,7 +70,7 @@ func TestFullScanReadsEachKeyFewTimes(t *testing.T) {
 	require.True(t, slices.IsSorted(keys))
 	require.Len(t, slices.Compact(keys), keyCount)
 	t.Logf("queryCount=%d readItemCount=%d", queryCount.Load(), readItemCount.Load())
-	require.Less(t, readItemCount.Load(), int64(4*keyCount))
+	require.Less(t, readItemCount.Load(), int64(2*keyCount))
 	require.Less(t, queryCount.Load(), int64(keyCount/client.MaxScanLimit*servertest.ShardCount))
 }
 
@@ -141,4 +141,41 @@ func TestLargeResultsAreBounded(t *testing.T) {
 		counts[client.GetCode(result.Err)]++
 	}
 	require.Equal(t, map[client.Code]int{"": 32, client.CodeLimitExceeded: 8}, counts)
+}
+
+func TestGrowingPagesReturnEachKeyOnceAndTheirCursorsResume(t *testing.T) {
+	cluster, connected := startCluster(t, client.Options{})
+	var keys []string
+	for tag := range 100 {
+		transaction := &client.Transaction{}
+		for index := range 1 + tag*tag/10 { // The sizes of the tags and of their values vary, which misleads the estimate.
+			key := fmt.Sprintf([]string{"%[1]d{%[2]d}", "{%[2]d}%[1]d"}[tag%2], index, tag)
+			value := make([]byte, 100_000/(1+tag*tag))
+			keys, transaction.Writes = append(keys, key), append(transaction.Writes, client.Write{Key: []byte(key), Value: value})
+		}
+		_, err := connected.Commit(t.Context(), transaction)
+		require.NoError(t, err)
+	}
+	slices.Sort(keys)
+	leaderOffset := spreadLeaders(cluster)
+	for _, options := range []client.ScanOptions{{}, {Prefix: []byte("{")}, {Prefix: []byte("1")}, {Start: []byte("5")}} {
+		remaining := slices.DeleteFunc(slices.Clone(keys), func(key string) bool {
+			return !strings.HasPrefix(key, string(options.Prefix)) || key < string(options.Start)
+		})
+		for page, err := range connected.ScanPages(t.Context(), options) {
+			require.NoError(t, err)
+			for _, item := range page.Items {
+				require.Equal(t, remaining[0], string(item.Key))
+				remaining = remaining[1:]
+			}
+			leaderOffset.Store(1 - leaderOffset.Load())
+			if len(remaining) > 0 {
+				options.Cursor, options.Limit = page.Cursor, 1
+				resumed, err := connected.Scan(t.Context(), options)
+				require.NoError(t, err)
+				require.Equal(t, remaining[0], string(resumed.Items[0].Key))
+			}
+		}
+		require.Empty(t, remaining)
+	}
 }

@@ -13,6 +13,9 @@ import (
 // limitGrowth multiplies the limit of a source each time that its page ends before the merged one.
 const limitGrowth = 8
 
+// emptyResultGrowth lets the window of a sparse scan reach its maximum after two round trips.
+const emptyResultGrowth = 8
+
 // Read asks for up to Limit keys of Source that sort after After.
 type Read[Source any] struct {
 	Source Source
@@ -36,8 +39,9 @@ type Result[Source any] struct {
 type Options[Source any] struct {
 	// The page ends with the item that reaches Limit items or MaxSize bytes.
 	Limit, MaxSize int
-	// The number of unfinished reads starts at InitialWindow, and grows by one with each Result up to MaxWindow. With
-	// large values, the page is then full while few reads have started, and the others skip most keys.
+	// The number of unfinished reads starts at InitialWindow, and grows up to MaxWindow: by one with each Result, or by
+	// emptyResultGrowth if that has no items and the page is not full. With large values, the page is then full while
+	// few reads have started, and the others skip most keys.
 	InitialWindow, MaxWindow int
 	// StartReads causes one send to results for each of reads, which never blocks. A read may omit the keys above
 	// lastKey, unless that is nil.
@@ -111,7 +115,11 @@ func (m *merger[Source]) fillWindow() {
 
 func (m *merger[Source]) addResult(result *Result[Source]) {
 	m.unfinishedCount--
-	m.window = min(m.window+1, m.MaxWindow)
+	growth := 1
+	if len(result.Items) == 0 && m.lowest.lastKey == nil {
+		growth = emptyResultGrowth
+	}
+	m.window = min(m.window+growth, m.MaxWindow)
 	m.lowest.addItems(result.Items)
 	m.queued = append(m.queued, result.Retries...)
 	if result.HasMore {

@@ -228,7 +228,7 @@ func (t *readTask) Finish() {
 	case !t.isCostly:
 		q.gets = slices.Insert(q.gets, 0, t.reads...) // takeGets classifies them again.
 		t.reads = slices.Delete(t.reads, 0, len(t.reads))
-	case t.size >= largePageSize && p.load.GetThroughput() >= 1:
+	case t.size >= largePageSize && p.statistics.hasRecentWrites():
 		// The pauses of concurrent tasks add up.
 		q.costlyStartAt = max(q.costlyStartAt, p.now).Add(min(costlyRestFactor*p.now.Sub(t.submittedAt), lazyDelay))
 	}

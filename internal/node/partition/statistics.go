@@ -54,6 +54,11 @@ func (s *statistics) recordWrite(response *command.Response, latency time.Durati
 	_ = s.latencies.RecordValue(min(latency, maxTrackedLatency).Microseconds()) // It fails only above the maximum.
 }
 
+// hasRecentWrites reports whether a write was acknowledged in the current latencyWindow or the previous one.
+func (s *statistics) hasRecentWrites() bool {
+	return s.latencies.TotalCount() > 0 || len(s.lastLatencies) > 0
+}
+
 func (s *statistics) rotate(now env.Instant) {
 	if now.Sub(s.windowStart) < latencyWindow {
 		return
