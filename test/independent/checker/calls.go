@@ -80,8 +80,10 @@ func (c *checker) checkCall(kind string, call record.Call, duration time.Duratio
 	}
 	name := "longest_call_ms/" + call.Transport
 	figures[name] = max(figures[name], duration.Milliseconds())
-	if c.fails(PromiseDeadline, duration <= c.maxWriteStall+c.options.DeadlineTolerance) {
+	if duration > c.maxWriteStall {
 		figures["late_calls/"+call.Transport]++
+	}
+	if c.fails(PromiseDeadline, duration <= c.maxWriteStall+c.options.DeadlineTolerance) {
 		c.addExample(PromiseDeadline, "%s %s at %s took %s with code=%q, node=%q, max_write_stall=%s",
 			call.Transport, kind, formatInterval(call.Interval), duration, call.Code, call.Node, c.maxWriteStall)
 	}
