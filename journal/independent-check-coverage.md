@@ -47,7 +47,7 @@ Nine shorter runs on 64 shards found nothing else in the product.
   shard's next write in async. With 64 shards that write nearly always precedes the snapshot, so only thousands of mostly idle shards show it. The report was true, and
   the first version of the check accepted it. 1487d1c fixes the fault.
 - **An amended proof.** The fence stopped every primary storage node in sync, and their controller activated async 11 ms later. When it returned, it amended a proven
-  `no-data-loss`, although no write was lost. The manual permits that, so the check counts it as `amendments_by_unused_states` and checks the data against the original report.
+  `no-data-loss`, although no write was lost. That is fixed at 29f66a4. A state ID as evidence still permits such an amendment: the check counts it as `amendments_by_unused_states` and checks the data against the original report.
 - **The checker's fault.** It first treated a restored write as single-site forever, and rejected its later replays and reads in both sites.
 - **The late call.** The Go client expires a request after 9 s. In the second before this one ended, the recorder started as few as 4 calls in 100 ms instead of 100, so
   its process was probably starved. Of the 3,890 Go calls that lasted over 8.9 s, 10 exceeded 9.4 s.

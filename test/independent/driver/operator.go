@@ -128,8 +128,8 @@ func (o Operator) promoteFenced(ctx context.Context, request PromotionRequest) (
 	report := &record.Promotion{
 		FencedAt: start, ExpectedVerdict: request.ExpectedVerdict, ExpectedBasis: request.deriveBasis(),
 		HasFalseEvidence: request.Evidence == evidenceFalse, MustBeConsistent: request.MustBeConsistent,
-		// A state ID bounds only what clients received, and a fence stops no controller.
-		MayHaveUnusedState: request.Evidence == EvidenceStateID || request.StoppedAt.IsZero(),
+		// A state ID bounds only what clients received.
+		MayHaveUnusedState: request.Evidence == EvidenceStateID,
 	}
 	if !request.StoppedAt.IsZero() && !request.IsInSwitchover {
 		report.FencedAt = request.StoppedAt.UnixNano()
