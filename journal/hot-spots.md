@@ -33,8 +33,11 @@ With `hot-accounts`, the dashboard listed the ten busiest accounts in their true
 Exact sizes would need a counter in the shard's record, with a migration that reads every key. Pebble's estimates need only index blocks.
 Two of its figures were wrong on the first real cluster:
 
-- The sizes of 20,000 small shards summed to 4.8 GB, for about 250 MB. An estimate counts whole boundary blocks, each with its share of the
+- The sizes of 20,000 small shards summed to 4.8 GB, for about 300 MB. An estimate counts whole boundary blocks, each with its share of the
   separated values. Subtracting the estimate of the empty range at the shard's start assigns each block to one shard.
 - `Metrics.DiskSpaceUsage` gave 73 MB for a directory of 164 MB. After a restart it omits the existing blob files.
+
+At 20,000 shards on 8 nodes of a busy machine, measuring all sizes took two calls of `twinkv top`, of 1.0 and 0.5 s. Later calls took 44 to 130 ms, and
+3.1 s with a paused node.
 
 Nodes ask each other instead of reporting to the controller. Reports would carry keys in every heartbeat, and would end with the controller.

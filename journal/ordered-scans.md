@@ -47,5 +47,22 @@ It is not comparable with the table. A window of 4,096 reads that grows four tim
 After those runs, a worker keeps one iterator for all shards of a task. That takes 5,000 lookups in small shards from 106 to 114 ms
 to 65 to 71 ms (`BenchmarkScanOfManyShards`). With 470 keys in a shard, it and an earlier refill of the window save only 7 to 12% of the leader's CPU.
 
-Next: workers for reads of a snapshot, which share one, and a summary of each shard's key prefixes that flushes could build without a cost
-per write. Only such a summary avoids the seeks. With data beyond the cache, each of them is a disk read.
+## Second design
+
+At 20,000 shards on a busy machine, a leader spent 26 us for each shard: 9 in Pebble's seeks, 5 in the rest of the lookup, and 12 in the loop, the
+confirmation and the merge. Nearly all of it is cache misses. The changes, each with its own measurement where there is one:
+
+- **A summary in each table.** A Pebble property collector keeps the distinct users' keys of all shards, truncated until at most 64 remain.
+  A scan skips a table that has none in its range. It costs about 70 ns for each key that a flush or a compaction writes. A minimum and
+  maximum would fail for a prefix between two others. Prefixes in the Bloom filters would multiply their size for random keys.
+- **One state for each read session.** Every shard's scan took the write buffer's exclusive lock, stored the deferred records and sorted the newest
+  changes. All reads of a task are confirmed before it starts, so one state serves them. With the summary, `BenchmarkScanOfManyShards` went from 70 to 13 ms.
+- **The end of a large page is estimated.** A node's response holds 2 MiB, so a full scan visited 5,000 shards for 7,000 keys, and read more
+  keys only to drop them. The client now reads 1/128 of the shards up to 1/128 of the page, and uses the last key as the bound for all. It divides each node's shards
+  so that one response suffices. A cursor is still only a key. Buffers for each shard between pages would need 20 GB with 1 MiB values.
+  The test of a full scan reads 1.04 items for each key. On the busy machine, 601,000 keys took 4.7 s instead of 13.6 s.
+- **The window grows by 8 for an empty result.** My first version also did so after the page was full, and read more large values; a test caught it.
+- **Pacing ends 1 to 2 s after the last write.** It had tested a moving average against 1 write/s, which takes about 70 of its windows to fall from 15,000.
+
+Not built: confirming all leaderships with one message for each peer. The peer would have to prove that none of its terms has changed since
+each shard's last acknowledgment, which is a new safety rule.
