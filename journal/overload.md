@@ -54,3 +54,24 @@ Each row is nine concurrent runs of 10 s per binary, on rotating cores of a shar
 The second row caused 11, 0 and 7 false suspicions in `overload` (8 nodes on 2 cores) against none before. The third caused none, against 0, 2 and 0.
 The cost is a later first refusal: the slowest request of that scenario took 2.8 to 3.1 s instead of 1.3 to 2.6 s. It has not been rerun with 60 nodes.
 A closed loop that holds more than a second of one node's work can still be shed: when its window moves to that node, that looks like overload.
+
+## Causes of the false suspicions
+
+Logging the reason of each suspicion, and the parts of each long iteration, showed four causes with 16 nodes on 4 shared cores and with 60 on 16.
+
+| Cause | Change |
+|---|---|
+| The shared disk stalled, and most nodes reported themselves unhealthy at once: 136 suspicions in one run | The disk timeout grows with the median write time of the site |
+| A secondary node reported a stall for 65 ms, probably because one apply task held over 3 s of work | Each committed storage batch restarts that timeout |
+| Refusing the queued writes took up to 0.5 s of one iteration | The queue in front of the loop refuses on arrival |
+| A follower paused for 310 ms before it had announced an extension | No fast detection beside an overloaded node |
+
+The first three together, with 60 nodes and 20,000 shards on an otherwise idle machine, alternately. They were not measured singly.
+
+| | Goodput of peak | False suspicions | Slowest refusal | Unknown outcomes |
+|---|---|---|---|---|
+| Before | 113, 127, 115% | 271, 0, 0 | 3.3, 0.7, 3.6 s | 4,597, 0, 0 |
+| After | 89, 105, 112% | 0, 0, 1 | 0.7, 2.1, 0.5 s | None |
+
+The peak is that of a closed loop of 8,192 operations, whose batches are smaller. In these runs only writes were refused on arrival, and queued ones again when the limit fell.
+A read could wait behind 32,768 others and then be refused. The queue now limits reads too, and holds what it has admitted.

@@ -39,3 +39,25 @@ A failed link or site therefore keeps the 600 ms that the order of its events de
 | A tick at the expiry; the client pings after 50 ms and gives up after 275 ms | 326 ms for a primary node and 266 ms for a secondary one, at the reference rate on one machine, one run |
 
 Heartbeats every 50 ms would save 50 ms more, and double their cost in an idle cluster. That was not built.
+
+## Clients and a handover
+
+On 8 separate machines with 8 clients, a delayed node declared itself slow within 1 s, but p99 stayed at 95 to 105 ms for 10 s. A handover changes no layout,
+so each client paid a round trip to the slow node for each of its 667 shards. `slow-network` delays only the link, and the scenarios had one client, so none showed it.
+
+| Option | Judgment |
+|---|---|
+| The controller publishes the handover in the shard map | Not built: it adds a report, a consensus round and a fetch, perhaps from the slow node |
+| The first redirect moves all presumed leaders once | Not built: transfers are paced, so shards that move later would be learned one by one again |
+| **After a redirect, first attempts go to the other primary voter, until that refuses one at least 1 s after the last redirect** | No protocol change, and a wrong guess costs one hop to a healthy node. `slow-packet-loss` with 8 clients: p99 1.54 times steady against 3.55, one concurrent pair on a busy machine |
+
+Simulated time until the verdict for 5% loss of sent frames, with 20 seeds for each site: a median of 4.6 s with three peers; with four nodes in a site and
+scatter width 4, 1.9 to 2.2 s, and at most 3.6 s. Delay takes 0.9 to 1.2 s with either.
+
+Three other findings of that run:
+
+- Spikes of 200 ms were blamed on a CPU profile. They began 8 s before it and ended 6 s before its end, and two profiles on one machine changed nothing. Their cause is unknown.
+- The slowest writes beside a delayed secondary node (560 ms) began as the delay was installed and ended together, before any role moved. The simulation's longest is 95 ms.
+  That suggests a TCP retransmission timeout, which is not confirmed.
+- A starved CPU on a primary node raised p99 from 13 to 25 ms with no verdict, which needs delays above 20 ms. Seconds without a fault reached 24 ms in the same run,
+  so we kept that margin.

@@ -25,7 +25,7 @@ type nodeState struct {
 	isStallAnnounced bool
 	// isSlow is set while the node is much slower than the others of its site.
 	isSlow bool
-	// timeoutExtension is added to timing.DiskTimeout while the node is starved of CPU.
+	// timeoutExtension is added to timing.DiskTimeout while the node is starved of CPU or its site's disks are slow.
 	timeoutExtension time.Duration
 	disk             DiskVerification
 }
@@ -110,7 +110,7 @@ func (p *Partition) SetSlow(isSlow bool) {
 	p.invalidatePlans()
 }
 
-// SetTimeoutExtension sets the time that starvation of CPU adds to timing.DiskTimeout.
+// SetTimeoutExtension sets the time that is added to timing.DiskTimeout.
 func (p *Partition) SetTimeoutExtension(extension time.Duration) { p.timeoutExtension = extension }
 
 // SetDiskVerification replaces the knowledge about whether the disk is current.
