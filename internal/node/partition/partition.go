@@ -47,9 +47,11 @@ type Partition struct {
 	// heldAppends has the messages that wait for the sync of a configuration entry.
 	heldAppends heldAppends
 
-	applyQueues   []*applyQueue
-	isolation     applyIsolation
-	reads         readQueue
+	applyQueues []*applyQueue
+	isolation   applyIsolation
+	reads       readQueue
+	// recentReads were accepted since the last tick.
+	recentReads   []*pendingRead
 	catchUp       *catchup.Manager
 	load          overload.Limiter
 	checkpoint    checkpointState
@@ -79,6 +81,7 @@ func (p *Partition) RunTick(isFailingOver, isStarved bool) {
 	p.advanceRepairs()
 	p.advanceCopies()
 	p.trimIdleArchives()
+	p.escalateOverdueReads()
 	p.visitWatchedReplicas()
 	p.expireQueuedReads()
 	p.runSnapshotTick()

@@ -30,6 +30,8 @@ type pendingRead struct {
 	// index is a commit index that covers every write before the read. It is zero while the leader knows none.
 	index                base.LogIndex
 	isConfirmed, hasPage bool
+	// isOverdue is set by the first tick after the read's arrival.
+	isOverdue bool
 	// limiter counts the read with acquiredSize bytes. It is nil once the read has ended.
 	limiter      *overload.Limiter
 	acquiredSize int
@@ -57,7 +59,8 @@ func (r *replica) acceptRead(w waiter, request *command.Request) command.Code {
 	}
 	read.setLimiter(&r.partition.reads.getLoad, 0)
 	l.unconfirmedReads, l.unstartedReads = append(l.unconfirmedReads, read), append(l.unstartedReads, read)
-	r.markDirty()
+	r.partition.recentReads = append(r.partition.recentReads, read)
+	r.scheduleFlush()
 	return command.CodeOK
 }
 
@@ -195,5 +198,6 @@ func (r *replica) answerRead(read *pendingRead) {
 	p.statistics.readCount++
 	read.limiter.CompleteRequest(read.acquiredSize, p.now.Sub(read.acceptedAt))
 	read.limiter = nil
+	read.page = command.Page{} // Partition.recentReads keeps read until the next tick.
 	p.respondWithState(&read.waiter, response, r.group.GetAppliedEpoch())
 }

@@ -36,6 +36,8 @@ type replica struct {
 	isDirty      bool
 	hasSlowRetry bool
 	isWatched    bool
+	// needsVisit is set if the next flush follows an input other than a read or its confirmation.
+	needsVisit bool
 	// isInstalling is set while a snapshot replaces the applied state. The group then receives no message.
 	isInstalling bool
 	// isRemoved is set once the removal is logged. The replica stays in the table until its state is deleted.
@@ -57,9 +59,17 @@ func (r *replica) IsReachable(id base.ReplicaID) bool { return r.partition.isRea
 
 // SendMessage implements raft.Host.
 func (r *replica) SendMessage(message *raft.Message) {
-	if r.partition.isServing && !r.hasConflict && !r.holdConfigEntry(message) {
-		r.partition.sendShardMessage(r.shard, message, r.getUrgency(message))
+	if !r.partition.isServing || r.hasConflict || r.holdConfigEntry(message) {
+		return
 	}
+	u := r.getUrgency(message)
+	if message.Type == raft.MessageRead && u == urgencyLazy {
+		if r.hasOnlyRecentReads() {
+			return // escalateOverdueReads asks this voter if the nearer one does not answer.
+		}
+		u = urgencyNow
+	}
+	r.partition.sendShardMessage(r.shard, message, u)
 }
 
 func (r *replica) getUrgency(message *raft.Message) urgency {
@@ -169,11 +179,21 @@ func (r *replica) step(message *raft.Message) {
 		r.preemptCampaign(message)
 	}
 	r.updateLeadership()
-	r.markDirty()
+	if message.Type == raft.MessageReadResponse {
+		r.scheduleFlush()
+	} else {
+		r.markDirty()
+	}
 }
 
-// markDirty schedules flush for this iteration of the loop.
+// markDirty schedules flush and, for a leader, a visit at the next tick.
 func (r *replica) markDirty() {
+	r.needsVisit = true
+	r.scheduleFlush()
+}
+
+// scheduleFlush schedules flush for this iteration of the loop.
+func (r *replica) scheduleFlush() {
 	if !r.isDirty {
 		r.isDirty = true
 		s := r.getStripe()
@@ -201,7 +221,10 @@ func (r *replica) flush() {
 		r.epochs.ObserveChange()
 		r.respondToReplicatedWrites()
 		r.advanceReads()
-		r.watch()
+		if r.needsVisit {
+			r.needsVisit = r.isDirty // This flush may have scheduled another one.
+			r.watch()
+		}
 	} else if !r.hasReachableLeader() {
 		r.watch()
 	}

@@ -1,0 +1,30 @@
+package partition
+
+// Nearly every read ends within a millisecond, after one exchange with the voter in the leader's site. So a read
+// involves neither the tick nor the other voters until it is overdue, which means that it is unanswered at a tick.
+
+// escalateOverdueReads watches the leaders of the reads that have become overdue, so that the tick expires those reads
+// and repeats lost messages. For an unconfirmed one it starts another round, which reaches all voters.
+func (p *Partition) escalateOverdueReads() {
+	for _, read := range p.recentReads {
+		r := read.replica
+		if read.hasEnded() || r.leadership != read.leadership {
+			continue
+		}
+		read.isOverdue = true
+		r.watch()
+		if !read.isConfirmed {
+			// A later round confirms earlier reads too. The error means that the flush will end the leadership.
+			_, _ = r.group.RequestRead()
+			r.markDirty()
+		}
+	}
+	clear(p.recentReads)
+	p.recentReads = p.recentReads[:0]
+}
+
+// hasOnlyRecentReads reports whether the replica has unconfirmed reads, of which none is overdue.
+func (r *replica) hasOnlyRecentReads() bool {
+	l := r.leadership
+	return l != nil && len(l.unconfirmedReads) > 0 && !l.unconfirmedReads[0].isOverdue
+}
