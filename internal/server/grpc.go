@@ -34,12 +34,15 @@ func (f *frontend) newGRPCServer() *grpc.Server {
 		grpc.MaxRecvMsgSize(maxMessageSize),
 		grpc.MaxHeaderListSize(maxHeaderSize),
 		grpc.MaxConcurrentStreams(f.maxStreamCount),
+		// Fixed windows save the ping with which the library estimates the bandwidth after a request.
+		grpc.StaticStreamWindowSize(maxMessageSize),
+		grpc.StaticConnWindowSize(maxMessageSize),
 		grpc.NumStreamWorkers(callWorkerCount),
 		grpc.ConnectionTimeout(transferTimeout),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval, Timeout: transferTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 		grpc.InTapHandle(meter.admitCall),
-		grpc.ChainUnaryInterceptor(convertCallError, meterUnaryCall),
+		grpc.UnaryInterceptor(meterUnaryCall),
 		grpc.StreamInterceptor(meterStreamCall),
 	)
 	grpc_health_v1.RegisterHealthServer(server, &healthService{Server: health.NewServer(), backend: f.status})
@@ -48,16 +51,15 @@ func (f *frontend) newGRPCServer() *grpc.Server {
 }
 
 // convertCallError sends a client.Error as a status with details, and as trailers.
-func convertCallError(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-	response, err := handler(ctx, request)
+func convertCallError(ctx context.Context, err error) error {
 	failure, found := errors.AsType[*client.Error](err)
 	if !found {
-		return response, err
+		return err
 	}
 	// SetTrailer fails only if the caller has gone.
 	_ = grpc.SetTrailer(ctx, metadata.Pairs(
 		"twinkv-code", string(failure.Code), "twinkv-outcome", string(failure.Outcome), "twinkv-request-id-bin", string(failure.RequestID)))
-	return nil, convertToStatus(failure)
+	return convertToStatus(failure)
 }
 
 func convertToStatus(failure *client.Error) error {

@@ -27,6 +27,8 @@ const (
 	maxCallCountPerConnection = 1024
 	// maxUnsentSize bounds the responses that one connection has not read.
 	maxUnsentSize = 64 << 20
+	// slowCallDelay is the longest time from the headers of a call to the start of its supervision by superviseCall.
+	slowCallDelay = 20 * time.Millisecond
 )
 
 type meteredListener struct {
@@ -53,6 +55,8 @@ type meteredConnection struct {
 	unsentSize                   int64
 	reservedSize                 int64
 	closed                       bool
+	// recentCalls await superviseSlowCalls, which is scheduled while there are any.
+	recentCalls []*meteredCall
 }
 
 // meteredAddress leads from a call's peer to its connection.
@@ -104,24 +108,57 @@ func (c *meteredConnection) adjustUsage(receivingCount, receivedSize, unsentSize
 	return true
 }
 
+// addRecentCall lets the calls of one slowCallDelay share a timer. Nearly all of them reach their handler before it
+// fires, and then need no timer or context callback of their own.
+func (c *meteredConnection) addRecentCall(call *meteredCall) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.recentCalls) == 0 {
+		time.AfterFunc(slowCallDelay, c.superviseSlowCalls)
+	}
+	c.recentCalls = append(c.recentCalls, call)
+}
+
+func (c *meteredConnection) superviseSlowCalls() {
+	c.mutex.Lock()
+	calls := c.recentCalls
+	c.recentCalls = nil
+	c.mutex.Unlock()
+	for _, call := range calls {
+		if !call.received.Load() {
+			call.superviseCall()
+		}
+	}
+}
+
 // callMeter bounds the number of calls.
 type callMeter struct {
 	callCount atomic.Int64
 	refusals  *refusalLog
 }
 
-// meteredCall is in the context of every call, under meteredCallKey.
+// meteredCall is the context of a call, and that context's value for meteredCallKey.
 type meteredCall struct {
+	context.Context
+	cancel     context.CancelFunc
 	meter      *callMeter
 	connection *meteredConnection
-	// receiveTimer cancels a call whose request does not arrive.
-	receiveTimer *time.Timer
-	received     atomic.Bool
-	// stopCleanup returns true if it has prevented the releaseCall that follows the end of the context.
-	stopCleanup func() bool
+	// received is set once the call no longer counts in connection.receivingCount, and released once it no longer
+	// counts in meter.callCount.
+	received, released atomic.Bool
+	// isStream exempts the call from transferTimeout.
+	isStream atomic.Bool
 }
 
 type meteredCallKey struct{}
+
+// Value implements context.Context.
+func (c *meteredCall) Value(key any) any {
+	if key == (meteredCallKey{}) {
+		return c
+	}
+	return c.Context.Value(key)
+}
 
 // admitCall runs when the headers of a call arrive, before its request is buffered.
 func (m *callMeter) admitCall(ctx context.Context, info *tap.Info) (context.Context, error) {
@@ -134,29 +171,37 @@ func (m *callMeter) admitCall(ctx context.Context, info *tap.Info) (context.Cont
 		m.callCount.Add(-1)
 		return nil, convertToStatus(newRefusal(client.CodeOverloaded, "the node is running maxCallCount=%d calls", maxCallCount))
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	call := &meteredCall{meter: m, connection: caller.Addr.(meteredAddress).connection, receiveTimer: time.AfterFunc(transferTimeout, cancel)}
+	call := &meteredCall{meter: m, connection: caller.Addr.(meteredAddress).connection}
+	call.Context, call.cancel = context.WithCancel(ctx)
 	call.connection.adjustUsage(1, 0, 0)
-	call.stopCleanup = context.AfterFunc(ctx, call.releaseCall)
-	return context.WithValue(ctx, meteredCallKey{}, call), nil
+	call.connection.addRecentCall(call)
+	return call, nil
 }
 
-// releaseCall runs once for each admitted call.
-func (c *meteredCall) releaseCall() {
-	c.finishReceiving(0)
-	c.meter.callCount.Add(-1)
-}
-
-// finishCall saves the goroutine that would release the call once its context ends.
-func (c *meteredCall) finishCall() {
-	if c.stopCleanup() {
+// superviseCall covers a call that may never reach meterUnaryCall. It cancels the call if its request does not arrive,
+// and releases it once it has ended.
+func (c *meteredCall) superviseCall() {
+	receiveTimer := time.AfterFunc(transferTimeout, func() {
+		if !c.received.Load() && !c.isStream.Load() {
+			c.cancel()
+		}
+	})
+	context.AfterFunc(c.Context, func() {
+		receiveTimer.Stop()
 		c.releaseCall()
+	})
+}
+
+// releaseCall runs at least once for each admitted call.
+func (c *meteredCall) releaseCall() {
+	if c.released.CompareAndSwap(false, true) {
+		c.finishReceiving(0)
+		c.meter.callCount.Add(-1)
 	}
 }
 
 func (c *meteredCall) finishReceiving(size int) {
 	if c.received.CompareAndSwap(false, true) {
-		c.receiveTimer.Stop()
 		c.connection.adjustUsage(-1, -int64(size), 0)
 	}
 }
@@ -165,11 +210,11 @@ func (c *meteredCall) finishReceiving(size int) {
 // results are sent regardless, and only its values are dropped.
 func meterUnaryCall(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
 	call := ctx.Value(meteredCallKey{}).(*meteredCall)
-	defer call.finishCall()
+	defer call.releaseCall()
 	call.finishReceiving(proto.Size(request.(proto.Message)))
 	response, err := handler(ctx, request)
 	if err != nil {
-		return nil, err
+		return nil, convertCallError(ctx, err)
 	}
 	size := int64(proto.Size(response.(proto.Message)))
 	if call.connection.adjustUsage(0, 0, size) {
@@ -177,7 +222,7 @@ func meterUnaryCall(ctx context.Context, request any, _ *grpc.UnaryServerInfo, h
 	}
 	switch typed := response.(type) {
 	case *twinkvv1.GetResponse, *twinkvv1.ScanResponse:
-		return nil, newMemoryRefusal(size)
+		return nil, convertCallError(ctx, newMemoryRefusal(size))
 	case *twinkvv1.BatchResponse:
 		refusal := &twinkvv1.OperationResult_Error{Error: encodeError(newMemoryRefusal(size))}
 		for _, result := range typed.Results {
@@ -191,6 +236,6 @@ func meterUnaryCall(ctx context.Context, request any, _ *grpc.UnaryServerInfo, h
 
 // meterStreamCall lifts the receive timeout. The stream counts as receiving until it ends.
 func meterStreamCall(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-	stream.Context().Value(meteredCallKey{}).(*meteredCall).receiveTimer.Stop()
+	stream.Context().Value(meteredCallKey{}).(*meteredCall).isStream.Store(true)
 	return handler(service, stream)
 }
