@@ -20,7 +20,7 @@ import (
 	"github.com/puvela/twinkv/test/e2e"
 )
 
-func connectProxyDrivers(t *testing.T, proxy e2e.Proxy) []namedDriver {
+func connectProxyDrivers(t testing.TB, proxy e2e.Proxy) []namedDriver {
 	return []namedDriver{{newGRPCDriver(t, proxy.GRPCAddress), "grpc"}, {httpDriver{"http://" + proxy.HTTPAddress}, "http"}}
 }
 
