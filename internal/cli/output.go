@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -44,9 +46,10 @@ func (g *globalFlags) printResult(command *cobra.Command, value any, fillTable f
 	if g.output == outputJSON {
 		return printJSON(command.OutOrStdout(), value)
 	}
-	result := &table{writer: tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)}
+	output := bufio.NewWriter(command.OutOrStdout()) // A tabwriter writes each cell and its padding separately.
+	result := &table{writer: tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)}
 	fillTable(result)
-	return result.writer.Flush()
+	return cmp.Or(result.writer.Flush(), output.Flush())
 }
 
 func printJSON(writer io.Writer, value any) error {
