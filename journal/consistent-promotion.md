@@ -48,3 +48,16 @@ Applying both exports took 6.5 to 8.4 s for 115,000 to 122,000 transactions, wit
 In three of three runs of the independent check, a promotion was not consistent although no request had required both sites after the snapshot. One that was
 answered in sync had left its index behind, and the shard's next ordinary write in async got the pin. The simulation accepts a refused consistent promotion,
 so it saw nothing. A leader now appends a pin only for a request that still waits.
+
+## A pin that only a missing replica has
+
+In seed 10401812 the chosen log had a write but not its pin, and the voter with both was down. The promotion removed the write.
+
+| Option | Judgment |
+|---|---|
+| Allow it, since the report names the state as possibly missing and the export has the write | Removes a surviving write that both sites had acknowledged |
+| Flag the write's own entry | Does not cover a read, whose pin comes any time later |
+| Let the response wait until the learner has the pin too | Would make either replica enough, but fails such requests while the learner lags. Not built |
+| Treat every command of a shard with missing members as pinned | Chosen. With a secondary node down, a promotion under load is no longer fully consistent |
+
+A member that joined in async, and that no surviving log names, is still not covered.

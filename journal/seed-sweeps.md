@@ -115,6 +115,11 @@ Their scripts are in `test/sim/pending_change_test.go`, and fail without the fix
 
 If a voter's disk is destroyed while its learner is suspended or destroyed, only async helps. The harness forces it in exactly that case.
 
+## Two seeds of 2f66a85
+
+Seed 10401812 is in `consistent-promotion.md`. In 10012702 a node was first admitted on a temporary directory, so the mount of its empty original was a wipe.
+Rebooted voters rightly waited for that disk (I9), and the status named the waiver. The harness now gives it, as after any wipe.
+
 ## A second review of changed checks
 
 This review is model-labelled.
@@ -122,7 +127,7 @@ This review is model-labelled.
 | Change | Judgment |
 |---|---|
 | 3462f0f, 04e9a9d, 0dbdf76, d3f8807, 9af0ff0 | Each accepts only what it derives from the disks or the report states, and lost writes are still compared |
-| 5a693ea, c1ff258, a94542c | They correct a test's setup, and keep its assertions |
+| 5a693ea, c1ff258, a94542c, 66f5244 | They correct a test's setup, and keep its assertions |
 | 2bd422e, f13bf84 | They wait for the same conditions, without assuming a speed |
 | `trust-disk` after a wipe; at most one hidden admitted directory | Documented operator steps, and the limit of one lost disk |
 | 2efdb8e | Too lax: a copy that the nodes lost during the 12 s of the write excused it. The question is now asked when all nodes first run |
@@ -144,5 +149,6 @@ Each sweep used new seeds, and fixes followed each.
 | e19464c, from seed 1 | 13,020 | 4 |
 | 8cfed40 | 42,800 | 10 |
 | 1f73192 | 25,970 | 3 |
+| 2f66a85 | 47,700 | 2 |
 
 The sweep of b2a396d found that an answer which a snapshot round held kept an old state ID, and that catch-up frames skipped the check of a peer's witness.

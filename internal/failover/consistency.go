@@ -65,7 +65,8 @@ func (c *Coordinator) planConsistency(
 	pinnedCount := survey.countShards(survey.hasLaterPin)
 	if pinnedCount > 0 && !options.DryRun && !options.HoldWrites {
 		return fmt.Errorf("%w: %d shards must keep writes after the snapshot that may have been acknowledged as in both "+
-			"sites; nothing is promoted, unless writes are held", ErrInconsistent, pinnedCount)
+			"sites, or whose other replica is missing; nothing is promoted, unless writes are held",
+			ErrInconsistent, pinnedCount)
 	}
 	report.Removal.SnapshotTime = timestamppb.New(time.UnixMilli(survey.snapshot.UnixMilli))
 	report.Removal.ProtectedShardCount = uint32(pinnedCount)
@@ -105,6 +106,7 @@ func (c *Coordinator) surveyEpochs(
 	if completeEpoch == 0 || slices.Contains(survey.chosen, nil) {
 		return survey, nil
 	}
+	survey.assumeMissingPins(facts, logsByShard)
 	// The epoch of an abandoned round is no snapshot, so only a catalog can name one.
 	nodes, err = runSurvey(completeEpoch)
 	for _, node := range nodes {
@@ -154,6 +156,16 @@ func (s *epochSurvey) addReplicas(nodes []nodeResponse, logsByShard [][]ReplicaL
 		}
 	}
 	return slices.Min(completeEpochs)
+}
+
+// assumeMissingPins protects every command of a shard that has a missing member. A pin follows the writes that it
+// protects, so the chosen log may end between them while only that member holds the pin.
+func (s *epochSurvey) assumeMissingPins(facts *siteFacts, logsByShard [][]ReplicaLog) {
+	for shard, epochs := range s.chosen {
+		if _, missing := facts.findMissingMembers(logsByShard[shard]); len(missing) > 0 {
+			epochs.Pinned = max(epochs.Pinned, epochs.LastCommand)
+		}
+	}
 }
 
 // mayBeInSync reports whether the last writes that the survivors received can have been acknowledged in sync. The

@@ -142,6 +142,7 @@ func (c *Cluster) startWithoutDisks(p *Process) (end func()) {
 	var mounts []func()
 	admittedCount := 0
 	for _, member := range group {
+		hadStore := member.store != nil
 		mount := member.UnmountDisk()
 		mounts = append(mounts, func() {
 			if member.Storage.isAdmitted {
@@ -150,6 +151,9 @@ func (c *Cluster) startWithoutDisks(p *Process) (end func()) {
 			// Hiding several new stores that have become voters would be the loss of several disks.
 			if !member.Storage.isAdmitted || admittedCount == 1 {
 				mount()
+				if !hadStore && member.store != nil { // The original is empty, so the mount wipes the only store.
+					c.scheduleWaivers(member)
+				}
 			}
 		})
 	}
