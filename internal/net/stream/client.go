@@ -27,6 +27,7 @@ func NewClient() *Client { return &Client{writer: newFrameWriter(nil)} }
 func (c *Client) SendRequest(request *command.Request) {
 	c.writer.lockBuffer()
 	c.writer.buffer = appendRequest(c.writer.buffer, request)
+	c.writer.shouldYield = request.Command != nil // The delay would be significant for a read.
 	c.writer.unlockAndSend()
 }
 

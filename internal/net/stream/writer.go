@@ -2,6 +2,7 @@ package stream
 
 import (
 	"net"
+	"runtime"
 	"sync"
 	"time"
 
@@ -12,6 +13,8 @@ const (
 	// defaultTransferTimeout bounds a handshake, the reception of one frame, and one write.
 	defaultTransferTimeout = 10 * time.Second
 	maxPooledBufferSize    = 2 << 20
+	// smallBatchSize is the size below which the cost of a write is mostly that of its system call.
+	smallBatchSize = 8 << 10
 )
 
 // outputBuffers lends a buffer for one write, so an idle connection holds none and a busy one allocates none.
@@ -27,6 +30,9 @@ type frameWriter struct {
 	// queuedSize and writtenSize count bytes since the connection opened. queuedSize excludes buffer.
 	queuedSize, writtenSize int64
 	closed                  bool
+	// shouldYield lets other runnable goroutines add their frames before the next write. Otherwise the writing goroutine
+	// runs as soon as the one that woke it blocks, and sends a single frame.
+	shouldYield bool
 	// changed signals new frames, a finished write and closing.
 	changed sync.Cond
 	// memory is the source of the bytes reserved for buffer and for the running write.
@@ -131,6 +137,12 @@ func (w *frameWriter) takeBatch() *[]byte {
 	for len(w.buffer) == 0 && !w.closed {
 		w.changed.Wait()
 	}
+	if w.shouldYield && len(w.buffer) < smallBatchSize {
+		w.mutex.Unlock()
+		runtime.Gosched()
+		w.mutex.Lock()
+	}
+	w.shouldYield = false
 	if w.closed {
 		return nil
 	}
