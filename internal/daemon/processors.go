@@ -16,3 +16,14 @@ func raiseProcessorCount() {
 		runtime.GOMAXPROCS(minProcessorCount)
 	}
 }
+
+// maxProxyProcessorCount is the highest default GOMAXPROCS of a proxy. A call passes through several goroutines, and
+// with many idle processors each step wakes a thread and misses the cache (journal/proxy.md).
+const maxProxyProcessorCount = 4
+
+// limitProcessorCount applies maxProxyProcessorCount, unless the operator has set GOMAXPROCS.
+func limitProcessorCount() {
+	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > maxProxyProcessorCount {
+		runtime.GOMAXPROCS(maxProxyProcessorCount)
+	}
+}

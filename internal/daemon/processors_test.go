@@ -7,15 +7,19 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestProcessorCountHasMinimumUnlessConfigured(t *testing.T) {
+func TestProcessorCountIsBoundedUnlessConfigured(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
 	for _, test := range []struct {
+		adjustCount                 func()
 		variable                    string
 		initialCount, expectedCount int
-	}{{"", 2, 4}, {"", 8, 8}, {"2", 2, 2}} {
+	}{
+		{raiseProcessorCount, "", 2, 4}, {raiseProcessorCount, "", 8, 8}, {raiseProcessorCount, "2", 2, 2},
+		{limitProcessorCount, "", 8, 4}, {limitProcessorCount, "", 2, 2}, {limitProcessorCount, "8", 8, 8},
+	} {
 		t.Setenv("GOMAXPROCS", test.variable)
 		runtime.GOMAXPROCS(test.initialCount)
-		raiseProcessorCount()
+		test.adjustCount()
 		require.Equal(t, test.expectedCount, runtime.GOMAXPROCS(0), "%+v", test)
 	}
 }

@@ -10,6 +10,7 @@ import (
 // RunProxy runs a proxy until ctx ends. It sets options.Gatherer.
 func RunProxy(ctx context.Context, options server.ProxyOptions) error {
 	startCollectorTuning()
+	limitProcessorCount()
 	options.Gatherer = metrics.NewProxyRegistry(options.Client)
 	proxy, err := server.StartProxy(options)
 	if err != nil {
