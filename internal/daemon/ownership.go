@@ -11,6 +11,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/daemon/loop"
+	"github.com/puvela/twinkv/internal/periodic"
 	"github.com/puvela/twinkv/internal/storage/datadir"
 	"github.com/puvela/twinkv/internal/storage/watermark"
 )
@@ -45,16 +46,9 @@ func (p *Process) claimStore(machineLoop *loop.Loop, storePath string) error {
 		return err
 	}
 	go func() {
-		ticker := time.NewTicker(storeCheckInterval)
-		defer ticker.Stop()
-		for {
-			select {
-			case <-machineLoop.GetContext().Done():
-				return
-			case <-ticker.C:
-				if err := checkLogDirectory(logPath, opened); err != nil {
-					machineLoop.Stop(err)
-				}
+		for periodic.WaitForInterval(machineLoop.GetContext(), storeCheckInterval) == nil {
+			if err := checkLogDirectory(logPath, opened); err != nil {
+				machineLoop.Stop(err)
 			}
 		}
 	}()

@@ -11,6 +11,7 @@ import (
 var layers = [][]string{
 	{"internal/core"},
 	{"internal/protocol"},
+	{"internal/periodic"},
 	{"internal/storage"},
 	{"api"},
 	{"internal/arbiter", "internal/controller", "internal/failover", "internal/node"},

@@ -25,6 +25,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/wire"
 	"github.com/puvela/twinkv/internal/net/dial"
 	"github.com/puvela/twinkv/internal/net/security"
+	"github.com/puvela/twinkv/internal/periodic"
 )
 
 const (
@@ -177,21 +178,15 @@ func (t *Transport) ensurePeer(id base.NodeID) *peer {
 }
 
 func (t *Transport) checkChannels() {
-	ticker := time.NewTicker(checkInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-t.ctx.Done():
-			return
-		case now := <-ticker.C:
-			t.peersMutex.RLock()
-			for _, target := range t.peers {
-				for lane := range target.channels {
-					target.channels[lane].checkProgress(now)
-				}
+	for periodic.WaitForInterval(t.ctx, checkInterval) == nil {
+		now := time.Now()
+		t.peersMutex.RLock()
+		for _, target := range t.peers {
+			for lane := range target.channels {
+				target.channels[lane].checkProgress(now)
 			}
-			t.peersMutex.RUnlock()
 		}
+		t.peersMutex.RUnlock()
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
+	"github.com/puvela/twinkv/internal/periodic"
 	"github.com/puvela/twinkv/internal/storage/disk"
 )
 
@@ -151,7 +152,7 @@ func (e *pebbleEngine) makeEventListener() *pebble.EventListener {
 // repeatTask runs task after each pause of interval, until the engine fails or is closed.
 func (e *pebbleEngine) repeatTask(ctx context.Context, interval time.Duration, task func(context.Context) error) {
 	e.maintenance.Go(func() {
-		for sleepFor(ctx, interval) == nil && e.getFailure() == nil {
+		for periodic.WaitForInterval(ctx, interval) == nil && e.getFailure() == nil {
 			e.handleBackgroundError(task(ctx))
 		}
 	})

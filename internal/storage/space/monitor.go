@@ -11,12 +11,16 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/puvela/twinkv/internal/periodic"
 )
 
 const (
 	// BallastName is a file whose space the node frees when another program has filled the disk.
 	BallastName  = "ballast"
 	pollInterval = 50 * time.Millisecond
+	// While puts may use ampleSize bytes, polls are periodic.Resolution apart. No node writes that much between two.
+	ampleSize = 1 << 30
 	// statBlockSize is the unit of unix.Stat_t.Blocks.
 	statBlockSize = 512
 )
@@ -47,7 +51,7 @@ func OpenMonitor(directory string, maxCheckpointSize int64, onFailure func(error
 	ctx, cancel := context.WithCancel(context.Background())
 	m.stopPolling = cancel
 	m.polling.Go(func() {
-		for ; ctx.Err() == nil; time.Sleep(pollInterval) {
+		for ; ctx.Err() == nil; m.waitForPoll(ctx) {
 			if err := m.refreshUsage(); err != nil {
 				onFailure(err)
 				return
@@ -55,6 +59,14 @@ func OpenMonitor(directory string, maxCheckpointSize int64, onFailure func(error
 		}
 	})
 	return m, nil
+}
+
+func (m *Monitor) waitForPoll(ctx context.Context) {
+	if m.GetUsage().GetWritableSize() < ampleSize {
+		time.Sleep(pollInterval)
+		return
+	}
+	_ = periodic.WaitForInterval(ctx, periodic.Resolution) // The caller checks ctx.
 }
 
 // GetCheckpointSize returns the checkpoint size that the reserve is sufficient for.
