@@ -75,3 +75,6 @@ The first three together, with 60 nodes and 20,000 shards on an otherwise idle m
 
 The peak is that of a closed loop of 8,192 operations, whose batches are smaller. In these runs only writes were refused on arrival, and queued ones again when the limit fell.
 A read could wait behind 32,768 others and then be refused. The queue now limits reads too, and holds what it has admitted.
+
+That last step has not run with 60 nodes. With 16 nodes on 4 cores that other programs also used, three runs had 10, 8 and 38 suspicions, mostly echo timeouts,
+and a slowest refusal of 0.5 to 4.8 s. Heartbeats still wait for a whole iteration of the loop at both ends. Delivering them between inputs is the next thing to try.
