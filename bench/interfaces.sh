@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Prints the peak write rate through each interface, and the CPU time per write of the storage nodes and of the proxies.
 # Usage: bench/interfaces.sh [TWINKV_BINARY]. The cluster's directory is below $TMPDIR.
+# Environment: RATE (0, the peak), CONCURRENCY (2048), SHARD_COUNT (20000), DURATION_SECONDS (5, of which 1 is warm-up).
 set -euo pipefail
 readonly twinkv=${1:-bin/twinkv} seconds=${DURATION_SECONDS:-5} proxy_count=4
 directory=$(mktemp --directory)
@@ -25,7 +26,7 @@ measure_peak() {
   shift
   node_ticks=$(sum_cpu_ticks "${node_pids[@]}") proxy_ticks=$(sum_cpu_ticks "${proxy_pids[@]}")
   report=$(GOGC=800 "$twinkv" bench --workload unique-records --value-size 256 --rate "${RATE:-0}" --concurrency "${CONCURRENCY:-2048}" \
-    --duration "${seconds}s" --verify values --quiet --output json "$@")
+    --duration "${seconds}s" --warmup 1s --verify values --quiet --output json "$@")
   jq --raw-output --arg name "$label" --argjson scale "$((1000000 / $(getconf CLK_TCK) / seconds))" \
     --argjson nodes "$(($(sum_cpu_ticks "${node_pids[@]}") - node_ticks))" \
     --argjson proxies "$(($(sum_cpu_ticks "${proxy_pids[@]}") - proxy_ticks))" \

@@ -33,7 +33,7 @@ measure_target() {
 	debits-peak) NODES=8 "$run" "${timing[@]}" --rate 0 --workload conditional-debits --verify full ;;
 	six-nodes) run_six_nodes ;;
 	six-nodes-one-dead) KILLED_NODE=east-1 run_six_nodes ;;
-	reads) NODES=8 "$run" "${timing[@]}" --rate 200000 --workload read-mostly ;;
+	reads) NODES=8 GENERATOR_GOGC=800 "$run" "${timing[@]}" --rate 200000 --workload read-mostly ;;
 	*) echo "unknown measurement: $1" >&2 && return 2 ;;
 	esac
 }
