@@ -54,13 +54,9 @@ func runCertAction(command *cobra.Command, globals *globalFlags, lifetime time.D
 	if lifetime <= 0 {
 		return newUsageError("--lifetime=%s: must be positive", lifetime)
 	}
-	path, err := globals.getConfigPath()
+	cluster, path, err := globals.loadClusterFile()
 	if err != nil {
 		return err
-	}
-	cluster, err := config.Load(path)
-	if err != nil {
-		return attachExitCode(exitUsage, err)
 	}
 	if cluster.Security.CertificateDirectory == "" {
 		return newUsageError("%s does not set security.certificate_directory", path)

@@ -137,3 +137,16 @@ func describeSecurity(settings config.Security) string {
 	}
 	return "mutual TLS"
 }
+
+// loadClusterFile reads the file of --config, for a command that cannot use a client file.
+func (g *globalFlags) loadClusterFile() (cluster *config.Cluster, path string, err error) {
+	path, err = g.getConfigPath()
+	if err != nil {
+		return nil, "", err
+	}
+	cluster, err = config.Load(path)
+	if err != nil {
+		return nil, "", attachExitCode(exitUsage, err)
+	}
+	return cluster, path, nil
+}

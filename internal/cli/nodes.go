@@ -8,7 +8,6 @@ import (
 	"github.com/spf13/cobra"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
-	"github.com/puvela/twinkv/internal/config"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/server/pbjson"
 )
@@ -50,13 +49,9 @@ func newNodeAddCommand(globals *globalFlags) *cobra.Command {
 	return &cobra.Command{
 		Use: "add NAME", Short: "Add a storage node or controller from the cluster file of --config, or update its addresses", Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			path, err := globals.getConfigPath()
+			cluster, path, err := globals.loadClusterFile()
 			if err != nil {
-				return err
-			}
-			cluster, err := config.Load(path)
-			if err != nil {
-				return attachExitCode(exitUsage, fmt.Errorf("--config must be the cluster file: %w", err))
+				return fmt.Errorf("--config must be the cluster file: %w", err)
 			}
 			node := cluster.FindNode(arguments[0])
 			if node == nil {

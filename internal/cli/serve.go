@@ -68,13 +68,9 @@ func runServer(
 	globals *globalFlags, command *cobra.Command, run func(context.Context, *daemon.Process) error,
 	findSelf func(cluster *config.Cluster, path string) (*config.Node, error),
 ) error {
-	path, err := globals.getConfigPath()
+	cluster, path, err := globals.loadClusterFile()
 	if err != nil {
 		return err
-	}
-	cluster, err := config.Load(path)
-	if err != nil {
-		return attachExitCode(exitUsage, err)
 	}
 	self, err := findSelf(cluster, path)
 	if err != nil {

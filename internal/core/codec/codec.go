@@ -111,6 +111,16 @@ func (r *Reader) ReadUvarint() uint64 {
 	return value
 }
 
+// ReadBounded is ReadUvarint, but fails for a value above limit.
+func (r *Reader) ReadBounded(limit uint64) uint64 {
+	value := r.ReadUvarint()
+	if value > limit {
+		r.Fail()
+		return 0
+	}
+	return value
+}
+
 // ReadCount reads the number of the elements that follow. It fails if the input cannot hold that many
 // elements of one byte, so the result is a safe allocation size.
 func (r *Reader) ReadCount() int {

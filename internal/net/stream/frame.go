@@ -105,8 +105,8 @@ func decodeRequest(header frameHeader, payload []byte) (command.Request, error) 
 	reader := codec.MakeReader(payload)
 	request := command.Request{
 		Tag:     header.tag,
-		Shard:   base.ShardID(readBounded(&reader, math.MaxUint32)),
-		Timeout: time.Duration(readBounded(&reader, math.MaxUint32)) * time.Millisecond,
+		Shard:   base.ShardID(reader.ReadBounded(math.MaxUint32)),
+		Timeout: time.Duration(reader.ReadBounded(math.MaxUint32)) * time.Millisecond,
 	}
 	if header.kind == kindCommand {
 		request.RequireBothSites = reader.ReadBool()
@@ -118,7 +118,7 @@ func decodeRequest(header frameHeader, payload []byte) (command.Request, error) 
 			query.Kind = command.QueryScan
 			query.Scope = &command.ScanScope{First: reader.ReadBytes(), Last: reader.ReadBytes(), Shards: readShards(&reader)}
 		}
-		query.Limit = int(readBounded(&reader, math.MaxInt32))
+		query.Limit = int(reader.ReadBounded(math.MaxInt32))
 		query.Key, query.After = reader.ReadBytes(), reader.ReadBytes()
 		if reader.GetRemaining() > 0 { // The remaining fields are optional in a query.
 			request.RequireBothSites = reader.ReadBool()
@@ -146,18 +146,9 @@ func readShards(reader *codec.Reader) (shards []base.ShardID) {
 	}
 	shards = slices.Grow(shards, count)
 	for range count {
-		shards = append(shards, base.ShardID(readBounded(reader, math.MaxUint32)))
+		shards = append(shards, base.ShardID(reader.ReadBounded(math.MaxUint32)))
 	}
 	return shards
-}
-
-func readBounded(reader *codec.Reader, limit uint64) uint64 {
-	value := reader.ReadUvarint()
-	if value > limit {
-		reader.Fail()
-		return 0
-	}
-	return value
 }
 
 func appendResponse(buffer []byte, tag uint64, response *command.Response) []byte {
@@ -187,20 +178,20 @@ func decodeResponse(payload []byte, response *command.Response) error {
 	reader := codec.MakeReader(payload)
 	*response = command.Response{
 		Code:            command.Code(reader.ReadUint8()),
-		Leader:          base.NodeID(readBounded(&reader, math.MaxUint16)),
-		Generation:      base.Generation(readBounded(&reader, math.MaxUint32)),
+		Leader:          base.NodeID(reader.ReadBounded(math.MaxUint16)),
+		Generation:      base.Generation(reader.ReadBounded(math.MaxUint32)),
 		TopologyVersion: reader.ReadUvarint(),
 		StateID:         base.StateID(reader.ReadUvarint()),
 		BothSites:       reader.ReadBool(),
 		Result: command.Result{
 			Status:          command.Status(reader.ReadUint8()),
 			Replayed:        reader.ReadBool(),
-			FailedCondition: int(readBounded(&reader, command.MaxOperationCount)),
+			FailedCondition: int(reader.ReadBounded(command.MaxOperationCount)),
 			Version:         base.Version(reader.ReadUvarint()),
 		},
 		Page: command.Page{HasMore: reader.ReadBool(), Items: response.Page.Items[:0]},
 	}
-	for range readBounded(&reader, command.MaxNodePageItemCount) {
+	for range reader.ReadBounded(command.MaxNodePageItemCount) {
 		response.Page.Items = append(response.Page.Items,
 			command.Item{Key: reader.ReadBytes(), Value: reader.ReadBytes(), Version: base.Version(reader.ReadUvarint())})
 	}

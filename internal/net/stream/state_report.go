@@ -59,7 +59,7 @@ func (s *session) readStateReport(header frameHeader) error {
 	reader := codec.MakeReader(payload)
 	report := command.StateReport{
 		ClusterID:  s.clusterID,
-		Generation: base.Generation(readBounded(&reader, math.MaxUint32)),
+		Generation: base.Generation(reader.ReadBounded(math.MaxUint32)),
 		StateID:    base.StateID(reader.ReadUvarint()),
 	}
 	if err := reader.Finish(); err != nil {

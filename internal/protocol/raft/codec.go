@@ -23,17 +23,8 @@ const (
 	logOnlyIndexBit = 1 << 63
 )
 
-func readBounded(reader *codec.Reader, limit uint64) uint64 {
-	value := reader.ReadUvarint()
-	if value > limit {
-		reader.Fail()
-		return 0
-	}
-	return value
-}
-
 func readIndex(reader *codec.Reader) base.LogIndex {
-	return base.LogIndex(readBounded(reader, maxLogIndex))
+	return base.LogIndex(reader.ReadBounded(maxLogIndex))
 }
 
 // AppendReplicaID encodes id, typically in three bytes.
@@ -45,9 +36,9 @@ func AppendReplicaID(buffer []byte, id base.ReplicaID) []byte {
 
 // ReadReplicaID decodes what AppendReplicaID wrote.
 func ReadReplicaID(reader *codec.Reader) base.ReplicaID {
-	node := base.NodeID(readBounded(reader, math.MaxUint16))
-	epoch := base.DiskEpoch(readBounded(reader, math.MaxUint16))
-	return base.MakeReplicaID(base.MakeStoreID(node, epoch), uint32(readBounded(reader, math.MaxUint32)))
+	node := base.NodeID(reader.ReadBounded(math.MaxUint16))
+	epoch := base.DiskEpoch(reader.ReadBounded(math.MaxUint16))
+	return base.MakeReplicaID(base.MakeStoreID(node, epoch), uint32(reader.ReadBounded(math.MaxUint32)))
 }
 
 // AppendEntryID encodes id.
@@ -79,20 +70,20 @@ func AppendEntries(buffer []byte, entries []Entry) []byte {
 // ReadEntries decodes what AppendEntries wrote into reuse[:0]; reuse may be nil. Each Data aliases the
 // input. It validates the data of configurations and markers.
 func ReadEntries(reader *codec.Reader, reuse []Entry) []Entry {
-	count := int(readBounded(reader, uint64(reader.GetRemaining()/minEncodedEntrySize)))
+	count := int(reader.ReadBounded(uint64(reader.GetRemaining() / minEncodedEntrySize)))
 	if count == 0 {
 		return reuse[:0]
 	}
 	entries := slices.Grow(reuse[:0], count)
 	firstIndex := readIndex(reader)
 	for i := range count {
-		term, epochAndKind := reader.ReadUvarint(), readBounded(reader, uint64(base.MaxEpoch)<<entryKindBits-1)
+		term, epochAndKind := reader.ReadUvarint(), reader.ReadBounded(uint64(base.MaxEpoch)<<entryKindBits-1)
 		entry := Entry{
 			Index: firstIndex + base.LogIndex(i),
 			Term:  base.Term(term),
 			Kind:  EntryKind(epochAndKind % (1 << entryKindBits)),
 			Epoch: base.Epoch(epochAndKind >> entryKindBits),
-			Time:  uint32(readBounded(reader, math.MaxUint32)),
+			Time:  uint32(reader.ReadBounded(math.MaxUint32)),
 			Data:  reader.ReadBytes(),
 		}
 		if len(entry.Data) == 0 {
@@ -178,7 +169,7 @@ func AppendConfig(buffer []byte, config *Config) []byte {
 // ReadConfig decodes and validates what AppendConfig wrote. It returns nil for an empty configuration
 // and on failure.
 func ReadConfig(reader *codec.Reader) *Config {
-	count := readBounded(reader, MaxMemberCount)
+	count := reader.ReadBounded(MaxMemberCount)
 	if count == 0 {
 		return nil
 	}
@@ -194,7 +185,7 @@ func ReadConfig(reader *codec.Reader) *Config {
 		config.Members[i].LogOnly = flags&flagLogOnly != 0
 		config.Members[i].NeedsPartner = flags&flagNeedsPartner != 0
 	}
-	config.NextSerial = uint32(readBounded(reader, math.MaxUint32))
+	config.NextSerial = uint32(reader.ReadBounded(math.MaxUint32))
 	if reader.GetError() != nil || config.Validate() != nil {
 		reader.Fail()
 		return nil
@@ -277,8 +268,8 @@ func AppendMessage(buffer []byte, message *Message) []byte {
 
 // ReadMessage decodes what AppendMessage wrote. It reuses message.Entries, and each Data aliases the input.
 func ReadMessage(reader *codec.Reader, message *Message) {
-	messageType := MessageType(readBounded(reader, uint64(messageTypeCount-1)))
-	flags := byte(readBounded(reader, uint64(messageFlagReject|messageFlagLogOnly|messageFlagRepresentsSite)))
+	messageType := MessageType(reader.ReadBounded(uint64(messageTypeCount - 1)))
+	flags := byte(reader.ReadBounded(uint64(messageFlagReject | messageFlagLogOnly | messageFlagRepresentsSite)))
 	*message = Message{
 		Type:      messageType,
 		Reject:    flags&messageFlagReject != 0,
