@@ -86,7 +86,7 @@ func runInspect(command *cobra.Command, globals *globalFlags, sources []offline.
 	}
 	reports, failures := []*offline.Report{}, []error{}
 	for _, source := range sources {
-		err := offline.SalvageStore(source, func(store *offline.Store) error {
+		err := offline.VisitStore(source, func(store *offline.Store) error {
 			report, err := store.Inspect(options)
 			reports = append(reports, report)
 			return err

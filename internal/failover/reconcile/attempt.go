@@ -42,7 +42,7 @@ func runTasks(tasks []*shardTask, sources []offline.Source, sourceIndexes map[ba
 			if len(dueTasks) == 0 {
 				continue
 			}
-			err := offline.SalvageStore(sources[index], func(store *offline.Store) (err error) {
+			err := offline.VisitStore(sources[index], func(store *offline.Store) (err error) {
 				for i := 0; i < len(dueTasks) && err == nil; i++ {
 					err = dueTasks[i].runAttempt(store, sources[index].Name, rank)
 				}

@@ -19,7 +19,7 @@ func ReadStoppedStore(source offline.Source) (failover.StoppedStore, error) {
 	stopped := failover.StoppedStore{SendShards: func(shards []base.ShardID, send failover.ChunkSender) error {
 		return sendShards(source, shards, send)
 	}}
-	err := offline.SalvageStore(source, func(store *offline.Store) (err error) {
+	err := offline.VisitStore(source, func(store *offline.Store) (err error) {
 		stopped.ClusterID, stopped.Generation, stopped.ID = store.Identity.ClusterID, store.Identity.Generation, store.Identity.Store
 		stopped.IsDamaged = store.LogDamage != nil
 		stopped.Logs, err = listLogs(store)
@@ -48,7 +48,7 @@ func sendShards(source offline.Source, shards []base.ShardID, send failover.Chun
 	if len(shards) == 0 {
 		return nil
 	}
-	return offline.SalvageStore(source, func(store *offline.Store) (failure error) {
+	return offline.VisitStore(source, func(store *offline.Store) (failure error) {
 		for _, shard := range shards {
 			err := sendShard(store, shard, send)
 			if err == nil {

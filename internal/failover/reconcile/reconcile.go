@@ -106,7 +106,7 @@ func ExportWrites(plan *failoverpb.Plan, sources []offline.Source, emit func(*Wr
 func readLogs(plan *failoverpb.Plan, sources []offline.Source, summary *Summary) ([][]failover.ReplicaLog, map[base.StoreID]int) {
 	logsByShard, sourceIndexes := make([][]failover.ReplicaLog, plan.GetShardCount()), map[base.StoreID]int{}
 	for index, source := range sources {
-		err := offline.SalvageStore(source, func(store *offline.Store) error {
+		err := offline.VisitStore(source, func(store *offline.Store) error {
 			identity := &store.Identity
 			if uint64(identity.ClusterID) != plan.Membership.ClusterId || uint32(identity.Generation)+1 != plan.Membership.Generation {
 				summary.IgnoredCount++

@@ -41,7 +41,7 @@ func (b *Basis) VisitShard(shard base.ShardID, recoveryEpoch uint32, visit func(
 	defer b.mutex.Unlock()
 	for index, source := range b.sources {
 		if index == len(b.stores) {
-			store, err := openStore(source, isLogDamage)
+			store, err := openStore(source)
 			if err != nil {
 				b.logger.Warn("cannot reuse the data of a quarantined store", "path", source.Name, "error", err)
 			}

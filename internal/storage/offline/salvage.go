@@ -1,19 +1,8 @@
 package offline
 
 import (
-	"errors"
-
 	"github.com/puvela/twinkv/internal/storage/raftlog"
-	"github.com/puvela/twinkv/internal/storage/wal"
 )
-
-// SalvageStore is VisitStore that also accepts a damaged write-ahead log. The Store then has its applied state and
-// the batches before the damage, so it may lack the latest entries of any shard, and its LogDamage is set.
-func SalvageStore(source Source, visit func(*Store) error) error {
-	return visitStore(source, isLogDamage, visit)
-}
-
-func isLogDamage(err error) bool { return errors.Is(err, wal.ErrCorrupt) }
 
 // adoptAppliedState makes up for the lost records that tie applied state to a replica. A shard whose applied
 // configuration names this store holds a committed state, whichever of the store's replicas wrote it.

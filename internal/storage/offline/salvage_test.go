@@ -32,8 +32,8 @@ func TestStoreWithDamagedLogIsSalvaged(t *testing.T) {
 	require.NoError(t, os.WriteFile(lastName, last, 0o600))
 	sources, err := offline.FindSources([]string{path})
 	require.NoError(t, err)
-	require.ErrorIs(t, offline.VisitStore(sources[0], func(*offline.Store) error { return nil }), wal.ErrCorrupt)
-	require.NoError(t, offline.SalvageStore(sources[0], func(store *offline.Store) error {
+	require.NoError(t, offline.VisitStore(sources[0], func(store *offline.Store) error {
+		require.ErrorIs(t, store.LogDamage, wal.ErrCorrupt)
 		report, err := store.Inspect(offline.InspectOptions{Verify: true})
 		require.ErrorIs(t, err, wal.ErrCorrupt)
 		require.Len(t, report.Replicas, fixtureShardCount)

@@ -70,7 +70,7 @@ type Store struct {
 	Identity raftlog.Identity
 	// A read of State that meets damage fails with kv.ErrCorrupt. All other keys and shards stay readable.
 	State *kv.Store
-	// LogDamage is set only by SalvageStore.
+	// LogDamage is nil if the write-ahead log is intact.
 	LogDamage error
 
 	name         string
@@ -79,13 +79,10 @@ type Store struct {
 	logged       map[base.ShardID]*raftlog.Replica
 }
 
-// VisitStore opens source for the duration of visit.
+// VisitStore opens source for the duration of visit. If the write-ahead log is damaged, the Store has its applied state
+// and the batches before the damage, so it may lack the latest entries of any shard, and its LogDamage is set.
 func VisitStore(source Source, visit func(*Store) error) error {
-	return visitStore(source, func(error) bool { return false }, visit)
-}
-
-func visitStore(source Source, isTolerated func(logError error) bool, visit func(*Store) error) error {
-	store, err := openStore(source, isTolerated)
+	store, err := openStore(source)
 	if err != nil {
 		return err
 	}
@@ -94,20 +91,20 @@ func visitStore(source Source, isTolerated func(logError error) bool, visit func
 }
 
 // openStore returns a Store on which the caller must call closeFiles.
-func openStore(source Source, isTolerated func(logError error) bool) (*Store, error) {
+func openStore(source Source) (*Store, error) {
 	directory, database, closeAll, err := source.Open()
 	if err != nil {
 		return nil, err
 	}
 	store := &Store{name: source.Name, closeFiles: closeAll}
-	if err := store.loadFiles(directory, database, isTolerated); err != nil {
+	if err := store.loadFiles(directory, database); err != nil {
 		closeAll()
 		return nil, err
 	}
 	return store, nil
 }
 
-func (s *Store) loadFiles(directory disk.FS, database engine.Engine, isTolerated func(logError error) bool) (err error) {
+func (s *Store) loadFiles(directory disk.FS, database engine.Engine) (err error) {
 	contents := raftlog.NewContents()
 	s.logged = contents.Replicas
 	switch log, err := wal.Open(directory, wal.Options{ReadOnly: true}, contents.ReplayBatch); {
@@ -117,7 +114,7 @@ func (s *Store) loadFiles(directory disk.FS, database engine.Engine, isTolerated
 		if s.lastSequence == 0 {
 			return nil // The node never wrote to it, so it belongs to no cluster.
 		}
-	case isTolerated(err):
+	case errors.Is(err, wal.ErrCorrupt):
 		s.LogDamage = fmt.Errorf("the latest entries may be missing: %w", err)
 	default:
 		return fmt.Errorf("open the write-ahead log: %w", err)
