@@ -3,8 +3,8 @@ package engine
 import "golang.org/x/sync/errgroup"
 
 // backgroundWriter overlaps the system calls for a file with the compression of its next blocks, while the engine needs
-// its full speed. Pebble's own writer goroutine holds only one block, so each call would stop a flush
-// (journal/restore-throughput.md). One goroutine at a time may use it.
+// its full speed. Pebble's own writer goroutine holds only one block, so each call would stop a flush.
+// One goroutine at a time may use it.
 type backgroundWriter struct {
 	output *pacedWriter
 	// pending has at most one running write, which owns output and buffer. It keeps its first error.

@@ -219,7 +219,6 @@ func (e *pebbleEngine) ReplaceRange(replaced KeyRange, items []Item) error {
 		view.(*pebbleView).addReplacedRange(replaced)
 	}
 	e.buffer.forgetFlushedSegment()
-	defer e.buffer.forgetFlushedSegment()
 	if err := e.exciseRange(pebble.KeyRange(replaced), items); err != nil {
 		return e.classifyError(err)
 	}

@@ -28,7 +28,6 @@ func (e *pebbleEngine) IngestItems(items iter.Seq[Item]) error {
 	}
 	if err == nil {
 		e.buffer.forgetFlushedSegment()
-		defer e.buffer.forgetFlushedSegment()
 		defer e.filter.finishSource(e.filter.addRangeSource(bounds))
 		err = e.db.Ingest(context.Background(), []string{path})
 	}

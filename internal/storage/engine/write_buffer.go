@@ -183,8 +183,7 @@ func (b *writeBuffer) releaseSegment() {
 	b.sealed, b.flushed = &segment{}, b.sealed
 }
 
-// forgetFlushedSegment must precede a change of the tables that bypasses the buffer. It must also follow it, so that
-// a pebbleSession replaces an iterator that it opened during the change.
+// forgetFlushedSegment must precede a change of the tables that bypasses the buffer.
 func (b *writeBuffer) forgetFlushedSegment() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
