@@ -1,0 +1,200 @@
+package partition
+
+import (
+	"slices"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/timing"
+	"github.com/puvela/twinkv/internal/protocol/budget"
+	"github.com/puvela/twinkv/internal/protocol/membership"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+)
+
+const (
+	// maxCurrentLag is the number of committed entries that a member may lack and still count as current.
+	maxCurrentLag = 1024
+	// Membership steps and markers that are not urgent are paced: each tick allows one for every
+	// leadersPerStep leaders, and at least minStepsPerTick.
+	minStepsPerTick = 64
+	leadersPerStep  = 16
+)
+
+// renewStepBudget starts a tick. The node's part of the link budget is that of the shards that it leads.
+func (p *Partition) renewStepBudget() {
+	p.stepBudget = p.getStepsPerTick()
+	leaderShare := float64(p.leaderCount) / float64(max(len(p.replicas), 1))
+	p.controlPacer.StartTick(p.settings.GetLinkBudget()*leaderShare, timing.TickInterval)
+}
+
+func (p *Partition) getStepsPerTick() float64 {
+	return float64(max(minStepsPerTick, p.leaderCount/leadersPerStep))
+}
+
+// takeStep consumes cost units of this tick's pacing budget, and linkSize bytes of the link, if both are left.
+func (p *Partition) takeStep(cost float64, linkSize int) bool {
+	p.stepBudget -= cost
+	return p.stepBudget >= 0 && p.controlPacer.TryReserve(linkSize)
+}
+
+// canDeferUrgentStep reports whether a step may wait for the link although it is urgent: every voter still answers,
+// and no write is waiting. A step that a pending change blocks is not deferred, so that it uses up no budget.
+func (r *replica) canDeferUrgentStep(view *membership.View) bool {
+	isUnreachableVoter := func(m membership.Member) bool { return m.Voter && !m.Health.Has(membership.Reachable) }
+	return len(r.leadership.writes) == 0 && !r.group.HasPendingConfig() &&
+		!slices.ContainsFunc(view.Members, isUnreachableVoter)
+}
+
+// hasSettledPlan reports whether the leader's last plan was empty, and its inputs are unchanged.
+func (r *replica) hasSettledPlan() bool {
+	l := r.leadership
+	return l.settledConfig == r.group.GetConfig() && l.settledVersion == r.partition.planVersion && !r.hasCopiedMember()
+}
+
+// reconcileMembership takes the next step towards the layout, and reports whether one is outstanding.
+func (r *replica) reconcileMembership() bool {
+	p, l := r.partition, r.leadership
+	if r.group.GetTransferTarget() != 0 {
+		if p.now.Sub(l.transferAt) > timing.TransferTimeout {
+			r.group.AbortTransfer()
+			r.markDirty()
+		}
+		return true
+	}
+	if r.hasSettledPlan() {
+		return false
+	}
+	if l.deferredVersion == p.planVersion && p.stepBudget <= 0 && len(l.writes) == 0 {
+		return true // Planning for every waiting shard in every tick would delay the writes of the others.
+	}
+	l.deferredVersion = 0
+	view := r.buildView()
+	r.offerHost(view)
+	step := membership.PlanStep(view)
+	isSettled := membership.IsSettled(view)
+	r.setStatus(statusUnsettled, !isSettled)
+	r.setStatus(statusThirdVoter, membership.HasThirdVoter(view))
+	if step.IsEmpty() {
+		// The choice of a host for a third voter has inputs that planVersion does not cover.
+		mayNeedHost := l.needsHost || view.HasBareMajority && !l.status.has(statusThirdVoter)
+		if (isSettled || !mayNeedHost) && areReachableMembersCurrent(view) {
+			l.settledConfig, l.settledVersion = r.group.GetConfig(), p.planVersion
+		}
+		return false // The step that is possible next follows a message or a change of planVersion.
+	}
+	if r.reserveStep(&step, view) {
+		r.executeStep(&step)
+	} else if !step.IsUrgent && !r.group.IsLogOnly() {
+		l.deferredVersion = p.planVersion
+	}
+	return true
+}
+
+// reserveStep reports whether step may run in this tick. It consumes the pacing budget that step needs.
+func (r *replica) reserveStep(step *membership.Step, view *membership.View) bool {
+	p, l := r.partition, r.leadership
+	switch {
+	case step.TransferTo != 0 && l.transferAt != 0 && p.now.Sub(l.transferAt) < 3*timing.TransferTimeout:
+		return false // A transfer refuses writes, so failed ones must not follow each other directly.
+	case step.IsUrgent && !r.canDeferUrgentStep(view):
+		return true
+	case step.IsUrgent:
+		return p.controlPacer.TryReserve(r.getStepLinkSize())
+	case r.group.HasPendingConfig() || !r.group.HasCommittedInTerm():
+		return false
+	case step.TransferTo != 0 && p.isCatchingUpLocally(step.TransferTo.GetNode()):
+		return false // The writes of the shard would wait behind the backlog of the node's other shards.
+	case step.Config != nil && slices.ContainsFunc(step.Config.Members, func(m raft.Member) bool { return m.LogOnly }):
+		return p.takeStep(p.getThirdVoterStepCost(), r.getStepLinkSize())
+	default:
+		return p.takeStep(1, r.getStepLinkSize())
+	}
+}
+
+// executeStep ignores errors: the group refuses a step while an earlier change is pending, and the next tick
+// plans again.
+func (r *replica) executeStep(step *membership.Step) {
+	if step.Config != nil {
+		_ = r.group.ProposeConfig(step.Config)
+		r.markDirty()
+	} else if err := r.group.TransferLeadership(step.TransferTo); err == nil {
+		r.leadership.transferAt = r.partition.now
+		r.markDirty()
+	}
+}
+
+// getStepLinkSize returns the bytes that a membership step sends across the link.
+func (r *replica) getStepLinkSize() int {
+	if !r.reachesRemoteMember() {
+		return 0
+	}
+	return budget.MembershipStepSize
+}
+
+// isCatchingUpLocally reports whether a node of this site has just shown that it pulls a backlog.
+func (p *Partition) isCatchingUpLocally(id base.NodeID) bool {
+	remote := p.getPeer(id)
+	return remote.site == p.options.Self.Site && remote.catchUpAt != 0 && p.now.Sub(remote.catchUpAt) < timing.FailoverInterval
+}
+
+// hasCopiedMember reports whether a member that is configured as log-only has the data by now.
+func (r *replica) hasCopiedMember() bool {
+	return slices.ContainsFunc(r.getMembers(), func(m raft.Member) bool { return m.LogOnly && !r.group.IsMemberLogOnly(m) })
+}
+
+func areReachableMembersCurrent(view *membership.View) bool {
+	for i := range view.Members {
+		member := &view.Members[i]
+		if member.Health.Has(membership.Reachable) && (!member.IsCurrent || member.LacksConfig) {
+			return false
+		}
+	}
+	return true
+}
+
+// buildView describes the shard to package membership. The result is valid until the next call.
+func (r *replica) buildView() *membership.View {
+	p, config := r.partition, r.group.GetConfig()
+	view := &p.view
+	*view = membership.View{
+		Leader: r.group.GetID(), Members: view.Members[:0], NextSerial: config.NextSerial,
+		IsTwoSite: r.group.IsTwoSiteRuleActive(),
+		IsAsync:   r.GetStateID().GetMode() == base.ModeAsync, HasBareMajority: r.leadership.hasBareMajority,
+	}
+	for _, member := range config.Members {
+		view.Members = append(view.Members, membership.Member{
+			Member:           member,
+			Health:           r.getMemberHealth(member.ID),
+			IsCurrent:        r.isCurrent(member.ID),
+			ReachesOtherSite: p.reachesOtherSite(member, config),
+			LacksData:        r.group.IsMemberLogOnly(member),
+			LacksConfig:      !r.group.HoldsLatestConfig(member.ID),
+			IsDraining:       p.isDraining(member.ID.GetNode()),
+		})
+	}
+	for slot, id := range r.getLayout() {
+		if node := p.topology.FindNode(id); node != nil {
+			view.Targets[slot] = membership.Target{Store: node.GetStore(), Site: node.Site, Health: p.getHealth(node.GetStore())}
+		}
+	}
+	return view
+}
+
+// isCurrent reports whether a member is reachable and replicates from the leader's memory with a small lag.
+func (r *replica) isCurrent(id base.ReplicaID) bool {
+	if id == r.group.GetID() {
+		return true
+	}
+	progress, _ := r.group.GetProgress(id)
+	return progress.State == raft.ProgressReplicate && progress.Match+maxCurrentLag >= r.group.GetCommitIndex() &&
+		r.IsReachable(id)
+}
+
+// hasCurrentRemoteVoter reports whether a voter with data in the other site is current.
+func (r *replica) hasCurrentRemoteVoter() bool {
+	for _, member := range r.getMembers() {
+		if member.Voter && !member.LogOnly && member.Site != r.partition.options.Self.Site && r.isCurrent(member.ID) {
+			return true
+		}
+	}
+	return false
+}
