@@ -73,3 +73,36 @@ Bytes read (`rchar`) over bytes changed, for inserts into 200,000 keys with a ca
 The target of 2 is met only with hundreds of changes in each shard. In a trace, three fifths of the bytes were table blocks of about 3 KiB, and the rest blob blocks of 4 KiB. Only a tenth
 of the reads were repeated. One block is already five times a change, so no index of request IDs would meet the target. It needs a second copy of the values in time order,
 which every write would pay for.
+
+### At the reference load of a shard
+
+`bench/incremental-backup.sh`: 166 shards stand in for 20,000, with 3 writes/s each and equally many in each flush. The block caches are empty, and the stores hold only 300,000 writes.
+These are single runs, as multiples of the changed bytes.
+
+| Workload | Interval | Read, with a scan for each replaced value | Read, with a get | Transferred |
+|---|---|---|---|---|
+| `reference` | 1 min | 1.82 | 1.65 | 0.99 |
+| `reference` | 5 min | 2.09 | 1.73 | 0.99 |
+| `payment-lifecycle` | 1 min | 2.94 | 2.42 | 1.01 |
+| `payment-lifecycle` | 5 min | 2.72 | 2.26 | 1.01 |
+
+A scan bypasses the block cache, so each replaced value cost a block. The list of changes names the undo record, so a get finds it. Without writes, the nodes read 1 KB in all.
+
+`payment-lifecycle` still misses the target. In a trace of one node, blob blocks took 14.8 MB and table blocks 12.4 MB, and 4% of the bytes were read twice. Random keys share their table
+blocks with unchanged keys, so a larger store reads more once compactions have merged the changes.
+
+## A larger share
+
+Write p99 in ms at 20,000 writes/s, with 20,000 shards and 2,000,000 keys on 8 nodes, at c7e7207. Each phase measures 5 s, and the backup shares the nodes' disk.
+
+| Beside | Write p99 | Against the last phase |
+|---|---|---|
+| Nothing | 7.60, 10.74, 8.59 | |
+| An eighth of a processor | 7.32, 7.86, 10.67 | 1.08, 1.09, 1.25 |
+| A quarter (chosen) | 9.25, 10.40, 12.66 | 1.36, 1.44, 1.49 |
+| Half | 17.57, 10.39, 10.98 | 2.59, 1.44, 1.29 |
+| Nothing | 6.78, 7.20, 8.51 | |
+
+Revisions no longer count half, so incremental backups keep their share. Those runs did not record the speed. With 512 shards and 1,000 writes/s, a node copied 19, 20 and 21 MB/s.
+
+The idle run at 86 MB/s did not recur at 7fbf272. Backups to the disk reached 170, 193, 214 and 193 MB/s a node, and those to memory 201, 234 and 216. None read from the primary site.

@@ -13,10 +13,6 @@ import (
 // maxCallsPerBatch bounds the concurrent calls of a batch that spans many shards of a target with another shard count.
 const maxCallsPerBatch = 32
 
-// maxImportSize is the size of the keys and values that ends a batch. gRPC clears a buffer of 1 MiB for each message
-// above 32 KiB, on both sides, so a message should nearly fill one.
-const maxImportSize = 768 << 10
-
 // restoreKeys imports the keys of one shard of the backup.
 func (r *restorer) restoreKeys(ctx context.Context, shard int) (Totals, error) {
 	writesByShard, pending := map[uint32][]command.Write{}, Totals{}
@@ -24,7 +20,7 @@ func (r *restorer) restoreKeys(ctx context.Context, shard int) (Totals, error) {
 		target := r.target.ComputeShard(item.Key)
 		writesByShard[target] = append(writesByShard[target], command.Write{Key: item.Key, Value: item.Value})
 		pending.addItem(item)
-		if pending.KeyCount < maxBatchItemCount && pending.DataSize < maxImportSize {
+		if pending.KeyCount < maxBatchItemCount && pending.DataSize < maxBatchSize {
 			return nil
 		}
 		err := r.importKeys(ctx, writesByShard, pending.DataSize)

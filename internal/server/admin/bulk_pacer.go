@@ -11,7 +11,7 @@ import (
 
 const (
 	// pacedWorkShare is the part of one processor's time that all paced reads of a node get while it applies writes.
-	pacedWorkShare = 0.125
+	pacedWorkShare = 0.25
 	// maxPacedWork bounds the work that one step is charged for, and so the pause after it.
 	maxPacedWork = 25 * time.Millisecond
 	// loadCheckInterval is the lifetime of a result of checkLoad.

@@ -162,9 +162,6 @@ func (e *shardExport) sendFilePage() error {
 	}
 	workDuration := readThreadTime() - e.chargedTime
 	e.chargedTime += workDuration
-	if e.summary.Content == adminpb.CopyContent_COPY_CONTENT_REVISIONS {
-		workDuration /= 2 // Each revision needs a lookup, and the backup must be faster than the writes.
-	}
 	return e.pacer.pauseAfterWork(e.stream.Context(), workDuration)
 }
 
