@@ -26,14 +26,9 @@ var ErrRebuildRequired = consensus.ErrRebuildRequired
 
 // Options configure a Controller. Once a cluster exists, its state overrides the values from the cluster file.
 type Options struct {
-	Self         topology.Node
-	ClusterName  string
-	Nodes        []topology.Node
-	SiteNames    [base.SiteCount]string
-	PrimarySite  base.SiteID
-	ShardCount   int
-	ScatterWidth int
-	Settings     topology.Settings
+	metadata.Spec
+	Self        topology.Node
+	ClusterName string
 	// CallArbiter is used only while the settings name an arbiter.
 	CallArbiter leader.ArbiterCaller
 	// Versions defaults to the range of this binary.
@@ -74,11 +69,7 @@ func New(environment env.Environment, directory disk.FS, options Options) (*Cont
 	}, options.Versions, &c.alarms, options.Logger)
 	var err error
 	c.replica, err = consensus.Open(environment, directory, replicaHost{c}, consensus.Options{
-		Self: options.Self, Versions: c.drift.GetSupportedVersions(), Logger: options.Logger,
-		Spec: metadata.Spec{
-			Nodes: options.Nodes, SiteNames: options.SiteNames, PrimarySite: options.PrimarySite,
-			ShardCount: options.ShardCount, ScatterWidth: options.ScatterWidth, Settings: options.Settings,
-		},
+		Self: options.Self, Versions: c.drift.GetSupportedVersions(), Logger: options.Logger, Spec: options.Spec,
 	})
 	if err != nil {
 		return nil, err

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/puvela/twinkv/internal/controller"
+	"github.com/puvela/twinkv/internal/controller/metadata"
 	"github.com/puvela/twinkv/internal/daemon/loop"
 	"github.com/puvela/twinkv/internal/server"
 	"github.com/puvela/twinkv/internal/server/metrics"
@@ -18,9 +19,11 @@ func RunController(ctx context.Context, process *Process) error {
 func (p *Process) serveController(ctx context.Context, machineLoop *loop.Loop, storePath string, log disk.FS) error {
 	cluster := p.Cluster
 	machine, err := controller.New(machineLoop, log, controller.Options{
-		Self: p.Self.Node, ClusterName: cluster.Name, Nodes: cluster.GetNodes(), SiteNames: cluster.SiteNames, PrimarySite: cluster.PrimarySite,
-		ShardCount: cluster.ShardCount, ScatterWidth: cluster.ScatterWidth, Settings: cluster.Settings, Logger: p.Logger,
-		CallArbiter: p.makeArbiterCaller(machineLoop),
+		Spec: metadata.Spec{
+			Nodes: cluster.GetNodes(), SiteNames: cluster.SiteNames, PrimarySite: cluster.PrimarySite,
+			ShardCount: cluster.ShardCount, ScatterWidth: cluster.ScatterWidth, Settings: cluster.Settings,
+		},
+		Self: p.Self.Node, ClusterName: cluster.Name, CallArbiter: p.makeArbiterCaller(machineLoop), Logger: p.Logger,
 	})
 	if err != nil {
 		return err

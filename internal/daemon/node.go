@@ -9,6 +9,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/daemon/loop"
 	"github.com/puvela/twinkv/internal/node"
+	"github.com/puvela/twinkv/internal/node/agent"
 	"github.com/puvela/twinkv/internal/storage/datadir"
 	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/internal/storage/engine"
@@ -59,8 +60,10 @@ func (p *Process) serveNode(ctx context.Context, machineLoop *loop.Loop, storePa
 	basis := offline.NewBasis(p.findQuarantinedStores(), p.Logger)
 	defer basis.CloseStores()
 	machine, err := node.Open(machineLoop, log, database, node.Options{
-		Self: p.Self.Node, ClusterName: p.Cluster.Name, Nodes: p.Cluster.GetNodes(), Logger: p.Logger,
-		SiteNames: p.Cluster.SiteNames, ShardCount: p.Cluster.ShardCount,
+		Options: agent.Options{
+			Self: p.Self.Node, ClusterName: p.Cluster.Name, Nodes: p.Cluster.GetNodes(), Logger: p.Logger,
+			SiteNames: p.Cluster.SiteNames, ShardCount: p.Cluster.ShardCount,
+		},
 		ApplyQueueCount: p.Self.ApplyWorkerCount, MaxArchiveSize: p.Self.MaxArchiveSize, Watermark: record,
 		CheckpointSize: int(monitor.GetCheckpointSize()), GetDiskUsage: monitor.GetUsage,
 		HasQuarantinedStore: len(p.listQuarantineNames()) > 0, Basis: basis,

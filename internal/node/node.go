@@ -7,11 +7,9 @@ import (
 	"sync/atomic"
 
 	"github.com/puvela/twinkv/internal/core/alarm"
-	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/core/wire"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/node/agent"
@@ -30,15 +28,7 @@ var ErrRebuildRequired = errors.New("the data directory must be rebuilt")
 
 // Options configure a Node.
 type Options struct {
-	Self        topology.Node
-	ClusterName string
-	// Nodes are the processes of the cluster file.
-	Nodes []topology.Node
-	// SiteNames and ShardCount are those of the cluster file.
-	SiteNames  [base.SiteCount]string
-	ShardCount int
-	// Versions defaults to the range of this binary.
-	Versions version.Range
+	agent.Options
 	// ApplyQueueCount is the number of workers that apply entries. The default is 1.
 	ApplyQueueCount int
 	// CheckpointSize is the average number of log bytes between checkpoints. It bounds both the
@@ -54,7 +44,6 @@ type Options struct {
 	Basis *offline.Basis
 	// Watermark outlives the process, but not a reboot. Without one, each start counts as a reboot.
 	Watermark *watermark.Record
-	Logger    *slog.Logger
 }
 
 // Node implements env.Machine. Except where noted, its methods run on the Machine's thread.

@@ -56,10 +56,7 @@ func Open(environment env.Environment, fs disk.FS, database engine.Engine, optio
 	}
 	n.setSettings(topology.MakeDefaultSettings())
 	host := &agentHost{node: n, log: n.log, partition: n.partition}
-	n.agent = agent.New(environment, host, agent.Options{
-		Self: options.Self, ClusterName: options.ClusterName, Nodes: options.Nodes, Logger: n.logger,
-		SiteNames: options.SiteNames, ShardCount: options.ShardCount, Versions: options.Versions,
-	})
+	n.agent = agent.New(environment, host, options.Options)
 	if err := n.openRecovery(); err != nil {
 		_ = n.Close() // The recovery error is the cause to report.
 		return nil, err

@@ -9,6 +9,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env/envtest"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/node/agent"
 	"github.com/puvela/twinkv/internal/node/partition"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/disk"
@@ -35,7 +36,8 @@ func newTestStore(t testing.TB) *testStore {
 }
 
 func (s *testStore) tryOpenNode() (*Node, error) {
-	return Open(s.environment, s.log, s.engine, Options{Self: topology.Node{ID: 1, Role: topology.RoleStorage}})
+	self := topology.Node{ID: 1, Role: topology.RoleStorage}
+	return Open(s.environment, s.log, s.engine, Options{Options: agent.Options{Self: self}})
 }
 
 func (s *testStore) openNode() *Node {

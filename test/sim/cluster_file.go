@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/puvela/twinkv/internal/controller"
+	"github.com/puvela/twinkv/internal/controller/metadata"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
 )
@@ -34,6 +36,17 @@ func (r *run) loadFile() clusterFile {
 		r.peers[node.ID].fileAddress = node.Addresses.Peer
 	}
 	return file
+}
+
+func (r *run) makeControllerOptions(file clusterFile) controller.Options {
+	p, options := r.process, &r.cluster.Options
+	return controller.Options{
+		Spec: metadata.Spec{
+			Nodes: file.nodes, SiteNames: file.siteNames, PrimarySite: file.primarySite,
+			ShardCount: options.ShardCount, ScatterWidth: 2, Settings: options.Settings,
+		},
+		Self: file.self, ClusterName: ClusterName, CallArbiter: p.CallArbiter, Versions: p.Versions, Logger: p.makeLogger(),
+	}
 }
 
 // peerRoute holds the ways in which a run can reach another process, as in package transport.

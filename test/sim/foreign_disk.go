@@ -8,6 +8,7 @@ import (
 	"github.com/puvela/twinkv/internal/controller"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/node"
+	"github.com/puvela/twinkv/internal/node/agent"
 	"github.com/puvela/twinkv/internal/storage/disk"
 )
 
@@ -28,14 +29,11 @@ func (c *Cluster) checkDiskRefusal(p, owner *Process) {
 	expected := owner.readLogFiles()
 	var err error
 	if p.Spec.Role == topology.RoleStorage { // The engine is nil, so that any access to the applied state panics.
-		_, err = node.Open(newRun(p), owner.Storage.Log, nil, node.Options{Self: p.Spec, Watermark: p.watermark})
+		options := node.Options{Options: agent.Options{Self: p.Spec}, Watermark: p.watermark}
+		_, err = node.Open(newRun(p), owner.Storage.Log, nil, options)
 	} else {
 		r := newRun(p)
-		file := r.loadFile()
-		_, err = controller.New(r, owner.Storage.Log, controller.Options{
-			Self: file.self, ClusterName: ClusterName, Nodes: file.nodes, SiteNames: file.siteNames, Logger: p.makeLogger(),
-			PrimarySite: file.primarySite, ShardCount: c.Options.ShardCount, ScatterWidth: 2, Settings: c.Options.Settings,
-		})
+		_, err = controller.New(r, owner.Storage.Log, r.makeControllerOptions(r.loadFile()))
 	}
 	isRebuild := errors.Is(err, node.ErrRebuildRequired) || errors.Is(err, controller.ErrRebuildRequired)
 	if err == nil || isRebuild || !strings.Contains(err.Error(), "belongs to") {

@@ -13,6 +13,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/node"
+	"github.com/puvela/twinkv/internal/node/agent"
 	"github.com/puvela/twinkv/internal/protocol/drift"
 	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/internal/storage/engine"
@@ -127,8 +128,10 @@ func (p *Process) Start() {
 	var err error
 	if p.Spec.Role == topology.RoleStorage {
 		r.machine, err = node.Open(r, p.Storage.Log, p.Storage.State, node.Options{
-			Self: file.self, ClusterName: ClusterName, Nodes: file.nodes, SiteNames: file.siteNames, Logger: p.makeLogger(),
-			ShardCount: c.Options.ShardCount, Versions: p.Versions,
+			Options: agent.Options{
+				Self: file.self, ClusterName: ClusterName, Nodes: file.nodes, SiteNames: file.siteNames,
+				ShardCount: c.Options.ShardCount, Versions: p.Versions, Logger: p.makeLogger(),
+			},
 			Watermark:           p.watermark,
 			HasQuarantinedStore: p.Storage.hasQuarantinedStore,
 			Basis:               p.makeBasis(),
@@ -136,11 +139,7 @@ func (p *Process) Start() {
 			ApplyQueueCount:     2, CheckpointSize: c.Options.CheckpointSize, MaxArchiveSize: c.Options.MaxArchiveSize,
 		})
 	} else {
-		r.machine, err = controller.New(r, p.Storage.Log, controller.Options{
-			Self: file.self, ClusterName: ClusterName, Nodes: file.nodes, SiteNames: file.siteNames, Logger: p.makeLogger(),
-			PrimarySite: file.primarySite, Versions: p.Versions, CallArbiter: p.CallArbiter,
-			ShardCount: c.Options.ShardCount, ScatterWidth: 2, Settings: c.Options.Settings,
-		})
+		r.machine, err = controller.New(r, p.Storage.Log, r.makeControllerOptions(file))
 	}
 	if err != nil {
 		r.Stop(err)

@@ -32,6 +32,7 @@ import (
 	"github.com/puvela/twinkv/internal/dev/devcluster"
 	"github.com/puvela/twinkv/internal/dev/devtest"
 	"github.com/puvela/twinkv/internal/node"
+	"github.com/puvela/twinkv/internal/node/agent"
 	"github.com/puvela/twinkv/internal/storage/datadir"
 	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/internal/storage/engine"
@@ -192,7 +193,7 @@ func TestStoreFixturesHoldEveryKey(t *testing.T) {
 		require.NoError(t, err)
 		defer database.Close()
 		machine, err := node.Open(loop.New(t.Context(), &lastFrameNetwork{}), openLogDirectory(t, path), database,
-			node.Options{Self: topology.Node{ID: report.NodeID}})
+			node.Options{Options: agent.Options{Self: topology.Node{ID: report.NodeID}}})
 		require.NoError(t, err)
 		defer machine.Close()
 		for _, replica := range report.Replicas {
