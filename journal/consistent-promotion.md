@@ -58,6 +58,19 @@ In seed 10401812 the chosen log had a write but not its pin, and the voter with 
 | Allow it, since the report names the state as possibly missing and the export has the write | Removes a surviving write that both sites had acknowledged |
 | Flag the write's own entry | Does not cover a read, whose pin comes any time later |
 | Let the response wait until the learner has the pin too | Would make either replica enough, but fails such requests while the learner lags. Not built |
-| Treat every command of a shard with missing members as pinned | Chosen. With a secondary node down, a promotion under load is no longer fully consistent |
+| Treat every command of a shard with missing members as pinned | Built in 364c970, and replaced. With one secondary node down, no promotion under load was consistent |
+| A pin before the write, and no protection by a read's pin that no survivor has | Chosen. Such a read has lost a replica in each site. The report names the state, and the export has the writes |
 
-A member that joined in async, and that no surviving log names, is still not covered.
+A flag in the command would change the fingerprint of a retry, so the pin is a no-op of the write's epoch. It replaces the pin after the write, and sync needs none.
+An ordinary write no longer gets `both_sites` from a later pin.
+
+364c970 had also closed a second gap, unnoticed. A sync write's bound may exist only on its voter, while the learner receives the write in async. So the catalog now
+has the state ID in which each round started. While any disk of the site is missing or unproven, a shard's first removed write must be from a round that started after
+the last possible sync state. That also covers a write which requires both sites, is accepted in sync and is answered in async. The first version judged the snapshot
+instead of the removed writes, and refused in `TestRemovalExportUsesOtherReplica`, whose idle cluster returns to a snapshot from sync. A pin for each shard and
+epoch in sync would add about a third to the entries of the reference load, and was not built.
+
+The first real-process test failed in 4 of 9 runs, in which the killed node held the only lagging shard. That node may have finished the catch-up, and sync
+may have started unseen, so nothing can be removed. The test now kills another node. Avoiding this would need the secondary site's consent to enter sync.
+
+A member that joined in async, and that no surviving log names, can hold a read's pin without the report's sentence. Its state ID is still named as possibly missing.

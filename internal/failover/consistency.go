@@ -34,6 +34,8 @@ type epochSurvey struct {
 	// syncEpoch is at least the epoch of every surviving write that was acknowledged in sync. It is base.MaxEpoch if
 	// the survivors have not seen the end of that state.
 	syncEpoch base.Epoch
+	// minRemovableEpoch exceeds the epoch of every sync write that a missing disk confirmed, which syncEpoch may omit.
+	minRemovableEpoch base.Epoch
 }
 
 // planConsistency adds the consistency to report. For a consistent promotion it also exports the writes after the
@@ -65,8 +67,7 @@ func (c *Coordinator) planConsistency(
 	pinnedCount := survey.countShards(survey.hasLaterPin)
 	if pinnedCount > 0 && !options.DryRun && !options.HoldWrites {
 		return fmt.Errorf("%w: %d shards must keep writes after the snapshot that may have been acknowledged as in both "+
-			"sites, or whose other replica is missing; nothing is promoted, unless writes are held",
-			ErrInconsistent, pinnedCount)
+			"sites; nothing is promoted, unless writes are held", ErrInconsistent, pinnedCount)
 	}
 	report.Removal.SnapshotTime = timestamppb.New(time.UnixMilli(survey.snapshot.UnixMilli))
 	report.Removal.ProtectedShardCount = uint32(pinnedCount)
@@ -79,16 +80,21 @@ func (c *Coordinator) planConsistency(
 	if err != nil || !isRequested {
 		return err
 	}
-	recordRemovals(report, removals, facts.listRemovableStateIDs(choices))
+	stateIDs := facts.listRemovableStateIDs(choices)
+	recordRemovals(report, removals, stateIDs)
 	survey.describeConsistency(report, pinnedCount)
+	report.Consistency += describeMissingPins(report, stateIDs)
 	return nil
 }
 
 func (c *Coordinator) surveyEpochs(
 	view *clusterView, survivors []nodeResponse, facts *siteFacts, logsByShard [][]ReplicaLog,
 ) (*epochSurvey, error) {
+	uncoveredID := facts.findUncoveredSyncID(logsByShard)
 	runSurvey := func(maxEpoch uint64) ([]nodeResponse, error) {
-		step := &failoverpb.Survey{MaxSnapshotEpoch: maxEpoch, StateId: uint64(facts.active)}
+		step := &failoverpb.Survey{
+			MaxSnapshotEpoch: maxEpoch, StateId: uint64(facts.active), UncoveredSyncId: uint64(uncoveredID),
+		}
 		return c.runRead(view, survivors, &failoverpb.Request{Step: &failoverpb.Request_Survey{Survey: step}})
 	}
 	nodes, err := runSurvey(0)
@@ -106,13 +112,15 @@ func (c *Coordinator) surveyEpochs(
 	if completeEpoch == 0 || slices.Contains(survey.chosen, nil) {
 		return survey, nil
 	}
-	survey.assumeMissingPins(facts, logsByShard)
 	// The epoch of an abandoned round is no snapshot, so only a catalog can name one.
 	nodes, err = runSurvey(completeEpoch)
 	for _, node := range nodes {
 		if found, parseError := base.ParseSnapshot(node.Survey.GetSnapshot()); parseError == nil && found.Epoch > survey.snapshot.Epoch {
 			survey.snapshot = found
 		}
+	}
+	if uncoveredID != 0 {
+		survey.minRemovableEpoch = findEpochAfterSync(nodes)
 	}
 	if survey.countShards(survey.hasLaterRecovery) > 0 { // That recovery may have dropped entries of the snapshot.
 		survey.snapshot = base.Snapshot{}
@@ -158,28 +166,63 @@ func (s *epochSurvey) addReplicas(nodes []nodeResponse, logsByShard [][]ReplicaL
 	return slices.Min(completeEpochs)
 }
 
-// assumeMissingPins protects every command of a shard that has a missing member. A pin follows the writes that it
-// protects, so the chosen log may end between them while only that member holds the pin.
-func (s *epochSurvey) assumeMissingPins(facts *siteFacts, logsByShard [][]ReplicaLog) {
-	for shard, epochs := range s.chosen {
-		if _, missing := facts.findMissingMembers(logsByShard[shard]); len(missing) > 0 {
-			epochs.Pinned = max(epochs.Pinned, epochs.LastCommand)
+// findUncoveredSyncID returns the last sync state in which a disk that did not answer can have confirmed a write, or
+// zero. The sync bound of a learner does not cover such a write, if it arrived there after the end of that state.
+func (f *siteFacts) findUncoveredSyncID(logsByShard [][]ReplicaLog) base.StateID {
+	for id := min(f.active, f.findCommonMarker(logsByShard)+1); id >= base.InitialStateID; id-- {
+		if id.GetMode() == base.ModeSync && id < f.completeFrom {
+			return id
 		}
 	}
+	return 0
+}
+
+// findEpochAfterSync returns the lowest epoch that a node knows to follow the surveyed sync state, or base.MaxEpoch.
+func findEpochAfterSync(nodes []nodeResponse) base.Epoch {
+	lowest := base.MaxEpoch
+	for _, node := range nodes {
+		if found := base.Epoch(node.Survey.GetEpochAfterSync()); found != 0 {
+			lowest = min(lowest, found)
+		}
+	}
+	return lowest
+}
+
+// findCommonMarker returns the highest marker, up to the active state ID, that every shard can have in this site.
+func (f *siteFacts) findCommonMarker(logsByShard [][]ReplicaLog) base.StateID {
+	marker := f.active
+	for _, logs := range logsByShard {
+		if len(logs) == 0 {
+			continue
+		}
+		if _, missing := f.findMissingMembers(logs); len(missing) == 0 {
+			marker = min(marker, logs[0].computeLatest().Marker)
+		}
+	}
+	return marker
+}
+
+// describeMissingPins returns a sentence, after a space, if a missing member can have confirmed a read of removed writes.
+// That read has lost a replica in each site, so it was promised nothing, and it does not prevent the removal.
+func describeMissingPins(report *twinkvv1.PromotionReport, stateIDs []uint64) string {
+	shardCount := 0
+	for _, affected := range report.Shards {
+		if affected.RemovedVersions != nil && len(affected.MissingMembers) > 0 {
+			shardCount++
+		}
+	}
+	if shardCount == 0 {
+		return ""
+	}
+	return fmt.Sprintf(" In %d shards with a missing member, a read that required both sites may have returned "+
+		"a removed write with state ID %s. The export has those writes.", shardCount, describeMissingStates(report, stateIDs))
 }
 
 // mayBeInSync reports whether the last writes that the survivors received can have been acknowledged in sync. The
 // primary site leaves sync-recover without their consent, once every shard has the marker on a voter of this site.
 func (f *siteFacts) mayBeInSync(logsByShard [][]ReplicaLog) bool {
-	lacksMarker := func(logs []ReplicaLog) bool {
-		if len(logs) == 0 {
-			return false
-		}
-		_, missing := f.findMissingMembers(logs)
-		return len(missing) == 0 && logs[0].computeLatest().Marker < f.active
-	}
 	mode := f.active.GetMode()
-	return mode == base.ModeSync || mode == base.ModeSyncRecover && !slices.ContainsFunc(logsByShard, lacksMarker)
+	return mode == base.ModeSync || mode == base.ModeSyncRecover && f.findCommonMarker(logsByShard) == f.active
 }
 
 // listRemovableStateIDs returns the state IDs that a removed write can carry. The sync bounds of the nodes cover the
@@ -201,8 +244,9 @@ func (s *epochSurvey) hasLaterCommand(epochs *failoverpb.ReplicaEpochs) bool {
 	return base.Epoch(epochs.GetLastCommand()) >= s.snapshot.Epoch
 }
 
+// hasLaterPin also needs a command, because a log can end between a leading pin and its write.
 func (s *epochSurvey) hasLaterPin(epochs *failoverpb.ReplicaEpochs) bool {
-	return base.Epoch(epochs.GetPinned()) >= s.snapshot.Epoch
+	return s.hasLaterCommand(epochs) && base.Epoch(epochs.GetPinned()) >= s.snapshot.Epoch
 }
 
 func (s *epochSurvey) hasLaterRecovery(epochs *failoverpb.ReplicaEpochs) bool {

@@ -28,6 +28,8 @@ type shardRemoval struct {
 	cursor *failoverpb.ChangeCursor
 	// canUsePartner is set if choice.Partner has the same log, and cursor has not moved to it yet.
 	canUsePartner bool
+	// minEpoch is epochSurvey.minRemovableEpoch.
+	minEpoch base.Epoch
 	// removed collects the pages, until the last one sets versions.
 	removed  command.Reapplication
 	versions *twinkvv1.VersionRange
@@ -42,6 +44,7 @@ func (s *epochSurvey) listRemovals(choices []Choice) (removals []*shardRemoval) 
 			cursor := &failoverpb.ChangeCursor{Store: uint32(log.ID.GetStore()), Shard: uint32(log.Shard), Epoch: target}
 			removals = append(removals, &shardRemoval{
 				choice: &choices[index], cursor: cursor, canUsePartner: s.equalPartners[log.Shard] != nil,
+				minEpoch: s.minRemovableEpoch,
 			})
 		}
 	}
@@ -121,6 +124,10 @@ func (r *shardRemoval) addPage(
 	}
 	if page.FirstVersion == 0 {
 		return fmt.Errorf("the history has no command from epoch=%d on", r.cursor.Epoch)
+	}
+	if base.Epoch(page.FirstEpoch) < r.minEpoch {
+		return fmt.Errorf("%w: a write after the newest complete snapshot may have been acknowledged in sync "+
+			"by a missing or restarted node", ErrInconsistent)
 	}
 	r.cursor.Offset += uint32(len(decoded.Writes) + len(decoded.Requests))
 	r.removed.Version = decoded.Version

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -58,8 +59,11 @@ func (a *Attempt) submit() {
 	}
 	a.Process.GetNode().SubmitRequests(request)
 	if group != nil && group.GetLastID() != before {
-		// A pin may already follow the write.
+		// A pin may precede or follow the write.
 		a.Entry, a.epoch = raft.EntryID{Index: before.Index + 1, Term: group.GetTerm()}, group.GetEpoch()
+		if group.GetEntries(a.Entry.Index, a.Entry.Index, math.MaxInt)[0].Kind == raft.EntryNoop {
+			a.Entry.Index++
+		}
 		a.predecessor = a.run.cluster.getSnapshotRecord(a.Process.GetNode().GetIdentity().Generation).exposed
 		a.run.cluster.appendedAttempts = append(a.run.cluster.appendedAttempts, a)
 		observed := &a.run.shards[a.Operation.Shard]

@@ -69,12 +69,6 @@ func TestRemovalExportUsesOtherReplica(t *testing.T) {
 				})
 				report, err := coordinator.PromoteSecondary(
 					failover.PromoteOptions{AllowMissingNodes: true, CreateExport: u.removals.createExport})
-				if fault == "power loss" { // The learner's log cannot show that the voter has no later pin.
-					require.ErrorIs(t, err, failover.ErrInconsistent)
-					u.RestoreSite(west)
-					u.RunFor(time.Second)
-					report, err = u.promoteConsistently(failover.PromoteOptions{ConfirmDisksIntact: true})
-				}
 				require.NoError(t, err)
 				require.True(t, report.Consistent)
 				require.EqualValues(t, 1, report.Removal.KeyCount)

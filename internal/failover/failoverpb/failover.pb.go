@@ -879,9 +879,11 @@ type Survey struct {
 	// Unless zero, the result has only the newest snapshot up to this epoch.
 	MaxSnapshotEpoch uint64 `protobuf:"varint,1,opt,name=max_snapshot_epoch,json=maxSnapshotEpoch,proto3" json:"max_snapshot_epoch,omitempty"`
 	// The highest active state ID of any survivor.
-	StateId       uint64 `protobuf:"varint,2,opt,name=state_id,json=stateId,proto3" json:"state_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StateId uint64 `protobuf:"varint,2,opt,name=state_id,json=stateId,proto3" json:"state_id,omitempty"`
+	// The last sync state in which a disk that did not answer can have voted, or zero.
+	UncoveredSyncId uint64 `protobuf:"varint,3,opt,name=uncovered_sync_id,json=uncoveredSyncId,proto3" json:"uncovered_sync_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Survey) Reset() {
@@ -928,15 +930,24 @@ func (x *Survey) GetStateId() uint64 {
 	return 0
 }
 
+func (x *Survey) GetUncoveredSyncId() uint64 {
+	if x != nil {
+		return x.UncoveredSyncId
+	}
+	return 0
+}
+
 type SurveyResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A snapshot token, or empty.
 	Snapshot string `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// No entry that the node confirmed for an acknowledgment in sync, before Survey.state_id, has a higher epoch.
-	SyncEpoch     uint64           `protobuf:"varint,2,opt,name=sync_epoch,json=syncEpoch,proto3" json:"sync_epoch,omitempty"`
-	Replicas      []*ReplicaEpochs `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SyncEpoch uint64           `protobuf:"varint,2,opt,name=sync_epoch,json=syncEpoch,proto3" json:"sync_epoch,omitempty"`
+	Replicas  []*ReplicaEpochs `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	// Every entry from this epoch on was appended after the state Survey.uncovered_sync_id. Zero means unknown.
+	EpochAfterSync uint64 `protobuf:"varint,4,opt,name=epoch_after_sync,json=epochAfterSync,proto3" json:"epoch_after_sync,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SurveyResult) Reset() {
@@ -988,6 +999,13 @@ func (x *SurveyResult) GetReplicas() []*ReplicaEpochs {
 		return x.Replicas
 	}
 	return nil
+}
+
+func (x *SurveyResult) GetEpochAfterSync() uint64 {
+	if x != nil {
+		return x.EpochAfterSync
+	}
+	return 0
 }
 
 // ReplicaEpochs describes the whole log of a replica with data.
@@ -1199,8 +1217,10 @@ type ChangePage struct {
 	// An encoded command.Reapplication.
 	Data []byte `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
 	// The version of the first of those commands, or zero if there is none.
-	FirstVersion  uint64 `protobuf:"varint,3,opt,name=first_version,json=firstVersion,proto3" json:"first_version,omitempty"`
-	HasMore       bool   `protobuf:"varint,4,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	FirstVersion uint64 `protobuf:"varint,3,opt,name=first_version,json=firstVersion,proto3" json:"first_version,omitempty"`
+	HasMore      bool   `protobuf:"varint,4,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	// The epoch of the command with first_version.
+	FirstEpoch    uint64 `protobuf:"varint,5,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1261,6 +1281,13 @@ func (x *ChangePage) GetHasMore() bool {
 		return x.HasMore
 	}
 	return false
+}
+
+func (x *ChangePage) GetFirstEpoch() uint64 {
+	if x != nil {
+		return x.FirstEpoch
+	}
+	return 0
 }
 
 type NodeState struct {
@@ -2049,15 +2076,17 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\x06status\x18\x02 \x01(\rR\x06status\x12\x1a\n" +
 	"\breplayed\x18\x03 \x01(\bR\breplayed\x12)\n" +
 	"\x10failed_condition\x18\x04 \x01(\rR\x0ffailedCondition\x12\x18\n" +
-	"\aversion\x18\x05 \x01(\x04R\aversion\"Q\n" +
+	"\aversion\x18\x05 \x01(\x04R\aversion\"}\n" +
 	"\x06Survey\x12,\n" +
 	"\x12max_snapshot_epoch\x18\x01 \x01(\x04R\x10maxSnapshotEpoch\x12\x19\n" +
-	"\bstate_id\x18\x02 \x01(\x04R\astateId\"\x85\x01\n" +
+	"\bstate_id\x18\x02 \x01(\x04R\astateId\x12*\n" +
+	"\x11uncovered_sync_id\x18\x03 \x01(\x04R\x0funcoveredSyncId\"\xaf\x01\n" +
 	"\fSurveyResult\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x1d\n" +
 	"\n" +
 	"sync_epoch\x18\x02 \x01(\x04R\tsyncEpoch\x12:\n" +
-	"\breplicas\x18\x03 \x03(\v2\x1e.twinkv.recovery.ReplicaEpochsR\breplicas\"\xbf\x01\n" +
+	"\breplicas\x18\x03 \x03(\v2\x1e.twinkv.recovery.ReplicaEpochsR\breplicas\x12(\n" +
+	"\x10epoch_after_sync\x18\x04 \x01(\x04R\x0eepochAfterSync\"\xbf\x01\n" +
 	"\rReplicaEpochs\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bcomplete\x18\x02 \x01(\x04R\bcomplete\x12!\n" +
@@ -2071,13 +2100,15 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x16\n" +
-	"\x06offset\x18\x04 \x01(\rR\x06offset\"v\n" +
+	"\x06offset\x18\x04 \x01(\rR\x06offset\"\x97\x01\n" +
 	"\n" +
 	"ChangePage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12#\n" +
 	"\rfirst_version\x18\x03 \x01(\x04R\ffirstVersion\x12\x19\n" +
-	"\bhas_more\x18\x04 \x01(\bR\ahasMore\"\xb1\b\n" +
+	"\bhas_more\x18\x04 \x01(\bR\ahasMore\x12\x1f\n" +
+	"\vfirst_epoch\x18\x05 \x01(\x04R\n" +
+	"firstEpoch\"\xb1\b\n" +
 	"\tNodeState\x123\n" +
 	"\n" +
 	"relocation\x182 \x01(\v2\x13.twinkv.v1.NodeSpecR\n" +

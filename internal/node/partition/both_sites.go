@@ -5,6 +5,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
+	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
 
@@ -12,7 +13,10 @@ import (
 // site learns of such responses in two ways, neither of which costs an ordinary write anything:
 //
 //   - In sync, every response says so. A node records a bound on their epochs when it leaves that state.
-//   - In any other state, a leader says so only of the entries before a pin that has committed in both sites.
+//   - In any other state, a leader says so only of the entries of a pin that has committed in both sites.
+//
+// The pin of a write precedes it, so every log with the write has the pin, even if the voter that confirmed it is lost.
+// The pin follows the entries that a read observed, and a write that was accepted in sync and still waits afterwards.
 
 const syncBoundKey = "sync-bound"
 
@@ -20,12 +24,28 @@ const syncBoundKey = "sync-bound"
 type pinState struct {
 	// requiredIndex is at least the highest that a waiting request needs in both sites, and that no pin follows yet.
 	requiredIndex base.LogIndex
-	// confirmedIndex is that of the last pin that has committed in both sites, and pendingIndexes those of the later ones.
+	// confirmedIndex is the last entry of the last pin that has committed in both sites: a trailing pin itself, or the
+	// write after a leading pin. pendingIndexes are those of the later pins.
 	confirmedIndex base.LogIndex
 	pendingIndexes []base.LogIndex
 }
 
-// proposePin appends a pin if a request waits for one. It travels with the write, and so adds no round trip.
+// proposeWrite appends the command of request. Outside sync, a pin precedes one that requires both sites.
+func (r *replica) proposeWrite(request *command.Request) (base.LogIndex, error) {
+	needsPin := request.RequireBothSites && r.GetStateID().GetMode() != base.ModeSync
+	if needsPin {
+		if err := r.group.ProposeNoop([]byte(kv.LeadingPinData)); err != nil {
+			return 0, err
+		}
+	}
+	index, err := r.group.Propose(request.Command, r.partition.proposalTime)
+	if needsPin && err == nil {
+		r.leadership.pins.pendingIndexes = append(r.leadership.pins.pendingIndexes, index)
+	}
+	return index, err
+}
+
+// proposePin appends a trailing pin if a request waits for one.
 func (r *replica) proposePin() {
 	l := r.leadership
 	if l == nil || l.pins.requiredIndex <= l.pins.confirmedIndex || r.GetStateID().GetMode() == base.ModeSync {
@@ -43,7 +63,7 @@ func (r *replica) proposePin() {
 		l.pins.requiredIndex = 0
 		return
 	}
-	if r.group.ProposeNoop([]byte(kv.PinData)) == nil {
+	if r.group.ProposeNoop([]byte(kv.TrailingPinData)) == nil {
 		l.pins.pendingIndexes = append(l.pins.pendingIndexes, r.group.GetLastID().Index)
 	}
 }

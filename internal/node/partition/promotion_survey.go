@@ -25,6 +25,8 @@ func (p *Partition) SurveyEpochs(request *failoverpb.Survey, done func(*failover
 		if snapshot := p.GetSnapshotCatalog().FindByEpoch(cmp.Or(maxEpoch, base.MaxEpoch)); !snapshot.IsZero() {
 			result.Snapshot = snapshot.String()
 		}
+		uncoveredID := base.StateID(request.GetUncoveredSyncId())
+		result.EpochAfterSync = uint64(p.GetSnapshotCatalog().FindFirstAfterState(uncoveredID).Epoch)
 		for r := range p.iterateReplicas {
 			if maxEpoch == 0 && !r.group.IsLogOnly() {
 				result.Replicas = append(result.Replicas, r.describeEpochs())
@@ -51,9 +53,8 @@ func (r *replica) describeEpochs() *failoverpb.ReplicaEpochs {
 		}
 		if entry.Kind == raft.EntryNormal {
 			epochs.LastCommand = uint64(entry.Epoch)
-		} else if kv.IsPin(&entry) {
-			epochs.Pinned = epochs.LastCommand
 		}
+		epochs.Pinned = max(epochs.Pinned, uint64(kv.ComputePinnedEpoch(&entry, base.Epoch(epochs.LastCommand))))
 	}
 	return epochs
 }
@@ -113,6 +114,6 @@ func (c changeRead) readPage(overlay *kv.Store) (*failoverpb.ChangePage, error) 
 	page, err := view.ReadRemoval(base.Epoch(c.cursor.Epoch), int(c.cursor.Offset))
 	return &failoverpb.ChangePage{
 		Shard: c.cursor.Shard, Data: command.AppendReapplication(nil, &page.Reapplication),
-		FirstVersion: uint64(page.FirstVersion), HasMore: page.HasMore,
+		FirstVersion: uint64(page.FirstVersion), FirstEpoch: uint64(page.FirstEpoch), HasMore: page.HasMore,
 	}, err
 }

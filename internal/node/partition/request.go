@@ -134,7 +134,7 @@ func (p *Partition) checkRequest(r *replica, request *command.Request) command.C
 }
 
 func (r *replica) acceptWrite(w waiter, request *command.Request) command.Code {
-	index, err := r.group.Propose(request.Command, r.partition.proposalTime)
+	index, err := r.proposeWrite(request)
 	if err != nil {
 		return command.CodeNotLeader
 	}

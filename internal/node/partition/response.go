@@ -80,8 +80,9 @@ func (r *replica) acknowledgeWrite(write *pendingWrite) {
 		invariants.Failf("I3: shard=%d: acknowledgment of index=%d has stateID=%d below commitStateID=%d",
 			r.shard, write.index, stateID, commitStateID)
 	}
-	// In sync the commit itself proves it, even if a learner swap has changed the voters since.
-	isInBothSites := stateID.GetMode() == base.ModeSync || r.getBothSitesIndex() >= write.index
+	// In sync the commit itself proves it, even if a learner swap has changed the voters since. Otherwise an ordinary
+	// write gets no promise from a later pin, which a surviving log may lack.
+	isInBothSites := stateID.GetMode() == base.ModeSync || write.requireBothSites && r.getBothSitesIndex() >= write.index
 	a := acknowledgment{*write, r.group.GetAppliedEpoch(), isInBothSites}
 	write.responder = nil
 	if output := r.getStripe().output; output != nil {

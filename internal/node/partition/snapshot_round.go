@@ -160,6 +160,9 @@ func (h epochHost) PublishSnapshot(snapshot base.Snapshot, roundNumber uint64) {
 // GetWallTime implements epoch.Host.
 func (h epochHost) GetWallTime() time.Time { return h.environment.GetWallTime() }
 
+// GetStateID implements epoch.Host.
+func (h epochHost) GetStateID() base.StateID { return h.identity.StateID }
+
 // ListReachableNodes implements epoch.Host.
 func (h epochHost) ListReachableNodes() (nodes []base.NodeID) {
 	for _, remote := range h.peers {

@@ -26,6 +26,8 @@ const (
 type record struct {
 	epoch     base.Epoch
 	unixMilli int64
+	// stateID is the coordinator's when the round started.
+	stateID base.StateID
 }
 
 // Catalog lists the newest snapshots of one generation, in the order of their epochs. Every node has a copy, which may
@@ -60,6 +62,11 @@ func (c *Catalog) GetNewest() base.Snapshot { return c.getLastOf(len(c.records))
 // FindByEpoch returns the newest snapshot whose epoch is at most epoch.
 func (c *Catalog) FindByEpoch(epoch base.Epoch) base.Snapshot {
 	return c.getLastOf(c.countThrough(epoch))
+}
+
+// FindFirstAfterState returns the oldest snapshot after which every entry was appended in a state above stateID.
+func (c *Catalog) FindFirstAfterState(stateID base.StateID) base.Snapshot {
+	return c.getLastOf(1 + slices.IndexFunc(c.records, func(r record) bool { return r.stateID > stateID }))
 }
 
 // computeNextUnixMilli returns the time of a snapshot that is taken at now. It exceeds the newest one's, so a past
@@ -98,6 +105,7 @@ func appendRecords(buffer []byte, records []record) []byte {
 	var previous record
 	for _, r := range records {
 		buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, r.epoch-previous.epoch), r.unixMilli-previous.unixMilli)
+		buffer = codec.AppendUvarint(buffer, r.stateID)
 		previous = r
 	}
 	return buffer
@@ -106,6 +114,7 @@ func appendRecords(buffer []byte, records []record) []byte {
 func readRecords(reader *codec.Reader) (records []record) {
 	for r := (record{}); reader.GetRemaining() > 0; records = append(records, r) {
 		r = record{epoch: r.epoch + base.ReadEpoch(reader), unixMilli: r.unixMilli + int64(reader.ReadUvarint())}
+		r.stateID = base.StateID(reader.ReadUvarint())
 	}
 	return records
 }

@@ -34,6 +34,8 @@ type coordinator struct {
 
 	// snapshot is the result if the round succeeds. During the poll, its epoch is the highest one of any node so far.
 	snapshot base.Snapshot
+	// stateID was active when the round started, so each leader that has answered the poll has activated it.
+	stateID base.StateID
 	// leaders are the nodes that lead a shard, and awaited those whose answer in this phase is outstanding.
 	leaders, awaited []base.NodeID
 	// releases answer the kindBegun so far.
@@ -64,6 +66,7 @@ func (m *Machine) advanceCoordinator(shardCount int) env.Instant {
 		c.roundNumber++
 		c.startedAt, c.shardCount, c.leaders, c.releases = m.now, shardCount, nil, nil
 		c.snapshot = m.catalog.makeSnapshot(record{epoch: m.catalog.GetNewest().Epoch})
+		c.stateID = m.host.GetStateID()
 		// The instant distinguishes the answers of this poll from those of earlier ones.
 		poll := message{kind: kindPoll, id: uint64(c.startedAt)}
 		m.startPhase(phasePoll, addressMessage(poll, append(m.host.ListReachableNodes(), m.self)), timing.SnapshotRetryInterval)
@@ -168,7 +171,7 @@ func (m *Machine) abandonRound() {
 func (m *Machine) publishSnapshot() {
 	c := &m.coordinator
 	previous := m.catalog.GetNewest().Epoch
-	m.catalog.addRecords(m.records, []record{{c.snapshot.Epoch, c.snapshot.UnixMilli}})
+	m.catalog.addRecords(m.records, []record{{c.snapshot.Epoch, c.snapshot.UnixMilli, c.stateID}})
 	for _, node := range c.leaders {
 		m.sendRecords(node, previous)
 	}

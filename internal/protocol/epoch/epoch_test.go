@@ -45,6 +45,7 @@ func (*raftHost) SaveEntries(raft.EntryID, []raft.Entry) {}
 func (h *raftHost) SendMessageAfterSync(m *raft.Message) { h.messages = append(h.messages, *m) }
 
 func (*testNode) GetWallTime() time.Time                { return time.Unix(0, 0) }
+func (*testNode) GetStateID() base.StateID              { return base.InitialStateID }
 func (*testNode) ListReachableNodes() []base.NodeID     { return nil }
 func (*testNode) ReleaseResponses()                     {}
 func (*testNode) PublishSnapshot(base.Snapshot, uint64) {}
@@ -166,7 +167,7 @@ func TestProgressSurvivesRestart(t *testing.T) {
 	n.deliverMessages(t,
 		message{kind: kindClaims, epoch: 6, id: 7, data: appendClaim(nil, claim{serial: 1, term: 9})},
 		message{kind: kindClosure, epoch: 6, id: 7},
-		message{kind: kindRecords, data: appendRecords(nil, []record{{5, 100}, {7, 200}})})
+		message{kind: kindRecords, data: appendRecords(nil, []record{{5, 100, 1}, {7, 200, 2}})})
 	for range 2 {
 		n.machine.UpdateProgress(1, []topology.Layout{{2: selfNode}, {3: selfNode}}, func(shard base.ShardID) *Replica {
 			return []*Replica{&n.replica, nil}[shard]
@@ -201,7 +202,7 @@ func TestCatalogSurvivesWrapAroundAndPromotion(t *testing.T) {
 	}
 	var records []record
 	for epoch := range base.Epoch(chunkCount*chunkLength + 1000) {
-		records = append(records, record{epoch + 1, int64(epoch+1) * 1000})
+		records = append(records, record{epoch + 1, int64(epoch+1) * 1000, base.StateID(epoch)})
 	}
 	for added := range slices.Chunk(records, 300) {
 		catalog.addRecords(n, added)
@@ -213,14 +214,14 @@ func TestCatalogSurvivesWrapAroundAndPromotion(t *testing.T) {
 	require.Equal(t, catalog.GetNewest().Epoch-3600, catalog.FindOldestRetained(farFuture, time.Hour))
 
 	n.machine.SetIdentity(1, 2, n.incarnation)
-	catalog.addRecords(n, []record{{3, 50}, {4, 40}})
+	catalog.addRecords(n, []record{{3, 50, 1}, {4, 40, 1}})
 	requireStored()
 	require.Equal(t, base.Snapshot{Cluster: 1, Generation: 2, Epoch: 4, UnixMilli: 40}, catalog.FindByTime(45))
 }
 
 func TestSnapshotTimesIncreaseWithinMaxClockSkew(t *testing.T) {
 	newest := time.Unix(1_800_000_000, 0)
-	catalog := Catalog{records: []record{{1, newest.UnixMilli()}}}
+	catalog := Catalog{records: []record{{1, newest.UnixMilli(), 1}}}
 	for clockOffset, expectedOffset := range map[time.Duration]time.Duration{
 		time.Second: time.Second, 0: time.Millisecond, -59 * time.Second: time.Millisecond, -time.Hour: -time.Hour,
 	} {
@@ -248,7 +249,7 @@ func (n *testNode) runRound(t *testing.T, epoch base.Epoch, beforeRelease func()
 	n.deliverMessages(t, message{kind: kindRelease, epoch: epoch, id: 1})
 	n.syncRecords()
 	isConfirmed := slices.ContainsFunc(n.sent, func(sent message) bool { return sent.kind == kindReport && sent.count == 1 })
-	n.deliverMessages(t, message{kind: kindRecords, data: appendRecords(nil, []record{{epoch, 100}})})
+	n.deliverMessages(t, message{kind: kindRecords, data: appendRecords(nil, []record{{epoch, 100, 1}})})
 	now := env.Instant(0).Add(time.Duration(epoch) * timing.SnapshotInterval)
 	n.machine.Advance(now, 0)
 	n.machine.UpdateProgress(now, []topology.Layout{{2: selfNode}}, n.FindReplica)

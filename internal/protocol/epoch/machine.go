@@ -24,6 +24,8 @@ type Records interface {
 // Host connects a Machine to the replicas and peers of its node.
 type Host interface {
 	GetWallTime() time.Time
+	// GetStateID returns the active state ID. The receiver of a message activates the sender's first.
+	GetStateID() base.StateID
 	// ListReachableNodes returns the other storage nodes that may answer a message, in a deterministic order.
 	ListReachableNodes() []base.NodeID
 	// SendMessage passes a copy of data to ReceiveMessage on another node.

@@ -41,9 +41,7 @@ func (b *Batch) Apply(shard base.ShardID, entries []raft.Entry, results []comman
 		if entry.Kind == raft.EntryConfig && entry.Term.GetRecoveryEpoch() != handle.Applied.Term.GetRecoveryEpoch() {
 			handle.RecoveredEpoch = b.epoch // Only raft.Group.ForceConfig starts a term with a configuration.
 		}
-		if IsPin(entry) {
-			handle.PinnedEpoch = handle.lastChangeEpoch
-		}
+		handle.PinnedEpoch = max(handle.PinnedEpoch, ComputePinnedEpoch(entry, handle.lastChangeEpoch))
 		var result command.Result
 		if entry.Kind == raft.EntryNormal && !handle.Applied.IsLogOnly {
 			if result, err = b.applyCommand(handle, entry); err != nil {

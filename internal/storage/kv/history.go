@@ -31,7 +31,7 @@ type HistoryBounds struct {
 	// RecoveredEpoch is the epoch of the last forced recovery, which may have dropped entries of the snapshots
 	// up to it. Only a caller that knows the shard to be complete at such a snapshot may read it.
 	RecoveredEpoch base.Epoch
-	// PinnedEpoch is that of the last command before the last pin.
+	// PinnedEpoch is the highest result of ComputePinnedEpoch for an applied entry.
 	PinnedEpoch base.Epoch
 	// All kindChanges records have an epoch from expiredBefore to lastChangeEpoch, which is zero before the first change.
 	expiredBefore, lastChangeEpoch base.Epoch

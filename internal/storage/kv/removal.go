@@ -10,12 +10,28 @@ import (
 	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
-// PinData is the data of a pin: a raft.EntryNoop that keeps a consistent promotion from removing any earlier entry.
-const PinData = "pin"
+// A pin is a raft.EntryNoop with one of these values as its data. A consistent promotion removes no pinned command.
+const (
+	// LeadingPinData pins the commands through the pin's own epoch, and so the one that is appended with it.
+	LeadingPinData = "pin-next"
+	// TrailingPinData pins the commands through the epoch of the last one before the pin.
+	TrailingPinData = "pin"
+)
 
-// IsPin reports whether entry is a pin.
-func IsPin(entry *raft.Entry) bool {
-	return entry.Kind == raft.EntryNoop && string(entry.Data) == PinData
+// ComputePinnedEpoch returns the highest epoch that entry pins, or zero. lastCommandEpoch is that of the last command
+// before entry.
+func ComputePinnedEpoch(entry *raft.Entry, lastCommandEpoch base.Epoch) base.Epoch {
+	if entry.Kind != raft.EntryNoop {
+		return 0
+	}
+	switch string(entry.Data) {
+	case LeadingPinData:
+		return entry.Epoch
+	case TrailingPinData:
+		return lastCommandEpoch
+	default:
+		return 0
+	}
 }
 
 // OpenOverlay returns a copy of s that keeps its changes in memory. s must not change while the copy is in use.
@@ -28,8 +44,9 @@ type RemovalPage struct {
 	// Reapplication has the current state of the changed keys, and the Version of the last applied entry, which also
 	// stands for that of each delete. Requests follow the last key.
 	command.Reapplication
-	// FirstVersion is that of the first removed command, or zero if there is none.
+	// FirstVersion and FirstEpoch are those of the first removed command, or zero if there is none.
 	FirstVersion base.Version
+	FirstEpoch   base.Epoch
 	HasMore      bool
 }
 
@@ -37,7 +54,7 @@ type RemovalPage struct {
 func (s *Snapshot) ReadRemoval(epoch base.Epoch, offset int) (page RemovalPage, err error) {
 	past, current := pastReader{s.view, &s.record, epoch}, pastReader{s.view, &s.record, base.MaxEpoch}
 	page.Version = base.ComputeVersion(s.record.Applied.Term, s.record.Applied.Index)
-	page.FirstVersion, err = past.findFirstVersion()
+	page.FirstVersion, page.FirstEpoch, err = past.findFirstCommand()
 	keys, listError := past.listChangedKeys(epoch, base.MaxEpoch, nil)
 	if err := cmp.Or(err, listError); err != nil {
 		return page, err
@@ -77,12 +94,12 @@ func (s *Snapshot) ReadRemoval(epoch base.Epoch, offset int) (page RemovalPage, 
 	return page, nil
 }
 
-// findFirstVersion returns the version of the first command from p.epoch on, or zero.
-func (p pastReader) findFirstVersion() (version base.Version, err error) {
+// findFirstCommand returns the version and the epoch of the first command from p.epoch on, or zero.
+func (p pastReader) findFirstCommand() (version base.Version, epoch base.Epoch, err error) {
 	search := func(_, changes []byte) (bool, error) {
 		err := visitAllChanges(changes, func(c change) {
-			if c.epoch >= p.epoch {
-				version = cmp.Or(version, c.firstVersion)
+			if c.epoch >= p.epoch && version == 0 {
+				version, epoch = c.firstVersion, c.epoch
 			}
 		})
 		return version == 0, err
@@ -91,5 +108,5 @@ func (p pastReader) findFirstVersion() (version base.Version, err error) {
 	if err = scanRange(p.reader, start, makePrefixEnd(start[:keyspacePrefixSize]), search); err == nil {
 		_, err = search(nil, p.record.recentChanges)
 	}
-	return version, err
+	return version, epoch, err
 }
