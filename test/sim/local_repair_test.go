@@ -46,6 +46,9 @@ func TestUnreadableHistoryNeedsNoSalvage(t *testing.T) {
 					c.RunOperations(time.Minute, c.NewPut(0, index%2))
 					c.RunFor(20 * time.Millisecond)
 				}
+				c.WaitUntil("S to apply the puts that would overwrite its damage", time.Minute, func() bool {
+					return layout[2].getShardState(0).Applied.Index == layout[0].GetGroup(0).GetLastID().Index
+				})
 				injectDamage(t, layout[0], layout[2])
 				makeGroupStart(layout[:])()
 				c.RunFor(10 * time.Second)
