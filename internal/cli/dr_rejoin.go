@@ -16,6 +16,9 @@ import (
 // servingTimeout is how long rejoin waits for the shards of a recent promotion to serve.
 const servingTimeout = 15 * time.Second
 
+// siteStartTimeout is how long rejoin waits for the first report of a secondary site that has just been started.
+const siteStartTimeout = 15 * time.Second
+
 // exportTimeout covers the start of a site's remaining nodes, whose disks together may prove that nothing was dropped.
 const exportTimeout = 3 * time.Second
 
@@ -37,10 +40,6 @@ func newRejoinCommand(globals *globalFlags) *cobra.Command {
 	unlessNoWait := addWaitFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		exports := exportWatch{isWaived: request.ConfirmDataLoss != ""}
-		current, err := waitUntilRejoinable(globals, command, *allowsUnavailable, &exports)
-		if err != nil {
-			return err
-		}
 		ctx, cancel := context.WithCancelCause(command.Context())
 		defer cancel(nil)
 		command.SetContext(ctx)
@@ -51,12 +50,19 @@ func newRejoinCommand(globals *globalFlags) *cobra.Command {
 			}
 			return isExported && current.Mode == base.ModeSync.String() && current.UnsettledShardCount == 0 && current.LaggingShardCount == 0
 		})
+		if isFinished != nil {
+			if err := waitForSecondarySite(ctx, globals); err != nil {
+				return err
+			}
+		}
+		current, err := waitUntilRejoinable(globals, command, *allowsUnavailable, &exports)
+		if err != nil {
+			return err
+		}
 		if current.ServingShardCount < current.ShardCount && *allowsUnavailable {
 			fmt.Fprintln(command.ErrOrStderr(), "The cluster cannot return to sync while a shard is unavailable.")
 			isFinished = nil
-		} else if !slices.ContainsFunc(current.Nodes, func(node *twinkvv1.NodeStatus) bool {
-			return node.Site == current.SecondarySite && node.Health != controlpb.HealthDown
-		}) {
+		} else if !isSecondarySiteReachable(current) {
 			fmt.Fprintf(command.ErrOrStderr(), "No process of site %s is reachable yet. Start them, and follow the progress with 'twinkv status --watch'.\n", current.SecondarySite)
 			isFinished = nil
 		}
@@ -65,6 +71,26 @@ func newRejoinCommand(globals *globalFlags) *cobra.Command {
 		}, isFinished)
 	}
 	return command
+}
+
+func isSecondarySiteReachable(current *twinkvv1.Status) bool {
+	return slices.ContainsFunc(current.Nodes, func(node *twinkvv1.NodeStatus) bool {
+		return node.Site == current.SecondarySite && node.Health != controlpb.HealthDown
+	})
+}
+
+// waitForSecondarySite returns once a process of the secondary site is reachable, or after siteStartTimeout.
+func waitForSecondarySite(ctx context.Context, globals *globalFlags) error {
+	for deadline := time.Now().Add(siteStartTimeout); time.Now().Before(deadline); time.Sleep(progressInterval) {
+		current, _, err := globals.fetchStatus(ctx)
+		if err != nil {
+			return err
+		}
+		if !current.Stale && isSecondarySiteReachable(current) {
+			break
+		}
+	}
+	return nil
 }
 
 // waitUntilRejoinable returns the controller's status once no shard depends on a disk that rejoin moves aside.
