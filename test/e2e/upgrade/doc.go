@@ -1,2 +1,3 @@
-// Package upgrade tests this release against the data, the servers and the client of cluster version 1.
+// Package upgrade tests this release against the data of each cluster version, and the servers and the client of
+// version 1.
 package upgrade

@@ -21,7 +21,7 @@ import (
 
 var (
 	oldBinaryPath  = flag.String("old-binary", "", "absolute path of a twinkv executable of cluster version 1")
-	writesFixtures = flag.Bool("write-fixtures", false, "store the data directories that -old-binary writes in testdata")
+	writesFixtures = flag.Bool("write-fixtures", false, "let the selected tests replace their fixtures in testdata")
 )
 
 const (
@@ -96,19 +96,28 @@ func writeFixture(t *testing.T, name string, f *e2e.Fixture, contents map[string
 	encoded, err := json.Marshal(contents)
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(filepath.Join(getDataPath(f), contentsName), encoded, 0o644))
-	file, err := os.Create(getFixturePath(name))
+	archiveDataDirectories(t, f, getFixturePath(name))
+}
+
+func archiveDataDirectories(t *testing.T, f *e2e.Fixture, archivePath string) {
+	file, err := os.Create(archivePath)
 	require.NoError(t, err)
 	archive := zip.NewWriter(file)
 	require.NoError(t, errors.Join(archive.AddFS(os.DirFS(getDataPath(f))), archive.Close(), file.Close()))
 }
 
-// loadFixture returns a stopped cluster with the fixture's data directories. All its addresses are new to them.
-func loadFixture(t *testing.T, name string) (f *e2e.Fixture, contents map[string]storedValue) {
-	f = e2e.Start(t, devcluster.Options{ShardCount: shardCount})
+// extractCluster returns a stopped cluster with the data directories in archivePath. All its addresses are new to them.
+func extractCluster(t *testing.T, archivePath string, options devcluster.Options) *e2e.Fixture {
+	f := e2e.Start(t, options)
 	require.NoError(t, f.Cluster.KillProcesses(t.Context(), devcluster.TargetAll))
-	archive, err := zip.OpenReader(getFixturePath(name))
+	archive, err := zip.OpenReader(archivePath)
 	require.NoError(t, err)
 	require.NoError(t, errors.Join(os.RemoveAll(getDataPath(f)), os.CopyFS(getDataPath(f), archive), archive.Close()))
+	return f
+}
+
+func loadFixture(t *testing.T, name string) (f *e2e.Fixture, contents map[string]storedValue) {
+	f = extractCluster(t, getFixturePath(name), devcluster.Options{ShardCount: shardCount})
 	encoded, err := os.ReadFile(filepath.Join(getDataPath(f), contentsName))
 	require.NoError(t, err)
 	require.NoError(t, json.Unmarshal(encoded, &contents))
@@ -124,8 +133,12 @@ func scanContents(t *testing.T, f *e2e.Fixture) map[string]storedValue {
 	return contents
 }
 
-func requireNoQuarantine(t *testing.T, f *e2e.Fixture) {
+func listQuarantinedStores(t *testing.T, f *e2e.Fixture) []string {
 	paths, err := filepath.Glob(filepath.Join(getDataPath(f), "*", "quarantine-*"))
 	require.NoError(t, err)
-	require.Empty(t, paths)
+	return paths
+}
+
+func requireNoQuarantine(t *testing.T, f *e2e.Fixture) {
+	require.Empty(t, listQuarantinedStores(t, f))
 }
