@@ -64,5 +64,23 @@ confirmation and the merge. Nearly all of it is cache misses. The changes, each 
 - **The window grows by 8 for an empty result.** My first version also did so after the page was full, and read more large values; a test caught it.
 - **Pacing ends 1 to 2 s after the last write.** It had tested a moving average against 1 write/s, which takes about 70 of its windows to fall from 15,000.
 
+Three alternating runs of `RATE=20000 bench/scan.sh` follow. Other work kept the load average of the 32 cores at 55 to 82, so only large differences count.
+
+| Measurement | a08034a | 0d1bdef |
+|---|---|---|
+| 1,000 keys in one table | 66 to 80 ms | 57 to 67 ms |
+| 1,000 keys in every table | 65 to 68 ms | 50 to 63 ms |
+| 1,000 keys at a snapshot | 102 to 127 ms | 94 to 109 ms |
+| 1,000 keys beside 20,000 writes/s | 92 to 145 ms | 61 to 85 ms |
+| All 302,000 keys | 5.6 to 6.0 s | 0.9 to 1.1 s |
+| Keys of a full scan in 4 s beside writes | 8,000 to 12,600 | 117,000 to 170,000 |
+| Write p99 alone | 20, 14, 47 ms | 18, 23, 16 ms |
+| Write p99 beside a full scan | 26, 18, 38 ms | 18, 17, 27 ms |
+| Write p99 beside continuous scans of 1,000 keys | 32, 61, 49 ms | 31, 39, 34 ms |
+
+These stores had so few tables that the summary shows no gain. The last row is 1.7 to 2.1 times the p99 alone. In one further run, with 15 to 23 ms alone,
+it was 54 ms with four workers, 23 with two and 19 with one; the scans took 86, 62 and 81 ms. A node that serves writes therefore uses two. With a window
+of 256 as well, the p99 was 17 ms. An idle scan took 45 ms with a window of 4,096, and 51 with 1,024. A window that follows the load is the next step.
+
 Not built: confirming all leaderships with one message for each peer. The peer would have to prove that none of its terms has changed since
 each shard's last acknowledgment, which is a new safety rule.

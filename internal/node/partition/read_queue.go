@@ -24,6 +24,8 @@ const (
 	costlyRestFactor = 7
 	// minParallelShardCount is the number of shards with a waiting costly read from which more than one worker starts.
 	minParallelShardCount = 32
+	// loadedScanWorkerCount leaves processors to the writes, while the partition serves any.
+	loadedScanWorkerCount = 2
 )
 
 // readQueue runs the lookups of reads on workers of their own, so that no write waits for one. Costly reads, which are
@@ -121,7 +123,8 @@ func (p *Partition) submitReadTasks() env.Instant {
 	}
 	minShardCount := 1
 	for i := range q.costlyTasks {
-		if t := &q.costlyTasks[i]; t.submittedAt == 0 && (len(t.reads) > 0 || len(q.costlyShards) >= minShardCount) {
+		canTakeReads := len(q.costlyShards) >= minShardCount && (i < loadedScanWorkerCount || !p.statistics.hasRecentWrites())
+		if t := &q.costlyTasks[i]; t.submittedAt == 0 && (len(t.reads) > 0 || canTakeReads) {
 			if q.costlyStartAt > p.now {
 				return q.costlyStartAt
 			}
