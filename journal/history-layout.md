@@ -49,3 +49,23 @@ A profile of the reference mix put 4% of the CPU in reading and recording replac
 replaced values when the write buffer moves its sorted changes, with one iterator and after the acknowledgment.
 
 That step was examined and not built. The layout stayed, and [write-buffer.md](write-buffer.md) has what replaced it.
+
+## One command can replace 10 GiB
+
+A transaction may delete 10,000 keys of 1 MiB, and its batch held a copy of each value. With 4,200 such keys, the store alone reached 15.8 GiB and then failed the
+assertion that a change list has at most 4 GiB. The entry is committed by then, so every replica would fail again at each restart.
+
+| Option | Judgment |
+|---|---|
+| Refuse the command | It needs a new status in every interface, and a read of all values before the first write. dd09ec1 accepts such a command |
+| Expire the shard's history | Simple, but a mass deletion is when the history is needed |
+| **Commit the undo records ahead of the batch, once that has 8 MiB** | Chosen. Such a record equals the current value, so a scan only has to drop the duplicate |
+
+The same test then peaked at 1.4 GiB, and the command took 7.6 s. On four nodes, a deletion of 600 MiB took 0.9 s and raised the largest resident size from 440 to
+638 MiB. Each figure is one run on a shared machine. With every undo record committed ahead, 150 seeds each of the random faults and promotions passed.
+
+Two cases remain:
+
+- No change lists such a record before its command commits. Applying the command again overwrites or deletes it. If a promotion or a forced recovery drops the command
+  instead, the record stays on the disk. The store's model test, which drops entries at a crash, finds that with a limit of zero, and nothing else.
+- The undo of a consistent promotion holds all restored values of one shard in one batch, so it has the same limit of 4 GiB.

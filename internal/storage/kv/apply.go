@@ -13,8 +13,11 @@ import (
 	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
-// maxCachedSize bounds the values that readVersion caches, and so the memory for the conditions of one command.
-const maxCachedSize = 8 << 10
+// readVersion caches values of up to maxCachedSize bytes, until the cache of the Batch has maxConditionCacheSize bytes.
+const (
+	maxCachedSize         = 8 << 10
+	maxConditionCacheSize = 1 << 20
+)
 
 // Apply applies committed entries of any kind, which must follow the shard's applied index. If results
 // is not nil, results[i] receives the result of entries[i], which is zero unless that is a normal entry.
@@ -151,7 +154,8 @@ func (b *Batch) readVersion(handle *shardHandle, key []byte) (base.Version, erro
 		b.conditionValues.Delete(b.key)
 		return 0, nil
 	}
-	if _, isCached := b.conditionValues.FindChange(b.key); !isCached && len(stored) <= maxCachedSize {
+	fitsInCache := len(stored) <= maxCachedSize && b.conditionValues.GetSize() < maxConditionCacheSize
+	if _, isCached := b.conditionValues.FindChange(b.key); !isCached && fitsInCache {
 		b.conditionValues.Set(b.key, stored, nil)
 	}
 	value, err := decodeValue(b.key, stored)

@@ -14,6 +14,8 @@ type Batch struct {
 	store  *Store
 	writes engine.WriteBatch
 	shards []*shardHandle // changed by this batch
+	// undoWrites is empty except during storeUndoRecord.
+	undoWrites engine.WriteBatch
 	// conditionValues caches what conditions and Prefetch have read. A change in writes takes precedence.
 	conditionValues engine.ChangeList
 	// epoch is that of the entry that is being applied.
@@ -26,7 +28,9 @@ type Batch struct {
 }
 
 // NewBatch returns an empty Batch for use by one goroutine at a time.
-func (s *Store) NewBatch() *Batch { return &Batch{store: s, writes: s.engine.NewWriteBatch()} }
+func (s *Store) NewBatch() *Batch {
+	return &Batch{store: s, writes: s.engine.NewWriteBatch(), undoWrites: s.engine.NewWriteBatch()}
+}
 
 // markChanged makes Commit write the record of the shard.
 func (b *Batch) markChanged(handle *shardHandle) {

@@ -139,7 +139,11 @@ func (b *Batch) storeValue(handle *shardHandle, key []byte, value storedValue) {
 }
 
 func (b *Batch) recordHistory(handle *shardHandle, write *command.Write) error {
-	if b.epoch < max(handle.HistoryStart, 1) {
+	if b.epoch == 0 {
+		return nil // Every snapshot contains this write.
+	}
+	if b.epoch < handle.HistoryStart {
+		b.deleteUndoRecord(handle, write.Key)
 		return nil // Every readable snapshot contains this write.
 	}
 	stored, err := b.readData(handle, write.Key)
@@ -157,10 +161,8 @@ func (b *Batch) recordHistory(handle *shardHandle, write *command.Write) error {
 	if err != nil || replaced.epoch == b.epoch {
 		return err // A value that is written and replaced within one epoch is in no snapshot.
 	}
-	b.key = appendUndoKey(b.key[:0], handle.Shard, handle.keyspace, write.Key, b.epoch)
-	b.writes.Set(b.key, stored, nil)
 	handle.recordChange(change{epoch: b.epoch, hasUndo: true, key: write.Key})
-	return nil
+	return b.storeUndoRecord(handle, write.Key, stored)
 }
 
 // recordEpochStart notes the version of the first command of an epoch, at which a consistent promotion divides the

@@ -77,6 +77,8 @@ func (p pastReader) scanPage(query *command.Query) (command.Page, error) {
 	// A page that is truncated fills the merged page by itself, so the merged page ends no later than it does.
 	items := slices.Concat(current.Items, replaced.Items)
 	slices.SortFunc(items, func(a, b command.Item) int { return bytes.Compare(a.Key, b.Key) })
+	// storeUndoRecord may have copied a value that is still current.
+	items = slices.CompactFunc(items, func(a, b command.Item) bool { return bytes.Equal(a.Key, b.Key) })
 	merged := pageBuilder{limit: limit, page: command.Page{HasMore: current.HasMore || replaced.HasMore}}
 	for _, item := range items {
 		merged.addItem(item.Key, item.Value, item.Version)
