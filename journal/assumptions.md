@@ -24,10 +24,31 @@ belief, the source that it was compared with, and what changed. The review is mo
 | `DB.Flush` covers every earlier batch | It rotates the newest memtable and waits for that one |
 | A batch can be reused after `Commit` | `Batch.Reset` drops a buffer that the pipeline still holds |
 | Pebble reports damage in its manifest | False, and already handled: it treats an invalid record as the end. The flushed indexes in our log detect the lost state. The store's own flush count duplicated that check, and was removed |
-| Pebble reports damage in a blob file | False, and already handled: `event.go` panics. See `internal/storage/kv/pebble_files.go` |
+| Pebble reports damage in a blob file | False, and already handled: `event.go` panics. See `internal/storage/engine/pebble_checks.go` |
 | No gRPC handler uses the engine after `Server.Close` | `GracefulStop` waits for all handlers, also when `Stop` has closed their connections |
 | The tap handle may do our accounting | It runs on the connection's I/O goroutine and must not block. Ours takes only a mutex |
 | `tcpi_retransmits` and `tcpi_probes` describe the current stall, not the connection's history | They are `icsk_retransmits` and `icsk_probes_out`, not `total_retrans`. `internal/net/transport/blackhole_test.go` observes it |
+
+## The write buffer, scans and the log
+
+A second model-labelled review read the write buffer, the parallel steps, the log's buffers, counters, tombstones and the merged scan. It found no wrong assumption
+about a library. It found two about sizes: a command's size bounds neither its [copies of replaced values](history-layout.md#one-command-can-replace-10-gib) nor the
+values that its conditions read. Those were cached up to 80 MiB for each command, and are now cached up to 1 MiB for each batch.
+
+| Assumption | Source | Result |
+|---|---|---|
+| A batch of half a memtable or more is flushed without insertion | `largeBatchThreshold` in `open.go` and `db.go` | True |
+| The channel of `AsyncFlush` closes only after a successful flush of every earlier batch | It belongs to the last entry of the queue. `compaction.go` removes a prefix of the queue, and closes its channels, only without an error | True. After a failure it never closes, so we also wait for our own failure signal |
+| A table that our summary filter rejects still applies its range deletions | `newIters` in `file_cache.go` opens them before it passes the filters to the point iterator | True |
+| A table without a summary is never skipped | `sstable/block_property.go` treats a missing property as intersecting | True |
+| `SetOptions` applies a changed filter | It rebuilds the point iterator if the old or the new options have one | True. `SetBounds` does not, so a changed filter needs `SetOptions` |
+| A public option keeps a scan's blob blocks out of the cache | `IterOptions` has none. Only compactions, blob rewrites and external iterators get a `BufferPool`. `ValueFetcher.Init` is public, but the file cache that it needs is not | False, so the reflection stays. A reader provider of our own would duplicate Pebble's file cache. `TestScanLeavesValuesOutOfBlockCache` fails if a field changes |
+| An eventfd whose counter is never read signals every completion | `eventfd_signal` in `fs/eventfd.c` wakes its waiters whatever the counter was | True |
+| The AIO event is readable when the eventfd signals | `aio_complete` in `fs/aio.c` stores the ring's tail first | True |
+| `preadv2` with `RWF_NOWAIT` returns zero only at the end of a file | readv(2), BUGS: not in Linux 5.9 and 5.10 | False, and already handled: every short read is repeated with `pread` |
+
+Two results depend on a caller. A read session can combine an older state with a newer shard record, which matters only after a snapshot installation; a leader
+installs none, and a read whose leadership has ended is discarded. `IngestItems` can become durable before earlier batches; only the store benchmark calls it.
 
 ## Known and accepted
 
