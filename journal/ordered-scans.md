@@ -82,5 +82,8 @@ These stores had so few tables that the summary shows no gain. The last row is 1
 it was 54 ms with four workers, 23 with two and 19 with one; the scans took 86, 62 and 81 ms. A node that serves writes therefore uses two. With a window
 of 256 as well, the p99 was 17 ms. An idle scan took 45 ms with a window of 4,096, and 51 with 1,024. A window that follows the load is the next step.
 
+Three runs with two workers did not confirm that gain: 24, 40 and 32 ms against 13, 11 and 14 ms alone, and 15, 17 and 36 ms beside a full scan.
+Idle scans took 43 to 58 ms. The writes probably wait for the loop's share of the reads, which only a smaller window limits.
+
 Not built: confirming all leaderships with one message for each peer. The peer would have to prove that none of its terms has changed since
 each shard's last acknowledgment, which is a new safety rule.
