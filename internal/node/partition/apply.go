@@ -199,10 +199,10 @@ func (p *Partition) SubmitApplyTasks() env.Instant {
 func (t *applyTask) Run() { t.err = t.runOperations() }
 
 func (t *applyTask) runOperations() error {
-	batch, batchSize := t.queue.batch, 0
+	batch, batchSize, prefetchedCount := t.queue.batch, 0, 0
 	for i := range t.operations {
-		if i%prefetchCount == 0 {
-			t.prefetchShards(t.operations[i:min(i+prefetchCount, len(t.operations))])
+		if i >= prefetchedCount && t.operations[i].entries != nil {
+			prefetchedCount = i + t.prefetchOperations(t.operations[i:])
 		}
 		operation := &t.operations[i]
 		var err error
@@ -239,12 +239,18 @@ func (t *applyTask) runOperations() error {
 	return nil
 }
 
-// prefetchShards stops at the first operation without entries, which may change a shard through another batch.
-func (t *applyTask) prefetchShards(operations []applyOperation) {
-	for i := 0; i < len(operations) && operations[i].entries != nil; i++ {
-		t.queue.batch.PlanApply(operations[i].shard, operations[i].entries)
+// prefetchOperations covers the first operationCount operations. It stops once they have prefetchCount entries, and at an
+// operation without entries, which may change a shard through another batch.
+func (t *applyTask) prefetchOperations(operations []applyOperation) (operationCount int) {
+	entryCount := 0
+	for entryCount < prefetchCount && operationCount < len(operations) && operations[operationCount].entries != nil {
+		operation := &operations[operationCount]
+		t.queue.batch.PlanApply(operation.shard, operation.entries)
+		entryCount += len(operation.entries)
+		operationCount++
 	}
 	t.queue.batch.Prefetch()
+	return operationCount
 }
 
 // Finish implements env.Task.
