@@ -48,7 +48,8 @@ The node was getting its leaderships back, and the old leaders had reported befo
 | The old leader keeps counting the shard | Its counts also drive mode switches and moves |
 | The status keeps the report from before a handover until it expires, for the shards that no other names | Chosen. No claim gets older than `ReportTimeout` |
 
-`promotion_ready` still drops during such a gap.
+`promotion_ready` dropped during the same gap. It now uses those reports too, if they show no lagging or unconfirmed shard. That was not enough: a new leader
+also counts as lagging until the other site answers it. A leadership that leaves a node and returns between two of its reports can still show as unavailable once.
 
 ## What the simulation found
 

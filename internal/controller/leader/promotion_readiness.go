@@ -2,10 +2,12 @@ package leader
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/consensus"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/alarm"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/timing"
@@ -23,7 +25,9 @@ func (l *Leader) findPromotionBlocker() string {
 		if !l.isUp(s) {
 			continue
 		}
-		laggingCount += s.report.Load.GetLaggingCount()
+		// A new leader lags until the other site answers it. A leader that does not serve is counted as unconfirmed below.
+		startingCount := s.report.Load.GetLeaderCount() - s.report.Load.GetServingCount()
+		laggingCount += max(s.report.Load.GetLaggingCount(), startingCount) - startingCount
 		servingCount += s.report.Load.GetServingCount()
 		unconfirmedCount += s.report.Load.GetUnconfirmedCount()
 		if node.Site == site && s.report.SetVersion > 0 {
@@ -56,33 +60,58 @@ func (l *Leader) findPromotionBlocker() string {
 		return fmt.Sprintf("%d shards are not current in both sites", laggingCount)
 	}
 	// The lists of shards follow the counts with a delay, so those of a node that resumes predate its pause.
-	unconfirmedCount += uint32(max(len(l.state.Topology.Layouts)-int(servingCount), 0))
-	if count := max(l.countUnconfirmedShards(), int(unconfirmedCount)); count > 0 {
+	shardCount := len(l.state.Topology.Layouts)
+	listedCount, handoverCount := l.countConfirmedShards()
+	unconfirmedCount += uint32(max(shardCount-int(servingCount)-handoverCount, 0))
+	if count := max(shardCount-listedCount-handoverCount, int(unconfirmedCount)); count > 0 {
 		return fmt.Sprintf("%d shards have no leader that reaches a replica in each site", count)
 	}
 	return ""
 }
 
-// countUnconfirmedShards counts the shards for which no leader reports a replica in the other site. A layout cannot
-// show that replica, because its node may be empty.
-func (l *Leader) countUnconfirmedShards() int {
-	isConfirmed := make([]bool, len(l.state.Topology.Layouts))
-	count := len(isConfirmed)
+// countConfirmedShards counts the shards for which a leader reports a current replica in the other site. A layout
+// cannot show that replica, because its node may be empty. handoverCount has those that only a clusterstatus.Handover names.
+func (l *Leader) countConfirmedShards() (listedCount, handoverCount int) {
+	shardCount := len(l.state.Topology.Layouts)
+	isListed, isCounted := make([]bool, shardCount), make([]bool, shardCount)
 	for _, s := range l.iterateStorageNodes {
-		for _, group := range s.conditions.GetGroups() {
-			if !l.isUp(s) || group.Condition == twinkvv1.ShardCondition_SHARD_CONDITION_UNCONFIRMED ||
-				group.Condition == twinkvv1.ShardCondition_SHARD_CONDITION_BLOCKED {
-				continue
+		if !l.isUp(s) {
+			continue
+		}
+		for shard, condition := range iterateConditions(s.conditions, shardCount) {
+			isListed[shard] = true
+			if condition < twinkvv1.ShardCondition_SHARD_CONDITION_LAGGING && !isCounted[shard] {
+				isCounted[shard] = true
+				listedCount++
 			}
+		}
+	}
+	for _, s := range l.iterateStorageNodes {
+		for _, handover := range slices.Backward(l.pruneHandovers(s)) {
+			load := handover.Load
+			isCurrent := load.LaggingCount+load.UnconfirmedCount == 0 && load.ServingCount == load.LeaderCount
+			for shard, condition := range iterateConditions(handover.Conditions, shardCount) {
+				if isCurrent && condition < twinkvv1.ShardCondition_SHARD_CONDITION_LAGGING && !isListed[shard] {
+					handoverCount++
+				}
+				isListed[shard] = true
+			}
+		}
+	}
+	return listedCount, handoverCount
+}
+
+// iterateConditions yields each listed shard below shardCount.
+func iterateConditions(conditions *controlpb.ShardConditions, shardCount int) iter.Seq2[uint32, twinkvv1.ShardCondition] {
+	return func(yield func(uint32, twinkvv1.ShardCondition) bool) {
+		for _, group := range conditions.GetGroups() {
 			for _, shard := range group.Shards {
-				if int(shard) < len(isConfirmed) && !isConfirmed[shard] {
-					isConfirmed[shard] = true
-					count--
+				if int(shard) < shardCount && !yield(shard, group.Condition) {
+					return
 				}
 			}
 		}
 	}
-	return count
 }
 
 // hasControllerMajority reports whether test holds for a majority of the controllers of site. It assumes that
