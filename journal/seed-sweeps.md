@@ -111,7 +111,7 @@ Their scripts are in `test/sim/pending_change_test.go`, and fail without the fix
 - 9500773, with the manual policy, had two causes. A learner swap waited for a joint configuration that only the failed voter could commit. The leader now leaves
   it once both majorities hold it, which is all that Raft needs and adds no voter; `spec/` has not been extended for that step. And empty directories had retired a shard's
   last secondary voter, because the survey asked only for a majority. It now applies the two-site rule. That alone left an idle cluster with wiped disks waiting for ever,
-  since only a blocked shard starts async, so such a leader appends a no-op.
+  since only a blocked shard starts async, so such a leader appends a no-op. That also ended sync after a refused `node remove`, so now only a waiting new disk causes it.
 
 If a voter's disk is destroyed while its learner is suspended or destroyed, only async helps. The harness forces it in exactly that case.
 
@@ -133,6 +133,17 @@ This review is model-labelled.
 | 2efdb8e | Too lax: a copy that the nodes lost during the 12 s of the write excused it. The question is now asked when all nodes first run |
 | `confirm-no-promotion` | Too lax: damaged disks of the primary site counted towards half of the secondary's. Narrowed |
 | 5fac854 | Could saturate the link; see `catch-up-pacing.md` |
+
+## A third review of changed checks
+
+This review is model-labelled, and covers 1f73192 to 364c970.
+
+| Change | Judgment |
+|---|---|
+| `TestRemovalExportUsesOtherReplica` expects a refusal after a power loss | It excused a fault of the product. The earlier test is restored; see `consistent-promotion.md` |
+| Random seeds declare faster links | Sound. The budgets are unchanged, and a link below the write rate cannot reach sync. Only scripted tests reach the cap of 90% |
+| Forced async after the loss of every eligible secondary disk | Too lax: a disk counted as destroyed while it still voted after a harmless bit flip or rollback. Narrowed |
+| The waiver for seed 10012702 | Sound. The only store is gone, the status must name the waiver, and lost writes are still compared |
 
 ## Sweeps
 

@@ -176,6 +176,7 @@ func (n *Node) receiveDiskDirective(directive *controlpb.DiskDirective) {
 	}
 	v := &n.verification
 	v.IsWaived = v.IsWaived || directive.GetWaived()
+	v.ReplacementNodes = controlpb.ConvertIDs[base.NodeID](directive.GetReplacementNodes())
 	v.RebuildingNodes = controlpb.ConvertIDs[base.NodeID](directive.GetRebuildingNodes())
 	if id := directive.GetSurveyId(); id != v.surveyID {
 		v.surveyID, v.surveyStartedAt = id, n.now

@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/failover"
@@ -105,5 +107,21 @@ func TestWipedSecondaryPairRefillsAfterForcedAsync(t *testing.T) {
 		c.waitForDegradedReason("empty data directory", "blocked switch to async")
 		c.scheduleRequiredAsync()
 		c.Converge()
+	})
+}
+
+func TestRefusedRemovalOfLastSecondaryVoterKeepsSync(t *testing.T) {
+	t.Parallel()
+	runScenario(t, Options{Seed: *firstSeed, NodeCount: 5, ShardCount: 1}, func(c *Cluster) {
+		c.WaitUntilSettled()
+		layout := c.GetLayout(0)
+		voter := layout[topology.SlotSecondaryVoter]
+		voter.Kill()
+		layout[topology.SlotLearner].Kill()
+		c.RunFor(30 * time.Second)
+		require.Equal(t, base.InitialStateID, c.GetStateID())
+		require.ErrorContains(t, c.TryAdmin(&twinkvv1.RemoveNodeRequest{Name: voter.Spec.Name}), "only voter")
+		c.RunFor(30 * time.Second)
+		require.Equal(t, base.InitialStateID, c.GetStateID())
 	})
 }

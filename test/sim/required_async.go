@@ -22,12 +22,14 @@ func (c *Cluster) scheduleRequiredAsync() {
 }
 
 // hasLostEveryRemoteVoter reports whether faults have destroyed the disk of each member in the leader's other site that
-// the committed configuration allows to vote. An intact disk that the controllers have retired does not count.
+// the committed configuration allows to vote. An intact disk that the controllers have retired does not count,
+// and neither does one that is still in use after a bit flip or a rollback.
 func (c *Cluster) hasLostEveryRemoteVoter(shard base.ShardID) bool {
 	leader := c.FindLeader(shard)
 	return leader != nil && !slices.ContainsFunc(leader.GetGroup(shard).GetCommittedConfig().Members, func(m raft.Member) bool {
 		store := c.stores[m.ID.GetStore()]
-		isDestroyed := store != nil && store.isDamaged && !store.wasRetiredIntact
+		isDestroyed := store != nil && store.isDamaged && !store.wasRetiredIntact &&
+			(store.isBanned || store.isRetired || !c.GetProcess(m.ID.GetNode()).IsRunning())
 		return m.Site != leader.Spec.Site && !m.Suspended && !m.LogOnly && !isDestroyed
 	})
 }

@@ -126,8 +126,10 @@ type DiskDirective struct {
 	SurveyedNodes []uint32 `protobuf:"varint,5,rep,packed,name=surveyed_nodes,json=surveyedNodes,proto3" json:"surveyed_nodes,omitempty"`
 	// The surveyed nodes that have quarantined their earlier stores.
 	RebuildingNodes []uint32 `protobuf:"varint,6,rep,packed,name=rebuilding_nodes,json=rebuildingNodes,proto3" json:"rebuilding_nodes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The surveyed nodes that wait with a new disk. The others wait for their removal.
+	ReplacementNodes []uint32 `protobuf:"varint,7,rep,packed,name=replacement_nodes,json=replacementNodes,proto3" json:"replacement_nodes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *DiskDirective) Reset() {
@@ -202,6 +204,13 @@ func (x *DiskDirective) GetRebuildingNodes() []uint32 {
 	return nil
 }
 
+func (x *DiskDirective) GetReplacementNodes() []uint32 {
+	if x != nil {
+		return x.ReplacementNodes
+	}
+	return nil
+}
+
 // DiskEvidence is the last that a peer saw of a disk before it detached from that node.
 type DiskEvidence struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -267,14 +276,15 @@ const file_internal_controller_controlpb_disk_proto_rawDesc = "" +
 	"\tsurvey_id\x18\x03 \x01(\x06R\bsurveyId\x12-\n" +
 	"\x12independent_shards\x18\x04 \x03(\rR\x11independentShards\x12!\n" +
 	"\fneeded_nodes\x18\x05 \x03(\rR\vneededNodes\x122\n" +
-	"\x15has_quarantined_store\x18\x06 \x01(\bR\x13hasQuarantinedStore\"\xff\x01\n" +
+	"\x15has_quarantined_store\x18\x06 \x01(\bR\x13hasQuarantinedStore\"\xac\x02\n" +
 	"\rDiskDirective\x12-\n" +
 	"\x12committed_sequence\x18\x01 \x01(\x04R\x11committedSequence\x128\n" +
 	"\bevidence\x18\x02 \x03(\v2\x1c.twinkv.control.DiskEvidenceR\bevidence\x12\x16\n" +
 	"\x06waived\x18\x03 \x01(\bR\x06waived\x12\x1b\n" +
 	"\tsurvey_id\x18\x04 \x01(\x06R\bsurveyId\x12%\n" +
 	"\x0esurveyed_nodes\x18\x05 \x03(\rR\rsurveyedNodes\x12)\n" +
-	"\x10rebuilding_nodes\x18\x06 \x03(\rR\x0frebuildingNodes\"`\n" +
+	"\x10rebuilding_nodes\x18\x06 \x03(\rR\x0frebuildingNodes\x12+\n" +
+	"\x11replacement_nodes\x18\a \x03(\rR\x10replacementNodes\"`\n" +
 	"\fDiskEvidence\x12\x1d\n" +
 	"\n" +
 	"peer_store\x18\x01 \x01(\rR\tpeerStore\x121\n" +

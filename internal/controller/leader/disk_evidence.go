@@ -24,7 +24,11 @@ func (l *Leader) makeDiskDirective(node *topology.Node, s *session) *controlpb.D
 	s.witnessPushed = directive.CommittedSequence
 	directive.SurveyId, directive.SurveyedNodes = l.getSurvey()
 	for other, otherSession := range l.iterateStorageNodes {
-		if otherSession.report.Disk.GetHasQuarantinedStore() && l.isReplacement(other, otherSession) {
+		if !l.isReplacement(other, otherSession) {
+			continue
+		}
+		directive.ReplacementNodes = append(directive.ReplacementNodes, uint32(other.ID))
+		if otherSession.report.Disk.GetHasQuarantinedStore() {
 			directive.RebuildingNodes = append(directive.RebuildingNodes, uint32(other.ID))
 		}
 	}

@@ -18,8 +18,10 @@ type DiskVerification struct {
 	// HasSeenSync is set if the mode has been sync since the admission. Every entry that committed with an
 	// earlier process is then on a voter in each site.
 	HasSeenSync bool
-	// SurveyedNodes run on new disks, and wait for the controllers to admit them. The slice is never modified.
+	// SurveyedNodes wait for the controllers to admit their new disks or to remove them. The slice is never modified.
 	SurveyedNodes []base.NodeID
+	// ReplacementNodes are the surveyed nodes with new disks. The slice is never modified.
+	ReplacementNodes []base.NodeID
 	// RebuildingNodes are the surveyed nodes that have quarantined their earlier stores. The slice is never modified.
 	RebuildingNodes []base.NodeID
 }
@@ -105,8 +107,12 @@ func (r *replica) needsSurveyedSite(isRemaining func(base.ReplicaID) bool) bool 
 }
 
 // exposeBlockedCommit gives an idle leader an entry to wait for. Only a blocked shard makes the controllers start
-// async, which ends the wait of a disk that is really new.
+// async, which ends the wait of a disk that is really new. A removal is refused instead, and must not end sync.
 func (r *replica) exposeBlockedCommit() {
+	hasNewDisk := func(m raft.Member) bool { return slices.Contains(r.partition.disk.ReplacementNodes, m.ID.GetNode()) }
+	if !slices.ContainsFunc(r.getMembers(), hasNewDisk) {
+		return
+	}
 	if r.group.GetLastID().Index == r.group.GetCommitIndex() && r.group.ProposeNoop(nil) == nil {
 		r.markDirty()
 	}
