@@ -118,5 +118,11 @@ func runReadFlood(t *trial) {
 	t.recordFigure("steady_p99_ms", finished.computeWriteP99(steadyFrom, steadyUntil))
 	t.recordFigure("flood_p99_ms", finished.computeWriteP99(steadyUntil, until))
 	t.checkTarget("false_suspicion_count", float64(t.countSuspicions()-suspicionCount), 0)
-	t.checkMasked(finished)
+	t.checkStall(finished, nodeFaultStall)
+	t.checkNoModeChange(finished)
+	// The nodes cannot distinguish the gets of the measured load from those of the flood, and refuse both.
+	t.checkRequirement("no write fails", finished.FailedShardCount == 0,
+		"failed_shard_count=%d %v", finished.FailedShardCount, finished.Errors)
+	t.checkRequirement("reads fail only as overloaded", finished.ErrorCount == finished.Errors[client.CodeOverloaded].Count,
+		"error_count=%d %v", finished.ErrorCount, finished.Errors)
 }
