@@ -5,8 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/timing"
+	"github.com/puvela/twinkv/internal/core/topology"
 )
 
 // A leader that is elected after the cut commits nothing in its term, so it could serve no read.
@@ -31,6 +35,35 @@ func TestReadsContinueWhileAsyncIsBlocked(t *testing.T) {
 				for shard := range base.ShardID(c.Options.ShardCount) {
 					c.RunOperations(2*time.Second, c.NewGet(shard, 0))
 				}
+			})
+		})
+	}
+}
+
+// The intended leader becomes stable during the link cut. It must not lead again before the shard can commit.
+func TestLeadershipTransferWaitsWhileShardCannotCommit(t *testing.T) {
+	for name, unblockCommits := range map[string]func(c *Cluster, healLink func()){
+		"healed link":  func(_ *Cluster, healLink func()) { healLink() },
+		"forced async": func(c *Cluster, _ func()) { c.RunAdmin(forceRequest) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runGuardTest(t, manualSettings, func(t *testing.T, c *Cluster) {
+				layout := c.GetLayout(0)
+				intendedLeader, successor := layout[topology.SlotLeader], layout[topology.SlotPrimaryVoter]
+				intendedLeader.Kill()
+				c.RunOperations(5*time.Second, c.NewPut(0, 0))
+				intendedLeader.Start()
+				c.RunFor(timing.StableAfter / 2)
+				require.Equal(t, successor.Spec.Name, c.FindLeader(0).Spec.Name)
+
+				healLink := c.Network.CutLink()
+				c.RunFor(2 * timing.StableAfter)
+				c.RunOperations(2*time.Second, c.NewGet(0, 0))
+				require.Equal(t, successor.Spec.Name, c.FindLeader(0).Spec.Name)
+
+				unblockCommits(c, healLink)
+				c.PollUntil("the leadership transfer", 20*time.Second, func() bool { return c.FindLeader(0) == intendedLeader })
+				c.RunOperations(2*time.Second, c.NewPut(0, 0))
 			})
 		})
 	}

@@ -147,7 +147,7 @@ func (v *View) planVoterSet(voters []base.ReplicaID) Step {
 		return Step{}
 	}
 	if !isVoter(v.findMember(v.Leader).Member) {
-		return Step{TransferTo: v.chooseSuccessor(func(m *Member) bool { return isVoter(m.Member) })}
+		return v.planVoluntaryTransfer(func(m *Member) bool { return isVoter(m.Member) })
 	}
 	return Step{Config: v.reassignVoters(isVoter), IsUrgent: isUrgent}
 }
@@ -189,12 +189,23 @@ func (v *View) planTransfer() Step {
 	isFaster := func(m *Member) bool {
 		return leader.Health.Has(Slow) && m.Site == leader.Site && m.Health.Has(Stable) && keepsContact(m)
 	}
-	if successor := v.chooseSuccessor(isFaster); successor != 0 {
-		return Step{TransferTo: successor}
+	if step := v.planVoluntaryTransfer(isFaster); !step.IsEmpty() {
+		return step
 	}
-	return Step{TransferTo: v.chooseSuccessor(func(m *Member) bool {
+	return v.planVoluntaryTransfer(func(m *Member) bool {
 		isBetterSite := m.Site != leader.Site && m.Site == v.Targets[topology.SlotLeader].Site
 		return keepsContact(m) && v.findSlot(m.ID) < v.findSlot(v.Leader) && (isBetterSite || m.Health.Has(Stable)) &&
 			v.findSlot(m.ID) < topology.SlotSecondaryVoter
-	})}
+	})
+}
+
+// planVoluntaryTransfer plans a transfer that is not urgent. It waits while the two-site rule blocks commits, because
+// the current leader can serve reads, whereas its successor must first commit an entry of its own term.
+func (v *View) planVoluntaryTransfer(isAccepted func(*Member) bool) Step {
+	leaderSite := v.findMember(v.Leader).Site
+	isCurrentRemoteVoter := func(m *Member) bool { return m.Site != leaderSite && m.Voter && !m.LogOnly && m.IsCurrent }
+	if v.IsTwoSite && v.countMembers(isCurrentRemoteVoter) == 0 {
+		return Step{}
+	}
+	return Step{TransferTo: v.chooseSuccessor(isAccepted)}
 }
