@@ -202,3 +202,37 @@ The limit of 10% is met for the peak's throughput, and missed for the reference 
 client sockets once for each round would remove that one, but would delay reads by up to 5 ms. It was not built.
 
 **Transactions stay at 35% of puts.** Two of their three keys are overwrites, so each replica reads two old values and writes six records instead of two.
+
+## Timers and wake-ups
+
+Thirty idle nodes with 10,000 shards took 34 ms of CPU a second each, against 14 for dd09ec1. At the reference rate, 1 ms a second is 1 µs per write. Snapshot rounds were the
+wrong suspect. `perf` showed two causes:
+
+- **Heartbeats.** With a scatter width of 4, an idle node sends 129 frames a second instead of 54.
+- **Go timers.** The checks of free space, of the data directory, of connections and of the engine expired 46 times a second, against 10. Each expiry wakes the poller and a second
+  thread, and an ordinary system call after it makes the monitor thread poll every 20 µs again. That is about 220 µs for a task of 10 µs.
+
+Server CPU µs per write in a sixth of the reference run. The variants of a row ran at the same time on a busy machine.
+
+| Change, alone | Before | After | Kept |
+|---|---|---|---|
+| Periodic tasks share ten wake-ups a second (`internal/periodic`) | 241, 255, 256 | 230, 248, 248 | Yes |
+| A goroutine that runs the machine also delivers up to four inputs that collide with it | 230, 248, 248 | 232, 246, 246 | No |
+| Paced table writes of 256 KiB instead of 128 | 203, 183, 214, 205 | 195, 186, 210, 202 | No: 1.5%, and the aged store's p99 was tuned with 128 |
+| The node's thread writes responses itself, as a diagnostic | 234, 238, 253 | 228, 238, 246 | No: a slow client would block it |
+| With that, apply workers start through an eventfd | 228, 238, 246 | 218, 238, 241 | No |
+| Off-path replicas wait 80 ms instead of 40 | 234, 238, 253 | 226, 226, 247 | No: p99 rose in all three runs |
+| A new profile for the compiler | 201, 188, 210, 206 | 203, 183, 214, 205 | No |
+| The scrub uses the shared wake-ups, instead of 32 of its own; measured during a pass | 175, 171, 196, 194 | 173, 177, 196, 195 | No |
+| One processor instead of two, as a bound | 242 | 209 | No |
+
+The last row is the cost of all hand-offs between threads. Over a third of them happen inside Go's poller, which starts a second thread whenever two descriptors are ready. Apply
+workers cause 11%, Pebble's writer goroutines 12% and responses 7%. Even without any, 120 µs is far away: that needs one event loop that owns all sockets, and reads them once in each round.
+
+System time is now within 6 µs of dd09ec1's. The remaining difference is user time: 12 µs for the lookup of replaced values, and no other item above 3 µs.
+
+**200 shards.** An apply task prefetched 32 operations at a time, but at most 256 entries. With few shards an operation has dozens, so most keys were tested against the filters one by one.
+Grouping by entries took the CPU at that peak from 47.7, 50.3 and 46.3 µs per write to 44.3, 44.0 and 44.0 (shared, alternating).
+
+**Transactions.** Pebble's `Get` is 20% of the servers' CPU and 44% of the apply workers', and compactions are 12%. A quarter of each `Get` opens table iterators, also for tables that
+the resident filters exclude. `Get` cannot be told which table to read.
