@@ -45,6 +45,16 @@ The allocation looked free, and needs no global setting. But it starts a collect
   11 to 13 of the 12 to 16 ms. Only a binary format would remove that, and gRPC is that format.
 - The table output of a binary 1 MiB value takes about 100 ms, because every byte is quoted. `--raw` and `-o json` do not.
 
+## Every operation
+
+`bench/operations.sh` times 14 operations through six interfaces; `docs/using/api.md` has the table. No new operation has a gap of its own.
+
+| Gap | Finding |
+|---|---|
+| A long CLI table | `strace` showed six writes for each row. With a buffer, a scan of 50,000 keys takes 0.18, 0.17, 0.17 s instead of 0.55, 0.49, 0.55 |
+| The CLI with 3 MiB, 35 ms above the Go client | 14 ms are the start. Of its CPU time, page faults are 30%, JSON 17% and the pipe 11%, with overlap. `GOMAXPROCS` of 1 or 2 changes nothing |
+| A gRPC get of 1 MiB, twice the Go client's time | A write buffer of 256 KiB instead of 32 gave 5.7 and 5.1 ms against 5.5 and 5.2, and was rejected. The library's copies on both sides are the likely cause |
+
 ## Memory under bad requests
 
 The unit tests of the memory limit passed, so the guess was that the limit held. Seventeen kinds of bad request against a real node, with its peak

@@ -53,6 +53,40 @@ The targets are missed: at nodes, 74% and 52% of the Go client with the same 2,0
 A write costs the nodes 37 us, and a unary call adds about 80 us, mostly in the gRPC library and the runtime. While servers and callers share the cores,
 only another HTTP/2 or HTTP/1.1 implementation would close that gap. `Batch` spreads the cost over many operations.
 
+## Removing our share
+
+A proxy whose handler answers at once, with no meter, costs 37 us for a gRPC call and 54 to 59 us for an HTTP call. The real one cost 76 to 81 and 111 to 120 us
+in the same series. The load generator costs about 90 and 130 us more. Each change was measured as proxy CPU per gRPC write, on a busy machine:
+
+| Change | Before, us | After, us | Kept |
+|---|---|---|---|
+| One timer for a connection's calls instead of a timer and a context callback each; one interceptor; fixed flow-control windows | 93, 91, 92 | 90, 91, 92 | Yes |
+| The same at 3,000/s, where the library's bandwidth pings are frequent | 501, 376, 279 | 446, 314, 256 | |
+| The stream writer yields before a small batch of writes (A above, without atomic operations) | 90, 91, 92 | 84, 86, 91 | Yes |
+| gRPC and HTTP calls in `bench/cpu.pgo` | 77, 70, 80 | 66, 66, 73 | Yes |
+| 8 processors instead of 32 | 66, 66, 73 | 64, 67, 62 | No |
+| 4 processors | 66, 66, 73 | 50, 52, 52 | Yes |
+| 4 processors, HTTP | 120, 111, 116 | 95, 88, 89 | |
+
+The profile gave the meter 7%, but simplifying it gained 1%. The processor count was in no profile, and gained most. All together, alternating on 32 idle cores;
+the first pair had contention on the host:
+
+| Thousand writes/s | Go client, mean of two | gRPC | gRPC proxy | HTTP | HTTP proxy |
+|---|---|---|---|---|---|
+| Before | 182, 185, 174 | 97, 117, 119 | 97, 109, 113 | 66, 94, 89 | 66, 74, 83 |
+| After (08e53ac) | 161, 188, 183 | 105, 122, 132 | 102, 120, 123 | 81, 100, 102 | 73, 95, 95 |
+| CPU of the entry servers before, us | | 146, 129, 127 | 89, 78, 78 | 197, 152, 162 | 120, 122, 111 |
+| After | | 133, 124, 114 | 64, 58, 55 | 156, 142, 135 | 80, 74, 71 |
+
+The targets are still missed, and the Go client has become faster. 80% of it is 146,000 writes/s, which at 124 us in the nodes and about 90 us in the caller needs
+31 of the 32 cores. An HTTP/2 server of our own could save part of the library's 37 us and the goroutine for each call. It was not built: it would be a second
+parser of untrusted input, for a rate of twice what the whole cluster must serve.
+
+An open loop of 60,000 HTTP writes/s collapses, although the peak is higher. One delay makes the generator dial for every waiting call, which adds delay. A
+repetition had 41,000 sockets, the nodes closed connections at their limit, and calls failed with "server closed idle connection". With the generator's pool limited
+to 1,024 for each server, two runs on a busy machine held the rate with no failure, at a p99 of 84 and 65 ms direct and 18 and 155 ms through proxies, against 9 and
+19 ms. The limit stays at 16,384, because the outage measurement above needs it. It should become a flag.
+
 ## Handshakes after a heal
 
 `bench/heal.sh`: 60 nodes with TLS on 32 idle cores, all forwarding, three runs.
