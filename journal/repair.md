@@ -3,7 +3,7 @@
 ## Problem
 
 A node with 267 GB must be rebuilt within 15 minutes, which is 297 MB/s, at a p99 of at most 1.5 times steady. With scatter width 1 every byte
-came from the lost node's partner, which also leads twice as many shards. [The second round](#second-round) has the current results.
+came from the lost node's partner, which also leads twice as many shards. [The third round](#third-round) has the current results.
 
 ## Roofline
 
@@ -116,6 +116,39 @@ The total rate is now 420 MB/s. These runs had 10 + 10 machines with 4 cores, le
 
 Sizes are those of the lost directory, with its log. With 30 nodes in a site a destination takes 15 MB/s, as in the second row, and nine nodes send as in the third. Here nearly every node did both.
 The latency target on 60 machines is not shown by these runs. `twinkv verify` matched all replicas afterwards.
+
+## Third round
+
+Commit 2f66a85 on 60 machines with 4 cores, at 60,000 writes/s, met the latency target only for a secondary node:
+
+| Lost node | Result | p99 before and during, ms |
+|---|---|---|
+| Primary | 5.4 GB in 18.5 s | 35, 57 |
+| Primary | 5.9 GB in about 20 s | 25, 61 |
+| Primary | 6.3 GB in about 24 s | 25, 45 |
+| Secondary | 5.6 GB in 18 s | 28, 33 |
+
+The four partners used 1.5 cores against 0.75 elsewhere, and read 75 to 107 MB/s each. The cause, found by reading: the link budget followed each node's
+backlog at its last report. A node offloads two snapshots at a time, so that is often zero, and it then got 2% of an equal share.
+
+One run each. p99 is the median over seconds and clients. The first four rows are successive losses in one cluster, at 2,000 writes/s for each primary node.
+The others are successive losses in another, at 60,000. Machines differ in speed by up to a factor of 2, and a slow partner dominates a run.
+
+| Variant; all divide the budget by the number of replicas | A partner sends, MB/s | Result | p99 before and during, ms |
+|---|---|---|---|
+| Nothing else | 50 | 6.3 GB in 17 s | 24, 41 |
+| `GOMAXPROCS=8` | 45 | 6.6 GB in 20 s | 28, 54 |
+| That, and readers at nice 19 | 35 | 7.6 GB in 24 s | 23, 43 |
+| Each shard from a fixed secondary replica | About 0 | A third unfinished after 24 s; one source had far more than its share | 18, 25 |
+| Partners send the remainder of 420 MB/s | 26 | 6.1 GB in 14 s | 29, 51 |
+| **The remainder of 360 MB/s**, which was chosen | 20 | 6.6 GB in 19 s | 27, 35 |
+| The same; the lost node held only 572 replicas | | 8 s | 24, 32 |
+| The same; a secondary node | | 6.4 GB in about 22 s | 28, 34 |
+
+Most late writes were on the partners even at 50 MB/s, and neither scheduling change helped, so the work has to leave them. A fixed lower rate for them would
+prolong a repair over a slow link. With the remainder they return to the full rate by themselves. The worst second, early in the repair, still has a p99 of 51 to 67 ms.
+
+Not measured: handing over the partners' leaderships (they must keep the lost node's shards, which have 7% of all writes), larger reads, and ordinary system calls for reads.
 
 ## Ingesting sorted files
 

@@ -66,6 +66,12 @@ func (l *Leader) computeForegroundRate() float64 {
 	return max(rates[0], rates[1])
 }
 
+// isRepairingOnly reports whether site crosses the link only with offloaded snapshots. A node offloads a few at a time,
+// so its backlog is often zero at a report, and says nothing about its need. Its number of replicas does.
+func (l *Leader) isRepairingOnly(site base.SiteID) bool {
+	return site == l.state.Topology.PrimarySite && l.state.Mode.ActiveID.GetMode() == base.ModeSync
+}
+
 // divideBudget runs once per timing.ReportInterval. Each direction of the link has its own budget.
 func (l *Leader) divideBudget() {
 	l.updateThrottle()
@@ -82,6 +88,9 @@ func (l *Leader) divideBudget() {
 			}
 			demand.RemainingSize = float64(load.GetCatchUpRemainingBytes() + replicaOverhead*int64(load.GetCatchUpCount()))
 			demand.MeasuredRate, demand.PullDuration = load.GetCatchUpByteRate(), l.now.Sub(s.pullingSince)
+			if l.isRepairingOnly(site) {
+				demand.RemainingSize, demand.PullDuration = float64(replicaOverhead*(1+load.GetCatchUpCount())), 0
+			}
 			sessions, demands = append(sessions, s), append(demands, demand)
 		}
 		for i, rate := range budget.DivideRate(l.computeSiteBudget(site), demands) {

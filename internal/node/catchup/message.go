@@ -57,7 +57,7 @@ func decodeEnvelope(payload []byte) (envelope, error) {
 type request struct {
 	id        uint64
 	sizeLimit int
-	// sourceCount is the number of nodes that the puller is pulling from.
+	// sourceCount divides repairBytesPerSecond into the rate of this source. See computeSourceCount.
 	sourceCount int
 	pulls       []pull
 }

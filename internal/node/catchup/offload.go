@@ -32,19 +32,16 @@ func (b sourceBacklog) addTransfer(t *transfer) sourceBacklog {
 	return sourceBacklog{count: b.count + 1, size: b.size + t.remainingSize}
 }
 
-// isSaturated reports whether the source, and not the puller's own rate, keeps its queue waiting. It is valid after
-// sendRequests.
-func (s *source) isSaturated() bool { return len(s.requests) == maxRequestCount }
-
 // isUnstartedSnapshot reports whether a change of the source would discard no data.
 func (t *transfer) isUnstartedSnapshot() bool {
 	return t.isSnapshot && !t.isLogOnly && t.install == nil && t.partial == nil && t.inFlightCount == 0
 }
 
-// listWaitingSnapshots returns snapshots from the end of the queues of the saturated sources in this site.
+// listWaitingSnapshots returns snapshots from the end of the queues of the saturated sources in this site. It must
+// follow sendRequests, so that it omits the snapshots that wait for the puller's own rate.
 func (p *puller) listWaitingSnapshots() (waiting []*transfer) {
 	for _, busy := range p.sources {
-		if busy.isRemote || !busy.isSaturated() {
+		if busy.isRemote || !p.isSaturated(busy) {
 			continue
 		}
 		for _, t := range busy.queue[max(len(busy.queue)-maxOffloadVisitCount, 0):] {

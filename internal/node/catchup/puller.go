@@ -105,6 +105,7 @@ type puller struct {
 	recentWireSize, recentDataSize float64
 	snapshotSizes                  snapshotEstimator
 	flusher                        installFlusher
+	siteShare                      siteShareMeter
 }
 
 func newPuller(shared dependencies, inSiteBytesPerSecond int64) *puller {
@@ -180,6 +181,7 @@ func (p *puller) advance(now env.Instant) env.Instant {
 	}
 	if now >= p.sweepAt {
 		p.sweepAt = now.Add(sweepInterval)
+		p.siteShare.advanceTo(now)
 		isInFlight := p.expireRequests(now)
 		p.flusher.submitIfDue(now, p.host, p.sources)
 		p.sweepTransfers(now)

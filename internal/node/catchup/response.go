@@ -33,6 +33,7 @@ func (p *puller) receiveResponse(from base.NodeID, response envelope) {
 	pending := sender.requests[0]
 	sender.requests, sender.timeoutCount = sender.requests[1:], 0
 	p.getPacer(sender.isRemote).settle(now, pending.reservedSize, wireSize)
+	p.siteShare.recordResponse(sender.isRemote, wireSize)
 
 	var results []result
 	var err error

@@ -100,7 +100,7 @@ func (p *puller) sendRequests(now env.Instant, isRemote bool) env.Instant {
 	for {
 		var best *source
 		for _, candidate := range p.sources {
-			if candidate.isRemote == isRemote && candidate.hasReadyTransfer() && len(candidate.requests) < maxRequestCount &&
+			if candidate.isRemote == isRemote && candidate.hasReadyTransfer() && !p.isSaturated(candidate) &&
 				(best == nil || candidate.queue[0].isBefore(best.queue[0])) {
 				best = candidate
 			}
@@ -137,7 +137,7 @@ func (p *puller) computeChunkSize(target *source) int {
 // sendRequest sends either the queue's probes, or pulls from its head until they fill a chunk.
 func (p *puller) sendRequest(now env.Instant, target *source, limiter *pacer) {
 	p.nextRequestID++
-	message := request{id: p.nextRequestID, sourceCount: p.countActiveSources(now)}
+	message := request{id: p.nextRequestID, sourceCount: p.computeSourceCount(now, target)}
 	pending := &pendingRequest{id: message.id, isProbe: !target.queue[0].isProbed}
 	if !pending.isProbe {
 		message.sizeLimit = p.computeChunkSize(target)

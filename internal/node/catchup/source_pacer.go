@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// repairBytesPerSecond is the rate of all sources of a repair together. It rebuilds 267 GB in 11 minutes.
-	repairBytesPerSecond = 420_000_000
+	// repairBytesPerSecond is the rate of all sources of a repair together. It rebuilds 267 GB in under 13 minutes.
+	repairBytesPerSecond = 360_000_000
 	// One source sends from 1/maxSourceCount to 1/minSourceCount of that rate.
 	minSourceCount = 4
 	maxSourceCount = 32
@@ -27,14 +27,15 @@ type sourcePacer struct {
 	waiting []*peer
 }
 
-// countActiveSources returns the request.sourceCount of the puller's requests.
-func (p *puller) countActiveSources(now env.Instant) (count int) {
+// countActiveSources counts the recently used sources of one site.
+func (p *puller) countActiveSources(now env.Instant, isRemote bool) (count int) {
 	for _, candidate := range p.sources {
-		if candidate.progressAt != 0 && now.Sub(candidate.progressAt) < timing.SnapshotRequestTimeout {
+		isActive := candidate.progressAt != 0 && now.Sub(candidate.progressAt) < timing.SnapshotRequestTimeout
+		if isActive && candidate.isRemote == isRemote {
 			count++
 		}
 	}
-	return min(count, maxSourceCount)
+	return count
 }
 
 // needsAdmission reports whether the response can have snapshot data. A probe and a log-only snapshot have none.

@@ -38,6 +38,6 @@ func TestPullerCountsOnlyRecentSources(t *testing.T) {
 	c := startRebuild(t, true, 1<<30)
 	c.requireCaughtUp(learnerNode)
 	puller := c.nodes[learnerNode].manager.puller
-	require.Equal(t, 3, puller.countActiveSources(c.now))
-	require.Zero(t, puller.countActiveSources(c.now.Add(time.Minute)))
+	require.Equal(t, 3, puller.computeSourceCount(c.now, puller.sources[0]))
+	require.Zero(t, puller.computeSourceCount(c.now.Add(time.Minute), puller.sources[0]))
 }
