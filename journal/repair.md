@@ -98,7 +98,7 @@ A cluster keeps the width that it was created with.
 Fetching a chunk's values in file order through Pebble's own fetcher was rejected: by the profile it saves a fifth, and still fills the cache.
 
 On 60 machines at a total of 600 MB/s (commit 1f73192), 98% of 5.4 GB were rebuilt in 12 s, but p99 rose from 25 ms to 463 in the worst second. The last 27 replicas took 8 s more,
-probably because their node had declared itself slow, and leaders add no member there. A trace and profiles on 20 machines showed these causes of the latency:
+probably because their node [had declared itself slow](#a-slow-destination). A trace and profiles on 20 machines showed these causes of the latency:
 
 | Cause | Change |
 |---|---|
@@ -150,6 +150,24 @@ prolong a repair over a slow link. With the remainder they return to the full ra
 
 Not measured: handing over the partners' leaderships (they must keep the lost node's shards, which have 7% of all writes), larger reads, and ordinary system calls for reads.
 
+## A slow destination
+
+On 60 machines every repair stalled with 32 replicas left, for as long as one primary node was slow. That is `MaxIncomingCount`: the controller assigned
+them to that node, and leaders added no member on a degraded store. `slow_destination_test.go` reproduces it in both sites, also for a drain and a rebalance.
+All eight cases timed out before these changes:
+
+| Change | Reason |
+|---|---|
+| A slow store is added as a learner, but a stopping one is not | It may be the only destination, or become slow after the assignment |
+| A slow learner takes the vote of a drained voter | By their ranks, the drained node would keep its vote indefinitely |
+| Nodes report slowness, and a repair uses a slow node last | Separate racks still take precedence. A mere preference would assign it 32 replicas whenever the others are at their limit |
+| Balancing omits slow nodes from its destinations and its mean | The former holder would keep the vote, so the move would only add a fifth member |
+
+The last effect remains for a move whose destination becomes slow after the assignment. It lasts until that node recovers. Reassigning such replicas was not built.
+
+On six real storage processes with 512 almost empty shards, the only destination for many shards was stopped for 60 of every 70 ms and stayed slow.
+The repair of 342 replicas ended within 8 s of the kill, with `repair_after` at 3 s, and `twinkv verify` matched all replicas. That is one run. It was not repeated on 60 machines.
+
 ## Ingesting sorted files
 
 Not built. In one profile of a destination, staging and memtable insertion took 0.8 s, flushes 0.6 s and compactions 1.8 s of 4.7 s. Ingestion would
@@ -161,3 +179,6 @@ Status used to count replicas without a node, and fell silent once all were assi
 measurement end early and report 419 MB/s. Both now wait for the last copy.
 A small repair still ended after an implausible 0.43 s. A new replica counts as current until its transfer starts, so the count must now stay at zero
 for 750 ms. The rates above precede that change.
+
+A second loss during a repair showed "about 1h21m59s left" for 20 s of work. The total was the highest remaining count, so the rebuilt count fell to almost zero
+while the elapsed time stayed. An increase of the unassigned replicas now raises the total.

@@ -377,21 +377,23 @@ func (x *ProcessConfiguration) GetRelocation() *v1.NodeSpec {
 
 // Load summarizes a node's replicas, traffic and peers. Rates cover about the last second.
 type Load struct {
-	state              protoimpl.MessageState `protogen:"open.v1"`
-	ReplicaCount       uint32                 `protobuf:"varint,1,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
-	LeaderCount        uint32                 `protobuf:"varint,2,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
-	ServingCount       uint32                 `protobuf:"varint,3,opt,name=serving_count,json=servingCount,proto3" json:"serving_count,omitempty"`
-	BlockedCount       uint32                 `protobuf:"varint,4,opt,name=blocked_count,json=blockedCount,proto3" json:"blocked_count,omitempty"`
-	LaggingCount       uint32                 `protobuf:"varint,5,opt,name=lagging_count,json=laggingCount,proto3" json:"lagging_count,omitempty"`
-	UnsettledCount     uint32                 `protobuf:"varint,6,opt,name=unsettled_count,json=unsettledCount,proto3" json:"unsettled_count,omitempty"`
-	Lagging            []*v1.LaggingShard     `protobuf:"bytes,7,rep,name=lagging,proto3" json:"lagging,omitempty"`
-	DiskStalled        bool                   `protobuf:"varint,8,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"`
-	LocalPeers         *PeerSummary           `protobuf:"bytes,9,opt,name=local_peers,json=localPeers,proto3" json:"local_peers,omitempty"`
-	RemotePeers        *PeerSummary           `protobuf:"bytes,10,opt,name=remote_peers,json=remotePeers,proto3" json:"remote_peers,omitempty"`
-	WriteRate          float64                `protobuf:"fixed64,11,opt,name=write_rate,json=writeRate,proto3" json:"write_rate,omitempty"`
-	SyncWriteRate      float64                `protobuf:"fixed64,12,opt,name=sync_write_rate,json=syncWriteRate,proto3" json:"sync_write_rate,omitempty"`
-	ReadRate           float64                `protobuf:"fixed64,13,opt,name=read_rate,json=readRate,proto3" json:"read_rate,omitempty"`
-	ForegroundByteRate float64                `protobuf:"fixed64,14,opt,name=foreground_byte_rate,json=foregroundByteRate,proto3" json:"foreground_byte_rate,omitempty"`
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	ReplicaCount   uint32                 `protobuf:"varint,1,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	LeaderCount    uint32                 `protobuf:"varint,2,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
+	ServingCount   uint32                 `protobuf:"varint,3,opt,name=serving_count,json=servingCount,proto3" json:"serving_count,omitempty"`
+	BlockedCount   uint32                 `protobuf:"varint,4,opt,name=blocked_count,json=blockedCount,proto3" json:"blocked_count,omitempty"`
+	LaggingCount   uint32                 `protobuf:"varint,5,opt,name=lagging_count,json=laggingCount,proto3" json:"lagging_count,omitempty"`
+	UnsettledCount uint32                 `protobuf:"varint,6,opt,name=unsettled_count,json=unsettledCount,proto3" json:"unsettled_count,omitempty"`
+	Lagging        []*v1.LaggingShard     `protobuf:"bytes,7,rep,name=lagging,proto3" json:"lagging,omitempty"`
+	DiskStalled    bool                   `protobuf:"varint,8,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"`
+	// Whether the node has declared itself much slower than the others of its site.
+	Slow               bool         `protobuf:"varint,43,opt,name=slow,proto3" json:"slow,omitempty"`
+	LocalPeers         *PeerSummary `protobuf:"bytes,9,opt,name=local_peers,json=localPeers,proto3" json:"local_peers,omitempty"`
+	RemotePeers        *PeerSummary `protobuf:"bytes,10,opt,name=remote_peers,json=remotePeers,proto3" json:"remote_peers,omitempty"`
+	WriteRate          float64      `protobuf:"fixed64,11,opt,name=write_rate,json=writeRate,proto3" json:"write_rate,omitempty"`
+	SyncWriteRate      float64      `protobuf:"fixed64,12,opt,name=sync_write_rate,json=syncWriteRate,proto3" json:"sync_write_rate,omitempty"`
+	ReadRate           float64      `protobuf:"fixed64,13,opt,name=read_rate,json=readRate,proto3" json:"read_rate,omitempty"`
+	ForegroundByteRate float64      `protobuf:"fixed64,14,opt,name=foreground_byte_rate,json=foregroundByteRate,proto3" json:"foreground_byte_rate,omitempty"`
 	// Bytes per second of the commands that lagging shards have accepted.
 	LaggingByteRate       float64 `protobuf:"fixed64,42,opt,name=lagging_byte_rate,json=laggingByteRate,proto3" json:"lagging_byte_rate,omitempty"`
 	ArchiveBytes          int64   `protobuf:"varint,18,opt,name=archive_bytes,json=archiveBytes,proto3" json:"archive_bytes,omitempty"`
@@ -498,6 +500,13 @@ func (x *Load) GetLagging() []*v1.LaggingShard {
 func (x *Load) GetDiskStalled() bool {
 	if x != nil {
 		return x.DiskStalled
+	}
+	return false
+}
+
+func (x *Load) GetSlow() bool {
+	if x != nil {
+		return x.Slow
 	}
 	return false
 }
@@ -1947,7 +1956,7 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\x13max_cluster_version\x18\x02 \x01(\rR\x11maxClusterVersion\x123\n" +
 	"\n" +
 	"relocation\x18\x03 \x01(\v2\x13.twinkv.v1.NodeSpecR\n" +
-	"relocation\"\xe7\t\n" +
+	"relocation\"\xfb\t\n" +
 	"\x04Load\x12#\n" +
 	"\rreplica_count\x18\x01 \x01(\rR\freplicaCount\x12!\n" +
 	"\fleader_count\x18\x02 \x01(\rR\vleaderCount\x12#\n" +
@@ -1956,7 +1965,8 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\rlagging_count\x18\x05 \x01(\rR\flaggingCount\x12'\n" +
 	"\x0funsettled_count\x18\x06 \x01(\rR\x0eunsettledCount\x121\n" +
 	"\alagging\x18\a \x03(\v2\x17.twinkv.v1.LaggingShardR\alagging\x12!\n" +
-	"\fdisk_stalled\x18\b \x01(\bR\vdiskStalled\x12<\n" +
+	"\fdisk_stalled\x18\b \x01(\bR\vdiskStalled\x12\x12\n" +
+	"\x04slow\x18+ \x01(\bR\x04slow\x12<\n" +
 	"\vlocal_peers\x18\t \x01(\v2\x1b.twinkv.control.PeerSummaryR\n" +
 	"localPeers\x12>\n" +
 	"\fremote_peers\x18\n" +

@@ -37,6 +37,7 @@ type planInput struct {
 func (m *movePlanner) updateProgress(now env.Instant, plan *placement.Plan) {
 	switch {
 	case plan.RepairCount > 0 || m.repair.isRunning():
+		m.repair.setUnassignedCount(plan.RepairCount)
 		m.repair.setRemainingCount(now, plan.RepairCount+plan.IncomingCount)
 		if m.repair.isRunning() { // Otherwise the next plan, which may balance, replaces the description.
 			m.description = m.repair.describeProgress(now)
@@ -88,7 +89,7 @@ func (l *Leader) listPlacementNodes() []placement.Node {
 		}
 		load := s.report.Load
 		nodes = append(nodes, placement.Node{
-			ID: node.ID, Site: node.Site, Rack: node.Rack, IsUp: l.isUp(s), IsRetired: isRetired,
+			ID: node.ID, Site: node.Site, Rack: node.Rack, IsUp: l.isUp(s), IsRetired: isRetired, IsSlow: load.GetSlow(),
 			IsLeaving:        node.State != topology.NodeActive || isRetired || l.now.Sub(s.upAt) >= l.getRepairDelay(node.Site),
 			CurrentCount:     int(load.GetReplicaCount()) - int(load.GetTemporaryCount()) - int(load.GetCatchUpCount()),
 			LeadsThirdVoters: load.GetThirdVoterCount() > 0,

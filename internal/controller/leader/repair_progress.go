@@ -14,8 +14,10 @@ type repairProgress struct {
 	startedAt env.Instant
 	// zeroSince is since when remainingCount is zero, or zero.
 	zeroSince env.Instant
-	// totalCount is the highest remainingCount so far.
+	// totalCount includes the replicas of every loss or drain that joined the repair. It is at least remainingCount.
 	totalCount, remainingCount int
+	// unassignedCount is the part of remainingCount that has no destination node yet.
+	unassignedCount int
 	// isAudited is set once the start is in the audit log.
 	isAudited bool
 }
@@ -26,10 +28,19 @@ func (p *repairProgress) isRunning() bool { return p.totalCount > 0 }
 // the repair ends only once later reports agree.
 func (p *repairProgress) isConfirming() bool { return p.zeroSince != 0 }
 
+// setUnassignedCount precedes setRemainingCount. Only another loss or drain raises count. Adding the increase to
+// totalCount preserves the number of rebuilt replicas, from which describeProgress computes the rate.
+func (p *repairProgress) setUnassignedCount(count int) {
+	if p.isRunning() {
+		p.totalCount += max(count-p.unassignedCount, 0)
+	}
+	p.unassignedCount = count
+}
+
 // setRemainingCount takes the number of replicas that wait for a node or are being copied.
 func (p *repairProgress) setRemainingCount(now env.Instant, count int) {
 	if !p.isRunning() {
-		*p = repairProgress{startedAt: now}
+		*p = repairProgress{startedAt: now, unassignedCount: p.unassignedCount}
 	}
 	p.totalCount, p.remainingCount = max(p.totalCount, count), count
 	switch {

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/protocol/placement"
 )
 
 func TestRepairProgress(t *testing.T) {
@@ -25,4 +26,16 @@ func TestRepairProgress(t *testing.T) {
 	require.False(t, progress.isRunning())
 	require.Equal(t, "rebuilding replicas: 0 of 10 done", describeAt(20, 10))
 	require.Equal(t, "rebuilding replicas: 5 of 10 done, about 1m0s left", describeAt(21, 5))
+}
+
+func TestSecondLossPreservesRepairRate(t *testing.T) {
+	var planner movePlanner
+	describeAt := func(second int, plan placement.Plan) string {
+		planner.updateProgress(env.Instant(time.Duration(second)*time.Second), &plan)
+		return planner.description
+	}
+	describeAt(1, placement.Plan{RepairCount: 100})
+	describeAt(9, placement.Plan{IncomingCount: 20})
+	require.Equal(t, "rebuilding replicas: 90 of 189 done, about 10s left",
+		describeAt(10, placement.Plan{RepairCount: 89, IncomingCount: 10}))
 }

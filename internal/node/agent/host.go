@@ -88,6 +88,8 @@ type ShardReport struct {
 	// UnsettledCount counts the shards whose configuration or leader differs from the Layout that was
 	// last passed to SetTopology.
 	UnsettledCount int
+	// IsSlow is set while the node is much slower than the others of its site.
+	IsSlow bool
 	// UnprotectedCount counts the serving shards that one more dead node would stop.
 	UnprotectedCount int
 	// ThirdVoterCount counts the shards that have a temporary third voter.

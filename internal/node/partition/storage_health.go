@@ -39,7 +39,7 @@ func (p *Partition) isDamagedOn(id base.NodeID, shard base.ShardID) bool {
 func (r *replica) getMemberHealth(id base.ReplicaID) membership.Health {
 	health := r.partition.getHealth(id.GetStore())
 	if health.Has(membership.Reachable) && r.partition.isDamagedOn(id.GetNode(), r.shard) {
-		return health&^membership.Stable | membership.Degraded
+		return health&^(membership.Stable|membership.Slow) | membership.Degraded
 	}
 	return health
 }

@@ -176,6 +176,9 @@ func (d *Detector) markReachable(now env.Instant, p *Peer) {
 	if p.isSlow || p.declaresSlowness || p.isStopping {
 		p.degradedAt = now
 		p.health |= membership.Degraded
+		if !p.isStopping {
+			p.health |= membership.Slow
+		}
 	}
 	if now.Sub(max(p.reachableSince, p.degradedAt)) >= timing.StableAfter {
 		p.health |= membership.Stable

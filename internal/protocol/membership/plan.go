@@ -30,7 +30,7 @@ const (
 	Replaced
 	// Absent stores have not been Reachable for longer than a brief interruption lasts.
 	Absent
-	// Slow is set for a leader that is Degraded only by its latency. It can still lead if its site has no successor.
+	// Slow stores are Degraded only by their latency. They can receive a replica, and lead if they have no successor.
 	Slow
 )
 
@@ -134,8 +134,8 @@ func IsSettled(view *View) bool {
 	return len(view.Members) == view.countTargets(topology.SlotCount) && view.findSlot(view.Leader) == topology.SlotLeader
 }
 
-// HasMissingMember reports whether a reachable store of the layout is not a member yet.
-func HasMissingMember(view *View) bool { return view.findMissingTarget() != nil }
+// HasMissingMember reports whether a usable store of the layout is not a member yet.
+func HasMissingMember(view *View) bool { return view.findMissingTarget(Health.isUsable) != nil }
 
 // findSlot returns the slot of a member, or SlotCount if the layout omits it.
 func (v *View) findSlot(id base.ReplicaID) int {
@@ -161,10 +161,10 @@ func (v *View) countTargets(slotLimit int) (count int) {
 	return count
 }
 
-func (v *View) findMissingTarget() *Target {
+func (v *View) findMissingTarget(isAccepted func(Health) bool) *Target {
 	for slot := range v.Targets {
 		target := &v.Targets[slot]
-		if target.Health.isUsable() && !slices.ContainsFunc(v.Members, func(m Member) bool { return m.ID.GetNode() == target.Store.GetNode() }) {
+		if isAccepted(target.Health) && !slices.ContainsFunc(v.Members, func(m Member) bool { return m.ID.GetNode() == target.Store.GetNode() }) {
 			return target
 		}
 	}
@@ -192,7 +192,11 @@ func (v *View) reassignVoters(isVoter func(raft.Member) bool) *raft.Config {
 }
 
 func (v *View) planAddition() Step {
-	target := v.findMissingTarget()
+	target := v.findMissingTarget(Health.isUsable)
+	if target == nil {
+		// A store can stay slow indefinitely, and no commit waits for a learner.
+		target = v.findMissingTarget(func(health Health) bool { return health.Has(Reachable | Slow) })
+	}
 	if target == nil {
 		return Step{}
 	}

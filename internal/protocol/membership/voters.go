@@ -35,6 +35,8 @@ func (v *View) rankVoter(member *Member) voterRank {
 		return rankReadyLearner
 	case member.Voter && member.Health.Has(Reachable):
 		return rankDegradedVoter
+	case isReady && v.isSlowReplacement(member):
+		return rankDegradedVoter // computeTieBreak prefers it to the leaving voter, which has no slot.
 	case isReady:
 		return rankDegradedLearner
 	case member.Voter:
@@ -42,6 +44,15 @@ func (v *View) rankVoter(member *Member) voterRank {
 	default:
 		return rankIneligible
 	}
+}
+
+// isSlowReplacement reports whether learner is a slow member of the layout whose site has a leaving voter. The drain
+// of that voter's node must not wait for the learner's latency to recover.
+func (v *View) isSlowReplacement(learner *Member) bool {
+	if !learner.Health.Has(Slow) || learner.LacksData || v.findSlot(learner.ID) == topology.SlotCount {
+		return false
+	}
+	return v.countMembers(func(m *Member) bool { return m.Voter && m.Site == learner.Site && v.isLeaving(m) }) > 0
 }
 
 // computeQuota returns the number of voters that site should have while no vote moves between the sites.

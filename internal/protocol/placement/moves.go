@@ -22,6 +22,8 @@ type Node struct {
 	Site base.SiteID
 	Rack string
 	IsUp bool
+	// IsSlow is set if it has declared itself slow. It then receives only the repairs that have no other destination.
+	IsSlow bool
 	// IsLeaving is set if the node must hold no replica: it is draining, removed, retired or down for too long.
 	IsLeaving bool
 	// IsRetired is set if its shards were recovered by force, so that they can change without a majority.
@@ -155,6 +157,15 @@ func (p *planner) findTarget(site base.SiteID, accept func(*plannedNode) bool) (
 	return target, exists
 }
 
+// findRepairTarget is findTarget, but returns a slow node only if every accepted node is slow.
+func (p *planner) findRepairTarget(site base.SiteID, accept func(*plannedNode) bool) (target *plannedNode, exists bool) {
+	target, exists = p.findTarget(site, func(node *plannedNode) bool { return !node.IsSlow && accept(node) })
+	if exists {
+		return target, true
+	}
+	return p.findTarget(site, accept)
+}
+
 // canChange reports whether a shard probably has the majority that a membership change needs. A move that
 // cannot start would use its target's capacity indefinitely.
 func (p *planner) canChange(layout topology.Layout) bool {
@@ -183,9 +194,9 @@ func (p *planner) repairSlot(shard base.ShardID, slot int, holder, mate *planned
 		return
 	}
 	site := p.getSite(slot)
-	target, exists := p.findTarget(site, func(node *plannedNode) bool { return node != mate && node.Rack != mate.Rack })
+	target, exists := p.findRepairTarget(site, func(node *plannedNode) bool { return node != mate && node.Rack != mate.Rack })
 	if !exists {
-		target, _ = p.findTarget(site, func(node *plannedNode) bool { return node != mate })
+		target, _ = p.findRepairTarget(site, func(node *plannedNode) bool { return node != mate })
 	}
 	if target != nil {
 		p.replaceNode(shard, slot, target)
@@ -193,10 +204,12 @@ func (p *planner) repairSlot(shard base.ShardID, slot int, holder, mate *planned
 }
 
 // makeBalancer returns the visitor that separates racks, and moves replicas from nodes above their site's
-// mean to the nodes furthest below it while either is off by more than 2%.
+// mean to the nodes furthest below it while either is off by more than 2%. A slow node is no destination, and does
+// not count towards the mean.
 func (p *planner) makeBalancer() func(base.ShardID, int, *plannedNode, *plannedNode) {
 	var means, maxDeficits [base.SiteCount]float64
 	for site, nodes := range p.staying {
+		nodes = slices.DeleteFunc(slices.Clone(nodes), func(node *plannedNode) bool { return node.IsSlow })
 		for _, node := range nodes {
 			means[site] += float64(node.replicaCount) / float64(len(nodes))
 		}
@@ -213,7 +226,7 @@ func (p *planner) makeBalancer() func(base.ShardID, int, *plannedNode, *plannedN
 		target, exists := p.findTarget(site, func(node *plannedNode) bool {
 			deficit := means[site] - float64(node.replicaCount)
 			improves := deficit > 0 && deficit >= maxDeficits[site]/4 && max(excess, deficit) > tolerance
-			return node.Rack != mate.Rack && (improves || holder.Rack == mate.Rack)
+			return !node.IsSlow && node.Rack != mate.Rack && (improves || holder.Rack == mate.Rack)
 		})
 		p.plan.IsBalancing = p.plan.IsBalancing || exists
 		if target != nil {
