@@ -43,6 +43,19 @@ catch-up. Slicing all shards then made a learner send 7,126 pulls in a test that
 
 Applying both exports took 6.5 to 8.4 s for 115,000 to 122,000 transactions, without a conflict.
 
+With the write buffer and scatter width 4, the test (`-shards 20000 -chains 96 -link-mbit 130`) destroyed the primary only after every key was copied. It waits
+for `secondary_snapshot`, which stayed at the time of the cut until the last 5% of the catch-up. The first guess was that the order of epochs was lost to the
+larger slices, but the old slice size changed nothing. The promotion is unaffected. These three runs omit that wait, and end before the exports are applied:
+
+| Backlog | Acknowledged | Copied | Kept | Kept of backlog | Served after |
+|---|---|---|---|---|---|
+| 39,393 | 45,508 | 28,560 | 25,647 | 65% | 4.3 s |
+| 33,288 | 43,362 | 30,081 | 24,593 | 74% | 1.9 s |
+| 26,661, after a write to every shard | 47,697 | 40,053 | 28,923 | All | 4.0 s |
+
+So the status understates what a promotion keeps. The probable cause, from the code: a node reports the minimum over all its replicas, and a learner gets no notice
+of small slices, whereas the promotion takes the better replica of each shard. This is open.
+
 ## A pin without a request
 
 In three of three runs of the independent check, a promotion was not consistent although no request had required both sites after the snapshot. One that was

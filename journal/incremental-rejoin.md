@@ -75,6 +75,8 @@ At 20,000 shards, one run each. The second row's first figure is that of the tab
 
 The fixed cost is now about 0.65 KB, and the target of 1.3 is still missed at 26 MB. By extrapolation it is met from about 40 MB of changes. Catch-up alone has a ratio of 1.23.
 
+A later run with 26.4 MB of changes sent 42.1 MB, a ratio of 1.59, of which catch-up was 1.31. The scatter width of 4 is not the cause: width 1 gave 1.57 and 1.31.
+
 ## What went wrong
 
 - **Learners crossed the link too.** In one run, 192 of 256 shards crossed twice. A leader creates the learner before its node has the layout or a heartbeat
