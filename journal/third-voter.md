@@ -83,3 +83,14 @@ The review is model-labelled. The partner stops acknowledging but is less than 1
 Its successor's log starts after those writes, and the leader and the two third voters are a majority of both configurations. The old one was then deleted, with the second copy.
 Losing the leader's disk lost acknowledged writes. A log-only learner is now removed only once two members with data hold the latest configuration entry
 (`TestReplacedThirdVoterKeepsSecondCopy`). The Spin model was not extended to this schedule.
+
+## Stalls during a one-site repair
+
+On 60 machines, a repair behind a cut link stalled the writes of a few shards for 3.5 to 7.2 s. A replica dropped all Raft messages from the start of a snapshot install until
+the end of its flush. Where the repair's destination was the third voter, every commit needed that replica. It waited for the running flush and then for its own.
+A replica that pulls a state while it votes now accepts its current leader's appends during the install. It applies nothing meanwhile, so they have the same result as appends
+that arrived earlier. A log-only snapshot still suspends the replica, because it may discard the log.
+
+With the flush blocked for 3 s, the stall was 3 s, and is now below the probe interval of 0.1 s (`TestThirdVoterAcknowledgesDuringInstall`). In 6 simulations with 64 shards,
+transfers at 128 KiB/s, flushes of 0.8 s and a slow node, it fell from 1.4 to 1.6 s to at most 0.2 s. Those showed no stall from the pull queue, the shared install flush or an early promotion.
+The run on 60 machines has not been repeated, and did not record flush durations. Its two longest stalls ended 8 s apart, which is the delay of the shared flush, so a second cause is possible.

@@ -85,7 +85,11 @@ func (i *install) writeChunk(store *kv.Store, shard base.ShardID, data []byte) e
 func (p *puller) switchState(t *transfer, term base.Term) {
 	staged := t.install
 	view, exists := p.host.GetReplica(t.shard)
-	if !exists || staged.meta.Index < view.getNeededIndex() || p.commitHeldEntry(t, term) || !p.host.BeginInstall(t.shard) {
+	// Commits may need a replica that has a RepairIndex, and the flush can take seconds. The checks below do not depend
+	// on its log, so an append during the install has the same result as one before it.
+	acceptsAppends := view.RepairIndex != 0 && view.Commit > 0 && !staged.meta.IsLogOnly
+	if !exists || staged.meta.Index < view.getNeededIndex() || p.commitHeldEntry(t, term) ||
+		!p.host.BeginInstall(t.shard, acceptsAppends) {
 		p.abortInstall(t)
 		p.postpone(t)
 		return

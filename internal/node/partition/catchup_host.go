@@ -84,13 +84,13 @@ func (h catchUpHost) RaiseCompleteEpoch(shard base.ShardID, epoch base.Epoch) {
 	}
 }
 
-func (h catchUpHost) BeginInstall(shard base.ShardID) bool {
+func (h catchUpHost) BeginInstall(shard base.ShardID, acceptsAppends bool) bool {
 	r := h.findReplica(shard)
 	if r == nil || r.leadership != nil || !h.isServing {
 		return false
 	}
 	h.flushDirtyReplica(shard)
-	r.isInstalling = true
+	r.isInstalling, r.appendsDuringInstall = true, acceptsAppends
 	return true
 }
 

@@ -38,8 +38,9 @@ type replica struct {
 	isWatched    bool
 	// needsVisit is set if the next flush follows an input other than a read or its confirmation.
 	needsVisit bool
-	// isInstalling is set while a snapshot replaces the applied state. The group then receives no message.
-	isInstalling bool
+	// isInstalling is set while a snapshot replaces the applied state. The group then receives no message,
+	// except those of its current leader if appendsDuringInstall is set.
+	isInstalling, appendsDuringInstall bool
 	// isRemoved is set once the removal is logged. The replica stays in the table until its state is deleted.
 	isRemoved bool
 	// hasConflict is set if a leader lacked one of the replica's committed entries.
@@ -161,9 +162,21 @@ func (r *replica) SaveEntries(previous raft.EntryID, entries []raft.Entry) {
 // RequestCatchUp implements raft.Host.
 func (r *replica) RequestCatchUp() { r.partition.catchUp.Start(r.shard) }
 
+// canStepDuringInstall reports whether message is replication by the current leader, which changes neither the term nor
+// the role. A conflict would cancel the install, so it is detected only afterwards.
+func (r *replica) canStepDuringInstall(message *raft.Message) bool {
+	switch message.Type {
+	case raft.MessageAppend, raft.MessageCommit, raft.MessageRead:
+		isFromLeader := message.From == r.group.GetLeader() && message.Term == r.group.GetTerm()
+		return r.appendsDuringInstall && isFromLeader && r.group.FindCommittedConflict(message) == 0
+	default:
+		return false
+	}
+}
+
 // step delivers a Raft message.
 func (r *replica) step(message *raft.Message) {
-	if r.isInstalling || !r.partition.isServing || !r.checkMessage(message) {
+	if r.isInstalling && !r.canStepDuringInstall(message) || !r.partition.isServing || !r.checkMessage(message) {
 		return
 	}
 	term := r.group.GetTerm()
