@@ -35,7 +35,24 @@ in three minutes with the default. One run each, so differences below 10% are no
 The floor's p99 was 3.9 ms in every run. The small moves were a wrong guess. So was the earlier size of the base level (`write-path.md`): Pebble counts separated values in a
 level's size, so one compaction of level 0 overfilled it eightfold. The larger one wrote 6% more bytes in this short run.
 
+## On separate machines
+
+Eight 4-core machines, with a file in tmpfs that leaves 2.3 GiB of memory. The floor ran beside the load.
+
+| Commit | Duration | p50 | p99 | p99.9 | Longest stall |
+|---|---|---|---|---|---|
+| 8cfed40 | 4 min | 8.7 ms | 23.7 ms | 40 ms | 80 ms |
+| 8cfed40, new clients straight afterwards | 45 s | 11.2 ms | 185 ms | 244 ms | 324 ms |
+| 2f66a85 | 30 min | 6.8 ms | 20.4 ms | 43 ms | 2.3 s |
+
+- In the second run p99 was 70 to 183 ms for the first 20 s. We blamed a CPU profile, but the spikes began 8 s before it. The cause is unknown.
+- Compactions took 36% of a node's CPU at 8cfed40, four minutes after the bulk load.
+- The long run had no trend. Minutes 5 to 10 had 19 to 23 ms and minutes 15 to 21 had 12 to 14, and the floor moved likewise. Seventy other machines of ours were loaded at the same time.
+- The stall came 16 s before the end. One secondary node timed out one primary node, and a handshake between them was reset. No other node noticed anything, so
+  a fault of that one path is our guess. The disks had also just reached the level at which history is trimmed. A fault of one path should not cost 2.3 s; start there.
+- Nodes declared themselves slow seven times in the run, with no injected fault.
+
 ## Not done
 
-- The doubling itself was not reproduced here, where no tunnel takes half a core. Its cause is inferred from the timing. The 30-minute run on separate machines is missing.
 - Staggering compactions with leadership moved away, and fewer keys per write, were not tried.
+- The aged run has not run on 2-core machines, where the tunnels take half of the processor time.

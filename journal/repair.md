@@ -182,3 +182,14 @@ for 750 ms. The rates above precede that change.
 
 A second loss during a repair showed "about 1h21m59s left" for 20 s of work. The total was the highest remaining count, so the rebuilt count fell to almost zero
 while the elapsed time stayed. An increase of the unassigned replicas now raises the total.
+
+## Two more losses
+
+The run that met both targets was not repeated by the next two, in the same cluster with three and then four primary nodes already gone and one slow.
+
+| Applied state | 98% rebuilt after | p99 before | p99 in steps of 2 s |
+|---|---|---|---|
+| 6.6 GB | 21 s | 26 ms | 101, 62, 66, 43, 37, 41, 39, 37, 31, 29 |
+| 7.0 GB, killed during a rebalancing | 23 s | 30 ms | 65, 193, 889, 73, 44, 68, 77, 65, 38, 38, 33 |
+
+The first 6 s are the worst in both, before any replica has been installed. A repair of 267 GB would spend 99% of its time in the later state. The start was not profiled.

@@ -102,3 +102,17 @@ detection of slow nodes is active in every other scenario.
 - The rejoin's link bytes are the sum of the TCP counters of the promoted site's sockets to the other site. A connection that closed meanwhile is not counted.
 - Filling the stores with 220,000 writes/s of 2 KiB had a p99 of 410 ms, and 44,000 refusals in its second half. That is the ageing which the
   short runs hide.
+
+## Scatter width 4, with conditional writes
+
+The run of f28903a used `payment-lifecycle` after 9.5 million writes, beside the independent check. It overlapped its faults more than the earlier ones did.
+
+- Steady p99 was 34 ms just after the fill and 24 ms later. In one site it was 31 to 48 ms, and 40 to 73 ms after the promotion. It also stayed near 55 ms for a minute of rebalancing.
+- With a node down, a cut started the one-site repair while all other shards added third voters. A few shards stalled for up to 7.2 s (`third-voter.md`).
+- A partition of 3 s stopped traffic for 3.5 s, and async began 0.5 s after the shards had resumed. An earlier run stayed in sync; the margin is under a second.
+- The promotion took 8.4 s from the power loss, against 3.6 s with an arbiter. The stages were not timed.
+- `twinkv snapshot create` took 125 to 399 ms during that rebalancing, and 78 to 110 ms on a settled cluster.
+- One machine stayed slow for minutes, in two clusters. That showed the repair which never finished (`repair.md`), and a leadership that returned during a cut.
+
+Six 8-core machines could not lose one at 60,000 writes/s: 83,500 writes were refused in 30 s. The two survivors then hold all 20,000 shards each, and add 13,333 third voters.
+We took no profile, and a seed sweep may have shared the hosts.
