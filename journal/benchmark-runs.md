@@ -1,6 +1,6 @@
-# Benchmark runs of commit 018400a
+# Benchmark runs
 
-The single runs, and the comparison with an earlier commit, behind [Performance](../docs/using/performance.md).
+The single runs, and the comparison with an earlier commit, behind [Performance](../docs/using/performance.md). A section that names no commit is of 018400a.
 
 ## One machine
 
@@ -45,3 +45,67 @@ The host withheld CPU during the first round, which gives the low throughputs of
 The shares of linear scaling depend on the machines that a run gets. At the peak up to 1% of the writes were refused, and the longest stall was 2.8 s. On other machines, 60 nodes
 with twice as many writes in flight reached 793,000 and 862,000 writes/s, with 2% refused and stalls of up to 6.6 s. After 27 million writes, with about 1,365
 in flight for each primary node, they reached 604,000 and 620,000.
+
+## The targets of the first release
+
+| Measurement | Target | Result | |
+|---|---|---|---|
+| Reference run on one machine, 10 minutes | 60,000 writes/s, all in sync | 59,998, all in sync | Met |
+| | p50 at most 1.5 times the floor; p99 at most 10 ms | 2.6 times; 17 ms. The floor's own p99 is 12 ms | Missed |
+| Peak against Dragonboat | 2 times its writes/s at half its CPU | 2.1 times at a quarter with equal concurrency; 0.68 times at 0.82 against its best | Missed against its best |
+| Peak against etcd | 10 times | 7.7 times | Missed |
+| 20,000 shards against 200 | Peak within 25% | 9 to 18% lower | Met |
+| Reads, 90% of 200,000 operations/s | p50 at most 1 ms | 1.6 ms | Missed |
+| Put-if-absent; three-key transaction | 70% and 40% of put | 59% and 43% | Missed; met |
+| 20% of writes on one key | 80% of peak; p99 of other keys within 1.2 times | 92 to 115%; 0.3 to 0.9 times | Met |
+| Node kill at the reference rate | Stall at most 1.5 s | 0.32 to 0.46 s | Met |
+| Link cut at the reference rate | Stall at most 5 s; p99 normal 2 s later | 4.2 s on separate machines, and 4.4 to 4.6 s on one; normal 1 s later | Met |
+| Memory | 4 KB per idle replica; steady; within the budget | 2.7 KB; steady; 302 MB of 592 MiB | Met |
+| Separate machines | p99 at most 2 times the floor's; 180,000 writes/s | 1.7 to 1.8 times, and 1.96 just after a peak run; sustained | Met |
+| Scale-out, 12 to 60 nodes | 80% of linear | 80% | Met, with no margin |
+| 300 nodes, 100,000 shards | Mode switch at most 250 ms; controller below one core | 19 to 39 ms, and once 238 ms; 0.11 cores | Met |
+| TLS | At most 10% of peak | 10% between the medians; 5 to 11% in single runs | Met, with no margin |
+
+## Commit 4acd9b9
+
+Three runs, alternating with dd09ec1, of 15 s (`reference`) or 12 s. The worst figures had CPU contention on the host; one such run of dd09ec1 had 2,317 refusals.
+
+| Measurement | | 4acd9b9 | dd09ec1 | Ratio of medians |
+|---|---|---|---|---|
+| `reference` | Writes/s | 58,906 to 59,947 | 59,513 to 59,932 | 1.00 |
+| | p50 | 8.9 to 128 ms | 8.3 to 49 ms | 1.13 |
+| | p99 | 23 to 770 ms | 19 to 293 ms | 1.19 |
+| | Server CPU per write | 222 to 240 µs | 191 to 261 µs | 1.15 |
+| `peak`: 4 nodes, 20,000 shards, 256 bytes | Writes/s | 172,000 to 264,000 | 115,000 to 237,000 | 1.16 |
+| | Server CPU per write | 65 to 82 µs | 55 to 68 µs | 1.11 |
+| `peak-200-shards` | Writes/s | 294,000 to 333,000 | | 1.22 of `peak` |
+| `put-if-absent` | Writes/s | 148,000 to 268,000 | | 1.00 of `peak` |
+| `transactions` | Transactions/s | 69,000 to 92,000 | | 0.35 of `peak` |
+
+## Commits d308551 and f28903a
+
+Five alternating runs of 20 s. The host withheld 2 to 11% of the processors in most of them, and almost nothing in the last pair.
+
+| | d308551 | dd09ec1 |
+|---|---|---|
+| Reference p99, ms | 62, 76, 708, 117, 34 | 138, 28, 73, 81, 32 |
+| Reference CPU per write, µs | 245, 242, 248, 256, 244 | 248, 202, 218, 223, 217 |
+| Peak, thousand writes/s | 233, 180, 173, 216, 229 | 198, 198, 160, 151, 189 |
+| Peak CPU per write, µs | 77, 88, 96, 84, 80 | 70, 68, 77, 78, 69 |
+
+An earlier series of nearly the same code lost up to a third of the processors. It had 228, 220, 230 and 229 µs against 253, 197, 211 and 215, and a p99 of 34, 828, 1,015 and 622 ms
+against 29, 40, 438 and 919. Its runs of two variants, longer rounds and larger table writes, fell up to 11 s behind and allow no conclusion.
+
+Three alternating runs of 11 s on a quiet host, in thousand writes/s:
+
+| | f28903a | dd09ec1 |
+|---|---|---|
+| `peak` | 241, 259, 259 | 219, 226, 245 |
+| `peak-200-shards` | 284, 306, 323 | 298, 424, 434 |
+| `peak-tls` | 259, 264, 271 | 206, 218, 226 |
+| `put-if-absent` | 240, 248, 259 | 155, 148, 157 |
+| `transactions` | 87, 93, 95 | 106, 108, 107 |
+| `hot-key` | 281, 288, 295 | 236, 266, 208 |
+
+With 200 shards dd09ec1 wrote 1.39 GB/s, so the disk's limit of 1.05 GB/s in `parallel-steps.md` does not hold on every such machine. The current code had a p99 of 182 to 221 ms there,
+against 66 ms in the two fast runs of dd09ec1. That fits stalls of a full write buffer, which were not counted.
