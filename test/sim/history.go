@@ -2,12 +2,11 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
 	"time"
-
-	"github.com/anishathalye/porcupine"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
@@ -167,46 +166,61 @@ func (m shardModel) allowsRead(query *command.Query, items []command.Item) bool 
 	})
 }
 
-// makeModel returns the specification for history. Versions must increase, so an order that skips an applied write
-// can never be completed. Rejecting it at once keeps the search from trying every subset of the concurrent writes.
-func makeModel(history []porcupine.Operation) porcupine.Model {
-	var versions []base.Version
-	for _, entry := range history {
-		operation := entry.Input.(*Operation)
-		if result := operation.Response.Result; operation.IsWrite() && result.Status == command.StatusApplied {
-			versions = append(versions, result.Version)
-		}
+// applyOperation reports whether the response of operation is valid in state m, and returns the state after it.
+func (m shardModel) applyOperation(operation *Operation) (bool, shardModel) {
+	if !operation.IsWrite() {
+		return m.allowsRead(&operation.Query, operation.Response.Page.Items), m
 	}
-	slices.Sort(versions)
-	return porcupine.Model{
-		Init: func() any { return shardModel{} },
-		Step: func(state, input, _ any) (bool, any) {
-			current, operation := state.(shardModel), input.(*Operation)
-			if !operation.IsWrite() {
-				return current.allowsRead(&operation.Query, operation.Response.Page.Items), state
+	return m.applyWrite(operation.Command, operation.Response.Result)
+}
+
+// getAppliedVersion returns zero if the completed operation has changed no state.
+func (o *Operation) getAppliedVersion() base.Version {
+	if o.IsWrite() && o.Response.Result.Status == command.StatusApplied {
+		return o.Response.Result.Version
+	}
+	return 0
+}
+
+// isLinearizable decides the completed operations of one shard without backtracking. Versions must increase, which
+// fixes the order of the applied writes. Any other operation changes no state, so linearizing it as early as possible
+// excludes no valid order of the rest.
+func isLinearizable(history []*Operation) bool {
+	remaining := slices.Clone(history)
+	slices.SortFunc(remaining, func(a, b *Operation) int { return cmp.Compare(a.getAppliedVersion(), b.getAppliedVersion()) })
+	var state shardModel
+	for len(remaining) > 0 {
+		firstEnd := slices.MinFunc(remaining, func(a, b *Operation) int { return cmp.Compare(a.EndedAt, b.EndedAt) }).EndedAt
+		index := slices.IndexFunc(remaining, func(operation *Operation) bool {
+			if operation.StartedAt > firstEnd {
+				return false
 			}
-			isAllowed, next := current.applyWrite(operation.Command, operation.Response.Result)
-			index, _ := slices.BinarySearch(versions, next.lastVersion)
-			skipsWrite := index > 0 && versions[index-1] > current.lastVersion
-			return isAllowed && !skipsWrite, next
-		},
+			isAllowed, _ := state.applyOperation(operation)
+			return isAllowed
+		})
+		if index < 0 {
+			return false
+		}
+		_, state = state.applyOperation(remaining[index])
+		remaining = slices.Delete(remaining, index, index+1)
 	}
+	return true
 }
 
 // CheckHistory verifies that the completed operations are linearizable, as if the others had no effect.
 // Call ResolveOperations first, so that no outcome is unknown.
 func (c *Cluster) CheckHistory(operations []*Operation) {
 	for shard := range base.ShardID(c.Options.ShardCount) {
-		var history []porcupine.Operation
+		var history []*Operation
 		for _, operation := range operations {
 			if operation.Shard == shard && operation.Response != nil {
-				history = append(history, porcupine.Operation{Input: operation, Call: int64(operation.StartedAt), Return: int64(operation.EndedAt)})
+				history = append(history, operation)
 			}
 		}
-		if !porcupine.CheckOperations(makeModel(history), history) {
+		if !isLinearizable(history) {
 			var text strings.Builder
 			for _, operation := range history {
-				fmt.Fprintln(&text, operation.Input)
+				fmt.Fprintln(&text, operation)
 			}
 			c.Logf("history:\n%s", &text)
 			c.Failf("I4: the history of shard=%d, with %d operations, is not linearizable", shard, len(history))
