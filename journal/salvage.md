@@ -41,6 +41,13 @@ the shards that a promotion starts from one surviving replica.
 **Wrong guess:** that the plan can also wait for two lagging voters of three. Under a committed configuration a majority holds every committed entry, so one other
 voter needs no snapshot. Only a forced configuration breaks that, and it has at most two voters. A voter that has lost its disk is unreachable instead, and `dr recover` then forces one.
 
+**Wrong guess:** that only a forced configuration breaks it. An uncommitted joint configuration does too, because a learner is promoted with a small lag (seed 11008496).
+
+| Option | Judgment |
+|---|---|
+| Change voters only when a majority of the new ones holds the commit index | Not tried. Members that receive entries lazily may never reach it under load |
+| **The salvage appends the outgoing configuration again** | Chosen. It requires that no leader can have left the joint configuration: it is of this term, or half of the incoming voters lack it. `TestRandomSchedules` includes the step, and `spec/` does not |
+
 ## A pending undo
 
 The undo of a consistent promotion reads the history, which a salvage drops, so the salvage was refused and the shard never served again.

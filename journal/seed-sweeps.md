@@ -120,6 +120,13 @@ If a voter's disk is destroyed while its learner is suspended or destroyed, only
 Seed 10401812 is in `consistent-promotion.md`. In 10012702 a node was first admitted on a temporary directory, so the mount of its empty original was a wipe.
 Rebooted voters rightly waited for that disk (I9), and the status named the waiver. The harness now gives it, as after any wipe.
 
+## Two seeds of c2ea85b
+
+- 11008496. A learner swap started while the learner and the primary follower lacked two committed entries. Both replicas that held them were then damaged.
+  The salvage plan needed a majority of the incoming voters, which needed a snapshot of its result. The salvage now reverts the joint configuration; see `salvage.md`.
+- 11401033 exhausted 16 GB in Porcupine, after the cluster had converged. Its search tries every subset of the concurrent operations that change no state.
+  The versions fix the order of the writes, so a greedy check is exact, and it accepts that history. A test compares both checks on 10,000 random histories.
+
 ## A second review of changed checks
 
 This review is model-labelled.
@@ -161,5 +168,6 @@ Each sweep used new seeds, and fixes followed each.
 | 8cfed40 | 42,800 | 10 |
 | 1f73192 | 25,970 | 3 |
 | 2f66a85 | 47,700 | 2 |
+| c2ea85b | 33,741 | 2 |
 
 The sweep of b2a396d found that an answer which a snapshot round held kept an old state ID, and that catch-up frames skipped the check of a peer's witness.

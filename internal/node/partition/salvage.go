@@ -93,7 +93,9 @@ func (p *Partition) ProposeSalvage(shard base.ShardID, plan *kv.SalvagePlan) err
 		return fmt.Errorf("shard=%d: plan size=%d exceeds %d", shard, len(data), command.MaxRequestSize)
 	}
 	r.markDirty()
-	r.group.DemoteLaggingPartner() // It waits for a snapshot, which needs the plan to commit first.
+	// A lagging voter waits for a snapshot, which needs the plan to commit first.
+	r.group.RevertBlockedJointConfig()
+	r.group.DemoteLaggingPartner()
 	if r.group.GetConfig().NeedsPartner() {
 		for index := range r.leadership.writes { // Their entries are about to commit on this disk alone.
 			p.respond(&r.leadership.writes[index].waiter, p.makeFailure(r, command.CodeLeadershipLost))

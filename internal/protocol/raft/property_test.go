@@ -114,6 +114,7 @@ func makeActions(c *testCluster, random *rand.Rand) (actions []func(*testReplica
 	add(0, 15, func(r *testReplica) {
 		r.runInput(func() { _ = r.group.ProposeConfig(mutateConfig(r.group.GetConfig(), random)) })
 	})
+	add(0, 30, func(r *testReplica) { r.runInput(r.group.RevertBlockedJointConfig) })
 	add(0, 2, func(r *testReplica) { r.runInput(func() { _ = r.group.ProposeMarker(r.stateID) }) })
 	add(0, 3, func(r *testReplica) { r.stateID++; r.runInput(r.group.RefreshCommit) })
 	add(0, 8, func(r *testReplica) {
@@ -176,7 +177,11 @@ func checkConvergence(c *testCluster, random *rand.Rand) {
 				r.runInput(r.group.Retry)
 			}
 			if r.needsCatchUp && r.group.GetLeader() != 0 {
-				r.catchUp(c.getReplica(r.group.GetLeader()))
+				source := c.getReplica(r.group.GetLeader())
+				if source.group.IsLogOnly() { // Only another replica can provide a snapshot with data.
+					source = c.replicas[random.IntN(len(c.replicas))]
+				}
+				r.catchUp(source)
 			}
 			c.runUntilIdle()
 		}

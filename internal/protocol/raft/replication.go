@@ -47,6 +47,8 @@ type peer struct {
 	Progress
 	// next is the index of the next entry to send.
 	next base.LogIndex
+	// missingIndex is an entry that the member lacked at its last rejection in this term, or zero.
+	missingIndex base.LogIndex
 	// closedWindowIndex is the last index of the previous window; openWindowSize counts bytes sent since.
 	closedWindowIndex base.LogIndex
 	openWindowSize    int
@@ -229,6 +231,7 @@ func (g *Group) handleRejection(member *peer, response *Message) {
 	hint := g.log.findPossibleMatch(EntryID{Index: base.LogIndex(response.Context), Term: response.LogTerm})
 	member.setState(ProgressProbe)
 	member.next = max(member.Match, min(hint, response.Index-1)) + 1
+	member.missingIndex = member.next
 	g.replicateEntries(member)
 }
 
