@@ -108,7 +108,7 @@ detection of slow nodes is active in every other scenario.
 The run of f28903a used `payment-lifecycle` after 9.5 million writes, beside the independent check. It overlapped its faults more than the earlier ones did.
 
 - Steady p99 was 34 ms just after the fill and 24 ms later. In one site it was 31 to 48 ms, and 40 to 73 ms after the promotion. It also stayed near 55 ms for a minute of rebalancing.
-- With a node down, a cut started the one-site repair while all other shards added third voters. A few shards stalled for up to 7.2 s (`third-voter.md`).
+- With a node down, a cut started the one-site repair while all other shards added third voters. A few shards stalled for up to 7.2 s (`third-voter.md`). With that fix, one rerun had no write above 0.32 s after async began.
 - A partition of 3 s stopped traffic for 3.5 s, and async began 0.5 s after the shards had resumed. An earlier run stayed in sync; the margin is under a second.
 - The promotion took 8.4 s from the power loss, against 3.6 s with an arbiter. The stages were not timed.
 - `twinkv snapshot create` took 125 to 399 ms during that rebalancing, and 78 to 110 ms on a settled cluster.
