@@ -82,9 +82,17 @@ Three runs, alternating with dd09ec1, of 15 s (`reference`) or 12 s. The worst f
 | `put-if-absent` | Writes/s | 148,000 to 268,000 | | 1.00 of `peak` |
 | `transactions` | Transactions/s | 69,000 to 92,000 | | 0.35 of `peak` |
 
-## Commits d308551 and f28903a
+## Commits 2606244, d308551 and f28903a
 
-Five alternating runs of 20 s. The host withheld 2 to 11% of the processors in most of them, and almost nothing in the last pair.
+Five alternating reference runs of 20 s on a quiet host:
+
+| | 2606244 | dd09ec1 |
+|---|---|---|
+| p99, ms | 30.3, 24.3, 21.7, 18.8, 14.9 | 36.4, 17.8, 16.3, 15.5, 16.8 |
+| CPU per write, µs | 234, 222, 223, 219, 221 | 245, 195, 192, 193, 193 |
+| The floor's p99, ms | 12.6, 12.1, 12.0, 11.6, 10.7 | |
+
+The series before it had better ratios, 1.04 and 1.12, but is less reliable. The host withheld 2 to 11% of the processors in most runs, and almost nothing in the last pair.
 
 | | d308551 | dd09ec1 |
 |---|---|---|

@@ -229,7 +229,10 @@ Server CPU µs per write in a sixth of the reference run. The variants of a row 
 The last row is the cost of all hand-offs between threads. Over a third of them happen inside Go's poller, which starts a second thread whenever two descriptors are ready. Apply
 workers cause 11%, Pebble's writer goroutines 12% and responses 7%. Even without any, 120 µs is far away: that needs one event loop that owns all sockets, and reads them once in each round.
 
-System time is now within 6 µs of dd09ec1's. The remaining difference is user time: 12 µs for the lookup of replaced values, and no other item above 3 µs.
+The whole reference run on a quiet machine does not confirm the first row. It takes 222 µs against 193 for dd09ec1, the same ratio of 1.15 as before (`benchmark-runs.md`). Other changes landed
+in between, and the two series had different machines. The limit of 10% stays missed, also for p99 (29%), whose cause was not isolated.
+
+In the small run, system time is now within 6 µs of dd09ec1's. The remaining difference is user time: 12 µs for the lookup of replaced values, and no other item above 3 µs.
 
 **200 shards.** An apply task prefetched 32 operations at a time, but at most 256 entries. With few shards an operation has dozens, so most keys were tested against the filters one by one.
 Grouping by entries took the CPU at that peak from 47.7, 50.3 and 46.3 µs per write to 44.3, 44.0 and 44.0 (shared, alternating).
