@@ -11,6 +11,9 @@ import (
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
+// minVoterCount is the size of the smallest group that tolerates the loss of one disk.
+const minVoterCount = 3
+
 // makeQuorumRule returns the majority rule of config.
 func makeQuorumRule(config *raft.Config) mode.QuorumFunc {
 	var incoming, outgoing mode.NodeSet
@@ -108,11 +111,31 @@ func (l *Leadership) planMembers() *raft.Config {
 			next.Members[index].Voter = false
 		}
 	}
-	hasQuorum := makeQuorumRule(next)(func(node base.NodeID) bool { return l.isCaughtUp(next.FindNode(node).ID) })
-	if slices.Equal(next.Members, current.Members) || !hasQuorum {
+	if slices.Equal(next.Members, current.Members) {
+		return nil
+	}
+	l.promoteLaggingLearners(next)
+	if !makeQuorumRule(next)(func(node base.NodeID) bool { return l.isCaughtUp(next.FindNode(node).ID) }) {
 		return nil
 	}
 	return next
+}
+
+// promoteLaggingLearners promotes intended voters until next has minVoterCount voters, or none is left. A lagging
+// voter can elect the survivor of a disk loss, whereas a learner needs a leader to promote it.
+func (l *Leadership) promoteLaggingLearners(next *raft.Config) {
+	voterCount := 0
+	for _, member := range next.Members {
+		if member.Voter {
+			voterCount++
+		}
+	}
+	for index, member := range next.Members {
+		if voterCount < minVoterCount && !member.Voter && l.isIntendedVoter(member.ID) {
+			next.Members[index].Voter = true
+			voterCount++
+		}
+	}
 }
 
 // planLearners returns the configuration without invalid learners, and with one for each admitted controller
