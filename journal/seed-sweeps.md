@@ -127,6 +127,13 @@ Rebooted voters rightly waited for that disk (I9), and the status named the waiv
 - 11401033 exhausted 16 GB in Porcupine, after the cluster had converged. Its search tries every subset of the concurrent operations that change no state.
   The versions fix the order of the writes, so a greedy check is exact, and it accepts that history. A test compares both checks on 10,000 random histories.
 
+## Two seeds of 00a529b
+
+- 12004822 (I13) was an error of the check. After an outage, n5 acknowledged a new leader's first entry and lost its directory 16 ms after the election.
+  It had held every committed entry 144 ms before the status, not 5 s. But the check read disks only while a shard had a leader, so it saw only the learner,
+  7 entries behind. It now also samples a disk just before its replacement, against the commit index of that instant. The bound of 5 s is unchanged.
+  Taking the highest held index of the window would have excused any steady lag. The script is `TestStatusOfDiskLostAfterElection`.
+
 ## A second review of changed checks
 
 This review is model-labelled.
@@ -169,5 +176,6 @@ Each sweep used new seeds, and fixes followed each.
 | 1f73192 | 25,970 | 3 |
 | 2f66a85 | 47,700 | 2 |
 | c2ea85b | 33,741 | 2 |
+| 00a529b | 35,700 | 2 |
 
 The sweep of b2a396d found that an answer which a snapshot round held kept an old state ID, and that catch-up frames skipped the check of a peer's witness.

@@ -30,6 +30,15 @@ type statusSample struct {
 	generation base.Generation
 	stateID    base.StateID
 	leaders    []leaderSample
+	lostLogs   []lostLogSample
+}
+
+// lostLogSample describes a shard's log on a disk at the instant before that disk was replaced.
+type lostLogSample struct {
+	record *commitRecord
+	site   base.SiteID
+	// missingCount is the number of entries of record that the disk did not hold.
+	missingCount uint64
 }
 
 // leaderSample describes a leader that has committed in its term.
@@ -38,6 +47,7 @@ type leaderSample struct {
 	shard      base.ShardID
 	process    *Process
 	config     *raft.Config
+	record     *commitRecord
 	// missingCount is the number of its committed entries that the other site does not hold now, and
 	// unsentCount the number that the other site has never held.
 	missingCount, unsentCount uint64
@@ -63,6 +73,7 @@ func (c *Cluster) RunWithStatusChecks(scenario func(*Cluster)) {
 	}
 	checker.takeSamples()
 	c.observeLeader = checker.sampleProcess
+	c.observeDiskLoss = checker.sampleLostDisk
 	checker.requestStatuses(0)
 	scenario(c)
 	if c.IsSettled() { // A status that never claims anything would pass every other check.
@@ -114,6 +125,16 @@ func (c *statusChecker) sampleProcess(p *Process) {
 	latest.leaders = c.mergeLeaders(latest.leaders, p)
 }
 
+// sampleLostDisk adds the logs on the disk of p to the latest sample. A leaderSample covers a disk only while the
+// shard has a leader, so it misses one that is lost between an election and the next sample.
+func (c *statusChecker) sampleLostDisk(p *Process) {
+	latest := &c.samples[len(c.samples)-1]
+	for scope, record := range c.commits { // Only minima are read, so the order has no effect.
+		missingCount := uint64(record.index - p.findHeldIndex(scope.shard, record))
+		latest.lostLogs = append(latest.lostLogs, lostLogSample{record, p.Spec.Site, missingCount})
+	}
+}
+
 // mergeLeaders adds the leaderships of p. For one that leaders already has, it keeps the lower counts.
 func (c *statusChecker) mergeLeaders(leaders []leaderSample, p *Process) []leaderSample {
 	for shard := range base.ShardID(c.Options.ShardCount) {
@@ -139,6 +160,7 @@ func (c *statusChecker) sampleLeader(p *Process, shard base.ShardID) leaderSampl
 	group, remoteSite := p.GetGroup(shard), p.Spec.Site.GetOther()
 	sample := leaderSample{generation: p.GetNode().GetIdentity().Generation, shard: shard, process: p, config: group.GetConfig()}
 	record, commit := c.getCommitRecord(shard, group.GetTerm()), group.GetCommitIndex()
+	sample.record = record
 	var heldIndex base.LogIndex
 	for _, other := range c.nodes {
 		if other.Spec.Site == remoteSite {
@@ -222,6 +244,10 @@ type bestShardState struct {
 // findBestStates omits the shards in which no leader was connected to a majority.
 func (c *statusChecker) findBestStates(generation base.Generation, window []statusSample, start time.Duration) map[base.ShardID]bestShardState {
 	states, isSeen := map[base.ShardID]bestShardState{}, map[leaderSample]bool{}
+	var lostLogs []lostLogSample
+	for _, sample := range window {
+		lostLogs = append(lostLogs, sample.lostLogs...)
+	}
 	for index, sample := range window {
 		if index > 0 && slices.Equal(sample.leaders, window[index-1].leaders) {
 			continue
@@ -241,6 +267,12 @@ func (c *statusChecker) findBestStates(generation base.Generation, window []stat
 				best.missingCount, best.unsentCount = math.MaxUint64, math.MaxUint64
 			}
 			best.missingCount, best.unsentCount = min(best.missingCount, leader.missingCount), min(best.unsentCount, leader.unsentCount)
+			for _, lost := range lostLogs {
+				if lost.record == leader.record && lost.site != leader.process.Spec.Site {
+					best.missingCount = min(best.missingCount, lost.missingCount)
+					best.unsentCount = min(best.unsentCount, lost.missingCount)
+				}
+			}
 			isProtected := true
 			for _, member := range leader.config.Members {
 				isSurvivor := func(other raft.Member) bool { return other.ID != member.ID && isConnected(other) }

@@ -63,6 +63,8 @@ type Cluster struct {
 	AllowsRebuilds bool
 	// observeLeader, if set, is called when a process sends a report, and before it receives a cross-site frame.
 	observeLeader func(*Process)
+	// observeDiskLoss, if set, is called before the directory of a storage node is replaced.
+	observeDiskLoss func(*Process)
 	// HasChangedNodes disables the checks that assume that every storage node is still a member.
 	HasChangedNodes bool
 

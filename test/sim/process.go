@@ -92,6 +92,9 @@ func (p *Process) makeEmptyStorage() Storage {
 }
 
 func (p *Process) replaceStorage(storage Storage) {
+	if p.cluster.observeDiskLoss != nil && p.Spec.Role == topology.RoleStorage && p.Storage.Log != nil {
+		p.cluster.observeDiskLoss(p)
+	}
 	p.Storage, p.image, p.hasFlippedBit = storage, nil, false
 }
 

@@ -172,3 +172,33 @@ func TestStatusAfterPause(t *testing.T) {
 		})
 	}
 }
+
+// The secondary voter loses its disk as the first leader after an outage commits. The status may count that disk
+// within maxStatusStaleness, although no sample has both the leader and the disk, and must not count it later.
+func TestStatusOfDiskLostAfterElection(t *testing.T) {
+	runStatusScenario(t, func(c *Cluster, layout [topology.SlotCount]*Process) {
+		leader, follower := layout[topology.SlotLeader], layout[topology.SlotPrimaryVoter]
+		c.dropEntriesTo(layout[topology.SlotLearner])
+		for range statusWriteCount {
+			c.RunOperations(time.Minute, c.NewPut(0, 0))
+		}
+		leader.Kill()
+		follower.Kill()
+		c.RunFor(2 * maxStatusStaleness)
+		leader.Start()
+		follower.Start()
+		c.WaitUntil("a commit in the new term", time.Minute, func() bool {
+			return c.FindLeader(0) != nil && c.FindLeader(0).GetGroup(0).HasCommittedInTerm()
+		})
+		voter := layout[topology.SlotSecondaryVoter]
+		mountDisk := voter.UnmountDisk()
+		voter.Start() // A refused connection would reveal the failure before the next report.
+		c.RunFor(maxStatusStaleness)
+		require.GreaterOrEqual(t, fetchStatusThrough(leader).GetSingleSiteWriteCount(), uint64(statusWriteCount))
+
+		mountDisk()
+		voter.Start()
+		c.Network.Filter = nil
+		c.Converge()
+	})
+}
