@@ -133,6 +133,10 @@ Rebooted voters rightly waited for that disk (I9), and the status named the waiv
   It had held every committed entry 144 ms before the status, not 5 s. But the check read disks only while a shard had a leader, so it saw only the learner,
   7 entries behind. It now also samples a disk just before its replacement, against the commit index of that instant. The bound of 5 s is unchanged.
   Taking the highest held index of the window would have excused any steady lag. The script is `TestStatusOfDiskLostAfterElection`.
+- 12009039. One controller of the new primary site was isolated during a switchover. Only learners that had caught up were promoted, so the demotion
+  of the old site left two voters. One was wiped, and no majority existed again. The election rule of d0da551 logged a warning and was suspected first, but it was right.
+  A demotion now also promotes lagging learners, up to three voters, and still needs a majority of the result to have caught up. A lagging voter can elect the survivor.
+  Waiting for every learner was rejected, because one failed controller would block the switchover. Two failed ones of three now block it; before, they left a single voter.
 
 ## A second review of changed checks
 
