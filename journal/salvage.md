@@ -65,3 +65,6 @@ A later command with a condition or a request ID counts as undecidable, because 
 - A table block names a range, not its keys. The range also takes the readable, newer values within its bounds.
 - Two replicas with different damage together hold every key. They are not merged: the operator reads the listed keys from the other disk with `twinkv inspect`, and
   writes them again. That does not cover a range, a request ID, or a replica that cannot apply its own log.
+
+The first version of the revert broke Raft's safety, although 18,000 random schedules passed. A model-labelled review found the schedule: a member rejected
+a probe before its new term was durable, crashed, and then acknowledged the earlier leader. Rejections now wait for the sync (`TestUnsyncedRejectionAllowsNoRevert`).

@@ -46,7 +46,8 @@ func (g *Group) handleAppend(message *Message) {
 	}
 	if !g.log.hasEntry(previous) {
 		hint := g.log.getID(max(g.log.findPossibleMatch(previous), g.state.Commit))
-		g.send(Message{
+		// RevertBlockedJointConfig takes a rejection as proof that this term is durable here.
+		g.sendAfterSync(Message{
 			Type: MessageAppendResponse, To: message.From, Reject: true,
 			Index: message.Index, Context: uint64(hint.Index), LogTerm: hint.Term,
 		})
