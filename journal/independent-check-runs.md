@@ -51,3 +51,9 @@ The power losses drop unsynced writes in the page cache but keep direct writes, 
 
 Five nodes on a 2-core machine are starved when its isolation from the other servers ends, and calls there have ended up to 2 s after their deadline, at 10.1 s.
 A profile shows no idle time for about 2 s: each node gets about 0.2 cores, a third of that goes to TLS handshakes, and a runnable goroutine waits up to 0.6 s.
+
+## With the new promises
+
+Both runs of f28903a passed at the first attempt (docs/using/guarantees.md). The one on one machine shared its cores with test suites, at a load average of 40 to 55,
+and its longest call took 9.1 s. That does not show that starvation is harmless: a short run on a busier machine had 10.05 s (`independent-check-coverage.md`), and five
+nodes on a 2-core machine were not tried again. The store on separate machines fitted in memory. Five product fixes followed these runs, so both need repeating.

@@ -165,7 +165,7 @@ This review is model-labelled, and covers 1f73192 to 364c970.
 
 ## Sweeps
 
-Each sweep used new seeds, and fixes followed each.
+Each sweep used new seeds, and fixes followed each failure.
 
 | Commit | Seeds | Failures |
 |---|---|---|
@@ -181,5 +181,9 @@ Each sweep used new seeds, and fixes followed each.
 | 2f66a85 | 47,700 | 2 |
 | c2ea85b | 33,741 | 2 |
 | 00a529b | 35,700 | 2 |
+| 3b20cbc | 34,950 | 0 |
+| 3b20cbc, from seed 1 | 13,000 | 0 |
+
+The three sweeps before the clean one failed about one seed in 20,000, each for a new cause, so further sweeps will probably find more.
 
 The sweep of b2a396d found that an answer which a snapshot round held kept an old state ID, and that catch-up frames skipped the check of a peer's witness.
