@@ -44,13 +44,19 @@ func TestCommandRoundTrip(t *testing.T) {
 }
 
 func FuzzDecodeCommand(f *testing.F) {
+	f.Add(AppendUndo(nil, 48))
 	f.Add(AppendCommand(nil, &Command{RequestID: []byte("id"), Conditions: []Condition{{Key: []byte("a")}}, Writes: []Write{{Key: []byte("a")}}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var first, second Command
 		if DecodeCommand(data, &first) == nil {
 			encoded := AppendCommand(nil, &first)
-			if first.Imports != nil {
+			switch {
+			case first.Imports != nil:
 				encoded = AppendImport(nil, first.Imports)
+			case data[0] == undoFormat:
+				encoded = AppendUndo(nil, first.UndoTo)
+			case first.Reapplication != nil:
+				encoded = AppendReapplication(nil, first.Reapplication)
 			}
 			require.NoError(t, DecodeCommand(encoded, &second))
 			require.Equal(t, first, second)
