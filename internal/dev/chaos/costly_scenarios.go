@@ -125,4 +125,5 @@ func runReadFlood(t *trial) {
 		"failed_shard_count=%d %v", finished.FailedShardCount, finished.Errors)
 	t.checkRequirement("reads fail only as overloaded", finished.ErrorCount == finished.Errors[client.CodeOverloaded].Count,
 		"error_count=%d %v", finished.ErrorCount, finished.Errors)
+	t.checkRequirement("reads succeed during the flood", flood.ReadCount > 0, "read_count=%d", flood.ReadCount)
 }
