@@ -13,10 +13,7 @@ func TestClusterConvergesAndTakesSnapshotsAfterSalvage(t *testing.T) {
 	runScenario(t, options, func(c *Cluster) {
 		c.WaitUntilSettled()
 		layout := c.GetLayout(0)
-		layout[1].Kill()
-		layout[3].Kill()
-		c.RunOperations(time.Minute, c.NewPut(0, 0))
-		c.writeBulkKeys(0, 200, 400)
+		c.trimLogWithTwoReplicasDown()
 		layout[0].DamageValue(0, 0)
 		layout[2].DamageValue(0, 0)
 		makeGroupStart(layout[:])()
@@ -28,4 +25,13 @@ func TestClusterConvergesAndTakesSnapshotsAfterSalvage(t *testing.T) {
 		c.Converge()
 		c.CheckSnapshotProgress()
 	})
+}
+
+// trimLogWithTwoReplicasDown kills the follower and the learner of shard 0, and writes more than the archive holds.
+func (c *Cluster) trimLogWithTwoReplicasDown() {
+	layout := c.GetLayout(0)
+	layout[1].Kill()
+	layout[3].Kill()
+	c.RunOperations(time.Minute, c.NewPut(0, 0))
+	c.writeBulkKeys(0, 200, 400)
 }

@@ -156,10 +156,7 @@ func TestSalvageWhileIntactReplicasLackTrimmedEntries(t *testing.T) {
 	runScenario(t, options, func(c *Cluster) {
 		c.WaitUntilSettled()
 		layout := c.GetLayout(0)
-		layout[1].Kill()
-		layout[3].Kill()
-		c.RunOperations(time.Minute, c.NewPut(0, 0))
-		c.writeBulkKeys(0, 200, 400)
+		c.trimLogWithTwoReplicasDown()
 		layout[0].DamageValue(0, 0)
 		makeGroupStart(layout[:])()
 		require.False(t, c.lacksIntactCopy(0))
@@ -177,13 +174,7 @@ func TestStopTimeIsAcceptedBeforeControllerVotersMove(t *testing.T) {
 		c.WaitUntilSettled()
 		c.StartClients(2, 100*time.Millisecond)
 		c.RunFor(2 * time.Second)
-		for _, p := range c.GetControllers() {
-			if p.Spec.Site == west {
-				p.holdDown()
-			}
-		}
-		c.RunAdmin(&twinkvv1.SwitchoverRequest{Site: SiteNames[west]})
-		c.WaitUntil("the new primary site", time.Minute, func() bool { return c.GetTopology().PrimarySite == west })
+		c.startSwitchoverWithoutWestControllers()
 		c.RunFor(300 * time.Millisecond)
 		evidence := c.DestroySite(west)
 		c.waitForState(2)

@@ -19,13 +19,7 @@ func runStalledSwitchover(t *testing.T, name string, script func(t *testing.T, c
 			c.WaitUntilSettled()
 			c.RunOperations(time.Second, c.NewPut(0, 0))
 			c.RunFor(2 * time.Second)
-			for _, p := range c.GetControllers() {
-				if p.Spec.Site == west {
-					p.holdDown()
-				}
-			}
-			c.RunAdmin(&twinkvv1.SwitchoverRequest{Site: SiteNames[west]})
-			c.WaitUntil("the new primary site", time.Minute, func() bool { return c.GetTopology().PrimarySite == west })
+			c.startSwitchoverWithoutWestControllers()
 			script(t, c)
 		})
 	})
@@ -81,4 +75,15 @@ func TestVerdictAfterSiteLossInSwitchover(t *testing.T) {
 		c.RunFor(2 * recordDelay)
 		require.Equal(t, []uint64{2}, c.ReadPlan().Report.PossiblyMissingStateIds)
 	})
+}
+
+// startSwitchoverWithoutWestControllers makes west the primary site while its controllers are down.
+func (c *Cluster) startSwitchoverWithoutWestControllers() {
+	for _, p := range c.GetControllers() {
+		if p.Spec.Site == west {
+			p.holdDown()
+		}
+	}
+	c.RunAdmin(&twinkvv1.SwitchoverRequest{Site: SiteNames[west]})
+	c.WaitUntil("the new primary site", time.Minute, func() bool { return c.GetTopology().PrimarySite == west })
 }
