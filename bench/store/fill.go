@@ -82,7 +82,7 @@ func fillStore() error {
 	}
 	batch := store.NewBatch()
 	for shard := range base.ShardID(shardCount) {
-		err = errors.Join(err, batch.CreateShard(shard, raft.SnapshotMeta{Config: &raft.Config{}}))
+		err = errors.Join(err, batch.CreateShard(shard, raft.ImageMeta{Config: &raft.Config{}}))
 	}
 	return errors.Join(err, batch.Commit(), store.Flush(), database.Close())
 }

@@ -70,8 +70,8 @@ func runInspect(command *cobra.Command, globals *globalFlags, sources []offline.
 	}
 	output := bufio.NewWriter(command.OutOrStdout())
 	if flags.keys {
-		options.VisitSnapshot = func(shard base.ShardID, snapshot *kv.Snapshot) error {
-			for items, err := range snapshot.IteratePages(nil) {
+		options.VisitImage = func(shard base.ShardID, image *kv.Image) error {
+			for items, err := range image.IteratePages(nil) {
 				if err = errors.Join(err, command.Context().Err()); err != nil {
 					return err
 				}
@@ -82,7 +82,7 @@ func runInspect(command *cobra.Command, globals *globalFlags, sources []offline.
 			return output.Flush()
 		}
 	} else if flags.verify {
-		options.VisitSnapshot = func(base.ShardID, *kv.Snapshot) error { return command.Context().Err() }
+		options.VisitImage = func(base.ShardID, *kv.Image) error { return command.Context().Err() }
 	}
 	reports, failures := []*offline.Report{}, []error{}
 	for _, source := range sources {
@@ -110,7 +110,7 @@ func fillInspectTable(t *table, reports []*offline.Report, flags inspectFlags) {
 				keyCount += replica.Contents.KeyCount
 			}
 		}
-		t.addRow(r.Path, r.ClusterID, r.Generation, r.NodeID, r.DiskEpoch, r.StateID, r.Fenced, r.LastSequence, len(r.Replicas), r.ArchiveSize, keyCount)
+		t.addRow(r.Path, r.ClusterID, r.Generation, r.NodeID, r.StoreSerial, r.StateID, r.Fenced, r.LastSequence, len(r.Replicas), r.ArchiveSize, keyCount)
 	}
 	if !flags.replicas && len(flags.shards) == 0 {
 		return

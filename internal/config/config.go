@@ -75,7 +75,7 @@ func (n *Node) ListHosts() []string {
 	return hosts
 }
 
-// GetNodes returns the storage nodes and the controllers, sorted by ID, each with disk epoch 1.
+// GetNodes returns the storage nodes and the controllers, sorted by ID, each with store serial 1.
 func (c *Cluster) GetNodes() []topology.Node {
 	nodes := make([]topology.Node, len(c.Nodes))
 	for i := range c.Nodes {

@@ -50,7 +50,7 @@ func TestParseSample(t *testing.T) {
 	require.Equal(t, "/etc/twinkv/certs", cluster.Security.CertificateDirectory)
 	require.Equal(t, Node{
 		Node: topology.Node{
-			ID: 1, Name: "east-1", Role: topology.RoleStorage, Rack: "r1", Epoch: 1,
+			ID: 1, Name: "east-1", Role: topology.RoleStorage, Rack: "r1", StoreSerial: 1,
 			Addresses: topology.Addresses{Peer: "10.0.1.1:7403", Stream: "10.0.1.1:7402", GRPC: "10.0.1.1:7400", HTTP: "10.0.1.1:7401"},
 		},
 		DataDirectory: "/srv/twinkv/east-1", CacheSize: 8 << 30, ApplyWorkerCount: DefaultApplyWorkerCount, MaxArchiveSize: DefaultMaxArchiveSize,

@@ -74,7 +74,7 @@ func readResources(t *tomltable.Table, node *Node) {
 
 func (r *nodeReader) readNode(t *tomltable.Table, role topology.Role) Node {
 	t.RequireKeys("id", "name", "site")
-	node := Node{Node: topology.Node{Role: role, Epoch: 1}}
+	node := Node{Node: topology.Node{Role: role, StoreSerial: 1}}
 	node.ID = base.NodeID(t.ReadInteger("id", 0, 1, math.MaxUint16))
 	node.Name = t.ReadName("name", "")
 	node.Site = readSite(t, "site", r.cluster)

@@ -90,7 +90,7 @@ func TestRollbackOfAllControllersStopsThem(t *testing.T) {
 	})
 }
 
-func TestLaggingControllerGetsSnapshot(t *testing.T) {
+func TestLaggingControllerGetsImage(t *testing.T) {
 	runScenario(t, sim.Options{NodeCount: 2, ShardCount: 1}, func(t *testing.T, c *sim.Cluster) {
 		leader := c.GetControllerLeader()
 		followers := slices.DeleteFunc(listControllers(c, east), func(p *sim.Process) bool { return p == leader })
@@ -101,7 +101,7 @@ func TestLaggingControllerGetsSnapshot(t *testing.T) {
 		}
 		followers[0].Start()
 		c.RunFor(2 * time.Second)
-		// The next change can commit only on the controller that got the snapshot, which then restarts from it.
+		// The next change can commit only on the controller that got the image, which then restarts from it.
 		followers[1].Kill()
 		c.RunAdmin(&twinkvv1.UpdateSettingsRequest{Settings: &twinkvv1.Settings{LinkBudgetPercent: 33}})
 		leader.Kill()

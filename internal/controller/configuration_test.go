@@ -85,8 +85,8 @@ func TestPromotionReadinessCoversPathsWithinSecondary(t *testing.T) {
 }
 
 func TestUpgradeNodeByNode(t *testing.T) {
-	oldRange, newRange := version.GetSupported(), version.Range{Min: version.Latest, Max: version.Latest + 1}
-	runScenario(t, sim.Options{}, func(t *testing.T, c *sim.Cluster) {
+	oldRange, newRange := version.Range{Min: version.Negotiated, Max: version.Negotiated}, version.GetSupported()
+	runScenario(t, sim.Options{Versions: oldRange}, func(t *testing.T, c *sim.Cluster) {
 		replaceBinary := func(p *sim.Process, versions version.Range) {
 			p.StopGracefully()
 			p.Kill()

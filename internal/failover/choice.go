@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	epochsPerGeneration = base.EpochsPerGeneration
+	recoveriesPerGeneration = base.RecoveriesPerGeneration
 	// serialGap skips the serial numbers of members that the chosen log never heard about.
 	serialGap = 1 << 12
 )
@@ -34,14 +34,14 @@ func makeChoice(ranked []ReplicaLog) Choice {
 	return choice
 }
 
-func computeFirstEpoch(generation base.Generation) uint32 {
-	return uint32(generation-1) * epochsPerGeneration
+func computeFirstRecoveryNumber(generation base.Generation) uint32 {
+	return uint32(generation-1) * recoveriesPerGeneration
 }
 
 // computeTerm keeps the lower 32 bits of the last term, which a restore raises to skip versions.
 func (c *Choice) computeTerm(generation base.Generation) base.Term {
 	last := c.Log.GetLastID().Term
-	return base.MakeRecoveryTerm(max(computeFirstEpoch(generation), last.GetRecoveryEpoch()+1)) + base.Term(uint32(last))
+	return base.MakeRecoveryTerm(max(computeFirstRecoveryNumber(generation), last.GetRecoveryNumber()+1)) + base.Term(uint32(last))
 }
 
 // IsVoter reports whether id is a voter of the forced configuration.

@@ -175,9 +175,9 @@ func rankAcrossRecoveries(logs []ReplicaLog) []ReplicaLog {
 	if len(logs) == 0 {
 		return nil
 	}
-	getEpoch := func(log ReplicaLog) uint32 { return log.GetLastID().Term.GetRecoveryEpoch() }
-	latest := getEpoch(slices.MaxFunc(logs, func(a, b ReplicaLog) int { return cmp.Compare(getEpoch(a), getEpoch(b)) }))
-	logs = slices.DeleteFunc(logs, func(log ReplicaLog) bool { return getEpoch(log) < latest })
+	getRecoveryNumber := func(log ReplicaLog) uint32 { return log.GetLastID().Term.GetRecoveryNumber() }
+	latest := getRecoveryNumber(slices.MaxFunc(logs, func(a, b ReplicaLog) int { return cmp.Compare(getRecoveryNumber(a), getRecoveryNumber(b)) }))
+	logs = slices.DeleteFunc(logs, func(log ReplicaLog) bool { return getRecoveryNumber(log) < latest })
 	return RankLogs(logs)
 }
 
@@ -194,7 +194,7 @@ func (c *Coordinator) executeImport(view *clusterView, plan *importPlan, options
 	if err := c.retireDeadNodes(options.RecoverOptions, plan.report); err != nil {
 		return err
 	}
-	epochs := map[base.ShardID]uint32{}
+	recoveryNumbers := map[base.ShardID]uint32{}
 	for logs := range slices.Chunk(plan.logs, maxPlacedCount) {
 		placement := &twinkvv1.PlaceShardsRequest{Logs: appendLogs(nil, logs)}
 		for _, log := range logs {
@@ -206,7 +206,7 @@ func (c *Coordinator) executeImport(view *clusterView, plan *importPlan, options
 			return fmt.Errorf("place the shards; none is imported yet: %w", err)
 		}
 		for index, log := range logs {
-			epochs[log.Shard] = response.RecoveryEpochs[index]
+			recoveryNumbers[log.Shard] = response.RecoveryEpochs[index]
 		}
 	}
 	c.announceResumedLogs(view, plan.logs)
@@ -223,7 +223,7 @@ func (c *Coordinator) executeImport(view *clusterView, plan *importPlan, options
 	}
 	for index, shards := range plan.shardsByStore {
 		err := options.Stores[index].SendShards(shards, func(shard base.ShardID, chunk *failoverpb.ImportChunk) error {
-			chunk.MinRecoveryEpoch = epochs[shard]
+			chunk.MinRecoveryNumber = recoveryNumbers[shard]
 			_, err := c.runStep(view, []nodeResponse{plan.targets[shard]},
 				&failoverpb.Request{Step: &failoverpb.Request_Import{Import: chunk}})
 			return err

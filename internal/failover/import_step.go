@@ -13,26 +13,26 @@ import (
 // ImportedShard describes the replica that an import creates.
 type ImportedShard struct {
 	Shard base.ShardID
-	// Meta is that of the snapshot.
-	Meta raft.SnapshotMeta
+	// Meta is that of the image.
+	Meta raft.ImageMeta
 	// Term is that of the forced configuration, whose only member is the new replica.
 	Term base.Term
 	// MinSerial exceeds the serial number of every earlier member.
 	MinSerial uint32
 }
 
-// ShardInstaller stages the snapshot of one ImportedShard.
+// ShardInstaller stages the image of one ImportedShard.
 type ShardInstaller interface {
 	// WriteChunk calls done when the chunk is staged or, if isLast is set, when the replica is durable.
 	WriteChunk(data []byte, isLast bool, done func(error))
 }
 
-// ComputeImportTerm returns the term in which a shard continues from log, in minEpoch or a later recovery epoch. It
+// ComputeImportTerm returns the term in which a shard continues from log, in minRecoveryNumber or a later recovery number. It
 // skips the first epoch of generation, in which the shard may have served from another log.
-func ComputeImportTerm(log *ReplicaLog, generation base.Generation, minEpoch uint32) (base.Term, error) {
+func ComputeImportTerm(log *ReplicaLog, generation base.Generation, minRecoveryNumber uint32) (base.Term, error) {
 	term := (&Choice{Log: *log}).computeTerm(generation)
-	epoch := max(term.GetRecoveryEpoch(), computeFirstEpoch(generation)+1, minEpoch)
-	term += base.MakeRecoveryTerm(epoch - term.GetRecoveryEpoch())
+	recoveryNumber := max(term.GetRecoveryNumber(), computeFirstRecoveryNumber(generation)+1, minRecoveryNumber)
+	term += base.MakeRecoveryTerm(recoveryNumber - term.GetRecoveryNumber())
 	return term, checkRecoveryLimit(int(log.Shard), term, generation)
 }
 
@@ -47,7 +47,7 @@ func (p *Participant) importChunk(state *failoverpb.NodeState, chunk *failoverpb
 	}
 	log := &logs[0]
 	if chunk.First {
-		term, err := ComputeImportTerm(log, base.Generation(state.Generation), chunk.MinRecoveryEpoch)
+		term, err := ComputeImportTerm(log, base.Generation(state.Generation), chunk.MinRecoveryNumber)
 		if err != nil {
 			done(err)
 			return

@@ -17,7 +17,7 @@ type ReplicaLog struct {
 	Shard base.ShardID
 	ID    base.ReplicaID
 	// Committed is the state at the replica's commit index. Its Config is never nil.
-	Committed raft.SnapshotMeta
+	Committed raft.ImageMeta
 	// Tail holds the entries after Committed, without the data of commands.
 	Tail []raft.Entry
 	// FirstIndex is the first entry that a log-only replica can send to another. It is zero for a replica with data.
@@ -45,7 +45,7 @@ func (l *ReplicaLog) advanceCommit(index base.LogIndex) {
 }
 
 // computeLatest returns the state after the last entry, committed or not.
-func (l *ReplicaLog) computeLatest() raft.SnapshotMeta {
+func (l *ReplicaLog) computeLatest() raft.ImageMeta {
 	latest := *l
 	latest.advanceCommit(math.MaxUint64)
 	return latest.Committed
@@ -143,7 +143,7 @@ func rankLogsWithData(logs []ReplicaLog) {
 func appendLogs(buffer []byte, logs []ReplicaLog) []byte {
 	for _, log := range logs {
 		buffer = raft.AppendReplicaID(codec.AppendUvarint(buffer, log.Shard), log.ID)
-		buffer = raft.AppendEntries(raft.AppendSnapshotMeta(buffer, log.Committed), log.Tail)
+		buffer = raft.AppendEntries(raft.AppendImageMeta(buffer, log.Committed), log.Tail)
 		if log.Committed.IsLogOnly {
 			buffer = codec.AppendUvarint(buffer, log.FirstIndex)
 		}
@@ -159,7 +159,7 @@ func decodeLogs(data []byte, shardCount int) ([]ReplicaLog, error) {
 		shard := reader.ReadUvarint()
 		log := ReplicaLog{
 			Shard: base.ShardID(shard), ID: raft.ReadReplicaID(&reader),
-			Committed: raft.ReadSnapshotMeta(&reader), Tail: raft.ReadEntries(&reader, nil),
+			Committed: raft.ReadImageMeta(&reader), Tail: raft.ReadEntries(&reader, nil),
 		}
 		if log.Committed.IsLogOnly {
 			log.FirstIndex = base.LogIndex(reader.ReadUvarint())

@@ -39,7 +39,7 @@ func makeMarkerEntry(id base.StateID) raft.Entry {
 func makeLog(node base.NodeID, committedCount int, entries ...raft.Entry) ReplicaLog {
 	log := ReplicaLog{
 		ID: makeReplica(node), Tail: slices.Clone(entries),
-		Committed: raft.SnapshotMeta{EntryID: raft.EntryID{Index: 1, Term: 1}, Config: makeConfig(3, 4)},
+		Committed: raft.ImageMeta{EntryID: raft.EntryID{Index: 1, Term: 1}, Config: makeConfig(3, 4)},
 	}
 	for i := range log.Tail {
 		log.Tail[i].Index = base.LogIndex(i + 2)
@@ -85,9 +85,9 @@ func TestRankingIgnoresInputOrder(t *testing.T) {
 
 func TestForcedTermsNeverCollideAcrossGenerations(t *testing.T) {
 	choice := Choice{Log: makeLog(3, 0)}
-	for expected := uint32(1); expected < epochsPerGeneration; expected++ {
+	for expected := uint32(1); expected < recoveriesPerGeneration; expected++ {
 		choice.Log.Committed.Term = choice.computeTerm(1) + 7
-		require.Equal(t, expected, choice.Log.Committed.Term.GetRecoveryEpoch())
+		require.Equal(t, expected, choice.Log.Committed.Term.GetRecoveryNumber())
 	}
 	unaware := Choice{Log: makeLog(4, 0)}
 	require.Greater(t, base.ComputeVersion(unaware.computeTerm(2), 2), base.ComputeVersion(choice.Log.Committed.Term, 1<<39))

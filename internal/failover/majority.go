@@ -153,9 +153,9 @@ func planRecovery(view *clusterView, logsByShard [][]ReplicaLog) (*twinkvv1.Shar
 }
 
 func checkRecoveryLimit(shard int, forcedTerm base.Term, generation base.Generation) error {
-	if forcedTerm.GetRecoveryEpoch() >= computeFirstEpoch(generation+1) {
+	if forcedTerm.GetRecoveryNumber() >= computeFirstRecoveryNumber(generation+1) {
 		return fmt.Errorf("shard=%d has reached the limit of %d forced recoveries in generation %d",
-			shard, epochsPerGeneration-1, generation)
+			shard, recoveriesPerGeneration-1, generation)
 	}
 	return nil
 }
@@ -202,7 +202,7 @@ func findAbsentVoters(config *raft.Config, logs []ReplicaLog) (dead []base.NodeI
 // canRecoverWithoutBest reports whether the other survivors are a majority of an earlier configuration.
 // They then elect a leader by themselves, which a forced configuration would conflict with.
 func canRecoverWithoutBest(ranked []ReplicaLog) bool {
-	if len(ranked) < 2 || ranked[1].GetLastID().Term.GetRecoveryEpoch() != ranked[0].GetLastID().Term.GetRecoveryEpoch() {
+	if len(ranked) < 2 || ranked[1].GetLastID().Term.GetRecoveryNumber() != ranked[0].GetLastID().Term.GetRecoveryNumber() {
 		return false
 	}
 	_, hasMajority := findDeadVoters(ranked[1:])

@@ -159,8 +159,8 @@ func (c *Coordinator) chooseProposal(view *clusterView, options PromoteOptions) 
 		missing := slices.DeleteFunc(slices.Clone(fence.SecondaryNodes), func(name string) bool {
 			// A node that returned after the fence may know of a removal or retirement that the others had missed.
 			isMember := slices.ContainsFunc(view.listNodes(), func(node topology.Node) bool {
-				epoch := base.StoreID(view.findState(node.ID).GetStore()).GetEpoch()
-				return node.Name == name && (epoch == 0 || epoch >= node.Epoch)
+				storeSerial := base.StoreID(view.findState(node.ID).GetStore()).GetStoreSerial()
+				return node.Name == name && (storeSerial == 0 || storeSerial >= node.StoreSerial)
 			})
 			return slices.Contains(names, name) || !isMember
 		})
@@ -226,7 +226,7 @@ func (c *Coordinator) buildPlan(
 	// Any node but a survivor, in either site, may have had a store of which the survivors never heard.
 	for i := range next.Nodes {
 		if node := &next.Nodes[i]; node.Role == topology.RoleStorage {
-			node.Epoch += base.DiskEpochGap
+			node.StoreSerial += base.StoreSerialGap
 		}
 	}
 	report := facts.computeVerdict(logsByShard, view.getNodeName)
@@ -240,7 +240,7 @@ func (c *Coordinator) buildPlan(
 	}
 	plan := &failoverpb.Plan{Choices: addChoices(&failoverpb.Choices{}, choices), Report: report}
 	for _, node := range survivors {
-		next.FindNode(node.ID).Epoch = node.getStore().GetEpoch()
+		next.FindNode(node.ID).StoreSerial = node.getStore().GetStoreSerial()
 		plan.Stores = append(plan.Stores, node.State.Store)
 	}
 	settings := view.settings
@@ -295,7 +295,7 @@ func (c *Coordinator) activateProposal(
 		if slices.Contains(unverifiedNames, node.Name) {
 			state = view.findState(node.ID)
 		}
-		isRetired := node.Epoch > base.StoreID(store).GetEpoch() || node.State == topology.NodeRemoved
+		isRetired := node.StoreSerial > base.StoreID(store).GetStoreSerial() || node.State == topology.NodeRemoved
 		switch {
 		case state.GetGeneration() == proposal.Generation:
 		// The plan overrides a topology of the old generation that has appeared since it was chosen.

@@ -28,7 +28,7 @@ func (q *ReapplicationQueue) isFinished() bool { return len(q.Results) == len(q.
 
 // ComputeFirstVersion returns a version above all those of the generations before generation.
 func ComputeFirstVersion(generation base.Generation) base.Version {
-	return base.ComputeVersion(base.MakeRecoveryTerm(computeFirstEpoch(generation)), 0)
+	return base.ComputeVersion(base.MakeRecoveryTerm(computeFirstRecoveryNumber(generation)), 0)
 }
 
 // Reapplier executes commands on the shard leaders of one generation.

@@ -14,7 +14,7 @@ import (
 // RecordResumedLog notes in record, which may be nil, that a shard continues from log. The report and the export
 // then tell its retained writes from its dropped ones. A log of the new generation concerns neither.
 func RecordResumedLog(record *controlpb.PromotionRecord, log ReplicaLog) {
-	if record == nil || log.GetLastID().Term.GetRecoveryEpoch() >= computeFirstEpoch(base.Generation(record.Report.Generation)) {
+	if record == nil || log.GetLastID().Term.GetRecoveryNumber() >= computeFirstRecoveryNumber(base.Generation(record.Report.Generation)) {
 		return
 	}
 	// Only the entry IDs matter, so the record holds the smallest valid configuration.

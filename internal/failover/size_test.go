@@ -22,7 +22,7 @@ func TestPlanFitsInOneRequest(t *testing.T) {
 	cluster := &topology.Topology{}
 	for shard := range logsByShard {
 		voter := base.NodeID(150 + random.IntN(150))
-		log := ReplicaLog{Shard: base.ShardID(shard), ID: makeReplica(voter), Committed: raft.SnapshotMeta{
+		log := ReplicaLog{Shard: base.ShardID(shard), ID: makeReplica(voter), Committed: raft.ImageMeta{
 			EntryID: raft.EntryID{Index: base.LogIndex(random.IntN(1 << 27)), Term: base.Term(1 + random.IntN(50))}, Config: makeConfig(voter, voter+1),
 		}}
 		for offset := range random.IntN(3) {

@@ -74,7 +74,7 @@ func (v *clusterView) listSurvivors() []nodeResponse {
 
 // hasNewestStore reports whether node answered in the newest generation, from a store that was not replaced.
 func (v *clusterView) hasNewestStore(node nodeResponse) bool {
-	return node.State.GetGeneration() == uint32(v.Generation) && node.getStore().GetEpoch() >= node.Epoch
+	return node.State.GetGeneration() == uint32(v.Generation) && node.getStore().GetStoreSerial() >= node.StoreSerial
 }
 
 func (v *clusterView) isRolledBack(node nodeResponse) bool { return v.rolledBack[node.ID] != nil }

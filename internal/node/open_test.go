@@ -69,7 +69,7 @@ func (s *testStore) flushShard(index base.LogIndex) {
 	require.NoError(s.t, err)
 	batch := store.NewBatch()
 	config := &raft.Config{NextSerial: 2, Members: []raft.Member{{ID: base.MakeReplicaID(testStoreID, 1), Voter: true}}}
-	require.NoError(s.t, batch.CreateShard(0, raft.SnapshotMeta{EntryID: raft.EntryID{Index: index, Term: 1}, Config: config}))
+	require.NoError(s.t, batch.CreateShard(0, raft.ImageMeta{EntryID: raft.EntryID{Index: index, Term: 1}, Config: config}))
 	require.NoError(s.t, batch.Commit())
 	require.NoError(s.t, store.Flush())
 }
@@ -96,7 +96,7 @@ func TestNewReplicaDoesNotInheritAppliedState(t *testing.T) {
 	require.False(t, exists)
 }
 
-// A checkpoint records the index that it saw when it started, which a snapshot may have overtaken since.
+// A checkpoint records the index that it saw when it started, which an image may have overtaken since.
 func TestCheckpointDoesNotLowerFlushedIndex(t *testing.T) {
 	for appliedIndex, expected := range map[base.LogIndex]error{50: nil, 49: ErrRebuildRequired} {
 		s := newTestStore(t)

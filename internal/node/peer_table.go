@@ -152,7 +152,7 @@ func (t *peerTable) appendChangedWitnesses(payload []byte) []byte {
 func (t *peerTable) resetWitnesses(promoted *topology.Topology) {
 	for _, p := range t.sorted {
 		p.Witness.Sequence = 0
-		if node := promoted.FindNode(p.ID); node != nil && p.Witness.Store.GetEpoch() > node.Epoch {
+		if node := promoted.FindNode(p.ID); node != nil && p.Witness.Store.GetStoreSerial() > node.StoreSerial {
 			p.Witness = base.Witness{Store: base.MakeStoreID(p.ID, 0)} // The log indexes witnesses by node ID.
 		}
 	}

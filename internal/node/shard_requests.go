@@ -35,7 +35,7 @@ func (n *Node) SubmitInTerm(minTerm uint32, request command.Request) {
 
 // ReadAtSnapshot calls use with a view of shard that holds snapshot. use must close the view.
 func (n *Node) ReadAtSnapshot(
-	shard base.ShardID, snapshot base.Snapshot, use func(*kv.Snapshot) error, finish func(command.Code),
+	shard base.ShardID, snapshot base.Snapshot, use func(*kv.Image) error, finish func(command.Code),
 ) {
 	n.readClock()
 	n.partition.ReadAtSnapshot(shard, snapshot, use, finish)

@@ -9,8 +9,8 @@ import (
 
 // commitScope is a shard between two forced recoveries, which may discard committed entries.
 type commitScope struct {
-	shard         base.ShardID
-	recoveryEpoch uint32
+	shard          base.ShardID
+	recoveryNumber uint32
 }
 
 // commitRecord is what any replica has been seen to commit.
@@ -33,7 +33,7 @@ type shardObservation struct {
 }
 
 func (c *Cluster) getCommitRecord(shard base.ShardID, term base.Term) *commitRecord {
-	scope := commitScope{shard, term.GetRecoveryEpoch()}
+	scope := commitScope{shard, term.GetRecoveryNumber()}
 	if c.commits[scope] == nil {
 		c.commits[scope] = &commitRecord{terms: map[base.LogIndex]base.Term{}, leaders: map[base.Term]base.ReplicaID{}}
 	}

@@ -17,10 +17,10 @@ import (
 func (c *Cluster) checkRetirements(generation base.Generation, nodes []*controlpb.Node) {
 	for _, encoded := range nodes {
 		node := controlpb.DecodeNode(encoded)
-		for epoch := base.DiskEpoch(1); epoch <= node.Epoch; epoch++ {
-			id := base.MakeStoreID(node.ID, epoch)
+		for storeSerial := base.StoreSerial(1); storeSerial <= node.StoreSerial; storeSerial++ {
+			id := base.MakeStoreID(node.ID, storeSerial)
 			store := c.stores[id]
-			if store == nil || store.isRetired || epoch == node.Epoch && node.State != topology.NodeRemoved {
+			if store == nil || store.isRetired || storeSerial == node.StoreSerial && node.State != topology.NodeRemoved {
 				continue
 			}
 			store.isRetired = true

@@ -61,7 +61,7 @@ func (a *Attempt) checkEpochOrder() {
 // and the snapshots before it cannot be read any more.
 func (c *Cluster) precedesForcedRecovery(attempt *Attempt) bool {
 	for scope := range c.commits {
-		if scope.shard == attempt.Operation.Shard && scope.recoveryEpoch > attempt.Entry.Term.GetRecoveryEpoch() {
+		if scope.shard == attempt.Operation.Shard && scope.recoveryNumber > attempt.Entry.Term.GetRecoveryNumber() {
 			return true
 		}
 	}
@@ -74,9 +74,9 @@ func (c *Cluster) checkSnapshotOrder(snapshot base.Snapshot) {
 	}
 }
 
-// checkSnapshotPage verifies a scan of a whole shard at a snapshot, which a replica in recoveryEpoch has answered. The
+// checkSnapshotPage verifies a scan of a whole shard at a snapshot, which a replica in recoveryNumber has answered. The
 // page must be the result of exactly the writes below the snapshot's epoch, on every replica and at every time.
-func (c *Cluster) checkSnapshotPage(snapshot base.Snapshot, shard base.ShardID, recoveryEpoch uint32, items []command.Item) {
+func (c *Cluster) checkSnapshotPage(snapshot base.Snapshot, shard base.ShardID, recoveryNumber uint32, items []command.Item) {
 	c.checkSnapshotOrder(snapshot)
 	record, key, text := c.getSnapshotRecord(snapshot.Generation), snapshotShard{snapshot.Epoch, shard}, ""
 	var versions [KeyCount]base.Version
@@ -91,7 +91,7 @@ func (c *Cluster) checkSnapshotPage(snapshot base.Snapshot, shard base.ShardID, 
 		c.Failf("I12: shard=%d at epoch=%d was read as%s, and as%s", shard, snapshot.Epoch, first, text)
 	}
 	record.pages[key] = text
-	required, deleted := c.computeVersionBounds(snapshot.Epoch, shard, recoveryEpoch)
+	required, deleted := c.computeVersionBounds(snapshot.Epoch, shard, recoveryNumber)
 	for index, version := range versions {
 		if cmp.Or(version, deleted[index]) < required[index] {
 			c.Failf("I12: shard=%d at epoch=%d lacks the acknowledged version=%d of key index=%d:%s",
@@ -101,8 +101,8 @@ func (c *Cluster) checkSnapshotPage(snapshot base.Snapshot, shard base.ShardID, 
 }
 
 // computeVersionBounds returns, for each key and among the entries below epoch, the highest version of a write that was
-// acknowledged in recoveryEpoch, and that of any deletion.
-func (c *Cluster) computeVersionBounds(epoch base.Epoch, shard base.ShardID, recoveryEpoch uint32) (required, deleted [KeyCount]base.Version) {
+// acknowledged in recoveryNumber, and that of any deletion.
+func (c *Cluster) computeVersionBounds(epoch base.Epoch, shard base.ShardID, recoveryNumber uint32) (required, deleted [KeyCount]base.Version) {
 	for _, attempt := range c.appendedAttempts {
 		if attempt.Operation.Shard != shard || attempt.epoch >= epoch {
 			continue
@@ -112,7 +112,7 @@ func (c *Cluster) computeVersionBounds(epoch base.Epoch, shard base.ShardID, rec
 			attempt.Response.Result.Version == version
 		for _, write := range attempt.Operation.Command.Writes {
 			index := getKeyIndex(write.Key)
-			if isApplied && attempt.Entry.Term.GetRecoveryEpoch() == recoveryEpoch {
+			if isApplied && attempt.Entry.Term.GetRecoveryNumber() == recoveryNumber {
 				required[index] = max(required[index], version)
 			}
 			if write.Delete {

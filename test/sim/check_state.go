@@ -88,10 +88,10 @@ func (c *Cluster) checkRebuild(p *Process, cause error) {
 func (c *Cluster) checkFrame(frame *Frame) {
 	header, from := &frame.Header, frame.From
 	isFromNode := from.Spec.Role == topology.RoleStorage
-	if header.From.GetEpoch() != 0 {
+	if header.From.GetStoreSerial() != 0 {
 		from.Storage.isAdmitted = true
 	}
-	if isFromNode && header.From.GetEpoch() != 0 {
+	if isFromNode && header.From.GetStoreSerial() != 0 {
 		frame.store = c.checkNodeState(from, header.From, header.StateID)
 		frame.store.generation = max(frame.store.generation, header.Generation)
 		if header.Kind == wire.KindShardMessages || header.Kind == wire.KindCatchUp {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/version"
 )
 
 // ClusterName is the name of every simulated cluster.
@@ -38,10 +39,12 @@ type Options struct {
 	CheckpointSize int
 	// MaxArchiveSize is passed to the storage nodes.
 	MaxArchiveSize int64
-	// LargeValueRate is the share of the workload's values that may span messages and snapshot chunks.
+	// LargeValueRate is the share of the workload's values that may span messages and image chunks.
 	LargeValueRate float64
 	// UsesGoroutines runs the parallel steps of the nodes concurrently, as in production. The result is the same.
 	UsesGoroutines bool
+	// Versions is the first value of each Process.Versions. The cluster is created at its highest version.
+	Versions version.Range
 	// Log, if set, receives the faults and the logs of all processes.
 	Log io.Writer
 }
@@ -161,7 +164,7 @@ func (c *Cluster) AddProcess(role topology.Role, site base.SiteID) *Process {
 	id := base.NodeID(len(c.Processes) + 1)
 	name := fmt.Sprintf("%s%d", prefix, id)
 	p := newProcess(c, topology.Node{
-		ID: id, Name: name, Rack: name, Role: role, Site: site, Epoch: 1,
+		ID: id, Name: name, Rack: name, Role: role, Site: site, StoreSerial: 1,
 		Addresses: makeAddresses(name, role),
 	})
 	c.Processes, *list = append(c.Processes, p), append(*list, p)

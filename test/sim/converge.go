@@ -159,10 +159,10 @@ func (c *Cluster) CheckReplicas() {
 }
 
 func (p *Process) computeChecksum(shard base.ShardID) (checksum kv.Checksum) {
-	snapshot, err := p.GetNode().GetStore().OpenSnapshot(shard)
+	image, err := p.GetNode().GetStore().OpenImage(shard)
 	if err == nil {
-		defer snapshot.Close()
-		checksum, err = snapshot.ComputeChecksum()
+		defer image.Close()
+		checksum, err = image.ComputeChecksum()
 	}
 	if err != nil {
 		p.cluster.Failf("read shard=%d on %s: %v", shard, p, err)

@@ -32,7 +32,7 @@ type Storage struct {
 	State *engine.MemoryEngine
 	// hasQuarantinedStore is set if the directory has replaced a quarantined one on the same volume.
 	hasQuarantinedStore bool
-	// isAdmitted is set once a process has sent a frame with the disk epoch of this directory.
+	// isAdmitted is set once a process has sent a frame with the store serial of this directory.
 	isAdmitted bool
 }
 
@@ -80,6 +80,7 @@ type Process struct {
 
 func newProcess(c *Cluster, spec topology.Node) *Process {
 	p := &Process{Spec: spec, cluster: c, random: rand.New(rand.NewPCG(c.Options.Seed, uint64(spec.ID))), HungQueues: map[env.Queue]bool{}}
+	p.Versions = c.Options.Versions
 	p.replaceStorage(p.makeEmptyStorage())
 	p.watermark = &watermark.Record{}
 	return p

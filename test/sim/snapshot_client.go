@@ -63,15 +63,15 @@ func (c *Cluster) CreateSnapshot(timeout time.Duration) (snapshot base.Snapshot)
 // the code.
 func (p *Process) ScanSnapshot(snapshot base.Snapshot, shard base.ShardID, done func(command.Code)) {
 	c := p.cluster
-	var recoveryEpoch uint32
+	var recoveryNumber uint32
 	if group := p.GetGroup(shard); group != nil {
-		recoveryEpoch = group.GetAppliedMeta().Term.GetRecoveryEpoch()
+		recoveryNumber = group.GetAppliedMeta().Term.GetRecoveryNumber()
 	}
 	query := command.Query{Kind: command.QueryScan, Key: c.GetKeyPrefix(shard), Limit: KeyCount, Snapshot: &snapshot}
 	p.submitQuery(shard, query, func(response *command.Response) {
 		c.counts["snapshot read "+response.Code.String()]++
 		if response.Code == command.CodeOK {
-			c.checkSnapshotPage(snapshot, shard, recoveryEpoch, response.Page.Items)
+			c.checkSnapshotPage(snapshot, shard, recoveryNumber, response.Page.Items)
 		}
 		done(response.Code)
 	})

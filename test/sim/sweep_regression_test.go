@@ -33,7 +33,7 @@ func TestEmptyDirectoryWaitsAfterRepairChangedLayout(t *testing.T) {
 		mount := a.UnmountDisk()
 		a.Start()
 		c.RunFor(5 * time.Second)
-		require.EqualValues(t, 1, c.GetTopology().FindNode(a.Spec.ID).Epoch)
+		require.EqualValues(t, 1, c.GetTopology().FindNode(a.Spec.ID).StoreSerial)
 		mount()
 		makeGroupStart(layout[:])()
 		c.Converge()
@@ -199,7 +199,7 @@ func TestPromotionSkipsEpochsOfMissingNode(t *testing.T) {
 	runPromotionSchedule(t, func(c *Cluster, _, _, _, l *Process) {
 		l.holdDown()
 		c.Promote(c.DestroySite(east))
-		require.Greater(t, c.GetTopology().FindNode(l.Spec.ID).Epoch, base.DiskEpochGap)
+		require.Greater(t, c.GetTopology().FindNode(l.Spec.ID).StoreSerial, base.StoreSerialGap)
 	})
 }
 

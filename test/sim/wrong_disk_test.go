@@ -249,7 +249,7 @@ func TestEmptyDirectoryWaitsForVoterThatStoppedWithIt(t *testing.T) {
 		b.WipeDisk()
 		b.Start()
 		c.RunFor(5 * time.Second)
-		require.Equal(t, base.DiskEpoch(1), c.GetTopology().FindNode(b.Spec.ID).Epoch)
+		require.Equal(t, base.StoreSerial(1), c.GetTopology().FindNode(b.Spec.ID).StoreSerial)
 		s.Start() // Only the operator knows that the disk of B is wiped, not unmounted.
 		c.waitForDegradedReason("until "+b.Spec.Name, "twinkv node trust-disk "+s.Spec.Name)
 		c.RunAdmin(&twinkvv1.TrustDiskRequest{Name: s.Spec.Name, ClusterName: ClusterName})
@@ -269,7 +269,7 @@ func TestEmptyControllersDoNotDisplaceMajority(t *testing.T) {
 		c.startAllExcept()
 		c.RunFor(5 * time.Second)
 		for _, p := range followers {
-			require.Equal(t, base.DiskEpoch(1), c.GetTopology().FindNode(p.Spec.ID).Epoch)
+			require.Equal(t, base.StoreSerial(1), c.GetTopology().FindNode(p.Spec.ID).StoreSerial)
 		}
 	})
 }

@@ -21,12 +21,12 @@ import (
 )
 
 // A group is bootstrapped for a new cluster and after each promotion. One live controller of the primary site
-// writes a first snapshot that binds each voter to the disk that it reported, and sends it to the others.
+// writes a first image that binds each voter to the disk that it reported, and sends it to the others.
 // A disk that is wiped later does not match, so it cannot resume the identity of a voter. All controllers of
 // the site are voters, and each holds one group at a time, so at most one group elects a leader.
 
 const (
-	// bootstrapTerm is the term of the first snapshot.
+	// bootstrapTerm is the term of the first image.
 	bootstrapTerm = 1
 	// bootstrapLogInterval is the period of the warning that no cluster can be created.
 	bootstrapLogInterval = 10 * time.Second
@@ -108,7 +108,7 @@ func (r *Replica) tryBootstrap() {
 	}
 	if r.shouldCreateGroup(1) {
 		clusterID := base.ClusterID(r.environment.GetRandom().Uint64() | 1)
-		r.createGroup(r.options.Spec.MakeBootstrapState(clusterID, r.options.Versions.Min, r.environment.GetWallTime()))
+		r.createGroup(r.options.Spec.MakeBootstrapState(clusterID, r.options.Versions.Max, r.environment.GetWallTime()))
 	}
 }
 
@@ -176,7 +176,7 @@ func (r *Replica) shouldCreateGroup(generation base.Generation) bool {
 	return site.HasMajority(func(node base.NodeID) bool { return node == self.ID || r.IsPeerLive(node) })
 }
 
-// createGroup starts a new group whose first snapshot is stored.
+// createGroup starts a new group whose first image is stored.
 func (r *Replica) createGroup(stored *controlpb.ClusterState) {
 	config, highestGroupID := r.bindVoters(stored)
 	// Voters that are not established prefer the higher ID, so this attempt replaces the earlier ones.
@@ -192,11 +192,11 @@ func (r *Replica) createGroup(stored *controlpb.ClusterState) {
 		return
 	}
 	r.logger.Info("created the controller group", "generation", stored.Generation)
-	meta := raft.SnapshotMeta{EntryID: raft.EntryID{Index: 1, Term: bootstrapTerm}, Config: config}
+	meta := raft.ImageMeta{EntryID: raft.EntryID{Index: 1, Term: bootstrapTerm}, Config: config}
 	r.startGroup(id, state, raft.InitialState{Applied: meta, Previous: meta.EntryID})
 	r.campaignAt = r.now.Add(timing.TickInterval)
 	for _, other := range r.peers {
-		other.snapshotSentAt = 0
+		other.imageSentAt = 0
 	}
 }
 
@@ -215,9 +215,9 @@ func (r *Replica) bindVoters(stored *controlpb.ClusterState) (config *raft.Confi
 		}
 		other := r.findPeer(node.ID)
 		if node.ID == self.ID {
-			record.DiskId, record.EpochUnused = r.storage.diskID, false
+			record.DiskId, record.StoreSerialUnused = r.storage.diskID, false
 		} else if other != nil && r.isLive(other) {
-			record.DiskId, record.EpochUnused = other.last.DiskId, false
+			record.DiskId, record.StoreSerialUnused = other.last.DiskId, false
 			highestGroupID = max(highestGroupID, other.last.GroupId)
 		}
 		id := base.MakeReplicaID(node.GetStore(), config.NextSerial)

@@ -14,7 +14,7 @@
 //	storage.go     replays the log, and writes its batches and checkpoints
 //	peer.go        exchanges heartbeats, and verifies the disk
 //	bootstrap.go   creates the group of a new cluster or of a promoted site
-//	snapshot.go    joins a group, or catches up with it
+//	image.go    joins a group, or catches up with it
 //	replica.go     steps Raft, campaigns, and applies committed changes
 //	leadership.go  proposes changes and grants leases during one term
 //	rounds.go      carries the bound of the lease grants between leader and followers

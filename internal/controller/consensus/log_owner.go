@@ -21,6 +21,6 @@ func DecodeLogOwner(payload []byte) datadir.LogOwner {
 func getLogOwner(checkpoint *controlpb.Checkpoint) datadir.LogOwner {
 	return datadir.LogOwner{
 		NodeID:    base.NodeID(checkpoint.GetNode()),
-		ClusterID: base.ClusterID(checkpoint.GetSnapshot().GetState().GetClusterId()),
+		ClusterID: base.ClusterID(checkpoint.GetImage().GetState().GetClusterId()),
 	}
 }

@@ -150,7 +150,7 @@ func (l *Leadership) planLearners() *raft.Config {
 		node := &l.state.Topology.Nodes[index]
 		isAdmitted := node.State != topology.NodeRemoved && l.state.Stored.Nodes[index].DiskId != 0
 		if node.Role == topology.RoleController && isAdmitted && current.FindNode(node.ID) == nil {
-			// Every member is in site 0 for package raft, which would otherwise send snapshots across the link.
+			// Every member is in site 0 for package raft, which would otherwise send images across the link.
 			next.Members = append(next.Members, raft.Member{ID: base.MakeReplicaID(node.GetStore(), next.NextSerial)})
 			next.NextSerial++
 		}

@@ -25,8 +25,8 @@ type peer struct {
 	contact liveness.Contact
 	// startedAt is the arrival of the first message of its running process.
 	startedAt env.Instant
-	// sentAt and snapshotSentAt are the last message and snapshot for it. Zero makes the next one due.
-	sentAt, snapshotSentAt env.Instant
+	// sentAt and imageSentAt are the last message and image for it. Zero makes the next one due.
+	sentAt, imageSentAt env.Instant
 	// witness is what it last proved about its disk while it was verified.
 	witness *controlpb.Witness
 	// hasCheckedDisk is set once its witness of this process's disk has been received and found consistent.
@@ -93,15 +93,15 @@ func (r *Replica) isVoter(store base.StoreID) bool {
 	return member != nil && member.ID.GetStore() == store && !member.IsLearner()
 }
 
-// sendHeartbeats contacts each controller that is due, with a snapshot if it needs one.
+// sendHeartbeats contacts each controller that is due, with an image if it needs one.
 func (r *Replica) sendHeartbeats() {
 	for _, other := range r.peers {
 		isMember := r.group != nil && r.group.GetConfig().FindNode(other.node.ID) != nil
 		switch {
 		case other.node.State == topology.NodeRemoved && !isMember:
-		case r.isSnapshotDue(other):
-			other.snapshotSentAt = r.now
-			r.sendToPeer(other, &controlpb.PeerMessage{Snapshot: r.encodeSnapshot()})
+		case r.isImageDue(other):
+			other.imageSentAt = r.now
+			r.sendToPeer(other, &controlpb.PeerMessage{Image: r.encodeImage()})
 		case r.leadership != nil, other.sentAt == 0, r.now.Sub(other.sentAt) >= timing.ControllerHeartbeatInterval:
 			r.sendToPeer(other, &controlpb.PeerMessage{})
 		}
@@ -114,7 +114,7 @@ func (r *Replica) sendToPeer(other *peer, message *controlpb.PeerMessage) {
 		return
 	}
 	message.DiskId, message.Verified = r.storage.diskID, r.isVerified
-	message.GenerationConfirmed, message.NeedsSnapshot = r.isGenerationConfirmed, r.needsSnapshot
+	message.GenerationConfirmed, message.NeedsImage = r.isGenerationConfirmed, r.needsImage
 	message.RecipientIncarnation, message.Witness = uint64(other.header.Incarnation), other.witness
 	message.ReachesRemoteSite = r.now.Sub(r.nodeEvidence.RemoteContact) < timing.ReportTimeout
 	r.host.CompleteHeartbeat(message)
@@ -170,9 +170,9 @@ func (r *Replica) ReceivePeerMessage(header *wire.Header, message *controlpb.Pee
 		r.observeGeneration(header.Generation)
 	}
 	var err error
-	if message.Snapshot != nil && isFresh {
-		err = r.receiveSnapshot(other)
-		needsReply, message.Snapshot = true, nil
+	if message.Image != nil && isFresh {
+		err = r.receiveImage(other)
+		needsReply, message.Image = true, nil
 	}
 	if r.updateVerification() {
 		needsReply = true

@@ -22,7 +22,7 @@ func (raftHost) ConfirmRead(uint64, base.LogIndex) {}
 
 func (h raftHost) SaveHardState(raft.HardState) { h.replica.storage.isDirty = true }
 
-func (h raftHost) RequestCatchUp() { h.replica.needsSnapshot = true }
+func (h raftHost) RequestCatchUp() { h.replica.needsImage = true }
 
 func (h raftHost) SaveEntries(previous raft.EntryID, entries []raft.Entry) {
 	h.replica.storage.saveEntries(previous, entries)

@@ -23,7 +23,7 @@ import (
 	"github.com/puvela/twinkv/internal/storage/disk"
 )
 
-// retainedEntryCount is the number of applied entries kept for followers. Beyond it they get a snapshot.
+// retainedEntryCount is the number of applied entries kept for followers. Beyond it they get an image.
 const retainedEntryCount = 128
 
 // ErrRebuildRequired means that the disk is corrupt or rolled back. The caller restarts with an empty one.
@@ -74,8 +74,8 @@ type Replica struct {
 	outbox []outgoingMessage
 	// campaignAt is the end of the election timeout.
 	campaignAt env.Instant
-	// needsSnapshot is set while the leader's log no longer has the entries that this replica lacks.
-	needsSnapshot bool
+	// needsImage is set while the leader's log no longer has the entries that this replica lacks.
+	needsImage bool
 
 	// isVerified is set once a majority has found no rollback of this disk.
 	isVerified bool
@@ -118,7 +118,7 @@ func (r *Replica) ReadClock() env.Instant {
 	return r.now
 }
 
-// GetState returns the applied state, or nil. The caller must not modify it. A snapshot replaces it, but never
+// GetState returns the applied state, or nil. The caller must not modify it. An image replaces it, but never
 // during a Leadership.
 func (r *Replica) GetState() *metadata.State { return r.state }
 
@@ -190,7 +190,7 @@ func (r *Replica) startGroup(id base.ReplicaID, state *metadata.State, initial r
 		r.host.EndLeadership()
 	}
 	r.state, r.group = state, raft.NewGroup(id, raftHost{r}, initial)
-	r.outbox, r.needsSnapshot = nil, false
+	r.outbox, r.needsImage = nil, false
 	r.isGenerationConfirmed, r.isSuperseded = false, false
 	r.nodeEvidence = NodeEvidence{RemoteContact: r.nodeEvidence.RemoteContact}
 	r.storage.afterSync, r.storage.durableTerm, r.storage.needsCheckpoint = nil, 0, true
@@ -258,7 +258,7 @@ func (r *Replica) updateLeadership() {
 	}
 	if r.leadership == nil && r.group.GetRole() == raft.RoleLeader {
 		r.logger.Info("became the controller leader", "term", r.group.GetTerm())
-		r.leadership, r.needsSnapshot = newLeadership(r), false
+		r.leadership, r.needsImage = newLeadership(r), false
 		r.host.BeginLeadership(r.now, r.leadership)
 	}
 }

@@ -130,8 +130,8 @@ func (r *Replica) restoreReplica(replayed *replayedLog) error {
 			base.DiskRun{Incarnation: base.IncarnationID(run.Incarnation),
 				StartSequence: base.LogSequence(run.StartSequence)})
 	}
-	if checkpoint.Snapshot != nil {
-		state, meta, err := decodeSnapshot(checkpoint.Snapshot)
+	if checkpoint.Image != nil {
+		state, meta, err := decodeImage(checkpoint.Image)
 		if err != nil {
 			return err
 		}
@@ -167,7 +167,7 @@ func (r *Replica) takeBatch() []byte {
 		}
 		s.appends = nil
 		if r.group != nil {
-			batch.Checkpoint.ReplicaId, batch.Checkpoint.Snapshot = uint64(r.group.GetID()), r.encodeSnapshot()
+			batch.Checkpoint.ReplicaId, batch.Checkpoint.Image = uint64(r.group.GetID()), r.encodeImage()
 			s.saveEntries(r.group.GetAppliedMeta().EntryID, r.listUnappliedEntries())
 		}
 	}

@@ -1151,8 +1151,8 @@ func (x *ControllerEvidence) GetRemoved() bool {
 }
 
 type Admission struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Epoch uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	StoreSerial uint32                 `protobuf:"varint,1,opt,name=store_serial,json=storeSerial,proto3" json:"store_serial,omitempty"`
 	// Set for the first disk of a node that the cluster bootstrapped with.
 	BootstrapLayouts []byte `protobuf:"bytes,2,opt,name=bootstrap_layouts,json=bootstrapLayouts,proto3" json:"bootstrap_layouts,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -1189,9 +1189,9 @@ func (*Admission) Descriptor() ([]byte, []int) {
 	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{10}
 }
 
-func (x *Admission) GetEpoch() uint32 {
+func (x *Admission) GetStoreSerial() uint32 {
 	if x != nil {
-		return x.Epoch
+		return x.StoreSerial
 	}
 	return 0
 }
@@ -1528,7 +1528,7 @@ type PeerMessage struct {
 	// Whether the sender has run ever since it learned that no promotion had taken place.
 	GenerationConfirmed bool `protobuf:"varint,5,opt,name=generation_confirmed,json=generationConfirmed,proto3" json:"generation_confirmed,omitempty"`
 	ReachesRemoteSite   bool `protobuf:"varint,6,opt,name=reaches_remote_site,json=reachesRemoteSite,proto3" json:"reaches_remote_site,omitempty"`
-	NeedsSnapshot       bool `protobuf:"varint,7,opt,name=needs_snapshot,json=needsSnapshot,proto3" json:"needs_snapshot,omitempty"`
+	NeedsImage          bool `protobuf:"varint,7,opt,name=needs_image,json=needsImage,proto3" json:"needs_image,omitempty"`
 	// The recipient's process and disk, as far as the sender knows them.
 	RecipientIncarnation uint64   `protobuf:"fixed64,8,opt,name=recipient_incarnation,json=recipientIncarnation,proto3" json:"recipient_incarnation,omitempty"`
 	Witness              *Witness `protobuf:"bytes,9,opt,name=witness,proto3" json:"witness,omitempty"`
@@ -1540,9 +1540,9 @@ type PeerMessage struct {
 	// A leader's latest round, or the latest round of term that a follower has received.
 	Round uint64 `protobuf:"varint,13,opt,name=round,proto3" json:"round,omitempty"`
 	// No lease was requested and granted more recently. A new leader omits it until a quorum has answered.
-	GrantAgeNs  *int64    `protobuf:"varint,14,opt,name=grant_age_ns,json=grantAgeNs,proto3,oneof" json:"grant_age_ns,omitempty"`
-	RaftMessage []byte    `protobuf:"bytes,15,opt,name=raft_message,json=raftMessage,proto3" json:"raft_message,omitempty"`
-	Snapshot    *Snapshot `protobuf:"bytes,16,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	GrantAgeNs  *int64 `protobuf:"varint,14,opt,name=grant_age_ns,json=grantAgeNs,proto3,oneof" json:"grant_age_ns,omitempty"`
+	RaftMessage []byte `protobuf:"bytes,15,opt,name=raft_message,json=raftMessage,proto3" json:"raft_message,omitempty"`
+	Image       *Image `protobuf:"bytes,16,opt,name=image,proto3" json:"image,omitempty"`
 	// The last audit events of a controller whose generation has ended.
 	AuditTail []*v1.AuditEvent `protobuf:"bytes,17,rep,name=audit_tail,json=auditTail,proto3" json:"audit_tail,omitempty"`
 	// The length of the sender's audit log, which ranks the candidates for creating a group.
@@ -1627,9 +1627,9 @@ func (x *PeerMessage) GetReachesRemoteSite() bool {
 	return false
 }
 
-func (x *PeerMessage) GetNeedsSnapshot() bool {
+func (x *PeerMessage) GetNeedsImage() bool {
 	if x != nil {
-		return x.NeedsSnapshot
+		return x.NeedsImage
 	}
 	return false
 }
@@ -1690,9 +1690,9 @@ func (x *PeerMessage) GetRaftMessage() []byte {
 	return nil
 }
 
-func (x *PeerMessage) GetSnapshot() *Snapshot {
+func (x *PeerMessage) GetImage() *Image {
 	if x != nil {
-		return x.Snapshot
+		return x.Image
 	}
 	return nil
 }
@@ -2033,9 +2033,9 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\x0fsecondary_epoch\x18n \x01(\x04R\x0esecondaryEpoch\"a\n" +
 	"\x12ControllerEvidence\x121\n" +
 	"\awitness\x18\x01 \x01(\v2\x17.twinkv.control.WitnessR\awitness\x12\x18\n" +
-	"\aremoved\x18\x02 \x01(\bR\aremoved\"N\n" +
-	"\tAdmission\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12+\n" +
+	"\aremoved\x18\x02 \x01(\bR\aremoved\"[\n" +
+	"\tAdmission\x12!\n" +
+	"\fstore_serial\x18\x01 \x01(\rR\vstoreSerial\x12+\n" +
 	"\x11bootstrap_layouts\x18\x02 \x01(\fR\x10bootstrapLayouts\"\xbe\x02\n" +
 	"\x0eTopologyUpdate\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12\x18\n" +
@@ -2063,15 +2063,16 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\rR\x04code\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x120\n" +
-	"\bresponse\x18\x04 \x01(\v2\x14.google.protobuf.AnyR\bresponse\"\xd9\x06\n" +
+	"\bresponse\x18\x04 \x01(\v2\x14.google.protobuf.AnyR\bresponse\"\xca\x06\n" +
 	"\vPeerMessage\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12 \n" +
 	"\vestablished\x18\x03 \x01(\bR\vestablished\x12\x1a\n" +
 	"\bverified\x18\x04 \x01(\bR\bverified\x121\n" +
 	"\x14generation_confirmed\x18\x05 \x01(\bR\x13generationConfirmed\x12.\n" +
-	"\x13reaches_remote_site\x18\x06 \x01(\bR\x11reachesRemoteSite\x12%\n" +
-	"\x0eneeds_snapshot\x18\a \x01(\bR\rneedsSnapshot\x123\n" +
+	"\x13reaches_remote_site\x18\x06 \x01(\bR\x11reachesRemoteSite\x12\x1f\n" +
+	"\vneeds_image\x18\a \x01(\bR\n" +
+	"needsImage\x123\n" +
 	"\x15recipient_incarnation\x18\b \x01(\x06R\x14recipientIncarnation\x121\n" +
 	"\awitness\x18\t \x01(\v2\x17.twinkv.control.WitnessR\awitness\x12\x1c\n" +
 	"\tchallenge\x18\n" +
@@ -2081,8 +2082,8 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\x05round\x18\r \x01(\x04R\x05round\x12%\n" +
 	"\fgrant_age_ns\x18\x0e \x01(\x03H\x00R\n" +
 	"grantAgeNs\x88\x01\x01\x12!\n" +
-	"\fraft_message\x18\x0f \x01(\fR\vraftMessage\x124\n" +
-	"\bsnapshot\x18\x10 \x01(\v2\x18.twinkv.control.SnapshotR\bsnapshot\x124\n" +
+	"\fraft_message\x18\x0f \x01(\fR\vraftMessage\x12+\n" +
+	"\x05image\x18\x10 \x01(\v2\x15.twinkv.control.ImageR\x05image\x124\n" +
 	"\n" +
 	"audit_tail\x18\x11 \x03(\v2\x15.twinkv.v1.AuditEventR\tauditTail\x12\x1f\n" +
 	"\vaudit_count\x18\x12 \x01(\rR\n" +
@@ -2160,7 +2161,7 @@ var file_internal_controller_controlpb_control_proto_goTypes = []any{
 	(*LayoutChanges)(nil),        // 29: twinkv.control.LayoutChanges
 	(*v1.AuditEvent)(nil),        // 30: twinkv.v1.AuditEvent
 	(*anypb.Any)(nil),            // 31: google.protobuf.Any
-	(*Snapshot)(nil),             // 32: twinkv.control.Snapshot
+	(*Image)(nil),                // 32: twinkv.control.Image
 }
 var file_internal_controller_controlpb_control_proto_depIdxs = []int32{
 	1,  // 0: twinkv.control.Envelope.report:type_name -> twinkv.control.Report
@@ -2198,7 +2199,7 @@ var file_internal_controller_controlpb_control_proto_depIdxs = []int32{
 	31, // 32: twinkv.control.AdminRequest.request:type_name -> google.protobuf.Any
 	31, // 33: twinkv.control.AdminResponse.response:type_name -> google.protobuf.Any
 	23, // 34: twinkv.control.PeerMessage.witness:type_name -> twinkv.control.Witness
-	32, // 35: twinkv.control.PeerMessage.snapshot:type_name -> twinkv.control.Snapshot
+	32, // 35: twinkv.control.PeerMessage.image:type_name -> twinkv.control.Image
 	30, // 36: twinkv.control.PeerMessage.audit_tail:type_name -> twinkv.v1.AuditEvent
 	19, // 37: twinkv.control.PeerMessage.alarms:type_name -> twinkv.v1.Alarm
 	2,  // 38: twinkv.control.PeerMessage.configuration:type_name -> twinkv.control.ProcessConfiguration

@@ -51,7 +51,7 @@ func EncodeSpec(node *topology.Node) *twinkvv1.NodeSpec {
 
 // EncodeNode converts node.
 func EncodeNode(node *topology.Node) *Node {
-	return &Node{Spec: EncodeSpec(node), Epoch: uint32(node.Epoch), State: uint32(node.State)}
+	return &Node{Spec: EncodeSpec(node), StoreSerial: uint32(node.StoreSerial), State: uint32(node.State)}
 }
 
 // DecodeNode is the inverse of EncodeNode.
@@ -63,7 +63,7 @@ func DecodeNode(node *Node) topology.Node {
 	}
 	return topology.Node{
 		ID: base.NodeID(spec.GetId()), Name: spec.GetName(), Role: role, Site: DecodeSite(spec.GetSite()), Rack: spec.GetRack(),
-		Epoch: base.DiskEpoch(node.GetEpoch()), State: topology.NodeState(node.GetState()),
+		StoreSerial: base.StoreSerial(node.GetStoreSerial()), State: topology.NodeState(node.GetState()),
 		Addresses: topology.Addresses{
 			Peer: spec.GetPeerAddress(), Stream: spec.GetStreamAddress(), GRPC: spec.GetGrpcAddress(), HTTP: spec.GetHttpAddress(),
 			CrossSitePeer: spec.GetCrossSitePeerAddress(), CrossSiteStream: spec.GetCrossSiteStreamAddress(),
@@ -86,7 +86,7 @@ func DescribeNode(current *topology.Topology, node *topology.Node) *twinkvv1.Nod
 	}
 	return &twinkvv1.NodeStatus{
 		Id: uint32(node.ID), Name: node.Name, Site: current.SiteNames[node.Site], Rack: node.Rack,
-		Role: EncodeSpec(node).Role, State: state, Health: HealthUnknown, DiskEpoch: uint32(node.Epoch),
+		Role: EncodeSpec(node).Role, State: state, Health: HealthUnknown, DiskEpoch: uint32(node.StoreSerial),
 		PeerAddress: node.Addresses.Peer, GrpcAddress: node.Addresses.GRPC, HttpAddress: node.Addresses.HTTP,
 	}
 }

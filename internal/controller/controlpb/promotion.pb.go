@@ -230,11 +230,11 @@ type PromotionState struct {
 	Grants []*ImportGrant `protobuf:"bytes,2,rep,name=grants,proto3" json:"grants,omitempty"`
 	// Set once an operator has confirmed that stores may rejoin without an export.
 	ExportWaived bool `protobuf:"varint,3,opt,name=export_waived,json=exportWaived,proto3" json:"export_waived,omitempty"`
-	// The target store and the recovery epoch of each shard's last import. Both are empty before the first import.
-	ImportStores  []uint32 `protobuf:"varint,4,rep,packed,name=import_stores,json=importStores,proto3" json:"import_stores,omitempty"`
-	ImportEpochs  []uint32 `protobuf:"varint,5,rep,packed,name=import_epochs,json=importEpochs,proto3" json:"import_epochs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The target store and the recovery number of each shard's last import. Both are empty before the first import.
+	ImportStores          []uint32 `protobuf:"varint,4,rep,packed,name=import_stores,json=importStores,proto3" json:"import_stores,omitempty"`
+	ImportRecoveryNumbers []uint32 `protobuf:"varint,5,rep,packed,name=import_recovery_numbers,json=importRecoveryNumbers,proto3" json:"import_recovery_numbers,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *PromotionState) Reset() {
@@ -295,9 +295,9 @@ func (x *PromotionState) GetImportStores() []uint32 {
 	return nil
 }
 
-func (x *PromotionState) GetImportEpochs() []uint32 {
+func (x *PromotionState) GetImportRecoveryNumbers() []uint32 {
 	if x != nil {
-		return x.ImportEpochs
+		return x.ImportRecoveryNumbers
 	}
 	return nil
 }
@@ -322,13 +322,13 @@ const file_internal_controller_controlpb_promotion_proto_rawDesc = "" +
 	"\x0fimported_shards\x18\x03 \x03(\rR\x0eimportedShards\";\n" +
 	"\vImportGrant\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12\x16\n" +
-	"\x06shards\x18\x02 \x03(\rR\x06shards\"\xed\x01\n" +
+	"\x06shards\x18\x02 \x03(\rR\x06shards\"\x80\x02\n" +
 	"\x0ePromotionState\x127\n" +
 	"\x06record\x18\x01 \x01(\v2\x1f.twinkv.control.PromotionRecordR\x06record\x123\n" +
 	"\x06grants\x18\x02 \x03(\v2\x1b.twinkv.control.ImportGrantR\x06grants\x12#\n" +
 	"\rexport_waived\x18\x03 \x01(\bR\fexportWaived\x12#\n" +
-	"\rimport_stores\x18\x04 \x03(\rR\fimportStores\x12#\n" +
-	"\rimport_epochs\x18\x05 \x03(\rR\fimportEpochsB8Z6github.com/puvela/twinkv/internal/controller/controlpbb\x06proto3"
+	"\rimport_stores\x18\x04 \x03(\rR\fimportStores\x126\n" +
+	"\x17import_recovery_numbers\x18\x05 \x03(\rR\x15importRecoveryNumbersB8Z6github.com/puvela/twinkv/internal/controller/controlpbb\x06proto3"
 
 var (
 	file_internal_controller_controlpb_promotion_proto_rawDescOnce sync.Once

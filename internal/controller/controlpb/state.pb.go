@@ -315,7 +315,7 @@ func (x *Change) GetPromotion() *PromotionState {
 type Node struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Spec          *v1.NodeSpec           `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
-	Epoch         uint32                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	StoreSerial   uint32                 `protobuf:"varint,2,opt,name=store_serial,json=storeSerial,proto3" json:"store_serial,omitempty"`
 	State         uint32                 `protobuf:"varint,3,opt,name=state,proto3" json:"state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -358,9 +358,9 @@ func (x *Node) GetSpec() *v1.NodeSpec {
 	return nil
 }
 
-func (x *Node) GetEpoch() uint32 {
+func (x *Node) GetStoreSerial() uint32 {
 	if x != nil {
-		return x.Epoch
+		return x.StoreSerial
 	}
 	return 0
 }
@@ -378,7 +378,7 @@ type NodeRecord struct {
 	// Zero if no disk has been admitted in this generation.
 	DiskId uint64 `protobuf:"fixed64,2,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
 	// Whether no disk has ever had the node's current epoch.
-	EpochUnused bool `protobuf:"varint,3,opt,name=epoch_unused,json=epochUnused,proto3" json:"epoch_unused,omitempty"`
+	StoreSerialUnused bool `protobuf:"varint,3,opt,name=store_serial_unused,json=storeSerialUnused,proto3" json:"store_serial_unused,omitempty"`
 	// Set from the retirement of a disk until the admission of the next one.
 	Retired bool `protobuf:"varint,4,opt,name=retired,proto3" json:"retired,omitempty"`
 	// The last admitted process, and the number of admissions.
@@ -435,9 +435,9 @@ func (x *NodeRecord) GetDiskId() uint64 {
 	return 0
 }
 
-func (x *NodeRecord) GetEpochUnused() bool {
+func (x *NodeRecord) GetStoreSerialUnused() bool {
 	if x != nil {
-		return x.EpochUnused
+		return x.StoreSerialUnused
 	}
 	return false
 }
@@ -979,7 +979,7 @@ func (x *SiteRoles) GetSwitchoverSite() uint32 {
 	return 0
 }
 
-type Snapshot struct {
+type Image struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An encoded raft.SnapshotMeta.
 	Meta          []byte        `protobuf:"bytes,1,opt,name=meta,proto3" json:"meta,omitempty"`
@@ -988,20 +988,20 @@ type Snapshot struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Snapshot) Reset() {
-	*x = Snapshot{}
+func (x *Image) Reset() {
+	*x = Image{}
 	mi := &file_internal_controller_controlpb_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Snapshot) String() string {
+func (x *Image) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Snapshot) ProtoMessage() {}
+func (*Image) ProtoMessage() {}
 
-func (x *Snapshot) ProtoReflect() protoreflect.Message {
+func (x *Image) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_controller_controlpb_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1013,19 +1013,19 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
-func (*Snapshot) Descriptor() ([]byte, []int) {
+// Deprecated: Use Image.ProtoReflect.Descriptor instead.
+func (*Image) Descriptor() ([]byte, []int) {
 	return file_internal_controller_controlpb_state_proto_rawDescGZIP(), []int{11}
 }
 
-func (x *Snapshot) GetMeta() []byte {
+func (x *Image) GetMeta() []byte {
 	if x != nil {
 		return x.Meta
 	}
 	return nil
 }
 
-func (x *Snapshot) GetState() *ClusterState {
+func (x *Image) GetState() *ClusterState {
 	if x != nil {
 		return x.State
 	}
@@ -1119,7 +1119,7 @@ type Checkpoint struct {
 	DiskId        uint64                 `protobuf:"fixed64,2,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
 	History       []*DiskRun             `protobuf:"bytes,3,rep,name=history,proto3" json:"history,omitempty"`
 	ReplicaId     uint64                 `protobuf:"varint,4,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
-	Snapshot      *Snapshot              `protobuf:"bytes,5,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Image         *Image                 `protobuf:"bytes,5,opt,name=image,proto3" json:"image,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1182,9 +1182,9 @@ func (x *Checkpoint) GetReplicaId() uint64 {
 	return 0
 }
 
-func (x *Checkpoint) GetSnapshot() *Snapshot {
+func (x *Checkpoint) GetImage() *Image {
 	if x != nil {
-		return x.Snapshot
+		return x.Image
 	}
 	return nil
 }
@@ -1278,16 +1278,16 @@ const file_internal_controller_controlpb_state_proto_rawDesc = "" +
 	"\x06events\x18\x06 \x03(\v2\x15.twinkv.v1.AuditEventR\x06events\x125\n" +
 	"\twitnesses\x18\a \x03(\v2\x17.twinkv.control.WitnessR\twitnesses\x12'\n" +
 	"\x0fcluster_version\x18\b \x01(\rR\x0eclusterVersion\x12<\n" +
-	"\tpromotion\x18\x1e \x01(\v2\x1e.twinkv.control.PromotionStateR\tpromotion\"[\n" +
+	"\tpromotion\x18\x1e \x01(\v2\x1e.twinkv.control.PromotionStateR\tpromotion\"h\n" +
 	"\x04Node\x12'\n" +
-	"\x04spec\x18\x01 \x01(\v2\x13.twinkv.v1.NodeSpecR\x04spec\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x14\n" +
-	"\x05state\x18\x03 \x01(\rR\x05state\"\xb9\x02\n" +
+	"\x04spec\x18\x01 \x01(\v2\x13.twinkv.v1.NodeSpecR\x04spec\x12!\n" +
+	"\fstore_serial\x18\x02 \x01(\rR\vstoreSerial\x12\x14\n" +
+	"\x05state\x18\x03 \x01(\rR\x05state\"\xc6\x02\n" +
 	"\n" +
 	"NodeRecord\x12(\n" +
 	"\x04node\x18\x01 \x01(\v2\x14.twinkv.control.NodeR\x04node\x12\x17\n" +
-	"\adisk_id\x18\x02 \x01(\x06R\x06diskId\x12!\n" +
-	"\fepoch_unused\x18\x03 \x01(\bR\vepochUnused\x12\x18\n" +
+	"\adisk_id\x18\x02 \x01(\x06R\x06diskId\x12.\n" +
+	"\x13store_serial_unused\x18\x03 \x01(\bR\x11storeSerialUnused\x12\x18\n" +
 	"\aretired\x18\x04 \x01(\bR\aretired\x12 \n" +
 	"\vincarnation\x18\x05 \x01(\x06R\vincarnation\x12'\n" +
 	"\x0fadmission_count\x18\x06 \x01(\x04R\x0eadmissionCount\x121\n" +
@@ -1334,8 +1334,8 @@ const file_internal_controller_controlpb_state_proto_rawDesc = "" +
 	"\x0fawaiting_rejoin\x18\x02 \x01(\bR\x0eawaitingRejoin\x12\x16\n" +
 	"\x06fenced\x18\x03 \x01(\bR\x06fenced\x12,\n" +
 	"\x0fswitchover_site\x18\x04 \x01(\rH\x00R\x0eswitchoverSite\x88\x01\x01B\x12\n" +
-	"\x10_switchover_site\"R\n" +
-	"\bSnapshot\x12\x12\n" +
+	"\x10_switchover_site\"O\n" +
+	"\x05Image\x12\x12\n" +
 	"\x04meta\x18\x01 \x01(\fR\x04meta\x122\n" +
 	"\x05state\x18\x02 \x01(\v2\x1c.twinkv.control.ClusterStateR\x05state\"\xdd\x01\n" +
 	"\bLogBatch\x12%\n" +
@@ -1346,15 +1346,15 @@ const file_internal_controller_controlpb_state_proto_rawDesc = "" +
 	"\n" +
 	"hard_state\x18\x03 \x01(\fR\thardState\x12\x18\n" +
 	"\aappends\x18\x04 \x03(\fR\aappends\x125\n" +
-	"\twitnesses\x18\x05 \x03(\v2\x17.twinkv.control.WitnessR\twitnesses\"\xc1\x01\n" +
+	"\twitnesses\x18\x05 \x03(\v2\x17.twinkv.control.WitnessR\twitnesses\"\xb8\x01\n" +
 	"\n" +
 	"Checkpoint\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\x06R\x06diskId\x121\n" +
 	"\ahistory\x18\x03 \x03(\v2\x17.twinkv.control.DiskRunR\ahistory\x12\x1d\n" +
 	"\n" +
-	"replica_id\x18\x04 \x01(\x04R\treplicaId\x124\n" +
-	"\bsnapshot\x18\x05 \x01(\v2\x18.twinkv.control.SnapshotR\bsnapshot\"R\n" +
+	"replica_id\x18\x04 \x01(\x04R\treplicaId\x12+\n" +
+	"\x05image\x18\x05 \x01(\v2\x15.twinkv.control.ImageR\x05image\"R\n" +
 	"\aDiskRun\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12%\n" +
 	"\x0estart_sequence\x18\x02 \x01(\x04R\rstartSequenceB8Z6github.com/puvela/twinkv/internal/controller/controlpbb\x06proto3"
@@ -1384,7 +1384,7 @@ var file_internal_controller_controlpb_state_proto_goTypes = []any{
 	(*LeaseLimit)(nil),     // 8: twinkv.control.LeaseLimit
 	(*NodeSet)(nil),        // 9: twinkv.control.NodeSet
 	(*SiteRoles)(nil),      // 10: twinkv.control.SiteRoles
-	(*Snapshot)(nil),       // 11: twinkv.control.Snapshot
+	(*Image)(nil),          // 11: twinkv.control.Image
 	(*LogBatch)(nil),       // 12: twinkv.control.LogBatch
 	(*Checkpoint)(nil),     // 13: twinkv.control.Checkpoint
 	(*DiskRun)(nil),        // 14: twinkv.control.DiskRun
@@ -1417,11 +1417,11 @@ var file_internal_controller_controlpb_state_proto_depIdxs = []int32{
 	7,  // 20: twinkv.control.ModeState.guard:type_name -> twinkv.control.AsyncGuard
 	7,  // 21: twinkv.control.ModeState.previous_guards:type_name -> twinkv.control.AsyncGuard
 	7,  // 22: twinkv.control.NodeSet.guard:type_name -> twinkv.control.AsyncGuard
-	0,  // 23: twinkv.control.Snapshot.state:type_name -> twinkv.control.ClusterState
+	0,  // 23: twinkv.control.Image.state:type_name -> twinkv.control.ClusterState
 	13, // 24: twinkv.control.LogBatch.checkpoint:type_name -> twinkv.control.Checkpoint
 	4,  // 25: twinkv.control.LogBatch.witnesses:type_name -> twinkv.control.Witness
 	14, // 26: twinkv.control.Checkpoint.history:type_name -> twinkv.control.DiskRun
-	11, // 27: twinkv.control.Checkpoint.snapshot:type_name -> twinkv.control.Snapshot
+	11, // 27: twinkv.control.Checkpoint.image:type_name -> twinkv.control.Image
 	28, // [28:28] is the sub-list for method output_type
 	28, // [28:28] is the sub-list for method input_type
 	28, // [28:28] is the sub-list for extension type_name

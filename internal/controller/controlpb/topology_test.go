@@ -14,7 +14,7 @@ func makeTopology() *topology.Topology {
 	addresses := topology.Addresses{Peer: "a", Stream: "b", GRPC: "c", HTTP: "d", CrossSitePeer: "e", CrossSiteStream: "f"}
 	return &topology.Topology{
 		ClusterID: 5, ClusterVersion: 3, Generation: 2, Version: 3, PrimarySite: 1, SiteNames: [...]string{"east", "west"},
-		Nodes:   []topology.Node{{ID: 9, Name: "n", Role: topology.RoleController, Site: 1, Rack: "r", Epoch: 4, State: topology.NodeDraining, Addresses: addresses}},
+		Nodes:   []topology.Node{{ID: 9, Name: "n", Role: topology.RoleController, Site: 1, Rack: "r", StoreSerial: 4, State: topology.NodeDraining, Addresses: addresses}},
 		Layouts: []topology.Layout{{1, 2, 3, 4}, {65535, 0, 0, 7}},
 	}
 }

@@ -121,7 +121,7 @@ func (l *Leader) finishOperation() {
 	}
 	if placement, isPlacement := done.request.(*twinkvv1.PlaceShardsRequest); isPlacement &&
 		len(placement.LateNodes) == 0 {
-		done.response.RecoveryEpochs = l.listImportEpochs(placement.Shards)
+		done.response.RecoveryEpochs = l.listImportRecoveryNumbers(placement.Shards)
 	}
 	l.sendAdminResponse(done.from, done.id, done.response, nil)
 }

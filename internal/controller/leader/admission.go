@@ -46,7 +46,7 @@ func (l *Leader) findRefusal(node *topology.Node) string {
 
 // evaluateDisk returns why a storage node must wait, or why it must discard its disk. Both are empty if it may be admitted.
 func (l *Leader) evaluateDisk(node *topology.Node, s *session) (refusal, rebuildReason string) {
-	record, epoch, generation := l.state.FindRecord(node.ID), s.header.From.GetEpoch(), s.header.Generation
+	record, storeSerial, generation := l.state.FindRecord(node.ID), s.header.From.GetStoreSerial(), s.header.Generation
 	isOldGeneration := generation != 0 && generation < l.state.Topology.Generation
 	refusal = l.findRefusal(node)
 	switch {
@@ -54,8 +54,8 @@ func (l *Leader) evaluateDisk(node *topology.Node, s *session) (refusal, rebuild
 		return refusal, ""
 	case isOldGeneration:
 		return l.evaluateEarlierDisk(node, s)
-	case epoch != 0 && epoch < node.Epoch, epoch == node.Epoch && record.DiskId != 0 && record.DiskId != s.report.DiskId:
-		return "", fmt.Sprintf("the disk with epoch=%d was replaced; the node's current epoch is %d", epoch, node.Epoch)
+	case storeSerial != 0 && storeSerial < node.StoreSerial, storeSerial == node.StoreSerial && record.DiskId != 0 && record.DiskId != s.report.DiskId:
+		return "", fmt.Sprintf("the disk with epoch=%d was replaced; the node's current epoch is %d", storeSerial, node.StoreSerial)
 	case !l.group.IsGenerationConfirmed():
 		return coldStartRefusal, ""
 	case l.isReplacement(node, s) && l.isEarlierDiskNeeded(node):
@@ -72,8 +72,8 @@ func (l *Leader) addAdmission(node *topology.Node, s *session, directive *contro
 	}
 	record := l.state.FindRecord(node.ID)
 	if l.hasAdmission(node, s) && !l.state.IsFenced() {
-		directive.Admission = &controlpb.Admission{Epoch: uint32(node.Epoch)}
-		if node.Epoch == 1 {
+		directive.Admission = &controlpb.Admission{StoreSerial: uint32(node.StoreSerial)}
+		if node.StoreSerial == 1 {
 			directive.Admission.BootstrapLayouts = l.state.Stored.BootstrapLayouts
 		}
 		return true
@@ -131,7 +131,7 @@ func (l *Leader) decideAdmissions() *controlpb.Change {
 			continue
 		}
 		if refusal, rebuildReason := l.evaluateDisk(node, s); refusal == "" && rebuildReason == "" {
-			next := l.admitProcess(change, record, s.report.DiskId, s.header.From.GetEpoch(), s.header.Incarnation)
+			next := l.admitProcess(change, record, s.report.DiskId, s.header.From.GetStoreSerial(), s.header.Incarnation)
 			// This exposes every copy of the disk that lacks the process, and withdraws the evidence of the last one.
 			next.Witness = controlpb.EncodeWitness(&s.header, s.report.DiskId)
 		} else if refusal == replacementRefusal {
@@ -155,21 +155,21 @@ func (l *Leader) decideAdmissions() *controlpb.Change {
 
 // admitProcess adds an admission to change. epoch is zero if the disk has none in this generation.
 func (l *Leader) admitProcess(
-	change *controlpb.Change, record *controlpb.NodeRecord, diskID uint64, epoch base.DiskEpoch,
+	change *controlpb.Change, record *controlpb.NodeRecord, diskID uint64, storeSerial base.StoreSerial,
 	incarnation base.IncarnationID,
 ) *controlpb.NodeRecord {
 	next := proto.CloneOf(record)
 	switch {
-	case epoch != 0:
-		next.Node.Epoch = uint32(epoch) // After a promotion, a survivor can be ahead of the node table.
-	case diskID != record.DiskId && !record.EpochUnused:
-		next.Node.Epoch++
+	case storeSerial != 0:
+		next.Node.StoreSerial = uint32(storeSerial) // After a promotion, a survivor can be ahead of the node table.
+	case diskID != record.DiskId && !record.StoreSerialUnused:
+		next.Node.StoreSerial++
 	}
-	if diskID != record.DiskId && epoch == 0 && next.Node.Epoch > 1 {
+	if diskID != record.DiskId && storeSerial == 0 && next.Node.StoreSerial > 1 {
 		l.addEvent(change, controlpb.EventNode, "%s joined with a new disk, epoch %d",
-			record.Node.Spec.Name, next.Node.Epoch)
+			record.Node.Spec.Name, next.Node.StoreSerial)
 	}
-	next.DiskId, next.EpochUnused, next.Retired = diskID, false, false
+	next.DiskId, next.StoreSerialUnused, next.Retired = diskID, false, false
 	next.Incarnation, next.AdmissionCount = uint64(incarnation), record.AdmissionCount+1
 	change.Nodes = append(change.Nodes, next)
 	return next

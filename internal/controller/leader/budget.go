@@ -66,7 +66,7 @@ func (l *Leader) computeForegroundRate() float64 {
 	return max(rates[0], rates[1])
 }
 
-// isRepairingOnly reports whether site crosses the link only with offloaded snapshots. A node offloads a few at a time,
+// isRepairingOnly reports whether site crosses the link only with offloaded images. A node offloads a few at a time,
 // so its backlog is often zero at a report, and says nothing about its need. Its number of replicas does.
 func (l *Leader) isRepairingOnly(site base.SiteID) bool {
 	return site == l.state.Topology.PrimarySite && l.state.Mode.ActiveID.GetMode() == base.ModeSync

@@ -23,11 +23,11 @@ const (
 
 // isReplacement reports whether the admission of the process of s would retire an earlier disk.
 func (l *Leader) isReplacement(node *topology.Node, s *session) bool {
-	if s.isAdmitted || !l.isFresh(s) || s.header.From.GetEpoch() != 0 {
+	if s.isAdmitted || !l.isFresh(s) || s.header.From.GetStoreSerial() != 0 {
 		return false
 	}
 	record := l.state.FindRecord(node.ID)
-	return record.DiskId != s.report.DiskId && !record.EpochUnused && l.findRefusal(node) == ""
+	return record.DiskId != s.report.DiskId && !record.StoreSerialUnused && l.findRefusal(node) == ""
 }
 
 // getSurvey returns the nodes that wait with a new disk or for their removal, and an ID that changes with their processes.

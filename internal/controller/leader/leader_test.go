@@ -118,7 +118,7 @@ func TestAdmissionIsSentOnlyAfterItsCommit(t *testing.T) {
 	f.exchangeReport(1, &controlpb.Report{Challenge: challenge})
 	require.Nil(t, f.exchangeReport(1, &controlpb.Report{Challenge: challenge}).Admission)
 	f.commitChange()
-	require.EqualValues(t, 1, f.lastSent[7].Directive.Admission.GetEpoch())
+	require.EqualValues(t, 1, f.lastSent[7].Directive.Admission.GetStoreSerial())
 
 	require.Nil(t, f.exchangeReport(3, &controlpb.Report{Challenge: challenge}).Admission)
 	require.Nil(t, f.proposed, "a challenge admits one process")

@@ -94,8 +94,8 @@ func (l *Leader) addNode(spec *twinkvv1.NodeSpec, siteName string) (*controlpb.C
 			controllerCount)
 	}
 	// An earlier generation may have added the same node without this one knowing.
-	epoch := 1 + (l.state.Stored.Generation-1)*uint32(base.DiskEpochGap)
-	record := &controlpb.NodeRecord{Node: &controlpb.Node{Spec: spec, Epoch: epoch}, EpochUnused: true}
+	recoveryNumber := 1 + (l.state.Stored.Generation-1)*uint32(base.StoreSerialGap)
+	record := &controlpb.NodeRecord{Node: &controlpb.Node{Spec: spec, StoreSerial: recoveryNumber}, StoreSerialUnused: true}
 	return makeNodeChange(record), fmt.Sprintf("added %s %s to site %s",
 		spec.Role, spec.Name, l.state.Topology.SiteNames[spec.Site]), nil
 }
@@ -230,9 +230,9 @@ func (l *Leader) retireNodes(names []string, reason, confirmation string) (*cont
 		case node.Role != topology.RoleStorage:
 			return nil, "", status.Errorf(codes.InvalidArgument, "%s is not a storage node", name)
 		case !record.Retired:
-			record.Node.Epoch++
+			record.Node.StoreSerial++
 			record.AdmissionCount++
-			record.DiskId, record.Incarnation, record.EpochUnused, record.Retired = 0, 0, true, true
+			record.DiskId, record.Incarnation, record.StoreSerialUnused, record.Retired = 0, 0, true, true
 			change.Nodes, retired = append(change.Nodes, record), append(retired, node)
 		}
 	}

@@ -51,7 +51,7 @@ func (l *Leader) checkMajoritiesWithout(nodes []*topology.Node, confirmation str
 	}
 	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node *topology.Node) bool {
 		s := l.getSession(node.ID)
-		return l.state.FindRecord(node.ID).EpochUnused ||
+		return l.state.FindRecord(node.ID).StoreSerialUnused ||
 			l.isUp(s) && !l.isAssigned(node.ID) && s.report.Load.GetReplicaCount() == 0
 	})
 	if len(nodes) == 0 {

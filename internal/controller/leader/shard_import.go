@@ -75,28 +75,28 @@ func (l *Leader) placeShards(request *twinkvv1.PlaceShardsRequest) (*controlpb.C
 // recordImport notes in next that target is to import log.
 //
 // An earlier import by another store may have served and then lost all of its replicas. Only this record remembers
-// its recovery epoch, whose versions must not be used again. A rerun on the same store uses up no epoch.
+// its recovery number, whose versions must not be used again. A rerun on the same store uses up no epoch.
 func (l *Leader) recordImport(next *controlpb.PromotionState, log *failover.ReplicaLog, target base.StoreID) error {
-	if shardCount := len(l.state.Topology.Layouts); len(next.ImportEpochs) == 0 {
-		next.ImportStores, next.ImportEpochs = make([]uint32, shardCount), make([]uint32, shardCount)
+	if shardCount := len(l.state.Topology.Layouts); len(next.ImportRecoveryNumbers) == 0 {
+		next.ImportStores, next.ImportRecoveryNumbers = make([]uint32, shardCount), make([]uint32, shardCount)
 	}
-	minEpoch := next.ImportEpochs[log.Shard]
+	minRecoveryNumber := next.ImportRecoveryNumbers[log.Shard]
 	if next.ImportStores[log.Shard] != uint32(target) {
-		minEpoch++
+		minRecoveryNumber++
 	}
-	term, err := failover.ComputeImportTerm(log, l.state.Topology.Generation, minEpoch)
+	term, err := failover.ComputeImportTerm(log, l.state.Topology.Generation, minRecoveryNumber)
 	if err != nil {
 		return err
 	}
-	next.ImportStores[log.Shard], next.ImportEpochs[log.Shard] = uint32(target), term.GetRecoveryEpoch()
+	next.ImportStores[log.Shard], next.ImportRecoveryNumbers[log.Shard] = uint32(target), term.GetRecoveryNumber()
 	failover.RecordResumedLog(next.Record, *log)
 	return nil
 }
 
-// listImportEpochs returns the committed recovery epochs of shards, which have all been placed for an import.
-func (l *Leader) listImportEpochs(shards []uint32) (epochs []uint32) {
+// listImportRecoveryNumbers returns the committed recovery numbers of shards, which have all been placed for an import.
+func (l *Leader) listImportRecoveryNumbers(shards []uint32) (recoveryNumbers []uint32) {
 	for _, shard := range shards {
-		epochs = append(epochs, l.state.Stored.Promotion.ImportEpochs[shard])
+		recoveryNumbers = append(recoveryNumbers, l.state.Stored.Promotion.ImportRecoveryNumbers[shard])
 	}
-	return epochs
+	return recoveryNumbers
 }

@@ -55,7 +55,7 @@ func (s *Spec) MakeBootstrapState(
 	})
 	state.BootstrapLayouts = state.Layouts
 	for _, record := range state.Nodes {
-		record.Node.Epoch, record.EpochUnused = 1, true
+		record.Node.StoreSerial, record.StoreSerialUnused = 1, true
 	}
 	return state
 }
@@ -84,7 +84,7 @@ func (s *Spec) makeState(
 	return state
 }
 
-// CopyHistory adds the scatter width, the disk epochs and audit, which it may modify, to next, the first state of a
+// CopyHistory adds the scatter width, the store serials and audit, which it may modify, to next, the first state of a
 // later generation. It copies no witness: the promotion has adopted each disk as it was, even a rolled-back one.
 func (s *State) CopyHistory(next *controlpb.ClusterState, audit []*twinkvv1.AuditEvent) {
 	isLater := func(event *twinkvv1.AuditEvent) bool { return event.Generation >= next.Generation }
@@ -95,7 +95,7 @@ func (s *State) CopyHistory(next *controlpb.ClusterState, audit []*twinkvv1.Audi
 			continue
 		}
 		if record.Node.Spec.Role == controlpb.RoleController || record.Node.Spec.Site != next.Roles.PrimarySite {
-			record.Node.Epoch = max(record.Node.Epoch, known.Node.Epoch)
+			record.Node.StoreSerial = max(record.Node.StoreSerial, known.Node.StoreSerial)
 		}
 	}
 }

@@ -1,6 +1,6 @@
 // Package metadata is the state that the controllers replicate: nodes, layouts, settings, mode and audit log.
 //
-// A State is a deterministic function of its first snapshot and the changes applied to it. Its active state ID never
+// A State is a deterministic function of its first image and the changes applied to it. Its active state ID never
 // decreases (I5), and its topology version increases with each change of nodes, layouts or site roles.
 package metadata
 

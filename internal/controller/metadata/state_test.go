@@ -62,7 +62,7 @@ func TestTopologyUpdateReachesCurrentFromEveryVersion(t *testing.T) {
 				}
 			} else {
 				change.Nodes = append(change.Nodes, proto.CloneOf(state.FindRecord(id)))
-				change.Nodes[0].Node.Epoch++
+				change.Nodes[0].Node.StoreSerial++
 			}
 			require.NoError(property, state.ApplyChange(change))
 			history = append(history, state.Topology)

@@ -24,27 +24,29 @@ const SiteCount = 2
 // GetOther returns the opposite site.
 func (s SiteID) GetOther() SiteID { return 1 - s }
 
-// DiskEpoch counts the data directories that a node has been admitted with, from 1.
-type DiskEpoch uint16
+// StoreSerial counts the data directories that a node has been admitted with, from 1.
+type StoreSerial uint16
 
-// DiskEpochGap is the number of epochs that a promotion skips, because the old primary site may have used
+// StoreSerialGap is the number of store serials that a promotion skips, because the old primary site may have used
 // them without the secondary hearing of it.
-const DiskEpochGap DiskEpoch = 8
+const StoreSerialGap StoreSerial = 8
 
 // StoreID identifies one data directory of one node. A node whose disk is empty, rolled back or
 // corrupt gets a new StoreID, so no promise made by its earlier replicas is attributed to it.
 type StoreID uint32
 
-// MakeStoreID combines a node and its disk epoch.
-func MakeStoreID(node NodeID, epoch DiskEpoch) StoreID { return StoreID(node)<<16 | StoreID(epoch) }
+// MakeStoreID combines a node and its store serial.
+func MakeStoreID(node NodeID, storeSerial StoreSerial) StoreID {
+	return StoreID(node)<<16 | StoreID(storeSerial)
+}
 
 // GetNode returns the node that owns the store.
 func (s StoreID) GetNode() NodeID { return NodeID(s >> 16) }
 
-// GetEpoch returns the disk epoch, which is zero before the first admission.
-func (s StoreID) GetEpoch() DiskEpoch { return DiskEpoch(s) }
+// GetStoreSerial returns the store serial, which is zero before the first admission.
+func (s StoreID) GetStoreSerial() StoreSerial { return StoreSerial(s) }
 
-func (s StoreID) String() string { return fmt.Sprintf("n%d.%d", s.GetNode(), s.GetEpoch()) }
+func (s StoreID) String() string { return fmt.Sprintf("n%d.%d", s.GetNode(), s.GetStoreSerial()) }
 
 // ReplicaID identifies one member of one Raft group. Its serial number increases with every member
 // that the group adds, so a store that leaves and rejoins a group has a new ID. Zero means none.
@@ -69,14 +71,14 @@ func (r ReplicaID) String() string { return fmt.Sprintf("%s/%d", r.GetStore(), r
 // LogIndex is a position in a Raft log.
 type LogIndex uint64
 
-// Term is a Raft term. Its upper 32 bits are the recovery epoch, which only a forced recovery raises.
+// Term is a Raft term. Its upper 32 bits are the recovery number, which only a forced recovery raises.
 type Term uint64
 
-// MakeRecoveryTerm returns the first term of a recovery epoch.
-func MakeRecoveryTerm(recoveryEpoch uint32) Term { return Term(recoveryEpoch) << 32 }
+// MakeRecoveryTerm returns the first term of a recovery number.
+func MakeRecoveryTerm(recoveryNumber uint32) Term { return Term(recoveryNumber) << 32 }
 
-// GetRecoveryEpoch returns the upper 32 bits of the term.
-func (t Term) GetRecoveryEpoch() uint32 { return uint32(t >> 32) }
+// GetRecoveryNumber returns the upper 32 bits of the term.
+func (t Term) GetRecoveryNumber() uint32 { return uint32(t >> 32) }
 
 // Version is the version of a key. Zero means that the key is absent.
 type Version uint64
@@ -85,19 +87,19 @@ type Version uint64
 // writes that a leader accepts.
 const VersionsPerTerm = 1_000_000
 
-// EpochsPerGeneration reserves recovery epochs for the forced recoveries within a generation, so a promotion
-// never reuses an epoch that only the old primary saw.
-const EpochsPerGeneration = 16
+// RecoveriesPerGeneration reserves recovery numbers for the forced recoveries within a generation, so a promotion
+// never reuses a number that only the old primary saw.
+const RecoveriesPerGeneration = 16
 
 // VersionsPerGeneration is the number of versions that each promotion skips.
-const VersionsPerGeneration Version = EpochsPerGeneration << 40
+const VersionsPerGeneration Version = RecoveriesPerGeneration << 40
 
 // ComputeVersion returns the version of the keys that the entry at (term, index) writes.
 //
 // The index alone is not unique: a forced recovery can revive an entry that a later leader had overwritten
-// with an acknowledged one. Each recovery epoch also skips 2^40 versions, past those of the dropped entries.
+// with an acknowledged one. Each recovery number also skips 2^40 versions, past those of the dropped entries.
 func ComputeVersion(term Term, index LogIndex) Version {
-	return Version(term.GetRecoveryEpoch())<<40 + Version(uint32(term))*VersionsPerTerm + Version(index)
+	return Version(term.GetRecoveryNumber())<<40 + Version(uint32(term))*VersionsPerTerm + Version(index)
 }
 
 // IncarnationID is chosen at random each time a process opens its data directory.

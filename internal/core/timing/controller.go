@@ -18,8 +18,8 @@ const (
 	// ControllerDiskTimeout is the duration of a write after which a controller stops sending, so that others
 	// replace it.
 	ControllerDiskTimeout = FailoverInterval
-	// ControllerSnapshotInterval is the least time between two snapshots, which are large, for one controller.
-	ControllerSnapshotInterval = FailoverInterval
+	// ControllerImageInterval is the least time between two images, which are large, for one controller.
+	ControllerImageInterval = FailoverInterval
 	// ControllerIsolationTimeout is how long a leader keeps leading while only other voters hear the remote site.
 	ControllerIsolationTimeout = ReportTimeout + ReportInterval
 	// BootstrapEvidenceTimeout is how long a frame of a storage node counts for or against a bootstrap.

@@ -94,8 +94,8 @@ const (
 	// InSiteSourceTimeout is how long a learner waits for a voter that is neither ahead of it nor pulling. It
 	// covers an election and one lost request of that voter.
 	InSiteSourceTimeout = 3 * FailoverInterval
-	// SnapshotSessionTimeout is how long an unused snapshot stays open, so that a transfer resumes after an outage.
-	SnapshotSessionTimeout = 120 * PullRequestTimeout
+	// ImageSessionTimeout is how long an unused image stays open, so that a transfer resumes after an outage.
+	ImageSessionTimeout = 120 * PullRequestTimeout
 	// FinishedSessionTimeout replaces it after the last chunk, in case that response is lost.
 	FinishedSessionTimeout = 10 * PullRequestTimeout
 )

@@ -59,7 +59,7 @@ func TestElectionOrderings(t *testing.T) {
 		{"a transfer survives one lost message", ProbeRetryInterval, TransferTimeout},
 		{"a failed transfer stalls writes for less than a failed leader", TransferTimeout, SuspectTimeout},
 		{"a transfer is not repeated to a failed controller", ControllerSuspectTimeout, ControllerTransferTimeout},
-		{"a new group gets a second snapshot and an election", ControllerSnapshotInterval + controllerElectionTime,
+		{"a new group gets a second image and an election", ControllerImageInterval + controllerElectionTime,
 			BootstrapRetryTimeout},
 		{"after a link cut no voter claims to hear the remote site", ReportTimeout + ControllerHeartbeatInterval,
 			ControllerIsolationTimeout},

@@ -50,14 +50,14 @@ type Node struct {
 	Role Role
 	Site base.SiteID
 	Rack string
-	// Epoch is the disk epoch of the node's current store. Every node starts with epoch 1.
-	Epoch     base.DiskEpoch
-	State     NodeState
-	Addresses Addresses
+	// Epoch is the store serial of the node's current store. Every node starts with epoch 1.
+	StoreSerial base.StoreSerial
+	State       NodeState
+	Addresses   Addresses
 }
 
 // GetStore returns the node's current store.
-func (n *Node) GetStore() base.StoreID { return base.MakeStoreID(n.ID, n.Epoch) }
+func (n *Node) GetStore() base.StoreID { return base.MakeStoreID(n.ID, n.StoreSerial) }
 
 // The slots of a Layout.
 const (

@@ -23,8 +23,10 @@ const (
 	Initial Version = 1
 	// Negotiated is the first version whose processes report their Range.
 	Negotiated Version = 2
+	// V3 is the first version that a running cluster reaches node by node.
+	V3 Version = 3
 	// Latest is the highest version that this binary supports.
-	Latest = Negotiated
+	Latest = V3
 )
 
 // ErrUnsupported means that a binary cannot run at a cluster version. It never implies damaged data.

@@ -39,8 +39,8 @@ func makeRebuild(damage nodeFault) func(*trial) {
 			t.sleepFor(settleTime)
 			restart()
 			t.recordFigure(site+"_rebuild_seconds", t.waitForRecovery().Seconds())
-			epoch := t.findNodeStatus(func(node *twinkvv1.NodeStatus) bool { return node.Name == name }).GetDiskEpoch()
-			t.checkRequirement("I9: "+name+" is rebuilt", epoch > 1, "disk_epoch=%d", epoch)
+			storeSerial := t.findNodeStatus(func(node *twinkvv1.NodeStatus) bool { return node.Name == name }).GetDiskEpoch()
+			t.checkRequirement("I9: "+name+" is rebuilt", storeSerial > 1, "disk_epoch=%d", storeSerial)
 		}
 		t.checkMasked(t.finishLoad())
 	}

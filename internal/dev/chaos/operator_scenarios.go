@@ -28,19 +28,19 @@ func (t *trial) changeSetting(flag string, value int) {
 	t.runCommandStep("settings", "set", flag, strconv.Itoa(value))
 }
 
-// getPrimaryEpochs returns the disk epoch of each storage node of the initial primary site.
-func (t *trial) getPrimaryEpochs() map[string]uint64 {
-	epochs := map[string]uint64{}
+// getPrimaryStoreSerials returns the store serial of each storage node of the initial primary site.
+func (t *trial) getPrimaryStoreSerials() map[string]uint64 {
+	storeSerials := map[string]uint64{}
 	for _, node := range t.monitor.getStatus().GetNodes() {
 		if node.Site == primarySite && node.Role == string(devcluster.RoleStorage) {
-			epochs[node.Name] = uint64(node.DiskEpoch)
+			storeSerials[node.Name] = uint64(node.DiskEpoch)
 		}
 	}
-	return epochs
+	return storeSerials
 }
 
-func (t *trial) checkPrimaryEpochs(expected map[string]uint64) {
-	actual := t.getPrimaryEpochs()
+func (t *trial) checkPrimaryStoreSerials(expected map[string]uint64) {
+	actual := t.getPrimaryStoreSerials()
 	t.checkRequirement("I11: no disk of "+primarySite+" is replaced", maps.Equal(expected, actual), "disk epochs=%v, expected %v", actual, expected)
 }
 
@@ -49,10 +49,10 @@ func (t *trial) checkPrimaryEpochs(expected map[string]uint64) {
 func refuseOperatorError(commitError func(*trial)) func(*trial) {
 	return func(t *trial) {
 		t.startLoad()
-		epochs := t.getPrimaryEpochs()
+		storeSerials := t.getPrimaryStoreSerials()
 		commitError(t)
 		t.finishLoad()
-		t.checkPrimaryEpochs(epochs)
+		t.checkPrimaryStoreSerials(storeSerials)
 	}
 }
 
@@ -110,11 +110,11 @@ func rejoinBeforeExport(t *trial) (missingCount int) {
 	if len(finished.MissingWrites) == 0 {
 		t.exportDroppedWrites()
 	} else {
-		epochs := t.getPrimaryEpochs()
+		storeSerials := t.getPrimaryStoreSerials()
 		startPrimary()
 		t.waitForStatus("the unexported disks", func(status *twinkvv1.Status) bool { return len(status.Promotion.GetUnexportedNodes()) > 0 })
 		t.checkRefusal("twinkv dr reconcile", "dr", "rejoin")
-		t.checkPrimaryEpochs(epochs)
+		t.checkPrimaryStoreSerials(storeSerials)
 		killProcesses(t, primarySite)
 		t.checkExport(finished.MissingWrites)
 	}

@@ -429,10 +429,10 @@ type ImportChunk struct {
 	Data  []byte `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
 	First bool   `protobuf:"varint,3,opt,name=first,proto3" json:"first,omitempty"`
 	Last  bool   `protobuf:"varint,4,opt,name=last,proto3" json:"last,omitempty"`
-	// The lowest recovery epoch that no earlier import of the shard has used.
-	MinRecoveryEpoch uint32 `protobuf:"varint,5,opt,name=min_recovery_epoch,json=minRecoveryEpoch,proto3" json:"min_recovery_epoch,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The lowest recovery number that no earlier import of the shard has used.
+	MinRecoveryNumber uint32 `protobuf:"varint,5,opt,name=min_recovery_number,json=minRecoveryNumber,proto3" json:"min_recovery_number,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ImportChunk) Reset() {
@@ -493,9 +493,9 @@ func (x *ImportChunk) GetLast() bool {
 	return false
 }
 
-func (x *ImportChunk) GetMinRecoveryEpoch() uint32 {
+func (x *ImportChunk) GetMinRecoveryNumber() uint32 {
 	if x != nil {
-		return x.MinRecoveryEpoch
+		return x.MinRecoveryNumber
 	}
 	return 0
 }
@@ -2043,13 +2043,13 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"generation\x12\x19\n" +
 	"\bstate_id\x18\x02 \x01(\x04R\astateId\x129\n" +
 	"\n" +
-	"serving_at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\tservingAt\"\x8b\x01\n" +
+	"serving_at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\tservingAt\"\x8d\x01\n" +
 	"\vImportChunk\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\fR\x03log\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x14\n" +
 	"\x05first\x18\x03 \x01(\bR\x05first\x12\x12\n" +
-	"\x04last\x18\x04 \x01(\bR\x04last\x12,\n" +
-	"\x12min_recovery_epoch\x18\x05 \x01(\rR\x10minRecoveryEpoch\"6\n" +
+	"\x04last\x18\x04 \x01(\bR\x04last\x12.\n" +
+	"\x13min_recovery_number\x18\x05 \x01(\rR\x11minRecoveryNumber\"6\n" +
 	"\x04Read\x12\x12\n" +
 	"\x04logs\x18\x01 \x01(\bR\x04logs\x12\x1a\n" +
 	"\bproposal\x18\x02 \x01(\bR\bproposal\"\xd4\x02\n" +

@@ -72,14 +72,14 @@ func sendShard(store *offline.Store, shard base.ShardID, send failover.ChunkSend
 	if err := offline.ApplyWholeLog(store.State, shard, group); err != nil {
 		return err
 	}
-	snapshot, err := store.State.OpenSnapshot(shard)
+	image, err := store.State.OpenImage(shard)
 	if err != nil {
 		return err
 	}
-	defer snapshot.Close()
+	defer image.Close()
 	for cursor := []byte(nil); ; {
 		chunk := &failoverpb.ImportChunk{Log: failover.EncodeLogs(log), First: cursor == nil}
-		chunk.Data, cursor, chunk.Last, err = snapshot.ReadChunk(cursor, importChunkSize)
+		chunk.Data, cursor, chunk.Last, err = image.ReadChunk(cursor, importChunkSize)
 		if err != nil {
 			return err
 		}

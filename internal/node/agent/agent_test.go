@@ -18,8 +18,8 @@ import (
 )
 
 var testNodes = []topology.Node{
-	{ID: 1, Role: topology.RoleStorage, Site: 1, Epoch: 1},
-	{ID: 2, Role: topology.RoleController, Epoch: 1},
+	{ID: 1, Role: topology.RoleStorage, Site: 1, StoreSerial: 1},
+	{ID: 2, Role: topology.RoleController, StoreSerial: 1},
 }
 
 // testNode is the Host and the Environment of an Agent. Records become durable only in syncRecords.
@@ -117,7 +117,7 @@ func makeTopology(generation base.Generation) *topology.Topology {
 
 func makeAdmission() *controlpb.Directive {
 	return &controlpb.Directive{
-		Admission: &controlpb.Admission{Epoch: 1}, Topology: controlpb.EncodeTopology(makeTopology(1)),
+		Admission: &controlpb.Admission{StoreSerial: 1}, Topology: controlpb.EncodeTopology(makeTopology(1)),
 		Settings: controlpb.EncodeSettings(topology.MakeDefaultSettings()), SettingsVersion: 1,
 		Set: &controlpb.NodeSet{Version: 4, Nodes: []uint32{1}},
 	}

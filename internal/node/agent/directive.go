@@ -93,7 +93,7 @@ func (a *Agent) acceptAdmission(header *wire.Header, granted *controlpb.Admissio
 	}
 	admission := Admission{
 		ClusterID: header.ClusterID, Generation: header.Generation, StateID: header.StateID,
-		Store:     base.MakeStoreID(a.options.Self.ID, base.DiskEpoch(granted.Epoch)),
+		Store:     base.MakeStoreID(a.options.Self.ID, base.StoreSerial(granted.StoreSerial)),
 		Bootstrap: len(granted.BootstrapLayouts) > 0,
 	}
 	if admission.Bootstrap {

@@ -11,7 +11,7 @@ type ArchiveExtent struct {
 	Shard       base.ShardID
 	First, Last base.LogIndex
 	Size        int64
-	// IsIncomplete means that the member that is furthest behind needs a snapshot already.
+	// IsIncomplete means that the member that is furthest behind needs an image already.
 	IsIncomplete bool
 }
 
@@ -20,7 +20,7 @@ type TrimFunc func(shard base.ShardID, through base.LogIndex)
 
 // LimitArchives trims archives until they fit in maxSize, and returns their estimated size afterwards. The entries
 // that are pinned for running transfers are neither trimmed nor counted towards maxSize. unflushedSize bounds the
-// data that the size estimate of a snapshot omits.
+// data that the size estimate of an image omits.
 func (m *Manager) LimitArchives(archives []ArchiveExtent, maxSize, unflushedSize int64, trim TrimFunc) int64 {
 	var pinnedSize int64
 	unpinned := make([]ArchiveExtent, 0, len(archives))
@@ -36,7 +36,7 @@ func (m *Manager) LimitArchives(archives []ArchiveExtent, maxSize, unflushedSize
 
 // shrinkArchives trims archives until they fit in maxSize, and returns their estimated size afterwards.
 //
-// Each complete archive that it trims costs a snapshot, so it takes from incomplete archives first, and
+// Each complete archive that it trims costs an image, so it takes from incomplete archives first, and
 // then from the largest. It drops only the older half, and spares small incomplete archives, because
 // a member that is less far behind may still use the newer entries.
 func shrinkArchives(archives []ArchiveExtent, maxSize int64, trim TrimFunc) (totalSize int64) {

@@ -13,11 +13,11 @@ import (
 const maxPinGrowth = 2
 
 // archivePin exempts the entries that a running transfer has yet to pull from the archive's limit. Without it, a
-// snapshot that outlasts the archive is followed by another snapshot, forever.
+// image that outlasts the archive is followed by another image, forever.
 type archivePin struct {
 	// from is the first entry that the transfer still needs.
 	from base.LogIndex
-	// transferSize is the size of the snapshot, or else that of the backlog when the transfer got its first entries.
+	// transferSize is the size of the image, or else that of the backlog when the transfer got its first entries.
 	transferSize int64
 	// expireAt is sessionTimeout after the transfer's last pull or probe.
 	expireAt env.Instant
@@ -39,10 +39,10 @@ func (p *peer) updatePin(finished *part, answer *result, now env.Instant) {
 	pin := p.pins[finished.shard]
 	switch {
 	case finished.isSessionNew && answer.chunk == nil:
-		delete(p.pins, finished.shard) // The snapshot was opened only for its size.
+		delete(p.pins, finished.shard) // The image was opened only for its size.
 	case finished.session != nil && pin != nil:
 		pin.transferSize = max(finished.session.estimatedSize, finished.session.sentSize)
-	case finished.isSnapshot:
+	case finished.isImage:
 	case answer.remainingSize == 0 && pin != nil:
 		// Entries are still added until the leader has resumed replication.
 		pin.expireAt = now.Add(finishedSessionTimeout)

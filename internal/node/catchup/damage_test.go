@@ -11,7 +11,7 @@ import (
 )
 
 // The source's state has been repaired, but its session has a view from before that.
-func TestUnreadableSnapshotIsNotResumed(t *testing.T) {
+func TestUnreadableImageIsNotResumed(t *testing.T) {
 	c, _ := newLaggingCluster(t, []int{2000}, voterNode, learnerNode)
 	c.nodes[followerNode].isDown = true
 	c.startCatchUp(voterNode)
@@ -26,7 +26,7 @@ func TestUnreadableSnapshotIsNotResumed(t *testing.T) {
 	require.NoError(t, batch.Commit())
 	damaged.DamageRange(engine.KeyRange{Start: []byte{0}, End: []byte{0xff}})
 	require.NoError(t, current.reader.Close())
-	current.reader, err = store.OpenSnapshot(0)
+	current.reader, err = store.OpenImage(0)
 	require.NoError(t, err)
 
 	c.requireCaughtUp(voterNode)

@@ -11,7 +11,7 @@ import (
 )
 
 // A node that rejoins after a promotion has most of each shard in its quarantined store. It obtains each chunk of a
-// cross-site snapshot by a delta exchange (kv.Snapshot.ReadDelta), and then stages it like any other. The replica is
+// cross-site image by a delta exchange (kv.Image.ReadDelta), and then stages it like any other. The replica is
 // a new one, and no Raft state of the quarantined store is used.
 
 const (
@@ -35,16 +35,16 @@ type deltaState struct {
 // exchange is the delta exchange of one chunk. While a task uses it, it belongs to the task.
 type exchange struct {
 	rebuilder kv.ChunkRebuilder
-	// snapshotIndex and cursor identify the chunk.
-	snapshotIndex base.LogIndex
-	cursor        []byte
-	receivedSize  int
+	// imageIndex and cursor identify the chunk.
+	imageIndex   base.LogIndex
+	cursor       []byte
+	receivedSize int
 }
 
-// shouldUseDelta reports whether the snapshot that t is about to pull from selected may have a basis.
+// shouldUseDelta reports whether the image that t is about to pull from selected may have a basis.
 func (p *puller) shouldUseDelta(t *transfer, selected *source, view *ReplicaView) bool {
-	needsRemoteData := t.isSnapshot && !t.isLogOnly && selected.isRemote
-	return needsRemoteData && p.basis != nil && !t.lacksBasis && view.Term.GetRecoveryEpoch() > 0
+	needsRemoteData := t.isImage && !t.isLogOnly && selected.isRemote
+	return needsRemoteData && p.basis != nil && !t.lacksBasis && view.Term.GetRecoveryNumber() > 0
 }
 
 // hasReadyTransfer reports whether the head of the queue may send a pull.
@@ -64,7 +64,7 @@ func (t *transfer) addDeltaRequest(next *pull) {
 	}
 	next.delta = &kv.DeltaRequest{}
 	if current := t.exchange; current != nil {
-		next.delta, next.snapshotIndex, next.cursor = current.rebuilder.GetRequest(), current.snapshotIndex, current.cursor
+		next.delta, next.imageIndex, next.cursor = current.rebuilder.GetRequest(), current.imageIndex, current.cursor
 	}
 }
 
@@ -88,7 +88,7 @@ func (t *transfer) stopDelta() {
 // rebuildChunk passes an answer to the transfer's exchange, and stages the chunk if that completes it.
 func (p *puller) rebuildChunk(t *transfer, answer *result) {
 	chunk, current, attempt := answer.chunk, cmp.Or(t.exchange, &exchange{}), t.attempt
-	current.snapshotIndex, current.cursor = chunk.meta.Index, chunk.cursor
+	current.imageIndex, current.cursor = chunk.meta.Index, chunk.cursor
 	current.receivedSize += len(chunk.data)
 	t.exchange = nil
 	t.inFlightCount++ // The task takes the place of a request, so the transfer stays out of the queue.
@@ -98,7 +98,7 @@ func (p *puller) rebuildChunk(t *transfer, answer *result) {
 	var hasBasis bool
 	var err error
 	env.SubmitFunc(p.environment, env.QueueBulk, func() {
-		p.basis.VisitShard(t.shard, chunk.meta.Term.GetRecoveryEpoch(), func(basis *kv.Snapshot) {
+		p.basis.VisitShard(t.shard, chunk.meta.Term.GetRecoveryNumber(), func(basis *kv.Image) {
 			hasBasis = basis != nil
 			rebuilt, err = current.rebuilder.AddAnswer(chunk.data, chunk.nextCursor, basis)
 		})
@@ -141,16 +141,16 @@ func (p *puller) closeIdleBasis(now env.Instant) env.Instant {
 	return p.basisCloseAt
 }
 
-// readChunkData fills chunk with about dataLimit bytes of the snapshot, or with the answer to a delta request. It
+// readChunkData fills chunk with about dataLimit bytes of the image, or with the answer to a delta request. It
 // returns the size by which that advances the transfer.
-func (p *part) readChunkData(chunk *snapshotChunk, dataLimit int) (advancedSize int, err error) {
+func (p *part) readChunkData(chunk *imageChunk, dataLimit int) (advancedSize int, err error) {
 	reader, request := p.session.reader, p.delta
 	if request == nil {
 		chunk.data, chunk.nextCursor, chunk.isLast, err = reader.ReadChunk(chunk.cursor, dataLimit)
 		return len(chunk.data), err
 	}
-	if chunk.meta.Index != p.snapshotIndex {
-		request = &kv.DeltaRequest{} // The snapshot of the earlier steps is closed, so the transfer starts again.
+	if chunk.meta.Index != p.imageIndex {
+		request = &kv.DeltaRequest{} // The image of the earlier steps is closed, so the transfer starts again.
 	}
 	chunk.data, chunk.nextCursor, advancedSize, err = reader.ReadDelta(chunk.cursor, request)
 	chunk.isLast = chunk.nextCursor == nil

@@ -1,4 +1,4 @@
-// Package catchup transfers committed entries, or snapshots, to replicas that are too far behind for
+// Package catchup transfers committed entries, or images, to replicas that are too far behind for
 // their leader's in-memory log. A Manager is part of a storage node's state machine and plays two
 // roles: it pulls for the node's lagging replicas, and it is a source for those of other nodes.
 //
@@ -15,11 +15,11 @@
 //   - A transfer that is faster than the shard's writes finishes: its source keeps the entries that it
 //     has yet to send, whatever the archive's limit.
 //   - Entries cross the link roughly in the order of their epochs, so the complete snapshot advances meanwhile.
-//   - A snapshot is sent only to a replica whose next entry no preferred source retains. It is staged
+//   - An image is sent only to a replica whose next entry no preferred source retains. It is staged
 //     while the replica keeps running, and is durable before Raft learns of it.
-//   - After a promotion, a cross-site snapshot omits the records that the node's quarantined store holds. The result
+//   - After a promotion, a cross-site image omits the records that the node's quarantined store holds. The result
 //     is that of a full copy, whatever that store contains.
-//   - A replica with damaged applied state pulls a snapshot too. A source never sends damaged data.
-//   - A log-only replica is a source of entries only, and its own snapshot has no data unless it is a repair.
+//   - A replica with damaged applied state pulls an image too. A source never sends damaged data.
+//   - A log-only replica is a source of entries only, and its own image has no data unless it is a repair.
 //   - Memory is bounded on both sides, whatever the size of the backlog.
 package catchup

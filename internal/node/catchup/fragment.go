@@ -11,7 +11,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/env"
 )
 
-// An entry or a snapshot record can be a thousand times larger than a request's size limit. Sent whole, it would
+// An entry or an image record can be a thousand times larger than a request's size limit. Sent whole, it would
 // exceed the budget, and outlast the request's timeout on a slow link. So the source encodes such a result once, and
 // answers that pull and the shard's next ones with consecutive fragments of the encoding.
 

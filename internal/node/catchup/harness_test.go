@@ -104,10 +104,10 @@ func makeReplicaID(node base.NodeID) base.ReplicaID {
 func newTestCluster(t require.TestingT, shardCount int, emptyNodes ...base.NodeID) *testCluster {
 	c := &testCluster{t: t, now: env.Instant(time.Hour), random: rand.New(rand.NewPCG(1, 2)), nodes: map[base.NodeID]*testNode{}}
 	c.topology = &topology.Topology{Layouts: slices.Repeat([]topology.Layout{{leaderNode, followerNode, voterNode, learnerNode}}, shardCount)}
-	meta := raft.SnapshotMeta{EntryID: raft.EntryID{Index: 1, Term: 1}, Config: &raft.Config{NextSerial: 5}}
+	meta := raft.ImageMeta{EntryID: raft.EntryID{Index: 1, Term: 1}, Config: &raft.Config{NextSerial: 5}}
 	for id := leaderNode; id <= learnerNode; id++ {
 		site := base.SiteID((id - 1) / 2)
-		c.topology.Nodes = append(c.topology.Nodes, topology.Node{ID: id, Site: site, Epoch: 1})
+		c.topology.Nodes = append(c.topology.Nodes, topology.Node{ID: id, Site: site, StoreSerial: 1})
 		meta.Config.Members = append(meta.Config.Members, raft.Member{ID: makeReplicaID(id), Site: site, Voter: id != learnerNode})
 	}
 	for id := leaderNode; id <= learnerNode; id++ {
@@ -217,10 +217,10 @@ func (c *testCluster) requireCaughtUp(ids ...base.NodeID) time.Duration {
 }
 
 func (n *testNode) computeChecksum(shard base.ShardID) kv.Checksum {
-	snapshot, err := n.store.OpenSnapshot(shard)
+	image, err := n.store.OpenImage(shard)
 	require.NoError(n.cluster.t, err)
-	defer snapshot.Close()
-	checksum, err := snapshot.ComputeChecksum()
+	defer image.Close()
+	checksum, err := image.ComputeChecksum()
 	require.NoError(n.cluster.t, err)
 	return checksum
 }
@@ -389,9 +389,9 @@ func (n *testNode) AppendCommitted(shard base.ShardID, term base.Term, retain ba
 	return err
 }
 
-func (n *testNode) FinishInstall(shard base.ShardID, term base.Term, meta *raft.SnapshotMeta) {
+func (n *testNode) FinishInstall(shard base.ShardID, term base.Term, meta *raft.ImageMeta) {
 	n.installCount++
-	n.groups[shard].InstallSnapshot(term, *meta)
+	n.groups[shard].InstallImage(term, *meta)
 }
 
 func (n *testNode) FinishCatchUp(shard base.ShardID) {

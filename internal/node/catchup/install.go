@@ -10,10 +10,10 @@ import (
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
 
-// install is a snapshot that is being staged beside the replica's state.
+// install is an image that is being staged beside the replica's state.
 type install struct {
 	node base.NodeID
-	meta raft.SnapshotMeta
+	meta raft.ImageMeta
 	// cursor is that of the next chunk.
 	cursor       []byte
 	receivedSize int64
@@ -23,7 +23,7 @@ type install struct {
 	err    error
 }
 
-// stageChunk writes a chunk that continues the staged snapshot or starts another one.
+// stageChunk writes a chunk that continues the staged image or starts another one.
 func (p *puller) stageChunk(t *transfer, answer *result) {
 	chunk, staged := answer.chunk, t.install
 	switch {
@@ -39,7 +39,7 @@ func (p *puller) stageChunk(t *transfer, answer *result) {
 	staged.receivedSize += int64(len(chunk.data))
 	if chunk.isLast {
 		if t.source.isRemote {
-			p.snapshotSizes.recordSnapshot(t.priority, staged.receivedSize)
+			p.imageSizes.recordImage(t.priority, staged.receivedSize)
 		}
 		t.detach()
 		t.state, t.remainingSize = stateSwitching, 0
@@ -58,7 +58,7 @@ func (p *puller) stageChunk(t *transfer, answer *result) {
 		switch {
 		case t.install != staged:
 		case err != nil:
-			p.logger.Warn("refused a snapshot chunk", "shard", t.shard, "source", staged.node, "error", err)
+			p.logger.Warn("refused an image chunk", "shard", t.shard, "source", staged.node, "error", err)
 			p.abortInstall(t)
 			// t.source may have changed, or be nil, since the chunk arrived.
 			t.excludedNodes = append(t.excludedNodes, staged.node)
@@ -80,7 +80,7 @@ func (i *install) writeChunk(store *kv.Store, shard base.ShardID, data []byte) e
 	return i.err
 }
 
-// switchState makes the staged snapshot the replica's state, unless the replica has overtaken it.
+// switchState makes the staged image the replica's state, unless the replica has overtaken it.
 // The entries that the source has committed since are pulled afterwards.
 func (p *puller) switchState(t *transfer, term base.Term) {
 	staged := t.install
@@ -115,7 +115,7 @@ func (p *puller) switchState(t *transfer, term base.Term) {
 	})
 }
 
-// commitHeldEntry reports whether the staged snapshot is log-only and ends at an entry of the replica's log, which it
+// commitHeldEntry reports whether the staged image is log-only and ends at an entry of the replica's log, which it
 // then commits. Installing it would discard entries that may have committed with this replica and only one other.
 // An entry that the replica lacks committed without it, so two replicas with data hold all entries up to that one.
 func (p *puller) commitHeldEntry(t *transfer, term base.Term) bool {

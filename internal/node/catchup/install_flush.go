@@ -15,13 +15,13 @@ const (
 	minEarlyFlushSize  = 32 << 20
 )
 
-// installFlusher lets the snapshots that a node installs in quick succession share one flush of its store. Each
+// installFlusher lets the images that a node installs in quick succession share one flush of its store. Each
 // flush adds a sublevel to the engine's level 0, so one for each small shard would keep it compacting.
 type installFlusher struct {
 	// waiters run after the next flush, which starts at dueAt or earlier.
 	waiters []func()
 	dueAt   env.Instant
-	// size is the total size of the waiters' snapshots.
+	// size is the total size of the waiters' images.
 	size int64
 }
 
@@ -36,7 +36,7 @@ func (f *installFlusher) addWaiter(now env.Instant, size int64, finish func()) {
 	}
 }
 
-// submitIfDue starts the flush after the delay, or as soon as no further snapshot can join it.
+// submitIfDue starts the flush after the delay, or as soon as no further image can join it.
 func (f *installFlusher) submitIfDue(now env.Instant, host Host, sources []*source) {
 	isBusy := func(s *source) bool { return len(s.queue)+len(s.requests) > 0 }
 	if len(f.waiters) == 0 || now < f.dueAt && slices.ContainsFunc(sources, isBusy) {

@@ -20,7 +20,7 @@ const (
 )
 
 // job serves one request in three stages. The node's thread plans each pull. The apply queues open
-// snapshots and confirm that entries are trimmed. The peer's read queue reads, encodes and compresses.
+// images and confirm that entries are trimmed. The peer's read queue reads, encodes and compresses.
 type job struct {
 	request *request
 	parts   []part
@@ -78,7 +78,7 @@ func (s *server) planPull(owner *peer, planned *part, answer *result) {
 		owner.renewSession(planned.shard, s.environment.GetInstant())
 		return
 	}
-	if planned.isPipelined && !planned.isSnapshot {
+	if planned.isPipelined && !planned.isImage {
 		planned.from = max(planned.from, owner.nextIndexes[planned.shard])
 	}
 	delete(owner.nextIndexes, planned.shard)
@@ -87,11 +87,11 @@ func (s *server) planPull(owner *peer, planned *part, answer *result) {
 	case planned.isLogOnly:
 		meta := view.Applied
 		meta.IsLogOnly = true
-		answer.kind, answer.chunk = resultSnapshot, &snapshotChunk{meta: meta, isLast: true}
-	case planned.isSnapshot && view.Applied.IsLogOnly:
+		answer.kind, answer.chunk = resultImage, &imageChunk{meta: meta, isLast: true}
+	case planned.isImage && view.Applied.IsLogOnly:
 		*answer = result{kind: resultAbsent}
-	case planned.isSnapshot:
-		s.planSnapshot(owner, planned, answer)
+	case planned.isImage:
+		s.planImage(owner, planned, answer)
 	default:
 		s.planEntries(owner, planned, answer, &view)
 	}
@@ -132,9 +132,9 @@ func (p *part) planArchive(store *kv.Store, answer *result, latestFrom, memoryFr
 	return true
 }
 
-// planSnapshot continues the session that the pull names, or else opens a new one. A new snapshot at
+// planImage continues the session that the pull names, or else opens a new one. A new image at
 // the same applied index has the same content, so a transfer can also resume in it.
-func (s *server) planSnapshot(owner *peer, planned *part, answer *result) {
+func (s *server) planImage(owner *peer, planned *part, answer *result) {
 	existing := owner.takeSession(planned.shard)
 	switch {
 	case planned.isPipelined && existing == nil:
@@ -142,24 +142,24 @@ func (s *server) planSnapshot(owner *peer, planned *part, answer *result) {
 	case planned.isPipelined:
 		planned.session = existing
 		return
-	case existing != nil && existing.reader.GetMeta().Index == planned.snapshotIndex:
+	case existing != nil && existing.reader.GetMeta().Index == planned.imageIndex:
 		planned.session, existing.cursor, existing.isFinished = existing, bytes.Clone(planned.cursor), false
 		return
 	}
 	s.closeSession(existing)
-	// The snapshot will be at the commit index, because it is opened after the queued applies.
+	// The image will be at the commit index, because it is opened after the queued applies.
 	owner.addPin(planned.shard, answer.commit+1, 0, s.environment.GetInstant())
 	s.submitOrdered(owner, planned.shard, func() error {
 		if state, exists := s.store.GetShardState(planned.shard); !exists || state.Applied.Index == 0 {
 			*answer = result{kind: resultAbsent}
 			return nil
 		}
-		reader, err := s.store.OpenSnapshot(planned.shard)
+		reader, err := s.store.OpenImage(planned.shard)
 		if err != nil {
-			return fmt.Errorf("open snapshot of shard=%d: %w", planned.shard, err)
+			return fmt.Errorf("open image of shard=%d: %w", planned.shard, err)
 		}
 		planned.session, planned.isSessionNew = &session{shard: planned.shard, reader: reader}, true
-		if reader.GetMeta().Index == planned.snapshotIndex {
+		if reader.GetMeta().Index == planned.imageIndex {
 			planned.session.cursor = bytes.Clone(planned.cursor)
 		}
 		return nil
@@ -213,10 +213,10 @@ func (s *server) finishJob(owner *peer) {
 			if len(answer.entries) > 0 || finished.isPipelined {
 				owner.nextIndexes[finished.shard] = finished.from + base.LogIndex(len(answer.entries))
 			}
-		// The snapshot is unreadable, and stays so after a repair. A pull that resumed it would report new damage.
+		// The image is unreadable, and stays so after a repair. A pull that resumed it would report new damage.
 		case answer.kind == resultAbsent:
 			s.closeSession(finished.session)
-		// The next step of a delta exchange needs the same snapshot, which a shard under writes cannot open again.
+		// The next step of a delta exchange needs the same image, which a shard under writes cannot open again.
 		case finished.isSessionNew && (answer.chunk == nil || answer.chunk.isLast && finished.delta == nil):
 			s.closeSession(finished.session)
 		default:
@@ -301,7 +301,7 @@ func (p *part) readChunk(answer *result, freeSize int, isFirst bool) (size int, 
 	current := p.session
 	current.estimatedSize = current.reader.GetEstimatedSize()
 	if freeSize > 0 && !current.isFinished {
-		chunk := &snapshotChunk{meta: current.reader.GetMeta(), cursor: current.cursor}
+		chunk := &imageChunk{meta: current.reader.GetMeta(), cursor: current.cursor}
 		// ReadChunk includes the record that passes its limit, and both cursors.
 		dataLimit := max(freeSize-freeSize/8-2*chunkOverhead-4*len(chunk.cursor), 1)
 		advancedSize, err := p.readChunkData(chunk, dataLimit)
@@ -310,19 +310,19 @@ func (p *part) readChunk(answer *result, freeSize int, isFirst bool) (size int, 
 		}
 		size = chunkOverhead + len(chunk.data) + len(chunk.cursor) + len(chunk.nextCursor)
 		if isFirst || size <= freeSize {
-			answer.kind, answer.chunk = resultSnapshot, chunk
+			answer.kind, answer.chunk = resultImage, chunk
 			current.cursor, current.isFinished = chunk.nextCursor, chunk.isLast
 			current.sentSize += int64(advancedSize)
 		}
 	}
 	if !current.isFinished {
-		// The estimate omits unflushed data, so a snapshot that exceeds it is assumed to go on.
+		// The estimate omits unflushed data, so an image that exceeds it is assumed to go on.
 		answer.remainingSize = max(current.estimatedSize-current.sentSize, current.sentSize/4, 1)
 	}
 	return size, nil
 }
 
-// chunkOverhead is the typical size of a snapshotChunk without its data and cursors.
+// chunkOverhead is the typical size of a imageChunk without its data and cursors.
 const chunkOverhead = 96
 
 func computeEntriesSize(entries []raft.Entry) (size int) {

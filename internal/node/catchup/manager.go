@@ -25,8 +25,8 @@ type ReplicaView struct {
 	// Config is the latest configuration. It is nil or has no members on an empty replica.
 	Config *raft.Config
 	// Applied is the Raft state at the applied index. Its IsLogOnly is valid on an empty replica too.
-	Applied raft.SnapshotMeta
-	// RepairIndex is not zero if the applied state is damaged. The replica then needs a snapshot at that index or
+	Applied raft.ImageMeta
+	// RepairIndex is not zero if the applied state is damaged. The replica then needs an image at that index or
 	// a later one, from one of RepairSources, however current its log is. The log holds every entry after it.
 	RepairIndex   base.LogIndex
 	RepairSources []base.NodeID
@@ -72,7 +72,7 @@ type Host interface {
 	// and suspends nothing, if the replica is the leader. With acceptsAppends, the replica still follows its leader.
 	BeginInstall(shard base.ShardID, acceptsAppends bool) bool
 	// FinishInstall resumes the replica, whose applied state is now durably that of meta.
-	FinishInstall(shard base.ShardID, term base.Term, meta *raft.SnapshotMeta)
+	FinishInstall(shard base.ShardID, term base.Term, meta *raft.ImageMeta)
 	FinishCatchUp(base.ShardID)
 	// IsBackpressured reports that the write-ahead log or the apply queues have a long backlog.
 	IsBackpressured() bool
@@ -101,7 +101,7 @@ type Report struct {
 	RemainingBytes int64
 	// ReceivedBytes counts the bytes of all cross-site responses so far.
 	ReceivedBytes int64
-	// ReusedBytes counts the snapshot bytes that came from Options.Basis instead.
+	// ReusedBytes counts the image bytes that came from Options.Basis instead.
 	ReusedBytes int64
 }
 
@@ -194,5 +194,5 @@ func (m *Manager) ObserveForeground(now env.Instant, size int) {
 // GetReport takes time in proportion to the number of transfers.
 func (m *Manager) GetReport() Report { return m.puller.makeReport() }
 
-// Close releases the open snapshots. No task of the node may be running, or run afterwards.
+// Close releases the open images. No task of the node may be running, or run afterwards.
 func (m *Manager) Close() { m.server.closeSessions() }

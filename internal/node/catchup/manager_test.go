@@ -195,7 +195,7 @@ func TestSilentSourceIsReplaced(t *testing.T) {
 }
 
 func TestInterruptionCostsOnlyChunksInFlight(t *testing.T) {
-	for name, emptyNodes := range map[string][]base.NodeID{"log": nil, "snapshot": {voterNode, learnerNode}} {
+	for name, emptyNodes := range map[string][]base.NodeID{"log": nil, "image": {voterNode, learnerNode}} {
 		t.Run(name, func(t *testing.T) {
 			c, backlogSize := newLaggingCluster(t, []int{8000}, emptyNodes...)
 			c.startCatchUp(voterNode)
@@ -211,7 +211,7 @@ func TestInterruptionCostsOnlyChunksInFlight(t *testing.T) {
 	}
 }
 
-func TestTrimmedEntriesFallBackToSnapshot(t *testing.T) {
+func TestTrimmedEntriesFallBackToImage(t *testing.T) {
 	c, _ := newLaggingCluster(t, []int{200, 200, 200})
 	c.nodes[leaderNode].discardLog(1)
 	c.nodes[leaderNode].discardLog(2)
@@ -263,7 +263,7 @@ func TestUncommittedEntriesAreNotPulledAgain(t *testing.T) {
 	}
 }
 
-func TestEmptyNodesInstallSnapshotsWithFewFlushes(t *testing.T) {
+func TestEmptyNodesInstallImagesWithFewFlushes(t *testing.T) {
 	c, backlogSize := newLaggingCluster(t, slices.Repeat([]int{4}, 1333), voterNode, learnerNode)
 	c.nodes[voterNode].manager.SetBudget(16 * testBudget)
 	c.startCatchUp(voterNode, learnerNode)
@@ -285,7 +285,7 @@ func TestAbandonedSessionExpires(t *testing.T) {
 	c.runFor(sessionTimeout + expiryInterval)
 	require.Empty(t, server.peers)
 	require.Empty(t, c.events, "an idle Manager has no timers")
-	_, err := c.nodes[voterNode].store.OpenSnapshot(0)
+	_, err := c.nodes[voterNode].store.OpenImage(0)
 	require.ErrorIs(t, err, kv.ErrShardNotFound)
 }
 

@@ -73,13 +73,13 @@ type pull struct {
 	// isPipelined means that an earlier pull is unanswered: the source continues where that one ended.
 	isPipelined bool
 	// sliceSize, unless zero, limits the entries of the result to that many bytes, or to one entry.
-	sliceSize  int
-	isSnapshot bool
-	// isLogOnly asks for a snapshot without data, which only says where the puller's log starts.
+	sliceSize int
+	isImage   bool
+	// isLogOnly asks for an image without data, which only says where the puller's log starts.
 	isLogOnly bool
-	// snapshotIndex and cursor identify the next chunk of a partly installed snapshot.
-	snapshotIndex base.LogIndex
-	cursor        []byte
+	// imageIndex and cursor identify the next chunk of a partly installed image.
+	imageIndex base.LogIndex
+	cursor     []byte
 	// delta, unless it is nil, asks for a step of that chunk's delta exchange. The answer replaces the chunk's data.
 	delta *kv.DeltaRequest
 	// The puller holds the first fragmentOffset bytes of the oversized result with fragmentChecksum.
@@ -94,10 +94,10 @@ func encodeRequest(request *request) []byte {
 	for _, pull := range request.pulls {
 		buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, pull.shard), pull.from)
 		buffer = codec.AppendUvarint(buffer, pull.uncommittedCount)
-		buffer = codec.AppendBool(codec.AppendBool(buffer, pull.isPipelined), pull.isSnapshot)
-		if pull.isSnapshot {
+		buffer = codec.AppendBool(codec.AppendBool(buffer, pull.isPipelined), pull.isImage)
+		if pull.isImage {
 			buffer = codec.AppendBool(buffer, pull.isLogOnly)
-			buffer = codec.AppendBytes(codec.AppendUvarint(buffer, pull.snapshotIndex), pull.cursor)
+			buffer = codec.AppendBytes(codec.AppendUvarint(buffer, pull.imageIndex), pull.cursor)
 			buffer = codec.AppendBool(buffer, pull.delta != nil)
 			if pull.delta != nil {
 				buffer = kv.AppendDeltaRequest(buffer, pull.delta)
@@ -129,10 +129,10 @@ func decodeRequest(message envelope) (*request, error) {
 		pull := &decoded.pulls[i]
 		pull.shard, pull.from = base.ShardID(reader.ReadUvarint()), base.LogIndex(reader.ReadUvarint())
 		pull.uncommittedCount = base.LogIndex(reader.ReadUvarint())
-		pull.isPipelined, pull.isSnapshot = reader.ReadBool(), reader.ReadBool()
-		if pull.isSnapshot {
+		pull.isPipelined, pull.isImage = reader.ReadBool(), reader.ReadBool()
+		if pull.isImage {
 			pull.isLogOnly = reader.ReadBool()
-			pull.snapshotIndex, pull.cursor = base.LogIndex(reader.ReadUvarint()), reader.ReadBytes()
+			pull.imageIndex, pull.cursor = base.LogIndex(reader.ReadUvarint()), reader.ReadBytes()
 			if reader.ReadBool() {
 				pull.delta = kv.ReadDeltaRequest(&reader)
 			}
@@ -194,8 +194,8 @@ const (
 	// resultTrimmed means that the source no longer has the entries that the puller needs.
 	resultTrimmed
 	resultEntries
-	resultSnapshot
-	// resultFragment carries part of a resultEntries or resultSnapshot that exceeds the size limit.
+	resultImage
+	// resultFragment carries part of a resultEntries or resultImage that exceeds the size limit.
 	resultFragment
 )
 
@@ -215,13 +215,13 @@ type result struct {
 	previous raft.EntryID
 	entries  []raft.Entry
 
-	chunk    *snapshotChunk
+	chunk    *imageChunk
 	fragment *fragment
 }
 
-// snapshotChunk is the data from cursor to nextCursor. The first chunk has an empty cursor.
-type snapshotChunk struct {
-	meta               raft.SnapshotMeta
+// imageChunk is the data from cursor to nextCursor. The first chunk has an empty cursor.
+type imageChunk struct {
+	meta               raft.ImageMeta
 	cursor, nextCursor []byte
 	data               []byte
 	isLast             bool
@@ -248,9 +248,9 @@ func appendResultData(buffer []byte, result *result) []byte {
 	switch result.kind {
 	case resultEntries:
 		buffer = raft.AppendEntries(raft.AppendEntryID(buffer, result.previous), result.entries)
-	case resultSnapshot:
+	case resultImage:
 		chunk := result.chunk
-		buffer = codec.AppendBool(raft.AppendSnapshotMeta(buffer, chunk.meta), chunk.isLast)
+		buffer = codec.AppendBool(raft.AppendImageMeta(buffer, chunk.meta), chunk.isLast)
 		buffer = codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(buffer, chunk.cursor), chunk.nextCursor), chunk.data)
 	case resultFragment:
 		part := result.fragment
@@ -299,8 +299,8 @@ func readResultData(reader *codec.Reader, result *result) {
 		if len(result.entries) > 0 && result.entries[0].Index != result.previous.Index+1 {
 			reader.Fail()
 		}
-	case resultSnapshot:
-		result.chunk = &snapshotChunk{meta: raft.ReadSnapshotMeta(reader), isLast: reader.ReadBool()}
+	case resultImage:
+		result.chunk = &imageChunk{meta: raft.ReadImageMeta(reader), isLast: reader.ReadBool()}
 		result.chunk.cursor, result.chunk.nextCursor, result.chunk.data = reader.ReadBytes(), reader.ReadBytes(), reader.ReadBytes()
 		if result.chunk.meta.Index == 0 {
 			reader.Fail()

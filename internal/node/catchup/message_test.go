@@ -17,7 +17,7 @@ import (
 func makeSampleRequest() *request {
 	return &request{id: 7, sizeLimit: 4096, sourceCount: 9, pulls: []pull{
 		{shard: 0, from: 2, uncommittedCount: 3, isPipelined: true, fragmentOffset: 5, fragmentChecksum: 6},
-		{shard: 1, from: 1, isSnapshot: true, snapshotIndex: 9, cursor: []byte("cursor")},
+		{shard: 1, from: 1, isImage: true, imageIndex: 9, cursor: []byte("cursor")},
 	}}
 }
 
@@ -28,8 +28,8 @@ func makeSampleResults() []result {
 			kind: resultEntries, isCrossing: true, term: 3, commit: 9, retain: 4, remainingSize: 100,
 			previous: raft.EntryID{Index: 4, Term: 2}, entries: []raft.Entry{{Index: 5, Term: 3, Data: bytes.Repeat([]byte("data"), 200)}},
 		},
-		{kind: resultSnapshot, term: 3, commit: 9, chunk: &snapshotChunk{
-			meta:   raft.SnapshotMeta{EntryID: raft.EntryID{Index: 9, Term: 3}, Config: config},
+		{kind: resultImage, term: 3, commit: 9, chunk: &imageChunk{
+			meta:   raft.ImageMeta{EntryID: raft.EntryID{Index: 9, Term: 3}, Config: config},
 			cursor: []byte("a"), nextCursor: []byte("b"), data: []byte("records"),
 		}},
 		{kind: resultFragment, term: 3, commit: 9, fragment: &fragment{checksum: 6, offset: 5, totalSize: 20, data: []byte("part")}},

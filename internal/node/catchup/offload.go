@@ -9,13 +9,13 @@ import (
 )
 
 // All shards of a lost node have their other replica in its site on the same few partners, which also lead them now.
-// The puller therefore offloads: it moves snapshots that wait for a saturated source in its site to other replicas.
-// Each of those gets a new snapshot only when it has finished one, so the sources share the work in proportion to
+// The puller therefore offloads: it moves images that wait for a saturated source in its site to other replicas.
+// Each of those gets a new image only when it has finished one, so the sources share the work in proportion to
 // their speed.
 
 const (
-	// A source takes an offloaded snapshot while it has fewer than maxOffloadCount transfers, and less than
-	// maxOffloadSize remains of them. Small snapshots thus keep it busy between two sweeps, and large ones run singly.
+	// A source takes an offloaded image while it has fewer than maxOffloadCount transfers, and less than
+	// maxOffloadSize remains of them. Small images thus keep it busy between two sweeps, and large ones run singly.
 	maxOffloadCount = 2
 	maxOffloadSize  = 8 << 20
 	// maxOffloadVisitCount bounds the transfers of one source that a sweep considers.
@@ -32,20 +32,20 @@ func (b sourceBacklog) addTransfer(t *transfer) sourceBacklog {
 	return sourceBacklog{count: b.count + 1, size: b.size + t.remainingSize}
 }
 
-// isUnstartedSnapshot reports whether a change of the source would discard no data.
-func (t *transfer) isUnstartedSnapshot() bool {
-	return t.isSnapshot && !t.isLogOnly && t.install == nil && t.partial == nil && t.inFlightCount == 0
+// isUnstartedImage reports whether a change of the source would discard no data.
+func (t *transfer) isUnstartedImage() bool {
+	return t.isImage && !t.isLogOnly && t.install == nil && t.partial == nil && t.inFlightCount == 0
 }
 
-// listWaitingSnapshots returns snapshots from the end of the queues of the saturated sources in this site. It must
-// follow sendRequests, so that it omits the snapshots that wait for the puller's own rate.
-func (p *puller) listWaitingSnapshots() (waiting []*transfer) {
+// listWaitingImages returns images from the end of the queues of the saturated sources in this site. It must
+// follow sendRequests, so that it omits the images that wait for the puller's own rate.
+func (p *puller) listWaitingImages() (waiting []*transfer) {
 	for _, busy := range p.sources {
 		if busy.isRemote || !p.isSaturated(busy) {
 			continue
 		}
 		for _, t := range busy.queue[max(len(busy.queue)-maxOffloadVisitCount, 0):] {
-			if t.isUnstartedSnapshot() && t.offloadNode == 0 {
+			if t.isUnstartedImage() && t.offloadNode == 0 {
 				waiting = append(waiting, t)
 			}
 		}
@@ -53,8 +53,8 @@ func (p *puller) listWaitingSnapshots() (waiting []*transfer) {
 	return waiting
 }
 
-func (p *puller) offloadSnapshots() {
-	waiting := p.listWaitingSnapshots()
+func (p *puller) offloadImages() {
+	waiting := p.listWaitingImages()
 	if len(waiting) == 0 {
 		return
 	}

@@ -27,14 +27,14 @@ func startRebuild(t *testing.T, hasSpareLink bool, budget int64) *testCluster {
 	return c
 }
 
-func TestSnapshotsAreOffloadedOnlyOverSpareLink(t *testing.T) {
+func TestImagesAreOffloadedOnlyOverSpareLink(t *testing.T) {
 	withoutLink, withLink := startRebuild(t, false, 1<<30), startRebuild(t, true, 1<<30)
 	require.Less(t, withLink.requireCaughtUp(learnerNode), withoutLink.requireCaughtUp(learnerNode)/3)
 	require.Zero(t, withoutLink.sumLinkSize(learnerNode))
 	require.Equal(t, offloadedShardCount, withLink.nodes[learnerNode].installCount)
 }
 
-func TestOffloadedSnapshotsReturnAfterLinkFailure(t *testing.T) {
+func TestOffloadedImagesReturnAfterLinkFailure(t *testing.T) {
 	c := startRebuild(t, true, 1<<20)
 	c.runFor(time.Second)
 	require.Positive(t, c.sumLinkSize(learnerNode))

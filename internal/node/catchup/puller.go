@@ -30,7 +30,7 @@ const (
 	stateWaiting transferState = iota
 	// statePulling is in the queue of its source, or has requests in flight, or both.
 	statePulling
-	// stateSwitching has staged a whole snapshot and is making it the replica's state.
+	// stateSwitching has staged a whole image and is making it the replica's state.
 	stateSwitching
 	stateRemoved
 )
@@ -54,17 +54,17 @@ type transfer struct {
 	// isDivergent means that the replica's uncommitted entries were found not to be the committed ones.
 	isDivergent bool
 	// priority is the largest remainingSize so far, so a transfer that has started is not overtaken.
-	priority   int64
-	refreshAt  env.Instant
-	isSnapshot bool
-	// isLogOnly is set if that snapshot is one without data.
+	priority  int64
+	refreshAt env.Instant
+	isImage   bool
+	// isLogOnly is set if that image is one without data.
 	isLogOnly bool
 	install   *install
-	// isDelta is set if the snapshot's chunks are rebuilt from a basis, and isDeltaRunning while source.deltaCount
+	// isDelta is set if the image's chunks are rebuilt from a basis, and isDeltaRunning while source.deltaCount
 	// includes the transfer. lacksBasis is set once that has proved useless. exchange is nil between two chunks.
 	isDelta, isDeltaRunning, lacksBasis bool
 	exchange                            *exchange
-	// hasInstalled means that the transfer is pulling the entries after a snapshot, which its source has pinned.
+	// hasInstalled means that the transfer is pulling the entries after an image, which its source has pinned.
 	hasInstalled bool
 	slicing
 	// partial is nil unless an oversized result has arrived in part.
@@ -78,9 +78,9 @@ type transfer struct {
 	hasCrossed bool
 	// stalledAt is when the site's voter was first seen to have nothing and to pull nothing, or zero.
 	stalledAt env.Instant
-	// offloadNode, unless zero, is the source that offloadSnapshots chose. It also has the entries after the snapshot pinned.
+	// offloadNode, unless zero, is the source that offloadImages chose. It also has the entries after the image pinned.
 	offloadNode base.NodeID
-	// excludedNodes are not ahead or do not answer; trimmedNodes can only send a snapshot.
+	// excludedNodes are not ahead or do not answer; trimmedNodes can only send an image.
 	excludedNodes, trimmedNodes []base.NodeID
 }
 
@@ -98,12 +98,12 @@ type puller struct {
 	// sweepIndex is the position in transfers below which the next sweep continues.
 	sweepIndex    int
 	noticesByNode map[base.NodeID][]base.ShardID
-	// bufferedSize counts the received bytes that wait for decoding or for a snapshot write.
+	// bufferedSize counts the received bytes that wait for decoding or for an image write.
 	bufferedSize int64
 	receivedSize int64
 	// recentWireSize and recentDataSize are decaying sums over cross-site responses with data.
 	recentWireSize, recentDataSize float64
-	snapshotSizes                  snapshotEstimator
+	imageSizes                     imageEstimator
 	flusher                        installFlusher
 	siteShare                      siteShareMeter
 }
@@ -186,7 +186,7 @@ func (p *puller) advance(now env.Instant) env.Instant {
 		p.flusher.submitIfDue(now, p.host, p.sources)
 		p.sweepTransfers(now)
 		p.sendRequests(now, false)
-		p.offloadSnapshots()
+		p.offloadImages()
 		p.sendNotices()
 		if len(p.transfers) == 0 && !isInFlight {
 			p.sweepAt = env.Never
@@ -221,8 +221,8 @@ func (p *puller) makeReport() Report {
 	for _, t := range p.transfers {
 		switch {
 		case t.source == nil || !t.source.isRemote:
-		case t.isSnapshot:
-			remainingSize += p.snapshotSizes.correctEstimate(t.remainingSize)
+		case t.isImage:
+			remainingSize += p.imageSizes.correctEstimate(t.remainingSize)
 		default:
 			remainingSize += float64(t.remainingSize)
 		}

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestRemainingBytesFollowTheSizeOfFinishedSnapshots(t *testing.T) {
+func TestRemainingBytesFollowTheSizeOfFinishedImages(t *testing.T) {
 	c, _ := newLaggingCluster(t, slices.Repeat([]int{2}, 500), voterNode)
 	c.limitLink(128 << 10)
 	c.startCatchUp(voterNode)

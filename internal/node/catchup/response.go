@@ -79,28 +79,28 @@ func (p *puller) handleResult(t *transfer, answer *result) {
 		return
 	}
 	// The committed entries of a replica that missed a forced recovery may have been dropped by it.
-	if answer.commit > 0 && answer.term.GetRecoveryEpoch() < view.Term.GetRecoveryEpoch() {
+	if answer.commit > 0 && answer.term.GetRecoveryNumber() < view.Term.GetRecoveryNumber() {
 		p.excludeLater(t)
 		return
 	}
-	// Nor may a repair replace the state of such a replica: the snapshot need not agree with its committed entries.
-	if view.RepairIndex != 0 && answer.term.GetRecoveryEpoch() > view.Term.GetRecoveryEpoch() {
+	// Nor may a repair replace the state of such a replica: the image need not agree with its committed entries.
+	if view.RepairIndex != 0 && answer.term.GetRecoveryNumber() > view.Term.GetRecoveryNumber() {
 		p.excludeLater(t)
 		return
 	}
-	if view.RepairIndex != 0 && (!t.isSnapshot || t.isLogOnly) { // The repair began during another transfer.
+	if view.RepairIndex != 0 && (!t.isImage || t.isLogOnly) { // The repair began during another transfer.
 		p.selectSource(t)
 		return
 	}
 	t.isProbed, t.remainingSize, t.sourceCommit = true, answer.remainingSize, answer.commit
-	if t.isSnapshot {
-		t.remainingSize = max(t.remainingSize, minSnapshotEstimate)
+	if t.isImage {
+		t.remainingSize = max(t.remainingSize, minImageEstimate)
 	}
 	t.priority = max(t.priority, t.remainingSize)
 	if answer.kind == resultFragment && !p.addFragment(t, answer) {
 		return
 	}
-	if answer.kind == resultEntries || answer.kind == resultSnapshot {
+	if answer.kind == resultEntries || answer.kind == resultImage {
 		t.partial = nil
 	}
 	if answer.kind == resultEntries {
@@ -115,11 +115,11 @@ func (p *puller) handleResult(t *transfer, answer *result) {
 		p.handleExhaustedSource(t, &view, answer)
 	case answer.kind == resultTrimmed:
 		p.markTrimmed(t)
-	case answer.kind == resultSnapshot && t.isDeltaRunning:
+	case answer.kind == resultImage && t.isDeltaRunning:
 		p.rebuildChunk(t, answer)
-	case answer.kind == resultSnapshot && t.isSnapshot && answer.chunk.meta.IsLogOnly == t.isLogOnly:
+	case answer.kind == resultImage && t.isImage && answer.chunk.meta.IsLogOnly == t.isLogOnly:
 		p.stageChunk(t, answer)
-	case answer.kind == resultStatus && t.isSnapshot && answer.remainingSize == 0:
+	case answer.kind == resultStatus && t.isImage && answer.remainingSize == 0:
 		// The source has no session for a pipelined pull to continue. Only a pull that is not pipelined opens one,
 		// and a pipeline that is refilled after each response would never drain.
 		p.selectSource(t)

@@ -14,7 +14,7 @@ const inSiteSourceTimeout = timing.InSiteSourceTimeout
 
 // selectSource queues the transfer at the best source, or postpones it if there is none.
 //
-// The node's own site is preferred, even for a snapshot, unless that was offloaded. Within a site, a source that may
+// The node's own site is preferred, even for an image, unless that was offloaded. Within a site, a source that may
 // still have the entries is preferred to one that is known to have trimmed them.
 func (p *puller) selectSource(t *transfer) {
 	t.detach()
@@ -49,10 +49,10 @@ func (p *puller) selectSource(t *transfer) {
 		t.offloadNode = 0
 	}
 	selected := p.getSource(best)
-	t.isSnapshot = view.Commit == 0 || view.RepairIndex != 0 || slices.Contains(t.trimmedNodes, best.ID)
-	t.isLogOnly = t.isSnapshot && view.Applied.IsLogOnly && view.RepairIndex == 0
+	t.isImage = view.Commit == 0 || view.RepairIndex != 0 || slices.Contains(t.trimmedNodes, best.ID)
+	t.isLogOnly = t.isImage && view.Applied.IsLogOnly && view.RepairIndex == 0
 	t.selectDelta(selected, p.shouldUseDelta(t, selected, &view))
-	t.hasInstalled = t.hasInstalled && !t.isSnapshot
+	t.hasInstalled = t.hasInstalled && !t.isImage
 	if selected != t.source || t.remainingSize == 0 {
 		t.isProbed = false
 	}
@@ -62,7 +62,7 @@ func (p *puller) selectSource(t *transfer) {
 }
 
 // listCandidates returns the reachable nodes that may hold the shard, in order of preference: the
-// source of a partly staged snapshot, the leader, the members, and the nodes of the layout.
+// source of a partly staged image, the leader, the members, and the nodes of the layout.
 func (p *puller) listCandidates(t *transfer, view *ReplicaView) []*topology.Node {
 	current := p.host.GetTopology()
 	if current == nil || int(t.shard) >= len(current.Layouts) {
@@ -171,7 +171,7 @@ func (p *puller) refreshTransfer(t *transfer) {
 			return
 		}
 	}
-	if t.inFlightCount == 0 && !t.isSnapshot {
+	if t.inFlightCount == 0 && !t.isImage {
 		t.isProbed = false
 		t.updateQueue()
 	}

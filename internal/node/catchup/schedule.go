@@ -18,10 +18,10 @@ const (
 	// responseOverhead and resultOverhead bound the bytes of a response that are not data.
 	responseOverhead = 96
 	resultOverhead   = 32
-	// minSnapshotEstimate limits the snapshots that one request opens: an estimate omits unflushed data.
-	minSnapshotEstimate = 4 << 10
-	maxBufferedSize     = 32 << 20
-	backpressureDelay   = 2 * time.Millisecond
+	// minImageEstimate limits the images that one request opens: an estimate omits unflushed data.
+	minImageEstimate  = 4 << 10
+	maxBufferedSize   = 32 << 20
+	backpressureDelay = 2 * time.Millisecond
 )
 
 // source is a node that the puller has selected for some transfer.
@@ -124,8 +124,8 @@ func (p *puller) sendRequests(now env.Instant, isRemote bool) env.Instant {
 	}
 }
 
-// computeChunkSize returns the size limit of the next request to target. A small chunk of a snapshot uses only a part
-// of each block that its source reads. Snapshots are offloaded only across a fast link, so theirs can be larger.
+// computeChunkSize returns the size limit of the next request to target. A small chunk of an image uses only a part
+// of each block that its source reads. Images are offloaded only across a fast link, so theirs can be larger.
 func (p *puller) computeChunkSize(target *source) int {
 	limiter := p.getPacer(target.isRemote)
 	if target.queue[0].offloadNode == 0 {
@@ -181,9 +181,9 @@ func (p *puller) sendRequest(now env.Instant, target *source, limiter *pacer) {
 func (t *transfer) makePull(view *ReplicaView) pull {
 	next := pull{
 		shard: t.shard, from: view.Commit + 1, uncommittedCount: view.LastIndex - view.Commit,
-		isPipelined: t.inFlightCount > 0, isSnapshot: t.isSnapshot, isLogOnly: t.isLogOnly,
+		isPipelined: t.inFlightCount > 0, isImage: t.isImage, isLogOnly: t.isLogOnly,
 	}
-	if t.isSnapshot {
+	if t.isImage {
 		next.from = view.getNeededIndex()
 	} else if size := t.getPullableSize(); size < t.remainingSize {
 		next.sliceSize = int(min(size-t.inFlightSize, maxChunkSize))
@@ -192,9 +192,9 @@ func (t *transfer) makePull(view *ReplicaView) pull {
 		next.fragmentOffset, next.fragmentChecksum = len(t.partial.encoding), t.partial.checksum
 	}
 	switch {
-	case t.isSnapshot && t.install != nil:
-		next.snapshotIndex, next.cursor = t.install.meta.Index, t.install.cursor
-	case !t.isSnapshot && !t.isDivergent && t.isProbed && view.LastIndex < t.sourceCommit:
+	case t.isImage && t.install != nil:
+		next.imageIndex, next.cursor = t.install.meta.Index, t.install.cursor
+	case !t.isImage && !t.isDivergent && t.isProbed && view.LastIndex < t.sourceCommit:
 		// The commit index is not durable, so after a restart much of the log only seems uncommitted.
 		next.from, next.uncommittedCount = view.LastIndex+1, 0
 	}
@@ -209,9 +209,9 @@ func (t *transfer) makePull(view *ReplicaView) pull {
 func (s *source) getTimeout() time.Duration {
 	timeout := minRequestTimeout << min(s.timeoutCount, maxTimeoutShift)
 	t := s.requests[0].pulls[0].transfer
-	isRebuilding := t.isSnapshot && !t.isLogOnly || t.hasInstalled
+	isRebuilding := t.isImage && !t.isLogOnly || t.hasInstalled
 	if isRebuilding && (!s.isRemote || t.offloadNode != 0) {
-		return max(timeout, timing.SnapshotRequestTimeout)
+		return max(timeout, timing.ImageRequestTimeout)
 	}
 	return timeout
 }

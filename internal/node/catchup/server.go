@@ -14,11 +14,11 @@ import (
 const (
 	// maxQueuedRequestCount leaves room for the requests that a puller has abandoned.
 	maxQueuedRequestCount = 4 * maxRequestCount
-	// maxSessionCount bounds the open snapshots for one peer. The least recently used is closed first.
+	// maxSessionCount bounds the open images for one peer. The least recently used is closed first.
 	maxSessionCount = 16
 	// An unused session stays open for sessionTimeout, so that a transfer can resume after an outage.
 	// After its last chunk it stays for finishedSessionTimeout, in case that response is lost.
-	sessionTimeout         = timing.SnapshotSessionTimeout
+	sessionTimeout         = timing.ImageSessionTimeout
 	finishedSessionTimeout = timing.FinishedSessionTimeout
 	expiryInterval         = 5 * time.Second
 )
@@ -54,10 +54,10 @@ func (p *peer) getReadQueue() env.Queue {
 	return env.QueueBulkRead + env.Queue(p.node%env.BulkReadQueueCount)
 }
 
-// session is an open snapshot that needs more than one chunk. While a job uses it, it belongs to the job.
+// session is an open image that needs more than one chunk. While a job uses it, it belongs to the job.
 type session struct {
 	shard    base.ShardID
-	reader   *kv.Snapshot
+	reader   *kv.Image
 	expireAt env.Instant
 	// cursor follows the chunk sent last; isFinished means that this was the last one.
 	cursor     []byte
@@ -125,11 +125,11 @@ func (s *server) keepSession(owner *peer, kept *session) {
 	owner.sessions = append(owner.sessions, kept)
 }
 
-// closeSession releases a snapshot, which involves no I/O.
+// closeSession releases an image, which involves no I/O.
 func (s *server) closeSession(closed *session) {
 	if closed != nil && closed.reader != nil {
 		if err := closed.reader.Close(); err != nil {
-			s.logger.Warn("failed to close a snapshot", "shard", closed.shard, "error", err)
+			s.logger.Warn("failed to close an image", "shard", closed.shard, "error", err)
 		}
 		closed.reader = nil
 	}

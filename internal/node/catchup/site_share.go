@@ -62,7 +62,7 @@ func (p *puller) computeSourceCount(now env.Instant, target *source) int {
 }
 
 // isSaturated reports whether target has all the unanswered requests that it may have. A source with a reduced rate
-// has fewer, because a requested snapshot cannot be offloaded, and a request keeps its rate when the share rises.
+// has fewer, because a requested image cannot be offloaded, and a request keeps its rate when the share rises.
 func (p *puller) isSaturated(target *source) bool {
 	limit := maxRequestCount
 	if !target.isRemote && p.isInPrimarySite() {

@@ -44,8 +44,8 @@ func (p *puller) updateSlicing(t *transfer, view *ReplicaView, answer *result) {
 	if len(entries) > 0 {
 		t.epoch = max(t.epoch, entries[len(entries)-1].Epoch)
 	}
-	// Without this knowledge, a shard with few writes would need an entry from far beyond the snapshot to complete it.
-	if answer.nextEpoch != 0 && answer.nextIndex <= view.Commit+1 && answer.term.GetRecoveryEpoch() == view.Applied.Term.GetRecoveryEpoch() {
+	// Without this knowledge, a shard with few writes would need an entry from far beyond the image to complete it.
+	if answer.nextEpoch != 0 && answer.nextIndex <= view.Commit+1 && answer.term.GetRecoveryNumber() == view.Applied.Term.GetRecoveryNumber() {
 		t.epoch = max(t.epoch, answer.nextEpoch)
 		p.host.RaiseCompleteEpoch(t.shard, answer.nextEpoch)
 	}
@@ -56,7 +56,7 @@ func (p *puller) updateSlicing(t *transfer, view *ReplicaView, answer *result) {
 
 // getPullableSize returns the bytes that the transfer may request before those with a lower epoch take precedence.
 func (t *transfer) getPullableSize() int64 {
-	if t.isSnapshot || t.hasInstalled || t.epoch == 0 || t.pulledSize >= maxSlicedFactor*t.priority {
+	if t.isImage || t.hasInstalled || t.epoch == 0 || t.pulledSize >= maxSlicedFactor*t.priority {
 		return t.remainingSize
 	}
 	return min(t.remainingSize, t.sliceSize)

@@ -16,7 +16,7 @@ const (
 	maxSourceCount = 32
 )
 
-// sourcePacer limits the snapshot bytes that a node sends to all its peers together. Every node of a site pulls from
+// sourcePacer limits the image bytes that a node sends to all its peers together. Every node of a site pulls from
 // the same few sources during a repair, so the pullers' own limits would leave those without processor time for writes.
 //
 // Only a puller knows how many sources share the work, so each request carries that number.
@@ -30,7 +30,7 @@ type sourcePacer struct {
 // countActiveSources counts the recently used sources of one site.
 func (p *puller) countActiveSources(now env.Instant, isRemote bool) (count int) {
 	for _, candidate := range p.sources {
-		isActive := candidate.progressAt != 0 && now.Sub(candidate.progressAt) < timing.SnapshotRequestTimeout
+		isActive := candidate.progressAt != 0 && now.Sub(candidate.progressAt) < timing.ImageRequestTimeout
 		if isActive && candidate.isRemote == isRemote {
 			count++
 		}
@@ -38,9 +38,9 @@ func (p *puller) countActiveSources(now env.Instant, isRemote bool) (count int) 
 	return count
 }
 
-// needsAdmission reports whether the response can have snapshot data. A probe and a log-only snapshot have none.
+// needsAdmission reports whether the response can have image data. A probe and a log-only image have none.
 func (r *request) needsAdmission() bool {
-	return r.sizeLimit > 0 && slices.ContainsFunc(r.pulls, func(p pull) bool { return p.isSnapshot && !p.isLogOnly })
+	return r.sizeLimit > 0 && slices.ContainsFunc(r.pulls, func(p pull) bool { return p.isImage && !p.isLogOnly })
 }
 
 // chargeSize counts size bytes of the response to served, or refunds them if size is negative.

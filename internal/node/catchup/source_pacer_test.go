@@ -19,7 +19,7 @@ func TestSourceDividesItsShareOfRepairRateAmongPullers(t *testing.T) {
 				for index := range maxRequestCount {
 					leader.manager.ReceiveFrame(base.MakeStoreID(puller, 1), encodeRequest(&request{
 						sizeLimit: maxChunkSize, sourceCount: sourceCount,
-						pulls: []pull{{from: 1, isSnapshot: true, isPipelined: index > 0}},
+						pulls: []pull{{from: 1, isImage: true, isPipelined: index > 0}},
 					}))
 				}
 			}

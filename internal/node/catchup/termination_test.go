@@ -108,7 +108,7 @@ func TestPipelinedPullsWithoutASessionFinish(t *testing.T) {
 }
 
 func TestOversizedResultResumesAtAnotherSource(t *testing.T) {
-	for name, emptyNodes := range map[string][]base.NodeID{"log": nil, "snapshot": {voterNode, learnerNode}} {
+	for name, emptyNodes := range map[string][]base.NodeID{"log": nil, "image": {voterNode, learnerNode}} {
 		t.Run(name, func(t *testing.T) {
 			c := newTestCluster(t, 1, emptyNodes...)
 			dataSize := c.commitEntries(0, 1, 1<<20)
@@ -125,7 +125,7 @@ func TestOversizedResultResumesAtAnotherSource(t *testing.T) {
 func TestOutpacedTransferLosesItsPin(t *testing.T) {
 	const unflushedSize = 64 << 10
 	c := newTestCluster(t, 1, voterNode, learnerNode)
-	snapshotSize := c.commitEntries(0, 1000, 700)
+	imageSize := c.commitEntries(0, 1000, 700)
 	c.limitLink(MinBytesPerSecond)
 	c.startCatchUp(voterNode)
 	c.runFor(time.Second)
@@ -138,6 +138,6 @@ func TestOutpacedTransferLosesItsPin(t *testing.T) {
 		peakSize, archiveSize = max(peakSize, state.ArchiveSize), state.ArchiveSize
 	}
 	require.Greater(t, peakSize, int64(unflushedSize))
-	require.LessOrEqual(t, peakSize, int64(maxPinGrowth*(snapshotSize+unflushedSize)))
+	require.LessOrEqual(t, peakSize, int64(maxPinGrowth*(imageSize+unflushedSize)))
 	require.Zero(t, archiveSize)
 }

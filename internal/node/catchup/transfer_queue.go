@@ -5,7 +5,7 @@ import (
 )
 
 // transferQueue is a heap of the transfers that can use another request. Probes come first. Then come the transfers
-// that hold resources: the entries after a snapshot, a delta transfer, a staged snapshot, or part of an oversized
+// that hold resources: the entries after an image, a delta transfer, a staged image, or part of an oversized
 // result. Then comes the lowest epoch (slicing.go), and then the largest backlog, which would finish last.
 type transferQueue []*transfer
 

@@ -21,7 +21,7 @@ func (t *applyTask) handleRefusals() {
 func (r *replica) handleRefusedEntries(queue *applyQueue) {
 	p := r.partition
 	state, _ := p.store.GetShardState(r.shard)
-	// A snapshot that was installed later in the same task covers the entries.
+	// An image that was installed later in the same task covers the entries.
 	if r.isRemoved || state.Fault == kv.FaultNone || state.Applied.Index >= r.group.GetAppliedMeta().Index {
 		return
 	}

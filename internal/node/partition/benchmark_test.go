@@ -18,7 +18,7 @@ import (
 
 // makeLargeTopology returns four nodes, of which the first leads all shards.
 func makeLargeTopology(shardCount int) *topology.Topology {
-	learner := topology.Node{ID: 4, Epoch: 1, Role: topology.RoleStorage, Site: 1}
+	learner := topology.Node{ID: 4, StoreSerial: 1, Role: topology.RoleStorage, Site: 1}
 	return &topology.Topology{
 		Nodes:   append(slices.Clone(testTopology.Nodes), learner),
 		Layouts: slices.Repeat([]topology.Layout{{1, 2, 3, 4}}, shardCount),

@@ -14,7 +14,7 @@ func (p *Partition) BootstrapReplicas(layouts []topology.Layout, done func()) {
 	type initialReplica struct {
 		shard base.ShardID
 		id    base.ReplicaID
-		meta  raft.SnapshotMeta
+		meta  raft.ImageMeta
 	}
 	var initial []initialReplica
 	configs := map[topology.Layout]*raft.Config{}
@@ -25,7 +25,7 @@ func (p *Partition) BootstrapReplicas(layouts []topology.Layout, done func()) {
 		if configs[layout] == nil {
 			configs[layout] = makeInitialConfig(p.topology, layout)
 		}
-		meta := raft.SnapshotMeta{EntryID: raft.EntryID{Index: 1, Term: 1}, Config: configs[layout]}
+		meta := raft.ImageMeta{EntryID: raft.EntryID{Index: 1, Term: 1}, Config: configs[layout]}
 		initial = append(initial, initialReplica{base.ShardID(shard), meta.Config.FindNode(p.options.Self.ID).ID, meta})
 	}
 	p.submitStorageTask(env.QueueFlush, func() error {

@@ -16,7 +16,7 @@ import (
 // maxCatchUpBacklogSize is the unapplied entry data of one queue above which the node stops pulling.
 const maxCatchUpBacklogSize = 2 << 20
 
-var errReplicaUnavailable = errors.New("the replica is removed, installing a snapshot, or on a node that is not serving")
+var errReplicaUnavailable = errors.New("the replica is removed, installing an image, or on a node that is not serving")
 
 // catchUpHost adapts a Partition to catchup.Host.
 type catchUpHost struct{ *Partition }
@@ -94,14 +94,14 @@ func (h catchUpHost) BeginInstall(shard base.ShardID, acceptsAppends bool) bool 
 	return true
 }
 
-func (h catchUpHost) FinishInstall(shard base.ShardID, term base.Term, meta *raft.SnapshotMeta) {
+func (h catchUpHost) FinishInstall(shard base.ShardID, term base.Term, meta *raft.ImageMeta) {
 	r := h.findReplica(shard)
 	if r == nil {
 		return
 	}
 	r.isInstalling = false
 	if meta != nil {
-		r.group.InstallSnapshot(term, *meta)
+		r.group.InstallImage(term, *meta)
 		r.invalidateRounds()
 		r.finishRepair()
 		h.log.SaveFlushedIndex(shard, meta.Index)

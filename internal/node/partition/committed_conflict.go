@@ -11,7 +11,7 @@ import (
 
 // A leader lacks a committed entry only after a wrong waiver, or a rollback of several disks together. A replica
 // that still has the entry may be its last copy. It then takes no part in its shard, also after a restart, so
-// that no snapshot replaces the entry and no acknowledgment claims that the two logs match.
+// that no image replaces the entry and no acknowledgment claims that the two logs match.
 
 const (
 	conflictsKey                      = "committed-conflicts"

@@ -34,7 +34,7 @@ func (p *Partition) SetDiskUsage(usage space.Usage) {
 	s.isAnyDiskFull = s.usage.Level >= space.LevelFull ||
 		slices.ContainsFunc(p.peers, func(remote *peer) bool { return remote.Storage.SpaceLevel >= space.LevelFull })
 	if s.usage.Level >= space.LevelLow && p.now >= s.shrinkAt {
-		// Puts are worth more than the archive, whose loss only makes a lagging replica need a snapshot.
+		// Puts are worth more than the archive, whose loss only makes a lagging replica need an image.
 		s.maxArchiveSize = max(p.archiveSize-s.usage.GetMissingSize()-s.usage.ReserveSize/2, 0)
 		s.shrinkAt = p.now.Add(archiveShrinkInterval)
 	}

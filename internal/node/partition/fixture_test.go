@@ -28,9 +28,9 @@ const testShardCount = 2
 
 var testTopology = &topology.Topology{
 	Nodes: []topology.Node{
-		{ID: 1, Epoch: 1, Role: topology.RoleStorage},
-		{ID: 2, Epoch: 1, Role: topology.RoleStorage},
-		{ID: 3, Epoch: 1, Role: topology.RoleStorage, Site: 1},
+		{ID: 1, StoreSerial: 1, Role: topology.RoleStorage},
+		{ID: 2, StoreSerial: 1, Role: topology.RoleStorage},
+		{ID: 3, StoreSerial: 1, Role: topology.RoleStorage, Site: 1},
 	},
 	Layouts: []topology.Layout{{1, 2, 3}, {1, 2, 3}},
 }

@@ -20,7 +20,7 @@ func (p *Partition) SaveCommitIndexes(done func()) {
 	})
 }
 
-// callAfterInstalls calls done once no replica is installing a snapshot. That step needs only the local disk.
+// callAfterInstalls calls done once no replica is installing an image. That step needs only the local disk.
 func (p *Partition) callAfterInstalls(done func()) {
 	if !slices.ContainsFunc(p.replicas, func(r *replica) bool { return r != nil && !r.isRemoved && r.isInstalling }) {
 		done()

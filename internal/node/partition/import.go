@@ -5,7 +5,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 )
 
-// SubmitInTerm is SubmitRequests for a write whose entry must have at least minTerm, in any recovery epoch. Once
+// SubmitInTerm is SubmitRequests for a write whose entry must have at least minTerm, in any recovery number. Once
 // that entry has committed, all later versions of the shard exceed those of minTerm.
 //
 // A leader with a lower term starts an election for minTerm and answers CodeNotLeader, so the caller retries.
@@ -13,7 +13,7 @@ import (
 func (p *Partition) SubmitInTerm(minTerm uint32, request command.Request) {
 	if r := p.findReplica(request.Shard); p.isServing && r != nil && r.leadership != nil {
 		current := r.group.GetTerm()
-		if term := base.MakeRecoveryTerm(current.GetRecoveryEpoch()) + base.Term(minTerm); term > current {
+		if term := base.MakeRecoveryTerm(current.GetRecoveryNumber()) + base.Term(minTerm); term > current {
 			r.group.StartElectionInTerm(term)
 			r.postponeCampaign()
 			r.updateLeadership()

@@ -92,7 +92,7 @@ func (r *replica) checkMessage(message *raft.Message) bool {
 // isExemptFromComparison reports whether the disk is verified, or a forced recovery has chosen the shard's log
 // since the start. The report of that recovery names the disks that it relies on.
 func (r *replica) isExemptFromComparison(term base.Term) bool {
-	return r.partition.disk.IsVerified || term.GetRecoveryEpoch() > r.comparison.startTerm.GetRecoveryEpoch()
+	return r.partition.disk.IsVerified || term.GetRecoveryNumber() > r.comparison.startTerm.GetRecoveryNumber()
 }
 
 // skipForgottenTerms raises the term if a voter's witness is missing. That deposes the leader, if there is one.
@@ -176,7 +176,7 @@ func (p *Partition) isStoreGone(store base.StoreID) bool {
 		return true
 	}
 	node := p.topology.FindNode(store.GetNode())
-	return node != nil && (node.Epoch > store.GetEpoch() || node.State == topology.NodeRemoved)
+	return node != nil && (node.StoreSerial > store.GetStoreSerial() || node.State == topology.NodeRemoved)
 }
 
 // listUnreachableAwaited returns the nodes whose absence keeps the replica from voting for the longest known log.

@@ -13,7 +13,7 @@ import (
 const copyFreeSpaceDivisor = 3
 
 // logOnlyState is the state of a replica that joined as a log-only member. It copies the data as a damaged replica
-// does: it keeps voting, stops applying, and pulls a snapshot that is at least as new as its applied index.
+// does: it keeps voting, stops applying, and pulls an image that is at least as new as its applied index.
 type logOnlyState struct {
 	// firstSeenAt is the replica's first visit in this process.
 	firstSeenAt env.Instant

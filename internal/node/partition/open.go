@@ -78,7 +78,7 @@ func (p *Partition) Start(identity raftlog.Identity) {
 	})
 }
 
-// Close releases the open snapshots of a started partition. No task may be running.
+// Close releases the open images of a started partition. No task may be running.
 func (p *Partition) Close() { p.catchUp.Close() }
 
 func (p *Partition) recoverReplicas(logged map[base.ShardID]*raftlog.Replica) error {
@@ -90,7 +90,7 @@ func (p *Partition) recoverReplicas(logged map[base.ShardID]*raftlog.Replica) er
 		return fmt.Errorf("%w: the write-ahead log is empty, but the applied state has %d shards",
 			ErrInconsistent, len(states))
 	}
-	applied := make(map[base.ShardID]raft.SnapshotMeta, len(states))
+	applied := make(map[base.ShardID]raft.ImageMeta, len(states))
 	cleanup := p.store.NewBatch()
 	for _, state := range states {
 		if logged[state.Shard].OwnsAppliedState() {

@@ -185,7 +185,7 @@ func (p *Partition) getHealth(store base.StoreID) membership.Health {
 		}
 		return membership.Reachable | membership.Steady | membership.Stable
 	}
-	if node := p.topology.FindNode(store.GetNode()); node != nil && node.Epoch > store.GetEpoch() {
+	if node := p.topology.FindNode(store.GetNode()); node != nil && node.StoreSerial > store.GetStoreSerial() {
 		return membership.Replaced
 	}
 	remote := p.findPeer(store.GetNode())

@@ -48,7 +48,7 @@ func (r *replica) describeEpochs() *failoverpb.ReplicaEpochs {
 		Pinned: uint64(state.PinnedEpoch), HistoryStart: uint64(state.HistoryStart), Recovered: uint64(state.RecoveredEpoch),
 	}
 	for _, entry := range r.listUnappliedEntries(&state) {
-		if entry.Term.GetRecoveryEpoch() != state.Applied.Term.GetRecoveryEpoch() {
+		if entry.Term.GetRecoveryNumber() != state.Applied.Term.GetRecoveryNumber() {
 			epochs.Recovered = uint64(entry.Epoch)
 		}
 		if entry.Kind == raft.EntryNormal {

@@ -24,8 +24,8 @@ const (
 // Such a replica keeps its identity. Its log and its votes are intact, so it still votes, acknowledges and can be
 // elected: the shard keeps its majority, and entries that only this replica holds still reach the others. As a
 // leader it answers what it can read, and hands over as soon as an intact voter is current. As a follower it stops
-// applying, and pulls a snapshot that is at least as new as its applied index. Its old state is deleted only when
-// that snapshot is complete.
+// applying, and pulls an image that is at least as new as its applied index. Its old state is deleted only when
+// that image is complete.
 type repairState struct {
 	// damagedShards is sorted. Each has a replica whose damage is not nil, or that was removed since the last tick.
 	damagedShards []base.ShardID
@@ -39,7 +39,7 @@ type repairState struct {
 
 // replicaDamage is the state of a damaged replica.
 type replicaDamage struct {
-	// isRepairing is set while the replica is a follower that pulls a snapshot.
+	// isRepairing is set while the replica is a follower that pulls an image.
 	isRepairing bool
 	// hasApplyFailed is set once the store has refused the entry after the applied index.
 	hasApplyFailed bool
@@ -60,7 +60,7 @@ func (d *replicaDamage) isChangingState() bool {
 	return d.isSalvaging || d.local.stage == localRepairDiscarding
 }
 
-// isPullingState reports whether the replica pulls a snapshot however current its log is.
+// isPullingState reports whether the replica pulls an image however current its log is.
 func (r *replica) isPullingState() bool {
 	return r.damage != nil && r.damage.isRepairing || r.isCopying()
 }
@@ -155,11 +155,11 @@ func (r *replica) isRepairSource(member raft.Member) bool {
 	return !r.group.IsMemberLogOnly(member) && r.IsReachable(member.ID) && !r.partition.isDamagedOn(member.ID.GetNode(), r.shard)
 }
 
-// finishRepair follows the installation of any snapshot.
+// finishRepair follows the installation of any image.
 func (r *replica) finishRepair() {
 	p := r.partition
 	if state, _ := p.store.GetShardState(r.shard); state.Fault != kv.FaultNone {
-		r.markDamaged() // A part of the snapshot was staged in a range that has been discarded.
+		r.markDamaged() // A part of the image was staged in a range that has been discarded.
 	} else if r.damage != nil {
 		r.damage = nil
 		p.repair.repairedCount++

@@ -29,7 +29,7 @@ const (
 	localRepairSearching
 	// localRepairPlanned waits until the shard's unreadable ranges have been discarded.
 	localRepairPlanned
-	// localRepairDiscarding neither applies entries nor pulls a snapshot.
+	// localRepairDiscarding neither applies entries nor pulls an image.
 	localRepairDiscarding
 )
 
@@ -50,7 +50,7 @@ func (l *localRepair) postpone(now env.Instant) {
 // advanceLocalRepair runs at every tick of a damaged replica. isQueued is set if only maxRepairCount delays its copy.
 func (r *replica) advanceLocalRepair(isQueued bool) {
 	p, local := r.partition, &r.damage.local
-	if isQueued || p.catchUp.IsReceivingSnapshot(r.shard) || !p.isServing || r.damage.isSalvaging {
+	if isQueued || p.catchUp.IsReceivingImage(r.shard) || !p.isServing || r.damage.isSalvaging {
 		local.waitingSince = p.now
 		return
 	}
@@ -99,7 +99,7 @@ func (r *replica) isRangeAuxiliary(keys engine.KeyRange) bool {
 		len(r.partition.store.ComputeRangeLoss(r.shard, keys)) == 0 && r.canDropAuxiliaryRecords()
 }
 
-// discardAuxiliaryDamage does nothing if a snapshot has ended damage meanwhile.
+// discardAuxiliaryDamage does nothing if an image has ended damage meanwhile.
 func (r *replica) discardAuxiliaryDamage(damage *replicaDamage) {
 	p := r.partition
 	if r.isRemoved || r.damage != damage {

@@ -11,7 +11,7 @@ import (
 
 // rangeRepairState removes unreadable key ranges, which block compactions even after their shards are replaced.
 //
-// Discarding a range also removes its readable keys, and a snapshot that is staged in it. So each of its shards is
+// Discarding a range also removes its readable keys, and an image that is staged in it. So each of its shards is
 // repaired first, which proves that another replica has a complete and readable copy. That proof may be old when
 // the last shard is repaired, so each must also still have a source. Then the range is discarded, and the shards that
 // have lost keys by that are repaired again.

@@ -38,7 +38,7 @@ type replica struct {
 	isWatched    bool
 	// needsVisit is set if the next flush follows an input other than a read or its confirmation.
 	needsVisit bool
-	// isInstalling is set while a snapshot replaces the applied state. The group then receives no message,
+	// isInstalling is set while an image replaces the applied state. The group then receives no message,
 	// except those of its current leader if appendsDuringInstall is set.
 	isInstalling, appendsDuringInstall bool
 	// isRemoved is set once the removal is logged. The replica stays in the table until its state is deleted.

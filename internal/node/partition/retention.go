@@ -74,7 +74,7 @@ func (p *Partition) limitArchive() {
 	maxSize := max(p.getMaxArchiveSize()-sparedSize, 0)
 	p.archiveSize = sparedSize + p.catchUp.LimitArchives(archives, maxSize, int64(p.options.CheckpointSize), trimArchive)
 	if trimmedCount > 0 {
-		p.logger.Warn("the archive is full, so lagging replicas of the trimmed shards need a snapshot",
+		p.logger.Warn("the archive is full, so lagging replicas of the trimmed shards need an image",
 			"max_archive_size", p.getMaxArchiveSize(), "trimmed_shard_count", trimmedCount)
 	}
 }

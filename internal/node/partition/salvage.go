@@ -93,7 +93,7 @@ func (p *Partition) ProposeSalvage(shard base.ShardID, plan *kv.SalvagePlan) err
 		return fmt.Errorf("shard=%d: plan size=%d exceeds %d", shard, len(data), command.MaxRequestSize)
 	}
 	r.markDirty()
-	// A lagging voter waits for a snapshot, which needs the plan to commit first.
+	// A lagging voter waits for an image, which needs the plan to commit first.
 	r.group.RevertBlockedJointConfig()
 	r.group.DemoteLaggingPartner()
 	if r.group.GetConfig().NeedsPartner() {

@@ -11,8 +11,8 @@ import (
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
 
-// shardImport creates a replica from the snapshot of a stopped store. The replica exists only once the whole
-// snapshot is durable, so an interrupted import leaves nothing that takes part in Raft.
+// shardImport creates a replica from the image of a stopped store. The replica exists only once the whole
+// image is durable, so an interrupted import leaves nothing that takes part in Raft.
 type shardImport struct {
 	failover.ImportedShard
 	partition *Partition
@@ -20,7 +20,7 @@ type shardImport struct {
 	installer *kv.Installer
 }
 
-// BeginImport returns the receiver of the snapshot of shard.
+// BeginImport returns the receiver of the image of shard.
 func (p *Partition) BeginImport(shard failover.ImportedShard) failover.ShardInstaller {
 	return &shardImport{ImportedShard: shard, partition: p}
 }

@@ -97,7 +97,7 @@ func (p *Partition) startSnapshotRead(w waiter, request *command.Request) comman
 }
 
 func (p *Partition) runSnapshotRead(read *snapshotRead, shard base.ShardID, query *command.Query, requireBothSites bool) {
-	use := func(view *kv.Snapshot) (err error) {
+	use := func(view *kv.Image) (err error) {
 		read.page, err = view.QueryAt(query.Snapshot.Epoch, query)
 		return errors.Join(err, view.Close())
 	}
@@ -128,7 +128,7 @@ func (p *Partition) runSnapshotRead(read *snapshotRead, shard base.ShardID, quer
 // ReadAtSnapshot calls use on a worker with a view of shard that has every entry of snapshot, and the history back to it.
 // use must close the view, or pass it on. finish then runs on the partition's thread with CodeOK, or with the reason why
 // use failed or was not called. Any replica may serve it, in either site.
-func (p *Partition) ReadAtSnapshot(shard base.ShardID, snapshot base.Snapshot, use func(*kv.Snapshot) error, finish func(command.Code)) {
+func (p *Partition) ReadAtSnapshot(shard base.ShardID, snapshot base.Snapshot, use func(*kv.Image) error, finish func(command.Code)) {
 	r := p.findReplica(shard)
 	if code := p.checkSnapshotRead(r, snapshot); code != command.CodeOK {
 		finish(code)
@@ -175,7 +175,7 @@ func (p *Partition) checkSnapshotRead(r *replica, snapshot base.Snapshot) comman
 }
 
 // useView repeats the checks on the view itself, because the shard may have been replaced since they were made.
-func useView(store *kv.Store, shard base.ShardID, epoch base.Epoch, requiredIndex base.LogIndex, use func(*kv.Snapshot) error) error {
+func useView(store *kv.Store, shard base.ShardID, epoch base.Epoch, requiredIndex base.LogIndex, use func(*kv.Image) error) error {
 	view, err := store.OpenView(shard)
 	if err != nil {
 		return err

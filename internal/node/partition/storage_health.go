@@ -50,7 +50,7 @@ type StorageMeasurements struct {
 	Engine                                engine.Usage
 	DamagedReplicaCount, DamagedFileCount int
 	RepairedReplicaCount                  uint64
-	// ReusedSize counts the snapshot bytes that came from a quarantined store instead of the other site.
+	// ReusedSize counts the image bytes that came from a quarantined store instead of the other site.
 	ReusedSize int64
 }
 

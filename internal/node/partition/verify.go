@@ -11,15 +11,15 @@ import (
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
 
-// maxVerificationCount bounds the verifications that run at once, and so the open snapshots.
+// maxVerificationCount bounds the verifications that run at once, and so the open images.
 const maxVerificationCount = 4
 
 // Verification captures replicas at the no-op entry that holds its token. That entry has the same index
-// on every replica of a shard, so their snapshots must be equal however many writes surround it.
+// on every replica of a shard, so their images must be equal however many writes surround it.
 type Verification struct {
 	Token uint64
-	// Deliver takes ownership of a snapshot. It runs on an apply worker and must not block.
-	Deliver func(base.ShardID, *kv.Snapshot)
+	// Deliver takes ownership of an image. It runs on an apply worker and must not block.
+	Deliver func(base.ShardID, *kv.Image)
 
 	// pendingShards are sorted, and have not applied the token's entry.
 	pendingShards []base.ShardID
@@ -56,7 +56,7 @@ func (p *Partition) EndVerification(verification *Verification) {
 	p.verifications = slices.DeleteFunc(p.verifications, func(other *Verification) bool { return other == verification })
 }
 
-// applyWithVerifications queues committed entries, with a snapshot after each one that a verification watches for.
+// applyWithVerifications queues committed entries, with an image after each one that a verification watches for.
 func (r *replica) applyWithVerifications(entries []raft.Entry) {
 	queue, start := r.getApplyQueue(), 0
 	for i := range entries {
@@ -64,9 +64,9 @@ func (r *replica) applyWithVerifications(entries []raft.Entry) {
 			queue.addEntries(r.describeEntries(entries[start : i+1]))
 			start = i + 1
 			queue.addBarrier(func() error {
-				snapshot, err := r.partition.store.OpenSnapshot(r.shard)
+				image, err := r.partition.store.OpenImage(r.shard)
 				if err == nil {
-					verification.Deliver(r.shard, snapshot)
+					verification.Deliver(r.shard, image)
 				}
 				return err
 			}, nil)

@@ -21,10 +21,10 @@ const (
 	// reservedTermCount separates the terms of two restores. An election uses one term, a million entries use one, and
 	// a reboot up to 1,024.
 	reservedTermCount = 1 << 14
-	// termsPerEpoch is the shift of a shard's versions by each forced recovery, in terms.
-	termsPerEpoch = int64(base.VersionsPerGeneration / base.EpochsPerGeneration / base.VersionsPerTerm)
+	// termsPerRecoveryNumber is the shift of a shard's versions by each forced recovery, in terms.
+	termsPerRecoveryNumber = int64(base.VersionsPerGeneration / base.RecoveriesPerGeneration / base.VersionsPerTerm)
 	// separatedRestoreCount is the number of recent restores that stay disjoint after such shifts. Each excludes
-	// 2*reservedTermCount of termsPerEpoch, and some terms must remain.
+	// 2*reservedTermCount of termsPerRecoveryNumber, and some terms must remain.
 	separatedRestoreCount = 30
 )
 
@@ -80,7 +80,7 @@ func isTermReserved(term int64, usedTerms []int64) bool {
 	for index, used := range usedTerms {
 		distance := max(term-used, used-term)
 		if len(usedTerms)-index <= separatedRestoreCount {
-			distance = min(distance%termsPerEpoch, termsPerEpoch-distance%termsPerEpoch)
+			distance = min(distance%termsPerRecoveryNumber, termsPerRecoveryNumber-distance%termsPerRecoveryNumber)
 		}
 		if distance < reservedTermCount {
 			return true

@@ -21,7 +21,7 @@ func TestRecordedRestoresShareNoVersion(t *testing.T) {
 		require.NoError(t, os.RemoveAll(filepath.Join(directory, restoreRecordName)))
 		var ranges [][2]base.Version
 		for range 3 {
-			clockTerm := rapid.Int64Range(1, 20_000).Draw(t, "seconds") + rapid.Int64Range(0, 3).Draw(t, "shift")*termsPerEpoch
+			clockTerm := rapid.Int64Range(1, 20_000).Draw(t, "seconds") + rapid.Int64Range(0, 3).Draw(t, "shift")*termsPerRecoveryNumber
 			minTerm, err := reserveTerm(directory, uint32(clockTerm))
 			require.NoError(t, err)
 			term := base.MakeRecoveryTerm(rapid.Uint32Range(0, 4).Draw(t, "recoveryEpoch")) + base.Term(minTerm)

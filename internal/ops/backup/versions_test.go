@@ -19,14 +19,14 @@ func TestRestoredVersionsExceedThoseOfTheLostCluster(t *testing.T) {
 		var term uint32 = 1
 		for range rapid.IntRange(1, 20).Draw(t, "restoreCount") {
 			generation := rapid.Uint32Range(1, 4).Draw(t, "generation")
-			computeVersion := func(epoch, electionCount uint32, index base.LogIndex) base.Version {
-				return base.ComputeVersion(base.MakeRecoveryTerm(epoch)+base.Term(term+electionCount), index)
+			computeVersion := func(recoveryNumber, electionCount uint32, index base.LogIndex) base.Version {
+				return base.ComputeVersion(base.MakeRecoveryTerm(recoveryNumber)+base.Term(term+electionCount), index)
 			}
 			m := &manifest{Summary: Summary{Generation: generation}}
 			if term > 1 || rapid.Bool().Draw(t, "hasVersions") {
-				m.Shards = []shardEntry{{Version: uint64(computeVersion((generation-1)*base.EpochsPerGeneration, 0, 1))}}
+				m.Shards = []shardEntry{{Version: uint64(computeVersion((generation-1)*base.RecoveriesPerGeneration, 0, 1))}}
 			}
-			lost := computeVersion((generation+laterPromotionCount)*base.EpochsPerGeneration-1, 100_000, 1<<39)
+			lost := computeVersion((generation+laterPromotionCount)*base.RecoveriesPerGeneration-1, 100_000, 1<<39)
 			var err error
 			term, err = computeMinTerm(m, 0, time.Unix(rapid.Int64Range(0, 1<<33).Draw(t, "now"), 0))
 			require.NoError(t, err)
@@ -42,7 +42,7 @@ func TestLaterRestoreOfOneBackupHasHigherVersions(t *testing.T) {
 	later, _ := computeMinTerm(m, 0, now.Add(time.Hour))
 	require.Equal(t, earlier+3600, later)
 
-	promotedVersion := base.ComputeVersion(base.MakeRecoveryTerm(9*base.EpochsPerGeneration)+base.Term(earlier), 1)
+	promotedVersion := base.ComputeVersion(base.MakeRecoveryTerm(9*base.RecoveriesPerGeneration)+base.Term(earlier), 1)
 	informed, _ := computeMinTerm(m, promotedVersion, now.Add(-time.Hour))
 	require.Greater(t, base.ComputeVersion(base.Term(informed), 1), promotedVersion+base.VersionsPerGeneration)
 

@@ -83,7 +83,7 @@ func (n *testNode) syncRecords() {
 func (n *testNode) restartNode(t *testing.T) *testNode {
 	host, id := &raftHost{}, base.MakeReplicaID(base.MakeStoreID(selfNode, 1), 1)
 	config := &raft.Config{Members: []raft.Member{{ID: id, Voter: true}}, NextSerial: 2}
-	group := raft.NewGroup(id, host, raft.InitialState{Applied: raft.SnapshotMeta{EntryID: raft.EntryID{Index: 1, Term: 1}, Config: config}})
+	group := raft.NewGroup(id, host, raft.InitialState{Applied: raft.ImageMeta{EntryID: raft.EntryID{Index: 1, Term: 1}, Config: config}})
 	for group.Campaign(); len(host.messages) > 0; host.messages = host.messages[1:] {
 		group.Step(&host.messages[0])
 	}

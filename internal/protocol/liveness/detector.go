@@ -144,7 +144,7 @@ func (d *Detector) FindFailure(now env.Instant, p *Peer) string {
 		return "heartbeat timeout"
 	case now.Sub(p.echoedAt) > timing.EchoTimeout+d.getExtension(p):
 		return "echo timeout"
-	case p.Witness.Store.GetEpoch() < p.CurrentStore.GetEpoch():
+	case p.Witness.Store.GetStoreSerial() < p.CurrentStore.GetStoreSerial():
 		return "replaced store"
 	case d.isSilentAlone(now, p):
 		return "fast heartbeat timeout"

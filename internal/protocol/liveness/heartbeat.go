@@ -125,7 +125,7 @@ func (d *Detector) ReceiveHeartbeat(
 	now env.Instant, p *Peer, header *wire.Header, h *Heartbeat, isAttached bool,
 ) (result HeartbeatResult) {
 	isNewIncarnation := header.Incarnation != p.heardIncarnation
-	isReplacedStore := header.From.GetEpoch() < max(p.CurrentStore.GetEpoch(), p.Witness.Store.GetEpoch())
+	isReplacedStore := header.From.GetStoreSerial() < max(p.CurrentStore.GetStoreSerial(), p.Witness.Store.GetStoreSerial())
 	isReordered := !isNewIncarnation && h.sentAt < p.heardSentAt
 	if isReplacedStore || isReordered {
 		return result

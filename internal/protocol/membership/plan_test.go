@@ -18,12 +18,12 @@ const healthy = Reachable | Steady | Stable
 
 // testShard executes steps instantly. Nodes 1 to 9 are in site 0, and nodes from 10 in site 1.
 type testShard struct {
-	leader    base.ReplicaID
-	config    *raft.Config
-	layout    topology.Layout
-	health    map[base.NodeID]Health
-	epochs    map[base.NodeID]base.DiskEpoch
-	isTwoSite bool
+	leader       base.ReplicaID
+	config       *raft.Config
+	layout       topology.Layout
+	health       map[base.NodeID]Health
+	storeSerials map[base.NodeID]base.StoreSerial
+	isTwoSite    bool
 	// isolated cannot reach the other site.
 	isolated base.NodeID
 	// hosts may take a log-only member. The log-only member on filled has copied the data.
@@ -36,7 +36,7 @@ func getSite(node base.NodeID) base.SiteID { return base.SiteID(node / 10) }
 func newTestShard() *testShard {
 	s := &testShard{
 		layout: topology.Layout{1, 2, 10, 11}, isTwoSite: true, config: &raft.Config{NextSerial: 5},
-		health: map[base.NodeID]Health{}, epochs: map[base.NodeID]base.DiskEpoch{},
+		health: map[base.NodeID]Health{}, storeSerials: map[base.NodeID]base.StoreSerial{},
 	}
 	for slot, node := range s.layout {
 		s.config.Members = append(s.config.Members,
@@ -47,7 +47,7 @@ func newTestShard() *testShard {
 }
 
 func (s *testShard) getStore(node base.NodeID) base.StoreID {
-	return base.MakeStoreID(node, s.epochs[node]+1)
+	return base.MakeStoreID(node, s.storeSerials[node]+1)
 }
 
 func (s *testShard) getHealth(store base.StoreID) Health {
@@ -152,7 +152,7 @@ func TestPlanStep(t *testing.T) {
 		"leader alone lost the link":    {func(s *testShard) { s.isolated = 1 }, []string{"1 2* 10 (11)"}},
 		"secondary leader":              {func(s *testShard) { s.leader, s.health[1] = s.config.Members[2].ID, 0 }, []string{"1 2* 10 (11)"}},
 		"returned leader is not stable": {func(s *testShard) { s.leader, s.health[1] = s.config.Members[1].ID, Reachable|Steady }, nil},
-		"wiped primary voter": {func(s *testShard) { s.epochs[2]++ }, []string{
+		"wiped primary voter": {func(s *testShard) { s.storeSerials[2]++ }, []string{
 			"1* (2) 10 (11)", "1* 10 (11)", "1* 10 (11) (2)", "1* 10 (11) 2",
 		}},
 		"suspended learner replaces voter": {func(s *testShard) { s.config.Members[3].Suspended, s.health[10] = true, 0 }, []string{
@@ -185,7 +185,7 @@ func TestPlanStepConvergesToAnyLayout(t *testing.T) {
 				shard.health[failed.GetNode()] = rapid.SampledFrom([]Health{0, Absent}).Draw(t, "health")
 				shard.runSteps(t)
 				if rapid.Bool().Draw(t, "isWiped") {
-					shard.epochs[failed.GetNode()]++
+					shard.storeSerials[failed.GetNode()]++
 				}
 				clear(shard.health)
 			}

@@ -28,12 +28,12 @@ func getName(id base.ReplicaID) string {
 	return replicaNames[id.GetNode()-1 : id.GetNode()]
 }
 
-func makeBootstrapMeta() SnapshotMeta {
+func makeBootstrapMeta() ImageMeta {
 	config := &Config{NextSerial: 5}
 	for i := range 4 {
 		config.Members = append(config.Members, Member{ID: makeTestID(i), Site: replicaSites[i], Voter: i < 3})
 	}
-	return SnapshotMeta{EntryID: EntryID{Index: 1, Term: 1}, Config: config}
+	return ImageMeta{EntryID: EntryID{Index: 1, Term: 1}, Config: config}
 }
 
 // testCluster is one group with a simulated network and disks. It checks safety after every input.
@@ -200,7 +200,7 @@ func (r *testReplica) pullEntries(source *testReplica, from base.LogIndex, maxCo
 	return err
 }
 
-func (r *testReplica) pullSnapshot(source *testReplica) {
+func (r *testReplica) pullImage(source *testReplica) {
 	source.group.TakeCommitted(math.MaxInt)
 	meta := source.group.GetAppliedMeta()
 	if meta.IsLogOnly && !r.group.IsLogOnly() {
@@ -209,13 +209,13 @@ func (r *testReplica) pullSnapshot(source *testReplica) {
 	meta.IsLogOnly = meta.IsLogOnly || r.group.IsLogOnly() && r.group.GetCommitIndex() == 0
 	if r.group.role != RoleLeader && meta.Config != nil && meta.Index >= r.group.GetCommitIndex() {
 		r.durable.Applied = meta
-		r.runInput(func() { r.group.InstallSnapshot(source.group.GetTerm(), meta) })
+		r.runInput(func() { r.group.InstallImage(source.group.GetTerm(), meta) })
 	}
 }
 
 func (r *testReplica) catchUp(source *testReplica) {
 	if len(r.group.GetConfig().Members) == 0 {
-		r.pullSnapshot(source)
+		r.pullImage(source)
 	} else {
 		require.NoError(r.cluster.t, r.pullEntries(source, r.group.GetCommitIndex(), math.MaxInt32))
 	}

@@ -16,10 +16,10 @@ const (
 	maxLogIndex = 1 << 62
 	// entryKindBits is the width of an entry's kind. Its epoch is in the higher bits of the same varint.
 	entryKindBits = 3
-	// epochPrefix starts a SnapshotMeta that has an epoch. No encoded index starts with it, because it is a
+	// epochPrefix starts a ImageMeta that has an epoch. No encoded index starts with it, because it is a
 	// varint of zero with a redundant byte.
 	epochPrefix = "\x80\x00"
-	// logOnlyIndexBit holds IsLogOnly in the index of an encoded SnapshotMeta, whose stored format has no flags.
+	// logOnlyIndexBit holds IsLogOnly in the index of an encoded ImageMeta, whose stored format has no flags.
 	logOnlyIndexBit = 1 << 63
 )
 
@@ -30,15 +30,15 @@ func readIndex(reader *codec.Reader) base.LogIndex {
 // AppendReplicaID encodes id, typically in three bytes.
 func AppendReplicaID(buffer []byte, id base.ReplicaID) []byte {
 	buffer = codec.AppendUvarint(buffer, id.GetNode())
-	buffer = codec.AppendUvarint(buffer, id.GetStore().GetEpoch())
+	buffer = codec.AppendUvarint(buffer, id.GetStore().GetStoreSerial())
 	return codec.AppendUvarint(buffer, id.GetSerial())
 }
 
 // ReadReplicaID decodes what AppendReplicaID wrote.
 func ReadReplicaID(reader *codec.Reader) base.ReplicaID {
 	node := base.NodeID(reader.ReadBounded(math.MaxUint16))
-	epoch := base.DiskEpoch(reader.ReadBounded(math.MaxUint16))
-	return base.MakeReplicaID(base.MakeStoreID(node, epoch), uint32(reader.ReadBounded(math.MaxUint32)))
+	storeSerial := base.StoreSerial(reader.ReadBounded(math.MaxUint16))
+	return base.MakeReplicaID(base.MakeStoreID(node, storeSerial), uint32(reader.ReadBounded(math.MaxUint32)))
 }
 
 // AppendEntryID encodes id.
@@ -204,8 +204,8 @@ func ReadHardState(reader *codec.Reader) HardState {
 	return HardState{Term: base.Term(reader.ReadUvarint()), Vote: ReadReplicaID(reader), Commit: readIndex(reader)}
 }
 
-// AppendSnapshotMeta encodes meta.
-func AppendSnapshotMeta(buffer []byte, meta SnapshotMeta) []byte {
+// AppendImageMeta encodes meta.
+func AppendImageMeta(buffer []byte, meta ImageMeta) []byte {
 	if meta.Epoch != 0 {
 		buffer = codec.AppendUvarint(append(buffer, epochPrefix...), meta.Epoch)
 	}
@@ -215,8 +215,8 @@ func AppendSnapshotMeta(buffer []byte, meta SnapshotMeta) []byte {
 	return codec.AppendUvarint(AppendConfig(AppendEntryID(buffer, meta.EntryID), meta.Config), meta.Marker)
 }
 
-// ReadSnapshotMeta decodes what AppendSnapshotMeta wrote.
-func ReadSnapshotMeta(reader *codec.Reader) SnapshotMeta {
+// ReadImageMeta decodes what AppendImageMeta wrote.
+func ReadImageMeta(reader *codec.Reader) ImageMeta {
 	var epoch base.Epoch
 	if rest := *reader; string(rest.ReadFixed(len(epochPrefix))) == epochPrefix {
 		epoch = base.ReadEpoch(&rest)
@@ -226,7 +226,7 @@ func ReadSnapshotMeta(reader *codec.Reader) SnapshotMeta {
 	if index&^logOnlyIndexBit > maxLogIndex {
 		reader.Fail()
 	}
-	return SnapshotMeta{
+	return ImageMeta{
 		EntryID: EntryID{Index: index &^ logOnlyIndexBit, Term: base.Term(reader.ReadUvarint())},
 		Config:  ReadConfig(reader), Marker: base.StateID(reader.ReadUvarint()), IsLogOnly: index&logOnlyIndexBit != 0,
 		Epoch: epoch,

@@ -16,19 +16,19 @@ func TestStateRoundTrip(t *testing.T) {
 		index := base.LogIndex(rapid.Uint64Max(maxLogIndex).Draw(t, "index"))
 		term := rapid.Make[base.Term]().Draw(t, "term")
 		state := HardState{Term: term, Vote: rapid.Make[base.ReplicaID]().Draw(t, "vote"), Commit: index}
-		meta := SnapshotMeta{EntryID: EntryID{Index: index, Term: term}, Marker: rapid.Make[base.StateID]().Draw(t, "marker")}
+		meta := ImageMeta{EntryID: EntryID{Index: index, Term: term}, Marker: rapid.Make[base.StateID]().Draw(t, "marker")}
 		if rapid.Bool().Draw(t, "hasConfig") {
 			meta.Config, meta.IsLogOnly = drawConfig(t), rapid.Bool().Draw(t, "isLogOnly")
 		}
-		data := AppendSnapshotMeta(AppendHardState(nil, state), meta)
+		data := AppendImageMeta(AppendHardState(nil, state), meta)
 		reader := codec.MakeReader(data)
 		require.Equal(t, state, ReadHardState(&reader))
-		require.Equal(t, meta, ReadSnapshotMeta(&reader))
+		require.Equal(t, meta, ReadImageMeta(&reader))
 		require.NoError(t, reader.Finish())
 
 		reader = codec.MakeReader(data[:rapid.IntRange(0, len(data)-1).Draw(t, "size")])
 		ReadHardState(&reader)
-		ReadSnapshotMeta(&reader)
+		ReadImageMeta(&reader)
 		require.ErrorIs(t, reader.Finish(), codec.ErrMalformed)
 	})
 }
@@ -59,14 +59,14 @@ func FuzzReadMessage(f *testing.F) {
 	})
 }
 
-func FuzzReadSnapshotMeta(f *testing.F) {
-	f.Add(AppendSnapshotMeta(nil, makeBootstrapMeta()))
+func FuzzReadImageMeta(f *testing.F) {
+	f.Add(AppendImageMeta(nil, makeBootstrapMeta()))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		reader := codec.MakeReader(data)
-		meta := ReadSnapshotMeta(&reader)
+		meta := ReadImageMeta(&reader)
 		if reader.Finish() == nil {
-			reader = codec.MakeReader(AppendSnapshotMeta(nil, meta))
-			require.Equal(t, meta, ReadSnapshotMeta(&reader))
+			reader = codec.MakeReader(AppendImageMeta(nil, meta))
+			require.Equal(t, meta, ReadImageMeta(&reader))
 		}
 	})
 }

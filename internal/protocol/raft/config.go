@@ -37,7 +37,7 @@ type Config struct {
 	NextSerial uint32
 }
 
-// emptyConfig is the configuration of a replica that has not received its first snapshot.
+// emptyConfig is the configuration of a replica that has not received its first image.
 var emptyConfig = &Config{}
 
 // Clone returns a copy that the caller may modify until it is proposed.

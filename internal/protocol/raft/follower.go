@@ -128,16 +128,16 @@ func (g *Group) observeCommittedSource(term base.Term) {
 	}
 }
 
-// InstallSnapshot records that the applied state was durably replaced by a snapshot from a replica whose
+// InstallImage records that the applied state was durably replaced by an image from a replica whose
 // current term is term. It keeps the log after meta.Index if the log holds that entry. It panics if the
-// snapshot is older than the applied index and the entries in between are no longer in memory.
-func (g *Group) InstallSnapshot(term base.Term, meta SnapshotMeta) {
+// image is older than the applied index and the entries in between are no longer in memory.
+func (g *Group) InstallImage(term base.Term, meta ImageMeta) {
 	if meta.Index <= g.state.Commit && !g.log.hasEntry(meta.EntryID) {
-		invariants.Failf("replica=%s: snapshot=%+v is not in the log, firstIndex=%d, commitIndex=%d",
+		invariants.Failf("replica=%s: image=%+v is not in the log, firstIndex=%d, commitIndex=%d",
 			g.id, meta.EntryID, g.GetFirstIndex(), g.state.Commit)
 	}
 	if meta.IsLogOnly && !g.IsLogOnly() {
-		invariants.Failf("replica=%s: log-only snapshot=%+v would replace a state with data", g.id, meta.EntryID)
+		invariants.Failf("replica=%s: log-only image=%+v would replace a state with data", g.id, meta.EntryID)
 	}
 	g.observeCommittedSource(max(term, meta.Term))
 	g.restoreApplied(meta)

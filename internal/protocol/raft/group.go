@@ -8,7 +8,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/invariants"
 )
 
-// configRecord is a configuration and the index of its entry, or of the snapshot that holds it.
+// configRecord is a configuration and the index of its entry, or of the image that holds it.
 type configRecord struct {
 	index  base.LogIndex
 	config *Config
@@ -30,8 +30,8 @@ type Group struct {
 	followedEpoch *base.Epoch
 
 	log entryLog
-	// applied describes the last entry that TakeCommitted has returned, or the installed snapshot.
-	applied SnapshotMeta
+	// applied describes the last entry that TakeCommitted has returned, or the installed image.
+	applied ImageMeta
 	// configs holds the committed configuration, then each uncommitted one in log order.
 	configs []configRecord
 	// latestConfig is that of the last element of configs. Reading it here saves a cache miss.
@@ -74,7 +74,7 @@ func NewGroup(id base.ReplicaID, host Host, state InitialState) *Group {
 }
 
 // restoreApplied replaces the applied state. It keeps the log only if the log holds the applied entry.
-func (g *Group) restoreApplied(meta SnapshotMeta) {
+func (g *Group) restoreApplied(meta ImageMeta) {
 	if !g.log.hasEntry(meta.EntryID) {
 		g.log = entryLog{previous: meta.EntryID}
 	}

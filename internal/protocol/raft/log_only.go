@@ -10,7 +10,7 @@ import "github.com/puvela/twinkv/internal/core/base"
 //   - It frees entries without waiting for the other site's learners, which may be absent for weeks.
 //
 // It can be elected, because its log may be the longest that is left. The Host then serves nothing, and transfers
-// the leadership once a voter with data holds that log. By installing a snapshot with data it becomes an ordinary
+// the leadership once a voter with data holds that log. By installing an image with data it becomes an ordinary
 // replica, without a pause in its votes.
 
 // IsLogOnly reports whether the replica's applied state has no data. An empty replica learns that from its leader.

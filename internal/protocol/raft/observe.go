@@ -21,7 +21,7 @@ func (g *Group) GetTerm() base.Term { return g.state.Term }
 func (g *Group) GetCommitIndex() base.LogIndex { return g.state.Commit }
 
 // GetAppliedMeta returns the state after the last entry that TakeCommitted returned.
-func (g *Group) GetAppliedMeta() SnapshotMeta { return g.applied }
+func (g *Group) GetAppliedMeta() ImageMeta { return g.applied }
 
 // GetFirstIndex returns the index of the first entry in memory, or the last index plus one if there is none.
 func (g *Group) GetFirstIndex() base.LogIndex { return g.log.previous.Index + 1 }

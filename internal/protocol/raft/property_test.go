@@ -122,7 +122,7 @@ func makeActions(c *testCluster, random *rand.Rand) (actions []func(*testReplica
 		r.group.Compact(base.LogIndex(random.IntN(len(c.committed))))
 	})
 	add(0, 3, func(r *testReplica) { r.durable.Applied = r.group.GetAppliedMeta() })
-	add(0, 2, func(r *testReplica) { r.pullSnapshot(pickReplica()) })
+	add(0, 2, func(r *testReplica) { r.pullImage(pickReplica()) })
 	add(0, 4, func(r *testReplica) {
 		err := r.pullEntries(pickReplica(), base.LogIndex(random.IntN(int(r.group.GetLastID().Index)+1)), random.IntN(9))
 		require.NotErrorIs(c.t, err, ErrLogConflict)
@@ -178,7 +178,7 @@ func checkConvergence(c *testCluster, random *rand.Rand) {
 			}
 			if r.needsCatchUp && r.group.GetLeader() != 0 {
 				source := c.getReplica(r.group.GetLeader())
-				if source.group.IsLogOnly() { // Only another replica can provide a snapshot with data.
+				if source.group.IsLogOnly() { // Only another replica can provide an image with data.
 					source = c.replicas[random.IntN(len(c.replicas))]
 				}
 				r.catchUp(source)

@@ -31,7 +31,7 @@ func (g *Group) FindCommittedConflict(message *Message) base.LogIndex {
 	}
 	// A log that ends in the leader's term is a prefix of the leader's. A forced recovery reports its own losses.
 	lastTerm := g.log.getLastID().Term
-	if lastTerm == message.Term || lastTerm.GetRecoveryEpoch() != message.Term.GetRecoveryEpoch() {
+	if lastTerm == message.Term || lastTerm.GetRecoveryNumber() != message.Term.GetRecoveryNumber() {
 		return 0
 	}
 	isConflicting := func(id EntryID) bool {

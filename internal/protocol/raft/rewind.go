@@ -9,7 +9,7 @@ import (
 
 // RewindApplied undoes TakeCommitted for entries that the Host could not apply. They must follow applied, and end
 // at the applied index. The log holds them again even if Compact has dropped them.
-func (g *Group) RewindApplied(applied SnapshotMeta, entries []Entry) {
+func (g *Group) RewindApplied(applied ImageMeta, entries []Entry) {
 	if applied.Index+base.LogIndex(len(entries)) != g.applied.Index {
 		invariants.Failf("replica=%s: %d entries after index=%d do not end at appliedIndex=%d",
 			g.id, len(entries), applied.Index, g.applied.Index)

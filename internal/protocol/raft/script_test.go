@@ -104,8 +104,8 @@ func runCommand(t *testing.T, r *testReplica, command string, arguments []string
 	switch command {
 	case "sync":
 		r.syncDisk()
-	case "snapshot":
-		r.pullSnapshot(getOther())
+	case "image":
+		r.pullImage(getOther())
 	case "crash":
 		r.restart()
 	case "read":

@@ -46,7 +46,7 @@ func (g *Group) isOnlyUsableConfig() bool {
 		// A third member may hold a change of an earlier leader, until an entry of this term supersedes it.
 		return g.HasCommittedInTerm() || len(g.GetConfig().Members) == 2
 	}
-	// Only ForceConfig starts a recovery epoch, and its caller guarantees that no earlier configuration commits again.
+	// Only ForceConfig starts a recovery number, and its caller guarantees that no earlier configuration commits again.
 	index := g.configs[len(g.configs)-1].index
-	return g.log.getID(index).Term.GetRecoveryEpoch() > g.log.getID(index-1).Term.GetRecoveryEpoch()
+	return g.log.getID(index).Term.GetRecoveryNumber() > g.log.getID(index-1).Term.GetRecoveryNumber()
 }

@@ -76,8 +76,8 @@ type HardState struct {
 	Commit base.LogIndex
 }
 
-// SnapshotMeta is the Raft state at an applied index. The zero value describes an empty replica.
-type SnapshotMeta struct {
+// ImageMeta is the Raft state at an applied index. The zero value describes an empty replica.
+type ImageMeta struct {
 	EntryID
 	Config *Config
 	// Marker is the state ID of the last recovery marker, or zero.
@@ -89,7 +89,7 @@ type SnapshotMeta struct {
 }
 
 // Advance folds the next entry into m.
-func (m *SnapshotMeta) Advance(entry *Entry) {
+func (m *ImageMeta) Advance(entry *Entry) {
 	m.EntryID, m.Epoch = entry.GetID(), max(m.Epoch, entry.Epoch)
 	if entry.Kind == EntryConfig {
 		m.Config = entry.DecodeConfig()
@@ -196,20 +196,20 @@ type Host interface {
 	// ConfirmRead allows all reads with a context up to this one to be served at an applied index of at
 	// least index.
 	ConfirmRead(context uint64, index base.LogIndex)
-	// RequestCatchUp asks the Host to pull committed entries or a snapshot, then call FinishCatchUp.
+	// RequestCatchUp asks the Host to pull committed entries or an image, then call FinishCatchUp.
 	RequestCatchUp()
 }
 
 // InitialState is the durable state of a replica.
 type InitialState struct {
 	HardState HardState
-	Applied   SnapshotMeta
+	Applied   ImageMeta
 	// Entries follow Previous. They may start at or below Applied.Index, end below it or conflict with it.
 	Previous EntryID
 	Entries  []Entry
 }
 
-// ReplayEntries repeats one call of Host.SaveEntries. If previous is not in the log, a snapshot or the
+// ReplayEntries repeats one call of Host.SaveEntries. If previous is not in the log, an image or the
 // applied state had superseded the log, so the earlier entries are discarded.
 func (s *InitialState) ReplayEntries(previous EntryID, entries []Entry) {
 	log := entryLog{previous: s.Previous, entries: s.Entries}

@@ -48,7 +48,7 @@ func parseInterval(request *adminpb.CopyShardRequest) (snapshotInterval, error) 
 type shardExport struct {
 	snapshotInterval
 	request *adminpb.CopyShardRequest
-	view    *kv.Snapshot
+	view    *kv.Image
 	stream  exportStream
 	// items are not sent yet. Their keys and values have pendingSize bytes.
 	items       []*adminpb.Item
@@ -105,9 +105,9 @@ func (s *backupService) runExport(request *adminpb.CopyShardRequest, stream expo
 }
 
 // openView returns a view of the target shard that holds snapshot. The caller closes it.
-func (s *backupService) openView(ctx context.Context, target *adminpb.ShardTarget, snapshot base.Snapshot) (*kv.Snapshot, error) {
-	views := make(chan *kv.Snapshot, 1)
-	keepView := func(view *kv.Snapshot) error {
+func (s *backupService) openView(ctx context.Context, target *adminpb.ShardTarget, snapshot base.Snapshot) (*kv.Image, error) {
+	views := make(chan *kv.Image, 1)
+	keepView := func(view *kv.Image) error {
 		views <- view
 		return nil
 	}

@@ -27,8 +27,8 @@ type verifyService struct {
 }
 
 type capture struct {
-	shard    base.ShardID
-	snapshot *kv.Snapshot
+	shard base.ShardID
+	image *kv.Image
 }
 
 // captureQueue passes snapshots from the apply workers to a call, and closes those that come too late.
@@ -38,21 +38,21 @@ type captureQueue struct {
 	captures chan capture // Has room for every shard of the round.
 }
 
-func (q *captureQueue) addSnapshot(shard base.ShardID, snapshot *kv.Snapshot) {
+func (q *captureQueue) addSnapshot(shard base.ShardID, image *kv.Image) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.isClosed {
-		_ = snapshot.Close()
+		_ = image.Close()
 		return
 	}
-	q.captures <- capture{shard, snapshot}
+	q.captures <- capture{shard, image}
 }
 
 func (q *captureQueue) closeSnapshots() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for q.isClosed = true; len(q.captures) > 0; {
-		_ = (<-q.captures).snapshot.Close()
+		_ = (<-q.captures).image.Close()
 	}
 }
 
@@ -133,9 +133,9 @@ func (s *verifyService) hashCaptures(
 }
 
 func hashCapture(captured capture) (*adminpb.ReplicaChecksum, error) {
-	defer captured.snapshot.Close()
-	checksum, err := captured.snapshot.ComputeChecksum()
-	meta := captured.snapshot.GetMeta()
+	defer captured.image.Close()
+	checksum, err := captured.image.ComputeChecksum()
+	meta := captured.image.GetMeta()
 	result := &adminpb.ReplicaChecksum{
 		Shard: uint32(captured.shard), Index: uint64(meta.Index), Hash: checksum.Hash, KeyCount: checksum.KeyCount,
 		DataBytes: checksum.DataSize,

@@ -60,7 +60,7 @@ func emitNodeState(output emitter, measurements *node.Measurements) {
 	identity, report := &measurements.Identity, &measurements.Report
 	output.emitGauge("node_state_id", "The state ID that the node has persisted.", float64(identity.StateID))
 	output.emitGauge("node_generation", "The generation of the node's data.", float64(identity.Generation))
-	output.emitGauge("node_disk_epoch", "The number of data directories that the node has been admitted with.", float64(identity.Store.GetEpoch()))
+	output.emitGauge("node_disk_epoch", "The number of data directories that the node has been admitted with.", float64(identity.Store.GetStoreSerial()))
 	output.emitFlag("node_serving", "Whether the node is admitted and not fenced.", measurements.IsServing)
 	output.emitFlag("node_fenced", "Whether the node is fenced.", identity.Fenced)
 	output.emitFlag("node_disk_stalled", "Whether the write-ahead log makes no progress.", report.DiskStalled)

@@ -77,7 +77,7 @@ func Start(t Scope) *Cluster {
 	c.Status.Store(&twinkvv1.Status{Mode: "sync", StateId: 1, ShardCount: ShardCount})
 	batch := store.NewBatch()
 	for shard := range base.ShardID(ShardCount) {
-		require.NoError(t, batch.CreateShard(shard, raft.SnapshotMeta{}))
+		require.NoError(t, batch.CreateShard(shard, raft.ImageMeta{}))
 	}
 	require.NoError(t, batch.Commit())
 	initial := &topology.Topology{ClusterID: 7, Generation: 1, Version: 1, Layouts: slices.Repeat([]topology.Layout{{1, 2, 3, 4}}, ShardCount)}

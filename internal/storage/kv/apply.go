@@ -41,7 +41,7 @@ func (b *Batch) Apply(shard base.ShardID, entries []raft.Entry, results []comman
 			return handle.checkFault()
 		}
 		b.epoch = max(handle.Applied.Epoch, entry.Epoch)
-		if entry.Kind == raft.EntryConfig && entry.Term.GetRecoveryEpoch() != handle.Applied.Term.GetRecoveryEpoch() {
+		if entry.Kind == raft.EntryConfig && entry.Term.GetRecoveryNumber() != handle.Applied.Term.GetRecoveryNumber() {
 			handle.RecoveredEpoch = b.epoch // Only raft.Group.ForceConfig starts a term with a configuration.
 		}
 		handle.PinnedEpoch = max(handle.PinnedEpoch, ComputePinnedEpoch(entry, handle.lastChangeEpoch))
@@ -178,7 +178,7 @@ func (b *Batch) recordEffect(handle *shardHandle, index base.LogIndex, sums comm
 
 // ReadEffect reports whether the applied normal entry at index performed its writes, as opposed to failing
 // or repeating a request ID, and returns the sums of its additions. It may fail for an index that TrimArchive has
-// passed, and fails for one that an installed snapshot covers.
+// passed, and fails for one that an installed image covers.
 func (s *Store) ReadEffect(shard base.ShardID, index base.LogIndex) (hasEffect bool, sums command.Counters, err error) {
 	record, err := s.findRecord(shard)
 	if err != nil {

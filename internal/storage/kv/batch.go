@@ -47,7 +47,7 @@ func (b *Batch) findHandle(shard base.ShardID) (*shardHandle, error) {
 }
 
 // CreateShard creates an empty shard that has applied the log up to meta.
-func (b *Batch) CreateShard(shard base.ShardID, meta raft.SnapshotMeta) error {
+func (b *Batch) CreateShard(shard base.ShardID, meta raft.ImageMeta) error {
 	handle := b.store.getHandle(shard)
 	if handle.exists {
 		return fmt.Errorf("shard=%d already exists", shard)
@@ -75,7 +75,7 @@ func (b *Batch) DeleteShard(shard base.ShardID) error {
 	return nil
 }
 
-// discardContents deletes every record of the shard, except its shardRecord and a staged snapshot.
+// discardContents deletes every record of the shard, except its shardRecord and a staged image.
 func (b *Batch) discardContents(handle *shardHandle) {
 	if !handle.exists {
 		return

@@ -39,8 +39,8 @@ func makeLargePuts(keyCount base.LogIndex, valueSize int) (puts []raft.Entry, de
 	return puts, deletion
 }
 
-// requireSnapshotKeys requires that the snapshot at epoch has exactly the first keyCount items of makeLargePuts.
-func requireSnapshotKeys(t *testing.T, store *Store, epoch base.Epoch, keyCount int) {
+// requireImageKeys requires that the snapshot at epoch has exactly the first keyCount items of makeLargePuts.
+func requireImageKeys(t *testing.T, store *Store, epoch base.Epoch, keyCount int) {
 	t.Helper()
 	view, err := store.OpenView(0)
 	require.NoError(t, err)
@@ -72,7 +72,7 @@ func TestOneCommandOverLargeValuesKeepsBatchBounded(t *testing.T) {
 		require.Less(t, batch.writes.GetSize(), maxBatchedUndoSize+2*valueSize)
 		store, err := Open(database, Options{})
 		require.NoError(t, err)
-		requireSnapshotKeys(t, store, base.MaxEpoch, keyCount)
+		requireImageKeys(t, store, base.MaxEpoch, keyCount)
 		return store
 	}
 	t.Run("history is complete", func(t *testing.T) {
@@ -85,9 +85,9 @@ func TestOneCommandOverLargeValuesKeepsBatchBounded(t *testing.T) {
 		for index := range log {
 			require.NoError(t, batch.Apply(0, log[index:index+1], nil))
 			require.NoError(t, batch.Commit())
-			requireSnapshotKeys(t, store, 1, keyCount)
+			requireImageKeys(t, store, 1, keyCount)
 		}
-		requireSnapshotKeys(t, store, 2, 0)
+		requireImageKeys(t, store, 2, 0)
 	})
 	t.Run("expired history leaves no record", func(t *testing.T) {
 		store := interruptDeletion(t)
@@ -116,6 +116,6 @@ func TestConditionsKeepCacheBounded(t *testing.T) {
 	require.NoError(t, batch.Apply(0, []raft.Entry{entry}, nil))
 	require.Less(t, batch.conditionValues.GetSize(), maxConditionCacheSize+maxCachedSize)
 	require.NoError(t, batch.Commit())
-	requireSnapshotKeys(t, store, 1, keyCount)
-	requireSnapshotKeys(t, store, 2, 0)
+	requireImageKeys(t, store, 1, keyCount)
+	requireImageKeys(t, store, 2, 0)
 }

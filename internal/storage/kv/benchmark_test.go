@@ -45,7 +45,7 @@ func runApplyBenchmark(b *testing.B, workload string) {
 	require.NoError(b, err)
 	batch, indexes := store.NewBatch(), make([]base.LogIndex, benchmarkShardCount)
 	for shard := range base.ShardID(benchmarkShardCount) {
-		require.NoError(b, batch.CreateShard(shard, raft.SnapshotMeta{}))
+		require.NoError(b, batch.CreateShard(shard, raft.ImageMeta{}))
 	}
 	source := rand.NewChaCha8([32]byte{})
 	random, pool := rand.New(source), make([]byte, 64<<20)

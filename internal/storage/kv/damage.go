@@ -13,7 +13,7 @@ import (
 	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
-// Fault says why a shard refuses to apply entries and to be read. A snapshot or a salvage clears it. A failed
+// Fault says why a shard refuses to apply entries and to be read. An image or a salvage clears it. A failed
 // read sets no Fault, because the shard's other keys are still current.
 type Fault uint8
 
@@ -29,7 +29,7 @@ const (
 
 func (r *shardRecord) checkFault() error {
 	if r.Fault != FaultNone {
-		return fmt.Errorf("%w: shard=%d needs a snapshot from another replica", ErrCorrupt, r.Shard)
+		return fmt.Errorf("%w: shard=%d needs an image from another replica", ErrCorrupt, r.Shard)
 	}
 	return nil
 }

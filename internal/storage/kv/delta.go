@@ -80,7 +80,7 @@ func ReadDeltaRequest(reader *codec.Reader) *DeltaRequest {
 }
 
 // ReadDelta answers request for the chunk at cursor, whose size is chunkSize. next is nil for the last chunk.
-func (s *Snapshot) ReadDelta(cursor []byte, request *DeltaRequest) (answer, next []byte, chunkSize int, err error) {
+func (s *Image) ReadDelta(cursor []byte, request *DeltaRequest) (answer, next []byte, chunkSize int, err error) {
 	data, next, _, err := s.ReadChunk(cursor, deltaChunkSize)
 	if err != nil {
 		return nil, nil, 0, err
@@ -134,7 +134,7 @@ func (c *chunk) classifyRecords() (literals, references, older []chunkRecord) {
 
 // isRecent estimates whether a valid record was written after the last forced recovery. Both sides apply it with the
 // same header, so an error costs bytes and nothing else.
-func (h *snapshotHeader) isRecent(record *chunkRecord) bool {
+func (h *imageHeader) isRecent(record *chunkRecord) bool {
 	switch record.kind {
 	case kindData:
 		return h.isRecentValue(record.value)
@@ -149,13 +149,13 @@ func (h *snapshotHeader) isRecent(record *chunkRecord) bool {
 	}
 }
 
-func (h *snapshotHeader) isRecentValue(stored []byte) bool {
+func (h *imageHeader) isRecentValue(stored []byte) bool {
 	value, _ := decodeValue(nil, stored)
 	return h.isRecentPosition(value.version, value.epoch)
 }
 
-func (h *snapshotHeader) isRecentPosition(version base.Version, epoch base.Epoch) bool {
-	firstVersion := base.ComputeVersion(base.MakeRecoveryTerm(h.id.Term.GetRecoveryEpoch()), 0)
+func (h *imageHeader) isRecentPosition(version base.Version, epoch base.Epoch) bool {
+	firstVersion := base.ComputeVersion(base.MakeRecoveryTerm(h.id.Term.GetRecoveryNumber()), 0)
 	return version >= firstVersion || epoch > h.history.RecoveredEpoch
 }
 

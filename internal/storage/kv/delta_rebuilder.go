@@ -17,7 +17,7 @@ import (
 // range only if most of them have been deleted since.
 const maxBasisSize = 4 * deltaChunkSize
 
-// ChunkRebuilder is the receiver of one delta exchange (see Snapshot.ReadDelta). The zero value is ready for use.
+// ChunkRebuilder is the receiver of one delta exchange (see Image.ReadDelta). The zero value is ready for use.
 type ChunkRebuilder struct {
 	// request is the one whose answer is expected.
 	request DeltaRequest
@@ -37,9 +37,9 @@ type ChunkRebuilder struct {
 // GetRequest returns the next step of an exchange that has not finished.
 func (r *ChunkRebuilder) GetRequest() *DeltaRequest { return &r.request }
 
-// AddAnswer takes the results of Snapshot.ReadDelta, which it retains, and returns the chunk once that is complete.
+// AddAnswer takes the results of Image.ReadDelta, which it retains, and returns the chunk once that is complete.
 // A summary starts the exchange again. basis may be nil, damaged or unrelated. Every error is a codec.ErrMalformed.
-func (r *ChunkRebuilder) AddAnswer(answer, next []byte, basis *Snapshot) (chunk []byte, err error) {
+func (r *ChunkRebuilder) AddAnswer(answer, next []byte, basis *Image) (chunk []byte, err error) {
 	reader := codec.MakeReader(answer)
 	var records []chunkRecord
 	step := deltaStep(reader.ReadUint8())
@@ -74,7 +74,7 @@ func (r *ChunkRebuilder) AddAnswer(answer, next []byte, basis *Snapshot) (chunk 
 }
 
 // readSummary resets r, and returns the summary's references.
-func (r *ChunkRebuilder) readSummary(reader *codec.Reader, next []byte, basis *Snapshot) (references []chunkRecord) {
+func (r *ChunkRebuilder) readSummary(reader *codec.Reader, next []byte, basis *Image) (references []chunkRecord) {
 	*r = ChunkRebuilder{
 		prefix: reader.ReadBytes(), next: next, checksum: reader.ReadFixed(wordSize),
 		olderCount: int(uint32(reader.ReadUvarint())), olderSize: int(uint32(reader.ReadUvarint())),
@@ -82,7 +82,7 @@ func (r *ChunkRebuilder) readSummary(reader *codec.Reader, next []byte, basis *S
 	}
 	references, r.literals = readRecords(reader), readRecords(reader)
 	prefixReader := codec.MakeReader(r.prefix)
-	version, header, cursor := prefixReader.ReadUint8(), readSnapshotHeader(&prefixReader), prefixReader.ReadBytes()
+	version, header, cursor := prefixReader.ReadUint8(), readImageHeader(&prefixReader), prefixReader.ReadBytes()
 	if prefixReader.Finish() != nil || version != FormatVersion {
 		reader.Fail()
 	} else if basis != nil && r.olderCount > 0 {
@@ -91,8 +91,8 @@ func (r *ChunkRebuilder) readSummary(reader *codec.Reader, next []byte, basis *S
 	return references
 }
 
-// listCandidates returns the records from cursor to next that are neither recent nor expired in the snapshot of header.
-func (s *Snapshot) listCandidates(header *snapshotHeader, cursor, next []byte) (candidates []chunkRecord) {
+// listCandidates returns the records from cursor to next that are neither recent nor expired in the image of header.
+func (s *Image) listCandidates(header *imageHeader, cursor, next []byte) (candidates []chunkRecord) {
 	size := 0
 	// Damage ends the scan. The sender supplies the records that follow it.
 	_ = s.scanRecords(keyspaceKinds[:], cursor, func(kind keyKind, key, value []byte) bool {
@@ -115,7 +115,7 @@ func compareRecords(a, b chunkRecord) int {
 }
 
 // resolveReferences replaces the hash in each reference by a value of basis.
-func (r *ChunkRebuilder) resolveReferences(references []chunkRecord, basis *Snapshot) {
+func (r *ChunkRebuilder) resolveReferences(references []chunkRecord, basis *Image) {
 	for _, reference := range references {
 		if len(reference.value) != wordSize {
 			continue // The chunk then fails its checksum.
@@ -130,7 +130,7 @@ func (r *ChunkRebuilder) resolveReferences(references []chunkRecord, basis *Snap
 }
 
 // findUndoRecord returns the undo record with undoKey and hash, if basis has its value as current or as replaced.
-func findUndoRecord(basis *Snapshot, undoKey []byte, hash uint64) (chunkRecord, bool) {
+func findUndoRecord(basis *Image, undoKey []byte, hash uint64) (chunkRecord, bool) {
 	userKey, _, err := decodeUndoKey(undoKey)
 	if basis == nil || err != nil {
 		return chunkRecord{}, false

@@ -17,7 +17,7 @@ import (
 )
 
 // exchangeDeltas requires that every chunk of source is rebuilt exactly. It returns the bytes of both directions.
-func exchangeDeltas(t *testing.T, source, basis *Snapshot) (exchangedSize int) {
+func exchangeDeltas(t *testing.T, source, basis *Image) (exchangedSize int) {
 	var cursor []byte
 	for isLast := false; !isLast; {
 		var rebuilder ChunkRebuilder
@@ -49,7 +49,7 @@ func appendAfterRecovery(log, entries []raft.Entry) []raft.Entry {
 	result := slices.Clone(log)
 	for _, entry := range append([]raft.Entry{forced}, entries...) {
 		entry.Index, entry.Epoch = base.LogIndex(len(result)+1), last.Epoch+entry.Epoch
-		entry.Term += base.MakeRecoveryTerm(last.Term.GetRecoveryEpoch() + base.EpochsPerGeneration)
+		entry.Term += base.MakeRecoveryTerm(last.Term.GetRecoveryNumber() + base.RecoveriesPerGeneration)
 		result = append(result, entry)
 	}
 	return result
@@ -64,9 +64,9 @@ func TestDeltaRebuildsEveryChunk(t *testing.T) {
 		for range 1 + random.IntN(2) {
 			newLog = appendAfterRecovery(newLog, generateLog(random, random.IntN(12)))
 		}
-		source := openTestSnapshot(t, 1, newLog)
-		exchangeDeltas(t, source, openTestSnapshot(t, 1, oldLog[:random.IntN(len(oldLog))]))
-		exchangeDeltas(t, source, openTestSnapshot(t, 1, generateLog(random, 50)))
+		source := openTestImage(t, 1, newLog)
+		exchangeDeltas(t, source, openTestImage(t, 1, oldLog[:random.IntN(len(oldLog))]))
+		exchangeDeltas(t, source, openTestImage(t, 1, generateLog(random, 50)))
 		exchangeDeltas(t, source, nil)
 	}
 }
@@ -114,8 +114,8 @@ func TestDeltaSizeFollowsChanges(t *testing.T) {
 	} {
 		dropped := makePaymentWrites(shared[len(shared)-1], "dropped", test.isDelete, test.dropped)
 		promoted := makePaymentWrites(raft.Entry{}, "promoted", test.isDelete, test.promoted)
-		source := openTestSnapshot(t, 1, appendAfterRecovery(shared, promoted))
-		size := exchangeDeltas(t, source, openTestSnapshot(t, 1, slices.Concat(shared, dropped)))
+		source := openTestImage(t, 1, appendAfterRecovery(shared, promoted))
+		size := exchangeDeltas(t, source, openTestImage(t, 1, slices.Concat(shared, dropped)))
 		ratio := float64(size) / (changeCount * (paymentKeySize + paymentValueSize))
 		t.Logf("%s: ratio=%.3f", test.name, ratio)
 		require.LessOrEqual(t, ratio, test.maxRatio, test.name)
@@ -125,7 +125,7 @@ func TestDeltaSizeFollowsChanges(t *testing.T) {
 // A collision of record hashes would make the sketch accept a wrong record of the basis.
 func TestDeltaChecksumRejectsWrongRecord(t *testing.T) {
 	shared := makePaymentWrites(raft.Entry{}, "shared", false, []int{1, 2, 3})
-	source, basis := openTestSnapshot(t, 1, appendAfterRecovery(shared, nil)), openTestSnapshot(t, 1, shared[:2])
+	source, basis := openTestImage(t, 1, appendAfterRecovery(shared, nil)), openTestImage(t, 1, shared[:2])
 	var rebuilder ChunkRebuilder
 	runStep := func() []byte {
 		answer, next, _, err := source.ReadDelta(nil, rebuilder.GetRequest())
@@ -144,8 +144,8 @@ func TestDeltaChecksumRejectsWrongRecord(t *testing.T) {
 
 func FuzzDeltaExchange(f *testing.F) {
 	shared := makePaymentWrites(raft.Entry{}, "shared", false, []int{1, 2, 3})
-	source := openTestSnapshot(f, 1, appendAfterRecovery(shared, makePaymentWrites(raft.Entry{}, "new", false, []int{1})))
-	basis := openTestSnapshot(f, 1, shared[:2])
+	source := openTestImage(f, 1, appendAfterRecovery(shared, makePaymentWrites(raft.Entry{}, "new", false, []int{1})))
+	basis := openTestImage(f, 1, shared[:2])
 	summary, _, _, err := source.ReadDelta(nil, &DeltaRequest{})
 	require.NoError(f, err)
 	f.Add(summary, AppendDeltaRequest(nil, &DeltaRequest{step: stepSymbols, endSymbol: 9}))

@@ -3,13 +3,13 @@
 //
 // Guarantees:
 //   - The keys and deduplication records of a shard, and every command.Result, are a function of its log
-//     alone. They do not depend on batching, restarts, snapshots or the local clock.
+//     alone. They do not depend on batching, restarts, images or the local clock.
 //   - A Batch is atomic, and includes the applied index of each shard that it changes. After a crash the
 //     store holds a prefix of the committed batches that includes all those before the last Flush.
 //   - A request ID is remembered for at least Options.DeduplicationWindow (see deduplicationClock).
 //   - A read at an epoch returns the state that the applied entries below it produced, or ErrHistoryExpired.
-//   - A snapshot replaces a shard atomically, and only when all of its chunks have arrived.
-//   - A delta exchange yields the sender's snapshot chunk, whatever the receiver's earlier copy of the shard holds.
+//   - An image replaces a shard atomically, and only when all of its chunks have arrived.
+//   - A delta exchange yields the sender's image chunk, whatever the receiver's earlier copy of the shard holds.
 //   - Damaged data is never returned. ErrCorrupt fails only one call on one shard (see TakeDamage).
 //
 // All calls for one shard must come from one goroutine at a time, unless a method says otherwise.

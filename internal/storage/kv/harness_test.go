@@ -78,7 +78,7 @@ func buildStore(t require.TestingT, database engine.Engine, options Options, sha
 	store, err := Open(database, options)
 	require.NoError(t, err)
 	batch := store.NewBatch()
-	require.NoError(t, batch.CreateShard(shard, raft.SnapshotMeta{}))
+	require.NoError(t, batch.CreateShard(shard, raft.ImageMeta{}))
 	require.NoError(t, batch.Apply(shard, log, nil))
 	require.NoError(t, batch.Commit())
 	return store
@@ -89,10 +89,10 @@ func makePut(index base.LogIndex, time uint32, requestID, key string, value []by
 	return raft.Entry{Index: index, Term: 1, Kind: raft.EntryNormal, Time: time, Data: command.AppendCommand(nil, &put)}
 }
 
-func readChunks(t require.TestingT, snapshot *Snapshot, maxBytes int) (chunks [][]byte) {
+func readChunks(t require.TestingT, image *Image, maxBytes int) (chunks [][]byte) {
 	var cursor []byte
 	for {
-		chunk, next, done, err := snapshot.ReadChunk(cursor, maxBytes)
+		chunk, next, done, err := image.ReadChunk(cursor, maxBytes)
 		require.NoError(t, err)
 		if chunks, cursor = append(chunks, chunk), next; done {
 			return chunks
@@ -100,11 +100,11 @@ func readChunks(t require.TestingT, snapshot *Snapshot, maxBytes int) (chunks []
 	}
 }
 
-// computeChecksum also closes snapshot.
-func computeChecksum(t require.TestingT, snapshot *Snapshot) Checksum {
-	checksum, err := snapshot.ComputeChecksum()
+// computeChecksum also closes image.
+func computeChecksum(t require.TestingT, image *Image) Checksum {
+	checksum, err := image.ComputeChecksum()
 	require.NoError(t, err)
-	require.NoError(t, snapshot.Close())
+	require.NoError(t, image.Close())
 	return checksum
 }
 

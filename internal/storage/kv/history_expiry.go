@@ -14,7 +14,7 @@ import (
 type Expiry struct {
 	shard base.ShardID
 	// applied and replacementCount are those of the shard before the search.
-	applied          raft.SnapshotMeta
+	applied          raft.ImageMeta
 	replacementCount uint32
 	// keys cover the kindChanges records below before, which is at most the requested epoch, and their undo records.
 	keys              [][]byte

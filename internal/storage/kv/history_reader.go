@@ -13,14 +13,14 @@ import (
 	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
-// OpenView is OpenSnapshot without the size estimate. It is safe on any goroutine.
-func (s *Store) OpenView(shard base.ShardID) (*Snapshot, error) {
+// OpenView is OpenImage without the size estimate. It is safe on any goroutine.
+func (s *Store) OpenView(shard base.ShardID) (*Image, error) {
 	view := s.engine.OpenView()
 	record, err := loadShardRecord(view, shard)
 	if err != nil {
 		return nil, errors.Join(s.damage.observeError(shard, err), view.Close())
 	}
-	return &Snapshot{view: view, record: record, windowSeconds: s.windowSeconds, damage: &s.damage}, nil
+	return &Image{view: view, record: record, windowSeconds: s.windowSeconds, damage: &s.damage}, nil
 }
 
 func loadShardRecord(reader engine.Reader, shard base.ShardID) (shardRecord, error) {
@@ -40,11 +40,11 @@ func loadShardRecord(reader engine.Reader, shard base.ShardID) (shardRecord, err
 }
 
 // GetState returns the state of the shard when s was opened.
-func (s *Snapshot) GetState() ShardState { return s.record.ShardState }
+func (s *Image) GetState() ShardState { return s.record.ShardState }
 
 // QueryAt reads the state that the applied entries below epoch produced. That is the shard's part of a cluster-wide
 // snapshot only if the replica has applied all such entries, which the caller must know.
-func (s *Snapshot) QueryAt(epoch base.Epoch, query *command.Query) (command.Page, error) {
+func (s *Image) QueryAt(epoch base.Epoch, query *command.Query) (command.Page, error) {
 	page, err := pastReader{s.view, &s.record, epoch}.runQuery(query)
 	return page, s.damage.observeError(s.record.Shard, err)
 }
@@ -52,7 +52,7 @@ func (s *Snapshot) QueryAt(epoch base.Epoch, query *command.Query) (command.Page
 // IterateDifferences yields, in order, each key with prefix that an entry between the epochs origin and target
 // changed, as it is at target. An absent key has version zero. Either epoch may be the earlier one, and
 // base.MaxEpoch stands for the current state. It reads no other key, and it stops after an error.
-func (s *Snapshot) IterateDifferences(origin, target base.Epoch, prefix []byte) iter.Seq2[command.Item, error] {
+func (s *Image) IterateDifferences(origin, target base.Epoch, prefix []byte) iter.Seq2[command.Item, error] {
 	return func(yield func(command.Item, error) bool) {
 		err := pastReader{s.view, &s.record, target}.visitDifferences(origin, prefix, func(key []byte, value storedValue) bool {
 			return yield(command.Item{Key: key, Value: value.body, Version: value.version}, nil)
@@ -132,7 +132,7 @@ func (p pastReader) scanReplacedValues(prefix, start, last []byte, limit int) (c
 	return builder.page, err
 }
 
-// visitDifferences implements Snapshot.IterateDifferences with the target p.epoch. visit owns its arguments.
+// visitDifferences implements Image.IterateDifferences with the target p.epoch. visit owns its arguments.
 func (p pastReader) visitDifferences(origin base.Epoch, prefix []byte, visit func([]byte, storedValue) bool) error {
 	keys, err := p.listChangedKeys(min(origin, p.epoch), max(origin, p.epoch), prefix)
 	if err != nil {

@@ -19,7 +19,7 @@ type Revision struct {
 // IterateRevisions yields a Revision for each key and each epoch that changed it, from first up to but excluding end,
 // ordered by key and then by epoch. Applied to the snapshot first, those below an epoch produce that epoch's snapshot.
 // It reads no other key, and it stops after an error.
-func (s *Snapshot) IterateRevisions(first, end base.Epoch) iter.Seq2[Revision, error] {
+func (s *Image) IterateRevisions(first, end base.Epoch) iter.Seq2[Revision, error] {
 	return func(yield func(Revision, error) bool) {
 		if err := s.visitRevisions(first, end, func(revision Revision) bool { return yield(revision, nil) }); err != nil {
 			yield(Revision{}, s.damage.observeError(s.record.Shard, err))
@@ -27,7 +27,7 @@ func (s *Snapshot) IterateRevisions(first, end base.Epoch) iter.Seq2[Revision, e
 	}
 }
 
-func (s *Snapshot) visitRevisions(first, end base.Epoch, visit func(Revision) bool) error {
+func (s *Image) visitRevisions(first, end base.Epoch, visit func(Revision) bool) error {
 	epochsByKey := map[string][]base.Epoch{}
 	err := pastReader{s.view, &s.record, end}.scanChanges(first, end, func(c change) {
 		epochsByKey[string(c.key)] = append(epochsByKey[string(c.key)], c.epoch)
@@ -50,7 +50,7 @@ func (s *Snapshot) visitRevisions(first, end base.Epoch, visit func(Revision) bo
 }
 
 // readRevision returns the value that epoch left in userKey. laterEpochs are those of its next changes, if known.
-func (s *Snapshot) readRevision(userKey []byte, epoch base.Epoch, laterEpochs []base.Epoch) (storedValue, error) {
+func (s *Image) readRevision(userKey []byte, epoch base.Epoch, laterEpochs []base.Epoch) (storedValue, error) {
 	if len(laterEpochs) == 0 {
 		return pastReader{s.view, &s.record, epoch + 1}.getValue(userKey)
 	}

@@ -24,17 +24,17 @@ func (v *scanCountingView) Scan(start, end []byte, visit func(key, value []byte)
 func TestUnchangedShardIsNotScanned(t *testing.T) {
 	put := makePut(1, 1, "request", "key", []byte("value"))
 	put.Epoch = 5
-	snapshot, err := buildStore(t, engine.NewMemoryEngine(), Options{}, 0, []raft.Entry{put}).OpenView(0)
+	image, err := buildStore(t, engine.NewMemoryEngine(), Options{}, 0, []raft.Entry{put}).OpenView(0)
 	require.NoError(t, err)
-	defer snapshot.Close()
-	view := &scanCountingView{View: snapshot.view}
-	snapshot.view = view
+	defer image.Close()
+	view := &scanCountingView{View: image.view}
+	image.view = view
 	countItems := func(first base.Epoch) (itemCount int) {
-		for _, err := range snapshot.IterateRevisions(first, base.MaxEpoch) {
+		for _, err := range image.IterateRevisions(first, base.MaxEpoch) {
 			require.NoError(t, err)
 			itemCount++
 		}
-		for _, err := range snapshot.IterateRequests(first, base.MaxEpoch) {
+		for _, err := range image.IterateRequests(first, base.MaxEpoch) {
 			require.NoError(t, err)
 			itemCount++
 		}

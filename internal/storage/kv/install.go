@@ -14,9 +14,9 @@ import (
 
 // ErrInstallEnded reports an Installer that was committed or aborted. DeleteShard and a later
 // BeginInstall of the same shard also abort it.
-var ErrInstallEnded = errors.New("snapshot installation has ended")
+var ErrInstallEnded = errors.New("image installation has ended")
 
-// Installer stages a snapshot beside the shard, which stays usable until Commit. No Batch may have
+// Installer stages an image beside the shard, which stays usable until Commit. No Batch may have
 // uncommitted changes to the shard during a call. An error that matches codec.ErrMalformed or
 // ErrInstallEnded changes nothing; any other is a failure of the engine.
 type Installer struct {
@@ -24,7 +24,7 @@ type Installer struct {
 	handle   *shardHandle
 	keyspace keyspaceID
 	// header is set by the first chunk. cursor is that of the expected chunk, and empty after the last.
-	header *snapshotHeader
+	header *imageHeader
 	cursor []byte
 	// fault and discarded are set when DiscardRange removes staged records.
 	fault     Fault
@@ -41,7 +41,7 @@ func (s *Store) BeginInstall(shard base.ShardID) (*Installer, error) {
 	return handle.installer, batch.Commit()
 }
 
-// WriteChunk stages the next chunk of Snapshot.ReadChunk. It does not retain data.
+// WriteChunk stages the next chunk of Image.ReadChunk. It does not retain data.
 func (i *Installer) WriteChunk(data []byte) error {
 	if i.handle.installer != i {
 		return ErrInstallEnded
@@ -56,7 +56,7 @@ func (i *Installer) WriteChunk(data []byte) error {
 			codec.ErrMalformed, header.shard, header.windowSeconds, shard, window)
 	}
 	if !bytes.Equal(decoded.cursor, i.cursor) || i.header != nil && (*i.header != header || len(i.cursor) == 0) {
-		return fmt.Errorf("%w: shard=%d: chunk of the snapshot at index=%d does not follow the previous chunk",
+		return fmt.Errorf("%w: shard=%d: chunk of the image at index=%d does not follow the previous chunk",
 			codec.ErrMalformed, shard, header.id.Index)
 	}
 	i.header, i.cursor = &header, decoded.next
@@ -67,18 +67,18 @@ func (i *Installer) WriteChunk(data []byte) error {
 	return i.batch.Commit()
 }
 
-// Commit atomically replaces the shard by the staged snapshot, with an empty archive. It is durable after
-// the next Store.Flush. A log-only snapshot has no chunks.
-func (i *Installer) Commit(meta raft.SnapshotMeta) error {
+// Commit atomically replaces the shard by the staged image, with an empty archive. It is durable after
+// the next Store.Flush. A log-only image has no chunks.
+func (i *Installer) Commit(meta raft.ImageMeta) error {
 	handle, batch := i.handle, i.batch
 	if handle.installer != i {
 		return ErrInstallEnded
 	}
 	if meta.IsLogOnly && i.header == nil {
-		i.header = &snapshotHeader{id: meta.EntryID, clock: makeClock(handle.Shard, batch.store.windowSeconds)}
+		i.header = &imageHeader{id: meta.EntryID, clock: makeClock(handle.Shard, batch.store.windowSeconds)}
 	}
 	if i.header == nil || len(i.cursor) > 0 || i.header.id != meta.EntryID {
-		return fmt.Errorf("%w: shard=%d: the staged chunks are not the complete snapshot at index=%d",
+		return fmt.Errorf("%w: shard=%d: the staged chunks are not the complete image at index=%d",
 			codec.ErrMalformed, handle.Shard, meta.Index)
 	}
 	batch.markChanged(handle)
@@ -118,7 +118,7 @@ func deleteStagedKeyspace(writes engine.WriteBatch, shard base.ShardID, keyspace
 	writes.Delete(appendKeyspacePrefix(nil, kindInstall, shard, keyspace))
 }
 
-// discardIncompleteInstalls deletes the snapshots that a previous process was staging.
+// discardIncompleteInstalls deletes the images that a previous process was staging.
 func discardIncompleteInstalls(reader engine.Reader, writes engine.WriteBatch) error {
 	prefix := []byte{byte(kindInstall)}
 	return scanRange(reader, prefix, makePrefixEnd(prefix), func(key, _ []byte) (bool, error) {

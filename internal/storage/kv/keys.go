@@ -20,7 +20,7 @@ const (
 	kindChanges keyKind = 'c'
 	// kindData is followed by the shard, the keyspace and the user's key. The value is a storedValue.
 	kindData keyKind = engine.SummarizedKind
-	// kindInstall is followed by the shard and a keyspace that holds an incomplete snapshot.
+	// kindInstall is followed by the shard and a keyspace that holds an incomplete image.
 	kindInstall keyKind = 'i'
 	// kindMetadata is the key of the storeRecord.
 	kindMetadata keyKind = 'm'
@@ -52,10 +52,10 @@ const (
 	keyTerminator = "\x00\x00"
 )
 
-// keyspaceKinds are the kinds that a snapshot transfers, in key order.
+// keyspaceKinds are the kinds that an image transfers, in key order.
 var keyspaceKinds = [...]keyKind{kindChanges, kindData, kindRequest, kindUndo}
 
-// keyspaceID selects one of a shard's two key ranges. A snapshot is staged in the one that is not in use.
+// keyspaceID selects one of a shard's two key ranges. An image is staged in the one that is not in use.
 type keyspaceID uint8
 
 func appendShardPrefix(buffer []byte, kind keyKind, shard base.ShardID) []byte {

@@ -31,7 +31,7 @@ func TestDeletedLogOnlyShardLeavesNoRecord(t *testing.T) {
 		entries = append(entries, raft.Entry{Index: index + 1, Term: 1, Kind: raft.EntryNormal, Data: data})
 	}
 	batch := store.NewBatch()
-	require.NoError(t, batch.CreateShard(0, raft.SnapshotMeta{Config: &raft.Config{}, IsLogOnly: true}))
+	require.NoError(t, batch.CreateShard(0, raft.ImageMeta{Config: &raft.Config{}, IsLogOnly: true}))
 	require.NoError(t, batch.Apply(0, entries, nil))
 	require.NoError(t, batch.Archive(0, raft.EntryID{}, entries))
 	require.NoError(t, batch.Commit())

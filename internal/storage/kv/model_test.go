@@ -163,7 +163,7 @@ func (m *storeModel) commit(t *rapid.T) {
 func (m *storeModel) drawShard(t *rapid.T) (base.ShardID, *modelPosition) {
 	shard := base.ShardID(rapid.IntRange(0, modelShardCount-1).Draw(t, "shard"))
 	if !m.pending[shard].exists {
-		require.NoError(t, m.batch.CreateShard(shard, raft.SnapshotMeta{}))
+		require.NoError(t, m.batch.CreateShard(shard, raft.ImageMeta{}))
 		m.pending[shard] = modelPosition{exists: true}
 	}
 	return shard, &m.pending[shard]
@@ -218,22 +218,22 @@ func (m *storeModel) deleteShard(t *rapid.T) {
 	*position = modelPosition{}
 }
 
-// openReference returns a snapshot from another store, which applied the prefix in one batch.
-func (m *storeModel) openReference(t *rapid.T, shard base.ShardID, index int) *Snapshot {
+// openReference returns an image from another store, which applied the prefix in one batch.
+func (m *storeModel) openReference(t *rapid.T, shard base.ShardID, index int) *Image {
 	store := buildStore(t, engine.NewMemoryEngine(), m.options, shard, m.logs[shard][:index])
-	snapshot, err := store.OpenSnapshot(shard)
+	image, err := store.OpenImage(shard)
 	require.NoError(t, err)
-	return snapshot
+	return image
 }
 
 func (m *storeModel) install(t *rapid.T) {
 	m.commit(t)
 	shard := base.ShardID(rapid.IntRange(0, modelShardCount-1).Draw(t, "shard"))
 	index := rapid.IntRange(0, len(m.logs[shard])/2).Draw(t, "index")
-	snapshot := m.openReference(t, shard, index)
+	image := m.openReference(t, shard, index)
 	installer, err := m.store.BeginInstall(shard)
 	require.NoError(t, err)
-	for _, chunk := range readChunks(t, snapshot, rapid.SampledFrom([]int{300, 1 << 20}).Draw(t, "chunkSize")) {
+	for _, chunk := range readChunks(t, image, rapid.SampledFrom([]int{300, 1 << 20}).Draw(t, "chunkSize")) {
 		require.NoError(t, installer.WriteChunk(chunk))
 		if rapid.IntRange(0, 4).Draw(t, "interleave") == 4 {
 			m.apply(t)
@@ -242,7 +242,7 @@ func (m *storeModel) install(t *rapid.T) {
 	}
 	switch rapid.SampledFrom([]string{"commit", "commit", "abort", "abandon"}).Draw(t, "end") {
 	case "commit":
-		require.NoError(t, installer.Commit(snapshot.GetMeta()))
+		require.NoError(t, installer.Commit(image.GetMeta()))
 		m.pending[shard] = modelPosition{exists: true, applied: index, unknownTo: index}
 		m.commit(t)
 	case "abort":
@@ -297,9 +297,9 @@ func (m *storeModel) verify(t *rapid.T) {
 		verifyQueries(t, expected, func(query *command.Query) (command.Page, error) { return m.store.Query(shard, query) })
 		m.verifyHistory(t, shard, m.logs[shard][:position.applied])
 		m.verifyArchive(t, state, position)
-		snapshot, err := m.store.OpenSnapshot(shard)
+		image, err := m.store.OpenImage(shard)
 		require.NoError(t, err)
-		checksum := computeChecksum(t, snapshot)
+		checksum := computeChecksum(t, image)
 		require.Equal(t, computeChecksum(t, m.openReference(t, shard, position.applied)), checksum)
 		require.EqualValues(t, len(expected.items), checksum.KeyCount)
 		require.EqualValues(t, len(expected.requests), checksum.RequestCount)

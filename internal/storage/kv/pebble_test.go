@@ -29,9 +29,9 @@ func buildDatabase(t *testing.T, path string) Checksum {
 	require.NoError(t, err)
 	store := buildStore(t, database, Options{}, 0, append(makePuts(20), makePut(21, 0, "", "large", make([]byte, 5000))))
 	require.NoError(t, store.Flush())
-	snapshot, err := store.OpenSnapshot(0)
+	image, err := store.OpenImage(0)
 	require.NoError(t, err)
-	checksum := computeChecksum(t, snapshot)
+	checksum := computeChecksum(t, image)
 	require.NoError(t, database.Close())
 	return checksum
 }
@@ -50,11 +50,11 @@ func readDatabase(path string) (Checksum, error) {
 	if state, _ := store.GetShardState(0); state.Applied.Index != 21 {
 		return Checksum{}, engine.ErrCorrupt
 	}
-	snapshot, err := store.OpenSnapshot(0)
+	image, err := store.OpenImage(0)
 	if err != nil {
 		return Checksum{}, err
 	}
-	return snapshot.ComputeChecksum()
+	return image.ComputeChecksum()
 }
 
 func readFiles(t *testing.T, path string) map[string][]byte {
@@ -140,9 +140,9 @@ func TestReadOnlyOverlayLeavesFilesUnchanged(t *testing.T) {
 	batch := store.NewBatch()
 	require.NoError(t, batch.Apply(0, []raft.Entry{makePut(22, 0, "", "added", nil)}, nil))
 	require.NoError(t, batch.Commit())
-	snapshot, err := store.OpenSnapshot(0)
+	image, err := store.OpenImage(0)
 	require.NoError(t, err)
-	require.Equal(t, original.KeyCount+1, computeChecksum(t, snapshot).KeyCount)
+	require.Equal(t, original.KeyCount+1, computeChecksum(t, image).KeyCount)
 	require.NoError(t, database.Close())
 	require.Equal(t, files, readFiles(t, path))
 }
@@ -158,7 +158,7 @@ func TestShardsRunConcurrently(t *testing.T) {
 	for shard := range base.ShardID(shardCount) {
 		group.Go(func() {
 			batch, previous := store.NewBatch(), raft.EntryID{}
-			assert.NoError(t, batch.CreateShard(shard, raft.SnapshotMeta{}))
+			assert.NoError(t, batch.CreateShard(shard, raft.ImageMeta{}))
 			for index := base.LogIndex(1); index <= entryCount; index++ {
 				entries := []raft.Entry{makePut(index, uint32(index), "", strconv.Itoa(int(index)), make([]byte, 700))}
 				assert.NoError(t, errors.Join(batch.Apply(shard, entries, nil), batch.Archive(shard, previous, entries),
@@ -176,8 +176,8 @@ func TestShardsRunConcurrently(t *testing.T) {
 	}
 	group.Wait()
 	for shard := range base.ShardID(shardCount) {
-		snapshot, err := store.OpenSnapshot(shard)
+		image, err := store.OpenImage(shard)
 		require.NoError(t, err)
-		require.EqualValues(t, entryCount, computeChecksum(t, snapshot).KeyCount)
+		require.EqualValues(t, entryCount, computeChecksum(t, image).KeyCount)
 	}
 }

@@ -28,7 +28,7 @@ func isReapplicationRecord(key []byte) bool {
 }
 
 func countPromotions(term base.Term) uint32 {
-	return term.GetRecoveryEpoch() / base.EpochsPerGeneration
+	return term.GetRecoveryNumber() / base.RecoveriesPerGeneration
 }
 
 // reapplier executes one Reapplication, whose entry has term.

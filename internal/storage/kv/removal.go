@@ -51,7 +51,7 @@ type RemovalPage struct {
 }
 
 // ReadRemoval returns the page of an undo to epoch that follows the first offset keys and request IDs.
-func (s *Snapshot) ReadRemoval(epoch base.Epoch, offset int) (page RemovalPage, err error) {
+func (s *Image) ReadRemoval(epoch base.Epoch, offset int) (page RemovalPage, err error) {
 	past, current := pastReader{s.view, &s.record, epoch}, pastReader{s.view, &s.record, base.MaxEpoch}
 	page.Version = base.ComputeVersion(s.record.Applied.Term, s.record.Applied.Index)
 	page.FirstVersion, page.FirstEpoch, err = past.findFirstCommand()

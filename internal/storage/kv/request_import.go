@@ -17,13 +17,13 @@ type StoredRequest struct {
 }
 
 // GetRequestPeriods returns the range of the periods whose request IDs are remembered.
-func (s *Snapshot) GetRequestPeriods() (oldest, newest uint32) {
+func (s *Image) GetRequestPeriods() (oldest, newest uint32) {
 	return s.record.clock.period - (periodCount - 1), s.record.clock.period
 }
 
 // IterateRequests yields the remembered request IDs that were first applied in the epochs from first up to but
 // excluding end. It reads no period that ended before first, and it stops after an error.
-func (s *Snapshot) IterateRequests(first, end base.Epoch) iter.Seq2[StoredRequest, error] {
+func (s *Image) IterateRequests(first, end base.Epoch) iter.Seq2[StoredRequest, error] {
 	return func(yield func(StoredRequest, error) bool) {
 		oldest, newest := s.GetRequestPeriods()
 		// Epochs and periods both increase along the log, so no record of the unread periods exceeds highestEpoch.

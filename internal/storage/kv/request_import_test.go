@@ -32,18 +32,18 @@ func TestIterateRequestsSkipsEarlierPeriods(t *testing.T) {
 		entry.Epoch = base.Epoch(index)
 		log = append(log, entry)
 	}
-	snapshot, err := buildStore(t, engine.NewMemoryEngine(), Options{}, 0, log).OpenView(0)
+	image, err := buildStore(t, engine.NewMemoryEngine(), Options{}, 0, log).OpenView(0)
 	require.NoError(t, err)
-	defer snapshot.Close()
-	view := &recordCountingView{View: snapshot.view}
-	snapshot.view = view
+	defer image.Close()
+	view := &recordCountingView{View: image.view}
+	image.view = view
 	for first := base.Epoch(1); first <= commandCount+1; first++ {
 		var expected, actual []base.Epoch
 		for epoch := first; epoch < commandCount; epoch++ {
 			expected = append(expected, epoch)
 		}
 		view.recordCount = 0
-		for request, err := range snapshot.IterateRequests(first, commandCount) {
+		for request, err := range image.IterateRequests(first, commandCount) {
 			require.NoError(t, err)
 			actual = append(actual, request.Epoch)
 		}

@@ -24,7 +24,7 @@ func BenchmarkScanOfManyShards(b *testing.B) {
 	for index := range base.LogIndex(keysPerShard) {
 		for shard := range base.ShardID(shardCount) {
 			if index == 0 {
-				require.NoError(b, batch.CreateShard(shard, raft.SnapshotMeta{}))
+				require.NoError(b, batch.CreateShard(shard, raft.ImageMeta{}))
 			}
 			_, _ = random.Read(value)
 			put := makePut(index+1, 0, fmt.Sprintf("%x", value[:8]), fmt.Sprintf("record/%x", value[:16]), value)

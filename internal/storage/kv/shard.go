@@ -11,7 +11,7 @@ import (
 // ShardState describes the committed state of one shard.
 type ShardState struct {
 	Shard   base.ShardID
-	Applied raft.SnapshotMeta
+	Applied raft.ImageMeta
 	// ArchiveFirst and ArchiveLast are both zero when the archive is empty.
 	ArchiveFirst, ArchiveLast base.LogIndex
 	// ArchiveSize is the encoded size of the archived entries.
@@ -40,7 +40,7 @@ type shardRecord struct {
 }
 
 func (r *shardRecord) appendTo(buffer []byte) []byte {
-	buffer = r.clock.appendTo(raft.AppendSnapshotMeta(codec.AppendBool(buffer, r.keyspace == 1), r.Applied))
+	buffer = r.clock.appendTo(raft.AppendImageMeta(codec.AppendBool(buffer, r.keyspace == 1), r.Applied))
 	for _, index := range [...]base.LogIndex{r.ArchiveFirst, r.ArchiveLast, r.noEffectFirst, r.noEffectLast, r.effectsKnownAfter} {
 		buffer = codec.AppendUvarint(buffer, index)
 	}
@@ -54,7 +54,7 @@ func decodeShardRecord(shard base.ShardID, data []byte) (shardRecord, error) {
 	if reader.ReadBool() {
 		r.keyspace = 1
 	}
-	r.Shard, r.Applied, r.clock = shard, raft.ReadSnapshotMeta(&reader), readClock(&reader)
+	r.Shard, r.Applied, r.clock = shard, raft.ReadImageMeta(&reader), readClock(&reader)
 	for _, index := range [...]*base.LogIndex{&r.ArchiveFirst, &r.ArchiveLast, &r.noEffectFirst, &r.noEffectLast, &r.effectsKnownAfter} {
 		*index = base.LogIndex(reader.ReadUvarint())
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// FormatVersion is the version of all records, and of snapshot chunks. Every record of version 1 is also
+	// FormatVersion is the version of all records, and of image chunks. Every record of version 1 is also
 	// valid in version 2, which added epochs and history.
 	FormatVersion = 2
 	// DefaultDeduplicationWindow is the default of Options.DeduplicationWindow.

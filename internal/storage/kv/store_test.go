@@ -130,7 +130,7 @@ func TestBatchRefusesInvalidInput(t *testing.T) {
 	require.ErrorIs(t, batch.Apply(1, log, nil), ErrShardNotFound)
 	require.ErrorIs(t, batch.Apply(0, []raft.Entry{{Index: 2, Kind: raft.EntryNormal, Data: []byte{99}}}, nil), codec.ErrMalformed)
 	require.ErrorContains(t, batch.Archive(0, raft.EntryID{}, log), "applied index=1")
-	require.ErrorContains(t, batch.CreateShard(0, raft.SnapshotMeta{}), "already exists")
+	require.ErrorContains(t, batch.CreateShard(0, raft.ImageMeta{}), "already exists")
 }
 
 func TestScanStopsAtPageSize(t *testing.T) {
@@ -142,40 +142,40 @@ func TestScanStopsAtPageSize(t *testing.T) {
 	require.True(t, page.HasMore)
 }
 
-func openTestSnapshot(t require.TestingT, shard base.ShardID, log []raft.Entry) *Snapshot {
-	snapshot, err := buildStore(t, engine.NewMemoryEngine(), Options{}, shard, log).OpenSnapshot(shard)
+func openTestImage(t require.TestingT, shard base.ShardID, log []raft.Entry) *Image {
+	image, err := buildStore(t, engine.NewMemoryEngine(), Options{}, shard, log).OpenImage(shard)
 	require.NoError(t, err)
-	return snapshot
+	return image
 }
 
-func TestSnapshotIgnoresLaterWrites(t *testing.T) {
+func TestImageIgnoresLaterWrites(t *testing.T) {
 	for name, newHarness := range engineHarnesses {
 		harness, log := newHarness(t.TempDir()), makePuts(10)
 		store := buildStore(t, harness.crashEngine(t, rand.New(rand.NewPCG(1, 1))), Options{}, 0, log[:5])
-		snapshot, err := store.OpenSnapshot(0)
+		image, err := store.OpenImage(0)
 		require.NoError(t, err)
-		_, err = store.OpenSnapshot(0) // left open for Engine.Close
+		_, err = store.OpenImage(0) // left open for Engine.Close
 		require.NoError(t, err)
 		batch := store.NewBatch()
 		require.NoError(t, batch.Apply(0, log[5:], nil))
 		require.NoError(t, batch.DeleteShard(0))
 		require.NoError(t, batch.Commit())
 		require.NoError(t, store.Flush())
-		require.Equal(t, computeChecksum(t, openTestSnapshot(t, 0, log[:5])), computeChecksum(t, snapshot), name)
+		require.Equal(t, computeChecksum(t, openTestImage(t, 0, log[:5])), computeChecksum(t, image), name)
 		harness.closeEngine(t)
 	}
 }
 
 func TestChecksumDetectsDifferentValue(t *testing.T) {
-	first := computeChecksum(t, openTestSnapshot(t, 0, []raft.Entry{makePut(1, 0, "", "key", []byte("1"))}))
-	second := computeChecksum(t, openTestSnapshot(t, 0, []raft.Entry{makePut(1, 0, "", "key", []byte("2"))}))
+	first := computeChecksum(t, openTestImage(t, 0, []raft.Entry{makePut(1, 0, "", "key", []byte("1"))}))
+	second := computeChecksum(t, openTestImage(t, 0, []raft.Entry{makePut(1, 0, "", "key", []byte("2"))}))
 	require.NotEqual(t, first.Hash, second.Hash)
 	require.EqualValues(t, 4, first.DataSize)
 }
 
-func TestInstallerAcceptsOnlyCompleteSnapshot(t *testing.T) {
-	snapshot := openTestSnapshot(t, 0, makePuts(2))
-	chunks := readChunks(t, snapshot, 1)
+func TestInstallerAcceptsOnlyCompleteImage(t *testing.T) {
+	image := openTestImage(t, 0, makePuts(2))
+	chunks := readChunks(t, image, 1)
 	require.Len(t, chunks, 4)
 	store := buildStore(t, engine.NewMemoryEngine(), Options{}, 0, nil)
 	superseded, err := store.BeginInstall(0)
@@ -185,31 +185,31 @@ func TestInstallerAcceptsOnlyCompleteSnapshot(t *testing.T) {
 	require.ErrorIs(t, superseded.WriteChunk(chunks[0]), ErrInstallEnded)
 	require.NoError(t, superseded.Abort())
 
-	require.ErrorIs(t, installer.WriteChunk(readChunks(t, openTestSnapshot(t, 1, nil), 1)[0]), codec.ErrMalformed)
-	otherChunks := readChunks(t, openTestSnapshot(t, 0, makePuts(3)), 1)
+	require.ErrorIs(t, installer.WriteChunk(readChunks(t, openTestImage(t, 1, nil), 1)[0]), codec.ErrMalformed)
+	otherChunks := readChunks(t, openTestImage(t, 0, makePuts(3)), 1)
 	for index, chunk := range chunks {
-		require.ErrorIs(t, installer.Commit(snapshot.GetMeta()), codec.ErrMalformed)
+		require.ErrorIs(t, installer.Commit(image.GetMeta()), codec.ErrMalformed)
 		require.ErrorIs(t, installer.WriteChunk(chunks[(index+1)%len(chunks)]), codec.ErrMalformed)
 		require.ErrorIs(t, installer.WriteChunk(chunk[:len(chunk)-1]), codec.ErrMalformed)
 		require.NoError(t, installer.WriteChunk(chunk))
 		require.ErrorIs(t, installer.WriteChunk(otherChunks[index+1]), codec.ErrMalformed)
 	}
 	require.ErrorIs(t, installer.WriteChunk(chunks[0]), codec.ErrMalformed)
-	require.ErrorIs(t, installer.Commit(raft.SnapshotMeta{}), codec.ErrMalformed)
-	require.NoError(t, installer.Commit(snapshot.GetMeta()))
-	require.ErrorIs(t, installer.Commit(snapshot.GetMeta()), ErrInstallEnded)
+	require.ErrorIs(t, installer.Commit(raft.ImageMeta{}), codec.ErrMalformed)
+	require.NoError(t, installer.Commit(image.GetMeta()))
+	require.ErrorIs(t, installer.Commit(image.GetMeta()), ErrInstallEnded)
 }
 
-// FuzzWriteChunk gives the installer arbitrary content with a valid checksum. An accepted snapshot must be usable.
+// FuzzWriteChunk gives the installer arbitrary content with a valid checksum. An accepted image must be usable.
 func FuzzWriteChunk(f *testing.F) {
-	chunk := readChunks(f, openTestSnapshot(f, 0, makePuts(3)), 1<<20)[0]
+	chunk := readChunks(f, openTestImage(f, 0, makePuts(3)), 1<<20)[0]
 	f.Add(chunk[:len(chunk)-wordSize])
 	f.Fuzz(func(t *testing.T, content []byte) {
 		store := buildStore(t, engine.NewMemoryEngine(), Options{}, 0, nil)
 		installer, err := store.BeginInstall(0)
 		require.NoError(t, err)
 		if err = installer.WriteChunk(codec.AppendUint64(content[:len(content):len(content)], xxhash.Sum64(content))); err == nil {
-			err = installer.Commit(raft.SnapshotMeta{EntryID: installer.header.id})
+			err = installer.Commit(raft.ImageMeta{EntryID: installer.header.id})
 		}
 		if err != nil {
 			require.ErrorIs(t, err, codec.ErrMalformed)

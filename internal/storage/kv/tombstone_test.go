@@ -27,7 +27,7 @@ func newPromotedShard(t *testing.T) *promotedShard {
 func (s *promotedShard) applyCommand(data []byte) command.Status {
 	state, _ := s.store.GetShardState(0)
 	entry := raft.Entry{
-		Index: state.Applied.Index + 1, Term: base.MakeRecoveryTerm(s.promotionCount*base.EpochsPerGeneration) + 1,
+		Index: state.Applied.Index + 1, Term: base.MakeRecoveryTerm(s.promotionCount*base.RecoveriesPerGeneration) + 1,
 		Kind: raft.EntryNormal, Epoch: s.epoch, Data: data,
 	}
 	batch, results := s.store.NewBatch(), make([]command.Result, 1)

@@ -13,7 +13,7 @@ func (s *Store) GetUsage() engine.Usage {
 	return engine.Usage{}
 }
 
-// EstimateShardSize returns the approximate size on disk of what a snapshot of shard holds, without unflushed data.
+// EstimateShardSize returns the approximate size on disk of what an image of shard holds, without unflushed data.
 // It reads index blocks, and is safe on any goroutine.
 func (s *Store) EstimateShardSize(shard base.ShardID) int64 {
 	keyspace := s.getCommitted(shard).keyspace

@@ -22,7 +22,7 @@ func TestSizesOfSmallShardsSumToTheStoredDataAfterARestart(t *testing.T) {
 	require.NoError(t, err)
 	batch, random, value := store.NewBatch(), rand.NewChaCha8([32]byte{}), make([]byte, valueSize)
 	for shard := range base.ShardID(shardCount) {
-		require.NoError(t, batch.CreateShard(shard, raft.SnapshotMeta{}))
+		require.NoError(t, batch.CreateShard(shard, raft.ImageMeta{}))
 		for index := range base.LogIndex(keysPerShard) {
 			_, _ = random.Read(value)
 			require.NoError(t, batch.Apply(shard, []raft.Entry{makePut(index+1, 0, "", fmt.Sprintf("%x", value[:16]), value)}, nil))

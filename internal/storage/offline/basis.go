@@ -34,9 +34,9 @@ func NewBasis(sources []Source, logger *slog.Logger) *Basis {
 	return &Basis{sources: latest, logger: logger}
 }
 
-// VisitShard calls visit with the latest copy of shard from before recoveryEpoch, or with nil if none is readable.
+// VisitShard calls visit with the latest copy of shard from before recoveryNumber, or with nil if none is readable.
 // The copy may include entries that never committed.
-func (b *Basis) VisitShard(shard base.ShardID, recoveryEpoch uint32, visit func(*kv.Snapshot)) {
+func (b *Basis) VisitShard(shard base.ShardID, recoveryNumber uint32, visit func(*kv.Image)) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	for index, source := range b.sources {
@@ -47,7 +47,7 @@ func (b *Basis) VisitShard(shard base.ShardID, recoveryEpoch uint32, visit func(
 			}
 			b.stores = append(b.stores, store)
 		}
-		if view := openEarlierCopy(b.stores[index], shard, recoveryEpoch); view != nil {
+		if view := openEarlierCopy(b.stores[index], shard, recoveryNumber); view != nil {
 			visit(view)
 			_ = view.Close() // The view has only been read.
 			return
@@ -56,13 +56,13 @@ func (b *Basis) VisitShard(shard base.ShardID, recoveryEpoch uint32, visit func(
 	visit(nil)
 }
 
-// openEarlierCopy returns nil unless store has the data of shard from before recoveryEpoch.
-func openEarlierCopy(store *Store, shard base.ShardID, recoveryEpoch uint32) *kv.Snapshot {
+// openEarlierCopy returns nil unless store has the data of shard from before recoveryNumber.
+func openEarlierCopy(store *Store, shard base.ShardID, recoveryNumber uint32) *kv.Image {
 	if store == nil || store.State == nil {
 		return nil
 	}
 	state, exists := store.State.GetShardState(shard)
-	if !exists || state.Applied.IsLogOnly || state.Applied.Term.GetRecoveryEpoch() >= recoveryEpoch {
+	if !exists || state.Applied.IsLogOnly || state.Applied.Term.GetRecoveryNumber() >= recoveryNumber {
 		return nil
 	}
 	// The applied state ends at its last flush. After an error the copy lacks later entries, which are then transferred.

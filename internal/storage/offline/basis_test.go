@@ -13,10 +13,10 @@ import (
 )
 
 // countBasisKeys returns the number of readable keys of shard.
-func countBasisKeys(basis *offline.Basis, shard base.ShardID, recoveryEpoch uint32) (keyCount int64) {
-	basis.VisitShard(shard, recoveryEpoch, func(snapshot *kv.Snapshot) {
-		if snapshot != nil {
-			checksum, _ := snapshot.ComputeChecksum()
+func countBasisKeys(basis *offline.Basis, shard base.ShardID, recoveryNumber uint32) (keyCount int64) {
+	basis.VisitShard(shard, recoveryNumber, func(image *kv.Image) {
+		if image != nil {
+			checksum, _ := image.ComputeChecksum()
 			keyCount = checksum.KeyCount
 		}
 	})
@@ -29,16 +29,16 @@ func TestBasisReadsReleasedStoreUntilItIsDeleted(t *testing.T) {
 	require.NoError(t, err)
 	basis := offline.NewBasis(sources, slog.New(slog.DiscardHandler))
 	defer basis.CloseStores()
-	keyCount := countBasisKeys(basis, 0, base.EpochsPerGeneration)
+	keyCount := countBasisKeys(basis, 0, base.RecoveriesPerGeneration)
 	require.Positive(t, keyCount)
-	require.Equal(t, keyCount, countBasisKeys(basis, 0, base.EpochsPerGeneration))
+	require.Equal(t, keyCount, countBasisKeys(basis, 0, base.RecoveriesPerGeneration))
 	require.Zero(t, countBasisKeys(basis, 0, 0), "no forced recovery separates the copies")
 	require.NoError(t, offline.VisitStore(sources[0], func(*offline.Store) error { return nil }), "a second reader")
 
 	basis.CloseStores()
-	require.Zero(t, countBasisKeys(basis, fixtureShardCount, base.EpochsPerGeneration))
+	require.Zero(t, countBasisKeys(basis, fixtureShardCount, base.RecoveriesPerGeneration))
 	require.NoError(t, os.RemoveAll(path))
-	require.LessOrEqual(t, countBasisKeys(basis, 0, base.EpochsPerGeneration), keyCount, "the open store must not hang")
+	require.LessOrEqual(t, countBasisKeys(basis, 0, base.RecoveriesPerGeneration), keyCount, "the open store must not hang")
 	basis.CloseStores()
-	require.Zero(t, countBasisKeys(basis, 0, base.EpochsPerGeneration))
+	require.Zero(t, countBasisKeys(basis, 0, base.RecoveriesPerGeneration))
 }

@@ -167,8 +167,8 @@ func TestStoreFixturesHoldEveryKey(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, sources, 1)
 		actual := map[string]string{}
-		collectKeys := func(_ base.ShardID, snapshot *kv.Snapshot) error {
-			for items, err := range snapshot.IteratePages(nil) {
+		collectKeys := func(_ base.ShardID, image *kv.Image) error {
+			for items, err := range image.IteratePages(nil) {
 				require.NoError(t, err)
 				for _, item := range items {
 					actual[string(item.Key)] = string(item.Value)
@@ -177,7 +177,7 @@ func TestStoreFixturesHoldEveryKey(t *testing.T) {
 			return nil
 		}
 		require.NoError(t, offline.VisitStore(sources[0], func(store *offline.Store) error {
-			report, err = store.Inspect(offline.InspectOptions{Verify: true, VisitSnapshot: collectKeys})
+			report, err = store.Inspect(offline.InspectOptions{Verify: true, VisitImage: collectKeys})
 			require.NoError(t, err)
 			require.Len(t, report.Replicas, fixtureShardCount)
 			for _, replica := range report.Replicas {

@@ -19,7 +19,7 @@ type Report struct {
 	ClusterID    string           `json:"cluster_id"`
 	Generation   base.Generation  `json:"generation"`
 	NodeID       base.NodeID      `json:"node_id"`
-	DiskEpoch    base.DiskEpoch   `json:"disk_epoch"`
+	StoreSerial  base.StoreSerial `json:"disk_epoch"`
 	StateID      base.StateID     `json:"state_id"`
 	Fenced       bool             `json:"fenced"`
 	LastSequence base.LogSequence `json:"last_log_sequence"`
@@ -66,8 +66,8 @@ type InspectOptions struct {
 	Verify bool
 	// Keys are read from each replica at its LastIndex.
 	Keys [][]byte
-	// VisitSnapshot, if not nil, receives the state of each replica at its LastIndex.
-	VisitSnapshot func(base.ShardID, *kv.Snapshot) error
+	// VisitImage, if not nil, receives the state of each replica at its LastIndex.
+	VisitImage func(base.ShardID, *kv.Image) error
 }
 
 // Inspect describes the store. It can be called once, instead of LoadGroup. It continues after a damaged replica,
@@ -75,7 +75,7 @@ type InspectOptions struct {
 func (s *Store) Inspect(options InspectOptions) (*Report, error) {
 	report := &Report{
 		Path: s.name, ClusterID: fmt.Sprintf("%016x", s.Identity.ClusterID), Generation: s.Identity.Generation,
-		NodeID: s.Identity.Store.GetNode(), DiskEpoch: s.Identity.Store.GetEpoch(), StateID: s.Identity.StateID,
+		NodeID: s.Identity.Store.GetNode(), StoreSerial: s.Identity.Store.GetStoreSerial(), StateID: s.Identity.StateID,
 		Fenced: s.Identity.Fenced, LastSequence: s.lastSequence, Replicas: []ReplicaReport{},
 	}
 	failures := []error{s.LogDamage}
@@ -112,7 +112,7 @@ func (s *Store) inspectReplica(state kv.ShardState, options InspectOptions) (*Re
 		return nil, nil
 	}
 	replica = describeReplica(state, group)
-	if options.Verify || len(options.Keys) > 0 || options.VisitSnapshot != nil || state.Fault != kv.FaultNone {
+	if options.Verify || len(options.Keys) > 0 || options.VisitImage != nil || state.Fault != kv.FaultNone {
 		replica.Contents, err = s.readContents(state, group, options, &replica)
 	}
 	return &replica, err
@@ -149,14 +149,14 @@ func (s *Store) readContents(
 	if err := batch.Commit(); err != nil {
 		return nil, err
 	}
-	snapshot, err := s.State.OpenSnapshot(state.Shard)
+	image, err := s.State.OpenImage(state.Shard)
 	if err != nil {
 		return nil, err
 	}
-	defer snapshot.Close()
-	replica.Values = readValues(snapshot, options.Keys)
-	if options.VisitSnapshot != nil {
-		err = options.VisitSnapshot(state.Shard, snapshot)
+	defer image.Close()
+	replica.Values = readValues(image, options.Keys)
+	if options.VisitImage != nil {
+		err = options.VisitImage(state.Shard, image)
 	}
 	if err != nil || !options.Verify {
 		return nil, err
@@ -171,7 +171,7 @@ func (s *Store) readContents(
 		}
 		next += base.LogIndex(len(entries))
 	}
-	checksum, err := snapshot.ComputeChecksum()
+	checksum, err := image.ComputeChecksum()
 	if err != nil {
 		return nil, err
 	}

@@ -19,10 +19,10 @@ type ValueReport struct {
 }
 
 // readValues reads each key by itself, so that other unreadable keys do not matter.
-func readValues(snapshot *kv.Snapshot, keys [][]byte) (reports []ValueReport) {
+func readValues(image *kv.Image, keys [][]byte) (reports []ValueReport) {
 	for _, key := range keys {
 		report := ValueReport{Key: fmt.Sprintf("%q", key)}
-		page, err := snapshot.Query(&command.Query{Kind: command.QueryGet, Key: key})
+		page, err := image.Query(&command.Query{Kind: command.QueryGet, Key: key})
 		if err != nil {
 			report.Error = err.Error()
 		} else if len(page.Items) > 0 {

@@ -100,7 +100,7 @@ func (l *Replica) replayRecord(kind recordKind, reader *codec.Reader) {
 		}
 		l.RemovedSerial = serial
 	case recordFlushed:
-		// A checkpoint's index is from its start, and a snapshot may have been installed since.
+		// A checkpoint's index is from its start, and an image may have been installed since.
 		l.FlushedIndex = max(l.FlushedIndex, base.LogIndex(reader.ReadUvarint()))
 	default:
 		reader.Fail()

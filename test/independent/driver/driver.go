@@ -78,7 +78,7 @@ type status struct {
 		Name           string `json:"name"`
 		Health         string `json:"health"`
 		ControllerRole string `json:"controller_role"`
-		DiskEpoch      int    `json:"disk_epoch"`
+		StoreSerial    int    `json:"disk_epoch"`
 	} `json:"nodes"`
 	Settings struct {
 		AsyncAfterMs    int64 `json:"async_after_ms"`

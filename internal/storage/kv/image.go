@@ -17,13 +17,13 @@ import (
 	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
-// Snapshot is the state of one shard at one applied index: its keys, deduplication records and history. Its
+// Image is the state of one shard at one applied index: its keys, deduplication records and history. Its
 // methods are safe on any goroutine. While it is open, the engine keeps the data that was overwritten.
 //
-// A chunk consists of FormatVersion, the snapshot's header (appendHeader), the cursor of the chunk, the
+// A chunk consists of FormatVersion, the image's header (appendHeader), the cursor of the chunk, the
 // records (kind, key without the keyspace prefix, value), a zero byte, the next cursor, and an XXH64 of all
 // that. A cursor is the kind and key of a record. It is empty at the start and at the end.
-type Snapshot struct {
+type Image struct {
 	view          engine.View
 	record        shardRecord
 	windowSeconds uint32
@@ -31,37 +31,37 @@ type Snapshot struct {
 	damage        *damageSet
 }
 
-// OpenSnapshot captures the committed state of shard. Damage fails only the reads of the Snapshot.
-func (s *Store) OpenSnapshot(shard base.ShardID) (*Snapshot, error) {
+// OpenImage captures the committed state of shard. Damage fails only the reads of the Image.
+func (s *Store) OpenImage(shard base.ShardID) (*Image, error) {
 	record, err := s.findRecord(shard)
 	if err != nil {
 		return nil, err
 	}
-	snapshot := &Snapshot{record: record, windowSeconds: s.windowSeconds, damage: &s.damage}
-	snapshot.estimateSize = sync.OnceValue(func() int64 { return s.estimateKeyspaceSize(shard, record.keyspace) })
-	snapshot.view = s.engine.OpenView()
-	return snapshot, nil
+	image := &Image{record: record, windowSeconds: s.windowSeconds, damage: &s.damage}
+	image.estimateSize = sync.OnceValue(func() int64 { return s.estimateKeyspaceSize(shard, record.keyspace) })
+	image.view = s.engine.OpenView()
+	return image, nil
 }
 
-// GetMeta returns the Raft state at the snapshot's index.
-func (s *Snapshot) GetMeta() raft.SnapshotMeta { return s.record.Applied }
+// GetMeta returns the Raft state at the image's index.
+func (s *Image) GetMeta() raft.ImageMeta { return s.record.Applied }
 
 // GetEstimatedSize returns the approximate size on disk, which omits data that is not flushed yet. The first call
 // reads the indexes of all tables that overlap the shard, which takes too long for an apply queue.
-func (s *Snapshot) GetEstimatedSize() int64 { return s.estimateSize() }
+func (s *Image) GetEstimatedSize() int64 { return s.estimateSize() }
 
-// Query reads the snapshot as Store.Query reads the shard.
-func (s *Snapshot) Query(query *command.Query) (command.Page, error) {
+// Query reads the image as Store.Query reads the shard.
+func (s *Image) Query(query *command.Query) (command.Page, error) {
 	return s.QueryAt(base.MaxEpoch, query)
 }
 
 // IteratePages yields all items whose key has prefix, in order, in at least one page. It stops after an error.
-func (s *Snapshot) IteratePages(prefix []byte) iter.Seq2[[]command.Item, error] {
+func (s *Image) IteratePages(prefix []byte) iter.Seq2[[]command.Item, error] {
 	return s.IteratePagesAt(base.MaxEpoch, prefix)
 }
 
 // IteratePagesAt is IteratePages for the state that QueryAt reads.
-func (s *Snapshot) IteratePagesAt(epoch base.Epoch, prefix []byte) iter.Seq2[[]command.Item, error] {
+func (s *Image) IteratePagesAt(epoch base.Epoch, prefix []byte) iter.Seq2[[]command.Item, error] {
 	return func(yield func([]command.Item, error) bool) {
 		for query := (command.Query{Kind: command.QueryScan, Key: prefix}); ; {
 			page, err := s.QueryAt(epoch, &query)
@@ -73,11 +73,11 @@ func (s *Snapshot) IteratePagesAt(epoch base.Epoch, prefix []byte) iter.Seq2[[]c
 	}
 }
 
-// Close releases the snapshot. No other call may be in progress.
-func (s *Snapshot) Close() error { return s.view.Close() }
+// Close releases the image. No other call may be in progress.
+func (s *Image) Close() error { return s.view.Close() }
 
-// snapshotHeader identifies the snapshot that a chunk belongs to.
-type snapshotHeader struct {
+// imageHeader identifies the image that a chunk belongs to.
+type imageHeader struct {
 	shard         base.ShardID
 	id            raft.EntryID
 	windowSeconds uint32
@@ -85,19 +85,19 @@ type snapshotHeader struct {
 	history       HistoryBounds
 }
 
-func (s *Snapshot) appendHeader(buffer []byte) []byte {
+func (s *Image) appendHeader(buffer []byte) []byte {
 	return appendHistoryBounds(s.appendReplicatedHeader(buffer), &s.record.HistoryBounds)
 }
 
 // appendReplicatedHeader appends the part of the header that is equal on all replicas.
-func (s *Snapshot) appendReplicatedHeader(buffer []byte) []byte {
+func (s *Image) appendReplicatedHeader(buffer []byte) []byte {
 	buffer = raft.AppendEntryID(codec.AppendUvarint(buffer, s.record.Shard), s.record.Applied.EntryID)
 	buffer = codec.AppendUvarint(buffer, s.windowSeconds)
 	return s.record.clock.appendTo(buffer)
 }
 
-func readSnapshotHeader(reader *codec.Reader) snapshotHeader {
-	return snapshotHeader{
+func readImageHeader(reader *codec.Reader) imageHeader {
+	return imageHeader{
 		shard:         base.ShardID(reader.ReadUvarint()),
 		id:            raft.ReadEntryID(reader),
 		windowSeconds: uint32(reader.ReadUvarint()),
@@ -107,7 +107,7 @@ func readSnapshotHeader(reader *codec.Reader) snapshotHeader {
 }
 
 // scanRecords visits the records of kinds from cursor on, with their keys relative to the keyspace.
-func (s *Snapshot) scanRecords(kinds []keyKind, cursor []byte, visit func(kind keyKind, key, value []byte) bool) error {
+func (s *Image) scanRecords(kinds []keyKind, cursor []byte, visit func(kind keyKind, key, value []byte) bool) error {
 	if err := s.record.checkFault(); err != nil {
 		return err
 	}
@@ -140,7 +140,7 @@ func appendRecord(buffer []byte, kind keyKind, key, value []byte) []byte {
 
 // ReadChunk returns the records from cursor, which is nil for the first chunk, through the one that reaches
 // maxBytes. Any cursor may be read again. Even an empty shard has one chunk.
-func (s *Snapshot) ReadChunk(cursor []byte, maxBytes int) (chunk, next []byte, done bool, err error) {
+func (s *Image) ReadChunk(cursor []byte, maxBytes int) (chunk, next []byte, done bool, err error) {
 	// Growth by appending would allocate five times the chunk's size. An eighth is room for the last record.
 	expectedSize := int(min(int64(max(maxBytes, 0)), s.GetEstimatedSize()))
 	chunk = slices.Grow(s.beginChunk(cursor), expectedSize+expectedSize/8)
@@ -160,7 +160,7 @@ func (s *Snapshot) ReadChunk(cursor []byte, maxBytes int) (chunk, next []byte, d
 }
 
 // beginChunk returns the part of a chunk that precedes its records.
-func (s *Snapshot) beginChunk(cursor []byte) []byte {
+func (s *Image) beginChunk(cursor []byte) []byte {
 	return codec.AppendBytes(s.appendHeader([]byte{FormatVersion}), cursor)
 }
 
@@ -170,7 +170,7 @@ func finishChunk(chunk, next []byte) []byte {
 	return codec.AppendUint64(chunk, xxhash.Sum64(chunk))
 }
 
-// Checksum summarizes a Snapshot. Replicas of a shard at the same applied index have equal checksums.
+// Checksum summarizes a Image. Replicas of a shard at the same applied index have equal checksums.
 type Checksum struct {
 	// Hash covers the applied entry ID, keys, values, versions and deduplication state.
 	Hash uint64
@@ -180,8 +180,8 @@ type Checksum struct {
 	RequestCount int64
 }
 
-// ComputeChecksum reads the whole snapshot.
-func (s *Snapshot) ComputeChecksum() (Checksum, error) {
+// ComputeChecksum reads the whole image.
+func (s *Image) ComputeChecksum() (Checksum, error) {
 	var checksum Checksum
 	digest, buffer := xxhash.New(), s.appendReplicatedHeader(nil)
 	_, _ = digest.Write(buffer)
@@ -203,7 +203,7 @@ func (s *Snapshot) ComputeChecksum() (Checksum, error) {
 
 // chunk is a decoded and validated chunk, which aliases its encoding.
 type chunk struct {
-	header       snapshotHeader
+	header       imageHeader
 	cursor, next []byte
 	records      []chunkRecord
 }
@@ -216,13 +216,13 @@ type chunkRecord struct {
 func decodeChunk(data []byte) (chunk, error) {
 	end := len(data) - wordSize
 	if end < 1 || binary.LittleEndian.Uint64(data[end:]) != xxhash.Sum64(data[:end]) {
-		return chunk{}, fmt.Errorf("%w: snapshot chunk of %d bytes has an invalid checksum", codec.ErrMalformed, len(data))
+		return chunk{}, fmt.Errorf("%w: image chunk of %d bytes has an invalid checksum", codec.ErrMalformed, len(data))
 	}
 	if data[0] != FormatVersion {
-		return chunk{}, fmt.Errorf("%w: snapshot chunk has format version %d, expected %d", codec.ErrMalformed, data[0], FormatVersion)
+		return chunk{}, fmt.Errorf("%w: image chunk has format version %d, expected %d", codec.ErrMalformed, data[0], FormatVersion)
 	}
 	reader := codec.MakeReader(data[1:end])
-	result := chunk{header: readSnapshotHeader(&reader), cursor: reader.ReadBytes(), records: readRecords(&reader)}
+	result := chunk{header: readImageHeader(&reader), cursor: reader.ReadBytes(), records: readRecords(&reader)}
 	for _, record := range result.records {
 		if !record.isValid(result.header.clock.period) {
 			reader.Fail()

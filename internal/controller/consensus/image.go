@@ -11,29 +11,29 @@ import (
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
-func (r *Replica) encodeSnapshot() *controlpb.Snapshot {
-	return &controlpb.Snapshot{Meta: raft.AppendSnapshotMeta(nil, r.group.GetAppliedMeta()), State: r.state.Encode()}
+func (r *Replica) encodeImage() *controlpb.Image {
+	return &controlpb.Image{Meta: raft.AppendImageMeta(nil, r.group.GetAppliedMeta()), State: r.state.Encode()}
 }
 
-func decodeSnapshot(snapshot *controlpb.Snapshot) (*metadata.State, raft.SnapshotMeta, error) {
-	reader := codec.MakeReader(snapshot.Meta)
-	meta := raft.ReadSnapshotMeta(&reader)
+func decodeImage(image *controlpb.Image) (*metadata.State, raft.ImageMeta, error) {
+	reader := codec.MakeReader(image.Meta)
+	meta := raft.ReadImageMeta(&reader)
 	if reader.Finish() != nil || meta.Config == nil {
-		return nil, meta, fmt.Errorf("%w: snapshot has no valid configuration", codec.ErrMalformed)
+		return nil, meta, fmt.Errorf("%w: image has no valid configuration", codec.ErrMalformed)
 	}
-	state, err := metadata.DecodeState(snapshot.State)
+	state, err := metadata.DecodeState(image.State)
 	return state, meta, err
 }
 
-// isSnapshotDue reports whether to send a snapshot to a lagging member, or to a member that has not joined yet.
-func (r *Replica) isSnapshotDue(other *peer) bool {
+// isImageDue reports whether to send an image to a lagging member, or to a member that has not joined yet.
+func (r *Replica) isImageDue(other *peer) bool {
 	switch {
 	case r.state == nil, r.isSuperseded, !r.isVerified, !r.isLive(other):
 		return false
-	case other.snapshotSentAt != 0 && r.now.Sub(other.snapshotSentAt) < timing.ControllerSnapshotInterval:
+	case other.imageSentAt != 0 && r.now.Sub(other.imageSentAt) < timing.ControllerImageInterval:
 		return false
 	case r.isInGroup(other):
-		return r.leadership != nil && other.last.NeedsSnapshot
+		return r.leadership != nil && other.last.NeedsImage
 	default:
 		return findReplicaID(r.state, r.group.GetAppliedMeta().Config, other.node.ID, other.last.DiskId) != 0
 	}
@@ -45,15 +45,15 @@ func findReplicaID(state *metadata.State, config *raft.Config, node base.NodeID,
 	if record == nil || member == nil {
 		return 0
 	}
-	if record.DiskId != diskID || uint32(member.ID.GetStore().GetEpoch()) != record.Node.Epoch {
+	if record.DiskId != diskID || uint32(member.ID.GetStore().GetStoreSerial()) != record.Node.StoreSerial {
 		return 0
 	}
 	return member.ID
 }
 
-// receiveSnapshot joins the group of sender, or catches up within it.
-func (r *Replica) receiveSnapshot(sender *peer) error {
-	state, meta, err := decodeSnapshot(sender.last.Snapshot)
+// receiveImage joins the group of sender, or catches up within it.
+func (r *Replica) receiveImage(sender *peer) error {
+	state, meta, err := decodeImage(sender.last.Image)
 	if err != nil {
 		return err
 	}
@@ -65,15 +65,15 @@ func (r *Replica) receiveSnapshot(sender *peer) error {
 		}
 		return nil
 	}
-	if !r.isVerified || r.isSuperseded || !r.needsSnapshot || r.leadership != nil {
+	if !r.isVerified || r.isSuperseded || !r.needsImage || r.leadership != nil {
 		return nil
 	}
 	if meta.Index > r.group.GetCommitIndex() {
 		r.state, r.storage.needsCheckpoint = state, true
-		r.group.InstallSnapshot(base.Term(sender.last.Term), meta)
+		r.group.InstallImage(base.Term(sender.last.Term), meta)
 		r.registerNodes(state.Topology.Nodes)
 	}
-	r.needsSnapshot = false
+	r.needsImage = false
 	r.group.FinishCatchUp()
 	return nil
 }
