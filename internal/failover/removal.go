@@ -35,22 +35,6 @@ type shardRemoval struct {
 	versions *twinkvv1.VersionRange
 }
 
-// listRemovals returns the removals, in the order of choices.
-func (s *epochSurvey) listRemovals(choices []Choice) (removals []*shardRemoval) {
-	for index := range choices {
-		log := &choices[index].Log
-		epochs := s.chosen[log.Shard]
-		if target := max(uint64(s.snapshot.Epoch), epochs.Pinned+1); epochs.LastCommand >= target {
-			cursor := &failoverpb.ChangeCursor{Store: uint32(log.ID.GetStore()), Shard: uint32(log.Shard), Epoch: target}
-			removals = append(removals, &shardRemoval{
-				choice: &choices[index], cursor: cursor, canUsePartner: s.equalPartners[log.Shard] != nil,
-				minEpoch: s.minRemovableEpoch,
-			})
-		}
-	}
-	return removals
-}
-
 // exportRemovals reads the removed writes and counts them in summary. Except in a dry run, it makes them durable.
 func (c *Coordinator) exportRemovals(
 	view *clusterView, survivors []nodeResponse, removals []*shardRemoval, summary *twinkvv1.Removal, options PromoteOptions,
@@ -125,9 +109,8 @@ func (r *shardRemoval) addPage(
 	if page.FirstVersion == 0 {
 		return fmt.Errorf("the history has no command from epoch=%d on", r.cursor.Epoch)
 	}
-	if base.Epoch(page.FirstEpoch) < r.minEpoch {
-		return fmt.Errorf("%w: a write after the newest complete snapshot may have been acknowledged in sync "+
-			"by a missing or restarted node", ErrInconsistent)
+	if err := r.checkFirstEpoch(base.Epoch(page.FirstEpoch)); err != nil {
+		return err
 	}
 	r.cursor.Offset += uint32(len(decoded.Writes) + len(decoded.Requests))
 	r.removed.Version = decoded.Version
