@@ -101,7 +101,7 @@ func (p *Partition) ProposeSalvage(shard base.ShardID, plan *kv.SalvagePlan) err
 			p.respond(&r.leadership.writes[index].waiter, p.makeFailure(r, command.CodeLeadershipLost))
 		}
 	}
-	return r.group.ProposeNoop(data)
+	return r.group.ProposeSalvage(data, p.topology.ClusterVersion)
 }
 
 // findSalvagePlan returns the last committed plan for a damaged replica that is neither applied nor attempted, and the

@@ -1,12 +1,10 @@
 package partition
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
-	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
@@ -14,7 +12,7 @@ import (
 // maxVerificationCount bounds the verifications that run at once, and so the open images.
 const maxVerificationCount = 4
 
-// Verification captures replicas at the no-op entry that holds its token. That entry has the same index
+// Verification captures replicas at the raft.EntryVerification that holds its token. That entry has the same index
 // on every replica of a shard, so their images must be equal however many writes surround it.
 type Verification struct {
 	Token uint64
@@ -24,8 +22,6 @@ type Verification struct {
 	// pendingShards are sorted, and have not applied the token's entry.
 	pendingShards []base.ShardID
 }
-
-func (v *Verification) encodeToken() []byte { return codec.AppendUint64(nil, v.Token) }
 
 // StartVerification watches for the token in those shards that have a replica with data here, and returns their number.
 func (p *Partition) StartVerification(verification *Verification, shards []base.ShardID) (replicaCount int, err error) {
@@ -45,7 +41,8 @@ func (p *Partition) StartVerification(verification *Verification, shards []base.
 func (p *Partition) ProposeVerification(verification *Verification) {
 	for _, shard := range verification.pendingShards {
 		// A refusal leaves the shard to its leader, or to the caller's next round.
-		if r := p.findReplica(shard); r != nil && p.isServing && r.group.ProposeNoop(verification.encodeToken()) == nil {
+		r := p.findReplica(shard)
+		if r != nil && p.isServing && r.group.ProposeVerification(verification.Token, p.topology.ClusterVersion) == nil {
 			r.markDirty()
 		}
 	}
@@ -79,12 +76,12 @@ func (r *replica) applyWithVerifications(entries []raft.Entry) {
 
 // takeVerification returns the verification whose token entry holds, the first time only.
 func (r *replica) takeVerification(entry *raft.Entry) *Verification {
-	if entry.Kind != raft.EntryNoop || r.group.IsLogOnly() {
+	if entry.Kind != raft.EntryVerification || r.group.IsLogOnly() {
 		return nil
 	}
 	for _, verification := range r.partition.verifications {
 		index, isPending := slices.BinarySearch(verification.pendingShards, r.shard)
-		if isPending && bytes.Equal(entry.Data, verification.encodeToken()) {
+		if isPending && entry.DecodeToken() == verification.Token {
 			verification.pendingShards = slices.Delete(verification.pendingShards, index, index+1)
 			return verification
 		}

@@ -59,16 +59,20 @@ func AppendEntries(buffer []byte, entries []Entry) []byte {
 	}
 	for i := range entries {
 		entry := &entries[i]
+		kind, data := entry.Kind, entry.Data
+		if entry.hasLegacyEncoding {
+			kind, data = EntryNoop, entry.encodeLegacyData()
+		}
 		buffer = codec.AppendUvarint(buffer, entry.Term)
-		buffer = codec.AppendUvarint(buffer, uint64(entry.Epoch)<<entryKindBits|uint64(entry.Kind))
+		buffer = codec.AppendUvarint(buffer, uint64(entry.Epoch)<<entryKindBits|uint64(kind))
 		buffer = codec.AppendUvarint(buffer, entry.Time)
-		buffer = codec.AppendBytes(buffer, entry.Data)
+		buffer = codec.AppendBytes(buffer, data)
 	}
 	return buffer
 }
 
 // ReadEntries decodes what AppendEntries wrote into reuse[:0]; reuse may be nil. Each Data aliases the
-// input. It validates the data of configurations and markers.
+// input. It validates the data of configurations, markers and verifications.
 func ReadEntries(reader *codec.Reader, reuse []Entry) []Entry {
 	count := int(reader.ReadBounded(uint64(reader.GetRemaining() / minEncodedEntrySize)))
 	if count == 0 {
@@ -88,6 +92,8 @@ func ReadEntries(reader *codec.Reader, reuse []Entry) []Entry {
 		}
 		if len(entry.Data) == 0 {
 			entry.Data = nil
+		} else if entry.Kind == EntryNoop {
+			entry.decodeLegacyKind()
 		}
 		if entry.Index == 0 || !entry.hasValidData() || reader.GetError() != nil {
 			reader.Fail()
@@ -106,6 +112,8 @@ func (e *Entry) hasValidData() bool {
 	case EntryMarker:
 		reader.ReadUvarint()
 		return reader.Finish() == nil
+	case EntryVerification:
+		return len(e.Data) == verificationTokenSize
 	default:
 		return e.Kind < entryKindCount
 	}
@@ -119,6 +127,12 @@ func (e *Entry) DecodeConfig() *Config {
 		invariants.Failf("entry index=%d term=%d holds no valid configuration", e.Index, e.Term)
 	}
 	return config
+}
+
+// DecodeToken returns the token of a valid EntryVerification.
+func (e *Entry) DecodeToken() uint64 {
+	reader := codec.MakeReader(e.Data)
+	return reader.ReadUint64()
 }
 
 // DecodeMarker returns the state ID of a valid EntryMarker.

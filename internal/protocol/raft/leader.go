@@ -5,6 +5,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
+	"github.com/puvela/twinkv/internal/core/version"
 )
 
 // leadership is the state that exists only while the replica leads.
@@ -107,6 +108,25 @@ func (g *Group) ProposeNoop(data []byte) error {
 		return err
 	}
 	g.appendEntry(EntryNoop, 0, data)
+	return nil
+}
+
+// ProposeVerification appends an EntryVerification in the encoding of clusterVersion.
+func (g *Group) ProposeVerification(token uint64, clusterVersion version.Version) error {
+	return g.proposeTypedEntry(EntryVerification, codec.AppendUint64(nil, token), clusterVersion)
+}
+
+// ProposeSalvage appends an EntrySalvage in the encoding of clusterVersion.
+func (g *Group) ProposeSalvage(plan []byte, clusterVersion version.Version) error {
+	return g.proposeTypedEntry(EntrySalvage, plan, clusterVersion)
+}
+
+func (g *Group) proposeTypedEntry(kind EntryKind, data []byte, clusterVersion version.Version) error {
+	if err := g.checkProposal(); err != nil {
+		return err
+	}
+	index := g.appendEntry(kind, 0, data)
+	g.log.getRange(index-1, index)[0].hasLegacyEncoding = clusterVersion < version.V3
 	return nil
 }
 

@@ -25,28 +25,14 @@ var (
 	ErrLogConflict = errors.New("entries conflict with the committed log")
 )
 
-// EntryKind determines the meaning of Entry.Data.
-type EntryKind uint8
-
-const (
-	// EntryNormal holds data that is opaque to this package.
-	EntryNormal EntryKind = iota
-	// EntryNoop is the first entry of a leader's term, or comes from ProposeNoop.
-	EntryNoop
-	// EntryConfig holds an encoded Config.
-	EntryConfig
-	// EntryMarker holds the state ID of a recovery marker.
-	EntryMarker
-	entryKindCount
-)
-
-func (k EntryKind) String() string { return [...]string{"normal", "noop", "config", "marker"}[k] }
-
 // Entry is one log entry. Data is immutable.
 type Entry struct {
 	Index base.LogIndex
 	Term  base.Term
 	Kind  EntryKind
+	// hasLegacyEncoding is set if the entry was proposed at a cluster version that lacks its Kind. The entry keeps that
+	// encoding in every log and frame, so that binaries of that version can read it.
+	hasLegacyEncoding bool
 	// Time is the value passed to Propose. It is zero for other kinds than EntryNormal.
 	Time uint32
 	// Epoch is the epoch of the leader when it appended the entry (see Group.RaiseEpoch).

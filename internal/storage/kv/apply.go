@@ -36,7 +36,7 @@ func (b *Batch) Apply(shard base.ShardID, entries []raft.Entry, results []comman
 		if entry.Index != handle.Applied.Index+1 {
 			return fmt.Errorf("shard=%d: entry index=%d does not follow applied index=%d", shard, entry.Index, handle.Applied.Index)
 		}
-		if _, isSalvage := FindSalvagePlan(entry); isSalvage && !handle.Applied.IsLogOnly {
+		if entry.Kind == raft.EntrySalvage && !handle.Applied.IsLogOnly {
 			handle.Fault = FaultApply
 			return handle.checkFault()
 		}

@@ -13,9 +13,6 @@ import (
 	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
-// salvagePrefix starts the data of the no-op entry that holds a SalvagePlan. It is longer than any other no-op's data.
-const salvagePrefix = "salvage plan"
-
 // SalvagePlan is an operator's confirmation that one damaged replica of a shard may drop the records in Loss
 // (journal/salvage.md).
 //
@@ -27,25 +24,21 @@ type SalvagePlan struct {
 	Loss    Loss
 }
 
-// Encode returns the data of the no-op entry.
+// Encode returns the data of a raft.EntrySalvage.
 func (p *SalvagePlan) Encode() []byte {
-	return p.Loss.appendTo(codec.AppendUint64([]byte(salvagePrefix), p.Replica))
+	return p.Loss.appendTo(codec.AppendUint64(nil, p.Replica))
 }
 
 // DecodeSalvagePlan decodes the result of Encode.
 func DecodeSalvagePlan(data []byte) (SalvagePlan, error) {
-	rest, hasPrefix := bytes.CutPrefix(data, []byte(salvagePrefix))
-	reader := codec.MakeReader(rest)
-	if !hasPrefix {
-		reader.Fail()
-	}
+	reader := codec.MakeReader(data)
 	plan := SalvagePlan{Replica: base.ReplicaID(reader.ReadUint64()), Loss: readLoss(&reader)}
 	return plan, reader.Finish()
 }
 
 // FindSalvagePlan returns the plan that entry holds, if any.
 func FindSalvagePlan(entry *raft.Entry) (plan SalvagePlan, found bool) {
-	if entry.Kind != raft.EntryNoop {
+	if entry.Kind != raft.EntrySalvage {
 		return SalvagePlan{}, false
 	}
 	plan, err := DecodeSalvagePlan(entry.Data)
@@ -113,7 +106,7 @@ func (r *shardRecord) replaceUndecidableEntries(unreadable Loss, entries []raft.
 	for index := range replaced {
 		entry := &replaced[index]
 		if plan, found := FindSalvagePlan(entry); found {
-			loss, entry.Data = append(loss, plan.Loss...), nil
+			loss, entry.Kind, entry.Data = append(loss, plan.Loss...), raft.EntryNoop, nil
 		}
 		if entry.Kind != raft.EntryNormal {
 			continue
