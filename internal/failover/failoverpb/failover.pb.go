@@ -946,8 +946,10 @@ type SurveyResult struct {
 	Replicas  []*ReplicaEpochs `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// Every entry from this epoch on was appended after the state Survey.uncovered_sync_id. Zero means unknown.
 	EpochAfterSync uint64 `protobuf:"varint,4,opt,name=epoch_after_sync,json=epochAfterSync,proto3" json:"epoch_after_sync,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The epoch of the highest floor that the node has persisted, or zero. A consistent promotion keeps every entry below it.
+	FloorEpoch    uint64 `protobuf:"varint,15,opt,name=floor_epoch,json=floorEpoch,proto3" json:"floor_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SurveyResult) Reset() {
@@ -1004,6 +1006,13 @@ func (x *SurveyResult) GetReplicas() []*ReplicaEpochs {
 func (x *SurveyResult) GetEpochAfterSync() uint64 {
 	if x != nil {
 		return x.EpochAfterSync
+	}
+	return 0
+}
+
+func (x *SurveyResult) GetFloorEpoch() uint64 {
+	if x != nil {
+		return x.FloorEpoch
 	}
 	return 0
 }
@@ -2080,13 +2089,15 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\x06Survey\x12,\n" +
 	"\x12max_snapshot_epoch\x18\x01 \x01(\x04R\x10maxSnapshotEpoch\x12\x19\n" +
 	"\bstate_id\x18\x02 \x01(\x04R\astateId\x12*\n" +
-	"\x11uncovered_sync_id\x18\x03 \x01(\x04R\x0funcoveredSyncId\"\xaf\x01\n" +
+	"\x11uncovered_sync_id\x18\x03 \x01(\x04R\x0funcoveredSyncId\"\xd0\x01\n" +
 	"\fSurveyResult\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x1d\n" +
 	"\n" +
 	"sync_epoch\x18\x02 \x01(\x04R\tsyncEpoch\x12:\n" +
 	"\breplicas\x18\x03 \x03(\v2\x1e.twinkv.recovery.ReplicaEpochsR\breplicas\x12(\n" +
-	"\x10epoch_after_sync\x18\x04 \x01(\x04R\x0eepochAfterSync\"\xbf\x01\n" +
+	"\x10epoch_after_sync\x18\x04 \x01(\x04R\x0eepochAfterSync\x12\x1f\n" +
+	"\vfloor_epoch\x18\x0f \x01(\x04R\n" +
+	"floorEpoch\"\xbf\x01\n" +
 	"\rReplicaEpochs\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bcomplete\x18\x02 \x01(\x04R\bcomplete\x12!\n" +

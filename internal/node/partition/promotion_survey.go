@@ -21,6 +21,7 @@ const maxChangesSize = 16 << 20
 func (p *Partition) SurveyEpochs(request *failoverpb.Survey, done func(*failoverpb.SurveyResult)) {
 	p.callAfterApply(func() {
 		result := &failoverpb.SurveyResult{SyncEpoch: uint64(p.computeSyncBound(base.StateID(request.GetStateId())))}
+		result.FloorEpoch = uint64(p.snapshots.machine.GetStoredFloor().Epoch)
 		maxEpoch := base.Epoch(request.GetMaxSnapshotEpoch())
 		if snapshot := p.GetSnapshotCatalog().FindByEpoch(cmp.Or(maxEpoch, base.MaxEpoch)); !snapshot.IsZero() {
 			result.Snapshot = snapshot.String()

@@ -2,6 +2,7 @@ package epoch
 
 import (
 	"bytes"
+	"errors"
 	"iter"
 	"slices"
 
@@ -39,6 +40,7 @@ type progressState struct {
 	// witnesses, and none was missing. It is zero otherwise.
 	witnessVersion uint64
 	witnesses      []*Replica
+	floor          floorState
 }
 
 func (m *Machine) loadProgress() error {
@@ -47,7 +49,7 @@ func (m *Machine) loadProgress() error {
 	if reader.GetRemaining() > 0 {
 		p.saved.Snapshot, p.savedReplicas = base.ReadSnapshot(&reader), m.records.LoadRecord(completeReplicasKey)
 	}
-	return reader.Finish()
+	return errors.Join(reader.Finish(), m.loadFloor())
 }
 
 // ResetReplicas reduces the knowledge about replicas to what is stored for the current generation. The Host calls it with
