@@ -57,6 +57,7 @@ func (g *globalFlags) resolveEndpoints() (endpoints rpc.Endpoints, err error) {
 	if err != nil {
 		return endpoints, attachExitCode(exitUsage, err)
 	}
+	endpoints.DialOptions = g.environment.DialOptions
 	return endpoints, nil
 }
 
@@ -74,7 +75,7 @@ func (g *globalFlags) connectClientWithOptions(ctx context.Context, options clie
 	ctx, cancel := context.WithTimeout(ctx, g.dialTimeout)
 	defer cancel()
 	options.Endpoints, options.GetTLSConfig, options.AllowPlaintext = endpoints.Addresses, endpoints.TLS, endpoints.AllowPlaintext
-	connected, err := client.Connect(ctx, options)
+	connected, err := g.environment.ConnectClient(ctx, options)
 	if err != nil {
 		return nil, attachExitCode(exitUnreachable, err)
 	}

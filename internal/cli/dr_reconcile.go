@@ -10,7 +10,6 @@ import (
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/internal/ops/exportfile"
 	"github.com/puvela/twinkv/internal/storage/disk"
-	"github.com/puvela/twinkv/internal/storage/offline"
 )
 
 func init() { drSubcommands = append(drSubcommands, newReconcileCommand) }
@@ -27,7 +26,7 @@ func newReconcileCommand(globals *globalFlags) *cobra.Command {
 	command.AddCommand(newReconcileApplyCommand(globals))
 	flags := addCoordinatorFlags(command, globals)
 	command.RunE = func(command *cobra.Command, directories []string) error {
-		sources, err := offline.FindSources(directories)
+		sources, err := globals.environment.FindSources(directories)
 		if err != nil {
 			return attachExitCode(exitUsage, err)
 		}

@@ -22,6 +22,7 @@ type globalFlags struct {
 	output      outputFormat
 	dialTimeout time.Duration
 	security    securityFlags
+	environment Environment
 }
 
 // commandConstructor builds one top-level command.
@@ -36,7 +37,12 @@ func registerCommand(constructors ...commandConstructor) {
 
 // RunCommand executes one command line and returns its exit code.
 func RunCommand(ctx context.Context, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
-	root := newRootCommand()
+	return systemEnvironment.RunCommand(ctx, arguments, stdin, stdout, stderr)
+}
+
+// RunCommand executes one command line in e and returns its exit code.
+func (e Environment) RunCommand(ctx context.Context, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
+	root := newRootCommand(e)
 	root.SetArgs(arguments)
 	root.SetIn(stdin)
 	root.SetOut(stdout)
@@ -55,8 +61,8 @@ func RunCommand(ctx context.Context, arguments []string, stdin io.Reader, stdout
 	return getExitCode(err)
 }
 
-func newRootCommand() *cobra.Command {
-	globals := &globalFlags{output: outputTable}
+func newRootCommand(environment Environment) *cobra.Command {
+	globals := &globalFlags{output: outputTable, environment: environment}
 	root := &cobra.Command{
 		Use:           "twinkv",
 		Short:         "A sharded key-value store for exactly two data centers",

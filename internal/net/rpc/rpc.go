@@ -31,6 +31,8 @@ type Endpoints struct {
 	TLS security.ConfigSource
 	// AllowPlaintext permits addresses other than loopback without TLS.
 	AllowPlaintext bool
+	// DialOptions are added to those of Dial.
+	DialOptions []grpc.DialOption
 }
 
 // LoadEndpoints reads the TLS files that file names, with those of overrides in their place.
@@ -66,10 +68,12 @@ func (e Endpoints) Validate() error {
 
 // Dial returns a connection to address, which is established on first use. It need not be one of e.Addresses.
 func (e Endpoints) Dial(address string) (*grpc.ClientConn, error) {
-	return grpc.NewClient("passthrough:///"+address,
+	options := []grpc.DialOption{
 		grpc.WithTransportCredentials(e.TLS.GetGRPCCredentials()),
 		grpc.WithNoProxy(),
-		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxResponseSize)))
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxResponseSize)),
+	}
+	return grpc.NewClient("passthrough:///"+address, append(options, e.DialOptions...)...)
 }
 
 // ConnectAny returns a connection to the first endpoint that answers a health check, serving or not.

@@ -63,7 +63,7 @@ func NewService(thread Thread, machine *node.Node, options Options) *Service {
 }
 
 // RegisterServices adds s, and the other services of its node, to server.
-func (s *Service) RegisterServices(server *grpc.Server, logger *slog.Logger) {
+func (s *Service) RegisterServices(server grpc.ServiceRegistrar, logger *slog.Logger) {
 	twinkvv1.RegisterAdminServer(server, s)
 	failoverpb.RegisterRecoveryServer(server, &failoverService{thread: s.thread, node: s.node, logger: logger})
 	pacer := newBulkPacer(func(ctx context.Context) bool {
