@@ -25,6 +25,9 @@ const (
 	CodeNotInteger Code = "not_integer"
 	// CodeRequestIDReused means that the request ID belongs to a different write of the same shard.
 	CodeRequestIDReused Code = "request_id_reused"
+	// CodePartlyReverted means that the write was applied before, and that a restore or a revert may have removed
+	// only a part of it. Nothing was written now. A retry is decided once an unfinished restore or revert has finished.
+	CodePartlyReverted Code = "partly_reverted"
 	// CodeInvalid means that the request is malformed.
 	CodeInvalid Code = "invalid"
 	// CodeLimitExceeded means that a size or a count is beyond its limit.

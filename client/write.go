@@ -209,6 +209,9 @@ func convertRejection(response *command.Response) *Error {
 		failure.FailedCondition, failure.CurrentVersion = result.FailedCondition, uint64(result.Version)
 	} else if result.Status.IsAdditionFailure() {
 		failure = convertAdditionFailure(result)
+	} else if result.Status == command.StatusPartlyReverted {
+		failure = newError(CodePartlyReverted, "the write was applied before, and a restore or a revert may have removed only a part of it")
+		failure.Outcome = OutcomeUnknown
 	}
 	failure.StateID = uint64(response.StateID)
 	return failure

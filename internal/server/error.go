@@ -30,6 +30,7 @@ var statusesByCode = map[client.Code]struct {
 	client.CodeOutOfBounds:          {http.StatusPreconditionFailed, codes.FailedPrecondition},
 	client.CodeOverflow:             {http.StatusConflict, codes.FailedPrecondition},
 	client.CodeNotInteger:           {http.StatusConflict, codes.FailedPrecondition},
+	client.CodePartlyReverted:       {http.StatusConflict, codes.Aborted},
 	client.CodeRequestIDReused:      {http.StatusUnprocessableEntity, codes.AlreadyExists},
 	client.CodeInvalid:              {http.StatusBadRequest, codes.InvalidArgument},
 	client.CodeLimitExceeded:        {http.StatusRequestEntityTooLarge, codes.InvalidArgument},

@@ -77,6 +77,9 @@ func DecodeCommand(data []byte, command *Command) error {
 	case importFormat:
 		command.Imports = readImports(&reader)
 		return reader.Finish()
+	case restorationFormat:
+		command.Imports, command.IsRestoration = readRecords(&reader, true), true
+		return reader.Finish()
 	case undoFormat:
 		command.UndoTo = base.ReadEpoch(&reader)
 		return reader.Finish()

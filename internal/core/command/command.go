@@ -21,6 +21,8 @@ type Command struct {
 	// Imports are request IDs that a restore adds to the shard. If it is not nil, the other fields are empty.
 	// AppendImport encodes such a Command.
 	Imports []RequestRecord
+	// IsRestoration is set if Imports may have a Scope or a Rewind. AppendRestoration encodes such a Command.
+	IsRestoration bool
 	// UndoTo, unless zero, removes the effects of all entries from that epoch on, and the other fields are empty.
 	// AppendUndo encodes such a Command.
 	UndoTo base.Epoch
@@ -65,6 +67,9 @@ const (
 	StatusOverflow
 	// StatusNotInteger means that ParseCounter refuses the value that an Addition reads, and nothing was written.
 	StatusNotInteger
+	// StatusPartlyReverted means that the Command was applied before, that a restore or a revert may have removed some
+	// of its writes and not others, and that nothing was written now.
+	StatusPartlyReverted
 )
 
 // Result is what applying a Command returns.

@@ -9,6 +9,10 @@ import (
 // ValidateRequest refuses it from a client.
 const importFormat = 2
 
+// restorationFormat replaces importFormat in a restore or a revert from version.V3 on. Each record is followed by its
+// annotation.
+const restorationFormat = 16
+
 // The byte that follows the version of an encoded RequestRecord.
 const (
 	resultApplied = iota
@@ -16,7 +20,7 @@ const (
 	resultCounterOutcome
 )
 
-// RequestRecord is the first result of a request ID, as a backup holds it.
+// RequestRecord is the first result of a request ID, as a backup holds it, or else a Rewind.
 type RequestRecord struct {
 	RequestID []byte
 	// Fingerprint is the hash of the encoded Command that had RequestID.
@@ -25,6 +29,56 @@ type RequestRecord struct {
 	Result Result
 	// Epoch is that of the entry that produced Result. An import does not carry it.
 	Epoch base.Epoch
+	// Scope is empty unless a restore has imported the record without all keys of its shard.
+	Scope Scope
+	// Rewind, unless it is nil, replaces all fields but Epoch. As a record it expires with the request IDs that it
+	// covers, and is copied with them.
+	Rewind *Rewind
+}
+
+// EncodeAnnotation returns the encoding of r.Scope and r.Rewind, which is empty if both are.
+func (r *RequestRecord) EncodeAnnotation() []byte {
+	if len(r.Scope) == 0 && r.Rewind == nil {
+		return nil
+	}
+	buffer := codec.AppendUvarint(nil, len(r.Scope))
+	for _, rule := range r.Scope {
+		buffer = append(codec.AppendBytes(buffer, rule.Prefix), byte(rule.Presence))
+	}
+	if rewind := r.Rewind; rewind != nil {
+		buffer = codec.AppendUvarint(codec.AppendUvarint(codec.AppendBytes(buffer, rewind.Prefix), rewind.First), rewind.End)
+		buffer = codec.AppendBool(codec.AppendBool(buffer, rewind.IsFinished), rewind.IsInexact)
+		buffer = codec.AppendUvarint(buffer, len(rewind.KeptHashes))
+		for _, hash := range rewind.KeptHashes {
+			buffer = codec.AppendUint64(buffer, hash)
+		}
+	}
+	return buffer
+}
+
+// DecodeAnnotation is the inverse of EncodeAnnotation. The prefixes alias data.
+func (r *RequestRecord) DecodeAnnotation(data []byte) error {
+	if len(data) == 0 {
+		return nil
+	}
+	reader := codec.MakeReader(data)
+	for range readOperationCount(&reader) {
+		rule := ScopeRule{Prefix: reader.ReadBytes(), Presence: Presence(reader.ReadUint8())}
+		if rule.Presence > PresenceRemoved {
+			reader.Fail()
+		}
+		r.Scope = append(r.Scope, rule)
+	}
+	if reader.GetRemaining() > 0 {
+		r.Rewind = &Rewind{
+			Prefix: reader.ReadBytes(), First: base.ReadEpoch(&reader), End: base.ReadEpoch(&reader),
+			IsFinished: reader.ReadBool(), IsInexact: reader.ReadBool(),
+		}
+		for range readOperationCount(&reader) {
+			r.Rewind.KeptHashes = append(r.Rewind.KeptHashes, reader.ReadUint64())
+		}
+	}
+	return reader.Finish()
 }
 
 // GetSize returns the bytes of the fields of r that have a variable size.
@@ -32,7 +86,16 @@ func (r *RequestRecord) GetSize() int { return len(r.RequestID) + len(r.Result.C
 
 // AppendImport appends the encoding of a Command whose Imports are records.
 func AppendImport(buffer []byte, records []RequestRecord) []byte {
-	buffer = codec.AppendUvarint(append(buffer, importFormat), len(records))
+	return appendRecords(append(buffer, importFormat), records, false)
+}
+
+// AppendRestoration is AppendImport for a Command with IsRestoration. It needs version.V3.
+func AppendRestoration(buffer []byte, records []RequestRecord) []byte {
+	return appendRecords(append(buffer, restorationFormat), records, true)
+}
+
+func appendRecords(buffer []byte, records []RequestRecord, hasAnnotations bool) []byte {
+	buffer = codec.AppendUvarint(buffer, len(records))
 	for _, record := range records {
 		buffer = codec.AppendUint64(codec.AppendBytes(buffer, record.RequestID), record.Fingerprint)
 		buffer = codec.AppendUvarint(buffer, record.Result.Version)
@@ -45,11 +108,16 @@ func AppendImport(buffer []byte, records []RequestRecord) []byte {
 		default:
 			buffer = append(buffer, resultApplied)
 		}
+		if hasAnnotations {
+			buffer = codec.AppendBytes(buffer, record.EncodeAnnotation())
+		}
 	}
 	return buffer
 }
 
-func readImports(reader *codec.Reader) []RequestRecord {
+func readImports(reader *codec.Reader) []RequestRecord { return readRecords(reader, false) }
+
+func readRecords(reader *codec.Reader, hasAnnotations bool) []RequestRecord {
 	records := make([]RequestRecord, readOperationCount(reader))
 	for index := range records {
 		record := RequestRecord{RequestID: reader.ReadBytes(), Fingerprint: reader.ReadUint64()}
@@ -63,7 +131,11 @@ func readImports(reader *codec.Reader) []RequestRecord {
 		if resultKind == resultCounterOutcome {
 			record.Result.ReadCounterOutcome(reader)
 		}
-		if size := len(record.RequestID); size == 0 || size > MaxRequestIDSize || failedCondition >= MaxOperationCount {
+		if hasAnnotations && record.DecodeAnnotation(reader.ReadBytes()) != nil {
+			reader.Fail()
+		}
+		size := len(record.RequestID)
+		if (size == 0) != (record.Rewind != nil) || size > MaxRequestIDSize || failedCondition >= MaxOperationCount {
 			reader.Fail()
 		}
 		records[index] = record

@@ -90,19 +90,14 @@ func (b *Batch) applyCommand(handle *shardHandle, entry *raft.Entry) (command.Re
 		return b.executeCommand(handle, version)
 	}
 	requestHash, fingerprint := xxhash.Sum64(requestID), xxhash.Sum64(entry.Data)
-	record, found, err := b.findRequest(handle, requestID, requestHash)
-	switch {
-	case err != nil:
+	if _, found, err := b.findRequest(handle, requestID, requestHash); err != nil {
 		return command.Result{}, err
-	case found && record.fingerprint != fingerprint:
-		return command.Result{Status: command.StatusRequestIDReused}, nil
-	case found:
-		record.result.Replayed = true
-		return record.result, nil
+	} else if found {
+		return b.repeatRequest(handle, fingerprint, version)
 	}
 	result, err := b.executeCommand(handle, version)
 	if err == nil {
-		b.recordRequest(handle, requestID, requestHash, requestRecord{fingerprint, result, b.epoch})
+		b.recordRequest(handle, requestID, requestHash, requestRecord{fingerprint: fingerprint, result: result, epoch: b.epoch})
 	}
 	return result, err
 }

@@ -88,14 +88,20 @@ type requestRecord struct {
 	result      command.Result
 	// epoch is that of the entry that produced result.
 	epoch base.Epoch
+	// annotation is the result of command.RequestRecord.EncodeAnnotation.
+	annotation string
 }
 
 // requestEpochOffset is added to the epoch of a requestRecord, which is optional like the failed condition after it.
-// It exceeds command.MaxOperationCount, so the value of a varint says which of the two it is.
+// It exceeds command.MaxOperationCount, so the value of a varint says which of the two it is. The offset alone
+// precedes an annotation.
 const requestEpochOffset = 1 << 16
 
 func (r *requestRecord) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendUvarint(codec.AppendUint64(buffer, r.fingerprint), r.result.Version)
+	if r.annotation != "" {
+		buffer = codec.AppendBytes(codec.AppendUvarint(buffer, requestEpochOffset), []byte(r.annotation))
+	}
 	if r.epoch != 0 {
 		buffer = codec.AppendUvarint(buffer, r.epoch+requestEpochOffset)
 	}
@@ -112,6 +118,10 @@ func decodeRequestRecord(data []byte) (requestRecord, error) {
 	reader := codec.MakeReader(data)
 	r := requestRecord{fingerprint: reader.ReadUint64()}
 	r.result = command.Result{Status: command.StatusApplied, Version: base.Version(reader.ReadUvarint())}
+	if rest := reader; rest.ReadUvarint() == requestEpochOffset {
+		r.annotation = string(rest.ReadBytes())
+		reader = rest
+	}
 	rest := reader
 	if shifted := base.ReadEpoch(&rest); shifted > requestEpochOffset {
 		r.epoch, reader = shifted-requestEpochOffset, rest

@@ -117,7 +117,7 @@ func (r reapplier) performWrites() error {
 		}
 	}
 	for _, request := range r.Requests {
-		record := requestRecord{request.Fingerprint, request.Result, r.batch.epoch}
+		record := requestRecord{fingerprint: request.Fingerprint, result: request.Result, epoch: r.batch.epoch}
 		r.batch.recordRequest(r.handle, request.RequestID, xxhash.Sum64(request.RequestID), record)
 	}
 	return nil
@@ -136,7 +136,8 @@ func (r reapplier) loadRecord(key []byte) (requestRecord, error) {
 }
 
 func (r reapplier) saveRecord(key []byte, fingerprint uint64) {
-	record := requestRecord{fingerprint, command.Result{Status: command.StatusApplied, Version: r.Version}, r.batch.epoch}
+	result := command.Result{Status: command.StatusApplied, Version: r.Version}
+	record := requestRecord{fingerprint: fingerprint, result: result, epoch: r.batch.epoch}
 	r.batch.writes.Set(r.makeRecordKey(key), record.appendTo(nil), nil)
 }
 

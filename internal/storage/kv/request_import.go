@@ -3,8 +3,7 @@ package kv
 import (
 	"bytes"
 	"iter"
-
-	"github.com/cespare/xxhash/v2"
+	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
@@ -25,22 +24,28 @@ func (s *Image) GetRequestPeriods() (oldest, newest uint32) {
 // excluding end. It reads no period that ended before first, and it stops after an error.
 func (s *Image) IterateRequests(first, end base.Epoch) iter.Seq2[StoredRequest, error] {
 	return func(yield func(StoredRequest, error) bool) {
+		s.IterateRequestsAndRewinds(first, end)(func(record StoredRequest, err error) bool {
+			return record.Rewind != nil || yield(record, err)
+		})
+	}
+}
+
+// IterateRequestsAndRewinds is IterateRequests with the records that hold a command.Rewind.
+func (s *Image) IterateRequestsAndRewinds(first, end base.Epoch) iter.Seq2[StoredRequest, error] {
+	return func(yield func(StoredRequest, error) bool) {
 		oldest, newest := s.GetRequestPeriods()
 		// Epochs and periods both increase along the log, so no record of the unread periods exceeds highestEpoch.
 		highestEpoch, proceed := s.record.GetLastCommandEpoch(), true
 		for period := newest; period >= oldest && highestEpoch >= first && proceed; period-- {
 			prefix := appendPeriodPrefix(nil, s.record.Shard, s.record.keyspace, period)
 			err := scanRange(s.view, prefix, makePrefixEnd(prefix), func(key, value []byte) (bool, error) {
-				record, err := decodeRequestRecord(value)
+				record, err := decodeSlot(key[len(prefix):], value)
 				if err != nil || len(key) == len(prefix) {
 					return false, makeRecordError(key)
 				}
-				highestEpoch = min(highestEpoch, record.epoch)
-				if record.epoch >= first && record.epoch < end {
-					proceed = yield(StoredRequest{Period: period, RequestRecord: command.RequestRecord{
-						RequestID: bytes.Clone(key[len(prefix):]), Fingerprint: record.fingerprint,
-						Result: record.result, Epoch: record.epoch,
-					}}, nil)
+				highestEpoch = min(highestEpoch, record.Epoch)
+				if record.Epoch >= first && record.Epoch < end {
+					proceed = yield(StoredRequest{Period: period, RequestRecord: record}, nil)
 				}
 				return proceed, nil
 			})
@@ -52,17 +57,31 @@ func (s *Image) IterateRequests(first, end base.Epoch) iter.Seq2[StoredRequest, 
 	}
 }
 
-// importRequests adds b.command.Imports to the current period, so each lasts a whole window from now. A request
-// ID that the shard already remembers keeps its result, because a client may have received that.
+// importRequests adds b.command.Imports to the current period, so each lasts a whole window from now. It omits those
+// that the shard has, which makes the command idempotent.
 func (b *Batch) importRequests(handle *shardHandle) error {
+	rewinds, err := b.listRewinds(handle)
+	if err != nil {
+		return err
+	}
 	for _, imported := range b.command.Imports {
-		requestHash := xxhash.Sum64(imported.RequestID)
-		_, found, err := b.findRequest(handle, imported.RequestID, requestHash)
+		existing, freeSlot, err := b.listSlots(handle, imported.RequestID)
 		if err != nil {
 			return err
 		}
-		if !found {
-			b.recordRequest(handle, imported.RequestID, requestHash, requestRecord{imported.Fingerprint, imported.Result, b.epoch})
+		isDuplicate := func(other command.RequestRecord) bool {
+			switch {
+			case !b.command.IsRestoration: // Cluster version 2 has one record for each request ID.
+				return true
+			case imported.Rewind != nil:
+				return bytes.Equal(other.EncodeAnnotation(), imported.EncodeAnnotation())
+			default:
+				return other.Fingerprint == imported.Fingerprint && other.Result == imported.Result &&
+					rewinds.ComputeScope(&other, nil).IsEqual(imported.Scope)
+			}
+		}
+		if !slices.ContainsFunc(existing, isDuplicate) {
+			b.storeSlot(handle, freeSlot, &imported)
 		}
 	}
 	return nil

@@ -1,0 +1,214 @@
+package command
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/topology"
+)
+
+// A restore or a revert removes some writes and brings others back, and the retry of a write must execute again if and
+// only if that write is absent. The record of a request ID has no keys, so neither command can select the records to
+// delete. But a retry has the keys. So a shard stores which prefix was returned to which epoch, and evaluates that
+// when it finds a request ID (journal/rewinds.md).
+
+// rewindRequestIDPrefix starts the request IDs of the commands with which a restore or a revert writes keys.
+const rewindRequestIDPrefix = "twinkv-rewind-"
+
+// MakeRewindRequestID returns the request ID of a write of a restore or a revert. suffix must be unique.
+func MakeRewindRequestID(suffix string) []byte { return []byte(rewindRequestIDPrefix + suffix) }
+
+// IsRewindRequestID reports whether MakeRewindRequestID made requestID. Such a write is valid only with its Rewind.
+func IsRewindRequestID(requestID []byte) bool {
+	return bytes.HasPrefix(requestID, []byte(rewindRequestIDPrefix))
+}
+
+// Presence says whether the current state of a key follows from a past write. A later write of a client does not
+// change it. The constants are ordered, so that max combines two restrictions.
+type Presence uint8
+
+const (
+	// PresenceKept means that no restore or revert has removed the write, or that a later one has brought it back.
+	PresenceKept Presence = iota
+	// PresenceUnknown means that an unfinished or inexact Rewind covers the write.
+	PresenceUnknown
+	// PresenceRemoved means that a restore or a revert has removed or omitted the write.
+	PresenceRemoved
+)
+
+// Rewind says that a restore or a revert removes the writes to the keys with Prefix that were applied in the epochs from
+// First up to but excluding End. A shard gets it once before the first key changes, and with IsFinished after the last.
+type Rewind struct {
+	Prefix     []byte
+	First, End base.Epoch
+	IsFinished bool
+	// KeptHashes exempts each key whose XXH64, or that of whose routing key, it contains. It is sorted.
+	KeptHashes []uint64
+	// IsInexact is set if the exempt keys are too many for KeptHashes.
+	IsInexact bool
+	// Epoch is that of the entry that stored the Rewind. It is not encoded.
+	Epoch base.Epoch
+}
+
+func (r *Rewind) keepsKey(key []byte) bool {
+	_, hasKey := slices.BinarySearch(r.KeptHashes, xxhash.Sum64(key))
+	_, hasTag := slices.BinarySearch(r.KeptHashes, xxhash.Sum64(topology.GetRoutingKey(key)))
+	return hasKey || hasTag
+}
+
+// IsSameOperation reports whether one run of a restore or a revert made both r and other.
+func (r *Rewind) IsSameOperation(other *Rewind) bool {
+	return r.First == other.First && r.End == other.End && bytes.Equal(r.Prefix, other.Prefix)
+}
+
+// ScopeRule gives the Presence of a write in the keys with Prefix.
+type ScopeRule struct {
+	Prefix   []byte
+	Presence Presence
+}
+
+// Scope says in which keys a restore has brought a write along. Its rules are sorted by Prefix, and the longest one
+// that matches applies. Without one, the write is kept.
+type Scope []ScopeRule
+
+func (s Scope) findPresence(key []byte) Presence {
+	for _, rule := range slices.Backward(s) {
+		if bytes.HasPrefix(key, rule.Prefix) {
+			return rule.Presence
+		}
+	}
+	return PresenceKept
+}
+
+// IsEqual reports whether s and other have the same rules.
+func (s Scope) IsEqual(other Scope) bool {
+	return slices.EqualFunc(s, other, func(a, b ScopeRule) bool {
+		return a.Presence == b.Presence && bytes.Equal(a.Prefix, b.Prefix)
+	})
+}
+
+// Rewinds are those that one shard remembers, newest first.
+type Rewinds []*Rewind
+
+// CollectRewinds returns the Rewinds among records.
+func CollectRewinds(records []RequestRecord) (rewinds Rewinds) {
+	for _, record := range records {
+		if record.Rewind != nil {
+			rewind := *record.Rewind
+			rewind.Epoch = record.Epoch
+			rewinds = append(rewinds, &rewind)
+		}
+	}
+	slices.SortStableFunc(rewinds, func(a, b *Rewind) int { return cmp.Compare(b.Epoch, a.Epoch) })
+	return rewinds
+}
+
+// ComputePresence returns the Presence in key of the write that record describes.
+func (r Rewinds) ComputePresence(record *RequestRecord, key []byte) Presence {
+	return max(record.Scope.findPresence(key), r.evaluateEpoch(record.Epoch, key, false))
+}
+
+// evaluateEpoch returns the Presence in key of a write of epoch. With isPrefix, key stands for all keys that start with
+// it and match no longer Rewind.Prefix.
+//
+// A Rewind is itself subject to the later ones: reverting to the time before a revert brings its writes back.
+func (r Rewinds) evaluateEpoch(epoch base.Epoch, key []byte, isPrefix bool) Presence {
+	// effects[i] is the Presence that r[i] gives to the writes that it covers.
+	effects := make([]Presence, 0, len(r))
+	combineEffects := func(epoch base.Epoch) (presence Presence) {
+		for index, effect := range effects {
+			if r[index].First <= epoch && epoch < r[index].End {
+				presence = max(presence, effect)
+			}
+		}
+		return presence
+	}
+	for _, rewind := range r {
+		switch own := combineEffects(rewind.Epoch); {
+		case own == PresenceRemoved || !bytes.HasPrefix(key, rewind.Prefix) || !isPrefix && rewind.keepsKey(key):
+			effects = append(effects, PresenceKept)
+		case own == PresenceUnknown || !rewind.IsFinished || rewind.IsInexact || isPrefix && len(rewind.KeptHashes) > 0:
+			effects = append(effects, PresenceUnknown)
+		default:
+			effects = append(effects, PresenceRemoved)
+		}
+	}
+	return combineEffects(epoch)
+}
+
+// ComputeScope returns the Scope that record needs in a shard that has none of r, and gets only the keys with prefix.
+func (r Rewinds) ComputeScope(record *RequestRecord, prefix []byte) (scope Scope) {
+	if record.Result.Status != StatusApplied || len(r)+len(record.Scope)+len(prefix) == 0 {
+		return nil
+	}
+	boundaries := [][]byte{nil, prefix}
+	for _, rewind := range r {
+		boundaries = append(boundaries, rewind.Prefix)
+	}
+	for _, rule := range record.Scope {
+		boundaries = append(boundaries, rule.Prefix)
+	}
+	slices.SortFunc(boundaries, bytes.Compare)
+	for _, boundary := range boundaries {
+		presence := PresenceRemoved
+		if bytes.HasPrefix(boundary, prefix) {
+			presence = max(record.Scope.findPresence(boundary), r.evaluateEpoch(record.Epoch, boundary, true))
+		}
+		if presence != scope.findPresence(boundary) {
+			scope = append(scope, ScopeRule{Prefix: boundary, Presence: presence})
+		}
+	}
+	return scope
+}
+
+// FindUnfinished returns a Rewind that has changed only some of the keys with prefix, or nil.
+func (r Rewinds) FindUnfinished(prefix []byte) *Rewind {
+	for _, rewind := range r {
+		overlap := slices.MaxFunc([][]byte{prefix, rewind.Prefix}, bytes.Compare)
+		isFinished := slices.ContainsFunc(r, func(other *Rewind) bool { return other.IsFinished && other.IsSameOperation(rewind) })
+		if !isFinished && bytes.HasPrefix(overlap, prefix) && bytes.HasPrefix(overlap, rewind.Prefix) &&
+			r.evaluateEpoch(rewind.Epoch, overlap, true) == PresenceKept {
+			return rewind
+		}
+	}
+	return nil
+}
+
+// DecideRetry returns the result of a Command with fingerprint and writes whose request ID has records, oldest first.
+// isDecided is false if the Command must be executed again.
+func (r Rewinds) DecideRetry(records []RequestRecord, fingerprint uint64, writes []Write) (result Result, isDecided bool) {
+	// A key has the write if any execution has put it there.
+	presences, hasExecution := slices.Repeat([]Presence{PresenceRemoved}, len(writes)), false
+	var success, rejection Result
+	for _, record := range records {
+		if record.Fingerprint != fingerprint {
+			continue
+		}
+		hasExecution, record.Result.Replayed = true, true
+		if record.Result.Status != StatusApplied || len(writes) == 0 {
+			rejection = cmp.Or(rejection, record.Result)
+			continue
+		}
+		for index, write := range writes {
+			presence := r.ComputePresence(&record, write.Key)
+			if presences[index] = min(presences[index], presence); presence == PresenceKept {
+				success = record.Result
+			}
+		}
+	}
+	isAnyKept := success.Status == StatusApplied
+	switch {
+	case !hasExecution:
+		return Result{Status: StatusRequestIDReused}, true
+	case slices.Contains(presences, PresenceUnknown) || isAnyKept && slices.Contains(presences, PresenceRemoved):
+		return Result{Status: StatusPartlyReverted}, true
+	case isAnyKept:
+		return success, true
+	default: // A rejection has written nothing that could be removed, so it stays final.
+		return rejection, rejection.Replayed
+	}
+}

@@ -1,0 +1,107 @@
+package kv
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+)
+
+// After a restore or a revert, one request ID can have several records: a removed write is executed again, and a later
+// revert may bring the first execution back. No record is ever replaced, so an incremental backup and an undo can select
+// records by their epoch alone.
+//
+// The records of one ID in one period occupy consecutive slots, from zero. The command.Rewinds of a shard are the
+// records of the empty ID, which no client can use.
+
+// makeSlotID returns what follows the period in the engine key. That is requestID itself for its first slot. Any other
+// is longer than every request ID: the padded ID, its size and the slot.
+func makeSlotID(requestID []byte, slot uint32) []byte {
+	if slot == 0 && len(requestID) > 0 {
+		return requestID
+	}
+	padded := make([]byte, command.MaxRequestIDSize, paddedSlotIDSize)
+	copy(padded, requestID)
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(padded, uint16(len(requestID))), slot)
+}
+
+const paddedSlotIDSize = command.MaxRequestIDSize + 2 + 4
+
+// decodeSlot returns a record that aliases neither argument.
+func decodeSlot(slotID, value []byte) (command.RequestRecord, error) {
+	if len(slotID) == paddedSlotIDSize {
+		slotID = slotID[:min(binary.BigEndian.Uint16(slotID[command.MaxRequestIDSize:]), command.MaxRequestIDSize)]
+	}
+	stored, err := decodeRequestRecord(value)
+	record := command.RequestRecord{
+		RequestID: bytes.Clone(slotID), Fingerprint: stored.fingerprint, Result: stored.result, Epoch: stored.epoch,
+	}
+	if err == nil {
+		err = record.DecodeAnnotation([]byte(stored.annotation))
+	}
+	return record, err
+}
+
+// listSlots returns the records of requestID, oldest first, and its first free slot in the current period.
+func (b *Batch) listSlots(handle *shardHandle, requestID []byte) (records []command.RequestRecord, slot uint32, err error) {
+	for distance := periodCount - 1; distance >= 0; distance-- {
+		for slot = 0; ; slot++ {
+			slotID := makeSlotID(requestID, slot)
+			if !handle.filters[distance].mayContain(xxhash.Sum64(slotID)) {
+				break
+			}
+			b.key = appendPeriodPrefix(b.key[:0], handle.Shard, handle.keyspace, handle.clock.period-uint32(distance))
+			b.key = append(b.key, slotID...)
+			value, err := b.readValue(b.key)
+			if err != nil {
+				return nil, 0, err
+			}
+			if len(value) == 0 {
+				break
+			}
+			record, err := decodeSlot(slotID, value)
+			if err != nil {
+				return nil, 0, makeRecordError(b.key)
+			}
+			records = append(records, record)
+		}
+	}
+	return records, slot, nil
+}
+
+// storeSlot stores record in the current period and epoch.
+func (b *Batch) storeSlot(handle *shardHandle, slot uint32, record *command.RequestRecord) {
+	slotID := makeSlotID(record.RequestID, slot)
+	b.recordRequest(handle, slotID, xxhash.Sum64(slotID), requestRecord{
+		fingerprint: record.Fingerprint, result: record.Result, epoch: b.epoch, annotation: string(record.EncodeAnnotation()),
+	})
+}
+
+func (b *Batch) listRewinds(handle *shardHandle) (command.Rewinds, error) {
+	records, _, err := b.listSlots(handle, nil)
+	return command.CollectRewinds(records), err
+}
+
+// repeatRequest applies b.command, whose request ID the shard remembers. It executes the command only if a restore or a
+// revert has removed all its earlier writes.
+func (b *Batch) repeatRequest(handle *shardHandle, fingerprint uint64, version base.Version) (command.Result, error) {
+	records, freeSlot, err := b.listSlots(handle, b.command.RequestID)
+	if err != nil {
+		return command.Result{}, err
+	}
+	rewinds, err := b.listRewinds(handle)
+	if err != nil {
+		return command.Result{}, err
+	}
+	if result, isDecided := rewinds.DecideRetry(records, fingerprint, b.command.Writes); isDecided {
+		return result, nil
+	}
+	result, err := b.executeCommand(handle, version)
+	if err == nil {
+		b.storeSlot(handle, freeSlot, &command.RequestRecord{RequestID: b.command.RequestID, Fingerprint: fingerprint, Result: result})
+	}
+	return result, err
+}
