@@ -26,8 +26,15 @@ entries. The first is no bound. It misses all data of a lost disk, and a crashed
 - **Start a new leader from the retain index.** Tighter, but false for a member added since. Not built.
 
 A wiped node that is down looks like one that is cut off. Calling every unreachable copy unknown would remove the count
-during a link cut, its main use. So it is unknown unless the whole site is unreachable outside sync mode, and is then
-defined as the writes that never arrived.
+during a link cut, its main use. So version 2 kept the count while the whole site was unreachable outside sync mode, and
+redefined it there as the writes that never arrived. That was wrong: with the secondary site destroyed, every write is in
+one site, and the headline said "Up to 1 acknowledged write in one site only". The simulation's check had the same exemption.
+
+| Option | Judgment |
+|---|---|
+| Count the whole log of an unconfirmed shard | A true bound, and useless during a link cut |
+| Keep the field, and qualify the headline | Scripts and the metric still get a false bound |
+| Two fields with one meaning each | Chosen. `single_site_write_count` is unknown while any shard is unconfirmed, and `unreplicated_write_count` has the lag. The simulation checks both in every mode |
 
 ## The shard map
 
@@ -50,6 +57,25 @@ The node was getting its leaderships back, and the old leaders had reported befo
 
 `promotion_ready` dropped during the same gap. It now uses those reports too, if they show no lagging or unconfirmed shard. That was not enough: a new leader
 also counts as lagging until the other site answers it. A leadership that leaves a node and returns between two of its reports can still show as unavailable once.
+
+## Restarts
+
+The dashboard showed unavailable shards during a rolling restart. On real processes with 3 s between the stop and the start, polled every
+20 ms, it never did. With an immediate start, the simulation showed 4 of 12 shards in its first seed. There were two causes:
+
+- A node that transferred its leaderships and restarted between two reports left no handover, because a new process cleared the session.
+- The shard map ignored handovers, so it could be red beside a count of 0.
+
+With both fixed, 100 seeds of `TestRollingRestartShowsNoUnavailableShard` pass.
+
+## Advice and old verdicts
+
+Directly after a promotion, shards elect leaders and the new controller has heard no node. The advice for any unavailable shard was then `dr import`.
+A timer on the unavailability was rejected: a large removal can keep one shard busy for longer than any constant. The advice now depends on
+evidence: a restart only if a storage node has been silent for 2 s or its disk has stalled, and `dr import` only in `waiting_for`, for shards without a replica.
+
+The verdict of the last promotion stood in green above the headline for the whole generation. It is now below it, neutral and dated, and
+without the sentence "No acknowledged write is lost".
 
 ## What the simulation found
 

@@ -12,6 +12,7 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/server/pbjson"
 )
 
@@ -87,10 +88,6 @@ func fillStatusTable(t *table, current *twinkvv1.Status) {
 	}
 	t.addRow(strings.ToUpper(current.Severity), current.Headline)
 	addOptionalRow("Advice", current.Advice)
-	if promotion := current.Promotion; promotion != nil {
-		t.addRow("Promotion", describeVerdict(promotion))
-		t.addRow("", promotion.Summary)
-	}
 	t.addRow("Cluster", fmt.Sprintf("%s, generation %d", current.ClusterName, current.Generation))
 	if current.Stale {
 		t.addRow("Mode", "unknown, state unknown")
@@ -113,14 +110,21 @@ func fillStatusTable(t *table, current *twinkvv1.Status) {
 	for _, reason := range current.DegradedReasons {
 		t.addRow("Degraded", reason)
 	}
+	if current.Promotion != nil {
+		addPromotionRows(t, current.Promotion)
+	}
 }
 
-func describeVerdict(promotion *twinkvv1.PromotionStatus) string {
-	text := fmt.Sprintf("%s, at %s, basis: %s", promotion.Verdict, formatTimestamp(promotion.PromotedAt), promotion.Basis)
+// addPromotionRows omits the summary of a no-data-loss verdict, which would read as a claim about the present.
+func addPromotionRows(t *table, promotion *twinkvv1.PromotionStatus) {
+	verdict := promotion.Verdict
 	if promotion.Amended {
-		return "AMENDED to " + text
+		verdict = "AMENDED to " + verdict
 	}
-	return text
+	t.addRow("Last promotion", fmt.Sprintf("%s: %s, basis: %s", formatTimestamp(promotion.PromotedAt), verdict, promotion.Basis))
+	if promotion.Verdict == failover.VerdictPossibleDataLoss {
+		t.addRow("", promotion.Summary)
+	}
 }
 
 func addMeasuredRows(t *table, current *twinkvv1.Status) {
@@ -160,16 +164,23 @@ func addMeasuredRows(t *table, current *twinkvv1.Status) {
 }
 
 func describeSingleSiteWrites(current *twinkvv1.Status) string {
-	switch count := current.SingleSiteWriteCount; {
+	switch {
 	case current.AwaitingRejoin:
 		return "all data"
-	case count == nil:
-		return "unknown"
-	case *count == 0:
-		return "0 writes"
+	case current.SingleSiteWriteCount != nil:
+		return formatWriteBound(*current.SingleSiteWriteCount)
+	case current.UnreplicatedWriteCount != nil:
+		return "unknown; " + formatWriteBound(*current.UnreplicatedWriteCount) + " if the unreachable disks are intact"
 	default:
-		return "up to " + controlpb.FormatCount(*count, "write")
+		return "unknown"
 	}
+}
+
+func formatWriteBound(count uint64) string {
+	if count == 0 {
+		return "0 writes"
+	}
+	return "up to " + controlpb.FormatCount(count, "write")
 }
 
 func describeSite(current *twinkvv1.Status, site string) string {

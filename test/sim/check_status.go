@@ -229,7 +229,7 @@ func (c *statusChecker) checkStaleStatus(status *twinkvv1.Status) {
 	c.counts["stale status"]++
 	hasStateID := status.StateId != 0 || len(status.History) > 0 ||
 		slices.ContainsFunc(status.Nodes, func(node *twinkvv1.NodeStatus) bool { return node.StateId != 0 })
-	hasMeasurement := status.SingleSiteWriteCount != nil || status.ServingShardCount > 0 || status.Link.Up
+	hasMeasurement := status.SingleSiteWriteCount != nil || status.UnreplicatedWriteCount != nil || status.ServingShardCount > 0 || status.Link.Up
 	if hasStateID || hasMeasurement || status.Severity != controlpb.SeverityUnknown {
 		c.Failf("I13: a stale status makes a claim: %v", status)
 	}
@@ -288,7 +288,7 @@ func (c *statusChecker) findBestStates(generation base.Generation, window []stat
 
 func (c *statusChecker) checkShardCounts(status *twinkvv1.Status, bestStates map[base.ShardID]bestShardState) {
 	var protectedCount, confirmedCount uint32
-	var singleSiteCount uint64
+	var singleSiteCount, unreplicatedCount uint64
 	for _, best := range bestStates {
 		if best.isProtected {
 			protectedCount++
@@ -296,15 +296,11 @@ func (c *statusChecker) checkShardCounts(status *twinkvv1.Status, bestStates map
 		if best.isConfirmed {
 			confirmedCount++
 		}
-		// While the secondary is cut off outside sync mode, the count is defined as the writes that never reached it.
-		if status.Link.Up || status.Mode == base.ModeSync.String() {
-			singleSiteCount += best.missingCount
-		} else {
-			singleSiteCount += best.unsentCount
-		}
+		singleSiteCount += best.missingCount
+		unreplicatedCount += best.unsentCount
 	}
 	if len(bestStates) < c.Options.ShardCount {
-		singleSiteCount = math.MaxUint64
+		singleSiteCount, unreplicatedCount = math.MaxUint64, math.MaxUint64
 	}
 	servingCount := status.ShardCount - status.UnavailableShardCount
 	if int(servingCount) > len(bestStates) || servingCount != status.ServingShardCount ||
@@ -318,5 +314,8 @@ func (c *statusChecker) checkShardCounts(status *twinkvv1.Status, bestStates map
 	}
 	if bound := status.SingleSiteWriteCount; bound != nil && *bound < singleSiteCount {
 		c.Failf("I13: at least %d entries have been in one site for %s, but the status is: %v", singleSiteCount, maxStatusStaleness, status)
+	}
+	if bound := status.UnreplicatedWriteCount; bound != nil && *bound < unreplicatedCount {
+		c.Failf("I13: at least %d entries have not reached the other site for %s, but the status is: %v", unreplicatedCount, maxStatusStaleness, status)
 	}
 }

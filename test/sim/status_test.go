@@ -61,6 +61,23 @@ func TestStatusOfWipedSecondaryPair(t *testing.T) {
 	})
 }
 
+// The primary site cannot tell a destroyed secondary site from a cut link, so it knows only which writes never arrived.
+func TestStatusOfDestroyedSecondarySite(t *testing.T) {
+	runStatusScenario(t, func(c *Cluster, layout [topology.SlotCount]*Process) {
+		for _, p := range c.GetSiteNodes(west) {
+			p.WipeDisk()
+		}
+		c.RunOperations(time.Minute, c.NewPut(0, 0))
+		c.RunFor(2 * maxStatusStaleness)
+		status := fetchStatusThrough(layout[topology.SlotLeader])
+		require.Equal(t, "async", status.Mode)
+		require.Nil(t, status.SingleSiteWriteCount)
+		require.Positive(t, status.GetUnreplicatedWriteCount())
+		require.Less(t, status.GetUnreplicatedWriteCount(), uint64(statusWriteCount))
+		require.Regexp(t, `^No second site is confirmed for 1 shard; up to \d+ acknowledged writes? never reached west$`, status.Headline)
+	})
+}
+
 // A log-only third voter protects the shard, but is no copy of its data.
 func TestStatusOfDeadPrimaryNodesWithThirdVoter(t *testing.T) {
 	runStatusScenario(t, func(c *Cluster, layout [topology.SlotCount]*Process) {

@@ -168,10 +168,14 @@ type Status struct {
 	// Percentiles over all nodes' writes of the last second. Zero if there was none.
 	WriteP50Ms float64 `protobuf:"fixed64,25,opt,name=write_p50_ms,json=writeP50Ms,proto3" json:"write_p50_ms,omitempty"`
 	WriteP99Ms float64 `protobuf:"fixed64,26,opt,name=write_p99_ms,json=writeP99Ms,proto3" json:"write_p99_ms,omitempty"`
-	// An upper bound of the acknowledged writes that the secondary site lacks. Absent if no bound is known.
-	SingleSiteWriteCount *uint64        `protobuf:"varint,27,opt,name=single_site_write_count,json=singleSiteWriteCount,proto3,oneof" json:"single_site_write_count,omitempty"`
-	Link                 *LinkStatus    `protobuf:"bytes,28,opt,name=link,proto3" json:"link,omitempty"`
-	CatchUp              *CatchUpStatus `protobuf:"bytes,29,opt,name=catch_up,json=catchUp,proto3" json:"catch_up,omitempty"`
+	// An upper bound of the acknowledged writes that the secondary site lacks. Absent while a shard is unavailable or
+	// unconfirmed, because an unreachable replica may have lost its disk.
+	SingleSiteWriteCount *uint64 `protobuf:"varint,27,opt,name=single_site_write_count,json=singleSiteWriteCount,proto3,oneof" json:"single_site_write_count,omitempty"`
+	// An upper bound of the acknowledged writes that never reached the secondary site. That site lacks no others if the
+	// disks of its unreachable nodes are intact. Absent while a shard is unavailable.
+	UnreplicatedWriteCount *uint64        `protobuf:"varint,43,opt,name=unreplicated_write_count,json=unreplicatedWriteCount,proto3,oneof" json:"unreplicated_write_count,omitempty"`
+	Link                   *LinkStatus    `protobuf:"bytes,28,opt,name=link,proto3" json:"link,omitempty"`
+	CatchUp                *CatchUpStatus `protobuf:"bytes,29,opt,name=catch_up,json=catchUp,proto3" json:"catch_up,omitempty"`
 	// Set while an operator holds the cluster in async mode.
 	Maintenance bool      `protobuf:"varint,30,opt,name=maintenance,proto3" json:"maintenance,omitempty"`
 	Settings    *Settings `protobuf:"bytes,31,opt,name=settings,proto3" json:"settings,omitempty"`
@@ -437,6 +441,13 @@ func (x *Status) GetWriteP99Ms() float64 {
 func (x *Status) GetSingleSiteWriteCount() uint64 {
 	if x != nil && x.SingleSiteWriteCount != nil {
 		return *x.SingleSiteWriteCount
+	}
+	return 0
+}
+
+func (x *Status) GetUnreplicatedWriteCount() uint64 {
+	if x != nil && x.UnreplicatedWriteCount != nil {
+		return *x.UnreplicatedWriteCount
 	}
 	return 0
 }
@@ -3220,6 +3231,8 @@ type DiskUsage struct {
 	// Of the file system that holds the data directory.
 	TotalBytes int64 `protobuf:"varint,1,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
 	FreeBytes  int64 `protobuf:"varint,2,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	// The blocks that files occupy. Blocks that the file system reserves are neither used nor free.
+	UsedBytes *int64 `protobuf:"varint,7,opt,name=used_bytes,json=usedBytes,proto3,oneof" json:"used_bytes,omitempty"`
 	// The free space that remains until puts are refused.
 	WritableBytes int64 `protobuf:"varint,3,opt,name=writable_bytes,json=writableBytes,proto3" json:"writable_bytes,omitempty"`
 	// The files of the applied state of all replicas.
@@ -3276,6 +3289,13 @@ func (x *DiskUsage) GetFreeBytes() int64 {
 	return 0
 }
 
+func (x *DiskUsage) GetUsedBytes() int64 {
+	if x != nil && x.UsedBytes != nil {
+		return *x.UsedBytes
+	}
+	return 0
+}
+
 func (x *DiskUsage) GetWritableBytes() int64 {
 	if x != nil {
 		return x.WritableBytes
@@ -3309,7 +3329,7 @@ var File_api_twinkv_v1_admin_proto protoreflect.FileDescriptor
 const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x19api/twinkv/v1/admin.proto\x12\ttwinkv.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xb1\x11\n" +
+	"\x10GetStatusRequest\"\x8d\x12\n" +
 	"\x06Status\x12!\n" +
 	"\fcluster_name\x18\x01 \x01(\tR\vclusterName\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\tR\x04mode\x12\x19\n" +
@@ -3345,7 +3365,8 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"writeP50Ms\x12 \n" +
 	"\fwrite_p99_ms\x18\x1a \x01(\x01R\n" +
 	"writeP99Ms\x12:\n" +
-	"\x17single_site_write_count\x18\x1b \x01(\x04H\x00R\x14singleSiteWriteCount\x88\x01\x01\x12)\n" +
+	"\x17single_site_write_count\x18\x1b \x01(\x04H\x00R\x14singleSiteWriteCount\x88\x01\x01\x12=\n" +
+	"\x18unreplicated_write_count\x18+ \x01(\x04H\x01R\x16unreplicatedWriteCount\x88\x01\x01\x12)\n" +
 	"\x04link\x18\x1c \x01(\v2\x15.twinkv.v1.LinkStatusR\x04link\x123\n" +
 	"\bcatch_up\x18\x1d \x01(\v2\x18.twinkv.v1.CatchUpStatusR\acatchUp\x12 \n" +
 	"\vmaintenance\x18\x1e \x01(\bR\vmaintenance\x12/\n" +
@@ -3366,12 +3387,13 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\x0fpromotion_ready\x18G \x01(\bR\x0epromotionReady\x12(\n" +
 	"\x10longest_lease_ms\x18H \x01(\x03R\x0elongestLeaseMs\x12-\n" +
 	"\x12secondary_snapshot\x18n \x01(\tR\x11secondarySnapshot\x12>\n" +
-	"\x19secondary_snapshot_age_ms\x18o \x01(\x03H\x01R\x16secondarySnapshotAgeMs\x88\x01\x01\x128\n" +
+	"\x19secondary_snapshot_age_ms\x18o \x01(\x03H\x02R\x16secondarySnapshotAgeMs\x88\x01\x01\x128\n" +
 	"\tpromotion\x182 \x01(\v2\x1a.twinkv.v1.PromotionStatusR\tpromotion\x12#\n" +
 	"\rsync_provable\x18d \x01(\bR\fsyncProvable\x12%\n" +
 	"\x0earbiter_health\x18e \x01(\tR\rarbiterHealth\x12#\n" +
 	"\rasync_blocked\x18f \x01(\bR\fasyncBlockedB\x1a\n" +
-	"\x18_single_site_write_countB\x1c\n" +
+	"\x18_single_site_write_countB\x1b\n" +
+	"\x19_unreplicated_write_countB\x1c\n" +
 	"\x1a_secondary_snapshot_age_ms\"G\n" +
 	"\x05Alarm\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
@@ -3586,17 +3608,20 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x14\n" +
 	"\x05error\x18\x03 \x01(\tR\x05error\x12*\n" +
 	"\x04rate\x18\x04 \x01(\v2\x16.twinkv.v1.RequestRateR\x04rate\x12(\n" +
-	"\x04disk\x18\x05 \x01(\v2\x14.twinkv.v1.DiskUsageR\x04disk\"\xfb\x01\n" +
+	"\x04disk\x18\x05 \x01(\v2\x14.twinkv.v1.DiskUsageR\x04disk\"\xae\x02\n" +
 	"\tDiskUsage\x12\x1f\n" +
 	"\vtotal_bytes\x18\x01 \x01(\x03R\n" +
 	"totalBytes\x12\x1d\n" +
 	"\n" +
-	"free_bytes\x18\x02 \x01(\x03R\tfreeBytes\x12%\n" +
+	"free_bytes\x18\x02 \x01(\x03R\tfreeBytes\x12\"\n" +
+	"\n" +
+	"used_bytes\x18\a \x01(\x03H\x00R\tusedBytes\x88\x01\x01\x12%\n" +
 	"\x0ewritable_bytes\x18\x03 \x01(\x03R\rwritableBytes\x12\x1f\n" +
 	"\vstate_bytes\x18\x04 \x01(\x03R\n" +
 	"stateBytes\x122\n" +
 	"\x15compaction_debt_bytes\x18\x05 \x01(\x03R\x13compactionDebtBytes\x122\n" +
-	"\x15level0_sublevel_count\x18\x06 \x01(\rR\x13level0SublevelCount*\xf0\x01\n" +
+	"\x15level0_sublevel_count\x18\x06 \x01(\rR\x13level0SublevelCountB\r\n" +
+	"\v_used_bytes*\xf0\x01\n" +
 	"\x0eShardCondition\x12\x1f\n" +
 	"\x1bSHARD_CONDITION_UNAVAILABLE\x10\x00\x12\x1b\n" +
 	"\x17SHARD_CONDITION_HEALTHY\x10\x01\x12$\n" +
@@ -3764,6 +3789,7 @@ func file_api_twinkv_v1_admin_proto_init() {
 	}
 	file_api_twinkv_v1_admin_proto_msgTypes[1].OneofWrappers = []any{}
 	file_api_twinkv_v1_admin_proto_msgTypes[9].OneofWrappers = []any{}
+	file_api_twinkv_v1_admin_proto_msgTypes[38].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -33,21 +33,15 @@ func (in *Input) addShardCounts(result *twinkvv1.Status, merged *conditionMap) {
 	result.UnprotectedShardCount = min(result.UnprotectedShardCount, result.ServingShardCount)
 	result.ThirdVoterShardCount = min(result.ThirdVoterShardCount, result.ServingShardCount)
 	result.UnconfirmedShardCount = min(result.UnconfirmedShardCount, result.ServingShardCount)
-	if in.isLagKnown(result) {
-		result.SingleSiteWriteCount = &lagEntryCount // An entry holds at most one write.
-	}
-}
-
-// isLagKnown reports whether the leaders' lag bounds the writes that are in one site only.
-//
-// The lag of an unconfirmed shard presumes that unreachable replicas still have their disks. Status presumes
-// that only for a site that is cut off as a whole, outside sync mode. The lag is then what a promotion would
-// lose, and the mode already says that the second site is not guaranteed.
-func (in *Input) isLagKnown(result *twinkvv1.Status) bool {
 	if result.UnavailableShardCount > 0 {
-		return false
+		return // No leader reports the lag of such a shard.
 	}
-	return result.UnconfirmedShardCount == 0 || result.Mode != base.ModeSync.String() && !result.Link.Up
+	result.UnreplicatedWriteCount = new(lagEntryCount) // An entry holds at most one write.
+	// The lag of an unconfirmed shard omits what its unreachable replicas have acknowledged. They may have lost
+	// their disks since: a destroyed site and a cut link look the same from here.
+	if result.UnconfirmedShardCount == 0 {
+		result.SingleSiteWriteCount = new(lagEntryCount)
+	}
 }
 
 // conditionSource identifies one version of a node's ShardConditions.
@@ -107,9 +101,8 @@ func (in *Input) collectLaggingShards() (shards []*twinkvv1.LaggingShard) {
 
 // ListShards returns the condition of every shard, and the lagging shards that nodes have named.
 func (b *Builder) ListShards(in *Input) *twinkvv1.ListShardsResponse {
-	response := &twinkvv1.ListShardsResponse{
-		LaggingShardCount: b.BuildStatus(in).LaggingShardCount, Conditions: b.mergeConditions(in).conditions,
-	}
+	conditions, _ := in.applyHandovers(b.mergeConditions(in).conditions)
+	response := &twinkvv1.ListShardsResponse{LaggingShardCount: b.BuildStatus(in).LaggingShardCount, Conditions: conditions}
 	for _, shard := range in.collectLaggingShards() {
 		response.Shards = append(response.Shards, &twinkvv1.ShardStatus{
 			Shard: shard.Shard, Lagging: true, Reason: shard.Reason, LagEntryCount: shard.LagEntryCount,

@@ -2,6 +2,7 @@ package clusterstatus
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -63,4 +64,36 @@ func TestLinkStateFollowsAllSecondaryNodes(t *testing.T) {
 	require.Equal(t, controlpb.LinkOneWay, builder.BuildStatus(input).Link.State)
 	first.IsLive, second.IsLive = false, false
 	require.Equal(t, controlpb.LinkDown, builder.BuildStatus(input).Link.State)
+}
+
+func TestShardMapAgreesWithCountsDuringHandover(t *testing.T) {
+	var builder Builder
+	input := makeHealthyInput(t)
+	formerLeader := input.Processes[5]
+	formerLeader.Handovers = []Handover{{Load: formerLeader.Load, Conditions: formerLeader.Conditions}}
+	setServedShards(formerLeader)
+	require.Zero(t, builder.BuildStatus(input).UnavailableShardCount)
+	require.NotContains(t, builder.ListShards(input).Conditions, twinkvv1.ShardCondition_SHARD_CONDITION_UNAVAILABLE)
+
+	formerLeader.Handovers = nil
+	require.EqualValues(t, 2, builder.BuildStatus(input).UnavailableShardCount)
+	require.Equal(t, make([]twinkvv1.ShardCondition, 2), builder.ListShards(input).Conditions[2:])
+}
+
+func TestAdviceAfterPromotionAssumesNoLostDiskDuringElections(t *testing.T) {
+	var builder Builder
+	input := makeHealthyInput(t)
+	input.State.Stored.Roles.AwaitingRejoin = true
+	for _, fenced := range input.Processes[6:] {
+		fenced.IsLive, fenced.IsUp, fenced.ContactAge = false, false, time.Hour
+	}
+	unreported := input.Processes[5]
+	unreported.IsLive, unreported.IsUp, unreported.ContactAge = false, false, 300*time.Millisecond
+	result := builder.BuildStatus(input)
+	require.Equal(t, controlpb.SeverityCritical, result.Severity)
+	require.Contains(t, result.Advice, "Wait for the shards to elect their leaders")
+	require.NotContains(t, result.Advice, "import")
+
+	unreported.ContactAge = time.Minute
+	require.Contains(t, builder.BuildStatus(input).Advice, "Restart or reconnect")
 }

@@ -10,6 +10,7 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/timing"
 )
 
 // The values of Status.Severity.
@@ -66,7 +67,8 @@ func assessStaleStatus(status *twinkvv1.Status) (headline, advice string) {
 	}
 	if hasPrimaryNode(HealthUp) || hasPrimaryNode(HealthJoining) {
 		return "The mode is unknown: no controller leader answers", fmt.Sprintf(
-			"Storage nodes of %[1]s are running and may be acknowledging writes. Restart or reconnect the controllers of %[1]s.",
+			"Storage nodes of %[1]s are running and may be acknowledging writes. "+
+				"If no leader is elected within a few seconds, restart or reconnect the controllers of %[1]s.",
 			status.PrimarySite)
 	}
 	if !hasPrimaryNode(HealthDown) { // A node watches no peer until it is admitted.
@@ -83,14 +85,6 @@ func assessStaleStatus(status *twinkvv1.Status) (headline, advice string) {
 // when they were acknowledged, and not that those disks still exist.
 func assessCurrentStatus(status *twinkvv1.Status) (severity, headline, advice string) {
 	advice = chooseAdvice(status)
-	unavailableAdvice := restartAdvice + " If their disks are lost, see docs/operating/runbook-majority-loss.md."
-	if status.SwitchoverRunning {
-		unavailableAdvice = restartAdvice + " If a whole site is lost, fence it and promote the other: " +
-			"see docs/operating/runbook-primary-loss.md."
-	} else if status.AwaitingRejoin {
-		unavailableAdvice = restartAdvice + " Their shards then resume. If their disks are lost, run `twinkv dr import`: " +
-			"see docs/operating/runbook-primary-loss.md."
-	}
 	switch {
 	case status.AsyncBlocked:
 		// A shard that changes its leader meanwhile is unavailable too, but needs no recovery of its majority.
@@ -99,7 +93,7 @@ func assessCurrentStatus(status *twinkvv1.Status) (severity, headline, advice st
 		return SeverityCritical,
 			fmt.Sprintf("%s of %s unavailable; their data is unconfirmed",
 				humanize.Comma(int64(status.UnavailableShardCount)), FormatCount(status.ShardCount, "shard")),
-			unavailableAdvice
+			chooseUnavailableAdvice(status)
 	case status.Settings.GetWritesHeld():
 		return SeverityCritical, "Writes are held",
 			"Put the exported writes back with `twinkv dr reconcile apply`, and then run `twinkv dr resume-writes`."
@@ -110,7 +104,7 @@ func assessCurrentStatus(status *twinkvv1.Status) (severity, headline, advice st
 		return SeverityCritical, fmt.Sprintf("All data is in %s only", status.PrimarySite),
 			fmt.Sprintf("Run `twinkv dr rejoin` once %s is back.", status.SecondarySite)
 	case status.SingleSiteWriteCount == nil:
-		return SeverityCritical, "No second site is confirmed for " + FormatCount(status.UnconfirmedShardCount, "shard"), advice
+		return SeverityCritical, describeUnconfirmedShards(status), advice
 	case *status.SingleSiteWriteCount > 0:
 		return SeverityCritical, "Up to " + FormatCount(*status.SingleSiteWriteCount, "acknowledged write") + " in one site only", advice
 	case status.Mode != base.ModeSync.String():
@@ -124,7 +118,39 @@ func assessCurrentStatus(status *twinkvv1.Status) (severity, headline, advice st
 	}
 }
 
+func describeUnconfirmedShards(status *twinkvv1.Status) string {
+	headline := "No second site is confirmed for " + FormatCount(status.UnconfirmedShardCount, "shard")
+	if count := status.GetUnreplicatedWriteCount(); count > 0 {
+		return fmt.Sprintf("%s; up to %s never reached %s", headline, FormatCount(count, "acknowledged write"), status.SecondarySite)
+	}
+	return headline
+}
+
 const restartAdvice = "Restart or reconnect the nodes that are not up."
+
+// chooseUnavailableAdvice advises a restart only if a storage node has failed. Shards are also unavailable
+// while they elect their leaders, as after every promotion, and a new controller leader shows each node as down
+// until its first report. Status.WaitingFor names `dr import`, and only for shards without a replica.
+func chooseUnavailableAdvice(status *twinkvv1.Status) string {
+	hasFailedNode := slices.ContainsFunc(status.Nodes, func(node *twinkvv1.NodeStatus) bool {
+		isMember := node.Role == RoleStorage && node.State != "removed" && (!status.AwaitingRejoin || node.Site == status.PrimarySite)
+		isSilent := node.Health == HealthDown && node.LastContactMs >= float64(timing.ColdStartGrace.Milliseconds())
+		return isMember && (isSilent || node.Health == HealthDiskStalled)
+	})
+	page := "docs/operating/runbook-majority-loss.md"
+	if status.AwaitingRejoin {
+		page = "docs/operating/runbook-primary-loss.md"
+	}
+	switch {
+	case !hasFailedNode:
+		return "Wait for the shards to elect their leaders. If they stay unavailable, see " + page + "."
+	case status.SwitchoverRunning:
+		return restartAdvice + " If a whole site is lost, fence it and promote the other: " +
+			"see docs/operating/runbook-primary-loss.md."
+	default:
+		return restartAdvice + " If the shards stay unavailable and those disks are lost, see " + page + "."
+	}
+}
 
 func chooseAdvice(status *twinkvv1.Status) string {
 	isUnhealthy := func(node *twinkvv1.NodeStatus) bool { return node.Health != HealthUp && node.State != "removed" }

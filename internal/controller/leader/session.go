@@ -86,12 +86,14 @@ func (l *Leader) pruneHandovers(s *session) []clusterstatus.Handover {
 func (l *Leader) ReceiveReport(now env.Instant, node *topology.Node, header *wire.Header, report *controlpb.Report) {
 	l.now = now
 	s := l.getSession(node.ID)
+	// This includes a process that has transferred its leaderships and restarted between two reports.
+	if l.isUp(s) && report.Load.GetLeaderCount() < s.report.Load.GetLeaderCount() {
+		s.handovers = append(l.pruneHandovers(s),
+			clusterstatus.Handover{ReceivedAt: s.contact.GetInstant(), Load: s.report.Load, Conditions: s.conditions})
+	}
 	if header.Incarnation != s.header.Incarnation {
 		s.recoveredID, s.topologySentAt, s.summarySentAt = 0, 0, 0
 		s.conditions = nil
-	} else if l.isUp(s) && report.Load.GetLeaderCount() < s.report.Load.GetLeaderCount() {
-		s.handovers = append(l.pruneHandovers(s),
-			clusterstatus.Handover{ReceivedAt: s.contact.GetInstant(), Load: s.report.Load, Conditions: s.conditions})
 	}
 	if conditions := report.Load.GetConditions(); conditions.GetVersion() > s.conditions.GetVersion() {
 		s.conditions = conditions

@@ -34,12 +34,10 @@ func emitCluster(output emitter, status *twinkvv1.Status) {
 	output.emitGauge("cluster_unprotected_shards", "Shards that one more dead node would stop.", float64(status.UnprotectedShardCount))
 	output.emitGauge("cluster_third_voter_shards", "Shards that have a temporary third voter.", float64(status.ThirdVoterShardCount))
 	output.emitGauge("cluster_unconfirmed_shards", "Shards without a reachable replica in the other site.", float64(status.UnconfirmedShardCount))
-	// Infinity is the only true upper bound of an unknown count. Unlike NaN or no series, it trips every threshold.
-	singleSiteCount := math.Inf(1)
-	if status.SingleSiteWriteCount != nil {
-		singleSiteCount = float64(*status.SingleSiteWriteCount)
-	}
-	output.emitGauge("cluster_single_site_writes", "Upper bound of the acknowledged writes that are in one site only.", singleSiteCount)
+	output.emitGauge("cluster_single_site_writes", "Upper bound of the acknowledged writes that are in one site only.",
+		convertBound(status.SingleSiteWriteCount))
+	output.emitGauge("cluster_unreplicated_writes", "Upper bound of the acknowledged writes that never reached the other site.",
+		convertBound(status.UnreplicatedWriteCount))
 	output.emitFlag("cluster_link_up", "Whether the sites hear each other.", status.Link.GetUp())
 	output.emitFlag("cluster_link_degraded", "Whether the link is up, but slow or partly cut.", status.Link.GetState() == controlpb.LinkDegraded)
 	output.emitGauge("cluster_link_round_trip_seconds", "Median round trip between the sites.", status.Link.GetRoundTripMs()/1000)
@@ -47,7 +45,7 @@ func emitCluster(output emitter, status *twinkvv1.Status) {
 	output.emitFlag("cluster_catch_up_outpaced", "Whether writes outpace catch-up.", status.CatchUp.GetOutpaced())
 
 	verdicts := describeMetric("cluster_promotion_verdict", "1 for the verdict of the promotion that began this generation.", "verdict")
-	output <- prometheus.MustNewConstMetric(verdicts, prometheus.GaugeValue, 1, cmp.Or(status.Promotion.GetVerdict(), "none"))
+	output <- prometheus.MustNewConstMetric(verdicts, prometheus.GaugeValue, 1, getVerdictLabel(status))
 
 	alarmCounts := map[string]int{"": 0} // The metric exists even without an alarm.
 	for _, raised := range status.Alarms {
@@ -68,4 +66,21 @@ func emitCluster(output emitter, status *twinkvv1.Status) {
 	for role, count := range downCounts {
 		output <- prometheus.MustNewConstMetric(down, prometheus.GaugeValue, float64(count), role)
 	}
+}
+
+// convertBound returns infinity for an unknown count. That is its only true upper bound, and unlike NaN or an absent
+// series it exceeds every threshold.
+func convertBound(count *uint64) float64 {
+	if count == nil {
+		return math.Inf(1)
+	}
+	return float64(*count)
+}
+
+// getVerdictLabel returns "unknown" from a promotion until a node has sent its report to the controller.
+func getVerdictLabel(status *twinkvv1.Status) string {
+	if status.Generation <= 1 {
+		return "none"
+	}
+	return cmp.Or(status.Promotion.GetVerdict(), "unknown")
 }

@@ -43,7 +43,7 @@ func OpenMonitor(directory string, maxCheckpointSize int64, onFailure func(error
 	}
 	m := &Monitor{ballast: ballast}
 	m.usage.Store(&Usage{})
-	totalSize, _, err := m.measureDisk()
+	totalSize, _, _, err := m.measureDisk()
 	m.checkpointSize = min(maxCheckpointSize, totalSize/reserveDivisor/checkpointsPerBallast)
 	if err = errors.Join(err, m.refreshUsage()); err != nil {
 		return nil, errors.Join(err, ballast.Close())
@@ -85,22 +85,22 @@ func (m *Monitor) Close() error {
 	return m.ballast.Close()
 }
 
-func (m *Monitor) measureDisk() (totalSize, availableSize int64, err error) {
+func (m *Monitor) measureDisk() (totalSize, usedSize, availableSize int64, err error) {
 	var stat unix.Statfs_t
-	err = unix.Fstatfs(int(m.ballast.Fd()), &stat)
-	return int64(stat.Blocks) * stat.Frsize, int64(stat.Bavail) * stat.Frsize, os.NewSyscallError("fstatfs", err)
+	err = os.NewSyscallError("fstatfs", unix.Fstatfs(int(m.ballast.Fd()), &stat))
+	return int64(stat.Blocks) * stat.Frsize, int64(stat.Blocks-stat.Bfree) * stat.Frsize, int64(stat.Bavail) * stat.Frsize, err
 }
 
 func (m *Monitor) refreshUsage() error {
 	var stat unix.Stat_t
-	totalSize, availableSize, err := m.measureDisk()
+	totalSize, usedSize, availableSize, err := m.measureDisk()
 	if err = errors.Join(err, unix.Fstat(int(m.ballast.Fd()), &stat)); err != nil {
 		return fmt.Errorf("measure the disk of %s: %w", m.ballast.Name(), err)
 	}
 	ballastSize := checkpointsPerBallast * m.checkpointSize
 	missingSize := max(ballastSize-stat.Blocks*statBlockSize, 0)
 	usage := m.GetUsage()
-	usage.TotalSize = totalSize
+	usage.TotalSize, usage.UsedSize = totalSize, usedSize
 	usage.ReserveSize = min(checkpointsPerReserve*m.checkpointSize, totalSize/reserveDivisor)
 	usage.SetFreeSize(max(availableSize-missingSize, 0))
 	m.usage.Store(&usage)

@@ -31,6 +31,8 @@ type Usage struct {
 	Level Level
 	// FreeSize excludes the size of the ballast, whether or not that is allocated.
 	TotalSize, FreeSize, ReserveSize int64
+	// UsedSize is what files occupy. Blocks that the file system reserves are neither used nor free.
+	UsedSize int64
 }
 
 // GetWritableSize returns the free space that puts may use.

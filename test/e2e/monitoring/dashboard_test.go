@@ -97,9 +97,10 @@ func TestDashboardFollowsTheCluster(t *testing.T) {
 	require.NoError(t, f.Cluster.CutLink(f.Context, link.Cut{}))
 	f.RunCommand("put", "key", "value")
 	waitForStatus("east-1", func(status *twinkvv1.Status) bool {
-		return status.GetSingleSiteWriteCount() == 1 && status.BlockedShardCount == 0
+		return status.GetUnreplicatedWriteCount() == 1 && status.BlockedShardCount == 0
 	})
-	waitForPageText(f.Context, t, primaryURL, "Up to 1 acknowledged write in one site only", "Secondary unreachable",
+	waitForPageText(f.Context, t, primaryURL, "up to 1 acknowledged write never reached west", "Secondary unreachable",
+		"<dt>Writes in one site only</dt><dd>unknown</dd>", "<dt>Writes never replicated</dt><dd>≤ 1</dd>",
 		"no replica reachable in the other site: 64<", "state 2")
 	document := waitForPageText(f.Context, t, secondaryURL, "The mode is unknown: east does not answer west-1")
 	require.NotContains(t, document, "state 1")
@@ -129,6 +130,37 @@ func TestShardMapIsServedWithTLS(t *testing.T) {
 	}, e2e.Timeout, 100*time.Millisecond)
 }
 
+// serveDashboard returns the URL of a dashboard whose node always answers with status and usage.
+func serveDashboard(t *testing.T, status *twinkvv1.Status, usage *twinkvv1.Usage) string {
+	mux := http.NewServeMux()
+	mux.Handle("/", dashboard.New(nil))
+	for path, document := range map[string]proto.Message{"/v1/status": status, "/dashboard/usage": usage} {
+		mux.HandleFunc(path, func(writer http.ResponseWriter, _ *http.Request) {
+			_ = json.NewEncoder(writer).Encode(pbjson.Wrap(document))
+		})
+	}
+	server := httptest.NewServer(mux)
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+func TestDashboardShowsEarlierVerdictBelowTheHeadline(t *testing.T) {
+	status := &twinkvv1.Status{
+		Severity: "critical", Headline: "All data is in west only",
+		Promotion: &twinkvv1.PromotionStatus{Verdict: "no-data-loss", Summary: "No acknowledged write is lost.", PromotedAt: timestamppb.Now()},
+	}
+	document := requirePageText(t, serveDashboard(t, status, &twinkvv1.Usage{}), status.Headline, "UTC: no-data-loss")
+	require.Less(t, strings.Index(document, status.Headline), strings.Index(document, "no-data-loss"))
+	require.NotContains(t, document, status.Promotion.Summary)
+	require.NotContains(t, document, `data-tone="good"><h3>Promotion`)
+}
+
+func TestDashboardDoesNotCountReservedBlocksAsUsed(t *testing.T) {
+	disk := &twinkvv1.DiskUsage{TotalBytes: 100e9, UsedBytes: proto.Int64(10e9), FreeBytes: 30e9}
+	usage := &twinkvv1.Usage{Nodes: []*twinkvv1.NodeUsage{{Name: "east-1", Rate: &twinkvv1.RequestRate{}, Disk: disk}}}
+	requirePageText(t, serveDashboard(t, &twinkvv1.Status{Severity: "ok"}, usage), "<td>10.0 GB of 100.0 GB</td>")
+}
+
 func TestDashboardShowsMarkupAsText(t *testing.T) {
 	const markup = `<img src=x id=injected>`
 	status := &twinkvv1.Status{
@@ -140,15 +172,7 @@ func TestDashboardShowsMarkupAsText(t *testing.T) {
 		LaggingShards: []*twinkvv1.LaggingShard{{Leader: markup, Reason: markup}},
 		CatchUp:       &twinkvv1.CatchUpStatus{ReplicaCount: 7, RemainingBytes: 3e11, BytesPerSecond: 8e8, EstimatedSeconds: 375},
 	}
-	mux := http.NewServeMux()
-	mux.Handle("/", dashboard.New(nil))
-	mux.Handle("/dashboard/usage", http.NotFoundHandler())
-	mux.HandleFunc("/v1/status", func(writer http.ResponseWriter, _ *http.Request) {
-		_ = json.NewEncoder(writer).Encode(pbjson.Wrap(status))
-	})
-	server := httptest.NewServer(mux)
-	defer server.Close()
-	document := requirePageText(t, server.URL, `"headline">&lt;img`, "≤ 1,234", "300.0 GB", "800.0 MB/s", "6 min", "in both sites: 20,000")
+	document := requirePageText(t, serveDashboard(t, status, &twinkvv1.Usage{}), `"headline">&lt;img`, "≤ 1,234", "300.0 GB", "800.0 MB/s", "6 min", "in both sites: 20,000")
 	require.NotContains(t, document, "<img")
 }
 
@@ -171,5 +195,5 @@ func TestDashboardLinksToOtherNodesAfterItsNodeFails(t *testing.T) {
 	server := httptest.NewServer(mux)
 	defer server.Close()
 	requirePageText(t, server.URL, "This node gives no status", `href="http://west-1.invalid:80/"`,
-		`data-tone="bad"><h2>Amended promotion verdict: possible-data-loss`)
+		`data-tone="bad"><h3>Promotion of 1970-01-01 00:00:00 UTC: amended to possible-data-loss`)
 }

@@ -15,7 +15,7 @@ import (
 	"github.com/puvela/twinkv/test/e2e"
 )
 
-func TestSingleSiteWriteCountSurvivesARestartAndFallsWithCatchUp(t *testing.T) {
+func TestUnreplicatedWriteCountSurvivesARestartAndFallsWithCatchUp(t *testing.T) {
 	const writeCount = 50
 	f := e2e.Start(t, devcluster.Options{Settings: topology.Settings{AsyncAfter: 2 * time.Second, RecoverAfter: time.Hour}})
 	waitForStatus := func(accept func(*twinkvv1.Status) bool) {
@@ -32,7 +32,7 @@ func TestSingleSiteWriteCountSurvivesARestartAndFallsWithCatchUp(t *testing.T) {
 		_, err := connected.Put(f.Context, fmt.Append(nil, index), nil)
 		require.NoError(t, err)
 	}
-	hasEveryWrite := func(status *twinkvv1.Status) bool { return status.GetSingleSiteWriteCount() == writeCount }
+	hasEveryWrite := func(status *twinkvv1.Status) bool { return status.GetUnreplicatedWriteCount() == writeCount }
 	waitForStatus(hasEveryWrite)
 
 	require.NoError(t, f.Cluster.KillProcesses(f.Context, "east-1"))
@@ -44,7 +44,7 @@ func TestSingleSiteWriteCountSurvivesARestartAndFallsWithCatchUp(t *testing.T) {
 	// configuration changes.
 	const maxControlEntryCount = 8
 	waitForStatus(func(status *twinkvv1.Status) bool {
-		count := status.GetSingleSiteWriteCount()
+		count := status.GetUnreplicatedWriteCount()
 		return writeCount <= count && count <= writeCount+maxControlEntryCount*uint64(status.ShardCount)
 	})
 

@@ -14,6 +14,7 @@ import (
 func TestUnknownValuesAreShownAsUnknown(t *testing.T) {
 	f := e2e.Start(t, devcluster.Options{ControllersPerSite: 1})
 	f.RunCommand("put", "key", "value")
+	f.WaitUntilSettled()
 	observer := f.FindServer("east-1")
 	waitForText := func(path string, expectedTexts ...string) {
 		t.Helper()
@@ -28,6 +29,10 @@ func TestUnknownValuesAreShownAsUnknown(t *testing.T) {
 	require.NoError(t, f.Cluster.KillProcesses(t.Context(), "west"))
 	waitForText("/v1/status", `"unprotected_shard_count":64`, `"severity":"critical"`)
 	waitForText("/readyz", "ok")
+	f.RunCommand("put", "key", "value")
+	waitForText("/v1/status", `"mode":"async"`, `"single_site_write_count":null`, `"unreplicated_write_count":1,`)
+	waitForText("/metrics", "\ntwinkv_cluster_single_site_writes +Inf\n", "\ntwinkv_cluster_unreplicated_writes 1\n")
+	require.Regexp(t, `In one site only +unknown; up to 1 write if`, f.RunCommand("status"))
 
 	require.NoError(t, f.Cluster.KillProcesses(t.Context(), "east-2"))
 	waitForText("/v1/status", `"single_site_write_count":null`, `"unavailable_shard_count":64`)

@@ -84,7 +84,7 @@ func TestMaintenanceAndReplacedSecondary(t *testing.T) {
 		require.NoError(t, f.Cluster.KillProcesses(f.Context, "west"))
 		require.NoError(t, f.Cluster.WipeProcesses(f.Context, "west"))
 		f.WaitForStatus(func(status *twinkvv1.Status) bool {
-			return status.GetSingleSiteWriteCount() > 0 && status.LaggingShardCount > 0 && !status.Link.Up
+			return status.SingleSiteWriteCount == nil && status.GetUnreplicatedWriteCount() > 0 && status.LaggingShardCount > 0 && !status.Link.Up
 		})
 		require.NotEmpty(t, e2e.RunJSON[[]map[string]any](f, "shard", "list", "--lagging")[0]["reason"])
 		require.Regexp(t, `Mode +async, state 2`, f.RunCommand("status"))

@@ -161,7 +161,7 @@ func TestMajorityLossWithReadableDisks(t *testing.T) {
 	f := newFixture(t, majorityLossPage, 8)
 	shard := f.findShard()
 	require.NoError(t, f.Cluster.CutLink(f.Context, link.Cut{}))
-	f.WaitForStatus(func(status *twinkvv1.Status) bool { return status.GetSingleSiteWriteCount() > 100 })
+	f.WaitForStatus(func(status *twinkvv1.Status) bool { return status.GetUnreplicatedWriteCount() > 100 })
 	require.NoError(t, f.Cluster.KillProcesses(f.Context, shard.Leader, shard.PrimaryVoter))
 	require.NoError(t, f.Cluster.HealLink(f.Context))
 	f.WaitForMode("sync-recover")

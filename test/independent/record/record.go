@@ -188,7 +188,7 @@ type Status struct {
 	LinkState string `json:"link_state,omitempty"`
 	// Verdict is that of the promotion that began Generation.
 	Verdict string `json:"verdict,omitempty"`
-	// SingleSiteWriteCount is nil if the status shows it as unknown.
+	// SingleSiteWriteCount is single_site_write_count, or else unreplicated_write_count, or nil if both are unknown.
 	SingleSiteWriteCount  *uint64 `json:"single_site_write_count,omitempty"`
 	ShardCount            int     `json:"shard_count,omitempty"`
 	UnavailableShardCount int     `json:"unavailable_shard_count,omitempty"`

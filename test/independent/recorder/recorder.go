@@ -148,7 +148,7 @@ func (r *recorder) pollStatus() {
 		Interval: record.Interval{Start: start, End: record.GetTime()}, Mode: status.Mode, StateID: status.StateId, Generation: status.Generation,
 		PrimarySite: status.PrimarySite, Stale: status.Stale, MaxWriteStallMs: status.GetSettings().GetMaxWriteStallMs(),
 		Severity: status.Severity, LinkState: status.GetLink().GetState(), Verdict: status.GetPromotion().GetVerdict(),
-		SingleSiteWriteCount: status.SingleSiteWriteCount, ShardCount: int(status.ShardCount),
+		SingleSiteWriteCount: cmp.Or(status.SingleSiteWriteCount, status.UnreplicatedWriteCount), ShardCount: int(status.ShardCount),
 		UnavailableShardCount: int(status.UnavailableShardCount), UnprotectedShardCount: int(status.UnprotectedShardCount),
 		ThirdVoterShardCount: int(status.ThirdVoterShardCount),
 	}})

@@ -26,9 +26,15 @@ export function renderOutage(error, lastStatus) {
     createElement("a", { class: "node", "data-tone": "info", href: `${location.protocol}//${node.http_address}/` }, node.name)));
 }
 
-function describeSingleSiteWrites({ stale, awaiting_rejoin: isAwaitingRejoin, single_site_write_count: count }) {
-  if (isAwaitingRejoin && !stale) return "all";
-  return count > 0 ? `≤ ${formatCount(count)}` : formatCount(count);
+const formatBound = (count) => count > 0 ? `≤ ${formatCount(count)}` : formatCount(count);
+
+// The writes that never reached the secondary site are shown apart, because an unreachable disk may have lost others.
+function describeSingleSiteWrites({ stale, awaiting_rejoin: isAwaitingRejoin, single_site_write_count: count, unreplicated_write_count: unreplicatedCount }) {
+  if (isAwaitingRejoin && !stale) return { "Writes in one site only": "all" };
+  return {
+    "Writes in one site only": formatBound(count),
+    ...(count === null && unreplicatedCount !== null && { "Writes never replicated": formatBound(unreplicatedCount) }),
+  };
 }
 
 // describeGuard returns no figure unless the cluster has the manual policy or an arbiter.
@@ -40,14 +46,16 @@ function describeGuard({ stale, settings, arbiter_health: arbiterHealth, sync_pr
   return figures;
 }
 
+// The verdict is about a past event. Only the headline says whether the data is safe now.
 function renderPromotion(promotion) {
   findElement("promotion").hidden = !promotion;
   if (!promotion) return;
-  findElement("promotion").dataset.tone = promotion.verdict === "no-data-loss" ? "good" : "bad";
+  const mayHaveLostWrites = promotion.verdict !== "no-data-loss";
+  findElement("promotion").dataset.tone = mayHaveLostWrites ? "bad" : "unknown";
   setChildren("promotion",
-    createElement("h2", {}, `${promotion.amended ? "Amended promotion verdict" : "Promotion verdict"}: ${promotion.verdict}`),
-    createElement("p", {}, promotion.summary),
-    createElement("small", {}, `Promoted at ${formatTime(promotion.promoted_at)} · basis: ${promotion.basis}`));
+    createElement("h3", {}, `Promotion of ${formatTime(promotion.promoted_at)}: ${promotion.amended ? "amended to " : ""}${promotion.verdict}`),
+    ...(mayHaveLostWrites ? [createElement("p", {}, promotion.summary)] : []),
+    createElement("small", {}, `Basis: ${promotion.basis}. The verdict covers no failure after that time.`));
 }
 
 export function renderSummary(status) {
@@ -65,7 +73,7 @@ export function renderSummary(status) {
     "Shards unavailable": formatCount(status.unavailable_shard_count),
     "Shards unprotected": formatCount(status.unprotected_shard_count),
     "Shards with a third voter": formatCount(status.third_voter_shard_count),
-    "Writes in one site only": describeSingleSiteWrites(status),
+    ...describeSingleSiteWrites(status),
     "Ready for promotion": status.stale ? "unknown" : status.promotion_ready ? "yes" : "no",
     ...describeGuard(status),
   });

@@ -18,9 +18,9 @@ function createKeyElement(quotedKey) {
 
 function createNodeCells({ name, error, rate, disk }) {
   if (error) return [createElement("span", { title: error }, name), ...Array(7).fill("?")];
-  const usedPercent = Math.round(100 * (1 - disk.free_bytes / disk.total_bytes));
+  const usedSize = disk.used_bytes === null ? "?" : formatBytes(disk.used_bytes);
   return [name, formatBytes(disk.compaction_debt_bytes), disk.level0_sublevel_count,
-    `${usedPercent}% of ${formatBytes(disk.total_bytes)}`, formatBytes(disk.writable_bytes), formatBytes(disk.state_bytes),
+    `${usedSize} of ${formatBytes(disk.total_bytes)}`, formatBytes(disk.writable_bytes), formatBytes(disk.state_bytes),
     ...formatRates(rate)];
 }
 
