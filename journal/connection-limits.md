@@ -22,3 +22,17 @@ An HTTP or gRPC request that has waited more than 1 s looks idle too. It is clos
 Only the accepting side checked a certificate again. Peer connections carry frames both ways, so a withdrawn node kept receiving values wherever its
 peer had dialed. A maximum connection age would end that too, but drops frames in a healthy cluster. Instead one connection type, beneath TLS on both
 sides, checks the remote chain every 2 s. It has a timer for each connection, because a Go client supplies only a function, with no place for a shared set.
+
+## Open gRPC streams retained buffer quota
+
+The meter charged every byte that a connection read, released the size of each request, and relied on a clamp to discard the rest whenever no
+call was receiving. A streaming call counted as receiving until it ended, so beside an open health watch the headers of other calls accumulated up
+to 4.25 MiB a connection. About 60 such connections used all 256 MiB.
+
+| Option | Judgment |
+|---|---|
+| End the receiving state after the only request | Fixes health watches and shard copies, but not reflection and `verify`, whose clients stream. Kept |
+| Also release the decoded size of the headers | HPACK makes that larger than the bytes read, so a client could cancel the charge of its data. Pings still accumulate |
+| Charge only DATA payloads, and release each streamed request | Chosen. It needs the meter above TLS, and a scanner of frame headers |
+
+What remains: a request that no handler receives, for example a refused one, stays charged until the connection's client streams have ended.

@@ -62,7 +62,7 @@ func (f *frontend) startServers(
 	f.grpcServer, f.httpServer = f.newGRPCServer(), newHTTPServer(handler, f.logger)
 	registerServices(f.grpcServer)
 	// Each Serve retries temporary failures, and returns once stopServers has closed its listener.
-	f.goroutines.Go(func() { _ = f.grpcServer.Serve(meteredListener{grpcListener, f.memory}) })
+	f.goroutines.Go(func() { _ = f.grpcServer.Serve(grpcListener) })
 	f.goroutines.Go(func() { _ = f.httpServer.Serve(f.credentials.WrapListener(httpListener)) })
 	return topology.Addresses{GRPC: grpcListener.Addr().String(), HTTP: httpListener.Addr().String()}, nil
 }

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/tap"
 	"google.golang.org/protobuf/proto"
@@ -29,25 +30,35 @@ const (
 	maxUnsentSize = 64 << 20
 	// slowCallDelay is the longest time from the headers of a call to the start of its supervision by superviseCall.
 	slowCallDelay = 20 * time.Millisecond
+	// messagePrefixSize is the compression flag and the length that precede each gRPC message.
+	messagePrefixSize = 5
 )
 
-type meteredListener struct {
-	net.Listener
+// meteredCredentials meters a connection after its handshake, where the HTTP/2 frames are not encrypted.
+type meteredCredentials struct {
+	credentials.TransportCredentials
 	memory *semaphore.Weighted
 }
 
-func (l meteredListener) Accept() (net.Conn, error) {
-	connection, err := l.Listener.Accept()
+func (m meteredCredentials) ServerHandshake(rawConnection net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	connection, caller, err := m.TransportCredentials.ServerHandshake(rawConnection)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return &meteredConnection{Conn: connection, memory: l.memory}, nil
+	return &meteredConnection{Conn: connection, memory: m.memory, frames: makeFrameScanner()}, caller, nil
+}
+
+func (m meteredCredentials) Clone() credentials.TransportCredentials {
+	return meteredCredentials{m.TransportCredentials.Clone(), m.memory}
 }
 
 // meteredConnection fails a read that would exceed the memory limit, which closes the connection.
 type meteredConnection struct {
 	net.Conn
 	memory *semaphore.Weighted
+	// frames belongs to the goroutine that reads. Only DATA frames are charged, because no request would release the
+	// bytes of headers, pings or window updates while another call keeps receivingCount above zero.
+	frames frameScanner
 
 	mutex sync.Mutex
 	// receivingCount is the number of calls whose request is incomplete, and receivedSize their bytes.
@@ -69,7 +80,7 @@ func (c *meteredConnection) RemoteAddr() net.Addr { return meteredAddress{c.Conn
 
 func (c *meteredConnection) Read(buffer []byte) (int, error) {
 	size, err := c.Conn.Read(buffer)
-	if !c.adjustUsage(0, int64(size), 0) {
+	if !c.adjustUsage(0, int64(c.frames.countDataBytes(buffer[:size])), 0) {
 		return 0, newMemoryRefusal(int64(size))
 	}
 	return size, err
@@ -90,7 +101,7 @@ func (c *meteredConnection) Close() error {
 }
 
 // adjustUsage adds to the counters, unless the result needs memory that is not free. Clamping the sizes
-// discards the HTTP/2 framing that they also count.
+// discards the requests that no handler has received, and the HTTP/2 framing of responses.
 func (c *meteredConnection) adjustUsage(receivingCount, receivedSize, unsentSize int64) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -146,8 +157,8 @@ type meteredCall struct {
 	// received is set once the call no longer counts in connection.receivingCount, and released once it no longer
 	// counts in meter.callCount.
 	received, released atomic.Bool
-	// isStream exempts the call from transferTimeout.
-	isStream atomic.Bool
+	// isClientStream exempts the call from transferTimeout.
+	isClientStream atomic.Bool
 }
 
 type meteredCallKey struct{}
@@ -182,7 +193,7 @@ func (m *callMeter) admitCall(ctx context.Context, info *tap.Info) (context.Cont
 // and releases it once it has ended.
 func (c *meteredCall) superviseCall() {
 	receiveTimer := time.AfterFunc(transferTimeout, func() {
-		if !c.received.Load() && !c.isStream.Load() {
+		if !c.received.Load() && !c.isClientStream.Load() {
 			c.cancel()
 		}
 	})
@@ -200,10 +211,14 @@ func (c *meteredCall) releaseCall() {
 	}
 }
 
-func (c *meteredCall) finishReceiving(size int) {
+func (c *meteredCall) finishReceiving(size int64) {
 	if c.received.CompareAndSwap(false, true) {
-		c.connection.adjustUsage(-1, -int64(size), 0)
+		c.connection.adjustUsage(-1, -size, 0)
 	}
+}
+
+func computeWireSize(request any) int64 {
+	return int64(messagePrefixSize + proto.Size(request.(proto.Message)))
 }
 
 // meterUnaryCall refuses a read whose response does not fit in memory. A batch may have written, so its
@@ -211,7 +226,7 @@ func (c *meteredCall) finishReceiving(size int) {
 func meterUnaryCall(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
 	call := ctx.Value(meteredCallKey{}).(*meteredCall)
 	defer call.releaseCall()
-	call.finishReceiving(proto.Size(request.(proto.Message)))
+	call.finishReceiving(computeWireSize(request))
 	response, err := handler(ctx, request)
 	if err != nil {
 		return nil, convertCallError(ctx, err)
@@ -234,8 +249,28 @@ func meterUnaryCall(ctx context.Context, request any, _ *grpc.UnaryServerInfo, h
 	return response, nil
 }
 
-// meterStreamCall lifts the receive timeout. The stream counts as receiving until it ends.
-func meterStreamCall(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-	stream.Context().Value(meteredCallKey{}).(*meteredCall).isStream.Store(true)
-	return handler(service, stream)
+// meterStreamCall releases each request of a streaming call as its handler receives it. If the client sends a stream,
+// the call has no receive timeout, and counts as receiving until it ends.
+func meterStreamCall(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+	call := stream.Context().Value(meteredCallKey{}).(*meteredCall)
+	defer call.releaseCall()
+	call.isClientStream.Store(info.IsClientStream)
+	return handler(service, meteredStream{stream, call})
+}
+
+type meteredStream struct {
+	grpc.ServerStream
+	call *meteredCall
+}
+
+func (s meteredStream) RecvMsg(request any) error {
+	if err := s.ServerStream.RecvMsg(request); err != nil {
+		return err
+	}
+	if s.call.isClientStream.Load() {
+		s.call.connection.adjustUsage(0, -computeWireSize(request), 0)
+	} else { // The library returns the only request after the client has closed its direction.
+		s.call.finishReceiving(computeWireSize(request))
+	}
+	return nil
 }

@@ -1,17 +1,23 @@
 package server
 
 import (
-	"bytes"
 	"context"
 	"io"
+	"log/slog"
 	"net"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/reflection/grpc_reflection_v1"
 	"google.golang.org/grpc/tap"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
@@ -21,8 +27,12 @@ import (
 func TestIncompleteMessagesAreChargedToMemory(t *testing.T) {
 	const memorySize = 1 << 20
 	clientEnd, serverEnd := net.Pipe()
-	connection := &meteredConnection{Conn: serverEnd, memory: semaphore.NewWeighted(memorySize)}
-	go func() { _, _ = io.Copy(clientEnd, bytes.NewReader(make([]byte, 8*memorySize))) }()
+	connection := &meteredConnection{Conn: serverEnd, memory: semaphore.NewWeighted(memorySize), frames: makeFrameScanner()}
+	go func() {
+		_, _ = clientEnd.Write(appendFrame(make([]byte, http2PrefaceSize), http2DataFrameType, 8*memorySize))
+	}()
+	_, err := io.CopyN(io.Discard, connection, http2PrefaceSize+http2FrameHeaderSize)
+	require.NoError(t, err)
 
 	for range 3 {
 		connection.adjustUsage(1, 0, 0)
@@ -67,4 +77,43 @@ func checkCallRelease(t *testing.T) {
 	synctest.Wait()
 	require.Zero(t, meter.callCount.Load())
 	require.Zero(t, connection.receivingCount)
+}
+
+type readyStatusSource struct{ statusSource }
+
+func (readyStatusSource) IsReady() bool { return true }
+
+// A health watch has one request, like a shard copy. Reflection has a stream of requests, like a verification.
+func TestOpenStreamsRetainNoBufferMemory(t *testing.T) {
+	node := &frontend{
+		status: readyStatusSource{}, memory: semaphore.NewWeighted(maxBufferMemory), logger: slog.New(slog.DiscardHandler),
+		maxStreamCount: maxCallCountPerConnection,
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	server := node.newGRPCServer()
+	go func() { _ = server.Serve(listener) }()
+	defer server.Stop()
+	connection, err := grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
+	require.NoError(t, err)
+	defer connection.Close()
+
+	health := grpc_health_v1.NewHealthClient(connection)
+	watch, err := health.Watch(t.Context(), &grpc_health_v1.HealthCheckRequest{})
+	require.NoError(t, err)
+	_, err = watch.Recv()
+	require.NoError(t, err)
+	reflection, err := grpc_reflection_v1.NewServerReflectionClient(connection).ServerReflectionInfo(t.Context())
+	require.NoError(t, err)
+	padding := strings.Repeat("x", 10<<10)
+	for range 50 {
+		_, err := health.Check(metadata.AppendToOutgoingContext(t.Context(), "trace", padding), &grpc_health_v1.HealthCheckRequest{})
+		require.NoError(t, err)
+		require.NoError(t, reflection.Send(&grpc_reflection_v1.ServerReflectionRequest{
+			Host: padding, MessageRequest: &grpc_reflection_v1.ServerReflectionRequest_ListServices{},
+		}))
+		_, err = reflection.Recv()
+		require.NoError(t, err)
+	}
+	require.True(t, node.memory.TryAcquire(maxBufferMemory))
 }

@@ -24,11 +24,10 @@ import (
 )
 
 const (
-	keyPathPrefix     = "/v1/kv/"
-	scanPath          = "/v1/scan"
-	snapshotPath      = "/v1/snapshot"
-	readHeaderTimeout = 5 * time.Second
-	idleTimeout       = 2 * time.Minute
+	keyPathPrefix = "/v1/kv/"
+	scanPath      = "/v1/scan"
+	snapshotPath  = "/v1/snapshot"
+	idleTimeout   = 2 * time.Minute
 )
 
 // handlerFunc writes a response or returns an error, but not both.
@@ -57,13 +56,12 @@ func newHTTPServer(handler http.Handler, logger *slog.Logger) *http.Server {
 		writeError(writer, newRefusal(client.CodeForbidden, "a cross-origin browser request may not write"))
 	}))
 	return &http.Server{
-		Handler:           protection.Handler(authorizeRequests(newRefusalLog(logger), handler)),
-		ReadHeaderTimeout: readHeaderTimeout,
-		ReadTimeout:       transferTimeout,
-		WriteTimeout:      transferTimeout, // writeBody restarts it, and so does package pprof.
-		IdleTimeout:       idleTimeout,
-		MaxHeaderBytes:    maxHeaderSize,
-		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
+		Handler:        protection.Handler(authorizeRequests(newRefusalLog(logger), handler)),
+		ReadTimeout:    transferTimeout, // It includes the headers, and the wait for a connection's first request.
+		WriteTimeout:   transferTimeout, // writeBody restarts it, and so does package pprof.
+		IdleTimeout:    idleTimeout,
+		MaxHeaderBytes: maxHeaderSize,
+		ErrorLog:       slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 	}
 }
 

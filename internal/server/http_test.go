@@ -172,3 +172,16 @@ func TestProbesFollowAdmission(t *testing.T) {
 	_, metrics := readResponse(t, sendRaw(t, node, "GET /metrics", ""))
 	require.Contains(t, metrics, `twinkv_responses_total{code="ok"} 1`)
 }
+
+func TestUnusedHTTPConnectionStaysOpenForTheRequestTimeout(t *testing.T) {
+	t.Parallel()
+	node := servertest.Start(t).Nodes[0]
+	dialedAt := time.Now()
+	connection, err := net.Dial("tcp", node.Addresses.HTTP)
+	require.NoError(t, err)
+	defer connection.Close()
+	require.NoError(t, connection.SetDeadline(dialedAt.Add(responseTimeout)))
+	_, err = io.ReadAll(connection)
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, time.Since(dialedAt), 10*time.Second)
+}
