@@ -34,11 +34,18 @@ func newReconcileCommand(globals *globalFlags) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		promoted, err := coordinator.NewReapplier(plan.Report.Generation, makeLeaderWait(command.Context()))
+		if err != nil {
+			return explainRecoveryError(err)
+		}
 		output := exportfile.NewWriter(command.OutOrStdout(), exportfile.MakeOrigin(plan))
-		summary, err := reconcile.ExportWrites(plan, sources, func(write *reconcile.Write) error {
+		summary, err := reconcile.ExportWrites(plan, sources, promoted, func(write *reconcile.Write) error {
 			return errors.Join(command.Context().Err(), output.WriteDropped(write))
 		})
-		if err := errors.Join(err, output.Flush()); err != nil {
+		if err != nil {
+			return errors.Join(err, output.Abort())
+		}
+		if err := output.Flush(); err != nil {
 			return err
 		}
 		exportError := reportExport(command.ErrOrStderr(), summary, plan.Report.Generation-1)
@@ -51,14 +58,16 @@ func newReconcileCommand(globals *globalFlags) *cobra.Command {
 	return command
 }
 
-// reportExport prints what the export covers, and fails if a store that may matter was unreadable.
+// reportExport prints what the export covers, and fails if a store that may matter was unreadable, or a write is unproven.
 func reportExport(writer io.Writer, summary *reconcile.Summary, generation uint32) error {
 	fmt.Fprintf(writer, "Exported %d writes in %d shards from %d stores of generation %d.\n", summary.WriteCount, summary.ShardCount, summary.StoreCount, generation)
-	if summary.UncoveredShardCount > 0 {
-		fmt.Fprintf(writer, "Warning: %d shards that the promotion report lists have no replica in these stores.\n", summary.UncoveredShardCount)
+	if len(summary.UncoveredShards) > 0 {
+		fmt.Fprintf(writer, "Warning: the disks of a majority of the voters are missing for these shards, so their last writes may be missing: %s.\n",
+			formatList(summary.UncoveredShards))
 	}
-	if len(summary.CompactedShards) > 0 {
-		fmt.Fprintf(writer, "Warning: part of the log is gone for these shards, so they lack deletes and overwritten values: %s.\n", formatList(summary.CompactedShards))
+	if len(summary.MergedShards) > 0 {
+		fmt.Fprintf(writer, "Warning: part of the log is gone for these shards, so each has one transaction with the last write of each key: %s.\n",
+			formatList(summary.MergedShards))
 	}
 	var failures []error
 	runningCount := 0

@@ -24,6 +24,14 @@ const (
 	maxApplyRetryCount = 120
 )
 
+// makeLeaderWait returns the waitForRetry of failover.Coordinator.NewReapplier.
+func makeLeaderWait(ctx context.Context) func(failureCount int) bool {
+	return func(failureCount int) bool {
+		time.Sleep(applyRetryInterval)
+		return failureCount < maxApplyRetryCount && ctx.Err() == nil
+	}
+}
+
 // applyResult is the output of `dr reconcile apply`.
 type applyResult struct {
 	DryRun       bool            `json:"dry_run"`
@@ -33,10 +41,10 @@ type applyResult struct {
 }
 
 type applyConflict struct {
-	Shard       base.ShardID `json:"shard"`
-	Transaction base.Version `json:"transaction"`
-	WriteCount  int          `json:"write_count"`
-	Reason      string       `json:"reason"`
+	Shard       base.ShardID     `json:"shard"`
+	Transaction base.Version     `json:"transaction"`
+	WriteCount  int              `json:"write_count"`
+	Reason      reconcile.Reason `json:"reason"`
 	jsonapi.Key
 }
 
@@ -49,10 +57,7 @@ func newReconcileApplyCommand(globals *globalFlags) *cobra.Command {
 		Args: cobra.MinimumNArgs(1),
 	}
 	flags := addCoordinatorFlags(command, globals)
-	options := reconcile.ApplyOptions{WaitForRetry: func(failureCount int) bool {
-		time.Sleep(applyRetryInterval)
-		return failureCount < maxApplyRetryCount && command.Context().Err() == nil
-	}}
+	var options reconcile.ApplyOptions
 	command.Flags().BoolVar(&options.DryRun, "dry-run", false, "list the conflicts and change no key")
 	command.RunE = func(command *cobra.Command, paths []string) error {
 		coordinator, plan, err := flags.readPlan(command)
@@ -86,6 +91,7 @@ func newReconcileApplyCommand(globals *globalFlags) *cobra.Command {
 				return yield(next, cmp.Or(err, command.Context().Err()))
 			})
 		}
+		options.WaitForRetry = makeLeaderWait(command.Context())
 		summary, err := reconcile.ApplyTransactions(coordinator, plan, transactions, options)
 		if auditError := recordEvent(describeApplyOutcome(summary, err)); auditError != nil {
 			err = errors.Join(err, fmt.Errorf("record the end in the audit log: %w", auditError))

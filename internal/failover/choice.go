@@ -68,7 +68,7 @@ func (c *Choice) ForceGroup(group *raft.Group, cluster *topology.Topology) error
 	if c.UndoTo != 0 {
 		commands = append(commands, command.AppendUndo(nil, c.UndoTo))
 	}
-	group.ForceConfig(term, config, commands...)
+	group.ForceConfig(term, config, append(commands, ListPromotionCommands(group.GetLastID().Term, cluster)...)...)
 	return nil
 }
 

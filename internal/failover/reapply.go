@@ -4,10 +4,13 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 )
 
@@ -31,12 +34,23 @@ func ComputeFirstVersion(generation base.Generation) base.Version {
 	return base.ComputeVersion(base.MakeRecoveryTerm(computeFirstRecoveryNumber(generation)), 0)
 }
 
+// ListPromotionCommands returns the commands that follow the forced configuration of a log that ends in lastTerm: a
+// promotion marker if the shard enters the generation of cluster, and otherwise none.
+func ListPromotionCommands(lastTerm base.Term, cluster *topology.Topology) [][]byte {
+	if cluster.ClusterVersion < version.V3 || lastTerm.GetRecoveryNumber() >= computeFirstRecoveryNumber(cluster.Generation) {
+		return nil
+	}
+	return [][]byte{command.AppendPromotionMarker(nil)}
+}
+
 // Reapplier executes commands on the shard leaders of one generation.
 type Reapplier struct {
 	coordinator  *Coordinator
 	view         *clusterView
 	generation   uint32
 	waitForRetry func(failureCount int) bool
+	// leaders has the last answer of each node about the shards that it leads, or is nil.
+	leaders []nodeResponse
 }
 
 // NewReapplier probes the cluster. After a round without progress, the Reapplier calls waitForRetry with the number of
@@ -49,51 +63,114 @@ func (c *Coordinator) NewReapplier(generation uint32, waitForRetry func(failureC
 // AreWritesHeld reports the setting at the last probe.
 func (r *Reapplier) AreWritesHeld() bool { return r.view.settings.WritesHeld }
 
+// GetClusterVersion returns the version at the last probe.
+func (r *Reapplier) GetClusterVersion() version.Version { return r.view.ClusterVersion }
+
 // RunQueues executes queues, which are of different shards.
-func (r *Reapplier) RunQueues(queues []*ReapplicationQueue) (err error) {
+func (r *Reapplier) RunQueues(queues []*ReapplicationQueue) error {
 	pending := slices.DeleteFunc(slices.Clone(queues), (*ReapplicationQueue).isFinished)
-	for failureCount := 0; len(pending) > 0; {
-		finishedCount, cause := r.coordinator.runReapplyRound(r.view, r.generation, pending)
-		pending = slices.DeleteFunc(pending, (*ReapplicationQueue).isFinished)
-		failureCount++
-		if finishedCount > 0 {
-			failureCount = 0
-		} else if !r.waitForRetry(failureCount) {
-			return errors.Join(fmt.Errorf("no leader accepts the transactions of %d shards, such as shard=%d",
-				len(pending), pending[0].Shard), cause)
-		} else if r.view, err = r.coordinator.probeCluster(); err != nil {
-			return err
+	for len(pending) > 0 {
+		if err := r.visitLeaders(func(node nodeResponse) (bool, error) { return r.sendQueues(node, pending) }); err != nil {
+			return fmt.Errorf("no leader accepts the transactions of %d shards, such as shard=%d: %w", len(pending), pending[0].Shard, err)
 		}
+		pending = slices.DeleteFunc(pending, (*ReapplicationQueue).isFinished)
 	}
 	return nil
 }
 
-// runReapplyRound asks each node which shards it leads, and sends it their commands for as long as it accepts any.
-func (c *Coordinator) runReapplyRound(view *clusterView, generation uint32, queues []*ReapplicationQueue) (int, error) {
-	sendCommands := func(nodes []nodeResponse, commands []*failoverpb.ShardCommand) ([]nodeResponse, error) {
-		step := &failoverpb.Request_Reapply{Reapply: &failoverpb.Reapply{Commands: commands}}
-		return c.runStep(view, nodes, &failoverpb.Request{Generation: generation, Step: step})
-	}
-	nodes, failure := sendCommands(view.listIntact(0, 1), nil)
-	finishedCount := 0
-	for _, node := range nodes {
-		led := slices.DeleteFunc(slices.Clone(queues), func(queue *ReapplicationQueue) bool {
-			_, isLed := slices.BinarySearch(node.Reapplied.GetLedShards(), uint32(queue.Shard))
-			return !isLed
-		})
-		for commands, owners := selectCommands(led); len(commands) > 0; commands, owners = selectCommands(led) {
-			count := 0
-			answered, err := sendCommands([]nodeResponse{node}, commands)
-			if err == nil {
-				count, err = addResults(owners, answered[0].Reapplied.GetResults())
-			}
-			finishedCount, failure = finishedCount+count, cmp.Or(err, failure)
-			if count == 0 {
-				break
-			}
+// errNoLeader is the cause of a round without progress in which no request failed.
+var errNoLeader = errors.New("no reachable node leads the shard")
+
+// visitLeaders calls visit for each node in rounds, until a call reports progress. After a round without progress it
+// asks the nodes again which shards they lead.
+func (r *Reapplier) visitLeaders(visit func(nodeResponse) (hasProgress bool, err error)) error {
+	for failureCount := 0; ; r.leaders = nil {
+		var cause error
+		isCached, hasProgress := r.leaders != nil, false
+		if !isCached {
+			r.leaders, cause = r.sendCommands(r.view.listIntact(0, 1), nil)
 		}
+		for _, node := range r.leaders {
+			hasNodeProgress, err := visit(node)
+			hasProgress, cause = hasProgress || hasNodeProgress, cmp.Or(err, cause)
+		}
+		if hasProgress {
+			return nil
+		}
+		if isCached {
+			continue
+		}
+		if failureCount++; !r.waitForRetry(failureCount) {
+			return cmp.Or(cause, errNoLeader)
+		}
+		view, err := r.coordinator.probeCluster()
+		if err != nil {
+			return err
+		}
+		r.view = view
 	}
-	return finishedCount, failure
+}
+
+// leadsShard takes an element of Reapplier.leaders.
+func leadsShard(node nodeResponse, shard base.ShardID) bool {
+	_, isLed := slices.BinarySearch(node.Reapplied.GetLedShards(), uint32(shard))
+	return isLed
+}
+
+func (r *Reapplier) sendCommands(nodes []nodeResponse, commands []*failoverpb.ShardCommand) ([]nodeResponse, error) {
+	step := &failoverpb.Request_Reapply{Reapply: &failoverpb.Reapply{Commands: commands}}
+	return r.coordinator.runStep(r.view, nodes, &failoverpb.Request{Generation: r.generation, Step: step})
+}
+
+// sendQueues sends node the commands of the shards that it leads, for as long as it accepts any.
+func (r *Reapplier) sendQueues(node nodeResponse, queues []*ReapplicationQueue) (hasProgress bool, err error) {
+	led := slices.DeleteFunc(slices.Clone(queues), func(queue *ReapplicationQueue) bool { return !leadsShard(node, queue.Shard) })
+	for commands, owners := selectCommands(led); len(commands) > 0; commands, owners = selectCommands(led) {
+		answered, err := r.sendCommands([]nodeResponse{node}, commands)
+		if err != nil {
+			return hasProgress, err
+		}
+		if count, err := addResults(owners, answered[0].Reapplied.GetResults()); count == 0 {
+			return hasProgress, err
+		}
+		hasProgress = true
+	}
+	return hasProgress, nil
+}
+
+// ReadPosition returns the version through which shard has processed the exports of the last promotion.
+func (r *Reapplier) ReadPosition(shard base.ShardID) (base.Version, error) {
+	if r.GetClusterVersion() < version.V3 {
+		return 0, fmt.Errorf("cluster version=%d, expected at least %d", r.GetClusterVersion(), version.V3)
+	}
+	queue := &ReapplicationQueue{Shard: shard, Commands: []command.Reapplication{{After: math.MaxUint64, IsDryRun: true}}}
+	if err := r.RunQueues([]*ReapplicationQueue{queue}); err != nil {
+		return 0, err
+	}
+	return queue.Results[0].Version, nil
+}
+
+// ListKeys returns the page of the keys of shard that follows the key after, with their versions and without values.
+func (r *Reapplier) ListKeys(shard base.ShardID, after []byte) (page command.Page, err error) {
+	err = r.visitLeaders(func(node nodeResponse) (bool, error) {
+		if !leadsShard(node, shard) {
+			return false, nil
+		}
+		answered, err := r.sendCommands([]nodeResponse{node}, []*failoverpb.ShardCommand{{Shard: uint32(shard), ListAfter: after}})
+		if err != nil {
+			return false, err
+		}
+		results := answered[0].Reapplied.GetResults()
+		if count, err := addResults([]*ReapplicationQueue{{Shard: shard}}, results); count == 0 {
+			return false, err
+		}
+		page = command.Page{HasMore: results[0].HasMore}
+		for _, listed := range results[0].Keys {
+			page.Items = append(page.Items, command.Item{Key: listed.Key, Version: base.Version(listed.Version)})
+		}
+		return true, nil
+	})
+	return page, err
 }
 
 // selectCommands returns the commands of the next request, and the queue of each.
@@ -137,13 +214,8 @@ func addResults(owners []*ReapplicationQueue, results []*failoverpb.CommandResul
 func (p *Participant) reapplyCommands(
 	state *failoverpb.NodeState, commands []*failoverpb.ShardCommand, response *failoverpb.Response, done func(error),
 ) {
-	firstVersion := ComputeFirstVersion(base.Generation(state.Generation))
 	for _, next := range commands {
-		decoded, err := command.DecodeReapplication(next.Data)
-		if err == nil && decoded.Version >= firstVersion {
-			err = fmt.Errorf("version=%d, expected below %d", decoded.Version, firstVersion)
-		}
-		if err != nil {
+		if err := validateShardCommand(next, base.Generation(state.Generation)); err != nil {
 			done(fmt.Errorf("invalid transaction of shard=%d: %w", next.Shard, err))
 			return
 		}
@@ -152,4 +224,20 @@ func (p *Participant) reapplyCommands(
 		response.Reapplied = result
 		done(nil)
 	})
+}
+
+// MakeKeyQuery returns the read that a command without data stands for.
+func MakeKeyQuery(next *failoverpb.ShardCommand) command.Query {
+	return command.Query{Kind: command.QueryScan, After: next.ListAfter, Limit: command.MaxPageItemCount}
+}
+
+func validateShardCommand(next *failoverpb.ShardCommand, generation base.Generation) error {
+	if len(next.Data) == 0 {
+		return command.ValidateQuery(new(MakeKeyQuery(next)))
+	}
+	decoded, err := command.DecodeReapplication(next.Data)
+	if firstVersion := ComputeFirstVersion(generation); err == nil && (decoded.Version >= firstVersion || decoded.Generation >= generation) {
+		err = fmt.Errorf("version=%d and generation=%d, expected below %d and %d", decoded.Version, decoded.Generation, firstVersion, generation)
+	}
+	return err
 }

@@ -168,18 +168,18 @@ func (c *Cluster) CheckExport(site base.SiteID, lost []LostWrite) {
 		}
 	}
 	for _, write := range lost {
-		if !isDamaged && !slices.Contains(summary.CompactedShards, write.Operation.Shard) {
+		if !isDamaged && !slices.Contains(summary.MergedShards, write.Operation.Shard) {
 			checkWrites(write.Operation, write.Acknowledgment.Result, true)
 			c.counts["exported write"]++
 		}
 	}
 	for _, operation := range c.Operations {
 		isLost := slices.ContainsFunc(lost, func(write LostWrite) bool { return write.Operation == operation })
-		if operation.IsWrite() && operation.Response != nil && !isLost && !slices.Contains(summary.CompactedShards, operation.Shard) {
+		if operation.IsWrite() && operation.Response != nil && !isLost && !slices.Contains(summary.MergedShards, operation.Shard) {
 			checkWrites(operation, operation.Response.Result, false)
 		}
 	}
-	c.counts["export from a compacted log"] += len(summary.CompactedShards)
+	c.counts["export from a compacted log"] += len(summary.MergedShards)
 }
 
 func describeExportedWrite(write *command.Write, version base.Version) string {
@@ -189,7 +189,7 @@ func describeExportedWrite(write *command.Write, version base.Version) string {
 // collectExport returns the set of exported writes, in the format of describeExportedWrite.
 func (c *Cluster) collectExport(plan *failoverpb.Plan, sources []offline.Source) (map[string]bool, *reconcile.Summary) {
 	exported := map[string]bool{}
-	summary, err := reconcile.ExportWrites(plan, sources, func(write *reconcile.Write) error {
+	summary, err := reconcile.ExportWrites(plan, sources, c.newReapplier(plan), func(write *reconcile.Write) error {
 		exported[describeExportedWrite(&write.Write, write.Version)] = true
 		return nil
 	})

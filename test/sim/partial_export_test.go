@@ -8,7 +8,7 @@ import (
 )
 
 // The best log has an unreadable archive, and the other voter lacks only its last entry.
-func TestPartialExportHasWritesOfIntactReplica(t *testing.T) {
+func TestExportCombinesDamagedAndShorterLog(t *testing.T) {
 	t.Parallel()
 	runScenario(t, Options{Seed: 1, NodeCount: 2, ShardCount: 1, CheckpointSize: 8 << 10}, func(c *Cluster) {
 		c.WaitUntilSettled()
@@ -27,6 +27,7 @@ func TestPartialExportHasWritesOfIntactReplica(t *testing.T) {
 		_, lost := c.Promote(evidence)
 		require.Len(t, lost, 200)
 		c.CheckExport(east, lost)
-		require.Equal(t, 1, c.counts["partial export"])
+		require.Zero(t, c.counts["partial export"])
+		require.Equal(t, len(lost), c.counts["exported write"])
 	})
 }

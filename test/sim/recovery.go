@@ -55,17 +55,32 @@ func (c *Cluster) ReadPlan() *failoverpb.Plan {
 // ExportDroppedWrites does what `dr reconcile` does with the data directories of all nodes.
 func (c *Cluster) ExportDroppedWrites() { c.exportDroppedWrites() }
 
-// exportDroppedWrites reports whether an unreadable record has left the export incomplete.
+// exportDroppedWrites reports whether an unreadable record or a missing disk has left the export incomplete.
 func (c *Cluster) exportDroppedWrites() (isIncomplete bool) {
 	plan := c.ReadPlan()
-	summary, err := reconcile.ExportWrites(plan, c.listFormerStores(), func(*reconcile.Write) error { return nil })
+	summary, err := reconcile.ExportWrites(plan, c.listFormerStores(), c.newReapplier(plan), func(*reconcile.Write) error { return nil })
 	if err == nil {
 		_, err = reconcile.RecordExport(c.NewCoordinator(nil), plan, summary)
 	}
 	if err != nil {
 		c.Failf("export the dropped writes: %v", err)
 	}
-	return errors.Is(errors.Join(summary.Unreadable...), engine.ErrCorrupt)
+	failure := errors.Join(summary.Unreadable...)
+	return errors.Is(failure, engine.ErrCorrupt) || errors.As(failure, new(*reconcile.PartialShardError))
+}
+
+// waitForLeaders is the waitForRetry of failover.Coordinator.NewReapplier.
+func (c *Cluster) waitForLeaders(failureCount int) bool {
+	c.RunFor(250 * time.Millisecond)
+	return failureCount < 100
+}
+
+func (c *Cluster) newReapplier(plan *failoverpb.Plan) *failover.Reapplier {
+	reapplier, err := c.NewCoordinator(nil).NewReapplier(plan.Report.Generation, c.waitForLeaders)
+	if err != nil {
+		c.Failf("probe the promoted site: %v", err)
+	}
+	return reapplier
 }
 
 // CallAdmin sends one request through the node, and waits for the result.

@@ -83,8 +83,11 @@ func DecodeCommand(data []byte, command *Command) error {
 	case undoFormat:
 		command.UndoTo = base.ReadEpoch(&reader)
 		return reader.Finish()
-	case reapplicationFormat:
-		command.Reapplication = readReapplication(&reader)
+	case legacyReapplicationFormat, reapplicationFormat:
+		command.Reapplication = readReapplication(&reader, data[0])
+		return reader.Finish()
+	case promotionMarkerFormat:
+		command.IsPromotionMarker = true
 		return reader.Finish()
 	default:
 		reader.Fail()

@@ -28,6 +28,9 @@ type Command struct {
 	UndoTo base.Epoch
 	// Reapplication, unless it is nil, puts exported writes back, and the other fields are empty.
 	Reapplication *Reapplication
+	// IsPromotionMarker precedes the commands of clients in a new generation, and the other fields are empty. The shard
+	// then remembers the request IDs that it rejects, so that no Reapplication executes one of them.
+	IsPromotionMarker bool
 }
 
 // Condition requires that Key has Version. Version zero requires that Key is absent.
@@ -70,6 +73,16 @@ const (
 	// StatusPartlyReverted means that the Command was applied before, that a restore or a revert may have removed some
 	// of its writes and not others, and that nothing was written now.
 	StatusPartlyReverted
+	// StatusRejectionsUnknown means that the shard may have rejected a retry of a Reapplication's request, and nothing
+	// was written.
+	StatusRejectionsUnknown
+	// StatusShardChanged means that a Reapplication with IsPart or ComparedAt follows another change of its shard, and
+	// nothing was written.
+	StatusShardChanged
+	// StatusDiverged means that a Reapplication was computed without a retained write of its key, and nothing was written.
+	StatusDiverged
+	// StatusRefused means that a Reapplication with IsRefused has no other conflict, and nothing was written.
+	StatusRefused
 )
 
 // Result is what applying a Command returns.

@@ -5,9 +5,17 @@ import (
 	"github.com/puvela/twinkv/internal/core/codec"
 )
 
-// reapplicationFormat is the first byte of an encoded Command that has only Reapplication. Such a Command has no
+// The first byte of an encoded Command that has only Reapplication, or only IsPromotionMarker. Such a Command has no
 // Writes, so ValidateRequest refuses it from a client.
-const reapplicationFormat = 4
+const (
+	// legacyReapplicationFormat has no ReapplicationRules. The other two formats exist from version.V3 on.
+	legacyReapplicationFormat = 4
+	reapplicationFormat       = 8
+	promotionMarkerFormat     = 9
+)
+
+// AppendPromotionMarker appends the encoding of a Command with IsPromotionMarker.
+func AppendPromotionMarker(buffer []byte) []byte { return append(buffer, promotionMarkerFormat) }
 
 // ExportedWrite is a write that a promotion has dropped or removed.
 type ExportedWrite struct {
@@ -30,11 +38,37 @@ type Reapplication struct {
 	IsDryRun bool
 	Writes   []ExportedWrite
 	Requests []RequestRecord
+	ReapplicationRules
+}
+
+// ReapplicationRules say what, besides a changed key, is a conflict of a Reapplication.
+type ReapplicationRules struct {
+	// Generation is the one that acknowledged the writes. Below version.V3 it must be zero, which stands for the
+	// previous generation and omits all rules from the encoding.
+	Generation base.Generation
+	// IsUnconditional is set if the client's command had no condition and no addition. Its writes then depend on no
+	// other write, and no retry of it can have been rejected.
+	IsUnconditional bool
+	// IsRefused makes the transaction a conflict, so that the later writes of its keys are conflicts too.
+	IsRefused bool
+	// ComparedAt, unless zero, says that the export found the deletes by a comparison with the keys of the promoted
+	// shard, at that position. Any client write to the shard, and any later position, is then a conflict.
+	ComparedAt base.Version
+	// The versions from FirstDiverged to LastDiverged, unless those are zero, belong to uncommitted entries that the
+	// promotion retained and the old site replaced. The writes were computed without those entries.
+	FirstDiverged, LastDiverged base.Version
 }
 
 // AppendReapplication appends the encoding of a Command that has only r.
 func AppendReapplication(buffer []byte, r *Reapplication) []byte {
-	buffer = codec.AppendUvarint(codec.AppendUvarint(append(buffer, reapplicationFormat), r.Version), r.RemainingPartCount)
+	if r.Generation == 0 {
+		buffer = append(buffer, legacyReapplicationFormat)
+	} else {
+		buffer = codec.AppendUvarint(append(buffer, reapplicationFormat), r.Generation)
+		buffer = codec.AppendUvarint(codec.AppendBool(codec.AppendBool(buffer, r.IsUnconditional), r.IsRefused), r.ComparedAt)
+		buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, r.FirstDiverged), r.LastDiverged)
+	}
+	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, r.Version), r.RemainingPartCount)
 	buffer = codec.AppendBool(codec.AppendUvarint(codec.AppendBool(buffer, r.IsPart), r.After), r.IsDryRun)
 	buffer = codec.AppendUvarint(buffer, len(r.Writes))
 	for _, write := range r.Writes {
@@ -44,10 +78,22 @@ func AppendReapplication(buffer []byte, r *Reapplication) []byte {
 	return AppendImport(buffer, r.Requests)
 }
 
-func readReapplication(reader *codec.Reader) *Reapplication {
+// readReapplication decodes what follows the byte format.
+func readReapplication(reader *codec.Reader, format uint8) *Reapplication {
+	var rules ReapplicationRules
+	if format == reapplicationFormat {
+		rules = ReapplicationRules{
+			Generation: base.Generation(reader.ReadUvarint()), IsUnconditional: reader.ReadBool(), IsRefused: reader.ReadBool(),
+			ComparedAt:    base.Version(reader.ReadUvarint()),
+			FirstDiverged: base.Version(reader.ReadUvarint()), LastDiverged: base.Version(reader.ReadUvarint()),
+		}
+	}
+	if rules.Generation == 0 && format != legacyReapplicationFormat {
+		reader.Fail()
+	}
 	r := &Reapplication{
 		Version: base.Version(reader.ReadUvarint()), RemainingPartCount: reader.ReadUvarint(), IsPart: reader.ReadBool(),
-		After: base.Version(reader.ReadUvarint()), IsDryRun: reader.ReadBool(),
+		After: base.Version(reader.ReadUvarint()), IsDryRun: reader.ReadBool(), ReapplicationRules: rules,
 	}
 	for range readOperationCount(reader) {
 		write := ExportedWrite{
@@ -69,10 +115,7 @@ func readReapplication(reader *codec.Reader) *Reapplication {
 // DecodeReapplication is the inverse of AppendReapplication. Every byte slice aliases data.
 func DecodeReapplication(data []byte) (*Reapplication, error) {
 	reader := codec.MakeReader(data)
-	if reader.ReadUint8() != reapplicationFormat {
-		reader.Fail()
-	}
-	decoded := readReapplication(&reader)
+	decoded := readReapplication(&reader, reader.ReadUint8())
 	return decoded, reader.Finish()
 }
 

@@ -694,8 +694,9 @@ func (x *Reapply) GetCommands() []*ShardCommand {
 type ShardCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	// An encoded command.Reapplication.
+	// An encoded command.Reapplication. If it is empty, the result has the page of keys that follows list_after.
 	Data          []byte `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	ListAfter     []byte `protobuf:"bytes,3,opt,name=list_after,json=listAfter,proto3" json:"list_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -740,6 +741,13 @@ func (x *ShardCommand) GetShard() uint32 {
 func (x *ShardCommand) GetData() []byte {
 	if x != nil {
 		return x.Data
+	}
+	return nil
+}
+
+func (x *ShardCommand) GetListAfter() []byte {
+	if x != nil {
+		return x.ListAfter
 	}
 	return nil
 }
@@ -805,6 +813,8 @@ type CommandResult struct {
 	Replayed        bool                   `protobuf:"varint,3,opt,name=replayed,proto3" json:"replayed,omitempty"`
 	FailedCondition uint32                 `protobuf:"varint,4,opt,name=failed_condition,json=failedCondition,proto3" json:"failed_condition,omitempty"`
 	Version         uint64                 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
+	Keys            []*ListedKey           `protobuf:"bytes,6,rep,name=keys,proto3" json:"keys,omitempty"`
+	HasMore         bool                   `protobuf:"varint,7,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -874,6 +884,72 @@ func (x *CommandResult) GetVersion() uint64 {
 	return 0
 }
 
+func (x *CommandResult) GetKeys() []*ListedKey {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *CommandResult) GetHasMore() bool {
+	if x != nil {
+		return x.HasMore
+	}
+	return false
+}
+
+type ListedKey struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListedKey) Reset() {
+	*x = ListedKey{}
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListedKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListedKey) ProtoMessage() {}
+
+func (x *ListedKey) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListedKey.ProtoReflect.Descriptor instead.
+func (*ListedKey) Descriptor() ([]byte, []int) {
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ListedKey) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *ListedKey) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 type Survey struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unless zero, the result has only the newest snapshot up to this epoch.
@@ -888,7 +964,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[10]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -900,7 +976,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[10]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -913,7 +989,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{10}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Survey) GetMaxSnapshotEpoch() uint64 {
@@ -954,7 +1030,7 @@ type SurveyResult struct {
 
 func (x *SurveyResult) Reset() {
 	*x = SurveyResult{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[11]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -966,7 +1042,7 @@ func (x *SurveyResult) String() string {
 func (*SurveyResult) ProtoMessage() {}
 
 func (x *SurveyResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[11]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -979,7 +1055,7 @@ func (x *SurveyResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyResult.ProtoReflect.Descriptor instead.
 func (*SurveyResult) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{11}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SurveyResult) GetSnapshot() string {
@@ -1037,7 +1113,7 @@ type ReplicaEpochs struct {
 
 func (x *ReplicaEpochs) Reset() {
 	*x = ReplicaEpochs{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[12]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1049,7 +1125,7 @@ func (x *ReplicaEpochs) String() string {
 func (*ReplicaEpochs) ProtoMessage() {}
 
 func (x *ReplicaEpochs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[12]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1062,7 +1138,7 @@ func (x *ReplicaEpochs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaEpochs.ProtoReflect.Descriptor instead.
 func (*ReplicaEpochs) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{12}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReplicaEpochs) GetShard() uint32 {
@@ -1116,7 +1192,7 @@ type ReadChanges struct {
 
 func (x *ReadChanges) Reset() {
 	*x = ReadChanges{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[13]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1128,7 +1204,7 @@ func (x *ReadChanges) String() string {
 func (*ReadChanges) ProtoMessage() {}
 
 func (x *ReadChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[13]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1141,7 +1217,7 @@ func (x *ReadChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChanges.ProtoReflect.Descriptor instead.
 func (*ReadChanges) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{13}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReadChanges) GetCursors() []*ChangeCursor {
@@ -1164,7 +1240,7 @@ type ChangeCursor struct {
 
 func (x *ChangeCursor) Reset() {
 	*x = ChangeCursor{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[14]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1176,7 +1252,7 @@ func (x *ChangeCursor) String() string {
 func (*ChangeCursor) ProtoMessage() {}
 
 func (x *ChangeCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[14]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1189,7 +1265,7 @@ func (x *ChangeCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeCursor.ProtoReflect.Descriptor instead.
 func (*ChangeCursor) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{14}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ChangeCursor) GetStore() uint32 {
@@ -1236,7 +1312,7 @@ type ChangePage struct {
 
 func (x *ChangePage) Reset() {
 	*x = ChangePage{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[15]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1324,7 @@ func (x *ChangePage) String() string {
 func (*ChangePage) ProtoMessage() {}
 
 func (x *ChangePage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[15]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1337,7 @@ func (x *ChangePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangePage.ProtoReflect.Descriptor instead.
 func (*ChangePage) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{15}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ChangePage) GetShard() uint32 {
@@ -1346,7 +1422,7 @@ type NodeState struct {
 
 func (x *NodeState) Reset() {
 	*x = NodeState{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[16]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1358,7 +1434,7 @@ func (x *NodeState) String() string {
 func (*NodeState) ProtoMessage() {}
 
 func (x *NodeState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[16]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1371,7 +1447,7 @@ func (x *NodeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeState.ProtoReflect.Descriptor instead.
 func (*NodeState) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{16}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *NodeState) GetRelocation() *v1.NodeSpec {
@@ -1566,7 +1642,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[17]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1578,7 +1654,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[17]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1591,7 +1667,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{17}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Lease) GetStateId() uint64 {
@@ -1643,7 +1719,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[18]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1655,7 +1731,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[18]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1668,7 +1744,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{18}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Proposal) GetBallot() uint64 {
@@ -1707,7 +1783,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[19]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1719,7 +1795,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[19]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1732,7 +1808,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{19}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Plan) GetMembership() *controlpb.MembershipRecord {
@@ -1775,7 +1851,7 @@ type Choices struct {
 
 func (x *Choices) Reset() {
 	*x = Choices{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[20]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1787,7 +1863,7 @@ func (x *Choices) String() string {
 func (*Choices) ProtoMessage() {}
 
 func (x *Choices) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[20]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1800,7 +1876,7 @@ func (x *Choices) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Choices.ProtoReflect.Descriptor instead.
 func (*Choices) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{20}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Choices) GetLogs() []byte {
@@ -1835,7 +1911,7 @@ type Undo struct {
 
 func (x *Undo) Reset() {
 	*x = Undo{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[21]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1847,7 +1923,7 @@ func (x *Undo) String() string {
 func (*Undo) ProtoMessage() {}
 
 func (x *Undo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[21]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1860,7 +1936,7 @@ func (x *Undo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Undo.ProtoReflect.Descriptor instead.
 func (*Undo) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{21}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Undo) GetShard() uint32 {
@@ -1895,7 +1971,7 @@ type ParticipantRecord struct {
 
 func (x *ParticipantRecord) Reset() {
 	*x = ParticipantRecord{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[22]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1907,7 +1983,7 @@ func (x *ParticipantRecord) String() string {
 func (*ParticipantRecord) ProtoMessage() {}
 
 func (x *ParticipantRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[22]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1920,7 +1996,7 @@ func (x *ParticipantRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantRecord.ProtoReflect.Descriptor instead.
 func (*ParticipantRecord) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{22}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ParticipantRecord) GetFence() *v1.Fence {
@@ -1976,7 +2052,7 @@ type ClientState struct {
 
 func (x *ClientState) Reset() {
 	*x = ClientState{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[23]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1988,7 +2064,7 @@ func (x *ClientState) String() string {
 func (*ClientState) ProtoMessage() {}
 
 func (x *ClientState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[23]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2001,7 +2077,7 @@ func (x *ClientState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientState.ProtoReflect.Descriptor instead.
 func (*ClientState) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{23}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ClientState) GetGeneration() uint32 {
@@ -2072,20 +2148,27 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\achanges\x18\x06 \x03(\v2\x1b.twinkv.recovery.ChangePageR\achanges\x12<\n" +
 	"\treapplied\x18\a \x01(\v2\x1e.twinkv.recovery.ReapplyResultR\treapplied\"D\n" +
 	"\aReapply\x129\n" +
-	"\bcommands\x18\x01 \x03(\v2\x1d.twinkv.recovery.ShardCommandR\bcommands\"8\n" +
+	"\bcommands\x18\x01 \x03(\v2\x1d.twinkv.recovery.ShardCommandR\bcommands\"W\n" +
 	"\fShardCommand\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"h\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\x12\x1d\n" +
+	"\n" +
+	"list_after\x18\x03 \x01(\fR\tlistAfter\"h\n" +
 	"\rReapplyResult\x128\n" +
 	"\aresults\x18\x01 \x03(\v2\x1e.twinkv.recovery.CommandResultR\aresults\x12\x1d\n" +
 	"\n" +
-	"led_shards\x18\x02 \x03(\rR\tledShards\"\x9c\x01\n" +
+	"led_shards\x18\x02 \x03(\rR\tledShards\"\xe7\x01\n" +
 	"\rCommandResult\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x16\n" +
 	"\x06status\x18\x02 \x01(\rR\x06status\x12\x1a\n" +
 	"\breplayed\x18\x03 \x01(\bR\breplayed\x12)\n" +
 	"\x10failed_condition\x18\x04 \x01(\rR\x0ffailedCondition\x12\x18\n" +
-	"\aversion\x18\x05 \x01(\x04R\aversion\"}\n" +
+	"\aversion\x18\x05 \x01(\x04R\aversion\x12.\n" +
+	"\x04keys\x18\x06 \x03(\v2\x1a.twinkv.recovery.ListedKeyR\x04keys\x12\x19\n" +
+	"\bhas_more\x18\a \x01(\bR\ahasMore\"7\n" +
+	"\tListedKey\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"}\n" +
 	"\x06Survey\x12,\n" +
 	"\x12max_snapshot_epoch\x18\x01 \x01(\x04R\x10maxSnapshotEpoch\x12\x19\n" +
 	"\bstate_id\x18\x02 \x01(\x04R\astateId\x12*\n" +
@@ -2209,7 +2292,7 @@ func file_internal_failover_failoverpb_failover_proto_rawDescGZIP() []byte {
 	return file_internal_failover_failoverpb_failover_proto_rawDescData
 }
 
-var file_internal_failover_failoverpb_failover_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_internal_failover_failoverpb_failover_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_internal_failover_failoverpb_failover_proto_goTypes = []any{
 	(*Request)(nil),                    // 0: twinkv.recovery.Request
 	(*Prepare)(nil),                    // 1: twinkv.recovery.Prepare
@@ -2221,78 +2304,80 @@ var file_internal_failover_failoverpb_failover_proto_goTypes = []any{
 	(*ShardCommand)(nil),               // 7: twinkv.recovery.ShardCommand
 	(*ReapplyResult)(nil),              // 8: twinkv.recovery.ReapplyResult
 	(*CommandResult)(nil),              // 9: twinkv.recovery.CommandResult
-	(*Survey)(nil),                     // 10: twinkv.recovery.Survey
-	(*SurveyResult)(nil),               // 11: twinkv.recovery.SurveyResult
-	(*ReplicaEpochs)(nil),              // 12: twinkv.recovery.ReplicaEpochs
-	(*ReadChanges)(nil),                // 13: twinkv.recovery.ReadChanges
-	(*ChangeCursor)(nil),               // 14: twinkv.recovery.ChangeCursor
-	(*ChangePage)(nil),                 // 15: twinkv.recovery.ChangePage
-	(*NodeState)(nil),                  // 16: twinkv.recovery.NodeState
-	(*Lease)(nil),                      // 17: twinkv.recovery.Lease
-	(*Proposal)(nil),                   // 18: twinkv.recovery.Proposal
-	(*Plan)(nil),                       // 19: twinkv.recovery.Plan
-	(*Choices)(nil),                    // 20: twinkv.recovery.Choices
-	(*Undo)(nil),                       // 21: twinkv.recovery.Undo
-	(*ParticipantRecord)(nil),          // 22: twinkv.recovery.ParticipantRecord
-	(*ClientState)(nil),                // 23: twinkv.recovery.ClientState
-	(*v1.Fence)(nil),                   // 24: twinkv.v1.Fence
-	(*controlpb.PromotionRecord)(nil),  // 25: twinkv.control.PromotionRecord
-	(*controlpb.Witness)(nil),          // 26: twinkv.control.Witness
-	(*timestamppb.Timestamp)(nil),      // 27: google.protobuf.Timestamp
-	(*v1.NodeSpec)(nil),                // 28: twinkv.v1.NodeSpec
-	(*controlpb.MembershipRecord)(nil), // 29: twinkv.control.MembershipRecord
-	(*controlpb.NodeSet)(nil),          // 30: twinkv.control.NodeSet
-	(*v1.PromotionReport)(nil),         // 31: twinkv.v1.PromotionReport
+	(*ListedKey)(nil),                  // 10: twinkv.recovery.ListedKey
+	(*Survey)(nil),                     // 11: twinkv.recovery.Survey
+	(*SurveyResult)(nil),               // 12: twinkv.recovery.SurveyResult
+	(*ReplicaEpochs)(nil),              // 13: twinkv.recovery.ReplicaEpochs
+	(*ReadChanges)(nil),                // 14: twinkv.recovery.ReadChanges
+	(*ChangeCursor)(nil),               // 15: twinkv.recovery.ChangeCursor
+	(*ChangePage)(nil),                 // 16: twinkv.recovery.ChangePage
+	(*NodeState)(nil),                  // 17: twinkv.recovery.NodeState
+	(*Lease)(nil),                      // 18: twinkv.recovery.Lease
+	(*Proposal)(nil),                   // 19: twinkv.recovery.Proposal
+	(*Plan)(nil),                       // 20: twinkv.recovery.Plan
+	(*Choices)(nil),                    // 21: twinkv.recovery.Choices
+	(*Undo)(nil),                       // 22: twinkv.recovery.Undo
+	(*ParticipantRecord)(nil),          // 23: twinkv.recovery.ParticipantRecord
+	(*ClientState)(nil),                // 24: twinkv.recovery.ClientState
+	(*v1.Fence)(nil),                   // 25: twinkv.v1.Fence
+	(*controlpb.PromotionRecord)(nil),  // 26: twinkv.control.PromotionRecord
+	(*controlpb.Witness)(nil),          // 27: twinkv.control.Witness
+	(*timestamppb.Timestamp)(nil),      // 28: google.protobuf.Timestamp
+	(*v1.NodeSpec)(nil),                // 29: twinkv.v1.NodeSpec
+	(*controlpb.MembershipRecord)(nil), // 30: twinkv.control.MembershipRecord
+	(*controlpb.NodeSet)(nil),          // 31: twinkv.control.NodeSet
+	(*v1.PromotionReport)(nil),         // 32: twinkv.v1.PromotionReport
 }
 var file_internal_failover_failoverpb_failover_proto_depIdxs = []int32{
-	24, // 0: twinkv.recovery.Request.fence:type_name -> twinkv.v1.Fence
+	25, // 0: twinkv.recovery.Request.fence:type_name -> twinkv.v1.Fence
 	1,  // 1: twinkv.recovery.Request.prepare:type_name -> twinkv.recovery.Prepare
-	18, // 2: twinkv.recovery.Request.accept:type_name -> twinkv.recovery.Proposal
-	18, // 3: twinkv.recovery.Request.activate:type_name -> twinkv.recovery.Proposal
+	19, // 2: twinkv.recovery.Request.accept:type_name -> twinkv.recovery.Proposal
+	19, // 3: twinkv.recovery.Request.activate:type_name -> twinkv.recovery.Proposal
 	4,  // 4: twinkv.recovery.Request.read:type_name -> twinkv.recovery.Read
-	20, // 5: twinkv.recovery.Request.force:type_name -> twinkv.recovery.Choices
-	25, // 6: twinkv.recovery.Request.amend:type_name -> twinkv.control.PromotionRecord
+	21, // 5: twinkv.recovery.Request.force:type_name -> twinkv.recovery.Choices
+	26, // 6: twinkv.recovery.Request.amend:type_name -> twinkv.control.PromotionRecord
 	3,  // 7: twinkv.recovery.Request.import:type_name -> twinkv.recovery.ImportChunk
 	2,  // 8: twinkv.recovery.Request.observe:type_name -> twinkv.recovery.PrimaryObservation
-	10, // 9: twinkv.recovery.Request.survey:type_name -> twinkv.recovery.Survey
-	13, // 10: twinkv.recovery.Request.read_changes:type_name -> twinkv.recovery.ReadChanges
+	11, // 9: twinkv.recovery.Request.survey:type_name -> twinkv.recovery.Survey
+	14, // 10: twinkv.recovery.Request.read_changes:type_name -> twinkv.recovery.ReadChanges
 	6,  // 11: twinkv.recovery.Request.reapply:type_name -> twinkv.recovery.Reapply
-	26, // 12: twinkv.recovery.Request.witnesses:type_name -> twinkv.control.Witness
-	24, // 13: twinkv.recovery.Prepare.fence:type_name -> twinkv.v1.Fence
-	27, // 14: twinkv.recovery.PrimaryObservation.serving_at:type_name -> google.protobuf.Timestamp
-	16, // 15: twinkv.recovery.Response.state:type_name -> twinkv.recovery.NodeState
-	18, // 16: twinkv.recovery.Response.proposal:type_name -> twinkv.recovery.Proposal
-	11, // 17: twinkv.recovery.Response.survey:type_name -> twinkv.recovery.SurveyResult
-	15, // 18: twinkv.recovery.Response.changes:type_name -> twinkv.recovery.ChangePage
+	27, // 12: twinkv.recovery.Request.witnesses:type_name -> twinkv.control.Witness
+	25, // 13: twinkv.recovery.Prepare.fence:type_name -> twinkv.v1.Fence
+	28, // 14: twinkv.recovery.PrimaryObservation.serving_at:type_name -> google.protobuf.Timestamp
+	17, // 15: twinkv.recovery.Response.state:type_name -> twinkv.recovery.NodeState
+	19, // 16: twinkv.recovery.Response.proposal:type_name -> twinkv.recovery.Proposal
+	12, // 17: twinkv.recovery.Response.survey:type_name -> twinkv.recovery.SurveyResult
+	16, // 18: twinkv.recovery.Response.changes:type_name -> twinkv.recovery.ChangePage
 	8,  // 19: twinkv.recovery.Response.reapplied:type_name -> twinkv.recovery.ReapplyResult
 	7,  // 20: twinkv.recovery.Reapply.commands:type_name -> twinkv.recovery.ShardCommand
 	9,  // 21: twinkv.recovery.ReapplyResult.results:type_name -> twinkv.recovery.CommandResult
-	12, // 22: twinkv.recovery.SurveyResult.replicas:type_name -> twinkv.recovery.ReplicaEpochs
-	14, // 23: twinkv.recovery.ReadChanges.cursors:type_name -> twinkv.recovery.ChangeCursor
-	28, // 24: twinkv.recovery.NodeState.relocation:type_name -> twinkv.v1.NodeSpec
-	17, // 25: twinkv.recovery.NodeState.lease:type_name -> twinkv.recovery.Lease
-	24, // 26: twinkv.recovery.NodeState.fence:type_name -> twinkv.v1.Fence
-	29, // 27: twinkv.recovery.NodeState.membership:type_name -> twinkv.control.MembershipRecord
-	30, // 28: twinkv.recovery.NodeState.site_set:type_name -> twinkv.control.NodeSet
-	26, // 29: twinkv.recovery.NodeState.witnesses:type_name -> twinkv.control.Witness
-	2,  // 30: twinkv.recovery.NodeState.primary_observation:type_name -> twinkv.recovery.PrimaryObservation
-	25, // 31: twinkv.recovery.NodeState.promotion:type_name -> twinkv.control.PromotionRecord
-	27, // 32: twinkv.recovery.Lease.requested_at:type_name -> google.protobuf.Timestamp
-	27, // 33: twinkv.recovery.Lease.deadline:type_name -> google.protobuf.Timestamp
-	29, // 34: twinkv.recovery.Plan.membership:type_name -> twinkv.control.MembershipRecord
-	20, // 35: twinkv.recovery.Plan.choices:type_name -> twinkv.recovery.Choices
-	31, // 36: twinkv.recovery.Plan.report:type_name -> twinkv.v1.PromotionReport
-	21, // 37: twinkv.recovery.Choices.undos:type_name -> twinkv.recovery.Undo
-	24, // 38: twinkv.recovery.ParticipantRecord.fence:type_name -> twinkv.v1.Fence
-	23, // 39: twinkv.recovery.ParticipantRecord.client_states:type_name -> twinkv.recovery.ClientState
-	2,  // 40: twinkv.recovery.ParticipantRecord.primary_observation:type_name -> twinkv.recovery.PrimaryObservation
-	0,  // 41: twinkv.recovery.Recovery.Execute:input_type -> twinkv.recovery.Request
-	5,  // 42: twinkv.recovery.Recovery.Execute:output_type -> twinkv.recovery.Response
-	42, // [42:43] is the sub-list for method output_type
-	41, // [41:42] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	10, // 22: twinkv.recovery.CommandResult.keys:type_name -> twinkv.recovery.ListedKey
+	13, // 23: twinkv.recovery.SurveyResult.replicas:type_name -> twinkv.recovery.ReplicaEpochs
+	15, // 24: twinkv.recovery.ReadChanges.cursors:type_name -> twinkv.recovery.ChangeCursor
+	29, // 25: twinkv.recovery.NodeState.relocation:type_name -> twinkv.v1.NodeSpec
+	18, // 26: twinkv.recovery.NodeState.lease:type_name -> twinkv.recovery.Lease
+	25, // 27: twinkv.recovery.NodeState.fence:type_name -> twinkv.v1.Fence
+	30, // 28: twinkv.recovery.NodeState.membership:type_name -> twinkv.control.MembershipRecord
+	31, // 29: twinkv.recovery.NodeState.site_set:type_name -> twinkv.control.NodeSet
+	27, // 30: twinkv.recovery.NodeState.witnesses:type_name -> twinkv.control.Witness
+	2,  // 31: twinkv.recovery.NodeState.primary_observation:type_name -> twinkv.recovery.PrimaryObservation
+	26, // 32: twinkv.recovery.NodeState.promotion:type_name -> twinkv.control.PromotionRecord
+	28, // 33: twinkv.recovery.Lease.requested_at:type_name -> google.protobuf.Timestamp
+	28, // 34: twinkv.recovery.Lease.deadline:type_name -> google.protobuf.Timestamp
+	30, // 35: twinkv.recovery.Plan.membership:type_name -> twinkv.control.MembershipRecord
+	21, // 36: twinkv.recovery.Plan.choices:type_name -> twinkv.recovery.Choices
+	32, // 37: twinkv.recovery.Plan.report:type_name -> twinkv.v1.PromotionReport
+	22, // 38: twinkv.recovery.Choices.undos:type_name -> twinkv.recovery.Undo
+	25, // 39: twinkv.recovery.ParticipantRecord.fence:type_name -> twinkv.v1.Fence
+	24, // 40: twinkv.recovery.ParticipantRecord.client_states:type_name -> twinkv.recovery.ClientState
+	2,  // 41: twinkv.recovery.ParticipantRecord.primary_observation:type_name -> twinkv.recovery.PrimaryObservation
+	0,  // 42: twinkv.recovery.Recovery.Execute:input_type -> twinkv.recovery.Request
+	5,  // 43: twinkv.recovery.Recovery.Execute:output_type -> twinkv.recovery.Response
+	43, // [43:44] is the sub-list for method output_type
+	42, // [42:43] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_internal_failover_failoverpb_failover_proto_init() }
@@ -2314,14 +2399,14 @@ func file_internal_failover_failoverpb_failover_proto_init() {
 		(*Request_ReadChanges)(nil),
 		(*Request_Reapply)(nil),
 	}
-	file_internal_failover_failoverpb_failover_proto_msgTypes[22].OneofWrappers = []any{}
+	file_internal_failover_failoverpb_failover_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_failover_failoverpb_failover_proto_rawDesc), len(file_internal_failover_failoverpb_failover_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,10 +1,12 @@
-// Package reconcile lists the writes that a promotion dropped, from the stores of stopped nodes. It also reads
-// whole shards from such stores for an import.
+// Package reconcile lists the writes that a promotion dropped, from the stores of stopped nodes, and puts them back.
+// It also reads whole shards from such stores for an import.
 //
-// For each shard it takes the best log among the stores, and exports the effective writes of the entries
-// that the promoted log does not have. If the stores include both primary voters of a shard, the export has
-// every acknowledged write that the shard lost. It may also have writes that were never acknowledged.
-// No store is modified.
+// For each shard, the export follows the best log among the stores, from the last entry that the promoted log shares
+// with it. If the stores include a member of every majority of the shard's voters, that log has every acknowledged write
+// that the shard lost. It may also have writes that were never acknowledged. No store is modified.
+//
+// One store may not suffice: a rebuilt replica lacks the older entries, a log-only voter lacks the keys that decide
+// what its entries wrote, and any record may be damaged. task.go combines the stores.
 package reconcile
 
 import (
@@ -17,24 +19,32 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
-	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/offline"
 )
 
-// Write is one dropped write. Its slices are valid only during the call that it is passed to.
+// Write is one dropped write or, without a key, one request ID. Its slices are valid only during the call that it is
+// passed to.
 type Write struct {
+	// ExportedWrite has Add only if IsUnproven is set and the sum is unknown.
 	command.ExportedWrite
 	Shard base.ShardID
 	// Transaction is the same for consecutive writes that must be put back together, and at least their Version.
 	Transaction base.Version
-	RequestID   []byte
-	// Fingerprint is that of the command with RequestID.
+	// After and Rules are those of the command.Reapplication, without Generation and IsRefused.
+	After base.Version
+	Rules command.ReapplicationRules
+	// IsUnproven is set if the stores do not show that the transaction is whole, that it took effect, and that the
+	// export has all transactions before it. Such a write is never put back.
+	IsUnproven bool
+	// IsMerged is set if the transaction stands for several entries, and has the last write of each of their keys.
+	IsMerged  bool
+	RequestID []byte
+	// Fingerprint is that of the command with RequestID, and Counters are those of its result.
 	Fingerprint uint64
-	// Counters are those of its result. They may be missing in Summary.CompactedShards.
-	Counters command.Counters
+	Counters    command.Counters
 	// Addition, unless it is nil, produced Value.
 	Addition *command.Addition
-	// Time is the old leader's clock, in whole seconds. It is zero for a write that only the applied state held.
+	// Time is the old leader's clock, in whole seconds. It is zero with IsMerged.
 	Time time.Time
 	// Committed is set if a store knew that the write had committed. Otherwise it may or may not have.
 	Committed bool
@@ -44,16 +54,16 @@ type Write struct {
 type Summary struct {
 	// StoreCount counts the stores that were read, and IgnoredCount those of another cluster or generation.
 	StoreCount, IgnoredCount int
-	// Unreadable has one error for each store that could not be read completely, and for each shard that may
-	// lack writes because of damage.
+	// Unreadable has one error for each store that could not be read completely, and a *PartialShardError for each
+	// shard whose writes are missing or unproven.
 	Unreadable             []error
 	WriteCount, ShardCount int
-	// UncoveredShardCount counts the shards that the report lists and that no store holds.
-	UncoveredShardCount int
-	// CompactedShards no longer had all dropped entries. For that part, the export has only the latest
-	// value of each key, and no deletes.
-	CompactedShards []base.ShardID
-	// ExportedStores hold no dropped write that the export lacks because of damage.
+	// UncoveredShards are those in the report for which a majority of the voters is in no store.
+	UncoveredShards []base.ShardID
+	// MergedShards no longer had all dropped entries. For that part, the export has one transaction with the last
+	// write of each key.
+	MergedShards []base.ShardID
+	// ExportedStores hold no replica of a shard with a *PartialShardError.
 	ExportedStores []base.StoreID
 	// HighestStateID is the highest in any store that was read.
 	HighestStateID base.StateID
@@ -61,50 +71,82 @@ type Summary struct {
 	UnreportedShardCount int
 }
 
-// ExportWrites calls emit for each dropped write, in log order within a shard.
-func ExportWrites(plan *failoverpb.Plan, sources []offline.Source, emit func(*Write) error) (*Summary, error) {
+// PartialShardError says that the export has the whole transactions of Shard only through Version.
+type PartialShardError struct {
+	Shard   base.ShardID
+	Version base.Version
+	Cause   error
+}
+
+func (e *PartialShardError) Error() string {
+	return fmt.Sprintf("shard=%d is exported only in part, and its writes after version=%d are unproven or missing: %v",
+		e.Shard, e.Version, e.Cause)
+}
+
+func (e *PartialShardError) Unwrap() error { return e.Cause }
+
+// PromotedShards reads the shards of the promoted site. *failover.Reapplier implements it.
+type PromotedShards interface {
+	ReadPosition(base.ShardID) (base.Version, error)
+	ListKeys(shard base.ShardID, after []byte) (command.Page, error)
+}
+
+// ExportWrites calls emit for each dropped write, in log order within a shard. It reads promoted only for a shard whose
+// stores have neither the entries nor the history to tell which keys were deleted.
+func ExportWrites(plan *failoverpb.Plan, sources []offline.Source, promoted PromotedShards, emit func(*Write) error) (*Summary, error) {
 	choices, err := failover.DecodeChoices(plan.Choices, plan.GetShardCount())
 	if err != nil {
 		return nil, err
 	}
-	summary := &Summary{}
-	logsByShard, sourceIndexes := readLogs(plan, sources, summary)
-	isReported := make([]bool, len(logsByShard))
-	for _, affected := range plan.Report.GetShards() {
-		isReported[affected.Shard] = true
-		if len(logsByShard[affected.Shard]) == 0 {
-			summary.UncoveredShardCount++
-		}
-	}
+	summary, affectedShards := &Summary{}, indexAffectedShards(plan)
 	var tasks []*shardTask
-	for shard, logs := range logsByShard {
-		if len(logs) == 0 {
-			continue
+	for shard, logs := range readLogs(plan, sources, summary) {
+		task := &shardTask{
+			shard: base.ShardID(shard), promoted: promoted, emit: emit, logs: rankStoredLogs(logs),
+			removedVersion: base.Version(affectedShards[shard].GetRemovedVersions().GetLast()),
 		}
-		failover.RankLogs(logs)
-		export := shardExport{shard: base.ShardID(shard), commit: logs[0].Committed.Index, emit: emit}
 		if choices[shard] != nil {
-			export.retained = choices[shard].Log
+			task.retained = choices[shard].Log
 		}
-		if !export.isRetained(logs[0].GetLastID()) {
-			tasks = append(tasks, &shardTask{template: export, logs: logs, emittedVersions: map[string]base.Version{}})
+		isCovered := coversEveryMajority(task.logs, plan.Stores)
+		if !isCovered && affectedShards[shard] != nil {
+			summary.UncoveredShards = append(summary.UncoveredShards, task.shard)
+		}
+		if task.findStart(isCovered) {
+			tasks = append(tasks, task)
 		}
 	}
-	if err := runTasks(tasks, sources, sourceIndexes); err != nil {
+	if err := runTasks(tasks, sources); err != nil {
 		return nil, err
 	}
 	for _, task := range tasks {
-		summary.addTask(task)
-		if task.hasCommittedWrite && !isReported[task.template.shard] {
-			summary.UnreportedShardCount++
-		}
+		summary.addTask(task, affectedShards[task.shard] != nil)
 	}
 	return summary, nil
 }
 
-// readLogs returns the logs of the stores that the promotion left behind, and the index of each one's source.
-func readLogs(plan *failoverpb.Plan, sources []offline.Source, summary *Summary) ([][]failover.ReplicaLog, map[base.StoreID]int) {
-	logsByShard, sourceIndexes := make([][]failover.ReplicaLog, plan.GetShardCount()), map[base.StoreID]int{}
+func (s *Summary) addTask(task *shardTask, isReported bool) {
+	s.WriteCount += task.writeCount
+	if task.writeCount > 0 {
+		s.ShardCount++
+	}
+	if task.hasCommittedWrite && !isReported {
+		s.UnreportedShardCount++
+	}
+	if task.isMerged {
+		s.MergedShards = append(s.MergedShards, task.shard)
+	}
+	if task.partial != nil {
+		s.Unreadable = append(s.Unreadable, task.partial)
+		s.ExportedStores = slices.DeleteFunc(s.ExportedStores, func(store base.StoreID) bool {
+			return slices.ContainsFunc(task.logs, func(log *storedLog) bool { return log.ID.GetStore() == store })
+		})
+	}
+}
+
+// readLogs returns, for each shard, its logs in the stores that the promotion left behind.
+func readLogs(plan *failoverpb.Plan, sources []offline.Source, summary *Summary) [][]*storedLog {
+	logsByShard, sourceIndexes := make([][]*storedLog, plan.GetShardCount()), map[base.StoreID]int{}
 	for index, source := range sources {
 		err := offline.VisitStore(source, func(store *offline.Store) error {
 			identity := &store.Identity
@@ -122,24 +164,21 @@ func readLogs(plan *failoverpb.Plan, sources []offline.Source, summary *Summary)
 			sourceIndexes[identity.Store] = index
 			summary.StoreCount++
 			summary.HighestStateID = max(summary.HighestStateID, identity.StateID)
-			logs, err := listLogs(store)
-			for _, log := range logs {
-				logsByShard[log.Shard] = append(logsByShard[log.Shard], log)
+			failure := store.LogDamage
+			for _, shard := range store.ListShards() {
+				log, err := describeStoredLog(store, index, shard)
+				if failure = errors.Join(failure, err); log != nil {
+					logsByShard[shard] = append(logsByShard[shard], log)
+				}
 			}
-			if err := errors.Join(store.LogDamage, err); err != nil {
-				return err
+			if failure == nil {
+				summary.ExportedStores = append(summary.ExportedStores, identity.Store)
 			}
-			summary.ExportedStores = append(summary.ExportedStores, identity.Store)
-			return nil
+			return failure
 		})
 		if err != nil {
 			summary.Unreadable = append(summary.Unreadable, fmt.Errorf("store %s: %w", source.Name, err))
 		}
 	}
-	return logsByShard, sourceIndexes
-}
-
-// isRetained reports whether the promoted log has the entry id of a log from before the promotion.
-func (e *shardExport) isRetained(id raft.EntryID) bool {
-	return id.Index <= e.retained.Committed.Index || e.retained.HoldsEntry(id)
+	return logsByShard
 }

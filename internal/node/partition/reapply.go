@@ -3,6 +3,7 @@ package partition
 import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 )
 
@@ -29,7 +30,11 @@ func (p *Partition) ReapplyCommands(commands []*failoverpb.ShardCommand, done fu
 			responder.Respond(uint64(index), p.makeResponse(command.Code(refusal.Code)))
 			continue
 		}
-		p.SubmitRequests(command.Request{Shard: base.ShardID(next.Shard), Command: next.Data, Tag: uint64(index), Responder: responder})
+		request := command.Request{Shard: base.ShardID(next.Shard), Command: next.Data, Tag: uint64(index), Responder: responder}
+		if len(next.Data) == 0 {
+			request.Command, request.Query = nil, failover.MakeKeyQuery(next)
+		}
+		p.SubmitRequests(request)
 		refusals[next.Shard] = result.Results[index] // Only a refusal is answered at once.
 	}
 	responder.finishStep()
@@ -37,10 +42,15 @@ func (p *Partition) ReapplyCommands(commands []*failoverpb.ShardCommand, done fu
 
 // Respond implements command.Responder.
 func (r *reapplyResponder) Respond(index uint64, response *command.Response) {
-	r.result.Results[index] = &failoverpb.CommandResult{
+	result := &failoverpb.CommandResult{
 		Code: uint32(response.Code), Status: uint32(response.Result.Status), Replayed: response.Result.Replayed,
 		FailedCondition: uint32(response.Result.FailedCondition), Version: uint64(response.Result.Version),
+		HasMore: response.Page.HasMore,
 	}
+	for _, item := range response.Page.Items {
+		result.Keys = append(result.Keys, &failoverpb.ListedKey{Key: item.Key, Version: uint64(item.Version)})
+	}
+	r.result.Results[index] = result
 	r.finishStep()
 }
 

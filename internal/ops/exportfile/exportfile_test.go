@@ -16,8 +16,9 @@ import (
 
 var (
 	testOrigin  = Origin{ClusterID: formatClusterID(7), Generation: 1}
+	testRules   = command.ReapplicationRules{Generation: testOrigin.Generation}
 	testRemoval = command.Reapplication{
-		Version: 9,
+		Version: 9, ReapplicationRules: testRules,
 		Writes: []command.ExportedWrite{
 			{Write: command.Write{Key: []byte("a"), Value: []byte{0xff}}, Version: 7},
 			{Write: command.Write{Key: []byte{0xfe}, Delete: true}, Version: 9},
@@ -61,7 +62,7 @@ func TestIndexSortsTransactionsOfAllFiles(t *testing.T) {
 	var expected []reconcile.Transaction
 	for index := range transactionCount {
 		shard, version := base.ShardID(index*shardCount/transactionCount), base.Version(index+1)
-		expected = append(expected, reconcile.Transaction{Shard: shard, Reapplication: command.Reapplication{Version: version}})
+		expected = append(expected, reconcile.Transaction{Shard: shard, Reapplication: command.Reapplication{Version: version, ReapplicationRules: testRules}})
 	}
 	for seed := range uint64(20) {
 		var files []string

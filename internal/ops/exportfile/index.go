@@ -7,13 +7,16 @@ import (
 	"math"
 	"slices"
 
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 )
 
 // Index locates the transactions of each shard in validated exports. Its size depends on the numbers of shards and
 // files, not on the number of transactions.
 type Index struct {
+	// origin is the generation that the last promotion ended, and generation that of all lines, or zero before the first.
 	origin      Origin
+	generation  base.Generation
 	runsByShard [][]*sortedRun
 }
 
@@ -24,14 +27,28 @@ type sortedRun struct {
 	offset, size int64
 }
 
-// NewIndex returns an empty Index for exports of origin, and a cluster with shardCount shards.
+// NewIndex returns an empty Index for exports of origin or of the generation before, and a cluster with shardCount shards.
 func NewIndex(origin Origin, shardCount int) *Index {
 	return &Index{origin: origin, runsByShard: make([][]*sortedRun, shardCount)}
 }
 
+func (x *Index) checkOrigin(actual Origin) error {
+	last := x.origin.Generation
+	if actual.ClusterID != x.origin.ClusterID || actual.Generation > last || actual.Generation < max(last-1, 1) {
+		return fmt.Errorf("cluster_id=%.32q and generation=%d, expected %q and %d, which the last promotion ended, or the one before",
+			actual.ClusterID, actual.Generation, x.origin.ClusterID, last)
+	}
+	x.generation = cmp.Or(x.generation, actual.Generation)
+	if actual.Generation != x.generation {
+		return fmt.Errorf("generation=%d follows generation=%d; apply the exports of each promotion in a run of their own",
+			actual.Generation, x.generation)
+	}
+	return nil
+}
+
 // AddFile validates the whole file, which must stay open and unchanged. After an error the Index is unusable.
 func (x *Index) AddFile(name string, file io.ReaderAt) error {
-	r := newReader(io.NewSectionReader(file, 0, math.MaxInt64), x.origin, len(x.runsByShard))
+	r := newReader(x, file, 0, math.MaxInt64)
 	var previous *reconcile.Transaction
 	var run *sortedRun
 	for {
@@ -59,7 +76,11 @@ type runCursor struct {
 }
 
 func (c *runCursor) readNext() (err error) {
+	followsUnproven := c.transaction != nil && c.transaction.IsUnproven
 	c.transaction, err = c.reader.readTransaction()
+	if c.transaction != nil && followsUnproven { // It may build on the writes that are not put back.
+		c.transaction.IsUnproven = true
+	}
 	if err == nil && c.transaction == nil && c.reader.size != c.run.size {
 		err = io.ErrUnexpectedEOF
 	}
@@ -74,8 +95,7 @@ func (x *Index) IterateTransactions(yield func(*reconcile.Transaction, error) bo
 	for _, runs := range x.runsByShard {
 		var cursors []*runCursor
 		for _, run := range runs {
-			input := io.NewSectionReader(run.file, run.offset, run.size)
-			cursor := &runCursor{run: run, reader: newReader(input, x.origin, len(x.runsByShard))}
+			cursor := &runCursor{run: run, reader: newReader(x, run.file, run.offset, run.size)}
 			if err := cursor.readNext(); err != nil {
 				yield(nil, err)
 				return

@@ -2,6 +2,7 @@ package exportfile
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -18,18 +19,19 @@ import (
 // maxLineSize holds the largest key and value with each byte escaped as six.
 const maxLineSize = 7 * command.MaxValueSize
 
-// reader parses the transactions in a part of an export of origin, for a cluster with shardCount shards.
+// reader parses the transactions in a part of an export for index.
 type reader struct {
-	origin     Origin
-	shardCount int
-	scanner    *bufio.Scanner
+	index   *Index
+	input   *io.SectionReader
+	scanner *bufio.Scanner
 	// lineCount and size describe the input that has been parsed.
 	lineCount int
 	size      int64
 }
 
-func newReader(input io.Reader, origin Origin, shardCount int) *reader {
-	r := &reader{origin: origin, shardCount: shardCount, scanner: bufio.NewScanner(input)}
+func newReader(index *Index, file io.ReaderAt, offset, size int64) *reader {
+	input := io.NewSectionReader(file, offset, size)
+	r := &reader{index: index, input: input, scanner: bufio.NewScanner(input)}
 	r.scanner.Buffer(nil, maxLineSize)
 	r.scanner.Split(func(data []byte, isAtEnd bool) (int, []byte, error) {
 		size, token, err := bufio.ScanLines(data, isAtEnd)
@@ -49,23 +51,46 @@ func (r *reader) readTransaction() (*reconcile.Transaction, error) {
 }
 
 func (r *reader) parseLines() (*reconcile.Transaction, error) {
+	offset := r.size
 	next, err := r.readLine()
 	if next == nil {
 		return nil, err
 	}
-	transaction := &reconcile.Transaction{Shard: next.Shard, Reapplication: command.Reapplication{Version: next.Transaction}}
-	for missingCount := next.LineCount - 1; ; missingCount-- {
-		if err := errors.Join(next.addWrite(transaction, r.shardCount), next.addRequest(transaction)); err != nil {
+	transaction, size := next.makeTransaction(), 0
+	for missingCount := next.LineCount - 1; ; missingCount = cmp.Or(missingCount, next.LineCount) - 1 {
+		if err := next.addContents(&transaction.Reapplication, len(r.index.runsByShard)); err != nil {
 			return nil, err
 		}
-		if missingCount == 0 {
+		if size += next.estimateSize(); size > maxResidentSize {
+			transaction.Writes, transaction.Requests, transaction.Pieces = nil, nil, r.iteratePieces(offset, r.size-offset)
+		}
+		if missingCount == 0 && !next.Continued {
 			return transaction, nil
 		}
 		if next, err = r.readLine(); err != nil {
 			return nil, err
 		}
 		if next == nil || next.Shard != transaction.Shard || next.Transaction != transaction.Version {
-			return nil, fmt.Errorf("transaction=%d of shard=%d lacks %d lines", transaction.Version, transaction.Shard, missingCount)
+			return nil, fmt.Errorf("transaction=%d of shard=%d lacks at least %d lines",
+				transaction.Version, transaction.Shard, max(missingCount, 1))
+		}
+	}
+}
+
+// iteratePieces reads size bytes of validated lines from offset again, and yields a piece for each line.
+func (r *reader) iteratePieces(offset, size int64) reconcile.PieceSequence {
+	return func(yield func(*command.Reapplication, error) bool) {
+		for section := newReader(r.index, r.input, offset, size); section.size < size; {
+			var piece command.Reapplication
+			next, err := section.readLine()
+			if next == nil {
+				err = fmt.Errorf("read a validated export again: %w", cmp.Or(err, io.ErrUnexpectedEOF))
+			} else {
+				err = next.addContents(&piece, len(r.index.runsByShard))
+			}
+			if !yield(&piece, err) || err != nil {
+				return
+			}
 		}
 	}
 }
@@ -87,12 +112,12 @@ func (r *reader) readLine() (*line, error) {
 }
 
 func (r *reader) checkLine(l *line) error {
-	switch versionLimit := failover.ComputeFirstVersion(r.origin.Generation + 1); {
-	case l.Origin != r.origin:
-		return fmt.Errorf("cluster_id=%.32q and generation=%d, expected %q and %d, which the last promotion ended",
-			l.ClusterID, l.Generation, r.origin.ClusterID, r.origin.Generation)
-	case int(l.Shard) >= r.shardCount:
-		return fmt.Errorf("shard=%d, expected below %d", l.Shard, r.shardCount)
+	if err := r.index.checkOrigin(l.Origin); err != nil {
+		return err
+	}
+	switch versionLimit, shardCount := failover.ComputeFirstVersion(l.Generation+1), len(r.index.runsByShard); {
+	case int(l.Shard) >= shardCount:
+		return fmt.Errorf("shard=%d, expected below %d", l.Shard, shardCount)
 	case l.Version == 0 || l.Version > l.Transaction || l.Transaction >= versionLimit:
 		return fmt.Errorf("version=%d and transaction=%d, expected 0 < version <= transaction < %d",
 			l.Version, l.Transaction, versionLimit)
@@ -103,27 +128,48 @@ func (r *reader) checkLine(l *line) error {
 	}
 }
 
-func (l *line) addWrite(transaction *reconcile.Transaction, shardCount int) (err error) {
+// makeTransaction returns the transaction of l without its writes and request IDs.
+func (l *line) makeTransaction() *reconcile.Transaction {
+	// Cluster version 2 exported the keys of a shard without a log in this form, and omitted the deletes.
+	lacksDeletes := l.Committed && l.Time.IsZero() && !l.Merged
+	return &reconcile.Transaction{Shard: l.Shard, IsUnproven: l.Unproven || lacksDeletes, Reapplication: command.Reapplication{
+		Version: l.Transaction, After: l.After,
+		ReapplicationRules: command.ReapplicationRules{
+			Generation: l.Generation, IsUnconditional: l.Unconditional, ComparedAt: l.ComparedAt,
+			FirstDiverged: l.FirstDiverged, LastDiverged: l.LastDiverged,
+		},
+	}}
+}
+
+func (l *line) addContents(transaction *command.Reapplication, shardCount int) error {
+	return errors.Join(l.addWrite(transaction, shardCount), l.addRequest(transaction))
+}
+
+func (l *line) addWrite(transaction *command.Reapplication, shardCount int) (err error) {
 	hasValue := l.Value.Text != nil || l.Value.Binary != nil
 	if l.Key.Text == nil && l.Key.Binary == nil && !hasValue && !l.Delete {
 		return nil
 	}
 	write := command.ExportedWrite{Write: command.Write{Delete: l.Delete}, Version: l.Version}
 	write.Key, err = jsonapi.DecodeBytes("key", l.Key.Text, l.Key.Binary)
-	if err == nil && (hasValue || !l.Delete) {
+	hasUnknownSum := l.Unproven && l.Add != nil
+	if err == nil && (hasValue || !l.Delete && !hasUnknownSum) {
 		write.Value, err = jsonapi.DecodeBytes("value", l.Value.Text, l.Value.Binary)
 	}
 	transaction.Writes = append(transaction.Writes, write)
 	return cmp.Or(err, command.ValidateExportedWrite(&write, l.Shard, shardCount))
 }
 
-func (l *line) addRequest(transaction *reconcile.Transaction) error {
+func (l *line) addRequest(transaction *command.Reapplication) error {
 	if l.RequestID == nil && l.BinaryRequestID == nil {
 		return nil
 	}
 	requestID, err := jsonapi.DecodeBytes("request_id", l.RequestID, l.BinaryRequestID)
 	if err == nil && (len(requestID) == 0 || len(requestID) > command.MaxRequestIDSize) {
 		err = fmt.Errorf("request ID size=%d, expected 1 to %d", len(requestID), command.MaxRequestIDSize)
+	}
+	if count := len(transaction.Requests); count > 0 && bytes.Equal(transaction.Requests[count-1].RequestID, requestID) {
+		transaction.Requests = transaction.Requests[:count-1] // Each write of a client's transaction repeats its ID.
 	}
 	transaction.Requests = append(transaction.Requests, command.RequestRecord{
 		RequestID: requestID, Fingerprint: l.Fingerprint,

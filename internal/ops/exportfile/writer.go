@@ -8,17 +8,13 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"path/filepath"
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/internal/server/jsonapi"
-	"github.com/puvela/twinkv/internal/storage/atomicfile"
 )
 
 // Origin names the generation that acknowledged the writes of an export.
@@ -49,17 +45,51 @@ type line struct {
 	Committed       bool         `json:"committed"`
 	// Add is the amount that produced the value, for an operator who resolves a conflict.
 	Add *int64 `json:"add,omitempty"`
-	// A transaction is LineCount consecutive lines with the same Shard and Transaction.
+	// A piece is LineCount consecutive lines with the same Shard and Transaction. A transaction is consecutive pieces,
+	// of which all but the last have Continued.
 	Transaction base.Version `json:"transaction"`
 	LineCount   int          `json:"line_count"`
+	Continued   bool         `json:"continued,omitzero"`
+	transactionRules
 	Origin
+}
+
+// transactionRules are the same on all lines of a transaction. They are fields of reconcile.Write.
+type transactionRules struct {
+	Unproven      bool         `json:"unproven,omitzero"`
+	Merged        bool         `json:"merged,omitzero"`
+	Unconditional bool         `json:"unconditional,omitzero"`
+	After         base.Version `json:"after,omitzero"`
+	ComparedAt    base.Version `json:"compared_at,omitzero"`
+	FirstDiverged base.Version `json:"first_diverged,omitzero"`
+	LastDiverged  base.Version `json:"last_diverged,omitzero"`
+}
+
+const (
+	// lineOverhead is about the memory of a line without its key, value and request ID.
+	lineOverhead = 256
+	// maxResidentSize bounds the lines of one transaction in memory. It exceeds those of any client's transaction.
+	maxResidentSize = 16 << 20
+)
+
+func (l *line) estimateSize() int {
+	size := lineOverhead + len(l.Key.Binary) + len(l.Value.Binary) + len(l.BinaryRequestID)
+	for _, text := range [...]*string{l.Key.Text, l.Value.Text, l.RequestID} {
+		if text != nil {
+			size += len(*text)
+		}
+	}
+	return size
 }
 
 // makeLine returns a line that shares no memory with write.
 func makeLine(write *command.ExportedWrite) line {
 	result := line{Delete: write.Delete, Version: write.Version}
+	if len(write.Key) == 0 {
+		return result
+	}
 	result.Key.Text, result.Key.Binary = jsonapi.EncodeBytes(bytes.Clone(write.Key))
-	if !write.Delete {
+	if !write.Delete && write.Add == nil {
 		result.Value.Text, result.Value.Binary = jsonapi.EncodeBytes(bytes.Clone(write.Value))
 	}
 	return result
@@ -78,6 +108,7 @@ type Writer struct {
 	origin Origin
 	// pending are the lines of transaction in shard, whose number is not known yet.
 	pending     []line
+	pendingSize int
 	shard       base.ShardID
 	transaction base.Version
 }
@@ -91,6 +122,10 @@ func NewWriter(output io.Writer, origin Origin) *Writer {
 func (w *Writer) WriteDropped(write *reconcile.Write) error {
 	next := makeLine(&write.ExportedWrite)
 	next.Time, next.Committed = write.Time, write.Committed
+	next.transactionRules = transactionRules{
+		Unproven: write.IsUnproven, Merged: write.IsMerged, Unconditional: write.Rules.IsUnconditional, After: write.After,
+		ComparedAt: write.Rules.ComparedAt, FirstDiverged: write.Rules.FirstDiverged, LastDiverged: write.Rules.LastDiverged,
+	}
 	next.setRequest(write.RequestID, write.Fingerprint, write.Counters)
 	if write.Addition != nil {
 		next.Add = new(write.Addition.Amount)
@@ -98,79 +133,37 @@ func (w *Writer) WriteDropped(write *reconcile.Write) error {
 	return w.addLines(write.Shard, write.Transaction, next)
 }
 
-// WriteRemoval implements that method of failover.RemovalExport.
-func (w *Writer) WriteRemoval(shard base.ShardID, removed *command.Reapplication) error {
-	var lines []line
-	indexesByVersion := map[base.Version]int{}
-	for index := range removed.Writes {
-		lines, indexesByVersion[removed.Writes[index].Version] = append(lines, makeLine(&removed.Writes[index])), index
-	}
-	for _, request := range removed.Requests {
-		index, hasWrite := indexesByVersion[request.Result.Version]
-		if !hasWrite { // Later writes have replaced all of its values.
-			index, lines = len(lines), append(lines, line{Version: request.Result.Version})
+// addLines continues the previous transaction if shard and transaction are the same.
+func (w *Writer) addLines(shard base.ShardID, transaction base.Version, lines ...line) error {
+	for index := range lines {
+		if isSame := shard == w.shard && transaction == w.transaction; !isSame || w.pendingSize > maxResidentSize {
+			if err := w.encodePending(isSame); err != nil {
+				return err
+			}
 		}
-		delete(indexesByVersion, request.Result.Version)
-		lines[index].setRequest(request.RequestID, request.Fingerprint, request.Result.Counters)
+		w.shard, w.transaction, w.pending = shard, transaction, append(w.pending, lines[index])
+		w.pendingSize += lines[index].estimateSize()
 	}
-	if len(lines) == 0 { // The shard must still pass this position before it accepts its dropped writes.
-		lines = append(lines, line{Version: removed.Version})
-	}
-	return w.addLines(shard, removed.Version, lines...)
+	return nil
 }
 
-func (w *Writer) addLines(shard base.ShardID, transaction base.Version, lines ...line) (err error) {
-	if shard != w.shard || transaction != w.transaction {
-		err = w.encodePending()
-	}
-	w.shard, w.transaction, w.pending = shard, transaction, append(w.pending, lines...)
-	return err
-}
-
-func (w *Writer) encodePending() error {
+func (w *Writer) encodePending(isContinued bool) error {
 	encoder := json.NewEncoder(w.output)
 	encoder.SetEscapeHTML(false)
 	for _, next := range w.pending {
-		next.Shard, next.Transaction, next.LineCount, next.Origin = w.shard, w.transaction, len(w.pending), w.origin
+		next.Shard, next.Transaction, next.Origin = w.shard, w.transaction, w.origin
+		next.LineCount, next.Continued = len(w.pending), isContinued
 		if err := encoder.Encode(next); err != nil {
 			return err
 		}
 	}
-	w.pending = w.pending[:0]
+	clear(w.pending)
+	w.pending, w.pendingSize = w.pending[:0], 0
 	return nil
 }
 
 // Flush ends the last transaction, and writes all buffered lines.
-func (w *Writer) Flush() error { return cmp.Or(w.encodePending(), w.output.Flush()) }
+func (w *Writer) Flush() error { return cmp.Or(w.encodePending(false), w.output.Flush()) }
 
-// Directory is where a consistent promotion stores its export.
-type Directory string
-
-// CreateRemovalExport is a failover.PromoteOptions.CreateExport.
-func (d Directory) CreateRemovalExport(name string, cluster *topology.Topology) (failover.RemovalExport, error) {
-	path, err := filepath.Abs(filepath.Join(string(d), "twinkv-removed-"+name+".jsonl"))
-	if err != nil {
-		return nil, err
-	}
-	file, err := atomicfile.Create(path)
-	if err != nil {
-		return nil, err
-	}
-	origin := Origin{formatClusterID(uint64(cluster.ClusterID)), cluster.Generation}
-	return &removalFile{Writer: NewWriter(file, origin), file: file, path: path}, nil
-}
-
-type removalFile struct {
-	*Writer
-	file *atomicfile.File
-	path string
-}
-
-func (f *removalFile) Commit() (string, error) {
-	if err := f.Flush(); err != nil {
-		return "", err
-	}
-	return f.path, f.file.Commit(0o600)
-}
-
-func (f *removalFile) Close() { f.file.Discard() }
+// Abort replaces Flush after an error. The last transaction may lack lines, so it is left open, and a reader refuses it.
+func (w *Writer) Abort() error { return cmp.Or(w.encodePending(true), w.output.Flush()) }

@@ -83,13 +83,27 @@ func (b *Batch) applyCommand(handle *shardHandle, entry *raft.Entry) (command.Re
 	if b.command.UndoTo != 0 {
 		return command.Result{Status: command.StatusApplied, Version: version}, b.undoEntries(handle, b.command.UndoTo)
 	}
-	b.startTombstones(handle, entry)
+	if b.command.IsPromotionMarker {
+		b.applyPromotionMarker(handle, entry.Term)
+		return command.Result{Status: command.StatusApplied, Version: version}, nil
+	}
+	if err := b.startTombstones(handle, entry); err != nil {
+		return command.Result{}, err
+	}
 	b.advanceClock(handle, entry)
-	requestID := b.command.RequestID
-	if len(requestID) == 0 {
+	if len(b.command.RequestID) == 0 {
 		return b.executeCommand(handle, version)
 	}
-	requestHash, fingerprint := xxhash.Sum64(requestID), xxhash.Sum64(entry.Data)
+	result, err := b.executeRequest(handle, xxhash.Sum64(entry.Data), version)
+	if err == nil && result.Status != command.StatusApplied && !result.Replayed {
+		err = b.recordRejection(handle, b.command.RequestID)
+	}
+	return result, err
+}
+
+// executeRequest executes b.command, unless its request ID already has a result.
+func (b *Batch) executeRequest(handle *shardHandle, fingerprint uint64, version base.Version) (command.Result, error) {
+	requestID, requestHash := b.command.RequestID, xxhash.Sum64(b.command.RequestID)
 	if _, found, err := b.findRequest(handle, requestID, requestHash); err != nil {
 		return command.Result{}, err
 	} else if found {

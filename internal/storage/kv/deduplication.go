@@ -45,6 +45,9 @@ func makeClock(shard base.ShardID, windowSeconds uint32) deduplicationClock {
 	return deduplicationClock{period: periodCount, age: uint32(shard) % computePeriodLength(windowSeconds)}
 }
 
+// hasExpiredPeriod reports whether the shard may ever have forgotten a request ID.
+func (c *deduplicationClock) hasExpiredPeriod() bool { return c.period >= 2*periodCount }
+
 func (c *deduplicationClock) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendUvarint(buffer, c.lastTerm)
 	for _, value := range [...]uint32{c.lastTime, c.period, c.age, c.recordCounts[0], c.recordCounts[1], c.recordCounts[2]} {

@@ -37,13 +37,14 @@ type reapplier struct {
 	batch  *Batch
 	handle *shardHandle
 	term   base.Term
+	// promotionCount includes the promotion that dropped the writes, and no later one.
+	promotionCount uint32
 }
 
-// reapplyWrites returns StatusConditionFailed with the index of a write whose key has changed, StatusDeletesUnknown with
-// that of a key that may have, or StatusRequestIDReused if a client has repeated the transaction.
-// Replayed means that the position has passed.
+// reapplyWrites returns the conflict, with the index of its write if it has one. Replayed means that the position has
+// passed. StatusOutOfOrder comes with the version through which the shard has processed whole transactions.
 func (b *Batch) reapplyWrites(handle *shardHandle, exported *command.Reapplication, term base.Term) (command.Result, error) {
-	r := reapplier{exported, b, handle, term}
+	r := reapplier{exported, b, handle, term, cmp.Or(uint32(exported.Generation), countPromotions(term))}
 	last, err := r.loadRecord(nil)
 	if err != nil {
 		return command.Result{}, err
@@ -52,7 +53,7 @@ func (b *Batch) reapplyWrites(handle *shardHandle, exported *command.Reapplicati
 		return cmp.Or(cmp.Compare(last.result.Version, version), cmp.Compare(remainingPartCount, last.fingerprint)) >= 0
 	}
 	if !hasPassed(r.After, 0) {
-		return command.Result{Status: command.StatusOutOfOrder}, nil
+		return command.Result{Status: command.StatusOutOfOrder, Version: last.result.Version - base.Version(min(last.fingerprint, 1))}, nil
 	}
 	conflicts := make([]requestRecord, len(r.Writes))
 	for index := range r.Writes {
@@ -60,7 +61,7 @@ func (b *Batch) reapplyWrites(handle *shardHandle, exported *command.Reapplicati
 			return command.Result{}, err
 		}
 	}
-	result, err := r.findConflict(conflicts, hasPassed(r.Version, r.RemainingPartCount))
+	result, err := r.findConflict(conflicts, last.result.Version, hasPassed(r.Version, r.RemainingPartCount))
 	if err != nil || result.Replayed || r.IsDryRun {
 		return result, err
 	}
@@ -74,40 +75,6 @@ func (b *Batch) reapplyWrites(handle *shardHandle, exported *command.Reapplicati
 		}
 	}
 	return result, nil
-}
-
-// findConflict returns StatusApplicable if there is none. conflicts has the first conflict of each key, or zero.
-func (r reapplier) findConflict(conflicts []requestRecord, hasPassed bool) (command.Result, error) {
-	for index, conflict := range conflicts {
-		if version := conflict.result.Version; version != 0 && version <= r.Version {
-			return command.Result{Status: command.Status(conflict.fingerprint), FailedCondition: index, Replayed: hasPassed}, nil
-		}
-	}
-	if hasPassed {
-		return command.Result{Status: command.StatusApplied, Version: r.Version, Replayed: true}, nil
-	}
-	// Only the commands of clients advance the clock.
-	hasClientWrite := r.handle.clock.lastTerm != 0 && countPromotions(r.handle.clock.lastTerm) == countPromotions(r.term)
-	for _, request := range r.Requests {
-		_, found, err := r.batch.findRequest(r.handle, request.RequestID, xxhash.Sum64(request.RequestID))
-		if found && hasClientWrite || err != nil {
-			return command.Result{Status: command.StatusRequestIDReused}, err
-		}
-	}
-	for index, write := range r.Writes {
-		// Every version of the new generation is above the exported ones.
-		current, err := r.batch.readVersion(r.handle, write.Key)
-		if current >= write.Version || hasClientWrite && r.IsPart || err != nil {
-			return command.Result{Status: command.StatusConditionFailed, FailedCondition: index, Version: current}, err
-		}
-		if current != 0 || !hasClientWrite {
-			continue
-		}
-		if status, err := r.batch.checkTombstone(r.handle, write.Key); status != command.StatusApplicable {
-			return command.Result{Status: status, FailedCondition: index}, err
-		}
-	}
-	return command.Result{Status: command.StatusApplicable}, nil
 }
 
 func (r reapplier) performWrites() error {
@@ -126,7 +93,7 @@ func (r reapplier) performWrites() error {
 func (r reapplier) makeRecordKey(key []byte) []byte {
 	prefix := appendPeriodPrefix(nil, r.handle.Shard, r.handle.keyspace, reapplicationPeriod)
 	hash := sha256.Sum256(key)
-	return append(codec.AppendUvarint(prefix, countPromotions(r.term)), hash[:]...)
+	return append(codec.AppendUvarint(prefix, r.promotionCount), hash[:]...)
 }
 
 // loadRecord returns the zero value if there is no record.

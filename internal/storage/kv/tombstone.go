@@ -10,104 +10,176 @@ import (
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
-// A Reapplication must tell a key that a client has deleted since the promotion from one that never reached this site.
-// The history cannot decide that, because it expires, and differently on each replica. So after a promotion, a shard
-// records a tombstone for each delete (journal/reconcile-deletes.md).
+// A Reapplication may run weeks after its promotion, and must know two events since then that leave no trace in the
+// keys: the delete of a key, and the rejection of a retry. The history and the request IDs cannot tell, because they
+// expire. So after a promotion, a shard records a tombstone for each such event (journal/reconcile-deletes.md and
+// journal/reconcile-whole-transactions.md).
 //
 // Tombstones are kindRequest records of reapplicationPeriod, and so part of the replicated state:
 //
-//   - The header of a generation exists if and only if every delete in that generation has a tombstone. Its
-//     fingerprint counts those deletes.
-//   - The key of a tombstone is that of the header, followed by the XXH64 of the user's key. A collision can only add
-//     a conflict.
+//   - The header of a tombstoneSet exists if and only if each of its events has a tombstone. Its fingerprint counts
+//     those events.
+//   - The key of a tombstone is that of the header, followed by the XXH64 of the user's key or of the request ID. A
+//     collision can only add a conflict.
 
-// maxTombstoneCount bounds the space and the write cost: the next delete discards all tombstones of the shard. It must
-// be the same on all replicas.
+// maxTombstoneCount bounds the space and the write cost: the next event discards its tombstoneSet. It must be the same
+// on all replicas.
 const maxTombstoneCount = 100_000
 
-// appendTombstoneHeaderKey starts the ID with a zero byte, which no record of a reapplier does.
-func appendTombstoneHeaderKey(buffer []byte, handle *shardHandle, term base.Term) []byte {
-	buffer = append(appendPeriodPrefix(buffer, handle.Shard, handle.keyspace, reapplicationPeriod), 0)
-	return binary.BigEndian.AppendUint32(buffer, countPromotions(term))
+type tombstoneKind uint8
+
+const (
+	deletedKey tombstoneKind = iota
+	rejectedRequest
+)
+
+var tombstoneKinds = [...]tombstoneKind{deletedKey, rejectedRequest}
+
+// tombstoneSet names the tombstones of one kind in the generation that follows promotionCount promotions.
+type tombstoneSet struct {
+	kind           tombstoneKind
+	promotionCount uint32
 }
 
-func appendTombstoneKey(buffer []byte, handle *shardHandle, userKey []byte) []byte {
-	buffer = appendTombstoneHeaderKey(buffer, handle, handle.clock.lastTerm)
-	return binary.BigEndian.AppendUint64(buffer, xxhash.Sum64(userKey))
+// getCurrentTombstones takes the generation from the clock, so it must follow advanceClock.
+func (h *shardHandle) getCurrentTombstones(kind tombstoneKind) tombstoneSet {
+	return tombstoneSet{kind, countPromotions(h.clock.lastTerm)}
 }
 
-// startTombstones writes the header if entry is the first client command since a promotion. It must precede
-// advanceClock. The other functions follow that, and take the generation from the clock.
-func (b *Batch) startTombstones(handle *shardHandle, entry *raft.Entry) {
-	if countPromotions(entry.Term) == countPromotions(handle.clock.lastTerm) {
-		return
+// appendTombstonePrefix starts the ID with a zero byte, which no record of a reapplier does.
+func appendTombstonePrefix(buffer []byte, handle *shardHandle) []byte {
+	return append(appendPeriodPrefix(buffer, handle.Shard, handle.keyspace, reapplicationPeriod), 0)
+}
+
+func (s tombstoneSet) appendHeaderKey(buffer []byte, handle *shardHandle) []byte {
+	return binary.BigEndian.AppendUint32(appendTombstonePrefix(buffer, handle), uint32(s.kind)<<24|s.promotionCount)
+}
+
+func (s tombstoneSet) appendKey(buffer []byte, handle *shardHandle, subject []byte) []byte {
+	return binary.BigEndian.AppendUint64(s.appendHeaderKey(buffer, handle), xxhash.Sum64(subject))
+}
+
+// applyPromotionMarker starts both sets of the generation of term. It keeps those of the previous generation, whose
+// promotion may still have an export to apply.
+func (b *Batch) applyPromotionMarker(handle *shardHandle, term base.Term) {
+	promotionCount := countPromotions(term)
+	for _, kind := range tombstoneKinds {
+		if promotionCount > 2 {
+			oldest, previous := tombstoneSet{kind, 0}, tombstoneSet{kind, promotionCount - 1}
+			b.writes.DeleteRange(oldest.appendHeaderKey(nil, handle), previous.appendHeaderKey(nil, handle))
+		}
+		b.storeTombstoneHeader(handle, tombstoneSet{kind, promotionCount}, 0)
 	}
-	b.discardTombstones(handle)
+}
+
+// startTombstones serves a promotion below version.V3, which appends no marker. If entry is the first client command
+// since such a promotion, it starts the set of deleted keys. It must precede advanceClock.
+func (b *Batch) startTombstones(handle *shardHandle, entry *raft.Entry) error {
+	promotionCount := countPromotions(entry.Term)
+	if promotionCount == countPromotions(handle.clock.lastTerm) {
+		return nil
+	}
+	_, hasMarker, err := b.loadTombstoneHeader(handle, tombstoneSet{rejectedRequest, promotionCount})
+	if err != nil || hasMarker {
+		return err
+	}
+	if promotionCount > 1 {
+		deletePrefix(b.writes, appendTombstonePrefix(nil, handle))
+	}
 	// An entry without an epoch may be from the first release, which another replica has applied without tombstones.
 	if entry.Epoch != 0 {
-		b.key = appendTombstoneHeaderKey(b.key[:0], handle, entry.Term)
-		b.storeTombstoneRecord(0)
+		b.storeTombstoneHeader(handle, tombstoneSet{deletedKey, promotionCount}, 0)
+	}
+	return nil
+}
+
+// discardTombstones makes all deletes and rejections unknown.
+func (b *Batch) discardTombstones(handle *shardHandle) {
+	if countPromotions(handle.Applied.Term) > 0 {
+		deletePrefix(b.writes, appendTombstonePrefix(nil, handle))
 	}
 }
 
-// discardTombstones makes the deletes of the current generation unknown.
-func (b *Batch) discardTombstones(handle *shardHandle) {
-	if countPromotions(handle.clock.lastTerm) > 0 {
-		deletePrefix(b.writes, appendTombstoneHeaderKey(nil, handle, handle.clock.lastTerm))
-	}
+func (b *Batch) loadTombstoneHeader(handle *shardHandle, set tombstoneSet) (eventCount uint64, isComplete bool, err error) {
+	b.key = set.appendHeaderKey(b.key[:0], handle)
+	header, isComplete, err := b.loadRequestRecord(b.key)
+	return header.fingerprint, isComplete, err
+}
+
+func (b *Batch) storeTombstoneHeader(handle *shardHandle, set tombstoneSet, eventCount uint64) {
+	b.key = set.appendHeaderKey(b.key[:0], handle)
+	b.storeTombstoneRecord(eventCount)
+}
+
+func (b *Batch) storeTombstone(handle *shardHandle, set tombstoneSet, subject []byte) {
+	b.key = set.appendKey(b.key[:0], handle, subject)
+	b.storeTombstoneRecord(0)
 }
 
 // storeTombstoneRecord writes the record with the key b.key.
-func (b *Batch) storeTombstoneRecord(deleteCount uint64) {
-	record := requestRecord{fingerprint: deleteCount}
+func (b *Batch) storeTombstoneRecord(eventCount uint64) {
+	record := requestRecord{fingerprint: eventCount}
 	b.value = record.appendTo(b.value[:0])
 	b.writes.Set(b.key, b.value, nil)
+}
+
+// reserveTombstones adds count events to the header of set, and reports whether the caller must store their tombstones.
+func (b *Batch) reserveTombstones(handle *shardHandle, set tombstoneSet, count uint64) (bool, error) {
+	if set.promotionCount == 0 || count == 0 {
+		return false, nil
+	}
+	eventCount, isComplete, err := b.loadTombstoneHeader(handle, set)
+	if err != nil || !isComplete {
+		return false, err
+	}
+	if eventCount+count > maxTombstoneCount {
+		deletePrefix(b.writes, set.appendHeaderKey(nil, handle))
+		return false, nil
+	}
+	b.storeTombstoneHeader(handle, set, eventCount+count)
+	return true, nil
 }
 
 // recordTombstones records the deletes among the writes of a client, including those of absent keys. It reads, so it
 // must precede those writes.
 func (b *Batch) recordTombstones(handle *shardHandle, writes []command.Write) error {
-	if countPromotions(handle.clock.lastTerm) == 0 {
-		return nil
-	}
 	var deleteCount uint64
 	for index := range writes {
 		if writes[index].Delete {
 			deleteCount++
 		}
 	}
-	if deleteCount == 0 {
-		return nil
-	}
-	b.key = appendTombstoneHeaderKey(b.key[:0], handle, handle.clock.lastTerm)
-	header, isComplete, err := b.loadRequestRecord(b.key)
-	if err != nil || !isComplete {
-		return err
-	}
-	if header.fingerprint+deleteCount > maxTombstoneCount {
-		b.discardTombstones(handle)
-		return nil
-	}
-	b.storeTombstoneRecord(header.fingerprint + deleteCount)
-	for index := range writes {
+	set := handle.getCurrentTombstones(deletedKey)
+	isReserved, err := b.reserveTombstones(handle, set, deleteCount)
+	for index := 0; isReserved && index < len(writes); index++ {
 		if writes[index].Delete {
-			b.key = appendTombstoneKey(b.key[:0], handle, writes[index].Key)
-			b.storeTombstoneRecord(0)
+			b.storeTombstone(handle, set, writes[index].Key)
 		}
 	}
-	return nil
+	return err
 }
 
-// checkTombstone returns StatusConditionFailed if a client has deleted userKey in the generation of its last command,
-// StatusApplicable if none has, and StatusDeletesUnknown if the tombstones are incomplete.
-func (b *Batch) checkTombstone(handle *shardHandle, userKey []byte) (command.Status, error) {
-	_, isComplete, err := b.loadRequestRecord(appendTombstoneHeaderKey(nil, handle, handle.clock.lastTerm))
-	if err != nil || !isComplete {
-		return command.StatusDeletesUnknown, err
+// recordRejection records that a client's command with requestID wrote nothing. A successful retry needs no tombstone,
+// because it changes the keys of the exported transaction.
+func (b *Batch) recordRejection(handle *shardHandle, requestID []byte) error {
+	set := handle.getCurrentTombstones(rejectedRequest)
+	isReserved, err := b.reserveTombstones(handle, set, 1)
+	if isReserved {
+		b.storeTombstone(handle, set, requestID)
 	}
-	_, isDeleted, err := b.loadRequestRecord(appendTombstoneKey(nil, handle, userKey))
-	if err != nil || isDeleted {
-		return command.StatusConditionFailed, err
+	return err
+}
+
+// findTombstone searches the generations since the export's for a tombstone of subject. Unless isKnown is set, one of
+// their sets is incomplete.
+func (r reapplier) findTombstone(kind tombstoneKind, subject []byte) (isFound, isKnown bool, err error) {
+	for set := (tombstoneSet{kind, r.promotionCount}); set.promotionCount <= countPromotions(r.term); set.promotionCount++ {
+		if _, isComplete, err := r.batch.loadTombstoneHeader(r.handle, set); err != nil || !isComplete {
+			return false, false, err
+		}
+		if _, isFound, err := r.batch.loadRequestRecord(set.appendKey(nil, r.handle, subject)); err != nil || isFound {
+			return isFound, isFound, err
+		}
 	}
-	return command.StatusApplicable, nil
+	return false, true, nil
 }

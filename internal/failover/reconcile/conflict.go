@@ -1,0 +1,142 @@
+package reconcile
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+)
+
+// Reason says why a transaction is not applied.
+type Reason string
+
+// The values of Conflict.Reason.
+const (
+	// ReasonKeyChanged means that the key has been written or deleted since the promotion.
+	ReasonKeyChanged Reason = "key_changed"
+	// ReasonPossiblyDeleted means that the key is absent, and that its shard no longer knows which keys have been
+	// deleted since the promotion.
+	ReasonPossiblyDeleted Reason = "possibly_deleted"
+	// ReasonEarlierConflict means that an earlier transaction with the key was not applied.
+	ReasonEarlierConflict Reason = "earlier_conflict"
+	// ReasonRequestRepeated means that a client has used a request ID of the transaction since the promotion.
+	ReasonRequestRepeated Reason = "request_repeated"
+	// ReasonPossiblyRejected means that the shard no longer knows which requests it has rejected since the promotion.
+	ReasonPossiblyRejected Reason = "possibly_rejected"
+	// ReasonKeyDiverged means that the promotion retained an uncommitted write of the key, which the old site discarded.
+	ReasonKeyDiverged Reason = "key_diverged"
+	// ReasonWritesNotHeld means that the transaction is atomic and free of conflicts only while writes are held.
+	ReasonWritesNotHeld Reason = "writes_not_held"
+	// ReasonRestoreDropped means that a restore or a revert made the write. The export lacks the changes that it made to
+	// the request IDs, so it must run again.
+	ReasonRestoreDropped Reason = "restore_dropped"
+	// ReasonUnproven means Write.IsUnproven.
+	ReasonUnproven Reason = "unproven"
+	// ReasonLaterPromotion means that a later promotion may have dropped a write or a rejection that conflicts with
+	// the transaction.
+	ReasonLaterPromotion Reason = "later_promotion"
+)
+
+var reasonsByStatus = map[command.Status]Reason{
+	command.StatusConditionFailed:   ReasonKeyChanged,
+	command.StatusDeletesUnknown:    ReasonPossiblyDeleted,
+	command.StatusDiverged:          ReasonKeyDiverged,
+	command.StatusRequestIDReused:   ReasonRequestRepeated,
+	command.StatusRejectionsUnknown: ReasonPossiblyRejected,
+	command.StatusShardChanged:      ReasonWritesNotHeld,
+}
+
+// Conflict describes a Transaction that is not applied.
+type Conflict struct {
+	Shard      base.ShardID
+	Version    base.Version
+	WriteCount int
+	Reason     Reason
+	// Key is the first one with that reason, or nil.
+	Key []byte
+}
+
+// keySet holds the hashes of keys.
+type keySet map[uint64]bool
+
+func (s keySet) addKeys(writes []command.ExportedWrite) {
+	for _, write := range writes {
+		s[xxhash.Sum64(write.Key)] = true
+	}
+}
+
+func hasRewindRequest(exported *command.Reapplication) bool {
+	return slices.ContainsFunc(exported.Requests, func(request command.RequestRecord) bool {
+		return command.IsRewindRequestID(request.RequestID)
+	})
+}
+
+// transactionOutcome combines the results of the commands of one transaction.
+type transactionOutcome struct {
+	Conflict
+	// withheldReason, unless it is empty, says why the transaction was sent only as a dry run.
+	withheldReason Reason
+	// isRefused is set by command.StatusRefused. Without isRewind, the cause is that writes are not held.
+	isRefused, isRewind bool
+	// passedCount counts the commands whose position an earlier attempt had passed.
+	commandCount, passedCount int
+}
+
+// addResult takes the keys of the shard's earlier conflicts, which the shard does not know in a dry run.
+func (o *transactionOutcome) addResult(sent *command.Reapplication, result *command.Result, conflictingKeys keySet) {
+	o.WriteCount += len(sent.Writes)
+	o.commandCount++
+	o.isRewind = o.isRewind || hasRewindRequest(sent)
+	if result.Replayed {
+		o.passedCount++
+	}
+	if result.Status == command.StatusApplied || o.Reason == ReasonEarlierConflict {
+		return
+	}
+	for _, write := range sent.Writes {
+		if conflictingKeys[xxhash.Sum64(write.Key)] {
+			o.Reason, o.Key = ReasonEarlierConflict, write.Key
+			return
+		}
+	}
+	o.isRefused = o.isRefused || result.Status == command.StatusRefused
+	if o.Reason != "" {
+		return
+	}
+	o.Reason = reasonsByStatus[result.Status]
+	if o.Reason == ReasonKeyChanged || o.Reason == ReasonPossiblyDeleted || o.Reason == ReasonKeyDiverged {
+		o.Key = sent.Writes[result.FailedCondition].Key
+	}
+}
+
+func (o *transactionOutcome) hasPassed() bool { return o.passedCount == o.commandCount }
+
+// isWithheld reports whether the shard has not processed the transaction, and will not in this run.
+func (o *transactionOutcome) isWithheld() bool { return o.withheldReason != "" && !o.hasPassed() }
+
+// blocksKeys reports whether the transaction has a conflict that makes the later writes of its keys conflicts too.
+func (o *transactionOutcome) blocksKeys() bool {
+	return (o.Reason != "" || o.isRefused) && !o.isWithheld()
+}
+
+func (s *ApplySummary) addOutcome(outcome *transactionOutcome) {
+	conflict := outcome.Conflict
+	switch {
+	case outcome.isWithheld():
+		conflict.Reason, conflict.Key = outcome.withheldReason, nil
+		s.Conflicts = append(s.Conflicts, conflict)
+	case outcome.blocksKeys() && outcome.isRewind:
+		conflict.Reason, conflict.Key = ReasonRestoreDropped, nil
+		s.Conflicts = append(s.Conflicts, conflict)
+	case outcome.blocksKeys():
+		conflict.Reason = cmp.Or(conflict.Reason, ReasonWritesNotHeld)
+		s.Conflicts = append(s.Conflicts, conflict)
+	case outcome.hasPassed():
+		s.SkippedCount++
+	default:
+		s.AppliedCount++
+	}
+}

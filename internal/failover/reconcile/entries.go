@@ -1,0 +1,185 @@
+package reconcile
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+)
+
+// readSize is the entry data that one read returns.
+const readSize = 4 << 20
+
+// readEntries returns at least one entry of the best log, starting at from, and their predecessor.
+func (r openReplica) readEntries(from base.LogIndex) (raft.EntryID, []raft.Entry, error) {
+	if term, isLogged := r.group.GetEntryTerm(from - 1); isLogged {
+		return raft.EntryID{Index: from - 1, Term: term}, r.group.GetEntries(from, r.log.sharedIndex, readSize), nil
+	}
+	previous, entries, err := r.state.ReadArchive(r.shard, from, readSize)
+	if len(entries) > 0 { // The next read meets the same damage.
+		return previous, entries, nil
+	}
+	return previous, nil, cmp.Or(err, fmt.Errorf("the archive lacks index=%d", from))
+}
+
+// readSuccessors is readEntries for the entries after expected. It fails for a log that a forced recovery has replaced.
+func (r openReplica) readSuccessors(expected raft.EntryID) ([]raft.Entry, error) {
+	previous, entries, err := r.readEntries(expected.Index + 1)
+	if err == nil && previous != expected && expected.Index != initialIndex {
+		return nil, fmt.Errorf("index=%d has term=%d, expected %d", previous.Index, previous.Term, expected.Term)
+	}
+	return entries, err
+}
+
+func (r openReplica) copyEntries() error {
+	for r.log.holdsIndex(r.getCopiedEnd() + 1) {
+		last := r.cursor.EntryID
+		if len(r.copied) > 0 {
+			last = r.copied[len(r.copied)-1].GetID()
+		}
+		entries, err := r.readSuccessors(last)
+		if err != nil {
+			return err
+		}
+		r.copied = append(r.copied, entries...)
+	}
+	return nil
+}
+
+func (r openReplica) replayEntries() (err error) {
+	for err == nil && (len(r.copied) > 0 || r.log.holdsIndex(r.cursor.Index+1)) {
+		entries := r.copied
+		if len(entries) == 0 {
+			if entries, err = r.readSuccessors(r.cursor.EntryID); err != nil {
+				return err
+			}
+		}
+		applyError := r.applyEntries(entries) // The entries before a failure have a known effect.
+		for index := 0; index < len(entries) && err == nil; index++ {
+			err = r.replayEntry(&entries[index])
+		}
+		err = cmp.Or(applyError, err)
+	}
+	return err
+}
+
+// applyEntries brings the keys in memory to the end of entries, which follow the cursor.
+func (r openReplica) applyEntries(entries []raft.Entry) error {
+	state, _ := r.state.GetShardState(r.shard)
+	if applied := state.Applied.Index; applied > r.cursor.Index {
+		entries = entries[min(applied-r.cursor.Index, base.LogIndex(len(entries))):]
+	} else if applied < r.cursor.Index {
+		earlier := r.group.GetEntries(applied+1, r.cursor.Index, math.MaxInt)
+		if len(earlier) == 0 || earlier[len(earlier)-1].GetID() != r.cursor.EntryID {
+			return fmt.Errorf("the log lacks index=%d of term=%d", r.cursor.Index, r.cursor.Term)
+		}
+		entries = slices.Concat(earlier, entries)
+	}
+	batch := r.state.NewBatch()
+	return errors.Join(batch.Apply(r.shard, entries, nil), batch.Commit())
+}
+
+// replayEntry exports what the applied entry after the cursor wrote, and advances the cursor.
+func (r openReplica) replayEntry(entry *raft.Entry) error {
+	if entry.Kind == raft.EntryNormal && !r.isRetained(entry.GetID()) {
+		hasEffect, sums, err := r.state.ReadEffect(r.shard, entry.Index)
+		if err == nil && hasEffect {
+			err = r.exportEntry(entry, sums)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	r.advanceCursor(entry)
+	return nil
+}
+
+// listEntries exports what the entries would have written if they took effect.
+func (r openReplica) listEntries() error {
+	r.copied = nil
+	for from := max(r.cursor.Index+1, r.log.firstIndex); from <= r.log.sharedIndex; from = r.cursor.Index + 1 {
+		_, entries, err := r.readEntries(from)
+		if first := r.group.GetFirstIndex(); err != nil && first <= r.log.sharedIndex { // Only the archive can fail.
+			_, entries, err = r.readEntries(first)
+		}
+		for index := 0; index < len(entries) && err == nil; index++ {
+			if entry := &entries[index]; entry.Kind == raft.EntryNormal && !r.isRetained(entry.GetID()) {
+				err = r.exportEntry(entry, "")
+			}
+			r.advanceCursor(&entries[index])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// exportEntry emits all writes of entry, or none. sums are the results of its additions.
+func (t *shardTask) exportEntry(entry *raft.Entry, sums command.Counters) error {
+	var decoded command.Command
+	if err := command.DecodeCommand(entry.Data, &decoded); err != nil {
+		return err
+	}
+	template := Write{
+		Transaction: computeVersion(entry.GetID()), Time: time.Unix(int64(entry.Time), 0).UTC(), Committed: entry.Index <= t.commitIndex,
+	}
+	var writes []Write
+	if decoded.Reapplication != nil {
+		writes = listReappliedWrites(decoded.Reapplication, template)
+	} else {
+		template.RequestID, template.Fingerprint, template.Counters = decoded.RequestID, xxhash.Sum64(entry.Data), sums
+		writes = listClientWrites(&decoded, template)
+	}
+	if t.partial == nil && slices.ContainsFunc(writes, func(write Write) bool { return write.Add != nil }) {
+		return fmt.Errorf("the sum of an addition at index=%d is not stored", entry.Index)
+	}
+	for index := range writes {
+		if err := t.emitWrite(&writes[index]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listClientWrites replaces each addition by the put of its sum, if template.Counters has that.
+func listClientWrites(decoded *command.Command, template Write) (writes []Write) {
+	hasAddition := slices.ContainsFunc(decoded.Writes, func(write command.Write) bool { return write.Add != nil })
+	template.Version, template.Rules.IsUnconditional = template.Transaction, len(decoded.Conditions) == 0 && !hasAddition
+	sums := template.Counters.ListValues()
+	for _, write := range decoded.Writes {
+		template.Write, template.Addition = write, write.Add
+		if write.Add != nil && len(sums) > 0 {
+			template.SetCounter(sums[0])
+			sums = sums[1:]
+		}
+		writes = append(writes, template)
+	}
+	return writes
+}
+
+// listReappliedWrites keeps the versions and request IDs of a transaction that two promotions in a row have dropped.
+func listReappliedWrites(reapplied *command.Reapplication, template Write) (writes []Write) {
+	for _, template.ExportedWrite = range reapplied.Writes {
+		writes = append(writes, template)
+	}
+	for index := range reapplied.Requests {
+		writes = append(writes, makeRequestWrite(&reapplied.Requests[index], template))
+	}
+	return writes
+}
+
+// makeRequestWrite returns the Write without a key that holds request.
+func makeRequestWrite(request *command.RequestRecord, template Write) Write {
+	template.ExportedWrite = command.ExportedWrite{Version: request.Result.Version}
+	template.RequestID, template.Fingerprint, template.Counters = request.RequestID, request.Fingerprint, request.Result.Counters
+	return template
+}

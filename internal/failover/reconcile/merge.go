@@ -1,0 +1,130 @@
+package reconcile
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/storage/kv"
+)
+
+// errApplyFirst reports that the promoted shard does not have the keys yet that the export must be compared with.
+var errApplyFirst = errors.New("the deleted keys can be found only after the earlier writes are back; " +
+	"apply this export and that of the promotion while writes are held, and export again")
+
+// keyDifference is what the entries from the cursor to the applied state of a replica changed together. It replaces
+// entries that no store has, and is whole only as one transaction with its deletes.
+type keyDifference struct {
+	openReplica
+	image    *kv.Image
+	template Write
+	// deletedKeys are absent from image. They include every such key that existed at the cursor.
+	deletedKeys [][]byte
+}
+
+// exportKeys runs a step of one of the kinds mergeByHistory, mergeByComparison and listKeys.
+func (r openReplica) exportKeys(kind stepKind) error {
+	image, err := r.state.OpenImage(r.shard)
+	if err != nil {
+		return err
+	}
+	defer image.Close()
+	end := image.GetMeta()
+	template := Write{Transaction: computeVersion(end.EntryID), Committed: true, IsMerged: true}
+	difference := keyDifference{openReplica: r, image: image, template: template}
+	switch {
+	case r.cursor.Index == initialIndex: // The shard had no key to delete.
+	case kind == mergeByHistory:
+		err = difference.findDeletesInHistory()
+	case kind == mergeByComparison:
+		err = difference.findDeletesByComparison()
+	}
+	if err == nil { // Damage must be found before the first write is emitted.
+		err = difference.visitWrites(func(*Write) error { return nil })
+	}
+	if err != nil {
+		return err
+	}
+	countBefore := r.writeCount
+	r.outputError = difference.visitWrites(r.emitWrite)
+	r.cursor, r.copied, r.isMerged = end, nil, r.isMerged || r.writeCount > countBefore
+	return r.outputError
+}
+
+func (d *keyDifference) findDeletesInHistory() error {
+	if d.cursor.Epoch == 0 {
+		return fmt.Errorf("%w: the entries after index=%d may have no epoch", kv.ErrHistoryExpired, d.cursor.Index)
+	}
+	for item, err := range d.image.IterateDifferences(d.cursor.Epoch, base.MaxEpoch, nil) {
+		if err != nil {
+			return err
+		}
+		if item.Version == 0 {
+			d.deletedKeys = append(d.deletedKeys, item.Key)
+		}
+	}
+	return nil
+}
+
+// findDeletesByComparison takes the keys that the promoted shard has and the image lacks. That shard must have reached
+// the cursor. A client may since have replaced or deleted such a key, which ComparedAt makes a conflict.
+func (d *keyDifference) findDeletesByComparison() error {
+	position, err := d.promoted.ReadPosition(d.shard)
+	if err != nil {
+		return fmt.Errorf("compare with the promoted shard: %w", err)
+	}
+	if position < max(d.removedVersion, d.lastTransaction) {
+		return errApplyFirst
+	}
+	d.template.Rules.ComparedAt = max(position, 1)
+	var after []byte
+	for hasMore := true; hasMore; {
+		page, err := d.promoted.ListKeys(d.shard, after)
+		if err != nil {
+			return fmt.Errorf("compare with the promoted shard: %w", err)
+		}
+		for _, item := range page.Items {
+			stored, err := d.image.Query(&command.Query{Kind: command.QueryGet, Key: item.Key})
+			if err != nil {
+				return err
+			}
+			if after = item.Key; len(stored.Items) == 0 && item.Version <= d.template.Transaction {
+				d.deletedKeys = append(d.deletedKeys, item.Key)
+			}
+		}
+		hasMore = page.HasMore
+	}
+	return nil
+}
+
+// visitWrites visits the puts, the deletes, and the request IDs that the replica still remembers.
+func (d *keyDifference) visitWrites(visit func(*Write) error) error {
+	write := d.template
+	for item, err := range d.image.IterateWritesAfter(d.cursor) {
+		if err != nil {
+			return err
+		}
+		write.ExportedWrite = command.ExportedWrite{Write: command.Write{Key: item.Key, Value: item.Value}, Version: item.Version}
+		if err := visit(&write); err != nil {
+			return err
+		}
+	}
+	for _, key := range d.deletedKeys {
+		write.ExportedWrite = command.ExportedWrite{Write: command.Write{Key: key, Delete: true}, Version: write.Transaction}
+		if err := visit(&write); err != nil {
+			return err
+		}
+	}
+	for request, err := range d.image.IterateRequests(d.cursor.Epoch, base.MaxEpoch) {
+		result := &request.Result
+		if err == nil && result.Status == command.StatusApplied && len(request.Scope) == 0 && result.Version != 0 &&
+			result.Version <= write.Transaction && kv.IsWrittenAfter(d.cursor, result.Version, request.Epoch) {
+			err = visit(new(makeRequestWrite(&request.RequestRecord, d.template)))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,107 @@
+package reconcile
+
+import (
+	"slices"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/offline"
+)
+
+// storedLog describes the replica of one shard in a stopped store, so that a task can choose a store without opening it.
+type storedLog struct {
+	failover.ReplicaLog
+	sourceIndex int
+	// firstIndex is the first entry of the archive and the log together, and appliedIndex that of the stored keys.
+	firstIndex, appliedIndex base.LogIndex
+	// sharedIndex is the last entry that is known to be in the best log too. Later entries were never committed, or
+	// another store has them.
+	sharedIndex base.LogIndex
+}
+
+func (l *storedLog) hasData() bool { return !l.Committed.IsLogOnly }
+
+// holdsIndex reports whether l has the entry of the best log at index.
+func (l *storedLog) holdsIndex(index base.LogIndex) bool {
+	return l.firstIndex <= index && index <= l.sharedIndex
+}
+
+// describeStoredLog returns nil if store has no state of shard.
+func describeStoredLog(store *offline.Store, sourceIndex int, shard base.ShardID) (*storedLog, error) {
+	group, err := store.LoadGroup(shard)
+	if group == nil {
+		return nil, err
+	}
+	described, hasState := failover.DescribeLog(shard, group)
+	if !hasState {
+		return nil, nil
+	}
+	state, _ := store.State.GetShardState(shard)
+	log := &storedLog{ReplicaLog: described, sourceIndex: sourceIndex, firstIndex: group.GetFirstIndex(), appliedIndex: state.Applied.Index}
+	if state.ArchiveFirst != 0 && state.ArchiveLast+1 >= log.firstIndex {
+		log.firstIndex = min(log.firstIndex, state.ArchiveFirst)
+	}
+	return log, nil
+}
+
+// rankStoredLogs returns logs with the best one first. Unlike a promotion, it may prefer a log-only replica.
+func rankStoredLogs(logs []*storedLog) (ranked []*storedLog) {
+	var described []failover.ReplicaLog
+	for _, log := range logs {
+		described = append(described, log.ReplicaLog)
+		described[len(described)-1].Committed.IsLogOnly = false
+	}
+	for _, next := range failover.RankLogs(described) {
+		ranked = append(ranked, logs[slices.IndexFunc(logs, func(log *storedLog) bool { return log.ID == next.ID })])
+	}
+	return ranked
+}
+
+// coversEveryMajority reports whether logs, which are ranked, and the promoted stores include a voter of every majority.
+// Otherwise a write may have committed on the other disks alone.
+func coversEveryMajority(logs []*storedLog, promotedStores []uint32) bool {
+	if len(logs) == 0 {
+		return false
+	}
+	config, missingMembers := logs[0].Committed.Config, uint16(0)
+	for index, member := range config.Members {
+		isRead := slices.ContainsFunc(logs, func(log *storedLog) bool { return log.ID == member.ID })
+		if !isRead && !slices.Contains(promotedStores, uint32(member.ID.GetStore())) {
+			missingMembers |= 1 << index
+		}
+	}
+	return !config.IsQuorum(missingMembers)
+}
+
+// knownTerms maps each term to an index at which the best log is known to have an entry of that term. One leader
+// appended all entries of a term, so the best log also has each earlier entry of that term.
+type knownTerms map[base.Term]base.LogIndex
+
+func (k knownTerms) addEntry(id raft.EntryID) { k[id.Term] = max(k[id.Term], id.Index) }
+
+// countSharedEntries returns the number of entries at the start of tail that are known to be in the best log.
+func (k knownTerms) countSharedEntries(tail []raft.Entry) int {
+	count := len(tail)
+	for count > 0 && tail[count-1].Index > k[tail[count-1].Term] {
+		count--
+	}
+	return count
+}
+
+// findSharedEntries sets the sharedIndex of each of logs, which are ranked.
+func findSharedEntries(logs []*storedLog) knownTerms {
+	known := knownTerms{}
+	known.addEntry(logs[0].GetLastID())
+	for _, log := range logs {
+		known.addEntry(log.Committed.EntryID)
+	}
+	for _, log := range logs {
+		shared := log.Tail[:known.countSharedEntries(log.Tail)]
+		log.sharedIndex = log.Committed.Index + base.LogIndex(len(shared))
+		for index := range shared {
+			known.addEntry(shared[index].GetID())
+		}
+	}
+	return known
+}

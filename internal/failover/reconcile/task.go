@@ -1,0 +1,249 @@
+package reconcile
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/kv"
+	"github.com/puvela/twinkv/internal/storage/offline"
+)
+
+// initialIndex is the index of the empty state with which every shard starts.
+const initialIndex = 1
+
+// errMissingStore is the cause of a PartialShardError without damage.
+var errMissingStore = errors.New("these stores have later entries, but not the keys that decide what they wrote; add the other disks")
+
+// stepKind is a way in which one store can advance a shardTask. A task always takes the first kind that a store offers.
+type stepKind uint8
+
+const (
+	// replayEntries exports the next entries one by one. The store's keys decide what each one wrote.
+	replayEntries stepKind = iota
+	// copyEntries keeps the next entries in memory, so that another store can replay them.
+	copyEntries
+	// mergeByHistory exports the difference to the store's keys as one transaction. Its history names the deleted keys.
+	mergeByHistory
+	// mergeByComparison finds the deleted keys by a comparison with the promoted shard instead.
+	mergeByComparison
+	// listKeys and listEntries export what remains as unproven: the store's newer keys, and its later entries.
+	listKeys
+	listEntries
+	stepKindCount
+)
+
+// step is an attempt of a task, at the state that start and copiedEnd identify. No step is repeated.
+type step struct {
+	kind             stepKind
+	log              *storedLog
+	start, copiedEnd base.LogIndex
+}
+
+// shardTask exports one shard. Its cursor moves along the best log without a gap: an exported value includes the effect
+// of each earlier transaction on its key, so a transaction after a gap would restore the missing ones in part.
+type shardTask struct {
+	shard    base.ShardID
+	promoted PromotedShards
+	emit     func(*Write) error
+	// logs are ranked, the best first.
+	logs []*storedLog
+	// retained is the promoted log. It is zero if no replica survived.
+	retained failover.ReplicaLog
+	// removedVersion is the last one that a consistent promotion removed, or zero.
+	removedVersion base.Version
+
+	// cursor is the last entry that is retained or exported.
+	cursor raft.ImageMeta
+	// diverged is the end of retained that is not known to be in the best log.
+	diverged []raft.Entry
+	// copied are the entries after cursor that copyEntries has read.
+	copied []raft.Entry
+	// commitIndex is the highest in any store.
+	commitIndex base.LogIndex
+	// next is the step to run. Its log is nil once the task has ended.
+	next     step
+	attempts []step
+	// failures are those of the steps since cursor last moved.
+	failures []error
+	// partial is set once no store can prove the entry after cursor. All later writes are unproven.
+	partial *PartialShardError
+	// outputError ends the export.
+	outputError error
+
+	// lastTransaction is the version of the last exported transaction, or zero.
+	lastTransaction base.Version
+	writeCount      int
+	isMerged        bool
+	// hasCommittedWrite is set if a store knew that an exported write had committed.
+	hasCommittedWrite bool
+}
+
+// findStart sets the cursor, and reports whether the shard has anything to export. isCovered is the result of
+// coversEveryMajority.
+func (t *shardTask) findStart(isCovered bool) bool {
+	if len(t.logs) == 0 {
+		return false
+	}
+	// The leader of a later term had every entry that had committed, and no voter has seen one commit since.
+	last := t.logs[0].GetLastID()
+	if t.isRetained(last) || isCovered && t.retained.GetLastID().Term > last.Term && t.isRetained(t.logs[0].Committed.EntryID) {
+		return false
+	}
+	for _, log := range t.logs {
+		t.commitIndex = max(t.commitIndex, log.Committed.Index)
+	}
+	t.cursor, t.diverged = t.retained.Committed, t.retained.Tail
+	t.cursor.Index = max(t.cursor.Index, initialIndex)
+	for index := range findSharedEntries(t.logs).countSharedEntries(t.retained.Tail) {
+		t.advanceCursor(&t.retained.Tail[index])
+	}
+	t.chooseStep()
+	return true
+}
+
+// isRetained reports whether the promoted log has the entry id of a log from before the promotion.
+func (t *shardTask) isRetained(id raft.EntryID) bool {
+	return id.Index <= t.retained.Committed.Index || t.retained.HoldsEntry(id)
+}
+
+func (t *shardTask) advanceCursor(entry *raft.Entry) {
+	t.cursor.Advance(entry)
+	if len(t.diverged) > 0 && t.diverged[0].GetID() == entry.GetID() {
+		t.diverged = t.diverged[1:]
+	}
+	t.copied = t.copied[min(len(t.copied), 1):]
+}
+
+func (t *shardTask) getCopiedEnd() base.LogIndex {
+	return t.cursor.Index + base.LogIndex(len(t.copied))
+}
+
+func (t *shardTask) isPossible(kind stepKind, log *storedLog) bool {
+	switch kind {
+	case replayEntries:
+		return log.hasData() && (log.holdsIndex(t.cursor.Index+1) || len(t.copied) > 0 && log.GetLastID().Index >= t.cursor.Index)
+	case copyEntries:
+		return log.holdsIndex(t.getCopiedEnd() + 1)
+	case listEntries:
+		return log.sharedIndex > max(t.cursor.Index, log.firstIndex-1)
+	default:
+		return log.hasData() && log.appliedIndex > t.cursor.Index && (kind == listKeys || t.partial == nil)
+	}
+}
+
+// chooseStep sets t.next, and t.partial if that step proves nothing.
+func (t *shardTask) chooseStep() {
+	t.next = step{}
+	if t.cursor.Index >= t.logs[0].sharedIndex {
+		t.attempts, t.copied = nil, nil
+		return
+	}
+	for kind := range stepKindCount {
+		logs := t.logs
+		if kind == listKeys && t.partial == nil {
+			t.partial = &PartialShardError{t.shard, computeVersion(t.cursor.EntryID), errMissingStore}
+			if len(t.failures) > 0 {
+				t.partial.Cause = errors.Join(t.failures...)
+			}
+		} else if kind == listEntries { // This step skips the entries before its log.
+			logs = slices.SortedStableFunc(slices.Values(logs), func(a, b *storedLog) int { return int(a.firstIndex - b.firstIndex) })
+		}
+		for _, log := range logs {
+			if next := (step{kind, log, t.cursor.Index, t.getCopiedEnd()}); t.isPossible(kind, log) && !slices.Contains(t.attempts, next) {
+				t.next = next
+				return
+			}
+		}
+	}
+}
+
+// runTasks opens one store at a time, and runs the next steps of all tasks that need it.
+func runTasks(tasks []*shardTask, sources []offline.Source) error {
+	for hasRun := true; hasRun; {
+		hasRun = false
+		for index, source := range sources {
+			isDue := func(task *shardTask) bool { return task.next.log != nil && task.next.log.sourceIndex == index }
+			if !slices.ContainsFunc(tasks, isDue) {
+				continue
+			}
+			hasRun = true
+			err := offline.VisitStore(source, func(store *offline.Store) (err error) {
+				for i := 0; i < len(tasks) && err == nil; i++ {
+					if isDue(tasks[i]) {
+						err = tasks[i].runSteps(store, source.Name)
+					}
+				}
+				return err
+			})
+			if err != nil {
+				return fmt.Errorf("store %s: %w", source.Name, err)
+			}
+		}
+	}
+	return nil
+}
+
+// openReplica is a task with the store of its next step.
+type openReplica struct {
+	*shardTask
+	log   *storedLog
+	group *raft.Group
+	// state keeps its changes in memory.
+	state *kv.Store
+}
+
+// runSteps runs the task for as long as it needs store. The failure of a step is no error, because another may replace it.
+func (t *shardTask) runSteps(store *offline.Store, storeName string) error {
+	group, err := store.LoadGroup(t.shard)
+	if group == nil || group.GetLastID() != t.next.log.GetLastID() {
+		return errors.Join(fmt.Errorf("shard=%d has changed during the export", t.shard), err)
+	}
+	for replica := (openReplica{t, t.next.log, group, store.State}); t.next.log == replica.log && t.outputError == nil; t.chooseStep() {
+		err := replica.runStep(t.next.kind)
+		if t.cursor.Index != t.next.start {
+			t.attempts, t.failures = nil, nil
+		}
+		t.attempts = append(t.attempts, t.next)
+		if err != nil {
+			t.failures = append(t.failures, fmt.Errorf("store %s: %w", storeName, err))
+		}
+	}
+	return t.outputError
+}
+
+func (r openReplica) runStep(kind stepKind) error {
+	switch kind {
+	case replayEntries:
+		return r.replayEntries()
+	case copyEntries:
+		return r.copyEntries()
+	case listEntries:
+		return r.listEntries()
+	default:
+		return r.exportKeys(kind)
+	}
+}
+
+// emitWrite completes write with what holds for the whole task, and passes it to the output.
+func (t *shardTask) emitWrite(write *Write) error {
+	write.Shard, write.IsUnproven, t.lastTransaction = t.shard, t.partial != nil, write.Transaction
+	if write.Transaction > t.removedVersion {
+		write.After = t.removedVersion
+	}
+	if len(t.diverged) > 0 && slices.ContainsFunc(t.diverged, func(entry raft.Entry) bool { return entry.Kind == raft.EntryNormal }) {
+		write.Rules.FirstDiverged = computeVersion(t.diverged[0].GetID())
+		write.Rules.LastDiverged = computeVersion(t.retained.GetLastID())
+	}
+	if len(write.Key) > 0 {
+		t.writeCount++
+		t.hasCommittedWrite = t.hasCommittedWrite || write.Committed
+	}
+	t.outputError = t.emit(write)
+	return t.outputError
+}
+
+func computeVersion(id raft.EntryID) base.Version { return base.ComputeVersion(id.Term, id.Index) }

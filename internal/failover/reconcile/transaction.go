@@ -1,0 +1,146 @@
+package reconcile
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+)
+
+// A part of a transaction that is too large for one command ends once it reaches one of these limits.
+const (
+	maxPartSize  = 1 << 20
+	maxPartCount = 1000
+)
+
+// Transaction is a set of exported writes that is put back whole or not at all.
+type Transaction struct {
+	Shard base.ShardID
+	// Reapplication has no RemainingPartCount, IsPart, IsDryRun or IsRefused. A zero Generation is the one that the
+	// last promotion ended.
+	command.Reapplication
+	// Pieces, unless it is nil, replaces Writes and Requests, which are too large for memory.
+	Pieces PieceSequence
+	// IsUnproven is Write.IsUnproven.
+	IsUnproven bool
+}
+
+// PieceSequence yields the Writes and Requests of one transaction, and stops after an error. It can be iterated
+// repeatedly.
+type PieceSequence = iter.Seq2[*command.Reapplication, error]
+
+// TransactionSequence yields transactions ordered by shard and version, and stops after an error. It can be iterated
+// repeatedly.
+type TransactionSequence = iter.Seq2[*Transaction, error]
+
+// iteratePieces is a PieceSequence.
+func (t *Transaction) iteratePieces(yield func(*command.Reapplication, error) bool) {
+	if t.Pieces == nil {
+		yield(&t.Reapplication, nil)
+	} else {
+		t.Pieces(yield)
+	}
+}
+
+// fitsOneCommand reports whether t is within the limits of a client's transaction.
+func (t *Transaction) fitsOneCommand() bool {
+	size := 0
+	for _, write := range t.Writes {
+		size += len(write.Key) + len(write.Value)
+	}
+	for _, request := range t.Requests {
+		size += request.GetSize()
+	}
+	// The sums of a client's additions, in its values and in its result, do not count toward the size of its request.
+	const maxSumsSize = 32 * command.MaxAdditionCount
+	return t.Pieces == nil && size <= command.MaxRequestSize+command.MaxRequestIDSize+maxSumsSize &&
+		max(len(t.Writes), len(t.Requests)) <= command.MaxOperationCount
+}
+
+// visitParts divides t into commands, which visit may keep. The request IDs follow all writes, so that an interrupted
+// run leaves no request ID without its write.
+func (t *Transaction) visitParts(visit func(command.Reapplication) error) error {
+	empty := t.Reapplication
+	empty.Writes, empty.Requests, empty.IsPart = nil, nil, true
+	part, partSize, hasRequests := empty, 0, false
+	reserveSize := func(size int) (err error) {
+		if partSize >= maxPartSize {
+			err = visit(part)
+			part, partSize = empty, 0
+		}
+		partSize += max(size, maxPartSize/maxPartCount)
+		return err
+	}
+	for piece, err := range t.iteratePieces {
+		for index := 0; err == nil && index < len(piece.Writes); index++ {
+			err = reserveSize(len(piece.Writes[index].Key) + len(piece.Writes[index].Value))
+			part.Writes = append(part.Writes, piece.Writes[index])
+		}
+		if err != nil {
+			return err
+		}
+		hasRequests = hasRequests || len(piece.Requests) > 0
+	}
+	if !hasRequests {
+		return visit(part)
+	}
+	for piece, err := range t.iteratePieces {
+		for index := 0; err == nil && index < len(piece.Requests); index++ {
+			err = reserveSize(piece.Requests[index].GetSize())
+			part.Requests = append(part.Requests, piece.Requests[index])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return visit(part)
+}
+
+// visitWholeTransactions merges the consecutive transactions with one version. They come from overlapping exports, or
+// from several damaged stores in an export of cluster version 2.
+func visitWholeTransactions(transactions TransactionSequence, visit func(*Transaction) error) error {
+	var whole *Transaction
+	for next, err := range transactions {
+		if err == nil && whole != nil && whole.Shard == next.Shard && whole.Version == next.Version {
+			whole = mergeTransactions(*whole, *next)
+			continue
+		}
+		if err == nil && whole != nil {
+			err = visit(whole)
+		}
+		if err != nil {
+			return err
+		}
+		whole = new(*next)
+	}
+	if whole == nil {
+		return nil
+	}
+	return visit(whole)
+}
+
+func mergeTransactions(first, second Transaction) *Transaction {
+	if first.IsUnproven {
+		return &second
+	} else if second.IsUnproven {
+		return &first
+	}
+	merged := first
+	merged.IsUnconditional = first.IsUnconditional && second.IsUnconditional
+	merged.ComparedAt = max(first.ComparedAt, second.ComparedAt)
+	if first.Pieces == nil && second.Pieces == nil {
+		merged.Writes, merged.Requests = slices.Concat(first.Writes, second.Writes), slices.Concat(first.Requests, second.Requests)
+		return &merged
+	}
+	merged.Writes, merged.Requests = nil, nil
+	merged.Pieces = func(yield func(*command.Reapplication, error) bool) {
+		for piece, err := range first.iteratePieces {
+			if !yield(piece, err) || err != nil {
+				return
+			}
+		}
+		second.iteratePieces(yield)
+	}
+	return &merged
+}

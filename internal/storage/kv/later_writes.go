@@ -1,0 +1,36 @@
+package kv
+
+import (
+	"iter"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+)
+
+// IsWrittenAfter reports whether an entry after start may have stored version in epoch. A Reapplication stores the
+// versions of an earlier generation, so only the epoch can tell for those.
+func IsWrittenAfter(start raft.ImageMeta, version base.Version, epoch base.Epoch) bool {
+	if version < base.Version(countPromotions(start.Term))*base.VersionsPerGeneration {
+		return epoch >= start.Epoch
+	}
+	return version > base.ComputeVersion(start.Term, start.Index)
+}
+
+// IterateWritesAfter yields, in key order, the current items for which IsWrittenAfter holds. It reads every key and
+// needs no history. An item is valid only until the next one, and the sequence stops after an error.
+func (s *Image) IterateWritesAfter(start raft.ImageMeta) iter.Seq2[command.Item, error] {
+	return func(yield func(command.Item, error) bool) {
+		proceed := true
+		err := s.scanRecords([]keyKind{kindData}, nil, func(kind keyKind, key, stored []byte) bool {
+			value, err := decodeValue([]byte{byte(kind)}, stored)
+			if err != nil || IsWrittenAfter(start, value.version, value.epoch) {
+				proceed = yield(command.Item{Key: key, Value: value.body, Version: value.version}, err) && err == nil
+			}
+			return proceed
+		})
+		if err != nil && proceed {
+			yield(command.Item{}, err)
+		}
+	}
+}

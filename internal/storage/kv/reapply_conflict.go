@@ -1,0 +1,130 @@
+package kv
+
+import (
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+)
+
+// isLegacy reports whether the command is from below version.V3. Replicas of that version apply it too, so it must have
+// exactly the conflicts that they find.
+func (r reapplier) isLegacy() bool { return r.Generation == 0 }
+
+// hasClientCommand reports whether the shard has applied a client's command since the promotion. Only those advance the
+// clock, so it is false for as long as writes are held.
+func (r reapplier) hasClientCommand() bool {
+	return r.handle.clock.lastTerm != 0 && countPromotions(r.handle.clock.lastTerm) >= r.promotionCount
+}
+
+// findConflict returns StatusApplicable if there is none. conflicts has the first conflict of each key, or zero, and
+// position is the version of the last Reapplication.
+func (r reapplier) findConflict(conflicts []requestRecord, position base.Version, hasPassed bool) (command.Result, error) {
+	for index, conflict := range conflicts {
+		if version := conflict.result.Version; version != 0 && version <= r.Version {
+			return command.Result{Status: command.Status(conflict.fingerprint), FailedCondition: index, Replayed: hasPassed}, nil
+		}
+	}
+	if hasPassed {
+		return command.Result{Status: command.StatusApplied, Version: r.Version, Replayed: true}, nil
+	}
+	var retainedAttempt base.Version
+	for index := range r.Requests {
+		status, version, err := r.checkRequest(&r.Requests[index])
+		if status != command.StatusApplicable || err != nil {
+			return command.Result{Status: status}, err
+		}
+		retainedAttempt = version
+	}
+	result, err := r.checkWrites(retainedAttempt)
+	if result.Status == command.StatusApplicable && err == nil && !r.isLegacy() {
+		result.Status, err = r.checkShard(position)
+	}
+	return result, err
+}
+
+// checkRequest returns StatusRequestIDReused if a client is known to have retried request since the promotion. It also
+// returns the version that the shard remembers for a successful attempt, or zero.
+func (r reapplier) checkRequest(request *command.RequestRecord) (command.Status, base.Version, error) {
+	record, isRemembered, err := r.batch.findRequest(r.handle, request.RequestID, xxhash.Sum64(request.RequestID))
+	var version base.Version
+	if record.result.Status == command.StatusApplied {
+		version = record.result.Version
+	}
+	isOriginal := version == request.Result.Version && !r.isLegacy() // An overlapping export has put it back.
+	switch {
+	case err != nil || !r.hasClientCommand() || isOriginal:
+		return command.StatusApplicable, version, err
+	case isRemembered:
+		return command.StatusRequestIDReused, version, nil
+	case r.isLegacy():
+		return command.StatusApplicable, version, nil
+	}
+	isRejected, _, err := r.findTombstone(rejectedRequest, request.RequestID)
+	if isRejected {
+		return command.StatusRequestIDReused, version, err
+	}
+	return command.StatusApplicable, version, err
+}
+
+// checkWrites returns the first conflict of a key. retainedAttempt is the version of another attempt of the same request.
+func (r reapplier) checkWrites(retainedAttempt base.Version) (command.Result, error) {
+	for index := range r.Writes {
+		write := &r.Writes[index]
+		current, err := r.batch.readVersion(r.handle, write.Key)
+		isChanged := current >= base.Version(r.promotionCount)*base.VersionsPerGeneration
+		if r.isLegacy() {
+			isChanged = current >= write.Version || r.IsPart && r.hasClientCommand()
+		}
+		isKnown := true
+		if err == nil && !isChanged && current == 0 && r.hasClientCommand() {
+			isChanged, isKnown, err = r.findTombstone(deletedKey, write.Key)
+		}
+		switch {
+		case isChanged || err != nil:
+			return command.Result{Status: command.StatusConditionFailed, FailedCondition: index, Version: current}, err
+		case !isKnown:
+			return command.Result{Status: command.StatusDeletesUnknown, FailedCondition: index}, nil
+		case r.isDiverged(write, current, retainedAttempt):
+			return command.Result{Status: command.StatusDiverged, FailedCondition: index, Version: current}, nil
+		}
+	}
+	return command.Result{Status: command.StatusApplicable}, nil
+}
+
+// isDiverged reports whether write was computed without the retained entry that gave its key the version current.
+// Replacing that value would leave the transaction of that entry in part.
+func (r reapplier) isDiverged(write *command.ExportedWrite, current, retainedAttempt base.Version) bool {
+	switch {
+	case current > write.Version:
+		return true
+	case r.IsUnconditional || r.LastDiverged == 0:
+		return false
+	case current == 0:
+		return write.Delete && retainedAttempt == 0 // Both transactions may have consumed the key.
+	default:
+		return current >= r.FirstDiverged && current <= r.LastDiverged && current != write.Version && current != retainedAttempt
+	}
+}
+
+// checkShard returns the conflicts that concern no single key.
+func (r reapplier) checkShard(position base.Version) (command.Status, error) {
+	hasMoved := r.ComparedAt != 0 && position > r.ComparedAt && position != r.Version
+	if hasMoved || (r.IsPart || r.ComparedAt != 0) && r.hasClientCommand() {
+		return command.StatusShardChanged, nil
+	}
+	if r.IsRefused {
+		return command.StatusRefused, nil
+	}
+	// An export of an earlier promotion always needs the tombstones. Without them that promotion was below version.V3,
+	// and the export does not say whether it builds on removed writes.
+	isEarlierPromotion := r.promotionCount != countPromotions(r.term)
+	mayBeRejected := len(r.Requests) > 0 && !r.IsUnconditional && r.hasClientCommand() && r.handle.clock.hasExpiredPeriod()
+	if !isEarlierPromotion && !mayBeRejected {
+		return command.StatusApplicable, nil
+	}
+	if _, isKnown, err := r.findTombstone(rejectedRequest, nil); !isKnown {
+		return command.StatusRejectionsUnknown, err
+	}
+	return command.StatusApplicable, nil
+}
