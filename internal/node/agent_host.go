@@ -48,8 +48,8 @@ func (h *agentHost) SaveRecord(key string, value []byte, done func()) {
 	h.log.SaveRecord(key, value, done)
 }
 
-func (h *agentHost) SetCatchUpBudget(bytesPerSecond int64) {
-	h.partition.SetCatchUpBudget(bytesPerSecond)
+func (h *agentHost) SetCatchUpBudget(rate, protectedRate int64) {
+	h.partition.SetCatchUpBudget(rate, protectedRate)
 }
 
 func (h *agentHost) SetSecondaryEpoch(epoch base.Epoch) { h.partition.SetSecondaryEpoch(epoch) }

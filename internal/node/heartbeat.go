@@ -8,6 +8,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/timing"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/core/wire"
 	"github.com/puvela/twinkv/internal/node/partition"
 	"github.com/puvela/twinkv/internal/protocol/liveness"
@@ -34,6 +35,8 @@ type heartbeatState struct {
 type heartbeat struct {
 	liveness.Heartbeat
 	storage partition.StorageHealth
+	// topologyVersion is zero, and not encoded, before version.V3.
+	topologyVersion uint64
 }
 
 func (h *heartbeat) encode() []byte {
@@ -41,6 +44,9 @@ func (h *heartbeat) encode() []byte {
 	buffer = codec.AppendUvarint(append(buffer, byte(h.storage.SpaceLevel)), len(h.storage.DamagedShards))
 	for _, shard := range h.storage.DamagedShards {
 		buffer = codec.AppendUvarint(buffer, shard)
+	}
+	if h.topologyVersion != 0 {
+		buffer = codec.AppendUvarint(buffer, h.topologyVersion)
 	}
 	return buffer
 }
@@ -51,6 +57,9 @@ func decodeHeartbeat(payload []byte) (heartbeat, error) {
 	h.storage.SpaceLevel = space.Level(reader.ReadUint8())
 	for range reader.ReadCount() {
 		h.storage.DamagedShards = append(h.storage.DamagedShards, base.ShardID(reader.ReadUvarint()))
+	}
+	if reader.GetRemaining() > 0 {
+		h.topologyVersion = reader.ReadUvarint()
 	}
 	return h, reader.Finish()
 }
@@ -109,6 +118,9 @@ func (n *Node) sendHeartbeat(to *peer) {
 		IsStopping:  n.isStopping,
 		SyncLatency: max(n.log.GetSyncLatency(), n.log.GetWriteDuration(n.now)),
 	}}
+	if n.topology != nil && n.topology.ClusterVersion >= version.V3 {
+		h.topologyVersion = n.topology.Version
+	}
 	n.peers.detector.PrepareHeartbeat(n.now, &to.Peer, &h.Heartbeat)
 	header := n.makeHeader(wire.KindHeartbeat)
 	frame := wire.EncodeFrame(&header, h.encode())
@@ -139,7 +151,7 @@ func (n *Node) receiveHeartbeat(header *wire.Header, payload []byte) error {
 		if h.IsHealthy {
 			n.startAttaching(p)
 		}
-		p.storage = h.storage
+		p.storage, p.topologyVersion = h.storage, h.topologyVersion
 		n.peers.updateHealth(n.now, p)
 	}
 	if result.NeedsReply {

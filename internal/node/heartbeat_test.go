@@ -18,6 +18,8 @@ func FuzzDecodeHeartbeat(f *testing.F) {
 		storage:   partition.StorageHealth{SpaceLevel: space.LevelLow, DamagedShards: []base.ShardID{4, 5}},
 	}
 	f.Add(seed.encode())
+	seed.topologyVersion = 7
+	f.Add(seed.encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		expected, err := decodeHeartbeat(data)
 		if err != nil {

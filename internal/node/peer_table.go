@@ -24,8 +24,9 @@ type peer struct {
 	// savedWitness is the last Witness that was added to a log batch.
 	savedWitness base.Witness
 	attachment   attachment
-	// storage is from the peer's latest heartbeat with an echo.
-	storage partition.StorageHealth
+	// storage and topologyVersion are from the peer's latest heartbeat with an echo.
+	storage         partition.StorageHealth
+	topologyVersion uint64
 }
 
 // peerTable holds the other storage nodes that this one has dealt with, and keeps the partition's copy current.
@@ -82,6 +83,7 @@ func (t *peerTable) publishPeer(p *peer) {
 		EarliestSuspicion:  p.GetEarliestSuspicion(),
 		SteadyPeers:        p.GetSteadyPeers(),
 		Storage:            p.storage,
+		TopologyVersion:    p.topologyVersion,
 	})
 }
 

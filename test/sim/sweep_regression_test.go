@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/wire"
 )
@@ -248,5 +250,60 @@ func TestLayoutVoterReturnsToInSiteSource(t *testing.T) {
 		s.Start()
 		c.WaitUntil("a pull across the link", time.Minute, func() bool { return hasCrossed })
 		c.PollUntil("the catch-up", 20*time.Second, c.IsSettled)
+	})
+}
+
+// S fails before it receives the configuration that adds its successor. Only L can be swapped in to commit that.
+func TestSwapIgnoresUncommittedLearner(t *testing.T) {
+	t.Parallel()
+	runScenario(t, Options{Seed: 1, NodeCount: 4, ShardCount: 1}, func(c *Cluster) {
+		c.WaitUntilSettled()
+		c.RunAdmin(&twinkvv1.UpdateSettingsRequest{Settings: manualSettings})
+		layout := c.GetLayout(0)
+		a, s, l := layout[0], layout[topology.SlotSecondaryVoter], layout[topology.SlotLearner]
+		heal := c.Network.BlockOneWay(c.GetControllers(), []*Process{a}) // A learns of both drains at once.
+		for _, drained := range []*Process{s, l} {
+			c.RunAdmin(&twinkvv1.DrainNodeRequest{Name: drained.Spec.Name})
+		}
+		c.PollUntil("a layout with a new voter", time.Minute, func() bool {
+			return !slices.Contains(layout[:], c.GetLayout(0)[topology.SlotSecondaryVoter])
+		})
+		heal()
+		c.WaitUntil("the new learner", time.Minute, a.GetGroup(0).HasPendingConfig)
+		s.Kill()
+		l.Kill()
+		c.RunFor(10 * time.Second)
+		require.True(t, a.GetGroup(0).HasPendingConfig())
+		l.Start()
+		c.RunOperations(10*time.Second, c.NewPut(0, 0))
+		require.Equal(t, base.InitialStateID, c.GetStateID())
+		s.Start()
+	})
+}
+
+// Rare large writes exceed the link budget, on a shard that catches up and on two that are current.
+func TestCatchUpEndsUnderBurstsAboveLinkBudget(t *testing.T) {
+	t.Parallel()
+	options := Options{Seed: *firstSeed, NodeCount: 2, ShardCount: 3, CheckpointSize: 32 << 10, Settings: topology.MakeDefaultSettings()}
+	options.Settings.LinkBitsPerSecond, options.Settings.LinkBudgetPercent = 7e7, 1
+	runScenario(t, options, func(c *Cluster) {
+		c.WaitUntilSettled()
+		heal, random := c.cutLinkUntilAsync(), rand.NewChaCha8([32]byte{})
+		writeValue := func(shard base.ShardID) {
+			write := command.Write{Key: c.GetKey(shard, 0), Value: make([]byte, 400<<10)}
+			_, _ = random.Read(write.Value) // It never fails.
+			c.RunOperations(time.Minute, c.NewWrite(shard, command.Command{Writes: []command.Write{write}}))
+		}
+		for range 5 {
+			writeValue(0)
+		}
+		heal()
+		for round := 0; !c.IsSettled(); round++ {
+			require.Less(t, round, 15, "twice the write rate copies the backlog in 5 rounds")
+			for shard, pause := range []time.Duration{700 * time.Millisecond, 300 * time.Millisecond, 2 * time.Second} {
+				writeValue(base.ShardID(shard))
+				c.RunFor(pause)
+			}
+		}
 	})
 }

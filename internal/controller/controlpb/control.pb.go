@@ -906,6 +906,8 @@ type Directive struct {
 	// How many elements of the node's list for the active state this leader has received.
 	RecoveredCount uint32 `protobuf:"varint,15,opt,name=recovered_count,json=recoveredCount,proto3" json:"recovered_count,omitempty"`
 	CatchUpBudget  int64  `protobuf:"varint,16,opt,name=catch_up_budget,json=catchUpBudget,proto3" json:"catch_up_budget,omitempty"`
+	// The part of catch_up_budget that foreground traffic must not displace.
+	ProtectedCatchUpRate int64 `protobuf:"varint,47,opt,name=protected_catch_up_rate,json=protectedCatchUpRate,proto3" json:"protected_catch_up_rate,omitempty"`
 	// The status without its lists of nodes and shards.
 	Summary *v1.Status     `protobuf:"bytes,17,opt,name=summary,proto3" json:"summary,omitempty"`
 	Disk    *DiskDirective `protobuf:"bytes,18,opt,name=disk,proto3" json:"disk,omitempty"`
@@ -1062,6 +1064,13 @@ func (x *Directive) GetRecoveredCount() uint32 {
 func (x *Directive) GetCatchUpBudget() int64 {
 	if x != nil {
 		return x.CatchUpBudget
+	}
+	return 0
+}
+
+func (x *Directive) GetProtectedCatchUpRate() int64 {
+	if x != nil {
+		return x.ProtectedCatchUpRate
 	}
 	return 0
 }
@@ -2006,7 +2015,7 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\n" +
 	"live_count\x18\x02 \x01(\rR\tliveCount\x12\"\n" +
 	"\rround_trip_ns\x18\x03 \x01(\x03R\vroundTripNs\x12&\n" +
-	"\x0fsync_latency_ns\x18\x04 \x01(\x03R\rsyncLatencyNs\"\xec\x06\n" +
+	"\x0fsync_latency_ns\x18\x04 \x01(\x03R\rsyncLatencyNs\"\xa3\a\n" +
 	"\tDirective\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x121\n" +
@@ -2026,7 +2035,8 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\blease_ns\x18\x0e \x01(\x03R\aleaseNs\x121\n" +
 	"\x15lease_granted_unix_ns\x18\x1e \x01(\x03R\x12leaseGrantedUnixNs\x12'\n" +
 	"\x0frecovered_count\x18\x0f \x01(\rR\x0erecoveredCount\x12&\n" +
-	"\x0fcatch_up_budget\x18\x10 \x01(\x03R\rcatchUpBudget\x12+\n" +
+	"\x0fcatch_up_budget\x18\x10 \x01(\x03R\rcatchUpBudget\x125\n" +
+	"\x17protected_catch_up_rate\x18/ \x01(\x03R\x14protectedCatchUpRate\x12+\n" +
 	"\asummary\x18\x11 \x01(\v2\x11.twinkv.v1.StatusR\asummary\x121\n" +
 	"\x04disk\x18\x12 \x01(\v2\x1d.twinkv.control.DiskDirectiveR\x04disk\x12-\n" +
 	"\x12conditions_version\x18\x1f \x01(\x04R\x11conditionsVersion\x12'\n" +

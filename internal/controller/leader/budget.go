@@ -28,12 +28,33 @@ func (l *Leader) computeSiteBudget(site base.SiteID) float64 {
 func (l *Leader) computeSpareRate(site base.SiteID) float64 {
 	foregroundRate := l.sumForegroundRates()[site.GetOther()]
 	linkCapacity := float64(l.state.Settings.LinkBitsPerSecond) / 8
-	return budget.ComputeSpareRate(linkCapacity, l.state.Settings.GetLinkBudget(), foregroundRate, l.sumLaggingRate(site))
+	return budget.ComputeSpareRate(linkCapacity, l.state.Settings.GetLinkBudget(), foregroundRate, l.estimateLaggingRate(site))
 }
 
-// sumLaggingRate returns the bytes per second by which writes extend the backlog of site. It is zero at the start of a
-// catch-up, when the measurement still describes the outage.
-func (l *Leader) sumLaggingRate(site base.SiteID) (rate float64) {
+// computeProtectedShare returns the share of the budget of site that its catch-up needs in order to end.
+func (l *Leader) computeProtectedShare(site base.SiteID) float64 {
+	foregroundRate := l.sumForegroundRates()[site.GetOther()]
+	linkCapacity := float64(l.state.Settings.LinkBitsPerSecond) / 8
+	return budget.ComputeMinimumRate(linkCapacity, foregroundRate, l.estimateLaggingRate(site)) / l.computeSpareRate(site)
+}
+
+// estimateLaggingRate is sumLaggingRate, except that it stays at the recent average between bursts of writes.
+func (l *Leader) estimateLaggingRate(site base.SiteID) float64 {
+	rate, _ := l.sumLaggingRate(site)
+	return max(rate, float64(l.laggingRates[site]))
+}
+
+func (l *Leader) sampleLaggingRate(site base.SiteID) {
+	if rate, isMeasured := l.sumLaggingRate(site); isMeasured {
+		l.laggingRates[site].AddSample(rate, timing.ReportInterval)
+	} else {
+		l.laggingRates[site] = 0
+	}
+}
+
+// sumLaggingRate returns the bytes per second by which writes extend the backlog of site. It has no result at the start
+// of a catch-up, when the measurement still describes the outage.
+func (l *Leader) sumLaggingRate(site base.SiteID) (rate float64, isMeasured bool) {
 	var pullDuration time.Duration
 	for node, s := range l.iterateStorageNodes {
 		switch {
@@ -45,9 +66,9 @@ func (l *Leader) sumLaggingRate(site base.SiteID) (rate float64) {
 		}
 	}
 	if pullDuration < laggingRateDelay {
-		return 0
+		return 0, false
 	}
-	return rate
+	return rate, true
 }
 
 // sumForegroundRates returns the bytes per second that each site sends to the other.
@@ -93,8 +114,10 @@ func (l *Leader) divideBudget() {
 			}
 			sessions, demands = append(sessions, s), append(demands, demand)
 		}
+		l.sampleLaggingRate(site)
+		protectedShare := l.computeProtectedShare(site)
 		for i, rate := range budget.DivideRate(l.computeSiteBudget(site), demands) {
-			sessions[i].catchUpBudget = max(1, int64(rate))
+			sessions[i].catchUpBudget, sessions[i].protectedCatchUpRate = max(1, int64(rate)), int64(rate*protectedShare)
 		}
 	}
 }

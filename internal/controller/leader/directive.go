@@ -116,4 +116,5 @@ func (l *Leader) addUpdates(node *topology.Node, s *session, directive *controlp
 	}
 	directive.SecondaryEpoch = uint64(l.getSecondarySnapshot().retainedEpoch)
 	directive.CatchUpBudget, s.sentCatchUpBudget = s.catchUpBudget, s.catchUpBudget
+	directive.ProtectedCatchUpRate = s.protectedCatchUpRate
 }

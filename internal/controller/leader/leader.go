@@ -46,8 +46,10 @@ type Leader struct {
 	operations  operationQueue
 	movePlanner movePlanner
 	backlog     budget.BacklogTrend
-	throttle    budget.Throttle
-	lateNodes   offerTable
+	// laggingRates is indexed by the site that pulls.
+	laggingRates [base.SiteCount]budget.MovingAverage
+	throttle     budget.Throttle
+	lateNodes    offerTable
 	// receivedRecord merges the promotion records that nodes have sent since the last decision.
 	receivedRecord *controlpb.PromotionRecord
 	// witnessesCommittedAt is the last periodic commit of the sessions' witnesses.

@@ -36,6 +36,8 @@ type session struct {
 	recoveredCount uint32
 	// catchUpBudget is for the next directive, and sentCatchUpBudget was in the last one.
 	catchUpBudget, sentCatchUpBudget int64
+	// protectedCatchUpRate is the part of catchUpBudget that comes from budget.ComputeMinimumRate.
+	protectedCatchUpRate int64
 	// pullingSince is the last time that the node had no backlog across the link, or was down.
 	pullingSince env.Instant
 

@@ -39,8 +39,8 @@ type Agent struct {
 	settings   topology.Settings
 	// settingsVersion is zero until a leader of this generation has sent settings to this process.
 	settingsVersion uint64
-	// catchUpBudget is the last rate passed to the Host, in bytes per second.
-	catchUpBudget int64
+	// catchUpBudget and protectedRate are the last arguments of Host.SetCatchUpBudget.
+	catchUpBudget, protectedRate int64
 
 	// record is the last value passed to the Host, and durableRecord the last one that it has synced. Reports use
 	// only durableRecord. Both are replaced, never modified.

@@ -59,7 +59,7 @@ func (n *testNode) AdoptStateID(id base.StateID)                     { n.identit
 func (n *testNode) SetTopology(*topology.Topology, []base.ShardID)   {}
 func (n *testNode) SetSettings(topology.Settings)                    {}
 func (n *testNode) SetSecondaryEpoch(base.Epoch)                     {}
-func (n *testNode) SetCatchUpBudget(int64)                           {}
+func (n *testNode) SetCatchUpBudget(int64, int64)                    {}
 func (n *testNode) CollectReport() ShardReport                       { return n.shards }
 func (n *testNode) ListShardConditions() []*controlpb.ConditionGroup { return nil }
 

@@ -62,7 +62,7 @@ func (a *Agent) receiveDirective(header *wire.Header, identity *Identity, direct
 	if header.StateID == a.recoveredID {
 		a.recoveredCount = int(directive.RecoveredCount)
 	}
-	a.setCatchUpBudget(directive.CatchUpBudget)
+	a.setCatchUpBudget(directive.CatchUpBudget, directive.ProtectedCatchUpRate)
 	if directive.SecondaryEpoch != 0 {
 		a.host.SetSecondaryEpoch(base.Epoch(directive.SecondaryEpoch))
 	}
@@ -109,10 +109,10 @@ func (a *Agent) acceptAdmission(header *wire.Header, granted *controlpb.Admissio
 	return nil
 }
 
-func (a *Agent) setCatchUpBudget(bytesPerSecond int64) {
-	if bytesPerSecond > 0 && bytesPerSecond != a.catchUpBudget {
-		a.catchUpBudget = bytesPerSecond
-		a.host.SetCatchUpBudget(bytesPerSecond)
+func (a *Agent) setCatchUpBudget(rate, protectedRate int64) {
+	if rate > 0 && (rate != a.catchUpBudget || protectedRate != a.protectedRate) {
+		a.catchUpBudget, a.protectedRate = rate, protectedRate
+		a.host.SetCatchUpBudget(rate, protectedRate)
 	}
 }
 

@@ -148,7 +148,8 @@ type Host interface {
 	SetTopology(current *topology.Topology, changed []base.ShardID)
 	SetSettings(settings topology.Settings)
 	// SetCatchUpBudget sets the rate at which this node may pull data from the other site.
-	SetCatchUpBudget(bytesPerSecond int64)
+	// Foreground traffic does not displace protectedRate, which is a part of rate. Both are in bytes per second.
+	SetCatchUpBudget(rate, protectedRate int64)
 	// SetSecondaryEpoch sets the epoch back to which the node keeps history for the secondary site.
 	SetSecondaryEpoch(epoch base.Epoch)
 	// CollectReport takes time proportional to the number of active shards. The Agent does not retain

@@ -53,7 +53,12 @@ type pacer struct {
 
 func (p *pacer) setRate(now env.Instant, bytesPerSecond int64) {
 	p.advanceTo(now)
+	previousRate := p.rate
 	p.rate = max(bytesPerSecond, MinBytesPerSecond)
+	if p.tokens < 0 && p.rate < previousRate {
+		// The previous rate covered these bytes, so a lower one must not prolong the wait for them.
+		p.tokens *= float64(p.rate) / float64(previousRate)
+	}
 	p.tokens = min(p.tokens, float64(p.computeSize(burstDuration+maxLateDuration)))
 	p.bucketRates[p.bucketNumber%bucketCount] = max(p.bucketRates[p.bucketNumber%bucketCount], p.rate)
 }

@@ -31,3 +31,22 @@ func TestPausedNodeUsesItsBudget(t *testing.T) {
 	require.LessOrEqual(t, receivedSize, secondCount*testBudget+chunkSize)
 	require.Greater(t, receivedSize, int64(secondCount*testBudget*9/10))
 }
+
+func TestLowerRateDoesNotProlongWait(t *testing.T) {
+	var limiter pacer
+	now := env.Instant(time.Second)
+	limiter.setRate(now, 2<<20)
+	limiter.charge(now, 1<<20)
+	expected := limiter.computeReadyAt(now, 0)
+	limiter.setRate(now, MinBytesPerSecond)
+	require.Equal(t, expected, limiter.computeReadyAt(now, 0))
+}
+
+func TestForegroundBurstDoesNotDisplaceProtectedRate(t *testing.T) {
+	const rate, protectedRate = 1_000_000, 800_000
+	manager, now := &Manager{puller: &puller{}}, env.Instant(time.Second)
+	manager.puller.remotePacer.setRate(now, rate)
+	manager.SetProtectedRate(protectedRate)
+	manager.ObserveForeground(now, 2*rate)
+	require.EqualValues(t, (rate-protectedRate)*maxExcessShare, manager.puller.remotePacer.windowSize)
+}

@@ -124,7 +124,11 @@ func (p *Partition) flushDirtyReplica(shard base.ShardID) {
 }
 
 // SetCatchUpBudget sets the rate at which the partition may pull from the other site.
-func (p *Partition) SetCatchUpBudget(bytesPerSecond int64) { p.catchUp.SetBudget(bytesPerSecond) }
+// Foreground traffic does not displace protectedRate, which is a part of rate.
+func (p *Partition) SetCatchUpBudget(rate, protectedRate int64) {
+	p.catchUp.SetBudget(rate)
+	p.catchUp.SetProtectedRate(protectedRate)
+}
 
 // AdvanceCatchUp runs the transfers, and returns when to call it again.
 func (p *Partition) AdvanceCatchUp() env.Instant { return p.catchUp.Advance() }

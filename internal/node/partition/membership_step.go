@@ -5,6 +5,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/timing"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/protocol/budget"
 	"github.com/puvela/twinkv/internal/protocol/membership"
 	"github.com/puvela/twinkv/internal/protocol/raft"
@@ -168,6 +169,8 @@ func (r *replica) buildView() *membership.View {
 			ReachesOtherSite: p.reachesOtherSite(member, config),
 			LacksData:        r.group.IsMemberLogOnly(member),
 			LacksConfig:      !r.group.HoldsLatestConfig(member.ID),
+			IsUncommitted:    !r.group.GetCommittedConfig().IsPromotable(member.ID),
+			HasOlderTopology: p.hasOlderTopology(p.findPeer(member.ID.GetNode())),
 			IsDraining:       p.isDraining(member.ID.GetNode()),
 		})
 	}
@@ -177,6 +180,13 @@ func (r *replica) buildView() *membership.View {
 		}
 	}
 	return view
+}
+
+// hasOlderTopology reports whether remote, which may be nil, has yet to announce this node's topology version.
+// Heartbeats carry that version from version.V3 on.
+func (p *Partition) hasOlderTopology(remote *peer) bool {
+	return remote != nil && p.topology != nil && p.topology.ClusterVersion >= version.V3 &&
+		remote.TopologyVersion < p.topology.Version
 }
 
 // isCurrent reports whether a member is reachable and replicates from the leader's memory with a small lag.

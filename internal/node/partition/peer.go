@@ -28,6 +28,8 @@ type PeerState struct {
 	// SteadyPeers are the nodes of its opposite site that the peer is in contact with.
 	SteadyPeers []base.NodeID
 	Storage     StorageHealth
+	// TopologyVersion is zero unless the peer's heartbeats carry it.
+	TopologyVersion uint64
 }
 
 // peer is the partition's copy of a PeerState, with the traffic of its own shards.
@@ -52,11 +54,12 @@ type peer struct {
 // SetPeer replaces the state of a peer. Replication to it resumes if it has become reachable.
 func (p *Partition) SetPeer(id base.NodeID, state PeerState) {
 	remote := p.getPeer(id)
-	previous := remote.PeerState
+	previous, hadOlderTopology := remote.PeerState, p.hasOlderTopology(remote)
 	remote.PeerState = state
 	hasContactChanged := remote.contact.updateState(p.now, &state)
 	if hasContactChanged || state.Health != previous.Health || !slices.Equal(state.SteadyPeers, previous.SteadyPeers) ||
-		!slices.Equal(state.Storage.DamagedShards, previous.Storage.DamagedShards) {
+		!slices.Equal(state.Storage.DamagedShards, previous.Storage.DamagedShards) ||
+		hadOlderTopology != p.hasOlderTopology(remote) {
 		p.invalidatePlans()
 	}
 	if state.Health.Has(membership.Reachable) && !previous.Health.Has(membership.Reachable) {

@@ -37,8 +37,13 @@ const (
 // that of the writes to shards which catch up. It can raise the result above linkBudget, but not to linkCapacity.
 func ComputeSpareRate(linkCapacity, linkBudget, foregroundRate, laggingRate float64) float64 {
 	unusedRate := linkBudget*(1-overheadShare) - foregroundRate*ForegroundMargin
+	return max(unusedRate, linkBudget*minSpareShare, ComputeMinimumRate(linkCapacity, foregroundRate, laggingRate))
+}
+
+// ComputeMinimumRate returns the part of ComputeSpareRate that keeps catch-up faster than the writes that it must copy.
+func ComputeMinimumRate(linkCapacity, foregroundRate, laggingRate float64) float64 {
 	maxRate := linkCapacity*maxLinkShare - foregroundRate*ForegroundMargin
-	return max(unusedRate, linkBudget*minSpareShare, min(laggingRate*laggingFactor, maxRate))
+	return max(min(laggingRate*laggingFactor, maxRate), 0)
 }
 
 // Demand describes one node of the pulling site. Rates are in bytes per second.

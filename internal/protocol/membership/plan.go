@@ -51,6 +51,10 @@ type Member struct {
 	LacksData bool
 	// LacksConfig is set unless the member is known to hold the log through the latest configuration.
 	LacksConfig bool
+	// IsUncommitted is set if the committed configuration omits or suspends the member. It cannot take a vote yet.
+	IsUncommitted bool
+	// HasOlderTopology is set if the member may plan with layouts that precede those of the leader.
+	HasOlderTopology bool
 	// IsDraining is set when the member's node is to give up all its replicas.
 	IsDraining bool
 }

@@ -23,7 +23,8 @@ const (
 
 func (v *View) rankVoter(member *Member) voterRank {
 	isIntended := v.findSlot(member.ID) < topology.SlotLearner && !member.LacksData
-	isReady := member.IsCurrent && member.Health.Has(Reachable|Steady) && !member.Suspended
+	// An uncommitted learner must not outrank one that can be swapped in: its configuration may need that swap to commit.
+	isReady := member.IsCurrent && member.Health.Has(Reachable|Steady) && !member.Suspended && !member.IsUncommitted
 	switch usable := member.Health.isUsable() && !v.isLeaving(member); {
 	case member.LacksData && member.Site != v.getPrimarySite(): // After a switchover. It cannot represent its site.
 		return rankIneligible
@@ -158,7 +159,7 @@ func (v *View) planVoterSet(voters []base.ReplicaID) Step {
 		return Step{}
 	}
 	if !isVoter(v.findMember(v.Leader).Member) {
-		return v.planVoluntaryTransfer(func(m *Member) bool { return isVoter(m.Member) })
+		return v.planLayoutTransfer(func(m *Member) bool { return isVoter(m.Member) })
 	}
 	return Step{Config: v.reassignVoters(isVoter), IsUrgent: isUrgent}
 }
@@ -203,11 +204,18 @@ func (v *View) planTransfer() Step {
 	if step := v.planVoluntaryTransfer(isFaster); !step.IsEmpty() {
 		return step
 	}
-	return v.planVoluntaryTransfer(func(m *Member) bool {
+	return v.planLayoutTransfer(func(m *Member) bool {
 		isBetterSite := m.Site != leader.Site && m.Site == v.Targets[topology.SlotLeader].Site
 		return keepsContact(m) && v.findSlot(m.ID) < v.findSlot(v.Leader) && (isBetterSite || m.Health.Has(Stable)) &&
 			v.findSlot(m.ID) < topology.SlotSecondaryVoter
 	})
+}
+
+// planLayoutTransfer plans a transfer that the layout asks for. A successor with an older layout could transfer the
+// leadership back, and revert the leader's configuration changes before that. The topology version never decreases
+// along these transfers, so nodes with different versions form no cycle.
+func (v *View) planLayoutTransfer(isAccepted func(*Member) bool) Step {
+	return v.planVoluntaryTransfer(func(m *Member) bool { return !m.HasOlderTopology && isAccepted(m) })
 }
 
 // planVoluntaryTransfer plans a transfer that is not urgent. It waits while the two-site rule blocks commits, because

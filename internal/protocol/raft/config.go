@@ -83,8 +83,8 @@ func (c *Config) hasVoter(id base.ReplicaID) bool {
 	return member != nil && !member.IsLearner()
 }
 
-// isPromotable reports whether id is a member that the next configuration may make a voter.
-func (c *Config) isPromotable(id base.ReplicaID) bool {
+// IsPromotable reports whether id is a member that the next configuration may make a voter.
+func (c *Config) IsPromotable(id base.ReplicaID) bool {
 	member := c.FindMember(id)
 	return member != nil && !member.Suspended
 }

@@ -178,7 +178,7 @@ func (g *Group) ProposeConfig(target *Config) error {
 // configuration allows to vote. A forced promotion would not ask for any other member.
 func (g *Group) isKnownSwap(current, joint *Config) bool {
 	promoted := current.findSwapTarget(joint)
-	return promoted != nil && g.GetCommittedConfig().isPromotable(promoted.ID)
+	return promoted != nil && g.GetCommittedConfig().IsPromotable(promoted.ID)
 }
 
 // leaveJointForSwap ends the latest configuration, which is joint and uncommitted, if target is a learner swap that

@@ -32,7 +32,8 @@ type lineFilterPolicy int
 func (lineFilterPolicy) Name() string { return lineFilterName }
 
 func (lineFilterPolicy) MayContain(_ pebble.FilterType, filter, key []byte) bool {
-	return lineFilter(filter).mayContain(computeLineHash(key))
+	// Pebble stores an empty filter for a table without point keys, and does not call the writer for it.
+	return len(filter) > 0 && lineFilter(filter).mayContain(computeLineHash(key))
 }
 
 func (p lineFilterPolicy) NewWriter(pebble.FilterType) pebble.FilterWriter {

@@ -86,3 +86,25 @@ func TestLastLevelFiltersShrinkInLargeStore(t *testing.T) {
 		require.Equal(t, expectedBitCount, 8*len(writer.Finish(nil))/keyCount)
 	}
 }
+
+// Pebble writes a filter block of zero bytes for a table without point keys, and passes it to MayContain
+// for a read at a snapshot that precedes the table.
+func TestGetWithinTableOfRangeDeletions(t *testing.T) {
+	database, err := OpenPebble(t.TempDir(), PebbleOptions{})
+	require.NoError(t, err)
+	batch := database.NewWriteBatch()
+	batch.Set([]byte("c"), []byte("value"), nil)
+	require.NoError(t, batch.Commit())
+	require.NoError(t, database.Flush())
+	view := database.OpenView()
+	batch.DeleteRange([]byte("a"), []byte("b"))
+	batch.DeleteRange([]byte("x"), []byte("y"))
+	require.NoError(t, batch.Commit())
+	require.NoError(t, database.Flush())
+
+	value, found, err := view.Get([]byte("c"), nil, WholeValue)
+	require.NoError(t, err)
+	require.True(t, found)
+	require.Equal(t, "value", string(value))
+	require.NoError(t, database.Close())
+}
