@@ -5,7 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"runtime/debug"
+	"slices"
 	"strings"
 	"time"
 
@@ -14,6 +17,7 @@ import (
 	"google.golang.org/grpc"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/net/rpc"
 	"github.com/puvela/twinkv/internal/ops/backup"
 	"github.com/puvela/twinkv/internal/storage/disk"
@@ -26,7 +30,7 @@ const (
 	backupGCPercent = 300
 )
 
-func init() { registerCommand(newBackupCommand, newRestoreCommand) }
+func init() { registerCommand(newBackupCommand) }
 
 // backupFlags holds the flags that backup and restore share.
 type backupFlags struct {
@@ -35,7 +39,7 @@ type backupFlags struct {
 }
 
 // backupAction runs backup, backup verify or restore.
-type backupAction func(ctx context.Context, paths []string, options backup.Options) (*backup.Summary, error)
+type backupAction func(ctx context.Context, paths []string, options backup.Options) error
 
 func addBackupFlags(command *cobra.Command) *backupFlags {
 	f := &backupFlags{}
@@ -71,110 +75,155 @@ func (f *backupFlags) buildOptions(command *cobra.Command) (backup.Options, erro
 }
 
 // makeRunner returns the RunE of a command whose arguments are backup directories.
-func (f *backupFlags) makeRunner(globals *globalFlags, action backupAction) func(*cobra.Command, []string) error {
+func (f *backupFlags) makeRunner(action backupAction) func(*cobra.Command, []string) error {
 	return func(command *cobra.Command, arguments []string) error {
 		options, err := f.buildOptions(command)
 		if err != nil {
 			return err
 		}
 		debug.SetGCPercent(backupGCPercent)
-		summary, err := action(command.Context(), arguments, options)
-		if err != nil {
-			return err
-		}
-		return globals.printResult(command, summary, func(t *table) {
-			t.addRow("CLUSTER", "GENERATION", "AS OF", "SHARDS", "KEYS", "REQUEST IDS", "DATA", "FILES")
-			t.addRow(summary.ClusterID, summary.Generation, cmp.Or(summary.SnapshotTime, summary.StartedAt).Format(time.RFC3339Nano),
-				summary.ShardCount, summary.KeyCount, summary.RequestCount,
-				humanize.IBytes(uint64(summary.DataSize)), humanize.IBytes(uint64(summary.FileSize)))
-		})
+		return action(command.Context(), arguments, options)
 	}
+}
+
+func addSummaryRows(t *table, summary *backup.Summary) {
+	t.addRow("CLUSTER", "GENERATION", "AS OF", "SHARDS", "KEYS", "REQUEST IDS", "DATA", "FILES")
+	t.addRow(summary.ClusterID, summary.Generation, formatBackupTime(summary), summary.ShardCount, summary.KeyCount,
+		summary.RequestCount, humanize.IBytes(uint64(summary.DataSize)), humanize.IBytes(uint64(summary.FileSize)))
+}
+
+func formatBackupTime(summary *backup.Summary) string {
+	return cmp.Or(summary.SnapshotTime, summary.StartedAt).Format(time.RFC3339Nano)
 }
 
 // openBackup reads the manifest at path. The caller closes the result.
 func openBackup(path string) (*backup.Backup, error) {
-	directory, err := disk.OpenDirectoryReadOnly(path)
-	if err != nil {
+	if _, err := os.Stat(path); err != nil {
 		return nil, attachExitCode(exitUsage, err)
 	}
-	return backup.Open(path, directory)
+	return backup.OpenPath(path)
+}
+
+// openBackups skips the paths in which no backup has finished, so that a running or killed backup does not break
+// DIRECTORY/*. The caller closes the results, even after an error.
+func openBackups(command *cobra.Command, paths []string) (backups []*backup.Backup, err error) {
+	for index, path := range paths {
+		opened, err := openBackup(path)
+		if hasOthers := len(backups) > 0 || index < len(paths)-1; errors.Is(err, backup.ErrUnfinished) && hasOthers {
+			fmt.Fprintf(command.ErrOrStderr(), "Skipped %q: %v.\n", path, backup.ErrUnfinished)
+			continue
+		} else if err != nil {
+			return backups, err
+		}
+		backups = append(backups, opened)
+	}
+	return backups, nil
+}
+
+// backupVerbs are words that a user may try as subcommands of backup. None names the directory of a new backup.
+var backupVerbs = strings.Fields(`cancel check clean create delete describe full get help history incremental info inspect
+	latest list ls prune remove restore resume rm run schedule show start status stop take validate verify`)
+
+func checkBackupArguments(command *cobra.Command, arguments []string) error {
+	if len(arguments) > 0 && slices.Contains(backupVerbs, strings.ToLower(arguments[0])) {
+		return fmt.Errorf("unknown command %q for %q, which has list and verify; for a directory of that name, write ./%s",
+			arguments[0], command.CommandPath(), arguments[0])
+	}
+	return cobra.ExactArgs(1)(command, arguments)
 }
 
 func newBackupCommand(globals *globalFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "backup DIRECTORY",
 		Short: "Copy one snapshot of all keys and request IDs into a new or empty directory",
-		Args:  cobra.ExactArgs(1),
+		Args:  checkBackupArguments,
 	}
-	basePath := command.Flags().String("incremental-from", "", "copy only the changes since the backup in this `directory`")
-	isUnthrottled := command.Flags().Bool("unthrottled", false, "read at full speed even while clients write, which delays them")
-	command.RunE = addBackupFlags(command).makeRunner(globals,
-		func(ctx context.Context, paths []string, options backup.Options) (summary *backup.Summary, err error) {
-			var previous *backup.Backup
-			if command.Flags().Changed("incremental-from") {
-				if previous, err = openBackup(*basePath); err != nil {
-					return nil, err
-				}
-				defer previous.Close()
+	var create backup.CreateOptions
+	flags := command.Flags()
+	basePath := flags.String("incremental-from", "", "copy only the changes since the backup in this `directory`")
+	token := flags.String("snapshot", "", "copy the snapshot with this `TOKEN` instead of a new one; needs no primary site")
+	flags.BoolVar(&create.Unthrottled, "unthrottled", false, "read at full speed even while clients write, which delays them")
+	command.RunE = addBackupFlags(command).makeRunner(func(_ context.Context, paths []string, options backup.Options) (err error) {
+		create.Options = options
+		if flags.Changed("snapshot") {
+			if create.Snapshot, err = base.ParseSnapshot(*token); err != nil {
+				return newUsageError("--snapshot: %w", err)
 			}
-			directory, err := disk.OpenDirectory(paths[0])
-			if err != nil {
-				return nil, attachExitCode(exitUsage, err)
+		}
+		var previous *backup.Backup
+		if flags.Changed("incremental-from") {
+			if previous, err = openBackup(*basePath); err != nil {
+				return err
 			}
-			defer directory.Close()
-			source, err := globals.connectBackupCluster(command)
-			if err != nil {
-				return nil, err
-			}
-			defer source.Client.Close()
-			summary, err = backup.Create(ctx, source, directory, previous,
-				backup.CreateOptions{Options: options, Unthrottled: *isUnthrottled})
-			if err != nil {
-				return nil, fmt.Errorf("%s: %w", paths[0], err)
-			}
-			if summary.ScannedShardCount > 0 {
-				fmt.Fprintf(command.ErrOrStderr(), "%d shards had no history back to the previous backup, and were read in full. "+
-					"The times between the two backups cannot be restored.\n", summary.ScannedShardCount)
-			}
-			return summary, nil
-		})
-	command.AddCommand(newBackupVerifyCommand(globals))
+			defer previous.Close()
+		}
+		summary, err := createBackup(globals, command, paths[0], previous, create)
+		if err != nil {
+			return err
+		}
+		if summary.ScannedShardCount > 0 {
+			fmt.Fprintf(command.ErrOrStderr(), "%d shards had no history back to the previous backup, and were read in full. "+
+				"The times between the two backups cannot be restored.\n", summary.ScannedShardCount)
+		}
+		return globals.printResult(command, summary, func(t *table) { addSummaryRows(t, summary) })
+	})
+	command.AddCommand(newBackupVerifyCommand(globals), newBackupListCommand(globals))
 	return command
 }
 
-func newBackupVerifyCommand(globals *globalFlags) *cobra.Command {
-	command := &cobra.Command{
-		Use: "verify DIRECTORY", Short: "Compare a backup with its checksums; needs no cluster", Args: cobra.ExactArgs(1),
+// secondarySnapshotHint follows the failure to take a snapshot.
+const secondarySnapshotHint = "without the primary site, pass the secondary_snapshot of `twinkv status -o json` as --snapshot"
+
+// createBackup leaves no new directory behind if the backup fails.
+func createBackup(
+	globals *globalFlags, command *cobra.Command, path string, previous *backup.Backup, options backup.CreateOptions,
+) (*backup.Summary, error) {
+	_, statError := os.Stat(path)
+	directory, err := disk.OpenDirectory(path)
+	if err != nil {
+		return nil, attachExitCode(exitUsage, err)
 	}
-	command.RunE = addBackupFlags(command).makeRunner(globals,
-		func(ctx context.Context, paths []string, options backup.Options) (*backup.Summary, error) {
-			opened, err := openBackup(paths[0])
-			if err != nil {
-				return nil, err
-			}
-			defer opened.Close()
-			return opened.Verify(ctx, options)
-		})
-	return command
+	defer directory.Close()
+	if errors.Is(statError, fs.ErrNotExist) {
+		defer func() { _ = os.Remove(path) }() // It fails unless the directory is empty.
+	}
+	source, err := globals.connectBackupCluster(command)
+	if err != nil {
+		return nil, err
+	}
+	defer source.Client.Close()
+	summary, err := backup.Create(command.Context(), source, directory, previous, options)
+	if errors.Is(err, backup.ErrNoSnapshot) {
+		err = fmt.Errorf("%w; %s", err, secondarySnapshotHint)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return summary, nil
 }
 
 // connectBackupCluster returns a Cluster whose Client the caller closes.
 func (g *globalFlags) connectBackupCluster(command *cobra.Command) (backup.Cluster, error) {
-	endpoints, err := g.resolveEndpoints()
-	if err != nil {
-		return backup.Cluster{}, err
+	cluster, err := g.resolveBackupCluster(command)
+	if err == nil {
+		cluster.Client, err = g.connectClient(command.Context())
 	}
-	connected, err := g.connectClient(command.Context())
+	return cluster, err
+}
+
+// resolveBackupCluster returns a Cluster without a Client.
+func (g *globalFlags) resolveBackupCluster(command *cobra.Command) (backup.Cluster, error) {
+	endpoints, err := g.resolveEndpoints()
 	return backup.Cluster{
-		Client:        connected,
 		Dial:          endpoints.Dial,
 		FetchShardMap: func(ctx context.Context) (*twinkvv1.ShardMap, error) { return g.fetchShardMap(ctx, endpoints) },
-		RecordEvent: func(ctx context.Context, detail string) error {
+		RecordEvent: func(ctx context.Context, detail string) (isRetryable bool, err error) {
 			request := &twinkvv1.RecordBackupEventRequest{Detail: detail}
 			if paths := command.Flags().Args(); len(paths) > 0 {
 				request.Detail += fmt.Sprintf(" (directory %.200q)", paths[len(paths)-1])
 			}
-			return g.recordAuditEvent(ctx, request)
+			err = g.recordAuditEvent(ctx, request)
+			return getExitCode(err) == exitUnreachable, err
 		},
 	}, err
 }
@@ -201,58 +250,4 @@ func (g *globalFlags) fetchShardMap(ctx context.Context, endpoints rpc.Endpoints
 // addAsOfFlag adds --as-of as an RFC 3339 time.
 func addAsOfFlag(command *cobra.Command, usage string) *time.Time {
 	return command.Flags().Time("as-of", time.Time{}, []string{time.RFC3339}, usage+" (RFC 3339)")
-}
-
-func newRestoreCommand(globals *globalFlags) *cobra.Command {
-	command := &cobra.Command{
-		Use:   "restore DIRECTORY...",
-		Short: "Write a full backup, and its incremental backups, into an empty cluster of any size",
-		Args:  cobra.MinimumNArgs(1),
-	}
-	var restore backup.RestoreOptions
-	flags := command.Flags()
-	flags.BoolVar(&restore.Overwrite, "overwrite", false, "accept a cluster that holds keys, and replace those that are in the backup")
-	flags.BoolVar(&restore.DiscardRequestIDs, "discard-request-ids", false,
-		"restore only the keys; a retry of a write that is in the backup then applies again")
-	flags.Uint64Var((*uint64)(&restore.KnownVersion), "known-version", 0,
-		"any version that the last lost cluster returned; the restored versions exceed all of that cluster's")
-	flags.BoolVar(&restore.IsUnrecorded, "no-record", false,
-		"do not record the restore in the backup; another restore of it may then repeat versions")
-	prefix := flags.String("prefix", "", "restore only the keys with this prefix")
-	asOf := addAsOfFlag(command, "restore the last snapshot at or before this time")
-	command.RunE = addBackupFlags(command).makeRunner(globals,
-		func(ctx context.Context, paths []string, options backup.Options) (*backup.Summary, error) {
-			restore.Options, restore.Prefix = options, []byte(*prefix)
-			if flags.Changed("as-of") {
-				restore.AsOf = asOf
-			}
-			var backups []*backup.Backup
-			for _, path := range paths {
-				opened, err := openBackup(path)
-				if err != nil {
-					return nil, err
-				}
-				defer opened.Close()
-				backups = append(backups, opened)
-			}
-			cluster, err := globals.connectBackupCluster(command)
-			if err != nil {
-				return nil, err
-			}
-			defer cluster.Client.Close()
-			summary, err := backup.Restore(ctx, backups, cluster, restore)
-			switch {
-			case errors.Is(err, backup.ErrNotEmpty):
-				err = fmt.Errorf("%w; --overwrite replaces existing keys", err)
-			case errors.Is(err, backup.ErrUnrecordedRestore):
-				err = fmt.Errorf("%w; pass --no-record, and also --known-version if applications have used a cluster "+
-					"that was restored from this backup", err)
-			case errors.Is(err, backup.ErrTooManyRequestCopies):
-				err = fmt.Errorf("%w; use a shard count with a larger common divisor, or --discard-request-ids", err)
-			case err == nil && summary.FormatVersion == 1:
-				fmt.Fprintln(command.ErrOrStderr(), "A backup of format version 1 has no request IDs: a retry of an unconditional write applies again.")
-			}
-			return summary, err
-		})
-	return command
 }

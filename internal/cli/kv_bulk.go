@@ -15,6 +15,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/puvela/twinkv/client"
+	"github.com/puvela/twinkv/internal/ops/backup"
 	"github.com/puvela/twinkv/internal/ops/bulk"
 	"github.com/puvela/twinkv/internal/ops/retry"
 	"github.com/puvela/twinkv/internal/server/jsonapi"
@@ -51,14 +52,26 @@ func newKeyExportCommand(globals *globalFlags) *cobra.Command {
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		options.Prefix = []byte(append(arguments, "")[0])
 		return runWithView(func(ctx context.Context, view *client.Client) error {
-			if !*isLive && view.GetSnapshot() == (client.Snapshot{}) {
+			if *isLive {
+				return exportKeys(ctx, command, view, *options)
+			}
+			if view.GetSnapshot() == (client.Snapshot{}) {
 				snapshot, err := view.CreateSnapshot(ctx)
 				if err != nil {
-					return fmt.Errorf("take a snapshot (--live needs none): %w", err)
+					return fmt.Errorf("take a snapshot (--live needs none): %w; %s", err, secondarySnapshotHint)
 				}
 				view = view.WithSnapshot(snapshot)
 				fmt.Fprintf(command.ErrOrStderr(), "reading --snapshot=%s\n", snapshot)
 			}
+			cluster, err := globals.resolveBackupCluster(command)
+			if err != nil {
+				return err
+			}
+			releaseHold, err := backup.HoldSnapshot(ctx, cluster, view.GetSnapshot())
+			if err != nil {
+				return fmt.Errorf("keep the snapshot beyond history_retention: %w", err)
+			}
+			defer releaseHold()
 			return exportKeys(ctx, command, view, *options)
 		})
 	}

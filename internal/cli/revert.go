@@ -23,6 +23,8 @@ func newRevertCommand(globals *globalFlags) *cobra.Command {
 	selectsAllKeys := flags.Bool("all-keys", false, "revert every key, instead of --prefix")
 	isDryRun := flags.Bool("dry-run", false, "count the keys that would change, and write nothing")
 	confirmation := flags.String("confirm", "", "the cluster's name, to overwrite and delete the keys")
+	var allowsPartialTransactions bool
+	addPartialTransactionsFlag(command, &allowsPartialTransactions)
 	command.RunE = func(*cobra.Command, []string) error {
 		options, err := sharedFlags.buildOptions(command)
 		switch {
@@ -41,15 +43,17 @@ func newRevertCommand(globals *globalFlags) *cobra.Command {
 				return newUsageError("--confirm=%q: the cluster's name is %q", *confirmation, current.ClusterName)
 			}
 		}
-		cluster, err := globals.connectBackupCluster(command)
+		cluster, err := globals.connectRewoundCluster(command)
 		if err != nil {
 			return err
 		}
 		defer cluster.Client.Close()
-		report, err := backup.Revert(command.Context(), cluster,
-			backup.RevertOptions{Options: options, AsOf: *asOf, Prefix: []byte(*prefix), IsDryRun: *isDryRun})
+		report, err := backup.Revert(command.Context(), cluster, backup.RevertOptions{
+			Options: options, AsOf: *asOf, Prefix: []byte(*prefix), IsDryRun: *isDryRun,
+			AllowPartialTransactions: allowsPartialTransactions,
+		})
 		if err != nil {
-			return err
+			return explainPartialTransactions(err)
 		}
 		return printRevertReport(globals, command, report)
 	}
@@ -62,15 +66,11 @@ func printRevertReport(globals *globalFlags, command *cobra.Command, report *bac
 		t.addRow(report.AsOf.Format(time.RFC3339Nano), report.ComparedAt.Format(time.RFC3339Nano),
 			report.Recreated.Count, report.Replaced.Count, report.Deleted.Count, report.Conflicts.Count)
 		t.addRow()
-		addExamples := func(label string, keys backup.KeySample) {
-			for _, key := range keys.Examples {
-				t.addRow(label, key)
-			}
-		}
-		addExamples("recreated", report.Recreated)
-		addExamples("replaced", report.Replaced)
-		addExamples("deleted", report.Deleted)
-		addExamples("conflict", report.Conflicts)
+		addExampleRows(t, "recreated", report.Recreated)
+		addExampleRows(t, "replaced", report.Replaced)
+		addExampleRows(t, "deleted", report.Deleted)
+		addExampleRows(t, "conflict", report.Conflicts)
+		addExampleRows(t, "split", report.Split)
 		if report.IsDryRun {
 			t.addRow("Dry run: nothing was written.")
 		}

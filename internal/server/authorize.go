@@ -15,6 +15,7 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/internal/net/security"
+	"github.com/puvela/twinkv/internal/server/adminpb"
 )
 
 // Each listener logs up to refusalLogBurst refusals at once, and refusalLogRate a second from then on.
@@ -37,6 +38,8 @@ var rolesByMethod = map[string]security.Role{
 	twinkvv1.Admin_GetHistory_FullMethodName:  security.RoleRead,
 	twinkvv1.Admin_GetUsage_FullMethodName:    security.RoleRead, // It returns keys, so it needs the role of Scan.
 	twinkvv1.Admin_ListShards_FullMethodName:  security.RoleRead,
+
+	adminpb.Backup_HoldHistory_FullMethodName: security.RoleRead, // An export needs it. History yields to low disk space.
 
 	grpc_health_v1.Health_Check_FullMethodName: security.RoleRead,
 	grpc_health_v1.Health_List_FullMethodName:  security.RoleRead,

@@ -28,6 +28,8 @@ type snapshotState struct {
 	reads  []*snapshotRead
 	scans  scanPacer
 	expiry expiryState
+	// mayHaveLostHolds is set from a restart until holdHistoryAfterRestart.
+	mayHaveLostHolds bool
 }
 
 type heldResponse struct {
@@ -49,6 +51,7 @@ func (p *Partition) openSnapshots() (err error) {
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInconsistent, err)
 	}
+	p.snapshots.mayHaveLostHolds = !p.GetSnapshotCatalog().GetNewest().IsZero()
 	return nil
 }
 
@@ -106,6 +109,7 @@ func (p *Partition) runSnapshotTick() {
 			return nil
 		})
 	}
+	p.holdHistoryAfterRestart()
 	p.advanceHistoryExpiry()
 }
 

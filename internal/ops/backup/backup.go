@@ -1,11 +1,11 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"iter"
+	"time"
 
 	"github.com/puvela/twinkv/internal/server/adminpb"
 	"github.com/puvela/twinkv/internal/storage/disk"
@@ -31,17 +31,31 @@ func Open(path string, directory disk.FS) (*Backup, error) {
 // Close closes the directory.
 func (b *Backup) Close() error { return b.directory.Close() }
 
-// Verify reads the whole backup and compares it with its manifest.
-func (b *Backup) Verify(ctx context.Context, options Options) (*Summary, error) {
-	_, err := options.runShards(ctx, "verified", b.ShardCount, func(ctx context.Context, shard int) (Totals, error) {
-		for _, err := range b.iterateItems(shard) {
-			if err := cmp.Or(err, ctx.Err()); err != nil {
+// Verify makes every check of Restore that needs no cluster, for a full backup and its incremental backups. It returns
+// the summary of the newest.
+func Verify(ctx context.Context, backups []*Backup, options Options) (*Summary, error) {
+	whole, err := makeChain(backups)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := computeMinTerm(whole.getNewest().manifest, 0, time.Now()); err != nil {
+		return nil, err
+	}
+	_, err = options.runShards(ctx, "verified", whole.getNewest().ShardCount, func(ctx context.Context, shard int) (Totals, error) {
+		if err := whole.checkRewinds(shard, nil); err != nil {
+			return Totals{}, err
+		}
+		// A whole copy of the shard hides the earlier files from the newest snapshot, but not from earlier ones.
+		for backups := whole.backups; len(backups) > 0; {
+			part := &chain{backups: backups, snapshot: backups[len(backups)-1].getSnapshot()}
+			if _, err := part.visitKeys(shard, nil, func(*adminpb.Item) error { return ctx.Err() }); err != nil {
 				return Totals{}, err
 			}
+			backups = backups[:len(backups)-len(part.listLayers(shard))]
 		}
-		return b.Shards[shard].Totals, nil
+		return whole.getNewest().Shards[shard].Totals, nil
 	})
-	return &b.Summary, err
+	return &whole.getNewest().Summary, err
 }
 
 // iterateItems yields the items of a shard, and then an error if its file differs from the manifest.
@@ -49,7 +63,7 @@ func (b *Backup) iterateItems(shard int) iter.Seq2[*adminpb.Item, error] {
 	return b.iterateFile(shard, readShardFile)
 }
 
-// iterateRequests is iterateItems for the request IDs of a verified file.
+// iterateRequests is iterateItems for the request IDs. It does not compare the checksum of the file.
 func (b *Backup) iterateRequests(shard int) iter.Seq2[*adminpb.Item, error] {
 	return b.iterateFile(shard, readShardRequests)
 }

@@ -61,7 +61,7 @@ func verifyDirectory(t *testing.T, directory disk.FS) (*Summary, error) {
 	if err != nil {
 		return nil, err
 	}
-	return backup.Verify(t.Context(), testOptions)
+	return Verify(t.Context(), []*Backup{backup}, testOptions)
 }
 
 func TestBackupSurvivesPowerLoss(t *testing.T) {
@@ -121,5 +121,5 @@ func TestVerifyRefusesNewerFormat(t *testing.T) {
 	m.FormatVersion++
 	require.NoError(t, writeManifest(directory, m))
 	_, err := verifyDirectory(t, directory)
-	require.ErrorContains(t, err, "format_version=3")
+	require.ErrorContains(t, err, "format_version=4")
 }

@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"slices"
 
@@ -43,7 +42,7 @@ func (b *writeBatch) addWrite(ctx context.Context, write client.Write, condition
 	transaction := b.transactions[routingKey]
 	if transaction == nil {
 		// Every retry has the same request ID, so a delayed attempt cannot overwrite a later write.
-		transaction = &client.Transaction{RequestID: []byte(rand.Text())}
+		transaction = &client.Transaction{RequestID: makeRequestID()}
 		b.transactions[routingKey] = transaction
 	}
 	transaction.Writes = append(transaction.Writes, write)
@@ -92,7 +91,7 @@ func (b *writeBatch) runOperations(ctx context.Context, operations []client.Oper
 			b.reportConflict(transaction.Writes[failedIndex].Key)
 			transaction.Writes = slices.Delete(transaction.Writes, failedIndex, failedIndex+1)
 			transaction.Conditions = slices.Delete(transaction.Conditions, failedIndex, failedIndex+1)
-			transaction.RequestID = []byte(rand.Text())
+			transaction.RequestID = makeRequestID()
 			if len(transaction.Writes) > 0 {
 				pending = append(pending, operations[index])
 			}

@@ -83,7 +83,8 @@ func (m shardModel) exportItems(content adminpb.CopyContent, baseEpoch, epoch in
 	}
 	slices.SortStableFunc(items, func(a, b *adminpb.Item) int { return bytes.Compare(a.Key, b.Key) })
 	for _, write := range m[baseEpoch:epoch] {
-		items = append(items, &adminpb.Item{Epoch: write.Epoch, Request: &adminpb.Request{Version: write.Epoch, Period: uint32(write.Epoch)}})
+		request := &adminpb.Request{Id: fmt.Append(nil, write.Epoch), Version: write.Epoch, Period: uint32(write.Epoch)}
+		items = append(items, &adminpb.Item{Epoch: write.Epoch, Request: request})
 	}
 	return items
 }
@@ -109,7 +110,7 @@ func (m shardModel) checkChain(t *rapid.T, selected *chain, prefix string) {
 	require.Len(t, requests, max(0, epoch-int(oldestEpoch)))
 	require.Len(t, requests, int(totals.RequestCount))
 	for _, request := range requests {
-		require.True(t, request.Version >= oldestEpoch && int(request.Version) < epoch)
+		require.True(t, uint64(request.Result.Version) >= oldestEpoch && int(request.Result.Version) < epoch)
 	}
 }
 
@@ -182,4 +183,9 @@ func TestUnchangedKeyMustBeInTheBase(t *testing.T) {
 	require.NoError(t, err)
 	_, err = whole.visitKeys(0, nil, func(*adminpb.Item) error { return nil })
 	require.ErrorIs(t, err, ErrDamaged)
+	laterCopy := writeLayer(t, 2, 3, &adminpb.CopySummary{Content: contentFull})
+	for _, backups := range [][]*Backup{whole.backups, append(whole.backups, laterCopy)} {
+		_, err = Verify(t.Context(), backups, testOptions)
+		require.ErrorIs(t, err, ErrDamaged)
+	}
 }

@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -20,6 +21,9 @@ type CreateOptions struct {
 	Options
 	// Unthrottled makes the nodes read at full speed even while they apply writes.
 	Unthrottled bool
+	// Snapshot, unless it is zero, is copied instead of a new one. That needs neither a leader nor a controller, so the
+	// backup proceeds even if the audit log is unreachable.
+	Snapshot base.Snapshot
 }
 
 // creator is one run of Create.
@@ -31,13 +35,14 @@ type creator struct {
 	nodes         *nodeCaller
 	limiter       *rate.Limiter
 	isUnthrottled bool
+	snapshot      base.Snapshot
 	// createdAt is the local time of the snapshot.
 	createdAt         time.Time
 	primaryShardCount atomic.Int64
 }
 
 // Create copies a new snapshot of the cluster into directory, which must be empty. If previous is not nil, it copies
-// only the changes since that backup.
+// only the changes since that backup. If the copy fails, it leaves directory empty.
 func Create(ctx context.Context, source Cluster, directory disk.FS, previous *Backup, options CreateOptions) (*Summary, error) {
 	if names, err := directory.ListFiles(); err != nil {
 		return nil, err
@@ -58,23 +63,54 @@ func Create(ctx context.Context, source Cluster, directory disk.FS, previous *Ba
 			return nil, fmt.Errorf("%w; take a full backup", err)
 		}
 	}
+	if given := options.Snapshot; !given.IsZero() && (given.Cluster != current.ClusterID || given.Generation != current.Generation) {
+		return nil, fmt.Errorf("snapshot=%s is not of cluster=%s in generation=%d", given, m.ClusterID, m.Generation)
+	}
+	nodes.isAuditOptional = !options.Snapshot.IsZero()
 	c := &creator{
 		directory: directory, previous: previous, manifest: m, nodes: nodes,
-		limiter: options.makeLimiter(), isUnthrottled: options.Unthrottled,
+		limiter: options.makeLimiter(), isUnthrottled: options.Unthrottled, snapshot: options.Snapshot,
 	}
-	return &m.Summary, source.runAudited(ctx, m.formatName(), func() (Totals, error) {
-		if err := c.copySnapshot(ctx); err != nil {
-			return Totals{}, err
+	return &m.Summary, nodes.runAudited(ctx, m.formatName(), func() (Totals, error) {
+		if err := c.writeFiles(ctx); err != nil {
+			return Totals{}, errors.Join(err, c.removeFiles())
 		}
-		m.FinishedAt, m.PrimaryShardCount = time.Now().UTC(), int(c.primaryShardCount.Load())
-		return m.Totals, writeManifest(directory, m)
+		return m.Totals, directory.RemoveFile(unfinishedName)
 	})
 }
 
-func (c *creator) copySnapshot(ctx context.Context) error {
-	snapshot, err := c.nodes.createSnapshot(ctx)
+func (c *creator) writeFiles(ctx context.Context) error {
+	marker, err := c.directory.CreateFile(unfinishedName)
 	if err != nil {
 		return err
+	}
+	if err := errors.Join(marker.Close(), c.directory.SyncDirectory()); err != nil {
+		return err
+	}
+	if err := c.copySnapshot(ctx); err != nil {
+		return err
+	}
+	c.manifest.FinishedAt, c.manifest.PrimaryShardCount = time.Now().UTC(), int(c.primaryShardCount.Load())
+	return writeManifest(c.directory, c.manifest)
+}
+
+// removeFiles deletes what writeFiles has created. The order of the names makes unfinishedName the last.
+func (c *creator) removeFiles() error {
+	names, err := c.directory.ListFiles()
+	for _, name := range names {
+		if err == nil && isBackupFileName(name) {
+			err = c.directory.RemoveFile(name)
+		}
+	}
+	return err
+}
+
+func (c *creator) copySnapshot(ctx context.Context) (err error) {
+	snapshot := c.snapshot
+	if snapshot.IsZero() {
+		if snapshot, err = c.nodes.createSnapshot(ctx); err != nil {
+			return err
+		}
 	}
 	var baseSnapshot base.Snapshot
 	if c.previous != nil {
@@ -103,20 +139,14 @@ func (c *creator) makeRequest(attempt *nodeAttempt) *adminpb.CopyShardRequest {
 }
 
 func (c *creator) copyShard(attempt *nodeAttempt) error {
-	shard, request := int(attempt.target.Shard), c.makeRequest(attempt)
-	if c.previous != nil {
-		request.BaseVersion = c.previous.Shards[shard].KeyVersion
-	}
-	stream, err := attempt.client.CopyShard(attempt.ctx, request)
+	shard := int(attempt.target.Shard)
+	stream, err := attempt.client.CopyShard(attempt.ctx, c.makeRequest(attempt))
 	if err != nil {
 		return err
 	}
 	entry, err := writeShardFile(c.directory, shard, attempt.makeReceiver(stream, c.limiter))
 	if err != nil {
 		return err
-	}
-	if entry.Content == adminpb.CopyContent_COPY_CONTENT_REVISIONS { // The file lacks the unchanged keys.
-		entry.KeyVersion = max(entry.KeyVersion, request.BaseVersion)
 	}
 	if attempt.isInPrimarySite {
 		c.primaryShardCount.Add(1)
@@ -134,7 +164,7 @@ func (c *creator) recordCoverage(ctx context.Context) error {
 		}
 	}
 	// The call also checks the base snapshot, so it is made even if its list is of no use.
-	return c.nodes.callLeader(ctx, int(command.CoordinatorShard), func(attempt *nodeAttempt) error {
+	return c.nodes.callReplica(ctx, int(command.CoordinatorShard), time.Time{}, func(attempt *nodeAttempt) error {
 		response, err := attempt.client.ListSnapshots(attempt.ctx, c.makeRequest(attempt))
 		if m.ScannedShardCount == 0 {
 			m.EarlierSnapshots = response.GetSnapshots()

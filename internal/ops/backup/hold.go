@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -15,12 +16,34 @@ import (
 )
 
 const (
-	// holdRenewalInterval is far below adminpb.HistoryHoldDuration, because a restarted node has no hold until the next
-	// renewal.
+	// holdRenewalInterval is far below adminpb.HistoryHoldDuration, and below the time for which a restarted node waits
+	// for renewals.
 	holdRenewalInterval = time.Second
 	// holdTimeout bounds the wait for a silent node. That node then comes last among the candidates of its shards.
 	holdTimeout = 3 * time.Second
+	// renewalsPerRefresh is the number of renewals after which a hold also reaches the nodes that were added.
+	renewalsPerRefresh = 5
 )
+
+// ErrNoSnapshot reports that the cluster could not take a new snapshot.
+var ErrNoSnapshot = errors.New("take a snapshot, which needs a leader for every shard")
+
+// HoldSnapshot keeps snapshot readable beyond history_retention, until the call of releaseHold.
+func HoldSnapshot(ctx context.Context, cluster Cluster, snapshot client.Snapshot) (releaseHold func(), err error) {
+	parsed, err := base.ParseSnapshot(snapshot.String())
+	if err != nil {
+		return nil, err
+	}
+	nodes, err := newNodeCaller(ctx, cluster, Options{})
+	if err != nil {
+		return nil, err
+	}
+	release := nodes.holdHistory(ctx, parsed)
+	return func() {
+		release()
+		nodes.closeConnections()
+	}, nil
+}
 
 // createSnapshot takes a snapshot of all shards.
 func (f *nodeCaller) createSnapshot(ctx context.Context) (base.Snapshot, error) {
@@ -30,7 +53,7 @@ func (f *nodeCaller) createSnapshot(ctx context.Context) (base.Snapshot, error) 
 		return retry.IsTransient(err), err
 	})
 	if err != nil {
-		return base.Snapshot{}, fmt.Errorf("take a snapshot, which needs a leader for every shard: %w", err)
+		return base.Snapshot{}, fmt.Errorf("%w: %w", ErrNoSnapshot, err)
 	}
 	return base.ParseSnapshot(snapshot.String())
 }
@@ -43,11 +66,14 @@ func (f *nodeCaller) holdHistory(ctx context.Context, oldest base.Snapshot) (rel
 	stop := make(chan struct{})
 	var renewal sync.WaitGroup
 	renewal.Go(func() {
-		for {
+		for count := 1; ; count++ {
 			select {
 			case <-stop:
 				return
 			case <-time.After(holdRenewalInterval):
+				if count%renewalsPerRefresh == 0 {
+					_ = f.refreshTopology(ctx) // After a failure, the known nodes still get the renewal.
+				}
 				f.broadcastHold(ctx, request)
 			}
 		}
@@ -68,6 +94,10 @@ func (f *nodeCaller) broadcastHold(ctx context.Context, request *adminpb.HoldHis
 			continue
 		}
 		calls.Go(func() {
+			// After a long outage of a node, gRPC would wait for up to two minutes before it connects again.
+			if connection, err := f.getConnection(&node); err == nil {
+				connection.ResetConnectBackoff()
+			}
 			// One replica of each shard suffices. If none keeps the history, the read fails with ErrHistoryExpired.
 			_ = f.callNode(ctx, current, &node, 0, func(attempt *nodeAttempt) error {
 				attempt.silenceTimer.Reset(holdTimeout)

@@ -21,13 +21,19 @@ import (
 
 const (
 	// FormatVersion is the version of the manifest and of the shard files. Version 1 has only keys, which are
-	// not those of one snapshot.
-	FormatVersion = 2
+	// not those of one snapshot. Version 2 has no adminpb.Request with an annotation.
+	FormatVersion = 3
 	manifestName  = "manifest.json"
+	// unfinishedName is an empty file that exists until the manifest does. It tells a backup that was killed from one
+	// that has lost its manifest.
+	unfinishedName = "unfinished"
 )
 
 // ErrDamaged reports a backup that is incomplete, or differs from its checksums.
 var ErrDamaged = errors.New("backup is incomplete or damaged")
+
+// ErrUnfinished reports a directory in which no backup has ever finished.
+var ErrUnfinished = errors.New("the backup has not finished")
 
 // Summary describes a backup.
 type Summary struct {
@@ -85,7 +91,7 @@ type shardEntry struct {
 	NewestRequestPeriod uint32              `json:"newest_request_period,omitempty"`
 	// RequestOffset is the end of the last frame with a key.
 	RequestOffset int64 `json:"request_offset,omitempty"`
-	// KeyVersion is the base_version of the next incremental backup.
+	// KeyVersion is unused, but part of the checksum in format version 2.
 	KeyVersion uint64 `json:"key_version,omitempty"`
 	SHA256     string `json:"sha256,omitempty"`
 	Totals
@@ -146,6 +152,9 @@ func writeManifest(directory disk.FS, m *manifest) (err error) {
 func readManifest(directory disk.FS) (*manifest, error) {
 	data, err := disk.ReadFile(directory, manifestName)
 	if errors.Is(err, fs.ErrNotExist) {
+		if names, err := directory.ListFiles(); err == nil && (len(names) == 0 || slices.Contains(names, unfinishedName)) {
+			return nil, ErrUnfinished
+		}
 		return nil, fmt.Errorf("%w: %s is missing", ErrDamaged, manifestName)
 	} else if err != nil {
 		return nil, err

@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"fmt"
 	"iter"
-	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/server/adminpb"
 )
 
@@ -75,7 +75,7 @@ func (c *chain) visitKeys(shard int, prefix []byte, visit func(*adminpb.Item) er
 	}
 	for _, cursor := range cursors {
 		for cursor.item != nil {
-			if c.isLiveRequest(shard, cursor.item) {
+			if c.isLiveRequest(shard, cursor.item) && len(cursor.item.Request.Id) > 0 {
 				totals.addItem(cursor.item)
 			}
 			if err := cursor.readItem(); err != nil {
@@ -121,10 +121,9 @@ func (c *chain) applyLayer(cursor *shardCursor, key []byte, previous *adminpb.It
 	return state, nil
 }
 
-// listRequests returns the request IDs of shard at the snapshot. An import keeps the first result of an ID, so those of
-// the newest backup come first.
-func (c *chain) listRequests(shard int) (requests []*adminpb.Request, err error) {
-	for _, backup := range slices.Backward(c.listLayers(shard)) {
+// listRequests returns the request IDs and the rewinds of shard at the snapshot.
+func (c *chain) listRequests(shard int) (records []command.RequestRecord, err error) {
+	for _, backup := range c.listLayers(shard) {
 		hasExpired := backup.Shards[shard].NewestRequestPeriod < c.getNewest().Shards[shard].OldestRequestPeriod
 		if hasExpired || backup.Shards[shard].RequestCount == 0 {
 			continue
@@ -133,10 +132,25 @@ func (c *chain) listRequests(shard int) (requests []*adminpb.Request, err error)
 			if err != nil {
 				return nil, err
 			}
-			if c.isLiveRequest(shard, item) {
-				requests = append(requests, item.Request)
+			if !c.isLiveRequest(shard, item) {
+				continue
 			}
+			record, err := adminpb.DecodeRequest(item.Request)
+			if err != nil {
+				return nil, fmt.Errorf("%s: %w: request ID=%.64q: %w", backup.path, ErrDamaged, item.Request.Id, err)
+			}
+			record.Epoch = base.Epoch(item.Epoch)
+			records = append(records, record)
 		}
 	}
-	return requests, nil
+	return records, nil
+}
+
+// checkRewinds fails if the snapshot was taken in the middle of a restore or a revert of keys with prefix.
+func (c *chain) checkRewinds(shard int, prefix []byte) error {
+	records, err := c.listRequests(shard)
+	if rewind := command.CollectRewinds(records).FindUnfinished(prefix); rewind != nil {
+		return fmt.Errorf("%w: the snapshot has an unfinished restore or revert of prefix=%.64q", ErrPartialTransactions, rewind.Prefix)
+	}
+	return err
 }

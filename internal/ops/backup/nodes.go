@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -39,29 +40,15 @@ type Cluster struct {
 	FetchShardMap func(context.Context) (*twinkvv1.ShardMap, error)
 	Dial          func(address string) (*grpc.ClientConn, error)
 	// RecordEvent appends to the cluster's audit log, which needs the operator role.
-	RecordEvent func(ctx context.Context, detail string) error
-}
-
-// runAudited calls run only after the audit log has recorded the start of operation, and then records its end.
-func (c Cluster) runAudited(ctx context.Context, operation string, run func() (Totals, error)) error {
-	if err := c.RecordEvent(ctx, "started "+operation); err != nil {
-		return fmt.Errorf("record the start in the audit log: %w", err)
-	}
-	totals, err := run()
-	detail := fmt.Sprintf("finished %s: %d keys, %d request IDs", operation, totals.KeyCount, totals.RequestCount)
-	if err != nil {
-		detail = "did not finish " + operation
-	}
-	if auditError := c.RecordEvent(context.WithoutCancel(ctx), detail); auditError != nil {
-		return errors.Join(err, fmt.Errorf("%s, but the audit log lacks that event: %w", detail, auditError))
-	}
-	return err
+	RecordEvent func(ctx context.Context, detail string) (isRetryable bool, err error)
 }
 
 // nodeCaller sends calls of the Backup service to the nodes of a shard.
 type nodeCaller struct {
 	Cluster
 	options Options
+	// isAuditOptional makes runAudited skip the events that no controller leader can record.
+	isAuditOptional bool
 
 	mutex       sync.Mutex // Guards the fields below.
 	topology    *topology.Topology
@@ -213,7 +200,7 @@ func (f *nodeCaller) callNode(
 }
 
 // makeReceiver returns a function that reads stream at the rate of limiter. Only the wait for the node counts as silence.
-func (a *nodeAttempt) makeReceiver(stream grpc.ServerStreamingClient[adminpb.CopyShardResponse], limiter *rate.Limiter) receiveFunc {
+func (a *nodeAttempt) makeReceiver(stream itemStream, limiter *rate.Limiter) receiveFunc {
 	return func() (*adminpb.CopyShardResponse, error) {
 		a.silenceTimer.Reset(responseTimeout)
 		response, err := stream.Recv()
@@ -293,4 +280,39 @@ func (f *nodeCaller) getConnection(node *topology.Node) (connection *grpc.Client
 		}
 	}
 	return connection, err
+}
+
+// itemStream is a call whose responses have items, and whose last response has a summary.
+type itemStream = grpc.ServerStreamingClient[adminpb.CopyShardResponse]
+
+// visitItems visits each item of a read of a snapshot once, even if the call continues at another replica.
+func (f *nodeCaller) visitItems(
+	ctx context.Context, shard int, createdAt time.Time, open func(*nodeAttempt) (itemStream, error), visit func(*adminpb.Item) error,
+) (summary *adminpb.CopySummary, err error) {
+	var lastKey []byte
+	err = f.callReplica(ctx, shard, createdAt, func(attempt *nodeAttempt) error {
+		stream, err := open(attempt)
+		if err != nil {
+			return err
+		}
+		for receive := attempt.makeReceiver(stream, rate.NewLimiter(rate.Inf, 0)); summary == nil; {
+			response, err := receive()
+			if err != nil {
+				return err
+			}
+			for _, item := range response.Items {
+				if bytes.Compare(item.Key, lastKey) <= 0 {
+					continue
+				}
+				lastKey = item.Key
+				if err := visit(item); err != nil {
+					// Hiding any gRPC status in err keeps callReplica from continuing after the failed writes.
+					return status.Error(codes.Aborted, err.Error())
+				}
+			}
+			summary = response.Summary
+		}
+		return nil
+	})
+	return summary, err
 }

@@ -2,11 +2,12 @@ package backup
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"math/big"
-	"slices"
 
+	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/server/adminpb"
 )
 
@@ -24,11 +25,15 @@ var ErrTooManyRequestCopies = errors.New("the request IDs do not fit the target'
 // request ID has no key, so it goes to all of them. A shard is a key's hash modulo the shard count, so the two
 // shards of a key are congruent modulo the greatest common divisor of the counts.
 func listTargetShards(sourceShard, sourceCount, targetCount int) (shards []int) {
-	divisor := int(new(big.Int).GCD(nil, nil, big.NewInt(int64(sourceCount)), big.NewInt(int64(targetCount))).Int64())
+	divisor := computeCommonDivisor(sourceCount, targetCount)
 	for shard := sourceShard % divisor; shard < targetCount; shard += divisor {
 		shards = append(shards, shard)
 	}
 	return shards
+}
+
+func computeCommonDivisor(a, b int) int {
+	return int(new(big.Int).GCD(nil, nil, big.NewInt(int64(a)), big.NewInt(int64(b))).Int64())
 }
 
 func checkRequestCopies(m *Summary, targetCount int) error {
@@ -40,27 +45,51 @@ func checkRequestCopies(m *Summary, targetCount int) error {
 		ErrTooManyRequestCopies, m.ShardCount, targetCount, m.RequestCount, copyCount, maxCopiesPerRequest)
 }
 
-// restoreRequests imports the request IDs of one shard of the backup.
-func (r *restorer) restoreRequests(ctx context.Context, shard int) (Totals, error) {
-	requests, err := r.chain.listRequests(shard)
+// restoreRequests imports the request IDs of one shard of the backup. The epochs of the backup's rewinds mean nothing in
+// the target, so their effect on each ID becomes its command.Scope.
+func (r *restorer) restoreRequests(ctx context.Context, shard int) (totals Totals, err error) {
+	records, err := r.chain.listRequests(shard)
 	if err != nil {
-		return Totals{}, err
+		return totals, err
 	}
-	for batch := range slices.Chunk(requests, maxBatchItemCount) {
-		for _, target := range listTargetShards(shard, r.summary.ShardCount, r.target.GetShardCount()) {
-			if err := r.importRequests(ctx, target, batch); err != nil {
-				return Totals{}, err
+	rewinds, batches, size := command.CollectRewinds(records), [][]*adminpb.Request{}, maxBatchSize
+	for _, record := range records {
+		record.Scope = rewinds.ComputeScope(&record, r.Prefix)
+		if record.Rewind != nil || record.Scope.IsEqual(command.Scope{{Presence: command.PresenceRemoved}}) {
+			continue
+		}
+		if size >= maxBatchSize || len(batches[len(batches)-1]) == maxBatchItemCount {
+			batches, size = append(batches, nil), 0
+		}
+		request := adminpb.EncodeRequest(record).Request
+		batches[len(batches)-1] = append(batches[len(batches)-1], request)
+		size += record.GetSize() + len(request.Annotation)
+		totals.RequestCount++
+	}
+	for _, batch := range batches {
+		for _, target := range listTargetShards(shard, r.report.ShardCount, r.target.GetShardCount()) {
+			if err := r.nodes.importRequests(ctx, target, r.minTerm, batch); err != nil {
+				return totals, err
 			}
 		}
 	}
-	return Totals{RequestCount: int64(len(requests))}, nil
+	return totals, nil
 }
 
-// importRequests commits requests, which may be empty, in a shard of the target and in a term of at least minTerm.
-func (r *restorer) importRequests(ctx context.Context, shard int, requests []*adminpb.Request) error {
-	return r.nodes.callLeader(ctx, shard, func(attempt *nodeAttempt) error {
+// importRequests commits requests in a shard of the cluster, in a term of at least minTerm.
+func (f *nodeCaller) importRequests(ctx context.Context, shard int, minTerm uint32, requests []*adminpb.Request) error {
+	return f.callLeader(ctx, shard, func(attempt *nodeAttempt) error {
 		_, err := attempt.client.ImportRequests(attempt.ctx,
-			&adminpb.ImportRequestsRequest{Target: attempt.target, MinTerm: r.minTerm, Requests: requests})
+			&adminpb.ImportRequestsRequest{Target: attempt.target, MinTerm: minTerm, Requests: requests})
 		return err
 	})
 }
+
+// importRewind is importRequests for rewind.
+func (f *nodeCaller) importRewind(ctx context.Context, shard int, minTerm uint32, rewind command.Rewind) error {
+	item := adminpb.EncodeRequest(command.RequestRecord{Result: command.Result{Status: command.StatusApplied}, Rewind: &rewind})
+	return f.importRequests(ctx, shard, minTerm, []*adminpb.Request{item.Request})
+}
+
+// makeRequestID returns a new request ID for a write of a restore or a revert.
+func makeRequestID() []byte { return command.MakeRewindRequestID(rand.Text()) }

@@ -4,13 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/internal/core/base"
-	"github.com/puvela/twinkv/internal/server/adminpb"
+	"github.com/puvela/twinkv/internal/core/command"
 )
 
 // minPrepareConcurrency is the number of shards that raise their term at once. Each mostly waits for its election.
@@ -24,6 +25,10 @@ type RestoreOptions struct {
 	Options
 	// Overwrite accepts a cluster that holds keys.
 	Overwrite bool
+	// DeleteExtraKeys deletes the target's keys with Prefix that the snapshot lacks. It needs Overwrite.
+	DeleteExtraKeys bool
+	// AllowPartialTransactions lists what would otherwise be refused with ErrPartialTransactions.
+	AllowPartialTransactions bool
 	// DiscardRequestIDs restores only the keys, so a retry of a write in the backup applies again.
 	DiscardRequestIDs bool
 	// AsOf, unless it is nil, selects the last snapshot at or before that time instead of the newest one.
@@ -36,22 +41,37 @@ type RestoreOptions struct {
 	IsUnrecorded bool
 }
 
+// RestoreReport describes the restored snapshot. Its totals count what the restore has read from the backups.
+type RestoreReport struct {
+	Summary
+	// Extra are the target's keys with the prefix that the snapshot lacks. They stay, except with DeleteExtraKeys.
+	Extra KeySample `json:"extra"`
+	// Split has a key of each tag of which the restore changes only some keys.
+	Split KeySample `json:"split"`
+}
+
 // restorer is one run of Restore.
 type restorer struct {
 	RestoreOptions
-	chain *chain
-	// summary describes the restored snapshot. Its totals count what the restore writes.
-	summary Summary
+	chain   *chain
 	target  *client.Client
 	nodes   *nodeCaller
 	limiter *rate.Limiter
 	// minTerm is the result of computeMinTerm.
 	minTerm uint32
+	// replaced is the target's snapshot before the first write, and createdAt its local time.
+	replaced  base.Snapshot
+	createdAt time.Time
+	// rewinds is indexed by the target's shard.
+	rewinds []command.Rewind
+
+	keyRecorder
+	report RestoreReport
 }
 
 // Restore verifies a full backup and its incremental backups, and writes the keys and request IDs of one of their
 // snapshots to cluster. The keys get new versions, above all that the backup's cluster has issued.
-func Restore(ctx context.Context, backups []*Backup, cluster Cluster, options RestoreOptions) (*Summary, error) {
+func Restore(ctx context.Context, backups []*Backup, cluster Cluster, options RestoreOptions) (*RestoreReport, error) {
 	whole, err := makeChain(backups)
 	if err != nil {
 		return nil, err
@@ -67,7 +87,19 @@ func Restore(ctx context.Context, backups []*Backup, cluster Cluster, options Re
 			return nil, err
 		}
 	}
-	r.summary = r.chain.makeSummary()
+	r.report.Summary = r.chain.makeSummary()
+	if r.nodes, err = newNodeCaller(ctx, cluster, options.Options); err != nil {
+		return nil, err
+	}
+	defer r.nodes.closeConnections()
+	if r.replaced, err = r.nodes.createSnapshot(ctx); err != nil {
+		return nil, err
+	}
+	r.createdAt = time.Now()
+	if r.Overwrite {
+		defer r.nodes.holdHistory(ctx, r.replaced)()
+	}
+	r.rewinds = slices.Repeat([]command.Rewind{{Prefix: r.Prefix, End: r.replaced.Epoch}}, r.target.GetShardCount())
 	if err := r.checkPreconditions(ctx); err != nil {
 		return nil, err
 	}
@@ -77,18 +109,13 @@ func Restore(ctx context.Context, backups []*Backup, cluster Cluster, options Re
 			return nil, fmt.Errorf("%w: %w", ErrUnrecordedRestore, err)
 		}
 	}
-	r.nodes, err = newNodeCaller(ctx, cluster, options.Options)
-	if err != nil {
-		return nil, err
-	}
-	defer r.nodes.closeConnections()
-	operation := fmt.Sprintf("a restore (overwrite=%t) of %s, snapshot=%q, prefix=%.200q",
-		options.Overwrite, r.summary.formatName(), r.summary.Snapshot, options.Prefix)
-	return &r.summary, cluster.runAudited(ctx, operation, func() (Totals, error) { return r.summary.Totals, r.runPhases(ctx) })
+	operation := fmt.Sprintf("a restore (overwrite=%t) of %s, snapshot=%q, prefix=%.200q, delete_extra_keys=%t",
+		options.Overwrite, r.report.formatName(), r.report.Snapshot, options.Prefix, options.DeleteExtraKeys)
+	return &r.report, r.nodes.runAudited(ctx, operation, func() (Totals, error) { return r.report.Totals, r.runPhases(ctx) })
 }
 
-// checkPreconditions changes nothing in the cluster. It counts the totals of r.summary.
-func (r *restorer) checkPreconditions(ctx context.Context) error {
+// checkPreconditions changes nothing in the cluster. It completes r.report and r.rewinds.
+func (r *restorer) checkPreconditions(ctx context.Context) (err error) {
 	if !r.Overwrite {
 		for item, err := range r.target.ScanAll(ctx, r.Prefix) {
 			if err != nil {
@@ -97,41 +124,40 @@ func (r *restorer) checkPreconditions(ctx context.Context) error {
 			return fmt.Errorf("%w: it holds key=%.64q", ErrNotEmpty, item.Key)
 		}
 	}
-	var err error
-	r.summary.Totals, err = r.runSourceShards(ctx, "verified", func(ctx context.Context, shard int) (Totals, error) {
-		return r.chain.visitKeys(shard, r.Prefix, func(*adminpb.Item) error { return ctx.Err() })
-	})
-	if err != nil {
+	if r.report.Totals, err = r.runGroups(ctx, "verified", r.surveyGroup); err != nil {
 		return err
 	}
 	if r.DiscardRequestIDs {
-		r.summary.RequestCount = 0
+		r.report.RequestCount = 0
 	}
-	return checkRequestCopies(&r.summary, r.target.GetShardCount())
+	return errors.Join(r.report.Split.checkSplit(r.AllowPartialTransactions), checkRequestCopies(&r.report.Summary, len(r.rewinds)))
 }
 
 func (r *restorer) runPhases(ctx context.Context) error {
 	// Even a shard that gets no key raises its term: the lost cluster may have written to it after the backup.
-	prepareOptions := r.Options
-	prepareOptions.Concurrency = max(r.Concurrency, minPrepareConcurrency)
-	_, err := prepareOptions.runShards(ctx, "prepared", r.target.GetShardCount(), func(ctx context.Context, shard int) (Totals, error) {
-		return Totals{}, r.importRequests(ctx, shard, nil)
-	})
-	if err != nil {
+	if err := r.importRewinds(ctx, "prepared", false); err != nil {
 		return err
 	}
-	if _, err := r.runSourceShards(ctx, "restored", r.restoreKeys); err != nil {
+	if _, err := r.runGroups(ctx, "restored", r.restoreGroup); err != nil {
 		return err
 	}
-	if r.summary.RequestCount == 0 {
-		return nil
+	// Request IDs follow the keys, because writing those can take longer than the deduplication window.
+	if shardCount := r.report.ShardCount; r.report.RequestCount > 0 {
+		_, err := r.runShards(ctx, "restored the request IDs of", shardCount, restrictToPrefix(r.Prefix, shardCount, r.restoreRequests))
+		if err != nil {
+			return err
+		}
 	}
-	// Request IDs come last, because writing the keys can take longer than the deduplication window.
-	_, err = r.runSourceShards(ctx, "restored the request IDs of", r.restoreRequests)
-	return err
+	return r.importRewinds(ctx, "finished", true)
 }
 
-// runSourceShards is runShards for the shards of the backup that can hold a key with r.Prefix.
-func (r *restorer) runSourceShards(ctx context.Context, phase string, run shardFunc) (Totals, error) {
-	return r.runShards(ctx, phase, r.summary.ShardCount, restrictToPrefix(r.Prefix, r.summary.ShardCount, run))
+// importRewinds tells every shard of the target that the restore replaces its earlier writes.
+func (r *restorer) importRewinds(ctx context.Context, phase string, isFinished bool) error {
+	options := r.Options
+	options.Concurrency = max(r.Concurrency, minPrepareConcurrency)
+	_, err := options.runShards(ctx, phase, len(r.rewinds), func(ctx context.Context, shard int) (Totals, error) {
+		r.rewinds[shard].IsFinished = isFinished
+		return Totals{}, r.nodes.importRewind(ctx, shard, r.minTerm, r.rewinds[shard])
+	})
+	return err
 }

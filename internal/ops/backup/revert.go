@@ -1,22 +1,17 @@
 package backup
 
 import (
-	"bytes"
 	"context"
 	"fmt"
-	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/server/adminpb"
 )
-
-const maxExampleCount = 10
 
 // RevertOptions configures Revert.
 type RevertOptions struct {
@@ -24,12 +19,8 @@ type RevertOptions struct {
 	AsOf     time.Time
 	Prefix   []byte
 	IsDryRun bool
-}
-
-// KeySample counts keys, and lists up to maxExampleCount of them.
-type KeySample struct {
-	Count    int64    `json:"count"`
-	Examples []string `json:"examples,omitempty"`
+	// AllowPartialTransactions lists what would otherwise be refused with ErrPartialTransactions.
+	AllowPartialTransactions bool
 }
 
 // RevertReport lists the keys that a revert has changed, or would change in a dry run.
@@ -44,6 +35,8 @@ type RevertReport struct {
 	Deleted    KeySample `json:"deleted"`
 	// Conflicts were written by another client after ComparedAt, and keep that value.
 	Conflicts KeySample `json:"conflicts"`
+	// Split has a key of each shard in which a transaction may have written it together with a reverted key.
+	Split KeySample `json:"split"`
 }
 
 // reverter is one run of Revert.
@@ -55,12 +48,13 @@ type reverter struct {
 	// createdAt is the local time of current.
 	createdAt time.Time
 
-	mutex  sync.Mutex // Guards report.
+	keyRecorder
 	report RevertReport
 }
 
 // Revert writes their values at options.AsOf to the keys with options.Prefix that differ from them, and deletes those
-// that did not exist then. It is not atomic, and repeating it is harmless.
+// that did not exist then. A retry of a reverted write then executes again. It is not atomic,
+// and repeating it is harmless.
 func Revert(ctx context.Context, cluster Cluster, options RevertOptions) (*RevertReport, error) {
 	found, err := cluster.Client.FindSnapshot(ctx, options.AsOf)
 	if err != nil {
@@ -81,12 +75,15 @@ func Revert(ctx context.Context, cluster Cluster, options RevertOptions) (*Rever
 	}
 	r.createdAt = time.Now()
 	// The comparison finds a shard without the history before any other shard is changed.
-	if _, err := r.runPass(ctx, "compared", true); err != nil || options.IsDryRun {
+	if _, err := r.runPass(ctx, "compared", true); err != nil {
+		return nil, err
+	}
+	if err := r.report.Split.checkSplit(options.AllowPartialTransactions); err != nil || options.IsDryRun {
 		return &r.report, err
 	}
 	operation := fmt.Sprintf("a revert of prefix=%.200q from %s to %s",
 		options.Prefix, r.current.GetTime().Format(time.RFC3339Nano), r.past.GetTime().Format(time.RFC3339Nano))
-	return &r.report, cluster.runAudited(ctx, operation, func() (Totals, error) {
+	return &r.report, r.nodes.runAudited(ctx, operation, func() (Totals, error) {
 		totals, err := r.runPass(ctx, "reverted", false)
 		totals.KeyCount -= r.report.Conflicts.Count
 		return totals, err
@@ -100,59 +97,54 @@ func (r *reverter) runPass(ctx context.Context, phase string, isDryRun bool) (To
 }
 
 func (r *reverter) revertShard(ctx context.Context, shard int) (totals Totals, err error) {
+	hasConflict := false
 	batch := writeBatch{
 		options: &r.Options, target: r.nodes.Client, limiter: r.limiter,
-		reportConflict: func(key []byte) { r.recordKey(&r.report.Conflicts, key) },
+		reportConflict: func(key []byte) {
+			hasConflict = true
+			r.recordKey(&r.report.Conflicts, key)
+		},
 		reportCommit: func(transaction *client.Transaction) {
 			for index, write := range transaction.Writes {
 				r.recordWrite(write, transaction.Conditions[index].Version)
 			}
 		},
 	}
-	err = r.visitDifferences(ctx, shard, func(item *adminpb.Item) error {
+	rewind := command.Rewind{Prefix: r.Prefix, First: r.past.Epoch, End: r.current.Epoch}
+	summary, err := r.nodes.visitItems(ctx, shard, r.createdAt, r.listDifferences, func(item *adminpb.Item) error {
 		totals.addItem(item)
 		write := client.Write{Key: item.Key, Value: item.Value, Delete: item.Kind == adminpb.ItemKind_ITEM_KIND_ABSENT}
 		if r.report.IsDryRun {
 			r.recordWrite(write, item.Version)
 			return nil
 		}
+		if totals.KeyCount == 1 {
+			if err := r.nodes.importRewind(ctx, shard, 0, rewind); err != nil {
+				return err
+			}
+		}
 		return batch.addWrite(ctx, write, client.Condition{Key: item.Key, Version: item.Version})
 	})
 	if err != nil {
 		return totals, err
 	}
-	return totals, batch.commit(ctx)
+	if summary.HasUnfinishedRewind && !r.AllowPartialTransactions {
+		return totals, fmt.Errorf("%w: a restore or a revert was unfinished at that time", ErrPartialTransactions)
+	}
+	if len(summary.SplitKey) > 0 {
+		r.recordKey(&r.report.Split, summary.SplitKey)
+	}
+	// After a conflict, a key may still have the writes that the others have lost, so the rewind stays unfinished.
+	if err := batch.commit(ctx); err != nil || r.report.IsDryRun || hasConflict {
+		return totals, err
+	}
+	rewind.IsFinished = true
+	return totals, r.nodes.importRewind(ctx, shard, 0, rewind)
 }
 
-// visitDifferences visits each item of ListDifferences once, even if the call continues at another replica.
-func (r *reverter) visitDifferences(ctx context.Context, shard int, visit func(*adminpb.Item) error) error {
-	var lastKey []byte
-	return r.nodes.callReplica(ctx, shard, r.createdAt, func(attempt *nodeAttempt) error {
-		stream, err := attempt.client.ListDifferences(attempt.ctx, &adminpb.CopyShardRequest{
-			Target: attempt.target, Snapshot: r.current.String(), BaseSnapshot: r.past.String(), Prefix: r.Prefix,
-		})
-		if err != nil {
-			return err
-		}
-		for receive := attempt.makeReceiver(stream, rate.NewLimiter(rate.Inf, 0)); ; {
-			response, err := receive()
-			if err != nil {
-				return err
-			}
-			for _, item := range response.Items {
-				if bytes.Compare(item.Key, lastKey) <= 0 {
-					continue
-				}
-				lastKey = item.Key
-				if err := visit(item); err != nil {
-					// Hiding any gRPC status in err keeps callReplica from continuing after the failed writes.
-					return status.Error(codes.Aborted, err.Error())
-				}
-			}
-			if response.Summary != nil {
-				return nil
-			}
-		}
+func (r *reverter) listDifferences(attempt *nodeAttempt) (itemStream, error) {
+	return attempt.client.ListDifferences(attempt.ctx, &adminpb.CopyShardRequest{
+		Target: attempt.target, Snapshot: r.current.String(), BaseSnapshot: r.past.String(), Prefix: r.Prefix,
 	})
 }
 
@@ -165,14 +157,5 @@ func (r *reverter) recordWrite(write client.Write, replacedVersion uint64) {
 		r.recordKey(&r.report.Recreated, write.Key)
 	default:
 		r.recordKey(&r.report.Replaced, write.Key)
-	}
-}
-
-func (r *reverter) recordKey(sample *KeySample, key []byte) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	sample.Count++
-	if len(sample.Examples) < maxExampleCount {
-		sample.Examples = append(sample.Examples, string(key))
 	}
 }

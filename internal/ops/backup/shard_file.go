@@ -18,7 +18,9 @@ import (
 
 // A shard file is the concatenation of the frames of its adminpb.FilePages.
 
-func makeShardFileName(shard int) string { return fmt.Sprintf("shard-%06d.zst", shard) }
+const shardFilePrefix = "shard-"
+
+func makeShardFileName(shard int) string { return fmt.Sprintf("%s%06d.zst", shardFilePrefix, shard) }
 
 // A decoder allocates more than a small shard holds, so it is reused. With a concurrency of 1 it starts no goroutine.
 // Its constructor fails only for invalid options.
@@ -66,7 +68,6 @@ func writeShardFile(directory disk.FS, shard int, receive receiveFunc) (entry sh
 	defer func() { err = errors.Join(err, file.Close()) }()
 	digest := &fileDigest{hash: sha256.New()}
 	output := io.MultiWriter(io.NewOffsetWriter(file, 0), digest)
-	var keyVersion uint64
 	var requestOffset int64
 	for {
 		page := response.Page
@@ -75,7 +76,7 @@ func writeShardFile(directory disk.FS, shard int, receive receiveFunc) (entry sh
 		}
 		digest.add(Totals{KeyCount: page.GetKeyCount(), RequestCount: page.GetRequestCount(), DataSize: page.GetDataBytes()})
 		if page.GetKeyCount() > 0 {
-			keyVersion, requestOffset = max(keyVersion, page.KeyVersion), digest.FileSize
+			requestOffset = digest.FileSize
 		}
 		if response.Summary != nil {
 			break
@@ -85,7 +86,7 @@ func writeShardFile(directory disk.FS, shard int, receive receiveFunc) (entry sh
 		}
 	}
 	entry = makeShardEntry(response.Summary)
-	entry.KeyVersion, entry.SHA256, entry.Totals = keyVersion, digest.formatChecksum(), digest.Totals
+	entry.SHA256, entry.Totals = digest.formatChecksum(), digest.Totals
 	entry.RequestOffset = requestOffset
 	return entry, file.Sync()
 }
@@ -104,7 +105,7 @@ func readShardFile(directory disk.FS, name string, expected shardEntry, visit fu
 }
 
 // readShardRequests visits the request IDs of a file without reading its keys. Only the checksums of their frames and
-// their number protect them, so readShardFile must have checked the file before.
+// their number protect them, so readShardFile must check the file before they are imported.
 func readShardRequests(directory disk.FS, name string, expected shardEntry, visit func(*adminpb.Item) bool) error {
 	digest := &fileDigest{hash: sha256.New()}
 	if isComplete, err := decodeItems(directory, name, expected.RequestOffset, digest, visit); !isComplete {

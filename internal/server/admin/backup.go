@@ -1,7 +1,9 @@
 package admin
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -11,6 +13,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/node"
 	"github.com/puvela/twinkv/internal/server/adminpb"
 )
@@ -50,8 +53,17 @@ func (done importResponder) Respond(_ uint64, response *command.Response) {
 		done(status.Errorf(codes.Unavailable, "node cannot write to the shard as its leader (code=%s)", response.Code))
 		return
 	}
+	if response.Result.Status != command.StatusApplied {
+		done(importConflictError{response.Result.FailedCondition})
+		return
+	}
 	done(nil)
 }
+
+// importConflictError reports that the key or the request ID at index conflicts with the write of a client.
+type importConflictError struct{ index int }
+
+func (e importConflictError) Error() string { return fmt.Sprintf("conflict at index=%d", e.index) }
 
 // ImportKeys implements adminpb.BackupServer.
 func (s *backupService) ImportKeys(ctx context.Context, request *adminpb.ImportKeysRequest) (*adminpb.ImportKeysResponse, error) {
@@ -64,23 +76,32 @@ func (s *backupService) ImportKeys(ctx context.Context, request *adminpb.ImportK
 		return nil, err
 	}
 	shard := base.ShardID(request.Target.Shard)
-	if err := validateKeyImport(request.Command, shard, shardCount); err != nil {
+	var decoded command.Command
+	if err := validateKeyImport(request.Command, &decoded, shard, shardCount); err != nil {
 		return nil, status.Errorf(codes.InvalidArgument, "command: %v", err)
 	}
-	return &adminpb.ImportKeysResponse{}, s.awaitTarget(ctx, request.Target, func(done func(error)) {
+	err = s.awaitTarget(ctx, request.Target, func(done func(error)) {
 		s.node.SubmitInTerm(0, command.Request{Shard: shard, Command: request.Command, Responder: importResponder(done)})
 	})
+	if conflict, isConflict := errors.AsType[importConflictError](err); isConflict && conflict.index < len(decoded.Conditions) {
+		return nil, status.Errorf(codes.Aborted, "a client wrote key=%.64q during the restore", decoded.Conditions[conflict.index].Key)
+	}
+	return &adminpb.ImportKeysResponse{}, err
 }
 
-// validateKeyImport checks the limits of a client's command, except that the keys need only share shard.
-func validateKeyImport(data []byte, shard base.ShardID, shardCount int) error {
-	var decoded command.Command
-	if err := command.DecodeCommand(data, &decoded); err != nil {
+// validateKeyImport decodes data, and checks the limits of a client's command, except that the keys need only share shard.
+func validateKeyImport(data []byte, decoded *command.Command, shard base.ShardID, shardCount int) error {
+	if err := command.DecodeCommand(data, decoded); err != nil {
 		return err
 	}
-	if len(decoded.Writes) == 0 || len(decoded.Conditions) > 0 || decoded.CountAdditions() > 0 {
-		return fmt.Errorf("write count=%d, condition count=%d and addition count=%d, expected only writes",
-			len(decoded.Writes), len(decoded.Conditions), decoded.CountAdditions())
+	if len(decoded.Writes) == 0 || decoded.CountAdditions() > 0 {
+		return fmt.Errorf("write count=%d and addition count=%d, expected only puts and deletes",
+			len(decoded.Writes), decoded.CountAdditions())
+	}
+	for index, condition := range decoded.Conditions {
+		if index >= len(decoded.Writes) || !bytes.Equal(condition.Key, decoded.Writes[index].Key) {
+			return fmt.Errorf("condition index=%d has key=%.64q, expected the key of the write with that index", index, condition.Key)
+		}
 	}
 	single := command.Command{RequestID: decoded.RequestID}
 	for single.Writes = range slices.Chunk(decoded.Writes, 1) {
@@ -105,18 +126,28 @@ func (s *backupService) ImportRequests(
 	}
 	records := make([]command.RequestRecord, len(request.Requests))
 	for index, imported := range request.Requests {
-		records[index] = adminpb.DecodeRequest(imported)
+		var err error
+		if records[index], err = adminpb.DecodeRequest(imported); err != nil {
+			return nil, status.Errorf(codes.InvalidArgument, "request index=%d has an invalid annotation: %v", index, err)
+		}
 	}
 	// A committed entry that does not decode would stop every replica.
-	encoded := command.AppendImport(nil, records)
+	encoded := command.AppendRestoration(nil, records)
 	if err := command.DecodeCommand(encoded, &command.Command{}); err != nil {
 		return nil, status.Errorf(codes.InvalidArgument, "a request has an invalid id or failed_condition: %v", err)
 	}
-	return &adminpb.ImportRequestsResponse{}, s.awaitTarget(ctx, request.Target, func(done func(error)) {
+	err := s.awaitTarget(ctx, request.Target, func(done func(error)) {
+		if current := s.node.GetTopology().ClusterVersion; current < version.V3 {
+			done(status.Errorf(codes.Unavailable, "node has cluster version=%d, expected at least %d", current, version.V3))
+			return
+		}
 		s.node.SubmitInTerm(request.MinTerm,
-			command.Request{Shard: base.ShardID(request.Target.Shard), Command: encoded,
-				Responder: importResponder(done)})
+			command.Request{Shard: base.ShardID(request.Target.Shard), Command: encoded, Responder: importResponder(done)})
 	})
+	if conflict, isConflict := errors.AsType[importConflictError](err); isConflict {
+		return nil, status.Errorf(codes.Aborted, "a client repeated request ID=%q during the restore", records[conflict.index].RequestID)
+	}
+	return &adminpb.ImportRequestsResponse{}, err
 }
 
 // HoldHistory implements adminpb.BackupServer.

@@ -74,6 +74,11 @@ func (s *backupService) ListDifferences(request *adminpb.CopyShardRequest, strea
 	return s.runExport(request, stream, (*shardExport).copyDifferences)
 }
 
+// ListKeys implements adminpb.BackupServer.
+func (s *backupService) ListKeys(request *adminpb.CopyShardRequest, stream exportStream) error {
+	return s.runExport(request, stream, (*shardExport).listKeys)
+}
+
 func (s *backupService) runExport(request *adminpb.CopyShardRequest, stream exportStream, run func(*shardExport) error) error {
 	interval, err := parseInterval(request)
 	if err != nil {
@@ -157,6 +162,10 @@ func (e *shardExport) sendFilePage() error {
 			return err
 		}
 	}
+	return e.yieldToWrites()
+}
+
+func (e *shardExport) yieldToWrites() error {
 	if e.request.Unthrottled {
 		return nil
 	}
@@ -183,7 +192,7 @@ func (e *shardExport) copyShard() (err error) {
 		err = e.copyKeys(0)
 	case firstEpoch < state.HistoryStart:
 		e.summary.Content = adminpb.CopyContent_COPY_CONTENT_KEYS
-		err = e.copyKeys(base.Version(e.request.BaseVersion))
+		err = e.copyKeys(firstEpoch)
 	default:
 		e.summary.Content = adminpb.CopyContent_COPY_CONTENT_REVISIONS
 		err = e.copyRevisions()
@@ -197,20 +206,38 @@ func (e *shardExport) copyShard() (err error) {
 	return e.copyRequests(firstEpoch)
 }
 
-// copyKeys lists every key. Versions increase along a shard's log, so the base has the values up to baseVersion.
-func (e *shardExport) copyKeys(baseVersion base.Version) error {
+// copyKeys lists every key, and omits the values that were written before baseEpoch. A version cannot tell that,
+// because a reconcile writes values with versions of an earlier generation.
+func (e *shardExport) copyKeys(baseEpoch base.Epoch) error {
 	for page, err := range e.view.IteratePagesAt(e.last.Epoch, nil) {
 		if err != nil {
 			return err
 		}
-		for _, item := range page {
+		isUnchanged, err := e.view.FindUnchangedItems(page, baseEpoch)
+		if err != nil {
+			return err
+		}
+		for index, item := range page {
 			encoded := encodeItem(item)
-			if item.Version <= baseVersion {
+			if isUnchanged[index] {
 				encoded.Kind, encoded.Value = adminpb.ItemKind_ITEM_KIND_UNCHANGED, nil
 			}
 			if err := e.addFileItem(encoded); err != nil {
 				return err
 			}
+		}
+	}
+	return nil
+}
+
+func (e *shardExport) listKeys() error {
+	for page, err := range e.view.IteratePagesAt(e.last.Epoch, nil) {
+		for index := 0; index < len(page) && err == nil; index++ {
+			// The clone lets the value, which shares the key's array, be freed before the response is sent.
+			err = e.addItem(&adminpb.Item{Key: bytes.Clone(page[index].Key), Version: uint64(page[index].Version)})
+		}
+		if err := errors.Join(err, e.yieldToWrites()); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -232,7 +259,7 @@ func (e *shardExport) copyRevisions() error {
 
 func (e *shardExport) copyRequests(firstEpoch base.Epoch) error {
 	e.summary.OldestRequestPeriod, e.summary.NewestRequestPeriod = e.view.GetRequestPeriods()
-	for record, err := range e.view.IterateRequests(firstEpoch, e.last.Epoch) {
+	for record, err := range e.view.IterateRequestsAndRewinds(firstEpoch, e.last.Epoch) {
 		if err != nil {
 			return err
 		}
@@ -248,6 +275,9 @@ func (e *shardExport) copyRequests(firstEpoch base.Epoch) error {
 func (e *shardExport) copyDifferences() error {
 	if e.first.Epoch <= e.view.GetState().RecoveredEpoch {
 		return kv.ErrHistoryExpired
+	}
+	if err := e.findPartialTransactions(); err != nil {
+		return err
 	}
 	for past, err := range e.view.IterateDifferences(e.last.Epoch, e.first.Epoch, e.request.Prefix) {
 		if err != nil {
@@ -271,4 +301,15 @@ func (e *shardExport) copyDifferences() error {
 		}
 	}
 	return nil
+}
+
+// findPartialTransactions records in the summary why a revert to e.first may leave a part of a transaction.
+func (e *shardExport) findPartialTransactions() error {
+	rewinds, err := e.view.ListRewinds(e.first.Epoch)
+	if err != nil {
+		return err
+	}
+	e.summary.HasUnfinishedRewind = rewinds.FindUnfinished(e.request.Prefix) != nil
+	e.summary.SplitKey, err = e.view.FindSplitKey(e.first.Epoch, e.last.Epoch, e.request.Prefix)
+	return err
 }

@@ -27,7 +27,7 @@ const (
 // EncodeRequest converts record.
 func EncodeRequest(record command.RequestRecord) *Item {
 	request := &Request{Id: record.RequestID, Fingerprint: record.Fingerprint,
-		Version: uint64(record.Result.Version), Counters: record.Result.Counters.ListValues()}
+		Version: uint64(record.Result.Version), Counters: record.Result.Counters.ListValues(), Annotation: record.EncodeAnnotation()}
 	if record.Result.Status.IsAdditionFailure() {
 		request.AdditionFailure = uint32(record.Result.Status)
 	}
@@ -38,12 +38,14 @@ func EncodeRequest(record command.RequestRecord) *Item {
 }
 
 // DecodeRequest converts request.
-func DecodeRequest(request *Request) command.RequestRecord {
+func DecodeRequest(request *Request) (command.RequestRecord, error) {
 	result := command.Result{Status: command.StatusApplied, Version: base.Version(request.Version)}
 	if request.FailedCondition != nil {
 		result.Status, result.FailedCondition = command.StatusConditionFailed, int(*request.FailedCondition)
 	}
 	result.Status = cmp.Or(command.Status(request.AdditionFailure), result.Status)
 	result.Counters = command.MakeCounters(request.Counters...)
-	return command.RequestRecord{RequestID: request.Id, Fingerprint: request.Fingerprint, Result: result}
+	record := command.RequestRecord{RequestID: request.Id, Fingerprint: request.Fingerprint, Result: result}
+	err := record.DecodeAnnotation(request.Annotation)
+	return record, err
 }

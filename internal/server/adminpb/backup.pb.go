@@ -193,8 +193,6 @@ type CopyShardRequest struct {
 	Snapshot string `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// The token of an earlier snapshot. If it is set, CopyShard omits the values and request IDs that this one has.
 	BaseSnapshot string `protobuf:"bytes,3,opt,name=base_snapshot,json=baseSnapshot,proto3" json:"base_snapshot,omitempty"`
-	// For CopyShard: at least the version of each of the shard's keys at base_snapshot, and below all later versions.
-	BaseVersion uint64 `protobuf:"varint,4,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
 	// For ListDifferences: selects the keys.
 	Prefix []byte `protobuf:"bytes,5,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	// For CopyShard: read at full speed even while the node applies writes.
@@ -254,13 +252,6 @@ func (x *CopyShardRequest) GetBaseSnapshot() string {
 	return ""
 }
 
-func (x *CopyShardRequest) GetBaseVersion() uint64 {
-	if x != nil {
-		return x.BaseVersion
-	}
-	return 0
-}
-
 func (x *CopyShardRequest) GetPrefix() []byte {
 	if x != nil {
 		return x.Prefix
@@ -277,7 +268,7 @@ func (x *CopyShardRequest) GetUnthrottled() bool {
 
 type CopyShardResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Set by ListDifferences.
+	// Set by ListDifferences and ListKeys.
 	Items   []*Item      `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
 	Summary *CopySummary `protobuf:"bytes,2,opt,name=summary,proto3" json:"summary,omitempty"`
 	// Set by CopyShard, unless the response has no items.
@@ -345,9 +336,7 @@ type FilePage struct {
 	KeyCount     int64  `protobuf:"varint,2,opt,name=key_count,json=keyCount,proto3" json:"key_count,omitempty"`
 	RequestCount int64  `protobuf:"varint,3,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
 	// The size of the keys and their values.
-	DataBytes int64 `protobuf:"varint,4,opt,name=data_bytes,json=dataBytes,proto3" json:"data_bytes,omitempty"`
-	// The highest version of the keys.
-	KeyVersion    uint64 `protobuf:"varint,5,opt,name=key_version,json=keyVersion,proto3" json:"key_version,omitempty"`
+	DataBytes     int64 `protobuf:"varint,4,opt,name=data_bytes,json=dataBytes,proto3" json:"data_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -410,13 +399,6 @@ func (x *FilePage) GetDataBytes() int64 {
 	return 0
 }
 
-func (x *FilePage) GetKeyVersion() uint64 {
-	if x != nil {
-		return x.KeyVersion
-	}
-	return 0
-}
-
 type CopySummary struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The version of the replica's last applied entry. No key of the snapshot has a higher one.
@@ -425,6 +407,10 @@ type CopySummary struct {
 	// The range of the periods whose request IDs the shard remembers.
 	OldestRequestPeriod uint32 `protobuf:"varint,3,opt,name=oldest_request_period,json=oldestRequestPeriod,proto3" json:"oldest_request_period,omitempty"`
 	NewestRequestPeriod uint32 `protobuf:"varint,4,opt,name=newest_request_period,json=newestRequestPeriod,proto3" json:"newest_request_period,omitempty"`
+	// For ListDifferences: a key outside the prefix that a transaction may have written together with one inside it.
+	SplitKey []byte `protobuf:"bytes,5,opt,name=split_key,json=splitKey,proto3" json:"split_key,omitempty"`
+	// For ListDifferences: at base_snapshot, a restore or a revert had changed only some of the keys.
+	HasUnfinishedRewind bool `protobuf:"varint,6,opt,name=has_unfinished_rewind,json=hasUnfinishedRewind,proto3" json:"has_unfinished_rewind,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -485,6 +471,20 @@ func (x *CopySummary) GetNewestRequestPeriod() uint32 {
 		return x.NewestRequestPeriod
 	}
 	return 0
+}
+
+func (x *CopySummary) GetSplitKey() []byte {
+	if x != nil {
+		return x.SplitKey
+	}
+	return nil
+}
+
+func (x *CopySummary) GetHasUnfinishedRewind() bool {
+	if x != nil {
+		return x.HasUnfinishedRewind
+	}
+	return false
 }
 
 type ListSnapshotsResponse struct {
@@ -716,7 +716,7 @@ func (x *Item) GetKind() ItemKind {
 	return ItemKind_ITEM_KIND_VALUE
 }
 
-// Request is the first result of a request ID.
+// Request is the first result of a request ID, or a command.Rewind if id is empty.
 type Request struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -731,7 +731,9 @@ type Request struct {
 	// The values of command.Result.Counters.
 	Counters []int64 `protobuf:"zigzag64,6,rep,packed,name=counters,proto3" json:"counters,omitempty"`
 	// The request IDs of one period expire together. Periods increase along a shard's log.
-	Period        uint32 `protobuf:"varint,7,opt,name=period,proto3" json:"period,omitempty"`
+	Period uint32 `protobuf:"varint,7,opt,name=period,proto3" json:"period,omitempty"`
+	// The result of command.RequestRecord.EncodeAnnotation.
+	Annotation    []byte `protobuf:"bytes,8,opt,name=annotation,proto3" json:"annotation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -815,10 +817,17 @@ func (x *Request) GetPeriod() uint32 {
 	return 0
 }
 
+func (x *Request) GetAnnotation() []byte {
+	if x != nil {
+		return x.Annotation
+	}
+	return nil
+}
+
 type ImportKeysRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Target *ShardTarget           `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
-	// An encoded command.Command without conditions. Its request ID makes the call idempotent.
+	// An encoded command.Command without additions. Its request ID makes the call idempotent.
 	Command       []byte `protobuf:"bytes,2,opt,name=command,proto3" json:"command,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1012,31 +1021,30 @@ const file_internal_server_adminpb_backup_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x02 \x01(\rR\n" +
 	"generation\x12\x14\n" +
-	"\x05shard\x18\x03 \x01(\rR\x05shard\"\xe4\x01\n" +
+	"\x05shard\x18\x03 \x01(\rR\x05shard\"\xc7\x01\n" +
 	"\x10CopyShardRequest\x122\n" +
 	"\x06target\x18\x01 \x01(\v2\x1a.twinkv.backup.ShardTargetR\x06target\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\x12#\n" +
-	"\rbase_snapshot\x18\x03 \x01(\tR\fbaseSnapshot\x12!\n" +
-	"\fbase_version\x18\x04 \x01(\x04R\vbaseVersion\x12\x16\n" +
+	"\rbase_snapshot\x18\x03 \x01(\tR\fbaseSnapshot\x12\x16\n" +
 	"\x06prefix\x18\x05 \x01(\fR\x06prefix\x12 \n" +
-	"\vunthrottled\x18\x06 \x01(\bR\vunthrottled\"\xa1\x01\n" +
+	"\vunthrottled\x18\x06 \x01(\bR\vunthrottledJ\x04\b\x04\x10\x05\"\xa1\x01\n" +
 	"\x11CopyShardResponse\x12)\n" +
 	"\x05items\x18\x01 \x03(\v2\x13.twinkv.backup.ItemR\x05items\x124\n" +
 	"\asummary\x18\x02 \x01(\v2\x1a.twinkv.backup.CopySummaryR\asummary\x12+\n" +
-	"\x04page\x18\x03 \x01(\v2\x17.twinkv.backup.FilePageR\x04page\"\xa2\x01\n" +
+	"\x04page\x18\x03 \x01(\v2\x17.twinkv.backup.FilePageR\x04page\"\x87\x01\n" +
 	"\bFilePage\x12\x14\n" +
 	"\x05frame\x18\x01 \x01(\fR\x05frame\x12\x1b\n" +
 	"\tkey_count\x18\x02 \x01(\x03R\bkeyCount\x12#\n" +
 	"\rrequest_count\x18\x03 \x01(\x03R\frequestCount\x12\x1d\n" +
 	"\n" +
-	"data_bytes\x18\x04 \x01(\x03R\tdataBytes\x12\x1f\n" +
-	"\vkey_version\x18\x05 \x01(\x04R\n" +
-	"keyVersion\"\xc5\x01\n" +
+	"data_bytes\x18\x04 \x01(\x03R\tdataBytesJ\x04\b\x05\x10\x06\"\x96\x02\n" +
 	"\vCopySummary\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x124\n" +
 	"\acontent\x18\x02 \x01(\x0e2\x1a.twinkv.backup.CopyContentR\acontent\x122\n" +
 	"\x15oldest_request_period\x18\x03 \x01(\rR\x13oldestRequestPeriod\x122\n" +
-	"\x15newest_request_period\x18\x04 \x01(\rR\x13newestRequestPeriod\"5\n" +
+	"\x15newest_request_period\x18\x04 \x01(\rR\x13newestRequestPeriod\x12\x1b\n" +
+	"\tsplit_key\x18\x05 \x01(\fR\bsplitKey\x122\n" +
+	"\x15has_unfinished_rewind\x18\x06 \x01(\bR\x13hasUnfinishedRewind\"5\n" +
 	"\x15ListSnapshotsResponse\x12\x1c\n" +
 	"\tsnapshots\x18\x01 \x03(\tR\tsnapshots\"c\n" +
 	"\x12HoldHistoryRequest\x12\x1a\n" +
@@ -1050,7 +1058,7 @@ const file_internal_server_adminpb_backup_proto_rawDesc = "" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x120\n" +
 	"\arequest\x18\x04 \x01(\v2\x16.twinkv.backup.RequestR\arequest\x12\x14\n" +
 	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x12+\n" +
-	"\x04kind\x18\x06 \x01(\x0e2\x17.twinkv.backup.ItemKindR\x04kind\"\xf9\x01\n" +
+	"\x04kind\x18\x06 \x01(\x0e2\x17.twinkv.backup.ItemKindR\x04kind\"\x99\x02\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\x12\x18\n" +
@@ -1058,7 +1066,10 @@ const file_internal_server_adminpb_backup_proto_rawDesc = "" +
 	"\x10failed_condition\x18\x04 \x01(\rH\x00R\x0ffailedCondition\x88\x01\x01\x12)\n" +
 	"\x10addition_failure\x18\x05 \x01(\rR\x0fadditionFailure\x12\x1a\n" +
 	"\bcounters\x18\x06 \x03(\x12R\bcounters\x12\x16\n" +
-	"\x06period\x18\a \x01(\rR\x06periodB\x13\n" +
+	"\x06period\x18\a \x01(\rR\x06period\x12\x1e\n" +
+	"\n" +
+	"annotation\x18\b \x01(\fR\n" +
+	"annotationB\x13\n" +
 	"\x11_failed_condition\"a\n" +
 	"\x11ImportKeysRequest\x122\n" +
 	"\x06target\x18\x01 \x01(\v2\x1a.twinkv.backup.ShardTargetR\x06target\x12\x18\n" +
@@ -1076,10 +1087,11 @@ const file_internal_server_adminpb_backup_proto_rawDesc = "" +
 	"\bItemKind\x12\x13\n" +
 	"\x0fITEM_KIND_VALUE\x10\x00\x12\x14\n" +
 	"\x10ITEM_KIND_ABSENT\x10\x01\x12\x17\n" +
-	"\x13ITEM_KIND_UNCHANGED\x10\x022\x92\x04\n" +
+	"\x13ITEM_KIND_UNCHANGED\x10\x022\xe3\x04\n" +
 	"\x06Backup\x12P\n" +
 	"\tCopyShard\x12\x1f.twinkv.backup.CopyShardRequest\x1a .twinkv.backup.CopyShardResponse0\x01\x12V\n" +
-	"\x0fListDifferences\x12\x1f.twinkv.backup.CopyShardRequest\x1a .twinkv.backup.CopyShardResponse0\x01\x12V\n" +
+	"\x0fListDifferences\x12\x1f.twinkv.backup.CopyShardRequest\x1a .twinkv.backup.CopyShardResponse0\x01\x12O\n" +
+	"\bListKeys\x12\x1f.twinkv.backup.CopyShardRequest\x1a .twinkv.backup.CopyShardResponse0\x01\x12V\n" +
 	"\rListSnapshots\x12\x1f.twinkv.backup.CopyShardRequest\x1a$.twinkv.backup.ListSnapshotsResponse\x12T\n" +
 	"\vHoldHistory\x12!.twinkv.backup.HoldHistoryRequest\x1a\".twinkv.backup.HoldHistoryResponse\x12Q\n" +
 	"\n" +
@@ -1131,18 +1143,20 @@ var file_internal_server_adminpb_backup_proto_depIdxs = []int32{
 	11, // 9: twinkv.backup.ImportRequestsRequest.requests:type_name -> twinkv.backup.Request
 	3,  // 10: twinkv.backup.Backup.CopyShard:input_type -> twinkv.backup.CopyShardRequest
 	3,  // 11: twinkv.backup.Backup.ListDifferences:input_type -> twinkv.backup.CopyShardRequest
-	3,  // 12: twinkv.backup.Backup.ListSnapshots:input_type -> twinkv.backup.CopyShardRequest
-	8,  // 13: twinkv.backup.Backup.HoldHistory:input_type -> twinkv.backup.HoldHistoryRequest
-	12, // 14: twinkv.backup.Backup.ImportKeys:input_type -> twinkv.backup.ImportKeysRequest
-	14, // 15: twinkv.backup.Backup.ImportRequests:input_type -> twinkv.backup.ImportRequestsRequest
-	4,  // 16: twinkv.backup.Backup.CopyShard:output_type -> twinkv.backup.CopyShardResponse
-	4,  // 17: twinkv.backup.Backup.ListDifferences:output_type -> twinkv.backup.CopyShardResponse
-	7,  // 18: twinkv.backup.Backup.ListSnapshots:output_type -> twinkv.backup.ListSnapshotsResponse
-	9,  // 19: twinkv.backup.Backup.HoldHistory:output_type -> twinkv.backup.HoldHistoryResponse
-	13, // 20: twinkv.backup.Backup.ImportKeys:output_type -> twinkv.backup.ImportKeysResponse
-	15, // 21: twinkv.backup.Backup.ImportRequests:output_type -> twinkv.backup.ImportRequestsResponse
-	16, // [16:22] is the sub-list for method output_type
-	10, // [10:16] is the sub-list for method input_type
+	3,  // 12: twinkv.backup.Backup.ListKeys:input_type -> twinkv.backup.CopyShardRequest
+	3,  // 13: twinkv.backup.Backup.ListSnapshots:input_type -> twinkv.backup.CopyShardRequest
+	8,  // 14: twinkv.backup.Backup.HoldHistory:input_type -> twinkv.backup.HoldHistoryRequest
+	12, // 15: twinkv.backup.Backup.ImportKeys:input_type -> twinkv.backup.ImportKeysRequest
+	14, // 16: twinkv.backup.Backup.ImportRequests:input_type -> twinkv.backup.ImportRequestsRequest
+	4,  // 17: twinkv.backup.Backup.CopyShard:output_type -> twinkv.backup.CopyShardResponse
+	4,  // 18: twinkv.backup.Backup.ListDifferences:output_type -> twinkv.backup.CopyShardResponse
+	4,  // 19: twinkv.backup.Backup.ListKeys:output_type -> twinkv.backup.CopyShardResponse
+	7,  // 20: twinkv.backup.Backup.ListSnapshots:output_type -> twinkv.backup.ListSnapshotsResponse
+	9,  // 21: twinkv.backup.Backup.HoldHistory:output_type -> twinkv.backup.HoldHistoryResponse
+	13, // 22: twinkv.backup.Backup.ImportKeys:output_type -> twinkv.backup.ImportKeysResponse
+	15, // 23: twinkv.backup.Backup.ImportRequests:output_type -> twinkv.backup.ImportRequestsResponse
+	17, // [17:24] is the sub-list for method output_type
+	10, // [10:17] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
 	10, // [10:10] is the sub-list for extension extendee
 	0,  // [0:10] is the sub-list for field type_name

@@ -21,6 +21,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Backup_CopyShard_FullMethodName       = "/twinkv.backup.Backup/CopyShard"
 	Backup_ListDifferences_FullMethodName = "/twinkv.backup.Backup/ListDifferences"
+	Backup_ListKeys_FullMethodName        = "/twinkv.backup.Backup/ListKeys"
 	Backup_ListSnapshots_FullMethodName   = "/twinkv.backup.Backup/ListSnapshots"
 	Backup_HoldHistory_FullMethodName     = "/twinkv.backup.Backup/HoldHistory"
 	Backup_ImportKeys_FullMethodName      = "/twinkv.backup.Backup/ImportKeys"
@@ -32,7 +33,8 @@ const (
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
 // Backup exports and imports the data of one storage node's shards. UNAVAILABLE means retry at another replica, and
-// OUT_OF_RANGE that this replica no longer has the history of a snapshot.
+// OUT_OF_RANGE that this replica no longer has the history of a snapshot. ABORTED means that an import conflicts with
+// the write of a client.
 type BackupClient interface {
 	// CopyShard streams the keys of a shard at a snapshot, in order, and then its request IDs. Any replica serves it.
 	// The last response has the summary.
@@ -40,13 +42,16 @@ type BackupClient interface {
 	// ListDifferences streams, in order, each key whose value at base_snapshot differs from that at snapshot, as it is at
 	// base_snapshot. Its version is the one at snapshot, or zero if it is absent there.
 	ListDifferences(ctx context.Context, in *CopyShardRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[CopyShardResponse], error)
+	// ListKeys streams the keys of a shard at a snapshot, with their versions and without their values.
+	ListKeys(ctx context.Context, in *CopyShardRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[CopyShardResponse], error)
 	// ListSnapshots returns the snapshots after base_snapshot and before snapshot.
 	ListSnapshots(ctx context.Context, in *CopyShardRequest, opts ...grpc.CallOption) (*ListSnapshotsResponse, error)
 	// HoldHistory keeps the node's history back to a snapshot for one minute, unless disk space is low.
 	HoldHistory(ctx context.Context, in *HoldHistoryRequest, opts ...grpc.CallOption) (*HoldHistoryResponse, error)
 	// ImportKeys commits keys with any tags to a shard that the node leads.
 	ImportKeys(ctx context.Context, in *ImportKeysRequest, opts ...grpc.CallOption) (*ImportKeysResponse, error)
-	// ImportRequests commits request IDs to a shard that the node leads. It is idempotent.
+	// ImportRequests commits request IDs and rewinds to a shard that the node leads. It is idempotent, and needs cluster
+	// version 3.
 	ImportRequests(ctx context.Context, in *ImportRequestsRequest, opts ...grpc.CallOption) (*ImportRequestsResponse, error)
 }
 
@@ -96,6 +101,25 @@ func (c *backupClient) ListDifferences(ctx context.Context, in *CopyShardRequest
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Backup_ListDifferencesClient = grpc.ServerStreamingClient[CopyShardResponse]
 
+func (c *backupClient) ListKeys(ctx context.Context, in *CopyShardRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[CopyShardResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Backup_ServiceDesc.Streams[2], Backup_ListKeys_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[CopyShardRequest, CopyShardResponse]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Backup_ListKeysClient = grpc.ServerStreamingClient[CopyShardResponse]
+
 func (c *backupClient) ListSnapshots(ctx context.Context, in *CopyShardRequest, opts ...grpc.CallOption) (*ListSnapshotsResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListSnapshotsResponse)
@@ -141,7 +165,8 @@ func (c *backupClient) ImportRequests(ctx context.Context, in *ImportRequestsReq
 // for forward compatibility.
 //
 // Backup exports and imports the data of one storage node's shards. UNAVAILABLE means retry at another replica, and
-// OUT_OF_RANGE that this replica no longer has the history of a snapshot.
+// OUT_OF_RANGE that this replica no longer has the history of a snapshot. ABORTED means that an import conflicts with
+// the write of a client.
 type BackupServer interface {
 	// CopyShard streams the keys of a shard at a snapshot, in order, and then its request IDs. Any replica serves it.
 	// The last response has the summary.
@@ -149,13 +174,16 @@ type BackupServer interface {
 	// ListDifferences streams, in order, each key whose value at base_snapshot differs from that at snapshot, as it is at
 	// base_snapshot. Its version is the one at snapshot, or zero if it is absent there.
 	ListDifferences(*CopyShardRequest, grpc.ServerStreamingServer[CopyShardResponse]) error
+	// ListKeys streams the keys of a shard at a snapshot, with their versions and without their values.
+	ListKeys(*CopyShardRequest, grpc.ServerStreamingServer[CopyShardResponse]) error
 	// ListSnapshots returns the snapshots after base_snapshot and before snapshot.
 	ListSnapshots(context.Context, *CopyShardRequest) (*ListSnapshotsResponse, error)
 	// HoldHistory keeps the node's history back to a snapshot for one minute, unless disk space is low.
 	HoldHistory(context.Context, *HoldHistoryRequest) (*HoldHistoryResponse, error)
 	// ImportKeys commits keys with any tags to a shard that the node leads.
 	ImportKeys(context.Context, *ImportKeysRequest) (*ImportKeysResponse, error)
-	// ImportRequests commits request IDs to a shard that the node leads. It is idempotent.
+	// ImportRequests commits request IDs and rewinds to a shard that the node leads. It is idempotent, and needs cluster
+	// version 3.
 	ImportRequests(context.Context, *ImportRequestsRequest) (*ImportRequestsResponse, error)
 	mustEmbedUnimplementedBackupServer()
 }
@@ -172,6 +200,9 @@ func (UnimplementedBackupServer) CopyShard(*CopyShardRequest, grpc.ServerStreami
 }
 func (UnimplementedBackupServer) ListDifferences(*CopyShardRequest, grpc.ServerStreamingServer[CopyShardResponse]) error {
 	return status.Error(codes.Unimplemented, "method ListDifferences not implemented")
+}
+func (UnimplementedBackupServer) ListKeys(*CopyShardRequest, grpc.ServerStreamingServer[CopyShardResponse]) error {
+	return status.Error(codes.Unimplemented, "method ListKeys not implemented")
 }
 func (UnimplementedBackupServer) ListSnapshots(context.Context, *CopyShardRequest) (*ListSnapshotsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListSnapshots not implemented")
@@ -227,6 +258,17 @@ func _Backup_ListDifferences_Handler(srv interface{}, stream grpc.ServerStream) 
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Backup_ListDifferencesServer = grpc.ServerStreamingServer[CopyShardResponse]
+
+func _Backup_ListKeys_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(CopyShardRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(BackupServer).ListKeys(m, &grpc.GenericServerStream[CopyShardRequest, CopyShardResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Backup_ListKeysServer = grpc.ServerStreamingServer[CopyShardResponse]
 
 func _Backup_ListSnapshots_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(CopyShardRequest)
@@ -333,6 +375,11 @@ var Backup_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "ListDifferences",
 			Handler:       _Backup_ListDifferences_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "ListKeys",
+			Handler:       _Backup_ListKeys_Handler,
 			ServerStreams: true,
 		},
 	},

@@ -47,7 +47,6 @@ func (e *PageEncoder) AddItem(item *Item) (err error) {
 		e.page.KeyCount++
 	}
 	e.page.DataBytes += int64(len(item.Key) + len(item.Value))
-	e.page.KeyVersion = max(e.page.KeyVersion, item.Version)
 	e.content = protowire.AppendVarint(e.content, uint64(proto.Size(item)))
 	e.content, err = proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(e.content, item)
 	return err

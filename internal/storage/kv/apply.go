@@ -78,7 +78,7 @@ func (b *Batch) applyCommand(handle *shardHandle, entry *raft.Entry) (command.Re
 		return b.reapplyWrites(handle, b.command.Reapplication, entry.Term)
 	}
 	if b.command.Imports != nil { // An import leaves the clock unchanged, so a long restore expires nothing.
-		return command.Result{Status: command.StatusApplied, Version: version}, b.importRequests(handle)
+		return b.importRequests(handle, version)
 	}
 	if b.command.UndoTo != 0 {
 		return command.Result{Status: command.StatusApplied, Version: version}, b.undoEntries(handle, b.command.UndoTo)

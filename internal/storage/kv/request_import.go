@@ -58,16 +58,30 @@ func (s *Image) IterateRequestsAndRewinds(first, end base.Epoch) iter.Seq2[Store
 }
 
 // importRequests adds b.command.Imports to the current period, so each lasts a whole window from now. It omits those
-// that the shard has, which makes the command idempotent.
-func (b *Batch) importRequests(handle *shardHandle) error {
-	rewinds, err := b.listRewinds(handle)
+// that the shard has, which makes the command idempotent. It stops with StatusConditionFailed at a request that a client
+// has executed again since the start of the restore, because that write is now present twice.
+func (b *Batch) importRequests(handle *shardHandle, version base.Version) (command.Result, error) {
+	rewindRecords, _, err := b.listSlots(handle, nil)
 	if err != nil {
-		return err
+		return command.Result{}, err
 	}
-	for _, imported := range b.command.Imports {
+	rewinds, startVersion := command.CollectRewinds(rewindRecords), version
+	if len(rewindRecords) > 0 {
+		startVersion = rewindRecords[len(rewindRecords)-1].Result.Version // It exceeds every version in the backup.
+	}
+	for index, imported := range b.command.Imports {
 		existing, freeSlot, err := b.listSlots(handle, imported.RequestID)
 		if err != nil {
-			return err
+			return command.Result{}, err
+		}
+		if slices.ContainsFunc(existing, func(other command.RequestRecord) bool {
+			return other.Fingerprint == imported.Fingerprint && other.Result.Status == command.StatusApplied &&
+				other.Result.Version > startVersion
+		}) {
+			return command.Result{Status: command.StatusConditionFailed, FailedCondition: index}, nil
+		}
+		if imported.Rewind != nil {
+			imported.Result.Version = version
 		}
 		isDuplicate := func(other command.RequestRecord) bool {
 			switch {
@@ -84,5 +98,5 @@ func (b *Batch) importRequests(handle *shardHandle) error {
 			b.storeSlot(handle, freeSlot, &imported)
 		}
 	}
-	return nil
+	return command.Result{Status: command.StatusApplied, Version: version}, nil
 }

@@ -3,6 +3,8 @@ package kv
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -80,9 +82,27 @@ func (b *Batch) storeSlot(handle *shardHandle, slot uint32, record *command.Requ
 	})
 }
 
-func (b *Batch) listRewinds(handle *shardHandle) (command.Rewinds, error) {
-	records, _, err := b.listSlots(handle, nil)
-	return command.CollectRewinds(records), err
+// ListRewinds returns the remembered rewinds that were applied before epoch.
+func (s *Image) ListRewinds(epoch base.Epoch) (command.Rewinds, error) {
+	var records []command.RequestRecord
+	for period, newest := s.GetRequestPeriods(); period <= newest; period++ {
+		prefix := appendPeriodPrefix(nil, s.record.Shard, s.record.keyspace, period)
+		start, end := slices.Concat(prefix, makeSlotID(nil, 0)), slices.Concat(prefix, makeSlotID(nil, math.MaxUint32))
+		err := scanRange(s.view, start, end, func(key, value []byte) (bool, error) {
+			record, err := decodeSlot(key[len(prefix):], value)
+			if err != nil {
+				return false, makeRecordError(key)
+			}
+			if record.Epoch < epoch {
+				records = append(records, record)
+			}
+			return true, nil
+		})
+		if err != nil {
+			return nil, s.damage.observeError(s.record.Shard, err)
+		}
+	}
+	return command.CollectRewinds(records), nil
 }
 
 // repeatRequest applies b.command, whose request ID the shard remembers. It executes the command only if a restore or a
@@ -92,11 +112,11 @@ func (b *Batch) repeatRequest(handle *shardHandle, fingerprint uint64, version b
 	if err != nil {
 		return command.Result{}, err
 	}
-	rewinds, err := b.listRewinds(handle)
+	rewinds, _, err := b.listSlots(handle, nil)
 	if err != nil {
 		return command.Result{}, err
 	}
-	if result, isDecided := rewinds.DecideRetry(records, fingerprint, b.command.Writes); isDecided {
+	if result, isDecided := command.CollectRewinds(rewinds).DecideRetry(records, fingerprint, b.command.Writes); isDecided {
 		return result, nil
 	}
 	result, err := b.executeCommand(handle, version)

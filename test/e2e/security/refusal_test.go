@@ -47,7 +47,7 @@ var (
 // callersByMethod lists the gRPC methods that are not for operators only.
 var callersByMethod = map[string][]string{
 	"Get": readers, "Scan": readers, "Batch": readers, "GetShardMap": readers, "Put": writers, "Delete": writers, "Commit": writers,
-	"CreateSnapshot": readers, "GetUsage": readers,
+	"CreateSnapshot": readers, "GetUsage": readers, "HoldHistory": readers,
 	"GetStatus": readers, "GetHistory": readers, "ListShards": readers, "ListShardLevels": readers,
 	"Check": readers, "List": readers, "Watch": readers, "ServerReflectionInfo": readers,
 }

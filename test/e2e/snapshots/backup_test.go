@@ -172,18 +172,11 @@ func TestBackupOutlastsRetentionAndNodeFailure(t *testing.T) {
 	expected := f.readKeys(f.store, "")
 	f.RunCommand("settings", "set", "--history-retention", "1s")
 	arguments := f.makeBackupCommand("--concurrency=1", "--rate-limit=1MiB") // It takes 6 s.
-	var command errgroup.Group
-	command.Go(func() error {
-		_, err := f.Cluster.RunCommand(f.Context, arguments...)
-		return err
-	})
-	f.waitUntil(func() bool {
-		names, _ := filepath.Glob(filepath.Join(f.paths[0], "shard-*"))
-		return len(names) > 0
-	})
+	_, waitForExit := startCommand(f.Fixture, arguments...)
+	f.waitForShardFile(f.paths[0])
 	f.writeKeys("key", 160, "after the snapshot")
 	require.NoError(t, f.Cluster.KillProcesses(f.Context, "west-1"))
-	require.NoError(t, command.Wait())
+	require.NoError(t, waitForExit())
 	require.True(t, maps.Equal(expected, f.restoreKeys()))
 	summary := e2e.RunJSON[backup.Summary](f.Fixture, "backup", "verify", f.paths[0])
 	require.Less(t, summary.PrimaryShardCount, summary.ShardCount/2)

@@ -1,0 +1,91 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/puvela/twinkv/internal/ops/backup"
+)
+
+// maxBackupListDepth reaches backups in directories such as YEAR/MONTH/DAY/TIME.
+const maxBackupListDepth = 4
+
+func newBackupVerifyCommand(globals *globalFlags) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "verify DIRECTORY...",
+		Short: "Check that a full backup and its incremental backups can be restored; needs no cluster",
+		Long: "Check that a full backup and its incremental backups can be restored. It needs no cluster.\n" +
+			"For a single incremental backup, it finds the earlier ones in the directories beside it.",
+		Args: cobra.MinimumNArgs(1),
+	}
+	command.RunE = addBackupFlags(command).makeRunner(func(ctx context.Context, paths []string, options backup.Options) error {
+		backups, err := openBackups(command, paths)
+		defer backup.CloseAll(backups)
+		if err != nil {
+			return err
+		}
+		var basePaths []string
+		if len(backups) == 1 {
+			if basePaths, err = backups[0].FindBasePaths(); err != nil {
+				return fmt.Errorf("%w; pass the earlier backups too", err)
+			}
+		}
+		bases, err := openBackups(command, basePaths)
+		defer backup.CloseAll(bases)
+		if err != nil {
+			return err
+		}
+		summary, err := backup.Verify(ctx, append(bases, backups...), options)
+		if errors.Is(err, backup.ErrPartialTransactions) {
+			return fmt.Errorf("%w; a restore needs an earlier time or --allow-partial-transactions", err)
+		} else if err != nil {
+			return err
+		}
+		return globals.printResult(command, summary, func(t *table) { addSummaryRows(t, summary) })
+	})
+	return command
+}
+
+func newBackupListCommand(globals *globalFlags) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "list [DIRECTORY...]",
+		Short: "List the backups in directories, by default the current one; needs no cluster",
+		Args:  cobra.ArbitraryArgs,
+	}
+	command.RunE = func(_ *cobra.Command, roots []string) error {
+		if len(roots) == 0 {
+			roots = []string{"."}
+		}
+		listings, err := backup.List(roots, maxBackupListDepth)
+		if err != nil {
+			return attachExitCode(exitUsage, err)
+		}
+		if len(listings) == 0 {
+			fmt.Fprintf(command.ErrOrStderr(), "No backup is in %q. `twinkv history` names the directories of recent backups.\n", roots)
+		}
+		return globals.printResult(command, listings, func(t *table) {
+			t.addRow("DIRECTORY", "STATE", "KIND", "CLUSTER", "GENERATION", "AS OF", "KEYS", "FILES", "CONTINUES")
+			for _, listing := range listings {
+				addListingRow(t, listing)
+			}
+		})
+	}
+	return command
+}
+
+func addListingRow(t *table, listing backup.Listing) {
+	if listing.Summary == nil {
+		t.addRow(listing.Path, listing.State, "", "", "", "", "", "", listing.Error)
+		return
+	}
+	kind := "full"
+	if listing.BaseSnapshot != "" {
+		kind = "incremental"
+	}
+	t.addRow(listing.Path, listing.State, kind, listing.ClusterID, listing.Generation, formatBackupTime(listing.Summary),
+		listing.KeyCount, humanize.IBytes(uint64(listing.FileSize)), listing.BasePath)
+}

@@ -1,0 +1,27 @@
+package cli
+
+import (
+	"testing"
+
+	"github.com/spf13/cobra"
+	"github.com/stretchr/testify/assert"
+)
+
+// A word that a user means as a subcommand must not run the command before it.
+func TestCommandsRefuseGuessedSubcommands(t *testing.T) {
+	var checkCommand func(command *cobra.Command)
+	checkCommand = func(command *cobra.Command) {
+		takesArguments := command.Use != command.Name() && command.Use[len(command.Name())+1] != '-'
+		if command.Runnable() && (!takesArguments || command.Name() == "backup") {
+			for _, word := range []string{"list", "status", "help", "Show"} {
+				assert.Error(t, command.ValidateArgs([]string{word}), "%s %s", command.CommandPath(), word)
+			}
+		}
+		for _, child := range command.Commands() {
+			checkCommand(child)
+		}
+	}
+	for _, construct := range commandConstructors {
+		checkCommand(construct(&globalFlags{}))
+	}
+}

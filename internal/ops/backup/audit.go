@@ -1,0 +1,33 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+)
+
+// runAudited calls run only after the audit log has recorded the start of operation, and then records its end.
+func (f *nodeCaller) runAudited(ctx context.Context, operation string, run func() (Totals, error)) error {
+	// The retries outlast the restart of a controller. After ctx has ended, the event still gets one attempt.
+	recordEvent := func(detail string) error {
+		return f.options.retryAttempts(ctx, func() (bool, error) {
+			isRetryable, err := f.RecordEvent(context.WithoutCancel(ctx), detail)
+			if isRetryable && f.isAuditOptional {
+				return false, nil
+			}
+			return isRetryable, err
+		})
+	}
+	if err := recordEvent("started " + operation); err != nil {
+		return fmt.Errorf("record the start in the audit log: %w", err)
+	}
+	totals, err := run()
+	detail := fmt.Sprintf("finished %s: %d keys, %d request IDs", operation, totals.KeyCount, totals.RequestCount)
+	if err != nil {
+		detail = "did not finish " + operation
+	}
+	if auditError := recordEvent(detail); auditError != nil {
+		return errors.Join(err, fmt.Errorf("%s, but the audit log lacks that event: %w", detail, auditError))
+	}
+	return err
+}

@@ -1,0 +1,38 @@
+package backup
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+)
+
+const maxExampleCount = 10
+
+// ErrPartialTransactions refuses a restore or a revert that may leave some writes of a transaction without the others.
+var ErrPartialTransactions = errors.New("the result would split transactions")
+
+// KeySample counts keys, and lists up to maxExampleCount of them.
+type KeySample struct {
+	Count    int64    `json:"count"`
+	Examples []string `json:"examples,omitempty"`
+}
+
+// keyRecorder lets the shards in progress share the samples of a report.
+type keyRecorder struct{ mutex sync.Mutex }
+
+func (r *keyRecorder) recordKey(sample *KeySample, key []byte) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	sample.Count++
+	if len(sample.Examples) < maxExampleCount {
+		sample.Examples = append(sample.Examples, string(key))
+	}
+}
+
+// checkSplit takes the keys of split tags.
+func (s *KeySample) checkSplit(isAllowed bool) error {
+	if s.Count == 0 || isAllowed {
+		return nil
+	}
+	return fmt.Errorf("%w: it changes only some of the keys that share a tag with %.64q", ErrPartialTransactions, s.Examples)
+}

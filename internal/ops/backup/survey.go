@@ -1,0 +1,149 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/server/adminpb"
+)
+
+// A restore compares the backup with the target one group at a time. A group is the shards of both that are congruent
+// modulo the group count, so it has every key of a tag on both sides (see listTargetShards).
+
+// countGroups makes each shard of the backup a group if the target has no keys to compare.
+func (r *restorer) countGroups() int {
+	if !r.Overwrite {
+		return r.report.ShardCount
+	}
+	return computeCommonDivisor(r.report.ShardCount, r.target.GetShardCount())
+}
+
+// runGroups is runShards for the groups that can hold a key with r.Prefix.
+func (r *restorer) runGroups(ctx context.Context, phase string, run shardFunc) (Totals, error) {
+	return r.runShards(ctx, phase, r.countGroups(), restrictToPrefix(r.Prefix, r.countGroups(), run))
+}
+
+func (r *restorer) listSourceShards(group int) []int {
+	return listTargetShards(group, r.countGroups(), r.report.ShardCount)
+}
+
+// visitTargetKeys visits all keys that the target had in group before the restore, without their values.
+func (r *restorer) visitTargetKeys(ctx context.Context, group int, visit func(shard int, item *adminpb.Item)) error {
+	if !r.Overwrite {
+		return nil
+	}
+	listKeys := func(attempt *nodeAttempt) (itemStream, error) {
+		return attempt.client.ListKeys(attempt.ctx, &adminpb.CopyShardRequest{Target: attempt.target, Snapshot: r.replaced.String()})
+	}
+	for _, shard := range listTargetShards(group, r.countGroups(), r.target.GetShardCount()) {
+		_, err := r.nodes.visitItems(ctx, shard, r.createdAt, listKeys, func(item *adminpb.Item) error {
+			visit(shard, item)
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// tagUsage says whether a tag has keys that the restore changes, and keys that it omits or leaves. The keys of a
+// transaction share a tag, so only a tag with both can end up with a part of one.
+type tagUsage struct{ hasChangedKey, hasOtherKey bool }
+
+func (u tagUsage) isSplit() bool { return u.hasChangedKey && u.hasOtherKey }
+
+func hashTag(key []byte) uint64 { return xxhash.Sum64(topology.GetRoutingKey(key)) }
+
+// groupSurvey is one call of surveyGroup.
+type groupSurvey struct {
+	*restorer
+	// tags is indexed by hashTag.
+	tags map[uint64]tagUsage
+	// restoredHashes has the XXH64 of each restored key.
+	restoredHashes map[uint64]bool
+	// keptHashes has the command.Rewind.KeptHashes of each shard of the target.
+	keptHashes map[int]map[uint64]bool
+}
+
+// surveyGroup verifies the files of group, and finds its extra keys and split tags.
+func (r *restorer) surveyGroup(ctx context.Context, group int) (totals Totals, err error) {
+	s := groupSurvey{r, map[uint64]tagUsage{}, map[uint64]bool{}, map[int]map[uint64]bool{}}
+	for _, shard := range r.listSourceShards(group) {
+		all, err := r.chain.visitKeys(shard, nil, func(item *adminpb.Item) error {
+			if s.addSourceKey(item.Key) {
+				totals.addItem(item)
+			}
+			return ctx.Err()
+		})
+		if err == nil && !r.AllowPartialTransactions {
+			err = r.chain.checkRewinds(shard, r.Prefix)
+		}
+		if err != nil {
+			return totals, err
+		}
+		totals.add(Totals{RequestCount: all.RequestCount, FileSize: all.FileSize})
+	}
+	err = r.visitTargetKeys(ctx, group, s.addTargetKey)
+	for shard, hashes := range s.keptHashes {
+		r.rewinds[shard].KeptHashes = slices.Sorted(maps.Keys(hashes))
+	}
+	return totals, err
+}
+
+func (s groupSurvey) addSourceKey(key []byte) (isRestored bool) {
+	isRestored = bytes.HasPrefix(key, s.Prefix)
+	if s.Overwrite || len(s.Prefix) > 0 {
+		s.recordUsage(key, isRestored)
+	}
+	if s.Overwrite && isRestored {
+		s.restoredHashes[xxhash.Sum64(key)] = true
+	}
+	return isRestored
+}
+
+// addTargetKey must follow all calls of addSourceKey.
+func (s groupSurvey) addTargetKey(shard int, item *adminpb.Item) {
+	keyHash, isExtra := xxhash.Sum64(item.Key), bytes.HasPrefix(item.Key, s.Prefix)
+	if s.restoredHashes[keyHash] {
+		return
+	}
+	usage := s.recordUsage(item.Key, isExtra && s.DeleteExtraKeys)
+	if isExtra {
+		s.recordKey(&s.report.Extra, item.Key)
+	}
+	switch {
+	case !isExtra || s.DeleteExtraKeys:
+	case usage.hasChangedKey:
+		s.keepHash(shard, keyHash)
+	default: // The hash of the tag also covers the keys that its transactions have deleted.
+		s.keepHash(shard, hashTag(item.Key))
+	}
+}
+
+func (s groupSurvey) keepHash(shard int, hash uint64) {
+	switch hashes := s.keptHashes[shard]; {
+	case hashes == nil:
+		s.keptHashes[shard] = map[uint64]bool{hash: true}
+	case len(hashes) < command.MaxOperationCount:
+		hashes[hash] = true
+	case !hashes[hash]:
+		s.rewinds[shard].IsInexact = true
+	}
+}
+
+func (s groupSurvey) recordUsage(key []byte, isChanged bool) tagUsage {
+	previous := s.tags[hashTag(key)]
+	usage := tagUsage{hasChangedKey: previous.hasChangedKey || isChanged, hasOtherKey: previous.hasOtherKey || !isChanged}
+	s.tags[hashTag(key)] = usage
+	if usage.isSplit() && !previous.isSplit() {
+		s.recordKey(&s.report.Split, key)
+	}
+	return usage
+}

@@ -1,0 +1,160 @@
+package kv
+
+import (
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/engine"
+)
+
+// keyWrite is the part of one request that goes to one key.
+type keyWrite struct{ key, requestID string }
+
+// rewindModel tracks which writes the keys of one shard have, through restores and reverts.
+type rewindModel struct {
+	*rapid.T
+	store   *Store
+	index   base.LogIndex
+	present map[keyWrite]bool
+	// snapshots has present at the start of each epoch. The last one is that of the current epoch.
+	snapshots []map[keyWrite]bool
+}
+
+func newRewindModel(t *rapid.T) *rewindModel {
+	store := buildStore(t, engine.NewMemoryEngine(), Options{}, 0, nil)
+	return &rewindModel{T: t, store: store, present: map[keyWrite]bool{}, snapshots: make([]map[keyWrite]bool, 2)}
+}
+
+// applyData advances the clock by enough to change the period, and by too little to expire a record.
+func (m *rewindModel) applyData(data []byte) command.Result {
+	m.index++
+	entry := raft.Entry{Index: m.index, Term: 1, Kind: raft.EntryNormal, Time: uint32(min(m.index, 25) * 20), Epoch: m.getEpoch(), Data: data}
+	results, batch := make([]command.Result, 1), m.store.NewBatch()
+	require.NoError(m, batch.Apply(0, []raft.Entry{entry}, results))
+	require.NoError(m, batch.Commit())
+	return results[0]
+}
+
+func (m *rewindModel) getEpoch() base.Epoch { return base.Epoch(len(m.snapshots) - 1) }
+
+func (m *rewindModel) takeSnapshot() base.Epoch {
+	m.snapshots = append(m.snapshots, maps.Clone(m.present))
+	return m.getEpoch()
+}
+
+func (m *rewindModel) importRecords(records ...command.RequestRecord) {
+	for range 2 { // The second attempt must change nothing.
+		require.Equal(m, command.StatusApplied, m.applyData(command.AppendRestoration(nil, records)).Status)
+	}
+}
+
+// replaceKeys gives the keys with prefix the writes of source.
+func (m *rewindModel) replaceKeys(prefix string, first base.Epoch, source map[keyWrite]bool, imported []command.RequestRecord) {
+	rewind := command.Rewind{Prefix: []byte(prefix), First: first}
+	for range rapid.IntRange(1, 2).Draw(m.T, "runCount") { // All runs but the last are interrupted.
+		rewind.End = m.takeSnapshot()
+		m.importRecords(command.RequestRecord{Rewind: &rewind})
+		m.importRecords(imported...)
+		require.NotNil(m, m.readRewinds(base.MaxEpoch).FindUnfinished(nil))
+	}
+	rewind.IsFinished = true
+	m.importRecords(command.RequestRecord{Rewind: &rewind})
+	require.Nil(m, m.readRewinds(base.MaxEpoch).FindUnfinished(nil))
+	maps.DeleteFunc(m.present, func(write keyWrite, _ bool) bool { return strings.HasPrefix(write.key, prefix) })
+	for write := range source {
+		if strings.HasPrefix(write.key, prefix) {
+			m.present[write] = true
+		}
+	}
+}
+
+func (m *rewindModel) readRewinds(epoch base.Epoch) command.Rewinds {
+	view, err := m.store.OpenView(0)
+	require.NoError(m, err)
+	defer view.Close()
+	rewinds, err := view.ListRewinds(epoch)
+	require.NoError(m, err)
+	return rewinds
+}
+
+// readBackup returns the records that a restore of the keys with prefix at epoch imports.
+func (m *rewindModel) readBackup(epoch base.Epoch, prefix string) (records []command.RequestRecord) {
+	view, err := m.store.OpenView(0)
+	require.NoError(m, err)
+	defer view.Close()
+	for record, err := range view.IterateRequestsAndRewinds(0, epoch) {
+		require.NoError(m, err)
+		records = append(records, record.RequestRecord)
+	}
+	rewinds := command.CollectRewinds(records)
+	records = slices.DeleteFunc(records, func(record command.RequestRecord) bool { return record.Rewind != nil })
+	for index := range records {
+		records[index].Scope = rewinds.ComputeScope(&records[index], []byte(prefix))
+	}
+	return records
+}
+
+func (m *rewindModel) sendRequest(requestID string, keys []string) {
+	request, presentCount := command.Command{RequestID: []byte(requestID)}, 0
+	for _, key := range keys {
+		request.Writes = append(request.Writes, command.Write{Key: []byte(key)})
+		if m.present[keyWrite{key, requestID}] {
+			presentCount++
+		}
+	}
+	result := m.applyData(command.AppendCommand(nil, &request))
+	if presentCount > 0 && presentCount < len(keys) {
+		require.Equal(m, command.StatusPartlyReverted, result.Status)
+		return
+	}
+	require.Equal(m, command.StatusApplied, result.Status)
+	require.Equal(m, presentCount > 0, result.Replayed)
+	for _, key := range keys {
+		m.present[keyWrite{key, requestID}] = true
+	}
+}
+
+func TestRetryExecutesOnlyIfItsWriteIsAbsent(t *testing.T) {
+	requestKeys := [][]string{{"a"}, {"ab"}, {"abc"}, {"b"}, {"ab", "abc"}, {"a", "ab"}, {"abc", "b"}}
+	rapid.Check(t, func(t *rapid.T) {
+		m := newRewindModel(t)
+		for range 40 {
+			operation := rapid.SampledFrom([]string{"write", "write", "write", "revert", "restore"}).Draw(t, "operation")
+			if operation == "write" {
+				index := rapid.IntRange(0, len(requestKeys)-1).Draw(t, "request")
+				m.sendRequest(strconv.Itoa(index), requestKeys[index])
+				continue
+			}
+			prefix := rapid.SampledFrom([]string{"", "a", "ab", "abc", "b"}).Draw(t, "prefix")
+			epoch := base.Epoch(rapid.IntRange(1, int(m.takeSnapshot())).Draw(t, "epoch"))
+			switch {
+			case m.readRewinds(epoch).FindUnfinished([]byte(prefix)) != nil: // Both commands refuse such a snapshot.
+			case operation == "revert":
+				m.replaceKeys(prefix, epoch, m.snapshots[epoch], nil)
+			default:
+				m.replaceKeys(prefix, 0, m.snapshots[epoch], m.readBackup(epoch, prefix))
+			}
+		}
+	})
+}
+
+func TestImportDetectsRetryDuringRestore(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		m := newRewindModel(t)
+		requestID := string(rapid.SliceOfN(rapid.Byte(), 1, command.MaxRequestIDSize).Draw(t, "requestID"))
+		m.importRecords(command.RequestRecord{Rewind: &command.Rewind{End: m.takeSnapshot()}})
+		m.sendRequest(requestID, []string{"key"})
+		records := m.readBackup(m.takeSnapshot(), "")
+		records[0].Result.Version = 1
+		require.Equal(t, command.StatusConditionFailed, m.applyData(command.AppendRestoration(nil, records)).Status)
+	})
+}

@@ -1,0 +1,170 @@
+package snapshots_test
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/puvela/twinkv/client"
+	"github.com/puvela/twinkv/internal/dev/devcluster"
+	"github.com/puvela/twinkv/internal/ops/backup"
+	"github.com/puvela/twinkv/test/e2e"
+)
+
+// The outcomes of sendPayments other than an error code.
+const (
+	executed = "executed"
+	replayed = "replayed"
+	refused  = string(client.CodePartlyReverted)
+)
+
+// sendPayments sends one transaction for each payment, which is a request ID followed by keys to increment.
+func (f *fixture) sendPayments(store *client.Client, payments ...string) (outcomes []string) {
+	for _, payment := range payments {
+		fields := strings.Fields(payment)
+		transaction := &client.Transaction{RequestID: []byte(fields[0])}
+		for _, key := range fields[1:] {
+			transaction.Writes = append(transaction.Writes, client.Write{Key: []byte(key), Add: &client.Addition{Amount: 1}})
+		}
+		switch result, err := store.Commit(f.Context, transaction); {
+		case err != nil:
+			require.True(f.T, client.IsOutcomeUnknown(err), err)
+			outcomes = append(outcomes, string(client.GetCode(err)))
+		case result.Replayed:
+			outcomes = append(outcomes, replayed)
+		default:
+			outcomes = append(outcomes, executed)
+		}
+	}
+	return outcomes
+}
+
+func promoteWest(f *e2e.Fixture) {
+	require.NoError(f.T, f.Cluster.KillProcesses(f.Context, devcluster.SiteEast))
+	f.RunCommand("dr", "fence", "--confirm-primary-fenced", devcluster.ClusterName, "--no-evidence")
+	f.RunCommand("dr", "promote")
+}
+
+// startCommand runs a command in the background.
+func startCommand(f *e2e.Fixture, arguments ...string) (killCommand func(), waitForExit func() error) {
+	ctx, cancel := context.WithCancel(f.Context)
+	var command errgroup.Group
+	command.Go(func() error {
+		_, err := f.Cluster.RunCommand(ctx, arguments...)
+		return err
+	})
+	return cancel, command.Wait
+}
+
+func TestRetriesFollowRevertsIntoBackupsAndPromotions(t *testing.T) {
+	f := startBackupFixture(t)
+	payments := []string{"early a/{1} b/{1}", "inside a/{1} a/{1}/outbox", "outside b/{2}", "later a/{3}"}
+	f.sendPayments(f.store, payments[0])
+	asOf := formatAsOfFlag(f.createSnapshot().GetTime())
+	f.sendPayments(f.store, payments[1:]...)
+	expected := f.readKeys(f.store, "")
+	f.takeBackup()
+	report := e2e.RunJSON[backup.RevertReport](f.Fixture, "revert", "--prefix=a/", asOf, confirmFlag)
+	require.Equal(t, []string{replayed, executed, replayed}, f.sendPayments(f.store, payments[:3]...))
+	f.takeBackup()
+
+	f.target.RunCommand(append([]string{"restore"}, f.paths...)...)
+	require.Equal(t, []string{replayed, replayed, replayed, executed}, f.sendPayments(f.targetStore, payments...))
+	require.Equal(t, expected, f.readKeys(f.targetStore, ""))
+
+	f.RunCommand("revert", "--prefix=a/", formatAsOfFlag(report.ComparedAt), confirmFlag)
+	require.Equal(t, slices.Repeat([]string{replayed}, 4), f.sendPayments(f.store, payments...))
+	require.Equal(t, expected, f.readKeys(f.store, ""))
+
+	f.RunCommand("revert", "--all-keys", asOf, confirmFlag)
+	promoteWest(f.Fixture)
+	require.Equal(t, []string{replayed, executed, executed, executed}, f.sendPayments(f.store, payments...))
+	require.Equal(t, expected, f.readKeys(f.store, ""))
+}
+
+func TestRetriesFollowPartialRestores(t *testing.T) {
+	f := startBackupFixture(t)
+	payments := []string{"inside a/{1}", "outside b/{2}", "overwritten a/{1}", "extra a/{3}", "both a/{1} a/{1}/outbox"}
+	f.sendPayments(f.store, payments[:2]...)
+	f.takeBackup()
+	f.sendPayments(f.store, payments[2:4]...)
+	expected := f.readKeys(f.store, "")
+
+	f.target.RunCommand("restore", f.paths[0], "--prefix=a/")
+	partialPath := t.TempDir()
+	f.target.RunCommand("backup", partialPath)
+	require.Equal(t, []string{replayed, executed, executed, executed}, f.sendPayments(f.targetStore, payments[:4]...))
+	require.Equal(t, expected, f.readKeys(f.targetStore, ""))
+
+	report := e2e.RunJSON[backup.RestoreReport](f.Fixture, "restore", f.paths[0], "--overwrite")
+	require.Equal(t, []string{"a/{3}"}, report.Extra.Examples)
+	require.Equal(t, []string{replayed, replayed, executed, replayed}, f.sendPayments(f.store, payments[:4]...))
+	require.Equal(t, expected, f.readKeys(f.store, ""))
+
+	f.sendPayments(f.store, payments[4])
+	expected = f.readKeys(f.store, "")
+	f.RequireRefusal(1, `share a tag with ["a/{1}/outbox"]`, "restore", f.paths[0], "--overwrite")
+	f.RequireRefusal(2, "needs --overwrite", "restore", f.paths[0], "--delete-extra-keys")
+	require.Equal(t, slices.Repeat([]string{replayed}, 5), f.sendPayments(f.store, payments...))
+	f.RunCommand("restore", partialPath, "--overwrite", "--delete-extra-keys")
+	require.Equal(t, map[string]string{"a/{1}": "1"}, f.readKeys(f.store, ""))
+	require.Equal(t, []string{replayed, executed, executed, executed, executed}, f.sendPayments(f.store, payments...))
+	require.Equal(t, expected, f.readKeys(f.store, ""))
+}
+
+func TestPrefixSplitsNoTransactionUnlessAllowed(t *testing.T) {
+	const payment, allowFlag = "payment a/{1} b/{1}", "--allow-partial-transactions"
+	f := startBackupFixture(t)
+	asOf := formatAsOfFlag(f.createSnapshot().GetTime())
+	f.sendPayments(f.store, payment)
+	f.takeBackup()
+
+	f.target.RequireRefusal(1, "would split", "restore", f.paths[0], "--prefix=a/")
+	require.Empty(t, f.readKeys(f.targetStore, ""))
+	require.Contains(t, f.target.RunCommand("restore", f.paths[0], "--prefix=a/", allowFlag), "b/{1}")
+	require.Equal(t, []string{refused}, f.sendPayments(f.targetStore, payment))
+	f.target.RunCommand("restore", f.paths[0], "--prefix=b/", allowFlag)
+	require.Equal(t, []string{replayed}, f.sendPayments(f.targetStore, payment))
+
+	f.RequireRefusal(1, `share a tag with ["b/{1}"]`, "revert", "--prefix=a/", asOf, confirmFlag)
+	require.Equal(t, []string{replayed}, f.sendPayments(f.store, payment))
+	require.Contains(t, f.RunCommand("revert", "--prefix=a/", asOf, confirmFlag, allowFlag), "b/{1}")
+	require.Equal(t, []string{refused}, f.sendPayments(f.store, payment))
+	f.RunCommand("revert", "--all-keys", asOf, confirmFlag)
+	require.Equal(t, []string{executed}, f.sendPayments(f.store, payment))
+	require.Equal(t, f.readKeys(f.targetStore, ""), f.readKeys(f.store, ""))
+}
+
+func TestInterruptedRevertAndRestoreFinishWhenRepeated(t *testing.T) {
+	const payment, slowFlag = "payment {a}last", "--rate-limit=1MiB" // The limit delays the last key by about 4 s.
+	f := startBackupFixture(t)
+	f.writeKeys("{a}", 128, strings.Repeat("v", 64<<10))
+	asOf := formatAsOfFlag(f.takeBackup().SnapshotTime)
+	f.writeKeys("{a}", 128, "")
+	f.sendPayments(f.store, payment)
+	killCommand, waitForExit := startCommand(f.Fixture, "revert", "--all-keys", asOf, confirmFlag, slowFlag)
+	f.waitUntil(func() bool { return len(f.readKeys(f.store, "{a}0")) > 0 })
+	killCommand()
+	require.Error(t, waitForExit())
+	require.Equal(t, []string{refused}, f.sendPayments(f.store, payment))
+	middle := f.takeBackup()
+	f.RequireRefusal(1, "unfinished restore or revert", "backup", "verify", f.paths[1])
+	f.target.RequireRefusal(1, "unfinished restore or revert", "restore", f.paths[0], f.paths[1])
+
+	f.RunCommand("revert", "--all-keys", asOf, confirmFlag)
+	require.Equal(t, []string{executed, replayed}, f.sendPayments(f.store, payment, payment))
+	f.RequireRefusal(1, "was unfinished at that time", "revert", "--all-keys", formatAsOfFlag(middle.SnapshotTime), confirmFlag)
+	f.takeBackup()
+
+	_, waitForExit = startCommand(f.target, slices.Concat([]string{"restore", slowFlag}, f.paths)...)
+	f.waitUntil(func() bool { return len(f.readKeys(f.targetStore, "{a}0")) > 0 })
+	f.sendPayments(f.targetStore, "concurrent {a}last")
+	require.ErrorContains(t, waitForExit(), "during the restore")
+	f.target.RunCommand(slices.Concat([]string{"restore", "--overwrite"}, f.paths)...)
+	require.Equal(t, []string{replayed, executed}, f.sendPayments(f.targetStore, payment, "concurrent {a}last"))
+	require.Equal(t, map[string]string{"{a}last": "2"}, f.readKeys(f.targetStore, "{a}last"))
+}
