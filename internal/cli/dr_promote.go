@@ -109,9 +109,6 @@ func newPromoteCommand(globals *globalFlags) *cobra.Command {
 		if err != nil {
 			return explainRecoveryError(err)
 		}
-		if *isConsistent && !report.Consistent {
-			command.PrintErrln("Warning: the retained writes are not proven consistent. " + report.Consistency)
-		}
 		if options.HoldWrites && !report.HoldWrites {
 			command.PrintErrln("Warning: writes are not held, because an earlier run chose the plan without --hold-writes.")
 		}
@@ -181,9 +178,6 @@ func addConsistencyRows(t *table, report *twinkvv1.PromotionReport) {
 	default:
 		t.addRow(label, fmt.Sprintf("the writes after %s to %d keys (%d bytes) in %d shards",
 			removal.SnapshotTime.AsTime().Format(time.RFC3339), removal.KeyCount, removal.ByteCount, removal.ShardCount))
-	}
-	if count := removal.GetProtectedShardCount(); count > 0 {
-		t.addRow("", fmt.Sprintf("%d shards keep later writes that may have been acknowledged as in both sites", count))
 	}
 	if path := removal.GetExportPath(); path != "" {
 		t.addRow("Exported to:", path)

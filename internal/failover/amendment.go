@@ -208,7 +208,7 @@ func amendPlan(plan *failoverpb.Plan, record *controlpb.PromotionRecord) error {
 	report.Verdict, report.PossiblyMissingStateIds = status.Verdict, status.PossiblyMissingStateIds
 	report.HighestAckedStateId = max(report.HighestAckedStateId, slices.Max(amendedIDs))
 	report.Shards, report.Amendments = shards, record.Amendments
-	if report.Consistent && report.Snapshot == "" {
+	if report.Consistent && report.Snapshot == "" && report.ConsistentBeforeStateId == 0 {
 		report.Consistent, report.Consistency = false, "It followed from the verdict, which later evidence has disproved."
 	}
 	return nil

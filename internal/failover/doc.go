@@ -10,8 +10,8 @@
 //  1. coordinator.go probes every node, and survivors.go classifies their disks.
 //  2. fence.go stores the fence on the secondary site's nodes, which stop their part in the generation.
 //  3. promote.go reads their logs, and builds the plan: evidence.go bounds the state IDs, choice.go selects the
-//     replicas of each shard, and verdict.go names the writes that may be lost. consistency.go compares the
-//     chosen logs with the newest complete snapshot, and removal.go exports the writes after it.
+//     replicas of each shard, and verdict.go names the writes that may be lost. point.go finds the
+//     newest consistent point of the chosen logs, and removal.go exports the writes after it.
 //  4. participant.go accepts the plan on each node, and then has the node start the new generation.
 //  5. Package controller shows how the controllers follow. record.go gives them the report.
 //

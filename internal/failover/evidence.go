@@ -105,6 +105,10 @@ type stateBounds struct {
 	assumption string
 	// fencedSiteLimit is the result of limitFencedSite.
 	fencedSiteLimit *stateLimit
+	// consentedSyncID and completeBarrierID are the highest that a survivor has stored, or zero.
+	consentedSyncID, completeBarrierID base.StateID
+	// mayLackConsent is set if every survivor that consented to a later sync state can have an old disk.
+	mayLackConsent bool
 }
 
 // computeBounds combines all limits and observations.
@@ -151,10 +155,12 @@ func (e *evidence) computeBounds() (stateBounds, error) {
 // of the secondary nodes has prepared it. The survivors intersect that majority, so the primary has reached at
 // most the next async state.
 func (e *evidence) computeCeiling() stateBounds {
-	var bounds stateBounds
+	bounds := stateBounds{mayLackConsent: e.mayLackPreparedState}
 	for _, state := range e.survivors {
 		bounds.active = max(bounds.active, base.StateID(state.ActiveStateId))
 		bounds.last = max(bounds.last, bounds.active, base.StateID(state.PreparedStateId))
+		bounds.consentedSyncID = max(bounds.consentedSyncID, base.StateID(state.ConsentedSyncId))
+		bounds.completeBarrierID = max(bounds.completeBarrierID, base.StateID(state.CompleteBarrierId))
 	}
 	known := bounds.last
 	for _, observation := range e.observations {

@@ -45,6 +45,14 @@ type PromoteOptions struct {
 	CreateExport func(name string, cluster *topology.Topology) (RemovalExport, error)
 }
 
+// checkConsistency keeps a consistent promotion from completing a plan that is not consistent.
+func (o PromoteOptions) checkConsistency(plan *failoverpb.Plan) error {
+	if o.CreateExport != nil && !o.DryRun && !plan.GetReport().GetConsistent() {
+		return ErrInconsistentPlan
+	}
+	return nil
+}
+
 // PromoteSecondary makes the fenced secondary site the primary of a new generation. If an earlier run has
 // chosen a plan, it completes that plan and returns the same report.
 func (c *Coordinator) PromoteSecondary(options PromoteOptions) (*twinkvv1.PromotionReport, error) {
@@ -82,6 +90,9 @@ func (c *Coordinator) attemptPromotion(options PromoteOptions) (*twinkvv1.Promot
 	plan.Report.DryRun = options.DryRun
 	if options.DryRun {
 		return plan.Report, nil
+	}
+	if err := options.checkConsistency(plan); err != nil {
+		return nil, err
 	}
 	if err := c.activateProposal(view, proposal, plan, options.AllowMissingNodes); err != nil {
 		return nil, err
@@ -154,6 +165,10 @@ func (c *Coordinator) chooseProposal(view *clusterView, options PromoteOptions) 
 	}
 	if accepted := findAcceptedProposal(survivors, proposal.Generation); accepted != nil {
 		proposal.PackedPlan = accepted.PackedPlan
+		plan, err := proposal.UnpackPlan()
+		if err := cmp.Or(err, options.checkConsistency(plan)); err != nil {
+			return nil, err
+		}
 	} else {
 		names := listNames(survivors)
 		missing := slices.DeleteFunc(slices.Clone(fence.SecondaryNodes), func(name string) bool {

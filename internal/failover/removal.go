@@ -28,8 +28,7 @@ type shardRemoval struct {
 	cursor *failoverpb.ChangeCursor
 	// canUsePartner is set if choice.Partner has the same log, and cursor has not moved to it yet.
 	canUsePartner bool
-	// minEpoch is epochSurvey.minRemovableEpoch.
-	minEpoch base.Epoch
+	point         *consistentPoint
 	// removed collects the pages, until the last one sets versions.
 	removed  command.Reapplication
 	versions *twinkvv1.VersionRange
@@ -100,7 +99,7 @@ func (r *shardRemoval) addPage(
 	if len(page.Data) == 0 {
 		return fmt.Errorf("%w: the chosen replica is damaged or lacks the history back to epoch=%d, "+
 			"and no intact replica has the same log",
-			ErrInconsistent, r.cursor.Epoch)
+			ErrIncompleteShard, r.cursor.Epoch)
 	}
 	decoded, err := command.DecodeReapplication(page.Data)
 	if err != nil {
@@ -109,7 +108,7 @@ func (r *shardRemoval) addPage(
 	if page.FirstVersion == 0 {
 		return fmt.Errorf("the history has no command from epoch=%d on", r.cursor.Epoch)
 	}
-	if err := r.checkFirstEpoch(base.Epoch(page.FirstEpoch)); err != nil {
+	if err := r.point.checkRemovable(base.Epoch(page.FirstEpoch)); err != nil {
 		return err
 	}
 	r.cursor.Offset += uint32(len(decoded.Writes) + len(decoded.Requests))

@@ -6,10 +6,12 @@ import (
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/alarm"
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/wire"
 	"github.com/puvela/twinkv/internal/node/agent"
 	"github.com/puvela/twinkv/internal/node/partition"
+	"github.com/puvela/twinkv/internal/protocol/mode"
 )
 
 // agentHost implements agent.Host. It passes each of the controller's decisions to the component that it concerns.
@@ -46,6 +48,14 @@ func (h *agentHost) LoadRecord(key string) []byte { return h.log.LoadRecord(key)
 
 func (h *agentHost) SaveRecord(key string, value []byte, done func()) {
 	h.log.SaveRecord(key, value, done)
+}
+
+func (h *agentHost) SetLease(stateID base.StateID, expiresAt env.Instant, consentedSyncID base.StateID) {
+	h.partition.SetLease(stateID, expiresAt, consentedSyncID)
+}
+
+func (h *agentHost) SetBarrierPhase(stateID base.StateID, phase mode.BarrierPhase) bool {
+	return h.partition.SetBarrierPhase(stateID, phase)
 }
 
 func (h *agentHost) SetCatchUpBudget(rate, protectedRate int64) {

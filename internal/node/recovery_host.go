@@ -57,6 +57,7 @@ func (h *recoveryHost) DescribeNode() *failoverpb.NodeState {
 		ActiveStateId: uint64(n.identity.StateID), PreparedStateId: uint64(n.agent.GetPreparedID()),
 		Admitted: n.isAdmitted, DiskCurrent: n.IsDiskVerified(), Fenced: n.savedIdentity.Fenced,
 		ControlledLocally: n.agent.IsControlledLocally(), RemoteStateId: uint64(n.remoteStateID),
+		ConsentedSyncId: uint64(n.agent.GetConsentedSyncID()), CompleteBarrierId: uint64(n.agent.GetCompleteBarrierID()),
 	}
 	if lease := n.agent.GetLease(); lease.StateID != 0 {
 		state.Lease = &failoverpb.Lease{

@@ -11,12 +11,14 @@ import (
 // snapshotRecord is what clients have observed about the epochs of one generation.
 type snapshotRecord struct {
 	// exposed is the write with the highest epoch that a response has acknowledged or read.
-	exposed *Attempt
-	// violations has, for each epoch that separates a write from one that preceded it, a description of the two.
-	violations map[base.Epoch]string
+	exposed    *Attempt
+	inversions []epochInversion
 	// pages has the first result of a scan of each shard at each epoch.
 	pages map[snapshotShard]string
 }
+
+// epochInversion is a write that has a lower epoch than a write that was exposed earlier.
+type epochInversion struct{ earlier, later *Attempt }
 
 type snapshotShard struct {
 	epoch base.Epoch
@@ -25,7 +27,7 @@ type snapshotShard struct {
 
 func (c *Cluster) getSnapshotRecord(generation base.Generation) *snapshotRecord {
 	if c.snapshots[generation] == nil {
-		c.snapshots[generation] = &snapshotRecord{violations: map[base.Epoch]string{}, pages: map[snapshotShard]string{}}
+		c.snapshots[generation] = &snapshotRecord{pages: map[snapshotShard]string{}}
 	}
 	return c.snapshots[generation]
 }
@@ -43,16 +45,14 @@ func (a *Attempt) checkEpochOrder() {
 			record.exposed = writer
 		}
 	}
-	if a.Entry.Index == 0 || a.predecessor == nil || c.precedesForcedRecovery(a.predecessor) {
+	if a.Entry.Index == 0 || a.predecessor == nil || a.epoch >= a.predecessor.epoch || c.precedesForcedRecovery(a.predecessor) {
 		return
 	}
-	for epoch := a.epoch + 1; epoch <= a.predecessor.epoch; epoch++ {
-		record.violations[epoch] = fmt.Sprintf("it has %s, but lacks the earlier %s", a.Operation, a.predecessor.Operation)
-		c.counts["epoch of an abandoned round"]++
-		for _, p := range c.GetNodes() {
-			if p.GetNode() != nil {
-				c.checkSnapshotOrder(p.GetNode().GetSnapshotCatalog().FindByEpoch(epoch))
-			}
+	record.inversions = append(record.inversions, epochInversion{earlier: a.predecessor, later: a})
+	c.counts["write below the epoch of an earlier one"]++
+	for _, p := range c.GetNodes() {
+		if p.GetNode() != nil {
+			c.checkSnapshotOrder(p.GetNode().GetSnapshotCatalog().FindByEpoch(a.predecessor.epoch))
 		}
 	}
 }
@@ -69,8 +69,11 @@ func (c *Cluster) precedesForcedRecovery(attempt *Attempt) bool {
 }
 
 func (c *Cluster) checkSnapshotOrder(snapshot base.Snapshot) {
-	if violation, found := c.getSnapshotRecord(snapshot.Generation).violations[snapshot.Epoch]; found {
-		c.Failf("I12: epoch=%d is a snapshot, and %s", snapshot.Epoch, violation)
+	for _, inversion := range c.getSnapshotRecord(snapshot.Generation).inversions {
+		if inversion.later.epoch < snapshot.Epoch && snapshot.Epoch <= inversion.earlier.epoch {
+			c.Failf("I12: epoch=%d is a snapshot, and it has %s, but lacks the earlier %s",
+				snapshot.Epoch, inversion.later.Operation, inversion.earlier.Operation)
+		}
 	}
 }
 

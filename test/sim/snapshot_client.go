@@ -7,6 +7,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/timing"
+	"github.com/puvela/twinkv/internal/protocol/epoch"
 )
 
 // chainLength is the number of dependent writes around each snapshot that the workload requests.
@@ -105,12 +106,20 @@ func (c *Cluster) StartSnapshotClient(interval time.Duration) {
 		}
 		c.Schedule(c.DrawDuration(0, 10*time.Millisecond), func() { c.RequestSnapshot(c.scanOnRandomNodes) })
 		if node := DrawItem(c, c.GetNodes()).GetNode(); node != nil {
-			catalog := node.GetSnapshotCatalog()
-			c.scanOnRandomNodes(catalog.FindByEpoch(base.Epoch(c.Random.Uint64N(uint64(catalog.GetNewest().Epoch) + 1))))
+			c.scanOnRandomNodes(c.drawSnapshot(node.GetSnapshotCatalog()))
 		}
 		c.Schedule(c.DrawDuration(0, 2*interval), runStep)
 	}
 	runStep()
+}
+
+// drawSnapshot returns any snapshot of catalog, or the zero value.
+func (c *Cluster) drawSnapshot(catalog *epoch.Catalog) base.Snapshot {
+	snapshots := []base.Snapshot{{}}
+	for snapshot := catalog.GetNewest(); !snapshot.IsZero(); snapshot = catalog.FindByEpoch(snapshot.Epoch - 1) {
+		snapshots = append(snapshots, snapshot)
+	}
+	return DrawItem(c, snapshots)
 }
 
 // writeChain sends each of count writes once the previous one is acknowledged, and then calls done.

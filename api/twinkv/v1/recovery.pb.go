@@ -330,9 +330,12 @@ type PromotionReport struct {
 	// What --consistent removed. In every dry run, what it would remove. Otherwise unset.
 	Removal *Removal `protobuf:"bytes,53,opt,name=removal,proto3" json:"removal,omitempty"`
 	// Whether the new generation starts with client writes held.
-	HoldWrites    bool `protobuf:"varint,54,opt,name=hold_writes,json=holdWrites,proto3" json:"hold_writes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HoldWrites bool `protobuf:"varint,54,opt,name=hold_writes,json=holdWrites,proto3" json:"hold_writes,omitempty"`
+	// Unless zero, the retained writes are the surviving ones that were accepted before this async state, and they
+	// include every write that was acknowledged or read before it. snapshot is then empty.
+	ConsistentBeforeStateId uint64 `protobuf:"varint,130,opt,name=consistent_before_state_id,json=consistentBeforeStateId,proto3" json:"consistent_before_state_id,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *PromotionReport) Reset() {
@@ -582,18 +585,24 @@ func (x *PromotionReport) GetHoldWrites() bool {
 	return false
 }
 
-// Removal describes the surviving writes that follow the newest complete snapshot.
+func (x *PromotionReport) GetConsistentBeforeStateId() uint64 {
+	if x != nil {
+		return x.ConsistentBeforeStateId
+	}
+	return 0
+}
+
+// Removal describes the surviving writes that follow the newest consistent point.
 type Removal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Why --consistent is impossible. If it is set, the other fields are unset.
-	Refusal      string                 `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Refusal string `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// The time of the newest snapshot up to that point, if there is one.
 	SnapshotTime *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=snapshot_time,json=snapshotTime,proto3" json:"snapshot_time,omitempty"`
 	ShardCount   uint32                 `protobuf:"varint,3,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	KeyCount     uint64                 `protobuf:"varint,4,opt,name=key_count,json=keyCount,proto3" json:"key_count,omitempty"`
 	// The size of those keys and of their removed values.
 	ByteCount uint64 `protobuf:"varint,5,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
-	// The shards that keep writes after the snapshot, because those may have been acknowledged as in both sites.
-	ProtectedShardCount uint32 `protobuf:"varint,6,opt,name=protected_shard_count,json=protectedShardCount,proto3" json:"protected_shard_count,omitempty"`
 	// The file with the removed writes, on the machine of the operator.
 	ExportPath    string `protobuf:"bytes,7,opt,name=export_path,json=exportPath,proto3" json:"export_path,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -661,13 +670,6 @@ func (x *Removal) GetKeyCount() uint64 {
 func (x *Removal) GetByteCount() uint64 {
 	if x != nil {
 		return x.ByteCount
-	}
-	return 0
-}
-
-func (x *Removal) GetProtectedShardCount() uint32 {
-	if x != nil {
-		return x.ProtectedShardCount
 	}
 	return 0
 }
@@ -1028,7 +1030,8 @@ const file_api_twinkv_v1_recovery_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x19\n" +
 	"\bstate_id\x18\x03 \x01(\x04R\astateId\x12\x14\n" +
-	"\x05error\x18\x04 \x01(\tR\x05error\"\xd0\t\n" +
+	"\x05error\x18\x04 \x01(\tR\x05error\"\x8e\n" +
+	"\n" +
 	"\x0fPromotionReport\x12\x18\n" +
 	"\averdict\x18\x01 \x01(\tR\averdict\x12\"\n" +
 	"\rlast_state_id\x18\x02 \x01(\x04R\vlastStateId\x12\x1b\n" +
@@ -1072,7 +1075,8 @@ const file_api_twinkv_v1_recovery_proto_rawDesc = "" +
 	"\bsnapshot\x184 \x01(\tR\bsnapshot\x12,\n" +
 	"\aremoval\x185 \x01(\v2\x12.twinkv.v1.RemovalR\aremoval\x12\x1f\n" +
 	"\vhold_writes\x186 \x01(\bR\n" +
-	"holdWrites\"\x96\x02\n" +
+	"holdWrites\x12<\n" +
+	"\x1aconsistent_before_state_id\x18\x82\x01 \x01(\x04R\x17consistentBeforeStateId\"\xff\x01\n" +
 	"\aRemoval\x12\x18\n" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\x12?\n" +
 	"\rsnapshot_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\fsnapshotTime\x12\x1f\n" +
@@ -1080,10 +1084,9 @@ const file_api_twinkv_v1_recovery_proto_rawDesc = "" +
 	"shardCount\x12\x1b\n" +
 	"\tkey_count\x18\x04 \x01(\x04R\bkeyCount\x12\x1d\n" +
 	"\n" +
-	"byte_count\x18\x05 \x01(\x04R\tbyteCount\x122\n" +
-	"\x15protected_shard_count\x18\x06 \x01(\rR\x13protectedShardCount\x12\x1f\n" +
+	"byte_count\x18\x05 \x01(\x04R\tbyteCount\x12\x1f\n" +
 	"\vexport_path\x18\a \x01(\tR\n" +
-	"exportPath\"\x8c\x01\n" +
+	"exportPathJ\x04\b\x06\x10\aR\x15protected_shard_count\"\x8c\x01\n" +
 	"\tAmendment\x12.\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x1a\n" +
 	"\bevidence\x18\x02 \x01(\tR\bevidence\x12\x16\n" +

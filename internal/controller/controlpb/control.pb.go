@@ -23,6 +23,56 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// BarrierPhase has the values of mode.BarrierPhase.
+type BarrierPhase int32
+
+const (
+	BarrierPhase_BARRIER_PHASE_UNSPECIFIED BarrierPhase = 0
+	BarrierPhase_BARRIER_PHASE_HOLD        BarrierPhase = 1
+	BarrierPhase_BARRIER_PHASE_RELEASE     BarrierPhase = 2
+)
+
+// Enum value maps for BarrierPhase.
+var (
+	BarrierPhase_name = map[int32]string{
+		0: "BARRIER_PHASE_UNSPECIFIED",
+		1: "BARRIER_PHASE_HOLD",
+		2: "BARRIER_PHASE_RELEASE",
+	}
+	BarrierPhase_value = map[string]int32{
+		"BARRIER_PHASE_UNSPECIFIED": 0,
+		"BARRIER_PHASE_HOLD":        1,
+		"BARRIER_PHASE_RELEASE":     2,
+	}
+)
+
+func (x BarrierPhase) Enum() *BarrierPhase {
+	p := new(BarrierPhase)
+	*p = x
+	return p
+}
+
+func (x BarrierPhase) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (BarrierPhase) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_controller_controlpb_control_proto_enumTypes[0].Descriptor()
+}
+
+func (BarrierPhase) Type() protoreflect.EnumType {
+	return &file_internal_controller_controlpb_control_proto_enumTypes[0]
+}
+
+func (x BarrierPhase) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use BarrierPhase.Descriptor instead.
+func (BarrierPhase) EnumDescriptor() ([]byte, []int) {
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{0}
+}
+
 // Envelope is the payload of every control frame. One field is set, or none in a probe of the path.
 type Envelope struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -144,9 +194,13 @@ type Report struct {
 	// The AgentRecord's lease_settings_version.
 	LeaseSettingsVersion uint64 `protobuf:"varint,51,opt,name=lease_settings_version,json=leaseSettingsVersion,proto3" json:"lease_settings_version,omitempty"`
 	// Whether the node has stored a lease, and has not given it up. It may have expired.
-	HasLease      bool `protobuf:"varint,57,opt,name=has_lease,json=hasLease,proto3" json:"has_lease,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasLease bool `protobuf:"varint,57,opt,name=has_lease,json=hasLease,proto3" json:"has_lease,omitempty"`
+	// The last async state in which this process held its responses until BARRIER_PHASE_RELEASE.
+	BarrierId uint64 `protobuf:"varint,130,opt,name=barrier_id,json=barrierId,proto3" json:"barrier_id,omitempty"`
+	// The AgentRecord's consented_sync_id.
+	ConsentedSyncId uint64 `protobuf:"varint,131,opt,name=consented_sync_id,json=consentedSyncId,proto3" json:"consented_sync_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -310,6 +364,20 @@ func (x *Report) GetHasLease() bool {
 		return x.HasLease
 	}
 	return false
+}
+
+func (x *Report) GetBarrierId() uint64 {
+	if x != nil {
+		return x.BarrierId
+	}
+	return 0
+}
+
+func (x *Report) GetConsentedSyncId() uint64 {
+	if x != nil {
+		return x.ConsentedSyncId
+	}
+	return 0
 }
 
 // ProcessConfiguration is what a process tells the controller leader about its binary and its cluster file.
@@ -915,8 +983,14 @@ type Directive struct {
 	ConditionsVersion uint64 `protobuf:"varint,31,opt,name=conditions_version,json=conditionsVersion,proto3" json:"conditions_version,omitempty"`
 	// The epoch back to which the node must keep history for the secondary site. Zero if that is unknown.
 	SecondaryEpoch uint64 `protobuf:"varint,110,opt,name=secondary_epoch,json=secondaryEpoch,proto3" json:"secondary_epoch,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The last sync state whose recovery markers have all committed, or zero. To store it is to consent to that state.
+	ProposedSyncId uint64 `protobuf:"varint,130,opt,name=proposed_sync_id,json=proposedSyncId,proto3" json:"proposed_sync_id,omitempty"`
+	// That of the state in the frame's header.
+	BarrierPhase BarrierPhase `protobuf:"varint,131,opt,name=barrier_phase,json=barrierPhase,proto3,enum=twinkv.control.BarrierPhase" json:"barrier_phase,omitempty"`
+	// The last async state whose barrier is complete, or zero.
+	CompleteBarrierId uint64 `protobuf:"varint,132,opt,name=complete_barrier_id,json=completeBarrierId,proto3" json:"complete_barrier_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Directive) Reset() {
@@ -1099,6 +1173,27 @@ func (x *Directive) GetConditionsVersion() uint64 {
 func (x *Directive) GetSecondaryEpoch() uint64 {
 	if x != nil {
 		return x.SecondaryEpoch
+	}
+	return 0
+}
+
+func (x *Directive) GetProposedSyncId() uint64 {
+	if x != nil {
+		return x.ProposedSyncId
+	}
+	return 0
+}
+
+func (x *Directive) GetBarrierPhase() BarrierPhase {
+	if x != nil {
+		return x.BarrierPhase
+	}
+	return BarrierPhase_BARRIER_PHASE_UNSPECIFIED
+}
+
+func (x *Directive) GetCompleteBarrierId() uint64 {
+	if x != nil {
+		return x.CompleteBarrierId
 	}
 	return 0
 }
@@ -1756,6 +1851,9 @@ type AgentRecord struct {
 	LeaseSettingsVersion uint64 `protobuf:"varint,20,opt,name=lease_settings_version,json=leaseSettingsVersion,proto3" json:"lease_settings_version,omitempty"`
 	// Set if the last directive came from a controller of the node's own site.
 	ControlledLocally bool `protobuf:"varint,21,opt,name=controlled_locally,json=controlledLocally,proto3" json:"controlled_locally,omitempty"`
+	// The highest proposed_sync_id and complete_barrier_id of any Directive.
+	ConsentedSyncId   uint64 `protobuf:"varint,130,opt,name=consented_sync_id,json=consentedSyncId,proto3" json:"consented_sync_id,omitempty"`
+	CompleteBarrierId uint64 `protobuf:"varint,131,opt,name=complete_barrier_id,json=completeBarrierId,proto3" json:"complete_barrier_id,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1853,6 +1951,20 @@ func (x *AgentRecord) GetControlledLocally() bool {
 	return false
 }
 
+func (x *AgentRecord) GetConsentedSyncId() uint64 {
+	if x != nil {
+		return x.ConsentedSyncId
+	}
+	return 0
+}
+
+func (x *AgentRecord) GetCompleteBarrierId() uint64 {
+	if x != nil {
+		return x.CompleteBarrierId
+	}
+	return 0
+}
+
 // MembershipRecord is what a storage node persists of the topology: everything but the layouts.
 type MembershipRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1934,7 +2046,7 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\x0eadmin_response\x18\x04 \x01(\v2\x1d.twinkv.control.AdminResponseR\radminResponse\x12/\n" +
 	"\x04peer\x18\x05 \x01(\v2\x1b.twinkv.control.PeerMessageR\x04peer\x127\n" +
 	"\tpromotion\x18\x06 \x01(\v2\x19.twinkv.control.PromotionR\tpromotion\x12>\n" +
-	"\bevidence\x18\t \x01(\v2\".twinkv.control.ControllerEvidenceR\bevidence\"\xf7\x05\n" +
+	"\bevidence\x18\t \x01(\v2\".twinkv.control.ControllerEvidenceR\bevidence\"\xc4\x06\n" +
 	"\x06Report\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x1a\n" +
 	"\badmitted\x18\x02 \x01(\bR\badmitted\x12\x1c\n" +
@@ -1959,7 +2071,10 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"unanswered\x12J\n" +
 	"\rconfiguration\x182 \x01(\v2$.twinkv.control.ProcessConfigurationR\rconfiguration\x124\n" +
 	"\x16lease_settings_version\x183 \x01(\x04R\x14leaseSettingsVersion\x12\x1b\n" +
-	"\thas_lease\x189 \x01(\bR\bhasLease\"\xab\x01\n" +
+	"\thas_lease\x189 \x01(\bR\bhasLease\x12\x1e\n" +
+	"\n" +
+	"barrier_id\x18\x82\x01 \x01(\x04R\tbarrierId\x12+\n" +
+	"\x11consented_sync_id\x18\x83\x01 \x01(\x04R\x0fconsentedSyncId\"\xab\x01\n" +
 	"\x14ProcessConfiguration\x12.\n" +
 	"\x13min_cluster_version\x18\x01 \x01(\rR\x11minClusterVersion\x12.\n" +
 	"\x13max_cluster_version\x18\x02 \x01(\rR\x11maxClusterVersion\x123\n" +
@@ -2015,7 +2130,7 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\n" +
 	"live_count\x18\x02 \x01(\rR\tliveCount\x12\"\n" +
 	"\rround_trip_ns\x18\x03 \x01(\x03R\vroundTripNs\x12&\n" +
-	"\x0fsync_latency_ns\x18\x04 \x01(\x03R\rsyncLatencyNs\"\xa3\a\n" +
+	"\x0fsync_latency_ns\x18\x04 \x01(\x03R\rsyncLatencyNs\"\xc3\b\n" +
 	"\tDirective\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x121\n" +
@@ -2040,7 +2155,10 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\asummary\x18\x11 \x01(\v2\x11.twinkv.v1.StatusR\asummary\x121\n" +
 	"\x04disk\x18\x12 \x01(\v2\x1d.twinkv.control.DiskDirectiveR\x04disk\x12-\n" +
 	"\x12conditions_version\x18\x1f \x01(\x04R\x11conditionsVersion\x12'\n" +
-	"\x0fsecondary_epoch\x18n \x01(\x04R\x0esecondaryEpoch\"a\n" +
+	"\x0fsecondary_epoch\x18n \x01(\x04R\x0esecondaryEpoch\x12)\n" +
+	"\x10proposed_sync_id\x18\x82\x01 \x01(\x04R\x0eproposedSyncId\x12B\n" +
+	"\rbarrier_phase\x18\x83\x01 \x01(\x0e2\x1c.twinkv.control.BarrierPhaseR\fbarrierPhase\x12/\n" +
+	"\x13complete_barrier_id\x18\x84\x01 \x01(\x04R\x11completeBarrierId\"a\n" +
 	"\x12ControllerEvidence\x121\n" +
 	"\awitness\x18\x01 \x01(\v2\x17.twinkv.control.WitnessR\awitness\x12\x18\n" +
 	"\aremoved\x18\x02 \x01(\bR\aremoved\"[\n" +
@@ -2101,7 +2219,7 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\x06alarms\x18\x1e \x03(\v2\x10.twinkv.v1.AlarmR\x06alarms\x12J\n" +
 	"\rconfiguration\x182 \x01(\v2$.twinkv.control.ProcessConfigurationR\rconfiguration\x12(\n" +
 	"\x10reaches_own_site\x183 \x01(\bR\x0ereachesOwnSiteB\x0f\n" +
-	"\r_grant_age_ns\"\x8d\x03\n" +
+	"\r_grant_age_ns\"\xeb\x03\n" +
 	"\vAgentRecord\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\rR\n" +
@@ -2115,7 +2233,9 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\x17lease_grantor_offset_ns\x18\n" +
 	" \x01(\x03R\x14leaseGrantorOffsetNs\x124\n" +
 	"\x16lease_settings_version\x18\x14 \x01(\x04R\x14leaseSettingsVersion\x12-\n" +
-	"\x12controlled_locally\x18\x15 \x01(\bR\x11controlledLocally\"\xbe\x01\n" +
+	"\x12controlled_locally\x18\x15 \x01(\bR\x11controlledLocally\x12+\n" +
+	"\x11consented_sync_id\x18\x82\x01 \x01(\x04R\x0fconsentedSyncId\x12/\n" +
+	"\x13complete_barrier_id\x18\x83\x01 \x01(\x04R\x11completeBarrierId\"\xbe\x01\n" +
 	"\x10MembershipRecord\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
@@ -2123,7 +2243,11 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"generation\x18\x02 \x01(\rR\n" +
 	"generation\x12:\n" +
 	"\btopology\x18\x03 \x01(\v2\x1e.twinkv.control.TopologyUpdateR\btopology\x12/\n" +
-	"\bsettings\x18\x04 \x01(\v2\x13.twinkv.v1.SettingsR\bsettingsB8Z6github.com/puvela/twinkv/internal/controller/controlpbb\x06proto3"
+	"\bsettings\x18\x04 \x01(\v2\x13.twinkv.v1.SettingsR\bsettings*`\n" +
+	"\fBarrierPhase\x12\x1d\n" +
+	"\x19BARRIER_PHASE_UNSPECIFIED\x10\x00\x12\x16\n" +
+	"\x12BARRIER_PHASE_HOLD\x10\x01\x12\x19\n" +
+	"\x15BARRIER_PHASE_RELEASE\x10\x02B8Z6github.com/puvela/twinkv/internal/controller/controlpbb\x06proto3"
 
 var (
 	file_internal_controller_controlpb_control_proto_rawDescOnce sync.Once
@@ -2137,90 +2261,93 @@ func file_internal_controller_controlpb_control_proto_rawDescGZIP() []byte {
 	return file_internal_controller_controlpb_control_proto_rawDescData
 }
 
+var file_internal_controller_controlpb_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_internal_controller_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_controller_controlpb_control_proto_goTypes = []any{
-	(*Envelope)(nil),             // 0: twinkv.control.Envelope
-	(*Report)(nil),               // 1: twinkv.control.Report
-	(*ProcessConfiguration)(nil), // 2: twinkv.control.ProcessConfiguration
-	(*Load)(nil),                 // 3: twinkv.control.Load
-	(*LatencyBucket)(nil),        // 4: twinkv.control.LatencyBucket
-	(*ShardConditions)(nil),      // 5: twinkv.control.ShardConditions
-	(*ConditionGroup)(nil),       // 6: twinkv.control.ConditionGroup
-	(*PeerSummary)(nil),          // 7: twinkv.control.PeerSummary
-	(*Directive)(nil),            // 8: twinkv.control.Directive
-	(*ControllerEvidence)(nil),   // 9: twinkv.control.ControllerEvidence
-	(*Admission)(nil),            // 10: twinkv.control.Admission
-	(*TopologyUpdate)(nil),       // 11: twinkv.control.TopologyUpdate
-	(*Promotion)(nil),            // 12: twinkv.control.Promotion
-	(*AdminRequest)(nil),         // 13: twinkv.control.AdminRequest
-	(*AdminResponse)(nil),        // 14: twinkv.control.AdminResponse
-	(*PeerMessage)(nil),          // 15: twinkv.control.PeerMessage
-	(*AgentRecord)(nil),          // 16: twinkv.control.AgentRecord
-	(*MembershipRecord)(nil),     // 17: twinkv.control.MembershipRecord
-	(*DiskReport)(nil),           // 18: twinkv.control.DiskReport
-	(*v1.Alarm)(nil),             // 19: twinkv.v1.Alarm
-	(*v1.NodeSpec)(nil),          // 20: twinkv.v1.NodeSpec
-	(*v1.LaggingShard)(nil),      // 21: twinkv.v1.LaggingShard
-	(v1.ShardCondition)(0),       // 22: twinkv.v1.ShardCondition
-	(*Witness)(nil),              // 23: twinkv.control.Witness
-	(*v1.Settings)(nil),          // 24: twinkv.v1.Settings
-	(*NodeSet)(nil),              // 25: twinkv.control.NodeSet
-	(*v1.Status)(nil),            // 26: twinkv.v1.Status
-	(*DiskDirective)(nil),        // 27: twinkv.control.DiskDirective
-	(*Node)(nil),                 // 28: twinkv.control.Node
-	(*LayoutChanges)(nil),        // 29: twinkv.control.LayoutChanges
-	(*v1.AuditEvent)(nil),        // 30: twinkv.v1.AuditEvent
-	(*anypb.Any)(nil),            // 31: google.protobuf.Any
-	(*Image)(nil),                // 32: twinkv.control.Image
+	(BarrierPhase)(0),            // 0: twinkv.control.BarrierPhase
+	(*Envelope)(nil),             // 1: twinkv.control.Envelope
+	(*Report)(nil),               // 2: twinkv.control.Report
+	(*ProcessConfiguration)(nil), // 3: twinkv.control.ProcessConfiguration
+	(*Load)(nil),                 // 4: twinkv.control.Load
+	(*LatencyBucket)(nil),        // 5: twinkv.control.LatencyBucket
+	(*ShardConditions)(nil),      // 6: twinkv.control.ShardConditions
+	(*ConditionGroup)(nil),       // 7: twinkv.control.ConditionGroup
+	(*PeerSummary)(nil),          // 8: twinkv.control.PeerSummary
+	(*Directive)(nil),            // 9: twinkv.control.Directive
+	(*ControllerEvidence)(nil),   // 10: twinkv.control.ControllerEvidence
+	(*Admission)(nil),            // 11: twinkv.control.Admission
+	(*TopologyUpdate)(nil),       // 12: twinkv.control.TopologyUpdate
+	(*Promotion)(nil),            // 13: twinkv.control.Promotion
+	(*AdminRequest)(nil),         // 14: twinkv.control.AdminRequest
+	(*AdminResponse)(nil),        // 15: twinkv.control.AdminResponse
+	(*PeerMessage)(nil),          // 16: twinkv.control.PeerMessage
+	(*AgentRecord)(nil),          // 17: twinkv.control.AgentRecord
+	(*MembershipRecord)(nil),     // 18: twinkv.control.MembershipRecord
+	(*DiskReport)(nil),           // 19: twinkv.control.DiskReport
+	(*v1.Alarm)(nil),             // 20: twinkv.v1.Alarm
+	(*v1.NodeSpec)(nil),          // 21: twinkv.v1.NodeSpec
+	(*v1.LaggingShard)(nil),      // 22: twinkv.v1.LaggingShard
+	(v1.ShardCondition)(0),       // 23: twinkv.v1.ShardCondition
+	(*Witness)(nil),              // 24: twinkv.control.Witness
+	(*v1.Settings)(nil),          // 25: twinkv.v1.Settings
+	(*NodeSet)(nil),              // 26: twinkv.control.NodeSet
+	(*v1.Status)(nil),            // 27: twinkv.v1.Status
+	(*DiskDirective)(nil),        // 28: twinkv.control.DiskDirective
+	(*Node)(nil),                 // 29: twinkv.control.Node
+	(*LayoutChanges)(nil),        // 30: twinkv.control.LayoutChanges
+	(*v1.AuditEvent)(nil),        // 31: twinkv.v1.AuditEvent
+	(*anypb.Any)(nil),            // 32: google.protobuf.Any
+	(*Image)(nil),                // 33: twinkv.control.Image
 }
 var file_internal_controller_controlpb_control_proto_depIdxs = []int32{
-	1,  // 0: twinkv.control.Envelope.report:type_name -> twinkv.control.Report
-	8,  // 1: twinkv.control.Envelope.directive:type_name -> twinkv.control.Directive
-	13, // 2: twinkv.control.Envelope.admin_request:type_name -> twinkv.control.AdminRequest
-	14, // 3: twinkv.control.Envelope.admin_response:type_name -> twinkv.control.AdminResponse
-	15, // 4: twinkv.control.Envelope.peer:type_name -> twinkv.control.PeerMessage
-	12, // 5: twinkv.control.Envelope.promotion:type_name -> twinkv.control.Promotion
-	9,  // 6: twinkv.control.Envelope.evidence:type_name -> twinkv.control.ControllerEvidence
-	3,  // 7: twinkv.control.Report.load:type_name -> twinkv.control.Load
-	18, // 8: twinkv.control.Report.disk:type_name -> twinkv.control.DiskReport
-	19, // 9: twinkv.control.Report.alarms:type_name -> twinkv.v1.Alarm
-	2,  // 10: twinkv.control.Report.configuration:type_name -> twinkv.control.ProcessConfiguration
-	20, // 11: twinkv.control.ProcessConfiguration.relocation:type_name -> twinkv.v1.NodeSpec
-	21, // 12: twinkv.control.Load.lagging:type_name -> twinkv.v1.LaggingShard
-	7,  // 13: twinkv.control.Load.local_peers:type_name -> twinkv.control.PeerSummary
-	7,  // 14: twinkv.control.Load.remote_peers:type_name -> twinkv.control.PeerSummary
-	4,  // 15: twinkv.control.Load.write_latencies:type_name -> twinkv.control.LatencyBucket
-	5,  // 16: twinkv.control.Load.conditions:type_name -> twinkv.control.ShardConditions
-	6,  // 17: twinkv.control.ShardConditions.groups:type_name -> twinkv.control.ConditionGroup
-	22, // 18: twinkv.control.ConditionGroup.condition:type_name -> twinkv.v1.ShardCondition
-	23, // 19: twinkv.control.Directive.witness:type_name -> twinkv.control.Witness
-	10, // 20: twinkv.control.Directive.admission:type_name -> twinkv.control.Admission
-	11, // 21: twinkv.control.Directive.topology:type_name -> twinkv.control.TopologyUpdate
-	24, // 22: twinkv.control.Directive.settings:type_name -> twinkv.v1.Settings
-	25, // 23: twinkv.control.Directive.set:type_name -> twinkv.control.NodeSet
-	26, // 24: twinkv.control.Directive.summary:type_name -> twinkv.v1.Status
-	27, // 25: twinkv.control.Directive.disk:type_name -> twinkv.control.DiskDirective
-	23, // 26: twinkv.control.ControllerEvidence.witness:type_name -> twinkv.control.Witness
-	28, // 27: twinkv.control.TopologyUpdate.nodes:type_name -> twinkv.control.Node
-	29, // 28: twinkv.control.TopologyUpdate.layouts:type_name -> twinkv.control.LayoutChanges
-	11, // 29: twinkv.control.Promotion.topology:type_name -> twinkv.control.TopologyUpdate
-	24, // 30: twinkv.control.Promotion.settings:type_name -> twinkv.v1.Settings
-	30, // 31: twinkv.control.Promotion.event:type_name -> twinkv.v1.AuditEvent
-	31, // 32: twinkv.control.AdminRequest.request:type_name -> google.protobuf.Any
-	31, // 33: twinkv.control.AdminResponse.response:type_name -> google.protobuf.Any
-	23, // 34: twinkv.control.PeerMessage.witness:type_name -> twinkv.control.Witness
-	32, // 35: twinkv.control.PeerMessage.image:type_name -> twinkv.control.Image
-	30, // 36: twinkv.control.PeerMessage.audit_tail:type_name -> twinkv.v1.AuditEvent
-	19, // 37: twinkv.control.PeerMessage.alarms:type_name -> twinkv.v1.Alarm
-	2,  // 38: twinkv.control.PeerMessage.configuration:type_name -> twinkv.control.ProcessConfiguration
-	25, // 39: twinkv.control.AgentRecord.set:type_name -> twinkv.control.NodeSet
-	11, // 40: twinkv.control.MembershipRecord.topology:type_name -> twinkv.control.TopologyUpdate
-	24, // 41: twinkv.control.MembershipRecord.settings:type_name -> twinkv.v1.Settings
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	2,  // 0: twinkv.control.Envelope.report:type_name -> twinkv.control.Report
+	9,  // 1: twinkv.control.Envelope.directive:type_name -> twinkv.control.Directive
+	14, // 2: twinkv.control.Envelope.admin_request:type_name -> twinkv.control.AdminRequest
+	15, // 3: twinkv.control.Envelope.admin_response:type_name -> twinkv.control.AdminResponse
+	16, // 4: twinkv.control.Envelope.peer:type_name -> twinkv.control.PeerMessage
+	13, // 5: twinkv.control.Envelope.promotion:type_name -> twinkv.control.Promotion
+	10, // 6: twinkv.control.Envelope.evidence:type_name -> twinkv.control.ControllerEvidence
+	4,  // 7: twinkv.control.Report.load:type_name -> twinkv.control.Load
+	19, // 8: twinkv.control.Report.disk:type_name -> twinkv.control.DiskReport
+	20, // 9: twinkv.control.Report.alarms:type_name -> twinkv.v1.Alarm
+	3,  // 10: twinkv.control.Report.configuration:type_name -> twinkv.control.ProcessConfiguration
+	21, // 11: twinkv.control.ProcessConfiguration.relocation:type_name -> twinkv.v1.NodeSpec
+	22, // 12: twinkv.control.Load.lagging:type_name -> twinkv.v1.LaggingShard
+	8,  // 13: twinkv.control.Load.local_peers:type_name -> twinkv.control.PeerSummary
+	8,  // 14: twinkv.control.Load.remote_peers:type_name -> twinkv.control.PeerSummary
+	5,  // 15: twinkv.control.Load.write_latencies:type_name -> twinkv.control.LatencyBucket
+	6,  // 16: twinkv.control.Load.conditions:type_name -> twinkv.control.ShardConditions
+	7,  // 17: twinkv.control.ShardConditions.groups:type_name -> twinkv.control.ConditionGroup
+	23, // 18: twinkv.control.ConditionGroup.condition:type_name -> twinkv.v1.ShardCondition
+	24, // 19: twinkv.control.Directive.witness:type_name -> twinkv.control.Witness
+	11, // 20: twinkv.control.Directive.admission:type_name -> twinkv.control.Admission
+	12, // 21: twinkv.control.Directive.topology:type_name -> twinkv.control.TopologyUpdate
+	25, // 22: twinkv.control.Directive.settings:type_name -> twinkv.v1.Settings
+	26, // 23: twinkv.control.Directive.set:type_name -> twinkv.control.NodeSet
+	27, // 24: twinkv.control.Directive.summary:type_name -> twinkv.v1.Status
+	28, // 25: twinkv.control.Directive.disk:type_name -> twinkv.control.DiskDirective
+	0,  // 26: twinkv.control.Directive.barrier_phase:type_name -> twinkv.control.BarrierPhase
+	24, // 27: twinkv.control.ControllerEvidence.witness:type_name -> twinkv.control.Witness
+	29, // 28: twinkv.control.TopologyUpdate.nodes:type_name -> twinkv.control.Node
+	30, // 29: twinkv.control.TopologyUpdate.layouts:type_name -> twinkv.control.LayoutChanges
+	12, // 30: twinkv.control.Promotion.topology:type_name -> twinkv.control.TopologyUpdate
+	25, // 31: twinkv.control.Promotion.settings:type_name -> twinkv.v1.Settings
+	31, // 32: twinkv.control.Promotion.event:type_name -> twinkv.v1.AuditEvent
+	32, // 33: twinkv.control.AdminRequest.request:type_name -> google.protobuf.Any
+	32, // 34: twinkv.control.AdminResponse.response:type_name -> google.protobuf.Any
+	24, // 35: twinkv.control.PeerMessage.witness:type_name -> twinkv.control.Witness
+	33, // 36: twinkv.control.PeerMessage.image:type_name -> twinkv.control.Image
+	31, // 37: twinkv.control.PeerMessage.audit_tail:type_name -> twinkv.v1.AuditEvent
+	20, // 38: twinkv.control.PeerMessage.alarms:type_name -> twinkv.v1.Alarm
+	3,  // 39: twinkv.control.PeerMessage.configuration:type_name -> twinkv.control.ProcessConfiguration
+	26, // 40: twinkv.control.AgentRecord.set:type_name -> twinkv.control.NodeSet
+	12, // 41: twinkv.control.MembershipRecord.topology:type_name -> twinkv.control.TopologyUpdate
+	25, // 42: twinkv.control.MembershipRecord.settings:type_name -> twinkv.v1.Settings
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_controlpb_control_proto_init() }
@@ -2236,13 +2363,14 @@ func file_internal_controller_controlpb_control_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_controller_controlpb_control_proto_rawDesc), len(file_internal_controller_controlpb_control_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_internal_controller_controlpb_control_proto_goTypes,
 		DependencyIndexes: file_internal_controller_controlpb_control_proto_depIdxs,
+		EnumInfos:         file_internal_controller_controlpb_control_proto_enumTypes,
 		MessageInfos:      file_internal_controller_controlpb_control_proto_msgTypes,
 	}.Build()
 	File_internal_controller_controlpb_control_proto = out.File

@@ -622,8 +622,12 @@ type ModeState struct {
 	Guard          *AsyncGuard   `protobuf:"bytes,20,opt,name=guard,proto3" json:"guard,omitempty"`
 	PreviousGuards []*AsyncGuard `protobuf:"bytes,21,rep,name=previous_guards,json=previousGuards,proto3" json:"previous_guards,omitempty"`
 	ForcedId       uint64        `protobuf:"varint,22,opt,name=forced_id,json=forcedId,proto3" json:"forced_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// These three are written from cluster version 3 on.
+	ProposedSyncId    uint64 `protobuf:"varint,30,opt,name=proposed_sync_id,json=proposedSyncId,proto3" json:"proposed_sync_id,omitempty"`
+	BarrierPending    bool   `protobuf:"varint,31,opt,name=barrier_pending,json=barrierPending,proto3" json:"barrier_pending,omitempty"`
+	CompleteBarrierId uint64 `protobuf:"varint,32,opt,name=complete_barrier_id,json=completeBarrierId,proto3" json:"complete_barrier_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ModeState) Reset() {
@@ -722,6 +726,27 @@ func (x *ModeState) GetPreviousGuards() []*AsyncGuard {
 func (x *ModeState) GetForcedId() uint64 {
 	if x != nil {
 		return x.ForcedId
+	}
+	return 0
+}
+
+func (x *ModeState) GetProposedSyncId() uint64 {
+	if x != nil {
+		return x.ProposedSyncId
+	}
+	return 0
+}
+
+func (x *ModeState) GetBarrierPending() bool {
+	if x != nil {
+		return x.BarrierPending
+	}
+	return false
+}
+
+func (x *ModeState) GetCompleteBarrierId() uint64 {
+	if x != nil {
+		return x.CompleteBarrierId
 	}
 	return 0
 }
@@ -1301,7 +1326,7 @@ const file_internal_controller_controlpb_state_proto_rawDesc = "" +
 	"\bdetached\x18\x05 \x03(\v2\x17.twinkv.control.WitnessR\bdetached\"A\n" +
 	"\rLayoutChanges\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12\x18\n" +
-	"\alayouts\x18\x02 \x01(\fR\alayouts\"\xbe\x03\n" +
+	"\alayouts\x18\x02 \x01(\fR\alayouts\"\xc1\x04\n" +
 	"\tModeState\x12\x1b\n" +
 	"\tactive_id\x18\x01 \x01(\x04R\bactiveId\x12!\n" +
 	"\fconfirmed_id\x18\x02 \x01(\x04R\vconfirmedId\x12#\n" +
@@ -1312,7 +1337,10 @@ const file_internal_controller_controlpb_state_proto_rawDesc = "" +
 	"\flease_limits\x18\a \x03(\v2\x1a.twinkv.control.LeaseLimitR\vleaseLimits\x120\n" +
 	"\x05guard\x18\x14 \x01(\v2\x1a.twinkv.control.AsyncGuardR\x05guard\x12C\n" +
 	"\x0fprevious_guards\x18\x15 \x03(\v2\x1a.twinkv.control.AsyncGuardR\x0epreviousGuards\x12\x1b\n" +
-	"\tforced_id\x18\x16 \x01(\x04R\bforcedId\"l\n" +
+	"\tforced_id\x18\x16 \x01(\x04R\bforcedId\x12(\n" +
+	"\x10proposed_sync_id\x18\x1e \x01(\x04R\x0eproposedSyncId\x12'\n" +
+	"\x0fbarrier_pending\x18\x1f \x01(\bR\x0ebarrierPending\x12.\n" +
+	"\x13complete_barrier_id\x18  \x01(\x04R\x11completeBarrierId\"l\n" +
 	"\n" +
 	"AsyncGuard\x12\x16\n" +
 	"\x06manual\x18\x01 \x01(\bR\x06manual\x12'\n" +

@@ -7,6 +7,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/protocol/mode"
 )
 
 // publication is what the nodes have been told. A difference is pushed at once.
@@ -14,6 +15,8 @@ type publication struct {
 	// promotion is replaced by every change to it. The nodes learn of such a change from the summary.
 	promotion                        *controlpb.PromotionState
 	activeID, preparedID             base.StateID
+	proposedSyncID                   base.StateID
+	barrierPhase                     mode.BarrierPhase
 	topologyVersion, settingsVersion uint64
 	setVersions                      [base.SiteCount]uint64
 }
@@ -33,6 +36,7 @@ func (l *Leader) publishChanges() {
 	current := publication{
 		promotion: state.Stored.Promotion,
 		activeID:  state.Mode.ActiveID, preparedID: l.modeMachine.GetPreparedID(),
+		proposedSyncID: state.Mode.ProposedSyncID, barrierPhase: l.modeMachine.GetBarrierPhase(&state.Mode),
 		topologyVersion: state.Topology.Version, settingsVersion: state.Stored.SettingsVersion,
 		setVersions: [...]uint64{state.Mode.Sets[0].Version, state.Mode.Sets[1].Version},
 	}
@@ -82,6 +86,7 @@ func (l *Leader) sendDirective(node *topology.Node, directive *controlpb.Directi
 	}
 	directive.Term, directive.Incarnation = uint64(l.proposer.GetTerm()), uint64(incarnation)
 	directive.ConditionsVersion = s.conditions.GetVersion()
+	l.addModeProgress(directive)
 	s.admissionPushed = l.state.FindRecord(node.ID).AdmissionCount
 	if s.summarySentAt == 0 || l.now.Sub(s.summarySentAt) >= timing.SummaryInterval {
 		directive.Summary, s.summarySentAt = l.getSummary(), l.now

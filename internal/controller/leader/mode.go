@@ -30,7 +30,7 @@ func (l *Leader) makeModeInput() *mode.Input {
 	input := &mode.Input{
 		Now: l.now, State: l.state.Mode, RemoteContact: l.group.GetNodeEvidence().RemoteContact,
 		Settings: l.state.Settings, SettingsVersion: l.state.Stored.SettingsVersion,
-		Arbiter: l.getArbiterSession().reply,
+		Arbiter: l.getArbiterSession().reply, ClusterVersion: l.state.Topology.ClusterVersion,
 	}
 	roles := l.state.Stored.Roles
 	var siteNodes [base.SiteCount][]base.NodeID
@@ -41,6 +41,7 @@ func (l *Leader) makeModeInput() *mode.Input {
 		case node.State == topology.NodeRemoved:
 			input.RemovedNodes = append(input.RemovedNodes, node.ID)
 		case node.Site == l.state.Topology.PrimarySite && roles.SwitchoverSite == nil:
+			input.BarrierNodes = append(input.BarrierNodes, node.ID)
 		default:
 			siteNodes[node.Site] = append(siteNodes[node.Site], node.ID)
 			if record.DiskId != 0 || l.state.Mode.Sets[node.Site].Contains(node.ID) {
@@ -54,6 +55,14 @@ func (l *Leader) makeModeInput() *mode.Input {
 		}
 	}
 	return input
+}
+
+// addModeProgress adds the consent to sync and the barrier to directive.
+func (l *Leader) addModeProgress(directive *controlpb.Directive) {
+	state := &l.state.Mode
+	directive.ProposedSyncId = uint64(state.GetProposedSyncID(l.state.Topology.ClusterVersion))
+	directive.BarrierPhase = controlpb.BarrierPhase(l.modeMachine.GetBarrierPhase(state))
+	directive.CompleteBarrierId = uint64(state.CompleteBarrierID)
 }
 
 // sendLeaseGrants answers the lease requests whose round a majority of the controllers has acknowledged.

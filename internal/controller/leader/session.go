@@ -116,6 +116,7 @@ func (l *Leader) ReceiveReport(now env.Instant, node *topology.Node, header *wir
 func affectsDecision(previous, next *controlpb.Report) bool {
 	return next.Fenced != previous.Fenced || next.Challenge != previous.Challenge ||
 		next.PreparedId != previous.PreparedId || next.SetVersion != previous.SetVersion ||
+		next.ConsentedSyncId != previous.ConsentedSyncId || next.BarrierId != previous.BarrierId ||
 		len(next.RecoveredShards) > 0 || (next.Load.GetBlockedCount() == 0) != (previous.Load.GetBlockedCount() == 0)
 }
 
@@ -137,6 +138,7 @@ func (l *Leader) observeAdmittedReport(node *topology.Node, s *session) {
 	l.modeMachine.ObserveReport(l.now, node.ID, mode.Report{
 		Site: node.Site, StateID: s.header.StateID,
 		PreparedID: base.StateID(report.PreparedId), SetVersion: report.SetVersion,
+		ConsentedSyncID: base.StateID(report.ConsentedSyncId), BarrierID: base.StateID(report.BarrierId),
 		BlockedCount: int(load.GetBlockedCount()), LeaseSettingsVersion: report.LeaseSettingsVersion,
 		RemotePeerCount:     int(load.GetRemotePeers().GetCount()),
 		LiveRemotePeerCount: int(load.GetRemotePeers().GetLiveCount()),

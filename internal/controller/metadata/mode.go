@@ -51,6 +51,8 @@ func EncodeMode(state *mode.State) *controlpb.ModeState {
 		Maintenance:  state.Maintenance, LeaseLimits: limits,
 		Sets:  []*controlpb.NodeSet{EncodeNodeSet(state.Sets[0]), EncodeNodeSet(state.Sets[1])},
 		Guard: encodeGuard(state.Guard), PreviousGuards: previousGuards, ForcedId: uint64(state.ForcedID),
+		ProposedSyncId: uint64(state.ProposedSyncID),
+		BarrierPending: state.IsBarrierPending, CompleteBarrierId: uint64(state.CompleteBarrierID),
 	}
 }
 
@@ -59,6 +61,8 @@ func decodeMode(stored *controlpb.ModeState) mode.State {
 		ActiveID: base.StateID(stored.GetActiveId()), ConfirmedID: base.StateID(stored.GetConfirmedId()),
 		RelapseCount: int(stored.GetRelapseCount()), Maintenance: stored.GetMaintenance(),
 		Guard: decodeGuard(stored.GetGuard()), ForcedID: base.StateID(stored.GetForcedId()),
+		ProposedSyncID:   base.StateID(stored.GetProposedSyncId()),
+		IsBarrierPending: stored.GetBarrierPending(), CompleteBarrierID: base.StateID(stored.GetCompleteBarrierId()),
 	}
 	for _, guard := range stored.GetPreviousGuards() {
 		state.PreviousGuards = append(state.PreviousGuards, decodeGuard(guard))

@@ -13,11 +13,20 @@ import (
 )
 
 // Epoch is the cluster-wide position of a log entry. It never decreases along a log. Each snapshot round
-// starts a new one (see package epoch). Entries of the first release have epoch zero.
+// starts a new one (see package epoch), and so does each async state (see StateID.GetFirstEpoch).
+// Entries of the first release have epoch zero.
 type Epoch uint64
 
 // MaxEpoch exceeds the epoch of every entry.
 const MaxEpoch Epoch = 1 << 60
+
+// epochCounterBits is the width of the part of an epoch that counts snapshot rounds. It lasts 13 years at the highest rate
+// of rounds, and 544 years at the usual one. The higher bits count the async states.
+const epochCounterBits = 34
+
+// GetFirstEpoch returns the lowest epoch of an entry that a node appends in state s. Each async state raises it above
+// every epoch of the earlier states, so an entry's epoch shows whether it was appended before a switch to async.
+func (s StateID) GetFirstEpoch() Epoch { return Epoch((s+1)/3) << epochCounterBits }
 
 // Snapshot identifies a consistent state of all shards: the committed entries whose epoch is below Epoch.
 // The zero value means none.

@@ -18,4 +18,8 @@ const (
 	// ClosureDelay is the time after a round at which a leader examines its members. It exceeds the delays of a lazy
 	// append, its sync and its acknowledgment.
 	ClosureDelay = SnapshotInterval / 4
+	// BarrierTimeout bounds the time for which a node of the primary site holds responses after a switch to async.
+	BarrierTimeout = ReportInterval
+	// BarrierReportTimeout is how long the controller leader waits for the nodes to report that they held them.
+	BarrierReportTimeout = BarrierTimeout + ReportTimeout
 )

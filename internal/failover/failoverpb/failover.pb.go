@@ -954,12 +954,10 @@ type Survey struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unless zero, the result has only the newest snapshot up to this epoch.
 	MaxSnapshotEpoch uint64 `protobuf:"varint,1,opt,name=max_snapshot_epoch,json=maxSnapshotEpoch,proto3" json:"max_snapshot_epoch,omitempty"`
-	// The highest active state ID of any survivor.
-	StateId uint64 `protobuf:"varint,2,opt,name=state_id,json=stateId,proto3" json:"state_id,omitempty"`
-	// The last sync state in which a disk that did not answer can have voted, or zero.
-	UncoveredSyncId uint64 `protobuf:"varint,3,opt,name=uncovered_sync_id,json=uncoveredSyncId,proto3" json:"uncovered_sync_id,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The async state after the last sync state.
+	AsyncStateId  uint64 `protobuf:"varint,4,opt,name=async_state_id,json=asyncStateId,proto3" json:"async_state_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Survey) Reset() {
@@ -999,16 +997,9 @@ func (x *Survey) GetMaxSnapshotEpoch() uint64 {
 	return 0
 }
 
-func (x *Survey) GetStateId() uint64 {
+func (x *Survey) GetAsyncStateId() uint64 {
 	if x != nil {
-		return x.StateId
-	}
-	return 0
-}
-
-func (x *Survey) GetUncoveredSyncId() uint64 {
-	if x != nil {
-		return x.UncoveredSyncId
+		return x.AsyncStateId
 	}
 	return 0
 }
@@ -1017,11 +1008,9 @@ type SurveyResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A snapshot token, or empty.
 	Snapshot string `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	// No entry that the node confirmed for an acknowledgment in sync, before Survey.state_id, has a higher epoch.
+	// Always the highest valid epoch, which makes a command of cluster version 2 refuse to remove writes.
 	SyncEpoch uint64           `protobuf:"varint,2,opt,name=sync_epoch,json=syncEpoch,proto3" json:"sync_epoch,omitempty"`
 	Replicas  []*ReplicaEpochs `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	// Every entry from this epoch on was appended after the state Survey.uncovered_sync_id. Zero means unknown.
-	EpochAfterSync uint64 `protobuf:"varint,4,opt,name=epoch_after_sync,json=epochAfterSync,proto3" json:"epoch_after_sync,omitempty"`
 	// The epoch of the highest floor that the node has persisted, or zero. A consistent promotion keeps every entry below it.
 	FloorEpoch    uint64 `protobuf:"varint,15,opt,name=floor_epoch,json=floorEpoch,proto3" json:"floor_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1079,13 +1068,6 @@ func (x *SurveyResult) GetReplicas() []*ReplicaEpochs {
 	return nil
 }
 
-func (x *SurveyResult) GetEpochAfterSync() uint64 {
-	if x != nil {
-		return x.EpochAfterSync
-	}
-	return 0
-}
-
 func (x *SurveyResult) GetFloorEpoch() uint64 {
 	if x != nil {
 		return x.FloorEpoch
@@ -1106,7 +1088,9 @@ type ReplicaEpochs struct {
 	// The lowest epoch to which the replica can return.
 	HistoryStart uint64 `protobuf:"varint,5,opt,name=history_start,json=historyStart,proto3" json:"history_start,omitempty"`
 	// The epoch of the last forced recovery, or zero.
-	Recovered     uint64 `protobuf:"varint,6,opt,name=recovered,proto3" json:"recovered,omitempty"`
+	Recovered uint64 `protobuf:"varint,6,opt,name=recovered,proto3" json:"recovered,omitempty"`
+	// Each command below the first epoch of Survey.async_state_id arrived before that state started.
+	HasLeaseProof bool `protobuf:"varint,30,opt,name=has_lease_proof,json=hasLeaseProof,proto3" json:"has_lease_proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1181,6 +1165,13 @@ func (x *ReplicaEpochs) GetRecovered() uint64 {
 		return x.Recovered
 	}
 	return 0
+}
+
+func (x *ReplicaEpochs) GetHasLeaseProof() bool {
+	if x != nil {
+		return x.HasLeaseProof
+	}
+	return false
 }
 
 type ReadChanges struct {
@@ -1415,9 +1406,12 @@ type NodeState struct {
 	// The highest state ID in a heartbeat that this process has received from the other site, or zero.
 	RemoteStateId uint64 `protobuf:"varint,61,opt,name=remote_state_id,json=remoteStateId,proto3" json:"remote_state_id,omitempty"`
 	// Set if promoted is.
-	Promotion     *controlpb.PromotionRecord `protobuf:"bytes,30,opt,name=promotion,proto3" json:"promotion,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Promotion *controlpb.PromotionRecord `protobuf:"bytes,30,opt,name=promotion,proto3" json:"promotion,omitempty"`
+	// The last sync state that the node has consented to, and the last async state whose barrier it knows to be complete.
+	ConsentedSyncId   uint64 `protobuf:"varint,130,opt,name=consented_sync_id,json=consentedSyncId,proto3" json:"consented_sync_id,omitempty"`
+	CompleteBarrierId uint64 `protobuf:"varint,131,opt,name=complete_barrier_id,json=completeBarrierId,proto3" json:"complete_barrier_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *NodeState) Reset() {
@@ -1623,6 +1617,20 @@ func (x *NodeState) GetPromotion() *controlpb.PromotionRecord {
 		return x.Promotion
 	}
 	return nil
+}
+
+func (x *NodeState) GetConsentedSyncId() uint64 {
+	if x != nil {
+		return x.ConsentedSyncId
+	}
+	return 0
+}
+
+func (x *NodeState) GetCompleteBarrierId() uint64 {
+	if x != nil {
+		return x.CompleteBarrierId
+	}
+	return 0
 }
 
 // Lease has its timestamps on the wall clock that the node had when it requested the lease.
@@ -2168,26 +2176,25 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\bhas_more\x18\a \x01(\bR\ahasMore\"7\n" +
 	"\tListedKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"}\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"h\n" +
 	"\x06Survey\x12,\n" +
-	"\x12max_snapshot_epoch\x18\x01 \x01(\x04R\x10maxSnapshotEpoch\x12\x19\n" +
-	"\bstate_id\x18\x02 \x01(\x04R\astateId\x12*\n" +
-	"\x11uncovered_sync_id\x18\x03 \x01(\x04R\x0funcoveredSyncId\"\xd0\x01\n" +
+	"\x12max_snapshot_epoch\x18\x01 \x01(\x04R\x10maxSnapshotEpoch\x12$\n" +
+	"\x0easync_state_id\x18\x04 \x01(\x04R\fasyncStateIdJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xac\x01\n" +
 	"\fSurveyResult\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x1d\n" +
 	"\n" +
 	"sync_epoch\x18\x02 \x01(\x04R\tsyncEpoch\x12:\n" +
-	"\breplicas\x18\x03 \x03(\v2\x1e.twinkv.recovery.ReplicaEpochsR\breplicas\x12(\n" +
-	"\x10epoch_after_sync\x18\x04 \x01(\x04R\x0eepochAfterSync\x12\x1f\n" +
+	"\breplicas\x18\x03 \x03(\v2\x1e.twinkv.recovery.ReplicaEpochsR\breplicas\x12\x1f\n" +
 	"\vfloor_epoch\x18\x0f \x01(\x04R\n" +
-	"floorEpoch\"\xbf\x01\n" +
+	"floorEpochJ\x04\b\x04\x10\x05\"\xe7\x01\n" +
 	"\rReplicaEpochs\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bcomplete\x18\x02 \x01(\x04R\bcomplete\x12!\n" +
 	"\flast_command\x18\x03 \x01(\x04R\vlastCommand\x12\x16\n" +
 	"\x06pinned\x18\x04 \x01(\x04R\x06pinned\x12#\n" +
 	"\rhistory_start\x18\x05 \x01(\x04R\fhistoryStart\x12\x1c\n" +
-	"\trecovered\x18\x06 \x01(\x04R\trecovered\"F\n" +
+	"\trecovered\x18\x06 \x01(\x04R\trecovered\x12&\n" +
+	"\x0fhas_lease_proof\x18\x1e \x01(\bR\rhasLeaseProof\"F\n" +
 	"\vReadChanges\x127\n" +
 	"\acursors\x18\x01 \x03(\v2\x1d.twinkv.recovery.ChangeCursorR\acursors\"h\n" +
 	"\fChangeCursor\x12\x14\n" +
@@ -2202,7 +2209,7 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\rfirst_version\x18\x03 \x01(\x04R\ffirstVersion\x12\x19\n" +
 	"\bhas_more\x18\x04 \x01(\bR\ahasMore\x12\x1f\n" +
 	"\vfirst_epoch\x18\x05 \x01(\x04R\n" +
-	"firstEpoch\"\xb1\b\n" +
+	"firstEpoch\"\x8f\t\n" +
 	"\tNodeState\x123\n" +
 	"\n" +
 	"relocation\x182 \x01(\v2\x13.twinkv.v1.NodeSpecR\n" +
@@ -2236,7 +2243,9 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\x13primary_observation\x18\x15 \x01(\v2#.twinkv.recovery.PrimaryObservationR\x12primaryObservation\x12-\n" +
 	"\x12controlled_locally\x18< \x01(\bR\x11controlledLocally\x12&\n" +
 	"\x0fremote_state_id\x18= \x01(\x04R\rremoteStateId\x12=\n" +
-	"\tpromotion\x18\x1e \x01(\v2\x1f.twinkv.control.PromotionRecordR\tpromotion\"\xe8\x01\n" +
+	"\tpromotion\x18\x1e \x01(\v2\x1f.twinkv.control.PromotionRecordR\tpromotion\x12+\n" +
+	"\x11consented_sync_id\x18\x82\x01 \x01(\x04R\x0fconsentedSyncId\x12/\n" +
+	"\x13complete_barrier_id\x18\x83\x01 \x01(\x04R\x11completeBarrierId\"\xe8\x01\n" +
 	"\x05Lease\x12\x19\n" +
 	"\bstate_id\x18\x01 \x01(\x04R\astateId\x12=\n" +
 	"\frequested_at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\vrequestedAt\x126\n" +

@@ -51,6 +51,8 @@ type Agent struct {
 	// leaseExpiresAt is the deadline of the recorded lease, or zero if an earlier process obtained it.
 	leaseExpiresAt env.Instant
 	evidence       ControllerEvidence
+	// barrierID is the last state for which Host.SetBarrierPhase returned true.
+	barrierID base.StateID
 
 	// recoveredCount is how much of the Host's list of recovered shards for state recoveredID the leader has.
 	recoveredID    base.StateID

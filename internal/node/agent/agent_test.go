@@ -15,6 +15,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/wire"
+	"github.com/puvela/twinkv/internal/protocol/mode"
 )
 
 var testNodes = []topology.Node{
@@ -58,6 +59,7 @@ func (n *testNode) Retire()                                          { n.calls =
 func (n *testNode) AdoptStateID(id base.StateID)                     { n.identity.StateID = id }
 func (n *testNode) SetTopology(*topology.Topology, []base.ShardID)   {}
 func (n *testNode) SetSettings(topology.Settings)                    {}
+func (n *testNode) SetLease(base.StateID, env.Instant, base.StateID) {}
 func (n *testNode) SetSecondaryEpoch(base.Epoch)                     {}
 func (n *testNode) SetCatchUpBudget(int64, int64)                    {}
 func (n *testNode) CollectReport() ShardReport                       { return n.shards }
@@ -210,3 +212,5 @@ func TestRecoveredShardsAreResentToNewLeader(t *testing.T) {
 	n.receiveDirective(1, 3, &controlpb.Directive{Term: 1})
 	require.Equal(t, []uint32{2, 0, 1}, n.takeReport().RecoveredShards)
 }
+
+func (n *testNode) SetBarrierPhase(base.StateID, mode.BarrierPhase) bool { return false }

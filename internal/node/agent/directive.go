@@ -8,6 +8,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/wire"
+	"github.com/puvela/twinkv/internal/protocol/mode"
 )
 
 func (a *Agent) receiveDirective(header *wire.Header, identity *Identity, directive *controlpb.Directive) error {
@@ -58,6 +59,10 @@ func (a *Agent) receiveDirective(header *wire.Header, identity *Identity, direct
 	// A delayed directive carries an earlier state ID, which a node never adopts (I5).
 	if header.StateID > identity.StateID {
 		a.host.AdoptStateID(header.StateID)
+	}
+	if a.host.SetBarrierPhase(header.StateID, mode.BarrierPhase(directive.BarrierPhase)) {
+		a.barrierID = header.StateID
+		a.ReportNow()
 	}
 	if header.StateID == a.recoveredID {
 		a.recoveredCount = int(directive.RecoveredCount)

@@ -13,10 +13,12 @@ import (
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/alarm"
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/core/wire"
 	"github.com/puvela/twinkv/internal/protocol/epoch"
+	"github.com/puvela/twinkv/internal/protocol/mode"
 )
 
 // Identity is what a node knows about itself from its own disk.
@@ -147,6 +149,12 @@ type Host interface {
 	// SetTopology replaces the topology. If changed is nil, any layout may have changed.
 	SetTopology(current *topology.Topology, changed []base.ShardID)
 	SetSettings(settings topology.Settings)
+	// SetLease follows each change of the lease, which was granted in stateID and is valid before expiresAt.
+	// consentedSyncID is the last sync state that the node has consented to.
+	SetLease(stateID base.StateID, expiresAt env.Instant, consentedSyncID base.StateID)
+	// SetBarrierPhase passes on the phase of stateID. It reports whether that ended a hold which had lasted since this
+	// process activated the state.
+	SetBarrierPhase(stateID base.StateID, phase mode.BarrierPhase) (hasHeld bool)
 	// SetCatchUpBudget sets the rate at which this node may pull data from the other site.
 	// Foreground traffic does not displace protectedRate, which is a part of rate. Both are in bytes per second.
 	SetCatchUpBudget(rate, protectedRate int64)

@@ -45,6 +45,12 @@ type leaseRequest struct {
 // GetPreparedID returns the highest state that the node has prepared in its generation, or zero.
 func (a *Agent) GetPreparedID() base.StateID { return base.StateID(a.record.PreparedId) }
 
+// GetConsentedSyncID returns the last sync state of its generation that the node has consented to, or zero.
+func (a *Agent) GetConsentedSyncID() base.StateID { return base.StateID(a.record.ConsentedSyncId) }
+
+// GetCompleteBarrierID returns the last async state of its generation whose barrier is known to be complete, or zero.
+func (a *Agent) GetCompleteBarrierID() base.StateID { return base.StateID(a.record.CompleteBarrierId) }
+
 // IsControlledLocally reports whether the last controller leader that the node followed is in its own site.
 func (a *Agent) IsControlledLocally() bool { return a.record.ControlledLocally }
 
@@ -108,7 +114,7 @@ func (a *Agent) saveMembership() {
 	}), nil)
 }
 
-// updateRecord persists the prepared state, the node set and the lease of a directive.
+// updateRecord persists the prepared state, the consent to sync, the node set and the lease of a directive.
 func (a *Agent) updateRecord(header *wire.Header, directive *controlpb.Directive) {
 	next := proto.CloneOf(a.record)
 	if next.Generation != uint32(header.Generation) {
@@ -119,6 +125,8 @@ func (a *Agent) updateRecord(header *wire.Header, directive *controlpb.Directive
 		next.ControlledLocally = sender != nil && sender.Site == a.options.Self.Site
 	}
 	next.PreparedId = max(next.PreparedId, directive.PreparedId)
+	next.ConsentedSyncId = max(next.ConsentedSyncId, directive.ProposedSyncId)
+	next.CompleteBarrierId = max(next.CompleteBarrierId, directive.CompleteBarrierId)
 	if directive.Set.GetVersion() > next.Set.GetVersion() {
 		next.Set = directive.Set
 		if !slices.Contains(next.Set.Nodes, uint32(a.options.Self.ID)) {
@@ -143,6 +151,7 @@ func (a *Agent) updateRecord(header *wire.Header, directive *controlpb.Directive
 	}
 	if !proto.Equal(next, a.record) {
 		a.saveRecord(next)
+		a.host.SetLease(base.StateID(next.LeaseStateId), a.leaseExpiresAt, a.GetConsentedSyncID())
 	}
 }
 
@@ -164,7 +173,8 @@ func (a *Agent) saveRecord(next *controlpb.AgentRecord) {
 	}
 	a.record = next
 	a.host.SaveRecord(modeRecordKey, controlpb.Marshal(next), func() {
-		if next.PreparedId != a.durableRecord.PreparedId || next.Set.GetVersion() != a.durableRecord.Set.GetVersion() {
+		if next.PreparedId != a.durableRecord.PreparedId || next.Set.GetVersion() != a.durableRecord.Set.GetVersion() ||
+			next.ConsentedSyncId != a.durableRecord.ConsentedSyncId {
 			a.ReportNow()
 		}
 		a.durableRecord = next

@@ -78,8 +78,9 @@ func (h catchUpHost) AppendCommitted(
 	return r.group.AppendCommitted(term, retain, previous, entries)
 }
 
+// RaiseCompleteEpoch does nothing if a deposed leader has left entries below epoch, which belong to no snapshot.
 func (h catchUpHost) RaiseCompleteEpoch(shard base.ShardID, epoch base.Epoch) {
-	if r := h.findReplica(shard); r != nil {
+	if r := h.findReplica(shard); r != nil && r.group.FindEpochBoundary(epoch) <= r.group.GetCommitIndex() {
 		r.epochs.RaisePulledEpoch(epoch)
 	}
 }
@@ -90,6 +91,7 @@ func (h catchUpHost) BeginInstall(shard base.ShardID, acceptsAppends bool) bool 
 		return false
 	}
 	h.flushDirtyReplica(shard)
+	r.recordArrival(0)
 	r.isInstalling, r.appendsDuringInstall = true, acceptsAppends
 	return true
 }

@@ -40,7 +40,9 @@ func (p *Partition) SetIdentity(identity raftlog.Identity) {
 	if identity.Generation != previous.Generation {
 		p.resetSnapshots()
 	}
-	p.updateSyncBound()
+	if previous.Generation != 0 && identity.Generation != previous.Generation {
+		p.releaseBarrier(identity.StateID) // No sync state of the new generation precedes its first state.
+	}
 	if identity.StateID != previous.StateID {
 		p.activateState()
 	}
@@ -49,6 +51,7 @@ func (p *Partition) SetIdentity(identity raftlog.Identity) {
 // activateState applies a new state ID. All shards read the same value, so only those that wait for a commit need
 // to be woken; sync-recover also needs a marker from every leader.
 func (p *Partition) activateState() {
+	p.beginState()
 	p.recoveredShards = nil
 	for _, r := range p.serial.watched {
 		if r.leadership != nil {
@@ -81,6 +84,7 @@ func (p *Partition) SetServing(isServing bool) {
 			p.respond(&p.snapshots.creations[i].waiter, p.makeResponse(command.CodeNotServing))
 		}
 		p.snapshots.creations = nil
+		epochHost{p}.ReleaseResponses()
 	}
 	for r := range p.iterateReplicas {
 		if !isServing {

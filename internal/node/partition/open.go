@@ -59,6 +59,9 @@ func Open(dependencies Dependencies, options Options, logged map[base.ShardID]*r
 	if err := p.openSnapshots(); err != nil {
 		return nil, err
 	}
+	if err := p.loadLeaseProofs(); err != nil {
+		return nil, err
+	}
 	if err := p.recoverReplicas(logged); err != nil {
 		return nil, err
 	}
@@ -72,7 +75,7 @@ func Open(dependencies Dependencies, options Options, logged map[base.ShardID]*r
 func (p *Partition) Start(identity raftlog.Identity) {
 	p.identity = identity
 	p.resetSnapshots()
-	p.updateSyncBound()
+	p.beginState()
 	p.catchUp = catchup.New(p.environment, catchUpHost{p}, p.store, catchup.Options{
 		Self: p.options.Self, Logger: p.logger, Basis: p.options.Basis,
 	})
@@ -113,7 +116,11 @@ func (p *Partition) recoverReplicas(logged map[base.ShardID]*raftlog.Replica) er
 				ErrInconsistent, shard, applied[shard].Index, required)
 		}
 		replica.Applied = applied[shard]
+		isAheadOfLog := isAppliedAheadOfLog(replica)
 		r := p.addReplica(shard, replica.ID, replica.InitialState)
+		if isAheadOfLog {
+			r.recordArrival(0)
+		}
 		r.startComparison()
 	}
 	return cleanup.Commit()

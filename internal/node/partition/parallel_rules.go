@@ -31,7 +31,7 @@ func (r *replica) canStepInParallel(message *raft.Message) bool {
 	}
 	switch message.Type {
 	case raft.MessageAppend:
-		return r.group.FindCommittedConflict(message) == 0
+		return r.group.FindCommittedConflict(message) == 0 && !r.endsAnyProof(findFirstCommandEpoch(message.Entries))
 	case raft.MessageAppendResponse, raft.MessageCommit, raft.MessageRead, raft.MessageReadResponse:
 		return true
 	default:

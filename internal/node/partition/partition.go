@@ -60,6 +60,8 @@ type Partition struct {
 	space         spaceState
 	statistics    statistics
 	snapshots     snapshotState
+	barrier       barrierState
+	lease         leaseState
 	verifications []*Verification
 	// archiveSize is that at archiveLimitedAt, the last call of limitArchive.
 	archiveLimitedAt env.Instant

@@ -20,17 +20,15 @@ const maxChangesSize = 16 << 20
 // SurveyEpochs implements that method of failover.Host.
 func (p *Partition) SurveyEpochs(request *failoverpb.Survey, done func(*failoverpb.SurveyResult)) {
 	p.callAfterApply(func() {
-		result := &failoverpb.SurveyResult{SyncEpoch: uint64(p.computeSyncBound(base.StateID(request.GetStateId())))}
+		result := &failoverpb.SurveyResult{SyncEpoch: uint64(base.MaxEpoch - 1)}
 		result.FloorEpoch = uint64(p.snapshots.machine.GetStoredFloor().Epoch)
 		maxEpoch := base.Epoch(request.GetMaxSnapshotEpoch())
 		if snapshot := p.GetSnapshotCatalog().FindByEpoch(cmp.Or(maxEpoch, base.MaxEpoch)); !snapshot.IsZero() {
 			result.Snapshot = snapshot.String()
 		}
-		uncoveredID := base.StateID(request.GetUncoveredSyncId())
-		result.EpochAfterSync = uint64(p.GetSnapshotCatalog().FindFirstAfterState(uncoveredID).Epoch)
 		for r := range p.iterateReplicas {
 			if maxEpoch == 0 && !r.group.IsLogOnly() {
-				result.Replicas = append(result.Replicas, r.describeEpochs())
+				result.Replicas = append(result.Replicas, r.describeEpochs(base.StateID(request.GetAsyncStateId())))
 			}
 		}
 		done(result)
@@ -42,11 +40,12 @@ func (r *replica) listUnappliedEntries(state *kv.ShardState) []raft.Entry {
 	return r.group.GetEntries(max(state.Applied.Index+1, r.group.GetFirstIndex()), r.group.GetLastID().Index, math.MaxInt)
 }
 
-func (r *replica) describeEpochs() *failoverpb.ReplicaEpochs {
+func (r *replica) describeEpochs(asyncID base.StateID) *failoverpb.ReplicaEpochs {
 	state, _ := r.partition.store.GetShardState(r.shard)
 	epochs := &failoverpb.ReplicaEpochs{
 		Shard: uint32(r.shard), Complete: uint64(r.epochs.GetCompleteEpoch()), LastCommand: uint64(state.GetLastCommandEpoch()),
 		Pinned: uint64(state.PinnedEpoch), HistoryStart: uint64(state.HistoryStart), Recovered: uint64(state.RecoveredEpoch),
+		HasLeaseProof: r.partition.lease.hasLeaseProof(r.shard, asyncID),
 	}
 	for _, entry := range r.listUnappliedEntries(&state) {
 		if entry.Term.GetRecoveryNumber() != state.Applied.Term.GetRecoveryNumber() {

@@ -156,6 +156,9 @@ func (r *replica) SaveHardState(state raft.HardState) {
 
 // SaveEntries implements raft.Host.
 func (r *replica) SaveEntries(previous raft.EntryID, entries []raft.Entry) {
+	if r.group.GetRole() != raft.RoleLeader { // acceptWrite has recorded those of a leader.
+		r.recordArrival(findFirstCommandEpoch(entries))
+	}
 	r.getStripe().records.SaveEntries(r.shard, previous, entries)
 }
 

@@ -121,6 +121,8 @@ func (p *Partition) checkRequest(r *replica, request *command.Request) command.C
 		return command.CodeSecondaryUnavailable
 	case request.Command == nil:
 		return command.CodeOK
+	case r.lacksLeaseToAppend():
+		return command.CodeNotLeader
 	case r.group.GetConfig().NeedsPartner():
 		return command.CodeNoMajority
 	case r.lacksSpaceFor(request.Command):
@@ -138,6 +140,7 @@ func (r *replica) acceptWrite(w waiter, request *command.Request) command.Code {
 	if err != nil {
 		return command.CodeNotLeader
 	}
+	r.recordArrival(r.group.GetEpoch())
 	r.leadership.writes = append(r.leadership.writes,
 		pendingWrite{waiter: w, index: index, size: len(request.Command), requireBothSites: request.RequireBothSites})
 	if request.RequireBothSites {

@@ -116,6 +116,9 @@ func (p *Partition) runSnapshotRead(read *snapshotRead, shard base.ShardID, quer
 			p.statistics.readCount++
 			response.Page, response.BothSites = read.page, requireBothSites
 		}
+		if code == command.CodeOK && p.isBarrierHeld() && !p.isInSecondarySite() {
+			p.respondWithState(&read.waiter, response, 0) // An entry of the snapshot may have committed in one site.
+		}
 		p.respond(&read.waiter, response)
 	}
 	if read.deadline <= p.now {

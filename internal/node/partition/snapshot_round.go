@@ -20,7 +20,7 @@ type snapshotState struct {
 	changeCount uint64
 	// observedLeaderCount is the partition's leaderCount at the last GetReplicaVersion.
 	observedLeaderCount int
-	// heldResponses wait for the end of the machine's hold.
+	// heldResponses wait for the end of the machine's hold and of the barrier.
 	heldResponses []heldResponse
 	// creations are the requests that wait for a round.
 	creations []snapshotCreation
@@ -34,7 +34,8 @@ type snapshotState struct {
 
 type heldResponse struct {
 	waiter
-	response command.Response
+	response     command.Response
+	appliedEpoch base.Epoch
 }
 
 type snapshotCreation struct {
@@ -80,14 +81,15 @@ func (p *Partition) collectCoordinatorNeighbors(visit func(base.NodeID)) {
 
 // AdvanceSnapshots runs the snapshot rounds and scans, and returns when it must be called again.
 func (p *Partition) AdvanceSnapshots() env.Instant {
-	shardCount := 0
-	if p.isSnapshotCoordinator() {
+	barrierDeadline, shardCount := p.advanceBarrier(), 0
+	// The secondary site would serve a new snapshot without waiting for the barrier.
+	if p.isSnapshotCoordinator() && !p.isBarrierHeld() {
 		shardCount = len(p.topology.Layouts)
 	}
 	scanDeadline := p.snapshots.scans.startScans(p.now, func() bool {
 		return p.store.HasRecentCommand(p.GetSnapshotCatalog().GetNewest().Epoch)
 	})
-	return min(scanDeadline, p.snapshots.machine.Advance(p.now, shardCount))
+	return min(barrierDeadline, scanDeadline, p.snapshots.machine.Advance(p.now, shardCount))
 }
 
 func (p *Partition) receiveEpochItem(from base.NodeID, reader *codec.Reader) {
@@ -125,12 +127,16 @@ func (p *Partition) GetSnapshotCatalog() *epoch.Catalog { return p.snapshots.mac
 // starting that epoch, another leader may still use the previous epoch for a write that the response causes.
 func (p *Partition) respondWithState(w *waiter, response *command.Response, appliedEpoch base.Epoch) {
 	s := &p.snapshots
-	if s.machine.MustHold(appliedEpoch) {
-		s.heldResponses = append(s.heldResponses, heldResponse{*w, *response})
+	if p.mustHoldResponse(appliedEpoch) {
+		s.heldResponses = append(s.heldResponses, heldResponse{*w, *response, appliedEpoch})
 		w.responder = nil
 		return
 	}
 	p.respond(w, response)
+}
+
+func (p *Partition) mustHoldResponse(appliedEpoch base.Epoch) bool {
+	return p.snapshots.machine.MustHold(appliedEpoch) || p.isServing && p.isBarrierHeld()
 }
 
 // ReleaseResponses implements epoch.Host.
@@ -138,6 +144,10 @@ func (h epochHost) ReleaseResponses() {
 	held := h.snapshots.heldResponses
 	h.snapshots.heldResponses = nil
 	for i := range held {
+		if h.mustHoldResponse(held[i].appliedEpoch) {
+			h.snapshots.heldResponses = append(h.snapshots.heldResponses, held[i])
+			continue
+		}
 		response := &held[i].response
 		if h.isServing && response.Generation == h.identity.Generation {
 			// The node may have used a later state ID during the hold (I5). Any ID read after the commit is valid (I3).

@@ -26,7 +26,7 @@ const (
 type record struct {
 	epoch     base.Epoch
 	unixMilli int64
-	// stateID is the coordinator's when the round started.
+	// stateID is the coordinator's when the round started. Binaries of cluster version 2 rely on it.
 	stateID base.StateID
 }
 
@@ -62,11 +62,6 @@ func (c *Catalog) GetNewest() base.Snapshot { return c.getLastOf(len(c.records))
 // FindByEpoch returns the newest snapshot whose epoch is at most epoch.
 func (c *Catalog) FindByEpoch(epoch base.Epoch) base.Snapshot {
 	return c.getLastOf(c.countThrough(epoch))
-}
-
-// FindFirstAfterState returns the oldest snapshot after which every entry was appended in a state above stateID.
-func (c *Catalog) FindFirstAfterState(stateID base.StateID) base.Snapshot {
-	return c.getLastOf(1 + slices.IndexFunc(c.records, func(r record) bool { return r.stateID > stateID }))
 }
 
 // computeNextUnixMilli returns the time of a snapshot that is taken at now. It exceeds the newest one's, so a past

@@ -126,6 +126,10 @@ func (m *Machine) handleAnswer(from base.NodeID, answer *message) {
 
 func (m *Machine) handleLeaders(from base.NodeID, answer *message) {
 	c := &m.coordinator
+	if c.stateID != m.host.GetStateID() {
+		m.abandonRound() // The Host decides when the first round of a state may start.
+		return
+	}
 	if answer.catalogEpoch > m.catalog.GetNewest().Epoch {
 		m.abandonRound() // A new record would leave a gap in the catalog. The missing ones are being fetched.
 		return

@@ -10,6 +10,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/invariants"
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/version"
 )
 
 const (
@@ -27,6 +28,10 @@ type Report struct {
 	StateID base.StateID
 	// PreparedID is the highest sync-recover or announced async state that the node would name in a promotion.
 	PreparedID base.StateID
+	// ConsentedSyncID is the highest State.ProposedSyncID that the node has stored.
+	ConsentedSyncID base.StateID
+	// BarrierID is the last async state in which the running process held its responses until BarrierRelease.
+	BarrierID base.StateID
 	// SetVersion is the version of its own site's NodeSet.
 	SetVersion uint64
 	// LeaseSettingsVersion is the version of the settings whose async_after bounds the node's lease.
@@ -57,6 +62,10 @@ type Input struct {
 	// RemovedNodes are gone for good, so a change of a set does not wait for them.
 	RemovedNodes []base.NodeID
 	Arbiter      ArbiterReply
+	// ClusterVersion is version.V3 or higher once every node supports the consent to sync and the barrier.
+	ClusterVersion version.Version
+	// BarrierNodes are the storage nodes that may append writes without a lease. It is empty if they are not known.
+	BarrierNodes []base.NodeID
 }
 
 // Machine is the volatile part of the mode protocol during one controller leader's term.
@@ -72,6 +81,9 @@ type Machine struct {
 
 	// activeID is the state of the last decision, which the fields below refer to.
 	activeID base.StateID
+	// barrierDeadline is when a pending barrier fails, or zero. isBarrierReleased is set once it is in BarrierRelease.
+	barrierDeadline   env.Instant
+	isBarrierReleased bool
 	// isGranting is set while lease requests are accepted. It is never set in async mode.
 	isGranting bool
 	// preparedID is the next state if the node sets are asked to persist it, or zero.
@@ -150,6 +162,7 @@ func (m *Machine) Decide(input *Input) (next *State, cause string) {
 	if input.State.ActiveID != m.activeID {
 		m.activeID, m.preparedID = input.State.ActiveID, 0
 		m.announcedAt, m.stableSince, m.decayStart = 0, 0, input.Now
+		m.barrierDeadline, m.isBarrierReleased = 0, false
 	}
 	if input.Settings.AsyncAfter != m.leaseDuration {
 		m.leaseDuration, m.leaseChangedAt = input.Settings.AsyncAfter, input.Now
@@ -176,6 +189,9 @@ func (m *Machine) Decide(input *Input) (next *State, cause string) {
 
 // decideSwitch takes the next step of the cycle sync, async, sync-recover. Async can also follow sync-recover.
 func (m *Machine) decideSwitch(input *Input) (*State, string) {
+	if input.State.IsBarrierPending {
+		return m.decideBarrier(input), ""
+	}
 	if m.activeID.GetMode() == base.ModeAsync {
 		return m.decideRecovery(input)
 	}
@@ -204,7 +220,7 @@ func (m *Machine) checkActivation(input *Input, id base.StateID) {
 			invariants.Failf("I8: sync-recover stateID=%d differs from preparedID=%d", id, m.preparedID)
 		}
 	case base.ModeSync:
-		if count := m.markers.countMissing(id - 1); count != 0 {
+		if count := m.markers.countMissing(id - 1); count != 0 && id != input.State.ProposedSyncID {
 			invariants.Failf("I7: sync stateID=%d while %d shards lack their recovery marker", id, count)
 		}
 	}
@@ -246,6 +262,8 @@ func (m *Machine) decideAsync(input *Input) (*State, string) {
 	if !state.Maintenance {
 		state.RelapseCount = min(state.RelapseCount+1, maxRelapseCount)
 	}
+	state.ProposedSyncID = input.State.GetProposedSyncID(input.ClusterVersion)
+	state.IsBarrierPending = state.ProposedSyncID+1 == state.ActiveID && m.canCompleteBarrier(input)
 	return &state, cause
 }
 
@@ -317,13 +335,15 @@ func (m *Machine) decideRecovery(input *Input) (*State, string) {
 	return &state, fmt.Sprintf("the secondary site was stable for %s", delay)
 }
 
+func (m *Machine) hasFreshReport(now env.Instant, node base.NodeID) bool {
+	report, found := m.reports[node]
+	return found && now.Sub(report.arrival) < timing.ReportTimeout
+}
+
 // isSecondaryStable reports whether a majority of each node set answers, and most nodes of this site that
 // have remote peers reach one.
 func (m *Machine) isSecondaryStable(input *Input) bool {
-	isFresh := func(node base.NodeID) bool {
-		report, found := m.reports[node]
-		return found && input.Now.Sub(report.arrival) < timing.ReportTimeout
-	}
+	isFresh := func(node base.NodeID) bool { return m.hasFreshReport(input.Now, node) }
 	connectedCount, isolatedCount := 0, 0
 	// Order-independent: the loop only accumulates.
 	for node, report := range m.reports {
@@ -345,12 +365,7 @@ func (m *Machine) decideSync(input *Input) (*State, string) {
 	case !m.isGranting:
 		m.decayStart = input.Now
 	case state.ActiveID.GetMode() == base.ModeSyncRecover:
-		if missingCount := m.markers.countMissing(state.ActiveID); missingCount > 0 {
-			m.waitingFor = fmt.Sprintf("%d shards to commit their recovery marker in both sites", missingCount)
-			break
-		}
-		state.ActiveID++
-		return &state, "every shard committed its recovery marker in both sites"
+		return m.decideEntryIntoSync(input)
 	case state.ConfirmedID != state.ActiveID:
 		if !state.hasMajorities(func(node base.NodeID) bool { return m.reports[node].StateID >= state.ActiveID }) {
 			m.waitingFor = fmt.Sprintf("a majority of the secondary site's storage nodes to persist state %d",
@@ -365,6 +380,28 @@ func (m *Machine) decideSync(input *Input) (*State, string) {
 		return &state, ""
 	}
 	return nil, ""
+}
+
+// decideEntryIntoSync waits for the recovery markers, proposes the sync state, and activates it once the secondary site
+// has consented. A promotion that finds no consent thus knows that no write was acknowledged in that state.
+func (m *Machine) decideEntryIntoSync(input *Input) (*State, string) {
+	state, syncID := input.State, input.State.ActiveID+1
+	hasConsented := func(node base.NodeID) bool { return m.reports[node].ConsentedSyncID >= syncID }
+	switch missingCount := m.markers.countMissing(state.ActiveID); {
+	case state.ProposedSyncID == syncID:
+		if !state.hasMajorities(hasConsented) {
+			m.waitingFor = fmt.Sprintf("a majority of the secondary site's storage nodes to consent to state %d", syncID)
+			return nil, ""
+		}
+	case missingCount > 0:
+		m.waitingFor = fmt.Sprintf("%d shards to commit their recovery marker in both sites", missingCount)
+		return nil, ""
+	case input.ClusterVersion >= version.V3:
+		state.ProposedSyncID = syncID
+		return &state, ""
+	}
+	state.ActiveID = syncID
+	return &state, "every shard committed its recovery marker in both sites"
 }
 
 // decideSets takes a node set one step towards its target.

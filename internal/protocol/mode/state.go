@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/version"
 )
 
 // NodeSet is the set of a site's storage nodes that hold leases and prepared states, and of which a
@@ -71,6 +72,13 @@ type State struct {
 	PreviousGuards []Guard
 	// ForcedID is the last async state that an operator has exempted from the guards, or zero.
 	ForcedID base.StateID
+	// ProposedSyncID is the last sync state for which every shard has committed its recovery marker, or zero. That state
+	// starts only after a majority of each node set has stored the ID, so every promotion knows the last sync state.
+	ProposedSyncID base.StateID
+	// IsBarrierPending is set while the barrier of the active async state runs. CompleteBarrierID is the last state whose
+	// barrier no node has left early, or zero. See barrier.go.
+	IsBarrierPending  bool
+	CompleteBarrierID base.StateID
 }
 
 // GetVisibleID returns the state that status shows: a sync state only once it is confirmed.
@@ -79,6 +87,15 @@ func (s *State) GetVisibleID() base.StateID {
 		return s.ActiveID - 1
 	}
 	return s.ActiveID
+}
+
+// GetProposedSyncID returns the sync state that the nodes should store as consented, or zero. Unlike ProposedSyncID, it
+// covers the first state of a cluster and a sync state that started at an earlier cluster version.
+func (s *State) GetProposedSyncID(clusterVersion version.Version) base.StateID {
+	if clusterVersion >= version.V3 && s.ActiveID.GetMode() == base.ModeSync {
+		return s.ActiveID
+	}
+	return s.ProposedSyncID
 }
 
 // hasMajorities reports whether there is a node set, and test holds for a majority of each.

@@ -1,0 +1,130 @@
+package failover
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+)
+
+// errSurvivorLost reports a node that stopped answering between the two phases of Paxos.
+var errSurvivorLost = errors.New("compare the replicas with the snapshots; nothing is promoted")
+
+// epochSurvey is what the survivors know about the epochs of the chosen logs.
+type epochSurvey struct {
+	// chosen has the epochs of each shard's chosen replica, or nil if there is none. Their Complete and HasLeaseProof
+	// include what the other replicas prove about that log.
+	chosen []*failoverpb.ReplicaEpochs
+	// equalPartners has the epochs of each Choice.Partner whose log equals the chosen one. Such a partner can supply the
+	// export, and then repairs a chosen replica that fails at the undo command.
+	equalPartners map[base.ShardID]*failoverpb.ReplicaEpochs
+	// floorEpoch is the highest floor of any survivor. Requests that required both sites have returned entries below it.
+	floorEpoch base.Epoch
+	// findSnapshot returns the newest snapshot up to maxEpoch, or the zero value.
+	findSnapshot func(maxEpoch base.Epoch) (base.Snapshot, error)
+}
+
+// surveyEpochs asks for the lease proofs of the async state asyncID.
+func (c *Coordinator) surveyEpochs(
+	view *clusterView, survivors []nodeResponse, logsByShard [][]ReplicaLog, asyncID base.StateID,
+) (*epochSurvey, error) {
+	runSurvey := func(step *failoverpb.Survey) ([]nodeResponse, error) {
+		return c.runRead(view, survivors, &failoverpb.Request{Step: &failoverpb.Request_Survey{Survey: step}})
+	}
+	survey := &epochSurvey{
+		chosen:        make([]*failoverpb.ReplicaEpochs, len(logsByShard)),
+		equalPartners: map[base.ShardID]*failoverpb.ReplicaEpochs{},
+	}
+	// The epoch of an abandoned round is no snapshot, so only a catalog can name one.
+	survey.findSnapshot = func(maxEpoch base.Epoch) (newest base.Snapshot, err error) {
+		if maxEpoch == 0 {
+			return newest, nil
+		}
+		nodes, err := runSurvey(&failoverpb.Survey{MaxSnapshotEpoch: uint64(maxEpoch)})
+		for _, node := range nodes {
+			if found, parseError := base.ParseSnapshot(node.Survey.GetSnapshot()); parseError == nil && found.Epoch > newest.Epoch {
+				newest = found
+			}
+		}
+		return newest, err
+	}
+	nodes, err := runSurvey(&failoverpb.Survey{AsyncStateId: uint64(asyncID)})
+	for _, node := range nodes {
+		survey.floorEpoch = max(survey.floorEpoch, base.Epoch(node.Survey.GetFloorEpoch()))
+		for _, epochs := range node.Survey.GetReplicas() {
+			if int(epochs.Shard) < len(logsByShard) {
+				survey.addReplica(epochs, node.getStore(), logsByShard[epochs.Shard])
+			}
+		}
+	}
+	return survey, err
+}
+
+// runRead is runStep for a step that changes nothing and that every survivor must answer.
+func (c *Coordinator) runRead(view *clusterView, survivors []nodeResponse, request *failoverpb.Request) ([]nodeResponse, error) {
+	nodes, err := c.runStep(view, survivors, request)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errSurvivorLost, err)
+	}
+	return nodes, nil
+}
+
+// addReplica adds the epochs of the replica on store. logs are the ranked logs of its shard.
+func (s *epochSurvey) addReplica(epochs *failoverpb.ReplicaEpochs, store base.StoreID, logs []ReplicaLog) {
+	rank := slices.IndexFunc(logs, func(log ReplicaLog) bool { return log.ID.GetStore() == store })
+	if rank < 0 {
+		return
+	}
+	last, chosen := logs[rank].GetLastID(), cmp.Or(s.chosen[epochs.Shard], &failoverpb.ReplicaEpochs{})
+	isEqual := last == logs[0].GetLastID()
+	complete := max(chosen.Complete, uint64(logs[0].Committed.Epoch))
+	hasLeaseProof := chosen.HasLeaseProof || isEqual && epochs.HasLeaseProof
+	// What is known about a prefix of the chosen log holds for that log too. But a command after that prefix, and below its
+	// complete epoch, is from a deposed leader and belongs to no snapshot.
+	if logs[0].HoldsEntry(last) || len(logs[rank].Tail) == 0 {
+		complete = max(complete, min(epochs.Complete, uint64(logs[0].findCommandEpochAfter(last.Index))))
+	}
+	if rank == 0 {
+		chosen = epochs
+	} else if rank == 1 && isEqual {
+		s.equalPartners[base.ShardID(epochs.Shard)] = epochs
+	}
+	chosen.Complete, chosen.HasLeaseProof, s.chosen[epochs.Shard] = complete, hasLeaseProof, chosen
+}
+
+// findCommandEpochAfter returns the epoch of the tail's first command after index, or base.MaxEpoch.
+func (l *ReplicaLog) findCommandEpochAfter(index base.LogIndex) base.Epoch {
+	for _, entry := range l.Tail {
+		if entry.Index > index && entry.Kind == raft.EntryNormal {
+			return entry.Epoch
+		}
+	}
+	return base.MaxEpoch
+}
+
+// findCompleteEpoch returns the highest epoch below which each of shards has all committed entries.
+func findCompleteEpoch(shards []*failoverpb.ReplicaEpochs) base.Epoch {
+	lowest := base.MaxEpoch
+	for _, epochs := range shards {
+		lowest = min(lowest, base.Epoch(epochs.Complete))
+	}
+	return lowest
+}
+
+func (s *epochSurvey) listShards(matches func(*failoverpb.ReplicaEpochs) bool) (shards []*failoverpb.ReplicaEpochs) {
+	for _, epochs := range s.chosen {
+		if matches(epochs) {
+			shards = append(shards, epochs)
+		}
+	}
+	return shards
+}
+
+// listLaterShards returns the shards with a command from epoch on.
+func (s *epochSurvey) listLaterShards(epoch base.Epoch) []*failoverpb.ReplicaEpochs {
+	return s.listShards(func(epochs *failoverpb.ReplicaEpochs) bool { return base.Epoch(epochs.LastCommand) >= epoch })
+}
