@@ -32,6 +32,9 @@ type Leadership struct {
 	quorumAt env.Instant
 	// transferStartedAt is the start of the last leadership transfer.
 	transferStartedAt env.Instant
+	// siteIsolatedAt is the last time that no other voter reached the other site. After a link outage, such a voter can
+	// hear that site a moment before the leader does.
+	siteIsolatedAt env.Instant
 
 	// roundStarts is indexed by round, modulo its length.
 	roundStarts [roundHistoryCount]env.Instant

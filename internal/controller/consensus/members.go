@@ -75,12 +75,18 @@ func (l *Leadership) isCaughtUp(id base.ReplicaID) bool {
 // from the other site would switch to async without need.
 func (l *Leadership) findSuccessor(readyAt env.Instant) base.ReplicaID {
 	r, self := l.replica, l.group.GetID()
-	isIsolated := r.now.Sub(max(r.nodeEvidence.RemoteContact, readyAt)) > timing.ControllerIsolationTimeout
+	reachesRemoteSite := func(member raft.Member) bool {
+		return member.ID != self && member.Voter && r.isReachable(member.ID) && r.findPeer(member.ID.GetNode()).last.ReachesRemoteSite
+	}
+	if !slices.ContainsFunc(l.group.GetConfig().Members, reachesRemoteSite) {
+		l.siteIsolatedAt = r.now
+	}
+	isIsolated := r.now.Sub(max(r.nodeEvidence.RemoteContact, readyAt, l.siteIsolatedAt)) > timing.ControllerIsolationTimeout
 	for _, member := range l.group.GetConfig().Members {
 		if member.ID == self || !member.Voter || !l.isIntendedVoter(member.ID) || !l.isCaughtUp(member.ID) {
 			continue
 		}
-		if !l.isIntendedVoter(self) || isIsolated && r.findPeer(member.ID.GetNode()).last.ReachesRemoteSite {
+		if !l.isIntendedVoter(self) || isIsolated && reachesRemoteSite(member) {
 			return member.ID
 		}
 	}
