@@ -2,9 +2,9 @@
  * The consistent point of a promotion: the epoch tag, the barrier, the lease proof, the consent to sync and the floor.
  *
  * The cluster starts in sync-recover state 3. It may enter sync state 4, and may switch to async state 5 from either.
- * Write A goes to one shard. Once a client has seen it, write B goes to another. Any of three leaders may append and expose
- * either write at any time, which covers elections and deposed leaders. Leaders 0 and 1 are in the primary site, and
- * leader 2 in the secondary site. Secondary nodes 0 and 1 have the shard of A, and nodes 1 and 2 that of B.
+ * Write A goes to one shard. Once a client has seen it, write B goes to another. Leader 0 serves A, and leader 1 serves B.
+ * Leader 2 is in the secondary site, and may append and expose either write at any time, which covers elections and
+ * deposed leaders. Secondary node 0 receives A, and node 1 receives B: a second copy would only hide the loss of a node.
  *
  * Any step may be delayed forever, which covers cut links and dead nodes. Every timeout may fire at any moment.
  * promotion.pml proves the leases and the markers, and snapshot.pml the round, so each is one step here. The promotion is
@@ -36,10 +36,10 @@ bool leader_has_lease;
 byte snapshot_epoch;
 
 /* Bit sets of the secondary nodes. */
-byte holders[2], lease_holders, late_nodes, consenting_nodes, barrier_nodes, floor_nodes;
+byte holders[2], lease_holders, late_nodes, consenting_nodes, floor_nodes;
 
 byte write_epoch[2] = NONE;
-bool is_exposed[2], is_sync_write[2], is_both_sites_result[2];
+bool is_a_exposed, is_b_sync_write, is_b_both_sites_result;
 
 hidden byte missing, survivors, is_closure_known, first_epoch, point, w;
 hidden byte is_snapshot_complete, has_order, has_coverage, is_refused;
@@ -59,12 +59,12 @@ inline choose_point() {
 #ifdef WITHOUT_ORDER_PROOF
   has_order = true;
 #else
-  has_order = (barrier_nodes & survivors) != 0 || !SURVIVES(B) || (holders[B] & survivors & ~late_nodes) != 0;
+  has_order = is_barrier_complete || !SURVIVES(B) || (holders[B] & survivors & ~late_nodes) != 0;
 #endif
 #ifdef WITHOUT_COVERAGE_PROOF
   has_coverage = true;
 #else
-  has_coverage = missing > 1 || is_closure_known && IS_COMPLETE(A, first_epoch, survivors);
+  has_coverage = missing != A || is_closure_known && IS_COMPLETE(A, first_epoch, survivors);
 #endif
   point = (point < first_epoch && has_order && has_coverage -> first_epoch : point);
   is_refused = false;
@@ -86,15 +86,13 @@ inline check_promotions() {
       choose_point();
       i12_holds = is_refused || !IS_RETAINED(B) || IS_RETAINED(A);
       assert(i12_holds);
-      for (w : A .. B) {
-        /* A write that does not survive has lost a replica in each site. */
-        i2_holds = is_refused || !is_sync_write[w] || !SURVIVES(w) || IS_RETAINED(w);
-        assert(i2_holds);
-        i15_holds = is_refused || !is_both_sites_result[w] || !SURVIVES(w) || IS_RETAINED(w);
-        assert(i15_holds)
-      }
+      /* A write that does not survive has lost a replica in each site. */
+      i2_holds = is_refused || !is_b_sync_write || !SURVIVES(B) || IS_RETAINED(B);
+      assert(i2_holds);
+      i15_holds = is_refused || !is_b_both_sites_result || !SURVIVES(B) || IS_RETAINED(B);
+      assert(i15_holds);
       /* With the whole site, only a late write without a known barrier causes a refusal. */
-      is_available = !is_refused || missing != NO_NODE || !is_closure_known || late_nodes != 0 && barrier_nodes == 0;
+      is_available = !is_refused || missing != NO_NODE || !is_closure_known || late_nodes != 0 && !is_barrier_complete;
       assert(is_available)
     }
   }
@@ -116,13 +114,13 @@ inline check_promotions() {
 active proctype controller() {
 end:
   do
-  :: d_step { active_id == RECOVER && (!is_exposed[A] || holders[A]) && (!is_exposed[B] || holders[B]) -> are_markers_committed = true }
+  :: d_step { active_id == RECOVER && (!is_a_exposed || holders[A]) -> are_markers_committed = true }
   :: d_step { active_id == RECOVER && MAY_PROPOSE_SYNC -> is_sync_proposed = true }
   :: d_step { active_id == RECOVER && are_markers_committed && is_sync_proposed && HAS_CONSENT -> active_id = SYNC }
   :: d_step { active_id != ASYNC -> leader_has_lease = !leader_has_lease }
   :: d_step { lease_holders == 0 && !leader_has_lease -> active_id = ASYNC }
   :: d_step { state_id[0] == ASYNC && state_id[1] == ASYNC -> is_barrier_released = true }
-  :: d_step { /* The barrier completes or times out. A new controller leader may also do the latter. */
+  :: d_step { /* The barrier completes or times out. The survivors know the result from this step on. */
     active_id == ASYNC && !has_barrier_ended ->
     has_barrier_ended = true;
     is_barrier_complete = has_reported_hold[0] && has_reported_hold[1]
@@ -178,12 +176,12 @@ end:
 
 inline serve_write(node, write) {
   if
-  :: d_step { write_epoch[write] == NONE && (write == A || is_exposed[A]) && MAY_APPEND(node) -> write_epoch[write] = epoch[node] }
+  :: d_step { write_epoch[write] == NONE && (write == A || is_a_exposed) && MAY_APPEND(node) -> write_epoch[write] = epoch[node] }
   :: d_step { /* An acknowledgment, a read, a failed condition or a replayed result exposes the committed write. */
     write_epoch[write] <= epoch[node] && MAY_ANSWER(node) && (holders[write] || state_id[node] == ASYNC || !are_markers_committed) ->
-    is_exposed[write] = true;
-    is_sync_write[write] = is_sync_write[write] || state_id[node] == SYNC;
-    is_both_sites_result[write] = is_both_sites_result[write] || IS_IN_BOTH_SITES(write)
+    is_a_exposed = true; /* B exists only after that. */
+    is_b_sync_write = is_b_sync_write || write == B && state_id[node] == SYNC;
+    is_b_both_sites_result = is_b_both_sites_result || write == B && IS_IN_BOTH_SITES(B)
   }
   fi
 }
@@ -192,8 +190,8 @@ active [3] proctype leader() {
   byte node = _pid - 1;
 end:
   do
-  :: serve_write(node, A)
-  :: serve_write(node, B)
+  :: serve_write(node, (node == 1))
+  :: serve_write(node, (node != 0))
   :: d_step { state_id[node] == RECOVER && active_id == SYNC -> state_id[node] = SYNC }
   :: d_step {
     state_id[node] != ASYNC && active_id == ASYNC ->
@@ -211,7 +209,7 @@ end:
 
 inline receive_write(node, write) {
   d_step {
-    write_epoch[write] != NONE && (node == write || node == write + 1) && !HAS(holders[write], node) ->
+    write_epoch[write] != NONE && node == write && !HAS(holders[write], node) ->
     holders[write] = holders[write] | 1 << node;
     late_nodes = late_nodes | (write == B && write_epoch[B] < ASYNC_EPOCH && !HAS(lease_holders, node)) << node
   }
@@ -224,18 +222,17 @@ end:
   :: receive_write(node, A)
   :: receive_write(node, B)
   :: d_step { /* A lease covers everything that has arrived before it. Only the shard of B needs one. */
-    active_id != ASYNC && node != 0 ->
+    active_id != ASYNC && node == B ->
     lease_holders = lease_holders | 1 << node;
     late_nodes = late_nodes & ~(1 << node)
   }
   :: d_step { HAS(lease_holders, node) -> lease_holders = lease_holders & ~(1 << node) }
-  :: d_step { /* A directive arrives. */
-    is_sync_proposed ->
-    consenting_nodes = consenting_nodes | 1 << node;
-    barrier_nodes = barrier_nodes | is_barrier_complete << node
+  :: d_step { /* Here and for the floor, every promotion sees a majority as it would see all three nodes. */
+    is_sync_proposed && !IS_MAJORITY(consenting_nodes) ->
+    consenting_nodes = consenting_nodes | 1 << node
   }
   :: d_step {
-    snapshot_epoch != 0 && IS_COMPLETE(A, snapshot_epoch, 7) && IS_COMPLETE(B, snapshot_epoch, 7) ->
+    snapshot_epoch != 0 && !IS_MAJORITY(floor_nodes) && IS_COMPLETE(A, snapshot_epoch, 7) && IS_COMPLETE(B, snapshot_epoch, 7) ->
     floor_nodes = floor_nodes | 1 << node
   }
   od

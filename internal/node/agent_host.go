@@ -64,6 +64,12 @@ func (h *agentHost) SetCatchUpBudget(rate, protectedRate int64) {
 
 func (h *agentHost) SetSecondaryEpoch(epoch base.Epoch) { h.partition.SetSecondaryEpoch(epoch) }
 
+func (h *agentHost) ConfirmFloor(epoch base.Epoch) { h.partition.ConfirmFloor(epoch) }
+
+func (h *agentHost) StoreFloor(proposed base.Snapshot, done func()) {
+	h.partition.StoreFloor(proposed, done)
+}
+
 func (h *agentHost) ListShardConditions() []*controlpb.ConditionGroup {
 	return h.partition.ListShardConditions()
 }

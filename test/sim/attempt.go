@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -59,11 +58,7 @@ func (a *Attempt) submit() {
 	}
 	a.Process.GetNode().SubmitRequests(request)
 	if group != nil && group.GetLastID() != before {
-		// A pin may precede or follow the write.
-		a.Entry, a.epoch = raft.EntryID{Index: before.Index + 1, Term: group.GetTerm()}, group.GetEpoch()
-		if group.GetEntries(a.Entry.Index, a.Entry.Index, math.MaxInt)[0].Kind == raft.EntryNoop {
-			a.Entry.Index++
-		}
+		a.Entry, a.epoch = group.GetLastID(), group.GetEpoch()
 		a.predecessor = a.run.cluster.getSnapshotRecord(a.Process.GetNode().GetIdentity().Generation).exposed
 		a.run.cluster.appendedAttempts = append(a.run.cluster.appendedAttempts, a)
 		observed := &a.run.shards[a.Operation.Shard]

@@ -118,32 +118,6 @@ func TestConsistentPromotionRemovesDependentWrite(t *testing.T) {
 	})
 }
 
-func TestConsistentPromotionKeepsWhatBothSitesAcknowledged(t *testing.T) {
-	for name, requireBothSites := range map[string]func(*unevenCluster) *Operation{
-		"write": func(u *unevenCluster) *Operation { return u.NewPut(u.currentShard, 2).RequireBothSites() },
-		"read":  func(u *unevenCluster) *Operation { return u.NewGet(u.currentShard, 0).RequireBothSites() },
-	} {
-		t.Run(name, func(t *testing.T) {
-			runUnevenScenario(t, func(u *unevenCluster) {
-				u.startUnevenReplication(west)
-				pinned := u.runOperation(u.NewPut(u.currentShard, 0))
-				u.runOperation(requireBothSites(u))
-				u.CreateSnapshot(time.Minute)
-				u.runOperation(u.NewPut(u.currentShard, 1))
-				u.fencePrimary()
-				_, err := u.promoteConsistently(failover.PromoteOptions{})
-				require.ErrorIs(t, err, failover.ErrInconsistent)
-				report, err := u.promoteConsistently(failover.PromoteOptions{HoldWrites: true})
-				require.NoError(t, err)
-				require.False(t, report.Consistent)
-				require.EqualValues(t, 1, report.Removal.ProtectedShardCount)
-				require.Equal(t, pinned.Response.Result.Version, u.getVersion(0))
-				require.Zero(t, u.getVersion(1))
-			})
-		})
-	}
-}
-
 // The cut shard holds the complete snapshot back, while the other shard still acknowledges a write in sync.
 func TestConsistentPromotionKeepsSyncWrite(t *testing.T) {
 	runUnevenScenario(t, func(u *unevenCluster) {

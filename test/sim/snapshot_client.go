@@ -21,14 +21,17 @@ func (f responderFunc) Respond(_ uint64, response *command.Response) { f(respons
 
 // submitQuery gives a query that is not part of the linearizable history to the node, if that is running.
 func (p *Process) submitQuery(shard base.ShardID, query command.Query, done func(*command.Response)) {
+	p.submitRequest(command.Request{Shard: shard, Query: query}, done)
+}
+
+func (p *Process) submitRequest(request command.Request, done func(*command.Response)) {
 	r := p.run
-	p.Call(func() {
-		p.GetNode().SubmitRequests(command.Request{Shard: shard, Query: query, Responder: responderFunc(func(response *command.Response) {
-			if !r.isStopped {
-				done(response)
-			}
-		})})
+	request.Responder = responderFunc(func(response *command.Response) {
+		if !r.isStopped {
+			done(response)
+		}
 	})
+	p.Call(func() { p.GetNode().SubmitRequests(request) })
 }
 
 // RequestSnapshot asks the coordinator once. It calls done if that returns a snapshot.

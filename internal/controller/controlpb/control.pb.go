@@ -482,8 +482,10 @@ type Load struct {
 	// On a secondary node, the token of the newest snapshot that it holds, and a bitmap of the shards that are exempt.
 	CompleteSnapshot string `protobuf:"bytes,110,opt,name=complete_snapshot,json=completeSnapshot,proto3" json:"complete_snapshot,omitempty"`
 	IncompleteShards []byte `protobuf:"bytes,111,opt,name=incomplete_shards,json=incompleteShards,proto3" json:"incomplete_shards,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The token of the highest floor that the node has persisted.
+	StoredFloor   string `protobuf:"bytes,112,opt,name=stored_floor,json=storedFloor,proto3" json:"stored_floor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Load) Reset() {
@@ -717,6 +719,13 @@ func (x *Load) GetIncompleteShards() []byte {
 		return x.IncompleteShards
 	}
 	return nil
+}
+
+func (x *Load) GetStoredFloor() string {
+	if x != nil {
+		return x.StoredFloor
+	}
+	return ""
 }
 
 type LatencyBucket struct {
@@ -989,8 +998,12 @@ type Directive struct {
 	BarrierPhase BarrierPhase `protobuf:"varint,131,opt,name=barrier_phase,json=barrierPhase,proto3,enum=twinkv.control.BarrierPhase" json:"barrier_phase,omitempty"`
 	// The last async state whose barrier is complete, or zero.
 	CompleteBarrierId uint64 `protobuf:"varint,132,opt,name=complete_barrier_id,json=completeBarrierId,proto3" json:"complete_barrier_id,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The token of a snapshot that this secondary node must persist as its floor, or empty.
+	ProposedFloor string `protobuf:"bytes,112,opt,name=proposed_floor,json=proposedFloor,proto3" json:"proposed_floor,omitempty"`
+	// The epoch of a floor that a majority of the secondary nodes has persisted, or zero.
+	ConfirmedFloorEpoch uint64 `protobuf:"varint,113,opt,name=confirmed_floor_epoch,json=confirmedFloorEpoch,proto3" json:"confirmed_floor_epoch,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Directive) Reset() {
@@ -1194,6 +1207,20 @@ func (x *Directive) GetBarrierPhase() BarrierPhase {
 func (x *Directive) GetCompleteBarrierId() uint64 {
 	if x != nil {
 		return x.CompleteBarrierId
+	}
+	return 0
+}
+
+func (x *Directive) GetProposedFloor() string {
+	if x != nil {
+		return x.ProposedFloor
+	}
+	return ""
+}
+
+func (x *Directive) GetConfirmedFloorEpoch() uint64 {
+	if x != nil {
+		return x.ConfirmedFloorEpoch
 	}
 	return 0
 }
@@ -2080,7 +2107,8 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\x13max_cluster_version\x18\x02 \x01(\rR\x11maxClusterVersion\x123\n" +
 	"\n" +
 	"relocation\x18\x03 \x01(\v2\x13.twinkv.v1.NodeSpecR\n" +
-	"relocation\"\xfb\t\n" +
+	"relocation\"\x9e\n" +
+	"\n" +
 	"\x04Load\x12#\n" +
 	"\rreplica_count\x18\x01 \x01(\rR\freplicaCount\x12!\n" +
 	"\fleader_count\x18\x02 \x01(\rR\vleaderCount\x12#\n" +
@@ -2115,7 +2143,8 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"conditions\x18\x1a \x01(\v2\x1f.twinkv.control.ShardConditionsR\n" +
 	"conditions\x12+\n" +
 	"\x11complete_snapshot\x18n \x01(\tR\x10completeSnapshot\x12+\n" +
-	"\x11incomplete_shards\x18o \x01(\fR\x10incompleteShards\"I\n" +
+	"\x11incomplete_shards\x18o \x01(\fR\x10incompleteShards\x12!\n" +
+	"\fstored_floor\x18p \x01(\tR\vstoredFloor\"I\n" +
 	"\rLatencyBucket\x12\"\n" +
 	"\fmicroseconds\x18\x01 \x01(\x03R\fmicroseconds\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x03R\x05count\"c\n" +
@@ -2130,7 +2159,7 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\n" +
 	"live_count\x18\x02 \x01(\rR\tliveCount\x12\"\n" +
 	"\rround_trip_ns\x18\x03 \x01(\x03R\vroundTripNs\x12&\n" +
-	"\x0fsync_latency_ns\x18\x04 \x01(\x03R\rsyncLatencyNs\"\xc3\b\n" +
+	"\x0fsync_latency_ns\x18\x04 \x01(\x03R\rsyncLatencyNs\"\x9e\t\n" +
 	"\tDirective\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x121\n" +
@@ -2158,7 +2187,9 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\x0fsecondary_epoch\x18n \x01(\x04R\x0esecondaryEpoch\x12)\n" +
 	"\x10proposed_sync_id\x18\x82\x01 \x01(\x04R\x0eproposedSyncId\x12B\n" +
 	"\rbarrier_phase\x18\x83\x01 \x01(\x0e2\x1c.twinkv.control.BarrierPhaseR\fbarrierPhase\x12/\n" +
-	"\x13complete_barrier_id\x18\x84\x01 \x01(\x04R\x11completeBarrierId\"a\n" +
+	"\x13complete_barrier_id\x18\x84\x01 \x01(\x04R\x11completeBarrierId\x12%\n" +
+	"\x0eproposed_floor\x18p \x01(\tR\rproposedFloor\x122\n" +
+	"\x15confirmed_floor_epoch\x18q \x01(\x04R\x13confirmedFloorEpoch\"a\n" +
 	"\x12ControllerEvidence\x121\n" +
 	"\awitness\x18\x01 \x01(\v2\x17.twinkv.control.WitnessR\awitness\x12\x18\n" +
 	"\aremoved\x18\x02 \x01(\bR\aremoved\"[\n" +

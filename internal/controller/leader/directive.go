@@ -50,13 +50,14 @@ func (l *Leader) publishChanges() {
 	if isActivation {
 		l.propagation = propagation{activatedAt: l.now, lastAt: l.now, pending: map[base.NodeID]bool{}}
 	}
+	isFloorPushDue := l.takeFloorChange()
 	for node, s := range l.iterateStorageNodes {
 		hasNewAdmission := s.admissionPushed != state.FindRecord(node.ID).AdmissionCount
 		switch {
 		case !l.isFresh(s):
 			l.refreshAdmitted(node, s)
 			l.pollNode(node, s)
-		case current != l.published || hasNewAdmission || l.isWitnessPushDue(node, s):
+		case current != l.published || hasNewAdmission || l.isWitnessPushDue(node, s) || isFloorPushDue:
 			l.refreshAdmitted(node, s)
 			if isActivation && l.isUp(s) {
 				l.propagation.pending[node.ID] = true
@@ -119,7 +120,7 @@ func (l *Leader) addUpdates(node *topology.Node, s *session, directive *controlp
 	if s.recoveredID == state.Mode.ActiveID {
 		directive.RecoveredCount = s.recoveredCount
 	}
-	directive.SecondaryEpoch = uint64(l.getSecondarySnapshot().retainedEpoch)
+	l.addFloor(node, s, directive)
 	directive.CatchUpBudget, s.sentCatchUpBudget = s.catchUpBudget, s.catchUpBudget
 	directive.ProtectedCatchUpRate = s.protectedCatchUpRate
 }

@@ -1,24 +1,46 @@
 package leader
 
 import (
+	"cmp"
 	"slices"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/protocol/epoch"
 )
 
-// secondarySnapshot is the newest snapshot that the secondary site holds completely, according to the last reports.
+// secondarySnapshot is what the secondary site holds, according to the last reports.
 type secondarySnapshot struct {
-	// snapshot is zero if none is known.
+	// snapshot is the newest of which each shard has a complete replica. It is zero if none is known.
 	snapshot base.Snapshot
 	// retainedEpoch is the secondary_epoch of directives.
 	retainedEpoch base.Epoch
+	// pushedFloor is the value of floor at the last takeFloorChange.
+	floor, pushedFloor floorState
+	// majorityUpAt is since when a majority of the secondary nodes has been up, or zero.
+	majorityUpAt env.Instant
 	// validUntil limits how often all layouts are examined.
 	validUntil env.Instant
+}
+
+// floorState has the two phases of the floor, which package epoch describes. Both follow from the reports alone, so a
+// new leader needs nothing from its predecessor.
+type floorState struct {
+	proposed       base.Snapshot
+	confirmedEpoch base.Epoch
+}
+
+// parseSnapshot returns the zero value unless token names a snapshot of the current generation.
+func (l *Leader) parseSnapshot(token string) base.Snapshot {
+	if snapshot, err := base.ParseSnapshot(token); err == nil && snapshot.Generation == l.state.Topology.Generation {
+		return snapshot
+	}
+	return base.Snapshot{}
 }
 
 func (l *Leader) getSecondarySnapshot() *secondarySnapshot {
@@ -26,30 +48,96 @@ func (l *Leader) getSecondarySnapshot() *secondarySnapshot {
 	if l.now < cached.validUntil {
 		return cached
 	}
-	progress := make([]epoch.Progress, current.Nodes[len(current.Nodes)-1].ID+1)
+	progress, storedFloors := make([]epoch.Progress, current.Nodes[len(current.Nodes)-1].ID+1), map[base.NodeID]base.Snapshot{}
 	for node, s := range l.iterateStorageNodes {
-		if node.Site == current.PrimarySite {
-			continue
-		}
-		snapshot, err := base.ParseSnapshot(s.report.Load.GetCompleteSnapshot())
-		if err == nil && snapshot.Generation == current.Generation {
-			progress[node.ID] = epoch.Progress{Snapshot: snapshot, Missing: s.report.Load.IncompleteShards}
+		if load := s.report.Load; node.Site != current.PrimarySite {
+			progress[node.ID] = epoch.Progress{Snapshot: l.parseSnapshot(load.GetCompleteSnapshot()), Missing: load.GetIncompleteShards()}
+			if s.isAdmitted {
+				storedFloors[node.ID] = l.parseSnapshot(load.GetStoredFloor())
+			}
 		}
 	}
-	cached.snapshot = epoch.FindSecondarySnapshot(current.Layouts, progress)
-	cached.retainedEpoch, cached.validUntil = cached.snapshot.Epoch, l.now.Add(timing.HeartbeatInterval)
+	cached.snapshot, cached.floor = epoch.FindSecondarySnapshot(current.Layouts, progress), l.summarizeFloors(storedFloors)
+	if next := l.findNextFloor(progress, cached.floor.proposed.Epoch); next.Epoch > cached.floor.proposed.Epoch {
+		cached.floor.proposed = next
+	}
+	cached.retainedEpoch = min(cached.snapshot.Epoch, cached.floor.proposed.Epoch)
 	lacksSecondary := func(layout topology.Layout) bool {
 		return layout[topology.SlotSecondaryVoter] == 0 && layout[topology.SlotLearner] == 0
 	}
 	if slices.ContainsFunc(current.Layouts, lacksSecondary) {
 		cached.retainedEpoch = base.MaxEpoch
 	}
+	if current.ClusterVersion < version.V3 { // An older binary could promote, and would ignore the floor.
+		cached.floor = floorState{}
+	}
+	cached.validUntil = l.now.Add(timing.HeartbeatInterval)
 	return cached
 }
 
-func (l *Leader) addSecondarySnapshot(status *twinkvv1.Status) {
-	if snapshot := l.getSecondarySnapshot().snapshot; !snapshot.IsZero() {
-		status.SecondarySnapshot = snapshot.String()
-		status.SecondarySnapshotAgeMs = new(max(l.environment.GetWallTime().UnixMilli()-snapshot.UnixMilli, 0))
+// summarizeFloors proposes the highest floor that any node has stored, and confirms the highest that a majority has.
+func (l *Leader) summarizeFloors(storedFloors map[base.NodeID]base.Snapshot) (floor floorState) {
+	set := l.state.Mode.Sets[l.state.Topology.PrimarySite.GetOther()]
+	for _, member := range set.Nodes {
+		stored := storedFloors[member]
+		if stored.Epoch > floor.proposed.Epoch {
+			floor.proposed = stored
+		}
+		hasStored := func(id base.NodeID) bool { return storedFloors[id].Epoch >= stored.Epoch }
+		if stored.Epoch > floor.confirmedEpoch && set.HasMajority(hasStored) {
+			floor.confirmedEpoch = stored.Epoch
+		}
 	}
+	return floor
+}
+
+// findNextFloor returns the newest snapshot that a promotion can reach without any one secondary node, or the zero value.
+// A node that is down, or that is already below storedEpoch, counts as that node: otherwise its failure would stop all
+// requests that require both sites. progress loses the elements of such nodes.
+func (l *Leader) findNextFloor(progress []epoch.Progress, storedEpoch base.Epoch) base.Snapshot {
+	cached, current := &l.secondarySnapshot, l.state.Topology
+	if !l.state.Mode.Sets[current.PrimarySite.GetOther()].HasMajority(func(id base.NodeID) bool { return l.isUp(l.getSession(id)) }) {
+		cached.majorityUpAt = 0
+		return base.Snapshot{}
+	}
+	cached.majorityUpAt = cmp.Or(cached.majorityUpAt, l.now)
+	// After an outage of the link, or a change of the leader, a silent node may only be reconnecting.
+	isReconnecting := l.now.Sub(cached.majorityUpAt) < timing.MaxFloorLag
+	for node, s := range l.iterateStorageNodes {
+		switch {
+		case node.Site == current.PrimarySite:
+		case !l.isUp(s) && isReconnecting:
+			return base.Snapshot{}
+		case !l.isUp(s) || progress[node.ID].Snapshot.Epoch < storedEpoch:
+			progress[node.ID] = epoch.Progress{}
+		}
+	}
+	return epoch.FindRedundantSnapshot(current.Layouts, progress)
+}
+
+// takeFloorChange reports whether responses may be waiting for a change of the floor since the last call. In sync none
+// does, so the floor travels only with the periodic reports and their answers.
+func (l *Leader) takeFloorChange() bool {
+	if l.state.Mode.ActiveID.GetMode() == base.ModeSync {
+		return false
+	}
+	cached := l.getSecondarySnapshot()
+	isChanged := cached.floor != cached.pushedFloor
+	cached.pushedFloor = cached.floor
+	return isChanged
+}
+
+func (l *Leader) addFloor(node *topology.Node, s *session, directive *controlpb.Directive) {
+	cached := l.getSecondarySnapshot()
+	directive.SecondaryEpoch, directive.ConfirmedFloorEpoch = uint64(cached.retainedEpoch), uint64(cached.floor.confirmedEpoch)
+	if node.Site == l.state.Topology.PrimarySite {
+		return
+	}
+	if token := cached.floor.proposed.String(); token != s.report.Load.GetStoredFloor() {
+		directive.ProposedFloor = token
+	}
+}
+
+func (l *Leader) addSecondarySnapshot(status *twinkvv1.Status) {
+	controlpb.SetSecondarySnapshot(status, l.getSecondarySnapshot().snapshot, l.environment.GetWallTime())
 }

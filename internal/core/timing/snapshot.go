@@ -22,4 +22,7 @@ const (
 	BarrierTimeout = ReportInterval
 	// BarrierReportTimeout is how long the controller leader waits for the nodes to report that they held them.
 	BarrierReportTimeout = BarrierTimeout + ReportTimeout
+	// MaxFloorLag is the age of an entry outside the floor at which requests that require both sites are refused. It
+	// covers a round, its closure, and the detection of a dead secondary node.
+	MaxFloorLag = 3 * SnapshotInterval
 )

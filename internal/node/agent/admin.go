@@ -143,7 +143,8 @@ func (a *Agent) GetLocalStatus() *twinkvv1.Status {
 	if a.lastStatus.GetGeneration() == result.Generation {
 		result.Promotion = a.lastStatus.GetPromotion()
 	}
-	peers := a.host.CollectReport().Peers
+	report := a.host.CollectReport()
+	peers := report.Peers
 	for index := range current.Nodes {
 		node := &current.Nodes[index]
 		described := controlpb.DescribeNode(current, node)
@@ -164,6 +165,10 @@ func (a *Agent) GetLocalStatus() *twinkvv1.Status {
 		result.Nodes = append(result.Nodes, described)
 	}
 	controlpb.RedactStatus(result)
+	if a.options.Self.Site != current.PrimarySite && !identity.Fenced {
+		// The site held the floor completely when it was proposed, and no later change in the primary site alters that.
+		controlpb.SetSecondarySnapshot(result, report.StoredFloor, a.environment.GetWallTime())
+	}
 	return result
 }
 

@@ -60,6 +60,8 @@ func (n *testNode) AdoptStateID(id base.StateID)                     { n.identit
 func (n *testNode) SetTopology(*topology.Topology, []base.ShardID)   {}
 func (n *testNode) SetSettings(topology.Settings)                    {}
 func (n *testNode) SetLease(base.StateID, env.Instant, base.StateID) {}
+func (n *testNode) StoreFloor(base.Snapshot, func())                 {}
+func (n *testNode) ConfirmFloor(base.Epoch)                          {}
 func (n *testNode) SetSecondaryEpoch(base.Epoch)                     {}
 func (n *testNode) SetCatchUpBudget(int64, int64)                    {}
 func (n *testNode) CollectReport() ShardReport                       { return n.shards }

@@ -71,6 +71,23 @@ func (a *Agent) receiveDirective(header *wire.Header, identity *Identity, direct
 	if directive.SecondaryEpoch != 0 {
 		a.host.SetSecondaryEpoch(base.Epoch(directive.SecondaryEpoch))
 	}
+	return a.receiveFloor(directive)
+}
+
+func (a *Agent) receiveFloor(directive *controlpb.Directive) error {
+	a.host.ConfirmFloor(base.Epoch(directive.ConfirmedFloorEpoch))
+	if directive.ProposedFloor == "" {
+		return nil
+	}
+	proposed, err := base.ParseSnapshot(directive.ProposedFloor)
+	if err != nil {
+		return err
+	}
+	a.host.StoreFloor(proposed, func() {
+		if a.host.GetIdentity().StateID.GetMode() != base.ModeSync { // Responses wait for the confirmation.
+			a.ReportNow()
+		}
+	})
 	return nil
 }
 

@@ -127,6 +127,8 @@ type ShardReport struct {
 	ArchiveSize    int64
 	CatchUp        CatchUpReport
 	Snapshots      epoch.Progress
+	// StoredFloor is the highest durable argument of Host.StoreFloor in this generation.
+	StoredFloor base.Snapshot
 }
 
 // Host is the node that an Agent belongs to.
@@ -160,6 +162,10 @@ type Host interface {
 	SetCatchUpBudget(rate, protectedRate int64)
 	// SetSecondaryEpoch sets the epoch back to which the node keeps history for the secondary site.
 	SetSecondaryEpoch(epoch base.Epoch)
+	// StoreFloor persists a floor that is above the stored one, and then calls done.
+	StoreFloor(proposed base.Snapshot, done func())
+	// ConfirmFloor takes the epoch of a floor that a majority of the secondary nodes has persisted, or zero.
+	ConfirmFloor(epoch base.Epoch)
 	// CollectReport takes time proportional to the number of active shards. The Agent does not retain
 	// the slices of the result.
 	CollectReport() ShardReport

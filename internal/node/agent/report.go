@@ -91,6 +91,7 @@ func (a *Agent) summarizeLoad(now env.Instant, shards *ShardReport) *controlpb.L
 	if complete := shards.Snapshots; !complete.Snapshot.IsZero() {
 		load.CompleteSnapshot, load.IncompleteShards = complete.Snapshot.String(), complete.Missing
 	}
+	load.StoredFloor = shards.StoredFloor.String()
 	if shards.ConditionsVersion != a.conditionsVersion {
 		load.Conditions = &controlpb.ShardConditions{Version: shards.ConditionsVersion,
 			Groups: a.host.ListShardConditions()}

@@ -5,85 +5,142 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/storage/kv"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/timing"
 )
 
-// A consistent promotion must keep every entry of which a response has said that both sites hold it. The secondary
-// site learns of such responses in two ways, neither of which costs an ordinary write anything:
+// No promotion may remove an entry that a response with BothSites reflects (I15).
 //
-//   - In sync, every response says so. A node records a bound on their epochs when it leaves that state.
-//   - In any other state, a leader says so only of the entries of a pin that has committed in both sites.
+//   - In sync, every committed entry is on a voter in each site, and has an epoch below the first one of the next async
+//     state. A consistent promotion keeps all those entries, so the response does not wait.
+//   - In any other state, the response waits until the confirmed floor (see package epoch) exceeds the entry's epoch.
 //
-// The pin of a write precedes it, so every log with the write has the pin, even if the voter that confirmed it is lost.
-// The pin follows the entries that a read observed, and a write that was accepted in sync and still waits afterwards.
+// The result is final once the entry has committed, so that wait needs no leadership, and does not count as load.
 
-// pinState tracks the pins of one leadership.
-type pinState struct {
-	// requiredIndex is at least the highest that a waiting request needs in both sites, and that no pin follows yet.
-	requiredIndex base.LogIndex
-	// confirmedIndex is the last entry of the last pin that has committed in both sites: a trailing pin itself, or the
-	// write after a leading pin. pendingIndexes are those of the later pins.
-	confirmedIndex base.LogIndex
-	pendingIndexes []base.LogIndex
+const (
+	// maxFloorWaitSize bounds the memory of the responses that wait for the floor.
+	maxFloorWaitSize = 128 << 20
+	// floorWaiterSize estimates the memory of a floorWaiter without its page.
+	floorWaiterSize = 512
+)
+
+// floorState has the confirmed floor, and the responses that wait for a higher one.
+type floorState struct {
+	// confirmedEpoch is zero while no floor of this generation is known.
+	confirmedEpoch base.Epoch
+	// recentEpochs are the values of the node's epoch since timing.MaxFloorLag ago, oldest first.
+	recentEpochs []epochSample
+	waiters      []floorWaiter
+	// waitingSize is the sum of the sizes of waiters.
+	waitingSize int
 }
 
-// proposeWrite appends the command of request. Outside sync, a pin precedes one that requires both sites.
-func (r *replica) proposeWrite(request *command.Request) (base.LogIndex, error) {
-	needsPin := request.RequireBothSites && r.GetStateID().GetMode() != base.ModeSync
-	if needsPin {
-		if err := r.group.ProposeNoop([]byte(kv.LeadingPinData)); err != nil {
-			return 0, err
+type epochSample struct {
+	epoch     base.Epoch
+	startedAt env.Instant
+}
+
+// floorWaiter is a response that reflects no entry above epoch.
+type floorWaiter struct {
+	heldResponse
+	epoch   base.Epoch
+	size    int
+	isWrite bool
+}
+
+// StoreFloor persists the floor that the controller proposes to a secondary node, and calls done if it was new.
+func (p *Partition) StoreFloor(proposed base.Snapshot, done func()) {
+	p.snapshots.machine.StoreFloor(proposed, done)
+}
+
+// ConfirmFloor takes the epoch of a floor that a majority of the secondary nodes has stored.
+func (p *Partition) ConfirmFloor(epoch base.Epoch) {
+	if f := &p.snapshots.floor; epoch > f.confirmedEpoch {
+		f.confirmedEpoch = epoch
+		p.finishFloorWaiters()
+	}
+}
+
+// isBelowFloor reports whether the confirmed floor has every committed entry of epoch.
+func (p *Partition) isBelowFloor(epoch base.Epoch) bool {
+	return epoch < p.snapshots.floor.confirmedEpoch
+}
+
+func (p *Partition) isInSync() bool { return p.identity.StateID.GetMode() == base.ModeSync }
+
+// survivesPromotion reports whether every promotion keeps the entries up to epoch that this node knows to be committed.
+func (p *Partition) survivesPromotion(epoch base.Epoch) bool {
+	return p.isInSync() || p.isBelowFloor(epoch)
+}
+
+// isFloorStale reports whether a write that was appended timing.MaxFloorLag ago would still wait for the floor.
+func (p *Partition) isFloorStale() bool {
+	samples := p.snapshots.floor.recentEpochs
+	return len(samples) == 0 || !p.isBelowFloor(samples[0].epoch)
+}
+
+// checkBothSitesRequest returns the reason to refuse a request that requires both sites, or CodeOK. A refusal here,
+// before the append, lets a write fail as not applied instead of with an unknown outcome.
+func (r *replica) checkBothSitesRequest(request *command.Request) command.Code {
+	switch p := r.partition; {
+	case p.isInSync():
+		return command.CodeOK
+	case !r.group.IsTwoSiteRuleActive() && !r.hasCurrentRemoteVoter():
+		return command.CodeSecondaryUnavailable
+	case request.Command == nil && p.isBelowFloor(r.group.GetAppliedEpoch()):
+		return command.CodeOK
+	case p.isFloorStale():
+		return command.CodeSecondaryUnavailable
+	case p.snapshots.floor.waitingSize >= maxFloorWaitSize:
+		return command.CodeOverloaded
+	default:
+		return command.CodeOK
+	}
+}
+
+// waitForFloor takes w, and sends response once the entries up to epoch survive a promotion.
+func (p *Partition) waitForFloor(w *waiter, response *command.Response, epoch base.Epoch, pageSize int, isWrite bool) {
+	f, size := &p.snapshots.floor, floorWaiterSize+pageSize
+	f.waiters = append(f.waiters, floorWaiter{heldResponse{waiter: *w, response: *response}, epoch, size, isWrite})
+	f.waitingSize += size
+	w.responder = nil
+}
+
+// finishFloorWaiters sends the responses that need not wait any longer, and fails those that cannot.
+func (p *Partition) finishFloorWaiters() {
+	f, keptCount := &p.snapshots.floor, 0
+	for index := range f.waiters {
+		switch w := &f.waiters[index]; {
+		case !p.isServing || w.response.Generation != p.identity.Generation: // A node acknowledges nothing from before a fence.
+			p.respond(&w.waiter, p.makeResponse(command.CodeLeadershipLost))
+		case p.survivesPromotion(w.epoch):
+			w.response.StateID = p.identity.StateID // Any ID that is read after the commit is valid (I3).
+			if w.isWrite {
+				p.statistics.recordWrite(&w.response, p.now.Sub(w.acceptedAt))
+			}
+			p.respondWithState(&w.waiter, &w.response, w.epoch)
+		case w.deadline <= p.now:
+			p.respond(&w.waiter, p.makeResponse(command.CodeTimeout))
+		default:
+			f.waiters[keptCount] = *w
+			keptCount++
+			continue
 		}
+		f.waitingSize -= f.waiters[index].size
 	}
-	index, err := r.group.Propose(request.Command, r.partition.proposalTime)
-	if needsPin && err == nil {
-		r.leadership.pins.pendingIndexes = append(r.leadership.pins.pendingIndexes, index)
-	}
-	return index, err
-}
-
-// proposePin appends a trailing pin if a request waits for one.
-func (r *replica) proposePin() {
-	l := r.leadership
-	if l == nil || l.pins.requiredIndex <= l.pins.confirmedIndex || r.GetStateID().GetMode() == base.ModeSync {
-		return
-	}
-	pinnedIndex := l.pins.confirmedIndex
-	if pending := l.pins.pendingIndexes; len(pending) > 0 {
-		pinnedIndex = pending[len(pending)-1]
-	}
-	if l.pins.requiredIndex <= pinnedIndex {
-		return
-	}
-	if !l.needsBothSitesAfter(pinnedIndex) {
-		// The request was answered in sync, or has expired. No consistent promotion could remove what a pin follows.
-		l.pins.requiredIndex = 0
-		return
-	}
-	if r.group.ProposeNoop([]byte(kv.TrailingPinData)) == nil {
-		l.pins.pendingIndexes = append(l.pins.pendingIndexes, r.group.GetLastID().Index)
+	if f.waiters = slices.Delete(f.waiters, keptCount, len(f.waiters)); keptCount == 0 {
+		f.waiters = nil
 	}
 }
 
-// needsBothSitesAfter reports whether an unanswered request needs an entry after index in both sites.
-func (q *requestQueues) needsBothSitesAfter(index base.LogIndex) bool {
-	isWaitingWrite := func(write pendingWrite) bool {
-		return write.requireBothSites && write.responder != nil && write.index > index
+// runFloorTick samples the node's epoch, and finishes the responses that have timed out or that a return to sync covers.
+func (p *Partition) runFloorTick() {
+	f, current := &p.snapshots.floor, p.snapshots.machine.GetEpoch()
+	if count := len(f.recentEpochs); count == 0 || f.recentEpochs[count-1].epoch != current {
+		f.recentEpochs = append(f.recentEpochs, epochSample{current, p.now})
 	}
-	isWaitingRead := func(read *pendingRead) bool { return read.responder != nil && read.observedIndex > index }
-	return slices.ContainsFunc(q.writes, isWaitingWrite) || slices.ContainsFunc(q.singleSiteReads, isWaitingRead) ||
-		slices.ContainsFunc(q.singleSiteWrites, isWaitingWrite)
-}
-
-// getBothSitesIndex returns the last entry of which the leader may say that both sites hold it.
-func (r *replica) getBothSitesIndex() base.LogIndex {
-	if r.GetStateID().GetMode() == base.ModeSync {
-		return r.group.GetTwoSiteIndex()
+	for len(f.recentEpochs) > 1 && p.now.Sub(f.recentEpochs[1].startedAt) >= timing.MaxFloorLag {
+		f.recentEpochs = f.recentEpochs[1:]
 	}
-	pins := &r.leadership.pins
-	for len(pins.pendingIndexes) > 0 && pins.pendingIndexes[0] <= min(r.group.GetCommitIndex(), r.group.GetTwoSiteIndex()) {
-		pins.confirmedIndex = pins.pendingIndexes[0]
-		pins.pendingIndexes = dropFront(pins.pendingIndexes, 1)
-	}
-	return pins.confirmedIndex
+	p.finishFloorWaiters()
 }

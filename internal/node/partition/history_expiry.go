@@ -23,9 +23,9 @@ const (
 
 // expiryState decides how far back the replicas keep their history, and deletes the rest.
 type expiryState struct {
-	// secondaryEpoch is that of the newest snapshot that the secondary site holds completely. A consistent promotion
-	// returns to it, so the history back to it is kept beyond history_retention. That applies in the primary site too,
-	// whose history a shard transfer copies. Zero means unknown, and keeps all history.
+	// secondaryEpoch is at most that of the floor. A consistent promotion may return to it, so the history back to it is
+	// kept beyond history_retention. That applies in the primary site too, whose history a shard transfer copies. Zero
+	// means unknown, and keeps all history.
 	secondaryEpoch base.Epoch
 	// oldestRetained is the epoch of the oldest snapshot that is readable while there is disk space.
 	oldestRetained base.Epoch
@@ -35,8 +35,8 @@ type expiryState struct {
 	stepAt                    env.Instant
 }
 
-// SetSecondaryEpoch passes on the epoch of the newest snapshot that the secondary site holds, or base.MaxEpoch if there
-// is no such site.
+// SetSecondaryEpoch passes on the lowest epoch to which a consistent promotion may return, or base.MaxEpoch if there is
+// no secondary site.
 func (p *Partition) SetSecondaryEpoch(epoch base.Epoch) { p.snapshots.expiry.secondaryEpoch = epoch }
 
 func (p *Partition) advanceHistoryExpiry() {
@@ -47,17 +47,17 @@ func (p *Partition) advanceHistoryExpiry() {
 	byTime := func(retention time.Duration) base.Epoch {
 		return p.GetSnapshotCatalog().FindOldestRetained(p.environment.GetWallTime(), retention)
 	}
-	pinned := e.secondaryEpoch
+	required := e.secondaryEpoch
 	if own := p.GetSnapshotProgress().Snapshot; p.isInSecondarySite() && !own.IsZero() {
-		pinned = min(pinned, own.Epoch)
+		required = min(required, own.Epoch)
 	}
-	e.oldestRetained = min(byTime(p.settings.HistoryRetention), pinned, e.holds.findOldestEpoch(p.now))
+	e.oldestRetained = min(byTime(p.settings.HistoryRetention), required, e.holds.findOldestEpoch(p.now))
 	e.stepAt, e.remainingCount = env.Never, len(p.replicas)
 	switch level, shortRetention := p.space.usage.Level, min(p.settings.HistoryRetention, lowSpaceRetention); {
 	case level >= space.LevelFull:
 		p.expireNextShards(p.snapshots.machine.GetEpoch() + 1)
 	case level >= space.LevelLow && p.isInSecondarySite():
-		p.expireNextShards(min(byTime(shortRetention), pinned))
+		p.expireNextShards(min(byTime(shortRetention), required))
 	case level >= space.LevelLow:
 		p.expireNextShards(byTime(shortRetention))
 	default:

@@ -62,7 +62,7 @@ func (r *replica) canVisitInParallel() bool {
 		return false
 	case r.group.GetTransferTarget() != 0 || !r.hasSettledPlan() || !r.group.HasReachableQuorum():
 		return false
-	case l.hasReads() || len(l.singleSiteWrites) > 0:
+	case l.hasReads():
 		return false
 	}
 	for i := range l.writes {
@@ -74,5 +74,5 @@ func (r *replica) canVisitInParallel() bool {
 }
 
 func (q *requestQueues) hasReads() bool {
-	return len(q.unconfirmedReads)+len(q.unstartedReads)+len(q.singleSiteReads) > 0
+	return len(q.unconfirmedReads)+len(q.unstartedReads) > 0
 }

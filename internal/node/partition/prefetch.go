@@ -45,7 +45,7 @@ func prefetchReplicas(replicas []*replica) (sum uint64) {
 	for _, r := range replicas {
 		sum += r.group.PrefetchReferences()
 		if l := r.leadership; l != nil {
-			sum += uint64(l.term) + uint64(len(l.unconfirmedReads)+len(l.singleSiteReads)) + uint64(l.retriedAt) + uint64(l.status)
+			sum += uint64(l.term) + uint64(len(l.unconfirmedReads)) + uint64(l.retriedAt) + uint64(l.status)
 		}
 	}
 	for _, r := range replicas {

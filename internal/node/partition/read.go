@@ -35,8 +35,8 @@ type pendingRead struct {
 	// limiter counts the read with acquiredSize bytes. It is nil once the read has ended.
 	limiter      *overload.Limiter
 	acquiredSize int
-	// observedIndex is at least the applied index that page reflects.
-	observedIndex base.LogIndex
+	// observedEpoch is at least the epoch of every entry that page reflects.
+	observedEpoch base.Epoch
 
 	// The worker sets the remaining fields.
 	page     command.Page
@@ -122,7 +122,6 @@ func (r *replica) advanceReads() {
 	if len(l.unstartedReads) > 0 && !l.isAwaitingApply {
 		r.startLookups()
 	}
-	r.respondToReplicatedReads()
 }
 
 // startLookups queues the reads whose index is visible in the store.
@@ -159,39 +158,16 @@ func (r *replica) receivePage(read *pendingRead) {
 		read.endWithFailure(command.CodeNotLeader) // The client retries until an intact replica leads.
 		return
 	}
-	read.hasPage, read.observedIndex = true, r.group.GetAppliedMeta().Index
+	read.hasPage, read.observedEpoch = true, r.group.GetAppliedEpoch()
 	read.setLimiter(read.limiter, read.pageSize)
 	r.finishRead(read)
 }
 
-// finishRead answers a read that has completed both steps, unless it requires both sites and the other site lacks an
-// entry that the query observed.
-//
-// Once a secondary voter holds read.observedIndex, a promotion keeps that entry. The entry is committed and
-// belongs to the term in which the read was accepted, so every log that outranks that voter's contains it.
+// finishRead answers a read that has completed both steps.
 func (r *replica) finishRead(read *pendingRead) {
-	switch {
-	case read.hasEnded() || !read.isConfirmed || !read.hasPage:
-	case !read.requireBothSites || read.observedIndex <= r.getBothSitesIndex():
-		r.answerRead(read)
-	default:
-		r.leadership.singleSiteReads = append(r.leadership.singleSiteReads, read)
-		r.leadership.pins.requiredIndex = max(r.leadership.pins.requiredIndex, read.observedIndex)
-		r.markDirty()
-		r.watch()
+	if read.hasEnded() || !read.isConfirmed || !read.hasPage {
+		return
 	}
-}
-
-// respondToReplicatedReads answers the reads that waited for the other site and now have it.
-func (r *replica) respondToReplicatedReads() {
-	l, count := r.leadership, 0
-	for ; count < len(l.singleSiteReads) && l.singleSiteReads[count].observedIndex <= r.getBothSitesIndex(); count++ {
-		r.finishRead(l.singleSiteReads[count])
-	}
-	l.singleSiteReads = dropFront(l.singleSiteReads, count)
-}
-
-func (r *replica) answerRead(read *pendingRead) {
 	p := r.partition
 	response := p.makeResponse(command.CodeOK)
 	response.Page, response.BothSites = read.page, read.requireBothSites
@@ -199,5 +175,9 @@ func (r *replica) answerRead(read *pendingRead) {
 	read.limiter.CompleteRequest(read.acquiredSize, p.now.Sub(read.acceptedAt))
 	read.limiter = nil
 	read.page = command.Page{} // Partition.recentReads keeps read until the next tick.
+	if read.requireBothSites && !p.survivesPromotion(read.observedEpoch) {
+		p.waitForFloor(&read.waiter, response, read.observedEpoch, read.pageSize, false)
+		return
+	}
 	p.respondWithState(&read.waiter, response, r.group.GetAppliedEpoch())
 }

@@ -219,7 +219,6 @@ func (r *replica) scheduleFlush() {
 
 // flush turns the changes of the Raft group into output.
 func (r *replica) flush() {
-	r.proposePin()
 	r.group.Flush()
 	r.updateLeadership()
 	if config := r.group.GetConfig(); config != r.config {
@@ -235,7 +234,6 @@ func (r *replica) flush() {
 	}
 	if r.leadership != nil {
 		r.epochs.ObserveChange()
-		r.respondToReplicatedWrites()
 		r.advanceReads()
 		if r.needsVisit {
 			r.needsVisit = r.isDirty // This flush may have scheduled another one.

@@ -33,6 +33,7 @@ func (p *Partition) CollectReport() agent.ShardReport {
 		ConditionsVersion:        p.statistics.statusVersion,
 		ArchiveSize:              p.archiveSize,
 		Snapshots:                p.GetSnapshotProgress(),
+		StoredFloor:              p.snapshots.machine.GetStoredFloor(),
 		CatchUp: agent.CatchUpReport{
 			ShardCount: catchUp.ShardCount, RemainingBytes: catchUp.RemainingBytes, ReceivedBytes: catchUp.ReceivedBytes,
 		},

@@ -31,15 +31,10 @@ type pendingWrite struct {
 type requestQueues struct {
 	// writes are not applied yet. A write that times out stays, because its entry still occupies memory.
 	writes []pendingWrite
-	// singleSiteWrites are applied, and wait for the other site because they require both.
-	singleSiteWrites []pendingWrite
-	pins             pinState
 	// A new read is in both of these queues, which it leaves with its confirmation and the start of its lookup.
 	unconfirmedReads, unstartedReads []*pendingRead
 	// costlyReads wait for their turn in the readQueue, which also ends them.
 	costlyReads []*pendingRead
-	// singleSiteReads have their page, and wait for the other site because they require both.
-	singleSiteReads []*pendingRead
 	// isAwaitingApply is set while unstartedReads wait for a barrier in the apply queue.
 	isAwaitingApply bool
 	// largeValueReader is the latest connection to get a value of largePageSize bytes, until it gets a smaller one.
@@ -84,6 +79,9 @@ func (p *Partition) startRequest(request *command.Request) {
 		return
 	}
 	code := p.checkRequest(r, request)
+	if code == command.CodeOK && request.RequireBothSites {
+		code = r.checkBothSitesRequest(request)
+	}
 	switch {
 	case code != command.CodeOK:
 	case request.Command == nil:
@@ -117,8 +115,6 @@ func (p *Partition) checkRequest(r *replica, request *command.Request) command.C
 		return command.CodeOverloaded
 	case request.Command != nil && (p.load.ShouldRefuse(p.now) || p.isBackpressured()):
 		return command.CodeOverloaded
-	case request.RequireBothSites && !r.group.IsTwoSiteRuleActive() && !r.hasCurrentRemoteVoter():
-		return command.CodeSecondaryUnavailable
 	case request.Command == nil:
 		return command.CodeOK
 	case r.lacksLeaseToAppend():
@@ -136,16 +132,13 @@ func (p *Partition) checkRequest(r *replica, request *command.Request) command.C
 }
 
 func (r *replica) acceptWrite(w waiter, request *command.Request) command.Code {
-	index, err := r.proposeWrite(request)
+	index, err := r.group.Propose(request.Command, r.partition.proposalTime)
 	if err != nil {
 		return command.CodeNotLeader
 	}
 	r.recordArrival(r.group.GetEpoch())
 	r.leadership.writes = append(r.leadership.writes,
 		pendingWrite{waiter: w, index: index, size: len(request.Command), requireBothSites: request.RequireBothSites})
-	if request.RequireBothSites {
-		r.leadership.pins.requiredIndex = index
-	}
 	laggingSize := uint64(0)
 	if r.leadership.status.has(statusLagging) {
 		laggingSize = uint64(len(request.Command))
@@ -177,13 +170,6 @@ func (r *replica) expireRequests() (isWaiting bool) {
 	for i := range l.writes {
 		expireWaiter(&l.writes[i].waiter)
 	}
-	l.singleSiteWrites = slices.DeleteFunc(l.singleSiteWrites, func(write pendingWrite) bool {
-		expireWaiter(&write.waiter)
-		if write.responder == nil {
-			p.load.ReleaseRequest(write.size)
-		}
-		return write.responder == nil
-	})
 	expireRead := func(read *pendingRead) (isAnswered bool) {
 		expireWaiter(&read.waiter)
 		if read.responder == nil {
@@ -193,7 +179,6 @@ func (r *replica) expireRequests() (isWaiting bool) {
 	}
 	l.unconfirmedReads = slices.DeleteFunc(l.unconfirmedReads, expireRead)
 	l.unstartedReads = slices.DeleteFunc(l.unstartedReads, expireRead)
-	l.singleSiteReads = slices.DeleteFunc(l.singleSiteReads, expireRead)
 	return isWaiting
 }
 
@@ -203,11 +188,11 @@ func (r *replica) endLeadership(readCode command.Code) {
 	if l == nil {
 		return
 	}
-	for _, write := range slices.Concat(l.singleSiteWrites, l.writes) {
+	for _, write := range l.writes {
 		p.respond(&write.waiter, p.makeFailure(r, command.CodeLeadershipLost))
 		p.load.ReleaseRequest(write.size)
 	}
-	for _, read := range slices.Concat(l.unconfirmedReads, l.unstartedReads, l.singleSiteReads) {
+	for _, read := range slices.Concat(l.unconfirmedReads, l.unstartedReads) {
 		read.endWithFailure(readCode)
 	}
 	for status := range statusCount {

@@ -51,22 +51,9 @@ func (r *replica) finishWrites(entries []raft.Entry, results []command.Result) {
 		}
 		count++
 		write.result = results[i]
-		if write.requireBothSites && write.responder != nil && r.getBothSitesIndex() < write.index {
-			l.singleSiteWrites = append(l.singleSiteWrites, *write)
-		} else {
-			r.acknowledgeWrite(write)
-		}
+		r.acknowledgeWrite(write)
 	}
 	l.writes = dropFront(l.writes, count)
-}
-
-// respondToReplicatedWrites acknowledges the writes that waited for the other site and now have it.
-func (r *replica) respondToReplicatedWrites() {
-	l, count := r.leadership, 0
-	for ; count < len(l.singleSiteWrites) && l.singleSiteWrites[count].index <= r.getBothSitesIndex(); count++ {
-		r.acknowledgeWrite(&l.singleSiteWrites[count])
-	}
-	l.singleSiteWrites = dropFront(l.singleSiteWrites, count)
 }
 
 func (r *replica) acknowledgeWrite(write *pendingWrite) {
@@ -80,10 +67,7 @@ func (r *replica) acknowledgeWrite(write *pendingWrite) {
 		invariants.Failf("I3: shard=%d: acknowledgment of index=%d has stateID=%d below commitStateID=%d",
 			r.shard, write.index, stateID, commitStateID)
 	}
-	// In sync the commit itself proves it, even if a learner swap has changed the voters since. Otherwise an ordinary
-	// write gets no promise from a later pin, which a surviving log may lack.
-	isInBothSites := stateID.GetMode() == base.ModeSync || write.requireBothSites && r.getBothSitesIndex() >= write.index
-	a := acknowledgment{*write, r.group.GetAppliedEpoch(), isInBothSites}
+	a := acknowledgment{*write, r.group.GetAppliedEpoch()}
 	write.responder = nil
 	if output := r.getStripe().output; output != nil {
 		output.acknowledgments = append(output.acknowledgments, a)
@@ -94,16 +78,19 @@ func (r *replica) acknowledgeWrite(write *pendingWrite) {
 
 // acknowledgment is the outcome of an applied write. It is sent within the same input, and so with the same state ID.
 type acknowledgment struct {
-	write         pendingWrite
-	appliedEpoch  base.Epoch
-	isInBothSites bool
+	write        pendingWrite
+	appliedEpoch base.Epoch
 }
 
 func (p *Partition) sendAcknowledgment(a *acknowledgment) {
 	write, response := &a.write, p.makeResponse(command.CodeOK)
 	response.Result = write.result
-	response.BothSites = a.isInBothSites
-	p.statistics.recordWrite(response, p.now.Sub(write.acceptedAt))
+	response.BothSites = write.requireBothSites || p.isInSync()
 	p.load.CompleteRequest(write.size, p.now.Sub(write.acceptedAt))
+	if write.requireBothSites && write.responder != nil && !p.survivesPromotion(a.appliedEpoch) {
+		p.waitForFloor(&write.waiter, response, a.appliedEpoch, 0, true)
+		return
+	}
+	p.statistics.recordWrite(response, p.now.Sub(write.acceptedAt))
 	p.respondWithState(&write.waiter, response, a.appliedEpoch)
 }

@@ -76,9 +76,16 @@ func (p *Partition) respondWithSnapshot(w *waiter, snapshot base.Snapshot) {
 	p.respond(w, response)
 }
 
+// isSnapshotInBothSites reports whether every promotion keeps the entries of r below epoch. A secondary node is in sync
+// only until a frame of the next state arrives, and so knows no closed epoch of that state.
+func (p *Partition) isSnapshotInBothSites(r *replica, epoch base.Epoch) bool {
+	return epoch <= p.snapshots.floor.confirmedEpoch ||
+		p.isInSync() && r != nil && p.isServing && p.isInSecondarySite() && r.group.CanCampaign() && r.epochs.IsDurable(epoch)
+}
+
 func (p *Partition) startSnapshotRead(w waiter, request *command.Request) command.Code {
 	r, query, requireBothSites := p.findReplica(request.Shard), request.Query, request.RequireBothSites
-	if requireBothSites && (r == nil || !p.isInSecondarySite() || !r.group.CanCampaign() || !r.epochs.IsDurable(query.Snapshot.Epoch)) {
+	if requireBothSites && !p.isSnapshotInBothSites(r, query.Snapshot.Epoch) {
 		return command.CodeSnapshotUnavailable
 	}
 	if code := p.checkSnapshotRead(r, *query.Snapshot); code != command.CodeOK {

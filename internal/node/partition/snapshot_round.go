@@ -30,6 +30,7 @@ type snapshotState struct {
 	expiry expiryState
 	// mayHaveLostHolds is set from a restart until holdHistoryAfterRestart.
 	mayHaveLostHolds bool
+	floor            floorState
 }
 
 type heldResponse struct {
@@ -59,6 +60,7 @@ func (p *Partition) openSnapshots() (err error) {
 // resetSnapshots follows the start, and each change of the identity's generation.
 func (p *Partition) resetSnapshots() {
 	p.snapshots.expiry.secondaryEpoch, p.snapshots.expiry.oldestRetained = 0, 0
+	p.snapshots.floor.confirmedEpoch = 0
 	p.snapshots.machine.SetIdentity(p.identity.ClusterID, p.identity.Generation, p.identity.GetIncarnation())
 	p.snapshots.machine.ResetReplicas(func(yield func(*epoch.Replica) bool) {
 		p.iterateReplicas(func(r *replica) bool { return yield(&r.epochs) })
@@ -100,6 +102,7 @@ func (p *Partition) receiveEpochItem(from base.NodeID, reader *codec.Reader) {
 
 func (p *Partition) runSnapshotTick() {
 	p.expireSnapshotRequests()
+	p.runFloorTick()
 	if !p.isServing {
 		return
 	}

@@ -34,8 +34,9 @@ type progressState struct {
 	// saved has been passed to Records, with savedReplicas. durable is an earlier or the same value.
 	saved, durable Progress
 	savedReplicas  []byte
-	// updateAt is when UpdateProgress next examines the replicas.
-	updateAt env.Instant
+	// updateAt is when UpdateProgress next examines the replicas, unless the catalog's newest epoch exceeds catalogEpoch.
+	updateAt     env.Instant
+	catalogEpoch base.Epoch
 	// At witnessVersion, a result of Host.GetReplicaVersion, every assigned replica shared its closure with one of
 	// witnesses, and none was missing. It is zero otherwise.
 	witnessVersion uint64
@@ -81,9 +82,10 @@ func (m *Machine) GetProgress() Progress { return m.progress.durable }
 // of which the node has no replica with data.
 func (m *Machine) UpdateProgress(now env.Instant, layouts []topology.Layout, findReplica func(base.ShardID) *Replica) {
 	p := &m.progress
-	if now < p.updateAt {
+	if now < p.updateAt && m.catalog.GetNewest().Epoch == p.catalogEpoch {
 		return
 	}
+	p.catalogEpoch = m.catalog.GetNewest().Epoch
 	p.updateAt = now.Add(timing.SnapshotInterval / 2) // In any phase, the result is less than two intervals old.
 	next, replicas := Progress{Snapshot: p.saved.Snapshot}, p.savedReplicas
 	lowest, isKnown := m.findLowestByWitnesses()
@@ -161,16 +163,30 @@ func (p *progressState) offerWitness(replica *Replica) {
 // FindSecondarySnapshot returns the newest snapshot of which each shard has a complete replica in the secondary site, or
 // the zero value. progress is indexed by node ID.
 func FindSecondarySnapshot(layouts []topology.Layout, progress []Progress) base.Snapshot {
+	return findOldestShard(layouts, progress, func(candidate, selected base.Epoch) bool { return candidate > selected })
+}
+
+// FindRedundantSnapshot is FindSecondarySnapshot for a snapshot that both secondary replicas of each shard hold. One is
+// enough if the other is missing, or its node has no progress.
+func FindRedundantSnapshot(layouts []topology.Layout, progress []Progress) base.Snapshot {
+	return findOldestShard(layouts, progress, func(candidate, selected base.Epoch) bool { return candidate < selected })
+}
+
+// findOldestShard selects the snapshot of one secondary replica of each shard, and returns the oldest of those.
+func findOldestShard(layouts []topology.Layout, progress []Progress, isPreferred func(candidate, selected base.Epoch) bool) base.Snapshot {
 	oldest := base.Snapshot{Epoch: base.MaxEpoch}
 	for shard := range layouts {
-		var newest base.Snapshot
+		var selected base.Snapshot
 		for _, id := range layouts[shard][topology.SlotSecondaryVoter:] {
-			if int(id) < len(progress) && progress[id].Snapshot.Epoch > newest.Epoch && !progress[id].Missing.Contains(shard) {
-				newest = progress[id].Snapshot
+			if int(id) >= len(progress) || progress[id].Snapshot.IsZero() || progress[id].Missing.Contains(shard) {
+				continue
+			}
+			if held := progress[id].Snapshot; selected.IsZero() || isPreferred(held.Epoch, selected.Epoch) {
+				selected = held
 			}
 		}
-		if newest.Epoch < oldest.Epoch {
-			oldest = newest
+		if selected.Epoch < oldest.Epoch {
+			oldest = selected
 		}
 	}
 	return oldest
