@@ -123,11 +123,15 @@ func TestConsistentPromotionKeepsSyncWrite(t *testing.T) {
 	runUnevenScenario(t, func(u *unevenCluster) {
 		u.CheckSnapshotProgress()
 		u.Network.Block(u.GetSite(east), u.GetSiteNodes(west)[:2])
-		require.Equal(t, base.InitialStateID, u.runOperation(u.NewPut(u.currentShard, 0)).Response.StateID)
+		syncWrite := u.runOperation(u.NewPut(u.currentShard, 0)).Response
+		require.Equal(t, base.InitialStateID, syncWrite.StateID)
 		u.runOperation(u.NewPut(u.cutShard, 0))
 		u.fencePrimary()
-		_, err := u.promoteConsistently(failover.PromoteOptions{HoldWrites: true})
-		require.ErrorContains(t, err, "acknowledged in sync")
+		report, err := u.promoteConsistently(failover.PromoteOptions{})
+		require.NoError(t, err)
+		require.EqualValues(t, 2, report.ConsistentBeforeStateId)
+		require.Equal(t, syncWrite.Result.Version, u.getVersion(0))
+		require.Len(t, u.CheckConsistentPromotion(report), 1)
 	})
 }
 

@@ -193,8 +193,8 @@ func TestFloorNeedsMajorityOfSecondaryNodes(t *testing.T) {
 	})
 }
 
-// Only the voter receives the last epoch of sync, and the learner gets its write in async. So no survivor's sync bound
-// covers that write. The cut shard holds the complete snapshot back.
+// Only the voter receives the last epoch of sync, and the learner gets its write in async. Other shards of the voter
+// hold the complete snapshot back.
 func TestConsistentPromotionKeepsSyncWriteWithoutItsVoter(t *testing.T) {
 	runUnevenScenario(t, func(u *unevenCluster) {
 		layout := u.GetLayout(u.currentShard)
@@ -213,6 +213,6 @@ func TestConsistentPromotionKeepsSyncWriteWithoutItsVoter(t *testing.T) {
 		})
 
 		_, err := u.promoteWithoutVoter(voter, failover.PromoteOptions{HoldWrites: true})
-		require.ErrorContains(t, err, "acknowledged in sync by a missing or restarted node")
+		require.ErrorIs(t, err, failover.ErrMissingSyncWrite)
 	})
 }

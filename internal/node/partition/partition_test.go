@@ -11,6 +11,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/wire"
+	"github.com/puvela/twinkv/internal/protocol/mode"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
@@ -54,6 +55,9 @@ func TestAsyncStateReleasesBlockedWrite(t *testing.T) {
 	identity.StateID = identity.StateID.GetNextAsync()
 	c.leader.SetIdentity(identity)
 	c.runUntilIdle()
+	require.False(t, c.leader.SetBarrierPhase(identity.StateID, mode.BarrierHold))
+	require.Empty(t, c.responses)
+	require.True(t, c.leader.SetBarrierPhase(identity.StateID, mode.BarrierRelease))
 	response := c.takeResponse()
 	require.Equal(t, command.CodeOK, response.Code)
 	require.Equal(t, identity.StateID, response.StateID)
