@@ -18,6 +18,12 @@ import (
 // maxAffectedRowCount bounds the shards in a table. JSON output lists all of them.
 const maxAffectedRowCount = 10
 
+const (
+	removalRetryInterval = 250 * time.Millisecond
+	// removalTimeout bounds the wait for a large shard without a leader. Its second replica may have gigabytes to copy.
+	removalTimeout = 10 * time.Minute
+)
+
 func init() {
 	drSubcommands = append(drSubcommands, newFenceCommand, newPromoteCommand, newReportCommand)
 }
@@ -85,7 +91,10 @@ func newPromoteCommand(globals *globalFlags) *cobra.Command {
 	}
 	flags := addCoordinatorFlags(command, globals)
 	flags.addOperatorFlag(command)
-	var options failover.PromoteOptions
+	options := failover.PromoteOptions{ExportParts: exportfile.Parts{}, WaitForRetry: func(failureCount int) bool {
+		time.Sleep(removalRetryInterval)
+		return time.Duration(failureCount)*removalRetryInterval < removalTimeout && command.Context().Err() == nil
+	}}
 	command.Flags().BoolVar(&options.DryRun, "dry-run", false, "print the report and change nothing")
 	isConsistent := command.Flags().Bool("consistent", false, "return to the newest complete snapshot, and export the later writes")
 	exportDirectory := command.Flags().String("export-directory", ".", "directory for the export of --consistent")
@@ -178,6 +187,9 @@ func addConsistencyRows(t *table, report *twinkvv1.PromotionReport) {
 	default:
 		t.addRow(label, fmt.Sprintf("the writes after %s to %d keys (%d bytes) in %d shards",
 			removal.SnapshotTime.AsTime().Format(time.RFC3339), removal.KeyCount, removal.ByteCount, removal.ShardCount))
+	}
+	if shards := removal.GetLargeShards(); len(shards) > 0 {
+		t.addRow("", fmt.Sprintf("and further writes of %d large shards, which were exported after the others served", len(shards)))
 	}
 	if path := removal.GetExportPath(); path != "" {
 		t.addRow("Exported to:", path)

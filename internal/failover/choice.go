@@ -22,8 +22,8 @@ type Choice struct {
 	Log ReplicaLog
 	// Partner is the second best survivor with data, or zero.
 	Partner base.ReplicaID
-	// UndoTo, unless zero, is the first epoch whose writes a consistent promotion removes.
-	UndoTo base.Epoch
+	// Undo, unless zero, removes the writes that a consistent promotion does not keep.
+	Undo command.Undo
 }
 
 func makeChoice(ranked []ReplicaLog) Choice {
@@ -65,8 +65,8 @@ func (c *Choice) ForceGroup(group *raft.Group, cluster *topology.Topology) error
 		}
 	}
 	var commands [][]byte
-	if c.UndoTo != 0 {
-		commands = append(commands, command.AppendUndo(nil, c.UndoTo))
+	if c.Undo.Target != 0 {
+		commands = append(commands, command.AppendUndo(nil, c.Undo))
 	}
 	group.ForceConfig(term, config, append(commands, ListPromotionCommands(group.GetLastID().Term, cluster)...)...)
 	return nil
@@ -99,8 +99,10 @@ func addChoices(message *failoverpb.Choices, choices []Choice) *failoverpb.Choic
 	for _, choice := range choices {
 		message.Logs = appendLogs(message.Logs, []ReplicaLog{choice.Log})
 		message.Partners = append(message.Partners, uint64(choice.Partner))
-		if choice.UndoTo != 0 {
-			message.Undos = append(message.Undos, &failoverpb.Undo{Shard: uint32(choice.Log.Shard), Epoch: uint64(choice.UndoTo)})
+		if choice.Undo.Target != 0 {
+			message.Undos = append(message.Undos, &failoverpb.Undo{
+				Shard: uint32(choice.Log.Shard), Epoch: uint64(choice.Undo.Target), Held: choice.Undo.IsHeld,
+			})
 		}
 	}
 	return message
@@ -123,7 +125,7 @@ func DecodeChoices(message *failoverpb.Choices, shardCount int) ([]*Choice, erro
 		if int(undo.Shard) >= shardCount || choices[undo.Shard] == nil || base.Epoch(undo.Epoch) >= base.MaxEpoch {
 			return nil, fmt.Errorf("invalid undo of shard=%d to epoch=%d", undo.Shard, undo.Epoch)
 		}
-		choices[undo.Shard].UndoTo = base.Epoch(undo.Epoch)
+		choices[undo.Shard].Undo = command.Undo{Target: base.Epoch(undo.Epoch), IsHeld: undo.Held}
 	}
 	return choices, nil
 }

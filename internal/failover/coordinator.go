@@ -58,6 +58,7 @@ type nodeResponse struct {
 	Survey    *failoverpb.SurveyResult
 	Changes   []*failoverpb.ChangePage
 	Reapplied *failoverpb.ReapplyResult
+	UndoState failoverpb.UndoState
 }
 
 func (r nodeResponse) getStore() base.StoreID { return base.StoreID(r.State.GetStore()) }
@@ -233,7 +234,7 @@ func (c *Coordinator) runStep(
 	for i, reply := range c.Caller.CallNodes(nodes, request, timing.PromotionStepTimeout) {
 		answered := nodeResponse{nodes[i], reply.Response.GetState(), reply.Response.GetLogs(),
 			reply.Response.GetProposal(), reply.Response.GetSurvey(), reply.Response.GetChanges(),
-			reply.Response.GetReapplied()}
+			reply.Response.GetReapplied(), reply.Response.GetUndoState()}
 		if reply.Err == nil && answered.getStore() != targets[i].getStore() {
 			reply.Err = fmt.Errorf("store=%s answered, expected %s", answered.getStore(), targets[i].getStore())
 		}

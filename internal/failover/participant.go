@@ -36,7 +36,9 @@ type Host interface {
 	ListLogs() []ReplicaLog
 	// SurveyEpochs and ReadChanges describe the replicas as if their whole logs were applied.
 	SurveyEpochs(request *failoverpb.Survey, done func(*failoverpb.SurveyResult))
-	ReadChanges(cursors []*failoverpb.ChangeCursor, done func([]*failoverpb.ChangePage, error))
+	ReadChanges(request *failoverpb.ReadChanges, done func([]*failoverpb.ChangePage, error))
+	// AdvanceUndo proposes the release of a held undo if request allows it, and otherwise returns the undo's state.
+	AdvanceUndo(request *failoverpb.AdvanceUndo) failoverpb.UndoState
 	// StartGeneration forces the chosen replicas, removes the replicas that are not voters of their choice,
 	// and then durably enters the promotion's generation and serves. It can be repeated after a crash.
 	StartGeneration(promotion *agent.Promotion, choices []*Choice, done func(error))
@@ -224,10 +226,13 @@ func (p *Participant) executeStep(request *failoverpb.Request, response *failove
 			done(nil)
 		})
 	case *failoverpb.Request_ReadChanges:
-		p.host.ReadChanges(step.ReadChanges.GetCursors(), func(pages []*failoverpb.ChangePage, err error) {
+		p.host.ReadChanges(step.ReadChanges, func(pages []*failoverpb.ChangePage, err error) {
 			response.Changes = pages
 			done(err)
 		})
+	case *failoverpb.Request_AdvanceUndo:
+		response.UndoState = p.host.AdvanceUndo(step.AdvanceUndo)
+		done(nil)
 	case *failoverpb.Request_Reapply:
 		p.reapplyCommands(state, step.Reapply.GetCommands(), response, done)
 	case *failoverpb.Request_Force:

@@ -43,6 +43,14 @@ type PromoteOptions struct {
 	HoldWrites bool
 	// CreateExport, unless it is nil, requests a consistent promotion. name is unique to one attempt.
 	CreateExport func(name string, cluster *topology.Topology) (RemovalExport, error)
+	// ExportParts, unless it is nil, lets the other shards serve before a large shard is exported. It is also needed to
+	// complete such a plan of an earlier run.
+	ExportParts ExportParts
+	// WaitForRetry must be set with ExportParts. It pauses, and reports whether to wait longer for a large shard after
+	// failureCount consecutive attempts without progress.
+	WaitForRetry func(failureCount int) bool
+	// RemovalPageSize is the size of removed writes from which a shard is large. The default is MaxRemovalPageSize.
+	RemovalPageSize int
 }
 
 // checkConsistency keeps a consistent promotion from completing a plan that is not consistent.
@@ -60,7 +68,7 @@ func (c *Coordinator) PromoteSecondary(options PromoteOptions) (*twinkvv1.Promot
 		// A plan must not choose the logs of a node that is known to be down, because only that node could start those
 		// shards. So the export does not just continue at another replica: a new ballot chooses among the others.
 		report, err := c.attemptPromotion(options)
-		if !errors.Is(err, errSurvivorLost) || attemptCount == maxPromotionAttemptCount {
+		if !errors.Is(err, errSurvivorLost) || errors.Is(err, ErrRemovalIncomplete) || attemptCount == maxPromotionAttemptCount {
 			return report, err
 		}
 	}
@@ -80,6 +88,9 @@ func (c *Coordinator) attemptPromotion(options PromoteOptions) (*twinkvv1.Promot
 	} else {
 		proposal, err = c.chooseProposal(view, options)
 	}
+	if errors.Is(err, ErrNotFenced) && !options.DryRun {
+		return c.resumeAfterRejoin(view, options, err)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -95,6 +106,9 @@ func (c *Coordinator) attemptPromotion(options PromoteOptions) (*twinkvv1.Promot
 		return nil, err
 	}
 	if err := c.activateProposal(view, proposal, plan, options.AllowMissingNodes); err != nil {
+		return nil, err
+	}
+	if err := c.completeRemovals(plan, options); err != nil {
 		return nil, err
 	}
 	return plan.Report, nil

@@ -2,22 +2,42 @@ package failover
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 )
 
+// MaxRemovalPageSize bounds a page of removed writes, and so the time and the memory of one request.
+const MaxRemovalPageSize = 8 << 20
+
+var (
+	errExportFailed = errors.New("store the export")
+	// errUnreadable reports a page of removed writes that no retry at the same replica can read.
+	errUnreadable = errors.New("the chosen replica is damaged or lacks the history")
+)
+
+func wrapExportError(err error) error {
+	if err != nil {
+		return fmt.Errorf("%w: %w", errExportFailed, err)
+	}
+	return nil
+}
+
 // RemovalExport stores the writes that a consistent promotion removes.
 type RemovalExport interface {
-	// WriteRemoval takes all removed writes of shard as one transaction, because its history has only the last value
-	// of each key.
+	// WriteRemoval takes the next of the kv.RemovalPage.Pieces of shard.
 	WriteRemoval(shard base.ShardID, removed *command.Reapplication) error
-	// Commit makes the export durable, and returns its path.
-	Commit() (string, error)
+	// DiscardShard drops the pieces of shard, which are the last ones.
+	DiscardShard(shard base.ShardID) error
+	// Commit makes the pieces durable, and returns the path of the export. Unless isComplete is set, they are only its
+	// first part, and nothing is at that path until ExportParts.JoinParts.
+	Commit(isComplete bool) (string, error)
 	// Close discards an export that is not committed.
 	Close()
 }
@@ -29,27 +49,39 @@ type shardRemoval struct {
 	// canUsePartner is set if choice.Partner has the same log, and cursor has not moved to it yet.
 	canUsePartner bool
 	point         *consistentPoint
-	// removed collects the pages, until the last one sets versions.
-	removed  command.Reapplication
+	// versions is set by the first page.
 	versions *twinkvv1.VersionRange
 }
 
-// exportRemovals reads the removed writes and counts them in summary. Except in a dry run, it makes them durable.
+// removalReader passes the removed writes on nodes to export, unless that is nil, and counts them in summary.
+type removalReader struct {
+	coordinator *Coordinator
+	view        *clusterView
+	nodes       []nodeResponse
+	options     PromoteOptions
+	// isHeld is failoverpb.ReadChanges.Held.
+	isHeld  bool
+	export  RemovalExport
+	summary *twinkvv1.Removal
+}
+
+// exportRemovals reads the removed writes and counts them in summary. Except in a dry run, it makes them durable, or
+// lists their shard in summary.LargeShards.
 func (c *Coordinator) exportRemovals(
 	view *clusterView, survivors []nodeResponse, removals []*shardRemoval, summary *twinkvv1.Removal, options PromoteOptions,
-) error {
+) (err error) {
+	reader := removalReader{coordinator: c, view: view, nodes: survivors, options: options, summary: summary}
 	if options.DryRun || len(removals) == 0 {
-		return c.readRemovals(view, survivors, removals, summary, func(base.ShardID, *command.Reapplication) error { return nil })
+		return reader.readRemovals(removals)
 	}
 	// The plan of an earlier ballot can still be chosen, so each ballot has an export of its own.
 	name := fmt.Sprintf("%016x-%d-%d", uint64(view.ClusterID), view.Generation, survivors[0].State.PromisedBallot)
-	export, err := options.CreateExport(name, view.Topology)
-	if err == nil {
-		defer export.Close()
-		err = c.readRemovals(view, survivors, removals, summary, export.WriteRemoval)
+	if reader.export, err = options.CreateExport(name, view.Topology); err == nil {
+		defer reader.export.Close()
+		err = reader.readRemovals(removals)
 	}
 	if err == nil {
-		summary.ExportPath, err = export.Commit()
+		summary.ExportPath, err = reader.export.Commit(len(summary.LargeShards) == 0)
 	}
 	if err != nil {
 		return fmt.Errorf("export the writes after the snapshot; none is removed: %w", err)
@@ -57,77 +89,120 @@ func (c *Coordinator) exportRemovals(
 	return nil
 }
 
-func (c *Coordinator) readRemovals(
-	view *clusterView, survivors []nodeResponse, removals []*shardRemoval, summary *twinkvv1.Removal,
-	emit func(base.ShardID, *command.Reapplication) error,
-) error {
-	summary.ShardCount = uint32(len(removals))
+func (r *removalReader) readRemovals(removals []*shardRemoval) error {
+	r.summary.ShardCount = uint32(len(removals))
+	removalsByShard := map[uint32]*shardRemoval{}
+	for _, removal := range removals {
+		removalsByShard[removal.cursor.Shard] = removal
+	}
 	for pending := slices.Clone(removals); len(pending) > 0; {
-		step, removalsByShard := &failoverpb.ReadChanges{}, map[uint32]*shardRemoval{}
-		for _, removal := range pending {
-			step.Cursors, removalsByShard[removal.cursor.Shard] = append(step.Cursors, removal.cursor), removal
-		}
-		nodes, err := c.runRead(view, survivors, &failoverpb.Request{Step: &failoverpb.Request_ReadChanges{ReadChanges: step}})
+		pages, err := r.readPages(r.nodes, pending)
 		if err != nil {
 			return err
 		}
-		var pages []*failoverpb.ChangePage
-		for _, node := range nodes {
-			pages = append(pages, node.Changes...)
-		}
-		if len(pages) == 0 {
-			return fmt.Errorf("no node has the chosen replica of shard=%d", pending[0].cursor.Shard)
-		}
 		for _, page := range pages {
-			if err := removalsByShard[page.Shard].addPage(page, summary, emit); err != nil {
+			if err := r.addFirstPage(removalsByShard[page.Shard], page); err != nil {
 				return fmt.Errorf("shard=%d: %w", page.Shard, err)
 			}
 		}
 		pending = slices.DeleteFunc(pending, func(removal *shardRemoval) bool { return removal.versions != nil })
 	}
+	slices.Sort(r.summary.LargeShards)
 	return nil
 }
 
-func (r *shardRemoval) addPage(
-	page *failoverpb.ChangePage, summary *twinkvv1.Removal, emit func(base.ShardID, *command.Reapplication) error,
-) error {
-	if len(page.Data) == 0 && r.canUsePartner {
-		r.cursor.Store, r.cursor.Offset = uint32(r.choice.Partner.GetStore()), 0
-		r.removed, r.canUsePartner = command.Reapplication{}, false
-		return nil
+// readPages returns the page at the cursor of one or more of removals.
+func (r *removalReader) readPages(nodes []nodeResponse, removals []*shardRemoval) (pages []*failoverpb.ChangePage, err error) {
+	step := &failoverpb.ReadChanges{
+		PageSize: uint32(cmp.Or(r.options.RemovalPageSize, MaxRemovalPageSize)), CountOnly: r.export == nil, Held: r.isHeld,
 	}
-	if len(page.Data) == 0 {
-		return fmt.Errorf("%w: the chosen replica is damaged or lacks the history back to epoch=%d, "+
-			"and no intact replica has the same log",
-			ErrIncompleteShard, r.cursor.Epoch)
+	for _, removal := range removals {
+		last := removal.choice.Log.GetLastID()
+		removal.cursor.LastVersion = uint64(base.ComputeVersion(last.Term, last.Index))
+		step.Cursors = append(step.Cursors, removal.cursor)
 	}
-	decoded, err := command.DecodeReapplication(page.Data)
-	if err != nil {
-		return err
+	nodes, err = r.coordinator.runRead(r.view, nodes, &failoverpb.Request{Step: &failoverpb.Request_ReadChanges{ReadChanges: step}})
+	for _, node := range nodes {
+		if len(node.Changes) > 0 && node.Changes[0].KeyCount == nil && !node.Changes[0].Unreadable {
+			return nil, fmt.Errorf("%w: node %s runs an older binary than this command; restart it with this one",
+				ErrInconsistent, node.Name)
+		}
+		pages = append(pages, node.Changes...)
 	}
-	if page.FirstVersion == 0 {
-		return fmt.Errorf("the history has no command from epoch=%d on", r.cursor.Epoch)
+	if err == nil && len(pages) == 0 {
+		err = fmt.Errorf("no node has the chosen replica of shard=%d", removals[0].cursor.Shard)
 	}
-	if err := r.point.checkRemovable(base.Epoch(page.FirstEpoch)); err != nil {
-		return err
-	}
-	r.cursor.Offset += uint32(len(decoded.Writes) + len(decoded.Requests))
-	r.removed.Version = decoded.Version
-	r.removed.Writes = append(r.removed.Writes, decoded.Writes...)
-	r.removed.Requests = append(r.removed.Requests, decoded.Requests...)
-	if page.HasMore {
-		return nil
-	}
-	removed := r.removed
-	for _, write := range removed.Writes {
-		summary.KeyCount++
-		summary.ByteCount += uint64(len(write.Key) + len(write.Value))
-	}
-	r.removed, r.versions = command.Reapplication{}, &twinkvv1.VersionRange{First: page.FirstVersion, Last: uint64(decoded.Version)}
-	return emit(base.ShardID(page.Shard), &removed)
+	return pages, err
 }
 
-// recordRemovals makes exported removals part of the plan. The removed writes carry one of stateIDs.
+// addFirstPage also reads the later pages that must precede the plan. It sets removal.versions unless the partner must
+// be read instead.
+func (r *removalReader) addFirstPage(removal *shardRemoval, page *failoverpb.ChangePage) (err error) {
+	keyCount, byteCount := r.summary.KeyCount, r.summary.ByteCount
+	if !page.HasMore {
+		err = r.addPage(removal, page)
+	} else if r.export != nil && r.options.ExportParts != nil && r.view.ClusterVersion >= version.V3 {
+		page.Pieces, r.summary.LargeShards = nil, append(r.summary.LargeShards, page.Shard)
+		err = r.addPage(removal, page)
+	} else {
+		err = r.readAllPages(removal)
+	}
+	switch {
+	case !errors.Is(err, errUnreadable):
+		removal.versions = &twinkvv1.VersionRange{First: page.FirstVersion, Last: removal.cursor.LastVersion}
+		return err
+	case !removal.canUsePartner:
+		return fmt.Errorf("%w: %w, and no intact replica has the same log", ErrIncompleteShard, err)
+	}
+	removal.cursor.Store, removal.cursor.PageIndex, removal.canUsePartner = uint32(removal.choice.Partner.GetStore()), 0, false
+	r.summary.KeyCount, r.summary.ByteCount = keyCount, byteCount
+	if r.export == nil {
+		return nil
+	}
+	return r.export.DiscardShard(base.ShardID(page.Shard))
+}
+
+// readAllPages reads a removal from the start, because a node continues only a request with one cursor.
+func (r *removalReader) readAllPages(removal *shardRemoval) error {
+	isOther := func(node nodeResponse) bool { return node.State.Store != removal.cursor.Store }
+	for nodes := slices.DeleteFunc(slices.Clone(r.nodes), isOther); ; removal.cursor.PageIndex++ {
+		pages, err := r.readPages(nodes, []*shardRemoval{removal})
+		if err != nil {
+			return err
+		}
+		if err := r.addPage(removal, pages[0]); err != nil || !pages[0].HasMore {
+			return err
+		}
+	}
+}
+
+func (r *removalReader) addPage(removal *shardRemoval, page *failoverpb.ChangePage) error {
+	if page.Unreadable {
+		return fmt.Errorf("%w back to epoch=%d", errUnreadable, removal.cursor.Epoch)
+	}
+	if page.FirstVersion == 0 {
+		return fmt.Errorf("the history has no command from epoch=%d on", removal.cursor.Epoch)
+	}
+	if !r.isHeld { // Otherwise the check has preceded the plan.
+		if err := removal.point.checkRemovable(base.Epoch(page.FirstEpoch)); err != nil {
+			return err
+		}
+	}
+	r.summary.KeyCount += page.GetKeyCount()
+	r.summary.ByteCount += page.ByteCount
+	for _, data := range page.Pieces {
+		piece, err := command.DecodeReapplication(data)
+		if err != nil {
+			return err
+		}
+		if err := r.export.WriteRemoval(base.ShardID(page.Shard), piece); err != nil {
+			return wrapExportError(err)
+		}
+	}
+	return nil
+}
+
+// recordRemovals makes the removals part of the plan. The removed writes carry one of stateIDs.
 func recordRemovals(report *twinkvv1.PromotionReport, removals []*shardRemoval, stateIDs []uint64) {
 	if len(removals) == 0 {
 		return
@@ -137,8 +212,9 @@ func recordRemovals(report *twinkvv1.PromotionReport, removals []*shardRemoval, 
 		shards[affected.Shard] = affected
 	}
 	for _, removal := range removals {
-		removal.choice.UndoTo = base.Epoch(removal.cursor.Epoch)
 		shard := removal.cursor.Shard
+		_, isLarge := slices.BinarySearch(report.Removal.LargeShards, shard)
+		removal.choice.Undo = command.Undo{Target: base.Epoch(removal.cursor.Epoch), IsHeld: isLarge}
 		shards[shard] = cmp.Or(shards[shard], describeShard(int(shard), []ReplicaLog{removal.choice.Log}))
 		shards[shard].PossiblyMissingStateIds = uniteSets(shards[shard].PossiblyMissingStateIds, stateIDs)
 		removeVersions(shards[shard], removal.versions)

@@ -78,6 +78,7 @@ func (n *Node) recoverState(database engine.Engine, contents *raftlog.Contents) 
 	}, partition.Options{
 		Self: n.options.Self, ApplyQueueCount: n.options.ApplyQueueCount,
 		CheckpointSize: n.options.CheckpointSize, MaxArchiveSize: n.options.MaxArchiveSize, Basis: n.options.Basis,
+		UndoStepSize: cmp.Or(n.options.UndoStepSize, kv.DefaultUndoStepSize),
 	}, contents.Replicas)
 	if err != nil {
 		return err

@@ -99,8 +99,12 @@ func (h *recoveryHost) SurveyEpochs(request *failoverpb.Survey, done func(*failo
 	h.partition.SurveyEpochs(request, done)
 }
 
-func (h *recoveryHost) ReadChanges(cursors []*failoverpb.ChangeCursor, done func([]*failoverpb.ChangePage, error)) {
-	h.partition.ReadChanges(cursors, done)
+func (h *recoveryHost) ReadChanges(request *failoverpb.ReadChanges, done func([]*failoverpb.ChangePage, error)) {
+	h.partition.ReadChanges(request, done)
+}
+
+func (h *recoveryHost) AdvanceUndo(request *failoverpb.AdvanceUndo) failoverpb.UndoState {
+	return h.partition.AdvanceUndo(request)
 }
 
 func (h *recoveryHost) ReapplyCommands(commands []*failoverpb.ShardCommand, done func(*failoverpb.ReapplyResult)) {

@@ -7,36 +7,7 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/failover"
-	"github.com/puvela/twinkv/internal/failover/reconcile"
 )
-
-// removalRecorder holds the committed exports of consistent promotions by path.
-type removalRecorder map[string][]reconcile.Transaction
-
-// recordedExport implements failover.RemovalExport.
-type recordedExport struct {
-	recorder     removalRecorder
-	path         string
-	transactions []reconcile.Transaction
-}
-
-func (r removalRecorder) createExport(name string, _ *topology.Topology) (failover.RemovalExport, error) {
-	return &recordedExport{recorder: r, path: name}, nil
-}
-
-func (e *recordedExport) WriteRemoval(shard base.ShardID, removed *command.Reapplication) error {
-	e.transactions = append(e.transactions, reconcile.Transaction{Shard: shard, Reapplication: *removed})
-	return nil
-}
-
-func (e *recordedExport) Commit() (string, error) {
-	e.recorder[e.path] = e.transactions
-	return e.path, nil
-}
-
-func (*recordedExport) Close() {}
 
 // checkExport verifies that the export which report names has every acknowledged write that the promotion removed.
 func (r removalRecorder) checkExport(c *Cluster, report *twinkvv1.PromotionReport) {

@@ -30,6 +30,10 @@ type unevenCluster struct {
 
 func runUnevenScenario(t *testing.T, script func(*unevenCluster)) {
 	t.Parallel()
+	runSerialUnevenScenario(t, script)
+}
+
+func runSerialUnevenScenario(t *testing.T, script func(*unevenCluster)) {
 	runScenario(t, Options{Seed: 1, ShardCount: 12}, func(c *Cluster) {
 		c.WaitUntilSettled()
 		u, connected := &unevenCluster{Cluster: c, t: t, removals: removalRecorder{}}, c.GetSiteNodes(west)[2]

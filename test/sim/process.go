@@ -141,6 +141,7 @@ func (p *Process) Start() {
 			Basis:               p.makeBasis(),
 			GetDiskUsage:        func() space.Usage { return p.DiskUsage },
 			ApplyQueueCount:     2, CheckpointSize: c.Options.CheckpointSize, MaxArchiveSize: c.Options.MaxArchiveSize,
+			UndoStepSize: undoStepSize,
 		})
 	} else {
 		r.machine, err = controller.New(r, p.Storage.Log, r.makeControllerOptions(file))

@@ -37,8 +37,8 @@ func (c *Cluster) promoteUnderFaults(site base.SiteID, input operatorInput) *twi
 		coordinator.GetWallTime = func() time.Time { return c.GetWallTime().Add(input.clockOffset) }
 		return coordinator
 	}
-	var options failover.PromoteOptions
 	removals := removalRecorder{}
+	options := c.makePartOptions(removals, 512<<(c.Options.Seed%8))
 	if c.DrawChance(0.6) {
 		options.CreateExport, options.HoldWrites = removals.createExport, c.DrawChance(0.5)
 	}

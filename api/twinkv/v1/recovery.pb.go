@@ -600,11 +600,15 @@ type Removal struct {
 	// The time of the newest snapshot up to that point, if there is one.
 	SnapshotTime *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=snapshot_time,json=snapshotTime,proto3" json:"snapshot_time,omitempty"`
 	ShardCount   uint32                 `protobuf:"varint,3,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
-	KeyCount     uint64                 `protobuf:"varint,4,opt,name=key_count,json=keyCount,proto3" json:"key_count,omitempty"`
+	// A key counts once for each exported transaction that writes it.
+	KeyCount uint64 `protobuf:"varint,4,opt,name=key_count,json=keyCount,proto3" json:"key_count,omitempty"`
 	// The size of those keys and of their removed values.
 	ByteCount uint64 `protobuf:"varint,5,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
 	// The file with the removed writes, on the machine of the operator.
-	ExportPath    string `protobuf:"bytes,7,opt,name=export_path,json=exportPath,proto3" json:"export_path,omitempty"`
+	ExportPath string `protobuf:"bytes,7,opt,name=export_path,json=exportPath,proto3" json:"export_path,omitempty"`
+	// The shards whose removed writes are exported after the other shards have started to serve. key_count and byte_count
+	// cover only about the first 8 MiB of each. A dry run counts everything, and lists none.
+	LargeShards   []uint32 `protobuf:"varint,20,rep,packed,name=large_shards,json=largeShards,proto3" json:"large_shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -679,6 +683,13 @@ func (x *Removal) GetExportPath() string {
 		return x.ExportPath
 	}
 	return ""
+}
+
+func (x *Removal) GetLargeShards() []uint32 {
+	if x != nil {
+		return x.LargeShards
+	}
+	return nil
 }
 
 // Amendment is a correction of a PromotionReport.
@@ -1076,7 +1087,7 @@ const file_api_twinkv_v1_recovery_proto_rawDesc = "" +
 	"\aremoval\x185 \x01(\v2\x12.twinkv.v1.RemovalR\aremoval\x12\x1f\n" +
 	"\vhold_writes\x186 \x01(\bR\n" +
 	"holdWrites\x12<\n" +
-	"\x1aconsistent_before_state_id\x18\x82\x01 \x01(\x04R\x17consistentBeforeStateId\"\xff\x01\n" +
+	"\x1aconsistent_before_state_id\x18\x82\x01 \x01(\x04R\x17consistentBeforeStateId\"\xa2\x02\n" +
 	"\aRemoval\x12\x18\n" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\x12?\n" +
 	"\rsnapshot_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\fsnapshotTime\x12\x1f\n" +
@@ -1086,7 +1097,8 @@ const file_api_twinkv_v1_recovery_proto_rawDesc = "" +
 	"\n" +
 	"byte_count\x18\x05 \x01(\x04R\tbyteCount\x12\x1f\n" +
 	"\vexport_path\x18\a \x01(\tR\n" +
-	"exportPathJ\x04\b\x06\x10\aR\x15protected_shard_count\"\x8c\x01\n" +
+	"exportPath\x12!\n" +
+	"\flarge_shards\x18\x14 \x03(\rR\vlargeShardsJ\x04\b\x06\x10\aR\x15protected_shard_count\"\x8c\x01\n" +
 	"\tAmendment\x12.\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x1a\n" +
 	"\bevidence\x18\x02 \x01(\tR\bevidence\x12\x16\n" +

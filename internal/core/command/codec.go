@@ -81,7 +81,7 @@ func DecodeCommand(data []byte, command *Command) error {
 		command.Imports, command.IsRestoration = readRecords(&reader, true), true
 		return reader.Finish()
 	case undoFormat:
-		command.UndoTo = base.ReadEpoch(&reader)
+		command.UndoTo = readUndo(&reader).Target
 		return reader.Finish()
 	case legacyReapplicationFormat, reapplicationFormat:
 		command.Reapplication = readReapplication(&reader, data[0])

@@ -44,7 +44,8 @@ func TestCommandRoundTrip(t *testing.T) {
 }
 
 func FuzzDecodeCommand(f *testing.F) {
-	f.Add(AppendUndo(nil, 48))
+	f.Add(AppendUndo(nil, Undo{Target: 48}))
+	f.Add(AppendUndo(nil, Undo{Target: 48, IsHeld: true}))
 	f.Add(AppendCommand(nil, &Command{RequestID: []byte("id"), Conditions: []Condition{{Key: []byte("a")}}, Writes: []Write{{Key: []byte("a")}}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var first, second Command
@@ -54,7 +55,7 @@ func FuzzDecodeCommand(f *testing.F) {
 			case first.Imports != nil:
 				encoded = AppendImport(nil, first.Imports)
 			case data[0] == undoFormat:
-				encoded = AppendUndo(nil, first.UndoTo)
+				encoded = AppendUndo(nil, Undo{Target: first.UndoTo})
 			case first.Reapplication != nil:
 				encoded = AppendReapplication(nil, first.Reapplication)
 			}

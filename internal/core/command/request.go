@@ -43,7 +43,7 @@ const (
 	CodeNotLeader
 	// CodeNoMajority refuses a request because a majority of the shard's voters is unreachable.
 	CodeNoMajority
-	// CodeNotServing refuses a request because the node is not admitted, or is fenced.
+	// CodeNotServing refuses a request because the node is not admitted or is fenced, or the shard waits for an undo.
 	CodeNotServing
 	// CodeOverloaded refuses a request because a queue is full.
 	CodeOverloaded

@@ -5,11 +5,45 @@ import (
 	"github.com/puvela/twinkv/internal/core/codec"
 )
 
-// undoFormat is the first byte of an encoded Command that has only UndoTo. Such a Command has no Writes, so
-// ValidateRequest refuses it from a client.
-const undoFormat = 3
+const (
+	// undoFormat is the first byte of an encoded Command that has only UndoTo. Such a Command has no Writes, so
+	// ValidateRequest refuses it from a client.
+	undoFormat = 3
+	// heldUndoSuffix is the last byte of an Undo with IsHeld.
+	heldUndoSuffix = 1
+)
 
-// AppendUndo appends the encoding of a Command whose UndoTo is target, which must not be zero.
-func AppendUndo(buffer []byte, target base.Epoch) []byte {
-	return codec.AppendUvarint(append(buffer, undoFormat), target)
+// Undo removes the effects of all entries from the epoch Target on.
+type Undo struct {
+	Target base.Epoch
+	// IsHeld means that those effects are not exported yet. No replica applies the entry until a later Undo without
+	// IsHeld has committed, which is called its release. It needs cluster version 3.
+	IsHeld bool
+}
+
+// AppendUndo appends the encoding of a Command whose UndoTo is undo.Target, which must not be zero.
+func AppendUndo(buffer []byte, undo Undo) []byte {
+	buffer = codec.AppendUvarint(append(buffer, undoFormat), undo.Target)
+	if undo.IsHeld {
+		buffer = append(buffer, heldUndoSuffix)
+	}
+	return buffer
+}
+
+func readUndo(reader *codec.Reader) Undo {
+	undo := Undo{Target: base.ReadEpoch(reader)}
+	if undo.IsHeld = reader.GetRemaining() > 0; undo.IsHeld && reader.ReadUint8() != heldUndoSuffix {
+		reader.Fail()
+	}
+	return undo
+}
+
+// FindUndo decodes data if that is the result of AppendUndo. It reads only the first byte of any other Command.
+func FindUndo(data []byte) (undo Undo, found bool) {
+	if len(data) == 0 || data[0] != undoFormat {
+		return Undo{}, false
+	}
+	reader := codec.MakeReader(data[1:])
+	undo = readUndo(&reader)
+	return undo, reader.Finish() == nil && undo.Target != 0
 }

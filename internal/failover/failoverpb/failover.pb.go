@@ -43,6 +43,7 @@ type Request struct {
 	//	*Request_Observe
 	//	*Request_Survey
 	//	*Request_ReadChanges
+	//	*Request_AdvanceUndo
 	//	*Request_Reapply
 	Step isRequest_Step `protobuf_oneof:"step"`
 	// Without a step: what other nodes remember, for the node to compare with its own disk.
@@ -201,6 +202,15 @@ func (x *Request) GetReadChanges() *ReadChanges {
 	return nil
 }
 
+func (x *Request) GetAdvanceUndo() *AdvanceUndo {
+	if x != nil {
+		if x, ok := x.Step.(*Request_AdvanceUndo); ok {
+			return x.AdvanceUndo
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetReapply() *Reapply {
 	if x != nil {
 		if x, ok := x.Step.(*Request_Reapply); ok {
@@ -276,6 +286,11 @@ type Request_ReadChanges struct {
 	ReadChanges *ReadChanges `protobuf:"bytes,24,opt,name=read_changes,json=readChanges,proto3,oneof"`
 }
 
+type Request_AdvanceUndo struct {
+	// Returns the state of a held undo in a shard that the node leads, and may release it.
+	AdvanceUndo *AdvanceUndo `protobuf:"bytes,40,opt,name=advance_undo,json=advanceUndo,proto3,oneof"`
+}
+
 type Request_Reapply struct {
 	// Puts exported transactions back into the shards that the node leads.
 	Reapply *Reapply `protobuf:"bytes,25,opt,name=reapply,proto3,oneof"`
@@ -302,6 +317,8 @@ func (*Request_Observe) isRequest_Step() {}
 func (*Request_Survey) isRequest_Step() {}
 
 func (*Request_ReadChanges) isRequest_Step() {}
+
+func (*Request_AdvanceUndo) isRequest_Step() {}
 
 func (*Request_Reapply) isRequest_Step() {}
 
@@ -563,6 +580,7 @@ type Response struct {
 	Survey     *SurveyResult `protobuf:"bytes,5,opt,name=survey,proto3" json:"survey,omitempty"`
 	// At least one page if the request has a cursor for the node's store.
 	Changes       []*ChangePage  `protobuf:"bytes,6,rep,name=changes,proto3" json:"changes,omitempty"`
+	UndoState     UndoState      `protobuf:"varint,40,opt,name=undo_state,json=undoState,proto3,enum=twinkv.recovery.UndoState" json:"undo_state,omitempty"`
 	Reapplied     *ReapplyResult `protobuf:"bytes,7,opt,name=reapplied,proto3" json:"reapplied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -638,6 +656,13 @@ func (x *Response) GetChanges() []*ChangePage {
 		return x.Changes
 	}
 	return nil
+}
+
+func (x *Response) GetUndoState() UndoState {
+	if x != nil {
+		return x.UndoState
+	}
+	return UndoState_UNDO_STATE_UNSPECIFIED
 }
 
 func (x *Response) GetReapplied() *ReapplyResult {
@@ -1174,198 +1199,6 @@ func (x *ReplicaEpochs) GetHasLeaseProof() bool {
 	return false
 }
 
-type ReadChanges struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cursors       []*ChangeCursor        `protobuf:"bytes,1,rep,name=cursors,proto3" json:"cursors,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ReadChanges) Reset() {
-	*x = ReadChanges{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[14]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ReadChanges) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ReadChanges) ProtoMessage() {}
-
-func (x *ReadChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[14]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ReadChanges.ProtoReflect.Descriptor instead.
-func (*ReadChanges) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{14}
-}
-
-func (x *ReadChanges) GetCursors() []*ChangeCursor {
-	if x != nil {
-		return x.Cursors
-	}
-	return nil
-}
-
-// ChangeCursor selects what the commands from epoch on have changed, except the first offset keys and request IDs.
-type ChangeCursor struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Store         uint32                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
-	Shard         uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Offset        uint32                 `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ChangeCursor) Reset() {
-	*x = ChangeCursor{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[15]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ChangeCursor) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ChangeCursor) ProtoMessage() {}
-
-func (x *ChangeCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[15]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ChangeCursor.ProtoReflect.Descriptor instead.
-func (*ChangeCursor) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{15}
-}
-
-func (x *ChangeCursor) GetStore() uint32 {
-	if x != nil {
-		return x.Store
-	}
-	return 0
-}
-
-func (x *ChangeCursor) GetShard() uint32 {
-	if x != nil {
-		return x.Shard
-	}
-	return 0
-}
-
-func (x *ChangeCursor) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *ChangeCursor) GetOffset() uint32 {
-	if x != nil {
-		return x.Offset
-	}
-	return 0
-}
-
-type ChangePage struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	// An encoded command.Reapplication.
-	Data []byte `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
-	// The version of the first of those commands, or zero if there is none.
-	FirstVersion uint64 `protobuf:"varint,3,opt,name=first_version,json=firstVersion,proto3" json:"first_version,omitempty"`
-	HasMore      bool   `protobuf:"varint,4,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
-	// The epoch of the command with first_version.
-	FirstEpoch    uint64 `protobuf:"varint,5,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ChangePage) Reset() {
-	*x = ChangePage{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[16]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ChangePage) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ChangePage) ProtoMessage() {}
-
-func (x *ChangePage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[16]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ChangePage.ProtoReflect.Descriptor instead.
-func (*ChangePage) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{16}
-}
-
-func (x *ChangePage) GetShard() uint32 {
-	if x != nil {
-		return x.Shard
-	}
-	return 0
-}
-
-func (x *ChangePage) GetData() []byte {
-	if x != nil {
-		return x.Data
-	}
-	return nil
-}
-
-func (x *ChangePage) GetFirstVersion() uint64 {
-	if x != nil {
-		return x.FirstVersion
-	}
-	return 0
-}
-
-func (x *ChangePage) GetHasMore() bool {
-	if x != nil {
-		return x.HasMore
-	}
-	return false
-}
-
-func (x *ChangePage) GetFirstEpoch() uint64 {
-	if x != nil {
-		return x.FirstEpoch
-	}
-	return 0
-}
-
 type NodeState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The node's entry in its cluster file. Set only while it listens at addresses that membership lacks.
@@ -1416,7 +1249,7 @@ type NodeState struct {
 
 func (x *NodeState) Reset() {
 	*x = NodeState{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[17]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1428,7 +1261,7 @@ func (x *NodeState) String() string {
 func (*NodeState) ProtoMessage() {}
 
 func (x *NodeState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[17]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1441,7 +1274,7 @@ func (x *NodeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeState.ProtoReflect.Descriptor instead.
 func (*NodeState) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{17}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *NodeState) GetRelocation() *v1.NodeSpec {
@@ -1650,7 +1483,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[18]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1662,7 +1495,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[18]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1675,7 +1508,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{18}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Lease) GetStateId() uint64 {
@@ -1727,7 +1560,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[19]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1739,7 +1572,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[19]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1752,7 +1585,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{19}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Proposal) GetBallot() uint64 {
@@ -1791,7 +1624,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[20]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1803,7 +1636,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[20]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1816,7 +1649,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{20}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Plan) GetMembership() *controlpb.MembershipRecord {
@@ -1859,7 +1692,7 @@ type Choices struct {
 
 func (x *Choices) Reset() {
 	*x = Choices{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[21]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1871,7 +1704,7 @@ func (x *Choices) String() string {
 func (*Choices) ProtoMessage() {}
 
 func (x *Choices) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[21]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1884,7 +1717,7 @@ func (x *Choices) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Choices.ProtoReflect.Descriptor instead.
 func (*Choices) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{21}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Choices) GetLogs() []byte {
@@ -1908,59 +1741,6 @@ func (x *Choices) GetUndos() []*Undo {
 	return nil
 }
 
-// Undo is a failover.Choice.UndoTo that is not zero.
-type Undo struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Undo) Reset() {
-	*x = Undo{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[22]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Undo) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Undo) ProtoMessage() {}
-
-func (x *Undo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[22]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Undo.ProtoReflect.Descriptor instead.
-func (*Undo) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{22}
-}
-
-func (x *Undo) GetShard() uint32 {
-	if x != nil {
-		return x.Shard
-	}
-	return 0
-}
-
-func (x *Undo) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
 // ParticipantRecord is what a node stores besides its Proposal.
 type ParticipantRecord struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -1979,7 +1759,7 @@ type ParticipantRecord struct {
 
 func (x *ParticipantRecord) Reset() {
 	*x = ParticipantRecord{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[23]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1991,7 +1771,7 @@ func (x *ParticipantRecord) String() string {
 func (*ParticipantRecord) ProtoMessage() {}
 
 func (x *ParticipantRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[23]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2004,7 +1784,7 @@ func (x *ParticipantRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantRecord.ProtoReflect.Descriptor instead.
 func (*ParticipantRecord) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{23}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ParticipantRecord) GetFence() *v1.Fence {
@@ -2060,7 +1840,7 @@ type ClientState struct {
 
 func (x *ClientState) Reset() {
 	*x = ClientState{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[24]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2072,7 +1852,7 @@ func (x *ClientState) String() string {
 func (*ClientState) ProtoMessage() {}
 
 func (x *ClientState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[24]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2085,7 +1865,7 @@ func (x *ClientState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientState.ProtoReflect.Descriptor instead.
 func (*ClientState) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{24}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ClientState) GetGeneration() uint32 {
@@ -2106,7 +1886,7 @@ var File_internal_failover_failoverpb_failover_proto protoreflect.FileDescriptor
 
 const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\n" +
-	"+internal/failover/failoverpb/failover.proto\x12\x0ftwinkv.recovery\x1a\x19api/twinkv/v1/admin.proto\x1a\x1capi/twinkv/v1/recovery.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a+internal/controller/controlpb/control.proto\x1a-internal/controller/controlpb/promotion.proto\x1a)internal/controller/controlpb/state.proto\"\x92\x06\n" +
+	"+internal/failover/failoverpb/failover.proto\x12\x0ftwinkv.recovery\x1a\x19api/twinkv/v1/admin.proto\x1a\x1capi/twinkv/v1/recovery.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a+internal/controller/controlpb/control.proto\x1a-internal/controller/controlpb/promotion.proto\x1a)internal/controller/controlpb/state.proto\x1a*internal/failover/failoverpb/removal.proto\"\xd5\x06\n" +
 	"\aRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
@@ -2123,7 +1903,8 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\x06import\x18\x15 \x01(\v2\x1c.twinkv.recovery.ImportChunkH\x00R\x06import\x12?\n" +
 	"\aobserve\x18\x16 \x01(\v2#.twinkv.recovery.PrimaryObservationH\x00R\aobserve\x121\n" +
 	"\x06survey\x18\x17 \x01(\v2\x17.twinkv.recovery.SurveyH\x00R\x06survey\x12A\n" +
-	"\fread_changes\x18\x18 \x01(\v2\x1c.twinkv.recovery.ReadChangesH\x00R\vreadChanges\x124\n" +
+	"\fread_changes\x18\x18 \x01(\v2\x1c.twinkv.recovery.ReadChangesH\x00R\vreadChanges\x12A\n" +
+	"\fadvance_undo\x18( \x01(\v2\x1c.twinkv.recovery.AdvanceUndoH\x00R\vadvanceUndo\x124\n" +
 	"\areapply\x18\x19 \x01(\v2\x18.twinkv.recovery.ReapplyH\x00R\areapply\x125\n" +
 	"\twitnesses\x18\t \x03(\v2\x17.twinkv.control.WitnessR\twitnessesB\x06\n" +
 	"\x04step\"I\n" +
@@ -2145,7 +1926,7 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\x13min_recovery_number\x18\x05 \x01(\rR\x11minRecoveryNumber\"6\n" +
 	"\x04Read\x12\x12\n" +
 	"\x04logs\x18\x01 \x01(\bR\x04logs\x12\x1a\n" +
-	"\bproposal\x18\x02 \x01(\bR\bproposal\"\xd4\x02\n" +
+	"\bproposal\x18\x02 \x01(\bR\bproposal\"\x8f\x03\n" +
 	"\bResponse\x120\n" +
 	"\x05state\x18\x01 \x01(\v2\x1a.twinkv.recovery.NodeStateR\x05state\x12\x12\n" +
 	"\x04logs\x18\x02 \x01(\fR\x04logs\x125\n" +
@@ -2153,7 +1934,9 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\vrolled_back\x18\x04 \x01(\bR\n" +
 	"rolledBack\x125\n" +
 	"\x06survey\x18\x05 \x01(\v2\x1d.twinkv.recovery.SurveyResultR\x06survey\x125\n" +
-	"\achanges\x18\x06 \x03(\v2\x1b.twinkv.recovery.ChangePageR\achanges\x12<\n" +
+	"\achanges\x18\x06 \x03(\v2\x1b.twinkv.recovery.ChangePageR\achanges\x129\n" +
+	"\n" +
+	"undo_state\x18( \x01(\x0e2\x1a.twinkv.recovery.UndoStateR\tundoState\x12<\n" +
 	"\treapplied\x18\a \x01(\v2\x1e.twinkv.recovery.ReapplyResultR\treapplied\"D\n" +
 	"\aReapply\x129\n" +
 	"\bcommands\x18\x01 \x03(\v2\x1d.twinkv.recovery.ShardCommandR\bcommands\"W\n" +
@@ -2194,22 +1977,7 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\x06pinned\x18\x04 \x01(\x04R\x06pinned\x12#\n" +
 	"\rhistory_start\x18\x05 \x01(\x04R\fhistoryStart\x12\x1c\n" +
 	"\trecovered\x18\x06 \x01(\x04R\trecovered\x12&\n" +
-	"\x0fhas_lease_proof\x18\x1e \x01(\bR\rhasLeaseProof\"F\n" +
-	"\vReadChanges\x127\n" +
-	"\acursors\x18\x01 \x03(\v2\x1d.twinkv.recovery.ChangeCursorR\acursors\"h\n" +
-	"\fChangeCursor\x12\x14\n" +
-	"\x05store\x18\x01 \x01(\rR\x05store\x12\x14\n" +
-	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x16\n" +
-	"\x06offset\x18\x04 \x01(\rR\x06offset\"\x97\x01\n" +
-	"\n" +
-	"ChangePage\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\x12#\n" +
-	"\rfirst_version\x18\x03 \x01(\x04R\ffirstVersion\x12\x19\n" +
-	"\bhas_more\x18\x04 \x01(\bR\ahasMore\x12\x1f\n" +
-	"\vfirst_epoch\x18\x05 \x01(\x04R\n" +
-	"firstEpoch\"\x8f\t\n" +
+	"\x0fhas_lease_proof\x18\x1e \x01(\bR\rhasLeaseProof\"\x8f\t\n" +
 	"\tNodeState\x123\n" +
 	"\n" +
 	"relocation\x182 \x01(\v2\x13.twinkv.v1.NodeSpecR\n" +
@@ -2269,10 +2037,7 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\aChoices\x12\x12\n" +
 	"\x04logs\x18\x01 \x01(\fR\x04logs\x12\x1a\n" +
 	"\bpartners\x18\x02 \x03(\x06R\bpartners\x12+\n" +
-	"\x05undos\x18\x03 \x03(\v2\x15.twinkv.recovery.UndoR\x05undos\"2\n" +
-	"\x04Undo\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xff\x02\n" +
+	"\x05undos\x18\x03 \x03(\v2\x15.twinkv.recovery.UndoR\x05undos\"\xff\x02\n" +
 	"\x11ParticipantRecord\x12&\n" +
 	"\x05fence\x18\x01 \x01(\v2\x10.twinkv.v1.FenceR\x05fence\x12'\n" +
 	"\x0fpromised_ballot\x18\x02 \x01(\x04R\x0epromisedBallot\x121\n" +
@@ -2301,7 +2066,7 @@ func file_internal_failover_failoverpb_failover_proto_rawDescGZIP() []byte {
 	return file_internal_failover_failoverpb_failover_proto_rawDescData
 }
 
-var file_internal_failover_failoverpb_failover_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_internal_failover_failoverpb_failover_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_failover_failoverpb_failover_proto_goTypes = []any{
 	(*Request)(nil),                    // 0: twinkv.recovery.Request
 	(*Prepare)(nil),                    // 1: twinkv.recovery.Prepare
@@ -2317,76 +2082,78 @@ var file_internal_failover_failoverpb_failover_proto_goTypes = []any{
 	(*Survey)(nil),                     // 11: twinkv.recovery.Survey
 	(*SurveyResult)(nil),               // 12: twinkv.recovery.SurveyResult
 	(*ReplicaEpochs)(nil),              // 13: twinkv.recovery.ReplicaEpochs
-	(*ReadChanges)(nil),                // 14: twinkv.recovery.ReadChanges
-	(*ChangeCursor)(nil),               // 15: twinkv.recovery.ChangeCursor
-	(*ChangePage)(nil),                 // 16: twinkv.recovery.ChangePage
-	(*NodeState)(nil),                  // 17: twinkv.recovery.NodeState
-	(*Lease)(nil),                      // 18: twinkv.recovery.Lease
-	(*Proposal)(nil),                   // 19: twinkv.recovery.Proposal
-	(*Plan)(nil),                       // 20: twinkv.recovery.Plan
-	(*Choices)(nil),                    // 21: twinkv.recovery.Choices
-	(*Undo)(nil),                       // 22: twinkv.recovery.Undo
-	(*ParticipantRecord)(nil),          // 23: twinkv.recovery.ParticipantRecord
-	(*ClientState)(nil),                // 24: twinkv.recovery.ClientState
-	(*v1.Fence)(nil),                   // 25: twinkv.v1.Fence
-	(*controlpb.PromotionRecord)(nil),  // 26: twinkv.control.PromotionRecord
-	(*controlpb.Witness)(nil),          // 27: twinkv.control.Witness
-	(*timestamppb.Timestamp)(nil),      // 28: google.protobuf.Timestamp
+	(*NodeState)(nil),                  // 14: twinkv.recovery.NodeState
+	(*Lease)(nil),                      // 15: twinkv.recovery.Lease
+	(*Proposal)(nil),                   // 16: twinkv.recovery.Proposal
+	(*Plan)(nil),                       // 17: twinkv.recovery.Plan
+	(*Choices)(nil),                    // 18: twinkv.recovery.Choices
+	(*ParticipantRecord)(nil),          // 19: twinkv.recovery.ParticipantRecord
+	(*ClientState)(nil),                // 20: twinkv.recovery.ClientState
+	(*v1.Fence)(nil),                   // 21: twinkv.v1.Fence
+	(*controlpb.PromotionRecord)(nil),  // 22: twinkv.control.PromotionRecord
+	(*ReadChanges)(nil),                // 23: twinkv.recovery.ReadChanges
+	(*AdvanceUndo)(nil),                // 24: twinkv.recovery.AdvanceUndo
+	(*controlpb.Witness)(nil),          // 25: twinkv.control.Witness
+	(*timestamppb.Timestamp)(nil),      // 26: google.protobuf.Timestamp
+	(*ChangePage)(nil),                 // 27: twinkv.recovery.ChangePage
+	(UndoState)(0),                     // 28: twinkv.recovery.UndoState
 	(*v1.NodeSpec)(nil),                // 29: twinkv.v1.NodeSpec
 	(*controlpb.MembershipRecord)(nil), // 30: twinkv.control.MembershipRecord
 	(*controlpb.NodeSet)(nil),          // 31: twinkv.control.NodeSet
 	(*v1.PromotionReport)(nil),         // 32: twinkv.v1.PromotionReport
+	(*Undo)(nil),                       // 33: twinkv.recovery.Undo
 }
 var file_internal_failover_failoverpb_failover_proto_depIdxs = []int32{
-	25, // 0: twinkv.recovery.Request.fence:type_name -> twinkv.v1.Fence
+	21, // 0: twinkv.recovery.Request.fence:type_name -> twinkv.v1.Fence
 	1,  // 1: twinkv.recovery.Request.prepare:type_name -> twinkv.recovery.Prepare
-	19, // 2: twinkv.recovery.Request.accept:type_name -> twinkv.recovery.Proposal
-	19, // 3: twinkv.recovery.Request.activate:type_name -> twinkv.recovery.Proposal
+	16, // 2: twinkv.recovery.Request.accept:type_name -> twinkv.recovery.Proposal
+	16, // 3: twinkv.recovery.Request.activate:type_name -> twinkv.recovery.Proposal
 	4,  // 4: twinkv.recovery.Request.read:type_name -> twinkv.recovery.Read
-	21, // 5: twinkv.recovery.Request.force:type_name -> twinkv.recovery.Choices
-	26, // 6: twinkv.recovery.Request.amend:type_name -> twinkv.control.PromotionRecord
+	18, // 5: twinkv.recovery.Request.force:type_name -> twinkv.recovery.Choices
+	22, // 6: twinkv.recovery.Request.amend:type_name -> twinkv.control.PromotionRecord
 	3,  // 7: twinkv.recovery.Request.import:type_name -> twinkv.recovery.ImportChunk
 	2,  // 8: twinkv.recovery.Request.observe:type_name -> twinkv.recovery.PrimaryObservation
 	11, // 9: twinkv.recovery.Request.survey:type_name -> twinkv.recovery.Survey
-	14, // 10: twinkv.recovery.Request.read_changes:type_name -> twinkv.recovery.ReadChanges
-	6,  // 11: twinkv.recovery.Request.reapply:type_name -> twinkv.recovery.Reapply
-	27, // 12: twinkv.recovery.Request.witnesses:type_name -> twinkv.control.Witness
-	25, // 13: twinkv.recovery.Prepare.fence:type_name -> twinkv.v1.Fence
-	28, // 14: twinkv.recovery.PrimaryObservation.serving_at:type_name -> google.protobuf.Timestamp
-	17, // 15: twinkv.recovery.Response.state:type_name -> twinkv.recovery.NodeState
-	19, // 16: twinkv.recovery.Response.proposal:type_name -> twinkv.recovery.Proposal
-	12, // 17: twinkv.recovery.Response.survey:type_name -> twinkv.recovery.SurveyResult
-	16, // 18: twinkv.recovery.Response.changes:type_name -> twinkv.recovery.ChangePage
-	8,  // 19: twinkv.recovery.Response.reapplied:type_name -> twinkv.recovery.ReapplyResult
-	7,  // 20: twinkv.recovery.Reapply.commands:type_name -> twinkv.recovery.ShardCommand
-	9,  // 21: twinkv.recovery.ReapplyResult.results:type_name -> twinkv.recovery.CommandResult
-	10, // 22: twinkv.recovery.CommandResult.keys:type_name -> twinkv.recovery.ListedKey
-	13, // 23: twinkv.recovery.SurveyResult.replicas:type_name -> twinkv.recovery.ReplicaEpochs
-	15, // 24: twinkv.recovery.ReadChanges.cursors:type_name -> twinkv.recovery.ChangeCursor
-	29, // 25: twinkv.recovery.NodeState.relocation:type_name -> twinkv.v1.NodeSpec
-	18, // 26: twinkv.recovery.NodeState.lease:type_name -> twinkv.recovery.Lease
-	25, // 27: twinkv.recovery.NodeState.fence:type_name -> twinkv.v1.Fence
-	30, // 28: twinkv.recovery.NodeState.membership:type_name -> twinkv.control.MembershipRecord
-	31, // 29: twinkv.recovery.NodeState.site_set:type_name -> twinkv.control.NodeSet
-	27, // 30: twinkv.recovery.NodeState.witnesses:type_name -> twinkv.control.Witness
-	2,  // 31: twinkv.recovery.NodeState.primary_observation:type_name -> twinkv.recovery.PrimaryObservation
-	26, // 32: twinkv.recovery.NodeState.promotion:type_name -> twinkv.control.PromotionRecord
-	28, // 33: twinkv.recovery.Lease.requested_at:type_name -> google.protobuf.Timestamp
-	28, // 34: twinkv.recovery.Lease.deadline:type_name -> google.protobuf.Timestamp
-	30, // 35: twinkv.recovery.Plan.membership:type_name -> twinkv.control.MembershipRecord
-	21, // 36: twinkv.recovery.Plan.choices:type_name -> twinkv.recovery.Choices
-	32, // 37: twinkv.recovery.Plan.report:type_name -> twinkv.v1.PromotionReport
-	22, // 38: twinkv.recovery.Choices.undos:type_name -> twinkv.recovery.Undo
-	25, // 39: twinkv.recovery.ParticipantRecord.fence:type_name -> twinkv.v1.Fence
-	24, // 40: twinkv.recovery.ParticipantRecord.client_states:type_name -> twinkv.recovery.ClientState
-	2,  // 41: twinkv.recovery.ParticipantRecord.primary_observation:type_name -> twinkv.recovery.PrimaryObservation
-	0,  // 42: twinkv.recovery.Recovery.Execute:input_type -> twinkv.recovery.Request
-	5,  // 43: twinkv.recovery.Recovery.Execute:output_type -> twinkv.recovery.Response
-	43, // [43:44] is the sub-list for method output_type
-	42, // [42:43] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	23, // 10: twinkv.recovery.Request.read_changes:type_name -> twinkv.recovery.ReadChanges
+	24, // 11: twinkv.recovery.Request.advance_undo:type_name -> twinkv.recovery.AdvanceUndo
+	6,  // 12: twinkv.recovery.Request.reapply:type_name -> twinkv.recovery.Reapply
+	25, // 13: twinkv.recovery.Request.witnesses:type_name -> twinkv.control.Witness
+	21, // 14: twinkv.recovery.Prepare.fence:type_name -> twinkv.v1.Fence
+	26, // 15: twinkv.recovery.PrimaryObservation.serving_at:type_name -> google.protobuf.Timestamp
+	14, // 16: twinkv.recovery.Response.state:type_name -> twinkv.recovery.NodeState
+	16, // 17: twinkv.recovery.Response.proposal:type_name -> twinkv.recovery.Proposal
+	12, // 18: twinkv.recovery.Response.survey:type_name -> twinkv.recovery.SurveyResult
+	27, // 19: twinkv.recovery.Response.changes:type_name -> twinkv.recovery.ChangePage
+	28, // 20: twinkv.recovery.Response.undo_state:type_name -> twinkv.recovery.UndoState
+	8,  // 21: twinkv.recovery.Response.reapplied:type_name -> twinkv.recovery.ReapplyResult
+	7,  // 22: twinkv.recovery.Reapply.commands:type_name -> twinkv.recovery.ShardCommand
+	9,  // 23: twinkv.recovery.ReapplyResult.results:type_name -> twinkv.recovery.CommandResult
+	10, // 24: twinkv.recovery.CommandResult.keys:type_name -> twinkv.recovery.ListedKey
+	13, // 25: twinkv.recovery.SurveyResult.replicas:type_name -> twinkv.recovery.ReplicaEpochs
+	29, // 26: twinkv.recovery.NodeState.relocation:type_name -> twinkv.v1.NodeSpec
+	15, // 27: twinkv.recovery.NodeState.lease:type_name -> twinkv.recovery.Lease
+	21, // 28: twinkv.recovery.NodeState.fence:type_name -> twinkv.v1.Fence
+	30, // 29: twinkv.recovery.NodeState.membership:type_name -> twinkv.control.MembershipRecord
+	31, // 30: twinkv.recovery.NodeState.site_set:type_name -> twinkv.control.NodeSet
+	25, // 31: twinkv.recovery.NodeState.witnesses:type_name -> twinkv.control.Witness
+	2,  // 32: twinkv.recovery.NodeState.primary_observation:type_name -> twinkv.recovery.PrimaryObservation
+	22, // 33: twinkv.recovery.NodeState.promotion:type_name -> twinkv.control.PromotionRecord
+	26, // 34: twinkv.recovery.Lease.requested_at:type_name -> google.protobuf.Timestamp
+	26, // 35: twinkv.recovery.Lease.deadline:type_name -> google.protobuf.Timestamp
+	30, // 36: twinkv.recovery.Plan.membership:type_name -> twinkv.control.MembershipRecord
+	18, // 37: twinkv.recovery.Plan.choices:type_name -> twinkv.recovery.Choices
+	32, // 38: twinkv.recovery.Plan.report:type_name -> twinkv.v1.PromotionReport
+	33, // 39: twinkv.recovery.Choices.undos:type_name -> twinkv.recovery.Undo
+	21, // 40: twinkv.recovery.ParticipantRecord.fence:type_name -> twinkv.v1.Fence
+	20, // 41: twinkv.recovery.ParticipantRecord.client_states:type_name -> twinkv.recovery.ClientState
+	2,  // 42: twinkv.recovery.ParticipantRecord.primary_observation:type_name -> twinkv.recovery.PrimaryObservation
+	0,  // 43: twinkv.recovery.Recovery.Execute:input_type -> twinkv.recovery.Request
+	5,  // 44: twinkv.recovery.Recovery.Execute:output_type -> twinkv.recovery.Response
+	44, // [44:45] is the sub-list for method output_type
+	43, // [43:44] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_internal_failover_failoverpb_failover_proto_init() }
@@ -2394,6 +2161,7 @@ func file_internal_failover_failoverpb_failover_proto_init() {
 	if File_internal_failover_failoverpb_failover_proto != nil {
 		return
 	}
+	file_internal_failover_failoverpb_removal_proto_init()
 	file_internal_failover_failoverpb_failover_proto_msgTypes[0].OneofWrappers = []any{
 		(*Request_Fence)(nil),
 		(*Request_Prepare)(nil),
@@ -2406,16 +2174,17 @@ func file_internal_failover_failoverpb_failover_proto_init() {
 		(*Request_Observe)(nil),
 		(*Request_Survey)(nil),
 		(*Request_ReadChanges)(nil),
+		(*Request_AdvanceUndo)(nil),
 		(*Request_Reapply)(nil),
 	}
-	file_internal_failover_failoverpb_failover_proto_msgTypes[23].OneofWrappers = []any{}
+	file_internal_failover_failoverpb_failover_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_failover_failoverpb_failover_proto_rawDesc), len(file_internal_failover_failoverpb_failover_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -79,6 +79,8 @@ type committedEntries struct {
 	// hasWaiters is set when the results of entries are needed.
 	hasWaiters      bool
 	hasLargeCommand bool
+	// undo, unless it is nil, follows the shard's earlier entries, and there are no others.
+	undo *pendingUndo
 }
 
 // appliedEntries have results that writes wait for.
@@ -114,8 +116,7 @@ func (r *replica) describeEntries(entries []raft.Entry) committedEntries {
 }
 
 // applyEntries passes committed entries to the shard's apply queue.
-func (r *replica) applyEntries(entries []raft.Entry) {
-	committed := r.describeEntries(entries)
+func (r *replica) applyEntries(committed committedEntries) {
 	if output := r.getStripe().output; output != nil {
 		output.committed = append(output.committed, committed)
 		return
@@ -124,6 +125,10 @@ func (r *replica) applyEntries(entries []raft.Entry) {
 }
 
 func (p *Partition) queueCommittedEntries(committed *committedEntries) {
+	if committed.undo != nil {
+		p.undos.addUndo(committed.undo)
+		return
+	}
 	if committed.hasLargeCommand {
 		p.isolateShard(committed.shard)
 	}
@@ -178,6 +183,7 @@ func (p *Partition) isBackpressured() bool {
 // SubmitApplyTasks starts the apply tasks and the lookups that are due, and returns when the next one is.
 func (p *Partition) SubmitApplyTasks() env.Instant {
 	p.endIdleIsolation()
+	p.queueUndoSteps()
 	deadline := p.submitReadTasks()
 	for _, q := range p.applyQueues {
 		switch {

@@ -73,7 +73,7 @@ func (p *Partition) expireNextShards(epoch base.Epoch) {
 	for range e.remainingCount {
 		e.nextShard = (e.nextShard + 1) % len(p.replicas)
 		if r := p.findReplica(base.ShardID(e.nextShard)); r != nil {
-			if state, _ := p.store.GetShardState(r.shard); state.NeedsExpiry(epoch) {
+			if state, _ := p.store.GetShardState(r.shard); state.NeedsExpiry(epoch) && !r.mayNeedUndo(&state) {
 				shards = append(shards, r.shard)
 			}
 		}

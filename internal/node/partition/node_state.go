@@ -65,6 +65,7 @@ func (p *Partition) activateState() {
 // SetTopology replaces the nodes and layouts. current must not be modified afterwards.
 func (p *Partition) SetTopology(current *topology.Topology) {
 	p.topology, p.thirdVoterHosts = current, nil
+	p.store.RaiseVersion(current.ClusterVersion)
 	for _, remote := range p.peers {
 		p.updatePeerSite(remote)
 	}

@@ -26,6 +26,7 @@ type Options struct {
 	Self            topology.Node
 	ApplyQueueCount int
 	CheckpointSize  int
+	UndoStepSize    int
 	MaxArchiveSize  int64
 	Basis           *offline.Basis
 }

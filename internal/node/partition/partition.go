@@ -49,6 +49,7 @@ type Partition struct {
 
 	applyQueues []*applyQueue
 	isolation   applyIsolation
+	undos       undoScheduler
 	reads       readQueue
 	// recentReads were accepted since the last tick.
 	recentReads   []*pendingRead
@@ -63,6 +64,8 @@ type Partition struct {
 	barrier       barrierState
 	lease         leaseState
 	verifications []*Verification
+	// removalSessions wait for the request for their next page.
+	removalSessions []*removalSession
 	// archiveSize is that at archiveLimitedAt, the last call of limitArchive.
 	archiveLimitedAt env.Instant
 	archiveSize      int64
@@ -82,6 +85,8 @@ func (p *Partition) RunTick(isFailingOver, isStarved bool) {
 	p.observeApplyProgress()
 	p.advanceRepairs()
 	p.advanceCopies()
+	p.updateHeldUndoAlarm()
+	p.expireRemovalSessions()
 	p.trimIdleArchives()
 	p.escalateOverdueReads()
 	p.visitWatchedReplicas()

@@ -1,8 +1,6 @@
 package partition
 
 import (
-	"math"
-
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/env"
@@ -20,6 +18,8 @@ type replica struct {
 	comparison *logComparison
 	// damage is nil unless the applied state has unreadable records.
 	damage *replicaDamage
+	// undo is nil or no longer current, unless the next committed entry is an undo.
+	undo *pendingUndo
 	// logOnly is nil unless the replica has been log-only.
 	logOnly *logOnlyState
 	// config is the latest configuration when the replica was last flushed.
@@ -227,9 +227,7 @@ func (r *replica) flush() {
 		r.watch()
 	}
 	if !r.isInstalling && r.canApply() {
-		if entries := r.group.TakeCommitted(math.MaxInt); len(entries) > 0 {
-			r.applyEntries(entries)
-		}
+		r.applyCommittedEntries()
 		r.compactLog()
 	}
 	if r.leadership != nil {

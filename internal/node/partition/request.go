@@ -109,6 +109,8 @@ func (p *Partition) checkRequest(r *replica, request *command.Request) command.C
 		return command.CodeNotLeader // It hands over as soon as an intact voter is current.
 	case !r.group.HasReachableQuorum():
 		return command.CodeNoMajority
+	case r.isUndoBlocking():
+		return command.CodeNotServing
 	case p.settings.WritesHeld && len(request.Command) > 0 && request.Command[0] == command.FormatVersion:
 		return command.CodeWritesHeld
 	case request.Command == nil && p.reads.shouldRefuse(p.now):

@@ -1,6 +1,8 @@
 package exportfile
 
 import (
+	"cmp"
+	"io"
 	"path/filepath"
 
 	"github.com/puvela/twinkv/internal/core/base"
@@ -9,6 +11,8 @@ import (
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/storage/atomicfile"
 )
+
+const exportMode = 0o600
 
 // WriteRemoval implements that method of failover.RemovalExport.
 func (w *Writer) WriteRemoval(shard base.ShardID, removed *command.Reapplication) error {
@@ -40,25 +44,53 @@ func (d Directory) CreateRemovalExport(name string, cluster *topology.Topology) 
 	if err != nil {
 		return nil, err
 	}
+	return createRemovalFile(path, Origin{formatClusterID(uint64(cluster.ClusterID)), cluster.Generation})
+}
+
+func createRemovalFile(path string, origin Origin) (failover.RemovalExport, error) {
 	file, err := atomicfile.Create(path)
 	if err != nil {
 		return nil, err
 	}
-	origin := Origin{formatClusterID(uint64(cluster.ClusterID)), cluster.Generation}
-	return &removalFile{Writer: NewWriter(file, origin), file: file, path: path}, nil
+	return &removalFile{writer: NewWriter(file, origin), file: file, path: path, offsets: map[base.ShardID]int64{}}, nil
 }
 
+// removalFile implements failover.RemovalExport.
 type removalFile struct {
-	*Writer
-	file *atomicfile.File
-	path string
+	writer *Writer
+	file   *atomicfile.File
+	path   string
+	// offsets has the position of the first line of each shard.
+	offsets map[base.ShardID]int64
 }
 
-func (f *removalFile) Commit() (string, error) {
-	if err := f.Flush(); err != nil {
+func (f *removalFile) WriteRemoval(shard base.ShardID, removed *command.Reapplication) (err error) {
+	if _, isStarted := f.offsets[shard]; !isStarted {
+		if err = f.writer.Flush(); err == nil {
+			f.offsets[shard], err = f.file.Seek(0, io.SeekCurrent)
+		}
+	}
+	return cmp.Or(err, f.writer.WriteRemoval(shard, removed))
+}
+
+func (f *removalFile) DiscardShard(shard base.ShardID) error {
+	offset, isStarted := f.offsets[shard]
+	if err := f.writer.Flush(); err != nil || !isStarted {
+		return err
+	}
+	delete(f.offsets, shard)
+	_, err := f.file.Seek(offset, io.SeekStart)
+	return cmp.Or(err, f.file.Truncate(offset))
+}
+
+func (f *removalFile) Commit(isComplete bool) (string, error) {
+	if err := f.writer.Flush(); err != nil {
 		return "", err
 	}
-	return f.path, f.file.Commit(0o600)
+	if isComplete {
+		return f.path, f.file.Commit(exportMode)
+	}
+	return f.path, f.file.CommitAs(f.path+partSuffix+firstPartName, exportMode)
 }
 
 func (f *removalFile) Close() { f.file.Discard() }

@@ -21,7 +21,7 @@ func TestKeyImportAcceptsOnlyWritesOfItsShard(t *testing.T) {
 	require.NoError(t, validate(data, 1))
 	require.ErrorContains(t, validate(data, 2), "belongs to shard=1")
 	require.Error(t, validate(data[:len(data)-1], 1))
-	require.ErrorContains(t, validate(command.AppendUndo(nil, 1), 1), "expected only puts and deletes")
+	require.ErrorContains(t, validate(command.AppendUndo(nil, command.Undo{Target: 1}), 1), "expected only puts and deletes")
 	foreignCondition := &command.Command{Writes: writes, Conditions: []command.Condition{{Key: []byte("other")}}}
 	require.ErrorContains(t, validate(command.AppendCommand(nil, foreignCondition), 1), "expected the key of the write")
 	writes[19].Value = make([]byte, command.MaxValueSize+1)

@@ -36,14 +36,17 @@ func Create(path string) (*File, error) {
 }
 
 // Commit durably creates or replaces the file at the path of Create.
-func (f *File) Commit(mode fs.FileMode) error {
+func (f *File) Commit(mode fs.FileMode) error { return f.CommitAs(f.path, mode) }
+
+// CommitAs is Commit for another path in the same directory.
+func (f *File) CommitAs(path string, mode fs.FileMode) error {
 	if err := errors.Join(f.Chmod(mode), f.Sync(), f.Close()); err != nil {
 		return err
 	}
-	if err := os.Rename(f.Name(), f.path); err != nil {
+	if err := os.Rename(f.Name(), path); err != nil {
 		return err
 	}
-	return disk.SyncPath(filepath.Dir(f.path))
+	return disk.SyncPath(filepath.Dir(path))
 }
 
 // Discard removes the temporary file. After Commit there is none.

@@ -73,6 +73,6 @@ func (s *Store) DiscardAuxiliaryDamage(shard base.ShardID, damage AuxiliaryDamag
 
 // NeedsHistory reports whether applying entry reads the history.
 func NeedsHistory(entry raft.Entry) bool {
-	var decoded command.Command
-	return entry.Kind == raft.EntryNormal && command.DecodeCommand(entry.Data, &decoded) == nil && decoded.UndoTo != 0
+	_, isUndo := command.FindUndo(entry.Data)
+	return isUndo && entry.Kind == raft.EntryNormal
 }

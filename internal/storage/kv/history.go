@@ -7,6 +7,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/version"
 )
 
 // The history of a shard has three parts (journal/history-layout.md):
@@ -15,8 +16,8 @@ import (
 //   - The first change of a key in an epoch copies the replaced value to a kindUndo record. A value that was
 //     written in epoch w and replaced in epoch r belongs to the snapshots k with w < k <= r, so at most one value
 //     of a key belongs to a snapshot. A new key needs no undo record, and a deleted key no tombstone.
-//   - A list of the changed keys in epoch order, which finds the undo records to expire and the difference between
-//     two snapshots. Its end is in the shard's record, which each batch writes anyway.
+//   - A list of the written keys in log order, which finds the undo records to expire, the difference between two
+//     snapshots, and the keys of each command. Its end is in the shard's record, which each batch writes anyway.
 
 // maxRecentChangesSize is the size at which shardRecord.recentChanges become a kindChanges record.
 const maxRecentChangesSize = 256
@@ -65,30 +66,41 @@ func readHistoryBounds(reader *codec.Reader) (bounds HistoryBounds) {
 	return bounds
 }
 
-// change says that key was written or deleted in epoch. One without a key precedes the others of its epoch.
+// change says that key was written or deleted in epoch. One without a key starts the epoch, or names the version
+// of the next key; see listedCommand.
 type change struct {
 	epoch base.Epoch
 	// hasUndo is set if a kindUndo record holds the replaced value.
 	hasUndo bool
 	key     []byte
-	// firstVersion is that of the first command of epoch. It is set if key is empty.
-	firstVersion base.Version
+	// The remaining fields are set only if key is empty.
+	version base.Version
+	// listsAllWrites is set from cluster version 3 on. An older binary lists only the first command of an epoch, and only
+	// the first write of each key. It reads the longer list correctly, but it may continue an epoch that it did not start.
+	listsAllWrites bool
 }
 
 func appendChange(buffer []byte, c change) []byte {
-	buffer = codec.AppendBytes(codec.AppendBool(codec.AppendUvarint(buffer, c.epoch), c.hasUndo), c.key)
+	buffer = codec.AppendBytes(codec.AppendBool(codec.AppendUvarint(buffer, c.epoch), c.hasUndo || c.listsAllWrites), c.key)
 	if len(c.key) == 0 {
-		buffer = codec.AppendUvarint(buffer, c.firstVersion)
+		buffer = codec.AppendUvarint(buffer, c.version)
 	}
 	return buffer
 }
 
 func readChange(reader *codec.Reader) change {
-	c := change{epoch: base.ReadEpoch(reader), hasUndo: reader.ReadBool(), key: reader.ReadBytes()}
-	if len(c.key) == 0 {
-		c.firstVersion = base.Version(reader.ReadUvarint())
+	epoch, flag, key := base.ReadEpoch(reader), reader.ReadBool(), reader.ReadBytes()
+	if len(key) == 0 {
+		return change{epoch: epoch, version: base.Version(reader.ReadUvarint()), listsAllWrites: flag}
 	}
-	return c
+	return change{epoch: epoch, hasUndo: flag, key: key}
+}
+
+// RaiseVersion passes on the cluster version. It is safe on any goroutine.
+func (s *Store) RaiseVersion(clusterVersion version.Version) {
+	if clusterVersion >= version.V3 {
+		s.listsAllWrites.Store(true)
+	}
 }
 
 // visitChanges is visitAllChanges for the changes that have a key.
@@ -114,7 +126,7 @@ func visitAllChanges(data []byte, visit func(change)) error {
 
 // writeKey performs one write of the entry that is being applied, and records its history.
 func (b *Batch) writeKey(handle *shardHandle, write *command.Write, version base.Version) error {
-	if err := b.recordHistory(handle, write); errors.Is(err, ErrCorrupt) {
+	if err := b.recordHistory(handle, write, version); errors.Is(err, ErrCorrupt) {
 		// The write replaces the unreadable value, so only the snapshots that contain that value are lost.
 		handle.HistoryStart = b.epoch + 1
 	} else if err != nil {
@@ -138,7 +150,7 @@ func (b *Batch) storeValue(handle *shardHandle, key []byte, value storedValue) {
 	b.writes.Set(b.key, b.value, value.body)
 }
 
-func (b *Batch) recordHistory(handle *shardHandle, write *command.Write) error {
+func (b *Batch) recordHistory(handle *shardHandle, write *command.Write, version base.Version) error {
 	if b.epoch == 0 {
 		return nil // Every snapshot contains this write.
 	}
@@ -147,30 +159,58 @@ func (b *Batch) recordHistory(handle *shardHandle, write *command.Write) error {
 		return nil // Every readable snapshot contains this write.
 	}
 	stored, err := b.readData(handle, write.Key)
+	var replaced storedValue
+	if err == nil && len(stored) > 0 {
+		replaced, err = decodeValue(b.key, stored)
+	}
 	if err != nil {
 		return err
 	}
-	if len(stored) == 0 && write.Delete {
+	b.recordWriter(handle, version)
+	// A value that is written and replaced within one epoch is in no snapshot.
+	hasUndo := len(stored) > 0 && replaced.epoch != b.epoch
+	handle.recordChange(change{epoch: b.epoch, hasUndo: hasUndo, key: write.Key})
+	if !hasUndo {
 		return nil
 	}
-	if len(stored) == 0 {
-		handle.recordChange(change{epoch: b.epoch, key: write.Key})
-		return nil
-	}
-	replaced, err := decodeValue(b.key, stored)
-	if err != nil || replaced.epoch == b.epoch {
-		return err // A value that is written and replaced within one epoch is in no snapshot.
-	}
-	handle.recordChange(change{epoch: b.epoch, hasUndo: true, key: write.Key})
-	return b.storeUndoRecord(handle, write.Key, stored)
+	return b.storeUndoRecord(handle, write.Key, b.omitLowerBody(stored, replaced))
 }
 
 // recordEpochStart notes the version of the first command of an epoch, at which a consistent promotion divides the
 // retained versions from the removed ones.
 func (b *Batch) recordEpochStart(handle *shardHandle, version base.Version) {
 	if b.epoch > handle.lastChangeEpoch {
-		handle.recordChange(change{epoch: b.epoch, firstVersion: version})
+		b.recordVersion(handle, version)
+		handle.listed = listedCommand{version: version}
 	}
+}
+
+// listedCommand is the last command in a list of changes. The list omits the version of most commands: a key that follows
+// a command with one key starts the command with the next version. A command with more keys repeats its version before
+// its second key.
+type listedCommand struct {
+	version  base.Version
+	keyCount int
+}
+
+// recordWriter precedes the change of a key that is written with version.
+func (b *Batch) recordWriter(handle *shardHandle, version base.Version) {
+	listed := &handle.listed
+	impliedVersion := listed.version
+	if listed.keyCount == 1 {
+		impliedVersion++
+	}
+	if version != impliedVersion {
+		b.recordVersion(handle, version)
+	}
+	if version != listed.version {
+		*listed = listedCommand{version: version}
+	}
+	listed.keyCount++
+}
+
+func (b *Batch) recordVersion(handle *shardHandle, version base.Version) {
+	handle.recordChange(change{epoch: b.epoch, version: version, listsAllWrites: b.store.listsAllWrites.Load()})
 }
 
 func (r *shardRecord) recordChange(c change) {

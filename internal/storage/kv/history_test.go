@@ -92,7 +92,7 @@ func (m *storeModel) verifyCompleteExpiry(t *rapid.T) {
 }
 
 func makeUndo(previous raft.Entry, target base.Epoch) raft.Entry {
-	return raft.Entry{Index: previous.Index + 1, Term: previous.Term, Epoch: previous.Epoch, Data: command.AppendUndo(nil, target)}
+	return raft.Entry{Index: previous.Index + 1, Term: previous.Term, Epoch: previous.Epoch, Data: command.AppendUndo(nil, command.Undo{Target: target})}
 }
 
 func TestUndoRestoresKeysAndRequestIDs(t *testing.T) {

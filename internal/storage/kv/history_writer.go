@@ -1,5 +1,7 @@
 package kv
 
+import "bytes"
+
 // maxBatchedUndoSize is the size of a Batch from which kindUndo records are committed ahead of it. A command of 100 KiB
 // can replace 10 GiB of values, whose copies fit neither in memory nor in one batch of the engine.
 const maxBatchedUndoSize = 8 << 20
@@ -17,6 +19,19 @@ func (b *Batch) storeUndoRecord(handle *shardHandle, userKey, stored []byte) err
 	}
 	b.undoWrites.Set(b.key, stored, nil)
 	return b.undoWrites.Commit()
+}
+
+// omitLowerBody returns the undo record for stored, which has the engine key b.key and decodes to value. An overlay keeps
+// its records in memory, so it omits a body that RemovalReader can take from the lower engine.
+func (b *Batch) omitLowerBody(stored []byte, value storedValue) []byte {
+	if b.store.lower == nil {
+		return stored
+	}
+	header := stored[:len(stored)-len(value.body)]
+	if lowerHeader, _, err := b.store.lower.Get(b.key, nil, len(header)); err == nil && bytes.Equal(lowerHeader, header) {
+		return header
+	}
+	return stored
 }
 
 // deleteUndoRecord replaces storeUndoRecord in an epoch that has expired. No change lists the record that

@@ -33,6 +33,8 @@ type shardRecord struct {
 	noEffectFirst, noEffectLast, effectsKnownAfter base.LogIndex
 	// recentChanges follow those of the kindChanges records. Copies of the record share the array, so it is only appended to.
 	recentChanges []byte
+	// listed describes the end of the changes. It is not stored, and the zero value is always valid.
+	listed listedCommand
 	// discarded holds the records that DiscardRange has removed. It is empty without FaultDiscarded.
 	discarded Loss
 	// replacementCount counts the creations and installations of the shard in this process. It is not stored.
@@ -79,6 +81,8 @@ type shardHandle struct {
 	// uncommittedRuns describes the archive records in batch.
 	uncommittedRuns []archiveRun
 	installer       *Installer
+	// undo is nil except between the steps of an undo.
+	undo *undoProgress
 
 	// committed is written by the shard's goroutine, with mutex held.
 	committed shardRecord

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
@@ -46,6 +47,10 @@ type Store struct {
 	windowSeconds uint32
 	filterBudget  filterBudget
 	damage        damageSet
+	// listsAllWrites is the value of change.listsAllWrites from now on.
+	listsAllWrites atomic.Bool
+	// lower is nil, except that a result of OpenOverlay has the engine of its origin.
+	lower engine.Reader
 
 	shardTable
 }

@@ -2,61 +2,180 @@ package kv
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
-// undoEntries returns the keys and request IDs of a shard to the state that the entries below target produced.
-// Repeating the command changes nothing. Earlier snapshots cannot be read afterwards.
+// An undo returns the keys and request IDs of a shard to the state that the entries below a target epoch produced. It
+// runs in steps of bounded size (journal/removal-in-steps.md).
 //
-// A replica without the history back to target fails with ErrCorrupt, and so gets the result from another replica.
-func (b *Batch) undoEntries(handle *shardHandle, target base.Epoch) error {
-	if handle.undoneTo == target {
-		return nil
+// Its writes depend only on the history and on the epochs of request IDs, not on the current values. So it stores no
+// progress: after a crash, or on an image that was taken between two steps, it starts again and has the same result.
+// The applied index stays before the undo's entry until the end, which keeps every reader from the partial state.
+
+const (
+	// DefaultUndoStepSize is a maxSize for Batch.RunUndoStep at which a step takes milliseconds.
+	DefaultUndoStepSize = 2 << 20
+	// A step counts the size of each value that it reads, and these sizes for the time that other work takes.
+	undoLookupSize = 1 << 10
+	undoRecordSize = 64
+)
+
+// undoPhase is a part of one pass over the records of an undo.
+type undoPhase uint8
+
+const (
+	// undoDeleteKeys deletes each key that has a change without a replaced value.
+	undoDeleteKeys undoPhase = iota
+	// undoRestoreValues writes each replaced value that is older than the target, also to a key that was just deleted.
+	undoRestoreValues
+	undoDeleteRequests
+	undoPhaseCount
+)
+
+// undoPosition identifies the undo, and the state of the shard, that an undoProgress belongs to.
+type undoPosition struct {
+	target           base.Epoch
+	appliedIndex     base.LogIndex
+	replacementCount uint32
+}
+
+// undoProgress is the state of an undo between its steps. An undo of several steps makes two passes, of which the first
+// only reads, so that damage which exists at the start leaves the shard unchanged.
+type undoProgress struct {
+	undoPosition
+	isVerified bool
+	phase      undoPhase
+	changes    changeScanner
+	// nextRequest is the engine key at which undoDeleteRequests continues.
+	nextRequest []byte
+	// err has ended the undo.
+	err error
+}
+
+// undoStep collects the writes of one step. A nil Value deletes its Key.
+type undoStep struct {
+	writes        []engine.Item
+	remainingSize int
+}
+
+// RunUndoStep commits the Batch, and then performs about maxSize bytes of the undo to target, which must be the shard's
+// next entry and must be committed. Applying that entry performs the remaining steps, or returns the error of one.
+func (b *Batch) RunUndoStep(shard base.ShardID, target base.Epoch, maxSize int) (isDone bool, err error) {
+	handle, err := b.findHandle(shard)
+	if err != nil || handle.undoneTo == target {
+		return true, err
 	}
 	if err := b.Commit(); err != nil { // The scans see only committed changes.
+		return true, err
+	}
+	if err := handle.checkReadable(target); err != nil { // The replica then gets the result from another one.
+		return true, fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	position := undoPosition{target, handle.Applied.Index, handle.replacementCount}
+	isFirstStep := handle.undo == nil || handle.undo.undoPosition != position
+	if isFirstStep {
+		handle.undo = &undoProgress{undoPosition: position}
+		b.startUndoPhase(handle, undoDeleteKeys)
+	}
+	progress, step := handle.undo, undoStep{remainingSize: maxSize}
+	for progress.err == nil && progress.phase < undoPhaseCount && step.remainingSize > 0 {
+		progress.err = b.extendUndoStep(handle, &step)
+	}
+	if progress.err != nil {
+		return true, progress.err
+	}
+	hasPassEnded := progress.phase == undoPhaseCount
+	if progress.isVerified = progress.isVerified || isFirstStep && hasPassEnded; progress.isVerified {
+		return hasPassEnded, b.commitUndoStep(&step)
+	}
+	if hasPassEnded {
+		progress.isVerified = true
+		b.startUndoPhase(handle, undoDeleteKeys)
+	}
+	return false, nil
+}
+
+func (b *Batch) commitUndoStep(step *undoStep) error {
+	for _, write := range step.writes {
+		if write.Value == nil {
+			b.writes.Delete(write.Key)
+		} else {
+			b.writes.Set(write.Key, write.Value, nil)
+		}
+	}
+	return b.Commit()
+}
+
+func (b *Batch) startUndoPhase(handle *shardHandle, phase undoPhase) {
+	progress := handle.undo
+	progress.phase, progress.changes = phase, makeChangeScanner(b.store.engine, &handle.shardRecord, progress.target)
+	progress.nextRequest = appendKeyspacePrefix(nil, kindRequest, handle.Shard, handle.keyspace)
+}
+
+// extendUndoStep adds the next change or the next request IDs to step, or starts the next phase.
+func (b *Batch) extendUndoStep(handle *shardHandle, step *undoStep) error {
+	progress := handle.undo
+	if progress.phase == undoDeleteRequests {
+		return b.addRequestDeletions(handle, step)
+	}
+	next, found, err := progress.changes.readNext()
+	if !found {
+		b.startUndoPhase(handle, progress.phase+1)
 		return err
 	}
-	b.markChanged(handle)
-	// Everything is read before the first write, so that damage leaves the shard unchanged.
-	var keys [][]byte
-	var values []storedValue
-	past := pastReader{b.store.engine, &handle.shardRecord, target}
-	err := past.visitDifferences(base.MaxEpoch, nil, func(key []byte, value storedValue) bool {
-		keys, values = append(keys, key), append(values, value)
-		return true
-	})
-	if errors.Is(err, ErrHistoryExpired) {
-		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	step.remainingSize -= undoRecordSize + len(next.key)
+	if len(next.key) == 0 || next.hasUndo != (progress.phase == undoRestoreValues) {
+		return nil
 	}
-	requestKeys, requestErr := b.listRequestKeysFrom(handle, target)
-	if err != nil || requestErr != nil {
-		return errors.Join(err, requestErr)
+	write := engine.Item{Key: append(appendKeyspacePrefix(nil, kindData, handle.Shard, handle.keyspace), next.key...)}
+	if next.hasUndo {
+		undoKey := appendUndoKey(nil, handle.Shard, handle.keyspace, next.key, next.epoch)
+		if write.Value, _, err = b.store.engine.Get(undoKey, nil, engine.WholeValue); err != nil {
+			return err
+		}
+		step.remainingSize -= undoLookupSize + len(write.Value)
+		// An absent record is malformed too.
+		if replaced, err := decodeValue(undoKey, write.Value); err != nil || replaced.epoch >= progress.target {
+			return err
+		}
 	}
-	for _, key := range requestKeys {
-		b.writes.Delete(key)
-	}
-	for index, key := range keys {
-		b.storeValue(handle, key, values[index])
-	}
-	handle.undoneTo, handle.HistoryStart = target, max(handle.HistoryStart, b.epoch+1)
+	step.writes = append(step.writes, write)
 	return nil
 }
 
-// listRequestKeysFrom returns the engine keys of the request IDs that were first applied in epoch or later.
-func (b *Batch) listRequestKeysFrom(handle *shardHandle, epoch base.Epoch) (keys [][]byte, err error) {
-	prefix := appendKeyspacePrefix(nil, kindRequest, handle.Shard, handle.keyspace)
-	err = scanRange(b.store.engine, prefix, makePrefixEnd(prefix), func(key, value []byte) (bool, error) {
+// addRequestDeletions deletes the request IDs that were first applied in the target epoch or later.
+func (b *Batch) addRequestDeletions(handle *shardHandle, step *undoStep) error {
+	progress, start := handle.undo, handle.undo.nextRequest
+	progress.phase = undoPhaseCount
+	return scanRange(b.store.engine, start, makePrefixEnd(start[:keyspacePrefixSize]), func(key, value []byte) (bool, error) {
+		if step.remainingSize <= 0 {
+			progress.phase, progress.nextRequest = undoDeleteRequests, bytes.Clone(key)
+			return false, nil
+		}
+		step.remainingSize -= undoRecordSize + len(key)
 		record, err := decodeRequestRecord(value)
 		if err != nil {
 			return false, makeRecordError(key)
 		}
-		if record.epoch >= epoch {
-			keys = append(keys, bytes.Clone(key))
+		if record.epoch >= progress.target {
+			step.writes = append(step.writes, engine.Item{Key: bytes.Clone(key)})
 		}
 		return true, nil
 	})
-	return keys, err
+}
+
+// undoEntries applies an undo command. Repeating the command changes nothing. Earlier snapshots cannot be read afterwards.
+func (b *Batch) undoEntries(handle *shardHandle, target base.Epoch) (err error) {
+	for isDone := false; !isDone && err == nil; {
+		isDone, err = b.RunUndoStep(handle.Shard, target, DefaultUndoStepSize)
+	}
+	handle.undo = nil
+	b.markChanged(handle)
+	if err == nil && handle.undoneTo != target {
+		handle.undoneTo, handle.HistoryStart = target, max(handle.HistoryStart, b.epoch+1)
+	}
+	return err
 }

@@ -1,0 +1,159 @@
+package partition
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/kv"
+)
+
+const (
+	// maxRemovalSessionCount lets a dry run and a promotion read large shards of one node at the same time.
+	maxRemovalSessionCount = 2
+	removalSessionTimeout  = time.Minute
+)
+
+// removalSession reads the removed writes of one replica, a page for each request.
+type removalSession struct {
+	shard       base.ShardID
+	epoch       base.Epoch
+	lastVersion base.Version
+	pageIndex   uint32
+	// undo is the held undo, or nil before the promotion. In that case, unapplied are the entries after the applied state.
+	undo      *pendingUndo
+	unapplied []raft.Entry
+	// reader is nil before the first page.
+	reader *kv.RemovalReader
+	usedAt env.Instant
+}
+
+// ReadChanges implements that method of failover.Host.
+func (p *Partition) ReadChanges(request *failoverpb.ReadChanges, done func([]*failoverpb.ChangePage, error)) {
+	if size := request.GetPageSize(); size == 0 || size > failover.MaxRemovalPageSize {
+		done(nil, fmt.Errorf("page size=%d, expected 1 to %d; the command may be older than the node", size, failover.MaxRemovalPageSize))
+		return
+	}
+	p.callAfterApply(func() {
+		var sessions []*removalSession
+		for _, cursor := range request.Cursors {
+			if r := p.findReplica(base.ShardID(cursor.Shard)); r != nil && base.StoreID(cursor.Store) == p.identity.Store {
+				session, err := r.takeRemovalSession(cursor, request.Held)
+				if err != nil {
+					done(nil, err)
+					return
+				}
+				sessions = append(sessions, session)
+			}
+		}
+		var pages []*failoverpb.ChangePage
+		var err error
+		env.SubmitFunc(p.environment, env.QueueHistory, func() { pages, err = readChangePages(p.store, request, sessions) }, func() {
+			for index, page := range pages {
+				session := sessions[index]
+				// Another run of the command may have released the undo, whose steps change what the session reads.
+				if undo := session.undo; undo != nil && (!undo.isCurrent() || !undo.replica.isUndoHeld()) {
+					err = fmt.Errorf("the undo of shard=%d is no longer held", session.shard)
+				} else if undo != nil && page.Unreadable {
+					undo.replica.markDamaged() // An intact replica then takes over.
+				} else if page.HasMore && len(request.Cursors) == 1 {
+					p.keepRemovalSession(session)
+				}
+			}
+			done(pages, err)
+		})
+	})
+}
+
+func (r *replica) takeRemovalSession(cursor *failoverpb.ChangeCursor, isHeld bool) (*removalSession, error) {
+	p := r.partition
+	session := &removalSession{shard: r.shard, epoch: base.Epoch(cursor.Epoch), lastVersion: base.Version(cursor.LastVersion)}
+	state, _ := p.store.GetShardState(r.shard)
+	switch {
+	case !isHeld:
+		session.unapplied = r.listUnappliedEntries(&state)
+	// A follower may have a partly undone state and lack the release. A leader has every entry that its state reflects.
+	case r.leadership == nil || !r.isUndoHeld() || state.Applied.Index+1 != r.undo.index:
+		return nil, fmt.Errorf("this node does not lead shard=%d at a held undo", r.shard)
+	default:
+		session.undo = r.undo
+	}
+	if cursor.PageIndex == 0 {
+		return session, nil
+	}
+	for index, kept := range p.removalSessions {
+		if kept.shard == r.shard && kept.epoch == session.epoch && kept.pageIndex == cursor.PageIndex && kept.undo == session.undo {
+			p.removalSessions = slices.Delete(p.removalSessions, index, index+1)
+			return kept, nil
+		}
+	}
+	return nil, fmt.Errorf("no read of shard=%d is at page index=%d", r.shard, cursor.PageIndex)
+}
+
+func (p *Partition) keepRemovalSession(session *removalSession) {
+	session.usedAt = p.environment.GetInstant()
+	p.removalSessions = append(p.removalSessions, session)
+	p.removalSessions = slices.Delete(p.removalSessions, 0, max(len(p.removalSessions)-maxRemovalSessionCount, 0))
+}
+
+func (p *Partition) expireRemovalSessions() {
+	p.removalSessions = slices.DeleteFunc(p.removalSessions, func(session *removalSession) bool {
+		return p.now.Sub(session.usedAt) > removalSessionTimeout
+	})
+}
+
+// readChangePages returns a page for each of the first sessions, until their total size reaches that of one full page.
+func readChangePages(
+	store *kv.Store, request *failoverpb.ReadChanges, sessions []*removalSession,
+) (pages []*failoverpb.ChangePage, err error) {
+	var overlay *kv.Store
+	if slices.ContainsFunc(sessions, func(session *removalSession) bool { return session.reader == nil }) {
+		if overlay, err = store.OpenOverlay(); err != nil {
+			return nil, err
+		}
+	}
+	for totalSize := 0; len(pages) < len(sessions) && totalSize < failover.MaxRemovalPageSize; {
+		session := sessions[len(pages)]
+		page, size, err := session.readPage(overlay, request)
+		// HistoryStart exceeds the surveyed one if an unapplied entry overwrites an unreadable value, or if the disk has
+		// become full.
+		if errors.Is(err, kv.ErrCorrupt) || errors.Is(err, kv.ErrHistoryExpired) {
+			page = &failoverpb.ChangePage{Shard: uint32(session.shard), Unreadable: true}
+		} else if err != nil {
+			return nil, fmt.Errorf("read the changes of shard=%d from epoch=%d: %w", session.shard, session.epoch, err)
+		}
+		pages, totalSize = append(pages, page), totalSize+size
+	}
+	return pages, nil
+}
+
+func (s *removalSession) readPage(overlay *kv.Store, request *failoverpb.ReadChanges) (_ *failoverpb.ChangePage, size int, err error) {
+	if s.reader == nil {
+		if s.reader, err = overlay.OpenRemoval(s.shard, s.unapplied, s.epoch, s.lastVersion); err != nil {
+			return nil, 0, err
+		}
+	}
+	page, err := s.reader.ReadPage(int(request.PageSize))
+	s.pageIndex++
+	encoded := &failoverpb.ChangePage{
+		Shard: uint32(s.shard), FirstVersion: uint64(s.reader.FirstVersion), FirstEpoch: uint64(s.reader.FirstEpoch),
+		HasMore: page.HasMore, KeyCount: new(uint64(0)),
+	}
+	for index := range page.Pieces {
+		for _, write := range page.Pieces[index].Writes {
+			*encoded.KeyCount++
+			encoded.ByteCount += uint64(len(write.Key) + len(write.Value))
+		}
+		if !request.CountOnly {
+			encoded.Pieces = append(encoded.Pieces, command.AppendReapplication(nil, &page.Pieces[index]))
+		}
+	}
+	return encoded, page.Size, err
+}

@@ -1,0 +1,211 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/failover/reconcile"
+	"github.com/puvela/twinkv/internal/storage/kv"
+)
+
+// largeRemoval is a fenced cluster whose currentShard has several pages of writes after the snapshot.
+type largeRemoval struct {
+	*unevenCluster
+	// retained and latest are the items of that shard at the snapshot and at the fence.
+	retained, latest []command.Item
+	options          failover.PromoteOptions
+}
+
+func (u *unevenCluster) scanItems() []command.Item {
+	return u.runOperation(u.NewScan(u.currentShard)).Response.Page.Items
+}
+
+func prepareLargeRemoval(u *unevenCluster) *largeRemoval {
+	l, shard := &largeRemoval{unevenCluster: u, options: u.makePartOptions(u.removals, 2<<10)}, u.currentShard
+	l.options.CreateExport = u.removals.createExport
+	for index := range KeyCount - 1 {
+		u.runOperation(u.NewPut(shard, index))
+	}
+	l.retained = u.scanItems()
+	u.startUnevenReplication(west)
+	u.runOperation(u.NewPut(u.cutShard, 0))
+	for range 3 {
+		for index := range KeyCount {
+			u.runOperation(u.NewPut(shard, index))
+		}
+		u.CreateSnapshot(time.Minute)
+	}
+	u.runOperation(u.NewWrite(shard, command.Command{Writes: []command.Write{{Key: u.GetKey(shard, 1), Delete: true}}}))
+	l.latest = u.scanItems()
+	u.RunFor(3 * time.Second)
+	u.fencePrimary()
+	return l
+}
+
+// checkResult completes the promotion, and verifies the retained items and that the export restores the others.
+func (l *largeRemoval) checkResult() {
+	var report *twinkvv1.PromotionReport
+	l.PollUntil("the promotion", 2*time.Minute, func() bool {
+		var err error
+		report, err = l.NewCoordinator(nil).PromoteSecondary(l.options)
+		l.Logf("RECOVERY error=%v", err)
+		return err == nil
+	})
+	require.True(l.t, report.Consistent)
+	require.Equal(l.t, []uint32{uint32(l.currentShard)}, report.Removal.LargeShards)
+	require.Equal(l.t, l.retained, l.scanItems())
+	l.removals.checkExport(l.Cluster, report)
+	summary, err := l.applyTransactions(l.removals[report.Removal.ExportPath], false)
+	require.NoError(l.t, err)
+	require.Empty(l.t, summary.Conflicts)
+	require.Equal(l.t, l.latest, l.scanItems())
+}
+
+// fullDisk fails the export of every large shard.
+type fullDisk struct{ removalRecorder }
+
+var errNoSpace = errors.New("no space for the export")
+
+func (fullDisk) CreatePart(*failoverpb.Plan, base.ShardID) (failover.RemovalExport, error) {
+	return nil, errNoSpace
+}
+
+func (l *largeRemoval) promoteWithoutExport() {
+	options := l.options
+	options.ExportParts = fullDisk{}
+	_, err := l.NewCoordinator(nil).PromoteSecondary(options)
+	require.ErrorIs(l.t, err, errNoSpace)
+}
+
+func TestLargeShardKeepsWritesUntilExported(t *testing.T) {
+	runUnevenScenario(t, func(u *unevenCluster) {
+		l := prepareLargeRemoval(u)
+		l.promoteWithoutExport()
+		u.RunOperations(5*time.Second, u.NewPut(u.cutShard, 1))
+		u.RunAdmin(&twinkvv1.UpdateSettingsRequest{Settings: &twinkvv1.Settings{HistoryRetentionMs: 10_000}})
+		u.RunFor(90 * time.Second)
+		for _, operation := range []*Operation{u.NewGet(u.currentShard, 0), u.NewPut(u.currentShard, 0)} {
+			require.Equal(t, command.CodeNotServing, u.runAttempt(operation))
+		}
+		l.options.CreateExport = nil // The plan decides, not the options of a later run.
+		l.checkResult()
+	})
+}
+
+func TestLargeShardIsExportedFromIntactReplica(t *testing.T) {
+	runUnevenScenario(t, func(u *unevenCluster) {
+		l := prepareLargeRemoval(u)
+		l.promoteWithoutExport()
+		u.FindLeader(u.currentShard).DamageValue(u.currentShard, 0)
+		l.checkResult()
+	})
+}
+
+func TestLargeRemovalResumesAfterEachRequest(t *testing.T) {
+	t.Parallel()
+	for _, victim := range []string{"command", "site"} {
+		// The loop ends with the first promotion that needs fewer requests than faultIndex.
+		for faultIndex, requestCount := 0, 1; faultIndex < requestCount; faultIndex++ {
+			requestCount = 0
+			t.Run(fmt.Sprint(victim, "/", faultIndex), func(t *testing.T) {
+				runSerialUnevenScenario(t, func(u *unevenCluster) {
+					l := prepareLargeRemoval(u)
+					_, _ = u.NewCoordinator(func(request *failoverpb.Request) bool {
+						if request.Step == nil {
+							return false
+						}
+						requestCount++
+						if requestCount == faultIndex+1 && victim == "site" {
+							l.restartSite(func(p *Process) { p.Kill() })
+						}
+						return requestCount == faultIndex+1 && victim == "command"
+					}).PromoteSecondary(l.options)
+					l.checkResult()
+				})
+			})
+		}
+	}
+}
+
+func (l *largeRemoval) restartSite(stop func(*Process)) {
+	for _, p := range l.GetSiteNodes(west) {
+		stop(p)
+		p.Start()
+	}
+}
+
+// Each run cuts the power when the stored items of the leader have changed once more, with that partial state on disk.
+func TestUndoResumesAfterEachStep(t *testing.T) {
+	t.Parallel()
+	changeCount := 1
+	for isPartial := true; isPartial; changeCount++ {
+		runSerialUnevenScenario(t, func(u *unevenCluster) {
+			l := prepareLargeRemoval(u)
+			l.promoteWithoutExport()
+			leader, options := u.FindLeader(u.currentShard), l.options
+			options.WaitForRetry = func(int) bool { return false }
+			_, err := u.NewCoordinator(nil).PromoteSecondary(options)
+			require.ErrorIs(t, err, failover.ErrRemovalIncomplete)
+			stored := fmt.Sprint(l.latest)
+			for range changeCount {
+				previous := stored
+				u.WaitUntil("a step of the undo", time.Minute, func() bool {
+					store, err := kv.Open(leader.Storage.State.Clone(), kv.Options{})
+					require.NoError(t, err)
+					page, err := store.Query(u.currentShard, &command.Query{Kind: command.QueryScan})
+					require.NoError(t, err)
+					stored = fmt.Sprint(page.Items)
+					return stored != previous
+				})
+			}
+			isPartial = stored != fmt.Sprint(l.retained)
+			require.NoError(t, leader.Storage.State.Flush())
+			l.restartSite(func(p *Process) { p.CutPower() })
+			require.Equal(t, l.retained, l.scanItems())
+			l.checkResult()
+		})
+	}
+	require.Greater(t, changeCount, 3)
+}
+
+// Within one epoch, the second transaction deletes a key of the first, so they are one unit.
+func TestConflictStopsOnlyDependentRemovedWrites(t *testing.T) {
+	runUnevenScenario(t, func(u *unevenCluster) {
+		shard := u.currentShard
+		u.startUnevenReplication(west)
+		u.runOperation(u.NewPut(u.cutShard, 0))
+		u.CreateSnapshot(time.Minute)
+		first := u.runOperation(u.NewWrite(shard, command.Command{Writes: []command.Write{
+			{Key: u.GetKey(shard, 0), Value: []byte("0")}, {Key: u.GetKey(shard, 1), Value: []byte("1")},
+		}}))
+		independent := u.runOperation(u.NewPut(shard, 2))
+		u.runOperation(u.NewWrite(shard, command.Command{Writes: []command.Write{{Key: u.GetKey(shard, 1), Delete: true}}}))
+		u.CreateSnapshot(time.Minute)
+		u.runOperation(u.NewPut(shard, 0))
+		u.fencePrimary()
+		report, err := u.promoteConsistently(failover.PromoteOptions{})
+		require.NoError(t, err)
+		changed := u.runOperation(u.NewPut(shard, 1))
+		summary, err := u.applyTransactions(u.removals[report.Removal.ExportPath], false)
+		require.NoError(t, err)
+		require.Equal(t, 1, summary.AppliedCount)
+		require.Len(t, summary.Conflicts, 2)
+		require.Equal(t, reconcile.ReasonKeyChanged, summary.Conflicts[0].Reason)
+		require.Equal(t, reconcile.ReasonEarlierConflict, summary.Conflicts[1].Reason)
+		require.Equal(t, []base.Version{0, changed.Response.Result.Version, independent.Response.Result.Version},
+			[]base.Version{u.getVersion(0), u.getVersion(1), u.getVersion(2)})
+		for _, write := range []*Operation{independent, first} {
+			retry := u.runOperation(&Operation{Shard: shard, Command: write.Command, request: write.request})
+			require.Equal(t, write == independent, retry.Response.Result.Replayed)
+		}
+	})
+}
