@@ -203,3 +203,18 @@ func TestRemovalCopiesNoStoredValueIntoMemory(t *testing.T) {
 	require.True(t, found)
 	require.Less(t, len(stored), 100)
 }
+
+func TestUndoWithoutReplacedValueChangesNothing(t *testing.T) {
+	log := []raft.Entry{makeEpochPut(1, 1, "old"), makeEpochPut(2, 2, "new"), makeEpochPut(3, 2, "old")}
+	store := buildStore(t, engine.NewMemoryEngine(), Options{}, 0, log)
+	batch, expected := store.NewBatch(), listReplicatedRecords(t, store)
+	batch.writes.Delete(appendUndoKey(nil, 0, 0, []byte("old"), 2))
+	for isDone := false; !isDone; {
+		isDone, _ = batch.RunUndoStep(0, 2, 1)
+	}
+	require.ErrorIs(t, batch.Apply(0, []raft.Entry{makeUndo(log[2], 2)}, nil), ErrCorrupt)
+	require.NoError(t, batch.Commit())
+	reopened, err := Open(store.engine, Options{})
+	require.NoError(t, err)
+	require.Equal(t, expected, listReplicatedRecords(t, reopened))
+}

@@ -1,0 +1,252 @@
+package removal
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/client"
+	"github.com/puvela/twinkv/internal/dev/devcluster"
+	"github.com/puvela/twinkv/internal/dev/link"
+	"github.com/puvela/twinkv/test/e2e"
+)
+
+const (
+	shardCount = 16
+	// maxPendingSize bounds the values that the load has in flight, and maxWriterCount their number.
+	maxPendingSize = 4 << 20
+	maxWriterCount = 512
+)
+
+// workload writes keyCount keys of one shard, each with a request of its own.
+type workload struct {
+	keyCount, valueSize int
+	// hasOldValues writes the keys before the snapshot too. With deletesKeys, the removed writes are deletes.
+	hasOldValues, deletesKeys bool
+}
+
+// fixture is a fenced cluster in which the shard of prefix has the writes of workload after the complete snapshot.
+type fixture struct {
+	*e2e.Fixture
+	workload
+	store  *client.Client
+	prefix string
+	// otherKeys has a key of each other shard.
+	otherKeys       []string
+	exportDirectory string
+}
+
+func prepareRemoval(tb testing.TB, load workload) *fixture {
+	f := &fixture{workload: load, exportDirectory: tb.TempDir()}
+	f.Fixture = e2e.Start(tb, devcluster.Options{NodeCount: 8, ShardCount: shardCount, CacheSize: 64 << 20})
+	f.WaitUntilSettled()
+	f.Context, f.store = tb.Context(), f.ConnectClient()
+	keys := make([]string, shardCount)
+	for tag := 0; slices.Contains(keys, ""); tag++ {
+		key := fmt.Sprintf("{%d}", tag)
+		keys[f.store.ComputeShard([]byte(key))] = key
+	}
+	shard, cutNodes := f.findDisjointShards()
+	f.prefix = keys[shard]
+	f.otherKeys = slices.Delete(keys, shard, shard+1)
+	if f.hasOldValues {
+		f.writeKeys(f.makeValue('o'))
+	}
+	f.RunCommand("maintenance", "start")
+	f.WaitForMode("async")
+	snapshot, err := f.store.CreateSnapshot(f.Context)
+	require.NoError(tb, err)
+	f.WaitForStatus(func(status *twinkvv1.Status) bool {
+		complete, err := client.ParseSnapshot(status.SecondarySnapshot)
+		return err == nil && complete.GetTime().After(snapshot.GetTime())
+	})
+	require.NoError(tb, f.Cluster.CutLink(f.Context, link.Cut{Nodes: cutNodes}))
+	for _, key := range f.otherKeys {
+		require.NoError(tb, f.commitWithRetries(client.NewPut([]byte(key), nil)))
+	}
+	if f.deletesKeys {
+		f.writeKeys(nil)
+	} else {
+		f.writeKeys(f.makeValue('n'))
+	}
+	f.waitForReplicas()
+	require.NoError(tb, f.Cluster.WipeProcesses(f.Context, devcluster.SiteEast))
+	f.RunCommand("dr", "fence", "--confirm-primary-fenced", devcluster.ClusterName, "--no-evidence")
+	return f
+}
+
+// findDisjointShards returns a shard, and the secondary nodes of another shard, of which none has the first.
+func (f *fixture) findDisjointShards() (shard int, otherNodes []string) {
+	layouts := e2e.RunJSON[[]struct {
+		Voter   string `json:"secondary_voter"`
+		Learner string `json:"learner"`
+	}](f.Fixture, "shard", "list")
+	for shard, layout := range layouts {
+		for _, other := range layouts {
+			if nodes := []string{other.Voter, other.Learner}; !slices.Contains(nodes, layout.Voter) && !slices.Contains(nodes, layout.Learner) {
+				return shard, nodes
+			}
+		}
+	}
+	require.FailNow(f.T, "no two shards have disjoint secondary nodes")
+	return 0, nil
+}
+
+// waitForReplicas returns once all replicas of the large shard are current and equal.
+func (f *fixture) waitForReplicas() {
+	shard := fmt.Sprint(f.store.ComputeShard([]byte(f.prefix)))
+	require.Eventually(f.T, func() bool { return f.TryCommand("verify", "--shard", shard).ExitCode == 0 }, e2e.Timeout, time.Second)
+}
+
+// makeValue returns binary data that compresses to a quarter, which keeps the four replicas of 8 GiB small.
+func (f *fixture) makeValue(lastByte byte) []byte {
+	value := bytes.Repeat([]byte{lastByte}, f.valueSize)
+	_, _ = rand.Read(value[:len(value)/4])
+	return value
+}
+
+// writeKeys deletes the keys if value is nil.
+func (f *fixture) writeKeys(value []byte) {
+	var writers errgroup.Group
+	writers.SetLimit(min(maxPendingSize/f.valueSize, maxWriterCount))
+	for index := range f.keyCount {
+		key := fmt.Appendf(nil, "%s/%09d", f.prefix, index)
+		transaction := client.NewPut(key, value)
+		if value == nil {
+			transaction = client.NewDelete(key)
+		}
+		writers.Go(func() error { return f.commitWithRetries(transaction) })
+	}
+	require.NoError(f.T, writers.Wait())
+}
+
+func (f *fixture) commitWithRetries(transaction *client.Transaction) error {
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(50 * time.Millisecond) {
+		if _, err := f.store.Commit(f.Context, transaction); err == nil || time.Now().After(deadline) {
+			return err
+		}
+	}
+}
+
+// runPromotion returns the duration and the peak resident size of `dr promote --consistent`.
+func (f *fixture) runPromotion(flags ...string) (duration time.Duration, peakMiB float64) {
+	command := exec.CommandContext(f.Context, f.Cluster.GetBinaryPath(), append([]string{
+		"dr", "promote", "--consistent", "--export-directory", f.exportDirectory, "--config", f.Cluster.GetClientConfigPath(),
+	}, flags...)...)
+	start := time.Now()
+	output, err := command.CombinedOutput()
+	require.NoError(f.T, err, "%s", output)
+	usage, _ := command.ProcessState.SysUsage().(*syscall.Rusage)
+	return time.Since(start), float64(usage.Maxrss) / 1024
+}
+
+// probeOtherShards writes to each other shard until stop, which returns the longest time without an acknowledgment.
+func (f *fixture) probeOtherShards() (stop func() time.Duration) {
+	ctx, cancel := context.WithCancel(f.Context)
+	var writers sync.WaitGroup
+	stalls := make([]time.Duration, len(f.otherKeys))
+	for index, key := range f.otherKeys {
+		writers.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
+				start := time.Now()
+				_ = f.commitWithRetries(client.NewPut([]byte(key+"/probe"), nil)) // A failure shows as a stall of a minute.
+				stalls[index] = max(stalls[index], time.Since(start))
+			}
+		})
+	}
+	return func() time.Duration {
+		cancel()
+		writers.Wait()
+		return slices.Max(stalls)
+	}
+}
+
+// requireValues verifies that the large shard has expectedCount keys, whose values are from makeValue(lastByte).
+func (f *fixture) requireValues(expectedCount int, lastByte byte) {
+	count := 0
+	for item, err := range f.store.ScanAll(f.Context, []byte(f.prefix)) {
+		require.NoError(f.T, err)
+		require.True(f.T, len(item.Value) == f.valueSize && item.Value[f.valueSize-1] == lastByte, "key=%q", item.Key)
+		count++
+	}
+	require.Equal(f.T, expectedCount, count)
+}
+
+func (f *fixture) readNodePeakMiB() (peak float64) {
+	processes, err := f.Cluster.ListProcesses(devcluster.SiteWest)
+	require.NoError(f.T, err)
+	for _, process := range processes {
+		proc, err := procfs.NewProc(process.PID)
+		require.NoError(f.T, err)
+		status, err := proc.NewStatus()
+		require.NoError(f.T, err)
+		peak = max(peak, float64(status.VmHWM)/(1<<20))
+	}
+	return peak
+}
+
+func TestLargeShardIsRemovedAndPutBack(t *testing.T) {
+	f := prepareRemoval(t, workload{keyCount: 400, valueSize: 64 << 10, hasOldValues: true})
+	f.runPromotion()
+	require.Contains(t, f.RunCommand("dr", "report"), "1 large shards")
+	f.requireValues(f.keyCount, 'o')
+	f.waitForReplicas()
+	paths, err := filepath.Glob(filepath.Join(f.exportDirectory, "*"))
+	require.NoError(t, err)
+	require.Len(t, paths, 1)
+
+	require.NoError(t, f.commitWithRetries(client.NewDelete([]byte(f.prefix+"/000000007"))))
+	result := f.TryCommand("dr", "reconcile", "apply", paths[0])
+	require.Equal(t, 5, result.ExitCode, "%s%s", result.Stdout, result.Stderr)
+	f.requireValues(f.keyCount-1, 'n')
+}
+
+// BenchmarkRemoval needs -benchtime 1x. The peak of a node covers its whole life, including the load.
+func BenchmarkRemoval(b *testing.B) {
+	for _, test := range []struct {
+		name string
+		workload
+	}{
+		{"overwrites-100B", workload{keyCount: 1_000_000, valueSize: 100, hasOldValues: true}},
+		{"inserts-1MiB", workload{keyCount: 8192, valueSize: 1 << 20}},
+		{"deletes-1MiB", workload{keyCount: 8192, valueSize: 1 << 20, hasOldValues: true, deletesKeys: true}},
+	} {
+		for _, divisor := range []int{4, 1} {
+			load := test.workload
+			load.keyCount /= divisor
+			b.Run(fmt.Sprint(test.name, "/", load.keyCount), func(b *testing.B) { measureRemoval(b, load) })
+		}
+	}
+}
+
+func measureRemoval(b *testing.B, load workload) {
+	f := prepareRemoval(b, load)
+	b.ReportMetric(f.readNodePeakMiB(), "node-before-MiB")
+	dryRunDuration, dryRunPeak := f.runPromotion("--dry-run")
+	stopProbes := f.probeOtherShards()
+	duration, peak := f.runPromotion()
+	f.waitForReplicas()
+	b.ReportMetric(stopProbes().Seconds(), "other-shards-stall-s")
+	b.ReportMetric(f.readNodePeakMiB(), "node-MiB")
+	b.ReportMetric(max(dryRunPeak, peak), "command-MiB")
+	b.ReportMetric(dryRunDuration.Seconds(), "dry-run-s")
+	b.ReportMetric(duration.Seconds(), "promotion-s")
+	if load.hasOldValues {
+		f.requireValues(load.keyCount, 'o')
+	} else {
+		f.requireValues(0, 'o')
+	}
+}
