@@ -28,6 +28,7 @@ type admissionState struct {
 	// removedIn is the generation whose controllers have removed the node, or zero. A promotion can adopt the node
 	// without knowing of that, and its plan then needs the node's replicas.
 	removedIn base.Generation
+	snapshotOnlyState
 }
 
 func (n *Node) admit(admission agent.Admission) {
@@ -68,6 +69,7 @@ func (n *Node) admit(admission agent.Admission) {
 
 // updateServing starts or stops the node's part in Raft.
 func (n *Node) updateServing() {
+	defer n.updateSnapshotOnly()
 	isUnchecked := func(p *peer) bool { return p.IsNeighbor && p.GetEchoedInstant() == 0 }
 	n.openedAt = cmp.Or(n.openedAt, n.now)
 	n.peers.detector.SetStartInstant(n.openedAt)

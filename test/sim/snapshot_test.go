@@ -163,3 +163,37 @@ func TestPromotionExpiresEarlierSnapshots(t *testing.T) {
 		c.FindLeader(0).WaitForSnapshotCode(c.CreateSnapshot(time.Minute), 0, command.CodeOK)
 	})
 }
+
+func TestRestartedSecondarySiteServesItsSnapshotAlone(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		runScenario(t, Options{Seed: seed + 1}, func(c *Cluster) {
+			c.WaitUntilSettled()
+			for range 20 {
+				c.overwriteAllShards()
+				c.RunFor(c.DrawDuration(0, 400*time.Millisecond))
+			}
+			heal := c.Network.CutLink()
+			for _, p := range c.GetSite(west) {
+				p.CutPower()
+				p.Start()
+			}
+			c.RunFor(3 * time.Second)
+			for _, p := range c.GetSiteNodes(west) {
+				status := p.GetNode().GetAgent().GetLocalStatus()
+				held, err := base.ParseSnapshot(status.SecondarySnapshot)
+				require.NoError(t, err)
+				require.Less(t, status.GetSecondarySnapshotAgeMs(), int64(6000))
+				require.False(t, p.GetNode().IsServing())
+				require.Len(t, p.GetNode().GetTopology().Layouts, c.Options.ShardCount)
+				for shard := range base.ShardID(c.Options.ShardCount) {
+					layout := c.GetLayout(shard)
+					for _, member := range layout[topology.SlotSecondaryVoter:] {
+						member.WaitForSnapshotCode(held, shard, command.CodeOK)
+					}
+				}
+			}
+			heal()
+		})
+	}
+}

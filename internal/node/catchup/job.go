@@ -71,6 +71,9 @@ func (s *server) planPull(owner *peer, planned *part, answer *result) {
 		return
 	}
 	*answer = result{kind: resultStatus, isCrossing: s.isCrossing(planned.shard), term: view.Term, commit: view.Commit, retain: view.Retain}
+	if answer.isCrossing && !owner.isRemote && !planned.isImage {
+		answer.nextEpoch, answer.nextIndex = view.NextEpoch, view.Commit+1 // readEntries replaces them if it ends earlier.
+	}
 	owner.renewPin(&planned.pull, s.environment.GetInstant())
 	planned.oversized = owner.takeOversized(&planned.pull, view.Term)
 	if planned.oversized != nil {

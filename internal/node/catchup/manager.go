@@ -26,6 +26,8 @@ type ReplicaView struct {
 	Config *raft.Config
 	// Applied is the Raft state at the applied index. Its IsLogOnly is valid on an empty replica too.
 	Applied raft.ImageMeta
+	// NextEpoch is at most the epoch of every entry that can commit after Commit.
+	NextEpoch base.Epoch
 	// RepairIndex is not zero if the applied state is damaged. The replica then needs an image at that index or
 	// a later one, from one of RepairSources, however current its log is. The log holds every entry after it.
 	RepairIndex   base.LogIndex

@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
 
@@ -20,6 +22,9 @@ const (
 	maxSlicedFactor = 2
 	// minNoticeSize keeps a learner from pulling each small slice separately.
 	minNoticeSize = efficientChunkSize
+	// epochNoticeInterval is the least time between the notices that a higher epoch causes. A node's complete snapshot is
+	// that of its oldest replica, so without them the learners of small shards would hold it back until the end.
+	epochNoticeInterval = timing.SnapshotInterval
 )
 
 // slicing orders the cross-site transfers of a node by epoch. A snapshot is complete only when every shard has it, so
@@ -30,6 +35,9 @@ type slicing struct {
 	// pulledSize counts the bytes of the entries that the transfer has received. noticeSize is its value at the
 	// last notice to the learner.
 	pulledSize, noticeSize int64
+	// noticeEpoch is the value of epoch at the last notice that it caused. The next one may follow at epochNoticeAt.
+	noticeEpoch   base.Epoch
+	epochNoticeAt env.Instant
 	// sliceSize is set once the transfer is probed.
 	sliceSize int64
 }
@@ -44,13 +52,19 @@ func (p *puller) updateSlicing(t *transfer, view *ReplicaView, answer *result) {
 	if len(entries) > 0 {
 		t.epoch = max(t.epoch, entries[len(entries)-1].Epoch)
 	}
-	// Without this knowledge, a shard with few writes would need an entry from far beyond the image to complete it.
-	if answer.nextEpoch != 0 && answer.nextIndex <= view.Commit+1 && answer.term.GetRecoveryNumber() == view.Applied.Term.GetRecoveryNumber() {
+	// Without this knowledge, a shard with few writes would need an entry from far beyond the snapshot to complete it.
+	// In a term below the source's, the replica could still accept earlier entries from a deposed leader.
+	isCurrentTerm := view.Term >= answer.term && answer.term.GetRecoveryNumber() == view.Applied.Term.GetRecoveryNumber()
+	if answer.nextEpoch != 0 && answer.nextIndex <= view.Commit+1 && isCurrentTerm {
 		t.epoch = max(t.epoch, answer.nextEpoch)
 		p.host.RaiseCompleteEpoch(t.shard, answer.nextEpoch)
 	}
 	if !t.source.isRemote {
 		t.epoch = 0
+	}
+	if now := p.environment.GetInstant(); t.epoch > max(t.noticeEpoch, 1) && now >= t.epochNoticeAt {
+		t.noticeEpoch, t.epochNoticeAt = t.epoch, now.Add(epochNoticeInterval)
+		p.queueNotices(t)
 	}
 }
 

@@ -16,11 +16,17 @@ func (n *testNode) RaiseCompleteEpoch(shard base.ShardID, epoch base.Epoch) {
 }
 
 func TestLowestEpochFollowsCatchUp(t *testing.T) {
-	const shardCount, entryCount = 100, 100
+	t.Run("voter", func(t *testing.T) { checkLowestEpoch(t, voterNode, 100, 700, 70) })
+	t.Run("learner of small shards", func(t *testing.T) { checkLowestEpoch(t, learnerNode, 2000, 100, 50) })
+}
+
+// checkLowestEpoch requires that every replica of node has reached minEpoch of 100 when the voter has pulled 80%.
+func checkLowestEpoch(t *testing.T, node base.NodeID, shardCount, entrySize int, minEpoch base.Epoch) {
+	const entryCount = 100
 	c := newTestCluster(t, shardCount)
 	for shard := range base.ShardID(shardCount) {
 		view, _ := c.nodes[leaderNode].GetReplica(shard)
-		entries := c.makeEntries(view.Applied.EntryID, view.Applied.Term, entryCount, 700)
+		entries := c.makeEntries(view.Applied.EntryID, view.Applied.Term, entryCount, entrySize)
 		for index := range entries {
 			entries[index].Epoch = base.Epoch(entries[index].Index)
 		}
@@ -31,14 +37,18 @@ func TestLowestEpochFollowsCatchUp(t *testing.T) {
 	}
 	c.nodes[voterNode].manager.SetBudget(testBudget)
 	c.startCatchUp(voterNode)
-	epochs := make([]base.Epoch, shardCount)
-	c.runUntil(time.Minute, func() bool {
-		var sum base.Epoch
-		for shard := range epochs {
-			view, _ := c.nodes[voterNode].GetReplica(base.ShardID(shard))
-			epochs[shard], sum = view.Applied.Epoch, sum+view.Applied.Epoch
+	c.startCatchUp(node)
+	listEpochs := func(id base.NodeID) (epochs []base.Epoch, sum base.Epoch) {
+		for shard := range base.ShardID(shardCount) {
+			view, _ := c.nodes[id].GetReplica(shard)
+			epochs, sum = append(epochs, view.Applied.Epoch), sum+view.Applied.Epoch
 		}
-		return sum >= shardCount*entryCount*80/100
+		return epochs, sum
+	}
+	c.runUntil(time.Minute, func() bool {
+		_, sum := listEpochs(voterNode)
+		return int(sum) >= shardCount*entryCount*80/100
 	})
-	require.GreaterOrEqual(t, slices.Min(epochs), base.Epoch(entryCount*70/100))
+	epochs, _ := listEpochs(node)
+	require.GreaterOrEqual(t, slices.Min(epochs), minEpoch)
 }

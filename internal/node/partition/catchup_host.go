@@ -56,6 +56,7 @@ func (h catchUpHost) GetReplica(shard base.ShardID) (catchup.ReplicaView, bool) 
 		return catchup.ReplicaView{}, false
 	}
 	view := catchup.MakeReplicaView(&r.group)
+	view.NextEpoch = r.epochs.GetNextEpoch()
 	view.RepairIndex, view.RepairSources = r.describeRepair()
 	return view, true
 }

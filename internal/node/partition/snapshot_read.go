@@ -31,11 +31,16 @@ func isSnapshotRequest(request *command.Request) bool {
 	return request.Query.Snapshot != nil || request.Query.Kind == command.QueryCreateSnapshot
 }
 
+// SetSnapshotOnly says whether the partition may serve snapshots although it takes no part in Raft. It then needs no topology.
+func (p *Partition) SetSnapshotOnly(isSnapshotOnly bool) { p.snapshots.isSnapshotOnly = isSnapshotOnly }
+
+func (p *Partition) servesSnapshots() bool { return p.isServing || p.snapshots.isSnapshotOnly }
+
 // startSnapshotRequest returns the reason to refuse request, or CodeOK if it has taken w.
 func (p *Partition) startSnapshotRequest(w waiter, request *command.Request) command.Code {
 	s := &p.snapshots
 	switch {
-	case !p.isServing:
+	case !p.servesSnapshots():
 		return command.CodeNotServing
 	case len(s.reads) >= maxSnapshotRequestCount || len(s.creations) >= maxSnapshotRequestCount:
 		return command.CodeSnapshotUnavailable // CodeOverloaded would make the client throttle its writes too.
@@ -151,7 +156,7 @@ func (p *Partition) ReadAtSnapshot(shard base.ShardID, snapshot base.Snapshot, u
 	}
 	submit := func() {
 		p.submitStorageTask(env.QueueHistory, work, func() {
-			if !p.isServing && code == command.CodeOK {
+			if !p.servesSnapshots() && code == command.CodeOK {
 				code = command.CodeNotServing
 			}
 			finish(code)
@@ -167,7 +172,7 @@ func (p *Partition) ReadAtSnapshot(shard base.ShardID, snapshot base.Snapshot, u
 func (p *Partition) checkSnapshotRead(r *replica, snapshot base.Snapshot) command.Code {
 	known := p.GetSnapshotCatalog().FindByEpoch(snapshot.Epoch)
 	switch {
-	case !p.isServing:
+	case !p.servesSnapshots():
 		return command.CodeNotServing
 	case snapshot.Cluster != p.identity.ClusterID || snapshot.Generation < p.identity.Generation:
 		return command.CodeSnapshotExpired
@@ -177,11 +182,22 @@ func (p *Partition) checkSnapshotRead(r *replica, snapshot base.Snapshot) comman
 		return command.CodeSnapshotExpired
 	case known.Epoch == snapshot.Epoch && known != snapshot: // Every node that knew the epoch was lost, and it was used again.
 		return command.CodeSnapshotExpired
-	case r == nil || r.hasConflict || r.isInstalling || !p.snapshots.machine.HasApplied(&r.epochs, snapshot.Epoch):
+	case r == nil || r.hasConflict || r.isInstalling || !r.applyThroughSnapshot(snapshot.Epoch):
 		return command.CodeSnapshotUnavailable
 	default:
 		return command.CodeOK
 	}
+}
+
+// applyThroughSnapshot reports whether every entry below epoch is applied, or queued for that. The commit index is not
+// durable, and without the primary site no leader restores it, so the replica derives it from its complete epoch.
+func (r *replica) applyThroughSnapshot(epoch base.Epoch) bool {
+	machine := r.partition.snapshots.machine
+	if machine.CommitClosedEntries(&r.epochs, epoch) {
+		r.markDirty()
+		r.flush()
+	}
+	return machine.HasApplied(&r.epochs, epoch)
 }
 
 // useView repeats the checks on the view itself, because the shard may have been replaced since they were made.

@@ -31,6 +31,8 @@ type snapshotState struct {
 	// mayHaveLostHolds is set from a restart until holdHistoryAfterRestart.
 	mayHaveLostHolds bool
 	floor            floorState
+	// isSnapshotOnly is the last argument of SetSnapshotOnly.
+	isSnapshotOnly bool
 }
 
 type heldResponse struct {

@@ -39,8 +39,38 @@ func (r *Replica) GetCompleteEpoch() base.Epoch {
 	return max(r.getClosedEpoch(), r.pulledEpoch, r.Group.GetAppliedEpoch()) // Epochs never decrease along a log.
 }
 
-// RaisePulledEpoch takes the epoch of the committed entry that follows the replica's committed log.
-func (r *Replica) RaisePulledEpoch(epoch base.Epoch) { r.pulledEpoch = max(r.pulledEpoch, epoch) }
+// hasUncommittedEntryBelow reports whether an entry below epoch follows the commit index.
+func (r *Replica) hasUncommittedEntryBelow(epoch base.Epoch) bool {
+	return r.Group.FindEpochBoundary(epoch) > r.Group.GetCommitIndex()
+}
+
+// RaisePulledEpoch takes a lower bound of the epoch of the committed entry that follows the replica's committed log. It
+// has no effect while the log has an entry below epoch there, which is from a deposed leader and is in no snapshot.
+func (r *Replica) RaisePulledEpoch(epoch base.Epoch) {
+	if !r.hasUncommittedEntryBelow(epoch) {
+		r.pulledEpoch = max(r.pulledEpoch, epoch)
+	}
+}
+
+// GetNextEpoch returns a lower bound of the epoch of every entry that can commit after the replica's committed log.
+func (r *Replica) GetNextEpoch() base.Epoch {
+	if complete := r.GetCompleteEpoch(); !r.hasUncommittedEntryBelow(complete) {
+		return complete
+	}
+	return 0
+}
+
+// CommitClosedEntries raises the commit index of a follower to its last entry below epoch, if that epoch is closed. It
+// reports whether the index has risen. The progress that version 2 stored may ignore entries of a deposed leader, so it
+// requires a stored floor.
+func (m *Machine) CommitClosedEntries(r *Replica, epoch base.Epoch) bool {
+	if !r.IsDurable(epoch) || !r.hasUncommittedEntryBelow(epoch) || m.GetStoredFloor().IsZero() || r.Group.GetRole() == raft.RoleLeader {
+		return false
+	}
+	last := raft.EntryID{Index: r.Group.FindEpochBoundary(epoch)}
+	last.Term, _ = r.Group.GetEntryTerm(last.Index)
+	return r.Group.AppendCommitted(r.Group.GetTerm(), 0, last, nil) == nil
+}
 
 // HasApplied reports whether raft.Group.TakeCommitted has returned every entry of r below epoch that can commit.
 func (m *Machine) HasApplied(r *Replica, epoch base.Epoch) bool {

@@ -120,11 +120,8 @@ func (d *driver) promoteDuringSwitchover() {
 }
 
 // promoteConsistently loses the primary site during a catch-up, returns to a snapshot with held writes, and puts
-// all exported writes back. A request that requires both sites keeps its shard ahead of the snapshot.
-func (d *driver) promoteConsistently(omitBothSites bool) {
-	d.Restrictions.OmitBothSites.Store(omitBothSites)
-	defer d.Restrictions.OmitBothSites.Store(false)
-	d.sleepFor(d.getAsyncAfter()) // The earlier requests end before the cut.
+// all exported writes back.
+func (d *driver) promoteConsistently() {
 	d.separateSites(func() {
 		d.waitForMode("async")
 		d.sleepFor(3 * time.Second) // The cluster takes a snapshot each second.
@@ -141,7 +138,7 @@ func (d *driver) promoteConsistently(omitBothSites bool) {
 	d.sleepFor(2 * time.Second)
 	request := PromotionRequest{
 		Evidence: EvidenceStopTime, StoppedAt: d.stopPrimarySite(),
-		ExpectedVerdict: record.VerdictPossibleDataLoss, MustBeConsistent: omitBothSites,
+		ExpectedVerdict: record.VerdictPossibleDataLoss, MustBeConsistent: true,
 	}
 	d.runDev("link", "heal")
 	exportDirectory, err := os.MkdirTemp(d.ClusterDirectory, "removed-")

@@ -4,9 +4,7 @@ import "sync/atomic"
 
 // Restrictions let a fault driver narrow the workload. The zero value restricts nothing.
 type Restrictions struct {
-	// OmitBothSites stops new requests from requiring both sites, and the repetitions of those that do.
-	OmitBothSites atomic.Bool
-	site          atomic.Value
+	site atomic.Value
 }
 
 // RestrictToSite sends all new requests by gRPC to the storage nodes of site, so that no client reports a state ID

@@ -140,7 +140,7 @@ func (r *recorder) newAddition() *record.Write {
 
 // drawBothSites makes one request in eight require both sites.
 func (r *recorder) drawBothSites() bool {
-	return rand.IntN(8) == 0 && !r.options.Restrictions.OmitBothSites.Load()
+	return rand.IntN(8) == 0
 }
 
 // scanRecentPayments scans every shard for the last 300 payments, in about two pages.

@@ -46,9 +46,6 @@ func buildTransaction(write *record.Write) *client.Transaction {
 
 // sendWrite makes one attempt. One in fifty has a deadline so short that it often expires in flight.
 func (r *recorder) sendWrite(write *record.Write) {
-	if len(write.Attempts) > 0 && write.RequireBothSites && r.options.Restrictions.OmitBothSites.Load() {
-		return
-	}
 	var result client.WriteResult
 	transaction, hasShortDeadline := buildTransaction(write), rand.IntN(50) == 0
 	call, err := r.runCall(func(ctx context.Context, target store) (err error) {
