@@ -5,6 +5,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
@@ -56,7 +57,8 @@ func (p *Partition) requestMissingCopies(keys engine.KeyRange) (isAnyMissing boo
 			continue
 		}
 		if p.repair.copiedShards[r.shard] {
-			isAnyMissing = isAnyMissing || !slices.ContainsFunc(r.getMembers(), r.isRepairSource)
+			isOtherSource := func(member raft.Member) bool { return member.ID != r.group.GetID() && r.isRepairSource(member) }
+			isAnyMissing = isAnyMissing || !slices.ContainsFunc(r.getMembers(), isOtherSource)
 			continue
 		}
 		if _, hasState := p.store.GetShardState(r.shard); hasState {
