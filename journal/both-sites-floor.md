@@ -1,0 +1,49 @@
+# The floor
+
+## Problem
+
+Outside sync mode, a request that required both sites appended a pin to its shard, and a consistent promotion kept that shard's writes through the pin. With mixed
+requests, five of five async outages gave no consistent state. One failed scan of an empty prefix exempted 854 of 1,024 shards. A snapshot read appended no pin, so a
+promotion removed values that it had returned. A promise about one shard and a return to one snapshot contradict each other, unless the promise is about a snapshot.
+
+## Decisions
+
+None of the rejected options was built.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Who computes the floor? | The controller leader, from the reports that already had each node's complete snapshot. It keeps no state, and sync mode needs no further message | The snapshot coordinator, or all secondary nodes: new heartbeats between nodes that share no shard, and a second definition of the majority. In return, the floor would advance without controllers |
+| Which replicas must hold it? | Both in the secondary site, except one that is down, is being rebuilt, or is below the floor | Either one: a promotion without that node must refuse, throughout each catch-up. Always both: one dead node would stop every such request until its repair |
+| Where does a response wait? | In one queue of the node, after it has left the load limiter and its leadership | In the shard's queues, as with pins: waits of a second look like overload, and a leadership transfer would make outcomes unknown |
+| When is it stale? | When it lacks the epoch that the node had 3 s ago | The snapshot's time, which is another node's clock. The distance to the newest snapshot, which is zero when rounds have stopped |
+| Cluster version 2 | No floor, so such requests are refused outside sync mode. A promotion still reads the pins of old leaders, and refuses to remove a pinned write | Writing pins until the upgrade ends: two mechanisms |
+| A round on demand | Not built | It would save about 0.5 s of the mean wait, and delay ordinary responses more often |
+
+In sync mode a response no longer compares its index with the secondary voter's. Every entry that such a leader knows to be committed is in both sites.
+
+A silent node counts as down only once a majority has been up for 3 s. After a heal, the nodes that reconnect first could otherwise raise the floor above the others.
+Two faults in the secondary site can still make the floor unreachable: one node is cut off while it advances, and its partner is lost with the primary site.
+
+## A restarted secondary site
+
+Three things were missing, of which the first guess named only admission.
+
+| Missing | Now |
+|---|---|
+| Admission | After 2 s without a controller, a node that is not fenced serves snapshots and nothing else. A snapshot never changes, so an old disk cannot give a wrong answer |
+| The shard map, which nodes did not store | Secondary nodes store it, at most once a second |
+| The commit indexes | A read commits the replica's entries below the stored complete epoch. Saving them when the link fails would not cover a power loss of both sites |
+
+The last one needs every entry below a complete epoch to be committed. By the code, that was false for a replica with the tail of a deposed leader, which learned the
+epoch of the next committed entry from a pull. It now ignores that epoch until the tail is gone.
+
+## `secondary_snapshot` during a catch-up
+
+A node reports the minimum over its replicas, and half of those are learners. They heard of their voter's progress only every 16 KiB, which is more than the whole backlog of a
+small shard. A voter now also sends a notice when its epoch has risen, at most once a second for each shard, and passes on the epoch of its next entry.
+
+## Faults that shifted schedules exposed
+
+- After a heal, a controller that heard the other site first took over the leadership, which restarted the wait for sync-recover. `TestShortFlapsDoNotDelayRecovery` failed in
+  13 of 60 seeds before the floor, and in none of 60 after the correction.
+- A replica with an unreadable range counted itself as the source of its next copy, and discarded the range while the only other replica was damaged.
