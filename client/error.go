@@ -166,7 +166,7 @@ func convertFailure(outcome router.Outcome) *Error {
 	case outcome.Response.Code == command.CodeForbidden:
 		failure = newError(CodeForbidden, "a write requires a certificate with role=write")
 	case outcome.Response.Code == command.CodeSecondaryUnavailable:
-		failure = newError(CodeSecondaryUnavailable, "the request requires both sites, and no secondary voter is replicating")
+		failure = newError(CodeSecondaryUnavailable, "the request requires both sites, and the secondary site is unreachable or behind in some shard")
 	default:
 		failure = newError(CodeInvalid, "the shard's leader refused the request as malformed")
 	}

@@ -104,6 +104,7 @@ func fillStatusTable(t *table, current *twinkvv1.Status) {
 	if current.Stale {
 		// The other figures are from before the contact was lost, or cover only the peers of one node.
 		t.addRow("Sites", fmt.Sprintf("%s (primary) and %s; their nodes, shards and traffic are unknown", current.PrimarySite, current.SecondarySite))
+		t.addRow("Secondary snapshot", describeSecondarySnapshot(current))
 	} else {
 		addMeasuredRows(t, current)
 	}

@@ -14,7 +14,10 @@ import (
 
 var (
 	errSnapshotIncomplete = errors.New("no reachable replica of the shard holds the whole snapshot")
-	errSnapshotDelayed    = errors.New("no snapshot can be taken while a shard has no leader")
+	errSnapshotInOneSite  = errors.New("the read requires both sites, and no reachable replica knows that the secondary site holds the snapshot")
+	errNoLaterSnapshot    = errors.New("no reachable node knows a snapshot after that time; " +
+		"without the primary site, read the secondary_snapshot of 'twinkv status'")
+	errSnapshotDelayed = errors.New("no snapshot can be taken while a shard has no leader")
 )
 
 // The orders in which the slots of a layout are tried. Within a site, the replica that writes do not wait for is first.
@@ -72,6 +75,10 @@ func (r *Router) classifySnapshotRefusal(call *Call, code command.Code) error {
 	switch {
 	case !call.isReplicaRead():
 		return errSnapshotDelayed
+	case code == command.CodeSnapshotUnavailable && call.Request.Query.Kind == command.QueryFindSnapshot:
+		return errNoLaterSnapshot
+	case code == command.CodeSnapshotUnavailable && call.Request.RequireBothSites:
+		return errSnapshotInOneSite
 	case code == command.CodeSnapshotUnavailable:
 		return errSnapshotIncomplete
 	// Replicas expire their history independently, so a refusal is final only after all of them have been asked.

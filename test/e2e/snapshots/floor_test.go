@@ -102,6 +102,9 @@ func TestSecondarySnapshotIsReadableWithoutPrimarySite(t *testing.T) {
 		f.requirePrefixes(values, steps)
 		require.Len(t, values, keyCount+chainCount*ringSize)
 		require.Equal(t, len(values), strings.Count(f.RunCommand("export", "--snapshot", token), "\n"))
+		f.paths = nil
+		f.RunCommand(f.makeBackupCommand("--snapshot", token)...)
+		require.Equal(t, values, f.restoreKeys())
 		require.Equal(t, values, f.scanHTTP("west-1", token))
 	}
 	checkSnapshot()
