@@ -38,7 +38,7 @@ const (
 	CodeDiskFull Code = "disk_full"
 	// CodeWritesHeld means that an operator holds all writes after a promotion. Reads still work.
 	CodeWritesHeld Code = "writes_held"
-	// CodeSecondaryUnavailable means that no secondary voter is replicating, and that either the request
+	// CodeSecondaryUnavailable means that the secondary site is unreachable or behind, and that either the request
 	// requires both sites or the cluster stayed in sync mode until the deadline.
 	CodeSecondaryUnavailable Code = "secondary_unavailable"
 	// CodeSnapshotExpired means that the history of a snapshot is no longer stored.

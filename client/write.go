@@ -33,7 +33,8 @@ type Transaction struct {
 	// RequestID makes a repetition of the same Transaction return the first result without applying it
 	// again, within the deduplication window of 10 minutes. If it is empty, the Client generates one.
 	RequestID []byte
-	// RequireBothSites withholds the acknowledgment until a voter in each site holds the Writes, in any mode.
+	// RequireBothSites withholds the acknowledgment until every promotion would keep the Writes. Outside [ModeSync] that
+	// takes up to 2 s, and needs a secondary site that is current in all shards.
 	// A failed condition or a replayed result is withheld likewise, until both sites hold the state behind it.
 	RequireBothSites bool
 }

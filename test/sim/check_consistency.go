@@ -44,6 +44,7 @@ func isRemoved(report *twinkvv1.PromotionReport, shard base.ShardID, response *c
 // checkConsistency verifies I12 for a report that claims it, and that no write of both sites was removed. It relies on
 // the retained versions, which findLostWrites compares with the shards.
 func (c *Cluster) checkConsistency(report *twinkvv1.PromotionReport) {
+	c.checkFloor(report)
 	var firstMissing, lastRetained *Operation
 	for _, write := range c.listAppliedWrites(report) {
 		affected := findAffectedShard(report.Shards, write.Shard)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 )
@@ -124,4 +125,25 @@ func (c *Cluster) computeVersionBounds(epoch base.Epoch, shard base.ShardID, rec
 		}
 	}
 	return required, deleted
+}
+
+// checkFloor verifies that a consistent promotion removed nothing that a response with BothSites had reflected (I15).
+func (c *Cluster) checkFloor(report *twinkvv1.PromotionReport) {
+	for _, operation := range c.Operations {
+		removed := findAffectedShard(report.Shards, operation.Shard).GetRemovedVersions()
+		for _, attempt := range operation.Attempts {
+			response := attempt.Response
+			if removed == nil || response == nil || !response.BothSites || uint32(response.Generation)+1 != report.Generation {
+				continue
+			}
+			// The entry of a failed condition or of a replayed retry follows all that its result reflects.
+			newest := base.ComputeVersion(attempt.Entry.Term, attempt.Entry.Index)
+			for _, item := range response.Page.Items {
+				newest = max(newest, item.Version)
+			}
+			if removed.First <= uint64(newest) && uint64(newest) <= removed.Last {
+				c.Failf("I15: a consistent promotion removed version=%d, which both sites held for %s\nreport: %v", newest, operation, report)
+			}
+		}
+	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/core/wire"
 	"github.com/puvela/twinkv/internal/failover"
 )
@@ -72,7 +73,7 @@ var bothSitesRequests = map[string]func(u *unevenCluster, write *Operation) base
 		require.True(u.t, retry.Response.Result.Replayed && retry.Response.BothSites)
 		return retry.Response.Result.Version
 	},
-	"snapshot read": func(u *unevenCluster, _ *Operation) (version base.Version) {
+	"snapshot read": func(u *unevenCluster, _ *Operation) (returned base.Version) {
 		snapshot := u.CreateSnapshot(time.Minute)
 		u.PollUntil("the snapshot read", time.Minute, func() bool {
 			for _, p := range u.GetLayout(u.currentShard) {
@@ -81,13 +82,13 @@ var bothSitesRequests = map[string]func(u *unevenCluster, write *Operation) base
 					Query: command.Query{Kind: command.QueryGet, Key: u.GetKey(u.currentShard, 0), Snapshot: &snapshot},
 				}, func(response *command.Response) {
 					for _, item := range response.Page.Items {
-						version = item.Version
+						returned = item.Version
 					}
 				})
 			}
-			return u.RunUntil(pollInterval, func() bool { return version != 0 })
+			return u.RunUntil(pollInterval, func() bool { return returned != 0 })
 		})
-		return version
+		return returned
 	},
 }
 
@@ -214,5 +215,18 @@ func TestConsistentPromotionKeepsSyncWriteWithoutItsVoter(t *testing.T) {
 
 		_, err := u.promoteWithoutVoter(voter, failover.PromoteOptions{HoldWrites: true})
 		require.ErrorIs(t, err, failover.ErrMissingSyncWrite)
+	})
+}
+
+// A binary of version 2 could promote, and would ignore the floor.
+func TestClusterVersion2RefusesBothSitesOutsideSync(t *testing.T) {
+	t.Parallel()
+	runScenario(t, Options{Seed: 1, Versions: version.Range{Min: version.Negotiated, Max: version.Negotiated}}, func(c *Cluster) {
+		c.WaitUntilSettled()
+		require.Equal(t, command.CodeOK, c.runAttempt(c.NewPut(0, 0).RequireBothSites()))
+		c.RunAdmin(&twinkvv1.SetMaintenanceRequest{Enabled: true})
+		c.RunFor(10 * time.Second)
+		require.Equal(t, command.CodeSecondaryUnavailable, c.runAttempt(c.NewPut(0, 0).RequireBothSites()))
+		require.Equal(t, command.CodeSecondaryUnavailable, c.runAttempt(c.NewGet(0, 0).RequireBothSites()))
 	})
 }

@@ -173,7 +173,7 @@ func TestRestartedSecondarySiteServesItsSnapshotAlone(t *testing.T) {
 				c.overwriteAllShards()
 				c.RunFor(c.DrawDuration(0, 400*time.Millisecond))
 			}
-			heal := c.Network.CutLink()
+			c.Network.CutLink()
 			for _, p := range c.GetSite(west) {
 				p.CutPower()
 				p.Start()
@@ -193,7 +193,10 @@ func TestRestartedSecondarySiteServesItsSnapshotAlone(t *testing.T) {
 					}
 				}
 			}
-			heal()
+			_, err := c.NewCoordinator(nil).FencePrimary(c.DestroySite(east))
+			require.NoError(t, err)
+			voter := c.GetLayout(0)[topology.SlotSecondaryVoter]
+			voter.WaitForSnapshotCode(voter.GetNode().CollectReport().StoredFloor, 0, command.CodeNotServing)
 		})
 	}
 }

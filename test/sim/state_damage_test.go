@@ -42,9 +42,7 @@ func (c *Cluster) waitForRepairs(minCount uint64, processes ...*Process) {
 
 // runAttempt sends operation to the leader once, and returns the code of the response.
 func (c *Cluster) runAttempt(operation *Operation) command.Code {
-	attempt := c.SubmitAttempt(c.FindLeader(operation.Shard), operation)
-	c.WaitUntil("the response", time.Minute, func() bool { return attempt.Response != nil })
-	return attempt.Response.Code
+	return c.runSingleAttempt(operation).Response.Code
 }
 
 func (c *Cluster) cutLinkUntilAsync() (heal func()) {

@@ -14,7 +14,7 @@ type Request struct {
 	// of a log entry, so the caller must not modify it afterwards.
 	Command []byte
 	Query   Query
-	// RequireBothSites withholds the Response until a voter in each site holds every entry that it reflects.
+	// RequireBothSites withholds the Response until each promotion would keep every entry that it reflects.
 	RequireBothSites bool
 	// Timeout is capped by the cluster's MaxWriteStall, which is also the meaning of zero.
 	Timeout time.Duration
@@ -47,7 +47,7 @@ const (
 	CodeNotServing
 	// CodeOverloaded refuses a request because a queue is full.
 	CodeOverloaded
-	// CodeSecondaryUnavailable refuses RequireBothSites because no secondary voter is replicating, or any
+	// CodeSecondaryUnavailable refuses RequireBothSites because the secondary site is unreachable or behind, or any
 	// write because its shard has been blocked for MaxWriteStall.
 	CodeSecondaryUnavailable
 	// CodeTimeout means that the request reached its timeout. A Command was appended to the log.

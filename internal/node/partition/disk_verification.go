@@ -113,7 +113,7 @@ func (r *replica) exposeBlockedCommit() {
 	if !slices.ContainsFunc(r.getMembers(), hasNewDisk) {
 		return
 	}
-	if r.group.GetLastID().Index == r.group.GetCommitIndex() && r.group.ProposeNoop(nil) == nil {
+	if r.group.GetLastID().Index == r.group.GetCommitIndex() && r.group.ProposeNoop() == nil {
 		r.markDirty()
 	}
 }

@@ -274,7 +274,7 @@ func TestRoundsVisitNoIdleReplica(t *testing.T) {
 func TestUncommittedEntryOfIdleLeaderDelaysClosure(t *testing.T) {
 	n := startNode(t)
 	require.True(t, n.runRound(t, 1, func() {}))
-	require.NoError(t, n.replica.Group.ProposeNoop(nil))
+	require.NoError(t, n.replica.Group.ProposeNoop())
 	require.EqualValues(t, 1, n.replica.Group.GetEpoch())
 	n.replica.ObserveChange()
 	require.True(t, n.runRound(t, 2, func() {}))

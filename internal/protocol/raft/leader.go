@@ -102,12 +102,12 @@ func (g *Group) Propose(data []byte, time uint32) (base.LogIndex, error) {
 	return g.appendEntry(EntryNormal, time, data), nil
 }
 
-// ProposeNoop appends an entry that changes no state. Its data lets the Hosts recognize one log position.
-func (g *Group) ProposeNoop(data []byte) error {
+// ProposeNoop appends an entry that changes no state.
+func (g *Group) ProposeNoop() error {
 	if err := g.checkProposal(); err != nil {
 		return err
 	}
-	g.appendEntry(EntryNoop, 0, data)
+	g.appendEntry(EntryNoop, 0, nil)
 	return nil
 }
 
