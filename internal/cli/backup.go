@@ -121,8 +121,8 @@ func openBackups(command *cobra.Command, paths []string) (backups []*backup.Back
 }
 
 // backupVerbs are words that a user may try as subcommands of backup. None names the directory of a new backup.
-var backupVerbs = strings.Fields(`cancel check clean create delete describe full get help history incremental info inspect
-	latest list ls prune remove restore resume rm run schedule show start status stop take validate verify`)
+var backupVerbs = strings.Fields(`cancel check clean create delete describe get help history info inspect
+	list ls prune remove restore resume rm run schedule show start status stop take validate verify`)
 
 func checkBackupArguments(command *cobra.Command, arguments []string) error {
 	if len(arguments) > 0 && slices.Contains(backupVerbs, strings.ToLower(arguments[0])) {

@@ -24,4 +24,7 @@ func TestCommandsRefuseGuessedSubcommands(t *testing.T) {
 	for _, construct := range commandConstructors {
 		checkCommand(construct(&globalFlags{}))
 	}
+	for _, path := range []string{"full", "incremental", "latest", "./list"} {
+		assert.NoError(t, newBackupCommand(&globalFlags{}).ValidateArgs([]string{path}))
+	}
 }

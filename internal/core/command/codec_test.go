@@ -46,12 +46,18 @@ func TestCommandRoundTrip(t *testing.T) {
 func FuzzDecodeCommand(f *testing.F) {
 	f.Add(AppendUndo(nil, Undo{Target: 48}))
 	f.Add(AppendUndo(nil, Undo{Target: 48, IsHeld: true}))
+	f.Add(AppendRestoration(nil, []RequestRecord{
+		{RequestID: []byte("id"), Scope: Scope{{Presence: PresenceRemoved}, {Prefix: []byte("a")}}},
+		{Rewind: &Rewind{Prefix: []byte("a"), First: 1, End: 2, KeptHashes: []uint64{3}}},
+	}))
 	f.Add(AppendCommand(nil, &Command{RequestID: []byte("id"), Conditions: []Condition{{Key: []byte("a")}}, Writes: []Write{{Key: []byte("a")}}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var first, second Command
 		if DecodeCommand(data, &first) == nil {
 			encoded := AppendCommand(nil, &first)
 			switch {
+			case first.IsRestoration:
+				encoded = AppendRestoration(nil, first.Imports)
 			case first.Imports != nil:
 				encoded = AppendImport(nil, first.Imports)
 			case data[0] == undoFormat:

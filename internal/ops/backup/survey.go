@@ -26,7 +26,14 @@ func (r *restorer) countGroups() int {
 
 // runGroups is runShards for the groups that can hold a key with r.Prefix.
 func (r *restorer) runGroups(ctx context.Context, phase string, run shardFunc) (Totals, error) {
-	return r.runShards(ctx, phase, r.countGroups(), restrictToPrefix(r.Prefix, r.countGroups(), run))
+	options, groupCount := r.Options, r.countGroups()
+	if r.ReportProgress != nil {
+		options.ReportProgress = func(progress Progress) { // The user counts the shards of the backup.
+			progress.FinishedCount, progress.ShardCount = progress.FinishedCount*r.report.ShardCount/groupCount, r.report.ShardCount
+			r.ReportProgress(progress)
+		}
+	}
+	return options.runShards(ctx, phase, groupCount, restrictToPrefix(r.Prefix, groupCount, run))
 }
 
 func (r *restorer) listSourceShards(group int) []int {
