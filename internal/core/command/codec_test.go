@@ -46,6 +46,7 @@ func TestCommandRoundTrip(t *testing.T) {
 func FuzzDecodeCommand(f *testing.F) {
 	f.Add(AppendUndo(nil, Undo{Target: 48}))
 	f.Add(AppendUndo(nil, Undo{Target: 48, IsHeld: true}))
+	f.Add(AppendPromotionMarker(nil))
 	f.Add(AppendRestoration(nil, []RequestRecord{
 		{RequestID: []byte("id"), Scope: Scope{{Presence: PresenceRemoved}, {Prefix: []byte("a")}}},
 		{Rewind: &Rewind{Prefix: []byte("a"), First: 1, End: 2, KeptHashes: []uint64{3}}},
@@ -56,6 +57,8 @@ func FuzzDecodeCommand(f *testing.F) {
 		if DecodeCommand(data, &first) == nil {
 			encoded := AppendCommand(nil, &first)
 			switch {
+			case first.IsPromotionMarker:
+				encoded = AppendPromotionMarker(nil)
 			case first.IsRestoration:
 				encoded = AppendRestoration(nil, first.Imports)
 			case first.Imports != nil:
