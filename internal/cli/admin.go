@@ -15,11 +15,8 @@ import (
 	"github.com/puvela/twinkv/internal/net/rpc"
 )
 
-const (
-	// adminTimeout bounds one call of the Admin service, which a running node answers within MaxAdminOperationTime.
-	adminTimeout     = timing.MaxAdminOperationTime + 5*time.Second
-	progressInterval = 200 * time.Millisecond
-)
+// adminTimeout bounds one call of the Admin service, which a running node answers within MaxAdminOperationTime.
+const adminTimeout = timing.MaxAdminOperationTime + 5*time.Second
 
 // fetchStatus returns the best status that any endpoint has, and that endpoint.
 func (g *globalFlags) fetchStatus(ctx context.Context) (*twinkvv1.Status, rpc.Endpoints, error) {
@@ -74,54 +71,22 @@ func runOperation(globals *globalFlags, command *cobra.Command, call operationCa
 	return runAndWait(globals, command, call, nil)
 }
 
-// runAndWait is runOperation, which then waits until isFinished, if it is not nil, accepts a status.
-func runAndWait(globals *globalFlags, command *cobra.Command, call operationCall, isFinished func(*twinkvv1.Status) bool) error {
+// runAndWait is runOperation, which then waits until condition, if it is not nil, is met.
+func runAndWait(globals *globalFlags, command *cobra.Command, call operationCall, condition *waitCondition) error {
 	response, err := callAdmin(globals, command, call)
 	if err != nil {
 		return err
 	}
-	if isFinished != nil {
-		if err := waitForStatus(globals, command, isFinished); err != nil {
+	return finishOperation(globals, command, response, condition)
+}
+
+// finishOperation waits until condition, if it is not nil, is met, and prints response.
+func finishOperation(globals *globalFlags, command *cobra.Command, response *twinkvv1.OperationResponse, condition *waitCondition) error {
+	if condition != nil {
+		if err := waitForStatus(globals, command, *condition); err != nil {
 			return fmt.Errorf("%s, and stopped waiting: %w", response.Detail, err)
 		}
 		response.Detail += "; finished"
 	}
 	return globals.printResult(command, response, func(t *table) { t.addRow(response.Detail) })
-}
-
-// waitForStatus polls the controller, and prints each change of its progress to stderr.
-func waitForStatus(globals *globalFlags, command *cobra.Command, accept func(*twinkvv1.Status) bool) error {
-	ticker := time.NewTicker(progressInterval)
-	defer ticker.Stop()
-	for printed := ""; ; {
-		progress := "waiting for a controller leader"
-		if current, _, err := globals.fetchStatus(command.Context()); err == nil && !current.Stale {
-			if accept(current) {
-				return nil
-			}
-			if progress = current.Operation; progress == "" && current.WaitingFor != "" {
-				progress = "waiting for " + current.WaitingFor
-			}
-		}
-		if progress != printed && progress != "" {
-			printed = progress
-			fmt.Fprintln(command.ErrOrStderr(), quoteUnprintable(progress))
-		}
-		select {
-		case <-command.Context().Done():
-			return context.Cause(command.Context())
-		case <-ticker.C:
-		}
-	}
-}
-
-// addWaitFlag adds --no-wait, and returns a function that returns nil instead of its argument if it is set.
-func addWaitFlag(command *cobra.Command) func(func(*twinkvv1.Status) bool) func(*twinkvv1.Status) bool {
-	noWait := command.Flags().Bool("no-wait", false, "return once the controller has accepted the request")
-	return func(isFinished func(*twinkvv1.Status) bool) func(*twinkvv1.Status) bool {
-		if *noWait {
-			return nil
-		}
-		return isFinished
-	}
 }

@@ -25,7 +25,8 @@ func newCoverageCommand(globals *globalFlags) *cobra.Command {
 		if err != nil {
 			return explainRecoveryError(err)
 		}
-		return globals.printResult(command, coverages, func(t *table) {
+		current, _, _ := globals.fetchStatus(command.Context()) // Without a status, no fence is offered.
+		return globals.printResultAndSteps(command, coverages, listStepsAfterCoverage(command, current), func(t *table) {
 			t.addRow("SITE", "PROMOTION TARGET", "SHARDS WITH A REPLICA", "MISSING NODES")
 			for _, site := range coverages {
 				t.addRow(site.Site, site.IsPromotionTarget, fmt.Sprintf("%d of %d", site.CoveredCount, site.ShardCount), formatList(site.MissingNodes))

@@ -6,7 +6,6 @@ import (
 	"github.com/spf13/cobra"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
-	"github.com/puvela/twinkv/internal/core/base"
 )
 
 func init() { drSubcommands = append(drSubcommands, newForceAsyncCommand) }
@@ -17,7 +16,7 @@ func newForceAsyncCommand(globals *globalFlags) *cobra.Command {
 		Long: "Resume writes in the primary site although the async policy or the arbiter blocks async.\n\n" +
 			"The secondary site cannot learn of this while it is cut off. If it is promoted meanwhile, its report omits\n" +
 			"the writes of this state, so tell its operators. The override applies to one switch, and is audited.",
-		Args: cobra.NoArgs,
+		Args: cobra.NoArgs, PostRun: printStatusStep,
 	}
 	clusterName := command.Flags().String("confirm-no-promotion", "",
 		"the cluster's name, to confirm that the secondary site is not being promoted (required)")
@@ -29,8 +28,7 @@ func newForceAsyncCommand(globals *globalFlags) *cobra.Command {
 		forceAsync := func(ctx context.Context, admin twinkvv1.AdminClient) (*twinkvv1.OperationResponse, error) {
 			return admin.ForceAsync(ctx, &twinkvv1.ForceAsyncRequest{ClusterName: *clusterName})
 		}
-		isAsync := func(current *twinkvv1.Status) bool { return current.Mode == base.ModeAsync.String() }
-		return runAndWait(globals, command, forceAsync, unlessNoWait(isAsync))
+		return runAndWait(globals, command, forceAsync, unlessNoWait(asyncCondition))
 	}
 	return command
 }

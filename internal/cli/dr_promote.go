@@ -67,7 +67,7 @@ func newFenceCommand(globals *globalFlags) *cobra.Command {
 		if err != nil {
 			return explainRecoveryError(err)
 		}
-		return globals.printResult(command, fence, func(t *table) {
+		return globals.printResultAndSteps(command, fence, listStepsAfterFence(command), func(t *table) {
 			t.addRow("Fenced site:", fmt.Sprintf("%s (generation %d of cluster %s)", fence.FencedSite, fence.Generation, fence.ClusterName))
 			t.addRow("Confirmed:", fence.ConfirmedAt.AsTime().Format(time.RFC3339)+" by "+fence.Operator)
 			t.addRow("Missing secondary nodes:", formatList(fence.MissingNodes))
@@ -121,7 +121,7 @@ func newPromoteCommand(globals *globalFlags) *cobra.Command {
 		if options.HoldWrites && !report.HoldWrites {
 			command.PrintErrln("Warning: writes are not held, because an earlier run chose the plan without --hold-writes.")
 		}
-		return globals.printResult(command, report, func(t *table) { fillPromotionTable(t, report) })
+		return globals.printResultAndSteps(command, report, listStepsAfterPromotion(command, report), func(t *table) { fillPromotionTable(t, report) })
 	}
 	return command
 }

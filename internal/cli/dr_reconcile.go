@@ -53,6 +53,9 @@ func newReconcileCommand(globals *globalFlags) *cobra.Command {
 		if amendment != nil && err == nil {
 			fmt.Fprintf(command.ErrOrStderr(), "Warning: these stores disprove the promotion report, which is now amended: %s.\n", amendment.Change)
 		}
+		if exportError == nil && err == nil {
+			printNextSteps(command, makeStepAfterExport(command, plan.Report))
+		}
 		return errors.Join(exportError, explainRecoveryError(err))
 	}
 	return command

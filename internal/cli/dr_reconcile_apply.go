@@ -96,6 +96,9 @@ func newReconcileApplyCommand(globals *globalFlags) *cobra.Command {
 		if auditError := recordEvent(describeApplyOutcome(summary, err)); auditError != nil {
 			err = errors.Join(err, fmt.Errorf("record the end in the audit log: %w", auditError))
 		}
+		if err == nil {
+			defer printNextSteps(command, chooseStepAfterApply(command, plan.Report, options.DryRun, len(summary.Conflicts)))
+		}
 		if err == nil && len(summary.Conflicts) > 0 {
 			err = attachExitCode(exitConditionFailed, fmt.Errorf("%d transactions have a conflict", len(summary.Conflicts)))
 		}

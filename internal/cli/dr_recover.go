@@ -13,6 +13,7 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
+	"github.com/puvela/twinkv/internal/ops/retry"
 	"github.com/puvela/twinkv/internal/storage/offline"
 )
 
@@ -41,7 +42,11 @@ func addRecoverFlags(command *cobra.Command, globals *globalFlags, options *fail
 }
 
 func (g *globalFlags) printRecoveryReport(command *cobra.Command, report *twinkvv1.ShardRecoveryReport) error {
-	return g.printResult(command, report, func(t *table) {
+	step := makeStatusStep(command)
+	if report.DryRun {
+		step = makeStepAfterDryRun(command)
+	}
+	return g.printResultAndSteps(command, report, []nextStep{step}, func(t *table) {
 		addVerdictRows(t, report.Verdict, report.Summary, report.DryRun)
 		t.addRow("Dead nodes:", formatList(report.DeadNodes))
 		addShardRows(t, report.Shards)
@@ -124,18 +129,16 @@ func readStoppedStores(command *cobra.Command, directories []string) ([]failover
 }
 
 // placeShards repeats request while the controller is starting, or lacks the offer of a late node.
-func placeShards(globals *globalFlags, command *cobra.Command, request *twinkvv1.PlaceShardsRequest) (*twinkvv1.OperationResponse, error) {
-	for deadline := time.Now().Add(offerTimeout); ; time.Sleep(progressInterval) {
-		var code codes.Code
-		response, err := callAdmin(globals, command, func(ctx context.Context, admin twinkvv1.AdminClient) (*twinkvv1.OperationResponse, error) {
+func placeShards(globals *globalFlags, command *cobra.Command, request *twinkvv1.PlaceShardsRequest) (response *twinkvv1.OperationResponse, err error) {
+	err = retry.RunAttempts(command.Context(), offerTimeout, func() (isRetryable bool, err error) {
+		response, err = callAdmin(globals, command, func(ctx context.Context, admin twinkvv1.AdminClient) (*twinkvv1.OperationResponse, error) {
 			response, err := admin.PlaceShards(ctx, request)
-			code = status.Code(err)
+			isRetryable = status.Code(err) == codes.Unavailable
 			return response, err
 		})
-		if code != codes.Unavailable || time.Now().After(deadline) {
-			return response, err
-		}
-	}
+		return isRetryable, err
+	})
+	return response, err
 }
 
 func newReadmitCommand(globals *globalFlags) *cobra.Command {
@@ -144,7 +147,7 @@ func newReadmitCommand(globals *globalFlags) *cobra.Command {
 		Short: "Continue the shards that a promotion left unavailable, without waiting for their other replica",
 		Long: "Such a shard resumes by itself once all of its nodes that missed the promotion are running again.\n" +
 			"Readmit continues it from the named nodes alone. Writes that only an absent node holds are dropped.",
-		Args: cobra.MinimumNArgs(1),
+		Args: cobra.MinimumNArgs(1), PostRun: printStatusStep,
 	}
 	command.Flags().Bool("confirm-exported", false, "has no effect, because a readmitted node keeps its earlier store")
 	command.RunE = func(command *cobra.Command, names []string) error {

@@ -11,6 +11,7 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/ops/retry"
 )
 
 // servingTimeout is how long rejoin waits for the shards of a recent promotion to serve.
@@ -32,7 +33,7 @@ func newRejoinCommand(globals *globalFlags) *cobra.Command {
 			"from that directory and from the changes since. Only the changes cross the link.\n" +
 			"A disk that may hold dropped writes rejoins only after 'dr reconcile' has exported them.\n" +
 			"If nodes of that site are running, the command waits until the cluster is in sync.",
-		Args: cobra.NoArgs,
+		Args: cobra.NoArgs, PostRun: makeStepPrinter(globals, makeStepAfterRejoin),
 	}
 	allowsUnavailable := command.Flags().Bool("allow-unavailable-shards", false, "proceed although nodes that missed the promotion may hold the only replicas of shards")
 	request := &twinkvv1.RejoinRequest{}
@@ -40,18 +41,9 @@ func newRejoinCommand(globals *globalFlags) *cobra.Command {
 	unlessNoWait := addWaitFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		exports := exportWatch{isWaived: request.ConfirmDataLoss != ""}
-		ctx, cancel := context.WithCancelCause(command.Context())
-		defer cancel(nil)
-		command.SetContext(ctx)
-		isFinished := unlessNoWait(func(current *twinkvv1.Status) bool {
-			isExported, err := exports.checkStatus(current)
-			if err != nil {
-				cancel(err)
-			}
-			return isExported && current.Mode == base.ModeSync.String() && current.UnsettledShardCount == 0 && current.LaggingShardCount == 0
-		})
-		if isFinished != nil {
-			if err := waitForSecondarySite(ctx, globals); err != nil {
+		condition := unlessNoWait(makeRejoinCondition(&exports))
+		if condition != nil {
+			if err := waitForSecondarySite(command.Context(), globals); err != nil {
 				return err
 			}
 		}
@@ -61,16 +53,28 @@ func newRejoinCommand(globals *globalFlags) *cobra.Command {
 		}
 		if current.ServingShardCount < current.ShardCount && *allowsUnavailable {
 			fmt.Fprintln(command.ErrOrStderr(), "The cluster cannot return to sync while a shard is unavailable.")
-			isFinished = nil
+			condition = nil
 		} else if !isSecondarySiteReachable(current) {
 			fmt.Fprintf(command.ErrOrStderr(), "No process of site %s is reachable yet. Start them, and follow the progress with 'twinkv status --watch'.\n", current.SecondarySite)
-			isFinished = nil
+			condition = nil
 		}
 		return runAndWait(globals, command, func(ctx context.Context, admin twinkvv1.AdminClient) (*twinkvv1.OperationResponse, error) {
 			return admin.Rejoin(ctx, request)
-		}, isFinished)
+		}, condition)
 	}
 	return command
+}
+
+// makeRejoinCondition is met once every shard is current in both sites. The shards of a storage node that is not up stay
+// unsettled until its repair, which is no part of the rejoin. It is then enough that no running replica is catching up.
+func makeRejoinCondition(exports *exportWatch) waitCondition {
+	return waitCondition{findBlocker: findSyncBlocker, isMet: func(current *twinkvv1.Status) (bool, error) {
+		isExported, err := exports.checkStatus(current)
+		isSettled := current.UnsettledShardCount == 0 ||
+			len(listUnhealthyNames(current, controlpb.RoleStorage)) > 0 && current.CatchUp.GetReplicaCount() == 0
+		isInBothSites := current.LaggingShardCount+current.UnconfirmedShardCount+current.UnavailableShardCount == 0
+		return isExported && current.Mode == base.ModeSync.String() && isInBothSites && isSettled, err
+	}}
 }
 
 func isSecondarySiteReachable(current *twinkvv1.Status) bool {
@@ -81,40 +85,36 @@ func isSecondarySiteReachable(current *twinkvv1.Status) bool {
 
 // waitForSecondarySite returns once a process of the secondary site is reachable, or after siteStartTimeout.
 func waitForSecondarySite(ctx context.Context, globals *globalFlags) error {
-	for deadline := time.Now().Add(siteStartTimeout); time.Now().Before(deadline); time.Sleep(progressInterval) {
+	deadline := time.Now().Add(siteStartTimeout)
+	return retry.PollUntil(ctx, progressInterval, func() (bool, error) {
 		current, _, err := globals.fetchStatus(ctx)
-		if err != nil {
-			return err
-		}
-		if !current.Stale && isSecondarySiteReachable(current) {
-			break
-		}
-	}
-	return nil
+		return err == nil && !current.Stale && isSecondarySiteReachable(current) || time.Now().After(deadline), err
+	})
 }
 
 // waitUntilRejoinable returns the controller's status once no shard depends on a disk that rejoin moves aside.
-func waitUntilRejoinable(globals *globalFlags, command *cobra.Command, allowsUnavailable bool, exports *exportWatch) (*twinkvv1.Status, error) {
-	for deadline := time.Now().Add(servingTimeout); ; time.Sleep(progressInterval) {
-		current, _, err := globals.fetchStatus(command.Context())
-		if err != nil {
-			return nil, err
+func waitUntilRejoinable(globals *globalFlags, command *cobra.Command, allowsUnavailable bool, exports *exportWatch) (current *twinkvv1.Status, err error) {
+	deadline := time.Now().Add(servingTimeout)
+	err = retry.PollUntil(command.Context(), progressInterval, func() (isDone bool, err error) {
+		if current, _, err = globals.fetchStatus(command.Context()); err != nil {
+			return false, err
 		}
 		isExported, err := exports.checkStatus(current)
 		switch {
-		case err != nil:
-			return nil, err
 		case !isExported:
+			return false, err
 		case !current.Stale && (!current.AwaitingRejoin || allowsUnavailable || current.ServingShardCount == current.ShardCount):
-			return current, nil
+			return true, nil
 		case time.Now().Before(deadline):
+			return false, nil
 		case current.Stale:
-			return nil, attachExitCode(exitUnreachable, fmt.Errorf("no controller leader answered within %s", servingTimeout))
+			return false, attachExitCode(exitUnreachable, fmt.Errorf("no controller leader answered within %s", servingTimeout))
 		default:
-			return nil, fmt.Errorf("only %d of %d shards serve: finish 'twinkv dr promote', start the missing nodes, run 'twinkv dr import' or 'twinkv dr recover', or pass --allow-unavailable-shards",
+			return false, fmt.Errorf("only %d of %d shards serve: finish 'twinkv dr promote', start the missing nodes, run 'twinkv dr import' or 'twinkv dr recover', or pass --allow-unavailable-shards",
 				current.ServingShardCount, current.ShardCount)
 		}
-	}
+	})
+	return current, err
 }
 
 // exportWatch detects nodes that the controller keeps from rejoining.

@@ -16,6 +16,7 @@ func newResumeWritesCommand(globals *globalFlags) *cobra.Command {
 	}
 	return &cobra.Command{
 		Use: "resume-writes", Short: "Accept client writes after 'dr promote --hold-writes'", Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return runOperation(globals, command, resumeWrites) },
+		RunE:    func(command *cobra.Command, _ []string) error { return runOperation(globals, command, resumeWrites) },
+		PostRun: makeStepPrinter(globals, makeStepAfterResume),
 	}
 }

@@ -2,11 +2,15 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/ops/retry"
 )
 
 func init() {
@@ -28,19 +32,68 @@ func newSwitchoverCommand(globals *globalFlags) *cobra.Command {
 			}
 			*site = current.SecondarySite
 		}
-		ctx, cancel := context.WithCancelCause(command.Context())
-		defer cancel(nil)
-		command.SetContext(ctx)
-		return runAndWait(globals, command, func(ctx context.Context, admin twinkvv1.AdminClient) (*twinkvv1.OperationResponse, error) {
-			return admin.Switchover(ctx, &twinkvv1.SwitchoverRequest{Site: *site})
-		}, unlessNoWait(func(current *twinkvv1.Status) bool {
-			if !current.SwitchoverRunning && current.PrimarySite != *site {
-				cancel(fmt.Errorf("the switchover ended with primary site %s; see `twinkv history`", current.PrimarySite))
-			}
-			return !current.SwitchoverRunning && current.PrimarySite == *site
-		}))
+		condition := unlessNoWait(makeSwitchoverCondition(*site))
+		response, err := startSwitchover(globals, command, *site, condition != nil)
+		if err != nil {
+			return err
+		}
+		return finishOperation(globals, command, response, condition)
 	}
+	command.PostRun = printStatusStep
 	return command
+}
+
+// startSwitchover sends the request. If mayWait is set and the cause of a refusal is transient, such as the rebalancing
+// that follows a rejoin, it waits until that cause has ended and sends the request again.
+func startSwitchover(globals *globalFlags, command *cobra.Command, site string, mayWait bool) (response *twinkvv1.OperationResponse, err error) {
+	err = retry.PollUntil(command.Context(), progressInterval, func() (bool, error) {
+		var refusal error
+		response, refusal = callAdmin(globals, command, func(ctx context.Context, admin twinkvv1.AdminClient) (*twinkvv1.OperationResponse, error) {
+			return admin.Switchover(ctx, &twinkvv1.SwitchoverRequest{Site: site})
+		})
+		if refusal == nil || !mayWait || !strings.HasPrefix(refusal.Error(), controlpb.SwitchoverRefusalPrefix) {
+			return true, refusal
+		}
+		if err := waitForStatus(globals, command, switchoverReadyCondition); err != nil {
+			return false, fmt.Errorf("%s%w", controlpb.SwitchoverRefusalPrefix, err)
+		}
+		return false, nil
+	})
+	return response, err
+}
+
+var switchoverReadyCondition = waitCondition{
+	isMet: func(current *twinkvv1.Status) (bool, error) {
+		blocker, isTransient := controlpb.FindSwitchoverBlocker(current)
+		if blocker != "" && !isTransient {
+			return false, errors.New(blocker)
+		}
+		return blocker == "" || current.SwitchoverRunning, nil
+	},
+	findBlocker: func(current *twinkvv1.Status) string {
+		if current.Operation != "" && len(controlpb.ListUnhealthyNodes(current)) == 0 {
+			return findMoveBlocker(current)
+		}
+		blocker, _ := controlpb.FindSwitchoverBlocker(current)
+		return blocker
+	},
+}
+
+func makeSwitchoverCondition(site string) waitCondition {
+	return waitCondition{
+		isMet: func(current *twinkvv1.Status) (bool, error) {
+			if !current.SwitchoverRunning && current.PrimarySite != site {
+				return false, fmt.Errorf("the switchover ended with primary site %s; see `twinkv history`", current.PrimarySite)
+			}
+			return !current.SwitchoverRunning, nil
+		},
+		findBlocker: func(current *twinkvv1.Status) string {
+			if names := listUnhealthyNames(current, controlpb.RoleStorage, controlpb.RoleController); len(names) > 0 {
+				return current.Operation + "; start " + formatList(names)
+			}
+			return describeUnavailableShards(current)
+		},
+	}
 }
 
 func newConfirmNoPromotionCommand(globals *globalFlags) *cobra.Command {
@@ -48,7 +101,7 @@ func newConfirmNoPromotionCommand(globals *globalFlags) *cobra.Command {
 		Use: "confirm-no-promotion CLUSTER_NAME", Short: "Let a restarted primary site serve while the secondary site is unreachable",
 		Long: "After all controllers of the primary site restart, they admit no node until the secondary site reports that it was not\n" +
 			"promoted. Run this only if you know that nobody has run `twinkv dr fence`: otherwise both sites accept writes.",
-		Args: cobra.ExactArgs(1),
+		Args: cobra.ExactArgs(1), PostRun: printStatusStep,
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return runOperation(globals, command, func(ctx context.Context, admin twinkvv1.AdminClient) (*twinkvv1.OperationResponse, error) {
 				return admin.ConfirmNoPromotion(ctx, &twinkvv1.ConfirmNoPromotionRequest{ClusterName: arguments[0]})

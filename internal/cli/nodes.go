@@ -70,13 +70,25 @@ func newNodeDrainCommand(globals *globalFlags) *cobra.Command {
 	unlessNoWait := addWaitFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		name := arguments[0]
+		condition := unlessNoWait(makeDrainCondition(name))
+		if *cancel {
+			condition = nil
+		}
 		return runAndWait(globals, command, func(ctx context.Context, admin twinkvv1.AdminClient) (*twinkvv1.OperationResponse, error) {
 			return admin.DrainNode(ctx, &twinkvv1.DrainNodeRequest{Name: name, Cancel: *cancel})
-		}, unlessNoWait(func(current *twinkvv1.Status) bool {
-			return *cancel || slices.ContainsFunc(current.Nodes, func(node *twinkvv1.NodeStatus) bool { return node.Name == name && node.Drained })
-		}))
+		}, condition)
 	}
 	return command
+}
+
+func makeDrainCondition(name string) waitCondition {
+	return waitCondition{findBlocker: findMoveBlocker, isMet: func(current *twinkvv1.Status) (bool, error) {
+		index := slices.IndexFunc(current.Nodes, func(node *twinkvv1.NodeStatus) bool { return node.Name == name && node.State == "draining" })
+		if index < 0 {
+			return false, fmt.Errorf("%s is no longer draining; see 'twinkv history'", name)
+		}
+		return current.Nodes[index].Drained, nil
+	}}
 }
 
 func newNodeRemoveCommand(globals *globalFlags) *cobra.Command {

@@ -13,7 +13,6 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/config"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
-	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
 )
 
@@ -127,18 +126,18 @@ func validateSettingsFlags(values *pflag.FlagSet) (err error) {
 func newMaintenanceCommand(globals *globalFlags) *cobra.Command {
 	command := &cobra.Command{Use: "maintenance", Short: "Hold the cluster in async mode during work on the link"}
 	command.AddCommand(
-		newMaintenanceSwitch(globals, "start", "Switch to async without a write stall, and stay there", true, base.ModeAsync),
-		newMaintenanceSwitch(globals, "end", "Let the cluster return to sync", false, base.ModeSync))
+		newMaintenanceSwitch(globals, "start", "Switch to async without a write stall, and stay there", true, asyncCondition),
+		newMaintenanceSwitch(globals, "end", "Let the cluster return to sync", false, syncCondition))
 	return command
 }
 
-func newMaintenanceSwitch(globals *globalFlags, name, summary string, enabled bool, expectedMode base.Mode) *cobra.Command {
+func newMaintenanceSwitch(globals *globalFlags, name, summary string, enabled bool, condition waitCondition) *cobra.Command {
 	command := &cobra.Command{Use: name, Short: summary, Args: cobra.NoArgs}
 	unlessNoWait := addWaitFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return runAndWait(globals, command, func(ctx context.Context, admin twinkvv1.AdminClient) (*twinkvv1.OperationResponse, error) {
 			return admin.SetMaintenance(ctx, &twinkvv1.SetMaintenanceRequest{Enabled: enabled})
-		}, unlessNoWait(func(current *twinkvv1.Status) bool { return current.Mode == expectedMode.String() }))
+		}, unlessNoWait(condition))
 	}
 	return command
 }

@@ -24,17 +24,21 @@ func (statusOnlyAdmin) GetStatus(context.Context, *twinkvv1.GetStatusRequest) (*
 	return &twinkvv1.Status{Settings: controlpb.EncodeSettings(topology.MakeDefaultSettings())}, nil
 }
 
-func TestSettingsDryRunChecksConstraints(t *testing.T) {
+// serveAdmin returns the address of a node that has only service.
+func serveAdmin(t *testing.T, service twinkvv1.AdminServer) string {
 	t.Setenv(configVariable, "")
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	server := grpc.NewServer()
-	twinkvv1.RegisterAdminServer(server, statusOnlyAdmin{})
+	twinkvv1.RegisterAdminServer(server, service)
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Stop)
+	return listener.Addr().String()
+}
 
+func TestSettingsDryRunChecksConstraints(t *testing.T) {
 	var stdout, stderr strings.Builder
-	arguments := strings.Fields("settings set --async-after 3s --dry-run -o json --endpoints " + listener.Addr().String())
+	arguments := strings.Fields("settings set --async-after 3s --dry-run -o json --endpoints " + serveAdmin(t, statusOnlyAdmin{}))
 	require.Equal(t, exitSuccess, RunCommand(t.Context(), arguments, nil, &stdout, &stderr), stderr.String())
 	require.True(t, json.Valid([]byte(stdout.String())), "stdout=%q", stdout.String())
 	require.Contains(t, stdout.String(), `"changed": false`)

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -13,6 +14,7 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/ops/retry"
 	"github.com/puvela/twinkv/internal/server/pbjson"
 )
 
@@ -31,29 +33,30 @@ func newStatusCommand(globals *globalFlags) *cobra.Command {
 			return err
 		}
 		if *watch {
-			return watchStatus(globals, command, current, *interval)
+			return watchStatus(globals, command, *interval)
 		}
 		return globals.printResult(command, current, func(t *table) { fillStatusTable(t, current) })
 	}
 	return command
 }
 
-func watchStatus(globals *globalFlags, command *cobra.Command, current *twinkvv1.Status, interval time.Duration) (err error) {
-	ticker := time.NewTicker(interval)
-	defer ticker.Stop()
-	for command.Context().Err() == nil {
-		if err != nil {
-			fmt.Fprintln(command.ErrOrStderr(), "twinkv:", err)
-		} else if err := globals.printResult(command, current, func(t *table) { t.addRow(describeStatus(current)) }); err != nil {
-			return err
+// watchStatus prints a status once per interval. An interrupt is its normal end.
+func watchStatus(globals *globalFlags, command *cobra.Command, interval time.Duration) error {
+	ctx := command.Context()
+	err := retry.PollUntil(ctx, interval, func() (bool, error) {
+		current, _, err := globals.fetchStatus(ctx)
+		if err == nil {
+			return false, globals.printResult(command, current, func(t *table) { t.addRow(describeStatus(current)) })
 		}
-		select {
-		case <-command.Context().Done():
-		case <-ticker.C:
-			current, _, err = globals.fetchStatus(command.Context())
+		if ctx.Err() == nil {
+			command.PrintErrln("twinkv:", err)
 		}
+		return false, nil
+	})
+	if errors.Is(err, context.Cause(ctx)) {
+		return nil
 	}
-	return nil
+	return err
 }
 
 func describeStatus(current *twinkvv1.Status) string {

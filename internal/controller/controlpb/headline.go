@@ -153,7 +153,6 @@ func chooseUnavailableAdvice(status *twinkvv1.Status) string {
 }
 
 func chooseAdvice(status *twinkvv1.Status) string {
-	isUnhealthy := func(node *twinkvv1.NodeStatus) bool { return node.Health != HealthUp && node.State != "removed" }
 	switch {
 	case status.ArbiterHealth == HealthFenced:
 		return fmt.Sprintf("An operator has fenced this generation. Ask a node of %s.", status.SecondarySite)
@@ -162,7 +161,7 @@ func chooseAdvice(status *twinkvv1.Status) string {
 			"or make sure that nobody promotes %[1]s and run `twinkv dr force-async`.", status.SecondarySite)
 	case !status.Link.GetUp():
 		return fmt.Sprintf("Check the link and the nodes of %s.", status.SecondarySite)
-	case slices.ContainsFunc(status.Nodes, isUnhealthy):
+	case len(ListUnhealthyNodes(status)) > 0:
 		return restartAdvice
 	case status.Maintenance:
 		return "End the maintenance to return to sync."

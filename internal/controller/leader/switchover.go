@@ -45,31 +45,11 @@ func (l *Leader) startSwitchover(siteName string) (*controlpb.Change, string, er
 	case siteName != current.SiteNames[target]:
 		return nil, siteName + " is already the primary site", nil
 	}
-	if blocker := l.findSwitchoverBlocker(); blocker != "" {
-		return nil, "", status.Error(codes.FailedPrecondition, "cannot switch over: "+blocker)
+	if blocker, _ := controlpb.FindSwitchoverBlocker(l.buildStatus()); blocker != "" {
+		return nil, "", status.Error(codes.FailedPrecondition, controlpb.SwitchoverRefusalPrefix+blocker)
 	}
 	roles.SwitchoverSite = proto.Uint32(uint32(target))
 	return &controlpb.Change{Roles: roles}, "started the switchover to " + siteName, nil
-}
-
-func (l *Leader) findSwitchoverBlocker() string {
-	summary := l.buildStatus()
-	switch {
-	case summary.Mode != base.ModeSync.String() || summary.Maintenance:
-		return "the mode is " + summary.Mode + ", expected sync without maintenance"
-	case summary.Operation != "":
-		return "replicas are moving: " + summary.Operation
-	}
-	for _, node := range summary.Nodes {
-		if node.Health != controlpb.HealthUp &&
-			l.state.Topology.FindNode(base.NodeID(node.Id)).State != topology.NodeRemoved {
-			return fmt.Sprintf("%s is %s; start or remove it", node.Name, node.Health)
-		}
-	}
-	if summary.ServingShardCount < summary.ShardCount {
-		return fmt.Sprintf("only %d of %d shards are serving", summary.ServingShardCount, summary.ShardCount)
-	}
-	return ""
 }
 
 func (l *Leader) decideSwitchover() *controlpb.Change {

@@ -1,4 +1,4 @@
-// Package retry repeats the steps of long operator commands through elections and overload.
+// Package retry repeats the steps of long operator commands through elections and overload, and polls for their results.
 package retry
 
 import (
@@ -45,4 +45,21 @@ func IsTransient(err error) bool {
 	default:
 		return false
 	}
+}
+
+// PollUntil calls check at once, and then once per interval until it is done or fails. If ctx ends first, the result is
+// its cause.
+func PollUntil(ctx context.Context, interval time.Duration, check func() (isDone bool, err error)) error {
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	for ctx.Err() == nil {
+		if isDone, err := check(); isDone || err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+		case <-ticker.C:
+		}
+	}
+	return context.Cause(ctx)
 }

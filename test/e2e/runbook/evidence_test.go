@@ -22,11 +22,11 @@ func TestClientsRefuteStaleEvidence(t *testing.T) {
 	for _, evidence := range [][]string{{"--highest-acked-state-id=1"}, {cutTime, "--highest-acked-state-id=1"}} {
 		f.RequireRefusal(1, "a client has told node", append(fence, evidence...)...)
 	}
-	f.runSection("With neither")
+	f.runSection("1. Fence the primary site", "EVIDENCE=--no-evidence")
 	preview := f.TryCommand("dr", "promote", "--dry-run").Stdout
 	require.Contains(t, preview, "ACKNOWLEDGED WRITES MAY BE LOST")
 	require.Regexp(t, `Basis: +proven`, preview)
 	require.NotContains(t, preview, "Promoted")
-	f.runSection("2. Promote the secondary site")
+	f.runSection("Plain")
 	f.load.VerifyHistory(2)
 }

@@ -64,15 +64,22 @@ func newFixture(t *testing.T, page string, nodeCount int) *fixture {
 func (f *fixture) runSection(heading string, assignments ...string) string {
 	f.T.Helper()
 	require.Contains(f.T, f.scripts, heading)
+	stdout, _ := f.runScript(f.scripts[heading], assignments...)
+	return stdout
+}
+
+// runScript runs script in bash, after the assignments, which also apply to later scripts.
+func (f *fixture) runScript(script string, assignments ...string) (stdout, stderr string) {
+	f.T.Helper()
 	f.variables = append(f.variables, assignments...)
-	shell := exec.CommandContext(f.Context, "bash", "-euc", strings.Join(f.variables, "\n")+"\n"+f.scripts[heading])
-	var stderr strings.Builder
-	shell.Dir, shell.Stderr, shell.WaitDelay = f.directory, &stderr, time.Second
+	shell := exec.CommandContext(f.Context, "bash", "-euc", strings.Join(f.variables, "\n")+"\n"+script)
+	var diagnostics strings.Builder
+	shell.Dir, shell.Stderr, shell.WaitDelay = f.directory, &diagnostics, time.Second
 	shell.Env = append(os.Environ(), "TWINKV_CONFIG="+f.Cluster.GetClientConfigPath(),
 		"PATH="+filepath.Dir(devtest.GetBinaryPath(f.T))+string(filepath.ListSeparator)+os.Getenv("PATH"))
-	stdout, err := shell.Output()
-	require.NoError(f.T, err, "%s: %s", heading, &stderr)
-	return string(stdout)
+	output, err := shell.Output()
+	require.NoError(f.T, err, "%s: %s", script, &diagnostics)
+	return string(output), diagnostics.String()
 }
 
 func (f *fixture) readFile(name string) []byte {
@@ -94,6 +101,10 @@ type report struct {
 func (f *fixture) readReport(name string) (decoded report) {
 	require.NoError(f.T, json.Unmarshal(f.readFile(name), &decoded))
 	return decoded
+}
+
+func (f *fixture) fetchPromotionReport() report {
+	return e2e.RunJSON[report](f.Fixture, "dr", "report")
 }
 
 // findShard returns the placement of shard 0.

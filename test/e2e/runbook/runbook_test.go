@@ -48,20 +48,21 @@ func TestPrimaryLossInSync(t *testing.T) {
 	f.RequireRefusal(2, "expected an RFC 3339 time", append(fence, "dev", "--primary-stopped-at", "yesterday")...)
 	f.RequireRefusal(2, "at least one of the flags", append(fence, "dev")...)
 
-	f.runSection("With neither")
+	f.runSection("1. Fence the primary site", "EVIDENCE=--no-evidence")
 	require.Contains(t, f.TryCommand("dr", "promote", "--dry-run").Stdout, "possible-data-loss")
-	f.runSection("With the highest state ID that any client received", "HIGHEST_STATE_ID=1")
-	require.Contains(t, f.runSection("2. Promote the secondary site"), "No acknowledged write is lost.")
-	stored := f.readReport("promotion-report.json")
+	f.runSection("1. Fence the primary site", "EVIDENCE=--highest-acked-state-id=1")
+	require.Contains(t, f.runSection("Plain"), "No acknowledged write is lost.")
+	stored := f.fetchPromotionReport()
 	require.Equal(t, report{Verdict: "no-data-loss", LastStateID: 1, LastMode: "sync", PossiblyMissing: []base.StateID{}, Evidence: stored.Evidence, Shards: []struct{}{}}, stored)
 
 	require.NoError(t, f.Cluster.KillProcesses(f.Context, west))
 	require.NoError(t, f.Cluster.StartProcesses(f.Context, west, east))
-	f.runSection("2. Promote the secondary site")
-	require.Equal(t, stored, f.readReport("promotion-report.json"))
-	f.runSection("4. Rejoin the old site")
+	f.runSection("Plain")
+	require.Equal(t, stored, f.fetchPromotionReport())
+	f.runSection("7. Rejoin the old site")
+	f.RunCommand("verify")
 	require.Contains(t, f.TryCommand("history").Stdout, "promoted site west: no-data-loss")
-	f.runSection("5. Fail back")
+	f.runSection("8. Fail back")
 	status := f.WaitForStatus(func(status *twinkvv1.Status) bool { return status.PrimarySite == east })
 	require.Equal(t, "sync", status.Mode)
 	require.EqualValues(t, 2, status.Generation)
@@ -74,16 +75,16 @@ func TestPrimaryLossInAsync(t *testing.T) {
 	f.WaitForMode("async")
 	time.Sleep(time.Second)
 	require.NoError(t, f.Cluster.KillProcesses(f.Context, east))
-	f.runSection("With the time by which it had stopped", "STOPPED_AT="+time.Now().Format(time.RFC3339))
-	f.runSection("2. Promote the secondary site")
-	stored := f.readReport("promotion-report.json")
+	f.runSection("1. Fence the primary site", "EVIDENCE=--primary-stopped-at="+time.Now().Format(time.RFC3339))
+	f.runSection("Plain")
+	stored := f.fetchPromotionReport()
 	require.Equal(t, "possible-data-loss", stored.Verdict)
 	require.Equal(t, []base.StateID{2}, stored.PossiblyMissing)
 	_, verification := f.load.VerifyHistory(2)
 	missing := verification.MissingWrites
 	require.NotEmpty(t, missing)
 
-	f.runSection("3. Export the dropped writes", "OLD_DATA_DIRECTORIES=("+f.listDataDirectories(east)+")")
+	f.runSection("4. Export the dropped writes", "OLD_DATA_DIRECTORIES=("+f.listDataDirectories(east)+")")
 	export := f.readFile("dropped.jsonl")
 	var exported []history.MissingWrite
 	for line := range bytes.Lines(export) {
@@ -96,9 +97,34 @@ func TestPrimaryLossInAsync(t *testing.T) {
 	require.NoError(t, f.Cluster.HealLink(f.Context))
 	require.NoError(t, f.Cluster.StartProcesses(f.Context, east))
 	f.RequireRefusal(1, "skipped 2 stores of running nodes", "dr", "reconcile", f.Cluster.GetDirectory()+"/data/east-1", f.Cluster.GetDirectory()+"/data/east-2")
-	f.runSection("4. Rejoin the old site")
-	f.runSection("3. Export the dropped writes")
+	f.runSection("7. Rejoin the old site")
+	f.RunCommand("verify")
+	f.runSection("4. Export the dropped writes")
 	require.Equal(t, bytes.Count(export, []byte{'\n'}), bytes.Count(f.readFile("dropped.jsonl"), []byte{'\n'}))
+}
+
+// Every step of the page, in order, leaves every acknowledged write in both sites.
+func TestPrimaryLossFromFenceToFailback(t *testing.T) {
+	for name, promoteSecondary := range map[string]func(*fixture){
+		"consistent": func(f *fixture) {
+			require.Regexp(f.T, `(?s)Consistent: +yes.*Exported to:`, f.runSection("Consistent"))
+		},
+		"plain": func(f *fixture) { require.Regexp(f.T, `Consistent: +not proven`, f.runSection("Plain")) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := losePrimaryWithUnevenLag(t)
+			f.runSection("1. Fence the primary site", "EVIDENCE=--no-evidence")
+			require.Contains(t, f.runSection("2. Choose the kind of promotion"), "possible-data-loss")
+			promoteSecondary(f)
+			f.runSection("4. Export the dropped writes")
+			require.Regexp(t, `Conflicts: +0`, f.runSection("5. Apply the exports", "shopt -s nullglob", "EXPORT_FILES=(twinkv-removed-*.jsonl dropped.jsonl)"))
+			f.runSection("6. Resume writes")
+			f.startOldPrimary()
+			f.runSection("7. Rejoin the old site")
+			f.runSection("8. Fail back")
+			f.requireFailbackWithoutLoss()
+		})
+	}
 }
 
 func isServingAllShards(status *twinkvv1.Status) bool {
@@ -124,10 +150,11 @@ func TestPrimaryLossWithUnavailableShards(t *testing.T) {
 			require.NoError(t, f.Cluster.StartProcesses(f.Context, east))
 			f.RequireRefusal(1, "dr reconcile", "dr", "rejoin")
 			require.NoError(t, f.Cluster.KillProcesses(f.Context, east))
-			f.runSection("3. Export the dropped writes")
+			f.runSection("4. Export the dropped writes")
 			require.NoError(t, f.Cluster.StartProcesses(f.Context, east))
-			f.runSection("4. Rejoin the old site")
-			require.Contains(t, f.runSection("4. Rejoin the old site"), "may already join")
+			f.runSection("7. Rejoin the old site")
+			f.RunCommand("verify")
+			require.Contains(t, f.runSection("7. Rejoin the old site"), "may already join")
 			f.load.VerifyHistory()
 		})
 	}
@@ -140,7 +167,7 @@ func promoteWithoutShard(t *testing.T) (f *fixture, voter, learner string) {
 	f.load.Stop()
 	f.RunCommand("verify")
 	require.NoError(t, f.Cluster.KillProcesses(f.Context, east, shard.SecondaryVoter, shard.Learner))
-	require.Contains(t, f.runSection("1. Fence the primary site"), shard.Learner)
+	require.Contains(t, f.RunCommand("dr", "coverage"), shard.Learner)
 	f.RequireRefusal(1, "would become unavailable", "dr", "fence", "--confirm-primary-fenced", "dev", "--no-evidence")
 	require.Contains(t, f.runSection("Promote without them", "OLD_DATA_DIRECTORIES=("+f.listDataDirectories(east)+")"), "unavailable")
 	f.WaitForStatus(func(status *twinkvv1.Status) bool { return strings.Contains(status.WaitingFor, "the return of") })

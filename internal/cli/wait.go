@@ -1,0 +1,151 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/ops/retry"
+)
+
+const (
+	progressInterval = 200 * time.Millisecond
+	// blockerTimeout is how long a command waits for a fault that needs an operator. It covers the restart of a site.
+	blockerTimeout = 30 * time.Second
+)
+
+// waitCondition is the end of work that the controller does for a command. Such work has no time limit, because
+// it may copy terabytes. The command stops waiting only if the status shows that the work cannot advance.
+type waitCondition struct {
+	// isMet fails if the condition can no longer be met, for example because another command has canceled the work.
+	isMet func(*twinkvv1.Status) (bool, error)
+	// findBlocker returns a fault that prevents progress, or "". Any change of the text counts as progress.
+	findBlocker func(*twinkvv1.Status) string
+}
+
+// addWaitFlag adds --no-wait, and returns a function that returns nil instead of its argument if it is set.
+func addWaitFlag(command *cobra.Command) func(waitCondition) *waitCondition {
+	noWait := command.Flags().Bool("no-wait", false, "return once the controller has accepted the request")
+	return func(condition waitCondition) *waitCondition {
+		if *noWait {
+			return nil
+		}
+		return &condition
+	}
+}
+
+// waitForStatus polls the controller, and prints each change of its progress to stderr.
+func waitForStatus(globals *globalFlags, command *cobra.Command, condition waitCondition) error {
+	return condition.pollUntilMet(command, func() (*twinkvv1.Status, error) {
+		current, _, err := globals.fetchStatus(command.Context())
+		return current, err
+	})
+}
+
+func (w waitCondition) pollUntilMet(command *cobra.Command, fetchStatus func() (*twinkvv1.Status, error)) error {
+	var lastProgress, lastBlocker string
+	var blockedSince time.Time
+	return retry.PollUntil(command.Context(), progressInterval, func() (bool, error) {
+		progress, blocker, exitCode := "waiting for a controller leader", "no controller leader answers", exitUnreachable
+		if current, err := fetchStatus(); err == nil && !current.Stale {
+			if isMet, err := w.isMet(current); isMet || err != nil {
+				return isMet, err
+			}
+			blocker, exitCode = w.findBlocker(current), exitFailure
+			if progress = current.Operation; progress == "" && current.WaitingFor != "" {
+				progress = "waiting for " + current.WaitingFor
+			}
+		}
+		if progress != lastProgress && progress != "" {
+			lastProgress = progress
+			command.PrintErrln(quoteUnprintable(progress))
+		}
+		if blocker != lastBlocker {
+			lastBlocker, blockedSince = blocker, time.Now()
+		}
+		if blocker != "" && time.Since(blockedSince) >= blockerTimeout {
+			return false, attachExitCode(exitCode, fmt.Errorf("no progress for %s: %s", blockerTimeout, blocker))
+		}
+		return false, nil
+	})
+}
+
+var (
+	syncCondition = waitCondition{
+		isMet:       func(current *twinkvv1.Status) (bool, error) { return current.Mode == base.ModeSync.String(), nil },
+		findBlocker: findSyncBlocker,
+	}
+	asyncCondition = waitCondition{
+		isMet:       func(current *twinkvv1.Status) (bool, error) { return current.Mode == base.ModeAsync.String(), nil },
+		findBlocker: findAsyncBlocker,
+	}
+)
+
+func findAsyncBlocker(current *twinkvv1.Status) string {
+	switch {
+	case current.AsyncBlocked:
+		return "the switch to async waits for " + current.WaitingFor
+	case current.WaitingFor == "":
+		return "the mode is " + current.Mode + ", and no switch is pending"
+	default:
+		return ""
+	}
+}
+
+func findSyncBlocker(current *twinkvv1.Status) string {
+	var secondaryCount, upCount int
+	for _, node := range current.Nodes {
+		if node.Site == current.SecondarySite && node.Role == controlpb.RoleStorage && node.State != "removed" {
+			secondaryCount++
+			if node.Health == controlpb.HealthUp {
+				upCount++
+			}
+		}
+	}
+	switch {
+	case current.Maintenance:
+		return "maintenance holds the cluster in async; run 'twinkv maintenance end'"
+	case current.AwaitingRejoin:
+		return "site " + current.SecondarySite + " has not rejoined; run 'twinkv dr rejoin'"
+	case 2*upCount <= secondaryCount:
+		return fmt.Sprintf("only %d of the %d storage nodes of site %s are up; check the link and those nodes",
+			upCount, secondaryCount, current.SecondarySite)
+	case current.Mode == base.ModeAsync.String() && current.UnconfirmedShardCount == 0:
+		return describeUnavailableShards(current) // The setting recover_after has yet to pass.
+	default:
+		return findMoveBlocker(current)
+	}
+}
+
+func describeUnavailableShards(current *twinkvv1.Status) string {
+	if current.UnavailableShardCount == 0 {
+		return ""
+	}
+	return controlpb.FormatCount(current.UnavailableShardCount, "shard") + " unavailable; see 'twinkv status'"
+}
+
+// findMoveBlocker is the findBlocker of work that moves replicas. A failed node need not stop that work, so the text
+// has figures that change while it advances.
+func findMoveBlocker(current *twinkvv1.Status) string {
+	var blocker string
+	if names := listUnhealthyNames(current, controlpb.RoleStorage); len(names) > 0 {
+		blocker = fmt.Sprintf("%d shards are unsettled and %d lag, with %d bytes left to copy; start or remove %s",
+			current.UnsettledShardCount, current.LaggingShardCount, current.CatchUp.GetRemainingBytes(), formatList(names))
+	}
+	return cmp.Or(blocker, describeUnavailableShards(current))
+}
+
+func listUnhealthyNames(current *twinkvv1.Status, roles ...string) (names []string) {
+	for _, node := range controlpb.ListUnhealthyNodes(current) {
+		if slices.Contains(roles, node.Role) {
+			names = append(names, node.Name)
+		}
+	}
+	return names
+}

@@ -1,0 +1,122 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
+)
+
+// makeSyncStatus returns a healthy cluster whose Nodes are east-1 to east-3, and then west-1 to west-3.
+func makeSyncStatus() *twinkvv1.Status {
+	current := &twinkvv1.Status{Mode: "sync", PrimarySite: "east", SecondarySite: "west", CatchUp: &twinkvv1.CatchUpStatus{}}
+	for name := range strings.FieldsSeq("east-1 east-2 east-3 west-1 west-2 west-3") {
+		current.Nodes = append(current.Nodes,
+			&twinkvv1.NodeStatus{Name: name, Site: name[:4], Role: controlpb.RoleStorage, State: "active", Health: controlpb.HealthUp})
+	}
+	return current
+}
+
+// simulateWait waits for condition in simulated time, while changeStatus turns a healthy status into the current one.
+func simulateWait(t *testing.T, condition waitCondition, changeStatus func(*twinkvv1.Status)) (elapsed time.Duration, err error) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		command, start := &cobra.Command{}, time.Now()
+		command.SetContext(ctx)
+		command.SetErr(io.Discard)
+		err = condition.pollUntilMet(command, func() (*twinkvv1.Status, error) {
+			current := makeSyncStatus()
+			changeStatus(current)
+			return current, nil
+		})
+		elapsed = time.Since(start)
+	})
+	return elapsed, err
+}
+
+func TestWaitEndsWithTheCauseIfOnlyAnOperatorCanHelp(t *testing.T) {
+	const down = controlpb.HealthDown
+	rejoin := makeRejoinCondition(&exportWatch{})
+	for cause, test := range map[string]struct {
+		condition    waitCondition
+		changeStatus func(*twinkvv1.Status)
+	}{
+		"no controller leader":   {rejoin, func(s *twinkvv1.Status) { s.Stale = true }},
+		"twinkv maintenance end": {rejoin, func(s *twinkvv1.Status) { s.Mode, s.Maintenance = "async", true }},
+		"2 shards unavailable":   {rejoin, func(s *twinkvv1.Status) { s.UnavailableShardCount = 2 }},
+		"only 1 of the 3":        {rejoin, func(s *twinkvv1.Status) { s.Mode, s.Nodes[3].Health, s.Nodes[4].Health = "async", down, down }},
+		"twinkv dr rejoin":       {syncCondition, func(s *twinkvv1.Status) { s.Mode, s.AwaitingRejoin = "async", true }},
+		"waits for the arbiter":  {asyncCondition, func(s *twinkvv1.Status) { s.AsyncBlocked, s.WaitingFor = true, "the arbiter" }},
+		"no switch is pending":   {asyncCondition, func(*twinkvv1.Status) {}},
+		"no longer draining":     {makeDrainCondition("east-1"), func(*twinkvv1.Status) {}},
+		"start or remove east-2": {makeDrainCondition("east-1"), func(s *twinkvv1.Status) { s.Nodes[0].State, s.Nodes[1].Health = "draining", down }},
+		"start west-1":           {makeSwitchoverCondition("west"), func(s *twinkvv1.Status) { s.SwitchoverRunning, s.Nodes[3].Health = true, down }},
+	} {
+		elapsed, err := simulateWait(t, test.condition, test.changeStatus)
+		require.ErrorContains(t, err, cause)
+		require.LessOrEqual(t, elapsed, blockerTimeout, cause)
+	}
+}
+
+func TestRejoinBesideDeadNodeWaitsOnlyForTheCatchUp(t *testing.T) {
+	const pollCount = 3000
+	remainingSize := uint64(pollCount)
+	elapsed, err := simulateWait(t, makeRejoinCondition(&exportWatch{}), func(current *twinkvv1.Status) {
+		current.Nodes[1].Health, current.UnsettledShardCount = controlpb.HealthDown, 40
+		current.CatchUp.RemainingBytes, current.CatchUp.ReplicaCount = remainingSize, uint32(min(remainingSize, 1))
+		remainingSize--
+	})
+	require.NoError(t, err)
+	require.Equal(t, pollCount*progressInterval, elapsed)
+}
+
+// rebalancingAdmin refuses a switchover until it has given remainingCount statuses.
+type rebalancingAdmin struct {
+	twinkvv1.UnimplementedAdminServer
+	remainingCount atomic.Int64
+	isSwitched     atomic.Bool
+}
+
+func (a *rebalancingAdmin) GetStatus(context.Context, *twinkvv1.GetStatusRequest) (*twinkvv1.Status, error) {
+	current := makeSyncStatus()
+	if a.remainingCount.Add(-1) > 0 {
+		current.Operation = "rebalancing"
+	}
+	if a.isSwitched.Load() {
+		current.PrimarySite, current.SecondarySite = "west", "east"
+	}
+	return current, nil
+}
+
+func (a *rebalancingAdmin) Switchover(context.Context, *twinkvv1.SwitchoverRequest) (*twinkvv1.OperationResponse, error) {
+	if a.remainingCount.Load() > 0 {
+		return nil, status.Error(codes.FailedPrecondition, controlpb.SwitchoverRefusalPrefix+"replicas are moving: rebalancing")
+	}
+	return &twinkvv1.OperationResponse{Changed: !a.isSwitched.Swap(true)}, nil
+}
+
+func TestSwitchoverWaitsForRebalancing(t *testing.T) {
+	admin := &rebalancingAdmin{}
+	admin.remainingCount.Store(6)
+	arguments := strings.Fields("dr switchover --to west -o json --endpoints " + serveAdmin(t, admin))
+	var stdout, stderr strings.Builder
+	require.Equal(t, exitFailure, RunCommand(t.Context(), append(arguments, "--no-wait"), nil, &stdout, &stderr))
+	require.Contains(t, stderr.String(), "replicas are moving")
+
+	require.Equal(t, exitSuccess, RunCommand(t.Context(), arguments, nil, &stdout, &stderr), stderr.String())
+	require.True(t, admin.isSwitched.Load())
+	require.True(t, json.Valid([]byte(stdout.String())), "stdout=%q", stdout.String())
+}
