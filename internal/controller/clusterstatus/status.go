@@ -12,6 +12,7 @@ import (
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/failover"
 )
 
 const (
@@ -111,8 +112,10 @@ func (in *Input) listModeChanges(visibleID base.StateID) (changes []*twinkvv1.Mo
 	for _, event := range slices.Backward(in.State.Stored.Audit) {
 		if (event.Kind == controlpb.EventMode || event.Kind == controlpb.EventPromotion) &&
 			event.StateId <= uint64(visibleID) {
+			// The event keeps the original verdict of a promotion, which an amendment may have disproved since.
+			cause, _, _ := strings.Cut(event.Detail, ": "+failover.VerdictNoDataLoss)
 			changes = append(changes,
-				&twinkvv1.ModeChange{Time: event.Time, StateId: event.StateId, Mode: event.Mode, Cause: event.Detail})
+				&twinkvv1.ModeChange{Time: event.Time, StateId: event.StateId, Mode: event.Mode, Cause: cause})
 		}
 		if len(changes) == maxHistoryCount {
 			break

@@ -1,6 +1,7 @@
 package runbook
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -16,6 +17,7 @@ func TestRejoinFinishesBesideDeadNode(t *testing.T) {
 	f.runSection("Plain")
 	f.WaitForStatus(func(status *twinkvv1.Status) bool {
 		require.NotContains(t, status.Advice+status.WaitingFor, "dr import")
+		require.NotContains(t, fmt.Sprint(status.History), "no-data-loss")
 		return status.ThirdVoterShardCount == status.ShardCount && status.UnprotectedShardCount == 0
 	})
 	require.NoError(t, f.Cluster.KillProcesses(f.Context, "west-2"))
