@@ -13,6 +13,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/ops/exportfile"
+	"github.com/puvela/twinkv/internal/ops/retry"
 )
 
 // maxAffectedRowCount bounds the shards in a table. JSON output lists all of them.
@@ -91,10 +92,7 @@ func newPromoteCommand(globals *globalFlags) *cobra.Command {
 	}
 	flags := addCoordinatorFlags(command, globals)
 	flags.addOperatorFlag(command)
-	options := failover.PromoteOptions{ExportParts: exportfile.Parts{}, WaitForRetry: func(failureCount int) bool {
-		time.Sleep(removalRetryInterval)
-		return time.Duration(failureCount)*removalRetryInterval < removalTimeout && command.Context().Err() == nil
-	}}
+	options := failover.PromoteOptions{ExportParts: exportfile.Parts{}}
 	command.Flags().BoolVar(&options.DryRun, "dry-run", false, "print the report and change nothing")
 	isConsistent := command.Flags().Bool("consistent", false, "return to the newest complete snapshot, and export the later writes")
 	exportDirectory := command.Flags().String("export-directory", ".", "directory for the export of --consistent")
@@ -111,6 +109,7 @@ func newPromoteCommand(globals *globalFlags) *cobra.Command {
 		if *isConsistent {
 			options.CreateExport = exportfile.Directory(*exportDirectory).CreateRemovalExport
 		}
+		options.WaitForRetry = retry.MakeWaitFunc(command.Context(), removalRetryInterval, removalTimeout)
 		report, err := coordinator.PromoteSecondary(options)
 		if errors.Is(err, failover.ErrInconsistent) {
 			return fmt.Errorf("%w\n'twinkv dr promote --hold-writes' keeps every surviving write, and lets no client write", err)

@@ -15,6 +15,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/internal/ops/exportfile"
+	"github.com/puvela/twinkv/internal/ops/retry"
 	"github.com/puvela/twinkv/internal/server/jsonapi"
 )
 
@@ -26,10 +27,7 @@ const (
 
 // makeLeaderWait returns the waitForRetry of failover.Coordinator.NewReapplier.
 func makeLeaderWait(ctx context.Context) func(failureCount int) bool {
-	return func(failureCount int) bool {
-		time.Sleep(applyRetryInterval)
-		return failureCount < maxApplyRetryCount && ctx.Err() == nil
-	}
+	return retry.MakeWaitFunc(ctx, applyRetryInterval, maxApplyRetryCount*applyRetryInterval)
 }
 
 // applyResult is the output of `dr reconcile apply`.

@@ -63,3 +63,12 @@ func PollUntil(ctx context.Context, interval time.Duration, check func() (isDone
 	}
 	return context.Cause(ctx)
 }
+
+// MakeWaitFunc adapts a loop in a package without a clock, which counts its own consecutive failures. The result
+// sleeps for interval, and reports whether ctx and timeout allow another attempt.
+func MakeWaitFunc(ctx context.Context, interval, timeout time.Duration) func(failureCount int) bool {
+	return func(failureCount int) bool {
+		time.Sleep(interval)
+		return time.Duration(failureCount)*interval < timeout && ctx.Err() == nil
+	}
+}
