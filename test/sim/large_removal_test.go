@@ -11,6 +11,7 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
@@ -21,8 +22,10 @@ import (
 type largeRemoval struct {
 	*unevenCluster
 	// retained and latest are the items of that shard at the snapshot and at the fence.
-	retained, latest []command.Item
-	options          failover.PromoteOptions
+	retained, latest    []command.Item
+	options             failover.PromoteOptions
+	expectedLargeShards []uint32
+	healLink            func()
 }
 
 func (u *unevenCluster) scanItems() []command.Item {
@@ -31,12 +34,12 @@ func (u *unevenCluster) scanItems() []command.Item {
 
 func prepareLargeRemoval(u *unevenCluster) *largeRemoval {
 	l, shard := &largeRemoval{unevenCluster: u, options: u.makePartOptions(u.removals, 2<<10)}, u.currentShard
-	l.options.CreateExport = u.removals.createExport
+	l.options.CreateExport, l.expectedLargeShards = u.removals.createExport, []uint32{uint32(shard)}
 	for index := range KeyCount - 1 {
 		u.runOperation(u.NewPut(shard, index))
 	}
 	l.retained = u.scanItems()
-	u.startUnevenReplication(west)
+	l.healLink = u.startUnevenReplication(west)
 	u.runOperation(u.NewPut(u.cutShard, 0))
 	for range 3 {
 		for index := range KeyCount {
@@ -61,7 +64,7 @@ func (l *largeRemoval) checkResult() {
 		return err == nil
 	})
 	require.True(l.t, report.Consistent)
-	require.Equal(l.t, []uint32{uint32(l.currentShard)}, report.Removal.LargeShards)
+	require.Equal(l.t, l.expectedLargeShards, report.Removal.LargeShards)
 	require.Equal(l.t, l.retained, l.scanItems())
 	l.removals.checkExport(l.Cluster, report)
 	summary, err := l.applyTransactions(l.removals[report.Removal.ExportPath], false)
@@ -110,6 +113,57 @@ func TestLargeShardIsExportedFromIntactReplica(t *testing.T) {
 	})
 }
 
+func TestLargeRemovalResumesAfterRejoin(t *testing.T) {
+	runUnevenScenario(t, func(u *unevenCluster) {
+		l := prepareLargeRemoval(u)
+		l.promoteWithoutExport()
+		l.healLink()
+		u.Rejoin(east)
+		u.RunFor(30 * time.Second)
+		_, err := u.NewCoordinator(nil).PromoteSecondary(l.options)
+		require.NoError(t, err)
+		require.Equal(t, l.retained, l.scanItems())
+		u.WaitUntilSettled()
+		u.CheckReplicas()
+	})
+}
+
+// Version 2 has no held undo, so all pages precede the plan.
+func TestLargeRemovalAtVersion2(t *testing.T) {
+	t.Parallel()
+	runSerialUnevenScenario(t, version.Negotiated, func(u *unevenCluster) {
+		l := prepareLargeRemoval(u)
+		l.expectedLargeShards, l.options.HoldWrites = nil, true
+		l.checkResult()
+	})
+}
+
+func TestRemovalExportRestartsAtPartnerAfterFirstPage(t *testing.T) {
+	runUnevenScenario(t, func(u *unevenCluster) {
+		u.RunAdmin(&twinkvv1.SetMaintenanceRequest{Enabled: true})
+		u.RunFor(4 * time.Second)
+		u.CreateSnapshot(time.Minute)
+		for index := range 3 {
+			u.runOperation(u.NewPut(u.currentShard, index))
+		}
+		u.RunFor(200 * time.Millisecond)
+		u.Network.CutLink()
+		u.fencePrimary()
+		isDamaged := false
+		report, err := u.NewCoordinator(func(request *failoverpb.Request) bool {
+			if cursors := request.GetReadChanges().GetCursors(); len(cursors) == 1 && cursors[0].PageIndex == 1 && !isDamaged {
+				isDamaged = true
+				u.GetProcess(base.StoreID(cursors[0].Store).GetNode()).DamageValue(u.currentShard, 2)
+			}
+			return false
+		}).PromoteSecondary(failover.PromoteOptions{CreateExport: u.removals.createExport, RemovalPageSize: 1})
+		require.NoError(t, err)
+		require.True(t, isDamaged)
+		require.EqualValues(t, 3, report.Removal.KeyCount)
+		require.Len(t, u.removals[report.Removal.ExportPath], 3)
+	})
+}
+
 func TestLargeRemovalResumesAfterEachRequest(t *testing.T) {
 	t.Parallel()
 	for _, victim := range []string{"command", "site"} {
@@ -117,7 +171,7 @@ func TestLargeRemovalResumesAfterEachRequest(t *testing.T) {
 		for faultIndex, requestCount := 0, 1; faultIndex < requestCount; faultIndex++ {
 			requestCount = 0
 			t.Run(fmt.Sprint(victim, "/", faultIndex), func(t *testing.T) {
-				runSerialUnevenScenario(t, func(u *unevenCluster) {
+				runSerialUnevenScenario(t, version.Latest, func(u *unevenCluster) {
 					l := prepareLargeRemoval(u)
 					_, _ = u.NewCoordinator(func(request *failoverpb.Request) bool {
 						if request.Step == nil {
@@ -148,7 +202,7 @@ func TestUndoResumesAfterEachStep(t *testing.T) {
 	t.Parallel()
 	changeCount := 1
 	for isPartial := true; isPartial; changeCount++ {
-		runSerialUnevenScenario(t, func(u *unevenCluster) {
+		runSerialUnevenScenario(t, version.Latest, func(u *unevenCluster) {
 			l := prepareLargeRemoval(u)
 			l.promoteWithoutExport()
 			leader, options := u.FindLeader(u.currentShard), l.options
