@@ -1,0 +1,65 @@
+# Removing a large shard's writes
+
+## Problem
+
+Three faults of 1cd1ebb, each shown by a reproduction on real processes:
+
+- Each page of the export listed and sorted all changed keys again, and scanned all request IDs: 176 s for a million keys.
+- The undo read every restored value and wrote one batch: five times the data in memory, and a panic above 4 GiB. The command also held a whole shard.
+- A shard's removed writes were one transaction, so one conflict discarded all of them.
+
+A fourth appeared with the target of 10 s for the other shards: the export preceded the plan, and 8 GiB of JSON takes over a minute however it is read.
+
+## When a large shard is exported
+
+| Option | Judgment |
+|---|---|
+| Before the plan, as before | Kept for shards of one page, and for cluster version 2 |
+| Leave the shard unforced, and force it after its export | Not built. It would have no leader and no repair for minutes, and a recovery of its majority would force it without the undo |
+| Undo at once, and export from the history afterwards | Not built. The undo would copy 8 GiB of removed values, and a full disk drops the history |
+| Force it with a held undo, which a later entry releases | Chosen. The group replicates and repairs as usual, and its log is the only state of the procedure |
+
+The release is an ordinary undo command, which changes nothing when it is applied second. Only a leader exports. A follower may apply committed entries
+before its own log has them on disk, or may install an image of a partial undo, so "my log has no release" proves nothing there.
+
+The parts are separate immutable files, joined at the end. Appending to one file saves a copy, but a resumed run would have to truncate a file that is the only
+copy of released shards. Leaving the parts apart would let a script that passes `export_path` to `dr reconcile apply` skip the large shards without an error.
+
+The costs: the stored report is fixed before a large shard is read, so its counts cover one page of it. And damage to a removed value on every replica is
+found after the promotion, unless a dry run came first. The limit applies to each shard, so thousands of shards below it still delay the plan.
+
+## The undo
+
+| Option | Judgment |
+|---|---|
+| Build the result in the shard's second keyspace, and switch | Not built. Atomic, but linear in the shard instead of in the removal |
+| For each listed key, look up its value at the target | Not built. It needs a set of the finished keys; without one, a 1 MiB value that was overwritten a million times is read a million times |
+| Delete each key that a change created, then write each replaced value that is older than the target | Chosen. It reads no current value, so it is idempotent and stores no progress |
+
+The replica does not take the entry from its log until the last step, so the existing rule that a read waits for the applied index hides the partial state.
+A first pass only reads, which doubles the reads; without it a salvage would find half an undo whenever a replaced value is damaged. Two windows remain, both
+behind a confirmation of data loss: damage that appears on every replica during the second pass, and a forced recovery from a replica that has a partial
+state but not yet the undo entry.
+
+While writing this it turned out that a promoted node could expire the history that its pending undo needed, because nothing holds it once there is no
+secondary site. It now keeps it.
+
+## Units
+
+The first guess was that versions and the order of the change list identify the transactions. They do not: the list `a, b` with the final versions 1 and 2
+comes from {a}, {b} and also from {a, b}, {b}. Without more records, a whole epoch is the smallest safe unit, and that remains so for older history.
+
+The list now has every write, including overwrites within an epoch and deletes of absent keys. Those deletes matter: if an earlier delete of the key has a
+conflict, the later transaction must not return without its own.
+
+| Encoding of the command boundaries | Result |
+|---|---|
+| The version before each command | `TestDeltaSizeFollowsChanges` failed: 0.313 for deletes, with a limit of 0.3 |
+| No version for a single-key command that follows one | Chosen. A run of single puts adds no bytes, and that test passes |
+
+Both use the record that already starts an epoch, which version 2 skips. A flag in it says that the whole epoch is listed. It is set only from cluster version
+3 on, because an old binary can continue an epoch that a new one began. Keeping the intermediate values would make every transaction a unit, but a hot key
+would then store each of its values.
+
+Memory is the keys of two epochs and at most 524,288 request IDs. Those are stored in the order of their IDs, so a larger removal scans them once for each
+window. That term is quadratic, but the IDs of a shard expire after at most 16.5 minutes.
