@@ -113,6 +113,27 @@ func TestLargeShardIsExportedFromIntactReplica(t *testing.T) {
 	})
 }
 
+func TestSalvageEndsHeldUndo(t *testing.T) {
+	runUnevenScenario(t, func(u *unevenCluster) {
+		l := prepareLargeRemoval(u)
+		l.promoteWithoutExport()
+		u.RunFor(time.Second)
+		for _, member := range u.FindLeader(u.currentShard).GetGroup(u.currentShard).GetConfig().Members {
+			u.GetProcess(member.ID.GetNode()).DamageValue(u.currentShard, 0)
+		}
+		_, err := u.NewCoordinator(nil).PromoteSecondary(l.options)
+		require.ErrorIs(t, err, failover.ErrRemovalIncomplete)
+		u.RunFor(3 * repairRoundDuration)
+		leader := u.FindLeader(u.currentShard)
+		losses := leader.FindLosses()
+		require.Len(t, losses, 1)
+		require.NoError(t, losses[0].Refusal)
+		require.True(t, losses[0].Plan.Loss.SkipsUndo())
+		leader.SalvageShard(losses[0])()
+		require.Equal(t, l.latest[1:], l.scanItems())
+	})
+}
+
 func TestLargeRemovalResumesAfterRejoin(t *testing.T) {
 	runUnevenScenario(t, func(u *unevenCluster) {
 		l := prepareLargeRemoval(u)
