@@ -166,20 +166,13 @@ func (p pastReader) scanChanges(first, end base.Epoch, visit func(change)) error
 	if p.record.lastChangeEpoch < first {
 		return nil
 	}
-	hasReachedEnd := false
-	filterChange := func(c change) {
-		hasReachedEnd = c.epoch >= end
-		if c.epoch >= first && !hasReachedEnd {
-			visit(c)
+	for changes := makeChangeScanner(p.reader, p.record, first); ; {
+		next, found, err := changes.readNext()
+		if !found || next.epoch >= end {
+			return err
+		}
+		if len(next.key) > 0 {
+			visit(next)
 		}
 	}
-	start := appendChangesPrefix(nil, p.record.Shard, p.record.keyspace, first)
-	err := scanRange(p.reader, start, makePrefixEnd(start[:keyspacePrefixSize]), func(_, changes []byte) (bool, error) {
-		err := visitChanges(changes, filterChange)
-		return !hasReachedEnd, err
-	})
-	if err != nil {
-		return err
-	}
-	return visitChanges(p.record.recentChanges, filterChange)
 }
