@@ -167,7 +167,7 @@ func TestPromotionExpiresEarlierSnapshots(t *testing.T) {
 func TestRestartedSecondarySiteServesItsSnapshotAlone(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(4) {
-		runScenario(t, Options{Seed: seed + 1}, func(c *Cluster) {
+		runScenario(t, Options{Seed: seed + 1, CheckpointSize: 64 << 20}, func(c *Cluster) {
 			c.WaitUntilSettled()
 			for range 20 {
 				c.overwriteAllShards()
