@@ -53,7 +53,8 @@ func (n *Node) updateSnapshotOnly() {
 			n.logger.Warn("cannot decode the stored shard map", "error", err)
 		}
 	}
-	n.partition.SetSnapshotOnly(isAllowed && n.hasLoadedShardMap && n.GetTopology() != nil)
+	current := n.GetTopology()
+	n.partition.SetSnapshotOnly(isAllowed && n.hasLoadedShardMap && current != nil && current.PrimarySite != n.options.Self.Site)
 }
 
 // publishSavedShardMap passes the saved topology to clients, if the node is still in the secondary site of that generation.

@@ -169,6 +169,9 @@ func TestRestartedSecondarySiteServesItsSnapshotAlone(t *testing.T) {
 	for seed := range uint64(4) {
 		runScenario(t, Options{Seed: seed + 1, CheckpointSize: 64 << 20}, func(c *Cluster) {
 			c.WaitUntilSettled()
+			if seed%2 == 1 {
+				c.cutLinkUntilAsync()()
+			}
 			for range 20 {
 				c.overwriteAllShards()
 				c.RunFor(c.DrawDuration(0, 400*time.Millisecond))

@@ -202,7 +202,9 @@ func (p *puller) sweepTransfers(now env.Instant) {
 		if p.sweepIndex < 0 || p.sweepIndex >= len(p.transfers) {
 			p.sweepIndex = len(p.transfers) - 1
 		}
-		switch t := p.transfers[p.sweepIndex]; {
+		t := p.transfers[p.sweepIndex]
+		p.queueEpochNotices(now, t)
+		switch {
 		case t.state == stateWaiting && now >= t.wakeAt:
 			p.selectSource(t)
 		case t.state != stateSwitching && t.source != nil && !t.source.isReachable:

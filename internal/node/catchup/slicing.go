@@ -62,7 +62,12 @@ func (p *puller) updateSlicing(t *transfer, view *ReplicaView, answer *result) {
 	if !t.source.isRemote {
 		t.epoch = 0
 	}
-	if now := p.environment.GetInstant(); t.epoch > max(t.noticeEpoch, 1) && now >= t.epochNoticeAt {
+	p.queueEpochNotices(p.environment.GetInstant(), t)
+}
+
+// queueEpochNotices also runs in each sweep, because a transfer that is far ahead of the others gets no further result.
+func (p *puller) queueEpochNotices(now env.Instant, t *transfer) {
+	if t.epoch > max(t.noticeEpoch, 1) && now >= t.epochNoticeAt {
 		t.noticeEpoch, t.epochNoticeAt = t.epoch, now.Add(epochNoticeInterval)
 		p.queueNotices(t)
 	}

@@ -120,7 +120,10 @@ func (p *Partition) runSnapshotTick() {
 	p.advanceHistoryExpiry()
 }
 
-func (p *Partition) isInSecondarySite() bool { return p.options.Self.Site != p.topology.PrimarySite }
+// isInSecondarySite requires servesSnapshots. Only a node of that site serves them without a topology.
+func (p *Partition) isInSecondarySite() bool {
+	return p.topology == nil || p.options.Self.Site != p.topology.PrimarySite
+}
 
 // GetSnapshotProgress returns the newest snapshot that a partition of the secondary site durably holds.
 func (p *Partition) GetSnapshotProgress() epoch.Progress { return p.snapshots.machine.GetProgress() }

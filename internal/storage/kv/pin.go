@@ -5,7 +5,8 @@ import (
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
-// A pin is a raft.EntryNoop with one of these values as its data. A consistent promotion removes no pinned command.
+// A pin is a raft.EntryNoop with one of these values as its data. Only binaries of cluster version 2 append one,
+// instead of waiting for the floor. A consistent promotion refuses to remove a pinned command.
 const (
 	// LeadingPinData pins the commands through the pin's own epoch, and so the one that is appended with it.
 	LeadingPinData = "pin-next"
