@@ -13,6 +13,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/internal/ops/exportfile"
 	"github.com/puvela/twinkv/internal/storage/offline"
@@ -24,6 +25,8 @@ type reconciledShard struct {
 	t *testing.T
 	// states has the keys after each acknowledged transaction of commitTransaction. Only these states are whole.
 	states []shardContents
+	// beforeStep is passed to NewCoordinator by tryApply.
+	beforeStep func(*failoverpb.Request) bool
 }
 
 // shardContents maps each key to its value and version.
@@ -174,7 +177,7 @@ func (s *reconciledShard) tryApply(file []byte, isDryRun bool) (*reconcile.Apply
 	index := exportfile.NewIndex(exportfile.MakeOrigin(plan), plan.GetShardCount())
 	require.NoError(s.t, index.AddFile("export", bytes.NewReader(file)))
 	options := reconcile.ApplyOptions{DryRun: isDryRun, WaitForRetry: s.waitForLeaders}
-	return reconcile.ApplyTransactions(s.NewCoordinator(nil), plan, index.IterateTransactions, options)
+	return reconcile.ApplyTransactions(s.NewCoordinator(s.beforeStep), plan, index.IterateTransactions, options)
 }
 
 // applyExport returns the reasons of the conflicts. A dry run before, and a rerun after, must list the same transactions.

@@ -51,6 +51,7 @@ func FuzzDecodeCommand(f *testing.F) {
 		{RequestID: []byte("id"), Scope: Scope{{Presence: PresenceRemoved}, {Prefix: []byte("a")}}},
 		{Rewind: &Rewind{Prefix: []byte("a"), First: 1, End: 2, KeptHashes: []uint64{3}}},
 	}))
+	f.Add(AppendReapplication(nil, &Reapplication{Version: 3, ReapplicationRules: ReapplicationRules{Generation: 1, ComparedAt: 2}}))
 	f.Add(AppendCommand(nil, &Command{RequestID: []byte("id"), Conditions: []Condition{{Key: []byte("a")}}, Writes: []Write{{Key: []byte("a")}}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var first, second Command
@@ -65,6 +66,8 @@ func FuzzDecodeCommand(f *testing.F) {
 				encoded = AppendImport(nil, first.Imports)
 			case data[0] == undoFormat:
 				encoded = AppendUndo(nil, Undo{Target: first.UndoTo})
+			case first.IsPromotionMarker:
+				encoded = AppendPromotionMarker(nil)
 			case first.Reapplication != nil:
 				encoded = AppendReapplication(nil, first.Reapplication)
 			}

@@ -28,7 +28,7 @@ func (s *promotedShard) applyCommand(data []byte) command.Status {
 	state, _ := s.store.GetShardState(0)
 	entry := raft.Entry{
 		Index: state.Applied.Index + 1, Term: base.MakeRecoveryTerm(s.promotionCount*base.RecoveriesPerGeneration) + 1,
-		Kind: raft.EntryNormal, Epoch: s.epoch, Data: data,
+		Kind: raft.EntryNormal, Epoch: s.epoch, Data: data, Time: 60 * uint32(state.Applied.Index),
 	}
 	batch, results := s.store.NewBatch(), make([]command.Result, 1)
 	require.NoError(s.t, batch.Apply(0, []raft.Entry{entry}, results))

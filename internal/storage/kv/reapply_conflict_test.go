@@ -1,0 +1,96 @@
+package kv
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+)
+
+// rejectRequests applies commands with a failed condition. The IDs of all but about the last 30 then expire.
+func (s *promotedShard) rejectRequests(prefix string, count int) {
+	rejected := command.Command{Conditions: []command.Condition{{Key: []byte("absent"), Version: 1}}, Writes: []command.Write{{Key: []byte("a")}}}
+	for index := range count {
+		rejected.RequestID = fmt.Append(nil, prefix, index)
+		require.Equal(s.t, command.StatusConditionFailed, s.applyCommand(command.AppendCommand(nil, &rejected)))
+	}
+}
+
+func makeReapplication(version base.Version, requestID string, rules command.ReapplicationRules) *command.Reapplication {
+	rules.Generation = 1
+	return &command.Reapplication{
+		Version: version, ReapplicationRules: rules, Writes: []command.ExportedWrite{{Write: command.Write{Key: []byte("a")}, Version: version}},
+		Requests: []command.RequestRecord{{RequestID: []byte(requestID), Result: command.Result{Status: command.StatusApplied, Version: version}}},
+	}
+}
+
+func (s *promotedShard) reapplyRequest(version base.Version, requestID string, rules command.ReapplicationRules) command.Status {
+	return s.applyCommand(command.AppendReapplication(nil, makeReapplication(version, requestID, rules)))
+}
+
+func (s *promotedShard) previewRequest(version base.Version, requestID string, rules command.ReapplicationRules) command.Status {
+	preview := makeReapplication(version, requestID, rules)
+	preview.IsDryRun = true
+	return s.applyCommand(command.AppendReapplication(nil, preview))
+}
+
+var (
+	conditionalRules   = command.ReapplicationRules{}
+	unconditionalRules = command.ReapplicationRules{IsUnconditional: true}
+)
+
+func TestRejectionsBeyondTombstoneLimitAreUnknown(t *testing.T) {
+	shard := newPromotedShard(t)
+	shard.applyCommand(command.AppendPromotionMarker(nil))
+	shard.rejectRequests("rejected", maxTombstoneCount)
+	require.Equal(t, command.StatusRequestIDReused, shard.previewRequest(1, "rejected0", conditionalRules))
+	require.Equal(t, command.StatusApplicable, shard.previewRequest(1, "other", conditionalRules))
+	shard.rejectRequests("excess", 1)
+	require.Equal(t, command.StatusRejectionsUnknown, shard.previewRequest(1, "rejected0", conditionalRules))
+	require.Equal(t, command.StatusApplicable, shard.previewRequest(1, "other", unconditionalRules))
+	require.Less(t, shard.countRequestRecords(), 50)
+}
+
+// Replicas of cluster version 2 apply the same log, so a promotion without a marker must store no tombstone of a rejection.
+func TestRejectionsWithoutMarkerAreUnknownOnceExpired(t *testing.T) {
+	shard := newPromotedShard(t)
+	shard.rejectRequests("first", 1)
+	require.Equal(t, 2, shard.countRequestRecords(), "the request ID, and the header of the deleted keys")
+	require.Equal(t, command.StatusRequestIDReused, shard.previewRequest(1, "first0", conditionalRules))
+	require.Equal(t, command.StatusApplicable, shard.previewRequest(1, "other", conditionalRules))
+	shard.rejectRequests("later", 40)
+	require.Equal(t, command.StatusRejectionsUnknown, shard.previewRequest(1, "first0", conditionalRules))
+}
+
+func TestTombstonesWithMarkerLastForTwoPromotions(t *testing.T) {
+	shard := newPromotedShard(t)
+	shard.applyCommand(command.AppendPromotionMarker(nil))
+	shard.deleteKey("a", 1)
+	for _, expected := range []command.Status{command.StatusConditionFailed, command.StatusDeletesUnknown} {
+		shard.promotionCount++
+		shard.applyCommand(command.AppendPromotionMarker(nil))
+		shard.deleteKey("other", 1)
+		require.Equal(t, expected, shard.previewRequest(1, "dropped", unconditionalRules))
+	}
+}
+
+func TestDivergedKeyConflictsOnlyWithOtherConditionalRequest(t *testing.T) {
+	shard := newPromotedShard(t)
+	require.Equal(t, command.StatusApplied, shard.reapplyRequest(5, "retained", conditionalRules))
+	rules := command.ReapplicationRules{FirstDiverged: 4, LastDiverged: 6}
+	require.Equal(t, command.StatusDiverged, shard.previewRequest(9, "other", rules))
+	require.Equal(t, command.StatusApplicable, shard.previewRequest(9, "retained", rules))
+	rules.IsUnconditional = true
+	require.Equal(t, command.StatusApplicable, shard.previewRequest(9, "other", rules))
+}
+
+// Another export may have created a key that the compared one would have to delete.
+func TestComparedExportConflictsWithLaterPosition(t *testing.T) {
+	shard := newPromotedShard(t)
+	require.Equal(t, command.StatusApplied, shard.reapplyRequest(5, "first", conditionalRules))
+	require.Equal(t, command.StatusShardChanged, shard.previewRequest(9, "merged", command.ReapplicationRules{ComparedAt: 1}))
+	require.Equal(t, command.StatusApplicable, shard.previewRequest(9, "merged", command.ReapplicationRules{ComparedAt: 5}))
+}
