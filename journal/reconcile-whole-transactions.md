@@ -15,6 +15,7 @@ Reading the code for the same classes found more:
 - The fallback after damage merged the writes of two stores key by key, also across a gap.
 - A transaction of several commands could have a conflict in a later part, after the earlier ones were applied.
 - The request ID was counted once for each line, so a client transaction of over 5,000 writes needed held writes.
+- One unavailable shard stopped `apply` for all later shards. After its import, the same file put back the keys that later transactions had deleted.
 - A reapplied transaction that a second promotion dropped lost its request IDs.
 
 ## The export

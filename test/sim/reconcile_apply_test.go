@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/failover"
@@ -173,12 +174,13 @@ func TestDroppedWriteDoesNotReplacePartOfUncommittedTransaction(t *testing.T) {
 
 func TestInterruptedLargeTransactionIsCompletedAfterWritesResume(t *testing.T) {
 	runReconcileTest(t, Options{CheckpointSize: 64 << 20}, func(s *reconciledShard) {
+		last := s.commitTransaction(command.Write{Key: s.makeKey("absent0"), Delete: true}).Response.Result.Version
 		s.promoteAfterLoss(east, heldPromotion)
 		var large []command.Write
 		for index := range 6 {
 			large = append(large, s.makePut(fmt.Sprintf("large%d/0", index), command.MaxValueSize-16))
 		}
-		file, sentCount := s.encodeExport(1, command.ReapplicationRules{}, large), 0
+		file, sentCount := s.encodeExport(last, command.ReapplicationRules{}, large), 0
 		s.beforeStep = func(request *failoverpb.Request) bool {
 			if proto.Size(request) > command.MaxValueSize {
 				sentCount++
@@ -193,4 +195,19 @@ func TestInterruptedLargeTransactionIsCompletedAfterWritesResume(t *testing.T) {
 		require.Empty(t, s.applyExport(file))
 		require.Len(t, s.readContents(), len(large))
 	})
+}
+
+// Applying the first put of a key again would bring back a key that a later, imported transaction has deleted.
+func TestExportOfUnavailableShardIsNeverApplied(t *testing.T) {
+	runLateNodeTest(t, func(c *Cluster, _, _ *Process) {
+		s := &reconciledShard{Cluster: c, t: t}
+		file, summary := s.exportDisks(c.GetSiteNodes(east)...)
+		require.Contains(t, summary.UnavailableShards, base.ShardID(0))
+		require.Equal(t, []reconcile.Reason{reconcile.ReasonShardUnavailable, reconcile.ReasonShardUnavailable}, s.applyExport(file))
+		_, err := c.NewCoordinator(nil).ImportShards(c.MakeImportOptions())
+		require.NoError(t, err)
+		applied, err := s.tryApply(file, false)
+		require.NoError(t, err)
+		require.Equal(t, reconcile.ApplySummary{SkippedCount: 2}, *applied)
+	}, 0)
 }

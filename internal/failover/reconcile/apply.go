@@ -33,7 +33,7 @@ type ApplyOptions struct {
 
 // ApplySummary is the result of ApplyTransactions.
 type ApplySummary struct {
-	// AppliedCount counts transactions. SkippedCount counts those whose position an earlier attempt had passed.
+	// AppliedCount counts transactions. SkippedCount counts those that an earlier attempt or an import had passed.
 	AppliedCount, SkippedCount int
 	Conflicts                  []Conflict
 }
@@ -114,6 +114,12 @@ func (w *applyWindow) checkLegacyTransaction(transaction *Transaction) error {
 
 // addTransaction modifies transaction.
 func (w *applyWindow) addTransaction(transaction *Transaction) error {
+	if affected := w.affectedShards[transaction.Shard]; affected.GetUnavailable() {
+		return w.addUnavailable(transaction)
+	} else if isVersionRetained(affected, transaction) && cmp.Or(transaction.Generation, w.lastGeneration) == w.lastGeneration {
+		w.summary.SkippedCount++
+		return nil
+	}
 	if len(w.groups) == 0 || w.groups[len(w.groups)-1].queue.Shard != transaction.Shard {
 		w.groups = append(w.groups, &shardGroup{queue: failover.ReapplicationQueue{Shard: transaction.Shard}, conflictingKeys: keySet{}})
 	}
@@ -130,6 +136,26 @@ func (w *applyWindow) addTransaction(transaction *Transaction) error {
 		}
 		w.summary.addOutcome(outcome)
 	})
+}
+
+// isVersionRetained reports whether the shard has resumed, after the export, from a log that holds transaction.
+func isVersionRetained(affected *twinkvv1.AffectedShard, transaction *Transaction) bool {
+	return affected.GetRemovedVersions() == nil && slices.ContainsFunc(affected.GetRetainedVersions(), func(retained *twinkvv1.VersionRange) bool {
+		return retained.First <= uint64(transaction.Version) && uint64(transaction.Version) <= retained.Last
+	})
+}
+
+// addUnavailable lists a transaction whose shard has no leader to ask, so that the other shards are still restored.
+func (w *applyWindow) addUnavailable(transaction *Transaction) error {
+	conflict := Conflict{Shard: transaction.Shard, Version: transaction.Version, Reason: ReasonShardUnavailable}
+	for piece, err := range transaction.iteratePieces {
+		if err != nil {
+			return err
+		}
+		conflict.WriteCount += len(piece.Writes)
+	}
+	w.summary.Conflicts = append(w.summary.Conflicts, conflict)
+	return nil
 }
 
 // prepareTransaction sets the fields of transaction that depend on this run, and returns its empty outcome.

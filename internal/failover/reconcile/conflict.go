@@ -35,6 +35,8 @@ const (
 	ReasonRestoreDropped Reason = "restore_dropped"
 	// ReasonUnproven means Write.IsUnproven.
 	ReasonUnproven Reason = "unproven"
+	// ReasonShardUnavailable means that the shard has not resumed since the promotion.
+	ReasonShardUnavailable Reason = "shard_unavailable"
 	// ReasonLaterPromotion means that a later promotion may have dropped a write or a rejection that conflicts with
 	// the transaction.
 	ReasonLaterPromotion Reason = "later_promotion"

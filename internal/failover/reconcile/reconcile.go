@@ -60,6 +60,8 @@ type Summary struct {
 	WriteCount, ShardCount int
 	// UncoveredShards are those in the report for which a majority of the voters is in no store.
 	UncoveredShards []base.ShardID
+	// UnavailableShards have not resumed since the promotion. All their writes are exported as unproven.
+	UnavailableShards []base.ShardID
 	// MergedShards no longer had all dropped entries. For that part, the export has one transaction with the last
 	// write of each key.
 	MergedShards []base.ShardID
@@ -133,7 +135,9 @@ func (s *Summary) addTask(task *shardTask, isReported bool) {
 	if task.hasCommittedWrite && !isReported {
 		s.UnreportedShardCount++
 	}
-	if task.isMerged {
+	if task.isUnavailable() {
+		s.UnavailableShards = append(s.UnavailableShards, task.shard)
+	} else if task.isMerged {
 		s.MergedShards = append(s.MergedShards, task.shard)
 	}
 	if task.partial != nil {

@@ -105,6 +105,9 @@ func (t *shardTask) findStart(isCovered bool) bool {
 	return true
 }
 
+// isUnavailable reports whether the shard has yet to continue from some log. Its export cannot know that starting point.
+func (t *shardTask) isUnavailable() bool { return t.retained.ID == 0 }
+
 // isRetained reports whether the promoted log has the entry id of a log from before the promotion.
 func (t *shardTask) isRetained(id raft.EntryID) bool {
 	return id.Index <= t.retained.Committed.Index || t.retained.HoldsEntry(id)
@@ -230,7 +233,7 @@ func (r openReplica) runStep(kind stepKind) error {
 
 // emitWrite completes write with what holds for the whole task, and passes it to the output.
 func (t *shardTask) emitWrite(write *Write) error {
-	write.Shard, write.IsUnproven, t.lastTransaction = t.shard, t.partial != nil, write.Transaction
+	write.Shard, write.IsUnproven, t.lastTransaction = t.shard, t.partial != nil || t.isUnavailable(), write.Transaction
 	if write.Transaction > t.removedVersion {
 		write.After = t.removedVersion
 	}
