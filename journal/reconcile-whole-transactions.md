@@ -39,6 +39,12 @@ The promoted log can end in entries that the old site overwrote. A dropped trans
 reads have exposed them, and the plan does not have their keys. The export names their versions, and a conditional write of such a key is a conflict. A put over a key that such an entry
 deleted is not detected.
 
+The first version of that check took every retained entry as overwritten unless a log confirmed it. The composed recovery test refuted that in 5 of 250 seeds: after a write in flight at the cut
+and a compaction, no log could. Any stored version of the entry's term, at its index or later, now confirms it too.
+
+Another wrong guess was that a version names its generation. A restore skips the versions of four generations, so no export of a restored cluster applied, in 39 of 150 seeds. Version 2 refused
+those too. The bound is now the first version of each shard's promotion term. A write above it follows a dropped restore, and is a conflict, because later writes of its key would get lower versions.
+
 ## Rejected retries
 
 A successful retry changes the keys of the exported transaction, which versions and the tombstones of deletes already show for ever. Only a rejection leaves no trace.
@@ -57,3 +63,13 @@ The marker also keeps the tombstones of the previous generation, so an export su
 ## Large transactions
 
 The reader keeps at most 16 MiB of a transaction, and otherwise reads its lines again. All parts first run as a dry run without values. A conflict in any of them makes every part a recorded conflict.
+
+Applying to one shard, with 4 storage processes, one run each on a shared machine at a load average of up to 54:
+
+| Export | Time | Peak memory of the command |
+|---|---|---|
+| One transaction of 500,000 keys, and of 1,000,000 | 11.7 s and 21.3 s | 99 and 98 MiB |
+| 1,000,000 transactions | 25.7 s | 124 MiB |
+| One transaction of 0.5, 1 and 2 GB | 8.5 s, 17.5 s and 30.2 s | 155, 150 and 156 MiB |
+
+The list of conflicts, and a hash of each conflicting key of the current shard, still grow with their number.

@@ -29,15 +29,29 @@ type ReapplicationQueue struct {
 
 func (q *ReapplicationQueue) isFinished() bool { return len(q.Results) == len(q.Commands) }
 
-// ComputeFirstVersion returns a version above all those of the generations before generation.
-func ComputeFirstVersion(generation base.Generation) base.Version {
-	return base.ComputeVersion(base.MakeRecoveryTerm(computeFirstRecoveryNumber(generation)), 0)
+// PrecedesGeneration reports whether term belongs to a generation before generation. A version cannot tell that, because
+// a restore skips the versions of several generations.
+func PrecedesGeneration(term base.Term, generation base.Generation) bool {
+	return term.GetRecoveryNumber() < computeFirstRecoveryNumber(generation)
+}
+
+// ListFirstVersions returns, for each shard, a lower bound of the versions that it issues since the promotion of plan.
+// A dropped write reaches that bound only if the promotion has dropped a restore before it. An unavailable shard has zero.
+func ListFirstVersions(plan *failoverpb.Plan) ([]base.Version, error) {
+	choices, err := DecodeChoices(plan.Choices, plan.GetShardCount())
+	versions := make([]base.Version, len(choices))
+	for shard, choice := range choices {
+		if choice != nil {
+			versions[shard] = base.ComputeVersion(choice.computeTerm(base.Generation(plan.Report.Generation)), 0)
+		}
+	}
+	return versions, err
 }
 
 // ListPromotionCommands returns the commands that follow the forced configuration of a log that ends in lastTerm: a
 // promotion marker if the shard enters the generation of cluster, and otherwise none.
 func ListPromotionCommands(lastTerm base.Term, cluster *topology.Topology) [][]byte {
-	if cluster.ClusterVersion < version.V3 || lastTerm.GetRecoveryNumber() >= computeFirstRecoveryNumber(cluster.Generation) {
+	if cluster.ClusterVersion < version.V3 || !PrecedesGeneration(lastTerm, cluster.Generation) {
 		return nil
 	}
 	return [][]byte{command.AppendPromotionMarker(nil)}
@@ -209,8 +223,7 @@ func addResults(owners []*ReapplicationQueue, results []*failoverpb.CommandResul
 	return count, err
 }
 
-// reapplyCommands validates commands first: a committed entry that does not decode would stop every replica, and a
-// version of the current generation could be issued again.
+// reapplyCommands validates commands first: a committed entry that does not decode would stop every replica.
 func (p *Participant) reapplyCommands(
 	state *failoverpb.NodeState, commands []*failoverpb.ShardCommand, response *failoverpb.Response, done func(error),
 ) {
@@ -236,8 +249,8 @@ func validateShardCommand(next *failoverpb.ShardCommand, generation base.Generat
 		return command.ValidateQuery(new(MakeKeyQuery(next)))
 	}
 	decoded, err := command.DecodeReapplication(next.Data)
-	if firstVersion := ComputeFirstVersion(generation); err == nil && (decoded.Version >= firstVersion || decoded.Generation >= generation) {
-		err = fmt.Errorf("version=%d and generation=%d, expected below %d and %d", decoded.Version, decoded.Generation, firstVersion, generation)
+	if err == nil && decoded.Generation >= generation {
+		err = fmt.Errorf("generation=%d, expected below %d", decoded.Generation, generation)
 	}
 	return err
 }

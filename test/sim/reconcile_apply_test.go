@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -203,11 +204,47 @@ func TestExportOfUnavailableShardIsNeverApplied(t *testing.T) {
 		s := &reconciledShard{Cluster: c, t: t}
 		file, summary := s.exportDisks(c.GetSiteNodes(east)...)
 		require.Contains(t, summary.UnavailableShards, base.ShardID(0))
-		require.Equal(t, []reconcile.Reason{reconcile.ReasonShardUnavailable, reconcile.ReasonShardUnavailable}, s.applyExport(file))
+		require.Equal(t, 2, summary.WriteCount, string(file))
+		reasons := s.applyExport(file)
+		require.Equal(t, []reconcile.Reason{reconcile.ReasonShardUnavailable}, slices.Compact(slices.Clone(reasons)))
 		_, err := c.NewCoordinator(nil).ImportShards(c.MakeImportOptions())
 		require.NoError(t, err)
 		applied, err := s.tryApply(file, false)
 		require.NoError(t, err)
-		require.Equal(t, reconcile.ApplySummary{SkippedCount: 2}, *applied)
+		require.Equal(t, reconcile.ApplySummary{SkippedCount: len(reasons)}, *applied)
 	}, 0)
+}
+
+// skipVersions raises the term of the shard as a restore does, beyond the versions of four promotions.
+func (s *reconciledShard) skipVersions() {
+	minTerm := uint32(s.FindLeader(0).GetGroup(0).GetTerm()) + uint32(4*base.VersionsPerGeneration/base.VersionsPerTerm)
+	request := command.Request{Command: command.AppendImport(nil, nil), Responder: ignoringResponder{}}
+	s.PollUntil("the raised term", time.Minute, func() bool {
+		leader := s.FindLeader(0)
+		if leader != nil {
+			leader.Call(func() { leader.GetNode().SubmitInTerm(minTerm, request) })
+		}
+		return leader != nil && uint32(leader.GetGroup(0).GetLastID().Term) >= minTerm
+	})
+	s.RunFor(time.Second)
+}
+
+type ignoringResponder struct{}
+
+func (ignoringResponder) Respond(uint64, *command.Response) {}
+
+func TestRestoredClusterIsReconciled(t *testing.T) {
+	runReconcileTest(t, Options{}, func(s *reconciledShard) {
+		s.skipVersions()
+		s.createHolds()
+		s.cutLinkUntilAsync()
+		s.commitPayments(10)
+		expected := s.getLastState()
+		s.skipVersions() // The promoted shard would issue lower versions than that of the next write.
+		s.commitTransaction(s.makePut("later0", 0))
+		s.promoteAfterLoss(east, heldPromotion)
+		file, _ := s.exportDisks(s.GetSiteNodes(east)...)
+		require.Equal(t, []reconcile.Reason{reconcile.ReasonRestoreDropped}, s.applyExport(file))
+		require.Equal(t, expected, s.readContents())
+	})
 }

@@ -178,3 +178,21 @@ func TestRandomExports(t *testing.T) {
 		}
 	}, drawOptions)
 }
+
+// The secondary site never learns that its last entry committed, and the old site keeps no entry of that term.
+func TestMergedExportProvesRetainedTail(t *testing.T) {
+	runReconcileTest(t, makeForgetfulOptions(), func(s *reconciledShard) {
+		s.createHolds()
+		layout := s.GetLayout(0)
+		s.commitTransaction(s.makeAddition("balance0", 1))
+		s.cutLinkUntilAsync()
+		require.Less(t, layout[2].GetGroup(0).GetCommitIndex(), layout[2].GetGroup(0).GetLastID().Index)
+		layout[0].holdDown()
+		s.RunFor(2 * time.Second)
+		layout[0].release()
+		s.commitPayments(200)
+		s.RunFor(30 * time.Second)
+		s.promoteAfterLoss(east, heldPromotion)
+		require.NotEmpty(t, s.requireFullRecovery(layout[:2]...).MergedShards)
+	})
+}

@@ -49,6 +49,9 @@ func ApplyTransactions(
 		lastGeneration: base.Generation(plan.Report.Generation - 1), affectedShards: indexAffectedShards(plan),
 		removalPath: plan.Report.Removal.GetExportPath(),
 	}
+	if err == nil {
+		w.firstVersions, err = failover.ListFirstVersions(plan)
+	}
 	if err == nil && reapplier.GetClusterVersion() < version.V3 {
 		w.isLegacy, err = true, visitWholeTransactions(transactions, w.checkLegacyTransaction)
 	}
@@ -80,6 +83,7 @@ type applyWindow struct {
 	lastGeneration base.Generation
 	affectedShards []*twinkvv1.AffectedShard
 	removalPath    string
+	firstVersions  []base.Version
 
 	groups []*shardGroup
 	size   int
@@ -166,6 +170,8 @@ func (w *applyWindow) prepareTransaction(group *shardGroup, transaction *Transac
 	switch removedVersion := base.Version(affected.GetRemovedVersions().GetLast()); {
 	case transaction.IsUnproven:
 		outcome.withheldReason, transaction.After = ReasonUnproven, 0
+	case transaction.FollowsRestore || transaction.Version >= w.firstVersions[transaction.Shard]:
+		outcome.withheldReason, transaction.After = ReasonRestoreDropped, 0
 	case transaction.Generation != w.lastGeneration && affected != nil:
 		outcome.withheldReason, transaction.After = ReasonLaterPromotion, 0
 	case transaction.Version > removedVersion:

@@ -31,7 +31,7 @@ const (
 	// ReasonWritesNotHeld means that the transaction is atomic and free of conflicts only while writes are held.
 	ReasonWritesNotHeld Reason = "writes_not_held"
 	// ReasonRestoreDropped means that a restore or a revert made the write. The export lacks the changes that it made to
-	// the request IDs, so it must run again.
+	// the request IDs, so it must run again. It also stands for Write.FollowsRestore.
 	ReasonRestoreDropped Reason = "restore_dropped"
 	// ReasonUnproven means Write.IsUnproven.
 	ReasonUnproven Reason = "unproven"

@@ -3,9 +3,12 @@ package reconcile
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
 
@@ -30,6 +33,7 @@ func (r openReplica) exportKeys(kind stepKind) error {
 		return err
 	}
 	defer image.Close()
+	r.findSharedVersions(image)
 	end := image.GetMeta()
 	template := Write{Transaction: computeVersion(end.EntryID), Committed: true, IsMerged: true}
 	difference := keyDifference{openReplica: r, image: image, template: template}
@@ -49,7 +53,32 @@ func (r openReplica) exportKeys(kind stepKind) error {
 	countBefore := r.writeCount
 	r.outputError = difference.visitWrites(r.emitWrite)
 	r.cursor, r.copied, r.isMerged = end, nil, r.isMerged || r.writeCount > countBefore
+	r.trimDiverged()
 	return r.outputError
+}
+
+// findSharedVersions advances the cursor over the retained entries that image proves to be in the best log. A stored
+// version of a term shows that the log has all entries of that term up to it.
+func (t *shardTask) findSharedVersions(image *kv.Image) {
+	if len(t.diverged) == 0 || t.diverged[0].Index != t.cursor.Index+1 {
+		return
+	}
+	known := knownTerms{}
+	for _, entry := range t.diverged {
+		known[entry.Term] = 0
+	}
+	terms := slices.Sorted(maps.Keys(known))
+	// Damage only hides evidence, which leaves more entries diverged.
+	_ = image.VisitVersions(func(version base.Version) {
+		for _, term := range terms {
+			if first := base.ComputeVersion(term, t.cursor.Index); version > first && version <= first+base.VersionsPerTerm {
+				known.addEntry(raft.EntryID{Term: term, Index: t.cursor.Index + base.LogIndex(version-first)})
+			}
+		}
+	})
+	for _, entry := range t.diverged[:known.countSharedEntries(t.diverged)] {
+		t.advanceCursor(&entry)
+	}
 }
 
 func (d *keyDifference) findDeletesInHistory() error {

@@ -36,6 +36,9 @@ type Write struct {
 	// IsUnproven is set if the stores do not show that the transaction is whole, that it took effect, and that the
 	// export has all transactions before it. Such a write is never put back.
 	IsUnproven bool
+	// FollowsRestore is set if the promotion has dropped a restore before the write. The promoted shard then issues
+	// lower versions than Version, so the write is never put back.
+	FollowsRestore bool
 	// IsMerged is set if the transaction stands for several entries, and has the last write of each of their keys.
 	IsMerged  bool
 	RequestID []byte
@@ -100,12 +103,16 @@ func ExportWrites(plan *failoverpb.Plan, sources []offline.Source, promoted Prom
 	if err != nil {
 		return nil, err
 	}
+	firstVersions, err := failover.ListFirstVersions(plan)
+	if err != nil {
+		return nil, err
+	}
 	summary, affectedShards := &Summary{}, indexAffectedShards(plan)
 	var tasks []*shardTask
 	for shard, logs := range readLogs(plan, sources, summary) {
 		task := &shardTask{
 			shard: base.ShardID(shard), promoted: promoted, emit: emit, logs: rankStoredLogs(logs),
-			removedVersion: base.Version(affectedShards[shard].GetRemovedVersions().GetLast()),
+			removedVersion: base.Version(affectedShards[shard].GetRemovedVersions().GetLast()), firstVersion: firstVersions[shard],
 		}
 		if choices[shard] != nil {
 			task.retained = choices[shard].Log

@@ -55,6 +55,8 @@ type shardTask struct {
 	retained failover.ReplicaLog
 	// removedVersion is the last one that a consistent promotion removed, or zero.
 	removedVersion base.Version
+	// firstVersion is the element of failover.ListFirstVersions.
+	firstVersion base.Version
 
 	// cursor is the last entry that is retained or exported.
 	cursor raft.ImageMeta
@@ -115,10 +117,15 @@ func (t *shardTask) isRetained(id raft.EntryID) bool {
 
 func (t *shardTask) advanceCursor(entry *raft.Entry) {
 	t.cursor.Advance(entry)
-	if len(t.diverged) > 0 && t.diverged[0].GetID() == entry.GetID() {
-		t.diverged = t.diverged[1:]
-	}
+	t.trimDiverged()
 	t.copied = t.copied[min(len(t.copied), 1):]
+}
+
+// trimDiverged removes the entries that the cursor proves to be in the best log.
+func (t *shardTask) trimDiverged() {
+	if len(t.diverged) > 0 && t.cursor.Term <= t.retained.GetLastID().Term {
+		t.diverged = t.diverged[knownTerms{t.cursor.Term: t.cursor.Index}.countSharedEntries(t.diverged):]
+	}
 }
 
 func (t *shardTask) getCopiedEnd() base.LogIndex {
@@ -234,10 +241,11 @@ func (r openReplica) runStep(kind stepKind) error {
 // emitWrite completes write with what holds for the whole task, and passes it to the output.
 func (t *shardTask) emitWrite(write *Write) error {
 	write.Shard, write.IsUnproven, t.lastTransaction = t.shard, t.partial != nil || t.isUnavailable(), write.Transaction
+	write.FollowsRestore = !t.isUnavailable() && write.Transaction >= t.firstVersion
 	if write.Transaction > t.removedVersion {
 		write.After = t.removedVersion
 	}
-	if len(t.diverged) > 0 && slices.ContainsFunc(t.diverged, func(entry raft.Entry) bool { return entry.Kind == raft.EntryNormal }) {
+	if slices.ContainsFunc(t.diverged, func(entry raft.Entry) bool { return entry.Kind == raft.EntryNormal }) {
 		write.Rules.FirstDiverged = computeVersion(t.diverged[0].GetID())
 		write.Rules.LastDiverged = computeVersion(t.retained.GetLastID())
 	}

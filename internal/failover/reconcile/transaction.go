@@ -22,8 +22,8 @@ type Transaction struct {
 	command.Reapplication
 	// Pieces, unless it is nil, replaces Writes and Requests, which are too large for memory.
 	Pieces PieceSequence
-	// IsUnproven is Write.IsUnproven.
-	IsUnproven bool
+	// IsUnproven and FollowsRestore are the fields of Write.
+	IsUnproven, FollowsRestore bool
 }
 
 // PieceSequence yields the Writes and Requests of one transaction, and stops after an error. It can be iterated

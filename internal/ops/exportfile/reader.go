@@ -10,14 +10,17 @@ import (
 
 	"github.com/go-json-experiment/json"
 
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/internal/server/jsonapi"
 )
 
 // maxLineSize holds the largest key and value with each byte escaped as six.
 const maxLineSize = 7 * command.MaxValueSize
+
+// versionLimit exceeds every version that a shard can issue.
+const versionLimit base.Version = 1 << 63
 
 // reader parses the transactions in a part of an export for index.
 type reader struct {
@@ -115,7 +118,7 @@ func (r *reader) checkLine(l *line) error {
 	if err := r.index.checkOrigin(l.Origin); err != nil {
 		return err
 	}
-	switch versionLimit, shardCount := failover.ComputeFirstVersion(l.Generation+1), len(r.index.runsByShard); {
+	switch shardCount := len(r.index.runsByShard); {
 	case int(l.Shard) >= shardCount:
 		return fmt.Errorf("shard=%d, expected below %d", l.Shard, shardCount)
 	case l.Version == 0 || l.Version > l.Transaction || l.Transaction >= versionLimit:
@@ -132,13 +135,14 @@ func (r *reader) checkLine(l *line) error {
 func (l *line) makeTransaction() *reconcile.Transaction {
 	// Cluster version 2 exported the keys of a shard without a log in this form, and omitted the deletes.
 	lacksDeletes := l.Committed && l.Time.IsZero() && !l.Merged
-	return &reconcile.Transaction{Shard: l.Shard, IsUnproven: l.Unproven || lacksDeletes, Reapplication: command.Reapplication{
+	header := command.Reapplication{
 		Version: l.Transaction, After: l.After,
 		ReapplicationRules: command.ReapplicationRules{
 			Generation: l.Generation, IsUnconditional: l.Unconditional, ComparedAt: l.ComparedAt,
 			FirstDiverged: l.FirstDiverged, LastDiverged: l.LastDiverged,
 		},
-	}}
+	}
+	return &reconcile.Transaction{Shard: l.Shard, Reapplication: header, IsUnproven: l.Unproven || lacksDeletes, FollowsRestore: l.FollowsRestore}
 }
 
 func (l *line) addContents(transaction *command.Reapplication, shardCount int) error {

@@ -56,13 +56,14 @@ type line struct {
 
 // transactionRules are the same on all lines of a transaction. They are fields of reconcile.Write.
 type transactionRules struct {
-	Unproven      bool         `json:"unproven,omitzero"`
-	Merged        bool         `json:"merged,omitzero"`
-	Unconditional bool         `json:"unconditional,omitzero"`
-	After         base.Version `json:"after,omitzero"`
-	ComparedAt    base.Version `json:"compared_at,omitzero"`
-	FirstDiverged base.Version `json:"first_diverged,omitzero"`
-	LastDiverged  base.Version `json:"last_diverged,omitzero"`
+	Unproven       bool         `json:"unproven,omitzero"`
+	Merged         bool         `json:"merged,omitzero"`
+	FollowsRestore bool         `json:"follows_restore,omitzero"`
+	Unconditional  bool         `json:"unconditional,omitzero"`
+	After          base.Version `json:"after,omitzero"`
+	ComparedAt     base.Version `json:"compared_at,omitzero"`
+	FirstDiverged  base.Version `json:"first_diverged,omitzero"`
+	LastDiverged   base.Version `json:"last_diverged,omitzero"`
 }
 
 const (
@@ -123,7 +124,8 @@ func (w *Writer) WriteDropped(write *reconcile.Write) error {
 	next := makeLine(&write.ExportedWrite)
 	next.Time, next.Committed = write.Time, write.Committed
 	next.transactionRules = transactionRules{
-		Unproven: write.IsUnproven, Merged: write.IsMerged, Unconditional: write.Rules.IsUnconditional, After: write.After,
+		Unproven: write.IsUnproven, Merged: write.IsMerged, FollowsRestore: write.FollowsRestore,
+		Unconditional: write.Rules.IsUnconditional, After: write.After,
 		ComparedAt: write.Rules.ComparedAt, FirstDiverged: write.Rules.FirstDiverged, LastDiverged: write.Rules.LastDiverged,
 	}
 	next.setRequest(write.RequestID, write.Fingerprint, write.Counters)

@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"errors"
 	"iter"
 
 	"github.com/puvela/twinkv/internal/core/base"
@@ -11,10 +12,8 @@ import (
 // IsWrittenAfter reports whether an entry after start may have stored version in epoch. A Reapplication stores the
 // versions of an earlier generation, so only the epoch can tell for those.
 func IsWrittenAfter(start raft.ImageMeta, version base.Version, epoch base.Epoch) bool {
-	if version < base.Version(countPromotions(start.Term))*base.VersionsPerGeneration {
-		return epoch >= start.Epoch
-	}
-	return version > base.ComputeVersion(start.Term, start.Index)
+	mayBeReapplied := countPromotions(start.Term) > 0 && epoch >= max(start.Epoch, 1)
+	return mayBeReapplied || version > base.ComputeVersion(start.Term, start.Index)
 }
 
 // IterateWritesAfter yields, in key order, the current items for which IsWrittenAfter holds. It reads every key and
@@ -33,4 +32,26 @@ func (s *Image) IterateWritesAfter(start raft.ImageMeta) iter.Seq2[command.Item,
 			yield(command.Item{}, err)
 		}
 	}
+}
+
+// VisitVersions visits each version in the keys, the request IDs and the history, with repetitions and zeros.
+func (s *Image) VisitVersions(visit func(base.Version)) error {
+	var decodeError error
+	err := s.scanRecords(keyspaceKinds[:], nil, func(kind keyKind, _, stored []byte) bool {
+		var value storedValue
+		var record requestRecord
+		switch kind {
+		case kindChanges:
+			decodeError = visitAllChanges(stored, func(c change) { visit(c.version) })
+		case kindRequest:
+			record, decodeError = decodeRequestRecord(stored)
+		default:
+			value, decodeError = decodeValue([]byte{byte(kind)}, stored)
+		}
+		if decodeError == nil {
+			visit(max(value.version, record.result.Version))
+		}
+		return decodeError == nil
+	})
+	return errors.Join(err, decodeError)
 }

@@ -72,7 +72,8 @@ func (r reapplier) checkWrites(retainedAttempt base.Version) (command.Result, er
 	for index := range r.Writes {
 		write := &r.Writes[index]
 		current, err := r.batch.readVersion(r.handle, write.Key)
-		isChanged := current >= base.Version(r.promotionCount)*base.VersionsPerGeneration
+		// Every version since the promotion is above the exported ones. An overlapping export has stored an equal one.
+		isChanged := current > max(write.Version, r.LastDiverged)
 		if r.isLegacy() {
 			isChanged = current >= write.Version || r.IsPart && r.hasClientCommand()
 		}
