@@ -211,7 +211,7 @@ func convertRejection(response *command.Response) *Error {
 	} else if result.Status.IsAdditionFailure() {
 		failure = convertAdditionFailure(result)
 	} else if result.Status == command.StatusPartlyReverted {
-		failure = newError(CodePartlyReverted, "the write was applied before, and a restore or a revert may have removed only a part of it")
+		failure = newError(CodePartlyReverted, "the write was sent before, and a restore, a revert or a salvage may have removed a part of it")
 		failure.Outcome = OutcomeUnknown
 	}
 	failure.StateID = uint64(response.StateID)

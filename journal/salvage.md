@@ -23,8 +23,38 @@ acknowledged a transaction whose condition is now unreadable, and its writes to 
 join the loss, transitively, and the same holds for a command whose request ID is unreadable, because it may be a retry. This deletes a readable old value in
 the case where nobody ever applied the command. The replica cannot tell the cases apart.
 
-The history goes too, because a past snapshot would show a lost key as absent. The loss can grow between the listing and its execution, through new entries. The store then
+The history goes too, because a past snapshot would show a lost key as absent. The loss can grow between the listing and its execution, through new entries. The command then
 refuses, and the operator lists again. An unreadable table block is excised first, and the shard's record keeps the excised bounds, so a crash between the two steps forgets nothing.
+
+## Combining the replicas
+
+The first release salvaged the leader's replica alone, and so deleted keys that a follower could read (against I11). The operator had to save them one by one, from stopped nodes.
+The difficulty is that each replica stops at its own first undecidable entry, so a record of one is not valid at another.
+
+| Option | Judgment |
+|---|---|
+| Take the value with the highest version | It revives a key that was deleted or replaced inside an unreadable range |
+| Each replica replays its own log to the plan, and the results are united | A transfer between two keys, each damaged on another replica, loses both |
+| Replicas repair single records from each other, without an operator | The best for users, but a new peer protocol among states that keep moving. Not built |
+| **The plan's entry stops all replicas. One replay starts at the lowest applied index, and takes unknown records at each further one** | Chosen |
+
+The replay runs the ordinary `Batch` on an engine that fails the read of any unknown record. The first release had a separate analysis of what a command reads, which
+ignored imports and reapplications, and lost the keys of a mere retry. The listing runs the same replay without the recovered values. The target is the replica that is
+furthest ahead, because the log carries records only forward. The patch is staged in memory, not in the log: after a restart the sources still have every record.
+
+Three things that the tests found:
+
+- **Wrong guess:** that a command which the lowest replica cannot decide only needs a proof that it had no effect. In several of 300 simulations, the replica that had applied
+  it had written the value into an unreadable range. The request ID's record, or the version of another key, now also proves a success, and the log supplies the value.
+  In the 1,000 cases of `TestMergeLosesOnlyWhatNoReplicaCanRead` that lowered the lost keys from 217 to 156. The merge recovers 3,075 others that the target cannot read.
+- An undecidable command first left no request ID. If later writes had replaced its keys, nothing was listed, and its retry could execute again. It now gets a record that fails the retry.
+- Replicas first discarded their unreadable ranges as soon as the plan committed. That made their history unusable before it had proved a lagging replica's keys unchanged.
+
+A request ID's record has no keys, so the IDs of lost writes cannot be selected. The salvage stores a rewind, as a revert does, with the lost ranges instead. It makes the retry fail
+rather than execute again, because an older write of the key would then return as its current value.
+
+On four real processes, a shard of 200,000 values of 1,000 bytes had damage in 30% of its key range in each site. The confirming command took 2.7 s and lost no key
+(`TestSalvageCombinesDamagedFiles -salvage-keys 200000`, one run on a shared machine).
 
 ## Committing the plan
 
@@ -62,9 +92,10 @@ A later command with a condition or a request ID counts as undecidable, because 
 ## Open
 
 - A repair discards an unreadable range while a source is reachable. If that source dies in the same instant (seed 2488), the range needs a salvage.
-- A table block names a range, not its keys. The range also takes the readable, newer values within its bounds.
-- Two replicas with different damage together hold every key. They are not merged: the operator reads the listed keys from the other disk with `twinkv inspect`, and
-  writes them again. That does not cover a range, a request ID, or a replica that cannot apply its own log.
+- A table block names a range, not its keys. If no other replica can read it, the range also takes the newer values within its bounds, which only a get of the right key would find.
+- A replica beyond the retained log supplies no request IDs, and no keys once the history has expired.
+- Damage that arises between two steps of an undo leaves a part of the removal applied. The salvage lists the removal as skipped, and does not name those keys.
+- A command without a request ID, whose keys have all been replaced since, leaves no evidence of its outcome.
 
 The first version of the revert broke Raft's safety, although 18,000 random schedules passed. A model-labelled review found the schedule: a member rejected
 a probe before its new term was durable, crashed, and then acknowledged the earlier leader. Rejections now wait for the sync (`TestUnsyncedRejectionAllowsNoRevert`).

@@ -2,14 +2,17 @@ package cli
 
 import (
 	"cmp"
-	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"maps"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/ops/salvage"
 	"github.com/puvela/twinkv/internal/server/adminpb"
 )
 
@@ -24,6 +27,9 @@ type salvageReport struct {
 	// Token identifies exactly these losses. It is empty if no shard can be salvaged.
 	Token       string `json:"token"`
 	IsConfirmed bool   `json:"confirmed"`
+
+	// losses are those of the Shards without a Refusal.
+	losses []salvage.ShardLoss
 }
 
 type salvageShard struct {
@@ -31,17 +37,16 @@ type salvageShard struct {
 	Node    string   `json:"node"`
 	Lost    []string `json:"lost"`
 	Refusal string   `json:"refusal,omitempty"`
-
-	plan   []byte
-	client adminpb.SalvageClient
+	// RevokesRetries is set if a retry of an earlier write to a lost key will fail.
+	RevokesRetries bool `json:"revokes_retries"`
 }
 
 func newSalvageCommand(globals *globalFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "salvage",
 		Short: "List the unreadable keys of shards without an intact replica, or confirm their loss",
-		Long: "Without --confirm-loss, it changes nothing. With it, the listed keys and request IDs are deleted, the loss is\n" +
-			"recorded in the audit log, and all other keys of those shards are served and replicated again.",
+		Long: "Without --confirm-loss, it changes nothing. With it, the damaged replicas of each shard are combined. The listed\n" +
+			"records, which none of them can supply, are deleted, and the loss is recorded in the audit log.",
 		Args: cobra.NoArgs,
 	}
 	token := command.Flags().String("confirm-loss", "", "the token of a listing whose records may be deleted")
@@ -55,65 +60,60 @@ func runSalvage(command *cobra.Command, globals *globalFlags, token string) erro
 	if err != nil {
 		return err
 	}
-	report := &salvageReport{Shards: []salvageShard{}}
+	coordinator := &salvage.Coordinator{Nodes: map[base.NodeID]salvage.Node{}, Sleep: func(duration time.Duration) error {
+		time.Sleep(duration)
+		return ctx.Err()
+	}}
+	namesByID := map[base.NodeID]string{}
 	for _, node := range status.Nodes {
 		if node.Role != "storage" || node.State == "removed" || node.Health != "up" {
 			continue
 		}
 		connection, err := endpoints.Dial(node.GrpcAddress)
-		if err == nil {
-			defer connection.Close()
-			err = report.addLosses(ctx, node.Name, adminpb.NewSalvageClient(connection))
-		}
 		if err != nil {
 			return fmt.Errorf("node=%s: %w", node.Name, err)
 		}
+		defer connection.Close()
+		id := base.NodeID(node.Id)
+		namesByID[id] = node.Name
+		coordinator.Nodes[id] = salvage.RemoteNode{Context: ctx, Client: adminpb.NewSalvageClient(connection)}
 	}
-	report.computeToken()
-	if command.Flags().Changed("confirm-loss") {
-		if err := report.confirmLosses(ctx, token); err != nil {
-			return err
+	var losses []salvage.ShardLoss
+	for _, id := range slices.Sorted(maps.Keys(namesByID)) {
+		found, err := coordinator.FindLosses(id)
+		if err != nil {
+			return fmt.Errorf("node=%s: %w", namesByID[id], err)
 		}
+		losses = append(losses, found...)
+	}
+	report := makeSalvageReport(losses, namesByID)
+	if command.Flags().Changed("confirm-loss") {
+		if token == "" || token != report.Token {
+			return fmt.Errorf("--confirm-loss=%q does not match the current losses: run 'twinkv salvage' and review them", token)
+		}
+		if err := coordinator.SalvageShards(report.losses); err != nil {
+			return fmt.Errorf("%w; the shard may serve nothing until you run 'twinkv salvage' again", err)
+		}
+		report.IsConfirmed = true
 	}
 	return globals.printResult(command, report, report.fillTable)
 }
 
-func (r *salvageReport) addLosses(ctx context.Context, nodeName string, client adminpb.SalvageClient) error {
-	response, err := client.FindLosses(ctx, &adminpb.FindLossesRequest{})
-	for _, loss := range response.GetLosses() {
-		r.Shards = append(r.Shards, salvageShard{
-			Shard: loss.Shard, Node: nodeName, Lost: append([]string{}, loss.Records...), Refusal: loss.Refusal,
-			plan: loss.Plan, client: client,
-		})
-	}
-	return err
-}
-
-func (r *salvageReport) computeToken() {
-	slices.SortFunc(r.Shards, func(a, b salvageShard) int { return cmp.Compare(a.Shard, b.Shard) })
-	digest := sha256.New()
-	for _, shard := range r.Shards {
-		if shard.Refusal == "" {
-			fmt.Fprintf(digest, "%d %x\n", shard.Shard, shard.plan)
-			r.Token = hex.EncodeToString(digest.Sum(nil)[:lossTokenSize])
+func makeSalvageReport(losses []salvage.ShardLoss, namesByID map[base.NodeID]string) *salvageReport {
+	slices.SortFunc(losses, func(a, b salvage.ShardLoss) int { return cmp.Compare(a.Shard, b.Shard) })
+	report, digest := &salvageReport{Shards: []salvageShard{}}, sha256.New()
+	for _, loss := range losses {
+		shard := salvageShard{Shard: uint32(loss.Shard), Node: namesByID[loss.GetLeader()], Lost: []string{}}
+		if loss.Refusal != nil {
+			shard.Refusal = loss.Refusal.Error()
+		} else {
+			shard.Lost, shard.RevokesRetries = loss.Plan.Loss.DescribeRanges(), loss.Plan.Loss.HasKeys()
+			fmt.Fprintf(digest, "%d %x\n", loss.Shard, loss.Plan.Loss.Encode())
+			report.Token, report.losses = hex.EncodeToString(digest.Sum(nil)[:lossTokenSize]), append(report.losses, loss)
 		}
+		report.Shards = append(report.Shards, shard)
 	}
-}
-
-func (r *salvageReport) confirmLosses(ctx context.Context, token string) error {
-	if token == "" || token != r.Token {
-		return fmt.Errorf("--confirm-loss=%q does not match the current losses: run 'twinkv salvage' and review them", token)
-	}
-	for _, shard := range r.Shards {
-		if shard.Refusal != "" {
-			continue
-		}
-		if _, err := shard.client.ConfirmLoss(ctx, &adminpb.ConfirmLossRequest{Shard: shard.Shard, Plan: shard.plan}); err != nil {
-			return fmt.Errorf("shard=%d, after the lower shards were confirmed: %w", shard.Shard, err)
-		}
-	}
-	r.IsConfirmed = true
-	return nil
+	return report
 }
 
 func (r *salvageReport) fillTable(t *table) {
@@ -130,10 +130,13 @@ func (r *salvageReport) fillTable(t *table) {
 		for _, record := range slices.Concat(shard.Lost, []string{"the history"}) {
 			t.addRow(shard.Shard, shard.Node, record)
 		}
+		if shard.RevokesRetries {
+			t.addRow(shard.Shard, shard.Node, "the results of earlier writes to these keys: their retries fail")
+		}
 	}
 	switch {
 	case r.IsConfirmed:
-		t.addRow("The loss is confirmed. If the alarm replica-damaged stays, run 'twinkv salvage' again.")
+		t.addRow("The shards are salvaged. If the alarm replica-damaged stays, run 'twinkv salvage' again.")
 	case r.Token != "":
 		t.addRow("Nothing has changed. To delete these records: twinkv salvage --confirm-loss " + r.Token)
 	}

@@ -21,6 +21,7 @@ func TestReportAndExportHoldAfterSalvage(t *testing.T) {
 		for index := range writeCount {
 			c.RunOperations(time.Minute, c.NewPut(0, index%2))
 		}
+		c.RunFor(time.Second) // The voter applies every write, so that none replaces the damaged value later.
 		heal := c.dropCrossSiteFrames()
 		c.RunOperations(time.Minute, c.NewPut(0, 0), c.NewPut(0, 1))
 		evidence := c.DestroySite(east)

@@ -9,7 +9,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/node/partition"
+	"github.com/puvela/twinkv/internal/ops/salvage"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
@@ -18,18 +18,17 @@ import (
 const repairRoundDuration = 10 * time.Second
 
 // FindLosses returns what `twinkv salvage` lists for a running node.
-func (p *Process) FindLosses() (losses []partition.ShardLoss) {
-	isDone := false
-	p.Call(func() {
-		p.GetNode().FindLosses(func(found []partition.ShardLoss) { losses, isDone = found, true })
-	})
-	p.cluster.WaitUntil("the losses", time.Minute, func() bool { return isDone })
+func (p *Process) FindLosses() []salvage.ShardLoss {
+	losses, err := p.cluster.NewSalvageCoordinator().FindLosses(p.Spec.ID)
+	if err != nil {
+		p.cluster.Failf("find the losses of %s: %v", p, err)
+	}
 	return losses
 }
 
 // SalvageShard confirms a loss while no client writes. checkSalvage waits for the result, and verifies that each key is
 // either in the loss and absent, or has the value that it would have without the damage.
-func (p *Process) SalvageShard(loss partition.ShardLoss) (checkSalvage func()) {
+func (p *Process) SalvageShard(loss salvage.ShardLoss) (checkSalvage func()) {
 	c, group := p.cluster, p.GetGroup(loss.Shard)
 	c.recordFault("salvage", []any{p, loss.Shard, loss.Plan.Loss.DescribeRanges()})
 	c.confirmedLosses = append(c.confirmedLosses, confirmedLoss{loss.Shard, loss.Plan.Loss})
@@ -49,11 +48,9 @@ func (p *Process) SalvageShard(loss partition.ShardLoss) (checkSalvage func()) {
 	if err != nil && isComparable {
 		c.Failf("apply the log to the intact copy of shard=%d: %v", loss.Shard, err)
 	}
-	p.Call(func() {
-		if err := p.GetNode().ProposeSalvage(loss.Shard, &loss.Plan); err != nil {
-			c.Failf("salvage shard=%d: %v", loss.Shard, err)
-		}
-	})
+	if _, err := c.NewSalvageCoordinator().StartSalvage(&loss); err != nil {
+		c.Failf("salvage shard=%d: %v", loss.Shard, err)
+	}
 	return func() {
 		c.PollUntil("the salvage", time.Minute, func() bool {
 			state, _ := p.GetNode().GetStore().GetShardState(loss.Shard)

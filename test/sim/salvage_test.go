@@ -10,6 +10,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/ops/salvage"
 	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
@@ -58,23 +59,19 @@ func TestSalvage(t *testing.T) {
 			leader := c.FindLeader(0)
 			loss := leader.FindLosses()[0]
 			submitUndecidableWrite(c)
-			for _, expectedCount := range []int{1, 0} {
-				leader.Call(func() { require.NoError(t, leader.GetNode().ProposeSalvage(0, &loss.Plan)) })
-				c.RunFor(repairRoundDuration)
-				losses := leader.FindLosses()
-				require.Len(t, losses, expectedCount)
-				if expectedCount > 0 {
-					loss = losses[0]
-				}
-			}
-		},
-		"the followers can read the dropped key": func(t *testing.T, c *Cluster, layout shardLayout) {
-			layout[0].DamageValue(0, 1)
-			for _, p := range layout[1:] {
-				p.DamageValue(0, 0)
-				p.Storage.State.StartScrub()
-			}
+			require.ErrorIs(t, c.NewSalvageCoordinator().SalvageShards([]salvage.ShardLoss{loss}), salvage.ErrLossGrown)
 			c.RunFor(repairRoundDuration)
+			losses := leader.FindLosses()
+			require.Len(t, losses, 1)
+			require.NoError(t, c.NewSalvageCoordinator().SalvageShards(losses))
+			c.RunFor(repairRoundDuration)
+			require.Empty(t, leader.FindLosses())
+		},
+		"only the learner can read the first key": func(t *testing.T, c *Cluster, layout shardLayout) {
+			damageEveryReplica(c, layout)
+			for _, p := range layout[:topology.SlotLearner] {
+				p.DamageValue(0, 0)
+			}
 			layout[3].Pause()
 			c.RunFor(2 * time.Second)
 			require.ErrorContains(t, layout[0].FindLosses()[0].Refusal, "unreachable")
@@ -174,7 +171,7 @@ func TestSalvageSkipsUndoWithoutHistory(t *testing.T) {
 		losses := leader.FindLosses()
 		require.Len(t, losses, 1)
 		require.NoError(t, losses[0].Refusal)
-		require.Equal(t, []string{"the consistent promotion's removal: the shard keeps its writes after the snapshot"},
+		require.Equal(t, []string{"the consistent promotion's removal: any key written after the snapshot may keep that write or be absent"},
 			losses[0].Plan.Loss.DescribeRanges())
 		leader.SalvageShard(losses[0])()
 		require.Equal(t, removed.Response.Result.Version, u.getVersion(0))

@@ -102,6 +102,9 @@ func ComputeVersion(term Term, index LogIndex) Version {
 	return Version(term.GetRecoveryNumber())<<40 + Version(uint32(term))*VersionsPerTerm + Version(index)
 }
 
+// GetRecoveryNumber returns that of the term from which ComputeVersion made v.
+func (v Version) GetRecoveryNumber() uint32 { return uint32(v >> 40) }
+
 // IncarnationID is chosen at random each time a process opens its data directory.
 type IncarnationID uint64
 

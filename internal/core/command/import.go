@@ -52,6 +52,9 @@ func (r *RequestRecord) EncodeAnnotation() []byte {
 		for _, hash := range rewind.KeptHashes {
 			buffer = codec.AppendUint64(buffer, hash)
 		}
+		for _, bound := range rewind.Bounds {
+			buffer = codec.AppendBytes(buffer, bound)
+		}
 	}
 	return buffer
 }
@@ -76,6 +79,9 @@ func (r *RequestRecord) DecodeAnnotation(data []byte) error {
 		}
 		for range readOperationCount(&reader) {
 			r.Rewind.KeptHashes = append(r.Rewind.KeptHashes, reader.ReadUint64())
+		}
+		for reader.GetRemaining() > 0 {
+			r.Rewind.Bounds = append(r.Rewind.Bounds, reader.ReadBytes())
 		}
 	}
 	return reader.Finish()

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"sort"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -48,13 +49,19 @@ type Rewind struct {
 	IsFinished bool
 	// KeptHashes exempts each key whose XXH64, or that of whose routing key, it contains. It is sorted.
 	KeptHashes []uint64
-	// IsInexact is set if the exempt keys are too many for KeptHashes.
+	// Bounds, unless it is empty, exempts the keys outside the ranges that a salvage has lost. It is sorted, and
+	// alternates between the start and the exclusive end of a range. The last range may lack its end.
+	Bounds [][]byte
+	// IsInexact is set if the exempt keys are too many for KeptHashes, and by a salvage.
 	IsInexact bool
 	// Epoch is that of the entry that stored the Rewind. It is not encoded.
 	Epoch base.Epoch
 }
 
 func (r *Rewind) keepsKey(key []byte) bool {
+	if len(r.Bounds) > 0 {
+		return sort.Search(len(r.Bounds), func(index int) bool { return bytes.Compare(r.Bounds[index], key) > 0 })%2 == 0
+	}
 	_, hasKey := slices.BinarySearch(r.KeptHashes, xxhash.Sum64(key))
 	_, hasTag := slices.BinarySearch(r.KeptHashes, xxhash.Sum64(topology.GetRoutingKey(key)))
 	return hasKey || hasTag

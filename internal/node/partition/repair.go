@@ -43,9 +43,8 @@ type replicaDamage struct {
 	isRepairing bool
 	// hasApplyFailed is set once the store has refused the entry after the applied index.
 	hasApplyFailed bool
-	// salvageIndex is the log index of the last kv.SalvagePlan whose execution has started.
-	salvageIndex base.LogIndex
-	// isSalvaging is set until that execution has ended.
+	// patch is set from StageSalvage until the salvage has ended, and isSalvaging while the store applies it.
+	patch       *kv.SalvagePatch
 	isSalvaging bool
 	local       localRepair
 }
@@ -57,7 +56,7 @@ func (r *replica) canApply() bool {
 
 // isChangingState reports whether a salvage or a local repair needs exclusive access to the applied state.
 func (d *replicaDamage) isChangingState() bool {
-	return d.isSalvaging || d.local.stage == localRepairDiscarding
+	return d.patch != nil || d.local.stage == localRepairDiscarding
 }
 
 // isPullingState reports whether the replica pulls an image however current its log is.
@@ -127,9 +126,7 @@ func (p *Partition) scheduleRepairs() {
 	}
 	for _, shard := range p.repair.damagedShards {
 		r := p.findReplica(shard)
-		// The other replicas stop at a salvage plan, and copy its result from this one.
-		_, salvagedEntries := r.findSalvagePlan()
-		isPossible := r.canCopy() && len(salvagedEntries) == 0 && !r.damage.isChangingState()
+		isPossible := r.canCopy() && !r.damage.isChangingState()
 		switch {
 		case r.damage.isRepairing && !isPossible:
 			r.damage.isRepairing = false

@@ -50,7 +50,7 @@ func (l *localRepair) postpone(now env.Instant) {
 // advanceLocalRepair runs at every tick of a damaged replica. isQueued is set if only maxRepairCount delays its copy.
 func (r *replica) advanceLocalRepair(isQueued bool) {
 	p, local := r.partition, &r.damage.local
-	if isQueued || p.catchUp.IsReceivingImage(r.shard) || !p.isServing || r.damage.isSalvaging {
+	if isQueued || p.catchUp.IsReceivingImage(r.shard) || !p.isServing || r.damage.patch != nil {
 		local.waitingSince = p.now
 		return
 	}

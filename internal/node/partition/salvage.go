@@ -4,56 +4,48 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/invariants"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
 
-// ShardLoss describes a damaged shard that this node leads.
-type ShardLoss struct {
+// DamagedShard describes a damaged shard that this node leads.
+type DamagedShard struct {
 	Shard base.ShardID
-	// Plan is valid unless Refusal says why the shard cannot be salvaged now.
-	Plan    kv.SalvagePlan
+	// Members have data, and start with the leader. They are valid unless Refusal says why no salvage is possible now.
+	Members []SalvageMember
 	Refusal error
 }
 
-// FindLosses reads the damaged shards that this node leads, and passes what a salvage would lose to done.
-func (p *Partition) FindLosses(done func([]ShardLoss)) {
-	var losses []ShardLoss
-	for _, shard := range p.repair.damagedShards {
-		if r := p.findReplica(shard); r != nil && r.leadership != nil && r.damage != nil {
-			losses = append(losses, ShardLoss{shard, kv.SalvagePlan{Replica: r.group.GetID()}, p.checkSalvage(shard)})
-		}
-	}
-	damagedRanges := p.repair.damagedRanges
-	p.submitStorageTask(env.QueueHistory, func() error {
-		for index := range losses {
-			if loss := &losses[index]; loss.Refusal == nil {
-				loss.Plan.Loss, loss.Refusal = p.store.FindUnreadableRecords(loss.Shard, damagedRanges)
-			}
-		}
-		return nil
-	}, func() {
-		for index := range losses {
-			if loss := &losses[index]; loss.Refusal == nil {
-				loss.Plan.Loss, loss.Refusal = p.addDependentKeys(loss.Shard, loss.Plan.Loss)
-			}
-		}
-		done(losses)
-	})
+// SalvageMember is a member of a DamagedShard.
+type SalvageMember struct {
+	ID base.ReplicaID
+	// IsReplicating is set if the member receives the leader's new entries.
+	IsReplicating bool
 }
 
-func (p *Partition) addDependentKeys(shard base.ShardID, unreadable kv.Loss) (kv.Loss, error) {
-	if err := p.checkSalvage(shard); err != nil {
-		return nil, err
+// ListDamagedShards returns the damaged shards that this node leads.
+func (p *Partition) ListDamagedShards() (shards []DamagedShard) {
+	for _, shard := range p.repair.damagedShards {
+		r := p.findReplica(shard)
+		if r == nil || r.leadership == nil || r.damage == nil {
+			continue
+		}
+		members := []SalvageMember{{r.group.GetID(), true}}
+		for _, member := range r.getMembers() {
+			if progress, _ := r.group.GetProgress(member.ID); member.ID != r.group.GetID() && !r.group.IsMemberLogOnly(member) {
+				members = append(members, SalvageMember{member.ID, progress.State == raft.ProgressReplicate})
+			}
+		}
+		shards = append(shards, DamagedShard{shard, members, p.checkSalvage(shard)})
 	}
-	r := p.findReplica(shard)
-	return p.store.AddDependentKeys(shard, unreadable, r.getUnappliedEntries(r.group.GetLastID().Index))
+	return shards
 }
 
 func (r *replica) getUnappliedEntries(through base.LogIndex) []raft.Entry {
@@ -65,6 +57,9 @@ func (p *Partition) checkSalvage(shard base.ShardID) error {
 	r := p.findReplica(shard)
 	if r == nil || r.leadership == nil || r.damage == nil || !p.isServing {
 		return fmt.Errorf("this node does not lead a damaged replica of shard=%d", shard)
+	}
+	if p.topology.ClusterVersion < version.V3 {
+		return fmt.Errorf("a salvage needs cluster version %d: finish the upgrade", version.V3)
 	}
 	for _, member := range r.getMembers() {
 		progress, _ := r.group.GetProgress(member.ID)
@@ -80,17 +75,17 @@ func (p *Partition) checkSalvage(shard base.ShardID) error {
 	return nil
 }
 
-// ProposeSalvage appends a plan of FindLosses, which an operator has confirmed, to the log of shard.
-func (p *Partition) ProposeSalvage(shard base.ShardID, plan *kv.SalvagePlan) error {
+// ProposeSalvage appends a plan, which an operator has confirmed, to the log of shard. It returns the ID of that entry.
+func (p *Partition) ProposeSalvage(shard base.ShardID, plan *kv.SalvagePlan) (raft.EntryID, error) {
 	if err := p.checkSalvage(shard); err != nil {
-		return err
+		return raft.EntryID{}, err
 	}
 	r, data := p.findReplica(shard), plan.Encode()
-	if plan.Replica != r.group.GetID() {
-		return fmt.Errorf("the plan is for replica=%s, but replica=%s leads shard=%d", plan.Replica, r.group.GetID(), shard)
+	if r.group.GetConfig().FindMember(plan.Replica) == nil {
+		return raft.EntryID{}, fmt.Errorf("the plan is for replica=%s, which is no member of shard=%d", plan.Replica, shard)
 	}
 	if len(data) > command.MaxRequestSize {
-		return fmt.Errorf("shard=%d: plan size=%d exceeds %d", shard, len(data), command.MaxRequestSize)
+		return raft.EntryID{}, fmt.Errorf("shard=%d: plan size=%d exceeds %d", shard, len(data), command.MaxRequestSize)
 	}
 	r.markDirty()
 	// A lagging voter waits for an image, which needs the plan to commit first.
@@ -101,56 +96,83 @@ func (p *Partition) ProposeSalvage(shard base.ShardID, plan *kv.SalvagePlan) err
 			p.respond(&r.leadership.writes[index].waiter, p.makeFailure(r, command.CodeLeadershipLost))
 		}
 	}
-	return r.group.ProposeSalvage(data, p.topology.ClusterVersion)
+	err := r.group.ProposeSalvage(data, p.topology.ClusterVersion)
+	return r.group.GetLastID(), err
 }
 
-// findSalvagePlan returns the last committed plan for a damaged replica that is neither applied nor attempted, and the
-// unapplied entries through it. It returns no entries if there is none.
-func (r *replica) findSalvagePlan() (kv.SalvagePlan, []raft.Entry) {
-	// The store refuses the plan's entry, if not an earlier one.
-	if r.damage == nil || !r.damage.hasApplyFailed {
-		return kv.SalvagePlan{}, nil
-	}
-	entries := r.getUnappliedEntries(r.group.GetCommitIndex())
-	for index := len(entries) - 1; index >= 0 && entries[index].Index > r.damage.salvageIndex; index-- {
-		if plan, found := kv.FindSalvagePlan(&entries[index]); found && plan.Replica == r.group.GetID() {
-			return plan, entries[:index+1]
+// findSalvagePlan returns the last committed plan that the replica has not applied. Without one, its entry's ID is zero.
+func (r *replica) findSalvagePlan() (kv.SalvagePlan, raft.EntryID) {
+	for _, entry := range slices.Backward(r.getUnappliedEntries(r.group.GetCommitIndex())) {
+		if plan, found := kv.FindSalvagePlan(&entry); found {
+			return plan, entry.GetID()
 		}
 	}
-	return kv.SalvagePlan{}, nil
+	return kv.SalvagePlan{}, raft.EntryID{}
 }
 
-// isLossConfirmed reports whether the replica may lose its records in keys without another copy.
+// StageSalvage makes the replica of shard execute its committed plan with patch. A restart forgets the patch.
+func (p *Partition) StageSalvage(shard base.ShardID, patch *kv.SalvagePatch) error {
+	r := p.findReplica(shard)
+	if r == nil || r.damage == nil || r.damage.isSalvaging {
+		return fmt.Errorf("this node has no damaged replica of shard=%d that waits for a patch", shard)
+	}
+	switch plan, id := r.findSalvagePlan(); {
+	case id != patch.GetPlanID() || plan.Replica != r.group.GetID():
+		return fmt.Errorf("entry=%v is not the last committed salvage plan of replica=%s", patch.GetPlanID(), r.group.GetID())
+	case patch.Base != r.group.GetAppliedMeta().EntryID:
+		return fmt.Errorf("%w: replica=%s", kv.ErrSurveyOutdated, r.group.GetID())
+	case !plan.Loss.Covers(patch.Loss):
+		return fmt.Errorf("the loss of shard=%d has grown since it was confirmed", shard)
+	}
+	r.damage.patch = patch
+	return nil
+}
+
+// isLossConfirmed reports whether the replica may lose its records in keys without a complete copy elsewhere.
+//
+// That includes a replica whose shard is salvaged on another node, if a patch here waits for the range: two nodes could
+// otherwise wait for each other's result. Until then the range stays, because discarding it makes the history unusable.
 func (r *replica) isLossConfirmed(keys engine.KeyRange) bool {
-	plan, entries := r.findSalvagePlan()
-	return len(entries) > 0 && plan.Loss.Covers(r.partition.store.ComputeRangeLoss(r.shard, keys))
+	p := r.partition
+	if r.damage == nil || !slices.ContainsFunc(p.repair.damagedShards, func(shard base.ShardID) bool {
+		other := p.findReplica(shard)
+		return other != nil && other.damage != nil && other.damage.patch != nil && kv.IsShardInRange(shard, keys)
+	}) {
+		return false
+	}
+	plan, id := r.findSalvagePlan()
+	isPatchMissing := plan.Replica == r.group.GetID() && r.damage.patch == nil
+	return id.Index != 0 && !isPatchMissing && plan.Discardable.Covers(p.store.ComputeRangeLoss(r.shard, keys))
 }
 
-// maybeStartSalvage executes a committed plan once the unreadable ranges of the shard have been discarded.
+// maybeStartSalvage applies a staged patch once the unreadable ranges of the shard have been discarded.
 func (r *replica) maybeStartSalvage() {
-	p := r.partition
-	if r.hasDamagedRange() {
+	p, damage, patch := r.partition, r.damage, r.damage.patch
+	if patch == nil || damage.isSalvaging {
 		return
 	}
-	_, entries := r.findSalvagePlan()
-	if len(entries) == 0 || r.isInstalling || r.isPullingState() || r.damage.isChangingState() {
+	if _, id := r.findSalvagePlan(); id != patch.GetPlanID() { // The operator has confirmed another plan.
+		damage.patch = nil
+		r.markDirty()
 		return
 	}
-	last := entries[len(entries)-1].Index
-	r.damage.salvageIndex, r.damage.isSalvaging = last, true
+	if r.hasDamagedRange() || r.isInstalling || r.isPullingState() || damage.local.stage == localRepairDiscarding {
+		return
+	}
+	damage.isSalvaging = true
 	var refusal error
 	r.getApplyQueue().addBarrier(func() error {
-		err := p.store.SalvageShard(r.shard, entries)
-		if errors.Is(err, kv.ErrCorrupt) {
+		err := p.store.SalvageShard(r.shard, patch)
+		if errors.Is(err, kv.ErrSalvageRefused) {
 			refusal, err = err, nil
 		}
 		return err
-	}, func() { r.finishSalvage(last, refusal) })
+	}, func() { r.finishSalvage(patch.GetPlanID().Index, refusal) })
 }
 
 func (r *replica) finishSalvage(last base.LogIndex, refusal error) {
 	p := r.partition
-	r.damage.isSalvaging = false
+	r.damage.patch, r.damage.isSalvaging = nil, false
 	if r.isRemoved {
 		return
 	}
@@ -168,6 +190,6 @@ func (r *replica) finishSalvage(last base.LogIndex, refusal error) {
 	applied := r.group.GetAppliedMeta().Index
 	invariants.Assert(applied < last, "the applied state was replaced during a salvage")
 	r.group.TakeCommitted(int(last - applied))
-	p.logger.Warn("dropped unreadable records, as an operator has confirmed", "shard", r.shard, "index", last)
+	p.logger.Warn("salvaged a replica, as an operator has confirmed", "shard", r.shard, "index", last)
 	r.finishRepair()
 }

@@ -2,45 +2,135 @@ package admin
 
 import (
 	"context"
+	"slices"
+	"sync"
 
+	"github.com/cespare/xxhash/v2"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/node/partition"
+	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/server/adminpb"
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
+
+const encodedPartSize = 1 << 20
+
+type partStream = grpc.ServerStreamingServer[adminpb.EncodedPart]
 
 // salvageService implements adminpb.SalvageServer on a storage node.
 type salvageService struct {
 	adminpb.UnimplementedSalvageServer
 	admin *Service
+
+	mutex sync.Mutex
+	// upload holds the parts of the latest patch until its last one. mutex guards it.
+	upload []byte
 }
 
-// FindLosses implements adminpb.SalvageServer.
-func (s *salvageService) FindLosses(ctx context.Context, _ *adminpb.FindLossesRequest) (*adminpb.FindLossesResponse, error) {
-	losses, err := awaitResult(ctx, s.admin.thread, s.admin.node.FindLosses)
-	if err != nil {
+// ListDamagedShards implements adminpb.SalvageServer.
+func (s *salvageService) ListDamagedShards(
+	ctx context.Context, _ *adminpb.ListDamagedShardsRequest,
+) (*adminpb.ListDamagedShardsResponse, error) {
+	var shards []partition.DamagedShard
+	if err := s.admin.thread.Call(ctx, func() { shards = s.admin.node.ListDamagedShards() }); err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
-	response := &adminpb.FindLossesResponse{}
-	for _, loss := range losses {
-		described := &adminpb.ShardLoss{Shard: uint32(loss.Shard)}
-		if loss.Refusal != nil {
-			described.Refusal = loss.Refusal.Error()
-		} else {
-			described.Records, described.Plan = loss.Plan.Loss.DescribeRanges(), loss.Plan.Encode()
+	response := &adminpb.ListDamagedShardsResponse{}
+	for _, shard := range shards {
+		described := &adminpb.DamagedShard{Shard: uint32(shard.Shard)}
+		if shard.Refusal != nil {
+			described.Refusal = shard.Refusal.Error()
 		}
-		response.Losses = append(response.Losses, described)
+		for _, member := range shard.Members {
+			described.Members = append(described.Members,
+				&adminpb.SalvageMember{Replica: uint64(member.ID), Replicating: member.IsReplicating})
+		}
+		response.Shards = append(response.Shards, described)
 	}
 	return response, nil
 }
 
-// ConfirmLoss implements adminpb.SalvageServer. Nothing is dropped unless the audit event has committed.
-func (s *salvageService) ConfirmLoss(
-	ctx context.Context, request *adminpb.ConfirmLossRequest,
-) (*adminpb.ConfirmLossResponse, error) {
+// awaitNode runs start on the node's thread, and returns the error that it passes to done as a gRPC status.
+func (s *salvageService) awaitNode(ctx context.Context, start func(done func(error))) error {
+	refusal, err := awaitResult(ctx, s.admin.thread, start)
+	if err != nil {
+		return status.Error(codes.Unavailable, err.Error())
+	}
+	if refusal != nil {
+		return status.Error(codes.FailedPrecondition, refusal.Error())
+	}
+	return nil
+}
+
+func sendParts(stream partStream, data []byte) error {
+	for part := range slices.Chunk(data, encodedPartSize) {
+		if err := stream.Send(&adminpb.EncodedPart{Data: part}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// SurveyReplica implements adminpb.SalvageServer.
+func (s *salvageService) SurveyReplica(request *adminpb.SurveyReplicaRequest, stream partStream) error {
+	var survey *kv.Survey
+	err := s.awaitNode(stream.Context(), func(done func(error)) {
+		s.admin.node.SurveyReplica(base.ShardID(request.Shard), func(result *kv.Survey, err error) {
+			survey = result
+			done(err)
+		})
+	})
+	if err != nil || survey == nil {
+		return err
+	}
+	return sendParts(stream, survey.Encode())
+}
+
+// sendReplicaRead sends the encoding of what read returns for the replica of shard.
+func sendReplicaRead[T interface{ Encode() []byte }](
+	s *salvageService, shard uint32, stream partStream, read func(*kv.Image) (T, error),
+) error {
+	var result T
+	err := s.awaitNode(stream.Context(), func(done func(error)) {
+		s.admin.node.ReadReplica(base.ShardID(shard), func(image *kv.Image) (err error) {
+			result, err = read(image)
+			return err
+		}, done)
+	})
+	if err != nil {
+		return err
+	}
+	return sendParts(stream, result.Encode())
+}
+
+// ReadExcerpt implements adminpb.SalvageServer.
+func (s *salvageService) ReadExcerpt(request *adminpb.ReadExcerptRequest, stream partStream) error {
+	ranges, err := kv.DecodeLoss(request.Ranges)
+	if err != nil {
+		return status.Errorf(codes.InvalidArgument, "ranges of shard=%d: %v", request.Shard, err)
+	}
+	return sendReplicaRead(s, request.Shard, stream, func(image *kv.Image) (*kv.Excerpt, error) {
+		return image.ReadExcerpt(ranges)
+	})
+}
+
+// ListChangedKeys implements adminpb.SalvageServer.
+func (s *salvageService) ListChangedKeys(request *adminpb.ListChangedKeysRequest, stream partStream) error {
+	earlier := raft.EntryID{Index: base.LogIndex(request.Index), Term: base.Term(request.Term)}
+	return sendReplicaRead(s, request.Shard, stream, func(image *kv.Image) (kv.Loss, error) {
+		return image.ListChangedKeys(earlier, base.Epoch(request.Epoch))
+	})
+}
+
+// ProposeSalvage implements adminpb.SalvageServer. Nothing is dropped unless the audit event has committed.
+func (s *salvageService) ProposeSalvage(
+	ctx context.Context, request *adminpb.ProposeSalvageRequest,
+) (*adminpb.ProposeSalvageResponse, error) {
 	plan, err := kv.DecodeSalvagePlan(request.Plan)
 	if err != nil {
 		return nil, status.Errorf(codes.InvalidArgument, "plan of shard=%d: %v", request.Shard, err)
@@ -49,13 +139,48 @@ func (s *salvageService) ConfirmLoss(
 	if _, err := s.admin.forwardOperation(ctx, event); err != nil {
 		return nil, err
 	}
-	var refusal error
-	err = s.admin.thread.Call(ctx, func() { refusal = s.admin.node.ProposeSalvage(base.ShardID(request.Shard), &plan) })
+	var planID raft.EntryID
+	if err := s.awaitNode(ctx, func(done func(error)) {
+		var refusal error
+		planID, refusal = s.admin.node.ProposeSalvage(base.ShardID(request.Shard), &plan)
+		done(refusal)
+	}); err != nil {
+		return nil, err
+	}
+	return &adminpb.ProposeSalvageResponse{Index: uint64(planID.Index), Term: uint64(planID.Term)}, nil
+}
+
+// StageSalvage implements adminpb.SalvageServer.
+func (s *salvageService) StageSalvage(
+	ctx context.Context, request *adminpb.StageSalvageRequest,
+) (*adminpb.StageSalvageResponse, error) {
+	data := s.addPatchPart(request)
+	if !request.Last {
+		return &adminpb.StageSalvageResponse{}, nil
+	}
+	if xxhash.Sum64(data) != request.Checksum {
+		return nil, status.Errorf(codes.Aborted, "another salvage has interrupted the patch of shard=%d", request.Shard)
+	}
+	patch, err := kv.DecodeSalvagePatch(data)
 	if err != nil {
-		return nil, status.Error(codes.Unavailable, err.Error())
+		return nil, status.Errorf(codes.InvalidArgument, "patch of shard=%d: %v", request.Shard, err)
 	}
-	if refusal != nil {
-		return nil, status.Error(codes.FailedPrecondition, refusal.Error())
+	return &adminpb.StageSalvageResponse{}, s.awaitNode(ctx, func(done func(error)) {
+		done(s.admin.node.StageSalvage(base.ShardID(request.Shard), patch))
+	})
+}
+
+// addPatchPart returns the parts since the last one with offset zero.
+func (s *salvageService) addPatchPart(request *adminpb.StageSalvageRequest) []byte {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if request.Offset == 0 {
+		s.upload = nil
 	}
-	return &adminpb.ConfirmLossResponse{}, nil
+	s.upload = append(s.upload, request.Data...)
+	data := s.upload
+	if request.Last {
+		s.upload = nil
+	}
+	return data
 }

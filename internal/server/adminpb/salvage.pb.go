@@ -21,26 +21,28 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-type FindLossesRequest struct {
+// EncodedPart continues the data of the previous message of its stream.
+type EncodedPart struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *FindLossesRequest) Reset() {
-	*x = FindLossesRequest{}
+func (x *EncodedPart) Reset() {
+	*x = EncodedPart{}
 	mi := &file_internal_server_adminpb_salvage_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *FindLossesRequest) String() string {
+func (x *EncodedPart) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*FindLossesRequest) ProtoMessage() {}
+func (*EncodedPart) ProtoMessage() {}
 
-func (x *FindLossesRequest) ProtoReflect() protoreflect.Message {
+func (x *EncodedPart) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_server_adminpb_salvage_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -52,82 +54,75 @@ func (x *FindLossesRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use FindLossesRequest.ProtoReflect.Descriptor instead.
-func (*FindLossesRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use EncodedPart.ProtoReflect.Descriptor instead.
+func (*EncodedPart) Descriptor() ([]byte, []int) {
 	return file_internal_server_adminpb_salvage_proto_rawDescGZIP(), []int{0}
 }
 
-type FindLossesResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Losses        []*ShardLoss           `protobuf:"bytes,1,rep,name=losses,proto3" json:"losses,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *FindLossesResponse) Reset() {
-	*x = FindLossesResponse{}
-	mi := &file_internal_server_adminpb_salvage_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FindLossesResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FindLossesResponse) ProtoMessage() {}
-
-func (x *FindLossesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_adminpb_salvage_proto_msgTypes[1]
+func (x *EncodedPart) GetData() []byte {
 	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FindLossesResponse.ProtoReflect.Descriptor instead.
-func (*FindLossesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_server_adminpb_salvage_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *FindLossesResponse) GetLosses() []*ShardLoss {
-	if x != nil {
-		return x.Losses
+		return x.Data
 	}
 	return nil
 }
 
-type ShardLoss struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	// Why the shard cannot be salvaged now. If it is set, the fields below are empty.
-	Refusal string `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	// One line for each key, request ID or range of them that would be lost.
-	Records []string `protobuf:"bytes,3,rep,name=records,proto3" json:"records,omitempty"`
-	// Opaque. It names the same records.
-	Plan          []byte `protobuf:"bytes,4,opt,name=plan,proto3" json:"plan,omitempty"`
+type ListDamagedShardsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ShardLoss) Reset() {
-	*x = ShardLoss{}
+func (x *ListDamagedShardsRequest) Reset() {
+	*x = ListDamagedShardsRequest{}
+	mi := &file_internal_server_adminpb_salvage_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListDamagedShardsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListDamagedShardsRequest) ProtoMessage() {}
+
+func (x *ListDamagedShardsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_server_adminpb_salvage_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListDamagedShardsRequest.ProtoReflect.Descriptor instead.
+func (*ListDamagedShardsRequest) Descriptor() ([]byte, []int) {
+	return file_internal_server_adminpb_salvage_proto_rawDescGZIP(), []int{1}
+}
+
+type ListDamagedShardsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shards        []*DamagedShard        `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListDamagedShardsResponse) Reset() {
+	*x = ListDamagedShardsResponse{}
 	mi := &file_internal_server_adminpb_salvage_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ShardLoss) String() string {
+func (x *ListDamagedShardsResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ShardLoss) ProtoMessage() {}
+func (*ListDamagedShardsResponse) ProtoMessage() {}
 
-func (x *ShardLoss) ProtoReflect() protoreflect.Message {
+func (x *ListDamagedShardsResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_server_adminpb_salvage_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -139,40 +134,299 @@ func (x *ShardLoss) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ShardLoss.ProtoReflect.Descriptor instead.
-func (*ShardLoss) Descriptor() ([]byte, []int) {
+// Deprecated: Use ListDamagedShardsResponse.ProtoReflect.Descriptor instead.
+func (*ListDamagedShardsResponse) Descriptor() ([]byte, []int) {
 	return file_internal_server_adminpb_salvage_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *ShardLoss) GetShard() uint32 {
+func (x *ListDamagedShardsResponse) GetShards() []*DamagedShard {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+type DamagedShard struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// Why the shard cannot be salvaged now.
+	Refusal string `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// The members with data, starting with the leader.
+	Members       []*SalvageMember `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DamagedShard) Reset() {
+	*x = DamagedShard{}
+	mi := &file_internal_server_adminpb_salvage_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DamagedShard) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DamagedShard) ProtoMessage() {}
+
+func (x *DamagedShard) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_server_adminpb_salvage_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DamagedShard.ProtoReflect.Descriptor instead.
+func (*DamagedShard) Descriptor() ([]byte, []int) {
+	return file_internal_server_adminpb_salvage_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *DamagedShard) GetShard() uint32 {
 	if x != nil {
 		return x.Shard
 	}
 	return 0
 }
 
-func (x *ShardLoss) GetRefusal() string {
+func (x *DamagedShard) GetRefusal() string {
 	if x != nil {
 		return x.Refusal
 	}
 	return ""
 }
 
-func (x *ShardLoss) GetRecords() []string {
+func (x *DamagedShard) GetMembers() []*SalvageMember {
 	if x != nil {
-		return x.Records
+		return x.Members
 	}
 	return nil
 }
 
-func (x *ShardLoss) GetPlan() []byte {
+type SalvageMember struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Replica uint64                 `protobuf:"varint,1,opt,name=replica,proto3" json:"replica,omitempty"`
+	// Set if the member receives the leader's new entries.
+	Replicating   bool `protobuf:"varint,2,opt,name=replicating,proto3" json:"replicating,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SalvageMember) Reset() {
+	*x = SalvageMember{}
+	mi := &file_internal_server_adminpb_salvage_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SalvageMember) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SalvageMember) ProtoMessage() {}
+
+func (x *SalvageMember) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_server_adminpb_salvage_proto_msgTypes[4]
 	if x != nil {
-		return x.Plan
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SalvageMember.ProtoReflect.Descriptor instead.
+func (*SalvageMember) Descriptor() ([]byte, []int) {
+	return file_internal_server_adminpb_salvage_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SalvageMember) GetReplica() uint64 {
+	if x != nil {
+		return x.Replica
+	}
+	return 0
+}
+
+func (x *SalvageMember) GetReplicating() bool {
+	if x != nil {
+		return x.Replicating
+	}
+	return false
+}
+
+type SurveyReplicaRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SurveyReplicaRequest) Reset() {
+	*x = SurveyReplicaRequest{}
+	mi := &file_internal_server_adminpb_salvage_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SurveyReplicaRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SurveyReplicaRequest) ProtoMessage() {}
+
+func (x *SurveyReplicaRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_server_adminpb_salvage_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SurveyReplicaRequest.ProtoReflect.Descriptor instead.
+func (*SurveyReplicaRequest) Descriptor() ([]byte, []int) {
+	return file_internal_server_adminpb_salvage_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SurveyReplicaRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+type ReadExcerptRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Ranges        []byte                 `protobuf:"bytes,2,opt,name=ranges,proto3" json:"ranges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadExcerptRequest) Reset() {
+	*x = ReadExcerptRequest{}
+	mi := &file_internal_server_adminpb_salvage_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadExcerptRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadExcerptRequest) ProtoMessage() {}
+
+func (x *ReadExcerptRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_server_adminpb_salvage_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadExcerptRequest.ProtoReflect.Descriptor instead.
+func (*ReadExcerptRequest) Descriptor() ([]byte, []int) {
+	return file_internal_server_adminpb_salvage_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ReadExcerptRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ReadExcerptRequest) GetRanges() []byte {
+	if x != nil {
+		return x.Ranges
 	}
 	return nil
 }
 
-type ConfirmLossRequest struct {
+type ListChangedKeysRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The applied entry of the replica to compare with.
+	Index         uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Term          uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	Epoch         uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListChangedKeysRequest) Reset() {
+	*x = ListChangedKeysRequest{}
+	mi := &file_internal_server_adminpb_salvage_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListChangedKeysRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListChangedKeysRequest) ProtoMessage() {}
+
+func (x *ListChangedKeysRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_server_adminpb_salvage_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListChangedKeysRequest.ProtoReflect.Descriptor instead.
+func (*ListChangedKeysRequest) Descriptor() ([]byte, []int) {
+	return file_internal_server_adminpb_salvage_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ListChangedKeysRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ListChangedKeysRequest) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ListChangedKeysRequest) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *ListChangedKeysRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+type ProposeSalvageRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Plan          []byte                 `protobuf:"bytes,2,opt,name=plan,proto3" json:"plan,omitempty"`
@@ -180,21 +434,21 @@ type ConfirmLossRequest struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ConfirmLossRequest) Reset() {
-	*x = ConfirmLossRequest{}
-	mi := &file_internal_server_adminpb_salvage_proto_msgTypes[3]
+func (x *ProposeSalvageRequest) Reset() {
+	*x = ProposeSalvageRequest{}
+	mi := &file_internal_server_adminpb_salvage_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ConfirmLossRequest) String() string {
+func (x *ProposeSalvageRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ConfirmLossRequest) ProtoMessage() {}
+func (*ProposeSalvageRequest) ProtoMessage() {}
 
-func (x *ConfirmLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_adminpb_salvage_proto_msgTypes[3]
+func (x *ProposeSalvageRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_server_adminpb_salvage_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -205,46 +459,49 @@ func (x *ConfirmLossRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ConfirmLossRequest.ProtoReflect.Descriptor instead.
-func (*ConfirmLossRequest) Descriptor() ([]byte, []int) {
-	return file_internal_server_adminpb_salvage_proto_rawDescGZIP(), []int{3}
+// Deprecated: Use ProposeSalvageRequest.ProtoReflect.Descriptor instead.
+func (*ProposeSalvageRequest) Descriptor() ([]byte, []int) {
+	return file_internal_server_adminpb_salvage_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *ConfirmLossRequest) GetShard() uint32 {
+func (x *ProposeSalvageRequest) GetShard() uint32 {
 	if x != nil {
 		return x.Shard
 	}
 	return 0
 }
 
-func (x *ConfirmLossRequest) GetPlan() []byte {
+func (x *ProposeSalvageRequest) GetPlan() []byte {
 	if x != nil {
 		return x.Plan
 	}
 	return nil
 }
 
-type ConfirmLossResponse struct {
+// ProposeSalvageResponse identifies the log entry of the plan.
+type ProposeSalvageResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ConfirmLossResponse) Reset() {
-	*x = ConfirmLossResponse{}
-	mi := &file_internal_server_adminpb_salvage_proto_msgTypes[4]
+func (x *ProposeSalvageResponse) Reset() {
+	*x = ProposeSalvageResponse{}
+	mi := &file_internal_server_adminpb_salvage_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ConfirmLossResponse) String() string {
+func (x *ProposeSalvageResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ConfirmLossResponse) ProtoMessage() {}
+func (*ProposeSalvageResponse) ProtoMessage() {}
 
-func (x *ConfirmLossResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_adminpb_salvage_proto_msgTypes[4]
+func (x *ProposeSalvageResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_server_adminpb_salvage_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -255,32 +512,185 @@ func (x *ConfirmLossResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ConfirmLossResponse.ProtoReflect.Descriptor instead.
-func (*ConfirmLossResponse) Descriptor() ([]byte, []int) {
-	return file_internal_server_adminpb_salvage_proto_rawDescGZIP(), []int{4}
+// Deprecated: Use ProposeSalvageResponse.ProtoReflect.Descriptor instead.
+func (*ProposeSalvageResponse) Descriptor() ([]byte, []int) {
+	return file_internal_server_adminpb_salvage_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ProposeSalvageResponse) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ProposeSalvageResponse) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+type StageSalvageRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The XXH64 of the whole patch.
+	Checksum      uint64 `protobuf:"fixed64,2,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Offset        uint64 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	Data          []byte `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	Last          bool   `protobuf:"varint,5,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StageSalvageRequest) Reset() {
+	*x = StageSalvageRequest{}
+	mi := &file_internal_server_adminpb_salvage_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StageSalvageRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StageSalvageRequest) ProtoMessage() {}
+
+func (x *StageSalvageRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_server_adminpb_salvage_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StageSalvageRequest.ProtoReflect.Descriptor instead.
+func (*StageSalvageRequest) Descriptor() ([]byte, []int) {
+	return file_internal_server_adminpb_salvage_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *StageSalvageRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *StageSalvageRequest) GetChecksum() uint64 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
+func (x *StageSalvageRequest) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *StageSalvageRequest) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *StageSalvageRequest) GetLast() bool {
+	if x != nil {
+		return x.Last
+	}
+	return false
+}
+
+type StageSalvageResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StageSalvageResponse) Reset() {
+	*x = StageSalvageResponse{}
+	mi := &file_internal_server_adminpb_salvage_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StageSalvageResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StageSalvageResponse) ProtoMessage() {}
+
+func (x *StageSalvageResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_server_adminpb_salvage_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StageSalvageResponse.ProtoReflect.Descriptor instead.
+func (*StageSalvageResponse) Descriptor() ([]byte, []int) {
+	return file_internal_server_adminpb_salvage_proto_rawDescGZIP(), []int{11}
 }
 
 var File_internal_server_adminpb_salvage_proto protoreflect.FileDescriptor
 
 const file_internal_server_adminpb_salvage_proto_rawDesc = "" +
 	"\n" +
-	"%internal/server/adminpb/salvage.proto\x12\x0etwinkv.salvage\"\x13\n" +
-	"\x11FindLossesRequest\"G\n" +
-	"\x12FindLossesResponse\x121\n" +
-	"\x06losses\x18\x01 \x03(\v2\x19.twinkv.salvage.ShardLossR\x06losses\"i\n" +
-	"\tShardLoss\x12\x14\n" +
+	"%internal/server/adminpb/salvage.proto\x12\x0etwinkv.salvage\"!\n" +
+	"\vEncodedPart\x12\x12\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"\x1a\n" +
+	"\x18ListDamagedShardsRequest\"Q\n" +
+	"\x19ListDamagedShardsResponse\x124\n" +
+	"\x06shards\x18\x01 \x03(\v2\x1c.twinkv.salvage.DamagedShardR\x06shards\"w\n" +
+	"\fDamagedShard\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
-	"\arefusal\x18\x02 \x01(\tR\arefusal\x12\x18\n" +
-	"\arecords\x18\x03 \x03(\tR\arecords\x12\x12\n" +
-	"\x04plan\x18\x04 \x01(\fR\x04plan\">\n" +
-	"\x12ConfirmLossRequest\x12\x14\n" +
+	"\arefusal\x18\x02 \x01(\tR\arefusal\x127\n" +
+	"\amembers\x18\x03 \x03(\v2\x1d.twinkv.salvage.SalvageMemberR\amembers\"K\n" +
+	"\rSalvageMember\x12\x18\n" +
+	"\areplica\x18\x01 \x01(\x04R\areplica\x12 \n" +
+	"\vreplicating\x18\x02 \x01(\bR\vreplicating\",\n" +
+	"\x14SurveyReplicaRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\"B\n" +
+	"\x12ReadExcerptRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
+	"\x06ranges\x18\x02 \x01(\fR\x06ranges\"n\n" +
+	"\x16ListChangedKeysRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\"A\n" +
+	"\x15ProposeSalvageRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
-	"\x04plan\x18\x02 \x01(\fR\x04plan\"\x15\n" +
-	"\x13ConfirmLossResponse2\xb6\x01\n" +
-	"\aSalvage\x12S\n" +
-	"\n" +
-	"FindLosses\x12!.twinkv.salvage.FindLossesRequest\x1a\".twinkv.salvage.FindLossesResponse\x12V\n" +
-	"\vConfirmLoss\x12\".twinkv.salvage.ConfirmLossRequest\x1a#.twinkv.salvage.ConfirmLossResponseB2Z0github.com/puvela/twinkv/internal/server/adminpbb\x06proto3"
+	"\x04plan\x18\x02 \x01(\fR\x04plan\"B\n" +
+	"\x16ProposeSalvageResponse\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\x87\x01\n" +
+	"\x13StageSalvageRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
+	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\x12\x16\n" +
+	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x12\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\x12\x12\n" +
+	"\x04last\x18\x05 \x01(\bR\x04last\"\x16\n" +
+	"\x14StageSalvageResponse2\xb1\x04\n" +
+	"\aSalvage\x12h\n" +
+	"\x11ListDamagedShards\x12(.twinkv.salvage.ListDamagedShardsRequest\x1a).twinkv.salvage.ListDamagedShardsResponse\x12T\n" +
+	"\rSurveyReplica\x12$.twinkv.salvage.SurveyReplicaRequest\x1a\x1b.twinkv.salvage.EncodedPart0\x01\x12P\n" +
+	"\vReadExcerpt\x12\".twinkv.salvage.ReadExcerptRequest\x1a\x1b.twinkv.salvage.EncodedPart0\x01\x12X\n" +
+	"\x0fListChangedKeys\x12&.twinkv.salvage.ListChangedKeysRequest\x1a\x1b.twinkv.salvage.EncodedPart0\x01\x12_\n" +
+	"\x0eProposeSalvage\x12%.twinkv.salvage.ProposeSalvageRequest\x1a&.twinkv.salvage.ProposeSalvageResponse\x12Y\n" +
+	"\fStageSalvage\x12#.twinkv.salvage.StageSalvageRequest\x1a$.twinkv.salvage.StageSalvageResponseB2Z0github.com/puvela/twinkv/internal/server/adminpbb\x06proto3"
 
 var (
 	file_internal_server_adminpb_salvage_proto_rawDescOnce sync.Once
@@ -294,25 +704,41 @@ func file_internal_server_adminpb_salvage_proto_rawDescGZIP() []byte {
 	return file_internal_server_adminpb_salvage_proto_rawDescData
 }
 
-var file_internal_server_adminpb_salvage_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_server_adminpb_salvage_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_server_adminpb_salvage_proto_goTypes = []any{
-	(*FindLossesRequest)(nil),   // 0: twinkv.salvage.FindLossesRequest
-	(*FindLossesResponse)(nil),  // 1: twinkv.salvage.FindLossesResponse
-	(*ShardLoss)(nil),           // 2: twinkv.salvage.ShardLoss
-	(*ConfirmLossRequest)(nil),  // 3: twinkv.salvage.ConfirmLossRequest
-	(*ConfirmLossResponse)(nil), // 4: twinkv.salvage.ConfirmLossResponse
+	(*EncodedPart)(nil),               // 0: twinkv.salvage.EncodedPart
+	(*ListDamagedShardsRequest)(nil),  // 1: twinkv.salvage.ListDamagedShardsRequest
+	(*ListDamagedShardsResponse)(nil), // 2: twinkv.salvage.ListDamagedShardsResponse
+	(*DamagedShard)(nil),              // 3: twinkv.salvage.DamagedShard
+	(*SalvageMember)(nil),             // 4: twinkv.salvage.SalvageMember
+	(*SurveyReplicaRequest)(nil),      // 5: twinkv.salvage.SurveyReplicaRequest
+	(*ReadExcerptRequest)(nil),        // 6: twinkv.salvage.ReadExcerptRequest
+	(*ListChangedKeysRequest)(nil),    // 7: twinkv.salvage.ListChangedKeysRequest
+	(*ProposeSalvageRequest)(nil),     // 8: twinkv.salvage.ProposeSalvageRequest
+	(*ProposeSalvageResponse)(nil),    // 9: twinkv.salvage.ProposeSalvageResponse
+	(*StageSalvageRequest)(nil),       // 10: twinkv.salvage.StageSalvageRequest
+	(*StageSalvageResponse)(nil),      // 11: twinkv.salvage.StageSalvageResponse
 }
 var file_internal_server_adminpb_salvage_proto_depIdxs = []int32{
-	2, // 0: twinkv.salvage.FindLossesResponse.losses:type_name -> twinkv.salvage.ShardLoss
-	0, // 1: twinkv.salvage.Salvage.FindLosses:input_type -> twinkv.salvage.FindLossesRequest
-	3, // 2: twinkv.salvage.Salvage.ConfirmLoss:input_type -> twinkv.salvage.ConfirmLossRequest
-	1, // 3: twinkv.salvage.Salvage.FindLosses:output_type -> twinkv.salvage.FindLossesResponse
-	4, // 4: twinkv.salvage.Salvage.ConfirmLoss:output_type -> twinkv.salvage.ConfirmLossResponse
-	3, // [3:5] is the sub-list for method output_type
-	1, // [1:3] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	3,  // 0: twinkv.salvage.ListDamagedShardsResponse.shards:type_name -> twinkv.salvage.DamagedShard
+	4,  // 1: twinkv.salvage.DamagedShard.members:type_name -> twinkv.salvage.SalvageMember
+	1,  // 2: twinkv.salvage.Salvage.ListDamagedShards:input_type -> twinkv.salvage.ListDamagedShardsRequest
+	5,  // 3: twinkv.salvage.Salvage.SurveyReplica:input_type -> twinkv.salvage.SurveyReplicaRequest
+	6,  // 4: twinkv.salvage.Salvage.ReadExcerpt:input_type -> twinkv.salvage.ReadExcerptRequest
+	7,  // 5: twinkv.salvage.Salvage.ListChangedKeys:input_type -> twinkv.salvage.ListChangedKeysRequest
+	8,  // 6: twinkv.salvage.Salvage.ProposeSalvage:input_type -> twinkv.salvage.ProposeSalvageRequest
+	10, // 7: twinkv.salvage.Salvage.StageSalvage:input_type -> twinkv.salvage.StageSalvageRequest
+	2,  // 8: twinkv.salvage.Salvage.ListDamagedShards:output_type -> twinkv.salvage.ListDamagedShardsResponse
+	0,  // 9: twinkv.salvage.Salvage.SurveyReplica:output_type -> twinkv.salvage.EncodedPart
+	0,  // 10: twinkv.salvage.Salvage.ReadExcerpt:output_type -> twinkv.salvage.EncodedPart
+	0,  // 11: twinkv.salvage.Salvage.ListChangedKeys:output_type -> twinkv.salvage.EncodedPart
+	9,  // 12: twinkv.salvage.Salvage.ProposeSalvage:output_type -> twinkv.salvage.ProposeSalvageResponse
+	11, // 13: twinkv.salvage.Salvage.StageSalvage:output_type -> twinkv.salvage.StageSalvageResponse
+	8,  // [8:14] is the sub-list for method output_type
+	2,  // [2:8] is the sub-list for method input_type
+	2,  // [2:2] is the sub-list for extension type_name
+	2,  // [2:2] is the sub-list for extension extendee
+	0,  // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_server_adminpb_salvage_proto_init() }
@@ -326,7 +752,7 @@ func file_internal_server_adminpb_salvage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_server_adminpb_salvage_proto_rawDesc), len(file_internal_server_adminpb_salvage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,20 +19,32 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Salvage_FindLosses_FullMethodName  = "/twinkv.salvage.Salvage/FindLosses"
-	Salvage_ConfirmLoss_FullMethodName = "/twinkv.salvage.Salvage/ConfirmLoss"
+	Salvage_ListDamagedShards_FullMethodName = "/twinkv.salvage.Salvage/ListDamagedShards"
+	Salvage_SurveyReplica_FullMethodName     = "/twinkv.salvage.Salvage/SurveyReplica"
+	Salvage_ReadExcerpt_FullMethodName       = "/twinkv.salvage.Salvage/ReadExcerpt"
+	Salvage_ListChangedKeys_FullMethodName   = "/twinkv.salvage.Salvage/ListChangedKeys"
+	Salvage_ProposeSalvage_FullMethodName    = "/twinkv.salvage.Salvage/ProposeSalvage"
+	Salvage_StageSalvage_FullMethodName      = "/twinkv.salvage.Salvage/StageSalvage"
 )
 
 // SalvageClient is the client API for Salvage service.
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// Salvage drops the unreadable records of shards that have no intact replica.
+// Salvage combines the replicas of a shard that has no intact one. Fields of type bytes hold encodings of package kv.
 type SalvageClient interface {
-	// FindLosses reads the damaged shards that the node leads. It changes nothing.
-	FindLosses(ctx context.Context, in *FindLossesRequest, opts ...grpc.CallOption) (*FindLossesResponse, error)
-	// ConfirmLoss records the confirmation in the audit log, and then starts the salvage.
-	ConfirmLoss(ctx context.Context, in *ConfirmLossRequest, opts ...grpc.CallOption) (*ConfirmLossResponse, error)
+	// ListDamagedShards returns the damaged shards that the node leads.
+	ListDamagedShards(ctx context.Context, in *ListDamagedShardsRequest, opts ...grpc.CallOption) (*ListDamagedShardsResponse, error)
+	// SurveyReplica returns a kv.Survey, or nothing if the node has no data of the shard.
+	SurveyReplica(ctx context.Context, in *SurveyReplicaRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[EncodedPart], error)
+	// ReadExcerpt returns a kv.Excerpt.
+	ReadExcerpt(ctx context.Context, in *ReadExcerptRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[EncodedPart], error)
+	// ListChangedKeys returns a kv.Loss.
+	ListChangedKeys(ctx context.Context, in *ListChangedKeysRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[EncodedPart], error)
+	// ProposeSalvage records the confirmation in the audit log, and then appends the plan to the shard's log.
+	ProposeSalvage(ctx context.Context, in *ProposeSalvageRequest, opts ...grpc.CallOption) (*ProposeSalvageResponse, error)
+	// StageSalvage takes one part of a kv.SalvagePatch. The last part starts the salvage.
+	StageSalvage(ctx context.Context, in *StageSalvageRequest, opts ...grpc.CallOption) (*StageSalvageResponse, error)
 }
 
 type salvageClient struct {
@@ -43,20 +55,87 @@ func NewSalvageClient(cc grpc.ClientConnInterface) SalvageClient {
 	return &salvageClient{cc}
 }
 
-func (c *salvageClient) FindLosses(ctx context.Context, in *FindLossesRequest, opts ...grpc.CallOption) (*FindLossesResponse, error) {
+func (c *salvageClient) ListDamagedShards(ctx context.Context, in *ListDamagedShardsRequest, opts ...grpc.CallOption) (*ListDamagedShardsResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(FindLossesResponse)
-	err := c.cc.Invoke(ctx, Salvage_FindLosses_FullMethodName, in, out, cOpts...)
+	out := new(ListDamagedShardsResponse)
+	err := c.cc.Invoke(ctx, Salvage_ListDamagedShards_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
 	return out, nil
 }
 
-func (c *salvageClient) ConfirmLoss(ctx context.Context, in *ConfirmLossRequest, opts ...grpc.CallOption) (*ConfirmLossResponse, error) {
+func (c *salvageClient) SurveyReplica(ctx context.Context, in *SurveyReplicaRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[EncodedPart], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(ConfirmLossResponse)
-	err := c.cc.Invoke(ctx, Salvage_ConfirmLoss_FullMethodName, in, out, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Salvage_ServiceDesc.Streams[0], Salvage_SurveyReplica_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[SurveyReplicaRequest, EncodedPart]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Salvage_SurveyReplicaClient = grpc.ServerStreamingClient[EncodedPart]
+
+func (c *salvageClient) ReadExcerpt(ctx context.Context, in *ReadExcerptRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[EncodedPart], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Salvage_ServiceDesc.Streams[1], Salvage_ReadExcerpt_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[ReadExcerptRequest, EncodedPart]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Salvage_ReadExcerptClient = grpc.ServerStreamingClient[EncodedPart]
+
+func (c *salvageClient) ListChangedKeys(ctx context.Context, in *ListChangedKeysRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[EncodedPart], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Salvage_ServiceDesc.Streams[2], Salvage_ListChangedKeys_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[ListChangedKeysRequest, EncodedPart]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Salvage_ListChangedKeysClient = grpc.ServerStreamingClient[EncodedPart]
+
+func (c *salvageClient) ProposeSalvage(ctx context.Context, in *ProposeSalvageRequest, opts ...grpc.CallOption) (*ProposeSalvageResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ProposeSalvageResponse)
+	err := c.cc.Invoke(ctx, Salvage_ProposeSalvage_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *salvageClient) StageSalvage(ctx context.Context, in *StageSalvageRequest, opts ...grpc.CallOption) (*StageSalvageResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(StageSalvageResponse)
+	err := c.cc.Invoke(ctx, Salvage_StageSalvage_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -67,12 +146,20 @@ func (c *salvageClient) ConfirmLoss(ctx context.Context, in *ConfirmLossRequest,
 // All implementations must embed UnimplementedSalvageServer
 // for forward compatibility.
 //
-// Salvage drops the unreadable records of shards that have no intact replica.
+// Salvage combines the replicas of a shard that has no intact one. Fields of type bytes hold encodings of package kv.
 type SalvageServer interface {
-	// FindLosses reads the damaged shards that the node leads. It changes nothing.
-	FindLosses(context.Context, *FindLossesRequest) (*FindLossesResponse, error)
-	// ConfirmLoss records the confirmation in the audit log, and then starts the salvage.
-	ConfirmLoss(context.Context, *ConfirmLossRequest) (*ConfirmLossResponse, error)
+	// ListDamagedShards returns the damaged shards that the node leads.
+	ListDamagedShards(context.Context, *ListDamagedShardsRequest) (*ListDamagedShardsResponse, error)
+	// SurveyReplica returns a kv.Survey, or nothing if the node has no data of the shard.
+	SurveyReplica(*SurveyReplicaRequest, grpc.ServerStreamingServer[EncodedPart]) error
+	// ReadExcerpt returns a kv.Excerpt.
+	ReadExcerpt(*ReadExcerptRequest, grpc.ServerStreamingServer[EncodedPart]) error
+	// ListChangedKeys returns a kv.Loss.
+	ListChangedKeys(*ListChangedKeysRequest, grpc.ServerStreamingServer[EncodedPart]) error
+	// ProposeSalvage records the confirmation in the audit log, and then appends the plan to the shard's log.
+	ProposeSalvage(context.Context, *ProposeSalvageRequest) (*ProposeSalvageResponse, error)
+	// StageSalvage takes one part of a kv.SalvagePatch. The last part starts the salvage.
+	StageSalvage(context.Context, *StageSalvageRequest) (*StageSalvageResponse, error)
 	mustEmbedUnimplementedSalvageServer()
 }
 
@@ -83,11 +170,23 @@ type SalvageServer interface {
 // pointer dereference when methods are called.
 type UnimplementedSalvageServer struct{}
 
-func (UnimplementedSalvageServer) FindLosses(context.Context, *FindLossesRequest) (*FindLossesResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method FindLosses not implemented")
+func (UnimplementedSalvageServer) ListDamagedShards(context.Context, *ListDamagedShardsRequest) (*ListDamagedShardsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListDamagedShards not implemented")
 }
-func (UnimplementedSalvageServer) ConfirmLoss(context.Context, *ConfirmLossRequest) (*ConfirmLossResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method ConfirmLoss not implemented")
+func (UnimplementedSalvageServer) SurveyReplica(*SurveyReplicaRequest, grpc.ServerStreamingServer[EncodedPart]) error {
+	return status.Error(codes.Unimplemented, "method SurveyReplica not implemented")
+}
+func (UnimplementedSalvageServer) ReadExcerpt(*ReadExcerptRequest, grpc.ServerStreamingServer[EncodedPart]) error {
+	return status.Error(codes.Unimplemented, "method ReadExcerpt not implemented")
+}
+func (UnimplementedSalvageServer) ListChangedKeys(*ListChangedKeysRequest, grpc.ServerStreamingServer[EncodedPart]) error {
+	return status.Error(codes.Unimplemented, "method ListChangedKeys not implemented")
+}
+func (UnimplementedSalvageServer) ProposeSalvage(context.Context, *ProposeSalvageRequest) (*ProposeSalvageResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ProposeSalvage not implemented")
+}
+func (UnimplementedSalvageServer) StageSalvage(context.Context, *StageSalvageRequest) (*StageSalvageResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method StageSalvage not implemented")
 }
 func (UnimplementedSalvageServer) mustEmbedUnimplementedSalvageServer() {}
 func (UnimplementedSalvageServer) testEmbeddedByValue()                 {}
@@ -110,38 +209,89 @@ func RegisterSalvageServer(s grpc.ServiceRegistrar, srv SalvageServer) {
 	s.RegisterService(&Salvage_ServiceDesc, srv)
 }
 
-func _Salvage_FindLosses_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(FindLossesRequest)
+func _Salvage_ListDamagedShards_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListDamagedShardsRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(SalvageServer).FindLosses(ctx, in)
+		return srv.(SalvageServer).ListDamagedShards(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: Salvage_FindLosses_FullMethodName,
+		FullMethod: Salvage_ListDamagedShards_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(SalvageServer).FindLosses(ctx, req.(*FindLossesRequest))
+		return srv.(SalvageServer).ListDamagedShards(ctx, req.(*ListDamagedShardsRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Salvage_ConfirmLoss_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(ConfirmLossRequest)
+func _Salvage_SurveyReplica_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(SurveyReplicaRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(SalvageServer).SurveyReplica(m, &grpc.GenericServerStream[SurveyReplicaRequest, EncodedPart]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Salvage_SurveyReplicaServer = grpc.ServerStreamingServer[EncodedPart]
+
+func _Salvage_ReadExcerpt_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(ReadExcerptRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(SalvageServer).ReadExcerpt(m, &grpc.GenericServerStream[ReadExcerptRequest, EncodedPart]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Salvage_ReadExcerptServer = grpc.ServerStreamingServer[EncodedPart]
+
+func _Salvage_ListChangedKeys_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(ListChangedKeysRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(SalvageServer).ListChangedKeys(m, &grpc.GenericServerStream[ListChangedKeysRequest, EncodedPart]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Salvage_ListChangedKeysServer = grpc.ServerStreamingServer[EncodedPart]
+
+func _Salvage_ProposeSalvage_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ProposeSalvageRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(SalvageServer).ConfirmLoss(ctx, in)
+		return srv.(SalvageServer).ProposeSalvage(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: Salvage_ConfirmLoss_FullMethodName,
+		FullMethod: Salvage_ProposeSalvage_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(SalvageServer).ConfirmLoss(ctx, req.(*ConfirmLossRequest))
+		return srv.(SalvageServer).ProposeSalvage(ctx, req.(*ProposeSalvageRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Salvage_StageSalvage_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(StageSalvageRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SalvageServer).StageSalvage(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Salvage_StageSalvage_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SalvageServer).StageSalvage(ctx, req.(*StageSalvageRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -154,14 +304,34 @@ var Salvage_ServiceDesc = grpc.ServiceDesc{
 	HandlerType: (*SalvageServer)(nil),
 	Methods: []grpc.MethodDesc{
 		{
-			MethodName: "FindLosses",
-			Handler:    _Salvage_FindLosses_Handler,
+			MethodName: "ListDamagedShards",
+			Handler:    _Salvage_ListDamagedShards_Handler,
 		},
 		{
-			MethodName: "ConfirmLoss",
-			Handler:    _Salvage_ConfirmLoss_Handler,
+			MethodName: "ProposeSalvage",
+			Handler:    _Salvage_ProposeSalvage_Handler,
+		},
+		{
+			MethodName: "StageSalvage",
+			Handler:    _Salvage_StageSalvage_Handler,
 		},
 	},
-	Streams:  []grpc.StreamDesc{},
+	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "SurveyReplica",
+			Handler:       _Salvage_SurveyReplica_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "ReadExcerpt",
+			Handler:       _Salvage_ReadExcerpt_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "ListChangedKeys",
+			Handler:       _Salvage_ListChangedKeys_Handler,
+			ServerStreams: true,
+		},
+	},
 	Metadata: "internal/server/adminpb/salvage.proto",
 }

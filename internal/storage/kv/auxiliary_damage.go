@@ -61,7 +61,7 @@ func (s *Store) DiscardAuxiliaryDamage(shard base.ShardID, damage AuxiliaryDamag
 	}
 	batch.markChanged(handle)
 	if damage.IncludesHistory || handle.Fault == FaultDiscarded {
-		batch.discardHistory(handle, nil)
+		batch.discardHistory(handle)
 	}
 	if damage.IncludesArchive {
 		batch.discardArchive(handle)

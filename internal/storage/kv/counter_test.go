@@ -72,9 +72,10 @@ func TestAdditions(t *testing.T) {
 }
 
 func TestSalvageLosesWritesThatDependOnLostCounter(t *testing.T) {
-	store := buildStore(t, engine.NewMemoryEngine(), Options{}, 0, nil)
-	entry := makeWritesEntry(1, makeAddition(-1, 0), command.Write{Key: []byte("record")})
-	loss, err := store.AddDependentKeys(0, Loss{makeSingleKeyRange(makeLossKey(kindData, []byte("k")))}, []raft.Entry{entry})
+	source := surveyStore(t, buildStore(t, engine.NewMemoryEngine(), Options{}, 0, nil), nil)
+	source.Unreadable = Loss{makeSingleKeyRange(makeLossKey(kindData, []byte("k")))}
+	source.Entries = []raft.Entry{makeWritesEntry(1, makeAddition(-1, 0), command.Write{Key: []byte("record")})}
+	loss, err := EstimateLoss(source, []*SalvageSource{source})
 	require.NoError(t, err)
 	require.True(t, loss.ContainsKey([]byte("record")))
 }

@@ -20,6 +20,11 @@ var lossKinds = [...]keyKind{kindData, kindRequest}
 // undoLoss stands in a Loss for a pending undo, which is skipped because a salvage drops the history that it needs.
 var undoLoss = engine.KeyRange{Start: makeLossKey(kindUndo, nil), End: makeLossKey(kindUndo+1, nil)}
 
+var (
+	allUserKeys   = Loss{makePrefixRange(makeLossKey(kindData, nil))}
+	allTombstones = Loss{makePrefixRange(makeRequestLossKey(reapplicationPeriod, []byte{0}))}
+)
+
 // SkipsUndo reports whether the shard keeps the writes that a consistent promotion was to remove.
 func (l Loss) SkipsUndo() bool { return l.Covers(Loss{undoLoss}) }
 
@@ -27,6 +32,35 @@ func makeLossKey(kind keyKind, suffix []byte) []byte { return append([]byte{byte
 
 func makeSingleKeyRange(key []byte) engine.KeyRange {
 	return engine.KeyRange{Start: key, End: engine.MakeSuccessor(key)}
+}
+
+func makePrefixRange(prefix []byte) engine.KeyRange {
+	return engine.KeyRange{Start: prefix, End: makePrefixEnd(prefix)}
+}
+
+func makeRequestLossKey(period uint32, slotID []byte) []byte {
+	return append(binary.BigEndian.AppendUint32(makeLossKey(kindRequest, nil), period), slotID...)
+}
+
+// makeEngineKey returns the key that a bound of a Loss has on this replica.
+func (r *shardRecord) makeEngineKey(lossKey []byte) []byte {
+	return append(appendKeyspacePrefix(nil, keyKind(lossKey[0]), r.Shard, r.keyspace), lossKey[1:]...)
+}
+
+func (r *shardRecord) makeEngineRange(lost engine.KeyRange) engine.KeyRange {
+	start := r.makeEngineKey(lost.Start)
+	if lost.End[0] != lost.Start[0] {
+		return engine.KeyRange{Start: start, End: makePrefixEnd(start[:keyspacePrefixSize])}
+	}
+	return engine.KeyRange{Start: start, End: r.makeEngineKey(lost.End)}
+}
+
+// findLossKey is the inverse of makeEngineKey. It returns nil unless engineKey has one of lossKinds.
+func findLossKey(engineKey []byte) []byte {
+	if !slices.Contains(lossKinds[:], keyKind(engineKey[0])) {
+		return nil
+	}
+	return makeLossKey(keyKind(engineKey[0]), engineKey[keyspacePrefixSize:])
 }
 
 func isSingleKey(keys engine.KeyRange) bool {
@@ -52,31 +86,11 @@ func (r *shardRecord) computeRangeLoss(keyspace keyspaceID, keys engine.KeyRange
 	return loss
 }
 
-// Covers reports whether each range of other is within one range of l.
-func (l Loss) Covers(other Loss) bool {
-	return !slices.ContainsFunc(other, func(inner engine.KeyRange) bool {
-		return !slices.ContainsFunc(l, func(outer engine.KeyRange) bool {
-			return bytes.Compare(outer.Start, inner.Start) <= 0 && bytes.Compare(inner.End, outer.End) <= 0
-		})
-	})
-}
-
-func (l Loss) containsRecord(kind keyKind, suffix []byte) bool {
-	return l.Covers(Loss{makeSingleKeyRange(makeLossKey(kind, suffix))})
-}
-
 // ContainsKey reports whether a key of the user is in l.
-func (l Loss) ContainsKey(key []byte) bool { return l.containsRecord(kindData, key) }
+func (l Loss) ContainsKey(key []byte) bool { return l.containsRecord(makeLossKey(kindData, key)) }
 
-// containsRequest reports whether l may hold the record of requestID in lastPeriod or a remembered earlier period.
-func (l Loss) containsRequest(lastPeriod uint32, requestID []byte) bool {
-	for distance := range uint32(periodCount) {
-		if l.containsRecord(kindRequest, append(binary.BigEndian.AppendUint32(nil, lastPeriod-distance), requestID...)) {
-			return true
-		}
-	}
-	return false
-}
+// HasKeys reports whether any key of the user is in l.
+func (l Loss) HasKeys() bool { return len(l.intersectLoss(allUserKeys)) > 0 }
 
 // DescribeRanges returns one line for each range, with quoted keys.
 func (l Loss) DescribeRanges() []string {
@@ -90,7 +104,7 @@ func (l Loss) DescribeRanges() []string {
 		end, hasSameHeader := bytes.CutPrefix(lost.End, header)
 		switch {
 		case keyKind(lost.Start[0]) == kindUndo:
-			lines[index] = "the consistent promotion's removal: the shard keeps its writes after the snapshot"
+			lines[index] = "the consistent promotion's removal: any key written after the snapshot may keep that write or be absent"
 		case isSingleKey(lost):
 			lines[index] = fmt.Sprintf("%s %q", noun, first)
 		case hasSameHeader && len(header) == headerSize:
@@ -111,14 +125,33 @@ func (l Loss) appendTo(buffer []byte) []byte {
 	return buffer
 }
 
-// readLoss copies the rest of reader.
+// appendTerminated appends an encoding that other data may follow.
+func (l Loss) appendTerminated(buffer []byte) []byte {
+	return codec.AppendBytes(l.appendTo(buffer), "")
+}
+
+// readLoss copies ranges until the terminator of appendTerminated, or the end of reader.
 func readLoss(reader *codec.Reader) (loss Loss) {
-	for reader.GetRemaining() > 0 && reader.GetError() == nil {
-		lost := engine.KeyRange{Start: bytes.Clone(reader.ReadBytes()), End: bytes.Clone(reader.ReadBytes())}
-		if len(lost.Start) == 0 {
+	for reader.GetRemaining() > 0 {
+		start := bytes.Clone(reader.ReadBytes())
+		if len(start) == 0 {
+			break
+		}
+		end := bytes.Clone(reader.ReadBytes())
+		if bytes.Compare(start, end) > 0 {
 			reader.Fail()
 		}
-		loss = append(loss, lost)
+		loss = append(loss, engine.KeyRange{Start: start, End: end})
 	}
-	return loss
+	return MergeLosses(loss)
+}
+
+// Encode returns the input of DecodeLoss.
+func (l Loss) Encode() []byte { return l.appendTo(nil) }
+
+// DecodeLoss decodes the result of Loss.Encode.
+func DecodeLoss(data []byte) (Loss, error) {
+	reader := codec.MakeReader(data)
+	loss := readLoss(&reader)
+	return loss, reader.Finish()
 }

@@ -1,10 +1,12 @@
 package kv
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
@@ -36,5 +38,18 @@ func FuzzDecodeSalvagePlan(f *testing.F) {
 		decoded, err := DecodeSalvagePlan(plan.Encode())
 		require.NoError(t, err)
 		require.Equal(t, plan.Loss.DescribeRanges(), decoded.Loss.DescribeRanges())
+	})
+}
+
+func FuzzDecodeSalvageMessages(f *testing.F) {
+	records := []engine.Item{{Key: []byte("dkey"), Value: []byte("value")}}
+	f.Add((&Excerpt{records: records}).Encode())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		_, surveyErr := DecodeSurvey(data)
+		_, excerptErr := DecodeExcerpt(data)
+		_, patchErr := DecodeSalvagePatch(data)
+		for _, err := range []error{surveyErr, excerptErr, patchErr} {
+			require.True(t, err == nil || errors.Is(err, codec.ErrMalformed), "%v", err)
+		}
 	})
 }

@@ -93,13 +93,6 @@ func (b *Batch) startTombstones(handle *shardHandle, entry *raft.Entry) error {
 	return nil
 }
 
-// discardTombstones makes all deletes and rejections unknown.
-func (b *Batch) discardTombstones(handle *shardHandle) {
-	if countPromotions(handle.Applied.Term) > 0 {
-		deletePrefix(b.writes, appendTombstonePrefix(nil, handle))
-	}
-}
-
 func (b *Batch) loadTombstoneHeader(handle *shardHandle, set tombstoneSet) (eventCount uint64, isComplete bool, err error) {
 	b.key = set.appendHeaderKey(b.key[:0], handle)
 	header, isComplete, err := b.loadRequestRecord(b.key)

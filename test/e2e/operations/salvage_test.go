@@ -29,7 +29,8 @@ func writeBlobValues(t *testing.T, f *e2e.Fixture) []string {
 	values := make([]string, 40) // Several memtables.
 	for index := range values {
 		values[index] = strings.Repeat(rand.Text(), 10_000)
-		_, err := store.Put(f.Context, fmt.Append(nil, index), []byte(values[index]))
+		key := fmt.Append(nil, index)
+		_, err := store.Put(f.Context, key, []byte(values[index]), client.WithRequestID(key))
 		require.NoError(t, err)
 	}
 	return values
@@ -46,6 +47,22 @@ func damageValue(t *testing.T, f *e2e.Fixture, name, value string) {
 	})
 	require.NoError(t, err)
 	require.True(t, isDamaged)
+}
+
+func waitForSalvageReport(t *testing.T, f *e2e.Fixture) salvageReport {
+	var report salvageReport
+	for ; report.Token == ""; time.Sleep(200 * time.Millisecond) {
+		require.NoError(t, f.Context.Err())
+		require.NotZero(t, f.TryCommand("verify").ExitCode) // It finds the damage sooner than the scrub.
+		report = e2e.RunJSON[salvageReport](f, "salvage")
+	}
+	return report
+}
+
+func waitForEqualReplicas(t *testing.T, f *e2e.Fixture) {
+	for ; f.TryCommand("verify", "--apply-timeout", "1s").ExitCode != 0; time.Sleep(200 * time.Millisecond) {
+		require.NoError(t, f.Context.Err())
+	}
 }
 
 func TestInspectReadsKeyOfDamagedReplica(t *testing.T) {
@@ -73,27 +90,28 @@ func TestSalvageOfShardWithoutIntactReplica(t *testing.T) {
 	store, values := f.ConnectClient(), writeBlobValues(t, f)
 	names := []string{"east-1", "east-2", "west-1", "west-2"}
 	require.NoError(t, f.Cluster.KillProcesses(f.Context, names...))
-	for _, name := range names {
-		// The value must be the same on each node, or a repair can combine the readable parts of two replicas.
+	for index, name := range names {
 		damageValue(t, f, name, values[0])
+		for otherIndex := range names { // Each node alone can read one of the next values.
+			if otherIndex != index {
+				damageValue(t, f, name, values[1+otherIndex])
+			}
+		}
 	}
 	require.NoError(t, f.Cluster.StartProcesses(f.Context, names...))
 
-	var report salvageReport
-	for ; report.Token == ""; time.Sleep(200 * time.Millisecond) {
-		require.NoError(t, f.Context.Err())
-		require.NotZero(t, f.TryCommand("verify").ExitCode) // It finds the damage sooner than the scrub.
-		report = e2e.RunJSON[salvageReport](f, "salvage")
-	}
+	report := waitForSalvageReport(t, f)
 	lost := report.Shards[0].Lost
-	require.Len(t, lost, 1)
+	require.Equal(t, []string{`key "0"`}, lost)
 	f.RequireRefusal(1, "does not match", "salvage", "--confirm-loss", "0123")
 	f.RunCommand("salvage", "--confirm-loss", report.Token)
 	require.Contains(t, f.RunCommand("history"), "salvage: confirmed the loss of 1 ")
 
-	for ; f.TryCommand("verify", "--apply-timeout", "1s").ExitCode != 0; time.Sleep(200 * time.Millisecond) {
-		require.NoError(t, f.Context.Err())
-	}
+	waitForEqualReplicas(t, f)
+	_, err := store.Put(f.Context, []byte("0"), []byte(values[0]), client.WithRequestID([]byte("0")))
+	require.Equal(t, client.CodePartlyReverted, client.GetCode(err))
+	_, err = store.Put(f.Context, []byte("1"), []byte(values[1]), client.WithRequestID([]byte("1")))
+	require.NoError(t, err)
 	for index, expected := range values {
 		item, err := store.Get(f.Context, fmt.Append(nil, index))
 		if slices.Contains(lost, fmt.Sprintf(`key "%d"`, index)) {

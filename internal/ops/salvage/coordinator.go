@@ -1,0 +1,232 @@
+// Package salvage combines the damaged replicas of a shard into an intact one, and drops what none of them can read.
+package salvage
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/node/partition"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/kv"
+)
+
+const (
+	pollInterval = 200 * time.Millisecond
+	// maxMergePollCount bounds the wait for the replicas to stop at a plan, and maxResultPollCount that for its execution.
+	maxMergePollCount  = 100
+	maxResultPollCount = 600
+)
+
+// ErrLossGrown reports a shard that would lose more than was confirmed. It applies no entries until another salvage.
+var ErrLossGrown = errors.New("the loss has grown since it was listed")
+
+// Node has the salvage methods of node.Node, as blocking calls.
+type Node interface {
+	ListDamagedShards() ([]partition.DamagedShard, error)
+	SurveyReplica(base.ShardID) (*kv.Survey, error)
+	OpenReplica(base.ShardID) kv.ReplicaReader
+	ProposeSalvage(base.ShardID, *kv.SalvagePlan) (raft.EntryID, error)
+	StageSalvage(base.ShardID, *kv.SalvagePatch) error
+}
+
+// Coordinator runs salvages.
+type Coordinator struct {
+	// Nodes are the storage nodes that are up.
+	Nodes map[base.NodeID]Node
+	// Sleep returns an error if the salvage is to stop.
+	Sleep func(time.Duration) error
+}
+
+// ShardLoss is what the salvage of one shard would lose.
+type ShardLoss struct {
+	partition.DamagedShard
+	// Plan is valid unless Refusal is set.
+	Plan kv.SalvagePlan
+}
+
+// GetLeader returns the node that has reported the shard.
+func (l *ShardLoss) GetLeader() base.NodeID { return l.Members[0].ID.GetNode() }
+
+// FindLosses reads every replica of the damaged shards that leader leads. It changes nothing.
+func (c *Coordinator) FindLosses(leader base.NodeID) ([]ShardLoss, error) {
+	shards, err := c.Nodes[leader].ListDamagedShards()
+	losses := make([]ShardLoss, len(shards))
+	for index, shard := range shards {
+		loss := &losses[index]
+		if loss.DamagedShard = shard; shard.Refusal == nil {
+			loss.Plan, loss.Refusal = c.planSalvage(&shard)
+		}
+	}
+	return losses, err
+}
+
+// replica is a member with data.
+type replica struct {
+	partition.SalvageMember
+	kv.SalvageSource
+}
+
+func listSources(replicas []*replica) (sources []*kv.SalvageSource) {
+	for _, r := range replicas {
+		sources = append(sources, &r.SalvageSource)
+	}
+	return sources
+}
+
+func (c *Coordinator) surveyReplicas(shard base.ShardID, members []partition.SalvageMember) (replicas []*replica, err error) {
+	for _, member := range members {
+		node := c.Nodes[member.ID.GetNode()]
+		if node == nil {
+			return nil, fmt.Errorf("the node with ID %d is not up: start it, or remove it", member.ID.GetNode())
+		}
+		survey, err := node.SurveyReplica(shard)
+		if err != nil {
+			return nil, fmt.Errorf("survey replica=%s: %w", member.ID, err)
+		}
+		if survey != nil {
+			replicas = append(replicas, &replica{member, kv.SalvageSource{Survey: survey, ReplicaReader: node.OpenReplica(shard)}})
+		}
+	}
+	return replicas, nil
+}
+
+func (c *Coordinator) planSalvage(shard *partition.DamagedShard) (plan kv.SalvagePlan, err error) {
+	replicas, err := c.surveyReplicas(shard.Shard, shard.Members)
+	if err != nil {
+		return plan, err
+	}
+	// The log of a stopped replica must include the applied entry of an advancing one, so its survey must be the later one.
+	var stopped []partition.SalvageMember
+	var advancing []*replica
+	for _, r := range replicas {
+		if r.IsAdvancing = r.IsReplicating && !r.IsStopped; r.IsAdvancing {
+			advancing = append(advancing, r)
+		} else {
+			stopped = append(stopped, r.SalvageMember)
+		}
+	}
+	if len(advancing) > 0 && len(stopped) > 0 {
+		if err := c.Sleep(pollInterval); err != nil {
+			return plan, err
+		}
+		replicas, err = c.surveyReplicas(shard.Shard, stopped)
+		replicas = slices.Concat(advancing, replicas)
+	}
+	if err != nil || len(replicas) == 0 {
+		return plan, cmp.Or(err, kv.ErrShardNotFound)
+	}
+	target := slices.MaxFunc(replicas, func(a, b *replica) int { return cmp.Compare(a.getFinalIndex(), b.getFinalIndex()) })
+	plan.Replica = target.ID
+	for _, r := range replicas {
+		plan.Discardable = kv.MergeLosses(plan.Discardable, r.DamagedRanges)
+	}
+	plan.Loss, err = kv.EstimateLoss(&target.SalvageSource, listSources(replicas))
+	if size := len(plan.Encode()); size > command.MaxRequestSize {
+		return plan, fmt.Errorf("the list of lost records has %d bytes, and the limit is %d", size, command.MaxRequestSize)
+	}
+	return plan, err
+}
+
+// getFinalIndex orders the replicas that will receive a plan by the index at which they will stop. Records can be
+// carried only forward through the log, so the last of them is the one to salvage.
+func (r *replica) getFinalIndex() base.LogIndex {
+	switch {
+	case r.IsAdvancing:
+		return math.MaxUint64
+	case r.IsReplicating:
+		return r.GetApplied().Index
+	default:
+		return 0
+	}
+}
+
+// SalvageShards executes the plans of losses, which an operator has confirmed. It returns once each shard has an intact
+// replica, which the others then copy.
+func (c *Coordinator) SalvageShards(losses []ShardLoss) error {
+	// Shards that share an unreadable range wait for each other, so all must start before any is awaited.
+	var errs []error
+	planIndexes := make([]base.LogIndex, len(losses))
+	for index := range losses {
+		var err error
+		if planIndexes[index], err = c.StartSalvage(&losses[index]); err != nil {
+			errs = append(errs, fmt.Errorf("shard=%d: %w", losses[index].Shard, err))
+		}
+	}
+	for index := 0; index < len(losses) && len(errs) == 0; index++ {
+		if err := c.awaitExecution(&losses[index], planIndexes[index]); err != nil {
+			errs = append(errs, fmt.Errorf("shard=%d: %w", losses[index].Shard, err))
+		}
+	}
+	return errors.Join(errs...)
+}
+
+// StartSalvage stops all replicas with the plan's entry, whose index it returns, and sends their merged records to one.
+func (c *Coordinator) StartSalvage(loss *ShardLoss) (base.LogIndex, error) {
+	planID, err := c.Nodes[loss.GetLeader()].ProposeSalvage(loss.Shard, &loss.Plan)
+	if err != nil {
+		return 0, err
+	}
+	return planID.Index, c.pollUntilSuccess(maxMergePollCount, func() error { return c.stagePatch(loss, planID) })
+}
+
+func (c *Coordinator) stagePatch(loss *ShardLoss, planID raft.EntryID) error {
+	if c.checkExecution(loss, planID.Index) == nil {
+		return nil // An earlier attempt has succeeded, and its response was lost.
+	}
+	replicas, err := c.surveyReplicas(loss.Shard, loss.Members)
+	if err != nil {
+		return err
+	}
+	var target *replica
+	for _, r := range replicas {
+		if r.IsReplicating && (!r.IsStopped || !r.HasEntry(planID)) {
+			return fmt.Errorf("replica=%s has not stopped for the plan at entry=%v", r.ID, planID)
+		}
+		if r.ID == loss.Plan.Replica && r.IsReplicating {
+			target = r
+		}
+	}
+	if target == nil {
+		return fmt.Errorf("replica=%s has no data", loss.Plan.Replica)
+	}
+	patch, err := kv.MergeReplicas(&target.SalvageSource, listSources(replicas), planID.Index)
+	if err != nil {
+		return err
+	}
+	if !loss.Plan.Loss.Covers(patch.Loss) || !loss.Plan.Discardable.Covers(target.DamagedRanges) {
+		return ErrLossGrown
+	}
+	return c.Nodes[target.ID.GetNode()].StageSalvage(loss.Shard, patch)
+}
+
+func (c *Coordinator) awaitExecution(loss *ShardLoss, planIndex base.LogIndex) error {
+	return c.pollUntilSuccess(maxResultPollCount, func() error { return c.checkExecution(loss, planIndex) })
+}
+
+func (c *Coordinator) checkExecution(loss *ShardLoss, planIndex base.LogIndex) error {
+	target := loss.Plan.Replica
+	excerpt, err := c.Nodes[target.GetNode()].OpenReplica(loss.Shard).ReadExcerpt(nil)
+	if err == nil && excerpt.Applied.Index < planIndex {
+		return fmt.Errorf("replica=%s has restarted, or shares an unreadable range with a shard that is not repaired", target)
+	}
+	return err
+}
+
+// pollUntilSuccess returns the last error of attempt. It does not repeat ErrLossGrown.
+func (c *Coordinator) pollUntilSuccess(maxCount int, attempt func() error) error {
+	for count := 1; ; count++ {
+		err := attempt()
+		if err == nil || count == maxCount || errors.Is(err, ErrLossGrown) {
+			return err
+		}
+		if sleepErr := c.Sleep(pollInterval); sleepErr != nil {
+			return errors.Join(err, sleepErr)
+		}
+	}
+}

@@ -1,0 +1,155 @@
+package kv
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/puvela/twinkv/internal/storage/engine"
+)
+
+var errUnknownRecord = fmt.Errorf("%w: no replica has supplied the record", ErrCorrupt)
+
+// partialState is an engine.Engine in memory with the known records of shard 0 in keyspace 0. The read of any other record
+// fails with ErrCorrupt, and a write makes a record known. A Batch on it therefore gives a command its true outcome, or
+// refuses it.
+type partialState struct {
+	*engine.MemoryEngine
+	// unknown and written are valid after foldChanges.
+	unknown, written Loss
+	// isKnownByKey has the later changes of single records. Inserting each into a Loss would take quadratic time.
+	isKnownByKey map[string]bool
+	// isDiverged makes every read fail, although the records still count as known.
+	isDiverged bool
+	// Tombstones decide only the outcome of a command.Reapplication, so only that fails if they are unknown.
+	lacksTombstones, needsTombstones bool
+}
+
+// Get implements engine.Reader.
+func (s *partialState) Get(key, buffer []byte, maxSize int) ([]byte, bool, error) {
+	lossKey := findLossKey(key)
+	isKnown, isChanged := s.isKnownByKey[string(lossKey)]
+	isUnknown := s.isDiverged || !isKnown && (isChanged || s.unknown.containsRecord(lossKey))
+	if allTombstones.containsRecord(lossKey) && (isUnknown || s.lacksTombstones) {
+		if !s.needsTombstones {
+			s.lacksTombstones = true
+			return buffer, false, nil
+		}
+		isUnknown = true
+	}
+	if lossKey != nil && isUnknown {
+		return buffer, false, errUnknownRecord
+	}
+	return s.MemoryEngine.Get(key, buffer, maxSize)
+}
+
+// Scan implements engine.Reader.
+func (s *partialState) Scan(start, end []byte, visit func(key, value []byte) bool) error {
+	s.foldChanges()
+	if s.isDiverged || len(computeScratchLoss(start, end).intersectLoss(s.unknown)) > 0 {
+		return errUnknownRecord
+	}
+	return s.MemoryEngine.Scan(start, end, visit)
+}
+
+func computeScratchLoss(start, end []byte) Loss {
+	return new(shardRecord).computeRangeLoss(0, engine.KeyRange{Start: start, End: end})
+}
+
+// NewWriteBatch implements engine.Engine.
+func (s *partialState) NewWriteBatch() engine.WriteBatch {
+	return partialBatch{s.MemoryEngine.NewWriteBatch(), s}
+}
+
+// markWritten records that a command has written changed, or with !isKnown, that it may have.
+func (s *partialState) markWritten(changed Loss, isKnown bool) {
+	var ranges Loss
+	for _, keys := range changed {
+		if isSingleKey(keys) {
+			s.isKnownByKey[string(keys.Start)] = isKnown
+		} else {
+			ranges = append(ranges, keys)
+		}
+	}
+	if len(ranges) > 0 {
+		s.foldChanges()
+		s.foldRanges(MergeLosses(ranges), isKnown)
+	}
+}
+
+func (s *partialState) foldChanges() {
+	rangesByKnown := map[bool]Loss{}
+	for _, key := range slices.Sorted(maps.Keys(s.isKnownByKey)) {
+		isKnown := s.isKnownByKey[key]
+		rangesByKnown[isKnown] = append(rangesByKnown[isKnown], makeSingleKeyRange([]byte(key)))
+	}
+	clear(s.isKnownByKey)
+	for _, isKnown := range []bool{false, true} {
+		s.foldRanges(MergeLosses(rangesByKnown[isKnown]), isKnown)
+	}
+}
+
+func (s *partialState) foldRanges(changed Loss, isKnown bool) {
+	s.written = MergeLosses(s.written, changed)
+	if isKnown {
+		s.unknown = s.unknown.subtractLoss(changed)
+	} else {
+		s.unknown = MergeLosses(s.unknown, changed)
+	}
+}
+
+// loadRecords makes ranges known, with records as their contents. It must follow foldChanges.
+func (s *partialState) loadRecords(ranges Loss, records []engine.Item) error {
+	outdated, err := s.listRecords(ranges)
+	if err != nil {
+		return err
+	}
+	writes := s.MemoryEngine.NewWriteBatch()
+	for _, record := range outdated {
+		writes.Delete(new(shardRecord).makeEngineKey(record.Key))
+	}
+	for _, record := range records {
+		writes.Set(new(shardRecord).makeEngineKey(record.Key), record.Value, nil)
+	}
+	s.unknown = s.unknown.subtractLoss(ranges)
+	return writes.Commit()
+}
+
+// listRecords includes the outdated values of unknown records.
+func (s *partialState) listRecords(ranges Loss) (records []engine.Item, err error) {
+	for ; len(ranges) > 0 && err == nil; ranges = ranges[1:] {
+		err = visitRange(s.MemoryEngine, new(shardRecord).makeEngineRange(ranges[0]), func(key, value []byte) bool {
+			records = append(records, engine.Item{Key: findLossKey(key), Value: bytes.Clone(value)})
+			return true
+		})
+	}
+	return records, err
+}
+
+// partialBatch tells its partialState about each change.
+type partialBatch struct {
+	engine.WriteBatch
+	state *partialState
+}
+
+func (b partialBatch) markKnown(key []byte) {
+	if lossKey := findLossKey(key); lossKey != nil {
+		b.state.isKnownByKey[string(lossKey)] = true
+	}
+}
+
+func (b partialBatch) Set(key, header, body []byte) {
+	b.markKnown(key)
+	b.WriteBatch.Set(key, header, body)
+}
+
+func (b partialBatch) Delete(key []byte) {
+	b.markKnown(key)
+	b.WriteBatch.Delete(key)
+}
+
+func (b partialBatch) DeleteRange(start, end []byte) {
+	b.state.markWritten(computeScratchLoss(start, end), true)
+	b.WriteBatch.DeleteRange(start, end)
+}

@@ -1,0 +1,263 @@
+package kv
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/engine"
+)
+
+// ErrSurveyOutdated reports a replica that has applied entries since its Survey.
+var ErrSurveyOutdated = errors.New("a replica has changed since its survey")
+
+// ReplicaReader calls the methods of an Image of one replica's current state.
+type ReplicaReader interface {
+	ReadExcerpt(ranges Loss) (*Excerpt, error)
+	ListChangedKeys(earlier raft.EntryID, earlierEpoch base.Epoch) (Loss, error)
+}
+
+// SalvageSource is a replica from which a salvage reads.
+type SalvageSource struct {
+	*Survey
+	ReplicaReader
+	// IsAdvancing is set if the replica will apply the whole log. Only EstimateLoss accepts such a source.
+	IsAdvancing bool
+}
+
+// merger combines the replicas of a shard into the state that one of them, the target, will have after its entries.
+//
+// A record of another replica is valid only at that replica's applied index. So the merger starts with the replica that
+// is furthest behind, and applies the log to a partialState. At the index of each further replica, it takes the records
+// that are still unknown from that one. What is unknown in the end is the loss.
+type merger struct {
+	target *SalvageSource
+	// linked have the target's applied entry, and so all entries between their state and its state. They are sorted by
+	// getIndex, and include the target. The logs of lagging end before that entry.
+	linked, lagging []*SalvageSource
+	// isEstimate omits the values that no command reads.
+	isEstimate bool
+
+	state  *partialState
+	batch  *Batch
+	handle *shardHandle
+	// lastCommandIndex is that of the last normal entry, or zero.
+	lastCommandIndex base.LogIndex
+	// reversalIndexes is listReversalIndexes of all entries.
+	reversalIndexes []base.LogIndex
+	// undecidedRequests fail the retries of the commands with an unknown outcome. They replace undecidedSlots.
+	undecidedRequests []command.RequestRecord
+	undecidedSlots    Loss
+}
+
+// EstimateLoss returns the Loss that MergeReplicas would find after a plan that is proposed now. sources include target.
+func EstimateLoss(target *SalvageSource, sources []*SalvageSource) (Loss, error) {
+	m := &merger{target: target, isEstimate: true}
+	if err := m.mergeSources(sources, target.Entries); err != nil {
+		return nil, err
+	}
+	return m.computeLoss(), nil
+}
+
+// MergeReplicas returns the patch that takes target past the SalvagePlan at planIndex, which is among its entries.
+// sources include target, and none of them IsAdvancing.
+func MergeReplicas(target *SalvageSource, sources []*SalvageSource, planIndex base.LogIndex) (*SalvagePatch, error) {
+	m := &merger{target: target}
+	if err := m.mergeSources(sources, target.Entries[:planIndex-target.GetApplied().Index]); err != nil {
+		return nil, err
+	}
+	patch := &SalvagePatch{Base: target.GetApplied(), Loss: m.computeLoss(), unreadable: target.Unreadable}
+	if err := m.dropUnknownRecords(patch.Loss); err != nil {
+		return nil, err
+	}
+	patch.replaced, patch.result = MergeLosses(target.Unreadable, m.state.written), m.handle.shardRecord
+	patch.result.HistoryStart = target.record.HistoryStart
+	var err error
+	patch.records, err = m.state.listRecords(patch.replaced)
+	return patch, err
+}
+
+// getIndex returns the index at which the records of source count. Advancing replicas will all stop at the plan.
+func (m *merger) getIndex(source *SalvageSource) base.LogIndex {
+	if source.IsAdvancing {
+		return m.target.GetApplied().Index
+	}
+	return source.GetApplied().Index
+}
+
+// mergeSources ends with the state after pending, which follow the target's applied entry.
+func (m *merger) mergeSources(sources []*SalvageSource, pending []raft.Entry) error {
+	applied := m.target.GetApplied()
+	for _, source := range sources {
+		if source.IsAdvancing || source.HasEntry(applied) {
+			m.linked = append(m.linked, source)
+		} else if source.GetApplied().Index < applied.Index {
+			m.lagging = append(m.lagging, source)
+		}
+	}
+	slices.SortStableFunc(m.linked, func(a, b *SalvageSource) int { return cmp.Compare(m.getIndex(a), m.getIndex(b)) })
+	if err := m.openState(); err != nil {
+		return err
+	}
+	entries := slices.Concat(m.linked[0].Entries[:applied.Index-m.getIndex(m.linked[0])], pending)
+	m.reversalIndexes = listReversalIndexes(entries)
+	for index := range entries {
+		if entries[index].Kind == raft.EntryNormal {
+			m.lastCommandIndex = entries[index].Index
+		}
+	}
+	for _, source := range m.linked {
+		count := len(entries) - len(pending) - int(applied.Index-m.getIndex(source))
+		if err := m.replayEntries(entries[:count]); err != nil {
+			return err
+		}
+		entries = entries[count:]
+		m.adoptRecord(source)
+		if err := m.loadUnknownRecords(source, source.Unreadable, entries); err != nil {
+			return err
+		}
+	}
+	m.adoptRecord(m.target)
+	for _, source := range m.lagging {
+		if err := m.loadUnchangedKeys(source, pending); err != nil {
+			return err
+		}
+	}
+	// The target has the results of the entries so far.
+	m.state.written, m.undecidedRequests, m.undecidedSlots = nil, nil, nil
+	return m.replayEntries(pending)
+}
+
+func (m *merger) openState() error {
+	m.state = &partialState{MemoryEngine: engine.NewMemoryEngine(), isKnownByKey: map[string]bool{}}
+	store, err := Open(m.state, Options{DeduplicationWindow: time.Duration(m.target.windowSeconds) * time.Second})
+	if err != nil {
+		return err
+	}
+	m.batch, m.handle = store.NewBatch(), store.getHandle(0)
+	m.adoptRecord(m.linked[0])
+	m.state.unknown = m.listPossibleRecords()
+	return nil
+}
+
+// listPossibleRecords returns the ranges in which the shard can have records, according to its clock.
+func (m *merger) listPossibleRecords() Loss {
+	period := m.handle.clock.period
+	return MergeLosses(allUserKeys, Loss{
+		makePrefixRange(makeRequestLossKey(reapplicationPeriod, nil)),
+		{Start: makeRequestLossKey(period+1-periodCount, nil), End: makeRequestLossKey(period+1, nil)},
+	})
+}
+
+func (m *merger) adoptRecord(source *SalvageSource) {
+	m.handle.shardRecord = shardRecord{exists: true, clock: source.record.clock}
+	m.handle.Applied, m.handle.HistoryBounds = source.record.Applied, source.record.HistoryBounds
+	m.handle.HistoryStart = base.MaxEpoch // A write then needs no earlier value.
+}
+
+// loadUnknownRecords takes from source what the target cannot read and what entries read, except for excluded.
+func (m *merger) loadUnknownRecords(source *SalvageSource, excluded Loss, entries []raft.Entry) error {
+	inputs, err := m.listInputs(entries)
+	if err != nil {
+		return err
+	}
+	loaded := MergeLosses(inputs, m.target.Unreadable).intersectLoss(m.state.unknown).subtractLoss(excluded)
+	ranges := loaded
+	if m.isEstimate {
+		ranges = loaded.intersectLoss(inputs)
+	}
+	records, err := m.readRecords(source, ranges)
+	if err != nil {
+		return err
+	}
+	return m.state.loadRecords(loaded, records)
+}
+
+// loadUnchangedKeys takes those keys from a lagging source that have not changed since, according to the history of a
+// replica at the target's index.
+func (m *merger) loadUnchangedKeys(source *SalvageSource, entries []raft.Entry) error {
+	var unchanged Loss
+	for _, current := range m.linked {
+		if m.getIndex(current) != m.getIndex(m.target) {
+			continue
+		}
+		changed, err := current.ListChangedKeys(source.GetApplied(), source.record.Applied.Epoch)
+		if err != nil {
+			return err
+		}
+		unchanged = MergeLosses(unchanged, allUserKeys.subtractLoss(changed))
+	}
+	return m.loadUnknownRecords(source, MergeLosses(source.Unreadable, m.state.unknown.subtractLoss(unchanged)), entries)
+}
+
+func (m *merger) readRecords(source *SalvageSource, ranges Loss) (records []engine.Item, err error) {
+	for len(ranges) > 0 {
+		count := 0
+		for size := 0; count < len(ranges) && size < command.MaxRequestSize/2; count++ {
+			size += len(ranges[count : count+1].Encode())
+		}
+		excerpt, err := source.ReadExcerpt(ranges[:count])
+		if err != nil {
+			return nil, err
+		}
+		if excerpt.Applied != source.GetApplied() && !source.IsAdvancing {
+			return nil, fmt.Errorf("%w: applied entry=%v, expected %v", ErrSurveyOutdated, excerpt.Applied, source.GetApplied())
+		}
+		records = append(records, excerpt.records...)
+		read := engine.KeyRange{End: ranges[count-1].End}
+		if excerpt.hasMore && len(excerpt.records) > 0 {
+			read.End = engine.MakeSuccessor(records[len(records)-1].Key)
+		}
+		ranges = ranges.subtractLoss(Loss{read})
+	}
+	return records, nil
+}
+
+// computeLoss omits tombstones, whose loss only adds conflicts to a reconcile, and the slots
+// that dropUnknownRecords fills again.
+func (m *merger) computeLoss() Loss {
+	changed := MergeLosses(m.target.Unreadable, m.state.written.subtractLoss(MergeLosses(m.undecidedSlots)))
+	loss := changed.intersectLoss(m.state.unknown).intersectLoss(m.listPossibleRecords()).subtractLoss(allTombstones)
+	if m.state.isDiverged {
+		loss = append(loss, undoLoss)
+	}
+	return loss
+}
+
+// dropUnknownRecords deletes them. It then adds the records that make a retry fail if its command has
+// written a lost key, or has an unknown outcome.
+func (m *merger) dropUnknownRecords(loss Loss) error {
+	lostKeys, records := loss.intersectLoss(allUserKeys), m.undecidedRequests
+	if len(m.listRequestSlots(nil).intersectLoss(m.state.unknown)) > 0 {
+		lostKeys = allUserKeys // A lost command.Rewind may have removed any write.
+	}
+	m.batch.epoch, m.state.isDiverged = m.handle.Applied.Epoch, false
+	if len(lostKeys) > 0 {
+		records = append(records, command.RequestRecord{Rewind: makeLossRewind(lostKeys, m.batch.epoch)})
+	}
+	if len(allTombstones.intersectLoss(m.state.unknown)) > 0 { // An incomplete set would hide a delete.
+		m.state.markWritten(allTombstones, false)
+	}
+	if err := m.state.loadRecords(m.state.unknown, nil); err != nil {
+		return err
+	}
+	m.disableFilters()
+	for _, record := range records {
+		_, freeSlot, err := m.batch.listSlots(m.handle, record.RequestID)
+		if err != nil {
+			return err
+		}
+		m.batch.storeSlot(m.handle, freeSlot, &record)
+		m.handle.lastChangeEpoch = m.batch.epoch // An incremental backup reads no request ID of a later epoch.
+		if err := m.batch.Commit(); err != nil {
+			return err
+		}
+	}
+	m.state.foldChanges()
+	return nil
+}

@@ -1,0 +1,183 @@
+package kv
+
+import (
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/engine"
+)
+
+// listAccesses returns the keys that a command may write, and the request IDs that it may record.
+func listAccesses(decoded *command.Command) (writtenKeys Loss, requestIDs [][]byte) {
+	addKey := func(key []byte) { writtenKeys = append(writtenKeys, makeSingleKeyRange(makeLossKey(kindData, key))) }
+	for _, write := range decoded.Writes {
+		addKey(write.Key)
+	}
+	if len(decoded.RequestID) > 0 {
+		requestIDs = append(requestIDs, decoded.RequestID)
+	}
+	records := decoded.Imports
+	if decoded.Reapplication != nil {
+		records = decoded.Reapplication.Requests
+		for _, write := range decoded.Reapplication.Writes {
+			addKey(write.Key)
+		}
+	}
+	for _, record := range records {
+		requestIDs = append(requestIDs, record.RequestID)
+	}
+	return writtenKeys, requestIDs
+}
+
+func listConditionKeys(decoded *command.Command) (keys Loss) {
+	for _, condition := range decoded.Conditions {
+		keys = append(keys, makeSingleKeyRange(makeLossKey(kindData, condition.Key)))
+	}
+	return keys
+}
+
+// listRequestSlots returns the ranges of the records of requestID in the remembered periods.
+func (m *merger) listRequestSlots(requestID []byte) (slots Loss) {
+	for distance := range uint32(periodCount) {
+		period := m.handle.clock.period - distance
+		slots = append(slots, makeSingleKeyRange(makeRequestLossKey(period, makeSlotID(requestID, 0))), engine.KeyRange{
+			Start: makeRequestLossKey(period, makeSlotID(requestID, 1)),
+			End:   makeRequestLossKey(period, makeSlotID(requestID, math.MaxUint32)),
+		})
+	}
+	return MergeLosses(slots)
+}
+
+// listInputs returns the existing records that entries may read. An omission would only enlarge the loss.
+func (m *merger) listInputs(entries []raft.Entry) (Loss, error) {
+	inputs := append(m.listRequestSlots(nil), makePrefixRange(makeRequestLossKey(reapplicationPeriod, nil)))
+	var decoded command.Command
+	for index := range entries {
+		if entries[index].Kind != raft.EntryNormal {
+			continue
+		}
+		if err := command.DecodeCommand(entries[index].Data, &decoded); err != nil {
+			return nil, err
+		}
+		writtenKeys, requestIDs := listAccesses(&decoded)
+		inputs = append(inputs, listConditionKeys(&decoded)...)
+		if decoded.Reapplication != nil || slices.ContainsFunc(decoded.Writes, func(w command.Write) bool { return w.Add != nil }) {
+			inputs = append(inputs, writtenKeys...)
+		}
+		if len(requestIDs) > 0 { // One window of request IDs is cheaper to read than six ranges for each entry.
+			inputs = append(inputs, makePrefixRange(makeLossKey(kindRequest, nil)))
+		}
+	}
+	return MergeLosses(inputs), nil
+}
+
+// disableFilters makes each lookup of a request ID read the partialState.
+func (m *merger) disableFilters() {
+	for distance := range m.handle.filters {
+		m.handle.filters[distance].release(&m.batch.store.filterBudget)
+	}
+}
+
+func (m *merger) replayEntries(entries []raft.Entry) error {
+	for index := range entries {
+		isApplied, err := m.replayEntry(&entries[index])
+		if err = errors.Join(err, m.batch.Commit()); err != nil {
+			return err
+		}
+		if !isApplied {
+			m.handle.Fault = FaultNone
+			m.handle.Applied.Advance(&entries[index])
+		}
+	}
+	if m.state.lacksTombstones {
+		m.state.lacksTombstones = false
+		m.state.markWritten(allTombstones, false)
+	}
+	m.state.foldChanges()
+	return nil
+}
+
+// replayEntry applies entry, or else makes all that it may have written unknown. Another replica may have applied and
+// acknowledged such a command with either outcome.
+func (m *merger) replayEntry(entry *raft.Entry) (isApplied bool, err error) {
+	isPending := entry.Index > m.target.GetApplied().Index
+	if plan, found := FindSalvagePlan(entry); found {
+		if isPending && entry.Index > m.lastCommandIndex {
+			return false, nil // Nothing depends on its execution. A key that was overwritten since its listing stays.
+		}
+		// Another replica may have executed the plan, and evaluated the later commands without its Loss.
+		m.state.lacksTombstones = true
+		m.state.markWritten(plan.Loss.subtractLoss(Loss{undoLoss}), false)
+		if !isPending {
+			m.state.markWritten(m.listRequestSlots(nil), false) // The result of makeLossRewind.
+		}
+		if !isPending && plan.Loss.SkipsUndo() {
+			m.state.markWritten(m.listPossibleRecords(), false)
+		}
+		return false, nil
+	}
+	var decoded command.Command
+	if entry.Kind == raft.EntryNormal {
+		if err := command.DecodeCommand(entry.Data, &decoded); err != nil {
+			return false, err
+		}
+	}
+	if decoded.UndoTo != 0 && decoded.UndoTo != m.handle.undoneTo {
+		// After a skipped undo, any record may differ from that of a replica which has applied it.
+		if m.state.isDiverged = isPending; !isPending {
+			m.state.markWritten(m.listPossibleRecords(), false)
+		}
+		// An undo that has failed between two steps has removed some writes, and none of their request IDs.
+		rewind := &command.Rewind{First: decoded.UndoTo, End: max(entry.Epoch, decoded.UndoTo) + 1, IsFinished: true, IsInexact: true}
+		m.undecidedRequests = append(m.undecidedRequests, command.RequestRecord{Rewind: rewind})
+		return false, nil
+	}
+	m.disableFilters()
+	m.state.needsTombstones = decoded.Reapplication != nil
+	if err := m.batch.Apply(0, []raft.Entry{*entry}, nil); !errors.Is(err, ErrCorrupt) {
+		return true, err
+	}
+	return false, m.resolveRefusedCommand(entry, &decoded)
+}
+
+// resolveRefusedCommand performs the writes that a later replica proves, and makes all other outputs unknown.
+func (m *merger) resolveRefusedCommand(entry *raft.Entry, decoded *command.Command) error {
+	m.state.lacksTombstones = true
+	outputs, requestIDs := listAccesses(decoded)
+	if len(decoded.Writes) > 0 {
+		writes, isProven, err := m.findPerformedWrites(entry, decoded)
+		if err != nil {
+			return err
+		}
+		for index := range writes {
+			if err := m.batch.writeKey(m.handle, &writes[index], base.ComputeVersion(entry.Term, entry.Index)); err != nil {
+				return err
+			}
+		}
+		if isProven {
+			outputs = nil
+		}
+	}
+	for _, requestID := range requestIDs {
+		slot := makeSingleKeyRange(makeRequestLossKey(m.handle.clock.period, makeSlotID(requestID, 0)))
+		outputs = append(outputs, slot)
+		if len(decoded.RequestID) > 0 {
+			m.undecidedSlots = append(m.undecidedSlots, slot)
+			m.undecidedRequests = append(m.undecidedRequests, command.RequestRecord{
+				RequestID: requestID, Fingerprint: xxhash.Sum64(entry.Data), Scope: command.Scope{{Presence: command.PresenceUnknown}},
+				Result: command.Result{Status: command.StatusApplied, Version: base.ComputeVersion(entry.Term, entry.Index)},
+			})
+		}
+	}
+	if decoded.Reapplication != nil {
+		outputs = append(outputs, makePrefixRange(makeRequestLossKey(reapplicationPeriod, nil)))
+	}
+	m.state.markWritten(outputs, false)
+	return nil
+}

@@ -1,0 +1,201 @@
+package kv
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/codec"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/engine"
+)
+
+// This file has what a salvage reads from each replica.
+
+// maxExcerptSize ends an Excerpt, with the record that reaches it.
+const maxExcerptSize = 4 << 20
+
+// ComputeRangeLoss returns the records of shard that DiscardRange(keys) would remove. It does no I/O.
+func (s *Store) ComputeRangeLoss(shard base.ShardID, keys engine.KeyRange) Loss {
+	record := s.getCommitted(shard)
+	return record.computeRangeLoss(record.keyspace, keys)
+}
+
+// FindUnreadableRecords reads the whole shard, except for damagedRanges, which are those of Damage. It is safe on any
+// goroutine.
+func (s *Store) FindUnreadableRecords(shard base.ShardID, damagedRanges []engine.KeyRange) (Loss, error) {
+	record, err := s.findRecord(shard)
+	if err != nil {
+		return nil, err
+	}
+	loss := slices.Clone(record.discarded)
+	for _, damaged := range damagedRanges {
+		loss = append(loss, record.computeRangeLoss(record.keyspace, damaged)...)
+	}
+	for _, kind := range lossKinds {
+		prefix := appendKeyspacePrefix(nil, kind, shard, record.keyspace)
+		for _, part := range (Loss{makePrefixRange(prefix)}).subtractLoss(damagedRanges) {
+			keys, err := s.engine.FindUnreadableValues(part)
+			if err != nil {
+				return nil, fmt.Errorf("shard=%d has damage whose keys are not located yet: %w", shard, err)
+			}
+			for _, key := range keys {
+				loss = append(loss, makeSingleKeyRange(makeLossKey(kind, key[keyspacePrefixSize:])))
+			}
+		}
+	}
+	return MergeLosses(loss), nil
+}
+
+// Survey describes one replica of a shard.
+type Survey struct {
+	Unreadable Loss
+	// DamagedRanges is the part of Unreadable that DiscardRange has yet to remove.
+	DamagedRanges Loss
+	// IsStopped is set if the replica applies no entries.
+	IsStopped bool
+	// Entries are the log after the applied entry, committed or not.
+	Entries       []raft.Entry
+	record        shardRecord
+	windowSeconds uint32
+}
+
+// MakeSurvey returns a Survey of shard, whose owner has passed the entries through applied to a Batch. The owner fills
+// in the exported fields. It does no I/O.
+func (s *Store) MakeSurvey(shard base.ShardID, applied raft.ImageMeta) *Survey {
+	survey := &Survey{record: s.getCommitted(shard), windowSeconds: s.windowSeconds}
+	survey.record.Applied = applied
+	return survey
+}
+
+// GetApplied returns the entry that precedes s.Entries.
+func (s *Survey) GetApplied() raft.EntryID { return s.record.Applied.EntryID }
+
+// HasEntry reports whether id is the applied entry or one of s.Entries.
+func (s *Survey) HasEntry(id raft.EntryID) bool {
+	return s.GetApplied() == id || slices.ContainsFunc(s.Entries, func(entry raft.Entry) bool { return entry.GetID() == id })
+}
+
+// Encode returns the input of DecodeSurvey.
+func (s *Survey) Encode() []byte {
+	buffer := codec.AppendUvarint(codec.AppendBytes(nil, s.record.appendTo(nil)), s.windowSeconds)
+	buffer = s.Unreadable.appendTerminated(codec.AppendBool(buffer, s.IsStopped))
+	return raft.AppendEntries(s.DamagedRanges.appendTerminated(buffer), s.Entries)
+}
+
+// DecodeSurvey returns a Survey that aliases data.
+func DecodeSurvey(data []byte) (*Survey, error) {
+	reader := codec.MakeReader(data)
+	record, err := decodeShardRecord(0, reader.ReadBytes())
+	survey := &Survey{record: record, windowSeconds: uint32(reader.ReadUvarint()), IsStopped: reader.ReadBool()}
+	survey.Unreadable, survey.DamagedRanges = readLoss(&reader), readLoss(&reader)
+	survey.Entries = raft.ReadEntries(&reader, nil)
+	return survey, errors.Join(err, reader.Finish())
+}
+
+// Excerpt holds the first records that a replica has in some ranges.
+type Excerpt struct {
+	Applied raft.EntryID
+	// The keys of records are like the bounds of a Loss.
+	records []engine.Item
+	hasMore bool
+}
+
+// Encode returns the input of DecodeExcerpt.
+func (e *Excerpt) Encode() []byte {
+	return appendLossRecords(codec.AppendBool(raft.AppendEntryID(nil, e.Applied), e.hasMore), e.records)
+}
+
+// DecodeExcerpt returns an Excerpt that aliases data.
+func DecodeExcerpt(data []byte) (*Excerpt, error) {
+	reader := codec.MakeReader(data)
+	excerpt := &Excerpt{Applied: raft.ReadEntryID(&reader), hasMore: reader.ReadBool(), records: readLossRecords(&reader)}
+	return excerpt, reader.Finish()
+}
+
+func appendLossRecords(buffer []byte, records []engine.Item) []byte {
+	for _, record := range records {
+		buffer = codec.AppendBytes(codec.AppendBytes(buffer, record.Key), record.Value)
+	}
+	return buffer
+}
+
+// readLossRecords reads the rest of reader.
+func readLossRecords(reader *codec.Reader) (records []engine.Item) {
+	for reader.GetRemaining() > 0 {
+		record := engine.Item{Key: reader.ReadBytes(), Value: reader.ReadBytes()}
+		if len(record.Key) == 0 || !slices.Contains(lossKinds[:], keyKind(record.Key[0])) {
+			reader.Fail()
+		}
+		records = append(records, record)
+	}
+	return records
+}
+
+// ReadExcerpt reads the records in ranges, even if the shard has a Fault. It returns ErrCorrupt if one is unreadable.
+func (s *Image) ReadExcerpt(ranges Loss) (*Excerpt, error) {
+	if len(ranges.intersectLoss(MergeLosses(s.record.discarded))) > 0 {
+		return nil, s.record.checkFault()
+	}
+	excerpt, size := &Excerpt{Applied: s.record.Applied.EntryID}, 0
+	addRecord := func(key, value []byte) bool {
+		excerpt.records = append(excerpt.records, engine.Item{Key: findLossKey(key), Value: bytes.Clone(value)})
+		size += len(key) + len(value)
+		excerpt.hasMore = size >= maxExcerptSize
+		return !excerpt.hasMore
+	}
+	for ; len(ranges) > 0 && !excerpt.hasMore; ranges = ranges[1:] {
+		if err := visitRange(s.view, s.record.makeEngineRange(ranges[0]), addRecord); err != nil {
+			return nil, err
+		}
+	}
+	return excerpt, nil
+}
+
+// visitRange is Reader.Scan, except that it uses the cheaper Get for a single key.
+func visitRange(reader engine.Reader, keys engine.KeyRange, visit func(key, value []byte) bool) error {
+	if !isSingleKey(keys) {
+		return reader.Scan(keys.Start, keys.End, visit)
+	}
+	value, found, err := reader.Get(keys.Start, nil, engine.WholeValue)
+	if err == nil && found {
+		visit(keys.Start, value)
+	}
+	return err
+}
+
+// ListChangedKeys returns the keys that may differ between s and another replica that has applied the entries through
+// earlier. Those are all keys unless the history of s is readable back to that entry, and shows that s descends from it.
+func (s *Image) ListChangedKeys(earlier raft.EntryID, earlierEpoch base.Epoch) (Loss, error) {
+	record := s.record
+	// DiscardRange may have removed a part of the history, and the writes of epoch zero have none.
+	if record.Fault == FaultDiscarded || earlierEpoch < max(record.HistoryStart, 1) || earlier.Index > record.Applied.Index {
+		return allUserKeys, nil
+	}
+	// A forced recovery can drop applied entries. It has kept earlier if it has kept a command that is not older.
+	isDescendant := earlier.Term.GetRecoveryNumber() == record.Applied.Term.GetRecoveryNumber()
+	earlierVersion := base.ComputeVersion(earlier.Term, earlier.Index)
+	var changed Loss
+	var lastEpoch base.Epoch
+	addChange := func(c change) {
+		switch {
+		case c.epoch < earlierEpoch:
+		case len(c.key) > 0:
+			changed = append(changed, makeSingleKeyRange(makeLossKey(kindData, c.key)))
+		case c.epoch != lastEpoch && c.version >= earlierVersion:
+			isDescendant = isDescendant || c.version.GetRecoveryNumber() == earlierVersion.GetRecoveryNumber()
+		}
+		lastEpoch = c.epoch
+	}
+	start := appendChangesPrefix(nil, record.Shard, record.keyspace, earlierEpoch)
+	err := scanRange(s.view, start, makePrefixEnd(start[:keyspacePrefixSize]), func(_, changes []byte) (bool, error) {
+		return true, visitAllChanges(changes, addChange)
+	})
+	err = errors.Join(err, visitAllChanges(record.recentChanges, addChange))
+	if errors.Is(err, ErrCorrupt) || !isDescendant {
+		return allUserKeys, nil
+	}
+	return MergeLosses(changed), err
+}

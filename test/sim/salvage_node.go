@@ -1,0 +1,112 @@
+package sim
+
+import (
+	"errors"
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/node"
+	"github.com/puvela/twinkv/internal/node/partition"
+	"github.com/puvela/twinkv/internal/ops/salvage"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/kv"
+)
+
+var errNodeStopped = errors.New("the node has stopped or does not answer")
+
+// salvageNode implements salvage.Node. Its values pass through their encodings, as they do with gRPC.
+type salvageNode struct{ *Process }
+
+// NewSalvageCoordinator returns the coordinator of `twinkv salvage`, for the nodes that are running.
+func (c *Cluster) NewSalvageCoordinator() *salvage.Coordinator {
+	coordinator := &salvage.Coordinator{Nodes: map[base.NodeID]salvage.Node{}, Sleep: func(duration time.Duration) error {
+		c.RunFor(duration)
+		return nil
+	}}
+	for _, p := range c.GetNodes() {
+		if p.GetNode() != nil {
+			coordinator.Nodes[p.Spec.ID] = salvageNode{p}
+		}
+	}
+	return coordinator
+}
+
+// awaitCall runs start on the node's thread, and the simulation until that has called done.
+func (n salvageNode) awaitCall(start func(running *node.Node, done func(error))) error {
+	running, isDone, result := n.GetNode(), false, errNodeStopped
+	if running != nil {
+		n.Call(func() { start(running, func(err error) { isDone, result = true, err }) })
+		n.cluster.RunUntil(time.Minute, func() bool { return isDone || n.GetNode() != running })
+	}
+	return result
+}
+
+func (n salvageNode) ListDamagedShards() (shards []partition.DamagedShard, err error) {
+	err = n.awaitCall(func(running *node.Node, done func(error)) {
+		shards = running.ListDamagedShards()
+		done(nil)
+	})
+	return shards, err
+}
+
+func (n salvageNode) SurveyReplica(shard base.ShardID) (survey *kv.Survey, err error) {
+	err = n.awaitCall(func(running *node.Node, done func(error)) {
+		running.SurveyReplica(shard, func(result *kv.Survey, err error) {
+			survey = result
+			done(err)
+		})
+	})
+	if survey == nil {
+		return nil, err
+	}
+	return kv.DecodeSurvey(survey.Encode())
+}
+
+func (n salvageNode) OpenReplica(shard base.ShardID) kv.ReplicaReader {
+	return salvageReplica{n, shard}
+}
+
+func (n salvageNode) ProposeSalvage(shard base.ShardID, plan *kv.SalvagePlan) (planID raft.EntryID, err error) {
+	err = n.awaitCall(func(running *node.Node, done func(error)) {
+		var refusal error
+		planID, refusal = running.ProposeSalvage(shard, plan)
+		done(refusal)
+	})
+	return planID, err
+}
+
+func (n salvageNode) StageSalvage(shard base.ShardID, patch *kv.SalvagePatch) error {
+	decoded, err := kv.DecodeSalvagePatch(patch.Encode())
+	if err != nil {
+		return err
+	}
+	return n.awaitCall(func(running *node.Node, done func(error)) { done(running.StageSalvage(shard, decoded)) })
+}
+
+// salvageReplica implements kv.ReplicaReader.
+type salvageReplica struct {
+	salvageNode
+	shard base.ShardID
+}
+
+func (r salvageReplica) readImage(read func(*kv.Image) error) error {
+	return r.awaitCall(func(running *node.Node, done func(error)) { running.ReadReplica(r.shard, read, done) })
+}
+
+func (r salvageReplica) ReadExcerpt(ranges kv.Loss) (excerpt *kv.Excerpt, err error) {
+	if err := r.readImage(func(image *kv.Image) (err error) {
+		excerpt, err = image.ReadExcerpt(ranges)
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	return kv.DecodeExcerpt(excerpt.Encode())
+}
+
+func (r salvageReplica) ListChangedKeys(earlier raft.EntryID, earlierEpoch base.Epoch) (changed kv.Loss, err error) {
+	err = r.readImage(func(image *kv.Image) (err error) {
+		changed, err = image.ListChangedKeys(earlier, earlierEpoch)
+		return err
+	})
+	return changed, err
+}
