@@ -112,7 +112,7 @@ func (s *epochSurvey) choosePoint(facts *siteFacts, logsByShard [][]ReplicaLog, 
 		if facts.mayLackConsent {
 			point.refusal = ErrMissingSyncWrite
 		}
-	case facts.completeBarrierID == point.asyncID || s.hasLeaseProofs(snapshot.Epoch):
+	case facts.completeBarrierID == point.asyncID || s.hasLeaseProofs(max(snapshot.Epoch, 1)):
 		coveredEpoch := findCompleteEpoch(s.listShards(func(epochs *failoverpb.ReplicaEpochs) bool {
 			return !facts.holdsSyncWrites(logsByShard[epochs.Shard], syncID)
 		}))

@@ -26,6 +26,8 @@ type Attempt struct {
 	// epoch is that of Entry. predecessor is the exposed write with the highest epoch when Entry was appended.
 	epoch       base.Epoch
 	predecessor *Attempt
+	appendedAt  time.Duration
+	generation  base.Generation
 }
 
 // SubmitAttempt gives operation to the node at once. The response completes the operation if it is CodeOK.
@@ -61,6 +63,7 @@ func (a *Attempt) submit() {
 		a.Entry, a.epoch = group.GetLastID(), group.GetEpoch()
 		a.predecessor = a.run.cluster.getSnapshotRecord(a.Process.GetNode().GetIdentity().Generation).exposed
 		a.run.cluster.appendedAttempts = append(a.run.cluster.appendedAttempts, a)
+		a.run.cluster.observeAppend(a)
 		observed := &a.run.shards[a.Operation.Shard]
 		observed.attempts = append(observed.attempts, a)
 	}
@@ -107,6 +110,7 @@ func (a *Attempt) Respond(_ uint64, response *command.Response) {
 			a.checkBothSitesRead()
 		}
 		a.checkEpochOrder()
+		c.observeResponse(a)
 		c.checkNodeState(a.Process, a.Process.GetNode().GetIdentity().Store, response.StateID)
 		c.checkParticipation(a.Process)
 	}

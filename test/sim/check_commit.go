@@ -47,6 +47,7 @@ func (c *Cluster) checkCommits(r *run) {
 		return
 	}
 	c.checkSnapshotOrder(machine.GetSnapshotCatalog().GetNewest())
+	c.observeArrivals(r)
 	for shard := range base.ShardID(len(r.shards)) {
 		group, observed := machine.GetGroup(shard), &r.shards[shard]
 		if group != observed.group {

@@ -33,44 +33,89 @@ func (c *Cluster) listAppliedWrites(report *twinkvv1.PromotionReport) []*Operati
 }
 
 func containsVersion(response *command.Response, ranges ...*twinkvv1.VersionRange) bool {
-	version := uint64(response.Result.Version)
-	return slices.ContainsFunc(ranges, func(r *twinkvv1.VersionRange) bool { return r.GetFirst() <= version && version <= r.GetLast() })
+	return isVersionInRanges(response.Result.Version, ranges...)
+}
+
+func isVersionInRanges(version base.Version, ranges ...*twinkvv1.VersionRange) bool {
+	return slices.ContainsFunc(ranges, func(r *twinkvv1.VersionRange) bool {
+		return r.GetFirst() <= uint64(version) && uint64(version) <= r.GetLast()
+	})
 }
 
 func isRemoved(report *twinkvv1.PromotionReport, shard base.ShardID, response *command.Response) bool {
 	return containsVersion(response, findAffectedShard(report.Shards, shard).GetRemovedVersions())
 }
 
-// checkConsistency verifies I12 for a report that claims it, and that no write of both sites was removed. It relies on
-// the retained versions, which findLostWrites compares with the shards.
+// listExposedVersions returns the versions of the committed entries that the response of o reflects.
+func listExposedVersions(o *Operation) (versions []base.Version) {
+	for _, item := range o.Response.Page.Items {
+		versions = append(versions, item.Version)
+	}
+	if o.IsWrite() && o.Response.Result.Version != 0 {
+		versions = append(versions, o.Response.Result.Version)
+	}
+	return versions
+}
+
+// checkConsistency verifies I2 and I15, and I12 for a report that claims it. It relies on the retained versions, which
+// findLostWrites compares with the shards.
 func (c *Cluster) checkConsistency(report *twinkvv1.PromotionReport) {
 	c.checkFloor(report)
-	var firstMissing, lastRetained *Operation
-	for _, write := range c.listAppliedWrites(report) {
-		affected := findAffectedShard(report.Shards, write.Shard)
-		if affected == nil || containsVersion(write.Response, affected.RetainedVersions...) {
-			if lastRetained == nil || write.StartedAt > lastRetained.StartedAt {
-				lastRetained = write
-			}
+	var firstMissing *Operation
+	for _, o := range c.Operations {
+		affected := findAffectedShard(report.Shards, o.Shard)
+		if o.Response == nil || uint32(o.Response.Generation)+1 != report.Generation || affected == nil {
 			continue
 		}
-		if firstMissing == nil || write.EndedAt < firstMissing.EndedAt {
-			firstMissing = write
-		}
-		if isRemoved(report, write.Shard, write.Response) {
-			c.counts["write removed by a consistent promotion"]++
-			if write.Response.BothSites {
-				c.Failf("I2: a consistent promotion removed a write of both sites: %s\nreport: %v", write, report)
+		for _, version := range listExposedVersions(o) {
+			if !isVersionInRanges(version, affected.RetainedVersions...) {
+				c.checkMissingVersion(report, affected, o, version)
+				if firstMissing == nil || o.EndedAt < firstMissing.EndedAt {
+					firstMissing = o
+				}
 			}
 		}
 	}
-	if !report.Consistent || firstMissing == nil || lastRetained == nil {
+	if !report.Consistent || firstMissing == nil {
 		return
 	}
 	c.counts["consistent promotion with missing writes"]++
-	if firstMissing.EndedAt < lastRetained.StartedAt {
-		c.Failf("I12: the promotion retained %s, but lacks the earlier %s\nreport: %v", lastRetained, firstMissing, report)
+	for _, attempt := range c.appendedAttempts {
+		if uint32(attempt.generation)+1 == report.Generation && attempt.appendedAt > firstMissing.EndedAt && c.isRetained(report, attempt) {
+			c.Failf("I12: the promotion retained entry=%v of %s, but lacks what the earlier %s exposed\nreport: %v",
+				attempt.Entry, attempt.Operation, firstMissing, report)
+		}
 	}
+}
+
+// checkMissingVersion verifies that the promotion may lack version, which the response of o has exposed.
+func (c *Cluster) checkMissingVersion(report *twinkvv1.PromotionReport, affected *twinkvv1.AffectedShard, o *Operation, version base.Version) {
+	isRemoved := isVersionInRanges(version, affected.RemovedVersions)
+	if isRemoved {
+		c.counts["exposed write removed by a consistent promotion"]++
+	}
+	if isRemoved && o.Response.StateID.GetMode() == base.ModeSync {
+		c.Failf("I2: a consistent promotion removed version=%d of %s\nreport: %v", version, o, report)
+	}
+	hasLostDisk := len(affected.MissingMembers)+len(report.MissingNodes)+len(report.RolledBackNodes)+len(report.RestartedNodes) > 0
+	if o.Response.BothSites && (isRemoved || !hasLostDisk && !affected.Unavailable) {
+		c.Failf("I15: the promotion took back version=%d, which both sites held for %s\nreport: %v", version, o, report)
+	}
+}
+
+// isRetained reports whether the entry of attempt is known to be in the promoted log, whether or not it was acknowledged.
+func (c *Cluster) isRetained(report *twinkvv1.PromotionReport, attempt *Attempt) bool {
+	shard, entry := attempt.Operation.Shard, attempt.Entry
+	affected := findAffectedShard(report.Shards, shard)
+	if affected != nil && !isVersionInRanges(base.ComputeVersion(entry.Term, entry.Index), affected.RetainedVersions...) {
+		return false
+	}
+	for scope, record := range c.commits { // Order-independent: any match gives the same result.
+		if scope.shard == shard && record.terms[entry.Index] == entry.Term {
+			return true
+		}
+	}
+	return false
 }
 
 // CheckConsistentPromotion is checkConsistency and CheckPromotion. It returns the lost writes that were not removed.

@@ -15,7 +15,8 @@ type snapshotRecord struct {
 	exposed    *Attempt
 	inversions []epochInversion
 	// pages has the first result of a scan of each shard at each epoch.
-	pages map[snapshotShard]string
+	pages  map[snapshotShard]string
+	points pointRecord
 }
 
 // epochInversion is a write that has a lower epoch than a write that was exposed earlier.

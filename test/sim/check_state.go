@@ -10,6 +10,7 @@ import (
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/core/wire"
 )
 
@@ -186,6 +187,9 @@ func (c *Cluster) checkActivation(record *generationRecord, frame *Frame) {
 		})
 	default:
 		c.checkMarkers(stateID - 1)
+		c.checkSecondaryMajority(frame.From, "consented to", stateID, func(image *DiskImage) bool {
+			return frame.Header.Version < version.V3 || base.StateID(image.GetAgentRecord().ConsentedSyncId) >= stateID
+		})
 	}
 }
 
@@ -231,6 +235,7 @@ func (c *Cluster) checkDirective(record *generationRecord, frame *Frame, directi
 	if directive.LeaseNs > 0 {
 		c.observeLeaseGrant(record, frame, directive)
 	}
+	c.observePointDirective(frame, directive)
 	c.checkRetirements(frame.Header.Generation, directive.Topology.GetNodes())
 	if directive.Term < record.term {
 		return

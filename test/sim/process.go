@@ -15,6 +15,7 @@ import (
 	"github.com/puvela/twinkv/internal/node"
 	"github.com/puvela/twinkv/internal/node/agent"
 	"github.com/puvela/twinkv/internal/protocol/drift"
+	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/offline"
@@ -62,6 +63,8 @@ type Process struct {
 	// image caches the synced contents of Storage, and isImageStale is set when they may have changed.
 	image        *DiskImage
 	isImageStale bool
+	// lastEntries has the end of each log of a storage node after its previous input.
+	lastEntries []raft.EntryID
 	// store describes the identity that the process last had.
 	store *storeRecord
 	// isDamaged is set once a fault has changed synced data of the process.
@@ -81,6 +84,7 @@ type Process struct {
 func newProcess(c *Cluster, spec topology.Node) *Process {
 	p := &Process{Spec: spec, cluster: c, random: rand.New(rand.NewPCG(c.Options.Seed, uint64(spec.ID))), HungQueues: map[env.Queue]bool{}}
 	p.Versions = c.Options.Versions
+	p.lastEntries = make([]raft.EntryID, c.Options.ShardCount)
 	p.replaceStorage(p.makeEmptyStorage())
 	p.watermark = &watermark.Record{}
 	return p
@@ -148,6 +152,8 @@ func (p *Process) Start() {
 	}
 	if err != nil {
 		r.Stop(err)
+	} else if machine := p.GetNode(); machine != nil {
+		r.inheritedLeaseTime = machine.GetAgent().GetLease().RequestedAt
 	}
 	r.scheduleAdvance(c.now)
 }

@@ -48,6 +48,7 @@ func (c *Cluster) promoteUnderFaults(site base.SiteID, input operatorInput) *twi
 		c.RunFor(c.DrawDuration(0, 300*time.Millisecond))
 		var report *twinkvv1.PromotionReport
 		var err error
+		startedAt := c.now
 		if isFenced && c.DrawChance(0.8) {
 			options.ConfirmDataLoss = evidence.ConfirmDataLoss
 			report, err = newCoordinator().PromoteSecondary(options)
@@ -57,12 +58,17 @@ func (c *Cluster) promoteUnderFaults(site base.SiteID, input operatorInput) *twi
 		c.Logf("RECOVERY report={%v} error=%v", report, err)
 		switch {
 		case report != nil:
+			if options.CreateExport != nil && !report.Consistent {
+				c.Failf("I14: a consistent promotion succeeded with {%v}", report)
+			}
 			reports = append(reports, report)
 		case errors.Is(err, failover.ErrEvidenceRefused):
 			c.counts["evidence refused"]++
 			evidence, isFenced = failover.FenceOptions{ClusterName: ClusterName}, false
+		case errors.Is(err, failover.ErrInconsistentPlan) && input.mayBeFalse: // An amendment has disproved the verdict.
+			options.CreateExport = nil
 		case errors.Is(err, failover.ErrInconsistent):
-			c.counts["consistent promotion refused"]++
+			c.checkRefusal(site, startedAt, err)
 			options.CreateExport = nil
 		case errors.Is(err, failover.ErrShardsUncovered):
 			evidence.ConfirmDataLoss = ClusterName
@@ -76,6 +82,9 @@ func (c *Cluster) promoteUnderFaults(site base.SiteID, input operatorInput) *twi
 		c.Failf("a rerun of the promotion reported {%v} after {%v}", reports[1], reports[0])
 	}
 	c.RunFor(1100 * time.Millisecond) // The last crash ends.
+	if options.CreateExport != nil {
+		c.counts[fmt.Sprintf("consistent promotion: snapshot=%t, end of sync=%t", reports[0].Snapshot != "", reports[0].ConsistentBeforeStateId != 0)]++
+	}
 	removals.checkExport(c, reports[0])
 	if reports[0].HoldWrites {
 		c.ResumeWrites()

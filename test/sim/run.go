@@ -51,6 +51,8 @@ type run struct {
 	queues [queueCount][]env.Task
 	hasRun [queueCount]bool
 	shards []shardObservation
+	// inheritedLeaseTime identifies the lease that a storage node found on its disk.
+	inheritedLeaseTime time.Time
 }
 
 func newRun(p *Process) *run {

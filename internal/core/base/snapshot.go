@@ -26,7 +26,7 @@ const epochCounterBits = 34
 
 // GetFirstEpoch returns the lowest epoch of an entry that a node appends in state s. Each async state raises it above
 // every epoch of the earlier states, so an entry's epoch shows whether it was appended before a switch to async.
-func (s StateID) GetFirstEpoch() Epoch { return Epoch((s+1)/3) << epochCounterBits }
+func (s StateID) GetFirstEpoch() Epoch { return max(Epoch((s+1)/3)<<epochCounterBits, 1) }
 
 // Snapshot identifies a consistent state of all shards: the committed entries whose epoch is below Epoch.
 // The zero value means none.

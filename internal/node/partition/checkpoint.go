@@ -112,7 +112,7 @@ func (r *replica) rewriteRecords() {
 	r.SaveHardState(r.group.GetHardState())
 	applied, last := r.group.GetAppliedMeta().EntryID, r.group.GetLastID()
 	if last.Index > applied.Index {
-		r.SaveEntries(applied, r.getEntries(applied.Index+1, last.Index))
+		r.getStripe().records.SaveEntries(r.shard, applied, r.getEntries(applied.Index+1, last.Index))
 	}
 }
 

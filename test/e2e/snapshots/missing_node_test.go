@@ -12,26 +12,35 @@ import (
 	"github.com/puvela/twinkv/test/e2e"
 )
 
-// findSecondaryNodeWithout returns the name of a secondary node that has no replica of key.
-func (f *fixture) findSecondaryNodeWithout(key string) string {
+// findSecondaryNode returns the name of the secondary node with role for key. Any other role selects a node without it.
+func (f *fixture) findSecondaryNode(key, role string) string {
 	shard := e2e.RunJSON[[]map[string]any](f.Fixture, "shard", "list")[f.store.ComputeShard([]byte(key))]
+	if name, hasRole := shard[role].(string); hasRole {
+		return name
+	}
 	isMember := func(name string) bool { return name == shard["secondary_voter"] || name == shard["learner"] }
-	names := slices.DeleteFunc([]string{"west-1", "west-2", "west-3", "west-4"}, isMember)
-	require.Len(f.T, names, 2)
-	return names[0]
+	return slices.DeleteFunc([]string{"west-1", "west-2", "west-3", "west-4"}, isMember)[0]
 }
 
 func TestConsistentPromotionWithMissingNode(t *testing.T) {
-	for name, failsInSync := range map[string]bool{"down since sync": true, "lost with the primary site": false} {
+	for name, test := range map[string]struct {
+		// role is that of the missing node in the only shard that is still catching up.
+		role        string
+		failsInSync bool
+	}{
+		"voter down since sync":                 {"secondary_voter", true},
+		"voter lost with the primary site":      {"secondary_voter", false},
+		"learner lost with the primary site":    {"learner", false},
+		"other node lost with the primary site": {"none", false},
+	} {
 		t.Run(name, func(t *testing.T) {
 			f := startFixture(t)
-			// If the only lagging shard had a missing member, nothing would prove that sync had not started.
-			missingNode := f.findSecondaryNodeWithout("{backlog}")
+			missingNode := f.findSecondaryNode("{backlog}", test.role)
 			stopChains := f.startChains()
 			defer stopChains()
 			f.advanceChains()
 			lostProcesses := []string{missingNode, devcluster.SiteEast}
-			if failsInSync {
+			if test.failsInSync {
 				require.NoError(t, f.Cluster.KillProcesses(f.Context, missingNode))
 				f.WaitForNode(missingNode, func(node *twinkvv1.NodeStatus) bool { return node.Health == "down" })
 				lostProcesses = lostProcesses[1:]

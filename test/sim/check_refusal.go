@@ -1,0 +1,187 @@
+package sim
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+)
+
+// A consistent promotion may refuse only if one of these holds. k is the first epoch after the last sync state.
+//
+//   - No snapshot from k on is complete, and a write below k has neither a barrier nor a lease as its proof.
+//   - No snapshot from k on is complete, and a disk that does not answer may alone hold a sync write.
+//   - The floor is above k, and a disk that helped to complete it does not answer.
+//   - A shard has no data or no history.
+//
+// This file derives those facts from the frames, the logs and the faults. It does not use the promotion's survey.
+
+// pointRecord is what has been seen of one generation's consistent points.
+type pointRecord struct {
+	// firstResponses has the time of the first successful response in each state.
+	firstResponses map[base.StateID]time.Duration
+	// lastAppends has, for each async state, the last write that was appended below its first epoch.
+	lastAppends map[base.StateID]*Attempt
+	// completeBarrierID is the last that a controller has announced, and floorEpoch the highest that one has proposed.
+	completeBarrierID base.StateID
+	floorEpoch        base.Epoch
+	// arrivals has, by node ID, the commands that have entered the logs of the node.
+	arrivals [maxProcessCount + 1][]commandArrival
+}
+
+// commandArrival is the arrival of a command at a node.
+type commandArrival struct {
+	// epoch is zero for an image, which may hold commands of any epoch.
+	epoch base.Epoch
+	// coveredID is the async state that the first valid lease since the arrival precedes, or zero.
+	coveredID base.StateID
+}
+
+func (c *Cluster) getPointRecord(generation base.Generation) *pointRecord {
+	record := &c.getSnapshotRecord(generation).points
+	if record.firstResponses == nil {
+		record.firstResponses, record.lastAppends = map[base.StateID]time.Duration{}, map[base.StateID]*Attempt{}
+	}
+	return record
+}
+
+// observeResponse records a successful response.
+func (c *Cluster) observeResponse(a *Attempt) {
+	if record := c.getPointRecord(a.Response.Generation); record.firstResponses[a.Response.StateID] == 0 {
+		record.firstResponses[a.Response.StateID] = c.now
+	}
+}
+
+// observeAppend checks the epoch of a write that its node has just appended.
+func (c *Cluster) observeAppend(a *Attempt) {
+	identity := a.Process.GetNode().GetIdentity()
+	record, asyncID := c.getPointRecord(identity.Generation), (identity.StateID + 1).GetNextAsync()
+	if a.epoch < identity.StateID.GetFirstEpoch() || a.epoch >= asyncID.GetFirstEpoch() {
+		c.Failf("I12: %s appended epoch=%d in stateID=%d: %s", a.Process, a.epoch, identity.StateID, a.Operation)
+	}
+	a.appendedAt, a.generation, record.lastAppends[asyncID] = c.now, identity.Generation, a
+	c.checkBarrier(record)
+}
+
+func (c *Cluster) observePointDirective(frame *Frame, directive *controlpb.Directive) {
+	record := c.getPointRecord(frame.Header.Generation)
+	if floor, err := base.ParseSnapshot(directive.ProposedFloor); directive.ProposedFloor != "" && err == nil {
+		record.floorEpoch = max(record.floorEpoch, floor.Epoch)
+	}
+	if id := base.StateID(directive.CompleteBarrierId); id > record.completeBarrierID {
+		record.completeBarrierID = id
+		c.counts["complete barrier"]++
+		c.checkBarrier(record)
+	}
+}
+
+func (c *Cluster) checkBarrier(record *pointRecord) {
+	id := record.completeBarrierID
+	if last, respondedAt := record.lastAppends[id], record.firstResponses[id]; last != nil && respondedAt != 0 && respondedAt < last.appendedAt {
+		c.Failf("I12: the barrier of stateID=%d is complete, but a node answered at %s, and %s appended epoch=%d at %s",
+			id, respondedAt, last.Process, last.epoch, last.appendedAt)
+	}
+}
+
+// observeArrivals runs after every input of a storage node. It takes the node's lease, which checkClaimedLease verifies.
+// A lease of an earlier process does not count, because it was measured on another monotonic clock.
+func (c *Cluster) observeArrivals(r *run) {
+	machine := r.process.GetNode()
+	arrivals := &c.getPointRecord(machine.GetIdentity().Generation).arrivals[r.process.Spec.ID]
+	var coveredID base.StateID
+	if lease := machine.GetAgent().GetLease(); lease.Remaining > 0 && !lease.RequestedAt.Equal(r.inheritedLeaseTime) {
+		coveredID = lease.StateID.GetNextAsync()
+	}
+	for shard := range base.ShardID(len(r.shards)) {
+		group, previous := machine.GetGroup(shard), &r.process.lastEntries[shard]
+		if group == nil || group.GetLastID() == *previous {
+			continue
+		}
+		if previous.Index < group.GetFirstIndex()-1 || previous.Index == 0 {
+			*arrivals = append(*arrivals, commandArrival{})
+		}
+		for _, entry := range group.GetEntries(group.GetFirstIndex(), group.GetLastID().Index, math.MaxInt) {
+			if entry.Kind == raft.EntryNormal && (entry.Index > previous.Index || entry.Term > previous.Term) {
+				*arrivals = append(*arrivals, commandArrival{epoch: entry.Epoch})
+			}
+		}
+		*previous = group.GetLastID()
+	}
+	for index := len(*arrivals) - 1; coveredID != 0 && index >= 0 && (*arrivals)[index].coveredID == 0; index-- {
+		(*arrivals)[index].coveredID = coveredID
+	}
+}
+
+// survivorFacts describe the site that a promotion has just read.
+type survivorFacts struct {
+	// asyncID follows the last sync state that a running node has consented to.
+	asyncID base.StateID
+	// hasUnknownDisk is set if a disk is absent, damaged or not proven current.
+	hasUnknownDisk bool
+	// hasOrderProof is set if the barrier of asyncID is known, or no command before it has arrived late.
+	hasOrderProof bool
+}
+
+func (c *Cluster) collectSurvivorFacts(site base.SiteID, startedAt time.Duration) (facts survivorFacts) {
+	var barrierID base.StateID
+	var arrivals []commandArrival
+	for _, p := range c.GetSiteNodes(site) {
+		hasAnswered := p.GetNode() != nil && p.run.startedAt < startedAt && !p.run.isPaused
+		facts.hasUnknownDisk = facts.hasUnknownDisk || !hasAnswered || p.isDamaged || !p.GetNode().IsDiskVerified()
+		if !p.isHeldDown {
+			arrivals = append(arrivals, c.getPointRecord(c.generation).arrivals[p.Spec.ID]...)
+		}
+		if record := p.InspectDisk().GetAgentRecord(); hasAnswered && record.Generation == uint32(c.generation) {
+			facts.asyncID = max(facts.asyncID, base.StateID(record.ConsentedSyncId)+1)
+			barrierID = max(barrierID, base.StateID(record.CompleteBarrierId))
+		}
+	}
+	facts.hasOrderProof = barrierID == facts.asyncID || !slices.ContainsFunc(arrivals, func(arrival commandArrival) bool {
+		return arrival.epoch < facts.asyncID.GetFirstEpoch() && (arrival.coveredID == 0 || arrival.coveredID > facts.asyncID)
+	})
+	return facts
+}
+
+// checkRefusal fails the simulation unless the facts justify err, the refusal of a promotion of site that began at
+// startedAt.
+func (c *Cluster) checkRefusal(site base.SiteID, startedAt time.Duration, err error) {
+	facts, floorEpoch := c.collectSurvivorFacts(site, startedAt), c.getPointRecord(c.generation).floorEpoch
+	complete, _ := base.ParseSnapshot(c.GetSummary().GetSecondarySnapshot())
+	asyncEpoch := facts.asyncID.GetFirstEpoch()
+	lacksSnapshot := facts.hasUnknownDisk || max(complete.Epoch, floorEpoch) < asyncEpoch
+	mayLackHistory := c.counts["unreadable values"]+c.counts["unreadable key range"]+c.counts["low disk space"] > 0
+	for _, cause := range []struct {
+		name   string
+		err    error
+		isTrue bool
+	}{
+		{"no proof of the order", failover.ErrUnprovenOrder, lacksSnapshot && !facts.hasOrderProof},
+		{"a missing disk", failover.ErrMissingSyncWrite, facts.hasUnknownDisk},
+		{"below the floor", failover.ErrBelowFloor, facts.hasUnknownDisk && floorEpoch > asyncEpoch},
+		{"no data or history", failover.ErrIncompleteShard, mayLackHistory || c.lacksShard(site, startedAt)},
+	} {
+		if errors.Is(err, cause.err) && cause.isTrue {
+			c.counts["consistent promotion refused: "+cause.name]++
+			return
+		}
+	}
+	c.Failf("I14: nothing justifies the refusal %q: %+v, complete epoch=%d, floor epoch=%d", err, facts, complete.Epoch, floorEpoch)
+}
+
+// lacksShard reports whether no node of site that has run since startedAt has the data of some shard.
+func (c *Cluster) lacksShard(site base.SiteID, startedAt time.Duration) bool {
+	for shard := range base.ShardID(c.Options.ShardCount) {
+		if !slices.ContainsFunc(c.GetSiteNodes(site), func(p *Process) bool {
+			group := p.GetGroup(shard)
+			return group != nil && p.run.startedAt < startedAt && !p.store.isRetired && !group.IsLogOnly() && group.GetAppliedMeta().Config != nil
+		}) {
+			return true
+		}
+	}
+	return false
+}
