@@ -102,6 +102,8 @@ type requestWindow struct {
 	// records are sorted by epoch, and are all that remain below the epoch end.
 	records []command.RequestRecord
 	end     base.Epoch
+	// buffer is the array of records, which each scan reuses.
+	buffer []command.RequestRecord
 }
 
 // takeRequests returns the records of epoch, which must exceed that of the previous call.
@@ -111,13 +113,13 @@ func (w *requestWindow) takeRequests(epoch base.Epoch) ([]command.RequestRecord,
 			return nil, err
 		}
 	}
-	taken := w.records[:w.countBefore(epoch+1)]
+	taken := slices.Clone(w.records[:w.countBefore(epoch+1)])
 	w.records = w.records[len(taken):]
 	return taken, nil
 }
 
 func (w *requestWindow) loadRequests(first base.Epoch) error {
-	w.records, w.end = nil, base.MaxEpoch
+	w.records, w.end = w.buffer[:0], base.MaxEpoch
 	maxCount := w.maxCount
 	for request, err := range w.image.IterateRequests(first, base.MaxEpoch) {
 		if err != nil {
@@ -125,6 +127,9 @@ func (w *requestWindow) loadRequests(first base.Epoch) error {
 		}
 		if request.Epoch >= w.end || request.Result.Status != command.StatusApplied {
 			continue
+		}
+		if len(w.records) == maxCount/16 { // Growth in small steps would allocate five times the final size.
+			w.records = slices.Grow(w.records, maxCount-len(w.records))
 		}
 		if w.records = append(w.records, request.RequestRecord); len(w.records) >= maxCount {
 			w.sortRecords()
@@ -134,6 +139,7 @@ func (w *requestWindow) loadRequests(first base.Epoch) error {
 		}
 	}
 	w.sortRecords()
+	w.buffer = w.records
 	return nil
 }
 
