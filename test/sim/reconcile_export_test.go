@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
@@ -194,5 +195,19 @@ func TestMergedExportProvesRetainedTail(t *testing.T) {
 		s.RunFor(30 * time.Second)
 		s.promoteAfterLoss(east, heldPromotion)
 		require.NotEmpty(t, s.requireFullRecovery(layout[:2]...).MergedShards)
+	})
+}
+
+func TestMergedShardWithoutRemainingKeyIsNamed(t *testing.T) {
+	runReconcileTest(t, makeForgetfulOptions(), func(s *reconciledShard) {
+		s.createHolds()
+		s.RunFor(30 * time.Second)
+		s.cutLinkUntilAsync()
+		for range 100 {
+			s.commitTransaction(s.makePut("temporary0", 1000), command.Write{Key: s.makeKey("temporary0"), Delete: true})
+		}
+		s.RunFor(30 * time.Second)
+		s.promoteAfterLoss(east, heldPromotion)
+		require.NotEmpty(t, s.requireFullRecovery(s.GetSiteNodes(east)...).MergedShards)
 	})
 }

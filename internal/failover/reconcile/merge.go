@@ -50,9 +50,8 @@ func (r openReplica) exportKeys(kind stepKind) error {
 	if err != nil {
 		return err
 	}
-	countBefore := r.writeCount
 	r.outputError = difference.visitWrites(r.emitWrite)
-	r.cursor, r.copied, r.isMerged = end, nil, r.isMerged || r.writeCount > countBefore
+	r.cursor, r.copied, r.isMerged = end, nil, true
 	r.trimDiverged()
 	return r.outputError
 }
