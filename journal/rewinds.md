@@ -64,3 +64,17 @@ compared one directory with its checksums. It now runs the merge of a restore ov
 
 An export had no hold at all. A restarted node had none until the next renewal, which gRPC's reconnection backoff can delay by two minutes. A durable hold would not help a node
 that was down when the backup started, and needs a format. A restarted node instead deletes no history for 30 s, and each renewal resets the backoff.
+
+## Runs
+
+One run with 20,000 shards, 8 nodes and 60,087 keys, on a machine with a load average of about 60 on 32 cores:
+
+| Step | Result |
+|---|---|
+| A backup of 81 s and an export of over 75 s, with a retention of 2 s, while 20,000 keys changed and each node was killed and started in turn | Both had exactly the keys of their snapshot |
+| `restore --overwrite` | 36 s |
+| `revert --all-keys` of those 20,000 keys | 15 s. In an earlier run, one without changes took 7.5 s: every shard gets a rewind |
+
+The cost of the conditions and of the second rewind for the throughput of a restore has not been measured.
+
+The first list of words that `backup` refuses as a directory had `full` and `incremental`. That run found it by using one as a name.
