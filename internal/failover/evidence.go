@@ -272,6 +272,7 @@ func (e *evidence) addObservations(state *failoverpb.NodeState) {
 		stateObservation{id: base.StateID(seen.GetStateId()),
 			source: "an earlier fence saw that the primary site had activated"},
 		stateObservation{id: base.StateID(state.ActiveStateId), source: "node " + state.Name + " has activated"},
+		stateObservation{id: base.StateID(state.RemoteStateId), source: "a heartbeat has told node " + state.Name + " of"},
 		stateObservation{id: base.StateID(state.ControllerStateId),
 			source: "a controller has told node " + state.Name + " of"},
 		stateObservation{

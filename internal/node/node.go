@@ -107,7 +107,9 @@ func (n *Node) dispatchFrame(header *wire.Header, payload, frame []byte) error {
 		header.ClusterID != n.identity.ClusterID || header.Generation != n.identity.Generation {
 		return nil
 	}
-	if header.StateID > n.identity.StateID {
+	// A process acknowledges nothing before its admission, which brings the state ID. If it stored one from a delayed
+	// frame, its disk would contradict a promotion's correct verdict that it never took part in that state.
+	if header.StateID > n.identity.StateID && (n.isAdmitted || n.isAdmitting) {
 		n.holdFrame(frame)
 		n.adoptStateID(header.StateID)
 		return nil

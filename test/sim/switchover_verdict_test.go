@@ -45,6 +45,16 @@ func TestVerdictAfterSiteLossInSwitchover(t *testing.T) {
 		c.Converge()
 		require.Equal(t, failover.VerdictNoDataLoss, c.ReadPlan().Report.Verdict)
 	})
+	runStalledSwitchover(t, "a delayed frame reaches a returning disk", func(t *testing.T, c *Cluster) {
+		evidence := c.DestroySite(west)
+		c.Network.GetExtraDelay = func(frame *Frame) time.Duration { return time.Duration(frame.To.Spec.Site) * 3 * time.Second }
+		writeInAsync(t, c)
+		c.RunFor(time.Second)
+		c.Promote(evidence)
+		c.RestoreSite(west)
+		c.RunFor(3*time.Second + 2*recordDelay)
+		require.Equal(t, failover.VerdictNoDataLoss, c.ReadPlan().Report.Verdict)
+	})
 	runStalledSwitchover(t, "a survivor is missing", func(t *testing.T, c *Cluster) {
 		evidence := c.DestroySite(west)
 		writeInAsync(t, c)
