@@ -248,9 +248,15 @@ func (m *merger) dropUnknownRecords(loss Loss) error {
 	}
 	m.disableFilters()
 	for _, record := range records {
-		_, freeSlot, err := m.batch.listSlots(m.handle, record.RequestID)
+		existing, freeSlot, err := m.batch.listSlots(m.handle, record.RequestID)
 		if err != nil {
 			return err
+		}
+		// importRequests takes the version of the newest Rewind as the start of a running restore.
+		if record.Rewind != nil && len(existing) > 0 {
+			record.Result.Version = existing[len(existing)-1].Result.Version
+		} else if record.Rewind != nil {
+			record.Result.Version = base.ComputeVersion(m.handle.Applied.Term, m.handle.Applied.Index)
 		}
 		m.batch.storeSlot(m.handle, freeSlot, &record)
 		m.handle.lastChangeEpoch = m.batch.epoch // An incremental backup reads no request ID of a later epoch.

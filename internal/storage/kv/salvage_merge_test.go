@@ -210,3 +210,26 @@ func TestMergeLosesOnlyWhatNoReplicaCanRead(t *testing.T) {
 	t.Logf("keys recovered=%d, lost=%d; merges without a loss=%d", recoveredCount, lostCount, losslessCount)
 	require.Positive(t, min(recoveredCount, lostCount, losslessCount))
 }
+
+func TestRestoreContinuesAfterSalvage(t *testing.T) {
+	request := command.RequestRecord{RequestID: []byte("id"), Result: command.Result{Status: command.StatusApplied, Version: 1}}
+	rewind := command.RequestRecord{Rewind: &command.Rewind{End: 1}}
+	entries := []raft.Entry{
+		{Data: command.AppendRestoration(nil, []command.RequestRecord{rewind})},
+		{Data: command.AppendRestoration(nil, []command.RequestRecord{request})},
+		{Kind: raft.EntrySalvage, Data: new(SalvagePlan).Encode()},
+		{Data: command.AppendRestoration(nil, []command.RequestRecord{request})},
+	}
+	for index := range entries {
+		entries[index].Index, entries[index].Term = base.LogIndex(index+1), 1
+	}
+	store := buildStore(t, engine.NewMemoryEngine(), Options{}, 0, entries[:2])
+	source := surveyStore(t, store, entries)
+	source.Unreadable = allUserKeys
+	patch, err := MergeReplicas(source, []*SalvageSource{source}, 3)
+	require.NoError(t, err)
+	require.NoError(t, store.SalvageShard(0, patch))
+	results := make([]command.Result, 1)
+	require.NoError(t, store.NewBatch().Apply(0, entries[3:], results))
+	require.Equal(t, command.StatusApplied, results[0].Status)
+}
