@@ -94,3 +94,7 @@ out one timeout before they claim anything.
 
 With those fixes, 700 fault seeds and 700 promotion seeds violated no status claim. Seven of the promotion seeds ended early
 on other checks.
+
+A later sweep of 600 fault seeds and 600 promotion seeds found one more false claim. A resumed node counts no serving shard, but still lists its earlier ones. The status
+takes the lower of the summed counts and the merged lists, and an election in another shard inflated the sum at that moment, so both were too high.
+The list of a node that counts no serving shard is now ignored.

@@ -57,9 +57,19 @@ type conditionMap struct {
 	servedCount uint32
 }
 
+// iterateServingNodes omits a node that has just resumed from a pause. It counts no shard as serving, but still lists
+// those that it led before.
+func (in *Input) iterateServingNodes(yield func(*Process) bool) {
+	for process, load := range in.iterateLoads {
+		if load.ServingCount > 0 && !yield(process) {
+			return
+		}
+	}
+}
+
 func (b *Builder) mergeConditions(in *Input) *conditionMap {
 	var sources []conditionSource
-	for process := range in.iterateLoads {
+	for process := range in.iterateServingNodes {
 		sources = append(sources, conditionSource{process.Incarnation, process.Conditions.GetVersion()})
 	}
 	if b.conditions != nil && slices.Equal(sources, b.conditions.sources) {
@@ -67,7 +77,7 @@ func (b *Builder) mergeConditions(in *Input) *conditionMap {
 	}
 	shardCount := len(in.State.Topology.Layouts)
 	merged := &conditionMap{sources: sources, conditions: make([]twinkvv1.ShardCondition, shardCount)}
-	for process := range in.iterateLoads {
+	for process := range in.iterateServingNodes {
 		for _, led := range process.Conditions.GetGroups() {
 			for _, shard := range led.Shards {
 				if int(shard) < len(merged.conditions) {

@@ -97,3 +97,12 @@ func TestAdviceAfterPromotionAssumesNoLostDiskDuringElections(t *testing.T) {
 	unreported.ContactAge = time.Minute
 	require.Contains(t, builder.BuildStatus(input).Advice, "Restart or reconnect")
 }
+
+func TestShardListOfResumedNodeHidesNoUnavailableShard(t *testing.T) {
+	var builder Builder
+	input := makeHealthyInput(t)
+	setServedShards(input.Processes[6], 0, 1) // This report overlaps with that of node 5.
+	require.Zero(t, builder.BuildStatus(input).UnavailableShardCount)
+	input.Processes[5].Load.ServingCount = 0
+	require.EqualValues(t, 2, builder.BuildStatus(input).UnavailableShardCount)
+}

@@ -75,7 +75,7 @@ func (l *Leader) countConfirmedShards() (listedCount, handoverCount int) {
 	shardCount := len(l.state.Topology.Layouts)
 	isListed, isCounted := make([]bool, shardCount), make([]bool, shardCount)
 	for _, s := range l.iterateStorageNodes {
-		if !l.isUp(s) {
+		if !l.isUp(s) || s.report.Load.GetServingCount() == 0 { // After a pause, a node still lists its earlier shards.
 			continue
 		}
 		for shard, condition := range iterateConditions(s.conditions, shardCount) {
