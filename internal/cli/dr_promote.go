@@ -94,7 +94,7 @@ func newPromoteCommand(globals *globalFlags) *cobra.Command {
 	flags.addOperatorFlag(command)
 	options := failover.PromoteOptions{ExportParts: exportfile.Parts{}}
 	command.Flags().BoolVar(&options.DryRun, "dry-run", false, "print the report and change nothing")
-	isConsistent := command.Flags().Bool("consistent", false, "return to the newest complete snapshot, and export the later writes")
+	isConsistent := command.Flags().Bool("consistent", false, "return to the newest consistent point and export the later writes, or else promote nothing")
 	exportDirectory := command.Flags().String("export-directory", ".", "directory for the export of --consistent")
 	command.Flags().BoolVar(&options.HoldWrites, "hold-writes", false, "refuse client writes until 'dr resume-writes'")
 	command.Flags().BoolVar(&options.AllowMissingNodes, "allow-missing-nodes", false, "proceed without nodes that stopped answering after the fence")
@@ -184,8 +184,11 @@ func addConsistencyRows(t *table, report *twinkvv1.PromotionReport) {
 	case removal.ShardCount == 0:
 		t.addRow(label, "nothing")
 	default:
-		t.addRow(label, fmt.Sprintf("the writes after %s to %d keys (%d bytes) in %d shards",
-			removal.SnapshotTime.AsTime().Format(time.RFC3339), removal.KeyCount, removal.ByteCount, removal.ShardCount))
+		writes := "the writes outside sync mode"
+		if removal.SnapshotTime != nil {
+			writes = "the writes after " + removal.SnapshotTime.AsTime().Format(time.RFC3339)
+		}
+		t.addRow(label, fmt.Sprintf("%s to %d keys (%d bytes) in %d shards", writes, removal.KeyCount, removal.ByteCount, removal.ShardCount))
 	}
 	if shards := removal.GetLargeShards(); len(shards) > 0 {
 		t.addRow("", fmt.Sprintf("and further writes of %d large shards, which were exported after the others served", len(shards)))

@@ -104,24 +104,24 @@ func (s *epochSurvey) choosePoint(facts *siteFacts, logsByShard [][]ReplicaLog, 
 	}
 	point := &consistentPoint{epoch: snapshot.Epoch, snapshot: snapshot, asyncID: syncID + 1, refusal: ErrUnprovenOrder}
 	asyncEpoch := point.asyncID.GetFirstEpoch()
-	switch {
-	case s.floorEpoch > max(snapshot.Epoch, asyncEpoch):
+	if s.floorEpoch > max(snapshot.Epoch, asyncEpoch) {
 		return nil, ErrBelowFloor
-	case snapshot.Epoch >= asyncEpoch:
+	}
+	coveredEpoch := findCompleteEpoch(s.listShards(func(epochs *failoverpb.ReplicaEpochs) bool {
+		return !facts.holdsSyncWrites(logsByShard[epochs.Shard], syncID)
+	}))
+	if coveredEpoch < asyncEpoch {
+		point.refusal = ErrMissingSyncWrite
+	}
+	hasOrderProof := facts.completeBarrierID == point.asyncID || s.hasLeaseProofs(max(snapshot.Epoch, 1))
+	switch {
+	case snapshot.Epoch >= asyncEpoch || !hasOrderProof:
 	case syncID != facts.consentedSyncID: // Nothing proves that its markers have committed.
-		if facts.mayLackConsent {
-			point.refusal = ErrMissingSyncWrite
-		}
-	case facts.completeBarrierID == point.asyncID || s.hasLeaseProofs(max(snapshot.Epoch, 1)):
-		coveredEpoch := findCompleteEpoch(s.listShards(func(epochs *failoverpb.ReplicaEpochs) bool {
-			return !facts.holdsSyncWrites(logsByShard[epochs.Shard], syncID)
-		}))
-		if coveredEpoch >= asyncEpoch {
-			point.epoch = asyncEpoch
-			break
-		}
+	case coveredEpoch >= asyncEpoch:
+		point.epoch = asyncEpoch
+	default:
 		point.snapshot, err = s.findSnapshot(coveredEpoch)
-		point.epoch, point.refusal = point.snapshot.Epoch, ErrMissingSyncWrite
+		point.epoch = point.snapshot.Epoch
 	}
 	if err == nil && point.epoch == 0 {
 		err = point.refusal

@@ -64,3 +64,12 @@ func (p *Partition) advanceBarrier() env.Instant {
 	}
 	return p.barrier.deadline
 }
+
+// expireHeldResponses fails the requests that reach their deadline during the hold (I10).
+func (p *Partition) expireHeldResponses() {
+	for index := 0; index < len(p.snapshots.heldResponses) && p.isBarrierHeld(); index++ {
+		if held := &p.snapshots.heldResponses[index]; held.deadline <= p.now {
+			p.respond(&held.waiter, p.makeResponse(command.CodeTimeout))
+		}
+	}
+}

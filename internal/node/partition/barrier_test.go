@@ -56,6 +56,14 @@ func TestBarrierTimeoutAnswersAndIsNotReportedAsHold(t *testing.T) {
 	require.False(t, c.leader.SetBarrierPhase(testAsyncID, mode.BarrierRelease))
 }
 
+func TestBarrierHoldsNoResponseBeyondItsDeadline(t *testing.T) {
+	c := newTestCluster(t)
+	c.activateAsync()
+	c.runWrite(c.leader)
+	c.runFor(c.leader.settings.MaxWriteStall)
+	require.Equal(t, command.CodeTimeout, c.takeResponse().Code)
+}
+
 // An earlier process of a node that is admitted in async may have answered in that state.
 func TestBarrierIsNotReportedAsHoldAfterAdmission(t *testing.T) {
 	c := newTestCluster(t)

@@ -104,6 +104,7 @@ func (p *Partition) receiveEpochItem(from base.NodeID, reader *codec.Reader) {
 
 func (p *Partition) runSnapshotTick() {
 	p.expireSnapshotRequests()
+	p.expireHeldResponses()
 	p.runFloorTick()
 	if !p.isServing {
 		return
