@@ -1,5 +1,7 @@
 # Consistent promotion and reapplication
 
+Pins and sync bounds have since been replaced; see [the consistent point](consistent-point.md).
+
 ## Problem
 
 A promotion during catch-up kept 248 credits without their debit. Clients resumed at once, and replaying the export by hand made the imbalance worse.

@@ -406,3 +406,23 @@ func TestPointAtClusterVersion2(t *testing.T) {
 		})
 	}
 }
+
+func TestPointAfterUpgradeInSync(t *testing.T) {
+	options := Options{Seed: 1, ShardCount: 6, Versions: version.Range{Min: version.Negotiated, Max: version.Negotiated}}
+	runScenario(t, options, func(c *Cluster) {
+		for _, p := range c.Processes {
+			c.WaitUntilSettled()
+			p.Kill()
+			p.Versions = version.GetSupported()
+			p.Start()
+			c.RunFor(2 * time.Second)
+		}
+		s := newPointCluster(t, c, exposeByWrite)
+		s.writeBoth()
+		c.cutLinkUntilAsync()
+		s.writeBoth()
+		report, err := c.promoteWithoutEvidence()
+		require.NoError(t, err)
+		require.EqualValues(t, 2, report.ConsistentBeforeStateId)
+	})
+}
