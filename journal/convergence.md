@@ -40,3 +40,9 @@ because each leader moved the votes to its own layout first. A drain that the dr
 | **Heartbeats carry the topology version, and a layout never moves a leadership to a lower one** | Chosen. Versions only rise along transfers, so there is no cycle. It delays a transfer by up to one heartbeat |
 
 Transfers away from a degraded, slow or isolated leader ignore the version. They do not depend on the layout, and nothing returns a leadership to such a node.
+
+## One very long log write
+
+A voter that sees a new term waits four times its average sync time before it campaigns. A pause of 5 minutes within one write made that wait 150 s, and a random
+recovery found a shard without a leader. The discount for pauses runs at the next tick, which can follow the write's completion, and it does not cover a hung disk.
+Bounding the election's wait alone would leave the same average in heartbeats and in the status. So each sample is bounded to 3 s, and one outlier adds 1.5 s to the wait.

@@ -11,6 +11,7 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/wire"
 )
@@ -305,5 +306,36 @@ func TestCatchUpEndsUnderBurstsAboveLinkBudget(t *testing.T) {
 				c.RunFor(pause)
 			}
 		}
+	})
+}
+
+// One log write of each voter lasts two minutes. The next election loses its candidate, and must be repeated promptly.
+func TestLongWriteDoesNotDelayLaterElection(t *testing.T) {
+	runSchedule(t, func(c *Cluster, a, b, s, l *Process) {
+		l.Kill() // It would take the vote of S.
+		voters := []*Process{a, b, s}
+		for _, p := range voters {
+			p.HungQueues[env.QueueLog] = true
+		}
+		c.SubmitAttempt(a, c.NewPut(0, 0))
+		c.RunFor(2 * time.Minute)
+		for _, p := range voters {
+			clear(p.HungQueues)
+		}
+		c.RunFor(time.Second)
+		c.WaitUntil("the first leader", 5*time.Second, func() bool { return c.FindLeader(0) != nil })
+		leader := c.FindLeader(0)
+		candidate, term := voters[(slices.Index(voters, leader)+1)%len(voters)], leader.GetGroup(0).GetTerm()
+		leader.Call(func() {
+			if err := leader.GetGroup(0).TransferLeadership(candidate.GetGroup(0).GetID()); err != nil {
+				c.Failf("transfer the leadership to %s: %v", candidate, err)
+			}
+		})
+		c.WaitUntil("the new term on every voter", time.Second, func() bool {
+			return !slices.ContainsFunc(voters, func(p *Process) bool { return p.GetGroup(0).GetTerm() == term })
+		})
+		candidate.Kill()
+		c.WaitUntil("the next leader", 5*time.Second, func() bool { return c.FindLeader(0) != nil })
+		makeGroupStart([]*Process{candidate, l})()
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/invariants"
+	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/protocol/liveness"
 	"github.com/puvela/twinkv/internal/storage/wal"
 	"github.com/puvela/twinkv/internal/storage/watermark"
@@ -13,6 +14,10 @@ import (
 
 // latencySampleCount is the time constant of the moving average of write durations.
 const latencySampleCount = 8
+
+// maxLatencySample bounds what one write adds to that average. A longer write spans a paused process or a hung disk. It
+// predicts nothing, and would prolong the timers that follow the average, such as that of an election, by minutes.
+const maxLatencySample = 5 * timing.DiskTimeout
 
 // Appender keeps at most one batch on its way to the disk, so that all records that arrive meanwhile share the next
 // sync. Its methods run on the thread of an env.Machine. It must not be copied after its first use.
@@ -145,7 +150,7 @@ func (t *appendTask) Finish() {
 		invariants.Failf("batch sequence=%d does not follow durable sequence=%d", t.sequence, a.durableSequence)
 	}
 	now := a.environment.GetInstant()
-	a.syncLatency += (now.Sub(a.submittedAt) - a.syncLatency) / latencySampleCount
+	a.syncLatency += (min(now.Sub(a.submittedAt), maxLatencySample) - a.syncLatency) / latencySampleCount
 	a.durableSequence, a.submittedAt, a.finishedAt = t.sequence, 0, now
 	*t = appendTask{}
 	done()
