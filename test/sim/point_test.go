@@ -204,6 +204,20 @@ func TestPointWithPlainLinkCut(t *testing.T) {
 		catchUpStep)
 }
 
+// The image of a repair arrives without a lease, but has no entry that the replica lacked.
+func TestPointWithRepairBehindCutLink(t *testing.T) {
+	runPointSchedule(t, makeWriteStep(succeedsWithWholeSite), pointStep{"repairs", func(s *pointCluster) {
+		s.RunFor(200 * time.Millisecond)
+		layout := s.GetLayout(s.shardA)
+		s.cutLinkUntilAsync()
+		for _, p := range layout[topology.SlotSecondaryVoter:] {
+			p.DamageValue(s.shardA, 0)
+			p.Storage.State.StartScrub()
+			s.waitForRepairs(1, p)
+		}
+	}, succeedsWithWholeSite})
+}
+
 func TestPointWithSnapshotOnOneReplica(t *testing.T) {
 	runPointSchedule(t, connectedAsyncStep,
 		pointStep{"learner lags", func(s *pointCluster) {

@@ -299,7 +299,7 @@ func (n *testNode) GetTopology() *topology.Topology { return n.cluster.topology 
 func (n *testNode) IsBackpressured() bool           { return n.isBackpressured }
 func (n *testNode) HasSpareLink() bool              { return n.cluster.hasSpareLink }
 
-func (n *testNode) BeginInstall(base.ShardID, bool) bool { return true }
+func (n *testNode) BeginInstall(base.ShardID, raft.EntryID, bool) bool { return true }
 
 func (n *testNode) IsReachable(store base.StoreID) bool {
 	return !n.cluster.nodes[store.GetNode()].isDown

@@ -89,7 +89,7 @@ func (p *puller) switchState(t *transfer, term base.Term) {
 	// on its log, so an append during the install has the same result as one before it.
 	acceptsAppends := view.RepairIndex != 0 && view.Commit > 0 && !staged.meta.IsLogOnly
 	if !exists || staged.meta.Index < view.getNeededIndex() || p.commitHeldEntry(t, term) ||
-		!p.host.BeginInstall(t.shard, acceptsAppends) {
+		!p.host.BeginInstall(t.shard, staged.meta.EntryID, acceptsAppends) {
 		p.abortInstall(t)
 		p.postpone(t)
 		return

@@ -72,7 +72,7 @@ type Host interface {
 	RaiseCompleteEpoch(shard base.ShardID, epoch base.Epoch)
 	// BeginInstall suspends the replica's Raft input and apply until FinishInstall. It returns false,
 	// and suspends nothing, if the replica is the leader. With acceptsAppends, the replica still follows its leader.
-	BeginInstall(shard base.ShardID, acceptsAppends bool) bool
+	BeginInstall(shard base.ShardID, lastEntry raft.EntryID, acceptsAppends bool) bool
 	// FinishInstall resumes the replica, whose applied state is now durably that of meta.
 	FinishInstall(shard base.ShardID, term base.Term, meta *raft.ImageMeta)
 	FinishCatchUp(base.ShardID)

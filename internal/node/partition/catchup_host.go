@@ -86,13 +86,15 @@ func (h catchUpHost) RaiseCompleteEpoch(shard base.ShardID, epoch base.Epoch) {
 	}
 }
 
-func (h catchUpHost) BeginInstall(shard base.ShardID, acceptsAppends bool) bool {
+func (h catchUpHost) BeginInstall(shard base.ShardID, lastEntry raft.EntryID, acceptsAppends bool) bool {
 	r := h.findReplica(shard)
 	if r == nil || r.leadership != nil || !h.isServing {
 		return false
 	}
 	h.flushDirtyReplica(shard)
-	r.recordArrival(0)
+	if term, isHeld := r.group.GetEntryTerm(lastEntry.Index); !isHeld || term != lastEntry.Term {
+		r.recordArrival(0)
+	}
 	r.isInstalling, r.appendsDuringInstall = true, acceptsAppends
 	return true
 }
