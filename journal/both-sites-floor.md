@@ -42,6 +42,18 @@ epoch of the next committed entry from a pull. It now ignores that epoch until t
 A node reports the minimum over its replicas, and half of those are learners. They heard of their voter's progress only every 16 KiB, which is more than the whole backlog of a
 small shard. A voter now also sends a notice when its epoch has risen, at most once a second for each shard, and passes on the epoch of its next entry.
 
+`TestConsistentPromotionDuringCatchUp -shards 20000 -chains 96 -link-mbit 130 -backlog 30s -remaining-percent 3`, with a status every 2 s, on a shared machine with a
+load average above 30. Each row is one run, with a backlog of about 200 MB. The figures are the seconds of load that `secondary_snapshot` has.
+
+| Version | About 150 MB left | About 85 MB left | About 45 MB left | Catch-up took |
+|---|---|---|---|---|
+| No notice for epochs | 0 | 0 | 0, as at 7 MB | 44 s |
+| A notice within a second of the last is dropped | 0 | 0 | 10 | 32 s |
+| It is deferred | 8 | 22 | 42 | 92 s |
+
+In the second version, the oldest voter of a node was at epoch 30 while 1% of its learners were at 12 or below. Their voters had pulled two slices within a second, and were then
+too far ahead to get a third. The last run also had a new rule for the catch-up budget, and stayed near 20 MB for 50 s under load. The two changes were not separated.
+
 ## Faults that shifted schedules exposed
 
 - After a heal, a controller that heard the other site first took over the leadership, which restarted the wait for sync-recover. `TestShortFlapsDoNotDelayRecovery` failed in
