@@ -153,7 +153,13 @@ func (c *Cluster) CheckExport(site base.SiteID, lost []LostWrite) {
 			partialShards[shard], _ = c.collectExport(plan, c.dropDamagedSources(sources, shard))
 		}
 	}
-	if len(summary.Unreadable) > len(partialShards) && !isDamaged {
+	// A merged shard without history is proven by a second export, after an apply. TestRandomExports checks that one.
+	failures := slices.DeleteFunc(slices.Clone(summary.Unreadable), func(failure error) bool {
+		var partial *reconcile.PartialShardError
+		return errors.As(failure, &partial) && errors.Is(failure, reconcile.ErrApplyFirst) && !errors.Is(failure, engine.ErrCorrupt) &&
+			slices.Contains(summary.MergedShards, partial.Shard)
+	})
+	if len(failures) > len(partialShards) && !isDamaged {
 		c.Failf("export the lost writes: %+v", summary)
 	}
 	checkWrites := func(operation *Operation, result command.Result, isExpected bool) {

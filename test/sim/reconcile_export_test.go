@@ -211,3 +211,27 @@ func TestMergedShardWithoutRemainingKeyIsNamed(t *testing.T) {
 		require.NotEmpty(t, s.requireFullRecovery(s.GetSiteNodes(east)...).MergedShards)
 	})
 }
+
+// The follower has the first payments as entries. The leader has only the keys after later ones, and its history is damaged.
+func TestSecondExportFindsDeletesOfReappliedKeys(t *testing.T) {
+	runReconcileTest(t, Options{}, func(s *reconciledShard) {
+		s.createHolds()
+		layout := s.GetLayout(0)
+		s.cutLinkUntilAsync()
+		s.waitForThirdVoter()
+		s.commitPayments(40)
+		early := layout[1].CopyDisk()
+		s.commitPayments(100)
+		s.rebuildNode(layout[0])
+		s.promoteAfterLoss(east, heldPromotion)
+		layout[1].RestoreDisk(early)
+		for _, key := range layout[0].listStateKeys([]byte{'c'}) {
+			layout[0].Storage.State.DamageValue(key)
+		}
+		file, summary := s.exportDisks(layout[:2]...)
+		require.ErrorIs(t, errors.Join(summary.Unreadable...), reconcile.ErrApplyFirst)
+		require.Equal(t, []reconcile.Reason{reconcile.ReasonUnproven}, s.applyExport(file))
+		s.requireWholeState()
+		s.requireFullRecovery(layout[:2]...)
+	})
+}

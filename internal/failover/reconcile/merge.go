@@ -12,8 +12,8 @@ import (
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
 
-// errApplyFirst reports that the promoted shard does not have the keys yet that the export must be compared with.
-var errApplyFirst = errors.New("the deleted keys can be found only after the earlier writes are back; " +
+// ErrApplyFirst reports that the promoted shard does not have the keys yet that the export must be compared with.
+var ErrApplyFirst = errors.New("the deleted keys can be found only after the earlier writes are back; " +
 	"apply this export and that of the promotion while writes are held, and export again")
 
 // keyDifference is what the entries from the cursor to the applied state of a replica changed together. It replaces
@@ -103,7 +103,7 @@ func (d *keyDifference) findDeletesByComparison() error {
 		return fmt.Errorf("compare with the promoted shard: %w", err)
 	}
 	if position < max(d.removedVersion, d.lastTransaction) {
-		return errApplyFirst
+		return ErrApplyFirst
 	}
 	d.template.Rules.ComparedAt = max(position, 1)
 	var after []byte
@@ -145,9 +145,7 @@ func (d *keyDifference) visitWrites(visit func(*Write) error) error {
 		}
 	}
 	for request, err := range d.image.IterateRequests(d.cursor.Epoch, base.MaxEpoch) {
-		result := &request.Result
-		if err == nil && result.Status == command.StatusApplied && len(request.Scope) == 0 && result.Version != 0 &&
-			result.Version <= write.Transaction && kv.IsWrittenAfter(d.cursor, result.Version, request.Epoch) {
+		if err == nil && d.includesRequest(&request.RequestRecord) {
 			err = visit(new(makeRequestWrite(&request.RequestRecord, d.template)))
 		}
 		if err != nil {
@@ -155,4 +153,16 @@ func (d *keyDifference) visitWrites(visit func(*Write) error) error {
 		}
 	}
 	return nil
+}
+
+// includesRequest reports whether request belongs to a successful write after the cursor.
+func (d *keyDifference) includesRequest(request *command.RequestRecord) bool {
+	version := request.Result.Version
+	if request.Result.Status != command.StatusApplied || len(request.Scope) > 0 || version == 0 || version > d.template.Transaction {
+		return false
+	}
+	if command.IsRewindRequestID(request.RequestID) { // It makes the transaction a conflict, and is never reapplied.
+		return version > computeVersion(d.cursor.EntryID)
+	}
+	return kv.IsWrittenAfter(d.cursor, version, request.Epoch)
 }

@@ -12,7 +12,7 @@ import (
 // IsWrittenAfter reports whether an entry after start may have stored version in epoch. A Reapplication stores the
 // versions of an earlier generation, so only the epoch can tell for those.
 func IsWrittenAfter(start raft.ImageMeta, version base.Version, epoch base.Epoch) bool {
-	mayBeReapplied := countPromotions(start.Term) > 0 && epoch >= max(start.Epoch, 1)
+	mayBeReapplied := countPromotions(start.Term) > 0 && epoch >= max(start.Epoch, 1) && version < base.ComputeVersion(start.Term, 0)
 	return mayBeReapplied || version > base.ComputeVersion(start.Term, start.Index)
 }
 
