@@ -51,11 +51,12 @@ func (r reapplier) checkRequest(request *command.RequestRecord) (command.Status,
 	if record.result.Status == command.StatusApplied {
 		version = record.result.Version
 	}
-	isOriginal := version == request.Result.Version && !r.isLegacy() // An overlapping export has put it back.
+	// A retry since the promotion has a higher version. Any other success is the old site's, and was retained or put back.
+	isOriginal := version != 0 && version <= request.Result.Version && !r.isLegacy()
 	switch {
-	case err != nil || !r.hasClientCommand() || isOriginal:
+	case err != nil || !r.hasClientCommand():
 		return command.StatusApplicable, version, err
-	case isRemembered:
+	case isRemembered && !isOriginal:
 		return command.StatusRequestIDReused, version, nil
 	case r.isLegacy():
 		return command.StatusApplicable, version, nil

@@ -94,3 +94,12 @@ func TestComparedExportConflictsWithLaterPosition(t *testing.T) {
 	require.Equal(t, command.StatusShardChanged, shard.previewRequest(9, "merged", command.ReapplicationRules{ComparedAt: 1}))
 	require.Equal(t, command.StatusApplicable, shard.previewRequest(9, "merged", command.ReapplicationRules{ComparedAt: 5}))
 }
+
+// The old site executed the request ID again after it had expired.
+func TestRequestIDOfTwoDroppedTransactionsIsNoRetry(t *testing.T) {
+	shard := newPromotedShard(t)
+	shard.applyCommand(command.AppendPromotionMarker(nil))
+	shard.deleteKey("other", 1)
+	require.Equal(t, command.StatusApplied, shard.reapplyRequest(5, "repeated", conditionalRules))
+	require.Equal(t, command.StatusApplied, shard.reapplyRequest(9, "repeated", conditionalRules))
+}
