@@ -67,6 +67,10 @@ func (r *Rewind) keepsKey(key []byte) bool {
 	return hasKey || hasTag
 }
 
+// isLossOfKeys reports whether r is from a salvage that lost no other Rewind, after which its range would have no end.
+// Such a salvage brings no write back, so the earlier Rewinds keep their effect.
+func (r *Rewind) isLossOfKeys() bool { return len(r.Bounds) > 0 && len(r.Bounds)%2 == 0 }
+
 // IsSameOperation reports whether one run of a restore or a revert made both r and other.
 func (r *Rewind) IsSameOperation(other *Rewind) bool {
 	return r.First == other.First && r.End == other.End && bytes.Equal(r.Prefix, other.Prefix)
@@ -126,16 +130,16 @@ func (r Rewinds) ComputePresence(record *RequestRecord, key []byte) Presence {
 func (r Rewinds) evaluateEpoch(epoch base.Epoch, key []byte, isPrefix bool) Presence {
 	// effects[i] is the Presence that r[i] gives to the writes that it covers.
 	effects := make([]Presence, 0, len(r))
-	combineEffects := func(epoch base.Epoch) (presence Presence) {
+	combineEffects := func(epoch base.Epoch, isOfRewind bool) (presence Presence) {
 		for index, effect := range effects {
-			if r[index].First <= epoch && epoch < r[index].End {
+			if r[index].First <= epoch && epoch < r[index].End && (!isOfRewind || !r[index].isLossOfKeys()) {
 				presence = max(presence, effect)
 			}
 		}
 		return presence
 	}
 	for _, rewind := range r {
-		switch own := combineEffects(rewind.Epoch); {
+		switch own := combineEffects(rewind.Epoch, true); {
 		case own == PresenceRemoved || !bytes.HasPrefix(key, rewind.Prefix) || !isPrefix && rewind.keepsKey(key):
 			effects = append(effects, PresenceKept)
 		case own == PresenceUnknown || !rewind.IsFinished || rewind.IsInexact || isPrefix && len(rewind.KeptHashes) > 0:
@@ -144,7 +148,7 @@ func (r Rewinds) evaluateEpoch(epoch base.Epoch, key []byte, isPrefix bool) Pres
 			effects = append(effects, PresenceRemoved)
 		}
 	}
-	return combineEffects(epoch)
+	return combineEffects(epoch, false)
 }
 
 // ComputeScope returns the Scope that record needs in a shard that has none of r, and gets only the keys with prefix.

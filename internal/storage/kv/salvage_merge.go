@@ -240,7 +240,8 @@ func (m *merger) dropUnknownRecords(loss Loss) error {
 	if len(lostKeys) > 0 {
 		records = append(records, command.RequestRecord{Rewind: makeLossRewind(lostKeys, m.batch.epoch)})
 	}
-	if len(allTombstones.intersectLoss(m.state.unknown)) > 0 { // An incomplete set would hide a delete.
+	// An incomplete set would hide a delete, or that a client has written a lost key since the promotion.
+	if len(lostKeys) > 0 || len(allTombstones.intersectLoss(m.state.unknown)) > 0 {
 		m.state.markWritten(allTombstones, false)
 	}
 	if err := m.state.loadRecords(m.state.unknown, nil); err != nil {

@@ -136,6 +136,10 @@ func (s *mergeScenario) checkResult(salvaged *Store, loss Loss, targetCount int)
 	for index := range mergeKeyCount {
 		if key := makeMergeKey(index); loss.ContainsKey(key) {
 			require.Empty(s.t, s.getItems(salvaged, key))
+			// With tombstones, a reconcile would take the key for one that no client has written since the promotion.
+			tombstones, err := surveyStore(s.t, salvaged, nil).ReadExcerpt(allTombstones)
+			require.NoError(s.t, err)
+			require.Empty(s.t, tombstones.records)
 		} else {
 			require.Equal(s.t, s.getItems(s.intact, key), s.getItems(salvaged, key), "key=%s", key)
 		}

@@ -1,0 +1,19 @@
+package command
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestRevertedWriteStaysAbsentAfterSalvage(t *testing.T) {
+	key := []byte("key")
+	revert := &Rewind{First: 2, End: 4, Epoch: 4, IsFinished: true}
+	salvage := &Rewind{End: 6, Epoch: 5, IsFinished: true, IsInexact: true, Bounds: [][]byte{key, []byte("key\x00")}}
+	rewinds := Rewinds{salvage, revert}
+	require.Equal(t, PresenceUnknown, rewinds.ComputePresence(&RequestRecord{Epoch: 1}, key))
+	require.Equal(t, PresenceRemoved, rewinds.ComputePresence(&RequestRecord{Epoch: 3}, key))
+
+	salvage.Bounds = [][]byte{{}} // It may have lost a Rewind that undid revert.
+	require.Equal(t, PresenceUnknown, rewinds.ComputePresence(&RequestRecord{Epoch: 3}, key))
+}
