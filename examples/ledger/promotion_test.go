@@ -115,6 +115,14 @@ func (f *fixture) runPromotion(arguments ...string) (report promotionReport) {
 	return report
 }
 
+// waitForHeldWrites waits until all shards serve reads after a promotion with --hold-writes.
+func (f *fixture) waitForHeldWrites() {
+	_, err := f.cluster.WaitForStatus(f.t.Context(), func(status *twinkvv1.Status) bool {
+		return status.Headline == "Writes are held" && status.ServingShardCount == status.ShardCount
+	})
+	require.NoError(f.t, err)
+}
+
 func TestConsistentPromotionDuringCatchUp(t *testing.T) {
 	f, ctx, directory := startFixture(t), t.Context(), t.TempDir()
 	f.runCommand("settings", "set", "--link-mbit", *linkMegabits)
@@ -133,10 +141,7 @@ func TestConsistentPromotionDuringCatchUp(t *testing.T) {
 
 	preview, startedAt := f.runPromotion("--dry-run"), time.Now()
 	report := f.runPromotion("--consistent", "--hold-writes", "--export-directory", directory)
-	_, err = f.cluster.WaitForStatus(ctx, func(status *twinkvv1.Status) bool {
-		return status.Headline == "Writes are held" && status.ServingShardCount == status.ShardCount
-	})
-	require.NoError(t, err)
+	f.waitForHeldWrites()
 	t.Logf("all shards served %s after the start of the promotion", time.Since(startedAt))
 	require.False(t, preview.Consistent)
 	require.True(t, report.Consistent)
