@@ -27,6 +27,7 @@ The tag is used at cluster version 2 too, since it changes no format and only ev
 - Once the simulation had to justify each refusal, 22 of 150 seeds failed. A checkpoint rewrites unapplied entries through the same call as an arrival, so an idle node
   lost its proof. Accepting every refusal would have hidden that.
 - Seed 5142 of `TestRandomPromotionWithGuard`: a write that had stalled for almost `max_write_stall` was held beyond it (I10).
+- Seeds 7288 and 7320 of the same test: the image of a repair behind a cut link counted as a late arrival, although it brought no entry.
 - From reading the code: a pulled slice could mark a log complete although a deposed leader's uncommitted command of an earlier epoch followed it.
 
 Three tests ran 600 seeds each, from 1,000 on. One seed named the wrong cause for a justified refusal, which is corrected.
@@ -36,6 +37,18 @@ Three tests ran 600 seeds each, from 1,000 on. One seed named the wrong cause fo
 | `TestRandomOutagePromotions` | 170 | 430 | 0 | 0 | 0 |
 | `TestRandomPromotions` | 155 | 145 | 2 | 132 | 8 |
 | `TestRandomPromotionWithGuard` | 161 | 160 | 6 | 112 | 2 |
+
+After the last correction, seeds 30,000 to 30,499 of each passed. One of those outages ended in a justified refusal, just after the link returned.
+
+## Cost
+
+`twinkv chaos link-cut --shards 20000 --duration 7s --recover-after 1s`, with 8 nodes at 2,000 operations/s, alternately, on a shared machine with a load average of 16 to 31.
+No barrier timed out. The reference rate was not measured.
+
+| | Longest stall of three runs |
+|---|---|
+| 1cd1ebb | 3,959, 3,955 and 3,989 ms |
+| With the barrier | 3,972, 3,956 and 3,969 ms |
 
 ## What remains
 
