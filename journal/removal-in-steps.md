@@ -63,3 +63,11 @@ would then store each of its values.
 
 Memory is the keys of two epochs and at most 524,288 request IDs. Those are stored in the order of their IDs, so a larger removal scans them once for each
 window. That term is quadratic, but the IDs of a shard expire after at most 16.5 minutes.
+
+## Measurements
+
+`BenchmarkRemoval`, whose table is in `docs/using/performance.md`. Four times the writes took 3.4 to 4.1 times as long until the shard served. The first version
+allocated each window of request IDs anew, and a node reached 610 MiB for a million overwrites, with a budget of 592. Reusing one array gave 528 MiB. That shard
+served after 38 s before the change and 44 s after it, in single runs on a busy machine. Single runs of 250,000 overwrites took 7.7, 8.3 and 10.7 s.
+
+The two reproductions: the dry run of 600,000 inserts takes 1.9 s, and undoing the deletion of 600 MiB raises a node's peak from 345 to 378 MiB.
