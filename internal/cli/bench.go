@@ -33,6 +33,7 @@ type benchFlags struct {
 	workloadName    string
 	valueSize       int
 	compressible    bool
+	retainedCount   uint64
 	connectionCount int
 	historyPath     string
 	verifyLevel     string
@@ -70,6 +71,7 @@ func newBenchCommand(globals *globalFlags) *cobra.Command {
 	flags.DurationVar(&bench.Timeout, "timeout", 0, "deadline of each operation (default: the cluster's max_write_stall)")
 	flags.IntVar(&bench.Concurrency, "concurrency", workload.DefaultConcurrency, "operations in flight with --rate 0")
 	flags.Uint64Var(&bench.PreloadCount, "preload", 0, "number of old records that are created before the run, for the keys 'records'")
+	flags.Uint64Var(&bench.retainedCount, "retained-records", 0, "number of 'records' that deletes leave in the store (default: the workload's)")
 	flags.IntVar(&bench.connectionCount, "connections", 0, "least total number of connections (default: one per node)")
 	flags.StringVar(&bench.interfaceName, "interface", workload.InterfaceGo, "how requests are sent: go, grpc (unary calls) or http")
 	flags.StringSliceVar(&bench.proxyAddresses, "proxies", nil, "host:port of proxies for --interface grpc or http (default: the primary site's nodes)")
@@ -94,6 +96,9 @@ func (b *benchFlags) prepareOptions(command *cobra.Command) (err error) {
 	}
 	if command.Flags().Changed("compressible") {
 		b.Spec.Compressible = b.compressible
+	}
+	if command.Flags().Changed("retained-records") {
+		b.Spec.RetainedRecordCount = b.retainedCount
 	}
 	if b.Spec.OperationsPerShard > 0 && !command.Flags().Changed("duration") {
 		b.Duration = 0

@@ -23,7 +23,7 @@ type keySpace struct {
 	// updates is nil unless a KindCompareAndSwap has KeysRecords.
 	updates *updateQueue
 
-	paymentCount, deletedPaymentCount, recordCount, shardOperationCount atomic.Uint64
+	paymentCount, deletedPaymentCount, recordCount, removedRecordCount, shardOperationCount atomic.Uint64
 }
 
 func newKeySpace(spec *Spec, shardCount int) *keySpace {
@@ -78,6 +78,19 @@ func (s *keySpace) rememberVersion(record *history.Record) {
 	}
 }
 
+// takeExcessRecord returns the oldest of KeysRecords if more than Spec.RetainedRecordCount exist.
+func (s *keySpace) takeExcessRecord() (key history.KeyID, found bool) {
+	for {
+		removedCount := s.removedRecordCount.Load()
+		if s.recordCount.Load()-removedCount <= s.spec.RetainedRecordCount {
+			return 0, false
+		}
+		if s.removedRecordCount.CompareAndSwap(removedCount, removedCount+1) {
+			return history.MakeKeyID(history.ClassRecord, 0, removedCount+1), true
+		}
+	}
+}
+
 // generator chooses operations and builds their requests. One goroutine owns it.
 type generator struct {
 	*keySpace
@@ -121,7 +134,8 @@ func (g *generator) chooseKey(operation *Operation) history.KeyID {
 	case operation.Keys == KeysShards:
 		return g.shardKeys[(g.shardOperationCount.Add(1)-1)%uint64(g.shardCount)]
 	case operation.Keys == KeysRecords && operation.Kind == KindGet:
-		return history.MakeKeyID(history.ClassRecord, 0, 1+g.random.Uint64N(max(1, g.recordCount.Load())))
+		removedCount := g.removedRecordCount.Load()
+		return history.MakeKeyID(history.ClassRecord, 0, removedCount+1+g.random.Uint64N(max(1, g.recordCount.Load()-removedCount)))
 	case operation.Keys == KeysRecords:
 		return history.MakeKeyID(history.ClassRecord, 0, g.recordCount.Add(1))
 	case operation.Kind == KindGet:
@@ -145,7 +159,12 @@ func (g *generator) makePaymentKey(ordinal uint64) history.KeyID {
 func (g *generator) appendRecords(
 	records []history.Record, operation *Operation, write history.WriteID, now time.Duration,
 ) []history.Record {
-	if operation.Kind == KindCompareAndSwap && operation.Keys == KeysRecords {
+	if operation.Kind == KindDelete && operation.Keys == KeysRecords {
+		if key, found := g.takeExcessRecord(); found {
+			return append(records, history.Record{Key: key, Kind: history.KindDelete, Write: write})
+		}
+	}
+	if (operation.Kind == KindCompareAndSwap || operation.Kind == KindDelete) && operation.Keys == KeysRecords {
 		update, found := g.updates.popDueUpdate(now)
 		if !found {
 			update.key = g.chooseKey(operation)

@@ -61,6 +61,8 @@ type recorder struct {
 	sendDelays     latencies
 	totalCount     int
 	bothSitesCount int
+	// warmupDeleteCount counts the acknowledged deletes of KeysRecords in the warmup.
+	warmupDeleteCount int
 
 	interval                      Interval
 	intervalWrites, intervalReads latencies
@@ -100,6 +102,9 @@ func (r *recorder) recordRequest(request *request) {
 	}
 	r.recordInInterval(record, latency)
 	if request.scheduled < r.options.Warmup {
+		if record.Kind == history.KindDelete && record.Outcome == history.OutcomeOK && record.Key.GetClass() == history.ClassRecord {
+			r.warmupDeleteCount++
+		}
 		return
 	}
 	r.byOperation[request.operationIndex].recordDuration(latency)
@@ -178,6 +183,9 @@ func (r *recorder) buildReport(start time.Time, elapsed, cpuTime time.Duration) 
 	report.StartedAt, report.DurationSeconds = start, max(time.Microsecond, elapsed-r.options.Warmup).Seconds()
 	report.WritesPerSecond = float64(report.WriteCount) / report.DurationSeconds
 	report.ReadsPerSecond = float64(report.ReadCount) / report.DurationSeconds
+	if retainedCount := r.options.Spec.RetainedRecordCount; retainedCount > 0 {
+		report.WarmupTurnoverCount = float64(r.warmupDeleteCount) / float64(retainedCount)
+	}
 	report.SendDelayP99 = r.sendDelays.getPercentile(99)
 	report.ClientCPU = float64(cpuTime.Microseconds()) / float64(max(1, r.totalCount))
 

@@ -32,6 +32,8 @@ type Report struct {
 	ConditionFailedCount int     `json:"condition_failed_count"`
 	WritesPerSecond      float64 `json:"writes_per_second"`
 	ReadsPerSecond       float64 `json:"reads_per_second"`
+	// WarmupTurnoverCount is the number of records that the warmup deleted, as a multiple of Spec.RetainedRecordCount.
+	WarmupTurnoverCount float64 `json:"warmup_turnover_count,omitzero"`
 
 	WriteP50  Milliseconds `json:"write_p50_ms"`
 	WriteP99  Milliseconds `json:"write_p99_ms"`

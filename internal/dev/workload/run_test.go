@@ -332,6 +332,24 @@ func TestPaymentLifecycleUpdatesNewRecordsAndReadsOldOnes(t *testing.T) {
 	require.InDelta(t, 670, totalSize/len(store.items), 50)
 }
 
+func TestPaymentRetentionKeepsStoreSizeConstant(t *testing.T) {
+	const retainedCount = 2000
+	for _, rate := range []int{0, 15_000} {
+		spec, err := LoadSpec("payment-retention")
+		require.NoError(t, err)
+		spec.OperationsPerShard, spec.UpdateDelayMilliseconds, spec.RetainedRecordCount = 500, 1, retainedCount
+		store := newMemoryClient()
+		run, err := Start(t.Context(), []Client{store}, Options{Spec: spec, Rate: rate, Concurrency: 16})
+		require.NoError(t, err)
+		_, recorded := run.Wait()
+		require.NoError(t, Verify(t.Context(), store, recorded, VerifyOptions{}).GetError())
+		require.InDelta(t, retainedCount, len(store.items), retainedCount/4)
+		deletedKeys := listKeys(recorded, func(record *history.Record) bool { return record.Kind == history.KindDelete })
+		require.Greater(t, len(deletedKeys), 3*retainedCount)
+		require.Equal(t, history.MakeKeyID(history.ClassRecord, 0, uint64(len(deletedKeys))), slices.Max(deletedKeys))
+	}
+}
+
 func TestParseSpecNamesMistakes(t *testing.T) {
 	const operation = "[[operation]]\r\nkind = 'put'\r\nkeys = 'payments'\r\nweight = 1\r\n"
 	spec, err := parseSpec([]byte("\ufeff" + operation))

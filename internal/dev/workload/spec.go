@@ -49,8 +49,9 @@ const (
 	KeysHot KeySet = "hot-key"
 	// KeysShards are one key in each shard, taken in turn.
 	KeysShards KeySet = "shards"
-	// KeysRecords are random IDs: a put takes a new one, and a get any earlier one. A compare-and-swap updates the
+	// KeysRecords are random IDs: a put takes a new one, and a get any existing one. A compare-and-swap updates the
 	// oldest record that a put-if-absent created at least Spec.UpdateDelayMilliseconds ago, or else creates one.
+	// A delete takes the oldest record if more than Spec.RetainedRecordCount exist, and else acts as a compare-and-swap.
 	KeysRecords KeySet = "records"
 	// KeysBalance is a single counter.
 	KeysBalance KeySet = "balance"
@@ -60,8 +61,7 @@ var (
 	allKeySets    = []KeySet{KeysPayments, KeysAccounts, KeysHot, KeysShards, KeysRecords}
 	keySetsByKind = map[Kind][]KeySet{
 		KindGet: append(slices.Clone(allKeySets), KeysBalance), KindAdd: {KeysBalance},
-		KindPut: allKeySets, KindPutIfAbsent: allKeySets,
-		KindDelete:         {KeysPayments, KeysAccounts, KeysHot, KeysShards},
+		KindPut: allKeySets, KindPutIfAbsent: allKeySets, KindDelete: allKeySets,
 		KindCompareAndSwap: {KeysAccounts, KeysRecords}, KindTransaction: {KeysAccounts},
 	}
 )
@@ -85,6 +85,8 @@ type Spec struct {
 	MaxValueSize int `toml:"max_value_size"`
 	// UpdateDelayMilliseconds is the least time from the creation of one of KeysRecords to its compare-and-swap.
 	UpdateDelayMilliseconds uint32 `toml:"update_delay_ms"`
+	// RetainedRecordCount is the number of KeysRecords that deletes leave in the store.
+	RetainedRecordCount uint64 `toml:"retained_record_count"`
 	// MaxPaymentID, unless zero, is the payment ID after which the sequence starts again, to bound the data.
 	MaxPaymentID uint32 `toml:"max_payment_id"`
 	// OperationsPerShard, unless zero, ends the run after that many operations times the shard count.

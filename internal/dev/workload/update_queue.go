@@ -33,8 +33,11 @@ func (q *updateQueue) pushUpdate(update pendingUpdate) {
 	}
 }
 
-// popDueUpdate returns the oldest record if it was created at least q.delay before now.
+// popDueUpdate returns the oldest record if it was created at least q.delay before now. A nil queue is empty.
 func (q *updateQueue) popDueUpdate(now time.Duration) (update pendingUpdate, found bool) {
+	if q == nil {
+		return pendingUpdate{}, false
+	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if len(q.updates) == 0 || now-q.updates[0].createdAt < q.delay {
