@@ -69,6 +69,7 @@ func (n *Node) recoverState(database engine.Engine, contents *raftlog.Contents) 
 	if err != nil {
 		return fmt.Errorf("open the applied state: %w", err)
 	}
+	n.store.RaiseVersion(contents.Version) // After a disaster, no controller sends a topology.
 	if err := n.recoverIdentity(contents.Records); err != nil {
 		return err
 	}

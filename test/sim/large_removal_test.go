@@ -211,8 +211,8 @@ func TestLargeRemovalResumesAfterEachRequest(t *testing.T) {
 	}
 }
 
-func (l *largeRemoval) restartSite(stop func(*Process)) {
-	for _, p := range l.GetSiteNodes(west) {
+func (u *unevenCluster) restartSite(stop func(*Process)) {
+	for _, p := range u.GetSiteNodes(west) {
 		stop(p)
 		p.Start()
 	}
@@ -267,6 +267,7 @@ func TestConflictStopsOnlyDependentRemovedWrites(t *testing.T) {
 		u.CreateSnapshot(time.Minute)
 		u.runOperation(u.NewPut(shard, 0))
 		u.fencePrimary()
+		u.restartSite(func(p *Process) { p.Kill() }) // The nodes then apply their logs again, without a topology.
 		report, err := u.promoteConsistently(failover.PromoteOptions{})
 		require.NoError(t, err)
 		changed := u.runOperation(u.NewPut(shard, 1))
