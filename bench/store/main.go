@@ -28,6 +28,7 @@ import (
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/kv"
+	"github.com/puvela/twinkv/internal/storage/statedir"
 )
 
 const (
@@ -69,32 +70,51 @@ func main() {
 			log.Fatal(err)
 		}
 	}
-	if err := run(); err != nil {
+	if err := runWithStore(run); err != nil {
 		log.Fatal(err)
 	}
 	pprof.StopCPUProfile()
 }
 
-func openStore() (engine.Engine, *kv.Store, error) {
-	database, err := engine.OpenPebble(*directory, engine.PebbleOptions{CacheSize: *cacheSize << 20})
-	if err != nil {
-		return nil, nil, err
-	}
-	store, err := kv.Open(database, kv.Options{})
-	return database, store, err
-}
+var startedAt = time.Now()
 
-func measureStore() error {
-	openStart := time.Now()
-	database, store, err := openStore()
+// runWithStore calls run while the engine's background work proceeds without pauses.
+func runWithStore(run func(engine.Engine, *kv.Store) error) error {
+	database, err := statedir.OpenEngine(*directory, nil, engine.Options{CacheSize: *cacheSize << 20})
 	if err != nil {
 		return err
 	}
-	openTime := time.Since(openStart)
+	defer database.Close()
+	store, err := kv.Open(database, kv.Options{})
+	if err != nil {
+		return err
+	}
+	database.SetConditions(engine.Conditions{Now: startedAt})
+	var workers errgroup.Group
+	var isFinished atomic.Bool
+	for work := range engine.WorkScrub {
+		workers.Go(func() (err error) {
+			for err == nil && !isFinished.Load() {
+				if database.GetDebt(work) > 0 {
+					_, err = database.RunStep(work)
+				} else {
+					time.Sleep(5 * time.Millisecond)
+				}
+			}
+			return err
+		})
+	}
+	err = run(database, store)
+	isFinished.Store(true)
+	return errors.Join(err, workers.Wait())
+}
+
+func measureStore(_ engine.Engine, store *kv.Store) error {
+	openTime := time.Since(startedAt)
 	coldRate, coldErr := measureWriteRate(store)
 	warmRate, warmErr := measureWriteRate(store)
 	var usage unix.Rusage
-	if err := errors.Join(coldErr, warmErr, store.Flush(), database.Close(), unix.Getrusage(unix.RUSAGE_SELF, &usage)); err != nil {
+	if err := errors.Join(coldErr, warmErr, store.Flush(), unix.Getrusage(unix.RUSAGE_SELF, &usage)); err != nil {
 		return err
 	}
 	return json.NewEncoder(os.Stdout).Encode(map[string]int64{
@@ -122,7 +142,7 @@ func measureWriteRate(store *kv.Store) (writesPerSecond int64, err error) {
 // runWorker does the work of the apply worker with workerIndex, until all workers have started -writes writes.
 func runWorker(store *kv.Store, workerIndex int, startedCount *atomic.Int64, tasks *errgroup.Group) error {
 	const workerCount = config.DefaultApplyWorkerCount
-	batch, levelSizes := store.NewBatch(), listLevelSizes()
+	batch := store.NewBatch()
 	states, err := store.LoadShards()
 	if err != nil || len(states) != shardCount {
 		return errors.Join(err, fmt.Errorf("the store has %d shards, expected %d: use -fill first", len(states), shardCount))
@@ -152,7 +172,7 @@ func runWorker(store *kv.Store, workerIndex int, startedCount *atomic.Int64, tas
 		}
 		err := batch.Commit()
 		if err == nil && *hasReads {
-			err = readOldRecord(store, shard, levelSizes[0])
+			err = readOldRecord(store, shard)
 		}
 		if err != nil {
 			return err
@@ -175,8 +195,8 @@ func randomizeInsertion(insertion *command.Command) {
 	insertion.Conditions[0].Key, insertion.RequestID = write.Key, appendRandomBytes(insertion.RequestID[:0], 16)
 }
 
-func readOldRecord(store *kv.Store, shard base.ShardID, levelSize uint64) error {
-	key := appendKey(nil, computeOldID(shard, levelSize, rand.Uint64N(levelSize)))
+func readOldRecord(store *kv.Store, shard base.ShardID) error {
+	key := appendKey(nil, computeOldID(shard, rand.Uint64N(*keyCount/shardCount)))
 	page, err := store.Query(shard, &command.Query{Kind: command.QueryGet, Key: key})
 	if err == nil && (len(page.Items) != 1 || page.Items[0].Version != oldVersion) {
 		return fmt.Errorf("shard=%d: old key %s has the items %v: is -keys that of -fill?", shard, key, page.Items)

@@ -12,7 +12,6 @@ import (
 	"github.com/puvela/twinkv/internal/protocol/drift"
 	"github.com/puvela/twinkv/internal/storage/datadir"
 	"github.com/puvela/twinkv/internal/storage/disk"
-	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
 // shutdownTimeout bounds the time from the stop of a machine until its store is closed. A call into a failed
@@ -35,7 +34,7 @@ func (p *Process) runWithRebuild(ctx context.Context, errRebuild error, serve se
 		if errors.Is(err, context.Canceled) {
 			return nil
 		}
-		if errors.Is(err, drift.ErrSiteOrder) && !errors.Is(err, engine.ErrStillRunning) {
+		if errors.Is(err, drift.ErrSiteOrder) && !errors.Is(err, errStillRunning) {
 			p.Logger.Warn("reopening the store with the cluster's order of sites", "cause", err)
 			p.Cluster.ReverseSites()
 			continue
@@ -48,14 +47,17 @@ func (p *Process) runWithRebuild(ctx context.Context, errRebuild error, serve se
 		if err := errors.Join(os.Rename(storePath, quarantinePath), disk.SyncPath(dataDirectory)); err != nil {
 			return fmt.Errorf("move the store to %s: %w", quarantinePath, err)
 		}
-		if errors.Is(err, engine.ErrStillRunning) {
+		if errors.Is(err, errStillRunning) {
 			return fmt.Errorf("the rebuild continues at the next start of the process: %w", err)
 		}
 	}
 	return nil
 }
 
-// serveStore returns engine.ErrStillRunning, with the cause of the stop, if serve outlasts shutdownTimeout.
+// errStillRunning means that a task may still use the store, so that it must not be reopened or moved.
+var errStillRunning = errors.New("a storage task is still running")
+
+// serveStore returns errStillRunning, with the cause of the stop, if serve outlasts shutdownTimeout.
 func (p *Process) serveStore(ctx context.Context, storePath string, serve serveFunc) error {
 	if err := p.getOwner().CheckStore(storePath); err != nil {
 		return err
@@ -83,6 +85,6 @@ func (p *Process) serveStore(ctx context.Context, storePath string, serve serveF
 	case err := <-results:
 		return err
 	case <-time.After(shutdownTimeout):
-		return fmt.Errorf("%w; %w after %s", context.Cause(machineLoop.GetContext()), engine.ErrStillRunning, shutdownTimeout)
+		return fmt.Errorf("%w; %w after %s", context.Cause(machineLoop.GetContext()), errStillRunning, shutdownTimeout)
 	}
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/puvela/twinkv/internal/daemon/loop"
 	"github.com/puvela/twinkv/internal/storage/datadir"
 	"github.com/puvela/twinkv/internal/storage/disk"
-	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
 var errTestRebuild = errors.New("rebuild")
@@ -58,7 +57,7 @@ func TestHungStorageCallEndsProcess(t *testing.T) {
 			return nil
 		})
 		require.ErrorIs(t, err, cause)
-		require.ErrorIs(t, err, engine.ErrStillRunning)
+		require.ErrorIs(t, err, errStillRunning)
 		require.Len(t, listQuarantinedFiles(t, p), quarantinedCount)
 	}
 }

@@ -2,19 +2,17 @@ package daemon
 
 import (
 	"context"
-	"errors"
-	"path/filepath"
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/daemon/loop"
 	"github.com/puvela/twinkv/internal/node"
 	"github.com/puvela/twinkv/internal/node/agent"
-	"github.com/puvela/twinkv/internal/storage/datadir"
 	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/offline"
 	"github.com/puvela/twinkv/internal/storage/space"
+	"github.com/puvela/twinkv/internal/storage/statedir"
 )
 
 const (
@@ -41,18 +39,12 @@ func (p *Process) serveNode(ctx context.Context, machineLoop *loop.Loop, storePa
 		return err
 	}
 	defer monitor.Close()
-	database, err := engine.OpenPebble(filepath.Join(storePath, datadir.StateDirectory), engine.PebbleOptions{
-		CacheSize: p.Self.CacheSize, Logger: p.Logger, IsSpaceLow: monitor.IsSpaceLow,
-		OnFailure: func(err error) { machineLoop.Stop(node.ClassifyStorageError(err)) },
-	})
+	database, err := statedir.OpenEngine(storePath, log, engine.Options{CacheSize: p.Self.CacheSize, Logger: p.Logger})
 	if err != nil {
 		return node.ClassifyStorageError(err)
 	}
-	defer func() {
-		if closeError := database.Close(); errors.Is(closeError, engine.ErrStillRunning) {
-			err = errors.Join(err, closeError)
-		}
-	}()
+	defer database.Close()
+
 	record, err := p.mapWatermark()
 	if err != nil {
 		return err

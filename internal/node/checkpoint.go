@@ -31,6 +31,8 @@ type checkpointer struct {
 	peers       *peerTable
 	// averageSize is Options.CheckpointSize.
 	averageSize int
+	// handOverSegments passes the released segments to the storage engine, whose values they hold.
+	handOverSegments func()
 
 	phase checkpointPhase
 	// triggerSize is the growth of the log that starts the next checkpoint.
@@ -78,6 +80,7 @@ func (c *checkpointer) advanceCheckpoint(now env.Instant) {
 func (c *checkpointer) releaseBatches() {
 	invariants.Assert(c.firstNeeded <= c.log.GetDurableSequence(), "the records of the checkpoint are not durable")
 	c.log.ReleaseSegments(c.firstNeeded, func() {
+		c.handOverSegments()
 		c.partition.EndCheckpoint()
 		c.scheduleNext()
 	})

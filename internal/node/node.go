@@ -67,6 +67,7 @@ type Node struct {
 	now      env.Instant
 	lastTick env.Instant
 
+	engineState
 	identityState
 	admissionState
 	heartbeatState
@@ -138,7 +139,7 @@ func (n *Node) Advance() env.Instant {
 	}
 	deadline = min(deadline, n.partition.AdvanceSnapshots())
 	// Frames go first: the other site's round trip is longer than the local sync.
-	return min(deadline, n.partition.SendFrames(), n.log.SubmitBatch(n.now), n.partition.SubmitApplyTasks())
+	return min(deadline, n.partition.SendFrames(), n.log.SubmitBatch(n.now), n.partition.SubmitApplyTasks(), n.maintenance.Advance(n.now))
 }
 
 func (n *Node) runTick() {
@@ -150,6 +151,7 @@ func (n *Node) runTick() {
 		n.advanceVerification()
 	}
 	n.checkDiskSpace()
+	n.updateEngineConditions()
 	// After a neighbor's failure, writes may wait for a learner swap or a mode switch.
 	isFailingOver := n.peers.detector.HasRecentFailure(n.now, n.settings.MaxWriteStall)
 	n.partition.RunTick(isFailingOver, n.peers.detector.IsStarved())

@@ -9,6 +9,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/node/agent"
+	"github.com/puvela/twinkv/internal/node/maintenance"
 	"github.com/puvela/twinkv/internal/node/partition"
 	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/internal/storage/engine"
@@ -38,8 +39,8 @@ func Open(environment env.Environment, fs disk.FS, database engine.Engine, optio
 
 	contents := raftlog.NewContents()
 	contents.Supported = options.Versions
-	segmentSize := int64(options.CheckpointSize / segmentsPerCheckpoint)
-	file, err := wal.Open(fs, wal.Options{SegmentSize: segmentSize}, makeOwnedReplay(contents, options.Self.ID))
+	logOptions := wal.Options{SegmentSize: int64(options.CheckpointSize / segmentsPerCheckpoint), NoteBatch: raftlog.MakeEntryLocator(database)}
+	file, err := wal.Open(fs, logOptions, makeOwnedReplay(contents, options.Self.ID))
 	if err != nil {
 		return nil, ClassifyStorageError(fmt.Errorf("open the write-ahead log: %w", err))
 	}
@@ -47,7 +48,11 @@ func Open(environment env.Environment, fs disk.FS, database engine.Engine, optio
 		n.logger.Warn("corrected flipped bits", "file", "write-ahead log", "bit_count", count)
 	}
 	n.log = raftlog.NewWriter(environment, file, contents, n.makeLogHooks())
-	if err := n.recoverState(database, contents); err != nil {
+	n.maintainer = database
+	n.maintenance = maintenance.NewScheduler(environment, database, maintenance.Hooks{
+		CallAfterLogSync: n.log.CallAfterSync, Stop: n.stopForStorageError,
+	})
+	if err := n.recoverState(database, file, contents); err != nil {
 		_ = file.Close() // The recovery error is the cause to report.
 		return nil, ClassifyStorageError(err)
 	}
@@ -55,6 +60,7 @@ func Open(environment env.Environment, fs disk.FS, database engine.Engine, optio
 		environment.SetPeer(node)
 	}
 	n.setSettings(topology.MakeDefaultSettings())
+	n.updateEngineConditions()
 	host := &agentHost{node: n, log: n.log, partition: n.partition}
 	n.agent = agent.New(environment, host, options.Options)
 	if err := n.openRecovery(); err != nil {
@@ -64,7 +70,7 @@ func Open(environment env.Environment, fs disk.FS, database engine.Engine, optio
 	return n, nil
 }
 
-func (n *Node) recoverState(database engine.Engine, contents *raftlog.Contents) (err error) {
+func (n *Node) recoverState(database engine.Engine, file *wal.Log, contents *raftlog.Contents) (err error) {
 	n.store, err = kv.Open(database, kv.Options{})
 	if err != nil {
 		return fmt.Errorf("open the applied state: %w", err)
@@ -75,7 +81,7 @@ func (n *Node) recoverState(database engine.Engine, contents *raftlog.Contents) 
 	}
 	n.partition, err = partition.Open(partition.Dependencies{
 		Environment: n.environment, Log: n.log, Store: n.store, Alarms: &n.alarms, Logger: n.logger,
-		Stop: n.stopForStorageError,
+		Stop: n.stopForStorageError, FlushStore: n.maintenance.FlushState,
 	}, partition.Options{
 		Self: n.options.Self, ApplyQueueCount: n.options.ApplyQueueCount,
 		CheckpointSize: n.options.CheckpointSize, MaxArchiveSize: n.options.MaxArchiveSize, Basis: n.options.Basis,
@@ -87,8 +93,9 @@ func (n *Node) recoverState(database engine.Engine, contents *raftlog.Contents) 
 	n.peers = &peerTable{partition: n.partition, logger: n.logger}
 	n.checkpointer = checkpointer{
 		environment: n.environment, log: n.log, partition: n.partition, peers: n.peers,
-		averageSize: n.options.CheckpointSize, baseSize: -contents.Size,
+		averageSize: n.options.CheckpointSize, baseSize: -contents.Size, handOverSegments: func() { database.AdoptSegments(file) },
 	}
+	database.AdoptSegments(file)
 	n.checkpointer.scheduleNext()
 	if err := n.startIncarnation(); err != nil {
 		return err

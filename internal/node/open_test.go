@@ -12,8 +12,7 @@ import (
 	"github.com/puvela/twinkv/internal/node/agent"
 	"github.com/puvela/twinkv/internal/node/partition"
 	"github.com/puvela/twinkv/internal/protocol/raft"
-	"github.com/puvela/twinkv/internal/storage/disk"
-	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/enginetest"
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
 
@@ -21,8 +20,7 @@ import (
 type testStore struct {
 	t           testing.TB
 	environment *envtest.Environment
-	log         *disk.Memory
-	engine      *engine.MemoryEngine
+	files       *enginetest.Disk
 }
 
 var testStoreID = base.MakeStoreID(1, 1)
@@ -30,14 +28,16 @@ var testStoreID = base.MakeStoreID(1, 1)
 // newTestStore returns a store that a node has opened once.
 func newTestStore(t testing.TB) *testStore {
 	environment := envtest.NewEnvironment()
-	s := &testStore{t, environment, disk.NewMemory(environment.GetRandom()), engine.NewMemoryEngine()}
+	s := &testStore{t, environment, enginetest.NewDisk(environment.GetRandom(), kv.ListEngineKinds())}
 	require.NoError(t, s.openNode().Close())
 	return s
 }
 
 func (s *testStore) tryOpenNode() (*Node, error) {
 	self := topology.Node{ID: 1, Role: topology.RoleStorage}
-	return Open(s.environment, s.log, s.engine, Options{Options: agent.Options{Self: self}})
+	database, err := s.files.OpenEngine()
+	require.NoError(s.t, err)
+	return Open(s.environment, s.files.Log, database, Options{Options: agent.Options{Self: self}})
 }
 
 func (s *testStore) openNode() *Node {
@@ -65,7 +65,7 @@ func (s *testStore) writeRecords(saveRecords func(*partition.Log)) {
 
 // flushShard durably creates shard 0 with the given applied index.
 func (s *testStore) flushShard(index base.LogIndex) {
-	store, err := kv.Open(s.engine, kv.Options{})
+	store, err := kv.Open(s.files.GetEngine(), kv.Options{})
 	require.NoError(s.t, err)
 	batch := store.NewBatch()
 	config := &raft.Config{NextSerial: 2, Members: []raft.Member{{ID: base.MakeReplicaID(testStoreID, 1), Voter: true}}}
@@ -133,13 +133,13 @@ func TestSyncProbeDoesNotPersistTemporaryFence(t *testing.T) {
 func TestRestoredCopyIsRolledBack(t *testing.T) {
 	s := newTestStore(t)
 	first := s.openNode()
-	copied := s.log.Clone()
+	copied := s.files.Clone()
 	first.saveIdentity(nil)
 	s.runUntilIdle(first)
 	header := first.makeHeader(0)
 	require.False(t, s.openNode().isRolledBack(header.GetWitness()))
 
-	s.log = copied
+	s.files = copied
 	restored := s.openNode()
 	require.GreaterOrEqual(t, restored.log.GetDurableSequence(), header.Sequence)
 	require.True(t, restored.isRolledBack(header.GetWitness()))

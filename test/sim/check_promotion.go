@@ -139,7 +139,7 @@ func (c *Cluster) CheckExport(site base.SiteID, lost []LostWrite) {
 	var sources []offline.Source
 	for _, p := range c.GetSiteNodes(site) {
 		sources = append(sources, offline.Source{Name: p.String(), Open: func() (disk.FS, engine.Engine, func(), error) {
-			return p.Storage.Log.Clone(), p.Storage.State.Clone(), func() {}, nil
+			return p.Storage.openCopy()
 		}})
 	}
 	exported, summary := c.collectExport(plan, sources)
@@ -210,7 +210,7 @@ func (c *Cluster) dropDamagedSources(sources []offline.Source, shard base.ShardI
 	intact := slices.DeleteFunc(slices.Clone(sources), func(source offline.Source) bool {
 		nodes := c.GetNodes()
 		p := nodes[slices.IndexFunc(nodes, func(p *Process) bool { return p.String() == source.Name })]
-		store, err := kv.Open(p.Storage.State.CloneIntact(), kv.Options{})
+		store, err := kv.Open(p.Storage.State.CopyIntactState(), kv.Options{})
 		if err != nil {
 			c.Failf("open the intact copy of %s: %v", p, err)
 		}

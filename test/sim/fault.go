@@ -40,7 +40,7 @@ func (p *Process) Kill() {
 func (p *Process) CutPower() {
 	p.cluster.recordFault("power loss", p)
 	p.endRun()
-	p.Storage.Log.Crash()
+	p.Storage.State.Crash()
 	p.isPowerOff, p.watermark = true, &watermark.Record{}
 }
 
@@ -68,20 +68,22 @@ func (p *Process) FailDisk(includesState bool) {
 	p.cluster.recordFault("disk error", p)
 	p.failOperations(0, func(operation disk.Operation) bool { return operation == disk.OperationSync })
 	if includesState {
-		p.Storage.State.SetFault(errInjected)
+		p.Storage.State.Tables.SetFault(func(disk.Operation) error { return errInjected })
 	}
 }
 
-// failOperations fails the selected operations of the log's file system, except for the first skipCount.
+// failOperations fails the selected operations of the data directory, except for the first skipCount.
 func (p *Process) failOperations(skipCount int, isSelected func(disk.Operation) bool) {
-	p.Storage.Log.SetFault(func(operation disk.Operation) error {
+	fault := func(operation disk.Operation) error {
 		if isSelected(operation) {
 			if skipCount--; skipCount < 0 {
 				return errInjected
 			}
 		}
 		return nil
-	})
+	}
+	p.Storage.Log.SetFault(fault)
+	p.Storage.State.Tables.SetFault(fault)
 }
 
 // WipeDisk ends the process and empties its directory.
@@ -102,7 +104,7 @@ type Backup struct {
 
 // CopyDisk returns a crash-consistent copy of the directory.
 func (p *Process) CopyDisk() Backup {
-	backup := Backup{storage: Storage{Log: p.Storage.Log.CloneSynced(), State: p.Storage.State.CloneFlushed()}, store: p.store}
+	backup := Backup{storage: makeStorage(p.Storage.State.CloneSynced()), store: p.store}
 	if p.Spec.Role == topology.RoleStorage {
 		backup.sequence, backup.diskID = p.InspectDisk().Sequence, p.InspectDisk().Identity.DiskID
 	}
@@ -121,7 +123,7 @@ func (p *Process) RestoreDisk(backup Backup) {
 		p.store.lostImages = append(p.store.lostImages, p.InspectDisk())
 	}
 	p.watermark = &watermark.Record{}
-	p.replaceStorage(Storage{Log: backup.storage.Log.Clone(), State: backup.storage.State.Clone()})
+	p.replaceStorage(makeStorage(backup.storage.State.Clone()))
 }
 
 // FlipDiskBit ends the process and inverts one bit of its log, which need not be in live data.
@@ -134,7 +136,7 @@ func (p *Process) FlipDiskBit() {
 func (p *Process) damageDisk(fault string, losesPromises bool) {
 	p.cluster.recordFault(fault, p)
 	p.endRun()
-	p.Storage.Log.Crash()
+	p.Storage.State.Crash()
 	p.isDamaged = true
 	if p.store != nil {
 		p.store.isDamaged, p.store.isBanned = true, p.store.isBanned || losesPromises

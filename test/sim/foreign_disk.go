@@ -10,6 +10,8 @@ import (
 	"github.com/puvela/twinkv/internal/node"
 	"github.com/puvela/twinkv/internal/node/agent"
 	"github.com/puvela/twinkv/internal/storage/disk"
+	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/wal"
 )
 
 // startOnForeignDisk requires a storage node to refuse the disk of another.
@@ -23,14 +25,19 @@ func (c *Cluster) startOnForeignDisk() (end func()) {
 	return makeGroupStart([]*Process{p, owner})
 }
 
+// unusableEngine panics at any access to the applied state.
+type unusableEngine struct{ engine.Engine }
+
+func (unusableEngine) NoteEntries(wal.SegmentNumber, []engine.LoggedEntry) {}
+
 // checkDiskRefusal requires p to refuse the disk of owner, which is down, without changing a byte or asking for a rebuild.
 func (c *Cluster) checkDiskRefusal(p, owner *Process) {
 	c.recordFault("swapped disk", []*Process{p, owner})
 	expected := owner.readLogFiles()
 	var err error
-	if p.Spec.Role == topology.RoleStorage { // The engine is nil, so that any access to the applied state panics.
+	if p.Spec.Role == topology.RoleStorage {
 		options := node.Options{Options: agent.Options{Self: p.Spec}, Watermark: p.watermark}
-		_, err = node.Open(newRun(p), owner.Storage.Log, nil, options)
+		_, err = node.Open(newRun(p), owner.Storage.Log, unusableEngine{}, options)
 	} else {
 		r := newRun(p)
 		_, err = controller.New(r, owner.Storage.Log, r.makeControllerOptions(r.loadFile()))

@@ -11,6 +11,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/kv"
 	"github.com/puvela/twinkv/internal/storage/raftlog"
 	"github.com/puvela/twinkv/internal/storage/wal"
@@ -32,13 +33,18 @@ func (p *Process) InspectDisk() *DiskImage {
 	}
 	image := &DiskImage{Log: raftlog.NewContents()}
 	image.Log.Supported.Max = math.MaxUint8 // Simulated later versions have the formats of this one.
-	file, err := wal.Open(p.Storage.Log.CloneSynced(), wal.Options{ReadOnly: true}, image.Log.ReplayBatch)
+	synced := p.Storage.State.CloneSynced()
+	file, err := wal.Open(synced.Log, wal.Options{ReadOnly: true}, image.Log.ReplayBatch)
 	if err == nil && file.GetLastSequence() > 0 {
 		image.Sequence = file.GetLastSequence()
 		image.Identity, err = raftlog.DecodeIdentity(image.Log.Records)
 	}
+	var state engine.Engine
 	if err == nil {
-		image.State, err = kv.Open(p.Storage.State.CloneFlushed(), kv.Options{})
+		state, err = synced.OpenReadOnly()
+	}
+	if err == nil {
+		image.State, err = kv.Open(state, kv.Options{})
 	}
 	if err != nil && !p.isDamaged {
 		p.cluster.Failf("the synced disk of %s is not recoverable: %v", p, err)

@@ -234,7 +234,7 @@ func TestUndoResumesAfterEachStep(t *testing.T) {
 			for range changeCount {
 				previous := stored
 				u.WaitUntil("a step of the undo", time.Minute, func() bool {
-					store, err := kv.Open(leader.Storage.State.Clone(), kv.Options{})
+					store, err := kv.Open(leader.Storage.State.CopyIntactState(), kv.Options{})
 					require.NoError(t, err)
 					page, err := store.Query(u.currentShard, &command.Query{Kind: command.QueryScan})
 					require.NoError(t, err)
@@ -243,7 +243,7 @@ func TestUndoResumesAfterEachStep(t *testing.T) {
 				})
 			}
 			isPartial = stored != fmt.Sprint(l.retained)
-			require.NoError(t, leader.Storage.State.Flush())
+			require.NoError(t, leader.Storage.State.GetEngine().Flush())
 			l.restartSite(func(p *Process) { p.CutPower() })
 			require.Equal(t, l.retained, l.scanItems())
 			l.checkResult()

@@ -63,7 +63,7 @@ func (p *Process) getShardState(shard base.ShardID) kv.ShardState {
 // hasUnreadableRecords searches the given key kinds of package kv, without the node learning the result.
 func (p *Process) hasUnreadableRecords(shard base.ShardID, kinds string) bool {
 	return slices.ContainsFunc([]byte(kinds), func(kind byte) bool {
-		keys, err := p.Storage.State.FindUnreadableValues(engine.KeyRange{
+		keys, err := engine.FindUnreadableValues(p.Storage.State.GetEngine(), engine.KeyRange{
 			Start: binary.BigEndian.AppendUint32([]byte{kind}, uint32(shard)),
 			End:   binary.BigEndian.AppendUint32([]byte{kind}, uint32(shard)+1),
 		})

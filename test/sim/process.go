@@ -18,6 +18,8 @@ import (
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/enginetest"
+	"github.com/puvela/twinkv/internal/storage/kv"
 	"github.com/puvela/twinkv/internal/storage/offline"
 	"github.com/puvela/twinkv/internal/storage/space"
 	"github.com/puvela/twinkv/internal/storage/watermark"
@@ -29,8 +31,8 @@ var errInjected = errors.New("injected I/O error")
 // Storage is a data directory.
 type Storage struct {
 	Log *disk.Memory
-	// State is unused by a controller.
-	State *engine.MemoryEngine
+	// State includes Log. A controller uses only that.
+	State *enginetest.Disk
 	// hasQuarantinedStore is set if the directory has replaced a quarantined one on the same volume.
 	hasQuarantinedStore bool
 	// isAdmitted is set once a process has sent a frame with the store serial of this directory.
@@ -93,7 +95,19 @@ func newProcess(c *Cluster, spec topology.Node) *Process {
 func (p *Process) String() string { return p.Spec.Name }
 
 func (p *Process) makeEmptyStorage() Storage {
-	return Storage{Log: disk.NewMemory(p.random), State: engine.NewMemoryEngine()}
+	state := enginetest.NewDisk(p.random, kv.ListEngineKinds())
+	// These make a minute of small writes exercise every kind of file, merges and the cleaner.
+	state.Options.MaxInlineSize, state.Options.CleanupDelay = 4, 10*time.Second
+	return makeStorage(state)
+}
+
+func makeStorage(state *enginetest.Disk) Storage { return Storage{Log: state.Log, State: state} }
+
+// openCopy implements offline.Source.Open.
+func (s Storage) openCopy() (disk.FS, engine.Engine, func(), error) {
+	copied := s.State.Clone()
+	state, err := copied.OpenReadOnly()
+	return copied.Log, state, func() {}, err
 }
 
 func (p *Process) replaceStorage(storage Storage) {
@@ -135,18 +149,7 @@ func (p *Process) Start() {
 	file := r.loadFile()
 	var err error
 	if p.Spec.Role == topology.RoleStorage {
-		r.machine, err = node.Open(r, p.Storage.Log, p.Storage.State, node.Options{
-			Options: agent.Options{
-				Self: file.self, ClusterName: ClusterName, Nodes: file.nodes, SiteNames: file.siteNames,
-				ShardCount: c.Options.ShardCount, Versions: p.Versions, Logger: p.makeLogger(),
-			},
-			Watermark:           p.watermark,
-			HasQuarantinedStore: p.Storage.hasQuarantinedStore,
-			Basis:               p.makeBasis(),
-			GetDiskUsage:        func() space.Usage { return p.DiskUsage },
-			ApplyQueueCount:     2, CheckpointSize: c.Options.CheckpointSize, MaxArchiveSize: c.Options.MaxArchiveSize,
-			UndoStepSize: undoStepSize,
-		})
+		r.machine, err = r.openNode(file)
 	} else {
 		r.machine, err = controller.New(r, p.Storage.Log, r.makeControllerOptions(file))
 	}
@@ -156,6 +159,26 @@ func (p *Process) Start() {
 		r.inheritedLeaseTime = machine.GetAgent().GetLease().RequestedAt
 	}
 	r.scheduleAdvance(c.now)
+}
+
+func (r *run) openNode(file clusterFile) (*node.Node, error) {
+	p, c := r.process, r.cluster
+	state, err := p.Storage.State.OpenEngine()
+	if err != nil {
+		return nil, node.ClassifyStorageError(err)
+	}
+	return node.Open(r, p.Storage.Log, state, node.Options{
+		Options: agent.Options{
+			Self: file.self, ClusterName: ClusterName, Nodes: file.nodes, SiteNames: file.siteNames,
+			ShardCount: c.Options.ShardCount, Versions: p.Versions, Logger: p.makeLogger(),
+		},
+		Watermark:           p.watermark,
+		HasQuarantinedStore: p.Storage.hasQuarantinedStore,
+		Basis:               p.makeBasis(),
+		GetDiskUsage:        func() space.Usage { return p.DiskUsage },
+		ApplyQueueCount:     2, CheckpointSize: c.Options.CheckpointSize, MaxArchiveSize: c.Options.MaxArchiveSize,
+		UndoStepSize: undoStepSize,
+	})
 }
 
 // makeBasis returns the stores that the process has quarantined, unless their volume has been replaced.
@@ -202,8 +225,7 @@ func (p *Process) endRun() {
 	}
 	p.run.interruptTasks()
 	p.run.isStopped, p.run, p.isImageStale = true, nil, true
-	p.Storage.Log.SetFault(nil)
-	p.Storage.State.Crash(p.random)
+	p.Storage.State.CloseEngine()
 }
 
 // logWriter prefixes a process's log lines with the simulated time.

@@ -153,7 +153,7 @@ func (c *Cluster) crash(p *Process) (end func()) {
 func crashProcess(c *Cluster) func() { return c.crash(c.drawVictim()) }
 
 func crashDuringWrite(c *Cluster) func() {
-	p, queue := c.drawVictim(), DrawItem(c, diskQueues)
+	p, queue := c.drawVictim(), DrawItem(c, diskQueues[:3])
 	c.RunUntil(time.Second, func() bool { return p.run != nil && len(p.run.queues[queue]) > 0 })
 	c.RunFor(c.DrawDuration(0, 500*time.Microsecond))
 	return c.crash(p)
@@ -279,7 +279,7 @@ func failDisk(c *Cluster) func() {
 	p.FailDisk(c.DrawChance(0.3))
 	return func() {
 		p.Storage.Log.SetFault(nil)
-		p.Storage.State.SetFault(nil)
+		p.Storage.State.Tables.SetFault(nil)
 	}
 }
 

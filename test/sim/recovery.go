@@ -16,7 +16,6 @@ import (
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
-	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/offline"
 )
@@ -25,9 +24,7 @@ import (
 const recordDelay = 4 * time.Second
 
 func (p *Process) makeSource(storage Storage) offline.Source {
-	return offline.Source{Name: p.String(), Open: func() (disk.FS, engine.Engine, func(), error) {
-		return storage.Log.Clone(), storage.State.Clone(), func() {}, nil
-	}}
+	return offline.Source{Name: p.String(), Open: storage.openCopy}
 }
 
 // listFormerStores returns the quarantined stores, and the stores that take no part in the newest generation.

@@ -9,6 +9,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/storage/disk"
+	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
 const (
@@ -23,7 +24,11 @@ const (
 )
 
 // diskQueues have the tasks that write files.
-var diskQueues = []env.Queue{env.QueueLog, env.QueueLogSegments, env.QueueFlush}
+var diskQueues = []env.Queue{
+	env.QueueLog, env.QueueLogSegments, env.QueueFlush,
+	env.QueueFlush + env.Queue(engine.WorkMerge), env.QueueFlush + env.Queue(engine.WorkLongMerge),
+	env.QueueFlush + env.Queue(engine.WorkClean), env.QueueFlush + env.Queue(engine.WorkRemove),
+}
 
 // StartTime is the true wall time at which every simulation starts.
 var StartTime = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
@@ -189,7 +194,7 @@ func (r *run) startTask(queue env.Queue) {
 		r.execute(func() {
 			r.queues[queue][0].Run()
 			r.hasRun[queue] = true
-			r.process.isImageStale = r.process.isImageStale || queue <= env.QueueFlush
+			r.process.isImageStale = r.process.isImageStale || slices.Contains(diskQueues, queue)
 			r.scheduleTaskStep(queue, r.drawTaskDelay(queue), func() { r.deliverInput(finish) })
 		})
 	})

@@ -32,7 +32,7 @@ func (p *Process) SalvageShard(loss salvage.ShardLoss) (checkSalvage func()) {
 	c, group := p.cluster, p.GetGroup(loss.Shard)
 	c.recordFault("salvage", []any{p, loss.Shard, loss.Plan.Loss.DescribeRanges()})
 	c.confirmedLosses = append(c.confirmedLosses, confirmedLoss{loss.Shard, loss.Plan.Loss})
-	intact, err := kv.Open(p.Storage.State.CloneIntact(), kv.Options{})
+	intact, err := kv.Open(p.Storage.State.CopyIntactState(), kv.Options{})
 	if err != nil {
 		c.Failf("open the intact copy of %s: %v", p, err)
 	}

@@ -79,7 +79,7 @@ func damageRandomKeys(c *Cluster) (isLost [salvageKeyCount]bool) {
 		}
 		p.Storage.State.StartScrub()
 		for index, key := range keys {
-			if _, _, err := p.Storage.State.Get(key, nil, engine.WholeValue); err == nil {
+			if _, _, err := p.Storage.State.GetEngine().Get(key, nil); err == nil {
 				readerCounts[index]++
 			}
 		}
@@ -101,7 +101,7 @@ func runRandomSalvage(t *testing.T, c *Cluster) {
 	}
 	c.CheckReplicas()
 	for _, p := range c.GetNodes() {
-		require.NoError(t, p.Storage.State.Flush()) // A restart would otherwise rewrite the damaged values from the log.
+		require.NoError(t, p.Storage.State.GetEngine().Flush()) // A restart would otherwise rewrite the damaged values from the log.
 	}
 	isLost := damageRandomKeys(c)
 	c.RunFor(repairRoundDuration)

@@ -51,9 +51,9 @@ func damageState(c *Cluster) func() {
 
 // listStateKeys returns the engine's keys with prefix, up to the first that is unreadable.
 func (p *Process) listStateKeys(prefix []byte) (keys [][]byte) {
-	_ = p.Storage.State.Scan(prefix, slices.Concat(prefix, []byte{0xff}), func(key, _ []byte) bool {
+	_ = engine.ScanValues(p.Storage.State.GetEngine(), prefix, slices.Concat(prefix, []byte{0xff}), func(key, _ []byte) (bool, error) {
 		keys = append(keys, bytes.Clone(key))
-		return true
+		return true, nil
 	})
 	return keys
 }

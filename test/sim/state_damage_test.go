@@ -101,7 +101,7 @@ func TestUnreadableRangeIsKeptWithoutAnotherCopy(t *testing.T) {
 		heal := c.Network.Block(layout[:1], c.Processes)
 		layout[0].Storage.State.DamageRange(engine.KeyRange{Start: []byte("d"), End: []byte("e")})
 		c.RunFor(10 * time.Second)
-		require.Len(t, layout[0].Storage.State.TakeDamage().Ranges, 1)
+		require.Len(t, layout[0].Storage.State.GetEngine().TakeDamage().Ranges, 1)
 		heal()
 		c.waitForRepairs(4, layout[0])
 	})
@@ -127,9 +127,9 @@ func TestUnreadableRangeIsKeptAfterItsSourceIsLost(t *testing.T) {
 		healLearner()
 		c.RunFor(10 * time.Second)
 		require.Greater(t, getRepairCount(), firstCount)
-		require.Len(t, a.Storage.State.TakeDamage().Ranges, 1)
+		require.Len(t, a.Storage.State.GetEngine().TakeDamage().Ranges, 1)
 		c.startAllExcept()
-		c.PollUntil("the discarded range", time.Minute, func() bool { return len(a.Storage.State.TakeDamage().Ranges) == 0 })
+		c.PollUntil("the discarded range", time.Minute, func() bool { return len(a.Storage.State.GetEngine().TakeDamage().Ranges) == 0 })
 	})
 }
 
@@ -182,13 +182,12 @@ func TestExportContinuesFromPartnerOfDamagedStore(t *testing.T) {
 		c.RunFor(time.Minute)
 		_, lost := c.Promote(c.DestroySite(east))
 		for _, p := range c.GetSiteNodes(east) {
-			intact := p.Storage.State.Clone()
 			if keys := p.listStateKeys([]byte{'a'}); len(keys) > 0 {
 				c.recordFault("unreadable values", p)
 				p.Storage.State.DamageValue(keys[len(keys)*3/4])
 			}
 			c.CheckExport(east, lost)
-			p.Storage.State = intact
+			p.Storage.State.RemoveDamage()
 		}
 		require.GreaterOrEqual(t, c.counts["unreadable values"], 2)
 		require.Positive(t, c.counts["exported write"])

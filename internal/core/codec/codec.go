@@ -5,6 +5,7 @@ package codec
 import (
 	"encoding/binary"
 	"errors"
+	"unsafe"
 )
 
 // ErrMalformed reports input that is truncated or holds an invalid value.
@@ -134,3 +135,12 @@ func (r *Reader) ReadCount() int {
 
 // ReadBytes reads what AppendBytes wrote.
 func (r *Reader) ReadBytes() []byte { return r.ReadFixed(r.ReadCount()) }
+
+// FindOffset returns the index in whole at which part starts, if part is a nonempty slice of it, as a Reader's results are.
+func FindOffset(whole, part []byte) (offset int, isPart bool) {
+	difference := uintptr(unsafe.Pointer(unsafe.SliceData(part))) - uintptr(unsafe.Pointer(unsafe.SliceData(whole)))
+	if len(part) == 0 || len(part) > len(whole) || difference > uintptr(len(whole)-len(part)) {
+		return 0, false
+	}
+	return int(difference), true
+}

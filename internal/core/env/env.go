@@ -48,8 +48,6 @@ const (
 	QueueLog Queue = iota
 	// QueueLogSegments creates and releases the segments of that log. Behind a flush, a busy log would run out of them.
 	QueueLogSegments
-	// QueueFlush runs slow storage maintenance.
-	QueueFlush
 	// QueueBulk decodes the catch-up data that a node receives.
 	QueueBulk
 	// QueueHistory reads snapshots across shards, and finds expired history.
@@ -62,9 +60,14 @@ const (
 	QueueGet = QueueScan + ScanQueueCount
 	// QueueBulkRead is the first of the BulkReadQueueCount queues that read and compress catch-up data.
 	QueueBulkRead = QueueGet + GetQueueCount
+	// QueueFlush is the first of the EngineQueueCount queues that run the storage engine's background work.
+	QueueFlush = QueueBulkRead + BulkReadQueueCount
 	// QueueApply is the first of the apply queues; apply worker i uses QueueApply + i.
-	QueueApply = QueueBulkRead + BulkReadQueueCount
+	QueueApply = QueueFlush + EngineQueueCount
 )
+
+// EngineQueueCount is the number of kinds of background work of the storage engine.
+const EngineQueueCount = 6
 
 // ScanQueueCount is the number of workers that a scan of many shards uses.
 const ScanQueueCount = 4

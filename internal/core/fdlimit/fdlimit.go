@@ -1,7 +1,7 @@
 // Package fdlimit divides the process's limit on file descriptors, so that no use can exhaust those of another.
 //
-// A quarter of the limit belongs to no quota. It serves established peer connections, outgoing connections, the
-// write-ahead log and the files that the storage engine is writing.
+// Seven sixteenths of the limit belong to no quota. They serve established peer connections, outgoing connections, the
+// write-ahead log and the storage engine, which keeps all its files open.
 package fdlimit
 
 import (
@@ -13,7 +13,6 @@ import (
 const (
 	maxClientConnectionCount = 32768
 	maxPeerHandshakeCount    = 1024
-	maxStorageFileCount      = 4096
 )
 
 // Quotas are numbers of descriptors.
@@ -22,8 +21,6 @@ type Quotas struct {
 	ClientConnectionCount int
 	// PeerHandshakeCount covers the connections to the peer listener that have not finished their handshake.
 	PeerHandshakeCount int
-	// StorageFileCount covers the files that the storage engine keeps open for reading.
-	StorageFileCount int
 }
 
 // GetQuotas divides RLIMIT_NOFILE, whose soft limit the Go runtime has raised to the hard limit.
@@ -35,6 +32,5 @@ func GetQuotas() Quotas {
 	return Quotas{
 		ClientConnectionCount: int(min(limit.Cur/2, maxClientConnectionCount)),
 		PeerHandshakeCount:    int(min(limit.Cur/16, maxPeerHandshakeCount)),
-		StorageFileCount:      int(min(limit.Cur/16*3, maxStorageFileCount)),
 	}
 }

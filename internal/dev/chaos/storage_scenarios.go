@@ -34,7 +34,7 @@ func runSiteBitFlips(t *trial) {
 	names := t.listNodes(primarySite, devcluster.RoleStorage)
 	restart := killProcesses(t, names...)
 	for index, name := range names {
-		for _, pattern := range []string{"wal/*.wal", "wal/wal.manifest", "state/MANIFEST-*", "state/*.blob", "state/*.sst"} {
+		for _, pattern := range []string{"wal/*.wal", "wal/wal.manifest", "state/engine.manifest", "state/*.keys"} {
 			selection := devcluster.FileSelection{Pattern: datadir.StoreDirectory + "/" + pattern, IsLargestOnly: true}
 			t.corruptFiles(name, selection, devcluster.FlipBitAt(5+10*(index%2)))
 		}

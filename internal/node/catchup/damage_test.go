@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/enginetest"
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
 
@@ -18,8 +19,8 @@ func TestUnreadableImageIsNotResumed(t *testing.T) {
 	c.runFor(200 * time.Millisecond)
 	current := c.nodes[leaderNode].manager.server.peers[0].sessions[0]
 
-	damaged := engine.NewMemoryEngine()
-	store, err := kv.Open(damaged, kv.Options{})
+	damaged := enginetest.NewOpenDisk(kv.ListEngineKinds())
+	store, err := kv.Open(damaged.GetEngine(), kv.Options{})
 	require.NoError(t, err)
 	batch := store.NewBatch()
 	require.NoError(t, batch.CreateShard(0, current.reader.GetMeta()))

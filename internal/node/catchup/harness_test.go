@@ -17,7 +17,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/wire"
 	"github.com/puvela/twinkv/internal/protocol/raft"
-	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/enginetest"
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
 
@@ -111,7 +111,7 @@ func newTestCluster(t require.TestingT, shardCount int, emptyNodes ...base.NodeI
 		meta.Config.Members = append(meta.Config.Members, raft.Member{ID: makeReplicaID(id), Site: site, Voter: id != learnerNode})
 	}
 	for id := leaderNode; id <= learnerNode; id++ {
-		store, err := kv.Open(engine.NewMemoryEngine(), kv.Options{})
+		store, err := kv.Open(enginetest.NewOpenDisk(kv.ListEngineKinds()).GetEngine(), kv.Options{})
 		require.NoError(t, err)
 		node := &testNode{cluster: c, id: id, store: store}
 		for shard := range base.ShardID(shardCount) {

@@ -19,6 +19,7 @@ func startRebuild(t *testing.T, hasSpareLink bool, budget int64) *testCluster {
 	}
 	c.startCatchUp(voterNode)
 	c.requireCaughtUp(voterNode)
+	require.NoError(t, c.nodes[voterNode].store.Flush()) // Only files have an estimated size.
 	c.link = nil
 	c.nodes[learnerNode].restartManager(budget)
 	c.hasSpareLink, c.nodes[voterNode].extraTaskDuration = hasSpareLink, 20*time.Millisecond

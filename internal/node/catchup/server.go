@@ -60,10 +60,9 @@ type session struct {
 	reader   *kv.Image
 	expireAt env.Instant
 	// cursor follows the chunk sent last; isFinished means that this was the last one.
-	cursor     []byte
-	isFinished bool
-	sentSize   int64
-	// estimatedSize is set on the read queue, because the estimate reads the disk.
+	cursor        []byte
+	isFinished    bool
+	sentSize      int64
 	estimatedSize int64
 }
 

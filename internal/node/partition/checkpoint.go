@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
-	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/invariants"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
@@ -43,12 +42,6 @@ type checkpointState struct {
 type visitedReplica struct {
 	replica      *replica
 	appliedIndex base.LogIndex
-}
-
-// flushState coalesces requests to flush the applied state.
-type flushState struct {
-	isRunning bool
-	waiters   []func()
 }
 
 // BeginCheckpoint is followed by calls of RunCheckpointStep, then FlushCheckpoint, then EndCheckpoint.
@@ -118,25 +111,4 @@ func (r *replica) rewriteRecords() {
 
 func (r *replica) getEntries(from, through base.LogIndex) []raft.Entry {
 	return r.group.GetEntries(from, through, math.MaxInt)
-}
-
-// flushStore calls done once everything that is applied by now is durable.
-func (p *Partition) flushStore(done func()) {
-	p.flush.waiters = append(p.flush.waiters, done)
-	p.submitFlush()
-}
-
-func (p *Partition) submitFlush() {
-	if p.flush.isRunning || len(p.flush.waiters) == 0 {
-		return
-	}
-	waiters := p.flush.waiters
-	p.flush = flushState{isRunning: true}
-	p.submitStorageTask(env.QueueFlush, p.store.Flush, func() {
-		for _, done := range waiters {
-			done()
-		}
-		p.flush.isRunning = false
-		p.submitFlush()
-	})
 }

@@ -18,7 +18,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/wire"
 	"github.com/puvela/twinkv/internal/protocol/membership"
 	"github.com/puvela/twinkv/internal/storage/disk"
-	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/enginetest"
 	"github.com/puvela/twinkv/internal/storage/kv"
 	"github.com/puvela/twinkv/internal/storage/raftlog"
 	"github.com/puvela/twinkv/internal/storage/wal"
@@ -59,11 +59,11 @@ func newMemberOf(t testing.TB, cluster *topology.Topology, self topology.Node) *
 		FinishWrite:        func() {},
 		Stop:               stop,
 	})
-	store, err := kv.Open(engine.NewMemoryEngine(), kv.Options{})
+	store, err := kv.Open(enginetest.NewOpenDisk(kv.ListEngineKinds()).GetEngine(), kv.Options{})
 	require.NoError(t, err)
 	m.Partition, err = Open(Dependencies{
 		Environment: m.driver, Log: log, Store: store, Alarms: &alarm.Set{}, Logger: slog.New(slog.DiscardHandler),
-		Stop: stop,
+		Stop: stop, FlushStore: func(done func()) { env.SubmitFallible(m.driver, env.QueueFlush, store.Flush, done, stop) },
 	}, Options{Self: self, ApplyQueueCount: 1, CheckpointSize: 1 << 20, MaxArchiveSize: 1 << 30}, contents.Replicas)
 	require.NoError(t, err)
 	m.Start(raftlog.Identity{Store: self.GetStore(), History: base.DiskHistory{}.Begin(1, 0), StateID: base.InitialStateID})

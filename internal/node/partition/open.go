@@ -41,6 +41,8 @@ type Dependencies struct {
 	Logger *slog.Logger
 	// Stop receives every storage error that is not confined to one replica, and must stop the node.
 	Stop func(error)
+	// FlushStore calls done, from a later input, once everything that Store has committed by now is durable.
+	FlushStore func(done func())
 }
 
 // Open recovers the logged replicas, and deletes the applied state of all other shards. It blocks on I/O.
@@ -48,7 +50,7 @@ type Dependencies struct {
 func Open(dependencies Dependencies, options Options, logged map[base.ShardID]*raftlog.Replica) (*Partition, error) {
 	p := &Partition{
 		environment: dependencies.Environment, log: dependencies.Log, store: dependencies.Store,
-		alarms: dependencies.Alarms, logger: dependencies.Logger, stop: dependencies.Stop,
+		alarms: dependencies.Alarms, logger: dependencies.Logger, stop: dependencies.Stop, flushStore: dependencies.FlushStore,
 		options: options, now: dependencies.Environment.GetInstant(),
 		statistics: makeStatistics(), heldAppends: heldAppends{},
 	}

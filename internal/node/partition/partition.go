@@ -23,6 +23,7 @@ type Partition struct {
 	alarms      *alarm.Set
 	logger      *slog.Logger
 	stop        func(error)
+	flushStore  func(done func())
 
 	options Options
 	nodeState
@@ -56,7 +57,6 @@ type Partition struct {
 	catchUp       *catchup.Manager
 	load          overload.Limiter
 	checkpoint    checkpointState
-	flush         flushState
 	repair        repairState
 	space         spaceState
 	statistics    statistics

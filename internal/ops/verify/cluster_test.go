@@ -18,7 +18,9 @@ import (
 	"github.com/puvela/twinkv/internal/dev/workload"
 	"github.com/puvela/twinkv/internal/ops/verify"
 	"github.com/puvela/twinkv/internal/storage/datadir"
+	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/statedir"
 )
 
 const testTimeout = 4 * time.Minute
@@ -53,7 +55,11 @@ func runVerify(t *testing.T, cluster *devcluster.Cluster, expectedExitCode int, 
 
 // addStaleKey gives shard 7 of a stopped node a key that no other replica has, as a missed delete would.
 func addStaleKey(t *testing.T, process devcluster.Process) {
-	database, err := engine.OpenPebble(filepath.Join(process.DataDirectory, datadir.StoreDirectory, datadir.StateDirectory), engine.PebbleOptions{})
+	storePath := filepath.Join(process.DataDirectory, datadir.StoreDirectory)
+	log, err := disk.OpenDirectoryReadOnly(filepath.Join(storePath, datadir.LogDirectory))
+	require.NoError(t, err)
+	defer log.Close()
+	database, err := statedir.OpenEngine(storePath, log, engine.Options{})
 	require.NoError(t, err)
 	writes := database.NewWriteBatch()
 	writes.Set([]byte("d\x00\x00\x00\x07\x00stale"), []byte("\x02\x00\x00\x00\x00\x00\x00\x00"), []byte("value"))

@@ -86,7 +86,7 @@ func (s *Service) measureLocalUsage(ctx context.Context, current *topology.Topol
 	disk := &twinkvv1.DiskUsage{
 		TotalBytes: storage.Disk.TotalSize, FreeBytes: storage.Disk.FreeSize, WritableBytes: storage.Disk.GetWritableSize(),
 		StateBytes: storage.Engine.FileSize, CompactionDebtBytes: storage.Engine.CompactionDebt,
-		Level0SublevelCount: uint32(storage.Engine.SublevelCount), UsedBytes: new(storage.Disk.UsedSize),
+		Level0SublevelCount: uint32(storage.Engine.RunCount), UsedBytes: new(storage.Disk.UsedSize),
 	}
 	return mergeUsages(len(current.Layouts), limit, &twinkvv1.Usage{
 		MeasuredShardCount: uint32(len(sizes)), HotShards: report.Shards, HotKeys: report.Keys, LargestShards: sizes,

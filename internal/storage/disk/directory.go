@@ -23,23 +23,21 @@ type Directory struct {
 
 // OpenDirectory creates path if necessary, and locks it exclusively until Close.
 func OpenDirectory(path string) (*Directory, error) {
-	d, err := LockDirectory(path)
+	d, err := OpenBufferedDirectory(path)
 	if err != nil {
 		return nil, err
 	}
-	d.openFlag = os.O_RDWR
 	// A kernel without AIO, a seccomp filter or fs.aio-max-nr can refuse it. Blocking writes are as durable.
 	d.writer, _ = newAsyncWriter()
 	return d, nil
 }
 
-// LockDirectory is OpenDirectory for a caller that writes the files by other means. It creates no AIO
-// context, and the result is read-only.
-func LockDirectory(path string) (*Directory, error) {
+// OpenBufferedDirectory is OpenDirectory for a caller that has no use for File.WriteDurably, and so for an AIO context.
+func OpenBufferedDirectory(path string) (*Directory, error) {
 	if err := CreateDirectory(path); err != nil {
 		return nil, err
 	}
-	return lockDirectory(path, syscall.LOCK_EX, os.O_RDONLY)
+	return lockDirectory(path, syscall.LOCK_EX, os.O_RDWR)
 }
 
 // OpenDirectoryReadOnly opens an existing directory for reading. It fails while a writer has it open.
@@ -165,6 +163,13 @@ func (f *directoryFile) WriteDurably(data []byte, offset int64) (err error) {
 		f.size = max(f.size, end)
 	}
 	return err
+}
+
+func (f *directoryFile) Allocate(size int64) error {
+	if err := syscall.Fallocate(int(f.Fd()), 0, 0, size); err != nil {
+		return &fs.PathError{Op: "fallocate", Path: f.Name(), Err: err}
+	}
+	return f.Sync()
 }
 
 func (f *directoryFile) GetSize() (int64, error) {

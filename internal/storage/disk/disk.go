@@ -1,4 +1,4 @@
-// Package disk is the file system boundary of the write-ahead log: one flat directory.
+// Package disk is the file system boundary of the write-ahead log and the storage engine: one flat directory.
 //
 // File contents are durable after File.Sync or File.WriteDurably. Creations, renames and removals are
 // durable after FS.SyncDirectory. A power loss keeps or drops each unsynced sector independently, and
@@ -33,7 +33,7 @@ type FS interface {
 	Close() error
 }
 
-// File is an open file. One goroutine at a time may use it.
+// File is an open file. Any number of goroutines may read it, and one at a time may do anything else.
 type File interface {
 	io.ReaderAt
 	io.WriterAt
@@ -43,6 +43,20 @@ type File interface {
 	WriteDurably(data []byte, offset int64) error
 	Sync() error
 	GetSize() (int64, error)
+	// Allocate durably extends an empty file to size zero bytes, without writing them. The first write to each block
+	// then takes longer, because it also changes the file's metadata.
+	Allocate(size int64) error
+	// ReadCached fills buffer and returns true if that needs no wait for the device.
+	ReadCached(buffer []byte, offset int64) bool
+
+	// The methods below are hints to the page cache. They change no result, so they report no error.
+
+	// DisableReadahead makes a read load only the data that it returns.
+	DisableReadahead()
+	// Prefetch starts to load size bytes from offset.
+	Prefetch(offset, size int64)
+	// StartWriteback starts to write the complete blocks from the one at start up to end, without making them durable.
+	StartWriteback(start, end int64)
 }
 
 // RoundUpToBlock returns the lowest multiple of BlockSize that is not below size.

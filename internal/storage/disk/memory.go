@@ -45,6 +45,15 @@ func (m *Memory) SetFault(fault func(Operation) error) {
 	m.fault = fault
 }
 
+// SuspendFault removes the function of SetFault until the result is called.
+func (m *Memory) SuspendFault() (resume func()) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	fault := m.fault
+	m.fault = nil
+	return func() { m.SetFault(fault) }
+}
+
 // Crash simulates a power loss. It keeps a random prefix of the unsynced directory changes and a random
 // subset of the unsynced sectors, closes every open file and removes the fault function.
 func (m *Memory) Crash() {
@@ -64,7 +73,8 @@ func (m *Memory) Clone() *Memory {
 	defer m.mutex.Unlock()
 	clone := NewMemory(m.random)
 	for name, file := range m.getListing() {
-		clone.listings[0][name] = &inode{data: slices.Clone(file.data), syncedSize: len(file.data)}
+		file.isShared = true
+		clone.listings[0][name] = &inode{data: file.data, syncedSize: len(file.data), isShared: true}
 	}
 	return clone
 }

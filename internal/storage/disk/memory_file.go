@@ -136,3 +136,16 @@ func (f *memoryFile) Close() error {
 	f.closed = true
 	return nil
 }
+
+func (f *memoryFile) Allocate(size int64) error {
+	return f.WriteDurably(MakeAlignedBuffer(int(size)), 0)
+}
+
+func (f *memoryFile) ReadCached(buffer []byte, offset int64) bool {
+	_, err := f.ReadAt(buffer, offset)
+	return err == nil
+}
+
+func (*memoryFile) DisableReadahead()         {}
+func (*memoryFile) Prefetch(_, _ int64)       {}
+func (*memoryFile) StartWriteback(_, _ int64) {}

@@ -19,7 +19,7 @@ type sortItem struct {
 
 func (l *changeLog) makeItem(index int) sortItem {
 	c := &l.changes[index]
-	return sortItem{c.prefix, c.keyStart, c.valueStart, uint32(index + 1)}
+	return sortItem{c.prefix, c.keyStart, c.recordStart, uint32(index + 1)}
 }
 
 func (l *changeLog) getItemKey(item sortItem) []byte {
@@ -88,28 +88,25 @@ func (s *itemSorter) sortByPrefix() {
 	}
 }
 
-// listFinalChanges returns, in key order, those changes from index start on that no later change replaces. It omits the
-// range deletions. log must be the head of a list that no longer grows. items is valid until the next call.
-// maxSize bounds the total size of their keys and values.
-func (s *itemSorter) listFinalChanges(log *changeLog, start int) (items []sortItem, maxSize int) {
-	s.items = slices.Grow(s.items[:0], len(log.changes)-start)
-	for index := start; index < len(log.changes); index++ {
-		c := &log.changes[index]
-		if isReplaced := c.next != 0 && int(c.next) <= len(log.changes); !isReplaced && c.kind != changeDeleteRange {
-			s.items = append(s.items, log.makeItem(index))
-			maxSize += int(c.end - c.keyStart)
+// listFinalChanges returns, in key order, the changes that no later change replaces. It omits the range deletions. list
+// must no longer grow. The result is valid until the next call.
+func (s *itemSorter) listFinalChanges(list *ChangeList) []sortItem {
+	s.items = slices.Grow(s.items[:0], len(list.changes))
+	for index := range list.changes {
+		if c := &list.changes[index]; !c.isReplaced && !c.isRangeDeletion {
+			s.items = append(s.items, list.makeItem(index))
 		}
 	}
-	s.sortItems(log)
-	for _, deletion := range log.rangeDeletions {
-		covered := log.selectItems(s.items, log.getRange(deletion))
+	s.sortItems(&list.changeLog)
+	for _, deletion := range slices.Concat(list.rangeDeletions[:]...) {
+		covered := list.selectItems(s.items, list.getRange(deletion))
 		for index := range covered {
 			if covered[index].position < deletion.position {
 				covered[index].position = 0
 			}
 		}
 	}
-	return slices.DeleteFunc(s.items, func(item sortItem) bool { return item.position == 0 }), maxSize
+	return slices.DeleteFunc(s.items, func(item sortItem) bool { return item.position == 0 })
 }
 
 // selectItems returns the part of sorted whose keys are within bounds.
@@ -148,7 +145,7 @@ func (r *sortedRuns) listRuns(getLog func() changeLog) (changeLog, [][]sortItem)
 	var sorter itemSorter
 	sorter.items = make([]sortItem, 0, len(log.changes)-r.sortedCount)
 	for ; r.sortedCount < len(log.changes); r.sortedCount++ {
-		if log.changes[r.sortedCount].kind != changeDeleteRange {
+		if !log.changes[r.sortedCount].isRangeDeletion {
 			sorter.items = append(sorter.items, log.makeItem(r.sortedCount))
 		}
 	}

@@ -1,29 +1,36 @@
-// Package engine provides the ordered key-value stores that hold applied state: Pebble on disk, a deterministic
-// one in memory, and an overlay that keeps changes away from a read-only one. It knows nothing about shards.
 package engine
 
 import (
-	"bytes"
 	"errors"
-	"math"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/storage/wal"
 )
 
 // ErrCorrupt reports damage in the applied state. It fails only the call that returns it.
 var ErrCorrupt = errors.New("applied state is corrupt")
 
-// WholeValue is the maxSize of a Reader.Get that does not truncate.
-const WholeValue = math.MaxInt
-
 // Reader reads an ordered key space. It is safe for concurrent use.
 type Reader interface {
-	// Get appends the first maxSize bytes of the value of key to buffer.
-	Get(key, buffer []byte, maxSize int) (value []byte, found bool, err error)
-	// Scan visits a consistent view of the keys from start up to but excluding end, until visit returns
-	// false. The arguments of visit are valid only during the call, and visit must not use the Engine.
-	Scan(start, end []byte, visit func(key, value []byte) bool) error
+	// Get appends the value of key to buffer.
+	Get(key, buffer []byte) (value []byte, found bool, err error)
+	// GetRecord returns the record of key in the array of buffer. Unlike Get, it reads no separated body.
+	GetRecord(key, buffer []byte) (Record, error)
+	// ScanRecords visits a consistent view of the keys from start up to but excluding end, until visit returns false.
+	ScanRecords(start, end []byte, visit func(Cursor) bool) error
 }
 
-// View is a Reader of the state at one instant.
+// Cursor is the position of a scan. It and its results are valid until the visit function returns.
+type Cursor interface {
+	GetKey() []byte
+	GetRecord() Record
+	// ReadValue returns the header and the body. An error does not end the scan.
+	ReadValue() ([]byte, error)
+	// SkipTo allows the scan to omit the keys below key, which is a higher one of the same Kind.
+	SkipTo(key []byte)
+}
+
+// View is a Reader of the state at one instant. While it is open, the engine keeps the files of that state.
 type View interface {
 	Reader
 	Close() error
@@ -31,20 +38,27 @@ type View interface {
 
 // Writer collects changes, which take effect in order. It copies its arguments.
 type Writer interface {
-	// Set stores the concatenation of header and body.
+	// Set stores the concatenation of header and body. If the Kind of key separates values, a large body is stored
+	// outside the index, and header must then be shorter than 256 bytes.
 	Set(key, header, body []byte)
 	Delete(key []byte)
+	// DeleteRange also removes any damage within the range.
 	DeleteRange(start, end []byte)
 }
 
 // WriteBatch is a Writer for an Engine.
 type WriteBatch interface {
 	Writer
-	// FindChange reports whether an uncommitted change affects key, and returns the value that it leaves, if any.
-	FindChange(key []byte) (value []byte, isChanged bool)
-	// GetSize returns the bytes of the keys and values of the uncommitted changes.
+	// SetLogged is Set for a body that is a part of a log entry of the key's shard. The body is not written again.
+	SetLogged(key, header, body []byte, origin Origin)
+	// SetRecord gives key the value of record without reading its body. record must be that of a key of the same shard,
+	// which no other batch has changed between the call of GetRecord and the Commit of this batch.
+	SetRecord(key []byte, record Record)
+	// FindChange reports whether an uncommitted change affects key, and returns the record that it leaves.
+	FindChange(key []byte) (record Record, isChanged bool)
+	// GetSize returns the bytes of the keys and records of the uncommitted changes.
 	GetSize() int
-	// DeferRecord makes a change of record part of the batch. No batch may change its key in another way.
+	// DeferRecord makes a change of record part of the batch. Only DeleteRange may change its key in another way.
 	DeferRecord(record DeferredRecord)
 	// Commit makes the changes visible atomically, but not durable, and empties the WriteBatch.
 	Commit() error
@@ -52,57 +66,85 @@ type WriteBatch interface {
 
 // Engine is an ordered key-value store. After a crash it holds a prefix of the committed batches.
 type Engine interface {
-	Reader
-	// MarkPossibleKeys sets isPossible[i] unless keys[i] is certainly absent. It does no I/O, and its cache misses
-	// overlap, so it is much cheaper than a Get of each key.
+	Base
+	Maintainer
+	// MarkPossibleKeys sets isPossible[i] unless keys[i] is certainly absent. The keys have one Kind. It does no I/O,
+	// and its cache misses overlap, so it is much cheaper than a Get of each key.
 	MarkPossibleKeys(keys [][]byte, isPossible []bool)
 	NewWriteBatch() WriteBatch
-	OpenView() View
-	OpenReadSession() ReadSession
-	// EstimateSize returns the approximate stored size of a key range. It never returns ErrCorrupt.
-	EstimateSize(start, end []byte) (int64, error)
+	// OpenView returns a View in which only the keys of shard may be read. It may stay open for a long time.
+	OpenView(shard base.ShardID) View
+	// OpenReadSession returns a View of all shards, for one goroutine and a short time. Its gets may see later batches,
+	// and it may lack changes of a DeferredRecord. Its scans are cheaper if each range follows the previous one closely.
+	OpenReadSession() View
+	// EstimateSize returns the approximate size on disk of a key range and its values. It does no I/O.
+	EstimateSize(start, end []byte) int64
+	// GetUsage does no I/O.
+	GetUsage() Usage
 	// Flush makes every batch that was committed before the call durable.
 	Flush() error
-	// TakeDamage does no I/O. It returns each of Damage.Keys once, and Damage.Ranges until they are replaced.
+	// TakeDamage does no I/O. It returns each of Damage.Keys once, and Damage.Ranges until their deletion is flushed.
 	TakeDamage() Damage
-	// FindUnreadableValues returns their keys. It fails with ErrCorrupt if a key in the range is itself unreadable.
-	FindUnreadableValues(searched KeyRange) (keys [][]byte, err error)
-	// ReplaceRange flushes, and then atomically and durably replaces all keys in a range, which it does not read,
-	// by items, which are sorted. No batch may be committed and no View opened during the call. Reads of the
-	// range in open views may fail afterwards. If it returns ErrCorrupt, it has replaced nothing.
-	ReplaceRange(replaced KeyRange, items []Item) error
-	// Close also closes every open View. It does not flush. No other call may be in progress.
+	// NoteEntries tells the engine where the log has durably stored entries. It does no I/O.
+	NoteEntries(segment wal.SegmentNumber, entries []LoggedEntry)
+	// AdoptSegments makes the engine the owner of the segments that log has released. It does no I/O.
+	AdoptSegments(log *wal.Log)
+	// Close does not flush. No other call may be in progress.
 	Close() error
 }
 
-// MakeSuccessor returns the lowest key above key.
-func MakeSuccessor(key []byte) []byte { return append(key[:len(key):len(key)], 0) }
-
-// KeyRange holds the keys from Start up to but excluding End.
-type KeyRange struct{ Start, End []byte }
-
-// allKeys holds every key. No key is empty or starts with 0xff.
-var allKeys = KeyRange{[]byte{0}, []byte{0xff}}
-
-// Contains reports whether key is in r.
-func (r KeyRange) Contains(key []byte) bool {
-	return bytes.Compare(r.Start, key) <= 0 && bytes.Compare(key, r.End) < 0
-}
-
-// Overlaps reports whether a key is in both ranges.
-func (r KeyRange) Overlaps(other KeyRange) bool {
-	return bytes.Compare(r.Start, other.End) < 0 && bytes.Compare(other.Start, r.End) < 0
-}
-
-// Item is a key with its value.
-type Item struct{ Key, Value []byte }
-
-// Damage is what reads, compactions and the scrub have found to be unreadable.
+// Damage is what reads, merges, the cleaner and the scrub have found to be unreadable.
 type Damage struct {
 	// Keys have unreadable values. Overwriting or deleting such a key removes the damage.
 	Keys [][]byte
-	// Ranges have unreadable keys. Reads and compactions of such a range can fail until ReplaceRange.
+	// Ranges have unreadable keys. They are sorted and disjoint.
 	Ranges []KeyRange
 	// FileCount is the number of damaged files since the engine was opened, including those that are gone.
 	FileCount int
+}
+
+// Usage describes the files of an Engine.
+type Usage struct {
+	// FileSize is the size of the tables, the value files and the retained log segments.
+	FileSize int64
+	// CompactionDebt estimates the bytes that the merges and the cleaning that are due must read.
+	CompactionDebt int64
+	// RunCount is the highest number of runs that a lookup may have to test.
+	RunCount int
+}
+
+// ScanValues is Reader.ScanRecords for a caller that needs every value. It ends at the first error.
+func ScanValues(reader Reader, start, end []byte, visit func(key, value []byte) (proceed bool, err error)) error {
+	return ScanUntilError(reader, start, end, func(cursor Cursor) (bool, error) {
+		value, err := cursor.ReadValue()
+		if err != nil {
+			return false, err
+		}
+		return visit(cursor.GetKey(), value)
+	})
+}
+
+// ScanUntilError is Reader.ScanRecords with a visit function that may fail.
+func ScanUntilError(reader Reader, start, end []byte, visit func(Cursor) (proceed bool, err error)) error {
+	var visitErr error
+	err := reader.ScanRecords(start, end, func(cursor Cursor) (proceed bool) {
+		proceed, visitErr = visit(cursor)
+		return proceed && visitErr == nil
+	})
+	if err != nil {
+		return err
+	}
+	return visitErr
+}
+
+// FindUnreadableValues returns their keys. It fails with ErrCorrupt if a key in the range is itself unreadable.
+func FindUnreadableValues(reader Reader, searched KeyRange) (keys [][]byte, err error) {
+	err = ScanUntilError(reader, searched.Start, searched.End, func(cursor Cursor) (bool, error) {
+		_, err := cursor.ReadValue()
+		if errors.Is(err, ErrCorrupt) {
+			keys, err = append(keys, append([]byte(nil), cursor.GetKey()...)), nil
+		}
+		return true, err
+	})
+	return keys, err
 }

@@ -1,114 +1,42 @@
 package engine
 
-import (
-	"bytes"
-	"slices"
-	"sync"
-)
+import "bytes"
 
-// NewOverlayEngine returns an Engine that reads lower and keeps every change in memory. With a read-only
-// lower engine, it replays a stopped node's log without changing its files. Close closes lower.
-func NewOverlayEngine(lower Engine) Engine {
-	return &overlayEngine{Engine: lower, upper: NewMemoryEngine(), deleted: NewMemoryEngine()}
+// Base is the contents of an overlay before its changes.
+type Base interface {
+	Reader
+	// ReadValue appends the value of record, which is the current one of key or of a key in its shard, to buffer.
+	ReadValue(key []byte, record Record, buffer []byte) ([]byte, error)
 }
 
-type overlayEngine struct {
-	Engine // the lower engine, which never changes
-
-	mutex sync.RWMutex
-	upper *MemoryEngine
-	// deleted maps the end of each deleted range of the lower engine to its start. The ranges are disjoint.
-	deleted *MemoryEngine
+// NewOverlayEngine returns an Engine that reads base and keeps every change in memory. A shard of base must not change
+// while the overlay is used for it. A nil base is empty. The overlay needs no Close.
+func NewOverlayEngine(base Base, kinds []Kind) Engine {
+	d, empty := newDatabase(Options{Kinds: kinds, BufferSize: minBufferSize, ReadOnly: true}), &version{trees: make([]tree, len(kinds))}
+	d.base = base
+	empty.retainFiles()
+	d.buffer.publishVersion(empty, false)
+	d.updatePlans()
+	return d
 }
 
-// findDeletedRange returns the first deleted range that ends after key.
-func (e *overlayEngine) findDeletedRange(key []byte) (start, end []byte) {
-	e.deleted.current.AscendGreaterOrEqual(mutation{key: MakeSuccessor(key)}, func(item mutation) bool {
-		start, end = item.value, item.key
-		return false
-	})
-	return start, end
+// AppendInlineRecord appends the Record of value. It is for a Base.
+func AppendInlineRecord(buffer, value []byte) Record {
+	return append(append(buffer, tagInline), value...)
 }
 
-func (e *overlayEngine) isDeleted(key []byte) bool {
-	start, end := e.findDeletedRange(key)
-	return end != nil && bytes.Compare(start, key) <= 0
-}
-
-func (e *overlayEngine) Get(key, buffer []byte, maxSize int) ([]byte, bool, error) {
-	e.mutex.RLock()
-	defer e.mutex.RUnlock()
-	if value, found, err := e.upper.Get(key, buffer, maxSize); found || e.isDeleted(key) {
-		return value, found, err
-	}
-	return e.Engine.Get(key, buffer, maxSize)
-}
-
-func (e *overlayEngine) MarkPossibleKeys(keys [][]byte, isPossible []bool) {
-	e.upper.MarkPossibleKeys(keys, isPossible)
-	e.Engine.MarkPossibleKeys(keys, isPossible)
-}
-
-func (e *overlayEngine) Scan(start, end []byte, visit func(key, value []byte) bool) error {
-	e.mutex.RLock()
-	defer e.mutex.RUnlock()
-	proceed := true
-	visitUpper := func(limit []byte) {
-		e.upper.current.AscendRange(mutation{key: start}, mutation{key: limit}, func(item mutation) bool {
-			proceed = visit(item.key, item.value)
-			return proceed
-		})
-	}
-	err := e.Engine.Scan(start, end, func(key, value []byte) bool {
-		limit := MakeSuccessor(key)
-		visitUpper(limit)
-		start = limit
-		if proceed && !e.upper.current.Has(mutation{key: key}) && !e.isDeleted(key) {
-			proceed = visit(key, value)
+// scanWithBase visits the keys of base within bounds, and between them those of cursor, which replace them. It leaves
+// the cursor's keys above the last one of base. It ignores Cursor.SkipTo.
+func scanWithBase(base Reader, bounds KeyRange, cursor *scanCursor, visit func(Cursor) bool) (proceed bool, err error) {
+	changes, proceed := &cursor.buffers.iterator, true
+	err = base.ScanRecords(bounds.Start, bounds.End, func(stored Cursor) bool {
+		isChanged := changes.deleted.ContainsKey(stored.GetKey())
+		for ; proceed && changes.isValid() && bytes.Compare(changes.getKey(), stored.GetKey()) <= 0; changes.advanceKey() {
+			isChanged = isChanged || bytes.Equal(changes.getKey(), stored.GetKey())
+			proceed = !changes.getRecord().Exists() || visit(cursor)
 		}
+		proceed = proceed && (isChanged || visit(stored))
 		return proceed
 	})
-	if proceed && err == nil {
-		visitUpper(end)
-	}
-	return err
+	return proceed && err == nil, err
 }
-
-func (e *overlayEngine) NewWriteBatch() WriteBatch { return &memoryBatch{commit: e.commit} }
-
-func (e *overlayEngine) commit(mutations []mutation) error {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	applyMutations(e.upper.current, mutations)
-	for _, change := range mutations {
-		if change.end != nil {
-			e.addDeletedRange(change.key, change.end)
-		}
-	}
-	return nil
-}
-
-func (e *overlayEngine) addDeletedRange(start, end []byte) {
-	for {
-		otherStart, otherEnd := e.findDeletedRange(start)
-		if otherEnd == nil || bytes.Compare(otherStart, end) > 0 {
-			e.deleted.current.ReplaceOrInsert(mutation{key: end, value: start})
-			return
-		}
-		e.deleted.current.Delete(mutation{key: otherEnd})
-		start = slices.MinFunc([][]byte{start, otherStart}, bytes.Compare)
-		end = slices.MaxFunc([][]byte{end, otherEnd}, bytes.Compare)
-	}
-}
-
-func (e *overlayEngine) OpenView() View {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	return overlayView{&overlayEngine{Engine: e.Engine, upper: e.upper.Clone(), deleted: e.deleted.Clone()}}
-}
-
-func (e *overlayEngine) Flush() error { return nil }
-
-type overlayView struct{ Reader }
-
-func (overlayView) Close() error { return nil }

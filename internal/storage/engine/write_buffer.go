@@ -1,209 +1,190 @@
 package engine
 
 import (
-	"math"
 	"sync"
 	"sync/atomic"
 )
 
 const (
-	// changeOverhead is the memory that a change needs besides its key and value.
+	// changeOverhead is the memory that a change needs besides its key and record.
 	changeOverhead = 64
-	// maxOverflowSize bounds what a full segment accepts while the flush of its predecessor waits for the disk.
-	maxOverflowSize = 16 << 20
-	// maxRangeDeletionCount fills a segment, because a lookup of an existing key searches them linearly.
+	// maxOverflowSize bounds what a full segment accepts until a flush seals it.
+	maxOverflowSize = 32 << 20
+	// maxRangeDeletionCount of one Kind fill a segment, because a lookup searches them linearly.
 	maxRangeDeletionCount = 8192
 )
 
-// sequence is a number of changes since the engine was opened. It names the state after that many.
-type sequence uint64
-
-// latestSequence stands for the current state.
-const latestSequence sequence = math.MaxUint64
+// FlushID numbers the segments of the write buffer from 1, in the order in which they become durable.
+type FlushID uint64
 
 // segment is a part of the writeBuffer that is flushed as a whole. All its changes are indexed.
 type segment struct {
 	ChangeList
-	// start is the sequence before the first change.
-	start sequence
+	id    FlushID
 	order sortedRuns
-	// scanCount is the number of scans that read the segment without the buffer's mutex.
-	scanCount atomic.Int32
+	// readerCount is the number of states that refer to the segment, whose memory is not reused meanwhile.
+	readerCount atomic.Int32
 }
 
-func (s *segment) getEnd() sequence { return s.start + sequence(len(s.changes)) }
-
-// countChangesAt returns the number of the segment's changes that belong to the state at.
-func (s *segment) countChangesAt(at sequence) int {
-	return int(min(max(at, s.start), s.getEnd()) - s.start)
-}
-
-// writeBuffer holds the committed changes that are not in tables yet. It replaces Pebble's memtable, whose insertions
-// cost a chain of cache misses each. A change is appended, and entered in a hash table. Sorting waits for the flush, or
-// for a scan (journal/write-buffer.md). It is safe for concurrent use.
-//
-// Invariant: the tables hold every change that is in neither active nor sealed, and the keyFilter knows their keys.
-// Pebble holds no change of active.
+// writeBuffer holds the committed changes that are not in runs yet. A change is appended, and entered in a hash table.
+// Sorting waits for the flush, or for a scan (journal/write-buffer.md). It is safe for concurrent use.
 type writeBuffer struct {
-	// The active segment needs a flush at flushSize. At stallSize, waitForRoom blocks.
+	// The active segment needs a flush at flushSize. At stallSize, a commit waits until it is sealed.
 	flushSize, stallSize int
-	// isFull equals isFlushRequested, for a reader that must not wait for the mutex.
-	isFull atomic.Bool
-	// reportStall is called before waitForRoom may block.
-	reportStall func()
+	// activeSize is positive while active or deferredRecords have a change. It is for readers without the mutex.
+	activeSize atomic.Int64
 
 	mutex sync.RWMutex // Guards the fields below.
 	// active receives the changes. sealed precedes it, and is empty unless a flush is running.
 	active, sealed *segment
-	// flushed precedes sealed, and tables have its changes. Until the next segment needs its memory, it saves reading them.
+	// flushed precedes sealed. Until the next segment needs its memory, it saves reading recent values from the log.
 	flushed *segment
-	// isFlushRequested is set once commit has reported that active is full.
-	isFlushRequested bool
+	// version has all changes up to and including those of flushed.
+	version *version
 	// deferredRecords have published changes that active does not have yet.
 	deferredRecords []DeferredRecord
-	sealing         sync.Cond
+	deferredChange  []byte
 }
 
 func newWriteBuffer(flushSize int) *writeBuffer {
-	b := &writeBuffer{flushSize: flushSize, stallSize: flushSize + min(2*flushSize, maxOverflowSize)}
-	b.active, b.sealed, b.flushed = &segment{}, &segment{}, &segment{}
-	b.sealing.L = &b.mutex
-	return b
+	return &writeBuffer{
+		flushSize: flushSize, stallSize: flushSize + min(2*flushSize, maxOverflowSize),
+		active: &segment{id: 1}, sealed: &segment{}, flushed: &segment{},
+	}
 }
 
-// getActiveSize requires the mutex.
-func (b *writeBuffer) getActiveSize() int {
-	s := b.active
-	return max(len(s.data)+changeOverhead*len(s.changes), len(s.rangeDeletions)*b.flushSize/maxRangeDeletionCount)
+func (b *writeBuffer) getFillRatio() float64 {
+	return float64(b.activeSize.Load()) / float64(b.flushSize)
 }
+func (b *writeBuffer) isOverflowing() bool { return b.activeSize.Load() >= int64(b.stallSize) }
 
-// commit makes a batch visible. It reports once for each segment that the caller must start a flush.
-func (b *writeBuffer) commit(batch *recordBatch) (needsFlush, isStalled bool) {
+// commitBatch makes the changes of committed visible.
+func (b *writeBuffer) commitBatch(committed *batch) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if size := len(b.active.data) + len(batch.data); size > b.flushSize/64 && cap(b.active.data) < b.stallSize {
+	active := b.active
+	if size := len(active.data) + len(committed.data); size > b.flushSize/64 && cap(active.data) < b.stallSize {
 		// Growing in steps would copy the segment many times while readers wait.
-		b.active.data = append(make([]byte, 0, b.stallSize), b.active.data...)
+		active.data = append(b.makeData(), active.data...)
 	}
-	b.active.appendChanges(&batch.changeLog)
-	b.active.updateIndex()
-	for _, record := range batch.records {
+	active.appendChanges(&committed.changeLog, committed.changes)
+	for _, record := range committed.deferred {
 		if record.PublishChange() {
 			b.deferredRecords = append(b.deferredRecords, record)
 		}
 	}
-	size := b.getActiveSize()
-	needsFlush = size >= b.flushSize && !b.isFlushRequested
-	b.isFlushRequested = size >= b.flushSize
-	if needsFlush {
-		b.isFull.Store(true)
-	}
-	return needsFlush, size >= b.stallSize
+	b.indexActiveSegment()
 }
 
-// waitForRoom returns once the active segment is below stallSize, or no flush is outstanding that would replace it.
-func (b *writeBuffer) waitForRoom() {
-	b.reportStall()
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	for b.isFlushRequested && b.getActiveSize() >= b.stallSize {
-		b.sealing.Wait()
+// makeData leaves room for the batch that crosses stallSize, and for the deferred records.
+func (b *writeBuffer) makeData() []byte { return make([]byte, 0, b.stallSize+b.flushSize/16) }
+
+// indexActiveSegment requires the mutex for writing.
+func (b *writeBuffer) indexActiveSegment() {
+	b.active.updateIndex()
+	size := len(b.active.data) + changeOverhead*(len(b.active.changes)+len(b.deferredRecords))
+	for index := range b.active.rangeDeletions {
+		size = max(size, len(b.active.rangeDeletions[index])*b.flushSize/maxRangeDeletionCount)
 	}
+	b.activeSize.Store(int64(size))
 }
 
 // storeDeferredRecords requires the mutex for writing. Afterwards the end of active is the end of a batch.
 func (b *writeBuffer) storeDeferredRecords() {
 	for _, record := range b.deferredRecords {
-		b.active.addRecord(record)
+		var keySize int
+		b.deferredChange, keySize = record.TakeChange(b.deferredChange[:0])
+		if key, value := b.deferredChange[:keySize], b.deferredChange[keySize:]; len(value) > 0 {
+			b.active.setInline(key, value, nil)
+		} else {
+			b.active.Delete(key)
+		}
 	}
-	b.active.updateIndex()
 	clear(b.deferredRecords)
 	b.deferredRecords = b.deferredRecords[:0]
+	b.indexActiveSegment()
 }
 
-// markSequence passes the current sequence to mark. No segment is sealed during the call.
-func (b *writeBuffer) markSequence(mark func(current sequence)) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.storeDeferredRecords()
-	mark(b.active.getEnd())
-}
-
-// getActiveChanges returns the changes of the active segment, which are valid until it is sealed, and its start.
-func (b *writeBuffer) getActiveChanges() (changeLog, sequence) {
+// getLastID returns the ID of the newest segment that has or had a change.
+func (b *writeBuffer) getLastID() FlushID {
 	b.mutex.RLock()
 	defer b.mutex.RUnlock()
-	return b.active.changeLog, b.active.start
+	if b.activeSize.Load() == 0 {
+		return b.active.id - 1
+	}
+	return b.active.id
 }
 
-// sealSegment starts a flush, which releaseSegment must end before the next. It returns nil if the buffer is empty, or
-// if onlyIfFull is set and the segment that commit reported has been sealed already.
-func (b *writeBuffer) sealSegment(onlyIfFull bool) *segment {
-	allocated := b.allocateNextData()
+// sealSegment starts a flush, which publishVersion must end before the next.
+func (b *writeBuffer) sealSegment() *segment {
+	next := b.prepareSegment()
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if onlyIfFull && !b.isFlushRequested {
-		return nil
-	}
 	b.storeDeferredRecords()
-	if len(b.active.changes) == 0 {
-		return nil
-	}
-	next := &segment{start: b.active.getEnd()}
-	if b.flushed.scanCount.Load() == 0 {
-		next.ChangeList = b.flushed.ChangeList
-		next.Reset()
-	}
-	if allocated != nil {
-		next.data = allocated
-	}
-	b.isFull.Store(false)
-	b.active, b.sealed, b.flushed, b.isFlushRequested = next, b.active, &segment{}, false
-	b.sealing.Broadcast()
+	next.id = b.active.id + 1
+	b.active, b.sealed = next, b.active
+	b.activeSize.Store(0)
 	return b.sealed
 }
 
-// allocateNextData returns the memory of the next segment, or nil if flushed can supply it or the load is too low to
-// need it. Clearing that much memory can take 500 ms, so commit must not do it under the mutex.
-func (b *writeBuffer) allocateNextData() []byte {
-	b.mutex.RLock()
-	isNeeded := len(b.active.data) > b.flushSize/64
-	isReusable := b.flushed.scanCount.Load() == 0 && cap(b.flushed.data) >= b.stallSize
-	b.mutex.RUnlock()
-	if isReusable || !isNeeded {
-		return nil
-	}
-	return make([]byte, 0, b.stallSize)
-}
-
-// releaseSegment ends a flush.
-func (b *writeBuffer) releaseSegment() {
+// prepareSegment returns an empty segment, with the memory of flushed if nothing reads that. Clearing new memory can
+// take 500 ms, so it does not hold the mutex meanwhile.
+func (b *writeBuffer) prepareSegment() *segment {
 	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.sealed, b.flushed = &segment{}, b.sealed
-}
-
-// forgetFlushedSegment must precede a change of the tables that bypasses the buffer.
-func (b *writeBuffer) forgetFlushedSegment() {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
+	previous, isBusy := b.flushed, len(b.active.data) > b.flushSize/64
 	b.flushed = &segment{}
+	b.mutex.Unlock()
+	next := &segment{}
+	if previous.readerCount.Load() == 0 {
+		next.ChangeList = previous.ChangeList
+		next.Reset()
+	}
+	if isBusy && cap(next.data) < b.stallSize {
+		next.data = b.makeData()
+	}
+	return next
 }
 
-// get is Reader.Get at a sequence, for a key that the buffer changes.
-func (b *writeBuffer) get(at sequence, key, buffer []byte, maxSize int) (result []byte, found, isChanged bool) {
+// publishVersion makes next the current version, and returns the previous one. includesSealed ends a flush.
+func (b *writeBuffer) publishVersion(next *version, includesSealed bool) (previous *version) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	previous, b.version = b.version, next
+	if includesSealed {
+		b.sealed, b.flushed = &segment{}, b.sealed
+	}
+	return previous
+}
+
+// acquireVersion returns the current version, which the caller must release.
+func (b *writeBuffer) acquireVersion() *version {
+	b.mutex.RLock()
+	defer b.mutex.RUnlock()
+	return b.version.addReader()
+}
+
+// findRecord appends the record of key to buffer if the write buffer changes key. If it does not, or if the body is
+// separated, it also returns the version that has the rest, which the caller must release.
+func (b *writeBuffer) findRecord(key, buffer []byte, usesFlushed bool) (result []byte, isChanged bool, rest *version) {
 	b.mutex.RLock()
 	defer b.mutex.RUnlock()
 	for _, s := range [...]*segment{b.active, b.sealed, b.flushed} {
-		if value, found, isChanged := s.findInHead(key, s.countChangesAt(at)); isChanged {
-			return append(buffer, value[:min(len(value), maxSize)]...), found, true
+		if s == b.flushed && !usesFlushed {
+			break
+		}
+		if record, isChanged := s.findInHead(key, len(s.changes)); isChanged {
+			if record.isSeparated() {
+				rest = b.version.addReader()
+			}
+			return append(buffer, record...), true, rest
 		}
 	}
-	return buffer, false, false
+	return buffer, false, b.version.addReader()
 }
 
-// markPossibleKeys sets isPossible[i] if the buffer may hold a value of keys[i]. It takes up to prefetchCount keys.
-func (b *writeBuffer) markPossibleKeys(keys [][]byte, isPossible []bool) {
+// markPossibleKeys sets isPossible[i] if the write buffer may hold a value of keys[i]. It takes up to prefetchCount
+// keys. The caller must release the result, which has all other values.
+func (b *writeBuffer) markPossibleKeys(keys [][]byte, isPossible []bool) *version {
 	hashes := make([]uint32, 0, prefetchCount)
 	for _, key := range keys {
 		hashes = append(hashes, hashKey(key))
@@ -215,4 +196,5 @@ func (b *writeBuffer) markPossibleKeys(keys [][]byte, isPossible []bool) {
 			s.lastByKey.markPresentHashes(hashes, isPossible)
 		}
 	}
+	return b.version.addReader()
 }

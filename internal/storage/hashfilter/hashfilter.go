@@ -1,43 +1,60 @@
-// Package hashfilter is a Bloom filter of 64-bit hashes. All bits of a hash are in one word, so an operation costs
-// one cache miss.
+// Package hashfilter is a Bloom filter of 64-bit hashes. A hash sets one bit in each word of one cache line, so an
+// operation costs one cache miss. Filters are stored in files, so their layout must not change.
 package hashfilter
 
-import "math/bits"
+import (
+	"encoding/binary"
+	"math/bits"
+)
 
-// hashesPerWord gives 16 bits per hash, and about 0.5% false positives in a full Filter.
-const hashesPerWord = 4
+const (
+	// PreciseBitCount is the number of bits per hash that gives 0.09% false positives. Ten give 1%.
+	PreciseBitCount = 16
+	// LineSize divides the size of every Filter.
+	LineSize = 8 * wordSize
 
-// Filter has a fixed capacity. More hashes only raise its rate of false positives.
-type Filter []uint64
+	wordSize = 8
+	// bitIndexMultiplier makes the bits that a hash sets independent of the line that it selects.
+	bitIndexMultiplier = 0x9e3779b97f4a7c15
+	// bitIndexWidth is the width of the index of a bit in a word.
+	bitIndexWidth = 6
+)
 
-// MakeFilter returns an empty Filter for at least capacity hashes, which must be positive.
-func MakeFilter(capacity int) Filter { return make(Filter, countWords(capacity)) }
+// Filter is a sequence of at least one line, each of eight little-endian words. More hashes than its capacity only
+// raise its rate of false positives.
+type Filter []byte
 
-// ComputeSize returns the bytes that MakeFilter(capacity) allocates.
-func ComputeSize(capacity int) int64 { return int64(countWords(capacity)) * 8 }
+// MakeFilter returns an empty Filter with at least bitCount bits for each of capacity hashes.
+func MakeFilter(capacity, bitCount int) Filter { return make(Filter, ComputeSize(capacity, bitCount)) }
 
-func countWords(capacity int) int { return (capacity + hashesPerWord - 1) / hashesPerWord }
-
-// GetCapacity returns the number of hashes that f is sized for.
-func (f Filter) GetCapacity() int { return len(f) * hashesPerWord }
+// ComputeSize returns the length of MakeFilter(capacity, bitCount).
+func ComputeSize(capacity, bitCount int) int64 {
+	return int64(max(1, (capacity*bitCount+8*LineSize-1)/(8*LineSize))) * LineSize
+}
 
 // AddHash makes MayContain(hash) true.
-func (f Filter) AddHash(hash uint64) { *f.getWord(hash) |= computeMask(hash) }
+func (f Filter) AddHash(hash uint64) {
+	line, bitIndexes := f.getLine(hash), hash*bitIndexMultiplier
+	for offset := 0; offset < LineSize; offset += wordSize {
+		binary.LittleEndian.PutUint64(line[offset:], binary.LittleEndian.Uint64(line[offset:])|1<<(bitIndexes>>(64-bitIndexWidth)))
+		bitIndexes <<= bitIndexWidth
+	}
+}
 
 // MayContain returns false only if hash was never added.
 func (f Filter) MayContain(hash uint64) bool {
-	mask := computeMask(hash)
-	return *f.getWord(hash)&mask == mask
+	line, bitIndexes, missingBits := f.getLine(hash), hash*bitIndexMultiplier, uint64(0)
+	for offset := 0; offset < LineSize; offset += wordSize {
+		missingBits |= 1 << (bitIndexes >> (64 - bitIndexWidth)) &^ binary.LittleEndian.Uint64(line[offset:])
+		bitIndexes <<= bitIndexWidth
+	}
+	return missingBits == 0
 }
 
-// LoadWord brings the word of hash into the processor's cache, and returns it.
-func (f Filter) LoadWord(hash uint64) uint64 { return *f.getWord(hash) }
+// LoadLine brings the line of hash into the processor's cache, and returns its first byte.
+func (f Filter) LoadLine(hash uint64) byte { return f.getLine(hash)[0] }
 
-func (f Filter) getWord(hash uint64) *uint64 {
-	index, _ := bits.Mul64(hash, uint64(len(f)))
-	return &f[index]
-}
-
-func computeMask(hash uint64) uint64 {
-	return 1<<(hash&63) | 1<<(hash>>6&63) | 1<<(hash>>12&63) | 1<<(hash>>18&63) | 1<<(hash>>24&63) | 1<<(hash>>30&63)
+func (f Filter) getLine(hash uint64) *[LineSize]byte {
+	index, _ := bits.Mul64(hash, uint64(len(f)/LineSize))
+	return (*[LineSize]byte)(f[index*LineSize:])
 }

@@ -10,10 +10,9 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
-	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
-// readVersion caches values of up to maxCachedSize bytes, until the cache of the Batch has maxConditionCacheSize bytes.
+// readVersion caches records of up to maxCachedSize bytes, until the cache of the Batch has maxConditionCacheSize bytes.
 const (
 	maxCachedSize         = 8 << 10
 	maxConditionCacheSize = 1 << 20
@@ -73,6 +72,7 @@ func (b *Batch) applyCommand(handle *shardHandle, entry *raft.Entry) (command.Re
 		return command.Result{}, err
 	}
 	version := base.ComputeVersion(entry.Term, entry.Index)
+	b.entry = *entry
 	b.recordEpochStart(handle, version)
 	if b.command.Reapplication != nil {
 		return b.reapplyWrites(handle, b.command.Reapplication, entry.Term)
@@ -127,7 +127,7 @@ func (b *Batch) executeCommand(handle *shardHandle, version base.Version) (comma
 		if err != nil {
 			return command.Result{}, err
 		}
-		if len(b.value) > maxCachedSize {
+		if len(b.record) > maxCachedSize {
 			if largeValueVersions == nil {
 				largeValueVersions = map[string]base.Version{}
 			}
@@ -153,27 +153,24 @@ func (b *Batch) executeCommand(handle *shardHandle, version base.Version) (comma
 	return result, nil
 }
 
-// readVersion returns zero for an absent key. It caches the value, because a write of the key usually follows.
+// readVersion returns zero for an absent key. It caches the record, because a write of the key usually follows.
 func (b *Batch) readVersion(handle *shardHandle, key []byte) (base.Version, error) {
-	stored, err := b.readData(handle, key)
+	b.key = handle.appendDataKey(b.key[:0], key)
+	record, err := b.readRecord(b.key)
 	if err != nil {
 		return 0, err
 	}
-	if len(stored) == 0 {
-		b.conditionValues.Delete(b.key)
-		return 0, nil
+	fitsInCache := len(record) <= maxCachedSize && b.knownRecords.GetSize() < maxConditionCacheSize
+	if _, isKnown := b.knownRecords.FindChange(b.key); !isKnown && fitsInCache {
+		b.knownRecords.SetRecord(b.key, record)
 	}
-	fitsInCache := len(stored) <= maxCachedSize && b.conditionValues.GetSize() < maxConditionCacheSize
-	if _, isCached := b.conditionValues.FindChange(b.key); !isCached && fitsInCache {
-		b.conditionValues.Set(b.key, stored, nil)
-	}
-	value, err := decodeValue(b.key, stored)
-	return value.version, err
+	header, err := decodeHeader(b.key, record)
+	return header.version, err
 }
 
 // readData is readValue for a key of the user. It leaves the engine key in b.key.
 func (b *Batch) readData(handle *shardHandle, key []byte) ([]byte, error) {
-	b.key = append(appendKeyspacePrefix(b.key[:0], kindData, handle.Shard, handle.keyspace), key...)
+	b.key = handle.appendDataKey(b.key[:0], key)
 	return b.readValue(b.key)
 }
 
@@ -200,6 +197,6 @@ func (s *Store) ReadEffect(shard base.ShardID, index base.LogIndex) (hasEffect b
 	if index < record.noEffectFirst || index > record.noEffectLast {
 		return true, "", nil
 	}
-	value, found, err := s.engine.Get(appendIndexKey(nil, kindNoEffect, shard, index), nil, engine.WholeValue)
+	value, found, err := s.engine.Get(appendIndexKey(nil, kindNoEffect, shard, index), nil)
 	return !found || len(value) > 0, command.Counters(value), err
 }

@@ -67,7 +67,7 @@ func (b *Batch) appendRun(handle *shardHandle, previous raft.EntryID, entries []
 	run := archiveRun{first: previous.Index + 1, last: entries[len(entries)-1].Index, offset: handle.archiveEnd}
 	b.key = appendIndexKey(b.key[:0], kindArchive, handle.Shard, run.last)
 	b.value = raft.AppendEntries(raft.AppendEntryID(codec.AppendUvarint(b.value[:0], run.offset), previous), entries)
-	b.writes.Set(b.key, b.value, nil)
+	b.writes.Set(b.key, nil, b.value)
 	handle.uncommittedRuns = append(handle.uncommittedRuns, run)
 	handle.ArchiveLast = run.last
 	handle.ArchiveSize += int64(len(b.value))
@@ -160,7 +160,7 @@ func (b *Batch) findRunOffset(handle *shardHandle, index base.LogIndex) (offset 
 // scanArchive visits the archive records from the one that holds index.
 func scanArchive(reader engine.Reader, shard base.ShardID, index base.LogIndex, visit func(key, value []byte) (bool, error)) error {
 	start := appendIndexKey(nil, kindArchive, shard, index)
-	return scanRange(reader, start, makePrefixEnd(start[:shardPrefixSize]), visit)
+	return engine.ScanValues(reader, start, makePrefixEnd(start[:shardPrefixSize]), visit)
 }
 
 // ReadArchive returns consecutive archived entries that start at from and follow previous. It stops with

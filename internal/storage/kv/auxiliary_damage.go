@@ -34,7 +34,7 @@ func (s *Store) FindAuxiliaryDamage(shard base.ShardID, damagedRanges []engine.K
 		if slices.ContainsFunc(damagedRanges, keys.Overlaps) {
 			return true
 		}
-		found, err := s.engine.FindUnreadableValues(keys)
+		found, err := engine.FindUnreadableValues(s.engine, keys)
 		return err != nil || len(found) > 0
 	}
 	record := s.getCommitted(shard)

@@ -14,22 +14,22 @@ type Batch struct {
 	store  *Store
 	writes engine.WriteBatch
 	shards []*shardHandle // changed by this batch
-	// undoWrites is empty except during storeUndoRecord.
-	undoWrites engine.WriteBatch
-	// conditionValues caches what conditions and Prefetch have read. A change in writes takes precedence.
-	conditionValues engine.ChangeList
-	// epoch is that of the entry that is being applied.
+	// knownRecords caches what conditions and Prefetch have read. A change in writes takes precedence.
+	knownRecords engine.ChangeList
+	// entry is the command that is being applied, and epoch is its epoch.
+	entry raft.Entry
 	epoch base.Epoch
 
 	// Scratch space, to apply without allocating.
 	command    command.Command
 	key, value []byte
+	record     engine.Record
 	prefetch   prefetchState
 }
 
 // NewBatch returns an empty Batch for use by one goroutine at a time.
 func (s *Store) NewBatch() *Batch {
-	return &Batch{store: s, writes: s.engine.NewWriteBatch(), undoWrites: s.engine.NewWriteBatch()}
+	return &Batch{store: s, writes: s.engine.NewWriteBatch()}
 }
 
 // markChanged makes Commit write the record of the shard.
@@ -89,7 +89,7 @@ func (b *Batch) discardContents(handle *shardHandle) {
 }
 
 // ApplyInParts is Apply, except that it commits between two entries whenever the changes exceed maxSize bytes. The size
-// of entries does not bound them, because the history copies each replaced value.
+// of entries does not bound them, because the history copies each replaced value that is still in the write buffer.
 func (b *Batch) ApplyInParts(shard base.ShardID, entries []raft.Entry, results []command.Result, maxSize int) error {
 	for index := range entries {
 		if b.writes.GetSize() > maxSize {
@@ -112,19 +112,29 @@ func (b *Batch) Commit() error {
 	if err := b.writes.Commit(); err != nil {
 		return err
 	}
-	b.shards = b.shards[:0]
-	b.conditionValues.Reset()
+	b.shards, b.entry = b.shards[:0], raft.Entry{}
+	b.knownRecords.Reset()
 	return nil
 }
 
+// readRecord returns the record of key, which is valid until the next read or write. It reads no large body.
+func (b *Batch) readRecord(key []byte) (record engine.Record, err error) {
+	if record, isChanged := b.writes.FindChange(key); isChanged {
+		return record, nil
+	}
+	if record, isKnown := b.knownRecords.FindChange(key); isKnown {
+		return record, nil
+	}
+	b.record, err = b.store.engine.GetRecord(key, b.record)
+	return b.record, err
+}
+
 // readValue returns the value of key, valid until b.value changes. It returns no bytes for an absent key.
-func (b *Batch) readValue(key []byte) (value []byte, err error) {
-	if value, isChanged := b.writes.FindChange(key); isChanged {
-		return value, nil
+func (b *Batch) readValue(key []byte) ([]byte, error) {
+	record, err := b.readRecord(key)
+	if err != nil || !record.Exists() {
+		return nil, err
 	}
-	if value, isCached := b.conditionValues.FindChange(key); isCached {
-		return value, nil
-	}
-	b.value, _, err = b.store.engine.Get(key, b.value[:0], maxStoredSize)
+	b.value, err = b.store.engine.ReadValue(key, record, b.value[:0])
 	return b.value, err
 }

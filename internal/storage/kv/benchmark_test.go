@@ -38,9 +38,7 @@ func BenchmarkApply(b *testing.B) {
 }
 
 func runApplyBenchmark(b *testing.B, workload string) {
-	database, err := engine.OpenPebble(b.TempDir(), engine.PebbleOptions{CacheSize: 34 << 20})
-	require.NoError(b, err)
-	defer database.Close()
+	database := openFileEngine(b, b.TempDir(), 34<<20)
 	store, err := Open(database, Options{})
 	require.NoError(b, err)
 	batch, indexes := store.NewBatch(), make([]base.LogIndex, benchmarkShardCount)
@@ -102,9 +100,8 @@ func runApplyBenchmark(b *testing.B, workload string) {
 	b.ReportMetric(float64((endTime-startTime).Microseconds())/float64(count), "cpu-µs/op")
 	b.ReportMetric(longestBatch.Seconds()*1000, "longest-batch-ms")
 	b.ReportMetric(float64(endSize-startSize)/float64(count), "written-B/op")
-	size, err := database.EstimateSize([]byte{0}, []byte{0xff})
-	require.NoError(b, err)
-	b.ReportMetric(float64(size)/1e6, "disk-MB")
+	require.NoError(b, engine.RunDueWork(database))
+	b.ReportMetric(float64(store.EstimateSize())/1e6, "disk-MB")
 }
 
 // applyBenchmarkBatch applies entries[i] to shards[i], as a node's apply task does.

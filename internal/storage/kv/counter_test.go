@@ -9,7 +9,6 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
-	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
 func makeAddition(amount, minimum int64) command.Write {
@@ -43,7 +42,7 @@ func TestAdditions(t *testing.T) {
 		"too large":         {"9223372036854775808", "9223372036854775808", writes{increment}, command.StatusNotInteger, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
-			store := buildStore(t, engine.NewMemoryEngine(), Options{}, 0, []raft.Entry{makePut(1, 0, "", "k", []byte(test.before))})
+			store := buildStore(t, newTestEngine(), Options{}, 0, []raft.Entry{makePut(1, 0, "", "k", []byte(test.before))})
 			batch, results := store.NewBatch(), make([]command.Result, 2)
 			entries := []raft.Entry{makeWritesEntry(2, test.writes...), makeWritesEntry(3, test.writes...)}
 			require.NoError(t, batch.Apply(0, entries, results))
@@ -72,7 +71,7 @@ func TestAdditions(t *testing.T) {
 }
 
 func TestSalvageLosesWritesThatDependOnLostCounter(t *testing.T) {
-	source := surveyStore(t, buildStore(t, engine.NewMemoryEngine(), Options{}, 0, nil), nil)
+	source := surveyStore(t, buildStore(t, newTestEngine(), Options{}, 0, nil), nil)
 	source.Unreadable = Loss{makeSingleKeyRange(makeLossKey(kindData, []byte("k")))}
 	source.Entries = []raft.Entry{makeWritesEntry(1, makeAddition(-1, 0), command.Write{Key: []byte("record")})}
 	loss, err := EstimateLoss(source, []*SalvageSource{source})

@@ -1,7 +1,6 @@
 package kv
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -71,20 +70,7 @@ func (s *Store) TakeDamage() Damage {
 			s.damage.shards[base.ShardID(binary.BigEndian.Uint32(key[1:]))] = true
 		}
 	}
-	return Damage{Shards: slices.Sorted(maps.Keys(s.damage.shards)), Ranges: mergeRanges(found.Ranges), FileCount: found.FileCount}
-}
-
-// mergeRanges joins overlapping ranges, because discarding a range reads the keys next to its bounds.
-func mergeRanges(ranges []engine.KeyRange) (merged []engine.KeyRange) {
-	compareStarts := func(a, b engine.KeyRange) int { return bytes.Compare(a.Start, b.Start) }
-	for _, next := range slices.SortedFunc(slices.Values(ranges), compareStarts) {
-		if last := len(merged) - 1; last < 0 || bytes.Compare(merged[last].End, next.Start) < 0 {
-			merged = append(merged, next)
-		} else if bytes.Compare(merged[last].End, next.End) < 0 {
-			merged[last].End = next.End
-		}
-	}
-	return merged
+	return Damage{Shards: slices.Sorted(maps.Keys(s.damage.shards)), Ranges: found.Ranges, FileCount: found.FileCount}
 }
 
 func overlapsPrefix(keys engine.KeyRange, prefix []byte) bool {
@@ -102,15 +88,13 @@ func IsShardInRange(shard base.ShardID, keys engine.KeyRange) bool {
 	return overlapsKeyspace(keys, shard, 0) || overlapsKeyspace(keys, shard, 1)
 }
 
-// EstimateSize returns the approximate size of all shards on disk. It is safe on any goroutine.
-func (s *Store) EstimateSize() (int64, error) { return s.engine.EstimateSize([]byte{0}, []byte{0xff}) }
-
 // DiscardRange durably removes an unreadable range. A shard that loses keys or deduplication records gets
 // FaultDiscarded first, and one that loses archived entries loses its whole archive. The records that are also in
 // memory are written again. No Batch may have uncommitted changes, and no other call may change a shard meanwhile.
 func (s *Store) DiscardRange(keys engine.KeyRange) error {
 	batch := s.NewBatch()
-	var installItems, shardItems []engine.Item
+	batch.writes.DeleteRange(keys.Start, keys.End)
+	s.writeMetadata(batch.writes)
 	for shard := range base.ShardID(len(s.getHandles())) {
 		handle := s.findHandle(shard)
 		if handle == nil {
@@ -121,18 +105,16 @@ func (s *Store) DiscardRange(keys engine.KeyRange) error {
 				installer.fault = FaultDiscarded
 				installer.discarded = slices.Concat(installer.discarded, handle.computeRangeLoss(installer.keyspace, keys))
 			}
-			installItems = append(installItems, engine.Item{Key: appendKeyspacePrefix(nil, kindInstall, shard, installer.keyspace)})
+			batch.writes.Set(appendKeyspacePrefix(nil, kindInstall, shard, installer.keyspace), nil, nil)
 		}
 		if handle.exists {
 			batch.prepareDiscard(handle, keys)
-			shardItems = append(shardItems, engine.Item{Key: appendShardPrefix(nil, kindShard, shard), Value: handle.appendTo(nil)})
 		}
 	}
 	if err := batch.Commit(); err != nil {
 		return err
 	}
-	items := slices.Concat(installItems, []engine.Item{s.makeMetadataItem()}, shardItems)
-	return s.engine.ReplaceRange(keys, slices.DeleteFunc(items, func(item engine.Item) bool { return !keys.Contains(item.Key) }))
+	return s.Flush()
 }
 
 // prepareDiscard makes the record of a shard true without the records in keys.

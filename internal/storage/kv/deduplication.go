@@ -7,6 +7,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
 const (
@@ -191,7 +192,8 @@ func (b *Batch) extendFilter(handle *shardHandle, filter *requestFilter, period 
 	start, end := append(prefix, filter.nextRequestID...), makePrefixEnd(prefix)
 	filter.state, filter.nextRequestID = filterComplete, ""
 	remainingCount := rebuildStepCount
-	return b.store.engine.Scan(start, end, func(key, _ []byte) bool {
+	return b.store.engine.ScanRecords(start, end, func(cursor engine.Cursor) bool {
+		key := cursor.GetKey()
 		if remainingCount == 0 {
 			filter.state, filter.nextRequestID = filterIncomplete, string(key[len(prefix):])
 			return false

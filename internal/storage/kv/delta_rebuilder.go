@@ -10,7 +10,6 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/sketch"
-	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
 // maxBasisSize bounds the records of the basis that are compared with one chunk. The basis has more in the chunk's
@@ -137,7 +136,7 @@ func findUndoRecord(basis *Image, undoKey []byte, hash uint64) (chunkRecord, boo
 	}
 	for _, stored := range []chunkRecord{{kind: kindData, key: userKey}, {kind: kindUndo, key: undoKey}} {
 		key := append(appendKeyspacePrefix(nil, stored.kind, basis.record.Shard, basis.record.keyspace), stored.key...)
-		value, found, err := basis.view.Get(key, nil, engine.WholeValue)
+		value, found, err := basis.view.Get(key, nil)
 		if record := (chunkRecord{kindUndo, undoKey, value}); found && err == nil && record.computeHash() == hash {
 			return record, true
 		}

@@ -28,7 +28,7 @@ type filterBudget struct{ remainingSize atomic.Int64 }
 // requestFilter is a Bloom filter of the request IDs of one period of one shard. It grows by adding
 // layers. A test costs one cache miss per layer.
 type requestFilter struct {
-	words     hashfilter.Filter // the newest layer
+	lines     hashfilter.Filter // the newest layer
 	freeCount int               // its remaining capacity
 	older     *requestFilter
 	// expectedCount sizes the first layer.
@@ -41,8 +41,8 @@ func (f *requestFilter) mayContain(hash uint64) bool {
 	if f.state != filterComplete {
 		return true
 	}
-	for layer := f; layer != nil && layer.words != nil; layer = layer.older {
-		if layer.words.MayContain(hash) {
+	for layer := f; layer != nil && layer.lines != nil; layer = layer.older {
+		if layer.lines.MayContain(hash) {
 			return true
 		}
 	}
@@ -54,25 +54,25 @@ func (f *requestFilter) add(hash uint64, budget *filterBudget) {
 		return
 	}
 	if f.freeCount == 0 {
-		capacity := max(minFilterCapacity, int(f.expectedCount)*5/4, f.words.GetCapacity()*filterGrowth)
-		if size := hashfilter.ComputeSize(capacity); budget.remainingSize.Add(-size) < 0 {
+		capacity := max(minFilterCapacity, int(f.expectedCount)*5/4, len(f.lines)*8/hashfilter.PreciseBitCount*filterGrowth)
+		if size := hashfilter.ComputeSize(capacity, hashfilter.PreciseBitCount); budget.remainingSize.Add(-size) < 0 {
 			budget.remainingSize.Add(size)
 			f.release(budget)
 			return
 		}
-		if f.words != nil {
-			f.older = &requestFilter{words: f.words, older: f.older}
+		if f.lines != nil {
+			f.older = &requestFilter{lines: f.lines, older: f.older}
 		}
-		f.words, f.freeCount = hashfilter.MakeFilter(capacity), capacity
+		f.lines, f.freeCount = hashfilter.MakeFilter(capacity, hashfilter.PreciseBitCount), capacity
 	}
-	f.words.AddHash(hash)
+	f.lines.AddHash(hash)
 	f.freeCount--
 }
 
 // release returns the filter's memory to budget and disables it.
 func (f *requestFilter) release(budget *filterBudget) {
 	for layer := f; layer != nil; layer = layer.older {
-		budget.remainingSize.Add(int64(len(layer.words) * wordSize))
+		budget.remainingSize.Add(int64(len(layer.lines)))
 	}
 	*f = requestFilter{state: filterDisabled}
 }

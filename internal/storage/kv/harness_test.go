@@ -1,77 +1,81 @@
 package kv
 
 import (
+	"errors"
 	"math/rand/v2"
+	"testing"
+	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/enginetest"
 )
+
+func newTestEngine() engine.Engine { return enginetest.NewOpenDisk(ListEngineKinds()).GetEngine() }
+
+// openFileEngine returns an engine without a log, in the directory path.
+func openFileEngine(t testing.TB, path string, cacheSize int64) engine.Engine {
+	directory, err := disk.OpenBufferedDirectory(path)
+	require.NoError(t, err)
+	database, err := engine.Open(directory, nil, engine.Options{Kinds: ListEngineKinds(), CacheSize: cacheSize})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, errors.Join(database.Close(), directory.Close())) })
+	return database
+}
+
+// removeGarbage runs the merges that a day without changes would.
+func removeGarbage(t require.TestingT, database engine.Engine) {
+	require.NoError(t, database.Flush())
+	for day := range 2 {
+		database.SetConditions(engine.Conditions{Now: time.Unix(0, 0).AddDate(0, 0, 1+day)})
+		require.NoError(t, engine.RunDueWork(database))
+	}
+}
 
 // engineHarness restarts one kind of Engine.
 type engineHarness interface {
 	// crashEngine returns the engine after a power loss. The first call returns an empty engine.
 	crashEngine(t require.TestingT, random *rand.Rand) engine.Engine
-	closeEngine(t require.TestingT)
 }
 
-var engineHarnesses = map[string]func(path string) engineHarness{
-	"memory":  func(string) engineHarness { return &memoryHarness{engine.NewMemoryEngine()} },
-	"overlay": func(string) engineHarness { return &overlayHarness{engine.NewMemoryEngine()} },
-	"pebble":  func(path string) engineHarness { return &pebbleHarness{path: path, files: vfs.NewCrashableMem()} },
+var engineHarnesses = map[string]func() engineHarness{
+	"disk":    func() engineHarness { return &diskHarness{} },
+	"overlay": func() engineHarness { return &overlayHarness{newTestEngine()} },
 }
 
-type memoryHarness struct{ engine *engine.MemoryEngine }
+// diskHarness has a write buffer that is small enough to flush by itself.
+type diskHarness struct{ disk *enginetest.Disk }
 
-func (h *memoryHarness) crashEngine(_ require.TestingT, random *rand.Rand) engine.Engine {
-	h.engine.Crash(random)
-	return h.engine
+func (h *diskHarness) crashEngine(t require.TestingT, random *rand.Rand) engine.Engine {
+	if h.disk == nil {
+		h.disk = enginetest.NewDisk(random, ListEngineKinds())
+	}
+	h.disk.Crash()
+	database, err := h.disk.OpenEngine()
+	require.NoError(t, err)
+	removeGarbage(t, database)
+	return database
 }
 
-func (*memoryHarness) closeEngine(require.TestingT) {}
-
-// overlayHarness moves all contents into the lower engine of a new overlay.
+// overlayHarness moves all contents into the base of a new overlay.
 type overlayHarness struct{ engine engine.Engine }
 
 func (h *overlayHarness) crashEngine(t require.TestingT, _ *rand.Rand) engine.Engine {
-	lower := engine.NewMemoryEngine()
+	lower := newTestEngine()
 	writes := lower.NewWriteBatch()
-	require.NoError(t, h.engine.Scan([]byte{0}, []byte{0xff}, func(key, value []byte) bool {
-		writes.Set(key, value, nil)
-		return true
+	require.NoError(t, engine.ScanValues(h.engine, []byte{0}, []byte{0xff}, func(key, value []byte) (bool, error) {
+		SetStoredRecord(writes, key, value)
+		return true, nil
 	}))
 	require.NoError(t, writes.Commit())
-	h.engine = engine.NewOverlayEngine(lower)
+	removeGarbage(t, lower)
+	h.engine = engine.NewOverlayEngine(lower, ListEngineKinds())
 	return h.engine
-}
-
-func (*overlayHarness) closeEngine(require.TestingT) {}
-
-// pebbleHarness drops unsynced writes of Pebble's files. Its memtable is small enough to flush by itself.
-type pebbleHarness struct {
-	path   string
-	files  *vfs.MemFS
-	engine engine.Engine
-}
-
-func (h *pebbleHarness) crashEngine(t require.TestingT, random *rand.Rand) engine.Engine {
-	h.files = h.files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(2), RNG: random})
-	h.closeEngine(t)
-	var err error
-	h.engine, err = engine.OpenPebble(h.path, engine.PebbleOptions{CacheSize: 1 << 20, SegmentSize: 128 << 10, FileSystem: h.files})
-	require.NoError(t, err)
-	return h.engine
-}
-
-func (h *pebbleHarness) closeEngine(t require.TestingT) {
-	if database := h.engine; database != nil {
-		h.engine = nil
-		require.NoError(t, database.Close())
-	}
 }
 
 func buildStore(t require.TestingT, database engine.Engine, options Options, shard base.ShardID, log []raft.Entry) *Store {
@@ -109,8 +113,8 @@ func computeChecksum(t require.TestingT, image *Image) Checksum {
 }
 
 func listKeys(t require.TestingT, reader engine.Reader) (keys []string) {
-	require.NoError(t, reader.Scan([]byte{0}, []byte{0xff}, func(key, _ []byte) bool {
-		keys = append(keys, string(key))
+	require.NoError(t, reader.ScanRecords([]byte{0}, []byte{0xff}, func(cursor engine.Cursor) bool {
+		keys = append(keys, string(cursor.GetKey()))
 		return true
 	}))
 	return keys

@@ -8,16 +8,18 @@ import (
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/version"
+	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
 // The history of a shard has three parts (journal/history-layout.md):
 //
 //   - Each current value carries the epoch that wrote it.
-//   - The first change of a key in an epoch copies the replaced value to a kindUndo record. A value that was
+//   - The first change of a key in an epoch keeps the replaced value in a kindUndo record, which shares its body.
+//     A value that was
 //     written in epoch w and replaced in epoch r belongs to the snapshots k with w < k <= r, so at most one value
 //     of a key belongs to a snapshot. A new key needs no undo record, and a deleted key no tombstone.
-//   - A list of the written keys in log order, which finds the undo records to expire, the difference between two
-//     snapshots, and the keys of each command. Its end is in the shard's record, which each batch writes anyway.
+//   - A list of the written keys in log order, which finds the difference between two snapshots
+//     and the keys of each command. Its end is in the shard's record, which each batch writes anyway.
 
 // maxRecentChangesSize is the size at which shardRecord.recentChanges become a kindChanges record.
 const maxRecentChangesSize = 256
@@ -141,13 +143,17 @@ func (b *Batch) writeKey(handle *shardHandle, write *command.Write, version base
 
 // storeValue makes value the current one of key. Version zero deletes key.
 func (b *Batch) storeValue(handle *shardHandle, key []byte, value storedValue) {
-	b.key = append(appendKeyspacePrefix(b.key[:0], kindData, handle.Shard, handle.keyspace), key...)
+	b.key = handle.appendDataKey(b.key[:0], key)
 	if value.version == 0 {
 		b.writes.Delete(b.key)
 		return
 	}
 	b.value = appendValueHeader(b.value[:0], value.version, value.epoch)
-	b.writes.Set(b.key, b.value, value.body)
+	var origin engine.Origin
+	if offset, isLogged := codec.FindOffset(b.entry.Data, value.body); isLogged {
+		origin = engine.Origin{Version: base.ComputeVersion(b.entry.Term, b.entry.Index), Offset: uint32(offset)}
+	}
+	b.writes.SetLogged(b.key, b.value, value.body, origin)
 }
 
 func (b *Batch) recordHistory(handle *shardHandle, write *command.Write, version base.Version) error {
@@ -155,25 +161,44 @@ func (b *Batch) recordHistory(handle *shardHandle, write *command.Write, version
 		return nil // Every snapshot contains this write.
 	}
 	if b.epoch < handle.HistoryStart {
-		b.deleteUndoRecord(handle, write.Key)
 		return nil // Every readable snapshot contains this write.
 	}
-	stored, err := b.readData(handle, write.Key)
-	var replaced storedValue
-	if err == nil && len(stored) > 0 {
-		replaced, err = decodeValue(b.key, stored)
+	stored, err := b.readReplacedRecord(handle, write.Key)
+	if err != nil {
+		return err
 	}
+	replaced, err := decodeHeader(b.key, stored)
 	if err != nil {
 		return err
 	}
 	b.recordWriter(handle, version)
 	// A value that is written and replaced within one epoch is in no snapshot.
-	hasUndo := len(stored) > 0 && replaced.epoch != b.epoch
+	hasUndo := stored.Exists() && replaced.epoch != b.epoch
 	handle.recordChange(change{epoch: b.epoch, hasUndo: hasUndo, key: write.Key})
 	if !hasUndo {
 		return nil
 	}
-	return b.storeUndoRecord(handle, write.Key, b.omitLowerBody(stored, replaced))
+	b.key = appendUndoKey(b.key[:0], handle.Shard, handle.keyspace, write.Key, b.epoch)
+	b.writes.SetRecord(b.key, stored)
+	return nil
+}
+
+// readReplacedRecord leaves the engine key in b.key. A record has its whole body until it is flushed, and a command of
+// 100 KiB can replace the whole write buffer. So a large batch flushes that first, and then copies only addresses.
+func (b *Batch) readReplacedRecord(handle *shardHandle, userKey []byte) (engine.Record, error) {
+	const maxCopyingBatchSize = 8 << 20
+	b.key = handle.appendDataKey(b.key[:0], userKey)
+	record, err := b.readRecord(b.key)
+	if err != nil || len(record) <= maxCachedSize || b.writes.GetSize() <= maxCopyingBatchSize {
+		return record, err
+	}
+	if _, isChanged := b.writes.FindChange(b.key); isChanged {
+		return record, nil
+	}
+	if err := b.store.Flush(); err != nil {
+		return nil, err
+	}
+	return b.readRecord(b.key)
 }
 
 // recordEpochStart notes the version of the first command of an epoch, at which a consistent promotion divides the

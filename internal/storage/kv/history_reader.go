@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"iter"
@@ -15,7 +16,7 @@ import (
 
 // OpenView is OpenImage without the size estimate. It is safe on any goroutine.
 func (s *Store) OpenView(shard base.ShardID) (*Image, error) {
-	view := s.engine.OpenView()
+	view := s.engine.OpenView(shard)
 	record, err := loadShardRecord(view, shard)
 	if err != nil {
 		return nil, errors.Join(s.damage.observeError(shard, err), view.Close())
@@ -25,7 +26,7 @@ func (s *Store) OpenView(shard base.ShardID) (*Image, error) {
 
 func loadShardRecord(reader engine.Reader, shard base.ShardID) (shardRecord, error) {
 	key := appendShardPrefix(nil, kindShard, shard)
-	data, found, err := reader.Get(key, nil, engine.WholeValue)
+	data, found, err := reader.Get(key, nil)
 	if err != nil {
 		return shardRecord{}, err
 	}
@@ -88,7 +89,7 @@ func (p pastReader) isCurrent() bool { return p.record.lastChangeEpoch < p.epoch
 func (p pastReader) getValue(userKey []byte) (value storedValue, err error) {
 	key := make([]byte, 0, keyspacePrefixSize+len(userKey))
 	key = append(appendKeyspacePrefix(key, kindData, p.record.Shard, p.record.keyspace), userKey...)
-	stored, found, err := p.reader.Get(key, nil, engine.WholeValue)
+	stored, found, err := p.reader.Get(key, nil)
 	if err == nil && found {
 		value, err = decodeValue(key, stored)
 	}
@@ -99,7 +100,7 @@ func (p pastReader) getValue(userKey []byte) (value storedValue, err error) {
 	start := appendUndoKey(nil, p.record.Shard, p.record.keyspace, userKey, p.epoch)
 	end := appendUndoKey(nil, p.record.Shard, p.record.keyspace, userKey, base.MaxEpoch)
 	value = storedValue{}
-	err = scanRange(p.reader, start, end, func(key, stored []byte) (bool, error) {
+	err = engine.ScanValues(p.reader, start, end, func(key, stored []byte) (bool, error) {
 		replaced, err := decodeValue(key, bytes.Clone(stored))
 		if replaced.epoch < p.epoch {
 			value = replaced
@@ -118,16 +119,24 @@ func (p pastReader) scanReplacedValues(prefix, start, last []byte, limit int) (c
 		end = appendUndoKey(nil, p.record.Shard, p.record.keyspace, last, base.MaxEpoch)
 	}
 	builder := pageBuilder{limit: limit}
-	err := scanRange(p.reader, appendEscaped(keyspacePrefix, start), end, func(key, stored []byte) (bool, error) {
-		value, err := decodeValue(key, stored)
-		if err != nil || value.epoch >= p.epoch {
-			return true, err
-		}
+	var target []byte
+	// Of the records of a key, only the first one from p.epoch on can be old enough. The scan skips the others.
+	err := engine.ScanUntilError(p.reader, appendEscaped(keyspacePrefix, start), end, func(cursor engine.Cursor) (bool, error) {
+		key := cursor.GetKey()
 		userKey, replacedEpoch, err := decodeUndoKey(key[keyspacePrefixSize:])
-		if err != nil || replacedEpoch < p.epoch {
+		if err != nil {
+			return false, err
+		}
+		nextEpoch := base.MaxEpoch
+		if replacedEpoch < p.epoch {
+			nextEpoch = p.epoch
+		}
+		target = binary.BigEndian.AppendUint64(append(target[:0], key[:len(key)-epochSize]...), uint64(nextEpoch))
+		cursor.SkipTo(target)
+		if header, err := decodeHeader(key, cursor.GetRecord()); err != nil || replacedEpoch < p.epoch || header.epoch >= p.epoch {
 			return true, err
 		}
-		return builder.addItem(userKey, value.body, value.version), nil
+		return builder.addStoredItem(userKey, cursor)
 	})
 	return builder.page, err
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
 // Revision is the state in which the entries of Epoch left a key. An absent key has version zero.
@@ -56,7 +55,7 @@ func (s *Image) readRevision(userKey []byte, epoch base.Epoch, laterEpochs []bas
 	}
 	// getValue would find the same record with a scan. That bypasses the block cache, so it reads a block for each value.
 	key := appendUndoKey(nil, s.record.Shard, s.record.keyspace, userKey, laterEpochs[0])
-	stored, found, err := s.view.Get(key, nil, engine.WholeValue)
+	stored, found, err := s.view.Get(key, nil)
 	if err != nil || !found {
 		return storedValue{}, err
 	}

@@ -16,15 +16,15 @@ type scanCountingView struct {
 	scanCount int
 }
 
-func (v *scanCountingView) Scan(start, end []byte, visit func(key, value []byte) bool) error {
+func (v *scanCountingView) ScanRecords(start, end []byte, visit func(engine.Cursor) bool) error {
 	v.scanCount++
-	return v.View.Scan(start, end, visit)
+	return v.View.ScanRecords(start, end, visit)
 }
 
 func TestUnchangedShardIsNotScanned(t *testing.T) {
 	put := makePut(1, 1, "request", "key", []byte("value"))
 	put.Epoch = 5
-	image, err := buildStore(t, engine.NewMemoryEngine(), Options{}, 0, []raft.Entry{put}).OpenView(0)
+	image, err := buildStore(t, newTestEngine(), Options{}, 0, []raft.Entry{put}).OpenView(0)
 	require.NoError(t, err)
 	defer image.Close()
 	view := &scanCountingView{View: image.view}

@@ -52,11 +52,11 @@ func (s *changeScanner) readNext() (next change, found bool, err error) {
 func (s *changeScanner) fillBuffer() error {
 	start := s.unread.Start
 	s.buffer, s.unread.Start = nil, nil
-	err := s.reader.Scan(start, s.unread.End, func(key, changes []byte) bool {
+	err := engine.ScanValues(s.reader, start, s.unread.End, func(key, changes []byte) (bool, error) {
 		if s.buffer = append(s.buffer, changes...); len(s.buffer) >= changeBufferSize {
 			s.unread.Start = engine.MakeSuccessor(key)
 		}
-		return s.unread.Start == nil
+		return s.unread.Start == nil, nil
 	})
 	if s.unread.Start == nil {
 		s.buffer = append(s.buffer, s.recentChanges...)

@@ -13,7 +13,6 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
-	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
 // maxModelEpoch exceeds the epochs of most generated logs.
@@ -28,14 +27,10 @@ func truncateLog(log []raft.Entry, epoch base.Epoch) []raft.Entry {
 	return log[:sort.Search(len(log), func(index int) bool { return log[index].Epoch >= epoch })]
 }
 
-// expireHistory may change the shard between the search and the deletion.
 func (m *storeModel) expireHistory(t *rapid.T) {
 	shard, _ := m.drawShard(t)
 	epoch := drawEpoch(t)
-	expiry, err := m.store.FindExpiredHistory(shard, epoch, rapid.SampledFrom([]int{1, 1000}).Draw(t, "maxKeyCount"))
-	require.NoError(t, err)
-	rapid.SampledFrom([]func(*rapid.T){m.commit, m.apply, m.install, m.deleteShard}).Draw(t, "interleaved")(t)
-	m.batch.ExpireHistory(&expiry)
+	m.batch.ExpireHistory(shard, epoch)
 	m.expiredBefore[shard] = max(m.expiredBefore[shard], epoch)
 }
 
@@ -79,13 +74,13 @@ func (m *storeModel) verifyCompleteExpiry(t *rapid.T) {
 	m.crash(t) // This discards the staged snapshots.
 	for shard := range base.ShardID(modelShardCount) {
 		for state, _ := m.store.GetShardState(shard); state.NeedsExpiry(1000); state, _ = m.store.GetShardState(shard) {
-			expiry, err := m.store.FindExpiredHistory(shard, 1000, 10)
-			require.NoError(t, err)
-			m.batch.ExpireHistory(&expiry)
+			m.batch.ExpireHistory(shard, 1000)
 			m.expiredBefore[shard] = 1000
 			m.commit(t)
 		}
 	}
+	m.flush(t)
+	m.crash(t) // This runs the merges.
 	for _, key := range listKeys(t, m.store.engine) {
 		require.NotContains(t, []keyKind{kindChanges, kindUndo}, keyKind(key[0]))
 	}
@@ -106,7 +101,7 @@ func TestUndoRestoresKeysAndRequestIDs(t *testing.T) {
 		for range 2 {
 			log = append(log, makeUndo(log[len(log)-1], target))
 		}
-		view, err := buildStore(t, engine.NewMemoryEngine(), Options{}, 0, log).OpenView(0)
+		view, err := buildStore(t, newTestEngine(), Options{}, 0, log).OpenView(0)
 		require.NoError(t, err)
 		verifyQueries(t, expected, view.Query)
 		var requestIDs []string
@@ -126,11 +121,9 @@ func makeEpochPut(index base.LogIndex, epoch base.Epoch, key string) raft.Entry 
 
 func TestUndoWithoutHistoryRequiresRepair(t *testing.T) {
 	log := []raft.Entry{makeEpochPut(1, 1, "key"), makeEpochPut(2, 5, "key")}
-	store := buildStore(t, engine.NewMemoryEngine(), Options{}, 0, log)
-	expiry, err := store.FindExpiredHistory(0, 6, 10)
-	require.NoError(t, err)
+	store := buildStore(t, newTestEngine(), Options{}, 0, log)
 	batch := store.NewBatch()
-	batch.ExpireHistory(&expiry)
+	batch.ExpireHistory(0, 6)
 	require.ErrorIs(t, batch.Apply(0, []raft.Entry{makeUndo(log[1], 3)}, nil), ErrCorrupt)
 	require.NoError(t, batch.Commit())
 	state, _ := store.GetShardState(0)
@@ -139,12 +132,10 @@ func TestUndoWithoutHistoryRequiresRepair(t *testing.T) {
 }
 
 func TestLaggingReplicaExpiresEpochsThatItAppliesLate(t *testing.T) {
-	store := buildStore(t, engine.NewMemoryEngine(), Options{}, 0, []raft.Entry{makeEpochPut(1, 1, "key")})
+	store := buildStore(t, newTestEngine(), Options{}, 0, []raft.Entry{makeEpochPut(1, 1, "key")})
 	batch := store.NewBatch()
 	expireHistory := func() {
-		expiry, err := store.FindExpiredHistory(0, 1000, 1000)
-		require.NoError(t, err)
-		batch.ExpireHistory(&expiry)
+		batch.ExpireHistory(0, 1000)
 		require.NoError(t, batch.Commit())
 	}
 	expireHistory()
@@ -155,6 +146,7 @@ func TestLaggingReplicaExpiresEpochsThatItAppliesLate(t *testing.T) {
 	state, _ := store.GetShardState(0)
 	require.True(t, state.NeedsExpiry(1000))
 	expireHistory()
+	removeGarbage(t, store.engine)
 	for _, key := range listKeys(t, store.engine) {
 		require.NotEqual(t, kindChanges, keyKind(key[0]))
 	}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"iter"
 	"slices"
-	"sync"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -27,7 +26,7 @@ type Image struct {
 	view          engine.View
 	record        shardRecord
 	windowSeconds uint32
-	estimateSize  func() int64
+	estimatedSize int64
 	damage        *damageSet
 }
 
@@ -38,17 +37,16 @@ func (s *Store) OpenImage(shard base.ShardID) (*Image, error) {
 		return nil, err
 	}
 	image := &Image{record: record, windowSeconds: s.windowSeconds, damage: &s.damage}
-	image.estimateSize = sync.OnceValue(func() int64 { return s.estimateKeyspaceSize(shard, record.keyspace) })
-	image.view = s.engine.OpenView()
+	image.estimatedSize = s.estimateKeyspaceSize(shard, record.keyspace)
+	image.view = s.engine.OpenView(shard)
 	return image, nil
 }
 
 // GetMeta returns the Raft state at the image's index.
 func (s *Image) GetMeta() raft.ImageMeta { return s.record.Applied }
 
-// GetEstimatedSize returns the approximate size on disk, which omits data that is not flushed yet. The first call
-// reads the indexes of all tables that overlap the shard, which takes too long for an apply queue.
-func (s *Image) GetEstimatedSize() int64 { return s.estimateSize() }
+// GetEstimatedSize returns the approximate size on disk, which omits data that is not flushed yet.
+func (s *Image) GetEstimatedSize() int64 { return s.estimatedSize }
 
 // Query reads the image as Store.Query reads the shard.
 func (s *Image) Query(query *command.Query) (command.Page, error) {
@@ -119,9 +117,13 @@ func (s *Image) scanRecords(kinds []keyKind, cursor []byte, visit func(kind keyK
 		} else if len(cursor) > 0 && keyKind(cursor[0]) == kind {
 			start = slices.Concat(prefix, cursor[1:])
 		}
-		err := s.view.Scan(start, makePrefixEnd(prefix), func(key, value []byte) bool {
-			proceed = visit(kind, key[keyspacePrefixSize:], value)
-			return proceed
+		err := engine.ScanUntilError(s.view, start, makePrefixEnd(prefix), func(stored engine.Cursor) (bool, error) {
+			if s.record.isExpired(stored.GetKey()) {
+				return true, nil
+			}
+			value, err := stored.ReadValue()
+			proceed = err == nil && visit(kind, stored.GetKey()[keyspacePrefixSize:], value)
+			return proceed, err
 		})
 		if err == nil && proceed && kind == kindChanges && len(s.record.recentChanges) > 0 {
 			// The recent changes are sent as the record that sealChanges would make of them.

@@ -62,7 +62,7 @@ func (i *Installer) WriteChunk(data []byte) error {
 	i.header, i.cursor = &header, decoded.next
 	for _, record := range decoded.records {
 		i.batch.key = append(appendKeyspacePrefix(i.batch.key[:0], record.kind, shard, i.keyspace), record.key...)
-		i.batch.writes.Set(i.batch.key, record.value, nil)
+		SetStoredRecord(i.batch.writes, i.batch.key, record.value)
 	}
 	return i.batch.Commit()
 }
@@ -121,7 +121,7 @@ func deleteStagedKeyspace(writes engine.WriteBatch, shard base.ShardID, keyspace
 // discardIncompleteInstalls deletes the images that a previous process was staging.
 func discardIncompleteInstalls(reader engine.Reader, writes engine.WriteBatch) error {
 	prefix := []byte{byte(kindInstall)}
-	return scanRange(reader, prefix, makePrefixEnd(prefix), func(key, _ []byte) (bool, error) {
+	return engine.ScanValues(reader, prefix, makePrefixEnd(prefix), func(key, _ []byte) (bool, error) {
 		if len(key) != keyspacePrefixSize {
 			return false, makeRecordError(key)
 		}

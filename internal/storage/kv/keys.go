@@ -9,8 +9,7 @@ import (
 	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
-// keyKind is the first byte of an engine key. Kinds with different lifetimes are in separate ranges, so
-// that compacting one does not rewrite another. Integers in keys are big-endian.
+// keyKind is the first byte of an engine key. Integers in keys are big-endian.
 type keyKind byte
 
 const (
@@ -19,7 +18,7 @@ const (
 	// kindChanges is followed by the shard, the keyspace, and the epoch and log index of the last change in the value.
 	kindChanges keyKind = 'c'
 	// kindData is followed by the shard, the keyspace and the user's key. The value is a storedValue.
-	kindData keyKind = engine.SummarizedKind
+	kindData keyKind = 'd'
 	// kindInstall is followed by the shard and a keyspace that holds an incomplete image.
 	kindInstall keyKind = 'i'
 	// kindMetadata is the key of the storeRecord.
@@ -37,8 +36,8 @@ const (
 )
 
 const (
-	shardPrefixSize    = 5
-	keyspacePrefixSize = engine.SummarizedHeaderSize
+	shardPrefixSize    = engine.ShardPrefixSize
+	keyspacePrefixSize = shardPrefixSize + 1
 	periodSize         = 4
 	versionSize        = 8
 	epochSize          = 8
@@ -64,6 +63,10 @@ func appendShardPrefix(buffer []byte, kind keyKind, shard base.ShardID) []byte {
 
 func appendKeyspacePrefix(buffer []byte, kind keyKind, shard base.ShardID, keyspace keyspaceID) []byte {
 	return append(appendShardPrefix(buffer, kind, shard), byte(keyspace))
+}
+
+func (r *shardRecord) appendDataKey(buffer, userKey []byte) []byte {
+	return append(appendKeyspacePrefix(buffer, kindData, r.Shard, r.keyspace), userKey...)
 }
 
 func appendPeriodPrefix(buffer []byte, shard base.ShardID, keyspace keyspaceID, period uint32) []byte {
@@ -121,19 +124,6 @@ func deleteKeyspace(writes engine.Writer, shard base.ShardID, keyspace keyspaceI
 	for _, kind := range keyspaceKinds {
 		deletePrefix(writes, appendKeyspacePrefix(nil, kind, shard, keyspace))
 	}
-}
-
-// scanRange is Reader.Scan with a visit function that may fail.
-func scanRange(reader engine.Reader, start, end []byte, visit func(key, value []byte) (bool, error)) error {
-	var visitErr error
-	err := reader.Scan(start, end, func(key, value []byte) (proceed bool) {
-		proceed, visitErr = visit(key, value)
-		return proceed && visitErr == nil
-	})
-	if err != nil {
-		return err
-	}
-	return visitErr
 }
 
 // makeRecordError omits the user's part of key.

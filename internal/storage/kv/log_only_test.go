@@ -8,21 +8,13 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
-	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
 func TestDeletedLogOnlyShardLeavesNoRecord(t *testing.T) {
-	database := engine.NewMemoryEngine()
+	database := newTestEngine()
 	store, err := Open(database, Options{})
 	require.NoError(t, err)
-	listKeys := func() (keys []string) {
-		require.NoError(t, database.Scan([]byte{0}, []byte{0xff}, func(key, _ []byte) bool {
-			keys = append(keys, string(key))
-			return true
-		}))
-		return keys
-	}
-	initialKeys := listKeys()
+	initialKeys := listKeys(t, database)
 	data := command.AppendCommand(nil, &command.Command{
 		RequestID: []byte("request"), Writes: []command.Write{{Key: []byte("key"), Value: []byte("value")}},
 	})
@@ -35,8 +27,8 @@ func TestDeletedLogOnlyShardLeavesNoRecord(t *testing.T) {
 	require.NoError(t, batch.Apply(0, entries, nil))
 	require.NoError(t, batch.Archive(0, raft.EntryID{}, entries))
 	require.NoError(t, batch.Commit())
-	require.Greater(t, len(listKeys()), len(initialKeys))
+	require.Greater(t, len(listKeys(t, database)), len(initialKeys))
 	require.NoError(t, batch.DeleteShard(0))
 	require.NoError(t, batch.Commit())
-	require.Equal(t, initialKeys, listKeys())
+	require.Equal(t, initialKeys, listKeys(t, database))
 }

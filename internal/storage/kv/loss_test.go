@@ -42,7 +42,7 @@ func FuzzDecodeSalvagePlan(f *testing.F) {
 }
 
 func FuzzDecodeSalvageMessages(f *testing.F) {
-	records := []engine.Item{{Key: []byte("dkey"), Value: []byte("value")}}
+	records := []storedItem{{Key: []byte("dkey"), Value: []byte("value")}}
 	f.Add((&Excerpt{records: records}).Encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_, surveyErr := DecodeSurvey(data)

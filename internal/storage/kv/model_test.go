@@ -142,7 +142,7 @@ type storeModel struct {
 	logs    [modelShardCount][]raft.Entry
 	results [modelShardCount][]command.Result
 	pending modelState
-	// expiredBefore is the highest epoch that the test has passed to FindExpiredHistory.
+	// expiredBefore is the highest epoch that the test has passed to ExpireHistory.
 	expiredBefore [modelShardCount]base.Epoch
 	candidates    []modelState // the last flushed state, and each later committed one
 }
@@ -220,7 +220,7 @@ func (m *storeModel) deleteShard(t *rapid.T) {
 
 // openReference returns an image from another store, which applied the prefix in one batch.
 func (m *storeModel) openReference(t *rapid.T, shard base.ShardID, index int) *Image {
-	store := buildStore(t, engine.NewMemoryEngine(), m.options, shard, m.logs[shard][:index])
+	store := buildStore(t, newTestEngine(), m.options, shard, m.logs[shard][:index])
 	image, err := store.OpenImage(shard)
 	require.NoError(t, err)
 	return image
@@ -378,10 +378,8 @@ func TestStoreMatchesModel(t *testing.T) {
 	for name, newHarness := range engineHarnesses {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			path := t.TempDir()
 			rapid.Check(t, func(t *rapid.T) {
-				m := &storeModel{harness: newHarness(path), candidates: []modelState{{}}}
-				defer m.harness.closeEngine(t)
+				m := &storeModel{harness: newHarness(), candidates: []modelState{{}}}
 				m.options = Options{DeduplicationWindow: modelWindow, FilterMemorySize: rapid.SampledFrom([]int64{0, 200}).Draw(t, "filterMemory")}
 				random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "logSeed"), 0))
 				for shard := range base.ShardID(modelShardCount) {

@@ -15,7 +15,7 @@ var errUnknownRecord = fmt.Errorf("%w: no replica has supplied the record", ErrC
 // fails with ErrCorrupt, and a write makes a record known. A Batch on it therefore gives a command its true outcome, or
 // refuses it.
 type partialState struct {
-	*engine.MemoryEngine
+	engine.Engine
 	// unknown and written are valid after foldChanges.
 	unknown, written Loss
 	// isKnownByKey has the later changes of single records. Inserting each into a Loss would take quadratic time.
@@ -27,30 +27,39 @@ type partialState struct {
 }
 
 // Get implements engine.Reader.
-func (s *partialState) Get(key, buffer []byte, maxSize int) ([]byte, bool, error) {
+func (s *partialState) Get(key, buffer []byte) ([]byte, bool, error) {
+	record, err := s.GetRecord(key, nil)
+	if !record.Exists() {
+		return buffer, false, err
+	}
+	return append(buffer, record.GetHead()...), true, nil // An engine without files separates no body.
+}
+
+// GetRecord implements engine.Reader.
+func (s *partialState) GetRecord(key, buffer []byte) (engine.Record, error) {
 	lossKey := findLossKey(key)
 	isKnown, isChanged := s.isKnownByKey[string(lossKey)]
 	isUnknown := s.isDiverged || !isKnown && (isChanged || s.unknown.containsRecord(lossKey))
 	if allTombstones.containsRecord(lossKey) && (isUnknown || s.lacksTombstones) {
 		if !s.needsTombstones {
 			s.lacksTombstones = true
-			return buffer, false, nil
+			return nil, nil
 		}
 		isUnknown = true
 	}
 	if lossKey != nil && isUnknown {
-		return buffer, false, errUnknownRecord
+		return nil, errUnknownRecord
 	}
-	return s.MemoryEngine.Get(key, buffer, maxSize)
+	return s.Engine.GetRecord(key, buffer)
 }
 
-// Scan implements engine.Reader.
-func (s *partialState) Scan(start, end []byte, visit func(key, value []byte) bool) error {
+// ScanRecords implements engine.Reader.
+func (s *partialState) ScanRecords(start, end []byte, visit func(engine.Cursor) bool) error {
 	s.foldChanges()
 	if s.isDiverged || len(computeScratchLoss(start, end).intersectLoss(s.unknown)) > 0 {
 		return errUnknownRecord
 	}
-	return s.MemoryEngine.Scan(start, end, visit)
+	return s.Engine.ScanRecords(start, end, visit)
 }
 
 func computeScratchLoss(start, end []byte) Loss {
@@ -59,7 +68,7 @@ func computeScratchLoss(start, end []byte) Loss {
 
 // NewWriteBatch implements engine.Engine.
 func (s *partialState) NewWriteBatch() engine.WriteBatch {
-	return partialBatch{s.MemoryEngine.NewWriteBatch(), s}
+	return partialBatch{s.Engine.NewWriteBatch(), s}
 }
 
 // markWritten records that a command has written changed, or with !isKnown, that it may have.
@@ -100,12 +109,12 @@ func (s *partialState) foldRanges(changed Loss, isKnown bool) {
 }
 
 // loadRecords makes ranges known, with records as their contents. It must follow foldChanges.
-func (s *partialState) loadRecords(ranges Loss, records []engine.Item) error {
+func (s *partialState) loadRecords(ranges Loss, records []storedItem) error {
 	outdated, err := s.listRecords(ranges)
 	if err != nil {
 		return err
 	}
-	writes := s.MemoryEngine.NewWriteBatch()
+	writes := s.Engine.NewWriteBatch()
 	for _, record := range outdated {
 		writes.Delete(new(shardRecord).makeEngineKey(record.Key))
 	}
@@ -117,10 +126,10 @@ func (s *partialState) loadRecords(ranges Loss, records []engine.Item) error {
 }
 
 // listRecords includes the outdated values of unknown records.
-func (s *partialState) listRecords(ranges Loss) (records []engine.Item, err error) {
+func (s *partialState) listRecords(ranges Loss) (records []storedItem, err error) {
 	for ; len(ranges) > 0 && err == nil; ranges = ranges[1:] {
-		err = visitRange(s.MemoryEngine, new(shardRecord).makeEngineRange(ranges[0]), func(key, value []byte) bool {
-			records = append(records, engine.Item{Key: findLossKey(key), Value: bytes.Clone(value)})
+		err = visitRange(s.Engine, new(shardRecord).makeEngineRange(ranges[0]), func(key, value []byte) bool {
+			records = append(records, storedItem{Key: findLossKey(key), Value: bytes.Clone(value)})
 			return true
 		})
 	}
@@ -140,13 +149,19 @@ func (b partialBatch) markKnown(key []byte) {
 }
 
 func (b partialBatch) Set(key, header, body []byte) {
-	b.markKnown(key)
-	b.WriteBatch.Set(key, header, body)
+	b.SetLogged(key, header, body, engine.Origin{})
 }
 
-func (b partialBatch) Delete(key []byte) {
+func (b partialBatch) SetLogged(key, header, body []byte, origin engine.Origin) {
 	b.markKnown(key)
-	b.WriteBatch.Delete(key)
+	b.WriteBatch.SetLogged(key, header, body, origin)
+}
+
+func (b partialBatch) Delete(key []byte) { b.SetRecord(key, nil) }
+
+func (b partialBatch) SetRecord(key []byte, record engine.Record) {
+	b.markKnown(key)
+	b.WriteBatch.SetRecord(key, record)
 }
 
 func (b partialBatch) DeleteRange(start, end []byte) {

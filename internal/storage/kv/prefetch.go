@@ -58,7 +58,7 @@ func (b *Batch) Prefetch() {
 	b.store.engine.MarkPossibleKeys(p.keys, p.isPossible)
 	for index, key := range p.keys {
 		if !p.isPossible[index] {
-			b.conditionValues.Delete(key)
+			b.knownRecords.Delete(key)
 		}
 	}
 	clear(p.commands)
@@ -104,11 +104,11 @@ func (b *Batch) collectKeys(planned *plannedCommand) {
 }
 
 func (p *prefetchState) loadRequestFilters() {
-	var sum uint64
+	var sum byte
 	for _, planned := range p.commands {
 		for index := range planned.handle.filters {
-			if words := planned.handle.filters[index].words; words != nil {
-				sum += words.LoadWord(planned.requestHash)
+			if lines := planned.handle.filters[index].lines; lines != nil {
+				sum += lines.LoadLine(planned.requestHash)
 			}
 		}
 	}

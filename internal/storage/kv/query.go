@@ -16,7 +16,7 @@ func (s *Store) Query(shard base.ShardID, query *command.Query) (command.Page, e
 }
 
 // OpenReadSession returns a reader for QueryThrough. The caller must close it.
-func (s *Store) OpenReadSession() engine.ReadSession { return s.engine.OpenReadSession() }
+func (s *Store) OpenReadSession() engine.View { return s.engine.OpenReadSession() }
 
 // QueryThrough is Query with a reader of the store's current state.
 func (s *Store) QueryThrough(reader engine.Reader, shard base.ShardID, query *command.Query) (command.Page, error) {
@@ -94,12 +94,11 @@ func (p pastReader) scanCurrentValues(prefix, start, last []byte, limit int) (co
 		end = slices.Concat(keyspacePrefix, last, []byte{0})
 	}
 	builder := pageBuilder{limit: limit}
-	err := scanRange(p.reader, slices.Concat(keyspacePrefix, start), end, func(key, stored []byte) (bool, error) {
-		value, err := decodeValue(key, stored)
-		if err != nil || value.epoch >= p.epoch {
+	err := engine.ScanUntilError(p.reader, slices.Concat(keyspacePrefix, start), end, func(cursor engine.Cursor) (bool, error) {
+		if header, err := decodeHeader(cursor.GetKey(), cursor.GetRecord()); err != nil || header.epoch >= p.epoch {
 			return true, err
 		}
-		return builder.addItem(key[keyspacePrefixSize:], value.body, value.version), nil
+		return builder.addStoredItem(cursor.GetKey()[keyspacePrefixSize:], cursor)
 	})
 	return builder.page, err
 }
@@ -110,10 +109,29 @@ type pageBuilder struct {
 	limit, size int
 }
 
+// checkRoom is called for an item that exists. It returns false if the page is full.
+func (b *pageBuilder) checkRoom() bool {
+	isFull := len(b.page.Items) == b.limit || b.size >= command.MaxPageSize
+	b.page.HasMore = b.page.HasMore || isFull
+	return !isFull
+}
+
+// addStoredItem is addItem for the value at cursor, which it reads only if the page has room.
+func (b *pageBuilder) addStoredItem(userKey []byte, cursor engine.Cursor) (bool, error) {
+	if !b.checkRoom() {
+		return false, nil
+	}
+	stored, err := cursor.ReadValue()
+	if err != nil {
+		return false, err
+	}
+	value, err := decodeValue(cursor.GetKey(), stored)
+	return err == nil && b.addItem(userKey, value.body, value.version), err
+}
+
 // addItem copies its arguments. It returns false if the page was full.
 func (b *pageBuilder) addItem(key, value []byte, version base.Version) bool {
-	if len(b.page.Items) == b.limit || b.size >= command.MaxPageSize {
-		b.page.HasMore = true
+	if !b.checkRoom() {
 		return false
 	}
 	data := slices.Concat(key, value)

@@ -15,9 +15,8 @@ const removalItemSize = 256
 
 // OpenOverlay returns a copy of s that keeps its changes in memory. A shard of s must not change while its copy is in use.
 func (s *Store) OpenOverlay() (*Store, error) {
-	overlay, err := Open(engine.NewOverlayEngine(s.engine), Options{})
+	overlay, err := Open(engine.NewOverlayEngine(s.engine, ListEngineKinds()), Options{})
 	if err == nil {
-		overlay.lower = s.engine
 		overlay.listsAllWrites.Store(s.listsAllWrites.Load())
 	}
 	return overlay, err
@@ -32,7 +31,6 @@ type RemovalReader struct {
 
 	lastVersion base.Version
 	image       *Image
-	lower       engine.Reader
 	requests    requestWindow
 	// items are the rest of the current epoch. next is the first change after that epoch, unless its epoch is zero.
 	items   []removalItem
@@ -68,7 +66,7 @@ func (s *Store) OpenRemoval(
 		return nil, err
 	}
 	r := &RemovalReader{
-		lastVersion: lastVersion, image: image, lower: s.lower,
+		lastVersion: lastVersion, image: image,
 		requests: requestWindow{image: image, maxCount: maxWindowRequestCount},
 		changes:  makeChangeScanner(image.view, record, epoch),
 	}
@@ -110,27 +108,13 @@ func (r *RemovalReader) addItem(page *RemovalPage, item *removalItem) error {
 		piece.Requests, page.Size = append(piece.Requests, *item.request), page.Size+removalItemSize+item.request.GetSize()
 		return nil
 	}
-	value, err := r.readValue(item.key, item.epoch)
+	value, err := pastReader{r.image.view, &r.image.record, item.epoch + 1}.getValue(item.key)
 	piece.Writes = append(piece.Writes, command.ExportedWrite{
 		Write:   command.Write{Key: item.key, Value: value.body, Delete: value.version == 0},
 		Version: cmp.Or(value.version, item.version),
 	})
 	page.Size += removalItemSize + len(item.key) + len(value.body)
 	return err
-}
-
-// readValue returns the value that epoch left in key.
-func (r *RemovalReader) readValue(key []byte, epoch base.Epoch) (storedValue, error) {
-	value, err := pastReader{r.image.view, &r.image.record, epoch + 1}.getValue(key)
-	if err != nil || value.version == 0 || len(value.body) > 0 {
-		return value, err
-	}
-	// The overlay may have omitted the body; see Batch.omitLowerBody.
-	stored, err := pastReader{r.lower, &r.image.record, base.MaxEpoch}.getValue(key)
-	if stored.version == value.version {
-		value = stored
-	}
-	return value, err
 }
 
 // advanceEpoch makes followingItems current, and reads ahead to learn whether they are the last.

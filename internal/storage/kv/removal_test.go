@@ -14,7 +14,6 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/protocol/raft"
-	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
 // removalLog is a random log whose entries from removedIndex on have the epoch target or a later one.
@@ -103,7 +102,7 @@ func openRemoval(t *testing.T, store *Store, unapplied []raft.Entry, target base
 func TestRemovalUnitsMatchModel(t *testing.T) {
 	for seed := range uint64(200) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		log, store := drawRemovalLog(random), buildStore(t, engine.NewMemoryEngine(), Options{}, 0, nil)
+		log, store := drawRemovalLog(random), buildStore(t, newTestEngine(), Options{}, 0, nil)
 		listsAllWrites := seed%4 != 0
 		if listsAllWrites {
 			store.RaiseVersion(version.V3)
@@ -152,7 +151,7 @@ func listReplicatedRecords(t *testing.T, store *Store) (records []string) {
 func TestInterruptedUndoRestoresEarlierState(t *testing.T) {
 	for seed := range uint64(60) {
 		random := rand.New(rand.NewPCG(seed, 1))
-		harness := engineHarnesses[[]string{"memory", "pebble"}[seed%2]](t.TempDir())
+		harness := engineHarnesses["disk"]()
 		log := drawRemovalLog(random)
 		store := buildStore(t, harness.crashEngine(t, random), Options{}, 0, log.entries)
 		require.NoError(t, store.Flush())
@@ -176,9 +175,8 @@ func TestInterruptedUndoRestoresEarlierState(t *testing.T) {
 		undo.Index, undo.Data = undo.Index+1, command.AppendUndo(nil, command.Undo{Target: log.target})
 		require.NoError(t, batch.Apply(0, []raft.Entry{undo}, nil))
 		require.NoError(t, batch.Commit())
-		expected := buildStore(t, engine.NewMemoryEngine(), Options{}, 0, log.entries[:log.removedIndex])
+		expected := buildStore(t, newTestEngine(), Options{}, 0, log.entries[:log.removedIndex])
 		require.Equal(t, listReplicatedRecords(t, expected), listReplicatedRecords(t, store), "seed=%d", seed)
-		harness.closeEngine(t)
 	}
 }
 
@@ -197,16 +195,18 @@ func reinstallShard(t *testing.T, store *Store) {
 func TestRemovalCopiesNoStoredValueIntoMemory(t *testing.T) {
 	put, overwrite := makePut(1, 0, "", "key", make([]byte, 1000)), makePut(2, 0, "", "key", nil)
 	put.Epoch, overwrite.Epoch = 1, 2
-	reader := openRemoval(t, buildStore(t, engine.NewMemoryEngine(), Options{}, 0, []raft.Entry{put}), []raft.Entry{overwrite}, 1)
-	stored, found, err := reader.image.view.Get(appendUndoKey(nil, 0, 0, []byte("key"), 2), nil, engine.WholeValue)
+	store := buildStore(t, newTestEngine(), Options{}, 0, []raft.Entry{put})
+	require.NoError(t, store.Flush())
+	reader := openRemoval(t, store, []raft.Entry{overwrite}, 1)
+	stored, err := reader.image.view.GetRecord(appendUndoKey(nil, 0, 0, []byte("key"), 2), nil)
 	require.NoError(t, err)
-	require.True(t, found)
+	require.True(t, stored.Exists())
 	require.Less(t, len(stored), 100)
 }
 
 func TestUndoWithoutReplacedValueChangesNothing(t *testing.T) {
 	log := []raft.Entry{makeEpochPut(1, 1, "old"), makeEpochPut(2, 2, "new"), makeEpochPut(3, 2, "old")}
-	store := buildStore(t, engine.NewMemoryEngine(), Options{}, 0, log)
+	store := buildStore(t, newTestEngine(), Options{}, 0, log)
 	batch, expected := store.NewBatch(), listReplicatedRecords(t, store)
 	batch.writes.Delete(appendUndoKey(nil, 0, 0, []byte("old"), 2))
 	for isDone := false; !isDone; {

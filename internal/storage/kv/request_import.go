@@ -7,6 +7,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
 // StoredRequest is a remembered request ID. Those of one Period expire together.
@@ -38,7 +39,7 @@ func (s *Image) IterateRequestsAndRewinds(first, end base.Epoch) iter.Seq2[Store
 		highestEpoch, proceed := s.record.GetLastCommandEpoch(), true
 		for period := newest; period >= oldest && highestEpoch >= first && proceed; period-- {
 			prefix := appendPeriodPrefix(nil, s.record.Shard, s.record.keyspace, period)
-			err := scanRange(s.view, prefix, makePrefixEnd(prefix), func(key, value []byte) (bool, error) {
+			err := engine.ScanValues(s.view, prefix, makePrefixEnd(prefix), func(key, value []byte) (bool, error) {
 				record, err := decodeSlot(key[len(prefix):], value)
 				if err != nil || len(key) == len(prefix) {
 					return false, makeRecordError(key)

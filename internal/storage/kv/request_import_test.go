@@ -17,10 +17,10 @@ type recordCountingView struct {
 	recordCount int
 }
 
-func (v *recordCountingView) Scan(start, end []byte, visit func(key, value []byte) bool) error {
-	return v.View.Scan(start, end, func(key, value []byte) bool {
+func (v *recordCountingView) ScanRecords(start, end []byte, visit func(engine.Cursor) bool) error {
+	return v.View.ScanRecords(start, end, func(cursor engine.Cursor) bool {
 		v.recordCount++
-		return visit(key, value)
+		return visit(cursor)
 	})
 }
 
@@ -32,7 +32,7 @@ func TestIterateRequestsSkipsEarlierPeriods(t *testing.T) {
 		entry.Epoch = base.Epoch(index)
 		log = append(log, entry)
 	}
-	image, err := buildStore(t, engine.NewMemoryEngine(), Options{}, 0, log).OpenView(0)
+	image, err := buildStore(t, newTestEngine(), Options{}, 0, log).OpenView(0)
 	require.NoError(t, err)
 	defer image.Close()
 	view := &recordCountingView{View: image.view}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
 // After a restore or a revert, one request ID can have several records: a removed write is executed again, and a later
@@ -88,7 +89,7 @@ func (s *Image) ListRewinds(epoch base.Epoch) (command.Rewinds, error) {
 	for period, newest := s.GetRequestPeriods(); period <= newest; period++ {
 		prefix := appendPeriodPrefix(nil, s.record.Shard, s.record.keyspace, period)
 		start, end := slices.Concat(prefix, makeSlotID(nil, 0)), slices.Concat(prefix, makeSlotID(nil, math.MaxUint32))
-		err := scanRange(s.view, start, end, func(key, value []byte) (bool, error) {
+		err := engine.ScanValues(s.view, start, end, func(key, value []byte) (bool, error) {
 			record, err := decodeSlot(key[len(prefix):], value)
 			if err != nil {
 				return false, makeRecordError(key)

@@ -13,7 +13,6 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
-	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
 // keyWrite is the part of one request that goes to one key.
@@ -30,7 +29,7 @@ type rewindModel struct {
 }
 
 func newRewindModel(t *rapid.T) *rewindModel {
-	store := buildStore(t, engine.NewMemoryEngine(), Options{}, 0, nil)
+	store := buildStore(t, newTestEngine(), Options{}, 0, nil)
 	return &rewindModel{T: t, store: store, present: map[keyWrite]bool{}, snapshots: make([]map[keyWrite]bool, 2)}
 }
 

@@ -9,7 +9,6 @@ import (
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
-	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
 // maxSalvageBatchSize bounds the batches in which a salvage writes the records that it has recovered.
@@ -57,7 +56,7 @@ type SalvagePatch struct {
 	Loss Loss
 	// records are the new contents of replaced, which covers Loss. Their keys are like the bounds of a Loss.
 	replaced Loss
-	records  []engine.Item
+	records  []storedItem
 	// unreadable is the part of replaced that the replica cannot read.
 	unreadable Loss
 	result     shardRecord
@@ -104,13 +103,13 @@ func (s *Store) SalvageShard(shard base.ShardID, patch *SalvagePatch) error {
 	batch.markChanged(handle)
 	handle.Fault, handle.discarded = FaultDiscarded, patch.unreadable
 	batch.deleteRecords(handle, patch.unreadable)
-	var remaining []engine.Item
+	var remaining []storedItem
 	for _, record := range patch.records {
 		if !patch.unreadable.containsRecord(record.Key) {
 			remaining = append(remaining, record)
 			continue
 		}
-		batch.writes.Set(handle.makeEngineKey(record.Key), record.Value, nil)
+		SetStoredRecord(batch.writes, handle.makeEngineKey(record.Key), record.Value)
 		if batch.writes.GetSize() > maxSalvageBatchSize {
 			if err := batch.Commit(); err != nil {
 				return err
@@ -119,7 +118,7 @@ func (s *Store) SalvageShard(shard base.ShardID, patch *SalvagePatch) error {
 	}
 	batch.deleteRecords(handle, patch.replaced.subtractLoss(patch.unreadable))
 	for _, record := range remaining {
-		batch.writes.Set(handle.makeEngineKey(record.Key), record.Value, nil)
+		SetStoredRecord(batch.writes, handle.makeEngineKey(record.Key), record.Value)
 	}
 	batch.adoptSalvagedRecord(handle, &patch.result)
 	// Which values are unreadable can change with a restart, so the result must be durable before it is copied.

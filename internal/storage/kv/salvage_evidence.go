@@ -7,7 +7,6 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
-	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
 // A merger may lack an input of a command that a later replica has applied. The records of that replica usually tell the
@@ -58,7 +57,7 @@ func (m *merger) findPerformedWrites(entry *raft.Entry, decoded *command.Command
 	return nil, false, nil
 }
 
-func (e commandEvidence) evaluateKey(record engine.Item) (_ []command.Write, isProven bool) {
+func (e commandEvidence) evaluateKey(record storedItem) (_ []command.Write, isProven bool) {
 	key := record.Key[1:]
 	value, err := decodeValue(nil, record.Value)
 	if err != nil || value.version > e.version {

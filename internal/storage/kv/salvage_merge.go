@@ -134,7 +134,7 @@ func (m *merger) mergeSources(sources []*SalvageSource, pending []raft.Entry) er
 }
 
 func (m *merger) openState() error {
-	m.state = &partialState{MemoryEngine: engine.NewMemoryEngine(), isKnownByKey: map[string]bool{}}
+	m.state = &partialState{Engine: engine.NewOverlayEngine(nil, ListEngineKinds()), isKnownByKey: map[string]bool{}}
 	store, err := Open(m.state, Options{DeduplicationWindow: time.Duration(m.target.windowSeconds) * time.Second})
 	if err != nil {
 		return err
@@ -195,7 +195,7 @@ func (m *merger) loadUnchangedKeys(source *SalvageSource, entries []raft.Entry) 
 	return m.loadUnknownRecords(source, MergeLosses(source.Unreadable, m.state.unknown.subtractLoss(unchanged)), entries)
 }
 
-func (m *merger) readRecords(source *SalvageSource, ranges Loss) (records []engine.Item, err error) {
+func (m *merger) readRecords(source *SalvageSource, ranges Loss) (records []storedItem, err error) {
 	for len(ranges) > 0 {
 		count := 0
 		for size := 0; count < len(ranges) && size < command.MaxRequestSize/2; count++ {

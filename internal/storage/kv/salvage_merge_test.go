@@ -13,6 +13,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/enginetest"
 )
 
 const mergeKeyCount, mergeEntryCount = 12, 60
@@ -94,7 +95,7 @@ func drawMergeScenario(t *testing.T, seed uint64) *mergeScenario {
 	if !s.hasAllOutcomes {
 		s.options.DeduplicationWindow = 20 * time.Second
 	}
-	s.intact = buildStore(t, engine.NewMemoryEngine(), s.options, 0, nil)
+	s.intact = buildStore(t, newTestEngine(), s.options, 0, nil)
 	for index := 1; index <= mergeEntryCount; index++ {
 		drawn := s.drawCommand()
 		entry, result := s.applyCommand(s.intact, &drawn, index)
@@ -111,10 +112,11 @@ func drawMergeScenario(t *testing.T, seed uint64) *mergeScenario {
 }
 
 func (s *mergeScenario) buildDamagedStore(appliedCount int) *Store {
-	database := engine.NewMemoryEngine()
-	store := buildStore(s.t, database, s.options, 0, s.entries[:appliedCount])
+	database := enginetest.NewOpenDisk(ListEngineKinds())
+	store := buildStore(s.t, database.GetEngine(), s.options, 0, s.entries[:appliedCount])
 	var keys [][]byte
-	require.NoError(s.t, database.Scan([]byte{byte(kindChanges)}, []byte{byte(kindShard)}, func(key, _ []byte) bool {
+	require.NoError(s.t, store.engine.ScanRecords([]byte{byte(kindChanges)}, []byte{byte(kindShard)}, func(cursor engine.Cursor) bool {
+		key := cursor.GetKey()
 		if kind := keyKind(key[0]); kind == kindData || !s.hasAllOutcomes && (kind == kindRequest || kind == kindChanges) {
 			keys = append(keys, slices.Clone(key))
 		}
@@ -227,7 +229,7 @@ func TestRestoreContinuesAfterSalvage(t *testing.T) {
 	for index := range entries {
 		entries[index].Index, entries[index].Term = base.LogIndex(index+1), 1
 	}
-	store := buildStore(t, engine.NewMemoryEngine(), Options{}, 0, entries[:2])
+	store := buildStore(t, newTestEngine(), Options{}, 0, entries[:2])
 	source := surveyStore(t, store, entries)
 	source.Unreadable = allUserKeys
 	patch, err := MergeReplicas(source, []*SalvageSource{source}, 3)

@@ -37,7 +37,7 @@ func (s *Store) FindUnreadableRecords(shard base.ShardID, damagedRanges []engine
 	for _, kind := range lossKinds {
 		prefix := appendKeyspacePrefix(nil, kind, shard, record.keyspace)
 		for _, part := range (Loss{makePrefixRange(prefix)}).subtractLoss(damagedRanges) {
-			keys, err := s.engine.FindUnreadableValues(part)
+			keys, err := engine.FindUnreadableValues(s.engine, part)
 			if err != nil {
 				return nil, fmt.Errorf("shard=%d has damage whose keys are not located yet: %w", shard, err)
 			}
@@ -99,7 +99,7 @@ func DecodeSurvey(data []byte) (*Survey, error) {
 type Excerpt struct {
 	Applied raft.EntryID
 	// The keys of records are like the bounds of a Loss.
-	records []engine.Item
+	records []storedItem
 	hasMore bool
 }
 
@@ -115,7 +115,7 @@ func DecodeExcerpt(data []byte) (*Excerpt, error) {
 	return excerpt, reader.Finish()
 }
 
-func appendLossRecords(buffer []byte, records []engine.Item) []byte {
+func appendLossRecords(buffer []byte, records []storedItem) []byte {
 	for _, record := range records {
 		buffer = codec.AppendBytes(codec.AppendBytes(buffer, record.Key), record.Value)
 	}
@@ -123,9 +123,9 @@ func appendLossRecords(buffer []byte, records []engine.Item) []byte {
 }
 
 // readLossRecords reads the rest of reader.
-func readLossRecords(reader *codec.Reader) (records []engine.Item) {
+func readLossRecords(reader *codec.Reader) (records []storedItem) {
 	for reader.GetRemaining() > 0 {
-		record := engine.Item{Key: reader.ReadBytes(), Value: reader.ReadBytes()}
+		record := storedItem{Key: reader.ReadBytes(), Value: reader.ReadBytes()}
 		if len(record.Key) == 0 || !slices.Contains(lossKinds[:], keyKind(record.Key[0])) {
 			reader.Fail()
 		}
@@ -141,7 +141,7 @@ func (s *Image) ReadExcerpt(ranges Loss) (*Excerpt, error) {
 	}
 	excerpt, size := &Excerpt{Applied: s.record.Applied.EntryID}, 0
 	addRecord := func(key, value []byte) bool {
-		excerpt.records = append(excerpt.records, engine.Item{Key: findLossKey(key), Value: bytes.Clone(value)})
+		excerpt.records = append(excerpt.records, storedItem{Key: findLossKey(key), Value: bytes.Clone(value)})
 		size += len(key) + len(value)
 		excerpt.hasMore = size >= maxExcerptSize
 		return !excerpt.hasMore
@@ -154,12 +154,12 @@ func (s *Image) ReadExcerpt(ranges Loss) (*Excerpt, error) {
 	return excerpt, nil
 }
 
-// visitRange is Reader.Scan, except that it uses the cheaper Get for a single key.
+// visitRange is engine.ScanValues, except that it uses the cheaper Get for a single key.
 func visitRange(reader engine.Reader, keys engine.KeyRange, visit func(key, value []byte) bool) error {
 	if !isSingleKey(keys) {
-		return reader.Scan(keys.Start, keys.End, visit)
+		return engine.ScanValues(reader, keys.Start, keys.End, func(key, value []byte) (bool, error) { return visit(key, value), nil })
 	}
-	value, found, err := reader.Get(keys.Start, nil, engine.WholeValue)
+	value, found, err := reader.Get(keys.Start, nil)
 	if err == nil && found {
 		visit(keys.Start, value)
 	}
@@ -190,7 +190,7 @@ func (s *Image) ListChangedKeys(earlier raft.EntryID, earlierEpoch base.Epoch) (
 		lastEpoch = c.epoch
 	}
 	start := appendChangesPrefix(nil, record.Shard, record.keyspace, earlierEpoch)
-	err := scanRange(s.view, start, makePrefixEnd(start[:keyspacePrefixSize]), func(_, changes []byte) (bool, error) {
+	err := engine.ScanValues(s.view, start, makePrefixEnd(start[:keyspacePrefixSize]), func(_, changes []byte) (bool, error) {
 		return true, visitAllChanges(changes, addChange)
 	})
 	err = errors.Join(err, visitAllChanges(record.recentChanges, addChange))

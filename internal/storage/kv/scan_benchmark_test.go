@@ -10,15 +10,12 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
-	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
 // BenchmarkScanOfManyShards looks for an absent prefix in half of the shards of a store, as their leader would.
 func BenchmarkScanOfManyShards(b *testing.B) {
 	const shardCount, keysPerShard = 10_000, 45
-	database, err := engine.OpenPebble(b.TempDir(), engine.PebbleOptions{})
-	require.NoError(b, err)
-	defer database.Close()
+	database := openFileEngine(b, b.TempDir(), 0)
 	store := buildStore(b, database, Options{}, shardCount, nil)
 	batch, random, value := store.NewBatch(), rand.NewChaCha8([32]byte{}), make([]byte, 256)
 	for index := range base.LogIndex(keysPerShard) {

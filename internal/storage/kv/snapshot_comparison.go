@@ -7,6 +7,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
 // FindUnchangedItems reports, for each item of a sorted page, whether the current value of its key was written before
@@ -19,7 +20,7 @@ func (s *Image) FindUnchangedItems(page []command.Item, epoch base.Epoch) ([]boo
 	prefix := appendKeyspacePrefix(nil, kindData, s.record.Shard, s.record.keyspace)
 	start, end := slices.Concat(prefix, page[0].Key), slices.Concat(prefix, page[len(page)-1].Key, []byte{0})
 	compareKey := func(item command.Item, key []byte) int { return bytes.Compare(item.Key, key) }
-	err := scanRange(s.view, start, end, func(key, stored []byte) (bool, error) {
+	err := engine.ScanValues(s.view, start, end, func(key, stored []byte) (bool, error) {
 		value, err := decodeValue(key, stored)
 		if index, found := slices.BinarySearchFunc(page, key[keyspacePrefixSize:], compareKey); found {
 			isUnchanged[index] = value.epoch < epoch

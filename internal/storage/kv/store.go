@@ -49,8 +49,6 @@ type Store struct {
 	damage        damageSet
 	// listsAllWrites is the value of change.listsAllWrites from now on.
 	listsAllWrites atomic.Bool
-	// lower is nil, except that a result of OpenOverlay has the engine of its origin.
-	lower engine.Reader
 
 	shardTable
 }
@@ -67,7 +65,7 @@ func Open(database engine.Engine, options Options) (*Store, error) {
 	s := &Store{engine: database, windowSeconds: windowSeconds, damage: damageSet{shards: map[base.ShardID]bool{}}}
 	s.filterBudget.remainingSize.Store(cmp.Or(options.FilterMemorySize, defaultFilterMemorySize))
 	prefix := []byte{byte(kindShard)}
-	err = scanRange(database, prefix, makePrefixEnd(prefix), func(key, value []byte) (bool, error) {
+	err = engine.ScanValues(database, prefix, makePrefixEnd(prefix), func(key, value []byte) (bool, error) {
 		if len(key) != shardPrefixSize {
 			return false, makeRecordError(key)
 		}
@@ -87,27 +85,26 @@ func Open(database engine.Engine, options Options) (*Store, error) {
 		return nil, err
 	}
 	writes := database.NewWriteBatch()
-	metadata := s.makeMetadataItem()
-	writes.Set(metadata.Key, metadata.Value, nil)
+	s.writeMetadata(writes)
 	if err := discardIncompleteInstalls(database, writes); err != nil {
 		return nil, err
 	}
 	return s, writes.Commit()
 }
 
-func (s *Store) makeMetadataItem() engine.Item {
-	return engine.Item{Key: []byte{byte(kindMetadata)}, Value: codec.AppendUvarint([]byte{FormatVersion}, s.windowSeconds)}
+func (s *Store) writeMetadata(writes engine.Writer) {
+	writes.Set([]byte{byte(kindMetadata)}, codec.AppendUvarint([]byte{FormatVersion}, s.windowSeconds), nil)
 }
 
 // loadWindow returns the deduplication window in seconds. It follows FormatVersion in the kindMetadata record.
 func loadWindow(database engine.Engine, window time.Duration) (uint32, error) {
 	key := []byte{byte(kindMetadata)}
-	data, found, err := database.Get(key, nil, engine.WholeValue)
+	data, found, err := database.Get(key, nil)
 	if err != nil {
 		return 0, err
 	}
 	if !found {
-		return uint32(cmp.Or(window, DefaultDeduplicationWindow) / time.Second), scanRange(database, []byte{0}, []byte{0xff}, func(_, _ []byte) (bool, error) {
+		return uint32(cmp.Or(window, DefaultDeduplicationWindow) / time.Second), engine.ScanValues(database, []byte{0}, []byte{0xff}, func(_, _ []byte) (bool, error) {
 			return false, fmt.Errorf("%w: the format record is missing", engine.ErrCorrupt)
 		})
 	}
@@ -126,9 +123,6 @@ func loadWindow(database engine.Engine, window time.Duration) (uint32, error) {
 }
 
 // Flush makes every batch that was committed before the call durable. It is safe on any goroutine.
-//
-// Pebble silently reverts to an earlier flush if the end of its manifest is damaged. So the owner must
-// record the flushed indexes elsewhere, and compare them with LoadShards after a restart.
 func (s *Store) Flush() error { return s.engine.Flush() }
 
 // LoadShards returns the state of every shard, in order. It is safe on any goroutine.

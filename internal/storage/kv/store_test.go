@@ -27,7 +27,7 @@ func makePuts(count int) (log []raft.Entry) {
 // jump changes each retry's term and time.
 func measureRetention(t *testing.T, shard base.ShardID, jump func(second int, entry *raft.Entry)) int {
 	entry := makePut(1, 1e9, "request", "key", nil)
-	batch := buildStore(t, engine.NewMemoryEngine(), Options{}, shard, []raft.Entry{entry}).NewBatch()
+	batch := buildStore(t, newTestEngine(), Options{}, shard, []raft.Entry{entry}).NewBatch()
 	results := make([]command.Result, 1)
 	for second := 1; ; second++ {
 		entry.Index, entry.Time = entry.Index+1, entry.Time+1
@@ -73,14 +73,14 @@ type countingEngine struct {
 	getCount int
 }
 
-func (e *countingEngine) Get(key, buffer []byte, maxSize int) ([]byte, bool, error) {
+func (e *countingEngine) GetRecord(key, buffer []byte) (engine.Record, error) {
 	e.getCount++
-	return e.Engine.Get(key, buffer, maxSize)
+	return e.Engine.GetRecord(key, buffer)
 }
 
 func TestFiltersAreRebuiltAfterRestart(t *testing.T) {
 	const count = 5000
-	database, log := &countingEngine{Engine: engine.NewMemoryEngine()}, makePuts(2*count)
+	database, log := &countingEngine{Engine: newTestEngine()}, makePuts(2*count)
 	buildStore(t, database, Options{}, 0, log[:count])
 	store, err := Open(database, Options{})
 	require.NoError(t, err)
@@ -102,7 +102,7 @@ func TestFiltersAreRebuiltAfterRestart(t *testing.T) {
 }
 
 func TestOpenRefusesIncompatibleStore(t *testing.T) {
-	database := engine.NewMemoryEngine()
+	database := newTestEngine()
 	require.NoError(t, buildStore(t, database, Options{DeduplicationWindow: time.Minute}, 0, nil).Flush())
 	store, err := Open(database, Options{})
 	require.NoError(t, err)
@@ -125,7 +125,7 @@ func TestOpenRefusesIncompatibleStore(t *testing.T) {
 
 func TestBatchRefusesInvalidInput(t *testing.T) {
 	log := makePuts(3)
-	batch := buildStore(t, engine.NewMemoryEngine(), Options{}, 0, log[:1]).NewBatch()
+	batch := buildStore(t, newTestEngine(), Options{}, 0, log[:1]).NewBatch()
 	require.ErrorContains(t, batch.Apply(0, log[2:], nil), "does not follow applied index=1")
 	require.ErrorIs(t, batch.Apply(1, log, nil), ErrShardNotFound)
 	require.ErrorIs(t, batch.Apply(0, []raft.Entry{{Index: 2, Kind: raft.EntryNormal, Data: []byte{99}}}, nil), codec.ErrMalformed)
@@ -136,21 +136,21 @@ func TestBatchRefusesInvalidInput(t *testing.T) {
 func TestScanStopsAtPageSize(t *testing.T) {
 	value := make([]byte, command.MaxPageSize/2)
 	log := []raft.Entry{makePut(1, 0, "", "a", value), makePut(2, 0, "", "b", value), makePut(3, 0, "", "c", value)}
-	page, err := buildStore(t, engine.NewMemoryEngine(), Options{}, 0, log).Query(0, &command.Query{Kind: command.QueryScan, Limit: 10})
+	page, err := buildStore(t, newTestEngine(), Options{}, 0, log).Query(0, &command.Query{Kind: command.QueryScan, Limit: 10})
 	require.NoError(t, err)
 	require.Len(t, page.Items, 2)
 	require.True(t, page.HasMore)
 }
 
 func openTestImage(t require.TestingT, shard base.ShardID, log []raft.Entry) *Image {
-	image, err := buildStore(t, engine.NewMemoryEngine(), Options{}, shard, log).OpenImage(shard)
+	image, err := buildStore(t, newTestEngine(), Options{}, shard, log).OpenImage(shard)
 	require.NoError(t, err)
 	return image
 }
 
 func TestImageIgnoresLaterWrites(t *testing.T) {
 	for name, newHarness := range engineHarnesses {
-		harness, log := newHarness(t.TempDir()), makePuts(10)
+		harness, log := newHarness(), makePuts(10)
 		store := buildStore(t, harness.crashEngine(t, rand.New(rand.NewPCG(1, 1))), Options{}, 0, log[:5])
 		image, err := store.OpenImage(0)
 		require.NoError(t, err)
@@ -162,7 +162,6 @@ func TestImageIgnoresLaterWrites(t *testing.T) {
 		require.NoError(t, batch.Commit())
 		require.NoError(t, store.Flush())
 		require.Equal(t, computeChecksum(t, openTestImage(t, 0, log[:5])), computeChecksum(t, image), name)
-		harness.closeEngine(t)
 	}
 }
 
@@ -177,7 +176,7 @@ func TestInstallerAcceptsOnlyCompleteImage(t *testing.T) {
 	image := openTestImage(t, 0, makePuts(2))
 	chunks := readChunks(t, image, 1)
 	require.Len(t, chunks, 4)
-	store := buildStore(t, engine.NewMemoryEngine(), Options{}, 0, nil)
+	store := buildStore(t, newTestEngine(), Options{}, 0, nil)
 	superseded, err := store.BeginInstall(0)
 	require.NoError(t, err)
 	installer, err := store.BeginInstall(0)
@@ -205,7 +204,7 @@ func FuzzWriteChunk(f *testing.F) {
 	chunk := readChunks(f, openTestImage(f, 0, makePuts(3)), 1<<20)[0]
 	f.Add(chunk[:len(chunk)-wordSize])
 	f.Fuzz(func(t *testing.T, content []byte) {
-		store := buildStore(t, engine.NewMemoryEngine(), Options{}, 0, nil)
+		store := buildStore(t, newTestEngine(), Options{}, 0, nil)
 		installer, err := store.BeginInstall(0)
 		require.NoError(t, err)
 		if err = installer.WriteChunk(codec.AppendUint64(content[:len(content):len(content)], xxhash.Sum64(content))); err == nil {

@@ -9,7 +9,6 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
-	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
 // promotedShard applies commands to shard 0 after promotionCount promotions.
@@ -21,7 +20,7 @@ type promotedShard struct {
 }
 
 func newPromotedShard(t *testing.T) *promotedShard {
-	return &promotedShard{t: t, store: buildStore(t, engine.NewMemoryEngine(), Options{}, 0, nil), promotionCount: 1, epoch: 1}
+	return &promotedShard{t: t, store: buildStore(t, newTestEngine(), Options{}, 0, nil), promotionCount: 1, epoch: 1}
 }
 
 func (s *promotedShard) applyCommand(data []byte) command.Status {

@@ -57,7 +57,7 @@ type undoProgress struct {
 
 // undoStep collects the writes of one step. A nil Value deletes its Key.
 type undoStep struct {
-	writes        []engine.Item
+	writes        []storedItem
 	remainingSize int
 }
 
@@ -103,7 +103,7 @@ func (b *Batch) commitUndoStep(step *undoStep) error {
 		if write.Value == nil {
 			b.writes.Delete(write.Key)
 		} else {
-			b.writes.Set(write.Key, write.Value, nil)
+			SetStoredRecord(b.writes, write.Key, write.Value)
 		}
 	}
 	return b.Commit()
@@ -130,10 +130,10 @@ func (b *Batch) extendUndoStep(handle *shardHandle, step *undoStep) error {
 	if len(next.key) == 0 || next.hasUndo != (progress.phase == undoRestoreValues) {
 		return nil
 	}
-	write := engine.Item{Key: append(appendKeyspacePrefix(nil, kindData, handle.Shard, handle.keyspace), next.key...)}
+	write := storedItem{Key: append(appendKeyspacePrefix(nil, kindData, handle.Shard, handle.keyspace), next.key...)}
 	if next.hasUndo {
 		undoKey := appendUndoKey(nil, handle.Shard, handle.keyspace, next.key, next.epoch)
-		if write.Value, _, err = b.store.engine.Get(undoKey, nil, engine.WholeValue); err != nil {
+		if write.Value, _, err = b.store.engine.Get(undoKey, nil); err != nil {
 			return err
 		}
 		step.remainingSize -= undoLookupSize + len(write.Value)
@@ -150,7 +150,7 @@ func (b *Batch) extendUndoStep(handle *shardHandle, step *undoStep) error {
 func (b *Batch) addRequestDeletions(handle *shardHandle, step *undoStep) error {
 	progress, start := handle.undo, handle.undo.nextRequest
 	progress.phase = undoPhaseCount
-	return scanRange(b.store.engine, start, makePrefixEnd(start[:keyspacePrefixSize]), func(key, value []byte) (bool, error) {
+	return engine.ScanValues(b.store.engine, start, makePrefixEnd(start[:keyspacePrefixSize]), func(key, value []byte) (bool, error) {
 		if step.remainingSize <= 0 {
 			progress.phase, progress.nextRequest = undoDeleteRequests, bytes.Clone(key)
 			return false, nil
@@ -161,7 +161,7 @@ func (b *Batch) addRequestDeletions(handle *shardHandle, step *undoStep) error {
 			return false, makeRecordError(key)
 		}
 		if record.epoch >= progress.target {
-			step.writes = append(step.writes, engine.Item{Key: bytes.Clone(key)})
+			step.writes = append(step.writes, storedItem{Key: bytes.Clone(key)})
 		}
 		return true, nil
 	})

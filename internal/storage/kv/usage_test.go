@@ -5,20 +5,17 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/protocol/raft"
-	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/enginetest"
 )
 
 func TestSizesOfSmallShardsSumToTheStoredDataAfterARestart(t *testing.T) {
 	const shardCount, keysPerShard, valueSize = 200, 20, 2000
-	path, options := t.TempDir(), engine.PebbleOptions{FileSystem: vfs.NewMem()}
-	database, err := engine.OpenPebble(path, options)
-	require.NoError(t, err)
-	store, err := Open(database, Options{})
+	files := enginetest.NewOpenDisk(ListEngineKinds())
+	store, err := Open(files.GetEngine(), Options{})
 	require.NoError(t, err)
 	batch, random, value := store.NewBatch(), rand.NewChaCha8([32]byte{}), make([]byte, valueSize)
 	for shard := range base.ShardID(shardCount) {
@@ -30,9 +27,8 @@ func TestSizesOfSmallShardsSumToTheStoredDataAfterARestart(t *testing.T) {
 	}
 	require.NoError(t, batch.Commit())
 	require.NoError(t, store.Flush())
-	require.NoError(t, database.Close())
 
-	database, err = engine.OpenPebble(path, options)
+	database, err := files.OpenEngine()
 	require.NoError(t, err)
 	defer database.Close()
 	store, err = Open(database, Options{})

@@ -1,18 +1,14 @@
 package kv
 
 import (
-	"encoding/binary"
-
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
-	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
 const (
 	// hasEpochBit is set in a stored version that an epoch follows. Values of the first release have none.
 	hasEpochBit base.Version = 1 << 63
-	// maxStoredSize bounds an encoded storedValue.
-	maxStoredSize = versionSize + binary.MaxVarintLen64 + command.MaxRequestSize
 )
 
 // storedValue is the value of a kindData or kindUndo key.
@@ -43,4 +39,12 @@ func decodeValue(key, stored []byte) (value storedValue, err error) {
 	}
 	value.body = stored[len(stored)-reader.GetRemaining():]
 	return value, nil
+}
+
+// decodeHeader returns a value without its body, or the zero value for an absent key.
+func decodeHeader(key []byte, record engine.Record) (value storedValue, err error) {
+	if record.Exists() {
+		value, err = decodeValue(key, record.GetHead())
+	}
+	return storedValue{version: value.version, epoch: value.epoch}, err
 }

@@ -38,6 +38,7 @@ import (
 	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/kv"
 	"github.com/puvela/twinkv/internal/storage/offline"
+	"github.com/puvela/twinkv/internal/storage/statedir"
 )
 
 var fixtureVersion = flag.String("write-fixtures", "", "version suffix of the new fixtures in testdata, such as v2")
@@ -189,10 +190,11 @@ func TestStoreFixturesHoldEveryKey(t *testing.T) {
 		}))
 		require.Equal(t, computeFixtureContents(), actual)
 
-		database, err := engine.OpenPebble(filepath.Join(path, datadir.StoreDirectory, datadir.StateDirectory), engine.PebbleOptions{})
+		log := openLogDirectory(t, path)
+		database, err := statedir.OpenEngine(filepath.Join(path, datadir.StoreDirectory), log, engine.Options{})
 		require.NoError(t, err)
 		defer database.Close()
-		machine, err := node.Open(loop.New(t.Context(), &lastFrameNetwork{}), openLogDirectory(t, path), database,
+		machine, err := node.Open(loop.New(t.Context(), &lastFrameNetwork{}), log, database,
 			node.Options{Options: agent.Options{Self: topology.Node{ID: report.NodeID}}})
 		require.NoError(t, err)
 		defer machine.Close()

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"log/slog"
 	"maps"
 	"math"
 	"os"
@@ -19,13 +18,14 @@ import (
 	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/kv"
 	"github.com/puvela/twinkv/internal/storage/raftlog"
+	"github.com/puvela/twinkv/internal/storage/statedir"
 	"github.com/puvela/twinkv/internal/storage/wal"
 )
 
 // Source is the store of one stopped storage node.
 type Source struct {
 	Name string
-	// Open returns its write-ahead log and its applied state, and the function that closes both.
+	// Open returns its write-ahead log and its read-only applied state, and the function that closes both.
 	Open func() (log disk.FS, state engine.Engine, closeAll func(), err error)
 }
 
@@ -58,7 +58,7 @@ func openFiles(path string) (disk.FS, engine.Engine, func(), error) {
 	if err != nil {
 		return nil, nil, nil, err
 	}
-	database, err := engine.OpenPebble(filepath.Join(path, datadir.StateDirectory), engine.PebbleOptions{ReadOnly: true, Logger: slog.New(slog.DiscardHandler)})
+	database, err := statedir.OpenEngine(path, directory, engine.Options{ReadOnly: true})
 	if err != nil {
 		return nil, nil, nil, errors.Join(err, directory.Close())
 	}
@@ -123,7 +123,7 @@ func (s *Store) loadFiles(directory disk.FS, database engine.Engine) (err error)
 	if err != nil {
 		return errors.Join(s.LogDamage, err)
 	}
-	s.State, err = kv.Open(engine.NewOverlayEngine(database), kv.Options{})
+	s.State, err = kv.Open(database, kv.Options{})
 	if err != nil {
 		return fmt.Errorf("open the applied state: %w", err)
 	}

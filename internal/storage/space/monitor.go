@@ -75,9 +75,6 @@ func (m *Monitor) GetCheckpointSize() int64 { return m.checkpointSize }
 // GetUsage returns the latest measurement. It does no I/O, and is safe on any goroutine.
 func (m *Monitor) GetUsage() Usage { return *m.usage.Load() }
 
-// IsSpaceLow reports whether the level is at least LevelLow.
-func (m *Monitor) IsSpaceLow() bool { return m.GetUsage().Level >= LevelLow }
-
 // Close keeps the ballast for the next start.
 func (m *Monitor) Close() error {
 	m.stopPolling()

@@ -41,6 +41,9 @@ type Options struct {
 	SegmentSize int64
 	// ReadOnly replays the log without changing any file.
 	ReadOnly bool
+	// NoteBatch, if it is set, receives each durable batch, from Open and from Append, and must not retain payload. The
+	// log then keeps the file of a released segment, for ReadPayload, until ReturnSegment.
+	NoteBatch func(position Position, payload []byte)
 }
 
 // Log is an open write-ahead log. One goroutine at a time may call Append. Every other method except
@@ -50,11 +53,14 @@ type Log struct {
 	segmentSize  int64
 	lastSequence atomic.Uint64
 	buffer       []byte // owned by Append
+	noteBatch    func(Position, []byte)
 	// correctedBitCount is constant after Open.
 	correctedBitCount int
 
 	// manifestMutex serializes changes to the list of segments, and is held during their I/O.
 	manifestMutex sync.Mutex
+	// lastNumber is the highest number of any segment file. manifestMutex guards it.
+	lastNumber SegmentNumber
 
 	// mutex guards the fields below. It is never held during I/O.
 	mutex sync.Mutex
@@ -62,6 +68,8 @@ type Log struct {
 	activeIndex int   // the segment of the last batch; the later ones are spare
 	offset      int64 // the end of the last batch
 	failure     error
+	// released has the segments for TakeReleasedSegments.
+	released []SegmentNumber
 }
 
 // Open opens or creates the log in directory and calls replay, which may retain payload, for each batch.
@@ -70,7 +78,10 @@ func Open(directory disk.FS, options Options, replay func(sequence base.LogSeque
 	if options.SegmentSize < 0 {
 		return nil, fmt.Errorf("SegmentSize=%d: must not be negative", options.SegmentSize)
 	}
-	l := &Log{directory: directory, segmentSize: disk.RoundUpToBlock(cmp.Or(options.SegmentSize, DefaultSegmentSize))}
+	l := &Log{
+		directory: directory, segmentSize: disk.RoundUpToBlock(cmp.Or(options.SegmentSize, DefaultSegmentSize)),
+		noteBatch: options.NoteBatch,
+	}
 	if err := l.recoverSegments(options.ReadOnly, replay); err != nil {
 		return nil, errors.Join(err, l.Close())
 	}
@@ -89,20 +100,21 @@ func (l *Log) Append(payload []byte) (base.LogSequence, error) {
 	buffer := l.getBuffer(size)
 	encodeBatch(buffer, sequence, payload)
 	for {
-		file, offset, err := l.reserveSpace(sequence, int64(size))
+		active, offset, err := l.reserveSpace(sequence, int64(size))
 		if err != nil {
 			return 0, err
 		}
-		if file == nil {
+		if active == nil {
 			// Prepare was not called in time. A small segment keeps the stall short.
 			if err := l.addSpareSegment(initialSegmentSize); err != nil {
 				return 0, err
 			}
 			continue
 		}
-		if err := file.WriteDurably(buffer, offset); err != nil {
+		if err := active.file.WriteDurably(buffer, offset); err != nil {
 			return 0, l.recordFailure(fmt.Errorf("write batch %d: %w", sequence, err))
 		}
+		l.announceBatch(active, offset, payload)
 		l.lastSequence.Store(uint64(sequence))
 		return sequence, nil
 	}
@@ -118,8 +130,8 @@ func (l *Log) getBuffer(size int) []byte {
 	return l.buffer[:size]
 }
 
-// reserveSpace returns the position of the next batch, or a nil file if that needs a new segment.
-func (l *Log) reserveSpace(sequence base.LogSequence, size int64) (disk.File, int64, error) {
+// reserveSpace returns the position of the next batch, or nil if that needs a new segment.
+func (l *Log) reserveSpace(sequence base.LogSequence, size int64) (*segment, int64, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.failure != nil {
@@ -137,7 +149,7 @@ func (l *Log) reserveSpace(sequence base.LogSequence, size int64) (disk.File, in
 		active.firstSequence = sequence
 	}
 	l.offset += size
-	return active.file, offset, nil
+	return active, offset, nil
 }
 
 func (l *Log) recordFailure(err error) error {

@@ -208,10 +208,10 @@ func TestLostWriteBeforeLaterBatchIsCorruption(t *testing.T) {
 
 func TestNewerFormatIsRefusedWithoutRebuild(t *testing.T) {
 	memory := newMemory(1)
-	data := append([]byte(manifestMagic), FormatVersion+1)
+	data := append([]byte(manifestMagic), formatRetained+1)
 	require.NoError(t, disk.ReplaceFile(memory, manifestName, binary.LittleEndian.AppendUint32(data, crc32.Checksum(data, checksumTable))))
 	_, _, err := openLog(memory, false)
-	require.ErrorContains(t, err, "format version 2")
+	require.ErrorContains(t, err, "format version 3")
 	require.NotErrorIs(t, err, ErrCorrupt)
 }
 
@@ -295,7 +295,7 @@ func FuzzOpen(f *testing.F) {
 
 // FuzzDecode gives the decoders arbitrary content with valid checksums.
 func FuzzDecode(f *testing.F) {
-	f.Add([]byte{FormatVersion, 1, 1, 1, 0x80, 0x20})
+	f.Add([]byte{formatRetained, 1, 1, 1, 0x80, 0x20})
 	f.Add([]byte{1, 0, 0, 0, 0, 0, 0, 0, 3, 0, 0, 0, 'a', 'b', 'c'})
 	f.Fuzz(func(t *testing.T, content []byte) {
 		data := append([]byte(manifestMagic), content...)

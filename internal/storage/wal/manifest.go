@@ -12,8 +12,13 @@ import (
 	"github.com/puvela/twinkv/internal/storage/disk"
 )
 
-// FormatVersion is the version of the manifest and of the segments that it lists.
-const FormatVersion = 1
+// The versions of the manifest. Their segments are the same.
+const (
+	// formatPlain says that a segment which the manifest does not list is garbage.
+	formatPlain = 1
+	// formatRetained says that such a segment may hold values, so a program that would remove it must refuse the log.
+	formatRetained = 2
+)
 
 const (
 	manifestName  = "wal.manifest"
@@ -23,24 +28,31 @@ const (
 
 // segment is one preallocated file.
 type segment struct {
-	number uint64
+	number SegmentNumber
 	size   int64 // preallocated; a batch that exceeds it extends the file
 	// firstSequence is set once the segment holds a batch.
 	firstSequence base.LogSequence
 	file          disk.File
 }
 
-func (s *segment) getName() string { return fmt.Sprintf("%08d%s", s.number, segmentSuffix) }
+func (s *segment) getName() string { return s.number.GetFileName() }
+
+// SegmentNumber names a segment. A file that is reused gets a new one.
+type SegmentNumber uint64
+
+// GetFileName returns the name of the segment in the directory of its log.
+func (n SegmentNumber) GetFileName() string { return fmt.Sprintf("%08d%s", n, segmentSuffix) }
 
 // manifest lists the segments in write order, including those that hold no batch yet. So a missing
 // segment is always detected, and moving to the next segment needs no write.
 type manifest struct {
 	firstSequence base.LogSequence
 	segments      []*segment
+	format        uint64
 }
 
 func (m manifest) encode() []byte {
-	data := codec.AppendUvarint([]byte(manifestMagic), FormatVersion)
+	data := codec.AppendUvarint([]byte(manifestMagic), m.format)
 	data = codec.AppendUvarint(data, m.firstSequence)
 	data = codec.AppendUvarint(data, len(m.segments))
 	for _, current := range m.segments {
@@ -66,13 +78,14 @@ func decodeManifest(data []byte) (manifest, error) {
 		return manifest{}, fmt.Errorf("%w: %s has an invalid checksum", ErrCorrupt, manifestName)
 	}
 	reader := codec.MakeReader(data[len(manifestMagic):end])
-	if version := reader.ReadUvarint(); version != FormatVersion {
-		return manifest{}, fmt.Errorf("%s has format version %d; this program supports version %d",
-			manifestName, version, FormatVersion)
+	format := reader.ReadUvarint()
+	if format != formatPlain && format != formatRetained {
+		return manifest{}, fmt.Errorf("%s has format version %d; this program supports versions %d to %d",
+			manifestName, format, formatPlain, formatRetained)
 	}
-	result := manifest{firstSequence: base.LogSequence(reader.ReadUvarint())}
+	result := manifest{format: format, firstSequence: base.LogSequence(reader.ReadUvarint())}
 	for range reader.ReadCount() {
-		result.segments = append(result.segments, &segment{number: reader.ReadUvarint(), size: int64(reader.ReadUvarint())})
+		result.segments = append(result.segments, &segment{number: SegmentNumber(reader.ReadUvarint()), size: int64(reader.ReadUvarint())})
 	}
 	if reader.Finish() != nil || result.firstSequence == 0 {
 		return manifest{}, fmt.Errorf("%w: %s is malformed", ErrCorrupt, manifestName)

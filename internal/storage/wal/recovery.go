@@ -32,10 +32,8 @@ func (l *Log) recoverSegments(readOnly bool, replay func(base.LogSequence, []byt
 	if err := l.directory.SyncDirectory(); err != nil {
 		return err
 	}
-	for _, name := range unlistedNames {
-		if err := l.directory.RemoveFile(name); err != nil {
-			return err
-		}
+	if err := l.adoptUnlistedSegments(unlistedNames); err != nil {
+		return err
 	}
 	if len(l.segments) == 0 {
 		// The manifest comes first, so segments without a manifest always mean corruption.
@@ -65,7 +63,7 @@ func (l *Log) loadManifest() ([]string, error) {
 	case errors.Is(err, fs.ErrNotExist) && len(names) > 0:
 		return nil, fmt.Errorf("%w: %s is missing", ErrCorrupt, manifestName)
 	case errors.Is(err, fs.ErrNotExist):
-		l.firstSequence = 1
+		l.firstSequence, l.format = 1, formatPlain
 		return nil, nil
 	case err != nil:
 		return nil, err
@@ -82,7 +80,7 @@ func (l *Log) loadManifest() ([]string, error) {
 		if index < 0 {
 			return nil, fmt.Errorf("%w: segment %s is missing", ErrCorrupt, current.getName())
 		}
-		names = slices.Delete(names, index, index+1)
+		names, l.lastNumber = slices.Delete(names, index, index+1), max(l.lastNumber, current.number)
 		current.file, err = l.directory.OpenFile(current.getName())
 		if err != nil {
 			return nil, err
@@ -138,11 +136,12 @@ func (l *Log) replaySegments(replay func(base.LogSequence, []byte) error) ([]tor
 		if l.offset == 0 {
 			l.segments[l.activeIndex].firstSequence = sequence
 		}
-		l.offset += int64(computeBatchSize(len(payload)))
 		l.lastSequence.Store(uint64(sequence))
 		if err := replay(sequence, payload); err != nil {
 			return nil, fmt.Errorf("replay batch %d: %w", sequence, err)
 		}
+		l.announceBatch(l.segments[l.activeIndex], l.offset, payload)
+		l.offset += int64(computeBatchSize(len(payload)))
 	}
 }
 

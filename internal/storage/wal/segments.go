@@ -12,9 +12,12 @@ import (
 const (
 	// initialSegmentSize keeps startup quick. Each prepared segment is twice the size of the largest one.
 	initialSegmentSize = 1 << 20
-	// maxSpareCount limits the released segments that are kept for reuse. It covers the longest log between
-	// two checkpoints, so that a node under steady load fills no new segment with zeros.
-	maxSpareCount = 64
+	// maxSpareCount limits the released segments that are kept for reuse. It covers what a checkpoint or the
+	// cleaner frees at once, so that a node under steady load fills no new segment with zeros.
+	maxSpareCount = 12
+	// From an average batch of minUnfilledBatchSize, a new segment is not filled with zeros. That would double the bytes
+	// of a log that is limited by the device's throughput, while the slower first write matters only to small batches.
+	minUnfilledBatchSize = 64 << 10
 	// zeroingSize limits each write that fills a new segment, so that appends do not queue behind it.
 	zeroingSize = 512 << 10
 )
@@ -36,14 +39,15 @@ func (l *Log) addSpareSegment(maxSize int64) error {
 	l.manifestMutex.Lock()
 	defer l.manifestMutex.Unlock()
 	l.mutex.Lock()
-	next, ready, err := l.manifest, l.hasSpareSegment(), l.failure
+	next, ready, hasLargeBatches, err := l.manifest, l.hasSpareSegment(), l.hasLargeBatches(), l.failure
 	l.mutex.Unlock()
 	if ready || err != nil {
 		return err
 	}
-	added := &segment{number: 1, size: initialSegmentSize}
+	l.lastNumber++
+	added := &segment{number: l.lastNumber, size: initialSegmentSize}
 	for _, current := range next.segments {
-		added.number, added.size = max(added.number, current.number+1), max(added.size, 2*current.size)
+		added.size = max(added.size, 2*current.size)
 	}
 	added.size = min(added.size, maxSize, l.segmentSize)
 	added.file, err = l.directory.CreateFile(added.getName())
@@ -51,7 +55,12 @@ func (l *Log) addSpareSegment(maxSize int64) error {
 		return l.recordFailure(err)
 	}
 	next.segments = append(slices.Clone(next.segments), added)
-	if err = writeZeros(added.file, 0, added.size); err == nil {
+	if hasLargeBatches {
+		err = added.file.Allocate(added.size)
+	} else {
+		err = writeZeros(added.file, 0, added.size)
+	}
+	if err == nil {
 		// The file must be durable before a manifest that lists it.
 		err = l.directory.SyncDirectory()
 	}
@@ -62,6 +71,11 @@ func (l *Log) addSpareSegment(maxSize int64) error {
 		return l.recordFailure(errors.Join(fmt.Errorf("create segment %s: %w", added.getName(), err), added.file.Close()))
 	}
 	return nil
+}
+
+// hasLargeBatches requires mutex.
+func (l *Log) hasLargeBatches() bool {
+	return l.offset > 0 && l.offset >= minUnfilledBatchSize*int64(l.GetLastSequence()+2-l.segments[l.activeIndex].firstSequence)
 }
 
 func writeZeros(file disk.File, start, end int64) error {
@@ -86,9 +100,19 @@ func (l *Log) replaceManifest(next manifest, releasedCount int) error {
 	return nil
 }
 
-// Release declares that the batches below before are no longer needed. It recycles or removes the
-// segments that hold no other batch. A recycled segment is not cleared: its sectors have old sequences.
+// Release declares that the batches below before need not be replayed. The segments that hold no other batch are
+// released. Without Options.NoteBatch, they are reused or removed at once.
 func (l *Log) Release(before base.LogSequence) error {
+	err := l.unlistSegments(before)
+	if err == nil && l.noteBatch == nil {
+		for _, number := range l.TakeReleasedSegments() {
+			err = errors.Join(err, l.ReturnSegment(number, true))
+		}
+	}
+	return err
+}
+
+func (l *Log) unlistSegments(before base.LogSequence) error {
 	l.manifestMutex.Lock()
 	defer l.manifestMutex.Unlock()
 	l.mutex.Lock()
@@ -98,26 +122,19 @@ func (l *Log) Release(before base.LogSequence) error {
 	for releasedCount < l.activeIndex && segments[releasedCount+1].firstSequence <= before {
 		releasedCount++
 	}
-	spareCount := len(segments) - l.activeIndex - 1
 	l.mutex.Unlock()
 	if releasedCount == 0 || err != nil {
 		return err
 	}
-	next := manifest{segments[releasedCount].firstSequence, slices.Clone(segments[releasedCount:])}
-	var removed []*segment
-	for _, released := range segments[:releasedCount] {
-		if released.size == l.segmentSize && spareCount < maxSpareCount {
-			next.segments = append(next.segments, released)
-			spareCount++
-		} else {
-			removed = append(removed, released)
-		}
-	}
+	next := manifest{segments[releasedCount].firstSequence, slices.Clone(segments[releasedCount:]), l.format}
 	if err := l.replaceManifest(next, releasedCount); err != nil {
 		return l.recordFailure(fmt.Errorf("release batches below %d: %w", before, err))
 	}
-	for _, released := range removed {
-		err = errors.Join(err, released.file.Close(), l.directory.RemoveFile(released.getName()))
+	for _, released := range segments[:releasedCount] {
+		err = errors.Join(err, released.file.Close())
+		l.mutex.Lock()
+		l.released = append(l.released, released.number)
+		l.mutex.Unlock()
 	}
 	return l.recordFailure(err)
 }

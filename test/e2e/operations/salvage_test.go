@@ -23,10 +23,10 @@ type salvageReport struct {
 	Shards []struct{ Lost []string }
 }
 
-// writeBlobValues returns the values of the keys "0", "1" and so on.
-func writeBlobValues(t *testing.T, f *e2e.Fixture) []string {
+// writeLargeValues returns the values of the keys "0", "1" and so on.
+func writeLargeValues(t *testing.T, f *e2e.Fixture) []string {
 	store := f.ConnectClient()
-	values := make([]string, 40) // Several memtables.
+	values := make([]string, 160) // The log has then released the segments of the first half.
 	for index := range values {
 		values[index] = strings.Repeat(rand.Text(), 10_000)
 		key := fmt.Append(nil, index)
@@ -36,12 +36,12 @@ func writeBlobValues(t *testing.T, f *e2e.Fixture) []string {
 	return values
 }
 
-// damageValue flips a bit of value on a stopped node.
+// damageValue changes a byte of value on a stopped node. One flipped bit in the log would be corrected.
 func damageValue(t *testing.T, f *e2e.Fixture, name, value string) {
-	selection, isDamaged := devcluster.FileSelection{Pattern: "store/state/*.blob"}, false
+	selection, isDamaged := devcluster.FileSelection{Pattern: "store/*/*"}, false
 	_, err := f.Cluster.CorruptFiles(f.Context, name, selection, func(content []byte) {
 		if offset := bytes.Index(content, []byte(value[:16])); offset >= 0 {
-			content[offset] ^= 1
+			content[offset] ^= 0xff
 			isDamaged = true
 		}
 	})
@@ -68,7 +68,7 @@ func waitForEqualReplicas(t *testing.T, f *e2e.Fixture) {
 func TestInspectReadsKeyOfDamagedReplica(t *testing.T) {
 	t.Parallel()
 	f := e2e.Start(t, devcluster.Options{NodeCount: 4, ShardCount: 1, CacheSize: 8 << 20})
-	values := writeBlobValues(t, f)
+	values := writeLargeValues(t, f)
 	f.RunCommand("verify") // Every replica is current afterwards.
 	require.NoError(t, f.Cluster.KillProcesses(f.Context, "east-2"))
 	damageValue(t, f, "east-2", values[0])
@@ -87,7 +87,7 @@ func TestInspectReadsKeyOfDamagedReplica(t *testing.T) {
 func TestSalvageOfShardWithoutIntactReplica(t *testing.T) {
 	t.Parallel()
 	f := e2e.Start(t, devcluster.Options{NodeCount: 4, ShardCount: 1, CacheSize: 8 << 20})
-	store, values := f.ConnectClient(), writeBlobValues(t, f)
+	store, values := f.ConnectClient(), writeLargeValues(t, f)
 	names := []string{"east-1", "east-2", "west-1", "west-2"}
 	require.NoError(t, f.Cluster.KillProcesses(f.Context, names...))
 	for index, name := range names {

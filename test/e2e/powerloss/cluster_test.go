@@ -265,7 +265,7 @@ func TestClusterWithoutSyncLosesData(t *testing.T) {
 	for name, removal := range map[string]mutation{
 		"log":            {"disk/directory.go", "O_DIRECT|syscall.O_DSYNC", "O_DIRECT"},
 		"controller log": {"disk/directory.go", "O_DIRECT|syscall.O_DSYNC", "O_DIRECT|" + flagUnlessController},
-		"engine":         {"engine/pebble_files.go", "f.writer.Flush(), f.File.SyncData()", "f.writer.Flush()"},
+		"engine":         {"engine/file_writer.go", "w.file.handle.Sync()", "error(nil)"},
 		"replaced file":  {"disk/disk.go", "err = file.Sync()", "err = nil"},
 	} {
 		t.Run(name, func(t *testing.T) {

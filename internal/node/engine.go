@@ -1,0 +1,37 @@
+package node
+
+import (
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/node/maintenance"
+	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/space"
+)
+
+const (
+	conditionsInterval = time.Second
+	// Values stay in the log for logRetentionMargin longer than the history keeps replaced ones, so that a value that is
+	// soon replaced is never copied. maxLogRetention bounds the part of a shard that is scattered over the log.
+	logRetentionMargin = 10 * time.Minute
+	maxLogRetention    = time.Hour + logRetentionMargin
+)
+
+// engineState drives the background work of the storage engine.
+type engineState struct {
+	maintainer   engine.Maintainer
+	maintenance  *maintenance.Scheduler
+	conditionsAt env.Instant
+}
+
+func (n *Node) updateEngineConditions() {
+	if n.now < n.conditionsAt {
+		return
+	}
+	n.conditionsAt = n.now.Add(conditionsInterval)
+	n.maintainer.SetConditions(engine.Conditions{
+		Now:          n.environment.GetWallTime(),
+		LogRetention: min(n.settings.HistoryRetention+logRetentionMargin, maxLogRetention),
+		IsSpaceLow:   n.partition.GetStorageHealth().SpaceLevel >= space.LevelLow,
+	})
+}

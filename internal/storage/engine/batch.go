@@ -1,0 +1,64 @@
+package engine
+
+import "github.com/puvela/twinkv/internal/core/invariants"
+
+// DeferredRecord is a key that most batches change, and whose value its owner keeps in memory. The Engine asks for
+// that value only when a flush, OpenView or a scan needs it. Engine.Get may return an earlier one.
+//
+// The Engine does not overlap calls of these methods for one record. They must not use the Engine.
+type DeferredRecord interface {
+	// PublishChange makes the value that the committing batch has produced the current one. It reports whether this is the
+	// first change since TakeChange.
+	PublishChange() (isFirst bool)
+	// TakeChange appends the key and then the current value to buffer. An empty value deletes the key.
+	TakeChange(buffer []byte) (result []byte, keySize int)
+}
+
+// batch implements WriteBatch.
+type batch struct {
+	ChangeList
+	database *database
+	deferred []DeferredRecord
+}
+
+func (d *database) NewWriteBatch() WriteBatch { return &batch{database: d} }
+
+func (b *batch) Set(key, header, body []byte) { b.SetLogged(key, header, body, Origin{}) }
+
+func (b *batch) SetLogged(key, header, body []byte, origin Origin) {
+	if b.database.getKind(key).Separation == SeparateNothing || len(body) <= b.database.options.MaxInlineSize {
+		b.setInline(key, header, body)
+		return
+	}
+	invariants.Assert(len(header) <= maxHeaderSize, "the header of a separated value exceeds maxHeaderSize")
+	start := len(b.data)
+	b.data = appendBuffered(append(b.data, key...), header, body, origin)
+	b.addChange(start, len(key), false)
+}
+
+func (b *batch) DeleteRange(start, end []byte) {
+	for index := range b.database.options.Kinds {
+		if part := b.database.options.Kinds[index].getRange().intersectRange(KeyRange{start, end}); !part.isEmpty() {
+			offset := len(b.data)
+			b.data = append(append(b.data, part.Start...), part.End...)
+			b.addChange(offset, len(part.Start), true)
+		}
+	}
+}
+
+func (b *batch) DeferRecord(record DeferredRecord) { b.deferred = append(b.deferred, record) }
+
+func (b *batch) Commit() error {
+	d := b.database
+	err := d.getFailure()
+	if err == nil {
+		d.buffer.commitBatch(b)
+	}
+	b.Reset()
+	b.deferred = b.deferred[:0]
+	if err == nil && !d.options.ReadOnly && d.buffer.isOverflowing() {
+		d.stallLog.Do(func() { d.options.Logger.Warn("storage engine stalls writes", "reason", "the write buffer is full") })
+		err = d.runFlushUntil(func() bool { return !d.buffer.isOverflowing() })
+	}
+	return err
+}

@@ -1,0 +1,203 @@
+package engine
+
+import (
+	"runtime"
+	"slices"
+)
+
+func (d *database) RequestFlush() FlushID {
+	id := d.buffer.getLastID()
+	for requested := d.requestedID.Load(); requested < uint64(id); requested = d.requestedID.Load() {
+		d.requestedID.CompareAndSwap(requested, uint64(id))
+	}
+	return id
+}
+
+func (d *database) IsFlushed(id FlushID) bool {
+	return d.options.ReadOnly || d.flushedID.Load() >= uint64(id)
+}
+
+func (d *database) IsBufferFull() bool { return d.buffer.getFillRatio() >= 1 }
+
+func (d *database) Flush() error {
+	id := d.RequestFlush()
+	return d.runFlushUntil(func() bool { return d.IsFlushed(id) })
+}
+
+// runFlushUntil runs the steps of WorkFlush without pauses, in turn with the engine's owner.
+func (d *database) runFlushUntil(isDone func() bool) (err error) {
+	for err = d.getFailure(); err == nil && !isDone(); {
+		_, err = d.RunStep(WorkFlush)
+	}
+	return err
+}
+
+func (d *database) isFlushRequested() bool { return d.requestedID.Load() > d.flushedID.Load() }
+
+// getFlushDebt makes a flush run at full speed once the next segment is half full, long before a commit has to wait.
+func (d *database) getFlushDebt() Debt {
+	switch {
+	case d.isFlushRequested():
+		return max(MaxDebt/2, Debt(2*d.buffer.getFillRatio()))
+	case d.IsBufferFull() || d.workers[WorkFlush].isRunning.Load() || d.log.hasReleases.Load():
+		return max(minDebt, Debt(2*d.buffer.getFillRatio()))
+	default:
+		return 0
+	}
+}
+
+// runFlush is the job of WorkFlush.
+func (j *job) runFlush() error {
+	if err := j.adoptReleasedSegments(); err != nil {
+		return err
+	}
+	d := j.database
+	if !d.isFlushRequested() && !d.IsBufferFull() {
+		return nil
+	}
+	f := flush{job: j, sealed: d.buffer.sealSegment()}
+	if err := j.endStep(Step{AwaitsLog: true}); err != nil {
+		return err
+	}
+	if err := f.writeSegment(); err != nil {
+		return err
+	}
+	d.flushedID.Store(uint64(f.sealed.id))
+	d.detachViews(f.sealed)
+	return nil
+}
+
+// flush writes one segment of the write buffer: a run for each Kind, and the bodies that the log does not have.
+type flush struct {
+	*job
+	sealed *segment
+	// logExtents are the segments in which the flush may find addresses.
+	logExtents extentList
+	// valueExtents are complete. openExtents and valueFiles, by addressSpace, are being written.
+	valueExtents []extent
+	openExtents  [spaceCount]extent
+	valueFiles   [spaceCount]*fileWriter
+	record       Record // Scratch space.
+}
+
+func (f *flush) writeSegment() (err error) {
+	d := f.database
+	current := d.buffer.acquireVersion()
+	defer current.releaseReader()
+	if f.logExtents, err = d.log.startGeneration(&d.files); err != nil {
+		return err
+	}
+	items, runs := d.sorter.listFinalChanges(&f.sealed.ChangeList), make([]*run, len(current.trees))
+	for index := range runs {
+		if runs[index], err = f.writeRun(current, index, items); err != nil {
+			return err
+		}
+	}
+	for space := range addressSpace(spaceCount) {
+		if err := f.finishValueFile(space); err != nil {
+			return err
+		}
+	}
+	return f.commitEdit(true, func(next *version) {
+		for index, added := range runs {
+			if added != nil {
+				next.trees[index].runs = slices.Insert(next.trees[index].runs, 0, added)
+			}
+		}
+		for _, added := range slices.Concat(f.logExtents, f.valueExtents) {
+			if index := next.extents.findExtent(added.start); index >= 0 {
+				added.garbageSince = next.extents[index].garbageSince
+			}
+			next.replaceExtents(added)
+		}
+	})
+}
+
+// writeRun returns nil if the segment has no change of the Kind, or only deletions of absent keys.
+func (f *flush) writeRun(current *version, kindIndex int, allItems []sortItem) (*run, error) {
+	kind := &f.database.options.Kinds[kindIndex]
+	items := f.sealed.selectItems(allItems, kind.getRange())
+	var deleted []KeyRange
+	for _, deletion := range f.sealed.listRangeDeletions(kind.getRange().Start, len(f.sealed.changes)) {
+		deleted = append(deleted, f.sealed.getRange(deletion))
+	}
+	if len(items) == 0 && len(deleted) == 0 {
+		return nil, nil
+	}
+	writer, err := f.createTable(kind, current, current.trees[kindIndex].runs, int64(len(items)))
+	if err != nil {
+		return nil, err
+	}
+	for group := range slices.Chunk(items, prefetchCount) {
+		if err := f.writeChanges(writer, group); err != nil {
+			return nil, err
+		}
+	}
+	written, err := writer.finishTable(RangeSet{}.AddRanges(deleted...))
+	if err != nil || written.recordCount == 0 && len(written.deletions) == 0 {
+		return nil, err
+	}
+	return &run{id: f.database.makeRunID(), tables: []*keyTable{written}}, nil
+}
+
+func (f *flush) writeChanges(writer *tableWriter, items []sortItem) (err error) {
+	log := &f.sealed.changeLog
+	var prefetchSum byte
+	for _, item := range items {
+		// The second byte is near the end of a buffered value's header.
+		prefetchSum += byte(log.changes[item.position-1].end) + log.data[item.keyStart] + log.data[min(int(item.keyEnd)+2*bufferedPrefixSize, len(log.data)-1)]
+	}
+	runtime.KeepAlive(prefetchSum)
+	for _, item := range items {
+		key, record := log.getItemKey(item), log.getRecord(&log.changes[item.position-1])
+		if record.isBuffered() {
+			if record, err = f.separateBody(writer.kind, key, record.decodeBuffered()); err != nil {
+				return err
+			}
+		}
+		writer.addRecord(key, record)
+		if err := f.addCost(recordCost + len(key) + len(record)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// separateBody returns the record to store for value. It is valid until the next call.
+func (f *flush) separateBody(kind *Kind, key []byte, value bufferedValue) (_ Record, err error) {
+	body := reference{size: uint32(len(value.body)), checksum: value.checksum}
+	if entry := f.database.log.findEntry(getShard(key), value.origin.Version); f.logExtents.findExtent(entry) >= 0 {
+		body.address = entry + address(value.origin.Offset)
+	} else if body.address, err = f.writeBody(addressSpace(kind.Separation), value.body); err != nil {
+		return nil, err
+	}
+	f.record = appendSeparated(f.record[:0], body, value.header)
+	return f.record, nil
+}
+
+func (f *flush) writeBody(space addressSpace, body []byte) (_ address, err error) {
+	open := &f.openExtents[space]
+	if open.valueSize+int64(len(body)) > int64(extentSpan) {
+		err = f.finishValueFile(space)
+	}
+	if err == nil && f.valueFiles[space] == nil {
+		open.start = f.database.allocateSpan(space)
+		f.valueFiles[space], err = f.createFile(fileValues)
+	}
+	if err != nil {
+		return 0, err
+	}
+	open.valueSize += int64(len(body))
+	return open.start + address(f.valueFiles[space].AppendBytes(body)), f.addCost(len(body))
+}
+
+func (f *flush) finishValueFile(space addressSpace) error {
+	writer, finished := f.valueFiles[space], f.openExtents[space]
+	if writer == nil {
+		return nil
+	}
+	err := writer.finishFile()
+	finished.end, finished.info, finished.file = finished.start+extentSpan, writer.info, writer.file
+	f.valueExtents, f.valueFiles[space], f.openExtents[space] = append(f.valueExtents, finished), nil, extent{}
+	return err
+}

@@ -1,0 +1,96 @@
+package engine
+
+import (
+	"cmp"
+	"log/slog"
+	"time"
+)
+
+const (
+	defaultCacheSize     = 256 << 20
+	defaultMaxInlineSize = 64
+	defaultCleanupDelay  = time.Minute
+	minBufferSize        = 1 << 20
+	maxBufferSize        = 64 << 20
+	// maxStepCost is about a millisecond of work. A unit is a byte that is read or written.
+	maxStepCost = 256 << 10
+)
+
+// Kind describes the keys with one first byte. Keys with different lifetimes have different kinds, so that merging
+// the ones does not rewrite the others.
+type Kind struct {
+	Prefix byte
+	// Separation says where large bodies are stored.
+	Separation Separation
+	// HasFilter makes a lookup of an absent key free of I/O, for up to two bytes of memory per key.
+	HasFilter bool
+	// SummaryOffset, unless it is zero, is the size of a part of the key that a scan does not leave. Each table then
+	// has a keySummary of the other part.
+	SummaryOffset int
+	// IsDeferred is set for the kind of every DeferredRecord.
+	IsDeferred bool
+	// MergeWidth is the number of runs of one tier that start a merge. More make writes cheaper and reads costlier.
+	MergeWidth int
+	// MakeExpiryTest, if it is set, is called by each merge with the durable state. The merge drops the keys that the
+	// result accepts, which it passes in order. A key that has expired in one state must be unused in all later ones.
+	MakeExpiryTest func(durable Reader) func(key []byte) (isExpired bool)
+}
+
+// Separation is the treatment of the bodies of a Kind that exceed Options.MaxInlineSize.
+type Separation uint8
+
+const (
+	// SeparateNothing keeps every body in the index.
+	SeparateNothing Separation = iota
+	// SeparateLasting leaves a body in the log, or else writes it to a value file.
+	SeparateLasting
+	// SeparateTemporary writes a body to a value file that has no lasting ones, and so can be removed without copying.
+	SeparateTemporary
+)
+
+func (k *Kind) getRange() KeyRange {
+	return KeyRange{allBytes[k.Prefix:][:1:1], allBytes[k.Prefix+1:][:1:1]}
+}
+
+// allBytes supplies one-byte keys without an allocation.
+var allBytes = func() (all [256]byte) {
+	for index := range all {
+		all[index] = byte(index)
+	}
+	return all
+}()
+
+// Options configures Open. Only Kinds is required.
+type Options struct {
+	// Kinds are sorted, and their prefixes are lowercase letters.
+	Kinds []Kind
+	// CacheSize is the memory for the write buffer and the filters. The default is 256 MiB.
+	CacheSize int64
+	// BufferSize is the size of the buffered changes that starts a flush. The sizes of files and steps follow from it.
+	// The default depends on CacheSize.
+	BufferSize int
+	// MaxInlineSize is the largest body that is always stored in the index. The default is 64.
+	MaxInlineSize int
+	// CleanupDelay is how long a small amount of garbage waits for its removal. The default is one minute.
+	CleanupDelay time.Duration
+	// ReadOnly changes no file. Batches can still be committed, and stay in memory.
+	ReadOnly bool
+	Logger   *slog.Logger
+}
+
+func (o *Options) applyDefaults() {
+	o.CacheSize = cmp.Or(o.CacheSize, defaultCacheSize)
+	// A quarter of a small cache, and maxBufferSize from 1 GiB on.
+	o.BufferSize = cmp.Or(o.BufferSize, int(max(minBufferSize, min(o.CacheSize/4, maxBufferSize/2+o.CacheSize/32, maxBufferSize))))
+	o.MaxInlineSize = cmp.Or(o.MaxInlineSize, defaultMaxInlineSize)
+	o.CleanupDelay = cmp.Or(o.CleanupDelay, defaultCleanupDelay)
+	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+}
+
+func (o *Options) getTableSize() int64     { return int64(o.BufferSize) / 2 }
+func (o *Options) getValueFileSize() int64 { return int64(o.BufferSize) * 4 }
+func (o *Options) getStepCost() int        { return min(o.BufferSize/2, maxStepCost) }
+
+// getFilterBudget returns two thirds of what the write buffer leaves of CacheSize. With 1 GiB, that is ten bits for
+// each of 500 million keys.
+func (o *Options) getFilterBudget() int64 { return (o.CacheSize - 2*int64(o.BufferSize)) / 3 * 2 }

@@ -1,0 +1,78 @@
+package engine
+
+import "bytes"
+
+// sequentialBlockCount is the number of blocks after which a runCursor reads its file ahead.
+const sequentialBlockCount = 4
+
+// runCursor visits the records of a run within bounds. It loads no block that lies wholly outside them, or wholly in a
+// hidden range, so damage there fails nothing.
+type runCursor struct {
+	run           *run
+	bounds        KeyRange
+	summaryOffset int
+	// reader has the block of table with blockIndex.
+	reader      blockReader
+	table       *keyTable
+	blockIndex  int
+	loadedCount int
+	// mayExceedBounds is set if that block may have a key from bounds.End on.
+	mayExceedBounds bool
+}
+
+func (c *runCursor) openRun(r *run, kind *Kind, bounds KeyRange) {
+	c.run, c.bounds, c.summaryOffset, c.loadedCount = r, bounds, kind.SummaryOffset, 0
+}
+
+// seekCursor returns the first record from target on, or a nil key. It may omit records that owner hides.
+func (c *runCursor) seekCursor(owner *source, target []byte) ([]byte, Record, error) {
+	for target = selectHigherKey(target, c.run.start); ; {
+		target, _ = owner.skipHiddenRange(target)
+		tables := c.run.listTablesFrom(target)
+		if len(tables) == 0 || bytes.Compare(target, c.bounds.End) >= 0 {
+			return nil, nil, nil
+		}
+		switch index := &tables[0].index; {
+		case !tables[0].summary.mayOverlap(c.bounds, c.summaryOffset):
+			target = index.GetEnd()
+		case bytes.Compare(target, index.GetBoundary(0)) < 0:
+			target = index.GetBoundary(0)
+		default:
+			if found, err := c.seekInTable(tables[0], target); found || err != nil {
+				return c.getCurrentRecord(err)
+			}
+			target = index.GetBoundary(c.blockIndex + 1)
+		}
+	}
+}
+
+func (c *runCursor) seekInTable(t *keyTable, target []byte) (found bool, err error) {
+	c.table, c.blockIndex = t, t.index.FindBlock(target)
+	c.mayExceedBounds = bytes.Compare(t.index.GetBoundary(c.blockIndex+1), c.bounds.End) > 0
+	c.reader.file = fileReader{handle: t.file.handle}
+	if c.loadedCount++; c.loadedCount > sequentialBlockCount {
+		c.reader.file.prefetchSize = bulkPrefetchSize
+	}
+	if err := c.reader.LoadBlock(&c.reader.file, &t.index, c.blockIndex); err != nil {
+		return false, err
+	}
+	return c.reader.SeekKey(target)
+}
+
+// advanceCursor is seekCursor for the key after the current one.
+func (c *runCursor) advanceCursor(owner *source) ([]byte, Record, error) {
+	if found, err := c.reader.AdvanceRecord(); found || err != nil {
+		return c.getCurrentRecord(err)
+	}
+	return c.seekCursor(owner, c.table.index.GetBoundary(c.blockIndex+1))
+}
+
+func (c *runCursor) getCurrentRecord(readErr error) ([]byte, Record, error) {
+	if readErr != nil {
+		return nil, nil, c.table.classifyBlockError(c.table.index.GetBoundary(c.blockIndex), readErr)
+	}
+	if c.mayExceedBounds && bytes.Compare(c.reader.Key, c.bounds.End) >= 0 {
+		return nil, nil, nil
+	}
+	return c.reader.Key, c.reader.Value, nil
+}

@@ -1,0 +1,123 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/puvela/twinkv/internal/storage/disk"
+	"github.com/puvela/twinkv/internal/storage/table"
+	"github.com/puvela/twinkv/internal/storage/wal"
+)
+
+// runScrub is the job of WorkScrub. It reads every file once, so that damage is repaired before a second replica has
+// some too. It only marks a damaged file. A merge then replaces a table, and the cleaner an extent.
+func (j *job) runScrub() error {
+	d := j.database
+	listed := d.buffer.acquireVersion()
+	files := listed.listFiles()
+	listed.releaseReader()
+	buffer := make([]byte, disk.RoundUpToBlock(d.options.getStepCost()))
+	for _, file := range files {
+		if err := j.scrubFile(file, buffer); err != nil {
+			return err
+		}
+	}
+	d.scrubbedAt.Store(int64(d.getConditions().getTimestamp()))
+	return nil
+}
+
+// scrubFile retains only this file, because a whole version would keep obsolete files for as long as the scrub takes.
+func (j *job) scrubFile(file *storedFile, buffer []byte) error {
+	current := j.database.buffer.acquireVersion()
+	info, scrubbedTable, isListed := current.findFile(file)
+	if isListed {
+		file.versionCount.Add(1)
+		defer file.releaseVersion()
+	}
+	current.releaseReader()
+	if !isListed {
+		return nil
+	}
+	err := j.verifyFile(file, info, buffer)
+	if !errors.Is(err, ErrCorrupt) {
+		return err
+	}
+	if scrubbedTable == nil {
+		return nil
+	}
+	return j.findDamagedBlocks(scrubbedTable)
+}
+
+// findFile also returns the table if file is one.
+func (v *version) findFile(file *storedFile) (_ fileInfo, _ *keyTable, isListed bool) {
+	for t := range v.iterateTables {
+		if t.file == file {
+			return t.info, t, true
+		}
+	}
+	for index := range v.extents {
+		if e := &v.extents[index]; e.file == file {
+			return e.info, nil, true
+		}
+	}
+	return fileInfo{}, nil, false
+}
+
+func (j *job) verifyFile(file *storedFile, info fileInfo, buffer []byte) error {
+	var checksum uint32
+	for offset := int64(0); offset < info.size; offset += int64(len(buffer)) {
+		data := buffer[:min(int64(len(buffer)), info.size-offset)]
+		_, err := file.handle.ReadAt(data, offset)
+		if info.fileType != fileLogSegment {
+			checksum = table.UpdateChecksum(checksum, data)
+		} else if err == nil {
+			err = wal.VerifySectors(data)
+		}
+		if err != nil {
+			return file.classifyError(err)
+		}
+		if err := j.addCost(len(data)); err != nil {
+			return err
+		}
+	}
+	if checksum != info.checksum {
+		return file.classifyError(fmt.Errorf("%w: checksum=%#x, expected %#x", table.ErrCorrupt, checksum, info.checksum))
+	}
+	return nil
+}
+
+func (j *job) findDamagedBlocks(t *keyTable) error {
+	var block table.Block
+	for blockIndex := range t.index.GetBlockCount() {
+		err := t.classifyBlockError(t.index.GetBoundary(blockIndex), block.LoadBlock(t.file.handle, &t.index, blockIndex))
+		if err == nil || errors.Is(err, ErrCorrupt) {
+			err = j.addCost(disk.BlockSize)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *database) addDamagedKeys(keys [][]byte) {
+	d.planMutex.Lock()
+	defer d.planMutex.Unlock()
+	d.damagedKeys = append(d.damagedKeys, keys...)
+}
+
+func (d *database) TakeDamage() (damage Damage) {
+	if damage.FileCount = int(d.files.damagedCount.Load()); damage.FileCount == 0 {
+		return damage
+	}
+	current := d.buffer.acquireVersion()
+	defer current.releaseReader()
+	for _, t := range current.trees {
+		ranges, _ := t.runs.listDamagedRanges()
+		damage.Ranges = RangeSet(damage.Ranges).AddRanges(ranges...)
+	}
+	d.planMutex.Lock()
+	defer d.planMutex.Unlock()
+	damage.Keys, d.damagedKeys = d.damagedKeys, nil
+	return damage
+}

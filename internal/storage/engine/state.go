@@ -1,0 +1,143 @@
+package engine
+
+// layer is the first changeCount changes of a segment.
+type layer struct {
+	segment     *segment
+	changeCount int
+}
+
+// state is a Reader of the contents at one instant. It keeps its segments and its version from being reused.
+type state struct {
+	database *database
+	// layers are ordered from the newest to the oldest. Either may have no changes, and then no segment.
+	layers  [2]layer
+	version *version
+}
+
+// captureState returns the current state, which the caller must release.
+func (d *database) captureState(needsDeferredRecords bool) state {
+	b := d.buffer
+	if needsDeferredRecords {
+		b.mutex.Lock()
+		defer b.mutex.Unlock()
+		b.storeDeferredRecords()
+	} else {
+		b.mutex.RLock()
+		defer b.mutex.RUnlock()
+	}
+	s := state{database: d, version: b.version}
+	for index, buffered := range [...]*segment{b.active, b.sealed} {
+		if len(buffered.changes) > 0 {
+			s.layers[index] = layer{buffered, len(buffered.changes)}
+		}
+	}
+	return s.cloneState()
+}
+
+// cloneState returns a copy that must be released too.
+func (s *state) cloneState() state {
+	s.countReaders(1)
+	s.version.addReader()
+	return *s
+}
+
+func (s *state) releaseState() {
+	s.countReaders(-1)
+	s.version.releaseReader()
+}
+
+func (s *state) countReaders(difference int32) {
+	for _, l := range s.layers {
+		if l.segment != nil {
+			l.segment.readerCount.Add(difference)
+		}
+	}
+}
+
+func (s *state) findBufferedRecord(key []byte) (record Record, isChanged bool) {
+	s.database.buffer.mutex.RLock()
+	defer s.database.buffer.mutex.RUnlock()
+	for _, l := range s.layers {
+		if l.segment != nil && !isChanged {
+			record, isChanged = l.segment.findInHead(key, l.changeCount)
+		}
+	}
+	return record, isChanged
+}
+
+func (s *state) Get(key, buffer []byte) ([]byte, bool, error) {
+	record, isChanged := s.findBufferedRecord(key)
+	return s.database.completeValue(s.version, key, buffer, record, isChanged)
+}
+
+func (s *state) GetRecord(key, buffer []byte) (Record, error) {
+	if record, isChanged := s.findBufferedRecord(key); isChanged {
+		return append(buffer[:0], record...), nil
+	}
+	return s.database.getFlushedRecord(s.version, key, buffer)
+}
+
+func (s *state) ScanRecords(start, end []byte, visit func(Cursor) bool) error {
+	buffers := takeReadBuffers()
+	defer buffers.returnBuffers()
+	return s.scanWithBuffers(buffers, KeyRange{start, end}, visit)
+}
+
+func (s *state) scanWithBuffers(buffers *readBuffers, bounds KeyRange, visit func(Cursor) bool) error {
+	records, cursor := &buffers.iterator, &buffers.cursor
+	cursor.buffers, cursor.extents, cursor.base = buffers, s.version.extents, s.database.base
+	for index := range s.database.options.Kinds {
+		kind := &s.database.options.Kinds[index]
+		part := kind.getRange().intersectRange(bounds)
+		if part.isEmpty() {
+			continue
+		}
+		records.openSources(s.database.buffer, kind, part, s.layers[:], s.version.trees[index].runs)
+		records.seekKey(part.Start)
+		if base := s.database.base; base != nil {
+			if proceed, err := scanWithBase(base, part, cursor, visit); !proceed {
+				return err
+			}
+		}
+		for records.isValid() {
+			cursor.target = cursor.target[:0]
+			if records.getRecord().Exists() && !visit(cursor) {
+				return nil
+			}
+			if len(cursor.target) > 0 {
+				records.seekKey(cursor.target)
+			} else {
+				records.advanceKey()
+			}
+		}
+		if records.err != nil {
+			return records.err
+		}
+	}
+	return nil
+}
+
+// scanCursor implements Cursor.
+type scanCursor struct {
+	buffers *readBuffers
+	extents extentList
+	base    Base
+	// target is empty unless the current visit has called SkipTo.
+	target, value []byte
+}
+
+func (c *scanCursor) GetKey() []byte    { return c.buffers.iterator.getKey() }
+func (c *scanCursor) GetRecord() Record { return c.buffers.iterator.getRecord() }
+func (c *scanCursor) SkipTo(key []byte) { c.target = append(c.target[:0], key...) }
+
+func (c *scanCursor) ReadValue() (value []byte, err error) {
+	record := c.GetRecord()
+	if !record.isSeparated() {
+		return record.GetHead(), nil
+	}
+	if c.base != nil {
+		return c.base.ReadValue(c.GetKey(), record, nil)
+	}
+	c.value, err = c.buffers.values.appendValue(c.value[:0], c.extents, getShard(c.GetKey()), record)
+	return c.value, err
+}

@@ -1,0 +1,120 @@
+package engine
+
+import (
+	"sync"
+
+	"github.com/puvela/twinkv/internal/core/base"
+)
+
+// shardView implements Engine.OpenView. It may outlive many segments of the write buffer. Once one of its own is
+// flushed, it keeps only a copy of its shard's changes, so that open views do not multiply the buffer's memory.
+type shardView struct {
+	shard base.ShardID
+	mutex sync.Mutex
+	// state has no version once the view is closed.
+	state state
+}
+
+func (d *database) OpenView(shard base.ShardID) View {
+	view := &shardView{shard: shard}
+	view.mutex.Lock()
+	defer view.mutex.Unlock()
+	d.views.Store(view, nil)
+	view.state = d.captureState(true)
+	return view
+}
+
+// detachViews makes the open views independent of a segment that has been flushed.
+func (d *database) detachViews(flushed *segment) {
+	for view := range d.views.Range {
+		view.(*shardView).detachSegment(flushed)
+	}
+}
+
+func (v *shardView) detachSegment(flushed *segment) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	for index, l := range v.state.layers {
+		if l.segment != flushed {
+			continue
+		}
+		own := &segment{}
+		for changeIndex := range l.changeCount {
+			if flushed.mayAffectShard(&flushed.changes[changeIndex], v.shard) {
+				own.appendChanges(&flushed.changeLog, flushed.changes[changeIndex:changeIndex+1])
+			}
+		}
+		own.updateIndex()
+		own.readerCount.Store(1)
+		flushed.readerCount.Add(-1)
+		v.state.layers[index] = layer{own, len(own.changes)}
+	}
+}
+
+// mayAffectShard reports whether c starts in shard, or deletes a range that ends in another shard than it starts in.
+func (l *changeLog) mayAffectShard(c *change, shard base.ShardID) bool {
+	const shardShift = 8 * (8 - ShardPrefixSize)
+	return uint32(c.prefix>>shardShift) == uint32(shard) ||
+		c.isRangeDeletion && c.prefix>>shardShift != computePrefix(l.getRecord(c))>>shardShift
+}
+
+// cloneState lets a read proceed without the mutex, which a flush needs.
+func (v *shardView) cloneState() state {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return v.state.cloneState()
+}
+
+func (v *shardView) Get(key, buffer []byte) ([]byte, bool, error) {
+	s := v.cloneState()
+	defer s.releaseState()
+	return s.Get(key, buffer)
+}
+
+func (v *shardView) GetRecord(key, buffer []byte) (Record, error) {
+	s := v.cloneState()
+	defer s.releaseState()
+	return s.GetRecord(key, buffer)
+}
+
+func (v *shardView) ScanRecords(start, end []byte, visit func(Cursor) bool) error {
+	s := v.cloneState()
+	defer s.releaseState()
+	return s.ScanRecords(start, end, visit)
+}
+
+func (v *shardView) Close() error {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if v.state.version != nil {
+		v.state.database.views.Delete(v)
+		v.state.releaseState()
+		v.state = state{}
+	}
+	return nil
+}
+
+// readSession implements Engine.OpenReadSession. Its scans share the blocks that they have loaded.
+type readSession struct {
+	state
+	buffers *readBuffers
+}
+
+func (d *database) OpenReadSession() View {
+	return &readSession{d.captureState(false), takeReadBuffers()}
+}
+
+// Get also finds the values of the last flush in memory, so it may see later batches than the session's scans.
+func (s *readSession) Get(key, buffer []byte) ([]byte, bool, error) {
+	return s.database.Get(key, buffer)
+}
+
+func (s *readSession) ScanRecords(start, end []byte, visit func(Cursor) bool) error {
+	return s.scanWithBuffers(s.buffers, KeyRange{start, end}, visit)
+}
+
+func (s *readSession) Close() error {
+	s.buffers.returnBuffers()
+	s.releaseState()
+	return nil
+}

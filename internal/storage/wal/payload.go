@@ -1,0 +1,65 @@
+package wal
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/puvela/twinkv/internal/storage/disk"
+)
+
+// Position locates the payload of a batch.
+type Position struct {
+	Segment SegmentNumber
+	// Offset does not count sector headers, so byte i of the payload is at Offset+i.
+	Offset int64
+}
+
+func (l *Log) announceBatch(holder *segment, fileOffset int64, payload []byte) {
+	if l.noteBatch != nil {
+		l.noteBatch(Position{holder.number, fileOffset / disk.SectorSize * sectorPayloadSize}, payload)
+	}
+}
+
+// ComputeFileSize returns the size of the sectors that hold all offsets below end.
+func ComputeFileSize(end int64) int64 {
+	return (end + sectorPayloadSize - 1) / sectorPayloadSize * disk.SectorSize
+}
+
+// ReadPayload returns size bytes of a payload from a Position.Offset in a segment, in the array of buffer if that is large
+// enough. It verifies nothing, so that damage elsewhere in a sector costs nothing. The caller needs its own checksum.
+func ReadPayload(segment io.ReaderAt, offset int64, size int, buffer []byte) ([]byte, error) {
+	skippedSize := int(offset % sectorPayloadSize)
+	storedSize := size + (skippedSize+size-1)/sectorPayloadSize*sectorHeaderSize
+	buffer = slices.Grow(buffer[:0], storedSize)[:storedSize]
+	if _, err := segment.ReadAt(buffer, offset/sectorPayloadSize*disk.SectorSize+sectorHeaderSize+int64(skippedSize)); err != nil {
+		return buffer[:0], err
+	}
+	end := sectorPayloadSize - skippedSize
+	for next := end + sectorHeaderSize; end < size; next += disk.SectorSize {
+		end += copy(buffer[end:], buffer[next:min(next+sectorPayloadSize, storedSize)])
+	}
+	return buffer[:size], nil
+}
+
+// ReadCorrectedPayload is ReadPayload after correcting each sector that has exactly one flipped bit.
+func ReadCorrectedPayload(segment io.ReaderAt, offset int64, size int) ([]byte, error) {
+	start := offset / sectorPayloadSize * disk.SectorSize
+	sectors := make([]byte, ComputeFileSize(offset+int64(size))-start)
+	if _, err := segment.ReadAt(sectors, start); err != nil {
+		return nil, err
+	}
+	correctSectors(sectors)
+	return ReadPayload(bytes.NewReader(sectors), offset%sectorPayloadSize, size, nil)
+}
+
+// VerifySectors returns ErrCorrupt unless all sectors of data, a part of a segment, are intact.
+func VerifySectors(data []byte) error {
+	for offset := 0; offset < len(data); offset += disk.SectorSize {
+		if !decodeSector(data, offset).intact {
+			return fmt.Errorf("%w: a sector has an invalid checksum", ErrCorrupt)
+		}
+	}
+	return nil
+}
