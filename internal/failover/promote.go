@@ -88,6 +88,12 @@ func (c *Coordinator) attemptPromotion(options PromoteOptions) (*twinkvv1.Promot
 	} else {
 		proposal, err = c.chooseProposal(view, options)
 	}
+	if errors.Is(err, ErrNoMajority) {
+		// A node that restarts activates a chosen plan by itself, and then refuses the steps of the earlier generation.
+		if later, probeErr := c.probeCluster(); probeErr == nil && later.Generation > view.Generation {
+			return c.attemptPromotion(options)
+		}
+	}
 	if errors.Is(err, ErrNotFenced) && !options.DryRun {
 		return c.resumeAfterRejoin(view, options, err)
 	}

@@ -268,10 +268,13 @@ func TestConsistentPromotionRefusesEarlierPlan(t *testing.T) {
 		}).PromoteSecondary(failover.PromoteOptions{})
 		require.ErrorIs(t, err, failover.ErrNodesMissing)
 		u.RestoreSite(west)
-		for _, expectedGeneration := range []base.Generation{1, 2} {
-			_, err = u.promoteConsistently(failover.PromoteOptions{})
+		// The nodes activate the plan by themselves, before or during the first run.
+		for range 2 {
+			_, err = u.NewCoordinator(func(request *failoverpb.Request) bool {
+				require.Nil(t, request.GetActivate())
+				return false
+			}).PromoteSecondary(failover.PromoteOptions{CreateExport: u.removals.createExport})
 			require.ErrorIs(t, err, failover.ErrInconsistentPlan)
-			require.Equal(t, expectedGeneration, u.GetSiteNodes(west)[0].GetNode().GetIdentity().Generation)
 			_, err = u.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{})
 			require.NoError(t, err)
 		}
