@@ -10,8 +10,6 @@ const (
 	// their space is freed only after such a merge.
 	maxHiddenShare          = 0.5
 	maxSeparatedHiddenShare = 0.2
-	// minFullMergeRunCount keeps a small tree, whose keys every flush overwrites, from being merged after each one.
-	minFullMergeRunCount = 4
 	// Even without much garbage, a tree is merged as often as that takes cleanupMergeRate bytes per second. This bounds
 	// the time for which a deleted key stays in a file.
 	cleanupMergeRate = 256 << 10
@@ -114,7 +112,8 @@ func (p *planner) planFullMerge(kindIndex int) *mergePlan {
 	}
 	excess := float64(plan.totals.hiddenCount)/float64(max(plan.totals.recordCount, 1))/maxShare - 1
 	switch {
-	case excess >= 0 && (len(t.runs) >= minFullMergeRunCount || p.conditions.IsSpaceLow && len(t.runs) > 1):
+	// The number of runs keeps a small tree, whose keys every flush overwrites, from being merged after each one.
+	case excess >= 0 && (len(t.runs) > kind.MergeWidth/2 || p.conditions.IsSpaceLow && len(t.runs) > 1):
 		plan.debt = minDebt + Debt(excess)
 	case plan.totals.hasDamagedFile || p.isCleanupDue(t.garbageSince, plan.totals.size, rate):
 		plan.debt = minDebt

@@ -11,7 +11,7 @@ const (
 	defaultMaxInlineSize = 64
 	defaultCleanupDelay  = time.Minute
 	minBufferSize        = 1 << 20
-	maxBufferSize        = 64 << 20
+	maxBufferSize        = 96 << 20
 	// maxStepCost is about a millisecond of work. A unit is a byte that is read or written.
 	maxStepCost = 256 << 10
 )
@@ -80,17 +80,15 @@ type Options struct {
 
 func (o *Options) applyDefaults() {
 	o.CacheSize = cmp.Or(o.CacheSize, defaultCacheSize)
-	// A quarter of a small cache, and maxBufferSize from 1 GiB on.
-	o.BufferSize = cmp.Or(o.BufferSize, int(max(minBufferSize, min(o.CacheSize/4, maxBufferSize/2+o.CacheSize/32, maxBufferSize))))
+	o.BufferSize = cmp.Or(o.BufferSize, int(max(minBufferSize, min(o.CacheSize/3, maxBufferSize))))
 	o.MaxInlineSize = cmp.Or(o.MaxInlineSize, defaultMaxInlineSize)
 	o.CleanupDelay = cmp.Or(o.CleanupDelay, defaultCleanupDelay)
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 }
 
 func (o *Options) getTableSize() int64     { return int64(o.BufferSize) / 2 }
-func (o *Options) getValueFileSize() int64 { return int64(o.BufferSize) * 4 }
+func (o *Options) getValueFileSize() int64 { return int64(o.BufferSize) * 3 }
 func (o *Options) getStepCost() int        { return min(o.BufferSize/2, maxStepCost) }
 
-// getFilterBudget returns two thirds of what the write buffer leaves of CacheSize. With 1 GiB, that is ten bits for
-// each of 500 million keys.
-func (o *Options) getFilterBudget() int64 { return (o.CacheSize - 2*int64(o.BufferSize)) / 3 * 2 }
+// getFilterBudget returns three quarters of what the write buffer leaves of CacheSize. Block indexes need the rest.
+func (o *Options) getFilterBudget() int64 { return (o.CacheSize - 2*int64(o.BufferSize)) / 4 * 3 }

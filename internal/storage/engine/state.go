@@ -12,6 +12,9 @@ type state struct {
 	// layers are ordered from the newest to the oldest. Either may have no changes, and then no segment.
 	layers  [2]layer
 	version *version
+	// activeID is that of the first layer's segment. emptyRanges have no key.
+	activeID    FlushID
+	emptyRanges RangeSet
 }
 
 // captureState returns the current state, which the caller must release.
@@ -25,7 +28,7 @@ func (d *database) captureState(needsDeferredRecords bool) state {
 		b.mutex.RLock()
 		defer b.mutex.RUnlock()
 	}
-	s := state{database: d, version: b.version}
+	s := state{database: d, version: b.version, activeID: b.active.id, emptyRanges: b.emptyRanges}
 	for index, buffered := range [...]*segment{b.active, b.sealed} {
 		if len(buffered.changes) > 0 {
 			s.layers[index] = layer{buffered, len(buffered.changes)}
@@ -100,8 +103,11 @@ func (s *state) scanWithBuffers(buffers *readBuffers, bounds KeyRange, visit fun
 			}
 		}
 		for records.isValid() {
-			cursor.target = cursor.target[:0]
-			if records.getRecord().Exists() && !visit(cursor) {
+			if !records.getRecord().Exists() {
+				s.skipTombstones(records, part.End)
+				continue
+			}
+			if cursor.target = cursor.target[:0]; !visit(cursor) {
 				return nil
 			}
 			if len(cursor.target) > 0 {

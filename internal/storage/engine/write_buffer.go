@@ -41,6 +41,8 @@ type writeBuffer struct {
 	flushed *segment
 	// version has all changes up to and including those of flushed.
 	version *version
+	// emptyRanges have no key in the current state.
+	emptyRanges RangeSet
 	// deferredRecords have published changes that active does not have yet.
 	deferredRecords []DeferredRecord
 	deferredChange  []byte
@@ -68,6 +70,7 @@ func (b *writeBuffer) commitBatch(committed *batch) {
 		active.data = append(b.makeData(), active.data...)
 	}
 	active.appendChanges(&committed.changeLog, committed.changes)
+	b.shortenEmptyRanges(len(active.changes) - len(committed.changes))
 	for _, record := range committed.deferred {
 		if record.PublishChange() {
 			b.deferredRecords = append(b.deferredRecords, record)
@@ -149,7 +152,7 @@ func (b *writeBuffer) prepareSegment() *segment {
 func (b *writeBuffer) publishVersion(next *version, includesSealed bool) (previous *version) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	previous, b.version = b.version, next
+	previous, b.version, b.emptyRanges = b.version, next, nil
 	if includesSealed {
 		b.sealed, b.flushed = &segment{}, b.sealed
 	}

@@ -1,0 +1,46 @@
+package engine
+
+import (
+	"fmt"
+	"maps"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestScansOfDrainingQueueSeeLateInsertions(t *testing.T) {
+	runSeeds(t, func(h *harness) {
+		require.NoError(h, h.engine.Close())
+		h.options.BufferSize = 1 << 20
+		require.NoError(h, h.openEngine())
+		batch, queue := h.engine.NewWriteBatch(), KeyRange{makeKey('d', 1, ""), makeKey('d', 2, "")}
+		makeItemKey := func(index int) []byte { return makeKey('d', 1, fmt.Sprintf("%04d", index)) }
+		insertItem := func(index int) {
+			require.NoError(h, h.putValue(batch, makeItemKey(index), h.makeBody(0), false))
+			require.NoError(h, batch.Commit())
+		}
+		for index := range 1000 {
+			insertItem(index)
+		}
+		for head := 100; head <= 1000; head += 100 {
+			if head == 100 || h.random.IntN(4) == 0 {
+				require.NoError(h, h.engine.Flush())
+			}
+			for index := range head {
+				batch.Delete(makeItemKey(index))
+				delete(h.expected, string(makeItemKey(index)))
+			}
+			require.NoError(h, batch.Commit())
+			view, viewed := h.engine.OpenView(1), maps.Clone(h.expected)
+			if h.random.IntN(2) == 0 {
+				insertItem(1 + h.random.IntN(head)) // The view reports an empty range that is no longer empty.
+			}
+			h.requireContents(view, viewed, queue)
+			require.NotEmpty(h, h.engine.(*database).buffer.emptyRanges)
+			h.requireContents(h.engine, h.expected, queue)
+			insertItem(h.random.IntN(head + 10))
+			h.requireContents(h.engine, h.expected, queue)
+			require.NoError(h, view.Close())
+		}
+	})
+}
