@@ -16,7 +16,6 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 )
@@ -31,12 +30,12 @@ type unevenCluster struct {
 
 func runUnevenScenario(t *testing.T, script func(*unevenCluster)) {
 	t.Parallel()
-	runSerialUnevenScenario(t, version.Latest, script)
+	runSerialUnevenScenario(t, Options{}, script)
 }
 
-func runSerialUnevenScenario(t *testing.T, clusterVersion version.Version, script func(*unevenCluster)) {
-	versions := version.Range{Min: version.Negotiated, Max: clusterVersion}
-	runScenario(t, Options{Seed: 1, ShardCount: 12, Versions: versions}, func(c *Cluster) {
+func runSerialUnevenScenario(t *testing.T, options Options, script func(*unevenCluster)) {
+	options.Seed, options.ShardCount = 1, 12
+	runScenario(t, options, func(c *Cluster) {
 		c.WaitUntilSettled()
 		u, connected := &unevenCluster{Cluster: c, t: t, removals: removalRecorder{}}, c.GetSiteNodes(west)[2]
 		for shard, layout := range connected.GetNode().GetTopology().Layouts {

@@ -152,7 +152,7 @@ func TestLargeRemovalResumesAfterRejoin(t *testing.T) {
 // Version 2 has no held undo, so all pages precede the plan.
 func TestLargeRemovalAtVersion2(t *testing.T) {
 	t.Parallel()
-	runSerialUnevenScenario(t, version.Negotiated, func(u *unevenCluster) {
+	runSerialUnevenScenario(t, Options{Versions: version.Range{Min: version.Negotiated, Max: version.Negotiated}}, func(u *unevenCluster) {
 		l := prepareLargeRemoval(u)
 		l.expectedLargeShards, l.options.HoldWrites = nil, true
 		l.checkResult()
@@ -192,7 +192,7 @@ func TestLargeRemovalResumesAfterEachRequest(t *testing.T) {
 		for faultIndex, requestCount := 0, 1; faultIndex < requestCount; faultIndex++ {
 			requestCount = 0
 			t.Run(fmt.Sprint(victim, "/", faultIndex), func(t *testing.T) {
-				runSerialUnevenScenario(t, version.Latest, func(u *unevenCluster) {
+				runSerialUnevenScenario(t, Options{}, func(u *unevenCluster) {
 					l := prepareLargeRemoval(u)
 					_, _ = u.NewCoordinator(func(request *failoverpb.Request) bool {
 						if request.Step == nil {
@@ -223,7 +223,7 @@ func TestUndoResumesAfterEachStep(t *testing.T) {
 	t.Parallel()
 	changeCount := 1
 	for isPartial := true; isPartial; changeCount++ {
-		runSerialUnevenScenario(t, version.Latest, func(u *unevenCluster) {
+		runSerialUnevenScenario(t, Options{}, func(u *unevenCluster) {
 			l := prepareLargeRemoval(u)
 			l.promoteWithoutExport()
 			leader, options := u.FindLeader(u.currentShard), l.options
@@ -254,7 +254,8 @@ func TestUndoResumesAfterEachStep(t *testing.T) {
 
 // Within one epoch, the second transaction deletes a key of the first, so they are one unit.
 func TestConflictStopsOnlyDependentRemovedWrites(t *testing.T) {
-	runUnevenScenario(t, func(u *unevenCluster) {
+	t.Parallel()
+	runSerialUnevenScenario(t, Options{CheckpointSize: 1 << 20}, func(u *unevenCluster) {
 		shard := u.currentShard
 		u.startUnevenReplication(west)
 		u.runOperation(u.NewPut(u.cutShard, 0))
@@ -266,8 +267,13 @@ func TestConflictStopsOnlyDependentRemovedWrites(t *testing.T) {
 		u.runOperation(u.NewWrite(shard, command.Command{Writes: []command.Write{{Key: u.GetKey(shard, 1), Delete: true}}}))
 		u.CreateSnapshot(time.Minute)
 		u.runOperation(u.NewPut(shard, 0))
+		u.RunFor(500 * time.Millisecond)
+		u.DestroySite(east)
+		u.restartSite(func(p *Process) {
+			p.Storage.State.Crash() // The node loses unflushed state, and applies it again without a topology.
+			p.Kill()
+		})
 		u.fencePrimary()
-		u.restartSite(func(p *Process) { p.Kill() }) // The nodes then apply their logs again, without a topology.
 		report, err := u.promoteConsistently(failover.PromoteOptions{})
 		require.NoError(t, err)
 		changed := u.runOperation(u.NewPut(shard, 1))
