@@ -16,6 +16,8 @@ type checkpointPhase uint8
 
 const (
 	checkpointIdle checkpointPhase = iota
+	// checkpointRotating precedes a checkpoint that is due by time.
+	checkpointRotating
 	// checkpointVisiting lasts while the partition logs its replicas again, in steps.
 	checkpointVisiting
 	// checkpointFlushing lasts until the applied state is durable and the earlier batches are released.
@@ -35,6 +37,8 @@ type checkpointer struct {
 	handOverSegments func()
 
 	phase checkpointPhase
+	// idleSince is about when the last checkpoint ended.
+	idleSince env.Instant
 	// triggerSize is the growth of the log that starts the next checkpoint.
 	triggerSize int
 	// baseSize is the submitted size of the log from which its growth counts.
@@ -53,6 +57,7 @@ func (c *checkpointer) getLogGrowth() int { return c.log.GetSubmittedSize() - c.
 
 // advanceCheckpoint starts a checkpoint, or runs its next step, if that is due.
 func (c *checkpointer) advanceCheckpoint(now env.Instant) {
+	c.rotateIdleLog(now)
 	isStarting := c.phase == checkpointIdle && c.getLogGrowth() >= c.triggerSize
 	isStepDue := c.phase == checkpointVisiting && now >= c.nextStepAt
 	if !isStarting && !isStepDue {

@@ -14,7 +14,7 @@ const (
 	// A node that is short of disk space covers all of them in each step.
 	expiryStepInterval = time.Second
 	expiryStepCount    = 60
-	// lowSpaceRetention replaces a longer history_retention at space.LevelLow.
+	// lowSpaceRetention replaces a longer history_retention when space.LevelLow begins.
 	lowSpaceRetention = time.Minute
 )
 
@@ -50,7 +50,7 @@ func (p *Partition) advanceHistoryExpiry() {
 	}
 	e.oldestRetained = min(byTime(p.settings.HistoryRetention), required, e.holds.findOldestEpoch(p.now))
 	e.stepAt = p.now.Add(expiryStepInterval)
-	switch level, shortRetention := p.space.usage.Level, min(p.settings.HistoryRetention, lowSpaceRetention); {
+	switch level, shortRetention := p.space.usage.Level, min(p.settings.HistoryRetention, computeLowSpaceRetention(p.space.usage)); {
 	case level >= space.LevelFull:
 		p.expireNextShards(len(p.replicas), p.snapshots.machine.GetEpoch()+1)
 	case level >= space.LevelLow && p.isInSecondarySite():
@@ -60,6 +60,12 @@ func (p *Partition) advanceHistoryExpiry() {
 	default:
 		p.expireNextShards((len(p.replicas)+expiryStepCount-1)/expiryStepCount, e.oldestRetained)
 	}
+}
+
+// computeLowSpaceRetention reaches zero halfway to space.LevelFull, so that the history is gone before a put is refused.
+func computeLowSpaceRetention(usage space.Usage) time.Duration {
+	usedShare := 2 * float64(usage.GetMissingSize()) / float64(max(usage.ReserveSize, 1))
+	return time.Duration(float64(lowSpaceRetention) * max(1-usedShare, 0))
 }
 
 // expireNextShards gives up the history which no snapshot from epoch on needs, in the next shardCount shards.

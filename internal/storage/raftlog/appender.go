@@ -113,6 +113,9 @@ func (a *Appender) ReleaseSegments(firstNeeded base.LogSequence, done func()) {
 	a.submitMaintenance(func() error { return a.file.Release(firstNeeded) }, done)
 }
 
+// RotateSegment runs wal.Log.Rotate, and then calls done.
+func (a *Appender) RotateSegment(done func()) { a.submitMaintenance(a.file.Rotate, done) }
+
 func (a *Appender) submitMaintenance(work func() error, done func()) {
 	env.SubmitFallible(a.environment, env.QueueLogSegments, work, done, a.stop)
 }

@@ -67,7 +67,9 @@ type Log struct {
 	manifest
 	activeIndex int   // the segment of the last batch; the later ones are spare
 	offset      int64 // the end of the last batch
-	failure     error
+	// isActiveClosed makes the next batch start another segment.
+	isActiveClosed bool
+	failure        error
 	// released has the segments for TakeReleasedSegments.
 	released []SegmentNumber
 }
@@ -137,12 +139,11 @@ func (l *Log) reserveSpace(sequence base.LogSequence, size int64) (*segment, int
 	if l.failure != nil {
 		return nil, 0, l.failure
 	}
-	if l.offset > 0 && l.offset+size > l.segments[l.activeIndex].size {
+	if l.offset > 0 && (l.offset+size > l.segments[l.activeIndex].size || l.isActiveClosed) {
 		if !l.hasSpareSegment() {
 			return nil, 0, nil
 		}
-		l.activeIndex++
-		l.offset = 0
+		l.advanceSegment()
 	}
 	active, offset := l.segments[l.activeIndex], l.offset
 	if offset == 0 {
@@ -150,6 +151,12 @@ func (l *Log) reserveSpace(sequence base.LogSequence, size int64) (*segment, int
 	}
 	l.offset += size
 	return active, offset, nil
+}
+
+// advanceSegment requires mutex, except during Open.
+func (l *Log) advanceSegment() {
+	l.segments[l.activeIndex].usedSize = l.offset
+	l.activeIndex, l.offset, l.isActiveClosed = l.activeIndex+1, 0, false
 }
 
 func (l *Log) recordFailure(err error) error {

@@ -32,7 +32,11 @@ type segment struct {
 	size   int64 // preallocated; a batch that exceeds it extends the file
 	// firstSequence is set once the segment holds a batch.
 	firstSequence base.LogSequence
-	file          disk.File
+	// usedSize is set once the segment is no longer the active one.
+	usedSize int64
+	// isNew is set if this process has created the file.
+	isNew bool
+	file  disk.File
 }
 
 func (s *segment) getName() string { return s.number.GetFileName() }

@@ -130,8 +130,8 @@ func (l *Log) replaySegments(replay func(base.LogSequence, []byte) error) ([]tor
 				}
 				return l.checkTail(data, nextData)
 			}
-			l.activeIndex++
-			data, payload, l.offset = nextData, nextPayload, 0
+			l.advanceSegment()
+			data, payload = nextData, nextPayload
 		}
 		if l.offset == 0 {
 			l.segments[l.activeIndex].firstSequence = sequence

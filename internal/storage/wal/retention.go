@@ -88,3 +88,42 @@ func (l *Log) reuseSegment(number SegmentNumber) (isReused bool, err error) {
 	}
 	return true, nil
 }
+
+// Rotate makes the next batch start a segment that has never been used, and removes the spare ones. After the release of
+// all earlier batches, no file of the log has a byte of them.
+func (l *Log) Rotate() error {
+	err := l.removeSpareSegments()
+	if err == nil {
+		err = l.addSpareSegment(initialSegmentSize)
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.isActiveClosed = true
+	return err
+}
+
+func (l *Log) removeSpareSegments() error {
+	l.manifestMutex.Lock()
+	defer l.manifestMutex.Unlock()
+	l.mutex.Lock()
+	spares, err := l.segments[l.activeIndex+1:], l.failure
+	l.segments = slices.Clip(l.segments[:l.activeIndex+1]) // Append must not move to a spare from here on.
+	l.mutex.Unlock()
+	if err == nil && len(spares) > 0 {
+		err = l.replaceManifest(l.manifest, 0)
+	}
+	for _, spare := range spares {
+		if err = errors.Join(err, spare.file.Close()); err == nil {
+			err = l.directory.RemoveFile(spare.getName())
+		}
+	}
+	return l.recordFailure(err)
+}
+
+// clearUnusedEnd overwrites what an earlier use of the file has left behind the last batch of a complete segment.
+func (s *segment) clearUnusedEnd() error {
+	if s.isNew || s.usedSize >= s.size {
+		return nil
+	}
+	return writeZeros(s.file, s.usedSize, s.size)
+}

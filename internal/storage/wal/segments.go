@@ -45,7 +45,7 @@ func (l *Log) addSpareSegment(maxSize int64) error {
 		return err
 	}
 	l.lastNumber++
-	added := &segment{number: l.lastNumber, size: initialSegmentSize}
+	added := &segment{number: l.lastNumber, size: initialSegmentSize, isNew: true}
 	for _, current := range next.segments {
 		added.size = max(added.size, 2*current.size)
 	}
@@ -127,7 +127,13 @@ func (l *Log) unlistSegments(before base.LogSequence) error {
 		return err
 	}
 	next := manifest{segments[releasedCount].firstSequence, slices.Clone(segments[releasedCount:]), l.format}
-	if err := l.replaceManifest(next, releasedCount); err != nil {
+	for index := 0; index < releasedCount && l.noteBatch != nil && err == nil; index++ {
+		err = segments[index].clearUnusedEnd()
+	}
+	if err == nil {
+		err = l.replaceManifest(next, releasedCount)
+	}
+	if err != nil {
 		return l.recordFailure(fmt.Errorf("release batches below %d: %w", before, err))
 	}
 	for _, released := range segments[:releasedCount] {
