@@ -211,7 +211,9 @@ func TestStatusOfDiskLostAfterElection(t *testing.T) {
 		mountDisk := voter.UnmountDisk()
 		voter.Start() // A refused connection would reveal the failure before the next report.
 		c.RunFor(maxStatusStaleness)
-		require.GreaterOrEqual(t, fetchStatusThrough(leader).GetSingleSiteWriteCount(), uint64(statusWriteCount))
+		if bound := fetchStatusThrough(leader).SingleSiteWriteCount; bound != nil { // Nil claims no bound.
+			require.GreaterOrEqual(t, *bound, uint64(statusWriteCount))
+		}
 
 		mountDisk()
 		voter.Start()

@@ -21,7 +21,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/server"
-	"github.com/puvela/twinkv/internal/storage/enginetest"
+	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
 
@@ -70,7 +70,7 @@ type Node struct {
 
 // Start returns a Cluster that ends with the test. Node 1 leads.
 func Start(t Scope) *Cluster {
-	store, err := kv.Open(enginetest.NewOpenDisk(kv.ListEngineKinds()).GetEngine(), kv.Options{})
+	store, err := kv.Open(engine.NewOverlayEngine(nil, kv.ListEngineKinds()), kv.Options{})
 	require.NoError(t, err)
 	c := &Cluster{scope: t, store: store}
 	c.Leader.Store(1)
