@@ -1,0 +1,92 @@
+# Testing the recovery commands together
+
+Each recovery command had passing tests of its own, and they gave wrong results where two met. The check had to compose them, run their production code, replay from a seed,
+and cost at most 2 s of one core. It was written from the invariants and the manual while the commands were being rewritten, and is model-labelled.
+
+## How the commands run
+
+| Option | Judgment |
+|---|---|
+| Real processes | A request ID takes up to 16.5 minutes to expire, and no run repeats |
+| Call the libraries from `test/sim` | `ops/backup` has goroutines, timers and gRPC, and would need a sequential twin. Exit codes and export files stay untested, and the test breaks with each change of a signature |
+| The command line in a `testing/synctest` bubble, on the simulated cluster | Chosen. The product's only seam is `cli.Environment`. A seed takes 1.6 s of one core on a busy machine, with the `invariants` tag |
+
+The simulation proceeds only while every goroutine of the command is blocked. It sorts the calls that they have posted, and runs one at a time.
+
+- The first version hung in 2 of 40 seeds. A goroutine that waits for a mutex does not count as blocked, and two places hold one across a call. New calls now run first, and
+  `GetShardMap` is answered without a wait.
+- 2 of 50 seeds did not replay, both in a rejoin after a restore. A restore draws random request IDs, so the bridge renames them. Its numbering first restarted with each
+  cluster, and collided with the IDs in a backup, which looked like a product fault.
+- A channel belongs to its bubble, and pooled compressors would carry theirs to another seed. Each seed therefore has a process.
+- Hours pass while all processes are paused. A shard counts at most 30 s between two writes, so a pause has 36 parts with a rejected write between them.
+
+## The model
+
+An account has one request in progress, so its history is a sequence, and the model predicts each result without a search. The only unknown is the request in
+progress at a disaster. Each transaction increments a counter of its own, which identifies the retained prefix, and shows a half or a repeated application.
+
+The model was wrong in three cases: a merged export omits a key that was absent before and after; a reconcile may put back a key that a salvage lost and no client had written;
+and after a restore, a retry may get either of two rejections.
+
+## The known faults
+
+All of 100 seeds fail on commit 387dc92, which precedes the fixes. Further runs without the steps that fail first show the other faults.
+
+| Fault | Found |
+|---|---|
+| `--consistent` exits 0 without a consistent state, or refuses after a plain link cut | Yes |
+| A retry is acknowledged after a restore or a revert has removed its write | Yes |
+| A salvage discards a key that another replica can read | Yes |
+| `restore --overwrite` leaves half a transaction | Yes |
+| A refused incremental backup breaks `restore DIRECTORY/*` | Yes |
+| Reconcile applies a put without its delete, applies a rejected retry, or omits an acknowledged write | Yes |
+| One conflict discards a shard's removed writes | Yes |
+| An incremental backup after a reconcile cannot be restored | Not in 650 seeds. It needs five steps in one order |
+| `--consistent` removes what a both-sites snapshot read returned | Not in those seeds |
+
+## New faults
+
+| Fault | Cause |
+|---|---|
+| No promotion of a restored cluster could be reconciled | Three places derived "since the promotion" from the generation, and a restore skips four generations of versions |
+| `--consistent` refused in 30 of 150 seeds | A checkpoint counted the entries that it rewrote as late arrivals |
+| `key_diverged` stopped all dropped writes of a shard | A merged export could not compare the retained tail with any entry |
+| `restore_dropped` did the same | A merged export included the request IDs of a retained restore |
+| Acknowledged writes on two readable disks were `unproven` | The entry before a third voter's archive was not used to prove the old leader's tail |
+| `request_repeated` without a retry since the promotion | The old site had executed the request twice, over 10 minutes apart |
+| A restore or a revert failed after a salvage | The salvage's record counted as the start of the restore |
+| Reconcile overwrote a key that a client had written and a salvage had lost | The key had no tombstone |
+| A reverted write got `partly_reverted` after a salvage | The salvage made the revert itself uncertain |
+| A restarted node exported unrelated transactions as one | It applied its log before it knew the cluster version |
+| A shard had no leader for over a minute | A pause during a sync entered the latency estimate that delays campaigns |
+
+One imprecision remains, and is in the manual: a backup stores the keys that a salvage lost by their common prefix, so after its restore the retries of
+other writes to that prefix fail too. They write nothing. An exact list would be repeated in every request record.
+
+## Real processes
+
+Commit 6af8461, 8 storage nodes and 20,000 shards on one shared AMD EPYC machine, 48 senders, `async_after` of 1.5 s, and a 10 s cut followed by a 130 Mbit/s link setting.
+Every promotion was consistent, and every payment was present after the reconcile. So was one earlier trial with 128 senders, in sync-recover.
+
+| Seed | Seconds after the cut | Mode | Keys removed | Payments missing before the reconcile | Both-sites records, all present |
+|---|---|---|---|---|---|
+| 1 | 15.6 | sync-recover | 1,035 | 228 of 12,566 | 4,521 |
+| 2 | 17.7 | sync | 0 | 0 of 20,741 | 14,915 |
+| 3 | 7.3 | async | 0 | 5,797 of 7,962 | 1,936 |
+| 4 | 3.0 | async | 0 | 1,919 of 4,019 | 1,869 |
+| 5 | 11.2 | sync-recover | 10,986 | 9,638 of 12,603 | 1,760 |
+| 6 | 5.3 | async | 0 | 4,526 of 6,527 | 1,776 |
+| 7 | 7.0 | async | 0 | 4,603 of 6,592 | 1,813 |
+| 8 | 13.8 | sync-recover | 9,944 | 4,717 of 13,001 | 1,767 |
+| 9 | 12.1 | sync-recover | 9,940 | 6,264 of 11,526 | 1,650 |
+| 10 | 13.1 | sync-recover | 10,712 | 4,213 of 11,340 | 1,664 |
+| 11 | 9.4 | async | 0 | 7,690 of 9,618 | 1,737 |
+| 12 | 11.8 | sync-recover | 12,517 | 8,878 of 13,020 | 1,687 |
+| 13 | 7.5 | async | 0 | 8,035 of 10,281 | 1,944 |
+| 14 | 23.8 | sync | 0 | 0 of 25,425 | 24,444 |
+| 15 | 12.2 | sync-recover | 9,788 | 9,003 of 15,354 | 2,142 |
+| 16 | 11.4 | sync-recover | 10,675 | 10,000 of 14,981 | 1,937 |
+| 17 | 15.9 | sync-recover | 8,452 | 3,181 of 20,636 | 3,322 |
+| 18 | 7.2 | async | 0 | 6,166 of 7,960 | 1,681 |
+| 19 | 3.7 | async | 0 | 2,641 of 4,633 | 1,841 |
+| 20 | 2.0 | async | 0 | 852 of 3,289 | 2,117 |

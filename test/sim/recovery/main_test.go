@@ -1,0 +1,116 @@
+package recovery
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+var (
+	seedCount = flag.Uint64("seeds", 8, "number of random simulations")
+	firstSeed = flag.Uint64("first-seed", 1, "seed of the first random simulation")
+	printsLog = flag.Bool("log", false, "print commands, requests, faults and the logs of all processes")
+	isChild   = flag.Bool("child", false, "run only -first-seed, in this process and its working directory, and print a seedResult")
+)
+
+// minCoverageSeedCount is the number of seeds from which each of requiredCounts must be positive.
+const minCoverageSeedCount = 60
+
+// requiredCounts keeps a sweep from passing because commands were refused, or never ran.
+var requiredCounts = []string{
+	"plain promotion", "consistent promotion", "promotion with held writes", "transaction lost by a promotion",
+	"export", "reconcile", "reconciled transaction", "conflict key_changed", "rejoin", "switchover",
+	"full backup", "incremental backup", "incremental backup without history",
+	"restore into a new cluster", "restore --prefix", "restore --overwrite", "restore --as-of", "revert", "salvage",
+	"replayed retry", "retry after the expiry of its request ID", "retry of an absent transaction",
+	"both-sites answer in sync", "both-sites answer outside sync", "interrupted command", "restart during a command",
+}
+
+// seedResult is the output of a child process.
+type seedResult struct {
+	// Digest covers the time and content of every response to a client, and the exit code of every command.
+	Digest uint64
+	Counts map[string]int
+	Error  string
+}
+
+// TestRandomRecoveries runs runScenario for each seed. Replay a failure with -seeds 1 -first-seed SEED -log.
+func TestRandomRecoveries(t *testing.T) {
+	if *isChild {
+		synctest.Test(t, func(t *testing.T) {
+			require.NoError(t, json.NewEncoder(os.Stdout).Encode(runScenario(*firstSeed)))
+			os.Exit(0) // After a failure, the goroutines of a command are still blocked.
+		})
+	}
+	var mutex sync.Mutex
+	counts := map[string]int{}
+	t.Cleanup(func() { checkCoverage(t, counts) })
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			result := runChild(t, seed)
+			mutex.Lock()
+			defer mutex.Unlock()
+			for name, count := range result.Counts {
+				counts[name] += count
+			}
+		})
+	}
+}
+
+func TestSeedReplaysIdentically(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+max(2, *seedCount/20); seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			expected := runChild(t, seed)
+			require.Equal(t, expected, runChild(t, seed))
+		})
+	}
+}
+
+// runChild gives seed its own process, because the product's pooled compressors hold channels, and a channel belongs to
+// the bubble that created it.
+func runChild(t *testing.T, seed uint64) (result seedResult) {
+	executable, err := os.Executable()
+	require.NoError(t, err)
+	child := exec.CommandContext(t.Context(), executable, "-test.run=^TestRandomRecoveries$", "-test.timeout=5m", "-child",
+		fmt.Sprint("-first-seed=", seed), fmt.Sprint("-log=", *printsLog))
+	// The nodes store the absolute path of an export. With this PWD, it is the same in every run.
+	child.Dir, child.Env = t.TempDir(), append(os.Environ(), "PWD=/proc/self/cwd", "GOMAXPROCS=1", "GOGC=300")
+	var stderr strings.Builder
+	if child.Stderr = &stderr; *printsLog {
+		child.Stderr = os.Stdout
+	}
+	output, err := child.Output()
+	require.NoError(t, err, "seed=%d: %s%s", seed, output, &stderr)
+	require.NoError(t, json.Unmarshal(output, &result), "seed=%d: %s", seed, output)
+	if result.Error != "" {
+		t.Fatal(result.Error)
+	}
+	return result
+}
+
+func checkCoverage(t *testing.T, counts map[string]int) {
+	var summary strings.Builder
+	for _, name := range slices.Sorted(maps.Keys(counts)) {
+		fmt.Fprintf(&summary, "\n%s: %d", name, counts[name])
+	}
+	t.Log(summary.String())
+	if counts["seed"] < minCoverageSeedCount {
+		return
+	}
+	for _, name := range requiredCounts {
+		assert.Positive(t, counts[name], "count of %q", name)
+	}
+}

@@ -1,0 +1,216 @@
+package recovery
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/test/sim"
+)
+
+// promotionReport is the part of the output of `dr promote` that the model reads.
+type promotionReport struct {
+	Consistent bool
+	Shards     []affectedShard
+	Removal    struct {
+		ExportPath string `json:"export_path"`
+	}
+}
+
+type affectedShard struct {
+	Shard                   base.ShardID
+	PossiblyMissingStateIDs []base.StateID `json:"possibly_missing_state_ids"`
+	MissingMembers          []string       `json:"missing_members"`
+	RetainedVersions        []versionRange `json:"retained_versions"`
+	RemovedVersions         versionRange   `json:"removed_versions"`
+}
+
+type versionRange struct{ First, Last base.Version }
+
+func containsVersion(version base.Version, ranges ...versionRange) bool {
+	return slices.ContainsFunc(ranges, func(r versionRange) bool { return r.First <= version && version <= r.Last })
+}
+
+// findShard returns the zero value if the report does not list shard.
+func (r *promotionReport) findShard(shard base.ShardID) affectedShard {
+	if index := slices.IndexFunc(r.Shards, func(affected affectedShard) bool { return affected.Shard == shard }); index >= 0 {
+		return r.Shards[index]
+	}
+	return affectedShard{}
+}
+
+// promotion is the model of one promotion and of the recovery that follows it.
+type promotion struct {
+	report     promotionReport
+	promotedAt time.Duration
+	fencedSite base.SiteID
+	// missingNode is a node of the promoted site that is down, and lostDisk a node of fencedSite whose disk is gone. Both
+	// may be nil.
+	missingNode, lostDisk *sim.Process
+	// lost has the applied transactions that the promotion took back, in order within each account.
+	lost []*lostExecution
+	reconciliation
+	isRejoined bool
+}
+
+// runDisaster destroys the primary site during an outage, and promotes the other one.
+func (s *scenario) runDisaster() {
+	if s.promotion != nil && s.DrawChance(0.8) {
+		s.finishRecovery()
+	}
+	s.promotion = nil
+	s.waitForReplicas()
+	o := s.runOutage()
+	s.DestroySite(o.primarySite)
+	stoppedAt := s.GetTime()
+	for _, a := range s.accounts {
+		// The write may have been executed, and the model keeps it only if its keys appear.
+		if c := a.call; c != nil && c.transaction != nil && !s.mustReplay(a, c.transaction) {
+			s.addExecution(a, a.getState().evaluateTransaction(c.transaction), c.startedAt)
+		}
+		a.call = nil
+	}
+	p := &promotion{fencedSite: o.primarySite, reconciliation: makeReconciliation()}
+	if s.Options.NodeCount > 2 && s.DrawChance(0.2) {
+		p.missingNode = sim.DrawItem(s.Cluster, s.GetSiteNodes(o.primarySite.GetOther()))
+		p.missingNode.Kill()
+	} else if !o.hasWipedDisk && s.DrawChance(0.3) {
+		p.lostDisk = sim.DrawItem(s.Cluster, s.GetSiteNodes(o.primarySite))
+		p.lostDisk.WipeDisk()
+	}
+	s.RunFor(s.DrawDuration(2*time.Second, 4*time.Second)) // No frame of the fenced site is retransmitted after this.
+	o.healLink()
+	s.AllowsRebuilds = true
+	s.promoteSite(p, o, stoppedAt)
+	s.checkPromotion(p, stoppedAt)
+	s.promotion, p.promotedAt, s.historyStartedAt = p, s.GetTime(), s.GetTime()
+}
+
+func (s *scenario) mustReplay(a *account, t *transaction) bool {
+	return slices.ContainsFunc(t.executions, func(e *execution) bool { return s.GetTime() < a.getState().deadlines[e] })
+}
+
+// promoteSite follows the runbook from the fence to the promotion.
+func (s *scenario) promoteSite(p *promotion, o *outage, stoppedAt time.Duration) {
+	evidence := sim.DrawItem(s.Cluster, []string{"--no-evidence", "--primary-stopped-at=" + formatTime(stoppedAt+time.Nanosecond)})
+	fence := []string{"dr", "fence", "--operator=simulation", "--confirm-primary-fenced", sim.ClusterName, evidence}
+	s.requireSuccess(s.runCommand(fence...), nil)
+	promote := []string{"dr", "promote", "--operator=simulation"}
+	if s.areWritesHeld = s.DrawChance(0.4); s.areWritesHeld {
+		promote = append(promote, "--hold-writes")
+		s.counts["promotion with held writes"]++
+	}
+	for isConsistent := s.DrawChance(0.6); isConsistent; {
+		result := s.runWithFaults(append(promote, "--consistent")...)
+		switch {
+		case result.exitCode != 0 && s.GetTopology().PrimarySite != p.fencedSite:
+			s.Failf("I14: a refused promotion has started a generation: %s", result)
+		case p.missingNode != nil && strings.Contains(result.stderr, "a consistent promotion is impossible"):
+			s.counts["refusal: consistent promotion without a node"]++
+			p.missingNode.Start()
+			p.missingNode = nil
+			s.RunFor(time.Second)
+			s.requireSuccess(s.runCommand(fence...), nil)
+		case o.mayLackLease && strings.Contains(result.stderr, "nothing proves that it preceded the switch to async"):
+			s.counts["refusal: consistent promotion without a lease or a barrier"]++
+			isConsistent = false
+		default:
+			if s.requireSuccess(result, &p.report); !p.report.Consistent {
+				s.Failf("I14: the result of --consistent is not consistent: %s", result)
+			}
+			s.counts["consistent promotion"]++
+			return
+		}
+	}
+	s.requireSuccess(s.runWithFaults(promote...), &p.report)
+	s.counts["plain promotion"]++
+}
+
+// checkPromotion verifies that each account has returned to one of its revisions, and that the report is true.
+func (s *scenario) checkPromotion(p *promotion, stoppedAt time.Duration) {
+	states, cuts, expected := s.readAccounts(), map[*account]cut{}, map[*account]state{}
+	for _, a := range s.accounts {
+		found := s.requireCut("a promotion", a, states[a], cut{a.replicatedIndex, len(a.history) - 1})
+		affected, retainedIndex := p.report.findShard(s.computeShard(a)), found.first
+		if len(affected.MissingMembers) == 0 {
+			if found.last < a.protectedIndex {
+				s.Failf("I15: the promotion took back %s, which a sync acknowledgment or a both-sites request had returned",
+					a.history[found.last+1].execution)
+			}
+			retainedIndex = max(retainedIndex, a.protectedIndex)
+		}
+		cuts[a], expected[a] = found, a.history[retainedIndex].state
+		for key, version := range states[a].versions {
+			p.unacknowledgedKeys[key] = version != expected[a].versions[key]
+		}
+		for index := a.replicatedIndex + 1; index < len(a.history); index++ {
+			e, isLost := a.history[index].execution, index > found.last
+			if !e.isApplied() {
+				continue
+			}
+			isListed := slices.Contains(affected.PossiblyMissingStateIDs, e.stateID) && !containsVersion(e.result.Version, affected.RetainedVersions...)
+			if e.stateID != 0 && isListed != isLost {
+				s.Failf("I8: %s has lost=%t, but the report has %+v", e, isLost, affected)
+			}
+			if isLost {
+				p.lost = append(p.lost, &lostExecution{execution: e, account: a, deadline: a.history[index].deadlines[e]})
+			}
+		}
+	}
+	if p.report.Consistent {
+		s.checkRealTimeOrder("a consistent promotion", cuts)
+	}
+	s.counts["transaction lost by a promotion"] += len(p.lost)
+	s.checkAccounts("a promotion", stoppedAt, expected)
+}
+
+func (s *scenario) resumeWrites() {
+	s.requireSuccess(s.runCommand("dr", "resume-writes"), nil)
+	s.areWritesHeld = false
+}
+
+// rejoinSite sometimes tries to rejoin before the export, which must be refused if the old disks hold a dropped write.
+func (s *scenario) rejoinSite() {
+	p := s.promotion
+	isDropped := func(e *lostExecution) bool {
+		return e.stateID != 0 && !containsVersion(e.result.Version, p.report.findShard(s.computeShard(e.account)).RemovedVersions)
+	}
+	if !p.isExported && slices.ContainsFunc(p.lost, isDropped) && s.DrawChance(0.3) {
+		s.RestoreSite(p.fencedSite)
+		s.RunFor(2 * time.Second)
+		s.checkRefusal("rejoin before the export", s.runCommand("dr", "rejoin"), "may hold the dropped writes")
+		s.DestroySite(p.fencedSite)
+	}
+	if !p.isExported {
+		s.exportDroppedWrites()
+	}
+	s.RestoreSite(p.fencedSite)
+	s.RestoreSite(p.fencedSite.GetOther())
+	s.RunAdmin(&twinkvv1.SetMaintenanceRequest{})
+	stopTraffic := func() {}
+	if s.DrawChance(0.5) {
+		stopTraffic = s.startTraffic()
+	}
+	s.requireSuccess(s.runCommand("dr", "rejoin"), nil)
+	stopTraffic()
+	s.waitForCalls()
+	p.isRejoined = true
+	s.waitForReplicas()
+	s.checkAccounts("a rejoin", s.GetTime(), nil)
+	s.counts["rejoin"]++
+}
+
+// finishRecovery runs the remaining steps of the runbook.
+func (s *scenario) finishRecovery() {
+	for s.promotion != nil && !s.promotion.isApplied {
+		s.applyExports()
+	}
+	if s.areWritesHeld {
+		s.resumeWrites()
+	}
+	if !s.hasBothSites() {
+		s.rejoinSite()
+	}
+}

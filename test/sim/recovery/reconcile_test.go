@@ -1,0 +1,284 @@
+package recovery
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/base"
+)
+
+const (
+	droppedPath = "dropped.jsonl"
+	// exitConflicts is the exit code of `dr reconcile apply` if it lists conflicts.
+	exitConflicts = 5
+)
+
+// lostExecution is an applied transaction that a promotion took back.
+type lostExecution struct {
+	*execution
+	account  *account
+	deadline time.Duration
+	// unit is zero until an export has the execution.
+	unit unitID
+}
+
+// unitID identifies the lines of an export that are applied together. They may cover several transactions of clients.
+type unitID struct {
+	Shard       base.ShardID
+	Transaction base.Version
+}
+
+// unit is the content of the lines with one unitID.
+type unit struct {
+	executions []*lostExecution
+	// keys are those of the lines. A unit of several executions may omit a key that they leave absent as it was before.
+	keys []string
+	// isMerged is set if the old site lacked the log entries, and needsHeldWrites if it also lacked the history.
+	isMerged, needsHeldWrites bool
+}
+
+func (u *unit) String() string { return fmt.Sprint(u.executions) }
+
+// exportLine is one line of an export.
+type exportLine struct {
+	unitID
+	Key, Value string
+	Version    base.Version
+	Merged     bool
+	ComparedAt base.Version `json:"compared_at"`
+}
+
+// conflict is an element of the output of `dr reconcile apply`.
+type conflict struct {
+	unitID
+	Reason string
+}
+
+// reconciliation is what decides the outcome of `dr reconcile apply`.
+type reconciliation struct {
+	// changedKeys were written or deleted since the promotion. addressedKeys also has the deletes of absent keys.
+	changedKeys, addressedKeys map[string]bool
+	// unacknowledgedKeys have a retained version that no client received, so the old site may have discarded that write.
+	unacknowledgedKeys map[string]bool
+	// conflictKeys are those of the units with a conflict.
+	conflictKeys   map[string]bool
+	salvagedShards map[base.ShardID]bool
+	// hasConflict has the outcome of each unit that a run has processed.
+	hasConflict           map[unitID]bool
+	isExported, isApplied bool
+}
+
+func makeReconciliation() reconciliation {
+	return reconciliation{
+		changedKeys: map[string]bool{}, addressedKeys: map[string]bool{}, conflictKeys: map[string]bool{},
+		unacknowledgedKeys: map[string]bool{}, salvagedShards: map[base.ShardID]bool{}, hasConflict: map[unitID]bool{},
+	}
+}
+
+func (r *reconciliation) recordChanges(previous state, next revision) {
+	for _, key := range slices.AppendSeq(slices.Collect(maps.Keys(previous.versions)), maps.Keys(next.versions)) {
+		if previous.versions[key] != next.versions[key] {
+			r.changedKeys[key], r.addressedKeys[key] = true, true
+		}
+	}
+	if next.execution != nil {
+		for key := range next.execution.writes {
+			r.addressedKeys[key] = true
+		}
+	}
+}
+
+// exportDroppedWrites verifies that the exports have every acknowledged transaction that the promotion took back.
+func (s *scenario) exportDroppedWrites() {
+	p, arguments := s.promotion, []string{"dr", "reconcile"}
+	for _, node := range s.GetNodes() {
+		if node.Spec.Site == p.fencedSite && node != p.lostDisk || node == p.missingNode {
+			arguments = append(arguments, node.String())
+		}
+	}
+	result := s.runCommand(arguments...)
+	s.requireSuccess(result, nil)
+	if err := os.WriteFile(droppedPath, []byte(result.stdout), 0o600); err != nil {
+		s.Failf("write the export: %v", err)
+	}
+	p.isExported = true
+	s.readExports(p.listExports())
+	for _, e := range p.lost {
+		if e.stateID != 0 && e.unit == (unitID{}) {
+			s.Failf("I11: no export has the acknowledged %s: %s", e, result.stderr)
+		}
+	}
+	s.counts["export"]++
+}
+
+func (p *promotion) listExports() (paths []string) {
+	if path := p.report.Removal.ExportPath; path != "" {
+		paths = append(paths, path)
+	}
+	if p.isExported {
+		paths = append(paths, droppedPath)
+	}
+	return paths
+}
+
+// readExports returns the units of the files at paths.
+func (s *scenario) readExports(paths []string) map[unitID]*unit {
+	var lines []exportLine
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		if err != nil {
+			s.Failf("read the export: %v", err)
+		}
+		for text := range strings.Lines(string(content)) {
+			lines = append(lines, exportLine{})
+			s.decodeJSON(text, &lines[len(lines)-1])
+		}
+	}
+	units := map[unitID]*unit{}
+	for _, line := range lines {
+		u := cmp.Or(units[line.unitID], &unit{isMerged: line.Merged, needsHeldWrites: line.ComparedAt != 0})
+		if units[line.unitID] = u; line.Key != "" {
+			u.keys = append(u.keys, line.Key)
+		}
+	}
+	for _, e := range s.promotion.lost {
+		// A unit has only the last value of a key, so a later execution may have replaced the receipt.
+		receiptKey := e.transaction.receiptKey
+		index := slices.IndexFunc(lines, func(line exportLine) bool {
+			return line.Key == receiptKey && line.Version >= e.result.Version && (e.stateID != 0 || line.Value == e.writes[receiptKey])
+		})
+		if index >= 0 {
+			e.unit, e.result.Version = lines[index].unitID, cmp.Or(e.result.Version, lines[index].Version)
+			units[e.unit].executions = append(units[e.unit].executions, e)
+		}
+	}
+	return units
+}
+
+// applyExports applies all exports, or only that of the promotion.
+func (s *scenario) applyExports() {
+	p := s.promotion
+	if !p.isExported && (len(p.listExports()) == 0 || s.DrawChance(0.7)) {
+		s.exportDroppedWrites()
+	}
+	paths, startedAt := p.listExports(), s.GetTime()
+	units := s.readExports(paths)
+	s.Random.Shuffle(len(paths), func(i, j int) { paths[i], paths[j] = paths[j], paths[i] })
+	var preview map[unitID]string
+	if s.DrawChance(0.3) {
+		preview = s.runApply(append(paths, "--dry-run"))
+		s.checkAccounts("a dry run", startedAt, nil)
+	}
+	reasons, expected := s.runApply(paths), map[*account]state{}
+	if preview != nil && !maps.EqualFunc(preview, reasons, func(string, string) bool { return true }) {
+		s.Failf("the dry run listed the conflicts %v, and the run %v", preview, reasons)
+	}
+	for _, id := range slices.SortedFunc(maps.Keys(units), func(a, b unitID) int {
+		return cmp.Or(cmp.Compare(a.Shard, b.Shard), cmp.Compare(a.Transaction, b.Transaction))
+	}) {
+		if hadConflict, isProcessed := p.hasConflict[id]; !isProcessed {
+			s.applyUnit(units[id], reasons[id], expected)
+		} else if hadConflict != (reasons[id] != "") {
+			s.Failf("a rerun has conflict=%q for %v, and the first run had conflict=%t", reasons[id], units[id], hadConflict)
+		}
+		p.hasConflict[id] = reasons[id] != ""
+		delete(reasons, id)
+	}
+	if len(reasons) > 0 {
+		s.Failf("the conflicts %v belong to no transaction that the promotion took back", reasons)
+	}
+	s.promotion = nil // These changes cause no conflicts.
+	s.checkAccounts("dr reconcile apply", startedAt, expected)
+	s.promotion, p.isApplied = p, p.isExported
+	s.counts["reconcile"]++
+}
+
+// runApply returns the reason of each conflict.
+func (s *scenario) runApply(arguments []string) map[unitID]string {
+	result := s.runWithFaults(append([]string{"dr", "reconcile", "apply"}, arguments...)...)
+	if result.exitCode != exitConflicts {
+		s.requireSuccess(result, nil)
+	}
+	var output struct{ Conflicts []conflict }
+	if s.decodeJSON(result.stdout, &output); (result.exitCode == exitConflicts) != (len(output.Conflicts) > 0) {
+		s.Failf("the exit code contradicts the conflicts: %s", result)
+	}
+	reasons := map[unitID]string{}
+	for _, listed := range output.Conflicts {
+		reasons[listed.unitID] = listed.Reason
+	}
+	return reasons
+}
+
+// applyUnit verifies the listed reason of a unit's conflict. If that is empty, it applies the unit to expected.
+func (s *scenario) applyUnit(u *unit, reason string, expected map[*account]state) {
+	p := s.promotion
+	if u.isMerged {
+		s.counts["merged transaction"]++
+	} else if slices.ContainsFunc(u.executions, func(e *lostExecution) bool { return e.account != u.executions[0].account }) {
+		s.Failf("one conflict would discard transactions that share no key: %v", u)
+	}
+	permitted, requirement := s.predictConflicts(u)
+	if reason == "" && requirement != "" {
+		s.Failf("I14: no conflict is listed, although %s: %v", requirement, u)
+	}
+	if reason != "" && !permitted[reason] {
+		s.Failf("unpredicted conflict=%s, expected one of %v: %v", reason, permitted, u)
+	}
+	if reason != "" {
+		s.counts["conflict "+reason]++
+		for _, key := range u.keys {
+			p.conflictKeys[key] = true
+		}
+		return
+	}
+	for _, e := range u.executions {
+		if _, exists := expected[e.account]; !exists {
+			expected[e.account] = e.account.getState().cloneState()
+		}
+		next := expected[e.account]
+		for key, value := range e.writes {
+			if !p.changedKeys[key] { // Otherwise u has no net effect on key, and precedes the change.
+				next.setKey(key, value, e.result.Version)
+			}
+		}
+		next.deadlines[e.execution] = e.deadline
+		s.counts["reconciled transaction"]++
+	}
+}
+
+// predictConflicts returns the documented reasons that apply to u, and why it must have a conflict, if it must.
+func (s *scenario) predictConflicts(u *unit) (permitted map[string]bool, requirement string) {
+	p, permitted := s.promotion, map[string]bool{}
+	addReason := func(reason, subject string, isPermitted, isRequired bool) {
+		if isPermitted || isRequired {
+			permitted[reason] = true
+		}
+		if isRequired {
+			requirement = fmt.Sprint(reason, " applies to ", subject)
+		}
+	}
+	addReason("writes_not_held", "", u.needsHeldWrites && !s.areWritesHeld, false)
+	for _, key := range u.keys {
+		addReason("key_changed", key, p.addressedKeys[key], p.changedKeys[key])
+		addReason("key_diverged", key, p.unacknowledgedKeys[key], false)
+		addReason("earlier_conflict", key, false, p.conflictKeys[key])
+	}
+	lastValues := map[string]string{}
+	for _, e := range u.executions {
+		t := e.transaction
+		addReason("request_repeated", string(t.RequestID), len(t.executions) > 1, t.answeredAt > p.promotedAt)
+		addReason("possibly_deleted", "", p.salvagedShards[e.unit.Shard], false)
+		addReason("possibly_rejected", "", p.salvagedShards[e.unit.Shard], false)
+		maps.Copy(lastValues, e.writes)
+	}
+	for _, key := range slices.Sorted(maps.Keys(lastValues)) {
+		addReason("key_changed", key, false, p.changedKeys[key] && lastValues[key] != "")
+	}
+	return permitted, requirement
+}

@@ -1,0 +1,255 @@
+package recovery
+
+import (
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/test/sim"
+)
+
+// stepCount is the number of random steps of a seed.
+const stepCount = 20
+
+// scenario is one seed. The model outlives a cluster, because a restore may replace that.
+type scenario struct {
+	*sim.Cluster
+	bridge *bridge
+	digest *xxhash.Digest
+	counts map[string]int
+
+	remainingStepCount int
+	bothSitesRate      float64
+	accounts           []*account
+	chains             []*backupChain
+	// pastTimes are times at which the cluster was taking snapshots, and only clients changed keys.
+	pastTimes []time.Duration
+	// historyStartedAt is the time of the last command that expires all earlier snapshots of a shard.
+	historyStartedAt time.Duration
+	// changedAt is the time of the last command that changed keys.
+	changedAt time.Duration
+	// promotion is the last one of this cluster, or nil.
+	promotion     *promotion
+	areWritesHeld bool
+	isClusterLost bool
+}
+
+// step is an action of the operator or of the clients. No call is in progress before or after it.
+type step struct {
+	weight    int
+	isEnabled bool
+	run       func()
+}
+
+func runScenario(seed uint64) seedResult {
+	s := &scenario{digest: xxhash.New(), counts: map[string]int{"seed": 1}, remainingStepCount: stepCount}
+	s.bridge = &bridge{serials: map[string]int{}}
+	for _, tag := range []string{"a0", "a1", "a2", "b0", "b1", "b2"} {
+		s.accounts = append(s.accounts, &account{prefix: "{" + tag + "}/", history: []revision{{state: makeState(nil)}}})
+	}
+	random := rand.New(rand.NewPCG(seed, 0))
+	s.bothSitesRate = []float64{0, 0.1, 0.3, 0.3}[random.IntN(4)]
+	for s.Cluster == nil || s.isClusterLost {
+		options := sim.DrawOptions(random.Uint64())
+		options.Settings.HistoryRetention = []time.Duration{10 * time.Second, time.Hour, time.Hour}[random.IntN(3)]
+		if *printsLog {
+			options.Log = os.Stderr
+		}
+		if _, err := sim.Run(options, s.runCluster); err != nil {
+			return seedResult{Error: fmt.Sprintf("seed=%d: cluster %v", seed, err)}
+		}
+	}
+	return seedResult{Digest: s.digest.Sum64(), Counts: s.counts}
+}
+
+// runCluster runs steps until none remains, or one destroys the cluster.
+func (s *scenario) runCluster(c *sim.Cluster) {
+	previous := s.Cluster
+	s.Cluster, s.bridge.cluster = c, c
+	s.promotion, s.areWritesHeld, s.isClusterLost = nil, false, false
+	if previous != nil {
+		s.replaceCluster(previous.GetTime())
+	}
+	s.WaitUntilSettled()
+	s.runTraffic()
+	for s.remainingStepCount > 0 && !s.isClusterLost {
+		s.remainingStepCount--
+		s.drawStep()()
+	}
+	if s.isClusterLost {
+		return
+	}
+	s.finishRecovery()
+	s.retryTransactions()
+	s.waitForReplicas()
+	s.checkAccounts("the last step", s.GetTime(), nil)
+}
+
+func (s *scenario) drawStep() func() {
+	p, hasBackup, hasBothSites := s.promotion, len(s.chains) > 0, s.hasBothSites()
+	var choices []func()
+	for _, candidate := range []step{
+		{4, true, s.runTraffic},
+		{4, !s.areWritesHeld, s.retryTransactions},
+		{2, true, s.skipTime},
+		{1, true, s.takeFullBackup},
+		{5, !hasBackup || s.chains[len(s.chains)-1].generation != s.GetTopology().Generation, s.takeFullBackup},
+		{3, hasBackup, s.takeIncrementalBackup},
+		{3, hasBackup && !s.areWritesHeld, s.restoreInPlace},
+		{1, hasBackup && s.DrawChance(0.5), func() { s.isClusterLost = true }},
+		{2, !s.areWritesHeld, s.revertKeys},
+		{1, true, s.salvageShard},
+		{1, hasBothSites, s.switchSites},
+		{6, hasBothSites && !s.areWritesHeld, s.runDisaster},
+		{3, p != nil && !p.isExported, s.exportDroppedWrites},
+		{1, p != nil, s.applyExports},
+		{4, p != nil && !p.isApplied, s.applyExports},
+		{3, s.areWritesHeld, s.resumeWrites},
+		{4, !hasBothSites, s.rejoinSite},
+	} {
+		if candidate.isEnabled {
+			choices = append(choices, slices.Repeat([]func(){candidate.run}, candidate.weight)...)
+		}
+	}
+	return sim.DrawItem(s.Cluster, choices)
+}
+
+func (s *scenario) hasBothSites() bool { return s.promotion == nil || s.promotion.isRejoined }
+
+func (s *scenario) getPrimarySite() base.SiteID { return s.GetTopology().PrimarySite }
+
+// recordEvent adds a line to the digest and to the log.
+func (s *scenario) recordEvent(format string, arguments ...any) {
+	fmt.Fprint(s.digest, s.GetTime(), fmt.Sprintf(format, arguments...))
+	s.Logf(format, arguments...)
+}
+
+func (s *scenario) runCommand(arguments ...string) commandResult {
+	s.recordEvent("COMMAND twinkv %s", strings.Join(arguments, " "))
+	result := s.bridge.runCommand(arguments...)
+	s.recordEvent("EXIT %d", result.exitCode)
+	s.Logf("OUTPUT %s", result)
+	return result
+}
+
+// runWithFaults sometimes interrupts a command or restarts a node during it, and then runs the command again if it failed.
+func (s *scenario) runWithFaults(arguments ...string) commandResult {
+	if !s.DrawChance(0.25) {
+		return s.runCommand(arguments...)
+	}
+	hasExited, restartDelay := false, time.Duration(0)
+	maxDelay := sim.DrawItem(s.Cluster, []time.Duration{10 * time.Millisecond, 60 * time.Millisecond, 500 * time.Millisecond})
+	s.Schedule(s.DrawDuration(0, maxDelay), func() {
+		switch p := sim.DrawItem(s.Cluster, s.GetNodes()); {
+		case hasExited:
+		case p.IsRunning() && s.DrawChance(0.5):
+			s.counts["restart during a command"]++
+			p.Kill()
+			s.Schedule(s.DrawDuration(0, time.Second), p.Start)
+			restartDelay = 3 * time.Second
+		default:
+			s.counts["interrupted command"]++
+			s.recordEvent("COMMAND interrupted")
+			s.bridge.ready = append(s.bridge.ready, s.bridge.interruptCommand)
+			restartDelay = 200 * time.Millisecond
+		}
+	})
+	result := s.runCommand(arguments...)
+	hasExited = true
+	if s.RunFor(restartDelay); result.exitCode == 0 || restartDelay == 0 {
+		return result
+	}
+	return s.runCommand(arguments...)
+}
+
+// requireSuccess decodes the output of a command into output, unless that is nil.
+func (s *scenario) requireSuccess(result commandResult, output any) {
+	if result.exitCode != 0 {
+		s.Failf("unpredicted refusal: %s", result)
+	}
+	if output != nil {
+		s.decodeJSON(result.stdout, output)
+	}
+}
+
+func (s *scenario) decodeJSON(text string, output any) {
+	if err := json.Unmarshal([]byte(text), output); err != nil {
+		s.Failf("decode %q: %v", text, err)
+	}
+}
+
+func containsAny(text string, parts ...string) bool {
+	return slices.ContainsFunc(parts, func(part string) bool { return strings.Contains(text, part) })
+}
+
+func convertTime(wallTime time.Time) time.Duration { return wallTime.Sub(sim.StartTime) }
+
+func formatTime(at time.Duration) string { return sim.StartTime.Add(at).Format(time.RFC3339Nano) }
+
+func (s *scenario) runTraffic() {
+	stopTraffic, startedAt := s.startTraffic(), s.GetWallTime()
+	s.PollUntil("a new snapshot", time.Minute, func() bool {
+		coordinator := s.FindLeader(command.CoordinatorShard)
+		return coordinator != nil && coordinator.GetNode().GetSnapshotCatalog().GetNewest().GetTime().After(startedAt)
+	})
+	s.RunFor(s.DrawDuration(0, time.Second))
+	s.pastTimes = append(s.pastTimes, s.GetTime())
+	s.RunFor(s.DrawDuration(0, time.Second))
+	stopTraffic()
+	s.waitForCalls()
+}
+
+// skipTime lets 20 minutes to 3 hours pass, which costs no events while all processes are paused. A shard counts at most
+// 30 s between two writes towards the expiry of request IDs, so the pause has many parts, with writes between them.
+func (s *scenario) skipTime() {
+	const partCount = 36
+	partDuration := sim.DrawItem(s.Cluster, []time.Duration{35 * time.Second, 5 * time.Minute})
+	s.recordEvent("SKIP %s", partCount*partDuration)
+	for range partCount {
+		for _, p := range s.Processes {
+			p.Pause()
+		}
+		s.RunFor(partDuration)
+		for _, p := range s.Processes {
+			p.Resume()
+		}
+		for _, a := range s.accounts {
+			if !s.areWritesHeld {
+				key := []byte(a.prefix) // It is absent, so the write is rejected.
+				encoded := command.AppendCommand(nil, &command.Command{
+					Conditions: []command.Condition{{Key: key, Version: 1}}, Writes: []command.Write{{Key: key}},
+				})
+				s.startCall(a, &call{request: command.Request{Command: encoded}, handleResponse: func(*command.Response) {}})
+			}
+		}
+		s.waitForCalls()
+	}
+	s.RunFor(time.Duration(1+s.Options.ShardCount) * time.Second) // A node deletes the expired history of one shard a second.
+}
+
+// waitForReplicas waits for sync, and verifies that all replicas are equal.
+func (s *scenario) waitForReplicas() {
+	s.WaitUntilSettled()
+	s.CheckReplicas()
+	for _, a := range s.accounts {
+		a.replicatedIndex, a.protectedIndex = len(a.history)-1, len(a.history)-1
+	}
+}
+
+func (s *scenario) switchSites() {
+	s.WaitUntilSettled()
+	stopTraffic := s.startTraffic()
+	s.requireSuccess(s.runCommand("dr", "switchover", "--to", sim.SiteNames[s.getPrimarySite().GetOther()]), nil)
+	stopTraffic()
+	s.waitForCalls()
+	s.checkAccounts("a switchover", s.GetTime(), nil)
+	s.counts["switchover"]++
+}
