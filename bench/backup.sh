@@ -4,7 +4,7 @@
 # Usage, after `make build`: bench/backup.sh SHARD_COUNT KEY_COUNT WRITE_RATE
 set -euo pipefail
 shard_count=$1 key_count=$2 write_rate=$3
-twinkv=$PWD/bin/twinkv
+twinkv=$(realpath "${TWINKV:-bin/twinkv}")
 directory=$(mktemp -d)
 cd "$directory"
 trap '"$twinkv" dev down --dir cluster >/dev/null 2>&1; rm -rf "$directory"' EXIT

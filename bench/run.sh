@@ -7,6 +7,7 @@
 # Environment: TWINKV (bin/twinkv), NODES (60), SHARDS (20000), DEV_FLAGS (more flags for `dev up`),
 # CORES_PER_NODE (pins each storage node to its own cores; pass --gomaxprocs in DEV_FLAGS too),
 # KILLED_NODE (a node that is killed 15 s before the load starts),
+# GENERATOR (the binary that generates the load; TWINKV),
 # GENERATOR_GOGC (GOGC of the load generator, whose garbage collections count as latency),
 # TIMELINE (a file for the per-second figures). The data goes below TMPDIR, which must be on a real disk.
 set -euo pipefail
@@ -45,7 +46,7 @@ follow_progress() {
 	done >"${TIMELINE:-/dev/null}"
 }
 
-GOGC=${GENERATOR_GOGC:-${GOGC:-100}} "$twinkv" bench --config "$directory/cluster/client.toml" --verify values -o json "$@" 2>&1 >"$directory/report.json" | follow_progress || true
+GOGC=${GENERATOR_GOGC:-${GOGC:-100}} "${GENERATOR:-$twinkv}" bench --config "$directory/cluster/client.toml" --verify values -o json "$@" 2>&1 >"$directory/report.json" | follow_progress || true
 jq -c --argjson before "$(<"$directory/before.json")" --argjson after "$(read_counters)" --argjson hertz "$(getconf CLK_TCK)" '
 	def round2: . * 100 | round / 100;
 	([.timeline[] | .write_count + .read_count] | add) as $count

@@ -4,10 +4,10 @@
 #   bench/targets.sh                   # all of them
 #   bench/targets.sh reference peak    # some
 #
-# Environment: DURATION (20s, of which 5 s are warm-up), and that of run.sh.
+# Environment: DURATION (20s), WARMUP (5s, a part of DURATION), and that of run.sh.
 set -euo pipefail
 run="$(dirname "$0")/run.sh"
-timing=(--duration "${DURATION:-20s}" --warmup 5s)
+timing=(--duration "${DURATION:-20s}" --warmup "${WARMUP:-5s}")
 
 # Like the peers in this directory, the peak has small values and no link delay.
 run_peak() {
@@ -28,7 +28,7 @@ measure_target() {
 	peak) run_peak --workload unique-records ;;
 	peak-200-shards) SHARDS=200 run_peak --workload unique-records ;;
 	peak-tls) DEV_FLAGS="--tls ${DEV_FLAGS:-}" run_peak --workload unique-records ;;
-	put-if-absent | transactions | hot-key) run_peak --workload "$1" ;;
+	put-if-absent | transactions | hot-key | heavy-deletes | payment-lifecycle) run_peak --workload "$1" ;;
 	debits) NODES=8 "$run" "${timing[@]}" --rate 32000 --workload conditional-debits --verify full ;;
 	debits-peak) NODES=8 "$run" "${timing[@]}" --rate 0 --workload conditional-debits --verify full ;;
 	six-nodes) run_six_nodes ;;
