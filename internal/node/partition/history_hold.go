@@ -12,7 +12,7 @@ const (
 	// restartHoldDuration is how long a restarted node keeps all its history, from the time at which it serves again.
 	// Running backups and exports renew their holds every few seconds.
 	restartHoldDuration = 30 * time.Second
-	// maxHoldCount bounds the memory that callers with the read role can take. Further holds are ignored.
+	// maxHoldCount bounds the memory that callers with the read role can take. Further holds extend a shared one.
 	maxHoldCount = 1024
 )
 
@@ -25,19 +25,32 @@ type historyHold struct {
 
 // historyHolds let a backup or an export outlast history_retention. They are leases, so a command that is killed leaves
 // none behind. They are not durable: see holdHistoryAfterRestart.
-type historyHolds []historyHold
+type historyHolds struct {
+	named []historyHold
+	// shared has no ID, so no caller can release it.
+	shared historyHold
+}
 
 func (h *historyHolds) addHold(now env.Instant, added historyHold) {
 	isObsolete := func(hold historyHold) bool { return hold.id == added.id || hold.expiresAt <= now }
-	if *h = slices.DeleteFunc(*h, isObsolete); len(*h) < maxHoldCount {
-		*h = append(*h, added)
+	if h.named = slices.DeleteFunc(h.named, isObsolete); len(h.named) < maxHoldCount {
+		h.named = append(h.named, added)
+	} else {
+		h.extendSharedHold(now, added)
 	}
+}
+
+func (h *historyHolds) extendSharedHold(now env.Instant, added historyHold) {
+	if now < h.shared.expiresAt {
+		added.epoch, added.expiresAt = min(added.epoch, h.shared.epoch), max(added.expiresAt, h.shared.expiresAt)
+	}
+	h.shared = added
 }
 
 // findOldestEpoch returns base.MaxEpoch if there is no hold at now.
 func (h *historyHolds) findOldestEpoch(now env.Instant) base.Epoch {
 	oldest := base.MaxEpoch
-	for _, hold := range *h {
+	for _, hold := range append([]historyHold{h.shared}, h.named...) {
 		if now < hold.expiresAt {
 			oldest = min(oldest, hold.epoch)
 		}
@@ -59,6 +72,6 @@ func (p *Partition) HoldHistory(holdID uint64, oldest base.Epoch, duration time.
 func (p *Partition) holdHistoryAfterRestart() {
 	if p.snapshots.mayHaveLostHolds {
 		p.snapshots.mayHaveLostHolds = false
-		p.HoldHistory(0, 0, restartHoldDuration)
+		p.snapshots.expiry.holds.extendSharedHold(p.now, historyHold{expiresAt: p.now.Add(restartHoldDuration)})
 	}
 }
