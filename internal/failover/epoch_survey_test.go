@@ -26,3 +26,13 @@ func TestPartnerCompletesChosenLogOnlyUpToUncommittedCommand(t *testing.T) {
 		}
 	}
 }
+
+// A leader of cluster version 2 pins the writes that it has reported as in both sites, and stores no floor.
+func TestRemovalOfPinnedWriteIsRefused(t *testing.T) {
+	point := &consistentPoint{epoch: base.StateID(2).GetFirstEpoch() + 5, asyncID: 2}
+	for pinnedEpoch, expected := range map[base.Epoch]error{point.epoch - 1: nil, point.epoch: ErrBelowFloor} {
+		survey := &epochSurvey{chosen: []*failoverpb.ReplicaEpochs{{LastCommand: uint64(point.epoch), Pinned: uint64(pinnedEpoch)}}}
+		_, err := survey.listRemovals(point, make([]Choice, 1))
+		require.ErrorIs(t, err, expected)
+	}
+}

@@ -97,7 +97,7 @@ func (c *Cluster) checkMissingVersion(report *twinkvv1.PromotionReport, affected
 	if isRemoved && o.Response.StateID.GetMode() == base.ModeSync {
 		c.Failf("I2: a consistent promotion removed version=%d of %s\nreport: %v", version, o, report)
 	}
-	hasLostDisk := len(affected.MissingMembers)+len(report.MissingNodes)+len(report.RolledBackNodes)+len(report.RestartedNodes) > 0
+	hasLostDisk := len(affected.MissingMembers)+len(report.RolledBackNodes)+len(report.RestartedNodes) > 0
 	if o.Response.BothSites && (isRemoved || !hasLostDisk && !affected.Unavailable) {
 		c.Failf("I15: the promotion took back version=%d, which both sites held for %s\nreport: %v", version, o, report)
 	}

@@ -141,6 +141,25 @@ func TestStaleFloorRefusesBeforeAppendAndFailuresPreventNoPromotion(t *testing.T
 	})
 }
 
+// Both sites have the ordinary write when it is acknowledged, but a consistent promotion may still remove it.
+func TestOrdinaryWriteAboveFloorDoesNotClaimBothSites(t *testing.T) {
+	runUnevenScenario(t, func(u *unevenCluster) {
+		u.enterConnectedAsync()
+		leader := u.FindLeader(u.currentShard)
+		// The secondary voter then commits both writes with one response.
+		u.Network.Filter = func(frame *Frame) bool {
+			return frame.Header.Kind != wire.KindShardMessages || frame.From != leader || frame.To.Spec.Site == west
+		}
+		ordinary := u.SubmitAttempt(leader, u.NewPut(u.currentShard, 0))
+		required := u.SubmitAttempt(leader, u.NewPut(u.currentShard, 1).RequireBothSites())
+		u.waitForResponse(ordinary)
+		u.Network.Filter = nil
+		require.Nil(t, required.Response)
+		u.waitForResponse(required)
+		require.Equal(t, []bool{false, true}, []bool{ordinary.Response.BothSites, required.Response.BothSites})
+	})
+}
+
 func (u *unevenCluster) requireBothSitesWritesWithin(maxLatency time.Duration) {
 	for shard := range base.ShardID(u.Options.ShardCount) {
 		startedAt := u.now

@@ -281,6 +281,33 @@ func TestConsistentPromotionRefusesEarlierPlan(t *testing.T) {
 	})
 }
 
+// Only one node has accepted the earlier plan, so no node activates it by itself.
+func TestConsistentPromotionDoesNotChooseEarlierPlan(t *testing.T) {
+	runUnevenScenario(t, func(u *unevenCluster) {
+		u.startUnevenReplication(west)
+		u.runOperation(u.NewPut(u.cutShard, 0))
+		u.runOperation(u.NewPut(u.currentShard, 0))
+		u.fencePrimary()
+		_, err := u.NewCoordinator(func(request *failoverpb.Request) bool {
+			for _, p := range u.GetSiteNodes(west)[1:] {
+				if request.GetAccept() != nil {
+					p.Kill()
+				}
+			}
+			return false
+		}).PromoteSecondary(failover.PromoteOptions{})
+		require.ErrorIs(t, err, failover.ErrNoMajority)
+		u.RestoreSite(west)
+		u.RunFor(time.Second)
+		_, err = u.NewCoordinator(func(request *failoverpb.Request) bool {
+			require.Nil(t, request.GetAccept())
+			return false
+		}).PromoteSecondary(failover.PromoteOptions{CreateExport: u.removals.createExport})
+		require.ErrorIs(t, err, failover.ErrInconsistentPlan)
+		require.EqualValues(t, 1, u.GetSiteNodes(west)[0].GetNode().GetIdentity().Generation)
+	})
+}
+
 func TestPointWithRelapseAroundConsent(t *testing.T) {
 	for consentCount := range 3 {
 		t.Run(fmt.Sprintf("%d nodes consent", consentCount), func(t *testing.T) {
