@@ -65,8 +65,12 @@ func newReconcileCommand(globals *globalFlags) *cobra.Command {
 func reportExport(writer io.Writer, summary *reconcile.Summary, generation uint32) error {
 	fmt.Fprintf(writer, "Exported %d writes in %d shards from %d stores of generation %d.\n", summary.WriteCount, summary.ShardCount, summary.StoreCount, generation)
 	if len(summary.UncoveredShards) > 0 {
-		fmt.Fprintf(writer, "Warning: the disks of a majority of the voters are missing for these shards, so their last writes may be missing, "+
-			"or may never have committed: %s.\n", formatList(summary.UncoveredShards))
+		fmt.Fprintf(writer, "Warning: the disks of a majority of the voters are missing for these shards, so their last writes may be missing: %s.\n",
+			formatList(summary.UncoveredShards))
+	}
+	for _, diverged := range summary.Divergences {
+		fmt.Fprintf(writer, "Warning: the promoted log of shard %d has versions %d to %d, which the old site may have discarded. "+
+			"A client may have seen such a transaction rejected; check them.\n", diverged.Shard, diverged.First, diverged.Last)
 	}
 	if len(summary.UnavailableShards) > 0 {
 		fmt.Fprintf(writer, "Warning: these shards are unavailable, so all their writes are listed as unproven. "+

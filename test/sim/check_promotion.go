@@ -1,21 +1,12 @@
 package sim
 
 import (
-	"bytes"
-	"errors"
-	"fmt"
 	"slices"
 	"time"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/failover/failoverpb"
-	"github.com/puvela/twinkv/internal/failover/reconcile"
-	"github.com/puvela/twinkv/internal/storage/disk"
-	"github.com/puvela/twinkv/internal/storage/engine"
-	"github.com/puvela/twinkv/internal/storage/kv"
-	"github.com/puvela/twinkv/internal/storage/offline"
 )
 
 // LostWrite is an acknowledged write that a forced recovery dropped.
@@ -127,99 +118,4 @@ func (c *Cluster) runInSequence(operations []*Operation) {
 		runNext(slices.DeleteFunc(slices.Clone(operations), func(operation *Operation) bool { return operation.Shard != shard }))
 	}
 	c.WaitUntil("every available shard to serve", 3*time.Minute, func() bool { return remaining == 0 })
-}
-
-// CheckExport verifies that reconciliation from the disks of the old primary site lists every lost write,
-// and no write that was retained.
-func (c *Cluster) CheckExport(site base.SiteID, lost []LostWrite) {
-	plan, err := c.NewCoordinator(nil).ReadPlan()
-	if err != nil {
-		c.Failf("read the plan: %v", err)
-	}
-	var sources []offline.Source
-	for _, p := range c.GetSiteNodes(site) {
-		sources = append(sources, offline.Source{Name: p.String(), Open: func() (disk.FS, engine.Engine, func(), error) {
-			return p.Storage.openCopy()
-		}})
-	}
-	exported, summary := c.collectExport(plan, sources)
-	isDamaged := slices.ContainsFunc(c.GetSiteNodes(site), func(p *Process) bool { return p.isDamaged })
-	// The only copy of an entry may be a record that damageState has hit. The summary must then name its shard.
-	// Such a shard maps to the writes that its intact replicas hold, which are still required.
-	partialShards := map[base.ShardID]map[string]bool{}
-	for _, failure := range summary.Unreadable {
-		var shard base.ShardID
-		if _, err := fmt.Sscanf(failure.Error(), "shard=%d is exported only in part", &shard); err == nil && errors.Is(failure, engine.ErrCorrupt) {
-			partialShards[shard], _ = c.collectExport(plan, c.dropDamagedSources(sources, shard))
-		}
-	}
-	// A merged shard without history is proven by a second export, after an apply. TestRandomExports checks that one.
-	failures := slices.DeleteFunc(slices.Clone(summary.Unreadable), func(failure error) bool {
-		var partial *reconcile.PartialShardError
-		return errors.As(failure, &partial) && errors.Is(failure, reconcile.ErrApplyFirst) && !errors.Is(failure, engine.ErrCorrupt) &&
-			slices.Contains(summary.MergedShards, partial.Shard)
-	})
-	if len(failures) > len(partialShards) && !isDamaged {
-		c.Failf("export the lost writes: %+v", summary)
-	}
-	checkWrites := func(operation *Operation, result command.Result, isExpected bool) {
-		for _, write := range listEffectiveWrites(operation.Command, result) {
-			text := describeExportedWrite(&write, result.Version)
-			if intact, isPartial := partialShards[operation.Shard]; isExpected && isPartial && !intact[text] {
-				continue
-			}
-			if result.Status == command.StatusApplied && exported[text] != isExpected {
-				c.Failf("the export has %q: %t, expected %t; summary: %+v", text, exported[text], isExpected, summary)
-			}
-		}
-	}
-	for _, write := range lost {
-		if !isDamaged && !slices.Contains(summary.MergedShards, write.Operation.Shard) {
-			checkWrites(write.Operation, write.Acknowledgment.Result, true)
-			c.counts["exported write"]++
-		}
-	}
-	for _, operation := range c.Operations {
-		isLost := slices.ContainsFunc(lost, func(write LostWrite) bool { return write.Operation == operation })
-		if operation.IsWrite() && operation.Response != nil && !isLost && !slices.Contains(summary.MergedShards, operation.Shard) {
-			checkWrites(operation, operation.Response.Result, false)
-		}
-	}
-	c.counts["export from a compacted log"] += len(summary.MergedShards)
-}
-
-func describeExportedWrite(write *command.Write, version base.Version) string {
-	return fmt.Sprintf("%s=%s delete=%t version=%d", write.Key, bytes.TrimSpace(write.Value), write.Delete, version)
-}
-
-// collectExport returns the set of exported writes, in the format of describeExportedWrite.
-func (c *Cluster) collectExport(plan *failoverpb.Plan, sources []offline.Source) (map[string]bool, *reconcile.Summary) {
-	exported := map[string]bool{}
-	summary, err := reconcile.ExportWrites(plan, sources, c.newReapplier(plan), func(write *reconcile.Write) error {
-		exported[describeExportedWrite(&write.Write, write.Version)] = true
-		return nil
-	})
-	if err != nil {
-		c.Failf("export the lost writes: %v", err)
-	}
-	return exported, summary
-}
-
-// dropDamagedSources returns the sources without unreadable or discarded records of shard, and fails if that is all.
-func (c *Cluster) dropDamagedSources(sources []offline.Source, shard base.ShardID) []offline.Source {
-	intact := slices.DeleteFunc(slices.Clone(sources), func(source offline.Source) bool {
-		nodes := c.GetNodes()
-		p := nodes[slices.IndexFunc(nodes, func(p *Process) bool { return p.String() == source.Name })]
-		store, err := kv.Open(p.Storage.State.CopyIntactState(), kv.Options{})
-		if err != nil {
-			c.Failf("open the intact copy of %s: %v", p, err)
-		}
-		state, _ := store.GetShardState(shard)
-		return state.Fault == kv.FaultDiscarded || p.hasUnreadableRecords(shard, "acdnru")
-	})
-	if len(intact) == len(sources) {
-		c.Failf("the export names shard=%d as unreadable, but no replica of it is damaged", shard)
-	}
-	c.counts["partial export"]++
-	return intact
 }

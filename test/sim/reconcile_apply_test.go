@@ -150,29 +150,6 @@ func TestLargeTransactionIsAppliedWholeOrNotAtAll(t *testing.T) {
 	}
 }
 
-// A leader sends a transfer to the learner alone, and is deposed. The promotion retains that learner's log.
-func TestDroppedWriteDoesNotReplacePartOfUncommittedTransaction(t *testing.T) {
-	runReconcileTest(t, Options{}, func(s *reconciledShard) {
-		s.commitTransaction(s.makeAddition("source0", 100))
-		s.RunFor(time.Second)
-		layout := s.GetLayout(0)
-		s.Network.Block(layout[:1], layout[1:3])
-		s.Network.Block(layout[1:3], layout[3:])
-		s.SubmitAttempt(layout[0], s.NewWrite(0, command.Command{Writes: []command.Write{s.makeAddition("source0", -70), s.makeAddition("first0", 70)}}))
-		s.RunFor(200 * time.Millisecond)
-		layout[0].holdDown()
-		layout[3].Pause()
-		s.Network.Block(s.GetSite(east), []*Process{s.findSpareSecondary(layout[2], layout[3])})
-		s.commitTransaction(s.makeAddition("source0", -60), s.makeAddition("second0", 60))
-		layout[2].holdDown()
-		layout[3].Resume()
-		s.promoteAfterLoss(east, heldPromotion)
-		file, _ := s.exportDisks(s.GetSiteNodes(east)...)
-		require.Equal(t, []reconcile.Reason{reconcile.ReasonKeyDiverged}, s.applyExport(file))
-		require.Equal(t, []string{"30", "70", ""}, []string{s.readValue("source0"), s.readValue("first0"), s.readValue("second0")})
-	})
-}
-
 func TestInterruptedLargeTransactionIsCompletedAfterWritesResume(t *testing.T) {
 	runReconcileTest(t, Options{CheckpointSize: 64 << 20}, func(s *reconciledShard) {
 		last := s.commitTransaction(command.Write{Key: s.makeKey("absent0"), Delete: true}).Response.Result.Version

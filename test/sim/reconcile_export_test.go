@@ -13,6 +13,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
+	"github.com/puvela/twinkv/internal/storage/offline"
 )
 
 var heldPromotion = failover.PromoteOptions{HoldWrites: true}
@@ -71,8 +72,9 @@ func TestExportHasWritesOfThirdVoter(t *testing.T) {
 
 		file, summary = s.exportDisks(follower)
 		require.Equal(t, []base.ShardID{0}, summary.UncoveredShards)
-		require.Empty(t, s.applyExport(file))
-		s.requireWholeState()
+		require.ErrorIs(t, errors.Join(summary.Unreadable...), reconcile.ErrCommitUnproven)
+		require.Equal(t, []reconcile.Reason{reconcile.ReasonUnproven}, slices.Compact(s.applyExport(file)))
+		require.Greater(t, s.requireWholeState(), 1)
 
 		require.Empty(t, s.requireFullRecovery(follower, third).MergedShards)
 	})
@@ -212,22 +214,38 @@ func TestMergedShardWithoutRemainingKeyIsNamed(t *testing.T) {
 	})
 }
 
-// The follower has the first payments as entries. The leader has only the keys after later ones, and its history is damaged.
+// loseHistoryAfterGap promotes and returns the old layout. Its follower has the first payments as entries. Its leader has
+// only the keys after later ones, and a damaged history.
+func (s *reconciledShard) loseHistoryAfterGap() shardLayout {
+	s.createHolds()
+	layout := s.GetLayout(0)
+	s.cutLinkUntilAsync()
+	s.waitForThirdVoter()
+	s.commitPayments(40)
+	early := layout[1].CopyDisk()
+	s.commitPayments(100)
+	s.rebuildNode(layout[0])
+	s.promoteAfterLoss(east, heldPromotion)
+	layout[1].RestoreDisk(early)
+	for _, key := range layout[0].listStateKeys([]byte{'c'}) {
+		layout[0].Storage.State.DamageValue(key)
+	}
+	return layout
+}
+
+func TestRepeatedExportOfSimulationRestoresEveryTransaction(t *testing.T) {
+	runReconcileTest(t, Options{}, func(s *reconciledShard) {
+		layout := s.loseHistoryAfterGap()
+		export := s.repeatExport(s.ReadPlan(), []offline.Source{layout[0].makeSource(layout[0].Storage), layout[1].makeSource(layout[1].Storage)})
+		require.Equal(t, 1, s.counts["export after an apply"])
+		require.Empty(t, s.applyExport(export.files[0].Bytes()))
+		require.Equal(t, s.getLastState(), s.readContents())
+	})
+}
+
 func TestSecondExportFindsDeletesOfReappliedKeys(t *testing.T) {
 	runReconcileTest(t, Options{}, func(s *reconciledShard) {
-		s.createHolds()
-		layout := s.GetLayout(0)
-		s.cutLinkUntilAsync()
-		s.waitForThirdVoter()
-		s.commitPayments(40)
-		early := layout[1].CopyDisk()
-		s.commitPayments(100)
-		s.rebuildNode(layout[0])
-		s.promoteAfterLoss(east, heldPromotion)
-		layout[1].RestoreDisk(early)
-		for _, key := range layout[0].listStateKeys([]byte{'c'}) {
-			layout[0].Storage.State.DamageValue(key)
-		}
+		layout := s.loseHistoryAfterGap()
 		file, summary := s.exportDisks(layout[:2]...)
 		require.ErrorIs(t, errors.Join(summary.Unreadable...), reconcile.ErrApplyFirst)
 		require.Equal(t, []reconcile.Reason{reconcile.ReasonUnproven}, s.applyExport(file))

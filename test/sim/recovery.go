@@ -55,15 +55,19 @@ func (c *Cluster) ExportDroppedWrites() { c.exportDroppedWrites() }
 // exportDroppedWrites reports whether an unreadable record or a missing disk has left the export incomplete.
 func (c *Cluster) exportDroppedWrites() (isIncomplete bool) {
 	plan := c.ReadPlan()
-	summary, err := reconcile.ExportWrites(plan, c.listFormerStores(), c.newReapplier(plan), func(*reconcile.Write) error { return nil })
-	if err == nil {
-		_, err = reconcile.RecordExport(c.NewCoordinator(nil), plan, summary)
+	summary := c.repeatExport(plan, c.listFormerStores()).Summary
+	if _, err := reconcile.RecordExport(c.NewCoordinator(nil), plan, summary); err != nil {
+		c.Failf("record the export: %v", err)
 	}
-	if err != nil {
-		c.Failf("export the dropped writes: %v", err)
+	for _, failure := range summary.Unreadable {
+		partial, isPartial := errors.AsType[*reconcile.PartialShardError](failure)
+		if isPartial {
+			c.checkPartialShard(partial)
+			c.counts["rejoin after a partial export"]++
+		}
+		isIncomplete = isIncomplete || isPartial || errors.Is(failure, engine.ErrCorrupt)
 	}
-	failure := errors.Join(summary.Unreadable...)
-	return errors.Is(failure, engine.ErrCorrupt) || errors.As(failure, new(*reconcile.PartialShardError))
+	return isIncomplete
 }
 
 // waitForLeaders is the waitForRetry of failover.Coordinator.NewReapplier.

@@ -24,6 +24,7 @@ type removalRecorder map[string][]reconcile.Transaction
 
 // makePartOptions returns options that defer the export of each shard whose removed writes exceed pageSize.
 func (c *Cluster) makePartOptions(recorder removalRecorder, pageSize int) failover.PromoteOptions {
+	c.removalExports = recorder
 	return failover.PromoteOptions{ExportParts: recorder, RemovalPageSize: pageSize, WaitForRetry: func(failureCount int) bool {
 		c.RunFor(100 * time.Millisecond)
 		return failureCount < 20

@@ -22,6 +22,8 @@ type ExportedWrite struct {
 	Write
 	// Version is the one that its acknowledgment carried.
 	Version base.Version
+	// IsUpdate is set if the transaction may depend on a value that the key had. It matters only with LastDiverged.
+	IsUpdate bool
 }
 
 // Reapplication puts one exported transaction back, with its original versions and request IDs, unless one of its keys
@@ -73,7 +75,9 @@ func AppendReapplication(buffer []byte, r *Reapplication) []byte {
 	buffer = codec.AppendUvarint(buffer, len(r.Writes))
 	for _, write := range r.Writes {
 		buffer = codec.AppendBool(codec.AppendBytes(codec.AppendBytes(buffer, write.Key), write.Value), write.Delete)
-		buffer = codec.AppendUvarint(buffer, write.Version)
+		if buffer = codec.AppendUvarint(buffer, write.Version); r.Generation != 0 && r.LastDiverged != 0 {
+			buffer = codec.AppendBool(buffer, write.IsUpdate)
+		}
 	}
 	return AppendImport(buffer, r.Requests)
 }
@@ -100,6 +104,7 @@ func readReapplication(reader *codec.Reader, format uint8) *Reapplication {
 			Write:   Write{Key: reader.ReadBytes(), Value: reader.ReadBytes(), Delete: reader.ReadBool()},
 			Version: base.Version(reader.ReadUvarint()),
 		}
+		write.IsUpdate = r.LastDiverged != 0 && reader.ReadBool()
 		if len(write.Key) == 0 || write.Version == 0 || write.Version > r.Version {
 			reader.Fail()
 		}

@@ -28,6 +28,17 @@ func IsRewindRequestID(requestID []byte) bool {
 	return bytes.HasPrefix(requestID, []byte(rewindRequestIDPrefix))
 }
 
+// MakeRewindEnd returns the record that stands for a finished Rewind, whose entry has version, in an export. It makes its
+// transaction a conflict, which tells the operator to repeat the restore or the revert.
+func MakeRewindEnd(version base.Version) RequestRecord {
+	return RequestRecord{RequestID: MakeRewindRequestID("end"), Result: Result{Status: StatusApplied, Version: version}}
+}
+
+// IsRewindEnd reports whether r holds a finished Rewind of a restore or a revert, and not the loss of a salvage.
+func (r *RequestRecord) IsRewindEnd() bool {
+	return r.Rewind != nil && r.Rewind.IsFinished && len(r.Rewind.Bounds) == 0
+}
+
 // Presence says whether the current state of a key follows from a past write. A later write of a client does not
 // change it. The constants are ordered, so that max combines two restrictions.
 type Presence uint8

@@ -30,8 +30,8 @@ const (
 	ReasonKeyDiverged Reason = "key_diverged"
 	// ReasonWritesNotHeld means that the transaction is atomic and free of conflicts only while writes are held.
 	ReasonWritesNotHeld Reason = "writes_not_held"
-	// ReasonRestoreDropped means that a restore or a revert made the write. The export lacks the changes that it made to
-	// the request IDs, so it must run again. It also stands for Write.FollowsRestore.
+	// ReasonRestoreDropped means that a restore or a revert made the write, or ended with the transaction. The export lacks
+	// the changes that it made to the request IDs, so it must run again. It also stands for Write.FollowsRestore.
 	ReasonRestoreDropped Reason = "restore_dropped"
 	// ReasonUnproven means Write.IsUnproven.
 	ReasonUnproven Reason = "unproven"
@@ -92,6 +92,8 @@ func (o *transactionOutcome) addResult(sent *command.Reapplication, result *comm
 	o.WriteCount += len(sent.Writes)
 	o.commandCount++
 	o.isRewind = o.isRewind || hasRewindRequest(sent)
+	// The shard records a conflict under each key, so it does not remember that it refused a transaction without one.
+	o.isRefused = o.isRefused || sent.IsRefused && len(sent.Writes) == 0
 	if result.Replayed {
 		o.passedCount++
 	}

@@ -92,6 +92,9 @@ func (r openReplica) replayEntry(entry *raft.Entry) error {
 	if entry.Kind == raft.EntryNormal && !r.isRetained(entry.GetID()) {
 		hasEffect, sums, err := r.state.ReadEffect(r.shard, entry.Index)
 		if err == nil && hasEffect {
+			if !r.isCovered && entry.Index > r.commitIndex && r.partial == nil {
+				r.partial = &PartialShardError{r.shard, computeVersion(r.cursor.EntryID), ErrCommitUnproven}
+			}
 			err = r.exportEntry(entry, sums)
 		}
 		if err != nil {
@@ -133,9 +136,13 @@ func (t *shardTask) exportEntry(entry *raft.Entry, sums command.Counters) error 
 		Transaction: computeVersion(entry.GetID()), Time: time.Unix(int64(entry.Time), 0).UTC(), Committed: entry.Index <= t.commitIndex,
 	}
 	var writes []Write
-	if decoded.Reapplication != nil {
+	endsRewind := func(record command.RequestRecord) bool { return record.Rewind != nil && record.Rewind.IsFinished }
+	switch {
+	case decoded.Reapplication != nil:
 		writes = listReappliedWrites(decoded.Reapplication, template)
-	} else {
+	case slices.ContainsFunc(decoded.Imports, endsRewind):
+		writes = []Write{makeRequestWrite(new(command.MakeRewindEnd(template.Transaction)), template)}
+	default:
 		template.RequestID, template.Fingerprint, template.Counters = decoded.RequestID, xxhash.Sum64(entry.Data), sums
 		writes = listClientWrites(&decoded, template)
 	}
@@ -154,11 +161,15 @@ func (t *shardTask) exportEntry(entry *raft.Entry, sums command.Counters) error 
 func listClientWrites(decoded *command.Command, template Write) (writes []Write) {
 	hasAddition := slices.ContainsFunc(decoded.Writes, func(write command.Write) bool { return write.Add != nil })
 	template.Version, template.Rules.IsUnconditional = template.Transaction, len(decoded.Conditions) == 0 && !hasAddition
-	sums := template.Counters.ListValues()
+	sums, requiredKeys := template.Counters.ListValues(), map[string]bool{}
+	for _, condition := range decoded.Conditions {
+		requiredKeys[string(condition.Key)] = condition.Version != 0
+	}
 	for _, write := range decoded.Writes {
-		template.Write, template.Addition = write, write.Add
+		template.Write, template.Addition, template.IsUpdate = write, write.Add, requiredKeys[string(write.Key)]
 		if write.Add != nil && len(sums) > 0 {
 			template.SetCounter(sums[0])
+			template.IsUpdate = template.IsUpdate || sums[0] != write.Add.Amount // An absent counter is zero.
 			sums = sums[1:]
 		}
 		writes = append(writes, template)
@@ -169,6 +180,7 @@ func listClientWrites(decoded *command.Command, template Write) (writes []Write)
 // listReappliedWrites keeps the versions and request IDs of a transaction that two promotions in a row have dropped.
 func listReappliedWrites(reapplied *command.Reapplication, template Write) (writes []Write) {
 	for _, template.ExportedWrite = range reapplied.Writes {
+		template.IsUpdate = !reapplied.IsUnconditional // The entry lacks the conditions.
 		writes = append(writes, template)
 	}
 	for index := range reapplied.Requests {

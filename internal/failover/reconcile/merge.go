@@ -134,6 +134,7 @@ func (d *keyDifference) visitWrites(visit func(*Write) error) error {
 			return err
 		}
 		write.ExportedWrite = command.ExportedWrite{Write: command.Write{Key: item.Key, Value: item.Value}, Version: item.Version}
+		write.IsUpdate = true // The conditions are unknown.
 		if err := visit(&write); err != nil {
 			return err
 		}
@@ -144,8 +145,11 @@ func (d *keyDifference) visitWrites(visit func(*Write) error) error {
 			return err
 		}
 	}
-	for request, err := range d.image.IterateRequests(d.cursor.Epoch, base.MaxEpoch) {
-		if err == nil && d.includesRequest(&request.RequestRecord) {
+	for request, err := range d.image.IterateRequestsAndRewinds(d.cursor.Epoch, base.MaxEpoch) {
+		if request.IsRewindEnd() {
+			request.RequestRecord = command.MakeRewindEnd(request.Result.Version)
+		}
+		if err == nil && request.Rewind == nil && d.includesRequest(&request.RequestRecord) {
 			err = visit(new(makeRequestWrite(&request.RequestRecord, d.template)))
 		}
 		if err != nil {

@@ -68,12 +68,20 @@ type Summary struct {
 	// MergedShards no longer had all dropped entries. For that part, the export has one transaction with the last
 	// write of each key.
 	MergedShards []base.ShardID
+	// Divergences have one element for each shard that retained commands which the old site is not known to have kept.
+	Divergences []Divergence
 	// ExportedStores hold no replica of a shard with a *PartialShardError.
 	ExportedStores []base.StoreID
 	// HighestStateID is the highest in any store that was read.
 	HighestStateID base.StateID
 	// UnreportedShardCount counts the shards that the report does not list, although they lost a committed write.
 	UnreportedShardCount int
+}
+
+// Divergence is a range of versions in the promoted log. The old site may have rejected the retry of such a command.
+type Divergence struct {
+	Shard       base.ShardID
+	First, Last base.Version
 }
 
 // PartialShardError says that the export has the whole transactions of Shard only through Version.
@@ -117,11 +125,11 @@ func ExportWrites(plan *failoverpb.Plan, sources []offline.Source, promoted Prom
 		if choices[shard] != nil {
 			task.retained = choices[shard].Log
 		}
-		isCovered := coversEveryMajority(task.logs, plan.Stores)
-		if !isCovered && affectedShards[shard] != nil {
+		task.isCovered = coversEveryMajority(task.logs, plan.Stores)
+		if !task.isCovered && affectedShards[shard] != nil {
 			summary.UncoveredShards = append(summary.UncoveredShards, task.shard)
 		}
-		if task.findStart(isCovered) {
+		if task.findStart() {
 			tasks = append(tasks, task)
 		}
 	}
@@ -146,6 +154,9 @@ func (s *Summary) addTask(task *shardTask, isReported bool) {
 		s.UnavailableShards = append(s.UnavailableShards, task.shard)
 	} else if task.isMerged {
 		s.MergedShards = append(s.MergedShards, task.shard)
+	}
+	if first, last := task.getDivergedVersions(); last != 0 {
+		s.Divergences = append(s.Divergences, Divergence{task.shard, first, last})
 	}
 	if task.partial != nil {
 		s.Unreadable = append(s.Unreadable, task.partial)

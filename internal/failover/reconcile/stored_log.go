@@ -64,14 +64,26 @@ func coversEveryMajority(logs []*storedLog, promotedStores []uint32) bool {
 	if len(logs) == 0 {
 		return false
 	}
-	config, missingMembers := logs[0].Committed.Config, uint16(0)
-	for index, member := range config.Members {
-		isRead := slices.ContainsFunc(logs, func(log *storedLog) bool { return log.ID == member.ID })
-		if !isRead && !slices.Contains(promotedStores, uint32(member.ID.GetStore())) {
-			missingMembers |= 1 << index
+	configs := []*raft.Config{logs[0].Committed.Config}
+	for _, entry := range logs[0].Tail {
+		if entry.Kind == raft.EntryConfig { // The missing voters may have committed it, and have left a joint one.
+			config := entry.DecodeConfig()
+			for index := range config.Members {
+				config.Members[index].OutgoingVoter = false
+			}
+			configs = append(configs, config)
 		}
 	}
-	return !config.IsQuorum(missingMembers)
+	return !slices.ContainsFunc(configs, func(config *raft.Config) bool {
+		var missingMembers uint16
+		for index, member := range config.Members {
+			isRead := slices.ContainsFunc(logs, func(log *storedLog) bool { return log.ID == member.ID })
+			if !isRead && !slices.Contains(promotedStores, uint32(member.ID.GetStore())) {
+				missingMembers |= 1 << index
+			}
+		}
+		return config.IsQuorum(missingMembers)
+	})
 }
 
 // knownTerms maps each term to an index at which the best log is known to have an entry of that term. One leader

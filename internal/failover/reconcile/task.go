@@ -18,6 +18,11 @@ const initialIndex = 1
 // errMissingStore is the cause of a PartialShardError without damage.
 var errMissingStore = errors.New("these stores have later entries, but not the keys that decide what they wrote; add the other disks")
 
+// ErrCommitUnproven is the cause of a PartialShardError for entries that the missing voters may have overwritten. They may
+// then have rejected the retry of such an entry.
+var ErrCommitUnproven = errors.New("these stores lack a majority of the voters, and do not show that the last entries committed; " +
+	"add the other disks")
+
 // stepKind is a way in which one store can advance a shardTask. A task always takes the first kind that a store offers.
 type stepKind uint8
 
@@ -57,6 +62,8 @@ type shardTask struct {
 	removedVersion base.Version
 	// firstVersion is the element of failover.ListFirstVersions.
 	firstVersion base.Version
+	// isCovered is the result of coversEveryMajority.
+	isCovered bool
 
 	// cursor is the last entry that is retained or exported.
 	cursor raft.ImageMeta
@@ -84,15 +91,16 @@ type shardTask struct {
 	hasCommittedWrite bool
 }
 
-// findStart sets the cursor, and reports whether the shard has anything to export. isCovered is the result of
-// coversEveryMajority.
-func (t *shardTask) findStart(isCovered bool) bool {
+// findStart sets the cursor, and reports whether the shard has anything to export.
+func (t *shardTask) findStart() bool {
 	if len(t.logs) == 0 {
 		return false
 	}
-	// The leader of a later term had every entry that had committed, and no voter has seen one commit since.
+	// The leader of a later term had every entry that had committed. No other one has committed since, if an entry of that
+	// term has, or if no voter has seen one commit.
 	last := t.logs[0].GetLastID()
-	if t.isRetained(last) || isCovered && t.retained.GetLastID().Term > last.Term && t.isRetained(t.logs[0].Committed.EntryID) {
+	isSuperseded := t.retained.Committed.Term > last.Term || t.isCovered && t.retained.GetLastID().Term > last.Term
+	if t.isRetained(last) || isSuperseded && t.isRetained(t.logs[0].Committed.EntryID) {
 		return false
 	}
 	for _, log := range t.logs {
@@ -238,6 +246,14 @@ func (r openReplica) runStep(kind stepKind) error {
 	}
 }
 
+// getDivergedVersions returns the range of t.diverged, or zeros if that has no command.
+func (t *shardTask) getDivergedVersions() (first, last base.Version) {
+	if !slices.ContainsFunc(t.diverged, func(entry raft.Entry) bool { return entry.Kind == raft.EntryNormal }) {
+		return 0, 0
+	}
+	return computeVersion(t.diverged[0].GetID()), computeVersion(t.retained.GetLastID())
+}
+
 // emitWrite completes write with what holds for the whole task, and passes it to the output.
 func (t *shardTask) emitWrite(write *Write) error {
 	write.Shard, write.IsUnproven, t.lastTransaction = t.shard, t.partial != nil || t.isUnavailable(), write.Transaction
@@ -245,10 +261,7 @@ func (t *shardTask) emitWrite(write *Write) error {
 	if write.Transaction > t.removedVersion {
 		write.After = t.removedVersion
 	}
-	if slices.ContainsFunc(t.diverged, func(entry raft.Entry) bool { return entry.Kind == raft.EntryNormal }) {
-		write.Rules.FirstDiverged = computeVersion(t.diverged[0].GetID())
-		write.Rules.LastDiverged = computeVersion(t.retained.GetLastID())
-	}
+	write.Rules.FirstDiverged, write.Rules.LastDiverged = t.getDivergedVersions()
 	if len(write.Key) > 0 {
 		t.writeCount++
 		t.hasCommittedWrite = t.hasCommittedWrite || write.Committed

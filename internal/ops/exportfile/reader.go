@@ -154,7 +154,7 @@ func (l *line) addWrite(transaction *command.Reapplication, shardCount int) (err
 	if l.Key.Text == nil && l.Key.Binary == nil && !hasValue && !l.Delete {
 		return nil
 	}
-	write := command.ExportedWrite{Write: command.Write{Delete: l.Delete}, Version: l.Version}
+	write := command.ExportedWrite{Write: command.Write{Delete: l.Delete}, Version: l.Version, IsUpdate: l.Update}
 	write.Key, err = jsonapi.DecodeBytes("key", l.Key.Text, l.Key.Binary)
 	hasUnknownSum := l.Unproven && l.Add != nil
 	if err == nil && (hasValue || !l.Delete && !hasUnknownSum) {

@@ -45,6 +45,8 @@ type line struct {
 	Committed       bool         `json:"committed"`
 	// Add is the amount that produced the value, for an operator who resolves a conflict.
 	Add *int64 `json:"add,omitempty"`
+	// Update is command.ExportedWrite.IsUpdate.
+	Update bool `json:"update,omitzero"`
 	// A piece is LineCount consecutive lines with the same Shard and Transaction. A transaction is consecutive pieces,
 	// of which all but the last have Continued.
 	Transaction base.Version `json:"transaction"`
@@ -122,7 +124,7 @@ func NewWriter(output io.Writer, origin Origin) *Writer {
 // WriteDropped adds a write from reconcile.ExportWrites.
 func (w *Writer) WriteDropped(write *reconcile.Write) error {
 	next := makeLine(&write.ExportedWrite)
-	next.Time, next.Committed = write.Time, write.Committed
+	next.Time, next.Committed, next.Update = write.Time, write.Committed, write.IsUpdate && write.Rules.LastDiverged != 0
 	next.transactionRules = transactionRules{
 		Unproven: write.IsUnproven, Merged: write.IsMerged, FollowsRestore: write.FollowsRestore,
 		Unconditional: write.Rules.IsUnconditional, After: write.After,

@@ -83,6 +83,11 @@ func (r reapplier) performWrites() error {
 			return err
 		}
 	}
+	if len(r.Writes) == 0 && len(r.Requests) > 0 && !r.isLegacy() && r.batch.epoch != 0 {
+		// The old version tells a unitBuilder that no restore has imported these request IDs.
+		r.batch.recordVersion(r.handle, r.Version)
+		r.handle.listed = listedCommand{version: r.Version}
+	}
 	for _, request := range r.Requests {
 		record := requestRecord{fingerprint: request.Fingerprint, result: request.Result, epoch: r.batch.epoch}
 		r.batch.recordRequest(r.handle, request.RequestID, xxhash.Sum64(request.RequestID), record)

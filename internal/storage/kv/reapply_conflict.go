@@ -103,7 +103,7 @@ func (r reapplier) isDiverged(write *command.ExportedWrite, current, retainedAtt
 	case r.IsUnconditional || r.LastDiverged == 0:
 		return false
 	case current == 0:
-		return write.Delete && retainedAttempt == 0 // Both transactions may have consumed the key.
+		return (write.Delete || write.IsUpdate) && retainedAttempt == 0 // A retained entry may have deleted the key.
 	default:
 		return current >= r.FirstDiverged && current <= r.LastDiverged && current != write.Version && current != retainedAttempt
 	}

@@ -77,11 +77,15 @@ func (u *unitBuilder) listItems(requests []command.RequestRecord) []removalItem 
 		items = append(items, removalItem{unit: u.versions[u.findRoot(writer)], version: u.versions[writer], key: key})
 	}
 	for index := range requests {
-		item := removalItem{request: &requests[index]}
-		if writer, found := slices.BinarySearch(u.versions, requests[index].Result.Version); found {
+		request := &requests[index]
+		item := removalItem{request: request, unit: request.Result.Version}
+		switch writer, found := slices.BinarySearch(u.versions, item.unit); {
+		case request.IsRewindEnd():
+			*request = command.MakeRewindEnd(item.unit)
+		case request.Rewind != nil || len(request.Scope) > 0 || !found && !u.isIndivisible:
+			continue // A restore has imported the record. Its write may be absent, so only another restore may bring it back.
+		case !u.isIndivisible:
 			item.unit = u.versions[u.findRoot(writer)]
-		} else {
-			u.isIndivisible = true // The request ID was imported.
 		}
 		items = append(items, item)
 	}
@@ -94,8 +98,8 @@ func (u *unitBuilder) listItems(requests []command.RequestRecord) []removalItem 
 // maxWindowRequestCount bounds the memory of a requestWindow at about 60 MiB, unless one epoch has more request IDs.
 const maxWindowRequestCount = 1 << 19
 
-// requestWindow returns the request IDs of applied commands in epoch order. They are stored in the order of their IDs,
-// so it scans them once for each range of epochs that fits in memory.
+// requestWindow returns the rewinds and the request IDs of applied commands in epoch order. They are stored in the order of
+// their IDs, so it scans them once for each range of epochs that fits in memory.
 type requestWindow struct {
 	image    *Image
 	maxCount int
@@ -121,7 +125,7 @@ func (w *requestWindow) takeRequests(epoch base.Epoch) ([]command.RequestRecord,
 func (w *requestWindow) loadRequests(first base.Epoch) error {
 	w.records, w.end = w.buffer[:0], base.MaxEpoch
 	maxCount := w.maxCount
-	for request, err := range w.image.IterateRequests(first, base.MaxEpoch) {
+	for request, err := range w.image.IterateRequestsAndRewinds(first, base.MaxEpoch) {
 		if err != nil {
 			return err
 		}

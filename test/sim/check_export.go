@@ -1,0 +1,191 @@
+package sim
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/failover/reconcile"
+	"github.com/puvela/twinkv/internal/ops/exportfile"
+	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/kv"
+	"github.com/puvela/twinkv/internal/storage/offline"
+)
+
+// collectedExport is the result of `dr reconcile`.
+type collectedExport struct {
+	*reconcile.Summary
+	// writes has each one in the format of describeExportedWrite.
+	writes map[string]bool
+	// provenVersions has the version of the last proven write of each key.
+	provenVersions map[string]base.Version
+	// files has the lines of each shard.
+	files []bytes.Buffer
+}
+
+// CheckExport verifies that reconciliation from the disks of the old primary site lists every lost write,
+// and no write that was retained.
+func (c *Cluster) CheckExport(site base.SiteID, lost []LostWrite) {
+	var sources []offline.Source
+	for _, p := range c.GetSiteNodes(site) {
+		sources = append(sources, p.makeSource(p.Storage))
+	}
+	plan := c.ReadPlan()
+	export := c.repeatExport(plan, sources)
+	isDamaged := slices.ContainsFunc(c.GetSiteNodes(site), func(p *Process) bool { return p.isDamaged })
+	// The only copy of an entry may be a record that damageState has hit. The summary must then name its shard.
+	// Such a shard maps to the export of its intact replicas, whose writes are still required.
+	partialShards := map[base.ShardID]*collectedExport{}
+	for _, failure := range export.Unreadable {
+		if partial, isPartial := errors.AsType[*reconcile.PartialShardError](failure); isPartial && errors.Is(failure, engine.ErrCorrupt) {
+			partialShards[partial.Shard] = c.collectExport(plan, c.dropDamagedSources(sources, partial.Shard))
+		}
+	}
+	if len(export.Unreadable) > len(partialShards) && !isDamaged {
+		c.Failf("export the lost writes: %+v", export.Summary)
+	}
+	for _, write := range lost {
+		if !isDamaged {
+			c.checkLostWriteExported(write, export, partialShards[write.Operation.Shard])
+		}
+	}
+	for _, operation := range c.Operations {
+		isLost := slices.ContainsFunc(lost, func(write LostWrite) bool { return write.Operation == operation })
+		if !operation.IsWrite() || operation.Response == nil || isLost || slices.Contains(export.MergedShards, operation.Shard) {
+			continue
+		}
+		result := operation.Response.Result
+		for _, write := range listEffectiveWrites(operation.Command, result) {
+			if text := describeExportedWrite(&write, result.Version); result.Status == command.StatusApplied && export.writes[text] {
+				c.Failf("the export has the retained write %q; summary: %+v", text, export.Summary)
+			}
+		}
+	}
+	c.counts["export from a compacted log"] += len(export.MergedShards)
+}
+
+// checkLostWriteExported requires only what intact has too, unless that is nil.
+func (c *Cluster) checkLostWriteExported(lost LostWrite, export, intact *collectedExport) {
+	result, isMerged := lost.Acknowledgment.Result, slices.Contains(export.MergedShards, lost.Operation.Shard)
+	for _, write := range listEffectiveWrites(lost.Operation.Command, result) {
+		text := describeExportedWrite(&write, result.Version)
+		switch {
+		case result.Status != command.StatusApplied || export.writes[text] || intact != nil && !intact.writes[text]:
+		case isMerged && export.provenVersions[string(write.Key)] > result.Version:
+		case isMerged && c.hasAppendedDelete(lost.Acknowledgment, write.Key): // A key that neither site has needs no line.
+		default:
+			c.Failf("the export lacks %q; summary: %+v", text, export.Summary)
+		}
+	}
+	c.counts["exported write"]++
+}
+
+// hasAppendedDelete reports whether an entry of the generation of response deletes key, at its version or later.
+func (c *Cluster) hasAppendedDelete(response *command.Response, key []byte) bool {
+	deletesKey := func(write command.Write) bool { return write.Delete && bytes.Equal(write.Key, key) }
+	return slices.ContainsFunc(c.appendedAttempts, func(a *Attempt) bool {
+		return a.generation == response.Generation && base.ComputeVersion(a.Entry.Term, a.Entry.Index) >= response.Result.Version &&
+			a.Operation.IsWrite() && slices.ContainsFunc(a.Operation.Command.Writes, deletesKey)
+	})
+}
+
+func describeExportedWrite(write *command.Write, version base.Version) string {
+	return fmt.Sprintf("%s=%s delete=%t version=%d", write.Key, bytes.TrimSpace(write.Value), write.Delete, version)
+}
+
+func (c *Cluster) collectExport(plan *failoverpb.Plan, sources []offline.Source) *collectedExport {
+	export := &collectedExport{
+		writes: map[string]bool{}, provenVersions: map[string]base.Version{}, files: make([]bytes.Buffer, plan.GetShardCount()),
+	}
+	writers := map[base.ShardID]*exportfile.Writer{}
+	summary, err := reconcile.ExportWrites(plan, sources, c.newReapplier(plan), func(write *reconcile.Write) error {
+		if export.writes[describeExportedWrite(&write.Write, write.Version)] = true; !write.IsUnproven {
+			export.provenVersions[string(write.Key)] = write.Version
+		}
+		if writers[write.Shard] == nil {
+			writers[write.Shard] = exportfile.NewWriter(&export.files[write.Shard], exportfile.MakeOrigin(plan))
+		}
+		return writers[write.Shard].WriteDropped(write)
+	})
+	for _, shard := range slices.Sorted(maps.Keys(writers)) {
+		err = cmp.Or(err, writers[shard].Flush())
+	}
+	if export.Summary = summary; err != nil {
+		c.Failf("export the lost writes: %v", err)
+	}
+	return export
+}
+
+// repeatExport follows the advice of reconcile.ErrApplyFirst. Each source can cause one gap, and so one repetition.
+func (c *Cluster) repeatExport(plan *failoverpb.Plan, sources []offline.Source) (export *collectedExport) {
+	for range len(sources) + 1 {
+		export = c.collectExport(plan, sources)
+		if !errors.Is(errors.Join(export.Unreadable...), reconcile.ErrApplyFirst) {
+			return export
+		}
+		for _, failure := range export.Unreadable {
+			if partial, _ := errors.AsType[*reconcile.PartialShardError](failure); errors.Is(failure, reconcile.ErrApplyFirst) {
+				c.applyShardExport(plan, partial.Shard, export.files[partial.Shard].Bytes())
+			}
+		}
+		c.counts["export after an apply"]++
+	}
+	c.Failf("liveness: no apply completes the export: %+v", export.Summary)
+	return nil
+}
+
+// applyShardExport does what `dr reconcile apply` does with the removed and the dropped writes of shard.
+func (c *Cluster) applyShardExport(plan *failoverpb.Plan, shard base.ShardID, dropped []byte) {
+	var removed bytes.Buffer
+	var err error
+	writer, index := exportfile.NewWriter(&removed, exportfile.MakeOrigin(plan)), exportfile.NewIndex(exportfile.MakeOrigin(plan), plan.GetShardCount())
+	for _, transaction := range c.removalExports[plan.Report.Removal.GetExportPath()] {
+		if transaction.Shard == shard {
+			err = cmp.Or(err, writer.WriteRemoval(shard, &transaction.Reapplication))
+		}
+	}
+	err = cmp.Or(err, writer.Flush())
+	if err = cmp.Or(err, index.AddFile("removed", bytes.NewReader(removed.Bytes())), index.AddFile("dropped", bytes.NewReader(dropped))); err == nil {
+		_, err = reconcile.ApplyTransactions(c.NewCoordinator(nil), plan, index.IterateTransactions, reconcile.ApplyOptions{WaitForRetry: c.waitForLeaders})
+	}
+	if err != nil {
+		c.Failf("apply the export of shard=%d: %v", shard, err)
+	}
+}
+
+// checkPartialShard fails unless a fault has destroyed a disk that had a replica of the shard, or has damaged a record.
+func (c *Cluster) checkPartialShard(partial *reconcile.PartialShardError) {
+	isRecordDamaged := c.counts["unreadable values"]+c.counts["unreadable key range"] > 0 ||
+		slices.ContainsFunc(c.GetNodes(), func(p *Process) bool { return p.hasUnreadableRecords(partial.Shard, "acdnru") })
+	if errors.Is(partial, engine.ErrCorrupt) && isRecordDamaged {
+		return
+	}
+	if !slices.ContainsFunc(c.GetNodes(), func(p *Process) bool { return p.isDamaged && p.lastEntries[partial.Shard].Index != 0 }) {
+		c.Failf("I11: every disk of the shard is intact, but %v", partial)
+	}
+}
+
+// dropDamagedSources returns the sources without unreadable or discarded records of shard, and fails if that is all.
+func (c *Cluster) dropDamagedSources(sources []offline.Source, shard base.ShardID) []offline.Source {
+	intact := slices.DeleteFunc(slices.Clone(sources), func(source offline.Source) bool {
+		nodes := c.GetNodes()
+		p := nodes[slices.IndexFunc(nodes, func(p *Process) bool { return p.String() == source.Name })]
+		store, err := kv.Open(p.Storage.State.CopyIntactState(), kv.Options{})
+		if err != nil {
+			c.Failf("open the intact copy of %s: %v", p, err)
+		}
+		state, _ := store.GetShardState(shard)
+		return state.Fault == kv.FaultDiscarded || p.hasUnreadableRecords(shard, "acdnru")
+	})
+	if len(intact) == len(sources) {
+		c.Failf("the export names shard=%d as unreadable, but no replica of it is damaged", shard)
+	}
+	c.counts["partial export"]++
+	return intact
+}
