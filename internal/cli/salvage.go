@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/ops/failoverclient"
 	"github.com/puvela/twinkv/internal/ops/salvage"
 	"github.com/puvela/twinkv/internal/server/adminpb"
 )
@@ -64,6 +65,7 @@ func runSalvage(command *cobra.Command, globals *globalFlags, token string) erro
 		time.Sleep(duration)
 		return ctx.Err()
 	}}
+	coordinator.RecordSkippedRemoval = failoverclient.NewCoordinator(ctx, endpoints, describeLocalUser()).RecordSkippedRemoval
 	namesByID := map[base.NodeID]string{}
 	for _, node := range status.Nodes {
 		if node.Role != "storage" || node.State == "removed" || node.Health != "up" {

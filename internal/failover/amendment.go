@@ -2,6 +2,7 @@ package failover
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -44,7 +45,8 @@ func MergePromotionRecords(current, other *controlpb.PromotionRecord) (*controlp
 	}
 	merged := &controlpb.PromotionRecord{
 		Report: other.Report, Amendments: slices.Clone(current.GetAmendments()),
-		ExportedStores: uniteSets(current.GetExportedStores(), other.ExportedStores),
+		ExportedStores:       uniteSets(current.GetExportedStores(), other.ExportedStores),
+		SkippedRemovalShards: uniteSets(current.GetSkippedRemovalShards(), other.SkippedRemovalShards),
 	}
 	if current != nil {
 		merged.Report = current.Report
@@ -186,6 +188,10 @@ func (v *clusterView) unpackAmendedPlan(proposal *failoverpb.Proposal) (*failove
 // amendPlan applies the amendments of record to the report of plan.
 func amendPlan(plan *failoverpb.Plan, record *controlpb.PromotionRecord) error {
 	report := plan.Report
+	if shards := record.SkippedRemovalShards; len(shards) > 0 {
+		report.Consistent, report.Snapshot, report.ConsistentBeforeStateId = false, "", 0
+		report.Consistency = fmt.Sprintf("A salvage has skipped the removal in shards %v, so a retained write may depend on a missing one.", shards)
+	}
 	if len(record.Amendments) == 0 {
 		return nil
 	}
@@ -212,6 +218,19 @@ func amendPlan(plan *failoverpb.Plan, record *controlpb.PromotionRecord) error {
 		report.Consistent, report.Consistency = false, "It followed from the verdict, which later evidence has disproved."
 	}
 	return nil
+}
+
+// RecordSkippedRemoval withdraws the consistency from the last promotion's report. It must precede the salvage of shard.
+func (c *Coordinator) RecordSkippedRemoval(shard base.ShardID) error {
+	plan, err := c.ReadPlan()
+	if errors.Is(err, ErrNoPromotion) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return c.UpdateRecord(plan.Report.Generation, func(record *controlpb.PromotionRecord) {
+		record.SkippedRemovalShards = append(record.SkippedRemovalShards, uint32(shard))
+	})
 }
 
 // UpdateRecord calls update on a copy of the promotion's record, and stores its additions on the promoted nodes.

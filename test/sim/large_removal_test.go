@@ -131,6 +131,7 @@ func TestSalvageEndsHeldUndo(t *testing.T) {
 		require.True(t, losses[0].Plan.Loss.SkipsUndo())
 		leader.SalvageShard(losses[0])()
 		require.Equal(t, l.latest[1:], l.scanItems())
+		require.False(t, u.ReadPlan().Report.Consistent)
 	})
 }
 

@@ -23,6 +23,7 @@ func (c *Cluster) NewSalvageCoordinator() *salvage.Coordinator {
 		c.RunFor(duration)
 		return nil
 	}}
+	coordinator.RecordSkippedRemoval = c.NewCoordinator(nil).RecordSkippedRemoval
 	for _, p := range c.GetNodes() {
 		if p.GetNode() != nil {
 			coordinator.Nodes[p.Spec.ID] = salvageNode{p}

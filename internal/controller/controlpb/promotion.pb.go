@@ -35,8 +35,10 @@ type PromotionRecord struct {
 	// controllers change it, and then raise resumed_shard_count.
 	ResumedLogs       []byte `protobuf:"bytes,4,opt,name=resumed_logs,json=resumedLogs,proto3" json:"resumed_logs,omitempty"`
 	ResumedShardCount uint32 `protobuf:"varint,5,opt,name=resumed_shard_count,json=resumedShardCount,proto3" json:"resumed_shard_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The shards in which a salvage has skipped the removal of a consistent promotion.
+	SkippedRemovalShards []uint32 `protobuf:"varint,6,rep,packed,name=skipped_removal_shards,json=skippedRemovalShards,proto3" json:"skipped_removal_shards,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *PromotionRecord) Reset() {
@@ -102,6 +104,13 @@ func (x *PromotionRecord) GetResumedShardCount() uint32 {
 		return x.ResumedShardCount
 	}
 	return 0
+}
+
+func (x *PromotionRecord) GetSkippedRemovalShards() []uint32 {
+	if x != nil {
+		return x.SkippedRemovalShards
+	}
+	return nil
 }
 
 // ShardOffer is a node's admin request to continue unavailable shards from the store that missed the promotion.
@@ -306,7 +315,7 @@ var File_internal_controller_controlpb_promotion_proto protoreflect.FileDescript
 
 const file_internal_controller_controlpb_promotion_proto_rawDesc = "" +
 	"\n" +
-	"-internal/controller/controlpb/promotion.proto\x12\x0etwinkv.control\x1a\x1capi/twinkv/v1/recovery.proto\"\xf7\x01\n" +
+	"-internal/controller/controlpb/promotion.proto\x12\x0etwinkv.control\x1a\x1capi/twinkv/v1/recovery.proto\"\xad\x02\n" +
 	"\x0fPromotionRecord\x122\n" +
 	"\x06report\x18\x01 \x01(\v2\x1a.twinkv.v1.PromotionReportR\x06report\x124\n" +
 	"\n" +
@@ -314,7 +323,8 @@ const file_internal_controller_controlpb_promotion_proto_rawDesc = "" +
 	"amendments\x12'\n" +
 	"\x0fexported_stores\x18\x03 \x03(\rR\x0eexportedStores\x12!\n" +
 	"\fresumed_logs\x18\x04 \x01(\fR\vresumedLogs\x12.\n" +
-	"\x13resumed_shard_count\x18\x05 \x01(\rR\x11resumedShardCount\"_\n" +
+	"\x13resumed_shard_count\x18\x05 \x01(\rR\x11resumedShardCount\x124\n" +
+	"\x16skipped_removal_shards\x18\x06 \x03(\rR\x14skippedRemovalShards\"_\n" +
 	"\n" +
 	"ShardOffer\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12\x12\n" +

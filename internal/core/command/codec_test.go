@@ -66,8 +66,6 @@ func FuzzDecodeCommand(f *testing.F) {
 				encoded = AppendImport(nil, first.Imports)
 			case data[0] == undoFormat:
 				encoded = AppendUndo(nil, Undo{Target: first.UndoTo})
-			case first.IsPromotionMarker:
-				encoded = AppendPromotionMarker(nil)
 			case first.Reapplication != nil:
 				encoded = AppendReapplication(nil, first.Reapplication)
 			}

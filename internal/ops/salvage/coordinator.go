@@ -41,6 +41,8 @@ type Coordinator struct {
 	Nodes map[base.NodeID]Node
 	// Sleep returns an error if the salvage is to stop.
 	Sleep func(time.Duration) error
+	// RecordSkippedRemoval is that method of failover.Coordinator.
+	RecordSkippedRemoval func(base.ShardID) error
 }
 
 // ShardLoss is what the salvage of one shard would lose.
@@ -168,6 +170,11 @@ func (c *Coordinator) SalvageShards(losses []ShardLoss) error {
 
 // StartSalvage stops all replicas with the plan's entry, whose index it returns, and sends their merged records to one.
 func (c *Coordinator) StartSalvage(loss *ShardLoss) (base.LogIndex, error) {
+	if loss.Plan.Loss.SkipsUndo() {
+		if err := c.RecordSkippedRemoval(loss.Shard); err != nil {
+			return 0, fmt.Errorf("amend the promotion's report: %w", err)
+		}
+	}
 	planID, err := c.Nodes[loss.GetLeader()].ProposeSalvage(loss.Shard, &loss.Plan)
 	if err != nil {
 		return 0, err
