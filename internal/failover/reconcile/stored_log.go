@@ -15,6 +15,8 @@ type storedLog struct {
 	sourceIndex int
 	// firstIndex is the first entry of the archive and the log together, and appliedIndex that of the stored keys.
 	firstIndex, appliedIndex base.LogIndex
+	// archivePrevious is the committed entry before the archive, or zero.
+	archivePrevious raft.EntryID
 	// sharedIndex is the last entry that is known to be in the best log too. Later entries were never committed, or
 	// another store has them.
 	sharedIndex base.LogIndex
@@ -41,6 +43,8 @@ func describeStoredLog(store *offline.Store, sourceIndex int, shard base.ShardID
 	log := &storedLog{ReplicaLog: described, sourceIndex: sourceIndex, firstIndex: group.GetFirstIndex(), appliedIndex: state.Applied.Index}
 	if state.ArchiveFirst != 0 && state.ArchiveLast+1 >= log.firstIndex {
 		log.firstIndex = min(log.firstIndex, state.ArchiveFirst)
+		// A step that needs a damaged archive reports the error.
+		log.archivePrevious, _, _ = store.State.ReadArchive(shard, state.ArchiveFirst, 1)
 	}
 	return log, nil
 }
@@ -107,6 +111,7 @@ func findSharedEntries(logs []*storedLog) knownTerms {
 	known.addEntry(logs[0].GetLastID())
 	for _, log := range logs {
 		known.addEntry(log.Committed.EntryID)
+		known.addEntry(log.archivePrevious)
 	}
 	for _, log := range logs {
 		shared := log.Tail[:known.countSharedEntries(log.Tail)]
