@@ -131,6 +131,9 @@ func (c *Cluster) Converge() {
 		c.RunOperations(time.Minute, c.NewPut(shard, 0))
 	}
 	c.CheckHistory(c.Operations)
+	c.PollUntil("the replacement of every damaged file", convergenceTimeout, func() bool {
+		return !slices.ContainsFunc(c.GetNodes(), (*Process).servesFromDamagedFile)
+	})
 	c.CheckReplicas()
 	c.PollUntil("every serving node to verify its disk", convergenceTimeout, func() bool {
 		return !slices.ContainsFunc(c.GetNodes(), func(p *Process) bool {

@@ -83,7 +83,7 @@ func (c *Cluster) RepairSite(sites ...base.SiteID) (hasSalvaged bool) {
 		}
 		c.RunFor(repairRoundDuration)
 		damaged := slices.DeleteFunc(slices.Clone(nodes), func(p *Process) bool { return !isDamaged(p) })
-		if len(damaged) == 0 {
+		if len(damaged) == 0 && !slices.ContainsFunc(nodes, (*Process).servesFromDamagedFile) {
 			return hasSalvaged
 		}
 		if round < 3 {

@@ -30,8 +30,11 @@ func (c *Cluster) listFaults() []fault {
 // damageState makes records unreadable. In one simulation it affects one node of each site, repeatedly.
 func damageState(c *Cluster) func() {
 	p := c.GetSiteNodes(base.SiteID(c.Random.IntN(base.SiteCount)))[0]
-	// The kinds of package kv, except those that a node reads to open its store.
-	keys := p.listStateKeys([]byte{DrawItem(c, []byte("acdddnrru"))})
+	const kinds = "acdddnrru" // The kinds of package kv, except those that a node reads to open its store.
+	if c.DrawChance(0.3) && p.Storage.State.FlipStoredBit(c.Random, kinds) {
+		c.recordFault("bit flip in the applied state", p)
+	}
+	keys := p.listStateKeys([]byte{DrawItem(c, []byte(kinds))})
 	if len(keys) == 0 {
 		return func() {}
 	}
@@ -71,4 +74,8 @@ func fillDisk(c *Cluster) func() {
 	p.DiskUsage.Level = DrawItem(c, []space.Level{space.LevelLow, space.LevelFull, space.LevelExhausted})
 	c.recordFault("low disk space", []any{p, p.DiskUsage.Level})
 	return func() { p.DiskUsage.Level = space.LevelNormal }
+}
+
+func (p *Process) servesFromDamagedFile() bool {
+	return p.GetNode() != nil && p.GetNode().IsServing() && p.Storage.State.HasFlippedBit()
 }

@@ -90,7 +90,7 @@ func TestDamagedReplicaIsRepaired(t *testing.T) {
 	runStorageTest(t, "unreadable range with the shard records", func(_ *testing.T, c *Cluster, layout shardLayout) {
 		c.StartClients(3, 50*time.Millisecond)
 		layout[0].Storage.State.DamageRange(engine.KeyRange{Start: []byte("a"), End: []byte("t")})
-		c.waitForRepairs(4, layout[0])
+		c.waitForRepairs(2, layout[0])
 		layout[0].CutPower()
 		layout[0].Start()
 	})
@@ -103,7 +103,7 @@ func TestUnreadableRangeIsKeptWithoutAnotherCopy(t *testing.T) {
 		c.RunFor(10 * time.Second)
 		require.Len(t, layout[0].Storage.State.GetEngine().TakeDamage().Ranges, 1)
 		heal()
-		c.waitForRepairs(4, layout[0])
+		c.waitForRepairs(2, layout[0])
 	})
 }
 
@@ -122,12 +122,13 @@ func TestUnreadableRangeIsKeptAfterItsSourceIsLost(t *testing.T) {
 		c.RunFor(10 * time.Second)
 		firstCount := getRepairCount()
 		require.Positive(t, firstCount)
+		require.Len(t, a.Storage.State.GetEngine().TakeDamage().Ranges, 1)
 		b.Kill()
 		c.RunFor(2 * time.Second)
 		healLearner()
 		c.RunFor(10 * time.Second)
 		require.Greater(t, getRepairCount(), firstCount)
-		require.Len(t, a.Storage.State.GetEngine().TakeDamage().Ranges, 1)
+		require.Zero(t, a.GetNode().CollectMeasurements().Storage.DamagedReplicaCount, "A has lost its copy of shard 0")
 		c.startAllExcept()
 		c.PollUntil("the discarded range", time.Minute, func() bool { return len(a.Storage.State.GetEngine().TakeDamage().Ranges) == 0 })
 	})

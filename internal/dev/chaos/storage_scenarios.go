@@ -47,7 +47,7 @@ func runSiteBitFlips(t *trial) {
 		return nil
 	})
 	t.recordFigure("repair_seconds", t.waitForStatus("the repairs", func(status *twinkvv1.Status) bool {
-		return t.countLogLines("discarded unreadable key ranges") >= len(names) && countAlarms(status, "replica-damaged") == 0 &&
+		return t.countLogLines("found a damaged file") >= len(names) && countAlarms(status, "replica-damaged") == 0 &&
 			t.countLogLines("repaired a replica") == t.countLogLines("found a damaged replica")
 	}).Seconds())
 	t.recordFigure("repair_count", float64(t.countLogLines("repaired a replica")))

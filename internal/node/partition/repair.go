@@ -160,7 +160,6 @@ func (r *replica) finishRepair() {
 	} else if r.damage != nil {
 		r.damage = nil
 		p.repair.repairedCount++
-		p.repair.recordCopy(r.shard)
 		p.logger.Warn("repaired a replica", "shard", r.shard, "index", state.Applied.Index)
 	}
 }

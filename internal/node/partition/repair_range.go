@@ -3,70 +3,46 @@ package partition
 import (
 	"slices"
 
-	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
-	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
 
-// rangeRepairState removes unreadable key ranges, which block compactions even after their shards are replaced.
+// rangeRepairState removes unreadable key ranges, which keep the engine from merging and cleaning.
 //
-// Discarding a range also removes its readable keys, and an image that is staged in it. So each of its shards is
-// repaired first, which proves that another replica has a complete and readable copy. That proof may be old when
-// the last shard is repaired, so each must also still have a source. Then the range is discarded, and the shards that
-// have lost keys by that are repaired again.
+// The repair of a shard deletes its part of a range. What remains afterwards has no key or request ID of any replica, and
+// is discarded. So is the part of a shard whose loss an operator has confirmed.
 type rangeRepairState struct {
-	// copiedShards have been repaired since a range was found. It is nil while no range is known.
-	copiedShards map[base.ShardID]bool
 	// isApplyPaused keeps new tasks from the apply and read workers, because kv.Store.DiscardRange needs exclusive access.
 	isApplyPaused bool
 	isDiscarding  bool
 }
 
-func (s *rangeRepairState) recordCopy(shard base.ShardID) {
-	if s.copiedShards != nil {
-		s.copiedShards[shard] = true
-	}
-}
-
 func (p *Partition) advanceRangeRepairs(ranges []engine.KeyRange) {
 	s := &p.repair.rangeRepairState
-	switch {
-	case s.isDiscarding:
+	if s.isDiscarding {
 		return
-	case len(ranges) == 0:
-		*s = rangeRepairState{}
-		return
-	case s.copiedShards == nil:
-		s.copiedShards = map[base.ShardID]bool{}
 	}
-	copiedRanges := slices.DeleteFunc(ranges, p.requestMissingCopies)
-	s.isApplyPaused = len(copiedRanges) > 0
+	unneeded := slices.DeleteFunc(ranges, p.requestCopies)
+	s.isApplyPaused = len(unneeded) > 0
 	isApplying := slices.ContainsFunc(p.applyQueues, func(q *applyQueue) bool { return q.submittedAt != 0 })
 	if s.isApplyPaused && !isApplying && p.reads.isIdle() {
-		p.discardRanges(copiedRanges)
+		p.discardRanges(unneeded)
 	}
 }
 
-// requestMissingCopies marks the replicas in keys that have not been copied yet, and reports whether there are any,
-// or any without a source for the next copy.
-func (p *Partition) requestMissingCopies(keys engine.KeyRange) (isAnyMissing bool) {
+// requestCopies marks the replicas that need their records in keys as damaged, and reports whether there are any.
+func (p *Partition) requestCopies(keys engine.KeyRange) (isNeeded bool) {
 	for r := range p.iterateReplicas {
 		if !kv.IsShardInRange(r.shard, keys) || r.isLossConfirmed(keys) || r.isRangeAuxiliary(keys) {
 			continue
 		}
-		if p.repair.copiedShards[r.shard] {
-			isOtherSource := func(member raft.Member) bool { return member.ID != r.group.GetID() && r.isRepairSource(member) }
-			isAnyMissing = isAnyMissing || !slices.ContainsFunc(r.getMembers(), isOtherSource)
-			continue
-		}
 		if _, hasState := p.store.GetShardState(r.shard); hasState {
 			r.markDamaged()
-			isAnyMissing = true
+			isNeeded = true
 		}
 	}
-	return isAnyMissing
+	return isNeeded
 }
 
 // hasDamagedRange reports whether the discarding of a range may still remove records of the replica.

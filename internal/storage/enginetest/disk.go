@@ -3,6 +3,7 @@ package enginetest
 
 import (
 	"math/rand/v2"
+	"slices"
 
 	"github.com/puvela/twinkv/internal/core/invariants"
 	"github.com/puvela/twinkv/internal/storage/disk"
@@ -17,6 +18,8 @@ type Disk struct {
 	Log, Tables *disk.Memory
 	Options     engine.Options
 	damage      damage
+	// flippedBits are those of FlipStoredBit. Their files may have been removed since.
+	flippedBits []flippedBit
 	// running is the result of the last OpenEngine, or nil after CloseEngine.
 	running *damagedEngine
 }
@@ -93,12 +96,13 @@ func (d *Disk) OpenReadOnly() (engine.Engine, error) {
 
 // Clone returns a synced copy of the files, with their damage.
 func (d *Disk) Clone() *Disk {
-	return &Disk{Log: d.Log.Clone(), Tables: d.Tables.Clone(), Options: d.Options, damage: d.damage}
+	return &Disk{Log: d.Log.Clone(), Tables: d.Tables.Clone(), Options: d.Options, damage: d.damage, flippedBits: slices.Clip(d.flippedBits)}
 }
 
-// CloneSynced returns what a power loss that drops every unsynced change would leave. The ranges of DamageRange are
-// readable in it, so that a checker can examine them.
+// CloneSynced returns what a power loss that drops every unsynced change would leave. Only the damage of DamageValue
+// is in it, so that a checker can examine the rest.
 func (d *Disk) CloneSynced() *Disk {
+	defer d.restoreFlippedBits()()
 	return &Disk{Log: d.Log.CloneSynced(), Tables: d.Tables.CloneSynced(), Options: d.Options, damage: damage{values: d.damage.values}}
 }
 
@@ -106,6 +110,7 @@ func (d *Disk) CloneSynced() *Disk {
 func (d *Disk) CopyIntactState() engine.Engine {
 	defer d.Tables.SuspendFault()()
 	defer d.Log.SuspendFault()()
+	defer d.restoreFlippedBits()()
 	source, copied := d.GetEngine().(*damagedEngine), NewDisk(nil, d.Options.Kinds).GetEngine()
 	batch := copied.NewWriteBatch()
 	assertNoError(engine.ScanValues(source.Engine, []byte{0}, []byte{0xff}, func(key, value []byte) (bool, error) {

@@ -37,6 +37,9 @@ func (s *Store) BeginInstall(shard base.ShardID) (*Installer, error) {
 	batch.discardInstall(handle)
 	// A shard that is created meanwhile uses keyspace 0, like the record of one that does not exist.
 	handle.installer = &Installer{batch: batch, handle: handle, keyspace: 1 - handle.keyspace}
+	if handle.exists { // The keyspace is empty, but an unreadable range may cover it.
+		deleteKeyspace(batch.writes, shard, handle.installer.keyspace)
+	}
 	batch.writes.Set(appendKeyspacePrefix(nil, kindInstall, shard, handle.installer.keyspace), nil, nil)
 	return handle.installer, batch.Commit()
 }
