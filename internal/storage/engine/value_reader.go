@@ -17,9 +17,11 @@ const (
 	// logPrefetchSize applies to any read of the log, whose writes bypass the page cache. It costs a device little
 	// more than one block, and makes recent values resident eight times as fast.
 	logPrefetchSize = 32 << 10
-	// A valueReader remembers its place in windowCount value files, with up to maxWindowSize bytes of each.
-	windowCount   = 256
-	maxWindowSize = 32 << 10
+	// A valueReader remembers its place in windowCount value files, with up to maxWindowSize bytes of each. It
+	// reads less ahead once that would exceed maxTotalWindowSize.
+	maxTotalWindowSize = 8 << 20
+	windowCount        = 1024
+	maxWindowSize      = 32 << 10
 )
 
 // blockReader is a table.Block with the reader that loads it.
@@ -140,7 +142,8 @@ func (r *valueReader) readFromValueFile(window *valueWindow, source *extent, sha
 	if offset < window.offset || offset+size > window.offset+int64(len(window.data)) {
 		readSize := size
 		if offset == window.readEnd {
-			readSize = max(size, min(4*int64(len(window.data)), maxWindowSize, source.info.size-offset))
+			aheadSize := min(4*len(window.data), maxWindowSize, maxTotalWindowSize/len(r.usedWindows))
+			readSize = max(size, min(int64(aheadSize), source.info.size-offset))
 		}
 		window.data, window.offset = slices.Grow(window.data[:0], int(readSize))[:readSize], offset
 		count, err := r.file.ReadAt(window.data, offset)

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"github.com/puvela/twinkv/internal/core/base"
 )
@@ -13,6 +14,8 @@ type shardView struct {
 	mutex sync.Mutex
 	// state has no version once the view is closed.
 	state state
+	// buffers are those of the last scan, or nil. An image is read in many scans, each of which continues in the same files.
+	buffers atomic.Pointer[readBuffers]
 }
 
 func (d *database) OpenView(shard base.ShardID) View {
@@ -44,6 +47,7 @@ func (v *shardView) detachSegment(flushed *segment) {
 				own.appendChanges(&flushed.changeLog, flushed.changes[changeIndex:changeIndex+1])
 			}
 		}
+		v.replaceBuffers(nil) // Their iterator refers to the segment.
 		own.updateIndex()
 		own.readerCount.Store(1)
 		flushed.readerCount.Add(-1)
@@ -80,13 +84,25 @@ func (v *shardView) GetRecord(key, buffer []byte) (Record, error) {
 func (v *shardView) ScanRecords(start, end []byte, visit func(Cursor) bool) error {
 	s := v.cloneState()
 	defer s.releaseState()
-	return s.ScanRecords(start, end, visit)
+	buffers := v.buffers.Swap(nil)
+	if buffers == nil {
+		buffers = takeReadBuffers()
+	}
+	defer v.replaceBuffers(buffers)
+	return s.scanWithBuffers(buffers, KeyRange{start, end}, visit)
+}
+
+func (v *shardView) replaceBuffers(next *readBuffers) {
+	if previous := v.buffers.Swap(next); previous != nil {
+		previous.returnBuffers()
+	}
 }
 
 func (v *shardView) Close() error {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	if v.state.version != nil {
+		v.replaceBuffers(nil)
 		v.state.database.views.Delete(v)
 		v.state.releaseState()
 		v.state = state{}
