@@ -36,17 +36,17 @@ func visitSalvageItems(t *testing.T, visit func(key, value []byte) error) {
 	require.NoError(t, group.Wait())
 }
 
-// damageItems flips a bit in every hundredth value from the index first up to end, on a stopped node.
+// damageItems changes a byte of every hundredth value from the index first up to end, on a stopped node.
 func damageItems(t *testing.T, f *e2e.Fixture, name string, first, end int) {
 	isSelected, damagedCount := map[[8]byte]bool{}, 0
 	for index := first; index < end; index += 100 {
 		_, value := makeSalvageItem(index)
 		isSelected[[8]byte(value)] = true
 	}
-	_, err := f.Cluster.CorruptFiles(f.Context, name, devcluster.FileSelection{Pattern: "store/state/*"}, func(content []byte) {
+	_, err := f.Cluster.CorruptFiles(f.Context, name, devcluster.FileSelection{Pattern: "store/*/*"}, func(content []byte) {
 		for offset := range len(content) - 8 {
 			if isSelected[[8]byte(content[offset:])] {
-				content[offset] ^= 1
+				content[offset] ^= 0xff
 				damagedCount++
 			}
 		}
@@ -64,6 +64,8 @@ func TestSalvageCombinesDamagedFiles(t *testing.T) {
 		_, err := store.Put(f.Context, key, value)
 		return err
 	})
+	// The log then releases the segments of the items, so a restart does not replay them.
+	writeLargeValues(t, f)
 	f.RunCommand("verify") // Every replica is current afterwards.
 	names, part := []string{"east-1", "east-2", "west-1", "west-2"}, *salvageKeyCount/10
 	require.NoError(t, f.Cluster.KillProcesses(f.Context, names...))
