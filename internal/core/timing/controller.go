@@ -37,6 +37,9 @@ const (
 	// ImpairmentGap is how long the secondary site must be usable to end an episode of impairment. A shard that
 	// unblocked only for a leadership transfer is reported as blocked again within it.
 	ImpairmentGap = BlockedAfter + 2*ReportInterval
+	// DrainTimeout is how long after the expiry of the leases blocked shards may drain, if the secondary site has
+	// returned by then. It covers one connection handshake that times out.
+	DrainTimeout = FailoverInterval * 3 / 2
 	// ReportPollInterval is the period at which the leader asks a silent node for a report.
 	ReportPollInterval = 2 * ReportInterval
 	// TopologyResendInterval lets a node acknowledge a large update before it is queued again.

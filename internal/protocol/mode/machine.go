@@ -96,6 +96,8 @@ type Machine struct {
 	waitingFor string
 	// episodeStart and lastImpaired are the first and last decision of the latest episode of impairment.
 	episodeStart, lastImpaired env.Instant
+	// unreachableAt is the last decision at which the secondary site was unreachable, or zero.
+	unreachableAt env.Instant
 	// stableSince and lastStable are the first and last decision of the secondary site's latest period of stability.
 	stableSince, lastStable env.Instant
 	// decayStart is the start of the unimpaired time that counts towards relapseDecay.
@@ -254,6 +256,10 @@ func (m *Machine) decideAsync(input *Input) (*State, string) {
 		m.waitingFor = "the secondary site's leases to expire: " + cause
 		return nil, ""
 	}
+	if m.isDraining(input) {
+		m.waitingFor = "the secondary site, which is reachable again, to acknowledge the waiting writes: " + cause
+		return nil, ""
+	}
 	state.ActiveID = state.ActiveID.GetNextAsync()
 	if waitingFor := m.announceAsync(input, state.ActiveID); waitingFor != "" {
 		m.waitingFor = waitingFor + ": " + cause
@@ -265,41 +271,6 @@ func (m *Machine) decideAsync(input *Input) (*State, string) {
 	state.ProposedSyncID = input.State.GetProposedSyncID(input.ClusterVersion)
 	state.IsBarrierPending = state.ProposedSyncID+1 == state.ActiveID && m.canCompleteBarrier(input)
 	return &state, cause
-}
-
-// findImpairment returns a reason to leave the two-site rule, or "".
-func (m *Machine) findImpairment(input *Input) string {
-	if input.State.Maintenance {
-		return "planned maintenance"
-	}
-	nextID := input.State.ActiveID.GetNextAsync()
-	if input.State.ForcedID == nextID {
-		return "an operator forced the switch"
-	}
-	blockedCount, localCount, connected := 0, 0, input.Now.Sub(input.RemoteContact) < timing.ReportTimeout
-	// Order-independent: the loop only accumulates.
-	for _, report := range m.reports {
-		if input.Now.Sub(report.arrival) >= timing.ReportTimeout {
-			continue
-		}
-		blockedCount += report.BlockedCount
-		if report.Site == m.site {
-			localCount++
-			if report.LiveRemotePeerCount > 0 {
-				connected = true
-			}
-		}
-	}
-	switch {
-	case localCount > 0 && !connected:
-		return "the secondary site is unreachable"
-	case blockedCount > 0:
-		return fmt.Sprintf("%d shards are blocked on the secondary site", blockedCount)
-	case !input.State.Guard.IsManual && m.isAnnounced(input, nextID):
-		return "the switch was announced before the secondary site recovered"
-	default:
-		return ""
-	}
 }
 
 // decideRecovery prepares and activates sync-recover once the secondary site has been stable for long enough.

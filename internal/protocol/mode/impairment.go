@@ -1,0 +1,65 @@
+package mode
+
+import (
+	"fmt"
+
+	"github.com/puvela/twinkv/internal/core/timing"
+)
+
+// findImpairment returns a reason to leave the two-site rule, or "".
+func (m *Machine) findImpairment(input *Input) string {
+	if cause := findOperatorCause(&input.State); cause != "" {
+		return cause
+	}
+	blockedCount, localCount, connected := 0, 0, input.Now.Sub(input.RemoteContact) < timing.ReportTimeout
+	// Order-independent: the loop only accumulates.
+	for _, report := range m.reports {
+		if input.Now.Sub(report.arrival) >= timing.ReportTimeout {
+			continue
+		}
+		blockedCount += report.BlockedCount
+		if report.Site == m.site {
+			localCount++
+			if report.LiveRemotePeerCount > 0 {
+				connected = true
+			}
+		}
+	}
+	switch {
+	case localCount > 0 && !connected:
+		m.unreachableAt = input.Now
+		return "the secondary site is unreachable"
+	case blockedCount > 0:
+		return fmt.Sprintf("%d shards are blocked on the secondary site", blockedCount)
+	case !input.State.Guard.IsManual && m.isAnnounced(input, input.State.ActiveID.GetNextAsync()):
+		return "the switch was announced before the secondary site recovered"
+	default:
+		return ""
+	}
+}
+
+// findOperatorCause describes an operator's request for async, or returns "".
+func findOperatorCause(state *State) string {
+	switch {
+	case state.Maintenance:
+		return "planned maintenance"
+	case state.ForcedID == state.ActiveID.GetNextAsync():
+		return "an operator forced the switch"
+	default:
+		return ""
+	}
+}
+
+// isDraining reports whether the switch to async must wait although the leases have expired, because the secondary site
+// has returned since the last grant. Its shards stay blocked until the nodes have reconnected and replicated the writes
+// of the outage. No lease is granted meanwhile, so the switch follows at once if the site is lost again.
+func (m *Machine) isDraining(input *Input) bool {
+	lastGrant, _ := m.grantor.GetLastGrant()
+	hasReturned := m.unreachableAt > max(lastGrant, 0) && m.unreachableAt < input.Now
+	if !hasReturned || m.announcedAt != 0 || findOperatorCause(&input.State) != "" {
+		return false
+	}
+	settings := &input.Settings
+	expiry := m.grantor.GetExpiry(input.State.ComputeLongestLease(settings.AsyncAfter))
+	return input.Now.Sub(expiry) < min(timing.DrainTimeout, (settings.MaxWriteStall-settings.AsyncAfter)/2)
+}

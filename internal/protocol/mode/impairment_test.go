@@ -1,0 +1,51 @@
+package mode
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/puvela/twinkv/internal/core/base"
+)
+
+// cutLinkFor returns the active state at the end of the cut.
+func (l *testLeader) cutLinkFor(duration time.Duration) base.StateID {
+	l.reports = map[base.NodeID]Report{5: {BlockedCount: 1, RemotePeerCount: 2}}
+	defer l.setSecondaries(Report{}, secondaries...)
+	return l.runFor(duration)
+}
+
+func newLeaderAfterShortCut(t *testing.T) *testLeader {
+	l := newTestLeader(1)
+	l.runFor(time.Second)
+	require.Equal(t, base.StateID(1), l.cutLinkFor(3500*time.Millisecond))
+	return l
+}
+
+func TestBlockedShardsDrainAfterLinkReturns(t *testing.T) {
+	l := newLeaderAfterShortCut(t)
+	require.Equal(t, base.StateID(1), l.blockFor(1800*time.Millisecond))
+	require.Equal(t, base.StateID(1), l.runFor(time.Minute))
+	require.Equal(t, base.StateID(2), l.blockFor(4200*time.Millisecond), "an earlier outage must not delay this switch")
+}
+
+func TestDrainEnds(t *testing.T) {
+	for name, script := range map[string]func(*testLeader) base.StateID{
+		"at its timeout": func(l *testLeader) base.StateID { return l.blockFor(2200 * time.Millisecond) },
+		"when the link fails again": func(l *testLeader) base.StateID {
+			l.blockFor(100 * time.Millisecond)
+			return l.cutLinkFor(800 * time.Millisecond)
+		},
+		"when maintenance starts": func(l *testLeader) base.StateID {
+			l.State.Maintenance = true
+			return l.blockFor(700 * time.Millisecond)
+		},
+		"before a short max_write_stall": func(l *testLeader) base.StateID {
+			l.Settings.MaxWriteStall = 5 * time.Second
+			return l.blockFor(1200 * time.Millisecond)
+		},
+	} {
+		t.Run(name, func(t *testing.T) { require.Equal(t, base.StateID(2), script(newLeaderAfterShortCut(t))) })
+	}
+}
