@@ -6,11 +6,16 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/invariants"
+	"github.com/puvela/twinkv/internal/node/maintenance"
 	"github.com/puvela/twinkv/internal/node/partition"
 )
 
-// checkpointStepInterval separates the steps of a checkpoint, so that a write waits for one step at most.
-const checkpointStepInterval = 5 * time.Millisecond
+const (
+	// A step of a checkpoint archives up to checkpointStepSize bytes, ahead of the writes that are applied next. Without
+	// any, it costs minCheckpointStepCost.
+	checkpointStepSize    = 128 << 10
+	minCheckpointStepCost = 32 << 10
+)
 
 type checkpointPhase uint8
 
@@ -31,6 +36,8 @@ type checkpointer struct {
 	log         *partition.Log
 	partition   *partition.Partition
 	peers       *peerTable
+	pacer       *maintenance.Pacer
+	engine      *maintenance.EngineRunner
 	// averageSize is Options.CheckpointSize.
 	averageSize int
 	// handOverSegments passes the released segments to the storage engine, whose values they hold.
@@ -39,13 +46,16 @@ type checkpointer struct {
 	phase checkpointPhase
 	// idleSince is about when the last checkpoint ended.
 	idleSince env.Instant
+	// running is nil in checkpointIdle.
+	running *partition.Checkpoint
 	// triggerSize is the growth of the log that starts the next checkpoint.
 	triggerSize int
 	// baseSize is the submitted size of the log from which its growth counts.
 	baseSize int
 	// firstNeeded is the first batch that the running checkpoint keeps.
 	firstNeeded base.LogSequence
-	nextStepAt  env.Instant
+	// overdueSize is the result of getOverdueSize after the last step.
+	overdueSize int
 }
 
 // scheduleNext randomizes the next trigger, so that the replicas of a shard do not flush together.
@@ -55,30 +65,42 @@ func (c *checkpointer) scheduleNext() {
 
 func (c *checkpointer) getLogGrowth() int { return c.log.GetSubmittedSize() - c.baseSize }
 
-// advanceCheckpoint starts a checkpoint, or runs its next step, if that is due.
-func (c *checkpointer) advanceCheckpoint(now env.Instant) {
+// getOverdueSize returns the growth of the log beyond half of averageSize. At maintenance.BacklogDebt, a checkpoint has
+// archived the entries of a whole interval by then.
+func (c *checkpointer) getOverdueSize() int { return max(c.getLogGrowth()-c.averageSize/2, 0) }
+
+// advanceCheckpoint starts a checkpoint, or runs its next step, if that is due. It returns when to call it again.
+func (c *checkpointer) advanceCheckpoint(now env.Instant) env.Instant {
 	c.rotateIdleLog(now)
 	isStarting := c.phase == checkpointIdle && c.getLogGrowth() >= c.triggerSize
-	isStepDue := c.phase == checkpointVisiting && now >= c.nextStepAt
-	if !isStarting && !isStepDue {
-		return
+	isStepDue := c.phase == checkpointVisiting && (c.pacer.GetStartAt() <= now || c.getOverdueSize() > c.overdueSize)
+	if isStarting || isStepDue {
+		c.runStep(now)
 	}
+	if c.phase != checkpointVisiting {
+		return env.Never
+	}
+	return max(c.pacer.GetStartAt(), now.Add(time.Millisecond))
+}
+
+func (c *checkpointer) runStep(now env.Instant) {
 	backlogSize := c.log.GetBacklogSize()
-	if isStarting {
+	if c.phase == checkpointIdle {
 		// Every record that is written from here on is in firstNeeded or a later batch.
 		c.phase, c.firstNeeded = checkpointVisiting, c.log.GetDurableSequence()+1
 		c.baseSize = c.log.GetSubmittedSize() + backlogSize
 		c.log.RewriteRecords()
 		c.peers.markWitnessesUnsaved()
-		c.partition.BeginCheckpoint()
+		c.running, c.pacer.Debt = c.partition.BeginCheckpoint(), maintenance.BacklogDebt
 	}
-	hasMore := c.partition.RunCheckpointStep(c.getLogGrowth())
+	archivedSize := c.running.RunStep(checkpointStepSize, c.getOverdueSize())
+	c.pacer.ChargeCost(now, min(max(archivedSize, minCheckpointStepCost), checkpointStepSize))
 	// The checkpoint's own records do not count towards the next one.
 	c.baseSize += c.log.GetBacklogSize() - backlogSize
-	c.nextStepAt = now.Add(checkpointStepInterval)
-	if !hasMore {
+	c.overdueSize = c.getOverdueSize()
+	if c.running.HasVisitedAll() {
 		c.phase = checkpointFlushing
-		c.partition.FlushCheckpoint(c.releaseBatches)
+		c.running.FlushState(c.engine.FlushState, c.releaseBatches)
 	}
 }
 
@@ -86,7 +108,8 @@ func (c *checkpointer) releaseBatches() {
 	invariants.Assert(c.firstNeeded <= c.log.GetDurableSequence(), "the records of the checkpoint are not durable")
 	c.log.ReleaseSegments(c.firstNeeded, func() {
 		c.handOverSegments()
-		c.partition.EndCheckpoint()
+		c.running.ReleaseReplicas()
+		c.running = nil
 		c.scheduleNext()
 	})
 }

@@ -17,10 +17,11 @@ const (
 	maxLogRetention    = time.Hour + logRetentionMargin
 )
 
-// engineState drives the background work of the storage engine.
+// engineState drives the background work of the node and its storage engine.
 type engineState struct {
 	maintainer   engine.Maintainer
-	maintenance  *maintenance.Scheduler
+	scheduler    maintenance.Scheduler
+	maintenance  *maintenance.EngineRunner
 	conditionsAt env.Instant
 }
 

@@ -24,12 +24,11 @@ func (n *Node) makeLogHooks() raftlog.Hooks[partition.SyncedMessage] {
 	}
 }
 
-// maintainLog starts the background work that keeps the log writable and bounded.
+// maintainLog starts the background work that keeps the log writable.
 func (n *Node) maintainLog() {
 	n.log.PrepareSegment()
 	// Peers give no work to a node that reports slow syncs, so it must renew that measurement by itself.
 	if n.log.GetSyncLatency() > liveness.SlowMargin/4 && n.log.GetIdleDuration(n.now) > syncProbeInterval {
 		n.log.SaveRecord(raftlog.IdentityKey, n.log.GetLatestRecord(raftlog.IdentityKey), nil)
 	}
-	n.checkpointer.advanceCheckpoint(n.now)
 }

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/puvela/twinkv/internal/core/alarm"
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
@@ -137,7 +138,7 @@ func (n *Node) Advance() env.Instant {
 	for n.log.FinishEmptyBatch(n.now) {
 		n.partition.FlushReplicas()
 	}
-	deadline = min(deadline, n.partition.AdvanceSnapshots())
+	deadline = min(deadline, n.checkpointer.advanceCheckpoint(n.now), n.partition.AdvanceSnapshots())
 	// Frames go first: the other site's round trip is longer than the local sync.
 	return min(deadline, n.partition.SendFrames(), n.log.SubmitBatch(n.now), n.partition.SubmitApplyTasks(), n.maintenance.Advance(n.now))
 }
@@ -152,6 +153,7 @@ func (n *Node) runTick() {
 	}
 	n.checkDiskSpace()
 	n.updateEngineConditions()
+	n.scheduler.RunTick(n.now, n.log.GetSubmittedSize(), n.identity.StateID.GetMode() == base.ModeSync)
 	// After a neighbor's failure, writes may wait for a learner swap or a mode switch.
 	isFailingOver := n.peers.detector.HasRecentFailure(n.now, n.settings.MaxWriteStall)
 	n.partition.RunTick(isFailingOver, n.peers.detector.IsStarved())

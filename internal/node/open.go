@@ -49,7 +49,7 @@ func Open(environment env.Environment, fs disk.FS, database engine.Engine, optio
 	}
 	n.log = raftlog.NewWriter(environment, file, contents, n.makeLogHooks())
 	n.maintainer = database
-	n.maintenance = maintenance.NewScheduler(environment, database, maintenance.Hooks{
+	n.maintenance = maintenance.NewEngineRunner(environment, &n.scheduler, database, maintenance.Hooks{
 		CallAfterLogSync: n.log.CallAfterSync, Stop: n.stopForStorageError,
 	})
 	if err := n.recoverState(database, file, contents); err != nil {
@@ -81,7 +81,7 @@ func (n *Node) recoverState(database engine.Engine, file *wal.Log, contents *raf
 	}
 	n.partition, err = partition.Open(partition.Dependencies{
 		Environment: n.environment, Log: n.log, Store: n.store, Alarms: &n.alarms, Logger: n.logger,
-		Stop: n.stopForStorageError, FlushStore: n.maintenance.FlushState,
+		Stop: n.stopForStorageError, FlushStore: n.maintenance.FlushPromptly, Scheduler: &n.scheduler,
 	}, partition.Options{
 		Self: n.options.Self, ApplyQueueCount: n.options.ApplyQueueCount,
 		CheckpointSize: n.options.CheckpointSize, MaxArchiveSize: n.options.MaxArchiveSize, Basis: n.options.Basis,
@@ -93,6 +93,7 @@ func (n *Node) recoverState(database engine.Engine, file *wal.Log, contents *raf
 	n.peers = &peerTable{partition: n.partition, logger: n.logger}
 	n.checkpointer = checkpointer{
 		environment: n.environment, log: n.log, partition: n.partition, peers: n.peers,
+		pacer: n.scheduler.NewDeferrablePacer(), engine: n.maintenance,
 		averageSize: n.options.CheckpointSize, baseSize: -contents.Size, handOverSegments: func() { database.AdoptSegments(file) },
 	}
 	database.AdoptSegments(file)

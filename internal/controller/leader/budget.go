@@ -3,7 +3,6 @@ package leader
 import (
 	"time"
 
-	"github.com/puvela/twinkv/internal/controller/clusterstatus"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/protocol/budget"
@@ -22,10 +21,6 @@ func (l *Leader) computeCatchUpBudget() float64 {
 
 // computeSiteBudget returns the bytes per second that the nodes of site may pull from the other site.
 func (l *Leader) computeSiteBudget(site base.SiteID) float64 {
-	return l.computeSpareRate(site) * l.throttle.GetFactor()
-}
-
-func (l *Leader) computeSpareRate(site base.SiteID) float64 {
 	foregroundRate := l.sumForegroundRates()[site.GetOther()]
 	linkCapacity := float64(l.state.Settings.LinkBitsPerSecond) / 8
 	return budget.ComputeSpareRate(linkCapacity, l.state.Settings.GetLinkBudget(), foregroundRate, l.estimateLaggingRate(site))
@@ -35,7 +30,7 @@ func (l *Leader) computeSpareRate(site base.SiteID) float64 {
 func (l *Leader) computeProtectedShare(site base.SiteID) float64 {
 	foregroundRate := l.sumForegroundRates()[site.GetOther()]
 	linkCapacity := float64(l.state.Settings.LinkBitsPerSecond) / 8
-	return budget.ComputeMinimumRate(linkCapacity, foregroundRate, l.estimateLaggingRate(site)) / l.computeSpareRate(site)
+	return budget.ComputeMinimumRate(linkCapacity, foregroundRate, l.estimateLaggingRate(site)) / l.computeSiteBudget(site)
 }
 
 // estimateLaggingRate is sumLaggingRate, except that it stays at the recent average between bursts of writes.
@@ -95,7 +90,6 @@ func (l *Leader) isRepairingOnly(site base.SiteID) bool {
 
 // divideBudget runs once per timing.ReportInterval. Each direction of the link has its own budget.
 func (l *Leader) divideBudget() {
-	l.updateThrottle()
 	for site := range base.SiteID(base.SiteCount) {
 		var sessions []*session
 		var demands []budget.Demand
@@ -120,34 +114,6 @@ func (l *Leader) divideBudget() {
 			sessions[i].catchUpBudget, sessions[i].protectedCatchUpRate = max(1, int64(rate)), int64(rate*protectedShare)
 		}
 	}
-}
-
-func (l *Leader) updateThrottle() {
-	var writeRate, weightedLatency, pullRate float64
-	var replicaCount uint32
-	var crossingSize int64
-	for _, s := range l.iterateStorageNodes {
-		if load := s.report.Load; l.isUp(s) {
-			writeRate += load.GetWriteRate()
-			weightedLatency += load.GetWriteRate() * float64(clusterstatus.ComputePercentile(load.GetWriteLatencies(),
-				99))
-			pullRate += load.GetCatchUpByteRate()
-			replicaCount += load.GetCatchUpCount()
-			crossingSize += load.GetCatchUpRemainingBytes()
-		}
-	}
-	// In sync mode the link carries a repair. Throttling it would move the work to the lost node's partners, which
-	// are the busiest nodes.
-	isSync := l.state.Mode.ActiveID.GetMode() == base.ModeSync
-	sample := budget.LatencySample{
-		WriteRate: writeRate, Utilization: pullRate / l.computeSpareRate(l.state.Topology.PrimarySite.GetOther()),
-		IsSteady:   replicaCount == 0 && isSync,
-		IsCrossing: crossingSize > 0 && !isSync, IsOutpaced: l.backlog.IsOutpaced(),
-	}
-	if writeRate > 0 {
-		sample.P99 = time.Duration(weightedLatency / writeRate)
-	}
-	l.throttle.Observe(sample, timing.ReportInterval)
 }
 
 func (l *Leader) sampleBacklog() {

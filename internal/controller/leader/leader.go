@@ -48,7 +48,6 @@ type Leader struct {
 	backlog     budget.BacklogTrend
 	// laggingRates is indexed by the site that pulls.
 	laggingRates [base.SiteCount]budget.MovingAverage
-	throttle     budget.Throttle
 	lateNodes    offerTable
 	// receivedRecord merges the promotion records that nodes have sent since the last decision.
 	receivedRecord *controlpb.PromotionRecord

@@ -16,6 +16,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/wire"
+	"github.com/puvela/twinkv/internal/node/maintenance"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/enginetest"
 	"github.com/puvela/twinkv/internal/storage/kv"
@@ -134,7 +135,9 @@ func (n *testNode) restartManager(budget int64) {
 			n.manager.Cancel(base.ShardID(shard))
 		}
 	}
-	n.manager = New(n, n, n.store, Options{Self: *n.cluster.topology.FindNode(n.id), Logger: slog.New(slog.DiscardHandler)})
+	n.manager = New(n, n, n.store, Options{
+		Self: *n.cluster.topology.FindNode(n.id), Logger: slog.New(slog.DiscardHandler), Scheduler: &maintenance.Scheduler{},
+	})
 	n.manager.SetBudget(budget)
 }
 

@@ -106,11 +106,13 @@ func (p *puller) switchState(t *transfer, term base.Term) {
 	p.host.SubmitOrdered(t.shard, func() error { return staged.writer.Commit(staged.meta) }, func() {
 		switch {
 		case t.state == stateRemoved:
-		case view.Commit == 0 && !staged.meta.IsLogOnly:
-			// No commit depends on an empty replica, so it can stay suspended. A third voter is urgent.
-			p.flusher.addWaiter(p.environment.GetInstant(), staged.receivedSize, finishInstall)
-		default:
+		case view.Commit > 0:
 			p.host.SubmitFlush(finishInstall)
+		// No commit depends on an empty replica, so it can stay suspended.
+		case staged.meta.IsLogOnly:
+			p.flusher.addLogOnlyWaiter(finishInstall)
+		default:
+			p.flusher.addWaiter(p.environment.GetInstant(), staged.receivedSize, finishInstall)
 		}
 	})
 }

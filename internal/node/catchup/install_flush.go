@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"slices"
+	"time"
 
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/timing"
@@ -9,41 +10,54 @@ import (
 )
 
 // The controller assigns further replicas only as earlier ones finish. So the flush starts early once half of them
-// wait, provided that they fill a good part of a memtable.
+// wait, provided that they fill a good part of the write buffer.
 const (
 	minEarlyFlushCount = placement.MaxIncomingCount / 2
 	minEarlyFlushSize  = 32 << 20
 )
 
+// logOnlyFlushInterval is the least time between a flush and one for third voters. Those of all shards arrive within
+// seconds, and each flush syncs several files ahead of the log.
+const logOnlyFlushInterval = 400 * time.Millisecond
+
 // installFlusher lets the images that a node installs in quick succession share one flush of its store. Each
-// flush adds a sublevel to the engine's level 0, so one for each small shard would keep it compacting.
+// flush adds runs to the engine, so one for each small shard would keep it merging.
 type installFlusher struct {
-	// waiters run after the next flush, which starts at dueAt or earlier.
-	waiters []func()
-	dueAt   env.Instant
-	// size is the total size of the waiters' images.
-	size int64
+	// waiters run after the next flush, which starts at dueAt or earlier. The previous one started at submittedAt.
+	waiters            []func()
+	dueAt, submittedAt env.Instant
+	// hasData is set unless all images of the waiters are log-only. size is their total size.
+	hasData bool
+	size    int64
+}
+
+func (f *installFlusher) scheduleWaiter(dueAt env.Instant, finish func()) {
+	if len(f.waiters) == 0 || dueAt < f.dueAt {
+		f.dueAt = dueAt
+	}
+	f.waiters = append(f.waiters, finish)
+}
+
+func (f *installFlusher) addLogOnlyWaiter(finish func()) {
+	f.scheduleWaiter(f.submittedAt.Add(logOnlyFlushInterval), finish)
 }
 
 func (f *installFlusher) addWaiter(now env.Instant, size int64, finish func()) {
-	if len(f.waiters) == 0 {
-		f.dueAt = now.Add(timing.InstallFlushDelay)
-	}
-	f.waiters = append(f.waiters, finish)
-	f.size += size
+	f.scheduleWaiter(now.Add(timing.InstallFlushDelay), finish)
+	f.hasData, f.size = true, f.size+size
 	if len(f.waiters) >= minEarlyFlushCount && f.size >= minEarlyFlushSize {
 		f.dueAt = now
 	}
 }
 
-// submitIfDue starts the flush after the delay, or as soon as no further image can join it.
+// submitIfDue starts the flush after the delay, or as soon as no further image with data can join it.
 func (f *installFlusher) submitIfDue(now env.Instant, host Host, sources []*source) {
 	isBusy := func(s *source) bool { return len(s.queue)+len(s.requests) > 0 }
-	if len(f.waiters) == 0 || now < f.dueAt && slices.ContainsFunc(sources, isBusy) {
+	if len(f.waiters) == 0 || now < f.dueAt && (!f.hasData || slices.ContainsFunc(sources, isBusy)) {
 		return
 	}
 	waiters := f.waiters
-	f.waiters, f.size = nil, 0
+	*f = installFlusher{submittedAt: now}
 	host.SubmitFlush(func() {
 		for _, finish := range waiters {
 			finish()

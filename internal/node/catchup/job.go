@@ -44,11 +44,12 @@ type part struct {
 
 // scheduleJob starts the next request of an idle peer, or queues the peer for admission.
 func (s *server) scheduleJob(owner *peer) {
-	switch {
-	case owner.job != nil || owner.isWaiting || len(owner.queue) == 0:
-	case owner.queue[0].needsAdmission():
-		s.pacer.waiting, owner.isWaiting = append(s.pacer.waiting, owner), true
-	default:
+	if owner.job != nil || owner.isWaiting || len(owner.queue) == 0 {
+		return
+	}
+	if pacer := s.findPacer(owner.queue[0]); pacer != nil {
+		pacer.waiting, owner.isWaiting = append(pacer.waiting, owner), true
+	} else {
 		s.startJob(owner)
 	}
 }
@@ -196,8 +197,8 @@ func (s *server) finishWait(owner *peer) {
 			s.host.SubmitOrdered(current.parts[0].shard, func() error { return err }, func() {})
 			return
 		}
-		if current.request.needsAdmission() {
-			s.pacer.chargeSize(s.environment.GetInstant(), current.request, readSize-current.request.sizeLimit)
+		if pacer := s.findPacer(current.request); pacer != nil {
+			pacer.RefundCost(current.request.sizeLimit - readSize)
 		}
 		s.host.SendBulk(owner.node, payload)
 		s.finishJob(owner)

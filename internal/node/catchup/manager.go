@@ -8,6 +8,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/node/maintenance"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/kv"
 	"github.com/puvela/twinkv/internal/storage/offline"
@@ -89,6 +90,8 @@ const DefaultInSiteBytesPerSecond = 128 << 20
 type Options struct {
 	Self   topology.Node
 	Logger *slog.Logger
+	// Scheduler paces what the node sends as a source.
+	Scheduler *maintenance.Scheduler
 	// InSiteBytesPerSecond paces the pulls from the node's own site. Zero selects the default.
 	InSiteBytesPerSecond int64
 	// Basis is nil unless the node has a quarantined store. Its owner closes it after the Manager.
@@ -143,7 +146,11 @@ func New(environment env.Environment, host Host, store *kv.Store, options Option
 	shared := dependencies{environment: environment, host: host, store: store, self: options.Self, logger: options.Logger}
 	puller := newPuller(shared, options.InSiteBytesPerSecond)
 	puller.basis = options.Basis
-	return &Manager{puller: puller, server: &server{dependencies: shared, isCrossing: puller.isCrossing}}
+	server := &server{dependencies: shared, isCrossing: puller.isCrossing}
+	server.imagePacer.Pacer = options.Scheduler.NewPacer(makeImageRates(0))
+	server.entryPacer.Pacer = options.Scheduler.NewPacer(entryRates)
+	server.entryPacer.Debt = maintenance.BacklogDebt
+	return &Manager{puller: puller, server: server}
 }
 
 // Start begins to catch up the local replica of shard, unless it is catching up already.
@@ -179,7 +186,8 @@ func (m *Manager) ReceiveFrame(from base.StoreID, payload []byte) (isSenderPulli
 // Advance fires timers and sends requests. It returns when it must be called again.
 func (m *Manager) Advance() env.Instant {
 	now := m.puller.environment.GetInstant()
-	return min(m.puller.advance(now), m.puller.closeIdleBasis(now), m.server.admitRequests(now), m.server.expirePeers(now))
+	return min(m.puller.advance(now), m.puller.closeIdleBasis(now), m.server.admitRequests(now, &m.server.entryPacer),
+		m.server.admitRequests(now, &m.server.imagePacer), m.server.expirePeers(now))
 }
 
 // SetBudget sets the rate of cross-site pulls. A rate below MinBytesPerSecond is raised to it.

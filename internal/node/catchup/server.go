@@ -26,10 +26,10 @@ const (
 // server answers the requests of other nodes.
 type server struct {
 	dependencies
-	isCrossing func(base.ShardID) bool
-	peers      []*peer
-	expireAt   env.Instant
-	pacer      sourcePacer
+	isCrossing             func(base.ShardID) bool
+	peers                  []*peer
+	expireAt               env.Instant
+	entryPacer, imagePacer sourcePacer
 }
 
 // peer is a node that pulls from this one. Its requests are served one at a time, in order, which lets

@@ -2,10 +2,10 @@ package catchup
 
 import (
 	"slices"
-	"time"
 
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/timing"
+	"github.com/puvela/twinkv/internal/node/maintenance"
 )
 
 const (
@@ -16,13 +16,16 @@ const (
 	maxSourceCount = 32
 )
 
-// sourcePacer limits the image bytes that a node sends to all its peers together. Every node of a site pulls from
-// the same few sources during a repair, so the pullers' own limits would leave those without processor time for writes.
-//
-// Only a puller knows how many sources share the work, so each request carries that number.
+// entryRates limit the log entries that a node sends. At the minimum, 30 nodes send 300 GB and the writes that arrive
+// meanwhile within 9 minutes.
+var entryRates = maintenance.Rates{
+	Min: 20 << 20, Loaded: maintenance.ProcessorRate, Idle: 4 * maintenance.ProcessorRate,
+}
+
+// sourcePacer limits the entries, or the images, that a node sends to all its peers together. Many nodes can pull from
+// the same few sources, so the pullers' own limits would leave those without processor time for writes.
 type sourcePacer struct {
-	// readyAt is when the bytes that were admitted so far have been paid off.
-	readyAt env.Instant
+	*maintenance.Pacer
 	// waiting holds the peers whose next request needs admission, in order of arrival.
 	waiting []*peer
 }
@@ -38,31 +41,48 @@ func (p *puller) countActiveSources(now env.Instant, isRemote bool) (count int) 
 	return count
 }
 
-// needsAdmission reports whether the response can have image data. A probe and a log-only image have none.
-func (r *request) needsAdmission() bool {
-	return r.sizeLimit > 0 && slices.ContainsFunc(r.pulls, func(p pull) bool { return p.isImage && !p.isLogOnly })
+// makeImageRates returns a source's part of a repair. All of it is required, because the shards lack a copy meanwhile.
+// Only a puller knows how many sources share the work, so each request carries sourceCount.
+func makeImageRates(sourceCount int) maintenance.Rates {
+	rate := maintenance.Rate(repairBytesPerSecond / max(sourceCount, minSourceCount))
+	return maintenance.Rates{Min: rate, Loaded: rate, Idle: rate}
 }
 
-// chargeSize counts size bytes of the response to served, or refunds them if size is negative.
-func (p *sourcePacer) chargeSize(now env.Instant, served *request, size int) {
-	rate := repairBytesPerSecond / max(served.sourceCount, minSourceCount)
-	p.readyAt = max(p.readyAt, now.Add(-burstDuration)).Add(time.Duration(size) * time.Second / time.Duration(rate))
+// findPacer returns nil if the response to served has no data, like that to a probe or to pulls of log-only images.
+func (s *server) findPacer(served *request) *sourcePacer {
+	switch {
+	case served.sizeLimit == 0:
+		return nil
+	case slices.ContainsFunc(served.pulls, func(p pull) bool { return p.isImage && !p.isLogOnly }):
+		return &s.imagePacer
+	case slices.ContainsFunc(served.pulls, func(p pull) bool { return !p.isImage }):
+		return &s.entryPacer
+	default:
+		return nil
+	}
 }
 
-// admitRequests starts the waiting requests that the rate allows, and returns when to call it again.
-func (s *server) admitRequests(now env.Instant) env.Instant {
-	p := &s.pacer
-	for len(p.waiting) > 0 {
-		if p.readyAt > now {
-			return p.readyAt
+// admitRequests starts the requests that wait for pacer and that it allows, and returns when to call it again.
+func (s *server) admitRequests(now env.Instant, pacer *sourcePacer) env.Instant {
+	for len(pacer.waiting) > 0 {
+		if startAt := pacer.GetStartAt(); startAt > now {
+			return startAt
 		}
-		owner := p.waiting[0]
-		p.waiting, owner.isWaiting = p.waiting[1:], false
-		// receiveRequest may have dropped the request that the peer was queued for.
-		if next := owner.queue[0]; next.needsAdmission() {
-			p.chargeSize(now, next, next.sizeLimit)
-		}
+		owner := pacer.waiting[0]
+		pacer.waiting, owner.isWaiting = pacer.waiting[1:], false
+		s.chargeRequest(now, owner.queue[0]) // receiveRequest may have dropped the request that the peer was queued for.
 		s.startJob(owner)
 	}
 	return env.Never
+}
+
+// chargeRequest counts the largest response to served. finishWait refunds the difference.
+func (s *server) chargeRequest(now env.Instant, served *request) {
+	pacer := s.findPacer(served)
+	if pacer == &s.imagePacer {
+		pacer.Rates = makeImageRates(served.sourceCount)
+	}
+	if pacer != nil {
+		pacer.ChargeCost(now, served.sizeLimit)
+	}
 }

@@ -1,145 +1,65 @@
-// Package maintenance runs the background work of a node's storage engine on the node's task queues.
+// Package maintenance schedules the background work of a storage node.
+//
+// Work proceeds in steps of about a millisecond, whose cost is counted in bytes. Each kind of work has a Pacer, which
+// starts a step as soon as either of two rates allows it:
+//
+//   - The required rate follows from the work's debt and from the rate at which the node logs writes. Nothing lowers it,
+//     so no work falls so far behind that it stalls writes.
+//   - The optional rate is what the node can spare. It falls within a tick when writes are late.
+//
+// All methods run on the thread of an env.Machine.
 package maintenance
 
 import (
+	"math"
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/env"
-	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
 const (
-	// maxPause follows a step of work that has just become due. It shrinks to nothing as the debt reaches engine.MaxDebt.
-	maxPause = 4 * time.Millisecond
-	// A task of work with engine.MaxDebt runs that many steps, because a busy node takes milliseconds to start the next.
-	urgentStepCount = 32
-	// The scrub reads 8 MiB/s, with few wake-ups.
-	scrubStepCount = 4
-	scrubPause     = 125 * time.Millisecond
+	// logRateTimeConstant smooths the rate of the log over a few ticks.
+	logRateTimeConstant = 250 * time.Millisecond
+	// A node is loaded from loadedLogRate on, which is about 30 log writes per second.
+	loadedLogRate Rate = 128 << 10
 )
 
-// Scheduler decides when each engine.Work runs its next steps. Its methods run on the thread of an env.Machine.
+// deferrableRates apply to all work together that nobody waits for. Under load that is a sixteenth of one processor.
+var deferrableRates = Rates{Loaded: 16 << 20, Idle: 64 << 20}
+
+// Scheduler has the measurements of the foreground that all pacers of a node follow. The zero value is an idle node.
 type Scheduler struct {
-	environment env.Environment
-	maintainer  engine.Maintainer
-	hooks       Hooks
-	lanes       [env.EngineQueueCount]lane
-	// flushWaiters are in the order of their IDs.
-	flushWaiters []flushWaiter
+	latency latencyMonitor
+	// logRate is the smoothed growth of the log, which had logSize at tickAt.
+	logRate Rate
+	logSize int
+	tickAt  env.Instant
+	// deferrable is the optional bucket of the pacers from NewDeferrablePacer.
+	deferrable bucket
 }
 
-// Hooks connect a Scheduler to its node.
-type Hooks struct {
-	// CallAfterLogSync calls done once every record that the log has received is durable.
-	CallAfterLogSync func(done func())
-	// Stop receives every error, and must stop the machine.
-	Stop func(error)
-}
+// ObserveWrite takes the time from the acceptance of a write to its acknowledgment.
+func (s *Scheduler) ObserveWrite(latency time.Duration) { s.latency.addSample(latency) }
 
-type flushWaiter struct {
-	id   engine.FlushID
-	done func()
-}
-
-// lane is the env.Task of one engine.Work.
-type lane struct {
-	scheduler *Scheduler
-	work      engine.Work
-	// isBusy is set from the submission of the task until finishedAt.
-	isBusy     bool
-	finishedAt env.Instant
-	// stepCount is the input of Run, and the other two are its results.
-	stepCount int
-	lastStep  engine.Step
-	err       error
-}
-
-// NewScheduler returns a Scheduler that starts no work before Advance or FlushState.
-func NewScheduler(environment env.Environment, maintainer engine.Maintainer, hooks Hooks) *Scheduler {
-	s := &Scheduler{environment: environment, maintainer: maintainer, hooks: hooks}
-	for work := range engine.WorkCount {
-		s.lanes[work] = lane{scheduler: s, work: work}
+// RunTick updates the rates. logSize is the total size that the log has written, and isSync is set in sync mode.
+func (s *Scheduler) RunTick(now env.Instant, logSize int, isSync bool) {
+	if elapsed := now.Sub(s.tickAt); s.tickAt != 0 && elapsed > 0 {
+		weight := 1 - math.Exp(-float64(elapsed)/float64(logRateTimeConstant))
+		s.logRate += Rate(weight) * (Rate(float64(logSize-s.logSize)/elapsed.Seconds()) - s.logRate)
 	}
-	return s
+	s.tickAt, s.logSize = now, logSize
+	s.latency.finishTick(now, isSync)
 }
 
-// FlushState calls done, from a later input, once every batch that is committed by now is durable.
-func (s *Scheduler) FlushState(done func()) {
-	s.flushWaiters = append(s.flushWaiters, flushWaiter{s.maintainer.RequestFlush(), done})
-	if flush := &s.lanes[engine.WorkFlush]; !flush.isBusy {
-		flush.submitSteps(1)
-	}
+// IsLoaded reports whether the node logs writes, as a leader or as a follower.
+func (s *Scheduler) IsLoaded() bool { return s.logRate >= loadedLogRate }
+
+// NewPacer returns the pacer of work that has optional rates of its own.
+func (s *Scheduler) NewPacer(rates Rates) *Pacer {
+	return &Pacer{Rates: rates, scheduler: s, optional: &bucket{}}
 }
 
-// Advance starts the steps that are due, and returns when the next one is.
-func (s *Scheduler) Advance(now env.Instant) env.Instant {
-	deadline := env.Never
-	for index := range s.lanes {
-		l := &s.lanes[index]
-		if l.isBusy {
-			continue
-		}
-		debt := s.maintainer.GetDebt(l.work)
-		// Another goroutine can have completed the flush that a waiter needs.
-		if debt == 0 && (l.work != engine.WorkFlush || !s.hasFinishedWaiter()) {
-			continue
-		}
-		if pause, stepCount := choosePace(l.work, debt); l.finishedAt.Add(pause) <= now {
-			l.submitSteps(stepCount)
-		} else {
-			deadline = min(deadline, l.finishedAt.Add(pause))
-		}
-	}
-	return deadline
-}
-
-func choosePace(work engine.Work, debt engine.Debt) (pause time.Duration, stepCount int) {
-	switch {
-	case work == engine.WorkScrub:
-		return scrubPause, scrubStepCount
-	case debt >= engine.MaxDebt:
-		return 0, urgentStepCount
-	default:
-		return time.Duration(float64(maxPause) * float64(engine.MaxDebt-debt)), 1 + int(4*debt)
-	}
-}
-
-func (l *lane) submitSteps(stepCount int) {
-	l.isBusy, l.stepCount = true, stepCount
-	l.scheduler.environment.SubmitTask(env.QueueFlush+env.Queue(l.work), l)
-}
-
-// Run implements env.Task.
-func (l *lane) Run() {
-	maintainer := l.scheduler.maintainer
-	l.lastStep = engine.Step{}
-	for count := 0; count < l.stepCount && l.err == nil && !l.lastStep.AwaitsLog && maintainer.GetDebt(l.work) > 0; count++ {
-		l.lastStep, l.err = maintainer.RunStep(l.work)
-	}
-}
-
-// Finish implements env.Task.
-func (l *lane) Finish() {
-	switch {
-	case l.err != nil:
-		l.scheduler.hooks.Stop(l.err)
-	case l.lastStep.AwaitsLog:
-		l.scheduler.hooks.CallAfterLogSync(l.becomeIdle)
-	default:
-		l.becomeIdle()
-	}
-}
-
-func (l *lane) becomeIdle() {
-	s := l.scheduler
-	l.isBusy, l.finishedAt = false, s.environment.GetInstant()
-	for l.work == engine.WorkFlush && s.hasFinishedWaiter() {
-		done := s.flushWaiters[0].done
-		s.flushWaiters = s.flushWaiters[1:]
-		done()
-	}
-}
-
-func (s *Scheduler) hasFinishedWaiter() bool {
-	return len(s.flushWaiters) > 0 && s.maintainer.IsFlushed(s.flushWaiters[0].id)
+// NewDeferrablePacer returns the pacer of work that nobody waits for. All such pacers share one optional rate.
+func (s *Scheduler) NewDeferrablePacer() *Pacer {
+	return &Pacer{Rates: deferrableRates, scheduler: s, optional: &s.deferrable}
 }

@@ -39,11 +39,7 @@ func (r *replica) handleRefusedEntries(queue *applyQueue) {
 	}
 	entries = slices.DeleteFunc(entries, func(entry raft.Entry) bool { return entry.Index <= state.Applied.Index })
 	r.group.RewindApplied(state.Applied, entries)
-	// A running checkpoint may be about to record the entries as flushed, and to release their log batches.
-	for i := range p.checkpoint.visited {
-		if visited := &p.checkpoint.visited[i]; visited.replica == r {
-			visited.appliedIndex = min(visited.appliedIndex, state.Applied.Index)
-			r.rewriteRecords()
-		}
+	if p.checkpoint != nil {
+		p.checkpoint.rewindReplica(r, state.Applied.Index)
 	}
 }

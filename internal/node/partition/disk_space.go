@@ -35,7 +35,7 @@ func (p *Partition) SetDiskUsage(usage space.Usage) {
 		slices.ContainsFunc(p.peers, func(remote *peer) bool { return remote.Storage.SpaceLevel >= space.LevelFull })
 	if s.usage.Level >= space.LevelLow && p.now >= s.shrinkAt {
 		// Puts are worth more than the archive, whose loss only makes a lagging replica need an image.
-		s.maxArchiveSize = max(p.archiveSize-s.usage.GetMissingSize()-s.usage.ReserveSize/2, 0)
+		s.maxArchiveSize = max(p.archive.size-s.usage.GetMissingSize()-s.usage.ReserveSize/2, 0)
 		s.shrinkAt = p.now.Add(archiveShrinkInterval)
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/wire"
+	"github.com/puvela/twinkv/internal/node/maintenance"
 	"github.com/puvela/twinkv/internal/protocol/membership"
 	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/internal/storage/enginetest"
@@ -63,7 +64,8 @@ func newMemberOf(t testing.TB, cluster *topology.Topology, self topology.Node) *
 	require.NoError(t, err)
 	m.Partition, err = Open(Dependencies{
 		Environment: m.driver, Log: log, Store: store, Alarms: &alarm.Set{}, Logger: slog.New(slog.DiscardHandler),
-		Stop: stop, FlushStore: func(done func()) { env.SubmitFallible(m.driver, env.QueueFlush, store.Flush, done, stop) },
+		Scheduler: &maintenance.Scheduler{}, Stop: stop,
+		FlushStore: func(done func()) { env.SubmitFallible(m.driver, env.QueueFlush, store.Flush, done, stop) },
 	}, Options{Self: self, ApplyQueueCount: 1, CheckpointSize: 1 << 20, MaxArchiveSize: 1 << 30}, contents.Replicas)
 	require.NoError(t, err)
 	m.Start(raftlog.Identity{Store: self.GetStore(), History: base.DiskHistory{}.Begin(1, 0), StateID: base.InitialStateID})

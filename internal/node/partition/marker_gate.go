@@ -17,21 +17,23 @@ type markerGate struct {
 	// lowestCount is the fewest shards that were catching up at any tick, first at progressAt.
 	lowestCount int
 	progressAt  env.Instant
-	// isOpen stays set until the state ends.
+	// isOpen stays set until the state ends once lowestCount is zero.
 	isOpen bool
 }
 
 // observeCount takes the number of led shards that a member in the other site is pulling. It reports whether this
 // call opened the gate. Only a new minimum counts as progress, so the gate opens even if catch-up never ends.
+// Progress closes it again: a long backlog is pulled in slices, so its shards all finish in the last of them.
 func (g *markerGate) observeCount(now env.Instant, stateID base.StateID, pulledCount int) (hasOpened bool) {
-	if stateID.GetMode() != base.ModeSyncRecover || g.allowsMarker(stateID) {
+	if stateID.GetMode() != base.ModeSyncRecover {
 		return false
 	}
+	wasOpen := g.allowsMarker(stateID)
 	if stateID != g.stateID || pulledCount < g.lowestCount {
 		*g = markerGate{stateID: stateID, lowestCount: pulledCount, progressAt: now}
 	}
-	g.isOpen = pulledCount == 0 || now.Sub(g.progressAt) >= timing.MarkerDeferralTimeout
-	return g.isOpen
+	g.isOpen = g.lowestCount == 0 || now.Sub(g.progressAt) >= timing.MarkerDeferralTimeout
+	return g.isOpen && !wasOpen
 }
 
 func (g *markerGate) allowsMarker(stateID base.StateID) bool { return g.isOpen && g.stateID == stateID }

@@ -31,4 +31,7 @@ func TestMarkerGate(t *testing.T) {
 	require.False(t, observeCount(secondRecoveryID, 4))
 	require.False(t, observeCount(secondRecoveryID, 5))
 	require.True(t, observeCount(secondRecoveryID, 4), "an oscillating count is no progress")
+	require.False(t, observeCount(secondRecoveryID, 3))
+	require.False(t, gate.allowsMarker(secondRecoveryID), "progress after the timeout closes the gate")
+	require.True(t, observeCount(secondRecoveryID, 0))
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/node/catchup"
+	"github.com/puvela/twinkv/internal/node/maintenance"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/kv"
 	"github.com/puvela/twinkv/internal/storage/offline"
@@ -43,6 +44,8 @@ type Dependencies struct {
 	Stop func(error)
 	// FlushStore calls done, from a later input, once everything that Store has committed by now is durable.
 	FlushStore func(done func())
+	// Scheduler paces the background work, and receives the latency of each write.
+	Scheduler *maintenance.Scheduler
 }
 
 // Open recovers the logged replicas, and deletes the applied state of all other shards. It blocks on I/O.
@@ -51,9 +54,10 @@ func Open(dependencies Dependencies, options Options, logged map[base.ShardID]*r
 	p := &Partition{
 		environment: dependencies.Environment, log: dependencies.Log, store: dependencies.Store,
 		alarms: dependencies.Alarms, logger: dependencies.Logger, stop: dependencies.Stop, flushStore: dependencies.FlushStore,
-		options: options, now: dependencies.Environment.GetInstant(),
+		scheduler: dependencies.Scheduler, options: options, now: dependencies.Environment.GetInstant(),
 		statistics: makeStatistics(), heldAppends: heldAppends{},
 	}
+	p.archive.partition, p.snapshots.scans.pacer = p, p.scheduler.NewPacer(scanRates)
 	p.serial.records = &p.log.Buffer
 	for i := range options.ApplyQueueCount {
 		p.applyQueues = append(p.applyQueues, newApplyQueue(p, env.QueueApply+env.Queue(i)))
@@ -80,7 +84,7 @@ func (p *Partition) Start(identity raftlog.Identity) {
 	p.resetSnapshots()
 	p.beginState()
 	p.catchUp = catchup.New(p.environment, catchUpHost{p}, p.store, catchup.Options{
-		Self: p.options.Self, Logger: p.logger, Basis: p.options.Basis,
+		Self: p.options.Self, Logger: p.logger, Basis: p.options.Basis, Scheduler: p.scheduler,
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/node/catchup"
+	"github.com/puvela/twinkv/internal/node/maintenance"
 	"github.com/puvela/twinkv/internal/protocol/membership"
 	"github.com/puvela/twinkv/internal/protocol/overload"
 	"github.com/puvela/twinkv/internal/protocol/raft"
@@ -24,6 +25,7 @@ type Partition struct {
 	logger      *slog.Logger
 	stop        func(error)
 	flushStore  func(done func())
+	scheduler   *maintenance.Scheduler
 
 	options Options
 	nodeState
@@ -56,7 +58,7 @@ type Partition struct {
 	recentReads   []*pendingRead
 	catchUp       *catchup.Manager
 	load          overload.Limiter
-	checkpoint    checkpointState
+	archive       archiveLimiter
 	repair        repairState
 	space         spaceState
 	statistics    statistics
@@ -66,9 +68,8 @@ type Partition struct {
 	verifications []*Verification
 	// removalSessions wait for the request for their next page.
 	removalSessions []*removalSession
-	// archiveSize is that at archiveLimitedAt, the last call of limitArchive.
-	archiveLimitedAt env.Instant
-	archiveSize      int64
+	// checkpoint is nil unless one is running.
+	checkpoint *Checkpoint
 
 	// Reused buffers of the hot path.
 	inbound  []inboundItem
@@ -87,7 +88,7 @@ func (p *Partition) RunTick(isFailingOver, isStarved bool) {
 	p.advanceCopies()
 	p.updateHeldUndoAlarm()
 	p.expireRemovalSessions()
-	p.trimIdleArchives()
+	p.archive.trimIdleArchives()
 	p.escalateOverdueReads()
 	p.visitWatchedReplicas()
 	p.expireQueuedReads()

@@ -31,7 +31,7 @@ func (p *Partition) CollectReport() agent.ShardReport {
 		TemporaryCount:           p.temporaryCount,
 		UnconfirmedCount:         p.statusCounts[statusUnconfirmed],
 		ConditionsVersion:        p.statistics.statusVersion,
-		ArchiveSize:              p.archiveSize,
+		ArchiveSize:              p.archive.size,
 		Snapshots:                p.GetSnapshotProgress(),
 		StoredFloor:              p.snapshots.machine.GetStoredFloor(),
 		CatchUp: agent.CatchUpReport{

@@ -92,5 +92,6 @@ func (p *Partition) sendAcknowledgment(a *acknowledgment) {
 		return
 	}
 	p.statistics.recordWrite(response, p.now.Sub(write.acceptedAt))
+	p.scheduler.ObserveWrite(p.now.Sub(write.acceptedAt))
 	p.respondWithState(&write.waiter, response, a.appliedEpoch)
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/node/catchup"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/kv"
@@ -43,14 +44,23 @@ func (r *replica) archiveOldestEntries(through base.LogIndex, maxSize int) (size
 	return size
 }
 
-// limitArchive keeps the archive within Options.MaxArchiveSize. It runs once per checkpoint, after the
+// archiveLimiter bounds the disk space of the archives of a partition's replicas.
+type archiveLimiter struct {
+	partition *Partition
+	// size is that of all archives at limitedAt, the last call of limitSize.
+	size      int64
+	limitedAt env.Instant
+}
+
+// limitSize keeps the archive within Options.MaxArchiveSize. It runs once per checkpoint, after the
 // checkpoint's entries are archived, so the archive exceeds the limit by at most that many, and the
 // entries that running transfers have pinned.
 //
 // It spares the archive of a log-only replica. Those entries are not in any applied state here, so they
 // may be the second of only two copies. A repair ends their growth, and a full disk refuses puts.
-func (p *Partition) limitArchive() {
-	p.archiveLimitedAt = p.now
+func (a *archiveLimiter) limitSize() {
+	p := a.partition
+	a.limitedAt = p.now
 	var archives []catchup.ArchiveExtent
 	var sparedSize int64
 	for r := range p.iterateReplicas {
@@ -72,7 +82,7 @@ func (p *Partition) limitArchive() {
 		p.getApplyQueue(shard).addUpdate(func(batch *kv.Batch) error { return batch.TrimArchive(shard, through) })
 	}
 	maxSize := max(p.getMaxArchiveSize()-sparedSize, 0)
-	p.archiveSize = sparedSize + p.catchUp.LimitArchives(archives, maxSize, int64(p.options.CheckpointSize), trimArchive)
+	a.size = sparedSize + p.catchUp.LimitArchives(archives, maxSize, int64(p.options.CheckpointSize), trimArchive)
 	if trimmedCount > 0 {
 		p.logger.Warn("the archive is full, so lagging replicas of the trimmed shards need an image",
 			"max_archive_size", p.getMaxArchiveSize(), "trimmed_shard_count", trimmedCount)
@@ -83,16 +93,17 @@ func (p *Partition) limitArchive() {
 const archiveTrimInterval = 10 * time.Second
 
 // trimIdleArchives frees the archives of a node whose log grows too slowly to start a checkpoint.
-func (p *Partition) trimIdleArchives() {
-	isKnownEmpty := p.archiveLimitedAt != 0 && p.archiveSize == 0
-	if isKnownEmpty || p.checkpoint.isRunning || !p.isServing || p.now.Sub(p.archiveLimitedAt) < archiveTrimInterval {
+func (a *archiveLimiter) trimIdleArchives() {
+	p := a.partition
+	isKnownEmpty := a.limitedAt != 0 && a.size == 0
+	if isKnownEmpty || p.checkpoint != nil || !p.isServing || p.now.Sub(a.limitedAt) < archiveTrimInterval {
 		return
 	}
-	p.archiveLimitedAt = p.now
+	a.limitedAt = p.now
 	for r := range p.iterateReplicas {
 		if state, _ := p.store.GetShardState(r.shard); state.ArchiveFirst != 0 {
 			r.retainEntries(0)
 		}
 	}
-	p.callAfterApply(p.limitArchive)
+	p.callAfterApply(a.limitSize)
 }

@@ -4,41 +4,46 @@ import (
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/node/maintenance"
 )
 
-// loadCheckInterval is the lifetime of scanPacer.isLoaded.
-const loadCheckInterval = 250 * time.Millisecond
+// scanRates give large pages an eighth of a worker's time on a loaded node, and a quarter of that while writes are late.
+var scanRates = maintenance.Rates{
+	Min: maintenance.ProcessorRate / 32, Loaded: maintenance.ProcessorRate / 8, Idle: env.ScanQueueCount * maintenance.ProcessorRate,
+}
 
-// scanPacer gives the scans of snapshots the same share of a worker as other scans, while the store applies writes. It
-// then starts them in batches of about maxTaskReadSize bytes, with a pause after each batch.
+// maxChargedScanDuration bounds the cost of one batch of scans. A longer one has mostly waited, for the disk or a processor.
+const maxChargedScanDuration = 6 * time.Millisecond
+
+// computeScanCost returns the cost of a batch of scans that took duration.
+func computeScanCost(duration time.Duration) int {
+	return int(min(duration, maxChargedScanDuration).Seconds() * float64(maintenance.ProcessorRate))
+}
+
+// scanPacer starts the scans of snapshots. On a loaded node each batch of about maxTaskReadSize bytes is one step of
+// background work.
 type scanPacer struct {
+	pacer *maintenance.Pacer
 	// waiting has the function that starts each scan. The scan then calls finishScan.
 	waiting []func()
 	// The current batch started at startedAt with startedCount scans, of which runningCount have not finished. The
 	// others have returned size bytes.
 	startedAt                        env.Instant
 	startedCount, runningCount, size int
-	// The next batch has at least one scan and otherwise at most nextCount, and starts no earlier than nextStartAt.
-	nextCount   int
-	nextStartAt env.Instant
-	// isLoaded is the last result of checkLoad, which is due again at checkAt.
-	isLoaded bool
-	checkAt  env.Instant
+	// The next batch has at least one scan and otherwise at most nextCount.
+	nextCount int
 }
 
 // startScans returns when it must be called again, unless a scan arrives or finishes first.
-func (s *scanPacer) startScans(now env.Instant, checkLoad func() bool) env.Instant {
-	if len(s.waiting) > 0 && now >= s.checkAt {
-		s.isLoaded, s.checkAt = checkLoad(), now.Add(loadCheckInterval)
-	}
+func (s *scanPacer) startScans(now env.Instant, isLoaded bool) env.Instant {
 	for len(s.waiting) > 0 { // A refused scan finishes at once.
 		count := len(s.waiting)
-		if s.isLoaded {
+		if isLoaded {
 			if s.runningCount > 0 {
 				return env.Never
 			}
-			if now < s.nextStartAt {
-				return s.nextStartAt
+			if startAt := s.pacer.GetStartAt(); startAt > now {
+				return startAt
 			}
 			count = min(count, max(s.nextCount, 1))
 		}
@@ -62,6 +67,6 @@ func (s *scanPacer) finishScan(now env.Instant, pageSize int) {
 	// Only doubling bounds the batch that follows empty pages.
 	s.nextCount = min(s.startedCount*maxTaskReadSize/max(s.size, 1), 2*s.startedCount, maxTaskReadCount)
 	if s.size >= largePageSize {
-		s.nextStartAt = now.Add(min(costlyRestFactor*now.Sub(s.startedAt), lazyDelay))
+		s.pacer.ChargeCost(now, computeScanCost(now.Sub(s.startedAt)))
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/node/maintenance"
 )
 
 func TestOnlyLargeScansUnderLoadArePaced(t *testing.T) {
@@ -15,17 +16,21 @@ func TestOnlyLargeScansUnderLoadArePaced(t *testing.T) {
 		isLoaded                 bool
 		pageSize, expectedFactor int
 	}{
-		{false, largePageSize, 1}, {true, 100, 1}, {true, largePageSize / 4, costlyRestFactor + 1},
-		{true, 4 * maxTaskReadSize, costlyRestFactor + 1},
+		{false, largePageSize, 1}, {true, 100, 1}, {true, largePageSize / 4, 8},
+		{true, 4 * maxTaskReadSize, 8},
 	} {
-		var pacer scanPacer
+		var scheduler maintenance.Scheduler
+		if scheduler.RunTick(1, 0, true); test.isLoaded {
+			scheduler.RunTick(env.Instant(time.Second), 1<<20, true)
+		}
+		pacer := scanPacer{pacer: scheduler.NewPacer(scanRates)}
 		var now env.Instant
 		startedCount := 0
 		for range scanCount {
 			pacer.waiting = append(pacer.waiting, func() { startedCount++ })
 		}
 		for finishedCount := 0; finishedCount < scanCount; {
-			deadline := pacer.startScans(now, func() bool { return test.isLoaded })
+			deadline := pacer.startScans(now, scheduler.IsLoaded())
 			if startedCount == finishedCount {
 				require.NotEqual(t, env.Never, deadline)
 				now = deadline

@@ -90,9 +90,7 @@ func (p *Partition) AdvanceSnapshots() env.Instant {
 	if p.isSnapshotCoordinator() && !p.isBarrierHeld() {
 		shardCount = len(p.topology.Layouts)
 	}
-	scanDeadline := p.snapshots.scans.startScans(p.now, func() bool {
-		return p.store.HasRecentCommand(p.GetSnapshotCatalog().GetNewest().Epoch)
-	})
+	scanDeadline := p.snapshots.scans.startScans(p.now, p.scheduler.IsLoaded())
 	return min(barrierDeadline, scanDeadline, p.snapshots.machine.Advance(p.now, shardCount))
 }
 

@@ -1,7 +1,7 @@
 // Package budget decides how fast each node may pull catch-up data across the link. It has no I/O.
 //
-// Foreground traffic is served first. The rest of the link budget is lowered while foreground latency
-// is raised, and divided so that all nodes finish together. A node gets more only after another has been
+// Foreground traffic is served first. The rest of the link budget is divided so that all nodes finish
+// together. A node gets more only after another has been
 // told to take less, so the rates in force never add up to more than the budget.
 package budget
 

@@ -1,0 +1,106 @@
+package maintenance
+
+import (
+	"math"
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/storage/engine"
+)
+
+// Rate is a cost per second. A unit of cost is a byte that is read or written.
+type Rate float64
+
+const (
+	// ProcessorRate is about what one processor does. It converts a duration of work to a cost.
+	ProcessorRate Rate = 256 << 20
+	// BurstDuration of an unused rate accumulates, which compensates for late timers.
+	BurstDuration = 12 * time.Millisecond
+
+	// The required rate is minDebtFactor times the rate of the log plus baseRate, and doubles debtDoublingCount times on
+	// the way to engine.MaxDebt. Work that needs more than it gets thus finds its pace after a small rise of its debt.
+	baseRate          Rate = 2 << 20
+	minDebtFactor          = 0.5
+	debtDoublingCount      = 6
+	// BacklogDebt requires twice the rate of the log, so a backlog of entries shrinks as fast as it grew.
+	BacklogDebt = 2 * engine.MaxDebt / debtDoublingCount
+)
+
+// Rates are the limits of one kind of work. Loaded and Idle must be positive.
+type Rates struct {
+	// Min is the lowest required rate.
+	Min Rate
+	// Loaded is the optional rate while the node logs writes and those are punctual. Idle applies without writes.
+	Loaded, Idle Rate
+}
+
+// Pacer decides when one kind of work takes its next step. Its owner may change the exported fields at any time.
+type Pacer struct {
+	Rates Rates
+	// Debt is how far the work is behind. With zero, only Rates.Min is required.
+	Debt engine.Debt
+
+	scheduler *Scheduler
+	required  bucket
+	optional  *bucket
+}
+
+// GetStartAt returns the earliest start of the next step. It may be earlier after the next Scheduler.RunTick.
+func (p *Pacer) GetStartAt() env.Instant {
+	if p.Debt >= engine.MaxDebt {
+		return 0
+	}
+	return min(p.required.getPaidAt(p.getRequiredRate()), p.optional.getPaidAt(p.getOptionalRate()))
+}
+
+// ChargeCost counts a step at now.
+func (p *Pacer) ChargeCost(now env.Instant, cost int) {
+	p.required.addCost(now, p.getRequiredRate(), cost)
+	p.optional.addCost(now, p.getOptionalRate(), cost)
+}
+
+// RefundCost returns the part of a charged cost that its step did not use.
+func (p *Pacer) RefundCost(cost int) {
+	p.required.unpaidCost -= float64(cost)
+	p.optional.unpaidCost -= float64(cost)
+}
+
+// ComputeCost returns the cost that the work may have in duration.
+func (p *Pacer) ComputeCost(duration time.Duration) int {
+	return int(float64(max(p.getRequiredRate(), p.getOptionalRate())) * duration.Seconds())
+}
+
+func (p *Pacer) getRequiredRate() Rate {
+	if p.Debt == 0 {
+		return p.Rates.Min
+	}
+	factor := minDebtFactor * math.Exp2(debtDoublingCount*float64(min(p.Debt/engine.MaxDebt, 1)))
+	return max(p.Rates.Min, Rate(factor)*(p.scheduler.logRate+baseRate))
+}
+
+func (p *Pacer) getOptionalRate() Rate {
+	if !p.scheduler.IsLoaded() {
+		return p.Rates.Idle
+	}
+	return p.Rates.Loaded * Rate(p.scheduler.latency.getShare())
+}
+
+// bucket is a token bucket whose rate may change between a charge and its payment.
+type bucket struct {
+	// unpaidCost is as of chargedAt. A negative value is a credit.
+	unpaidCost float64
+	chargedAt  env.Instant
+}
+
+func (b *bucket) getPaidAt(rate Rate) env.Instant {
+	if rate == 0 {
+		return env.Never
+	}
+	return b.chargedAt.Add(time.Duration(b.unpaidCost / float64(rate) * float64(time.Second)))
+}
+
+// addCost drops any earlier cost that is still unpaid, because the pacer's other bucket has paid it.
+func (b *bucket) addCost(now env.Instant, rate Rate, cost int) {
+	credit := float64(rate)*now.Sub(b.chargedAt).Seconds() - b.unpaidCost
+	b.unpaidCost, b.chargedAt = float64(cost)-min(max(credit, 0), float64(rate)*BurstDuration.Seconds()), now
+}
