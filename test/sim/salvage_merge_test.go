@@ -9,6 +9,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/ops/salvage"
 	"github.com/puvela/twinkv/internal/storage/engine"
@@ -199,6 +200,10 @@ func TestSalvagesThatShareRangesDoNotDeadlock(t *testing.T) {
 			keys := p.listStateKeys([]byte{'d'})
 			p.Storage.State.DamageRange(engine.KeyRange{Start: keys[1], End: keys[3]})
 		}
+		// Until the heartbeats have announced all damage, a leader could hand over to the leader of the other shard.
+		c.Network.Filter = func(frame *Frame) bool { return frame.Lane == env.LaneControl }
+		c.RunFor(time.Second)
+		c.Network.Filter = nil
 		losses := findAllLosses(t, c)
 		require.NotEqual(t, losses[0].Plan.Replica.GetNode(), losses[1].Plan.Replica.GetNode())
 		salvageAndSettle(t, c, losses)

@@ -69,17 +69,18 @@ func TestSalvage(t *testing.T) {
 		},
 		"only the learner can read the first key": func(t *testing.T, c *Cluster, layout shardLayout) {
 			damageEveryReplica(c, layout)
+			leader := c.FindLeader(0)
 			for _, p := range layout[:topology.SlotLearner] {
 				p.DamageValue(0, 0)
 			}
 			layout[3].Pause()
 			c.RunFor(2 * time.Second)
-			require.ErrorContains(t, layout[0].FindLosses()[0].Refusal, "unreachable")
+			require.ErrorContains(t, leader.FindLosses()[0].Refusal, "unreachable")
 			layout[3].Resume()
 			c.RunFor(repairRoundDuration)
-			layout[0].SalvageShard(layout[0].FindLosses()[0])()
-			layout[0].CutPower()
-			layout[0].Start()
+			leader.SalvageShard(leader.FindLosses()[0])()
+			leader.CutPower()
+			leader.Start()
 		},
 		"an unreadable range": func(_ *testing.T, c *Cluster, layout shardLayout) {
 			key := layout[0].listStateKeys([]byte{'d'})[1]

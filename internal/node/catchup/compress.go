@@ -39,24 +39,28 @@ func requireCodec[T any](value T, err error) T {
 	return value
 }
 
-// compressor compresses response bodies, and backs off exponentially while that does not pay.
-type compressor struct {
-	backoffCount, skipCount int
-}
+// compressor compresses response bodies, and backs off exponentially while that does not pay. Large bodies have a
+// backoff of their own, because the answers to probes between them always compress well.
+type compressor struct{ small, large compressionBackoff }
+
+type compressionBackoff struct{ backoffCount, skipCount int }
 
 // compressResponse returns the compressed form of the payload raw if that pays, and otherwise raw.
 func (c *compressor) compressResponse(requestID uint64, raw []byte) []byte {
-	body := raw[envelopeSize:]
-	if c.skipCount > 0 {
-		c.skipCount--
+	body, b := raw[envelopeSize:], &c.small
+	if len(body) > largeBodySize {
+		b = &c.large
+	}
+	if b.skipCount > 0 {
+		b.skipCount--
 	} else if len(body) >= minCompressSize {
 		payload := getEncoder().EncodeAll(body, makeEnvelope(kindCompressedResponse, requestID, len(body)))
 		if len(payload)-envelopeSize <= len(body)-computeMinSaving(len(body)) {
-			c.backoffCount = 0
+			b.backoffCount = 0
 			return payload
 		}
-		c.backoffCount = min(2*c.backoffCount+1, maxSkipCount)
-		c.skipCount = c.backoffCount
+		b.backoffCount = min(2*b.backoffCount+1, maxSkipCount)
+		b.skipCount = b.backoffCount
 	}
 	return raw
 }

@@ -17,3 +17,14 @@ func TestLargeResponseNeedsLargerSaving(t *testing.T) {
 	require.False(t, isCompressed(2*largeBodySize, 7))
 	require.True(t, isCompressed(2*largeBodySize, 25))
 }
+
+func TestSmallResponseKeepsBackoffOfLargeOnes(t *testing.T) {
+	var c compressor
+	large := make([]byte, 2*largeBodySize)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(large)
+	for range 4 * maxSkipCount {
+		c.compressResponse(1, encodeRawResponse(1, large))
+		require.Less(t, len(c.compressResponse(1, encodeRawResponse(1, make([]byte, 1024)))), 1024)
+	}
+	require.Equal(t, maxSkipCount, c.large.backoffCount)
+}

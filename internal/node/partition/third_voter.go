@@ -115,10 +115,12 @@ func (p *Partition) isDraining(id base.NodeID) bool {
 }
 
 // hasCurrentLocalVoter reports whether the leader and a voter with data in its site are a majority that needs no wait.
+// A restarted node that still pulls the backlog of other shards is slow to acknowledge.
 func (r *replica) hasCurrentLocalVoter() bool {
 	return slices.ContainsFunc(r.getMembers(), func(member raft.Member) bool {
 		isPartner := member.Site == r.partition.options.Self.Site && member.ID != r.group.GetID()
-		return isPartner && member.Voter && !member.LogOnly && r.isCurrent(member.ID)
+		return isPartner && member.Voter && !member.LogOnly && r.isCurrent(member.ID) &&
+			!r.partition.isCatchingUpLocally(member.ID.GetNode())
 	})
 }
 
