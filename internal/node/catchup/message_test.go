@@ -79,7 +79,7 @@ func TestCompressionBacksOffAndResumes(t *testing.T) {
 	for range 100 {
 		require.EqualValues(t, kindResponse, adaptive.compressResponse(1, encodeRawResponse(1, incompressible))[1])
 	}
-	require.Equal(t, maxSkipCount, adaptive.backoffCount)
+	require.Equal(t, maxSkipCount, adaptive.small.backoffCount)
 	for range maxSkipCount {
 		adaptive.compressResponse(1, encodeRawResponse(1, make([]byte, 4096)))
 	}
