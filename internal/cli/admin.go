@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/net/rpc"
 )
@@ -31,6 +32,7 @@ func (g *globalFlags) fetchStatus(ctx context.Context) (*twinkvv1.Status, rpc.En
 		return nil, endpoints, attachExitCode(exitUnreachable, err)
 	}
 	endpoints.Addresses = []string{address}
+	current.Notices = controlpb.ListNotices(current) // A node with an earlier binary sets none.
 	return current, endpoints, nil
 }
 

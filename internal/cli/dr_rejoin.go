@@ -58,11 +58,25 @@ func newRejoinCommand(globals *globalFlags) *cobra.Command {
 			fmt.Fprintf(command.ErrOrStderr(), "No process of site %s is reachable yet. Start them, and follow the progress with 'twinkv status --watch'.\n", current.SecondarySite)
 			condition = nil
 		}
-		return runAndWait(globals, command, func(ctx context.Context, admin twinkvv1.AdminClient) (*twinkvv1.OperationResponse, error) {
-			return admin.Rejoin(ctx, request)
-		}, condition)
+		response, err := requestRejoin(globals, command, request)
+		if err != nil {
+			return err
+		}
+		return finishOperation(globals, command, response, condition)
 	}
 	return command
+}
+
+// requestRejoin retries once, because a node of the old site may forward the request, and restart before its answer.
+func requestRejoin(globals *globalFlags, command *cobra.Command, request *twinkvv1.RejoinRequest) (*twinkvv1.OperationResponse, error) {
+	callRejoin := func(ctx context.Context, admin twinkvv1.AdminClient) (*twinkvv1.OperationResponse, error) {
+		return admin.Rejoin(ctx, request)
+	}
+	response, err := callAdmin(globals, command, callRejoin)
+	if err != nil && getExitCode(err) == exitUnreachable {
+		return callAdmin(globals, command, callRejoin)
+	}
+	return response, err
 }
 
 // makeRejoinCondition is met once every shard is current in both sites. The shards of a storage node that is not up stay

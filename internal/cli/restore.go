@@ -72,8 +72,7 @@ func (g *globalFlags) connectRewoundCluster(command *cobra.Command) (backup.Clus
 		return backup.Cluster{}, err
 	}
 	if !current.Stale && current.ClusterVersion < uint32(version.V3) {
-		return backup.Cluster{}, fmt.Errorf("cluster version=%d, and %s needs at least %d: finish the upgrade of all processes",
-			current.ClusterVersion, command.Name(), version.V3)
+		return backup.Cluster{}, version.MakeFeatureError(command.Name(), version.DecodeStored(current.ClusterVersion), version.V3)
 	}
 	return g.connectBackupCluster(command)
 }

@@ -114,6 +114,9 @@ func fillStatusTable(t *table, current *twinkvv1.Status) {
 	for _, reason := range current.DegradedReasons {
 		t.addRow("Degraded", reason)
 	}
+	for _, notice := range current.Notices {
+		t.addRow("Notice", notice)
+	}
 	if current.Promotion != nil {
 		addPromotionRows(t, current.Promotion)
 	}

@@ -106,10 +106,18 @@ func TestUpgradeNodeByNode(t *testing.T) {
 			replaceBinary(p, newRange)
 		}
 
-		// Until the last process is upgraded, even while it is down, the old binary can return.
+		through := c.GetSiteNodes(east)[0]
+		_, err := callAdmin(c, through, &twinkvv1.FinalizeUpgradeRequest{})
+		require.ErrorContains(t, err, "upgrade "+last.Spec.Name)
 		last.StopGracefully()
 		c.RunFor(3 * time.Second)
+		_, err = callAdmin(c, through, &twinkvv1.FinalizeUpgradeRequest{})
+		require.ErrorContains(t, err, "start or remove "+last.Spec.Name)
 		last.Start()
+		c.RunFor(3 * time.Second)
+
+		// Until the finalization, the cluster accepts the old binary.
+		replaceBinary(last, newRange)
 		samples := []*sim.Process{c.GetSiteNodes(east)[1], listControllers(c, west)[0]}
 		for _, p := range samples {
 			replaceBinary(p, oldRange)
@@ -118,7 +126,8 @@ func TestUpgradeNodeByNode(t *testing.T) {
 		}
 		require.Equal(t, oldRange.Max, highestVersion)
 
-		replaceBinary(last, newRange)
+		c.RunAdmin(&twinkvv1.FinalizeUpgradeRequest{})
+		c.RunFor(3 * time.Second)
 		require.False(t, slices.ContainsFunc(c.Processes, func(p *sim.Process) bool { return frameVersions[p] != newRange.Max }))
 		require.EqualValues(t, newRange.Max, fetchStatus(t, c, last).ClusterVersion)
 		require.EqualValues(t, 1, c.GetStateID(), "the upgrade must not leave sync")

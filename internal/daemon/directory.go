@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"time"
 
@@ -42,10 +41,10 @@ func (p *Process) runWithRebuild(ctx context.Context, errRebuild error, serve se
 		if !errors.Is(err, errRebuild) {
 			return err
 		}
-		quarantinePath := filepath.Join(dataDirectory, datadir.QuarantinePrefix+time.Now().UTC().Format("20060102T150405.000Z"))
+		quarantinePath := datadir.MakeQuarantinePath(dataDirectory, time.Now())
 		p.Logger.Error("moving the store aside and restarting empty", "cause", err, "path", quarantinePath)
-		if err := errors.Join(os.Rename(storePath, quarantinePath), disk.SyncPath(dataDirectory)); err != nil {
-			return fmt.Errorf("move the store to %s: %w", quarantinePath, err)
+		if err := datadir.MoveStore(storePath, quarantinePath); err != nil {
+			return err
 		}
 		if errors.Is(err, errStillRunning) {
 			return fmt.Errorf("the rebuild continues at the next start of the process: %w", err)
@@ -67,6 +66,9 @@ func (p *Process) serveStore(ctx context.Context, storePath string, serve serveF
 		return err
 	}
 	if err := p.checkLogOwner(ctx, log); err != nil {
+		return errors.Join(err, log.Close())
+	}
+	if err := p.convertStore(ctx, storePath, log); err != nil {
 		return errors.Join(err, log.Close())
 	}
 	machineLoop, stopLoop, err := p.startLoop(ctx)

@@ -76,6 +76,7 @@ func (p *Process) serveNode(ctx context.Context, machineLoop *loop.Loop, storePa
 	}
 	defer context.AfterFunc(ctx, func() { handOver(context.WithoutCancel(ctx), machineLoop, machine) })()
 	go p.resumeShards(machineLoop, machine)
+	go p.reportPurge(machineLoop, machine)
 	err = machineLoop.Run(nodeBackend)
 	listeners.Close() // First, so that a task on a hung disk holds no client.
 	machineLoop.WaitForTasks()

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"io/fs"
-	"os"
 	"path/filepath"
 	"time"
 
@@ -17,20 +15,31 @@ import (
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/internal/node"
+	"github.com/puvela/twinkv/internal/periodic"
 	"github.com/puvela/twinkv/internal/storage/datadir"
 	"github.com/puvela/twinkv/internal/storage/offline"
 )
 
 const (
-	resumeInterval = 500 * time.Millisecond
+	purgeCheckInterval = time.Second
+	resumeInterval     = 500 * time.Millisecond
 	// maxResumeInterval bounds the backoff after failed rounds, each of which may read the whole log of a store.
 	maxResumeInterval = 30 * time.Second
 )
 
 // listQuarantineNames returns the quarantine directories, the oldest first.
 func (p *Process) listQuarantineNames() []string {
-	names, _ := fs.Glob(os.DirFS(p.Self.DataDirectory), datadir.QuarantinePrefix+"*") // The pattern is valid.
-	return names
+	return datadir.ListQuarantineNames(p.Self.DataDirectory)
+}
+
+// reportPurge tells machine once no quarantined store is left. Another one appears only after the machine has stopped.
+func (p *Process) reportPurge(machineLoop *loop.Loop, machine *node.Node) {
+	for len(p.listQuarantineNames()) > 0 {
+		if periodic.WaitForInterval(machineLoop.GetContext(), purgeCheckInterval) != nil {
+			return
+		}
+	}
+	machineLoop.Post(machine.ForgetQuarantinedStores)
 }
 
 // findQuarantinedStores returns the stores in the readable quarantine directories, the oldest first.

@@ -155,7 +155,7 @@ func (r *Reapplier) sendQueues(node nodeResponse, queues []*ReapplicationQueue) 
 // ReadPosition returns the version through which shard has processed the exports of the last promotion.
 func (r *Reapplier) ReadPosition(shard base.ShardID) (base.Version, error) {
 	if r.GetClusterVersion() < version.V3 {
-		return 0, fmt.Errorf("cluster version=%d, expected at least %d", r.GetClusterVersion(), version.V3)
+		return 0, version.MakeFeatureError("reading the position of a shard", r.GetClusterVersion(), version.V3)
 	}
 	queue := &ReapplicationQueue{Shard: shard, Commands: []command.Reapplication{{After: math.MaxUint64, IsDryRun: true}}}
 	if err := r.RunQueues([]*ReapplicationQueue{queue}); err != nil {

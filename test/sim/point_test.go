@@ -461,6 +461,8 @@ func TestPointAfterUpgradeInSync(t *testing.T) {
 			p.Start()
 			c.RunFor(2 * time.Second)
 		}
+		c.RunAdmin(&twinkvv1.FinalizeUpgradeRequest{})
+		c.RunFor(2 * time.Second)
 		s := newPointCluster(t, c, exposeByWrite)
 		s.writeBoth()
 		c.cutLinkUntilAsync()

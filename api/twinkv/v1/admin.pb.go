@@ -202,8 +202,10 @@ type Status struct {
 	UnconfirmedShardCount uint32 `protobuf:"varint,41,opt,name=unconfirmed_shard_count,json=unconfirmedShardCount,proto3" json:"unconfirmed_shard_count,omitempty"`
 	// Set if this generation is fenced. It implies stale.
 	Fenced bool `protobuf:"varint,42,opt,name=fenced,proto3" json:"fenced,omitempty"`
-	// The version of the formats in use. It rises once every process supports a later one.
+	// The version of the formats in use. FinalizeUpgrade raises it.
 	ClusterVersion uint32 `protobuf:"varint,70,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	// Tasks for an operator that are no faults: an unfinished upgrade, and quarantined stores.
+	Notices []string `protobuf:"bytes,73,rep,name=notices,proto3" json:"notices,omitempty"`
 	// Whether the secondary site could be promoted without the primary. If not, an alarm of kind
 	// promotion-not-ready gives the cause.
 	PromotionReady bool `protobuf:"varint,71,opt,name=promotion_ready,json=promotionReady,proto3" json:"promotion_ready,omitempty"`
@@ -571,6 +573,13 @@ func (x *Status) GetClusterVersion() uint32 {
 	return 0
 }
 
+func (x *Status) GetNotices() []string {
+	if x != nil {
+		return x.Notices
+	}
+	return nil
+}
+
 func (x *Status) GetPromotionReady() bool {
 	if x != nil {
 		return x.PromotionReady
@@ -705,8 +714,12 @@ type PromotionStatus struct {
 	UnexportedNodes []string `protobuf:"bytes,7,rep,name=unexported_nodes,json=unexportedNodes,proto3" json:"unexported_nodes,omitempty"`
 	// How often a shard has been continued from a store of the fenced generation since the promotion.
 	ResumedShardCount uint32 `protobuf:"varint,8,opt,name=resumed_shard_count,json=resumedShardCount,proto3" json:"resumed_shard_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Set if no store of the fenced generation needs an export.
+	ExportUnneeded bool `protobuf:"varint,9,opt,name=export_unneeded,json=exportUnneeded,proto3" json:"export_unneeded,omitempty"`
+	// The IDs of the stores of the fenced generation that have no unexported dropped write.
+	ExportedStores []uint32 `protobuf:"varint,10,rep,packed,name=exported_stores,json=exportedStores,proto3" json:"exported_stores,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PromotionStatus) Reset() {
@@ -793,6 +806,20 @@ func (x *PromotionStatus) GetResumedShardCount() uint32 {
 		return x.ResumedShardCount
 	}
 	return 0
+}
+
+func (x *PromotionStatus) GetExportUnneeded() bool {
+	if x != nil {
+		return x.ExportUnneeded
+	}
+	return false
+}
+
+func (x *PromotionStatus) GetExportedStores() []uint32 {
+	if x != nil {
+		return x.ExportedStores
+	}
+	return nil
 }
 
 // LinkStatus describes the link between the sites.
@@ -1006,8 +1033,10 @@ type NodeStatus struct {
 	// The cluster versions that the process supports. Zero if it does not answer.
 	MinClusterVersion uint32 `protobuf:"varint,40,opt,name=min_cluster_version,json=minClusterVersion,proto3" json:"min_cluster_version,omitempty"`
 	MaxClusterVersion uint32 `protobuf:"varint,41,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Set if the last report of the node showed a quarantined store in its data directory.
+	HasQuarantinedStore bool `protobuf:"varint,42,opt,name=has_quarantined_store,json=hasQuarantinedStore,proto3" json:"has_quarantined_store,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -1199,6 +1228,13 @@ func (x *NodeStatus) GetMaxClusterVersion() uint32 {
 		return x.MaxClusterVersion
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetHasQuarantinedStore() bool {
+	if x != nil {
+		return x.HasQuarantinedStore
+	}
+	return false
 }
 
 // ModeChange is the activation of one state.
@@ -2675,6 +2711,42 @@ func (x *TrustDiskRequest) GetClusterName() string {
 	return ""
 }
 
+type FinalizeUpgradeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinalizeUpgradeRequest) Reset() {
+	*x = FinalizeUpgradeRequest{}
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinalizeUpgradeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinalizeUpgradeRequest) ProtoMessage() {}
+
+func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
+func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{30}
+}
+
 type RecordBackupEventRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Detail string                 `protobuf:"bytes,1,opt,name=detail,proto3" json:"detail,omitempty"`
@@ -2686,7 +2758,7 @@ type RecordBackupEventRequest struct {
 
 func (x *RecordBackupEventRequest) Reset() {
 	*x = RecordBackupEventRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[30]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2698,7 +2770,7 @@ func (x *RecordBackupEventRequest) String() string {
 func (*RecordBackupEventRequest) ProtoMessage() {}
 
 func (x *RecordBackupEventRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[30]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2711,7 +2783,7 @@ func (x *RecordBackupEventRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordBackupEventRequest.ProtoReflect.Descriptor instead.
 func (*RecordBackupEventRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RecordBackupEventRequest) GetDetail() string {
@@ -2740,7 +2812,7 @@ type GetUsageRequest struct {
 
 func (x *GetUsageRequest) Reset() {
 	*x = GetUsageRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[31]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2752,7 +2824,7 @@ func (x *GetUsageRequest) String() string {
 func (*GetUsageRequest) ProtoMessage() {}
 
 func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[31]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2765,7 +2837,7 @@ func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageRequest.ProtoReflect.Descriptor instead.
 func (*GetUsageRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetUsageRequest) GetLimit() uint32 {
@@ -2801,7 +2873,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[32]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2813,7 +2885,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[32]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2826,7 +2898,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Usage) GetPartial() bool {
@@ -2892,7 +2964,7 @@ type RequestRate struct {
 
 func (x *RequestRate) Reset() {
 	*x = RequestRate{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[33]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2904,7 +2976,7 @@ func (x *RequestRate) String() string {
 func (*RequestRate) ProtoMessage() {}
 
 func (x *RequestRate) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[33]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2917,7 +2989,7 @@ func (x *RequestRate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRate.ProtoReflect.Descriptor instead.
 func (*RequestRate) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RequestRate) GetWritesPerSecond() float64 {
@@ -2960,7 +3032,7 @@ type HotShard struct {
 
 func (x *HotShard) Reset() {
 	*x = HotShard{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[34]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2972,7 +3044,7 @@ func (x *HotShard) String() string {
 func (*HotShard) ProtoMessage() {}
 
 func (x *HotShard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[34]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2985,7 +3057,7 @@ func (x *HotShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotShard.ProtoReflect.Descriptor instead.
 func (*HotShard) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *HotShard) GetShard() uint32 {
@@ -3024,7 +3096,7 @@ type HotKey struct {
 
 func (x *HotKey) Reset() {
 	*x = HotKey{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[35]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3036,7 +3108,7 @@ func (x *HotKey) String() string {
 func (*HotKey) ProtoMessage() {}
 
 func (x *HotKey) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[35]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3049,7 +3121,7 @@ func (x *HotKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotKey.ProtoReflect.Descriptor instead.
 func (*HotKey) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *HotKey) GetKeyBytes() []byte {
@@ -3100,7 +3172,7 @@ type ShardSize struct {
 
 func (x *ShardSize) Reset() {
 	*x = ShardSize{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[36]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3112,7 +3184,7 @@ func (x *ShardSize) String() string {
 func (*ShardSize) ProtoMessage() {}
 
 func (x *ShardSize) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[36]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3125,7 +3197,7 @@ func (x *ShardSize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSize.ProtoReflect.Descriptor instead.
 func (*ShardSize) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ShardSize) GetShard() uint32 {
@@ -3163,7 +3235,7 @@ type NodeUsage struct {
 
 func (x *NodeUsage) Reset() {
 	*x = NodeUsage{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[37]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3175,7 +3247,7 @@ func (x *NodeUsage) String() string {
 func (*NodeUsage) ProtoMessage() {}
 
 func (x *NodeUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[37]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3188,7 +3260,7 @@ func (x *NodeUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeUsage.ProtoReflect.Descriptor instead.
 func (*NodeUsage) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *NodeUsage) GetName() string {
@@ -3247,7 +3319,7 @@ type DiskUsage struct {
 
 func (x *DiskUsage) Reset() {
 	*x = DiskUsage{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[38]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3259,7 +3331,7 @@ func (x *DiskUsage) String() string {
 func (*DiskUsage) ProtoMessage() {}
 
 func (x *DiskUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[38]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3272,7 +3344,7 @@ func (x *DiskUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskUsage.ProtoReflect.Descriptor instead.
 func (*DiskUsage) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *DiskUsage) GetTotalBytes() int64 {
@@ -3329,7 +3401,7 @@ var File_api_twinkv_v1_admin_proto protoreflect.FileDescriptor
 const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x19api/twinkv/v1/admin.proto\x12\ttwinkv.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\x8d\x12\n" +
+	"\x10GetStatusRequest\"\xa7\x12\n" +
 	"\x06Status\x12!\n" +
 	"\fcluster_name\x18\x01 \x01(\tR\vclusterName\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\tR\x04mode\x12\x19\n" +
@@ -3383,7 +3455,8 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\x17third_voter_shard_count\x18Z \x01(\rR\x14thirdVoterShardCount\x126\n" +
 	"\x17unconfirmed_shard_count\x18) \x01(\rR\x15unconfirmedShardCount\x12\x16\n" +
 	"\x06fenced\x18* \x01(\bR\x06fenced\x12'\n" +
-	"\x0fcluster_version\x18F \x01(\rR\x0eclusterVersion\x12'\n" +
+	"\x0fcluster_version\x18F \x01(\rR\x0eclusterVersion\x12\x18\n" +
+	"\anotices\x18I \x03(\tR\anotices\x12'\n" +
 	"\x0fpromotion_ready\x18G \x01(\bR\x0epromotionReady\x12(\n" +
 	"\x10longest_lease_ms\x18H \x01(\x03R\x0elongestLeaseMs\x12-\n" +
 	"\x12secondary_snapshot\x18n \x01(\tR\x11secondarySnapshot\x12>\n" +
@@ -3398,7 +3471,7 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\x05Alarm\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x16\n" +
-	"\x06detail\x18\x03 \x01(\tR\x06detail\"\xca\x02\n" +
+	"\x06detail\x18\x03 \x01(\tR\x06detail\"\x9c\x03\n" +
 	"\x0fPromotionStatus\x12\x18\n" +
 	"\averdict\x18\x01 \x01(\tR\averdict\x12\x14\n" +
 	"\x05basis\x18\x02 \x01(\tR\x05basis\x12\x18\n" +
@@ -3408,7 +3481,10 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\vpromoted_at\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"promotedAt\x12)\n" +
 	"\x10unexported_nodes\x18\a \x03(\tR\x0funexportedNodes\x12.\n" +
-	"\x13resumed_shard_count\x18\b \x01(\rR\x11resumedShardCount\"\x95\x01\n" +
+	"\x13resumed_shard_count\x18\b \x01(\rR\x11resumedShardCount\x12'\n" +
+	"\x0fexport_unneeded\x18\t \x01(\bR\x0eexportUnneeded\x12'\n" +
+	"\x0fexported_stores\x18\n" +
+	" \x03(\rR\x0eexportedStores\"\x95\x01\n" +
 	"\n" +
 	"LinkStatus\x12\x0e\n" +
 	"\x02up\x18\x01 \x01(\bR\x02up\x12\"\n" +
@@ -3423,7 +3499,7 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\x11estimated_seconds\x18\x05 \x01(\x01R\x10estimatedSeconds\x12E\n" +
 	"\x10estimated_finish\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x0festimatedFinish\x12\x1a\n" +
 	"\boutpaced\x18\a \x01(\bR\boutpaced\x12#\n" +
-	"\rarchive_bytes\x18\b \x01(\x04R\farchiveBytes\"\xf8\x05\n" +
+	"\rarchive_bytes\x18\b \x01(\x04R\farchiveBytes\"\xac\x06\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
@@ -3451,7 +3527,8 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\adrained\x18\x14 \x01(\bR\adrained\x12(\n" +
 	"\x06alarms\x18\x15 \x03(\v2\x10.twinkv.v1.AlarmR\x06alarms\x12.\n" +
 	"\x13min_cluster_version\x18( \x01(\rR\x11minClusterVersion\x12.\n" +
-	"\x13max_cluster_version\x18) \x01(\rR\x11maxClusterVersion\"\x81\x01\n" +
+	"\x13max_cluster_version\x18) \x01(\rR\x11maxClusterVersion\x122\n" +
+	"\x15has_quarantined_store\x18* \x01(\bR\x13hasQuarantinedStore\"\x81\x01\n" +
 	"\n" +
 	"ModeChange\x12.\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x19\n" +
@@ -3564,7 +3641,8 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\fcluster_name\x18\x01 \x01(\tR\vclusterName\"I\n" +
 	"\x10TrustDiskRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
-	"\fcluster_name\x18\x02 \x01(\tR\vclusterName\"P\n" +
+	"\fcluster_name\x18\x02 \x01(\tR\vclusterName\"\x18\n" +
+	"\x16FinalizeUpgradeRequest\"P\n" +
 	"\x18RecordBackupEventRequest\x12\x16\n" +
 	"\x06detail\x18\x01 \x01(\tR\x06detail\x12\x1c\n" +
 	"\treconcile\x18\x02 \x01(\bR\treconcile\"F\n" +
@@ -3629,7 +3707,8 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\x1bSHARD_CONDITION_UNPROTECTED\x10\x03\x12\x1b\n" +
 	"\x17SHARD_CONDITION_LAGGING\x10\x04\x12\x1f\n" +
 	"\x1bSHARD_CONDITION_UNCONFIRMED\x10\x05\x12\x1b\n" +
-	"\x17SHARD_CONDITION_BLOCKED\x10\x062\xf6\t\n" +
+	"\x17SHARD_CONDITION_BLOCKED\x10\x062\xca\n" +
+	"\n" +
 	"\x05Admin\x12;\n" +
 	"\tGetStatus\x12\x1b.twinkv.v1.GetStatusRequest\x1a\x11.twinkv.v1.Status\x12I\n" +
 	"\n" +
@@ -3652,7 +3731,8 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\x06Rejoin\x12\x18.twinkv.v1.RejoinRequest\x1a\x1c.twinkv.v1.OperationResponse\x12X\n" +
 	"\x12ConfirmNoPromotion\x12$.twinkv.v1.ConfirmNoPromotionRequest\x1a\x1c.twinkv.v1.OperationResponse\x12V\n" +
 	"\x11RecordBackupEvent\x12#.twinkv.v1.RecordBackupEventRequest\x1a\x1c.twinkv.v1.OperationResponse\x12F\n" +
-	"\tTrustDisk\x12\x1b.twinkv.v1.TrustDiskRequest\x1a\x1c.twinkv.v1.OperationResponseB\\\n" +
+	"\tTrustDisk\x12\x1b.twinkv.v1.TrustDiskRequest\x1a\x1c.twinkv.v1.OperationResponse\x12R\n" +
+	"\x0fFinalizeUpgrade\x12!.twinkv.v1.FinalizeUpgradeRequest\x1a\x1c.twinkv.v1.OperationResponseB\\\n" +
 	"\x1bcom.github.puvela.twinkv.v1B\n" +
 	"AdminProtoP\x01Z/github.com/puvela/twinkv/api/twinkv/v1;twinkvv1b\x06proto3"
 
@@ -3669,7 +3749,7 @@ func file_api_twinkv_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_twinkv_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_twinkv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_api_twinkv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_api_twinkv_v1_admin_proto_goTypes = []any{
 	(ShardCondition)(0),               // 0: twinkv.v1.ShardCondition
 	(*GetStatusRequest)(nil),          // 1: twinkv.v1.GetStatusRequest
@@ -3702,19 +3782,20 @@ var file_api_twinkv_v1_admin_proto_goTypes = []any{
 	(*RejoinRequest)(nil),             // 28: twinkv.v1.RejoinRequest
 	(*ConfirmNoPromotionRequest)(nil), // 29: twinkv.v1.ConfirmNoPromotionRequest
 	(*TrustDiskRequest)(nil),          // 30: twinkv.v1.TrustDiskRequest
-	(*RecordBackupEventRequest)(nil),  // 31: twinkv.v1.RecordBackupEventRequest
-	(*GetUsageRequest)(nil),           // 32: twinkv.v1.GetUsageRequest
-	(*Usage)(nil),                     // 33: twinkv.v1.Usage
-	(*RequestRate)(nil),               // 34: twinkv.v1.RequestRate
-	(*HotShard)(nil),                  // 35: twinkv.v1.HotShard
-	(*HotKey)(nil),                    // 36: twinkv.v1.HotKey
-	(*ShardSize)(nil),                 // 37: twinkv.v1.ShardSize
-	(*NodeUsage)(nil),                 // 38: twinkv.v1.NodeUsage
-	(*DiskUsage)(nil),                 // 39: twinkv.v1.DiskUsage
-	(*timestamppb.Timestamp)(nil),     // 40: google.protobuf.Timestamp
+	(*FinalizeUpgradeRequest)(nil),    // 31: twinkv.v1.FinalizeUpgradeRequest
+	(*RecordBackupEventRequest)(nil),  // 32: twinkv.v1.RecordBackupEventRequest
+	(*GetUsageRequest)(nil),           // 33: twinkv.v1.GetUsageRequest
+	(*Usage)(nil),                     // 34: twinkv.v1.Usage
+	(*RequestRate)(nil),               // 35: twinkv.v1.RequestRate
+	(*HotShard)(nil),                  // 36: twinkv.v1.HotShard
+	(*HotKey)(nil),                    // 37: twinkv.v1.HotKey
+	(*ShardSize)(nil),                 // 38: twinkv.v1.ShardSize
+	(*NodeUsage)(nil),                 // 39: twinkv.v1.NodeUsage
+	(*DiskUsage)(nil),                 // 40: twinkv.v1.DiskUsage
+	(*timestamppb.Timestamp)(nil),     // 41: google.protobuf.Timestamp
 }
 var file_api_twinkv_v1_admin_proto_depIdxs = []int32{
-	40, // 0: twinkv.v1.Status.observed_at:type_name -> google.protobuf.Timestamp
+	41, // 0: twinkv.v1.Status.observed_at:type_name -> google.protobuf.Timestamp
 	9,  // 1: twinkv.v1.Status.lagging_shards:type_name -> twinkv.v1.LaggingShard
 	7,  // 2: twinkv.v1.Status.nodes:type_name -> twinkv.v1.NodeStatus
 	8,  // 3: twinkv.v1.Status.history:type_name -> twinkv.v1.ModeChange
@@ -3723,28 +3804,28 @@ var file_api_twinkv_v1_admin_proto_depIdxs = []int32{
 	10, // 6: twinkv.v1.Status.settings:type_name -> twinkv.v1.Settings
 	3,  // 7: twinkv.v1.Status.alarms:type_name -> twinkv.v1.Alarm
 	4,  // 8: twinkv.v1.Status.promotion:type_name -> twinkv.v1.PromotionStatus
-	40, // 9: twinkv.v1.PromotionStatus.promoted_at:type_name -> google.protobuf.Timestamp
-	40, // 10: twinkv.v1.CatchUpStatus.estimated_finish:type_name -> google.protobuf.Timestamp
+	41, // 9: twinkv.v1.PromotionStatus.promoted_at:type_name -> google.protobuf.Timestamp
+	41, // 10: twinkv.v1.CatchUpStatus.estimated_finish:type_name -> google.protobuf.Timestamp
 	3,  // 11: twinkv.v1.NodeStatus.alarms:type_name -> twinkv.v1.Alarm
-	40, // 12: twinkv.v1.ModeChange.time:type_name -> google.protobuf.Timestamp
+	41, // 12: twinkv.v1.ModeChange.time:type_name -> google.protobuf.Timestamp
 	13, // 13: twinkv.v1.GetHistoryResponse.events:type_name -> twinkv.v1.AuditEvent
-	40, // 14: twinkv.v1.AuditEvent.time:type_name -> google.protobuf.Timestamp
+	41, // 14: twinkv.v1.AuditEvent.time:type_name -> google.protobuf.Timestamp
 	16, // 15: twinkv.v1.ListShardsResponse.shards:type_name -> twinkv.v1.ShardStatus
 	0,  // 16: twinkv.v1.ListShardsResponse.conditions:type_name -> twinkv.v1.ShardCondition
 	18, // 17: twinkv.v1.AddNodeRequest.node:type_name -> twinkv.v1.NodeSpec
 	10, // 18: twinkv.v1.UpdateSettingsRequest.settings:type_name -> twinkv.v1.Settings
-	35, // 19: twinkv.v1.Usage.hot_shards:type_name -> twinkv.v1.HotShard
-	36, // 20: twinkv.v1.Usage.hot_keys:type_name -> twinkv.v1.HotKey
-	37, // 21: twinkv.v1.Usage.largest_shards:type_name -> twinkv.v1.ShardSize
-	38, // 22: twinkv.v1.Usage.nodes:type_name -> twinkv.v1.NodeUsage
-	34, // 23: twinkv.v1.HotShard.rate:type_name -> twinkv.v1.RequestRate
-	34, // 24: twinkv.v1.HotKey.rate:type_name -> twinkv.v1.RequestRate
-	34, // 25: twinkv.v1.NodeUsage.rate:type_name -> twinkv.v1.RequestRate
-	39, // 26: twinkv.v1.NodeUsage.disk:type_name -> twinkv.v1.DiskUsage
+	36, // 19: twinkv.v1.Usage.hot_shards:type_name -> twinkv.v1.HotShard
+	37, // 20: twinkv.v1.Usage.hot_keys:type_name -> twinkv.v1.HotKey
+	38, // 21: twinkv.v1.Usage.largest_shards:type_name -> twinkv.v1.ShardSize
+	39, // 22: twinkv.v1.Usage.nodes:type_name -> twinkv.v1.NodeUsage
+	35, // 23: twinkv.v1.HotShard.rate:type_name -> twinkv.v1.RequestRate
+	35, // 24: twinkv.v1.HotKey.rate:type_name -> twinkv.v1.RequestRate
+	35, // 25: twinkv.v1.NodeUsage.rate:type_name -> twinkv.v1.RequestRate
+	40, // 26: twinkv.v1.NodeUsage.disk:type_name -> twinkv.v1.DiskUsage
 	1,  // 27: twinkv.v1.Admin.GetStatus:input_type -> twinkv.v1.GetStatusRequest
 	11, // 28: twinkv.v1.Admin.GetHistory:input_type -> twinkv.v1.GetHistoryRequest
 	14, // 29: twinkv.v1.Admin.ListShards:input_type -> twinkv.v1.ListShardsRequest
-	32, // 30: twinkv.v1.Admin.GetUsage:input_type -> twinkv.v1.GetUsageRequest
+	33, // 30: twinkv.v1.Admin.GetUsage:input_type -> twinkv.v1.GetUsageRequest
 	19, // 31: twinkv.v1.Admin.AddNode:input_type -> twinkv.v1.AddNodeRequest
 	20, // 32: twinkv.v1.Admin.DrainNode:input_type -> twinkv.v1.DrainNodeRequest
 	21, // 33: twinkv.v1.Admin.RemoveNode:input_type -> twinkv.v1.RemoveNodeRequest
@@ -3756,27 +3837,29 @@ var file_api_twinkv_v1_admin_proto_depIdxs = []int32{
 	27, // 39: twinkv.v1.Admin.Switchover:input_type -> twinkv.v1.SwitchoverRequest
 	28, // 40: twinkv.v1.Admin.Rejoin:input_type -> twinkv.v1.RejoinRequest
 	29, // 41: twinkv.v1.Admin.ConfirmNoPromotion:input_type -> twinkv.v1.ConfirmNoPromotionRequest
-	31, // 42: twinkv.v1.Admin.RecordBackupEvent:input_type -> twinkv.v1.RecordBackupEventRequest
+	32, // 42: twinkv.v1.Admin.RecordBackupEvent:input_type -> twinkv.v1.RecordBackupEventRequest
 	30, // 43: twinkv.v1.Admin.TrustDisk:input_type -> twinkv.v1.TrustDiskRequest
-	2,  // 44: twinkv.v1.Admin.GetStatus:output_type -> twinkv.v1.Status
-	12, // 45: twinkv.v1.Admin.GetHistory:output_type -> twinkv.v1.GetHistoryResponse
-	15, // 46: twinkv.v1.Admin.ListShards:output_type -> twinkv.v1.ListShardsResponse
-	33, // 47: twinkv.v1.Admin.GetUsage:output_type -> twinkv.v1.Usage
-	17, // 48: twinkv.v1.Admin.AddNode:output_type -> twinkv.v1.OperationResponse
-	17, // 49: twinkv.v1.Admin.DrainNode:output_type -> twinkv.v1.OperationResponse
-	17, // 50: twinkv.v1.Admin.RemoveNode:output_type -> twinkv.v1.OperationResponse
-	17, // 51: twinkv.v1.Admin.RetireNodes:output_type -> twinkv.v1.OperationResponse
-	17, // 52: twinkv.v1.Admin.PlaceShards:output_type -> twinkv.v1.OperationResponse
-	17, // 53: twinkv.v1.Admin.SetMaintenance:output_type -> twinkv.v1.OperationResponse
-	17, // 54: twinkv.v1.Admin.ForceAsync:output_type -> twinkv.v1.OperationResponse
-	17, // 55: twinkv.v1.Admin.UpdateSettings:output_type -> twinkv.v1.OperationResponse
-	17, // 56: twinkv.v1.Admin.Switchover:output_type -> twinkv.v1.OperationResponse
-	17, // 57: twinkv.v1.Admin.Rejoin:output_type -> twinkv.v1.OperationResponse
-	17, // 58: twinkv.v1.Admin.ConfirmNoPromotion:output_type -> twinkv.v1.OperationResponse
-	17, // 59: twinkv.v1.Admin.RecordBackupEvent:output_type -> twinkv.v1.OperationResponse
-	17, // 60: twinkv.v1.Admin.TrustDisk:output_type -> twinkv.v1.OperationResponse
-	44, // [44:61] is the sub-list for method output_type
-	27, // [27:44] is the sub-list for method input_type
+	31, // 44: twinkv.v1.Admin.FinalizeUpgrade:input_type -> twinkv.v1.FinalizeUpgradeRequest
+	2,  // 45: twinkv.v1.Admin.GetStatus:output_type -> twinkv.v1.Status
+	12, // 46: twinkv.v1.Admin.GetHistory:output_type -> twinkv.v1.GetHistoryResponse
+	15, // 47: twinkv.v1.Admin.ListShards:output_type -> twinkv.v1.ListShardsResponse
+	34, // 48: twinkv.v1.Admin.GetUsage:output_type -> twinkv.v1.Usage
+	17, // 49: twinkv.v1.Admin.AddNode:output_type -> twinkv.v1.OperationResponse
+	17, // 50: twinkv.v1.Admin.DrainNode:output_type -> twinkv.v1.OperationResponse
+	17, // 51: twinkv.v1.Admin.RemoveNode:output_type -> twinkv.v1.OperationResponse
+	17, // 52: twinkv.v1.Admin.RetireNodes:output_type -> twinkv.v1.OperationResponse
+	17, // 53: twinkv.v1.Admin.PlaceShards:output_type -> twinkv.v1.OperationResponse
+	17, // 54: twinkv.v1.Admin.SetMaintenance:output_type -> twinkv.v1.OperationResponse
+	17, // 55: twinkv.v1.Admin.ForceAsync:output_type -> twinkv.v1.OperationResponse
+	17, // 56: twinkv.v1.Admin.UpdateSettings:output_type -> twinkv.v1.OperationResponse
+	17, // 57: twinkv.v1.Admin.Switchover:output_type -> twinkv.v1.OperationResponse
+	17, // 58: twinkv.v1.Admin.Rejoin:output_type -> twinkv.v1.OperationResponse
+	17, // 59: twinkv.v1.Admin.ConfirmNoPromotion:output_type -> twinkv.v1.OperationResponse
+	17, // 60: twinkv.v1.Admin.RecordBackupEvent:output_type -> twinkv.v1.OperationResponse
+	17, // 61: twinkv.v1.Admin.TrustDisk:output_type -> twinkv.v1.OperationResponse
+	17, // 62: twinkv.v1.Admin.FinalizeUpgrade:output_type -> twinkv.v1.OperationResponse
+	45, // [45:63] is the sub-list for method output_type
+	27, // [27:45] is the sub-list for method input_type
 	27, // [27:27] is the sub-list for extension type_name
 	27, // [27:27] is the sub-list for extension extendee
 	0,  // [0:27] is the sub-list for field type_name
@@ -3789,14 +3872,14 @@ func file_api_twinkv_v1_admin_proto_init() {
 	}
 	file_api_twinkv_v1_admin_proto_msgTypes[1].OneofWrappers = []any{}
 	file_api_twinkv_v1_admin_proto_msgTypes[9].OneofWrappers = []any{}
-	file_api_twinkv_v1_admin_proto_msgTypes[38].OneofWrappers = []any{}
+	file_api_twinkv_v1_admin_proto_msgTypes[39].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_twinkv_v1_admin_proto_rawDesc), len(file_api_twinkv_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -36,6 +36,7 @@ const (
 	Admin_ConfirmNoPromotion_FullMethodName = "/twinkv.v1.Admin/ConfirmNoPromotion"
 	Admin_RecordBackupEvent_FullMethodName  = "/twinkv.v1.Admin/RecordBackupEvent"
 	Admin_TrustDisk_FullMethodName          = "/twinkv.v1.Admin/TrustDisk"
+	Admin_FinalizeUpgrade_FullMethodName    = "/twinkv.v1.Admin/FinalizeUpgrade"
 )
 
 // AdminClient is the client API for Admin service.
@@ -76,6 +77,8 @@ type AdminClient interface {
 	RecordBackupEvent(ctx context.Context, in *RecordBackupEventRequest, opts ...grpc.CallOption) (*OperationResponse, error)
 	// TrustDisk lets a rebooted storage node vote although the peers that could verify its disk are down.
 	TrustDisk(ctx context.Context, in *TrustDiskRequest, opts ...grpc.CallOption) (*OperationResponse, error)
+	// FinalizeUpgrade raises the cluster version for good. It fails unless every process is up and supports the new one.
+	FinalizeUpgrade(ctx context.Context, in *FinalizeUpgradeRequest, opts ...grpc.CallOption) (*OperationResponse, error)
 }
 
 type adminClient struct {
@@ -256,6 +259,16 @@ func (c *adminClient) TrustDisk(ctx context.Context, in *TrustDiskRequest, opts 
 	return out, nil
 }
 
+func (c *adminClient) FinalizeUpgrade(ctx context.Context, in *FinalizeUpgradeRequest, opts ...grpc.CallOption) (*OperationResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(OperationResponse)
+	err := c.cc.Invoke(ctx, Admin_FinalizeUpgrade_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
@@ -294,6 +307,8 @@ type AdminServer interface {
 	RecordBackupEvent(context.Context, *RecordBackupEventRequest) (*OperationResponse, error)
 	// TrustDisk lets a rebooted storage node vote although the peers that could verify its disk are down.
 	TrustDisk(context.Context, *TrustDiskRequest) (*OperationResponse, error)
+	// FinalizeUpgrade raises the cluster version for good. It fails unless every process is up and supports the new one.
+	FinalizeUpgrade(context.Context, *FinalizeUpgradeRequest) (*OperationResponse, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -354,6 +369,9 @@ func (UnimplementedAdminServer) RecordBackupEvent(context.Context, *RecordBackup
 }
 func (UnimplementedAdminServer) TrustDisk(context.Context, *TrustDiskRequest) (*OperationResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method TrustDisk not implemented")
+}
+func (UnimplementedAdminServer) FinalizeUpgrade(context.Context, *FinalizeUpgradeRequest) (*OperationResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method FinalizeUpgrade not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -682,6 +700,24 @@ func _Admin_TrustDisk_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_FinalizeUpgrade_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FinalizeUpgradeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).FinalizeUpgrade(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_FinalizeUpgrade_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).FinalizeUpgrade(ctx, req.(*FinalizeUpgradeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -756,6 +792,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "TrustDisk",
 			Handler:    _Admin_TrustDisk_Handler,
+		},
+		{
+			MethodName: "FinalizeUpgrade",
+			Handler:    _Admin_FinalizeUpgrade_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

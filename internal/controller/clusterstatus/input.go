@@ -55,6 +55,8 @@ type Process struct {
 	Alarms  []*twinkvv1.Alarm
 	// Configuration is nil unless the process is live and admitted.
 	Configuration *controlpb.ProcessConfiguration
+	// HasQuarantinedStore is from the last report, however old.
+	HasQuarantinedStore bool
 	// Handovers have not expired. The oldest is first.
 	Handovers []Handover
 	// ContactAge is the time since the last message, or since the leader became ready if there is none.

@@ -32,6 +32,7 @@ func (in *Input) describeProcess(process *Process) *twinkvv1.NodeStatus {
 	result.StateId, result.LastContactMs = uint64(process.StateID), convertToMilliseconds(process.ContactAge)
 	result.MinClusterVersion = process.Configuration.GetMinClusterVersion()
 	result.MaxClusterVersion = process.Configuration.GetMaxClusterVersion()
+	result.HasQuarantinedStore = process.HasQuarantinedStore
 	isDown := result.Health == controlpb.HealthDown
 	if !isDown {
 		result.Alarms = process.Alarms

@@ -1,9 +1,11 @@
 package leader
 
 import (
-	"math"
+	"fmt"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/puvela/twinkv/internal/controller/consensus"
@@ -64,18 +66,15 @@ func (l *Leader) decideRelocations() *controlpb.Change {
 	return change
 }
 
-// decideClusterVersion raises the cluster version to the highest that every process supports. A process that does
-// not answer may have any binary, so it prevents that until it returns or is removed.
-func (l *Leader) decideClusterVersion() *controlpb.Change {
-	current, next := uint32(l.state.Topology.ClusterVersion), uint32(math.MaxUint8)
-	for _, node := range l.state.Topology.Nodes {
-		if node.State != topology.NodeRemoved {
-			next = min(next, l.findConfiguration(&node).GetMaxClusterVersion())
-		}
-		if next <= current {
-			return nil
-		}
+// finalizeUpgrade raises the cluster version to the highest that this binary supports. A process that does not answer
+// may have any binary, so it prevents that until it returns or is removed.
+func (l *Leader) finalizeUpgrade() (*controlpb.Change, string, error) {
+	current, next := uint32(l.state.Topology.ClusterVersion), uint32(l.options.Drift.GetSupportedVersions().Max)
+	if blocker := controlpb.FindUpgradeBlocker(l.buildStatus()); blocker != "" {
+		return nil, "", status.Error(codes.FailedPrecondition, blocker)
 	}
-	return l.addEvent(&controlpb.Change{ClusterVersion: next}, controlpb.EventNode,
-		"raised the cluster version from %d to %d", current, next)
+	if next == current {
+		return nil, fmt.Sprintf("the cluster version is already %d", current), nil
+	}
+	return &controlpb.Change{ClusterVersion: next}, fmt.Sprintf("raised the cluster version from %d to %d", current, next), nil
 }

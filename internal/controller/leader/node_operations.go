@@ -242,5 +242,5 @@ func (l *Leader) retireNodes(names []string, reason, confirmation string) (*cont
 	if err := l.checkMajoritiesWithout(retired, confirmation); err != nil {
 		return nil, "", err
 	}
-	return change, fmt.Sprintf("retired the disks of %s: %s", strings.Join(names, ", "), reason), nil
+	return change, fmt.Sprintf(controlpb.RetirementPrefix+"%s: %s", strings.Join(names, ", "), reason), nil
 }

@@ -37,6 +37,8 @@ func (l *Leader) planOperation(request proto.Message) (*controlpb.Change, string
 		return l.retireNodes(request.Names, request.Reason, request.ConfirmDataLoss)
 	case *twinkvv1.TrustDiskRequest:
 		return l.trustDisk(request)
+	case *twinkvv1.FinalizeUpgradeRequest:
+		return l.finalizeUpgrade()
 	case *twinkvv1.PlaceShardsRequest:
 		return l.placeShards(request)
 	case *twinkvv1.SetMaintenanceRequest:

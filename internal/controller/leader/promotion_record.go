@@ -29,9 +29,11 @@ func (l *Leader) clonePromotionState() *controlpb.PromotionState {
 
 // describePromotion returns the current verdict for the status, or nil.
 func (l *Leader) describePromotion() *twinkvv1.PromotionStatus {
-	described := failover.DescribePromotion(l.getPromotionRecord())
+	record := l.getPromotionRecord()
+	described := failover.DescribePromotion(record)
 	if described != nil {
-		described.UnexportedNodes = l.listUnexportedNodes()
+		described.UnexportedNodes, described.ExportedStores = l.listUnexportedNodes(), record.ExportedStores
+		described.ExportUnneeded = !hasAttestedDisks(record) && len(described.PossiblyMissingStateIds) == 0
 	}
 	return described
 }

@@ -49,12 +49,16 @@ func (l *Leader) needsExport(node *topology.Node, s *session) bool {
 		return true // No promoted node has reported the verdict yet.
 	case slices.Contains(record.ExportedStores, uint32(s.header.From)):
 		return false
-	case record.Report.Basis == failover.BasisAttested && len(record.Report.RestartedNodes) > 0:
+	case hasAttestedDisks(record):
 		return true // No state ID exposes a falsely attested disk. Only the export compares the logs.
 	default:
 		disprovesVerdict := l.amendForProcess(record, node, &s.header, "") != nil
 		return disprovesVerdict || len(failover.ListMissingStateIDs(record)) > 0
 	}
+}
+
+func hasAttestedDisks(record *controlpb.PromotionRecord) bool {
+	return record.Report.Basis == failover.BasisAttested && len(record.Report.RestartedNodes) > 0
 }
 
 func (l *Leader) listUnexportedNodes() (names []string) {

@@ -12,7 +12,7 @@ const maxSalvageDetailLength = 1000
 
 // planSalvageEvent returns a change that has no effect but its audit event.
 func planSalvageEvent(request *controlpb.RecordSalvageRequest) (*controlpb.Change, string, error) {
-	detail := fmt.Sprintf("salvage: confirmed the loss of %d records or ranges in shard %d: %.*s",
+	detail := fmt.Sprintf(controlpb.SalvagePrefix+"%d records or ranges in shard %d: %.*s",
 		len(request.Records), request.Shard, maxSalvageDetailLength, strings.Join(request.Records, ", "))
 	return &controlpb.Change{}, detail, nil
 }

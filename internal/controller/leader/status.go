@@ -69,7 +69,7 @@ func (l *Leader) describeProcess(node *topology.Node) *clusterstatus.Process {
 		process.StateID, process.Load, process.Conditions = s.header.StateID, s.report.Load, s.conditions
 		process.IsLive, process.IsAdmitted, process.IsUp = l.isFresh(s), s.isAdmitted, l.isUp(s)
 		process.Alarms, process.ContactAge = s.report.Alarms, l.now.Sub(cmp.Or(s.contact.GetInstant(), l.readyAt))
-		process.Handovers = l.pruneHandovers(s)
+		process.Handovers, process.HasQuarantinedStore = l.pruneHandovers(s), s.report.Disk.GetHasQuarantinedStore()
 		process.Incarnation, process.IsUnanswered = s.header.Incarnation, s.report.Unanswered
 	}
 	return process

@@ -1,9 +1,9 @@
 // Package version defines the cluster version, which selects the formats of frames, log records and commands.
 //
 // Each binary supports a Range of versions, and each process reports its Range to the controller leader. The
-// leader raises the persisted cluster version only when every process supports the new one, and never lowers
-// it. A process writes a format only when the cluster version has reached the version that introduced it.
-// Binaries whose ranges contain the cluster version can therefore run together, and replace each other.
+// leader raises the persisted cluster version on an operator's request, if every process supports the new one, and never
+// lowers it. A process writes a format only when the cluster version has reached the version that introduced it.
+// Binaries whose ranges contain the cluster version can therefore run together.
 //
 // To change a format, add a Version constant, make it Latest, write the new format only if the cluster version
 // is at least that constant, and keep reading the earlier format.
@@ -35,6 +35,14 @@ var ErrUnsupported = errors.New("unsupported cluster version")
 // DecodeStored returns the version at which stored data runs. Negotiated reads every format of Initial, whose
 // records have no version field, so such data runs at Negotiated.
 func DecodeStored(stored uint32) Version { return max(Version(min(stored, math.MaxUint8)), Negotiated) }
+
+// MakeFeatureError returns the refusal of a feature that needs a higher cluster version than actual.
+func MakeFeatureError(feature string, actual, required Version) error {
+	return fmt.Errorf("cluster version=%d, and %s needs at least %d: %s", actual, feature, required, UpgradeAdvice)
+}
+
+// UpgradeAdvice tells an operator how to raise the cluster version.
+const UpgradeAdvice = "upgrade every process, and run `twinkv upgrade finalize`"
 
 // Range is the versions from Min to Max, inclusive.
 type Range struct{ Min, Max Version }

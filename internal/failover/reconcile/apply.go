@@ -110,8 +110,8 @@ func (w *applyWindow) checkLegacyTransaction(transaction *Transaction) error {
 	mayDiverge := transaction.LastDiverged != 0 && !transaction.IsUnconditional
 	if isEarlier || mayDiverge || needsHeldWrites && !w.reapplier.AreWritesHeld() {
 		return fmt.Errorf("cluster version %d cannot check transaction=%d of shard=%d for conflicts; nothing is applied. "+
-			"Rejoin or remove the old site, upgrade every process, and apply again",
-			w.reapplier.GetClusterVersion(), transaction.Version, transaction.Shard)
+			"Rejoin or remove the old site, %s. Then apply again",
+			w.reapplier.GetClusterVersion(), transaction.Version, transaction.Shard, version.UpgradeAdvice)
 	}
 	return nil
 }

@@ -59,7 +59,7 @@ func (p *Partition) checkSalvage(shard base.ShardID) error {
 		return fmt.Errorf("this node does not lead a damaged replica of shard=%d", shard)
 	}
 	if p.topology.ClusterVersion < version.V3 {
-		return fmt.Errorf("a salvage needs cluster version %d: finish the upgrade", version.V3)
+		return version.MakeFeatureError("a salvage", p.topology.ClusterVersion, version.V3)
 	}
 	for _, member := range r.getMembers() {
 		progress, _ := r.group.GetProgress(member.ID)

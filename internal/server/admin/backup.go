@@ -138,7 +138,7 @@ func (s *backupService) ImportRequests(
 	}
 	err := s.awaitTarget(ctx, request.Target, func(done func(error)) {
 		if current := s.node.GetTopology().ClusterVersion; current < version.V3 {
-			done(status.Errorf(codes.Unavailable, "node has cluster version=%d, expected at least %d", current, version.V3))
+			done(status.Error(codes.Unavailable, version.MakeFeatureError("a restore or a revert", current, version.V3).Error()))
 			return
 		}
 		s.node.SubmitInTerm(request.MinTerm,

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/net/security"
 )
 
@@ -56,10 +57,21 @@ func (s *Service) forwardOperation(ctx context.Context, request proto.Message) (
 	return forwardRequest[*outcome](ctx, s, request)
 }
 
+// GetStatus adds the notices itself, because the controller leader may run an earlier binary.
+func (s *Service) GetStatus(ctx context.Context, request *twinkvv1.GetStatusRequest) (*twinkvv1.Status, error) {
+	current, err := forwardRequest[*twinkvv1.Status](ctx, s, request)
+	if err != nil {
+		return nil, err
+	}
+	current = proto.CloneOf(current) // The agent may retain the response.
+	current.Notices = controlpb.ListNotices(current)
+	return current, nil
+}
+
 // The following methods of twinkvv1.AdminServer only forward their request.
 
-func (s *Service) GetStatus(ctx context.Context, request *twinkvv1.GetStatusRequest) (*twinkvv1.Status, error) {
-	return forwardRequest[*twinkvv1.Status](ctx, s, request)
+func (s *Service) FinalizeUpgrade(ctx context.Context, request *twinkvv1.FinalizeUpgradeRequest) (*outcome, error) {
+	return s.forwardOperation(ctx, request)
 }
 
 func (s *Service) GetHistory(

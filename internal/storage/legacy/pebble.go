@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -16,10 +17,23 @@ import (
 	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
+const manifestPattern = "MANIFEST-*"
+
 // HasDatabase reports whether the directory path has a file of a Pebble database.
 func HasDatabase(path string) bool {
-	names, _ := fs.Glob(os.DirFS(path), "MANIFEST-*") // The pattern is valid.
+	names, _ := fs.Glob(os.DirFS(path), manifestPattern) // The pattern is valid.
 	return len(names) > 0
+}
+
+// RemoveEmptyDatabase deletes the files of an empty Pebble database in the directory path, and no others.
+func RemoveEmptyDatabase(path string) (err error) {
+	for _, pattern := range []string{"*.log", "LOCK", "OPTIONS-*", "marker.*", manifestPattern} {
+		names, _ := fs.Glob(os.DirFS(path), pattern) // The pattern is valid.
+		for _, name := range names {
+			err = errors.Join(err, os.Remove(filepath.Join(path, name)))
+		}
+	}
+	return err
 }
 
 // Database is an engine.Base that reads a Pebble database.
@@ -92,6 +106,19 @@ func (d *Database) ScanRecords(start, end []byte, visit func(engine.Cursor) bool
 		isValid = iterator.Next()
 	}
 	return classifyError(iterator.Close())
+}
+
+// EstimateUncompressedSize returns the size of the keys and values, including replaced ones that no compaction has dropped.
+func (d *Database) EstimateUncompressedSize() (size int64) {
+	levels, err := d.db.SSTables(pebble.WithProperties())
+	if err != nil { // A table is damaged.
+		metrics := d.db.Metrics()
+		return int64(metrics.BlobFiles.ReferencedValueSize) + metrics.Total().TablesSize
+	}
+	for _, table := range slices.Concat(levels...) {
+		size += int64(table.Properties.RawKeySize + table.Properties.RawValueSize) // That includes the values in blob files.
+	}
+	return size
 }
 
 // Close releases the files.

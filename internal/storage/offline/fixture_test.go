@@ -191,7 +191,9 @@ func TestStoreFixturesHoldEveryKey(t *testing.T) {
 		require.Equal(t, computeFixtureContents(), actual)
 
 		log := openLogDirectory(t, path)
-		database, err := statedir.OpenEngine(filepath.Join(path, datadir.StoreDirectory), log, engine.Options{})
+		storePath := filepath.Join(path, datadir.StoreDirectory)
+		require.NoError(t, statedir.ConvertStore(t.Context(), storePath, log, engine.Options{Logger: slog.New(slog.DiscardHandler)}))
+		database, err := statedir.OpenEngine(storePath, log, engine.Options{})
 		require.NoError(t, err)
 		defer database.Close()
 		machine, err := node.Open(loop.New(t.Context(), &lastFrameNetwork{}), log, database,

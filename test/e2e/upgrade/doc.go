@@ -1,3 +1,2 @@
-// Package upgrade tests this release against the data of each cluster version, and the servers and the client of
-// version 1.
+// Package upgrade tests this release against the data, the servers and the clients of each earlier cluster version.
 package upgrade

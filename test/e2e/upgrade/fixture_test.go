@@ -39,9 +39,13 @@ type storedValue struct {
 	Version uint64 `json:"version"`
 }
 
-// runOldBinary returns the standard output of a command that must succeed on the local cluster in directory.
 func runOldBinary(t *testing.T, directory string, arguments ...string) []byte {
-	command := exec.Command(*oldBinaryPath, arguments...)
+	return runBinary(t, *oldBinaryPath, directory, arguments...)
+}
+
+// runBinary returns the standard output of a command that must succeed on the local cluster in directory.
+func runBinary(t *testing.T, binaryPath, directory string, arguments ...string) []byte {
+	command := exec.Command(binaryPath, arguments...)
 	var stderr strings.Builder
 	command.Env, command.Stderr = append(command.Environ(), "TWINKV_CONFIG="+filepath.Join(directory, "client.toml")), &stderr
 	output, err := command.Output()

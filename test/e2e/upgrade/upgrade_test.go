@@ -2,6 +2,7 @@ package upgrade
 
 import (
 	"encoding/json"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -9,7 +10,6 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/client"
-	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/dev/devcluster"
 	"github.com/puvela/twinkv/test/e2e"
 )
@@ -37,12 +37,14 @@ func finishUpgrade(t *testing.T, f *e2e.Fixture, generation uint32, expected map
 		f.RunCommand("dr", "rejoin")
 	}
 	f.WaitForStatus(func(status *twinkvv1.Status) bool {
-		return status.Mode == "sync" && status.PromotionReady && len(status.Alarms) == 0 && status.ClusterVersion == uint32(version.Latest)
+		return status.Mode == "sync" && status.PromotionReady && len(status.Alarms) == 0
 	})
+	finalizeUpgrade(f)
 	f.RunCommand("verify")
 }
 
 func TestStoredClustersOpenWhole(t *testing.T) {
+	t.Parallel()
 	for name, generation := range generations {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -52,7 +54,19 @@ func TestStoredClustersOpenWhole(t *testing.T) {
 	}
 }
 
+func TestOfflineToolsReadPrimaryOfVersion1(t *testing.T) {
+	t.Parallel()
+	f, _ := loadFixture(t, "promoted")
+	require.NoError(t, f.Cluster.StartProcesses(t.Context(), devcluster.SiteWest))
+	f.WaitForStatus(func(status *twinkvv1.Status) bool { return status.ServingShardCount == shardCount })
+	firstPath, secondPath := filepath.Join(getDataPath(f), "east-1"), filepath.Join(getDataPath(f), "east-2")
+	require.Contains(t, f.RunCommand("inspect", firstPath, "--keys"), "east/17")
+	require.NotContains(t, f.RunCommand("dr", "reconcile", firstPath, secondPath), "east/", "the promotion has dropped no write")
+	require.NoFileExists(t, filepath.Join(firstPath, "store", "state", "engine.manifest"))
+}
+
 func TestOldClientWorksAfterFullStop(t *testing.T) {
+	t.Parallel()
 	for name, generation := range generations {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

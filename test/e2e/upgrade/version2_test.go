@@ -20,6 +20,7 @@ import (
 	"github.com/puvela/twinkv/internal/arbiter/arbiterpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/dev/devcluster"
 	"github.com/puvela/twinkv/internal/dev/link"
 	"github.com/puvela/twinkv/internal/storage/disk"
@@ -45,6 +46,8 @@ const (
 	counterKey = "counter"
 	// The promotion drops the writes of both keys, and a client then deletes tombstoneKey.
 	droppedKey, tombstoneKey = "dropped", "dropped-and-deleted"
+	// From cluster version 3 on, a revert has removed the write of revertedKey, which is also its request ID.
+	revertedKey = "reverted"
 )
 
 var version2Options = devcluster.Options{
@@ -83,9 +86,17 @@ func requireCounterReplay(t *testing.T, connected *client.Client) {
 }
 
 func scanValues(t *testing.T, f *e2e.Fixture) map[string]string {
+	return scanRoundValues(t, f.ConnectClient())
+}
+
+// scanRoundValues omits the keys of the load generator.
+func scanRoundValues(t *testing.T, connected *client.Client) map[string]string {
 	values := map[string]string{}
-	for key, stored := range scanContents(t, f) {
-		values[key] = stored.Value
+	for item, err := range connected.ScanAll(t.Context(), nil) {
+		require.NoError(t, err)
+		if key := string(item.Key); !strings.Contains(key, "bench/") {
+			values[key] = string(item.Value)
+		}
 	}
 	return values
 }
@@ -129,7 +140,8 @@ func visitPrimaryStore(t *testing.T, dataPath string, visit func(*offline.Store)
 	}))
 }
 
-func TestWriteVersion2Fixture(t *testing.T) {
+// The fixture has the cluster version of this binary, so it never replaces that of an earlier release.
+func TestWriteLatestFixture(t *testing.T) {
 	if !*writesFixtures {
 		t.Skip("-write-fixtures is not set")
 	}
@@ -145,6 +157,11 @@ func TestWriteVersion2Fixture(t *testing.T) {
 	f.RunCommand("dr", "promote")
 	writeFile(droppedExportName, f.RunCommand("dr", "reconcile", getPath("east-1"), getPath("east-2")))
 	f.RunCommand("delete", tombstoneKey)
+
+	f.RunCommand("snapshot", "create")
+	revertTime := time.Now().Format(time.RFC3339Nano)
+	f.RunCommand("put", revertedKey, "value", "--request-id", revertedKey)
+	f.RunCommand("revert", "--as-of", revertTime, "--prefix", revertedKey, "--confirm=dev", "--allow-partial-transactions")
 
 	writeRound(t, f, 0)
 	f.RunCommand("backup", getPath(fullBackupName))
@@ -162,7 +179,7 @@ func TestWriteVersion2Fixture(t *testing.T) {
 	encoded, err := json.Marshal(metadata)
 	require.NoError(t, err)
 	writeFile(metadataName, string(encoded))
-	archiveDataDirectories(t, f, version2Path)
+	archiveDataDirectories(t, f, fmt.Sprintf("testdata/failed-back-v%d.zip", version.Latest))
 }
 
 func extractVersion2Files(t *testing.T) (dataPath string, metadata fixtureMetadata) {
@@ -228,6 +245,7 @@ func TestVersion2ClusterOpensWhole(t *testing.T) {
 	require.Contains(t, f.RunCommand("history"), incrementalBackupName)
 	require.Contains(t, f.RunCommand("dr", "report"), "possible-data-loss")
 
+	finalizeUpgrade(f)
 	result := f.TryCommand("dr", "reconcile", "apply", filepath.Join(getDataPath(f), droppedExportName))
 	require.Equal(t, 5, result.ExitCode, result.Stderr)
 	require.Contains(t, result.Stdout, "key_changed", "key=%s must have a tombstone", tombstoneKey)

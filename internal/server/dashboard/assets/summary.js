@@ -65,7 +65,7 @@ export function renderSummary(status) {
   setChildren("source", `${status.stale ? "Last knowledge of" : "Reported by"} ${status.source}${observed}`);
   setChildren("other-dashboards");
   renderPromotion(status.promotion);
-  renderHeadline(status, [...status.degraded_reasons, status.operation, status.waiting_for && `waiting for ${status.waiting_for}`].filter(Boolean));
+  renderHeadline(status, [...status.degraded_reasons, status.operation, status.waiting_for && `waiting for ${status.waiting_for}`, ...status.notices].filter(Boolean));
   setFigures("summary-figures", {
     Mode: status.stale ? "unknown" : status.mode,
     "State ID": status.state_id ?? "unknown",

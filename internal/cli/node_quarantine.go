@@ -1,0 +1,118 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/config"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/ops/quarantine"
+	"github.com/puvela/twinkv/internal/ops/retry"
+	"github.com/puvela/twinkv/internal/storage/datadir"
+)
+
+// rebuildCheckTimeout covers the time that the controller needs to notice a stopped node, and its shards to do without it.
+const rebuildCheckTimeout = 10 * time.Second
+
+func init() { nodeSubcommands = append(nodeSubcommands, newNodeRebuildCommand, newNodePurgeCommand) }
+
+func newNodeRebuildCommand(globals *globalFlags) *cobra.Command {
+	command := &cobra.Command{
+		Use: "rebuild NAME", Short: "Quarantine the store of a stopped storage node, so that its next start copies all its shards", Args: cobra.ExactArgs(1),
+		Long: "Run it on the node's machine, with the cluster file. It deletes nothing, and fails unless both sites have every shard\n" +
+			"without this node. Until an upgrade is finalized, the earlier binary can then run the node again.",
+	}
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		file, self, err := globals.findStorageNode(arguments[0])
+		if err != nil {
+			return err
+		}
+		owner := datadir.Owner{ClusterName: file.Name, NodeID: uint16(self.ID)}
+		path, err := quarantine.MoveStoreAside(self.DataDirectory, owner, func() (cluster quarantine.Cluster, refusal error) {
+			deadline := time.Now().Add(rebuildCheckTimeout)
+			err := retry.PollUntil(command.Context(), progressInterval, func() (bool, error) {
+				cluster, refusal = globals.fetchQuarantineFacts(command.Context())
+				refusal = cmp.Or(refusal, cluster.CheckRebuild(self.Name))
+				return refusal == nil || time.Now().After(deadline), nil
+			})
+			return cluster, cmp.Or(refusal, err)
+		})
+		if err != nil {
+			return err
+		}
+		return globals.printResult(command, map[string]string{"quarantine_path": path}, func(t *table) {
+			t.addRow("moved the store to " + path + "; start " + self.Name + " to rebuild it")
+		})
+	}
+	return command
+}
+
+func newNodePurgeCommand(globals *globalFlags) *cobra.Command {
+	command := &cobra.Command{
+		Use: "purge NAME", Short: "Delete the quarantined stores of a storage node", Args: cobra.ExactArgs(1),
+		Long: "Run it on the node's machine, with the cluster file. It keeps a store that may hold the only copy of an acknowledged write.",
+	}
+	var confirmation string
+	addDataLossFlag(command, &confirmation, "delete stores that may hold the only copy of an acknowledged write")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		file, self, err := globals.findStorageNode(arguments[0])
+		if err != nil {
+			return err
+		}
+		var cluster quarantine.Cluster
+		if confirmation == "" {
+			cluster, err = globals.fetchQuarantineFacts(command.Context())
+		} else if confirmation != file.Name {
+			err = newUsageError("--confirm-data-loss=%q: this cluster is %q", confirmation, file.Name)
+		}
+		if err != nil {
+			return err
+		}
+		paths, err := quarantine.PurgeStores(self.DataDirectory, cluster, confirmation != "")
+		return errors.Join(err, globals.printResult(command, map[string][]string{"deleted_paths": append([]string{}, paths...)}, func(t *table) {
+			for _, path := range paths {
+				t.addRow("deleted " + path)
+			}
+		}))
+	}
+	return command
+}
+
+func (g *globalFlags) findStorageNode(name string) (*config.Cluster, *config.Node, error) {
+	file, path, err := g.loadClusterFile()
+	if err != nil {
+		return nil, nil, err
+	}
+	node := file.FindNode(name)
+	if node == nil || node.Role != topology.RoleStorage {
+		return nil, nil, newUsageError("%s has no [[node]] with name=%q", path, name)
+	}
+	return file, node, nil
+}
+
+func (g *globalFlags) fetchQuarantineFacts(ctx context.Context) (quarantine.Cluster, error) {
+	current, endpoints, err := g.fetchStatus(ctx)
+	if err != nil || current.Stale {
+		return quarantine.Cluster{}, err
+	}
+	connection, err := endpoints.Dial(endpoints.Addresses[0])
+	if err != nil {
+		return quarantine.Cluster{}, err
+	}
+	defer connection.Close()
+	ctx, cancel := context.WithTimeout(ctx, adminTimeout)
+	defer cancel()
+	shardMap, mapErr := twinkvv1.NewKVClient(connection).GetShardMap(ctx, &twinkvv1.GetShardMapRequest{Generation: math.MaxUint32})
+	history, err := twinkvv1.NewAdminClient(connection).GetHistory(ctx, &twinkvv1.GetHistoryRequest{})
+	if err = cmp.Or(mapErr, err); err != nil || history.Stale {
+		return quarantine.Cluster{}, err
+	}
+	return quarantine.Cluster{ID: base.ClusterID(shardMap.ClusterId), Status: current, Events: history.Events}, nil
+}

@@ -1,0 +1,96 @@
+package quarantine
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/storage/raftlog"
+)
+
+// Cluster is what a running cluster has just reported. Its zero value stands for an unreachable one.
+type Cluster struct {
+	ID     base.ClusterID
+	Status *twinkvv1.Status
+	// Events is the audit log, the oldest event first.
+	Events []*twinkvv1.AuditEvent
+}
+
+// harmlessAlarmKinds say nothing about the contents of a node's replicas.
+var harmlessAlarmKinds = []string{"config-drift", "incompatible-peer", "disk-low", "disk-full"}
+
+// checkCopies fails unless each site has a current replica of every shard. Only the node stoppedName may be down.
+func (c Cluster) checkCopies(stoppedName string) error {
+	status := c.Status
+	switch {
+	case status == nil || status.Stale:
+		return errors.New("no controller leader answers")
+	case status.AwaitingRejoin:
+		return fmt.Errorf("site %s has not rejoined", status.SecondarySite)
+	case status.Mode != base.ModeSync.String():
+		return fmt.Errorf("mode=%s, expected sync", status.Mode)
+	}
+	for _, node := range status.Nodes {
+		if node.Role != controlpb.RoleStorage || node.State == "removed" || node.Name == stoppedName {
+			continue
+		}
+		if node.Health != controlpb.HealthUp {
+			return fmt.Errorf("%s is %s, expected up", node.Name, node.Health)
+		}
+		for _, raised := range node.Alarms {
+			if !slices.Contains(harmlessAlarmKinds, raised.Kind) {
+				return fmt.Errorf("%s has the alarm %s", node.Name, raised.Kind)
+			}
+		}
+	}
+	if count := max(status.UnavailableShardCount, status.LaggingShardCount, status.BlockedShardCount, status.UnconfirmedShardCount); count > 0 {
+		return fmt.Errorf("%s without a confirmed current replica in each site", controlpb.FormatCount(count, "shard"))
+	}
+	return nil
+}
+
+// CheckRebuild fails unless the cluster has every acknowledged write in both sites without the node nodeName. The status
+// must show that node as down, so two stopped nodes cannot each count on the other.
+func (c Cluster) CheckRebuild(nodeName string) error {
+	if err := c.checkCopies(nodeName); err != nil {
+		return err
+	}
+	isDown := func(node *twinkvv1.NodeStatus) bool {
+		return node.Name == nodeName && node.Health == controlpb.HealthDown
+	}
+	if !slices.ContainsFunc(c.Status.Nodes, isDown) {
+		return fmt.Errorf("the status does not show %s as down", nodeName)
+	}
+	return nil
+}
+
+// checkPurge fails if the quarantined store with identity may hold the only copy of an acknowledged write. An identity
+// without a generation, as that of an unreadable log, counts as the oldest possible.
+func (c Cluster) checkPurge(identity raftlog.Identity) error {
+	if err := c.checkCopies(""); err != nil {
+		return err
+	}
+	generation, promotion := uint32(max(identity.Generation, 1)), c.Status.Promotion
+	isExported := promotion.GetExportUnneeded() || slices.Contains(promotion.GetExportedStores(), uint32(identity.Store))
+	switch {
+	case c.Status.UnsettledShardCount > 0:
+		return fmt.Errorf("the replicas of %s are still being rebuilt or moved", controlpb.FormatCount(c.Status.UnsettledShardCount, "shard"))
+	case identity.ClusterID != 0 && identity.ClusterID != c.ID:
+		return fmt.Errorf("it has cluster ID=%016x, expected %016x", identity.ClusterID, c.ID)
+	case generation+1 == c.Status.Generation && !isExported:
+		return errors.New("`twinkv dr reconcile` has not exported the writes that the promotion dropped")
+	case generation+1 != c.Status.Generation && generation != c.Status.Generation:
+		return fmt.Errorf("it has generation=%d, whose exports generation %d does not record", generation, c.Status.Generation)
+	case len(c.Events) > 0 && c.Events[0].StateId > uint64(max(identity.StateID, 1)):
+		return errors.New("it is older than the audit log")
+	}
+	for _, event := range c.Events {
+		if controlpb.IsLossEvent(event) && event.StateId >= uint64(identity.StateID) {
+			return fmt.Errorf("it may predate a confirmed loss (%.200s)", event.Detail)
+		}
+	}
+	return nil
+}

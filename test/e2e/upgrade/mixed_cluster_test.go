@@ -1,0 +1,129 @@
+package upgrade
+
+import (
+	"bytes"
+	"encoding/json"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/version"
+	"github.com/puvela/twinkv/internal/dev/devcluster"
+	"github.com/puvela/twinkv/internal/dev/devtest"
+	"github.com/puvela/twinkv/internal/dev/workload"
+	"github.com/puvela/twinkv/test/e2e"
+)
+
+var version2BinaryPath = flag.String("version2-binary", "", "absolute path of a twinkv executable of cluster version 2")
+
+// mixedCluster was created by the binary of cluster version 2. The commands and clients of its Fixture are this release's.
+type mixedCluster struct {
+	*e2e.Fixture
+	t *testing.T
+	// oldRelease and newRelease differ only in the binary with which they start a process.
+	oldRelease, newRelease *devcluster.Cluster
+}
+
+// startMixedCluster returns a cluster with round 0 of the writes, and with enough others that each node has flushed tables.
+func startMixedCluster(t *testing.T, nodeCount int) *mixedCluster {
+	if *version2BinaryPath == "" {
+		t.Skip("-version2-binary is not set")
+	}
+	t.Parallel()
+	f := e2e.Start(t, devcluster.Options{
+		BinaryPath: *version2BinaryPath, Directory: t.TempDir(), NodeCount: nodeCount, ShardCount: 16, CacheSize: 32 << 20,
+		Settings: topology.Settings{RecoverAfter: time.Second},
+	})
+	newRelease, err := devcluster.Open(f.Cluster.GetDirectory(), devtest.GetBinaryPath(t))
+	require.NoError(t, err)
+	c := &mixedCluster{Fixture: f, t: t, oldRelease: f.Cluster, newRelease: newRelease}
+	writeRound(t, f, 0)
+	for _, name := range c.listNames(devcluster.RoleStorage) {
+		for len(c.listStateFiles(name, "*.blob")) == 0 {
+			c.runOldCommand("bench", "--workload=unique-records", "--rate=2000", "--value-size=4000", "--duration=1s", "--verify=values")
+		}
+	}
+	c.WaitUntilSettled()
+	return c
+}
+
+func (c *mixedCluster) listNames(role devcluster.Role) (names []string) {
+	processes, err := c.Cluster.ListProcesses(devcluster.TargetAll)
+	require.NoError(c.t, err)
+	for _, process := range processes {
+		if process.Role == role {
+			names = append(names, process.Name)
+		}
+	}
+	return names
+}
+
+func (c *mixedCluster) getNodePath(name string) string {
+	return filepath.Join(getDataPath(c.Fixture), name)
+}
+
+func (c *mixedCluster) listStateFiles(name, pattern string) []string {
+	paths, err := filepath.Glob(filepath.Join(c.getNodePath(name), "store", "state", pattern))
+	require.NoError(c.t, err)
+	return paths
+}
+
+func (c *mixedCluster) runOldCommand(arguments ...string) string {
+	return string(runBinary(c.t, *version2BinaryPath, c.Cluster.GetDirectory(), arguments...))
+}
+
+// restartProcesses restarts one process at a time, with the binary of release.
+func (c *mixedCluster) restartProcesses(release *devcluster.Cluster, names ...string) {
+	for _, name := range names {
+		require.NoError(c.t, release.TerminateProcesses(c.Context, name))
+		c.startAndSettle(release, name)
+	}
+}
+
+func (c *mixedCluster) startAndSettle(release *devcluster.Cluster, name string) {
+	c.WaitForNode(name, func(node *twinkvv1.NodeStatus) bool { return node.Health != "up" })
+	require.NoError(c.t, release.StartProcesses(c.Context, name))
+	c.WaitForStatus(func(status *twinkvv1.Status) bool { return !status.Degraded })
+}
+
+// startBothLoads runs the mixed workload with the Go client of each release. The result stops them, and requires that
+// no operation has failed, no answer was wrong, and no write is missing.
+func (c *mixedCluster) startBothLoads() (verifyLoads func()) {
+	oldLoad := exec.CommandContext(c.Context, *version2BinaryPath, "bench", "--config", c.Cluster.GetClientConfigPath(),
+		"--workload=mixed", "--rate=200", "--duration=0", "--quiet", "-o", "json")
+	var stdout, stderr bytes.Buffer
+	oldLoad.Stdout, oldLoad.Stderr = &stdout, &stderr
+	require.NoError(c.t, oldLoad.Start())
+	newLoad := c.StartLoad(200)
+	return func() {
+		require.NoError(c.t, oldLoad.Process.Signal(os.Interrupt))
+		newReport, _ := newLoad.VerifyHistory()
+		require.NoError(c.t, oldLoad.Wait(), "%s", &stderr)
+		var oldReport workload.Report
+		require.NoError(c.t, json.Unmarshal(stdout.Bytes(), &oldReport))
+		for _, report := range []*workload.Report{&oldReport, newReport} {
+			c.t.Logf("write count=%d", report.WriteCount)
+			require.Positive(c.t, report.WriteCount)
+			require.Zero(c.t, report.ErrorCount, "%v", report.Errors)
+		}
+	}
+}
+
+func waitForNotice(f *e2e.Fixture, text string) {
+	require.Eventually(f.T, func() bool { return strings.Contains(f.TryCommand("status").Stdout, text) },
+		time.Minute, 100*time.Millisecond, "the status lacks %q", text)
+}
+
+func finalizeUpgrade(f *e2e.Fixture) {
+	waitForNotice(f, "every process supports cluster version 3")
+	require.Contains(f.T, f.RunCommand("upgrade", "finalize"), "raised the cluster version from 2 to 3")
+	f.WaitForStatus(func(status *twinkvv1.Status) bool { return status.ClusterVersion == uint32(version.V3) })
+}

@@ -1,0 +1,73 @@
+package upgrade
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/dev/devcluster"
+	"github.com/puvela/twinkv/internal/dev/link"
+	"github.com/puvela/twinkv/test/e2e"
+)
+
+var quarantineOptions = devcluster.Options{ShardCount: shardCount, Settings: topology.Settings{RecoverAfter: time.Second}}
+
+func requireNodeRefusal(f *e2e.Fixture, cause string, arguments ...string) {
+	f.RequireRefusal(1, cause, append([]string{"node", "--config", f.Cluster.GetClusterConfigPath()}, arguments...)...)
+}
+
+func TestRebuildRefusesSecondNode(t *testing.T) {
+	t.Parallel()
+	f := e2e.Start(t, quarantineOptions)
+	writeRound(t, f, 0)
+	requireNodeRefusal(f, "in use by another process", "rebuild", "west-1")
+	require.NoError(t, f.Cluster.TerminateProcesses(f.Context, "west-1"))
+	f.RunWithClusterFile("node", "rebuild", "west-1")
+	requireNodeRefusal(f, "west-1 is down", "purge", "west-1")
+	require.NoError(t, f.Cluster.KillProcesses(f.Context, "east-1"))
+	requireNodeRefusal(f, "the cluster may need", "rebuild", "east-1")
+	require.Len(t, listQuarantinedStores(t, f), 1)
+
+	require.NoError(t, f.Cluster.StartProcesses(f.Context, devcluster.TargetAll))
+	f.WaitUntilSettled()
+	waitForNotice(f, "quarantined stores remain on west-1:")
+	f.RunWithClusterFile("node", "purge", "west-1")
+	requireNoQuarantine(t, f)
+	f.WaitForStatus(func(status *twinkvv1.Status) bool { return len(status.Notices) == 0 })
+	require.Equal(t, computeContents(0), scanValues(t, f))
+}
+
+func TestPurgeKeepsUnexportedWrites(t *testing.T) {
+	t.Parallel()
+	f := e2e.Start(t, quarantineOptions)
+	require.NoError(t, f.Cluster.CutLink(f.Context, link.Cut{}))
+	f.RunCommand("put", droppedKey, "value")
+	require.NoError(t, f.Cluster.KillProcesses(f.Context, devcluster.SiteEast))
+	f.RunCommand("dr", "fence", "--confirm-primary-fenced=dev", "--no-evidence")
+	f.RunCommand("dr", "promote")
+	require.NoError(t, f.Cluster.HealLink(f.Context))
+	require.NoError(t, f.Cluster.StartProcesses(f.Context, devcluster.SiteEast))
+	f.RunCommand("dr", "rejoin", "--confirm-data-loss=dev")
+	f.WaitUntilSettled()
+	for _, name := range []string{"east-1", "east-2"} {
+		require.Eventually(t, func() bool { // The node keeps the store open for some time after its rejoin.
+			return strings.Contains(f.TryCommand("node", "purge", name, "--config", f.Cluster.GetClusterConfigPath()).Stderr, "has not exported")
+		}, time.Minute, 200*time.Millisecond)
+	}
+	paths, err := filepath.Glob(filepath.Join(getDataPath(f), "east-?", "quarantine-*"))
+	require.NoError(t, err)
+	require.Len(t, paths, 2)
+
+	f.RequireRefusal(2, `this cluster is "dev"`, "node", "purge", "east-2", "--confirm-data-loss=other", "--config", f.Cluster.GetClusterConfigPath())
+	f.RunWithClusterFile("node", "purge", "east-2", "--confirm-data-loss=dev")
+	require.NoDirExists(t, paths[1])
+	require.Contains(t, f.TryCommand("dr", "reconcile", paths[0]).Stdout, droppedKey)
+	f.WaitForStatus(func(status *twinkvv1.Status) bool { return len(status.Promotion.ExportedStores) > 0 })
+	f.RunWithClusterFile("node", "purge", "east-1")
+	require.NoDirExists(t, paths[0])
+}
