@@ -91,8 +91,9 @@ A later command with a condition or a request ID counts as undecidable, because 
 
 ## Open
 
-- A repair discards an unreadable range while a source is reachable. If that source dies in the same instant (seed 2488), the range needs a salvage.
-- A table block names a range, not its keys. If no other replica can read it, the range also takes the newer values within its bounds, which only a get of the right key would find.
+- A table block names a range, not its keys, and one block of a recent flush spans whole shards. The salvage first deleted all of that range, including values
+  which a get of the right key would find. The engine now lists the keys of the other blocks, and the salvage keeps each that the damaged table's filter excludes
+  or that has a newer record.
 - A replica beyond the retained log supplies no request IDs, and no keys once the history has expired.
 - Damage that arises between two steps of an undo leaves a part of the removal applied. The salvage lists the removal as skipped, and does not name those keys.
 - A command without a request ID, whose keys have all been replaced since, leaves no evidence of its outcome.

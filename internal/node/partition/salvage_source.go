@@ -18,10 +18,12 @@ func (p *Partition) SurveyReplica(shard base.ShardID, done func(*kv.Survey, erro
 		return
 	}
 	damagedRanges, firstApplied := p.repair.damagedRanges, r.group.GetAppliedMeta().EntryID
-	var unreadable kv.Loss
+	var unreadable, readable kv.Loss
 	var err error
 	p.submitStorageTask(env.QueueHistory, func() error {
-		unreadable, err = p.store.FindUnreadableRecords(shard, damagedRanges)
+		if unreadable, err = p.store.FindUnreadableRecords(shard, damagedRanges); err == nil {
+			readable, err = p.store.FindReadableRecords(shard, damagedRanges)
+		}
 		return nil
 	}, func() {
 		if err != nil || r.isRemoved {
@@ -31,6 +33,7 @@ func (p *Partition) SurveyReplica(shard base.ShardID, done func(*kv.Survey, erro
 		state, _ := p.store.GetShardState(shard)
 		survey := p.store.MakeSurvey(shard, r.group.GetAppliedMeta())
 		survey.Unreadable, survey.Entries = unreadable, slices.Clone(r.getUnappliedEntries(r.group.GetLastID().Index))
+		survey.Readable = readable
 		survey.IsStopped = !r.canApply() && state.Applied.EntryID == firstApplied && survey.GetApplied() == firstApplied
 		for _, keys := range damagedRanges {
 			survey.DamagedRanges = kv.MergeLosses(survey.DamagedRanges, p.store.ComputeRangeLoss(shard, keys))

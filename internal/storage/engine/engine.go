@@ -85,6 +85,9 @@ type Engine interface {
 	Flush() error
 	// TakeDamage does no I/O. It returns each of Damage.Keys once, and Damage.Ranges until their deletion is flushed.
 	TakeDamage() Damage
+	// ListIntactKeys returns the sorted keys of a range that have a record outside unreadable blocks, even a replaced one.
+	// A scan of the range may fail, but a Get of such a key succeeds unless the key may be in an unreadable block too.
+	ListIntactKeys(searched KeyRange) ([][]byte, error)
 	// NoteEntries tells the engine where the log has durably stored entries. It does no I/O.
 	NoteEntries(segment wal.SegmentNumber, entries []LoggedEntry)
 	// AdoptSegments makes the engine the owner of the segments that log has released. It does no I/O.

@@ -1,8 +1,11 @@
 package engine
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/internal/storage/table"
@@ -98,6 +101,31 @@ func (j *job) findDamagedBlocks(t *keyTable) error {
 		}
 	}
 	return nil
+}
+
+func (d *database) ListIntactKeys(searched KeyRange) (keys [][]byte, err error) {
+	current, kindIndex := d.captureState(false), d.getKindIndex(searched.Start)
+	defer current.releaseState()
+	var records iterator
+	addKeys := func(bounds KeyRange, layers []layer, runs runList) {
+		records.openSources(d.buffer, &d.options.Kinds[kindIndex], bounds, layers, runs)
+		for records.seekKey(bounds.Start); records.isValid(); records.advanceKey() {
+			keys = append(keys, bytes.Clone(records.getKey()))
+		}
+		err = cmp.Or(err, records.err)
+	}
+	addKeys(searched, current.layers[:], nil)
+	for _, r := range current.version.trees[kindIndex].runs {
+		intact := RangeSet{searched}
+		for _, t := range r.tables {
+			intact = intact.SubtractRanges(t.getDamagedRanges())
+		}
+		for _, part := range intact {
+			addKeys(part, nil, runList{r})
+		}
+	}
+	slices.SortFunc(keys, bytes.Compare)
+	return slices.CompactFunc(keys, bytes.Equal), err
 }
 
 func (d *database) addDamagedKeys(keys [][]byte) {

@@ -23,3 +23,15 @@ func (l Loss) subtractLoss(removed Loss) Loss {
 }
 
 func (l Loss) intersectLoss(other Loss) Loss { return l.subtractLoss(l.subtractLoss(other)) }
+
+// fillSingleKeyGaps joins the ranges that only one key separates.
+func (l Loss) fillSingleKeyGaps() (joined Loss) {
+	for _, next := range l {
+		if last := len(joined) - 1; last >= 0 && isSingleKey(engine.KeyRange{Start: joined[last].End, End: next.Start}) {
+			joined[last].End = next.End
+		} else {
+			joined = append(joined, next)
+		}
+	}
+	return joined
+}

@@ -31,7 +31,7 @@ func (m *merger) findPerformedWrites(entry *raft.Entry, decoded *command.Command
 		if m.getIndex(source) < entry.Index || m.hasReversal(entry.Index, m.getIndex(source)) {
 			continue
 		}
-		records, err := m.readRecords(source, ranges.subtractLoss(source.Unreadable))
+		records, err := m.readRecords(source, ranges.subtractLoss(source.unusable))
 		if err != nil {
 			return nil, false, err
 		}
@@ -49,7 +49,7 @@ func (m *merger) findPerformedWrites(entry *raft.Entry, decoded *command.Command
 		}
 		// An execution records its result in the period of the entry, which source must still have.
 		hasAllResults := source.record.clock.period-m.handle.clock.period < periodCount &&
-			len(slots.intersectLoss(source.Unreadable)) == 0
+			len(slots.intersectLoss(source.unusable)) == 0
 		if writes, isProven := evidence.evaluateResults(results, hasAllResults); isProven {
 			return writes, true, nil
 		}

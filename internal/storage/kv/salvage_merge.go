@@ -28,6 +28,8 @@ type SalvageSource struct {
 	ReplicaReader
 	// IsAdvancing is set if the replica will apply the whole log. Only EstimateLoss accepts such a source.
 	IsAdvancing bool
+	// unusable has the records that the replica cannot supply.
+	unusable Loss
 }
 
 // merger combines the replicas of a shard into the state that one of them, the target, will have after its entries.
@@ -94,6 +96,7 @@ func (m *merger) getIndex(source *SalvageSource) base.LogIndex {
 func (m *merger) mergeSources(sources []*SalvageSource, pending []raft.Entry) error {
 	applied := m.target.GetApplied()
 	for _, source := range sources {
+		source.unusable = source.Unreadable.subtractLoss(source.Readable)
 		if source.IsAdvancing || source.HasEntry(applied) {
 			m.linked = append(m.linked, source)
 		} else if source.GetApplied().Index < applied.Index {
@@ -118,7 +121,7 @@ func (m *merger) mergeSources(sources []*SalvageSource, pending []raft.Entry) er
 		}
 		entries = entries[count:]
 		m.adoptRecord(source)
-		if err := m.loadUnknownRecords(source, source.Unreadable, entries); err != nil {
+		if err := m.loadUnknownRecords(source, source.unusable, entries); err != nil {
 			return err
 		}
 	}
@@ -192,7 +195,7 @@ func (m *merger) loadUnchangedKeys(source *SalvageSource, entries []raft.Entry) 
 		}
 		unchanged = MergeLosses(unchanged, allUserKeys.subtractLoss(changed))
 	}
-	return m.loadUnknownRecords(source, MergeLosses(source.Unreadable, m.state.unknown.subtractLoss(unchanged)), entries)
+	return m.loadUnknownRecords(source, MergeLosses(source.unusable, m.state.unknown.subtractLoss(unchanged)), entries)
 }
 
 func (m *merger) readRecords(source *SalvageSource, ranges Loss) (records []storedItem, err error) {
@@ -218,11 +221,18 @@ func (m *merger) readRecords(source *SalvageSource, ranges Loss) (records []stor
 	return records, nil
 }
 
+// maxExactLossCount is the number of ranges above which a loss is listed together with the recovered keys between them.
+// Those keys are kept all the same.
+const maxExactLossCount = 100
+
 // computeLoss omits tombstones, whose loss only adds conflicts to a reconcile, and the slots
 // that dropUnknownRecords fills again.
 func (m *merger) computeLoss() Loss {
 	changed := MergeLosses(m.target.Unreadable, m.state.written.subtractLoss(MergeLosses(m.undecidedSlots)))
 	loss := changed.intersectLoss(m.state.unknown).intersectLoss(m.listPossibleRecords()).subtractLoss(allTombstones)
+	if len(loss) > maxExactLossCount {
+		loss = loss.fillSingleKeyGaps()
+	}
 	if m.state.isDiverged {
 		loss = append(loss, undoLoss)
 	}

@@ -26,6 +26,8 @@ func surveyStore(t *testing.T, store *Store, entries []raft.Entry) *SalvageSourc
 	require.NoError(t, err)
 	survey := store.MakeSurvey(0, image.GetMeta())
 	survey.Entries = entries[min(int(image.GetMeta().Index), len(entries)):]
+	survey.Readable, err = store.FindReadableRecords(0, store.TakeDamage().Ranges)
+	require.NoError(t, err)
 	survey.Unreadable, err = store.FindUnreadableRecords(0, store.TakeDamage().Ranges)
 	require.NoError(t, err)
 	return &SalvageSource{Survey: survey, ReplicaReader: image}

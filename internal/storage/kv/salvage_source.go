@@ -49,11 +49,38 @@ func (s *Store) FindUnreadableRecords(shard base.ShardID, damagedRanges []engine
 	return MergeLosses(loss), nil
 }
 
+// FindReadableRecords returns the records of shard within damagedRanges that can still be read one by one. An unreadable
+// block holds only a few of the keys in its range. It is safe on any goroutine.
+func (s *Store) FindReadableRecords(shard base.ShardID, damagedRanges []engine.KeyRange) (readable Loss, err error) {
+	// Like ReadExcerpt it uses a view, because the engine itself may still have an unreadable record in memory.
+	record, view := s.getCommitted(shard), s.engine.OpenView(shard)
+	defer view.Close()
+	var value []byte
+	for _, damaged := range damagedRanges {
+		for _, lost := range record.computeRangeLoss(record.keyspace, damaged) {
+			keys, err := s.engine.ListIntactKeys(record.makeEngineRange(lost))
+			if err != nil {
+				return nil, fmt.Errorf("shard=%d has damage whose keys are not located yet: %w", shard, err)
+			}
+			for _, key := range keys {
+				if value, _, err = view.Get(key, value[:0]); err == nil {
+					readable = append(readable, makeSingleKeyRange(findLossKey(key)))
+				} else if !errors.Is(err, ErrCorrupt) {
+					return nil, err
+				}
+			}
+		}
+	}
+	return MergeLosses(readable).subtractLoss(MergeLosses(record.discarded)), nil
+}
+
 // Survey describes one replica of a shard.
 type Survey struct {
 	Unreadable Loss
 	// DamagedRanges is the part of Unreadable that DiscardRange has yet to remove.
 	DamagedRanges Loss
+	// Readable is the result of FindReadableRecords, a part of DamagedRanges.
+	Readable Loss
 	// IsStopped is set if the replica applies no entries.
 	IsStopped bool
 	// Entries are the log after the applied entry, committed or not.
@@ -82,7 +109,7 @@ func (s *Survey) HasEntry(id raft.EntryID) bool {
 func (s *Survey) Encode() []byte {
 	buffer := codec.AppendUvarint(codec.AppendBytes(nil, s.record.appendTo(nil)), s.windowSeconds)
 	buffer = s.Unreadable.appendTerminated(codec.AppendBool(buffer, s.IsStopped))
-	return raft.AppendEntries(s.DamagedRanges.appendTerminated(buffer), s.Entries)
+	return raft.AppendEntries(s.Readable.appendTerminated(s.DamagedRanges.appendTerminated(buffer)), s.Entries)
 }
 
 // DecodeSurvey returns a Survey that aliases data.
@@ -90,7 +117,7 @@ func DecodeSurvey(data []byte) (*Survey, error) {
 	reader := codec.MakeReader(data)
 	record, err := decodeShardRecord(0, reader.ReadBytes())
 	survey := &Survey{record: record, windowSeconds: uint32(reader.ReadUvarint()), IsStopped: reader.ReadBool()}
-	survey.Unreadable, survey.DamagedRanges = readLoss(&reader), readLoss(&reader)
+	survey.Unreadable, survey.DamagedRanges, survey.Readable = readLoss(&reader), readLoss(&reader), readLoss(&reader)
 	survey.Entries = raft.ReadEntries(&reader, nil)
 	return survey, errors.Join(err, reader.Finish())
 }
