@@ -186,7 +186,8 @@ func (m *merger) loadUnknownRecords(source *SalvageSource, excluded Loss, entrie
 func (m *merger) loadUnchangedKeys(source *SalvageSource, entries []raft.Entry) error {
 	var unchanged Loss
 	for _, current := range m.linked {
-		if m.getIndex(current) != m.getIndex(m.target) {
+		// A replica that is about to apply an undo loses its history before the merge can read it.
+		if m.getIndex(current) != m.getIndex(m.target) || current.IsAdvancing && slices.ContainsFunc(current.Entries, NeedsHistory) {
 			continue
 		}
 		changed, err := current.ListChangedKeys(source.GetApplied(), source.record.Applied.Epoch)
