@@ -24,13 +24,19 @@ const (
 	// refreshInterval is the least time between two fetches of the shard map.
 	refreshInterval = 250 * time.Millisecond
 	refreshTimeout  = 2 * time.Second
+	// maxRefreshBackoff bounds the delay of a speculative fetch: one after a failed request, when no node has announced
+	// a newer map. Each fetch costs a handshake, and during an outage every client has failed requests.
+	maxRefreshBackoff = 8 * time.Second
+	// refreshHedgeDelay applies once there is a map. If fetches are slow because all clients fetch, more would not help.
+	refreshHedgeDelay = 700 * time.Millisecond
 )
 
 // refresher fetches the shard map whenever its Router asks.
 type refresher struct {
 	router    *router.Router
 	endpoints rpc.Endpoints
-	requests  chan struct{}
+	// announcements signals a request with a source, and failures one without.
+	announcements, failures chan struct{}
 	// source is the NodeID of a node with a newer map, or zero.
 	source     atomic.Uint32
 	cancel     context.CancelFunc
@@ -38,7 +44,7 @@ type refresher struct {
 }
 
 func newRefresher(endpoints rpc.Endpoints) *refresher {
-	return &refresher{endpoints: endpoints, requests: make(chan struct{}, 1)}
+	return &refresher{endpoints: endpoints, announcements: make(chan struct{}, 1), failures: make(chan struct{}, 1)}
 }
 
 // start fetches the first map, retrying until ctx ends, and then serves requestRefresh until stop.
@@ -53,18 +59,48 @@ func (r *refresher) start(ctx context.Context) error {
 		}
 	}
 	ctx, r.cancel = context.WithCancel(context.Background())
-	r.goroutines.Go(func() {
-		for {
+	r.endpoints.HedgeDelay = refreshHedgeDelay
+	r.goroutines.Go(func() { r.serveRequests(ctx) })
+	return nil
+}
+
+// serveRequests fetches an announced map at once. It delays a speculative fetch by a random part of a backoff, which
+// doubles while the failures continue and the map does not change.
+func (r *refresher) serveRequests(ctx context.Context) {
+	for backoff := refreshInterval; ; {
+		idleSince := time.Now()
+		select {
+		case <-ctx.Done():
+			return
+		case <-r.announcements:
+		case <-r.failures:
+			if time.Since(idleSince) > maxRefreshBackoff {
+				backoff = refreshInterval
+			}
 			select {
 			case <-ctx.Done():
 				return
-			case <-r.requests:
-				_ = r.fetchShardMap(ctx) // Requests that still fail ask again.
-				sleepFor(ctx, refreshInterval)
+			case <-r.announcements:
+			case <-time.After(backoff - rand.N(backoff*3/4)):
+				backoff = min(4*backoff, maxRefreshBackoff)
 			}
 		}
-	})
-	return nil
+		previous := r.router.GetTopology()
+		_ = r.fetchShardMap(ctx) // Requests that still fail ask again.
+		clearSignal(r.failures)
+		if r.router.GetTopology() != previous {
+			backoff = refreshInterval
+			clearSignal(r.announcements) // If a still newer map exists, the next response announces it again.
+		}
+		sleepFor(ctx, refreshInterval)
+	}
+}
+
+func clearSignal(signal <-chan struct{}) {
+	select {
+	case <-signal:
+	default:
+	}
 }
 
 func (r *refresher) stop() {
@@ -73,11 +109,13 @@ func (r *refresher) stop() {
 }
 
 func (r *refresher) requestRefresh(source base.NodeID) {
+	signal := r.failures
 	if source != 0 {
 		r.source.Store(uint32(source))
+		signal = r.announcements
 	}
 	select {
-	case r.requests <- struct{}{}:
+	case signal <- struct{}{}:
 	default:
 	}
 }
@@ -109,7 +147,9 @@ func (r *refresher) fetchShardMap(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()
 	var mismatch atomic.Pointer[error]
-	message, err := rpc.TryEndpoints(ctx, rpc.Endpoints{Addresses: r.listEndpoints(), TLS: r.endpoints.TLS}, func(ctx context.Context, connection *grpc.ClientConn) (*twinkvv1.ShardMap, error) {
+	endpoints := r.endpoints
+	endpoints.Addresses = r.listEndpoints()
+	message, err := rpc.TryEndpoints(ctx, endpoints, func(ctx context.Context, connection *grpc.ClientConn) (*twinkvv1.ShardMap, error) {
 		message, err := twinkvv1.NewKVClient(connection).GetShardMap(ctx, request)
 		if status.Code(err) == codes.InvalidArgument {
 			mismatch.Store(new(fmt.Errorf("cluster ID mismatch: the client has %s", status.Convert(err).Message())))

@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"net"
-	"time"
 
 	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/internal/core/base"
@@ -17,10 +16,6 @@ import (
 
 // maxForwardedSize bounds the bytes of the requests that a node is forwarding.
 const maxForwardedSize = 128 << 20
-
-// reportJitterPerNode spreads a forwarder's state reports. After a heal, all forwarders learn of the same state IDs at
-// once, and each report to each secondary node needs a TLS handshake.
-const reportJitterPerNode = 50 * time.Millisecond
 
 // forwarder is a Go client that uses the node's own topology, and reaches the node itself without a socket.
 type forwarder struct {
@@ -38,12 +33,6 @@ func newForwarder(self topology.Node, tlsSource security.ConfigSource, backend B
 		clientEnd, serverEnd := net.Pipe()
 		streams.AddConnection(serverEnd)
 		return clientEnd, nil
-	})
-	driver.SetReportJitter(func(target topology.Node) time.Duration {
-		if target.ID == self.ID {
-			return 0
-		}
-		return time.Duration(len(f.router.GetTopology().Nodes)) * reportJitterPerNode
 	})
 	f.router = router.New(router.Options{
 		Environment:        driver,

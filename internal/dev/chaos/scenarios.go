@@ -126,6 +126,8 @@ var Scenarios = []Scenario{
 
 	{Name: "overload", Summary: "Three times the peak load", Duration: 10 * time.Second, run: runOverload},
 	{Name: "reconnect", Summary: "2,000 connections close and open again at once, three times", Duration: 3 * time.Second, run: runReconnect},
+	{Name: "client-storm", Summary: "5,000 clients that retry at once go through a mode switch, a heal, a node restart and a promotion",
+		Duration: 3 * time.Second, configure: shortenHysteresis, run: runClientStorm},
 
 	{Name: "promote-sync", Summary: "The primary site is destroyed at the first instant of sync after a recovery: no data loss",
 		configure: shortenHysteresis, run: runPromotionInSync},

@@ -12,7 +12,7 @@ import (
 // OpenStream connects to the stream address of target. self is nil for a client that is not a server.
 func OpenStream(ctx context.Context, self *topology.Node, target topology.Node, source security.ConfigSource) (net.Conn, error) {
 	address := SelectAddress(self, &target, target.Addresses.Stream, target.Addresses.CrossSiteStream)
-	conn, err := ConnectTCP(ctx, address)
+	conn, err := connectWithInterval(ctx, address, streamConnectInterval)
 	if err != nil {
 		return nil, err
 	}

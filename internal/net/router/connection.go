@@ -19,9 +19,10 @@ const (
 	pingSweepCount        = int(timing.ClientPingAfter / sweepInterval)
 	fastFailureSweepCount = int(timing.ClientFastSilenceTimeout / sweepInterval)
 	failureSweepCount     = int(timing.ClientSilenceTimeout / sweepInterval)
-	// maxDialDoublingCount bounds the doubling of that limit, to 5.2 s, for a handshake that no Call waits
-	// for. With a fixed limit, a node whose handshakes are slow because of their number would never finish one.
-	maxDialDoublingCount = 3
+	// A handshake loses its Calls after failureSweepCount, but continues until dialSweepCount: if it is slow because the
+	// node has thousands, a new one would only add to them. Each timeout doubles that limit, up to 5.2 s.
+	dialSweepCount       = 2 * failureSweepCount
+	maxDialDoublingCount = 2
 
 	noDeadline time.Duration = math.MaxInt64
 )
@@ -34,7 +35,8 @@ type connection struct {
 	// poolIndex is the index in peer.pool.
 	poolIndex int
 	stream    Connection
-	// isEstablished is set once requests may have left. HandleHandshake sets it while it holds mutex.
+	// isEstablished is set once requests may have left. HandleHandshake sets it while it holds mutex, and sends the
+	// Calls that have waited.
 	isEstablished bool
 
 	mutex   sync.Mutex
@@ -66,12 +68,18 @@ func (c *connection) HandleHandshake(err error) {
 	}
 	c.mutex.Lock()
 	c.isEstablished = true
-	c.unansweredCount--
+	c.unansweredCount = len(c.calls)
 	c.silentSweepCount, c.dialDoublingCount = 0, 0
+	now := c.peer.router.getTime()
+	for _, tag := range slices.Sorted(maps.Keys(c.calls)) {
+		request := c.calls[tag].Request
+		request.Tag, request.Timeout = tag, max(c.calls[tag].deadline-now, time.Millisecond)
+		c.stream.SendRequest(request)
+	}
 	c.mutex.Unlock()
 }
 
-// HandleClose implements ConnectionHandler. It retries the connection's Calls in submission order.
+// HandleClose implements ConnectionHandler.
 func (c *connection) HandleClose(err error) {
 	c.mutex.Lock()
 	calls := c.calls
@@ -79,10 +87,15 @@ func (c *connection) HandleClose(err error) {
 	suspect := c.unansweredCount > 0
 	c.mutex.Unlock()
 	c.peer.forgetConnection(c.poolIndex, suspect)
+	c.retryCalls(calls, c.isEstablished, err)
+}
+
+// retryCalls retries calls, which the connection no longer owns, in submission order.
+func (c *connection) retryCalls(calls map[uint64]*Call, mayBeAppended bool, err error) {
 	cause := fmt.Errorf("node=%s: %w", c.peer.node.Name, err)
 	for _, tag := range slices.Sorted(maps.Keys(calls)) {
 		c.peer.getThrottle(calls[tag]).inFlightCount.Add(-1)
-		calls[tag].endAttempt(c.isEstablished)
+		calls[tag].endAttempt(mayBeAppended)
 		c.peer.router.retryCall(calls[tag], c.peer.node.ID, 0, cause)
 	}
 }
@@ -103,8 +116,11 @@ func (c *connection) sendCall(call *Call) bool {
 	c.earliestDeadline = min(c.earliestDeadline, call.deadline)
 	request := call.Request // Another goroutine may own call once mutex is released.
 	request.Tag = c.lastTag
+	isEstablished := c.isEstablished
 	c.mutex.Unlock()
-	c.stream.SendRequest(request)
+	if isEstablished {
+		c.stream.SendRequest(request)
+	}
 	c.peer.router.armSweep()
 	return true
 }
@@ -136,18 +152,19 @@ func (c *connection) checkProgress(now time.Duration) bool {
 	if !waiting || !c.stream.CheckSilence() {
 		c.silentSweepCount = 0
 	}
-	silentSweepCount, silenceLimit := c.silentSweepCount, failureSweepCount
-	if len(c.calls) == 0 {
-		silenceLimit <<= c.dialDoublingCount
-	} else if c.peer.writeThrottle.isActive(now) || c.peer.readThrottle.isActive(now) {
-		silenceLimit *= 2 // Sending every Call again would add to the overload.
-	} else if c.isEstablished && c.peer.router.allowsFastFailure(now) {
-		silenceLimit = fastFailureSweepCount
-	}
+	silentSweepCount, silenceLimit := c.silentSweepCount, c.getSilenceLimit(now)
 	expired := c.takeExpiredCalls(now)
+	var unsent map[uint64]*Call
+	if !c.isEstablished && c.calls != nil && (silentSweepCount == failureSweepCount || silentSweepCount > failureSweepCount && len(c.calls) > 0) {
+		unsent, c.calls = c.calls, map[uint64]*Call{}
+	}
 	c.mutex.Unlock()
 	for _, call := range expired {
 		c.peer.router.finishCall(call, nil, ErrTimeout)
+	}
+	if unsent != nil {
+		c.peer.suspectSlowDial()
+		c.retryCalls(unsent, false, errSilent)
 	}
 	if silentSweepCount == pingSweepCount {
 		c.stream.SendPing()
@@ -156,6 +173,22 @@ func (c *connection) checkProgress(now time.Duration) bool {
 		c.stream.Abort(errSilent)
 	}
 	return waiting
+}
+
+// getSilenceLimit returns the number of silent sweeps that end the connection. The caller holds mutex.
+func (c *connection) getSilenceLimit(now time.Duration) int {
+	switch {
+	case !c.isEstablished:
+		return dialSweepCount << c.dialDoublingCount
+	case len(c.calls) == 0:
+		return failureSweepCount
+	case c.peer.writeThrottle.isActive(now) || c.peer.readThrottle.isActive(now):
+		return 2 * failureSweepCount // Sending every Call again would add to the overload.
+	case c.peer.router.allowsFastFailure(now):
+		return fastFailureSweepCount
+	default:
+		return failureSweepCount
+	}
 }
 
 // allowsFastFailure reports whether timing.ClientFastSilenceTimeout applies. It does to the connections that fall silent

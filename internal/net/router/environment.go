@@ -34,7 +34,7 @@ type Timer interface {
 
 // Connection carries requests to one storage node.
 type Connection interface {
-	// SendRequest queues request. No request leaves before the handshake has succeeded. The parameter is a value
+	// SendRequest queues request. It is called only after the handshake has succeeded. The parameter is a value
 	// because a pointer would escape to the heap through the interface.
 	SendRequest(request command.Request)
 	// SendPing asks the node for a sign of liveness, which CheckSilence then reports.

@@ -10,8 +10,13 @@ import (
 	"github.com/puvela/twinkv/internal/core/topology"
 )
 
-// redialDelay separates the connection attempts to a suspected node.
-const redialDelay = timing.ClientRedialDelay
+// The delay between the connection attempts to a suspected node is 1/redialDivisor of the time since the suspicion,
+// within these bounds and less a random part. The clients of a node that returns therefore do not all dial at once.
+const (
+	minRedialDelay = timing.ClientRedialDelay
+	maxRedialDelay = timing.ClientMaxOutageBackoff
+	redialDivisor  = 4
+)
 
 // peer holds the connections to one storage node, which open on demand.
 type peer struct {
@@ -30,9 +35,9 @@ type peer struct {
 	writeThrottle, readThrottle throttle
 
 	// mutex serializes the stores to pool and suspected, and guards the fields below.
-	mutex        sync.Mutex
-	dialingCount int
-	nextRedial   time.Duration
+	mutex                   sync.Mutex
+	dialingCount            int
+	suspectedAt, nextRedial time.Duration
 	// dialDoublingCount counts the consecutive handshakes that timed out, up to maxDialDoublingCount.
 	dialDoublingCount int
 	closed            bool
@@ -108,10 +113,28 @@ func (p *peer) forgetConnection(index int, suspect bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if suspect {
-		p.suspected.Store(true)
-		p.nextRedial = p.router.getTime() + redialDelay
+		p.suspectLocked()
 	}
 	p.pool[index].Store(nil)
+}
+
+// suspectLocked marks the node as suspected and schedules the next connection attempt. The caller holds mutex.
+func (p *peer) suspectLocked() {
+	now := p.router.getTime()
+	if !p.suspected.Swap(true) {
+		p.suspectedAt = now
+	}
+	delay := min(max((now-p.suspectedAt)/redialDivisor, minRedialDelay), maxRedialDelay)
+	p.nextRedial = now + delay - p.router.options.Environment.DrawDuration(delay/4)
+}
+
+// suspectSlowDial marks the node as suspected, unless its handshakes have ended meanwhile.
+func (p *peer) suspectSlowDial() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.dialingCount > 0 {
+		p.suspectLocked()
+	}
 }
 
 // closePeers ends all connections of peers, which may contain nil. Their Calls are retried.

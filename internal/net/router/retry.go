@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
@@ -22,6 +23,12 @@ const (
 	// deadline checks. An election is over before this exceeds maxBackoff.
 	outageDivisor    = 16
 	maxOutageBackoff = timing.ClientMaxOutageBackoff
+	// Once no shard has served a Call for siteOutageAfter, all shards share one probe every siteProbeInterval. The probes
+	// at the surviving site are then proportional to the number of clients, and not to that of their waiting Calls.
+	siteOutageAfter   = timing.FailoverInterval
+	siteProbeInterval = timing.TickInterval
+	// maxRefreshDeferral covers the case that the only members which answer have an outdated topology too.
+	maxRefreshDeferral = 8 * timing.FailoverInterval
 )
 
 // retryQueues holds the Calls that wait for a leader. However many wait for one shard, only one of them,
@@ -30,6 +37,43 @@ type retryQueues struct {
 	router *Router
 	mutex  sync.Mutex
 	queues map[base.ShardID]*retryQueue
+	// failingSince is the time of the first probe since a Call was last served, or zero.
+	failingSince atomic.Int64
+	lastProbeAt  time.Duration
+	// leaderlessExpiry is ahead while nodes with no newer topology say that they know no reachable leader.
+	leaderlessExpiry atomic.Int64
+	// refreshDeferredAt is the time of the first request that admitRefresh has deferred, or zero.
+	refreshDeferredAt time.Duration
+}
+
+// admitRefresh reports whether a refusal should cause a request for the topology. A client that reaches a leaderless
+// shard's members needs none, because their answers announce a new one. The caller holds mutex.
+func (r *retryQueues) admitRefresh(now time.Duration) bool {
+	if now-r.refreshDeferredAt > 2*maxRefreshDeferral || r.refreshDeferredAt == 0 {
+		r.refreshDeferredAt = now
+	}
+	if int64(now) < r.leaderlessExpiry.Load() && now-r.refreshDeferredAt < maxRefreshDeferral {
+		return false
+	}
+	r.refreshDeferredAt = 0
+	return true
+}
+
+// observeService records that a node has served a Call.
+func (r *retryQueues) observeService() {
+	if r.failingSince.Load() != 0 {
+		r.failingSince.Store(0)
+	}
+}
+
+// admitProbe applies siteProbeInterval. The caller holds mutex.
+func (r *retryQueues) admitProbe(now time.Duration) bool {
+	r.failingSince.CompareAndSwap(0, int64(now))
+	if now-time.Duration(r.failingSince.Load()) >= siteOutageAfter && now-r.lastProbeAt < siteProbeInterval {
+		return false
+	}
+	r.lastProbeAt = now
+	return true
 }
 
 type retryQueue struct {
@@ -95,14 +139,18 @@ func (r *retryQueues) probeShard(shard base.ShardID, queue *retryQueue) {
 	expired := queue.takeExpiredCalls(queue.nextProbe)
 	// An unanswered probe may be waiting at a leader for the secondary site. Reads need not wait with it.
 	sendCount := len(queue.calls)
-	if wasRefused {
-		sendCount = min(1, sendCount)
+	if wasRefused && sendCount > 0 {
+		sendCount = 1
+		if !r.admitProbe(now) {
+			sendCount, queue.refused = 0, true
+		}
 	}
 	sent := slices.Clone(queue.calls[:sendCount])
 	clear(queue.calls[:sendCount])
 	queue.calls = queue.calls[sendCount:]
+	needsRefresh := wasRefused && r.admitRefresh(now)
 	r.mutex.Unlock()
-	if wasRefused {
+	if needsRefresh {
 		r.router.options.RequestRefresh(0)
 	}
 	for _, call := range expired {

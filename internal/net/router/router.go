@@ -17,6 +17,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/timing"
 )
 
 // maxHopCount bounds the attempts that follow each other without a backoff.
@@ -195,6 +196,7 @@ func (r *Router) handleResponse(call *Call, source base.NodeID, response *comman
 		return
 	}
 	if cause == nil && isCurrent {
+		r.retries.observeService()
 		if call.isProbe {
 			r.retries.releaseShard(call.Request.Shard)
 		}
@@ -241,6 +243,9 @@ func (r *Router) retryCall(call *Call, source, hint base.NodeID, cause error) {
 	call.hopCount++
 	r.observeRedirect(call.Request.Shard, source, hint)
 	followedHint := r.table.Load().redirectShard(call.Request.Shard, source, hint)
+	if !followedHint && (errors.Is(cause, errNotLeader) || errors.Is(cause, ErrNoMajority)) {
+		r.retries.leaderlessExpiry.Store(int64(r.getTime() + timing.FailoverInterval))
+	}
 	// A hint that names an unreachable node means that no election has taken place yet.
 	if call.hopCount < maxHopCount && (followedHint || hint == 0) {
 		r.dispatchCall(call, r.getTime())

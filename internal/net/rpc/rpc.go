@@ -19,9 +19,8 @@ import (
 
 const (
 	// maxResponseSize bounds a response message.
-	maxResponseSize = 256 << 20
-	// hedgeDelay is how long TryEndpoints waits for the running attempts before it starts more.
-	hedgeDelay = 100 * time.Millisecond
+	maxResponseSize   = 256 << 20
+	defaultHedgeDelay = 100 * time.Millisecond
 )
 
 // Endpoints are gRPC addresses of storage nodes, with the means to connect to any node of their cluster.
@@ -31,6 +30,8 @@ type Endpoints struct {
 	TLS security.ConfigSource
 	// AllowPlaintext permits addresses other than loopback without TLS.
 	AllowPlaintext bool
+	// HedgeDelay is how long TryEndpoints waits for the running attempts before it starts more. Zero means 100 ms.
+	HedgeDelay time.Duration
 	// DialOptions are added to those of Dial.
 	DialOptions []grpc.DialOption
 }
@@ -89,7 +90,7 @@ func ConnectAny(ctx context.Context, endpoints Endpoints) (*grpc.ClientConn, err
 }
 
 // TryEndpoints returns the first successful result of call, which must be idempotent. It tries endpoints
-// in order. A failure starts the next attempt at once, and each hedgeDelay without a result doubles the
+// in order. A failure starts the next attempt at once, and each HedgeDelay without a result doubles the
 // number of attempts, so a silent site delays the result only by the logarithm of its size.
 func TryEndpoints[T any](ctx context.Context, endpoints Endpoints, call func(context.Context, *grpc.ClientConn) (T, error)) (T, error) {
 	type outcome struct {
@@ -108,7 +109,7 @@ func TryEndpoints[T any](ctx context.Context, endpoints Endpoints, call func(con
 			}(endpoints.Addresses[startedCount])
 		}
 	}
-	hedgeTicker := time.NewTicker(hedgeDelay)
+	hedgeTicker := time.NewTicker(cmp.Or(endpoints.HedgeDelay, defaultHedgeDelay))
 	defer hedgeTicker.Stop()
 	startAttempts(1)
 	lastError := errors.New("the endpoint list is empty")

@@ -41,7 +41,7 @@ func (source ConfigSource) NewClientConn(conn net.Conn, address string) *tls.Con
 func (source ConfigSource) prepareClient(conn net.Conn, address string) (net.Conn, *tls.Config) {
 	config := source.MakeConfig(address)
 	dialed := &revalidatedConn{
-		Conn: conn, usage: x509.ExtKeyUsageServerAuth,
+		handshakeLimitedConn: limitHandshake(conn, dialingGroup), usage: x509.ExtKeyUsageServerAuth,
 		getRoots: func() *x509.CertPool { return source().RootCAs },
 	}
 	dialed.attachTo(config, config.RootCAs)

@@ -4,7 +4,6 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
-	"net"
 	"slices"
 	"sync"
 	"time"
@@ -17,7 +16,7 @@ const revalidationInterval = 2 * time.Second
 // handshake would refuse the remote certificate. Each side must check for itself: the holder of a withdrawn
 // certificate has no reason to close anything.
 type revalidatedConn struct {
-	net.Conn
+	*handshakeLimitedConn
 	// getRoots returns the authorities that are trusted now. It returns the same pool until they change.
 	getRoots func() *x509.CertPool
 	// usage is what the remote certificate must be valid for.
@@ -42,6 +41,7 @@ type revalidatedConn struct {
 func (c *revalidatedConn) attachTo(config *tls.Config, roots *x509.CertPool) {
 	verifyConnection := config.VerifyConnection
 	config.VerifyConnection = func(state tls.ConnectionState) error {
+		c.endHandshake()
 		if verifyConnection != nil {
 			if err := verifyConnection(state); err != nil {
 				return err
@@ -88,7 +88,7 @@ func (c *revalidatedConn) revalidateChain() {
 
 // Read names the certificate as the cause if the connection has closed itself.
 func (c *revalidatedConn) Read(buffer []byte) (int, error) {
-	size, err := c.Conn.Read(buffer)
+	size, err := c.handshakeLimitedConn.Read(buffer)
 	if err != nil {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
@@ -106,5 +106,5 @@ func (c *revalidatedConn) Close() error {
 		c.timer.Stop()
 	}
 	c.mutex.Unlock()
-	return c.Conn.Close()
+	return c.handshakeLimitedConn.Close()
 }

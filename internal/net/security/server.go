@@ -31,7 +31,7 @@ func (c *Credentials) prepareServer(conn net.Conn) (net.Conn, *tls.Config) {
 		return nil
 	}
 	accepted := &revalidatedConn{
-		Conn: conn, usage: x509.ExtKeyUsageClientAuth,
+		handshakeLimitedConn: limitHandshake(conn, conn.LocalAddr().String()), usage: x509.ExtKeyUsageClientAuth,
 		getRoots: func() *x509.CertPool { return c.getMaterial().roots },
 		onInvalid: func(name string, err error) {
 			c.logger.Info("closing a connection whose certificate is no longer valid", "name", name, "error", err)

@@ -33,6 +33,7 @@ type Server struct {
 	responseCounts  [command.CodeCount]atomic.Uint64
 	// acceptedScans and runningScans count node scans.
 	acceptedScans, runningScans *semaphore.Weighted
+	recentReports               recentReports
 
 	mutex       sync.Mutex
 	connections map[net.Conn]struct{} // Nil after Close.

@@ -6,6 +6,8 @@ import (
 	"io"
 	"math"
 	"net"
+	"slices"
+	"sync"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
@@ -15,6 +17,30 @@ import (
 // maxStateReportSize is the size of two varints: the generation and the state ID.
 const maxStateReportSize = 15
 
+// duplicateReportTag on a state report asks whether the node has confirmed the same report before. On a confirmation it
+// says so. A server that ignores the tag answers with zero, as every server does to a report with tag zero.
+const duplicateReportTag = 1
+
+// maxRecentReportCount exceeds the number of state IDs that clients report concurrently.
+const maxRecentReportCount = 8
+
+// recentReports holds the latest distinct reports that a Server has confirmed.
+type recentReports struct {
+	mutex   sync.Mutex
+	reports []command.StateReport
+}
+
+// addReport reports whether report was present already.
+func (r *recentReports) addReport(report command.StateReport) (isDuplicate bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if slices.Contains(r.reports, report) {
+		return true
+	}
+	r.reports = slices.Insert(r.reports[:min(len(r.reports), maxRecentReportCount-1)], 0, report)
+	return false
+}
+
 // StateReportStore is a Backend that keeps evidence for promotions.
 type StateReportStore interface {
 	// StoreStateReport returns once the node has stored or ignored the report.
@@ -22,26 +48,27 @@ type StateReportStore interface {
 }
 
 // SendStateReport delivers report over a new connection, and returns once the node has processed it. Closing
-// connection interrupts it.
-func SendStateReport(connection net.Conn, report command.StateReport) error {
+// connection interrupts it. isDuplicate means that the other nodes do not need this client's report urgently.
+func SendStateReport(connection net.Conn, report command.StateReport) (isDuplicate bool, err error) {
 	if err := ExchangeHello(connection, report.ClusterID); err != nil {
-		return err
+		return false, err
 	}
-	frame := codec.AppendUvarint(codec.AppendUvarint(appendHeader(nil, kindStateReport, 0), report.Generation), report.StateID)
+	frame := appendHeader(nil, kindStateReport, duplicateReportTag)
+	frame = codec.AppendUvarint(codec.AppendUvarint(frame, report.Generation), report.StateID)
 	if _, err := connection.Write(setPayloadSize(frame, 0)); err != nil {
-		return err
+		return false, err
 	}
 	for {
 		var data [headerSize]byte
 		if _, err := io.ReadFull(connection, data[:]); err != nil {
-			return err
+			return false, err
 		}
 		switch header := decodeHeader(data[:]); header {
 		case frameHeader{kind: kindPong}:
-		case frameHeader{kind: kindStateReport}:
-			return nil
+		case frameHeader{kind: kindStateReport}, frameHeader{kind: kindStateReport, tag: duplicateReportTag}:
+			return header.tag == duplicateReportTag, nil
 		default:
-			return fmt.Errorf("%w: frame kind=%d, expected the confirmation of a state report", codec.ErrMalformed, header.kind)
+			return false, fmt.Errorf("%w: frame kind=%d, expected the confirmation of a state report", codec.ErrMalformed, header.kind)
 		}
 	}
 }
@@ -65,13 +92,19 @@ func (s *session) readStateReport(header frameHeader) error {
 	if err := reader.Finish(); err != nil {
 		return err
 	}
+	isDuplicate := !s.canWrite // Every other node would discard the report too.
 	if store, isStore := s.server.backend.(StateReportStore); isStore && s.canWrite {
 		ctx, cancel := context.WithTimeout(context.Background(), s.server.transferTimeout)
 		defer cancel()
 		if err := store.StoreStateReport(ctx, report); err != nil {
 			return err
 		}
+		isDuplicate = s.server.recentReports.addReport(report)
 	}
-	s.writer.sendEmptyFrame(kindStateReport, 0)
+	var tag uint64
+	if isDuplicate && header.tag == duplicateReportTag {
+		tag = duplicateReportTag
+	}
+	s.writer.sendEmptyFrame(kindStateReport, tag)
 	return nil
 }
