@@ -79,13 +79,18 @@ type Client struct {
 	// requestCount is shared with the views that WithBothSites returns, as is requestIDPrefix.
 	requestCount     *atomic.Uint64
 	requireBothSites bool
+	// mergedPageSlots has an element for each running page of an ordered scan without a {tag}.
+	mergedPageSlots chan struct{}
 	// snapshot is nil unless the Client is a view that WithSnapshot returned.
 	snapshot *base.Snapshot
 }
 
 // NewEmbedded returns the Client with which a twinkv server forwards requests. Applications use [Connect].
 func NewEmbedded(requestRouter *router.Router) *Client {
-	return &Client{router: requestRouter, requestIDPrefix: rand.Text()[:requestIDPrefixSize], requestCount: new(atomic.Uint64)}
+	return &Client{
+		router: requestRouter, requestIDPrefix: rand.Text()[:requestIDPrefixSize], requestCount: new(atomic.Uint64),
+		mergedPageSlots: make(chan struct{}, maxConcurrentMergeCount),
+	}
 }
 
 // Connect fetches the shard map from any endpoint. It retries until ctx ends, for at most 10 seconds.

@@ -100,22 +100,22 @@ func (c *Client) readPage(ctx context.Context, scan *scanState) (ScanPage, error
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	deadline, _ := ctx.Deadline()
 	readItems := c.readShardPages
 	if scan.isMerged {
 		readItems = c.readMergedPage
 	}
 	scan.items, scan.size = nil, 0
-	if err := readItems(ctx, scan, min(maxScanDuration, time.Until(deadline)/2)); err != nil {
+	deadline, _ := ctx.Deadline()
+	if err := readItems(ctx, scan, deadline); err != nil {
 		return ScanPage{}, err
 	}
 	scan.query.After = bytes.Clone(scan.query.After) // The caller owns the items.
 	return scan.makePage(), nil
 }
 
-// readShardPages reads consecutive shards until the page is full or maxDuration has passed.
-func (c *Client) readShardPages(ctx context.Context, scan *scanState, maxDuration time.Duration) error {
-	start := time.Now()
+// readShardPages reads consecutive shards until the page is full or its time is up.
+func (c *Client) readShardPages(ctx context.Context, scan *scanState, deadline time.Time) error {
+	start, maxDuration := time.Now(), min(maxScanDuration, time.Until(deadline)/2)
 	// The window doubles, so that a dense prefix wastes few reads and a sparse one needs few round trips.
 	for window := 1; ; window = min(2*window, maxScanWindow) {
 		for _, call := range c.readShards(ctx, scan, min(window, scan.endShard-scan.shard)) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -21,6 +22,13 @@ const (
 	maxMergedItemCount = 128 * MaxScanLimit
 	maxMergedGrowth    = 8
 	maxMergedSize      = 32 << 20
+)
+
+// A node runs three merged pages at a time, so more than maxConcurrentMergeCount of one Client would only take each
+// other's positions in its queue. Further ones wait up to maxMergeWait.
+const (
+	maxConcurrentMergeCount = 6
+	maxMergeWait            = 2 * time.Second
 )
 
 const (
@@ -46,18 +54,37 @@ type orderedScan struct {
 	deadline time.Time
 	// lastKey, unless nil, is the inclusive end of the page.
 	lastKey []byte
+	// calls are the requests of this page so far.
+	calls []*groupCall
 }
 
-// readMergedPage reads one page of all shards. It sizes the next one to take at most maxDuration.
-func (c *Client) readMergedPage(ctx context.Context, scan *scanState, maxDuration time.Duration) (err error) {
+// acquireMergeSlot leaves at least half of the time until deadline for the page.
+func (c *Client) acquireMergeSlot(ctx context.Context, deadline time.Time) error {
+	select {
+	case c.mergedPageSlots <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return wrapError(ctx.Err())
+	case <-time.After(max(min(maxMergeWait, time.Until(deadline)/2), time.Millisecond)):
+		return newError(CodeOverloaded, fmt.Sprintf("the client is running %d other ordered scans without a {tag}", maxConcurrentMergeCount))
+	}
+}
+
+// readMergedPage reads one page of all shards. It sizes the next one to take a third of the timeout. A fixed duration
+// could be below that of visiting the shards of a busy cluster, and the pages would then never grow.
+func (c *Client) readMergedPage(ctx context.Context, scan *scanState, deadline time.Time) (err error) {
+	maxDuration := time.Until(deadline) / 3
+	if err := c.acquireMergeSlot(ctx, deadline); err != nil {
+		return err
+	}
+	defer func() { <-c.mergedPageSlots }()
 	start := time.Now()
 	limits := pageLimits{scan.mergedLimit, min(command.ComputePageSize(scan.mergedLimit), maxMergedSize)}
 	shards := make([]base.ShardID, c.GetShardCount())
 	for index := range shards {
 		shards[index] = base.ShardID(index)
 	}
-	ordered := &orderedScan{client: c, query: scan.query}
-	ordered.deadline, _ = ctx.Deadline()
+	ordered := &orderedScan{client: c, query: scan.query, deadline: deadline}
 	if limits.size > command.MaxPageSize {
 		if ordered.lastKey, err = ordered.estimateLastKey(ctx, shards, limits); err != nil {
 			return err
@@ -117,7 +144,13 @@ func (s *orderedScan) mergeShards(ctx context.Context, shards []base.ShardID, li
 		Limit: limits.itemCount, MaxSize: limits.size,
 		InitialWindow: maxScanWindow, MaxWindow: maxScanWindow, StartReads: s.startReads,
 	})
-	if err != nil && GetCode(err) == "" {
+	if err == nil {
+		return page, nil
+	}
+	for _, call := range s.calls { // The other nodes would still read their shards, at the expense of other scans.
+		call.Cancel(context.Canceled)
+	}
+	if GetCode(err) == "" {
 		return page, wrapError(err)
 	}
 	return page, err
@@ -144,6 +177,7 @@ func (s *orderedScan) startReads(reads []groupRead, lastKey []byte, results chan
 		call := &groupCall{scan: s, read: read, results: results}
 		call.Handler, call.Node = call, read.Source.Node
 		call.Request = command.Request{Shard: read.Source.Shards[0], Query: query, RequireBothSites: s.client.requireBothSites}
+		s.calls = append(s.calls, call)
 		s.client.submitCall(&call.Call, cmp.Or(time.Until(s.deadline), -1))
 	}
 }

@@ -114,6 +114,7 @@ func runReadFlood(t *trial) {
 	finished := t.finishLoad()
 	t.recordFigure("peak_reads_per_second", peak.ReadsPerSecond)
 	t.recordFigure("flood_reads_per_second", flood.ReadsPerSecond)
+	t.recordFigure("flood_read_p99_ms", float64(flood.ReadP99))
 	t.recordFigure("refused_read_count", float64(flood.Errors[client.CodeOverloaded].Count))
 	t.recordFigure("steady_p99_ms", finished.computeWriteP99(steadyFrom, steadyUntil))
 	t.recordFigure("flood_p99_ms", finished.computeWriteP99(steadyUntil, until))
@@ -125,5 +126,8 @@ func runReadFlood(t *trial) {
 		"failed_shard_count=%d %v", finished.FailedShardCount, finished.Errors)
 	t.checkRequirement("reads fail only as overloaded", finished.ErrorCount == finished.Errors[client.CodeOverloaded].Count,
 		"error_count=%d %v", finished.ErrorCount, finished.Errors)
-	t.checkRequirement("reads succeed during the flood", flood.ReadCount > 0, "read_count=%d", flood.ReadCount)
+	t.checkRequirement("the flood is served at 90% of the read peak", flood.ReadCount > 0 && flood.ReadsPerSecond >= 0.9*peak.ReadsPerSecond,
+		"%.0f of %.0f reads/s", flood.ReadsPerSecond, peak.ReadsPerSecond)
+	t.checkRequirement("the flood fails only as overloaded", flood.ErrorCount == flood.Errors[client.CodeOverloaded].Count,
+		"error_count=%d %v", flood.ErrorCount, flood.Errors)
 }

@@ -63,6 +63,9 @@ type Call struct {
 	// Node, unless zero, gets the only attempt.
 	Node base.NodeID
 
+	// nodeAttempt locates the attempt of a Call with a Node. Any goroutine may use it.
+	nodeAttempt atomic.Pointer[attemptID]
+
 	state    atomic.Uint32
 	deadline time.Duration // On Router.getTime's clock.
 	// hopCount counts the attempts since the Call was submitted or left a retry queue.
@@ -78,7 +81,18 @@ type Call struct {
 }
 
 // Cancel ends the Call with err unless it has ended. No attempt starts afterwards.
-func (c *Call) Cancel(err error) { c.deliverOutcome(nil, err) }
+// A Call with a Node is a scan of many shards, so that node is told to stop it.
+func (c *Call) Cancel(err error) {
+	c.deliverOutcome(nil, err)
+	if attempt := c.nodeAttempt.Swap(nil); attempt != nil {
+		attempt.connection.cancelScan(attempt.tag)
+	}
+}
+
+type attemptID struct {
+	connection *connection
+	tag        uint64
+}
 
 func (c *Call) deliverOutcome(response *command.Response, err error) {
 	state := c.state.Or(stateFinished)

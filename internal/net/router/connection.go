@@ -113,6 +113,9 @@ func (c *connection) sendCall(call *Call) bool {
 	c.peer.getThrottle(call).inFlightCount.Add(1)
 	c.lastTag++
 	c.calls[c.lastTag] = call
+	if call.Node != 0 {
+		call.nodeAttempt.Store(&attemptID{c, c.lastTag})
+	}
 	c.earliestDeadline = min(c.earliestDeadline, call.deadline)
 	request := call.Request // Another goroutine may own call once mutex is released.
 	request.Tag = c.lastTag
@@ -123,6 +126,17 @@ func (c *connection) sendCall(call *Call) bool {
 	}
 	c.peer.router.armSweep()
 	return true
+}
+
+// cancelScan asks the node to end the attempt with scanTag. The node answers both, and no Call awaits the second answer.
+func (c *connection) cancelScan(scanTag uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isEstablished && c.calls[scanTag] != nil {
+		c.unansweredCount++
+		c.lastTag++
+		c.stream.SendRequest(command.Request{Tag: c.lastTag, Query: command.MakeScanCancellation(scanTag)})
+	}
 }
 
 // Respond implements command.Responder.

@@ -55,6 +55,12 @@ func (p *peer) getThrottle(call *Call) *throttle {
 	return &p.writeThrottle
 }
 
+// shouldRefuse reports whether call exceeds this client's share of the node.
+func (p *peer) shouldRefuse(call *Call, now time.Duration) bool {
+	isFlooded := call.Request.Command == nil && p.readThrottle.inFlightCount.Load() >= maxInFlightReadCount
+	return isFlooded || p.getThrottle(call).shouldRefuse(now)
+}
+
 // checkAvailable reports whether the node may get requests. If not, it starts a handshake when one is due.
 func (p *peer) checkAvailable() bool {
 	if !p.suspected.Load() {

@@ -145,7 +145,7 @@ func (r *Router) dispatchCall(call *Call, now time.Duration) {
 			return
 		}
 		// Only a retry can tell whether an earlier attempt was applied, so it is never refused here.
-		if call.state.Load()&stateMayBeAppended == 0 && target.getThrottle(call).shouldRefuse(now) {
+		if call.state.Load()&stateMayBeAppended == 0 && target.shouldRefuse(call, now) {
 			r.finishCall(call, nil, ErrThrottled)
 			return
 		}

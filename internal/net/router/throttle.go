@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/timing"
 )
 
@@ -12,6 +13,9 @@ const (
 	// throttleDuration is how long a node's refusal limits the attempts in flight to it.
 	throttleDuration = timing.ClientThrottleDuration
 	minInFlightLimit = 32
+	// maxInFlightReadCount holds three of the largest batches, and is below what a node accepts. A node that is flooded
+	// with reads receives them no faster than it serves them, so it refuses none, and the excess would wait in the socket.
+	maxInFlightReadCount = 3 * command.MaxOperationCount
 	// answersPerIncrease raises the limit by an eighth per round trip, until the node refuses again.
 	answersPerIncrease = 8
 )

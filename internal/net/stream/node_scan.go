@@ -13,9 +13,6 @@ import (
 )
 
 const (
-	// Of the maxAcceptedScanCount node scans, only maxRunningScanCount hold pages. The others wait.
-	maxAcceptedScanCount = 256
-	maxRunningScanCount  = 3
 	// A node scan has from initialScanWindow to maxScanWindow unanswered requests at the Backend.
 	initialScanWindow = 32
 	maxScanWindow     = 1024
@@ -39,22 +36,17 @@ type nodeScan struct {
 
 // startNodeScan never blocks.
 func (s *Server) startNodeScan(ctx context.Context, request command.Request) {
-	if !s.acceptedScans.TryAcquire(1) {
+	id, timeout := scanID{request.Responder, request.Tag}, cmp.Or(request.Timeout, defaultScanTimeout)
+	scan := &nodeScan{backend: s.backend, request: request, deadline: time.Now().Add(timeout)}
+	ctx, cancel := context.WithDeadline(ctx, scan.deadline)
+	if !s.scans.admitScan(id, timeout, cancel) {
+		cancel()
 		request.Responder.Respond(request.Tag, &command.Response{Code: command.CodeOverloaded})
 		return
 	}
 	s.goroutines.Go(func() {
-		defer s.acceptedScans.Release(1)
-		scan := &nodeScan{backend: s.backend, request: request}
-		scan.deadline = time.Now().Add(cmp.Or(request.Timeout, defaultScanTimeout))
-		ctx, cancel := context.WithDeadline(ctx, scan.deadline)
 		defer cancel()
-		response := &command.Response{Code: command.CodeTimeout}
-		if s.runningScans.Acquire(ctx, 1) == nil {
-			defer s.runningScans.Release(1)
-			response = scan.mergeShards(ctx)
-		}
-		request.Responder.Respond(request.Tag, response)
+		request.Responder.Respond(request.Tag, s.scans.runScan(ctx, id, scan.mergeShards))
 	})
 }
 

@@ -31,9 +31,8 @@ type Server struct {
 	transferTimeout time.Duration
 	goroutines      sync.WaitGroup
 	responseCounts  [command.CodeCount]atomic.Uint64
-	// acceptedScans and runningScans count node scans.
-	acceptedScans, runningScans *semaphore.Weighted
-	recentReports               recentReports
+	scans           *scanQueue
+	recentReports   recentReports
 
 	mutex       sync.Mutex
 	connections map[net.Conn]struct{} // Nil after Close.
@@ -45,8 +44,7 @@ func NewServer(backend Backend, memory *semaphore.Weighted) *Server {
 		backend:         backend,
 		memory:          memory,
 		transferTimeout: defaultTransferTimeout,
-		acceptedScans:   semaphore.NewWeighted(maxAcceptedScanCount),
-		runningScans:    semaphore.NewWeighted(maxRunningScanCount),
+		scans:           newScanQueue(),
 		connections:     map[net.Conn]struct{}{},
 	}
 }

@@ -137,6 +137,11 @@ func (s *session) addRequest(header frameHeader, payload []byte) {
 		return
 	}
 	request, err := decodeRequest(header, payload)
+	if scanTag, isCancellation := request.Query.GetCanceledTag(); err == nil && isCancellation {
+		s.server.scans.cancelScan(scanID{s, scanTag})
+		s.Respond(header.tag, &command.Response{})
+		return
+	}
 	if err == nil {
 		err = command.ValidateRequest(&request, len(current.Layouts), &s.scratch)
 	}
