@@ -45,7 +45,7 @@ func (m meteredCredentials) ServerHandshake(rawConnection net.Conn) (net.Conn, c
 	if err != nil {
 		return nil, nil, err
 	}
-	return &meteredConnection{Conn: connection, memory: m.memory, frames: makeFrameScanner()}, caller, nil
+	return &meteredConnection{Conn: connection, memory: m.memory, streams: makeOpenStreams()}, caller, nil
 }
 
 func (m meteredCredentials) Clone() credentials.TransportCredentials {
@@ -56,11 +56,13 @@ func (m meteredCredentials) Clone() credentials.TransportCredentials {
 type meteredConnection struct {
 	net.Conn
 	memory *semaphore.Weighted
-	// frames belongs to the goroutine that reads. Only DATA frames are charged, because no request would release the
-	// bytes of headers, pings or window updates while another call keeps receivingCount above zero.
-	frames frameScanner
 
 	mutex sync.Mutex
+	// streams finds the DATA frames. Only they are charged, because no request would release the bytes of headers, pings
+	// or window updates while another call keeps receivingCount above zero.
+	streams openStreams
+	// streamedSize is the part of streams.totalSize that the handlers of running client streams have received.
+	streamedSize int64
 	// receivingCount is the number of calls whose request is incomplete, and receivedSize their bytes.
 	receivingCount, receivedSize int64
 	unsentSize                   int64
@@ -80,7 +82,9 @@ func (c *meteredConnection) RemoteAddr() net.Addr { return meteredAddress{c.Conn
 
 func (c *meteredConnection) Read(buffer []byte) (int, error) {
 	size, err := c.Conn.Read(buffer)
-	if !c.adjustUsage(0, int64(c.frames.countDataBytes(buffer[:size])), 0) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.adjustUsageLocked(0, c.streams.scanReceived(buffer[:size]), 0) {
 		return 0, newMemoryRefusal(int64(size))
 	}
 	return size, err
@@ -88,7 +92,10 @@ func (c *meteredConnection) Read(buffer []byte) (int, error) {
 
 func (c *meteredConnection) Write(buffer []byte) (int, error) {
 	size, err := c.Conn.Write(buffer)
-	c.adjustUsage(0, 0, -int64(size))
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.streams.scanSent(buffer[:size])
+	c.adjustUsageLocked(0, 0, -int64(size))
 	return size, err
 }
 
@@ -105,10 +112,24 @@ func (c *meteredConnection) Close() error {
 func (c *meteredConnection) adjustUsage(receivingCount, receivedSize, unsentSize int64) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	return c.adjustUsageLocked(receivingCount, receivedSize, unsentSize)
+}
+
+// adjustStreamedSize adds a request that a client stream has delivered, or subtracts all those of one that has ended.
+func (c *meteredConnection) adjustStreamedSize(size int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.streamedSize += size
+	c.adjustUsageLocked(0, -max(size, 0), 0)
+}
+
+func (c *meteredConnection) adjustUsageLocked(receivingCount, receivedSize, unsentSize int64) bool {
 	c.receivingCount += receivingCount
 	receivedSize = min(max(c.receivedSize+receivedSize, 0), c.receivingCount*maxMessageSize)
 	unsentSize = max(c.unsentSize+unsentSize, 0)
-	increase := max(receivedSize-unreservedSize, 0) + max(unsentSize-unreservedSize, 0) - c.reservedSize
+	// Beside a client stream, receivedSize keeps the requests of refused calls, whose streams have ended.
+	bufferedSize := min(receivedSize, c.streams.totalSize-c.streamedSize)
+	increase := max(bufferedSize-unreservedSize, 0) + max(unsentSize-unreservedSize, 0) - c.reservedSize
 	if c.closed || unsentSize > maxUnsentSize || increase > 0 && !c.memory.TryAcquire(increase) {
 		return false
 	}
@@ -255,20 +276,25 @@ func meterStreamCall(service any, stream grpc.ServerStream, info *grpc.StreamSer
 	call := stream.Context().Value(meteredCallKey{}).(*meteredCall)
 	defer call.releaseCall()
 	call.isClientStream.Store(info.IsClientStream)
-	return handler(service, meteredStream{stream, call})
+	metered := &meteredStream{ServerStream: stream, call: call}
+	defer func() { call.connection.adjustStreamedSize(-metered.streamedSize.Load()) }()
+	return handler(service, metered)
 }
 
 type meteredStream struct {
 	grpc.ServerStream
-	call *meteredCall
+	call         *meteredCall
+	streamedSize atomic.Int64
 }
 
-func (s meteredStream) RecvMsg(request any) error {
+func (s *meteredStream) RecvMsg(request any) error {
 	if err := s.ServerStream.RecvMsg(request); err != nil {
 		return err
 	}
 	if s.call.isClientStream.Load() {
-		s.call.connection.adjustUsage(0, -computeWireSize(request), 0)
+		size := computeWireSize(request)
+		s.streamedSize.Add(size)
+		s.call.connection.adjustStreamedSize(size)
 	} else { // The library returns the only request after the client has closed its direction.
 		s.call.finishReceiving(computeWireSize(request))
 	}

@@ -27,11 +27,11 @@ import (
 func TestIncompleteMessagesAreChargedToMemory(t *testing.T) {
 	const memorySize = 1 << 20
 	clientEnd, serverEnd := net.Pipe()
-	connection := &meteredConnection{Conn: serverEnd, memory: semaphore.NewWeighted(memorySize), frames: makeFrameScanner()}
+	connection := &meteredConnection{Conn: serverEnd, memory: semaphore.NewWeighted(memorySize), streams: makeOpenStreams()}
 	go func() {
-		_, _ = clientEnd.Write(appendFrame(make([]byte, http2PrefaceSize), http2DataFrameType, 8*memorySize))
+		_, _ = clientEnd.Write(appendFrame(makeOpenStream(), http2DataFrameType, 8*memorySize))
 	}()
-	_, err := io.CopyN(io.Discard, connection, http2PrefaceSize+http2FrameHeaderSize)
+	_, err := io.CopyN(io.Discard, connection, http2PrefaceSize+2*http2FrameHeaderSize)
 	require.NoError(t, err)
 
 	for range 3 {
@@ -116,4 +116,15 @@ func TestOpenStreamsRetainNoBufferMemory(t *testing.T) {
 		require.NoError(t, err)
 	}
 	require.True(t, node.memory.TryAcquire(maxBufferMemory))
+	node.memory.Release(maxBufferMemory)
+
+	// No handler receives these requests: one has no method, one is too large, and one is malformed for its method.
+	for _, refused := range []struct {
+		method    string
+		valueSize int
+	}{{"/absent/Method", 1 << 20}, {grpc_health_v1.Health_Check_FullMethodName, maxMessageSize}, {grpc_health_v1.Health_Check_FullMethodName, 1 << 20}} {
+		request := &twinkvv1.PutRequest{Key: []byte{0xff}, Value: make([]byte, refused.valueSize)}
+		require.Error(t, connection.Invoke(t.Context(), refused.method, request, &grpc_health_v1.HealthCheckResponse{}))
+	}
+	require.Eventually(t, func() bool { return node.memory.TryAcquire(maxBufferMemory) }, 5*time.Second, time.Millisecond)
 }

@@ -1,39 +1,96 @@
 package server
 
+import "encoding/binary"
+
+// These are from RFC 9113, sections 3.4, 4.1 and 6.
 const (
-	// The sizes of the client's connection preface and of a frame header, from RFC 9113, sections 3.4 and 4.1.
-	http2PrefaceSize     = 24
-	http2FrameHeaderSize = 9
-	http2DataFrameType   = 0
+	http2PrefaceSize      = 24
+	http2FrameHeaderSize  = 9
+	http2DataFrameType    = 0
+	http2HeadersFrameType = 1
+	http2ResetFrameType   = 3
+	http2EndStreamFlag    = 1
+	http2StreamIDMask     = 1<<31 - 1
 )
 
-// frameScanner follows the frame boundaries in the bytes that an HTTP/2 client sends. It validates nothing, because the
-// gRPC library parses the same bytes and closes the connection on an error.
-type frameScanner struct {
-	// header holds the first headerSize bytes of the next frame: a 24-bit payload length, and then the type.
-	header     [http2FrameHeaderSize]byte
-	headerSize int
-	// remainingSize is the unread part of the preface or of the current payload.
-	remainingSize int
-	isData        bool
+// http2Frame is the header of a frame, without its length.
+type http2Frame struct {
+	frameType, flags byte
+	streamID         uint32
 }
 
-func makeFrameScanner() frameScanner { return frameScanner{remainingSize: http2PrefaceSize} }
+// frameScanner follows the frame boundaries in one direction of an HTTP/2 connection. It validates nothing, because
+// the gRPC library parses the same bytes and closes the connection on an error.
+type frameScanner struct {
+	// header holds the first headerSize bytes of the next frame.
+	header     [http2FrameHeaderSize]byte
+	headerSize int
+	current    http2Frame
+	// remainingSize is the unread part of the preface or of the payload of current.
+	remainingSize int
+}
 
-// countDataBytes consumes the next bytes of the connection, and returns how many are in payloads of DATA frames.
-func (s *frameScanner) countDataBytes(input []byte) (dataSize int) {
+// scanFrames consumes the next bytes. It calls visit with zero for each header, and with the size of each part of a payload.
+func (s *frameScanner) scanFrames(input []byte, visit func(frame http2Frame, payloadSize int)) {
 	for len(input) > 0 {
 		size := min(s.remainingSize, len(input))
-		if s.isData {
-			dataSize += size
+		if size > 0 {
+			visit(s.current, size)
 		}
 		s.remainingSize -= size
 		copiedSize := copy(s.header[s.headerSize:], input[size:])
 		input = input[size+copiedSize:]
 		if s.headerSize += copiedSize; s.headerSize == http2FrameHeaderSize {
-			s.remainingSize = int(s.header[0])<<16 | int(s.header[1])<<8 | int(s.header[2])
-			s.headerSize, s.isData = 0, s.header[3] == http2DataFrameType
+			s.headerSize, s.remainingSize = 0, int(binary.BigEndian.Uint32(s.header[:])>>8)
+			s.current = http2Frame{s.header[3], s.header[4], binary.BigEndian.Uint32(s.header[5:]) & http2StreamIDMask}
+			visit(s.current, 0)
 		}
 	}
+}
+
+// openStreams counts the DATA bytes that a server has received on the streams of a connection that are still open. The
+// library holds no bytes of any other stream.
+type openStreams struct {
+	received, sent  frameScanner
+	highestStreamID uint32
+	sizesByStreamID map[uint32]int64
+	totalSize       int64
+}
+
+func makeOpenStreams() openStreams {
+	return openStreams{received: frameScanner{remainingSize: http2PrefaceSize}, sizesByStreamID: map[uint32]int64{}}
+}
+
+// scanReceived consumes the client's next bytes, and returns how many are in DATA payloads of open streams.
+func (s *openStreams) scanReceived(input []byte) (dataSize int64) {
+	s.received.scanFrames(input, func(frame http2Frame, payloadSize int) {
+		switch frame.frameType {
+		case http2HeadersFrameType:
+			if frame.streamID > s.highestStreamID {
+				s.highestStreamID, s.sizesByStreamID[frame.streamID] = frame.streamID, 0
+			}
+		case http2DataFrameType:
+			if size, isOpen := s.sizesByStreamID[frame.streamID]; isOpen && payloadSize > 0 {
+				s.sizesByStreamID[frame.streamID] = size + int64(payloadSize)
+				s.totalSize, dataSize = s.totalSize+int64(payloadSize), dataSize+int64(payloadSize)
+			}
+		case http2ResetFrameType:
+			s.closeStream(frame.streamID)
+		}
+	})
 	return dataSize
+}
+
+// scanSent consumes the server's next bytes. A gRPC server ends a stream with its trailers or a reset.
+func (s *openStreams) scanSent(output []byte) {
+	s.sent.scanFrames(output, func(frame http2Frame, _ int) {
+		if frame.frameType == http2ResetFrameType || frame.frameType == http2HeadersFrameType && frame.flags&http2EndStreamFlag != 0 {
+			s.closeStream(frame.streamID)
+		}
+	})
+}
+
+func (s *openStreams) closeStream(streamID uint32) {
+	s.totalSize -= s.sizesByStreamID[streamID]
+	delete(s.sizesByStreamID, streamID)
 }
