@@ -12,9 +12,11 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/net/router"
 	"github.com/puvela/twinkv/internal/net/rpc"
 	"github.com/puvela/twinkv/internal/net/shardmap"
@@ -86,7 +88,10 @@ func (r *refresher) serveRequests(ctx context.Context) {
 			}
 		}
 		previous := r.router.GetTopology()
-		_ = r.fetchShardMap(ctx) // Requests that still fail ask again.
+		// After a failure, requests that still fail ask again.
+		if !r.fetchOverStream(ctx) && r.fetchShardMap(ctx) != nil {
+			sleepFor(ctx, rand.N(refreshTimeout))
+		}
 		clearSignal(r.failures)
 		if r.router.GetTopology() != previous {
 			backoff = refreshInterval
@@ -165,6 +170,34 @@ func (r *refresher) fetchShardMap(ctx context.Context) error {
 		}
 		return err
 	}
+	return r.adoptShardMap(message)
+}
+
+// fetchOverStream asks the node that has announced a newer map, over the connection on which it did so. That needs no
+// handshake. It reports whether it succeeded.
+func (r *refresher) fetchOverStream(ctx context.Context) bool {
+	call := &queryCall{unfinished: newCountdown(1)}
+	if call.Node = base.NodeID(r.source.Load()); call.Node == 0 {
+		return false
+	}
+	call.Handler, call.Request = call, command.Request{Query: command.Query{Kind: command.QueryShardMap}, Timeout: refreshTimeout}
+	r.router.Submit(&call.Call)
+	select {
+	case <-ctx.Done():
+		return false
+	case <-call.unfinished.done:
+	}
+	var message twinkvv1.ShardMap
+	if len(call.page.Items) != 1 || proto.Unmarshal(call.page.Items[0].Value, &message) != nil {
+		return false
+	}
+	r.source.Store(0)
+	return r.adoptShardMap(&message) == nil
+}
+
+// adoptShardMap keeps the known placement if message has none.
+func (r *refresher) adoptShardMap(message *twinkvv1.ShardMap) (err error) {
+	known := r.router.GetTopology()
 	r.router.SetClusterMismatch(nil)
 	if known == nil || len(message.Layouts) > 0 {
 		if known, err = shardmap.DecodeTopology(message); err != nil {

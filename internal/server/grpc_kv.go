@@ -158,10 +158,7 @@ func (s *nodeKVService) GetShardMap(_ context.Context, request *twinkvv1.GetShar
 	if request.ClusterId != 0 && base.ClusterID(request.ClusterId) != current.ClusterID {
 		return nil, newRefusal(client.CodeInvalid, "cluster_id=%x, and this node belongs to cluster ID=%x", request.ClusterId, current.ClusterID)
 	}
-	response := &twinkvv1.ShardMap{
-		ClusterId: uint64(current.ClusterID), Generation: uint32(current.Generation), Version: current.Version,
-		MaxWriteStallMs: s.backend.GetSettings().MaxWriteStall.Milliseconds(),
-	}
+	response := describeShardMap(current, s.backend.GetSettings())
 	if router.IsNewer(current.Generation, current.Version, &topology.Topology{Generation: base.Generation(request.Generation), Version: request.Version}) {
 		shardmap.AddPlacement(response, current)
 	}

@@ -86,6 +86,7 @@ func Start(options Options) (*Server, error) {
 	}
 	s := &Server{options: options, memory: semaphore.NewWeighted(maxBufferMemory), limiter: limiter, streamListener: streamListener}
 	s.streams = stream.NewServer(options.Backend, s.memory)
+	s.streams.GetShardMap = (&shardMapCache{backend: options.Backend}).getEncodedMap
 	s.forwarder = newForwarder(options.Self, options.Credentials.GetConfigSource(), options.Backend, s.streams)
 	s.frontend = &frontend{
 		clients: s.forwarder, status: options.Backend, memory: s.memory, credentials: options.Credentials, logger: options.Logger,

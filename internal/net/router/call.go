@@ -81,7 +81,7 @@ type Call struct {
 }
 
 // Cancel ends the Call with err unless it has ended. No attempt starts afterwards.
-// A Call with a Node is a scan of many shards, so that node is told to stop it.
+// The node of a Call with a Node is told to stop its scan.
 func (c *Call) Cancel(err error) {
 	c.deliverOutcome(nil, err)
 	if attempt := c.nodeAttempt.Swap(nil); attempt != nil {

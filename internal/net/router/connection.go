@@ -252,6 +252,12 @@ func (r *Router) armSweep() {
 // sweepConnections repeats while any connection awaits an answer.
 func (r *Router) sweepConnections() {
 	r.sweepArmed.Store(false)
+	// In a starved process a sweep can outlast its interval. Overlapping ones would count that as silence.
+	if !r.sweepMutex.TryLock() {
+		r.armSweep()
+		return
+	}
+	defer r.sweepMutex.Unlock()
 	now := r.getTime()
 	for _, member := range r.table.Load().peers {
 		if member == nil {

@@ -57,6 +57,7 @@ type Router struct {
 	retries    retryQueues
 	sweepTimer Timer
 	sweepArmed atomic.Bool
+	sweepMutex sync.Mutex
 	// backoffExpiry ends the period that recordSilence starts. It is on the clock of getTime.
 	backoffExpiry atomic.Int64
 }

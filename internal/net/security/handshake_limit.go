@@ -1,19 +1,16 @@
 package security
 
 import (
-	"context"
 	"net"
 	"runtime"
 	"sync"
 	"sync/atomic"
-
-	"golang.org/x/sync/semaphore"
 )
 
 // dialingGroup is the key of handshakeSlots for all outgoing connections.
 const dialingGroup = ""
 
-// handshakeSlots maps dialingGroup, and each listening address, to a *semaphore.Weighted. They are separate so that
+// handshakeSlots maps dialingGroup, and each listening address, to a buffered channel. They are separate so that
 // the handshake of a peer never waits behind those of clients.
 var handshakeSlots sync.Map
 
@@ -24,27 +21,33 @@ var handshakeSlots sync.Map
 // A handshake holds its slot from the end of a read until its next read or write, so a slow remote side holds none.
 type handshakeLimitedConn struct {
 	net.Conn
-	slots               *semaphore.Weighted
+	slots               chan struct{}
 	holdsSlot, hasEnded atomic.Bool
+	// ended is closed when hasEnded is set.
+	ended chan struct{}
 }
 
 func limitHandshake(conn net.Conn, group string) *handshakeLimitedConn {
-	slots, _ := handshakeSlots.LoadOrStore(group, semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1))))
-	return &handshakeLimitedConn{Conn: conn, slots: slots.(*semaphore.Weighted)}
+	slots, _ := handshakeSlots.LoadOrStore(group, make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1)))
+	return &handshakeLimitedConn{Conn: conn, slots: slots.(chan struct{}), ended: make(chan struct{})}
 }
 
 func (c *handshakeLimitedConn) Read(buffer []byte) (int, error) {
 	c.releaseSlot()
 	size, err := c.Conn.Read(buffer)
-	if err == nil && !c.hasEnded.Load() {
-		_ = c.slots.Acquire(context.Background(), 1) // It fails only if the context ends.
-		c.holdsSlot.Store(true)
-		if c.hasEnded.Load() { // Close ran during the wait.
-			c.releaseSlot()
-			return 0, net.ErrClosed
-		}
+	if err != nil || c.hasEnded.Load() {
+		return size, err
 	}
-	return size, err
+	select {
+	case c.slots <- struct{}{}:
+		c.holdsSlot.Store(true)
+	case <-c.ended:
+	}
+	if c.hasEnded.Load() { // Close ran during the wait.
+		c.releaseSlot()
+		return 0, net.ErrClosed
+	}
+	return size, nil
 }
 
 func (c *handshakeLimitedConn) Write(data []byte) (int, error) {
@@ -59,12 +62,14 @@ func (c *handshakeLimitedConn) Close() error {
 
 // endHandshake exempts all later reads from the limit.
 func (c *handshakeLimitedConn) endHandshake() {
-	c.hasEnded.Store(true)
+	if !c.hasEnded.Swap(true) {
+		close(c.ended)
+	}
 	c.releaseSlot()
 }
 
 func (c *handshakeLimitedConn) releaseSlot() {
 	if c.holdsSlot.Load() && c.holdsSlot.Swap(false) {
-		c.slots.Release(1)
+		<-c.slots
 	}
 }

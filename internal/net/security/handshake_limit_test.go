@@ -7,7 +7,6 @@ import (
 	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/semaphore"
 )
 
 func TestHandshakeHoldsItsSlotOnlyWhileItComputes(t *testing.T) {
@@ -18,12 +17,12 @@ func TestHandshakeHoldsItsSlotOnlyWhileItComputes(t *testing.T) {
 		"verification":  (*handshakeLimitedConn).endHandshake,
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			slots, computing := semaphore.NewWeighted(1), make(chan *handshakeLimitedConn, 2)
+			slots, computing := make(chan struct{}, 1), make(chan *handshakeLimitedConn, 2)
 			for range cap(computing) {
 				local, remote := net.Pipe()
 				defer remote.Close()
 				go func() {
-					conn := &handshakeLimitedConn{Conn: local, slots: slots}
+					conn := &handshakeLimitedConn{Conn: local, slots: slots, ended: make(chan struct{})}
 					_, _ = io.CopyN(io.Discard, conn, 1)
 					computing <- conn
 				}()

@@ -25,6 +25,9 @@ type Backend interface {
 
 // Server is the server's end of all connections.
 type Server struct {
+	// GetShardMap, if set before the first connection, answers command.QueryShardMap.
+	GetShardMap func() []byte
+
 	backend Backend
 	// memory bounds the partly received frames and the unsent pages that exceed unreservedSize.
 	memory          *semaphore.Weighted

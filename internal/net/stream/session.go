@@ -137,9 +137,7 @@ func (s *session) addRequest(header frameHeader, payload []byte) {
 		return
 	}
 	request, err := decodeRequest(header, payload)
-	if scanTag, isCancellation := request.Query.GetCanceledTag(); err == nil && isCancellation {
-		s.server.scans.cancelScan(scanID{s, scanTag})
-		s.Respond(header.tag, &command.Response{})
+	if err == nil && s.answerStreamQuery(&request) {
 		return
 	}
 	if err == nil {

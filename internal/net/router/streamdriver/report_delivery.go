@@ -16,7 +16,7 @@ const (
 	reportTimeout = 5 * time.Second
 	// reportHedgeDelay is added to the backoff while the latest attempt is unanswered.
 	reportHedgeDelay = 200 * time.Millisecond
-	// The backoff doubles with each attempt: up to maxFirstPassBackoff while a node is untried, then up to maxReportBackoff.
+	// The backoff doubles with each attempt: up to maxFirstPassBackoff while a node is untried, then from there to maxReportBackoff.
 	minReportBackoff    = 10 * time.Millisecond
 	maxFirstPassBackoff = time.Second
 	maxReportBackoff    = 10 * time.Second
@@ -105,13 +105,15 @@ func (d *reportDelivery) drawDelay() time.Duration {
 func (d *reportDelivery) startAttempt(ctx context.Context, queueIndex int, results chan<- reportResult) {
 	target := d.queue[queueIndex]
 	d.queue = slices.Delete(d.queue, queueIndex, queueIndex+1)
-	maxBackoff := maxReportBackoff
 	if queueIndex < d.untriedCount {
 		d.untriedCount--
-		maxBackoff = maxFirstPassBackoff
 	}
 	d.runningCount++
-	d.backoff = min(max(2*d.backoff, minReportBackoff), maxBackoff)
+	if d.untriedCount > 0 {
+		d.backoff = min(max(2*d.backoff, minReportBackoff), maxFirstPassBackoff)
+	} else {
+		d.backoff = min(max(2*d.backoff, maxFirstPassBackoff), maxReportBackoff)
+	}
 	go func() {
 		isDuplicate, err := d.sendReport(ctx, target)
 		results <- reportResult{target, isDuplicate, err}

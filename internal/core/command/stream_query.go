@@ -2,9 +2,14 @@ package command
 
 import "encoding/binary"
 
-// queryCancelScan ends a node scan of the same connection. The stream server answers it, so it reaches no shard. A node
-// of cluster version 2 or earlier refuses it as invalid, and finishes the scan.
-const queryCancelScan QueryKind = 0x7f
+// The stream server answers these queries, so they reach no shard. A node of cluster version 2 or earlier refuses them
+// as invalid.
+const (
+	// QueryShardMap returns one item, whose value is an encoded twinkv.v1.ShardMap.
+	QueryShardMap QueryKind = 0x7e
+	// queryCancelScan ends a node scan of the same connection.
+	queryCancelScan QueryKind = 0x7f
+)
 
 // MakeScanCancellation returns the query that ends the node scan with scanTag.
 func MakeScanCancellation(scanTag uint64) Query {

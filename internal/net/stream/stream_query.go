@@ -1,0 +1,17 @@
+package stream
+
+import "github.com/puvela/twinkv/internal/core/command"
+
+// answerStreamQuery answers request if it concerns no shard, and reports whether it did.
+func (s *session) answerStreamQuery(request *command.Request) bool {
+	if scanTag, isCancellation := request.Query.GetCanceledTag(); isCancellation {
+		s.server.scans.cancelScan(scanID{s, scanTag})
+		s.Respond(request.Tag, &command.Response{})
+		return true
+	}
+	if request.Query.Kind == command.QueryShardMap && s.server.GetShardMap != nil {
+		s.Respond(request.Tag, &command.Response{Page: command.Page{Items: []command.Item{{Value: s.server.GetShardMap()}}}})
+		return true
+	}
+	return false
+}
