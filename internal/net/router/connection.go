@@ -19,10 +19,10 @@ const (
 	pingSweepCount        = int(timing.ClientPingAfter / sweepInterval)
 	fastFailureSweepCount = int(timing.ClientFastSilenceTimeout / sweepInterval)
 	failureSweepCount     = int(timing.ClientSilenceTimeout / sweepInterval)
-	// A handshake loses its Calls after failureSweepCount, but continues until dialSweepCount: if it is slow because the
-	// node has thousands, a new one would only add to them. Each timeout doubles that limit, up to 5.2 s.
-	dialSweepCount       = 2 * failureSweepCount
-	maxDialDoublingCount = 2
+	// A silent connection loses its Calls early, but stays open until closeSweepCount. If the node is only busy, the
+	// handshakes of thousands of new connections would keep it so. Each such closure doubles the limit, up to 5.2 s.
+	closeSweepCount       = 2 * failureSweepCount
+	maxCloseDoublingCount = 2
 
 	noDeadline time.Duration = math.MaxInt64
 )
@@ -45,16 +45,17 @@ type connection struct {
 	// earliestDeadline is a lower bound for calls.
 	earliestDeadline time.Duration
 	// unansweredCount includes the handshake and the attempts of expired Calls.
-	unansweredCount  int
-	silentSweepCount int
-	// dialDoublingCount is zero once the handshake has ended.
-	dialDoublingCount int
+	unansweredCount    int
+	silentSweepCount   int
+	closeDoublingCount int
+	// isEvacuated is set from the loss of the Calls until the next sign of liveness.
+	isEvacuated bool
 }
 
 // startConnection requires that the caller holds the mutex of owner.
 func startConnection(owner *peer, poolIndex int) *connection {
 	c := &connection{peer: owner, poolIndex: poolIndex,
-		calls: map[uint64]*Call{}, earliestDeadline: noDeadline, unansweredCount: 1, dialDoublingCount: owner.dialDoublingCount}
+		calls: map[uint64]*Call{}, earliestDeadline: noDeadline, unansweredCount: 1, closeDoublingCount: owner.closeDoublingCount}
 	// HandleHandshake, the first event, waits for the mutex of owner, so no event precedes this assignment.
 	c.stream = owner.router.options.Environment.OpenConnection(owner.node, owner.clusterID, c)
 	return c
@@ -62,14 +63,18 @@ func startConnection(owner *peer, poolIndex int) *connection {
 
 // HandleHandshake implements ConnectionHandler.
 func (c *connection) HandleHandshake(err error) {
-	c.peer.finishDial(err == nil, errors.Is(err, errSilent))
+	c.peer.finishDial(err == nil)
 	if err != nil {
 		return
 	}
 	c.mutex.Lock()
 	c.isEstablished = true
 	c.unansweredCount = len(c.calls)
-	c.silentSweepCount, c.dialDoublingCount = 0, 0
+	c.closeDoublingCount = 0
+	if c.silentSweepCount >= fastFailureSweepCount { // The next handshake would be slow too.
+		c.closeDoublingCount = maxCloseDoublingCount
+	}
+	c.silentSweepCount, c.isEvacuated = 0, false
 	now := c.peer.router.getTime()
 	for _, tag := range slices.Sorted(maps.Keys(c.calls)) {
 		request := c.calls[tag].Request
@@ -86,7 +91,7 @@ func (c *connection) HandleClose(err error) {
 	c.calls = nil
 	suspect := c.unansweredCount > 0
 	c.mutex.Unlock()
-	c.peer.forgetConnection(c.poolIndex, suspect)
+	c.peer.forgetConnection(c.poolIndex, suspect, errors.Is(err, errSilent))
 	c.retryCalls(calls, c.isEstablished, err)
 }
 
@@ -166,35 +171,38 @@ func (c *connection) checkProgress(now time.Duration) bool {
 	if !waiting || !c.stream.CheckSilence() {
 		c.silentSweepCount = 0
 	}
-	silentSweepCount, silenceLimit := c.silentSweepCount, c.getSilenceLimit(now)
-	expired := c.takeExpiredCalls(now)
-	var unsent map[uint64]*Call
-	if !c.isEstablished && c.calls != nil && (silentSweepCount == failureSweepCount || silentSweepCount > failureSweepCount && len(c.calls) > 0) {
-		unsent, c.calls = c.calls, map[uint64]*Call{}
+	silentSweepCount, isEstablished := c.silentSweepCount, c.isEstablished
+	expired, shouldClose := c.takeExpiredCalls(now), silentSweepCount >= closeSweepCount<<c.closeDoublingCount
+	hasRecovered := c.isEvacuated && silentSweepCount == 0 && c.calls != nil
+	var evacuated map[uint64]*Call
+	if hasRecovered {
+		c.isEvacuated = false
+	} else if silentSweepCount >= c.getSilenceLimit(now) && c.calls != nil && (!c.isEvacuated || len(c.calls) > 0) {
+		evacuated, c.calls, c.isEvacuated = c.calls, map[uint64]*Call{}, true
 	}
 	c.mutex.Unlock()
 	for _, call := range expired {
 		c.peer.router.finishCall(call, nil, ErrTimeout)
 	}
-	if unsent != nil {
-		c.peer.suspectSlowDial()
-		c.retryCalls(unsent, false, errSilent)
-	}
-	if silentSweepCount == pingSweepCount {
-		c.stream.SendPing()
-	} else if silentSweepCount >= silenceLimit {
+	switch {
+	case hasRecovered:
+		c.peer.endSuspicion()
+	case evacuated != nil:
 		c.peer.router.recordSilence(now)
+		c.peer.suspectSilentNode(isEstablished)
+		c.retryCalls(evacuated, isEstablished, errSilent)
+	case shouldClose:
 		c.stream.Abort(errSilent)
+	case silentSweepCount == pingSweepCount:
+		c.stream.SendPing()
 	}
 	return waiting
 }
 
-// getSilenceLimit returns the number of silent sweeps that end the connection. The caller holds mutex.
+// getSilenceLimit returns the number of silent sweeps after which the Calls are retried. The caller holds mutex.
 func (c *connection) getSilenceLimit(now time.Duration) int {
 	switch {
-	case !c.isEstablished:
-		return dialSweepCount << c.dialDoublingCount
-	case len(c.calls) == 0:
+	case !c.isEstablished || len(c.calls) == 0:
 		return failureSweepCount
 	case c.peer.writeThrottle.isActive(now) || c.peer.readThrottle.isActive(now):
 		return 2 * failureSweepCount // Sending every Call again would add to the overload.

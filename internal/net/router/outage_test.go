@@ -3,6 +3,7 @@ package router_test
 import (
 	"context"
 	"net"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -87,13 +88,26 @@ func TestRedialsSlowDownWhileANodeIsStopped(t *testing.T) {
 		time.Sleep(6 * time.Second)
 		require.Less(t, node.dialCount.Load(), int64(30), "a dial every 50 ms makes 120")
 		node.isStopped.Store(false)
-		requireSuccess(time.Second)
+		requireSuccess(1500 * time.Millisecond)
 	})
 }
 
 func TestSlowHandshakeIsNotRepeated(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		node := startSingleNode(t, time.Second)
+		node.scanAllShards(t)(1200 * time.Millisecond)
+		require.EqualValues(t, 1, node.dialCount.Load())
+	})
+}
+
+func TestPausedNodeKeepsItsConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := startSingleNode(t, 0)
+		pause := sync.OnceFunc(func() { time.Sleep(time.Second) })
+		node.answer = func(*command.Request) *command.Response {
+			pause()
+			return &command.Response{}
+		}
 		node.scanAllShards(t)(1200 * time.Millisecond)
 		require.EqualValues(t, 1, node.dialCount.Load())
 	})
@@ -107,8 +121,8 @@ func TestShardsShareProbesWhileNoneServes(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		previousCount := node.countAttempts()
 		time.Sleep(time.Second)
-		require.InDelta(t, 40, node.countAttempts()-previousCount, 25)
+		require.InDelta(t, 9, node.countAttempts()-previousCount, 6)
 		node.isLeaderless.Store(false)
-		requireSuccess(300 * time.Millisecond)
+		requireSuccess(700 * time.Millisecond)
 	})
 }

@@ -25,8 +25,8 @@ type peer struct {
 	clusterID     base.ClusterID
 	pool          []atomic.Pointer[connection]
 	nextPoolIndex atomic.Uint32
-	// suspected is set from a failure until the next handshake. A suspected node gets no requests: the
-	// kernel of a paused process would accept them, and their outcome would become unknown.
+	// suspected is set from a failure until the next handshake or answer. A suspected node gets no requests:
+	// the kernel of a paused process would accept them, and their outcome would become unknown.
 	suspected atomic.Bool
 	// handoverExpiry is not zero while first attempts bypass the node. From that time, on the clock of Router.getTime,
 	// a refusal by a successor ends the bypass.
@@ -38,9 +38,9 @@ type peer struct {
 	mutex                   sync.Mutex
 	dialingCount            int
 	suspectedAt, nextRedial time.Duration
-	// dialDoublingCount counts the consecutive handshakes that timed out, up to maxDialDoublingCount.
-	dialDoublingCount int
-	closed            bool
+	// closeDoublingCount counts the consecutive connections that were closed for silence.
+	closeDoublingCount int
+	closed             bool
 }
 
 func newPeer(router *Router, node topology.Node, clusterID base.ClusterID) *peer {
@@ -100,24 +100,23 @@ func (p *peer) openConnection(index int) *connection {
 }
 
 // finishDial records the end of a handshake.
-func (p *peer) finishDial(succeeded, timedOut bool) {
+func (p *peer) finishDial(succeeded bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.dialingCount--
-	if timedOut {
-		p.dialDoublingCount = min(p.dialDoublingCount+1, maxDialDoublingCount)
-	} else {
-		p.dialDoublingCount = 0
-	}
 	if succeeded {
 		p.suspected.Store(false)
 	}
 }
 
 // forgetConnection forgets a connection that has ended.
-func (p *peer) forgetConnection(index int, suspect bool) {
+func (p *peer) forgetConnection(index int, suspect, wasSilent bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.closeDoublingCount = min(p.closeDoublingCount+1, maxCloseDoublingCount)
+	if !wasSilent {
+		p.closeDoublingCount = 0
+	}
 	if suspect {
 		p.suspectLocked()
 	}
@@ -134,13 +133,19 @@ func (p *peer) suspectLocked() {
 	p.nextRedial = now + delay - p.router.options.Environment.DrawDuration(delay/4)
 }
 
-// suspectSlowDial marks the node as suspected, unless its handshakes have ended meanwhile.
-func (p *peer) suspectSlowDial() {
+// suspectSilentNode marks the node as suspected, unless the cause is a handshake that has ended meanwhile.
+func (p *peer) suspectSilentNode(isEstablished bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.dialingCount > 0 {
+	if isEstablished || p.dialingCount > 0 {
 		p.suspectLocked()
 	}
+}
+
+func (p *peer) endSuspicion() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.suspected.Store(false)
 }
 
 // closePeers ends all connections of peers, which may contain nil. Their Calls are retried.

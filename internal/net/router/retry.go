@@ -23,10 +23,12 @@ const (
 	// deadline checks. An election is over before this exceeds maxBackoff.
 	outageDivisor    = 16
 	maxOutageBackoff = timing.ClientMaxOutageBackoff
-	// Once no shard has served a Call for siteOutageAfter, all shards share one probe every siteProbeInterval. The probes
-	// at the surviving site are then proportional to the number of clients, and not to that of their waiting Calls.
-	siteOutageAfter   = timing.FailoverInterval
-	siteProbeInterval = timing.TickInterval
+	// Once no shard has served a Call for siteOutageAfter, all shards share one probe in each 1/siteOutageDivisor of that
+	// time, up to maxSiteProbeInterval. The probes at the surviving site are then proportional to the number of clients,
+	// and not to that of their waiting Calls.
+	siteOutageAfter      = timing.FailoverInterval
+	siteOutageDivisor    = 8
+	maxSiteProbeInterval = 8 * timing.TickInterval
 	// maxRefreshDeferral covers the case that the only members which answer have an outdated topology too.
 	maxRefreshDeferral = 8 * timing.FailoverInterval
 )
@@ -66,10 +68,13 @@ func (r *retryQueues) observeService() {
 	}
 }
 
-// admitProbe applies siteProbeInterval. The caller holds mutex.
+// admitProbe limits the probes of all shards together. The caller holds mutex.
 func (r *retryQueues) admitProbe(now time.Duration) bool {
-	r.failingSince.CompareAndSwap(0, int64(now))
-	if now-time.Duration(r.failingSince.Load()) >= siteOutageAfter && now-r.lastProbeAt < siteProbeInterval {
+	if r.failingSince.Load() == 0 || now-r.lastProbeAt > 2*siteOutageAfter { // An idle client knows of no outage.
+		r.failingSince.Store(int64(now))
+	}
+	outage := now - time.Duration(r.failingSince.Load())
+	if outage >= siteOutageAfter && now-r.lastProbeAt < min(outage/siteOutageDivisor, maxSiteProbeInterval) {
 		return false
 	}
 	r.lastProbeAt = now
