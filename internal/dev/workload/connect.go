@@ -21,6 +21,8 @@ type Pool struct {
 	ConnectionCount int
 	closers         []func()
 	endpoints       rpc.Endpoints
+	// requestedConnectionCount is the argument of Connect.
+	requestedConnectionCount int
 	// primaryNodes are the active storage nodes of the primary site.
 	primaryNodes []*twinkvv1.NodeStatus
 }
@@ -40,7 +42,7 @@ func Connect(ctx context.Context, endpoints rpc.Endpoints, connectionCount int) 
 	if err != nil {
 		return nil, err
 	}
-	pool := &Pool{endpoints: endpoints}
+	pool := &Pool{endpoints: endpoints, requestedConnectionCount: connectionCount}
 	for _, node := range status.Nodes {
 		if node.Site == status.PrimarySite && node.Role == "storage" && node.State == "active" {
 			pool.primaryNodes = append(pool.primaryNodes, node)

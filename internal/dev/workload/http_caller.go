@@ -16,8 +16,9 @@ import (
 	"github.com/puvela/twinkv/internal/server/jsonapi"
 )
 
-// maxHTTPConnectionCount bounds the connections to one server. Further calls wait for one.
-const maxHTTPConnectionCount = 16384
+// defaultHTTPConnectionCount bounds the connections to all servers together. Further calls wait for one. Without a
+// bound, one delay makes net/http dial for every waiting call, and the dials prolong the delay (journal/proxy.md).
+const defaultHTTPConnectionCount = 2048
 
 // httpCaller makes HTTP/1.1 calls, each on a connection of its own that later calls reuse.
 type httpCaller struct {
@@ -36,8 +37,8 @@ type keyDocument struct {
 	Min     *int64 `json:"min,omitempty"`
 }
 
-func connectHTTP(endpoints rpc.Endpoints, address string) (caller, error) {
-	transport := &http.Transport{MaxConnsPerHost: maxHTTPConnectionCount, MaxIdleConnsPerHost: maxHTTPConnectionCount, DisableCompression: true}
+func connectHTTP(endpoints rpc.Endpoints, address string, connectionCount int) (caller, error) {
+	transport := &http.Transport{MaxConnsPerHost: connectionCount, MaxIdleConnsPerHost: connectionCount, DisableCompression: true}
 	if endpoints.TLS == nil {
 		return &httpCaller{transport, "http://" + address}, nil
 	}

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,8 +32,8 @@ func ValidateInterface(name string, proxyAddresses []string, connectionCount int
 		return fmt.Errorf("--interface=%q: must be go, grpc or http", name)
 	case name == InterfaceGo && len(proxyAddresses) > 0:
 		return errors.New("--proxies requires --interface grpc or http")
-	case name != InterfaceGo && connectionCount > 0:
-		return fmt.Errorf("--connections=%d requires --interface go", connectionCount)
+	case name == InterfaceGRPC && connectionCount > 0:
+		return fmt.Errorf("--connections=%d requires --interface go or http", connectionCount)
 	default:
 		return rpc.Endpoints{Addresses: proxyAddresses}.Validate()
 	}
@@ -58,7 +59,10 @@ func (p *Pool) SelectInterface(name string, proxyAddresses []string) error {
 	if len(targets.Addresses) == 0 {
 		return errors.New("the status lists no active storage node in the primary site")
 	}
-	connect := connectHTTP
+	perServer := (cmp.Or(p.requestedConnectionCount, defaultHTTPConnectionCount)-1)/len(targets.Addresses) + 1
+	connect := func(endpoints rpc.Endpoints, address string) (caller, error) {
+		return connectHTTP(endpoints, address, perServer)
+	}
 	if name == InterfaceGRPC {
 		connect, targets.Addresses = connectGRPC, slices.Repeat(targets.Addresses, grpcConnectionCount)
 	}

@@ -18,6 +18,8 @@ const (
 	maxScanWait = 2 * time.Second
 	// scanHistoryCount is the number of scans over which their duration is smoothed.
 	scanHistoryCount = 8
+	// initialScanDuration is assumed before the first scan. It is that of 5,000 shards on a busy node.
+	initialScanDuration = 100 * time.Millisecond
 )
 
 // scanID identifies a node scan by its connection and its tag.
@@ -38,7 +40,10 @@ type scanQueue struct {
 }
 
 func newScanQueue() *scanQueue {
-	return &scanQueue{running: semaphore.NewWeighted(maxRunningScanCount), accepted: map[scanID]context.CancelFunc{}}
+	return &scanQueue{
+		running: semaphore.NewWeighted(maxRunningScanCount), accepted: map[scanID]context.CancelFunc{},
+		meanDuration: initialScanDuration,
+	}
 }
 
 // admitScan reports whether the caller must call runScan.
