@@ -5,11 +5,14 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"strconv"
 	"strings"
+	"time"
+
+	"github.com/valyala/fasthttp"
 
 	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/internal/net/rpc"
@@ -17,14 +20,15 @@ import (
 )
 
 // defaultHTTPConnectionCount bounds the connections to all servers together. Further calls wait for one. Without a
-// bound, one delay makes net/http dial for every waiting call, and the dials prolong the delay (journal/proxy.md).
+// bound, one delay makes the caller dial for every waiting call, and the dials prolong the delay (journal/proxy.md).
 const defaultHTTPConnectionCount = 2048
 
-// httpCaller makes HTTP/1.1 calls, each on a connection of its own that later calls reuse.
-type httpCaller struct {
-	transport *http.Transport
-	baseURL   string
-}
+// maxHTTPIdleDuration is below the time after which a server closes a connection that has sent no request.
+const maxHTTPIdleDuration = 5 * time.Second
+
+// httpCaller makes HTTP/1.1 calls, each on a connection of its own that later calls reuse. The client of net/http
+// would cost more CPU time than the server under test.
+type httpCaller struct{ pool *fasthttp.HostClient }
 
 // keyDocument is a condition or a write in the body of /v1/txn.
 type keyDocument struct {
@@ -38,34 +42,45 @@ type keyDocument struct {
 }
 
 func connectHTTP(endpoints rpc.Endpoints, address string, connectionCount int) (caller, error) {
-	transport := &http.Transport{MaxConnsPerHost: connectionCount, MaxIdleConnsPerHost: connectionCount, DisableCompression: true}
-	if endpoints.TLS == nil {
-		return &httpCaller{transport, "http://" + address}, nil
+	pool := &fasthttp.HostClient{
+		Addr: address, MaxConns: connectionCount, MaxConnWaitTimeout: defaultCallTimeout, MaxIdleConnDuration: maxHTTPIdleDuration,
+		Dial: func(address string) (net.Conn, error) { return net.DialTimeout("tcp", address, defaultCallTimeout) },
+		// A hidden repetition of a PUT would apply it twice, and a key may contain "//" or "..".
+		MaxIdemponentCallAttempts: 1, DisablePathNormalizing: true,
 	}
-	transport.TLSClientConfig = endpoints.TLS.MakeConfig(address)
-	return &httpCaller{transport, "https://" + address}, nil
+	if endpoints.TLS != nil {
+		pool.IsTLS, pool.TLSConfig = true, endpoints.TLS.MakeConfig(address)
+	}
+	return &httpCaller{pool}, nil
 }
 
-func (c *httpCaller) closeConnections() { c.transport.CloseIdleConnections() }
+func (c *httpCaller) closeConnections() { c.pool.CloseIdleConnections() }
 
-// sendRequest returns the body and the ETag of a response with status 200.
+// sendRequest returns the body and the ETag of a response with status 200. ctx must have a deadline.
 func (c *httpCaller) sendRequest(ctx context.Context, method, path string, header http.Header, body []byte) ([]byte, string, error) {
-	request, err := http.NewRequestWithContext(ctx, method, c.baseURL+path, bytes.NewReader(body))
-	if err != nil {
+	request, response := fasthttp.AcquireRequest(), fasthttp.AcquireResponse()
+	defer fasthttp.ReleaseRequest(request)
+	defer fasthttp.ReleaseResponse(response)
+	scheme := "http://"
+	if c.pool.IsTLS {
+		scheme = "https://"
+	}
+	request.SetRequestURI(scheme + c.pool.Addr + path)
+	request.Header.SetMethod(method)
+	for name, values := range header {
+		request.Header.Set(name, values[0])
+	}
+	request.SetBodyRaw(body)
+	deadline, _ := ctx.Deadline()
+	if err := c.pool.DoDeadline(request, response, deadline); err != nil {
 		return nil, "", err
 	}
-	request.Header = header
-	response, err := c.transport.RoundTrip(request)
-	if err != nil {
-		return nil, "", err
-	}
-	defer response.Body.Close()
-	if body, err = io.ReadAll(response.Body); err != nil || response.StatusCode == http.StatusOK {
-		return body, response.Header.Get("ETag"), err
+	if body = bytes.Clone(response.Body()); response.StatusCode() == http.StatusOK {
+		return body, string(response.Header.Peek("ETag")), nil
 	}
 	document := jsonapi.Error{CurrentVersion: new(uint64), CurrentValue: new(int64)}
 	if err := json.Unmarshal(body, &document); err != nil {
-		return nil, "", fmt.Errorf("decode a response with status=%d: %w", response.StatusCode, err)
+		return nil, "", fmt.Errorf("decode a response with status=%d: %w", response.StatusCode(), err)
 	}
 	return nil, "", &client.Error{
 		Code: document.Code, Outcome: document.Outcome, Message: document.Message,
