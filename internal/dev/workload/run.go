@@ -24,6 +24,10 @@ const (
 
 	// generatorRate is the load that one goroutine generates with ample slack, in operations per second.
 	generatorRate = 16_000
+	// Beyond baseGeneratorCount goroutines, each further one is for floodGeneratorRate. More would contend for the client,
+	// and take the processors from the goroutines that receive its answers.
+	baseGeneratorCount = 4
+	floodGeneratorRate = 400_000
 	// minPacingSleep bounds a generator's wake-ups per second. maxPacingSleep bounds its delay in stopping.
 	minPacingSleep = 100 * time.Microsecond
 	maxPacingSleep = 20 * time.Millisecond
@@ -169,7 +173,7 @@ func (r *Run) superviseLoad(ctx context.Context) {
 }
 
 func (r *Run) runGenerators(ctx context.Context) {
-	generatorCount := min(1+r.options.Rate/generatorRate, runtime.GOMAXPROCS(0))
+	generatorCount := min(1+r.options.Rate/generatorRate, baseGeneratorCount+r.options.Rate/floodGeneratorRate, runtime.GOMAXPROCS(0))
 	if r.options.Rate == 0 {
 		generatorCount, r.window = 1+runtime.GOMAXPROCS(0)/8, make(chan struct{}, r.options.Concurrency)
 	}

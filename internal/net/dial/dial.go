@@ -15,9 +15,7 @@ const (
 	// connectInterval is the time between connection attempts that get no answer. The kernel would
 	// wait 1 s, then 2 s, to repeat a lost SYN.
 	connectInterval = 100 * time.Millisecond
-	// streamConnectInterval replaces it for clients, of which thousands may be dialing the same node.
-	streamConnectInterval = 300 * time.Millisecond
-	connectTimeout        = time.Second
+	connectTimeout  = time.Second
 	// HandshakeTimeout bounds the preface, the TLS handshake and the verdicts.
 	HandshakeTimeout = 5 * time.Second
 	// FirstHandshakeTimeout applies to a peer dial until one has timed out. It keeps a handshake that
@@ -36,10 +34,6 @@ func SelectAddress(self, target *topology.Node, direct, crossSite string) string
 // ConnectTCP starts a connection attempt every connectInterval until one succeeds, one fails with an
 // error other than its timeout, or ctx ends.
 func ConnectTCP(ctx context.Context, address string) (*net.TCPConn, error) {
-	return connectWithInterval(ctx, address, connectInterval)
-}
-
-func connectWithInterval(ctx context.Context, address string, interval time.Duration) (*net.TCPConn, error) {
 	type attempt struct {
 		conn net.Conn
 		err  error
@@ -47,7 +41,7 @@ func connectWithInterval(ctx context.Context, address string, interval time.Dura
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results := make(chan attempt)
-	ticker := time.NewTicker(interval)
+	ticker := time.NewTicker(connectInterval)
 	defer ticker.Stop()
 	for {
 		go func() {

@@ -12,7 +12,7 @@ import (
 // OpenStream connects to the stream address of target. self is nil for a client that is not a server.
 func OpenStream(ctx context.Context, self *topology.Node, target topology.Node, source security.ConfigSource) (net.Conn, error) {
 	address := SelectAddress(self, &target, target.Addresses.Stream, target.Addresses.CrossSiteStream)
-	conn, err := connectWithInterval(ctx, address, streamConnectInterval)
+	conn, err := connectStream(ctx, address, self != nil)
 	if err != nil {
 		return nil, err
 	}
@@ -34,6 +34,19 @@ func OpenStream(ctx context.Context, self *topology.Node, target topology.Node, 
 		return nil, fmt.Errorf("stream handshake with %s: %w", address, err)
 	}
 	return stream, nil
+}
+
+// connectStream makes parallel attempts only for a server. Thousands of clients may be dialing the same node, and if that
+// makes connects slow, more of them would exhaust its backlog and their descriptors.
+func connectStream(ctx context.Context, address string, isServer bool) (*net.TCPConn, error) {
+	if isServer {
+		return ConnectTCP(ctx, address)
+	}
+	conn, err := (&net.Dialer{}).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return conn.(*net.TCPConn), nil
 }
 
 // RequestConnection performs the dialer's first step and reads the verdict. It returns conn, or TLS

@@ -28,7 +28,9 @@ type Driver struct {
 
 // New returns a Driver whose clock starts at zero.
 func New(dial DialFunc) *Driver {
-	return &Driver{stateReporter: stateReporter{dial: dial, deliveries: map[*reportDelivery]struct{}{}}, dial: dial, start: time.Now()}
+	d := &Driver{stateReporter: stateReporter{dial: dial, deliveries: map[*reportDelivery]struct{}{}}, dial: dial, start: time.Now()}
+	d.closing, d.startClosing = context.WithCancel(context.Background())
+	return d
 }
 
 // GetTime implements router.Environment.

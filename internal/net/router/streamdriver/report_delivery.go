@@ -14,8 +14,10 @@ import (
 const (
 	// reportTimeout bounds one attempt to deliver a state report.
 	reportTimeout = 5 * time.Second
-	// reportHedgeDelay is added to the backoff while the latest attempt is unanswered.
-	reportHedgeDelay = 200 * time.Millisecond
+	// reportHedgeDelay is added to the backoff while the latest attempt is unanswered. It is long because the likely cause
+	// is the other clients' reports. A closing client has only reportFlushTimeout, and uses flushHedgeDelay.
+	reportHedgeDelay = 3 * time.Second
+	flushHedgeDelay  = 100 * time.Millisecond
 	// The backoff doubles with each attempt: up to maxFirstPassBackoff while a node is untried, then from there to maxReportBackoff.
 	minReportBackoff    = 10 * time.Millisecond
 	maxFirstPassBackoff = time.Second
@@ -36,6 +38,8 @@ type reportDelivery struct {
 	cancel context.CancelFunc
 	// reachableNodes receives a node that has just accepted a connection, with its current addresses.
 	reachableNodes chan topology.Node
+	// closing is closed when the Driver starts to close.
+	closing <-chan struct{}
 	// markFlushed is called once every node has been tried, or another client is known to be delivering the report.
 	markFlushed func()
 
@@ -43,7 +47,7 @@ type reportDelivery struct {
 	// queue has the unconfirmed nodes that have no running attempt. Its first untriedCount nodes have had none.
 	queue                      []topology.Node
 	untriedCount, runningCount int
-	backoff                    time.Duration
+	backoff, hedgeDelay        time.Duration
 	// isRedundant is set if the latest confirmation said that the node had the report already.
 	isRedundant bool
 }
@@ -60,6 +64,7 @@ func (d *reportDelivery) deliverReport(ctx context.Context, targets []topology.N
 	d.queue, d.untriedCount = slices.Concat(targets[first:], targets[:first]), len(targets)
 	results := make(chan reportResult, len(targets))
 	timer := time.NewTimer(0)
+	d.hedgeDelay = reportHedgeDelay
 	for len(d.queue)+d.runningCount > 0 {
 		select {
 		case <-ctx.Done():
@@ -67,6 +72,8 @@ func (d *reportDelivery) deliverReport(ctx context.Context, targets []topology.N
 				<-results
 			}
 			return
+		case <-d.closing:
+			d.closing, d.hedgeDelay = nil, flushHedgeDelay
 		case result := <-results:
 			d.recordResult(result)
 		case <-timer.C:
@@ -79,7 +86,7 @@ func (d *reportDelivery) deliverReport(ctx context.Context, targets []topology.N
 				continue
 			}
 			d.queue[index] = target
-			if d.isRedundant || d.backoff <= reportHedgeDelay {
+			if d.isRedundant || d.runningCount > 0 && d.backoff < maxFirstPassBackoff {
 				continue
 			}
 			d.backoff = 0
@@ -97,7 +104,7 @@ func (d *reportDelivery) drawDelay() time.Duration {
 	if d.isRedundant {
 		delay = redundantReportInterval
 	} else if d.runningCount > 0 && delay > 0 {
-		delay += reportHedgeDelay
+		delay += d.hedgeDelay
 	}
 	return delay - rand.N(delay/2+1)
 }

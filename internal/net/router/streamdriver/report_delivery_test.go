@@ -106,8 +106,8 @@ func TestUnreachableSiteGetsFewDials(t *testing.T) {
 		site := startSecondarySite(t, siteNodeCount)
 		site.startReport(t)
 		time.Sleep(time.Second)
-		require.LessOrEqual(t, site.dialCount.Load(), int64(7))
+		require.EqualValues(t, 1, site.dialCount.Load())
 		time.Sleep(time.Minute)
-		require.InDelta(t, siteNodeCount+7, site.dialCount.Load(), 7)
+		require.InDelta(t, 23, site.dialCount.Load(), 8)
 	})
 }

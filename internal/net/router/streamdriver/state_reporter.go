@@ -20,6 +20,9 @@ type stateReporter struct {
 	goroutines sync.WaitGroup
 	// unflushed counts the deliveries that have not called markFlushed.
 	unflushed sync.WaitGroup
+	// startClosing ends closing.
+	closing      context.Context
+	startClosing context.CancelFunc
 
 	mutex sync.Mutex
 	// deliveries has the unconfirmed reports.
@@ -47,7 +50,7 @@ func (s *stateReporter) ReportState(report command.StateReport, targets []topolo
 func (s *stateReporter) startDelivery(report command.StateReport, targets []topology.Node) {
 	ctx, cancel := context.WithCancel(context.Background())
 	delivery := &reportDelivery{
-		report: report, dial: s.dial, cancel: cancel,
+		report: report, dial: s.dial, cancel: cancel, closing: s.closing.Done(),
 		reachableNodes: make(chan topology.Node, 1), markFlushed: sync.OnceFunc(s.unflushed.Done),
 	}
 	s.deliveries[delivery] = struct{}{}
@@ -84,6 +87,7 @@ func (s *stateReporter) closeDeliveries() {
 		}
 	}
 	defer time.AfterFunc(reportFlushTimeout, cancelAll).Stop()
+	s.startClosing()
 	s.unflushed.Wait()
 	cancelAll()
 	s.goroutines.Wait()
