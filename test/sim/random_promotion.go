@@ -105,7 +105,7 @@ func isSamePromotion(earlier, later *twinkvv1.PromotionReport) bool {
 		}
 		expected.Verdict = failover.VerdictPossibleDataLoss
 		expected.PossiblyMissingStateIds = addAmendedIDs(earlier.PossiblyMissingStateIds)
-		if earlier.Snapshot == "" {
+		if earlier.Snapshot == "" && earlier.ConsistentBeforeStateId == 0 { // Only a consistency that followed from the verdict ends with it.
 			expected.Consistent, expected.Consistency = false, later.Consistency
 		}
 		expected.Amendments, expected.Summary = later.Amendments, later.Summary
