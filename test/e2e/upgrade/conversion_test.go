@@ -1,11 +1,13 @@
 package upgrade
 
 import (
+	"errors"
 	"flag"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -105,6 +107,28 @@ func TestConversionOfDamagedFileKeepsStore(t *testing.T) {
 			c.WaitForLogText(convertedName, "the applied state has unreadable records")
 		})
 	}
+}
+
+// A named pipe in the place of a file that Pebble reads makes the conversion wait.
+func TestConvertingNodeIsHealthyButNotReady(t *testing.T) {
+	t.Parallel()
+	f := extractCluster(t, version2Path, version2Options)
+	c := &mixedCluster{Fixture: f, t: t}
+	pipePath := slices.Max(c.listStateFiles(convertedName, "OPTIONS-*"))
+	require.NoError(t, errors.Join(os.Remove(pipePath), syscall.Mkfifo(pipePath, 0o600)))
+	command := c.makeNodeCommand(f.Cluster)
+	require.NoError(t, command.Start())
+	isProbePassed := func(path string) bool {
+		_, err := f.Cluster.Fetch(f.Context, f.FindServer(convertedName), path)
+		return err == nil
+	}
+	require.Eventually(t, func() bool { return isProbePassed("/healthz") }, time.Minute, 20*time.Millisecond)
+	require.False(t, isProbePassed("/readyz"))
+	require.Empty(t, c.listStateFiles(convertedName, "engine.manifest"))
+	require.NoError(t, command.Process.Signal(syscall.SIGTERM))
+	require.NoError(t, os.WriteFile(pipePath, nil, 0o600))
+	require.NoError(t, command.Wait())
+	requireNoQuarantine(t, f)
 }
 
 func TestProcessOnWrongVolumeConvertsNothing(t *testing.T) {
