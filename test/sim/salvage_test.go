@@ -50,7 +50,7 @@ func TestSalvage(t *testing.T) {
 			submitUndecidableWrite(c)
 			loss := c.FindLeader(0).FindLosses()[0]
 			require.NoError(t, loss.Refusal)
-			require.Len(t, loss.Plan.Loss, 2)
+			require.Len(t, loss.Plan.Loss, 3, "the unreadable key, and the key and the request ID of the undecidable write")
 			require.True(t, loss.Plan.Loss.ContainsKey(c.GetKey(0, 2)))
 			c.FindLeader(0).SalvageShard(loss)()
 		},

@@ -52,9 +52,8 @@ type merger struct {
 	lastCommandIndex base.LogIndex
 	// reversalIndexes is listReversalIndexes of all entries.
 	reversalIndexes []base.LogIndex
-	// undecidedRequests fail the retries of the commands with an unknown outcome. They replace undecidedSlots.
+	// undecidedRequests fail the retries of the commands with an unknown outcome.
 	undecidedRequests []command.RequestRecord
-	undecidedSlots    Loss
 }
 
 // EstimateLoss returns the Loss that MergeReplicas would find after a plan that is proposed now. sources include target.
@@ -132,7 +131,7 @@ func (m *merger) mergeSources(sources []*SalvageSource, pending []raft.Entry) er
 		}
 	}
 	// The target has the results of the entries so far.
-	m.state.written, m.undecidedRequests, m.undecidedSlots = nil, nil, nil
+	m.state.written, m.undecidedRequests = nil, nil
 	return m.replayEntries(pending)
 }
 
@@ -226,10 +225,9 @@ func (m *merger) readRecords(source *SalvageSource, ranges Loss) (records []stor
 // Those keys are kept all the same.
 const maxExactLossCount = 100
 
-// computeLoss omits tombstones, whose loss only adds conflicts to a reconcile, and the slots
-// that dropUnknownRecords fills again.
+// computeLoss omits tombstones, whose loss only adds conflicts to a reconcile.
 func (m *merger) computeLoss() Loss {
-	changed := MergeLosses(m.target.Unreadable, m.state.written.subtractLoss(MergeLosses(m.undecidedSlots)))
+	changed := MergeLosses(m.target.Unreadable, m.state.written)
 	loss := changed.intersectLoss(m.state.unknown).intersectLoss(m.listPossibleRecords()).subtractLoss(allTombstones)
 	if len(loss) > maxExactLossCount {
 		loss = loss.fillSingleKeyGaps()

@@ -159,7 +159,8 @@ func (s *mergeScenario) checkResult(salvaged *Store, loss Loss, targetCount int)
 		}
 		_, result := s.applyCommand(salvaged, &retried, mergeEntryCount)
 		// No replica has applied a later command, so its outcome may be unknown. It must not execute again.
-		if index < targetCount || result.Status != command.StatusPartlyReverted {
+		isListed := isLost || slices.Contains(loss.DescribeRanges(), fmt.Sprintf("request ID %q", retried.RequestID))
+		if index < targetCount || result.Status != command.StatusPartlyReverted || !isListed {
 			require.Equal(s.t, expected, result)
 		}
 	}

@@ -168,7 +168,6 @@ func (m *merger) resolveRefusedCommand(entry *raft.Entry, decoded *command.Comma
 		slot := makeSingleKeyRange(makeRequestLossKey(m.handle.clock.period, makeSlotID(requestID, 0)))
 		outputs = append(outputs, slot)
 		if len(decoded.RequestID) > 0 {
-			m.undecidedSlots = append(m.undecidedSlots, slot)
 			m.undecidedRequests = append(m.undecidedRequests, command.RequestRecord{
 				RequestID: requestID, Fingerprint: xxhash.Sum64(entry.Data), Scope: command.Scope{{Presence: command.PresenceUnknown}},
 				Result: command.Result{Status: command.StatusApplied, Version: base.ComputeVersion(entry.Term, entry.Index)},
