@@ -66,6 +66,7 @@ type Partition struct {
 	barrier       barrierState
 	lease         leaseState
 	verifications []*Verification
+	missedCommits missedCommitState
 	// removalSessions wait for the request for their next page.
 	removalSessions []*removalSession
 	// checkpoint is nil unless one is running.
@@ -86,6 +87,7 @@ func (p *Partition) RunTick(isFailingOver, isStarved bool) {
 	p.observeApplyProgress()
 	p.advanceRepairs()
 	p.advanceCopies()
+	p.requestMissedCommits()
 	p.updateHeldUndoAlarm()
 	p.expireRemovalSessions()
 	p.archive.trimIdleArchives()

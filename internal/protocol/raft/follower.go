@@ -7,8 +7,11 @@ import (
 	"github.com/puvela/twinkv/internal/core/invariants"
 )
 
-// contextCaughtUp marks the MessageAppendResponse that FinishCatchUp sends.
-const contextCaughtUp = 1
+// These values of Context mark the MessageAppendResponse that FinishCatchUp sends, and that of RequestCommit.
+const (
+	contextCaughtUp      = 1
+	contextCommitRequest = 2
+)
 
 func (g *Group) stepFromLeader(message *Message) {
 	if g.role == RoleLeader {
@@ -142,6 +145,14 @@ func (g *Group) InstallImage(term base.Term, meta ImageMeta) {
 	g.observeCommittedSource(max(term, meta.Term))
 	g.restoreApplied(meta)
 	g.Compact(meta.Index)
+}
+
+// RequestCommit makes the leader repeat its last MessageCommit. The request acknowledges no entry, so a leader of
+// cluster version 2 takes it for a stale response.
+func (g *Group) RequestCommit() {
+	if g.role == RoleFollower && g.leader != 0 && g.state.Commit != 0 && g.host.IsReachable(g.leader) {
+		g.send(Message{Type: MessageAppendResponse, To: g.leader, Context: contextCommitRequest, IsLogOnly: g.IsLogOnly()})
+	}
 }
 
 // FinishCatchUp tells the leader, after a sync, that this replica holds the log through its commit index.

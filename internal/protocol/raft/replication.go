@@ -198,6 +198,10 @@ func (g *Group) handleAppendResponse(response *Message) {
 		g.handleRejection(member, response)
 		return
 	}
+	if response.Context == contextCommitRequest {
+		member.sentCommit = 0
+		return
+	}
 	if response.Index > 0 && !response.IsLogOnly {
 		member.hasReportedData = true
 	}
@@ -274,7 +278,7 @@ func (g *Group) needsRetry(includesCatchUp bool) bool {
 	return g.hasUnconfirmedRead() || g.leadership.transferTarget != 0 || g.isDemoted()
 }
 
-// Retry is the only recovery from message loss. The Host calls it periodically while NeedsRetry holds.
+// Retry recovers from the loss of any message but MessageCommit. The Host calls it periodically while NeedsRetry holds.
 func (g *Group) Retry() {
 	if g.role != RoleLeader {
 		return
