@@ -188,7 +188,7 @@ func (r *refresher) fetchOverStream(ctx context.Context) bool {
 	case <-call.unfinished.done:
 	}
 	var message twinkvv1.ShardMap
-	if len(call.page.Items) != 1 || proto.Unmarshal(call.page.Items[0].Value, &message) != nil {
+	if len(call.page.Items) != 1 || proto.Unmarshal(call.page.Items[0].Value, &message) != nil || len(message.Layouts) == 0 {
 		return false
 	}
 	r.source.Store(0)

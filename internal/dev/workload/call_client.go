@@ -5,29 +5,40 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/puvela/twinkv/client"
 )
 
-// callWorkers runs blocking calls. It reuses goroutines, whose stacks have grown.
-type callWorkers struct{ tasks chan func() }
+// callWorkers runs blocking calls on at most maxCount goroutines, which it reuses. Further calls wait in tasks, where
+// they cost no CPU time. A goroutine for each would slow the generator just when it is behind.
+type callWorkers struct {
+	tasks    chan func()
+	maxCount int64
+	// pendingCount counts the waiting and the running calls.
+	workerCount, pendingCount atomic.Int64
+}
 
 func (w *callWorkers) startCall(timeout time.Duration, call func(context.Context)) {
-	task := func() {
-		ctx, cancel := context.WithTimeout(context.Background(), cmp.Or(timeout, defaultCallTimeout))
+	deadline := time.Now().Add(cmp.Or(timeout, defaultCallTimeout))
+	requiredCount := min(w.pendingCount.Add(1), w.maxCount)
+	for count := w.workerCount.Load(); count < requiredCount; count = w.workerCount.Load() {
+		if w.workerCount.CompareAndSwap(count, count+1) {
+			go w.runTasks()
+		}
+	}
+	w.tasks <- func() {
+		ctx, cancel := context.WithDeadline(context.Background(), deadline)
 		defer cancel()
 		call(ctx)
 	}
-	select {
-	case w.tasks <- task:
-	default:
-		go func() {
-			task()
-			for next := range w.tasks {
-				next()
-			}
-		}()
+}
+
+func (w *callWorkers) runTasks() {
+	for task := range w.tasks {
+		task()
+		w.pendingCount.Add(-1)
 	}
 }
 

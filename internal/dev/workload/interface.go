@@ -25,6 +25,12 @@ const defaultCallTimeout = 30 * time.Second
 // grpcConnectionCount is the number of connections to each server. One goroutine reads each, which bounds its rate.
 const grpcConnectionCount = 4
 
+// maxGRPCCallCount bounds the running calls of one connection. Those of one server together reach its limit.
+const maxGRPCCallCount = 4096
+
+// maxWaitingCallCount holds the calls of a 10 s stall at the reference rate. Beyond it the generator falls behind.
+const maxWaitingCallCount = 1 << 20
+
 // ValidateInterface checks the arguments for Pool.SelectInterface, and their combination with that of Connect.
 func ValidateInterface(name string, proxyAddresses []string, connectionCount int) error {
 	switch {
@@ -59,21 +65,24 @@ func (p *Pool) SelectInterface(name string, proxyAddresses []string) error {
 	if len(targets.Addresses) == 0 {
 		return errors.New("the status lists no active storage node in the primary site")
 	}
-	perServer := (cmp.Or(p.requestedConnectionCount, defaultHTTPConnectionCount)-1)/len(targets.Addresses) + 1
+	callLimit := (cmp.Or(p.requestedConnectionCount, defaultHTTPConnectionCount)-1)/len(targets.Addresses) + 1
 	connect := func(endpoints rpc.Endpoints, address string) (caller, error) {
-		return connectHTTP(endpoints, address, perServer)
+		return connectHTTP(endpoints, address, callLimit)
 	}
 	if name == InterfaceGRPC {
 		connect, targets.Addresses = connectGRPC, slices.Repeat(targets.Addresses, grpcConnectionCount)
+		callLimit = maxGRPCCallCount
 	}
-	goClient, workers := p.Clients[0], &callWorkers{tasks: make(chan func())}
-	p.Clients, p.ConnectionCount, p.closers = nil, 0, append(p.closers, workers.stopWorkers)
+	goClient := p.Clients[0]
+	p.Clients, p.ConnectionCount = nil, 0
 	for _, address := range targets.Addresses {
 		connected, err := connect(targets, address)
 		if err != nil {
 			return err
 		}
-		p.Clients, p.closers = append(p.Clients, &callClient{goClient, workers, connected}), append(p.closers, connected.closeConnections)
+		workers := &callWorkers{tasks: make(chan func(), maxWaitingCallCount/len(targets.Addresses)), maxCount: int64(callLimit)}
+		p.Clients = append(p.Clients, &callClient{goClient, workers, connected})
+		p.closers = append(p.closers, workers.stopWorkers, connected.closeConnections)
 	}
 	return nil
 }

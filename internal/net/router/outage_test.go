@@ -126,3 +126,24 @@ func TestShardsShareProbesWhileNoneServes(t *testing.T) {
 		requireSuccess(700 * time.Millisecond)
 	})
 }
+
+func TestWriteOnASilentConnectionMayBeAppended(t *testing.T) {
+	// With the longer dial, the write is never sent.
+	for dialDuration, expected := range map[time.Duration]bool{0: true, 2 * time.Second: false} {
+		synctest.Test(t, func(t *testing.T) {
+			node := startSingleNode(t, dialDuration)
+			node.answer = func(*command.Request) *command.Response {
+				time.Sleep(2 * time.Second)
+				return nil
+			}
+			outcomes := make(chan router.Outcome, 1)
+			node.router.Submit(&router.Call{
+				Request: command.Request{Shard: topology.ComputeShard([]byte("key"), singleNodeShardCount), Command: encodeWrite(0), Timeout: time.Second},
+				Handler: handlerFunc(func(outcome router.Outcome) { outcomes <- outcome }),
+			})
+			outcome := <-outcomes
+			require.ErrorIs(t, outcome.Err, router.ErrUnavailable)
+			require.Equal(t, expected, outcome.MayBeAppended)
+		})
+	}
+}

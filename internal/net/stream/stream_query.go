@@ -10,7 +10,10 @@ func (s *session) answerStreamQuery(request *command.Request) bool {
 		return true
 	}
 	if request.Query.Kind == command.QueryShardMap && s.server.GetShardMap != nil {
-		s.Respond(request.Tag, &command.Response{Page: command.Page{Items: []command.Item{{Value: s.server.GetShardMap()}}}})
+		s.Respond(request.Tag, &command.Response{
+			Generation: s.server.backend.GetTopology().Generation, // A client accepts no success without one.
+			Page:       command.Page{Items: []command.Item{{Value: s.server.GetShardMap()}}},
+		})
 		return true
 	}
 	return false
