@@ -15,6 +15,8 @@ type Item struct {
 	Key     []byte
 	Value   []byte
 	Version uint64
+	// ExpiresAt is the end of the key's [Write.TTL], or zero if it has none. The key stays readable until it is removed.
+	ExpiresAt time.Time
 }
 
 // Get reads key. It fails with [CodeNotFound] if key is absent.
@@ -56,7 +58,9 @@ func (c *getCall) Finish(outcome router.Outcome) {
 	failure := convertFailure(outcome)
 	if failure == nil {
 		if items := outcome.Response.Page.Items; len(items) > 0 {
-			c.callback(Item{Key: c.Request.Query.Key, Value: items[0].Value, Version: uint64(items[0].Version)}, nil)
+			item := convertItem(items[0])
+			item.Key = c.Request.Query.Key
+			c.callback(item, nil)
 			return
 		}
 		failure = newError(CodeNotFound, "the key is absent")

@@ -197,7 +197,7 @@ func (s *scanState) addPage(page command.Page) bool {
 }
 
 func convertItem(item command.Item) Item {
-	return Item{Key: item.Key, Value: item.Value, Version: uint64(item.Version)}
+	return Item{Key: item.Key, Value: item.Value, Version: uint64(item.Version), ExpiresAt: item.Expiry.GetTime()}
 }
 
 func (s *scanState) isFull() bool {

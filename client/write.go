@@ -51,6 +51,12 @@ type Write struct {
 	Value  []byte
 	Delete bool
 	Add    *Addition
+	// TTL, unless zero, removes Key once that time has passed, and never earlier. Without TTL and ExpiresAt, a put makes
+	// Key permanent, and an addition keeps its expiry.
+	TTL time.Duration
+	// ExpiresAt, unless zero, becomes [Item.ExpiresAt], to copy an item. Key lasts until then according to the wall clock
+	// of the shard's leader at the write, and at least for TTL.
+	ExpiresAt time.Time
 }
 
 // WriteResult acknowledges a write.
@@ -81,6 +87,11 @@ func IfVersion(version uint64) WriteOption {
 
 // IfAbsent requires that the key is absent.
 func IfAbsent() WriteOption { return IfVersion(0) }
+
+// WithTTL sets [Write.TTL].
+func WithTTL(ttl time.Duration) WriteOption {
+	return func(transaction *Transaction) { transaction.Writes[0].TTL = ttl }
+}
 
 // WithRequestID sets [Transaction.RequestID].
 func WithRequestID(requestID []byte) WriteOption {
@@ -162,8 +173,10 @@ func (c *Client) newWriteCall(transaction *Transaction, callback func(WriteResul
 		scratch.Conditions = append(scratch.Conditions, command.Condition{Key: condition.Key, Version: base.Version(condition.Version)})
 	}
 	for _, write := range transaction.Writes {
-		scratch.Writes = append(scratch.Writes,
-			command.Write{Key: write.Key, Value: write.Value, Delete: write.Delete, Add: convertAddition(write.Add)})
+		scratch.Writes = append(scratch.Writes, command.Write{
+			Key: write.Key, Value: write.Value, Delete: write.Delete, Add: convertAddition(write.Add),
+			Expiry: command.MakeExpiry(write.TTL, write.ExpiresAt),
+		})
 	}
 	shard, err := command.ValidateCommand(scratch, c.GetShardCount())
 	if err != nil {
@@ -199,6 +212,9 @@ func (c *writeCall) Finish(outcome router.Outcome) {
 	var sent command.Command
 	_ = command.DecodeCommand(c.Request.Command, &sent) // newWriteCall encoded it.
 	failure.RequestID = bytes.Clone(sent.RequestID)
+	if failure.Code == CodeInvalid && sent.HasExpiry() { // newWriteCall has made every other check of the leader.
+		failure.Message = "a ttl needs cluster version 3: finish the upgrade of the cluster first"
+	}
 	c.callback(WriteResult{}, failure)
 }
 

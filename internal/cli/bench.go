@@ -34,6 +34,7 @@ type benchFlags struct {
 	valueSize       int
 	compressible    bool
 	retainedCount   uint64
+	ttl             time.Duration
 	connectionCount int
 	historyPath     string
 	verifyLevel     string
@@ -72,6 +73,7 @@ func newBenchCommand(globals *globalFlags) *cobra.Command {
 	flags.IntVar(&bench.Concurrency, "concurrency", workload.DefaultConcurrency, "operations in flight with --rate 0")
 	flags.Uint64Var(&bench.PreloadCount, "preload", 0, "number of old records that are created before the run, for the keys 'records'")
 	flags.Uint64Var(&bench.retainedCount, "retained-records", 0, "number of 'records' that deletes leave in the store (default: the workload's)")
+	flags.DurationVar(&bench.ttl, "ttl", 0, "time to live of the keys 'records' (default: the workload's)")
 	flags.IntVar(&bench.connectionCount, "connections", 0, "least total number of connections (default: one per node)")
 	flags.StringVar(&bench.interfaceName, "interface", workload.InterfaceGo, "how requests are sent: go, grpc (unary calls) or http")
 	flags.StringSliceVar(&bench.proxyAddresses, "proxies", nil, "host:port of proxies for --interface grpc or http (default: the primary site's nodes)")
@@ -99,6 +101,9 @@ func (b *benchFlags) prepareOptions(command *cobra.Command) (err error) {
 	}
 	if command.Flags().Changed("retained-records") {
 		b.Spec.RetainedRecordCount = b.retainedCount
+	}
+	if command.Flags().Changed("ttl") {
+		b.Spec.TTLMilliseconds = b.ttl.Milliseconds()
 	}
 	if b.Spec.OperationsPerShard > 0 && !command.Flags().Changed("duration") {
 		b.Duration = 0

@@ -5,6 +5,8 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -13,11 +15,30 @@ import (
 	"github.com/puvela/twinkv/internal/server/jsonapi"
 )
 
-var itemColumns = []any{"KEY", "VERSION", "VALUE"}
+// itemTable has a column for the expiry from the first page on that has a key with a ttl.
+type itemTable struct{ hasHeader, hasExpiry bool }
 
-func addItemRows(rows *table, items ...client.Item) {
+func (t *itemTable) addItemRows(rows *table, items ...client.Item) {
+	if !t.hasExpiry && slices.ContainsFunc(items, func(item client.Item) bool { return !item.ExpiresAt.IsZero() }) {
+		t.hasHeader, t.hasExpiry = false, true
+	}
+	addRow := func(key, version, expiry, value any) {
+		if t.hasExpiry {
+			rows.addRow(key, version, expiry, value)
+		} else {
+			rows.addRow(key, version, value)
+		}
+	}
+	if !t.hasHeader {
+		t.hasHeader = true
+		addRow("KEY", "VERSION", "EXPIRES AT", "VALUE")
+	}
 	for _, item := range items {
-		rows.addRow(string(item.Key), item.Version, string(item.Value))
+		expiry := "-"
+		if !item.ExpiresAt.IsZero() {
+			expiry = item.ExpiresAt.Format(time.RFC3339)
+		}
+		addRow(string(item.Key), item.Version, expiry, string(item.Value))
 	}
 }
 
@@ -65,8 +86,7 @@ func newGetCommand(globals *globalFlags) *cobra.Command {
 				return err
 			}
 			return globals.printResult(command, jsonapi.MakeItem(item), func(rows *table) {
-				rows.addRow(itemColumns...)
-				addItemRows(rows, item)
+				new(itemTable).addItemRows(rows, item)
 			})
 		})
 	}
@@ -128,6 +148,7 @@ func newScanCommand(globals *globalFlags) *cobra.Command {
 // jsonapi.ScanPage.
 type scanPrinter struct {
 	*clientSession
+	itemTable
 	itemCount int
 	started   bool
 }
@@ -166,10 +187,7 @@ func (p *scanPrinter) printItems(items []client.Item) error {
 	p.started, p.itemCount = true, p.itemCount+len(items)
 	if p.output == outputTable {
 		return p.printResult(p.command, nil, func(rows *table) {
-			if !started {
-				rows.addRow(itemColumns...)
-			}
-			addItemRows(rows, items...)
+			p.addItemRows(rows, items...)
 		})
 	}
 	var buffer bytes.Buffer

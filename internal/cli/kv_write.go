@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/puvela/twinkv/client"
+	shardcommand "github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/server/jsonapi"
 )
 
@@ -71,6 +73,7 @@ func newPutCommand(globals *globalFlags) *cobra.Command {
 	session := newWriteSession(globals, command)
 	session.addConditionFlags()
 	valuePath := command.Flags().String("value-file", "", "read the value from this file, or from stdin if it is -")
+	ttlText := command.Flags().String("ttl", "", "remove the key once this `duration` has passed, such as 90s or 720h (default: never)")
 	command.Args = func(command *cobra.Command, arguments []string) error {
 		if *valuePath != "" {
 			return cobra.ExactArgs(1)(command, arguments)
@@ -78,13 +81,19 @@ func newPutCommand(globals *globalFlags) *cobra.Command {
 		return cobra.ExactArgs(2)(command, arguments)
 	}
 	command.RunE = func(_ *cobra.Command, arguments []string) (err error) {
+		var ttl time.Duration
+		if command.Flags().Changed("ttl") {
+			if ttl, err = shardcommand.ParseTTL(*ttlText); err != nil {
+				return newUsageError("--%w", err)
+			}
+		}
 		var value []byte
 		if *valuePath == "" {
 			value = []byte(arguments[1])
 		} else if value, err = session.readInput(*valuePath, client.MaxValueSize); err != nil {
 			return err
 		}
-		return session.commitTransaction(client.NewPut([]byte(arguments[0]), value))
+		return session.commitTransaction(client.NewPut([]byte(arguments[0]), value, client.WithTTL(ttl)))
 	}
 	return command
 }
@@ -118,7 +127,7 @@ func newTransactionCommand(globals *globalFlags) *cobra.Command {
 		Long:  "Apply conditions and writes on the keys of one {tag} atomically. The JSON document comes from FILE or stdin.",
 		Example: `  twinkv txn <<'END'
   {"conditions": [{"key": "{acct-7}/hold/9", "version": 42}, {"key": "{acct-7}/outbox/9", "absent": true}],
-   "writes": [{"key": "{acct-7}/balance", "add": -30, "min": 0}, {"key": "{acct-7}/outbox/9", "value": "pay 30"},
+   "writes": [{"key": "{acct-7}/balance", "add": -30, "min": 0}, {"key": "{acct-7}/outbox/9", "value": "pay 30", "ttl": "720h"},
               {"key": "{acct-7}/hold/9", "delete": true}]}
 END`,
 		Args: cobra.MaximumNArgs(1),

@@ -47,6 +47,12 @@ func (n *Node) HoldHistory(holdID uint64, oldest base.Epoch, duration time.Durat
 	n.partition.HoldHistory(holdID, oldest, duration)
 }
 
+// PauseKeyExpiry keeps the node from proposing the removal of expired keys for duration.
+func (n *Node) PauseKeyExpiry(duration time.Duration) {
+	n.readClock()
+	n.partition.PauseKeyExpiry(duration)
+}
+
 // StartVerification watches for the token in those shards that have a replica here, and returns their number.
 func (n *Node) StartVerification(verification *partition.Verification, shards []base.ShardID) (int, error) {
 	return n.partition.StartVerification(verification, shards)

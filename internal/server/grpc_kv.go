@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -60,7 +61,11 @@ func (s *kvService) Get(ctx context.Context, request *twinkvv1.GetRequest) (*twi
 }
 
 func (s *kvService) Put(ctx context.Context, request *twinkvv1.PutRequest) (*twinkvv1.WriteResponse, error) {
-	return s.commitTransaction(ctx, decodePut(request))
+	transaction, err := decodePut(request)
+	if err != nil {
+		return nil, classifyError(err)
+	}
+	return s.commitTransaction(ctx, transaction)
 }
 
 func (s *kvService) Delete(ctx context.Context, request *twinkvv1.DeleteRequest) (*twinkvv1.WriteResponse, error) {
@@ -101,16 +106,16 @@ func (s *kvService) Batch(ctx context.Context, request *twinkvv1.BatchRequest) (
 			}
 			operations[index] = client.Operation{GetKey: kind.Get.Key, RequireBothSites: kind.Get.RequireBothSites}
 		case *twinkvv1.Operation_Put:
-			operations[index].Transaction = decodePut(kind.Put)
+			operations[index].Transaction, err = decodePut(kind.Put)
 		case *twinkvv1.Operation_Delete:
 			operations[index].Transaction = decodeDelete(kind.Delete)
 		case *twinkvv1.Operation_Transaction:
 			operations[index].Transaction, err = decodeTransaction(kind.Transaction)
-			if err != nil {
-				return nil, newRefusal(client.CodeInvalid, "operations[%d]: %v", index, err)
-			}
 		default:
 			return nil, newRefusal(client.CodeInvalid, "operations[%d] has no kind", index)
+		}
+		if err != nil {
+			return nil, newRefusal(client.CodeInvalid, "operations[%d]: %v", index, err)
 		}
 	}
 	if refusal := checkRole(security.GetGRPCCaller(ctx), getBatchRole(operations)); refusal != nil {
@@ -139,7 +144,7 @@ func (s *kvService) Scan(ctx context.Context, request *twinkvv1.ScanRequest) (*t
 	response := &twinkvv1.ScanResponse{Items: make([]*twinkvv1.Item, len(page.Items)), Cursor: page.Cursor}
 	response.Snapshot = embedded.GetSnapshot().String()
 	for index, item := range page.Items {
-		response.Items[index] = &twinkvv1.Item{Key: item.Key, Value: item.Value, Version: item.Version}
+		response.Items[index] = &twinkvv1.Item{Key: item.Key, Value: item.Value, Version: item.Version, ExpiresAt: formatExpiry(item)}
 	}
 	return response, err
 }
@@ -165,8 +170,10 @@ func (s *nodeKVService) GetShardMap(_ context.Context, request *twinkvv1.GetShar
 	return response, nil
 }
 
-func decodePut(request *twinkvv1.PutRequest) *client.Transaction {
-	return applyWriteFields(client.NewPut(request.Key, request.Value), request.IfVersion, request)
+func decodePut(request *twinkvv1.PutRequest) (put *client.Transaction, err error) {
+	put = client.NewPut(request.Key, request.Value)
+	put.Writes[0].TTL, err = parseOptionalTTL(request.Ttl)
+	return applyWriteFields(put, request.IfVersion, request), err
 }
 
 func decodeDelete(request *twinkvv1.DeleteRequest) *client.Transaction {
@@ -198,11 +205,12 @@ func decodeTransaction(request *twinkvv1.Transaction) (*client.Transaction, erro
 	}
 	for index, write := range request.Writes {
 		addition, err := jsonapi.MakeAddition(write.Add, write.Min, write.Max)
-		if err != nil {
+		ttl, ttlError := parseOptionalTTL(write.Ttl)
+		if err := cmp.Or(err, ttlError); err != nil {
 			return nil, fmt.Errorf("writes[%d]: %w", index, err)
 		}
 		transaction.Writes = append(transaction.Writes,
-			client.Write{Key: write.Key, Value: write.Value, Delete: write.Delete, Add: addition})
+			client.Write{Key: write.Key, Value: write.Value, Delete: write.Delete, Add: addition, TTL: ttl})
 	}
 	return transaction, nil
 }
@@ -211,7 +219,7 @@ func encodeGetResponse(item client.Item, err error) (*twinkvv1.GetResponse, erro
 	if client.GetCode(err) == client.CodeNotFound {
 		return &twinkvv1.GetResponse{}, nil
 	}
-	return &twinkvv1.GetResponse{Found: true, Value: item.Value, Version: item.Version}, err
+	return &twinkvv1.GetResponse{Found: true, Value: item.Value, Version: item.Version, ExpiresAt: formatExpiry(item)}, err
 }
 
 func encodeWriteResponse(result client.WriteResult) *twinkvv1.WriteResponse {

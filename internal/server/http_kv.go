@@ -26,6 +26,8 @@ const (
 	headerSnapshot         = "Twinkv-Snapshot"
 	headerAsOf             = "Twinkv-As-Of"
 	headerReplayed         = "Twinkv-Replayed"
+	headerTTL              = "Twinkv-Ttl" // The canonical form of Twinkv-TTL.
+	headerExpiresAt        = "Twinkv-Expires-At"
 )
 
 // exchange is one HTTP request that the embedded client executes.
@@ -83,10 +85,13 @@ func validateRequest(request *http.Request) error {
 	if request.URL.Path != scanPath && (request.URL.RawQuery != "" || request.URL.ForceQuery) {
 		return fmt.Errorf(`query=%.64q, expected none; encode "?" in a key as %%3F, and pass options as headers`, "?"+request.URL.RawQuery)
 	}
+	if request.Header[headerTTL] != nil && request.Method != http.MethodPut {
+		return fmt.Errorf(`header %s applies only to PUT; in a document, use the field "ttl" of a write`, headerTTL)
+	}
 	for name, values := range request.Header {
 		switch name {
 		case headerIfMatch, headerIfNoneMatch, headerIdempotencyKey, headerRequireBothSites, headerTimeout,
-			headerSnapshot, headerAsOf:
+			headerSnapshot, headerAsOf, headerTTL:
 			// An empty condition or request ID, as from an unset shell variable, must not be ignored.
 			if len(values) != 1 || values[0] == "" {
 				return fmt.Errorf("header %s=%.64q, expected one non-empty value", name, values)
@@ -95,8 +100,8 @@ func validateRequest(request *http.Request) error {
 			return fmt.Errorf("header %s is not supported", name)
 		default:
 			if strings.HasPrefix(name, headerPrefix) {
-				return fmt.Errorf("header %.64q is unknown, expected %s, %s, %s or %s",
-					name, headerSnapshot, headerAsOf, headerRequireBothSites, headerTimeout)
+				return fmt.Errorf("header %.64q is unknown, expected %s, %s, %s, %s or %s",
+					name, headerSnapshot, headerAsOf, headerTTL, headerRequireBothSites, headerTimeout)
 			}
 		}
 	}
@@ -126,6 +131,9 @@ func serveGet(e *exchange) error {
 		return err
 	}
 	e.writer.Header().Set("ETag", formatETag(item.Version))
+	if text := formatExpiry(item); text != "" {
+		e.writer.Header().Set(headerExpiresAt, text)
+	}
 	writeBody(e.writer, http.StatusOK, "application/octet-stream", item.Value)
 	return nil
 }
@@ -135,7 +143,13 @@ func servePut(e *exchange) error {
 	if err != nil {
 		return err
 	}
-	return e.commitSingleWrite(client.NewPut(e.getKey(), value))
+	ttl, err := parseOptionalTTL(e.request.Header.Get(headerTTL))
+	if err != nil {
+		return fmt.Errorf("header %s: %w", headerTTL, err)
+	}
+	put := client.NewPut(e.getKey(), value)
+	put.Writes[0].TTL = ttl
+	return e.commitSingleWrite(put)
 }
 
 func serveDelete(e *exchange) error { return e.commitSingleWrite(client.NewDelete(e.getKey())) }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 
@@ -108,6 +109,7 @@ func (c *Cluster) checkSnapshotPage(snapshot base.Snapshot, shard base.ShardID, 
 // computeVersionBounds returns, for each key and among the entries below epoch, the highest version of a write that was
 // acknowledged in recoveryNumber, and that of any deletion.
 func (c *Cluster) computeVersionBounds(epoch base.Epoch, shard base.ShardID, recoveryNumber uint32) (required, deleted [KeyCount]base.Version) {
+	prefix := c.GetKeyPrefix(shard)
 	for _, attempt := range c.appendedAttempts {
 		if attempt.Operation.Shard != shard || attempt.epoch >= epoch {
 			continue
@@ -116,6 +118,9 @@ func (c *Cluster) computeVersionBounds(epoch base.Epoch, shard base.ShardID, rec
 		isApplied := attempt.Response != nil && attempt.Response.Result.Status == command.StatusApplied &&
 			attempt.Response.Result.Version == version
 		for _, write := range attempt.Operation.Command.Writes {
+			if !bytes.HasPrefix(write.Key, prefix) { // The snapshot client does not read the keys of the expiry client.
+				continue
+			}
 			index := getKeyIndex(write.Key)
 			if isApplied && attempt.Entry.Term.GetRecoveryNumber() == recoveryNumber {
 				required[index] = max(required[index], version)

@@ -82,6 +82,7 @@ type Cluster struct {
 	counts     map[string]int
 
 	clients           []*client
+	hasExpiryClient   bool
 	awaitedTransition transition
 	transitionProcess *Process
 	// appendedAttempts have an Entry. They include the repetitions that are not among Operations.

@@ -134,6 +134,7 @@ func (c *Cluster) Converge() {
 	c.PollUntil("the replacement of every damaged file", convergenceTimeout, func() bool {
 		return !slices.ContainsFunc(c.GetNodes(), (*Process).servesFromDamagedFile)
 	})
+	c.waitForExpiry()
 	c.CheckReplicas()
 	c.PollUntil("every serving node to verify its disk", convergenceTimeout, func() bool {
 		return !slices.ContainsFunc(c.GetNodes(), func(p *Process) bool {

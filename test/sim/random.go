@@ -37,6 +37,7 @@ func RunRandomScenario(c *Cluster) {
 	}
 	c.StartClients(2+c.Random.IntN(5), c.DrawDuration(100*time.Millisecond, 400*time.Millisecond))
 	c.StartSnapshotClient(time.Second)
+	c.StartExpiryClient(200 * time.Millisecond)
 	c.injectFaults(c.listFaults(), c.DrawDuration(10*time.Second, 40*time.Second))
 	if c.DrawChance(0.2) {
 		c.injectFaults(c.listFaults(), c.DrawDuration(10*time.Second, 40*time.Second))

@@ -142,6 +142,7 @@ func RunRandomPromotion(c *Cluster) {
 	c.WaitUntilSettled()
 	c.StartClients(2+c.Random.IntN(5), c.DrawDuration(50*time.Millisecond, 300*time.Millisecond))
 	c.StartSnapshotClient(time.Second)
+	c.StartExpiryClient(200 * time.Millisecond)
 	for range 1 + c.Random.IntN(4)/3 {
 		if !c.runDisaster() {
 			return

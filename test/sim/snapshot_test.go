@@ -116,7 +116,7 @@ func TestHistoryOfSecondarySnapshotSurvivesOutage(t *testing.T) {
 		c.WaitUntil("a shard transfer", time.Minute, func() bool {
 			return voter.GetGroup(0) != nil && voter.GetGroup(0).GetAppliedMeta().Index > 600
 		})
-		_, _, err := voter.GetNode().GetStore().ReadEffect(0, 300)
+		_, err := voter.GetNode().GetStore().ReadEffect(0, 300)
 		require.Error(t, err, "the replica must not have applied the log itself")
 		voter.WaitForSnapshotCode(held, 0, command.CodeOK)
 		voter.WaitForSnapshotCode(held, 0, command.CodeSnapshotExpired)

@@ -30,7 +30,7 @@ func (c *Cluster) listFaults() []fault {
 // damageState makes records unreadable. In one simulation it affects one node of each site, repeatedly.
 func damageState(c *Cluster) func() {
 	p := c.GetSiteNodes(base.SiteID(c.Random.IntN(base.SiteCount)))[0]
-	const kinds = "acdddnrru" // The kinds of package kv, except those that a node reads to open its store.
+	const kinds = "acdddenrru" // The kinds of package kv, except those that a node reads to open its store.
 	if c.DrawChance(0.3) && p.Storage.State.FlipStoredBit(c.Random, kinds) {
 		c.recordFault("bit flip in the applied state", p)
 	}

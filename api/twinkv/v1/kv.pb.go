@@ -93,10 +93,12 @@ func (x *GetRequest) GetAsOf() string {
 }
 
 type GetResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Found         bool                   `protobuf:"varint,1,opt,name=found,proto3" json:"found,omitempty"`
-	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
-	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Found   bool                   `protobuf:"varint,1,opt,name=found,proto3" json:"found,omitempty"`
+	Value   []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	Version uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	// The end of the key's ttl in RFC 3339, or empty if it has none.
+	ExpiresAt     string `protobuf:"bytes,4,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -152,6 +154,13 @@ func (x *GetResponse) GetVersion() uint64 {
 	return 0
 }
 
+func (x *GetResponse) GetExpiresAt() string {
+	if x != nil {
+		return x.ExpiresAt
+	}
+	return ""
+}
+
 type PutRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -163,8 +172,10 @@ type PutRequest struct {
 	RequestId []byte `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// Acknowledge only once a voter in the secondary site holds the write, in any mode.
 	RequireBothSites bool `protobuf:"varint,6,opt,name=require_both_sites,json=requireBothSites,proto3" json:"require_both_sites,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Remove the key once this duration has passed, such as "90s" or "720h". If empty, the key is permanent.
+	Ttl           string `protobuf:"bytes,7,opt,name=ttl,proto3" json:"ttl,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PutRequest) Reset() {
@@ -239,7 +250,14 @@ func (x *PutRequest) GetRequireBothSites() bool {
 	return false
 }
 
-// DeleteRequest has the fields of PutRequest without the value.
+func (x *PutRequest) GetTtl() string {
+	if x != nil {
+		return x.Ttl
+	}
+	return ""
+}
+
+// DeleteRequest has the fields of PutRequest without the value and the ttl.
 type DeleteRequest struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Key              []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -447,8 +465,10 @@ type Write struct {
 	// The amount to add to the decimal 64-bit integer that key holds. An absent key counts as zero.
 	Add *int64 `protobuf:"zigzag64,4,opt,name=add,proto3,oneof" json:"add,omitempty"`
 	// Inclusive bounds of the sum. Outside them, the transaction fails with out_of_bounds.
-	Min           *int64 `protobuf:"zigzag64,5,opt,name=min,proto3,oneof" json:"min,omitempty"`
-	Max           *int64 `protobuf:"zigzag64,6,opt,name=max,proto3,oneof" json:"max,omitempty"`
+	Min *int64 `protobuf:"zigzag64,5,opt,name=min,proto3,oneof" json:"min,omitempty"`
+	Max *int64 `protobuf:"zigzag64,6,opt,name=max,proto3,oneof" json:"max,omitempty"`
+	// As in PutRequest. An add without it keeps the key's expiry.
+	Ttl           string `protobuf:"bytes,7,opt,name=ttl,proto3" json:"ttl,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -523,6 +543,13 @@ func (x *Write) GetMax() int64 {
 		return *x.Max
 	}
 	return 0
+}
+
+func (x *Write) GetTtl() string {
+	if x != nil {
+		return x.Ttl
+	}
+	return ""
 }
 
 // WriteResponse acknowledges a write.
@@ -1208,10 +1235,12 @@ func (x *CreateSnapshotResponse) GetTime() string {
 }
 
 type Item struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
-	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Key     []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value   []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	Version uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	// As in GetResponse.
+	ExpiresAt     string `protobuf:"bytes,4,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1265,6 +1294,13 @@ func (x *Item) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *Item) GetExpiresAt() string {
+	if x != nil {
+		return x.ExpiresAt
+	}
+	return ""
 }
 
 type Error struct {
@@ -1607,11 +1643,13 @@ const file_api_twinkv_v1_kv_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12,\n" +
 	"\x12require_both_sites\x18\x02 \x01(\bR\x10requireBothSites\x12\x1a\n" +
 	"\bsnapshot\x18\x03 \x01(\tR\bsnapshot\x12\x13\n" +
-	"\x05as_of\x18\x04 \x01(\tR\x04asOf\"S\n" +
+	"\x05as_of\x18\x04 \x01(\tR\x04asOf\"r\n" +
 	"\vGetResponse\x12\x14\n" +
 	"\x05found\x18\x01 \x01(\bR\x05found\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"\xd1\x01\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x1d\n" +
+	"\n" +
+	"expires_at\x18\x04 \x01(\tR\texpiresAt\"\xe3\x01\n" +
 	"\n" +
 	"PutRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
@@ -1621,7 +1659,8 @@ const file_api_twinkv_v1_kv_proto_rawDesc = "" +
 	"\tif_absent\x18\x04 \x01(\bR\bifAbsent\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x05 \x01(\fR\trequestId\x12,\n" +
-	"\x12require_both_sites\x18\x06 \x01(\bR\x10requireBothSitesB\r\n" +
+	"\x12require_both_sites\x18\x06 \x01(\bR\x10requireBothSites\x12\x10\n" +
+	"\x03ttl\x18\a \x01(\tR\x03ttlB\r\n" +
 	"\v_if_version\"\xbe\x01\n" +
 	"\rDeleteRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\"\n" +
@@ -1642,14 +1681,15 @@ const file_api_twinkv_v1_kv_proto_rawDesc = "" +
 	"\x12require_both_sites\x18\x04 \x01(\bR\x10requireBothSites\"7\n" +
 	"\tCondition\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xa4\x01\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xb6\x01\n" +
 	"\x05Write\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
 	"\x06delete\x18\x03 \x01(\bR\x06delete\x12\x15\n" +
 	"\x03add\x18\x04 \x01(\x12H\x00R\x03add\x88\x01\x01\x12\x15\n" +
 	"\x03min\x18\x05 \x01(\x12H\x01R\x03min\x88\x01\x01\x12\x15\n" +
-	"\x03max\x18\x06 \x01(\x12H\x02R\x03max\x88\x01\x01B\x06\n" +
+	"\x03max\x18\x06 \x01(\x12H\x02R\x03max\x88\x01\x01\x12\x10\n" +
+	"\x03ttl\x18\a \x01(\tR\x03ttlB\x06\n" +
 	"\x04_addB\x06\n" +
 	"\x04_minB\x06\n" +
 	"\x04_max\"\xc5\x01\n" +
@@ -1698,11 +1738,13 @@ const file_api_twinkv_v1_kv_proto_rawDesc = "" +
 	"\x15CreateSnapshotRequest\"H\n" +
 	"\x16CreateSnapshotResponse\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x12\n" +
-	"\x04time\x18\x02 \x01(\tR\x04time\"H\n" +
+	"\x04time\x18\x02 \x01(\tR\x04time\"g\n" +
 	"\x04Item\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"\x8a\x02\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x1d\n" +
+	"\n" +
+	"expires_at\x18\x04 \x01(\tR\texpiresAt\"\x8a\x02\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\aoutcome\x18\x02 \x01(\tR\aoutcome\x12\x18\n" +

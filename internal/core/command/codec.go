@@ -17,13 +17,19 @@ const (
 	writeDelete
 	// writeAdd exists from version.Negotiated on. The three fields of its Addition follow, in additionSize bytes.
 	writeAdd
+	// writeExpiryFlag exists from version.V3 on. It is added to one of the others, and an Expiry follows it.
+	writeExpiryFlag = 0x80
 )
 
 const additionSize = 3 * counterSize
 
 // AppendCommand appends the encoding of command: FormatVersion, RequestID, Conditions, then Writes.
 func AppendCommand(buffer []byte, command *Command) []byte {
-	buffer = codec.AppendBytes(append(buffer, FormatVersion), command.RequestID)
+	format := byte(FormatVersion)
+	if command.HasExpiry() {
+		format = expiringFormat
+	}
+	buffer = codec.AppendBytes(append(buffer, format), command.RequestID)
 	buffer = codec.AppendUvarint(buffer, len(command.Conditions))
 	for _, condition := range command.Conditions {
 		buffer = codec.AppendUvarint(codec.AppendBytes(buffer, condition.Key), condition.Version)
@@ -33,15 +39,30 @@ func AppendCommand(buffer []byte, command *Command) []byte {
 		buffer = codec.AppendBytes(buffer, write.Key)
 		switch {
 		case write.Add != nil:
-			buffer = codec.AppendUint64(append(buffer, writeAdd), write.Add.Amount)
+			buffer = codec.AppendUint64(appendWriteKind(buffer, writeAdd, write.Expiry), write.Add.Amount)
 			buffer = codec.AppendUint64(codec.AppendUint64(buffer, write.Add.Min), write.Add.Max)
 		case write.Delete:
-			buffer = append(buffer, writeDelete)
+			buffer = appendWriteKind(buffer, writeDelete, write.Expiry)
 		default:
-			buffer = codec.AppendBytes(append(buffer, writePut), write.Value)
+			buffer = codec.AppendBytes(appendWriteKind(buffer, writePut, write.Expiry), write.Value)
 		}
 	}
 	return buffer
+}
+
+func appendWriteKind(buffer []byte, kind byte, expiry Expiry) []byte {
+	if expiry.IsSet() {
+		return expiry.appendTo(append(buffer, kind|writeExpiryFlag))
+	}
+	return append(buffer, kind)
+}
+
+func readWriteKind(reader *codec.Reader, expiry *Expiry) byte {
+	kind := reader.ReadUint8()
+	if kind&writeExpiryFlag != 0 {
+		*expiry = readExpiry(reader)
+	}
+	return kind &^ writeExpiryFlag
 }
 
 // ComputeEncodedSize returns the number of bytes that AppendCommand appends.
@@ -53,6 +74,9 @@ func ComputeEncodedSize(command *Command) int {
 	}
 	for _, write := range command.Writes {
 		size += computeBytesSize(write.Key) + 1
+		if write.Expiry.IsSet() {
+			size += computeUvarintSize(uint64(write.Expiry.TTL)) + computeUvarintSize(uint64(write.Expiry.ExpiresAt))
+		}
 		if write.Add != nil {
 			size += additionSize
 		} else if !write.Delete {
@@ -68,12 +92,16 @@ func computeUvarintSize(value uint64) int {
 
 func computeBytesSize(value []byte) int { return computeUvarintSize(uint64(len(value))) + len(value) }
 
-// DecodeCommand overwrites command, reusing its Conditions and Writes. Every byte slice aliases data.
+// DecodeCommand overwrites command, reusing its lists. Every byte slice aliases data.
 func DecodeCommand(data []byte, command *Command) error {
+	*command = Command{Conditions: command.Conditions[:0], Writes: command.Writes[:0], DueKeys: command.DueKeys[:0]}
+	command.Stamp, data = cutStamp(data)
 	reader := codec.MakeReader(data)
-	*command = Command{Conditions: command.Conditions[:0], Writes: command.Writes[:0]}
 	switch reader.ReadUint8() {
-	case FormatVersion:
+	case FormatVersion, expiringFormat:
+	case expirationFormat:
+		command.IsExpiration, command.Stamp, command.DueKeys = true, readStamp(&reader), readDueKeys(&reader, command.DueKeys)
+		return reader.Finish()
 	case importFormat:
 		command.Imports = readImports(&reader)
 		return reader.Finish()
@@ -99,7 +127,7 @@ func DecodeCommand(data []byte, command *Command) error {
 	}
 	for range readOperationCount(&reader) {
 		write := Write{Key: reader.ReadBytes()}
-		switch reader.ReadUint8() {
+		switch readWriteKind(&reader, &write.Expiry) {
 		case writePut:
 			write.Value = reader.ReadBytes()
 		case writeDelete:
@@ -111,13 +139,21 @@ func DecodeCommand(data []byte, command *Command) error {
 		}
 		command.Writes = append(command.Writes, write)
 	}
+	if reader.GetError() == nil && command.HasExpiry() != (data[0] == expiringFormat) {
+		reader.Fail() // NeedsStamp relies on the format.
+	}
 	return reader.Finish()
 }
 
-// ReachesKeyCount reports whether the encoded command in data has at least count conditions and writes together.
+// ReachesKeyCount reports whether the encoded command in data has names at least count keys.
 func ReachesKeyCount(data []byte, count int) bool {
+	_, data = cutStamp(data)
 	reader := codec.MakeReader(data)
-	if reader.ReadUint8() != FormatVersion {
+	if reader.ReadUint8() == expirationFormat {
+		readStamp(&reader)
+		return reader.ReadCount() >= count
+	}
+	if !IsClientCommand(data) {
 		return false
 	}
 	reader.ReadBytes()

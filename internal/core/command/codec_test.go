@@ -25,6 +25,9 @@ func generateCommand(t *rapid.T) Command {
 		if !write.Delete && write.Add == nil {
 			write.Value = data.Draw(t, "value")
 		}
+		if rapid.Bool().Draw(t, "hasExpiry") {
+			write.Expiry = Expiry{rapid.Int64Range(0, MaxTTL.Milliseconds()).Draw(t, "ttl"), rapid.Int64Range(0, maxUnixMilli).Draw(t, "expiresAt")}
+		}
 		command.Writes = append(command.Writes, write)
 	}
 	return command
@@ -40,6 +43,14 @@ func TestCommandRoundTrip(t *testing.T) {
 		require.Equal(t, expected, decoded)
 		require.Error(t, DecodeCommand(encoded[:rapid.IntRange(0, len(encoded)-1).Draw(t, "truncatedSize")], &decoded))
 		require.Error(t, DecodeCommand(append(encoded, 0), &decoded))
+
+		require.Equal(t, expected.HasExpiry(), NeedsStamp(encoded))
+		expected.Stamp = Stamp{rapid.Int64Range(1, maxUnixMilli).Draw(t, "monotonic"), rapid.Int64Range(0, maxUnixMilli).Draw(t, "wallTime")}
+		stamped := AddStamp(encoded, expected.Stamp)
+		require.NoError(t, DecodeCommand(stamped, &decoded))
+		require.Equal(t, expected, decoded)
+		require.Equal(t, ComputeFingerprint(encoded), ComputeFingerprint(stamped))
+		require.ErrorContains(t, ValidateRequest(&Request{Command: stamped}, 1, &decoded), "is not that of a client")
 	})
 }
 
@@ -47,6 +58,8 @@ func FuzzDecodeCommand(f *testing.F) {
 	f.Add(AppendUndo(nil, Undo{Target: 48}))
 	f.Add(AppendUndo(nil, Undo{Target: 48, IsHeld: true}))
 	f.Add(AppendPromotionMarker(nil))
+	f.Add(AppendExpiration(nil, Stamp{1, 2}, []DueKey{{[]byte("b"), 3}, {[]byte("a"), 5}}))
+	f.Add(AddStamp(AppendCommand(nil, &Command{Writes: []Write{{Key: []byte("a"), Expiry: Expiry{TTL: 9}}}}), Stamp{1, 2}))
 	f.Add(AppendRestoration(nil, []RequestRecord{
 		{RequestID: []byte("id"), Scope: Scope{{Presence: PresenceRemoved}, {Prefix: []byte("a")}}},
 		{Rewind: &Rewind{Prefix: []byte("a"), First: 1, End: 2, KeptHashes: []uint64{3}}},
@@ -66,8 +79,13 @@ func FuzzDecodeCommand(f *testing.F) {
 				encoded = AppendImport(nil, first.Imports)
 			case data[0] == undoFormat:
 				encoded = AppendUndo(nil, Undo{Target: first.UndoTo})
+			case first.IsExpiration:
+				encoded = AppendExpiration(nil, first.Stamp, first.DueKeys)
 			case first.Reapplication != nil:
 				encoded = AppendReapplication(nil, first.Reapplication)
+			}
+			if first.Stamp.Monotonic != 0 && !first.IsExpiration {
+				encoded = AddStamp(encoded, first.Stamp)
 			}
 			require.NoError(t, DecodeCommand(encoded, &second))
 			require.Equal(t, first, second)

@@ -31,6 +31,11 @@ type Command struct {
 	// IsPromotionMarker precedes the commands of clients in a new generation, and the other fields are empty. The shard
 	// then remembers the request IDs that it rejects, so that no Reapplication executes one of them.
 	IsPromotionMarker bool
+	// Stamp is set in a log entry with an Expiry or with IsExpiration.
+	Stamp Stamp
+	// IsExpiration advances the shard's expiry clock and removes DueKeys. All other fields but Stamp are empty.
+	IsExpiration bool
+	DueKeys      []DueKey
 }
 
 // Condition requires that Key has Version. Version zero requires that Key is absent.
@@ -46,6 +51,8 @@ type Write struct {
 	Delete bool
 	// Add, unless it is nil, computes the value. Value and Delete are then unset.
 	Add *Addition
+	// Expiry replaces that of Key. If it is unset, a put makes Key permanent, and an addition keeps its expiry.
+	Expiry Expiry
 }
 
 // Status is the deterministic outcome of a committed Command.
@@ -135,6 +142,7 @@ type Item struct {
 	Key     []byte
 	Value   []byte
 	Version base.Version
+	Expiry  Expiry
 }
 
 // Page is the result of a Query. A QueryGet of an absent key has no Items.

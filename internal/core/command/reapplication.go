@@ -74,7 +74,11 @@ func AppendReapplication(buffer []byte, r *Reapplication) []byte {
 	buffer = codec.AppendBool(codec.AppendUvarint(codec.AppendBool(buffer, r.IsPart), r.After), r.IsDryRun)
 	buffer = codec.AppendUvarint(buffer, len(r.Writes))
 	for _, write := range r.Writes {
-		buffer = codec.AppendBool(codec.AppendBytes(codec.AppendBytes(buffer, write.Key), write.Value), write.Delete)
+		kind := byte(writePut)
+		if write.Delete {
+			kind = writeDelete
+		}
+		buffer = appendWriteKind(codec.AppendBytes(codec.AppendBytes(buffer, write.Key), write.Value), kind, write.Expiry)
 		if buffer = codec.AppendUvarint(buffer, write.Version); r.Generation != 0 && r.LastDiverged != 0 {
 			buffer = codec.AppendBool(buffer, write.IsUpdate)
 		}
@@ -100,12 +104,11 @@ func readReapplication(reader *codec.Reader, format uint8) *Reapplication {
 		After: base.Version(reader.ReadUvarint()), IsDryRun: reader.ReadBool(), ReapplicationRules: rules,
 	}
 	for range readOperationCount(reader) {
-		write := ExportedWrite{
-			Write:   Write{Key: reader.ReadBytes(), Value: reader.ReadBytes(), Delete: reader.ReadBool()},
-			Version: base.Version(reader.ReadUvarint()),
-		}
+		write := ExportedWrite{Write: Write{Key: reader.ReadBytes(), Value: reader.ReadBytes()}}
+		kind := readWriteKind(reader, &write.Expiry)
+		write.Delete, write.Version = kind == writeDelete, base.Version(reader.ReadUvarint())
 		write.IsUpdate = r.LastDiverged != 0 && reader.ReadBool()
-		if len(write.Key) == 0 || write.Version == 0 || write.Version > r.Version {
+		if kind > writeDelete || len(write.Key) == 0 || write.Version == 0 || write.Version > r.Version {
 			reader.Fail()
 		}
 		r.Writes = append(r.Writes, write)

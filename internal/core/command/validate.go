@@ -2,6 +2,7 @@ package command
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -48,7 +49,7 @@ func ValidateCommand(command *Command, shardCount int) (base.ShardID, error) {
 }
 
 func validateWrite(write *Write, index int, firstKey []byte) error {
-	switch err := validateTransactionKey(write.Key, firstKey); {
+	switch err := cmp.Or(validateTransactionKey(write.Key, firstKey), validateExpiry(write, index)); {
 	case err != nil:
 		return err
 	case write.Add != nil:
@@ -106,6 +107,9 @@ func ValidateRequest(request *Request, shardCount int, scratch *Command) error {
 	}
 	if err := DecodeCommand(request.Command, scratch); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	if !IsClientCommand(request.Command) {
+		return fmt.Errorf("%w: command format=%d is not that of a client", ErrInvalid, request.Command[0])
 	}
 	shard, err := ValidateCommand(scratch, shardCount)
 	if err == nil && shard != request.Shard {

@@ -86,13 +86,13 @@ func checkBucket(dataset *Dataset, views []view, bucket []*Record) (findings Fin
 			if key.GetClass() == ClassBalance {
 				err = checkCounter(projected)
 			} else {
-				err = checkOrder(deriveOrder(projected))
+				err = checkOrder(deriveOrder(appendExpiry(projected, dataset.GetTTL(key))))
 			}
 		}
 		if err != nil {
 			findings.Violations = append(findings.Violations, Violation{string(dataset.AppendKey(nil, key)), err.Error()})
 		}
-		for _, write := range findMissingWrites(records) {
+		for _, write := range findMissingWrites(appendExpiry(records, dataset.GetTTL(key))) {
 			findings.MissingWrites = append(findings.MissingWrites, MissingWrite{
 				Key: string(dataset.AppendKey(nil, key)), Version: write.Version, StateID: write.StateID,
 				BothSites: write.BothSites, Delete: write.Kind == KindDelete,

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"time"
 )
 
 // KeyClass is a family of keys.
@@ -66,6 +67,8 @@ type Dataset struct {
 	MaxValueSize int
 	// Compressible values are one quarter random bytes and three quarters repeated text.
 	Compressible bool
+	// RecordTTL, unless zero, is the ttl of each put of ClassRecord.
+	RecordTTL time.Duration
 }
 
 // AppendKey appends the key that id stands for.

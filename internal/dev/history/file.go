@@ -33,8 +33,11 @@ func (h *History) Write(output io.Writer) error {
 	block = codec.AppendUvarint(block, h.Dataset.ValueSize)
 	block = codec.AppendBool(block, h.Dataset.Compressible)
 	block = codec.AppendUvarint(block, h.GetRecordCount())
-	if h.Dataset.MaxValueSize > 0 {
+	if h.Dataset.MaxValueSize > 0 || h.Dataset.RecordTTL > 0 {
 		block = codec.AppendUvarint(block, h.Dataset.MaxValueSize)
+	}
+	if h.Dataset.RecordTTL > 0 {
+		block = codec.AppendUvarint(block, h.Dataset.RecordTTL)
 	}
 	_, err = encoder.Write(codec.AppendBytes(nil, block))
 	for chunkIndex := 0; chunkIndex < len(h.chunks) && err == nil; chunkIndex++ {
@@ -83,6 +86,9 @@ func readBlocks(input *bufio.Reader) (*History, error) {
 	expectedCount := header.ReadUvarint()
 	if header.GetRemaining() > 0 {
 		dataset.MaxValueSize = int(header.ReadUvarint())
+	}
+	if header.GetRemaining() > 0 {
+		dataset.RecordTTL = time.Duration(header.ReadBounded(uint64(command.MaxTTL)))
 	}
 	if header.Finish() != nil || dataset.ValueSize < MinValueSize || dataset.GetMaxValueSize() > command.MaxValueSize {
 		return nil, fmt.Errorf("header: %w", codec.ErrMalformed)

@@ -22,6 +22,8 @@ type keySpace struct {
 	accountVersions []atomic.Uint64
 	// updates is nil unless a KindCompareAndSwap has KeysRecords.
 	updates *updateQueue
+	// recentRecordCounts has recordCount at the end of each recent second.
+	recentRecordCounts []uint64
 
 	paymentCount, deletedPaymentCount, recordCount, removedRecordCount, shardOperationCount atomic.Uint64
 }
@@ -32,6 +34,7 @@ func newKeySpace(spec *Spec, shardCount int) *keySpace {
 		dataset: history.Dataset{
 			RunID: rand.Uint64() >> 18, Compressible: spec.Compressible,
 			ValueSize: spec.ValueSize, MaxValueSize: spec.MaxValueSize,
+			RecordTTL: time.Duration(spec.TTLMilliseconds) * time.Millisecond,
 		},
 	}
 	for _, operation := range spec.Operations {
@@ -88,6 +91,19 @@ func (s *keySpace) takeExcessRecord() (key history.KeyID, found bool) {
 		if s.removedRecordCount.CompareAndSwap(removedCount, removedCount+1) {
 			return history.MakeKeyID(history.ClassRecord, 0, removedCount+1), true
 		}
+	}
+}
+
+// forgetExpiredRecords must be called every second. Gets then read the records of the last two ttls, and so also find those
+// whose expiry is late.
+func (s *keySpace) forgetExpiredRecords() {
+	if s.dataset.RecordTTL == 0 {
+		return
+	}
+	s.recentRecordCounts = append(s.recentRecordCounts, s.recordCount.Load())
+	if time.Duration(len(s.recentRecordCounts)-1)*time.Second >= 2*s.dataset.RecordTTL {
+		s.removedRecordCount.Store(s.recentRecordCounts[0])
+		s.recentRecordCounts = s.recentRecordCounts[1:]
 	}
 }
 
@@ -209,7 +225,7 @@ func (g *generator) buildTransaction(records []history.Record) *client.Transacti
 			write.Add = &client.Addition{Amount: record.Write.ComputeAmount(), Min: new(int64(history.CounterMinimum))}
 		} else if !write.Delete {
 			g.buffer = g.dataset.AppendValue(g.buffer, record.Key, record.Write)
-			write.Value = g.buffer[valueStart:]
+			write.Value, write.TTL = g.buffer[valueStart:], g.dataset.GetTTL(record.Key)
 		}
 		transaction.Writes = append(transaction.Writes, write)
 		if record.Conditional {

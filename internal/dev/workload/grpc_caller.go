@@ -41,7 +41,7 @@ func (c *grpcCaller) commitTransaction(ctx context.Context, transaction *client.
 		request.Conditions = append(request.Conditions, &twinkvv1.Condition{Key: condition.Key, Version: condition.Version})
 	}
 	for _, write := range transaction.Writes {
-		message := &twinkvv1.Write{Key: write.Key, Value: write.Value, Delete: write.Delete}
+		message := &twinkvv1.Write{Key: write.Key, Value: write.Value, Delete: write.Delete, Ttl: formatTTL(write.TTL)}
 		if write.Add != nil {
 			message.Add, message.Min, message.Max = &write.Add.Amount, write.Add.Min, write.Add.Max
 		}

@@ -39,6 +39,7 @@ type keyDocument struct {
 	Delete  bool   `json:"delete,omitempty"`
 	Add     *int64 `json:"add,omitempty"`
 	Min     *int64 `json:"min,omitempty"`
+	TTL     string `json:"ttl,omitempty"`
 }
 
 func connectHTTP(endpoints rpc.Endpoints, address string, connectionCount int) (caller, error) {
@@ -119,6 +120,9 @@ func (c *httpCaller) sendTransaction(ctx context.Context, transaction *client.Tr
 	}
 	isSingleWrite := len(transaction.Writes) == 1 && len(transaction.Conditions) == 0
 	if write := transaction.Writes[0]; isSingleWrite && !write.Delete && write.Add == nil {
+		if write.TTL != 0 {
+			header.Set("Twinkv-TTL", formatTTL(write.TTL))
+		}
 		body, _, err = c.sendRequest(ctx, http.MethodPut, formatKeyPath(write.Key), header, write.Value)
 		return body, err
 	}
@@ -127,7 +131,7 @@ func (c *httpCaller) sendTransaction(ctx context.Context, transaction *client.Tr
 		document["conditions"] = append(document["conditions"], keyDocument{Key: condition.Key, Version: condition.Version, Absent: condition.Version == 0})
 	}
 	for _, write := range transaction.Writes {
-		element := keyDocument{Key: write.Key, Value: write.Value, Delete: write.Delete}
+		element := keyDocument{Key: write.Key, Value: write.Value, Delete: write.Delete, TTL: formatTTL(write.TTL)}
 		if write.Add != nil {
 			element.Add, element.Min = &write.Add.Amount, write.Add.Min
 		}

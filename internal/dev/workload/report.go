@@ -34,6 +34,8 @@ type Report struct {
 	ReadsPerSecond       float64 `json:"reads_per_second"`
 	// WarmupTurnoverCount is the number of records that the warmup deleted, as a multiple of Spec.RetainedRecordCount.
 	WarmupTurnoverCount float64 `json:"warmup_turnover_count,omitzero"`
+	// MaxExpiryDelay is the longest time from a key's expires_at to the start of a get that still found it.
+	MaxExpiryDelay Milliseconds `json:"max_expiry_delay_ms,omitzero"`
 
 	WriteP50  Milliseconds `json:"write_p50_ms"`
 	WriteP99  Milliseconds `json:"write_p99_ms"`

@@ -29,8 +29,10 @@ type request struct {
 	scheduled      time.Duration
 	records        []history.Record
 	failure        error
-	onGet          func(client.Item, error)
-	onWrite        func(client.WriteResult, error)
+	// expiresAt is that of the item which a get returned.
+	expiresAt time.Time
+	onGet     func(client.Item, error)
+	onWrite   func(client.WriteResult, error)
 }
 
 var requestPool sync.Pool
@@ -84,6 +86,7 @@ func fillGetResult(record *history.Record, dataset *history.Dataset, item client
 }
 
 func (q *request) finishGet(item client.Item, err error) {
+	q.expiresAt = item.ExpiresAt
 	q.finishRequest(fillGetResult(&q.records[0], &q.run.space.dataset, item, err))
 }
 
@@ -135,7 +138,19 @@ func (r *Run) recordFinishedRequests() {
 	for range len(r.finished) {
 		finished := <-r.finished
 		r.recorder.recordRequest(finished)
+		if !finished.expiresAt.IsZero() {
+			delay := MakeMilliseconds(r.start.Add(finished.records[0].Call).Sub(finished.expiresAt))
+			r.recorder.report.MaxExpiryDelay, finished.expiresAt = max(r.recorder.report.MaxExpiryDelay, delay), time.Time{}
+		}
 		finished.run, finished.client, finished.failure = nil, nil, nil
 		requestPool.Put(finished)
 	}
+}
+
+// formatTTL returns an empty text for a permanent key.
+func formatTTL(ttl time.Duration) string {
+	if ttl == 0 {
+		return ""
+	}
+	return ttl.String()
 }

@@ -67,6 +67,8 @@ func (o *Options) Validate() error {
 		return fmt.Errorf("--rate=%d: must be from 0 to %d", o.Rate, MaxRate)
 	case o.PreloadCount > maxPreloadCount:
 		return fmt.Errorf("--preload=%d: must be at most %d", o.PreloadCount, maxPreloadCount)
+	case o.PreloadCount > 0 && o.Spec.TTLMilliseconds != 0:
+		return fmt.Errorf("--preload=%d: must be 0 with ttl_ms=%d; use --warmup", o.PreloadCount, o.Spec.TTLMilliseconds)
 	case (o.Rate == 0 || o.PreloadCount > 0) && o.Concurrency < 1:
 		return fmt.Errorf("--concurrency=%d: must be at least 1", o.Concurrency)
 	case o.Duration < 0 || o.Timeout < 0 || o.Warmup < 0:
@@ -160,6 +162,7 @@ func (r *Run) superviseLoad(ctx context.Context) {
 		case <-recordingTicks:
 			r.recordFinishedRequests()
 		case <-intervalTicks:
+			r.space.forgetExpiredRecords()
 			r.recordFinishedRequests()
 			if interval := r.recorder.closeInterval(r.GetElapsed()); r.options.OnInterval != nil {
 				r.options.OnInterval(interval)

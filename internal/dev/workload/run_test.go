@@ -350,6 +350,19 @@ func TestPaymentRetentionKeepsStoreSizeConstant(t *testing.T) {
 	}
 }
 
+func TestVerifyJudgesExpiry(t *testing.T) {
+	store := newMemoryClient()
+	_, recorded := runWorkload(t, store, "payment-expiry", 0)
+	clear(store.items)
+	early := Verify(t.Context(), store, recorded, VerifyOptions{})
+	require.Equal(t, early.ReadBackCount, early.WrongAnswerCount)
+	require.Equal(t, early.ReadBackCount, early.MissingWriteCount)
+	recorded.Dataset.RecordTTL = time.Nanosecond
+	onTime := Verify(t.Context(), store, recorded, VerifyOptions{})
+	require.NoError(t, onTime.GetError())
+	require.Zero(t, onTime.MissingWriteCount)
+}
+
 func TestParseSpecNamesMistakes(t *testing.T) {
 	const operation = "[[operation]]\r\nkind = 'put'\r\nkeys = 'payments'\r\nweight = 1\r\n"
 	spec, err := parseSpec([]byte("\ufeff" + operation))

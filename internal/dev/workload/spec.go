@@ -87,6 +87,8 @@ type Spec struct {
 	UpdateDelayMilliseconds uint32 `toml:"update_delay_ms"`
 	// RetainedRecordCount is the number of KeysRecords that deletes leave in the store.
 	RetainedRecordCount uint64 `toml:"retained_record_count"`
+	// TTLMilliseconds, unless zero, is the ttl of every put of KeysRecords.
+	TTLMilliseconds int64 `toml:"ttl_ms"`
 	// MaxPaymentID, unless zero, is the payment ID after which the sequence starts again, to bound the data.
 	MaxPaymentID uint32 `toml:"max_payment_id"`
 	// OperationsPerShard, unless zero, ends the run after that many operations times the shard count.
@@ -153,6 +155,8 @@ func (s *Spec) Validate() error {
 		"account_count=%d: must be from 1 to %d", s.AccountCount, history.MaxAccountCount)
 	check(s.ZipfExponent == 0 || s.ZipfExponent > 1 && s.ZipfExponent <= 10,
 		"zipf_exponent=%g: must be above 1 and at most 10, or 0 for a uniform distribution", s.ZipfExponent)
+	check(s.TTLMilliseconds >= 0 && s.TTLMilliseconds <= command.MaxTTL.Milliseconds(),
+		"ttl_ms=%d: must be from 0 to %d", s.TTLMilliseconds, command.MaxTTL.Milliseconds())
 	check(len(s.Operations) > 0, "at least one [[operation]] is required")
 	for index, operation := range s.Operations {
 		keySets, isKnown := keySetsByKind[operation.Kind]

@@ -8,11 +8,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/kv"
 )
 
 // readSize is the entry data that one read returns.
@@ -90,12 +89,12 @@ func (r openReplica) applyEntries(entries []raft.Entry) error {
 // replayEntry exports what the applied entry after the cursor wrote, and advances the cursor.
 func (r openReplica) replayEntry(entry *raft.Entry) error {
 	if entry.Kind == raft.EntryNormal && !r.isRetained(entry.GetID()) {
-		hasEffect, sums, err := r.state.ReadEffect(r.shard, entry.Index)
-		if err == nil && hasEffect {
+		effect, err := r.state.ReadEffect(r.shard, entry.Index)
+		if err == nil && effect.HasWritten {
 			if !r.isCovered && entry.Index > r.commitIndex && r.partial == nil {
 				r.partial = &PartialShardError{r.shard, computeVersion(r.cursor.EntryID), ErrCommitUnproven}
 			}
-			err = r.exportEntry(entry, sums)
+			err = r.exportEntry(entry, effect)
 		}
 		if err != nil {
 			return err
@@ -115,7 +114,7 @@ func (r openReplica) listEntries() error {
 		}
 		for index := 0; index < len(entries) && err == nil; index++ {
 			if entry := &entries[index]; entry.Kind == raft.EntryNormal && !r.isRetained(entry.GetID()) {
-				err = r.exportEntry(entry, "")
+				err = r.exportEntry(entry, kv.Effect{})
 			}
 			r.advanceCursor(&entries[index])
 		}
@@ -126,8 +125,8 @@ func (r openReplica) listEntries() error {
 	return nil
 }
 
-// exportEntry emits all writes of entry, or none. sums are the results of its additions.
-func (t *shardTask) exportEntry(entry *raft.Entry, sums command.Counters) error {
+// exportEntry emits all writes of entry, or none. It omits the removal of expired keys, which the promoted shard repeats.
+func (t *shardTask) exportEntry(entry *raft.Entry, effect kv.Effect) error {
 	var decoded command.Command
 	if err := command.DecodeCommand(entry.Data, &decoded); err != nil {
 		return err
@@ -143,7 +142,13 @@ func (t *shardTask) exportEntry(entry *raft.Entry, sums command.Counters) error 
 	case slices.ContainsFunc(decoded.Imports, endsRewind):
 		writes = []Write{makeRequestWrite(new(command.MakeRewindEnd(template.Transaction)), template)}
 	default:
-		template.RequestID, template.Fingerprint, template.Counters = decoded.RequestID, xxhash.Sum64(entry.Data), sums
+		template.RequestID, template.Fingerprint, template.Counters = decoded.RequestID, command.ComputeFingerprint(entry.Data), effect.Sums
+		for index := range decoded.Writes {
+			write := &decoded.Writes[index]
+			if write.Expiry = decoded.Stamp.ResolveExpiry(write.Expiry); index < len(effect.Expiries) {
+				write.Expiry = effect.Expiries[index]
+			}
+		}
 		writes = listClientWrites(&decoded, template)
 	}
 	if t.partial == nil && slices.ContainsFunc(writes, func(write Write) bool { return write.Add != nil }) {

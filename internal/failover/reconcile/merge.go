@@ -133,7 +133,7 @@ func (d *keyDifference) visitWrites(visit func(*Write) error) error {
 		if err != nil {
 			return err
 		}
-		write.ExportedWrite = command.ExportedWrite{Write: command.Write{Key: item.Key, Value: item.Value}, Version: item.Version}
+		write.Write, write.Version = command.Write{Key: item.Key, Value: item.Value, Expiry: item.Expiry}, item.Version
 		write.IsUpdate = true // The conditions are unknown.
 		if err := visit(&write); err != nil {
 			return err

@@ -23,10 +23,12 @@ type Client struct {
 // NewClient returns a Client that queues requests until Run starts.
 func NewClient() *Client { return &Client{writer: newFrameWriter(nil)} }
 
-// SendRequest queues a copy of request and never blocks. It ignores request.Responder.
+// SendRequest queues a copy of request and never blocks. It ignores request.Responder, and the highest bit of its Tag.
 func (c *Client) SendRequest(request *command.Request) {
+	tagged := *request
+	tagged.Tag |= expiryTagBit
 	c.writer.lockBuffer()
-	c.writer.buffer = appendRequest(c.writer.buffer, request)
+	c.writer.buffer = appendRequest(c.writer.buffer, &tagged)
 	c.writer.shouldYield = request.Command != nil // The delay would be significant for a read.
 	c.writer.unlockAndSend()
 }
@@ -89,7 +91,7 @@ func (c *Client) readResponses(connection net.Conn, responder command.Responder)
 			return err
 		}
 		c.isDelivering.Store(true)
-		responder.Respond(header.tag, &response)
+		responder.Respond(header.tag&^expiryTagBit, &response)
 		c.isDelivering.Store(false)
 		clear(response.Page.Items)
 	}

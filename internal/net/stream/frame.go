@@ -43,6 +43,10 @@ const (
 // scopedScanKind replaces command.QueryScan in a query that has a scope.
 const scopedScanKind = 0x80 | command.QueryScan
 
+// expiryTagBit is set in the tag of a request whose client can decode the expiry times of items. Every server returns a tag
+// unchanged, so old and new programs need no negotiation.
+const expiryTagBit = 1 << 63
+
 type frameHeader struct {
 	payloadSize int
 	kind        frameKind
@@ -167,8 +171,12 @@ func appendResponse(buffer []byte, tag uint64, response *command.Response) []byt
 		buffer = codec.AppendUvarint(codec.AppendBytes(codec.AppendBytes(buffer, item.Key), item.Value), item.Version)
 	}
 	// The remaining fields are optional. No request of the first release's client leads to them.
-	if response.Result.Counters != "" || len(response.Page.RefusedShards) > 0 {
+	hasExpiry := tag&expiryTagBit != 0 && slices.ContainsFunc(response.Page.Items, func(item command.Item) bool { return item.Expiry.IsSet() })
+	if hasExpiry || response.Result.Counters != "" || len(response.Page.RefusedShards) > 0 {
 		buffer = appendShards(codec.AppendBytes(buffer, response.Result.Counters), response.Page.RefusedShards)
+	}
+	for index := 0; hasExpiry && index < len(response.Page.Items); index++ {
+		buffer = codec.AppendUvarint(buffer, response.Page.Items[index].Expiry.ExpiresAt)
 	}
 	return setPayloadSize(buffer, start)
 }
@@ -197,6 +205,11 @@ func decodeResponse(payload []byte, response *command.Response) error {
 	}
 	if reader.GetRemaining() > 0 {
 		response.Result.Counters, response.Page.RefusedShards = command.ReadCounters(&reader), readShards(&reader)
+	}
+	if reader.GetRemaining() > 0 {
+		for index := range response.Page.Items {
+			response.Page.Items[index].Expiry.ExpiresAt = command.ReadMilliseconds(&reader)
+		}
 	}
 	return reader.Finish()
 }

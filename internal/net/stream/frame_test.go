@@ -49,7 +49,19 @@ func TestResponseRoundTrip(t *testing.T) {
 		if expected.Page.Items == nil && expected.Page.RefusedShards == nil && expected.Result.Counters == "" {
 			require.LessOrEqual(t, len(appendResponse(nil, 0, &expected))-headerSize, maxPlainResponseSize)
 		}
+		items := expected.Page.Items
+		for index := range items {
+			items[index].Expiry = command.Expiry{ExpiresAt: rapid.Int64Range(0, 1<<47).Draw(t, "expiresAt")}
+		}
 		var decoded command.Response
+		require.NoError(t, decodeResponse(appendResponse(nil, expiryTagBit, &expected)[headerSize:], &decoded))
+		require.Equal(t, expected, decoded)
+
+		forOldClient := appendResponse(nil, 1, &expected)
+		for index := range items {
+			items[index].Expiry = command.Expiry{}
+		}
+		require.Equal(t, appendResponse(nil, 1, &expected), forOldClient)
 		require.NoError(t, decodeResponse(appendResponse(nil, 1, &expected)[headerSize:], &decoded))
 		require.Equal(t, expected, decoded)
 	})

@@ -33,6 +33,9 @@ type leadership struct {
 	status           statusSet
 	// lag equals the shard's entry of replicaTable.lags, so that an unchanged one costs no cache miss.
 	lag shardLag
+	// An expiry step lasts while isListingDueKeys is set, and then until expirationIndex is applied.
+	isListingDueKeys bool
+	expirationIndex  base.LogIndex
 }
 
 // visitLeader runs a leader's timers, and reports whether it still has any.

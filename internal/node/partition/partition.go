@@ -32,8 +32,9 @@ type Partition struct {
 
 	// now is the clock reading for the current input.
 	now env.Instant
-	// proposalTime is the timestamp of proposalClock when the latest requests were submitted.
+	// proposalTime and proposalStamp are the results of readProposalClocks.
 	proposalTime  uint32
+	proposalStamp command.Stamp
 	proposalClock proposalClock
 	// roundAt is when the latest round of proposals starts.
 	roundAt env.Instant
@@ -65,6 +66,7 @@ type Partition struct {
 	snapshots     snapshotState
 	barrier       barrierState
 	lease         leaseState
+	keyExpiry     keyExpiryState
 	verifications []*Verification
 	missedCommits missedCommitState
 	// removalSessions wait for the request for their next page.
@@ -95,6 +97,7 @@ func (p *Partition) RunTick(isFailingOver, isStarved bool) {
 	p.visitWatchedReplicas()
 	p.expireQueuedReads()
 	p.runSnapshotTick()
+	p.advanceKeyExpiry()
 	p.updateLoadLimit(&p.load, "writes", isFailingOver, isStarved)
 	p.updateLoadLimit(&p.reads.getLoad, "reads", isFailingOver, isStarved)
 	p.statistics.rotate(p.now)

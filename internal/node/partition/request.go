@@ -8,6 +8,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/invariants"
 	"github.com/puvela/twinkv/internal/core/timing"
+	"github.com/puvela/twinkv/internal/core/version"
 )
 
 // waiter is a client request that the node has accepted. Its responder is nil once it is answered.
@@ -43,7 +44,7 @@ type requestQueues struct {
 
 // SubmitRequests starts client requests. The node keeps no reference to the slice.
 func (p *Partition) SubmitRequests(requests ...command.Request) {
-	p.proposalTime = p.proposalClock.getTimestamp(p.now, p.environment.GetWallTime())
+	p.readProposalClocks()
 	handler := inputHandler[command.Request]{
 		getShard:   func(request *command.Request) base.ShardID { return request.Shard },
 		getData:    func(request *command.Request) []byte { return request.Command },
@@ -98,8 +99,8 @@ func (p *Partition) refuseRequest(shard base.ShardID, w waiter, code command.Cod
 	p.runSerially(shard, func() { p.respond(&w, p.makeFailure(p.findReplica(shard), code)) })
 }
 
-// checkRequest returns the reason to refuse a request, or CodeOK.
-func (p *Partition) checkRequest(r *replica, request *command.Request) command.Code {
+// checkLeader returns the reason why r, which may be nil, serves no request, or CodeOK.
+func (p *Partition) checkLeader(r *replica) command.Code {
 	switch {
 	case !p.isServing:
 		return command.CodeNotServing
@@ -111,7 +112,29 @@ func (p *Partition) checkRequest(r *replica, request *command.Request) command.C
 		return command.CodeNoMajority
 	case r.isUndoBlocking():
 		return command.CodeNotServing
-	case p.settings.WritesHeld && len(request.Command) > 0 && request.Command[0] == command.FormatVersion:
+	default:
+		return command.CodeOK
+	}
+}
+
+// checkAppend returns the reason why a leader that serves reads must append no command, or CodeOK.
+func (r *replica) checkAppend() command.Code {
+	switch {
+	case r.lacksLeaseToAppend():
+		return command.CodeNotLeader
+	case r.group.GetConfig().NeedsPartner():
+		return command.CodeNoMajority
+	default:
+		return command.CodeOK
+	}
+}
+
+// checkRequest returns the reason to refuse a request, or CodeOK.
+func (p *Partition) checkRequest(r *replica, request *command.Request) command.Code {
+	switch code := p.checkLeader(r); {
+	case code != command.CodeOK:
+		return code
+	case p.settings.WritesHeld && command.IsClientCommand(request.Command):
 		return command.CodeWritesHeld
 	case request.Command == nil && p.reads.shouldRefuse(p.now):
 		return command.CodeOverloaded
@@ -119,10 +142,14 @@ func (p *Partition) checkRequest(r *replica, request *command.Request) command.C
 		return command.CodeOverloaded
 	case request.Command == nil:
 		return command.CodeOK
-	case r.lacksLeaseToAppend():
-		return command.CodeNotLeader
-	case r.group.GetConfig().NeedsPartner():
-		return command.CodeNoMajority
+	}
+	switch code := r.checkAppend(); {
+	case code != command.CodeOK:
+		return code
+	case p.topology == nil && command.NeedsStamp(request.Command):
+		return command.CodeNotServing
+	case p.topology != nil && p.topology.ClusterVersion < version.V3 && command.NeedsStamp(request.Command):
+		return command.CodeInvalid
 	case r.lacksSpaceFor(request.Command):
 		return command.CodeDiskFull
 	// A shard that has been blocked for the whole window must not use up the node's memory limit.
@@ -133,12 +160,23 @@ func (p *Partition) checkRequest(r *replica, request *command.Request) command.C
 	}
 }
 
+// proposeCommand must follow readProposalClocks.
+func (r *replica) proposeCommand(data []byte) (base.LogIndex, error) {
+	if command.NeedsStamp(data) {
+		data = command.AddStamp(data, r.partition.proposalStamp)
+	}
+	index, err := r.group.Propose(data, r.partition.proposalTime)
+	if err == nil {
+		r.recordArrival(r.group.GetEpoch())
+	}
+	return index, err
+}
+
 func (r *replica) acceptWrite(w waiter, request *command.Request) command.Code {
-	index, err := r.group.Propose(request.Command, r.partition.proposalTime)
+	index, err := r.proposeCommand(request.Command)
 	if err != nil {
 		return command.CodeNotLeader
 	}
-	r.recordArrival(r.group.GetEpoch())
 	r.leadership.writes = append(r.leadership.writes,
 		pendingWrite{waiter: w, index: index, size: len(request.Command), requireBothSites: request.RequireBothSites})
 	laggingSize := uint64(0)

@@ -62,7 +62,31 @@ func (f *nodeCaller) createSnapshot(ctx context.Context) (base.Snapshot, error) 
 // releaseHold.
 func (f *nodeCaller) holdHistory(ctx context.Context, oldest base.Snapshot) (releaseHold func()) {
 	request := &adminpb.HoldHistoryRequest{Snapshot: oldest.String(), HoldId: rand.Uint64()}
-	f.broadcastHold(ctx, request)
+	sendRequest := func(attempt *nodeAttempt) error {
+		// One replica of each shard suffices. If none keeps the history, the read fails with ErrHistoryExpired.
+		_, err := attempt.client.HoldHistory(attempt.ctx, request)
+		return err
+	}
+	stopRenewal := f.renewLease(ctx, sendRequest)
+	return func() {
+		stopRenewal()
+		request = &adminpb.HoldHistoryRequest{Snapshot: request.Snapshot, HoldId: request.HoldId, Release: true}
+		f.broadcastCall(ctx, sendRequest)
+	}
+}
+
+// pauseExpiry stops the removal of expired keys until shortly after the call of resumeExpiry. If a node misses the pause,
+// its removals are conflicts like the deletes of a client.
+func (f *nodeCaller) pauseExpiry(ctx context.Context) (resumeExpiry func()) {
+	return f.renewLease(ctx, func(attempt *nodeAttempt) error {
+		_, err := attempt.client.PauseExpiry(attempt.ctx, &adminpb.PauseExpiryRequest{Target: attempt.target})
+		return err
+	})
+}
+
+// renewLease runs call on all storage nodes now, and repeatedly until the call of stopRenewal.
+func (f *nodeCaller) renewLease(ctx context.Context, call func(*nodeAttempt) error) (stopRenewal func()) {
+	f.broadcastCall(ctx, call)
 	stop := make(chan struct{})
 	var renewal sync.WaitGroup
 	renewal.Go(func() {
@@ -74,18 +98,18 @@ func (f *nodeCaller) holdHistory(ctx context.Context, oldest base.Snapshot) (rel
 				if count%renewalsPerRefresh == 0 {
 					_ = f.refreshTopology(ctx) // After a failure, the known nodes still get the renewal.
 				}
-				f.broadcastHold(ctx, request)
+				f.broadcastCall(ctx, call)
 			}
 		}
 	})
 	return func() {
 		close(stop)
 		renewal.Wait()
-		f.broadcastHold(ctx, &adminpb.HoldHistoryRequest{Snapshot: request.Snapshot, HoldId: request.HoldId, Release: true})
 	}
 }
 
-func (f *nodeCaller) broadcastHold(ctx context.Context, request *adminpb.HoldHistoryRequest) {
+// broadcastCall ignores failures.
+func (f *nodeCaller) broadcastCall(ctx context.Context, call func(*nodeAttempt) error) {
 	current := f.getTopology()
 	var calls sync.WaitGroup
 	defer calls.Wait()
@@ -98,11 +122,9 @@ func (f *nodeCaller) broadcastHold(ctx context.Context, request *adminpb.HoldHis
 			if connection, err := f.getConnection(&node); err == nil {
 				connection.ResetConnectBackoff()
 			}
-			// One replica of each shard suffices. If none keeps the history, the read fails with ErrHistoryExpired.
 			_ = f.callNode(ctx, current, &node, 0, func(attempt *nodeAttempt) error {
 				attempt.silenceTimer.Reset(holdTimeout)
-				_, err := attempt.client.HoldHistory(attempt.ctx, request)
-				return err
+				return call(attempt)
 			})
 		})
 	}

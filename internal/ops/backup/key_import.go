@@ -33,7 +33,7 @@ func (r *restorer) restoreGroup(ctx context.Context, group int) (totals Totals, 
 		restored, err := r.chain.visitKeys(shard, r.Prefix, func(item *adminpb.Item) error {
 			replacedVersion := versions[string(item.Key)]
 			delete(versions, string(item.Key))
-			return batch.addWrite(ctx, command.Write{Key: item.Key, Value: item.Value}, replacedVersion)
+			return batch.addWrite(ctx, command.Write{Key: item.Key, Value: item.Value, Expiry: item.DecodeExpiry()}, replacedVersion)
 		})
 		if err != nil {
 			return totals, err

@@ -92,6 +92,9 @@ func Restore(ctx context.Context, backups []*Backup, cluster Cluster, options Re
 		return nil, err
 	}
 	defer r.nodes.closeConnections()
+	if r.Overwrite {
+		defer r.nodes.pauseExpiry(ctx)()
+	}
 	if r.replaced, err = r.nodes.createSnapshot(ctx); err != nil {
 		return nil, err
 	}

@@ -70,6 +70,9 @@ func Revert(ctx context.Context, cluster Cluster, options RevertOptions) (*Rever
 	defer r.nodes.closeConnections()
 	releaseHold := r.nodes.holdHistory(ctx, r.past)
 	defer releaseHold()
+	if !options.IsDryRun {
+		defer r.nodes.pauseExpiry(ctx)()
+	}
 	if r.current, err = r.nodes.createSnapshot(ctx); err != nil {
 		return nil, err
 	}
@@ -114,6 +117,7 @@ func (r *reverter) revertShard(ctx context.Context, shard int) (totals Totals, e
 	summary, err := r.nodes.visitItems(ctx, shard, r.createdAt, r.listDifferences, func(item *adminpb.Item) error {
 		totals.addItem(item)
 		write := client.Write{Key: item.Key, Value: item.Value, Delete: item.Kind == adminpb.ItemKind_ITEM_KIND_ABSENT}
+		write.TTL, write.ExpiresAt = item.DecodeExpiry().GetTTL(), item.DecodeExpiry().GetTime()
 		if r.report.IsDryRun {
 			r.recordWrite(write, item.Version)
 			return nil

@@ -116,6 +116,7 @@ func (i *importer) commitBatch(ctx context.Context) error {
 func (i *importer) makePut(line Line) client.Operation {
 	requestID := strconv.AppendInt([]byte(i.requestIDPrefix), int64(line.Number), 36)
 	put := client.NewPut(line.Key, line.Value, client.WithRequestID(requestID))
+	put.Writes[0].TTL, put.Writes[0].ExpiresAt = line.TTL, line.ExpiresAt
 	if !i.Overwrite {
 		client.IfAbsent()(put)
 	}

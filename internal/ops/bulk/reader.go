@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/server/jsonapi"
@@ -25,6 +26,9 @@ const (
 type Line struct {
 	Number     int
 	Key, Value []byte
+	// ExpiresAt is zero for a permanent key. TTL is the time until then, on the local clock when the line was read.
+	ExpiresAt time.Time
+	TTL       time.Duration
 }
 
 // VisitLines calls visit for each item of input, and stops at the first error. It skips blank lines and byte order
@@ -66,9 +70,10 @@ func VisitLines(input io.Reader, visit func(Line) error) error {
 }
 
 func parseLine(number int, text []byte) (Line, error) {
-	key, value, err := jsonapi.DecodeItem(text)
+	put, err := jsonapi.DecodeItem(text)
 	if err == nil {
-		_, err = command.ValidateCommand(&command.Command{Writes: []command.Write{{Key: key, Value: value}}}, 1)
+		_, err = command.ValidateCommand(&command.Command{Writes: []command.Write{{Key: put.Key, Value: put.Value}}}, 1)
 	}
-	return Line{Number: number, Key: key, Value: value}, err
+	ttl := min(max(time.Until(put.ExpiresAt), 0), command.MaxTTL)
+	return Line{Number: number, Key: put.Key, Value: put.Value, ExpiresAt: put.ExpiresAt, TTL: ttl}, err
 }

@@ -23,7 +23,7 @@ func readLines(input string) (lines []Line, err error) {
 
 func TestAcceptedFormats(t *testing.T) {
 	const binaryLine = `{"key_base64":"/wA=","value":"x\r\n","version":7}`
-	expected := []Line{{2, []byte("a"), []byte{}}, {4, []byte{0xff, 0}, []byte("x\r\n")}}
+	expected := []Line{{Number: 2, Key: []byte("a"), Value: []byte{}}, {Number: 4, Key: []byte{0xff, 0}, Value: []byte("x\r\n")}}
 	for _, input := range []string{
 		"\ufeff\r\n" + validLine + "\r\n \t\r\n" + binaryLine,
 		ScanHeader + "\n" + validLine + ",\n\n" + binaryLine + "\n" + ScanFooter + "\"\"}\n",
@@ -73,7 +73,7 @@ func FuzzVisitLines(f *testing.F) {
 			require.NoError(t, err)
 			parsed, err := readLines(string(printed))
 			require.NoError(t, err)
-			require.Equal(t, []Line{{1, line.Key, line.Value}}, parsed)
+			require.Equal(t, []Line{{Number: 1, Key: line.Key, Value: line.Value}}, parsed)
 		}
 	})
 }

@@ -155,6 +155,7 @@ func (l *line) addWrite(transaction *command.Reapplication, shardCount int) (err
 		return nil
 	}
 	write := command.ExportedWrite{Write: command.Write{Delete: l.Delete}, Version: l.Version, IsUpdate: l.Update}
+	write.Expiry = command.Expiry{TTL: l.TTL, ExpiresAt: command.MakeExpiry(0, l.ExpiresAt).ExpiresAt}
 	write.Key, err = jsonapi.DecodeBytes("key", l.Key.Text, l.Key.Binary)
 	hasUnknownSum := l.Unproven && l.Add != nil
 	if err == nil && (hasValue || !l.Delete && !hasUnknownSum) {

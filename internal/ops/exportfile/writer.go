@@ -43,6 +43,9 @@ type line struct {
 	Counters        []int64      `json:"request_counters,omitempty"`
 	Time            time.Time    `json:"time,omitzero"`
 	Committed       bool         `json:"committed"`
+	// ExpiresAt and TTL are the fields of the write's command.Expiry.
+	ExpiresAt time.Time `json:"expires_at,omitzero"`
+	TTL       int64     `json:"ttl_ms,omitzero"`
 	// Add is the amount that produced the value, for an operator who resolves a conflict.
 	Add *int64 `json:"add,omitempty"`
 	// Update is command.ExportedWrite.IsUpdate.
@@ -87,7 +90,7 @@ func (l *line) estimateSize() int {
 
 // makeLine returns a line that shares no memory with write.
 func makeLine(write *command.ExportedWrite) line {
-	result := line{Delete: write.Delete, Version: write.Version}
+	result := line{Delete: write.Delete, Version: write.Version, ExpiresAt: write.Expiry.GetTime(), TTL: write.Expiry.TTL}
 	if len(write.Key) == 0 {
 		return result
 	}

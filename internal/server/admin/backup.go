@@ -169,6 +169,14 @@ func (s *backupService) HoldHistory(
 	})
 }
 
+// PauseExpiry implements adminpb.BackupServer.
+func (s *backupService) PauseExpiry(ctx context.Context, request *adminpb.PauseExpiryRequest) (*adminpb.PauseExpiryResponse, error) {
+	return &adminpb.PauseExpiryResponse{}, s.awaitTarget(ctx, request.Target, func(done func(error)) {
+		s.node.PauseKeyExpiry(adminpb.ExpiryPauseDuration)
+		done(nil)
+	})
+}
+
 // ListSnapshots implements adminpb.BackupServer.
 func (s *backupService) ListSnapshots(
 	ctx context.Context, request *adminpb.CopyShardRequest,

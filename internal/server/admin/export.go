@@ -178,7 +178,9 @@ func encodeItem(item command.Item) *adminpb.Item {
 	if item.Version == 0 {
 		return &adminpb.Item{Key: item.Key, Kind: adminpb.ItemKind_ITEM_KIND_ABSENT}
 	}
-	return &adminpb.Item{Key: item.Key, Value: item.Value, Version: uint64(item.Version)}
+	return &adminpb.Item{
+		Key: item.Key, Value: item.Value, Version: uint64(item.Version), TtlMs: item.Expiry.TTL, ExpiresAtUnixMs: item.Expiry.ExpiresAt,
+	}
 }
 
 func (e *shardExport) copyShard() (err error) {
@@ -291,7 +293,8 @@ func (e *shardExport) copyDifferences() error {
 		if len(page.Items) > 0 {
 			current = page.Items[0]
 		}
-		if (past.Version == 0) == (current.Version == 0) && bytes.Equal(past.Value, current.Value) {
+		hasSameValue := (past.Version == 0) == (current.Version == 0) && bytes.Equal(past.Value, current.Value)
+		if hasSameValue && past.Expiry.ExpiresAt == current.Expiry.ExpiresAt {
 			continue
 		}
 		encoded := encodeItem(past)

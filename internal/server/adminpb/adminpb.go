@@ -18,11 +18,18 @@ const (
 	MaxRestoreTerm = math.MaxUint32 - 1<<24
 	// HistoryHoldDuration is how long one call of HoldHistory lasts.
 	HistoryHoldDuration = time.Minute
+	// ExpiryPauseDuration is how long one call of PauseExpiry lasts.
+	ExpiryPauseDuration = 10 * time.Second
 	// MaxRoundShardCount bounds ComputeChecksumsRequest.Shards.
 	MaxRoundShardCount = 4096
 	// MaxApplyTimeout bounds ComputeChecksumsRequest.ApplyTimeoutMs.
 	MaxApplyTimeout = time.Minute
 )
+
+// DecodeExpiry returns the expiry of the key in x.
+func (x *Item) DecodeExpiry() command.Expiry {
+	return command.Expiry{TTL: x.TtlMs, ExpiresAt: x.ExpiresAtUnixMs}
+}
 
 // EncodeRequest converts record.
 func EncodeRequest(record command.RequestRecord) *Item {

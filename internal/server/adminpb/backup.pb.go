@@ -630,6 +630,86 @@ func (*HoldHistoryResponse) Descriptor() ([]byte, []int) {
 	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{7}
 }
 
+type PauseExpiryRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Target        *ShardTarget           `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PauseExpiryRequest) Reset() {
+	*x = PauseExpiryRequest{}
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PauseExpiryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PauseExpiryRequest) ProtoMessage() {}
+
+func (x *PauseExpiryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PauseExpiryRequest.ProtoReflect.Descriptor instead.
+func (*PauseExpiryRequest) Descriptor() ([]byte, []int) {
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *PauseExpiryRequest) GetTarget() *ShardTarget {
+	if x != nil {
+		return x.Target
+	}
+	return nil
+}
+
+type PauseExpiryResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PauseExpiryResponse) Reset() {
+	*x = PauseExpiryResponse{}
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PauseExpiryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PauseExpiryResponse) ProtoMessage() {}
+
+func (x *PauseExpiryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PauseExpiryResponse.ProtoReflect.Descriptor instead.
+func (*PauseExpiryResponse) Descriptor() ([]byte, []int) {
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{9}
+}
+
 // Item is a key, or has only request and epoch.
 type Item struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -638,15 +718,18 @@ type Item struct {
 	Version uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	Request *Request               `protobuf:"bytes,4,opt,name=request,proto3" json:"request,omitempty"`
 	// The item belongs to the snapshots with a higher epoch. A key has one only with COPY_CONTENT_REVISIONS.
-	Epoch         uint64   `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Kind          ItemKind `protobuf:"varint,6,opt,name=kind,proto3,enum=twinkv.backup.ItemKind" json:"kind,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Epoch uint64   `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Kind  ItemKind `protobuf:"varint,6,opt,name=kind,proto3,enum=twinkv.backup.ItemKind" json:"kind,omitempty"`
+	// The fields of the key's command.Expiry.
+	TtlMs           int64 `protobuf:"varint,7,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	ExpiresAtUnixMs int64 `protobuf:"varint,8,opt,name=expires_at_unix_ms,json=expiresAtUnixMs,proto3" json:"expires_at_unix_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[8]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -658,7 +741,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[8]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -671,7 +754,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{8}
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Item) GetKey() []byte {
@@ -716,6 +799,20 @@ func (x *Item) GetKind() ItemKind {
 	return ItemKind_ITEM_KIND_VALUE
 }
 
+func (x *Item) GetTtlMs() int64 {
+	if x != nil {
+		return x.TtlMs
+	}
+	return 0
+}
+
+func (x *Item) GetExpiresAtUnixMs() int64 {
+	if x != nil {
+		return x.ExpiresAtUnixMs
+	}
+	return 0
+}
+
 // Request is the first result of a request ID, or a command.Rewind if id is empty.
 type Request struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -740,7 +837,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[9]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -752,7 +849,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[9]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -765,7 +862,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{9}
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Request) GetId() []byte {
@@ -835,7 +932,7 @@ type ImportKeysRequest struct {
 
 func (x *ImportKeysRequest) Reset() {
 	*x = ImportKeysRequest{}
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[10]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -847,7 +944,7 @@ func (x *ImportKeysRequest) String() string {
 func (*ImportKeysRequest) ProtoMessage() {}
 
 func (x *ImportKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[10]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -860,7 +957,7 @@ func (x *ImportKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportKeysRequest.ProtoReflect.Descriptor instead.
 func (*ImportKeysRequest) Descriptor() ([]byte, []int) {
-	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{10}
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ImportKeysRequest) GetTarget() *ShardTarget {
@@ -885,7 +982,7 @@ type ImportKeysResponse struct {
 
 func (x *ImportKeysResponse) Reset() {
 	*x = ImportKeysResponse{}
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[11]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -897,7 +994,7 @@ func (x *ImportKeysResponse) String() string {
 func (*ImportKeysResponse) ProtoMessage() {}
 
 func (x *ImportKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[11]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -910,7 +1007,7 @@ func (x *ImportKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportKeysResponse.ProtoReflect.Descriptor instead.
 func (*ImportKeysResponse) Descriptor() ([]byte, []int) {
-	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{11}
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{13}
 }
 
 type ImportRequestsRequest struct {
@@ -925,7 +1022,7 @@ type ImportRequestsRequest struct {
 
 func (x *ImportRequestsRequest) Reset() {
 	*x = ImportRequestsRequest{}
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[12]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -937,7 +1034,7 @@ func (x *ImportRequestsRequest) String() string {
 func (*ImportRequestsRequest) ProtoMessage() {}
 
 func (x *ImportRequestsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[12]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -950,7 +1047,7 @@ func (x *ImportRequestsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRequestsRequest.ProtoReflect.Descriptor instead.
 func (*ImportRequestsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{12}
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ImportRequestsRequest) GetTarget() *ShardTarget {
@@ -982,7 +1079,7 @@ type ImportRequestsResponse struct {
 
 func (x *ImportRequestsResponse) Reset() {
 	*x = ImportRequestsResponse{}
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[13]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +1091,7 @@ func (x *ImportRequestsResponse) String() string {
 func (*ImportRequestsResponse) ProtoMessage() {}
 
 func (x *ImportRequestsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[13]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +1104,7 @@ func (x *ImportRequestsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRequestsResponse.ProtoReflect.Descriptor instead.
 func (*ImportRequestsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{13}
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{15}
 }
 
 var File_internal_server_adminpb_backup_proto protoreflect.FileDescriptor
@@ -1051,14 +1148,19 @@ const file_internal_server_adminpb_backup_proto_rawDesc = "" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x17\n" +
 	"\ahold_id\x18\x02 \x01(\x06R\x06holdId\x12\x18\n" +
 	"\arelease\x18\x03 \x01(\bR\arelease\"\x15\n" +
-	"\x13HoldHistoryResponse\"\xbd\x01\n" +
+	"\x13HoldHistoryResponse\"H\n" +
+	"\x12PauseExpiryRequest\x122\n" +
+	"\x06target\x18\x01 \x01(\v2\x1a.twinkv.backup.ShardTargetR\x06target\"\x15\n" +
+	"\x13PauseExpiryResponse\"\x81\x02\n" +
 	"\x04Item\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x120\n" +
 	"\arequest\x18\x04 \x01(\v2\x16.twinkv.backup.RequestR\arequest\x12\x14\n" +
 	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x12+\n" +
-	"\x04kind\x18\x06 \x01(\x0e2\x17.twinkv.backup.ItemKindR\x04kind\"\x99\x02\n" +
+	"\x04kind\x18\x06 \x01(\x0e2\x17.twinkv.backup.ItemKindR\x04kind\x12\x15\n" +
+	"\x06ttl_ms\x18\a \x01(\x03R\x05ttlMs\x12+\n" +
+	"\x12expires_at_unix_ms\x18\b \x01(\x03R\x0fexpiresAtUnixMs\"\x99\x02\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\x12\x18\n" +
@@ -1087,13 +1189,14 @@ const file_internal_server_adminpb_backup_proto_rawDesc = "" +
 	"\bItemKind\x12\x13\n" +
 	"\x0fITEM_KIND_VALUE\x10\x00\x12\x14\n" +
 	"\x10ITEM_KIND_ABSENT\x10\x01\x12\x17\n" +
-	"\x13ITEM_KIND_UNCHANGED\x10\x022\xe3\x04\n" +
+	"\x13ITEM_KIND_UNCHANGED\x10\x022\xb9\x05\n" +
 	"\x06Backup\x12P\n" +
 	"\tCopyShard\x12\x1f.twinkv.backup.CopyShardRequest\x1a .twinkv.backup.CopyShardResponse0\x01\x12V\n" +
 	"\x0fListDifferences\x12\x1f.twinkv.backup.CopyShardRequest\x1a .twinkv.backup.CopyShardResponse0\x01\x12O\n" +
 	"\bListKeys\x12\x1f.twinkv.backup.CopyShardRequest\x1a .twinkv.backup.CopyShardResponse0\x01\x12V\n" +
 	"\rListSnapshots\x12\x1f.twinkv.backup.CopyShardRequest\x1a$.twinkv.backup.ListSnapshotsResponse\x12T\n" +
-	"\vHoldHistory\x12!.twinkv.backup.HoldHistoryRequest\x1a\".twinkv.backup.HoldHistoryResponse\x12Q\n" +
+	"\vHoldHistory\x12!.twinkv.backup.HoldHistoryRequest\x1a\".twinkv.backup.HoldHistoryResponse\x12T\n" +
+	"\vPauseExpiry\x12!.twinkv.backup.PauseExpiryRequest\x1a\".twinkv.backup.PauseExpiryResponse\x12Q\n" +
 	"\n" +
 	"ImportKeys\x12 .twinkv.backup.ImportKeysRequest\x1a!.twinkv.backup.ImportKeysResponse\x12]\n" +
 	"\x0eImportRequests\x12$.twinkv.backup.ImportRequestsRequest\x1a%.twinkv.backup.ImportRequestsResponseB2Z0github.com/puvela/twinkv/internal/server/adminpbb\x06proto3"
@@ -1111,7 +1214,7 @@ func file_internal_server_adminpb_backup_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_server_adminpb_backup_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_server_adminpb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_server_adminpb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_server_adminpb_backup_proto_goTypes = []any{
 	(CopyContent)(0),               // 0: twinkv.backup.CopyContent
 	(ItemKind)(0),                  // 1: twinkv.backup.ItemKind
@@ -1123,43 +1226,48 @@ var file_internal_server_adminpb_backup_proto_goTypes = []any{
 	(*ListSnapshotsResponse)(nil),  // 7: twinkv.backup.ListSnapshotsResponse
 	(*HoldHistoryRequest)(nil),     // 8: twinkv.backup.HoldHistoryRequest
 	(*HoldHistoryResponse)(nil),    // 9: twinkv.backup.HoldHistoryResponse
-	(*Item)(nil),                   // 10: twinkv.backup.Item
-	(*Request)(nil),                // 11: twinkv.backup.Request
-	(*ImportKeysRequest)(nil),      // 12: twinkv.backup.ImportKeysRequest
-	(*ImportKeysResponse)(nil),     // 13: twinkv.backup.ImportKeysResponse
-	(*ImportRequestsRequest)(nil),  // 14: twinkv.backup.ImportRequestsRequest
-	(*ImportRequestsResponse)(nil), // 15: twinkv.backup.ImportRequestsResponse
+	(*PauseExpiryRequest)(nil),     // 10: twinkv.backup.PauseExpiryRequest
+	(*PauseExpiryResponse)(nil),    // 11: twinkv.backup.PauseExpiryResponse
+	(*Item)(nil),                   // 12: twinkv.backup.Item
+	(*Request)(nil),                // 13: twinkv.backup.Request
+	(*ImportKeysRequest)(nil),      // 14: twinkv.backup.ImportKeysRequest
+	(*ImportKeysResponse)(nil),     // 15: twinkv.backup.ImportKeysResponse
+	(*ImportRequestsRequest)(nil),  // 16: twinkv.backup.ImportRequestsRequest
+	(*ImportRequestsResponse)(nil), // 17: twinkv.backup.ImportRequestsResponse
 }
 var file_internal_server_adminpb_backup_proto_depIdxs = []int32{
 	2,  // 0: twinkv.backup.CopyShardRequest.target:type_name -> twinkv.backup.ShardTarget
-	10, // 1: twinkv.backup.CopyShardResponse.items:type_name -> twinkv.backup.Item
+	12, // 1: twinkv.backup.CopyShardResponse.items:type_name -> twinkv.backup.Item
 	6,  // 2: twinkv.backup.CopyShardResponse.summary:type_name -> twinkv.backup.CopySummary
 	5,  // 3: twinkv.backup.CopyShardResponse.page:type_name -> twinkv.backup.FilePage
 	0,  // 4: twinkv.backup.CopySummary.content:type_name -> twinkv.backup.CopyContent
-	11, // 5: twinkv.backup.Item.request:type_name -> twinkv.backup.Request
-	1,  // 6: twinkv.backup.Item.kind:type_name -> twinkv.backup.ItemKind
-	2,  // 7: twinkv.backup.ImportKeysRequest.target:type_name -> twinkv.backup.ShardTarget
-	2,  // 8: twinkv.backup.ImportRequestsRequest.target:type_name -> twinkv.backup.ShardTarget
-	11, // 9: twinkv.backup.ImportRequestsRequest.requests:type_name -> twinkv.backup.Request
-	3,  // 10: twinkv.backup.Backup.CopyShard:input_type -> twinkv.backup.CopyShardRequest
-	3,  // 11: twinkv.backup.Backup.ListDifferences:input_type -> twinkv.backup.CopyShardRequest
-	3,  // 12: twinkv.backup.Backup.ListKeys:input_type -> twinkv.backup.CopyShardRequest
-	3,  // 13: twinkv.backup.Backup.ListSnapshots:input_type -> twinkv.backup.CopyShardRequest
-	8,  // 14: twinkv.backup.Backup.HoldHistory:input_type -> twinkv.backup.HoldHistoryRequest
-	12, // 15: twinkv.backup.Backup.ImportKeys:input_type -> twinkv.backup.ImportKeysRequest
-	14, // 16: twinkv.backup.Backup.ImportRequests:input_type -> twinkv.backup.ImportRequestsRequest
-	4,  // 17: twinkv.backup.Backup.CopyShard:output_type -> twinkv.backup.CopyShardResponse
-	4,  // 18: twinkv.backup.Backup.ListDifferences:output_type -> twinkv.backup.CopyShardResponse
-	4,  // 19: twinkv.backup.Backup.ListKeys:output_type -> twinkv.backup.CopyShardResponse
-	7,  // 20: twinkv.backup.Backup.ListSnapshots:output_type -> twinkv.backup.ListSnapshotsResponse
-	9,  // 21: twinkv.backup.Backup.HoldHistory:output_type -> twinkv.backup.HoldHistoryResponse
-	13, // 22: twinkv.backup.Backup.ImportKeys:output_type -> twinkv.backup.ImportKeysResponse
-	15, // 23: twinkv.backup.Backup.ImportRequests:output_type -> twinkv.backup.ImportRequestsResponse
-	17, // [17:24] is the sub-list for method output_type
-	10, // [10:17] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	2,  // 5: twinkv.backup.PauseExpiryRequest.target:type_name -> twinkv.backup.ShardTarget
+	13, // 6: twinkv.backup.Item.request:type_name -> twinkv.backup.Request
+	1,  // 7: twinkv.backup.Item.kind:type_name -> twinkv.backup.ItemKind
+	2,  // 8: twinkv.backup.ImportKeysRequest.target:type_name -> twinkv.backup.ShardTarget
+	2,  // 9: twinkv.backup.ImportRequestsRequest.target:type_name -> twinkv.backup.ShardTarget
+	13, // 10: twinkv.backup.ImportRequestsRequest.requests:type_name -> twinkv.backup.Request
+	3,  // 11: twinkv.backup.Backup.CopyShard:input_type -> twinkv.backup.CopyShardRequest
+	3,  // 12: twinkv.backup.Backup.ListDifferences:input_type -> twinkv.backup.CopyShardRequest
+	3,  // 13: twinkv.backup.Backup.ListKeys:input_type -> twinkv.backup.CopyShardRequest
+	3,  // 14: twinkv.backup.Backup.ListSnapshots:input_type -> twinkv.backup.CopyShardRequest
+	8,  // 15: twinkv.backup.Backup.HoldHistory:input_type -> twinkv.backup.HoldHistoryRequest
+	10, // 16: twinkv.backup.Backup.PauseExpiry:input_type -> twinkv.backup.PauseExpiryRequest
+	14, // 17: twinkv.backup.Backup.ImportKeys:input_type -> twinkv.backup.ImportKeysRequest
+	16, // 18: twinkv.backup.Backup.ImportRequests:input_type -> twinkv.backup.ImportRequestsRequest
+	4,  // 19: twinkv.backup.Backup.CopyShard:output_type -> twinkv.backup.CopyShardResponse
+	4,  // 20: twinkv.backup.Backup.ListDifferences:output_type -> twinkv.backup.CopyShardResponse
+	4,  // 21: twinkv.backup.Backup.ListKeys:output_type -> twinkv.backup.CopyShardResponse
+	7,  // 22: twinkv.backup.Backup.ListSnapshots:output_type -> twinkv.backup.ListSnapshotsResponse
+	9,  // 23: twinkv.backup.Backup.HoldHistory:output_type -> twinkv.backup.HoldHistoryResponse
+	11, // 24: twinkv.backup.Backup.PauseExpiry:output_type -> twinkv.backup.PauseExpiryResponse
+	15, // 25: twinkv.backup.Backup.ImportKeys:output_type -> twinkv.backup.ImportKeysResponse
+	17, // 26: twinkv.backup.Backup.ImportRequests:output_type -> twinkv.backup.ImportRequestsResponse
+	19, // [19:27] is the sub-list for method output_type
+	11, // [11:19] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_server_adminpb_backup_proto_init() }
@@ -1167,14 +1275,14 @@ func file_internal_server_adminpb_backup_proto_init() {
 	if File_internal_server_adminpb_backup_proto != nil {
 		return
 	}
-	file_internal_server_adminpb_backup_proto_msgTypes[9].OneofWrappers = []any{}
+	file_internal_server_adminpb_backup_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_server_adminpb_backup_proto_rawDesc), len(file_internal_server_adminpb_backup_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -24,6 +24,7 @@ const (
 	Backup_ListKeys_FullMethodName        = "/twinkv.backup.Backup/ListKeys"
 	Backup_ListSnapshots_FullMethodName   = "/twinkv.backup.Backup/ListSnapshots"
 	Backup_HoldHistory_FullMethodName     = "/twinkv.backup.Backup/HoldHistory"
+	Backup_PauseExpiry_FullMethodName     = "/twinkv.backup.Backup/PauseExpiry"
 	Backup_ImportKeys_FullMethodName      = "/twinkv.backup.Backup/ImportKeys"
 	Backup_ImportRequests_FullMethodName  = "/twinkv.backup.Backup/ImportRequests"
 )
@@ -48,6 +49,8 @@ type BackupClient interface {
 	ListSnapshots(ctx context.Context, in *CopyShardRequest, opts ...grpc.CallOption) (*ListSnapshotsResponse, error)
 	// HoldHistory keeps the node's history back to a snapshot for one minute, unless disk space is low.
 	HoldHistory(ctx context.Context, in *HoldHistoryRequest, opts ...grpc.CallOption) (*HoldHistoryResponse, error)
+	// PauseExpiry keeps the node from removing expired keys for ten seconds, which would conflict with a restore or a revert.
+	PauseExpiry(ctx context.Context, in *PauseExpiryRequest, opts ...grpc.CallOption) (*PauseExpiryResponse, error)
 	// ImportKeys commits keys with any tags to a shard that the node leads.
 	ImportKeys(ctx context.Context, in *ImportKeysRequest, opts ...grpc.CallOption) (*ImportKeysResponse, error)
 	// ImportRequests commits request IDs and rewinds to a shard that the node leads. It is idempotent, and needs cluster
@@ -140,6 +143,16 @@ func (c *backupClient) HoldHistory(ctx context.Context, in *HoldHistoryRequest, 
 	return out, nil
 }
 
+func (c *backupClient) PauseExpiry(ctx context.Context, in *PauseExpiryRequest, opts ...grpc.CallOption) (*PauseExpiryResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PauseExpiryResponse)
+	err := c.cc.Invoke(ctx, Backup_PauseExpiry_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *backupClient) ImportKeys(ctx context.Context, in *ImportKeysRequest, opts ...grpc.CallOption) (*ImportKeysResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ImportKeysResponse)
@@ -180,6 +193,8 @@ type BackupServer interface {
 	ListSnapshots(context.Context, *CopyShardRequest) (*ListSnapshotsResponse, error)
 	// HoldHistory keeps the node's history back to a snapshot for one minute, unless disk space is low.
 	HoldHistory(context.Context, *HoldHistoryRequest) (*HoldHistoryResponse, error)
+	// PauseExpiry keeps the node from removing expired keys for ten seconds, which would conflict with a restore or a revert.
+	PauseExpiry(context.Context, *PauseExpiryRequest) (*PauseExpiryResponse, error)
 	// ImportKeys commits keys with any tags to a shard that the node leads.
 	ImportKeys(context.Context, *ImportKeysRequest) (*ImportKeysResponse, error)
 	// ImportRequests commits request IDs and rewinds to a shard that the node leads. It is idempotent, and needs cluster
@@ -209,6 +224,9 @@ func (UnimplementedBackupServer) ListSnapshots(context.Context, *CopyShardReques
 }
 func (UnimplementedBackupServer) HoldHistory(context.Context, *HoldHistoryRequest) (*HoldHistoryResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method HoldHistory not implemented")
+}
+func (UnimplementedBackupServer) PauseExpiry(context.Context, *PauseExpiryRequest) (*PauseExpiryResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method PauseExpiry not implemented")
 }
 func (UnimplementedBackupServer) ImportKeys(context.Context, *ImportKeysRequest) (*ImportKeysResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ImportKeys not implemented")
@@ -306,6 +324,24 @@ func _Backup_HoldHistory_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Backup_PauseExpiry_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PauseExpiryRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupServer).PauseExpiry(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Backup_PauseExpiry_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupServer).PauseExpiry(ctx, req.(*PauseExpiryRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Backup_ImportKeys_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ImportKeysRequest)
 	if err := dec(in); err != nil {
@@ -356,6 +392,10 @@ var Backup_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "HoldHistory",
 			Handler:    _Backup_HoldHistory_Handler,
+		},
+		{
+			MethodName: "PauseExpiry",
+			Handler:    _Backup_PauseExpiry_Handler,
 		},
 		{
 			MethodName: "ImportKeys",

@@ -1,11 +1,14 @@
 package jsonapi
 
-// DecodeItem returns the key and the value of an Item document, in which the version is optional.
-func DecodeItem(data []byte) (key, value []byte, err error) {
+import "github.com/puvela/twinkv/client"
+
+// DecodeItem returns the put of an Item document, in which the version is optional.
+func DecodeItem(data []byte) (client.Write, error) {
 	var document Item
 	if err := decodeStrictly(data, &document, nullRejection); err != nil {
-		return nil, nil, err
+		return client.Write{}, err
 	}
-	decoded, err := write{Key: document.Key, Value: document.Value}.convert()
-	return decoded.Key, decoded.Value, err
+	put, err := write{Key: document.Key, Value: document.Value}.convert()
+	put.ExpiresAt = document.ExpiresAt
+	return put, err
 }

@@ -41,10 +41,11 @@ type condition struct {
 type write struct {
 	Key
 	Value
-	Delete bool   `json:"delete"`
-	Add    *int64 `json:"add,omitempty"`
-	Min    *int64 `json:"min,omitempty"`
-	Max    *int64 `json:"max,omitempty"`
+	Delete bool    `json:"delete"`
+	Add    *int64  `json:"add,omitempty"`
+	Min    *int64  `json:"min,omitempty"`
+	Max    *int64  `json:"max,omitempty"`
+	TTL    *string `json:"ttl,omitempty"`
 }
 
 type writeOptions struct {
@@ -63,6 +64,7 @@ type singleWrite struct {
 	Value
 	IfVersion *uint64 `json:"if_version"`
 	IfAbsent  bool    `json:"if_absent"`
+	TTL       *string `json:"ttl"`
 	writeOptions
 }
 
@@ -185,6 +187,14 @@ func MakeAddition(amount, minimum, maximum *int64) (addition *client.Addition, e
 }
 
 func (w write) convert() (client.Write, error) {
+	converted, err := w.convertContents()
+	if err == nil && w.TTL != nil {
+		converted.TTL, err = command.ParseTTL(*w.TTL)
+	}
+	return converted, err
+}
+
+func (w write) convertContents() (client.Write, error) {
 	key, err := w.decodeKey()
 	if err != nil {
 		return client.Write{}, err
@@ -234,7 +244,7 @@ func (t *transaction) convert() (*client.Transaction, error) {
 }
 
 func (w *singleWrite) convert(isDelete bool) (*client.Transaction, error) {
-	converted, err := write{Key: w.Key, Value: w.Value, Delete: isDelete}.convert()
+	converted, err := write{Key: w.Key, Value: w.Value, Delete: isDelete, TTL: w.TTL}.convert()
 	result := w.newTransaction()
 	result.Writes = []client.Write{converted}
 	if w.IfVersion != nil {

@@ -4,6 +4,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"time"
 	"unicode/utf8"
 
 	"github.com/puvela/twinkv/client"
@@ -13,7 +14,8 @@ import (
 type Item struct {
 	Key
 	Value
-	Version uint64 `json:"version"`
+	Version   uint64    `json:"version"`
+	ExpiresAt time.Time `json:"expires_at,omitzero"`
 }
 
 // WriteResult is a client.WriteResult.
@@ -88,7 +90,7 @@ func EstimateEncodedSize(data []byte) int {
 
 // MakeItem converts item.
 func MakeItem(item client.Item) Item {
-	result := Item{Version: item.Version}
+	result := Item{Version: item.Version, ExpiresAt: item.ExpiresAt}
 	result.Key.Text, result.Key.Binary = EncodeBytes(item.Key)
 	result.Value.Text, result.Value.Binary = EncodeBytes(item.Value)
 	return result

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
@@ -74,6 +76,12 @@ func (b *Batch) applyCommand(handle *shardHandle, entry *raft.Entry) (command.Re
 	version := base.ComputeVersion(entry.Term, entry.Index)
 	b.entry = *entry
 	b.recordEpochStart(handle, version)
+	if b.command.Stamp.Monotonic != 0 {
+		handle.clock.expiry = handle.clock.expiry.advanceTo(entry.Term, b.command.Stamp.Monotonic)
+	}
+	if b.command.IsExpiration {
+		return command.Result{Status: command.StatusApplied, Version: version}, b.applyExpiration(handle, version)
+	}
 	if b.command.Reapplication != nil {
 		return b.reapplyWrites(handle, b.command.Reapplication, entry.Term)
 	}
@@ -94,7 +102,7 @@ func (b *Batch) applyCommand(handle *shardHandle, entry *raft.Entry) (command.Re
 	if len(b.command.RequestID) == 0 {
 		return b.executeCommand(handle, version)
 	}
-	result, err := b.executeRequest(handle, xxhash.Sum64(entry.Data), version)
+	result, err := b.executeRequest(handle, command.ComputeFingerprint(entry.Data), version)
 	if err == nil && result.Status != command.StatusApplied && !result.Replayed {
 		err = b.recordRejection(handle, b.command.RequestID)
 	}
@@ -141,11 +149,11 @@ func (b *Batch) executeCommand(handle *shardHandle, version base.Version) (comma
 	if err != nil || result.Status != command.StatusApplied {
 		return result, err
 	}
-	if err := b.recordTombstones(handle, b.command.Writes); err != nil {
+	if err := b.recordTombstones(handle, handle.getCurrentTombstones(deletedKey), b.command.Writes); err != nil {
 		return command.Result{}, err
 	}
 	for index := range b.command.Writes {
-		if err := b.writeKey(handle, &b.command.Writes[index], version); err != nil {
+		if err := b.writeExpiringKey(handle, &b.command.Writes[index], version, b.expiries[index]); err != nil {
 			return command.Result{}, err
 		}
 	}
@@ -153,19 +161,24 @@ func (b *Batch) executeCommand(handle *shardHandle, version base.Version) (comma
 	return result, nil
 }
 
-// readVersion returns zero for an absent key. It caches the record, because a write of the key usually follows.
+// readVersion returns zero for an absent key.
 func (b *Batch) readVersion(handle *shardHandle, key []byte) (base.Version, error) {
+	header, err := b.readHeader(handle, key)
+	return header.version, err
+}
+
+// readHeader returns the zero value for an absent key. It caches the record, because a write of the key usually follows.
+func (b *Batch) readHeader(handle *shardHandle, key []byte) (storedValue, error) {
 	b.key = handle.appendDataKey(b.key[:0], key)
 	record, err := b.readRecord(b.key)
 	if err != nil {
-		return 0, err
+		return storedValue{}, err
 	}
 	fitsInCache := len(record) <= maxCachedSize && b.knownRecords.GetSize() < maxConditionCacheSize
 	if _, isKnown := b.knownRecords.FindChange(b.key); !isKnown && fitsInCache {
 		b.knownRecords.SetRecord(b.key, record)
 	}
-	header, err := decodeHeader(b.key, record)
-	return header.version, err
+	return decodeHeader(b.key, record)
 }
 
 // readData is readValue for a key of the user. It leaves the engine key in b.key.
@@ -175,28 +188,53 @@ func (b *Batch) readData(handle *shardHandle, key []byte) ([]byte, error) {
 }
 
 // recordEffect stores what the entry at index does not tell by itself: its sums or, without any, that it wrote nothing.
+// An addition may inherit an expiry. So if any write has one, those of all writes follow, and a byte that counts the sums.
 func (b *Batch) recordEffect(handle *shardHandle, index base.LogIndex, sums command.Counters) {
 	b.key = appendIndexKey(b.key[:0], kindNoEffect, handle.Shard, index)
 	b.value = append(b.value[:0], sums...)
+	if sums != "" && slices.ContainsFunc(b.expiries, func(e storedExpiry) bool { return e.deadline != 0 }) {
+		for _, expiry := range b.expiries {
+			b.value = codec.AppendUint64(codec.AppendUint64(b.value, expiry.deadline), expiry.expiresAt)
+		}
+		b.value = append(b.value, byte(len(sums)/wordSize))
+	}
 	b.writes.Set(b.key, b.value, nil)
 	handle.noEffectFirst, handle.noEffectLast = cmp.Or(handle.noEffectFirst, index), index
 }
 
-// ReadEffect reports whether the applied normal entry at index performed its writes, as opposed to failing
-// or repeating a request ID, and returns the sums of its additions. It may fail for an index that TrimArchive has
-// passed, and fails for one that an installed image covers.
-func (s *Store) ReadEffect(shard base.ShardID, index base.LogIndex) (hasEffect bool, sums command.Counters, err error) {
+// Effect is the outcome of an applied normal entry.
+type Effect struct {
+	// HasWritten is unset if the command failed, or repeated a request ID.
+	HasWritten bool
+	Sums       command.Counters
+	// Expiries, unless it is nil, is parallel to the command's writes and replaces their own.
+	Expiries []command.Expiry
+}
+
+// ReadEffect returns the Effect of the entry at index. It may fail for an index that TrimArchive has passed, and fails for
+// one that an installed image covers.
+func (s *Store) ReadEffect(shard base.ShardID, index base.LogIndex) (Effect, error) {
 	record, err := s.findRecord(shard)
 	if err != nil {
-		return false, "", err
+		return Effect{}, err
 	}
 	if index <= record.effectsKnownAfter || index > record.Applied.Index {
-		return false, "", fmt.Errorf("%w: shard=%d, index=%d, expected above %d and at most %d",
+		return Effect{}, fmt.Errorf("%w: shard=%d, index=%d, expected above %d and at most %d",
 			ErrEffectUnknown, shard, index, record.effectsKnownAfter, record.Applied.Index)
 	}
 	if index < record.noEffectFirst || index > record.noEffectLast {
-		return true, "", nil
+		return Effect{HasWritten: true}, nil
 	}
 	value, found, err := s.engine.Get(appendIndexKey(nil, kindNoEffect, shard, index), nil)
-	return !found || len(value) > 0, command.Counters(value), err
+	effect := Effect{HasWritten: !found || len(value) > 0, Sums: command.Counters(value)}
+	if err != nil || len(value)%wordSize == 0 {
+		return effect, err
+	}
+	reader := codec.MakeReader(value[:len(value)-1])
+	effect.Sums = command.Counters(reader.ReadFixed(int(value[len(value)-1]) * wordSize))
+	for range reader.GetRemaining() / (2 * wordSize) {
+		expiry := storedExpiry{int64(reader.ReadUint64()), int64(reader.ReadUint64())}
+		effect.Expiries = append(effect.Expiries, record.clock.expiry.describeExpiry(expiry))
+	}
+	return effect, reader.Finish()
 }

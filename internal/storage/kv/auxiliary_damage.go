@@ -59,6 +59,11 @@ func (s *Store) DiscardAuxiliaryDamage(shard base.ShardID, damage AuxiliaryDamag
 	if handle.Fault == FaultApply || len(handle.discarded) > 0 {
 		return handle.checkFault()
 	}
+	if handle.Fault == FaultDiscarded {
+		if err := batch.rebuildExpiryIndex(handle); err != nil {
+			return err
+		}
+	}
 	batch.markChanged(handle)
 	if damage.IncludesHistory || handle.Fault == FaultDiscarded {
 		batch.discardHistory(handle)

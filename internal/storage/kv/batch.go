@@ -23,8 +23,11 @@ type Batch struct {
 	// Scratch space, to apply without allocating.
 	command    command.Command
 	key, value []byte
-	record     engine.Record
-	prefetch   prefetchState
+	expiryKey  []byte
+	// expiries is parallel to command.Writes.
+	expiries []storedExpiry
+	record   engine.Record
+	prefetch prefetchState
 }
 
 // NewBatch returns an empty Batch for use by one goroutine at a time.

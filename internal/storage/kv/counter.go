@@ -1,25 +1,35 @@
 package kv
 
 import (
+	"bytes"
+	"slices"
+
 	"github.com/puvela/twinkv/internal/core/command"
 )
 
 // evaluateAdditions replaces each addition of b.command by the put of its sum, so that history, snapshots and backups
 // see an ordinary write. It changes no key. The Result has StatusApplied and the sums, or describes the first failure.
+// It also fills b.expiries.
 func (b *Batch) evaluateAdditions(handle *shardHandle) (command.Result, error) {
 	sums := make([]int64, 0, 4)
+	b.expiries = b.expiries[:0]
 	for index := range b.command.Writes {
 		write := &b.command.Writes[index]
+		b.expiries = append(b.expiries, handle.clock.expiry.computeDeadline(write.Expiry, b.command.Stamp))
 		if write.Add == nil {
 			continue
 		}
-		current, isInteger, err := b.readCounter(handle, b.command.Writes[:index], write.Key)
+		counter, err := b.readCounter(handle, b.command.Writes[:index], write.Key)
+		current, isInteger := command.ParseCounter(counter.body)
 		if err != nil || !isInteger {
 			return command.Result{Status: command.StatusNotInteger, FailedCondition: index}, err
 		}
 		sum, status := write.Add.ComputeSum(current)
 		if status != command.StatusApplied {
 			return command.Result{Status: status, FailedCondition: index, Counters: command.MakeCounters(current)}, nil
+		}
+		if !write.Expiry.IsSet() {
+			b.expiries[index] = counter.expiry
 		}
 		write.SetCounter(sum)
 		sums = append(sums, sum)
@@ -28,18 +38,21 @@ func (b *Batch) evaluateAdditions(handle *shardHandle) (command.Result, error) {
 }
 
 // readCounter returns the value of key after earlierWrites, which have no addition and are not performed yet.
-func (b *Batch) readCounter(
-	handle *shardHandle, earlierWrites []command.Write, key []byte,
-) (counter int64, isInteger bool, err error) {
-	if write := command.FindLastWrite(earlierWrites, key); write != nil {
-		counter, isInteger = command.ParseCounter(write.Value)
-		return counter, isInteger || write.Delete, nil
+func (b *Batch) readCounter(handle *shardHandle, earlierWrites []command.Write, key []byte) (storedValue, error) {
+	for index, write := range slices.Backward(earlierWrites) {
+		switch {
+		case !bytes.Equal(write.Key, key):
+		case write.Delete:
+			return absentCounter, nil
+		default:
+			return storedValue{expiry: b.expiries[index], body: write.Value}, nil
+		}
 	}
 	stored, err := b.readData(handle, key)
 	if err != nil || len(stored) == 0 {
-		return 0, true, err
+		return absentCounter, err
 	}
-	value, err := decodeValue(b.key, stored)
-	counter, isInteger = command.ParseCounter(value.body)
-	return counter, isInteger, err
+	return decodeValue(b.key, stored)
 }
+
+var absentCounter = storedValue{body: []byte("0")}

@@ -60,11 +60,11 @@ func TestAdditions(t *testing.T) {
 			page, err := store.Query(0, &command.Query{Kind: command.QueryGet, Key: key})
 			require.NoError(t, err)
 			require.Equal(t, test.after, string(page.Items[0].Value))
-			hasEffect, sums, err := store.ReadEffect(0, 2)
+			effect, err := store.ReadEffect(0, 2)
 			require.NoError(t, err)
-			require.Equal(t, test.status == command.StatusApplied, hasEffect)
-			if hasEffect {
-				require.Equal(t, test.counters, sums.ListValues())
+			require.Equal(t, test.status == command.StatusApplied, effect.HasWritten)
+			if effect.HasWritten {
+				require.Equal(t, test.counters, effect.Sums.ListValues())
 			}
 		})
 	}

@@ -78,7 +78,7 @@ func overlapsPrefix(keys engine.KeyRange, prefix []byte) bool {
 }
 
 func overlapsKeyspace(keys engine.KeyRange, shard base.ShardID, keyspace keyspaceID) bool {
-	return slices.ContainsFunc(keyspaceKinds[:], func(kind keyKind) bool {
+	return slices.ContainsFunc(localKeyspaceKinds, func(kind keyKind) bool {
 		return overlapsPrefix(keys, appendKeyspacePrefix(nil, kind, shard, keyspace))
 	})
 }

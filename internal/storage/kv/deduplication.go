@@ -33,7 +33,12 @@ type deduplicationClock struct {
 	age uint32
 	// recordCounts is indexed by the number of periods before the current one.
 	recordCounts [periodCount]uint32
+	// expiry is independent of the other fields. It is stored, copied and compared with them.
+	expiry expiryClock
 }
+
+// expiryClockBit is set in the encoded lastTime if the expiry clock follows it, which needs version.V3.
+const expiryClockBit = 1 << 32
 
 func computeStep(windowSeconds uint32) uint32 { return max(1, windowSeconds/20) }
 
@@ -51,7 +56,12 @@ func (c *deduplicationClock) hasExpiredPeriod() bool { return c.period >= 2*peri
 
 func (c *deduplicationClock) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendUvarint(buffer, c.lastTerm)
-	for _, value := range [...]uint32{c.lastTime, c.period, c.age, c.recordCounts[0], c.recordCounts[1], c.recordCounts[2]} {
+	if c.expiry.isStarted() {
+		buffer = c.expiry.appendTo(codec.AppendUvarint(buffer, uint64(c.lastTime)|expiryClockBit))
+	} else {
+		buffer = codec.AppendUvarint(buffer, c.lastTime)
+	}
+	for _, value := range [...]uint32{c.period, c.age, c.recordCounts[0], c.recordCounts[1], c.recordCounts[2]} {
 		buffer = codec.AppendUvarint(buffer, value)
 	}
 	return buffer
@@ -59,7 +69,11 @@ func (c *deduplicationClock) appendTo(buffer []byte) []byte {
 
 func readClock(reader *codec.Reader) deduplicationClock {
 	c := deduplicationClock{lastTerm: base.Term(reader.ReadUvarint())}
-	for _, value := range [...]*uint32{&c.lastTime, &c.period, &c.age, &c.recordCounts[0], &c.recordCounts[1], &c.recordCounts[2]} {
+	flaggedTime := reader.ReadUvarint()
+	if c.lastTime = uint32(flaggedTime); flaggedTime&expiryClockBit != 0 {
+		c.expiry = readExpiryClock(reader)
+	}
+	for _, value := range [...]*uint32{&c.period, &c.age, &c.recordCounts[0], &c.recordCounts[1], &c.recordCounts[2]} {
 		*value = uint32(reader.ReadUvarint())
 	}
 	return c

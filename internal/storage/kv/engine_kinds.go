@@ -23,6 +23,7 @@ func ListEngineKinds() []engine.Kind {
 			Prefix: byte(kindData), Separation: engine.SeparateLasting, HasFilter: true, SummaryOffset: keyspacePrefixSize,
 			MergeWidth: dataMergeWidth,
 		},
+		{Prefix: byte(kindExpiry), MergeWidth: otherMergeWidth},
 		{Prefix: byte(kindInstall), MergeWidth: dataMergeWidth},
 		{Prefix: byte(kindMetadata), MergeWidth: dataMergeWidth},
 		{Prefix: byte(kindNoEffect), HasFilter: true, MergeWidth: otherMergeWidth},

@@ -128,6 +128,11 @@ func visitAllChanges(data []byte, visit func(change)) error {
 
 // writeKey performs one write of the entry that is being applied, and records its history.
 func (b *Batch) writeKey(handle *shardHandle, write *command.Write, version base.Version) error {
+	return b.writeExpiringKey(handle, write, version, handle.clock.expiry.computeDeadline(write.Expiry, b.command.Stamp))
+}
+
+// writeExpiringKey is writeKey with expiry instead of write.Expiry.
+func (b *Batch) writeExpiringKey(handle *shardHandle, write *command.Write, version base.Version, expiry storedExpiry) error {
 	if err := b.recordHistory(handle, write, version); errors.Is(err, ErrCorrupt) {
 		// The write replaces the unreadable value, so only the snapshots that contain that value are lost.
 		handle.HistoryStart = b.epoch + 1
@@ -137,7 +142,7 @@ func (b *Batch) writeKey(handle *shardHandle, write *command.Write, version base
 	if write.Delete {
 		version = 0
 	}
-	b.storeValue(handle, write.Key, storedValue{version: version, epoch: b.epoch, body: write.Value})
+	b.storeValue(handle, write.Key, storedValue{version: version, epoch: b.epoch, expiry: expiry, body: write.Value})
 	return nil
 }
 
@@ -148,7 +153,8 @@ func (b *Batch) storeValue(handle *shardHandle, key []byte, value storedValue) {
 		b.writes.Delete(b.key)
 		return
 	}
-	b.value = appendValueHeader(b.value[:0], value.version, value.epoch)
+	b.addExpiryRecord(handle, handle.keyspace, command.DueKey{Key: key, Deadline: value.expiry.deadline})
+	b.value = appendValueHeader(b.value[:0], &value)
 	var origin engine.Origin
 	if offset, isLogged := codec.FindOffset(b.entry.Data, value.body); isLogged {
 		origin = engine.Origin{Version: base.ComputeVersion(b.entry.Term, b.entry.Index), Offset: uint32(offset)}
@@ -170,6 +176,9 @@ func (b *Batch) recordHistory(handle *shardHandle, write *command.Write, version
 	replaced, err := decodeHeader(b.key, stored)
 	if err != nil {
 		return err
+	}
+	if replaced.expiry.deadline > handle.clock.expiry.now { // An expiration command deletes a record that is due.
+		b.deleteExpiryRecord(handle, command.DueKey{Key: write.Key, Deadline: replaced.expiry.deadline})
 	}
 	b.recordWriter(handle, version)
 	// A value that is written and replaced within one epoch is in no snapshot.

@@ -56,7 +56,7 @@ func (s *Image) QueryAt(epoch base.Epoch, query *command.Query) (command.Page, e
 func (s *Image) IterateDifferences(origin, target base.Epoch, prefix []byte) iter.Seq2[command.Item, error] {
 	return func(yield func(command.Item, error) bool) {
 		err := pastReader{s.view, &s.record, target}.visitDifferences(origin, prefix, func(key []byte, value storedValue) bool {
-			return yield(command.Item{Key: key, Value: value.body, Version: value.version}, nil)
+			return yield(s.record.makeItem(key, value), nil)
 		})
 		if err != nil {
 			yield(command.Item{}, s.damage.observeError(s.record.Shard, err))
@@ -136,7 +136,7 @@ func (p pastReader) scanReplacedValues(prefix, start, last []byte, limit int) (c
 		if header, err := decodeHeader(key, cursor.GetRecord()); err != nil || replacedEpoch < p.epoch || header.epoch >= p.epoch {
 			return true, err
 		}
-		return builder.addStoredItem(userKey, cursor)
+		return builder.addStoredItem(p.record, userKey, cursor)
 	})
 	return builder.page, err
 }

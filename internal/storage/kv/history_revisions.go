@@ -39,7 +39,7 @@ func (s *Image) visitRevisions(first, end base.Epoch, visit func(Revision) bool)
 		epochs := slices.Compact(epochsByKey[key])
 		for index, epoch := range epochs {
 			value, err := s.readRevision([]byte(key), epoch, epochs[index+1:])
-			item := command.Item{Key: []byte(key), Value: value.body, Version: value.version}
+			item := s.record.makeItem([]byte(key), value)
 			if err != nil || !visit(Revision{Item: item, Epoch: epoch}) {
 				return err
 			}

@@ -65,7 +65,7 @@ func (i *Installer) WriteChunk(data []byte) error {
 	i.header, i.cursor = &header, decoded.next
 	for _, record := range decoded.records {
 		i.batch.key = append(appendKeyspacePrefix(i.batch.key[:0], record.kind, shard, i.keyspace), record.key...)
-		SetStoredRecord(i.batch.writes, i.batch.key, record.value)
+		i.batch.restoreRecord(i.handle, i.batch.key, record.value)
 	}
 	return i.batch.Commit()
 }
@@ -96,6 +96,7 @@ func (i *Installer) Commit(meta raft.ImageMeta) error {
 		discarded:         i.discarded,
 		replacementCount:  handle.replacementCount + 1,
 	}
+	handle.expiry.earliestDeadline.Store(0)
 	handle.resetFilters(&batch.store.filterBudget)
 	return batch.Commit()
 }

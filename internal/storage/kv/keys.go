@@ -19,6 +19,8 @@ const (
 	kindChanges keyKind = 'c'
 	// kindData is followed by the shard, the keyspace and the user's key. The value is a storedValue.
 	kindData keyKind = 'd'
+	// kindExpiry is followed by the shard, the keyspace, a deadline and the user's key. The value is empty.
+	kindExpiry keyKind = 'e'
 	// kindInstall is followed by the shard and a keyspace that holds an incomplete image.
 	kindInstall keyKind = 'i'
 	// kindMetadata is the key of the storeRecord.
@@ -53,6 +55,9 @@ const (
 
 // keyspaceKinds are the kinds that an image transfers, in key order.
 var keyspaceKinds = [...]keyKind{kindChanges, kindData, kindRequest, kindUndo}
+
+// localKeyspaceKinds add the kind that each replica derives by itself.
+var localKeyspaceKinds = append(keyspaceKinds[:], kindExpiry)
 
 // keyspaceID selects one of a shard's two key ranges. An image is staged in the one that is not in use.
 type keyspaceID uint8
@@ -121,7 +126,7 @@ func deletePrefix(writes engine.Writer, prefix []byte) {
 }
 
 func deleteKeyspace(writes engine.Writer, shard base.ShardID, keyspace keyspaceID) {
-	for _, kind := range keyspaceKinds {
+	for _, kind := range localKeyspaceKinds {
 		deletePrefix(writes, appendKeyspacePrefix(nil, kind, shard, keyspace))
 	}
 }

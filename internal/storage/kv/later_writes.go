@@ -24,7 +24,7 @@ func (s *Image) IterateWritesAfter(start raft.ImageMeta) iter.Seq2[command.Item,
 		err := s.scanRecords([]keyKind{kindData}, nil, func(kind keyKind, key, stored []byte) bool {
 			value, err := decodeValue([]byte{byte(kind)}, stored)
 			if err != nil || IsWrittenAfter(start, value.version, value.epoch) {
-				proceed = yield(command.Item{Key: key, Value: value.body, Version: value.version}, err) && err == nil
+				proceed = yield(s.record.makeItem(key, value), err) && err == nil
 			}
 			return proceed
 		})

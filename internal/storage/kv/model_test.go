@@ -304,12 +304,12 @@ func (m *storeModel) verify(t *rapid.T) {
 		require.EqualValues(t, len(expected.items), checksum.KeyCount)
 		require.EqualValues(t, len(expected.requests), checksum.RequestCount)
 		for offset, result := range expected.results {
-			hasEffect, _, err := m.store.ReadEffect(shard, base.LogIndex(offset+1))
+			effect, err := m.store.ReadEffect(shard, base.LogIndex(offset+1))
 			if offset < position.unknownTo && err != nil {
 				require.ErrorIs(t, err, ErrEffectUnknown)
 			} else if result.Status != 0 {
 				require.NoError(t, err)
-				require.Equal(t, result.Status == command.StatusApplied && !result.Replayed, hasEffect)
+				require.Equal(t, result.Status == command.StatusApplied && !result.Replayed, effect.HasWritten)
 			}
 		}
 	}

@@ -38,7 +38,7 @@ func (p pastReader) runQuery(query *command.Query) (command.Page, error) {
 		if err != nil || value.version == 0 {
 			return command.Page{}, err
 		}
-		return command.Page{Items: []command.Item{{Value: value.body, Version: value.version}}}, nil
+		return command.Page{Items: []command.Item{p.record.makeItem(nil, value)}}, nil
 	case command.QueryScan:
 		return p.scanPage(query)
 	default:
@@ -81,7 +81,7 @@ func (p pastReader) scanPage(query *command.Query) (command.Page, error) {
 	items = slices.CompactFunc(items, func(a, b command.Item) bool { return bytes.Equal(a.Key, b.Key) })
 	merged := pageBuilder{limit: limit, page: command.Page{HasMore: current.HasMore || replaced.HasMore}}
 	for _, item := range items {
-		merged.addItem(item.Key, item.Value, item.Version)
+		merged.addItem(item)
 	}
 	return merged.page, nil
 }
@@ -98,7 +98,7 @@ func (p pastReader) scanCurrentValues(prefix, start, last []byte, limit int) (co
 		if header, err := decodeHeader(cursor.GetKey(), cursor.GetRecord()); err != nil || header.epoch >= p.epoch {
 			return true, err
 		}
-		return builder.addStoredItem(cursor.GetKey()[keyspacePrefixSize:], cursor)
+		return builder.addStoredItem(p.record, cursor.GetKey()[keyspacePrefixSize:], cursor)
 	})
 	return builder.page, err
 }
@@ -117,7 +117,7 @@ func (b *pageBuilder) checkRoom() bool {
 }
 
 // addStoredItem is addItem for the value at cursor, which it reads only if the page has room.
-func (b *pageBuilder) addStoredItem(userKey []byte, cursor engine.Cursor) (bool, error) {
+func (b *pageBuilder) addStoredItem(record *shardRecord, userKey []byte, cursor engine.Cursor) (bool, error) {
 	if !b.checkRoom() {
 		return false, nil
 	}
@@ -126,16 +126,17 @@ func (b *pageBuilder) addStoredItem(userKey []byte, cursor engine.Cursor) (bool,
 		return false, err
 	}
 	value, err := decodeValue(cursor.GetKey(), stored)
-	return err == nil && b.addItem(userKey, value.body, value.version), err
+	return err == nil && b.addItem(record.makeItem(userKey, value)), err
 }
 
-// addItem copies its arguments. It returns false if the page was full.
-func (b *pageBuilder) addItem(key, value []byte, version base.Version) bool {
+// addItem copies item. It returns false if the page was full.
+func (b *pageBuilder) addItem(item command.Item) bool {
 	if !b.checkRoom() {
 		return false
 	}
-	data := slices.Concat(key, value)
-	b.page.Items = append(b.page.Items, command.Item{Key: data[:len(key):len(key)], Value: data[len(key):], Version: version})
+	data := slices.Concat(item.Key, item.Value)
+	item.Key, item.Value = slices.Clip(data[:len(item.Key)]), data[len(item.Key):]
+	b.page.Items = append(b.page.Items, item)
 	b.size += len(data)
 	return true
 }

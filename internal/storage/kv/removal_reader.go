@@ -109,8 +109,9 @@ func (r *RemovalReader) addItem(page *RemovalPage, item *removalItem) error {
 		return nil
 	}
 	value, err := pastReader{r.image.view, &r.image.record, item.epoch + 1}.getValue(item.key)
+	expiry := r.image.record.clock.expiry.describeExpiry(value.expiry)
 	piece.Writes = append(piece.Writes, command.ExportedWrite{
-		Write:   command.Write{Key: item.key, Value: value.body, Delete: value.version == 0},
+		Write:   command.Write{Key: item.key, Value: value.body, Delete: value.version == 0, Expiry: expiry},
 		Version: cmp.Or(value.version, item.version),
 	})
 	page.Size += removalItemSize + len(item.key) + len(value.body)

@@ -103,13 +103,18 @@ func (s *Store) SalvageShard(shard base.ShardID, patch *SalvagePatch) error {
 	batch.markChanged(handle)
 	handle.Fault, handle.discarded = FaultDiscarded, patch.unreadable
 	batch.deleteRecords(handle, patch.unreadable)
+	if err := batch.rebuildExpiryIndex(handle); errors.Is(err, ErrCorrupt) {
+		return fmt.Errorf("%w: shard=%d has new damage since its survey", ErrSalvageRefused, shard)
+	} else if err != nil {
+		return err
+	}
 	var remaining []storedItem
 	for _, record := range patch.records {
 		if !patch.unreadable.containsRecord(record.Key) {
 			remaining = append(remaining, record)
 			continue
 		}
-		SetStoredRecord(batch.writes, handle.makeEngineKey(record.Key), record.Value)
+		batch.restoreRecord(handle, handle.makeEngineKey(record.Key), record.Value)
 		if batch.writes.GetSize() > maxSalvageBatchSize {
 			if err := batch.Commit(); err != nil {
 				return err
@@ -118,7 +123,7 @@ func (s *Store) SalvageShard(shard base.ShardID, patch *SalvagePatch) error {
 	}
 	batch.deleteRecords(handle, patch.replaced.subtractLoss(patch.unreadable))
 	for _, record := range remaining {
-		SetStoredRecord(batch.writes, handle.makeEngineKey(record.Key), record.Value)
+		batch.restoreRecord(handle, handle.makeEngineKey(record.Key), record.Value)
 	}
 	batch.adoptSalvagedRecord(handle, &patch.result)
 	// Which values are unreadable can change with a restart, so the result must be durable before it is copied.

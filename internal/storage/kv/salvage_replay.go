@@ -3,9 +3,6 @@ package kv
 import (
 	"errors"
 	"math"
-	"slices"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
@@ -18,6 +15,9 @@ func listAccesses(decoded *command.Command) (writtenKeys Loss, requestIDs [][]by
 	addKey := func(key []byte) { writtenKeys = append(writtenKeys, makeSingleKeyRange(makeLossKey(kindData, key))) }
 	for _, write := range decoded.Writes {
 		addKey(write.Key)
+	}
+	for _, due := range decoded.DueKeys {
+		addKey(due.Key)
 	}
 	if len(decoded.RequestID) > 0 {
 		requestIDs = append(requestIDs, decoded.RequestID)
@@ -67,7 +67,7 @@ func (m *merger) listInputs(entries []raft.Entry) (Loss, error) {
 		}
 		writtenKeys, requestIDs := listAccesses(&decoded)
 		inputs = append(inputs, listConditionKeys(&decoded)...)
-		if decoded.Reapplication != nil || slices.ContainsFunc(decoded.Writes, func(w command.Write) bool { return w.Add != nil }) {
+		if decoded.Reapplication != nil || decoded.IsExpiration || decoded.CountAdditions() > 0 {
 			inputs = append(inputs, writtenKeys...)
 		}
 		if len(requestIDs) > 0 { // One window of request IDs is cheaper to read than six ranges for each entry.
@@ -169,7 +169,7 @@ func (m *merger) resolveRefusedCommand(entry *raft.Entry, decoded *command.Comma
 		outputs = append(outputs, slot)
 		if len(decoded.RequestID) > 0 {
 			m.undecidedRequests = append(m.undecidedRequests, command.RequestRecord{
-				RequestID: requestID, Fingerprint: xxhash.Sum64(entry.Data), Scope: command.Scope{{Presence: command.PresenceUnknown}},
+				RequestID: requestID, Fingerprint: command.ComputeFingerprint(entry.Data), Scope: command.Scope{{Presence: command.PresenceUnknown}},
 				Result: command.Result{Status: command.StatusApplied, Version: base.ComputeVersion(entry.Term, entry.Index)},
 			})
 		}

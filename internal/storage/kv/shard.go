@@ -82,7 +82,8 @@ type shardHandle struct {
 	uncommittedRuns []archiveRun
 	installer       *Installer
 	// undo is nil except between the steps of an undo.
-	undo *undoProgress
+	undo   *undoProgress
+	expiry expirySummary
 
 	// committed is written by the shard's goroutine, with mutex held.
 	committed shardRecord

@@ -133,16 +133,15 @@ func (b *Batch) reserveTombstones(handle *shardHandle, set tombstoneSet, count u
 	return true, nil
 }
 
-// recordTombstones records the deletes among the writes of a client, including those of absent keys. It reads, so it
+// recordTombstones records the deletes among writes in set, including those of absent keys. It reads, so it
 // must precede those writes.
-func (b *Batch) recordTombstones(handle *shardHandle, writes []command.Write) error {
+func (b *Batch) recordTombstones(handle *shardHandle, set tombstoneSet, writes []command.Write) error {
 	var deleteCount uint64
 	for index := range writes {
 		if writes[index].Delete {
 			deleteCount++
 		}
 	}
-	set := handle.getCurrentTombstones(deletedKey)
 	isReserved, err := b.reserveTombstones(handle, set, deleteCount)
 	for index := 0; isReserved && index < len(writes); index++ {
 		if writes[index].Delete {

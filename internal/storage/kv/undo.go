@@ -89,7 +89,7 @@ func (b *Batch) RunUndoStep(shard base.ShardID, target base.Epoch, maxSize int) 
 	}
 	hasPassEnded := progress.phase == undoPhaseCount
 	if progress.isVerified = progress.isVerified || isFirstStep && hasPassEnded; progress.isVerified {
-		return hasPassEnded, b.commitUndoStep(&step)
+		return hasPassEnded, b.commitUndoStep(handle, &step)
 	}
 	if hasPassEnded {
 		progress.isVerified = true
@@ -98,12 +98,12 @@ func (b *Batch) RunUndoStep(shard base.ShardID, target base.Epoch, maxSize int) 
 	return false, nil
 }
 
-func (b *Batch) commitUndoStep(step *undoStep) error {
+func (b *Batch) commitUndoStep(handle *shardHandle, step *undoStep) error {
 	for _, write := range step.writes {
 		if write.Value == nil {
 			b.writes.Delete(write.Key)
 		} else {
-			SetStoredRecord(b.writes, write.Key, write.Value)
+			b.restoreRecord(handle, write.Key, write.Value)
 		}
 	}
 	return b.Commit()

@@ -72,6 +72,9 @@ func (d cliDriver) WriteKey(ctx context.Context, transaction *client.Transaction
 			arguments = append(arguments, fmt.Sprint("--if-version=", condition.Version))
 		}
 	}
+	if write.TTL != 0 {
+		arguments = append(arguments, "--ttl="+formatTTL(write))
+	}
 	if transaction.RequestID != nil {
 		arguments = append(arguments, "--request-id", string(transaction.RequestID))
 	}

@@ -41,7 +41,7 @@ func convertGetResponse(key []byte, response *twinkvv1.GetResponse) (client.Item
 	if !response.Found {
 		return client.Item{}, &client.Error{Code: client.CodeNotFound, Outcome: client.OutcomeNotApplied}
 	}
-	return client.Item{Key: key, Value: response.Value, Version: response.Version}, nil
+	return client.Item{Key: key, Value: response.Value, Version: response.Version, ExpiresAt: parseExpiry(response.ExpiresAt)}, nil
 }
 
 func convertWriteResponse(response *twinkvv1.WriteResponse, err error) (client.WriteResult, error) {
@@ -57,7 +57,7 @@ func makeTransactionMessage(transaction *client.Transaction) *twinkvv1.Transacti
 		message.Conditions = append(message.Conditions, &twinkvv1.Condition{Key: condition.Key, Version: condition.Version})
 	}
 	for _, write := range transaction.Writes {
-		message.Writes = append(message.Writes, &twinkvv1.Write{Key: write.Key, Value: write.Value, Delete: write.Delete})
+		message.Writes = append(message.Writes, &twinkvv1.Write{Key: write.Key, Value: write.Value, Delete: write.Delete, Ttl: formatTTL(write)})
 		if last := message.Writes[len(message.Writes)-1]; write.Add != nil {
 			last.Add, last.Min, last.Max = &write.Add.Amount, write.Add.Min, write.Add.Max
 		}
@@ -77,7 +77,7 @@ func makeWriteOperation(transaction *client.Transaction) *twinkvv1.Operation {
 			put.IfVersion = &condition.Version
 		}
 	}
-	if !write.Delete {
+	if put.Ttl = formatTTL(write); !write.Delete {
 		return &twinkvv1.Operation{Kind: &twinkvv1.Operation_Put{Put: put}}
 	}
 	return &twinkvv1.Operation{Kind: &twinkvv1.Operation_Delete{Delete: &twinkvv1.DeleteRequest{
@@ -134,7 +134,7 @@ func (d grpcDriver) Scan(ctx context.Context, options client.ScanOptions) (clien
 		Cursor: options.Cursor, Limit: uint32(options.Limit)})
 	page := client.ScanPage{Cursor: response.GetCursor()}
 	for _, item := range response.GetItems() {
-		page.Items = append(page.Items, client.Item{Key: item.Key, Value: item.Value, Version: item.Version})
+		page.Items = append(page.Items, client.Item{Key: item.Key, Value: item.Value, Version: item.Version, ExpiresAt: parseExpiry(item.ExpiresAt)})
 	}
 	return page, convertStatus(err)
 }

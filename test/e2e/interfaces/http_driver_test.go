@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -21,7 +22,7 @@ var httpStatusesByCode = map[client.Code]int{
 	client.CodeRequestIDReused: 422, client.CodeSecondaryUnavailable: 503, client.CodeForbidden: 403,
 }
 
-// sendRequest sends header, and then copies the ETag of the response into it.
+// sendRequest sends header, and then copies the headers of the response into it.
 func (d httpDriver) sendRequest(ctx context.Context, method, path string, header http.Header, body []byte) ([]byte, error) {
 	request, err := http.NewRequestWithContext(ctx, method, d.baseURL+path, bytes.NewReader(body))
 	if err != nil {
@@ -33,7 +34,7 @@ func (d httpDriver) sendRequest(ctx context.Context, method, path string, header
 		return nil, err
 	}
 	defer response.Body.Close()
-	header["Etag"] = response.Header["Etag"]
+	maps.Copy(header, response.Header)
 	data := make([]byte, response.ContentLength)
 	if _, err = io.ReadFull(response.Body, data); err != nil || response.StatusCode == http.StatusOK {
 		return data, err
@@ -52,7 +53,7 @@ func (d httpDriver) Get(ctx context.Context, key []byte) (client.Item, error) {
 		return client.Item{}, err
 	}
 	version, err := strconv.ParseUint(strings.Trim(header.Get("ETag"), `"`), 10, 64)
-	return client.Item{Key: key, Value: value, Version: version}, err
+	return client.Item{Key: key, Value: value, Version: version, ExpiresAt: parseExpiry(header.Get("Twinkv-Expires-At"))}, err
 }
 
 func (d httpDriver) WriteKey(ctx context.Context, transaction *client.Transaction) (client.WriteResult, error) {
@@ -66,6 +67,9 @@ func (d httpDriver) WriteKey(ctx context.Context, transaction *client.Transactio
 		} else {
 			header.Set("If-Match", fmt.Sprintf(`"%d"`, condition.Version))
 		}
+	}
+	if write.TTL != 0 {
+		header.Set("Twinkv-TTL", formatTTL(write))
 	}
 	if transaction.RequestID != nil {
 		header.Set("Idempotency-Key", string(transaction.RequestID))

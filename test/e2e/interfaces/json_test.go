@@ -1,6 +1,7 @@
 package interfaces_test
 
 import (
+	"time"
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json"
@@ -24,6 +25,9 @@ func setBytes(document object, name string, data []byte) object {
 
 func makeWriteObject(write client.Write) object {
 	document := setBytes(object{}, "key", write.Key)
+	if write.TTL != 0 {
+		document["ttl"] = formatTTL(write)
+	}
 	if write.Add != nil {
 		document["add"] = write.Add.Amount
 		for name, bound := range map[string]*int64{"min": write.Add.Min, "max": write.Add.Max} {
@@ -87,15 +91,16 @@ func encodeBatch(operations []client.Operation) []byte {
 }
 
 type itemDocument struct {
-	Key         string `json:"key"`
-	KeyBase64   []byte `json:"key_base64"`
-	Value       string `json:"value"`
-	ValueBase64 []byte `json:"value_base64"`
-	Version     uint64 `json:"version"`
+	Key         string    `json:"key"`
+	KeyBase64   []byte    `json:"key_base64"`
+	Value       string    `json:"value"`
+	ValueBase64 []byte    `json:"value_base64"`
+	ExpiresAt   time.Time `json:"expires_at"`
+	Version     uint64    `json:"version"`
 }
 
 func (d itemDocument) convert() client.Item {
-	return client.Item{Key: append(d.KeyBase64, d.Key...), Value: append(d.ValueBase64, d.Value...), Version: d.Version}
+	return client.Item{Key: append(d.KeyBase64, d.Key...), Value: append(d.ValueBase64, d.Value...), Version: d.Version, ExpiresAt: d.ExpiresAt}
 }
 
 type writeDocument struct {

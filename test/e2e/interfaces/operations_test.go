@@ -84,7 +84,7 @@ func TestOperations(t *testing.T) {
 	runChecks(t, connectDrivers(f, "west-1"), map[string]func(checker){
 		"single key": checkSingleKey, "conditions": checkConditions, "request ID": checkRequestID, "transaction": checkTransaction,
 		"batch": checkBatch, "scan": checkScan, "limits": checkLimits, "counters": checkCounters, "tags": checkTags,
-		"transaction count limits": checkTransactionCountLimits, "batch count limit": checkBatchCountLimit,
+		"transaction count limits": checkTransactionCountLimits, "batch count limit": checkBatchCountLimit, "expiry": checkExpiry,
 	})
 
 	drivers := connectDrivers(f, "east-1")

@@ -1,0 +1,147 @@
+package kv
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+	"sync/atomic"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/storage/engine"
+)
+
+// The expiry index has a kindExpiry record for every key with a deadline, and may have outdated records. Each replica
+// derives its own from the headers of its values. No result depends on it, and no image or checksum covers it.
+
+// noDeadline is the earliest deadline of an empty index.
+const noDeadline = math.MaxInt64
+
+const deadlineSize = 8
+
+// expirySummary describes the index of one shard. It is not stored, and the zero value is always valid.
+type expirySummary struct {
+	// earliestDeadline is at most that of the first record. Only the shard's goroutine writes it.
+	earliestDeadline atomic.Int64
+	addedCount       atomic.Int64
+}
+
+func appendExpiryKey(buffer []byte, shard base.ShardID, keyspace keyspaceID, due command.DueKey) []byte {
+	buffer = appendKeyspacePrefix(buffer, kindExpiry, shard, keyspace)
+	return append(binary.BigEndian.AppendUint64(buffer, uint64(due.Deadline)), due.Key...)
+}
+
+// addExpiryRecord does nothing for a key without a deadline.
+func (b *Batch) addExpiryRecord(handle *shardHandle, keyspace keyspaceID, due command.DueKey) {
+	if due.Deadline == 0 {
+		return
+	}
+	b.expiryKey = appendExpiryKey(b.expiryKey[:0], handle.Shard, keyspace, due)
+	b.writes.Set(b.expiryKey, nil, nil)
+	handle.expiry.addedCount.Add(1)
+	if due.Deadline < handle.expiry.earliestDeadline.Load() {
+		handle.expiry.earliestDeadline.Store(due.Deadline)
+	}
+}
+
+func (b *Batch) deleteExpiryRecord(handle *shardHandle, due command.DueKey) {
+	b.expiryKey = appendExpiryKey(b.expiryKey[:0], handle.Shard, handle.keyspace, due)
+	b.writes.Delete(b.expiryKey)
+}
+
+// indexValue takes the engine key and the header of a kindData record.
+func (b *Batch) indexValue(handle *shardHandle, key, header []byte) {
+	value, _ := decodeValue(key, header) // A malformed value has no deadline.
+	b.addExpiryRecord(handle, keyspaceID(key[shardPrefixSize]), command.DueKey{Key: key[keyspacePrefixSize:], Deadline: value.expiry.deadline})
+}
+
+// restoreRecord is SetStoredRecord for a record of either keyspace of the shard. It maintains the expiry index.
+func (b *Batch) restoreRecord(handle *shardHandle, key, value []byte) {
+	SetStoredRecord(b.writes, key, value)
+	if keyKind(key[0]) == kindData {
+		b.indexValue(handle, key, value)
+	}
+}
+
+// rebuildExpiryIndex replaces the records that DiscardRange may have removed. It commits b, and reads every key.
+func (b *Batch) rebuildExpiryIndex(handle *shardHandle) error {
+	if !handle.clock.expiry.isStarted() {
+		return nil
+	}
+	prefix := handle.appendDataKey(nil, nil)
+	for next := prefix; ; {
+		if err := b.Commit(); err != nil || next == nil {
+			return err
+		}
+		start := next
+		next = nil
+		err := b.store.engine.ScanRecords(start, makePrefixEnd(prefix), func(cursor engine.Cursor) bool {
+			if b.indexValue(handle, cursor.GetKey(), cursor.GetRecord().GetHead()); b.writes.GetSize() > maxSalvageBatchSize {
+				next = engine.MakeSuccessor(cursor.GetKey())
+			}
+			return next == nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// ExpirySchedule tells a leader whether a shard needs an expiration command. Times are in milliseconds.
+type ExpirySchedule struct {
+	// Now is the expiry clock after an entry that the leader would stamp now.
+	Now int64
+	// UncountedTime is the part of Now that the next leader would not count. It is math.MaxInt64 while the clock is
+	// stopped, because no entry of the leader's term has a stamp.
+	UncountedTime int64
+	// EarliestDeadline is a lower bound.
+	EarliestDeadline int64
+	// AddedCount is the number of deadlines that were set since the previous call.
+	AddedCount int
+}
+
+// PollExpiry returns false if no key of shard has a deadline. term and reading are those of the leader. It does no I/O,
+// and is safe on any goroutine.
+func (s *Store) PollExpiry(shard base.ShardID, term base.Term, reading int64) (schedule ExpirySchedule, hasDeadline bool) {
+	handle := s.findHandle(shard)
+	if handle == nil {
+		return ExpirySchedule{}, false
+	}
+	clock := handle.getCommitted().clock.expiry
+	schedule = ExpirySchedule{
+		Now: clock.advanceTo(term, reading).now, UncountedTime: math.MaxInt64,
+		EarliestDeadline: handle.expiry.earliestDeadline.Load(), AddedCount: int(handle.expiry.addedCount.Swap(0)),
+	}
+	if clock.lastTerm == term {
+		schedule.UncountedTime = schedule.Now - clock.now
+	}
+	return schedule, clock.isStarted() && schedule.EarliestDeadline != noDeadline
+}
+
+// ListDueKeys returns up to limit records of the expiry index with a deadline of at most now, in order, and whether the
+// index has any record. No Batch may have uncommitted changes to the shard.
+func (s *Store) ListDueKeys(shard base.ShardID, now int64, limit int) (keys []command.DueKey, hasDeadline bool, err error) {
+	handle := s.getHandle(shard)
+	if !handle.exists || handle.Fault != FaultNone {
+		return nil, false, nil
+	}
+	start := appendExpiryKey(nil, shard, handle.keyspace, command.DueKey{Deadline: handle.expiry.earliestDeadline.Load()})
+	earliest := int64(noDeadline)
+	err = engine.ScanUntilError(s.engine, start, makePrefixEnd(start[:keyspacePrefixSize]), func(cursor engine.Cursor) (bool, error) {
+		suffix := cursor.GetKey()[keyspacePrefixSize:]
+		if len(suffix) <= deadlineSize {
+			return false, makeRecordError(cursor.GetKey())
+		}
+		deadline := int64(binary.BigEndian.Uint64(suffix))
+		if earliest = min(earliest, deadline); deadline > now || len(keys) >= limit {
+			return false, nil
+		}
+		keys = append(keys, command.DueKey{Key: bytes.Clone(suffix[deadlineSize:]), Deadline: deadline})
+		return true, nil
+	})
+	if err != nil {
+		return nil, false, s.damage.observeError(shard, err)
+	}
+	handle.expiry.earliestDeadline.Store(earliest)
+	return keys, earliest != noDeadline, nil
+}
