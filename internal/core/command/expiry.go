@@ -181,20 +181,18 @@ type DueKey struct {
 	Deadline int64
 }
 
-// AppendExpiration appends the encoding of a Command with IsExpiration. keys are sorted by their deadlines.
+// AppendExpiration appends the encoding of a Command with IsExpiration.
 func AppendExpiration(buffer []byte, stamp Stamp, keys []DueKey) []byte {
 	buffer = codec.AppendUvarint(stamp.appendTo(append(buffer, expirationFormat)), len(keys))
-	var previous int64
 	for _, due := range keys {
-		buffer, previous = codec.AppendUvarint(codec.AppendBytes(buffer, due.Key), due.Deadline-previous), due.Deadline
+		buffer = codec.AppendUvarint(codec.AppendBytes(buffer, due.Key), due.Deadline)
 	}
 	return buffer
 }
 
 func readDueKeys(reader *codec.Reader, keys []DueKey) []DueKey {
-	var due DueKey
 	for range readOperationCount(reader) {
-		due = DueKey{Key: reader.ReadBytes(), Deadline: due.Deadline + ReadMilliseconds(reader)}
+		due := DueKey{Key: reader.ReadBytes(), Deadline: ReadMilliseconds(reader)}
 		if len(due.Key) == 0 || due.Deadline == 0 {
 			reader.Fail()
 		}

@@ -128,7 +128,7 @@ func (l *changeLog) countItemsBelow(sorted []sortItem, key []byte) int {
 	})
 }
 
-// sortedRuns order the changes of a growing list for scans. They are built on demand, so they cost nothing while there
+// sortedRuns order the changes of one Kind in a growing list for scans. They are built on demand, so they cost nothing while there
 // is no scan. The zero value is empty. It is safe for concurrent use.
 type sortedRuns struct {
 	mutex sync.Mutex
@@ -137,15 +137,14 @@ type sortedRuns struct {
 	sortedCount int
 }
 
-// listRuns returns the current contents of the list, which it reads with getLog, and the runs of all its changes.
-func (r *sortedRuns) listRuns(getLog func() changeLog) (changeLog, [][]sortItem) {
+// listRuns returns the current contents of the list, which it reads with getLog, and the runs of its changes of kind.
+func (r *sortedRuns) listRuns(kind byte, getLog func() changeLog) (changeLog, [][]sortItem) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	log := getLog()
 	var sorter itemSorter
-	sorter.items = make([]sortItem, 0, len(log.changes)-r.sortedCount)
 	for ; r.sortedCount < len(log.changes); r.sortedCount++ {
-		if !log.changes[r.sortedCount].isRangeDeletion {
+		if c := &log.changes[r.sortedCount]; !c.isRangeDeletion && byte(c.prefix>>56) == kind {
 			sorter.items = append(sorter.items, log.makeItem(r.sortedCount))
 		}
 	}

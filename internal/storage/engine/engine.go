@@ -2,6 +2,7 @@ package engine
 
 import (
 	"errors"
+	"iter"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/storage/wal"
@@ -71,6 +72,9 @@ type Engine interface {
 	// MarkPossibleKeys sets isPossible[i] unless keys[i] is certainly absent. The keys have one Kind. It does no I/O,
 	// and its cache misses overlap, so it is much cheaper than a Get of each key.
 	MarkPossibleKeys(keys [][]byte, isPossible []bool)
+	// CollectRecords adds the results of GetRecord to records, for the keys that are readable and that only its files
+	// have. Sorted keys share the reads of their blocks.
+	CollectRecords(keys iter.Seq[[]byte], records *ChangeList)
 	NewWriteBatch() WriteBatch
 	// OpenView returns a View in which only the keys of shard may be read. It may stay open for a long time.
 	OpenView(shard base.ShardID) View

@@ -19,7 +19,7 @@ type layerCursor struct {
 // Commits do not wait for that.
 func (c *layerCursor) openLayer(buffer *writeBuffer, l layer, bounds KeyRange) (deleted []KeyRange) {
 	var deletions []rangeDeletion
-	log, runs := l.segment.order.listRuns(func() changeLog {
+	log, runs := l.segment.order[getKindSlot(bounds.Start)].listRuns(bounds.Start[0], func() changeLog {
 		buffer.mutex.RLock()
 		defer buffer.mutex.RUnlock()
 		deletions = l.segment.listRangeDeletions(bounds.Start, l.changeCount)

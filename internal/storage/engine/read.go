@@ -1,6 +1,9 @@
 package engine
 
-import "sync"
+import (
+	"iter"
+	"sync"
+)
 
 // readBuffers is the memory of one read.
 type readBuffers struct {
@@ -41,6 +44,24 @@ func (d *database) GetRecord(key, buffer []byte) (Record, error) {
 		return record, nil
 	}
 	return d.getFlushedRecord(rest, key, buffer)
+}
+
+func (d *database) CollectRecords(keys iter.Seq[[]byte], records *ChangeList) {
+	buffers := takeReadBuffers()
+	defer buffers.returnBuffers()
+	var buffered []byte
+	for key := range keys {
+		record, isChanged, rest := d.buffer.findRecord(key, buffered[:0], false)
+		if buffered = record; rest == nil {
+			continue
+		}
+		if !isChanged && d.base == nil {
+			if record, err := rest.trees[d.getKindIndex(key)].runs.findRecord(&buffers.block, key); err == nil && record.Exists() {
+				records.SetRecord(key, record)
+			}
+		}
+		rest.releaseReader()
+	}
 }
 
 func (d *database) ReadValue(key []byte, record Record, buffer []byte) ([]byte, error) {

@@ -21,7 +21,7 @@ type FlushID uint64
 type segment struct {
 	ChangeList
 	id    FlushID
-	order sortedRuns
+	order [kindSlotCount]sortedRuns
 	// readerCount is the number of states that refer to the segment, whose memory is not reused meanwhile.
 	readerCount atomic.Int32
 }

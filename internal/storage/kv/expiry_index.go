@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
+	"slices"
 	"sync/atomic"
 
 	"github.com/puvela/twinkv/internal/core/base"
@@ -118,7 +119,7 @@ func (s *Store) PollExpiry(shard base.ShardID, term base.Term, reading int64) (s
 	return schedule, clock.isStarted() && schedule.EarliestDeadline != noDeadline
 }
 
-// ListDueKeys returns up to limit records of the expiry index with a deadline of at most now, in order, and whether the
+// ListDueKeys returns up to limit records of the expiry index with a deadline of at most now, in key order, and whether the
 // index has any record. No Batch may have uncommitted changes to the shard.
 func (s *Store) ListDueKeys(shard base.ShardID, now int64, limit int) (keys []command.DueKey, hasDeadline bool, err error) {
 	handle := s.getHandle(shard)
@@ -143,5 +144,6 @@ func (s *Store) ListDueKeys(shard base.ShardID, now int64, limit int) (keys []co
 		return nil, false, s.damage.observeError(shard, err)
 	}
 	handle.expiry.earliestDeadline.Store(earliest)
+	slices.SortFunc(keys, func(a, b command.DueKey) int { return bytes.Compare(a.Key, b.Key) })
 	return keys, earliest != noDeadline, nil
 }
