@@ -147,6 +147,11 @@ func (s *scenario) drawTransaction(a *account) *transaction {
 			t.Writes = append(t.Writes, command.Write{Key: key, Value: fmt.Append(nil, "value-", len(a.transactions))})
 		}
 	}
+	for index := range t.Writes {
+		if write := &t.Writes[index]; !write.Delete {
+			write.Expiry = chooseExpiry(write.Key)
+		}
+	}
 	s.Random.Shuffle(len(t.Writes), func(i, j int) { t.Writes[i], t.Writes[j] = t.Writes[j], t.Writes[i] })
 	a.transactions = append(a.transactions, t)
 	return t

@@ -89,9 +89,21 @@ type state struct {
 func makeState(items []command.Item) state {
 	s := state{map[string]string{}, map[string]base.Version{}, map[*execution]time.Duration{}, map[*execution]lossKind{}}
 	for _, item := range items {
-		s.setKey(string(item.Key), string(item.Value), item.Version)
+		value := string(item.Value)
+		if item.Expiry.IsSet() != chooseExpiry(item.Key).IsSet() {
+			value += fmt.Sprintf(" with the unexpected expiry %+v", item.Expiry)
+		}
+		s.setKey(string(item.Key), value, item.Version)
 	}
 	return s
+}
+
+// chooseExpiry gives about half of the keys a ttl that outlasts the scenario. No command may drop it or let it end.
+func chooseExpiry(key []byte) command.Expiry {
+	if key[len(key)-1]%2 == 0 {
+		return command.Expiry{}
+	}
+	return command.MakeExpiry(1000*time.Hour, time.Time{})
 }
 
 func (s state) cloneState() state {
