@@ -73,6 +73,9 @@ func (s *mergeScenario) drawCommand() (drawn command.Command) {
 		key := makeMergeKey(s.random.IntN(mergeKeyCount))
 		put, addition := command.Write{Key: key, Value: fmt.Append(nil, len(s.commands))}, makeAddition(-7, 0)
 		addition.Key = key
+		if key[1]%3 == 0 {
+			put.Expiry.TTL, addition.Expiry.TTL = 1e6, 1e6
+		}
 		drawn.Writes = append(drawn.Writes, []command.Write{put, put, addition, {Key: key, Delete: true}}[s.random.IntN(4)])
 	}
 	return drawn
@@ -81,6 +84,9 @@ func (s *mergeScenario) drawCommand() (drawn command.Command) {
 func (s *mergeScenario) applyCommand(store *Store, applied *command.Command, second int) (raft.Entry, command.Result) {
 	state, _ := store.GetShardState(0)
 	entry := raft.Entry{Index: state.Applied.Index + 1, Term: s.term, Time: uint32(second), Data: command.AppendCommand(nil, applied)}
+	if applied.HasExpiry() {
+		entry.Data = command.AddStamp(entry.Data, command.Stamp{Monotonic: int64(entry.Index), WallTime: int64(second)})
+	}
 	entry.Epoch = base.Epoch(1 + entry.Index/5)
 	batch, results := store.NewBatch(), make([]command.Result, 1)
 	require.NoError(s.t, batch.Apply(0, []raft.Entry{entry}, results))
