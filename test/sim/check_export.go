@@ -73,11 +73,13 @@ func (c *Cluster) CheckExport(site base.SiteID, lost []LostWrite) {
 // checkLostWriteExported requires only what intact has too, unless that is nil.
 func (c *Cluster) checkLostWriteExported(lost LostWrite, export, intact *collectedExport) {
 	result, isMerged := lost.Acknowledgment.Result, slices.Contains(export.MergedShards, lost.Operation.Shard)
-	for _, write := range listEffectiveWrites(lost.Operation.Command, result) {
+	writes := listEffectiveWrites(lost.Operation.Command, result)
+	for index, write := range writes {
 		text := describeExportedWrite(&write, result.Version)
 		switch {
 		case result.Status != command.StatusApplied || export.writes[text] || intact != nil && !intact.writes[text]:
 		case isMerged && export.provenVersions[string(write.Key)] > result.Version:
+		case isMerged && command.FindLastWrite(writes[index+1:], write.Key) != nil: // That write is required instead.
 		case isMerged && c.hasAppendedDelete(lost.Acknowledgment, write.Key): // A key that neither site has needs no line.
 		default:
 			c.Failf("the export lacks %q; summary: %+v", text, export.Summary)
