@@ -63,8 +63,9 @@ func (d *reportDelivery) deliverReport(ctx context.Context, targets []topology.N
 	first := rand.N(len(targets))
 	d.queue, d.untriedCount = slices.Concat(targets[first:], targets[:first]), len(targets)
 	results := make(chan reportResult, len(targets))
-	timer := time.NewTimer(0)
 	d.hedgeDelay = reportHedgeDelay
+	d.startAttempt(ctx, 0, results)
+	timer := time.NewTimer(d.drawDelay())
 	for len(d.queue)+d.runningCount > 0 {
 		select {
 		case <-ctx.Done():
@@ -92,6 +93,9 @@ func (d *reportDelivery) deliverReport(ctx context.Context, targets []topology.N
 			d.backoff = 0
 			d.startAttempt(ctx, index, results)
 		}
+		if len(d.queue) > 0 && d.backoff == 0 && !d.isRedundant {
+			d.startAttempt(ctx, 0, results)
+		}
 		if len(d.queue) > 0 {
 			timer.Reset(d.drawDelay())
 		}
@@ -103,7 +107,7 @@ func (d *reportDelivery) drawDelay() time.Duration {
 	delay := d.backoff
 	if d.isRedundant {
 		delay = redundantReportInterval
-	} else if d.runningCount > 0 && delay > 0 {
+	} else if d.runningCount > 0 {
 		delay += d.hedgeDelay
 	}
 	return delay - rand.N(delay/2+1)
