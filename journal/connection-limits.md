@@ -35,4 +35,6 @@ to 4.25 MiB a connection. About 60 such connections used all 256 MiB.
 | Also release the decoded size of the headers | HPACK makes that larger than the bytes read, so a client could cancel the charge of its data. Pings still accumulate |
 | Charge only DATA payloads, and release each streamed request | Chosen. It needs the meter above TLS, and a scanner of frame headers |
 
-What remains: a request that no handler receives, for example a refused one, stays charged until the connection's client streams have ended.
+A request that no handler received still stayed charged until the connection's client streams had ended. The library tells no stream ID to a handler, so a call cannot release
+its own bytes. Instead the scanner follows both directions, and sums the DATA of the streams that have had no trailers and no reset. That sum, less what running client streams
+have delivered, bounds the charge. Refusing in the interceptor instead would have buffered unauthorized requests, and missed unknown methods.

@@ -87,3 +87,19 @@ Idle scans took 43 to 58 ms. The writes probably wait for the loop's share of th
 
 Not built: confirming all leaderships with one message for each peer. The peer would have to prove that none of its terms has changed since
 each shard's last acknowledgment, which is a new safety rule.
+
+## Overload
+
+A page needs every node. Each node queued 256 scans, which was more than the timeout's worth, and refused others independently. So nodes worked on pages that had already failed.
+
+| `limit=10`, 20,000 shards, 6 nodes on five cores, one run each | 4 callers | 400 callers | Timeouts |
+|---|---|---|---|
+| Before | 13.3 scans/s | 5.2 | 322 |
+| After | 14.0 | 14.1 | 0 |
+
+Three changes were measured together. A node refuses a scan whose predicted wait exceeds 2 s. A client cancels the other nodes' parts of a failed page. And it runs
+six pages at a time, so that its own pages do not displace each other. Refusing after a wait instead was rejected: the head of each queue would then be about to expire on another node.
+
+A full scan sized its pages for 1 s. If visiting all shards takes longer, the pages stay at 1,000 keys, which would explain a scan of 380,000 keys that was unfinished after 100 s.
+The target is now a third of the timeout. On the new storage engine that failure did not recur with either client: beside 3,000 writes a second, 402,000 keys of 700 bytes took 12.5 s, and 475,000 took 14.9 s with the
+earlier client. The writes' p99 was 21.0 ms against 21.5 alone, and 39 against 33. The change has no measured gain.

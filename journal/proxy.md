@@ -105,3 +105,21 @@ connections had only 0.08 s, peer connections 0.16 s, and state reports 0.18 s: 
 | A forwarder delays each report by a random time, up to 50 ms a node and 3 s | 0.55 s against 0.62, within the noise. With 8 nodes the delay stays inside the measured second |
 
 Neither delays a request. Neither has run with 60 nodes, nor on the 2-core machines on which calls took 10.13 s. The peer connections still reconnect all at once.
+
+## The generator's share
+
+CPU time per write in us, with 1,024 in flight, on a machine with a load average of 35 to 85; one run each. The Go client costs 8 in the generator and 58 in the nodes.
+
+| | Generator | Nodes, direct | Proxy | Nodes behind a proxy |
+|---|---|---|---|---|
+| gRPC | 58 to 60 | 114 | 49 | 77 |
+| HTTP with `net/http` in the generator | 107 to 110 | 171 | 75 | 86 |
+| HTTP with `fasthttp` in the generator | 68 to 76 | 161 | 87 | 85 |
+
+The floor of HTTP/1.1 is one write and two reads on each side, of which one finds nothing: the 26% of the proxy's profile that is system calls, or 20 us. gRPC shares those among calls, and has 5 us.
+So the largest gap was the generator's, and the collapse of the open loop was its fault too: it had a connection, a goroutine and a timer for each waiting call. It now has 2,048 connections and a queue.
+Behind its schedule at 60,000 writes a second, the queue took it from 101 and 128 us a call to 62 and 69.
+
+No server became faster. In the proxy's HTTP profile our handlers and the client are 32%, of which JSON and the response are 11%, and the rest apart from system calls is `net/http` and the runtime. A `fasthttp` server could
+save at most about a third. It was not built: it answers `Expect: 100-continue` before the handler can reserve memory, and the dashboard, pprof and the origin check would need an adapter.
+Twice the peak is therefore not reached by either interface.

@@ -30,3 +30,14 @@ During the first 2 s the queue must now also still be growing.
 Behind a link of 100 Mbit/s, three times the peak caused no mode change and no suspicion in two runs, and the slowest refusal took 18 ms.
 With 60 nodes on 16 cores the targets are still missed: 85% of goodput, 71 false suspicions, and a refusal after 1.3 s. No outcome was unknown.
 See [Overload](overload.md) for that limit.
+
+## A flood of reads
+
+At three times the peak, the median read took 1.6 and 3.0 s in two runs, although the node's queues hold 0.4 to 0.8 s of reads. The inference, without a direct measurement,
+is that the node receives reads no faster than it serves them, so the excess waits in the socket and the client. The client now refuses reads beyond 30,000 in flight at one node.
+
+A limit that follows the latency was rejected: it must stay above the 10,000 gets of one batch, or a client that sends batches is refused for ever once it has been throttled.
+
+That alone served 15 to 26% of the peak. The generator was at fault: it started a goroutine for each 16,000 operations a second, so at 800,000 every processor
+submitted reads, and the one that received the answers starved. With five such goroutines, 256,000 reads a second were served against a peak of 248,000; the run just after it, without that change,
+served 40,000 of 269,000. The generator then offered only 1.6 times the peak, so `read-flood` records the offered rate. The machine's load average was 85.

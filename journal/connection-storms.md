@@ -1,0 +1,57 @@
+# Connection storms
+
+## Problem
+
+At a switch to async, gets timed out although they need no secondary site. `twinkv chaos client-storm --nodes 4 --tls --rate 500` runs 5,000 clients in one process.
+With the earlier client, 161 gets failed at the switch and 44,422 at the heal, one stalled for 35 s, and the process ran out of its 20,000 descriptors.
+
+Reading the client gave six sources. The rates are for 5,000 clients and 30 nodes a site; a TLS handshake costs about 1.5 ms of CPU in all.
+
+| Source | Before | After |
+|---|---|---|
+| State reports | 150,000 connections for each state ID | 5,030 at once, the others over 11 minutes |
+| Redials of a dead node | 100,000 a second | 11,000 a second from 2 s on |
+| Shard map fetches while a shard has no leader | 20,000 handshakes a second, doubled every 100 ms while slow | 625 a second, from 8 s on |
+| The new shard map after a promotion | 5,000 to 10,000 handshakes | None |
+| A node that pauses for 300 ms | 5,000 handshakes | None |
+| Probes at the surviving site | Up to 40 a second for each waiting shard of each client | 8 falling to 2.5 a second for each client, from 1 s on |
+
+All but the first feed themselves: handshakes slow a process, which causes timeouts, which cause handshakes.
+
+## State reports
+
+| Option | Judgment |
+|---|---|
+| A random delay, as forwarders had | The same 150,000 connections, and a lone client's evidence arrives late. Removed |
+| One node, which tells the others | A new peer message, and the report is lost if that node dies first |
+| Ring order from a random node, continuing at once only where the client was first | Chosen. The node says so in the confirmation's tag, and only if asked, so old clients and old nodes keep working |
+
+A client that was second still visits every node, slowly. Otherwise the death of the first would leave nodes without the report. The price is that
+a lone client needs 30 handshakes in a row instead of in parallel, and that a silent node delays the next one by up to 3 s.
+
+## Runs
+
+One run each, cumulative, on 32 cores shared with other work. At a load average of 80 the process with all clients received 1.5 to 4 cores,
+so the rows are not comparable, and no change was measured alone. Times are the longest get.
+
+| Change | Load average | Switch | Heal | Restart | Promotion |
+|---|---|---|---|---|---|
+| Before | about 30 | 2,399 ms, 161 failed | 35 s, 44,422 failed | Out of descriptors | |
+| Ring order; backoff of redials, fetches and probes; a slow handshake outlives its calls | about 30 | 78 ms | 38 ms | 532 ms | Out of descriptors |
+| A limit on computing handshakes | 90 | | | | No recovery in 100 s |
+| A silent connection stays open | 85 | 2,618 ms, 22 failed | 4,003 ms, 44 failed | 757 ms | 4,009 ms, 707 failed |
+| The same with 8 processors for the clients | 85 | 2,971 ms, 58 failed | 22 s, 5,193 failed | 2,290 ms, 5 failed | Out of descriptors |
+| No parallel connects; a report is hedged after 3 s instead of 200 ms | 60 | 472 ms | 474 ms | 478 ms | 2,294 ms, none failed |
+
+## Wrong guesses
+
+- "Hedging is cheap." In a starved process every attempt is slow, so each hedge fires. Parallel connects every 300 ms instead of 100 still exhausted the descriptors.
+- The first handshake limit used `semaphore.Weighted`. A dump had 11,840 goroutines waiting for its mutex, and 45% of the CPU time was in `runtime.adjustsudogs`,
+  as the collector shrank their stacks. It is now a channel, and a closed connection leaves it at once.
+- The same dump had 16,344 sweeps waiting for connections' mutexes. Overlapping sweeps also counted as silence. They now exclude each other.
+- The shard map on the stream lacked a generation, so the client discarded it and used gRPC, and all tests passed. A test in which gRPC cannot deliver the map exposed it.
+
+## What remains
+
+After a promotion, each client needs a handshake with each node. For 5,000 clients that is about 3.5 CPU seconds on every node, so a 2-core node cannot be normal within 1 s unless
+the clients have connected during the outage, as those that retry do. Peer and controller connections were not changed: their number does not grow with the clients.
