@@ -10,6 +10,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/net/router"
 )
 
@@ -213,7 +214,7 @@ func (c *writeCall) Finish(outcome router.Outcome) {
 	_ = command.DecodeCommand(c.Request.Command, &sent) // newWriteCall encoded it.
 	failure.RequestID = bytes.Clone(sent.RequestID)
 	if failure.Code == CodeInvalid && sent.HasExpiry() { // newWriteCall has made every other check of the leader.
-		failure.Message = "a ttl needs cluster version 3: finish the upgrade of the cluster first"
+		failure.Message = "a ttl needs cluster version 3: " + version.UpgradeAdvice
 	}
 	c.callback(WriteResult{}, failure)
 }
