@@ -59,3 +59,9 @@ too far ahead to get a third. The last run also had a new rule for the catch-up 
 - After a heal, a controller that heard the other site first took over the leadership, which restarted the wait for sync-recover. `TestShortFlapsDoNotDelayRecovery` failed in
   13 of 60 seeds before the floor, and in none of 60 after the correction.
 - A replica with an unreadable range counted itself as the source of its next copy, and discarded the range while the only other replica was damaged.
+
+## A report belongs to its topology
+
+A sweep of 27,000 seeds found one both-sites acknowledgment of an entry that no secondary replica had. Both secondary replicas of a shard were dead, and the
+controller assigned it to another node. That node's last report listed no missing shard, because it did not know of the assignment yet, so the floor jumped past the
+entry. A report now names the topology version of its layouts. The controller waits for a current one from each node that is up, and ignores older ones of the others.

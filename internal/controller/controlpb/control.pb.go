@@ -483,9 +483,11 @@ type Load struct {
 	CompleteSnapshot string `protobuf:"bytes,110,opt,name=complete_snapshot,json=completeSnapshot,proto3" json:"complete_snapshot,omitempty"`
 	IncompleteShards []byte `protobuf:"bytes,111,opt,name=incomplete_shards,json=incompleteShards,proto3" json:"incomplete_shards,omitempty"`
 	// The token of the highest floor that the node has persisted.
-	StoredFloor   string `protobuf:"bytes,112,opt,name=stored_floor,json=storedFloor,proto3" json:"stored_floor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StoredFloor string `protobuf:"bytes,112,opt,name=stored_floor,json=storedFloor,proto3" json:"stored_floor,omitempty"`
+	// The version of the topology whose layouts complete_snapshot and incomplete_shards refer to.
+	SnapshotTopologyVersion uint64 `protobuf:"varint,119,opt,name=snapshot_topology_version,json=snapshotTopologyVersion,proto3" json:"snapshot_topology_version,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *Load) Reset() {
@@ -726,6 +728,13 @@ func (x *Load) GetStoredFloor() string {
 		return x.StoredFloor
 	}
 	return ""
+}
+
+func (x *Load) GetSnapshotTopologyVersion() uint64 {
+	if x != nil {
+		return x.SnapshotTopologyVersion
+	}
+	return 0
 }
 
 type LatencyBucket struct {
@@ -2107,7 +2116,7 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\x13max_cluster_version\x18\x02 \x01(\rR\x11maxClusterVersion\x123\n" +
 	"\n" +
 	"relocation\x18\x03 \x01(\v2\x13.twinkv.v1.NodeSpecR\n" +
-	"relocation\"\x9e\n" +
+	"relocation\"\xda\n" +
 	"\n" +
 	"\x04Load\x12#\n" +
 	"\rreplica_count\x18\x01 \x01(\rR\freplicaCount\x12!\n" +
@@ -2144,7 +2153,8 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"conditions\x12+\n" +
 	"\x11complete_snapshot\x18n \x01(\tR\x10completeSnapshot\x12+\n" +
 	"\x11incomplete_shards\x18o \x01(\fR\x10incompleteShards\x12!\n" +
-	"\fstored_floor\x18p \x01(\tR\vstoredFloor\"I\n" +
+	"\fstored_floor\x18p \x01(\tR\vstoredFloor\x12:\n" +
+	"\x19snapshot_topology_version\x18w \x01(\x04R\x17snapshotTopologyVersion\"I\n" +
 	"\rLatencyBucket\x12\"\n" +
 	"\fmicroseconds\x18\x01 \x01(\x03R\fmicroseconds\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x03R\x05count\"c\n" +

@@ -49,17 +49,27 @@ func (l *Leader) getSecondarySnapshot() *secondarySnapshot {
 		return cached
 	}
 	progress, storedFloors := make([]epoch.Progress, current.Nodes[len(current.Nodes)-1].ID+1), map[base.NodeID]base.Snapshot{}
+	isAwaitingReport := false
 	for node, s := range l.iterateStorageNodes {
-		if load := s.report.Load; node.Site != current.PrimarySite {
+		load := s.report.Load
+		if node.Site == current.PrimarySite {
+			continue
+		}
+		if s.isAdmitted {
+			storedFloors[node.ID] = l.parseSnapshot(load.GetStoredFloor())
+		}
+		// A report says nothing about a shard that a later topology has assigned to its node. Version 2 reports no version.
+		if reported := load.GetSnapshotTopologyVersion(); reported == current.Version || current.ClusterVersion < version.V3 {
 			progress[node.ID] = epoch.Progress{Snapshot: l.parseSnapshot(load.GetCompleteSnapshot()), Missing: load.GetIncompleteShards()}
-			if s.isAdmitted {
-				storedFloors[node.ID] = l.parseSnapshot(load.GetStoredFloor())
-			}
+		} else if reported != 0 && l.isUp(s) {
+			isAwaitingReport = true
 		}
 	}
-	cached.snapshot, cached.floor = epoch.FindSecondarySnapshot(current.Layouts, progress), l.summarizeFloors(storedFloors)
-	if next := l.findNextFloor(progress, cached.floor.proposed.Epoch); next.Epoch > cached.floor.proposed.Epoch {
-		cached.floor.proposed = next
+	if cached.floor = l.summarizeFloors(storedFloors); !isAwaitingReport {
+		cached.snapshot = epoch.FindSecondarySnapshot(current.Layouts, progress)
+		if next := l.findNextFloor(progress, cached.floor.proposed.Epoch); next.Epoch > cached.floor.proposed.Epoch {
+			cached.floor.proposed = next
+		}
 	}
 	cached.retainedEpoch = min(cached.snapshot.Epoch, cached.floor.proposed.Epoch)
 	lacksSecondary := func(layout topology.Layout) bool {

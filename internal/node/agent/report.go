@@ -90,6 +90,7 @@ func (a *Agent) summarizeLoad(now env.Instant, shards *ShardReport) *controlpb.L
 	}
 	if complete := shards.Snapshots; !complete.Snapshot.IsZero() {
 		load.CompleteSnapshot, load.IncompleteShards = complete.Snapshot.String(), complete.Missing
+		load.SnapshotTopologyVersion = complete.TopologyVersion
 	}
 	load.StoredFloor = shards.StoredFloor.String()
 	if shards.ConditionsVersion != a.conditionsVersion {

@@ -108,7 +108,7 @@ func (p *Partition) runSnapshotTick() {
 		return
 	}
 	if p.isInSecondarySite() {
-		p.snapshots.machine.UpdateProgress(p.now, p.topology.Layouts, func(shard base.ShardID) *epoch.Replica {
+		p.snapshots.machine.UpdateProgress(p.now, p.topology, func(shard base.ShardID) *epoch.Replica {
 			if r := p.findReplica(shard); r != nil && !r.group.IsLogOnly() && !r.hasConflict {
 				return &r.epochs
 			}

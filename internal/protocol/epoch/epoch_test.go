@@ -169,7 +169,7 @@ func TestProgressSurvivesRestart(t *testing.T) {
 		message{kind: kindClosure, epoch: 6, id: 7},
 		message{kind: kindRecords, data: appendRecords(nil, []record{{5, 100, 1}, {7, 200, 2}})})
 	for range 2 {
-		n.machine.UpdateProgress(1, []topology.Layout{{2: selfNode}, {3: selfNode}}, func(shard base.ShardID) *Replica {
+		n.machine.UpdateProgress(1, &topology.Topology{Layouts: []topology.Layout{{2: selfNode}, {3: selfNode}}}, func(shard base.ShardID) *Replica {
 			return []*Replica{&n.replica, nil}[shard]
 		})
 		require.Zero(t, n.machine.GetProgress())
@@ -252,7 +252,7 @@ func (n *testNode) runRound(t *testing.T, epoch base.Epoch, beforeRelease func()
 	n.deliverMessages(t, message{kind: kindRecords, data: appendRecords(nil, []record{{epoch, 100, 1}})})
 	now := env.Instant(0).Add(time.Duration(epoch) * timing.SnapshotInterval)
 	n.machine.Advance(now, 0)
-	n.machine.UpdateProgress(now, []topology.Layout{{2: selfNode}}, n.FindReplica)
+	n.machine.UpdateProgress(now, &topology.Topology{Layouts: []topology.Layout{{2: selfNode}}}, n.FindReplica)
 	n.syncRecords()
 	return isConfirmed
 }

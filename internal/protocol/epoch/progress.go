@@ -28,6 +28,8 @@ type Progress struct {
 	Snapshot base.Snapshot
 	// Missing has the shards whose replica is still being built. They do not hold Snapshot back.
 	Missing Bitmap
+	// TopologyVersion is that of those layouts. Later ones may assign the node a shard of which it has nothing.
+	TopologyVersion uint64
 }
 
 type progressState struct {
@@ -80,18 +82,18 @@ func (m *Machine) GetProgress() Progress { return m.progress.durable }
 
 // UpdateProgress should be called at every tick on a node of the secondary site. findReplica returns nil for a shard
 // of which the node has no replica with data.
-func (m *Machine) UpdateProgress(now env.Instant, layouts []topology.Layout, findReplica func(base.ShardID) *Replica) {
+func (m *Machine) UpdateProgress(now env.Instant, current *topology.Topology, findReplica func(base.ShardID) *Replica) {
 	p := &m.progress
-	if now < p.updateAt && m.catalog.GetNewest().Epoch == p.catalogEpoch {
+	if now < p.updateAt && m.catalog.GetNewest().Epoch == p.catalogEpoch && current.Version == p.saved.TopologyVersion {
 		return
 	}
 	p.catalogEpoch = m.catalog.GetNewest().Epoch
 	p.updateAt = now.Add(timing.SnapshotInterval / 2) // In any phase, the result is less than two intervals old.
-	next, replicas := Progress{Snapshot: p.saved.Snapshot}, p.savedReplicas
+	next, replicas := Progress{Snapshot: p.saved.Snapshot, TopologyVersion: current.Version}, p.savedReplicas
 	lowest, isKnown := m.findLowestByWitnesses()
 	if !isKnown || invariants.Enabled {
 		expected := lowest
-		lowest, replicas, next.Missing = m.examineReplicas(layouts, findReplica)
+		lowest, replicas, next.Missing = m.examineReplicas(current.Layouts, findReplica)
 		invariants.Assert(!isKnown || lowest == expected && next.Missing == nil && bytes.Equal(replicas, p.savedReplicas),
 			"an assigned replica changed within a replica version")
 	}
@@ -103,7 +105,8 @@ func (m *Machine) UpdateProgress(now env.Instant, layouts []topology.Layout, fin
 	if isListChanged {
 		m.records.SaveRecord(completeReplicasKey, replicas, nil)
 	}
-	if isListChanged || next.Snapshot != p.durable.Snapshot || !bytes.Equal(next.Missing, p.saved.Missing) {
+	if isListChanged || next.Snapshot != p.durable.Snapshot || next.TopologyVersion != p.saved.TopologyVersion ||
+		!bytes.Equal(next.Missing, p.saved.Missing) {
 		m.records.SaveRecord(completeKey, base.AppendSnapshot(nil, next.Snapshot), func() { p.durable = next })
 	}
 	p.saved, p.savedReplicas = next, replicas

@@ -16,7 +16,13 @@ var errInjectedDamage = fmt.Errorf("%w: injected damage", engine.ErrCorrupt)
 type damage struct {
 	// values has one range for each key whose value is unreadable. In ranges the keys themselves are.
 	values, ranges engine.RangeSet
-	isScrubbing    bool
+	// rewritten has the keys in ranges that were changed since. A get finds their newer records.
+	rewritten   engine.RangeSet
+	isScrubbing bool
+}
+
+func (d *damage) failsGet(key []byte) bool {
+	return d.values.ContainsKey(key) || d.ranges.ContainsKey(key) && !d.rewritten.ContainsKey(key)
 }
 
 func makeSingleRange(key []byte) engine.KeyRange {
@@ -30,7 +36,7 @@ type damagedReader struct {
 }
 
 func (r damagedReader) Get(key, buffer []byte) ([]byte, bool, error) {
-	if r.damage.values.ContainsKey(key) || r.damage.ranges.ContainsKey(key) {
+	if r.damage.failsGet(key) {
 		return buffer, false, errInjectedDamage
 	}
 	return r.intact.Get(key, buffer)
@@ -38,7 +44,7 @@ func (r damagedReader) Get(key, buffer []byte) ([]byte, bool, error) {
 
 // GetRecord fails for a damaged value too, as it does for a body that is stored in the index.
 func (r damagedReader) GetRecord(key, buffer []byte) (engine.Record, error) {
-	if r.damage.values.ContainsKey(key) || r.damage.ranges.ContainsKey(key) {
+	if r.damage.failsGet(key) {
 		return nil, errInjectedDamage
 	}
 	return r.intact.GetRecord(key, buffer)
@@ -118,7 +124,7 @@ type repairingBatch struct {
 }
 
 func (b *repairingBatch) markReplaced(key []byte) {
-	if b.engine.damage.values.ContainsKey(key) {
+	if b.engine.damage.failsGet(key) {
 		b.replaced = b.replaced.AddRanges(makeSingleRange(key))
 	}
 }
@@ -157,6 +163,7 @@ func (b *repairingBatch) Commit() error {
 	if err = b.engine.Flush(); err == nil {
 		d := b.engine.damage
 		d.values, d.ranges = d.values.SubtractRanges(replaced), d.ranges.SubtractRanges(deleted)
+		d.rewritten = d.rewritten.AddRanges(replaced...)
 		b.engine.reported = b.engine.reported.SubtractRanges(replaced)
 	}
 	return err

@@ -133,7 +133,7 @@ func (d *Disk) StartScrub() { d.damage.isScrubbing = true }
 // DamageRange makes every read that overlaps damaged fail, until that range is deleted.
 func (d *Disk) DamageRange(damaged engine.KeyRange) {
 	d.flushEngine()
-	d.damage.ranges = d.damage.ranges.AddRanges(damaged)
+	d.damage.ranges, d.damage.rewritten = d.damage.ranges.AddRanges(damaged), d.damage.rewritten.SubtractRanges(engine.RangeSet{damaged})
 }
 
 // RemoveDamage undoes DamageValue and DamageRange.
