@@ -131,7 +131,7 @@ func FuzzDecodeManifest(f *testing.F) {
 }
 
 func FuzzDecodeTableMetadata(f *testing.F) {
-	f.Add([]byte("\x00\x00\x01k\x01\x01p\x02\x03\x01\x01\x09\x01\x01a\x01b"))
+	f.Add([]byte("\x00\x00\x01k\x01\x01p\x00\x02\x03\x01\x01\x09\x01\x01a\x01b"))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if decoded, err := decodeTableMetadata(data); err == nil {
 			again, err := decodeTableMetadata(decoded.appendTo(nil))

@@ -81,7 +81,8 @@ type Engine interface {
 	// OpenReadSession returns a View of all shards, for one goroutine and a short time. Its gets may see later batches,
 	// and it may lack changes of a DeferredRecord. Its scans are cheaper if each range follows the previous one closely.
 	OpenReadSession() View
-	// EstimateSize returns the approximate size on disk of a key range and its values. It does no I/O.
+	// EstimateSize returns the approximate size of the flushed records and values of a range, whose bounds have at most one
+	// byte after the shard. It does no I/O.
 	EstimateSize(start, end []byte) int64
 	// GetUsage does no I/O.
 	GetUsage() Usage

@@ -48,6 +48,7 @@ func (s duplicateSection) readContents(file *storedFile) ([]byte, error) {
 type tableMetadata struct {
 	index       table.Index
 	summary     keySummary
+	sizes       sizeMarks
 	recordCount int64
 	// hiddenCount estimates the records of older runs that the table's records and deletions replace.
 	hiddenCount int64
@@ -66,7 +67,7 @@ type referenceTotal struct {
 func hashStoredKey(key []byte) uint64 { return xxhash.Sum64(key) }
 
 func (m *tableMetadata) appendTo(buffer []byte) []byte {
-	buffer = m.summary.appendTo(m.index.AppendTo(buffer))
+	buffer = m.sizes.appendTo(m.summary.appendTo(m.index.AppendTo(buffer)))
 	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, m.recordCount), m.hiddenCount)
 	buffer = codec.AppendUvarint(buffer, len(m.references))
 	for _, total := range m.references {
@@ -82,7 +83,7 @@ func (m *tableMetadata) appendTo(buffer []byte) []byte {
 func decodeTableMetadata(data []byte) (tableMetadata, error) {
 	reader := codec.MakeReader(data)
 	m := tableMetadata{
-		index: table.ReadIndex(&reader), summary: readKeySummary(&reader),
+		index: table.ReadIndex(&reader), summary: readKeySummary(&reader), sizes: readSizeMarks(&reader),
 		recordCount: int64(reader.ReadUvarint()), hiddenCount: int64(reader.ReadUvarint()),
 		references: make([]referenceTotal, reader.ReadCount()),
 	}
@@ -137,11 +138,4 @@ func (t *keyTable) getDamagedRanges() RangeSet {
 // estimateShare returns the part of the table that is within bounds. It counts a block for the range that has its end.
 func (t *keyTable) estimateShare(bounds KeyRange) float64 {
 	return float64(t.index.FindBlock(bounds.End)-t.index.FindBlock(bounds.Start)) / float64(max(t.index.GetBlockCount(), 1))
-}
-
-func (t *keyTable) sumReferences() (size int64) {
-	for _, total := range t.references {
-		size += total.size
-	}
-	return size
 }

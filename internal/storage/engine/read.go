@@ -129,14 +129,3 @@ func (d *database) ScanRecords(start, end []byte, visit func(Cursor) bool) error
 	defer current.releaseState()
 	return current.ScanRecords(start, end, visit)
 }
-
-func (d *database) EstimateSize(start, end []byte) (size int64) {
-	current := d.buffer.acquireVersion()
-	defer current.releaseReader()
-	for index, t := range current.trees {
-		if bounds := (KeyRange{start, end}); d.options.Kinds[index].getRange().Overlaps(bounds) {
-			size += t.runs.estimateRange(bounds, func(t *keyTable) int64 { return t.info.size + t.sumReferences() })
-		}
-	}
-	return size
-}

@@ -102,15 +102,14 @@ func (l runList) markPossibleKeys(keys [][]byte, isPossible []bool) {
 	runtime.KeepAlive(prefetchSum)
 }
 
-// estimateRange returns the approximate part of the sum of measure over all tables that belongs to bounds.
-func (l runList) estimateRange(bounds KeyRange, measure func(*keyTable) int64) (total int64) {
+func (l runList) estimateRecordCount(bounds KeyRange) (total int64) {
 	for _, r := range l {
 		visible := KeyRange{selectHigherKey(bounds.Start, r.start), bounds.End}
 		for _, t := range r.listTablesFrom(visible.Start) {
 			if visible.isEmpty() || bytes.Compare(t.index.GetBoundary(0), visible.End) >= 0 {
 				break
 			}
-			total += int64(t.estimateShare(visible) * float64(measure(t)))
+			total += int64(t.estimateShare(visible) * float64(t.recordCount))
 		}
 	}
 	return total

@@ -77,11 +77,14 @@ func (w *tableWriter) addRecord(key []byte, record Record) {
 	if offset := w.kind.SummaryOffset; offset > 0 && len(key) >= offset {
 		w.summary.addSuffix(key[offset:])
 	}
+	size := len(key) + len(record)
 	if record.isSeparated() {
 		body, _ := record.decodeSeparated()
 		w.beginReferences(body.address - body.address%extentSpan)
 		w.lastReferences.size += int64(body.size)
+		size += int(body.size)
 	}
+	w.metadata.sizes = w.metadata.sizes.addRecord(key, size)
 }
 
 func (w *tableWriter) beginReferences(start address) {
@@ -104,7 +107,7 @@ func (w *tableWriter) finishTable(deletions RangeSet) (*keyTable, error) {
 		m.deletions = deletions
 	}
 	for _, deleted := range m.deletions {
-		m.hiddenCount += w.older.estimateRange(deleted, func(t *keyTable) int64 { return t.recordCount })
+		m.hiddenCount += w.older.estimateRecordCount(deleted)
 	}
 	m.index, m.summary = w.builder.FinishTable(), w.summary.prefixes
 	encoded, t := m.appendTo(nil), &keyTable{file: w.output.file}
