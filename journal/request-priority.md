@@ -41,3 +41,7 @@ A limit that follows the latency was rejected: it must stay above the 10,000 get
 That alone served 15 to 26% of the peak. The generator was at fault: it started a goroutine for each 16,000 operations a second, so at 800,000 every processor
 submitted reads, and the one that received the answers starved. With five such goroutines, 256,000 reads a second were served against a peak of 248,000; the run just after it, without that change,
 served 40,000 of 269,000. The generator then offered only 1.6 times the peak, so `read-flood` records the offered rate. The machine's load average was 85.
+
+Two runs of the scenario then served only 67 and 57%, with the leaders at 70% of a core. The guess that the recorder's full queue blocked the receiver was wrong: pausing the generators for it changed nothing.
+The one process spent 11 us on each operation, which suggests contention. The scenario now takes the peak and the flood from four processes. With 4 nodes of one thread, they offered 1,256,000 reads a second,
+and 489,000 were served against a peak of 456,000. No write failed, but their p99 was 224 ms against 14: the node still accepts 32,768 reads, whose work delays writes on a single thread.

@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/internal/dev/workload"
 )
@@ -85,22 +87,44 @@ func runCostlyRequests(t *trial) {
 	}
 }
 
-// runReads sends gets from another process, whose garbage collection does not pause the measured load.
-func (t *trial) runReads(rate int, duration time.Duration) (report workload.Report) {
+// readerProcessCount processes share a read load. One could not offer three times the peak, because its goroutines
+// contend for one client.
+const readerProcessCount = 4
+
+// runReads sends gets from other processes, whose garbage collection does not pause the measured load. The result has
+// the fields that runReadFlood uses, for all processes together.
+func (t *trial) runReads(rate int, duration time.Duration) (total workload.Report) {
+	reports := make([]workload.Report, readerProcessCount)
 	t.runLongStep(fmt.Sprintf("read with rate=%d", rate), stepTimeout+duration, func(ctx context.Context) error {
 		path := filepath.Join(t.options.Cluster.Directory, "reads.toml")
 		if err := os.WriteFile(path, []byte("[[operation]]\nkind = 'get'\nkeys = 'accounts'\nweight = 1\n"), 0o600); err != nil {
 			return err
 		}
-		output, err := t.cluster.RunCommand(ctx,
-			"bench", "--workload", path, "--rate", fmt.Sprint(rate), "--duration", duration.String(), "--warmup", "0s")
-		// Refusals fail the command, but it still prints its report.
-		if parseError := json.Unmarshal(output, &report); parseError != nil {
-			return errors.Join(err, parseError)
+		var processes errgroup.Group
+		for index := range reports {
+			processes.Go(func() error {
+				output, err := t.cluster.RunCommand(ctx, "bench", "--workload", path, "--duration", duration.String(), "--warmup", "0s",
+					"--rate", fmt.Sprint((rate+readerProcessCount-1)/readerProcessCount),
+					"--concurrency", fmt.Sprint(workload.DefaultConcurrency/readerProcessCount))
+				// Refusals fail the command, but it still prints its report.
+				if parseError := json.Unmarshal(output, &reports[index]); parseError != nil {
+					return errors.Join(err, parseError)
+				}
+				return nil
+			})
 		}
-		return nil
+		return processes.Wait()
 	})
-	return report
+	var refusals workload.ErrorSummary
+	for _, report := range reports {
+		total.ReadCount, total.ErrorCount = total.ReadCount+report.ReadCount, total.ErrorCount+report.ErrorCount
+		total.DurationSeconds = max(total.DurationSeconds, report.DurationSeconds)
+		total.MaxRequestTime = max(total.MaxRequestTime, report.MaxRequestTime)
+		refusals.Count += report.Errors[client.CodeOverloaded].Count
+	}
+	total.ReadsPerSecond = float64(total.ReadCount) / max(total.DurationSeconds, duration.Seconds())
+	total.Errors = map[client.Code]workload.ErrorSummary{client.CodeOverloaded: refusals}
+	return total
 }
 
 func runReadFlood(t *trial) {
