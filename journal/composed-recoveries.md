@@ -25,8 +25,9 @@ The simulation proceeds only while every goroutine of the command is blocked. It
 An account has one request in progress, so its history is a sequence, and the model predicts each result without a search. The only unknown is the request in
 progress at a disaster. Each transaction increments a counter of its own, which identifies the retained prefix, and shows a half or a repeated application.
 
-The model was wrong in three cases: a merged export omits a key that was absent before and after; a reconcile may put back a key that a salvage lost and no client had written;
-and after a restore, a retry may get either of two rejections.
+The model was wrong in four cases: a merged export omits a key that was absent before and after; a reconcile may put back a key that a salvage lost and no client had written;
+after a restore, a retry may get either of two rejections; and the replay of a retained success does not conflict with a dropped second execution.
+That last one was the only failure in seeds 20,001 to 21,500 on commit 493bd3b.
 
 ## The known faults
 
@@ -90,3 +91,12 @@ Every promotion was consistent, and every payment was present after the reconcil
 | 18 | 7.2 | async | 0 | 6,166 of 7,960 | 1,681 |
 | 19 | 3.7 | async | 0 | 2,641 of 4,633 | 1,841 |
 | 20 | 2.0 | async | 0 | 852 of 3,289 | 2,117 |
+
+Seeds 21 to 40 pass on commit e1118c0, which has the new storage engine. More of them fell after the catch-up.
+
+| Mode | Seed (seconds after the cut) |
+|---|---|
+| sync, before the switch | 35 (1.4) |
+| async | 21 (10.1), 23 (8.0), 24 (5.6), 27 (2.4), 29 (1.5), 34 (5.9), 37 (9.6), 39 (10.6) |
+| sync-recover | 40 (12.7) |
+| sync again | 22 (22.7), 25 (17.5), 26 (23.1), 28 (25.2), 30 (24.7), 31 (25.4), 32 (19.7), 33 (23.9), 36 (19.2), 38 (16.8) |

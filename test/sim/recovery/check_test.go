@@ -21,7 +21,9 @@ func (s *scenario) checkResult(a *account, c *call, response *command.Response) 
 		s.counts["retry of a write that a salvage lost"]++
 		return
 	}
-	t.answeredAt = s.GetTime()
+	if result.Status != command.StatusApplied || !result.Replayed {
+		t.answeredAt = s.GetTime()
+	}
 	hasResult := func(e *execution) bool { return e.hasResult(result) }
 	if index := slices.IndexFunc(present, hasResult); index >= 0 && result.Replayed {
 		if current.losses[present[index]] == lossOfOwnKey {

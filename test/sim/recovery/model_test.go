@@ -21,7 +21,7 @@ type transaction struct {
 	// receiptKey is a counter that only this transaction increments, so the keys show how often it was applied.
 	receiptKey string
 	executions []*execution
-	// answeredAt is the time of the last result that a client received.
+	// answeredAt is the time of the last result that a client received, other than the replay of a success.
 	answeredAt time.Duration
 }
 
