@@ -103,7 +103,7 @@ func (b *Batch) applyCommand(handle *shardHandle, entry *raft.Entry) (command.Re
 		return b.executeCommand(handle, version)
 	}
 	result, err := b.executeRequest(handle, command.ComputeFingerprint(entry.Data), version)
-	if err == nil && result.Status != command.StatusApplied && !result.Replayed {
+	if err == nil && result.Status != command.StatusApplied {
 		err = b.recordRejection(handle, b.command.RequestID)
 	}
 	return result, err

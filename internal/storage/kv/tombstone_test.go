@@ -86,3 +86,18 @@ func TestDeletesOfFirstReleaseAreUnknown(t *testing.T) {
 	shard.deleteKey("second", 1)
 	require.Equal(t, command.StatusDeletesUnknown, shard.previewReapplication("first"))
 }
+
+// The old site may have forgotten the rejection and executed a retry, which a reconcile must not put back.
+func TestReplayedRejectionHasTombstone(t *testing.T) {
+	shard, key := newPromotedShard(t), []byte("key")
+	rejected := command.AppendCommand(nil, &command.Command{
+		RequestID: key, Conditions: []command.Condition{{Key: key, Version: 1}}, Writes: []command.Write{{Key: key}},
+	})
+	shard.promotionCount = 0
+	shard.applyCommand(rejected)
+	shard.promotionCount = 1
+	shard.applyCommand(command.AppendPromotionMarker(nil))
+	recordCount := shard.countRequestRecords()
+	require.Equal(t, command.StatusConditionFailed, shard.applyCommand(rejected))
+	require.Equal(t, recordCount+1, shard.countRequestRecords())
+}
