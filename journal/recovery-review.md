@@ -1,7 +1,7 @@
 # Review of the recovery fixes
 
 A model-labelled review of the changes from 36e723a to b01b381, by a reviewer that wrote none of them. It read the code, and wrote a failing test before each correction below,
-except the warning and the amended report. All those tests are simulations or unit tests.
+except the warning, the amended report and the known damage, whose tests followed. All those tests are simulations or unit tests.
 
 ## Faults
 
@@ -16,6 +16,8 @@ except the warning and the amended report. All those tests are simulations or un
 | 1,024 holds of a reader made a node ignore the hold of a backup | The history expired. A reader could also release the hold of a restart, whose ID was 0 | Both extend one hold without an ID. No hold can fill a disk, which now has a test |
 | An idle follower never recovered from a lost commit message | 2 of 40 seeds of the rejoin under frame loss. It delays only the apply | A follower whose commit index has not moved for 10 s asks again. Repeating every commit would add traffic to idle shards |
 | The report stayed `consistent` after a salvage had skipped the removal | From the code | The salvage amends the report first |
+| A consistent promotion started although a large shard's replica had known damage | Seed 5003288 of `TestRandomPromotions`: only the first page preceded the plan | Such a replica is read completely first, so the command can refuse |
+| After the salvage of a large shard, `dr promote` could never join the export | The shard had no part | It gets a part without writes, which also lets it accept its dropped writes |
 
 Rejected for the second fault: a conflict for every conditional write of an absent key. It needs no format, but one diverged entry would stop each insert of the whole outage.
 A merged transaction has no conditions left, so it does get that rule.
@@ -31,13 +33,14 @@ A merged transaction has no conditions left, so it does get that rule.
 | `TestMergeLosesOnlyWhatNoReplicaCanRead` | It accepted `partly_reverted` for any waiting command, which hid the empty loss. The loss must now explain it |
 | The check of I15 | Any missing node excused every shard. It now excuses only its own |
 | The sync-write tests, the snapshot order, the partial export, `TestSalvage`, the merged independent scenario, the status counts | As strict as before, or stricter |
+| The repairs of unreadable ranges | They expect 2 copies instead of 4, because the second copy is gone. Each still requires that no damage remains |
 | `TestReportAndExportHoldAfterSalvage` | The added second precedes the fault, and no assertion changed |
 | `TestFollowerThatLostItsLastBatchDefersToLongerLog` | 2 of 60 other seeds failed. The one that was traced misses the test's premise: the leader has a witness of the rollback, so the disk is rightly refused |
 | `TestConsistentPromotionWithMissingNode` | The subtest of 43 s did not recur in one run: they took 4.5 to 10.8 s |
 | Mutations | The text of each applies, after a correction of `fdatasync`. Only the new ones, that one and `marker-wait` were run |
 
 Reading found no fault in the tag, the barrier, the choice of the point, the floor, the consent, the steps of the undo, or the checks of the cluster version.
-No cluster with mixed binaries was run.
+The loaded upgrade, and the catch-up and repair, passed beside the released binary.
 
 ## Left as it is
 

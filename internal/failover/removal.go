@@ -141,7 +141,7 @@ func (r *removalReader) addFirstPage(removal *shardRemoval, page *failoverpb.Cha
 	keyCount, byteCount := r.summary.KeyCount, r.summary.ByteCount
 	if !page.HasMore {
 		err = r.addPage(removal, page)
-	} else if r.export != nil && r.options.ExportParts != nil && r.view.ClusterVersion >= version.V3 {
+	} else if r.export != nil && r.options.ExportParts != nil && r.view.ClusterVersion >= version.V3 && !page.Damaged {
 		page.Pieces, r.summary.LargeShards = nil, append(r.summary.LargeShards, page.Shard)
 		err = r.addPage(removal, page)
 	} else {

@@ -7,6 +7,7 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 )
 
@@ -25,6 +26,8 @@ var ErrRemovalIncomplete = errors.New("the site is promoted, but the removal fro
 type ExportParts interface {
 	// CreatePart starts the part of a large shard. Committing it replaces that of an earlier run.
 	CreatePart(plan *failoverpb.Plan, shard base.ShardID) (RemovalExport, error)
+	// HasPart reports whether the part of a large shard is committed.
+	HasPart(plan *failoverpb.Plan, shard base.ShardID) (bool, error)
 	// JoinParts durably creates the export at the path in the report, unless that is already done.
 	JoinParts(plan *failoverpb.Plan) error
 }
@@ -84,7 +87,10 @@ func (c *Coordinator) advanceRemovals(plan *failoverpb.Plan, pending []*heldRemo
 				_, _, err = c.advanceUndo(view, shard, true)
 			}
 		case state >= failoverpb.UndoState_UNDO_STATE_RUNNING:
-			removal.isDone, hasProgress = state == failoverpb.UndoState_UNDO_STATE_DONE, true
+			if slices.Contains(view.mergeRecords().GetSkippedRemovalShards(), uint32(shard)) {
+				err = wrapExportError(exportSkippedRemoval(plan, removal.choice, options.ExportParts))
+			}
+			removal.isDone, hasProgress = state == failoverpb.UndoState_UNDO_STATE_DONE && err == nil, true
 		}
 		if err != nil {
 			cause = fmt.Errorf("shard=%d: %w", shard, err)
@@ -128,6 +134,24 @@ func (c *Coordinator) exportLargeShard(
 	}
 	_, err = export.Commit(true)
 	return wrapExportError(err)
+}
+
+// exportSkippedRemoval creates a part without writes for a shard that has kept its own, unless it has a part. Applying
+// that part lets the shard accept its dropped writes.
+func exportSkippedRemoval(plan *failoverpb.Plan, choice *Choice, parts ExportParts) error {
+	if exists, err := parts.HasPart(plan, choice.Log.Shard); exists || err != nil {
+		return err
+	}
+	export, err := parts.CreatePart(plan, choice.Log.Shard)
+	if err != nil {
+		return err
+	}
+	defer export.Close()
+	position := &command.Reapplication{Version: base.Version(computeEntryVersion(choice.Log.GetLastID()))}
+	if err = export.WriteRemoval(choice.Log.Shard, position); err == nil {
+		_, err = export.Commit(true)
+	}
+	return err
 }
 
 // resumeAfterRejoin completes the last promotion if it still has a held undo. Otherwise it returns refusal.

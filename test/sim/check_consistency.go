@@ -18,7 +18,8 @@ func (r removalRecorder) checkExport(c *Cluster, report *twinkvv1.PromotionRepor
 		}
 	}
 	for _, write := range c.listAppliedWrites(report) {
-		if isRemoved(report, write.Shard, write.Response) && versions[string(write.Command.RequestID)] != write.Response.Result.Version {
+		isKept := slices.ContainsFunc(c.confirmedLosses, func(loss confirmedLoss) bool { return loss.shard == write.Shard && loss.SkipsUndo() })
+		if !isKept && isRemoved(report, write.Shard, write.Response) && versions[string(write.Command.RequestID)] != write.Response.Result.Version {
 			c.Failf("the export of a consistent promotion lacks %s\nreport: %v", write, report)
 		}
 	}

@@ -154,7 +154,6 @@ func (c *Cluster) checkRefusal(site base.SiteID, startedAt time.Duration, err er
 	complete, _ := base.ParseSnapshot(c.GetSummary().GetSecondarySnapshot())
 	asyncEpoch := facts.asyncID.GetFirstEpoch()
 	lacksSnapshot := facts.hasUnknownDisk || max(complete.Epoch, floorEpoch) < asyncEpoch
-	mayLackHistory := c.counts["unreadable values"]+c.counts["unreadable key range"]+c.counts["low disk space"] > 0
 	for _, cause := range []struct {
 		name   string
 		err    error
@@ -163,7 +162,7 @@ func (c *Cluster) checkRefusal(site base.SiteID, startedAt time.Duration, err er
 		{"no proof of the order", failover.ErrUnprovenOrder, lacksSnapshot && !facts.hasOrderProof},
 		{"a missing disk", failover.ErrMissingSyncWrite, facts.hasUnknownDisk},
 		{"below the floor", failover.ErrBelowFloor, facts.hasUnknownDisk && floorEpoch > asyncEpoch},
-		{"no data or history", failover.ErrIncompleteShard, mayLackHistory || c.lacksShard(site, startedAt)},
+		{"no data or history", failover.ErrIncompleteShard, c.mayLackHistory() || c.lacksShard(site, startedAt)},
 	} {
 		if errors.Is(err, cause.err) && cause.isTrue {
 			c.counts["consistent promotion refused: "+cause.name]++
@@ -171,6 +170,11 @@ func (c *Cluster) checkRefusal(site base.SiteID, startedAt time.Duration, err er
 		}
 	}
 	c.Failf("I14: nothing justifies the refusal %q: %+v, complete epoch=%d, floor epoch=%d", err, facts, complete.Epoch, floorEpoch)
+}
+
+// mayLackHistory reports whether an injected fault can have ended the history of a replica.
+func (c *Cluster) mayLackHistory() bool {
+	return c.counts["unreadable values"]+c.counts["unreadable key range"]+c.counts["low disk space"] > 0
 }
 
 // lacksShard reports whether no node of site that has run since startedAt has the data of some shard.

@@ -131,7 +131,33 @@ func TestSalvageEndsHeldUndo(t *testing.T) {
 		require.True(t, losses[0].Plan.Loss.SkipsUndo())
 		leader.SalvageShard(losses[0])()
 		require.Equal(t, l.latest[1:], l.scanItems())
-		require.False(t, u.ReadPlan().Report.Consistent)
+		l.options.CreateExport = nil
+		report, err := u.NewCoordinator(nil).PromoteSecondary(l.options)
+		require.NoError(t, err)
+		require.False(t, report.Consistent)
+		// The shard accepts a dropped write only after the position of its removed ones.
+		next := base.Version(findAffectedShard(report.Shards, u.currentShard).RemovedVersions.Last + 1)
+		dropped := reconcile.Transaction{Shard: u.currentShard, Reapplication: command.Reapplication{
+			Version: next, Writes: []command.ExportedWrite{{Write: command.Write{Key: u.GetKey(u.currentShard, 2)}, Version: next}},
+		}}
+		_, err = u.applyTransactions(append(u.removals[report.Removal.ExportPath], dropped), false)
+		require.NoError(t, err)
+		require.Equal(t, next, u.getVersion(2))
+	})
+}
+
+// The first page of the removed writes is readable.
+func TestKnownDamageOfLargeShardRefusesPromotion(t *testing.T) {
+	runUnevenScenario(t, func(u *unevenCluster) {
+		l := prepareLargeRemoval(u)
+		l.options.RemovalPageSize = 1
+		connected := u.GetSiteNodes(west)[2]
+		connected.DamageValue(u.currentShard, KeyCount-1)
+		connected.Storage.State.StartScrub()
+		u.RunFor(repairRoundDuration)
+		_, err := u.NewCoordinator(nil).PromoteSecondary(l.options)
+		require.ErrorIs(t, err, failover.ErrIncompleteShard)
+		require.EqualValues(t, 1, u.generation)
 	})
 }
 

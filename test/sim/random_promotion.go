@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/storage/kv"
 )
 
 // promoteUnderFaults repeats fence and promote, while it kills the command and the nodes of site at random
@@ -70,6 +72,11 @@ func (c *Cluster) promoteUnderFaults(site base.SiteID, input operatorInput) *twi
 		case errors.Is(err, failover.ErrInconsistent):
 			c.checkRefusal(site, startedAt, err)
 			options.CreateExport = nil
+		case attemptCount > 20 && errors.Is(err, failover.ErrRemovalIncomplete) && c.hasUnreadableRemoval(site):
+			if c.RepairSite(site) {
+				c.counts["salvage of a large shard"]++
+				options.CreateExport = nil
+			}
 		case errors.Is(err, failover.ErrShardsUncovered):
 			evidence.ConfirmDataLoss = ClusterName
 		case attemptCount > 60 && errors.Is(err, failover.ErrNoMajority) && !c.hasIntactMajority(site):
@@ -90,6 +97,27 @@ func (c *Cluster) promoteUnderFaults(site base.SiteID, input operatorInput) *twi
 		c.ResumeWrites()
 	}
 	return reports[0]
+}
+
+// hasUnreadableRemoval reports whether every replica of some large shard in site has a damaged record, or has lost the
+// history that its undo needs after an injected fault.
+func (c *Cluster) hasUnreadableRemoval(site base.SiteID) bool {
+	plan, err := c.NewCoordinator(nil).ReadPlan()
+	if err != nil || !c.mayLackHistory() {
+		return false
+	}
+	choices, _ := failover.DecodeChoices(plan.Choices, plan.GetShardCount()) // The promotion has decoded them.
+	return slices.ContainsFunc(choices, func(choice *failover.Choice) bool {
+		return choice != nil && choice.Undo.IsHeld && !slices.ContainsFunc(c.GetSiteNodes(site), func(p *Process) bool {
+			group := p.GetGroup(choice.Log.Shard)
+			if group == nil || group.IsLogOnly() || group.GetLastID().Index < choice.Log.GetLastID().Index {
+				return false
+			}
+			state, _ := p.GetNode().GetStore().GetShardState(choice.Log.Shard)
+			isHeld := slices.ContainsFunc(group.GetEntries(group.GetAppliedMeta().Index+1, group.GetLastID().Index, math.MaxInt), kv.NeedsHistory)
+			return !isHeld || state.HistoryStart <= choice.Undo.Target && state.Fault == kv.FaultNone && !p.hasUnreadableRecords(choice.Log.Shard, "cdru")
+		})
+	})
 }
 
 // isSamePromotion reports whether later equals earlier, apart from the state IDs that further amendments add.
@@ -218,7 +246,7 @@ func (c *Cluster) runDisaster() bool {
 	if report.UnavailableShardCount > 0 && !slices.ContainsFunc(c.GetSiteNodes(primary), func(p *Process) bool { return p.isDamaged }) {
 		report = c.restoreShards(primary.GetOther())
 	}
-	hasSalvaged := c.Options.Seed%stateDamagePeriod == 0 && c.RepairSite(primary.GetOther())
+	hasSalvaged := c.Options.Seed%stateDamagePeriod == 0 && c.RepairSite(primary.GetOther()) || len(c.confirmedLosses) > 0
 	c.CheckExport(primary, c.CheckConsistentPromotion(report))
 	if report.UnavailableShardCount > 0 {
 		c.counts["promotion with an unavailable shard"]++

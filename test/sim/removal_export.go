@@ -40,6 +40,12 @@ func (r removalRecorder) CreatePart(plan *failoverpb.Plan, shard base.ShardID) (
 	return r.createExport(fmt.Sprint(plan.Report.Removal.ExportPath, "/", shard), nil)
 }
 
+// HasPart implements failover.ExportParts.
+func (r removalRecorder) HasPart(plan *failoverpb.Plan, shard base.ShardID) (bool, error) {
+	_, exists := r[fmt.Sprint(plan.Report.Removal.ExportPath, "/", shard)]
+	return exists, nil
+}
+
 // JoinParts implements failover.ExportParts.
 func (r removalRecorder) JoinParts(plan *failoverpb.Plan) error {
 	path := plan.Report.Removal.ExportPath

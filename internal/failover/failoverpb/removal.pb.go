@@ -238,7 +238,9 @@ type ChangePage struct {
 	KeyCount  *uint64 `protobuf:"varint,7,opt,name=key_count,json=keyCount,proto3,oneof" json:"key_count,omitempty"`
 	ByteCount uint64  `protobuf:"varint,8,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
 	// The replica is damaged or lacks the history, which no retry changes. Only shard is also set.
-	Unreadable    bool `protobuf:"varint,9,opt,name=unreadable,proto3" json:"unreadable,omitempty"`
+	Unreadable bool `protobuf:"varint,9,opt,name=unreadable,proto3" json:"unreadable,omitempty"`
+	// The replica has known damage, which a later page may meet.
+	Damaged       bool `protobuf:"varint,10,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -325,6 +327,13 @@ func (x *ChangePage) GetByteCount() uint64 {
 func (x *ChangePage) GetUnreadable() bool {
 	if x != nil {
 		return x.Unreadable
+	}
+	return false
+}
+
+func (x *ChangePage) GetDamaged() bool {
+	if x != nil {
+		return x.Damaged
 	}
 	return false
 }
@@ -460,7 +469,7 @@ const file_internal_failover_failoverpb_removal_proto_rawDesc = "" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
 	"page_index\x18\x05 \x01(\rR\tpageIndex\x12!\n" +
-	"\flast_version\x18\x06 \x01(\x04R\vlastVersionJ\x04\b\x04\x10\x05\"\x90\x02\n" +
+	"\flast_version\x18\x06 \x01(\x04R\vlastVersionJ\x04\b\x04\x10\x05\"\xaa\x02\n" +
 	"\n" +
 	"ChangePage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12#\n" +
@@ -474,7 +483,9 @@ const file_internal_failover_failoverpb_removal_proto_rawDesc = "" +
 	"byte_count\x18\b \x01(\x04R\tbyteCount\x12\x1e\n" +
 	"\n" +
 	"unreadable\x18\t \x01(\bR\n" +
-	"unreadableB\f\n" +
+	"unreadable\x12\x18\n" +
+	"\adamaged\x18\n" +
+	" \x01(\bR\adamagedB\f\n" +
 	"\n" +
 	"_key_countJ\x04\b\x02\x10\x03\"F\n" +
 	"\x04Undo\x12\x14\n" +

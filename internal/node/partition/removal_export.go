@@ -58,6 +58,9 @@ func (p *Partition) ReadChanges(request *failoverpb.ReadChanges, done func([]*fa
 		env.SubmitFunc(p.environment, env.QueueHistory, func() { pages, err = readChangePages(p.store, request, sessions) }, func() {
 			for index, page := range pages {
 				session := sessions[index]
+				if r := p.findReplica(session.shard); r != nil {
+					page.Damaged = r.damage != nil
+				}
 				// Another run of the command may have released the undo, whose steps change what the session reads.
 				if undo := session.undo; undo != nil && (!undo.isCurrent() || !undo.replica.isUndoHeld()) {
 					err = fmt.Errorf("the undo of shard=%d is no longer held", session.shard)

@@ -31,6 +31,15 @@ func (Parts) CreatePart(plan *failoverpb.Plan, shard base.ShardID) (failover.Rem
 	return createRemovalFile(fmt.Sprint(path, partSuffix, shard), MakeOrigin(plan))
 }
 
+// HasPart is false again after JoinParts.
+func (Parts) HasPart(plan *failoverpb.Plan, shard base.ShardID) (bool, error) {
+	_, err := os.Stat(fmt.Sprint(plan.Report.Removal.GetExportPath(), partSuffix, shard))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
 // JoinParts deletes the parts once the export is durable. It does nothing if there is no part.
 func (Parts) JoinParts(plan *failoverpb.Plan) error {
 	path := plan.Report.Removal.GetExportPath()
