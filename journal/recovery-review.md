@@ -19,6 +19,9 @@ except the warning, the amended report and the known damage, whose tests followe
 | A consistent promotion started although a large shard's replica had known damage | Seed 5003288 of `TestRandomPromotions`: only the first page preceded the plan | Such a replica is read completely first, so the command can refuse |
 | After the salvage of a large shard, `dr promote` could never join the export | The shard had no part | It gets a part without writes, which also lets it accept its dropped writes |
 
+The first correction has a cost. A disk's commit index can be as old as its last flush, so without a majority, acknowledged writes since then are listed instead of applied.
+Storing the commit index with each log batch would shrink that tail, and was not built.
+
 Rejected for the second fault: a conflict for every conditional write of an absent key. It needs no format, but one diverged entry would stop each insert of the whole outage.
 A merged transaction has no conditions left, so it does get that rule.
 

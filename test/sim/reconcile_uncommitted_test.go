@@ -92,6 +92,7 @@ func TestExportWithoutMajorityAppliesNoUncommittedWrite(t *testing.T) {
 		others, deposed := []*Process{s.waitForThirdVoter(), s.GetLayout(0)[1]}, s.FindLeader(0)
 		s.commitTransaction(s.makeAddition("source0", 100))
 		s.RunFor(time.Second)
+		require.NoError(t, deposed.Storage.State.GetEngine().Flush()) // The disk then shows that the credit committed.
 		s.Network.Block([]*Process{deposed}, others)
 		debit := s.newTransfer("first0", 70)
 		s.SubmitAttempt(deposed, debit)
