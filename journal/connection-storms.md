@@ -42,6 +42,11 @@ so the rows are not comparable, and no change was measured alone. Times are the 
 | A silent connection stays open | 85 | 2,618 ms, 22 failed | 4,003 ms, 44 failed | 757 ms | 4,009 ms, 707 failed |
 | The same with 8 processors for the clients | 85 | 2,971 ms, 58 failed | 22 s, 5,193 failed | 2,290 ms, 5 failed | Out of descriptors |
 | No parallel connects; a report is hedged after 3 s instead of 200 ms | 60 | 472 ms | 474 ms | 478 ms | 2,294 ms, none failed |
+| The shard map on the stream | 70 | 361 ms | 95 ms | 750 ms | 4,016 ms, 2,158 failed |
+| The same without TLS | 35 | 11 ms | 8 ms | 320 ms | 118 ms |
+
+On an idle machine, with TLS and the code of the fourth row, no get failed, and the longest took 21, 15, 305 and 182 ms. With 48 nodes and 256 clients at 40 gets a second each,
+none failed at a switch, and the longest took 34 ms.
 
 ## Wrong guesses
 

@@ -45,3 +45,12 @@ served 40,000 of 269,000. The generator then offered only 1.6 times the peak, so
 Two runs of the scenario then served only 67 and 57%, with the leaders at 70% of a core. The guess that the recorder's full queue blocked the receiver was wrong: pausing the generators for it changed nothing.
 The one process spent 11 us on each operation, which suggests contention. The scenario now takes the peak and the flood from four processes. With 4 nodes of one thread, they offered 1,256,000 reads a second,
 and 489,000 were served against a peak of 456,000. No write failed, but their p99 was 224 ms against 14: the node still accepts 32,768 reads, whose work delays writes on a single thread.
+
+With 8 nodes on 16 cores, four processes offered only the peak, so the scenario now gives the servers an eighth of the cores and requires refusals. Three runs each, in thousands of reads a second:
+
+| Peak measured | Peak | Flood, beside 2,000 mixed operations a second | Share |
+|---|---|---|---|
+| Without that load | 678, 578, 502 | 563, 464, 479 | 83, 80, 95% |
+| Beside that load, as the scenario now does | 463, 363, 401 | 531, 541, 526 | 115, 149, 131% |
+
+The first row charges the writes' share of four cores to the flood. The second is the easier test, and a closed loop of 8,192 understates the capacity. The writes' p99 was 74 to 87 ms, against 5 to 18.

@@ -13,7 +13,10 @@ import (
 
 // reserveClientCores gives half of the cores to this process and the link emulator, and the others to the
 // servers. As one process among many, the load generator could not offer more than the servers accept.
-func (t *trial) reserveClientCores() {
+func (t *trial) reserveClientCores() { t.limitServerCores(2) }
+
+// limitServerCores gives the servers 1/divisor of the cores, and the others to this process and the link emulator.
+func (t *trial) limitServerCores(divisor int) {
 	t.runStep("separate the cores of clients and servers", func(ctx context.Context) error {
 		var available unix.CPUSet
 		if err := unix.SchedGetaffinity(0, &available); err != nil {
@@ -28,7 +31,8 @@ func (t *trial) reserveClientCores() {
 		if len(cores) < 2 {
 			return fmt.Errorf("core_count=%d: must be at least 2", len(cores))
 		}
-		clientCores, serverCores := cores[:len(cores)/2], cores[len(cores)/2:]
+		clientCoreCount := len(cores) * (divisor - 1) / divisor
+		clientCores, serverCores := cores[:clientCoreCount], cores[clientCoreCount:]
 		for _, process := range t.listProcesses() {
 			assigned := serverCores
 			if process.Role == devcluster.RoleLink {

@@ -91,6 +91,9 @@ func runCostlyRequests(t *trial) {
 // contend for one client.
 const readerProcessCount = 4
 
+// floodCoreDivisor leaves most cores to those processes, because sending a read costs almost as much as serving it.
+const floodCoreDivisor = 8
+
 // runReads sends gets from other processes, whose garbage collection does not pause the measured load. The result has
 // the fields that runReadFlood uses, for all processes together.
 func (t *trial) runReads(rate int, duration time.Duration) (total workload.Report) {
@@ -129,10 +132,12 @@ func (t *trial) runReads(rate int, duration time.Duration) (total workload.Repor
 
 func runReadFlood(t *trial) {
 	t.waitForRecovery()
-	t.reserveClientCores()
-	peak := t.runReads(0, peakDuration/2)
+	t.limitServerCores(floodCoreDivisor)
 	steadyFrom, steadyUntil := t.startSteadyLoad()
 	suspicionCount := t.countSuspicions()
+	// The writes take their share of the servers' cores during the peak too.
+	peak := t.runReads(0, peakDuration/2)
+	from := t.getLoadTime()
 	flood := t.runReads(1+int(3*peak.ReadsPerSecond), t.options.Duration)
 	until := t.getLoadTime()
 	finished := t.finishLoad()
@@ -142,7 +147,7 @@ func runReadFlood(t *trial) {
 	t.recordFigure("flood_max_request_ms", float64(flood.MaxRequestTime))
 	t.recordFigure("refused_read_count", float64(flood.Errors[client.CodeOverloaded].Count))
 	t.recordFigure("steady_p99_ms", finished.computeWriteP99(steadyFrom, steadyUntil))
-	t.recordFigure("flood_p99_ms", finished.computeWriteP99(steadyUntil, until))
+	t.recordFigure("flood_p99_ms", finished.computeWriteP99(from, until))
 	t.checkTarget("false_suspicion_count", float64(t.countSuspicions()-suspicionCount), 0)
 	t.checkStall(finished, nodeFaultStall)
 	t.checkNoModeChange(finished)
@@ -153,6 +158,7 @@ func runReadFlood(t *trial) {
 		"error_count=%d %v", finished.ErrorCount, finished.Errors)
 	t.checkRequirement("the flood is served at 90% of the read peak", flood.ReadCount > 0 && flood.ReadsPerSecond >= 0.9*peak.ReadsPerSecond,
 		"%.0f of %.0f reads/s", flood.ReadsPerSecond, peak.ReadsPerSecond)
+	t.checkRequirement("the excess is refused", flood.Errors[client.CodeOverloaded].Count > 0, "%v", flood.Errors)
 	t.checkRequirement("the flood fails only as overloaded", flood.ErrorCount == flood.Errors[client.CodeOverloaded].Count,
 		"error_count=%d %v", flood.ErrorCount, flood.Errors)
 }
