@@ -123,3 +123,12 @@ Behind its schedule at 60,000 writes a second, the queue took it from 101 and 12
 No server became faster. In the proxy's HTTP profile our handlers and the client are 32%, of which JSON and the response are 11%, and the rest apart from system calls is `net/http` and the runtime. A `fasthttp` server could
 save at most about a third. It was not built: it answers `Expect: 100-continue` before the handler can reserve memory, and the dashboard, pprof and the origin check would need an adapter.
 Twice the peak is therefore not reached by either interface.
+
+An open loop of 60,000 writes a second for 4 s, with 4 nodes and one proxy, at a load average of 28; one run, without a failed call. The Go client ran in the cluster's first seconds, so its p99 is no baseline.
+
+| | Go client | gRPC | gRPC proxy | HTTP | HTTP proxy |
+|---|---|---|---|---|---|
+| Thousand writes/s | 59.9 | 59.8 | 57.4 | 59.8 | 45.9 |
+| p50, p99 in ms | 5, 96 | 10, 119 | 16, 217 | 28, 177 | 823, 1,231 |
+
+At a load average of 70, HTTP reached only 39,000 and 19,000.
