@@ -75,7 +75,9 @@ type Options struct {
 	CleanupDelay time.Duration
 	// ReadOnly changes no file. Batches can still be committed, and stay in memory.
 	ReadOnly bool
-	Logger   *slog.Logger
+	// PebblePath, if it is set, selects a pebbleIndex in that directory. Such a store cannot be reopened.
+	PebblePath string
+	Logger     *slog.Logger
 }
 
 func (o *Options) applyDefaults() {
