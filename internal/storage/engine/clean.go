@@ -79,9 +79,6 @@ func (j *job) runCleaning() error {
 
 // scanLiveBodies visits the visible records that refer to the cleaned extents, one shard at a time.
 func (c *cleaning) scanLiveBodies(visit func(key []byte, body reference), finishShard func(base.ShardID) error) error {
-	if c.database.index != nil {
-		return c.scanIndexedBodies(visit, finishShard)
-	}
 	iterators := c.openIterators()
 	for {
 		var shards []base.ShardID

@@ -30,8 +30,7 @@ type database struct {
 	buffer      *writeBuffer
 	log         logDirectory
 	// base is set in an overlay, and takes the place of all files.
-	base  Base
-	index *pebbleIndex
+	base Base
 	maintenanceState
 
 	// lastSpan counts the ranges of extentSpan addresses that have been assigned to files.
@@ -92,12 +91,6 @@ func (d *database) loadVersion() error {
 		if err := loaded.extents[index].loadExtent(&d.files); err != nil {
 			return err
 		}
-	}
-	if d.options.PebblePath != "" {
-		if d.index, err = openPebbleIndex(&d.options); err != nil {
-			return err
-		}
-		loaded.snapshot, loaded.referencedSizes = d.index.db.NewSnapshot(), map[address]int64{}
 	}
 	loaded.countReferences()
 	loaded.retainFiles()
@@ -190,9 +183,6 @@ func (j *job) commitEdit(includesSealed bool, edit func(next *version)) error {
 	defer current.releaseReader()
 	next := current.cloneVersion()
 	edit(next)
-	if d.index != nil {
-		next.snapshot = d.index.db.NewSnapshot()
-	}
 	next.countReferences()
 	next.collectGarbage(d.options.Kinds, d.getConditions().getTimestamp())
 	if err := d.writeManifest(next); err != nil {

@@ -23,7 +23,7 @@ func (s *state) skipTombstones(records *iterator, end []byte) {
 			records.advanceKey()
 		}
 	}
-	if count < minEmptyRangeTombstoneCount || records.err != nil || s.database.base != nil || s.database.index != nil {
+	if count < minEmptyRangeTombstoneCount || records.err != nil || s.database.base != nil {
 		return
 	}
 	if records.isValid() {

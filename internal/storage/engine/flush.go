@@ -88,13 +88,6 @@ func (f *flush) writeSegment() (err error) {
 		return err
 	}
 	items, runs := d.sorter.listFinalChanges(&f.sealed.ChangeList), make([]*run, len(current.trees))
-	var referencedSizes map[address]int64
-	if d.index != nil {
-		if referencedSizes, err = f.writeToPebble(items); err != nil {
-			return err
-		}
-		runs = nil
-	}
 	for index := range runs {
 		if runs[index], err = f.writeRun(current, index, items); err != nil {
 			return err
@@ -106,9 +99,6 @@ func (f *flush) writeSegment() (err error) {
 		}
 	}
 	return f.commitEdit(true, func(next *version) {
-		for start, size := range referencedSizes {
-			next.referencedSizes[start] += size
-		}
 		for index, added := range runs {
 			if added != nil {
 				next.trees[index].runs = slices.Insert(next.trees[index].runs, 0, added)

@@ -164,9 +164,6 @@ func (d *database) updatePlans() {
 	if at := timestamp(d.scrubbedAt.Load()); at != 0 && at.getAge(now) >= d.options.CleanupDelay/2 {
 		summary.debts[WorkScrub] = minDebt
 	}
-	if d.index != nil && current.sweptAt.getAge(now) >= d.options.CleanupDelay/2 {
-		summary.debts[WorkLongMerge] = MaxDebt
-	}
 	for work, at := range d.failedAt {
 		if at != 0 && at.getAge(now) < d.options.CleanupDelay/8 {
 			summary.debts[work] = 0

@@ -11,9 +11,6 @@ import (
 // little free space, and a restart loses at most one table of work. Until the last table, the output is an ordinary run
 // that shares no key with the rest of the inputs, and the inputs' range deletions still hide the older runs.
 func (j *job) runMerge(work Work) error {
-	if j.database.index != nil {
-		return j.runSweep()
-	}
 	plan := j.database.claimMerge(work)
 	if plan == nil {
 		return nil

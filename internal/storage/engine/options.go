@@ -75,9 +75,7 @@ type Options struct {
 	CleanupDelay time.Duration
 	// ReadOnly changes no file. Batches can still be committed, and stay in memory.
 	ReadOnly bool
-	// PebblePath, if it is set, selects a pebbleIndex in that directory. Such a store cannot be reopened.
-	PebblePath string
-	Logger     *slog.Logger
+	Logger   *slog.Logger
 }
 
 func (o *Options) applyDefaults() {

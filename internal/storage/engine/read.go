@@ -75,9 +75,6 @@ func (d *database) getFlushedRecord(v *version, key, buffer []byte) (Record, err
 	if d.base != nil {
 		return d.base.GetRecord(key, buffer)
 	}
-	if d.index != nil {
-		return v.getIndexedRecord(key, buffer)
-	}
 	buffers := takeReadBuffers()
 	defer buffers.returnBuffers()
 	record, err := v.trees[d.getKindIndex(key)].runs.findRecord(&buffers.block, key)
@@ -96,9 +93,7 @@ func (d *database) completeValue(v *version, key, buffer []byte, record Record, 
 	if !isChanged || record.isSeparated() {
 		buffers := takeReadBuffers()
 		defer buffers.returnBuffers()
-		if !isChanged && d.index != nil {
-			record, err = v.getIndexedRecord(key, nil)
-		} else if !isChanged {
+		if !isChanged {
 			record, err = v.trees[d.getKindIndex(key)].runs.findRecord(&buffers.block, key)
 		}
 		if record.isSeparated() {
@@ -113,7 +108,7 @@ func (d *database) completeValue(v *version, key, buffer []byte, record Record, 
 }
 
 func (d *database) MarkPossibleKeys(keys [][]byte, isPossible []bool) {
-	for index := 0; (d.base != nil || d.index != nil) && index < len(keys); index++ {
+	for index := 0; d.base != nil && index < len(keys); index++ {
 		isPossible[index] = true
 	}
 	for start := 0; start < len(keys); start += prefetchCount {

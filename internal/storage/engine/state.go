@@ -97,11 +97,7 @@ func (s *state) scanWithBuffers(buffers *readBuffers, bounds KeyRange, visit fun
 		}
 		records.openSources(s.database.buffer, kind, part, s.layers[:], s.version.trees[index].runs)
 		records.seekKey(part.Start)
-		var base Reader = s.database.base
-		if s.database.index != nil {
-			base = indexReader{version: s.version, values: &buffers.values}
-		}
-		if base != nil {
+		if base := s.database.base; base != nil {
 			if proceed, err := scanWithBase(base, part, cursor, visit); !proceed {
 				return err
 			}

@@ -1,12 +1,9 @@
 package engine
 
 import (
-	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2"
 )
 
 // timestamp is a reading of the wall clock in milliseconds. It only schedules background work, so a wrong one is harmless.
@@ -36,17 +33,13 @@ type version struct {
 	extents extentList
 	// filteredCount is the number of records whose Kind has a filter.
 	filteredCount int64
-	// These are used only with a pebbleIndex.
-	snapshot        *pebble.Snapshot
-	referencedSizes map[address]int64
-	sweptAt         timestamp
 	// readerCount includes the write buffer while the version is the current one.
 	readerCount atomic.Int32
 }
 
 // cloneVersion returns a copy whose lists of runs and extents the caller may change.
 func (v *version) cloneVersion() *version {
-	clone := &version{trees: slices.Clone(v.trees), extents: slices.Clone(v.extents), referencedSizes: maps.Clone(v.referencedSizes), sweptAt: v.sweptAt}
+	clone := &version{trees: slices.Clone(v.trees), extents: slices.Clone(v.extents)}
 	for index := range clone.trees {
 		clone.trees[index].runs = slices.Clone(clone.trees[index].runs)
 	}
@@ -93,9 +86,6 @@ func (v *version) releaseReader() {
 	if v.readerCount.Add(-1) > 0 {
 		return
 	}
-	if v.snapshot != nil {
-		_ = v.snapshot.Close()
-	}
 	for _, file := range v.listFiles() {
 		file.releaseVersion()
 	}
@@ -110,11 +100,6 @@ func (v *version) replaceExtents(added extent) {
 func (v *version) countReferences() {
 	for index := range v.extents {
 		v.extents[index].referencedSize = 0
-	}
-	for start, size := range v.referencedSizes {
-		if index := v.extents.findExtent(start); index >= 0 {
-			v.extents[index].referencedSize += size
-		}
 	}
 	v.filteredCount = 0
 	for t := range v.iterateTables {

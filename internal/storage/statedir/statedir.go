@@ -65,9 +65,6 @@ func openDirectory(path string, logDirectory disk.FS, options engine.Options) (e
 			return nil, errors.Join(err, directory.Close())
 		}
 	}
-	if os.Getenv("TWINKV_INDEX") == "pebble" && !options.ReadOnly {
-		options.PebblePath = filepath.Join(path, "pebble")
-	}
 	opened, err := engine.Open(directory, logDirectory, options)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open %s: %w", path, err), directory.Close())
