@@ -43,7 +43,7 @@ type File interface {
 	WriteDurably(data []byte, offset int64) error
 	Sync() error
 	GetSize() (int64, error)
-	// Allocate durably extends an empty file to size zero bytes, without writing them. The first write to each block
+	// Allocate durably extends a file of zeros to size zero bytes, without writing them. The first write to each block
 	// then takes longer, because it also changes the file's metadata.
 	Allocate(size int64) error
 	// ReadCached fills buffer and returns true if that needs no wait for the device.

@@ -100,11 +100,11 @@ func (a *Appender) assertIdle() {
 	}
 }
 
-// PrepareSegment creates the next segment in the background, if the log needs one.
+// PrepareSegment takes the next step towards a new segment in the background, if one is due. It follows each write.
 func (a *Appender) PrepareSegment() {
 	if !a.isPreparing && a.file.NeedsPrepare() {
 		a.isPreparing = true
-		a.submitMaintenance(a.file.Prepare, func() { a.isPreparing = false })
+		a.submitMaintenance(a.file.PrepareStep, func() { a.isPreparing = false })
 	}
 }
 

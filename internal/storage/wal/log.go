@@ -61,6 +61,10 @@ type Log struct {
 	manifestMutex sync.Mutex
 	// lastNumber is the highest number of any segment file. manifestMutex guards it.
 	lastNumber SegmentNumber
+	// stagingFile is nil, or has the first stagedSize zeros of the next segment. manifestMutex guards both, and
+	// a change of stagedSize also requires mutex.
+	stagingFile disk.File
+	stagedSize  int64
 
 	// mutex guards the fields below. It is never held during I/O.
 	mutex sync.Mutex
@@ -173,7 +177,7 @@ func (l *Log) GetLastSequence() base.LogSequence { return base.LogSequence(l.las
 
 // Close closes the files. No other call may be in progress.
 func (l *Log) Close() error {
-	var err error
+	err := l.closeStagingFile()
 	for _, current := range l.segments {
 		if current.file != nil {
 			err = errors.Join(err, current.file.Close())

@@ -25,13 +25,6 @@ const (
 // hasSpareSegment requires mutex.
 func (l *Log) hasSpareSegment() bool { return l.activeIndex+1 < len(l.segments) }
 
-// NeedsPrepare reports whether a quarter of the last segment is used.
-func (l *Log) NeedsPrepare() bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.failure == nil && !l.hasSpareSegment() && l.offset >= l.segments[l.activeIndex].size/4
-}
-
 // Prepare creates the next segment, unless one is ready. Without it, Append has to.
 func (l *Log) Prepare() error { return l.addSpareSegment(l.segmentSize) }
 
@@ -40,30 +33,20 @@ func (l *Log) addSpareSegment(maxSize int64) error {
 	defer l.manifestMutex.Unlock()
 	l.mutex.Lock()
 	next, ready, hasLargeBatches, err := l.manifest, l.hasSpareSegment(), l.hasLargeBatches(), l.failure
+	size := max(min(l.computeNextSize(), maxSize), l.stagedSize)
 	l.mutex.Unlock()
 	if ready || err != nil {
 		return err
 	}
 	l.lastNumber++
-	added := &segment{number: l.lastNumber, size: initialSegmentSize, isNew: true}
-	for _, current := range next.segments {
-		added.size = max(added.size, 2*current.size)
-	}
-	added.size = min(added.size, maxSize, l.segmentSize)
-	added.file, err = l.directory.CreateFile(added.getName())
+	added := &segment{number: l.lastNumber, size: size, isNew: true}
+	added.file, err = l.takeStagingFile(added.getName(), size, !hasLargeBatches)
 	if err != nil {
-		return l.recordFailure(err)
+		return l.recordFailure(fmt.Errorf("create segment %s: %w", added.getName(), err))
 	}
 	next.segments = append(slices.Clone(next.segments), added)
-	if hasLargeBatches {
-		err = added.file.Allocate(added.size)
-	} else {
-		err = writeZeros(added.file, 0, added.size)
-	}
-	if err == nil {
-		// The file must be durable before a manifest that lists it.
-		err = l.directory.SyncDirectory()
-	}
+	// The file must be durable before a manifest that lists it.
+	err = l.directory.SyncDirectory()
 	if err == nil {
 		err = l.replaceManifest(next, 0)
 	}
