@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	// maxRunSize ends an archive record, so that reading a few entries does not decode many.
-	maxRunSize = 64 << 10
+	// maxRunSize ends an archive record, so that reading a few entries does not copy many. The engine
+	// reads two such records with one system call.
+	maxRunSize = 15 << 10
 	// maxPointDeleteCount keeps frequent small trims from creating range tombstones, which slow every read.
 	maxPointDeleteCount = 16
 )
