@@ -211,6 +211,9 @@ func (s *server) finishJob(owner *peer) {
 	for i := range owner.job.parts {
 		finished, answer := &owner.job.parts[i], &owner.job.results[i]
 		owner.updatePin(finished, answer, now)
+		if !finished.isImage {
+			owner.backlog.setSize(finished.shard, answer.remainingSize)
+		}
 		switch {
 		case finished.isContinuation:
 		case finished.session == nil:

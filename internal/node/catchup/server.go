@@ -30,6 +30,8 @@ type server struct {
 	peers                  []*peer
 	expireAt               env.Instant
 	entryPacer, imagePacer sourcePacer
+	// entriesSentAt is the last call of updateEntryDebt. The peers should have all entries at backlogDueAt.
+	entriesSentAt, backlogDueAt env.Instant
 }
 
 // peer is a node that pulls from this one. Its requests are served one at a time, in order, which lets
@@ -47,6 +49,7 @@ type peer struct {
 	sessions    []*session         // Least recently used first.
 	oversized   []*oversizedResult // Least recently used first.
 	pins        map[base.ShardID]*archivePin
+	backlog     peerBacklog
 	compressor  compressor // Belongs to the peer's read queue.
 }
 
@@ -75,7 +78,7 @@ func (s *server) receiveRequest(from base.NodeID, message envelope) error {
 	if index < 0 {
 		index = len(s.peers)
 		s.peers = append(s.peers, &peer{
-			node: from, isRemote: s.isRemote(from),
+			node: from, isRemote: s.isRemote(from), backlog: peerBacklog{sizesByShard: map[base.ShardID]int64{}},
 			nextIndexes: map[base.ShardID]base.LogIndex{}, pins: map[base.ShardID]*archivePin{},
 		})
 	}

@@ -16,11 +16,8 @@ const (
 	maxSourceCount = 32
 )
 
-// entryRates limit the log entries that a node sends. At the minimum, 30 nodes send 300 GB and the writes that arrive
-// meanwhile within 9 minutes.
-var entryRates = maintenance.Rates{
-	Min: 20 << 20, Loaded: maintenance.ProcessorRate, Idle: 4 * maintenance.ProcessorRate,
-}
+// entryRates are the optional rates of the log entries that a node sends. updateEntryDebt sets the required one.
+var entryRates = maintenance.Rates{Loaded: maintenance.ProcessorRate, Idle: 4 * maintenance.ProcessorRate}
 
 // sourcePacer limits the entries, or the images, that a node sends to all its peers together. Many nodes can pull from
 // the same few sources, so the pullers' own limits would leave those without processor time for writes.
@@ -79,10 +76,13 @@ func (s *server) admitRequests(now env.Instant, pacer *sourcePacer) env.Instant 
 // chargeRequest counts the largest response to served. finishWait refunds the difference.
 func (s *server) chargeRequest(now env.Instant, served *request) {
 	pacer := s.findPacer(served)
-	if pacer == &s.imagePacer {
+	switch pacer {
+	case nil:
+		return
+	case &s.imagePacer:
 		pacer.Rates = makeImageRates(served.sourceCount)
+	default:
+		s.updateEntryDebt(now)
 	}
-	if pacer != nil {
-		pacer.ChargeCost(now, served.sizeLimit)
-	}
+	pacer.ChargeCost(now, served.sizeLimit)
 }

@@ -28,7 +28,7 @@ const (
 	targetLateFraction = 0.01
 	shareGain          = 5
 	minShareFactor     = 0.5
-	minShare           = 1.0 / 16
+	minShare           = 1.0 / 64
 )
 
 // latencyMonitor derives the share of their optional rates that pacers get from the latency of writes.

@@ -66,10 +66,10 @@ func TestOptionalRateYieldsToLateWrites(t *testing.T) {
 	n := newLoadedNode()
 	pacer := n.NewPacer(Rates{Loaded: ProcessorRate, Idle: ProcessorRate})
 	n.writeLatency = 2 * steadyLatency
-	n.measureRate(5 * timing.TickInterval)
+	n.measureRate(7 * timing.TickInterval)
 	require.InEpsilon(t, float64(ProcessorRate*minShare), n.measureRate(time.Second, pacer), 0.05)
 	n.writeLatency = steadyLatency
-	n.measureRate(3 * time.Second)
+	n.measureRate(5 * time.Second)
 	require.InEpsilon(t, float64(ProcessorRate), n.measureRate(time.Second, pacer), 0.05)
 }
 
