@@ -62,7 +62,9 @@ func (h *agentHost) SetCatchUpBudget(rate, protectedRate int64) {
 	h.partition.SetCatchUpBudget(rate, protectedRate)
 }
 
-func (h *agentHost) SetSecondaryEpoch(epoch base.Epoch) { h.partition.SetSecondaryEpoch(epoch) }
+func (h *agentHost) SetSecondaryEpoch(epoch base.Epoch) {
+	h.partition.GetHistoryRetention().SetSecondaryEpoch(epoch)
+}
 
 func (h *agentHost) ConfirmFloor(epoch base.Epoch) { h.partition.ConfirmFloor(epoch) }
 

@@ -44,7 +44,7 @@ func (n *Node) ReadAtSnapshot(
 // HoldHistory keeps the snapshots from oldest on readable for duration.
 func (n *Node) HoldHistory(holdID uint64, oldest base.Epoch, duration time.Duration) {
 	n.readClock()
-	n.partition.HoldHistory(holdID, oldest, duration)
+	n.partition.GetHistoryRetention().AddHold(n.now, holdID, oldest, duration)
 }
 
 // PauseKeyExpiry keeps the node from proposing the removal of expired keys for duration.

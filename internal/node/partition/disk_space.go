@@ -2,17 +2,10 @@ package partition
 
 import (
 	"slices"
-	"time"
 
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/space"
-)
-
-const (
-	// archiveShrinkInterval exceeds the time until trimmed entries have left the disk.
-	archiveShrinkInterval = time.Minute
 )
 
 // spaceState is the node's view of its own and its peers' free disk space.
@@ -20,9 +13,6 @@ type spaceState struct {
 	usage space.Usage
 	// isAnyDiskFull is set if this node or a peer is at space.LevelFull. Otherwise no write is examined.
 	isAnyDiskFull bool
-	// maxArchiveSize applies from space.LevelLow on. It is lowered again at shrinkAt.
-	maxArchiveSize int64
-	shrinkAt       env.Instant
 	// command is scratch space.
 	command command.Command
 }
@@ -33,18 +23,7 @@ func (p *Partition) SetDiskUsage(usage space.Usage) {
 	s.usage = usage
 	s.isAnyDiskFull = s.usage.Level >= space.LevelFull ||
 		slices.ContainsFunc(p.peers, func(remote *peer) bool { return remote.Storage.SpaceLevel >= space.LevelFull })
-	if s.usage.Level >= space.LevelLow && p.now >= s.shrinkAt {
-		// Puts are worth more than the archive, whose loss only makes a lagging replica need an image.
-		s.maxArchiveSize = max(p.archive.size-s.usage.GetMissingSize()-s.usage.ReserveSize/2, 0)
-		s.shrinkAt = p.now.Add(archiveShrinkInterval)
-	}
-}
-
-func (p *Partition) getMaxArchiveSize() int64 {
-	if p.space.usage.Level >= space.LevelLow {
-		return min(p.options.MaxArchiveSize, p.space.maxArchiveSize)
-	}
-	return p.options.MaxArchiveSize
+	p.archive.spaceLimit.ObserveDisk(p.now, usage, p.archive.size)
 }
 
 // lacksSpaceFor reports whether an encoded command stores data, and would reach a member whose disk is full.

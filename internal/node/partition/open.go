@@ -57,7 +57,8 @@ func Open(dependencies Dependencies, options Options, logged map[base.ShardID]*r
 		scheduler: dependencies.Scheduler, options: options, now: dependencies.Environment.GetInstant(),
 		statistics: makeStatistics(), heldAppends: heldAppends{},
 	}
-	p.archive.partition, p.snapshots.scans.pacer = p, p.scheduler.NewPacer(scanRates)
+	p.archive.partition, p.history.partition, p.repair.partition = p, p, p
+	p.snapshots.scans.pacer = p.scheduler.NewPacer(scanRates)
 	p.serial.records = &p.log.Buffer
 	for i := range options.ApplyQueueCount {
 		p.applyQueues = append(p.applyQueues, newApplyQueue(p, env.QueueApply+env.Queue(i)))

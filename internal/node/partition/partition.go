@@ -60,7 +60,8 @@ type Partition struct {
 	catchUp       *catchup.Manager
 	load          overload.Limiter
 	archive       archiveLimiter
-	repair        repairState
+	history       historyExpirer
+	repair        repairScheduler
 	space         spaceState
 	statistics    statistics
 	snapshots     snapshotState
@@ -87,7 +88,7 @@ func (p *Partition) SetInstant(now env.Instant) { p.now = now }
 // failed peer, and isStarved that the node is short of CPU.
 func (p *Partition) RunTick(isFailingOver, isStarved bool) {
 	p.observeApplyProgress()
-	p.advanceRepairs()
+	p.repair.advanceRepairs()
 	p.advanceCopies()
 	p.requestMissedCommits()
 	p.updateHeldUndoAlarm()

@@ -19,14 +19,15 @@ const (
 	maxNamedShardCount = 20
 )
 
-// repairState tracks the replicas whose applied state has unreadable records.
+// repairScheduler tracks the replicas whose applied state has unreadable records.
 //
 // Such a replica keeps its identity. Its log and its votes are intact, so it still votes, acknowledges and can be
 // elected: the shard keeps its majority, and entries that only this replica holds still reach the others. As a
 // leader it answers what it can read, and hands over as soon as an intact voter is current. As a follower it stops
 // applying, and pulls an image that is at least as new as its applied index. Its old state is deleted only when
 // that image is complete.
-type repairState struct {
+type repairScheduler struct {
+	partition *Partition
 	// damagedShards is sorted. Each has a replica whose damage is not nil, or that was removed since the last tick.
 	damagedShards []base.ShardID
 	// damagedRanges are those of the last kv.Damage. Tasks share the slice, so it is never changed in place.
@@ -78,21 +79,22 @@ func (r *replica) describeRepair() (index base.LogIndex, sources []base.NodeID) 
 }
 
 // advanceRepairs runs at every tick.
-func (p *Partition) advanceRepairs() {
+func (s *repairScheduler) advanceRepairs() {
+	p := s.partition
 	damage := p.store.TakeDamage()
-	p.repair.damagedFileCount = damage.FileCount
+	s.damagedFileCount = damage.FileCount
 	for _, shard := range damage.Shards {
 		if r := p.findReplica(shard); r != nil {
 			r.markDamaged()
 		}
 	}
-	p.repair.damagedRanges = slices.Clone(damage.Ranges)
-	p.advanceRangeRepairs(damage.Ranges)
-	p.repair.damagedShards = slices.DeleteFunc(p.repair.damagedShards, func(shard base.ShardID) bool {
+	s.damagedRanges = slices.Clone(damage.Ranges)
+	s.advanceRangeRepairs(damage.Ranges)
+	s.damagedShards = slices.DeleteFunc(s.damagedShards, func(shard base.ShardID) bool {
 		r := p.findReplica(shard)
 		return r == nil || r.damage == nil
 	})
-	shards := p.repair.damagedShards
+	shards := s.damagedShards
 	if len(shards) == 0 {
 		p.alarms.Clear(alarmReplicaDamaged)
 		return
@@ -100,7 +102,7 @@ func (p *Partition) advanceRepairs() {
 	p.alarms.Raise(alarmReplicaDamaged,
 		fmt.Sprintf("%d replicas have unreadable data and wait for a copy from an intact replica: shards %v",
 			len(shards), shards[:min(len(shards), maxNamedShardCount)]))
-	p.scheduleRepairs()
+	s.scheduleRepairs()
 }
 
 func (r *replica) markDamaged() {
@@ -117,14 +119,15 @@ func (r *replica) markDamaged() {
 }
 
 // scheduleRepairs lets a replica without a source apply again, so that its log stays bounded while it waits.
-func (p *Partition) scheduleRepairs() {
+func (s *repairScheduler) scheduleRepairs() {
+	p := s.partition
 	repairCount := 0
-	for _, shard := range p.repair.damagedShards {
+	for _, shard := range s.damagedShards {
 		if p.findReplica(shard).damage.isRepairing {
 			repairCount++
 		}
 	}
-	for _, shard := range p.repair.damagedShards {
+	for _, shard := range s.damagedShards {
 		r := p.findReplica(shard)
 		isPossible := r.canCopy() && !r.damage.isChangingState()
 		switch {

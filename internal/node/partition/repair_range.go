@@ -18,21 +18,22 @@ type rangeRepairState struct {
 	isDiscarding  bool
 }
 
-func (p *Partition) advanceRangeRepairs(ranges []engine.KeyRange) {
-	s := &p.repair.rangeRepairState
+func (s *repairScheduler) advanceRangeRepairs(ranges []engine.KeyRange) {
+	p := s.partition
 	if s.isDiscarding {
 		return
 	}
-	unneeded := slices.DeleteFunc(ranges, p.requestCopies)
+	unneeded := slices.DeleteFunc(ranges, s.requestCopies)
 	s.isApplyPaused = len(unneeded) > 0
 	isApplying := slices.ContainsFunc(p.applyQueues, func(q *applyQueue) bool { return q.submittedAt != 0 })
 	if s.isApplyPaused && !isApplying && p.reads.isIdle() {
-		p.discardRanges(unneeded)
+		s.discardRanges(unneeded)
 	}
 }
 
 // requestCopies marks the replicas that need their records in keys as damaged, and reports whether there are any.
-func (p *Partition) requestCopies(keys engine.KeyRange) (isNeeded bool) {
+func (s *repairScheduler) requestCopies(keys engine.KeyRange) (isNeeded bool) {
+	p := s.partition
 	for r := range p.iterateReplicas {
 		if !kv.IsShardInRange(r.shard, keys) || r.isLossConfirmed(keys) || r.isRangeAuxiliary(keys) {
 			continue
@@ -51,8 +52,9 @@ func (r *replica) hasDamagedRange() bool {
 	return r.partition.repair.isDiscarding || slices.ContainsFunc(r.partition.repair.damagedRanges, isInRange)
 }
 
-func (p *Partition) discardRanges(ranges []engine.KeyRange) {
-	p.repair.isDiscarding = true
+func (s *repairScheduler) discardRanges(ranges []engine.KeyRange) {
+	p := s.partition
+	s.isDiscarding = true
 	p.submitStorageTask(env.QueueApply, func() (err error) {
 		for i := 0; i < len(ranges) && err == nil; i++ {
 			err = p.store.DiscardRange(ranges[i])
@@ -60,7 +62,7 @@ func (p *Partition) discardRanges(ranges []engine.KeyRange) {
 		return err
 	}, func() {
 		p.logger.Warn("discarded unreadable key ranges", "range_count", len(ranges))
-		p.repair.isDiscarding, p.repair.isApplyPaused = false, false
+		s.isDiscarding, s.isApplyPaused = false, false
 		for r := range p.iterateReplicas {
 			if state, _ := p.store.GetShardState(r.shard); state.Fault != kv.FaultNone {
 				r.markDamaged()

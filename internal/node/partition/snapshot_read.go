@@ -178,7 +178,7 @@ func (p *Partition) checkSnapshotRead(r *replica, snapshot base.Snapshot) comman
 		return command.CodeSnapshotExpired
 	case snapshot.Generation > p.identity.Generation:
 		return command.CodeSnapshotUnavailable
-	case snapshot.Epoch < p.snapshots.expiry.oldestRetained:
+	case snapshot.Epoch < p.history.GetOldestRetained():
 		return command.CodeSnapshotExpired
 	case known.Epoch == snapshot.Epoch && known != snapshot: // Every node that knew the epoch was lost, and it was used again.
 		return command.CodeSnapshotExpired

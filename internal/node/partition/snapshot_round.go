@@ -25,12 +25,9 @@ type snapshotState struct {
 	// creations are the requests that wait for a round.
 	creations []snapshotCreation
 	// reads are the queries of snapshots that have not finished.
-	reads  []*snapshotRead
-	scans  scanPacer
-	expiry expiryState
-	// mayHaveLostHolds is set from a restart until holdHistoryAfterRestart.
-	mayHaveLostHolds bool
-	floor            floorState
+	reads []*snapshotRead
+	scans scanPacer
+	floor floorState
 	// isSnapshotOnly is the last argument of SetSnapshotOnly.
 	isSnapshotOnly bool
 }
@@ -55,13 +52,15 @@ func (p *Partition) openSnapshots() (err error) {
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInconsistent, err)
 	}
-	p.snapshots.mayHaveLostHolds = !p.GetSnapshotCatalog().GetNewest().IsZero()
+	if !p.GetSnapshotCatalog().GetNewest().IsZero() {
+		p.history.MarkHoldsLost()
+	}
 	return nil
 }
 
 // resetSnapshots follows the start, and each change of the identity's generation.
 func (p *Partition) resetSnapshots() {
-	p.snapshots.expiry.secondaryEpoch, p.snapshots.expiry.oldestRetained = 0, 0
+	p.history.ResetBounds()
 	p.snapshots.floor.confirmedEpoch = 0
 	p.snapshots.machine.SetIdentity(p.identity.ClusterID, p.identity.Generation, p.identity.GetIncarnation())
 	p.snapshots.machine.ResetReplicas(func(yield func(*epoch.Replica) bool) {
@@ -115,8 +114,7 @@ func (p *Partition) runSnapshotTick() {
 			return nil
 		})
 	}
-	p.holdHistoryAfterRestart()
-	p.advanceHistoryExpiry()
+	p.history.advanceExpiry()
 }
 
 // isInSecondarySite requires servesSnapshots. Only a node of that site serves them without a topology.

@@ -6,6 +6,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/node/catchup"
+	"github.com/puvela/twinkv/internal/node/retention"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
@@ -48,8 +49,9 @@ func (r *replica) archiveOldestEntries(through base.LogIndex, maxSize int) (size
 type archiveLimiter struct {
 	partition *Partition
 	// size is that of all archives at limitedAt, the last call of limitSize.
-	size      int64
-	limitedAt env.Instant
+	size       int64
+	limitedAt  env.Instant
+	spaceLimit retention.ArchiveLimit
 }
 
 // limitSize keeps the archive within Options.MaxArchiveSize. It runs once per checkpoint, after the
@@ -81,11 +83,12 @@ func (a *archiveLimiter) limitSize() {
 		trimmedCount++
 		p.getApplyQueue(shard).addUpdate(func(batch *kv.Batch) error { return batch.TrimArchive(shard, through) })
 	}
-	maxSize := max(p.getMaxArchiveSize()-sparedSize, 0)
+	maxTotalSize := a.spaceLimit.GetMaxSize(p.options.MaxArchiveSize)
+	maxSize := max(maxTotalSize-sparedSize, 0)
 	a.size = sparedSize + p.catchUp.LimitArchives(archives, maxSize, int64(p.options.CheckpointSize), trimArchive)
 	if trimmedCount > 0 {
 		p.logger.Warn("the archive is full, so lagging replicas of the trimmed shards need an image",
-			"max_archive_size", p.getMaxArchiveSize(), "trimmed_shard_count", trimmedCount)
+			"max_archive_size", maxTotalSize, "trimmed_shard_count", trimmedCount)
 	}
 }
 

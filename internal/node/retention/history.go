@@ -1,0 +1,102 @@
+// Package retention decides how much history and archive a storage node keeps, given its settings, its readers and its
+// free disk space. It does no I/O and reads no clock.
+package retention
+
+import (
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/storage/space"
+)
+
+const (
+	// lowSpaceRetention replaces a longer history_retention when space.LevelLow begins.
+	lowSpaceRetention = time.Minute
+	// restartHoldDuration is how long a restarted node keeps all its history, from the time at which it serves again.
+	// Running backups and exports renew their holds every few seconds.
+	restartHoldDuration = 30 * time.Second
+)
+
+// History decides how far back the replicas of a node keep their history. The zero value keeps all of it.
+type History struct {
+	// secondaryEpoch is at most that of the floor. A consistent promotion may return to it, so the history back to it is
+	// kept beyond history_retention. That applies in the primary site too, whose history a shard transfer copies. Zero
+	// means unknown.
+	secondaryEpoch base.Epoch
+	oldestRetained base.Epoch
+	holds          historyHolds
+	// mayHaveLostHolds is set from MarkHoldsLost until RestoreHolds.
+	mayHaveLostHolds bool
+}
+
+// Conditions are the inputs of History.UpdateBound.
+type Conditions struct {
+	Now env.Instant
+	// Retention is the setting history_retention.
+	Retention time.Duration
+	Disk      space.Usage
+	// IsInSecondarySite is set on a node that a promotion may use. SiteEpoch is then that of its newest complete
+	// snapshot, or zero.
+	IsInSecondarySite bool
+	SiteEpoch         base.Epoch
+	CurrentEpoch      base.Epoch
+	// FindEpoch returns the epoch of the oldest snapshot that a retention covers.
+	FindEpoch func(retention time.Duration) base.Epoch
+}
+
+// GetOldestRetained returns the epoch of the oldest snapshot that is readable while there is disk space.
+func (h *History) GetOldestRetained() base.Epoch { return h.oldestRetained }
+
+// SetSecondaryEpoch sets the lowest epoch to which a consistent promotion may return, or base.MaxEpoch if there is
+// no secondary site.
+func (h *History) SetSecondaryEpoch(epoch base.Epoch) { h.secondaryEpoch = epoch }
+
+// ResetBounds follows a change of the cluster's generation.
+func (h *History) ResetBounds() { h.secondaryEpoch, h.oldestRetained = 0, 0 }
+
+// AddHold keeps the snapshots from oldest on readable for duration, unless disk space is low.
+// It replaces the earlier hold with holdID.
+func (h *History) AddHold(now env.Instant, holdID uint64, oldest base.Epoch, duration time.Duration) {
+	h.holds.addHold(now, historyHold{id: holdID, epoch: oldest, expiresAt: now.Add(duration)})
+	// A replica that has already deleted such history still refuses the read, by its HistoryStart.
+	h.oldestRetained = min(h.oldestRetained, oldest)
+}
+
+// MarkHoldsLost says that an earlier process may have had holds.
+func (h *History) MarkHoldsLost() { h.mayHaveLostHolds = true }
+
+// RestoreHolds replaces lost holds until their owners renew them. Otherwise a rolling restart would delete a held
+// snapshot from every replica in turn. It is called while the node serves snapshots.
+func (h *History) RestoreHolds(now env.Instant) {
+	if h.mayHaveLostHolds {
+		h.mayHaveLostHolds = false
+		h.holds.extendSharedHold(now, historyHold{expiresAt: now.Add(restartHoldDuration)})
+	}
+}
+
+// UpdateBound returns the epoch of the oldest snapshot whose history must stay. Short of disk space, it gives up the
+// holds first, and last what a promotion of the node's own site needs.
+func (h *History) UpdateBound(c Conditions) base.Epoch {
+	required := h.secondaryEpoch
+	if c.IsInSecondarySite && c.SiteEpoch != 0 {
+		required = min(required, c.SiteEpoch)
+	}
+	h.oldestRetained = min(c.FindEpoch(c.Retention), required, h.holds.findOldestEpoch(c.Now))
+	switch shortRetention := min(c.Retention, computeLowSpaceRetention(c.Disk)); {
+	case c.Disk.Level >= space.LevelFull:
+		return c.CurrentEpoch + 1
+	case c.Disk.Level >= space.LevelLow && c.IsInSecondarySite:
+		return min(c.FindEpoch(shortRetention), required)
+	case c.Disk.Level >= space.LevelLow:
+		return c.FindEpoch(shortRetention)
+	default:
+		return h.oldestRetained
+	}
+}
+
+// computeLowSpaceRetention reaches zero halfway to space.LevelFull, so that the history is gone before a put is refused.
+func computeLowSpaceRetention(usage space.Usage) time.Duration {
+	usedShare := 2 * float64(usage.GetMissingSize()) / float64(max(usage.ReserveSize, 1))
+	return time.Duration(float64(lowSpaceRetention) * max(1-usedShare, 0))
+}

@@ -1,0 +1,38 @@
+package retention
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/storage/space"
+)
+
+func TestHistoryYieldsToDiskSpace(t *testing.T) {
+	// An epoch lasts one second.
+	const currentEpoch, heldEpoch, secondaryEpoch = 10_000, 1_000, 2_000
+	cases := []struct {
+		freeSize                           int64
+		expectedPrimary, expectedSecondary base.Epoch
+	}{
+		{400, heldEpoch, heldEpoch},
+		{275, currentEpoch - 30, secondaryEpoch},
+		{250, currentEpoch, secondaryEpoch},
+		{199, currentEpoch + 1, currentEpoch + 1},
+	}
+	var history History
+	history.SetSecondaryEpoch(secondaryEpoch)
+	history.AddHold(0, 1, heldEpoch, time.Minute)
+	for _, c := range cases {
+		conditions := Conditions{
+			Retention: time.Hour, Disk: space.Usage{ReserveSize: 100}, CurrentEpoch: currentEpoch,
+			FindEpoch: func(retention time.Duration) base.Epoch { return currentEpoch - base.Epoch(retention.Seconds()) },
+		}
+		conditions.Disk.SetFreeSize(c.freeSize)
+		require.Equal(t, c.expectedPrimary, history.UpdateBound(conditions), "free_size=%d", c.freeSize)
+		conditions.IsInSecondarySite = true
+		require.Equal(t, c.expectedSecondary, history.UpdateBound(conditions), "free_size=%d", c.freeSize)
+	}
+}
