@@ -45,6 +45,7 @@ On one machine, in three alternating runs against 1cd1ebb, p99 was 4.9 to 5.5 ag
 That includes the new engine. No change below was measured alone:
 
 - Archive records of 15 KiB instead of 64. Two thirds of the time in `ReadArchive` copied whole records for small slices.
+- Appends to the secondary voter are lazy until the marker. A node sent that site up to 600 frames a second that no commit waited for.
 - Third voters get urgent appends while a restarted partner still pulls.
 - Large responses have their own compression backoff. By reading, the answers to probes, which compress well, kept resetting it.
 
@@ -56,7 +57,6 @@ That includes the new engine. No change below was measured alone:
 
 ## Still open
 
-- No run has met 1.3 times the p99 of sync in catch-up. The rate that follows the backlog has not run on separate machines.
-- Until its marker no commit of a shard waits for the secondary voter, but its appends are urgent: up to 600 frames a second from a node. Making them lazy passed the simulations, and was not timed.
+- No run has met 1.3 times the p99 of sync in catch-up. The table predates the rate that follows the backlog.
 - Backups and costly reads keep their own limits.
 - A secondary node leads nothing, so its optional rates never fall, although commits wait for it in sync.

@@ -101,11 +101,11 @@ func (r *replica) isLazy(message *raft.Message) bool {
 		return message.Type == raft.MessageAppend && r.group.IsTwoSiteRuleActive() || r.hasCurrentLocalVoter()
 	}
 	isLocal := member.Site == r.partition.options.Self.Site
-	if message.Type == raft.MessageAppend {
+	if message.Type == raft.MessageAppend && r.group.IsTwoSiteRuleActive() {
 		// The leader and the other site's voter are already a majority.
-		return isLocal && r.group.IsTwoSiteRuleActive() && r.hasReachableVoter(config, member.Site.GetOther())
+		return isLocal && r.hasReachableVoter(config, member.Site.GetOther())
 	}
-	return !isLocal && r.hasPromptLocalVoter(config)
+	return !isLocal && r.hasPromptLocalVoter(config) && (message.Type == raft.MessageRead || r.hasCurrentLocalVoter())
 }
 
 // hasPromptLocalVoter reports whether another voter in this site is reachable and not degraded.
