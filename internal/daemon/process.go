@@ -25,14 +25,17 @@ type network struct{ *transport.Transport }
 // startLoop listens for peers, and returns a Loop that only Stop ends, with the function that stops both.
 func (p *Process) startLoop(ctx context.Context) (*loop.Loop, func(), error) {
 	peers := &network{}
-	machineLoop := loop.New(context.WithoutCancel(ctx), peers)
-	var err error
+	machineLoop, err := loop.New(context.WithoutCancel(ctx), peers)
+	if err != nil {
+		return nil, nil, err
+	}
 	peers.Transport, err = transport.Listen(transport.Options{
 		Self: p.Self.Node, ClusterName: p.Cluster.Name, FileNodes: p.Cluster.GetNodes(),
-		Credentials: p.Credentials, Logger: p.Logger,
-		Receive: machineLoop.ReceiveFrame, OnRefusal: machineLoop.ReceiveRefusal,
+		Credentials: p.Credentials, Logger: p.Logger, Poller: machineLoop.GetPoller(),
+		Receive: machineLoop.ReceiveFrame, WaitForCapacity: machineLoop.WaitForCapacity, OnRefusal: machineLoop.ReceiveRefusal,
 	})
 	if err != nil {
+		machineLoop.Stop(err)
 		return nil, nil, err
 	}
 	return machineLoop, func() {

@@ -143,6 +143,12 @@ func (n *Node) Advance() env.Instant {
 	return min(deadline, n.partition.SendFrames(), n.log.SubmitBatch(n.now), n.partition.SubmitApplyTasks(), n.maintenance.Advance(n.now))
 }
 
+// GetNextRound implements env.RoundScheduler.
+func (n *Node) GetNextRound() env.Instant {
+	n.readClock()
+	return n.partition.GetNextRound()
+}
+
 func (n *Node) runTick() {
 	delay := n.now.Sub(n.lastTick) - timing.TickInterval
 	n.lastTick = n.now

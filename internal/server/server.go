@@ -23,6 +23,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/fdlimit"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/net/connlimit"
+	"github.com/puvela/twinkv/internal/net/poller"
 	"github.com/puvela/twinkv/internal/net/security"
 	"github.com/puvela/twinkv/internal/net/stream"
 	"github.com/puvela/twinkv/internal/net/transport"
@@ -52,6 +53,8 @@ type Backend interface {
 type Options struct {
 	Self    topology.Node
 	Backend Backend
+	// Poller serves the connections of the stream listener.
+	Poller *poller.Poller
 	// Credentials, if set, make every listener require mutual TLS and check roles.
 	Credentials *security.Credentials
 	// RegisterServices, if set, adds gRPC services.
@@ -80,7 +83,7 @@ type Server struct {
 // Start listens on the Stream, GRPC and HTTP addresses of options.Self.
 func Start(options Options) (*Server, error) {
 	limiter := connlimit.New(fdlimit.GetQuotas().ClientConnectionCount)
-	streamListener, err := transport.ListenStream(options.Self, options.Credentials, limiter)
+	streamListener, err := transport.ListenStream(options.Self, options.Credentials, limiter, options.Poller)
 	if err != nil {
 		return nil, err
 	}

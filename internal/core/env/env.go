@@ -125,6 +125,12 @@ type RefusalReceiver interface {
 	ReceiveRefusal(from base.NodeID)
 }
 
+// RoundScheduler is a Machine that sends its clients' writes in rounds, so the driver need not deliver them sooner.
+type RoundScheduler interface {
+	// GetNextRound returns when a write that arrives now would be sent.
+	GetNextRound() Instant
+}
+
 // SubmitFunc submits a task that consists of two functions.
 func SubmitFunc(environment Environment, queue Queue, run, finish func()) {
 	environment.SubmitTask(queue, &funcTask{run: run, finish: finish})

@@ -1,8 +1,8 @@
 // Package loop drives an env.Machine in production, and runs each of its task queues on one goroutine.
 //
-// One goroutine at a time runs the Machine. While the Machine is idle, that is whichever has an input for
-// it, because waking another one costs more than most inputs do (journal/write-path.md). Inputs that find
-// it busy wait in an inbox for the goroutine of Run.
+// The goroutine of Run is the event loop. In each iteration it reads the sockets that have input, delivers the
+// inbox, advances the Machine and writes the responses. While it is idle, another goroutine that has an input runs
+// an iteration itself, because waking a thread costs more than most inputs do (journal/event-loop.md).
 package loop
 
 import (
@@ -10,14 +10,16 @@ import (
 	"errors"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/net/poller"
 )
 
-// maxInboxSize is the number of undelivered frame bytes above which ReceiveFrame blocks.
+// maxInboxSize is the number of undelivered frame bytes above which WaitForCapacity blocks.
 const maxInboxSize = 32 << 20
 
 // ErrStopped reports that the Machine no longer runs.
@@ -41,6 +43,7 @@ type input struct {
 // Loop implements env.Environment.
 type Loop struct {
 	network Network
+	poller  *poller.Poller
 	origin  time.Time
 	random  *rand.Rand
 	context context.Context
@@ -50,64 +53,97 @@ type Loop struct {
 	machineMutex sync.Mutex
 	// machine is nil outside Run.
 	machine       env.Machine
-	timer         *timer
 	timerDeadline env.Instant
-	queues        map[env.Queue]*mailbox[env.Task]
+	// roundAt is when the deferred sockets are read next.
+	roundAt env.Instant
+	queues  map[env.Queue]*mailbox[env.Task]
 
 	workers sync.WaitGroup
 
-	inbox *mailbox[input]
+	inbox queue[input]
+	// isInboxWatched is set while an iteration will check the inbox before it ends, so a new input needs no wake-up.
+	isInboxWatched atomic.Bool
 	// capacity signals changes of inboxSize, which capacity.L guards.
 	capacity  sync.Cond
 	inboxSize int
 }
 
 // New returns a Loop that ends when ctx does.
-func New(ctx context.Context, network Network) *Loop {
+func New(ctx context.Context, network Network) (*Loop, error) {
+	sockets, err := poller.New()
+	if err != nil {
+		return nil, err
+	}
 	l := &Loop{
-		network: network,
-		origin:  time.Now().Add(-time.Second),
-		random:  rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-		queues:  map[env.Queue]*mailbox[env.Task]{},
-		inbox:   newMailbox[input](),
+		network:       network,
+		poller:        sockets,
+		origin:        time.Now().Add(-time.Second),
+		random:        rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		timerDeadline: env.Never,
+		queues:        map[env.Queue]*mailbox[env.Task]{},
 	}
 	l.capacity.L = &sync.Mutex{}
 	l.context, l.stop = context.WithCancelCause(ctx)
-	context.AfterFunc(l.context, func() { l.releaseCapacity(0) })
-	return l
+	context.AfterFunc(l.context, func() {
+		l.releaseCapacity(0)
+		sockets.Close()
+	})
+	return l, nil
 }
+
+// GetPoller returns the Poller whose sockets Run serves.
+func (l *Loop) GetPoller() *poller.Poller { return l.poller }
 
 // Run drives machine until Stop or the end of the context, and returns the cause.
 func (l *Loop) Run(machine env.Machine) error {
-	timer, err := newTimer()
-	if err != nil {
-		l.stop(err)
-		return err
+	l.setMachine(machine)
+	defer l.setMachine(nil)
+	var inputs []input
+	l.poller.Run(func() {
+		l.machineMutex.Lock()
+		defer l.machineMutex.Unlock()
+		for hasInputs := true; hasInputs && l.context.Err() == nil; hasInputs = l.finishIteration() {
+			l.beginIteration()
+			l.readSockets()
+			inputs = l.inbox.takeAll(inputs)
+			frameSize := 0
+			for i := range inputs {
+				frameSize += len(inputs[i].frame)
+				l.deliverInput(&inputs[i])
+			}
+			l.releaseCapacity(frameSize)
+		}
+	})
+	return context.Cause(l.context)
+}
+
+func (l *Loop) readSockets() {
+	isRoundDue := l.GetInstant() >= l.roundAt
+	if isRoundDue {
+		l.roundAt = env.Never
 	}
-	defer timer.close()
+	if hasTimerExpired := l.poller.ReadSockets(isRoundDue); hasTimerExpired {
+		l.timerDeadline = env.Never
+	}
+}
+
+func (l *Loop) setMachine(machine env.Machine) {
 	l.machineMutex.Lock()
 	defer l.machineMutex.Unlock()
-	l.machine, l.timer = machine, timer
-	expiry := input{function: func() { l.timerDeadline = env.Never }}
-	l.workers.Go(func() { timer.runUntilClosed(func() { l.submitInput(expiry) }) })
-	var inputs []input
-	for l.advanceMachine(); l.context.Err() == nil; l.advanceMachine() {
-		l.machineMutex.Unlock()
-		select {
-		case <-l.inbox.ready:
-		case <-l.context.Done():
-		}
-		l.machineMutex.Lock()
-		inputs = l.inbox.takeAll(inputs)
-		frameSize := 0
-		for i := range inputs {
-			frameSize += len(inputs[i].frame)
-			l.deliverInput(&inputs[i])
-		}
-		l.releaseCapacity(frameSize)
-	}
-	l.machine = nil
-	return context.Cause(l.context)
+	l.machine = machine
+}
+
+func (l *Loop) beginIteration() {
+	l.isInboxWatched.Store(true)
+	l.poller.BeginIteration()
+}
+
+// finishIteration reports whether the inbox has inputs, for which the caller must cause another iteration.
+func (l *Loop) finishIteration() (hasInputs bool) {
+	l.advanceMachine()
+	l.poller.FinishIteration()
+	l.isInboxWatched.Store(false)
+	return !l.inbox.isEmpty()
 }
 
 // runIfIdle delivers next on the calling goroutine, unless the Machine is busy or has earlier inputs.
@@ -115,18 +151,28 @@ func (l *Loop) runIfIdle(next input) (isDelivered bool) {
 	if !l.machineMutex.TryLock() {
 		return false
 	}
-	defer l.machineMutex.Unlock()
-	if l.machine == nil || !l.inbox.isEmpty() {
-		return false
+	needsWake := false
+	if isDelivered = l.machine != nil && l.inbox.isEmpty(); isDelivered {
+		l.beginIteration()
+		l.deliverInput(&next)
+		needsWake = l.finishIteration()
 	}
-	l.deliverInput(&next)
-	l.advanceMachine()
-	return true
+	l.machineMutex.Unlock()
+	if needsWake {
+		l.poller.Wake()
+	}
+	return isDelivered
 }
 
 func (l *Loop) submitInput(next input) {
 	if !l.runIfIdle(next) {
-		l.inbox.put(next)
+		l.queueInput(next)
+	}
+}
+
+func (l *Loop) queueInput(next input) {
+	if isFirst := l.inbox.add(next); isFirst && !l.isInboxWatched.Load() {
+		l.poller.Wake()
 	}
 }
 
@@ -150,10 +196,22 @@ func (l *Loop) advanceMachine() {
 	if l.context.Err() != nil {
 		return
 	}
+	deadline, nextRound := l.machine.Advance(), env.Instant(0)
+	if scheduler, isScheduler := l.machine.(env.RoundScheduler); isScheduler {
+		nextRound = scheduler.GetNextRound()
+	}
+	// Only readSockets postpones roundAt. Otherwise the rounds of other connections could starve the deferred ones.
+	l.roundAt = min(l.roundAt, nextRound)
+	now := l.GetInstant()
+	if l.roundAt <= now {
+		l.poller.ArmDeferredSockets()
+	} else if l.poller.HasDeferredSockets() {
+		deadline = min(deadline, l.roundAt)
+	}
 	// A timer that fires early is harmless, so it is reset only to make it earlier.
-	if deadline := l.machine.Advance(); deadline < l.timerDeadline {
+	if deadline < l.timerDeadline {
 		l.timerDeadline = deadline
-		l.timer.setDelay(deadline.Sub(l.GetInstant()))
+		l.poller.SetTimer(deadline.Sub(now))
 	}
 }
 
@@ -170,32 +228,35 @@ func (l *Loop) GetContext() context.Context { return l.context }
 // WaitForTasks returns once no task is running. Call it after Run and before closing storage.
 func (l *Loop) WaitForTasks() { l.workers.Wait() }
 
-// ReceiveFrame delivers or queues a frame. It blocks while the inbox is full; control frames have
-// twice the limit, so that data never delays them.
-func (l *Loop) ReceiveFrame(lane env.Lane, frame []byte) {
-	if l.runIfIdle(input{lane: lane, frame: frame}) {
-		return
-	}
+// WaitForCapacity blocks while the inbox is full. Control frames have twice the limit, so that data never delays them.
+func (l *Loop) WaitForCapacity(lane env.Lane) {
 	limit := maxInboxSize
 	if lane == env.LaneControl {
 		limit *= 2
 	}
 	l.capacity.L.Lock()
+	defer l.capacity.L.Unlock()
 	for l.inboxSize > limit && l.context.Err() == nil {
 		l.capacity.Wait()
 	}
+}
+
+// ReceiveFrame delivers or queues a frame.
+func (l *Loop) ReceiveFrame(lane env.Lane, frame []byte) {
+	if l.context.Err() != nil || l.runIfIdle(input{lane: lane, frame: frame}) {
+		return
+	}
+	l.capacity.L.Lock()
 	l.inboxSize += len(frame)
 	l.capacity.L.Unlock()
-	if l.context.Err() == nil {
-		l.inbox.put(input{lane: lane, frame: frame})
-	}
+	l.queueInput(input{lane: lane, frame: frame})
 }
 
 // ReceiveRefusal queues a refused connection for a Machine that is an env.RefusalReceiver.
-func (l *Loop) ReceiveRefusal(from base.NodeID) { l.inbox.put(input{refusedBy: from}) }
+func (l *Loop) ReceiveRefusal(from base.NodeID) { l.queueInput(input{refusedBy: from}) }
 
 // Post runs function on the Machine's thread, unless the Machine stops first.
-func (l *Loop) Post(function func()) { l.inbox.put(input{function: function}) }
+func (l *Loop) Post(function func()) { l.queueInput(input{function: function}) }
 
 // Submit is Post, except that it may run function before it returns. The caller must hold no lock that the
 // Machine takes.

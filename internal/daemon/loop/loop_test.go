@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 	"runtime"
+	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -27,8 +27,14 @@ func (m *testMachine) Advance() env.Instant {
 	return m.onAdvance()
 }
 
+func newLoop(tb testing.TB) *Loop {
+	l, err := New(tb.Context(), nil)
+	require.NoError(tb, err)
+	return l
+}
+
 func TestTasksFinishInSubmissionOrder(t *testing.T) {
-	l := New(t.Context(), nil)
+	l := newLoop(t)
 	errDone := errors.New("done")
 	var ran, finished, expected []int
 	l.Post(func() {
@@ -48,7 +54,7 @@ func TestTasksFinishInSubmissionOrder(t *testing.T) {
 // The timer is the only input. Each deadline costs one call of Advance, so none fires early or is lost.
 func TestAdvanceRunsAtItsDeadline(t *testing.T) {
 	const deadlineCount = 50
-	l := New(t.Context(), nil)
+	l := newLoop(t)
 	deadline, reachedCount, callCount := l.GetInstant().Add(time.Millisecond), 0, 0
 	machine := &testMachine{onAdvance: func() env.Instant {
 		callCount++
@@ -68,7 +74,7 @@ func TestAdvanceRunsAtItsDeadline(t *testing.T) {
 // The race detector reports two goroutines that run the Machine at once.
 func TestConcurrentSendersKeepTheirOrder(t *testing.T) {
 	const senderCount, frameCount = 8, 5000
-	l := New(t.Context(), nil)
+	l := newLoop(t)
 	var counts [senderCount]int
 	totalCount, misorderedCount := 0, 0
 	machine := &testMachine{onFrame: func(_ env.Lane, frame []byte) {
@@ -95,19 +101,25 @@ func TestConcurrentSendersKeepTheirOrder(t *testing.T) {
 }
 
 func TestFullInboxBlocksDataButNotControlFrames(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		l := New(t.Context(), nil)
-		l.ReceiveFrame(env.LaneForeground, make([]byte, maxInboxSize+1))
-		go l.ReceiveFrame(env.LaneBulk, nil)
-		synctest.Wait()
-		l.ReceiveFrame(env.LaneControl, nil)
-		var lanes []env.Lane
-		machine := &testMachine{onFrame: func(lane env.Lane, _ []byte) {
-			if lanes = append(lanes, lane); len(lanes) == 3 {
-				l.Stop(context.Canceled)
-			}
-		}}
-		require.ErrorIs(t, l.Run(machine), context.Canceled)
-		require.Equal(t, []env.Lane{env.LaneForeground, env.LaneControl, env.LaneBulk}, lanes)
-	})
+	l := newLoop(t)
+	receiveFrame := func(lane env.Lane, size int) {
+		l.WaitForCapacity(lane)
+		l.ReceiveFrame(lane, make([]byte, size))
+	}
+	receiveFrame(env.LaneForeground, maxInboxSize+1)
+	var isBulkAccepted atomic.Bool
+	go func() {
+		receiveFrame(env.LaneBulk, 0)
+		isBulkAccepted.Store(true)
+	}()
+	require.Never(t, isBulkAccepted.Load, 100*time.Millisecond, 10*time.Millisecond)
+	receiveFrame(env.LaneControl, 0)
+	var lanes []env.Lane
+	machine := &testMachine{onFrame: func(lane env.Lane, _ []byte) {
+		if lanes = append(lanes, lane); len(lanes) == 3 {
+			l.Stop(context.Canceled)
+		}
+	}}
+	require.ErrorIs(t, l.Run(machine), context.Canceled)
+	require.Equal(t, []env.Lane{env.LaneForeground, env.LaneControl, env.LaneBulk}, lanes)
 }

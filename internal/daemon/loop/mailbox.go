@@ -5,23 +5,25 @@ import (
 	"sync"
 )
 
-// mailbox is a queue with many producers and one consumer, which takes all items at once.
+// queue has many producers and one consumer, which takes all items at once.
+type queue[T any] struct {
+	mutex sync.Mutex
+	items []T
+}
+
+// mailbox is a queue whose consumer can wait for items.
 type mailbox[T any] struct {
+	queue[T]
 	// ready holds a token whenever items is not empty and the consumer has not been signaled.
 	ready chan struct{}
 	// signal replaces ready, unless it is nil.
 	signal *pollerSignal
-	mutex  sync.Mutex
-	items  []T
 }
 
 func newMailbox[T any]() *mailbox[T] { return &mailbox[T]{ready: make(chan struct{}, 1)} }
 
 func (m *mailbox[T]) put(item T) {
-	m.mutex.Lock()
-	m.items = append(m.items, item)
-	isFirst := len(m.items) == 1
-	m.mutex.Unlock()
+	isFirst := m.add(item)
 	if isFirst && m.signal != nil {
 		m.signal.wakeReceiver()
 	} else if isFirst {
@@ -45,18 +47,26 @@ func (m *mailbox[T]) waitForItems(ctx context.Context) bool {
 	}
 }
 
+// add reports whether the queue was empty.
+func (q *queue[T]) add(item T) (isFirst bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.items = append(q.items, item)
+	return len(q.items) == 1
+}
+
 // takeAll returns the queued items and reuses spare, the result of the previous call, for later ones.
-func (m *mailbox[T]) takeAll(spare []T) []T {
+func (q *queue[T]) takeAll(spare []T) []T {
 	clear(spare)
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	items := m.items
-	m.items = spare[:0]
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	items := q.items
+	q.items = spare[:0]
 	return items
 }
 
-func (m *mailbox[T]) isEmpty() bool {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return len(m.items) == 0
+func (q *queue[T]) isEmpty() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return len(q.items) == 0
 }

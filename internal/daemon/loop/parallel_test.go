@@ -10,7 +10,7 @@ import (
 )
 
 func TestRunParallelCallsEachIndexOnce(t *testing.T) {
-	l := New(t.Context(), nil)
+	l := newLoop(t)
 	for count := 1; count <= 200; count++ {
 		callCounts := make([]int, count)
 		l.RunParallel(count, func(index int) { callCounts[index]++ })
@@ -24,7 +24,7 @@ func TestRunParallelIsConcurrent(t *testing.T) {
 	var unstarted sync.WaitGroup
 	unstarted.Add(count)
 	hasFinished := make([]bool, count)
-	New(t.Context(), nil).RunParallel(count, func(index int) {
+	newLoop(t).RunParallel(count, func(index int) {
 		unstarted.Done()
 		unstarted.Wait()
 		hasFinished[index] = true
@@ -33,7 +33,7 @@ func TestRunParallelIsConcurrent(t *testing.T) {
 }
 
 func TestChooseParallelism(t *testing.T) {
-	l := New(t.Context(), nil)
+	l := newLoop(t)
 	require.Equal(t, 1, l.ChooseParallelism(2*minInputsPerThread-1))
 	require.Equal(t, min(3, runtime.GOMAXPROCS(0)), l.ChooseParallelism(3*minInputsPerThread))
 	require.Equal(t, runtime.GOMAXPROCS(0), l.ChooseParallelism(1<<30))

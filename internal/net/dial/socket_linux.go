@@ -41,9 +41,6 @@ func NewSocket(conn *net.TCPConn) (*Socket, error) {
 	return s, nil
 }
 
-// GetRawConn returns the descriptor of the connection.
-func (s *Socket) GetRawConn() syscall.RawConn { return s.raw }
-
 func (s *Socket) readOnce(fd uintptr) (done bool) {
 	size, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, fd, uintptr(unsafe.Pointer(&s.readBuffer[0])), uintptr(len(s.readBuffer)), 0, 0, 0)
 	s.readSize, s.readErrno = int(size), errno

@@ -35,8 +35,10 @@ type session struct {
 	server    *Server
 	clusterID base.ClusterID
 	canWrite  bool
-	reader    *frameReader
-	writer    *frameWriter
+	// socket is nil unless the connection is a PolledConnection.
+	socket PolledSocket
+	reader *frameReader
+	writer *frameWriter
 	// startNodeScan starts a scan that is canceled when the connection ends.
 	startNodeScan func(command.Request)
 
@@ -45,6 +47,7 @@ type session struct {
 	scratch         command.Command
 	silentSince     time.Time
 	lastWrittenSize int64
+	readScore       int
 }
 
 // serveSession returns when connection fails, is closed, or violates the protocol.
@@ -54,23 +57,38 @@ func serveSession(server *Server, connection net.Conn) {
 	if err != nil {
 		return
 	}
-	s := &session{server: server, clusterID: clusterID, silentSince: time.Now()}
+	s := &session{server: server, clusterID: clusterID, silentSince: time.Now(), readScore: readWeight}
+	s.writer = newFrameWriter(server.memory)
+	if polled, isPolled := connection.(PolledConnection); isPolled {
+		if polled.Socket.Attach() != nil {
+			return
+		}
+		connection, s.socket = polled.Conn, polled.Socket
+		s.writer.enableInlineWrites(polled)
+	}
 	s.canWrite = security.GetConnectionCaller(connection).CheckRole(security.RoleWrite) == nil
 	s.reader = newFrameReader(connection, server.transferTimeout, s.noteReceived)
-	s.writer = newFrameWriter(server.memory)
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	s.startNodeScan = func(request command.Request) { server.startNodeScan(ctx, request) }
 	var writers sync.WaitGroup
 	writers.Go(func() { s.writer.writeFrames(connection, server.transferTimeout) })
+	if s.socket != nil {
+		s.socket.RunReader(s.readFrames)
+	} else {
+		s.readFrames()
+	}
+	s.writer.close()
+	_ = connection.Close()
+	writers.Wait()
+}
+
+func (s *session) readFrames() {
 	for s.readFrame() == nil {
 		if !s.reader.hasFrame() {
 			s.submitBatch()
 		}
 	}
-	s.writer.close()
-	_ = connection.Close()
-	writers.Wait()
 }
 
 // answerHello sends the server's version to a client of any version, so that it can name a mismatch.
@@ -92,7 +110,7 @@ func answerHello(connection net.Conn, timeout time.Duration) (base.ClusterID, er
 // noteReceived runs after each read from the connection, and applies backpressure to a client that does
 // not read its responses.
 func (s *session) noteReceived() {
-	writtenSize, now := s.writer.waitForBacklog(maxUnreservedBacklog), time.Now()
+	writtenSize, now := s.writer.waitForBacklog(maxUnreservedBacklog, s.detachReader), time.Now()
 	if writtenSize != s.lastWrittenSize {
 		s.lastWrittenSize, s.silentSince = writtenSize, now
 	} else if now.Sub(s.silentSince) > unaskedPongInterval {
@@ -124,10 +142,11 @@ func (s *session) readFrame() error {
 		defer s.server.memory.Release(int64(header.payloadSize))
 	}
 	payload, err := s.reader.readPayload(header.payloadSize)
-	if err == nil {
-		s.addRequest(header, payload)
+	if err != nil {
+		return err
 	}
-	return err
+	s.addRequest(header, payload)
+	return s.updateDeferral(header.kind == kindQuery)
 }
 
 func (s *session) addRequest(header frameHeader, payload []byte) {

@@ -94,6 +94,7 @@ func (s *session) readStateReport(header frameHeader) error {
 	}
 	isDuplicate := !s.canWrite // Every other node would discard the report too.
 	if store, isStore := s.server.backend.(StateReportStore); isStore && s.canWrite {
+		s.detachReader()
 		ctx, cancel := context.WithTimeout(context.Background(), s.server.transferTimeout)
 		defer cancel()
 		if err := store.StoreStateReport(ctx, report); err != nil {

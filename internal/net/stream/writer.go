@@ -3,6 +3,7 @@ package stream
 import (
 	"net"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,6 +16,8 @@ const (
 	maxPooledBufferSize    = 2 << 20
 	// smallBatchSize is the size below which the cost of a write is mostly that of its system call.
 	smallBatchSize = 8 << 10
+	// maxChunkSize bounds the copy of a batch that a PolledSocket holds.
+	maxChunkSize = 64 << 10
 )
 
 // outputBuffers lends a buffer for one write, so an idle connection holds none and a busy one allocates none.
@@ -38,12 +41,47 @@ type frameWriter struct {
 	// memory is the source of the bytes reserved for buffer and for the running write.
 	memory                              *semaphore.Weighted
 	bufferReservation, writeReservation int64
+
+	// polled and flushInline, which is writeInline bound once, are set by enableInlineWrites.
+	polled      PolledConnection
+	flushInline func()
+	// isFlushScheduled is set while the event loop is responsible for buffer.
+	isFlushScheduled bool
 }
 
 func newFrameWriter(memory *semaphore.Weighted) *frameWriter {
 	writer := &frameWriter{memory: memory}
 	writer.changed.L = &writer.mutex
 	return writer
+}
+
+// enableInlineWrites lets the event loop write the small batches that are queued during its iterations, which saves
+// waking the writer's goroutine.
+func (w *frameWriter) enableInlineWrites(polled PolledConnection) {
+	w.polled, w.flushInline = polled, w.writeInline
+}
+
+// writeInline leaves a large batch, or one for a client that is behind, to the writer's goroutine.
+func (w *frameWriter) writeInline() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.isFlushScheduled = false
+	switch {
+	case len(w.buffer) == 0:
+	case len(w.buffer) > smallBatchSize || w.queuedSize > w.writtenSize || w.polled.Socket.GetBacklogSize() > 0:
+		w.changed.Broadcast()
+	default:
+		if _, err := w.polled.Write(w.buffer); err != nil {
+			w.closed = true
+			w.changed.Broadcast()
+		}
+		w.queuedSize += int64(len(w.buffer))
+		w.writtenSize = w.queuedSize
+		w.releaseMemory(&w.bufferReservation)
+		*w.pooled = w.buffer
+		outputBuffers.Put(w.pooled)
+		w.buffer, w.pooled = nil, nil
+	}
 }
 
 func (w *frameWriter) lockBuffer() {
@@ -58,8 +96,12 @@ func (w *frameWriter) unlockAndSend() {
 	if w.closed {
 		w.buffer = nil
 	}
+	isScheduled := w.flushInline != nil && !w.closed && (w.isFlushScheduled || w.polled.Socket.ScheduleFlush(w.flushInline))
+	w.isFlushScheduled = isScheduled
 	w.mutex.Unlock()
-	w.changed.Broadcast()
+	if !isScheduled {
+		w.changed.Broadcast()
+	}
 }
 
 // sendEmptyFrame queues a frame with no payload.
@@ -72,11 +114,18 @@ func (w *frameWriter) sendEmptyFrame(kind frameKind, tag uint64) {
 // getBacklog returns the number of unwritten bytes. The caller holds mutex.
 func (w *frameWriter) getBacklog() int64 { return w.queuedSize + int64(len(w.buffer)) - w.writtenSize }
 
-// waitForBacklog blocks until at most limit unreserved bytes are unwritten, and returns writtenSize.
-func (w *frameWriter) waitForBacklog(limit int64) int64 {
+// waitForBacklog blocks until at most limit unreserved bytes are unwritten, and returns writtenSize. It calls
+// beforeWait, without the mutex, if it has to block.
+func (w *frameWriter) waitForBacklog(limit int64, beforeWait func()) int64 {
+	isAboveLimit := func() bool { return !w.closed && w.getBacklog()-w.bufferReservation-w.writeReservation > limit }
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	for !w.closed && w.getBacklog()-w.bufferReservation-w.writeReservation > limit {
+	if isAboveLimit() {
+		w.mutex.Unlock()
+		beforeWait()
+		w.mutex.Lock()
+	}
+	for isAboveLimit() {
 		w.changed.Wait()
 	}
 	return w.writtenSize
@@ -118,13 +167,30 @@ func (w *frameWriter) writeFrames(connection net.Conn, transferTimeout time.Dura
 			deadline = time.Now().Add(transferTimeout)
 			_ = connection.SetWriteDeadline(deadline)
 		}
-		if _, err := connection.Write(*batch); err != nil {
+		if w.writeBatch(connection, *batch, deadline) != nil {
 			return
 		}
 		if cap(*batch) <= maxPooledBufferSize {
 			outputBuffers.Put(batch)
 		}
 	}
+}
+
+// writeBatch returns once the kernel has taken batch.
+func (w *frameWriter) writeBatch(connection net.Conn, batch []byte, deadline time.Time) error {
+	if w.polled.Socket == nil {
+		_, err := connection.Write(batch)
+		return err
+	}
+	for chunk := range slices.Chunk(batch, maxChunkSize) {
+		if _, err := connection.Write(chunk); err != nil {
+			return err
+		}
+		if err := w.polled.Socket.WaitForDrain(deadline); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // takeBatch accounts for the previous write and waits for the next batch, which is nil after close.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/net/dial"
+	"github.com/puvela/twinkv/internal/net/poller"
 )
 
 const (
@@ -30,7 +31,7 @@ var maxBacklogSizes = [env.LaneCount]int{env.LaneControl: 8 << 20, env.LaneForeg
 
 // connection is an established peer connection. It carries frames in both directions.
 type connection struct {
-	socket *socket
+	socket *poller.Socket
 	// stream is socket, or TLS over it.
 	stream net.Conn
 	// isPreferred marks a connection that the node with the lower ID dialed.
@@ -64,7 +65,7 @@ func (c *channel) sendFrame(frame []byte) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.isUsableLocked() {
-		if c.current.socket.getBacklogSize() >= maxBacklogSizes[c.lane] {
+		if c.current.socket.GetBacklogSize() >= maxBacklogSizes[c.lane] {
 			return false
 		}
 		// The length shares a TLS record with the start of the frame. The rest needs no copy.
@@ -88,12 +89,12 @@ func (c *channel) sendFrame(frame []byte) bool {
 // writeLocked writes encoded frames, in two parts, to the current connection, and closes it if that fails.
 func (c *channel) writeLocked(head, tail []byte) bool {
 	c.needsCheck = true
-	c.current.socket.cork()
+	c.current.socket.Cork()
 	_, err := c.current.stream.Write(head)
 	if err == nil && len(tail) > 0 {
 		_, err = c.current.stream.Write(tail)
 	}
-	if errors.Join(err, c.current.socket.uncork()) == nil {
+	if errors.Join(err, c.current.socket.Uncork()) == nil {
 		return true
 	}
 	_ = c.current.socket.Close()
@@ -127,7 +128,7 @@ func (c *channel) checkProgress(now time.Time) {
 	if !c.needsCheck {
 		return
 	}
-	state := readSocketState(c.current.socket.raw)
+	state := readSocketState(c.current.socket)
 	c.needsCheck = !state.isIdle
 	if state.isStalled {
 		c.isStalled = true
@@ -135,6 +136,24 @@ func (c *channel) checkProgress(now time.Time) {
 	} else if c.isStalled {
 		c.resumeLocked()
 	}
+}
+
+// socketState is what the kernel knows about the sending half of a connection.
+type socketState struct {
+	// isStalled means that a retransmission timeout or a window probe has had no answer yet. A
+	// receiver that is only slow or paused still acknowledges both.
+	isStalled bool
+	// isIdle means that everything written has been acknowledged.
+	isIdle bool
+}
+
+func readSocketState(socket *poller.Socket) (state socketState) {
+	// It fails only on a closed connection, whose reader has already noticed.
+	if info, err := socket.GetTCPInfo(); err == nil {
+		state.isIdle = info.Unacked == 0 && info.Notsent_bytes == 0
+		state.isStalled = !state.isIdle && (info.Retransmits > 0 || info.Probes > 1)
+	}
+	return state
 }
 
 // adoptConnection makes candidate the current connection, unless it lost a simultaneous dial. Both
@@ -147,8 +166,7 @@ func (c *channel) adoptConnection(candidate *connection) {
 	case previous == nil:
 	case c.isStalled:
 		// A reset discards the unacknowledged bytes, which would otherwise arrive seconds late.
-		_ = previous.socket.SetLinger(0)
-		_ = previous.socket.Close()
+		previous.socket.Reset()
 	case previous.isPreferred && !candidate.isPreferred && candidate.establishedAt.Sub(previous.establishedAt) < collisionWindow:
 		candidate.retire()
 		return
@@ -161,7 +179,7 @@ func (c *channel) adoptConnection(candidate *connection) {
 
 // retire ends the sending half. Frames in flight in either direction are still delivered.
 func (c *connection) retire() {
-	c.socket.closeWriteAfterDrain()
+	c.socket.CloseWriteAfterDrain()
 	_ = c.socket.SetDeadline(time.Now().Add(retireTimeout))
 }
 

@@ -9,12 +9,15 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/net/poller/pollertest"
 )
 
 func TestSecondProcessIsRefusedWhileFirstRuns(t *testing.T) {
 	startProcess := func(id base.NodeID) (*Transport, topology.Node) {
 		node := topology.Node{ID: id, Addresses: topology.Addresses{Peer: "127.0.0.1:0"}}
-		process, err := Listen(Options{Self: node, Receive: func(env.Lane, []byte) {}})
+		process, err := Listen(Options{
+			Self: node, Poller: pollertest.Start(t), Receive: func(env.Lane, []byte) {}, WaitForCapacity: func(env.Lane) {},
+		})
 		require.NoError(t, err)
 		t.Cleanup(process.Close)
 		node.Addresses.Peer = process.GetAddress()

@@ -14,6 +14,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/net/connlimit"
 	"github.com/puvela/twinkv/internal/net/dial"
+	"github.com/puvela/twinkv/internal/net/poller"
 	"github.com/puvela/twinkv/internal/net/security"
 )
 
@@ -79,11 +80,9 @@ func (t *Transport) dialNode(ctx context.Context, node *topology.Node, lane env.
 		return nil, err
 	}
 	preface := t.makePreface(node, lane)
-	established := &connection{stream: conn, isPreferred: preface.From < preface.To}
+	established := &connection{socket: t.options.Poller.NewSocket(conn), stream: conn, isPreferred: preface.From < preface.To}
 	err = dial.RunHandshake(ctx, conn, timeout, func() (err error) {
-		if established.socket, err = newSocket(conn); err == nil {
-			established.stream, err = dial.RequestConnection(established.socket, preface, t.options.Credentials.GetConfigSource(), node.Addresses.Peer)
-		}
+		established.stream, err = dial.RequestConnection(established.socket, preface, t.options.Credentials.GetConfigSource(), node.Addresses.Peer)
 		if err == nil {
 			err = t.presentAddress(established.stream)
 		}
@@ -106,17 +105,15 @@ func (t *Transport) dialNode(ctx context.Context, node *topology.Node, lane env.
 func (t *Transport) acceptPeers() {
 	handshakes := connlimit.New(fdlimit.GetQuotas().PeerHandshakeCount)
 	acceptConnections(t.listener, func(conn *net.TCPConn) {
-		accepted, err := newSocket(conn)
-		if err != nil {
-			_ = conn.Close()
-		} else if admitted, err := handshakes.AdmitConnection(t.ctx, accepted); err == nil {
+		accepted := t.options.Poller.NewSocket(conn)
+		if admitted, err := handshakes.AdmitConnection(t.ctx, accepted); err == nil {
 			t.startGoroutine(func() { t.acceptPeer(accepted, admitted) })
 		}
 	})
 }
 
 // acceptPeer runs the handshake on conn, which wraps accepted, and then serves the connection.
-func (t *Transport) acceptPeer(accepted *socket, conn *connlimit.Conn) {
+func (t *Transport) acceptPeer(accepted *poller.Socket, conn *connlimit.Conn) {
 	var preface dial.Preface
 	established := &connection{socket: accepted, stream: conn}
 	err := dial.RunHandshake(t.ctx, conn, dial.HandshakeTimeout, func() (err error) {

@@ -8,7 +8,9 @@ import (
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/net/connlimit"
 	"github.com/puvela/twinkv/internal/net/dial"
+	"github.com/puvela/twinkv/internal/net/poller"
 	"github.com/puvela/twinkv/internal/net/security"
+	"github.com/puvela/twinkv/internal/net/stream"
 )
 
 type streamListener struct {
@@ -22,8 +24,11 @@ type streamListener struct {
 
 // ListenStream listens at the stream address of self. Accept returns only connections whose
 // handshake has succeeded, so a slow client delays no other. With credentials, each has at least the
-// read role. Each connection counts towards limiter from before its handshake.
-func ListenStream(self topology.Node, credentials *security.Credentials, limiter *connlimit.Limiter) (net.Listener, error) {
+// read role. Each connection counts towards limiter from before its handshake, and is a stream.PolledConnection
+// of sockets.
+func ListenStream(
+	self topology.Node, credentials *security.Credentials, limiter *connlimit.Limiter, sockets *poller.Poller,
+) (net.Listener, error) {
 	listener, err := listenTCP(self.Addresses.Stream)
 	if err != nil {
 		return nil, fmt.Errorf("listen on stream_address: %w", err)
@@ -31,30 +36,29 @@ func ListenStream(self topology.Node, credentials *security.Credentials, limiter
 	l := &streamListener{Listener: listener, self: self, credentials: credentials, accepted: make(chan net.Conn)}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	go acceptConnections(listener, func(conn *net.TCPConn) {
-		blocking, err := dial.NewSocket(conn)
-		if err != nil {
-			_ = conn.Close()
-		} else if admitted, err := limiter.AdmitConnection(l.ctx, blocking); err == nil {
-			go l.acceptClient(admitted)
+		socket := sockets.NewSocket(conn)
+		if admitted, err := limiter.AdmitConnection(l.ctx, socket); err == nil {
+			go l.acceptClient(socket, admitted)
 		}
 	})
 	return l, nil
 }
 
-func (l *streamListener) acceptClient(conn net.Conn) {
-	stream := conn
+// acceptClient runs the handshake on conn, which wraps socket.
+func (l *streamListener) acceptClient(socket *poller.Socket, conn net.Conn) {
+	established := conn
 	err := dial.RunHandshake(l.ctx, conn, dial.HandshakeTimeout, func() (err error) {
-		stream, _, err = answerConnection(conn, l.credentials, security.RoleRead, l.checkPreface)
+		established, _, err = answerConnection(conn, l.credentials, security.RoleRead, l.checkPreface)
 		return err
 	})
 	if err == nil {
 		select {
-		case l.accepted <- stream:
+		case l.accepted <- stream.PolledConnection{Conn: established, Socket: socket}:
 			return
 		case <-l.ctx.Done():
 		}
 	}
-	_ = stream.Close()
+	_ = established.Close()
 }
 
 func (l *streamListener) checkPreface(preface dial.Preface) error {

@@ -24,6 +24,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/wire"
 	"github.com/puvela/twinkv/internal/net/dial"
+	"github.com/puvela/twinkv/internal/net/poller"
 	"github.com/puvela/twinkv/internal/net/security"
 	"github.com/puvela/twinkv/internal/periodic"
 )
@@ -43,9 +44,13 @@ type Options struct {
 	FileNodes []topology.Node
 	// Credentials, if set, make every connection use mutual TLS and require the node role.
 	Credentials *security.Credentials
-	// Receive is called from one goroutine per connection and owns frame. While it blocks, that
-	// connection is not read. Close waits for it to return.
+	// Poller serves the established connections.
+	Poller *poller.Poller
+	// Receive owns frame. It may run on the event loop or on any other goroutine, and must not block.
 	Receive func(lane env.Lane, frame []byte)
+	// WaitForCapacity precedes each Receive off the event loop, which reads only small amounts. While it blocks, that
+	// connection is not read. Close waits for it to return.
+	WaitForCapacity func(lane env.Lane)
 	// OnRefusal, if set, is called when a dial finds no process at a peer's address. It must not block.
 	OnRefusal func(from base.NodeID)
 	Logger    *slog.Logger
@@ -193,9 +198,18 @@ func (t *Transport) checkChannels() {
 // serveConnection delivers the frames of established until it ends.
 func (t *Transport) serveConnection(c *channel, established *connection) {
 	defer context.AfterFunc(t.ctx, func() { _ = established.socket.Close() })()
-	t.counters[c.lane].connections.Add(1)
-	c.adoptConnection(established)
-	err := readFrames(established.stream, func(frame []byte) { t.options.Receive(c.lane, frame) })
+	deliverFrame := func(frame []byte) {
+		if established.socket.IsReaderDetached() {
+			t.options.WaitForCapacity(c.lane)
+		}
+		t.options.Receive(c.lane, frame)
+	}
+	err := established.socket.Attach()
+	if err == nil {
+		t.counters[c.lane].connections.Add(1)
+		c.adoptConnection(established)
+		established.socket.RunReader(func() { err = readFrames(established.stream, deliverFrame) })
+	}
 	c.releaseConnection(established)
 	t.options.Logger.Debug("peer connection ended", "peer_id", c.peer.id, "lane", c.lane, "error", err)
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/wire"
 	"github.com/puvela/twinkv/internal/net/connlimit"
 	"github.com/puvela/twinkv/internal/net/dial"
+	"github.com/puvela/twinkv/internal/net/poller/pollertest"
 )
 
 const testTimeout = 20 * time.Second
@@ -27,7 +28,7 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 type testPeer struct {
 	*Transport
 	node topology.Node
-	// frames is unbuffered, so a test that does not receive applies backpressure.
+	// A test that does not receive from frames applies backpressure.
 	frames [env.LaneCount]chan []byte
 	stop   func()
 }
@@ -35,15 +36,16 @@ type testPeer struct {
 func startPeer(tb testing.TB, id base.NodeID, adjust ...func(*Options)) *testPeer {
 	p := &testPeer{}
 	for lane := range p.frames {
-		p.frames[lane] = make(chan []byte)
+		p.frames[lane] = make(chan []byte, 1<<10)
 	}
 	ctx, cancel := context.WithCancel(tb.Context())
 	options := Options{
 		Self: topology.Node{ID: id, Addresses: topology.Addresses{Peer: "127.0.0.1:0"}}, ClusterName: "test",
-		Receive: func(lane env.Lane, frame []byte) {
-			select {
-			case p.frames[lane] <- frame:
-			case <-ctx.Done():
+		Poller:  pollertest.Start(tb),
+		Receive: func(lane env.Lane, frame []byte) { p.frames[lane] <- frame },
+		WaitForCapacity: func(lane env.Lane) {
+			for len(p.frames[lane]) > 0 && ctx.Err() == nil {
+				time.Sleep(time.Millisecond)
 			}
 		},
 	}
@@ -191,7 +193,7 @@ func TestCrossSiteAddressIsUsedOnlyAcrossSites(t *testing.T) {
 func TestHandshakeRefusalsNameTheCause(t *testing.T) {
 	first, second := startPair(t)
 	foreign := startPeer(t, 3, func(options *Options) { options.ClusterName = "other" })
-	listener, err := ListenStream(topology.Node{ID: 4, Addresses: topology.Addresses{Stream: "127.0.0.1:0"}}, nil, connlimit.New(16))
+	listener, err := ListenStream(topology.Node{ID: 4, Addresses: topology.Addresses{Stream: "127.0.0.1:0"}}, nil, connlimit.New(16), pollertest.Start(t))
 	require.NoError(t, err)
 	defer listener.Close()
 	for expected, node := range map[string]topology.Node{
@@ -223,7 +225,7 @@ func TestAbandonedHandshakeKeepsTheWorkingConnection(t *testing.T) {
 
 func TestSilentStreamClientDelaysNoOther(t *testing.T) {
 	node := topology.Node{ID: 1, Addresses: topology.Addresses{Stream: "127.0.0.1:0"}}
-	listener, err := ListenStream(node, nil, connlimit.New(16))
+	listener, err := ListenStream(node, nil, connlimit.New(16), pollertest.Start(t))
 	require.NoError(t, err)
 	defer listener.Close()
 	node.Addresses.Stream = listener.Addr().String()

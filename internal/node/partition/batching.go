@@ -29,19 +29,32 @@ const (
 	urgencyLazy
 )
 
+// proposalRound is the latest round of proposals.
+type proposalRound struct {
+	startAt env.Instant
+	// isPending is set until the round's frames are sent.
+	isPending bool
+}
+
 // getDeadline returns when output is due.
 func (p *Partition) getDeadline(u urgency) env.Instant {
 	switch u {
 	case urgencyRound:
-		if p.roundAt < p.now {
-			p.roundAt = max(p.now, p.roundAt.Add(min(roundSyncFactor*p.log.GetSyncLatency(), maxRoundInterval)))
-		}
-		return p.roundAt
+		p.round.startAt, p.round.isPending = p.GetNextRound(), true
+		return p.round.startAt
 	case urgencyLazy:
 		return p.now.Add(lazyDelay)
 	default:
 		return p.now
 	}
+}
+
+// GetNextRound returns when an entry that is proposed now is sent and synced.
+func (p *Partition) GetNextRound() env.Instant {
+	if p.round.isPending || p.round.startAt == p.now {
+		return p.round.startAt
+	}
+	return max(p.now, p.round.startAt.Add(min(roundSyncFactor*p.log.GetSyncLatency(), maxRoundInterval)))
 }
 
 func makeUrgency(isLazy bool) urgency {

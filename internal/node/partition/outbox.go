@@ -106,6 +106,7 @@ func (p *Partition) sendRemovalItem(to base.NodeID, kind itemKind, shard base.Sh
 
 // SendFrames sends the frames that are due, and returns when the next one is.
 func (p *Partition) SendFrames() env.Instant {
+	p.round.isPending = p.round.isPending && p.round.startAt > p.now
 	deadline := env.Never
 	for _, remote := range p.peers {
 		if remote.deadline <= p.now {

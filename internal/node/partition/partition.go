@@ -36,8 +36,7 @@ type Partition struct {
 	proposalTime  uint32
 	proposalStamp command.Stamp
 	proposalClock proposalClock
-	// roundAt is when the latest round of proposals starts.
-	roundAt env.Instant
+	round         proposalRound
 
 	replicaTable
 	stripeTable

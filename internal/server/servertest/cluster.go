@@ -19,6 +19,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/net/poller/pollertest"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/server"
 	"github.com/puvela/twinkv/internal/storage/engine"
@@ -86,7 +87,7 @@ func Start(t Scope) *Cluster {
 		const anyPort = "127.0.0.1:0"
 		self := topology.Node{ID: id, Name: fmt.Sprint("node-", id), Role: topology.RoleStorage, Site: base.SiteID((id - 1) / 2),
 			Addresses: topology.Addresses{Stream: anyPort, GRPC: anyPort, HTTP: anyPort}}
-		started, err := server.Start(server.Options{Self: self, Backend: node, Logger: slog.New(slog.DiscardHandler)})
+		started, err := server.Start(server.Options{Self: self, Backend: node, Poller: pollertest.Start(t), Logger: slog.New(slog.DiscardHandler)})
 		require.NoError(t, err)
 		t.Cleanup(started.Close)
 		node.Addresses = started.GetAddresses()

@@ -196,7 +196,9 @@ func TestStoreFixturesHoldEveryKey(t *testing.T) {
 		database, err := statedir.OpenEngine(storePath, log, engine.Options{})
 		require.NoError(t, err)
 		defer database.Close()
-		machine, err := node.Open(loop.New(t.Context(), &lastFrameNetwork{}), log, database,
+		machineLoop, err := loop.New(t.Context(), &lastFrameNetwork{})
+		require.NoError(t, err)
+		machine, err := node.Open(machineLoop, log, database,
 			node.Options{Options: agent.Options{Self: topology.Node{ID: report.NodeID}}})
 		require.NoError(t, err)
 		defer machine.Close()
@@ -209,7 +211,9 @@ func TestStoreFixturesHoldEveryKey(t *testing.T) {
 func TestControllerFixturesHoldClusterState(t *testing.T) {
 	runFixtures(t, "controller", func(t *testing.T, path string) {
 		network := &lastFrameNetwork{}
-		machine, err := controller.New(loop.New(t.Context(), network), openLogDirectory(t, path), controller.Options{
+		machineLoop, err := loop.New(t.Context(), network)
+		require.NoError(t, err)
+		machine, err := controller.New(machineLoop, openLogDirectory(t, path), controller.Options{
 			Self: topology.Node{ID: fixtureControllerID}, Logger: slog.New(slog.DiscardHandler),
 		})
 		require.NoError(t, err)
