@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/env"
@@ -9,11 +10,12 @@ import (
 const (
 	// lazyDelay is how long work that no client waits for is held, so that it joins a larger batch.
 	lazyDelay = 40 * time.Millisecond
-	// A round of proposals starts at most once in roundSyncFactor times the duration of a sync, and at
-	// least once in maxRoundInterval. Syncing back to back would saturate the disk, and make every sync
-	// slower by more than the wait that it saves.
+	// Rounds of proposals are at least roundSyncFactor syncs apart, and at most maxRoundInterval. Syncing back to
+	// back would saturate the disk, and make every sync slower by more than the wait that it saves.
 	roundSyncFactor  = 3
 	maxRoundInterval = 5 * time.Millisecond
+	// With a fast disk, rounds are still a round trip apart, up to maxRoundTripInterval.
+	maxRoundTripInterval = 2 * time.Millisecond
 )
 
 // urgency says how long an output may wait for others to share its frame, sync or apply task.
@@ -34,6 +36,33 @@ type proposalRound struct {
 	startAt env.Instant
 	// isPending is set until the round's frames are sent.
 	isPending bool
+	// frameCount is the number of peers that the last sent round had urgent entries for. roundTrip is their shortest.
+	frameCount int
+	roundTrip  time.Duration
+}
+
+// finishRound records the peers of a round whose frames are due.
+func (p *Partition) finishRound() {
+	round := &p.round
+	if !round.isPending || round.startAt > p.now {
+		return
+	}
+	*round = proposalRound{startAt: round.startAt}
+	for _, remote := range p.peers {
+		if remote.isInRound {
+			remote.isInRound = false
+			round.frameCount++
+			round.roundTrip = min(cmp.Or(round.roundTrip, remote.RoundTrip), remote.RoundTrip)
+		}
+	}
+}
+
+// getRoundInterval returns the least time from the last round to the next. Each frame costs two packets, a sync and three
+// wake-ups, so the interval is proportional to their number: outside sync mode, the voters that a commit waits for are on
+// several nodes. A client that waits for each write needs more than a round trip, so that term never delays it.
+func (p *Partition) getRoundInterval() time.Duration {
+	frameInterval := max(roundSyncFactor*p.log.GetSyncLatency(), min(p.round.roundTrip, maxRoundTripInterval))
+	return min(frameInterval*time.Duration(max(p.round.frameCount, 1)), maxRoundInterval)
 }
 
 // getDeadline returns when output is due.
@@ -54,7 +83,7 @@ func (p *Partition) GetNextRound() env.Instant {
 	if p.round.isPending || p.round.startAt == p.now {
 		return p.round.startAt
 	}
-	return max(p.now, p.round.startAt.Add(min(roundSyncFactor*p.log.GetSyncLatency(), maxRoundInterval)))
+	return max(p.now, p.round.startAt.Add(p.getRoundInterval()))
 }
 
 func makeUrgency(isLazy bool) urgency {

@@ -74,6 +74,7 @@ func (p *Partition) prepareOutbox(to base.NodeID, u urgency) *peer {
 		remote.outbox = append(remote.outbox, make([]byte, wire.HeaderSize+1)...)
 	}
 	remote.deadline, remote.isUrgent = min(remote.deadline, p.getDeadline(u)), remote.isUrgent || u != urgencyLazy
+	remote.isInRound = remote.isInRound || u == urgencyRound
 	return remote
 }
 
@@ -106,7 +107,7 @@ func (p *Partition) sendRemovalItem(to base.NodeID, kind itemKind, shard base.Sh
 
 // SendFrames sends the frames that are due, and returns when the next one is.
 func (p *Partition) SendFrames() env.Instant {
-	p.round.isPending = p.round.isPending && p.round.startAt > p.now
+	p.finishRound()
 	deadline := env.Never
 	for _, remote := range p.peers {
 		if remote.deadline <= p.now {

@@ -3,6 +3,7 @@ package partition
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
@@ -23,6 +24,8 @@ type PeerState struct {
 	EvidenceStore base.StoreID
 	// EchoedAt is when this process sent the latest heartbeat that the peer has echoed, or zero.
 	EchoedAt env.Instant
+	// RoundTrip is that of the heartbeats, smoothed.
+	RoundTrip time.Duration
 	// EarliestSuspicion is the instant after which other nodes may suspect the peer.
 	EarliestSuspicion env.Instant
 	// SteadyPeers are the nodes of its opposite site that the peer is in contact with.
@@ -47,6 +50,8 @@ type peer struct {
 	deadline env.Instant
 	// isUrgent is set if a client waits for an item of outbox.
 	isUrgent bool
+	// isInRound is set if the pending proposalRound has an item for the peer.
+	isInRound bool
 	// hasWrites is set if an item of outbox has an entry of kind raft.EntryNormal.
 	hasWrites bool
 }
