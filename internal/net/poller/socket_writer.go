@@ -11,11 +11,11 @@ import (
 
 const (
 	// maxRetainedBufferSize bounds the capacity that an idle Socket keeps.
-	maxRetainedBufferSize = 4 << 10
+	maxRetainedBufferSize = 512 << 10
 	maxPooledBufferSize   = 4 << 20
 )
 
-// backlogBuffers has the drained buffers that exceed maxRetainedBufferSize.
+// backlogBuffers has the buffers that were drained, up to maxPooledBufferSize each.
 var backlogBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // socketWriter is the sending half of a Socket. A small write goes to the kernel inline; only what the kernel does not
@@ -51,11 +51,17 @@ func (s *Socket) Write(data []byte) (int, error) {
 	w := &s.writer
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.err == nil {
-		if len(w.pending)+len(data) > maxRetainedBufferSize && cap(w.pending) <= maxRetainedBufferSize {
-			w.pending = append(*backlogBuffers.Get().(*[]byte), w.pending...)
+	unsent := data
+	if w.err == nil && !w.isCorked && w.drainingSize == 0 && len(data) > 0 && len(data) <= maxInlineSize {
+		var sentSize int
+		sentSize, w.err = s.sendAvailable(data)
+		unsent = data[sentSize:]
+	}
+	if w.err == nil && len(unsent) > 0 {
+		if w.pending == nil {
+			w.pending = *backlogBuffers.Get().(*[]byte)
 		}
-		w.pending = append(w.pending, data...)
+		w.pending = append(w.pending, unsent...)
 		s.flushLocked()
 	}
 	if w.err != nil {
@@ -90,22 +96,13 @@ func (s *Socket) flushLocked() {
 		sentSize, w.err = s.sendAvailable(w.pending)
 	}
 	if w.err != nil || sentSize == len(w.pending) {
-		w.pending = recycleBuffer(w.pending)
+		if w.pending = w.pending[:0]; cap(w.pending) > maxRetainedBufferSize {
+			w.pending = nil
+		}
 		return
 	}
 	go s.drainBacklog(w.pending, sentSize)
 	w.pending, w.drainingSize, w.drained = nil, len(w.pending)-sentSize, make(chan struct{})
-}
-
-// recycleBuffer returns buffer emptied if it is small, and otherwise nil.
-func recycleBuffer(buffer []byte) []byte {
-	if cap(buffer) <= maxRetainedBufferSize {
-		return buffer[:0]
-	}
-	if cap(buffer) <= maxPooledBufferSize {
-		backlogBuffers.Put(new(buffer[:0]))
-	}
-	return nil
 }
 
 // sendAvailable returns the number of bytes of data that the kernel has room for.
@@ -138,7 +135,9 @@ func (s *Socket) sendAll(data []byte) error {
 func (s *Socket) drainBacklog(backlog []byte, start int) {
 	for w := &s.writer; len(backlog) > 0; start = 0 {
 		err := s.sendAll(backlog[start:])
-		recycleBuffer(backlog)
+		if cap(backlog) <= maxPooledBufferSize {
+			backlogBuffers.Put(new(backlog[:0]))
+		}
 		w.mutex.Lock()
 		if err != nil {
 			w.err, w.pending = err, nil
