@@ -45,7 +45,7 @@ type frameWriter struct {
 	// polled and flushInline, which is writeInline bound once, are set by enableInlineWrites.
 	polled      PolledConnection
 	flushInline func()
-	// isFlushScheduled is set while the event loop is responsible for buffer.
+	// isFlushScheduled is set while the event loop has a call of flushInline to make.
 	isFlushScheduled bool
 }
 
@@ -96,10 +96,13 @@ func (w *frameWriter) unlockAndSend() {
 	if w.closed {
 		w.buffer = nil
 	}
-	isScheduled := w.flushInline != nil && !w.closed && (w.isFlushScheduled || w.polled.Socket.ScheduleFlush(w.flushInline))
-	w.isFlushScheduled = isScheduled
+	isInline := w.flushInline != nil && !w.closed && len(w.buffer) <= smallBatchSize
+	if isInline && !w.isFlushScheduled {
+		isInline = w.polled.Socket.ScheduleFlush(w.flushInline)
+		w.isFlushScheduled = isInline
+	}
 	w.mutex.Unlock()
-	if !isScheduled {
+	if !isInline {
 		w.changed.Broadcast()
 	}
 }
