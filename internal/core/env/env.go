@@ -86,6 +86,17 @@ type Task interface {
 	Finish()
 }
 
+// InlineTask is a Task that seldom waits for the disk, and can be shorter than waking a worker. The Machine submits it
+// to a Queue without unfinished tasks, and adds no other until it has finished.
+type InlineTask interface {
+	Task
+	// IsSmall reports whether the driver may call RunInline instead of Run.
+	IsSmall() bool
+	// RunInline is Run, except that it starts on the Machine's thread, between two inputs. It calls beforeWait before
+	// anything that may wait for the disk or take long. That call returns on another thread.
+	RunInline(beforeWait func())
+}
+
 // Environment is everything that a Machine may use. Its methods never wait for I/O.
 type Environment interface {
 	// GetInstant reads the monotonic clock.

@@ -56,6 +56,7 @@ type Loop struct {
 	timerDeadline env.Instant
 	// roundAt is when the deferred sockets are read next.
 	roundAt env.Instant
+	inline  inlineState
 	queues  map[env.Queue]*mailbox[env.Task]
 
 	workers sync.WaitGroup
@@ -131,6 +132,7 @@ func (l *Loop) setMachine(machine env.Machine) {
 	l.machineMutex.Lock()
 	defer l.machineMutex.Unlock()
 	l.machine = machine
+	l.inline.stopRunners()
 }
 
 func (l *Loop) beginIteration() {
@@ -197,6 +199,12 @@ func (l *Loop) advanceMachine() {
 		return
 	}
 	deadline, nextRound := l.machine.Advance(), env.Instant(0)
+	if len(l.inline.dueTasks) > 0 {
+		l.poller.FlushSockets() // Responses that are ready do not wait for the tasks.
+		for limit := l.GetInstant().Add(maxInlineDuration); l.runInlineTasks(limit) && l.context.Err() == nil; {
+			deadline = l.machine.Advance()
+		}
+	}
 	if scheduler, isScheduler := l.machine.(env.RoundScheduler); isScheduler {
 		nextRound = scheduler.GetNextRound()
 	}
@@ -309,6 +317,14 @@ func (l *Loop) Stop(cause error) { l.stop(cause) }
 
 // SubmitTask implements env.Environment.
 func (l *Loop) SubmitTask(queue env.Queue, task env.Task) {
+	if inline, isInline := task.(env.InlineTask); isInline && inline.IsSmall() {
+		l.inline.dueTasks = append(l.inline.dueTasks, inlineSubmission{queue, inline})
+	} else {
+		l.queueTask(queue, task)
+	}
+}
+
+func (l *Loop) queueTask(queue env.Queue, task env.Task) {
 	tasks := l.queues[queue]
 	if tasks == nil {
 		tasks = l.newTaskQueue(queue)

@@ -128,11 +128,16 @@ func (p *Poller) BeginIteration() {
 	p.isIterating = true
 }
 
-// FinishIteration runs the functions of Socket.ScheduleFlush.
-func (p *Poller) FinishIteration() {
+// FlushSockets runs the functions of Socket.ScheduleFlush so far. Call it within an iteration.
+func (p *Poller) FlushSockets() { p.runFlushes(true) }
+
+// FinishIteration includes FlushSockets.
+func (p *Poller) FinishIteration() { p.runFlushes(false) }
+
+func (p *Poller) runFlushes(isIterating bool) {
 	p.mutex.Lock()
 	flushes := p.flushes
-	p.flushes, p.isIterating = p.spareFlushes, false
+	p.flushes, p.isIterating = p.spareFlushes, isIterating
 	p.mutex.Unlock()
 	for _, flush := range flushes {
 		flush()

@@ -20,6 +20,9 @@ const (
 	maxApplyBacklogSize = 64 << 20
 	// maxApplyBatchSize is the size after which a storage batch is committed. It fits in the processor's cache.
 	maxApplyBatchSize = 256 << 10
+	// A task of up to maxInlineEntryCount entries and maxInlineApplySize bytes is not worth waking a worker.
+	maxInlineEntryCount = 64
+	maxInlineApplySize  = 64 << 10
 	// updateSizeEstimate stands for the unknown size of an update operation.
 	updateSizeEstimate = 16 << 10
 )
@@ -203,6 +206,25 @@ func (p *Partition) SubmitApplyTasks() env.Instant {
 
 // Run implements env.Task.
 func (t *applyTask) Run() { t.err = t.runOperations() }
+
+// IsSmall implements env.InlineTask.
+func (t *applyTask) IsSmall() bool {
+	entryCount := 0
+	for i := range t.operations {
+		operation := &t.operations[i]
+		if entryCount += len(operation.entries); entryCount > maxInlineEntryCount || operation.update != nil || operation.run != nil {
+			return false
+		}
+	}
+	return t.size <= maxInlineApplySize && t.queue.queue != env.QueueLargeCommands
+}
+
+// RunInline implements env.InlineTask.
+func (t *applyTask) RunInline(beforeWait func()) {
+	t.queue.batch.SetWaitHook(beforeWait)
+	t.Run()
+	t.queue.batch.SetWaitHook(nil)
+}
 
 func (t *applyTask) runOperations() error {
 	batch, batchSize, prefetchedCount := t.queue.batch, 0, 0

@@ -8,6 +8,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/protocol/overload"
+	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
 
@@ -18,6 +19,8 @@ const (
 	// thread, where writes wait for them.
 	maxTaskReadCount = 128
 	maxTaskReadSize  = 256 << 10
+	// maxInlineGetCount is the number of gets that is not worth waking a worker.
+	maxInlineGetCount = 32
 	// largePageSize is the size from which the cost of a read depends on its data.
 	largePageSize = 64 << 10
 	// costlyRestFactor limits large pages to an eighth of one worker's time while the partition serves writes.
@@ -197,11 +200,24 @@ func (t *readTask) expireReads() {
 
 // Run implements env.Task.
 func (t *readTask) Run() {
-	t.finishedCount, t.size = 0, 0
 	session := t.partition.store.OpenReadSession()
+	t.runQueries(session)
+	t.err = errors.Join(t.err, session.Close())
+}
+
+// IsSmall implements env.InlineTask.
+func (t *readTask) IsSmall() bool { return !t.isCostly && len(t.reads) <= maxInlineGetCount }
+
+// RunInline implements env.InlineTask.
+func (t *readTask) RunInline(beforeWait func()) {
+	t.runQueries(t.partition.store.NewHookedReader(beforeWait))
+}
+
+func (t *readTask) runQueries(reader engine.Reader) {
+	t.finishedCount, t.size = 0, 0
 	for ; t.finishedCount < len(t.reads) && t.size < maxTaskReadSize && t.err == nil; t.finishedCount++ {
 		read := t.reads[t.finishedCount]
-		read.page, t.err = t.partition.store.QueryThrough(session, read.replica.shard, &read.query)
+		read.page, t.err = t.partition.store.QueryThrough(reader, read.replica.shard, &read.query)
 		// A shard is missing only if its leadership has ended since the read was queued.
 		if errors.Is(t.err, kv.ErrCorrupt) || errors.Is(t.err, kv.ErrShardNotFound) {
 			read.isDamaged, t.err = true, nil
@@ -211,7 +227,6 @@ func (t *readTask) Run() {
 		}
 		t.size += read.pageSize
 	}
-	t.err = errors.Join(t.err, session.Close())
 }
 
 // Finish implements env.Task.

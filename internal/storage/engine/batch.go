@@ -17,8 +17,9 @@ type DeferredRecord interface {
 // batch implements WriteBatch.
 type batch struct {
 	ChangeList
-	database *database
-	deferred []DeferredRecord
+	database   *database
+	deferred   []DeferredRecord
+	beforeWait WaitHook
 }
 
 func (d *database) NewWriteBatch() WriteBatch { return &batch{database: d} }
@@ -48,6 +49,8 @@ func (b *batch) DeleteRange(start, end []byte) {
 
 func (b *batch) DeferRecord(record DeferredRecord) { b.deferred = append(b.deferred, record) }
 
+func (b *batch) SetWaitHook(beforeWait WaitHook) { b.beforeWait = beforeWait }
+
 func (b *batch) Commit() error {
 	d := b.database
 	err := d.getFailure()
@@ -57,6 +60,7 @@ func (b *batch) Commit() error {
 	b.Reset()
 	b.deferred = b.deferred[:0]
 	if err == nil && !d.options.ReadOnly && d.buffer.isOverflowing() {
+		b.beforeWait.Call()
 		d.stallLog.Do(func() { d.options.Logger.Warn("storage engine stalls writes", "reason", "the write buffer is full") })
 		err = d.runFlushUntil(func() bool { return !d.buffer.isOverflowing() })
 	}

@@ -21,6 +21,16 @@ type Reader interface {
 	ScanRecords(start, end []byte, visit func(Cursor) bool) error
 }
 
+// WaitHook is called, with no lock held, before an operation that may wait for the disk or take long. It may be nil.
+type WaitHook func()
+
+// Call calls h unless it is nil.
+func (h WaitHook) Call() {
+	if h != nil {
+		h()
+	}
+}
+
 // Cursor is the position of a scan. It and its results are valid until the visit function returns.
 type Cursor interface {
 	GetKey() []byte
@@ -61,6 +71,8 @@ type WriteBatch interface {
 	GetSize() int
 	// DeferRecord makes a change of record part of the batch. Only DeleteRange may change its key in another way.
 	DeferRecord(record DeferredRecord)
+	// SetWaitHook applies to the later calls of Commit.
+	SetWaitHook(beforeWait WaitHook)
 	// Commit makes the changes visible atomically, but not durable, and empties the WriteBatch.
 	Commit() error
 }
@@ -76,6 +88,8 @@ type Engine interface {
 	// have. Sorted keys share the reads of their blocks.
 	CollectRecords(keys iter.Seq[[]byte], records *ChangeList)
 	NewWriteBatch() WriteBatch
+	// NewHookedReader returns a reader of the current state whose reads call beforeWait.
+	NewHookedReader(beforeWait WaitHook) Base
 	// OpenView returns a View in which only the keys of shard may be read. It may stay open for a long time.
 	OpenView(shard base.ShardID) View
 	// OpenReadSession returns a View of all shards, for one goroutine and a short time. Its gets may see later batches,

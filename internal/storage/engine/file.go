@@ -89,12 +89,14 @@ type fileReader struct {
 	prefetchSize int64
 	// loadedSize counts the bytes that were not cached.
 	loadedSize int
+	beforeWait WaitHook
 }
 
 func (r *fileReader) ReadAt(buffer []byte, offset int64) (int, error) {
 	if r.handle.ReadCached(buffer, offset) {
 		return len(buffer), nil
 	}
+	r.beforeWait.Call()
 	r.loadedSize += max(len(buffer), int(r.prefetchSize))
 	if r.prefetchSize > int64(len(buffer)) {
 		r.handle.Prefetch(offset-offset%r.prefetchSize, r.prefetchSize)

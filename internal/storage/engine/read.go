@@ -20,13 +20,45 @@ func takeReadBuffers() *readBuffers { return readBufferPool.Get().(*readBuffers)
 // returnBuffers keeps no data of a file, so which reads reach a file does not depend on the pool.
 func (b *readBuffers) returnBuffers() {
 	b.block.ForgetBlock()
+	b.block.file.beforeWait = nil
 	b.values.forgetFiles()
 	b.iterator.forgetSources()
 	b.cursor.extents, b.cursor.base = nil, nil
 	readBufferPool.Put(b)
 }
 
+// hookedReader implements Engine.NewHookedReader, and without a hook the reads of the Engine itself.
+type hookedReader struct {
+	*database
+	beforeWait WaitHook
+}
+
+func (d *database) NewHookedReader(beforeWait WaitHook) Base { return hookedReader{d, beforeWait} }
+
 func (d *database) Get(key, buffer []byte) ([]byte, bool, error) {
+	return hookedReader{database: d}.Get(key, buffer)
+}
+
+func (d *database) GetRecord(key, buffer []byte) (Record, error) {
+	return hookedReader{database: d}.GetRecord(key, buffer)
+}
+
+func (d *database) ReadValue(key []byte, record Record, buffer []byte) ([]byte, error) {
+	return hookedReader{database: d}.ReadValue(key, record, buffer)
+}
+
+func (d hookedReader) ScanRecords(start, end []byte, visit func(Cursor) bool) error {
+	d.beforeWait.Call()
+	return d.database.ScanRecords(start, end, visit)
+}
+
+func (d hookedReader) takeBuffers() *readBuffers {
+	buffers := takeReadBuffers()
+	buffers.block.file.beforeWait, buffers.values.file.beforeWait = d.beforeWait, d.beforeWait
+	return buffers
+}
+
+func (d hookedReader) Get(key, buffer []byte) ([]byte, bool, error) {
 	result, isChanged, rest := d.buffer.findRecord(key, buffer, true)
 	if rest != nil {
 		defer rest.releaseReader()
@@ -34,7 +66,7 @@ func (d *database) Get(key, buffer []byte) ([]byte, bool, error) {
 	return d.completeValue(rest, key, buffer, result[len(buffer):], isChanged)
 }
 
-func (d *database) GetRecord(key, buffer []byte) (Record, error) {
+func (d hookedReader) GetRecord(key, buffer []byte) (Record, error) {
 	// The flushed segment has bodies without their addresses. A copy of such a record would be written again.
 	record, isChanged, rest := d.buffer.findRecord(key, buffer[:0], false)
 	if rest != nil {
@@ -64,25 +96,25 @@ func (d *database) CollectRecords(keys iter.Seq[[]byte], records *ChangeList) {
 	}
 }
 
-func (d *database) ReadValue(key []byte, record Record, buffer []byte) ([]byte, error) {
+func (d hookedReader) ReadValue(key []byte, record Record, buffer []byte) ([]byte, error) {
 	current := d.buffer.acquireVersion()
 	defer current.releaseReader()
 	value, _, err := d.completeValue(current, key, buffer, record, true)
 	return value, err
 }
 
-func (d *database) getFlushedRecord(v *version, key, buffer []byte) (Record, error) {
+func (d hookedReader) getFlushedRecord(v *version, key, buffer []byte) (Record, error) {
 	if d.base != nil {
 		return d.base.GetRecord(key, buffer)
 	}
-	buffers := takeReadBuffers()
+	buffers := d.takeBuffers()
 	defer buffers.returnBuffers()
 	record, err := v.trees[d.getKindIndex(key)].runs.findRecord(&buffers.block, key)
 	return append(buffer[:0], record...), err
 }
 
 // completeValue implements Reader.Get, given the result of searching the write buffer. record may follow buffer in its array.
-func (d *database) completeValue(v *version, key, buffer []byte, record Record, isChanged bool) (value []byte, found bool, err error) {
+func (d hookedReader) completeValue(v *version, key, buffer []byte, record Record, isChanged bool) (value []byte, found bool, err error) {
 	if !isChanged && d.base != nil {
 		return d.base.Get(key, buffer)
 	}
@@ -91,7 +123,7 @@ func (d *database) completeValue(v *version, key, buffer []byte, record Record, 
 		return value, err == nil, err
 	}
 	if !isChanged || record.isSeparated() {
-		buffers := takeReadBuffers()
+		buffers := d.takeBuffers()
 		defer buffers.returnBuffers()
 		if !isChanged {
 			record, err = v.trees[d.getKindIndex(key)].runs.findRecord(&buffers.block, key)

@@ -70,14 +70,14 @@ func (s *state) findBufferedRecord(key []byte) (record Record, isChanged bool) {
 
 func (s *state) Get(key, buffer []byte) ([]byte, bool, error) {
 	record, isChanged := s.findBufferedRecord(key)
-	return s.database.completeValue(s.version, key, buffer, record, isChanged)
+	return hookedReader{database: s.database}.completeValue(s.version, key, buffer, record, isChanged)
 }
 
 func (s *state) GetRecord(key, buffer []byte) (Record, error) {
 	if record, isChanged := s.findBufferedRecord(key); isChanged {
 		return append(buffer[:0], record...), nil
 	}
-	return s.database.getFlushedRecord(s.version, key, buffer)
+	return hookedReader{database: s.database}.getFlushedRecord(s.version, key, buffer)
 }
 
 func (s *state) ScanRecords(start, end []byte, visit func(Cursor) bool) error {

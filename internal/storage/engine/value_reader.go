@@ -92,6 +92,7 @@ func (r *valueReader) readBody(extents extentList, shard base.ShardID, location 
 	}
 	if err == nil && table.UpdateChecksum(0, body) != location.checksum {
 		err = source.file.classifyError(fmt.Errorf("%w: shard=%d, address=%#x", table.ErrCorrupt, shard, location.address))
+		r.file.beforeWait.Call()
 		if corrected, isCorrected := correctLoggedBody(source, location); isCorrected {
 			return corrected, nil // The file now counts as damaged, so the cleaner replaces it.
 		}

@@ -46,6 +46,8 @@ type writeBuffer struct {
 	// deferredRecords have published changes that active does not have yet.
 	deferredRecords []DeferredRecord
 	deferredChange  []byte
+	// isGrowing is set during growActiveSegment.
+	isGrowing bool
 }
 
 func newWriteBuffer(flushSize int) *writeBuffer {
@@ -64,11 +66,10 @@ func (b *writeBuffer) isOverflowing() bool { return b.activeSize.Load() >= int64
 func (b *writeBuffer) commitBatch(committed *batch) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	active := b.active
-	if size := len(active.data) + len(committed.data); size > b.flushSize/64 && cap(active.data) < b.stallSize {
-		// Growing in steps would copy the segment many times while readers wait.
-		active.data = append(b.makeData(), active.data...)
+	if size := len(b.active.data) + len(committed.data); size > b.flushSize/64 && cap(b.active.data) < b.stallSize && !b.isGrowing {
+		b.growActiveSegment(committed.beforeWait)
 	}
+	active := b.active
 	active.appendChanges(&committed.changeLog, committed.changes)
 	b.shortenEmptyRanges(len(active.changes) - len(committed.changes))
 	for _, record := range committed.deferred {
@@ -77,6 +78,20 @@ func (b *writeBuffer) commitBatch(committed *batch) {
 		}
 	}
 	b.indexActiveSegment()
+}
+
+// growActiveSegment gives that segment its final capacity, because growing in steps would copy it many times while
+// readers wait. It requires the mutex for writing, and releases it during the allocation.
+func (b *writeBuffer) growActiveSegment(beforeWait WaitHook) {
+	b.isGrowing = true
+	b.mutex.Unlock()
+	beforeWait.Call()
+	data := b.makeData()
+	b.mutex.Lock()
+	b.isGrowing = false
+	if cap(b.active.data) < b.stallSize {
+		b.active.data = append(data, b.active.data...)
+	}
 }
 
 // makeData leaves room for the batch that crosses stallSize, and for the deferred records.

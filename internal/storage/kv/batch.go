@@ -13,7 +13,10 @@ import (
 type Batch struct {
 	store  *Store
 	writes engine.WriteBatch
-	shards []*shardHandle // changed by this batch
+	// reader is the engine with beforeWait, the argument of SetWaitHook.
+	reader     engine.Base
+	beforeWait engine.WaitHook
+	shards     []*shardHandle // changed by this batch
 	// knownRecords caches what conditions and Prefetch have read. A change in writes takes precedence.
 	knownRecords engine.ChangeList
 	// entry is the command that is being applied, and epoch is its epoch.
@@ -32,7 +35,15 @@ type Batch struct {
 
 // NewBatch returns an empty Batch for use by one goroutine at a time.
 func (s *Store) NewBatch() *Batch {
-	return &Batch{store: s, writes: s.engine.NewWriteBatch()}
+	b := &Batch{store: s, writes: s.engine.NewWriteBatch()}
+	b.reader = s.engine.NewHookedReader(func() { b.beforeWait.Call() })
+	return b
+}
+
+// SetWaitHook applies to the later calls of Apply, ApplyInParts and Commit.
+func (b *Batch) SetWaitHook(beforeWait engine.WaitHook) {
+	b.beforeWait = beforeWait
+	b.writes.SetWaitHook(beforeWait)
 }
 
 // markChanged makes Commit write the record of the shard.
@@ -128,7 +139,7 @@ func (b *Batch) readRecord(key []byte) (record engine.Record, err error) {
 	if record, isKnown := b.knownRecords.FindChange(key); isKnown {
 		return record, nil
 	}
-	b.record, err = b.store.engine.GetRecord(key, b.record)
+	b.record, err = b.reader.GetRecord(key, b.record)
 	return b.record, err
 }
 
@@ -138,6 +149,6 @@ func (b *Batch) readValue(key []byte) ([]byte, error) {
 	if err != nil || !record.Exists() {
 		return nil, err
 	}
-	b.value, err = b.store.engine.ReadValue(key, record, b.value[:0])
+	b.value, err = b.reader.ReadValue(key, record, b.value[:0])
 	return b.value, err
 }

@@ -206,7 +206,7 @@ func (b *Batch) extendFilter(handle *shardHandle, filter *requestFilter, period 
 	start, end := append(prefix, filter.nextRequestID...), makePrefixEnd(prefix)
 	filter.state, filter.nextRequestID = filterComplete, ""
 	remainingCount := rebuildStepCount
-	return b.store.engine.ScanRecords(start, end, func(cursor engine.Cursor) bool {
+	return b.reader.ScanRecords(start, end, func(cursor engine.Cursor) bool {
 		key := cursor.GetKey()
 		if remainingCount == 0 {
 			filter.state, filter.nextRequestID = filterIncomplete, string(key[len(prefix):])

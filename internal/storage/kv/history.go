@@ -204,6 +204,7 @@ func (b *Batch) readReplacedRecord(handle *shardHandle, userKey []byte) (engine.
 	if _, isChanged := b.writes.FindChange(b.key); isChanged {
 		return record, nil
 	}
+	b.beforeWait.Call()
 	if err := b.store.Flush(); err != nil {
 		return nil, err
 	}

@@ -18,6 +18,11 @@ func (s *Store) Query(shard base.ShardID, query *command.Query) (command.Page, e
 // OpenReadSession returns a reader for QueryThrough. The caller must close it.
 func (s *Store) OpenReadSession() engine.View { return s.engine.OpenReadSession() }
 
+// NewHookedReader returns a reader for QueryThrough.
+func (s *Store) NewHookedReader(beforeWait engine.WaitHook) engine.Reader {
+	return s.engine.NewHookedReader(beforeWait)
+}
+
 // QueryThrough is Query with a reader of the store's current state.
 func (s *Store) QueryThrough(reader engine.Reader, shard base.ShardID, query *command.Query) (command.Page, error) {
 	record, err := s.findRecord(shard)

@@ -169,6 +169,7 @@ func (b *Batch) addRequestDeletions(handle *shardHandle, step *undoStep) error {
 
 // undoEntries applies an undo command. Repeating the command changes nothing. Earlier snapshots cannot be read afterwards.
 func (b *Batch) undoEntries(handle *shardHandle, target base.Epoch) (err error) {
+	b.beforeWait.Call()
 	for isDone := false; !isDone && err == nil; {
 		isDone, err = b.RunUndoStep(handle.Shard, target, DefaultUndoStepSize)
 	}
