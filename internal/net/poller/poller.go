@@ -7,6 +7,7 @@
 package poller
 
 import (
+	"context"
 	"errors"
 	"os"
 	"sync"
@@ -34,18 +35,21 @@ type Poller struct {
 	// file is a duplicate of promptSet in Go's poller.
 	file          *os.File
 	deferredCount atomic.Int32
+	// isDeferredSetArmed is set if the next input of a deferred socket wakes the loop.
+	isDeferredSetArmed atomic.Bool
+	// hasTimerExpired and hasDeferredInput record events until ReadSockets acts on them.
+	hasTimerExpired, hasDeferredInput atomic.Bool
 
 	// These fields belong to the running iteration.
-	events [maxEventCount]unix.EpollEvent
-	// isDeferredSetArmed is set if the next input of a deferred socket wakes the loop.
-	isDeferredSetArmed bool
-	spareFlushes       []func()
+	events       [maxEventCount]unix.EpollEvent
+	spareFlushes []func()
 
 	mutex   sync.Mutex // Guards the fields below.
 	sockets map[int32]*Socket
 	// flushes run in FinishIteration. They are accepted only while isIterating is set.
-	flushes     []func()
-	isIterating bool
+	flushes        []func()
+	isIterating    bool
+	iterationStart time.Time
 }
 
 // New returns a Poller without sockets. The caller must close it.
@@ -95,6 +99,9 @@ func (p *Poller) Close() {
 
 // Run calls iterate once, and then whenever ReadSockets has a new event. It returns after Close, which iterate must not call.
 func (p *Poller) Run(iterate func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	go p.runStandby(ctx)
 	raw, _ := p.file.SyscallConn()    // It fails only for a nil file.
 	_ = raw.Read(func(uintptr) bool { // The error is that of Close.
 		iterate()
@@ -125,7 +132,7 @@ func (p *Poller) SetTimer(delay time.Duration) {
 func (p *Poller) BeginIteration() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.isIterating = true
+	p.isIterating, p.iterationStart = true, time.Now()
 }
 
 // FlushSockets runs the functions of Socket.ScheduleFlush so far. Call it within an iteration.
@@ -149,27 +156,11 @@ func (p *Poller) runFlushes(isIterating bool) {
 // ReadSockets resumes the readers that have input, and reports whether the timer has expired. It covers the deferred
 // sockets only if includesDeferred is set, or after ArmDeferredSockets. Call it within an iteration.
 func (p *Poller) ReadSockets(includesDeferred bool) (hasTimerExpired bool) {
-	for index, event := range p.takeEvents(&p.promptSet) {
-		switch int(event.Fd) {
-		case p.wakeSignal.number:
-		case p.timer.number:
-			hasTimerExpired = true
-		case p.deferredSet.number:
-			p.isDeferredSetArmed, includesDeferred = false, true
-		default:
-			p.dispatchEvent(event, index < maxInlineCount)
-		}
+	p.dispatchEvents(&p.promptSet, p.events[:], maxInlineCount)
+	if p.hasDeferredInput.Swap(false) || includesDeferred && !p.isDeferredSetArmed.Load() && p.HasDeferredSockets() {
+		p.dispatchEvents(&p.deferredSet, p.events[:], maxInlineCount)
 	}
-	if includesDeferred && !p.isDeferredSetArmed && p.HasDeferredSockets() {
-		events := p.takeEvents(&p.deferredSet)
-		for index, event := range events {
-			p.dispatchEvent(event, index < maxInlineCount)
-		}
-		if len(events) == maxEventCount {
-			p.ArmDeferredSockets()
-		}
-	}
-	return hasTimerExpired
+	return p.hasTimerExpired.Swap(false)
 }
 
 // HasDeferredSockets reports whether an open Socket is deferred.
@@ -177,30 +168,42 @@ func (p *Poller) HasDeferredSockets() bool { return p.deferredCount.Load() > 0 }
 
 // ArmDeferredSockets makes unread input of a deferred socket wake the loop, once. Call it within an iteration.
 func (p *Poller) ArmDeferredSockets() {
-	if !p.isDeferredSetArmed {
-		p.isDeferredSetArmed = true
+	if !p.isDeferredSetArmed.Swap(true) {
 		// A modification allocates nothing, so it fails only after Close.
 		_ = p.promptSet.controlSet(unix.EPOLL_CTL_MOD, p.deferredSet.number, unix.EPOLLIN|unix.EPOLLONESHOT)
 	}
 }
 
-// takeEvents does not wait. Its result is valid until the next call.
-func (p *Poller) takeEvents(set *descriptor) (events []unix.EpollEvent) {
+// dispatchEvents takes the ready events of set into buffer. The first inlineCount may run readers on the calling goroutine.
+func (p *Poller) dispatchEvents(set *descriptor, buffer []unix.EpollEvent, inlineCount int) {
+	var events []unix.EpollEvent
 	_ = set.use(func(fd int) error {
-		count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(fd), uintptr(unsafe.Pointer(&p.events)), maxEventCount, 0, 0, 0)
+		count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(fd), uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)), 0, 0, 0)
 		if errno == 0 {
-			events = p.events[:count]
+			events = buffer[:count]
 		}
 		return nil
 	})
-	if len(events) == maxEventCount {
-		p.Wake() // The remaining events are no new edge for Go's poller.
+	if len(events) == len(buffer) { // The remaining events are no new edge.
+		p.hasDeferredInput.Store(true)
+		p.Wake()
 	}
-	return events
+	for index, event := range events {
+		switch int(event.Fd) {
+		case p.wakeSignal.number:
+		case p.timer.number:
+			p.hasTimerExpired.Store(true)
+		case p.deferredSet.number:
+			p.isDeferredSetArmed.Store(false)
+			p.hasDeferredInput.Store(true)
+		default:
+			p.notifySocket(event, index < inlineCount)
+		}
+	}
 }
 
-// dispatchEvent may reach a later socket with the same descriptor number, for which the event is only spurious.
-func (p *Poller) dispatchEvent(event unix.EpollEvent, isInline bool) {
+// notifySocket may reach a later socket with the same descriptor number, for which the event is only spurious.
+func (p *Poller) notifySocket(event unix.EpollEvent, isInline bool) {
 	p.mutex.Lock()
 	socket := p.sockets[event.Fd]
 	p.mutex.Unlock()

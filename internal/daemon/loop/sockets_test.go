@@ -2,6 +2,7 @@ package loop
 
 import (
 	"context"
+	"io"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -18,6 +19,25 @@ type roundMachine struct {
 }
 
 func (m *roundMachine) GetNextRound() env.Instant { return env.Instant(m.nextRound.Load()) }
+
+func TestSocketsAreServedWhileTheMachineIsBusy(t *testing.T) {
+	l := newLoop(t)
+	client, server := pollertest.Connect(t, l.GetPoller())
+	require.NoError(t, server.Attach())
+	require.NoError(t, server.SetDeferred(true))
+	require.NoError(t, client.SetDeadline(time.Now().Add(20*time.Second)))
+	go server.RunReader(func() { _, _ = io.Copy(server, server) })
+	l.Post(func() {
+		for range 3 {
+			_, err := client.Write([]byte{0})
+			require.NoError(t, err)
+			_, err = client.Read(make([]byte, 1))
+			require.NoError(t, err)
+		}
+		l.Stop(context.Canceled)
+	})
+	require.ErrorIs(t, l.Run(&testMachine{}), context.Canceled)
+}
 
 func TestDeferredSocketIsReadAtTheNextRound(t *testing.T) {
 	const roundInterval = 30 * time.Millisecond
