@@ -168,3 +168,6 @@ func (b *repairingBatch) Commit() error {
 	}
 	return err
 }
+
+// NewHookedReader ignores its argument, because a simulated disk never waits.
+func (e *damagedEngine) NewHookedReader(engine.WaitHook) engine.Base { return e }
