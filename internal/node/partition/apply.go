@@ -187,12 +187,15 @@ func (p *Partition) isBackpressured() bool {
 func (p *Partition) SubmitApplyTasks() env.Instant {
 	p.endIdleIsolation()
 	p.queueUndoSteps()
-	deadline := p.submitReadTasks()
+	deadline, dueThrough := p.submitReadTasks(), p.now
+	if !p.log.IsWriting() { // An inline task could delay the start of that write.
+		dueThrough = p.now.Add(lazySlack)
+	}
 	for _, q := range p.applyQueues {
 		switch {
 		case q.submittedAt != 0 || p.repair.isApplyPaused:
 		case p.isolation.barrierCount > 0 && q == p.getIsolationQueue():
-		case q.deadline <= p.now:
+		case q.deadline <= dueThrough:
 			invariants.Assert(len(q.running.operations) == 0, "an idle apply queue has unfinished operations")
 			q.next, q.running = q.running, q.next
 			q.submittedAt, q.deadline = p.now, env.Never

@@ -10,6 +10,8 @@ import (
 const (
 	// lazyDelay is how long work that no client waits for is held, so that it joins a larger batch.
 	lazyDelay = 40 * time.Millisecond
+	// lazySlack is how much earlier such work is done if the node is awake anyway. That saves a wake-up for each peer.
+	lazySlack = maxRoundInterval
 	// Rounds of proposals are at least roundSyncFactor syncs apart, and at most maxRoundInterval. Syncing back to
 	// back would saturate the disk, and make every sync slower by more than the wait that it saves.
 	roundSyncFactor  = 3

@@ -105,12 +105,17 @@ func (p *Partition) sendRemovalItem(to base.NodeID, kind itemKind, shard base.Sh
 	remote.outbox = codec.AppendUint64(remote.outbox, id)
 }
 
-// SendFrames sends the frames that are due, and returns when the next one is.
+// SendFrames sends the frames that are due, the urgent ones first, and returns when the next one is.
 func (p *Partition) SendFrames() env.Instant {
 	p.finishRound()
+	for _, remote := range p.peers {
+		if remote.isUrgent && remote.deadline <= p.now {
+			p.sendOutbox(remote)
+		}
+	}
 	deadline := env.Never
 	for _, remote := range p.peers {
-		if remote.deadline <= p.now {
+		if !remote.isUrgent && remote.deadline <= p.now.Add(lazySlack) {
 			p.sendOutbox(remote)
 		}
 		deadline = min(deadline, remote.deadline)
