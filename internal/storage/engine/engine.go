@@ -88,7 +88,8 @@ type Engine interface {
 	// have. Sorted keys share the reads of their blocks.
 	CollectRecords(keys iter.Seq[[]byte], records *ChangeList)
 	NewWriteBatch() WriteBatch
-	// NewHookedReader returns a reader of the current state whose reads call beforeWait.
+	// NewHookedReader returns a reader of the current state whose reads call beforeWait. It bypasses the methods of a
+	// type that embeds the Engine.
 	NewHookedReader(beforeWait WaitHook) Base
 	// OpenView returns a View in which only the keys of shard may be read. It may stay open for a long time.
 	OpenView(shard base.ShardID) View

@@ -168,6 +168,3 @@ func (b *repairingBatch) Commit() error {
 	}
 	return err
 }
-
-// NewHookedReader ignores its argument, because a simulated disk never waits.
-func (e *damagedEngine) NewHookedReader(engine.WaitHook) engine.Base { return e }

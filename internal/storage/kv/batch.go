@@ -35,14 +35,15 @@ type Batch struct {
 
 // NewBatch returns an empty Batch for use by one goroutine at a time.
 func (s *Store) NewBatch() *Batch {
-	b := &Batch{store: s, writes: s.engine.NewWriteBatch()}
-	b.reader = s.engine.NewHookedReader(func() { b.beforeWait.Call() })
-	return b
+	return &Batch{store: s, writes: s.engine.NewWriteBatch(), reader: s.engine}
 }
 
-// SetWaitHook applies to the later calls of Apply, ApplyInParts and Commit.
+// SetWaitHook applies to the later calls of Apply, ApplyInParts and Commit. Nil removes the hook.
 func (b *Batch) SetWaitHook(beforeWait engine.WaitHook) {
-	b.beforeWait = beforeWait
+	b.reader, b.beforeWait = b.store.engine, beforeWait
+	if beforeWait != nil {
+		b.reader = b.store.engine.NewHookedReader(beforeWait)
+	}
 	b.writes.SetWaitHook(beforeWait)
 }
 
