@@ -10,6 +10,8 @@ import (
 // leadership is the state that a replica has while it leads one term.
 type leadership struct {
 	term base.Term
+	// See visit_countdown.go for these two.
+	isRoutine, hasCountdown bool
 	requestQueues
 	thirdVoterState
 

@@ -53,6 +53,7 @@ func (p *Partition) SetIdentity(identity raftlog.Identity) {
 func (p *Partition) activateState() {
 	p.beginState()
 	p.recoveredShards = nil
+	p.advanceCountdowns(countdownTickCount)
 	for _, r := range p.serial.watched {
 		if r.leadership != nil {
 			r.group.RefreshCommit()

@@ -195,9 +195,12 @@ func (r *replica) step(message *raft.Message) {
 		r.preemptCampaign(message)
 	}
 	r.updateLeadership()
-	if message.Type == raft.MessageReadResponse {
+	switch {
+	case message.Type == raft.MessageReadResponse:
 		r.scheduleFlush()
-	} else {
+	case message.Type == raft.MessageAppendResponse && !message.Reject:
+		r.markWriteProgress()
+	default:
 		r.markDirty()
 	}
 }
@@ -232,6 +235,7 @@ func (r *replica) flush() {
 	}
 	if r.leadership != nil {
 		r.epochs.ObserveChange()
+		r.updateCountdown()
 		r.advanceReads()
 		if r.needsVisit {
 			r.needsVisit = r.isDirty // This flush may have scheduled another one.

@@ -32,6 +32,8 @@ type replicaTable struct {
 
 	// spareWatched is the array of the previous watch list.
 	spareWatched []watchedReplica
+	// countdowns is parallel to replicas. It has the ticks until a routine leader is watched, or zero.
+	countdowns []uint8
 	// slowRetries lists the replicas of scheduleSlowRetry, in the order of dueAt.
 	slowRetries []slowRetry
 	// planVersion increases whenever an input of membership.PlanStep changes for all shards.
@@ -77,6 +79,7 @@ func (p *Partition) iterateReplicas(yield func(*replica) bool) {
 func (p *Partition) addReplica(shard base.ShardID, id base.ReplicaID, state raft.InitialState) *replica {
 	if missing := int(shard) + 1 - len(p.replicas); missing > 0 {
 		p.replicas = append(p.replicas, make([]*replica, missing)...)
+		p.countdowns = append(p.countdowns, make([]uint8, missing)...)
 	}
 	if p.replicas[shard] == nil {
 		p.replicaCount++
@@ -179,6 +182,7 @@ func (p *Partition) visitWatchedReplicas() {
 		}
 	}
 	p.runSlowRetries()
+	p.advanceCountdowns(1)
 	p.renewStepBudget()
 	due := p.serial.watched
 	p.serial.watched = p.spareWatched[:0]
@@ -202,7 +206,11 @@ func (p *Partition) visitWatchedReplicas() {
 // visit runs the replica's timers, and reports whether it needs a visit in the next tick.
 func (r *replica) visit() bool {
 	if r.leadership != nil {
-		return r.visitLeader()
+		hasTimers := r.visitLeader()
+		if r.leadership != nil {
+			r.updateRoutine(hasTimers)
+		}
+		return hasTimers
 	}
 	isCampaigning := r.visitFollower()
 	isLogOnly := r.visitLogOnly()

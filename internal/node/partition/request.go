@@ -190,7 +190,8 @@ func (r *replica) acceptWrite(w waiter, request *command.Request) command.Code {
 		r.partition.statistics.laggingWriteSize += laggingSize
 		r.partition.load.AcceptRequest(len(request.Command))
 	}
-	r.markDirty()
+	r.needsVisit = r.needsVisit || w.deadline.Sub(w.acceptedAt) < maxCountdownDuration
+	r.markWriteProgress()
 	return command.CodeOK
 }
 

@@ -54,6 +54,9 @@ func (r *replica) finishWrites(entries []raft.Entry, results []command.Result) {
 		r.acknowledgeWrite(write)
 	}
 	l.writes = dropFront(l.writes, count)
+	if r.leadership == l {
+		r.updateCountdown()
+	}
 }
 
 func (r *replica) acknowledgeWrite(write *pendingWrite) {

@@ -1,0 +1,70 @@
+package partition
+
+import (
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/timing"
+)
+
+// A routine leader is one whose last visit found it healthy, in sync mode and with nothing outstanding. A write that all
+// members acknowledge returns it to that state, so another visit would change nothing. Instead of joining the watch list,
+// such a leader starts a countdown, and cancels it once the write is complete.
+
+const (
+	// countdownTickCount usually covers the lazy delays of a write's last acknowledgment.
+	countdownTickCount   = 3
+	maxCountdownDuration = countdownTickCount * timing.TickInterval
+)
+
+// updateRoutine ends a leader's visit, whose result is hasTimers.
+func (r *replica) updateRoutine(hasTimers bool) {
+	l := r.leadership
+	l.isRoutine = !hasTimers && l.status == 1<<statusServing && l.lag == shardLag{} &&
+		r.GetStateID().GetMode() == base.ModeSync && r.hasSettledPlan() && !r.group.NeedsRetry()
+	r.setCountdown(false)
+}
+
+// markWriteProgress is markDirty for a new write or an acknowledgment.
+func (r *replica) markWriteProgress() {
+	r.needsVisit = r.needsVisit || r.leadership == nil || !r.leadership.isRoutine
+	r.scheduleFlush()
+}
+
+// updateCountdown must follow each change of what a leader has outstanding.
+func (r *replica) updateCountdown() {
+	if l := r.leadership; l.isRoutine {
+		r.setCountdown(len(l.writes) > 0 || r.group.NeedsRetry())
+	}
+}
+
+func (r *replica) setCountdown(isRunning bool) {
+	if r.leadership.hasCountdown == isRunning {
+		return
+	}
+	r.leadership.hasCountdown = isRunning
+	if countdown := &r.partition.countdowns[r.shard]; isRunning {
+		*countdown = countdownTickCount
+	} else {
+		*countdown = 0
+	}
+}
+
+// advanceCountdowns watches the leaders whose countdown expires within elapsedTickCount.
+func (p *Partition) advanceCountdowns(elapsedTickCount uint8) {
+	for shard, tickCount := range p.countdowns {
+		if tickCount == 0 {
+			continue
+		}
+		p.countdowns[shard] -= min(tickCount, elapsedTickCount)
+		if r := p.replicas[shard]; tickCount <= elapsedTickCount && r != nil && r.leadership != nil {
+			r.watchAfterCountdown()
+		}
+	}
+}
+
+// watchAfterCountdown lets the skipped ticks count towards timing.BlockedAfter, so that a mode switch is no later.
+func (r *replica) watchAfterCountdown() {
+	if l := r.leadership; len(l.writes) > 0 && l.waitingIndex == 0 {
+		l.waitingIndex, l.waitingSince = l.writes[0].index, l.writes[0].acceptedAt
+	}
+	r.watch()
+}

@@ -1,0 +1,66 @@
+package partition
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/timing"
+)
+
+// runByMillisecond is runFor with steps that are shorter than lazyDelay.
+func (c *testCluster) runByMillisecond(duration time.Duration) {
+	for elapsed := time.Millisecond; elapsed <= duration; elapsed += time.Millisecond {
+		for _, m := range c.members {
+			m.driver.Now = m.driver.Now.Add(time.Millisecond)
+			m.SetInstant(m.driver.Now)
+			if elapsed%timing.TickInterval == 0 {
+				m.RunTick(false, false)
+			}
+		}
+		c.runUntilIdle()
+	}
+}
+
+func TestAcknowledgedWriteNeedsNoVisit(t *testing.T) {
+	c := newTestCluster(t)
+	l := c.leader.findReplica(0).leadership
+	visitedAt := l.retriedAt
+	c.submitWrite(c.leader, 0)
+	c.runByMillisecond(time.Second)
+	require.Equal(t, command.CodeOK, c.takeResponse().Code)
+	require.Equal(t, visitedAt, l.retriedAt)
+}
+
+func startUnacknowledgedWrite(t *testing.T) *testCluster {
+	c := newTestCluster(t)
+	c.secondary.isDisconnected = true
+	c.submitWrite(c.leader, 0)
+	c.runUntilIdle()
+	require.False(t, c.leader.findReplica(0).isWatched)
+	return c
+}
+
+func TestCountdownDelaysNoBlockedReport(t *testing.T) {
+	c := startUnacknowledgedWrite(t)
+	c.runByMillisecond(timing.BlockedAfter)
+	require.Equal(t, 1, c.leader.statusCounts[statusBlocked])
+	c.secondary.isDisconnected = false
+	c.runFor(time.Second)
+	require.Equal(t, command.CodeOK, c.takeResponse().Code)
+}
+
+func TestModeSwitchCommitsDuringCountdown(t *testing.T) {
+	c := startUnacknowledgedWrite(t)
+	c.runByMillisecond(3 * lazyDelay)
+	require.Empty(t, c.responses)
+	identity := c.leader.identity
+	identity.StateID = identity.StateID.GetNextAsync()
+	c.members[1].isDisconnected = true
+	c.leader.SetIdentity(identity)
+	c.runUntilIdle()
+	group := c.leader.GetGroup(0)
+	require.Equal(t, group.GetLastID().Index, group.GetCommitIndex())
+}
