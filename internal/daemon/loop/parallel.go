@@ -34,4 +34,5 @@ func (l *Loop) RunParallel(count int, work func(index int)) {
 	}
 	runRemaining()
 	unfinished.Wait()
+	l.poller.ResumeDetached() // The iteration is long, so reading and decoding should overlap its remainder.
 }

@@ -21,11 +21,18 @@ func (p *Poller) runStandby(ctx context.Context) {
 	events := make([]unix.EpollEvent, maxEventCount)
 	for periodic.WaitForInterval(ctx, periodic.Resolution) == nil {
 		for ; p.isIterationLong() && ctx.Err() == nil; time.Sleep(standbyPollInterval) {
-			p.dispatchEvents(&p.promptSet, events, 0)
-			p.dispatchEvents(&p.deferredSet, events, 0)
-			p.Wake() // It replaces the events of the loop's own descriptors.
+			p.dispatchDetached(events)
 		}
 	}
+}
+
+// ResumeDetached is ReadSockets, except that every reader runs on its own goroutine. Call it within an iteration.
+func (p *Poller) ResumeDetached() { p.dispatchDetached(p.events[:]) }
+
+func (p *Poller) dispatchDetached(buffer []unix.EpollEvent) {
+	p.dispatchEvents(&p.promptSet, buffer, 0)
+	p.dispatchEvents(&p.deferredSet, buffer, 0)
+	p.Wake() // It replaces the events of the loop's own descriptors.
 }
 
 func (p *Poller) isIterationLong() bool {
