@@ -80,7 +80,6 @@ func (t *peerTable) publishPeer(p *peer) {
 		WasDetachedAtStart: p.attachment.wasDetachedAtStart,
 		EvidenceStore:      p.attachment.evidenceStore,
 		EchoedAt:           p.GetEchoedInstant(),
-		RoundTrip:          p.GetRoundTrip(),
 		EarliestSuspicion:  p.GetEarliestSuspicion(),
 		SteadyPeers:        p.GetSteadyPeers(),
 		Storage:            p.storage,

@@ -21,8 +21,8 @@ const (
 	// maxApplyBatchSize is the size after which a storage batch is committed. It fits in the processor's cache.
 	maxApplyBatchSize = 256 << 10
 	// A task of up to maxInlineEntryCount entries and maxInlineApplySize bytes is not worth waking a worker.
-	maxInlineEntryCount = 64
-	maxInlineApplySize  = 64 << 10
+	maxInlineEntryCount = 16
+	maxInlineApplySize  = 32 << 10
 	// updateSizeEstimate stands for the unknown size of an update operation.
 	updateSizeEstimate = 16 << 10
 )

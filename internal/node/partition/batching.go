@@ -1,7 +1,6 @@
 package partition
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/env"
@@ -16,8 +15,6 @@ const (
 	// back would saturate the disk, and make every sync slower by more than the wait that it saves.
 	roundSyncFactor  = 3
 	maxRoundInterval = 5 * time.Millisecond
-	// With a fast disk, rounds are still a round trip apart, up to maxRoundTripInterval.
-	maxRoundTripInterval = 2 * time.Millisecond
 )
 
 // urgency says how long an output may wait for others to share its frame, sync or apply task.
@@ -38,9 +35,8 @@ type proposalRound struct {
 	startAt env.Instant
 	// isPending is set until the round's frames are sent.
 	isPending bool
-	// frameCount is the number of peers that the last sent round had urgent entries for. roundTrip is their shortest.
+	// frameCount is the number of peers that the last sent round had urgent entries for.
 	frameCount int
-	roundTrip  time.Duration
 }
 
 // finishRound records the peers of a round whose frames are due.
@@ -54,16 +50,15 @@ func (p *Partition) finishRound() {
 		if remote.isInRound {
 			remote.isInRound = false
 			round.frameCount++
-			round.roundTrip = min(cmp.Or(round.roundTrip, remote.RoundTrip), remote.RoundTrip)
 		}
 	}
 }
 
 // getRoundInterval returns the least time from the last round to the next. Each frame costs two packets, a sync and three
 // wake-ups, so the interval is proportional to their number: outside sync mode, the voters that a commit waits for are on
-// several nodes. A client that waits for each write needs more than a round trip, so that term never delays it.
+// several nodes.
 func (p *Partition) getRoundInterval() time.Duration {
-	frameInterval := max(roundSyncFactor*p.log.GetSyncLatency(), min(p.round.roundTrip, maxRoundTripInterval))
+	frameInterval := roundSyncFactor * p.log.GetSyncLatency()
 	return min(frameInterval*time.Duration(max(p.round.frameCount, 1)), maxRoundInterval)
 }
 

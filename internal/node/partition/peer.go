@@ -3,7 +3,6 @@ package partition
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
@@ -24,8 +23,6 @@ type PeerState struct {
 	EvidenceStore base.StoreID
 	// EchoedAt is when this process sent the latest heartbeat that the peer has echoed, or zero.
 	EchoedAt env.Instant
-	// RoundTrip is that of the heartbeats, smoothed.
-	RoundTrip time.Duration
 	// EarliestSuspicion is the instant after which other nodes may suspect the peer.
 	EarliestSuspicion env.Instant
 	// SteadyPeers are the nodes of its opposite site that the peer is in contact with.

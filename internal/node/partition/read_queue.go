@@ -19,7 +19,8 @@ const (
 	// thread, where writes wait for them.
 	maxTaskReadCount = 128
 	maxTaskReadSize  = 256 << 10
-	// maxInlineGetCount is the number of gets that is not worth waking a worker.
+	// maxInlineGetCount is the number of gets in a tick that is not worth waking workers. At higher rates, confirmations
+	// would wait behind the lookups.
 	maxInlineGetCount = 32
 	// largePageSize is the size from which the cost of a read depends on its data.
 	largePageSize = 64 << 10
@@ -206,7 +207,9 @@ func (t *readTask) Run() {
 }
 
 // IsSmall implements env.InlineTask.
-func (t *readTask) IsSmall() bool { return !t.isCostly && len(t.reads) <= maxInlineGetCount }
+func (t *readTask) IsSmall() bool {
+	return !t.isCostly && max(len(t.reads), len(t.partition.recentReads)) <= maxInlineGetCount
+}
 
 // RunInline implements env.InlineTask.
 func (t *readTask) RunInline(beforeWait func()) {
