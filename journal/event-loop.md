@@ -56,11 +56,25 @@ latency, which stays below that of sync, for packets and syncs.
 At the peak (4 nodes, 20,000 shards, 256 bytes), the tick's visits took 4.2% of the CPU on the loop's own goroutine. With a countdown in place of a visit after each write, they
 take 2.8%. Writes took 113 ms in those runs, so many countdowns expired. `BenchmarkReplication` could not separate the two from noise. The rest of that profile is flat.
 
+## Quiet machines
+
+The overloaded machine hid a cost in latency. The first build kept rounds a round trip apart, up to 2 ms, and ran up to 64 entries or 32 gets inline at any rate. The rows above
+from the third on have those settings. `bench/modes.sh`, three alternating runs, as write p99 in ms and server CPU in µs:
+
+| | Sync | Async | Catch-up | Read p50 at 200,000 operations/s |
+|---|---|---|---|---|
+| 1cd1ebb | 5.1 to 6.0; 290 | 2.7 to 3.4; 345 | 6.5 to 7.9; 658 | 1.23 to 1.41 ms |
+| The new engine and scheduler, without this loop | 4.9 to 5.5; 298 | 2.6 to 3.2; 312 | 5.7 to 6.3; 552 | |
+| The first build | 7.1 to 8.2; 181 | 4.2 to 5.2; 225 | 7.9 to 8.9; 422 | 1.77 to 2.03 ms |
+
+On 8 + 8 machines of two cores, one run each, p99 in sync, async and catch-up went from 13.6, 28.9 and 59 ms to 16.6, 21.7 and 27 to 45 ms. CPU in sync and async went from 289 and 272 µs
+to 236 and 212. A primary's own sockets sent 3,700 segments/s in sync and 4,200 in async.
+
 ## Errors on the way
 
 - **A round was judged by the clock.** Deferred writes are read just after the round's start, so they were assigned to the next one, and p50 rose by 2 ms. A round is now pending
   until its frames are sent.
-- **Rounds a whole measured round trip apart.** Heartbeats take 4 ms or more on a busy machine, and p50 rose by 1.1 ms. That term is now at most 2 ms.
+- **Rounds a whole measured round trip apart.** Heartbeats take 4 ms or more on a busy machine, and p50 rose by 1.1 ms.
 - **Large responses waited for the end of the iteration.** Under the race detector, 40 gets of 1 MiB then timed out. A buffer above 8 KiB now wakes its goroutine at once.
 - **The first growth of the write buffer ran inline.** Clearing it took about 65 ms, under the buffer's mutex. It now calls the hook and releases the mutex.
 - **The hooked reader bypassed the types that wrap an engine.** The tests of salvage found that. A batch now uses it only during an inline task.
