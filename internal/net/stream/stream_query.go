@@ -10,6 +10,7 @@ func (s *session) answerStreamQuery(request *command.Request) bool {
 		return true
 	}
 	if request.Query.Kind == command.QueryShardMap && s.server.GetShardMap != nil {
+		s.detachReader() // Encoding a new map takes long.
 		s.Respond(request.Tag, &command.Response{
 			Generation: s.server.backend.GetTopology().Generation, // A client accepts no success without one.
 			Page:       command.Page{Items: []command.Item{{Value: s.server.GetShardMap()}}},
