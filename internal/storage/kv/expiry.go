@@ -77,6 +77,7 @@ func (c expiryClock) describeExpiry(stored storedExpiry) command.Expiry {
 // applyExpiration executes b.command, after the expiry clock has advanced to its stamp.
 func (b *Batch) applyExpiration(handle *shardHandle, version base.Version) error {
 	now, deletes := handle.clock.expiry.now, b.command.Writes
+	b.beforeWait.Call()
 	b.store.engine.CollectRecords(func(yield func([]byte) bool) {
 		for _, due := range b.command.DueKeys {
 			if b.key = handle.appendDataKey(b.key[:0], due.Key); !yield(b.key) {
