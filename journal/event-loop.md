@@ -70,6 +70,9 @@ from the third on have those settings. `bench/modes.sh`, three alternating runs,
 On 8 + 8 machines of two cores, one run each, p99 in sync, async and catch-up went from 13.6, 28.9 and 59 ms to 16.6, 21.7 and 27 to 45 ms. CPU in sync and async went from 289 and 272 µs
 to 236 and 212. A primary's own sockets sent 3,700 segments/s in sync and 4,200 in async.
 
+That is a clear gain on small machines, and a loss of latency where CPU is spare. So the round trip no longer spaces the rounds, applies are inline up to 16 entries, and gets up to
+32 in a tick. These settings give back part of the CPU in sync, and have no run on a quiet machine yet. Both targets are missed.
+
 ## Errors on the way
 
 - **A round was judged by the clock.** Deferred writes are read just after the round's start, so they were assigned to the next one, and p50 rose by 2 ms. A round is now pending

@@ -91,6 +91,10 @@ func TestDamagedReplicaIsRepaired(t *testing.T) {
 		c.StartClients(3, 50*time.Millisecond)
 		layout[0].Storage.State.DamageRange(engine.KeyRange{Start: []byte("a"), End: []byte("t")})
 		c.waitForRepairs(2, layout[0])
+		// The rest of the range, which has the shard records, is discarded at a tick after the last repair.
+		c.WaitUntil("the discarded range", time.Second, func() bool {
+			return len(layout[0].Storage.State.GetEngine().TakeDamage().Ranges) == 0
+		})
 		layout[0].CutPower()
 		layout[0].Start()
 	})
