@@ -13,6 +13,7 @@ import (
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/internal/ops/exportfile"
+	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/kv"
 	"github.com/puvela/twinkv/internal/storage/offline"
@@ -37,6 +38,12 @@ func (c *Cluster) CheckExport(site base.SiteID, lost []LostWrite) {
 		sources = append(sources, p.makeSource(p.Storage))
 	}
 	plan := c.ReadPlan()
+	for _, p := range c.GetSiteNodes(site.GetOther()) {
+		if p.holdsLatestDroppedData(plan) {
+			c.counts["export with a disk that missed the promotion"]++
+			sources = append(sources, p.makeSource(p.Storage))
+		}
+	}
 	export := c.repeatExport(plan, sources)
 	isDamaged := slices.ContainsFunc(c.GetSiteNodes(site), func(p *Process) bool { return p.isDamaged })
 	// The only copy of an entry may be a record that damageState has hit. The summary must then name its shard.
@@ -68,6 +75,31 @@ func (c *Cluster) CheckExport(site base.SiteID, lost []LostWrite) {
 		}
 	}
 	c.counts["export from a compacted log"] += len(export.MergedShards)
+}
+
+// holdsLatestDroppedData reports whether p has missed the promotion of its site, and has an entry that the old primary
+// site has only on a log-only replica. No other disk then has the keys that decide what this entry wrote.
+func (p *Process) holdsLatestDroppedData(plan *failoverpb.Plan) bool {
+	image := p.InspectDisk()
+	if uint32(image.Identity.Generation)+1 != plan.Membership.Generation || slices.Contains(plan.Stores, uint32(image.Identity.Store)) {
+		return false
+	}
+	for shard := range base.ShardID(plan.GetShardCount()) {
+		var lastWithData, last raft.EntryID
+		for _, other := range p.cluster.GetSiteNodes(p.Spec.Site.GetOther()) {
+			group := other.InspectDisk().recoverGroup(shard)
+			if group != nil && last.IsBehind(group.GetLastID()) {
+				last = group.GetLastID()
+			}
+			if group != nil && !group.IsLogOnly() && lastWithData.IsBehind(group.GetLastID()) {
+				lastWithData = group.GetLastID()
+			}
+		}
+		if group := image.recoverGroup(shard); group != nil && lastWithData.IsBehind(last) && lastWithData.IsBehind(group.GetLastID()) {
+			return true
+		}
+	}
+	return false
 }
 
 // checkLostWriteExported requires only what intact has too, unless that is nil.

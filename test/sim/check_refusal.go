@@ -162,7 +162,7 @@ func (c *Cluster) checkRefusal(site base.SiteID, startedAt time.Duration, err er
 		{"no proof of the order", failover.ErrUnprovenOrder, lacksSnapshot && !facts.hasOrderProof},
 		{"a missing disk", failover.ErrMissingSyncWrite, facts.hasUnknownDisk},
 		{"below the floor", failover.ErrBelowFloor, facts.hasUnknownDisk && floorEpoch > asyncEpoch},
-		{"no data or history", failover.ErrIncompleteShard, c.mayLackHistory() || c.lacksShard(site, startedAt)},
+		{"no data or history", failover.ErrIncompleteShard, c.mayLackHistory(site) || c.lacksShard(site, startedAt)},
 	} {
 		if errors.Is(err, cause.err) && cause.isTrue {
 			c.counts["consistent promotion refused: "+cause.name]++
@@ -172,8 +172,15 @@ func (c *Cluster) checkRefusal(site base.SiteID, startedAt time.Duration, err er
 	c.Failf("I14: nothing justifies the refusal %q: %+v, complete epoch=%d, floor epoch=%d", err, facts, complete.Epoch, floorEpoch)
 }
 
-// mayLackHistory reports whether an injected fault can have ended the history of a replica.
-func (c *Cluster) mayLackHistory() bool {
+// mayLackHistory reports whether an injected fault can have ended the history of a replica in site. A flipped bit
+// counts only if it has made a key, a request ID or a history record of such a replica unreadable.
+func (c *Cluster) mayLackHistory(site base.SiteID) bool {
+	for shard := range base.ShardID(c.Options.ShardCount) {
+		isUnreadable := func(p *Process) bool { return p.GetGroup(shard) != nil && p.hasUnreadableRecords(shard, "cdru") }
+		if slices.ContainsFunc(c.GetSiteNodes(site), isUnreadable) {
+			return true
+		}
+	}
 	return c.counts["unreadable values"]+c.counts["unreadable key range"]+c.counts["low disk space"] > 0
 }
 

@@ -130,8 +130,9 @@ func (c *statusChecker) sampleProcess(p *Process) {
 func (c *statusChecker) sampleLostDisk(p *Process) {
 	latest := &c.samples[len(c.samples)-1]
 	for scope, record := range c.commits { // Only minima are read, so the order has no effect.
-		missingCount := uint64(record.index - p.findHeldIndex(scope.shard, record))
-		latest.lostLogs = append(latest.lostLogs, lostLogSample{record, p.Spec.Site, missingCount})
+		heldIndex, peaks := p.findHeldIndex(scope.shard, record), c.peakIndexes[p.Spec.Site]
+		peaks[record] = max(peaks[record], heldIndex)
+		latest.lostLogs = append(latest.lostLogs, lostLogSample{record, p.Spec.Site, uint64(record.index - heldIndex)})
 	}
 }
 

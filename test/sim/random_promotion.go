@@ -79,7 +79,8 @@ func (c *Cluster) promoteUnderFaults(site base.SiteID, input operatorInput) *twi
 			}
 		case errors.Is(err, failover.ErrShardsUncovered):
 			evidence.ConfirmDataLoss = ClusterName
-		case attemptCount > 60 && errors.Is(err, failover.ErrNoMajority) && !c.hasIntactMajority(site):
+		case attemptCount > 60 && (errors.Is(err, failover.ErrNoMajority) || errors.Is(err, failover.ErrUnreachable)) &&
+			!c.hasIntactMajority(site):
 			return nil
 		case attemptCount > 80:
 			c.Failf("liveness: the promotion does not finish: %v", err)
@@ -103,7 +104,7 @@ func (c *Cluster) promoteUnderFaults(site base.SiteID, input operatorInput) *twi
 // history that its undo needs after an injected fault.
 func (c *Cluster) hasUnreadableRemoval(site base.SiteID) bool {
 	plan, err := c.NewCoordinator(nil).ReadPlan()
-	if err != nil || !c.mayLackHistory() {
+	if err != nil || !c.mayLackHistory(site) {
 		return false
 	}
 	choices, _ := failover.DecodeChoices(plan.Choices, plan.GetShardCount()) // The promotion has decoded them.
