@@ -89,6 +89,7 @@ func (c *Coordinator) probeCluster() (*clusterView, error) {
 	}
 	probed := slices.Clone(c.Seeds)
 	var lastError error
+	var emptyNodeNames []string
 	for targets := c.Seeds; len(targets) > 0; probed = append(probed, targets...) {
 		isSeedRound, sentAt := view.Topology == nil, c.GetWallTime()
 		for _, reply := range c.Caller.CallNodes(targets, &failoverpb.Request{},
@@ -97,6 +98,9 @@ func (c *Coordinator) probeCluster() (*clusterView, error) {
 				return nil, reply.Err
 			}
 			lastError = cmp.Or(reply.Err, lastError)
+			if state := reply.Response.GetState(); state != nil && state.ClusterId == 0 {
+				emptyNodeNames = append(emptyNodeNames, state.Name)
+			}
 			if err := view.addState(reply.Response.GetState(), sentAt); err != nil && isSeedRound {
 				return nil, err
 			}
@@ -110,6 +114,10 @@ func (c *Coordinator) probeCluster() (*clusterView, error) {
 				return other.Addresses.GRPC == node.Addresses.GRPC && (other.ID == 0 || other.ID == node.ID)
 			})
 		})
+	}
+	if view.Topology == nil && len(emptyNodeNames) > 0 {
+		return nil, errors.Join(fmt.Errorf("%w with its data (endpoint count=%d): the data directories of %s are empty",
+			ErrUnreachable, len(c.Seeds), strings.Join(emptyNodeNames, ", ")), lastError)
 	}
 	if view.Topology == nil {
 		return nil, errors.Join(fmt.Errorf("%w (endpoint count=%d)", ErrUnreachable, len(c.Seeds)), lastError)

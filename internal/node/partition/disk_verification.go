@@ -83,8 +83,7 @@ func (p *Partition) AnswerSurvey(startedAt env.Instant, report *controlpb.DiskRe
 		if id.GetStore() == p.identity.Store {
 			return true
 		}
-		return p.isReachable(id.GetStore()) && p.findPeer(id.GetNode()).EchoedAt >= startedAt &&
-			!slices.Contains(p.disk.SurveyedNodes, id.GetNode())
+		return p.isReachable(id.GetStore()) && p.findPeer(id.GetNode()).EchoedAt >= startedAt && !p.mayBeRetired(id.GetStore())
 	}
 	for r := range p.iterateReplicas {
 		switch {
@@ -96,6 +95,11 @@ func (p *Partition) AnswerSurvey(startedAt env.Instant, report *controlpb.DiskRe
 			report.NeededNodes = r.appendSurveyedVoters(report.NeededNodes)
 		}
 	}
+}
+
+// mayBeRetired reports whether store is gone or surveyed. A process that hears no controller still answers with it.
+func (p *Partition) mayBeRetired(store base.StoreID) bool {
+	return p.isStoreGone(store) || slices.Contains(p.disk.SurveyedNodes, store.GetNode())
 }
 
 // needsSurveyedSite reports whether a shard with a surveyed member keeps a majority, but not the voter in each site

@@ -181,7 +181,9 @@ func (p *Partition) isStoreGone(store base.StoreID) bool {
 
 // listUnreachableAwaited returns the nodes whose absence keeps the replica from voting for the longest known log.
 func (r *replica) listUnreachableAwaited() (nodes []base.NodeID) {
-	if r.hasReachableLeader() || r.isExemptFromComparison(r.group.GetTerm()) || !r.group.CanCampaign() {
+	// A learner has answers only from candidates, whose configuration may make it a voter.
+	mayBeVoter := r.group.CanCampaign() || len(r.comparison.answers) > 0
+	if r.hasReachableLeader() || r.isExemptFromComparison(r.group.GetTerm()) || !mayBeVoter {
 		return nil
 	}
 	longest := r.group.GetLastID()

@@ -172,6 +172,7 @@ func (r *replica) buildView() *membership.View {
 			IsUncommitted:    !r.group.GetCommittedConfig().IsPromotable(member.ID),
 			HasOlderTopology: p.hasOlderTopology(p.findPeer(member.ID.GetNode())),
 			IsDraining:       p.isDraining(member.ID.GetNode()),
+			MayBeRetired:     p.mayBeRetired(member.ID.GetStore()),
 		})
 	}
 	for slot, id := range r.getLayout() {

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"slices"
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/command"
@@ -122,5 +123,8 @@ func (p *Partition) SetTimeoutExtension(extension time.Duration) { p.timeoutExte
 // SetDiskVerification replaces the knowledge about whether the disk is current.
 func (p *Partition) SetDiskVerification(verification DiskVerification) {
 	invariants.Assert(verification.IsVerified || !p.disk.IsVerified, "a verified disk became unverified")
+	if !slices.Equal(verification.SurveyedNodes, p.disk.SurveyedNodes) || !slices.Equal(verification.RebuildingNodes, p.disk.RebuildingNodes) {
+		p.invalidatePlans() // They are inputs of mayBeRetired.
+	}
 	p.disk = verification
 }

@@ -57,6 +57,9 @@ type Member struct {
 	HasOlderTopology bool
 	// IsDraining is set when the member's node is to give up all its replicas.
 	IsDraining bool
+	// MayBeRetired is set if the controllers have removed the member's node or retired its store, or are about to. The
+	// member answers until it learns of that, but cannot take a vote: the decision relied on the other voters.
+	MayBeRetired bool
 }
 
 // Target is a slot of the layout. Store is zero for an empty slot.

@@ -24,7 +24,8 @@ const (
 func (v *View) rankVoter(member *Member) voterRank {
 	isIntended := v.findSlot(member.ID) < topology.SlotLearner && !member.LacksData
 	// An uncommitted learner must not outrank one that can be swapped in: its configuration may need that swap to commit.
-	isReady := member.IsCurrent && member.Health.Has(Reachable|Steady) && !member.Suspended && !member.IsUncommitted
+	isReady := member.IsCurrent && member.Health.Has(Reachable|Steady) && !member.Suspended && !member.IsUncommitted &&
+		!member.MayBeRetired
 	switch usable := member.Health.isUsable() && !v.isLeaving(member); {
 	case member.LacksData && member.Site != v.getPrimarySite(): // After a switchover. It cannot represent its site.
 		return rankIneligible

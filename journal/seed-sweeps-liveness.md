@@ -1,0 +1,28 @@
+# Seven seeds of 33ddf2a
+
+Each change was first applied to that commit, so that the seed kept its schedule up to the fault.
+
+## Faults of the product
+
+| Seed | Cause | Change | Script |
+|---|---|---|---|
+| 6048450 | A removed learner heard no controller, kept replicating, and was swapped in for a dead voter. Another voter had been retired, so the majority ended when the learner heard of its removal (I11) | A removed, retired or surveyed store takes no vote. The survey lasts until the removal is applied, so a leader that has answered it always knows one of the two | `TestRemovedLearnerTakesNoVote` |
+| None; found by reading the same code | A removed voter that still answered counted towards the majority in the survey for the next removal | The survey uses the same predicate | `TestRemovedVoterDoesNotJustifyNextRemoval` |
+| 6057555 | The secondary replica rebooted before it had the entry that returned its vote, and a primary voter was wiped. It rightly withheld its vote (I9). But only voters raised `disk-unverified`, so the status never named the waiver, and advised a forced recovery | A learner raises the alarm once a candidate has asked it | `TestAlarmNamesLearnerThatWithholdsVote` |
+| 6049662 | In async, both secondary disks were retired, and the primary site was lost before the refill. The refusal was right, but said that no node had answered | The error names the nodes with empty directories | `TestFenceNamesNodesWithEmptyDirectories` |
+
+One case remains. A node that has heard neither the survey nor the removal can become the leader, and swap the removed learner in. That needs two nodes of a shard
+that hear no controller, a change of leader, and a failed voter. The majority ends only if another voter is lost before the next swap.
+
+## Faults of the checks
+
+These seeds pass with the product of 33ddf2a unchanged. They have no scripts.
+
+| Seed | Cause | Change |
+|---|---|---|
+| 6055018 (I13) | `unreplicated_write_count` counts what never reached the secondary site. A voter received an entry and was rolled back before the next sample, and the sample of a lost disk did not raise the highest index that its site had held | It does now. The bound of 5 s and the check of `single_site_write_count` are unchanged |
+| 6043456, 6048528 (I14) | A flipped bit made records unreadable in the only surviving replica with the whole log. The design allows that refusal, but the check knew only the other kinds of damage | A flipped bit justifies it only if a scan of the promoted site's disks finds an unreadable key, request ID or history record |
+| 6048229 | The leader was in the secondary site, committed with a log-only voter, and missed the promotion. The manual and the status ask for its directory, but the harness passed only the old primary site's | It adds such a directory, but only if that has an entry which the old site holds on log-only replicas alone. Every lost write is still required |
+| 6049662 | The harness ended a run without an intact majority only after `ErrNoMajority`. With no intact node at all, the error is `ErrUnreachable` | It accepts both, under the same condition on the disks |
+
+In 6043456 an intact replica was two entries behind. Sending it those entries before the export would avoid the refusal; that is not built.
