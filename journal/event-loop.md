@@ -71,7 +71,14 @@ On 8 + 8 machines of two cores, one run each, p99 in sync, async and catch-up we
 to 236 and 212. A primary's own sockets sent 3,700 segments/s in sync and 4,200 in async.
 
 That is a clear gain on small machines, and a loss of latency where CPU is spare. So the round trip no longer spaces the rounds, applies are inline up to 16 entries, and gets up to
-32 in a tick. These settings give back part of the CPU in sync, and have no run on a quiet machine yet. Both targets are missed.
+32 in a tick. Another three alternating runs, of a build that also has later changes to the catch-up and the clients:
+
+| | Sync | Async | Catch-up | Read p50 at 200,000 operations/s |
+|---|---|---|---|---|
+| 1cd1ebb | 6.0 to 9.4; 290 | 2.5 to 3.0; 369 | 6.2 to 7.0; 669 | 1.2 to 2.2 ms |
+| The final settings | 5.6 to 6.0; 221 to 257 | 3.9 to 4.2; 230 | 8.1 to 8.9; 453 | 1.5 to 1.7 ms |
+
+The targets for CPU, segments and read latency are missed. With spare CPU, p99 is higher in async and in a catch-up, where a round has several frames.
 
 ## Errors on the way
 
