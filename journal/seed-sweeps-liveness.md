@@ -1,4 +1,4 @@
-# Seven seeds of 33ddf2a
+# Eight seeds of 33ddf2a
 
 Each change was first applied to that commit, so that the seed kept its schedule up to the fault.
 
@@ -24,5 +24,6 @@ These seeds pass with the product of 33ddf2a unchanged. They have no scripts.
 | 6043456, 6048528 (I14) | A flipped bit made records unreadable in the only surviving replica with the whole log. The design allows that refusal, but the check knew only the other kinds of damage | A flipped bit justifies it only if a scan of the promoted site's disks finds an unreadable key, request ID or history record |
 | 6048229 | The leader was in the secondary site, committed with a log-only voter, and missed the promotion. The manual and the status ask for its directory, but the harness passed only the old primary site's | It adds such a directory, but only if that has an entry which the old site holds on log-only replicas alone. Every lost write is still required |
 | 6049662 | The harness ended a run without an intact majority only after `ErrNoMajority`. With no intact node at all, the error is `ErrUnreachable` | It accepts both, under the same condition on the disks |
+| 6049756 | Both current replicas were damaged, and no disk had the eight entries after the two intact ones. Only a salvage ends that, and `TestRandomFaultsWithThirdVoters` lacked this step of `TestRandomFaults` | Both share it. Its condition is narrower now: an entry on a log-only replica rules it out too |
 
 In 6043456 an intact replica was two entries behind. Sending it those entries before the export would avoid the refusal; that is not built.

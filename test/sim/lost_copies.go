@@ -19,13 +19,15 @@ import (
 // the disks, and nothing that a node has concluded about them.
 func (c *Cluster) lacksIntactCopy(shard base.ShardID) bool {
 	var intactLast base.LogIndex
-	var damaged []*Process
+	var damaged, logOnly []*Process
 	for _, p := range c.GetNodes() {
 		group := p.GetGroup(shard)
 		switch {
 		case !p.IsRunning():
 			return false
-		case group == nil || group.IsLogOnly():
+		case group == nil:
+		case group.IsLogOnly():
+			logOnly = append(logOnly, p)
 		case p.getShardState(shard).Fault != kv.FaultNone || p.hasUnreadableRecords(shard, "dr"):
 			damaged = append(damaged, p)
 		default:
@@ -39,8 +41,9 @@ func (c *Cluster) lacksIntactCopy(shard base.ShardID) bool {
 		}
 		return first <= intactLast+1
 	}
+	logOnly = slices.DeleteFunc(logOnly, func(p *Process) bool { return p.GetGroup(shard).GetCommitIndex() <= intactLast })
 	// Every entry has committed on two replicas, so the damage of one is no excuse.
-	return len(damaged) > 1 && !slices.ContainsFunc(damaged, hasNextEntry)
+	return len(damaged) > 1 && !slices.ContainsFunc(slices.Concat(damaged, logOnly), hasNextEntry)
 }
 
 // findLastCommittedIndex returns the last entry of group that any replica has committed. Later entries may be those of
@@ -69,6 +72,14 @@ func (p *Process) hasUnreadableRecords(shard base.ShardID, kinds string) bool {
 		})
 		return err != nil || len(keys) > 0
 	})
+}
+
+// convergeWithSalvage is Converge after the faults of listFaults, which may leave a shard without an intact copy.
+func (c *Cluster) convergeWithSalvage() {
+	if c.Options.Seed%stateDamagePeriod == 0 && c.salvageLostCopies() {
+		c.restartHistory()
+	}
+	c.Converge()
 }
 
 // salvageLostCopies waits until the cluster has settled or a shard lacksIntactCopy. In the second case it follows the

@@ -52,10 +52,7 @@ func RunRandomScenario(c *Cluster) {
 			c.checkAvailability(shard)
 		}
 	}
-	if c.Options.Seed%stateDamagePeriod == 0 && c.salvageLostCopies() {
-		c.restartHistory()
-	}
-	c.Converge()
+	c.convergeWithSalvage()
 	c.CheckSnapshotProgress()
 }
 

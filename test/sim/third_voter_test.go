@@ -323,7 +323,7 @@ func TestRandomFaultsWithThirdVoters(t *testing.T) {
 		for shard := range base.ShardID(c.Options.ShardCount) {
 			c.RunOperations(availabilityTimeout, c.NewPut(shard, 0))
 		}
-		c.Converge()
+		c.convergeWithSalvage()
 	}
 	runSeedsWithOptions(t, func(c *Cluster) { c.RunWithStatusChecks(scenario) }, func(seed uint64) Options {
 		options := DrawOptions(seed)
