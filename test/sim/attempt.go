@@ -68,7 +68,7 @@ func (a *Attempt) submit() {
 		observed.attempts = append(observed.attempts, a)
 	}
 	if a.Response != nil {
-		a.checkRefusal()
+		a.CheckRefusal()
 	} else {
 		a.scheduleDeadline(a.run.cluster.Options.Settings.MaxWriteStall)
 	}
@@ -102,7 +102,7 @@ func (a *Attempt) Respond(_ uint64, response *command.Response) {
 	a.Response.Page.Items = slices.Clone(response.Page.Items)
 	c.recordDigest(fmt.Append(nil, response.Code, response.StateID, response.Result))
 	c.counts[fmt.Sprintf("response code=%d", response.Code)]++
-	a.checkRefusal()
+	a.CheckRefusal()
 	if response.Code == command.CodeOK {
 		if a.Operation.IsWrite() {
 			a.checkAcknowledgment()
@@ -119,7 +119,7 @@ func (a *Attempt) Respond(_ uint64, response *command.Response) {
 	}
 }
 
-func (a *Attempt) checkRefusal() {
+func (a *Attempt) CheckRefusal() {
 	if code := a.Response.Code; a.Entry.Index != 0 && code != command.CodeOK && !code.IsOutcomeUnknown() {
 		a.run.cluster.Failf("I10: %s appended entry=%v, but refused it with code=%d: %s", a.Process, a.Entry, code, a.Operation)
 	}

@@ -147,9 +147,9 @@ func (c *Cluster) collectSurvivorFacts(site base.SiteID, startedAt time.Duration
 	return facts
 }
 
-// checkRefusal fails the simulation unless the facts justify err, the refusal of a promotion of site that began at
+// CheckRefusal fails the simulation unless the facts justify err, the refusal of a promotion of site that began at
 // startedAt.
-func (c *Cluster) checkRefusal(site base.SiteID, startedAt time.Duration, err error) {
+func (c *Cluster) CheckRefusal(site base.SiteID, startedAt time.Duration, err error) {
 	facts, floorEpoch := c.collectSurvivorFacts(site, startedAt), c.getPointRecord(c.generation).floorEpoch
 	complete, _ := base.ParseSnapshot(c.GetSummary().GetSecondarySnapshot())
 	asyncEpoch := facts.asyncID.GetFirstEpoch()

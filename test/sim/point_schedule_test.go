@@ -125,7 +125,7 @@ func (c *Cluster) promoteWithoutEvidence() (*twinkvv1.PromotionReport, error) {
 	removals, startedAt := removalRecorder{}, c.now
 	report, err := c.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{CreateExport: removals.createExport})
 	if err != nil {
-		c.checkRefusal(west, startedAt, err)
+		c.CheckRefusal(west, startedAt, err)
 		if c.RunFor(time.Second); c.generation != 1 {
 			c.Failf("I14: generation=%d has started despite the refusal %q", c.generation, err)
 		}

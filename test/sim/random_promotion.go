@@ -70,7 +70,7 @@ func (c *Cluster) promoteUnderFaults(site base.SiteID, input operatorInput) *twi
 		case errors.Is(err, failover.ErrInconsistentPlan) && input.mayBeFalse: // An amendment has disproved the verdict.
 			options.CreateExport = nil
 		case errors.Is(err, failover.ErrInconsistent):
-			c.checkRefusal(site, startedAt, err)
+			c.CheckRefusal(site, startedAt, err)
 			options.CreateExport = nil
 		case attemptCount > 20 && errors.Is(err, failover.ErrRemovalIncomplete) && c.hasUnreadableRemoval(site):
 			if c.RepairSite(site) {

@@ -1,12 +1,14 @@
 package recovery
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"time"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/test/sim"
 )
 
@@ -104,16 +106,20 @@ func (s *scenario) promoteSite(p *promotion, o *outage, stoppedAt time.Duration)
 	}
 	for isConsistent := s.DrawChance(0.6); isConsistent; {
 		result := s.runWithFaults(append(promote, "--consistent")...)
+		refusal := findRefusal(result)
+		if refusal != nil {
+			s.CheckRefusal(p.fencedSite.GetOther(), s.commandStartedAt, refusal)
+		}
 		switch {
 		case result.exitCode != 0 && s.GetTopology().PrimarySite != p.fencedSite:
 			s.Failf("I14: a refused promotion has started a generation: %s", result)
-		case p.missingNode != nil && strings.Contains(result.stderr, "a consistent promotion is impossible"):
+		case p.missingNode != nil && refusal != nil:
 			s.counts["refusal: consistent promotion without a node"]++
 			p.missingNode.Start()
 			p.missingNode = nil
 			s.RunFor(time.Second)
 			s.requireSuccess(s.runCommand(fence...), nil)
-		case o.mayLackLease && strings.Contains(result.stderr, "nothing proves that it preceded the switch to async"):
+		case o.mayLackLease && errors.Is(refusal, failover.ErrUnprovenOrder):
 			s.counts["refusal: consistent promotion without a lease or a barrier"]++
 			isConsistent = false
 		default:
@@ -126,6 +132,16 @@ func (s *scenario) promoteSite(p *promotion, o *outage, stoppedAt time.Duration)
 	}
 	s.requireSuccess(s.runWithFaults(promote...), &p.report)
 	s.counts["plain promotion"]++
+}
+
+// findRefusal returns the documented refusal of a consistent promotion that result names, or nil.
+func findRefusal(result commandResult) error {
+	for _, refusal := range []error{failover.ErrUnprovenOrder, failover.ErrMissingSyncWrite, failover.ErrBelowFloor, failover.ErrIncompleteShard} {
+		if strings.Contains(result.stderr, refusal.Error()) {
+			return refusal
+		}
+	}
+	return nil
 }
 
 // checkPromotion verifies that each account has returned to one of its revisions, and that the report is true.

@@ -36,6 +36,8 @@ type scenario struct {
 	historyStartedAt time.Duration
 	// changedAt is the time of the last command that changed keys.
 	changedAt time.Duration
+	// commandStartedAt is the start of the last command.
+	commandStartedAt time.Duration
 	// promotion is the last one of this cluster, or nil.
 	promotion     *promotion
 	areWritesHeld bool
@@ -134,6 +136,7 @@ func (s *scenario) recordEvent(format string, arguments ...any) {
 
 func (s *scenario) runCommand(arguments ...string) commandResult {
 	s.recordEvent("COMMAND twinkv %s", strings.Join(arguments, " "))
+	s.commandStartedAt = s.GetTime()
 	result := s.bridge.runCommand(arguments...)
 	s.recordEvent("EXIT %d", result.exitCode)
 	s.Logf("OUTPUT %s", result)
@@ -145,7 +148,7 @@ func (s *scenario) runWithFaults(arguments ...string) commandResult {
 	if !s.DrawChance(0.25) {
 		return s.runCommand(arguments...)
 	}
-	hasExited, restartDelay := false, time.Duration(0)
+	hasExited, isInterrupted, restartDelay := false, false, time.Duration(0)
 	maxDelay := sim.DrawItem(s.Cluster, []time.Duration{10 * time.Millisecond, 60 * time.Millisecond, 500 * time.Millisecond})
 	s.Schedule(s.DrawDuration(0, maxDelay), func() {
 		switch p := sim.DrawItem(s.Cluster, s.GetNodes()); {
@@ -159,12 +162,12 @@ func (s *scenario) runWithFaults(arguments ...string) commandResult {
 			s.counts["interrupted command"]++
 			s.recordEvent("COMMAND interrupted")
 			s.bridge.ready = append(s.bridge.ready, s.bridge.interruptCommand)
-			restartDelay = 200 * time.Millisecond
+			isInterrupted = true
 		}
 	})
 	result := s.runCommand(arguments...)
 	hasExited = true
-	if s.RunFor(restartDelay); result.exitCode == 0 || restartDelay == 0 {
+	if s.RunFor(restartDelay); result.exitCode == 0 || restartDelay == 0 && !isInterrupted {
 		return result
 	}
 	return s.runCommand(arguments...)
