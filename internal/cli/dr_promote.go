@@ -98,7 +98,7 @@ func newPromoteCommand(globals *globalFlags) *cobra.Command {
 	exportDirectory := command.Flags().String("export-directory", ".", "directory for the export of --consistent")
 	command.Flags().BoolVar(&options.HoldWrites, "hold-writes", false, "refuse client writes until 'dr resume-writes'")
 	command.Flags().BoolVar(&options.AllowMissingNodes, "allow-missing-nodes", false, "proceed without nodes that stopped answering after the fence")
-	addDataLossFlag(command, &options.ConfirmDataLoss, "proceed although the secondary site has no replica of some shards")
+	addDataLossFlag(command, &options.ConfirmDataLoss, "proceed although the secondary site has no replica of some shards, or an earlier promotion is unfinished")
 	command.Flags().BoolVar(&options.ConfirmDisksIntact, "confirm-disks-intact", false,
 		"state that no restarted node runs on an older copy of its disk; the verdict is then attested")
 	command.RunE = func(command *cobra.Command, _ []string) error {

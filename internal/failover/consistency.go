@@ -26,6 +26,9 @@ func (c *Coordinator) planConsistency(
 	if err != nil {
 		return err
 	}
+	if err := view.releaseEarlierUndos(survey, choices, options.ConfirmDataLoss); err != nil {
+		return err
+	}
 	var removals []*shardRemoval
 	point, err := survey.choosePoint(facts, logsByShard, syncID)
 	if err == nil {

@@ -28,6 +28,8 @@ type StoppedStore struct {
 	Logs       []ReplicaLog
 	// IsDamaged is set if Logs may lack their last entries.
 	IsDamaged bool
+	// HeldShards are those whose log has a held undo without its release. SendShards completes that undo.
+	HeldShards []base.ShardID
 	// SendShards passes the state of each shard after its last entry to send.
 	SendShards func(shards []base.ShardID, send ChunkSender) error
 }
@@ -36,7 +38,8 @@ type StoppedStore struct {
 type ImportOptions struct {
 	RecoverOptions
 	Stores []StoppedStore
-	// ConfirmDataLoss is the cluster's name, to import shards of which only a minority of the voters was read.
+	// ConfirmDataLoss is the cluster's name, to import shards of which only a minority of the voters was read, or
+	// whose undo is held.
 	ConfirmDataLoss string
 	// PlaceShards sends request to the controller, which refuses a shard that another node is importing.
 	PlaceShards func(request *twinkvv1.PlaceShardsRequest) (*twinkvv1.OperationResponse, error)
@@ -52,6 +55,8 @@ type importPlan struct {
 	targets       map[base.ShardID]nodeResponse
 	// incompleteCount counts the shards that are left out for ErrCopiesIncomplete.
 	incompleteCount int
+	// heldShards cause ErrRemovalUnexported.
+	heldShards []base.ShardID
 }
 
 // ImportShards continues each shard that has no majority from a stopped store, unless a running node has a log
@@ -63,6 +68,12 @@ func (c *Coordinator) ImportShards(options ImportOptions) (*twinkvv1.ShardRecove
 	}
 	plan, err := view.planImport(options, deadNodes, liveLogs)
 	if err != nil {
+		return nil, err
+	}
+	if len(plan.heldShards) > 0 { // Importing the other shards would retire the only nodes that can export these.
+		return nil, fmt.Errorf("%w from shards %v; nothing is imported", ErrRemovalUnexported, plan.heldShards)
+	}
+	if err := c.checkUndoEntries(view, plan.logs); err != nil {
 		return nil, err
 	}
 	plan.report.DeadNodes, plan.report.DryRun = deadNodes, options.DryRun
@@ -125,6 +136,8 @@ func (v *clusterView) planImport(
 		case len(live) > 0 && canElectLeader(live):
 		case !isStored:
 			forcibleCount++
+		case !isConfirmed && slices.Contains(options.Stores[storeIndex].HeldShards, best.Shard):
+			plan.heldShards = append(plan.heldShards, best.Shard)
 		case !isComplete && !isConfirmed:
 			plan.incompleteCount++
 		default:

@@ -34,6 +34,13 @@ func (c *Coordinator) RecoverShards(options RecoverOptions) (*twinkvv1.ShardReco
 	if err != nil {
 		return nil, err
 	}
+	var logs []ReplicaLog
+	for _, choice := range choices {
+		logs = append(logs, choice.Log)
+	}
+	if err := c.checkUndoEntries(view, logs); err != nil {
+		return nil, err
+	}
 	report.DeadNodes, report.DryRun = deadNodes, options.DryRun
 	if options.DryRun || len(report.Shards) == 0 {
 		return report, nil

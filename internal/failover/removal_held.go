@@ -154,16 +154,14 @@ func exportSkippedRemoval(plan *failoverpb.Plan, choice *Choice, parts ExportPar
 	return err
 }
 
-// resumeAfterRejoin completes the last promotion if it still has a held undo. Otherwise it returns refusal.
+// resumeAfterRejoin completes the last promotion if it has an incomplete undo. Otherwise it returns refusal.
 func (c *Coordinator) resumeAfterRejoin(view *clusterView, options PromoteOptions, refusal error) (*twinkvv1.PromotionReport, error) {
 	plan, _ := c.readPlan(view) // Without a plan there is no large shard.
-	for _, shard := range plan.GetReport().GetRemoval().GetLargeShards() {
-		if state, _, _ := c.advanceUndo(view, base.ShardID(shard), false); state == failoverpb.UndoState_UNDO_STATE_HELD {
-			if err := c.completeRemovals(plan, options); err != nil {
-				return nil, err
-			}
-			return plan.Report, nil
-		}
+	if _, found := c.findIncompleteRemoval(view, plan); !found {
+		return nil, refusal
 	}
-	return nil, refusal
+	if err := c.completeRemovals(plan, options); err != nil {
+		return nil, err
+	}
+	return plan.Report, nil
 }

@@ -99,8 +99,10 @@ func TestLargeShardKeepsWritesUntilExported(t *testing.T) {
 		for _, operation := range []*Operation{u.NewGet(u.currentShard, 0), u.NewPut(u.currentShard, 0)} {
 			require.Equal(t, command.CodeNotServing, u.runAttempt(operation))
 		}
+		require.ErrorIs(t, u.NewCoordinator(nil).CheckRemovals(), failover.ErrRemovalIncomplete)
 		l.options.CreateExport = nil // The plan decides, not the options of a later run.
 		l.checkResult()
+		require.NoError(t, u.NewCoordinator(nil).CheckRemovals())
 	})
 }
 
@@ -245,6 +247,29 @@ func (u *unevenCluster) restartSite(stop func(*Process)) {
 	}
 }
 
+// flushPartialUndo promotes, and flushes the state of the leader once the undo has changed its items changeCount times.
+func (l *largeRemoval) flushPartialUndo(changeCount int) (isPartial bool) {
+	l.promoteWithoutExport()
+	leader, options := l.FindLeader(l.currentShard), l.options
+	options.WaitForRetry = func(int) bool { return false }
+	_, err := l.NewCoordinator(nil).PromoteSecondary(options)
+	require.ErrorIs(l.t, err, failover.ErrRemovalIncomplete)
+	stored := fmt.Sprint(l.latest)
+	for range changeCount {
+		previous := stored
+		l.WaitUntil("a step of the undo", time.Minute, func() bool {
+			store, err := kv.Open(leader.Storage.State.CopyIntactState(), kv.Options{})
+			require.NoError(l.t, err)
+			page, err := store.Query(l.currentShard, &command.Query{Kind: command.QueryScan})
+			require.NoError(l.t, err)
+			stored = fmt.Sprint(page.Items)
+			return stored != previous
+		})
+	}
+	require.NoError(l.t, leader.Storage.State.GetEngine().Flush())
+	return stored != fmt.Sprint(l.retained)
+}
+
 // Each run cuts the power when the stored items of the leader have changed once more, with that partial state on disk.
 func TestUndoResumesAfterEachStep(t *testing.T) {
 	t.Parallel()
@@ -252,25 +277,7 @@ func TestUndoResumesAfterEachStep(t *testing.T) {
 	for isPartial := true; isPartial; changeCount++ {
 		runSerialUnevenScenario(t, Options{}, func(u *unevenCluster) {
 			l := prepareLargeRemoval(u)
-			l.promoteWithoutExport()
-			leader, options := u.FindLeader(u.currentShard), l.options
-			options.WaitForRetry = func(int) bool { return false }
-			_, err := u.NewCoordinator(nil).PromoteSecondary(options)
-			require.ErrorIs(t, err, failover.ErrRemovalIncomplete)
-			stored := fmt.Sprint(l.latest)
-			for range changeCount {
-				previous := stored
-				u.WaitUntil("a step of the undo", time.Minute, func() bool {
-					store, err := kv.Open(leader.Storage.State.CopyIntactState(), kv.Options{})
-					require.NoError(t, err)
-					page, err := store.Query(u.currentShard, &command.Query{Kind: command.QueryScan})
-					require.NoError(t, err)
-					stored = fmt.Sprint(page.Items)
-					return stored != previous
-				})
-			}
-			isPartial = stored != fmt.Sprint(l.retained)
-			require.NoError(t, leader.Storage.State.GetEngine().Flush())
+			isPartial = l.flushPartialUndo(changeCount)
 			l.restartSite(func(p *Process) { p.CutPower() })
 			require.Equal(t, l.retained, l.scanItems())
 			l.checkResult()

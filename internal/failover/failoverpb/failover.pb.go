@@ -1116,8 +1116,10 @@ type ReplicaEpochs struct {
 	Recovered uint64 `protobuf:"varint,6,opt,name=recovered,proto3" json:"recovered,omitempty"`
 	// Each command below the first epoch of Survey.async_state_id arrived before that state started.
 	HasLeaseProof bool `protobuf:"varint,30,opt,name=has_lease_proof,json=hasLeaseProof,proto3" json:"has_lease_proof,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The target of a held undo whose release is not in the log, or zero.
+	HeldUndoTarget uint64 `protobuf:"varint,31,opt,name=held_undo_target,json=heldUndoTarget,proto3" json:"held_undo_target,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReplicaEpochs) Reset() {
@@ -1197,6 +1199,13 @@ func (x *ReplicaEpochs) GetHasLeaseProof() bool {
 		return x.HasLeaseProof
 	}
 	return false
+}
+
+func (x *ReplicaEpochs) GetHeldUndoTarget() uint64 {
+	if x != nil {
+		return x.HeldUndoTarget
+	}
+	return 0
 }
 
 type NodeState struct {
@@ -1969,7 +1978,7 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"sync_epoch\x18\x02 \x01(\x04R\tsyncEpoch\x12:\n" +
 	"\breplicas\x18\x03 \x03(\v2\x1e.twinkv.recovery.ReplicaEpochsR\breplicas\x12\x1f\n" +
 	"\vfloor_epoch\x18\x0f \x01(\x04R\n" +
-	"floorEpochJ\x04\b\x04\x10\x05\"\xe7\x01\n" +
+	"floorEpochJ\x04\b\x04\x10\x05\"\x91\x02\n" +
 	"\rReplicaEpochs\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bcomplete\x18\x02 \x01(\x04R\bcomplete\x12!\n" +
@@ -1977,7 +1986,8 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\x06pinned\x18\x04 \x01(\x04R\x06pinned\x12#\n" +
 	"\rhistory_start\x18\x05 \x01(\x04R\fhistoryStart\x12\x1c\n" +
 	"\trecovered\x18\x06 \x01(\x04R\trecovered\x12&\n" +
-	"\x0fhas_lease_proof\x18\x1e \x01(\bR\rhasLeaseProof\"\x8f\t\n" +
+	"\x0fhas_lease_proof\x18\x1e \x01(\bR\rhasLeaseProof\x12(\n" +
+	"\x10held_undo_target\x18\x1f \x01(\x04R\x0eheldUndoTarget\"\x8f\t\n" +
 	"\tNodeState\x123\n" +
 	"\n" +
 	"relocation\x182 \x01(\v2\x13.twinkv.v1.NodeSpecR\n" +

@@ -23,6 +23,7 @@ func ReadStoppedStore(source offline.Source) (failover.StoppedStore, error) {
 		stopped.ClusterID, stopped.Generation, stopped.ID = store.Identity.ClusterID, store.Identity.Generation, store.Identity.Store
 		stopped.IsDamaged = store.LogDamage != nil
 		stopped.Logs, err = listLogs(store)
+		stopped.HeldShards = listHeldShards(store, stopped.Logs)
 		return err
 	})
 	if err != nil {
@@ -42,6 +43,16 @@ func listLogs(store *offline.Store) (logs []failover.ReplicaLog, failure error) 
 		}
 	}
 	return logs, failure
+}
+
+func listHeldShards(store *offline.Store, logs []failover.ReplicaLog) (shards []base.ShardID) {
+	for _, log := range logs {
+		group, _ := store.LoadGroup(log.Shard) // listLogs has reported the error.
+		if group != nil && failover.FindHeldUndo(offline.ListUnappliedEntries(group)) != 0 {
+			shards = append(shards, log.Shard)
+		}
+	}
+	return shards
 }
 
 func sendShards(source offline.Source, shards []base.ShardID, send failover.ChunkSender) error {

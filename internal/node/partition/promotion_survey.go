@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/kv"
@@ -40,7 +41,9 @@ func (r *replica) describeEpochs(asyncID base.StateID) *failoverpb.ReplicaEpochs
 		Pinned: uint64(state.PinnedEpoch), HistoryStart: uint64(state.HistoryStart), Recovered: uint64(state.RecoveredEpoch),
 		HasLeaseProof: r.partition.lease.hasLeaseProof(r.shard, asyncID),
 	}
-	for _, entry := range r.listUnappliedEntries(&state) {
+	unapplied := r.listUnappliedEntries(&state)
+	epochs.HeldUndoTarget = uint64(failover.FindHeldUndo(unapplied))
+	for _, entry := range unapplied {
 		if entry.Term.GetRecoveryNumber() != state.Applied.Term.GetRecoveryNumber() {
 			epochs.Recovered = uint64(entry.Epoch)
 		}

@@ -151,10 +151,15 @@ func (s *Store) LoadGroup(shard base.ShardID) (*raft.Group, error) {
 	return raft.NewGroup(logged.ID, nil, logged.InitialState), nil
 }
 
+// ListUnappliedEntries returns the entries that ApplyWholeLog applies.
+func ListUnappliedEntries(group *raft.Group) []raft.Entry {
+	return group.GetEntries(group.GetAppliedMeta().Index+1, group.GetLastID().Index, math.MaxInt)
+}
+
 // ApplyWholeLog applies the entries of a group from Store.LoadGroup, including those above the commit index, which
 // on disk is only a lower bound.
 func ApplyWholeLog(state *kv.Store, shard base.ShardID, group *raft.Group) error {
-	unapplied := group.GetEntries(group.GetAppliedMeta().Index+1, group.GetLastID().Index, math.MaxInt)
+	unapplied := ListUnappliedEntries(group)
 	if len(unapplied) == 0 {
 		return nil
 	}
