@@ -61,8 +61,9 @@ All of 100 seeds fail on commit 387dc92, which precedes the fixes. Further runs 
 | A restarted node exported unrelated transactions as one | It applied its log before it knew the cluster version |
 | A shard had no leader for over a minute | A pause during a sync entered the latency estimate that delays campaigns |
 
-One imprecision remains, and is in the manual: a backup stores the keys that a salvage lost by their common prefix, so after its restore the retries of
-other writes to that prefix fail too. They write nothing. An exact list would be repeated in every request record.
+A restore first reduced the keys that a salvage had lost to their common prefix, so the retries of other writes to that prefix failed too. Repeating the exact list
+in every request record has no size bound, and importing the loss with its epochs would need an epoch boundary between the earlier and the later request IDs.
+The restore now imports each list once for a shard, and a record names it by an 8-byte hash. A shard that lacks the list falls back to the prefix.
 
 ## Real processes
 

@@ -20,6 +20,9 @@ const (
 	resultCounterOutcome
 )
 
+// presenceOfLosses replaces the Presence in the encoding of a ScopeRule with LossIDs.
+const presenceOfLosses = 3
+
 // RequestRecord is the first result of a request ID, as a backup holds it, or else a Rewind.
 type RequestRecord struct {
 	RequestID []byte
@@ -43,18 +46,38 @@ func (r *RequestRecord) EncodeAnnotation() []byte {
 	}
 	buffer := codec.AppendUvarint(nil, len(r.Scope))
 	for _, rule := range r.Scope {
-		buffer = append(codec.AppendBytes(buffer, rule.Prefix), byte(rule.Presence))
+		if buffer = codec.AppendBytes(buffer, rule.Prefix); len(rule.LossIDs) > 0 {
+			buffer = appendHashes(append(buffer, presenceOfLosses), rule.LossIDs)
+		} else {
+			buffer = append(buffer, byte(rule.Presence))
+		}
 	}
 	if rewind := r.Rewind; rewind != nil {
 		buffer = codec.AppendUvarint(codec.AppendUvarint(codec.AppendBytes(buffer, rewind.Prefix), rewind.First), rewind.End)
 		buffer = codec.AppendBool(codec.AppendBool(buffer, rewind.IsFinished), rewind.IsInexact)
-		buffer = codec.AppendUvarint(buffer, len(rewind.KeptHashes))
-		for _, hash := range rewind.KeptHashes {
-			buffer = codec.AppendUint64(buffer, hash)
-		}
-		for _, bound := range rewind.Bounds {
-			buffer = codec.AppendBytes(buffer, bound)
-		}
+		buffer = appendBounds(appendHashes(buffer, rewind.KeptHashes), rewind.Bounds)
+	}
+	return buffer
+}
+
+func appendHashes(buffer []byte, hashes []uint64) []byte {
+	buffer = codec.AppendUvarint(buffer, len(hashes))
+	for _, hash := range hashes {
+		buffer = codec.AppendUint64(buffer, hash)
+	}
+	return buffer
+}
+
+func readHashes(reader *codec.Reader) (hashes []uint64) {
+	for range readOperationCount(reader) {
+		hashes = append(hashes, reader.ReadUint64())
+	}
+	return hashes
+}
+
+func appendBounds(buffer []byte, bounds [][]byte) []byte {
+	for _, bound := range bounds {
+		buffer = codec.AppendBytes(buffer, bound)
 	}
 	return buffer
 }
@@ -67,7 +90,9 @@ func (r *RequestRecord) DecodeAnnotation(data []byte) error {
 	reader := codec.MakeReader(data)
 	for range readOperationCount(&reader) {
 		rule := ScopeRule{Prefix: reader.ReadBytes(), Presence: Presence(reader.ReadUint8())}
-		if rule.Presence > PresenceRemoved {
+		if rule.Presence == presenceOfLosses {
+			rule.Presence, rule.LossIDs = PresenceUnknown, readHashes(&reader)
+		} else if rule.Presence > PresenceRemoved {
 			reader.Fail()
 		}
 		r.Scope = append(r.Scope, rule)
@@ -75,10 +100,7 @@ func (r *RequestRecord) DecodeAnnotation(data []byte) error {
 	if reader.GetRemaining() > 0 {
 		r.Rewind = &Rewind{
 			Prefix: reader.ReadBytes(), First: base.ReadEpoch(&reader), End: base.ReadEpoch(&reader),
-			IsFinished: reader.ReadBool(), IsInexact: reader.ReadBool(),
-		}
-		for range readOperationCount(&reader) {
-			r.Rewind.KeptHashes = append(r.Rewind.KeptHashes, reader.ReadUint64())
+			IsFinished: reader.ReadBool(), IsInexact: reader.ReadBool(), KeptHashes: readHashes(&reader),
 		}
 		for reader.GetRemaining() > 0 {
 			r.Rewind.Bounds = append(r.Rewind.Bounds, reader.ReadBytes())

@@ -67,6 +67,8 @@ type Rewind struct {
 	IsInexact bool
 	// Epoch is that of the entry that stored the Rewind. It is not encoded.
 	Epoch base.Epoch
+	// lossID is the hash of Bounds, which CollectRewinds sets if isLossOfKeys. It is not encoded.
+	lossID uint64
 }
 
 func (r *Rewind) keepsKey(key []byte) bool {
@@ -84,32 +86,39 @@ func (r *Rewind) isLossOfKeys() bool { return len(r.Bounds) > 0 && len(r.Bounds)
 
 // IsSameOperation reports whether one run of a restore or a revert made both r and other.
 func (r *Rewind) IsSameOperation(other *Rewind) bool {
-	return r.First == other.First && r.End == other.End && bytes.Equal(r.Prefix, other.Prefix)
+	return r.First == other.First && r.End == other.End && bytes.Equal(r.Prefix, other.Prefix) && len(r.Bounds) == len(other.Bounds)
 }
 
 // ScopeRule gives the Presence of a write in the keys with Prefix.
 type ScopeRule struct {
 	Prefix   []byte
 	Presence Presence
+	// LossIDs, unless it is empty, restricts PresenceUnknown to the keys that those salvages have lost. The shard stores
+	// each list of keys once, as a result of Rewinds.ListLosses. It is sorted.
+	LossIDs []uint64
+}
+
+func (r ScopeRule) hasSameEffect(other ScopeRule) bool {
+	return r.Presence == other.Presence && slices.Equal(r.LossIDs, other.LossIDs)
 }
 
 // Scope says in which keys a restore has brought a write along. Its rules are sorted by Prefix, and the longest one
 // that matches applies. Without one, the write is kept.
 type Scope []ScopeRule
 
-func (s Scope) findPresence(key []byte) Presence {
+func (s Scope) findRule(key []byte) ScopeRule {
 	for _, rule := range slices.Backward(s) {
 		if bytes.HasPrefix(key, rule.Prefix) {
-			return rule.Presence
+			return rule
 		}
 	}
-	return PresenceKept
+	return ScopeRule{Presence: PresenceKept}
 }
 
 // IsEqual reports whether s and other have the same rules.
 func (s Scope) IsEqual(other Scope) bool {
 	return slices.EqualFunc(s, other, func(a, b ScopeRule) bool {
-		return a.Presence == b.Presence && bytes.Equal(a.Prefix, b.Prefix)
+		return a.hasSameEffect(b) && bytes.Equal(a.Prefix, b.Prefix)
 	})
 }
 
@@ -121,7 +130,9 @@ func CollectRewinds(records []RequestRecord) (rewinds Rewinds) {
 	for _, record := range records {
 		if record.Rewind != nil {
 			rewind := *record.Rewind
-			rewind.Epoch = record.Epoch
+			if rewind.Epoch = record.Epoch; rewind.isLossOfKeys() {
+				rewind.lossID = xxhash.Sum64(appendBounds(nil, rewind.Bounds))
+			}
 			rewinds = append(rewinds, &rewind)
 		}
 	}
@@ -131,7 +142,30 @@ func CollectRewinds(records []RequestRecord) (rewinds Rewinds) {
 
 // ComputePresence returns the Presence in key of the write that record describes.
 func (r Rewinds) ComputePresence(record *RequestRecord, key []byte) Presence {
-	return max(record.Scope.findPresence(key), r.evaluateEpoch(record.Epoch, key, false))
+	return max(r.evaluateRule(record.Scope.findRule(key), key), r.evaluateEpoch(record.Epoch, key, false))
+}
+
+// evaluateRule assumes that a loss which r lacks includes key.
+func (r Rewinds) evaluateRule(rule ScopeRule, key []byte) Presence {
+	mayIncludeKey := func(lossID uint64) bool {
+		return !slices.ContainsFunc(r, func(loss *Rewind) bool { return loss.isLossOfKeys() && loss.lossID == lossID && loss.keepsKey(key) })
+	}
+	if len(rule.LossIDs) > 0 && !slices.ContainsFunc(rule.LossIDs, mayIncludeKey) {
+		return PresenceKept
+	}
+	return rule.Presence
+}
+
+// ListLosses returns the records that a shard needs to evaluate the ScopeRule.LossIDs of ComputeScope. They cover no epoch.
+func (r Rewinds) ListLosses() (losses []Rewind) {
+	isListed := map[uint64]bool{}
+	for _, rewind := range r {
+		if rewind.isLossOfKeys() && !isListed[rewind.lossID] {
+			isListed[rewind.lossID] = true
+			losses = append(losses, Rewind{IsFinished: true, IsInexact: true, Bounds: rewind.Bounds})
+		}
+	}
+	return losses
 }
 
 // evaluateEpoch returns the Presence in key of a write of epoch. With isPrefix, key stands for all keys that start with
@@ -176,15 +210,38 @@ func (r Rewinds) ComputeScope(record *RequestRecord, prefix []byte) (scope Scope
 	}
 	slices.SortFunc(boundaries, bytes.Compare)
 	for _, boundary := range boundaries {
-		presence := PresenceRemoved
+		rule := ScopeRule{Prefix: boundary, Presence: PresenceRemoved}
 		if bytes.HasPrefix(boundary, prefix) {
-			presence = max(record.Scope.findPresence(boundary), r.evaluateEpoch(record.Epoch, boundary, true))
+			rule = r.computeRule(record, boundary)
 		}
-		if presence != scope.findPresence(boundary) {
-			scope = append(scope, ScopeRule{Prefix: boundary, Presence: presence})
+		if !rule.hasSameEffect(scope.findRule(boundary)) {
+			scope = append(scope, rule)
 		}
 	}
 	return scope
+}
+
+// computeRule combines r and record.Scope for the keys that start with prefix and match no longer prefix of either.
+func (r Rewinds) computeRule(record *RequestRecord, prefix []byte) ScopeRule {
+	earlier := record.Scope.findRule(prefix)
+	rule := ScopeRule{Prefix: prefix, Presence: max(earlier.Presence, r.evaluateEpoch(record.Epoch, prefix, true))}
+	// isKeptAfter ignores every loss other than onlyLoss, which may be nil.
+	isKeptAfter := func(onlyLoss *Rewind) bool {
+		selected := slices.DeleteFunc(slices.Clone(r), func(other *Rewind) bool { return other.isLossOfKeys() && other != onlyLoss })
+		return selected.evaluateEpoch(record.Epoch, prefix, true) == PresenceKept
+	}
+	if rule.Presence != PresenceUnknown || earlier.Presence == PresenceUnknown && len(earlier.LossIDs) == 0 || !isKeptAfter(nil) {
+		return rule
+	}
+	lossIDs := slices.Clone(earlier.LossIDs)
+	for _, rewind := range r {
+		if rewind.isLossOfKeys() && !isKeptAfter(rewind) {
+			lossIDs = append(lossIDs, rewind.lossID)
+		}
+	}
+	slices.Sort(lossIDs)
+	rule.LossIDs = slices.Compact(lossIDs)
+	return rule
 }
 
 // FindUnfinished returns a Rewind that has changed only some of the keys with prefix, or nil.

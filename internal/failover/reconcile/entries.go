@@ -135,7 +135,7 @@ func (t *shardTask) exportEntry(entry *raft.Entry, effect kv.Effect) error {
 		Transaction: computeVersion(entry.GetID()), Time: time.Unix(int64(entry.Time), 0).UTC(), Committed: entry.Index <= t.commitIndex,
 	}
 	var writes []Write
-	endsRewind := func(record command.RequestRecord) bool { return record.Rewind != nil && record.Rewind.IsFinished }
+	endsRewind := func(record command.RequestRecord) bool { return record.IsRewindEnd() }
 	switch {
 	case decoded.Reapplication != nil:
 		writes = listReappliedWrites(decoded.Reapplication, template)

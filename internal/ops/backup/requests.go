@@ -66,6 +66,9 @@ func (r *restorer) restoreRequests(ctx context.Context, shard int) (totals Total
 		size += record.GetSize() + len(request.Annotation)
 		totals.RequestCount++
 	}
+	for _, loss := range rewinds.ListLosses() { // They come last, so that they expire last.
+		batches = append(batches, encodeRewind(loss))
+	}
 	for _, batch := range batches {
 		for _, target := range listTargetShards(shard, r.report.ShardCount, r.target.GetShardCount()) {
 			if err := r.nodes.importRequests(ctx, target, r.minTerm, batch); err != nil {
@@ -87,8 +90,12 @@ func (f *nodeCaller) importRequests(ctx context.Context, shard int, minTerm uint
 
 // importRewind is importRequests for rewind.
 func (f *nodeCaller) importRewind(ctx context.Context, shard int, minTerm uint32, rewind command.Rewind) error {
+	return f.importRequests(ctx, shard, minTerm, encodeRewind(rewind))
+}
+
+func encodeRewind(rewind command.Rewind) []*adminpb.Request {
 	item := adminpb.EncodeRequest(command.RequestRecord{Result: command.Result{Status: command.StatusApplied}, Rewind: &rewind})
-	return f.importRequests(ctx, shard, minTerm, []*adminpb.Request{item.Request})
+	return []*adminpb.Request{item.Request}
 }
 
 // makeRequestID returns a new request ID for a write of a restore or a revert.

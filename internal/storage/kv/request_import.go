@@ -81,7 +81,10 @@ func (b *Batch) importRequests(handle *shardHandle, version base.Version) (comma
 		}) {
 			return command.Result{Status: command.StatusConditionFailed, FailedCondition: index}, nil
 		}
-		if imported.Rewind != nil {
+		if imported.Rewind != nil && len(imported.Rewind.Bounds) > 0 {
+			// A list of lost keys starts no restore. It must outlast the imported IDs, which an earlier copy may not.
+			imported.Result.Version, existing = startVersion, nil
+		} else if imported.Rewind != nil {
 			imported.Result.Version = version
 		}
 		isDuplicate := func(other command.RequestRecord) bool {

@@ -167,9 +167,6 @@ func (s *scenario) restoreBackup(flags ...string) {
 			if deadline > source.endedAt { // The backup has the request ID.
 				next.deadlines[e] = startedAt + deduplicationWindow
 			}
-			if next.losses[e] == lossOfOtherKey {
-				next.losses[e] = lossOfPrefix
-			}
 		}
 	}
 	s.checkAccounts("a restore", startedAt, expected)

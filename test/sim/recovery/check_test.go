@@ -16,7 +16,7 @@ const maxRoundDuration = 100 * time.Millisecond
 func (s *scenario) checkResult(a *account, c *call, response *command.Response) {
 	t, current, result := c.transaction, a.getState(), response.Result
 	present := slices.DeleteFunc(slices.Clone(t.executions), func(e *execution) bool { return current.deadlines[e] == 0 })
-	mayBePartial := func(e *execution) bool { return current.losses[e] >= lossOfPrefix }
+	mayBePartial := func(e *execution) bool { return current.hasLostKey[e] }
 	if result.Status == command.StatusPartlyReverted && slices.ContainsFunc(present, mayBePartial) {
 		s.counts["retry of a write that a salvage lost"]++
 		return
@@ -26,7 +26,7 @@ func (s *scenario) checkResult(a *account, c *call, response *command.Response) 
 	}
 	hasResult := func(e *execution) bool { return e.hasResult(result) }
 	if index := slices.IndexFunc(present, hasResult); index >= 0 && result.Replayed {
-		if current.losses[present[index]] == lossOfOwnKey {
+		if current.hasLostKey[present[index]] {
 			s.Failf("I14: a retry was acknowledged, although a salvage has lost a key of %s", present[index])
 		}
 		s.counts["replayed retry"]++
@@ -135,7 +135,7 @@ func (s *scenario) checkAccounts(operation string, startedAt time.Duration, expe
 			s.Failf("I14: wrong keys after %s: %s", operation, describeDifference(actual, next))
 		}
 		if isChanged {
-			s.changedAt, actual.deadlines, actual.losses = s.GetTime(), next.deadlines, next.losses
+			s.changedAt, actual.deadlines, actual.hasLostKey = s.GetTime(), next.deadlines, next.hasLostKey
 			s.addRevision(a, revision{state: actual, startedAt: startedAt, endedAt: s.GetTime()})
 		} else if !maps.Equal(actual.versions, next.versions) {
 			s.Failf("wrong versions after %s: %v, expected %v", operation, actual.versions, next.versions)

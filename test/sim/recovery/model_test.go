@@ -64,30 +64,18 @@ func (e *execution) hasResult(result command.Result) bool {
 	return e.result == result
 }
 
-// lossKind says how a salvage affects the retry of an earlier execution.
-type lossKind int
-
-const (
-	// lossOfOtherKey has no effect.
-	lossOfOtherKey lossKind = iota + 1
-	// lossOfPrefix permits partly_reverted. A backup has only the common prefix of the lost keys.
-	lossOfPrefix
-	// lossOfOwnKey forbids an acknowledgment.
-	lossOfOwnKey
-)
-
 // state is the content of one account at one time.
 type state struct {
 	values   map[string]string
 	versions map[string]base.Version
 	// deadlines has the executions that led to values, each with the time until which a retry must replay its result.
 	deadlines map[*execution]time.Duration
-	// losses has those executions that a salvage of the account has followed.
-	losses map[*execution]lossKind
+	// hasLostKey has those executions that wrote a key which a salvage then lost. No retry may acknowledge them.
+	hasLostKey map[*execution]bool
 }
 
 func makeState(items []command.Item) state {
-	s := state{map[string]string{}, map[string]base.Version{}, map[*execution]time.Duration{}, map[*execution]lossKind{}}
+	s := state{map[string]string{}, map[string]base.Version{}, map[*execution]time.Duration{}, map[*execution]bool{}}
 	for _, item := range items {
 		value := string(item.Value)
 		if item.Expiry.IsSet() != chooseExpiry(item.Key).IsSet() {
@@ -107,7 +95,7 @@ func chooseExpiry(key []byte) command.Expiry {
 }
 
 func (s state) cloneState() state {
-	return state{maps.Clone(s.values), maps.Clone(s.versions), maps.Clone(s.deadlines), maps.Clone(s.losses)}
+	return state{maps.Clone(s.values), maps.Clone(s.versions), maps.Clone(s.deadlines), maps.Clone(s.hasLostKey)}
 }
 
 // setKey deletes key if value is empty.
@@ -123,9 +111,7 @@ func (s state) loseKey(key string) {
 	s.setKey(key, "", 0)
 	for e := range s.deadlines {
 		if _, isWritten := e.writes[key]; isWritten {
-			s.losses[e] = lossOfOwnKey
-		} else if e.isApplied() {
-			s.losses[e] = max(s.losses[e], lossOfOtherKey)
+			s.hasLostKey[e] = true
 		}
 	}
 }
