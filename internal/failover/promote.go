@@ -23,6 +23,9 @@ var (
 	ErrNodesMissing = errors.New("nodes that took part in an earlier step do not answer")
 	// ErrNoPromotion reports that no reachable node took part in the promotion of the newest generation.
 	ErrNoPromotion = errors.New("no reachable node holds a promotion report for the current generation")
+	// errBallotFailed reports that a majority answered the probe, but not a later step. The last request of an interrupted
+	// run may have taken the ballot, or a restarted node may have activated a chosen plan by itself.
+	errBallotFailed = errors.New("the ballot failed")
 )
 
 // maxPromotionAttemptCount bounds the ballots of one call of PromoteSecondary.
@@ -68,7 +71,8 @@ func (c *Coordinator) PromoteSecondary(options PromoteOptions) (*twinkvv1.Promot
 		// A plan must not choose the logs of a node that is known to be down, because only that node could start those
 		// shards. So the export does not just continue at another replica: a new ballot chooses among the others.
 		report, err := c.attemptPromotion(options)
-		if !errors.Is(err, errSurvivorLost) || errors.Is(err, ErrRemovalIncomplete) || attemptCount == maxPromotionAttemptCount {
+		isRetryable := errors.Is(err, errBallotFailed) || errors.Is(err, errSurvivorLost) && !errors.Is(err, ErrRemovalIncomplete)
+		if !isRetryable || attemptCount == maxPromotionAttemptCount {
 			return report, err
 		}
 	}
@@ -87,12 +91,6 @@ func (c *Coordinator) attemptPromotion(options PromoteOptions) (*twinkvv1.Promot
 		proposal, err = c.readProposal(view)
 	} else {
 		proposal, err = c.chooseProposal(view, options)
-	}
-	if errors.Is(err, ErrNoMajority) {
-		// A node that restarts activates a chosen plan by itself, and then refuses the steps of the earlier generation.
-		if later, probeErr := c.probeCluster(); probeErr == nil && later.Generation > view.Generation {
-			return c.attemptPromotion(options)
-		}
 	}
 	if errors.Is(err, ErrNotFenced) && !options.DryRun {
 		return c.resumeAfterRejoin(view, options, err)
@@ -181,7 +179,7 @@ func (c *Coordinator) chooseProposal(view *clusterView, options PromoteOptions) 
 	}
 	survivors, cause := c.runStep(view, survivors, request)
 	if err := view.checkMajority(survivors, cause); err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w: %w", errBallotFailed, err)
 	}
 	if accepted := findAcceptedProposal(survivors, proposal.Generation); accepted != nil {
 		proposal.PackedPlan = accepted.PackedPlan
@@ -216,8 +214,11 @@ func (c *Coordinator) chooseProposal(view *clusterView, options PromoteOptions) 
 	if options.DryRun {
 		return proposal, nil
 	}
-	return proposal, view.checkMajority(c.runStep(view, survivors,
-		&failoverpb.Request{Step: &failoverpb.Request_Accept{Accept: proposal}}))
+	request = &failoverpb.Request{Step: &failoverpb.Request_Accept{Accept: proposal}}
+	if err := view.checkMajority(c.runStep(view, survivors, request)); err != nil {
+		return nil, fmt.Errorf("%w: %w", errBallotFailed, err)
+	}
+	return proposal, nil
 }
 
 // findAcceptedProposal returns the proposal for generation with the highest ballot, or nil.
