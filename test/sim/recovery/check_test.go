@@ -21,10 +21,11 @@ func (s *scenario) checkResult(a *account, c *call, response *command.Response) 
 		s.counts["retry of a write that a salvage lost"]++
 		return
 	}
-	if result.Status != command.StatusApplied || !result.Replayed {
+	hasResult := func(e *execution) bool { return e.hasResult(result) }
+	// A replay can also be the first result of an earlier attempt of c.
+	if result.Status != command.StatusApplied || !result.Replayed || !slices.ContainsFunc(present, hasResult) {
 		t.answeredAt = s.GetTime()
 	}
-	hasResult := func(e *execution) bool { return e.hasResult(result) }
 	if index := slices.IndexFunc(present, hasResult); index >= 0 && result.Replayed {
 		if current.hasLostKey[present[index]] {
 			s.Failf("I14: a retry was acknowledged, although a salvage has lost a key of %s", present[index])
