@@ -51,4 +51,26 @@ The loaded upgrade, and the catch-up and repair, passed beside the released bina
   acknowledging sync writes through the secondary site, so a barrier cannot omit it without a lease of its own.
 - A drain beside a dead node of the same site waits for that node's repair, because the draining node is the second copy. The manual now says so.
 - A transaction that a promotion revives is named only if the old site's disks have a different log. Nothing undoes it.
-- A second promotion during a held undo has no procedure, and neither has `dr import`. The first needs `dr rejoin --allow-unavailable-shards` after a failed promotion.
+
+## Second review
+
+Model-labelled, by a reviewer that wrote none of these changes to tests and checkers. The judgments come from reading.
+
+| Change | Judgment |
+|---|---|
+| Model: a merged export omits a key that was absent before and after | Sound. The model still applies every delete to a key that no client has changed, so a missing line shows as a wrong state |
+| Model: a reconcile puts back a key that a salvage lost | Sound. The value must be the acknowledged one, and a client's later write still requires a conflict |
+| Model: either of two rejections | Sound. The result must equal one that this request had, and a remembered success excludes both |
+| Model: a replayed success causes no conflict | Too wide. It also covered a new execution whose first response was lost. It now covers only executions that the model already has |
+| Model: any refusal beside a missing node | Too wide. Every refusal now passes `CheckRefusal` of the simulation, which derives each cause from the logs and the faults |
+| `CheckRefusal` | It matches the design's list by cause. Two conditions are coarse: any unknown disk justifies "may hold the only copy", and any injected damage "a shard is incomplete" |
+| `checkExport` skips a shard whose undo a salvage skipped | Sound, because the salvage's own check compares the shard with its state without the undo. It now also needs a report that is not `consistent` |
+| `CheckExport` requires only a transaction's last write of a key | Sound. It applies only to merged shards, and that write is required |
+| `isSamePromotion` keeps `consistent_before_state_id` after an amendment | Sound. `choosePoint` takes that point only for the stored consent, and never reads the verdict. The real-time order is checked with the amended report |
+| `TestExportHasWritesOfThirdVoter` | It expects `unproven` from a minority of the disks, which is the first correction above. It still requires whole transactions, and all of them from a majority |
+| `TestSalvage` | As strict. The third record is the request ID, and the leader is looked up instead of assumed |
+| `TestSalvageCombinesDamagedFiles` | The assertions are the same, and the damage follows the values into the log. It does not damage a segment that a restart replays |
+| The upgrade tests that finalize | Stricter: they require the step from 2 to 3, and the refusals beside an old or stopped process. `TestVersion2ClusterOpensWhole` now applies its export at version 3; a simulation applies one at version 2 |
+
+The model waited 200 ms before it reran an interrupted command. Without the wait, 400 seeds passed, and so did 55 with 287 interrupts. A directed test then showed the fault:
+the interrupted run's prepare arrives after the rerun's probe, and takes its ballot. A promotion now starts up to three ballots if a majority answers the probe but not a step.

@@ -37,12 +37,27 @@ found after the promotion, unless a dry run came first. The limit applies to eac
 | Delete each key that a change created, then write each replaced value that is older than the target | Chosen. It reads no current value, so it is idempotent and stores no progress |
 
 The replica does not take the entry from its log until the last step, so the existing rule that a read waits for the applied index hides the partial state.
-A first pass only reads, which doubles the reads; without it a salvage would find half an undo whenever a replaced value is damaged. Two windows remain, both
-behind a confirmation of data loss: damage that appears on every replica during the second pass, and a forced recovery from a replica that has a partial
-state but not yet the undo entry.
+A first pass only reads, which doubles the reads; without it a salvage would find half an undo whenever a replaced value is damaged. One window remains,
+behind a confirmation of data loss: damage that appears on every replica during the second pass.
 
 While writing this it turned out that a promoted node could expire the history that its pending undo needed, because nothing holds it once there is no
 secondary site. It now keeps it.
+
+## Other procedures before the undo is complete
+
+An import applies the whole log in memory, so it already completed a partial undo. But it also completed a held one, without an export or a confirmation.
+A second promotion replaced the only plan that could release the shard.
+
+| Option | Judgment |
+|---|---|
+| Only refuse the rejoin | Not enough. A shard without a leader shows no state, and refusing then would block the rejoin for good if its nodes are lost |
+| Carry the held undo into the second plan | Not built. Its export would belong to a promotion that is no longer the last one |
+| Import the other shards, and leave the held one out | The first guess. An import retires the dead nodes, which are the only ones that can export |
+| Refuse the whole command, and complete the undo after a confirmation of data loss | Chosen, for both commands |
+
+A replica can install an image from between two steps before it has the undo entry. `dr import` and `dr recover` recognize its log by the plan, and refuse it.
+They cannot if no node with the plan answers, and neither can a second promotion. That needs a rejoin while the shard had no leader, and then the loss of the
+site between that image and the next append. A flag in the image would close this window, and was not built.
 
 ## Units
 
