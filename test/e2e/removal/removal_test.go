@@ -200,6 +200,12 @@ func (f *fixture) readNodePeakMiB() (peak float64) {
 
 func TestLargeShardIsRemovedAndPutBack(t *testing.T) {
 	f := prepareRemoval(t, workload{keyCount: 400, valueSize: 64 << 10, hasOldValues: true})
+	// A limit on the file size fails the export of the large shard.
+	output, err := exec.CommandContext(f.Context, "sh", "-c", `ulimit -f 2048 && exec "$@"`, "sh", f.Cluster.GetBinaryPath(),
+		"dr", "promote", "--consistent", "--export-directory", f.exportDirectory, "--config", f.Cluster.GetClientConfigPath()).CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(output), "the site is promoted")
+	f.RequireRefusal(1, "Run 'twinkv dr promote'", "dr", "rejoin", "--allow-unavailable-shards", "--no-wait")
 	f.runPromotion()
 	require.Contains(t, f.RunCommand("dr", "report"), "1 large shards")
 	f.requireValues(f.keyCount, 'o')
