@@ -44,6 +44,8 @@ func (f *fixture) exposeKeys(prefix string, keyCount int, timeout time.Duration)
 	for index, err := range errs {
 		if err == nil {
 			exposedKeys = append(exposedKeys, fmt.Sprint(prefix, index))
+		} else {
+			f.T.Logf("key=%s%d: %v", prefix, index, err)
 		}
 	}
 	return exposedKeys
