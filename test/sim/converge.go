@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/kv"
@@ -131,7 +132,8 @@ func (c *Cluster) Converge() {
 		c.RunOperations(time.Minute, c.NewPut(shard, 0))
 	}
 	c.CheckHistory(c.Operations)
-	c.PollUntil("the replacement of every damaged file", convergenceTimeout, func() bool {
+	// An abandoned transfer keeps the files of its image until its session expires.
+	c.PollUntil("the replacement of every damaged file", convergenceTimeout+timing.ImageSessionTimeout, func() bool {
 		return !slices.ContainsFunc(c.GetNodes(), (*Process).servesFromDamagedFile)
 	})
 	c.waitForExpiry()

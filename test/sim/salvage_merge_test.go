@@ -237,3 +237,28 @@ func TestSalvageKeepsKeyOverwrittenSinceListing(t *testing.T) {
 		require.Equal(t, []command.Item{{Value: put.Command.Writes[0].Value, Version: put.Response.Result.Version}}, items)
 	})
 }
+
+// The first keys of the unreadable range are overwritten, so they adjoin the intact keys before it.
+func TestSalvageReadsOverwrittenKeysAtStartOfUnreadableRange(t *testing.T) {
+	t.Parallel()
+	runScenario(t, Options{Seed: *firstSeed, NodeCount: 2, ShardCount: 1}, func(c *Cluster) {
+		c.WaitUntilSettled()
+		keys := [][]byte{c.getSalvageKey(0), c.getSalvageKey(1), engine.MakeSuccessor(c.getSalvageKey(1)), c.getSalvageKey(2), c.getSalvageKey(3)}
+		putKeys := func(keys [][]byte) {
+			for _, key := range keys {
+				c.RunOperations(time.Minute, c.NewWrite(0, command.Command{Writes: []command.Write{{Key: key, Value: key}}}))
+			}
+		}
+		putKeys(keys)
+		c.CheckReplicas()
+		for slot, p := range c.GetLayout(0) {
+			stored := p.listStateKeys([]byte{'d'})
+			p.Storage.State.DamageRange(engine.KeyRange{Start: stored[slot/2], End: stored[4]})
+		}
+		putKeys(keys[1:3])
+		salvageAndSettle(t, c, findAllLosses(t, c))
+		for _, key := range keys[:3] {
+			require.Equal(t, key, getStoredItems(t, c.FindLeader(0).GetNode().GetStore(), 0, key)[0].Value)
+		}
+	})
+}

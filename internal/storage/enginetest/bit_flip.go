@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"github.com/puvela/twinkv/internal/storage/disk"
-	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
 type flippedBit struct {
@@ -28,7 +27,7 @@ func (d *Disk) FlipStoredBit(random *rand.Rand, kinds string) bool {
 		data, err := disk.ReadFile(listed.Tables, names[index])
 		assertNoError(err)
 		const kindOffset = 3 // The first key of a table follows three sizes, which are usually short.
-		if strings.HasSuffix(names[index], ".values") || names[index] != engine.ManifestName && strings.IndexByte(kinds, data[kindOffset]) >= 0 {
+		if strings.HasSuffix(names[index], ".values") || strings.HasSuffix(names[index], ".keys") && strings.IndexByte(kinds, data[kindOffset]) >= 0 {
 			flipped := flippedBit{names[index], random.Int64N(8 * int64(len(data)))}
 			d.Tables.FlipBit(flipped.fileName, flipped.bitIndex)
 			d.flippedBits = append(d.flippedBits, flipped)

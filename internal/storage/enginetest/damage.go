@@ -10,6 +10,9 @@ import (
 	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
+// reportPeriod is the number of calls after which TakeDamage lists a value again, as the cleaner does at each retry.
+const reportPeriod = 100
+
 var errInjectedDamage = fmt.Errorf("%w: injected damage", engine.ErrCorrupt)
 
 // damage is durable: a batch that removes some is flushed at once.
@@ -75,7 +78,8 @@ type damagedEngine struct {
 	engine.Engine
 	damage *damage
 	// reported are the damaged values that TakeDamage has listed.
-	reported engine.RangeSet
+	reported   engine.RangeSet
+	takenCount int
 }
 
 func (e *damagedEngine) Get(key, buffer []byte) ([]byte, bool, error) {
@@ -104,6 +108,9 @@ func (e *damagedEngine) TakeDamage() engine.Damage {
 	found.Ranges = engine.RangeSet(found.Ranges).AddRanges(e.damage.ranges...)
 	if !e.damage.isScrubbing {
 		return found
+	}
+	if e.takenCount++; e.takenCount%reportPeriod == 0 {
+		e.reported = nil
 	}
 	for _, damaged := range e.damage.values.SubtractRanges(e.reported) {
 		found.Keys = append(found.Keys, damaged.Start)

@@ -173,11 +173,13 @@ func (m *merger) loadUnknownRecords(source *SalvageSource, excluded Loss, entrie
 	if m.isEstimate {
 		ranges = loaded.intersectLoss(inputs)
 	}
-	records, err := m.readRecords(source, ranges)
-	if err != nil {
+	// A record within a damaged range must not join an adjacent range, because only a get can read it.
+	scanned, scanErr := m.readRecords(source, ranges.subtractLoss(source.Readable))
+	single, getErr := m.readRecords(source, ranges.intersectLoss(source.Readable))
+	if err := errors.Join(scanErr, getErr); err != nil {
 		return err
 	}
-	return m.state.loadRecords(loaded, records)
+	return m.state.loadRecords(loaded, append(scanned, single...))
 }
 
 // loadUnchangedKeys takes those keys from a lagging source that have not changed since, according to the history of a
@@ -185,8 +187,7 @@ func (m *merger) loadUnknownRecords(source *SalvageSource, excluded Loss, entrie
 func (m *merger) loadUnchangedKeys(source *SalvageSource, entries []raft.Entry) error {
 	var unchanged Loss
 	for _, current := range m.linked {
-		// A replica that is about to apply an undo loses its history before the merge can read it.
-		if m.getIndex(current) != m.getIndex(m.target) || current.IsAdvancing && slices.ContainsFunc(current.Entries, NeedsHistory) {
+		if m.getIndex(current) != m.getIndex(m.target) || current.isAboutToLoseHistory() {
 			continue
 		}
 		changed, err := current.ListChangedKeys(source.GetApplied(), source.record.Applied.Epoch)
@@ -196,6 +197,22 @@ func (m *merger) loadUnchangedKeys(source *SalvageSource, entries []raft.Entry) 
 		unchanged = MergeLosses(unchanged, allUserKeys.subtractLoss(changed))
 	}
 	return m.loadUnknownRecords(source, MergeLosses(source.unusable, m.state.unknown.subtractLoss(unchanged)), entries)
+}
+
+// isAboutToLoseHistory reports whether the source will drop its history before a merge can read it. An undo does that,
+// and so does a write that replaces an unreadable record.
+func (s *SalvageSource) isAboutToLoseHistory() bool {
+	var decoded command.Command
+	return s.IsAdvancing && slices.ContainsFunc(s.Entries, func(entry raft.Entry) bool {
+		if NeedsHistory(entry) {
+			return true
+		}
+		if entry.Kind != raft.EntryNormal || command.DecodeCommand(entry.Data, &decoded) != nil {
+			return false
+		}
+		writtenKeys, _ := listAccesses(&decoded)
+		return len(MergeLosses(writtenKeys).intersectLoss(s.unusable)) > 0
+	})
 }
 
 func (m *merger) readRecords(source *SalvageSource, ranges Loss) (records []storedItem, err error) {

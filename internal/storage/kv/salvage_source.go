@@ -181,16 +181,17 @@ func (s *Image) ReadExcerpt(ranges Loss) (*Excerpt, error) {
 	return excerpt, nil
 }
 
-// visitRange is engine.ScanValues, except that it uses the cheaper Get for a single key.
+// visitRange is engine.ScanValues, except that it uses Get for a range that single keys have formed.
 func visitRange(reader engine.Reader, keys engine.KeyRange, visit func(key, value []byte) bool) error {
-	if !isSingleKey(keys) {
+	if suffix, hasPrefix := bytes.CutPrefix(keys.End, keys.Start); !hasPrefix || len(bytes.Trim(suffix, "\x00")) > 0 {
 		return engine.ScanValues(reader, keys.Start, keys.End, func(key, value []byte) (bool, error) { return visit(key, value), nil })
 	}
-	value, found, err := reader.Get(keys.Start, nil)
-	if err == nil && found {
-		visit(keys.Start, value)
+	for key := keys.Start; len(key) < len(keys.End); key = engine.MakeSuccessor(key) {
+		if value, found, err := reader.Get(key, nil); err != nil || found && !visit(key, value) {
+			return err
+		}
 	}
-	return err
+	return nil
 }
 
 // ListChangedKeys returns the keys that may differ between s and another replica that has applied the entries through
