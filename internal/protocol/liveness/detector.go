@@ -116,7 +116,7 @@ func (d *Detector) getFastExpiry(p *Peer) env.Instant {
 // the other site, so must that peer be, which rules out a fault of the link or of that site.
 func (d *Detector) isSilentAlone(now env.Instant, p *Peer) bool {
 	heardAt := p.confirmation.GetInstant()
-	isPunctual := heardAt >= p.fastDetectionAt && max(p.peakCount, d.slowness.peakCount) < minSlowEpisodeCount*3/2
+	isPunctual := heardAt >= p.fastDetectionAt && max(p.peakCount, d.slowness.peakCount) < irregularPeakCount
 	if now < d.getFastExpiry(p) || !isPunctual {
 		return false
 	}

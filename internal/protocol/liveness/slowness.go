@@ -18,7 +18,10 @@ const (
 	episodeFactor = 2
 	// overloadedPeakCount exceeds every possible number of episodes.
 	overloadedPeakCount = 2*int(timing.SlownessWindow/timing.EpisodeInterval+1) + 1
-	// peakDecayInterval is the time in which slownessMonitor.peakCount falls by one.
+	// irregularPeakCount is the least slownessMonitor.peakCount that disables timing.FastSuspectTimeout.
+	irregularPeakCount = minSlowEpisodeCount * 3 / 2
+	// In each peakDecayInterval, slownessMonitor.peakCount falls by one, and by half its excess over irregularPeakCount.
+	// No peak therefore disables timing.FastSuspectTimeout for longer than timing.FastDetectionBackoff.
 	peakDecayInterval = 10 * time.Second
 )
 
@@ -80,16 +83,25 @@ func (m *slownessMonitor) updateVerdict(now env.Instant, sitePeaks []int) {
 	if count >= m.peakCount {
 		m.peakCount, m.peakAt = count, now
 	} else if now.Sub(m.peakAt) >= peakDecayInterval {
-		m.peakCount, m.peakAt = m.peakCount-1, now
+		excess := max(m.peakCount-irregularPeakCount, 0)
+		m.peakCount, m.peakAt = max(m.peakCount-1-excess/2, count), now
 	}
 	if m.isSlow {
 		count *= 2 // Hysteresis.
 	}
-	slices.Sort(sitePeaks)
+	sitePeak := m.peakCount
+	if len(sitePeaks) > 0 {
+		slices.Sort(sitePeaks)
+		sitePeak = sitePeaks[len(sitePeaks)/2]
+	}
 	// Giving the roles of a saturated node to another would only saturate that one.
 	canHandOver := len(sitePeaks) > 0 && !m.saturation.IsLive(now, timing.SlownessWindow)
-	if !canHandOver || count < minSlowEpisodeCount || count <= episodeFactor*sitePeaks[len(sitePeaks)/2] {
-		m.isSlow = m.isSlow && now.Sub(m.exceededAt) < m.holdDuration
+	if !canHandOver || count < minSlowEpisodeCount || count <= episodeFactor*sitePeak {
+		if m.isSlow && now.Sub(m.exceededAt) >= m.holdDuration {
+			// The excess over sitePeak came from this node's fault, which has ended. It would delay the detection of a
+			// silent peer, and prevent the verdict of a slow one.
+			m.isSlow, m.peakCount = false, max(min(m.peakCount, sitePeak), len(m.episodes))
+		}
 		return
 	}
 	if !m.isSlow {

@@ -64,3 +64,24 @@ func TestLoadMovesNoRoles(t *testing.T) {
 	recordEpisodes(&shedding.slowness, now, 20, 2, 0)
 	require.True(t, shedding.slowness.isSlow, "a fault makes a node refuse even a light load")
 }
+
+func TestPeakOfOwnFaultEndsWithTheVerdict(t *testing.T) {
+	const sitePeak = 3
+	var m slownessMonitor
+	now := recordEpisodes(&m, env.Instant(time.Hour), 20, 2, sitePeak)
+	require.True(t, m.isSlow)
+	m.updateVerdict(now.Add(timing.SlownessWindow+1), []int{sitePeak})
+	require.False(t, m.isSlow)
+	require.Equal(t, sitePeak, m.peakCount)
+}
+
+func TestPeakOfSharedFaultDecaysWithinTheBackoff(t *testing.T) {
+	start := env.Instant(time.Hour)
+	m := slownessMonitor{peakCount: overloadedPeakCount - 1, peakAt: start}
+	now := start
+	for ; m.peakCount >= irregularPeakCount; now = now.Add(timing.TickInterval) {
+		m.updateVerdict(now, []int{m.peakCount})
+	}
+	require.Greater(t, now.Sub(start), timing.FastDetectionBackoff/2)
+	require.Less(t, now.Sub(start), timing.FastDetectionBackoff)
+}
