@@ -123,6 +123,72 @@ func TestSilentNodeIsReplacedQuickly(t *testing.T) {
 	})
 }
 
+// A node that has its roles back must suspect a silent peer, and be suspected, as early as any other.
+func TestSilentNodeIsReplacedQuicklyAfterSlowness(t *testing.T) {
+	for slot, role := range []string{
+		topology.SlotLeader: "leader", topology.SlotPrimaryVoter: "primary voter", topology.SlotSecondaryVoter: "secondary voter",
+	} {
+		runWithVictim(t, "slow "+role+", then pause", func(t *testing.T, c *Cluster, victim *Process) {
+			endDelay := c.delayFrames(c.GetLayout(0)[slot], 1, 40*time.Millisecond)
+			c.RunFor(2 * timing.SlownessWindow)
+			endDelay()
+			c.RunFor(3*timing.SlownessWindow + timing.StableAfter)
+			c.measureWriteLatency()
+			victim.Pause()
+			defer victim.Resume()
+			require.Less(t, c.measureWriteLatency(), 350*time.Millisecond)
+		})
+	}
+}
+
+// measureRoutedLatency returns the duration of one write of client to shard.
+func (c *Cluster) measureRoutedLatency(client *routedClient, shard base.ShardID) (latency time.Duration) {
+	start, isFinished := c.now, false
+	client.submitOperation(c.NewPut(shard, 0), func() { latency, isFinished = c.now-start, true })
+	for !isFinished {
+		c.RunFor(time.Millisecond)
+	}
+	return latency
+}
+
+func TestClientLeavesSecondSilentNodeQuickly(t *testing.T) {
+	t.Parallel()
+	runScenario(t, Options{Seed: *firstSeed, NodeCount: 4, ShardCount: 16}, func(c *Cluster) {
+		c.WaitUntilSettled()
+		client := c.newRoutedClient()
+		defer client.stopRouter()
+		otherShard := base.ShardID(1)
+		for c.FindLeader(otherShard) == c.FindLeader(0) {
+			otherShard++
+		}
+		for _, shard := range []base.ShardID{0, otherShard} {
+			c.RunFor(4 * timing.StableAfter)
+			c.measureRoutedLatency(client, shard)
+			victim := c.FindLeader(shard)
+			victim.Pause()
+			require.Less(t, c.measureRoutedLatency(client, shard), 350*time.Millisecond, "shard=%d", shard)
+			victim.Resume()
+		}
+		require.Equal(t, 4, c.counts["routed success"])
+	})
+}
+
+func TestSlowLeaderHandsOverToRecoveredNode(t *testing.T) {
+	t.Parallel()
+	runScenario(t, Options{Seed: *firstSeed, NodeCount: 2, ShardCount: 16}, func(c *Cluster) {
+		c.WaitUntilSettled()
+		c.RunFor(timing.StableAfter)
+		layout := c.GetLayout(0)
+		endDelay := c.delayFrames(layout[topology.SlotPrimaryVoter], 1, 40*time.Millisecond)
+		c.RunFor(2 * timing.SlownessWindow)
+		endDelay()
+		c.RunFor(3*timing.SlownessWindow + timing.StableAfter)
+		defer c.delayFrames(layout[topology.SlotLeader], 1, 40*time.Millisecond)()
+		c.RunFor(3 * time.Second)
+		require.Equal(t, layout[topology.SlotPrimaryVoter].Spec.ID, c.FindLeader(0).Spec.ID)
+	})
+}
+
 func TestToleratedPausesChangeNoRole(t *testing.T) {
 	runWithVictim(t, "pauses", func(t *testing.T, c *Cluster, victim *Process) {
 		roles := c.describeRoles()

@@ -9,7 +9,8 @@ const (
 	// ClientFastSilenceTimeout is the silence after which such a connection is abandoned, so that its requests are
 	// ready when the next leader is.
 	ClientFastSilenceTimeout = ClientPingAfter + ToleratedPause + ClientSweepInterval
-	// ClientSilenceTimeout replaces it for a handshake, and for FastDetectionBackoff after a connection was abandoned.
+	// ClientSilenceTimeout replaces it for a handshake, and for FastDetectionBackoff after a connection to the same
+	// node, or connections to two nodes, were abandoned.
 	ClientSilenceTimeout = SuspectTimeout + TickInterval
 	// ClientRedialDelay separates the connection attempts to a suspected node.
 	ClientRedialDelay = TickInterval

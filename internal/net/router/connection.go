@@ -188,7 +188,7 @@ func (c *connection) checkProgress(now time.Duration) bool {
 	case hasRecovered:
 		c.peer.endSuspicion()
 	case evacuated != nil:
-		c.peer.router.recordSilence(now)
+		c.peer.recordSilence(now)
 		c.peer.suspectSilentNode(isEstablished)
 		c.retryCalls(evacuated, isEstablished, errSilent)
 	case shouldClose:
@@ -206,24 +206,10 @@ func (c *connection) getSilenceLimit(now time.Duration) int {
 		return failureSweepCount
 	case c.peer.writeThrottle.isActive(now) || c.peer.readThrottle.isActive(now):
 		return 2 * failureSweepCount // Sending every Call again would add to the overload.
-	case c.peer.router.allowsFastFailure(now):
+	case c.peer.allowsFastFailure(now):
 		return fastFailureSweepCount
 	default:
 		return failureSweepCount
-	}
-}
-
-// allowsFastFailure reports whether timing.ClientFastSilenceTimeout applies. It does to the connections that fall silent
-// together, and then not for a while: on a busy host it would send the same Calls again and again.
-func (r *Router) allowsFastFailure(now time.Duration) bool {
-	remaining := time.Duration(r.backoffExpiry.Load()) - now
-	return remaining <= 0 || remaining > timing.FastDetectionBackoff
-}
-
-// recordSilence notes that a silent connection is abandoned at now.
-func (r *Router) recordSilence(now time.Duration) {
-	if int64(now) >= r.backoffExpiry.Load() {
-		r.backoffExpiry.Store(int64(now + timing.ClientFastSilenceTimeout + timing.FastDetectionBackoff))
 	}
 }
 

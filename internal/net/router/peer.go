@@ -31,6 +31,7 @@ type peer struct {
 	// handoverExpiry is not zero while first attempts bypass the node. From that time, on the clock of Router.getTime,
 	// a refusal by a successor ends the bypass.
 	handoverExpiry atomic.Int64
+	backoff        silenceBackoff
 	// A node sheds reads and writes separately, so that a flood of reads refuses no write.
 	writeThrottle, readThrottle throttle
 

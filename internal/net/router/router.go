@@ -58,8 +58,9 @@ type Router struct {
 	sweepTimer Timer
 	sweepArmed atomic.Bool
 	sweepMutex sync.Mutex
-	// backoffExpiry ends the period that recordSilence starts. It is on the clock of getTime.
-	backoffExpiry atomic.Int64
+	// firstBackoff starts with that of any peer. If that of a second peer starts before it expires, so does
+	// sharedBackoff, which applies to all peers.
+	firstBackoff, sharedBackoff silenceBackoff
 }
 
 // New returns a Router with no topology.
