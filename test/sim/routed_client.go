@@ -26,10 +26,12 @@ type routedClient struct {
 	generation   base.Generation
 	isRefreshing bool
 	isStopped    bool
+	// lossRate is the probability that a message from a node breaks its connection.
+	lossRate float64
 }
 
 func (c *Cluster) newRoutedClient() *routedClient {
-	r := &routedClient{cluster: c}
+	r := &routedClient{cluster: c, lossRate: responseLossRate}
 	r.router = router.New(router.Options{
 		Environment: r, RequestRefresh: r.requestRefresh, ConnectionsPerNode: 1 + c.Random.IntN(2), MaxPendingSize: math.MaxInt64,
 	})

@@ -117,7 +117,7 @@ func (s *streamConnection) sendToClient(receive func()) {
 	s.scheduleInOrder(&s.responseArrival, func() {
 		switch {
 		case s.isClosed || s.isLosingResponses:
-		case !c.DrawChance(responseLossRate):
+		case !c.DrawChance(s.client.lossRate):
 			s.hasReceived = true
 			receive()
 		case c.DrawChance(0.5):

@@ -156,20 +156,24 @@ func TestClientLeavesSecondSilentNodeQuickly(t *testing.T) {
 	runScenario(t, Options{Seed: *firstSeed, NodeCount: 4, ShardCount: 16}, func(c *Cluster) {
 		c.WaitUntilSettled()
 		client := c.newRoutedClient()
+		client.lossRate = 0
 		defer client.stopRouter()
+		// For timing.FastDetectionBackoff after its own pause, a node applies timing.SuspectTimeout to all its peers.
 		otherShard := base.ShardID(1)
-		for c.FindLeader(otherShard) == c.FindLeader(0) {
+		for c.FindLeader(0).GetGroup(otherShard) != nil {
 			otherShard++
 		}
 		for _, shard := range []base.ShardID{0, otherShard} {
 			c.RunFor(4 * timing.StableAfter)
-			c.measureRoutedLatency(client, shard)
+			for range 2 { // The client has up to two connections to a node, and a handshake has a longer timeout.
+				c.measureRoutedLatency(client, shard)
+			}
 			victim := c.FindLeader(shard)
 			victim.Pause()
 			require.Less(t, c.measureRoutedLatency(client, shard), 350*time.Millisecond, "shard=%d", shard)
 			victim.Resume()
 		}
-		require.Equal(t, 4, c.counts["routed success"])
+		require.Equal(t, 6, c.counts["routed success"])
 	})
 }
 
