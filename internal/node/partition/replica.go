@@ -84,8 +84,11 @@ func (r *replica) getUrgency(message *raft.Message) urgency {
 // isLazy reports whether no client is expected to wait for message. A wrong guess costs lazyDelay.
 func (r *replica) isLazy(message *raft.Message) bool {
 	switch message.Type {
-	case raft.MessageCommit, raft.MessageCatchUp:
+	case raft.MessageCommit:
 		return true
+	case raft.MessageCatchUp:
+		// A new leader may have no earlier entries in memory, so its first commit can need a voter to pull them.
+		return r.group.HasCommittedInTerm()
 	case raft.MessageAppendResponse, raft.MessageReadResponse:
 		return r.getStripe().isLazyInput
 	case raft.MessageAppend, raft.MessageRead:
