@@ -61,3 +61,32 @@ Three other findings of that run:
   That suggests a TCP retransmission timeout, which is not confirmed.
 - A starved CPU on a primary node raised p99 from 13 to 25 ms with no verdict, which needs delays above 20 ms. Seconds without a fault reached 24 ms in the same run,
   so we kept that margin.
+
+## Faults in sequence
+
+One run on 8 + 8 separate machines, at 16,000 payment writes/s, injected a fault every 40 s. Steady p99 was 15 to 17 ms, and no write failed.
+
+| Fault | Verdict after | p99 in each second, ms |
+|---|---|---|
+| 80 ms of delay, primary node | 1.1 s | 209, 239, 117, 17 |
+| 80 ms of delay, secondary node | 0.9 s | 105, 119, 15 |
+| 5% loss, primary node | 1.9 s | 16, 154, 20 |
+| A disk with 50 operations/s, primary node | 1.9 s | 31, 42, 98, 20 |
+
+Each node had one verdict, and the write p99 shows no wait for it afterwards. But a silent node, 40 s after the loss began, stalled a write for 686 ms.
+Every earlier test of the stall had started from a cluster with no history. There were three causes:
+
+| Evidence | Cause | Change | Simulated stall |
+|---|---|---|---|
+| Eight peers logged the fast timeout. The other two were those that had been delayed, until 100 s and 60 s before | A peak of about 40 episodes fell by one in 10 s, and the fast timeout needs fewer than 12 | The peak drops to the site's when the verdict ends. Without a verdict, its excess over 12 halves every 10 s | 439 to 624 ms, then under 350 |
+| The clients whose longest writes under the loss took 998 and 376 ms saw 686 and 678 ms. The third, with 289 ms, saw 518 | One abandoned connection gave all nodes 650 ms for a minute | The backoff is per node, and applies to all after a second node | 671 ms, then at most 317 |
+| Writes took 360 ms even with the fast timeout. A test through the router gave 362 to 368 ms for 6 of 20 seeds | The secondary voter wins with the longer log, but has dropped applied entries from memory. It asked the other voter to pull them in a lazy frame | That request is immediate until the leader's first commit | At most 324 ms in 20 seeds |
+
+The stale peak had a second effect: a leader whose only partner had recently been slow could not reach twice that peak, and kept its leaderships.
+The client's probe order was the first guess for the third row. A trace showed that it found the leader within 4 ms of the election.
+
+Not changed:
+
+- A node that was paused for over 210 ms sees a gap in the heartbeats of all its peers, and gives each 600 ms for a minute. A failure in that time stalled a
+  write for 430 ms in the simulation. The same rule protects nodes that share a busy host, and its removal was not measured there.
+- Until a slow node has handed over, snapshot rounds can hold the responses of all leaders for up to 50 ms and then fail. Afterwards a poll ends without that node.
