@@ -55,6 +55,9 @@ func (c *Coordinator) planConsistency(
 	if report.Consistent {
 		return nil
 	}
+	if err == nil && facts.mayLackConsent {
+		err = ErrUnverifiedDisks
+	}
 	if err == nil {
 		err = c.exportRemovals(view, survivors, removals, report.Removal, options)
 	}

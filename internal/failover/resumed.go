@@ -2,13 +2,14 @@ package failover
 
 import (
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
-	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
 // RecordResumedLog notes in record, which may be nil, that a shard continues from log. The report and the export
@@ -17,8 +18,6 @@ func RecordResumedLog(record *controlpb.PromotionRecord, log ReplicaLog) {
 	if record == nil || log.GetLastID().Term.GetRecoveryNumber() >= computeFirstRecoveryNumber(base.Generation(record.Report.Generation)) {
 		return
 	}
-	// Only the entry IDs matter, so the record holds the smallest valid configuration.
-	log.Committed.Config = &raft.Config{Members: []raft.Member{{ID: log.ID, Voter: true}}, NextSerial: log.ID.GetSerial() + 1}
 	record.ResumedLogs = appendLogs(record.ResumedLogs, []ReplicaLog{log})
 	record.ResumedShardCount++
 }
@@ -37,6 +36,10 @@ func (c *Coordinator) announceResumedLogs(view *clusterView, logs []ReplicaLog) 
 // addResumedShards gives each unavailable shard of plan the last log from which it has been continued.
 func addResumedShards(plan *failoverpb.Plan, record *controlpb.PromotionRecord) error {
 	logs, err := decodeLogs(record.ResumedLogs, plan.GetShardCount())
+	if err != nil || len(logs) == 0 {
+		return err
+	}
+	promoted, err := failoverpb.DecodeTopology(plan.Membership)
 	if err != nil {
 		return err
 	}
@@ -51,6 +54,7 @@ func addResumedShards(plan *failoverpb.Plan, record *controlpb.PromotionRecord) 
 			choices = append(choices, Choice{Log: *log})
 			report.Shards[i] = describeShard(int(affected.Shard), []ReplicaLog{*log})
 			report.Shards[i].PossiblyMissingStateIds = affected.PossiblyMissingStateIds
+			report.Shards[i].MissingMembers = listOtherMemberNames(promoted, log)
 		}
 	}
 	if len(choices) > 0 {
@@ -59,4 +63,16 @@ func addResumedShards(plan *failoverpb.Plan, record *controlpb.PromotionRecord) 
 		report.Summary = summarizeVerdict(report) + fmt.Sprintf(" %d shards were unavailable, and have been continued.", len(choices))
 	}
 	return nil
+}
+
+// listOtherMemberNames returns the nodes of the other members of log in the promoted site. Nothing proves that a resumed
+// log is the latest one, so each of them may hold writes that it lacks.
+func listOtherMemberNames(promoted *topology.Topology, log *ReplicaLog) (names []string) {
+	members := log.ListMemberNodes(promoted.PrimarySite)
+	for _, node := range promoted.Nodes {
+		if node.ID != log.ID.GetNode() && slices.Contains(members, node.ID) {
+			names = append(names, node.Name)
+		}
+	}
+	return names
 }

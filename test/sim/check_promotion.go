@@ -77,8 +77,9 @@ func (c *Cluster) findLostWrites(shards []*twinkvv1.AffectedShard, isEarlier fun
 	for i, original := range originals {
 		expected, actual := original.Response.Result, repetitions[i].Response.Result
 		expected.Replayed = true
-		c.checkRetainedVersions(findAffectedShard(shards, original.Shard), original, actual == expected)
-		if actual != expected {
+		affected := findAffectedShard(shards, original.Shard)
+		c.checkRetainedVersions(affected, original, actual == expected)
+		if actual != expected || hasReplayedOwnAttempt(repetitions[i], original, affected) {
 			lost = append(lost, LostWrite{original, original.Response})
 			original.Response, original.EndedAt = repetitions[i].Response, repetitions[i].EndedAt
 			if !actual.Replayed {
@@ -87,6 +88,16 @@ func (c *Cluster) findLostWrites(shards []*twinkvv1.AffectedShard, isEarlier fun
 		}
 	}
 	return lost
+}
+
+// hasReplayedOwnAttempt reports whether the result of repetition is that of its own earlier attempt, because no entry of
+// original was retained. The result of a rejected write has no version of its own, so it can equal the original one.
+func hasReplayedOwnAttempt(repetition, original *Operation, affected *twinkvv1.AffectedShard) bool {
+	return affected != nil && slices.ContainsFunc(repetition.Attempts, func(a *Attempt) bool {
+		return a.Entry.Index != 0 && a.Response != repetition.Response
+	}) && !slices.ContainsFunc(original.Attempts, func(a *Attempt) bool {
+		return isVersionInRanges(base.ComputeVersion(a.Entry.Term, a.Entry.Index), affected.RetainedVersions...)
+	})
 }
 
 // checkRetainedVersions verifies that the report is exact about an acknowledged write. affected may be nil.

@@ -17,6 +17,7 @@ import (
 //   - No snapshot from k on is complete, and a write below k has neither a barrier nor a lease as its proof.
 //   - No snapshot from k on is complete, and a disk that does not answer may alone hold a sync write.
 //   - The floor is above k, and a disk that helped to complete it does not answer.
+//   - Most disks are absent or not proven current, and so may have forgotten a floor or a sync state.
 //   - A shard has no data or no history.
 //
 // This file derives those facts from the frames, the logs and the faults. It does not use the promotion's survey.
@@ -123,6 +124,8 @@ type survivorFacts struct {
 	asyncID base.StateID
 	// hasUnknownDisk is set if a disk is absent, damaged or not proven current.
 	hasUnknownDisk bool
+	// hasUnknownMajority is set if that is true of most members of the newest node set.
+	hasUnknownMajority bool
 	// hasOrderProof is set if the barrier of asyncID is known, or no command before it has arrived late.
 	hasOrderProof bool
 }
@@ -130,9 +133,15 @@ type survivorFacts struct {
 func (c *Cluster) collectSurvivorFacts(site base.SiteID, startedAt time.Duration) (facts survivorFacts) {
 	var barrierID base.StateID
 	var arrivals []commandArrival
+	members, unknownCount := c.findNewestNodeSet(site).GetNodes(), 0
 	for _, p := range c.GetSiteNodes(site) {
 		hasAnswered := p.GetNode() != nil && p.run.startedAt < startedAt && !p.run.isPaused
-		facts.hasUnknownDisk = facts.hasUnknownDisk || !hasAnswered || p.isDamaged || !p.GetNode().IsDiskVerified()
+		if !hasAnswered || p.isDamaged || !p.GetNode().IsDiskVerified() {
+			facts.hasUnknownDisk = true
+			if slices.Contains(members, uint32(p.Spec.ID)) {
+				unknownCount++
+			}
+		}
 		if !p.isHeldDown {
 			arrivals = append(arrivals, c.getPointRecord(c.generation).arrivals[p.Spec.ID]...)
 		}
@@ -141,6 +150,7 @@ func (c *Cluster) collectSurvivorFacts(site base.SiteID, startedAt time.Duration
 			barrierID = max(barrierID, base.StateID(record.CompleteBarrierId))
 		}
 	}
+	facts.hasUnknownMajority = 2*unknownCount > len(members)
 	facts.hasOrderProof = barrierID == facts.asyncID || !slices.ContainsFunc(arrivals, func(arrival commandArrival) bool {
 		return arrival.epoch < facts.asyncID.GetFirstEpoch() && (arrival.coveredID == 0 || arrival.coveredID > facts.asyncID)
 	})
@@ -163,6 +173,7 @@ func (c *Cluster) CheckRefusal(site base.SiteID, startedAt time.Duration, err er
 		{"a missing disk", failover.ErrMissingSyncWrite, facts.hasUnknownDisk},
 		{"below the floor", failover.ErrBelowFloor, facts.hasUnknownDisk && floorEpoch > asyncEpoch},
 		{"no data or history", failover.ErrIncompleteShard, c.mayLackHistory(site) || c.lacksShard(site, startedAt)},
+		{"most disks unverified", failover.ErrUnverifiedDisks, facts.hasUnknownMajority},
 	} {
 		if errors.Is(err, cause.err) && cause.isTrue {
 			c.counts["consistent promotion refused: "+cause.name]++

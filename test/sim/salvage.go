@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"reflect"
 	"slices"
@@ -32,21 +33,20 @@ func (p *Process) SalvageShard(loss salvage.ShardLoss) (checkSalvage func()) {
 	c, group := p.cluster, p.GetGroup(loss.Shard)
 	c.recordFault("salvage", []any{p, loss.Shard, loss.Plan.Loss.DescribeRanges()})
 	c.confirmedLosses = append(c.confirmedLosses, confirmedLoss{loss.Shard, loss.Plan.Loss})
-	intact, err := kv.Open(p.Storage.State.CopyIntactState(), kv.Options{})
-	if err != nil {
-		c.Failf("open the intact copy of %s: %v", p, err)
-	}
-	state, _ := intact.GetShardState(loss.Shard)
-	batch, last := intact.NewBatch(), group.GetLastID().Index
-	entries := slices.Clone(group.GetEntries(state.Applied.Index+1, last, math.MaxInt))
-	if index := slices.IndexFunc(entries, kv.NeedsHistory); index >= 0 && loss.Plan.Loss.SkipsUndo() {
-		entries[index].Kind, entries[index].Data = raft.EntryNoop, nil
-	}
-	err = errors.Join(batch.Apply(loss.Shard, entries, nil), batch.Commit())
+	state, _ := p.GetNode().GetStore().GetShardState(loss.Shard)
+	last := group.GetLastID().Index
+	intact, err := p.applyLogToIntactCopy(loss.Shard, loss.Plan.Loss.SkipsUndo())
 	// A range that was discarded just before its source was destroyed leaves nothing to compare the values with.
 	isComparable := state.Fault != kv.FaultDiscarded
 	if err != nil && isComparable {
 		c.Failf("apply the log to the intact copy of shard=%d: %v", loss.Shard, err)
+	}
+	candidates := []*kv.Store{intact}
+	// The loss is an upper bound. An undo that commits only with the plan has not been attempted, and may succeed.
+	if slices.ContainsFunc(group.GetEntries(group.GetCommitIndex()+1, last, math.MaxInt), kv.NeedsHistory) {
+		if undone, err := p.applyLogToIntactCopy(loss.Shard, false); err == nil {
+			candidates = append(candidates, undone)
+		}
 	}
 	if _, err := c.NewSalvageCoordinator().StartSalvage(&loss); err != nil {
 		c.Failf("salvage shard=%d: %v", loss.Shard, err)
@@ -56,16 +56,46 @@ func (p *Process) SalvageShard(loss salvage.ShardLoss) (checkSalvage func()) {
 			state, _ := p.GetNode().GetStore().GetShardState(loss.Shard)
 			return state.Applied.Index > last && state.Fault == kv.FaultNone
 		})
-		for index := range KeyCount {
-			query := &command.Query{Kind: command.QueryGet, Key: c.GetKey(loss.Shard, index)}
-			expected, _ := intact.Query(loss.Shard, query)
-			actual, err := p.GetNode().GetStore().Query(loss.Shard, query)
-			isDropped := loss.Plan.Loss.ContainsKey(query.Key) && len(actual.Items) == 0
-			if err != nil || isComparable && !isDropped && !reflect.DeepEqual(expected, actual) {
-				c.Failf("key=%q has %+v and error=%v after the salvage, expected %+v", query.Key, actual, err, expected)
-			}
+		var differences []error
+		for _, candidate := range candidates {
+			differences = append(differences, p.compareSalvagedKeys(&loss, candidate, isComparable))
+		}
+		if !slices.Contains(differences, nil) {
+			c.Failf("%v", errors.Join(differences...))
 		}
 	}
+}
+
+// applyLogToIntactCopy returns the state that shard would have after its whole log, without the injected damage.
+func (p *Process) applyLogToIntactCopy(shard base.ShardID, skipsUndo bool) (*kv.Store, error) {
+	intact, err := kv.Open(p.Storage.State.CopyIntactState(), kv.Options{})
+	if err != nil {
+		p.cluster.Failf("open the intact copy of %s: %v", p, err)
+	}
+	state, _ := intact.GetShardState(shard)
+	batch, group := intact.NewBatch(), p.GetGroup(shard)
+	entries := slices.Clone(group.GetEntries(state.Applied.Index+1, group.GetLastID().Index, math.MaxInt))
+	if index := slices.IndexFunc(entries, kv.NeedsHistory); index >= 0 && skipsUndo {
+		entries[index].Kind, entries[index].Data = raft.EntryNoop, nil
+	}
+	return intact, errors.Join(batch.Apply(shard, entries, nil), batch.Commit())
+}
+
+// compareSalvagedKeys returns an error for the first key that is unreadable, or differs from intact outside the loss.
+func (p *Process) compareSalvagedKeys(loss *salvage.ShardLoss, intact *kv.Store, isComparable bool) error {
+	for index := range KeyCount {
+		query := &command.Query{Kind: command.QueryGet, Key: p.cluster.GetKey(loss.Shard, index)}
+		expected, _ := intact.Query(loss.Shard, query)
+		actual, err := p.GetNode().GetStore().Query(loss.Shard, query)
+		if err != nil {
+			return fmt.Errorf("read key=%q after the salvage: %w", query.Key, err)
+		}
+		isDropped := loss.Plan.Loss.ContainsKey(query.Key) && len(actual.Items) == 0
+		if isComparable && !isDropped && !reflect.DeepEqual(expected, actual) {
+			return fmt.Errorf("key=%q has %+v after the salvage, expected %+v", query.Key, actual, expected)
+		}
+	}
+	return nil
 }
 
 // RepairSite follows the runbook for damaged replicas until sites have none. It reports whether that took a salvage.

@@ -14,8 +14,10 @@ import (
 //   - In sync, every committed entry is on a voter in each site, and has an epoch below the first one of the next async
 //     state. A consistent promotion keeps all those entries, so the response does not wait.
 //   - In any other state, the response waits until the confirmed floor (see package epoch) exceeds the entry's epoch.
+//   - The floor describes only the secondary site, which can have a shard's majority after a switchover. So the response
+//     also waits until its leader knows that the primary site holds the entry.
 //
-// The result is final once the entry has committed, so that wait needs no leadership, and does not count as load.
+// The result is final once the entry has committed, so the wait for the floor needs no leadership, and does not count as load.
 
 const (
 	// maxFloorWaitSize bounds the memory of the responses that wait for the floor.
@@ -40,12 +42,35 @@ type epochSample struct {
 	startedAt env.Instant
 }
 
-// floorWaiter is a response that reflects no entry above epoch.
+// floorWaiter is a response that waits until both sites hold its exposedLog.
 type floorWaiter struct {
 	heldResponse
-	epoch   base.Epoch
+	exposedLog
 	size    int
 	isWrite bool
+}
+
+// exposedLog is the committed prefix of a log that a response reflects.
+type exposedLog struct {
+	// No entry of the prefix is above epoch or index.
+	epoch base.Epoch
+	index base.LogIndex
+	// leader has produced the response in term. It is nil once the primary site is known to hold index.
+	leader *replica
+	term   base.Term
+}
+
+func (r *replica) makeExposedLog() exposedLog {
+	return exposedLog{epoch: r.group.GetAppliedEpoch(), index: r.group.GetCommitIndex(), leader: r, term: r.group.GetTerm()}
+}
+
+// checkPrimaryCopy reports whether the primary site is known to hold the prefix, and remembers a positive result.
+func (e *exposedLog) checkPrimaryCopy() bool {
+	if r := e.leader; r != nil && r.leadership != nil && r.leadership.term == e.term &&
+		r.group.GetSiteIndex(r.partition.topology.PrimarySite) >= e.index {
+		e.leader = nil
+	}
+	return e.leader == nil
 }
 
 // StoreFloor persists the floor that the controller proposes to a secondary node, and calls done if it was new.
@@ -68,9 +93,9 @@ func (p *Partition) isBelowFloor(epoch base.Epoch) bool {
 
 func (p *Partition) isInSync() bool { return p.identity.StateID.GetMode() == base.ModeSync }
 
-// survivesPromotion reports whether every promotion keeps the entries up to epoch that this node knows to be committed.
-func (p *Partition) survivesPromotion(epoch base.Epoch) bool {
-	return p.isInSync() || p.isBelowFloor(epoch)
+// isInBothSites reports whether the primary site holds exposed, and every promotion keeps it.
+func (p *Partition) isInBothSites(exposed *exposedLog) bool {
+	return p.isInSync() || exposed.checkPrimaryCopy() && p.isBelowFloor(exposed.epoch)
 }
 
 // isFloorStale reports whether a write that was appended timing.MaxFloorLag ago would still wait for the floor.
@@ -98,10 +123,10 @@ func (r *replica) checkBothSitesRequest(request *command.Request) command.Code {
 	}
 }
 
-// waitForFloor takes w, and sends response once the entries up to epoch survive a promotion.
-func (p *Partition) waitForFloor(w *waiter, response *command.Response, epoch base.Epoch, pageSize int, isWrite bool) {
+// waitForFloor takes w, and sends response once exposed is in both sites.
+func (p *Partition) waitForFloor(w *waiter, response *command.Response, exposed exposedLog, pageSize int, isWrite bool) {
 	f, size := &p.snapshots.floor, floorWaiterSize+pageSize
-	f.waiters = append(f.waiters, floorWaiter{heldResponse{waiter: *w, response: *response}, epoch, size, isWrite})
+	f.waiters = append(f.waiters, floorWaiter{heldResponse{waiter: *w, response: *response}, exposed, size, isWrite})
 	f.waitingSize += size
 	w.responder = nil
 }
@@ -113,7 +138,7 @@ func (p *Partition) finishFloorWaiters() {
 		switch w := &f.waiters[index]; {
 		case !p.isServing || w.response.Generation != p.identity.Generation: // A node acknowledges nothing from before a fence.
 			p.respond(&w.waiter, p.makeResponse(command.CodeLeadershipLost))
-		case p.survivesPromotion(w.epoch):
+		case p.isInBothSites(&w.exposedLog):
 			w.response.StateID = p.identity.StateID // Any ID that is read after the commit is valid (I3).
 			if w.isWrite {
 				p.statistics.recordWrite(&w.response, p.now.Sub(w.acceptedAt))

@@ -35,8 +35,8 @@ type pendingRead struct {
 	// limiter counts the read with acquiredSize bytes. It is nil once the read has ended.
 	limiter      *overload.Limiter
 	acquiredSize int
-	// observedEpoch is at least the epoch of every entry that page reflects.
-	observedEpoch base.Epoch
+	// exposed includes every entry that page reflects.
+	exposed exposedLog
 
 	// The worker sets the remaining fields.
 	page     command.Page
@@ -158,7 +158,7 @@ func (r *replica) receivePage(read *pendingRead) {
 		read.endWithFailure(command.CodeNotLeader) // The client retries until an intact replica leads.
 		return
 	}
-	read.hasPage, read.observedEpoch = true, r.group.GetAppliedEpoch()
+	read.hasPage, read.exposed = true, r.makeExposedLog()
 	read.setLimiter(read.limiter, read.pageSize)
 	r.finishRead(read)
 }
@@ -175,8 +175,8 @@ func (r *replica) finishRead(read *pendingRead) {
 	read.limiter.CompleteRequest(read.acquiredSize, p.now.Sub(read.acceptedAt))
 	read.limiter = nil
 	read.page = command.Page{} // Partition.recentReads keeps read until the next tick.
-	if read.requireBothSites && !p.survivesPromotion(read.observedEpoch) {
-		p.waitForFloor(&read.waiter, response, read.observedEpoch, read.pageSize, false)
+	if read.requireBothSites && !p.isInBothSites(&read.exposed) {
+		p.waitForFloor(&read.waiter, response, read.exposed, read.pageSize, false)
 		return
 	}
 	p.respondWithState(&read.waiter, response, r.group.GetAppliedEpoch())

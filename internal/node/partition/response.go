@@ -1,7 +1,6 @@
 package partition
 
 import (
-	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/invariants"
 	"github.com/puvela/twinkv/internal/protocol/raft"
@@ -70,7 +69,7 @@ func (r *replica) acknowledgeWrite(write *pendingWrite) {
 		invariants.Failf("I3: shard=%d: acknowledgment of index=%d has stateID=%d below commitStateID=%d",
 			r.shard, write.index, stateID, commitStateID)
 	}
-	a := acknowledgment{*write, r.group.GetAppliedEpoch()}
+	a := acknowledgment{*write, r.makeExposedLog()}
 	write.responder = nil
 	if output := r.getStripe().output; output != nil {
 		output.acknowledgments = append(output.acknowledgments, a)
@@ -81,8 +80,8 @@ func (r *replica) acknowledgeWrite(write *pendingWrite) {
 
 // acknowledgment is the outcome of an applied write. It is sent within the same input, and so with the same state ID.
 type acknowledgment struct {
-	write        pendingWrite
-	appliedEpoch base.Epoch
+	write   pendingWrite
+	exposed exposedLog
 }
 
 func (p *Partition) sendAcknowledgment(a *acknowledgment) {
@@ -90,11 +89,11 @@ func (p *Partition) sendAcknowledgment(a *acknowledgment) {
 	response.Result = write.result
 	response.BothSites = write.requireBothSites || p.isInSync()
 	p.load.CompleteRequest(write.size, p.now.Sub(write.acceptedAt))
-	if write.requireBothSites && write.responder != nil && !p.survivesPromotion(a.appliedEpoch) {
-		p.waitForFloor(&write.waiter, response, a.appliedEpoch, 0, true)
+	if write.requireBothSites && write.responder != nil && !p.isInBothSites(&a.exposed) {
+		p.waitForFloor(&write.waiter, response, a.exposed, 0, true)
 		return
 	}
 	p.statistics.recordWrite(response, p.now.Sub(write.acceptedAt))
 	p.scheduler.ObserveWrite(p.now.Sub(write.acceptedAt))
-	p.respondWithState(&write.waiter, response, a.appliedEpoch)
+	p.respondWithState(&write.waiter, response, a.exposed.epoch)
 }

@@ -88,6 +88,12 @@ func (p *Partition) isSnapshotInBothSites(r *replica, epoch base.Epoch) bool {
 		p.isInSync() && r != nil && p.isServing && p.isInSecondarySite() && r.group.CanCampaign() && r.epochs.IsDurable(epoch)
 }
 
+// mayLackPrimaryCopy reports whether r can have committed entries that no replica in the primary site holds.
+func (r *replica) mayLackPrimaryCopy() bool {
+	p := r.partition
+	return !p.isInSync() && p.isInSecondarySite() && r.group.CanCommitWithout(p.options.Self.Site.GetOther())
+}
+
 func (p *Partition) startSnapshotRead(w waiter, request *command.Request) command.Code {
 	r, query, requireBothSites := p.findReplica(request.Shard), request.Query, request.RequireBothSites
 	if requireBothSites && !p.isSnapshotInBothSites(r, query.Snapshot.Epoch) {
@@ -95,6 +101,9 @@ func (p *Partition) startSnapshotRead(w waiter, request *command.Request) comman
 	}
 	if code := p.checkSnapshotRead(r, *query.Snapshot); code != command.CodeOK {
 		return code // The client need not wait for the queue before it tries another replica.
+	}
+	if requireBothSites && r.mayLackPrimaryCopy() {
+		return command.CodeSnapshotUnavailable // A replica in the primary site can serve it.
 	}
 	read := &snapshotRead{waiter: w}
 	p.snapshots.reads = append(p.snapshots.reads, read)

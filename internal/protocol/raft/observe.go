@@ -84,6 +84,32 @@ func (g *Group) GetTwoSiteIndex() base.LogIndex {
 	return base.LogIndex(g.GetConfig().computeTwoSiteIndex(&matches))
 }
 
+// GetSiteIndex returns the highest index that a member with data holds in site. It is zero unless the replica leads.
+func (g *Group) GetSiteIndex(site base.SiteID) (index base.LogIndex) {
+	matches := g.collectMatches()
+	for i, member := range g.GetConfig().Members {
+		if member.Site == site && !member.LogOnly {
+			index = max(index, base.LogIndex(matches[i]))
+		}
+	}
+	return index
+}
+
+// CanCommitWithout reports whether the committed or the latest configuration has a majority with no data in site.
+func (g *Group) CanCommitWithout(site base.SiteID) bool {
+	return g.GetCommittedConfig().hasMajorityWithout(site) || g.GetConfig().hasMajorityWithout(site)
+}
+
+func (c *Config) hasMajorityWithout(site base.SiteID) bool {
+	var votes memberValues
+	for i, member := range c.Members {
+		if member.Site != site || member.LogOnly {
+			votes[i] = 1
+		}
+	}
+	return c.hasMajority(&votes, 1)
+}
+
 // IsTwoSiteRuleActive reports whether a commit needs a voter in each site.
 func (g *Group) IsTwoSiteRuleActive() bool { return isTwoSiteRule(g.host.GetStateID(), g.marker) }
 

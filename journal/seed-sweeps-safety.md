@@ -1,0 +1,21 @@
+# Safety failures in the sweep of 33ddf2a
+
+The scripts of the product's faults are in `test/sim/both_sites_loss_test.go`, and fail without the fixes.
+
+| Seed | Fault of | Cause | Change |
+|---|---|---|---|
+| 6056550 (I2) | Product | A dead learner kept a shard's majority in the secondary site after a switchover. With the primary voter cut off, that majority committed in async and completed the floor, which describes only the secondary site | A both-sites response also waits until its leader knows that a primary replica holds the entry. A secondary replica with such a configuration refuses both-sites snapshot reads outside sync |
+| 6043842 (I2) | Product | Every secondary disk was rolled back from state 4 to state 2. A consistent promotion removed writes that looked async, although a sync read had returned them. Old disks forget a floor in the same way | Nothing is removed while most disks are missing or not proven current. After a reboot, `--confirm-disks-intact` lifts the refusal |
+| 6047770 (I15) | Product | The secondary voter's disk was lost, and the unavailable shard continued from a stale learner. The loss was unavoidable and its state ID was listed, but the report named no lost replica | A continued shard names its other members in the promoted site as `missing_members` |
+| 6045463 (I4) | Check | A rejected addition was lost. Its repetition was executed, lost its leader, and replayed the same rejection. The check took that as proof that the original was retained, and kept it at its old time in the history | It counts as lost if no entry of the original is retained and the repetition has an earlier appended attempt |
+| 6043596 | Check | An undo was uncommitted until the salvage demoted a lagging voter, and then succeeded. The listed loss is an upper bound, but the check required the undo to be skipped | If the undo was uncommitted, all keys must match the state with it, or all the state without it |
+
+## Rejected, without building them
+
+- Requiring a primary voter for every commit would stop ordinary async writes of such a shard.
+- Refusing only if the state IDs are unbounded would fix seed 6043842 alone: no evidence about states bounds a forgotten floor.
+
+## What remains
+
+- A continued shard also names a member that returned with a log that is no better. The record has only the chosen log.
+- After seed 6043596 the report withdraws its consistency, although the undo was executed. Both errors claim less safety than exists.
