@@ -44,3 +44,29 @@ func TestScansOfDrainingQueueSeeLateInsertions(t *testing.T) {
 		}
 	})
 }
+
+// deferredKey is a DeferredRecord with a constant value.
+type deferredKey []byte
+
+func (deferredKey) PublishChange() bool { return true }
+
+func (k deferredKey) TakeChange(buffer []byte) ([]byte, int) {
+	return append(append(buffer, k...), "value"...), len(k)
+}
+
+func TestScanSeesDeferredRecordInEmptyRange(t *testing.T) {
+	h := newHarness(t, 1)
+	require.NoError(t, h.engine.Close())
+	h.options = Options{Kinds: []Kind{{Prefix: 's', IsDeferred: true, MergeWidth: 4}}, BufferSize: 1 << 20}
+	require.NoError(t, h.openEngine())
+	batch := h.engine.NewWriteBatch()
+	for index := range 2 * minEmptyRangeTombstoneCount {
+		batch.Delete(makeKey('s', 1, fmt.Sprint(index)))
+	}
+	require.NoError(t, batch.Commit())
+	h.requireContents(h.engine, contents{}, allTestKeys)
+	key := makeKey('s', 1, "7")
+	batch.DeferRecord(deferredKey(key))
+	require.NoError(t, batch.Commit())
+	h.requireContents(h.engine, contents{string(key): "value"}, allTestKeys)
+}

@@ -109,6 +109,7 @@ func (b *writeBuffer) indexActiveSegment() {
 
 // storeDeferredRecords requires the mutex for writing. Afterwards the end of active is the end of a batch.
 func (b *writeBuffer) storeDeferredRecords() {
+	firstIndex := len(b.active.changes)
 	for _, record := range b.deferredRecords {
 		var keySize int
 		b.deferredChange, keySize = record.TakeChange(b.deferredChange[:0])
@@ -118,6 +119,7 @@ func (b *writeBuffer) storeDeferredRecords() {
 			b.active.Delete(key)
 		}
 	}
+	b.shortenEmptyRanges(firstIndex)
 	clear(b.deferredRecords)
 	b.deferredRecords = b.deferredRecords[:0]
 	b.indexActiveSegment()
