@@ -135,3 +135,25 @@ func TestReadsRunBesideBackgroundWork(t *testing.T) {
 	group.Wait()
 	h.requireContents(h.engine, h.expected, allTestKeys)
 }
+
+func TestLowSpaceKeepsNoFreedSegmentForReuse(t *testing.T) {
+	h := newHarness(t, 1)
+	h.conditions.IsSpaceLow = true
+	h.advanceTime(time.Second)
+	batch := h.engine.NewWriteBatch()
+	for index := range 100 {
+		require.NoError(t, h.putValue(batch, makeKey('d', 1, fmt.Sprint(index)), h.makeBody(1000), true))
+		require.NoError(t, batch.Commit())
+	}
+	for range 20 { // These segments hold no value.
+		_, err := h.log.Append(make([]byte, entryHeaderSize))
+		require.NoError(t, err)
+	}
+	h.deleteRange(batch, allTestKeys)
+	require.NoError(t, batch.Commit())
+	require.NoError(t, h.runCheckpoint())
+	h.runIdleMinutes(2)
+	names, err := h.logDirectory.ListFiles()
+	require.NoError(t, err)
+	require.Len(t, names, 2, "expected only the manifest and the active segment")
+}

@@ -159,7 +159,7 @@ func (s *fileSet) markObsolete(file *storedFile) {
 }
 
 // removeObsoleteFile removes one obsolete file, or gives it back to log if it is a segment. Calls must not overlap.
-func (s *fileSet) removeObsoleteFile(log *wal.Log) error {
+func (s *fileSet) removeObsoleteFile(log *wal.Log, mayReuse bool) error {
 	if s.obsoleteCount.Load() == 0 {
 		return nil
 	}
@@ -173,7 +173,7 @@ func (s *fileSet) removeObsoleteFile(log *wal.Log) error {
 		return err
 	}
 	if file.fileType == fileLogSegment {
-		return log.ReturnSegment(wal.SegmentNumber(file.number), !file.isDamaged.Load())
+		return log.ReturnSegment(wal.SegmentNumber(file.number), mayReuse && !file.isDamaged.Load())
 	}
 	return s.directory.RemoveFile(file.name)
 }

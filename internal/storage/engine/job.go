@@ -48,7 +48,7 @@ func (j *job) runWork(work Work) error {
 	case WorkClean:
 		return j.runCleaning()
 	case WorkRemove:
-		return j.database.files.removeObsoleteFile(j.database.log.file.Load())
+		return j.database.files.removeObsoleteFile(j.database.log.file.Load(), j.database.mayReuseSegments())
 	default:
 		return j.runScrub()
 	}

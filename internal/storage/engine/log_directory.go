@@ -186,7 +186,7 @@ func (j *job) adoptReleasedSegments() error {
 	for _, number := range log.TakeReleasedSegments() {
 		if file := l.removeSegment(number); file != nil {
 			adopted = append(adopted, file)
-		} else if err := log.ReturnSegment(number, true); err != nil {
+		} else if err := log.ReturnSegment(number, j.database.mayReuseSegments()); err != nil {
 			return err
 		}
 	}
@@ -200,6 +200,9 @@ func (j *job) adoptReleasedSegments() error {
 		}
 	})
 }
+
+// mayReuseSegments is false while space is low, because the spare segments of the log can exceed the reserve of a small disk.
+func (d *database) mayReuseSegments() bool { return !d.getConditions().IsSpaceLow }
 
 // removeSegment returns the file of the segment if a version lists it.
 func (l *logDirectory) removeSegment(number wal.SegmentNumber) (file *storedFile) {
