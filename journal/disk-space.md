@@ -33,3 +33,26 @@ checkpoints, which an idle node never reaches; a timer does it now.
 
 `BenchmarkApply/insert`, alternating on a shared machine, took 12.6, 12.4 and 11.9 µs of CPU per write without sampling, and 12.1, 12.2 and 12.9 with it.
 Those runs end before the first scrub or reclaim round. Nothing was measured on a store of 267 GB.
+
+## Catch-up on an exhausted disk
+
+`disk-full` hung in one of two runs. The first guess was that the deletes which would free the space were in the backlog. The scenario has no such deletes: another file
+fills the disk. The cause was the unconditional pause below one reserve. A leader pushes up to 4 KiB of missed entries, and a replica must pull anything more, so one
+such shard blocked the recovery although the whole ballast was free. With `--rate 8000 --shards 64`, the one run before the fix hung.
+
+| Option | Judgment |
+|---|---|
+| Pause at a lower threshold | Moves the deadlock, and spends the space that deletes need |
+| Pull only the shards whose source is smaller | A source's size includes its history, so it shows no delete for an hour |
+| Discard the stale replica, and copy an image | Needs no space, but discards a copy that a promotion may need. Not built |
+| **Admit whole shards within a budget of net growth** | Chosen. A finished shard has applied its deletes, and refuses puts again. If none fits, the transfers also probe for images |
+
+The first version passed its simulation tests at one seed. Twelve seeds found the first two of these faults, and twenty the third:
+
+- A secondary node that returned exactly at the floor, and could not catch up, stopped the floor for ever. No history expired, so its images never shrank. The floor now treats a node with
+  `catch-up-blocked` like one that is down. A node that stalls there for another reason still holds it.
+- Pulled bytes take their space only at the next flush, so the budget admitted every shard before it fell. They are now charged in advance, for 10 s.
+- An entry that arrived in fragments was not charged. A wrong guess blamed the sweeps, which run twice as often as the limit is renewed.
+
+Limits: a shard whose backlog and image both exceed a fifth of the headroom stays blocked, even if it would fit without its old copy. That is 512 MiB with a reserve of 2 GiB, or 102 MiB with only
+the ballast. Entries that a leader pushes, because a commit waits for the replica or because they were queued before it stopped, bypass the budget.

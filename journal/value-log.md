@@ -55,8 +55,27 @@ these runs had only new data.
 - The salvage's batch wrapper lacked the method that stores a value by its address.
 - An idle node never sealed its last segment, so a deleted value stayed for ever. The log now rotates after 10 idle minutes.
 
+## Independent review (model-labelled)
+
+A model that did not write the engine read the flush, merges, the cleaner, the manifest, the write buffer, the read paths, the engine's runner and the log's retention. It did not
+read the scrub, the sorting and hashing of changes, key summaries, the table builder or the pacers. Each finding has a test that failed before its fix.
+
+| Finding | Effect |
+|---|---|
+| A deferred record did not shorten the cached empty ranges | A scan omitted it after an earlier scan had passed 64 tombstones around its key. Only shard records are deferred, and a node scans those at startup, so no user's key was affected |
+| The log kept up to 12 freed segments for reuse while space was low | That is three checkpoints, more than the reserve of a small disk. They stayed until 10 idle minutes had passed. Spares from before the shortage still do |
+
+It found no fault in these:
+
+- Files and their names are synced before a manifest lists them, and both manifests are synced again at startup. A segment is renamed only after both have dropped it.
+- `SetRecord` and the overwrite of its source are in one batch, and so in one flush. The cleaner sees the source or the copy. Views hold their version's files.
+- A partial merge raises the start of all inputs at once, and keeps their range deletions until its last table.
+- An entry that replaces another at its index has another version, so a flush cannot take the old address.
+- `ENOSPC` in a merge or a cleaning removes its output. In a flush or a manifest it stops the node, and the restart removes unlisted files.
+
+The race detector passes the tests of the engine, the tables, the log and the scheduler.
+
 ## Not done
 
 - The archive still copies entries into value files. Retaining segments would avoid that copy, but a catch-up would then read each shard's entries from scattered positions.
 - Repair and disk-space logic are still methods of `Partition`. Only checkpoints and the engine's maintenance moved out.
-- In the `disk-full` scenario, a node whose disk is exhausted pauses its catch-up, and one of two runs never finished. 1cd1ebb does the same with a larger backlog.

@@ -23,6 +23,13 @@ func (n *Node) checkDiskSpace() {
 	if usage.Level != previous {
 		n.announceSpaceLevel(usage)
 	}
+	if shortage := n.partition.GetSpaceShortage(); shortage.ShardCount > 0 {
+		n.alarms.Raise(alarm.KindCatchUpBlocked, fmt.Sprintf(
+			"the replicas of %d shards lack the disk space to catch up on about %d MiB; delete keys or add space",
+			shortage.ShardCount, shortage.RemainingSize>>20+1))
+	} else {
+		n.alarms.Clear(alarm.KindCatchUpBlocked)
+	}
 }
 
 func (n *Node) announceSpaceLevel(usage space.Usage) {

@@ -6,6 +6,7 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/core/alarm"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/timing"
@@ -102,8 +103,8 @@ func (l *Leader) summarizeFloors(storedFloors map[base.NodeID]base.Snapshot) (fl
 }
 
 // findNextFloor returns the newest snapshot that a promotion can reach without any one secondary node, or the zero value.
-// A node that is down, or that is already below storedEpoch, counts as that node: otherwise its failure would stop all
-// requests that require both sites. progress loses the elements of such nodes.
+// A node that is down, cannot catch up, or is already below storedEpoch counts as that node: otherwise its failure would stop
+// the expiry of history, and all requests that require both sites. progress loses the elements of such nodes.
 func (l *Leader) findNextFloor(progress []epoch.Progress, storedEpoch base.Epoch) base.Snapshot {
 	cached, current := &l.secondarySnapshot, l.state.Topology
 	if !l.state.Mode.Sets[current.PrimarySite.GetOther()].HasMajority(func(id base.NodeID) bool { return l.isUp(l.getSession(id)) }) {
@@ -118,11 +119,15 @@ func (l *Leader) findNextFloor(progress []epoch.Progress, storedEpoch base.Epoch
 		case node.Site == current.PrimarySite:
 		case !l.isUp(s) && isReconnecting:
 			return base.Snapshot{}
-		case !l.isUp(s) || progress[node.ID].Snapshot.Epoch < storedEpoch:
+		case !l.isUp(s) || s.isCatchUpBlocked() || progress[node.ID].Snapshot.Epoch < storedEpoch:
 			progress[node.ID] = epoch.Progress{}
 		}
 	}
 	return epoch.FindRedundantSnapshot(current.Layouts, progress)
+}
+
+func (s *session) isCatchUpBlocked() bool {
+	return slices.ContainsFunc(s.report.Alarms, func(raised *twinkvv1.Alarm) bool { return alarm.Kind(raised.Kind) == alarm.KindCatchUpBlocked })
 }
 
 // takeFloorChange reports whether responses may be waiting for a change of the floor since the last call. In sync none

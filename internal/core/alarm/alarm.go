@@ -14,6 +14,9 @@ const maxDetailSize = 512
 // Kind is a constant in kebab case, such as "disk-full". It is the value of a metric label.
 type Kind string
 
+// KindCatchUpBlocked says that a storage node lacks the disk space to catch up. The floor does not wait for such a node.
+const KindCatchUpBlocked Kind = "catch-up-blocked"
+
 // Alarm is one condition.
 type Alarm struct {
 	Kind Kind

@@ -99,7 +99,7 @@ func (p *puller) switchState(t *transfer, term base.Term) {
 		if t.state == stateRemoved {
 			return
 		}
-		t.trimmedNodes, t.hasInstalled = nil, true
+		t.trimmedNodes, t.hasInstalled, t.prefersImage = nil, true, false
 		t.state, t.wakeAt = stateWaiting, 0
 		p.host.FinishInstall(t.shard, term, &staged.meta)
 	}

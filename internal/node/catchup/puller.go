@@ -67,6 +67,7 @@ type transfer struct {
 	// hasInstalled means that the transfer is pulling the entries after an image, which its source has pinned.
 	hasInstalled bool
 	slicing
+	spacePause
 	// partial is nil unless an oversized result has arrived in part.
 	partial *partialResult
 
@@ -88,6 +89,7 @@ type transfer struct {
 type puller struct {
 	dependencies
 	deltaState
+	spaceAdmission
 	transfers        []*transfer
 	transfersByShard map[base.ShardID]*transfer
 	sources          []*source
@@ -114,7 +116,7 @@ func newPuller(shared dependencies, inSiteBytesPerSecond int64) *puller {
 	}
 	// A random first ID keeps a response to an earlier process from matching a request of this one.
 	p.nextRequestID = shared.environment.GetRandom().Uint64() >> 1
-	p.basisCloseAt = env.Never
+	p.basisCloseAt, p.spaceLimit = env.Never, NoSpaceLimit
 	now := shared.environment.GetInstant()
 	p.remotePacer.setRate(now, MinBytesPerSecond)
 	p.inSitePacer.setRate(now, inSiteBytesPerSecond)
@@ -126,6 +128,7 @@ func (p *puller) addTransfer(shard base.ShardID) {
 		return
 	}
 	added := &transfer{shard: shard, listIndex: len(p.transfers), heapIndex: -1}
+	p.setPaused(added, p.isSpaceLimited())
 	p.transfers = append(p.transfers, added)
 	p.transfersByShard[shard] = added
 	p.sweepAt = min(p.sweepAt, p.environment.GetInstant().Add(time.Millisecond))
@@ -185,6 +188,7 @@ func (p *puller) advance(now env.Instant) env.Instant {
 		isInFlight := p.expireRequests(now)
 		p.flusher.submitIfDue(now, p.host, p.sources)
 		p.sweepTransfers(now)
+		p.admitTransfers(now)
 		p.sendRequests(now, false)
 		p.offloadImages()
 		p.sendNotices()

@@ -102,6 +102,7 @@ func (p *puller) handleResult(t *transfer, answer *result) {
 	}
 	if answer.kind == resultEntries || answer.kind == resultImage {
 		t.partial = nil
+		p.chargeSpace(int64(computeDataSize([]result{*answer})))
 	}
 	if answer.kind == resultEntries {
 		if !p.appendEntries(t, &view, answer) {

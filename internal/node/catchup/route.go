@@ -49,7 +49,12 @@ func (p *puller) selectSource(t *transfer) {
 		t.offloadNode = 0
 	}
 	selected := p.getSource(best)
-	t.isImage = view.Commit == 0 || view.RepairIndex != 0 || slices.Contains(t.trimmedNodes, best.ID)
+	wasImage := t.isImage
+	t.isImage = view.Commit == 0 || view.RepairIndex != 0 || t.prefersImage || slices.Contains(t.trimmedNodes, best.ID)
+	if p.isSpaceLimited() && t.isImage != wasImage {
+		t.isProbed = false
+		p.setPaused(t, true)
+	}
 	t.isLogOnly = t.isImage && view.Applied.IsLogOnly && view.RepairIndex == 0
 	t.selectDelta(selected, p.shouldUseDelta(t, selected, &view))
 	t.hasInstalled = t.hasInstalled && !t.isImage
@@ -162,6 +167,9 @@ func (p *puller) excludeSource(t *transfer) {
 func (p *puller) refreshTransfer(t *transfer) {
 	t.refreshAt = p.computeRefreshInstant()
 	view, _ := p.host.GetReplica(t.shard)
+	if p.probeAlternative(t, &view) {
+		return
+	}
 	// The layout's voter waits for nobody, but it too returns to a member that holds its vote.
 	inSiteSource := cmp.Or(p.findInSiteSource(t.shard, &view), p.findInSiteVoter(&view))
 	if t.source.isRemote && inSiteSource != 0 {

@@ -140,7 +140,8 @@ func (p *puller) sendRequest(now env.Instant, target *source, limiter *pacer) {
 	message := request{id: p.nextRequestID, sourceCount: p.computeSourceCount(now, target)}
 	pending := &pendingRequest{id: message.id, isProbe: !target.queue[0].isProbed}
 	if !pending.isProbe {
-		message.sizeLimit = p.computeChunkSize(target)
+		// An estimate may be too low, and only the response corrects it.
+		message.sizeLimit = int(min(int64(p.computeChunkSize(target)), max(p.spaceLimit/maxRequestCount, minImageEstimate)))
 	}
 	freeSize := int64(message.sizeLimit)
 	for target.hasReadyTransfer() && len(message.pulls) < maxPullCount {

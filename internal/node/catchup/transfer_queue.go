@@ -55,7 +55,7 @@ func (q *transferQueue) Pop() any {
 // updateQueue must follow every change to the transfer that concerns its position in the queue.
 func (t *transfer) updateQueue() {
 	canPipeline := t.isProbed && !t.isDelta && t.inFlightSize < t.getPullableSize()
-	isReady := t.state == statePulling && (t.inFlightCount == 0 || canPipeline)
+	isReady := t.state == statePulling && (t.inFlightCount == 0 || canPipeline) && (!t.isPaused || !t.isProbed)
 	switch {
 	case isReady && t.heapIndex < 0:
 		heap.Push(&t.source.queue, t)

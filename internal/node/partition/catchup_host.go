@@ -10,7 +10,6 @@ import (
 	"github.com/puvela/twinkv/internal/core/wire"
 	"github.com/puvela/twinkv/internal/node/catchup"
 	"github.com/puvela/twinkv/internal/protocol/raft"
-	"github.com/puvela/twinkv/internal/storage/space"
 )
 
 // maxCatchUpBacklogSize is the unapplied entry data of one queue above which the node stops pulling.
@@ -28,8 +27,7 @@ func (h catchUpHost) SubmitFlush(finish func())           { h.flushStore(finish)
 // IsBackpressured holds long before the node refuses foreground entries, which must not wait behind
 // a backlog that catch-up has queued.
 func (h catchUpHost) IsBackpressured() bool {
-	return h.isBackpressured() || h.log.GetBacklogCount() > 1 || h.space.usage.Level == space.LevelExhausted ||
-		h.store.IsBufferFull() ||
+	return h.isBackpressured() || h.log.GetBacklogCount() > 1 || h.store.IsBufferFull() ||
 		slices.ContainsFunc(h.applyQueues, func(q *applyQueue) bool { return q.next.size > maxCatchUpBacklogSize })
 }
 

@@ -20,7 +20,7 @@ type Cluster struct {
 }
 
 // harmlessAlarmKinds say nothing about the contents of a node's replicas.
-var harmlessAlarmKinds = []string{"config-drift", "incompatible-peer", "disk-low", "disk-full"}
+var harmlessAlarmKinds = []string{"config-drift", "incompatible-peer", "disk-low", "disk-full", "catch-up-blocked"}
 
 // checkCopies fails unless each site has a current replica of every shard. Only the node stoppedName may be down.
 func (c Cluster) checkCopies(stoppedName string) error {

@@ -99,6 +99,7 @@ func (m *Monitor) refreshUsage() error {
 	usage := m.GetUsage()
 	usage.TotalSize, usage.UsedSize = totalSize, usedSize
 	usage.ReserveSize = min(checkpointsPerReserve*m.checkpointSize, totalSize/reserveDivisor)
+	usage.HeadroomSize, usage.MinHeadroomSize = availableSize+stat.Blocks*statBlockSize, m.checkpointSize
 	usage.SetFreeSize(max(availableSize-missingSize, 0))
 	m.usage.Store(&usage)
 	switch {

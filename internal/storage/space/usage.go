@@ -12,7 +12,7 @@ const (
 	LevelLow
 	// LevelFull has less than two reserves free. Puts to the node's shards are refused.
 	LevelFull
-	// LevelExhausted has less than one reserve free. Catch-up pauses, so only deletes and compactions use the rest.
+	// LevelExhausted has less than one reserve free. CatchUpBudget limits what catch-up may use of the rest.
 	LevelExhausted
 )
 
@@ -33,6 +33,9 @@ type Usage struct {
 	TotalSize, FreeSize, ReserveSize int64
 	// UsedSize is what files occupy. Blocks that the file system reserves are neither used nor free.
 	UsedSize int64
+	// HeadroomSize is what the node can write before a write fails, so it includes the ballast. Catch-up never uses the last
+	// MinHeadroomSize of it, which a restart needs.
+	HeadroomSize, MinHeadroomSize int64
 }
 
 // GetWritableSize returns the free space that puts may use.
