@@ -65,6 +65,20 @@ A restore first reduced the keys that a salvage had lost to their common prefix,
 in every request record has no size bound, and importing the loss with its epochs would need an epoch boundary between the earlier and the later request IDs.
 The restore now imports each list once for a shard, and a record names it by an 8-byte hash. A shard that lacks the list falls back to the prefix.
 
+### Tags that `--overwrite` leaves in place
+
+Seeds 6049944, 6060337 and 6062035 of a sweep on commit 33ddf2a got `partly_reverted` for the retry of a write that was wholly present. Each has four steps: the
+first write of a tag follows a backup; `restore --overwrite` leaves that tag in place; a second backup is taken; that backup is restored. The second restore reduced the
+first one's list of exempt tags to "unknown" for its whole prefix. The manual called that a limit. The model was right, and is unchanged.
+
+These lists now use the same hashes as a salvage's. A key outside one is removed, not unknown, so a rule has two sets of hashes. Evaluating each list alone would be wrong
+in one case: an unfinished restore may have brought back a write that an earlier one removed, so every older removal then counts as unknown. `TestRestorePreservesPresence`
+compares the presence before and after each of three restores, and passed 200,000 cases. A restore imports only the lists that a record names.
+
+Reading the import found a worse fault, which no seed had reached. A backup's record with an unknown presence counted as a duplicate of the shard's own record, which the
+running restore also made unknown. The end of the restore then marked that record as removed, and the retry executed again although its write could be present. A record that an
+unfinished rewind covers is no longer a duplicate (`TestRestoreInPlaceKeepsUnknownPresence`).
+
 ## Real processes
 
 Commit 6af8461, 8 storage nodes and 20,000 shards on one shared AMD EPYC machine, 48 senders, `async_after` of 1.5 s, and a 10 s cut followed by a 130 Mbit/s link setting.

@@ -33,7 +33,8 @@ A backup's epochs mean nothing in the target. A restore therefore folds the rewi
 ## Keys that the backup lacks
 
 `--overwrite` is documented to keep them. Deleting them by default would be exact, and would destroy data without a confirmation. They stay, and the rewind lists the hashes of
-their tags as exceptions, up to 10,000 in a shard. Exceptions do not fit into prefix rules, so a backup of such a shard refuses the affected retries instead of guessing.
+their tags as exceptions, up to 10,000 in a shard. Exceptions do not fit into prefix rules, so a restore of a backup of such a shard first refused the affected retries. It now
+imports the list ([composed-recoveries.md](composed-recoveries.md)).
 
 ## Clients during a restore
 

@@ -20,8 +20,8 @@ const (
 	resultCounterOutcome
 )
 
-// presenceOfLosses replaces the Presence in the encoding of a ScopeRule with LossIDs.
-const presenceOfLosses = 3
+// presenceOfKeyLists replaces the Presence in the encoding of a ScopeRule with list IDs.
+const presenceOfKeyLists = 3
 
 // RequestRecord is the first result of a request ID, as a backup holds it, or else a Rewind.
 type RequestRecord struct {
@@ -46,8 +46,8 @@ func (r *RequestRecord) EncodeAnnotation() []byte {
 	}
 	buffer := codec.AppendUvarint(nil, len(r.Scope))
 	for _, rule := range r.Scope {
-		if buffer = codec.AppendBytes(buffer, rule.Prefix); len(rule.LossIDs) > 0 {
-			buffer = appendHashes(append(buffer, presenceOfLosses), rule.LossIDs)
+		if buffer = codec.AppendBytes(buffer, rule.Prefix); rule.hasKeyLists() {
+			buffer = appendHashes(appendHashes(append(buffer, presenceOfKeyLists), rule.UnknownListIDs), rule.RemovedListIDs)
 		} else {
 			buffer = append(buffer, byte(rule.Presence))
 		}
@@ -90,8 +90,8 @@ func (r *RequestRecord) DecodeAnnotation(data []byte) error {
 	reader := codec.MakeReader(data)
 	for range readOperationCount(&reader) {
 		rule := ScopeRule{Prefix: reader.ReadBytes(), Presence: Presence(reader.ReadUint8())}
-		if rule.Presence == presenceOfLosses {
-			rule.Presence, rule.LossIDs = PresenceUnknown, readHashes(&reader)
+		if rule.Presence == presenceOfKeyLists {
+			rule.Presence, rule.UnknownListIDs, rule.RemovedListIDs = PresenceUnknown, readHashes(&reader), readHashes(&reader)
 		} else if rule.Presence > PresenceRemoved {
 			reader.Fail()
 		}

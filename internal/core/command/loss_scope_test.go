@@ -23,7 +23,7 @@ func TestRestoredScopeHasExactLosses(t *testing.T) {
 		record.Scope = nil
 		require.NoError(t, record.DecodeAnnotation(annotation))
 		var imported []RequestRecord
-		for _, loss := range rewinds.ListLosses() {
+		for _, loss := range rewinds.SelectKeyLists([]RequestRecord{record}) {
 			imported = append(imported, RequestRecord{Epoch: record.Epoch, Rewind: &loss})
 		}
 		rewinds = CollectRewinds(imported)

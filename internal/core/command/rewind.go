@@ -36,7 +36,7 @@ func MakeRewindEnd(version base.Version) RequestRecord {
 
 // IsRewindEnd reports whether r holds a finished Rewind of a restore or a revert, and not the loss of a salvage.
 func (r *RequestRecord) IsRewindEnd() bool {
-	return r.Rewind != nil && r.Rewind.IsFinished && len(r.Rewind.Bounds) == 0
+	return r.Rewind != nil && r.Rewind.IsFinished && len(r.Rewind.Bounds) == 0 && !r.Rewind.IsKeyList()
 }
 
 // Presence says whether the current state of a key follows from a past write. A later write of a client does not
@@ -67,8 +67,8 @@ type Rewind struct {
 	IsInexact bool
 	// Epoch is that of the entry that stored the Rewind. It is not encoded.
 	Epoch base.Epoch
-	// lossID is the hash of Bounds, which CollectRewinds sets if isLossOfKeys. It is not encoded.
-	lossID uint64
+	// listID is the hash of KeptHashes and Bounds, which CollectRewinds sets if hasKeyList. It is not encoded.
+	listID uint64
 }
 
 func (r *Rewind) keepsKey(key []byte) bool {
@@ -84,6 +84,15 @@ func (r *Rewind) keepsKey(key []byte) bool {
 // Such a salvage brings no write back, so the earlier Rewinds keep their effect.
 func (r *Rewind) isLossOfKeys() bool { return len(r.Bounds) > 0 && len(r.Bounds)%2 == 0 }
 
+// hasKeyList reports whether r exempts keys in a way that a ScopeRule refers to by listID.
+func (r *Rewind) hasKeyList() bool { return r.isLossOfKeys() || len(r.KeptHashes) > 0 }
+
+// IsKeyList reports whether r is a result of Rewinds.SelectKeyLists, which covers no epoch.
+func (r *Rewind) IsKeyList() bool { return r.End == 0 && r.hasKeyList() }
+
+// CoversEpoch reports whether epoch is in the range from First to End.
+func (r *Rewind) CoversEpoch(epoch base.Epoch) bool { return r.First <= epoch && epoch < r.End }
+
 // IsSameOperation reports whether one run of a restore or a revert made both r and other.
 func (r *Rewind) IsSameOperation(other *Rewind) bool {
 	return r.First == other.First && r.End == other.End && bytes.Equal(r.Prefix, other.Prefix) && len(r.Bounds) == len(other.Bounds)
@@ -93,13 +102,17 @@ func (r *Rewind) IsSameOperation(other *Rewind) bool {
 type ScopeRule struct {
 	Prefix   []byte
 	Presence Presence
-	// LossIDs, unless it is empty, restricts PresenceUnknown to the keys that those salvages have lost. The shard stores
-	// each list of keys once, as a result of Rewinds.ListLosses. It is sorted.
-	LossIDs []uint64
+	// UnknownListIDs and RemovedListIDs, unless both are empty, refine PresenceUnknown. The write is removed in a key that
+	// a list of RemovedListIDs does not exempt, else unknown in one that a list of UnknownListIDs does not exempt, and
+	// else kept. The shard stores each list once, as a result of Rewinds.SelectKeyLists. Both are sorted.
+	UnknownListIDs, RemovedListIDs []uint64
 }
 
+func (r ScopeRule) hasKeyLists() bool { return len(r.UnknownListIDs)+len(r.RemovedListIDs) > 0 }
+
 func (r ScopeRule) hasSameEffect(other ScopeRule) bool {
-	return r.Presence == other.Presence && slices.Equal(r.LossIDs, other.LossIDs)
+	return r.Presence == other.Presence && slices.Equal(r.UnknownListIDs, other.UnknownListIDs) &&
+		slices.Equal(r.RemovedListIDs, other.RemovedListIDs)
 }
 
 // Scope says in which keys a restore has brought a write along. Its rules are sorted by Prefix, and the longest one
@@ -130,8 +143,8 @@ func CollectRewinds(records []RequestRecord) (rewinds Rewinds) {
 	for _, record := range records {
 		if record.Rewind != nil {
 			rewind := *record.Rewind
-			if rewind.Epoch = record.Epoch; rewind.isLossOfKeys() {
-				rewind.lossID = xxhash.Sum64(appendBounds(nil, rewind.Bounds))
+			if rewind.Epoch = record.Epoch; rewind.hasKeyList() {
+				rewind.listID = xxhash.Sum64(appendBounds(appendHashes(nil, rewind.KeptHashes), rewind.Bounds))
 			}
 			rewinds = append(rewinds, &rewind)
 		}
@@ -142,42 +155,66 @@ func CollectRewinds(records []RequestRecord) (rewinds Rewinds) {
 
 // ComputePresence returns the Presence in key of the write that record describes.
 func (r Rewinds) ComputePresence(record *RequestRecord, key []byte) Presence {
-	return max(r.evaluateRule(record.Scope.findRule(key), key), r.evaluateEpoch(record.Epoch, key, false))
+	isExempt := func(rewind *Rewind) bool { return rewind.keepsKey(key) }
+	return max(r.evaluateRule(record.Scope.findRule(key), key), r.evaluateEpoch(record.Epoch, key, isExempt))
 }
 
-// evaluateRule assumes that a loss which r lacks includes key.
-func (r Rewinds) evaluateRule(rule ScopeRule, key []byte) Presence {
-	mayIncludeKey := func(lossID uint64) bool {
-		return !slices.ContainsFunc(r, func(loss *Rewind) bool { return loss.isLossOfKeys() && loss.lossID == lossID && loss.keepsKey(key) })
+// evaluateRule counts a list that r lacks as PresenceUnknown.
+func (r Rewinds) evaluateRule(rule ScopeRule, key []byte) (presence Presence) {
+	if !rule.hasKeyLists() {
+		return rule.Presence
 	}
-	if len(rule.LossIDs) > 0 && !slices.ContainsFunc(rule.LossIDs, mayIncludeKey) {
-		return PresenceKept
-	}
-	return rule.Presence
-}
-
-// ListLosses returns the records that a shard needs to evaluate the ScopeRule.LossIDs of ComputeScope. They cover no epoch.
-func (r Rewinds) ListLosses() (losses []Rewind) {
-	isListed := map[uint64]bool{}
-	for _, rewind := range r {
-		if rewind.isLossOfKeys() && !isListed[rewind.lossID] {
-			isListed[rewind.lossID] = true
-			losses = append(losses, Rewind{IsFinished: true, IsInexact: true, Bounds: rewind.Bounds})
+	applyLists := func(listIDs []uint64, effect Presence) {
+		for _, listID := range listIDs {
+			if list := r.findKeyList(listID); list == nil {
+				presence = max(presence, PresenceUnknown)
+			} else if !list.keepsKey(key) {
+				presence = max(presence, effect)
+			}
 		}
 	}
-	return losses
+	applyLists(rule.UnknownListIDs, PresenceUnknown)
+	applyLists(rule.RemovedListIDs, PresenceRemoved)
+	return presence
 }
 
-// evaluateEpoch returns the Presence in key of a write of epoch. With isPrefix, key stands for all keys that start with
-// it and match no longer Rewind.Prefix.
+func (r Rewinds) findKeyList(listID uint64) *Rewind {
+	for _, rewind := range r {
+		if rewind.hasKeyList() && rewind.listID == listID {
+			return rewind
+		}
+	}
+	return nil
+}
+
+// SelectKeyLists returns the lists that a shard needs to evaluate the Scope of each of records. They cover no epoch.
+func (r Rewinds) SelectKeyLists(records []RequestRecord) (lists []Rewind) {
+	isNeeded := map[uint64]bool{}
+	for _, record := range records {
+		for _, rule := range record.Scope {
+			for _, listID := range slices.Concat(rule.UnknownListIDs, rule.RemovedListIDs) {
+				isNeeded[listID] = true
+			}
+		}
+	}
+	for _, rewind := range r {
+		if rewind.hasKeyList() && isNeeded[rewind.listID] {
+			delete(isNeeded, rewind.listID)
+			lists = append(lists, Rewind{IsFinished: true, IsInexact: true, KeptHashes: rewind.KeptHashes, Bounds: rewind.Bounds})
+		}
+	}
+	return lists
+}
+
+// evaluateEpoch returns the Presence in key of a write of epoch. It ignores each Rewind for which isExempt is true.
 //
 // A Rewind is itself subject to the later ones: reverting to the time before a revert brings its writes back.
-func (r Rewinds) evaluateEpoch(epoch base.Epoch, key []byte, isPrefix bool) Presence {
+func (r Rewinds) evaluateEpoch(epoch base.Epoch, key []byte, isExempt func(*Rewind) bool) Presence {
 	// effects[i] is the Presence that r[i] gives to the writes that it covers.
 	effects := make([]Presence, 0, len(r))
 	combineEffects := func(epoch base.Epoch, isOfRewind bool) (presence Presence) {
 		for index, effect := range effects {
-			if r[index].First <= epoch && epoch < r[index].End && (!isOfRewind || !r[index].isLossOfKeys()) {
+			if r[index].CoversEpoch(epoch) && (!isOfRewind || !r[index].isLossOfKeys()) {
 				presence = max(presence, effect)
 			}
 		}
@@ -185,9 +222,9 @@ func (r Rewinds) evaluateEpoch(epoch base.Epoch, key []byte, isPrefix bool) Pres
 	}
 	for _, rewind := range r {
 		switch own := combineEffects(rewind.Epoch, true); {
-		case own == PresenceRemoved || !bytes.HasPrefix(key, rewind.Prefix) || !isPrefix && rewind.keepsKey(key):
+		case own == PresenceRemoved || !bytes.HasPrefix(key, rewind.Prefix) || isExempt(rewind):
 			effects = append(effects, PresenceKept)
-		case own == PresenceUnknown || !rewind.IsFinished || rewind.IsInexact || isPrefix && len(rewind.KeptHashes) > 0:
+		case own == PresenceUnknown || !rewind.IsFinished || rewind.IsInexact:
 			effects = append(effects, PresenceUnknown)
 		default:
 			effects = append(effects, PresenceRemoved)
@@ -223,24 +260,46 @@ func (r Rewinds) ComputeScope(record *RequestRecord, prefix []byte) (scope Scope
 
 // computeRule combines r and record.Scope for the keys that start with prefix and match no longer prefix of either.
 func (r Rewinds) computeRule(record *RequestRecord, prefix []byte) ScopeRule {
-	earlier := record.Scope.findRule(prefix)
-	rule := ScopeRule{Prefix: prefix, Presence: max(earlier.Presence, r.evaluateEpoch(record.Epoch, prefix, true))}
-	// isKeptAfter ignores every loss other than onlyLoss, which may be nil.
-	isKeptAfter := func(onlyLoss *Rewind) bool {
-		selected := slices.DeleteFunc(slices.Clone(r), func(other *Rewind) bool { return other.isLossOfKeys() && other != onlyLoss })
-		return selected.evaluateEpoch(record.Epoch, prefix, true) == PresenceKept
+	earlier, later := record.Scope.findRule(prefix), r.computeEpochRule(record.Epoch, prefix)
+	rule := ScopeRule{Prefix: prefix, Presence: max(earlier.Presence, later.Presence)}
+	isUnconditional := func(part ScopeRule) bool { return part.Presence != PresenceKept && !part.hasKeyLists() }
+	if !isUnconditional(earlier) && !isUnconditional(later) {
+		rule.UnknownListIDs = mergeListIDs(earlier.UnknownListIDs, later.UnknownListIDs)
+		rule.RemovedListIDs = mergeListIDs(earlier.RemovedListIDs, later.RemovedListIDs)
 	}
-	if rule.Presence != PresenceUnknown || earlier.Presence == PresenceUnknown && len(earlier.LossIDs) == 0 || !isKeptAfter(nil) {
-		return rule
-	}
-	lossIDs := slices.Clone(earlier.LossIDs)
-	for _, rewind := range r {
-		if rewind.isLossOfKeys() && !isKeptAfter(rewind) {
-			lossIDs = append(lossIDs, rewind.lossID)
+	return rule
+}
+
+func mergeListIDs(a, b []uint64) []uint64 {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
+}
+
+// computeEpochRule returns the effect of r on a write of epoch, with unsorted list IDs. It evaluates each key list alone.
+// That suffices, because a restore covers all earlier epochs, and a salvage changes the effect of no other Rewind.
+func (r Rewinds) computeEpochRule(epoch base.Epoch, prefix []byte) (rule ScopeRule) {
+	// mayBeRestored is set once an unfinished or inexact restore may have brought back what an earlier Rewind removed.
+	mayBeRestored := false
+	for _, list := range r {
+		if !list.hasKeyList() || list.IsKeyList() {
+			continue
+		}
+		presence := r.evaluateEpoch(epoch, prefix, func(other *Rewind) bool { return other.hasKeyList() && other.listID != list.listID })
+		if presence == PresenceRemoved && !mayBeRestored {
+			rule.RemovedListIDs = append(rule.RemovedListIDs, list.listID)
+		} else if presence != PresenceKept {
+			rule.RemovedListIDs = slices.DeleteFunc(rule.RemovedListIDs, func(listID uint64) bool { return listID == list.listID })
+			rule.UnknownListIDs = append(rule.UnknownListIDs, list.listID)
+			mayBeRestored = mayBeRestored || !list.isLossOfKeys()
 		}
 	}
-	slices.Sort(lossIDs)
-	rule.LossIDs = slices.Compact(lossIDs)
+	switch presence := r.evaluateEpoch(epoch, prefix, (*Rewind).hasKeyList); {
+	case presence == PresenceRemoved && !mayBeRestored:
+		return ScopeRule{Presence: PresenceRemoved}
+	case presence != PresenceKept:
+		return ScopeRule{Presence: PresenceUnknown}
+	case rule.hasKeyLists():
+		rule.Presence = PresenceUnknown
+	}
 	return rule
 }
 
@@ -250,7 +309,7 @@ func (r Rewinds) FindUnfinished(prefix []byte) *Rewind {
 		overlap := slices.MaxFunc([][]byte{prefix, rewind.Prefix}, bytes.Compare)
 		isFinished := slices.ContainsFunc(r, func(other *Rewind) bool { return other.IsFinished && other.IsSameOperation(rewind) })
 		if !isFinished && bytes.HasPrefix(overlap, prefix) && bytes.HasPrefix(overlap, rewind.Prefix) &&
-			r.evaluateEpoch(rewind.Epoch, overlap, true) == PresenceKept {
+			r.evaluateEpoch(rewind.Epoch, overlap, func(*Rewind) bool { return false }) == PresenceKept {
 			return rewind
 		}
 	}

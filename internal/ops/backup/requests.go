@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"slices"
 
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/server/adminpb"
@@ -53,21 +54,23 @@ func (r *restorer) restoreRequests(ctx context.Context, shard int) (totals Total
 		return totals, err
 	}
 	rewinds, batches, size := command.CollectRewinds(records), [][]*adminpb.Request{}, maxBatchSize
-	for _, record := range records {
-		record.Scope = rewinds.ComputeScope(&record, r.Prefix)
-		if record.Rewind != nil || record.Scope.IsEqual(command.Scope{{Presence: command.PresenceRemoved}}) {
+	records = slices.DeleteFunc(records, func(record command.RequestRecord) bool { return record.Rewind != nil })
+	for index := range records {
+		record := &records[index]
+		record.Scope = rewinds.ComputeScope(record, r.Prefix)
+		if record.Scope.IsEqual(command.Scope{{Presence: command.PresenceRemoved}}) {
 			continue
 		}
 		if size >= maxBatchSize || len(batches[len(batches)-1]) == maxBatchItemCount {
 			batches, size = append(batches, nil), 0
 		}
-		request := adminpb.EncodeRequest(record).Request
+		request := adminpb.EncodeRequest(*record).Request
 		batches[len(batches)-1] = append(batches[len(batches)-1], request)
 		size += record.GetSize() + len(request.Annotation)
 		totals.RequestCount++
 	}
-	for _, loss := range rewinds.ListLosses() { // They come last, so that they expire last.
-		batches = append(batches, encodeRewind(loss))
+	for _, list := range rewinds.SelectKeyLists(records) { // They come last, so that they expire last.
+		batches = append(batches, encodeRewind(list))
 	}
 	for _, batch := range batches {
 		for _, target := range listTargetShards(shard, r.report.ShardCount, r.target.GetShardCount()) {

@@ -81,8 +81,8 @@ func (b *Batch) importRequests(handle *shardHandle, version base.Version) (comma
 		}) {
 			return command.Result{Status: command.StatusConditionFailed, FailedCondition: index}, nil
 		}
-		if imported.Rewind != nil && len(imported.Rewind.Bounds) > 0 {
-			// A list of lost keys starts no restore. It must outlast the imported IDs, which an earlier copy may not.
+		if imported.Rewind != nil && imported.Rewind.IsKeyList() {
+			// A key list starts no restore. It must outlast the imported IDs, which an earlier copy may not.
 			imported.Result.Version, existing = startVersion, nil
 		} else if imported.Rewind != nil {
 			imported.Result.Version = version
@@ -93,6 +93,8 @@ func (b *Batch) importRequests(handle *shardHandle, version base.Version) (comma
 				return true
 			case imported.Rewind != nil:
 				return bytes.Equal(other.EncodeAnnotation(), imported.EncodeAnnotation())
+			case slices.ContainsFunc(rewinds, func(r *command.Rewind) bool { return !r.IsFinished && r.CoversEpoch(other.Epoch) }):
+				return false // The end of the restore turns PresenceUnknown into PresenceRemoved for other, but not for imported.
 			default:
 				return other.Fingerprint == imported.Fingerprint && other.Result == imported.Result &&
 					rewinds.ComputeScope(&other, nil).IsEqual(imported.Scope)

@@ -157,3 +157,14 @@ func TestImportDetectsRetryDuringRestore(t *testing.T) {
 		require.Equal(t, command.StatusConditionFailed, m.applyData(command.AppendRestoration(nil, records)).Status)
 	})
 }
+
+func TestRestoreInPlaceKeepsUnknownPresence(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		m := newRewindModel(t)
+		m.sendRequest("id", []string{"key"})
+		m.importRecords(command.RequestRecord{Rewind: &command.Rewind{End: m.takeSnapshot(), IsFinished: true, IsInexact: true}})
+		m.replaceKeys("", 0, m.snapshots[m.getEpoch()], m.readBackup(m.takeSnapshot(), ""))
+		retry := command.Command{RequestID: []byte("id"), Writes: []command.Write{{Key: []byte("key")}}}
+		require.Equal(t, command.StatusPartlyReverted, m.applyData(command.AppendCommand(nil, &retry)).Status)
+	})
+}

@@ -161,7 +161,7 @@ func makeLossRewind(lostKeys Loss, lastEpoch base.Epoch) *command.Rewind {
 			rewind.Bounds = append(rewind.Bounds, lost.End[1:])
 		}
 	}
-	// After a restore, the prefix applies until the bounds are imported; see command.ScopeRule.LossIDs.
+	// After a restore, the prefix applies until the bounds are imported; see command.ScopeRule.UnknownListIDs.
 	if bounds := rewind.Bounds; len(bounds)%2 == 0 {
 		for rewind.Prefix = bounds[0]; !bytes.HasPrefix(bounds[len(bounds)-1], rewind.Prefix); {
 			rewind.Prefix = rewind.Prefix[:len(rewind.Prefix)-1]
