@@ -82,8 +82,9 @@ func TestDamagedReplicaIsRepaired(t *testing.T) {
 			p.Storage.State.StartScrub()
 		}
 		c.RunFor(time.Second)
-		require.Equal(t, command.CodeNotLeader, c.runAttempt(c.NewGet(0, 0)))
-		c.RunOperations(3*time.Second, c.NewGet(0, 1), c.NewPut(0, 2))
+		damagedIndex := slices.Index(layout[:], c.FindLeader(0))
+		require.Equal(t, command.CodeNotLeader, c.runAttempt(c.NewGet(0, damagedIndex)))
+		c.RunOperations(3*time.Second, c.NewGet(0, 1-damagedIndex), c.NewPut(0, 2))
 		heal()
 		c.waitForRepairs(1, layout[:2]...)
 	})
