@@ -9,6 +9,10 @@ The scripts of the product's faults are in `test/sim/both_sites_loss_test.go`, a
 | 6047770 (I15) | Product | The secondary voter's disk was lost, and the unavailable shard continued from a stale learner. The loss was unavoidable and its state ID was listed, but the report named no lost replica | A continued shard names its other members in the promoted site as `missing_members` |
 | 6045463 (I4) | Check | A rejected addition was lost. Its repetition was executed, lost its leader, and replayed the same rejection. The check took that as proof that the original was retained, and kept it at its old time in the history | It counts as lost if no entry of the original is retained and the repetition has an earlier appended attempt |
 | 6043596 | Check | An undo was uncommitted until the salvage demoted a lagging voter, and then succeeded. The listed loss is an upper bound, but the check required the undo to be skipped | If the undo was uncommitted, all keys must match the state with it, or all the state without it |
+| 7069424 (I15) | Product | Both secondary disks were rolled back from a sync state, as in seed 6043842 | The same refusal |
+| 7071784 | Product | The best log had acknowledged writes only in a damaged image. A shorter log had their entries, but no proof that they had committed, so the export omitted them | A partial export lists such entries as unproven, with their sums |
+| 7065482 (I14) | Product | A missing node moved the point below the floor, where the history had expired. The refusal was necessary, but it named the history and not the node | The refusal says that a node is missing |
+| 7061676 | Check | Two flipped bits in one table kept the engine of a stopped node from opening. The export correctly named that store | The check expects one error for each such engine, and still requires every lost write. The export does not use the log of such a store |
 
 ## Rejected, without building them
 

@@ -145,6 +145,7 @@ func (s *epochSurvey) listRemovals(point *consistentPoint, choices []Choice) (re
 	for index := range choices {
 		log := &choices[index].Log
 		epochs, partner := s.chosen[log.Shard], s.equalPartners[log.Shard]
+		lacksHistory := epochs.HistoryStart > target && (partner == nil || partner.HistoryStart > target)
 		switch err := point.checkRemovable(base.Epoch(epochs.LastCommand)); {
 		case epochs.LastCommand < target:
 			continue
@@ -152,7 +153,10 @@ func (s *epochSurvey) listRemovals(point *consistentPoint, choices []Choice) (re
 			return nil, err
 		case epochs.Pinned >= target: // A leader of cluster version 2 has answered without the floor.
 			return nil, ErrBelowFloor
-		case epochs.HistoryStart > target && (partner == nil || partner.HistoryStart > target):
+		case lacksHistory && point.epoch < s.floorEpoch && errors.Is(point.refusal, ErrMissingSyncWrite):
+			// The history below the floor expires normally. The cause is the missing node that completed the floor.
+			return nil, ErrMissingSyncWrite
+		case lacksHistory:
 			return nil, fmt.Errorf("%w: shard=%d lacks the history back to epoch=%d", ErrIncompleteShard, log.Shard, target)
 		}
 		cursor := &failoverpb.ChangeCursor{Store: uint32(log.ID.GetStore()), Shard: uint32(log.Shard), Epoch: target}

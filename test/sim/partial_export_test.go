@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/storage/offline"
 )
 
 // The best log has an unreadable archive, and the other voter lacks only its last entry.
@@ -29,5 +32,31 @@ func TestExportCombinesDamagedAndShorterLog(t *testing.T) {
 		c.CheckExport(east, lost)
 		require.Zero(t, c.counts["partial export"])
 		require.Equal(t, len(lost), c.counts["exported write"])
+	})
+}
+
+// The old leader does not know that its last entry committed. The other voter has that write only in a damaged image.
+func TestPartialExportListsTailOfShorterLog(t *testing.T) {
+	runReconcileTest(t, Options{}, func(s *reconciledShard) {
+		s.createHolds()
+		layout := s.GetLayout(0)
+		s.cutLinkUntilAsync()
+		s.waitForThirdVoter()
+		last := s.commitTransaction(s.makeAddition("balance0", 5))
+		layout[0].holdDown()
+		earlyDisk := layout[0].CopyDisk()
+		s.commitTransaction(s.makePut("later0", 0))
+		layout[0].release()
+		s.RunFor(5 * time.Second)
+		s.rebuildNode(layout[1])
+		s.promoteAfterLoss(east, heldPromotion)
+		layout[0].RestoreDisk(earlyDisk)
+		for _, key := range layout[1].listStateKeys([]byte{'d'}) {
+			layout[1].Storage.State.DamageValue(key)
+		}
+		export := s.collectExport(s.ReadPlan(), []offline.Source{layout[0].makeSource(layout[0].Storage), layout[1].makeSource(layout[1].Storage)})
+		expected, version := command.Write{Key: s.makeKey("balance0"), Value: []byte("25")}, last.Response.Result.Version
+		require.Contains(t, export.writes, describeExportedWrite(&expected, version))
+		require.Less(t, export.provenVersions[string(expected.Key)], version)
 	})
 }

@@ -17,10 +17,10 @@ import (
 // readSize is the entry data that one read returns.
 const readSize = 4 << 20
 
-// readEntries returns at least one entry of the best log, starting at from, and their predecessor.
-func (r openReplica) readEntries(from base.LogIndex) (raft.EntryID, []raft.Entry, error) {
+// readEntries returns at least one entry starting at from, and their predecessor. lastIndex is at least log.sharedIndex.
+func (r openReplica) readEntries(from, lastIndex base.LogIndex) (raft.EntryID, []raft.Entry, error) {
 	if term, isLogged := r.group.GetEntryTerm(from - 1); isLogged {
-		return raft.EntryID{Index: from - 1, Term: term}, r.group.GetEntries(from, r.log.sharedIndex, readSize), nil
+		return raft.EntryID{Index: from - 1, Term: term}, r.group.GetEntries(from, lastIndex, readSize), nil
 	}
 	previous, entries, err := r.state.ReadArchive(r.shard, from, readSize)
 	if len(entries) > 0 { // The next read meets the same damage.
@@ -31,7 +31,7 @@ func (r openReplica) readEntries(from base.LogIndex) (raft.EntryID, []raft.Entry
 
 // readSuccessors is readEntries for the entries after expected. It fails for a log that a forced recovery has replaced.
 func (r openReplica) readSuccessors(expected raft.EntryID) ([]raft.Entry, error) {
-	previous, entries, err := r.readEntries(expected.Index + 1)
+	previous, entries, err := r.readEntries(expected.Index+1, r.log.sharedIndex)
 	if err == nil && previous != expected && expected.Index != initialIndex {
 		return nil, fmt.Errorf("index=%d has term=%d, expected %d", previous.Index, previous.Term, expected.Term)
 	}
@@ -107,22 +107,40 @@ func (r openReplica) replayEntry(entry *raft.Entry) error {
 // listEntries exports what the entries would have written if they took effect.
 func (r openReplica) listEntries() error {
 	r.copied = nil
-	for from := max(r.cursor.Index+1, r.log.firstIndex); from <= r.log.sharedIndex; from = r.cursor.Index + 1 {
-		_, entries, err := r.readEntries(from)
-		if first := r.group.GetFirstIndex(); err != nil && first <= r.log.sharedIndex { // Only the archive can fail.
-			_, entries, err = r.readEntries(first)
+	lastIndex := r.findLastListedIndex(r.log)
+	for from := max(r.cursor.Index+1, r.log.firstIndex); from <= lastIndex; from = r.cursor.Index + 1 {
+		_, entries, err := r.readEntries(from, lastIndex)
+		if first := r.group.GetFirstIndex(); err != nil && first <= lastIndex { // Only the archive can fail.
+			_, entries, err = r.readEntries(first, lastIndex)
 		}
 		for index := 0; index < len(entries) && err == nil; index++ {
 			if entry := &entries[index]; entry.Kind == raft.EntryNormal && !r.isRetained(entry.GetID()) {
-				err = r.exportEntry(entry, kv.Effect{})
+				err = r.exportEntry(entry, r.computeUnsharedEffect(entry))
 			}
-			r.advanceCursor(&entries[index])
+			if entries[index].Index <= r.log.sharedIndex {
+				r.advanceCursor(&entries[index])
+			} else { // The entry proves nothing about r.diverged.
+				r.cursor.Advance(&entries[index])
+			}
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// computeUnsharedEffect returns the effect that the entry after the cursor has if it is in the best log. It returns
+// the zero value if the keys of the replica do not decide that, or if replayEntries has already failed at entry.
+func (r openReplica) computeUnsharedEffect(entry *raft.Entry) kv.Effect {
+	previousTerm, _ := r.group.GetEntryTerm(entry.Index - 1)
+	followsCursor := r.cursor.EntryID == raft.EntryID{Index: entry.Index - 1, Term: previousTerm}
+	if entry.Index > r.log.sharedIndex && r.log.hasData() && followsCursor && r.applyEntries([]raft.Entry{*entry}) == nil {
+		if effect, err := r.state.ReadEffect(r.shard, entry.Index); err == nil {
+			return effect
+		}
+	}
+	return kv.Effect{}
 }
 
 // exportEntry emits all writes of entry, or none. It omits the removal of expired keys, which the promoted shard repeats.

@@ -147,10 +147,25 @@ func (t *shardTask) isPossible(kind stepKind, log *storedLog) bool {
 	case copyEntries:
 		return log.holdsIndex(t.getCopiedEnd() + 1)
 	case listEntries:
-		return log.sharedIndex > max(t.cursor.Index, log.firstIndex-1)
+		return t.findLastListedIndex(log) > max(t.cursor.Index, log.firstIndex-1)
 	default:
 		return log.hasData() && log.appliedIndex > t.cursor.Index && (kind == listKeys || t.partial == nil)
 	}
+}
+
+// findLastListedIndex returns the last entry of log for listEntries. An entry after log.sharedIndex may have been
+// acknowledged, so it is listed unless some store has the entry of the best log at its index.
+func (t *shardTask) findLastListedIndex(log *storedLog) base.LogIndex {
+	if log.GetLastID().Term < t.cursor.Term {
+		return log.sharedIndex
+	}
+	lastIndex := min(log.GetLastID().Index, t.logs[0].sharedIndex)
+	for _, other := range t.logs {
+		if firstIndex := max(other.firstIndex, log.sharedIndex+1, t.cursor.Index+1); other.holdsIndex(firstIndex) {
+			lastIndex = min(lastIndex, firstIndex-1)
+		}
+	}
+	return max(lastIndex, log.sharedIndex)
 }
 
 // chooseStep sets t.next, and t.partial if that step proves nothing.
