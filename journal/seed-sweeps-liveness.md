@@ -10,6 +10,7 @@ Each change was first applied to that commit, so that the seed kept its schedule
 | None; found by reading the same code | A removed voter that still answered counted towards the majority in the survey for the next removal | The survey uses the same predicate | `TestRemovedVoterDoesNotJustifyNextRemoval` |
 | 6057555 | The secondary replica rebooted before it had the entry that returned its vote, and a primary voter was wiped. It rightly withheld its vote (I9). But only voters raised `disk-unverified`, so the status never named the waiver, and advised a forced recovery | A learner raises the alarm once a candidate has asked it | `TestAlarmNamesLearnerThatWithholdsVote` |
 | 6049662 | In async, both secondary disks were retired, and the primary site was lost before the refill. The refusal was right, but said that no node had answered | The error names the nodes with empty directories | `TestFenceNamesNodesWithEmptyDirectories` |
+| 7071437 | A disk hung during its first admission, and was retired. The process still reported no store serial, so it was admitted again with serial 2. It completed the first admission, and was then neither up nor told to rebuild | An admission does not cover a process that reports a lower store serial, so that process discards its disk | `TestRetirementDuringFirstAdmission` |
 
 One case remains. A node that has heard neither the survey nor the removal can become the leader, and swap the removed learner in. That needs two nodes of a shard
 that hear no controller, a change of leader, and a failed voter. The majority ends only if another voter is lost before the next swap.

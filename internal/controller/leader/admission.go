@@ -23,9 +23,13 @@ func (l *Leader) getChallenge(record *controlpb.NodeRecord) uint64 {
 }
 
 // hasAdmission reports whether the last committed admission of node names the process and disk of s.
+//
+// A process reports no store serial until its admission is durable. If its disk is retired before that, it is admitted
+// again with a higher store serial, but it keeps the first one. It must then discard the disk.
 func (l *Leader) hasAdmission(node *topology.Node, s *session) bool {
-	record := l.state.FindRecord(node.ID)
-	return node.State != topology.NodeRemoved && record.DiskId == s.report.DiskId &&
+	record, storeSerial := l.state.FindRecord(node.ID), s.header.From.GetStoreSerial()
+	isRetired := storeSerial != 0 && storeSerial < node.StoreSerial
+	return node.State != topology.NodeRemoved && !isRetired && record.DiskId == s.report.DiskId &&
 		record.Incarnation == uint64(s.header.Incarnation)
 }
 
