@@ -13,6 +13,9 @@ The scripts of the product's faults are in `test/sim/both_sites_loss_test.go`, a
 | 7071784 | Product | The best log had acknowledged writes only in a damaged image. A shorter log had their entries, but no proof that they had committed, so the export omitted them | A partial export lists such entries as unproven, with their sums |
 | 7065482 (I14) | Product | A missing node moved the point below the floor, where the history had expired. The refusal was necessary, but it named the history and not the node | The refusal says that a node is missing |
 | 7061676 | Check | Two flipped bits in one table kept the engine of a stopped node from opening. The export correctly named that store | The check expects one error for each such engine, and still requires every lost write. The export does not use the log of such a store |
+| 7072413 (I15, on 8396d97) | Product | The cause of seed 6043842: both secondary disks were rolled back. The replay was incidental | None. With only that refusal applied to 8396d97, the seed passes |
+| 7068758 (I12, on 8396d97) | Product | A removed primary node had not received its removal, won an election, and appended in sync after an async response. The barrier ignored removed nodes | No barrier completes until the controller leader has seen every shard settled without the node (`TestBarrierWithRemovedLeader`). Layouts alone would not do: they no longer named it. A deposed leader can still append after that, with an obsolete term |
+| 7069769 (I14, on 8396d97) | Check | The link returned 54 ms after the loss of the primary site and before the fence. A delayed write arrived 23 ms after the lease had expired, which justifies the refusal | The test allows a justified refusal if the link returned before the fence, not only before the loss |
 
 ## Rejected, without building them
 

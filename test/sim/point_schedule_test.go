@@ -113,12 +113,15 @@ func (s *pointCluster) checkOutcome(missingIndex int, expected pointOutcome) {
 	}
 }
 
+// fenceDelay is how long frames of the destroyed primary site can still arrive in promoteWithoutEvidence.
+const fenceDelay = 100 * time.Millisecond
+
 // promoteWithoutEvidence destroys the primary site, runs a consistent promotion that no verdict can help, and verifies
 // its result or its refusal.
 func (c *Cluster) promoteWithoutEvidence() (*twinkvv1.PromotionReport, error) {
 	c.DestroySite(east)
 	c.Network.Filter, c.Network.GetExtraDelay = nil, nil
-	c.RunFor(100 * time.Millisecond)
+	c.RunFor(fenceDelay)
 	if _, err := c.NewCoordinator(nil).FencePrimary(failover.FenceOptions{ClusterName: ClusterName}); err != nil {
 		c.Failf("fence: %v", err)
 	}

@@ -88,6 +88,37 @@ func TestPointWithDeadPrimaryNode(t *testing.T) {
 	}
 }
 
+// A removed node that reaches no controller still appends in the sync state, so the barrier must not complete.
+func TestBarrierWithRemovedLeader(t *testing.T) {
+	runScenario(t, Options{Seed: *firstSeed, ShardCount: 6}, func(c *Cluster) {
+		s := newPointCluster(t, c, exposeByWrite)
+		c.Network.Block(c.GetControllers(), []*Process{s.leaderB})
+		c.RunFor(timing.ReportTimeout + 200*time.Millisecond)
+		c.HasChangedNodes = true
+		c.RunAdmin(&twinkvv1.RemoveNodeRequest{Name: s.leaderB.Spec.Name, ConfirmDataLoss: ClusterName})
+		c.Network.CutLink()
+		s.waitForState(2)
+		s.writeBoth()
+		c.RunFor(timing.BarrierReportTimeout)
+		require.Zero(t, c.getPointRecord(c.generation).completeBarrierID)
+	})
+}
+
+func TestBarrierAfterReplacementOfRemovedNode(t *testing.T) {
+	runScenario(t, Options{Seed: *firstSeed, ShardCount: 6}, func(c *Cluster) {
+		s := newPointCluster(t, c, exposeByWrite)
+		s.leaderB.CutPower()
+		c.RunFor(5 * time.Second)
+		c.HasChangedNodes = true
+		c.RunAdmin(&twinkvv1.RemoveNodeRequest{Name: s.leaderB.Spec.Name})
+		c.RunFor(10 * time.Second)
+		c.Network.CutLink()
+		s.waitForState(2)
+		c.RunFor(timing.BarrierReportTimeout)
+		require.Equal(t, base.StateID(2), c.getPointRecord(c.generation).completeBarrierID)
+	})
+}
+
 // makeSlowNodesStep switches to async with the link up. The primary nodes except leaderA persist that only after delay.
 func makeSlowNodesStep(delay time.Duration) pointStep {
 	return pointStep{"switch", func(s *pointCluster) {
@@ -416,7 +447,7 @@ func TestRandomOutagePromotions(t *testing.T) {
 		sinceHeal := c.now - healedAt
 		if report, err := c.promoteWithoutEvidence(); err == nil {
 			c.counts[fmt.Sprintf("consistent promotion in %s: snapshot=%t", report.LastMode, report.Snapshot != "")]++
-		} else if sinceHeal < 0 || sinceHeal > timing.ReportTimeout {
+		} else if sinceHeal < -fenceDelay || sinceHeal > timing.ReportTimeout {
 			c.Failf("I14: %s after the end of the outage: %v", sinceHeal, err)
 		}
 	})

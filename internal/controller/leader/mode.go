@@ -40,6 +40,10 @@ func (l *Leader) makeModeInput() *mode.Input {
 		case node.Role != topology.RoleStorage:
 		case node.State == topology.NodeRemoved:
 			input.RemovedNodes = append(input.RemovedNodes, node.ID)
+			// Its reports never count, so no barrier completes while it is listed.
+			if node.Site == l.state.Topology.PrimarySite && !l.checkNodeReplaced(node.ID) {
+				input.BarrierNodes = append(input.BarrierNodes, node.ID)
+			}
 		case node.Site == l.state.Topology.PrimarySite && roles.SwitchoverSite == nil:
 			input.BarrierNodes = append(input.BarrierNodes, node.ID)
 		default:
@@ -55,6 +59,23 @@ func (l *Leader) makeModeInput() *mode.Input {
 		}
 	}
 	return input
+}
+
+// checkNodeReplaced reports whether the removed node id has left every shard's configuration, and remembers a positive
+// result. Until then it can lead a shard and append writes, because it may not have received the news of its removal.
+func (l *Leader) checkNodeReplaced(id base.NodeID) bool {
+	removed, current := l.getSession(id), l.state.Topology
+	if removed.isReplaced {
+		return true
+	}
+	servingCount := 0
+	for _, s := range l.iterateStorageNodes {
+		if l.isUp(s) && s.report.TopologyVersion == current.Version && s.report.Load.GetUnsettledCount() == 0 {
+			servingCount += int(s.report.Load.GetServingCount())
+		}
+	}
+	removed.isReplaced = servingCount == len(current.Layouts) && !l.isAssigned(id)
+	return removed.isReplaced
 }
 
 // addModeProgress adds the consent to sync and the barrier to directive.
