@@ -93,8 +93,12 @@ def main():
     print(f"start {start_time:.1f}, {len(reports)} clients, longest stall {max(report['max_stall_ms'] for report in reports):.0f} ms")
     for field in ("write_count", "wrong_answer_count", "missing_write_count"):
         print(field, sum(report[field] for report in reports))
-    for field in ("errors", "writes_by_state_id"):
-        print(field, dict(sum((Counter(report[field]) for report in reports), Counter())))
+    error_counts, state_write_counts = Counter(), Counter()
+    for report in reports:
+        error_counts.update({code: error["count"] for code, error in report["errors"].items()})
+        state_write_counts.update(report["writes_by_state_id"])
+    print("errors", dict(error_counts))
+    print("writes_by_state_id", dict(state_write_counts))
     print_mode_changes(directory, start_time)
 
     phases = []
