@@ -76,7 +76,7 @@ On a 32-core machine, with `--rate 60000 --cache-mib 128`, these met every requi
 
 | Cluster | Bottleneck | Peak writes/s | Goodput | Slowest refusal | Unknown outcomes | False suspicions | Mode changes |
 |---|---|---|---|---|---|---|---|
-| 12 [separate machines](../docs/using/performance.md#separate-machines), with `twinkv bench`, at commit 7f3a4cd | CPU | 132,000 | 125% | 0.5 s | 0 | 0 | 0 |
+| 12 [separate machines](version-2-figures.md#separate-machines), with `twinkv bench`, at commit 7f3a4cd | CPU | 132,000 | 125% | 0.5 s | 0 | 0 | 0 |
 | 60 nodes on 16 cores | CPU | 141,000 | 96% | **2.5 s** | **167** | **22** | 0 |
 
 The last row misses targets. Each node has a quarter of a core, and falls silent for over a second before it starts to refuse.
