@@ -57,7 +57,12 @@ A second promotion replaced the only plan that could release the shard.
 
 A replica can install an image from between two steps before it has the undo entry. `dr import` and `dr recover` recognize its log by the plan, and refuse it.
 They cannot if no node with the plan answers, and neither can a second promotion. That needs a rejoin while the shard had no leader, and then the loss of the
-site between that image and the next append. A flag in the image would close this window, and was not built.
+site between that image and the next append. So from cluster version 3 on, each step that writes also stores the undo's target in the shard record, and the
+image header copies it. A tag precedes it, so every other record and image keeps its encoding. The replica keeps its history, and reports the target with its log.
+A promotion and `dr recover` append the undo entry again. An import completes the undo in memory.
+
+Completing it locally at the next entry would be shorter, but a partner with the same log and an image from before the first step would then diverge.
+The check by the plan remains for cluster version 2, and for that earlier image, which has whole transactions but still has the removed writes.
 
 ## Units
 

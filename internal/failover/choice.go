@@ -31,6 +31,11 @@ func makeChoice(ranked []ReplicaLog) Choice {
 	if len(ranked) > 1 && !ranked[1].Committed.IsLogOnly {
 		choice.Partner = ranked[1].ID
 	}
+	for _, log := range ranked { // A longer log has the undo's entry.
+		if log.MissingUndoTarget != 0 && log.GetLastID() == choice.Log.GetLastID() {
+			choice.Undo.Target = log.MissingUndoTarget
+		}
+	}
 	return choice
 }
 

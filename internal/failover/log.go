@@ -22,7 +22,13 @@ type ReplicaLog struct {
 	Tail []raft.Entry
 	// FirstIndex is the first entry that a log-only replica can send to another. It is zero for a replica with data.
 	FirstIndex base.LogIndex
+	// MissingUndoTarget is the target of an undo that has changed part of the replica's state and whose entry the log
+	// lacks, or zero. Such a replica has installed an image from between two steps of the undo.
+	MissingUndoTarget base.Epoch
 }
+
+// missingUndoBit is set in the encoded shard of a ReplicaLog that ends with a MissingUndoTarget.
+const missingUndoBit = 1 << 32
 
 // DescribeLog returns the ReplicaLog of group. It returns false for a replica that holds no state yet.
 func DescribeLog(shard base.ShardID, group *raft.Group) (ReplicaLog, bool) {
@@ -142,10 +148,17 @@ func rankLogsWithData(logs []ReplicaLog) {
 
 func appendLogs(buffer []byte, logs []ReplicaLog) []byte {
 	for _, log := range logs {
-		buffer = raft.AppendReplicaID(codec.AppendUvarint(buffer, log.Shard), log.ID)
+		flaggedShard := uint64(log.Shard)
+		if log.MissingUndoTarget != 0 {
+			flaggedShard |= missingUndoBit
+		}
+		buffer = raft.AppendReplicaID(codec.AppendUvarint(buffer, flaggedShard), log.ID)
 		buffer = raft.AppendEntries(raft.AppendImageMeta(buffer, log.Committed), log.Tail)
 		if log.Committed.IsLogOnly {
 			buffer = codec.AppendUvarint(buffer, log.FirstIndex)
+		}
+		if log.MissingUndoTarget != 0 {
+			buffer = codec.AppendUvarint(buffer, log.MissingUndoTarget)
 		}
 	}
 	return buffer
@@ -156,13 +169,17 @@ func decodeLogs(data []byte, shardCount int) ([]ReplicaLog, error) {
 	var logs []ReplicaLog
 	reader := codec.MakeReader(data)
 	for reader.GetRemaining() > 0 {
-		shard := reader.ReadUvarint()
+		flaggedShard := reader.ReadUvarint()
+		shard := flaggedShard &^ missingUndoBit
 		log := ReplicaLog{
 			Shard: base.ShardID(shard), ID: raft.ReadReplicaID(&reader),
 			Committed: raft.ReadImageMeta(&reader), Tail: raft.ReadEntries(&reader, nil),
 		}
 		if log.Committed.IsLogOnly {
 			log.FirstIndex = base.LogIndex(reader.ReadUvarint())
+		}
+		if flaggedShard != shard {
+			log.MissingUndoTarget = base.ReadEpoch(&reader)
 		}
 		if shard >= uint64(shardCount) || log.Committed.Config == nil || len(log.Tail) > 0 && log.Tail[0].Index != log.Committed.Index+1 {
 			reader.Fail()

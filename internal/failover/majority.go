@@ -36,7 +36,9 @@ func (c *Coordinator) RecoverShards(options RecoverOptions) (*twinkvv1.ShardReco
 	}
 	var logs []ReplicaLog
 	for _, choice := range choices {
-		logs = append(logs, choice.Log)
+		if choice.Undo.Target == 0 {
+			logs = append(logs, choice.Log)
+		}
 	}
 	if err := c.checkUndoEntries(view, logs); err != nil {
 		return nil, err

@@ -77,7 +77,8 @@ func (v *clusterView) releaseEarlierUndos(survey *epochSurvey, choices []Choice,
 }
 
 // checkUndoEntries refuses to continue from one of logs that ends just before the undo of the last promotion. Its replica
-// may have installed an image from between two steps of that undo.
+// may have installed an image from between two steps of that undo, which cluster version 2 does not record, or from before
+// the first step, with all removed writes. With a MissingUndoTarget, the procedure completes the undo instead.
 func (c *Coordinator) checkUndoEntries(view *clusterView, logs []ReplicaLog) error {
 	if len(logs) == 0 {
 		return nil
@@ -89,7 +90,7 @@ func (c *Coordinator) checkUndoEntries(view *clusterView, logs []ReplicaLog) err
 	}
 	for _, log := range logs {
 		choice := choices[log.Shard]
-		if choice != nil && choice.Undo.Target != 0 &&
+		if choice != nil && choice.Undo.Target != 0 && log.MissingUndoTarget == 0 &&
 			log.GetLastID() == (raft.EntryID{Index: choice.Log.GetLastID().Index + 1, Term: choice.computeTerm(view.Generation)}) {
 			return fmt.Errorf("%w: shard=%d on node %s; nothing is changed", ErrUndoMissing, log.Shard, view.getNodeName(log.ID.GetNode()))
 		}

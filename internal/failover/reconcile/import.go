@@ -39,6 +39,8 @@ func listLogs(store *offline.Store) (logs []failover.ReplicaLog, failure error) 
 		failure = errors.Join(failure, err)
 		if group != nil && !group.IsLogOnly() {
 			log, _ := failover.DescribeLog(shard, group)
+			state, _ := store.State.GetShardState(shard)
+			log.MissingUndoTarget = state.FindMissingUndo(offline.ListUnappliedEntries(group))
 			logs = append(logs, log)
 		}
 	}
@@ -81,6 +83,9 @@ func sendShard(store *offline.Store, shard base.ShardID, send failover.ChunkSend
 	}
 	log, _ := failover.DescribeLog(shard, group)
 	if err := offline.ApplyWholeLog(store.State, shard, group); err != nil {
+		return err
+	}
+	if err := store.State.CompletePartialUndo(shard); err != nil {
 		return err
 	}
 	image, err := store.State.OpenImage(shard)

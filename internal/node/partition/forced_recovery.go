@@ -37,6 +37,8 @@ func (p *Partition) ListLogs() []failover.ReplicaLog {
 			if r.group.IsLogOnly() {
 				log.FirstIndex = r.getFirstKeptIndex()
 			}
+			state, _ := p.store.GetShardState(r.shard)
+			log.MissingUndoTarget = state.FindMissingUndo(r.listUnappliedEntries(&state))
 			logs = append(logs, log)
 		}
 	}

@@ -90,7 +90,9 @@ func (r *replica) searchAuxiliaryDamage() {
 // canDropAuxiliaryRecords is false while a consistent promotion's undo needs the history, or the replica preserves
 // entries that its leader lacks.
 func (r *replica) canDropAuxiliaryRecords() bool {
-	return !r.hasConflict && !slices.ContainsFunc(r.getUnappliedEntries(r.group.GetLastID().Index), kv.NeedsHistory)
+	state, _ := r.partition.store.GetShardState(r.shard)
+	return state.PartialUndoTarget == 0 &&
+		!r.hasConflict && !slices.ContainsFunc(r.getUnappliedEntries(r.group.GetLastID().Index), kv.NeedsHistory)
 }
 
 // isRangeAuxiliary reports whether a planned local repair drops all that the replica has in keys.

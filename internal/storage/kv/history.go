@@ -40,7 +40,13 @@ type HistoryBounds struct {
 	expiredBefore, lastChangeEpoch base.Epoch
 	// undoneTo is the target of the last undo command.
 	undoneTo base.Epoch
+	// PartialUndoTarget is the target of an undo that has changed records but whose entry is not applied, or zero.
+	// It is set from cluster version 3 on.
+	PartialUndoTarget base.Epoch
 }
+
+// partialUndoTag is no valid epoch. Encoded HistoryBounds start with it and PartialUndoTarget, unless that is zero.
+const partialUndoTag = 2 * uint64(base.MaxEpoch)
 
 // NeedsExpiry reports whether the replica may store history that no snapshot from epoch on needs.
 func (h *HistoryBounds) NeedsExpiry(epoch base.Epoch) bool {
@@ -55,6 +61,9 @@ func (h *HistoryBounds) listFields() [6]*base.Epoch {
 }
 
 func appendHistoryBounds(buffer []byte, bounds *HistoryBounds) []byte {
+	if bounds.PartialUndoTarget != 0 {
+		buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, partialUndoTag), bounds.PartialUndoTarget)
+	}
 	for _, epoch := range bounds.listFields() {
 		buffer = codec.AppendUvarint(buffer, *epoch)
 	}
@@ -62,6 +71,10 @@ func appendHistoryBounds(buffer []byte, bounds *HistoryBounds) []byte {
 }
 
 func readHistoryBounds(reader *codec.Reader) (bounds HistoryBounds) {
+	if lookahead := *reader; lookahead.ReadUvarint() == partialUndoTag {
+		*reader = lookahead
+		bounds.PartialUndoTarget = base.ReadEpoch(reader)
+	}
 	for _, epoch := range bounds.listFields() {
 		*epoch = base.ReadEpoch(reader)
 	}
@@ -101,7 +114,7 @@ func readChange(reader *codec.Reader) change {
 // RaiseVersion passes on the cluster version. It is safe on any goroutine.
 func (s *Store) RaiseVersion(clusterVersion version.Version) {
 	if clusterVersion >= version.V3 {
-		s.listsAllWrites.Store(true)
+		s.hasVersion3.Store(true)
 	}
 }
 
@@ -245,7 +258,7 @@ func (b *Batch) recordWriter(handle *shardHandle, version base.Version) {
 }
 
 func (b *Batch) recordVersion(handle *shardHandle, version base.Version) {
-	handle.recordChange(change{epoch: b.epoch, version: version, listsAllWrites: b.store.listsAllWrites.Load()})
+	handle.recordChange(change{epoch: b.epoch, version: version, listsAllWrites: b.store.hasVersion3.Load()})
 }
 
 func (r *shardRecord) recordChange(c change) {

@@ -17,7 +17,7 @@ const removalItemSize = 256
 func (s *Store) OpenOverlay() (*Store, error) {
 	overlay, err := Open(engine.NewOverlayEngine(s.engine, ListEngineKinds()), Options{})
 	if err == nil {
-		overlay.listsAllWrites.Store(s.listsAllWrites.Load())
+		overlay.hasVersion3.Store(s.hasVersion3.Load())
 	}
 	return overlay, err
 }

@@ -155,7 +155,11 @@ func TestInterruptedUndoRestoresEarlierState(t *testing.T) {
 		log := drawRemovalLog(random)
 		store := buildStore(t, harness.crashEngine(t, random), Options{}, 0, log.entries)
 		require.NoError(t, store.Flush())
+		original := listReplicatedRecords(t, store)
 		for range 4 {
+			if seed%4 != 0 {
+				store.RaiseVersion(version.V3)
+			}
 			for range random.IntN(80) {
 				_, err := store.NewBatch().RunUndoStep(0, log.target, 1+random.IntN(8192))
 				require.NoError(t, err)
@@ -171,10 +175,16 @@ func TestInterruptedUndoRestoresEarlierState(t *testing.T) {
 			store, err = Open(harness.crashEngine(t, random), Options{})
 			require.NoError(t, err)
 		}
+		if target := store.getCommitted(0).PartialUndoTarget; seed%4 == 0 {
+			require.Zero(t, target, "cluster version 2 cannot decode the target")
+		} else if !slices.Equal(original, listReplicatedRecords(t, store)) {
+			require.Equal(t, log.target, target, "seed=%d", seed)
+		}
 		batch, undo := store.NewBatch(), log.entries[len(log.entries)-1]
 		undo.Index, undo.Data = undo.Index+1, command.AppendUndo(nil, command.Undo{Target: log.target})
 		require.NoError(t, batch.Apply(0, []raft.Entry{undo}, nil))
 		require.NoError(t, batch.Commit())
+		require.Zero(t, store.getCommitted(0).PartialUndoTarget)
 		expected := buildStore(t, newTestEngine(), Options{}, 0, log.entries[:log.removedIndex])
 		require.Equal(t, listReplicatedRecords(t, expected), listReplicatedRecords(t, store), "seed=%d", seed)
 	}

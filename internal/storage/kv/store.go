@@ -47,8 +47,8 @@ type Store struct {
 	windowSeconds uint32
 	filterBudget  filterBudget
 	damage        damageSet
-	// listsAllWrites is the value of change.listsAllWrites from now on.
-	listsAllWrites atomic.Bool
+	// hasVersion3 is set once the cluster version allows the formats of version 3.
+	hasVersion3 atomic.Bool
 
 	shardTable
 }
