@@ -227,8 +227,8 @@ func BenchmarkRemoval(b *testing.B) {
 		workload
 	}{
 		{"overwrites-100B", workload{keyCount: 1_000_000, valueSize: 100, hasOldValues: true}},
-		{"inserts-1MiB", workload{keyCount: 7632, valueSize: 1 << 20}},
-		{"deletes-1MiB", workload{keyCount: 7632, valueSize: 1 << 20, hasOldValues: true, deletesKeys: true}},
+		{"inserts-1MiB", workload{keyCount: 8192, valueSize: 1 << 20}},
+		{"deletes-1MiB", workload{keyCount: 8192, valueSize: 1 << 20, hasOldValues: true, deletesKeys: true}},
 	} {
 		for _, divisor := range []int{4, 1} {
 			load := test.workload
