@@ -79,6 +79,17 @@ Reading the import found a worse fault, which no seed had reached. A backup's re
 running restore also made unknown. The end of the restore then marked that record as removed, and the retry executed again although its write could be present. A record that an
 unfinished rewind covers is no longer a duplicate (`TestRestoreInPlaceKeepsUnknownPresence`).
 
+### Sweep on commit 8396d97
+
+| Seed | Cause | State |
+|---|---|---|
+| 7057777 | The duplicate record above: a retry incremented its counter twice | Fixed by 554bbbb, which changes the schedule. With only its duplicate rule, enabled for only the last restore, the schedule stays and the retry does not execute |
+| 7067146, 7067978 | A request ID expired in the old site, the promoted site rejected a retry 21 minutes after the write, and the merged export has the write without its request ID. `apply` restores it without `request_repeated` | Open, and the model is unchanged. The write applies once, but its client received a success and then a rejection |
+| 7060492 | The same steps, with a retry after 3 hours. Its export lines were not inspected | Open |
+
+Detecting that rejection needs the expired request IDs in the old site. The alternative is a conflict for every merged transaction of a shard that has rejected any request
+since the promotion, which would withhold unrelated acknowledged writes.
+
 ## Real processes
 
 Commit 6af8461, 8 storage nodes and 20,000 shards on one shared AMD EPYC machine, 48 senders, `async_after` of 1.5 s, and a 10 s cut followed by a 130 Mbit/s link setting.
