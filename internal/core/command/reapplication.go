@@ -51,6 +51,9 @@ type ReapplicationRules struct {
 	// IsUnconditional is set if the client's command had no condition and no addition. Its writes then depend on no
 	// other write, and no retry of it can have been rejected.
 	IsUnconditional bool
+	// IsMerged is set if the transaction stands for several entries, and has the last write of each of their keys. It
+	// lacks the request IDs that had expired.
+	IsMerged bool
 	// IsRefused makes the transaction a conflict, so that the later writes of its keys are conflicts too.
 	IsRefused bool
 	// ComparedAt, unless zero, says that the export found the deletes by a comparison with the keys of the promoted
@@ -66,7 +69,7 @@ func AppendReapplication(buffer []byte, r *Reapplication) []byte {
 	if r.Generation == 0 {
 		buffer = append(buffer, legacyReapplicationFormat)
 	} else {
-		buffer = codec.AppendUvarint(append(buffer, reapplicationFormat), r.Generation)
+		buffer = codec.AppendBool(codec.AppendUvarint(append(buffer, reapplicationFormat), r.Generation), r.IsMerged)
 		buffer = codec.AppendUvarint(codec.AppendBool(codec.AppendBool(buffer, r.IsUnconditional), r.IsRefused), r.ComparedAt)
 		buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, r.FirstDiverged), r.LastDiverged)
 	}
@@ -91,7 +94,8 @@ func readReapplication(reader *codec.Reader, format uint8) *Reapplication {
 	var rules ReapplicationRules
 	if format == reapplicationFormat {
 		rules = ReapplicationRules{
-			Generation: base.Generation(reader.ReadUvarint()), IsUnconditional: reader.ReadBool(), IsRefused: reader.ReadBool(),
+			Generation: base.Generation(reader.ReadUvarint()), IsMerged: reader.ReadBool(),
+			IsUnconditional: reader.ReadBool(), IsRefused: reader.ReadBool(),
 			ComparedAt:    base.Version(reader.ReadUvarint()),
 			FirstDiverged: base.Version(reader.ReadUvarint()), LastDiverged: base.Version(reader.ReadUvarint()),
 		}

@@ -24,7 +24,8 @@ const (
 	ReasonEarlierConflict Reason = "earlier_conflict"
 	// ReasonRequestRepeated means that a client has used a request ID of the transaction since the promotion.
 	ReasonRequestRepeated Reason = "request_repeated"
-	// ReasonPossiblyRejected means that the shard no longer knows which requests it has rejected since the promotion.
+	// ReasonPossiblyRejected means that the shard no longer knows which requests it has rejected since the promotion,
+	// or has rejected a write to a key of a merged transaction.
 	ReasonPossiblyRejected Reason = "possibly_rejected"
 	// ReasonKeyDiverged means that the promotion retained an uncommitted write of the key, which the old site discarded.
 	ReasonKeyDiverged Reason = "key_diverged"

@@ -35,7 +35,7 @@ func (r openReplica) exportKeys(kind stepKind) error {
 	defer image.Close()
 	r.findSharedVersions(image)
 	end := image.GetMeta()
-	template := Write{Transaction: computeVersion(end.EntryID), Committed: true, IsMerged: true}
+	template := Write{Transaction: computeVersion(end.EntryID), Committed: true, Rules: command.ReapplicationRules{IsMerged: true}}
 	difference := keyDifference{openReplica: r, image: image, template: template}
 	switch {
 	case r.cursor.Index == initialIndex: // The shard had no key to delete.

@@ -39,9 +39,7 @@ type Write struct {
 	// FollowsRestore is set if the promotion has dropped a restore before the write. The promoted shard then issues
 	// lower versions than Version, so the write is never put back.
 	FollowsRestore bool
-	// IsMerged is set if the transaction stands for several entries, and has the last write of each of their keys.
-	IsMerged  bool
-	RequestID []byte
+	RequestID      []byte
 	// Fingerprint is that of the command with RequestID, and Counters are those of its result.
 	Fingerprint uint64
 	Counters    command.Counters

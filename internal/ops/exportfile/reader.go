@@ -138,7 +138,7 @@ func (l *line) makeTransaction() *reconcile.Transaction {
 	header := command.Reapplication{
 		Version: l.Transaction, After: l.After,
 		ReapplicationRules: command.ReapplicationRules{
-			Generation: l.Generation, IsUnconditional: l.Unconditional, ComparedAt: l.ComparedAt,
+			Generation: l.Generation, IsUnconditional: l.Unconditional, IsMerged: l.Merged, ComparedAt: l.ComparedAt,
 			FirstDiverged: l.FirstDiverged, LastDiverged: l.LastDiverged,
 		},
 	}

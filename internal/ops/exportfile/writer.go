@@ -129,7 +129,7 @@ func (w *Writer) WriteDropped(write *reconcile.Write) error {
 	next := makeLine(&write.ExportedWrite)
 	next.Time, next.Committed, next.Update = write.Time, write.Committed, write.IsUpdate && write.Rules.LastDiverged != 0
 	next.transactionRules = transactionRules{
-		Unproven: write.IsUnproven, Merged: write.IsMerged, FollowsRestore: write.FollowsRestore,
+		Unproven: write.IsUnproven, Merged: write.Rules.IsMerged, FollowsRestore: write.FollowsRestore,
 		Unconditional: write.Rules.IsUnconditional, After: write.After,
 		ComparedAt: write.Rules.ComparedAt, FirstDiverged: write.Rules.FirstDiverged, LastDiverged: write.Rules.LastDiverged,
 	}

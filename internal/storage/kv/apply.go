@@ -104,7 +104,7 @@ func (b *Batch) applyCommand(handle *shardHandle, entry *raft.Entry) (command.Re
 	}
 	result, err := b.executeRequest(handle, command.ComputeFingerprint(entry.Data), version)
 	if err == nil && result.Status != command.StatusApplied {
-		err = b.recordRejection(handle, b.command.RequestID)
+		err = b.recordRejection(handle)
 	}
 	return result, err
 }

@@ -40,7 +40,21 @@ func (r reapplier) findConflict(conflicts []requestRecord, position base.Version
 	if result.Status == command.StatusApplicable && err == nil && !r.isLegacy() {
 		result.Status, err = r.checkShard(position)
 	}
+	if result.Status == command.StatusApplicable && err == nil && r.IsMerged && r.hasClientCommand() {
+		return r.checkRejectedKeys()
+	}
 	return result, err
+}
+
+// checkRejectedKeys recognizes a rejected retry by its keys, because a merged transaction may lack its request ID.
+func (r reapplier) checkRejectedKeys() (command.Result, error) {
+	for index := range r.Writes {
+		isRejected, isKnown, err := r.findTombstone(rejectedRequest, makeRejectedKeySubject(r.Writes[index].Key))
+		if isRejected || !isKnown {
+			return command.Result{Status: command.StatusRejectionsUnknown, FailedCondition: index}, err
+		}
+	}
+	return command.Result{Status: command.StatusApplicable}, nil
 }
 
 // checkRequest returns StatusRequestIDReused if a client is known to have retried request since the promotion. It also

@@ -54,6 +54,17 @@ func TestRejectionsBeyondTombstoneLimitAreUnknown(t *testing.T) {
 	require.Less(t, shard.countRequestRecords(), 50)
 }
 
+func TestMergedTransactionConflictsWithRejectedWriteOfItsKey(t *testing.T) {
+	shard := newPromotedShard(t)
+	shard.applyCommand(command.AppendPromotionMarker(nil))
+	shard.rejectRequests("expired", 1)
+	merged := makeReapplication(1, "other", command.ReapplicationRules{IsMerged: true})
+	merged.IsDryRun = true
+	require.Equal(t, command.StatusRejectionsUnknown, shard.applyCommand(command.AppendReapplication(nil, merged)))
+	merged.Writes[0].Key = []byte("b")
+	require.Equal(t, command.StatusApplicable, shard.applyCommand(command.AppendReapplication(nil, merged)))
+}
+
 // Replicas of cluster version 2 apply the same log, so a promotion without a marker must store no tombstone of a rejection.
 func TestRejectionsWithoutMarkerAreUnknownOnceExpired(t *testing.T) {
 	shard := newPromotedShard(t)

@@ -151,16 +151,24 @@ func (b *Batch) recordTombstones(handle *shardHandle, set tombstoneSet, writes [
 	return err
 }
 
-// recordRejection records that a client's command with requestID wrote nothing. A successful retry needs no tombstone,
+// recordRejection records that b.command, which has a request ID, wrote nothing. A successful retry needs no tombstone,
 // because it changes the keys of the exported transaction.
-func (b *Batch) recordRejection(handle *shardHandle, requestID []byte) error {
+func (b *Batch) recordRejection(handle *shardHandle) error {
 	set := handle.getCurrentTombstones(rejectedRequest)
-	isReserved, err := b.reserveTombstones(handle, set, 1)
-	if isReserved {
-		b.storeTombstone(handle, set, requestID)
+	isReserved, err := b.reserveTombstones(handle, set, uint64(max(len(b.command.Writes), 1)))
+	if !isReserved {
+		return err
 	}
-	return err
+	b.storeTombstone(handle, set, b.command.RequestID)
+	for index := range b.command.Writes {
+		b.storeTombstone(handle, set, makeRejectedKeySubject(b.command.Writes[index].Key))
+	}
+	return nil
 }
+
+// makeRejectedKeySubject separates the keys of rejected commands from their request IDs, which clients often derive
+// from a key.
+func makeRejectedKeySubject(key []byte) []byte { return append([]byte{0}, key...) }
 
 // findTombstone searches the generations since the export's for a tombstone of subject. Unless isKnown is set, one of
 // their sets is incomplete.

@@ -21,6 +21,11 @@ func (s *scenario) checkResult(a *account, c *call, response *command.Response) 
 		s.counts["retry of a write that a salvage lost"]++
 		return
 	}
+	if s.promotion != nil && result.Status != command.StatusApplied {
+		for _, write := range t.Writes {
+			s.promotion.rejectedKeys[string(write.Key)] = true
+		}
+	}
 	hasResult := func(e *execution) bool { return e.hasResult(result) }
 	// A replay can also be the first result of an earlier attempt of c.
 	if result.Status != command.StatusApplied || !result.Replayed || !slices.ContainsFunc(present, hasResult) {

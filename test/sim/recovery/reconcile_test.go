@@ -65,6 +65,8 @@ type reconciliation struct {
 	changedKeys, addressedKeys map[string]bool
 	// unacknowledgedKeys have a retained version that no client received, so the old site may have discarded that write.
 	unacknowledgedKeys map[string]bool
+	// rejectedKeys are the keys of the transactions that were rejected since the promotion.
+	rejectedKeys map[string]bool
 	// conflictKeys are those of the units with a conflict.
 	conflictKeys   map[string]bool
 	salvagedShards map[base.ShardID]bool
@@ -77,6 +79,7 @@ func makeReconciliation() reconciliation {
 	return reconciliation{
 		changedKeys: map[string]bool{}, addressedKeys: map[string]bool{}, conflictKeys: map[string]bool{},
 		unacknowledgedKeys: map[string]bool{}, salvagedShards: map[base.ShardID]bool{}, hasConflict: map[unitID]bool{},
+		rejectedKeys: map[string]bool{},
 	}
 }
 
@@ -267,6 +270,7 @@ func (s *scenario) predictConflicts(u *unit) (permitted map[string]bool, require
 	for _, key := range u.keys {
 		addReason("key_changed", key, p.addressedKeys[key], p.changedKeys[key])
 		addReason("key_diverged", key, p.unacknowledgedKeys[key], false)
+		addReason("possibly_rejected", key, u.isMerged && p.rejectedKeys[key], false)
 		addReason("earlier_conflict", key, false, p.conflictKeys[key])
 	}
 	lastValues := map[string]string{}
