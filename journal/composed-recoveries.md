@@ -84,7 +84,7 @@ unfinished rewind covers is no longer a duplicate (`TestRestoreInPlaceKeepsUnkno
 | Seed | Cause | State |
 |---|---|---|
 | 7057777 | The duplicate record above: a retry incremented its counter twice | Fixed by 554bbbb, which changes the schedule. With only its duplicate rule, enabled for only the last restore, the schedule stays and the retry does not execute |
-| 7067146, 7067978 | A request ID expired in the old site, the promoted site rejected a retry 21 minutes after the write, and the merged export has the write without its request ID. `apply` restores it without `request_repeated` | Fixed; see below |
+| 7067146, 7067978 | A request ID expired in the old site, the promoted site rejected a retry 21 minutes after the write, and the merged export has the write without its request ID. `apply` restores it without `request_repeated` | Fixed; see below. The fix changes schedules, and only 7067146 still reaches the conflict |
 | 7060492 | The same steps, with a retry after 3 hours. Its export lines were not inspected | The same |
 
 A rejection now also leaves a tombstone for each key that it would have written, and a merged transaction with such a key is `possibly_rejected`. A successful write of that key
