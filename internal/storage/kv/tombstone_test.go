@@ -99,5 +99,5 @@ func TestReplayedRejectionHasTombstone(t *testing.T) {
 	shard.applyCommand(command.AppendPromotionMarker(nil))
 	recordCount := shard.countRequestRecords()
 	require.Equal(t, command.StatusConditionFailed, shard.applyCommand(rejected))
-	require.Equal(t, recordCount+1, shard.countRequestRecords())
+	require.Equal(t, recordCount+2, shard.countRequestRecords(), "one tombstone for the request ID, and one for the key")
 }
