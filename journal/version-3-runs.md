@@ -35,6 +35,12 @@ Thousands of writes a second, and server CPU per write in µs.
 | `heavy-deletes`, seconds 8 to 18, ac8dee6 | 302, 311, 284; 58, 58, 59 | 155, 156, 152; 110, 110, 111 |
 | `heavy-deletes`, seconds 30 to 60, 021af8f | 255, 299, 302; 68, 63, 61 | 102, 108, 123; 173, 168, 149 |
 | `transactions`, 021af8f | 148, 160, 178; 110, 102, 91 | 86, 96, 108; 180, 177, 159 |
+| `payment-retention`, dbb3d6f | 157, 172, 142; 90, 93, 98 | 56, 58, 63; 311, 293, 280 |
+| `reference`, dbb3d6f: p99 in ms and CPU | 17.0, 14.3, 49.9; 177, 176, 176 | 33.6, 28.0, 24.8; 226, 221, 225 |
+| Go client with 2,048 in flight and 1,024 shards, dbb3d6f | 167, 179, 165; 40, 36, 44 | 167, 197, 212; 68, 65, 49 |
+
+PostgreSQL completed 23.3, 26.7 and 26.4 thousand inserts a second between those runs. On an 8-core machine, `payment-lifecycle` had 62, 32 and 58 and `payment-expiry` 42, 37 and 49.
+The first of those six runs had 29,055 failed operations, whose code we did not record; its 24 GB disk may have filled.
 
 We guessed that the peak was bound by latency. Three times as many writes in flight gained nothing, and 12 of the 32 cores stay idle.
 
@@ -51,6 +57,9 @@ The read p50 at 200,000 operations/s was 2.01, 1.77 and 2.03 ms with the first e
 | Scan of 902,000 keys | 4.6, 3.7, 3.9 | 3.5, 3.9, 3.1 | | |
 
 On that busy host five of six `reads` runs were overloaded, so they say nothing. Bulk reads are slower, probably because each value is a separate read of the log.
+
+Repair was measured last, which was too late to fix it. On 8 cores it ran at 52, 58 and 58 MB/s (old: 133, 111, 136), and a rejoin took 24.1, 11.5 and 13.5 s (old: 10.0, 10.3, 10.5).
+Both versions missed the scenarios' targets on so small a machine. The ratio is that of `verify`, which suggests the same cause; we took no profile. The third pair of `bench/store` runs was not completed.
 
 ## Shortened outages on 8 + 8 machines
 
@@ -70,7 +79,7 @@ The CPU figures of the third, fourth and last rows lack two of the 16 nodes, so 
 - The new engine removed the long stalls but not the medians. A primary machine is short of CPU: the node takes 0.4 to 0.7 cores, the tunnels and the kernel 0.7, and the host withholds 0.1.
 - The 18,000 TCP segments a second that we had attributed to a primary node are mostly the tunnels' own. By `ss -tin`, with the event loop the node's sockets send 3,700 in sync, 4,200 in async and
   4,800 in catch-up, of which 2,200 are answers to clients. The tunnels send segments of about 1.2 KB, so catch-up costs CPU for every byte, which the node does not see.
-- Eight machines understate the tail. Async was 1.4 times sync on 8 + 8, and 2.0 to 2.2 times on 60. We did not find out why.
+- Eight machines understate the tail. Async was 1.4 times sync on 8 + 8, and 2.0 to 2.4 times on 60. We did not find out why.
 
 ## 60 machines
 
@@ -78,6 +87,7 @@ docs/using/performance.md has the table. Other clusters and seed sweeps ran on t
 
 - In the first run the longest other stall, 0.85 s, was the kill. With the faster failover the kill took 0.32 s; the second run's 0.78 s came 20 to 30 s after the restart, and we do not know its cause.
 - The second cut lasted 243 s instead of 200 because its heal was scheduled late, and that run ended 31 s after sync.
+- The third run had the worst figures. Its 1.69 s stall was the kill, and its last shards needed 20 s more after the bulk of the catch-up. It ended 39 s after sync.
 - One of three scale-out runs on 12 nodes gave no result, because its schedule had begun before the machines received it. The others had 107,800 and 124,400 writes/s, and 60 nodes 480,500, 503,400 and 501,700.
 
 ## Link drops and slow nodes
