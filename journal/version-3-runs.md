@@ -58,6 +58,9 @@ The read p50 at 200,000 operations/s was 2.01, 1.77 and 2.03 ms with the first e
 
 On that busy host five of six `reads` runs were overloaded, so they say nothing. Bulk reads are slower, probably because each value is a separate read of the log.
 
+On a quiet host, dbb3d6f scanned the 902,000 keys in 2.09, 2.08 and 2.02 s (old: 1.66, 1.41, 1.37). The 60,000 writes/s that filled those 8 nodes had a p99 of 16, 18 and 15 ms (old: 30, 12, 11).
+One run of `chaos client-storm --nodes 4 --tls --rate 500`, shortly before 3815431, passed. In the same build `read-flood` served 46% of the read peak, before 3ce14ae changed its generator; it was not timed again.
+
 Repair was measured last, which was too late to fix it. On 8 cores it ran at 52, 58 and 58 MB/s (old: 133, 111, 136), and a rejoin took 24.1, 11.5 and 13.5 s (old: 10.0, 10.3, 10.5).
 Both versions missed the scenarios' targets on so small a machine. The ratio is that of `verify`, which suggests the same cause; we took no profile. The third pair of `bench/store` runs was not completed.
 
