@@ -1,4 +1,4 @@
-# Safety failures in the sweep of 33ddf2a
+# Safety failures in the sweeps of cluster version 3
 
 The scripts of the product's faults are in `test/sim/both_sites_loss_test.go`, and fail without the fixes.
 

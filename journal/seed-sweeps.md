@@ -187,3 +187,22 @@ Each sweep used new seeds, and fixes followed each failure.
 The three sweeps before the clean one failed about one seed in 20,000, each for a new cause, so further sweeps will probably find more.
 
 The sweep of b2a396d found that an answer which a snapshot round held kept an old state ID, and that catch-up frames skipped the check of a peer's witness.
+
+## Sweeps of cluster version 3
+
+A full sweep is 20,000 new seeds of each of the ten random tests, and takes about 70 core-hours. The causes are in [seed-sweeps-safety.md](seed-sweeps-safety.md),
+[seed-sweeps-liveness.md](seed-sweeps-liveness.md), [composed-recoveries.md](composed-recoveries.md) and below.
+
+| Commit | Seeds | Failures |
+|---|---|---|
+| 052ff94 | 27,000 | 3 |
+| 33ddf2a | About 199,000 | 34 |
+| 8396d97 | 200,000 | 12 |
+
+| Seeds on 33ddf2a | Fault of | Cause | Change |
+|---|---|---|---|
+| 6046301 and five more salvages | Product | A readable key at the edge of an unreadable range joined the adjacent range, whose scan then failed | Such keys are read singly |
+| 6049668, 6060720 | Product | A pending write replaced an unreadable value and so ended the history, which the listed loss had relied on | The listing predicts that. There is no directed test |
+| 6046672 and seven more | Check | An abandoned image kept a replaced file open for longer than the check waited | The check also waits for `ImageSessionTimeout` |
+| 6062512 | Harness | Injected damage was reported once, during a repair that then cleared the mark. The cleaner reports at each retry | So does the harness |
+| 6044236 | Harness | It flipped a bit of an empty temporary file | It selects tables by their name |

@@ -78,4 +78,4 @@ The race detector passes the tests of the engine, the tables, the log and the sc
 ## Not done
 
 - The archive still copies entries into value files. Retaining segments would avoid that copy, but a catch-up would then read each shard's entries from scattered positions.
-- Repair and disk-space logic are still methods of `Partition`. Only checkpoints and the engine's maintenance moved out.
+- Checkpoints, repair and history expiry are types of their own, but they stay in package `partition` and use its fields. Only the retention rules and the scheduler are separate packages.
