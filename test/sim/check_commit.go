@@ -71,6 +71,7 @@ func (c *Cluster) checkCommits(r *run) {
 		}
 		if group.GetConfig() != observed.config && group.GetRole() == raft.RoleLeader {
 			c.observeTransition(transitionConfig, r.process)
+			c.checkMemberSites(shard, group.GetConfig())
 			c.counts["configuration change"]++
 			c.Logf("  %s shard=%d %s", r.process, shard, describeGroup(group))
 		}
@@ -169,4 +170,13 @@ func hasBothSites(config *raft.Config, holds func(raft.Member) bool) bool {
 func (c *Cluster) isHeldInBothSites(holds func(*Process) bool) bool {
 	isHeld := func(p *Process) bool { return p.isDamaged || holds(p) }
 	return slices.ContainsFunc(c.GetSiteNodes(0), isHeld) && slices.ContainsFunc(c.GetSiteNodes(1), isHeld)
+}
+
+// checkMemberSites verifies the input of the two-site rule.
+func (c *Cluster) checkMemberSites(shard base.ShardID, config *raft.Config) {
+	for _, member := range config.Members {
+		if expected := c.GetProcess(member.ID.GetNode()).Spec.Site; member.Site != expected {
+			c.Failf("I2: shard=%d lists replica=%s in site=%d, expected %d", shard, member.ID, member.Site, expected)
+		}
+	}
 }

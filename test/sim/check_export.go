@@ -54,7 +54,7 @@ func (c *Cluster) CheckExport(site base.SiteID, lost []LostWrite) {
 			partialShards[partial.Shard] = c.collectExport(plan, c.dropDamagedSources(sources, partial.Shard))
 		}
 	}
-	if len(export.Unreadable) > len(partialShards)+c.countCorruptEngines(site) && !isDamaged {
+	if len(export.Unreadable) > len(partialShards) && !isDamaged {
 		c.Failf("export the lost writes: %+v", export.Summary)
 	}
 	for _, write := range lost {
@@ -75,20 +75,6 @@ func (c *Cluster) CheckExport(site base.SiteID, lost []LostWrite) {
 		}
 	}
 	c.counts["export from a compacted log"] += len(export.MergedShards)
-}
-
-// countCorruptEngines counts the nodes of site whose engine does not open because of flipped bits. The summary of an
-// export names each of them. The lost writes are still required.
-func (c *Cluster) countCorruptEngines(site base.SiteID) (count int) {
-	for _, p := range c.GetSiteNodes(site) {
-		if !p.Storage.State.HasFlippedBit() {
-			continue
-		}
-		if _, err := p.Storage.State.Clone().OpenReadOnly(); errors.Is(err, engine.ErrCorrupt) {
-			count++
-		}
-	}
-	return count
 }
 
 // holdsLatestDroppedData reports whether p has missed the promotion of its site, and has an entry that the old primary

@@ -87,8 +87,9 @@ func (r *replica) isBlocked(wait time.Duration) bool {
 		return true
 	}
 	return wait >= timing.BlockedAfter && !slices.ContainsFunc(r.getMembers(), func(member raft.Member) bool {
+		remote := p.findPeer(member.ID.GetNode())
 		return member.Voter && !member.LogOnly && member.Site != p.options.Self.Site && r.isCurrent(member.ID) &&
-			p.now.Sub(p.findPeer(member.ID.GetNode()).acknowledgedAt) < timing.BlockedAfter
+			remote != nil && p.now.Sub(remote.acknowledgedAt) < timing.BlockedAfter
 	})
 }
 

@@ -27,10 +27,19 @@ func PlanThirdVoters(cluster *topology.Topology) *ThirdVoterHosts {
 			pairs = append(pairs, holders)
 		}
 	}
-	nodes := ListStorageNodes(cluster.Nodes, cluster.PrimarySite)
+	// During a switchover some layouts still lead in the other site, so cluster.PrimarySite does not decide.
+	siteNodesByID := map[base.NodeID][]topology.Node{}
+	for site := range base.SiteID(base.SiteCount) {
+		siteNodes := ListStorageNodes(cluster.Nodes, site)
+		for _, node := range cluster.Nodes {
+			if node.Site == site {
+				siteNodesByID[node.ID] = siteNodes
+			}
+		}
+	}
 	plan, hostedCounts := &ThirdVoterHosts{hostsByPair: map[pair][]base.NodeID{}}, map[base.NodeID]int{}
 	for _, holders := range pairs {
-		if hosts := rankHosts(nodes, holders, hostedCounts); len(hosts) > 0 {
+		if hosts := rankHosts(siteNodesByID[holders[0]], holders, hostedCounts); len(hosts) > 0 {
 			plan.hostsByPair[holders] = hosts[:min(len(hosts), maxHostCount)]
 			hostedCounts[hosts[0]] += shardCounts[holders]
 		}

@@ -39,3 +39,21 @@ func TestThirdVotersAreSpreadOverThirdRacks(t *testing.T) {
 		}
 	})
 }
+
+// A leader records the site of its layout for the new member. With a host in the other site, one site could then
+// satisfy the two-site rule.
+func TestThirdVoterStaysInLayoutSiteDuringSwitchover(t *testing.T) {
+	cluster := &topology.Topology{}
+	for index := range 6 {
+		cluster.Nodes = append(cluster.Nodes,
+			topology.Node{ID: base.NodeID(index + 1), Role: topology.RoleStorage, Site: base.SiteID(index / 3), Rack: fmt.Sprint(index)})
+	}
+	cluster.Layouts = append(PlanBootstrap(cluster.Nodes, 0, 6, 2), PlanBootstrap(cluster.Nodes, 1, 6, 2)...)
+	cluster.PrimarySite = 1
+	plan := PlanThirdVoters(cluster)
+	for _, layout := range cluster.Layouts {
+		hosts := plan.ListHosts(layout)
+		require.Len(t, hosts, 1)
+		require.Equal(t, cluster.FindNode(layout[topology.SlotLeader]).Site, cluster.FindNode(hosts[0]).Site)
+	}
+}

@@ -24,6 +24,9 @@ func (d *Disk) FlipStoredBit(random *rand.Rand, kinds string) bool {
 	names, err := listed.Tables.ListFiles()
 	assertNoError(err)
 	for _, index := range random.Perm(len(names)) {
+		if slices.ContainsFunc(d.flippedBits, func(f flippedBit) bool { return f.fileName == names[index] }) {
+			continue // Damage to both copies of a file's index costs the whole store.
+		}
 		data, err := disk.ReadFile(listed.Tables, names[index])
 		assertNoError(err)
 		const kindOffset = 3 // The first key of a table follows three sizes, which are usually short.
