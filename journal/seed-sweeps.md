@@ -198,6 +198,7 @@ A full sweep is 20,000 new seeds of each of the ten random tests, and takes abou
 | 052ff94 | 27,000 | 3 |
 | 33ddf2a | About 199,000 | 34 |
 | 8396d97 | 200,000 | 12 |
+| 0247aa7 | 199,600 | 9 |
 
 | Seeds on 33ddf2a | Fault of | Cause | Change |
 |---|---|---|---|
@@ -206,3 +207,8 @@ A full sweep is 20,000 new seeds of each of the ten random tests, and takes abou
 | 6046672 and seven more | Check | An abandoned image kept a replaced file open for longer than the check waited | The check also waits for `ImageSessionTimeout` |
 | 6062512 | Harness | Injected damage was reported once, during a repair that then cleared the mark. The cleaner reports at each retry | So does the harness |
 | 6044236 | Harness | It flipped a bit of an empty temporary file | It selects tables by their name |
+
+| Seeds on 0247aa7 | Fault of | Cause | Change |
+|---|---|---|---|
+| 8090482 | Product | During a switchover, the host of a third voter came from the new primary site, and was recorded in the site of the shard's old layout. The choice of hosts is unchanged since 1cd1ebb. It showed only as a nil pointer in the status, and a nil check alone made the seed pass | Hosts come from the layout's site. The simulation checks the site of every member. A member that is already recorded wrongly is not corrected until it leaves |
+| 8099704, 8108720 | Harness | Two flipped bits hit both copies of one table's index, in a scenario that must destroy no disk | It flips one bit in a file. That also replaces the change for seed 7061676 |
