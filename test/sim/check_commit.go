@@ -15,6 +15,8 @@ type commitScope struct {
 
 // commitRecord is what any replica has been seen to commit.
 type commitRecord struct {
+	// config is the configuration at the highest commit index, or nil.
+	config *raft.Config
 	index  base.LogIndex
 	terms  map[base.LogIndex]base.Term
 	marker base.StateID
@@ -102,7 +104,9 @@ func (c *Cluster) checkCommit(p *Process, shard base.ShardID, observed *shardObs
 		record.leaders[group.GetTerm()] = group.GetID()
 		c.checkDurability(p, shard, observed)
 	}
-	record.index = max(record.index, commit)
+	if commit > record.index {
+		record.index, record.config = commit, group.GetCommittedConfig()
+	}
 	observed.attempts = slices.DeleteFunc(observed.attempts, func(attempt *Attempt) bool {
 		if attempt.Entry.Index <= commit {
 			attempt.commitStateID = p.GetNode().GetIdentity().StateID

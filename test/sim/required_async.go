@@ -30,6 +30,13 @@ func (c *Cluster) hasLostEveryRemoteVoter(shard base.ShardID) bool {
 		store := c.stores[m.ID.GetStore()]
 		isDestroyed := store != nil && store.isDamaged && !store.wasRetiredIntact &&
 			(store.isBanned || store.isRetired || !c.GetProcess(m.ID.GetNode()).IsRunning())
-		return m.Site != leader.Spec.Site && !m.Suspended && !m.LogOnly && !isDestroyed
+		return m.Site != leader.Spec.Site && !m.Suspended && !m.LogOnly && !isDestroyed && !c.hasCommittedSuspension(leader, shard, m.ID)
 	})
+}
+
+// hasCommittedSuspension reports whether the last configuration that any replica has committed suspends id. After a
+// power loss, the commit index of leader can precede that configuration.
+func (c *Cluster) hasCommittedSuspension(leader *Process, shard base.ShardID, id base.ReplicaID) bool {
+	config := c.getCommitRecord(shard, leader.GetGroup(shard).GetTerm()).config
+	return config != nil && slices.ContainsFunc(config.Members, func(m raft.Member) bool { return m.ID == id && m.Suspended })
 }
