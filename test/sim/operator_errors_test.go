@@ -83,6 +83,23 @@ func TestUnavailableShardContinuesAfterReadmission(t *testing.T) {
 	}, 1)
 }
 
+func TestCorruptLateReplicaDoesNotBlockImport(t *testing.T) {
+	runLateNodeTest(t, func(c *Cluster, voter, learner *Process) {
+		voter.DamageValue(0, 0)
+		learner.release()
+		voter.release()
+		c.RunResumers(10*time.Second, nil)
+		require.Equal(t, voter, c.GetLayout(0)[0])
+		require.Nil(t, c.FindLeader(0))
+
+		options := c.MakeImportOptions()
+		options.Stores = slices.DeleteFunc(options.Stores, func(store failover.StoppedStore) bool { return store.ID.GetNode() == voter.Spec.ID })
+		report, err := c.NewCoordinator(nil).ImportShards(options)
+		require.NoError(t, err)
+		require.NotNil(t, findAffectedShard(report.Shards, 0))
+	}, 0)
+}
+
 func TestUnavailableShardIsImportedFromOldPrimary(t *testing.T) {
 	runLateNodeTest(t, func(c *Cluster, _, learner *Process) {
 		options := c.MakeImportOptions()

@@ -122,8 +122,10 @@ type ShardOffer struct {
 	Logs []byte `protobuf:"bytes,2,opt,name=logs,proto3" json:"logs,omitempty"`
 	// The granted shards that the store has imported.
 	ImportedShards []uint32 `protobuf:"varint,3,rep,packed,name=imported_shards,json=importedShards,proto3" json:"imported_shards,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The granted shards that the store does not import, because their state in the earlier store is corrupt.
+	CorruptShards []uint32 `protobuf:"varint,4,rep,packed,name=corrupt_shards,json=corruptShards,proto3" json:"corrupt_shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardOffer) Reset() {
@@ -173,6 +175,13 @@ func (x *ShardOffer) GetLogs() []byte {
 func (x *ShardOffer) GetImportedShards() []uint32 {
 	if x != nil {
 		return x.ImportedShards
+	}
+	return nil
+}
+
+func (x *ShardOffer) GetCorruptShards() []uint32 {
+	if x != nil {
+		return x.CorruptShards
 	}
 	return nil
 }
@@ -324,12 +333,13 @@ const file_internal_controller_controlpb_promotion_proto_rawDesc = "" +
 	"\x0fexported_stores\x18\x03 \x03(\rR\x0eexportedStores\x12!\n" +
 	"\fresumed_logs\x18\x04 \x01(\fR\vresumedLogs\x12.\n" +
 	"\x13resumed_shard_count\x18\x05 \x01(\rR\x11resumedShardCount\x124\n" +
-	"\x16skipped_removal_shards\x18\x06 \x03(\rR\x14skippedRemovalShards\"_\n" +
+	"\x16skipped_removal_shards\x18\x06 \x03(\rR\x14skippedRemovalShards\"\x86\x01\n" +
 	"\n" +
 	"ShardOffer\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12\x12\n" +
 	"\x04logs\x18\x02 \x01(\fR\x04logs\x12'\n" +
-	"\x0fimported_shards\x18\x03 \x03(\rR\x0eimportedShards\";\n" +
+	"\x0fimported_shards\x18\x03 \x03(\rR\x0eimportedShards\x12%\n" +
+	"\x0ecorrupt_shards\x18\x04 \x03(\rR\rcorruptShards\";\n" +
 	"\vImportGrant\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\"\x80\x02\n" +

@@ -19,13 +19,15 @@ import (
 // A promotion gives no layout to a shard whose replicas all missed it. When such a late node returns, it moves its
 // store aside, joins with an empty one, and offers the logs of the earlier store. The leader places the shard on
 // the node with the best log and grants it the import in one change, so two nodes never both continue a shard.
-// A grant names a store and ends with the import, so an outdated copy is never imported a second time.
+// A grant names a store and ends with the import, so an outdated copy is never imported a second time. It also ends if
+// the earlier store's copy is corrupt, so that `dr import` can continue the shard from another store.
 
 // shardOffer is the last ShardOffer of a node.
 type shardOffer struct {
 	store          base.StoreID
 	logs           []failover.ReplicaLog
 	importedShards []uint32
+	corruptShards  []uint32
 }
 
 // offerTable is the leader's volatile knowledge of the late nodes' stores.
@@ -66,7 +68,7 @@ func (l *Leader) receiveOffer(from base.NodeID, message *controlpb.ShardOffer) (
 	if l.lateNodes.offers == nil {
 		l.lateNodes.offers = map[base.NodeID]*shardOffer{}
 	}
-	l.lateNodes.offers[from] = &shardOffer{store: store, logs: logs, importedShards: message.ImportedShards}
+	l.lateNodes.offers[from] = &shardOffer{store: store, logs: logs, importedShards: message.ImportedShards, corruptShards: message.CorruptShards}
 	l.lateNodes.isChanged = true
 	return &controlpb.ImportGrant{Store: message.Store,
 		Shards: findGrant(l.state.Stored.Promotion, store).GetShards()}, nil
@@ -114,7 +116,7 @@ func (l *Leader) endFinishedGrants() *controlpb.Change {
 		if offer != nil && offer.store == base.StoreID(grant.Store) {
 			grantedCount := len(grant.Shards)
 			grant.Shards = slices.DeleteFunc(grant.Shards, func(shard uint32) bool {
-				return slices.Contains(offer.importedShards, shard)
+				return slices.Contains(offer.importedShards, shard) || slices.Contains(offer.corruptShards, shard)
 			})
 			if len(grant.Shards) < grantedCount {
 				isChanged = true

@@ -17,7 +17,8 @@ const importChunkSize = 1 << 20
 // ReadStoppedStore reads the logs of source for an import. It holds no file open.
 func ReadStoppedStore(source offline.Source) (failover.StoppedStore, error) {
 	stopped := failover.StoppedStore{SendShards: func(shards []base.ShardID, send failover.ChunkSender) error {
-		return sendShards(source, shards, send)
+		_, err := sendShards(source, shards, send)
+		return err
 	}}
 	err := offline.VisitStore(source, func(store *offline.Store) (err error) {
 		stopped.ClusterID, stopped.Generation, stopped.ID = store.Identity.ClusterID, store.Identity.Generation, store.Identity.Store
@@ -57,11 +58,11 @@ func listHeldShards(store *offline.Store, logs []failover.ReplicaLog) (shards []
 	return shards
 }
 
-func sendShards(source offline.Source, shards []base.ShardID, send failover.ChunkSender) error {
+func sendShards(source offline.Source, shards []base.ShardID, send failover.ChunkSender) (corruptShards []uint32, err error) {
 	if len(shards) == 0 {
-		return nil
+		return nil, nil
 	}
-	return offline.VisitStore(source, func(store *offline.Store) (failure error) {
+	err = offline.VisitStore(source, func(store *offline.Store) (failure error) {
 		for _, shard := range shards {
 			err := sendShard(store, shard, send)
 			if err == nil {
@@ -71,9 +72,11 @@ func sendShards(source offline.Source, shards []base.ShardID, send failover.Chun
 			if !errors.Is(err, kv.ErrCorrupt) { // Damage in one shard leaves the others readable.
 				break
 			}
+			corruptShards = append(corruptShards, uint32(shard))
 		}
 		return failure
 	})
+	return corruptShards, err
 }
 
 func sendShard(store *offline.Store, shard base.ShardID, send failover.ChunkSender) error {

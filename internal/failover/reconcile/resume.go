@@ -1,7 +1,11 @@
 package reconcile
 
 import (
+	"errors"
+	"fmt"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
@@ -22,9 +26,12 @@ type Resumer struct {
 
 	// stopped is nil until Source has been read, which is needless while every shard has a layout.
 	stopped *failover.StoppedStore
+	// corruptShards are not read again, even for an outdated grant: an operator may be importing them.
+	corruptShards []uint32
 }
 
-// RunRound makes one offer. cluster is the topology of the serving node. It reports whether nothing remains to do.
+// RunRound makes an offer, imports the granted shards, and releases the grants of the corrupt ones.
+// cluster is the topology of the serving node. It reports whether nothing remains to do.
 func (r *Resumer) RunRound(cluster *topology.Topology) (isFinished bool, err error) {
 	call := func(request *failoverpb.Request) failover.Reply {
 		request.ClusterId, request.Generation = uint64(cluster.ClusterID), uint32(cluster.Generation)
@@ -42,10 +49,20 @@ func (r *Resumer) RunRound(cluster *topology.Topology) (isFinished bool, err err
 	if err != nil {
 		return false, err
 	}
-	granted := slices.DeleteFunc(grant.Shards, func(shard uint32) bool { return slices.Contains(offer.ImportedShards, shard) })
-	err = sendShards(r.Source, controlpb.ConvertIDs[base.ShardID](granted), func(_ base.ShardID, chunk *failoverpb.ImportChunk) error {
-		return call(&failoverpb.Request{Step: &failoverpb.Request_Import{Import: chunk}}).Err
+	granted := slices.DeleteFunc(grant.Shards, func(shard uint32) bool {
+		return slices.Contains(offer.ImportedShards, shard) || slices.Contains(r.corruptShards, shard)
 	})
+	sendChunk := func(_ base.ShardID, chunk *failoverpb.ImportChunk) error {
+		return call(&failoverpb.Request{Step: &failoverpb.Request_Import{Import: chunk}}).Err
+	}
+	corruptShards, err := sendShards(r.Source, controlpb.ConvertIDs[base.ShardID](granted), sendChunk)
+	if len(corruptShards) > 0 {
+		r.corruptShards = append(r.corruptShards, corruptShards...)
+		release := proto.CloneOf(offer)
+		release.CorruptShards = r.corruptShards
+		_, releaseError := r.SubmitOffer(release)
+		return false, errors.Join(fmt.Errorf("%w; run `twinkv dr import` on the directories of other replicas", err), releaseError)
+	}
 	return len(grant.Shards) == 0 && !slices.Contains(cluster.Layouts, topology.Layout{}), err
 }
 
@@ -55,7 +72,7 @@ func (r *Resumer) makeOffer(cluster *topology.Topology, current *failoverpb.Resp
 	if err != nil {
 		return nil, err
 	}
-	offer := &controlpb.ShardOffer{Store: uint32(store)}
+	offer := &controlpb.ShardOffer{Store: uint32(store), CorruptShards: r.corruptShards}
 	for _, log := range currentLogs {
 		offer.ImportedShards = append(offer.ImportedShards, uint32(log.Shard))
 	}
