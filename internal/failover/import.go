@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 )
@@ -30,8 +31,9 @@ type StoppedStore struct {
 	IsDamaged bool
 	// HeldShards are those whose log has a held undo without its release. SendShards completes that undo.
 	HeldShards []base.ShardID
-	// SendShards passes the state of each shard after its last entry to send.
-	SendShards func(shards []base.ShardID, send ChunkSender) error
+	// SendShards passes the state of each shard after its last entry to send. It continues after a shard
+	// whose state is corrupt. corruptShards lists those shards, if they are the only cause of err.
+	SendShards func(shards []base.ShardID, send ChunkSender) (corruptShards []uint32, err error)
 }
 
 // ImportOptions configure ImportShards.
@@ -53,6 +55,8 @@ type importPlan struct {
 	// shardsByStore is parallel to ImportOptions.Stores.
 	shardsByStore [][]base.ShardID
 	targets       map[base.ShardID]nodeResponse
+	// fallbackStores has the indexes of the other stores whose log of a shard ends with the same entry as the best.
+	fallbackStores map[base.ShardID][]int
 	// incompleteCount counts the shards that are left out for ErrCopiesIncomplete.
 	incompleteCount int
 	// heldShards cause ErrRemovalUnexported.
@@ -117,7 +121,7 @@ func (v *clusterView) planImport(
 	}
 	report := &twinkvv1.ShardRecoveryReport{Verdict: VerdictNoDataLoss}
 	plan := &importPlan{report: report, shardsByStore: make([][]base.ShardID, len(options.Stores)),
-		targets: map[base.ShardID]nodeResponse{}}
+		targets: map[base.ShardID]nodeResponse{}, fallbackStores: map[base.ShardID][]int{}}
 	isDamaged := func(log ReplicaLog) bool {
 		index, isStored := storeIndexes[log.ID.GetStore()]
 		return isStored && options.Stores[index].IsDamaged
@@ -146,6 +150,7 @@ func (v *clusterView) planImport(
 			}
 			plan.logs, plan.targets[best.Shard] = append(plan.logs, best), chooseImportTarget(&best, candidates)
 			plan.shardsByStore[storeIndex] = append(plan.shardsByStore[storeIndex], best.Shard)
+			plan.fallbackStores[best.Shard] = listFallbackStores(ranked, storeIndexes)
 			report.Shards = append(report.Shards, describeShard(shard, ranked))
 		}
 	}
@@ -156,6 +161,16 @@ func (v *clusterView) planImport(
 		"%d have no majority, and their best log is on a running node. %d have no replica in either.",
 		len(plan.targets), v.shardCount, forcibleCount, report.UnavailableShardCount)
 	return plan, nil
+}
+
+func listFallbackStores(ranked []ReplicaLog, storeIndexes map[base.StoreID]int) (indexes []int) {
+	for _, log := range ranked[1:] {
+		index, isStored := storeIndexes[log.ID.GetStore()]
+		if isStored && log.GetLastID() == ranked[0].GetLastID() && log.MissingUndoTarget == 0 {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
 }
 
 // groupStoredLogs returns the logs of stores by shard, and the index of each store.
@@ -234,16 +249,41 @@ func (c *Coordinator) executeImport(view *clusterView, plan *importPlan, options
 				affected.Shard)
 		}
 	}
-	for index, shards := range plan.shardsByStore {
-		err := options.Stores[index].SendShards(shards, func(shard base.ShardID, chunk *failoverpb.ImportChunk) error {
-			chunk.MinRecoveryNumber = recoveryNumbers[shard]
-			_, err := c.runStep(view, []nodeResponse{plan.targets[shard]},
-				&failoverpb.Request{Step: &failoverpb.Request_Import{Import: chunk}})
-			return err
-		})
-		if err != nil {
-			return fmt.Errorf("some shards are not imported yet: %w", err)
-		}
+	err = plan.sendShards(options.Stores, func(shard base.ShardID, chunk *failoverpb.ImportChunk) error {
+		chunk.MinRecoveryNumber = recoveryNumbers[shard]
+		_, err := c.runStep(view, []nodeResponse{plan.targets[shard]},
+			&failoverpb.Request{Step: &failoverpb.Request_Import{Import: chunk}})
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("some shards are not imported yet: %w", err)
 	}
 	return nil
+}
+
+// sendShards sends each shard from its best store, or from its next fallback store if that replica is corrupt.
+func (p *importPlan) sendShards(stores []StoppedStore, send ChunkSender) (failure error) {
+	pending := slices.Clone(p.shardsByStore)
+	for {
+		index := slices.IndexFunc(pending, func(shards []base.ShardID) bool { return len(shards) > 0 })
+		if index < 0 {
+			return failure
+		}
+		corruptShards, err := stores[index].SendShards(pending[index], send)
+		if err != nil && len(corruptShards) == 0 {
+			return errors.Join(failure, err)
+		}
+		pending[index] = nil
+		lacksFallback := false
+		for _, shard := range controlpb.ConvertIDs[base.ShardID](corruptShards) {
+			if fallbacks := p.fallbackStores[shard]; len(fallbacks) > 0 {
+				pending[fallbacks[0]], p.fallbackStores[shard] = append(pending[fallbacks[0]], shard), fallbacks[1:]
+			} else {
+				lacksFallback = true
+			}
+		}
+		if lacksFallback {
+			failure = errors.Join(failure, err)
+		}
+	}
 }

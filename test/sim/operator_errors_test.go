@@ -92,11 +92,26 @@ func TestCorruptLateReplicaDoesNotBlockImport(t *testing.T) {
 		require.Equal(t, voter, c.GetLayout(0)[0])
 		require.Nil(t, c.FindLeader(0))
 
-		options := c.MakeImportOptions()
-		options.Stores = slices.DeleteFunc(options.Stores, func(store failover.StoppedStore) bool { return store.ID.GetNode() == voter.Spec.ID })
-		report, err := c.NewCoordinator(nil).ImportShards(options)
+		report, err := c.NewCoordinator(nil).ImportShards(c.MakeImportOptions())
 		require.NoError(t, err)
 		require.NotNil(t, findAffectedShard(report.Shards, 0))
+	}, 0)
+}
+
+func TestImportReplacesCorruptStoreOnlyWithEqualLog(t *testing.T) {
+	runLateNodeTest(t, func(c *Cluster, voter, learner *Process) {
+		for _, store := range c.MakeImportOptions().Stores {
+			hasShard := slices.ContainsFunc(store.Logs, func(log failover.ReplicaLog) bool { return log.Shard == 0 })
+			if p := c.GetProcess(store.ID.GetNode()); hasShard && p != learner {
+				p.DamageValue(0, 0)
+			}
+		}
+		_, err := c.NewCoordinator(nil).ImportShards(c.MakeImportOptions())
+		require.ErrorContains(t, err, "is corrupt") // The intact learner lacks the last write.
+
+		voter.Storage.State.RemoveDamage()
+		_, err = c.NewCoordinator(nil).ImportShards(c.MakeImportOptions())
+		require.NoError(t, err)
 	}, 0)
 }
 

@@ -16,9 +16,8 @@ const importChunkSize = 1 << 20
 
 // ReadStoppedStore reads the logs of source for an import. It holds no file open.
 func ReadStoppedStore(source offline.Source) (failover.StoppedStore, error) {
-	stopped := failover.StoppedStore{SendShards: func(shards []base.ShardID, send failover.ChunkSender) error {
-		_, err := sendShards(source, shards, send)
-		return err
+	stopped := failover.StoppedStore{SendShards: func(shards []base.ShardID, send failover.ChunkSender) ([]uint32, error) {
+		return sendShards(source, shards, send)
 	}}
 	err := offline.VisitStore(source, func(store *offline.Store) (err error) {
 		stopped.ClusterID, stopped.Generation, stopped.ID = store.Identity.ClusterID, store.Identity.Generation, store.Identity.Store
@@ -58,6 +57,7 @@ func listHeldShards(store *offline.Store, logs []failover.ReplicaLog) (shards []
 	return shards
 }
 
+// sendShards implements failover.StoppedStore.SendShards.
 func sendShards(source offline.Source, shards []base.ShardID, send failover.ChunkSender) (corruptShards []uint32, err error) {
 	if len(shards) == 0 {
 		return nil, nil
@@ -70,6 +70,7 @@ func sendShards(source offline.Source, shards []base.ShardID, send failover.Chun
 			}
 			failure = errors.Join(failure, fmt.Errorf("store %s: shard=%d: %w", source.Name, shard, err))
 			if !errors.Is(err, kv.ErrCorrupt) { // Damage in one shard leaves the others readable.
+				corruptShards = nil
 				break
 			}
 			corruptShards = append(corruptShards, uint32(shard))
