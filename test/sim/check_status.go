@@ -60,6 +60,8 @@ type statusChecker struct {
 	samples []statusSample // One for each statusSampleInterval since time zero.
 	// peakIndexes has the highest committed index that each site has ever held.
 	peakIndexes [base.SiteCount]map[*commitRecord]base.LogIndex
+	// lostEntries has the entries that a site's disk held uncommitted when it was lost. They may still commit.
+	lostEntries [base.SiteCount]map[*commitRecord][]raft.EntryID
 	// runningAt has the last time that a process ran with each store.
 	runningAt map[base.StoreID]time.Duration
 	latest    *twinkvv1.Status
@@ -70,6 +72,7 @@ func (c *Cluster) RunWithStatusChecks(scenario func(*Cluster)) {
 	checker := &statusChecker{
 		Cluster: c, runningAt: map[base.StoreID]time.Duration{},
 		peakIndexes: [base.SiteCount]map[*commitRecord]base.LogIndex{{}, {}},
+		lostEntries: [base.SiteCount]map[*commitRecord][]raft.EntryID{{}, {}},
 	}
 	checker.takeSamples()
 	c.observeLeader = checker.sampleProcess
@@ -133,6 +136,12 @@ func (c *statusChecker) sampleLostDisk(p *Process) {
 		heldIndex, peaks := p.findHeldIndex(scope.shard, record), c.peakIndexes[p.Spec.Site]
 		peaks[record] = max(peaks[record], heldIndex)
 		latest.lostLogs = append(latest.lostLogs, lostLogSample{record, p.Spec.Site, uint64(record.index - heldIndex)})
+		group, entries := p.findHeldGroup(scope.shard), c.lostEntries[p.Spec.Site]
+		for index := record.index + 1; group != nil && index <= group.GetLastID().Index; index++ {
+			if term, isKnown := group.GetEntryTerm(index); isKnown {
+				entries[record] = append(entries[record], raft.EntryID{Index: index, Term: term})
+			}
+		}
 	}
 }
 
@@ -169,17 +178,27 @@ func (c *statusChecker) sampleLeader(p *Process, shard base.ShardID) leaderSampl
 		}
 	}
 	peakIndex := max(c.peakIndexes[remoteSite][record], heldIndex)
+	for _, entry := range c.lostEntries[remoteSite][record] {
+		if entry.Index <= record.index && record.terms[entry.Index] == entry.Term {
+			peakIndex = max(peakIndex, entry.Index)
+		}
+	}
 	c.peakIndexes[remoteSite][record] = peakIndex
 	sample.missingCount, sample.unsentCount = uint64(commit-min(commit, heldIndex)), uint64(commit-min(commit, peakIndex))
 	return sample
 }
 
+// findHeldGroup returns the process's replica of shard, from its disk if it is down, or nil.
+func (p *Process) findHeldGroup(shard base.ShardID) *raft.Group {
+	if !p.IsRunning() {
+		return p.InspectDisk().recoverGroup(shard)
+	}
+	return p.GetGroup(shard)
+}
+
 // findHeldIndex returns the highest entry of record that the process holds, on its disk if it is down.
 func (p *Process) findHeldIndex(shard base.ShardID, record *commitRecord) base.LogIndex {
-	group := p.GetGroup(shard)
-	if !p.IsRunning() {
-		group = p.InspectDisk().recoverGroup(shard)
-	}
+	group := p.findHeldGroup(shard)
 	if group == nil {
 		return 0
 	}
