@@ -16,6 +16,8 @@ The scripts of the product's faults are in `test/sim/both_sites_loss_test.go`, a
 | 7072413 (I15, on 8396d97) | Product | The cause of seed 6043842: both secondary disks were rolled back. The replay was incidental | None. With only that refusal applied to 8396d97, the seed passes |
 | 7068758 (I12, on 8396d97) | Product | A removed primary node had not received its removal, won an election, and appended in sync after an async response. The barrier ignored removed nodes | No barrier completes until the controller leader has seen every shard settled without the node (`TestBarrierWithRemovedLeader`). Layouts alone would not do: they no longer named it. A deposed leader can still append after that, with an obsolete term |
 | 7069769 (I14, on 8396d97) | Check | The link returned 54 ms after the loss of the primary site and before the fence. A delayed write arrived 23 ms after the lease had expired, which justifies the refusal | The test allows a justified refusal if the link returned before the fence, not only before the loss |
+| 8108603 (I13, on 0247aa7) | Product | A leader was paused for 7 s between its admission and its first load report. A pause was measured between two loads, so it resumed and confirmed replicas behind a cut link | A pause is measured between any two reports. See `TestStatusAfterPauseBeforeFirstLoad` |
+| 8089481 (I13, on 0247aa7) | Check | The secondary voter acknowledged two entries and was wiped before they committed. The check recorded only the committed entries of a lost disk, and took those two as never sent | It also records the uncommitted entries, and counts those that commit with the same index and term. See `TestStatusOfDiskLostBeforeCommit` |
 
 ## Rejected, without building them
 

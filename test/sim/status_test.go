@@ -221,3 +221,55 @@ func TestStatusOfDiskLostAfterElection(t *testing.T) {
 		c.Converge()
 	})
 }
+
+// The first leader is elected about 50 ms after its admission, so its pause can precede its first load report.
+func TestStatusAfterPauseBeforeFirstLoad(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		runScenario(t, Options{Seed: seed, NodeCount: 4, ShardCount: 1}, func(c *Cluster) {
+			c.WaitUntil("the first commit", time.Minute, func() bool {
+				return c.FindLeader(0) != nil && c.FindLeader(0).GetGroup(0).HasCommittedInTerm()
+			})
+			leader := c.FindLeader(0)
+			leader.Pause()
+			for _, p := range c.GetLayout(0) {
+				if p != leader {
+					p.CutPower()
+				}
+			}
+			c.RunFor(2 * maxStatusStaleness)
+			leader.Resume()
+			for range 20 {
+				c.RunFor(50 * time.Millisecond)
+				require.Zero(t, fetchStatusThrough(leader).ServingShardCount, "seed %d", seed)
+			}
+		})
+	}
+}
+
+// An entry that commits after the loss of the disk that acknowledged it has reached the other site.
+func TestStatusOfDiskLostBeforeCommit(t *testing.T) {
+	runStatusScenario(t, func(c *Cluster, layout [topology.SlotCount]*Process) {
+		leader, voter := layout[topology.SlotLeader], layout[topology.SlotSecondaryVoter]
+		c.RunAdmin(&twinkvv1.UpdateSettingsRequest{Settings: manualSettings})
+		layout[topology.SlotLearner].CutPower()
+		index := leader.GetGroup(0).GetLastID().Index + 1
+		c.SubmitAttempt(leader, c.NewPut(0, 0))
+		c.WaitUntil("the entry on the voter", time.Second, func() bool { return voter.GetGroup(0).GetLastID().Index >= index })
+		leader.Pause()
+		c.RunFor(50 * time.Millisecond)
+		mountDisk := voter.UnmountDisk()
+		require.Less(t, leader.GetGroup(0).GetCommitIndex(), index)
+		leader.Resume()
+		c.RunFor(2 * maxStatusStaleness)
+		require.Equal(t, index, leader.GetGroup(0).GetCommitIndex())
+		status := fetchStatusThrough(leader)
+		require.Nil(t, status.SingleSiteWriteCount)
+		require.Equal(t, new(uint64), status.UnreplicatedWriteCount)
+
+		mountDisk()
+		voter.Start()
+		layout[topology.SlotLearner].Start()
+		c.Converge()
+	})
+}

@@ -58,8 +58,8 @@ type Agent struct {
 	recoveredID    base.StateID
 	recoveredCount int
 	rates          rateMeter
-	// summarizedAt is the time of the last Load. Until peersStaleUntil, a Load counts no shard as serving.
-	summarizedAt, peersStaleUntil env.Instant
+	// reportedAt is the time of the last Report. Until peersStaleUntil, a Load counts no shard as serving.
+	reportedAt, peersStaleUntil env.Instant
 	// conditionsVersion is the ShardReport.ConditionsVersion whose list the leader has.
 	conditionsVersion uint64
 

@@ -20,6 +20,7 @@ const (
 
 // sendReport sends one report and returns the time until the next.
 func (a *Agent) sendReport(now env.Instant) time.Duration {
+	a.detectPause(now)
 	identity := a.host.GetIdentity()
 	report := &controlpb.Report{
 		DiskId: identity.DiskID, Challenge: a.challenge, Fenced: identity.Fenced,
@@ -49,6 +50,15 @@ func (a *Agent) sendReport(now env.Instant) time.Duration {
 	}
 	a.sendEnvelope(now, &controlpb.Envelope{Report: report})
 	return interval
+}
+
+// detectPause infers a pause from the time since the previous report. Reports without a load count too, because a
+// pause may begin between the admission and the first load.
+func (a *Agent) detectPause(now env.Instant) {
+	if a.reportedAt != 0 && now.Sub(a.reportedAt) > timing.MaxDetectionTime {
+		a.peersStaleUntil = now.Add(timing.MaxDetectionTime)
+	}
+	a.reportedAt = now
 }
 
 func (a *Agent) encodeAlarms() []*twinkvv1.Alarm {
@@ -97,10 +107,6 @@ func (a *Agent) summarizeLoad(now env.Instant, shards *ShardReport) *controlpb.L
 		load.Conditions = &controlpb.ShardConditions{Version: shards.ConditionsVersion,
 			Groups: a.host.ListShardConditions()}
 	}
-	if a.summarizedAt != 0 && now.Sub(a.summarizedAt) > timing.MaxDetectionTime {
-		a.peersStaleUntil = now.Add(timing.MaxDetectionTime)
-	}
-	a.summarizedAt = now
 	if now < a.peersStaleUntil {
 		// The failure detector discounts a pause, so the node's view of its peers is as old as the pause is long.
 		load.ServingCount = 0
