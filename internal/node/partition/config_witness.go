@@ -13,7 +13,7 @@ type heldAppends map[*replica][]raft.Message
 // whether it did. Later appends wait behind it.
 //
 // Other entries leave before the sync. But a restarted replica asks only the voters that its disk knows. Because
-// of this delay, a peer that holds a later configuration also holds a witness of the batch that recorded it.
+// of this delay, a peer that received a later configuration from it holds a witness of the batch that recorded it.
 func (r *replica) holdConfigEntry(message *raft.Message) bool {
 	if message.Type != raft.MessageAppend || !r.group.HasPendingConfig() {
 		return false

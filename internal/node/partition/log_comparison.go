@@ -109,11 +109,17 @@ func (r *replica) skipForgottenTerms(senderTerm base.Term) {
 // listAwaited returns the members that may hold a committed entry beyond last, which this disk has lost.
 func (r *replica) listAwaited(last raft.EntryID) (awaited []raft.Member) {
 	for _, member := range r.getMembers() {
-		if !member.IsLearner() && member.ID != r.group.GetID() && r.mayHoldLostEntry(member, last) {
+		if r.mayHaveVoted(member, last) && member.ID != r.group.GetID() && r.mayHoldLostEntry(member, last) {
 			awaited = append(awaited, member)
 		}
 	}
 	return awaited
+}
+
+// mayHaveVoted reports whether member is a voter, or a log-only learner that an entry up to last may have promoted.
+// A candidate that received that entry from the promoted member has no witness of the batch that this disk lost.
+func (r *replica) mayHaveVoted(member raft.Member, last raft.EntryID) bool {
+	return !member.IsLearner() || member.LogOnly && r.group.GetLastID().IsBehind(last)
 }
 
 func (r *replica) mayHoldLostEntry(voter raft.Member, last raft.EntryID) bool {
@@ -246,7 +252,8 @@ func (r *replica) queryLearners() {
 	}
 	last := r.group.GetLastID()
 	for _, member := range r.getMembers() {
-		if member.IsLearner() && member.Site != r.partition.options.Self.Site {
+		isAnswerNeeded := member.LogOnly || member.Site != r.partition.options.Self.Site
+		if member.IsLearner() && member.ID != r.group.GetID() && isAnswerNeeded {
 			r.partition.sendShardMessage(r.shard, &raft.Message{
 				Type: raft.MessagePreVote, From: r.group.GetID(), To: member.ID, Term: r.group.GetTerm(),
 				Index: last.Index, LogTerm: last.Term,
