@@ -166,7 +166,7 @@ func TestPromotionExpiresEarlierSnapshots(t *testing.T) {
 
 func TestRestartedSecondarySiteServesItsSnapshotAlone(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(4) {
+	for seed := range uint64(6) {
 		runScenario(t, Options{Seed: seed + 1, CheckpointSize: 64 << 20}, func(c *Cluster) {
 			c.WaitUntilSettled()
 			if seed%2 == 1 {
@@ -175,6 +175,12 @@ func TestRestartedSecondarySiteServesItsSnapshotAlone(t *testing.T) {
 			for range 20 {
 				c.overwriteAllShards()
 				c.RunFor(c.DrawDuration(0, 400*time.Millisecond))
+			}
+			if seed >= 4 { // An election stores a commit index that is above the flushed state.
+				leader := c.FindLeader(0)
+				leader.CutPower()
+				leader.Start()
+				c.RunFor(time.Second)
 			}
 			c.Network.CutLink()
 			for _, p := range c.GetSite(west) {

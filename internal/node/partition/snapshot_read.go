@@ -202,7 +202,9 @@ func (p *Partition) checkSnapshotRead(r *replica, snapshot base.Snapshot) comman
 // durable, and without the primary site no leader restores it, so the replica derives it from its complete epoch.
 func (r *replica) applyThroughSnapshot(epoch base.Epoch) bool {
 	machine := r.partition.snapshots.machine
-	if machine.CommitClosedEntries(&r.epochs, epoch) {
+	// Nothing else applies the entries below a recovered commit index while the node takes no part in Raft.
+	hasRecoveredEntries := r.partition.snapshots.isSnapshotOnly && r.group.GetAppliedMeta().Index < r.group.GetCommitIndex()
+	if machine.CommitClosedEntries(&r.epochs, epoch) || hasRecoveredEntries {
 		r.markDirty()
 		r.flush()
 	}
