@@ -177,10 +177,11 @@ func TestRestartedSecondarySiteServesItsSnapshotAlone(t *testing.T) {
 				c.RunFor(c.DrawDuration(0, 400*time.Millisecond))
 			}
 			if seed >= 4 { // An election stores a commit index that is above the flushed state.
+				c.RunFor(4 * time.Second)
 				leader := c.FindLeader(0)
 				leader.CutPower()
+				c.RunFor(700 * time.Millisecond)
 				leader.Start()
-				c.RunFor(time.Second)
 			}
 			c.Network.CutLink()
 			for _, p := range c.GetSite(west) {
