@@ -11,7 +11,6 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/protocol/raft"
-	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/kv"
 	"github.com/puvela/twinkv/internal/storage/raftlog"
 	"github.com/puvela/twinkv/internal/storage/wal"
@@ -22,7 +21,15 @@ type DiskImage struct {
 	Identity raftlog.Identity
 	Sequence base.LogSequence
 	Log      *raftlog.Contents
-	State    *kv.Store
+	// state is shared by consecutive images while isCurrent holds. It is nil in an empty image.
+	state *syncedState
+}
+
+// syncedState is the applied state of a DiskImage.
+type syncedState struct {
+	// store may be asked only for what kv.Open has loaded.
+	store     *kv.Store
+	isCurrent func() bool
 }
 
 // InspectDisk recovers a copy of the synced part of a storage node's directory. A damaged directory may
@@ -33,18 +40,13 @@ func (p *Process) InspectDisk() *DiskImage {
 	}
 	image := &DiskImage{Log: raftlog.NewContents()}
 	image.Log.Supported.Max = math.MaxUint8 // Simulated later versions have the formats of this one.
-	synced := p.Storage.State.CloneSynced()
-	file, err := wal.Open(synced.Log, wal.Options{ReadOnly: true}, image.Log.ReplayBatch)
+	file, err := wal.Open(p.Storage.State.Log.NewSyncedView(), wal.Options{ReadOnly: true}, image.Log.ReplayBatch)
 	if err == nil && file.GetLastSequence() > 0 {
 		image.Sequence = file.GetLastSequence()
 		image.Identity, err = raftlog.DecodeIdentity(image.Log.Records)
 	}
-	var state engine.Engine
 	if err == nil {
-		state, err = synced.OpenReadOnly()
-	}
-	if err == nil {
-		image.State, err = kv.Open(state, kv.Options{})
+		image.state, err = p.recoverState()
 	}
 	if err != nil && !p.isDamaged {
 		p.cluster.Failf("the synced disk of %s is not recoverable: %v", p, err)
@@ -55,6 +57,19 @@ func (p *Process) InspectDisk() *DiskImage {
 	return image
 }
 
+// recoverState opens the engine, unless nothing has changed that it read for the previous image.
+func (p *Process) recoverState() (*syncedState, error) {
+	if p.image != nil && p.image.state != nil && p.image.state.isCurrent() {
+		return p.image.state, nil
+	}
+	opened, isCurrent, err := p.Storage.State.OpenSynced()
+	if err != nil {
+		return nil, err
+	}
+	store, err := kv.Open(opened, kv.Options{})
+	return &syncedState{store, isCurrent}, err
+}
+
 // recoverGroup returns the replica of shard as it would restart, or nil.
 func (i *DiskImage) recoverGroup(shard base.ShardID) *raft.Group {
 	logged := i.Log.Replicas[shard]
@@ -62,7 +77,7 @@ func (i *DiskImage) recoverGroup(shard base.ShardID) *raft.Group {
 		return nil
 	}
 	state := logged.InitialState
-	if applied, _ := i.State.GetShardState(shard); logged.OwnsAppliedState() {
+	if applied, _ := i.state.store.GetShardState(shard); logged.OwnsAppliedState() {
 		state.Applied = applied.Applied
 	}
 	if state.Validate() != nil {

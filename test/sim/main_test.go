@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"os"
 	"runtime/debug"
 	"testing"
 )
@@ -9,6 +10,8 @@ import (
 const gcPercent = 400
 
 func TestMain(m *testing.M) {
-	debug.SetGCPercent(gcPercent)
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gcPercent)
+	}
 	m.Run()
 }

@@ -12,11 +12,11 @@ type event struct {
 }
 
 // eventHeap orders events by time, then by creation.
-type eventHeap []*event
+type eventHeap []event
 
 func (h eventHeap) Len() int      { return len(h) }
 func (h eventHeap) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
-func (h *eventHeap) Push(x any)   { *h = append(*h, x.(*event)) }
+func (h *eventHeap) Push(x any)   { *h = append(*h, x.(event)) }
 
 func (h eventHeap) Less(i, j int) bool {
 	return h[i].at < h[j].at || h[i].at == h[j].at && h[i].serial < h[j].serial
@@ -34,7 +34,17 @@ func (c *Cluster) GetTime() time.Duration { return c.now }
 // Schedule runs action after delay. The action must not advance time.
 func (c *Cluster) Schedule(delay time.Duration, action func()) {
 	c.eventCount++
-	heap.Push(&c.events, &event{at: c.now + max(delay, 0), serial: c.eventCount, action: action})
+	c.events = append(c.events, event{at: c.now + max(delay, 0), serial: c.eventCount, action: action})
+	heap.Fix(&c.events, len(c.events)-1) // heap.Push would allocate.
+}
+
+// takeFirst is heap.Pop without its allocation.
+func (h *eventHeap) takeFirst() event {
+	first, lastIndex := (*h)[0], len(*h)-1
+	(*h)[0] = (*h)[lastIndex]
+	*h = (*h)[:lastIndex]
+	heap.Fix(h, 0)
+	return first
 }
 
 // RunUntil processes events until condition holds after one, or timeout has passed. It reports whether
@@ -46,7 +56,7 @@ func (c *Cluster) RunUntil(timeout time.Duration, condition func() bool) bool {
 			c.now = deadline
 			return condition()
 		}
-		next := heap.Pop(&c.events).(*event)
+		next := c.events.takeFirst()
 		c.now = next.at
 		next.action()
 	}

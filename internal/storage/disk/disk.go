@@ -8,6 +8,7 @@ package disk
 import (
 	"errors"
 	"io"
+	"strconv"
 	"unsafe"
 )
 
@@ -67,6 +68,14 @@ func MakeAlignedBuffer(size int) []byte {
 	buffer := make([]byte, size+BlockSize)
 	start := int(-uintptr(unsafe.Pointer(&buffer[0])) % BlockSize)
 	return buffer[start : start+size : start+size]
+}
+
+// FormatFileName returns number, padded with zeros to eight digits, followed by suffix.
+func FormatFileName(number uint64, suffix string) string {
+	const padding = "00000000"
+	var buffer [20]byte
+	digits := strconv.AppendUint(buffer[:0], number, 10)
+	return padding[min(len(digits), len(padding)):] + string(digits) + suffix
 }
 
 // ReadFile returns the contents of a file.

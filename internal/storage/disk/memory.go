@@ -27,15 +27,29 @@ const (
 type Memory struct {
 	mutex  sync.Mutex
 	random *rand.Rand
-	// listings holds the durable directory, then the directory after each unsynced change.
-	listings   []map[string]*inode
-	crashCount int // handles from before a crash are closed
-	fault      func(Operation) error
+	// listing is syncedListing after unsyncedChanges.
+	listing, syncedListing map[string]*inode
+	unsyncedChanges        []listingChange
+	crashCount             int // handles from before a crash are closed
+	fault                  func(Operation) error
+}
+
+// listingChange removes oldName and binds newName to file. Either name may be empty.
+type listingChange struct {
+	oldName, newName string
+	file             *inode
+}
+
+func (c listingChange) applyTo(listing map[string]*inode) {
+	delete(listing, c.oldName)
+	if c.newName != "" {
+		listing[c.newName] = c.file
+	}
 }
 
 // NewMemory returns an empty file system that takes all its decisions from random.
 func NewMemory(random *rand.Rand) *Memory {
-	return &Memory{random: random, listings: []map[string]*inode{{}}}
+	return &Memory{random: random, listing: map[string]*inode{}, syncedListing: map[string]*inode{}}
 }
 
 // SetFault installs a function that decides the error of each later operation. Nil removes it.
@@ -59,11 +73,11 @@ func (m *Memory) SuspendFault() (resume func()) {
 func (m *Memory) Crash() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	listing := m.listings[m.random.IntN(len(m.listings))]
-	for _, name := range slices.Sorted(maps.Keys(listing)) {
-		listing[name].crash(m.random)
+	m.syncChanges(m.random.IntN(len(m.unsyncedChanges) + 1))
+	m.listing, m.fault = maps.Clone(m.syncedListing), nil
+	for _, name := range slices.Sorted(maps.Keys(m.listing)) {
+		m.listing[name].crash(m.random)
 	}
-	m.listings, m.fault = []map[string]*inode{listing}, nil
 	m.crashCount++
 }
 
@@ -72,10 +86,11 @@ func (m *Memory) Clone() *Memory {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	clone := NewMemory(m.random)
-	for name, file := range m.getListing() {
+	for name, file := range m.listing {
 		file.isShared = true
-		clone.listings[0][name] = &inode{data: file.data, syncedSize: len(file.data), isShared: true}
+		clone.listing[name] = &inode{data: file.data, syncedSize: len(file.data), isShared: true}
 	}
+	clone.syncedListing = maps.Clone(clone.listing)
 	return clone
 }
 
@@ -84,9 +99,10 @@ func (m *Memory) CloneSynced() *Memory {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	clone := NewMemory(m.random)
-	for name, file := range m.listings[0] {
-		clone.listings[0][name] = file.cloneSynced()
+	for name, file := range m.syncedListing {
+		clone.listing[name] = file.cloneSynced()
 	}
+	clone.syncedListing = maps.Clone(clone.listing)
 	return clone
 }
 
@@ -94,16 +110,16 @@ func (m *Memory) CloneSynced() *Memory {
 func (m *Memory) FlipBit(name string, bitIndex int64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.getListing()[name].getWritableData()[bitIndex/8] ^= 1 << (bitIndex % 8)
+	m.listing[name].getWritableData()[bitIndex/8] ^= 1 << (bitIndex % 8)
 }
 
 // FlipRandomBit inverts one bit of a random nonzero byte of a random file. It reports whether there was one.
 func (m *Memory) FlipRandomBit() bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	names := slices.Sorted(maps.Keys(m.getListing()))
+	names := slices.Sorted(maps.Keys(m.listing))
 	for _, nameIndex := range m.random.Perm(len(names)) {
-		data := m.getListing()[names[nameIndex]].getWritableData()
+		data := m.listing[names[nameIndex]].getWritableData()
 		var offsets []int
 		for offset, value := range data {
 			if value != 0 {
@@ -118,7 +134,13 @@ func (m *Memory) FlipRandomBit() bool {
 	return false
 }
 
-func (m *Memory) getListing() map[string]*inode { return m.listings[len(m.listings)-1] }
+// syncChanges makes the first count unsyncedChanges durable, and discards the others.
+func (m *Memory) syncChanges(count int) {
+	for _, change := range m.unsyncedChanges[:count] {
+		change.applyTo(m.syncedListing)
+	}
+	m.unsyncedChanges = nil
+}
 
 func (m *Memory) checkFault(operation Operation) error {
 	if m.fault == nil {
@@ -128,23 +150,19 @@ func (m *Memory) checkFault(operation Operation) error {
 }
 
 func (m *Memory) findFile(name string) (*inode, error) {
-	if file := m.getListing()[name]; file != nil {
+	if file := m.listing[name]; file != nil {
 		return file, nil
 	}
 	return nil, fmt.Errorf("%s: %w", name, fs.ErrNotExist)
 }
 
-// changeListing removes oldName and binds newName to file. Either name may be empty.
 func (m *Memory) changeListing(oldName, newName string, file *inode) error {
 	if err := m.checkFault(OperationRename); err != nil {
 		return err
 	}
-	listing := maps.Clone(m.getListing())
-	delete(listing, oldName)
-	if newName != "" {
-		listing[newName] = file
-	}
-	m.listings = append(m.listings, listing)
+	change := listingChange{oldName, newName, file}
+	change.applyTo(m.listing)
+	m.unsyncedChanges = append(m.unsyncedChanges, change)
 	return nil
 }
 
@@ -174,7 +192,7 @@ func (m *Memory) OpenFile(name string) (File, error) {
 func (m *Memory) ListFiles() ([]string, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return slices.Sorted(maps.Keys(m.getListing())), nil
+	return slices.Sorted(maps.Keys(m.listing)), nil
 }
 
 // RenameFile implements FS.
@@ -198,7 +216,7 @@ func (m *Memory) SyncDirectory() error {
 	if err := m.checkFault(OperationSync); err != nil {
 		return err
 	}
-	m.listings = []map[string]*inode{m.getListing()}
+	m.syncChanges(len(m.unsyncedChanges))
 	return nil
 }
 

@@ -2,6 +2,7 @@ package disk
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"io/fs"
 	"maps"
@@ -17,6 +18,10 @@ type inode struct {
 	syncedSectors map[int]*[SectorSize]byte
 	// isShared is set while an inode of another Memory may refer to data.
 	isShared bool
+	// changeCount increases whenever the durable content may have changed.
+	changeCount int
+	// wasRead is set by the first read of data.
+	wasRead bool
 }
 
 // zeroSector is the durable content beyond the end of a file. It is never modified.
@@ -24,6 +29,7 @@ var zeroSector [SectorSize]byte
 
 // getWritableData returns data, which no other inode refers to afterwards.
 func (n *inode) getWritableData() []byte {
+	n.changeCount++
 	if n.isShared {
 		n.data, n.isShared = slices.Clone(n.data), false
 	}
@@ -41,9 +47,8 @@ func (n *inode) cloneSynced() *inode {
 	return clone
 }
 
-func (n *inode) write(data []byte, offset int) {
-	end := offset + len(data)
-	n.data = append(n.getWritableData(), make([]byte, max(0, end-len(n.data)))...)
+// saveSyncedSectors precedes a write from offset up to end that a crash may lose.
+func (n *inode) saveSyncedSectors(offset, end int) {
 	if n.syncedSectors == nil {
 		n.syncedSectors = map[int]*[SectorSize]byte{}
 	}
@@ -57,10 +62,18 @@ func (n *inode) write(data []byte, offset int) {
 			copy(n.syncedSectors[start][:], n.data[start:])
 		}
 	}
-	copy(n.data[offset:], data)
 }
 
-func (n *inode) sync() { n.syncedSize, n.syncedSectors = len(n.data), nil }
+func (n *inode) writeData(data []byte, offset int) {
+	n.data = append(n.getWritableData(), make([]byte, max(0, offset-len(n.data)))...)
+	overwrittenSize := copy(n.data[offset:], data)
+	n.data = append(n.data, data[overwrittenSize:]...)
+}
+
+func (n *inode) sync() {
+	n.syncedSize, n.syncedSectors = len(n.data), nil
+	n.changeCount++
+}
 
 func (n *inode) crash(random *rand.Rand) {
 	if len(n.syncedSectors) == 0 {
@@ -101,7 +114,10 @@ func (f *memoryFile) run(operation Operation, action func()) error {
 }
 
 func (f *memoryFile) ReadAt(buffer []byte, offset int64) (count int, err error) {
-	read := func() { count, err = bytes.NewReader(f.inode.data).ReadAt(buffer, offset) }
+	read := func() {
+		f.inode.wasRead = true
+		count, err = bytes.NewReader(f.inode.data).ReadAt(buffer, offset)
+	}
 	if err := f.run(OperationRead, read); err != nil {
 		return 0, err
 	}
@@ -109,7 +125,11 @@ func (f *memoryFile) ReadAt(buffer []byte, offset int64) (count int, err error) 
 }
 
 func (f *memoryFile) WriteAt(data []byte, offset int64) (int, error) {
-	if err := f.run(OperationWrite, func() { f.inode.write(data, int(offset)) }); err != nil {
+	write := func() {
+		f.inode.saveSyncedSectors(int(offset), int(offset)+len(data))
+		f.inode.writeData(data, int(offset))
+	}
+	if err := f.run(OperationWrite, write); err != nil {
 		return 0, err
 	}
 	return len(data), nil
@@ -119,10 +139,16 @@ func (f *memoryFile) WriteDurably(data []byte, offset int64) error {
 	if len(data)%BlockSize != 0 || offset%BlockSize != 0 {
 		return fmt.Errorf("size=%d and offset=%d must be multiples of %d", len(data), offset, BlockSize)
 	}
-	if _, err := f.WriteAt(data, offset); err != nil {
-		return err
-	}
-	return f.Sync()
+	var syncErr error
+	writeErr := f.run(OperationWrite, func() {
+		if syncErr = f.memory.checkFault(OperationSync); syncErr != nil {
+			f.inode.saveSyncedSectors(int(offset), int(offset)+len(data))
+		}
+		if f.inode.writeData(data, int(offset)); syncErr == nil {
+			f.inode.sync()
+		}
+	})
+	return cmp.Or(writeErr, syncErr)
 }
 
 func (f *memoryFile) Sync() error { return f.run(OperationSync, f.inode.sync) }

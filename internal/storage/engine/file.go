@@ -38,9 +38,9 @@ type fileInfo struct {
 func (i *fileInfo) getName() string {
 	switch i.fileType {
 	case fileTable:
-		return fmt.Sprintf("%08d.keys", i.number)
+		return disk.FormatFileName(i.number, ".keys")
 	case fileValues:
-		return fmt.Sprintf("%08d.values", i.number)
+		return disk.FormatFileName(i.number, ".values")
 	default:
 		return wal.SegmentNumber(i.number).GetFileName()
 	}

@@ -103,24 +103,26 @@ func (p *planner) planFullMerge(kindIndex int) *mergePlan {
 	if damaged, _ := t.runs.listDamagedRanges(); len(t.runs) == 0 || len(damaged) > 0 || slices.ContainsFunc(t.runs, p.isMerging) {
 		return nil
 	}
-	plan, maxShare, rate := p.makeMergePlan(kindIndex, t.runs), maxHiddenShare, int64(cleanupMergeRate)
+	totals, maxShare, rate := t.runs.sumTables(), maxHiddenShare, int64(cleanupMergeRate)
 	if kind.Separation != SeparateNothing {
 		maxShare = maxSeparatedHiddenShare
 	}
 	if kind.MakeExpiryTest != nil {
 		rate *= expiryRateFactor
 	}
-	excess := float64(plan.totals.hiddenCount)/float64(max(plan.totals.recordCount, 1))/maxShare - 1
+	excess := float64(totals.hiddenCount)/float64(max(totals.recordCount, 1))/maxShare - 1
+	var debt Debt
 	switch {
 	// The number of runs keeps a small tree, whose keys every flush overwrites, from being merged after each one.
 	case excess >= 0 && (len(t.runs) > kind.MergeWidth/2 || p.conditions.IsSpaceLow && len(t.runs) > 1):
-		plan.debt = minDebt + Debt(excess)
-	case plan.totals.hasDamagedFile || p.isCleanupDue(t.garbageSince, plan.totals.size, rate):
-		plan.debt = minDebt
+		debt = minDebt + Debt(excess)
+	case totals.hasDamagedFile || p.isCleanupDue(t.garbageSince, totals.size, rate):
+		debt = minDebt
 	default:
 		return nil
 	}
-	plan.tier = max(t.runs[len(t.runs)-1].tier, 1)
+	plan := p.makeMergePlan(kindIndex, t.runs)
+	plan.tier, plan.debt = max(t.runs[len(t.runs)-1].tier, 1), debt
 	return plan
 }
 

@@ -106,6 +106,22 @@ func (d *Disk) CloneSynced() *Disk {
 	return &Disk{Log: d.Log.CloneSynced(), Tables: d.Tables.CloneSynced(), Options: d.Options, damage: damage{values: d.damage.values}}
 }
 
+// OpenSynced is CloneSynced followed by OpenReadOnly. isCurrent reports whether another call is known to give the same
+// results for all reads of opened so far.
+func (d *Disk) OpenSynced() (opened engine.Engine, isCurrent func() bool, err error) {
+	defer d.restoreFlippedBits()()
+	original, log, tables := *d, d.Log.NewSyncedView(), d.Tables.NewSyncedView()
+	original.Options.ReadOnly = true
+	intact, err := engine.Open(tables, log, original.Options)
+	if err != nil {
+		return nil, nil, err
+	}
+	return &damagedEngine{Engine: intact, damage: &damage{values: original.damage.values}}, func() bool {
+		hasDamage := len(original.damage.values)+len(d.damage.values)+len(d.flippedBits) > 0
+		return !hasDamage && d.Log == original.Log && d.Tables == original.Tables && tables.IsCurrent() && log.IsCurrent()
+	}, nil
+}
+
 // CopyIntactState returns an engine with the contents of GetEngine, and without the injected damage.
 func (d *Disk) CopyIntactState() engine.Engine {
 	defer d.Tables.SuspendFault()()

@@ -45,7 +45,7 @@ func (s *segment) getName() string { return s.number.GetFileName() }
 type SegmentNumber uint64
 
 // GetFileName returns the name of the segment in the directory of its log.
-func (n SegmentNumber) GetFileName() string { return fmt.Sprintf("%08d%s", n, segmentSuffix) }
+func (n SegmentNumber) GetFileName() string { return disk.FormatFileName(uint64(n), segmentSuffix) }
 
 // manifest lists the segments in write order, including those that hold no batch yet. So a missing
 // segment is always detected, and moving to the next segment needs no write.

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -87,7 +88,7 @@ func runChild(t *testing.T, seed uint64) (result seedResult) {
 	child := exec.CommandContext(t.Context(), executable, "-test.run=^TestRandomRecoveries$", "-test.timeout=5m", "-child",
 		fmt.Sprint("-first-seed=", seed), fmt.Sprint("-log=", *printsLog))
 	// The nodes store the absolute path of an export. With this PWD, it is the same in every run.
-	child.Dir, child.Env = t.TempDir(), append(os.Environ(), "PWD=/proc/self/cwd", "GOMAXPROCS=1", "GOGC=300")
+	child.Dir, child.Env = t.TempDir(), append(os.Environ(), "PWD=/proc/self/cwd", "GOMAXPROCS=1", "GOGC="+cmp.Or(os.Getenv("GOGC"), "300"))
 	var stderr strings.Builder
 	if child.Stderr = &stderr; *printsLog {
 		child.Stderr = os.Stdout
