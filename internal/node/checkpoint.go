@@ -6,6 +6,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/invariants"
+	"github.com/puvela/twinkv/internal/node/checkpoint"
 	"github.com/puvela/twinkv/internal/node/maintenance"
 	"github.com/puvela/twinkv/internal/node/partition"
 )
@@ -47,7 +48,7 @@ type checkpointer struct {
 	// idleSince is about when the last checkpoint ended.
 	idleSince env.Instant
 	// running is nil in checkpointIdle.
-	running *partition.Checkpoint
+	running *checkpoint.Pass
 	// triggerSize is the growth of the log that starts the next checkpoint.
 	triggerSize int
 	// baseSize is the submitted size of the log from which its growth counts.
@@ -91,7 +92,7 @@ func (c *checkpointer) runStep(now env.Instant) {
 		c.baseSize = c.log.GetSubmittedSize() + backlogSize
 		c.log.RewriteRecords()
 		c.peers.markWitnessesUnsaved()
-		c.running, c.pacer.Debt = c.partition.BeginCheckpoint(), maintenance.BacklogDebt
+		c.running, c.pacer.Debt = c.partition.BeginCheckpoint(c.engine.FlushState), maintenance.BacklogDebt
 	}
 	archivedSize := c.running.RunStep(checkpointStepSize, c.getOverdueSize())
 	c.pacer.ChargeCost(now, min(max(archivedSize, minCheckpointStepCost), checkpointStepSize))
@@ -100,7 +101,7 @@ func (c *checkpointer) runStep(now env.Instant) {
 	c.overdueSize = c.getOverdueSize()
 	if c.running.HasVisitedAll() {
 		c.phase = checkpointFlushing
-		c.running.FlushState(c.engine.FlushState, c.releaseBatches)
+		c.running.FlushState(c.releaseBatches)
 	}
 }
 
@@ -108,7 +109,7 @@ func (c *checkpointer) releaseBatches() {
 	invariants.Assert(c.firstNeeded <= c.log.GetDurableSequence(), "the records of the checkpoint are not durable")
 	c.log.ReleaseSegments(c.firstNeeded, func() {
 		c.handOverSegments()
-		c.running.ReleaseReplicas()
+		c.partition.EndCheckpoint()
 		c.running = nil
 		c.scheduleNext()
 	})

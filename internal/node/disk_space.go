@@ -19,11 +19,11 @@ func (n *Node) checkDiskSpace() {
 		usage = n.options.GetDiskUsage()
 	}
 	previous := n.partition.GetStorageHealth().SpaceLevel
-	n.partition.SetDiskUsage(usage)
+	shortage := n.partition.SetDiskUsage(usage)
 	if usage.Level != previous {
 		n.announceSpaceLevel(usage)
 	}
-	if shortage := n.partition.GetSpaceShortage(); shortage.ShardCount > 0 {
+	if shortage.ShardCount > 0 {
 		n.alarms.Raise(alarm.KindCatchUpBlocked, fmt.Sprintf(
 			"the replicas of %d shards lack the disk space to catch up on about %d MiB; delete keys or add space",
 			shortage.ShardCount, shortage.RemainingSize>>20+1))

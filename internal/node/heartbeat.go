@@ -10,7 +10,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/core/wire"
-	"github.com/puvela/twinkv/internal/node/partition"
+	"github.com/puvela/twinkv/internal/node/diskhealth"
 	"github.com/puvela/twinkv/internal/protocol/liveness"
 	"github.com/puvela/twinkv/internal/storage/space"
 )
@@ -34,7 +34,7 @@ type heartbeatState struct {
 // heartbeat is the payload of a wire.KindHeartbeat frame.
 type heartbeat struct {
 	liveness.Heartbeat
-	storage partition.StorageHealth
+	storage diskhealth.Report
 	// topologyVersion is zero, and not encoded, before version.V3.
 	topologyVersion uint64
 }

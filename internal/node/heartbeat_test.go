@@ -7,7 +7,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
-	"github.com/puvela/twinkv/internal/node/partition"
+	"github.com/puvela/twinkv/internal/node/diskhealth"
 	"github.com/puvela/twinkv/internal/protocol/liveness"
 	"github.com/puvela/twinkv/internal/storage/space"
 )
@@ -15,7 +15,7 @@ import (
 func FuzzDecodeHeartbeat(f *testing.F) {
 	seed := heartbeat{
 		Heartbeat: liveness.Heartbeat{IsHealthy: true, SyncLatency: 3, Witness: base.Witness{Store: 1, Incarnation: 2}},
-		storage:   partition.StorageHealth{SpaceLevel: space.LevelLow, DamagedShards: []base.ShardID{4, 5}},
+		storage:   diskhealth.Report{SpaceLevel: space.LevelLow, DamagedShards: []base.ShardID{4, 5}},
 	}
 	f.Add(seed.encode())
 	seed.topologyVersion = 7

@@ -12,6 +12,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/node/agent"
+	"github.com/puvela/twinkv/internal/node/diskhealth"
 	"github.com/puvela/twinkv/internal/node/partition"
 	"github.com/puvela/twinkv/internal/protocol/liveness"
 	"github.com/puvela/twinkv/internal/protocol/membership"
@@ -25,7 +26,7 @@ type peer struct {
 	savedWitness base.Witness
 	attachment   attachment
 	// storage and topologyVersion are from the peer's latest heartbeat with an echo.
-	storage         partition.StorageHealth
+	storage         diskhealth.Report
 	topologyVersion uint64
 }
 

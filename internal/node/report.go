@@ -2,12 +2,13 @@ package node
 
 import (
 	"github.com/puvela/twinkv/internal/node/agent"
+	"github.com/puvela/twinkv/internal/node/diskhealth"
 	"github.com/puvela/twinkv/internal/node/partition"
 )
 
 // Measurements is what a node exports as metrics.
 type Measurements struct {
-	Storage      partition.StorageMeasurements
+	Storage      diskhealth.Measurements
 	Identity     agent.Identity
 	IsServing    bool
 	Report       agent.ShardReport

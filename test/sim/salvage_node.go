@@ -6,7 +6,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/node"
-	"github.com/puvela/twinkv/internal/node/partition"
+	"github.com/puvela/twinkv/internal/node/repair"
 	"github.com/puvela/twinkv/internal/ops/salvage"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/kv"
@@ -42,9 +42,9 @@ func (n salvageNode) awaitCall(start func(running *node.Node, done func(error)))
 	return result
 }
 
-func (n salvageNode) ListDamagedShards() (shards []partition.DamagedShard, err error) {
+func (n salvageNode) ListDamagedShards() (shards []repair.DamagedShard, err error) {
 	err = n.awaitCall(func(running *node.Node, done func(error)) {
-		shards = running.ListDamagedShards()
+		shards = running.GetRepairManager().ListDamagedShards()
 		done(nil)
 	})
 	return shards, err
@@ -52,7 +52,7 @@ func (n salvageNode) ListDamagedShards() (shards []partition.DamagedShard, err e
 
 func (n salvageNode) SurveyReplica(shard base.ShardID) (survey *kv.Survey, err error) {
 	err = n.awaitCall(func(running *node.Node, done func(error)) {
-		running.SurveyReplica(shard, func(result *kv.Survey, err error) {
+		running.GetRepairManager().SurveyReplica(shard, func(result *kv.Survey, err error) {
 			survey = result
 			done(err)
 		})
@@ -70,7 +70,7 @@ func (n salvageNode) OpenReplica(shard base.ShardID) kv.ReplicaReader {
 func (n salvageNode) ProposeSalvage(shard base.ShardID, plan *kv.SalvagePlan) (planID raft.EntryID, err error) {
 	err = n.awaitCall(func(running *node.Node, done func(error)) {
 		var refusal error
-		planID, refusal = running.ProposeSalvage(shard, plan)
+		planID, refusal = running.GetRepairManager().ProposeSalvage(shard, plan)
 		done(refusal)
 	})
 	return planID, err
@@ -81,7 +81,9 @@ func (n salvageNode) StageSalvage(shard base.ShardID, patch *kv.SalvagePatch) er
 	if err != nil {
 		return err
 	}
-	return n.awaitCall(func(running *node.Node, done func(error)) { done(running.StageSalvage(shard, decoded)) })
+	return n.awaitCall(func(running *node.Node, done func(error)) {
+		done(running.GetRepairManager().StageSalvage(shard, decoded))
+	})
 }
 
 // salvageReplica implements kv.ReplicaReader.
@@ -91,7 +93,9 @@ type salvageReplica struct {
 }
 
 func (r salvageReplica) readImage(read func(*kv.Image) error) error {
-	return r.awaitCall(func(running *node.Node, done func(error)) { running.ReadReplica(r.shard, read, done) })
+	return r.awaitCall(func(running *node.Node, done func(error)) {
+		running.GetRepairManager().ReadReplica(r.shard, read, done)
+	})
 }
 
 func (r salvageReplica) ReadExcerpt(ranges kv.Loss) (excerpt *kv.Excerpt, err error) {

@@ -46,3 +46,6 @@ func (s *Set) Clear(kind Kind) {
 
 // List returns a copy of the alarms, sorted by kind.
 func (s *Set) List() []Alarm { return slices.Clone(s.alarms) }
+
+// MaxNamedShardCount bounds the shards that the message of an alarm lists.
+const MaxNamedShardCount = 20

@@ -193,7 +193,7 @@ func (p *Partition) SubmitApplyTasks() env.Instant {
 	}
 	for _, q := range p.applyQueues {
 		switch {
-		case q.submittedAt != 0 || p.repair.isApplyPaused:
+		case q.submittedAt != 0 || p.repair.NeedsIdleWorkers():
 		case p.isolation.barrierCount > 0 && q == p.getIsolationQueue():
 		case q.deadline <= dueThrough:
 			invariants.Assert(len(q.running.operations) == 0, "an idle apply queue has unfinished operations")

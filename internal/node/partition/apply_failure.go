@@ -25,8 +25,7 @@ func (r *replica) handleRefusedEntries(queue *applyQueue) {
 	if r.isRemoved || state.Fault == kv.FaultNone || state.Applied.Index >= r.group.GetAppliedMeta().Index {
 		return
 	}
-	r.markDamaged()
-	r.damage.hasApplyFailed = true
+	r.markDamaged().MarkApplyFailed()
 	var entries []raft.Entry
 	operations := slices.Concat(queue.running.operations, queue.next.operations)
 	if current := r.getApplyQueue(); current != queue {
@@ -40,6 +39,6 @@ func (r *replica) handleRefusedEntries(queue *applyQueue) {
 	entries = slices.DeleteFunc(entries, func(entry raft.Entry) bool { return entry.Index <= state.Applied.Index })
 	r.group.RewindApplied(state.Applied, entries)
 	if p.checkpoint != nil {
-		p.checkpoint.rewindReplica(r, state.Applied.Index)
+		p.checkpoint.RewindReplica(checkpointReplica{r}, state.Applied.Index)
 	}
 }

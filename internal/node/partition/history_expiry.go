@@ -36,14 +36,14 @@ func (e *historyExpirer) advanceExpiry() {
 	}
 	e.stepAt = p.now.Add(expiryStepInterval)
 	epoch := e.UpdateBound(retention.Conditions{
-		Now: p.now, Retention: p.settings.HistoryRetention, Disk: p.space.usage, IsInSecondarySite: p.isInSecondarySite(),
+		Now: p.now, Retention: p.settings.HistoryRetention, Disk: p.space.GetUsage(), IsInSecondarySite: p.isInSecondarySite(),
 		SiteEpoch: p.GetSnapshotProgress().Snapshot.Epoch, CurrentEpoch: p.snapshots.machine.GetEpoch(),
 		FindEpoch: func(duration time.Duration) base.Epoch {
 			return p.GetSnapshotCatalog().FindOldestRetained(p.environment.GetWallTime(), duration)
 		},
 	})
 	shardCount := len(p.replicas)
-	if p.space.usage.Level < space.LevelLow {
+	if p.space.GetUsage().Level < space.LevelLow {
 		shardCount = (shardCount + expiryStepCount - 1) / expiryStepCount
 	}
 	e.expireNextShards(shardCount, epoch)

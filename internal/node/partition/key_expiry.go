@@ -39,8 +39,9 @@ const (
 	stampIntervalDivisor = 4
 )
 
-// keyExpiryState paces the expiry steps of a node.
-type keyExpiryState struct {
+// keyExpirer paces the expiry steps of a node.
+type keyExpirer struct {
+	partition *Partition
 	// lastShard is the position of the pass.
 	lastShard   int
 	credit      int
@@ -52,9 +53,9 @@ func (p *Partition) PauseKeyExpiry(duration time.Duration) {
 	p.keyExpiry.pausedUntil = p.now.Add(duration)
 }
 
-// isKeyExpiryPaused includes held writes, because a reconcile then relies on unchanged keys.
-func (p *Partition) isKeyExpiryPaused() bool {
-	return p.settings.WritesHeld || p.now < p.keyExpiry.pausedUntil
+// isPaused includes held writes, because a reconcile then relies on unchanged keys.
+func (e *keyExpirer) isPaused() bool {
+	return e.partition.settings.WritesHeld || e.partition.now < e.pausedUntil
 }
 
 // getMonotonicReading returns a command.Stamp.Monotonic.
@@ -67,9 +68,9 @@ func (p *Partition) readProposalClocks() {
 	p.proposalStamp = command.Stamp{Monotonic: p.getMonotonicReading(), WallTime: wallTime.UnixMilli()}
 }
 
-// advanceKeyExpiry runs at every tick.
-func (p *Partition) advanceKeyExpiry() {
-	e := &p.keyExpiry
+// advanceExpiry runs at every tick.
+func (e *keyExpirer) advanceExpiry() {
+	p := e.partition
 	e.credit = min(e.credit+expiryCreditPerTick, maxExpiryCredit)
 	stepCount := max(minExpiryStepsPerTick, p.leaderCount/maxExpiryPassTickCount+1)
 	for count := 0; p.leaderCount > 0 && stepCount > 0 && count*minExpiryPassTickCount < len(p.replicas); count++ {
@@ -94,7 +95,7 @@ func (r *replica) maybeStartExpiryStep() (isStarted bool) {
 	schedule, hasDeadline := p.store.PollExpiry(r.shard, l.term, p.getMonotonicReading())
 	remainingTime := schedule.EarliestDeadline - schedule.Now
 	stampInterval := min(max(remainingTime/stampIntervalDivisor, minStampInterval.Milliseconds()), maxStampInterval.Milliseconds())
-	needsStamp, isDue := schedule.UncountedTime >= stampInterval, remainingTime <= 0 && !p.isKeyExpiryPaused()
+	needsStamp, isDue := schedule.UncountedTime >= stampInterval, remainingTime <= 0 && !p.keyExpiry.isPaused()
 	if !hasDeadline || !needsStamp && !isDue || !r.canProposeExpiration() {
 		return false
 	}
@@ -108,7 +109,7 @@ func (r *replica) maybeStartExpiryStep() (isStarted bool) {
 		}
 		return err
 	}, func() {
-		if l.isListingDueKeys = false; p.isKeyExpiryPaused() {
+		if l.isListingDueKeys = false; p.keyExpiry.isPaused() {
 			keys = nil
 		}
 		p.keyExpiry.credit += creditCount - max(len(keys)-freeCount, 0)

@@ -6,6 +6,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/timing"
+	"github.com/puvela/twinkv/internal/node/repair"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
@@ -41,7 +42,7 @@ func (r *replica) visitLogOnly() bool {
 			r.logOnly.reportAt = p.now.Add(timing.InquiryInterval)
 			r.group.FinishCatchUp()
 		}
-	case !r.logOnly.isCopying && len(p.copying) < maxRepairCount && r.needsData(self) && r.canCopy():
+	case !r.logOnly.isCopying && len(p.copying) < repair.MaxCopyCount && r.needsData(self) && r.canCopy():
 		r.logOnly.isCopying = true
 		p.copying = append(p.copying, r)
 	}
@@ -59,7 +60,8 @@ func (r *replica) needsData(self *raft.Member) bool {
 	}
 	// The controller replaces a missing node. A missing site has no replacement, and leaves only two copies.
 	hasRemoteVoter := r.hasReachableVoter(r.group.GetConfig(), self.Site.GetOther())
-	return !hasRemoteVoter && p.space.usage.FreeSize >= p.space.usage.TotalSize/copyFreeSpaceDivisor
+	usage := p.space.GetUsage()
+	return !hasRemoteVoter && usage.FreeSize >= usage.TotalSize/copyFreeSpaceDivisor
 }
 
 // advanceCopies runs at every tick. A replica without a source applies again, so that its log stays bounded.

@@ -13,6 +13,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/node/catchup"
 	"github.com/puvela/twinkv/internal/node/maintenance"
+	"github.com/puvela/twinkv/internal/node/repair"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/kv"
 	"github.com/puvela/twinkv/internal/storage/offline"
@@ -57,7 +58,11 @@ func Open(dependencies Dependencies, options Options, logged map[base.ShardID]*r
 		scheduler: dependencies.Scheduler, options: options, now: dependencies.Environment.GetInstant(),
 		statistics: makeStatistics(), heldAppends: heldAppends{},
 	}
-	p.archive.partition, p.history.partition, p.repair.partition = p, p, p
+	p.archive.partition, p.history.partition, p.keyExpiry.partition = p, p, p
+	p.repair = repair.New(repair.Dependencies{
+		Self: options.Self.ID, Host: repairHost{p}, Environment: p.environment, Store: p.store, Alarms: p.alarms,
+		Logger: p.logger, Stop: p.stop,
+	})
 	p.snapshots.scans.pacer = p.scheduler.NewPacer(scanRates)
 	p.serial.records = &p.log.Buffer
 	for i := range options.ApplyQueueCount {

@@ -47,7 +47,7 @@ func (r *replica) canReleaseInParallel(synced *SyncedMessage) bool {
 // canStartInParallel requires that the limiter has room for all requests of the step. It excludes a full disk because
 // lacksSpaceFor then uses shared scratch space.
 func (r *replica) canStartInParallel(request *command.Request) bool {
-	return request.Command != nil && !isSnapshotRequest(request) && !r.partition.space.isAnyDiskFull
+	return request.Command != nil && !isSnapshotRequest(request) && !r.partition.space.IsAnyDiskFull()
 }
 
 func (r *replica) canFlushInParallel() bool {

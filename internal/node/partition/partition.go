@@ -8,7 +8,10 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/node/catchup"
+	"github.com/puvela/twinkv/internal/node/checkpoint"
+	"github.com/puvela/twinkv/internal/node/diskhealth"
 	"github.com/puvela/twinkv/internal/node/maintenance"
+	"github.com/puvela/twinkv/internal/node/repair"
 	"github.com/puvela/twinkv/internal/protocol/membership"
 	"github.com/puvela/twinkv/internal/protocol/overload"
 	"github.com/puvela/twinkv/internal/protocol/raft"
@@ -50,7 +53,7 @@ type Partition struct {
 	// heldAppends has the messages that wait for the sync of a configuration entry.
 	heldAppends heldAppends
 
-	applyQueues []*applyQueue
+	applyQueues applyQueues
 	isolation   applyIsolation
 	undos       undoScheduler
 	reads       readQueue
@@ -60,19 +63,19 @@ type Partition struct {
 	load          overload.Limiter
 	archive       archiveLimiter
 	history       historyExpirer
-	repair        repairScheduler
-	space         spaceState
+	repair        *repair.Manager
+	space         diskhealth.SpaceGuard
 	statistics    statistics
 	snapshots     snapshotState
 	barrier       barrierState
 	lease         leaseState
-	keyExpiry     keyExpiryState
+	keyExpiry     keyExpirer
 	verifications []*Verification
 	missedCommits missedCommitState
 	// removalSessions wait for the request for their next page.
 	removalSessions []*removalSession
 	// checkpoint is nil unless one is running.
-	checkpoint *Checkpoint
+	checkpoint *checkpoint.Pass
 
 	// Reused buffers of the hot path.
 	inbound  []inboundItem
@@ -86,8 +89,8 @@ func (p *Partition) SetInstant(now env.Instant) { p.now = now }
 // RunTick runs the timers, once per timing.TickInterval. isFailingOver says that requests may be waiting for a
 // failed peer, and isStarved that the node is short of CPU.
 func (p *Partition) RunTick(isFailingOver, isStarved bool) {
-	p.observeApplyProgress()
-	p.repair.advanceRepairs()
+	p.applyQueues.observeProgress(p.now)
+	p.repair.AdvanceRepairs()
 	p.advanceCopies()
 	p.requestMissedCommits()
 	p.updateHeldUndoAlarm()
@@ -97,7 +100,7 @@ func (p *Partition) RunTick(isFailingOver, isStarved bool) {
 	p.visitWatchedReplicas()
 	p.expireQueuedReads()
 	p.runSnapshotTick()
-	p.advanceKeyExpiry()
+	p.keyExpiry.advanceExpiry()
 	p.updateLoadLimit(&p.load, "writes", isFailingOver, isStarved)
 	p.updateLoadLimit(&p.reads.getLoad, "reads", isFailingOver, isStarved)
 	p.statistics.rotate(p.now)

@@ -116,11 +116,11 @@ func TestCheckpointArchivesEntriesOfLaggingMember(t *testing.T) {
 	c.submitWrite(c.leader, 0)
 	c.runUntilIdle()
 
-	checkpoint := c.leader.BeginCheckpoint()
+	checkpoint := c.leader.BeginCheckpoint(c.leader.flushStore)
 	require.Positive(t, checkpoint.RunStep(1<<20, 0))
 	require.False(t, checkpoint.HasVisitedAll())
 	checkpoint.RunStep(1<<20, 0)
-	checkpoint.FlushState(c.leader.flushStore, checkpoint.ReleaseReplicas)
+	checkpoint.FlushState(c.leader.EndCheckpoint)
 	c.runUntilIdle()
 	require.Nil(t, c.leader.checkpoint)
 	state, _ := c.leader.store.GetShardState(0)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/node/diskhealth"
 	"github.com/puvela/twinkv/internal/protocol/membership"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
@@ -27,7 +28,7 @@ type PeerState struct {
 	EarliestSuspicion env.Instant
 	// SteadyPeers are the nodes of its opposite site that the peer is in contact with.
 	SteadyPeers []base.NodeID
-	Storage     StorageHealth
+	Storage     diskhealth.Report
 	// TopologyVersion is zero unless the peer's heartbeats carry it.
 	TopologyVersion uint64
 }
@@ -185,7 +186,7 @@ func (p *Partition) getHealth(store base.StoreID) membership.Health {
 		if p.isStopping {
 			return membership.Reachable | membership.Steady | membership.Degraded
 		}
-		if p.isSlow && len(p.repair.damagedShards) == 0 { // Slow would keep a damaged replica from some successors.
+		if p.isSlow && len(p.repair.GetDamagedShards()) == 0 { // Slow would keep a damaged replica from some successors.
 			return membership.Reachable | membership.Steady | membership.Degraded | membership.Slow
 		}
 		return membership.Reachable | membership.Steady | membership.Stable

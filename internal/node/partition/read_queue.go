@@ -115,7 +115,7 @@ func (q *readQueue) addRead(read *pendingRead) {
 // submitReadTasks starts the idle workers that have work, and returns when the next one may start.
 func (p *Partition) submitReadTasks() env.Instant {
 	q := &p.reads
-	if p.repair.isApplyPaused {
+	if p.repair.NeedsIdleWorkers() {
 		return env.Never
 	}
 	for i := range q.getTasks {

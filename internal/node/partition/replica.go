@@ -4,6 +4,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/node/repair"
 	"github.com/puvela/twinkv/internal/protocol/epoch"
 	"github.com/puvela/twinkv/internal/protocol/membership"
 	"github.com/puvela/twinkv/internal/protocol/raft"
@@ -17,7 +18,7 @@ type replica struct {
 	// comparison is set from a restart until the replica has seen a leader commit.
 	comparison *logComparison
 	// damage is nil unless the applied state has unreadable records.
-	damage *replicaDamage
+	damage *repair.Damage
 	// undo is nil or no longer current, unless the next committed entry is an undo.
 	undo *pendingUndo
 	// logOnly is nil unless the replica has been log-only.

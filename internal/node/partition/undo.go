@@ -57,7 +57,7 @@ func (r *replica) applyCommittedEntries() {
 		r.undo = nil
 		r.applyEntries(r.describeEntries(r.group.TakeCommitted(1)))
 	}
-	entries := r.getUnappliedEntries(r.group.GetCommitIndex())
+	entries := r.group.GetUnappliedEntries(r.group.GetCommitIndex())
 	count := slices.IndexFunc(entries, kv.NeedsHistory)
 	if count < 0 || r.group.IsLogOnly() {
 		count = len(entries)
@@ -76,7 +76,7 @@ func (r *replica) awaitUndo(entry *raft.Entry, later []raft.Entry) {
 	undo.IsHeld = undo.IsHeld && !slices.ContainsFunc(later, kv.NeedsHistory)
 	isSalvage := func(entry raft.Entry) bool { return entry.Kind == raft.EntrySalvage }
 	if undo.IsHeld && r.damage != nil && slices.ContainsFunc(later, isSalvage) {
-		r.damage.hasApplyFailed = true // The store would refuse that entry. The salvage skips the undo.
+		r.damage.MarkApplyFailed() // The store would refuse that entry. The salvage skips the undo.
 	}
 	if !r.undo.isCurrent() || r.undo.Undo != undo {
 		r.undo = &pendingUndo{Undo: undo, replica: r, index: entry.Index}
@@ -131,7 +131,7 @@ func (p *Partition) queueUndoStep(undo *pendingUndo) {
 func (p *Partition) updateHeldUndoAlarm() {
 	p.undos.held = slices.DeleteFunc(p.undos.held, func(undo *pendingUndo) bool { return !undo.isCurrent() })
 	var shards []base.ShardID
-	for _, undo := range p.undos.held[:min(len(p.undos.held), maxNamedShardCount)] {
+	for _, undo := range p.undos.held[:min(len(p.undos.held), alarm.MaxNamedShardCount)] {
 		shards = append(shards, undo.replica.shard)
 	}
 	if len(shards) == 0 {
@@ -145,13 +145,13 @@ func (p *Partition) updateHeldUndoAlarm() {
 // mayNeedUndo reports whether the replica must keep its history for an undo that it has not applied, or has not received.
 func (r *replica) mayNeedUndo(state *kv.ShardState) bool {
 	return state.PartialUndoTarget != 0 || failover.PrecedesGeneration(state.Applied.Term, r.partition.identity.Generation) ||
-		slices.ContainsFunc(r.getUnappliedEntries(math.MaxInt64), kv.NeedsHistory)
+		slices.ContainsFunc(r.group.GetUnappliedEntries(math.MaxInt64), kv.NeedsHistory)
 }
 
 // isUndoHeld reports whether the replica has applied everything before a held undo, and its log has no release.
 func (r *replica) isUndoHeld() bool {
 	return r.undo.isCurrent() && r.undo.IsHeld && !r.isInstalling &&
-		!slices.ContainsFunc(r.getUnappliedEntries(math.MaxInt64)[1:], kv.NeedsHistory)
+		!slices.ContainsFunc(r.group.GetUnappliedEntries(math.MaxInt64)[1:], kv.NeedsHistory)
 }
 
 // AdvanceUndo implements that method of failover.Host.

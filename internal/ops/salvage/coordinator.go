@@ -11,7 +11,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/node/partition"
+	"github.com/puvela/twinkv/internal/node/repair"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
@@ -28,7 +28,7 @@ var ErrLossGrown = errors.New("the loss has grown since it was listed")
 
 // Node has the salvage methods of node.Node, as blocking calls.
 type Node interface {
-	ListDamagedShards() ([]partition.DamagedShard, error)
+	ListDamagedShards() ([]repair.DamagedShard, error)
 	SurveyReplica(base.ShardID) (*kv.Survey, error)
 	OpenReplica(base.ShardID) kv.ReplicaReader
 	ProposeSalvage(base.ShardID, *kv.SalvagePlan) (raft.EntryID, error)
@@ -47,7 +47,7 @@ type Coordinator struct {
 
 // ShardLoss is what the salvage of one shard would lose.
 type ShardLoss struct {
-	partition.DamagedShard
+	repair.DamagedShard
 	// Plan is valid unless Refusal is set.
 	Plan kv.SalvagePlan
 }
@@ -70,7 +70,7 @@ func (c *Coordinator) FindLosses(leader base.NodeID) ([]ShardLoss, error) {
 
 // replica is a member with data.
 type replica struct {
-	partition.SalvageMember
+	repair.SalvageMember
 	kv.SalvageSource
 }
 
@@ -81,7 +81,7 @@ func listSources(replicas []*replica) (sources []*kv.SalvageSource) {
 	return sources
 }
 
-func (c *Coordinator) surveyReplicas(shard base.ShardID, members []partition.SalvageMember) (replicas []*replica, err error) {
+func (c *Coordinator) surveyReplicas(shard base.ShardID, members []repair.SalvageMember) (replicas []*replica, err error) {
 	for _, member := range members {
 		node := c.Nodes[member.ID.GetNode()]
 		if node == nil {
@@ -98,13 +98,13 @@ func (c *Coordinator) surveyReplicas(shard base.ShardID, members []partition.Sal
 	return replicas, nil
 }
 
-func (c *Coordinator) planSalvage(shard *partition.DamagedShard) (plan kv.SalvagePlan, err error) {
+func (c *Coordinator) planSalvage(shard *repair.DamagedShard) (plan kv.SalvagePlan, err error) {
 	replicas, err := c.surveyReplicas(shard.Shard, shard.Members)
 	if err != nil {
 		return plan, err
 	}
 	// The log of a stopped replica must include the applied entry of an advancing one, so its survey must be the later one.
-	var stopped []partition.SalvageMember
+	var stopped []repair.SalvageMember
 	var advancing []*replica
 	for _, r := range replicas {
 		if r.IsAdvancing = r.IsReplicating && !r.IsStopped; r.IsAdvancing {

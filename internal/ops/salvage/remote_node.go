@@ -9,7 +9,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/puvela/twinkv/internal/core/base"
-	"github.com/puvela/twinkv/internal/node/partition"
+	"github.com/puvela/twinkv/internal/node/repair"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/server/adminpb"
 	"github.com/puvela/twinkv/internal/storage/kv"
@@ -25,16 +25,16 @@ type RemoteNode struct {
 }
 
 // ListDamagedShards implements Node.
-func (n RemoteNode) ListDamagedShards() (shards []partition.DamagedShard, err error) {
+func (n RemoteNode) ListDamagedShards() (shards []repair.DamagedShard, err error) {
 	response, err := n.Client.ListDamagedShards(n.Context, &adminpb.ListDamagedShardsRequest{})
 	for _, described := range response.GetShards() {
-		shard := partition.DamagedShard{Shard: base.ShardID(described.Shard)}
+		shard := repair.DamagedShard{Shard: base.ShardID(described.Shard)}
 		if described.Refusal != "" {
 			shard.Refusal = errors.New(described.Refusal)
 		}
 		for _, member := range described.Members {
 			shard.Members = append(shard.Members,
-				partition.SalvageMember{ID: base.ReplicaID(member.Replica), IsReplicating: member.Replicating})
+				repair.SalvageMember{ID: base.ReplicaID(member.Replica), IsReplicating: member.Replicating})
 		}
 		shards = append(shards, shard)
 	}

@@ -1,6 +1,10 @@
 package raft
 
-import "github.com/puvela/twinkv/internal/core/base"
+import (
+	"math"
+
+	"github.com/puvela/twinkv/internal/core/base"
+)
 
 // GetID returns the replica's own ID.
 func (g *Group) GetID() base.ReplicaID { return g.id }
@@ -46,6 +50,11 @@ func (g *Group) GetEntries(from, through base.LogIndex, maxBytes int) []Entry {
 	}
 	entries, _ := limitSize(g.log.getRange(from-1, through), maxBytes)
 	return entries
+}
+
+// GetUnappliedEntries is GetEntries from the entry after the applied index, without a size limit.
+func (g *Group) GetUnappliedEntries(through base.LogIndex) []Entry {
+	return g.GetEntries(g.GetAppliedMeta().Index+1, through, math.MaxInt)
 }
 
 // GetLogSize returns the number of Data bytes in memory.

@@ -12,7 +12,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
-	"github.com/puvela/twinkv/internal/node/partition"
+	"github.com/puvela/twinkv/internal/node/repair"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/server/adminpb"
 	"github.com/puvela/twinkv/internal/storage/kv"
@@ -36,8 +36,8 @@ type salvageService struct {
 func (s *salvageService) ListDamagedShards(
 	ctx context.Context, _ *adminpb.ListDamagedShardsRequest,
 ) (*adminpb.ListDamagedShardsResponse, error) {
-	var shards []partition.DamagedShard
-	if err := s.admin.thread.Call(ctx, func() { shards = s.admin.node.ListDamagedShards() }); err != nil {
+	var shards []repair.DamagedShard
+	if err := s.admin.thread.Call(ctx, func() { shards = s.admin.node.GetRepairManager().ListDamagedShards() }); err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
 	response := &adminpb.ListDamagedShardsResponse{}
@@ -80,7 +80,7 @@ func sendParts(stream partStream, data []byte) error {
 func (s *salvageService) SurveyReplica(request *adminpb.SurveyReplicaRequest, stream partStream) error {
 	var survey *kv.Survey
 	err := s.awaitNode(stream.Context(), func(done func(error)) {
-		s.admin.node.SurveyReplica(base.ShardID(request.Shard), func(result *kv.Survey, err error) {
+		s.admin.node.GetRepairManager().SurveyReplica(base.ShardID(request.Shard), func(result *kv.Survey, err error) {
 			survey = result
 			done(err)
 		})
@@ -97,7 +97,7 @@ func sendReplicaRead[T interface{ Encode() []byte }](
 ) error {
 	var result T
 	err := s.awaitNode(stream.Context(), func(done func(error)) {
-		s.admin.node.ReadReplica(base.ShardID(shard), func(image *kv.Image) (err error) {
+		s.admin.node.GetRepairManager().ReadReplica(base.ShardID(shard), func(image *kv.Image) (err error) {
 			result, err = read(image)
 			return err
 		}, done)
@@ -142,7 +142,7 @@ func (s *salvageService) ProposeSalvage(
 	var planID raft.EntryID
 	if err := s.awaitNode(ctx, func(done func(error)) {
 		var refusal error
-		planID, refusal = s.admin.node.ProposeSalvage(base.ShardID(request.Shard), &plan)
+		planID, refusal = s.admin.node.GetRepairManager().ProposeSalvage(base.ShardID(request.Shard), &plan)
 		done(refusal)
 	}); err != nil {
 		return nil, err
@@ -166,7 +166,7 @@ func (s *salvageService) StageSalvage(
 		return nil, status.Errorf(codes.InvalidArgument, "patch of shard=%d: %v", request.Shard, err)
 	}
 	return &adminpb.StageSalvageResponse{}, s.awaitNode(ctx, func(done func(error)) {
-		done(s.admin.node.StageSalvage(base.ShardID(request.Shard), patch))
+		done(s.admin.node.GetRepairManager().StageSalvage(base.ShardID(request.Shard), patch))
 	})
 }
 

@@ -14,7 +14,7 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/node/partition"
+	"github.com/puvela/twinkv/internal/node/diskhealth"
 	"github.com/puvela/twinkv/internal/server/hotspot"
 )
 
@@ -65,7 +65,7 @@ func (s *Service) fetchNodeUsage(ctx context.Context, node topology.Node, limit 
 }
 
 func (s *Service) measureLocalUsage(ctx context.Context, current *topology.Topology, limit uint32) (*twinkvv1.Usage, error) {
-	var storage partition.StorageMeasurements
+	var storage diskhealth.Measurements
 	var ledShards []base.ShardID
 	err := s.thread.Call(ctx, func() {
 		storage, ledShards = s.node.CollectMeasurements().Storage, s.node.ListLedShards(len(current.Layouts))

@@ -1,8 +1,8 @@
 package metrics
 
-import "github.com/puvela/twinkv/internal/node/partition"
+import "github.com/puvela/twinkv/internal/node/diskhealth"
 
-func emitStorage(output emitter, storage *partition.StorageMeasurements) {
+func emitStorage(output emitter, storage *diskhealth.Measurements) {
 	output.emitGauge("node_disk_bytes", "Size of the file system that holds the data directory.", float64(storage.Disk.TotalSize))
 	output.emitGauge("node_disk_writable_bytes", "Free space that remains until puts are refused.", float64(storage.Disk.GetWritableSize()))
 	output.emitGauge("node_state_bytes", "Size of the files of the applied state.", float64(storage.Engine.FileSize))

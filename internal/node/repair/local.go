@@ -1,4 +1,4 @@
-package partition
+package repair
 
 import (
 	"errors"
@@ -47,91 +47,89 @@ func (l *localRepair) postpone(now env.Instant) {
 	*l = localRepair{waitingSince: now, extraDelay: min(2*l.extraDelay+localRepairDelay, maxLocalRepairDelay)}
 }
 
-// advanceLocalRepair runs at every tick of a damaged replica. isQueued is set if only maxRepairCount delays its copy.
-func (r *replica) advanceLocalRepair(isQueued bool) {
-	p, local := r.partition, &r.damage.local
-	if isQueued || p.catchUp.IsReceivingImage(r.shard) || !p.isServing || r.damage.patch != nil {
-		local.waitingSince = p.now
+// advanceLocalRepair runs at every tick of a damaged replica. isQueued is set if only MaxCopyCount delays its copy.
+func (d *Damage) advanceLocalRepair(isQueued bool) {
+	now, local := d.manager.host.GetInstant(), &d.local
+	if isQueued || d.replica.IsReceivingImage() || !d.manager.host.IsServing() || d.patch != nil {
+		local.waitingSince = now
 		return
 	}
 	switch {
-	case local.stage == localRepairWaiting && p.now.Sub(local.waitingSince) >= localRepairDelay+local.extraDelay:
-		r.searchAuxiliaryDamage()
-	case local.stage == localRepairPlanned && !r.hasDamagedRange():
-		damage := r.damage
-		local.stage, damage.isRepairing = localRepairDiscarding, false
+	case local.stage == localRepairWaiting && now.Sub(local.waitingSince) >= localRepairDelay+local.extraDelay:
+		d.searchAuxiliaryDamage()
+	case local.stage == localRepairPlanned && !d.hasDamagedRange():
+		local.stage, d.isPullingImage = localRepairDiscarding, false
 		// Entries that the store has refused must return to the log before the store accepts entries again.
-		r.getApplyQueue().addBarrier(nil, func() { r.discardAuxiliaryDamage(damage) })
+		d.replica.SubmitOrdered(nil, d.discardAuxiliaryDamage)
 	}
 }
 
-func (r *replica) searchAuxiliaryDamage() {
-	p, local := r.partition, &r.damage.local
-	if state, _ := p.store.GetShardState(r.shard); state.Fault == kv.FaultApply || !r.canDropAuxiliaryRecords() {
-		local.postpone(p.now)
+func (d *Damage) searchAuxiliaryDamage() {
+	m, local := d.manager, &d.local
+	if state, _ := m.store.GetShardState(d.shard); state.Fault == kv.FaultApply || !d.canDropAuxiliaryRecords() {
+		local.postpone(m.host.GetInstant())
 		return
 	}
 	local.stage = localRepairSearching
-	damagedRanges := p.repair.damagedRanges
+	damagedRanges := m.damagedRanges
 	var found kv.AuxiliaryDamage
 	var refusal error
-	p.submitStorageTask(env.QueueHistory, func() error {
-		found, refusal = p.store.FindAuxiliaryDamage(r.shard, damagedRanges)
+	env.SubmitFallible(m.environment, env.QueueHistory, func() error {
+		found, refusal = m.store.FindAuxiliaryDamage(d.shard, damagedRanges)
 		return nil
 	}, func() {
 		if refusal != nil {
-			local.postpone(p.now)
+			local.postpone(m.host.GetInstant())
 		} else {
 			local.stage, local.found = localRepairPlanned, found
 		}
-	})
+	}, m.stop)
 }
 
 // canDropAuxiliaryRecords is false while a consistent promotion's undo needs the history, or the replica preserves
 // entries that its leader lacks.
-func (r *replica) canDropAuxiliaryRecords() bool {
-	state, _ := r.partition.store.GetShardState(r.shard)
-	return state.PartialUndoTarget == 0 &&
-		!r.hasConflict && !slices.ContainsFunc(r.getUnappliedEntries(r.group.GetLastID().Index), kv.NeedsHistory)
+func (d *Damage) canDropAuxiliaryRecords() bool {
+	state, _ := d.manager.store.GetShardState(d.shard)
+	return state.PartialUndoTarget == 0 && !d.replica.GetStatus().HasConflict &&
+		!slices.ContainsFunc(d.group.GetUnappliedEntries(d.group.GetLastID().Index), kv.NeedsHistory)
 }
 
 // isRangeAuxiliary reports whether a planned local repair drops all that the replica has in keys.
-func (r *replica) isRangeAuxiliary(keys engine.KeyRange) bool {
-	return r.damage != nil && r.damage.local.stage == localRepairPlanned &&
-		len(r.partition.store.ComputeRangeLoss(r.shard, keys)) == 0 && r.canDropAuxiliaryRecords()
+func (d *Damage) isRangeAuxiliary(keys engine.KeyRange) bool {
+	return d.local.stage == localRepairPlanned && len(d.manager.store.ComputeRangeLoss(d.shard, keys)) == 0 && d.canDropAuxiliaryRecords()
 }
 
-// discardAuxiliaryDamage does nothing if an image has ended damage meanwhile.
-func (r *replica) discardAuxiliaryDamage(damage *replicaDamage) {
-	p := r.partition
-	if r.isRemoved || r.damage != damage {
+// discardAuxiliaryDamage does nothing if an image has ended the damage meanwhile.
+func (d *Damage) discardAuxiliaryDamage() {
+	m := d.manager
+	if d.hasEnded() {
 		return
 	}
-	if r.isInstalling || r.hasDamagedRange() || !p.isServing || !r.canDropAuxiliaryRecords() {
-		damage.local.postpone(p.now)
-		r.markDirty()
+	if d.replica.GetStatus().IsInstalling || d.hasDamagedRange() || !m.host.IsServing() || !d.canDropAuxiliaryRecords() {
+		d.local.postpone(m.host.GetInstant())
+		d.replica.MarkDirty()
 		return
 	}
 	var refusal error
-	found := damage.local.found
-	r.getApplyQueue().addBarrier(func() error {
-		err := p.store.DiscardAuxiliaryDamage(r.shard, found)
+	found := d.local.found
+	d.replica.SubmitOrdered(func() error {
+		err := m.store.DiscardAuxiliaryDamage(d.shard, found)
 		if errors.Is(err, kv.ErrCorrupt) {
 			refusal, err = err, nil
 		}
 		return err
 	}, func() {
-		damage.local.postpone(p.now)
-		if r.isRemoved || r.damage != damage {
+		d.local.postpone(m.host.GetInstant())
+		if d.hasEnded() {
 			return
 		}
-		r.markDirty()
+		d.replica.MarkDirty()
 		if refusal == nil {
-			p.logger.Warn("dropped unreadable records that no key depends on", "shard", r.shard,
+			m.logger.Warn("dropped unreadable records that no key depends on", "shard", d.shard,
 				"history", found.IncludesHistory, "archive", found.IncludesArchive)
-			r.damage = nil
-			p.repair.repairedCount++
-			p.invalidatePlans()
+			d.replica.SetDamage(nil)
+			m.counts.RepairedReplicaCount++
+			m.host.InvalidatePlans()
 		}
 	})
 }

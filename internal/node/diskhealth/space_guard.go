@@ -1,0 +1,55 @@
+package diskhealth
+
+import (
+	"slices"
+
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/node/catchup"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/space"
+)
+
+// SpaceGuard is a node's view of its own and its peers' free disk space. The zero value admits everything.
+type SpaceGuard struct {
+	usage         space.Usage
+	isAnyDiskFull bool
+	catchUpBudget space.CatchUpBudget
+	// command is scratch space.
+	command command.Command
+}
+
+// SetUsage takes the usage of the node's disk, and the highest level that a peer has announced.
+func (g *SpaceGuard) SetUsage(usage space.Usage, maxPeerLevel space.Level) {
+	g.usage, g.isAnyDiskFull = usage, max(usage.Level, maxPeerLevel) >= space.LevelFull
+}
+
+// GetUsage returns the last usage of SetUsage.
+func (g *SpaceGuard) GetUsage() space.Usage { return g.usage }
+
+// IsAnyDiskFull reports whether this node or a peer is at space.LevelFull. Otherwise no write needs to be examined.
+func (g *SpaceGuard) IsAnyDiskFull() bool { return g.isAnyDiskFull }
+
+// ComputeCatchUpLimit returns the argument of catchup.Manager.SetSpaceLimit. storedSize is what catch-up has stored since
+// the last call.
+func (g *SpaceGuard) ComputeCatchUpLimit(now env.Instant, storedSize int64) int64 {
+	if g.usage.Level == space.LevelExhausted {
+		return g.catchUpBudget.ComputeLimit(now, g.usage, storedSize)
+	}
+	g.catchUpBudget = space.CatchUpBudget{}
+	return catchup.NoSpaceLimit
+}
+
+// NeedsSpace reports whether an encoded command does anything but delete keys. It is not safe for concurrent use.
+func (g *SpaceGuard) NeedsSpace(encoded []byte) bool {
+	if command.DecodeCommand(encoded, &g.command) != nil || len(g.command.Writes) == 0 {
+		return true
+	}
+	return slices.ContainsFunc(g.command.Writes, func(write command.Write) bool { return !write.Delete })
+}
+
+// IsMemberFull reports whether a reachable member, whose node is at level, makes its leader refuse puts. It ignores one
+// whose catch-up may pause: the shard continues without it, as it does without a stopped node.
+func IsMemberFull(level space.Level, state raft.ProgressState) bool {
+	return level == space.LevelFull || level == space.LevelExhausted && state != raft.ProgressCatchUp
+}

@@ -1,0 +1,51 @@
+package partition
+
+import (
+	"slices"
+
+	"github.com/puvela/twinkv/internal/node/catchup"
+	"github.com/puvela/twinkv/internal/node/diskhealth"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/space"
+)
+
+// SetDiskUsage must be called at every tick. It also takes the peers' latest levels into account. It describes the
+// replicas that cannot catch up until the disk has more space.
+func (p *Partition) SetDiskUsage(usage space.Usage) catchup.SpaceShortage {
+	var maxPeerLevel space.Level
+	for _, remote := range p.peers {
+		maxPeerLevel = max(maxPeerLevel, remote.Storage.SpaceLevel)
+	}
+	p.space.SetUsage(usage, maxPeerLevel)
+	p.catchUp.SetSpaceLimit(p.space.ComputeCatchUpLimit(p.now, p.catchUp.TakeStoredSize()))
+	p.archive.spaceLimit.ObserveDisk(p.now, usage, p.archive.size)
+	return p.catchUp.GetSpaceShortage()
+}
+
+// GetStorageHealth returns the state of this node's disk. It is valid until the partition's next input.
+func (p *Partition) GetStorageHealth() diskhealth.Report {
+	return diskhealth.Report{SpaceLevel: p.space.GetUsage().Level, DamagedShards: p.repair.GetDamagedShards()}
+}
+
+// MeasureStorage returns a copy that any goroutine may read.
+func (p *Partition) MeasureStorage() diskhealth.Measurements {
+	return diskhealth.Measurements{
+		Disk: p.space.GetUsage(), Engine: p.store.GetUsage(), DamagedReplicaCount: len(p.repair.GetDamagedShards()),
+		Counts: p.repair.GetCounts(), ReusedSize: p.catchUp.GetReport().ReusedBytes,
+	}
+}
+
+// lacksSpaceFor reports whether an encoded command stores data, and would reach a member whose disk is full.
+func (r *replica) lacksSpaceFor(encoded []byte) bool {
+	guard := &r.partition.space
+	return guard.IsAnyDiskFull() && slices.ContainsFunc(r.getMembers(), r.isMemberFull) && guard.NeedsSpace(encoded)
+}
+
+func (r *replica) isMemberFull(member raft.Member) bool {
+	p := r.partition
+	if member.ID.GetStore() == p.identity.Store {
+		return p.space.GetUsage().Level >= space.LevelFull
+	}
+	progress, _ := r.group.GetProgress(member.ID)
+	return r.IsReachable(member.ID) && diskhealth.IsMemberFull(p.findPeer(member.ID.GetNode()).Storage.SpaceLevel, progress.State)
+}

@@ -1,0 +1,111 @@
+package partition
+
+import (
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/version"
+	"github.com/puvela/twinkv/internal/node/repair"
+	"github.com/puvela/twinkv/internal/protocol/membership"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+)
+
+// GetRepairManager returns the owner of the damaged replicas.
+func (p *Partition) GetRepairManager() *repair.Manager { return p.repair }
+
+func (r *replica) markDamaged() *repair.Damage {
+	return r.partition.repair.MarkDamaged(repairReplica{r})
+}
+
+// canApply reports whether the replica may hand committed entries to the store.
+func (r *replica) canApply() bool { return !r.damage.BlocksApply() && !r.isCopying() }
+
+// canCopy reports whether the replica can replace its applied state by that of another member.
+func (r *replica) canCopy() bool { return r.partition.repair.CanCopy(repairReplica{r}) }
+
+// describeRepair returns the RepairIndex and RepairSources of a catchup.ReplicaView.
+func (r *replica) describeRepair() (index base.LogIndex, sources []base.NodeID) {
+	if !r.damage.IsPullingImage() && !r.isCopying() {
+		return 0, nil
+	}
+	for _, member := range r.getMembers() {
+		if r.partition.repair.IsSource(repairReplica{r}, member) {
+			sources = append(sources, member.ID.GetNode())
+		}
+	}
+	return max(r.group.GetAppliedMeta().Index, 1), sources
+}
+
+// getMemberHealth makes a damaged replica give up its leadership, and its vote if a learner can take it.
+func (r *replica) getMemberHealth(id base.ReplicaID) membership.Health {
+	health := r.partition.getHealth(id.GetStore())
+	if health.Has(membership.Reachable) && r.partition.repair.IsDamagedOn(id.GetNode(), r.shard) {
+		return health&^(membership.Stable|membership.Slow) | membership.Degraded
+	}
+	return health
+}
+
+// repairHost adapts a Partition to repair.Host.
+type repairHost struct{ *Partition }
+
+func (h repairHost) GetInstant() env.Instant            { return h.now }
+func (h repairHost) IsServing() bool                    { return h.isServing }
+func (h repairHost) GetClusterVersion() version.Version { return h.topology.ClusterVersion }
+func (h repairHost) AreWorkersIdle() bool               { return h.applyQueues.isIdle() && h.reads.isIdle() }
+func (h repairHost) InvalidatePlans()                   { h.invalidatePlans() }
+
+func (h repairHost) FindReplica(shard base.ShardID) repair.Replica {
+	if r := h.findReplica(shard); r != nil {
+		return repairReplica{r}
+	}
+	return nil
+}
+
+func (h repairHost) IterateReplicas(yield func(repair.Replica) bool) {
+	h.iterateReplicas(func(r *replica) bool { return yield(repairReplica{r}) })
+}
+
+func (h repairHost) GetDamagedShards(id base.NodeID) []base.ShardID {
+	if remote := h.findPeer(id); remote != nil {
+		return remote.Storage.DamagedShards
+	}
+	return nil
+}
+
+// repairReplica adapts a replica to repair.Replica.
+type repairReplica struct{ *replica }
+
+func (r repairReplica) GetShard() base.ShardID          { return r.shard }
+func (r repairReplica) GetGroup() *raft.Group           { return &r.group }
+func (r repairReplica) GetDamage() *repair.Damage       { return r.damage }
+func (r repairReplica) SetDamage(damage *repair.Damage) { r.damage = damage }
+func (r repairReplica) MarkDirty()                      { r.markDirty() }
+func (r repairReplica) StartCatchUp()                   { r.RequestCatchUp() }
+func (r repairReplica) IsReceivingImage() bool          { return r.partition.catchUp.IsReceivingImage(r.shard) }
+
+func (r repairReplica) GetStatus() repair.ReplicaStatus {
+	return repair.ReplicaStatus{
+		IsRemoved: r.isRemoved, IsLeader: r.leadership != nil, IsInstalling: r.isInstalling, IsCopying: r.isCopying(),
+		HasConflict: r.hasConflict,
+	}
+}
+
+func (r repairReplica) SubmitOrdered(run func() error, finish func()) {
+	r.getApplyQueue().addBarrier(run, finish)
+}
+
+func (r repairReplica) FailWrites() {
+	p := r.partition
+	for index := range r.leadership.writes {
+		p.respond(&r.leadership.writes[index].waiter, p.makeFailure(r.replica, command.CodeLeadershipLost))
+	}
+}
+
+func (r repairReplica) DropWrites(through base.LogIndex) {
+	p := r.partition
+	for l := r.leadership; l != nil && len(l.writes) > 0 && l.writes[0].index <= through; {
+		p.respond(&l.writes[0].waiter, p.makeFailure(r.replica, command.CodeLeadershipLost))
+		p.load.ReleaseRequest(l.writes[0].size)
+		l.writes = dropFront(l.writes, 1)
+	}
+}

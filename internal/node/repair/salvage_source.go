@@ -1,0 +1,70 @@
+package repair
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/storage/kv"
+)
+
+// SurveyReplica reads the whole replica of shard, and passes its description to done. That is nil if the node has no
+// data of the shard.
+func (m *Manager) SurveyReplica(shard base.ShardID, done func(*kv.Survey, error)) {
+	r := m.host.FindReplica(shard)
+	if state, exists := m.store.GetShardState(shard); r == nil || !exists || state.Applied.IsLogOnly {
+		done(nil, nil)
+		return
+	}
+	group := r.GetGroup()
+	damagedRanges, firstApplied := m.damagedRanges, group.GetAppliedMeta().EntryID
+	var unreadable, readable kv.Loss
+	var err error
+	env.SubmitFallible(m.environment, env.QueueHistory, func() error {
+		if unreadable, err = m.store.FindUnreadableRecords(shard, damagedRanges); err == nil {
+			readable, err = m.store.FindReadableRecords(shard, damagedRanges)
+		}
+		return nil
+	}, func() {
+		if err != nil || r.GetStatus().IsRemoved {
+			done(nil, err)
+			return
+		}
+		state, _ := m.store.GetShardState(shard)
+		survey := m.store.MakeSurvey(shard, group.GetAppliedMeta())
+		survey.Unreadable, survey.Entries = unreadable, slices.Clone(group.GetUnappliedEntries(group.GetLastID().Index))
+		survey.Readable = readable
+		isApplyBlocked := r.GetDamage().BlocksApply() || r.GetStatus().IsCopying
+		survey.IsStopped = isApplyBlocked && state.Applied.EntryID == firstApplied && survey.GetApplied() == firstApplied
+		for _, keys := range damagedRanges {
+			survey.DamagedRanges = kv.MergeLosses(survey.DamagedRanges, m.store.ComputeRangeLoss(shard, keys))
+		}
+		done(survey, nil)
+	}, m.stop)
+}
+
+// ReadReplica calls read on a worker, with the current state of shard, and then done on the node's thread.
+func (m *Manager) ReadReplica(shard base.ShardID, read func(*kv.Image) error, done func(error)) {
+	r := m.host.FindReplica(shard)
+	if r == nil {
+		done(fmt.Errorf("%w: shard=%d", kv.ErrShardNotFound, shard))
+		return
+	}
+	var image *kv.Image
+	var err error
+	// The apply queues pause while a range is discarded, during which no view may be opened.
+	r.SubmitOrdered(func() error {
+		image, err = m.store.OpenImage(shard)
+		return nil
+	}, func() {
+		if err != nil {
+			done(err)
+			return
+		}
+		env.SubmitFallible(m.environment, env.QueueHistory, func() error {
+			err = read(image)
+			return image.Close()
+		}, func() { done(err) }, m.stop)
+	})
+}
