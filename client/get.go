@@ -17,6 +17,8 @@ type Item struct {
 	Version uint64
 	// ExpiresAt is the end of the key's [Write.TTL], or zero if it has none. The key stays readable until it is removed.
 	ExpiresAt time.Time
+	// TTL is at least the rest of the key's lifetime, whatever any wall clock shows. It is zero if ExpiresAt is.
+	TTL time.Duration
 }
 
 // Get reads key. It fails with [CodeNotFound] if key is absent.

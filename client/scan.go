@@ -197,7 +197,9 @@ func (s *scanState) addPage(page command.Page) bool {
 }
 
 func convertItem(item command.Item) Item {
-	return Item{Key: item.Key, Value: item.Value, Version: uint64(item.Version), ExpiresAt: item.Expiry.GetTime()}
+	return Item{
+		Key: item.Key, Value: item.Value, Version: uint64(item.Version), ExpiresAt: item.Expiry.GetTime(), TTL: item.Expiry.GetTTL(),
+	}
 }
 
 func (s *scanState) isFull() bool {

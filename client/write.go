@@ -52,11 +52,11 @@ type Write struct {
 	Value  []byte
 	Delete bool
 	Add    *Addition
-	// TTL, unless zero, removes Key once that time has passed, and never earlier. Without TTL and ExpiresAt, a put makes
-	// Key permanent, and an addition keeps its expiry.
+	// TTL, unless zero, removes Key once that time has passed, and never earlier. Without it, a put makes Key permanent,
+	// and an addition keeps its expiry.
 	TTL time.Duration
-	// ExpiresAt, unless zero, becomes [Item.ExpiresAt], to copy an item. Key lasts until then according to the wall clock
-	// of the shard's leader at the write, and at least for TTL.
+	// ExpiresAt, unless zero, becomes [Item.ExpiresAt], to copy an item. It is invalid without TTL, such as [Item.TTL].
+	// Key lasts for TTL, and also until ExpiresAt according to the wall clock of the shard's leader at the write.
 	ExpiresAt time.Time
 }
 

@@ -23,7 +23,15 @@ future deadline appends an empty expiration command after a quarter of the remai
 a second. A new leader could instead claim the time since it applied the last stamp. That was not built: it fails in a rolling restart, the most common cause of elections.
 
 A copy must not trust wall clocks either. So backups and exports of dropped writes carry the rest of the lifetime on the shard's clock, and a restore is late
-by the age of its backup. JSON Lines have only `expires_at`, because two exports of one snapshot should be equal. `import` therefore trusts the slower of two wall clocks.
+by the age of its backup.
+
+JSON Lines first had only `expires_at`, so that two exports of one snapshot were equal, and `import` trusted the slower of two wall clocks. That missed a third clock:
+if the leader of the original put was slow, `expires_at` is in the past, and an import with correct clocks removed the key at once.
+
+| Fix | Why not, or why |
+|---|---|
+| Store the original ttl in each value, and export that | Exports stay equal, but it costs up to 6 bytes a key, and every copy starts the whole lifetime again |
+| **Return the remaining lifetime with each item, and refuse `expires_at` without a `ttl`** | Chosen. The command's decoder refuses it too, so no path can store a deadline from a wall clock alone. Two exports of one snapshot may now differ in `ttl` |
 
 ## The entry
 

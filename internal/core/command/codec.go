@@ -52,7 +52,7 @@ func AppendCommand(buffer []byte, command *Command) []byte {
 
 func appendWriteKind(buffer []byte, kind byte, expiry Expiry) []byte {
 	if expiry.IsSet() {
-		return expiry.appendTo(append(buffer, kind|writeExpiryFlag))
+		return expiry.AppendTo(append(buffer, kind|writeExpiryFlag))
 	}
 	return append(buffer, kind)
 }
@@ -60,7 +60,9 @@ func appendWriteKind(buffer []byte, kind byte, expiry Expiry) []byte {
 func readWriteKind(reader *codec.Reader, expiry *Expiry) byte {
 	kind := reader.ReadUint8()
 	if kind&writeExpiryFlag != 0 {
-		*expiry = readExpiry(reader)
+		if *expiry = ReadExpiry(reader); !expiry.IsSet() {
+			reader.Fail()
+		}
 	}
 	return kind &^ writeExpiryFlag
 }

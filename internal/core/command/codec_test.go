@@ -26,7 +26,7 @@ func generateCommand(t *rapid.T) Command {
 			write.Value = data.Draw(t, "value")
 		}
 		if rapid.Bool().Draw(t, "hasExpiry") {
-			write.Expiry = Expiry{rapid.Int64Range(0, MaxTTL.Milliseconds()).Draw(t, "ttl"), rapid.Int64Range(0, maxUnixMilli).Draw(t, "expiresAt")}
+			write.Expiry = Expiry{rapid.Int64Range(1, MaxTTL.Milliseconds()).Draw(t, "ttl"), rapid.Int64Range(0, maxUnixMilli).Draw(t, "expiresAt")}
 		}
 		command.Writes = append(command.Writes, write)
 	}

@@ -29,8 +29,9 @@ const (
 
 // Expiry says when a key is removed. The zero value means never.
 //
-// In a Write, the key lasts for TTL, and until ExpiresAt on the leader's wall clock. Either may be zero. In an Item, TTL is
-// at least the rest of the key's lifetime, so writing an Item back cannot shorten that lifetime, whatever any clock shows.
+// Any other value has a TTL, so no lifetime depends on a wall clock alone. In a Write, the key lasts for TTL, and beyond
+// that until ExpiresAt, which may be zero, on the leader's wall clock. In an Item, TTL is at least the rest of the key's
+// lifetime, so writing an Item back cannot shorten that lifetime, whatever any clock shows.
 type Expiry struct {
 	// TTL is in milliseconds, and ExpiresAt in Unix milliseconds.
 	TTL, ExpiresAt int64
@@ -68,13 +69,15 @@ func ParseTTL(text string) (time.Duration, error) {
 	return ttl, nil
 }
 
-func (e Expiry) appendTo(buffer []byte) []byte {
+// AppendTo appends the encoding of e.
+func (e Expiry) AppendTo(buffer []byte) []byte {
 	return codec.AppendUvarint(codec.AppendUvarint(buffer, e.TTL), e.ExpiresAt)
 }
 
-func readExpiry(reader *codec.Reader) Expiry {
+// ReadExpiry is the inverse of Expiry.AppendTo.
+func ReadExpiry(reader *codec.Reader) Expiry {
 	expiry := Expiry{TTL: int64(reader.ReadBounded(uint64(MaxTTL.Milliseconds()))), ExpiresAt: ReadMilliseconds(reader)}
-	if !expiry.IsSet() {
+	if expiry.IsSet() && expiry.TTL == 0 {
 		reader.Fail()
 	}
 	return expiry
@@ -92,6 +95,9 @@ func validateExpiry(write *Write, index int) error {
 			ErrInvalid, index, expiry.TTL, MaxTTL.Hours())
 	case expiry.ExpiresAt < 0 || expiry.ExpiresAt > maxUnixMilli:
 		return fmt.Errorf("%w: write index=%d has expires_at=%s, expected a year from 1970 to 9999", ErrInvalid, index, expiry.GetTime())
+	case expiry.IsSet() && expiry.TTL == 0:
+		return fmt.Errorf("%w: write index=%d has expires_at=%s but no ttl, so a wrong clock could remove its key early",
+			ErrInvalid, index, expiry.GetTime().Format(time.RFC3339))
 	default:
 		return nil
 	}

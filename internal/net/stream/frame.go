@@ -176,7 +176,7 @@ func appendResponse(buffer []byte, tag uint64, response *command.Response) []byt
 		buffer = appendShards(codec.AppendBytes(buffer, response.Result.Counters), response.Page.RefusedShards)
 	}
 	for index := 0; hasExpiry && index < len(response.Page.Items); index++ {
-		buffer = codec.AppendUvarint(buffer, response.Page.Items[index].Expiry.ExpiresAt)
+		buffer = response.Page.Items[index].Expiry.AppendTo(buffer)
 	}
 	return setPayloadSize(buffer, start)
 }
@@ -208,7 +208,7 @@ func decodeResponse(payload []byte, response *command.Response) error {
 	}
 	if reader.GetRemaining() > 0 {
 		for index := range response.Page.Items {
-			response.Page.Items[index].Expiry.ExpiresAt = command.ReadMilliseconds(&reader)
+			response.Page.Items[index].Expiry = command.ReadExpiry(&reader)
 		}
 	}
 	return reader.Finish()

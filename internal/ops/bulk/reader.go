@@ -26,7 +26,7 @@ const (
 type Line struct {
 	Number     int
 	Key, Value []byte
-	// ExpiresAt is zero for a permanent key. TTL is the time until then, on the local clock when the line was read.
+	// ExpiresAt and TTL are those of a client.Write.
 	ExpiresAt time.Time
 	TTL       time.Duration
 }
@@ -72,8 +72,8 @@ func VisitLines(input io.Reader, visit func(Line) error) error {
 func parseLine(number int, text []byte) (Line, error) {
 	put, err := jsonapi.DecodeItem(text)
 	if err == nil {
-		_, err = command.ValidateCommand(&command.Command{Writes: []command.Write{{Key: put.Key, Value: put.Value}}}, 1)
+		write := command.Write{Key: put.Key, Value: put.Value, Expiry: command.MakeExpiry(put.TTL, put.ExpiresAt)}
+		_, err = command.ValidateCommand(&command.Command{Writes: []command.Write{write}}, 1)
 	}
-	ttl := min(max(time.Until(put.ExpiresAt), 0), command.MaxTTL)
-	return Line{Number: number, Key: put.Key, Value: put.Value, ExpiresAt: put.ExpiresAt, TTL: ttl}, err
+	return Line{Number: number, Key: put.Key, Value: put.Value, ExpiresAt: put.ExpiresAt, TTL: put.TTL}, err
 }

@@ -41,6 +41,8 @@ func TestErrorsNameTheLine(t *testing.T) {
 		{`{"key":"a","value":1}`, `line 3: .*"/value"`},
 		{`{"key":"a","value":null}`, "line 3: .*null"},
 		{`{"key":"a","value":"","delete":true}`, `line 3: .*"/delete"`},
+		{`{"key":"a","value":"","expires_at":"2100-01-01T00:00:00Z"}`, "line 3: .*but no ttl"},
+		{`{"key":"a","value":"","ttl":"0s"}`, `line 3: .*ttl="0s"`},
 		{`{"key":"a","value_base64":"?"}`, "line 3: .*base64"},
 		{`{"key":"a","value":"` + "\xff" + `"}`, "line 3: .*UTF-8"},
 		{"\xff\xfe{\x00", "line 3: .*UTF-16"},

@@ -8,7 +8,7 @@ func DecodeItem(data []byte) (client.Write, error) {
 	if err := decodeStrictly(data, &document, nullRejection); err != nil {
 		return client.Write{}, err
 	}
-	put, err := write{Key: document.Key, Value: document.Value}.convert()
+	put, err := write{Key: document.Key, Value: document.Value, TTL: document.TTL}.convert()
 	put.ExpiresAt = document.ExpiresAt
 	return put, err
 }

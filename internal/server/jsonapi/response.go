@@ -16,6 +16,7 @@ type Item struct {
 	Value
 	Version   uint64    `json:"version"`
 	ExpiresAt time.Time `json:"expires_at,omitzero"`
+	TTL       *string   `json:"ttl,omitempty"`
 }
 
 // WriteResult is a client.WriteResult.
@@ -91,6 +92,9 @@ func EstimateEncodedSize(data []byte) int {
 // MakeItem converts item.
 func MakeItem(item client.Item) Item {
 	result := Item{Version: item.Version, ExpiresAt: item.ExpiresAt}
+	if item.TTL != 0 {
+		result.TTL = new(item.TTL.String())
+	}
 	result.Key.Text, result.Key.Binary = EncodeBytes(item.Key)
 	result.Value.Text, result.Value.Binary = EncodeBytes(item.Value)
 	return result

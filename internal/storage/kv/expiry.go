@@ -71,7 +71,10 @@ func (c expiryClock) computeDeadline(expiry command.Expiry, stamp command.Stamp)
 
 // describeExpiry returns the expiry of a command.Item. An outdated c only makes the TTL longer.
 func (c expiryClock) describeExpiry(stored storedExpiry) command.Expiry {
-	return command.Expiry{TTL: min(max(stored.deadline-c.now, 0), command.MaxTTL.Milliseconds()), ExpiresAt: stored.expiresAt}
+	if stored.deadline == 0 {
+		return command.Expiry{}
+	}
+	return command.Expiry{TTL: min(max(stored.deadline-c.now, 1), command.MaxTTL.Milliseconds()), ExpiresAt: stored.expiresAt}
 }
 
 // applyExpiration executes b.command, after the expiry clock has advanced to its stamp.

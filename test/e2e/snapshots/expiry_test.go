@@ -80,6 +80,26 @@ func TestExpirySurvivesBackupImportAndRevert(t *testing.T) {
 	f.requireOnlyLongKeys(f.store, expected)
 }
 
+// A leader whose wall clock is slow reports an expires_at that has passed on every correct clock.
+func TestCopyIgnoresPastExpiresAt(t *testing.T) {
+	f := startBackupFixture(t)
+	past := time.Date(2001, time.January, 1, 0, 0, 0, 0, time.UTC)
+	write := client.Write{Key: []byte("long/a"), TTL: time.Hour, ExpiresAt: past}
+	f.commitWrites(f.store, write)
+	for _, lines := range []string{f.RunCommand("export"), f.RunCommand("scan", "long/", "--output=json")} {
+		f.target.RunCommand("import", "--overwrite", writeInputFile(t, lines+`{"key": "short/a", "value": "", "ttl": "2s"}`))
+		f.requireOnlyLongKeys(f.targetStore, map[string]time.Time{"long/a": past})
+		item, err := f.targetStore.Get(f.Context, write.Key)
+		require.NoError(t, err)
+		require.InDelta(t, time.Hour, item.TTL, float64(time.Minute))
+	}
+
+	write.TTL = 0
+	_, err := f.store.Commit(f.Context, &client.Transaction{Writes: []client.Write{write}})
+	require.Equal(t, client.CodeInvalid, client.GetCode(err))
+	require.ErrorContains(t, err, "expires_at=2001-01-01T00:00:00Z but no ttl")
+}
+
 func TestExpirySurvivesPromotionReconcileAndRejoin(t *testing.T) {
 	f := startFixture(t)
 	f.putWithTTL("long/counter", time.Hour)
