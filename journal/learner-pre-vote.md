@@ -21,7 +21,7 @@ committed together. Nor does a detachment between them.
 | Excuse a learner that the follower's own configuration suspends | The rollback may have lost the end of the suspension |
 | The other site's voter says that it alone represents its site | Chosen. It must acknowledge the end of a suspension, so it knows. One flag in the vote messages |
 
-A follower that has lost the addition, the copy and the promotion of a new member does not ask it. Only witnesses cover a rollback of that length.
+A follower that has lost the addition, the copy and the promotion of a new member did not ask it; see [forgotten voters](forgotten-voters.md).
 
 ## A learner that lacks its promotion
 

@@ -18,7 +18,7 @@ The scripts of the product's faults are in `test/sim/both_sites_loss_test.go`, a
 | 7069769 (I14, on 8396d97) | Check | The link returned 54 ms after the loss of the primary site and before the fence. A delayed write arrived 23 ms after the lease had expired, which justifies the refusal | The test allows a justified refusal if the link returned before the fence, not only before the loss |
 | 8108603 (I13, on 0247aa7) | Product | A leader was paused for 7 s between its admission and its first load report. A pause was measured between two loads, so it resumed and confirmed replicas behind a cut link | A pause is measured between any two reports. See `TestStatusAfterPauseBeforeFirstLoad` |
 | 8089481 (I13, on 0247aa7) | Check | The secondary voter acknowledged two entries and was wiped before they committed. The check recorded only the committed entries of a lost disk, and took those two as never sent | It also records the uncommitted entries, and counts those that commit with the same index and term. See `TestStatusOfDiskLostBeforeCommit` |
-| 8098301 (I9, on 0247aa7) | Product, partly Open | A leader that reached only its log-only learner promoted it, committed with it, and was rolled back to before the promotion. The partner had the new configuration from that voter, and so no witness. The restarted replica ignored its absent "learner" and elected the partner | It awaits a log-only learner before it helps to elect a longer log (`TestRolledBackVoterWaitsForPromotedThirdVoter`). Open, from reading and not reproduced: the same schedule with a full learner, or with a member whose addition was lost too; and the term is not skipped for an unchecked learner. The candidate would have to name its voters |
+| 8098301 (I9, on 0247aa7) | Product | A leader that reached only its log-only learner promoted it, committed with it, and was rolled back to before the promotion. The partner had the new configuration from that voter, and so no witness. The restarted replica ignored its absent "learner" and elected the partner | The candidate names its voters; see [forgotten voters](forgotten-voters.md). Awaiting only log-only learners had fixed the seed, but not its class |
 
 ## Rejected, without building them
 

@@ -12,8 +12,8 @@ type heldAppends map[*replica][]raft.Message
 // holdConfigEntry delays an append that has a configuration entry until the leader's own sync, and reports
 // whether it did. Later appends wait behind it.
 //
-// Other entries leave before the sync. But a restarted replica asks only the voters that its disk knows. Because
-// of this delay, a peer that received a later configuration from it holds a witness of the batch that recorded it.
+// Other entries leave before the sync. But before version.V3, a restarted replica asks only the voters that its disk
+// knows. Because of this delay, a peer that received a later configuration from it holds a witness of that batch.
 func (r *replica) holdConfigEntry(message *raft.Message) bool {
 	if message.Type != raft.MessageAppend || !r.group.HasPendingConfig() {
 		return false

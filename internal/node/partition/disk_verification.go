@@ -29,9 +29,22 @@ type DiskVerification struct {
 // HasComparisons reports whether a restarted replica had not seen a leader commit at the last FinishComparisons.
 func (p *Partition) HasComparisons() bool { return len(p.restarted) > 0 }
 
-// HasComparisonWith reports whether such a replica has a member on the node id.
+// HasComparisonWith reports whether such a replica may have a member on the node id. An unverified disk may have lost
+// the addition of any node.
 func (p *Partition) HasComparisonWith(id base.NodeID) bool {
-	return slices.ContainsFunc(p.restarted, func(r *replica) bool { return r.group.GetConfig().FindNode(id) != nil })
+	return slices.ContainsFunc(p.restarted, func(r *replica) bool { return !p.disk.IsVerified || r.group.GetConfig().FindNode(id) != nil })
+}
+
+// visitCandidateMembers calls visitNode for the members that candidates have named to a comparing replica.
+func (r *replica) visitCandidateMembers(visitNode func(base.NodeID)) {
+	if r.comparison == nil {
+		return
+	}
+	for _, known := range r.comparison.candidates {
+		for _, member := range known.config.Members {
+			visitNode(member.ID.GetNode())
+		}
+	}
 }
 
 // FinishComparisons ends the comparison of each restarted replica that has seen a leader commit, or is removed.

@@ -1,24 +1,30 @@
 package partition
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
 // termGap exceeds the number of elections that a replica can take part in between two witnesses of the controllers.
 const termGap = 1024
 
-// logComparison is a replica's state from a restart until it has seen a leader commit. If the disk is not
-// verified, it guards against two things that the replica may have forgotten:
+// logComparison is a replica's state from a restart or its creation until it has seen a leader commit. It guards
+// against two things that the replica may have forgotten:
 //
-//   - A term. It could vote twice, or follow a leader that it had helped to depose. The voter that it dealt with
-//     has a durable witness, so the heartbeats of all voters rule this out. Otherwise it skips those terms.
+//   - A term. It could vote twice, or follow a leader that it had helped to depose. The successor of that leader is
+//     one of the leader's members, and has a durable witness. So the heartbeats of all those members rule this out.
+//     Otherwise the replica skips those terms.
 //   - An entry. That may have no witness: a leader sends an entry before its own sync, and a crash erases the
-//     witnesses that it has not saved. So the replica helps to elect only a log that is at least as long as that
-//     of every voter that can have committed with it. Its own pre-votes collect their last entries.
+//     witnesses that it has not saved. But the first committed entry that a candidate lacks is on a majority of the
+//     candidate's voters. So the replica helps to elect only a log that is at least as long as each of theirs. Its own
+//     pre-votes collect their last entries.
+//
+// Both rules use the sender's configuration, because the replica may have forgotten any change of its own.
 //
 // No timeout ends the wait. If X is unreachable, A and Y cannot tell "A and X committed, and A lost the entry"
 // from "A crashed, and there was no entry".
@@ -26,9 +32,24 @@ type logComparison struct {
 	// startTerm is the term on the disk. mayHaveLed is set if the replica voted for itself in it.
 	startTerm  base.Term
 	mayHaveLed bool
+	// isCreated is set if a leader's message created the replica. A rollback may have erased an earlier one with the
+	// same ID, which no verification of the remaining replicas rules out.
+	isCreated bool
 	// hasSkippedTerms is set once the replica's term is above any that it can have forgotten.
 	hasSkippedTerms bool
-	answers         []preVoteAnswer
+	// queriedLeader leads queriedTerm, and was asked for its members. The leader of checkedTerm has answered.
+	queriedLeader            base.ReplicaID
+	queriedTerm, checkedTerm base.Term
+	answers                  []preVoteAnswer
+	// candidates has the latest request of each other replica that has named its members.
+	candidates []candidate
+}
+
+// candidate is a replica that asks for votes.
+type candidate struct {
+	id     base.ReplicaID
+	last   raft.EntryID
+	config *raft.Config
 }
 
 // preVoteAnswer has the entry of raft.Group.RejectPreVote, or that of the request if the voter granted it.
@@ -44,6 +65,12 @@ func (r *replica) startComparison() {
 	state := r.group.GetHardState()
 	r.comparison = &logComparison{startTerm: state.Term, mayHaveLed: state.Vote == r.group.GetID()}
 	r.partition.restarted = append(r.partition.restarted, r)
+}
+
+// startCreatedComparison is called for a replica that the leader of term has created.
+func (r *replica) startCreatedComparison(term base.Term) {
+	r.startComparison()
+	r.comparison.startTerm, r.comparison.isCreated = term, true
 }
 
 // finishComparison ends the comparison once the replica has committed an entry of the current leader. It then
@@ -64,66 +91,120 @@ func (r *replica) checkMessage(message *raft.Message) bool {
 	if r.hasConflict || r.detectConflict(message) {
 		return false
 	}
-	c, last := r.comparison, message.GetEntryID()
+	c := r.comparison
 	if c == nil || r.isExemptFromComparison(message.Term) {
 		return true
 	}
-	r.skipForgottenTerms(message.Term)
-	answer := preVoteAnswer{from: message.From, last: last, representsSite: message.RepresentsSite}
+	sender := candidate{message.From, message.GetEntryID(), cmp.Or(message.Config, r.group.MergeRecentConfigs())}
+	if message.Term != c.checkedTerm {
+		r.skipForgottenTerms(message.Term, sender.config)
+	}
 	switch message.Type {
 	case raft.MessagePreVoteResponse:
-		c.recordAnswer(answer)
-		return message.Reject || len(r.listAwaited(last)) == 0
+		c.recordAnswer(message)
+		if message.From == c.queriedLeader && message.Term == c.queriedTerm {
+			c.checkedTerm = message.Term
+		}
+		return message.Reject || len(r.listAwaited(candidate{message.To, sender.last, r.group.MergeRecentConfigs()})) == 0
 	case raft.MessagePreVote, raft.MessageVote:
-		c.recordAnswer(answer)
-		// The group rejects an old term and a shorter log by itself.
-		if message.Term < r.group.GetTerm() || last.IsBehind(r.group.GetLastID()) || len(r.listAwaited(last)) == 0 {
-			return true
-		}
-		if message.Type == raft.MessagePreVote { // The sender may be comparing too, and needs an answer.
-			r.group.RejectPreVote(message)
-		}
-		return false
+		c.recordAnswer(message)
+		return r.checkVoteRequest(message, sender)
 	default:
+		return !message.Type.IsFromLeader() || r.checkLeaderMessage(message)
+	}
+}
+
+// checkLeaderMessage reports whether the replica may follow the sender of message. Otherwise it asks for the sender's
+// members. The leader answers a pre-vote with those, and then probes the replica again.
+func (r *replica) checkLeaderMessage(message *raft.Message) bool {
+	c := r.comparison
+	if c.hasSkippedTerms || message.Term == c.checkedTerm || message.Term < r.group.GetTerm() {
 		return true
+	}
+	c.queriedLeader, c.queriedTerm = message.From, message.Term
+	r.sendQuery(message.From, urgencyNow)
+	return false
+}
+
+// nameMembers adds the replica's members to its requests for votes and pre-votes, and to its answers to pre-votes.
+// Nobody needs those of a follower.
+func (r *replica) nameMembers(message *raft.Message) {
+	switch message.Type {
+	case raft.MessagePreVote, raft.MessageVote, raft.MessagePreVoteResponse:
+		current := r.partition.topology
+		if current != nil && current.ClusterVersion >= version.V3 && r.group.GetRole() != raft.RoleFollower {
+			message.Config = r.group.MergeRecentConfigs()
+		}
+	default:
+	}
+}
+
+func (r *replica) checkVoteRequest(request *raft.Message, sender candidate) bool {
+	// The group rejects an old term and a shorter log by itself.
+	if request.Term < r.group.GetTerm() || sender.last.IsBehind(r.group.GetLastID()) {
+		return true
+	}
+	if request.Config != nil {
+		r.recordCandidate(sender)
+	}
+	if len(r.listAwaited(sender)) == 0 {
+		return true
+	}
+	if request.Type == raft.MessagePreVote { // The sender may be comparing too, and needs an answer.
+		r.group.RejectPreVote(request)
+	}
+	for _, member := range sender.config.Members {
+		// A query names no members, and is itself an answer, so queries cause no endless exchange.
+		if !r.comparison.hasAnswer(member.ID) && (request.Config != nil || !r.group.CanCampaign()) {
+			r.queryMember(member)
+		}
+	}
+	return false
+}
+
+// recordCandidate makes the members of sender neighbors, so that they can be queried.
+func (r *replica) recordCandidate(sender candidate) {
+	c := r.comparison
+	c.candidates = append(slices.DeleteFunc(c.candidates, func(known candidate) bool { return known.id == sender.id }), sender)
+	isUnknown := func(member raft.Member) bool { return r.group.GetConfig().FindMember(member.ID) == nil }
+	if slices.ContainsFunc(sender.config.Members, isUnknown) {
+		r.partition.haveNeighborsChanged = true
 	}
 }
 
 // isExemptFromComparison reports whether the disk is verified, or a forced recovery has chosen the shard's log
 // since the start. The report of that recovery names the disks that it relies on.
 func (r *replica) isExemptFromComparison(term base.Term) bool {
-	return r.partition.disk.IsVerified || term.GetRecoveryNumber() > r.comparison.startTerm.GetRecoveryNumber()
+	c := r.comparison
+	return r.partition.disk.IsVerified && !c.isCreated || term.GetRecoveryNumber() > c.startTerm.GetRecoveryNumber()
 }
 
-// skipForgottenTerms raises the term if a voter's witness is missing. That deposes the leader, if there is one.
-// A leader of the new term is elected after this process started, so following it is safe.
-func (r *replica) skipForgottenTerms(senderTerm base.Term) {
-	isUnchecked := func(member raft.Member) bool { return !member.IsLearner() && !r.isWitnessChecked(member.ID) }
-	if !r.comparison.hasSkippedTerms && slices.ContainsFunc(r.getMembers(), isUnchecked) {
-		r.comparison.hasSkippedTerms = true
+// skipForgottenTerms raises the term if the witness of a member of config is missing. That deposes the leader, if
+// there is one. A leader of the new term is elected after this process started, so following it is safe.
+func (r *replica) skipForgottenTerms(senderTerm base.Term, config *raft.Config) {
+	c, self := r.comparison, config.FindMember(r.group.GetID())
+	if c.hasSkippedTerms || c.isCreated && (self == nil || self.IsLearner()) { // A member that is really new starts as a learner.
+		return
+	}
+	if slices.ContainsFunc(config.Members, func(member raft.Member) bool { return !r.isWitnessChecked(member.ID) }) {
+		c.hasSkippedTerms = true
 		r.group.SkipToTerm(max(senderTerm, r.group.GetTerm()) + termGap)
 		r.markDirty()
 	}
 }
 
-// listAwaited returns the members that may hold a committed entry beyond last, which this disk has lost.
-func (r *replica) listAwaited(last raft.EntryID) (awaited []raft.Member) {
-	for _, member := range r.getMembers() {
-		if r.mayHaveVoted(member, last) && member.ID != r.group.GetID() && r.mayHoldLostEntry(member, last) {
+// listAwaited returns the voters of target that may hold a committed entry which target lacks, and this disk has lost.
+func (r *replica) listAwaited(target candidate) (awaited []raft.Member) {
+	for _, member := range target.config.Members {
+		if !member.IsLearner() && member.ID != r.group.GetID() && r.mayHoldLostEntry(member, target) {
 			awaited = append(awaited, member)
 		}
 	}
 	return awaited
 }
 
-// mayHaveVoted reports whether member is a voter, or a log-only learner that an entry up to last may have promoted.
-// A candidate that received that entry from the promoted member has no witness of the batch that this disk lost.
-func (r *replica) mayHaveVoted(member raft.Member, last raft.EntryID) bool {
-	return !member.IsLearner() || member.LogOnly && r.group.GetLastID().IsBehind(last)
-}
-
-func (r *replica) mayHoldLostEntry(voter raft.Member, last raft.EntryID) bool {
-	p, c, store := r.partition, r.comparison, voter.ID.GetStore()
+func (r *replica) mayHoldLostEntry(voter raft.Member, target candidate) bool {
+	p, c, store, last := r.partition, r.comparison, voter.ID.GetStore(), target.last
 	remote := p.getPeer(voter.ID.GetNode())
 	switch {
 	case c.isAtMost(voter.ID, last), remote.WasDetachedAtStart, p.isStoreGone(store):
@@ -132,31 +213,28 @@ func (r *replica) mayHoldLostEntry(voter raft.Member, last raft.EntryID) bool {
 		// The evidence covers all that this replica sent. It omits only a leader's acknowledgments to itself, and
 		// a log with an entry of a later term has every entry that those committed.
 		return false
-	case !r.group.CanCampaign() && r.isWitnessChecked(voter.ID):
-		// A learner collects no answers. The leader that promoted it has a witness of that.
-		return false
 	case r.IsReachable(voter.ID):
 		return true // Its answer, or its own campaign, is on the way.
 	default:
-		return !p.disk.IsWaived && !r.isCoveredByOtherSite(voter, last)
+		return !p.disk.IsWaived && !r.isCoveredByOtherSite(voter, target)
 	}
 }
 
 // isCoveredByOtherSite reports whether voter is in this site, and the other site has answered for it. In sync
 // mode, two voters of one site commit nothing by themselves.
-func (r *replica) isCoveredByOtherSite(voter raft.Member, last raft.EntryID) bool {
+func (r *replica) isCoveredByOtherSite(voter raft.Member, target candidate) bool {
 	if !r.partition.disk.HasSeenSync || voter.Site != r.partition.options.Self.Site {
 		return false
 	}
 	hasAnswer := false
-	for _, member := range r.getMembers() {
+	for _, member := range target.config.Members {
 		switch {
 		case member.Site == voter.Site:
 		case member.IsLearner():
-			if !r.isLearnerChecked(member, last) {
+			if !r.comparison.isLearnerChecked(member, target) {
 				return false
 			}
-		case r.comparison.isAtMost(member.ID, last):
+		case r.comparison.isAtMost(member.ID, target.last):
 			hasAnswer = true
 		default:
 			return false
@@ -192,10 +270,15 @@ func (r *replica) listUnreachableAwaited() (nodes []base.NodeID) {
 	if r.hasReachableLeader() || r.isExemptFromComparison(r.group.GetTerm()) || !mayBeVoter {
 		return nil
 	}
-	longest := r.group.GetLastID()
+	longest := candidate{r.group.GetID(), r.group.GetLastID(), r.group.MergeRecentConfigs()}
 	for _, answer := range r.comparison.answers {
-		if longest.IsBehind(answer.last) && r.IsReachable(answer.from) {
-			longest = answer.last
+		if longest.last.IsBehind(answer.last) && r.IsReachable(answer.from) {
+			longest.id, longest.last = answer.from, answer.last
+		}
+	}
+	for _, known := range r.comparison.candidates {
+		if known.last == longest.last {
+			longest = known
 		}
 	}
 	for _, member := range r.listAwaited(longest) {
@@ -217,10 +300,15 @@ func (p *Partition) answerForAbsentReplica(shard base.ShardID, request *raft.Mes
 	}
 }
 
-func (c *logComparison) recordAnswer(answer preVoteAnswer) {
+func (c *logComparison) recordAnswer(message *raft.Message) {
+	answer := preVoteAnswer{from: message.From, last: message.GetEntryID(), representsSite: message.RepresentsSite}
 	if answer.last.Term != 0 && !slices.Contains(c.answers, answer) { // The rejection of an old term names no entry.
 		c.answers = append(c.answers, answer)
 	}
+}
+
+func (c *logComparison) hasAnswer(from base.ReplicaID) bool {
+	return slices.ContainsFunc(c.answers, func(answer preVoteAnswer) bool { return answer.from == from })
 }
 
 // isAtMost reports whether voter has answered with a log that is no longer than one that ends at last.
@@ -237,12 +325,12 @@ func (c *logComparison) isAtMost(voter base.ReplicaID, last raft.EntryID) bool {
 
 // isLearnerChecked reports whether learner cannot have committed an entry beyond last. A swap that the disk lost may
 // have made it the voter. Its witness proves nothing, because followers acknowledge only to the leader.
-func (r *replica) isLearnerChecked(learner raft.Member, last raft.EntryID) bool {
+func (c *logComparison) isLearnerChecked(learner raft.Member, target candidate) bool {
 	representsLearner := func(answer preVoteAnswer) bool {
-		sender := r.group.GetConfig().FindMember(answer.from)
-		return answer.representsSite && sender != nil && sender.Site == learner.Site && !last.IsBehind(answer.last)
+		sender := target.config.FindMember(answer.from)
+		return answer.representsSite && sender != nil && sender.Site == learner.Site && !target.last.IsBehind(answer.last)
 	}
-	return r.comparison.isAtMost(learner.ID, last) || slices.ContainsFunc(r.comparison.answers, representsLearner)
+	return c.isAtMost(learner.ID, target.last) || slices.ContainsFunc(c.answers, representsLearner)
 }
 
 // queryLearners sends the pre-vote of a comparing replica to the learners, whose grants the group does not count.
@@ -250,14 +338,24 @@ func (r *replica) queryLearners() {
 	if r.comparison == nil || r.isExemptFromComparison(r.group.GetTerm()) {
 		return
 	}
-	last := r.group.GetLastID()
-	for _, member := range r.getMembers() {
-		isAnswerNeeded := member.LogOnly || member.Site != r.partition.options.Self.Site
-		if member.IsLearner() && member.ID != r.group.GetID() && isAnswerNeeded {
-			r.partition.sendShardMessage(r.shard, &raft.Message{
-				Type: raft.MessagePreVote, From: r.group.GetID(), To: member.ID, Term: r.group.GetTerm(),
-				Index: last.Index, LogTerm: last.Term,
-			}, urgencyLazy)
+	for _, member := range r.group.MergeRecentConfigs().Members {
+		if member.IsLearner() {
+			r.queryMember(member)
 		}
 	}
+}
+
+// queryMember asks member for its last entry, unless no rule uses the answer.
+func (r *replica) queryMember(member raft.Member) {
+	if member.ID != r.group.GetID() && (!member.IsLearner() || member.Site != r.partition.options.Self.Site) {
+		r.sendQuery(member.ID, urgencyLazy)
+	}
+}
+
+// sendQuery sends a pre-vote that belongs to no campaign.
+func (r *replica) sendQuery(to base.ReplicaID, u urgency) {
+	last := r.group.GetLastID()
+	r.partition.sendShardMessage(r.shard, &raft.Message{
+		Type: raft.MessagePreVote, From: r.group.GetID(), To: to, Term: r.group.GetTerm(), Index: last.Index, LogTerm: last.Term,
+	}, u)
 }

@@ -152,6 +152,7 @@ func (p *Partition) CollectNeighbors(addNeighbor func(base.NodeID)) {
 		for _, member := range r.getMembers() {
 			visitNode(member.ID.GetNode())
 		}
+		r.visitCandidateMembers(visitNode)
 		for _, id := range r.getLayout() {
 			visitNode(id)
 		}

@@ -15,7 +15,7 @@ type replica struct {
 	partition *Partition
 	// leadership is nil unless the replica leads.
 	leadership *leadership
-	// comparison is set from a restart until the replica has seen a leader commit.
+	// comparison is set from a restart or the creation until the replica has seen a leader commit.
 	comparison *logComparison
 	// damage is nil unless the applied state has unreadable records.
 	damage *repair.Damage
@@ -64,6 +64,7 @@ func (r *replica) SendMessage(message *raft.Message) {
 	if !r.partition.isServing || r.hasConflict || r.holdConfigEntry(message) {
 		return
 	}
+	r.nameMembers(message)
 	u := r.getUrgency(message)
 	if message.Type == raft.MessageRead && u == urgencyLazy {
 		if r.hasOnlyRecentReads() {

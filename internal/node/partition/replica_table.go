@@ -113,6 +113,7 @@ func (p *Partition) routeMessage(shard base.ShardID, message *raft.Message) {
 	case p.findReplicaIncludingRemoved(shard) == nil:
 		r = p.addReplica(shard, message.To, raft.InitialState{})
 		r.SaveHardState(r.group.GetHardState())
+		r.startCreatedComparison(message.Term)
 		r.step(message)
 	}
 }

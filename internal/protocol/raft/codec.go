@@ -252,6 +252,8 @@ const (
 	messageFlagReject byte = 1 << iota
 	messageFlagLogOnly
 	messageFlagRepresentsSite
+	// messageFlagConfig needs version.V3.
+	messageFlagConfig
 )
 
 func encodeMessageFlags(message *Message) (flags byte) {
@@ -263,6 +265,9 @@ func encodeMessageFlags(message *Message) (flags byte) {
 	}
 	if message.RepresentsSite {
 		flags |= messageFlagRepresentsSite
+	}
+	if message.Config != nil {
+		flags |= messageFlagConfig
 	}
 	return flags
 }
@@ -277,13 +282,17 @@ func AppendMessage(buffer []byte, message *Message) []byte {
 	buffer = codec.AppendUvarint(buffer, message.Commit)
 	buffer = codec.AppendUvarint(buffer, message.Retain)
 	buffer = codec.AppendUvarint(buffer, message.Context)
-	return AppendEntries(buffer, message.Entries)
+	buffer = AppendEntries(buffer, message.Entries)
+	if message.Config != nil {
+		buffer = AppendConfig(buffer, message.Config)
+	}
+	return buffer
 }
 
 // ReadMessage decodes what AppendMessage wrote. It reuses message.Entries, and each Data aliases the input.
 func ReadMessage(reader *codec.Reader, message *Message) {
 	messageType := MessageType(reader.ReadBounded(uint64(messageTypeCount - 1)))
-	flags := byte(reader.ReadBounded(uint64(messageFlagReject | messageFlagLogOnly | messageFlagRepresentsSite)))
+	flags := byte(reader.ReadBounded(uint64(messageFlagReject | messageFlagLogOnly | messageFlagRepresentsSite | messageFlagConfig)))
 	*message = Message{
 		Type:      messageType,
 		Reject:    flags&messageFlagReject != 0,
@@ -299,6 +308,9 @@ func ReadMessage(reader *codec.Reader, message *Message) {
 		Entries:   ReadEntries(reader, message.Entries),
 	}
 	message.RepresentsSite = flags&messageFlagRepresentsSite != 0
+	if flags&messageFlagConfig != 0 {
+		message.Config = ReadConfig(reader)
+	}
 	if len(message.Entries) > 0 && message.Entries[0].Index != message.Index+1 {
 		reader.Fail()
 	}

@@ -43,6 +43,7 @@ func FuzzReadMessage(f *testing.F) {
 				{Index: 3, Term: 2, Kind: EntryConfig, Data: AppendConfig(nil, makeBootstrapMeta().Config)},
 				{Index: 4, Term: 2, Kind: EntryMarker, Data: []byte{3}},
 			},
+			Config: []*Config{makeBootstrapMeta().Config, nil}[messageType%2],
 		}))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {

@@ -7,6 +7,21 @@ import "github.com/puvela/twinkv/internal/core/base"
 // SkipToTerm makes the replica a follower of term, unless its own term is as high.
 func (g *Group) SkipToTerm(term base.Term) { g.observeTerm(term) }
 
+// MergeRecentConfigs returns the latest configuration. If that is an uncommitted removal, the result still has the
+// removed member as a learner, because a leader that lacks the removal may have promoted it.
+func (g *Group) MergeRecentConfigs() *Config {
+	if !g.HasPendingConfig() {
+		return g.GetConfig()
+	}
+	merged := g.GetConfig().Clone()
+	for _, member := range g.configs[len(g.configs)-2].config.Members {
+		if merged.FindMember(member.ID) == nil && len(merged.Members) < MaxMemberCount {
+			merged.Members = append(merged.Members, Member{ID: member.ID, Site: member.Site, LogOnly: member.LogOnly})
+		}
+	}
+	return merged
+}
+
 // HasQuorumAmong reports whether the members that satisfy isIncluded are a quorum of the latest configuration.
 func (g *Group) HasQuorumAmong(isIncluded func(base.ReplicaID) bool) bool {
 	return g.hasQuorum(isIncluded)

@@ -145,6 +145,8 @@ type Message struct {
 	Retain         base.LogIndex
 	Context        uint64
 	Entries        []Entry
+	// Config is nil unless the Host has set it to the sender's result of MergeRecentConfigs.
+	Config *Config
 }
 
 // Role is a replica's part in its current term. A learner is a follower.
