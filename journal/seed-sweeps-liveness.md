@@ -12,8 +12,7 @@ Each change was first applied to that commit, so that the seed kept its schedule
 | 6049662 | In async, both secondary disks were retired, and the primary site was lost before the refill. The refusal was right, but said that no node had answered | The error names the nodes with empty directories | `TestFenceNamesNodesWithEmptyDirectories` |
 | 7071437 | A disk hung during its first admission, and was retired. The process still reported no store serial, so it was admitted again with serial 2. It completed the first admission, and was then neither up nor told to rebuild | An admission does not cover a process that reports a lower store serial, so that process discards its disk | `TestRetirementDuringFirstAdmission` |
 
-One case remains. A node that has heard neither the survey nor the removal can become the leader, and swap the removed learner in. That needs two nodes of a shard
-that hear no controller, a change of leader, and a failed voter. The majority ends only if another voter is lost before the next swap.
+A node that had heard neither the survey nor the removal could still become the leader, and swap the removed learner in. [Heartbeats now tell it](seed-sweeps-safety.md#found-by-reading-and-then-reproduced).
 
 ## Faults of the checks
 

@@ -14,11 +14,22 @@ The scripts of the product's faults are in `test/sim/both_sites_loss_test.go`, a
 | 7065482 (I14) | Product | A missing node moved the point below the floor, where the history had expired. The refusal was necessary, but it named the history and not the node | The refusal says that a node is missing |
 | 7061676 | Check | Two flipped bits in one table kept the engine of a stopped node from opening. The export correctly named that store | The check expects one error for each such engine, and still requires every lost write. The export does not use the log of such a store |
 | 7072413 (I15, on 8396d97) | Product | The cause of seed 6043842: both secondary disks were rolled back. The replay was incidental | None. With only that refusal applied to 8396d97, the seed passes |
-| 7068758 (I12, on 8396d97) | Product | A removed primary node had not received its removal, won an election, and appended in sync after an async response. The barrier ignored removed nodes | No barrier completes until the controller leader has seen every shard settled without the node (`TestBarrierWithRemovedLeader`). Layouts alone would not do: they no longer named it. A deposed leader can still append after that, with an obsolete term |
+| 7068758 (I12, on 8396d97) | Product | A removed primary node had not received its removal, won an election, and appended in sync after an async response. The barrier ignored removed nodes | No barrier completes until the controller leader has seen every shard settled without the node (`TestBarrierWithRemovedLeader`). Layouts alone would not do: they no longer named it. For a deposed leader, see below |
 | 7069769 (I14, on 8396d97) | Check | The link returned 54 ms after the loss of the primary site and before the fence. A delayed write arrived 23 ms after the lease had expired, which justifies the refusal | The test allows a justified refusal if the link returned before the fence, not only before the loss |
 | 8108603 (I13, on 0247aa7) | Product | A leader was paused for 7 s between its admission and its first load report. A pause was measured between two loads, so it resumed and confirmed replicas behind a cut link | A pause is measured between any two reports. See `TestStatusAfterPauseBeforeFirstLoad` |
 | 8089481 (I13, on 0247aa7) | Check | The secondary voter acknowledged two entries and was wiped before they committed. The check recorded only the committed entries of a lost disk, and took those two as never sent | It also records the uncommitted entries, and counts those that commit with the same index and term. See `TestStatusOfDiskLostBeforeCommit` |
 | 8098301 (I9, on 0247aa7) | Product | A leader that reached only its log-only learner promoted it, committed with it, and was rolled back to before the promotion. The partner had the new configuration from that voter, and so no witness. The restarted replica ignored its absent "learner" and elected the partner | The candidate names its voters; see [forgotten voters](forgotten-voters.md). Awaiting only log-only learners had fixed the seed, but not its class |
+
+## Found by reading, and then reproduced
+
+| Fault | Change | Script |
+|---|---|---|
+| A leader that had heard no controller promoted a removed learner | Heartbeats list the surveyed stores, and the gone ones if the receiver's topology is older. A survey counts only voters that list its stores. They repeat nothing from each other, so an abandoned survey needs no expiry | `TestUninformedLeaderDoesNotPromoteRemovedLearner`, `TestRemovalNeedsInformedMajority` |
+| A paused leader was deposed and removed, and appended after the barrier (I12). The failure detector discounts pauses, so it still saw its voters | Peers ignore a removed node like a retired store. An append needs a majority's echoes of the last 2.8 s, without that discount, and the barrier waits longer | `TestRemovedLeaderAppendsNothingAfterBarrier`, `TestRemovedLeaderLosesItsVoters` |
+| A member that was stored in the wrong site let one site commit in sync (I2) | Each replica takes the sites from the topology before it processes a message, and the leader then stores them | `TestMemberInWrongSiteIsCorrected` |
+
+A configuration change alone would correct a site too late, since it needs a commit under the wrong rule first. If all voters turn out to be in one site, the shard
+is blocked until the next async state moves a vote. Suspending a removed learner in the log would not do either: a leader with an old layout adds it again.
 
 ## Rejected, without building them
 
@@ -27,5 +38,7 @@ The scripts of the product's faults are in `test/sim/both_sites_loss_test.go`, a
 
 ## What remains
 
+- Two former voters of one shard that both hear no controller still echo each other, so the removed one can append. Its term is obsolete on a majority, and on the
+  secondary voter, without which a consistent promotion refuses.
 - A continued shard also names a member that returned with a log that is no better. The record has only the chosen log.
 - After seed 6043596 the report withdraws its consistency, although the undo was executed. Both errors claim less safety than exists.

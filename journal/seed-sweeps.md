@@ -210,5 +210,5 @@ A full sweep is 20,000 new seeds of each of the ten random tests, and takes abou
 
 | Seeds on 0247aa7 | Fault of | Cause | Change |
 |---|---|---|---|
-| 8090482 | Product | During a switchover, the host of a third voter came from the new primary site, and was recorded in the site of the shard's old layout. The choice of hosts is unchanged since 1cd1ebb. It showed only as a nil pointer in the status, and a nil check alone made the seed pass | Hosts come from the layout's site. The simulation checks the site of every member. A member that is already recorded wrongly is not corrected until it leaves |
+| 8090482 | Product | During a switchover, the host of a third voter came from the new primary site, and was recorded in the site of the shard's old layout. The choice of hosts is unchanged since 1cd1ebb. It showed only as a nil pointer in the status, and a nil check alone made the seed pass | Hosts come from the layout's site. The simulation checks the site of every member. A member that is already recorded wrongly is [corrected](seed-sweeps-safety.md#found-by-reading-and-then-reproduced) |
 | 8099704, 8108720 | Harness | Two flipped bits hit both copies of one table's index, in a scenario that must destroy no disk | It flips one bit in a file. That also replaces the change for seed 7061676 |

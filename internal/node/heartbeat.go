@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
@@ -35,8 +36,9 @@ type heartbeatState struct {
 type heartbeat struct {
 	liveness.Heartbeat
 	storage diskhealth.Report
-	// topologyVersion is zero, and not encoded, before version.V3.
+	// topologyVersion and retiringStores are zero, and not encoded, before version.V3.
 	topologyVersion uint64
+	retiringStores  []base.StoreID
 }
 
 func (h *heartbeat) encode() []byte {
@@ -47,6 +49,9 @@ func (h *heartbeat) encode() []byte {
 	}
 	if h.topologyVersion != 0 {
 		buffer = codec.AppendUvarint(buffer, h.topologyVersion)
+		for _, store := range h.retiringStores {
+			buffer = codec.AppendUvarint(buffer, store)
+		}
 	}
 	return buffer
 }
@@ -60,6 +65,9 @@ func decodeHeartbeat(payload []byte) (heartbeat, error) {
 	}
 	if reader.GetRemaining() > 0 {
 		h.topologyVersion = reader.ReadUvarint()
+	}
+	for h.topologyVersion != 0 && reader.GetRemaining() > 0 && reader.GetError() == nil {
+		h.retiringStores = append(h.retiringStores, base.StoreID(reader.ReadBounded(math.MaxUint32)))
 	}
 	return h, reader.Finish()
 }
@@ -119,7 +127,7 @@ func (n *Node) sendHeartbeat(to *peer) {
 		SyncLatency: max(n.log.GetSyncLatency(), n.log.GetWriteDuration(n.now)),
 	}}
 	if n.topology != nil && n.topology.ClusterVersion >= version.V3 {
-		h.topologyVersion = n.topology.Version
+		h.topologyVersion, h.retiringStores = n.topology.Version, n.partition.ListRetiringStores(to.topologyVersion)
 	}
 	n.peers.detector.PrepareHeartbeat(n.now, &to.Peer, &h.Heartbeat)
 	header := n.makeHeader(wire.KindHeartbeat)
@@ -151,7 +159,7 @@ func (n *Node) receiveHeartbeat(header *wire.Header, payload []byte) error {
 		if h.IsHealthy {
 			n.startAttaching(p)
 		}
-		p.storage, p.topologyVersion = h.storage, h.topologyVersion
+		p.storage, p.topologyVersion, p.retiringStores = h.storage, h.topologyVersion, h.retiringStores
 		n.peers.updateHealth(n.now, p)
 	}
 	if result.NeedsReply {

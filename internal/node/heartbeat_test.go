@@ -18,7 +18,7 @@ func FuzzDecodeHeartbeat(f *testing.F) {
 		storage:   diskhealth.Report{SpaceLevel: space.LevelLow, DamagedShards: []base.ShardID{4, 5}},
 	}
 	f.Add(seed.encode())
-	seed.topologyVersion = 7
+	seed.topologyVersion, seed.retiringStores = 7, []base.StoreID{base.MakeStoreID(3, 1)}
 	f.Add(seed.encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		expected, err := decodeHeartbeat(data)

@@ -25,9 +25,10 @@ type peer struct {
 	// savedWitness is the last Witness that was added to a log batch.
 	savedWitness base.Witness
 	attachment   attachment
-	// storage and topologyVersion are from the peer's latest heartbeat with an echo.
+	// storage, topologyVersion and retiringStores are from the peer's latest heartbeat with an echo.
 	storage         diskhealth.Report
 	topologyVersion uint64
+	retiringStores  []base.StoreID
 }
 
 // peerTable holds the other storage nodes that this one has dealt with, and keeps the partition's copy current.
@@ -81,10 +82,12 @@ func (t *peerTable) publishPeer(p *peer) {
 		WasDetachedAtStart: p.attachment.wasDetachedAtStart,
 		EvidenceStore:      p.attachment.evidenceStore,
 		EchoedAt:           p.GetEchoedInstant(),
+		UnshiftedEchoedAt:  p.GetUnshiftedEchoedInstant(),
 		EarliestSuspicion:  p.GetEarliestSuspicion(),
 		SteadyPeers:        p.GetSteadyPeers(),
 		Storage:            p.storage,
 		TopologyVersion:    p.topologyVersion,
+		RetiringStores:     p.retiringStores,
 	})
 }
 
@@ -102,6 +105,9 @@ func (t *peerTable) applyTopology(p *peer) {
 	}
 	if node := t.topology.FindNode(p.ID); node != nil {
 		p.Site, p.CurrentStore = node.Site, node.GetStore()
+		if node.State == topology.NodeRemoved { // Like a retired store, it gets no echo, and so can lead no longer.
+			p.CurrentStore = base.MakeStoreID(node.ID, node.StoreSerial+1)
+		}
 	}
 }
 

@@ -93,12 +93,17 @@ func TestBarrierWithRemovedLeader(t *testing.T) {
 	runScenario(t, Options{Seed: *firstSeed, ShardCount: 6}, func(c *Cluster) {
 		s := newPointCluster(t, c, exposeByWrite)
 		c.Network.Block(c.GetControllers(), []*Process{s.leaderB})
-		c.RunFor(timing.ReportTimeout + 200*time.Millisecond)
-		c.HasChangedNodes = true
-		c.RunAdmin(&twinkvv1.RemoveNodeRequest{Name: s.leaderB.Spec.Name, ConfirmDataLoss: ClusterName})
 		c.Network.CutLink()
+		c.RunFor(2500 * time.Millisecond) // The last echoes of leaderB must still be recent at the switch.
+		c.Network.Block([]*Process{s.leaderB}, c.Processes)
+		s.leaderB.Pause()
+		c.HasChangedNodes = true
+		_, err := s.leaderA.CallAdmin(&twinkvv1.RemoveNodeRequest{Name: s.leaderB.Spec.Name, ConfirmDataLoss: ClusterName})
+		require.NoError(t, err)
 		s.waitForState(2)
-		s.writeBoth()
+		s.exposeA()
+		s.leaderB.Resume()
+		s.sendB()
 		c.RunFor(timing.BarrierReportTimeout)
 		require.Zero(t, c.getPointRecord(c.generation).completeBarrierID)
 	})

@@ -31,7 +31,7 @@ func TestRemovedLearnerTakesNoVote(t *testing.T) {
 	}
 }
 
-// B still answers A after its removal, but A and B are no majority that outlasts the removal of S.
+// B still runs after its removal, but A and B are no majority that outlasts the removal of S.
 func TestRemovedVoterDoesNotJustifyNextRemoval(t *testing.T) {
 	runThirdVoterTest(t, Options{}, func(c *Cluster, layout shardLayout) {
 		b, s := layout[1], layout[2]
@@ -40,10 +40,11 @@ func TestRemovedVoterDoesNotJustifyNextRemoval(t *testing.T) {
 		c.waitForState(2)
 		defer c.RunAdmin(&twinkvv1.SetMaintenanceRequest{})
 		defer c.blockSpareNodes(layout)()
-		defer c.Network.Block([]*Process{b, s}, c.GetControllers())()
+		defer c.Network.Block([]*Process{b}, c.GetControllers())()
 		c.RunFor(2 * time.Second)
 		require.NoError(t, c.TryAdmin(&twinkvv1.RemoveNodeRequest{Name: b.Spec.Name}))
-		c.RunFor(time.Second)
+		defer c.Network.Block([]*Process{s}, c.GetControllers())()
+		c.RunFor(2 * time.Second)
 		require.ErrorContains(t, c.TryAdmin(&twinkvv1.RemoveNodeRequest{Name: s.Spec.Name}), "no majority without")
 	})
 }
@@ -52,4 +53,41 @@ func TestRemovedVoterDoesNotJustifyNextRemoval(t *testing.T) {
 func (c *Cluster) blockSpareNodes(layout shardLayout) (heal func()) {
 	spareNodes := slices.DeleteFunc(slices.Clone(c.GetNodes()), func(p *Process) bool { return slices.Contains(layout[:], p) })
 	return c.Network.Block(layout[:], spareNodes)
+}
+
+// B hears no controller, and succeeds A after the removal of L. Only its peers' heartbeats can tell it of that.
+func TestUninformedLeaderDoesNotPromoteRemovedLearner(t *testing.T) {
+	runThirdVoterTest(t, Options{}, func(c *Cluster, layout shardLayout) {
+		a, b, s, l := layout[0], layout[1], layout[2], layout[3]
+		c.HasChangedNodes = true
+		defer c.blockSpareNodes(layout)()
+		defer c.Network.Block([]*Process{l}, c.GetControllers())()
+		c.RunFor(2 * time.Second)
+		defer c.Network.Block([]*Process{b}, c.GetControllers())()
+		c.RunAdmin(&twinkvv1.RemoveNodeRequest{Name: l.Spec.Name, ConfirmDataLoss: ClusterName})
+		a.Kill()
+		c.PollUntil("B to lead", 2*time.Second, func() bool { return b.GetGroup(0).HasCommittedInTerm() })
+		a.Start()
+		c.RunFor(time.Second)
+		s.Kill()
+		defer s.Start()
+		require.False(t, c.RunUntil(2*time.Second, func() bool { return isVoterIn(b.GetGroup(0), l) }))
+		require.Same(t, b, c.FindLeader(0))
+	})
+}
+
+// B and S are a majority that could elect a leader, and neither could tell it of the removal.
+func TestRemovalNeedsInformedMajority(t *testing.T) {
+	runThirdVoterTest(t, Options{}, func(c *Cluster, layout shardLayout) {
+		c.HasChangedNodes = true
+		removal := &twinkvv1.RemoveNodeRequest{Name: layout[3].Spec.Name}
+		defer c.blockSpareNodes(layout)()
+		defer c.Network.Block(layout[2:], c.GetControllers())()
+		heal := c.Network.Block(layout[1:2], c.GetControllers())
+		c.RunFor(2 * time.Second)
+		require.ErrorContains(t, c.TryAdmin(removal), "no majority without")
+		heal()
+		c.RunFor(2 * time.Second)
+		require.NoError(t, c.TryAdmin(removal))
+	})
 }

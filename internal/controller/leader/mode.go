@@ -5,6 +5,7 @@ import (
 	"github.com/puvela/twinkv/internal/controller/metadata"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/invariants"
+	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/protocol/mode"
 )
@@ -61,21 +62,30 @@ func (l *Leader) makeModeInput() *mode.Input {
 	return input
 }
 
-// checkNodeReplaced reports whether the removed node id has left every shard's configuration, and remembers a positive
-// result. Until then it can lead a shard and append writes, because it may not have received the news of its removal.
+// checkNodeReplaced reports whether the removed node id can append no write. It may have heard neither of its removal,
+// nor of the leaders that have deposed it. But it needs recent echoes, which no node with the current topology sends it.
 func (l *Leader) checkNodeReplaced(id base.NodeID) bool {
-	removed, current := l.getSession(id), l.state.Topology
-	if removed.isReplaced {
-		return true
+	removed := l.getSession(id)
+	if removed.replacedAt == 0 && l.areShardsIndependentOf(id) {
+		removed.replacedAt = l.now
 	}
-	servingCount := 0
-	for _, s := range l.iterateStorageNodes {
-		if l.isUp(s) && s.report.TopologyVersion == current.Version && s.report.Load.GetUnsettledCount() == 0 {
+	return removed.replacedAt != 0 && l.now.Sub(removed.replacedAt) >= timing.RemovedLeaderTimeout
+}
+
+// areShardsIndependentOf reports whether every shard has committed a configuration without the removed node id, and all
+// its members know of the removal.
+func (l *Leader) areShardsIndependentOf(id base.NodeID) bool {
+	current, servingCount := l.state.Topology, 0
+	for node, s := range l.iterateStorageNodes {
+		isInformed := s.report.GetTopologyVersion() == current.Version
+		if !isInformed && l.isAssigned(node.ID) {
+			return false
+		}
+		if isInformed && l.isUp(s) && s.report.Load.GetUnsettledCount() == 0 {
 			servingCount += int(s.report.Load.GetServingCount())
 		}
 	}
-	removed.isReplaced = servingCount == len(current.Layouts) && !l.isAssigned(id)
-	return removed.isReplaced
+	return servingCount == len(current.Layouts) && !l.isAssigned(id)
 }
 
 // addModeProgress adds the consent to sync and the barrier to directive.

@@ -22,8 +22,8 @@ type session struct {
 	contact liveness.Contact
 	// isAdmitted is set if the report comes from the last admitted process, on the current disk.
 	isAdmitted bool
-	// isReplaced is the last result of checkNodeReplaced.
-	isReplaced bool
+	// replacedAt is when areShardsIndependentOf first held for a removed node, or zero.
+	replacedAt env.Instant
 	// witness is the highest sequence that an admitted process has reported. It may not be committed yet.
 	witness *controlpb.Witness
 	// upAt is the last time that the node was up, or that its absence did not count towards a repair.

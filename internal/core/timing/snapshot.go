@@ -22,6 +22,11 @@ const (
 	BarrierTimeout = ReportInterval
 	// BarrierReportTimeout is how long the controller leader waits for the nodes to report that they held them.
 	BarrierReportTimeout = BarrierTimeout + ReportTimeout
+	// AppendEchoTimeout is the age of a majority's echoes at which a leader appends no more commands. Unlike the timeouts
+	// of the failure detector, it includes the time in which the process was paused.
+	AppendEchoTimeout = 2 * MaxDetectionTime
+	// RemovedLeaderTimeout is AppendEchoTimeout on the clock of a controller.
+	RemovedLeaderTimeout = AppendEchoTimeout * 5 / 4
 	// MaxFloorLag is the age of an entry outside the floor at which requests that require both sites are refused. It
 	// covers a round, its closure, and the detection of a dead secondary node.
 	MaxFloorLag = 3 * SnapshotInterval

@@ -73,3 +73,13 @@ func (p *Partition) expireHeldResponses() {
 		}
 	}
 }
+
+// hasRecentEchoes reports whether a majority has answered this node within timing.AppendEchoTimeout. The barrier omits a
+// removed node once the others have ignored it for that long, so it must then append no command.
+func (r *replica) hasRecentEchoes() bool {
+	p := r.partition
+	return r.group.HasQuorumAmong(func(id base.ReplicaID) bool {
+		remote := p.findPeer(id.GetNode())
+		return id == r.group.GetID() || remote != nil && p.now.Sub(remote.UnshiftedEchoedAt) < timing.AppendEchoTimeout
+	})
+}

@@ -98,21 +98,19 @@ func (p *Partition) AnswerSurvey(startedAt env.Instant, report *controlpb.DiskRe
 		}
 		return p.isReachable(id.GetStore()) && p.findPeer(id.GetNode()).EchoedAt >= startedAt && !p.mayBeRetired(id.GetStore())
 	}
+	isInformed := func(id base.ReplicaID) bool {
+		return id.GetStore() == p.identity.Store || isRemaining(id) && p.announcesSurvey(p.findPeer(id.GetNode()))
+	}
 	for r := range p.iterateReplicas {
 		switch {
 		case r.leadership != nil && r.needsSurveyedSite(isRemaining):
 			r.exposeBlockedCommit()
-		case r.leadership != nil && !r.group.IsLogOnly() && r.group.HasQuorumAmong(isRemaining):
+		case r.leadership != nil && !r.group.IsLogOnly() && r.group.HasQuorumAmong(isInformed):
 			report.IndependentShards = append(report.IndependentShards, uint32(r.shard))
 		case r.leadership != nil, !r.hasReachableLeader() && r.isAssigned():
 			report.NeededNodes = r.appendSurveyedVoters(report.NeededNodes)
 		}
 	}
-}
-
-// mayBeRetired reports whether store is gone or surveyed. A process that hears no controller still answers with it.
-func (p *Partition) mayBeRetired(store base.StoreID) bool {
-	return p.isStoreGone(store) || slices.Contains(p.disk.SurveyedNodes, store.GetNode())
 }
 
 // needsSurveyedSite reports whether a shard with a surveyed member keeps a majority, but not the voter in each site

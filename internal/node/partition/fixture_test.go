@@ -75,7 +75,7 @@ func newMemberOf(t testing.TB, cluster *topology.Topology, self topology.Node) *
 	for _, node := range cluster.Nodes {
 		if node.ID != self.ID {
 			health := membership.Reachable | membership.Steady | membership.Stable
-			m.SetPeer(node.ID, PeerState{Store: node.GetStore(), Health: health, ExchangesMessages: true})
+			m.SetPeer(node.ID, PeerState{Store: node.GetStore(), Health: health, ExchangesMessages: true, UnshiftedEchoedAt: env.Never})
 		}
 	}
 	m.SetServing(true)

@@ -71,13 +71,17 @@ func (r *replica) reconcileMembership() bool {
 	view := r.buildView()
 	r.offerHost(view)
 	step := membership.PlanStep(view)
-	isSettled := membership.IsSettled(view)
+	if step.IsEmpty() && r.group.HasUnsavedSiteCorrection() {
+		step.Config = r.group.GetConfig()
+	}
+	// Until its removal commits, a former voter can still be elected.
+	isSettled := membership.IsSettled(view) && !r.group.HasPendingConfig()
 	r.setStatus(statusUnsettled, !isSettled)
 	r.setStatus(statusThirdVoter, membership.HasThirdVoter(view))
 	if step.IsEmpty() {
 		// The choice of a host for a third voter has inputs that planVersion does not cover.
 		mayNeedHost := l.needsHost || view.HasBareMajority && !l.status.has(statusThirdVoter)
-		if (isSettled || !mayNeedHost) && areReachableMembersCurrent(view) {
+		if (isSettled || !mayNeedHost) && !r.group.HasPendingConfig() && areReachableMembersCurrent(view) {
 			l.settledConfig, l.settledVersion = r.group.GetConfig(), p.planVersion
 		}
 		return false // The step that is possible next follows a message or a change of planVersion.
@@ -88,6 +92,20 @@ func (r *replica) reconcileMembership() bool {
 		l.deferredVersion = p.planVersion
 	}
 	return true
+}
+
+// correctSites must precede the use of a configuration from the log. At cluster version 2, a switchover could record a
+// third voter in the wrong site, with which one site would satisfy the two-site rule.
+func (r *replica) correctSites() {
+	if current := r.partition.topology; current != nil && r.group.GetConfig() != r.siteCheckedConfig {
+		r.group.CorrectSites(func(member raft.Member) base.SiteID {
+			if node := current.FindNode(member.ID.GetNode()); node != nil {
+				return node.Site
+			}
+			return member.Site
+		})
+		r.siteCheckedConfig = r.group.GetConfig()
+	}
 }
 
 // reserveStep reports whether step may run in this tick. It consumes the pacing budget that step needs.
@@ -172,7 +190,7 @@ func (r *replica) buildView() *membership.View {
 			IsUncommitted:    !r.group.GetCommittedConfig().IsPromotable(member.ID),
 			HasOlderTopology: p.hasOlderTopology(p.findPeer(member.ID.GetNode())),
 			IsDraining:       p.isDraining(member.ID.GetNode()),
-			MayBeRetired:     p.mayBeRetired(member.ID.GetStore()),
+			MayBeRetired:     r.mayBeRetired(member.ID.GetStore()),
 		})
 	}
 	for slot, id := range r.getLayout() {

@@ -24,6 +24,8 @@ type PeerState struct {
 	EvidenceStore base.StoreID
 	// EchoedAt is when this process sent the latest heartbeat that the peer has echoed, or zero.
 	EchoedAt env.Instant
+	// UnshiftedEchoedAt is EchoedAt without the discount for the pauses of this process.
+	UnshiftedEchoedAt env.Instant
 	// EarliestSuspicion is the instant after which other nodes may suspect the peer.
 	EarliestSuspicion env.Instant
 	// SteadyPeers are the nodes of its opposite site that the peer is in contact with.
@@ -31,6 +33,8 @@ type PeerState struct {
 	Storage     diskhealth.Report
 	// TopologyVersion is zero unless the peer's heartbeats carry it.
 	TopologyVersion uint64
+	// RetiringStores is the peer's result of ListRetiringStores.
+	RetiringStores []base.StoreID
 }
 
 // peer is the partition's copy of a PeerState, with the traffic of its own shards.
@@ -62,7 +66,7 @@ func (p *Partition) SetPeer(id base.NodeID, state PeerState) {
 	hasContactChanged := remote.contact.updateState(p.now, &state)
 	if hasContactChanged || state.Health != previous.Health || !slices.Equal(state.SteadyPeers, previous.SteadyPeers) ||
 		!slices.Equal(state.Storage.DamagedShards, previous.Storage.DamagedShards) ||
-		hadOlderTopology != p.hasOlderTopology(remote) {
+		!slices.Equal(state.RetiringStores, previous.RetiringStores) || hadOlderTopology != p.hasOlderTopology(remote) {
 		p.invalidatePlans()
 	}
 	if state.Health.Has(membership.Reachable) && !previous.Health.Has(membership.Reachable) {

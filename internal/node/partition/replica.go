@@ -25,6 +25,8 @@ type replica struct {
 	logOnly *logOnlyState
 	// config is the latest configuration when the replica was last flushed.
 	config *raft.Config
+	// siteCheckedConfig is the last result of correctSites.
+	siteCheckedConfig *raft.Config
 	// timerAt is when a replica that does not lead next campaigns, and inquiryAt when it asks about its removal.
 	inquiryAt env.Instant
 	timerAt   env.Instant
@@ -184,6 +186,7 @@ func (r *replica) canStepDuringInstall(message *raft.Message) bool {
 
 // step delivers a Raft message.
 func (r *replica) step(message *raft.Message) {
+	r.correctSites()
 	if r.isInstalling && !r.canStepDuringInstall(message) || !r.partition.isServing || !r.checkMessage(message) {
 		return
 	}

@@ -122,7 +122,7 @@ func (r *replica) checkAppend() command.Code {
 	switch {
 	case r.lacksLeaseToAppend():
 		return command.CodeNotLeader
-	case r.group.GetConfig().NeedsPartner():
+	case r.group.GetConfig().NeedsPartner(), !r.hasRecentEchoes():
 		return command.CodeNoMajority
 	default:
 		return command.CodeOK

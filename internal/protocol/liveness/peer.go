@@ -30,6 +30,8 @@ type Peer struct {
 	// confirmation is the latest heartbeat with an echo. echoedAt is when this node sent the echoed heartbeat.
 	confirmation Contact
 	echoedAt     env.Instant
+	// unshiftedEchoedAt is echoedAt without the effect of DiscountPause.
+	unshiftedEchoedAt env.Instant
 	// sentAt is when this node last sent the peer a heartbeat.
 	sentAt env.Instant
 
@@ -76,6 +78,9 @@ func (p *Peer) GetSteadyPeers() []base.NodeID { return p.steadyPeers }
 
 // GetEchoedInstant returns when this process sent the latest heartbeat that the peer has echoed, or zero.
 func (p *Peer) GetEchoedInstant() env.Instant { return p.echoedAt }
+
+// GetUnshiftedEchoedInstant is GetEchoedInstant without the discount for the pauses of this process.
+func (p *Peer) GetUnshiftedEchoedInstant() env.Instant { return p.unshiftedEchoedAt }
 
 // GetEarliestSuspicion returns the instant after which other nodes, whose ticks have another phase, may suspect
 // the peer if it stays silent.

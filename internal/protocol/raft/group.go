@@ -12,6 +12,8 @@ import (
 type configRecord struct {
 	index  base.LogIndex
 	config *Config
+	// hasCorrectedSite is set if CorrectSites has made config differ from the entry.
+	hasCorrectedSite bool
 }
 
 // Group is one replica of one Raft group. It is not safe for concurrent use. A new Group may be copied, to embed it.

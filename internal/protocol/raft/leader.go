@@ -31,18 +31,18 @@ func (g *Group) becomeLeader() {
 	last := g.log.getLastIndex()
 	g.role, g.leader, g.preVotes, g.votes = RoleLeader, g.id, nil, nil
 	g.leadership = &leadership{firstIndex: last + 1, savedIndex: last, confirmedReadContext: g.readContext}
-	for _, record := range g.configs {
-		if member := record.config.FindMember(g.id); member != nil {
-			g.leadership.site = member.Site
-		}
-	}
 	g.rebuildPeers()
 	g.appendEntry(EntryNoop, 0, nil)
 	g.Flush()
 }
 
-// rebuildPeers makes peers parallel to the latest configuration.
+// rebuildPeers makes peers parallel to the latest configuration, and sets the leader's site.
 func (g *Group) rebuildPeers() {
+	for _, record := range g.configs {
+		if member := record.config.FindMember(g.id); member != nil {
+			g.leadership.site = member.Site
+		}
+	}
 	members := g.GetConfig().Members
 	peers := make([]peer, len(members))
 	for i, member := range members {

@@ -1,0 +1,59 @@
+package partition
+
+import (
+	"slices"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/version"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+)
+
+// A removed or retired store answers until it hears a controller, and must take no vote meanwhile. The leader may hear
+// no controller either. So heartbeats list such stores, and a survey counts only the voters that list the surveyed
+// ones. Every later majority then has a voter that tells its leader.
+
+// mayBeRetired reports whether the controllers have told this node that store is gone or surveyed.
+func (p *Partition) mayBeRetired(store base.StoreID) bool {
+	return p.isStoreGone(store) || slices.Contains(p.disk.SurveyedNodes, store.GetNode())
+}
+
+// ListRetiringStores returns each node's last store that may be retired. It omits what a topology of peerVersion shows.
+func (p *Partition) ListRetiringStores(peerVersion uint64) (stores []base.StoreID) {
+	isPeerBehind := peerVersion < p.topology.Version
+	if !isPeerBehind && len(p.disk.SurveyedNodes) == 0 {
+		return nil
+	}
+	for i := range p.topology.Nodes {
+		switch node := &p.topology.Nodes[i]; {
+		case node.Role != topology.RoleStorage:
+		case slices.Contains(p.disk.SurveyedNodes, node.ID), isPeerBehind && node.State == topology.NodeRemoved:
+			stores = append(stores, node.GetStore())
+		case isPeerBehind && node.StoreSerial > 1:
+			stores = append(stores, base.MakeStoreID(node.ID, node.StoreSerial-1))
+		}
+	}
+	return stores
+}
+
+func (s *PeerState) announcesRetirement(store base.StoreID) bool {
+	return slices.ContainsFunc(s.RetiringStores, func(last base.StoreID) bool {
+		return last.GetNode() == store.GetNode() && last.GetStoreSerial() >= store.GetStoreSerial()
+	})
+}
+
+// mayBeRetired reports whether this node or a reachable member knows that store is gone or surveyed.
+func (r *replica) mayBeRetired(store base.StoreID) bool {
+	return r.partition.mayBeRetired(store) || slices.ContainsFunc(r.getMembers(), func(member raft.Member) bool {
+		remote := r.partition.findPeer(member.ID.GetNode())
+		return remote != nil && remote.announcesRetirement(store) && r.IsReachable(member.ID)
+	})
+}
+
+// announcesSurvey reports whether the heartbeats of remote list all surveyed nodes, or cannot list any.
+func (p *Partition) announcesSurvey(remote *peer) bool {
+	return p.topology.ClusterVersion < version.V3 || !slices.ContainsFunc(p.disk.SurveyedNodes, func(id base.NodeID) bool {
+		node := p.topology.FindNode(id)
+		return node == nil || !remote.announcesRetirement(node.GetStore())
+	})
+}
