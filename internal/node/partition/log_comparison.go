@@ -32,7 +32,7 @@ type logComparison struct {
 	// startTerm is the term on the disk. mayHaveLed is set if the replica voted for itself in it.
 	startTerm  base.Term
 	mayHaveLed bool
-	// isCreated is set if a leader's message created the replica. A rollback may have erased an earlier one with the
+	// isCreated is set if the replica starts empty. A rollback may have erased an earlier one with the
 	// same ID, which no verification of the remaining replicas rules out.
 	isCreated bool
 	// hasSkippedTerms is set once the replica's term is above any that it can have forgotten.
@@ -60,17 +60,13 @@ type preVoteAnswer struct {
 	representsSite bool
 }
 
-// startComparison is called for each replica that the disk holds at the start.
+// startComparison is called for each replica that the disk holds at the start, or that a leader's message creates.
 func (r *replica) startComparison() {
 	state := r.group.GetHardState()
-	r.comparison = &logComparison{startTerm: state.Term, mayHaveLed: state.Vote == r.group.GetID()}
+	r.comparison = &logComparison{
+		startTerm: state.Term, mayHaveLed: state.Vote == r.group.GetID(), isCreated: r.group.GetLastID().Index == 0,
+	}
 	r.partition.restarted = append(r.partition.restarted, r)
-}
-
-// startCreatedComparison is called for a replica that the leader of term has created.
-func (r *replica) startCreatedComparison(term base.Term) {
-	r.startComparison()
-	r.comparison.startTerm, r.comparison.isCreated = term, true
 }
 
 // finishComparison ends the comparison once the replica has committed an entry of the current leader. It then

@@ -111,9 +111,9 @@ func (p *Partition) routeMessage(shard base.ShardID, message *raft.Message) {
 		// A group adds a store again only after it has removed the store's earlier replica.
 		p.removeReplica(r)
 	case p.findReplicaIncludingRemoved(shard) == nil:
-		r = p.addReplica(shard, message.To, raft.InitialState{})
+		r = p.addReplica(shard, message.To, raft.InitialState{HardState: raft.HardState{Term: message.Term}})
 		r.SaveHardState(r.group.GetHardState())
-		r.startCreatedComparison(message.Term)
+		r.startComparison()
 		r.step(message)
 	}
 }
