@@ -11,7 +11,7 @@ import (
 
 func TestHeapHeadroomFollowsLiveSize(t *testing.T) {
 	t.Setenv("GOGC", "")
-	startCollectorTuning()
+	startCollectorTuning(0)
 	for _, size := range []int{8 << 20, 1 << 30, 64 << 20} {
 		live := make([]byte, size)
 		require.Eventually(t, func() bool {
@@ -23,5 +23,12 @@ func TestHeapHeadroomFollowsLiveSize(t *testing.T) {
 			return ratio > 0.8 && ratio < 1.3
 		}, time.Minute, time.Millisecond, "size=%d", size)
 		runtime.KeepAlive(live)
+	}
+}
+
+func TestUnusedCacheBecomesHeapHeadroom(t *testing.T) {
+	const cacheSize = 1 << 30
+	for liveMebibytes, expectedMebibytes := range map[int64]int64{16: 160, 400: 928, 800: 608, 1024: 384, 2048: 640} {
+		require.Equal(t, expectedMebibytes<<20, computeHeapHeadroom(liveMebibytes<<20, cacheSize), "liveMebibytes=%d", liveMebibytes)
 	}
 }

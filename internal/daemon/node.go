@@ -27,7 +27,7 @@ const (
 // RunNode runs a storage node until ctx ends or the node fails. When ctx ends, the node first hands its
 // leaderships to its peers.
 func RunNode(ctx context.Context, process *Process) error {
-	startCollectorTuning()
+	startCollectorTuning(process.Self.CacheSize)
 	raiseProcessorCount()
 	return process.runWithRebuild(ctx, node.ErrRebuildRequired, process.serveNode)
 }

@@ -9,7 +9,7 @@ import (
 
 // RunProxy runs a proxy until ctx ends. It sets options.Gatherer.
 func RunProxy(ctx context.Context, options server.ProxyOptions) error {
-	startCollectorTuning()
+	startCollectorTuning(0)
 	limitProcessorCount()
 	options.Gatherer = metrics.NewProxyRegistry(options.Client)
 	proxy, err := server.StartProxy(options)

@@ -22,6 +22,8 @@ const (
 	baseRate          Rate = 2 << 20
 	minDebtFactor          = 0.5
 	debtDoublingCount      = 6
+	// Below rampDebt only that fraction of the log's rate counts. Work that has just become due then yields to late writes.
+	rampDebt = engine.MaxDebt / 4
 	// BacklogDebt requires twice the rate of the log, so a backlog of entries shrinks as fast as it grew.
 	BacklogDebt = 2 * engine.MaxDebt / debtDoublingCount
 )
@@ -75,7 +77,8 @@ func (p *Pacer) getRequiredRate() Rate {
 		return p.Rates.Min
 	}
 	factor := minDebtFactor * math.Exp2(debtDoublingCount*float64(min(p.Debt/engine.MaxDebt, 1)))
-	return max(p.Rates.Min, Rate(factor)*(p.scheduler.logRate+baseRate))
+	logRate := p.scheduler.logRate * Rate(min(p.Debt/rampDebt, 1))
+	return max(p.Rates.Min, Rate(factor)*(logRate+baseRate))
 }
 
 func (p *Pacer) getOptionalRate() Rate {
