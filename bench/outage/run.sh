@@ -4,6 +4,8 @@
 #   run.sh config EAST_HOSTS WEST_HOSTS DATA_DIRECTORY    print the cluster file; hosts are separated by commas
 #   run.sh serve HOST                                     start the processes of HOST that are not running
 #   run.sh kill                                           send SIGKILL to this machine's storage node
+#   run.sh cut HOSTS                                      drop all packets from HOSTS; needs root and nftables
+#   run.sh heal                                           end that
 #   run.sh profile HOST NAME                              save a 10 s CPU profile of the node on HOST as NAME.pprof
 #   run.sh load CLIENT_COUNT [BENCH_FLAG...]              generate one client machine's share of the load
 #   run.sh watch                                          record the cluster's status every second
@@ -66,6 +68,10 @@ start_processes() {
 	done
 }
 
+drop_packets() {
+	nft "table ip twinkv_outage { chain input { type filter hook input priority 0; ip saddr { $1 } drop; }; }"
+}
+
 # 95% of the operations of payment-lifecycle are writes.
 generate_load() {
 	local node_count
@@ -85,8 +91,10 @@ case ${1:-} in
 config) print_config "${@:2}" ;;
 serve) start_processes "$2" ;;
 kill) pkill --signal KILL --pidfile "$OUTPUT_DIRECTORY/node.pid" && rm "$OUTPUT_DIRECTORY/node.pid" ;;
+cut) drop_packets "$2" ;;
+heal) nft delete table ip twinkv_outage ;;
 profile) curl --silent --show-error --output "$OUTPUT_DIRECTORY/$3.pprof" "http://$2:7401/debug/pprof/profile?seconds=10" ;;
 load) generate_load "${@:2}" ;;
 watch) record_status ;;
-*) echo "unknown step '${1:-}': expected config, serve, kill, profile, load or watch" >&2 && exit 2 ;;
+*) echo "unknown step '${1:-}': expected config, serve, kill, cut, heal, profile, load or watch" >&2 && exit 2 ;;
 esac
