@@ -212,3 +212,30 @@ A full sweep is 20,000 new seeds of each of the ten random tests, and takes abou
 |---|---|---|---|
 | 8090482 | Product | During a switchover, the host of a third voter came from the new primary site, and was recorded in the site of the shard's old layout. The choice of hosts is unchanged since 1cd1ebb. It showed only as a nil pointer in the status, and a nil check alone made the seed pass | Hosts come from the layout's site. The simulation checks the site of every member. A member that is already recorded wrongly is [corrected](seed-sweeps-safety.md#found-by-reading-and-then-reproduced) |
 | 8099704, 8108720 | Harness | Two flipped bits hit both copies of one table's index, in a scenario that must destroy no disk | It flips one bit in a file. That also replaces the change for seed 7061676 |
+
+## A fourth review of changed checks
+
+This review is model-labelled, by a reviewer that wrote none of these changes. It covers the changes that this file, the two other files on sweeps and
+`composed-recoveries.md` list after 364c970, except those in `recovery-review.md`. It replayed seeds 6048229 and 6043596 on 33ddf2a; the other judgments come from reading.
+No change hides a violation of an invariant.
+
+| Commit | Change | Judgment |
+|---|---|---|
+| 0d84ee1, 383fa91 | Entries of a lost disk count as sent (I13) | The old check was wrong: `unreplicated_write_count` bounds what never arrived. An entry counts only with its committed index and term. `single_site_write_count`, which the headline uses, is still compared with the present disks |
+| d9e7608 | A disk is sampled before its replacement (I13) | Sound. The sample leaves the window after 5 s like any other |
+| beea05d | A refusal is allowed if the link returned up to 100 ms after the disaster | The old check was wrong: a write that arrives after the lease has no proof of order, and `CheckRefusal` requires such an arrival. Too lax before and after: any justified cause passed, although no disk fails in this test. It now requires `ErrUnprovenOrder` |
+| beea05d | `checkNodeReplaced` adds up the serving shards | Sound. A settled leader is the layout's leader, so no shard counts twice for one topology version |
+| 383fa91 | A flipped bit justifies "a shard is incomplete" (I14) | Too lax: an unreadable record of any shard excused the refusal of any other, and so did a shard without a replica. Both conditions now apply to the shard that the refusal names. The counts of other injected damage still apply to all shards, because a copy from a damaged replica has no history |
+| 383fa91 | The export gets a disk that missed the promotion | The harness was wrong. Without that disk the product names the shard as partial and asks for more disks, as I14 requires |
+| 383fa91 | `ErrUnreachable` ends a run without an intact majority | Sound. The condition comes from the disks |
+| 60d2c9c | The third-voter test follows the salvage runbook | Sound, and the shared condition is narrower |
+| fb960da | A suspension that only a restarted leader had committed | The harness was wrong. The resumption needs a commit, which I2 forbids without a secondary voter |
+| 6490340 | A rejection that replays the repetition's own attempt is lost | Sound. The report must then cover it (I8). An applied write cannot reach this case, because its version is compared first |
+| 6490340 | A salvage may or may not execute an uncommitted undo | The old check was wrong, but a gap followed: the export of removed writes was not required after such an undo had removed them. It is now, and the seed passes. A held undo still runs only after its export |
+| 6490340 | The refusal for most disks unverified | Sound for I15. Like "a missing disk", it takes the node's own word that a disk is unverified |
+| e4becb0 | `possibly_rejected` is permitted | Sound. It needs a merged export and a rejection with that key, and I14 allows a listed conflict |
+| a280a93 | `partly_reverted` only for a write's own lost key | Stricter |
+| 8396d97 | Injected damage is reported again | Sound. The cleaner lists the keys after every failed attempt, and retries after `CleanupDelay` |
+| 8396d97 | The wait includes `ImageSessionTimeout`; tables are selected by name | Sound. The wait concerns only the removal of a file |
+| 85cf562 | One flipped bit in a file | Sound as a fault model: two can destroy the store, which I9 lets a node rebuild. No random test now has an engine that does not open beside an intact log, and an export names such a store but does not use that log |
+| 033dbbb | Histories are checked without backtracking | Sound. It accepts only after it has constructed a valid order |

@@ -18,7 +18,9 @@ func (r removalRecorder) checkExport(c *Cluster, report *twinkvv1.PromotionRepor
 		}
 	}
 	for _, write := range c.listAppliedWrites(report) {
-		isKept := slices.ContainsFunc(c.confirmedLosses, func(loss confirmedLoss) bool { return loss.shard == write.Shard && loss.SkipsUndo() })
+		isKept := slices.ContainsFunc(c.confirmedLosses, func(loss confirmedLoss) bool {
+			return loss.shard == write.Shard && loss.SkipsUndo() && !loss.hasExecutedUndo
+		})
 		isKept = isKept && !report.Consistent // The report must admit that the writes remain.
 		if !isKept && isRemoved(report, write.Shard, write.Response) && versions[string(write.Command.RequestID)] != write.Response.Result.Version {
 			c.Failf("the export of a consistent promotion lacks %s\nreport: %v", write, report)

@@ -2,8 +2,10 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/puvela/twinkv/internal/controller/controlpb"
@@ -164,6 +166,7 @@ func (c *Cluster) CheckRefusal(site base.SiteID, startedAt time.Duration, err er
 	complete, _ := base.ParseSnapshot(c.GetSummary().GetSecondarySnapshot())
 	asyncEpoch := facts.asyncID.GetFirstEpoch()
 	lacksSnapshot := facts.hasUnknownDisk || max(complete.Epoch, floorEpoch) < asyncEpoch
+	shard, isShardNamed := parseShardID(err)
 	for _, cause := range []struct {
 		name   string
 		err    error
@@ -172,7 +175,7 @@ func (c *Cluster) CheckRefusal(site base.SiteID, startedAt time.Duration, err er
 		{"no proof of the order", failover.ErrUnprovenOrder, lacksSnapshot && !facts.hasOrderProof},
 		{"a missing disk", failover.ErrMissingSyncWrite, facts.hasUnknownDisk},
 		{"below the floor", failover.ErrBelowFloor, facts.hasUnknownDisk && floorEpoch > asyncEpoch},
-		{"no data or history", failover.ErrIncompleteShard, c.mayLackHistory(site) || c.lacksShard(site, startedAt)},
+		{"no data or history", failover.ErrIncompleteShard, isShardNamed && (c.mayLackHistory(site, shard) || c.lacksShard(site, shard, startedAt))},
 		{"most disks unverified", failover.ErrUnverifiedDisks, facts.hasUnknownMajority},
 	} {
 		if errors.Is(err, cause.err) && cause.isTrue {
@@ -183,27 +186,25 @@ func (c *Cluster) CheckRefusal(site base.SiteID, startedAt time.Duration, err er
 	c.Failf("I14: nothing justifies the refusal %q: %+v, complete epoch=%d, floor epoch=%d", err, facts, complete.Epoch, floorEpoch)
 }
 
-// mayLackHistory reports whether an injected fault can have ended the history of a replica in site. A flipped bit
-// counts only if it has made a key, a request ID or a history record of such a replica unreadable.
-func (c *Cluster) mayLackHistory(site base.SiteID) bool {
-	for shard := range base.ShardID(c.Options.ShardCount) {
-		isUnreadable := func(p *Process) bool { return p.GetGroup(shard) != nil && p.hasUnreadableRecords(shard, "cdru") }
-		if slices.ContainsFunc(c.GetSiteNodes(site), isUnreadable) {
-			return true
-		}
-	}
-	return c.counts["unreadable values"]+c.counts["unreadable key range"]+c.counts["low disk space"] > 0
+// parseShardID returns the first shard that the message of err names.
+func parseShardID(err error) (shard base.ShardID, isFound bool) {
+	_, suffix, _ := strings.Cut(err.Error(), "shard=")
+	_, err = fmt.Sscanf(suffix, "%d", &shard)
+	return shard, err == nil
 }
 
-// lacksShard reports whether no node of site that has run since startedAt has the data of some shard.
-func (c *Cluster) lacksShard(site base.SiteID, startedAt time.Duration) bool {
-	for shard := range base.ShardID(c.Options.ShardCount) {
-		if !slices.ContainsFunc(c.GetSiteNodes(site), func(p *Process) bool {
-			group := p.GetGroup(shard)
-			return group != nil && p.run.startedAt < startedAt && !p.store.isRetired && !group.IsLogOnly() && group.GetAppliedMeta().Config != nil
-		}) {
-			return true
-		}
-	}
-	return false
+// mayLackHistory reports whether an injected fault can have ended the history of a replica of shard in site. A flipped
+// bit counts only if it has made a key, a request ID or a history record of such a replica unreadable.
+func (c *Cluster) mayLackHistory(site base.SiteID, shard base.ShardID) bool {
+	isUnreadable := func(p *Process) bool { return p.GetGroup(shard) != nil && p.hasUnreadableRecords(shard, "cdru") }
+	return slices.ContainsFunc(c.GetSiteNodes(site), isUnreadable) ||
+		c.counts["unreadable values"]+c.counts["unreadable key range"]+c.counts["low disk space"] > 0
+}
+
+// lacksShard reports whether no node of site that has run since startedAt has the data of shard.
+func (c *Cluster) lacksShard(site base.SiteID, shard base.ShardID, startedAt time.Duration) bool {
+	return !slices.ContainsFunc(c.GetSiteNodes(site), func(p *Process) bool {
+		group := p.GetGroup(shard)
+		return group != nil && p.run.startedAt < startedAt && !p.store.isRetired && !group.IsLogOnly() && group.GetAppliedMeta().Config != nil
+	})
 }

@@ -15,6 +15,8 @@ import (
 type confirmedLoss struct {
 	shard base.ShardID
 	kv.Loss
+	// hasExecutedUndo is set if the keys show that an undo succeeded, although the loss allowed skipping it.
+	hasExecutedUndo bool
 }
 
 // containsRequestID reports whether the loss has the record of id in any period.

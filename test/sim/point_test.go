@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -452,7 +453,7 @@ func TestRandomOutagePromotions(t *testing.T) {
 		sinceHeal := c.now - healedAt
 		if report, err := c.promoteWithoutEvidence(); err == nil {
 			c.counts[fmt.Sprintf("consistent promotion in %s: snapshot=%t", report.LastMode, report.Snapshot != "")]++
-		} else if sinceHeal < -fenceDelay || sinceHeal > timing.ReportTimeout {
+		} else if sinceHeal < -fenceDelay || sinceHeal > timing.ReportTimeout || !errors.Is(err, failover.ErrUnprovenOrder) {
 			c.Failf("I14: %s after the end of the outage: %v", sinceHeal, err)
 		}
 	})

@@ -104,12 +104,15 @@ func (c *Cluster) promoteUnderFaults(site base.SiteID, input operatorInput) *twi
 // history that its undo needs after an injected fault.
 func (c *Cluster) hasUnreadableRemoval(site base.SiteID) bool {
 	plan, err := c.NewCoordinator(nil).ReadPlan()
-	if err != nil || !c.mayLackHistory(site) {
+	if err != nil {
 		return false
 	}
 	choices, _ := failover.DecodeChoices(plan.Choices, plan.GetShardCount()) // The promotion has decoded them.
 	return slices.ContainsFunc(choices, func(choice *failover.Choice) bool {
-		return choice != nil && choice.Undo.IsHeld && !slices.ContainsFunc(c.GetSiteNodes(site), func(p *Process) bool {
+		if choice == nil || !choice.Undo.IsHeld || !c.mayLackHistory(site, choice.Log.Shard) {
+			return false
+		}
+		return !slices.ContainsFunc(c.GetSiteNodes(site), func(p *Process) bool {
 			group := p.GetGroup(choice.Log.Shard)
 			if group == nil || group.IsLogOnly() || group.GetLastID().Index < choice.Log.GetLastID().Index {
 				return false

@@ -32,7 +32,8 @@ func (p *Process) FindLosses() []salvage.ShardLoss {
 func (p *Process) SalvageShard(loss salvage.ShardLoss) (checkSalvage func()) {
 	c, group := p.cluster, p.GetGroup(loss.Shard)
 	c.recordFault("salvage", []any{p, loss.Shard, loss.Plan.Loss.DescribeRanges()})
-	c.confirmedLosses = append(c.confirmedLosses, confirmedLoss{loss.Shard, loss.Plan.Loss})
+	lossIndex := len(c.confirmedLosses)
+	c.confirmedLosses = append(c.confirmedLosses, confirmedLoss{shard: loss.Shard, Loss: loss.Plan.Loss})
 	state, _ := p.GetNode().GetStore().GetShardState(loss.Shard)
 	last := group.GetLastID().Index
 	intact, err := p.applyLogToIntactCopy(loss.Shard, loss.Plan.Loss.SkipsUndo())
@@ -63,6 +64,7 @@ func (p *Process) SalvageShard(loss salvage.ShardLoss) (checkSalvage func()) {
 		if !slices.Contains(differences, nil) {
 			c.Failf("%v", errors.Join(differences...))
 		}
+		c.confirmedLosses[lossIndex].hasExecutedUndo = differences[0] != nil
 	}
 }
 
