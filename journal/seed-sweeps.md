@@ -216,7 +216,7 @@ A full sweep is 20,000 new seeds of each of the ten random tests, and takes abou
 ## A fourth review of changed checks
 
 This review is model-labelled, by a reviewer that wrote none of these changes. It covers the changes that this file, the two other files on sweeps and
-`composed-recoveries.md` list after 364c970, except those in `recovery-review.md`. It replayed seeds 6048229 and 6043596 on 33ddf2a; the other judgments come from reading.
+`composed-recoveries.md` list after 364c970, except those in `recovery-review.md`. It replayed seeds 6048229, 6043596, 6043456 and 6048528 on 33ddf2a; the other judgments come from reading.
 No change hides a violation of an invariant.
 
 | Commit | Change | Judgment |
