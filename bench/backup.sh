@@ -20,6 +20,9 @@ time_command() {
   echo
 }
 
+# evict_files removes the files of all nodes from the page cache.
+evict_files() { find cluster -type f -size +64k -print0 | xargs -0 -P 8 -I {} dd if={} iflag=nocache count=0 status=none || true; }
+
 run_load() { "$twinkv" bench --quiet --value-size 700 --verify values "$@"; }
 
 # measure_p99 prints its first argument, and the write p99 while the twinkv command in the others repeats.
@@ -53,6 +56,10 @@ fi
 time_command backup backup full
 time_command "backup verify" backup verify full
 time_command "replica verify" verify
+evict_files
+time_command "uncached backup" backup uncached
+evict_files
+time_command "uncached replica verify" verify
 "$twinkv" dev down --dir cluster >/dev/null 2>&1
 rm -rf cluster
 start_cluster

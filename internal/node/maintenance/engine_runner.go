@@ -16,9 +16,15 @@ const (
 	maxStepCount = 32
 	// awaitedFlushDebt is the lowest debt of a flush that a replica waits for on a loaded node.
 	awaitedFlushDebt = engine.MaxDebt * 4 / 5
+	// minAwaitedFlushRate is about what that debt requires at the reference load. A lighter load must not slow a repair.
+	minAwaitedFlushRate = ProcessorRate * 3 / 4
 )
 
-var scrubRates = Rates{Min: 1 << 20, Loaded: 8 << 20, Idle: 8 << 20}
+var (
+	scrubRates = Rates{Min: 1 << 20, Loaded: 8 << 20, Idle: 8 << 20}
+	// preloadRates keep up with the log of a node at about 10,000 writes per second, and cost little at a higher rate.
+	preloadRates = Rates{Loaded: 16 << 20, Idle: 256 << 20}
+)
 
 // EngineRunner runs the steps of each engine.Work on the node's task queues.
 type EngineRunner struct {
@@ -66,6 +72,7 @@ func NewEngineRunner(environment env.Environment, scheduler *Scheduler, maintain
 		r.lanes[work] = lane{runner: r, work: work, pacer: scheduler.NewDeferrablePacer()}
 	}
 	r.lanes[engine.WorkScrub].pacer = scheduler.NewPacer(scrubRates)
+	r.lanes[engine.WorkPreload].pacer = scheduler.NewPacer(preloadRates)
 	return r
 }
 
@@ -95,8 +102,13 @@ func (r *EngineRunner) Advance(now env.Instant) env.Instant {
 		if debt == 0 {
 			continue
 		}
-		if l.work != engine.WorkScrub { // Writes do not add to its work.
+		if l.work < engine.WorkScrub { // No write ever waits for the others.
 			l.pacer.Debt = debt
+		}
+		if l.work == engine.WorkFlush {
+			if l.pacer.Rates.Min = 0; !r.maintainer.IsFlushed(r.awaitedID) {
+				l.pacer.Rates.Min = minAwaitedFlushRate
+			}
 		}
 		if startAt := l.pacer.GetStartAt(); startAt > now {
 			deadline = min(deadline, startAt)

@@ -39,8 +39,9 @@ type pendingRead struct {
 	exposed exposedLog
 
 	// The worker sets the remaining fields.
-	page     command.Page
-	pageSize int
+	isLookedUp bool
+	page       command.Page
+	pageSize   int
 	// isDamaged means that the query met unreadable data, and page is invalid.
 	isDamaged bool
 }

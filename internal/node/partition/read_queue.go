@@ -22,6 +22,8 @@ const (
 	// maxInlineGetCount is the number of gets in a tick that is not worth waking workers. At higher rates, confirmations
 	// would wait behind the lookups.
 	maxInlineGetCount = 32
+	// maxNonBlockingPassCount covers the reads of a get: a block of keys, a block of value offsets, and the value.
+	maxNonBlockingPassCount = 3
 	// largePageSize is the size from which the cost of a read depends on its data.
 	largePageSize = 64 << 10
 	// costlyRestFactor limits large pages to an eighth of one worker's time while the partition serves writes.
@@ -59,9 +61,11 @@ type readTask struct {
 	isCostly bool
 	// submittedAt is zero while the worker is idle.
 	submittedAt env.Instant
-	// Run has finished the first finishedCount reads, whose pages have size bytes.
-	finishedCount, size int
-	err                 error
+	// size is that of the pages that Run has read.
+	size int
+	// mayWait says whether the current query of Run may wait for the disk.
+	mayWait bool
+	err     error
 }
 
 // isCostly predicts the cost of a get from the previous one of its shard and connection.
@@ -201,7 +205,7 @@ func (t *readTask) expireReads() {
 
 // Run implements env.Task.
 func (t *readTask) Run() {
-	session := t.partition.store.OpenReadSession()
+	session := t.partition.store.OpenReadSession(func() bool { return t.mayWait })
 	t.runQueries(session)
 	t.err = errors.Join(t.err, session.Close())
 }
@@ -216,20 +220,44 @@ func (t *readTask) RunInline(beforeWait func()) {
 	t.runQueries(t.partition.store.NewHookedReader(beforeWait))
 }
 
+// runQueries overlaps the waits of the queries for the disk. A query that misses the page cache starts the load, and is
+// repeated in the next pass. Only the last query of a pass waits, which gives the earlier loads time to finish.
 func (t *readTask) runQueries(reader engine.Reader) {
-	t.finishedCount, t.size = 0, 0
-	for ; t.finishedCount < len(t.reads) && t.size < maxTaskReadSize && t.err == nil; t.finishedCount++ {
-		read := t.reads[t.finishedCount]
-		read.page, t.err = t.partition.store.QueryThrough(reader, read.replica.shard, &read.query)
-		// A shard is missing only if its leadership has ended since the read was queued.
-		if errors.Is(t.err, kv.ErrCorrupt) || errors.Is(t.err, kv.ErrShardNotFound) {
-			read.isDamaged, t.err = true, nil
+	t.size = 0
+	for pass, pendingCount := 0, len(t.reads); pendingCount > 0; pass++ {
+		unvisitedCount := pendingCount
+		for _, read := range t.reads {
+			if read.isLookedUp {
+				continue
+			}
+			unvisitedCount--
+			t.mayWait = unvisitedCount == 0 || pass == maxNonBlockingPassCount
+			if t.runQuery(reader, read); read.isLookedUp {
+				pendingCount--
+			}
+			if t.size >= maxTaskReadSize || t.err != nil {
+				return
+			}
 		}
-		for i := range read.page.Items {
-			read.pageSize += len(read.page.Items[i].Key) + len(read.page.Items[i].Value)
-		}
-		t.size += read.pageSize
 	}
+}
+
+func (t *readTask) runQuery(reader engine.Reader, read *pendingRead) {
+	page, err := t.partition.store.QueryThrough(reader, read.replica.shard, &read.query)
+	switch {
+	case errors.Is(err, engine.ErrNotCached):
+		return
+	// A shard is missing only if its leadership has ended since the read was queued.
+	case errors.Is(err, kv.ErrCorrupt) || errors.Is(err, kv.ErrShardNotFound):
+		read.isDamaged = true
+	default:
+		t.err = err
+	}
+	read.page, read.isLookedUp = page, true
+	for i := range page.Items {
+		read.pageSize += len(page.Items[i].Key) + len(page.Items[i].Value)
+	}
+	t.size += read.pageSize
 }
 
 // Finish implements env.Task.
@@ -240,11 +268,13 @@ func (t *readTask) Finish() {
 		return
 	}
 	p.now = p.environment.GetInstant()
-	for _, read := range t.reads[:t.finishedCount] {
-		read.recordCost()
-		read.replica.receivePage(read)
+	for _, read := range t.reads {
+		if read.isLookedUp {
+			read.recordCost()
+			read.replica.receivePage(read)
+		}
 	}
-	t.reads = slices.Delete(t.reads, 0, t.finishedCount)
+	t.reads = slices.DeleteFunc(t.reads, func(read *pendingRead) bool { return read.isLookedUp })
 	switch {
 	case !t.isCostly:
 		q.gets = slices.Insert(q.gets, 0, t.reads...) // takeGets classifies them again.

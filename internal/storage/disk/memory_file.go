@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 )
 
 // inode is the content of a file of a Memory.
@@ -97,6 +98,8 @@ type memoryFile struct {
 	inode      *inode
 	crashCount int
 	closed     bool
+	// cachedReadCount counts the calls of ReadCached.
+	cachedReadCount atomic.Uint32
 }
 
 // run calls action under the file system's mutex, unless the operation fails.
@@ -167,7 +170,13 @@ func (f *memoryFile) Allocate(size int64) error {
 	return f.WriteDurably(MakeAlignedBuffer(int(size)), 0)
 }
 
+// cacheMissInterval makes every test run the code for data that is not in the page cache too.
+const cacheMissInterval = 16
+
 func (f *memoryFile) ReadCached(buffer []byte, offset int64) bool {
+	if f.cachedReadCount.Add(1)%cacheMissInterval == 0 {
+		return false
+	}
 	_, err := f.ReadAt(buffer, offset)
 	return err == nil
 }

@@ -20,8 +20,13 @@ func (f *directoryFile) ReadCached(buffer []byte, offset int64) bool {
 
 func (f *directoryFile) DisableReadahead() { _ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_RANDOM) }
 
+// maxAdviceSize is the default read-ahead size of a device. Linux may ignore the rest of a larger FADV_WILLNEED.
+const maxAdviceSize = 128 << 10
+
 func (f *directoryFile) Prefetch(offset, size int64) {
-	_ = unix.Fadvise(int(f.Fd()), offset, size, unix.FADV_WILLNEED)
+	for end := offset + size; offset < end; offset += maxAdviceSize {
+		_ = unix.Fadvise(int(f.Fd()), offset, min(end-offset, maxAdviceSize), unix.FADV_WILLNEED)
+	}
 }
 
 // StartWriteback does not wait, so it consumes no write error. Sync still reports that.

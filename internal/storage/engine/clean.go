@@ -168,7 +168,7 @@ func (c *cleaning) copyBodies(shard base.ShardID) error {
 }
 
 func (c *cleaning) copyBody(shard base.ShardID, body *liveBody) error {
-	c.reader.file.loadedSize = 0
+	c.reader.logPrefetchSize, c.reader.filePrefetchSize, c.reader.file.loadedSize = bulkPrefetchSize, bulkPrefetchSize, 0
 	data, err := c.reader.readBody(c.version.extents, shard, body.reference)
 	switch {
 	case errors.Is(err, ErrCorrupt):

@@ -6,7 +6,8 @@ import (
 
 // A consumer of a queue scans from its start, and deletes what it finds. Until a merge, each such scan would pass the
 // tombstones of all earlier ones. So a scan that has passed many tells the write buffer that their range is empty, and
-// later scans jump over it. The ranges are forgotten with each version, so commits check them only while scans need them.
+// later scans jump over it. The ranges are forgotten after a version without a new one, so commits check them only while
+// scans need them.
 const (
 	minEmptyRangeTombstoneCount = 64
 	maxEmptyRangeCount          = 1024
@@ -37,7 +38,7 @@ func (b *writeBuffer) addEmptyRange(empty KeyRange, id FlushID, changeCount int)
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.active.id == id && len(b.emptyRanges) < maxEmptyRangeCount {
-		b.emptyRanges = b.emptyRanges.AddRanges(empty)
+		b.emptyRanges, b.hasNewEmptyRange = b.emptyRanges.AddRanges(empty), true
 		b.shortenEmptyRanges(changeCount)
 	}
 }

@@ -39,6 +39,9 @@ type Cursor interface {
 	ReadValue() ([]byte, error)
 	// SkipTo allows the scan to omit the keys below key, which is a higher one of the same Kind.
 	SkipTo(key []byte)
+	// SkipSuffixesBelow allows the scan to omit the keys whose last eight bytes, as a big-endian integer, are below suffix.
+	// It may then also visit deleted keys with such a suffix, whose values must not be read.
+	SkipSuffixesBelow(suffix uint64)
 }
 
 // View is a Reader of the state at one instant. While it is open, the engine keeps the files of that state.
@@ -95,7 +98,8 @@ type Engine interface {
 	OpenView(shard base.ShardID) View
 	// OpenReadSession returns a View of all shards, for one goroutine and a short time. Its gets may see later batches,
 	// and it may lack changes of a DeferredRecord. Its scans are cheaper if each range follows the previous one closely.
-	OpenReadSession() View
+	// A caller with many reads overlaps their waits for the disk by repeating those that fail with ErrNotCached.
+	OpenReadSession(mayWait WaitPolicy) View
 	// EstimateSize returns the approximate size of the flushed records and values of a range, whose bounds have at most one
 	// byte after the shard. It does no I/O.
 	EstimateSize(start, end []byte) int64

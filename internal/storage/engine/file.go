@@ -58,6 +58,8 @@ type storedFile struct {
 	isDamaged    atomic.Bool
 	// failedCopyAt is the timestamp at which the cleaner last failed to read a live body from the file.
 	failedCopyAt atomic.Int64
+	// preloadedSize is the part of a log segment that WorkPreload has passed.
+	preloadedSize atomic.Int64
 }
 
 func (f *storedFile) releaseVersion() {
@@ -68,7 +70,7 @@ func (f *storedFile) releaseVersion() {
 
 // classifyError makes err match ErrCorrupt if it reports damage, including a sector that the device cannot read.
 func (f *storedFile) classifyError(err error) error {
-	if err == nil || errors.Is(err, ErrCorrupt) {
+	if err == nil || errors.Is(err, ErrNotCached) || errors.Is(err, ErrCorrupt) {
 		return err
 	}
 	causes := []error{table.ErrCorrupt, wal.ErrCorrupt, codec.ErrMalformed, io.EOF, syscall.EIO}
@@ -80,28 +82,6 @@ func (f *storedFile) classifyError(err error) error {
 		f.owner.logger.Error("found a damaged file", "file", f.name, "error", err)
 	}
 	return fmt.Errorf("%w: %s: %s", ErrCorrupt, f.name, err.Error())
-}
-
-// fileReader reads a file through the operating system's page cache, which is the engine's only cache of files.
-type fileReader struct {
-	handle disk.File
-	// prefetchSize is the aligned unit that a read loads if its data is not cached. Zero loads only that data.
-	prefetchSize int64
-	// loadedSize counts the bytes that were not cached.
-	loadedSize int
-	beforeWait WaitHook
-}
-
-func (r *fileReader) ReadAt(buffer []byte, offset int64) (int, error) {
-	if r.handle.ReadCached(buffer, offset) {
-		return len(buffer), nil
-	}
-	r.beforeWait.Call()
-	r.loadedSize += max(len(buffer), int(r.prefetchSize))
-	if r.prefetchSize > int64(len(buffer)) {
-		r.handle.Prefetch(offset-offset%r.prefetchSize, r.prefetchSize)
-	}
-	return r.handle.ReadAt(buffer, offset)
 }
 
 // fileSet opens, creates and removes the files of an engine. It is safe for concurrent use.

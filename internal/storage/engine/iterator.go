@@ -1,6 +1,9 @@
 package engine
 
-import "bytes"
+import (
+	"bytes"
+	"cmp"
+)
 
 // source is the position of an iterator in one layer or run.
 type source struct {
@@ -69,13 +72,14 @@ type iterator struct {
 	previousKey []byte
 	// deleted has the ranges that the layers have deleted.
 	deleted RangeSet
+	options cursorOptions
 	// err ends the iteration.
 	err error
 }
 
 // openSources must be followed by seekKey. buffer may be nil if there are no layers.
 func (it *iterator) openSources(buffer *writeBuffer, kind *Kind, bounds KeyRange, layers []layer, runs runList) {
-	it.sourceCount, it.heap, it.isStarted, it.err = 0, it.heap[:0], false, nil
+	it.sourceCount, it.heap, it.isStarted, it.err, it.options.minSuffix = 0, it.heap[:0], false, nil, 0
 	var hidden RangeSet
 	for _, l := range layers {
 		if l.changeCount > 0 {
@@ -84,7 +88,7 @@ func (it *iterator) openSources(buffer *writeBuffer, kind *Kind, bounds KeyRange
 	}
 	it.deleted = hidden
 	for index, r := range runs {
-		it.addSource(hidden, false).flushed.openRun(r, kind, bounds)
+		it.addSource(hidden, false).flushed.openRun(r, kind, bounds, &it.options)
 		if index+1 < len(runs) {
 			hidden = hidden.AddRanges(r.getDeletions().selectOverlapping(bounds)...)
 		}
@@ -110,7 +114,7 @@ func (it *iterator) forgetSources() {
 		s.flushed.reader.ForgetBlock()
 		*s = source{age: s.age, flushed: runCursor{reader: blockReader{Block: s.flushed.reader.Block}}}
 	}
-	it.sourceCount, it.isStarted, it.deleted = 0, false, nil
+	it.sourceCount, it.isStarted, it.deleted, it.options = 0, false, nil, cursorOptions{}
 }
 
 func (it *iterator) isValid() bool     { return len(it.heap) > 0 && it.err == nil }
@@ -127,10 +131,8 @@ func (it *iterator) seekKey(target []byte) {
 	}
 	it.isStarted = true
 	for _, s := range it.sources[:it.sourceCount] {
-		if it.err = s.moveSource(target); it.err != nil {
-			return
-		}
-		if s.key != nil {
+		// After ErrNotCached, the other sources start to load their blocks too.
+		if it.err = cmp.Or(it.err, s.moveSource(target)); s.key != nil {
 			it.heap = append(it.heap, s)
 		}
 	}

@@ -67,7 +67,7 @@ func TestEngineEqualsModel(t *testing.T) {
 				h.engine.MarkPossibleKeys([][]byte{key}, isPossible)
 				require.True(h, isPossible[0] || h.expected[string(key)] == "")
 			case choice < 24:
-				session := h.engine.OpenReadSession()
+				session := h.engine.OpenReadSession(nil)
 				h.requireRandomReads(session, h.expected, key)
 				h.requireRandomReads(session, h.expected, h.drawKey('d'))
 				require.NoError(h, session.Close())

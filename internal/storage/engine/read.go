@@ -11,6 +11,8 @@ type readBuffers struct {
 	values   valueReader
 	iterator iterator
 	cursor   scanCursor
+	// mayWait applies to scans.
+	mayWait WaitPolicy
 }
 
 var readBufferPool = sync.Pool{New: func() any { return &readBuffers{} }}
@@ -20,10 +22,10 @@ func takeReadBuffers() *readBuffers { return readBufferPool.Get().(*readBuffers)
 // returnBuffers keeps no data of a file, so which reads reach a file does not depend on the pool.
 func (b *readBuffers) returnBuffers() {
 	b.block.ForgetBlock()
-	b.block.file.beforeWait = nil
+	b.block.file, b.mayWait = fileReader{}, nil
 	b.values.forgetFiles()
 	b.iterator.forgetSources()
-	b.cursor.extents, b.cursor.base = nil, nil
+	b.cursor.forgetSources()
 	readBufferPool.Put(b)
 }
 
@@ -31,9 +33,12 @@ func (b *readBuffers) returnBuffers() {
 type hookedReader struct {
 	*database
 	beforeWait WaitHook
+	mayWait    WaitPolicy
 }
 
-func (d *database) NewHookedReader(beforeWait WaitHook) Base { return hookedReader{d, beforeWait} }
+func (d *database) NewHookedReader(beforeWait WaitHook) Base {
+	return hookedReader{database: d, beforeWait: beforeWait}
+}
 
 func (d *database) Get(key, buffer []byte) ([]byte, bool, error) {
 	return hookedReader{database: d}.Get(key, buffer)
@@ -54,7 +59,8 @@ func (d hookedReader) ScanRecords(start, end []byte, visit func(Cursor) bool) er
 
 func (d hookedReader) takeBuffers() *readBuffers {
 	buffers := takeReadBuffers()
-	buffers.block.file.beforeWait, buffers.values.file.beforeWait = d.beforeWait, d.beforeWait
+	file := fileReader{beforeWait: d.beforeWait, mayWait: d.mayWait}
+	buffers.block.file, buffers.values.file = file, file
 	return buffers
 }
 

@@ -2,8 +2,15 @@ package engine
 
 import "bytes"
 
-// sequentialBlockCount is the number of blocks after which a runCursor reads its file ahead.
+// sequentialBlockCount is the number of consecutive blocks after which a runCursor reads its file ahead.
 const sequentialBlockCount = 4
+
+// cursorOptions apply to all runs of an iterator, and may change during a scan.
+type cursorOptions struct {
+	mayWait WaitPolicy
+	// minSuffix is the argument of Cursor.SkipSuffixesBelow.
+	minSuffix uint64
+}
 
 // runCursor visits the records of a run within bounds. It loads no block that lies wholly outside them, or wholly in a
 // hidden range, so damage there fails nothing.
@@ -11,17 +18,19 @@ type runCursor struct {
 	run           *run
 	bounds        KeyRange
 	summaryOffset int
+	options       *cursorOptions
 	// reader has the block of table with blockIndex.
-	reader      blockReader
-	table       *keyTable
-	blockIndex  int
-	loadedCount int
+	reader     blockReader
+	table      *keyTable
+	blockIndex int
+	// sequentialCount counts the moves to an adjacent block since the last longer one.
+	sequentialCount int
 	// mayExceedBounds is set if that block may have a key from bounds.End on.
 	mayExceedBounds bool
 }
 
-func (c *runCursor) openRun(r *run, kind *Kind, bounds KeyRange) {
-	c.run, c.bounds, c.summaryOffset, c.loadedCount = r, bounds, kind.SummaryOffset, 0
+func (c *runCursor) openRun(r *run, kind *Kind, bounds KeyRange, options *cursorOptions) {
+	c.run, c.bounds, c.summaryOffset, c.options, c.sequentialCount = r, bounds, kind.SummaryOffset, options, 0
 }
 
 // seekCursor returns the first record from target on, or a nil key. It may omit records that owner hides.
@@ -33,7 +42,7 @@ func (c *runCursor) seekCursor(owner *source, target []byte) ([]byte, Record, er
 			return nil, nil, nil
 		}
 		switch index := &tables[0].index; {
-		case !tables[0].summary.mayOverlap(c.bounds, c.summaryOffset):
+		case tables[0].maxSuffix < c.options.minSuffix || !tables[0].summary.mayOverlap(c.bounds, c.summaryOffset):
 			target = index.GetEnd()
 		case bytes.Compare(target, index.GetBoundary(0)) < 0:
 			target = index.GetBoundary(0)
@@ -47,11 +56,19 @@ func (c *runCursor) seekCursor(owner *source, target []byte) ([]byte, Record, er
 }
 
 func (c *runCursor) seekInTable(t *keyTable, target []byte) (found bool, err error) {
-	c.table, c.blockIndex = t, t.index.FindBlock(target)
+	blockIndex := t.index.FindBlock(target)
+	switch {
+	case t != c.table:
+	case blockIndex == c.blockIndex+1:
+		c.sequentialCount++
+	case blockIndex != c.blockIndex:
+		c.sequentialCount = 0
+	}
+	c.table, c.blockIndex = t, blockIndex
 	c.mayExceedBounds = bytes.Compare(t.index.GetBoundary(c.blockIndex+1), c.bounds.End) > 0
-	c.reader.file = fileReader{handle: t.file.handle}
-	if c.loadedCount++; c.loadedCount > sequentialBlockCount {
-		c.reader.file.prefetchSize = bulkPrefetchSize
+	c.reader.file = fileReader{handle: t.file.handle, mayWait: c.options.mayWait}
+	if c.sequentialCount >= sequentialBlockCount {
+		c.reader.file = fileReader{handle: t.file.handle, prefetchSize: bulkPrefetchSize}
 	}
 	if err := c.reader.LoadBlock(&c.reader.file, &t.index, c.blockIndex); err != nil {
 		return false, err

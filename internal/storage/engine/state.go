@@ -86,17 +86,18 @@ func (s *state) ScanRecords(start, end []byte, visit func(Cursor) bool) error {
 	return s.scanWithBuffers(buffers, KeyRange{start, end}, visit)
 }
 
+func (s *state) openIterator(records *iterator, kindIndex int, bounds KeyRange) {
+	records.openSources(s.database.buffer, &s.database.options.Kinds[kindIndex], bounds, s.layers[:], s.version.trees[kindIndex].runs)
+}
+
 func (s *state) scanWithBuffers(buffers *readBuffers, bounds KeyRange, visit func(Cursor) bool) error {
 	records, cursor := &buffers.iterator, &buffers.cursor
-	cursor.buffers, cursor.extents, cursor.base = buffers, s.version.extents, s.database.base
 	for index := range s.database.options.Kinds {
-		kind := &s.database.options.Kinds[index]
-		part := kind.getRange().intersectRange(bounds)
+		part := s.database.options.Kinds[index].getRange().intersectRange(bounds)
 		if part.isEmpty() {
 			continue
 		}
-		records.openSources(s.database.buffer, kind, part, s.layers[:], s.version.trees[index].runs)
-		records.seekKey(part.Start)
+		cursor.openCursor(buffers, s, index, part)
 		if base := s.database.base; base != nil {
 			if proceed, err := scanWithBase(base, part, cursor, visit); !proceed {
 				return err
@@ -106,6 +107,9 @@ func (s *state) scanWithBuffers(buffers *readBuffers, bounds KeyRange, visit fun
 			if !records.getRecord().Exists() {
 				s.skipTombstones(records, part.End)
 				continue
+			}
+			if records.getRecord().isSeparated() {
+				cursor.separatedCount++
 			}
 			if cursor.target = cursor.target[:0]; !visit(cursor) {
 				return nil
@@ -121,29 +125,4 @@ func (s *state) scanWithBuffers(buffers *readBuffers, bounds KeyRange, visit fun
 		}
 	}
 	return nil
-}
-
-// scanCursor implements Cursor.
-type scanCursor struct {
-	buffers *readBuffers
-	extents extentList
-	base    Base
-	// target is empty unless the current visit has called SkipTo.
-	target, value []byte
-}
-
-func (c *scanCursor) GetKey() []byte    { return c.buffers.iterator.getKey() }
-func (c *scanCursor) GetRecord() Record { return c.buffers.iterator.getRecord() }
-func (c *scanCursor) SkipTo(key []byte) { c.target = append(c.target[:0], key...) }
-
-func (c *scanCursor) ReadValue() (value []byte, err error) {
-	record := c.GetRecord()
-	if !record.isSeparated() {
-		return record.GetHead(), nil
-	}
-	if c.base != nil {
-		return c.base.ReadValue(c.GetKey(), record, nil)
-	}
-	c.value, err = c.buffers.values.appendValue(c.value[:0], c.extents, getShard(c.GetKey()), record)
-	return c.value, err
 }

@@ -71,6 +71,7 @@ func (w *tableWriter) addRecord(key []byte, record Record) {
 	}
 	w.builder.AddRecord(key, record)
 	w.metadata.recordCount++
+	w.metadata.maxSuffix = max(w.metadata.maxSuffix, getSuffix(key))
 	if w.kind.HasFilter {
 		w.hashes = append(w.hashes, hash)
 	}

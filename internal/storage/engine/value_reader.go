@@ -11,17 +11,15 @@ import (
 )
 
 const (
-	// A reader that has read bulkReadCount bodies is likely to need their neighbors, or is one of many that do.
-	bulkReadCount    = 16
-	bulkPrefetchSize = 128 << 10
-	// logPrefetchSize applies to any read of the log, whose writes bypass the page cache. It costs a device little
-	// more than one block, and makes recent values resident eight times as fast.
-	logPrefetchSize = 32 << 10
-	// A valueReader remembers its place in windowCount value files, with up to maxWindowSize bytes of each. It
+	// A valueReader remembers its position in windowCount value files, with up to maxWindowSize bytes of each. It
 	// reads less ahead once that would exceed maxTotalWindowSize.
 	maxTotalWindowSize = 8 << 20
 	windowCount        = 1024
 	maxWindowSize      = 32 << 10
+	// A scan looks up the addresses of a shard in random order. So a window keeps several blocks of its file's table: at
+	// least minLocationBlockCount, and up to maxLocationBlockCount while all windows have at most windowCount.
+	minLocationBlockCount = 2
+	maxLocationBlockCount = 32
 )
 
 // blockReader is a table.Block with the reader that loads it.
@@ -30,22 +28,40 @@ type blockReader struct {
 	file fileReader
 }
 
-// valueWindow is a valueReader's place in one value file.
+// valueWindow is a valueReader's position in one value file.
 type valueWindow struct {
 	file *storedFile
-	// locations is the last block that was read of the file's table.
-	locations table.Block
+	// locations are blocks of the file's table.
+	locations []table.Block
 	// data is a copy of the file from offset on. The last body that was read ends at readEnd.
 	data            []byte
 	offset, readEnd int64
 }
 
+func (w *valueWindow) forgetLocations() {
+	for index := range w.locations {
+		w.locations[index].ForgetBlock()
+	}
+	w.locations = w.locations[:0]
+}
+
+// findLocationBlock returns the loaded block with blockIndex, or nil.
+func (w *valueWindow) findLocationBlock(index *table.Index, blockIndex int) *table.Block {
+	for slot := range w.locations {
+		if w.locations[slot].HasBlock(index, blockIndex) {
+			return &w.locations[slot]
+		}
+	}
+	return nil
+}
+
 // valueReader reads separated bodies. It needs one system call for several bodies that are consecutive in a value file.
 // The zero value is ready for use.
 type valueReader struct {
-	file      fileReader
-	readCount int
-	windows   [windowCount]*valueWindow
+	file    fileReader
+	windows [windowCount]*valueWindow
+	// These are the values of fileReader.prefetchSize for a log segment and for a value file.
+	logPrefetchSize, filePrefetchSize int64
 	// usedWindows have a file.
 	usedWindows []*valueWindow
 	// Scratch space.
@@ -56,9 +72,16 @@ type valueReader struct {
 func (r *valueReader) forgetFiles() {
 	for _, window := range r.usedWindows {
 		window.file = nil
-		window.locations.ForgetBlock()
+		window.forgetLocations()
 	}
-	r.file, r.readCount, r.usedWindows = fileReader{}, 0, r.usedWindows[:0]
+	r.file, r.logPrefetchSize, r.filePrefetchSize, r.usedWindows = fileReader{}, 0, 0, r.usedWindows[:0]
+}
+
+func (r *valueReader) getPrefetchSize(source *extent) int64 {
+	if source.isLogSegment() {
+		return r.logPrefetchSize
+	}
+	return r.filePrefetchSize
 }
 
 // appendValue appends the header and the body of a separated record.
@@ -78,13 +101,8 @@ func (r *valueReader) readBody(extents extentList, shard base.ShardID, location 
 		return nil, fmt.Errorf("%w: shard=%d: no file has the value at address=%#x", ErrCorrupt, shard, location.address)
 	}
 	source := &extents[index]
-	r.readCount++
-	r.file.handle, r.file.prefetchSize = source.file.handle, 0
-	if r.readCount > bulkReadCount {
-		r.file.prefetchSize = bulkPrefetchSize
-	}
+	r.file.handle, r.file.prefetchSize = source.file.handle, r.getPrefetchSize(source)
 	if source.isLogSegment() {
-		r.file.prefetchSize = max(r.file.prefetchSize, logPrefetchSize)
 		r.body, err = wal.ReadPayload(&r.file, int64(location.address-source.start), int(location.size), r.body)
 		body = r.body
 	} else {
@@ -119,22 +137,56 @@ func (r *valueReader) getWindow(extentIndex int, file *storedFile) *valueWindow 
 	}
 	if window.file != file {
 		window.file, window.data, window.readEnd = file, window.data[:0], -1
+		window.forgetLocations()
 	}
 	return window
 }
 
-func (r *valueReader) readFromValueFile(window *valueWindow, source *extent, shard base.ShardID, location reference) ([]byte, error) {
-	offset, size := int64(location.address-source.start), int64(location.size)
-	if source.index != nil {
-		r.locationKey = appendLocationKey(r.locationKey[:0], shard, location.address)
-		if found, err := window.locations.FindKey(&r.file, source.index, r.locationKey); err != nil {
-			return nil, err
-		} else if !found {
-			return nil, fmt.Errorf("%w: shard=%d: the value at address=%#x is missing", table.ErrCorrupt, shard, location.address)
-		}
-		reader := codec.MakeReader(window.locations.Value)
-		offset = int64(reader.ReadBounded(uint64(source.info.size)))
+// prefetchLocation starts to load the block that findOffset needs.
+func (r *valueReader) prefetchLocation(extents extentList, extentIndex int, shard base.ShardID, body address) {
+	source := &extents[extentIndex]
+	if source.index == nil {
+		return
 	}
+	r.locationKey = appendLocationKey(r.locationKey[:0], shard, body)
+	blockIndex := source.index.FindBlock(r.locationKey)
+	if blockIndex < source.index.GetBlockCount() && r.getWindow(extentIndex, source.file).findLocationBlock(source.index, blockIndex) == nil {
+		section := source.index.GetSection(blockIndex)
+		source.file.handle.Prefetch(int64(section.Offset), int64(section.Size))
+	}
+}
+
+// findOffset returns the offset of a body in a value file.
+func (r *valueReader) findOffset(window *valueWindow, source *extent, shard base.ShardID, body address) (int64, error) {
+	if source.index == nil {
+		return int64(body - source.start), nil
+	}
+	r.file.handle, r.locationKey = source.file.handle, appendLocationKey(r.locationKey[:0], shard, body)
+	blockIndex := source.index.FindBlock(r.locationKey)
+	block := window.findLocationBlock(source.index, blockIndex)
+	if count := len(window.locations); block == nil {
+		if count < min(max(windowCount/len(r.usedWindows), minLocationBlockCount), maxLocationBlockCount) {
+			window.locations = slices.Grow(window.locations, 1)[:count+1]
+			block = &window.locations[count]
+		} else {
+			block = &window.locations[blockIndex%count]
+		}
+	}
+	if found, err := block.FindKeyInBlock(&r.file, source.index, blockIndex, r.locationKey); err != nil {
+		return 0, err
+	} else if !found {
+		return 0, fmt.Errorf("%w: shard=%d: the value at address=%#x is missing", table.ErrCorrupt, shard, body)
+	}
+	reader := codec.MakeReader(block.Value)
+	return int64(reader.ReadBounded(uint64(source.info.size))), nil
+}
+
+func (r *valueReader) readFromValueFile(window *valueWindow, source *extent, shard base.ShardID, location reference) ([]byte, error) {
+	offset, err := r.findOffset(window, source, shard, location.address)
+	if err != nil {
+		return nil, err
+	}
+	size := int64(location.size)
 	if size > maxWindowSize {
 		r.body = slices.Grow(r.body[:0], int(size))[:size]
 		_, err := r.file.ReadAt(r.body, offset)
@@ -144,7 +196,9 @@ func (r *valueReader) readFromValueFile(window *valueWindow, source *extent, sha
 		readSize := size
 		if offset == window.readEnd {
 			aheadSize := min(4*len(window.data), maxWindowSize, maxTotalWindowSize/len(r.usedWindows))
-			readSize = max(size, min(int64(aheadSize), source.info.size-offset))
+			// The next unit may not be cached, and the body must not wait for it.
+			_, unitEnd := alignRange(offset, size, scanPrefetchSize)
+			readSize = max(size, min(int64(aheadSize), unitEnd-offset, source.info.size-offset))
 		}
 		window.data, window.offset = slices.Grow(window.data[:0], int(readSize))[:readSize], offset
 		count, err := r.file.ReadAt(window.data, offset)

@@ -33,6 +33,8 @@ type version struct {
 	extents extentList
 	// filteredCount is the number of records whose Kind has a filter.
 	filteredCount int64
+	// logSize is the size of the log segments.
+	logSize int64
 	// readerCount includes the write buffer while the version is the current one.
 	readerCount atomic.Int32
 }
@@ -98,10 +100,13 @@ func (v *version) replaceExtents(added extent) {
 
 // countReferences computes the fields that follow from the tables.
 func (v *version) countReferences() {
+	v.filteredCount, v.logSize = 0, 0
 	for index := range v.extents {
-		v.extents[index].referencedSize = 0
+		e := &v.extents[index]
+		if e.referencedSize = 0; e.isLogSegment() {
+			v.logSize += e.info.size
+		}
 	}
-	v.filteredCount = 0
 	for t := range v.iterateTables {
 		if t.sections.filter.Size > 0 {
 			v.filteredCount += t.recordCount

@@ -116,13 +116,15 @@ type readSession struct {
 	buffers *readBuffers
 }
 
-func (d *database) OpenReadSession() View {
-	return &readSession{d.captureState(false), takeReadBuffers()}
+func (d *database) OpenReadSession(mayWait WaitPolicy) View {
+	buffers := takeReadBuffers()
+	buffers.mayWait = mayWait
+	return &readSession{d.captureState(false), buffers}
 }
 
 // Get also finds the values of the last flush in memory, so it may see later batches than the session's scans.
 func (s *readSession) Get(key, buffer []byte) ([]byte, bool, error) {
-	return s.database.Get(key, buffer)
+	return hookedReader{database: s.database, mayWait: s.buffers.mayWait}.Get(key, buffer)
 }
 
 func (s *readSession) ScanRecords(start, end []byte, visit func(Cursor) bool) error {

@@ -41,8 +41,9 @@ type writeBuffer struct {
 	flushed *segment
 	// version has all changes up to and including those of flushed.
 	version *version
-	// emptyRanges have no key in the current state.
-	emptyRanges RangeSet
+	// emptyRanges have no key in the current state. hasNewEmptyRange is set if a scan has added one in this version.
+	emptyRanges      RangeSet
+	hasNewEmptyRange bool
 	// deferredRecords have published changes that active does not have yet.
 	deferredRecords []DeferredRecord
 	deferredChange  []byte
@@ -169,7 +170,10 @@ func (b *writeBuffer) prepareSegment() *segment {
 func (b *writeBuffer) publishVersion(next *version, includesSealed bool) (previous *version) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	previous, b.version, b.emptyRanges = b.version, next, nil
+	if !b.hasNewEmptyRange {
+		b.emptyRanges = nil
+	}
+	previous, b.version, b.hasNewEmptyRange = b.version, next, false
 	if includesSealed {
 		b.sealed, b.flushed = &segment{}, b.sealed
 	}

@@ -97,7 +97,9 @@ func (e *damagedEngine) ScanRecords(start, end []byte, visit func(engine.Cursor)
 func (e *damagedEngine) OpenView(shard base.ShardID) engine.View {
 	return e.wrapView(e.Engine.OpenView(shard))
 }
-func (e *damagedEngine) OpenReadSession() engine.View { return e.wrapView(e.Engine.OpenReadSession()) }
+func (e *damagedEngine) OpenReadSession(mayWait engine.WaitPolicy) engine.View {
+	return e.wrapView(e.Engine.OpenReadSession(mayWait))
+}
 
 func (e *damagedEngine) wrapView(intact engine.View) engine.View {
 	return damagedView{damagedReader{intact, new(*e.damage)}, intact}

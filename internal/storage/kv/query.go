@@ -16,7 +16,9 @@ func (s *Store) Query(shard base.ShardID, query *command.Query) (command.Page, e
 }
 
 // OpenReadSession returns a reader for QueryThrough. The caller must close it.
-func (s *Store) OpenReadSession() engine.View { return s.engine.OpenReadSession() }
+func (s *Store) OpenReadSession(mayWait engine.WaitPolicy) engine.View {
+	return s.engine.OpenReadSession(mayWait)
+}
 
 // NewHookedReader returns a reader for QueryThrough.
 func (s *Store) NewHookedReader(beforeWait engine.WaitHook) engine.Reader {

@@ -126,8 +126,9 @@ func (d *Database) Close() error { return d.db.Close() }
 
 type cursor struct{ iterator *pebble.Iterator }
 
-func (c cursor) GetKey() []byte { return c.iterator.Key() }
-func (cursor) SkipTo([]byte)    {}
+func (c cursor) GetKey() []byte         { return c.iterator.Key() }
+func (cursor) SkipTo([]byte)            {}
+func (cursor) SkipSuffixesBelow(uint64) {}
 
 // GetRecord returns an empty value in the place of an unreadable one. No header is empty, so its user sees the damage.
 func (c cursor) GetRecord() engine.Record {

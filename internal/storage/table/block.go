@@ -22,9 +22,14 @@ type Block struct {
 	records, restarts, remaining []byte
 }
 
+// HasBlock reports whether LoadBlock would need no read.
+func (b *Block) HasBlock(index *Index, blockIndex int) bool {
+	return b.index == index && b.blockIndex == blockIndex
+}
+
 // LoadBlock reads a block of the table in file, unless b has it already. The cursor is then before its first record.
 func (b *Block) LoadBlock(file io.ReaderAt, index *Index, blockIndex int) error {
-	if b.index != index || b.blockIndex != blockIndex {
+	if !b.HasBlock(index, blockIndex) {
 		b.ForgetBlock()
 		contents, err := index.blocks[blockIndex].ReadContents(file, b.contents)
 		if err == nil {
@@ -99,7 +104,11 @@ func (b *Block) moveToRestart(restartIndex int) {
 
 // FindKey moves to the record of key in the table in file, and reports whether there is one.
 func (b *Block) FindKey(file io.ReaderAt, index *Index, key []byte) (bool, error) {
-	blockIndex := index.FindBlock(key)
+	return b.FindKeyInBlock(file, index, index.FindBlock(key), key)
+}
+
+// FindKeyInBlock is FindKey for a caller that has the result of Index.FindBlock.
+func (b *Block) FindKeyInBlock(file io.ReaderAt, index *Index, blockIndex int, key []byte) (bool, error) {
 	if blockIndex == index.GetBlockCount() || bytes.Compare(key, index.GetBoundary(0)) < 0 {
 		return false, nil
 	}

@@ -24,6 +24,9 @@ func (x *Index) addBoundary(key []byte) {
 // GetBlockCount returns zero for a table without records.
 func (x *Index) GetBlockCount() int { return len(x.blocks) }
 
+// GetSection returns the position of a block in its file.
+func (x *Index) GetSection(blockIndex int) Section { return x.blocks[blockIndex] }
+
 // GetBoundary accepts a blockIndex from zero to GetBlockCount, inclusive.
 func (x *Index) GetBoundary(blockIndex int) []byte {
 	start, end := uint32(0), x.boundaryEnds[blockIndex]

@@ -27,16 +27,22 @@ func ComputeFileSize(end int64) int64 {
 	return (end + sectorPayloadSize - 1) / sectorPayloadSize * disk.SectorSize
 }
 
+// LocatePayload returns the part of a segment's file that has size bytes of a payload from a Position.Offset.
+func LocatePayload(offset int64, size int) (fileOffset int64, storedSize int) {
+	skippedSize := offset % sectorPayloadSize
+	return offset/sectorPayloadSize*disk.SectorSize + sectorHeaderSize + skippedSize,
+		size + (int(skippedSize)+size-1)/sectorPayloadSize*sectorHeaderSize
+}
+
 // ReadPayload returns size bytes of a payload from a Position.Offset in a segment, in the array of buffer if that is large
 // enough. It verifies nothing, so that damage elsewhere in a sector costs nothing. The caller needs its own checksum.
 func ReadPayload(segment io.ReaderAt, offset int64, size int, buffer []byte) ([]byte, error) {
-	skippedSize := int(offset % sectorPayloadSize)
-	storedSize := size + (skippedSize+size-1)/sectorPayloadSize*sectorHeaderSize
+	fileOffset, storedSize := LocatePayload(offset, size)
 	buffer = slices.Grow(buffer[:0], storedSize)[:storedSize]
-	if _, err := segment.ReadAt(buffer, offset/sectorPayloadSize*disk.SectorSize+sectorHeaderSize+int64(skippedSize)); err != nil {
+	if _, err := segment.ReadAt(buffer, fileOffset); err != nil {
 		return buffer[:0], err
 	}
-	end := sectorPayloadSize - skippedSize
+	end := sectorPayloadSize - int(offset%sectorPayloadSize)
 	for next := end + sectorHeaderSize; end < size; next += disk.SectorSize {
 		end += copy(buffer[end:], buffer[next:min(next+sectorPayloadSize, storedSize)])
 	}
