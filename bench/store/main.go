@@ -148,37 +148,48 @@ func runWorker(store *kv.Store, workerIndex int, startedCount *atomic.Int64, tas
 		return errors.Join(err, fmt.Errorf("the store has %d shards, expected %d: use -fill first", len(states), shardCount))
 	}
 	insertion := command.Command{Conditions: make([]command.Condition, 1), Writes: make([]command.Write, 1)}
-	entries, results := make([]raft.Entry, 1), make([]command.Result, 1)
+	shards, entries := make([]base.ShardID, batchWriteCount), make([]raft.Entry, batchWriteCount)
 	for count := startedCount.Add(batchWriteCount); count <= *writeCount; count = startedCount.Add(batchWriteCount) {
 		if count%checkpointWriteCount == 0 {
 			tasks.Go(store.Flush)
 		}
-		var shard base.ShardID
-		for range batchWriteCount {
-			shard = base.ShardID(rand.IntN(shardCount/workerCount)*workerCount + workerIndex)
+		for slot := range entries {
+			shard := base.ShardID(rand.IntN(shardCount/workerCount)*workerCount + workerIndex)
 			randomizeInsertion(&insertion)
 			states[shard].Applied.Index++
 			index := states[shard].Applied.Index
-			entries[0] = raft.Entry{
+			shards[slot], entries[slot] = shard, raft.Entry{
 				Index: index, Term: 1, Kind: raft.EntryNormal, Time: uint32(index * shardCount / nodeWriteRate),
-				Data: command.AppendCommand(entries[0].Data[:0], &insertion),
-			}
-			if err := batch.Apply(shard, entries, results); err != nil {
-				return err
-			}
-			if results[0].Status != command.StatusApplied {
-				return fmt.Errorf("shard=%d: the put-if-absent of a new key has status=%d", shard, results[0].Status)
+				Data: command.AppendCommand(entries[slot].Data[:0], &insertion),
 			}
 		}
-		err := batch.Commit()
+		err := applyInsertions(batch, shards, entries)
 		if err == nil && *hasReads {
-			err = readOldRecord(store, shard)
+			err = readOldRecord(store, shards[0])
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// applyInsertions makes the same calls as an apply worker. shards is parallel to entries.
+func applyInsertions(batch *kv.Batch, shards []base.ShardID, entries []raft.Entry) error {
+	for slot, shard := range shards {
+		batch.PlanApply(shard, entries[slot:slot+1])
+	}
+	batch.Prefetch()
+	results := make([]command.Result, 1)
+	for slot, shard := range shards {
+		if err := batch.Apply(shard, entries[slot:slot+1], results); err != nil {
+			return err
+		}
+		if results[0].Status != command.StatusApplied {
+			return fmt.Errorf("shard=%d: the put-if-absent of a new key has status=%d", shard, results[0].Status)
+		}
+	}
+	return batch.Commit()
 }
 
 func appendRandomBytes(buffer []byte, size uint) []byte {
