@@ -67,7 +67,7 @@ const (
 )
 
 // EngineQueueCount is the number of kinds of background work of the storage engine.
-const EngineQueueCount = 7
+const EngineQueueCount = 6
 
 // ScanQueueCount is the number of workers that a scan of many shards uses.
 const ScanQueueCount = 4

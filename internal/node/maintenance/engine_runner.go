@@ -20,11 +20,7 @@ const (
 	minAwaitedFlushRate = ProcessorRate * 3 / 4
 )
 
-var (
-	scrubRates = Rates{Min: 1 << 20, Loaded: 8 << 20, Idle: 8 << 20}
-	// preloadRates keep up with the log of a node at about 10,000 writes per second, and cost little at a higher rate.
-	preloadRates = Rates{Loaded: 16 << 20, Idle: 256 << 20}
-)
+var scrubRates = Rates{Min: 1 << 20, Loaded: 8 << 20, Idle: 8 << 20}
 
 // EngineRunner runs the steps of each engine.Work on the node's task queues.
 type EngineRunner struct {
@@ -72,7 +68,6 @@ func NewEngineRunner(environment env.Environment, scheduler *Scheduler, maintain
 		r.lanes[work] = lane{runner: r, work: work, pacer: scheduler.NewDeferrablePacer()}
 	}
 	r.lanes[engine.WorkScrub].pacer = scheduler.NewPacer(scrubRates)
-	r.lanes[engine.WorkPreload].pacer = scheduler.NewPacer(preloadRates)
 	return r
 }
 
@@ -102,7 +97,7 @@ func (r *EngineRunner) Advance(now env.Instant) env.Instant {
 		if debt == 0 {
 			continue
 		}
-		if l.work < engine.WorkScrub { // No write ever waits for the others.
+		if l.work != engine.WorkScrub { // Writes do not add to its work.
 			l.pacer.Debt = debt
 		}
 		if l.work == engine.WorkFlush {

@@ -58,8 +58,6 @@ type storedFile struct {
 	isDamaged    atomic.Bool
 	// failedCopyAt is the timestamp at which the cleaner last failed to read a live body from the file.
 	failedCopyAt atomic.Int64
-	// preloadedSize is the part of a log segment that WorkPreload has passed.
-	preloadedSize atomic.Int64
 }
 
 func (f *storedFile) releaseVersion() {

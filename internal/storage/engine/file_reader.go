@@ -11,6 +11,8 @@ const (
 	scanPrefetchSize = 32 << 10
 	// bulkPrefetchSize is that unit for a reader that needs most of a file.
 	bulkPrefetchSize = 128 << 10
+	// residentLogSize is the size up to which the log is assumed to fit in the page cache.
+	residentLogSize = 1 << 30
 )
 
 // ErrNotCached ends a read that would have to wait for the disk. The missing data is being loaded.

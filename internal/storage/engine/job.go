@@ -49,8 +49,6 @@ func (j *job) runWork(work Work) error {
 		return j.runCleaning()
 	case WorkRemove:
 		return j.database.files.removeObsoleteFile(j.database.log.file.Load(), j.database.mayReuseSegments())
-	case WorkPreload:
-		return j.runPreload()
 	default:
 		return j.runScrub()
 	}

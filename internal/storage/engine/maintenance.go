@@ -22,8 +22,6 @@ const (
 	WorkRemove
 	// WorkScrub verifies all files.
 	WorkScrub
-	// WorkPreload reads the newest part of the log into the page cache.
-	WorkPreload
 	// WorkCount is the number of the above.
 	WorkCount
 )
@@ -73,7 +71,7 @@ type Maintainer interface {
 	IsBufferFull() bool
 }
 
-// RunDueWork runs the steps of every Work except the scrub and the preload, until none has a debt.
+// RunDueWork runs the steps of every Work except the scrub, until none has a debt.
 func RunDueWork(maintainer Maintainer) error {
 	for work := WorkFlush; work < WorkScrub; {
 		if maintainer.GetDebt(work) == 0 {
@@ -165,9 +163,6 @@ func (d *database) updatePlans() {
 	}
 	if at := timestamp(d.scrubbedAt.Load()); at != 0 && at.getAge(now) >= d.options.CleanupDelay/2 {
 		summary.debts[WorkScrub] = minDebt
-	}
-	if current.findPreloadExtent() != nil {
-		summary.debts[WorkPreload] = minDebt
 	}
 	for work, at := range d.failedAt {
 		if at != 0 && at.getAge(now) < d.options.CleanupDelay/8 {

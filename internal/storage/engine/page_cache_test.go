@@ -130,15 +130,3 @@ func TestUncachedReadsShareTheirWaits(t *testing.T) {
 		})
 	}
 }
-
-func TestPreloadCachesFlushedValues(t *testing.T) {
-	h, cache := openScatteredStore(t, false)
-	for h.engine.GetDebt(WorkPreload) > 0 {
-		_, err := h.engine.RunStep(WorkPreload)
-		require.NoError(t, err)
-	}
-	require.NoError(t, h.engine.ScanRecords(allTestKeys.Start, allTestKeys.End, func(Cursor) bool { return true }))
-	keyWaitCount := cache.waitCount
-	h.requireContents(h.engine, h.expected, allTestKeys)
-	require.Equal(t, keyWaitCount, cache.waitCount)
-}
