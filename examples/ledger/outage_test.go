@@ -25,7 +25,7 @@ var (
 	promotionCount  = flag.Uint64("promotions", 1, "number of runs of TestConsistentPromotionAtRandomPoint")
 	firstPromotion  = flag.Uint64("first-promotion", 1, "the seed of its first run")
 	outageDuration  = flag.Duration("outage", 4*time.Second, "duration of its link outage")
-	catchUpDuration = flag.Duration("catch-up", 4*time.Second, "time after that outage within which the primary site is lost")
+	catchUpDuration = flag.Duration("catch-up", 4*time.Second, "expected duration of the catch-up after that outage")
 )
 
 // bothSitesClientCount is the number of clients of a bothSitesLoad for each kind of request.
@@ -115,13 +115,30 @@ func (f *fixture) listAbsentKeys(keys *sync.Map) (absent []string, totalCount in
 	return absent, totalCount
 }
 
-// runOutage cuts the link for -outage, and returns the status of the primary site delay after the cut.
-func (f *fixture) runOutage(delay time.Duration) *twinkvv1.Status {
-	require.NoError(f.t, f.cluster.CutLink(f.t.Context(), link.Cut{}))
-	if time.Sleep(min(delay, *outageDuration)); delay > *outageDuration {
+// runOutage cuts the link for -outage. It returns the status of the primary site at fraction of that outage and its
+// catch-up, and the time since the cut. If the catch-up ends earlier, it repeats the outage with the measured duration.
+func (f *fixture) runOutage(fraction float64) (*twinkvv1.Status, time.Duration) {
+	delay := time.Duration(fraction * float64(*outageDuration+*catchUpDuration))
+	catchUpFraction := float64(delay-*outageDuration) / float64(*catchUpDuration)
+	for expectedDuration := *catchUpDuration; ; {
+		require.NoError(f.t, f.cluster.CutLink(f.t.Context(), link.Cut{}))
+		if time.Sleep(min(delay, *outageDuration)); delay <= *outageDuration {
+			return f.getPrimaryStatus(), delay
+		}
 		require.NoError(f.t, f.cluster.HealLink(f.t.Context()))
-		time.Sleep(delay - *outageDuration)
+		healedAt := time.Now()
+		for status := f.getPrimaryStatus(); status.Mode != "sync"; status = f.getPrimaryStatus() {
+			if elapsed := time.Since(healedAt); elapsed.Seconds() >= catchUpFraction*expectedDuration.Seconds() {
+				return status, *outageDuration + elapsed
+			}
+			time.Sleep(5 * stepInterval)
+		}
+		expectedDuration = time.Since(healedAt)
+		f.t.Logf("the catch-up ended after %.1f s; repeating the outage", expectedDuration.Seconds())
 	}
+}
+
+func (f *fixture) getPrimaryStatus() *twinkvv1.Status {
 	status, err := f.cluster.GetStatus(f.t.Context(), devcluster.SiteEast)
 	require.NoError(f.t, err)
 	return status
@@ -142,8 +159,7 @@ func runRandomPromotion(t *testing.T, seed uint64) {
 	defer stopChains()
 	defer stopClients()
 	time.Sleep(2 * time.Second)
-	delay := time.Duration(rand.New(rand.NewPCG(seed, 0)).Int64N(int64(*outageDuration + *catchUpDuration)))
-	status := f.runOutage(delay)
+	status, delay := f.runOutage(rand.New(rand.NewPCG(seed, 0)).Float64())
 	require.NoError(t, f.cluster.KillProcesses(t.Context(), devcluster.SiteEast))
 	stopChains()
 	stopClients()
@@ -160,8 +176,8 @@ func runRandomPromotion(t *testing.T, seed uint64) {
 	require.Empty(t, takenBack)
 	require.Positive(t, returnedCount)
 	missing, paymentCount := f.listAbsentKeys(&chains.creditKeys)
-	t.Logf("before reconcile: %d keys removed, %d of %d ordinary payments missing, all %d records of both-sites requests present",
-		report.Removal.KeyCount, len(missing), paymentCount, returnedCount)
+	t.Logf("promoted from %s: %d keys removed, %d of %d ordinary payments missing, all %d records of both-sites requests present",
+		report.LastMode, report.Removal.KeyCount, len(missing), paymentCount, returnedCount)
 
 	arguments := []string{"dr", "reconcile", "apply", filepath.Join(directory, "dropped.jsonl")}
 	dropped := f.runCommand("dr", "reconcile", filepath.Join(f.cluster.GetDirectory(), "data"))

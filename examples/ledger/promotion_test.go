@@ -102,7 +102,8 @@ func (f *fixture) stopDuringCatchUp(minTime time.Time) {
 }
 
 type promotionReport struct {
-	Consistent bool `json:"consistent"`
+	Consistent bool   `json:"consistent"`
+	LastMode   string `json:"last_mode"`
 	Removal    struct {
 		KeyCount   int    `json:"key_count"`
 		ExportPath string `json:"export_path"`
