@@ -6,6 +6,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
@@ -32,8 +33,8 @@ func makeChoice(ranked []ReplicaLog) Choice {
 		choice.Partner = ranked[1].ID
 	}
 	for _, log := range ranked { // A longer log has the undo's entry.
-		if log.MissingUndoTarget != 0 && log.GetLastID() == choice.Log.GetLastID() {
-			choice.Undo.Target = log.MissingUndoTarget
+		if log.MissingUndo.Target != 0 && log.GetLastID() == choice.Log.GetLastID() {
+			choice.Undo = log.MissingUndo
 		}
 	}
 	return choice
@@ -41,6 +42,11 @@ func makeChoice(ranked []ReplicaLog) Choice {
 
 func computeFirstRecoveryNumber(generation base.Generation) uint32 {
 	return uint32(generation-1) * recoveriesPerGeneration
+}
+
+// ComputeFirstTerm returns a lower bound of the terms of generation, which exceeds those of earlier generations.
+func ComputeFirstTerm(generation base.Generation) base.Term {
+	return base.MakeRecoveryTerm(computeFirstRecoveryNumber(generation))
 }
 
 // computeTerm keeps the lower 32 bits of the last term, which a restore raises to skip versions.
@@ -70,10 +76,14 @@ func (c *Choice) ForceGroup(group *raft.Group, cluster *topology.Topology) error
 		}
 	}
 	var commands [][]byte
+	var annotation []byte
 	if c.Undo.Target != 0 {
 		commands = append(commands, command.AppendUndo(nil, c.Undo))
+		if cluster.ClusterVersion >= version.V3 {
+			annotation = commands[0] // See kv.HistoryBounds.PendingUndo.
+		}
 	}
-	group.ForceConfig(term, config, append(commands, ListPromotionCommands(group.GetLastID().Term, cluster)...)...)
+	group.ForceConfig(term, config, annotation, append(commands, ListPromotionCommands(group.GetLastID().Term, cluster)...)...)
 	return nil
 }
 

@@ -166,7 +166,7 @@ func (v *clusterView) planImport(
 func listFallbackStores(ranked []ReplicaLog, storeIndexes map[base.StoreID]int) (indexes []int) {
 	for _, log := range ranked[1:] {
 		index, isStored := storeIndexes[log.ID.GetStore()]
-		if isStored && log.GetLastID() == ranked[0].GetLastID() && log.MissingUndoTarget == 0 {
+		if isStored && log.GetLastID() == ranked[0].GetLastID() && log.MissingUndo.Target == 0 {
 			indexes = append(indexes, index)
 		}
 	}

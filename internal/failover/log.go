@@ -9,6 +9,7 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
+	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
@@ -22,13 +23,17 @@ type ReplicaLog struct {
 	Tail []raft.Entry
 	// FirstIndex is the first entry that a log-only replica can send to another. It is zero for a replica with data.
 	FirstIndex base.LogIndex
-	// MissingUndoTarget is the target of an undo that has changed part of the replica's state and whose entry the log
-	// lacks, or zero. Such a replica has installed an image from between two steps of the undo.
-	MissingUndoTarget base.Epoch
+	// MissingUndo is an undo whose entry follows the end of the log, or zero. It may have changed part of the replica's
+	// state, if that is an image from between two of its steps.
+	MissingUndo command.Undo
 }
 
-// missingUndoBit is set in the encoded shard of a ReplicaLog that ends with a MissingUndoTarget.
-const missingUndoBit = 1 << 32
+const (
+	// missingUndoBit is set in the encoded shard of a ReplicaLog that ends with the target of a MissingUndo.
+	missingUndoBit = 1 << (32 + iota)
+	// heldUndoBit is also set if that undo is held.
+	heldUndoBit
+)
 
 // DescribeLog returns the ReplicaLog of group. It returns false for a replica that holds no state yet.
 func DescribeLog(shard base.ShardID, group *raft.Group) (ReplicaLog, bool) {
@@ -149,16 +154,19 @@ func rankLogsWithData(logs []ReplicaLog) {
 func appendLogs(buffer []byte, logs []ReplicaLog) []byte {
 	for _, log := range logs {
 		flaggedShard := uint64(log.Shard)
-		if log.MissingUndoTarget != 0 {
+		if log.MissingUndo.Target != 0 {
 			flaggedShard |= missingUndoBit
+			if log.MissingUndo.IsHeld {
+				flaggedShard |= heldUndoBit
+			}
 		}
 		buffer = raft.AppendReplicaID(codec.AppendUvarint(buffer, flaggedShard), log.ID)
 		buffer = raft.AppendEntries(raft.AppendImageMeta(buffer, log.Committed), log.Tail)
 		if log.Committed.IsLogOnly {
 			buffer = codec.AppendUvarint(buffer, log.FirstIndex)
 		}
-		if log.MissingUndoTarget != 0 {
-			buffer = codec.AppendUvarint(buffer, log.MissingUndoTarget)
+		if log.MissingUndo.Target != 0 {
+			buffer = codec.AppendUvarint(buffer, log.MissingUndo.Target)
 		}
 	}
 	return buffer
@@ -170,7 +178,7 @@ func decodeLogs(data []byte, shardCount int) ([]ReplicaLog, error) {
 	reader := codec.MakeReader(data)
 	for reader.GetRemaining() > 0 {
 		flaggedShard := reader.ReadUvarint()
-		shard := flaggedShard &^ missingUndoBit
+		shard := flaggedShard &^ (missingUndoBit | heldUndoBit)
 		log := ReplicaLog{
 			Shard: base.ShardID(shard), ID: raft.ReadReplicaID(&reader),
 			Committed: raft.ReadImageMeta(&reader), Tail: raft.ReadEntries(&reader, nil),
@@ -179,7 +187,8 @@ func decodeLogs(data []byte, shardCount int) ([]ReplicaLog, error) {
 			log.FirstIndex = base.LogIndex(reader.ReadUvarint())
 		}
 		if flaggedShard != shard {
-			log.MissingUndoTarget = base.ReadEpoch(&reader)
+			target := base.ReadEpoch(&reader)
+			log.MissingUndo = command.Undo{Target: target, IsHeld: target != 0 && flaggedShard&heldUndoBit != 0}
 		}
 		if shard >= uint64(shardCount) || log.Committed.Config == nil || len(log.Tail) > 0 && log.Tail[0].Index != log.Committed.Index+1 {
 			reader.Fail()

@@ -32,7 +32,7 @@ func (q *ReapplicationQueue) isFinished() bool { return len(q.Results) == len(q.
 // PrecedesGeneration reports whether term belongs to a generation before generation. A version cannot tell that, because
 // a restore skips the versions of several generations.
 func PrecedesGeneration(term base.Term, generation base.Generation) bool {
-	return term.GetRecoveryNumber() < computeFirstRecoveryNumber(generation)
+	return term < ComputeFirstTerm(generation)
 }
 
 // ListFirstVersions returns, for each shard, a lower bound of the versions that it issues since the promotion of plan.

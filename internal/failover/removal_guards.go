@@ -64,7 +64,10 @@ func (v *clusterView) releaseEarlierUndos(survey *epochSurvey, choices []Choice,
 	for index := range choices {
 		choice := &choices[index]
 		if target := survey.chosen[choice.Log.Shard].GetHeldUndoTarget(); target != 0 {
-			choice.Undo, shards = command.Undo{Target: base.Epoch(target)}, append(shards, choice.Log.Shard)
+			choice.Undo = command.Undo{Target: base.Epoch(target), IsHeld: true}
+		}
+		if choice.Undo.IsHeld {
+			choice.Undo.IsHeld, shards = false, append(shards, choice.Log.Shard)
 		}
 	}
 	if len(shards) == 0 {
@@ -77,8 +80,8 @@ func (v *clusterView) releaseEarlierUndos(survey *epochSurvey, choices []Choice,
 }
 
 // checkUndoEntries refuses to continue from one of logs that ends just before the undo of the last promotion. Its replica
-// may have installed an image from between two steps of that undo, which cluster version 2 does not record, or from before
-// the first step, with all removed writes. With a MissingUndoTarget, the procedure completes the undo instead.
+// has removed writes, or parts of their transactions, and cluster version 2 does not record that. With a MissingUndo, the
+// procedure completes the undo instead.
 func (c *Coordinator) checkUndoEntries(view *clusterView, logs []ReplicaLog) error {
 	if len(logs) == 0 {
 		return nil
@@ -90,7 +93,7 @@ func (c *Coordinator) checkUndoEntries(view *clusterView, logs []ReplicaLog) err
 	}
 	for _, log := range logs {
 		choice := choices[log.Shard]
-		if choice != nil && choice.Undo.Target != 0 && log.MissingUndoTarget == 0 &&
+		if choice != nil && choice.Undo.Target != 0 && log.MissingUndo.Target == 0 &&
 			log.GetLastID() == (raft.EntryID{Index: choice.Log.GetLastID().Index + 1, Term: choice.computeTerm(view.Generation)}) {
 			return fmt.Errorf("%w: shard=%d on node %s; nothing is changed", ErrUndoMissing, log.Shard, view.getNodeName(log.ID.GetNode()))
 		}

@@ -107,7 +107,7 @@ func (c *Coordinator) advanceUndo(
 	view *clusterView, shard base.ShardID, isExported bool,
 ) (state failoverpb.UndoState, leader nodeResponse, cause error) {
 	step := &failoverpb.Request_AdvanceUndo{AdvanceUndo: &failoverpb.AdvanceUndo{Shard: uint32(shard), Release: isExported}}
-	nodes, cause := c.runStep(view, view.listIntact(view.PrimarySite), &failoverpb.Request{Step: step})
+	nodes, cause := c.runStep(view, view.listIntact(0, 1), &failoverpb.Request{Step: step})
 	for _, node := range nodes {
 		if node.UndoState > state {
 			state, leader = node.UndoState, node

@@ -195,6 +195,21 @@ func TestFloorWaitsForLearnerThatIsUp(t *testing.T) {
 	})
 }
 
+// The learner stays up, and its complete snapshot equals the floor.
+func TestFloorPassesStalledNode(t *testing.T) {
+	runUnevenScenario(t, func(u *unevenCluster) {
+		_, learner := u.enterConnectedAsync()
+		u.dropReplicationTo(learner)
+		u.RunFor(timing.FloorStallTimeout + 2*timing.MaxFloorLag)
+		u.requireBothSitesWritesWithin(2 * time.Second)
+		expected := u.getVersion(0)
+		report, err := u.promoteWithoutVoter(learner, failover.PromoteOptions{})
+		require.NoError(t, err)
+		require.True(t, report.Consistent)
+		require.Equal(t, expected, u.getVersion(0))
+	})
+}
+
 // The controller receives every report, but only one of three secondary nodes receives its proposals.
 func TestFloorNeedsMajorityOfSecondaryNodes(t *testing.T) {
 	runUnevenScenario(t, func(u *unevenCluster) {

@@ -47,6 +47,11 @@ func (l *largeRemoval) installPartialImage() (receiver *Process) {
 			l.storePartialUndo(p)
 		}
 	}
+	return l.installHeldImage()
+}
+
+// installHeldImage is installPartialImage for the current state of the large shard, whose undo is held.
+func (l *largeRemoval) installHeldImage() (receiver *Process) {
 	l.RunFor(10 * time.Second)
 	l.Network.Filter = func(frame *Frame) bool {
 		p := frame.From
@@ -64,16 +69,47 @@ func (l *largeRemoval) installPartialImage() (receiver *Process) {
 	return receiver
 }
 
+func (l *largeRemoval) fencePromotedSite() {
+	fence := l.DestroySite(west)
+	fence.ConfirmDataLoss = ClusterName // Some other shards are not copied yet.
+	l.RunFor(3 * time.Second)
+	_, err := l.NewCoordinator(nil).FencePrimary(fence)
+	require.NoError(l.t, err)
+}
+
+func TestSecondPromotionDetectsImageBeforeUndo(t *testing.T) {
+	runUnevenScenario(t, func(u *unevenCluster) {
+		l := prepareLargeRemoval(u)
+		l.promoteWithoutExport()
+		l.installHeldImage()
+		l.fencePromotedSite()
+		_, err := u.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{ConfirmDataLoss: ClusterName})
+		require.NoError(t, err)
+		require.Equal(t, l.retained, l.scanItems())
+	})
+}
+
+func TestRecoveryFromImageBeforeUndoKeepsWritesUntilExported(t *testing.T) {
+	t.Parallel()
+	runSerialUnevenScenario(t, Options{NodeCount: 4}, func(u *unevenCluster) {
+		l := prepareLargeRemoval(u)
+		l.promoteWithoutExport()
+		receiver := l.installHeldImage()
+		l.stopReplicasExcept(receiver)
+		_, err := u.NewCoordinator(nil).RecoverShards(u.MakeImportOptions().RecoverOptions)
+		require.NoError(t, err)
+		u.RunFor(10 * time.Second)
+		require.NotZero(t, failover.FindHeldUndo(offline.ListUnappliedEntries(receiver.GetGroup(u.currentShard))))
+		l.checkResult()
+	})
+}
+
 func TestSecondPromotionCompletesUndoOfImage(t *testing.T) {
 	runUnevenScenario(t, func(u *unevenCluster) {
 		l := prepareLargeRemoval(u)
 		l.installPartialImage()
-		fence := u.DestroySite(west)
-		fence.ConfirmDataLoss = ClusterName // Some other shards are not copied yet.
-		u.RunFor(3 * time.Second)
-		_, err := u.NewCoordinator(nil).FencePrimary(fence)
-		require.NoError(t, err)
-		_, err = u.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{ConfirmDataLoss: ClusterName})
+		l.fencePromotedSite()
+		_, err := u.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{ConfirmDataLoss: ClusterName})
 		require.NoError(t, err)
 		require.Equal(t, l.retained, l.scanItems())
 	})
@@ -101,19 +137,39 @@ func TestRecoveryCompletesUndoOfImage(t *testing.T) {
 	})
 }
 
+// makeReceiverImport stops all replicas of the large shard, and returns the options that import the one of receiver.
+func (l *largeRemoval) makeReceiverImport(receiver *Process) failover.ImportOptions {
+	l.stopReplicasExcept(nil)
+	options := l.MakeImportOptions()
+	options.Stores = slices.DeleteFunc(options.Stores, func(store failover.StoppedStore) bool {
+		return store.Generation == 1 || store.ID.GetNode() != receiver.Spec.ID
+	})
+	return options
+}
+
+func (l *largeRemoval) checkConfirmedImport(options failover.ImportOptions) {
+	options.ConfirmDataLoss = ClusterName
+	_, err := l.NewCoordinator(nil).ImportShards(options)
+	require.NoError(l.t, err)
+	require.Equal(l.t, l.retained, l.scanItems())
+}
+
 func TestImportCompletesUndoOfImage(t *testing.T) {
 	t.Parallel()
 	runSerialUnevenScenario(t, Options{NodeCount: 4}, func(u *unevenCluster) {
 		l := prepareLargeRemoval(u)
-		receiver := l.installPartialImage()
-		l.stopReplicasExcept(nil)
-		options := u.MakeImportOptions()
-		options.ConfirmDataLoss = ClusterName
-		options.Stores = slices.DeleteFunc(options.Stores, func(store failover.StoppedStore) bool {
-			return store.Generation == 1 || store.ID.GetNode() != receiver.Spec.ID
-		})
+		l.checkConfirmedImport(l.makeReceiverImport(l.installPartialImage()))
+	})
+}
+
+func TestImportDetectsImageBeforeUndo(t *testing.T) {
+	t.Parallel()
+	runSerialUnevenScenario(t, Options{NodeCount: 4}, func(u *unevenCluster) {
+		l := prepareLargeRemoval(u)
+		l.promoteWithoutExport()
+		options := l.makeReceiverImport(l.installHeldImage())
 		_, err := u.NewCoordinator(nil).ImportShards(options)
-		require.NoError(t, err)
-		require.Equal(t, l.retained, l.scanItems())
+		require.ErrorIs(t, err, failover.ErrRemovalUnexported)
+		l.checkConfirmedImport(options)
 	})
 }

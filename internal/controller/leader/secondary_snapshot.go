@@ -25,8 +25,16 @@ type secondarySnapshot struct {
 	floor, pushedFloor floorState
 	// majorityUpAt is since when a majority of the secondary nodes has been up, or zero.
 	majorityUpAt env.Instant
+	// stalls has the secondary nodes whose complete snapshot is older than snapshot.
+	stalls map[base.NodeID]snapshotStall
 	// validUntil limits how often all layouts are examined.
 	validUntil env.Instant
+}
+
+// snapshotStall says since when a node's complete snapshot has had epoch, while the site had a later one.
+type snapshotStall struct {
+	epoch     base.Epoch
+	startedAt env.Instant
 }
 
 // floorState has the two phases of the floor, which package epoch describes. Both follow from the reports alone, so a
@@ -103,27 +111,45 @@ func (l *Leader) summarizeFloors(storedFloors map[base.NodeID]base.Snapshot) (fl
 }
 
 // findNextFloor returns the newest snapshot that a promotion can reach without any one secondary node, or the zero value.
-// A node that is down, cannot catch up, or is already below storedEpoch counts as that node: otherwise its failure would stop
-// the expiry of history, and all requests that require both sites. progress loses the elements of such nodes.
+// A node that is down, cannot catch up, has stalled, or is already below storedEpoch counts as that node: otherwise its failure
+// would stop the expiry of history, and all requests that require both sites. progress loses the elements of such nodes.
 func (l *Leader) findNextFloor(progress []epoch.Progress, storedEpoch base.Epoch) base.Snapshot {
 	cached, current := &l.secondarySnapshot, l.state.Topology
 	if !l.state.Mode.Sets[current.PrimarySite.GetOther()].HasMajority(func(id base.NodeID) bool { return l.isUp(l.getSession(id)) }) {
-		cached.majorityUpAt = 0
+		cached.majorityUpAt, cached.stalls = 0, nil
 		return base.Snapshot{}
 	}
 	cached.majorityUpAt = cmp.Or(cached.majorityUpAt, l.now)
 	// After an outage of the link, or a change of the leader, a silent node may only be reconnecting.
 	isReconnecting := l.now.Sub(cached.majorityUpAt) < timing.MaxFloorLag
+	cached.updateStalls(progress, l.now)
 	for node, s := range l.iterateStorageNodes {
+		stall, isBehind := cached.stalls[node.ID]
+		isStalled := isBehind && l.now.Sub(stall.startedAt) >= timing.FloorStallTimeout
 		switch {
 		case node.Site == current.PrimarySite:
 		case !l.isUp(s) && isReconnecting:
 			return base.Snapshot{}
-		case !l.isUp(s) || s.isCatchUpBlocked() || progress[node.ID].Snapshot.Epoch < storedEpoch:
+		case !l.isUp(s) || s.isCatchUpBlocked() || isStalled || progress[node.ID].Snapshot.Epoch < storedEpoch:
 			progress[node.ID] = epoch.Progress{}
 		}
 	}
 	return epoch.FindRedundantSnapshot(current.Layouts, progress)
+}
+
+// updateStalls restarts the stall of each node whose element of progress has changed.
+func (c *secondarySnapshot) updateStalls(progress []epoch.Progress, now env.Instant) {
+	stalls := map[base.NodeID]snapshotStall{}
+	for index := range progress {
+		id, held := base.NodeID(index), progress[index].Snapshot.Epoch
+		if held == 0 || held >= c.snapshot.Epoch {
+			continue
+		}
+		if stalls[id] = c.stalls[id]; stalls[id].epoch != held {
+			stalls[id] = snapshotStall{held, now}
+		}
+	}
+	c.stalls = stalls
 }
 
 func (s *session) isCatchUpBlocked() bool {

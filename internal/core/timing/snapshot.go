@@ -30,4 +30,6 @@ const (
 	// MaxFloorLag is the age of an entry outside the floor at which requests that require both sites are refused. It
 	// covers a round, its closure, and the detection of a dead secondary node.
 	MaxFloorLag = 3 * SnapshotInterval
+	// FloorStallTimeout is how long the floor waits for a secondary node that is up, but completes no further snapshot.
+	FloorStallTimeout = 10 * SnapshotInterval
 )

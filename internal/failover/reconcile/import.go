@@ -40,7 +40,7 @@ func listLogs(store *offline.Store) (logs []failover.ReplicaLog, failure error) 
 		if group != nil && !group.IsLogOnly() {
 			log, _ := failover.DescribeLog(shard, group)
 			state, _ := store.State.GetShardState(shard)
-			log.MissingUndoTarget = state.FindMissingUndo(offline.ListUnappliedEntries(group))
+			log.MissingUndo = state.FindMissingUndo(offline.ListUnappliedEntries(group))
 			logs = append(logs, log)
 		}
 	}
@@ -50,7 +50,7 @@ func listLogs(store *offline.Store) (logs []failover.ReplicaLog, failure error) 
 func listHeldShards(store *offline.Store, logs []failover.ReplicaLog) (shards []base.ShardID) {
 	for _, log := range logs {
 		group, _ := store.LoadGroup(log.Shard) // listLogs has reported the error.
-		if group != nil && failover.FindHeldUndo(offline.ListUnappliedEntries(group)) != 0 {
+		if log.MissingUndo.IsHeld || group != nil && failover.FindHeldUndo(offline.ListUnappliedEntries(group)) != 0 {
 			shards = append(shards, log.Shard)
 		}
 	}
@@ -89,7 +89,7 @@ func sendShard(store *offline.Store, shard base.ShardID, send failover.ChunkSend
 	if err := offline.ApplyWholeLog(store.State, shard, group); err != nil {
 		return err
 	}
-	if err := store.State.CompletePartialUndo(shard); err != nil {
+	if err := store.State.CompletePendingUndo(shard); err != nil {
 		return err
 	}
 	image, err := store.State.OpenImage(shard)

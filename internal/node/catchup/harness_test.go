@@ -49,14 +49,15 @@ type linkRecord struct {
 // testCluster runs Managers on a virtual clock, over real Raft groups and in-memory stores. The groups
 // are all followers: the test commits entries by passing them to AppendCommitted.
 type testCluster struct {
-	t        require.TestingT
-	now      env.Instant
-	random   *rand.Rand
-	events   []testEvent // Sorted by time.
-	topology *topology.Topology
-	nodes    map[base.NodeID]*testNode
-	link     []linkRecord
-	lossRate float64
+	minImageTerm base.Term
+	t            require.TestingT
+	now          env.Instant
+	random       *rand.Rand
+	events       []testEvent // Sorted by time.
+	topology     *topology.Topology
+	nodes        map[base.NodeID]*testNode
+	link         []linkRecord
+	lossRate     float64
 	// linkBytesPerSecond, unless it is zero, limits the responses that cross the link. linkIdleAt is when those so far have left.
 	linkBytesPerSecond float64
 	linkIdleAt         env.Instant
@@ -374,7 +375,9 @@ func (n *testNode) GetReplica(shard base.ShardID) (ReplicaView, bool) {
 	if int(shard) >= len(n.groups) {
 		return ReplicaView{}, false
 	}
-	return MakeReplicaView(n.groups[shard]), true
+	view := MakeReplicaView(n.groups[shard])
+	view.MinImageTerm = n.cluster.minImageTerm
+	return view, true
 }
 
 func (n *testNode) GetMemoryEntries(shard base.ShardID, from base.LogIndex, maxBytes int) (raft.EntryID, []raft.Entry) {

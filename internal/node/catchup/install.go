@@ -88,7 +88,11 @@ func (p *puller) switchState(t *transfer, term base.Term) {
 	// Commits may need a replica that has a RepairIndex, and the flush can take seconds. The checks below do not depend
 	// on its log, so an append during the install has the same result as one before it.
 	acceptsAppends := view.RepairIndex != 0 && view.Commit > 0 && !staged.meta.IsLogOnly
-	if !exists || staged.meta.Index < view.getNeededIndex() || p.commitHeldEntry(t, term) ||
+	isOutdated := !staged.meta.IsLogOnly && staged.meta.Term < view.MinImageTerm
+	if isOutdated {
+		t.excludedNodes = append(t.excludedNodes, staged.node)
+	}
+	if !exists || isOutdated || staged.meta.Index < view.getNeededIndex() || p.commitHeldEntry(t, term) ||
 		!p.host.BeginInstall(t.shard, staged.meta.EntryID, acceptsAppends) {
 		p.abortInstall(t)
 		p.postpone(t)

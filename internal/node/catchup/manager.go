@@ -33,6 +33,8 @@ type ReplicaView struct {
 	// a later one, from one of RepairSources, however current its log is. The log holds every entry after it.
 	RepairIndex   base.LogIndex
 	RepairSources []base.NodeID
+	// MinImageTerm is the lowest term of the applied entry of an acceptable image with data.
+	MinImageTerm base.Term
 }
 
 // getNeededIndex returns the lowest commit index of a source that has anything for the replica.

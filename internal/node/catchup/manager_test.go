@@ -274,6 +274,17 @@ func TestEmptyNodesInstallImagesWithFewFlushes(t *testing.T) {
 	require.Less(t, c.sumLinkSize(voterNode), backlogSize*11/10)
 }
 
+func TestImageBelowMinTermIsNotInstalled(t *testing.T) {
+	c, _ := newLaggingCluster(t, []int{10}, voterNode)
+	term := c.nodes[leaderNode].groups[0].GetAppliedMeta().Term
+	c.minImageTerm = term + 1
+	c.startCatchUp(voterNode)
+	c.runFor(10 * time.Second)
+	require.Zero(t, c.nodes[voterNode].groups[0].GetCommitIndex())
+	c.minImageTerm = term
+	c.requireCaughtUp(voterNode)
+}
+
 func TestAbandonedSessionExpires(t *testing.T) {
 	c, _ := newLaggingCluster(t, []int{2000}, voterNode, learnerNode)
 	c.startCatchUp(voterNode)

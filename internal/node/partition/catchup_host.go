@@ -8,6 +8,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/wire"
+	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/node/catchup"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
@@ -56,6 +57,10 @@ func (h catchUpHost) GetReplica(shard base.ShardID) (catchup.ReplicaView, bool) 
 	view := catchup.MakeReplicaView(&r.group)
 	view.NextEpoch = r.epochs.GetNextEpoch()
 	view.RepairIndex, view.RepairSources = r.describeRepair()
+	if view.Commit == 0 || view.Applied.IsLogOnly {
+		// An image from before the promotion can have removed writes, and no record of their undo.
+		view.MinImageTerm = failover.ComputeFirstTerm(h.identity.Generation)
+	}
 	return view, true
 }
 

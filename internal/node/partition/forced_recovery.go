@@ -38,7 +38,7 @@ func (p *Partition) ListLogs() []failover.ReplicaLog {
 				log.FirstIndex = r.getFirstKeptIndex()
 			}
 			state, _ := p.store.GetShardState(r.shard)
-			log.MissingUndoTarget = state.FindMissingUndo(r.listUnappliedEntries(&state))
+			log.MissingUndo = state.FindMissingUndo(r.listUnappliedEntries(&state))
 			logs = append(logs, log)
 		}
 	}

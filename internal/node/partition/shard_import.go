@@ -80,7 +80,7 @@ func (i *shardImport) createReplica(done func(error)) {
 	r.SaveHardState(r.group.GetHardState())
 	r.group.ForceConfig(i.Term, &raft.Config{
 		Members: []raft.Member{{ID: id, Site: p.options.Self.Site, Voter: true}}, NextSerial: id.GetSerial() + 1,
-	}, failover.ListPromotionCommands(i.Meta.Term, p.topology)...)
+	}, nil, failover.ListPromotionCommands(i.Meta.Term, p.topology)...)
 	p.log.SaveFlushedIndex(i.Shard, i.Meta.Index)
 	r.markDirty()
 	p.log.CallAfterSync(func() { done(nil) })

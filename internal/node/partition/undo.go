@@ -144,7 +144,7 @@ func (p *Partition) updateHeldUndoAlarm() {
 
 // mayNeedUndo reports whether the replica must keep its history for an undo that it has not applied, or has not received.
 func (r *replica) mayNeedUndo(state *kv.ShardState) bool {
-	return state.PartialUndoTarget != 0 || failover.PrecedesGeneration(state.Applied.Term, r.partition.identity.Generation) ||
+	return state.PendingUndo.Target != 0 || failover.PrecedesGeneration(state.Applied.Term, r.partition.identity.Generation) ||
 		slices.ContainsFunc(r.group.GetUnappliedEntries(math.MaxInt64), kv.NeedsHistory)
 }
 

@@ -90,7 +90,7 @@ func (d *Damage) searchAuxiliaryDamage() {
 // entries that its leader lacks.
 func (d *Damage) canDropAuxiliaryRecords() bool {
 	state, _ := d.manager.store.GetShardState(d.shard)
-	return state.PartialUndoTarget == 0 && !d.replica.GetStatus().HasConflict &&
+	return state.PendingUndo.Target == 0 && !d.replica.GetStatus().HasConflict &&
 		!slices.ContainsFunc(d.group.GetUnappliedEntries(d.group.GetLastID().Index), kv.NeedsHistory)
 }
 

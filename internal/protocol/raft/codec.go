@@ -108,7 +108,8 @@ func (e *Entry) hasValidData() bool {
 	reader := codec.MakeReader(e.Data)
 	switch e.Kind {
 	case EntryConfig:
-		return ReadConfig(&reader) != nil && reader.Finish() == nil
+		// The annotation of Group.ForceConfig is optional.
+		return ReadConfig(&reader) != nil && (reader.GetRemaining() == 0 || len(reader.ReadBytes()) > 0) && reader.Finish() == nil
 	case EntryMarker:
 		reader.ReadUvarint()
 		return reader.Finish() == nil

@@ -44,6 +44,9 @@ func (b *Batch) Apply(shard base.ShardID, entries []raft.Entry, results []comman
 		b.epoch = max(handle.Applied.Epoch, entry.Epoch)
 		if entry.Kind == raft.EntryConfig && entry.Term.GetRecoveryNumber() != handle.Applied.Term.GetRecoveryNumber() {
 			handle.RecoveredEpoch = b.epoch // Only raft.Group.ForceConfig starts a term with a configuration.
+			if undo, isUndo := command.FindUndo(entry.DecodeAnnotation()); isUndo && !handle.Applied.IsLogOnly {
+				handle.PendingUndo = undo
+			}
 		}
 		handle.PinnedEpoch = max(handle.PinnedEpoch, ComputePinnedEpoch(entry, handle.lastChangeEpoch))
 		var result command.Result

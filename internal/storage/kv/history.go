@@ -40,13 +40,16 @@ type HistoryBounds struct {
 	expiredBefore, lastChangeEpoch base.Epoch
 	// undoneTo is the target of the last undo command.
 	undoneTo base.Epoch
-	// PartialUndoTarget is the target of an undo that has changed records but whose entry is not applied, or zero.
-	// It is set from cluster version 3 on.
-	PartialUndoTarget base.Epoch
+	// PendingUndo is the undo that follows the applied entry, or zero. It is set from cluster version 3 on, by the annotation
+	// of a forced configuration and by each step that changes records.
+	PendingUndo command.Undo
 }
 
-// partialUndoTag is no valid epoch. Encoded HistoryBounds start with it and PartialUndoTarget, unless that is zero.
-const partialUndoTag = 2 * uint64(base.MaxEpoch)
+// These tags are no valid epochs. Encoded HistoryBounds start with one and the target of PendingUndo, unless that is zero.
+const (
+	releasedUndoTag = 2*uint64(base.MaxEpoch) + iota
+	heldUndoTag
+)
 
 // NeedsExpiry reports whether the replica may store history that no snapshot from epoch on needs.
 func (h *HistoryBounds) NeedsExpiry(epoch base.Epoch) bool {
@@ -61,8 +64,12 @@ func (h *HistoryBounds) listFields() [6]*base.Epoch {
 }
 
 func appendHistoryBounds(buffer []byte, bounds *HistoryBounds) []byte {
-	if bounds.PartialUndoTarget != 0 {
-		buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, partialUndoTag), bounds.PartialUndoTarget)
+	if bounds.PendingUndo.Target != 0 {
+		tag := releasedUndoTag
+		if bounds.PendingUndo.IsHeld {
+			tag = heldUndoTag
+		}
+		buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, tag), bounds.PendingUndo.Target)
 	}
 	for _, epoch := range bounds.listFields() {
 		buffer = codec.AppendUvarint(buffer, *epoch)
@@ -71,9 +78,10 @@ func appendHistoryBounds(buffer []byte, bounds *HistoryBounds) []byte {
 }
 
 func readHistoryBounds(reader *codec.Reader) (bounds HistoryBounds) {
-	if lookahead := *reader; lookahead.ReadUvarint() == partialUndoTag {
+	lookahead := *reader
+	if tag := lookahead.ReadUvarint(); tag == releasedUndoTag || tag == heldUndoTag {
 		*reader = lookahead
-		bounds.PartialUndoTarget = base.ReadEpoch(reader)
+		bounds.PendingUndo = command.Undo{Target: base.ReadEpoch(reader), IsHeld: tag == heldUndoTag}
 	}
 	for _, epoch := range bounds.listFields() {
 		*epoch = base.ReadEpoch(reader)

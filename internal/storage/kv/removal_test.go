@@ -175,7 +175,7 @@ func TestInterruptedUndoRestoresEarlierState(t *testing.T) {
 			store, err = Open(harness.crashEngine(t, random), Options{})
 			require.NoError(t, err)
 		}
-		if target := store.getCommitted(0).PartialUndoTarget; seed%4 == 0 {
+		if target := store.getCommitted(0).PendingUndo.Target; seed%4 == 0 {
 			require.Zero(t, target, "cluster version 2 cannot decode the target")
 		} else if !slices.Equal(original, listReplicatedRecords(t, store)) {
 			require.Equal(t, log.target, target, "seed=%d", seed)
@@ -184,7 +184,7 @@ func TestInterruptedUndoRestoresEarlierState(t *testing.T) {
 		undo.Index, undo.Data = undo.Index+1, command.AppendUndo(nil, command.Undo{Target: log.target})
 		require.NoError(t, batch.Apply(0, []raft.Entry{undo}, nil))
 		require.NoError(t, batch.Commit())
-		require.Zero(t, store.getCommitted(0).PartialUndoTarget)
+		require.Zero(t, store.getCommitted(0).PendingUndo.Target)
 		expected := buildStore(t, newTestEngine(), Options{}, 0, log.entries[:log.removedIndex])
 		require.Equal(t, listReplicatedRecords(t, expected), listReplicatedRecords(t, store), "seed=%d", seed)
 	}

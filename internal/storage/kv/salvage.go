@@ -144,7 +144,7 @@ func (b *Batch) adoptSalvagedRecord(handle *shardHandle, result *shardRecord) {
 	b.markChanged(handle)
 	handle.Fault, handle.discarded = FaultNone, nil
 	handle.Applied, handle.clock, handle.HistoryBounds = result.Applied, result.clock, result.HistoryBounds
-	handle.PartialUndoTarget = 0 // A salvage skips a pending undo, and reports that as its Loss.
+	handle.PendingUndo = command.Undo{} // A salvage skips a pending undo, and reports that as its Loss.
 	handle.resetFilters(&b.store.filterBudget)
 	b.discardHistory(handle)
 	b.discardArchive(handle)

@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/engine"
 )
@@ -17,7 +17,7 @@ import (
 // Its writes depend only on the history and on the epochs of request IDs, not on the current values. So it stores no
 // progress: after a crash, or on an image that was taken between two steps, it starts again and has the same result.
 // The applied index stays before the undo's entry until the end, which keeps every reader from the partial state.
-// The receiver of such an image may never get that entry, so HistoryBounds.PartialUndoTarget identifies the undo.
+// The receiver of such an image may never get that entry, so HistoryBounds.PendingUndo identifies the undo.
 
 const (
 	// DefaultUndoStepSize is a maxSize for Batch.RunUndoStep at which a step takes milliseconds.
@@ -105,7 +105,7 @@ func (b *Batch) RunUndoStep(shard base.ShardID, target base.Epoch, maxSize int) 
 func (b *Batch) commitUndoStep(handle *shardHandle, step *undoStep) error {
 	if b.store.hasVersion3.Load() {
 		b.markChanged(handle)
-		handle.PartialUndoTarget = handle.undo.target
+		handle.PendingUndo = command.Undo{Target: handle.undo.target}
 	}
 	for _, write := range step.writes {
 		if write.Value == nil {
@@ -185,27 +185,32 @@ func (b *Batch) undoEntries(handle *shardHandle, target base.Epoch) (err error) 
 	b.markChanged(handle)
 	if err == nil && handle.undoneTo != target {
 		handle.undoneTo, handle.HistoryStart = target, max(handle.HistoryStart, b.epoch+1)
-		handle.PartialUndoTarget = 0
+	}
+	if err == nil {
+		handle.PendingUndo = command.Undo{}
 	}
 	return err
 }
 
-// FindMissingUndo returns PartialUndoTarget, or zero if the replica's unapplied entries include an undo.
-func (h *HistoryBounds) FindMissingUndo(unapplied []raft.Entry) base.Epoch {
-	if slices.ContainsFunc(unapplied, NeedsHistory) {
-		return 0
+// FindMissingUndo returns the undo whose entry follows the replica's unapplied entries, or zero.
+func (h *HistoryBounds) FindMissingUndo(unapplied []raft.Entry) command.Undo {
+	missing := h.PendingUndo
+	for _, entry := range unapplied {
+		if announced, isUndo := command.FindUndo(entry.DecodeAnnotation()); isUndo || NeedsHistory(entry) {
+			missing = announced
+		}
 	}
-	return h.PartialUndoTarget
+	return missing
 }
 
-// CompletePartialUndo completes the undo of HistoryBounds.PartialUndoTarget, if any, without its entry. The result
+// CompletePendingUndo completes the undo of HistoryBounds.PendingUndo, if any, without its entry. The result
 // differs from other replicas at the same applied index, so it must replace all of them.
-func (s *Store) CompletePartialUndo(shard base.ShardID) error {
+func (s *Store) CompletePendingUndo(shard base.ShardID) error {
 	batch := s.NewBatch()
 	handle, err := batch.findHandle(shard)
-	if err != nil || handle.PartialUndoTarget == 0 {
+	if err != nil || handle.PendingUndo.Target == 0 {
 		return err
 	}
 	batch.epoch = handle.Applied.Epoch
-	return errors.Join(batch.undoEntries(handle, handle.PartialUndoTarget), batch.Commit())
+	return errors.Join(batch.undoEntries(handle, handle.PendingUndo.Target), batch.Commit())
 }
