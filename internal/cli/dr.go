@@ -91,6 +91,10 @@ func describeLocalUser() string {
 
 // explainRecoveryError adds the exit code and the operator's next step.
 func explainRecoveryError(err error) error {
+	if unconfirmed, found := errors.AsType[*failover.UnconfirmedLossError](err); found {
+		err = fmt.Errorf("%w\nAdd the data directories of their other replicas. To import them without the listed records, "+
+			"pass --confirm-loss %s", err, unconfirmed.Token)
+	}
 	switch {
 	case errors.Is(err, failover.ErrUnreachable):
 		return attachExitCode(exitUnreachable, err)

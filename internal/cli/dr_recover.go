@@ -7,13 +7,19 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/internal/ops/retry"
+	"github.com/puvela/twinkv/internal/ops/salvage"
+	"github.com/puvela/twinkv/internal/server/adminpb"
+	"github.com/puvela/twinkv/internal/storage/kv"
 	"github.com/puvela/twinkv/internal/storage/offline"
 )
 
@@ -49,6 +55,11 @@ func (g *globalFlags) printRecoveryReport(command *cobra.Command, report *twinkv
 	return g.printResultAndSteps(command, report, []nextStep{step}, func(t *table) {
 		addVerdictRows(t, report.Verdict, report.Summary, report.DryRun)
 		t.addRow("Dead nodes:", formatList(report.DeadNodes))
+		for _, affected := range report.Shards {
+			for _, record := range affected.LostRecords {
+				t.addRow(fmt.Sprintf("Lost in shard %d:", affected.Shard), record)
+			}
+		}
 		addShardRows(t, report.Shards)
 	})
 }
@@ -83,12 +94,14 @@ func newImportCommand(globals *globalFlags) *cobra.Command {
 		Use:   "import DIRECTORY... --confirm-nodes-dead CLUSTER_NAME",
 		Short: "Continue the shards that have no majority from stopped or quarantined stores",
 		Long: "Import searches each DIRECTORY recursively and changes nothing in it. It copies a shard to a running node\n" +
-			"if the shard has no majority and one of these stores has its best log. It never replaces a shard that can serve.",
+			"if the shard has no majority and one of these stores has its best log. It never replaces a shard that can serve.\n" +
+			"If that replica is damaged, the others supply its unreadable records. Those that none can supply need --confirm-loss.",
 		Args: cobra.MinimumNArgs(1),
 	}
 	var options failover.ImportOptions
 	flags := addRecoverFlags(command, globals, &options.RecoverOptions)
 	addDataLossFlag(command, &options.ConfirmDataLoss, "import shards of which only a minority of the voters was found")
+	command.Flags().StringVar(&options.ConfirmLoss, "confirm-loss", "", "the token of an earlier run whose listed records may be deleted")
 	options.PlaceShards = func(request *twinkvv1.PlaceShardsRequest) (*twinkvv1.OperationResponse, error) {
 		return placeShards(globals, command, request)
 	}
@@ -100,6 +113,9 @@ func newImportCommand(globals *globalFlags) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		surveyor := &replicaSurveyor{globals: globals, context: command.Context(), connections: map[base.NodeID]*grpc.ClientConn{}}
+		defer surveyor.closeConnections()
+		options.SurveyReplica = surveyor.surveyReplica
 		report, err := coordinator.ImportShards(options)
 		if report == nil {
 			return explainRecoveryError(err)
@@ -107,6 +123,34 @@ func newImportCommand(globals *globalFlags) *cobra.Command {
 		return errors.Join(globals.printRecoveryReport(command, report), explainRecoveryError(err))
 	}
 	return command
+}
+
+// replicaSurveyor reads the replicas of running nodes for an import.
+type replicaSurveyor struct {
+	globals     *globalFlags
+	context     context.Context
+	connections map[base.NodeID]*grpc.ClientConn
+}
+
+func (s *replicaSurveyor) surveyReplica(node *topology.Node, shard base.ShardID) (*kv.SalvageSource, error) {
+	if s.connections[node.ID] == nil {
+		endpoints, err := s.globals.resolveEndpoints()
+		if err != nil {
+			return nil, err
+		}
+		connection, err := endpoints.Dial(node.Addresses.GRPC)
+		if err != nil {
+			return nil, err
+		}
+		s.connections[node.ID] = connection
+	}
+	return salvage.SurveySource(salvage.RemoteNode{Context: s.context, Client: adminpb.NewSalvageClient(s.connections[node.ID])}, shard)
+}
+
+func (s *replicaSurveyor) closeConnections() {
+	for _, connection := range s.connections {
+		_ = connection.Close() // The connection has only been read.
+	}
 }
 
 // readStoppedStores warns about what it cannot read. A missing log cannot make an import look complete.

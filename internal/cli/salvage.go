@@ -2,8 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"crypto/sha256"
-	"encoding/hex"
 	"fmt"
 	"maps"
 	"slices"
@@ -15,10 +13,8 @@ import (
 	"github.com/puvela/twinkv/internal/ops/failoverclient"
 	"github.com/puvela/twinkv/internal/ops/salvage"
 	"github.com/puvela/twinkv/internal/server/adminpb"
+	"github.com/puvela/twinkv/internal/storage/kv"
 )
-
-// lossTokenSize is the number of hash bytes in the token of a salvageReport.
-const lossTokenSize = 8
 
 func init() { registerCommand(newSalvageCommand) }
 
@@ -103,18 +99,18 @@ func runSalvage(command *cobra.Command, globals *globalFlags, token string) erro
 
 func makeSalvageReport(losses []salvage.ShardLoss, namesByID map[base.NodeID]string) *salvageReport {
 	slices.SortFunc(losses, func(a, b salvage.ShardLoss) int { return cmp.Compare(a.Shard, b.Shard) })
-	report, digest := &salvageReport{Shards: []salvageShard{}}, sha256.New()
+	report, lossesByShard := &salvageReport{Shards: []salvageShard{}}, map[base.ShardID]kv.Loss{}
 	for _, loss := range losses {
 		shard := salvageShard{Shard: uint32(loss.Shard), Node: namesByID[loss.GetLeader()], Lost: []string{}}
 		if loss.Refusal != nil {
 			shard.Refusal = loss.Refusal.Error()
 		} else {
 			shard.Lost, shard.RevokesRetries = loss.Plan.Loss.DescribeRanges(), loss.Plan.Loss.HasKeys()
-			fmt.Fprintf(digest, "%d %x\n", loss.Shard, loss.Plan.Loss.Encode())
-			report.Token, report.losses = hex.EncodeToString(digest.Sum(nil)[:lossTokenSize]), append(report.losses, loss)
+			lossesByShard[loss.Shard], report.losses = loss.Plan.Loss, append(report.losses, loss)
 		}
 		report.Shards = append(report.Shards, shard)
 	}
+	report.Token = kv.ComputeLossToken(lossesByShard)
 	return report
 }
 

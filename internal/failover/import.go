@@ -9,7 +9,9 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/storage/kv"
 )
 
 // maxPlacedCount bounds the shards in one request to the controller.
@@ -34,6 +36,8 @@ type StoppedStore struct {
 	// SendShards passes the state of each shard after its last entry to send. It continues after a shard
 	// whose state is corrupt. corruptShards lists those shards, if they are the only cause of err.
 	SendShards func(shards []base.ShardID, send ChunkSender) (corruptShards []uint32, err error)
+	// Open is needed only to salvage such shards.
+	Open func() (OpenStore, error)
 }
 
 // ImportOptions configure ImportShards.
@@ -43,6 +47,10 @@ type ImportOptions struct {
 	// ConfirmDataLoss is the cluster's name, to import shards of which only a minority of the voters was read, or
 	// whose undo is held.
 	ConfirmDataLoss string
+	// ConfirmLoss is the token of an UnconfirmedLossError, to import its shards without the listed records.
+	ConfirmLoss string
+	// SurveyReplica returns the replica of a running node as a source for a salvage, or nil if it has no data.
+	SurveyReplica func(*topology.Node, base.ShardID) (*kv.SalvageSource, error)
 	// PlaceShards sends request to the controller, which refuses a shard that another node is importing.
 	PlaceShards func(request *twinkvv1.PlaceShardsRequest) (*twinkvv1.OperationResponse, error)
 }
@@ -55,8 +63,8 @@ type importPlan struct {
 	// shardsByStore is parallel to ImportOptions.Stores.
 	shardsByStore [][]base.ShardID
 	targets       map[base.ShardID]nodeResponse
-	// fallbackStores has the indexes of the other stores whose log of a shard ends with the same entry as the best.
-	fallbackStores map[base.ShardID][]int
+	// copies has all replicas with data of each shard to import.
+	copies map[base.ShardID]*shardCopies
 	// incompleteCount counts the shards that are left out for ErrCopiesIncomplete.
 	incompleteCount int
 	// heldShards cause ErrRemovalUnexported.
@@ -82,14 +90,15 @@ func (c *Coordinator) ImportShards(options ImportOptions) (*twinkvv1.ShardRecove
 	}
 	plan.report.DeadNodes, plan.report.DryRun = deadNodes, options.DryRun
 	if !options.DryRun && len(plan.targets) > 0 {
-		if err := c.executeImport(view, plan, options); err != nil {
+		err = c.executeImport(view, plan, options)
+		if _, isUnconfirmed := errors.AsType[*UnconfirmedLossError](err); err != nil && !isUnconfirmed {
 			return nil, err
 		}
 	}
 	if plan.incompleteCount > 0 {
-		return plan.report, fmt.Errorf("%d shards are left out: %w", plan.incompleteCount, ErrCopiesIncomplete)
+		err = errors.Join(err, fmt.Errorf("%d shards are left out: %w", plan.incompleteCount, ErrCopiesIncomplete))
 	}
-	return plan.report, nil
+	return plan.report, err
 }
 
 // listImportTargets returns the running nodes of the primary site.
@@ -121,7 +130,7 @@ func (v *clusterView) planImport(
 	}
 	report := &twinkvv1.ShardRecoveryReport{Verdict: VerdictNoDataLoss}
 	plan := &importPlan{report: report, shardsByStore: make([][]base.ShardID, len(options.Stores)),
-		targets: map[base.ShardID]nodeResponse{}, fallbackStores: map[base.ShardID][]int{}}
+		targets: map[base.ShardID]nodeResponse{}, copies: map[base.ShardID]*shardCopies{}}
 	isDamaged := func(log ReplicaLog) bool {
 		index, isStored := storeIndexes[log.ID.GetStore()]
 		return isStored && options.Stores[index].IsDamaged
@@ -150,7 +159,7 @@ func (v *clusterView) planImport(
 			}
 			plan.logs, plan.targets[best.Shard] = append(plan.logs, best), chooseImportTarget(&best, candidates)
 			plan.shardsByStore[storeIndex] = append(plan.shardsByStore[storeIndex], best.Shard)
-			plan.fallbackStores[best.Shard] = listFallbackStores(ranked, storeIndexes)
+			plan.copies[best.Shard] = listCopies(ranked, storeIndexes)
 			report.Shards = append(report.Shards, describeShard(shard, ranked))
 		}
 	}
@@ -161,16 +170,6 @@ func (v *clusterView) planImport(
 		"%d have no majority, and their best log is on a running node. %d have no replica in either.",
 		len(plan.targets), v.shardCount, forcibleCount, report.UnavailableShardCount)
 	return plan, nil
-}
-
-func listFallbackStores(ranked []ReplicaLog, storeIndexes map[base.StoreID]int) (indexes []int) {
-	for _, log := range ranked[1:] {
-		index, isStored := storeIndexes[log.ID.GetStore()]
-		if isStored && log.GetLastID() == ranked[0].GetLastID() && log.MissingUndo.Target == 0 {
-			indexes = append(indexes, index)
-		}
-	}
-	return indexes
 }
 
 // groupStoredLogs returns the logs of stores by shard, and the index of each store.
@@ -224,12 +223,7 @@ func (c *Coordinator) executeImport(view *clusterView, plan *importPlan, options
 	}
 	recoveryNumbers := map[base.ShardID]uint32{}
 	for logs := range slices.Chunk(plan.logs, maxPlacedCount) {
-		placement := &twinkvv1.PlaceShardsRequest{Logs: appendLogs(nil, logs)}
-		for _, log := range logs {
-			placement.Shards = append(placement.Shards, uint32(log.Shard))
-			placement.Nodes = append(placement.Nodes, uint32(plan.targets[log.Shard].ID))
-		}
-		response, err := options.PlaceShards(placement)
+		response, err := options.PlaceShards(plan.makePlacement(logs...))
 		if err != nil {
 			return fmt.Errorf("place the shards; none is imported yet: %w", err)
 		}
@@ -249,41 +243,28 @@ func (c *Coordinator) executeImport(view *clusterView, plan *importPlan, options
 				affected.Shard)
 		}
 	}
-	err = plan.sendShards(options.Stores, func(shard base.ShardID, chunk *failoverpb.ImportChunk) error {
+	send := func(shard base.ShardID, chunk *failoverpb.ImportChunk) error {
 		chunk.MinRecoveryNumber = recoveryNumbers[shard]
 		_, err := c.runStep(view, []nodeResponse{plan.targets[shard]},
 			&failoverpb.Request{Step: &failoverpb.Request_Import{Import: chunk}})
 		return err
-	})
-	if err != nil {
-		return fmt.Errorf("some shards are not imported yet: %w", err)
 	}
-	return nil
+	salvage := &importSalvage{coordinator: c, view: view, plan: plan, options: options, send: send}
+	for index, shards := range plan.shardsByStore {
+		corruptShards, err := options.Stores[index].SendShards(shards, send)
+		if err != nil && len(corruptShards) == 0 {
+			return fmt.Errorf("some shards are not imported yet: %w", err)
+		}
+		salvage.shards = append(salvage.shards, controlpb.ConvertIDs[base.ShardID](corruptShards)...)
+	}
+	return salvage.importShards()
 }
 
-// sendShards sends each shard from its best store, or from its next fallback store if that replica is corrupt.
-func (p *importPlan) sendShards(stores []StoppedStore, send ChunkSender) (failure error) {
-	pending := slices.Clone(p.shardsByStore)
-	for {
-		index := slices.IndexFunc(pending, func(shards []base.ShardID) bool { return len(shards) > 0 })
-		if index < 0 {
-			return failure
-		}
-		corruptShards, err := stores[index].SendShards(pending[index], send)
-		if err != nil && len(corruptShards) == 0 {
-			return errors.Join(failure, err)
-		}
-		pending[index] = nil
-		lacksFallback := false
-		for _, shard := range controlpb.ConvertIDs[base.ShardID](corruptShards) {
-			if fallbacks := p.fallbackStores[shard]; len(fallbacks) > 0 {
-				pending[fallbacks[0]], p.fallbackStores[shard] = append(pending[fallbacks[0]], shard), fallbacks[1:]
-			} else {
-				lacksFallback = true
-			}
-		}
-		if lacksFallback {
-			failure = errors.Join(failure, err)
-		}
+func (p *importPlan) makePlacement(logs ...ReplicaLog) *twinkvv1.PlaceShardsRequest {
+	placement := &twinkvv1.PlaceShardsRequest{Logs: appendLogs(nil, logs)}
+	for _, log := range logs {
+		placement.Shards = append(placement.Shards, uint32(log.Shard))
+		placement.Nodes = append(placement.Nodes, uint32(p.targets[log.Shard].ID))
 	}
+	return placement
 }

@@ -91,27 +91,13 @@ func TestCorruptLateReplicaDoesNotBlockImport(t *testing.T) {
 		c.RunResumers(10*time.Second, nil)
 		require.Equal(t, voter, c.GetLayout(0)[0])
 		require.Nil(t, c.FindLeader(0))
+		require.Contains(t, c.GetSummary().WaitingFor, "`twinkv dr import` for 1 shard ")
 
 		report, err := c.NewCoordinator(nil).ImportShards(c.MakeImportOptions())
 		require.NoError(t, err)
 		require.NotNil(t, findAffectedShard(report.Shards, 0))
-	}, 0)
-}
-
-func TestImportReplacesCorruptStoreOnlyWithEqualLog(t *testing.T) {
-	runLateNodeTest(t, func(c *Cluster, voter, learner *Process) {
-		for _, store := range c.MakeImportOptions().Stores {
-			hasShard := slices.ContainsFunc(store.Logs, func(log failover.ReplicaLog) bool { return log.Shard == 0 })
-			if p := c.GetProcess(store.ID.GetNode()); hasShard && p != learner {
-				p.DamageValue(0, 0)
-			}
-		}
-		_, err := c.NewCoordinator(nil).ImportShards(c.MakeImportOptions())
-		require.ErrorContains(t, err, "is corrupt") // The intact learner lacks the last write.
-
-		voter.Storage.State.RemoveDamage()
-		_, err = c.NewCoordinator(nil).ImportShards(c.MakeImportOptions())
-		require.NoError(t, err)
+		c.RunFor(recordDelay)
+		require.NotContains(t, c.GetSummary().WaitingFor, "dr import")
 	}, 0)
 }
 

@@ -60,3 +60,24 @@ func TestPartialExportListsTailOfShorterLog(t *testing.T) {
 		require.Less(t, export.provenVersions[string(expected.Key)], version)
 	})
 }
+
+// Only the leader and the third voter have the dropped entries. The other primary voter has the keys that they change.
+func TestExportReadsLogOfStoreWithoutAppliedState(t *testing.T) {
+	runReconcileTest(t, Options{CheckpointSize: 8 << 20}, func(s *reconciledShard) {
+		s.createHolds()
+		layout := s.GetLayout(0)
+		s.cutLinkUntilAsync()
+		s.waitForThirdVoter()
+		layout[1].holdDown()
+		last := s.commitTransaction(s.makeAddition("balance0", 5))
+		s.promoteAfterLoss(east, heldPromotion)
+		layout[0].Storage.State.DamageValue([]byte{'m'})
+		export := s.collectExport(s.ReadPlan(), []offline.Source{layout[0].makeSource(layout[0].Storage), layout[1].makeSource(layout[1].Storage)})
+		expected, version := command.Write{Key: s.makeKey("balance0"), Value: []byte("25")}, last.Response.Result.Version
+		require.Contains(t, export.writes, describeExportedWrite(&expected, version))
+		require.Equal(t, version, export.provenVersions[string(expected.Key)])
+		require.Len(t, export.Summary.Unreadable, 1)
+		require.ErrorContains(t, export.Summary.Unreadable[0], "only the write-ahead log is readable")
+		require.Len(t, export.Summary.ExportedStores, 1)
+	})
+}

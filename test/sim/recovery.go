@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -16,7 +17,9 @@ import (
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
+	"github.com/puvela/twinkv/internal/ops/salvage"
 	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/kv"
 	"github.com/puvela/twinkv/internal/storage/offline"
 )
 
@@ -157,6 +160,9 @@ func (c *Cluster) MakeImportOptions() failover.ImportOptions {
 			placed, _ := response.(*twinkvv1.OperationResponse)
 			return placed, err
 		},
+		SurveyReplica: func(node *topology.Node, shard base.ShardID) (*kv.SalvageSource, error) {
+			return salvage.SurveySource(salvageNode{c.GetProcess(node.ID)}, shard)
+		},
 	}
 	current := c.GetTopology()
 	for _, p := range c.GetNodes() {
@@ -196,6 +202,9 @@ func (c *Cluster) restoreShards(site base.SiteID) *twinkvv1.PromotionReport {
 		c.RunFor(time.Second)
 		report, err := c.NewCoordinator(injectFault).ImportShards(c.MakeImportOptions())
 		c.Logf("IMPORT report={%v} error=%v", report, err)
+		if unconfirmed, found := errors.AsType[*failover.UnconfirmedLossError](err); found {
+			report, err = c.confirmImportLoss(unconfirmed)
+		}
 		if errors.Is(err, failover.ErrCopiesIncomplete) || report.GetUnavailableShardCount() > 0 {
 			c.Failf("I11: the intact disks of the old primary site do not restore every shard: {%v} %v", report, err)
 		}
@@ -205,6 +214,22 @@ func (c *Cluster) restoreShards(site base.SiteID) *twinkvv1.PromotionReport {
 	c.RestoreSite(site)
 	c.RunFor(recordDelay)
 	return c.ReadPlan().Report
+}
+
+// confirmImportLoss repeats an import with the token of unconfirmed.
+func (c *Cluster) confirmImportLoss(unconfirmed *failover.UnconfirmedLossError) (*twinkvv1.ShardRecoveryReport, error) {
+	if c.counts["unreadable values"]+c.counts["unreadable key range"]+c.counts["bit flip in the applied state"] == 0 {
+		c.Failf("I11: an import without damaged records lists a loss: %v", unconfirmed.Losses)
+	}
+	c.StopClients()
+	c.RunFor(attemptTimeout)
+	for _, shard := range slices.Sorted(maps.Keys(unconfirmed.Losses)) {
+		c.recordFault("salvage by an import", []any{shard, unconfirmed.Losses[shard].DescribeRanges()})
+		c.confirmedLosses = append(c.confirmedLosses, confirmedLoss{shard, unconfirmed.Losses[shard]})
+	}
+	options := c.MakeImportOptions()
+	options.ConfirmLoss = unconfirmed.Token
+	return c.NewCoordinator(nil).ImportShards(options)
 }
 
 // countUncoveredShards counts the shards of which no running node of site holds any state.

@@ -2327,7 +2327,9 @@ type PlaceShardsRequest struct {
 	// continues from its best returned replica, without waiting for the others.
 	LateNodes []string `protobuf:"bytes,3,rep,name=late_nodes,json=lateNodes,proto3" json:"late_nodes,omitempty"`
 	// The encoded ends of the logs from which shards continue.
-	Logs          []byte `protobuf:"bytes,4,opt,name=logs,proto3" json:"logs,omitempty"`
+	Logs []byte `protobuf:"bytes,4,opt,name=logs,proto3" json:"logs,omitempty"`
+	// The records whose loss an operator has confirmed, for the audit log. The request then has one shard.
+	LostRecords   []string `protobuf:"bytes,5,rep,name=lost_records,json=lostRecords,proto3" json:"lost_records,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2386,6 +2388,13 @@ func (x *PlaceShardsRequest) GetLateNodes() []string {
 func (x *PlaceShardsRequest) GetLogs() []byte {
 	if x != nil {
 		return x.Logs
+	}
+	return nil
+}
+
+func (x *PlaceShardsRequest) GetLostRecords() []string {
+	if x != nil {
+		return x.LostRecords
 	}
 	return nil
 }
@@ -3620,13 +3629,14 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12*\n" +
 	"\x11confirm_data_loss\x18\n" +
-	" \x01(\tR\x0fconfirmDataLoss\"u\n" +
+	" \x01(\tR\x0fconfirmDataLoss\"\x98\x01\n" +
 	"\x12PlaceShardsRequest\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\rR\x05nodes\x12\x1d\n" +
 	"\n" +
 	"late_nodes\x18\x03 \x03(\tR\tlateNodes\x12\x12\n" +
-	"\x04logs\x18\x04 \x01(\fR\x04logs\"1\n" +
+	"\x04logs\x18\x04 \x01(\fR\x04logs\x12!\n" +
+	"\flost_records\x18\x05 \x03(\tR\vlostRecords\"1\n" +
 	"\x15SetMaintenanceRequest\x12\x18\n" +
 	"\aenabled\x18\x01 \x01(\bR\aenabled\"6\n" +
 	"\x11ForceAsyncRequest\x12!\n" +

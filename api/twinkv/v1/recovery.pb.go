@@ -835,8 +835,10 @@ type AffectedShard struct {
 	RetainedVersions []*VersionRange `protobuf:"bytes,7,rep,name=retained_versions,json=retainedVersions,proto3" json:"retained_versions,omitempty"`
 	// The versions of the surviving writes that --consistent removed.
 	RemovedVersions *VersionRange `protobuf:"bytes,8,opt,name=removed_versions,json=removedVersions,proto3" json:"removed_versions,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The records that an import can read from no replica.
+	LostRecords   []string `protobuf:"bytes,9,rep,name=lost_records,json=lostRecords,proto3" json:"lost_records,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AffectedShard) Reset() {
@@ -925,6 +927,13 @@ func (x *AffectedShard) GetRemovedVersions() *VersionRange {
 	return nil
 }
 
+func (x *AffectedShard) GetLostRecords() []string {
+	if x != nil {
+		return x.LostRecords
+	}
+	return nil
+}
+
 // ShardRecoveryReport is the result of forcing the shards that have lost their majority.
 type ShardRecoveryReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -935,8 +944,10 @@ type ShardRecoveryReport struct {
 	UnavailableShardCount uint32           `protobuf:"varint,4,opt,name=unavailable_shard_count,json=unavailableShardCount,proto3" json:"unavailable_shard_count,omitempty"`
 	DryRun                bool             `protobuf:"varint,5,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	Shards                []*AffectedShard `protobuf:"bytes,6,rep,name=shards,proto3" json:"shards,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The value of --confirm-loss that imports the shards with lost_records.
+	LossToken     string `protobuf:"bytes,7,opt,name=loss_token,json=lossToken,proto3" json:"loss_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardRecoveryReport) Reset() {
@@ -1009,6 +1020,13 @@ func (x *ShardRecoveryReport) GetShards() []*AffectedShard {
 		return x.Shards
 	}
 	return nil
+}
+
+func (x *ShardRecoveryReport) GetLossToken() string {
+	if x != nil {
+		return x.LossToken
+	}
+	return ""
 }
 
 var File_api_twinkv_v1_recovery_proto protoreflect.FileDescriptor
@@ -1106,7 +1124,7 @@ const file_api_twinkv_v1_recovery_proto_rawDesc = "" +
 	"\tstate_ids\x18\x04 \x03(\x04R\bstateIds\"8\n" +
 	"\fVersionRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x04R\x04last\"\xe0\x03\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\"\x83\x04\n" +
 	"\rAffectedShard\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x127\n" +
 	"\x15last_retained_version\x18\x02 \x01(\x04H\x00R\x13lastRetainedVersion\x88\x01\x01\x129\n" +
@@ -1115,9 +1133,10 @@ const file_api_twinkv_v1_recovery_proto_rawDesc = "" +
 	"\x0fmissing_members\x18\x05 \x03(\tR\x0emissingMembers\x12 \n" +
 	"\vunavailable\x18\x06 \x01(\bR\vunavailable\x12D\n" +
 	"\x11retained_versions\x18\a \x03(\v2\x17.twinkv.v1.VersionRangeR\x10retainedVersions\x12B\n" +
-	"\x10removed_versions\x18\b \x01(\v2\x17.twinkv.v1.VersionRangeR\x0fremovedVersionsB\x18\n" +
+	"\x10removed_versions\x18\b \x01(\v2\x17.twinkv.v1.VersionRangeR\x0fremovedVersions\x12!\n" +
+	"\flost_records\x18\t \x03(\tR\vlostRecordsB\x18\n" +
 	"\x16_last_retained_versionB\x19\n" +
-	"\x17_last_committed_version\"\xeb\x01\n" +
+	"\x17_last_committed_version\"\x8a\x02\n" +
 	"\x13ShardRecoveryReport\x12\x18\n" +
 	"\averdict\x18\x01 \x01(\tR\averdict\x12\x18\n" +
 	"\asummary\x18\x02 \x01(\tR\asummary\x12\x1d\n" +
@@ -1125,7 +1144,9 @@ const file_api_twinkv_v1_recovery_proto_rawDesc = "" +
 	"dead_nodes\x18\x03 \x03(\tR\tdeadNodes\x126\n" +
 	"\x17unavailable_shard_count\x18\x04 \x01(\rR\x15unavailableShardCount\x12\x17\n" +
 	"\adry_run\x18\x05 \x01(\bR\x06dryRun\x120\n" +
-	"\x06shards\x18\x06 \x03(\v2\x18.twinkv.v1.AffectedShardR\x06shardsB_\n" +
+	"\x06shards\x18\x06 \x03(\v2\x18.twinkv.v1.AffectedShardR\x06shards\x12\x1d\n" +
+	"\n" +
+	"loss_token\x18\a \x01(\tR\tlossTokenB_\n" +
 	"\x1bcom.github.puvela.twinkv.v1B\rRecoveryProtoP\x01Z/github.com/puvela/twinkv/api/twinkv/v1;twinkvv1b\x06proto3"
 
 var (

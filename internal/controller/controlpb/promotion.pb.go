@@ -251,8 +251,10 @@ type PromotionState struct {
 	// The target store and the recovery number of each shard's last import. Both are empty before the first import.
 	ImportStores          []uint32 `protobuf:"varint,4,rep,packed,name=import_stores,json=importStores,proto3" json:"import_stores,omitempty"`
 	ImportRecoveryNumbers []uint32 `protobuf:"varint,5,rep,packed,name=import_recovery_numbers,json=importRecoveryNumbers,proto3" json:"import_recovery_numbers,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The sorted shards that were placed for an import, and are not known to have been imported since.
+	UnimportedShards []uint32 `protobuf:"varint,6,rep,packed,name=unimported_shards,json=unimportedShards,proto3" json:"unimported_shards,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PromotionState) Reset() {
@@ -320,6 +322,13 @@ func (x *PromotionState) GetImportRecoveryNumbers() []uint32 {
 	return nil
 }
 
+func (x *PromotionState) GetUnimportedShards() []uint32 {
+	if x != nil {
+		return x.UnimportedShards
+	}
+	return nil
+}
+
 var File_internal_controller_controlpb_promotion_proto protoreflect.FileDescriptor
 
 const file_internal_controller_controlpb_promotion_proto_rawDesc = "" +
@@ -342,13 +351,14 @@ const file_internal_controller_controlpb_promotion_proto_rawDesc = "" +
 	"\x0ecorrupt_shards\x18\x04 \x03(\rR\rcorruptShards\";\n" +
 	"\vImportGrant\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12\x16\n" +
-	"\x06shards\x18\x02 \x03(\rR\x06shards\"\x80\x02\n" +
+	"\x06shards\x18\x02 \x03(\rR\x06shards\"\xad\x02\n" +
 	"\x0ePromotionState\x127\n" +
 	"\x06record\x18\x01 \x01(\v2\x1f.twinkv.control.PromotionRecordR\x06record\x123\n" +
 	"\x06grants\x18\x02 \x03(\v2\x1b.twinkv.control.ImportGrantR\x06grants\x12#\n" +
 	"\rexport_waived\x18\x03 \x01(\bR\fexportWaived\x12#\n" +
 	"\rimport_stores\x18\x04 \x03(\rR\fimportStores\x126\n" +
-	"\x17import_recovery_numbers\x18\x05 \x03(\rR\x15importRecoveryNumbersB8Z6github.com/puvela/twinkv/internal/controller/controlpbb\x06proto3"
+	"\x17import_recovery_numbers\x18\x05 \x03(\rR\x15importRecoveryNumbers\x12+\n" +
+	"\x11unimported_shards\x18\x06 \x03(\rR\x10unimportedShardsB8Z6github.com/puvela/twinkv/internal/controller/controlpbb\x06proto3"
 
 var (
 	file_internal_controller_controlpb_promotion_proto_rawDescOnce sync.Once

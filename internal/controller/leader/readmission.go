@@ -85,8 +85,8 @@ func (l *Leader) findOffer(node *topology.Node) *shardOffer {
 
 // decideImports ends the grants of finished imports, or grants the shards whose late replicas have all returned.
 func (l *Leader) decideImports() *controlpb.Change {
-	if !l.lateNodes.isChanged {
-		return nil
+	if change := l.endServedImports(); change != nil || !l.lateNodes.isChanged {
+		return change
 	}
 	l.lateNodes.isChanged = false
 	if change := l.endFinishedGrants(); change != nil {
@@ -120,6 +120,9 @@ func (l *Leader) endFinishedGrants() *controlpb.Change {
 			})
 			if len(grant.Shards) < grantedCount {
 				isChanged = true
+				next.UnimportedShards = slices.DeleteFunc(next.UnimportedShards, func(shard uint32) bool {
+					return next.ImportStores[shard] == grant.Store && slices.Contains(offer.importedShards, shard)
+				})
 			}
 		}
 	}
@@ -209,6 +212,9 @@ func (l *Leader) describeRecoveryStep() string {
 	switch unexported := l.listUnexportedNodes(); {
 	case len(unstarted) > 0:
 		return "`twinkv dr promote`, which has not finished on " + strings.Join(unstarted, ", ")
+	case l.countUngrantedImports() > 0:
+		return "`twinkv dr import` for " + controlpb.FormatCount(uint32(l.countUngrantedImports()), "shard") +
+			" whose import has failed or is still running"
 	case l.hasUnplacedShards() && len(late) > 0:
 		return "the return of " + strings.Join(late, ", ") + "; without them, `twinkv dr readmit` or `twinkv dr import`"
 	case l.hasUnplacedShards():

@@ -69,6 +69,10 @@ func (l *Leader) placeShards(request *twinkvv1.PlaceShardsRequest) (*controlpb.C
 	if len(moves) > 0 {
 		change.Layouts = encodeMoves(moves)
 	}
+	if len(request.LostRecords) > 0 && len(request.Shards) > 0 {
+		_, detail, err := planSalvageEvent(&controlpb.RecordSalvageRequest{Shard: request.Shards[0], Records: request.LostRecords})
+		return change, detail, err
+	}
 	return change, fmt.Sprintf("started to import %d shards from stopped stores", len(request.Shards)), nil
 }
 
@@ -89,6 +93,9 @@ func (l *Leader) recordImport(next *controlpb.PromotionState, log *failover.Repl
 		return err
 	}
 	next.ImportStores[log.Shard], next.ImportRecoveryNumbers[log.Shard] = uint32(target), term.GetRecoveryNumber()
+	if index, found := slices.BinarySearch(next.UnimportedShards, uint32(log.Shard)); !found {
+		next.UnimportedShards = slices.Insert(next.UnimportedShards, index, uint32(log.Shard))
+	}
 	failover.RecordResumedLog(next.Record, *log)
 	return nil
 }
@@ -99,4 +106,41 @@ func (l *Leader) listImportRecoveryNumbers(shards []uint32) (recoveryNumbers []u
 		recoveryNumbers = append(recoveryNumbers, l.state.Stored.Promotion.ImportRecoveryNumbers[shard])
 	}
 	return recoveryNumbers
+}
+
+// endServedImports removes the shards that have a leader from PromotionState.UnimportedShards.
+func (l *Leader) endServedImports() *controlpb.Change {
+	unimported := l.state.Stored.Promotion.GetUnimportedShards()
+	if len(unimported) == 0 {
+		return nil
+	}
+	servedByShard := make([]bool, len(l.state.Topology.Layouts))
+	for _, s := range l.iterateStorageNodes {
+		if l.isUp(s) {
+			for shard := range iterateConditions(s.conditions, len(servedByShard)) {
+				servedByShard[shard] = true
+			}
+		}
+	}
+	isServed := func(shard uint32) bool { return servedByShard[shard] }
+	if !slices.ContainsFunc(unimported, isServed) {
+		return nil
+	}
+	next := l.clonePromotionState()
+	next.UnimportedShards = slices.DeleteFunc(next.UnimportedShards, isServed)
+	return &controlpb.Change{Promotion: next}
+}
+
+// countUngrantedImports counts the placed shards that only `dr import` can continue, because no node has their grant.
+func (l *Leader) countUngrantedImports() int {
+	state := l.state.Stored.Promotion
+	count := len(state.GetUnimportedShards())
+	for node := range l.iterateStorageNodes {
+		for _, shard := range findGrant(state, node.GetStore()).GetShards() {
+			if _, found := slices.BinarySearch(state.UnimportedShards, shard); found {
+				count--
+			}
+		}
+	}
+	return count
 }

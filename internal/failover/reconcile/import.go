@@ -11,20 +11,18 @@ import (
 	"github.com/puvela/twinkv/internal/storage/offline"
 )
 
-// importChunkSize is the data in one request of an import.
-const importChunkSize = 1 << 20
-
 // ReadStoppedStore reads the logs of source for an import. It holds no file open.
 func ReadStoppedStore(source offline.Source) (failover.StoppedStore, error) {
 	stopped := failover.StoppedStore{SendShards: func(shards []base.ShardID, send failover.ChunkSender) ([]uint32, error) {
 		return sendShards(source, shards, send)
 	}}
+	stopped.Open = func() (failover.OpenStore, error) { return offline.OpenStore(source) }
 	err := offline.VisitStore(source, func(store *offline.Store) (err error) {
 		stopped.ClusterID, stopped.Generation, stopped.ID = store.Identity.ClusterID, store.Identity.Generation, store.Identity.Store
 		stopped.IsDamaged = store.LogDamage != nil
 		stopped.Logs, err = listLogs(store)
 		stopped.HeldShards = listHeldShards(store, stopped.Logs)
-		return err
+		return errors.Join(store.StateDamage, err)
 	})
 	if err != nil {
 		err = fmt.Errorf("store %s: %w", source.Name, err)
@@ -99,7 +97,7 @@ func sendShard(store *offline.Store, shard base.ShardID, send failover.ChunkSend
 	defer image.Close()
 	for cursor := []byte(nil); ; {
 		chunk := &failoverpb.ImportChunk{Log: failover.EncodeLogs(log), First: cursor == nil}
-		chunk.Data, cursor, chunk.Last, err = image.ReadChunk(cursor, importChunkSize)
+		chunk.Data, cursor, chunk.Last, err = image.ReadChunk(cursor, failover.ImportChunkSize)
 		if err != nil {
 			return err
 		}

@@ -6,7 +6,8 @@
 // that the shard lost. It may also have writes that were never acknowledged. No store is modified.
 //
 // One store may not suffice: a rebuilt replica lacks the older entries, a log-only voter lacks the keys that decide
-// what its entries wrote, and any record may be damaged. task.go combines the stores.
+// what its entries wrote, and any record may be damaged. A store whose applied state cannot be opened counts as
+// log-only. task.go combines the stores.
 package reconcile
 
 import (
@@ -123,6 +124,7 @@ func ExportWrites(plan *failoverpb.Plan, sources []offline.Source, promoted Prom
 		if choices[shard] != nil {
 			task.retained = choices[shard].Log
 		}
+		inferBestConfig(task.logs, &task.retained)
 		task.isCovered = coversEveryMajority(task.logs, plan.Stores)
 		if !task.isCovered && affectedShards[shard] != nil {
 			summary.UncoveredShards = append(summary.UncoveredShards, task.shard)
@@ -184,7 +186,7 @@ func readLogs(plan *failoverpb.Plan, sources []offline.Source, summary *Summary)
 			sourceIndexes[identity.Store] = index
 			summary.StoreCount++
 			summary.HighestStateID = max(summary.HighestStateID, identity.StateID)
-			failure := store.LogDamage
+			failure := errors.Join(store.LogDamage, store.StateDamage)
 			for _, shard := range store.ListShards() {
 				log, err := describeStoredLog(store, index, shard)
 				if failure = errors.Join(failure, err); log != nil {

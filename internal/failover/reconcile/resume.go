@@ -61,7 +61,7 @@ func (r *Resumer) RunRound(cluster *topology.Topology) (isFinished bool, err err
 		release := proto.CloneOf(offer)
 		release.CorruptShards = r.corruptShards
 		_, releaseError := r.SubmitOffer(release)
-		return false, errors.Join(fmt.Errorf("%w; run `twinkv dr import` on the directories of other replicas", err), releaseError)
+		return false, errors.Join(fmt.Errorf("%w; run `twinkv dr import` on the directories of all replicas", err), releaseError)
 	}
 	return len(grant.Shards) == 0 && !slices.Contains(cluster.Layouts, topology.Layout{}), err
 }

@@ -15,8 +15,8 @@ type storedLog struct {
 	sourceIndex int
 	// firstIndex is the first entry of the archive and the log together, and appliedIndex that of the stored keys.
 	firstIndex, appliedIndex base.LogIndex
-	// archivePrevious is the committed entry before the archive, or zero.
-	archivePrevious raft.EntryID
+	// archivePrevious is the committed entry before the archive, or zero. logPrevious is the one before the log.
+	archivePrevious, logPrevious raft.EntryID
 	// sharedIndex is the last entry that is known to be in the best log too. Later entries were never committed, or
 	// another store has them.
 	sharedIndex base.LogIndex
@@ -41,6 +41,8 @@ func describeStoredLog(store *offline.Store, sourceIndex int, shard base.ShardID
 	}
 	state, _ := store.State.GetShardState(shard)
 	log := &storedLog{ReplicaLog: described, sourceIndex: sourceIndex, firstIndex: group.GetFirstIndex(), appliedIndex: state.Applied.Index}
+	log.logPrevious.Index = log.firstIndex - 1
+	log.logPrevious.Term, _ = group.GetEntryTerm(log.logPrevious.Index)
 	if state.ArchiveFirst != 0 && state.ArchiveLast+1 >= log.firstIndex {
 		log.firstIndex = min(log.firstIndex, state.ArchiveFirst)
 		// A step that needs a damaged archive reports the error.
@@ -62,10 +64,36 @@ func rankStoredLogs(logs []*storedLog) (ranked []*storedLog) {
 	return ranked
 }
 
+// hasConfig is false for a store with offline.Store.StateDamage, unless it has logged a committed configuration.
+func hasConfig(log *failover.ReplicaLog) bool {
+	return log.Committed.Config != nil && len(log.Committed.Config.Members) > 0
+}
+
+// inferBestConfig gives the first of logs, if it lacks its committed configuration, that of another log which reaches
+// the entry before its first one.
+func inferBestConfig(logs []*storedLog, retained *failover.ReplicaLog) {
+	if len(logs) == 0 || hasConfig(&logs[0].ReplicaLog) {
+		return
+	}
+	best, others := logs[0], []*failover.ReplicaLog{retained}
+	for _, log := range logs[1:] {
+		others = append(others, &log.ReplicaLog)
+	}
+	for _, other := range others {
+		if hasConfig(other) && (other.Committed.Index >= best.logPrevious.Index || other.HoldsEntry(best.logPrevious)) {
+			state := other.Committed
+			for index := 0; state.Index < best.logPrevious.Index; index++ {
+				state.Advance(&other.Tail[index])
+			}
+			best.Committed.Config = state.Config
+		}
+	}
+}
+
 // coversEveryMajority reports whether logs, which are ranked, and the promoted stores include a voter of every majority.
 // Otherwise a write may have committed on the other disks alone.
 func coversEveryMajority(logs []*storedLog, promotedStores []uint32) bool {
-	if len(logs) == 0 {
+	if len(logs) == 0 || !hasConfig(&logs[0].ReplicaLog) {
 		return false
 	}
 	configs := []*raft.Config{logs[0].Committed.Config}

@@ -35,6 +35,15 @@ type Node interface {
 	StageSalvage(base.ShardID, *kv.SalvagePatch) error
 }
 
+// SurveySource returns the replica of shard on node, or nil if it has no data.
+func SurveySource(node Node, shard base.ShardID) (*kv.SalvageSource, error) {
+	survey, err := node.SurveyReplica(shard)
+	if survey == nil || err != nil {
+		return nil, err
+	}
+	return &kv.SalvageSource{Survey: survey, ReplicaReader: node.OpenReplica(shard)}, nil
+}
+
 // Coordinator runs salvages.
 type Coordinator struct {
 	// Nodes are the storage nodes that are up.
@@ -87,12 +96,12 @@ func (c *Coordinator) surveyReplicas(shard base.ShardID, members []repair.Salvag
 		if node == nil {
 			return nil, fmt.Errorf("the node with ID %d is not up: start it, or remove it", member.ID.GetNode())
 		}
-		survey, err := node.SurveyReplica(shard)
+		source, err := SurveySource(node, shard)
 		if err != nil {
 			return nil, fmt.Errorf("survey replica=%s: %w", member.ID, err)
 		}
-		if survey != nil {
-			replicas = append(replicas, &replica{member, kv.SalvageSource{Survey: survey, ReplicaReader: node.OpenReplica(shard)}})
+		if source != nil {
+			replicas = append(replicas, &replica{member, *source})
 		}
 	}
 	return replicas, nil

@@ -2,10 +2,14 @@ package kv
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
+	"encoding/hex"
 	"fmt"
+	"maps"
 	"slices"
 
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/storage/engine"
 )
@@ -154,4 +158,19 @@ func DecodeLoss(data []byte) (Loss, error) {
 	reader := codec.MakeReader(data)
 	loss := readLoss(&reader)
 	return loss, reader.Finish()
+}
+
+// lossTokenSize is the number of hash bytes in a result of ComputeLossToken.
+const lossTokenSize = 8
+
+// ComputeLossToken returns the text with which an operator confirms exactly losses, or "" if that has no shard.
+func ComputeLossToken(losses map[base.ShardID]Loss) string {
+	if len(losses) == 0 {
+		return ""
+	}
+	digest := sha256.New()
+	for _, shard := range slices.Sorted(maps.Keys(losses)) {
+		fmt.Fprintf(digest, "%d %x\n", shard, losses[shard].Encode())
+	}
+	return hex.EncodeToString(digest.Sum(nil)[:lossTokenSize])
 }

@@ -216,26 +216,37 @@ func (s *SalvageSource) isAboutToLoseHistory() bool {
 }
 
 func (m *merger) readRecords(source *SalvageSource, ranges Loss) (records []storedItem, err error) {
+	err = source.visitRecords(ranges, func(part []storedItem) error {
+		records = append(records, part...)
+		return nil
+	})
+	return records, err
+}
+
+// visitRecords passes the records in ranges to visit, one Excerpt at a time.
+func (s *SalvageSource) visitRecords(ranges Loss, visit func([]storedItem) error) error {
 	for len(ranges) > 0 {
 		count := 0
 		for size := 0; count < len(ranges) && size < command.MaxRequestSize/2; count++ {
 			size += len(ranges[count : count+1].Encode())
 		}
-		excerpt, err := source.ReadExcerpt(ranges[:count])
+		excerpt, err := s.ReadExcerpt(ranges[:count])
 		if err != nil {
-			return nil, err
+			return err
 		}
-		if excerpt.Applied != source.GetApplied() && !source.IsAdvancing {
-			return nil, fmt.Errorf("%w: applied entry=%v, expected %v", ErrSurveyOutdated, excerpt.Applied, source.GetApplied())
+		if excerpt.Applied != s.GetApplied() && !s.IsAdvancing {
+			return fmt.Errorf("%w: applied entry=%v, expected %v", ErrSurveyOutdated, excerpt.Applied, s.GetApplied())
 		}
-		records = append(records, excerpt.records...)
+		if err := visit(excerpt.records); err != nil {
+			return err
+		}
 		read := engine.KeyRange{End: ranges[count-1].End}
 		if excerpt.hasMore && len(excerpt.records) > 0 {
-			read.End = engine.MakeSuccessor(records[len(records)-1].Key)
+			read.End = engine.MakeSuccessor(excerpt.records[len(excerpt.records)-1].Key)
 		}
 		ranges = ranges.subtractLoss(Loss{read})
 	}
-	return records, nil
+	return nil
 }
 
 // maxExactLossCount is the number of ranges above which a loss is listed together with the recovered keys between them.

@@ -41,7 +41,7 @@ func (b *Basis) VisitShard(shard base.ShardID, recoveryNumber uint32, visit func
 	defer b.mutex.Unlock()
 	for index, source := range b.sources {
 		if index == len(b.stores) {
-			store, err := openStore(source)
+			store, err := OpenStore(source)
 			if err != nil {
 				b.logger.Warn("cannot reuse the data of a quarantined store", "path", source.Name, "error", err)
 			}
@@ -83,7 +83,7 @@ func (b *Basis) CloseStores() {
 	defer b.mutex.Unlock()
 	for _, store := range b.stores {
 		if store != nil {
-			store.closeFiles()
+			store.Close()
 		}
 	}
 	b.stores = nil

@@ -78,6 +78,9 @@ func (s *Store) Inspect(options InspectOptions) (*Report, error) {
 		NodeID: s.Identity.Store.GetNode(), StoreSerial: s.Identity.Store.GetStoreSerial(), StateID: s.Identity.StateID,
 		Fenced: s.Identity.Fenced, LastSequence: s.lastSequence, Replicas: []ReplicaReport{},
 	}
+	if s.StateDamage != nil {
+		return report, errors.Join(s.LogDamage, s.StateDamage)
+	}
 	failures := []error{s.LogDamage}
 	for _, shard := range slices.Sorted(maps.Keys(s.logged)) {
 		if len(options.Shards) > 0 && !slices.Contains(options.Shards, shard) {

@@ -1,6 +1,9 @@
 package offline
 
 import (
+	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/kv"
 	"github.com/puvela/twinkv/internal/storage/raftlog"
 )
 
@@ -19,4 +22,28 @@ func (s *Store) adoptAppliedState() error {
 		}
 	}
 	return err
+}
+
+// createLogOnlyState replaces an applied state that cannot be opened. Each replica starts before its first logged entry.
+func (s *Store) createLogOnlyState() (err error) {
+	if s.State, err = kv.Open(engine.NewOverlayEngine(nil, kv.ListEngineKinds()), kv.Options{}); err != nil {
+		return err
+	}
+	batch := s.State.NewBatch()
+	for _, shard := range s.ListShards() {
+		logged := s.logged[shard]
+		if !logged.OwnsAppliedState() || len(logged.Entries) == 0 {
+			continue
+		}
+		// Only the applied state shows whether an image has replaced the entries. Those of the current term, and their
+		// predecessors, cannot conflict with one.
+		if last := logged.Entries[len(logged.Entries)-1]; last.Term < logged.HardState.Term || last.Index < logged.FlushedIndex {
+			continue
+		}
+		logged.HardState.Commit = max(logged.HardState.Commit, logged.FlushedIndex)
+		if err := batch.CreateShard(shard, raft.ImageMeta{EntryID: logged.Previous, Config: &raft.Config{}, IsLogOnly: true}); err != nil {
+			return err
+		}
+	}
+	return batch.Commit()
 }

@@ -26,6 +26,7 @@ import (
 type Source struct {
 	Name string
 	// Open returns its write-ahead log and its read-only applied state, and the function that closes both.
+	// If only the state cannot be opened, it returns the log and that function with the error.
 	Open func() (log disk.FS, state engine.Engine, closeAll func(), err error)
 }
 
@@ -60,7 +61,7 @@ func openFiles(path string) (disk.FS, engine.Engine, func(), error) {
 	}
 	database, err := statedir.OpenEngine(path, directory, engine.Options{ReadOnly: true})
 	if err != nil {
-		return nil, nil, nil, errors.Join(err, directory.Close())
+		return directory, nil, func() { _ = directory.Close() }, err
 	}
 	return directory, database, func() { _, _ = database.Close(), directory.Close() }, nil
 }
@@ -72,6 +73,9 @@ type Store struct {
 	State *kv.Store
 	// LogDamage is nil if the write-ahead log is intact.
 	LogDamage error
+	// StateDamage is nil if the applied state has been opened. Otherwise State has only log-only replicas, whose
+	// configuration has no members until an entry changes it.
+	StateDamage error
 
 	name         string
 	closeFiles   func()
@@ -82,21 +86,21 @@ type Store struct {
 // VisitStore opens source for the duration of visit. If the write-ahead log is damaged, the Store has its applied state
 // and the batches before the damage, so it may lack the latest entries of any shard, and its LogDamage is set.
 func VisitStore(source Source, visit func(*Store) error) error {
-	store, err := openStore(source)
+	store, err := OpenStore(source)
 	if err != nil {
 		return err
 	}
-	defer store.closeFiles()
+	defer store.Close()
 	return visit(store)
 }
 
-// openStore returns a Store on which the caller must call closeFiles.
-func openStore(source Source) (*Store, error) {
+// OpenStore returns a Store on which the caller must call Close.
+func OpenStore(source Source) (*Store, error) {
 	directory, database, closeAll, err := source.Open()
-	if err != nil {
+	if directory == nil {
 		return nil, err
 	}
-	store := &Store{name: source.Name, closeFiles: closeAll}
+	store := &Store{name: source.Name, closeFiles: closeAll, StateDamage: err}
 	if err := store.loadFiles(directory, database); err != nil {
 		closeAll()
 		return nil, err
@@ -112,7 +116,7 @@ func (s *Store) loadFiles(directory disk.FS, database engine.Engine) (err error)
 		defer log.Close()
 		s.lastSequence = log.GetLastSequence()
 		if s.lastSequence == 0 {
-			return nil // The node never wrote to it, so it belongs to no cluster.
+			return s.StateDamage // The node never wrote to it, so it belongs to no cluster.
 		}
 	case errors.Is(err, wal.ErrCorrupt):
 		s.LogDamage = fmt.Errorf("the latest entries may be missing: %w", err)
@@ -121,17 +125,23 @@ func (s *Store) loadFiles(directory disk.FS, database engine.Engine) (err error)
 	}
 	s.Identity, err = raftlog.DecodeIdentity(contents.Records)
 	if err != nil {
-		return errors.Join(s.LogDamage, err)
+		return errors.Join(s.LogDamage, s.StateDamage, err)
 	}
-	s.State, err = kv.Open(database, kv.Options{})
-	if err != nil {
-		return fmt.Errorf("open the applied state: %w", err)
+	if s.StateDamage == nil {
+		s.State, s.StateDamage = kv.Open(database, kv.Options{})
+	}
+	if s.StateDamage != nil {
+		s.StateDamage = fmt.Errorf("only the write-ahead log is readable: open the applied state: %w", s.StateDamage)
+		return s.createLogOnlyState()
 	}
 	if s.LogDamage != nil {
 		return s.adoptAppliedState()
 	}
 	return nil
 }
+
+// Close releases the files of a result of OpenStore.
+func (s *Store) Close() { s.closeFiles() }
 
 // ListShards returns, in ascending order, the shards for which LoadGroup may return a log.
 func (s *Store) ListShards() []base.ShardID { return slices.Sorted(maps.Keys(s.logged)) }
@@ -149,6 +159,19 @@ func (s *Store) LoadGroup(shard base.ShardID) (*raft.Group, error) {
 		return nil, fmt.Errorf("shard=%d: %w", shard, err)
 	}
 	return raft.NewGroup(logged.ID, nil, logged.InitialState), nil
+}
+
+// LoadReplica is LoadGroup for a salvage. It fails if the store has no replica of shard.
+func (s *Store) LoadReplica(shard base.ShardID) (kv.StoppedReplica, error) {
+	group, err := s.LoadGroup(shard)
+	if group == nil {
+		return kv.StoppedReplica{}, errors.Join(fmt.Errorf("store %s has no replica of shard=%d", s.name, shard), err)
+	}
+	replica := kv.StoppedReplica{Store: s.State, CommitIndex: group.GetCommitIndex()}
+	replica.Previous.Index = group.GetFirstIndex() - 1
+	replica.Previous.Term, _ = group.GetEntryTerm(replica.Previous.Index)
+	replica.Entries = group.GetEntries(group.GetFirstIndex(), group.GetLastID().Index, math.MaxInt)
+	return replica, s.StateDamage
 }
 
 // ListUnappliedEntries returns the entries that ApplyWholeLog applies.

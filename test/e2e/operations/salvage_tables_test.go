@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/internal/dev/devcluster"
 	"github.com/puvela/twinkv/test/e2e"
 )
@@ -81,6 +82,10 @@ func TestSalvageCombinesDamagedFiles(t *testing.T) {
 	f.RunCommand("salvage", "--confirm-loss", report.Token)
 	t.Logf("the salvage took %s", time.Since(startedAt))
 	waitForEqualReplicas(t, f)
+	requireSalvageItems(t, f, store)
+}
+
+func requireSalvageItems(t *testing.T, f *e2e.Fixture, store *client.Client) {
 	visitSalvageItems(t, func(key, value []byte) error {
 		item, err := store.Get(f.Context, key)
 		if err == nil && string(item.Value) != string(value) {
