@@ -14,12 +14,15 @@ import (
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/storage/atomicfile"
+	"github.com/puvela/twinkv/internal/storage/disk"
 )
 
 const (
 	// The path of a part is that of the export, partSuffix, and either firstPartName or the number of a large shard.
 	partSuffix    = ".part-"
 	firstPartName = "first"
+	// joinNameFormat names the part to which a join appends the others, by its index among them and its own size.
+	joinNameFormat = "join-%d-%d"
 )
 
 // Parts implements failover.ExportParts. Each part is a valid export by itself.
@@ -59,32 +62,77 @@ func (Parts) JoinParts(plan *failoverpb.Plan) error {
 		for _, shard := range plan.Report.Removal.LargeShards {
 			partPaths = append(partPaths, fmt.Sprint(path, partSuffix, shard))
 		}
-		err = concatenateFiles(path, partPaths)
+		err = joinFiles(path, partPaths, files)
 	}
 	if err != nil {
 		return fmt.Errorf("join the parts of the export, which are on the machines that ran the promotion: %w", err)
 	}
 	for _, file := range files {
-		err = errors.Join(err, os.Remove(filepath.Join(filepath.Dir(path), file.Name())))
+		err = errors.Join(err, os.RemoveAll(filepath.Join(filepath.Dir(path), file.Name())))
 	}
 	return err
 }
 
-func concatenateFiles(outputPath string, inputPaths []string) error {
-	output, err := atomicfile.Create(outputPath)
+// joinBase is the largest part. A join appends the others to it, so that it needs no space for a copy of that one.
+type joinBase struct {
+	index int
+	size  int64
+}
+
+func (b joinBase) getPath(exportPath string) string {
+	return exportPath + partSuffix + fmt.Sprintf(joinNameFormat, b.index, b.size)
+}
+
+// startJoin renames the largest of partPaths, unless files have the joinBase of an interrupted join.
+func startJoin(exportPath string, partPaths []string, files []fs.DirEntry) (largest joinBase, err error) {
+	for _, file := range files {
+		var found joinBase
+		name := strings.TrimPrefix(file.Name(), filepath.Base(exportPath)+partSuffix)
+		if _, err := fmt.Sscanf(name, joinNameFormat, &found.index, &found.size); err == nil {
+			return found, nil
+		}
+	}
+	for index, path := range partPaths {
+		info, err := os.Stat(path)
+		if err != nil {
+			return largest, err
+		}
+		if info.Size() > largest.size {
+			largest = joinBase{index, info.Size()}
+		}
+	}
+	if err := os.Rename(partPaths[largest.index], largest.getPath(exportPath)); err != nil {
+		return largest, err
+	}
+	return largest, disk.SyncPath(filepath.Dir(exportPath))
+}
+
+// joinFiles never changes the bytes of a part. Every attempt writes the same bytes at the same offsets after them.
+func joinFiles(exportPath string, partPaths []string, files []fs.DirEntry) error {
+	largest, err := startJoin(exportPath, partPaths, files)
 	if err != nil {
 		return err
 	}
-	defer output.Discard()
-	for _, path := range inputPaths {
+	output, err := os.OpenFile(largest.getPath(exportPath), os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	defer output.Close()
+	if _, err := output.Seek(largest.size, io.SeekStart); err != nil {
+		return err
+	}
+	for index, path := range partPaths {
+		if index == largest.index {
+			continue
+		}
 		input, err := os.Open(path)
 		if err != nil {
 			return err
 		}
-		_, err = io.Copy(output.File, input)
+		_, err = io.Copy(output, input)
 		if err := errors.Join(err, input.Close()); err != nil {
 			return err
 		}
 	}
-	return output.Commit(exportMode)
+	return (&atomicfile.File{File: output}).CommitAs(exportPath, exportMode)
 }

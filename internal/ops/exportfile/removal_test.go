@@ -57,3 +57,26 @@ func TestExportAppearsOnlyWithAllParts(t *testing.T) {
 		require.Len(t, files, 1)
 	}
 }
+
+func TestInterruptedJoinContinuesInLargestPart(t *testing.T) {
+	path := t.TempDir() + "/export"
+	plan := &failoverpb.Plan{Report: &twinkvv1.PromotionReport{Removal: &twinkvv1.Removal{ExportPath: path, LargeShards: []uint32{2, 5}}}}
+	largeContent := bytes.Repeat([]byte("2"), 1<<20)
+	require.NoError(t, os.WriteFile(path+".part-first", []byte("first"), exportMode))
+	require.NoError(t, os.WriteFile(path+".part-2", largeContent, exportMode))
+	largePart, err := os.Stat(path + ".part-2")
+	require.NoError(t, err)
+	require.NoError(t, os.Mkdir(path+".part-5", 0o700)) // Its read fails after the first part is appended.
+	require.Error(t, Parts{}.JoinParts(plan))
+	require.NoFileExists(t, path)
+
+	require.NoError(t, os.Remove(path+".part-5"))
+	require.NoError(t, os.WriteFile(path+".part-5", []byte("5"), exportMode))
+	require.NoError(t, Parts{}.JoinParts(plan))
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, "first5", string(bytes.TrimPrefix(content, largeContent)))
+	joined, err := os.Stat(path)
+	require.NoError(t, err)
+	require.True(t, os.SameFile(largePart, joined))
+}

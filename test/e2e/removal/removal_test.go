@@ -111,7 +111,7 @@ func (f *fixture) waitForReplicas() {
 	require.Eventually(f.T, func() bool { return f.TryCommand("verify", "--shard", shard).ExitCode == 0 }, e2e.Timeout, time.Second)
 }
 
-// makeValue returns binary data that compresses to a quarter, which keeps the four replicas of 8 GiB small.
+// makeValue returns binary data, which an export encodes in base64.
 func (f *fixture) makeValue(lastByte byte) []byte {
 	value := bytes.Repeat([]byte{lastByte}, f.valueSize)
 	_, _ = rand.Read(value[:len(value)/4])
