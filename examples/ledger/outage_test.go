@@ -116,14 +116,18 @@ func (f *fixture) listAbsentKeys(keys *sync.Map) (absent []string, totalCount in
 }
 
 // runOutage cuts the link for -outage. It returns the status of the primary site at fraction of that outage and its
-// catch-up, and the time since the cut. If the catch-up ends earlier, it repeats the outage with the measured duration.
+// catch-up, but not before async, and the time since the cut. If the catch-up ends earlier, it repeats
+// the outage with the measured duration.
 func (f *fixture) runOutage(fraction float64) (*twinkvv1.Status, time.Duration) {
 	delay := time.Duration(fraction * float64(*outageDuration+*catchUpDuration))
 	catchUpFraction := float64(delay-*outageDuration) / float64(*catchUpDuration)
 	for expectedDuration := *catchUpDuration; ; {
 		require.NoError(f.t, f.cluster.CutLink(f.t.Context(), link.Cut{}))
-		if time.Sleep(min(delay, *outageDuration)); delay <= *outageDuration {
-			return f.getPrimaryStatus(), delay
+		cutAt := time.Now()
+		_, err := f.cluster.WaitForMode(f.t.Context(), "async")
+		require.NoError(f.t, err)
+		if time.Sleep(min(delay, *outageDuration) - time.Since(cutAt)); delay <= *outageDuration {
+			return f.getPrimaryStatus(), time.Since(cutAt)
 		}
 		require.NoError(f.t, f.cluster.HealLink(f.t.Context()))
 		healedAt := time.Now()
