@@ -104,9 +104,12 @@ func (c *Client) readPage(ctx context.Context, scan *scanState) (ScanPage, error
 	if scan.isMerged {
 		readItems = c.readMergedPage
 	}
-	scan.items, scan.size = nil, 0
+	scan.items, scan.size, scan.deferred = nil, 0, &deferredWait{}
 	deadline, _ := ctx.Deadline()
 	if err := readItems(ctx, scan, deadline); err != nil {
+		return ScanPage{}, err
+	}
+	if err := c.awaitBothSites(ctx, scan); err != nil {
 		return ScanPage{}, err
 	}
 	scan.query.After = bytes.Clone(scan.query.After) // The caller owns the items.
@@ -141,6 +144,7 @@ type scanState struct {
 	// isMerged is set if each page reads all shards, with up to mergedLimit items. shard is then zero before the end.
 	isMerged    bool
 	mergedLimit int
+	deferred    *deferredWait
 }
 
 func (c *Client) newScan(options ScanOptions) (*scanState, error) {
@@ -224,6 +228,7 @@ func (s *scanState) makePage() ScanPage {
 type queryCall struct {
 	router.Call
 	unfinished *countdown
+	deferred   *deferredWait
 	page       command.Page
 	err        *Error
 }
@@ -235,9 +240,8 @@ func (c *Client) readShards(ctx context.Context, scan *scanState, count int) []*
 	query := scan.query
 	query.Limit -= len(scan.items)
 	for offset := range count {
-		call := &queryCall{unfinished: unfinished}
-		call.Handler, call.Request.Shard, call.Request.Query = call, base.ShardID(scan.shard+offset), query
-		call.Request.RequireBothSites = c.requireBothSites
+		call := &queryCall{unfinished: unfinished, deferred: scan.deferred}
+		call.Handler, call.Request = call, c.makeScanRequest(base.ShardID(scan.shard+offset), query)
 		results[offset], calls[offset], query.After = call, &call.Call, nil
 	}
 	c.runCalls(ctx, unfinished.done, calls...)
@@ -247,6 +251,7 @@ func (c *Client) readShards(ctx context.Context, scan *scanState, count int) []*
 // Finish implements router.Handler.
 func (c *queryCall) Finish(outcome router.Outcome) {
 	if c.err = convertFailure(outcome); c.err == nil {
+		c.deferred.addResponse(outcome.Response)
 		c.page = command.Page{Items: slices.Clone(outcome.Response.Page.Items), HasMore: outcome.Response.Page.HasMore}
 	}
 	c.unfinished.decrement()

@@ -52,6 +52,7 @@ type orderedScan struct {
 	client   *Client
 	query    command.Query
 	deadline time.Time
+	deferred *deferredWait
 	// lastKey, unless nil, is the inclusive end of the page.
 	lastKey []byte
 	// calls are the requests of this page so far.
@@ -84,7 +85,7 @@ func (c *Client) readMergedPage(ctx context.Context, scan *scanState, deadline t
 	for index := range shards {
 		shards[index] = base.ShardID(index)
 	}
-	ordered := &orderedScan{client: c, query: scan.query, deadline: deadline}
+	ordered := &orderedScan{client: c, query: scan.query, deadline: deadline, deferred: scan.deferred}
 	if limits.size > command.MaxPageSize {
 		if ordered.lastKey, err = ordered.estimateLastKey(ctx, shards, limits); err != nil {
 			return err
@@ -176,7 +177,7 @@ func (s *orderedScan) startReads(reads []groupRead, lastKey []byte, results chan
 		}
 		call := &groupCall{scan: s, read: read, results: results}
 		call.Handler, call.Node = call, read.Source.Node
-		call.Request = command.Request{Shard: read.Source.Shards[0], Query: query, RequireBothSites: s.client.requireBothSites}
+		call.Request = s.client.makeScanRequest(read.Source.Shards[0], query)
 		s.calls = append(s.calls, call)
 		s.client.submitCall(&call.Call, cmp.Or(time.Until(s.deadline), -1))
 	}
@@ -197,6 +198,7 @@ func (c *groupCall) Finish(outcome router.Outcome) {
 	} else if failure := convertFailure(outcome); failure != nil {
 		result.Err = failure
 	} else {
+		c.scan.deferred.addResponse(outcome.Response)
 		page := &outcome.Response.Page
 		result.Items, result.HasMore = slices.Clone(page.Items), page.HasMore
 		result.Retries = c.scan.planReads(c.read, page.RefusedShards)

@@ -61,6 +61,17 @@ var bothSitesRequests = map[string]func(u *unevenCluster, write *Operation) base
 	"scan": func(u *unevenCluster, _ *Operation) base.Version {
 		return u.runOperation(u.NewScan(u.currentShard).RequireBothSites()).Response.Page.Items[0].Version
 	},
+	"deferred scan": func(u *unevenCluster, _ *Operation) (returned base.Version) {
+		var deferral *command.Deferral
+		request := command.Request{Shard: u.currentShard, Query: u.NewScan(u.currentShard).Query, RequireBothSites: true, AllowsDeferral: true}
+		u.FindLeader(u.currentShard).submitRequest(request, func(response *command.Response) {
+			require.False(u.t, response.BothSites)
+			deferral, returned = response.Deferral, response.Page.Items[0].Version
+		})
+		u.WaitUntil("the deferral", 100*time.Millisecond, func() bool { return deferral != nil })
+		u.runOperation(u.NewGet(deferral.Shard, 1).RequireBothSites())
+		return returned
+	},
 	"failed condition": func(u *unevenCluster, write *Operation) base.Version {
 		update := command.Command{Conditions: []command.Condition{{Key: u.GetKey(u.currentShard, 0)}}, Writes: write.Command.Writes}
 		rejected := u.runOperation(u.NewWrite(u.currentShard, update).RequireBothSites())

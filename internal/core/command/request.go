@@ -16,6 +16,8 @@ type Request struct {
 	Query   Query
 	// RequireBothSites withholds the Response until each promotion would keep every entry that it reflects.
 	RequireBothSites bool
+	// AllowsDeferral lets a Query with RequireBothSites return a Response.Deferral instead of waiting for the floor.
+	AllowsDeferral bool
 	// Timeout is capped by the cluster's MaxWriteStall, which is also the meaning of zero.
 	Timeout time.Duration
 	// Tag is returned to Responder, which is called exactly once unless the process stops.
@@ -98,4 +100,22 @@ type Response struct {
 	BothSites bool
 	Result    Result
 	Page      Page
+	// Deferral, unless it is nil, replaces BothSites. It is never modified.
+	Deferral *Deferral
+}
+
+// Deferral names the latest state that a Page reflects. The Page is in both sites once a later query of Shard with
+// RequireBothSites has succeeded in the same generation, and not in an earlier sync state. The floor is one epoch for all
+// shards, so that query also covers every Deferral with a lower Epoch.
+type Deferral struct {
+	Shard base.ShardID
+	Epoch base.Epoch
+}
+
+// MergeDeferrals returns the one of a and b that covers both. Either may be nil.
+func MergeDeferrals(a, b *Deferral) *Deferral {
+	if a == nil || b != nil && b.Epoch > a.Epoch {
+		return b
+	}
+	return a
 }

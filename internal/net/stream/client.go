@@ -23,10 +23,13 @@ type Client struct {
 // NewClient returns a Client that queues requests until Run starts.
 func NewClient() *Client { return &Client{writer: newFrameWriter(nil)} }
 
-// SendRequest queues a copy of request and never blocks. It ignores request.Responder, and the highest bit of its Tag.
+// SendRequest queues a copy of request and never blocks. It ignores request.Responder, and the two highest bits of its Tag.
 func (c *Client) SendRequest(request *command.Request) {
 	tagged := *request
 	tagged.Tag |= expiryTagBit
+	if request.AllowsDeferral {
+		tagged.Tag |= deferralTagBit
+	}
 	c.writer.lockBuffer()
 	c.writer.buffer = appendRequest(c.writer.buffer, &tagged)
 	c.writer.shouldYield = request.Command != nil // The delay would be significant for a read.
@@ -91,7 +94,7 @@ func (c *Client) readResponses(connection net.Conn, responder command.Responder)
 			return err
 		}
 		c.isDelivering.Store(true)
-		responder.Respond(header.tag&^expiryTagBit, &response)
+		responder.Respond(header.tag&^optionTagBits, &response)
 		c.isDelivering.Store(false)
 		clear(response.Page.Items)
 	}

@@ -47,6 +47,14 @@ const scopedScanKind = 0x80 | command.QueryScan
 // unchanged, so old and new programs need no negotiation.
 const expiryTagBit = 1 << 63
 
+const (
+	// deferralTagBit is Request.AllowsDeferral. A server that does not know it waits for the floor.
+	deferralTagBit = 1 << 62
+	optionTagBits  = expiryTagBit | deferralTagBit
+	// deferralFlag replaces the encoded Response.BothSites, and precedes the Deferral.
+	deferralFlag = 2
+)
+
 type frameHeader struct {
 	payloadSize int
 	kind        frameKind
@@ -112,6 +120,7 @@ func decodeRequest(header frameHeader, payload []byte) (command.Request, error) 
 		Shard:   base.ShardID(reader.ReadBounded(math.MaxUint32)),
 		Timeout: time.Duration(reader.ReadBounded(math.MaxUint32)) * time.Millisecond,
 	}
+	request.AllowsDeferral = header.tag&deferralTagBit != 0
 	if header.kind == kindCommand {
 		request.RequireBothSites = reader.ReadBool()
 		request.Command = reader.ReadFixed(reader.GetRemaining())
@@ -162,7 +171,11 @@ func appendResponse(buffer []byte, tag uint64, response *command.Response) []byt
 	buffer = codec.AppendUvarint(buffer, response.Generation)
 	buffer = codec.AppendUvarint(buffer, response.TopologyVersion)
 	buffer = codec.AppendUvarint(buffer, response.StateID)
-	buffer = codec.AppendBool(buffer, response.BothSites)
+	if deferral := response.Deferral; deferral != nil {
+		buffer = codec.AppendUvarint(codec.AppendUvarint(append(buffer, deferralFlag), deferral.Shard), deferral.Epoch)
+	} else {
+		buffer = codec.AppendBool(buffer, response.BothSites)
+	}
 	buffer = codec.AppendBool(append(buffer, byte(response.Result.Status)), response.Result.Replayed)
 	buffer = codec.AppendUvarint(buffer, response.Result.FailedCondition)
 	buffer = codec.AppendUvarint(buffer, response.Result.Version)
@@ -183,22 +196,26 @@ func appendResponse(buffer []byte, tag uint64, response *command.Response) []byt
 
 // decodeResponse overwrites response, reusing its Items, whose keys and values alias payload.
 func decodeResponse(payload []byte, response *command.Response) error {
-	reader := codec.MakeReader(payload)
+	reader, items := codec.MakeReader(payload), response.Page.Items[:0]
 	*response = command.Response{
 		Code:            command.Code(reader.ReadUint8()),
 		Leader:          base.NodeID(reader.ReadBounded(math.MaxUint16)),
 		Generation:      base.Generation(reader.ReadBounded(math.MaxUint32)),
 		TopologyVersion: reader.ReadUvarint(),
 		StateID:         base.StateID(reader.ReadUvarint()),
-		BothSites:       reader.ReadBool(),
-		Result: command.Result{
-			Status:          command.Status(reader.ReadUint8()),
-			Replayed:        reader.ReadBool(),
-			FailedCondition: int(reader.ReadBounded(command.MaxOperationCount)),
-			Version:         base.Version(reader.ReadUvarint()),
-		},
-		Page: command.Page{HasMore: reader.ReadBool(), Items: response.Page.Items[:0]},
 	}
+	if flag := reader.ReadBounded(deferralFlag); flag == deferralFlag {
+		response.Deferral = &command.Deferral{Shard: base.ShardID(reader.ReadBounded(math.MaxUint32)), Epoch: base.ReadEpoch(&reader)}
+	} else {
+		response.BothSites = flag != 0
+	}
+	response.Result = command.Result{
+		Status:          command.Status(reader.ReadUint8()),
+		Replayed:        reader.ReadBool(),
+		FailedCondition: int(reader.ReadBounded(command.MaxOperationCount)),
+		Version:         base.Version(reader.ReadUvarint()),
+	}
+	response.Page = command.Page{HasMore: reader.ReadBool(), Items: items}
 	for range reader.ReadBounded(command.MaxNodePageItemCount) {
 		response.Page.Items = append(response.Page.Items,
 			command.Item{Key: reader.ReadBytes(), Value: reader.ReadBytes(), Version: base.Version(reader.ReadUvarint())})

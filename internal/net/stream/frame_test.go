@@ -18,6 +18,7 @@ func TestRequestRoundTrip(t *testing.T) {
 			Tag: rapid.Uint64().Draw(t, "tag"), Shard: base.ShardID(rapid.Uint32().Draw(t, "shard")),
 			Timeout: time.Duration(rapid.Uint32().Draw(t, "timeout")) * time.Millisecond,
 		}
+		expected.AllowsDeferral = expected.Tag&deferralTagBit != 0
 		if rapid.Bool().Draw(t, "isWrite") {
 			expected.Command, expected.RequireBothSites = data.Draw(t, "command"), rapid.Bool().Draw(t, "requireBothSites")
 		} else {
@@ -38,6 +39,9 @@ func TestRequestRoundTrip(t *testing.T) {
 func TestResponseRoundTrip(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		expected := rapid.Make[command.Response]().Draw(t, "response")
+		if expected.Deferral != nil {
+			expected.BothSites, expected.Deferral.Epoch = false, expected.Deferral.Epoch%base.MaxEpoch
+		}
 		expected.Result.FailedCondition = rapid.IntRange(0, command.MaxOperationCount).Draw(t, "failedCondition")
 		expected.Result.Counters = command.MakeCounters(rapid.SliceOfN(rapid.Int64(), 0, 5).Draw(t, "counters")...)
 		if len(expected.Page.Items) == 0 {

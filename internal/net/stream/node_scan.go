@@ -36,7 +36,7 @@ type nodeScan struct {
 
 // startNodeScan never blocks.
 func (s *Server) startNodeScan(ctx context.Context, request command.Request) {
-	id, timeout := scanID{request.Responder, request.Tag}, cmp.Or(request.Timeout, defaultScanTimeout)
+	id, timeout := scanID{request.Responder, request.Tag &^ optionTagBits}, cmp.Or(request.Timeout, defaultScanTimeout)
 	scan := &nodeScan{backend: s.backend, request: request, deadline: time.Now().Add(timeout)}
 	ctx, cancel := context.WithDeadline(ctx, scan.deadline)
 	if !s.scans.admitScan(id, timeout, cancel) {
@@ -71,7 +71,7 @@ func (s *nodeScan) mergeShards(ctx context.Context) *command.Response {
 		return &command.Response{Code: command.CodeNotLeader}
 	}
 	s.response.Page.Items, s.response.Page.HasMore = page.Items, page.HasMore
-	s.response.BothSites = s.request.RequireBothSites
+	s.response.BothSites = s.request.RequireBothSites && s.response.Deferral == nil
 	return &s.response
 }
 
@@ -103,6 +103,7 @@ func (s *nodeScan) recordAnswer(shard base.ShardID, answer *command.Response) {
 		merged.Page.RefusedShards = append(merged.Page.RefusedShards, shard)
 		return
 	}
+	merged.Deferral = command.MergeDeferrals(merged.Deferral, answer.Deferral)
 	if merged.Generation == 0 || answer.Generation < merged.Generation {
 		merged.Generation, merged.TopologyVersion, merged.StateID = answer.Generation, 0, 0
 	}

@@ -47,7 +47,7 @@ func TestCanceledScanEndsWithoutItsShards(t *testing.T) {
 	f := newFixture(t)
 	connection, reader := f.connect(testClusterID)
 	query := command.Query{Kind: command.QueryScan, Limit: 1, Scope: &command.ScanScope{Shards: []base.ShardID{0}}}
-	f.send(connection, appendRequest(nil, &command.Request{Tag: 1, Query: query}))
+	f.send(connection, appendRequest(nil, &command.Request{Tag: 1 | optionTagBits, Query: query}))
 	<-f.requests
 	f.send(connection, appendRequest(nil, &command.Request{Tag: 2, Query: command.MakeScanCancellation(1)}))
 	codesByTag := map[uint64]command.Code{}
@@ -55,5 +55,5 @@ func TestCanceledScanEndsWithoutItsShards(t *testing.T) {
 		tag, response := f.receive(reader)
 		codesByTag[tag] = response.Code
 	}
-	require.Equal(t, map[uint64]command.Code{1: command.CodeTimeout, 2: command.CodeOK}, codesByTag)
+	require.Equal(t, map[uint64]command.Code{1 | optionTagBits: command.CodeTimeout, 2: command.CodeOK}, codesByTag)
 }

@@ -22,9 +22,9 @@ type pendingRead struct {
 	waiter
 	replica *replica
 	// leadership is the one that accepted the read.
-	leadership       *leadership
-	query            command.Query
-	requireBothSites bool
+	leadership                       *leadership
+	query                            command.Query
+	requireBothSites, allowsDeferral bool
 	// context identifies the round of the confirmation.
 	context uint64
 	// index is a commit index that covers every write before the read. It is zero while the leader knows none.
@@ -54,6 +54,7 @@ func (r *replica) acceptRead(w waiter, request *command.Request) command.Code {
 	l := r.leadership
 	read := &pendingRead{
 		waiter: w, replica: r, leadership: l, query: request.Query, requireBothSites: request.RequireBothSites, context: context,
+		allowsDeferral: request.AllowsDeferral,
 	}
 	if r.group.HasCommittedInTerm() {
 		read.index = r.group.GetCommitIndex()
@@ -176,7 +177,11 @@ func (r *replica) finishRead(read *pendingRead) {
 	read.limiter.CompleteRequest(read.acquiredSize, p.now.Sub(read.acceptedAt))
 	read.limiter = nil
 	read.page = command.Page{} // Partition.recentReads keeps read until the next tick.
-	if read.requireBothSites && !p.isInBothSites(&read.exposed) {
+	switch {
+	case !read.requireBothSites || p.isInBothSites(&read.exposed):
+	case read.allowsDeferral && read.exposed.checkPrimaryCopy():
+		response.BothSites, response.Deferral = false, &command.Deferral{Shard: r.shard, Epoch: read.exposed.epoch}
+	default:
 		p.waitForFloor(&read.waiter, response, read.exposed, read.pageSize, false)
 		return
 	}

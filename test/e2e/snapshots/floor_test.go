@@ -28,13 +28,13 @@ func (f *fixture) exposeKeys(prefix string, keyCount int, timeout time.Duration)
 	var requests sync.WaitGroup
 	for index := range keyCount {
 		requests.Go(func() {
-			switch key := fmt.Append(nil, prefix, index); {
-			case index < 3: // A node serves three ordered scans at a time.
-				_, errs[index] = view.Scan(ctx, client.ScanOptions{Prefix: key})
-			case index%3 == 0:
+			switch key := fmt.Append(nil, prefix, index); index % 4 {
+			case 0:
 				_, errs[index] = view.Put(ctx, key, []byte("value"))
-			case index%3 == 1:
+			case 1:
 				_, errs[index] = view.Get(ctx, key)
+			case 2:
+				_, errs[index] = view.Scan(ctx, client.ScanOptions{Prefix: key})
 			default:
 				_, errs[index] = snapshotView.Get(ctx, key)
 			}
@@ -79,6 +79,15 @@ func TestConsistentPromotionAfterBothSitesRequests(t *testing.T) {
 	stopChains()
 	f.checkConsistentPromotion(asyncSteps)
 	require.Len(t, f.readKeys(f.store, "connected/"), keyCount)
+}
+
+func TestBothSitesScansHoldNoSlotWhileTheyWait(t *testing.T) {
+	const keyCount = 256 // A quarter are scanned at once.
+	f := startFixture(t)
+	defer f.startChains()()
+	f.RunCommand("maintenance", "start")
+	f.WaitForMode("async")
+	require.Len(t, f.exposeKeys("connected/", keyCount, 8*time.Second), keyCount)
 }
 
 func TestSecondarySnapshotIsReadableWithoutPrimarySite(t *testing.T) {
