@@ -56,7 +56,7 @@ func (c *Coordinator) planConsistency(
 		return nil
 	}
 	if err == nil && facts.mayLackConsent {
-		err = ErrUnverifiedDisks
+		err = errUnknownFloor
 	}
 	if err == nil {
 		err = c.exportRemovals(view, survivors, removals, report.Removal, options)

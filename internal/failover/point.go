@@ -35,10 +35,10 @@ var (
 		"a missing or restarted node may hold the only copy of an earlier one", ErrInconsistent)
 	// ErrBelowFloor means that the point would take back what a request that required both sites has returned (I15).
 	ErrBelowFloor = fmt.Errorf("%w: the newest complete snapshot may lack writes that were returned as in both sites", ErrInconsistent)
-	// ErrUnverifiedDisks means that every node which stored a later floor, or the consent to a later sync state, can be
-	// missing or have an old disk. Any surviving write can then have been returned as in both sites.
-	ErrUnverifiedDisks = fmt.Errorf("%w: most disks are missing or may be old copies, so any write may have been returned as "+
-		"in both sites; start the missing nodes, or pass --confirm-disks-intact after a reboot", ErrInconsistent)
+	// errUnknownFloor is the ErrBelowFloor of survivors whose current disks do not intersect every majority. A majority
+	// without them can have stored any later floor, so no point that removes a write is known to reach it.
+	errUnknownFloor = fmt.Errorf("%w: most disks are missing or may be old copies; "+
+		"start the missing nodes, or pass --confirm-disks-intact after a reboot", ErrBelowFloor)
 	// ErrIncompleteShard means that a shard has no data, or no history back to the point.
 	ErrIncompleteShard = fmt.Errorf("%w: a shard is incomplete", ErrInconsistent)
 	// ErrInconsistentPlan means that it is too late for a consistent promotion.

@@ -76,3 +76,8 @@ func (n *Node) GetSnapshotCatalog() *epoch.Catalog { return n.partition.GetSnaps
 
 // GetSnapshotProgress returns the newest snapshot that a node of the secondary site durably holds.
 func (n *Node) GetSnapshotProgress() epoch.Progress { return n.partition.GetSnapshotProgress() }
+
+// GetCompleteEpoch returns the epoch below which the existing replica of shard is known to have every committed entry.
+func (n *Node) GetCompleteEpoch(shard base.ShardID) base.Epoch {
+	return n.partition.GetCompleteEpoch(shard)
+}

@@ -61,6 +61,7 @@ func TestConsistentPromotionRefusesDisksThatForgotFloor(t *testing.T) {
 		u.RestoreSite(west)
 		u.fencePrimary()
 		_, err := u.promoteConsistently(failover.PromoteOptions{})
+		require.ErrorIs(t, err, failover.ErrBelowFloor)
 		require.ErrorContains(t, err, "most disks are missing or may be old copies")
 	})
 }

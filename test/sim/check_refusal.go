@@ -18,11 +18,10 @@ import (
 //
 //   - No snapshot from k on is complete, and a write below k has neither a barrier nor a lease as its proof.
 //   - No snapshot from k on is complete, and a disk that does not answer may alone hold a sync write.
-//   - The floor is above k, and a disk that helped to complete it does not answer.
-//   - Most disks are absent or not proven current, and so may have forgotten a floor or a sync state.
+//   - The survivors cannot reach the floor: it is above k and their newest snapshot, or most disks may have forgotten it.
 //   - A shard has no data or no history.
 //
-// This file derives those facts from the frames, the logs and the faults. It does not use the promotion's survey.
+// This file derives those facts from the frames, the replicas and the faults. It does not use the promotion's survey.
 
 // pointRecord is what has been seen of one generation's consistent points.
 type pointRecord struct {
@@ -132,13 +131,21 @@ type survivorFacts struct {
 	hasOrderProof bool
 }
 
+func (p *Process) hasRunSince(startedAt time.Duration) bool {
+	return p.GetNode() != nil && p.run.startedAt < startedAt && !p.run.isPaused
+}
+
+func (p *Process) hasCurrentDisk(startedAt time.Duration) bool {
+	return p.hasRunSince(startedAt) && !p.isDamaged && p.GetNode().IsDiskVerified()
+}
+
 func (c *Cluster) collectSurvivorFacts(site base.SiteID, startedAt time.Duration) (facts survivorFacts) {
 	var barrierID base.StateID
 	var arrivals []commandArrival
 	members, unknownCount := c.findNewestNodeSet(site).GetNodes(), 0
 	for _, p := range c.GetSiteNodes(site) {
-		hasAnswered := p.GetNode() != nil && p.run.startedAt < startedAt && !p.run.isPaused
-		if !hasAnswered || p.isDamaged || !p.GetNode().IsDiskVerified() {
+		hasAnswered := p.hasRunSince(startedAt)
+		if !p.hasCurrentDisk(startedAt) {
 			facts.hasUnknownDisk = true
 			if slices.Contains(members, uint32(p.Spec.ID)) {
 				unknownCount++
@@ -163,27 +170,32 @@ func (c *Cluster) collectSurvivorFacts(site base.SiteID, startedAt time.Duration
 // startedAt.
 func (c *Cluster) CheckRefusal(site base.SiteID, startedAt time.Duration, err error) {
 	facts, floorEpoch := c.collectSurvivorFacts(site, startedAt), c.getPointRecord(c.generation).floorEpoch
-	complete, _ := base.ParseSnapshot(c.GetSummary().GetSecondarySnapshot())
-	asyncEpoch := facts.asyncID.GetFirstEpoch()
-	lacksSnapshot := facts.hasUnknownDisk || max(complete.Epoch, floorEpoch) < asyncEpoch
-	shard, isShardNamed := parseShardID(err)
+	shards, asyncEpoch := c.listSurvivingShards(site, startedAt), facts.asyncID.GetFirstEpoch()
+	completeEpoch := c.findCompleteSnapshot(site, startedAt, shards).Epoch
+	// A forgotten sync state would have a later asyncEpoch.
+	lacksSnapshot := completeEpoch < asyncEpoch || facts.hasUnknownMajority
+	mayLackSyncWrite := facts.hasUnknownMajority ||
+		slices.ContainsFunc(shards, func(shard survivingShard) bool { return shard.mayLackSyncWrite(facts.asyncID, startedAt) })
+	named, isShardNamed := parseShardID(err)
+	isIncomplete := isShardNamed &&
+		(len(shards[named].holders) == 0 || shards[named].lacksHistory(completeEpoch) && c.mayLackHistory(site, named))
 	for _, cause := range []struct {
 		name   string
 		err    error
 		isTrue bool
 	}{
 		{"no proof of the order", failover.ErrUnprovenOrder, lacksSnapshot && !facts.hasOrderProof},
-		{"a missing disk", failover.ErrMissingSyncWrite, facts.hasUnknownDisk},
-		{"below the floor", failover.ErrBelowFloor, facts.hasUnknownDisk && floorEpoch > asyncEpoch},
-		{"no data or history", failover.ErrIncompleteShard, isShardNamed && (c.mayLackHistory(site, shard) || c.lacksShard(site, shard, startedAt))},
-		{"most disks unverified", failover.ErrUnverifiedDisks, facts.hasUnknownMajority},
+		{"a missing disk", failover.ErrMissingSyncWrite, lacksSnapshot && facts.hasUnknownDisk && mayLackSyncWrite},
+		{"below the floor", failover.ErrBelowFloor, facts.hasUnknownDisk && floorEpoch > max(asyncEpoch, completeEpoch)},
+		{"an unknown floor", failover.ErrBelowFloor, facts.hasUnknownMajority},
+		{"no data or history", failover.ErrIncompleteShard, isIncomplete},
 	} {
 		if errors.Is(err, cause.err) && cause.isTrue {
 			c.counts["consistent promotion refused: "+cause.name]++
 			return
 		}
 	}
-	c.Failf("I14: nothing justifies the refusal %q: %+v, complete epoch=%d, floor epoch=%d", err, facts, complete.Epoch, floorEpoch)
+	c.Failf("I14: nothing justifies the refusal %q: %+v, complete epoch=%d, floor epoch=%d", err, facts, completeEpoch, floorEpoch)
 }
 
 // parseShardID returns the first shard that the message of err names.
@@ -199,12 +211,4 @@ func (c *Cluster) mayLackHistory(site base.SiteID, shard base.ShardID) bool {
 	isUnreadable := func(p *Process) bool { return p.GetGroup(shard) != nil && p.hasUnreadableRecords(shard, "cdru") }
 	return slices.ContainsFunc(c.GetSiteNodes(site), isUnreadable) ||
 		c.counts["unreadable values"]+c.counts["unreadable key range"]+c.counts["low disk space"] > 0
-}
-
-// lacksShard reports whether no node of site that has run since startedAt has the data of shard.
-func (c *Cluster) lacksShard(site base.SiteID, shard base.ShardID, startedAt time.Duration) bool {
-	return !slices.ContainsFunc(c.GetSiteNodes(site), func(p *Process) bool {
-		group := p.GetGroup(shard)
-		return group != nil && p.run.startedAt < startedAt && !p.store.isRetired && !group.IsLogOnly() && group.GetAppliedMeta().Config != nil
-	})
 }

@@ -125,6 +125,11 @@ func (p *Partition) isInSecondarySite() bool {
 // GetSnapshotProgress returns the newest snapshot that a partition of the secondary site durably holds.
 func (p *Partition) GetSnapshotProgress() epoch.Progress { return p.snapshots.machine.GetProgress() }
 
+// GetCompleteEpoch returns that of the replica of shard, which must exist.
+func (p *Partition) GetCompleteEpoch(shard base.ShardID) base.Epoch {
+	return p.findReplica(shard).epochs.GetCompleteEpoch()
+}
+
 // GetSnapshotCatalog returns the snapshots that the partition knows. The caller must not keep it.
 func (p *Partition) GetSnapshotCatalog() *epoch.Catalog { return p.snapshots.machine.GetCatalog() }
 
