@@ -69,7 +69,24 @@ entry. A report now names the topology version of its layouts. The controller wa
 ## Two failures on real processes
 
 - Eight concurrent both-sites scans failed once in `TestConsistentPromotionAfterBothSitesRequests`. With 32, the cause showed: a page keeps its scan slot while it waits for the floor,
-  so the others are refused as overloaded. Skipping the client's limit only moved the refusal to the node. The test was reduced to three scans, and the product is unchanged.
-  The fix is to release both slots during that wait.
+  so the others are refused as overloaded. Skipping the client's limit only moved the refusal to the node. The test was reduced to three scans until the [wait was deferred](#one-wait-for-a-page).
 - A restarted secondary node sometimes refused a snapshot that it held. Its log had a commit index above the flushed state, and nothing applies entries while a node takes no part in Raft.
   A snapshot read now does. Applying them once, when the node starts to serve only snapshots, would be simpler.
+
+## One wait for a page
+
+| Option | Judgment |
+|---|---|
+| An ordinary scan, and then a both-sites read of every shard | Not built. It visits 20,000 shards twice, and queues a waiter for each |
+| The node releases its slot, and waits with its merged page | Not built. The client keeps its slot, and waits again in each of its rounds |
+| Create a snapshot after the scan, and wait until the floor has it | Not built. It omits the check of the primary site's copy, and adds a round in sync mode |
+| **Each read returns its epoch at once. The finished page waits with one ordinary read of the shard with the highest** | Chosen. It needs no new kind of wait, and covers unordered scans |
+
+A client does not know the cluster version, so it asks with a bit of the request's tag, which an older node ignores. The test has eight scans again, and another has 64.
+Adding that bit showed that the earlier one, for expiry times, had made every cancellation of a node scan miss its tag.
+
+## A node that stalls at the floor
+
+The floor passed a node that was down, blocked or below it. A node that was up and received nothing stayed exactly at the floor, and held it for good, with the history and all
+both-sites requests. It now counts as failed after 10 s without a new snapshot while the site has a later one. Passing it at once would let the floor follow the faster replica in
+every round, and a promotion without that one would refuse.

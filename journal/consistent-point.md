@@ -56,3 +56,12 @@ No barrier timed out. The reference rate was not measured.
   tail to the learner after the cut would avoid that. A node that was already down is suspended, and prevents nothing.
 - A link that returns just as the leases expire delivers writes before the next lease. Seed 121 of `TestRandomOutagePromotions` lost the primary site in those 0.2 s.
 - While a primary node is down, no barrier completes. The promotion is then refused from the first stalled write that catch-up delivers until the first complete snapshot.
+
+## Which refusals the simulation accepts
+
+The check accepted three of the refusals whenever any disk was missing, and the fourth after any injected damage. It now computes the newest complete snapshot from the surviving
+replicas, and requires a shard with the stated cause: an absent member and a log that ends before k, or no readable history back to that snapshot.
+
+"Most disks are unverified" was a fifth refusal. It cannot be removed: in `TestConsistentPromotionRefusesDisksThatForgotFloor` the survivors look like those of an ordinary reboot, and
+the promotion would remove a value that a both-sites read has returned. But it is a case of "the survivors cannot reach the floor". The floor is what a majority has stored, so
+survivors whose current disks miss some majority have no upper bound for it. The error now wraps that one.

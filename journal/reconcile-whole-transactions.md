@@ -73,3 +73,9 @@ Applying to one shard, with 4 storage processes, one run each on a shared machin
 | One transaction of 0.5, 1 and 2 GB | 8.5 s, 17.5 s and 30.2 s | 155, 150 and 156 MiB |
 
 The list of conflicts, and a hash of each conflicting key of the current shard, still grow with their number.
+
+## A store whose applied state does not open
+
+Such a store was skipped, although its write-ahead log may have the only copy of acknowledged entries. It now counts as a set of log-only replicas that start before their first logged entry,
+so the steps for third voters apply unchanged. Two facts are only in the applied state. The configuration comes from another log that reaches the first entry; without one, the shard counts as
+uncovered. And an image may have replaced the entries, whose commit index would then be false. So a log is used only if it ends in the replica's current term, at or after the flushed index.

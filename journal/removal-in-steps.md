@@ -25,6 +25,9 @@ before its own log has them on disk, or may install an image of a partial undo, 
 The parts are separate immutable files, joined at the end. Appending to one file saves a copy, but a resumed run would have to truncate a file that is the only
 copy of released shards. Leaving the parts apart would let a script that passes `export_path` to `dr reconcile apply` skip the large shards without an error.
 
+The join first copied every part, so 8 GiB of inserts needed 21 GiB for their export. It now renames the largest part to a name with its size, and appends the others.
+A resumed run writes the same bytes at the same offsets, and truncates nothing.
+
 The costs: the stored report is fixed before a large shard is read, so its counts cover one page of it. And damage to a removed value on every replica is
 found after the promotion, unless a dry run came first. The limit applies to each shard, so thousands of shards below it still delay the plan.
 
@@ -62,7 +65,19 @@ image header copies it. A tag precedes it, so every other record and image keeps
 A promotion and `dr recover` append the undo entry again. An import completes the undo in memory.
 
 Completing it locally at the next entry would be shorter, but a partner with the same log and an image from before the first step would then diverge.
-The check by the plan remains for cluster version 2, and for that earlier image, which has whole transactions but still has the removed writes.
+The check by the plan remains for cluster version 2.
+
+That earlier image has whole transactions, but still has the removed writes, and a second promotion served them. So did a log that ended at the forced configuration.
+
+| Option | Judgment |
+|---|---|
+| Mark the state when the replica stops before the undo | Not built. A source that has only the configuration's entry does not know of the undo |
+| Put the undo before the configuration | Not built. A held undo would keep the configuration from being applied |
+| The target in the topology | Not built. A shard without a removal has later writes above the target too |
+| **The configuration's entry carries the undo as an annotation** | Chosen. Applying it sets the same field as a step does |
+
+The field also says whether the undo is held. Otherwise such a replica would complete an undo whose writes have no export. A replica without data now refuses an image from before the
+promotion, which has no annotation. Its first version pulled the same image 8,400 times in an hour of its test, until the refusal also excluded that source.
 
 ## Units
 

@@ -89,6 +89,23 @@ The undo of a consistent promotion reads the history, which a salvage drops, so 
 
 A later command with a condition or a request ID counts as undecidable, because another replica may have evaluated it after the undo.
 
+## Without a leader
+
+A salvage needed a leader, and an import needed an intact store. A shard that a promotion had left unavailable, and whose remaining copies were all damaged, had neither (seed 8102796).
+
+| Option | Judgment |
+|---|---|
+| Import the damaged replica with its unreadable ranges marked, and then salvage it | Not built. The import replaces all other replicas, so their readable records would be lost |
+| Apply the patch to the stopped store in memory, and copy that | Not built. An unreadable range stays until its deletion is flushed, and a read-only engine never flushes |
+| **Run the same merge, and stream its result as an image** | Chosen. Any source can be the target, also a running replica without a majority |
+
+The sources get the end of the best log, extended backwards by the logs that overlap it. A stopped replica applies entries itself only where the merge cannot: through an undo,
+and before that log starts. A merge that loses no record needs no confirmation, because a forced recovery ends the history anyway. So it also replaced the fallback to a store
+with an equal log, which could not use an intact replica that was one entry behind. A running node learns its unreadable blocks from the scrub; the import reads the keys until no new one appears.
+
+The status named `dr import` only for a shard without a layout. A released grant, a failed import and an unconfirmed loss all leave a layout without a replica. The controller now
+stores the placed shards until one has a leader, and names the command for those that no node has a grant for.
+
 ## Open
 
 - A table block names a range, not its keys, and one block of a recent flush spans whole shards. The salvage first deleted all of that range, including values

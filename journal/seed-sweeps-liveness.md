@@ -33,6 +33,6 @@ In 6043456 an intact replica was two entries behind. Sending it those entries be
 | Seed | Cause | Change | Script |
 |---|---|---|---|
 | 8091448 | A node that had missed the promotion was granted the import of a shard whose state it could not read. A grant ended only with the import, so the controller refused `dr import` from the intact disks for as long as that node ran | The node releases the grant, and its process does not read that shard again | `TestCorruptLateReplicaDoesNotBlockImport` |
-| 8102796, first causes | The same grant. After that, `dr import` failed at the best store without trying another | It falls back to the stores whose log ends with the same entry. A shorter log would lose writes, so that choice stays with the operator | `TestImportReplacesCorruptStoreOnlyWithEqualLog` |
-| 8102796, **Open** | Both remaining replicas with data have corrupt values, and neither can apply entry 122. A salvage needs a running replica and an import needs an intact one, so the shard stays unavailable | None; the seed still fails. It needs an import that salvages, with a confirmation and a record of the loss | None |
+| 8102796, first causes | The same grant. After that, `dr import` failed at the best store without trying another | It falls back to the stores whose log ends with the same entry. A shorter log would lose writes, so that choice stays with the operator | Now `TestImportCombinesCorruptStoreWithShorterLog` |
+| 8102796, last cause | Both remaining replicas with data have corrupt values, and neither can apply entry 122. A salvage needs a running replica and an import needs an intact one, so the shard stays unavailable | The import [salvages](salvage.md#without-a-leader), which replaces the fallback above. With both changes on 0247aa7, the seed confirms the loss of two keys and a request ID, and passes | `TestImportSalvagesShardWithoutIntactReplica` |
 | 8107025 (harness) | With the manual policy, the leader committed the learner's suspension and lost its commit index in a power loss. The secondary voter's disk was rolled back and retired. Only async ends that, but the harness read the suspension from the leader's committed configuration, and forced nothing | It also reads the last configuration that any replica has committed. A suspension that never committed still forces nothing | None |
