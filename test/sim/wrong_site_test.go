@@ -16,7 +16,7 @@ func storeWrongSite(leader, member, demoted *Process) {
 		config.FindNode(demoted.Spec.ID).Voter = false
 	}
 	leader.Call(func() {
-		group.ForceConfig(group.GetTerm()+1, config)
+		group.ForceConfig(group.GetTerm()+1, config, nil)
 		group.StartElectionInTerm(group.GetTerm() + 1)
 	})
 }
