@@ -76,8 +76,8 @@ func TestExportReadsLogOfStoreWithoutAppliedState(t *testing.T) {
 		expected, version := command.Write{Key: s.makeKey("balance0"), Value: []byte("25")}, last.Response.Result.Version
 		require.Contains(t, export.writes, describeExportedWrite(&expected, version))
 		require.Equal(t, version, export.provenVersions[string(expected.Key)])
-		require.Len(t, export.Summary.Unreadable, 1)
-		require.ErrorContains(t, export.Summary.Unreadable[0], "only the write-ahead log is readable")
-		require.Len(t, export.Summary.ExportedStores, 1)
+		require.Len(t, export.Unreadable, 1)
+		require.ErrorContains(t, export.Unreadable[0], "only the write-ahead log is readable")
+		require.Len(t, export.ExportedStores, 1)
 	})
 }
