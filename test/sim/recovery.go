@@ -225,7 +225,7 @@ func (c *Cluster) confirmImportLoss(unconfirmed *failover.UnconfirmedLossError) 
 	c.RunFor(attemptTimeout)
 	for _, shard := range slices.Sorted(maps.Keys(unconfirmed.Losses)) {
 		c.recordFault("salvage by an import", []any{shard, unconfirmed.Losses[shard].DescribeRanges()})
-		c.confirmedLosses = append(c.confirmedLosses, confirmedLoss{shard, unconfirmed.Losses[shard]})
+		c.confirmedLosses = append(c.confirmedLosses, confirmedLoss{shard: shard, Loss: unconfirmed.Losses[shard]})
 	}
 	options := c.MakeImportOptions()
 	options.ConfirmLoss = unconfirmed.Token
