@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -59,7 +60,8 @@ type undoProgress struct {
 	err error
 }
 
-// undoStep collects the writes of one step. A nil Value deletes its Key.
+// undoStep collects the writes of one step. Each Value is an engine.Record, so a restored key shares the body of its
+// undo record. A nil Value deletes its Key.
 type undoStep struct {
 	writes        []storedItem
 	remainingSize int
@@ -111,7 +113,8 @@ func (b *Batch) commitUndoStep(handle *shardHandle, step *undoStep) error {
 		if write.Value == nil {
 			b.writes.Delete(write.Key)
 		} else {
-			b.restoreRecord(handle, write.Key, write.Value)
+			b.writes.SetRecord(write.Key, write.Value)
+			b.indexValue(handle, write.Key, engine.Record(write.Value).GetHead())
 		}
 	}
 	return b.Commit()
@@ -141,14 +144,20 @@ func (b *Batch) extendUndoStep(handle *shardHandle, step *undoStep) error {
 	write := storedItem{Key: append(appendKeyspacePrefix(nil, kindData, handle.Shard, handle.keyspace), next.key...)}
 	if next.hasUndo {
 		undoKey := appendUndoKey(nil, handle.Shard, handle.keyspace, next.key, next.epoch)
-		if write.Value, _, err = b.store.engine.Get(undoKey, nil); err != nil {
+		record, err := b.store.engine.GetRecord(undoKey, nil)
+		if err != nil || !record.Exists() {
+			return cmp.Or(err, makeRecordError(undoKey))
+		}
+		if !progress.isVerified {
+			if b.value, err = b.store.engine.ReadValue(undoKey, record, b.value[:0]); err != nil {
+				return err
+			}
+		}
+		step.remainingSize -= undoLookupSize + record.GetValueSize()
+		if replaced, err := decodeHeader(undoKey, record); err != nil || replaced.epoch >= progress.target {
 			return err
 		}
-		step.remainingSize -= undoLookupSize + len(write.Value)
-		// An absent record is malformed too.
-		if replaced, err := decodeValue(undoKey, write.Value); err != nil || replaced.epoch >= progress.target {
-			return err
-		}
+		write.Value = record
 	}
 	step.writes = append(step.writes, write)
 	return nil
