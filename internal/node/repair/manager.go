@@ -154,10 +154,14 @@ func (m *Manager) scheduleRepairs() {
 }
 
 // CanCopy reports whether r can replace its applied state by that of another member.
+//
+// A configuration without the leader is outdated, and its members may have deleted their replicas. The ordinary
+// catch-up then comes first, because it also accepts sources that are no members.
 func (m *Manager) CanCopy(r Replica) bool {
-	status := r.GetStatus()
-	return m.host.IsServing() && !status.IsLeader && !status.HasConflict &&
-		slices.ContainsFunc(r.GetGroup().GetConfig().Members, func(member raft.Member) bool { return m.IsSource(r, member) })
+	status, config, leader := r.GetStatus(), r.GetGroup().GetConfig(), r.GetGroup().GetLeader()
+	isConfigOutdated := leader != 0 && config.FindMember(leader) == nil
+	return m.host.IsServing() && !status.IsLeader && !status.HasConflict && !isConfigOutdated &&
+		slices.ContainsFunc(config.Members, func(member raft.Member) bool { return m.IsSource(r, member) })
 }
 
 // IsSource reports whether r can pull an image from member.
