@@ -50,7 +50,37 @@ func (r openReplica) copyEntries() error {
 		}
 		r.copied = append(r.copied, entries...)
 	}
+	// The rest of the best log needs no keys if it has no command.
+	hasCommand := slices.ContainsFunc(r.copied, func(entry raft.Entry) bool { return entry.Kind == raft.EntryNormal })
+	for !hasCommand && len(r.copied) > 0 && r.getCopiedEnd() == r.logs[0].sharedIndex {
+		r.advanceCursor(&r.copied[0])
+	}
 	return nil
+}
+
+func (r openReplica) copyEarlierEntries() error {
+	var earlier []raft.Entry
+	for last := r.next.laggingLog.getSharedID(); last.Index < r.cursor.Index; last = earlier[len(earlier)-1].GetID() {
+		entries, err := r.readSuccessors(last)
+		if err != nil {
+			return err
+		}
+		earlier = append(earlier, entries[:min(len(entries), int(r.cursor.Index-last.Index))]...)
+	}
+	r.earlier, r.laggingLog = earlier, r.next.laggingLog
+	return nil
+}
+
+// listEntriesToCursor returns the entries after applied, through the cursor's index, as far as the replica can get them.
+func (r openReplica) listEntriesToCursor(applied base.LogIndex) []raft.Entry {
+	switch shared := r.log.sharedIndex; {
+	case r.log != r.laggingLog:
+		return r.group.GetEntries(applied+1, r.cursor.Index, math.MaxInt)
+	case applied < shared:
+		return slices.Concat(r.group.GetEntries(applied+1, shared, math.MaxInt), r.earlier)
+	default:
+		return r.earlier[min(int(applied-shared), len(r.earlier)):]
+	}
 }
 
 func (r openReplica) replayEntries() (err error) {
@@ -76,7 +106,7 @@ func (r openReplica) applyEntries(entries []raft.Entry) error {
 	if applied := state.Applied.Index; applied > r.cursor.Index {
 		entries = entries[min(applied-r.cursor.Index, base.LogIndex(len(entries))):]
 	} else if applied < r.cursor.Index {
-		earlier := r.group.GetEntries(applied+1, r.cursor.Index, math.MaxInt)
+		earlier := r.listEntriesToCursor(applied)
 		if len(earlier) == 0 || earlier[len(earlier)-1].GetID() != r.cursor.EntryID {
 			return fmt.Errorf("the log lacks index=%d of term=%d", r.cursor.Index, r.cursor.Term)
 		}

@@ -29,6 +29,14 @@ func (l *storedLog) holdsIndex(index base.LogIndex) bool {
 	return l.firstIndex <= index && index <= l.sharedIndex
 }
 
+// getSharedID returns the entry at sharedIndex.
+func (l *storedLog) getSharedID() raft.EntryID {
+	if l.sharedIndex == l.Committed.Index {
+		return l.Committed.EntryID
+	}
+	return l.Tail[l.sharedIndex-l.Committed.Index-1].GetID()
+}
+
 // describeStoredLog returns nil if store has no state of shard.
 func describeStoredLog(store *offline.Store, sourceIndex int, shard base.ShardID) (*storedLog, error) {
 	group, err := store.LoadGroup(shard)

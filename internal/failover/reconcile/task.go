@@ -31,6 +31,8 @@ const (
 	replayEntries stepKind = iota
 	// copyEntries keeps the next entries in memory, so that another store can replay them.
 	copyEntries
+	// copyEarlierEntries does the same for the entries through the cursor that such a store lacks.
+	copyEarlierEntries
 	// mergeByHistory exports the difference to the store's keys as one transaction. Its history names the deleted keys.
 	mergeByHistory
 	// mergeByComparison finds the deleted keys by a comparison with the promoted shard instead.
@@ -46,6 +48,8 @@ type step struct {
 	kind             stepKind
 	log              *storedLog
 	start, copiedEnd base.LogIndex
+	// laggingLog is the one for which the step copies or uses shardTask.earlier, or nil.
+	laggingLog *storedLog
 }
 
 // shardTask exports one shard. Its cursor moves along the best log without a gap: an exported value includes the effect
@@ -71,6 +75,9 @@ type shardTask struct {
 	diverged []raft.Entry
 	// copied are the entries after cursor that copyEntries has read.
 	copied []raft.Entry
+	// earlier are the entries after the sharedIndex of laggingLog, through cursor, that copyEarlierEntries has read.
+	earlier    []raft.Entry
+	laggingLog *storedLog
 	// commitIndex is the highest in any store.
 	commitIndex base.LogIndex
 	// next is the step to run. Its log is nil once the task has ended.
@@ -143,7 +150,10 @@ func (t *shardTask) getCopiedEnd() base.LogIndex {
 func (t *shardTask) isPossible(kind stepKind, log *storedLog) bool {
 	switch kind {
 	case replayEntries:
-		return log.hasData() && (log.holdsIndex(t.cursor.Index+1) || len(t.copied) > 0 && log.GetLastID().Index >= t.cursor.Index)
+		reachesCursor := log.GetLastID().Index >= t.cursor.Index || log == t.laggingLog
+		return log.hasData() && (log.holdsIndex(t.cursor.Index+1) || len(t.copied) > 0 && reachesCursor)
+	case copyEarlierEntries:
+		return len(t.copied) > 0 && t.findLaggingLog(log) != nil
 	case copyEntries:
 		return log.holdsIndex(t.getCopiedEnd() + 1)
 	case listEntries:
@@ -151,6 +161,28 @@ func (t *shardTask) isPossible(kind stepKind, log *storedLog) bool {
 	default:
 		return log.hasData() && log.appliedIndex > t.cursor.Index && (kind == listKeys || t.partial == nil)
 	}
+}
+
+// findLaggingLog returns the next log with data that the entries of source can extend to the cursor, or nil.
+func (t *shardTask) findLaggingLog(source *storedLog) *storedLog {
+	for _, log := range t.logs {
+		hasGap := log.hasData() && log.sharedIndex < t.cursor.Index
+		if hasGap && source.holdsIndex(log.sharedIndex+1) && source.holdsIndex(t.cursor.Index) &&
+			!slices.Contains(t.attempts, step{copyEarlierEntries, source, t.cursor.Index, t.getCopiedEnd(), log}) {
+			return log
+		}
+	}
+	return nil
+}
+
+func (t *shardTask) makeStep(kind stepKind, log *storedLog) step {
+	next := step{kind: kind, log: log, start: t.cursor.Index, copiedEnd: t.getCopiedEnd()}
+	if kind == copyEarlierEntries {
+		next.laggingLog = t.findLaggingLog(log)
+	} else if kind == replayEntries && log == t.laggingLog {
+		next.laggingLog = log
+	}
+	return next
 }
 
 // findLastListedIndex returns the last entry of log for listEntries. An entry after log.sharedIndex may have been
@@ -186,7 +218,7 @@ func (t *shardTask) chooseStep() {
 			logs = slices.SortedStableFunc(slices.Values(logs), func(a, b *storedLog) int { return int(a.firstIndex - b.firstIndex) })
 		}
 		for _, log := range logs {
-			if next := (step{kind, log, t.cursor.Index, t.getCopiedEnd()}); t.isPossible(kind, log) && !slices.Contains(t.attempts, next) {
+			if next := t.makeStep(kind, log); t.isPossible(kind, log) && !slices.Contains(t.attempts, next) {
 				t.next = next
 				return
 			}
@@ -238,7 +270,7 @@ func (t *shardTask) runSteps(store *offline.Store, storeName string) error {
 	for replica := (openReplica{t, t.next.log, group, store.State}); t.next.log == replica.log && t.outputError == nil; t.chooseStep() {
 		err := replica.runStep(t.next.kind)
 		if t.cursor.Index != t.next.start {
-			t.attempts, t.failures = nil, nil
+			t.attempts, t.failures, t.earlier, t.laggingLog = nil, nil, nil, nil
 		}
 		t.attempts = append(t.attempts, t.next)
 		if err != nil {
@@ -254,6 +286,8 @@ func (r openReplica) runStep(kind stepKind) error {
 		return r.replayEntries()
 	case copyEntries:
 		return r.copyEntries()
+	case copyEarlierEntries:
+		return r.copyEarlierEntries()
 	case listEntries:
 		return r.listEntries()
 	default:
