@@ -59,6 +59,9 @@ type ShardLoss struct {
 	repair.DamagedShard
 	// Plan is valid unless Refusal is set.
 	Plan kv.SalvagePlan
+	// descendantTerms has the kv.SalvageSource.DescendantTerm for the applied entry of each replica. The plan may commit
+	// a forced configuration, after which the target cannot tell that by itself.
+	descendantTerms map[raft.EntryID]base.Term
 }
 
 // GetLeader returns the node that has reported the shard.
@@ -71,7 +74,7 @@ func (c *Coordinator) FindLosses(leader base.NodeID) ([]ShardLoss, error) {
 	for index, shard := range shards {
 		loss := &losses[index]
 		if loss.DamagedShard = shard; shard.Refusal == nil {
-			loss.Plan, loss.Refusal = c.planSalvage(&shard)
+			loss.Plan, loss.Refusal = c.planSalvage(loss)
 		}
 	}
 	return losses, err
@@ -107,7 +110,8 @@ func (c *Coordinator) surveyReplicas(shard base.ShardID, members []repair.Salvag
 	return replicas, nil
 }
 
-func (c *Coordinator) planSalvage(shard *repair.DamagedShard) (plan kv.SalvagePlan, err error) {
+// planSalvage also sets shard.descendantTerms.
+func (c *Coordinator) planSalvage(shard *ShardLoss) (plan kv.SalvagePlan, err error) {
 	replicas, err := c.surveyReplicas(shard.Shard, shard.Members)
 	if err != nil {
 		return plan, err
@@ -133,8 +137,9 @@ func (c *Coordinator) planSalvage(shard *repair.DamagedShard) (plan kv.SalvagePl
 		return plan, cmp.Or(err, kv.ErrShardNotFound)
 	}
 	target := slices.MaxFunc(replicas, func(a, b *replica) int { return cmp.Compare(a.getFinalIndex(), b.getFinalIndex()) })
-	plan.Replica = target.ID
+	plan.Replica, shard.descendantTerms = target.ID, map[raft.EntryID]base.Term{}
 	for _, r := range replicas {
+		shard.descendantTerms[r.GetApplied()] = target.FindDescendantTerm(r.GetApplied())
 		plan.Discardable = kv.MergeLosses(plan.Discardable, r.DamagedRanges)
 	}
 	plan.Loss, err = kv.EstimateLoss(&target.SalvageSource, listSources(replicas))
@@ -204,6 +209,7 @@ func (c *Coordinator) stagePatch(loss *ShardLoss, planID raft.EntryID) error {
 		if r.IsReplicating && (!r.IsStopped || !r.HasEntry(planID)) {
 			return fmt.Errorf("replica=%s has not stopped for the plan at entry=%v", r.ID, planID)
 		}
+		r.DescendantTerm = loss.descendantTerms[r.GetApplied()]
 		if r.ID == loss.Plan.Replica && r.IsReplicating {
 			target = r
 		}

@@ -28,6 +28,8 @@ type SalvageSource struct {
 	ReplicaReader
 	// IsAdvancing is set if the replica will apply the whole log. Only EstimateLoss accepts such a source.
 	IsAdvancing bool
+	// DescendantTerm is what FindDescendantTerm of an earlier survey of the target has returned for the applied entry.
+	DescendantTerm base.Term
 	// unusable has the records that the replica cannot supply.
 	unusable Loss
 }
@@ -190,7 +192,11 @@ func (m *merger) loadUnchangedKeys(source *SalvageSource, entries []raft.Entry) 
 		if m.getIndex(current) != m.getIndex(m.target) || current.isAboutToLoseHistory() {
 			continue
 		}
-		changed, err := current.ListChangedKeys(source.GetApplied(), source.record.Applied.Epoch)
+		ancestor := source.GetApplied()
+		if term := source.DescendantTerm; term != 0 && term.GetRecoveryNumber() == current.GetApplied().Term.GetRecoveryNumber() {
+			ancestor = current.GetApplied() // The history need not prove the descent again.
+		}
+		changed, err := current.ListChangedKeys(ancestor, source.record.Applied.Epoch)
 		if err != nil {
 			return err
 		}

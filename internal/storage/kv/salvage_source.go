@@ -105,6 +105,20 @@ func (s *Survey) HasEntry(id raft.EntryID) bool {
 	return s.GetApplied() == id || slices.ContainsFunc(s.Entries, func(entry raft.Entry) bool { return entry.GetID() == id })
 }
 
+// FindDescendantTerm returns the last term of the log if the applied state is known to descend from earlier, which another
+// replica has applied, and otherwise zero. Only ListChangedKeys can tell that once a forced recovery lies between the two.
+func (s *Survey) FindDescendantTerm(earlier raft.EntryID) base.Term {
+	applied := s.GetApplied()
+	switch {
+	case earlier.Index > applied.Index || earlier.Term.GetRecoveryNumber() != applied.Term.GetRecoveryNumber():
+		return 0
+	case len(s.Entries) > 0:
+		return s.Entries[len(s.Entries)-1].Term
+	default:
+		return applied.Term
+	}
+}
+
 // Encode returns the input of DecodeSurvey.
 func (s *Survey) Encode() []byte {
 	buffer := codec.AppendUvarint(codec.AppendBytes(nil, s.record.appendTo(nil)), s.windowSeconds)
