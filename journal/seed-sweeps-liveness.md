@@ -36,3 +36,13 @@ In 6043456 an intact replica was two entries behind. Sending it those entries be
 | 8102796, first causes | The same grant. After that, `dr import` failed at the best store without trying another | It falls back to the stores whose log ends with the same entry. A shorter log would lose writes, so that choice stays with the operator | Now `TestImportCombinesCorruptStoreWithShorterLog` |
 | 8102796, last cause | Both remaining replicas with data have corrupt values, and neither can apply entry 122. A salvage needs a running replica and an import needs an intact one, so the shard stays unavailable | The import [salvages](salvage.md#without-a-leader), which replaces the fallback above. With both changes on 0247aa7, the seed confirms the loss of two keys and a request ID, and passes | `TestImportSalvagesShardWithoutIntactReplica` |
 | 8107025 (harness) | With the manual policy, the leader committed the learner's suspension and lost its commit index in a power loss. The secondary voter's disk was rolled back and retired. Only async ends that, but the harness read the suspension from the leader's committed configuration, and forced nothing | It also reads the last configuration that any replica has committed. A suspension that never committed still forces nothing | None |
+
+# Lagging survivors: seeds of 6d6312f
+
+All are faults of the product. Each change was first applied to that commit. The scripts are in `test/sim/lagging_survivor_test.go`, and fail without the changes.
+
+| Seed | Cause | Change |
+|---|---|---|
+| 9004892 | The promotion's partner was damaged, and so pulled images only from the members of its own configuration. That lacked the new leader, and its only reachable member had deleted the replica | A replica whose configuration lacks the leader uses the ordinary catch-up first. Adding the leader to the sources would not help if that is damaged too |
+| 9000231 | A log-only leader had appended its no-op, and both primary replicas with data ended before the promoted log. The export replayed entries only on a replica that reached its cursor, so it called the shard partial | Entries from another store extend such a replica to the cursor. A rest without commands needs no keys at all |
+| 9017152 | The listing took a key from the lagging partner. The plan then committed the forced configuration, after which only the start of a later epoch proves that the partner's last entry was retained. No epoch had started, so the loss grew | The coordinator keeps the listing's proof. The other versions in the history prove nothing, because a restore or a reconcile writes old ones. The first guess, an expired history, was wrong |

@@ -19,6 +19,7 @@ The scripts of the product's faults are in `test/sim/both_sites_loss_test.go`, a
 | 8108603 (I13, on 0247aa7) | Product | A leader was paused for 7 s between its admission and its first load report. A pause was measured between two loads, so it resumed and confirmed replicas behind a cut link | A pause is measured between any two reports. See `TestStatusAfterPauseBeforeFirstLoad` |
 | 8089481 (I13, on 0247aa7) | Check | The secondary voter acknowledged two entries and was wiped before they committed. The check recorded only the committed entries of a lost disk, and took those two as never sent | It also records the uncommitted entries, and counts those that commit with the same index and term. See `TestStatusOfDiskLostBeforeCommit` |
 | 8098301 (I9, on 0247aa7) | Product | A leader that reached only its log-only learner promoted it, committed with it, and was rolled back to before the promotion. The partner had the new configuration from that voter, and so no witness. The restarted replica ignored its absent "learner" and elected the partner | The candidate names its voters; see [forgotten voters](forgotten-voters.md). Awaiting only log-only learners had fixed the seed, but not its class |
+| 9007292 (I15, on 6d6312f) | Product | The surviving log showed the other secondary replica as suspended. In async that one was resumed, took the vote, held a both-sites read, and was lost. The report listed the sync state, but no missing member | If a log predates an async state, and a later sync state is listed or the log is incomplete at the floor, the shard names each disk that is absent since. Naming the suspended members would miss a new one; naming absent disks after every async state would exempt all shards from I15. See `TestUnknownVoterDiesWithPrimary` and `TestReportNamesUnlistedVoterBelowFloor` |
 
 ## Found by reading, and then reproduced
 

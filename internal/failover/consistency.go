@@ -29,6 +29,7 @@ func (c *Coordinator) planConsistency(
 	if err := view.releaseEarlierUndos(survey, choices, options.ConfirmDataLoss); err != nil {
 		return err
 	}
+	facts.nameUnlistedMembers(report, logsByShard, survey, view.getNodeName)
 	var removals []*shardRemoval
 	point, err := survey.choosePoint(facts, logsByShard, syncID)
 	if err == nil {

@@ -296,6 +296,7 @@ func collectSiteFacts(view *clusterView, survivors []nodeResponse, bounds stateB
 		facts.stores[node.getStore()] = view.isDiskCurrent(node)
 		if !view.isDiskCurrent(node) {
 			facts.completeFrom = noBound
+			facts.absentDisks = append(facts.absentDisks, absentDisk{node.ID, noBound})
 		}
 		if view.isRolledBack(node) {
 			facts.rolledBackNodes = append(facts.rolledBackNodes, node.Name)
@@ -304,13 +305,17 @@ func collectSiteFacts(view *clusterView, survivors []nodeResponse, bounds stateB
 		}
 		if admissionID := base.StateID(node.State.AdmissionStateId); admissionID != 0 {
 			facts.completeFrom = max(facts.completeFrom, admissionID+2)
+			if node.getStore().GetStoreSerial() > 1 {
+				facts.absentDisks = append(facts.absentDisks, absentDisk{node.ID, admissionID})
+			}
 		}
 	}
 	// A removed node counts as missing here, because no survivor knows when its disk was last needed.
-	if slices.ContainsFunc(view.Nodes, func(node topology.Node) bool {
-		return node.Role == topology.RoleStorage && node.Site == facts.site && !containsNode(survivors, node.ID)
-	}) {
-		facts.completeFrom = noBound
+	for _, node := range view.Nodes {
+		if node.Role == topology.RoleStorage && node.Site == facts.site && !containsNode(survivors, node.ID) {
+			facts.completeFrom = noBound
+			facts.absentDisks = append(facts.absentDisks, absentDisk{node.ID, noBound})
+		}
 	}
 	return facts
 }

@@ -54,7 +54,7 @@ func addResumedShards(plan *failoverpb.Plan, record *controlpb.PromotionRecord) 
 			choices = append(choices, Choice{Log: *log})
 			report.Shards[i] = describeShard(int(affected.Shard), []ReplicaLog{*log})
 			report.Shards[i].PossiblyMissingStateIds = affected.PossiblyMissingStateIds
-			report.Shards[i].MissingMembers = listOtherMemberNames(promoted, log)
+			report.Shards[i].MissingMembers = listOtherMemberNames(promoted, log, report.MissingNodes)
 		}
 	}
 	if len(choices) > 0 {
@@ -66,11 +66,11 @@ func addResumedShards(plan *failoverpb.Plan, record *controlpb.PromotionRecord) 
 }
 
 // listOtherMemberNames returns the nodes of the other members of log in the promoted site. Nothing proves that a resumed
-// log is the latest one, so each of them may hold writes that it lacks.
-func listOtherMemberNames(promoted *topology.Topology, log *ReplicaLog) (names []string) {
+// log is the latest one, so each of them may hold writes that it lacks. So may missingNodes, which can have joined later.
+func listOtherMemberNames(promoted *topology.Topology, log *ReplicaLog, missingNodes []string) (names []string) {
 	members := log.ListMemberNodes(promoted.PrimarySite)
 	for _, node := range promoted.Nodes {
-		if node.ID != log.ID.GetNode() && slices.Contains(members, node.ID) {
+		if node.ID != log.ID.GetNode() && (slices.Contains(members, node.ID) || slices.Contains(missingNodes, node.Name)) {
 			names = append(names, node.Name)
 		}
 	}

@@ -29,6 +29,8 @@ type siteFacts struct {
 	// completeFrom is the lowest sync ID for which stores include every store that the site had during
 	// that state and the sync-recover before it. It is noBound if a node is missing or not current.
 	completeFrom base.StateID
+	// absentDisks are those that the site has had, and that did not answer as current.
+	absentDisks []absentDisk
 }
 
 // assessShard returns the state IDs of the acknowledged writes that the best of the ranked logs may

@@ -262,13 +262,8 @@ func (c *Cluster) findSpareSecondary(s, l *Process) *Process {
 // In async, a new member replaces L without S or L hearing of it. The cluster returns to sync through the
 // new member, which dies with the primary. S and L must not prove no-data-loss from their configuration.
 func TestUnknownVoterDiesWithPrimary(t *testing.T) {
-	runPromotionSchedule(t, func(c *Cluster, a, _, s, l *Process) {
-		spare := c.findSpareSecondary(s, l)
-		c.RunAdmin(&twinkvv1.SetMaintenanceRequest{Enabled: true})
-		c.waitForState(2)
-		heal := c.Network.Block([]*Process{s, l}, c.GetNodes())
-		c.RunAdmin(&twinkvv1.DrainNodeRequest{Name: l.Spec.Name})
-		c.WaitUntil("the swap", time.Minute, func() bool { return isVoterIn(a.GetGroup(0), spare) })
+	runPromotionSchedule(t, func(c *Cluster, _, _, s, l *Process) {
+		spare, heal := c.replaceSecondaryMembers()
 		c.RunAdmin(&twinkvv1.DrainNodeRequest{Name: l.Spec.Name, Cancel: true})
 		c.RunAdmin(&twinkvv1.SetMaintenanceRequest{})
 		c.WaitUntil("status to show sync", time.Minute, func() bool { return c.GetSummary().StateId == 4 })
@@ -279,6 +274,7 @@ func TestUnknownVoterDiesWithPrimary(t *testing.T) {
 		heal()
 		report, lost := c.Promote(evidence)
 		requireVerdict(t, report, 2, 3, 4)
+		require.Equal(t, []string{spare.Spec.Name}, report.Shards[0].MissingMembers)
 		require.Len(t, lost, 1)
 	})
 }
