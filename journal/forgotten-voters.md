@@ -34,3 +34,17 @@ This deleted two special cases: the wait for log-only learners, and the excuse b
 
 Two consequences were easy to miss. An unverified node detaches from no peer at all, since any may be a forgotten voter, and a second reboot would take the
 detachment as evidence. And a node without replicas counts as verified at once, so a created replica is checked whatever the state of its disk.
+
+## What a stress test found
+
+A temporary fault left one witness of a member, drained a node or cut the link, isolated the pair, and then rolled the member back. It made up 3 of 11 faults, with
+other disk damage as 2 more. With the three new checks removed, 4 of 400 seeds lost a committed entry. With them, none of 1,200 did.
+
+But 5 of those 1,200 changed a published snapshot (I12), with no change of voters. The epoch is a third promise that a disk can forget. Two primary voters confirm a
+snapshot without an entry, so the other site's answer, which covers entries in sync mode, says nothing about it.
+
+Waiting for the absent voter would stop its shards after an ordinary power loss. An epoch in each pre-vote answer does not help while that voter is down. Unlike a
+term, an epoch can be skipped without an election, so every unverified node now skips 65,536 (`TestRolledBackVoterSkipsForgottenEpochs`). Like the gap of terms,
+this assumes that the erased interval does not itself contain a skip which no remaining voter has seen.
+
+After that change, 1,200 seeds passed, including those five and 600 new ones.

@@ -14,17 +14,19 @@ import (
 const termGap = 1024
 
 // logComparison is a replica's state from a restart or its creation until it has seen a leader commit. It guards
-// against two things that the replica may have forgotten:
+// against three things that the replica may have forgotten:
 //
 //   - A term. It could vote twice, or follow a leader that it had helped to depose. The successor of that leader is
 //     one of the leader's members, and has a durable witness. So the heartbeats of all those members rule this out.
 //     Otherwise the replica skips those terms.
+//   - An epoch. A leader that it elects could add entries to a published snapshot. Two voters of one site confirm a
+//     snapshot without any entry, so no log shows that. The node therefore always skips those epochs.
 //   - An entry. That may have no witness: a leader sends an entry before its own sync, and a crash erases the
 //     witnesses that it has not saved. But the first committed entry that a candidate lacks is on a majority of the
 //     candidate's voters. So the replica helps to elect only a log that is at least as long as each of theirs. Its own
 //     pre-votes collect their last entries.
 //
-// Both rules use the sender's configuration, because the replica may have forgotten any change of its own.
+// The rules use the sender's configuration, because the replica may have forgotten any change of its own.
 //
 // No timeout ends the wait. If X is unreachable, A and Y cannot tell "A and X committed, and A lost the entry"
 // from "A crashed, and there was no entry".
@@ -90,6 +92,9 @@ func (r *replica) checkMessage(message *raft.Message) bool {
 	c := r.comparison
 	if c == nil || r.isExemptFromComparison(message.Term) {
 		return true
+	}
+	if !r.partition.disk.IsVerified {
+		r.partition.snapshots.machine.SkipForgottenEpochs()
 	}
 	sender := candidate{message.From, message.GetEntryID(), cmp.Or(message.Config, r.group.MergeRecentConfigs())}
 	if message.Term != c.checkedTerm {
@@ -184,6 +189,7 @@ func (r *replica) skipForgottenTerms(senderTerm base.Term, config *raft.Config) 
 	}
 	if slices.ContainsFunc(config.Members, func(member raft.Member) bool { return !r.isWitnessChecked(member.ID) }) {
 		c.hasSkippedTerms = true
+		r.partition.snapshots.machine.SkipForgottenEpochs() // The disk of an erased replica may count as verified.
 		r.group.SkipToTerm(max(senderTerm, r.group.GetTerm()) + termGap)
 		r.markDirty()
 	}

@@ -9,6 +9,10 @@ import (
 	"github.com/puvela/twinkv/internal/core/invariants"
 )
 
+// epochGap exceeds the number of rounds between two witnesses of the controllers: regular rounds take 18 hours for it. The
+// epochs between two async states suffice for 262,144 such gaps.
+const epochGap = 1 << 16
+
 // claimList is a sequence of encoded claims. It changes only with a leadership or a membership, so most messages carry
 // just its hash.
 type claimList struct {
@@ -37,6 +41,8 @@ type memberState struct {
 	lists map[base.NodeID]*receivedClaims
 	// unsynced are the answers that wait until their epoch is durable.
 	unsynced []addressedMessage
+	// hasSkippedEpochs is set by SkipForgottenEpochs.
+	hasSkippedEpochs bool
 }
 
 type addressedMessage struct {
@@ -66,14 +72,29 @@ func (m *Machine) handleClaims(from base.NodeID, claims *message) {
 	m.member.unsynced = slices.DeleteFunc(m.member.unsynced, func(earlier addressedMessage) bool { return earlier.to == from })
 	m.member.unsynced = append(m.member.unsynced, addressedMessage{from, support})
 	m.RaiseEpoch(claims.epoch)
-	if epoch := m.epoch; m.savedEpoch < claims.epoch {
-		m.savedEpoch = epoch
-		m.records.SaveRecord(epochKey, codec.AppendUvarint(nil, epoch), func() {
-			m.durableEpoch = epoch
-			m.sendDurableSupport()
-		})
+	if m.savedEpoch < claims.epoch {
+		m.saveEpoch()
 	}
 	m.sendDurableSupport()
+}
+
+func (m *Machine) saveEpoch() {
+	epoch := m.epoch
+	m.savedEpoch = epoch
+	m.records.SaveRecord(epochKey, codec.AppendUvarint(nil, epoch), func() {
+		m.durableEpoch = epoch
+		m.sendDurableSupport()
+	})
+}
+
+// SkipForgottenEpochs keeps the promises of handleClaims that a rollback of the disk may have erased. Only the first call
+// has an effect.
+func (m *Machine) SkipForgottenEpochs() {
+	if !m.member.hasSkippedEpochs {
+		m.member.hasSkippedEpochs = true
+		m.epoch += epochGap
+		m.saveEpoch()
+	}
 }
 
 func (m *Machine) findRejectedClaims(list *receivedClaims) (rejected Bitmap) {
