@@ -88,5 +88,5 @@ Adding that bit showed that the earlier one, for expiry times, had made every ca
 ## A node that stalls at the floor
 
 The floor passed a node that was down, blocked or below it. A node that was up and received nothing stayed exactly at the floor, and held it for good, with the history and all
-both-sites requests. It now counts as failed after 10 s without a new snapshot while the site has a later one. Passing it at once would let the floor follow the faster replica in
+both-sites requests. It now counts as failed after 10 s without a new snapshot while the site has a later one, which replaces the rule for a blocked catch-up. Passing it at once would let the floor follow the faster replica in
 every round, and a promotion without that one would refuse.

@@ -6,7 +6,6 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
-	"github.com/puvela/twinkv/internal/core/alarm"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/timing"
@@ -111,7 +110,7 @@ func (l *Leader) summarizeFloors(storedFloors map[base.NodeID]base.Snapshot) (fl
 }
 
 // findNextFloor returns the newest snapshot that a promotion can reach without any one secondary node, or the zero value.
-// A node that is down, cannot catch up, has stalled, or is already below storedEpoch counts as that node: otherwise its failure
+// A node that is down, has stalled, or is already below storedEpoch counts as that node: otherwise its failure
 // would stop the expiry of history, and all requests that require both sites. progress loses the elements of such nodes.
 func (l *Leader) findNextFloor(progress []epoch.Progress, storedEpoch base.Epoch) base.Snapshot {
 	cached, current := &l.secondarySnapshot, l.state.Topology
@@ -130,7 +129,7 @@ func (l *Leader) findNextFloor(progress []epoch.Progress, storedEpoch base.Epoch
 		case node.Site == current.PrimarySite:
 		case !l.isUp(s) && isReconnecting:
 			return base.Snapshot{}
-		case !l.isUp(s) || s.isCatchUpBlocked() || isStalled || progress[node.ID].Snapshot.Epoch < storedEpoch:
+		case !l.isUp(s) || isStalled || progress[node.ID].Snapshot.Epoch < storedEpoch:
 			progress[node.ID] = epoch.Progress{}
 		}
 	}
@@ -150,10 +149,6 @@ func (c *secondarySnapshot) updateStalls(progress []epoch.Progress, now env.Inst
 		}
 	}
 	c.stalls = stalls
-}
-
-func (s *session) isCatchUpBlocked() bool {
-	return slices.ContainsFunc(s.report.Alarms, func(raised *twinkvv1.Alarm) bool { return alarm.Kind(raised.Kind) == alarm.KindCatchUpBlocked })
 }
 
 // takeFloorChange reports whether responses may be waiting for a change of the floor since the last call. In sync none

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
-	"encoding/json"
 	"fmt"
 	"os/exec"
 	"path/filepath"
@@ -22,7 +21,6 @@ import (
 	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/internal/dev/devcluster"
 	"github.com/puvela/twinkv/internal/dev/link"
-	"github.com/puvela/twinkv/internal/ops/verify"
 	"github.com/puvela/twinkv/test/e2e"
 )
 
@@ -31,8 +29,10 @@ const (
 	// maxPendingSize bounds the values that the load has in flight, and maxWriterCount their number.
 	maxPendingSize = 4 << 20
 	maxWriterCount = 512
-	// maxArchiveSize bounds the second copy of the values, which each node keeps while any replica lags.
-	maxArchiveSize = 256 << 20
+	// maxBytesPerSecond lets no replica lag. All others would keep a second copy of each value for it, in their archives.
+	maxBytesPerSecond = 64 << 20
+	// Eight values of largeValueSize fill a log segment. Of 1 MiB only seven would fit.
+	largeValueSize = 1_000_000
 )
 
 // workload writes keyCount keys of one shard, each with a request of its own.
@@ -40,8 +40,6 @@ type workload struct {
 	keyCount, valueSize int
 	// hasOldValues writes the keys before the snapshot too. With deletesKeys, the removed writes are deletes.
 	hasOldValues, deletesKeys bool
-	// wipesFollower saves a quarter of the disk space: the second primary voter is lost before the writes.
-	wipesFollower bool
 }
 
 // fixture is a fenced cluster in which the shard of prefix has the writes of workload after the complete snapshot.
@@ -53,15 +51,13 @@ type fixture struct {
 	// otherKeys has a key of each other shard.
 	otherKeys       []string
 	exportDirectory string
-	// wipedNode is the follower of workload.wipesFollower, once it is lost.
-	wipedNode string
 }
 
 func prepareRemoval(tb testing.TB, load workload) *fixture {
 	f := &fixture{workload: load, exportDirectory: tb.TempDir()}
-	f.Fixture = e2e.Start(tb, devcluster.Options{NodeCount: 8, ShardCount: shardCount, CacheSize: 64 << 20, MaxArchiveSize: maxArchiveSize})
+	f.Fixture = e2e.Start(tb, devcluster.Options{NodeCount: 8, ShardCount: shardCount, CacheSize: 64 << 20})
 	f.WaitUntilSettled()
-	f.RunCommand("settings", "set", "--link-mbit", "100000") // The secondary site then keeps up with the load.
+	f.RunCommand("settings", "set", "--link-mbit", "100000")
 	f.Context, f.store = tb.Context(), f.ConnectClient()
 	keys := make([]string, shardCount)
 	for tag := 0; slices.Contains(keys, ""); tag++ {
@@ -114,17 +110,10 @@ func (f *fixture) findDisjointShards() (shard int, otherNodes []string) {
 	return 0, nil
 }
 
-// waitForReplicas returns once all remaining replicas of the large shard are current and equal.
+// waitForReplicas returns once all replicas of the large shard are current and equal.
 func (f *fixture) waitForReplicas() {
 	shard := fmt.Sprint(f.store.ComputeShard([]byte(f.prefix)))
-	require.Eventually(f.T, func() bool {
-		var report verify.Report
-		result := f.TryCommand("verify", "--shard", shard, "--output=json")
-		if json.Unmarshal([]byte(result.Stdout), &report) != nil || len(report.Shards) == 0 {
-			return result.ExitCode == 0
-		}
-		return report.MismatchedCount == 0 && slices.Equal(report.Shards[0].MissingNodes, []string{f.wipedNode})
-	}, e2e.Timeout, time.Second)
+	require.Eventually(f.T, func() bool { return f.TryCommand("verify", "--shard", shard).ExitCode == 0 }, e2e.Timeout, time.Second)
 }
 
 // makeValue returns binary data, which an export encodes in base64.
@@ -136,14 +125,11 @@ func (f *fixture) makeValue(lastByte byte) []byte {
 
 // writeKeys deletes the keys if value is nil.
 func (f *fixture) writeKeys(value []byte) {
-	if f.wipesFollower && f.wipedNode == "" {
-		layouts := e2e.RunJSON[[]map[string]any](f.Fixture, "shard", "list")
-		f.wipedNode = fmt.Sprint(layouts[f.store.ComputeShard([]byte(f.prefix))]["primary_voter"])
-		require.NoError(f.T, f.Cluster.WipeProcesses(f.Context, f.wipedNode))
-	}
 	var writers errgroup.Group
 	writers.SetLimit(min(maxPendingSize/f.valueSize, maxWriterCount))
+	start := time.Now()
 	for index := range f.keyCount {
+		time.Sleep(time.Second*time.Duration(f.valueSize)/maxBytesPerSecond*time.Duration(index) - time.Since(start))
 		key := fmt.Appendf(nil, "%s/%09d", f.prefix, index)
 		transaction := client.NewPut(key, value)
 		if value == nil {
@@ -241,15 +227,15 @@ func TestLargeShardIsRemovedAndPutBack(t *testing.T) {
 	f.requireValues(f.keyCount-1, 'n')
 }
 
-// BenchmarkRemoval needs -benchtime 1x. The peak of a node covers its whole life, including the load.
+// BenchmarkRemoval needs -benchtime 1x, and 35 GB of disk. The peak of a node covers its whole life, including the load.
 func BenchmarkRemoval(b *testing.B) {
 	for _, test := range []struct {
 		name string
 		workload
 	}{
 		{"overwrites-100B", workload{keyCount: 1_000_000, valueSize: 100, hasOldValues: true}},
-		{"inserts-1MiB", workload{keyCount: 8192, valueSize: 1 << 20, wipesFollower: true}},
-		{"deletes-1MiB", workload{keyCount: 8192, valueSize: 1 << 20, hasOldValues: true, deletesKeys: true, wipesFollower: true}},
+		{"inserts-1MB", workload{keyCount: 8000, valueSize: largeValueSize}},
+		{"deletes-1MB", workload{keyCount: 8000, valueSize: largeValueSize, hasOldValues: true, deletesKeys: true}},
 	} {
 		for _, divisor := range []int{4, 1} {
 			load := test.workload
