@@ -62,6 +62,9 @@ No barrier timed out. The reference rate was not measured.
 The check accepted three of the refusals whenever any disk was missing, and the fourth after any injected damage. It now computes the newest complete snapshot from the surviving
 replicas, and requires a shard with the stated cause: an absent member and a log that ends before k, or no readable history back to that snapshot.
 
+The narrower check found a needless refusal in its second thousand seeds (9301344). A new learner had no image yet, and a node that was no member had rebooted. A member without a log
+counted as missing, because it may have voted and been removed. The survey now lists the empty replicas, which have acknowledged nothing. The verdict still counts them as missing.
+
 "Most disks are unverified" was a fifth refusal. It cannot be removed: in `TestConsistentPromotionRefusesDisksThatForgotFloor` the survivors look like those of an ordinary reboot, and
 the promotion would remove a value that a both-sites read has returned. But it is a case of "the survivors cannot reach the floor". The floor is what a majority has stored, so
 survivors whose current disks miss some majority have no upper bound for it. The error now wraps that one.

@@ -22,6 +22,8 @@ type epochSurvey struct {
 	// equalPartners has the epochs of each Choice.Partner whose log equals the chosen one. Such a partner can supply the
 	// export, and then repairs a chosen replica that fails at the undo command.
 	equalPartners map[base.ShardID]*failoverpb.ReplicaEpochs
+	// emptyLogs have only the ID of each replica that has never held an entry.
+	emptyLogs map[uint32][]ReplicaLog
 	// floorEpoch is the highest floor of any survivor. Requests that required both sites have returned entries below it.
 	floorEpoch base.Epoch
 	// findSnapshot returns the newest snapshot up to maxEpoch, or the zero value.
@@ -38,6 +40,7 @@ func (c *Coordinator) surveyEpochs(
 	survey := &epochSurvey{
 		chosen:        make([]*failoverpb.ReplicaEpochs, len(logsByShard)),
 		equalPartners: map[base.ShardID]*failoverpb.ReplicaEpochs{},
+		emptyLogs:     map[uint32][]ReplicaLog{},
 	}
 	// The epoch of an abandoned round is no snapshot, so only a catalog can name one.
 	survey.findSnapshot = func(maxEpoch base.Epoch) (newest base.Snapshot, err error) {
@@ -55,6 +58,9 @@ func (c *Coordinator) surveyEpochs(
 	nodes, err := runSurvey(&failoverpb.Survey{AsyncStateId: uint64(asyncID)})
 	for _, node := range nodes {
 		survey.floorEpoch = max(survey.floorEpoch, base.Epoch(node.Survey.GetFloorEpoch()))
+		for _, empty := range node.Survey.GetEmptyReplicas() {
+			survey.emptyLogs[empty.Shard] = append(survey.emptyLogs[empty.Shard], ReplicaLog{ID: base.ReplicaID(empty.Id)})
+		}
 		for _, epochs := range node.Survey.GetReplicas() {
 			if int(epochs.Shard) < len(logsByShard) {
 				survey.addReplica(epochs, node.getStore(), logsByShard[epochs.Shard])

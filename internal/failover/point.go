@@ -112,7 +112,7 @@ func (s *epochSurvey) choosePoint(facts *siteFacts, logsByShard [][]ReplicaLog, 
 		return nil, ErrBelowFloor
 	}
 	coveredEpoch := findCompleteEpoch(s.listShards(func(epochs *failoverpb.ReplicaEpochs) bool {
-		return !facts.holdsSyncWrites(logsByShard[epochs.Shard], syncID)
+		return !facts.holdsSyncWrites(slices.Concat(logsByShard[epochs.Shard], s.emptyLogs[epochs.Shard]), syncID)
 	}))
 	if coveredEpoch < asyncEpoch {
 		point.refusal = ErrMissingSyncWrite

@@ -1037,7 +1037,8 @@ type SurveyResult struct {
 	SyncEpoch uint64           `protobuf:"varint,2,opt,name=sync_epoch,json=syncEpoch,proto3" json:"sync_epoch,omitempty"`
 	Replicas  []*ReplicaEpochs `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// The epoch of the highest floor that the node has persisted, or zero. A consistent promotion keeps every entry below it.
-	FloorEpoch    uint64 `protobuf:"varint,15,opt,name=floor_epoch,json=floorEpoch,proto3" json:"floor_epoch,omitempty"`
+	FloorEpoch    uint64          `protobuf:"varint,15,opt,name=floor_epoch,json=floorEpoch,proto3" json:"floor_epoch,omitempty"`
+	EmptyReplicas []*EmptyReplica `protobuf:"bytes,16,rep,name=empty_replicas,json=emptyReplicas,proto3" json:"empty_replicas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1100,6 +1101,66 @@ func (x *SurveyResult) GetFloorEpoch() uint64 {
 	return 0
 }
 
+func (x *SurveyResult) GetEmptyReplicas() []*EmptyReplica {
+	if x != nil {
+		return x.EmptyReplicas
+	}
+	return nil
+}
+
+// EmptyReplica is a member that still waits for its first image, and so has acknowledged no entry.
+type EmptyReplica struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Id            uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EmptyReplica) Reset() {
+	*x = EmptyReplica{}
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EmptyReplica) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EmptyReplica) ProtoMessage() {}
+
+func (x *EmptyReplica) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EmptyReplica.ProtoReflect.Descriptor instead.
+func (*EmptyReplica) Descriptor() ([]byte, []int) {
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *EmptyReplica) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *EmptyReplica) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
 // ReplicaEpochs describes the whole log of a replica with data.
 type ReplicaEpochs struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1124,7 +1185,7 @@ type ReplicaEpochs struct {
 
 func (x *ReplicaEpochs) Reset() {
 	*x = ReplicaEpochs{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[13]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1197,7 @@ func (x *ReplicaEpochs) String() string {
 func (*ReplicaEpochs) ProtoMessage() {}
 
 func (x *ReplicaEpochs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[13]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1210,7 @@ func (x *ReplicaEpochs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaEpochs.ProtoReflect.Descriptor instead.
 func (*ReplicaEpochs) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{13}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReplicaEpochs) GetShard() uint32 {
@@ -1258,7 +1319,7 @@ type NodeState struct {
 
 func (x *NodeState) Reset() {
 	*x = NodeState{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[14]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1270,7 +1331,7 @@ func (x *NodeState) String() string {
 func (*NodeState) ProtoMessage() {}
 
 func (x *NodeState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[14]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1283,7 +1344,7 @@ func (x *NodeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeState.ProtoReflect.Descriptor instead.
 func (*NodeState) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{14}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *NodeState) GetRelocation() *v1.NodeSpec {
@@ -1492,7 +1553,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[15]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1504,7 +1565,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[15]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1517,7 +1578,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{15}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Lease) GetStateId() uint64 {
@@ -1569,7 +1630,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[16]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1581,7 +1642,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[16]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1594,7 +1655,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{16}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Proposal) GetBallot() uint64 {
@@ -1633,7 +1694,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[17]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1645,7 +1706,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[17]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1658,7 +1719,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{17}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Plan) GetMembership() *controlpb.MembershipRecord {
@@ -1701,7 +1762,7 @@ type Choices struct {
 
 func (x *Choices) Reset() {
 	*x = Choices{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[18]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1713,7 +1774,7 @@ func (x *Choices) String() string {
 func (*Choices) ProtoMessage() {}
 
 func (x *Choices) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[18]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1726,7 +1787,7 @@ func (x *Choices) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Choices.ProtoReflect.Descriptor instead.
 func (*Choices) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{18}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Choices) GetLogs() []byte {
@@ -1768,7 +1829,7 @@ type ParticipantRecord struct {
 
 func (x *ParticipantRecord) Reset() {
 	*x = ParticipantRecord{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[19]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1780,7 +1841,7 @@ func (x *ParticipantRecord) String() string {
 func (*ParticipantRecord) ProtoMessage() {}
 
 func (x *ParticipantRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[19]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1793,7 +1854,7 @@ func (x *ParticipantRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantRecord.ProtoReflect.Descriptor instead.
 func (*ParticipantRecord) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{19}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ParticipantRecord) GetFence() *v1.Fence {
@@ -1849,7 +1910,7 @@ type ClientState struct {
 
 func (x *ClientState) Reset() {
 	*x = ClientState{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[20]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1861,7 +1922,7 @@ func (x *ClientState) String() string {
 func (*ClientState) ProtoMessage() {}
 
 func (x *ClientState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[20]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1874,7 +1935,7 @@ func (x *ClientState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientState.ProtoReflect.Descriptor instead.
 func (*ClientState) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{20}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ClientState) GetGeneration() uint32 {
@@ -1971,14 +2032,18 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"h\n" +
 	"\x06Survey\x12,\n" +
 	"\x12max_snapshot_epoch\x18\x01 \x01(\x04R\x10maxSnapshotEpoch\x12$\n" +
-	"\x0easync_state_id\x18\x04 \x01(\x04R\fasyncStateIdJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xac\x01\n" +
+	"\x0easync_state_id\x18\x04 \x01(\x04R\fasyncStateIdJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xf2\x01\n" +
 	"\fSurveyResult\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x1d\n" +
 	"\n" +
 	"sync_epoch\x18\x02 \x01(\x04R\tsyncEpoch\x12:\n" +
 	"\breplicas\x18\x03 \x03(\v2\x1e.twinkv.recovery.ReplicaEpochsR\breplicas\x12\x1f\n" +
 	"\vfloor_epoch\x18\x0f \x01(\x04R\n" +
-	"floorEpochJ\x04\b\x04\x10\x05\"\x91\x02\n" +
+	"floorEpoch\x12D\n" +
+	"\x0eempty_replicas\x18\x10 \x03(\v2\x1d.twinkv.recovery.EmptyReplicaR\remptyReplicasJ\x04\b\x04\x10\x05\"4\n" +
+	"\fEmptyReplica\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\"\x91\x02\n" +
 	"\rReplicaEpochs\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bcomplete\x18\x02 \x01(\x04R\bcomplete\x12!\n" +
@@ -2076,7 +2141,7 @@ func file_internal_failover_failoverpb_failover_proto_rawDescGZIP() []byte {
 	return file_internal_failover_failoverpb_failover_proto_rawDescData
 }
 
-var file_internal_failover_failoverpb_failover_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_failover_failoverpb_failover_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_failover_failoverpb_failover_proto_goTypes = []any{
 	(*Request)(nil),                    // 0: twinkv.recovery.Request
 	(*Prepare)(nil),                    // 1: twinkv.recovery.Prepare
@@ -2091,79 +2156,81 @@ var file_internal_failover_failoverpb_failover_proto_goTypes = []any{
 	(*ListedKey)(nil),                  // 10: twinkv.recovery.ListedKey
 	(*Survey)(nil),                     // 11: twinkv.recovery.Survey
 	(*SurveyResult)(nil),               // 12: twinkv.recovery.SurveyResult
-	(*ReplicaEpochs)(nil),              // 13: twinkv.recovery.ReplicaEpochs
-	(*NodeState)(nil),                  // 14: twinkv.recovery.NodeState
-	(*Lease)(nil),                      // 15: twinkv.recovery.Lease
-	(*Proposal)(nil),                   // 16: twinkv.recovery.Proposal
-	(*Plan)(nil),                       // 17: twinkv.recovery.Plan
-	(*Choices)(nil),                    // 18: twinkv.recovery.Choices
-	(*ParticipantRecord)(nil),          // 19: twinkv.recovery.ParticipantRecord
-	(*ClientState)(nil),                // 20: twinkv.recovery.ClientState
-	(*v1.Fence)(nil),                   // 21: twinkv.v1.Fence
-	(*controlpb.PromotionRecord)(nil),  // 22: twinkv.control.PromotionRecord
-	(*ReadChanges)(nil),                // 23: twinkv.recovery.ReadChanges
-	(*AdvanceUndo)(nil),                // 24: twinkv.recovery.AdvanceUndo
-	(*controlpb.Witness)(nil),          // 25: twinkv.control.Witness
-	(*timestamppb.Timestamp)(nil),      // 26: google.protobuf.Timestamp
-	(*ChangePage)(nil),                 // 27: twinkv.recovery.ChangePage
-	(UndoState)(0),                     // 28: twinkv.recovery.UndoState
-	(*v1.NodeSpec)(nil),                // 29: twinkv.v1.NodeSpec
-	(*controlpb.MembershipRecord)(nil), // 30: twinkv.control.MembershipRecord
-	(*controlpb.NodeSet)(nil),          // 31: twinkv.control.NodeSet
-	(*v1.PromotionReport)(nil),         // 32: twinkv.v1.PromotionReport
-	(*Undo)(nil),                       // 33: twinkv.recovery.Undo
+	(*EmptyReplica)(nil),               // 13: twinkv.recovery.EmptyReplica
+	(*ReplicaEpochs)(nil),              // 14: twinkv.recovery.ReplicaEpochs
+	(*NodeState)(nil),                  // 15: twinkv.recovery.NodeState
+	(*Lease)(nil),                      // 16: twinkv.recovery.Lease
+	(*Proposal)(nil),                   // 17: twinkv.recovery.Proposal
+	(*Plan)(nil),                       // 18: twinkv.recovery.Plan
+	(*Choices)(nil),                    // 19: twinkv.recovery.Choices
+	(*ParticipantRecord)(nil),          // 20: twinkv.recovery.ParticipantRecord
+	(*ClientState)(nil),                // 21: twinkv.recovery.ClientState
+	(*v1.Fence)(nil),                   // 22: twinkv.v1.Fence
+	(*controlpb.PromotionRecord)(nil),  // 23: twinkv.control.PromotionRecord
+	(*ReadChanges)(nil),                // 24: twinkv.recovery.ReadChanges
+	(*AdvanceUndo)(nil),                // 25: twinkv.recovery.AdvanceUndo
+	(*controlpb.Witness)(nil),          // 26: twinkv.control.Witness
+	(*timestamppb.Timestamp)(nil),      // 27: google.protobuf.Timestamp
+	(*ChangePage)(nil),                 // 28: twinkv.recovery.ChangePage
+	(UndoState)(0),                     // 29: twinkv.recovery.UndoState
+	(*v1.NodeSpec)(nil),                // 30: twinkv.v1.NodeSpec
+	(*controlpb.MembershipRecord)(nil), // 31: twinkv.control.MembershipRecord
+	(*controlpb.NodeSet)(nil),          // 32: twinkv.control.NodeSet
+	(*v1.PromotionReport)(nil),         // 33: twinkv.v1.PromotionReport
+	(*Undo)(nil),                       // 34: twinkv.recovery.Undo
 }
 var file_internal_failover_failoverpb_failover_proto_depIdxs = []int32{
-	21, // 0: twinkv.recovery.Request.fence:type_name -> twinkv.v1.Fence
+	22, // 0: twinkv.recovery.Request.fence:type_name -> twinkv.v1.Fence
 	1,  // 1: twinkv.recovery.Request.prepare:type_name -> twinkv.recovery.Prepare
-	16, // 2: twinkv.recovery.Request.accept:type_name -> twinkv.recovery.Proposal
-	16, // 3: twinkv.recovery.Request.activate:type_name -> twinkv.recovery.Proposal
+	17, // 2: twinkv.recovery.Request.accept:type_name -> twinkv.recovery.Proposal
+	17, // 3: twinkv.recovery.Request.activate:type_name -> twinkv.recovery.Proposal
 	4,  // 4: twinkv.recovery.Request.read:type_name -> twinkv.recovery.Read
-	18, // 5: twinkv.recovery.Request.force:type_name -> twinkv.recovery.Choices
-	22, // 6: twinkv.recovery.Request.amend:type_name -> twinkv.control.PromotionRecord
+	19, // 5: twinkv.recovery.Request.force:type_name -> twinkv.recovery.Choices
+	23, // 6: twinkv.recovery.Request.amend:type_name -> twinkv.control.PromotionRecord
 	3,  // 7: twinkv.recovery.Request.import:type_name -> twinkv.recovery.ImportChunk
 	2,  // 8: twinkv.recovery.Request.observe:type_name -> twinkv.recovery.PrimaryObservation
 	11, // 9: twinkv.recovery.Request.survey:type_name -> twinkv.recovery.Survey
-	23, // 10: twinkv.recovery.Request.read_changes:type_name -> twinkv.recovery.ReadChanges
-	24, // 11: twinkv.recovery.Request.advance_undo:type_name -> twinkv.recovery.AdvanceUndo
+	24, // 10: twinkv.recovery.Request.read_changes:type_name -> twinkv.recovery.ReadChanges
+	25, // 11: twinkv.recovery.Request.advance_undo:type_name -> twinkv.recovery.AdvanceUndo
 	6,  // 12: twinkv.recovery.Request.reapply:type_name -> twinkv.recovery.Reapply
-	25, // 13: twinkv.recovery.Request.witnesses:type_name -> twinkv.control.Witness
-	21, // 14: twinkv.recovery.Prepare.fence:type_name -> twinkv.v1.Fence
-	26, // 15: twinkv.recovery.PrimaryObservation.serving_at:type_name -> google.protobuf.Timestamp
-	14, // 16: twinkv.recovery.Response.state:type_name -> twinkv.recovery.NodeState
-	16, // 17: twinkv.recovery.Response.proposal:type_name -> twinkv.recovery.Proposal
+	26, // 13: twinkv.recovery.Request.witnesses:type_name -> twinkv.control.Witness
+	22, // 14: twinkv.recovery.Prepare.fence:type_name -> twinkv.v1.Fence
+	27, // 15: twinkv.recovery.PrimaryObservation.serving_at:type_name -> google.protobuf.Timestamp
+	15, // 16: twinkv.recovery.Response.state:type_name -> twinkv.recovery.NodeState
+	17, // 17: twinkv.recovery.Response.proposal:type_name -> twinkv.recovery.Proposal
 	12, // 18: twinkv.recovery.Response.survey:type_name -> twinkv.recovery.SurveyResult
-	27, // 19: twinkv.recovery.Response.changes:type_name -> twinkv.recovery.ChangePage
-	28, // 20: twinkv.recovery.Response.undo_state:type_name -> twinkv.recovery.UndoState
+	28, // 19: twinkv.recovery.Response.changes:type_name -> twinkv.recovery.ChangePage
+	29, // 20: twinkv.recovery.Response.undo_state:type_name -> twinkv.recovery.UndoState
 	8,  // 21: twinkv.recovery.Response.reapplied:type_name -> twinkv.recovery.ReapplyResult
 	7,  // 22: twinkv.recovery.Reapply.commands:type_name -> twinkv.recovery.ShardCommand
 	9,  // 23: twinkv.recovery.ReapplyResult.results:type_name -> twinkv.recovery.CommandResult
 	10, // 24: twinkv.recovery.CommandResult.keys:type_name -> twinkv.recovery.ListedKey
-	13, // 25: twinkv.recovery.SurveyResult.replicas:type_name -> twinkv.recovery.ReplicaEpochs
-	29, // 26: twinkv.recovery.NodeState.relocation:type_name -> twinkv.v1.NodeSpec
-	15, // 27: twinkv.recovery.NodeState.lease:type_name -> twinkv.recovery.Lease
-	21, // 28: twinkv.recovery.NodeState.fence:type_name -> twinkv.v1.Fence
-	30, // 29: twinkv.recovery.NodeState.membership:type_name -> twinkv.control.MembershipRecord
-	31, // 30: twinkv.recovery.NodeState.site_set:type_name -> twinkv.control.NodeSet
-	25, // 31: twinkv.recovery.NodeState.witnesses:type_name -> twinkv.control.Witness
-	2,  // 32: twinkv.recovery.NodeState.primary_observation:type_name -> twinkv.recovery.PrimaryObservation
-	22, // 33: twinkv.recovery.NodeState.promotion:type_name -> twinkv.control.PromotionRecord
-	26, // 34: twinkv.recovery.Lease.requested_at:type_name -> google.protobuf.Timestamp
-	26, // 35: twinkv.recovery.Lease.deadline:type_name -> google.protobuf.Timestamp
-	30, // 36: twinkv.recovery.Plan.membership:type_name -> twinkv.control.MembershipRecord
-	18, // 37: twinkv.recovery.Plan.choices:type_name -> twinkv.recovery.Choices
-	32, // 38: twinkv.recovery.Plan.report:type_name -> twinkv.v1.PromotionReport
-	33, // 39: twinkv.recovery.Choices.undos:type_name -> twinkv.recovery.Undo
-	21, // 40: twinkv.recovery.ParticipantRecord.fence:type_name -> twinkv.v1.Fence
-	20, // 41: twinkv.recovery.ParticipantRecord.client_states:type_name -> twinkv.recovery.ClientState
-	2,  // 42: twinkv.recovery.ParticipantRecord.primary_observation:type_name -> twinkv.recovery.PrimaryObservation
-	0,  // 43: twinkv.recovery.Recovery.Execute:input_type -> twinkv.recovery.Request
-	5,  // 44: twinkv.recovery.Recovery.Execute:output_type -> twinkv.recovery.Response
-	44, // [44:45] is the sub-list for method output_type
-	43, // [43:44] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	14, // 25: twinkv.recovery.SurveyResult.replicas:type_name -> twinkv.recovery.ReplicaEpochs
+	13, // 26: twinkv.recovery.SurveyResult.empty_replicas:type_name -> twinkv.recovery.EmptyReplica
+	30, // 27: twinkv.recovery.NodeState.relocation:type_name -> twinkv.v1.NodeSpec
+	16, // 28: twinkv.recovery.NodeState.lease:type_name -> twinkv.recovery.Lease
+	22, // 29: twinkv.recovery.NodeState.fence:type_name -> twinkv.v1.Fence
+	31, // 30: twinkv.recovery.NodeState.membership:type_name -> twinkv.control.MembershipRecord
+	32, // 31: twinkv.recovery.NodeState.site_set:type_name -> twinkv.control.NodeSet
+	26, // 32: twinkv.recovery.NodeState.witnesses:type_name -> twinkv.control.Witness
+	2,  // 33: twinkv.recovery.NodeState.primary_observation:type_name -> twinkv.recovery.PrimaryObservation
+	23, // 34: twinkv.recovery.NodeState.promotion:type_name -> twinkv.control.PromotionRecord
+	27, // 35: twinkv.recovery.Lease.requested_at:type_name -> google.protobuf.Timestamp
+	27, // 36: twinkv.recovery.Lease.deadline:type_name -> google.protobuf.Timestamp
+	31, // 37: twinkv.recovery.Plan.membership:type_name -> twinkv.control.MembershipRecord
+	19, // 38: twinkv.recovery.Plan.choices:type_name -> twinkv.recovery.Choices
+	33, // 39: twinkv.recovery.Plan.report:type_name -> twinkv.v1.PromotionReport
+	34, // 40: twinkv.recovery.Choices.undos:type_name -> twinkv.recovery.Undo
+	22, // 41: twinkv.recovery.ParticipantRecord.fence:type_name -> twinkv.v1.Fence
+	21, // 42: twinkv.recovery.ParticipantRecord.client_states:type_name -> twinkv.recovery.ClientState
+	2,  // 43: twinkv.recovery.ParticipantRecord.primary_observation:type_name -> twinkv.recovery.PrimaryObservation
+	0,  // 44: twinkv.recovery.Recovery.Execute:input_type -> twinkv.recovery.Request
+	5,  // 45: twinkv.recovery.Recovery.Execute:output_type -> twinkv.recovery.Response
+	45, // [45:46] is the sub-list for method output_type
+	44, // [44:45] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_internal_failover_failoverpb_failover_proto_init() }
@@ -2187,14 +2254,14 @@ func file_internal_failover_failoverpb_failover_proto_init() {
 		(*Request_AdvanceUndo)(nil),
 		(*Request_Reapply)(nil),
 	}
-	file_internal_failover_failoverpb_failover_proto_msgTypes[19].OneofWrappers = []any{}
+	file_internal_failover_failoverpb_failover_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_failover_failoverpb_failover_proto_rawDesc), len(file_internal_failover_failoverpb_failover_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -21,6 +21,9 @@ func (p *Partition) SurveyEpochs(request *failoverpb.Survey, done func(*failover
 			result.Snapshot = snapshot.String()
 		}
 		for r := range p.iterateReplicas {
+			if maxEpoch == 0 && r.group.GetLastID().Index == 0 {
+				result.EmptyReplicas = append(result.EmptyReplicas, &failoverpb.EmptyReplica{Shard: uint32(r.shard), Id: uint64(r.group.GetID())})
+			}
 			if maxEpoch == 0 && !r.group.IsLogOnly() {
 				result.Replicas = append(result.Replicas, r.describeEpochs(base.StateID(request.GetAsyncStateId())))
 			}
