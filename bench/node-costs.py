@@ -36,9 +36,9 @@ def parse_arguments():
 
 
 def read_sockets():
-    """Return the owner's process ID and the counters of each connection, by its local and remote address."""
+    """Return the time, and the owner's process ID and the counters of each connection, by its local and remote address."""
     listing = subprocess.check_output(["ss", "-tinpH", "state", "established"], text=True)
-    return {
+    return time.monotonic(), {
         (local, remote): (int(pid), Counter({name: int(value) for name, value in re.findall(r"(\w+):(\d+)\b", details)}))
         for local, remote, pid, details in SOCKET_PATTERN.findall(listing)
     }
@@ -58,7 +58,7 @@ def count_segments(before, after, duration, generator_pid):
     """Return the segments that each process sent in a second, by kind."""
     rates = {}
     for (local, remote), (pid, counters) in after.items():
-        increase = counters - before.get((local, remote), (0, Counter()))[1]
+        increase = counters - before.get((local, remote), (pid, counters))[1]
         kind = "raft" if increase["bytes_sent"] + increase["bytes_received"] > MAX_CONTROL_RATE * duration else "control"
         if after.get((remote, local), [0])[0] == generator_pid:
             kind = "client"
@@ -71,11 +71,12 @@ def count_segments(before, after, duration, generator_pid):
 
 def measure_nodes(nodes, seconds, generator_pid):
     """Return the rates of each node, by process ID."""
-    sockets_before, sockets_time = read_sockets(), time.monotonic()
+    first_time, sockets_before = read_sockets()
     counters_before = [(time.monotonic(), read_node_counters(node)) for node in nodes]
     time.sleep(seconds)
     counters_after = [(time.monotonic(), read_node_counters(node)) for node in nodes]
-    rates = count_segments(sockets_before, read_sockets(), time.monotonic() - sockets_time, generator_pid)
+    last_time, sockets_after = read_sockets()
+    rates = count_segments(sockets_before, sockets_after, last_time - first_time, generator_pid)
     for node, (start_time, before), (end_time, after) in zip(nodes, counters_before, counters_after):
         rates[node["pid"]].update({name: value / (end_time - start_time) for name, value in (after - before).items()})
     return rates

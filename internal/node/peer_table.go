@@ -84,6 +84,8 @@ func (t *peerTable) publishPeer(p *peer) {
 		EchoedAt:           p.GetEchoedInstant(),
 		UnshiftedEchoedAt:  p.GetUnshiftedEchoedInstant(),
 		EarliestSuspicion:  p.GetEarliestSuspicion(),
+		RoundTrip:          p.GetRoundTrip(),
+		SyncLatency:        p.GetSyncLatency(),
 		SteadyPeers:        p.GetSteadyPeers(),
 		Storage:            p.storage,
 		TopologyVersion:    p.topologyVersion,

@@ -167,7 +167,7 @@ func TestInterruptedLargeTransactionIsCompletedAfterWritesResume(t *testing.T) {
 		}
 		_, err := s.tryApply(file, false)
 		require.Error(t, err)
-		require.Len(t, s.readContents(), 2)
+		require.Contains(t, []int{2, 4}, len(s.readContents()), "the request of the killed step arrives or is lost")
 		s.beforeStep = nil
 		s.ResumeWrites()
 		require.Empty(t, s.applyExport(file))

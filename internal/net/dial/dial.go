@@ -5,6 +5,7 @@ package dial
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"net"
 	"time"
 
@@ -16,6 +17,9 @@ const (
 	// wait 1 s, then 2 s, to repeat a lost SYN.
 	connectInterval = 100 * time.Millisecond
 	connectTimeout  = time.Second
+	// backoffInterval replaces connectInterval in ConnectWithBackoff after backoffAfter, which outlasts a flap of a link.
+	backoffInterval = time.Second
+	backoffAfter    = 5 * time.Second
 	// HandshakeTimeout bounds the preface, the TLS handshake and the verdicts.
 	HandshakeTimeout = 5 * time.Second
 	// FirstHandshakeTimeout applies to a peer dial until one has timed out. It keeps a handshake that
@@ -34,6 +38,26 @@ func SelectAddress(self, target *topology.Node, direct, crossSite string) string
 // ConnectTCP starts a connection attempt every connectInterval until one succeeds, one fails with an
 // error other than its timeout, or ctx ends.
 func ConnectTCP(ctx context.Context, address string) (*net.TCPConn, error) {
+	return connectRepeatedly(ctx, address, nil, func(time.Duration) time.Duration { return connectInterval })
+}
+
+// ConnectWithBackoff is ConnectTCP for an address that may stay silent for days. Its attempts become rare, until a value on
+// reset shows that the network may have recovered.
+func ConnectWithBackoff(ctx context.Context, address string, reset <-chan struct{}) (*net.TCPConn, error) {
+	return connectRepeatedly(ctx, address, reset, getBackoffInterval)
+}
+
+// getBackoffInterval returns the time to the next attempt. Its jitter spreads the attempts of dials that began together.
+func getBackoffInterval(silence time.Duration) time.Duration {
+	if silence < backoffAfter {
+		return connectInterval
+	}
+	return backoffInterval/2 + rand.N(backoffInterval)
+}
+
+func connectRepeatedly(
+	ctx context.Context, address string, reset <-chan struct{}, getInterval func(silence time.Duration) time.Duration,
+) (*net.TCPConn, error) {
 	type attempt struct {
 		conn net.Conn
 		err  error
@@ -41,9 +65,7 @@ func ConnectTCP(ctx context.Context, address string) (*net.TCPConn, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results := make(chan attempt)
-	ticker := time.NewTicker(connectInterval)
-	defer ticker.Stop()
-	for {
+	for silentSince := time.Now(); ; {
 		go func() {
 			conn, err := (&net.Dialer{Timeout: connectTimeout}).DialContext(ctx, "tcp", address)
 			if netError, isNetError := errors.AsType[net.Error](err); isNetError && netError.Timeout() {
@@ -65,7 +87,9 @@ func ConnectTCP(ctx context.Context, address string) (*net.TCPConn, error) {
 			return result.conn.(*net.TCPConn), nil
 		case <-ctx.Done():
 			return nil, &net.OpError{Op: "dial " + address, Net: "tcp", Err: ctx.Err()}
-		case <-ticker.C:
+		case <-reset:
+			silentSince = time.Now()
+		case <-time.After(getInterval(time.Since(silentSince))):
 		}
 	}
 }

@@ -44,6 +44,8 @@ type channel struct {
 	transport *Transport
 	peer      *peer
 	lane      env.Lane
+	// backoffReset is unbuffered, so it reaches only a dial that waits for its next attempt.
+	backoffReset chan struct{}
 
 	mutex   sync.Mutex // Guards the fields below.
 	current *connection
@@ -216,6 +218,13 @@ func (c *channel) stopDialLocked() {
 	if c.cancelDial != nil {
 		c.cancelDial()
 		c.cancelDial = nil
+	}
+}
+
+func (c *channel) resetBackoff() {
+	select {
+	case c.backoffReset <- struct{}{}:
+	default:
 	}
 }
 

@@ -75,7 +75,7 @@ func answerConnection(conn net.Conn, credentials *security.Credentials, role sec
 }
 
 func (t *Transport) dialNode(ctx context.Context, node *topology.Node, lane env.Lane, timeout time.Duration) (*connection, error) {
-	conn, err := dial.ConnectTCP(ctx, t.getPeerAddress(node))
+	conn, err := dial.ConnectWithBackoff(ctx, t.getPeerAddress(node), t.ensurePeer(node.ID).channels[lane].backoffReset)
 	if err != nil {
 		return nil, err
 	}

@@ -73,6 +73,8 @@ type Transport struct {
 	cancel     context.CancelFunc
 	counters   [env.LaneCount]laneCounters
 	refusalLog rate.Sometimes
+	// hasNewConnection is set by each established connection, and cleared by checkChannels.
+	hasNewConnection atomic.Bool
 
 	peersMutex sync.RWMutex
 	peers      map[base.NodeID]*peer
@@ -175,7 +177,7 @@ func (t *Transport) ensurePeer(id base.NodeID) *peer {
 		added := &peer{id: id}
 		added.failureLog.Interval = logInterval
 		for lane := range env.LaneCount {
-			added.channels[lane] = channel{transport: t, peer: added, lane: lane}
+			added.channels[lane] = channel{transport: t, peer: added, lane: lane, backoffReset: make(chan struct{})}
 		}
 		t.peers[id] = added
 	}
@@ -184,11 +186,14 @@ func (t *Transport) ensurePeer(id base.NodeID) *peer {
 
 func (t *Transport) checkChannels() {
 	for periodic.WaitForInterval(t.ctx, checkInterval) == nil {
-		now := time.Now()
+		now, hasNewConnection := time.Now(), t.hasNewConnection.Swap(false)
 		t.peersMutex.RLock()
 		for _, target := range t.peers {
 			for lane := range target.channels {
 				target.channels[lane].checkProgress(now)
+				if hasNewConnection { // When a link returns, its first connection starts all the others.
+					target.channels[lane].resetBackoff()
+				}
 			}
 		}
 		t.peersMutex.RUnlock()
@@ -207,6 +212,7 @@ func (t *Transport) serveConnection(c *channel, established *connection) {
 	err := established.socket.Attach()
 	if err == nil {
 		t.counters[c.lane].connections.Add(1)
+		t.hasNewConnection.Store(true)
 		c.adoptConnection(established)
 		established.socket.RunReader(func() { err = readFrames(established.stream, deliverFrame) })
 	}

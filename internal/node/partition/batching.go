@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"math/bits"
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/env"
@@ -23,20 +24,37 @@ type urgency uint8
 const (
 	// urgencyNow is for output that a client waits for, and that is already batched.
 	urgencyNow urgency = iota
+	// urgencyNowWithoutSync is urgencyNow for a message whose receiver has nothing to sync for it. The lazy entries that
+	// share its frame stay lazy there.
+	urgencyNowWithoutSync
 	// urgencyRound is for a leader's new entries. They are sent and synced together, in rounds, and the
-	// voter in the other site syncs each round on arrival; so a write waits for its batch only once.
+	// prompt voter syncs each round on arrival; so a write waits for its batch only once.
 	urgencyRound
 	// urgencyLazy is for output that no client waits for.
 	urgencyLazy
 )
+
+// urgencySet has the urgencies of the items of a frame.
+type urgencySet uint8
+
+func (s urgencySet) has(u urgency) bool { return s&(1<<u) != 0 }
+
+// isUrgent reports whether a client waits for an item.
+func (s urgencySet) isUrgent() bool { return s&^(1<<urgencyLazy) != 0 }
+
+// needsSync reports whether a client waits for the receiver's sync.
+func (s urgencySet) needsSync() bool { return s.has(urgencyNow) || s.has(urgencyRound) }
+
+// getMostUrgent requires a set that is not empty.
+func (s urgencySet) getMostUrgent() urgency { return urgency(bits.TrailingZeros8(uint8(s))) }
 
 // proposalRound is the latest round of proposals.
 type proposalRound struct {
 	startAt env.Instant
 	// isPending is set until the round's frames are sent.
 	isPending bool
-	// frameCount is the number of peers that the last sent round had urgent entries for.
-	frameCount int
+	// networkInterval is the least interval that the peers of the last sent round call for.
+	networkInterval time.Duration
 }
 
 // finishRound records the peers of a round whose frames are due.
@@ -47,19 +65,22 @@ func (p *Partition) finishRound() {
 	}
 	*round = proposalRound{startAt: round.startAt}
 	for _, remote := range p.peers {
-		if remote.isInRound {
-			remote.isInRound = false
-			round.frameCount++
+		if !remote.isInRound {
+			continue
+		}
+		remote.isInRound = false
+		if remote.site == p.options.Self.Site {
+			round.networkInterval += remote.RoundTrip // This node syncs and answers as many frames of other leaders.
+		} else {
+			round.networkInterval += remote.RoundTrip / 2
 		}
 	}
 }
 
 // getRoundInterval returns the least time from the last round to the next. Each frame costs two packets, a sync and three
-// wake-ups, so the interval is proportional to their number: outside sync mode, the voters that a commit waits for are on
-// several nodes.
+// wake-ups. Round trips include the wait for a processor at both ends, so nodes that are short of CPU use fewer frames.
 func (p *Partition) getRoundInterval() time.Duration {
-	frameInterval := roundSyncFactor * p.log.GetSyncLatency()
-	return min(frameInterval*time.Duration(max(p.round.frameCount, 1)), maxRoundInterval)
+	return min(max(roundSyncFactor*p.log.GetSyncLatency(), p.round.networkInterval), maxRoundInterval)
 }
 
 // getDeadline returns when output is due.

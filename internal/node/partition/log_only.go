@@ -7,6 +7,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/node/repair"
+	"github.com/puvela/twinkv/internal/protocol/membership"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
@@ -87,4 +88,22 @@ func (r *replica) getFirstKeptIndex() base.LogIndex {
 		return state.ArchiveFirst
 	}
 	return first
+}
+
+// startHandover lets a log-only leader, which serves no request, transfer its leadership without waiting for a tick.
+func (r *replica) startHandover() {
+	if r.leadership == nil || r.group.GetTransferTarget() != 0 || !r.partition.isServing {
+		return
+	}
+	view := r.buildView()
+	if step := membership.PlanStep(view); step.TransferTo != 0 && areReachableVotersCurrent(view) && r.reserveStep(&step, view) {
+		r.executeStep(&step)
+	}
+}
+
+// areReachableVotersCurrent keeps the order of the acknowledgments from choosing the successor.
+func areReachableVotersCurrent(view *membership.View) bool {
+	return !slices.ContainsFunc(view.Members, func(m membership.Member) bool {
+		return m.Voter && m.Health.Has(membership.Reachable) && !m.IsCurrent
+	})
 }

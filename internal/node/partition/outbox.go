@@ -36,7 +36,7 @@ const (
 
 // beginItem starts an item in the outbox of a peer.
 func (p *Partition) beginItem(to base.NodeID, kind itemKind, shard base.ShardID, u urgency) *peer {
-	remote := p.prepareOutbox(to, u)
+	remote := p.prepareOutbox(to, 1<<u)
 	remote.outbox = appendItemHeader(remote.outbox, kind, shard)
 	return remote
 }
@@ -64,7 +64,7 @@ func appendMessageItem(buffer []byte, shard base.ShardID, message *raft.Message)
 }
 
 // prepareOutbox returns the peer to, whose outbox the caller must extend by whole items.
-func (p *Partition) prepareOutbox(to base.NodeID, u urgency) *peer {
+func (p *Partition) prepareOutbox(to base.NodeID, added urgencySet) *peer {
 	p.assertSerial()
 	remote := p.getPeer(to)
 	if len(remote.outbox) >= maxShardFrameSize {
@@ -73,8 +73,8 @@ func (p *Partition) prepareOutbox(to base.NodeID, u urgency) *peer {
 	if len(remote.outbox) == 0 {
 		remote.outbox = append(remote.outbox, make([]byte, wire.HeaderSize+1)...)
 	}
-	remote.deadline, remote.isUrgent = min(remote.deadline, p.getDeadline(u)), remote.isUrgent || u != urgencyLazy
-	remote.isInRound = remote.isInRound || u == urgencyRound
+	remote.deadline, remote.urgencies = min(remote.deadline, p.getDeadline(added.getMostUrgent())), remote.urgencies|added
+	remote.isInRound = remote.isInRound || added.has(urgencyRound)
 	return remote
 }
 
@@ -83,18 +83,18 @@ func (p *Partition) sendShardMessage(shard base.ShardID, message *raft.Message, 
 		output.addMessage(shard, message, u)
 		return
 	}
-	remote := p.prepareOutbox(message.To.GetNode(), u)
+	remote := p.prepareOutbox(message.To.GetNode(), 1<<u)
 	remote.outbox = appendMessageItem(remote.outbox, shard, message)
-	p.finishMessageItems(remote, u, slices.ContainsFunc(message.Entries, isWriteEntry))
+	p.finishMessageItems(remote, slices.ContainsFunc(message.Entries, isWriteEntry))
 }
 
 // finishMessageItems follows the addition of Raft messages to the outbox of remote.
-func (p *Partition) finishMessageItems(remote *peer, u urgency, hasWrites bool) {
+func (p *Partition) finishMessageItems(remote *peer, hasWrites bool) {
 	remote.hasWrites = remote.hasWrites || hasWrites
 	// A full frame gains nothing from waiting, here or for its acknowledgment. The delays would limit a member to one
 	// flow control window per lazyDelay, so it would fall behind a busy shard without bound.
-	if u == urgencyLazy && len(remote.outbox) >= maxShardFrameSize {
-		remote.deadline, remote.isUrgent = p.now, true
+	if remote.urgencies.has(urgencyLazy) && len(remote.outbox) >= maxShardFrameSize {
+		remote.deadline, remote.urgencies = p.now, remote.urgencies|1<<urgencyNow
 	}
 }
 
@@ -108,14 +108,14 @@ func (p *Partition) sendRemovalItem(to base.NodeID, kind itemKind, shard base.Sh
 // SendFrames sends the frames that are due, the urgent ones first, and returns when the next one is.
 func (p *Partition) SendFrames() env.Instant {
 	p.finishRound()
+	deadline := p.hedges.sendHedges(p.now)
 	for _, remote := range p.peers {
-		if remote.isUrgent && remote.deadline <= p.now {
+		if remote.urgencies.isUrgent() && remote.deadline <= p.now {
 			p.sendOutbox(remote)
 		}
 	}
-	deadline := env.Never
 	for _, remote := range p.peers {
-		if !remote.isUrgent && remote.deadline <= p.now.Add(lazySlack) {
+		if !remote.urgencies.isUrgent() && remote.deadline <= p.now.Add(lazySlack) {
 			p.sendOutbox(remote)
 		}
 		deadline = min(deadline, remote.deadline)
@@ -126,7 +126,7 @@ func (p *Partition) SendFrames() env.Instant {
 func (p *Partition) sendOutbox(remote *peer) {
 	header := p.log.MakeHeader(&p.identity, wire.KindShardMessages)
 	wire.PutHeader(remote.outbox, &header)
-	codec.AppendBool(remote.outbox[:wire.HeaderSize], !remote.isUrgent)
+	codec.AppendBool(remote.outbox[:wire.HeaderSize], !remote.urgencies.needsSync())
 	if remote.site != p.options.Self.Site {
 		if !remote.hasWrites && p.identity.StateID.GetMode() != base.ModeSync {
 			remote.outbox = compressShardFrame(remote.outbox)
@@ -136,7 +136,7 @@ func (p *Partition) sendOutbox(remote *peer) {
 	if remote.ExchangesMessages {
 		p.environment.SendFrame(remote.id, env.LaneForeground, remote.outbox)
 	}
-	remote.outbox, remote.deadline, remote.isUrgent, remote.hasWrites = remote.outbox[:0], env.Never, false, false
+	remote.outbox, remote.deadline, remote.urgencies, remote.hasWrites = remote.outbox[:0], env.Never, 0, false
 	if cap(remote.outbox) > maxReusedOutboxSize {
 		remote.outbox = nil
 	}

@@ -40,6 +40,7 @@ type Partition struct {
 	proposalStamp command.Stamp
 	proposalClock proposalClock
 	round         proposalRound
+	hedges        hedgeQueue
 
 	replicaTable
 	stripeTable

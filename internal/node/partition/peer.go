@@ -3,6 +3,7 @@ package partition
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
@@ -28,6 +29,8 @@ type PeerState struct {
 	UnshiftedEchoedAt env.Instant
 	// EarliestSuspicion is the instant after which other nodes may suspect the peer.
 	EarliestSuspicion env.Instant
+	// RoundTrip is that of heartbeats, and SyncLatency the duration of the peer's log writes. Both are smoothed.
+	RoundTrip, SyncLatency time.Duration
 	// SteadyPeers are the nodes of its opposite site that the peer is in contact with.
 	SteadyPeers []base.NodeID
 	Storage     diskhealth.Report
@@ -47,11 +50,13 @@ type peer struct {
 	acknowledgedAt env.Instant
 	// catchUpAt is when the peer last sent a catch-up request or notice, or zero.
 	catchUpAt env.Instant
+	// voterCount is the number of led shards in which the peer votes, as of the last CollectNeighbors.
+	voterCount int
 	// outbox is the next frame of shard messages, or empty. It must be sent at deadline.
 	outbox   []byte
 	deadline env.Instant
-	// isUrgent is set if a client waits for an item of outbox.
-	isUrgent bool
+	// urgencies are those of the items of outbox.
+	urgencies urgencySet
 	// isInRound is set if the pending proposalRound has an item for the peer.
 	isInRound bool
 	// hasWrites is set if an item of outbox has an entry of kind raft.EntryNormal.
@@ -143,7 +148,7 @@ func (p *Partition) IteratePeerIDs(yield func(base.NodeID) bool) {
 func (p *Partition) HaveNeighborsChanged() bool { return p.haveNeighborsChanged }
 
 // CollectNeighbors calls addNeighbor for the other members of every hosted shard, actual and intended. It also
-// updates temporaryCount, which has the same inputs.
+// updates temporaryCount and the peers' voterCount, which have the same inputs.
 func (p *Partition) CollectNeighbors(addNeighbor func(base.NodeID)) {
 	p.haveNeighborsChanged, p.temporaryCount = false, 0
 	visitNode := func(id base.NodeID) {
@@ -151,10 +156,16 @@ func (p *Partition) CollectNeighbors(addNeighbor func(base.NodeID)) {
 			addNeighbor(id)
 		}
 	}
+	for _, remote := range p.peers {
+		remote.voterCount = 0
+	}
 	p.collectCoordinatorNeighbors(visitNode)
 	for r := range p.iterateReplicas {
 		for _, member := range r.getMembers() {
 			visitNode(member.ID.GetNode())
+			if remote := p.findPeer(member.ID.GetNode()); remote != nil && member.Voter && r.leadership != nil {
+				remote.voterCount++
+			}
 		}
 		r.visitCandidateMembers(visitNode)
 		for _, id := range r.getLayout() {

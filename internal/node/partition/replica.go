@@ -6,7 +6,6 @@ import (
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/node/repair"
 	"github.com/puvela/twinkv/internal/protocol/epoch"
-	"github.com/puvela/twinkv/internal/protocol/membership"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
@@ -75,57 +74,9 @@ func (r *replica) SendMessage(message *raft.Message) {
 		u = urgencyNow
 	}
 	r.partition.sendShardMessage(r.shard, message, u)
-}
-
-func (r *replica) getUrgency(message *raft.Message) urgency {
-	u := makeUrgency(r.isLazy(message))
-	if u == urgencyNow && message.Type == raft.MessageAppend {
-		return urgencyRound
+	if u == urgencyRound {
+		r.scheduleHedge(message)
 	}
-	return u
-}
-
-// isLazy reports whether no client is expected to wait for message. A wrong guess costs lazyDelay.
-func (r *replica) isLazy(message *raft.Message) bool {
-	switch message.Type {
-	case raft.MessageCommit:
-		return true
-	case raft.MessageCatchUp:
-		// A new leader may have no earlier entries in memory, so its first commit can need a voter to pull them.
-		return r.group.HasCommittedInTerm()
-	case raft.MessageAppendResponse, raft.MessageReadResponse:
-		return r.getStripe().isLazyInput
-	case raft.MessageAppend, raft.MessageRead:
-	default:
-		return false
-	}
-	config := r.group.GetConfig()
-	member := config.FindMember(message.To)
-	if member == nil || member.IsLearner() {
-		return true
-	}
-	if member.LogOnly {
-		return message.Type == raft.MessageAppend && r.group.IsTwoSiteRuleActive() || r.hasCurrentLocalVoter()
-	}
-	isLocal := member.Site == r.partition.options.Self.Site
-	if message.Type == raft.MessageAppend && r.group.IsTwoSiteRuleActive() {
-		// The leader and the other site's voter are already a majority.
-		return isLocal && r.hasReachableVoter(config, member.Site.GetOther())
-	}
-	return !isLocal && r.hasPromptLocalVoter(config) && (message.Type == raft.MessageRead || r.hasCurrentLocalVoter())
-}
-
-// hasPromptLocalVoter reports whether another voter in this site is reachable and not degraded.
-func (r *replica) hasPromptLocalVoter(config *raft.Config) bool {
-	p := r.partition
-	for i := range config.Members {
-		member := &config.Members[i]
-		isPartner := member.Voter && member.Site == p.options.Self.Site && member.ID.GetStore() != p.identity.Store
-		if isPartner && r.IsReachable(member.ID) && !p.findPeer(member.ID.GetNode()).Health.Has(membership.Degraded) {
-			return true
-		}
-	}
-	return false
 }
 
 // hasReachableVoter reports whether site has a reachable voter other than this replica.
@@ -245,6 +196,9 @@ func (r *replica) flush() {
 		r.epochs.ObserveChange()
 		r.updateCountdown()
 		r.advanceReads()
+		if r.group.IsLogOnly() {
+			r.partition.runSerially(r.shard, r.startHandover)
+		}
 		if r.needsVisit {
 			r.needsVisit = r.isDirty // This flush may have scheduled another one.
 			r.watch()
@@ -267,9 +221,7 @@ func (r *replica) updateLeadership() {
 		r.partition.leaderCount++
 		r.invalidateRounds()
 		r.partition.snapshots.machine.RaiseEpoch(r.group.GetEpoch())
-		if r.shard == command.CoordinatorShard {
-			r.partition.haveNeighborsChanged = true
-		}
+		r.partition.haveNeighborsChanged = true
 	}
 }
 

@@ -16,9 +16,8 @@ type stripeOutbox struct {
 	// chunkEnds are ascending offsets between items. openChunkStart is the last of them, or zero.
 	chunkEnds      []int
 	openChunkStart int
-	// urgency is that of the most urgent item. It is valid unless items is empty.
-	urgency   urgency
-	hasWrites bool
+	urgencies      urgencySet
+	hasWrites      bool
 }
 
 func (o *stripeOutput) addMessage(shard base.ShardID, message *raft.Message, u urgency) {
@@ -27,9 +26,7 @@ func (o *stripeOutput) addMessage(shard base.ShardID, message *raft.Message, u u
 		o.outboxes = append(o.outboxes, make([]stripeOutbox, to+1-len(o.outboxes))...)
 	}
 	outbox := &o.outboxes[to]
-	if len(outbox.items) == 0 || u < outbox.urgency {
-		outbox.urgency = u
-	}
+	outbox.urgencies |= 1 << u
 	if len(outbox.items)-outbox.openChunkStart >= maxChunkSize {
 		outbox.openChunkStart = len(outbox.items)
 		outbox.chunkEnds = append(outbox.chunkEnds, outbox.openChunkStart)
@@ -46,9 +43,9 @@ func (p *Partition) drainStripeOutbox(to base.NodeID, source *stripeOutbox) {
 	source.chunkEnds = append(source.chunkEnds, len(source.items))
 	start := 0
 	for _, end := range source.chunkEnds {
-		remote := p.prepareOutbox(to, source.urgency)
+		remote := p.prepareOutbox(to, source.urgencies)
 		remote.outbox = append(remote.outbox, source.items[start:end]...)
-		p.finishMessageItems(remote, source.urgency, source.hasWrites)
+		p.finishMessageItems(remote, source.hasWrites)
 		start = end
 	}
 	*source = stripeOutbox{items: source.items[:0], chunkEnds: source.chunkEnds[:0]}

@@ -2,7 +2,6 @@ package partition
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
@@ -10,7 +9,6 @@ import (
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/protocol/membership"
 	"github.com/puvela/twinkv/internal/protocol/placement"
-	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/space"
 )
 
@@ -112,16 +110,6 @@ func (r *replica) listHosts() []base.NodeID {
 func (p *Partition) isDraining(id base.NodeID) bool {
 	node := p.topology.FindNode(id)
 	return node != nil && node.State != topology.NodeActive
-}
-
-// hasCurrentLocalVoter reports whether the leader and a voter with data in its site are a majority that needs no wait.
-// A restarted node that still pulls the backlog of other shards is slow to acknowledge.
-func (r *replica) hasCurrentLocalVoter() bool {
-	return slices.ContainsFunc(r.getMembers(), func(member raft.Member) bool {
-		isPartner := member.Site == r.partition.options.Self.Site && member.ID != r.group.GetID()
-		return isPartner && member.Voter && !member.LogOnly && r.isCurrent(member.ID) &&
-			!r.partition.isCatchingUpLocally(member.ID.GetNode())
-	})
 }
 
 // IsNeededForMajority reports whether stopping now would stop a shard that can have a third voter.

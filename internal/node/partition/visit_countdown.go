@@ -5,9 +5,10 @@ import (
 	"github.com/puvela/twinkv/internal/core/timing"
 )
 
-// A routine leader is one whose last visit found it healthy, in sync mode and with nothing outstanding. A write that all
-// members acknowledge returns it to that state, so another visit would change nothing. Instead of joining the watch list,
-// such a leader starts a countdown, and cancels it once the write is complete.
+// A routine leader is one whose last visit found nothing outstanding, and either healthy in sync mode, or protected in async
+// mode with the other site unreachable. A write that all reachable members acknowledge returns it to that state, so another
+// visit would change at most its lag. Instead of joining the watch list, such a leader starts a countdown, and cancels it
+// once the write is complete.
 
 const (
 	// countdownTickCount usually covers the lazy delays of a write's last acknowledgment.
@@ -17,10 +18,16 @@ const (
 
 // updateRoutine ends a leader's visit, whose result is hasTimers.
 func (r *replica) updateRoutine(hasTimers bool) {
-	l := r.leadership
-	l.isRoutine = !hasTimers && l.status == 1<<statusServing && l.lag == shardLag{} &&
-		r.GetStateID().GetMode() == base.ModeSync && r.hasSettledPlan() && !r.group.NeedsRetry()
+	r.leadership.isRoutine = !hasTimers && r.hasRoutineStatus() && r.hasSettledPlan() && !r.group.NeedsRetry()
 	r.setCountdown(false)
+}
+
+func (r *replica) hasRoutineStatus() bool {
+	l, mode := r.leadership, r.GetStateID().GetMode()
+	if mode == base.ModeAsync {
+		return l.status.has(statusUnconfirmed) && l.status.has(statusLagging) && !l.status.has(statusUnprotected)
+	}
+	return mode == base.ModeSync && l.status == 1<<statusServing && l.lag == shardLag{}
 }
 
 // markWriteProgress is markDirty for a new write or an acknowledgment.
@@ -31,8 +38,13 @@ func (r *replica) markWriteProgress() {
 
 // updateCountdown must follow each change of what a leader has outstanding.
 func (r *replica) updateCountdown() {
-	if l := r.leadership; l.isRoutine {
-		r.setCountdown(len(l.writes) > 0 || r.group.NeedsRetry())
+	l := r.leadership
+	if !l.isRoutine {
+		return
+	}
+	r.setCountdown(len(l.writes) > 0 || r.group.NeedsRetry() || l.lag.isLagging && r.hasCopiedMember())
+	if l.lag.isLagging {
+		r.setLag(shardLag{entryCount: r.getLagEntryCount(), isLagging: true})
 	}
 }
 

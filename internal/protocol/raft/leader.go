@@ -287,6 +287,7 @@ func (g *Group) TransferLeadership(to base.ReplicaID) error {
 		return fmt.Errorf("%w: transfer target=%s is not another voter", ErrInvalidConfig, to)
 	}
 	g.leadership.transferTarget = to
+	g.RequestAcknowledgment(to)
 	g.continueTransfer(target)
 	return nil
 }

@@ -253,6 +253,16 @@ func (g *Group) ProbeMember(id base.ReplicaID) {
 	g.replicateEntries(member)
 }
 
+// RequestAcknowledgment makes a leader send an empty append to a member that has unacknowledged entries in flight. A Host
+// that delays messages to batch them should send that one at once.
+func (g *Group) RequestAcknowledgment(id base.ReplicaID) {
+	member := g.findPeer(id)
+	if member != nil && member.State == ProgressReplicate && member.Match < member.next-1 && g.isReachablePeer(member) &&
+		g.log.hasIndex(member.next-1) {
+		g.sendAppend(member, member.next-1)
+	}
+}
+
 func (g *Group) isAwaited(member *peer) bool {
 	return member.State != ProgressReplicate || member.Match < g.leadership.savedIndex
 }

@@ -1,0 +1,63 @@
+package partition
+
+import (
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+)
+
+// Without the two-site rule, either of the other voters in the leader's site can complete a majority. If an entry has not
+// committed in the usual time, the lazy voter is asked too, so that a pause of one machine delays only the writes that it leads.
+
+const (
+	// The hedge delay converges to the value that one entry in hedgeRatio exceeds. Each timely entry shortens it by
+	// 1/hedgeDecayCount.
+	hedgeRatio      = 10
+	hedgeDecayCount = 1024
+	minHedgeDelay   = 2 * time.Millisecond
+	maxHedgeDelay   = lazyDelay / 2
+)
+
+// hedgeQueue has the entries that wait for their prompt voter, in the order of sentAt.
+type hedgeQueue struct {
+	entries []promptEntry
+	delay   time.Duration
+}
+
+type promptEntry struct {
+	replica *replica
+	index   base.LogIndex
+	voter   base.ReplicaID
+	sentAt  env.Instant
+}
+
+// scheduleHedge follows a MessageAppend of a round. It skips parallel steps, whose load a hedge would only increase.
+func (r *replica) scheduleHedge(message *raft.Message) {
+	if len(message.Entries) > 0 && !r.group.IsTwoSiteRuleActive() && r.getStripe().output == nil {
+		p, index := r.partition, message.Index+base.LogIndex(len(message.Entries))
+		p.hedges.entries = append(p.hedges.entries, promptEntry{r, index, message.To, max(p.now, p.round.startAt)})
+	}
+}
+
+// sendHedges returns when the next hedge is due.
+func (q *hedgeQueue) sendHedges(now env.Instant) env.Instant {
+	for ; len(q.entries) > 0; q.entries[0], q.entries = (promptEntry{}), q.entries[1:] {
+		entry, delay := q.entries[0], min(max(q.delay, minHedgeDelay), maxHedgeDelay)
+		switch r := entry.replica; {
+		case r.leadership == nil || r.group.GetCommitIndex() >= entry.index:
+			q.delay = delay - delay/hedgeDecayCount
+		case now.Sub(entry.sentAt) < delay:
+			return entry.sentAt.Add(delay)
+		default:
+			q.delay = delay + (hedgeRatio-1)*delay/hedgeDecayCount
+			for _, member := range r.getMembers() {
+				if member.ID != entry.voter && r.isResponsiveLocalVoter(member) {
+					r.group.RequestAcknowledgment(member.ID)
+				}
+			}
+		}
+	}
+	return env.Never
+}
