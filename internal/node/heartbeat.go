@@ -172,7 +172,10 @@ func (n *Node) receiveHeartbeat(header *wire.Header, payload []byte) error {
 func (n *Node) ReceiveRefusal(from base.NodeID) {
 	n.readClock()
 	if p := n.peers.findPeer(from); p != nil {
+		health := p.GetHealth()
 		n.peers.detector.ObserveRefusal(n.now, &p.Peer)
-		n.peers.updateHealth(n.now, p)
+		if n.peers.updateHealth(n.now, p); p.GetHealth() != health {
+			n.expiryAt = n.now // Elections start in a tick.
+		}
 	}
 }

@@ -191,6 +191,10 @@ func (c *channel) releaseConnection(closed *connection) {
 	defer c.mutex.Unlock()
 	if c.current == closed {
 		c.current, c.isStalled = nil, false
+		// The dial shows at once whether the peer's process has ended. The age keeps failures from repeating without a pause.
+		if c.lane == env.LaneControl && time.Since(closed.establishedAt) > collisionWindow {
+			c.startDialLocked()
+		}
 	}
 	_ = closed.stream.Close()
 }

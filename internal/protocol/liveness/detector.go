@@ -58,6 +58,7 @@ func (d *Detector) DiscountPause(pause Pause) {
 func (d *Detector) ObserveRefusal(now env.Instant, p *Peer) {
 	backdated := now.Add(timing.RefusalTimeout - timing.SuspectTimeout - d.getExtension(p))
 	p.confirmation.RecordMessage(min(p.confirmation.GetInstant(), backdated))
+	p.hasRefused = true
 }
 
 // IsSilent reports whether p has sent no echo for longer than timeout plus the extension for starvation. Time
@@ -107,17 +108,18 @@ func (d *Detector) GetNextExpiry(now env.Instant) env.Instant {
 	return next
 }
 
+// getFastExpiry omits the part of the extension that timing.FastSuspectTimeout already tolerates.
 func (d *Detector) getFastExpiry(p *Peer) env.Instant {
-	return p.confirmation.GetInstant().Add(timing.FastSuspectTimeout + d.getExtension(p))
+	return p.confirmation.GetInstant().Add(timing.FastSuspectTimeout + max(d.getExtension(p)-timing.ToleratedPause, 0))
 }
 
-// isSilentAlone reports whether the silence of p shows its failure before timing.SuspectTimeout. Neither node may have
-// a record of late heartbeats, and another peer must still be heard, which rules out a fault of this node. If p is in
-// the other site, so must that peer be, which rules out a fault of the link or of that site.
+// isSilentAlone reports whether the silence of p shows its failure before timing.SuspectTimeout. Unless p has refused a
+// connection, neither node may have a record of late heartbeats. Another peer must still be heard, which rules out a fault
+// of this node. If p is in the other site, so must that peer be, which rules out a fault of the link or of that site.
 func (d *Detector) isSilentAlone(now env.Instant, p *Peer) bool {
 	heardAt := p.confirmation.GetInstant()
-	isPunctual := heardAt >= p.fastDetectionAt && max(p.peakCount, d.slowness.peakCount) < irregularPeakCount
-	if now < d.getFastExpiry(p) || !isPunctual {
+	isPunctual := max(p.peakCount, d.slowness.peakCount) < irregularPeakCount
+	if now < d.getFastExpiry(p) || heardAt < p.fastDetectionAt || !isPunctual && !p.hasRefused {
 		return false
 	}
 	// An overloaded leader also overloads its followers, which pause before they can announce a timeout extension.

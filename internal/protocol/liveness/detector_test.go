@@ -172,6 +172,23 @@ func TestFalseEarlySuspicionIsNotRepeated(t *testing.T) {
 	require.False(t, f.silenceFirstPeer().Has(membership.Reachable))
 }
 
+func TestOnlyLongSchedulingDelaysPostponeFastDetection(t *testing.T) {
+	for delay, isPostponed := range map[time.Duration]bool{70 * time.Millisecond: false, 90 * time.Millisecond: true} {
+		f := newFixture()
+		f.exchangeHeartbeats(timing.StableAfter, nil)
+		f.ObserveTick(f.now, delay)
+		require.Equal(t, isPostponed, f.silenceFirstPeer().Has(membership.Reachable), "delay=%v", delay)
+	}
+}
+
+func TestRefusalNeedsNoPunctuality(t *testing.T) {
+	f := newFixture()
+	f.exchangeHeartbeats(timing.StableAfter, func(h *Heartbeat) { h.peakCount = irregularPeakCount })
+	require.True(t, f.silenceFirstPeer().Has(membership.Reachable))
+	f.ObserveRefusal(f.now, f.first)
+	require.Zero(t, f.advanceClock(0))
+}
+
 func TestOverloadDisablesFastDetection(t *testing.T) {
 	for _, overloadedNode := range []string{"none", "self", "other peer"} {
 		f := newFixture()

@@ -165,6 +165,7 @@ func (p *Peer) acceptEcho(now env.Instant, header *wire.Header, h *Heartbeat, is
 		p.fastDetectionAt = now.Add(timing.AbsentAfter)
 	}
 	p.confirmation.RecordMessage(now)
+	p.hasRefused = false
 	p.echoedAt, p.unshiftedEchoedAt = max(p.echoedAt, h.echoSentAt), max(p.unshiftedEchoedAt, h.echoSentAt)
 	p.isHealthy = h.IsHealthy && h.IsAttached && isAttached
 	p.isStopping, p.syncLatency = h.IsStopping, h.SyncLatency

@@ -32,6 +32,8 @@ type Peer struct {
 	echoedAt     env.Instant
 	// unshiftedEchoedAt is echoedAt without the effect of DiscountPause.
 	unshiftedEchoedAt env.Instant
+	// hasRefused is set if the peer's host has refused a connection since then.
+	hasRefused bool
 	// sentAt is when this node last sent the peer a heartbeat.
 	sentAt env.Instant
 
