@@ -58,6 +58,12 @@ func TestExportHasWritesOfThirdVoter(t *testing.T) {
 		s.cutLinkUntilAsync()
 		third := s.waitForThirdVoter()
 		s.commitPayments(10)
+		s.commitTransaction(s.makePut("last0", 0)) // Unlike a payment, it cannot fail. The follower does not see it commit.
+		s.WaitUntil("the follower's acknowledgment", time.Second, func() bool {
+			leader := s.FindLeader(0).GetGroup(0)
+			progress, _ := leader.GetProgress(follower.GetGroup(0).GetID())
+			return progress.Match == leader.GetLastID().Index
+		})
 		follower.holdDown()
 		s.commitPayments(80)
 		s.promoteAfterLoss(east, heldPromotion)
