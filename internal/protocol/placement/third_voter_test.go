@@ -2,6 +2,7 @@ package placement
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -55,5 +56,29 @@ func TestThirdVoterStaysInLayoutSiteDuringSwitchover(t *testing.T) {
 		hosts := plan.ListHosts(layout)
 		require.Len(t, hosts, 1)
 		require.Equal(t, cluster.FindNode(layout[topology.SlotLeader]).Site, cluster.FindNode(hosts[0]).Site)
+	}
+}
+
+func TestEachLeaderHasItsOwnCommonVoter(t *testing.T) {
+	for nodeCount := 5; nodeCount <= 30; nodeCount++ {
+		cluster := &topology.Topology{}
+		for index := range nodeCount {
+			cluster.Nodes = append(cluster.Nodes, topology.Node{ID: base.NodeID(index + 1), Role: topology.RoleStorage})
+		}
+		cluster.Layouts = PlanBootstrap(cluster.Nodes, 0, 2000, 4)
+		plan, commonVoters := PlanThirdVoters(cluster), map[base.NodeID][]base.NodeID{}
+		for _, layout := range cluster.Layouts {
+			leader, voters := layout[topology.SlotLeader], []base.NodeID{layout[topology.SlotPrimaryVoter], plan.ListHosts(layout)[0]}
+			if previous, exists := commonVoters[leader]; exists {
+				voters = slices.DeleteFunc(voters, func(id base.NodeID) bool { return !slices.Contains(previous, id) })
+			}
+			commonVoters[leader] = voters
+		}
+		distinctVoters := map[base.NodeID]bool{}
+		for _, voters := range commonVoters {
+			require.Len(t, voters, 1, "nodeCount=%d", nodeCount)
+			distinctVoters[voters[0]] = true
+		}
+		require.Len(t, distinctVoters, nodeCount)
 	}
 }
