@@ -159,9 +159,11 @@ func runRandomSalvage(t *testing.T, c *Cluster) {
 }
 
 // The intact replicas are further behind than the retained log. One of their keys is current, and one was deleted since.
+// The confirmation takes longer than history_retention.
 func TestSalvageTakesOnlyUnchangedKeysFromLaggingReplica(t *testing.T) {
 	t.Parallel()
-	options := Options{Seed: 1, NodeCount: 2, ShardCount: 1, CheckpointSize: 8 << 10, MaxArchiveSize: 2 << 10}
+	options := Options{Seed: 1, NodeCount: 2, ShardCount: 1, CheckpointSize: 8 << 10, MaxArchiveSize: 2 << 10, Settings: topology.MakeDefaultSettings()}
+	options.Settings.HistoryRetention = time.Minute
 	runScenario(t, options, func(c *Cluster) {
 		c.WaitUntilSettled()
 		keys, layout := [][]byte{c.getSalvageKey(0), c.getSalvageKey(1), c.getSalvageKey(2)}, c.GetLayout(0)
@@ -181,6 +183,7 @@ func TestSalvageTakesOnlyUnchangedKeysFromLaggingReplica(t *testing.T) {
 		makeGroupStart(layout[:])()
 		losses := findAllLosses(t, c)
 		require.Equal(t, []string{fmt.Sprintf("key %q", keys[1])}, losses[0].Plan.Loss.DescribeRanges())
+		c.RunFor(2 * options.Settings.HistoryRetention)
 		salvageAndSettle(t, c, losses)
 		store := layout[0].GetNode().GetStore()
 		require.Equal(t, keys[0], getStoredItems(t, store, 0, keys[0])[0].Value)

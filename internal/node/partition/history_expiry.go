@@ -56,6 +56,9 @@ func (e *historyExpirer) expireNextShards(shardCount int, epoch base.Epoch) {
 		e.nextShard = (e.nextShard + 1) % len(p.replicas)
 		shard := base.ShardID(e.nextShard)
 		r := p.findReplica(shard)
+		if r != nil && r.damage != nil && p.space.GetUsage().Level < space.LevelLow {
+			continue // A salvage needs the history to take unchanged keys from a lagging replica.
+		}
 		if state, _ := p.store.GetShardState(shard); r != nil && state.NeedsExpiry(epoch) && !r.mayNeedUndo(&state) {
 			p.getApplyQueue(shard).addUpdate(func(batch *kv.Batch) error {
 				batch.ExpireHistory(shard, epoch)
