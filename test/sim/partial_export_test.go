@@ -81,3 +81,22 @@ func TestExportReadsLogOfStoreWithoutAppliedState(t *testing.T) {
 		require.Len(t, export.ExportedStores, 1)
 	})
 }
+
+// The leader's keys and archive are unreadable. The third voter has the entries, but its log starts later.
+func TestPartialExportListsEntriesOfDamagedArchiveFromOtherStore(t *testing.T) {
+	runReconcileTest(t, Options{CheckpointSize: 8 << 10}, func(s *reconciledShard) {
+		s.createHolds()
+		layout := s.GetLayout(0)
+		s.cutLinkUntilAsync()
+		thirdVoter := s.waitForThirdVoter()
+		layout[1].holdDown()
+		archived := s.commitTransaction(s.makePut("archived0", 0))
+		s.commitPayments(100)
+		s.promoteAfterLoss(east, heldPromotion)
+		for _, key := range append(layout[0].listStateKeys([]byte{'a'}), layout[0].listStateKeys([]byte{'d'})...) {
+			layout[0].Storage.State.DamageValue(key)
+		}
+		export := s.collectExport(s.ReadPlan(), []offline.Source{layout[0].makeSource(layout[0].Storage), thirdVoter.makeSource(thirdVoter.Storage)})
+		require.Contains(t, export.writes, describeExportedWrite(&archived.Command.Writes[0], archived.Response.Result.Version))
+	})
+}

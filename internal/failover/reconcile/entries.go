@@ -140,8 +140,8 @@ func (r openReplica) listEntries() error {
 	lastIndex := r.findLastListedIndex(r.log)
 	for from := max(r.cursor.Index+1, r.log.firstIndex); from <= lastIndex; from = r.cursor.Index + 1 {
 		_, entries, err := r.readEntries(from, lastIndex)
-		if first := r.group.GetFirstIndex(); err != nil && first <= lastIndex { // Only the archive can fail.
-			_, entries, err = r.readEntries(first, lastIndex)
+		if err != nil { // Only the archive can fail. Another store may have its entries.
+			r.log.firstIndex = r.group.GetFirstIndex()
 		}
 		for index := 0; index < len(entries) && err == nil; index++ {
 			if entry := &entries[index]; entry.Kind == raft.EntryNormal && !r.isRetained(entry.GetID()) {

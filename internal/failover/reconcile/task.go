@@ -43,11 +43,13 @@ const (
 	stepKindCount
 )
 
-// step is an attempt of a task, at the state that start and copiedEnd identify. No step is repeated.
+// step is an attempt of a task, at the state that its indexes identify. No step is repeated.
 type step struct {
 	kind             stepKind
 	log              *storedLog
 	start, copiedEnd base.LogIndex
+	// firstIndex is that of log for listEntries, which raises it past a damaged archive.
+	firstIndex base.LogIndex
 	// laggingLog is the one for which the step copies or uses shardTask.earlier, or nil.
 	laggingLog *storedLog
 }
@@ -168,7 +170,7 @@ func (t *shardTask) findLaggingLog(source *storedLog) *storedLog {
 	for _, log := range t.logs {
 		hasGap := log.hasData() && log.sharedIndex < t.cursor.Index
 		if hasGap && source.holdsIndex(log.sharedIndex+1) && source.holdsIndex(t.cursor.Index) &&
-			!slices.Contains(t.attempts, step{copyEarlierEntries, source, t.cursor.Index, t.getCopiedEnd(), log}) {
+			!slices.Contains(t.attempts, step{copyEarlierEntries, source, t.cursor.Index, t.getCopiedEnd(), 0, log}) {
 			return log
 		}
 	}
@@ -177,10 +179,13 @@ func (t *shardTask) findLaggingLog(source *storedLog) *storedLog {
 
 func (t *shardTask) makeStep(kind stepKind, log *storedLog) step {
 	next := step{kind: kind, log: log, start: t.cursor.Index, copiedEnd: t.getCopiedEnd()}
-	if kind == copyEarlierEntries {
+	switch {
+	case kind == copyEarlierEntries:
 		next.laggingLog = t.findLaggingLog(log)
-	} else if kind == replayEntries && log == t.laggingLog {
+	case kind == replayEntries && log == t.laggingLog:
 		next.laggingLog = log
+	case kind == listEntries:
+		next.firstIndex = log.firstIndex
 	}
 	return next
 }
