@@ -37,6 +37,9 @@ func (p *Process) SalvageShard(loss salvage.ShardLoss) (checkSalvage func()) {
 	state, _ := p.GetNode().GetStore().GetShardState(loss.Shard)
 	last := group.GetLastID().Index
 	intact, err := p.applyLogToIntactCopy(loss.Shard, loss.Plan.Loss.SkipsUndo())
+	if errors.Is(err, kv.ErrHistoryExpired) { // The leader has lost the history for an undo that the target has executed.
+		intact, err = c.GetProcess(loss.Plan.Replica.GetNode()).applyLogToIntactCopy(loss.Shard, loss.Plan.Loss.SkipsUndo())
+	}
 	// A range that was discarded just before its source was destroyed leaves nothing to compare the values with.
 	isComparable := state.Fault != kv.FaultDiscarded
 	if err != nil && isComparable {
@@ -152,7 +155,7 @@ func (c *Cluster) checkSalvagedShards(site base.SiteID) {
 		c.PollUntil("two equal replicas", convergenceTimeout, func() bool {
 			leader := c.FindLeader(shard)
 			return leader != nil && slices.ContainsFunc(c.GetSiteNodes(site), func(p *Process) bool {
-				if p == leader || p.GetNode() == nil {
+				if p == leader || p.GetNode() == nil || !p.GetNode().IsServing() {
 					return false
 				}
 				_, exists := p.GetNode().GetStore().GetShardState(shard)
