@@ -46,3 +46,13 @@ All are faults of the product. Each change was first applied to that commit. The
 | 9004892 | The promotion's partner was damaged, and so pulled images only from the members of its own configuration. That lacked the new leader, and its only reachable member had deleted the replica | A replica whose configuration lacks the leader uses the ordinary catch-up first. Adding the leader to the sources would not help if that is damaged too |
 | 9000231 | A log-only leader had appended its no-op, and both primary replicas with data ended before the promoted log. The export replayed entries only on a replica that reached its cursor, so it called the shard partial | Entries from another store extend such a replica to the cursor. A rest without commands needs no keys at all |
 | 9017152 | The listing took a key from the lagging partner. The plan then committed the forced configuration, after which only the start of a later epoch proves that the partner's last entry was retained. No epoch had started, so the loss grew | The coordinator keeps the listing's proof. The other versions in the history prove nothing, because a restore or a reconcile writes old ones. The first guess, an expired history, was wrong |
+
+Temporary generators then favored the ingredients of these seeds and of 9007292: long outages of one node, link cuts, small archives, and damage just before
+the promotion. About 4,200 such seeds had 9 failures, all with damage. The first row came from reading.
+
+| Failures | Fault of | Cause | Change |
+|---|---|---|---|
+| 0 | Product | The history expired between a salvage's listing and its confirmation, so the loss grew | A damaged replica keeps it unless space is low (`TestSalvageTakesOnlyUnchangedKeysFromLaggingReplica`) |
+| 1 | Product | A partial export skipped a damaged archive, although another store had those entries | It chooses a store again (`TestPartialExportListsEntriesOfDamagedArchiveFromOtherStore`) |
+| 7 | Check | The search for a second equal replica read a damaged node that had missed the promotion | Only serving nodes count |
+| 1 | Check | The expected keys of a salvage came from a leader without the history for an undo, which the target had executed | They then come from the target |
