@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// scanPrefetchSize is the aligned unit in which a scan loads value files. It costs an SSD about twice as much as one block.
+	// scanPrefetchSize is the aligned unit in which a scan loads bodies. It costs an SSD about twice as much as one block.
 	scanPrefetchSize = 32 << 10
 	// bulkPrefetchSize is that unit for a reader that needs most of a file.
 	bulkPrefetchSize = 128 << 10

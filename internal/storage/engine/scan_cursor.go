@@ -1,7 +1,5 @@
 package engine
 
-import "github.com/puvela/twinkv/internal/storage/disk"
-
 // maxRepeatedReadCount is the number of bodies from which a scan waits for the disk whatever its WaitPolicy says,
 // because repeating it would cost more than the wait.
 const maxRepeatedReadCount = 16
@@ -75,5 +73,5 @@ func (c *scanCursor) getLogPrefetchSize() int64 {
 	if c.state.version.logSize <= residentLogSize || c.state.database.options.Kinds[c.kindIndex].Separation == SeparateTemporary {
 		return bulkPrefetchSize
 	}
-	return disk.BlockSize
+	return scanPrefetchSize
 }

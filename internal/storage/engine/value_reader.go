@@ -2,6 +2,7 @@ package engine
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
@@ -16,6 +17,8 @@ const (
 	maxTotalWindowSize = 8 << 20
 	windowCount        = 1024
 	maxWindowSize      = 32 << 10
+	// maxSequentialGap is the size of the dead bodies that a sequential read may pass.
+	maxSequentialGap = 8 << 10
 	// A scan looks up the addresses of a shard in random order. So a window keeps several blocks of its file's table: at
 	// least minLocationBlockCount, and up to maxLocationBlockCount while all windows have at most windowCount.
 	minLocationBlockCount = 2
@@ -36,6 +39,8 @@ type valueWindow struct {
 	// data is a copy of the file from offset on. The last body that was read ends at readEnd.
 	data            []byte
 	offset, readEnd int64
+	// The reads from sequentialStart on were in the order of the file. They have prefetched it up to prefetchedEnd.
+	sequentialStart, prefetchedEnd int64
 }
 
 func (w *valueWindow) forgetLocations() {
@@ -43,6 +48,14 @@ func (w *valueWindow) forgetLocations() {
 		w.locations[index].ForgetBlock()
 	}
 	w.locations = w.locations[:0]
+}
+
+// prefetchUnits keeps a sequential reader at offset, in the unit that ends at unitEnd, from waiting for the next units.
+func (w *valueWindow) prefetchUnits(offset, unitEnd int64) {
+	if readSize := offset - w.sequentialStart; readSize >= scanPrefetchSize/8 && unitEnd >= w.prefetchedEnd {
+		_, w.prefetchedEnd = alignRange(unitEnd, min(2*readSize, bulkPrefetchSize), scanPrefetchSize)
+		w.file.handle.Prefetch(unitEnd, w.prefetchedEnd-unitEnd)
+	}
 }
 
 // findLocationBlock returns the loaded block with blockIndex, or nil.
@@ -62,6 +75,8 @@ type valueReader struct {
 	windows [windowCount]*valueWindow
 	// These are the values of fileReader.prefetchSize for a log segment and for a value file.
 	logPrefetchSize, filePrefetchSize int64
+	// hasMissed is set once a read has missed the page cache.
+	hasMissed bool
 	// usedWindows have a file.
 	usedWindows []*valueWindow
 	// Scratch space.
@@ -75,6 +90,7 @@ func (r *valueReader) forgetFiles() {
 		window.forgetLocations()
 	}
 	r.file, r.logPrefetchSize, r.filePrefetchSize, r.usedWindows = fileReader{}, 0, 0, r.usedWindows[:0]
+	r.hasMissed = false
 }
 
 func (r *valueReader) getPrefetchSize(source *extent) int64 {
@@ -108,6 +124,7 @@ func (r *valueReader) readBody(extents extentList, shard base.ShardID, location 
 	} else {
 		body, err = r.readFromValueFile(r.getWindow(index, source.file), source, shard, location)
 	}
+	r.hasMissed = r.hasMissed || r.file.loadedSize > 0
 	if err == nil && table.UpdateChecksum(0, body) != location.checksum {
 		err = source.file.classifyError(fmt.Errorf("%w: shard=%d, address=%#x", table.ErrCorrupt, shard, location.address))
 		r.file.beforeWait.Call()
@@ -136,7 +153,7 @@ func (r *valueReader) getWindow(extentIndex int, file *storedFile) *valueWindow 
 		r.usedWindows = append(r.usedWindows, window)
 	}
 	if window.file != file {
-		window.file, window.data, window.readEnd = file, window.data[:0], -1
+		window.file, window.data, window.readEnd = file, window.data[:0], math.MaxInt64
 		window.forgetLocations()
 	}
 	return window
@@ -192,13 +209,20 @@ func (r *valueReader) readFromValueFile(window *valueWindow, source *extent, sha
 		_, err := r.file.ReadAt(r.body, offset)
 		return r.body, err
 	}
+	isSequential := offset >= window.readEnd && offset-window.readEnd <= maxSequentialGap
+	if !isSequential {
+		window.sequentialStart, window.prefetchedEnd = offset, 0
+	}
 	if offset < window.offset || offset+size > window.offset+int64(len(window.data)) {
 		readSize := size
-		if offset == window.readEnd {
+		if isSequential {
 			aheadSize := min(4*len(window.data), maxWindowSize, maxTotalWindowSize/len(r.usedWindows))
 			// The next unit may not be cached, and the body must not wait for it.
 			_, unitEnd := alignRange(offset, size, scanPrefetchSize)
 			readSize = max(size, min(int64(aheadSize), unitEnd-offset, source.info.size-offset))
+			if r.hasMissed {
+				window.prefetchUnits(offset, unitEnd)
+			}
 		}
 		window.data, window.offset = slices.Grow(window.data[:0], int(readSize))[:readSize], offset
 		count, err := r.file.ReadAt(window.data, offset)

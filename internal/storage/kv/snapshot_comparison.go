@@ -20,8 +20,9 @@ func (s *Image) FindUnchangedItems(page []command.Item, epoch base.Epoch) ([]boo
 	prefix := appendKeyspacePrefix(nil, kindData, s.record.Shard, s.record.keyspace)
 	start, end := slices.Concat(prefix, page[0].Key), slices.Concat(prefix, page[len(page)-1].Key, []byte{0})
 	compareKey := func(item command.Item, key []byte) int { return bytes.Compare(item.Key, key) }
-	err := engine.ScanValues(s.view, start, end, func(key, stored []byte) (bool, error) {
-		value, err := decodeValue(key, stored)
+	err := engine.ScanUntilError(s.view, start, end, func(cursor engine.Cursor) (bool, error) {
+		key := cursor.GetKey()
+		value, err := decodeHeader(key, cursor.GetRecord())
 		if index, found := slices.BinarySearchFunc(page, key[keyspacePrefixSize:], compareKey); found {
 			isUnchanged[index] = value.epoch < epoch
 		}
