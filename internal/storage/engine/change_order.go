@@ -164,7 +164,10 @@ func (r *sortedRuns) addRun(log *changeLog, run []sortItem) {
 }
 
 func (l *changeLog) mergeRuns(a, b []sortItem) []sortItem {
-	merged := make([]sortItem, 0, len(a)+len(b))
+	// With ascending keys, b follows most of a.
+	lowerCount, _ := slices.BinarySearchFunc(a, b[0], l.compareItems)
+	merged := append(make([]sortItem, 0, len(a)+len(b)), a[:lowerCount]...)
+	a = a[lowerCount:]
 	for len(a) > 0 && len(b) > 0 {
 		if l.compareItems(a[0], b[0]) > 0 {
 			a, b = b, a

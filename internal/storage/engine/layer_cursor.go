@@ -46,7 +46,7 @@ func (c *layerCursor) moveCursor(target []byte) ([]byte, Record) {
 	var next sortItem
 	for index, run := range c.runs {
 		if target != nil {
-			run = run[c.log.countItemsBelow(run, target):]
+			run = c.dropItemsBelow(run, target)
 		}
 		for len(run) > 0 && (int(run[0].position) > c.changeCount || bytes.Equal(c.log.getItemKey(run[0]), c.key)) {
 			run = run[1:]
@@ -62,4 +62,13 @@ func (c *layerCursor) moveCursor(target []byte) ([]byte, Record) {
 		return c.key, nil
 	}
 	return c.key, c.log.getRecord(&c.log.changes[next.position-1])
+}
+
+// dropItemsBelow is an exponential search, because a scan mostly skips few of the items.
+func (c *layerCursor) dropItemsBelow(sorted []sortItem, target []byte) []sortItem {
+	count := 1
+	for ; count <= len(sorted) && c.log.countItemsBelow(sorted[count-1:count], target) == 1; count *= 2 {
+		sorted = sorted[count:]
+	}
+	return sorted[c.log.countItemsBelow(sorted[:min(count-1, len(sorted))], target):]
 }
