@@ -39,9 +39,9 @@ type Cursor interface {
 	ReadValue() ([]byte, error)
 	// SkipTo allows the scan to omit the keys below key, which is a higher one of the same Kind.
 	SkipTo(key []byte)
-	// SkipSuffixesBelow allows the scan to omit the keys whose last eight bytes, as a big-endian integer, are below suffix.
-	// It may then also visit deleted keys with such a suffix, whose values must not be read.
-	SkipSuffixesBelow(suffix uint64)
+	// SkipOtherEpochs allows the scan to omit the records whose Lifetime lacks epoch. It may then also visit deleted
+	// records with such a Lifetime, whose values must not be read.
+	SkipOtherEpochs(epoch base.Epoch)
 }
 
 // View is a Reader of the state at one instant. While it is open, the engine keeps the files of that state.

@@ -79,7 +79,7 @@ type iterator struct {
 
 // openSources must be followed by seekKey. buffer may be nil if there are no layers.
 func (it *iterator) openSources(buffer *writeBuffer, kind *Kind, bounds KeyRange, layers []layer, runs runList) {
-	it.sourceCount, it.heap, it.isStarted, it.err, it.options.minSuffix = 0, it.heap[:0], false, nil, 0
+	it.sourceCount, it.heap, it.isStarted, it.err, it.options.epoch = 0, it.heap[:0], false, nil, 0
 	var hidden RangeSet
 	for _, l := range layers {
 		if l.changeCount > 0 {

@@ -2,9 +2,7 @@ package engine
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
-	"math"
 	"sync"
 
 	"github.com/cespare/xxhash/v2"
@@ -51,11 +49,10 @@ type tableMetadata struct {
 	index       table.Index
 	summary     keySummary
 	sizes       sizeMarks
+	lifetimes   blockLifetimes
 	recordCount int64
 	// hiddenCount estimates the records of older runs that the table's records and deletions replace.
 	hiddenCount int64
-	// maxSuffix is the highest value of the last eight bytes of a key, as a big-endian integer.
-	maxSuffix uint64
 	// references are sorted by address.
 	references []referenceTotal
 	// deletions is empty except in the last table of a run. It hides keys of older runs only.
@@ -68,20 +65,12 @@ type referenceTotal struct {
 	size  int64
 }
 
-// getSuffix returns the highest value for a key that is too short to have one.
-func getSuffix(key []byte) uint64 {
-	if len(key) < 8 {
-		return math.MaxUint64
-	}
-	return binary.BigEndian.Uint64(key[len(key)-8:])
-}
-
 func hashStoredKey(key []byte) uint64 { return xxhash.Sum64(key) }
 
 func (m *tableMetadata) appendTo(buffer []byte) []byte {
 	buffer = m.sizes.appendTo(m.summary.appendTo(m.index.AppendTo(buffer)))
 	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, m.recordCount), m.hiddenCount)
-	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, m.maxSuffix), len(m.references))
+	buffer = codec.AppendUvarint(m.lifetimes.appendTo(buffer), len(m.references))
 	for _, total := range m.references {
 		buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, total.start/extentSpan), total.size)
 	}
@@ -97,7 +86,7 @@ func decodeTableMetadata(data []byte) (tableMetadata, error) {
 	m := tableMetadata{
 		index: table.ReadIndex(&reader), summary: readKeySummary(&reader), sizes: readSizeMarks(&reader),
 		recordCount: int64(reader.ReadUvarint()), hiddenCount: int64(reader.ReadUvarint()),
-		maxSuffix: reader.ReadUvarint(), references: make([]referenceTotal, reader.ReadCount()),
+		lifetimes: readBlockLifetimes(&reader), references: make([]referenceTotal, reader.ReadCount()),
 	}
 	for index := range m.references {
 		m.references[index] = referenceTotal{address(reader.ReadUvarint()) * extentSpan, int64(reader.ReadUvarint())}

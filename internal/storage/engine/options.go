@@ -31,6 +31,9 @@ type Kind struct {
 	IsDeferred bool
 	// MergeWidth is the number of runs of one tier that start a merge. More make writes cheaper and reads costlier.
 	MergeWidth int
+	// GetLifetime, if it is set, serves Cursor.SkipOtherEpochs. A record must not replace one of its key whose Lifetime has
+	// an epoch that its own lacks, unless no scan asks for that epoch any more.
+	GetLifetime func(key []byte, record Record) Lifetime
 	// MakeExpiryTest, if it is set, is called by each merge with the durable state. The merge drops the keys that the
 	// result accepts, which it passes in order. A key that has expired in one state must be unused in all later ones.
 	MakeExpiryTest func(durable Reader) func(key []byte) (isExpired bool)

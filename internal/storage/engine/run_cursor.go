@@ -1,6 +1,10 @@
 package engine
 
-import "bytes"
+import (
+	"bytes"
+
+	"github.com/puvela/twinkv/internal/core/base"
+)
 
 // sequentialBlockCount is the number of consecutive blocks after which a runCursor reads its file ahead.
 const sequentialBlockCount = 4
@@ -8,8 +12,8 @@ const sequentialBlockCount = 4
 // cursorOptions apply to all runs of an iterator, and may change during a scan.
 type cursorOptions struct {
 	mayWait WaitPolicy
-	// minSuffix is the argument of Cursor.SkipSuffixesBelow.
-	minSuffix uint64
+	// epoch is the argument of Cursor.SkipOtherEpochs, or zero.
+	epoch base.Epoch
 }
 
 // runCursor visits the records of a run within bounds. It loads no block that lies wholly outside them, or wholly in a
@@ -42,12 +46,17 @@ func (c *runCursor) seekCursor(owner *source, target []byte) ([]byte, Record, er
 			return nil, nil, nil
 		}
 		switch index := &tables[0].index; {
-		case tables[0].maxSuffix < c.options.minSuffix || !tables[0].summary.mayOverlap(c.bounds, c.summaryOffset):
+		case !tables[0].summary.mayOverlap(c.bounds, c.summaryOffset):
 			target = index.GetEnd()
 		case bytes.Compare(target, index.GetBoundary(0)) < 0:
 			target = index.GetBoundary(0)
 		default:
-			if found, err := c.seekInTable(tables[0], target); found || err != nil {
+			blockIndex := index.FindBlock(target)
+			if neededIndex := tables[0].lifetimes.findBlock(blockIndex, c.options.epoch); neededIndex > blockIndex {
+				target = index.GetBoundary(neededIndex)
+				continue
+			}
+			if found, err := c.seekInBlock(tables[0], blockIndex, target); found || err != nil {
 				return c.getCurrentRecord(err)
 			}
 			target = index.GetBoundary(c.blockIndex + 1)
@@ -55,8 +64,7 @@ func (c *runCursor) seekCursor(owner *source, target []byte) ([]byte, Record, er
 	}
 }
 
-func (c *runCursor) seekInTable(t *keyTable, target []byte) (found bool, err error) {
-	blockIndex := t.index.FindBlock(target)
+func (c *runCursor) seekInBlock(t *keyTable, blockIndex int, target []byte) (found bool, err error) {
 	switch {
 	case t != c.table:
 	case blockIndex == c.blockIndex+1:

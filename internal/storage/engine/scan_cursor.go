@@ -1,5 +1,7 @@
 package engine
 
+import "github.com/puvela/twinkv/internal/core/base"
+
 // maxRepeatedReadCount is the number of bodies from which a scan waits for the disk whatever its WaitPolicy says,
 // because repeating it would cost more than the wait.
 const maxRepeatedReadCount = 16
@@ -42,7 +44,7 @@ func (c *scanCursor) GetKey() []byte    { return c.buffers.iterator.getKey() }
 func (c *scanCursor) GetRecord() Record { return c.buffers.iterator.getRecord() }
 func (c *scanCursor) SkipTo(key []byte) { c.target = append(c.target[:0], key...) }
 
-func (c *scanCursor) SkipSuffixesBelow(suffix uint64) { c.buffers.iterator.options.minSuffix = suffix }
+func (c *scanCursor) SkipOtherEpochs(epoch base.Epoch) { c.buffers.iterator.options.epoch = epoch }
 
 func (c *scanCursor) ReadValue() (value []byte, err error) {
 	record, values := c.GetRecord(), &c.buffers.values

@@ -69,9 +69,11 @@ func (w *tableWriter) addRecord(key []byte, record Record) {
 	default:
 		return
 	}
+	if w.kind.GetLifetime != nil {
+		w.metadata.lifetimes = w.metadata.lifetimes.addRecord(w.kind, w.builder.GetBlockIndex(), key, record)
+	}
 	w.builder.AddRecord(key, record)
 	w.metadata.recordCount++
-	w.metadata.maxSuffix = max(w.metadata.maxSuffix, getSuffix(key))
 	if w.kind.HasFilter {
 		w.hashes = append(w.hashes, hash)
 	}

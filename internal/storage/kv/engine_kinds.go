@@ -29,8 +29,21 @@ func ListEngineKinds() []engine.Kind {
 		{Prefix: byte(kindNoEffect), HasFilter: true, MergeWidth: otherMergeWidth},
 		{Prefix: byte(kindRequest), HasFilter: true, MergeWidth: otherMergeWidth},
 		{Prefix: byte(kindShard), HasFilter: true, IsDeferred: true, MergeWidth: otherMergeWidth},
-		{Prefix: byte(kindUndo), Separation: engine.SeparateLasting, MergeWidth: dataMergeWidth, MakeExpiryTest: makeHistoryExpiryTest},
+		{
+			Prefix: byte(kindUndo), Separation: engine.SeparateLasting, MergeWidth: dataMergeWidth, MakeExpiryTest: makeHistoryExpiryTest,
+			GetLifetime: getUndoLifetime,
+		},
 	}
+}
+
+// getUndoLifetime implements engine.Kind.GetLifetime. A kindUndo key is written twice only after an undo command, which
+// makes all snapshots up to its epoch unreadable.
+func getUndoLifetime(key []byte, record engine.Record) engine.Lifetime {
+	replaced, err := decodeHeader(key, record)
+	if err != nil || len(key) < epochSize {
+		return engine.UnknownLifetime
+	}
+	return engine.Lifetime{After: replaced.epoch, Last: base.Epoch(binary.BigEndian.Uint64(key[len(key)-epochSize:]))}
 }
 
 // makeHistoryExpiryTest accepts the history records that the durable record of their shard has expired.

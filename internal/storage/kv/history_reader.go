@@ -133,7 +133,7 @@ func (p pastReader) scanReplacedValues(prefix, start, last []byte, limit int) (c
 		}
 		target = binary.BigEndian.AppendUint64(append(target[:0], key[:len(key)-epochSize]...), uint64(nextEpoch))
 		cursor.SkipTo(target)
-		cursor.SkipSuffixesBelow(uint64(p.epoch))
+		cursor.SkipOtherEpochs(p.epoch)
 		if header, err := decodeHeader(key, cursor.GetRecord()); err != nil || replacedEpoch < p.epoch || header.epoch >= p.epoch {
 			return true, err
 		}

@@ -55,7 +55,7 @@ func BenchmarkScanOfManyShards(b *testing.B) {
 }
 
 // applyWrites applies one command with the keys from firstKey on. Its index is also its epoch. A nil value deletes them.
-func applyWrites(b *testing.B, store *Store, index, firstKey, keyCount int, value []byte) {
+func applyWrites(b testing.TB, store *Store, index, firstKey, keyCount int, value []byte) {
 	var transaction command.Command
 	for offset := range keyCount {
 		transaction.Writes = append(transaction.Writes, command.Write{Key: fmt.Appendf(nil, "{tag}/%09d", firstKey+offset), Value: value, Delete: value == nil})

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
@@ -126,9 +127,9 @@ func (d *Database) Close() error { return d.db.Close() }
 
 type cursor struct{ iterator *pebble.Iterator }
 
-func (c cursor) GetKey() []byte         { return c.iterator.Key() }
-func (cursor) SkipTo([]byte)            {}
-func (cursor) SkipSuffixesBelow(uint64) {}
+func (c cursor) GetKey() []byte           { return c.iterator.Key() }
+func (cursor) SkipTo([]byte)              {}
+func (cursor) SkipOtherEpochs(base.Epoch) {}
 
 // GetRecord returns an empty value in the place of an unreadable one. No header is empty, so its user sees the damage.
 func (c cursor) GetRecord() engine.Record {

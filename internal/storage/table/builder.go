@@ -61,6 +61,9 @@ func (b *Builder) AddRecord(key, value []byte) {
 	}
 }
 
+// GetBlockIndex returns the index of the block that receives the next record.
+func (b *Builder) GetBlockIndex() int { return len(b.index.blocks) }
+
 func countSharedBytes(a, b []byte) (count int) {
 	limit := min(len(a), len(b))
 	for ; count+8 <= limit; count += 8 {
