@@ -2,6 +2,8 @@ package scanmerge
 
 import (
 	"bytes"
+	"cmp"
+	"encoding/binary"
 	"slices"
 
 	"github.com/puvela/twinkv/internal/core/command"
@@ -30,6 +32,9 @@ func (l *lowestItems) addItems(items []command.Item) {
 			l.mayHaveMore = true
 			return
 		}
+		if len(l.items) == cap(l.items) {
+			l.items = slices.Grow(l.items, len(l.items)+1) // append would grow a large slice by only a quarter.
+		}
 		l.items = append(l.items, item)
 		l.size += len(item.Key) + len(item.Value)
 		if len(l.items) >= 2*l.limit || l.size >= 2*l.maxSize {
@@ -40,8 +45,7 @@ func (l *lowestItems) addItems(items []command.Item) {
 
 // truncateItems keeps any one of several items with the same key. Each was read during the scan, so each is valid.
 func (l *lowestItems) truncateItems() {
-	slices.SortFunc(l.items, func(a, b command.Item) int { return bytes.Compare(a.Key, b.Key) })
-	l.items = slices.CompactFunc(l.items, func(a, b command.Item) bool { return bytes.Equal(a.Key, b.Key) })
+	l.items = sortDistinctItems(l.items)
 	l.size = 0
 	for index, item := range l.items {
 		l.size += len(item.Key) + len(item.Value)
@@ -51,4 +55,42 @@ func (l *lowestItems) truncateItems() {
 			return
 		}
 	}
+}
+
+// abbreviatedKey has the eight bytes that follow the common prefix of all keys, in the key of the item with index.
+type abbreviatedKey struct {
+	start uint64
+	index int
+}
+
+// sortDistinctItems returns one item of each key, in key order. The keys of a large page are scattered over megabytes
+// of values, so comparing them directly would cost a cache miss each time.
+func sortDistinctItems(items []command.Item) []command.Item {
+	if len(items) == 0 {
+		return items
+	}
+	prefix := items[0].Key
+	for index := range items {
+		for !bytes.HasPrefix(items[index].Key, prefix) {
+			prefix = prefix[:len(prefix)-1]
+		}
+	}
+	keys := make([]abbreviatedKey, len(items))
+	for index := range items {
+		var start [8]byte
+		copy(start[:], items[index].Key[len(prefix):])
+		keys[index] = abbreviatedKey{binary.BigEndian.Uint64(start[:]), index}
+	}
+	compareKeys := func(a, b abbreviatedKey) int {
+		if a.start != b.start {
+			return cmp.Compare(a.start, b.start)
+		}
+		return bytes.Compare(items[a.index].Key, items[b.index].Key)
+	}
+	slices.SortFunc(keys, compareKeys)
+	sorted := make([]command.Item, 0, len(items))
+	for _, key := range slices.CompactFunc(keys, func(a, b abbreviatedKey) bool { return compareKeys(a, b) == 0 }) {
+		sorted = append(sorted, items[key.index])
+	}
+	return sorted
 }
