@@ -77,14 +77,14 @@ func (b *backend) Advance() env.Instant {
 
 // updateQueueLimits passes the node's limits to the queue, and the queue's refusals to the node.
 func (b *backend) updateQueueLimits() {
-	hasRefusedWrite, hasRefusedRead, needsTake := b.queue.setFreeCounts(b.GetFreeCounts())
-	b.RecordRefusals(hasRefusedWrite, hasRefusedRead)
+	writes, reads, needsTake := b.queue.setAllowances(b.GetAllowances())
+	b.ObserveBacklogs(writes, reads)
 	if needsTake {
 		b.loop.Post(b.drain)
 	}
 }
 
-func (b *backend) refuseRequests(refused []command.Request) {
+func (b *backend) refuseRequests(refused []*command.Request) {
 	for _, request := range refused {
 		// A client throttles its reads only after a refusal that has a generation.
 		request.Responder.Respond(request.Tag, &command.Response{Code: command.CodeOverloaded, Generation: b.GetTopology().Generation})

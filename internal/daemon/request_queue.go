@@ -8,91 +8,122 @@ import (
 )
 
 const (
-	maxQueuedWriteCount = 1 << 16
+	// maxQueuedWriteCount and maxQueuedSize, in bytes, hold the excess of the time in which a node recognizes overload.
+	maxQueuedWriteCount = 1 << 18
+	maxQueuedSize       = 256 << 20
 	maxQueuedReadCount  = 1 << 15
 	// maxReadsPerIteration bounds the time that reads add to one iteration of the loop. A write needs several.
 	maxReadsPerIteration = 256
+	// maxIdleCapacity is the number of requests for which an empty requestFIFO keeps memory.
+	maxIdleCapacity = 1 << 16
 )
 
 // requestQueue holds the requests that wait for the node's thread. Writes have their own limit, and precede reads.
 //
 // While the node sheds load, the queue refuses the excess on arrival, so that a refusal neither waits for that thread
-// nor takes its time. A request that it has admitted stays until the node can accept it.
+// nor takes its time. A request that it has admitted stays until the node can start it.
 type requestQueue struct {
 	mutex         sync.Mutex
-	writes, reads []command.Request
-	// The node accepts freeWriteCount and freeReadCount more requests. Only its thread changes them, and so reads
-	// them without mutex.
-	freeWriteCount, freeReadCount int
-	// hasRefusedWrite and hasRefusedRead cover the time since the last setFreeCounts.
-	hasRefusedWrite, hasRefusedRead bool
+	writes, reads requestFIFO
 	// isScheduled is set from a result needsTake until the takeRequests that follows.
 	isScheduled bool
 }
 
 func newRequestQueue() *requestQueue {
-	return &requestQueue{freeWriteCount: overload.NoLimit, freeReadCount: overload.NoLimit}
+	return &requestQueue{
+		writes: requestFIFO{maxCount: maxQueuedWriteCount, allowance: overload.Unlimited},
+		reads:  requestFIFO{maxCount: maxQueuedReadCount, allowance: overload.Unlimited},
+	}
 }
 
 // addRequests returns the requests that do not fit. If needsTake, the caller must schedule takeRequests.
-func (q *requestQueue) addRequests(requests []command.Request) (refused []command.Request, needsTake bool) {
+func (q *requestQueue) addRequests(requests []command.Request) (refused []*command.Request, needsTake bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for i := range requests {
-		switch isRead := requests[i].Command == nil; {
-		case isRead && len(q.reads) < min(q.freeReadCount, maxQueuedReadCount):
-			q.reads = append(q.reads, requests[i])
-		case isRead:
-			refused, q.hasRefusedRead = append(refused, requests[i]), true
-		case len(q.writes) < min(q.freeWriteCount, maxQueuedWriteCount):
-			q.writes = append(q.writes, requests[i])
-		default:
-			refused, q.hasRefusedWrite = append(refused, requests[i]), true
+		fifo := &q.writes
+		if requests[i].Command == nil {
+			fifo = &q.reads
+		}
+		if !fifo.tryAdd(&requests[i]) {
+			refused = append(refused, &requests[i])
 		}
 	}
 	return refused, q.scheduleTakeLocked()
 }
 
-// setFreeCounts sets how many more requests the node accepts, or overload.NoLimit, and reports the refusals since the
-// previous call with a limit. If needsTake, the caller must schedule takeRequests.
-func (q *requestQueue) setFreeCounts(writeCount, readCount int) (hasRefusedWrite, hasRefusedRead, needsTake bool) {
-	if min(writeCount, readCount, q.freeWriteCount, q.freeReadCount) == overload.NoLimit {
-		return false, false, false
-	}
+// setAllowances returns the state of the queue, with the refusals since the previous call. If needsTake, the caller must
+// schedule takeRequests.
+func (q *requestQueue) setAllowances(writes, reads overload.Allowance) (writeBacklog, readBacklog overload.Backlog, needsTake bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	hasRefusedWrite, hasRefusedRead = q.hasRefusedWrite, q.hasRefusedRead
-	q.freeWriteCount, q.freeReadCount = writeCount, readCount
-	q.hasRefusedWrite, q.hasRefusedRead = false, false
-	return hasRefusedWrite, hasRefusedRead, q.scheduleTakeLocked()
+	return q.writes.setAllowance(writes), q.reads.setAllowance(reads), q.scheduleTakeLocked()
 }
 
-// takeRequests returns the requests of one iteration, and takes ownership of spare. setFreeCounts must precede the
+// takeRequests returns the requests of one iteration, and takes ownership of spare. setAllowances must precede the
 // next call. If needsTake, the caller must schedule that call.
 func (q *requestQueue) takeRequests(spare []command.Request) (requests []command.Request, needsTake bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	writeCount := min(len(q.writes), q.freeWriteCount)
-	remainingWrites := append(spare[:0], q.writes[writeCount:]...)
-	clear(q.writes[writeCount:])
-	requests, q.writes = q.writes[:writeCount], remainingWrites
-
-	readCount := min(len(q.reads), q.freeReadCount, maxReadsPerIteration)
-	requests = append(requests, q.reads[:readCount]...)
-	clear(q.reads[:readCount])
-	if readCount == len(q.reads) {
-		q.reads = q.reads[:0]
-	} else {
-		q.reads = q.reads[readCount:]
-	}
+	requests = q.writes.moveFront(spare[:0], q.writes.countStartable())
+	requests = q.reads.moveFront(requests, min(q.reads.countStartable(), maxReadsPerIteration))
 	q.isScheduled = false
 	return requests, q.scheduleTakeLocked()
 }
 
 // scheduleTakeLocked reports whether takeRequests would return a request, and is not scheduled yet.
 func (q *requestQueue) scheduleTakeLocked() (needsTake bool) {
-	isReady := min(len(q.writes), q.freeWriteCount) > 0 || min(len(q.reads), q.freeReadCount) > 0
+	isReady := q.writes.countStartable() > 0 || q.reads.countStartable() > 0
 	needsTake = isReady && !q.isScheduled
 	q.isScheduled = q.isScheduled || isReady
 	return needsTake
+}
+
+// requestFIFO holds the requests of one kind. It allocates nothing at a constant length.
+type requestFIFO struct {
+	// requests[head:] are waiting, and their commands have size bytes.
+	requests   []command.Request
+	head, size int
+	maxCount   int
+	allowance  overload.Allowance
+	// hasRefused covers the time since the last setAllowance.
+	hasRefused bool
+}
+
+func (f *requestFIFO) countWaiting() int { return len(f.requests) - f.head }
+
+func (f *requestFIFO) countStartable() int { return min(f.countWaiting(), f.allowance.StartCount) }
+
+func (f *requestFIFO) tryAdd(request *command.Request) bool {
+	if f.countWaiting() >= min(f.allowance.QueueCount, f.maxCount) || f.size >= maxQueuedSize {
+		f.hasRefused = true
+		return false
+	}
+	f.requests, f.size = append(f.requests, *request), f.size+len(request.Command)
+	return true
+}
+
+func (f *requestFIFO) setAllowance(allowance overload.Allowance) overload.Backlog {
+	backlog := overload.Backlog{WaitingCount: f.countWaiting(), HasRefused: f.hasRefused}
+	f.allowance, f.hasRefused = allowance, false
+	return backlog
+}
+
+// moveFront appends the first count requests to destination, and removes them.
+func (f *requestFIFO) moveFront(destination []command.Request, count int) []command.Request {
+	front := f.requests[f.head : f.head+count]
+	for i := range front {
+		f.size -= len(front[i].Command)
+	}
+	destination = append(destination, front...)
+	clear(front)
+	f.head += count
+	if waiting := f.requests[f.head:]; len(waiting) <= f.head {
+		f.requests, f.head = append(f.requests[:0], waiting...), 0
+		clear(waiting)
+	}
+	if len(f.requests) == 0 && cap(f.requests) > maxIdleCapacity {
+		f.requests = nil
+	}
+	return destination
 }

@@ -1,9 +1,11 @@
 package daemon
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
 
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/overload"
@@ -35,12 +37,13 @@ func TestQueueRefusesOnlyOnArrival(t *testing.T) {
 		queue := newRequestQueue()
 		data, otherData := []byte{1}, []byte(nil)
 		setFreeCount := func(count int) (hasRefused, needsTake bool) {
-			if isWrite {
-				hasRefused, _, needsTake = queue.setFreeCounts(count, overload.NoLimit)
+			var backlog overload.Backlog
+			if allowance := (overload.Allowance{StartCount: count, QueueCount: count}); isWrite {
+				backlog, _, needsTake = queue.setAllowances(allowance, overload.Unlimited)
 			} else {
-				_, hasRefused, needsTake = queue.setFreeCounts(overload.NoLimit, count)
+				_, backlog, needsTake = queue.setAllowances(overload.Unlimited, allowance)
 			}
-			return hasRefused, needsTake
+			return backlog.HasRefused, needsTake
 		}
 		if !isWrite {
 			data, otherData = otherData, data
@@ -54,7 +57,7 @@ func TestQueueRefusesOnlyOnArrival(t *testing.T) {
 		require.False(t, needsTake)
 
 		refused, needsTake := queue.addRequests(requests)
-		require.Equal(t, requests, refused)
+		require.Equal(t, []*command.Request{&requests[0], &requests[1], &requests[2]}, refused)
 		require.False(t, needsTake, "a refusal must not wake the node's thread")
 		hasRefused, needsTake = setFreeCount(1)
 		require.True(t, hasRefused && needsTake)
@@ -68,5 +71,38 @@ func TestQueueRefusesOnlyOnArrival(t *testing.T) {
 		taken, needsTake = queue.takeRequests(nil)
 		require.Equal(t, requests[1:], taken)
 		require.False(t, needsTake)
+	}
+}
+
+func TestWritesBeyondStartCountWaitInOrder(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		queue := newRequestQueue()
+		addedCount, takenCount := 0, 0
+		for range 30 {
+			for range rapid.IntRange(0, 20).Draw(t, "arrivalCount") {
+				refused, _ := queue.addRequests([]command.Request{{Tag: uint64(addedCount), Command: []byte{1}}})
+				require.Empty(t, refused)
+				addedCount++
+			}
+			startCount := rapid.IntRange(0, 20).Draw(t, "startCount")
+			backlog, _, _ := queue.setAllowances(overload.Allowance{StartCount: startCount, QueueCount: overload.NoLimit}, overload.Unlimited)
+			require.Equal(t, overload.Backlog{WaitingCount: addedCount - takenCount}, backlog)
+			taken, _ := queue.takeRequests(nil)
+			require.Len(t, taken, min(startCount, backlog.WaitingCount))
+			for _, request := range taken {
+				require.EqualValues(t, takenCount, request.Tag)
+				takenCount++
+			}
+		}
+	})
+}
+
+func TestQueueBoundsTheSizeOfWaitingWrites(t *testing.T) {
+	queue := newRequestQueue()
+	writes := slices.Repeat([]command.Request{{Command: make([]byte, 1<<20)}}, maxQueuedSize>>20+1)
+	for range 2 {
+		refused, _ := queue.addRequests(writes)
+		require.Len(t, refused, 1)
+		queue.takeRequests(nil)
 	}
 }

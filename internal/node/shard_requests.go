@@ -7,6 +7,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/node/partition"
 	"github.com/puvela/twinkv/internal/protocol/epoch"
+	"github.com/puvela/twinkv/internal/protocol/overload"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
@@ -19,12 +20,12 @@ func (n *Node) SubmitRequests(requests ...command.Request) {
 	n.partition.SubmitRequests(requests...)
 }
 
-// GetFreeCounts returns the numbers of further writes and reads that load shedding allows, or overload.NoLimit.
-func (n *Node) GetFreeCounts() (writeCount, readCount int) { return n.partition.GetFreeCounts() }
+// GetAllowances returns the limits for the caller's queues of writes and reads.
+func (n *Node) GetAllowances() (writes, reads overload.Allowance) { return n.partition.GetAllowances() }
 
-// RecordRefusals notes whether the caller has refused a write or a read beyond GetFreeCounts.
-func (n *Node) RecordRefusals(hasRefusedWrite, hasRefusedRead bool) {
-	n.partition.RecordRefusals(hasRefusedWrite, hasRefusedRead)
+// ObserveBacklogs takes the state of the caller's queues of writes and reads.
+func (n *Node) ObserveBacklogs(writes, reads overload.Backlog) {
+	n.partition.ObserveBacklogs(writes, reads)
 }
 
 // SubmitInTerm starts a write whose entry must have at least minTerm.

@@ -35,8 +35,26 @@ const (
 	minAcceptedLimit = 256
 )
 
-// NoLimit is the result of Limiter.GetFreeCount while no load is shed.
+// NoLimit is the count of an Allowance that imposes no limit.
 const NoLimit = math.MaxInt
+
+// Allowance is what a Limiter permits the queue in front of it.
+type Allowance struct {
+	// StartCount is the number of requests that the queue may pass on now.
+	StartCount int
+	// QueueCount is the length from which the queue refuses arrivals. It is NoLimit while no load is shed.
+	QueueCount int
+}
+
+// Unlimited is the Allowance of a queue before the first one from its Limiter.
+var Unlimited = Allowance{StartCount: NoLimit, QueueCount: NoLimit}
+
+// Backlog is the state of the queue in front of a Limiter.
+type Backlog struct {
+	WaitingCount int
+	// HasRefused covers the time since the previous Backlog.
+	HasRefused bool
+}
 
 // Limiter bounds the accepted requests. A queue that grows because a peer or the link is down must be kept,
 // since its writes succeed after the learner swap or the mode switch. So must the backlog that drains
@@ -46,6 +64,9 @@ type Limiter struct {
 	// acceptedCount and acceptedSize cover the requests that are accepted and not yet released.
 	acceptedCount int
 	acceptedSize  int
+	// waitingCount is that of the latest Backlog. "The queue" below means those requests and the accepted ones.
+	waitingCount int
+	concurrency  concurrencyWindow
 	// limit is zero unless load is being shed.
 	limit int
 	// refusedAt is when limit was set, or last refused a request.
@@ -59,7 +80,7 @@ type Limiter struct {
 	hasFastRequest bool
 	// throughput is in completions per second.
 	throughput float64
-	// longSince is the start of the current run of windows with a long queue. lowestCount is the lowest acceptedCount
+	// longSince is the start of the current run of windows with a long queue. lowestCount is its lowest length
 	// and highestThroughput the highest throughput since then.
 	longSince         env.Instant
 	lowestCount       int
@@ -68,7 +89,7 @@ type Limiter struct {
 	// once measuredTime, the total of the windows with a long queue and no stall, has reached warmupTime.
 	capacity     float64
 	measuredTime time.Duration
-	// previousCount is acceptedCount at windowStart, and shrunkAt ends the last window in which it did not grow.
+	// previousCount is the queue length at windowStart, and shrunkAt ends the last window in which it did not grow.
 	previousCount int
 	shrunkAt      env.Instant
 }
@@ -89,17 +110,19 @@ func (l *Limiter) HasRoomAfter(count, size int) bool {
 	return (l.limit == 0 || count < l.limit) && count < maxAcceptedCount && size < maxAcceptedSize
 }
 
-// GetFreeCount returns the number of further requests that the limit allows while load is shed, and otherwise NoLimit.
-func (l *Limiter) GetFreeCount() int {
+// GetAllowance returns the current limits for the queue in front of the Limiter.
+func (l *Limiter) GetAllowance() Allowance {
 	if l.limit == 0 {
-		return NoLimit
+		return Allowance{StartCount: max(l.concurrency.getSize(l.completedCount)-l.acceptedCount, 0), QueueCount: NoLimit}
 	}
-	return max(l.limit-l.acceptedCount, 0)
+	freeCount := max(l.limit-l.acceptedCount, 0)
+	return Allowance{StartCount: freeCount, QueueCount: freeCount}
 }
 
-// RecordRefusal keeps the limit in force after a request beyond GetFreeCount was refused without ShouldRefuse.
-func (l *Limiter) RecordRefusal(now env.Instant) {
-	if l.limit != 0 {
+// ObserveBacklog takes the state of that queue. A refusal there keeps the limit in force.
+func (l *Limiter) ObserveBacklog(now env.Instant, backlog Backlog) {
+	l.waitingCount = backlog.WaitingCount
+	if l.limit != 0 && backlog.HasRefused {
 		l.refusedAt = now
 	}
 }
@@ -129,32 +152,34 @@ func (l *Limiter) CompleteRequest(size int, latency time.Duration) {
 // UpdateLimit ends the window if it is due. isFailingOver says that requests may be waiting for a failed peer, and
 // isStarved that the node is short of CPU, which explains a lack of completions better.
 func (l *Limiter) UpdateLimit(now env.Instant, isFailingOver, isStarved bool) {
-	isFailingOver = isFailingOver && !isStarved
-	window := now.Sub(l.windowStart)
+	l.concurrency.observeTick(now)
+	window, queueLength := now.Sub(l.windowStart), l.GetQueueLength()
 	if window < loadWindow {
 		return
 	}
+	l.concurrency.updateSize(now, l.throughput, l.acceptedCount, isFailingOver)
+	isFailingOver = isFailingOver && !isStarved
 	isStalled := isFailingOver && l.completedCount == 0
 	if !isStalled {
 		l.throughput += (float64(l.completedCount)/window.Seconds() - l.throughput) / throughputWindowCount
 	}
 	// Fast requests prove nothing about a long queue: it may wait for one congested peer, or hold only writes.
-	if l.acceptedCount < minAcceptedLimit || isStalled || isFailingOver && l.hasFastRequest {
+	if queueLength < minAcceptedLimit || isStalled || isFailingOver && l.hasFastRequest {
 		l.longSince = now
 	}
 	if l.longSince >= l.windowStart { // A burst of arrivals in the first window is not growth.
-		l.lowestCount, l.highestThroughput = l.acceptedCount, 0
+		l.lowestCount, l.highestThroughput = queueLength, 0
 	}
-	l.lowestCount, l.highestThroughput = min(l.lowestCount, l.acceptedCount), max(l.highestThroughput, l.throughput)
-	if l.acceptedCount >= minAcceptedLimit && !isStalled {
+	l.lowestCount, l.highestThroughput = min(l.lowestCount, queueLength), max(l.highestThroughput, l.throughput)
+	if queueLength >= minAcceptedLimit && !isStalled {
 		l.capacity, l.measuredTime = max(l.capacity, l.throughput), l.measuredTime+window
 	}
 	if duration := now.Sub(l.longSince); duration >= warmupTime {
 		l.capacity = l.highestThroughput
 	} else if duration < rampTime && l.measuredTime < warmupTime {
-		l.lowestCount = l.acceptedCount
+		l.lowestCount = queueLength
 	}
-	if l.acceptedCount <= l.previousCount {
+	if queueLength <= l.previousCount {
 		l.shrunkAt = now
 	}
 	if l.limit == 0 && l.isOverloaded(now, isStarved) {
@@ -168,12 +193,12 @@ func (l *Limiter) UpdateLimit(now env.Instant, isFailingOver, isStarved bool) {
 	if l.refusedAt != 0 && now.Sub(min(l.refusedAt, l.completedAt)) < relaxAfter {
 		l.limit = max(minAcceptedLimit, int(l.throughput*targetQueueDelay.Seconds()))
 	}
-	l.windowStart, l.completedCount, l.hasFastRequest, l.previousCount = now, 0, false, l.acceptedCount
+	l.windowStart, l.completedCount, l.hasFastRequest, l.previousCount = now, 0, false, queueLength
 }
 
 // isOverloaded judges the current run of windows with a long queue.
 func (l *Limiter) isOverloaded(now env.Instant, isStarved bool) bool {
-	duration, growth := now.Sub(l.longSince), float64(l.acceptedCount-l.lowestCount)
+	duration, growth := now.Sub(l.longSince), float64(l.GetQueueLength()-l.lowestCount)
 	switch {
 	case duration < overloadAfter || growth <= l.highestThroughput*maxQueueGrowth.Seconds():
 		return false
@@ -194,3 +219,6 @@ func (l *Limiter) GetAcceptedCount() int { return l.acceptedCount }
 
 // GetThroughput returns the smoothed number of completions per second.
 func (l *Limiter) GetThroughput() float64 { return l.throughput }
+
+// GetQueueLength returns the number of accepted requests plus that of the waiting ones.
+func (l *Limiter) GetQueueLength() int { return l.acceptedCount + l.waitingCount }

@@ -110,11 +110,12 @@ func TestLimiterShedsSoonerOnceCapacityIsKnown(t *testing.T) {
 
 func TestRecordedRefusalsKeepTheLimit(t *testing.T) {
 	var m queueModel
-	m.runFor(5*time.Second, 10, func() int { m.limiter.RecordRefusal(m.now); return 5 })
-	require.Equal(t, NoLimit, m.limiter.GetFreeCount(), "a recorded refusal starts no limit")
+	recordRefusal := func() { m.limiter.ObserveBacklog(m.now, Backlog{HasRefused: true}) }
+	m.runFor(5*time.Second, 10, func() int { recordRefusal(); return 5 })
+	require.Equal(t, NoLimit, m.limiter.GetAllowance().QueueCount, "a recorded refusal starts no limit")
 	m.runFor(5*time.Second, 10, func() int { return 30 })
 	m.refusedCount, m.completedCount = 0, 0
-	m.runFor(5*relaxAfter, 10, func() int { m.limiter.RecordRefusal(m.now); return min(30, m.limiter.GetFreeCount()) })
+	m.runFor(5*relaxAfter, 10, func() int { recordRefusal(); return min(30, m.limiter.GetAllowance().QueueCount) })
 	require.Zero(t, m.refusedCount)
 	require.Equal(t, 50_000, m.completedCount)
 	require.InDelta(t, targetQueueDelay, m.lastLatency, float64(targetQueueDelay/10))
