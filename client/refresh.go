@@ -17,6 +17,7 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/net/keylimit"
 	"github.com/puvela/twinkv/internal/net/router"
 	"github.com/puvela/twinkv/internal/net/rpc"
 	"github.com/puvela/twinkv/internal/net/shardmap"
@@ -31,7 +32,12 @@ const (
 	maxRefreshBackoff = 8 * time.Second
 	// refreshHedgeDelay applies once there is a map. If fetches are slow because all clients fetch, more would not help.
 	refreshHedgeDelay = 700 * time.Millisecond
+	// maxConcurrentRefetchCount applies to all clients of one cluster in this process. If their requests fail because the
+	// process is short of CPU, unlimited fetches would keep it so.
+	maxConcurrentRefetchCount = 4
 )
+
+var refetchSlots = keylimit.New[base.ClusterID](maxConcurrentRefetchCount)
 
 // refresher fetches the shard map whenever its Router asks.
 type refresher struct {
@@ -89,8 +95,8 @@ func (r *refresher) serveRequests(ctx context.Context) {
 		}
 		previous := r.router.GetTopology()
 		// After a failure, requests that still fail ask again.
-		if !r.fetchOverStream(ctx) && r.fetchShardMap(ctx) != nil {
-			sleepFor(ctx, rand.N(refreshTimeout))
+		if !r.fetchOverStream(ctx) {
+			r.refetchShardMap(ctx)
 		}
 		clearSignal(r.failures)
 		if r.router.GetTopology() != previous {
@@ -142,6 +148,20 @@ func (r *refresher) listEndpoints() []string {
 		}
 	}
 	return endpoints
+}
+
+// refetchShardMap waits only briefly for a slot, because no announcement is served meanwhile.
+func (r *refresher) refetchShardMap(ctx context.Context) {
+	waitContext, cancel := context.WithTimeout(ctx, refreshInterval)
+	defer cancel()
+	var fetchError error
+	_ = refetchSlots.RunInSlot(waitContext, r.router.GetTopology().ClusterID, func() error {
+		fetchError = r.fetchShardMap(ctx)
+		return fetchError
+	})
+	if fetchError != nil {
+		sleepFor(ctx, rand.N(refreshTimeout))
+	}
 }
 
 func (r *refresher) fetchShardMap(ctx context.Context) error {

@@ -6,12 +6,27 @@ import (
 	"net"
 
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/net/keylimit"
 	"github.com/puvela/twinkv/internal/net/security"
 )
 
+// maxConcurrentDialCount bounds the unfinished handshakes of this process with one stream address. Thousands of them
+// would advance together, step by step, and all reach their timeout before any has finished.
+const maxConcurrentDialCount = 32
+
+var dialSlots = keylimit.New[string](maxConcurrentDialCount)
+
 // OpenStream connects to the stream address of target. self is nil for a client that is not a server.
-func OpenStream(ctx context.Context, self *topology.Node, target topology.Node, source security.ConfigSource) (net.Conn, error) {
+func OpenStream(ctx context.Context, self *topology.Node, target topology.Node, source security.ConfigSource) (stream net.Conn, err error) {
 	address := SelectAddress(self, &target, target.Addresses.Stream, target.Addresses.CrossSiteStream)
+	err = dialSlots.RunInSlot(ctx, address, func() (err error) {
+		stream, err = dialStream(ctx, address, self, target, source)
+		return err
+	})
+	return stream, err
+}
+
+func dialStream(ctx context.Context, address string, self *topology.Node, target topology.Node, source security.ConfigSource) (net.Conn, error) {
 	conn, err := connectStream(ctx, address, self != nil)
 	if err != nil {
 		return nil, err

@@ -50,6 +50,9 @@ type connection struct {
 	closeDoublingCount int
 	// isEvacuated is set from the loss of the Calls until the next sign of liveness.
 	isEvacuated bool
+	// handshakeTimer ends a handshake that has lost its Calls. It replaces the sweeps, which in a process with thousands of
+	// clients would take the CPU from the handshakes.
+	handshakeTimer Timer
 }
 
 // startConnection requires that the caller holds the mutex of owner.
@@ -64,10 +67,15 @@ func startConnection(owner *peer, poolIndex int) *connection {
 // HandleHandshake implements ConnectionHandler.
 func (c *connection) HandleHandshake(err error) {
 	c.peer.finishDial(err == nil)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.handshakeTimer != nil {
+		c.handshakeTimer.Stop()
+		c.handshakeTimer = nil
+	}
 	if err != nil {
 		return
 	}
-	c.mutex.Lock()
 	c.isEstablished = true
 	c.unansweredCount = len(c.calls)
 	c.closeDoublingCount = 0
@@ -81,7 +89,14 @@ func (c *connection) HandleHandshake(err error) {
 		request.Tag, request.Timeout = tag, max(c.calls[tag].deadline-now, time.Millisecond)
 		c.stream.SendRequest(request)
 	}
-	c.mutex.Unlock()
+}
+
+func (c *connection) abortHandshake() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.isEstablished && c.calls != nil {
+		c.stream.Abort(errSilent)
+	}
 }
 
 // HandleClose implements ConnectionHandler.
@@ -163,9 +178,13 @@ func (c *connection) Respond(tag uint64, response *command.Response) {
 	c.peer.router.handleResponse(call, c.peer.node.ID, response)
 }
 
-// checkProgress expires Calls and measures silence. It reports whether the connection awaits an answer.
+// checkProgress expires Calls and measures silence. It reports whether the connection needs another sweep.
 func (c *connection) checkProgress(now time.Duration) bool {
 	c.mutex.Lock()
+	if c.handshakeTimer != nil && len(c.calls) == 0 {
+		c.mutex.Unlock()
+		return false
+	}
 	waiting := c.unansweredCount > 0
 	c.silentSweepCount++
 	if !waiting || !c.stream.CheckSilence() {
@@ -179,6 +198,10 @@ func (c *connection) checkProgress(now time.Duration) bool {
 		c.isEvacuated = false
 	} else if silentSweepCount >= c.getSilenceLimit(now) && c.calls != nil && (!c.isEvacuated || len(c.calls) > 0) {
 		evacuated, c.calls, c.isEvacuated = c.calls, map[uint64]*Call{}, true
+		if !isEstablished && c.handshakeTimer == nil {
+			remainingSweepCount := max(closeSweepCount<<c.closeDoublingCount-silentSweepCount, 1)
+			c.handshakeTimer = c.peer.router.options.Environment.StartTimer(time.Duration(remainingSweepCount)*sweepInterval, c.abortHandshake)
+		}
 	}
 	c.mutex.Unlock()
 	for _, call := range expired {

@@ -24,12 +24,15 @@ import (
 const handoverShardCount = 60
 
 // handoverCluster has five nodes. Node 1 is the layout's leader of every shard, and nodes 2 and 3 are its successors.
+// Nodes 4 and 5 are in the other site.
 type handoverCluster struct {
 	router *router.Router
 	// The shards below movedCount are led by their successors.
 	movedCount atomic.Uint32
 	// attemptCounts is indexed by NodeID.
 	attemptCounts [6]atomic.Int64
+	// isFirstNodeStopped makes the dials of node 1 fail.
+	isFirstNodeStopped atomic.Bool
 }
 
 func startHandoverCluster(t *testing.T) *handoverCluster {
@@ -40,7 +43,7 @@ func startHandoverCluster(t *testing.T) *handoverCluster {
 	}
 	servers := map[base.NodeID]*stream.Server{}
 	for id := base.NodeID(1); int(id) < len(c.attemptCounts); id++ {
-		placement.Nodes = append(placement.Nodes, topology.Node{ID: id, Role: topology.RoleStorage})
+		placement.Nodes = append(placement.Nodes, topology.Node{ID: id, Site: base.SiteID(id / 4), Role: topology.RoleStorage})
 		servers[id] = stream.NewServer(&testCluster{topology: placement, answer: func(request *command.Request) *command.Response {
 			c.attemptCounts[id].Add(1)
 			leader := placement.Layouts[request.Shard][topology.SlotLeader]
@@ -56,6 +59,9 @@ func startHandoverCluster(t *testing.T) *handoverCluster {
 	}
 	c.router = router.New(router.Options{
 		Environment: streamdriver.New(func(_ context.Context, node topology.Node) (net.Conn, error) {
+			if node.ID == 1 && c.isFirstNodeStopped.Load() {
+				return nil, net.ErrClosed
+			}
 			clientEnd, serverEnd := net.Pipe()
 			servers[node.ID].AddConnection(serverEnd)
 			return clientEnd, nil
@@ -121,4 +127,16 @@ func TestBypassOutlastsAPacedHandover(t *testing.T) {
 		c.movedCount.Store(handoverShardCount)
 		require.Equal(t, [2]int64{0, handoverShardCount}, c.writeAllShards(t, time.Second))
 	})
+}
+
+func TestClientAsksTheOtherSiteOnlyAfterALongElection(t *testing.T) {
+	for electionDuration, expected := range map[time.Duration]bool{time.Second: false, 5 * time.Second: true} {
+		synctest.Test(t, func(t *testing.T) {
+			c := startHandoverCluster(t)
+			c.isFirstNodeStopped.Store(true)
+			time.AfterFunc(electionDuration, func() { c.movedCount.Store(handoverShardCount) })
+			c.writeAllShards(t, 0)
+			require.Equal(t, expected, c.attemptCounts[4].Load() > 0)
+		})
+	}
 }

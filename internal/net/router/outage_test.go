@@ -47,7 +47,10 @@ func startSingleNode(t *testing.T, dialDuration time.Duration) *singleNode {
 	node.router = router.New(router.Options{
 		Environment: streamdriver.New(func(ctx context.Context, _ topology.Node) (net.Conn, error) {
 			node.dialCount.Add(1)
-			time.Sleep(dialDuration)
+			select {
+			case <-ctx.Done():
+			case <-time.After(dialDuration):
+			}
 			if node.isStopped.Load() || ctx.Err() != nil {
 				return nil, net.ErrClosed
 			}
@@ -97,6 +100,14 @@ func TestSlowHandshakeIsNotRepeated(t *testing.T) {
 		node := startSingleNode(t, time.Second)
 		node.scanAllShards(t)(1200 * time.Millisecond)
 		require.EqualValues(t, 1, node.dialCount.Load())
+	})
+}
+
+func TestUnansweredHandshakeIsRepeatedWithALongerTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := startSingleNode(t, 2*time.Second)
+		node.scanAllShards(t)(4500 * time.Millisecond)
+		require.EqualValues(t, 2, node.dialCount.Load())
 	})
 }
 

@@ -18,6 +18,9 @@ const (
 	redialDivisor  = 4
 )
 
+// hintTrustDuration is how long a client relies on one node's statement that a suspected node leads.
+const hintTrustDuration = 3 * timing.FailoverInterval
+
 // peer holds the connections to one storage node, which open on demand.
 type peer struct {
 	router        *Router
@@ -39,6 +42,8 @@ type peer struct {
 	mutex                   sync.Mutex
 	dialingCount            int
 	suspectedAt, nextRedial time.Duration
+	// firstHintAt and lastHintAt delimit the latest series of responses that named the suspected node as a leader.
+	firstHintAt, lastHintAt time.Duration
 	// closeDoublingCount counts the consecutive connections that were closed for silence.
 	closeDoublingCount int
 	closed             bool
@@ -73,6 +78,19 @@ func (p *peer) checkAvailable() bool {
 		p.openConnection(index)
 	}
 	return false
+}
+
+// observeHint notes a response that names this suspected node as a leader, and reports whether such responses began less
+// than hintTrustDuration ago.
+func (p *peer) observeHint() (isTrusted bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	now := p.router.getTime()
+	if p.firstHintAt == 0 || now-p.lastHintAt > 2*timing.FailoverInterval {
+		p.firstHintAt = now
+	}
+	p.lastHintAt = now
+	return now-p.firstHintAt < hintTrustDuration
 }
 
 // sendCall passes the ownership of call to a connection, or returns false if that has just closed.

@@ -105,14 +105,19 @@ func (t *routingTable) selectPeer(shard base.ShardID) *peer {
 	return t.advanceTarget(shard, target)
 }
 
-// redirectShard moves the shard's target from source to hint, or else to the next member. It reports
+// redirectShard moves the shard's target from source to hint, or usually to the next member. It reports
 // whether it followed hint.
 func (t *routingTable) redirectShard(shard base.ShardID, source, hint base.NodeID) bool {
 	if hint != source && t.findAvailablePeer(hint) != nil {
 		t.targets[shard].Store(uint32(hint))
 		return true
 	}
-	t.advanceTarget(shard, source)
+	// Any successor of an unavailable leader needs the vote of the other primary voter, so that node knows it first. Asking
+	// the remaining members would make every client connect to the other site.
+	leader, voter := t.findPeer(hint), t.findPeer(source)
+	if leader == nil || voter == nil || leader == voter || leader.node.Site != voter.node.Site || !leader.observeHint() {
+		t.advanceTarget(shard, source)
+	}
 	return false
 }
 

@@ -6,8 +6,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/net/keylimit"
 	"github.com/puvela/twinkv/internal/net/stream"
 )
 
@@ -25,6 +27,16 @@ const (
 	// redundantReportInterval separates the attempts after a node has answered that another client was first.
 	redundantReportInterval = 30 * time.Second
 )
+
+// reportSlots lets the clients of this process send one state report at a time to each node, because thousands of
+// concurrent handshakes would delay their requests by seconds. They cannot share one report: a node confirms but discards
+// that of a client without the write role.
+var reportSlots = keylimit.New[reportTarget](1)
+
+type reportTarget struct {
+	clusterID base.ClusterID
+	nodeID    base.NodeID
+}
 
 // reportDelivery sends one report to each node of the secondary site, until all have confirmed it.
 //
@@ -126,8 +138,12 @@ func (d *reportDelivery) startAttempt(ctx context.Context, queueIndex int, resul
 		d.backoff = min(max(2*d.backoff, maxFirstPassBackoff), maxReportBackoff)
 	}
 	go func() {
-		isDuplicate, err := d.sendReport(ctx, target)
-		results <- reportResult{target, isDuplicate, err}
+		result := reportResult{target: target}
+		result.err = reportSlots.RunInSlot(ctx, reportTarget{d.report.ClusterID, target.ID}, func() (err error) {
+			result.isDuplicate, err = d.sendReport(ctx, target)
+			return err
+		})
+		results <- result
 	}()
 }
 

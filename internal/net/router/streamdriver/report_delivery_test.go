@@ -81,6 +81,17 @@ func TestClientsDivideTheNodesOfAReport(t *testing.T) {
 	}
 }
 
+func TestProcessDialsEachNodeForOneReportAtATime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		site := startSecondarySite(t, 0)
+		for range 1000 {
+			site.startReport(t)
+		}
+		time.Sleep(dialDuration / 2)
+		require.LessOrEqual(t, int(site.dialCount.Load()), siteNodeCount)
+	})
+}
+
 func TestEveryClientEventuallyReportsToEveryNode(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const clientCount = 3
