@@ -3,14 +3,10 @@ package chaos
 import (
 	"context"
 	"crypto/rand"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/internal/dev/workload"
@@ -87,65 +83,35 @@ func runCostlyRequests(t *trial) {
 	}
 }
 
-// readerProcessCount processes share a read load. One could not offer three times the peak, because its goroutines
-// contend for one client.
+// readerProcessCount processes share a read load.
 const readerProcessCount = 4
 
 // floodCoreDivisor leaves most cores to those processes, because sending a read costs almost as much as serving it.
 const floodCoreDivisor = 8
 
-// runReads sends gets from other processes, whose garbage collection does not pause the measured load. The result has
-// the fields that runReadFlood uses, for all processes together.
-func (t *trial) runReads(rate int, duration time.Duration) (total workload.Report) {
-	reports := make([]workload.Report, readerProcessCount)
-	t.runLongStep(fmt.Sprintf("read with rate=%d", rate), stepTimeout+duration, func(ctx context.Context) error {
-		path := filepath.Join(t.options.Cluster.Directory, "reads.toml")
-		if err := os.WriteFile(path, []byte("[[operation]]\nkind = 'get'\nkeys = 'accounts'\nweight = 1\n"), 0o600); err != nil {
-			return err
-		}
-		var processes errgroup.Group
-		for index := range reports {
-			processes.Go(func() error {
-				output, err := t.cluster.RunCommand(ctx, "bench", "--workload", path, "--duration", duration.String(), "--warmup", "0s",
-					"--rate", fmt.Sprint((rate+readerProcessCount-1)/readerProcessCount),
-					"--concurrency", fmt.Sprint(workload.DefaultConcurrency/readerProcessCount))
-				// Refusals fail the command, but it still prints its report.
-				if parseError := json.Unmarshal(output, &reports[index]); parseError != nil {
-					return errors.Join(err, parseError)
-				}
-				return nil
-			})
-		}
-		return processes.Wait()
-	})
-	var refusals workload.ErrorSummary
-	for _, report := range reports {
-		total.ReadCount, total.ErrorCount = total.ReadCount+report.ReadCount, total.ErrorCount+report.ErrorCount
-		total.DurationSeconds = max(total.DurationSeconds, report.DurationSeconds)
-		total.MaxRequestTime = max(total.MaxRequestTime, report.MaxRequestTime)
-		refusals.Count += report.Errors[client.CodeOverloaded].Count
-	}
-	total.ReadsPerSecond = float64(total.ReadCount) / max(total.DurationSeconds, duration.Seconds())
-	total.Errors = map[client.Code]workload.ErrorSummary{client.CodeOverloaded: refusals}
-	return total
+// runReads sends gets from other processes, whose garbage collection does not pause the measured load.
+func (t *trial) runReads(rate int, duration time.Duration) loadSummary {
+	options := t.makeLoadOptions("reference", rate)
+	options.Spec.Operations = []workload.Operation{{Kind: workload.KindGet, Keys: workload.KeysAccounts, Weight: 1}}
+	options.Duration = duration
+	return summarizeLoads(t.runLoadProcesses(readerProcessCount, divideLoad(options, readerProcessCount)))
 }
 
 func runReadFlood(t *trial) {
 	t.waitForRecovery()
 	t.limitServerCores(floodCoreDivisor)
-	steadyFrom, steadyUntil := t.startSteadyLoad()
 	suspicionCount := t.countSuspicions()
-	// The writes take their share of the servers' cores during the peak too.
 	peak := t.runReads(0, peakDuration/2)
+	steadyFrom, steadyUntil := t.startSteadyLoad()
 	from := t.getLoadTime()
-	flood := t.runReads(1+int(3*peak.ReadsPerSecond), t.options.Duration)
+	flood := t.runReads(1+int(3*peak.readsPerSecond), t.options.Duration)
 	until := t.getLoadTime()
 	finished := t.finishLoad()
-	t.recordFigure("peak_reads_per_second", peak.ReadsPerSecond)
-	t.recordFigure("flood_reads_per_second", flood.ReadsPerSecond)
-	t.recordFigure("offered_reads_per_second", float64(flood.ReadCount+flood.ErrorCount)/max(flood.DurationSeconds, 1))
-	t.recordFigure("flood_max_request_ms", float64(flood.MaxRequestTime))
-	t.recordFigure("refused_read_count", float64(flood.Errors[client.CodeOverloaded].Count))
+	t.recordFigure("peak_reads_per_second", peak.readsPerSecond)
+	t.recordFigure("flood_reads_per_second", flood.readsPerSecond)
+	t.recordFigure("offered_reads_per_second", flood.offersPerSecond)
+	t.recordFigure("flood_max_request_ms", float64(flood.maxRequestTime))
+	t.recordFigure("refused_read_count", float64(flood.refusalCount))
 	t.recordFigure("steady_p99_ms", finished.computeWriteP99(steadyFrom, steadyUntil))
 	t.recordFigure("flood_p99_ms", finished.computeWriteP99(from, until))
 	t.checkTarget("false_suspicion_count", float64(t.countSuspicions()-suspicionCount), 0)
@@ -156,9 +122,9 @@ func runReadFlood(t *trial) {
 		"failed_shard_count=%d %v", finished.FailedShardCount, finished.Errors)
 	t.checkRequirement("reads fail only as overloaded", finished.ErrorCount == finished.Errors[client.CodeOverloaded].Count,
 		"error_count=%d %v", finished.ErrorCount, finished.Errors)
-	t.checkRequirement("the flood is served at 90% of the read peak", flood.ReadCount > 0 && flood.ReadsPerSecond >= 0.9*peak.ReadsPerSecond,
-		"%.0f of %.0f reads/s", flood.ReadsPerSecond, peak.ReadsPerSecond)
-	t.checkRequirement("the excess is refused", flood.Errors[client.CodeOverloaded].Count > 0, "%v", flood.Errors)
-	t.checkRequirement("the flood fails only as overloaded", flood.ErrorCount == flood.Errors[client.CodeOverloaded].Count,
-		"error_count=%d %v", flood.ErrorCount, flood.Errors)
+	t.checkRequirement("the flood is served at 90% of the read peak", flood.readsPerSecond > 0 && flood.readsPerSecond >= 0.9*peak.readsPerSecond,
+		"%.0f of %.0f reads/s", flood.readsPerSecond, peak.readsPerSecond)
+	t.checkRequirement("the excess is refused", flood.refusalCount > 0, "refusal_count=%d", flood.refusalCount)
+	t.checkRequirement("the flood fails only as overloaded", flood.errorCount == flood.refusalCount,
+		"error_count=%d refusal_count=%d", flood.errorCount, flood.refusalCount)
 }

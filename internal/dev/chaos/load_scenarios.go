@@ -3,7 +3,6 @@ package chaos
 import (
 	"time"
 
-	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/internal/dev/history"
 	"github.com/puvela/twinkv/internal/dev/workload"
 )
@@ -11,7 +10,9 @@ import (
 const (
 	peakDuration = 8 * time.Second
 	// overloadWarmup covers the time that admission control takes to recognize overload.
-	overloadWarmup       = 2 * time.Second
+	overloadWarmup = 2 * time.Second
+	// overloadProcessCount processes share the load of runOverload, including this one.
+	overloadProcessCount = 4
 	stormConnectionCount = 2000
 )
 
@@ -23,29 +24,35 @@ func (t *trial) makeLoadOptions(workloadName string, rate int) workload.Options 
 	return workload.Options{Spec: spec, Rate: rate}
 }
 
+// runSharedLoad generates total from overloadProcessCount processes. checked is the part with a history.
+func (t *trial) runSharedLoad(total workload.Options) (checked *load, summary loadSummary) {
+	part := divideLoad(total, overloadProcessCount)
+	t.startCustomLoad(t.options.ConnectionCount, part)
+	reports := t.runLoadProcesses(overloadProcessCount-1, part)
+	checked = t.waitForLoad()
+	return checked, summarizeLoads(append(reports, checked.Report))
+}
+
 func runOverload(t *trial) {
 	t.waitForRecovery()
 	t.reserveClientCores()
 	suspicionCount := t.countSuspicions()
 	options := workload.Options{Spec: t.options.Spec, Warmup: peakDuration / 2, Duration: peakDuration}
-	t.startCustomLoad(t.options.ConnectionCount, options)
-	peak := t.waitForLoad()
-	peakRate := (float64(peak.WriteCount+peak.ReadCount+peak.ConditionFailedCount) + 1) / max(1, peak.DurationSeconds)
-	options.Rate, options.Warmup, options.Duration = 1+int(3*peakRate), overloadWarmup, overloadWarmup+t.options.Duration
-	t.startCustomLoad(t.options.ConnectionCount, options)
-	overload := t.waitForLoad()
+	_, peak := t.runSharedLoad(options)
+	options.Rate, options.Warmup, options.Duration = 1+int(3*peak.answersPerSecond), overloadWarmup, overloadWarmup+t.options.Duration
+	checked, overload := t.runSharedLoad(options)
 	t.waitForRecovery()
-	t.recordFigure("peak_writes_per_second", peak.WritesPerSecond)
-	t.recordFigure("overload_writes_per_second", overload.WritesPerSecond)
-	t.checkTarget("goodput_loss_percent", 100-100*overload.WritesPerSecond/max(1, peak.WritesPerSecond), 10)
-	t.checkRequirement("the excess is refused", overload.Errors[client.CodeOverloaded].Count > 0, "%v", overload.Errors)
-	t.checkTarget("send_delay_p99_ms", float64(overload.SendDelayP99), 1000)
-	t.checkTarget("max_refusal_ms", overload.findSlowestRefusal(overloadWarmup), 100)
+	t.recordFigure("peak_writes_per_second", peak.writesPerSecond)
+	t.recordFigure("overload_writes_per_second", overload.writesPerSecond)
+	t.checkTarget("goodput_loss_percent", 100-100*overload.writesPerSecond/max(1, peak.writesPerSecond), 10)
+	t.checkRequirement("the excess is refused", overload.refusalCount > 0, "%v", checked.Errors)
+	t.checkTarget("send_delay_p99_ms", float64(overload.sendDelayP99), 1000)
+	t.checkTarget("max_refusal_ms", checked.findSlowestRefusal(overloadWarmup), 100)
 	// This bound includes the warmup and the generator's send delay.
-	t.checkTarget("max_scheduled_refusal_ms", float64(overload.Errors[client.CodeOverloaded].MaxLatency), 1000)
-	t.checkTarget("outcome_unknown_count", float64(overload.OutcomeUnknownCount), 0)
+	t.checkTarget("max_scheduled_refusal_ms", float64(overload.maxRefusalLatency), 1000)
+	t.checkTarget("outcome_unknown_count", float64(overload.outcomeUnknownCount), 0)
 	t.checkTarget("false_suspicion_count", float64(t.countSuspicions()-suspicionCount), 0)
-	t.checkNoModeChange(overload)
+	t.checkNoModeChange(checked)
 }
 
 // findSlowestRefusal returns the longest time from sending a request after from to its refusal, in milliseconds.

@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -156,7 +157,7 @@ func (t *trial) startLoad() {
 func (t *trial) startCustomLoad(connectionCount int, options workload.Options) *load {
 	next := &load{Load: Load{Report: &workload.Report{}}, recorded: &history.History{}}
 	t.loads = append(t.loads, next)
-	options.Seed, options.Concurrency = t.options.Seed, workload.DefaultConcurrency
+	options.Seed, options.Concurrency = t.options.Seed, cmp.Or(options.Concurrency, workload.DefaultConcurrency)
 	if options.OnInterval == nil {
 		options.OnInterval = func(interval workload.Interval) { t.printProgress("%s", interval) }
 	}
