@@ -1,7 +1,9 @@
 #!/usr/bin/env bash
-# Prints the peak write rate through each interface, and the CPU time per write of the storage nodes and of the proxies.
+# Prints the peak write rate through each interface, and the CPU time per write of the storage nodes, the proxies and
+# the load generator.
 # Usage: bench/interfaces.sh [TWINKV_BINARY]. The cluster's directory is below $TMPDIR.
-# Environment: RATE (0, the peak), CONCURRENCY (2048), SHARD_COUNT (20000), DURATION_SECONDS (5, of which 1 is warm-up).
+# Environment: RATE (0, the peak), CONCURRENCY (2048), SHARD_COUNT (20000), DURATION_SECONDS (5), of which
+# WARMUP_SECONDS (2) are not measured.
 set -euo pipefail
 readonly twinkv=${1:-bin/twinkv} seconds=${DURATION_SECONDS:-5} proxy_count=4
 directory=$(mktemp --directory)
@@ -26,18 +28,22 @@ measure_peak() {
   shift
   node_ticks=$(sum_cpu_ticks "${node_pids[@]}") proxy_ticks=$(sum_cpu_ticks "${proxy_pids[@]}")
   report=$(GOGC=800 "$twinkv" bench --workload unique-records --value-size 256 --rate "${RATE:-0}" --concurrency "${CONCURRENCY:-2048}" \
-    --duration "${seconds}s" --warmup 1s --verify values --quiet --output json "$@")
+    --duration "${seconds}s" --warmup "${WARMUP_SECONDS:-2}s" --verify values --quiet --output json "$@")
   jq --raw-output --arg name "$label" --argjson scale "$((1000000 / $(getconf CLK_TCK) / seconds))" \
     --argjson nodes "$(($(sum_cpu_ticks "${node_pids[@]}") - node_ticks))" \
     --argjson proxies "$(($(sum_cpu_ticks "${proxy_pids[@]}") - proxy_ticks))" \
     '.writes_per_second as $rate | "\($name): \($rate | round) writes/s, p99 \(.write_p99_ms) ms, nodes \($nodes * $scale / $rate | round) us, " +
-      "proxies \($proxies * $scale / $rate | round) us, \(.error_count) errors"' <<<"$report"
+      "proxies \($proxies * $scale / $rate | round) us, generator \(.client_cpu_us_per_operation | round) us, " +
+      "\(.error_count) errors"' <<<"$report"
 }
 
+list_proxies() { jq --raw-output --slurp "map(.$1_address // empty) | join(\",\")" "$directory"/proxy-*.log; }
+
+# A new process takes page faults until its heap has grown, which would be charged to the first interfaces.
+RATE=0 measure_peak warm-up --interface grpc --proxies "$(list_proxies grpc)" >/dev/null
 measure_peak go
 for interface in grpc http; do
   measure_peak "$interface" --interface "$interface"
-  addresses=$(jq --raw-output --slurp "map(.${interface}_address // empty) | join(\",\")" "$directory"/proxy-*.log)
-  measure_peak "$interface proxy" --interface "$interface" --proxies "$addresses"
+  measure_peak "$interface proxy" --interface "$interface" --proxies "$(list_proxies "$interface")"
 done
 measure_peak "go again"

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -111,18 +110,27 @@ func (e *exchange) readBody(name string, limit int) ([]byte, error) {
 	if err := e.memory.addBytes(size); err != nil {
 		return nil, err
 	}
-	buffer := bytes.NewBuffer(make([]byte, 0, max(e.request.ContentLength, 0)+bytes.MinRead))
-	_, err := buffer.ReadFrom(io.LimitReader(e.request.Body, int64(limit)+1))
+	body, err := receiveBody(e.request, limit)
 	switch {
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		return nil, newRefusal(codeRequestTimeout, "the body did not arrive within %s", transferTimeout)
 	case err != nil:
 		return nil, fmt.Errorf("read the body: %w", err)
-	case buffer.Len() > limit:
+	case len(body) > limit:
 		return nil, newRefusal(client.CodeLimitExceeded, "%s exceeds %d", name, limit)
 	default:
-		return buffer.Bytes(), nil
+		return body, nil
 	}
+}
+
+// receiveBody reads the declared size, or without one up to limit+1 bytes.
+func receiveBody(request *http.Request, limit int) ([]byte, error) {
+	if request.ContentLength < 0 {
+		return io.ReadAll(io.LimitReader(request.Body, int64(limit)+1))
+	}
+	body := make([]byte, request.ContentLength)
+	_, err := io.ReadFull(request.Body, body)
+	return body, err
 }
 
 func writeError(writer http.ResponseWriter, failure *client.Error) {
@@ -141,9 +149,8 @@ func writeJSON(writer http.ResponseWriter, status int, document any) {
 func writeBody(writer http.ResponseWriter, status int, contentType string, body []byte) {
 	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(transferTimeout))
 	header := writer.Header()
-	header.Set("Content-Type", contentType)
-	header.Set("Content-Length", strconv.Itoa(len(body)))
-	header.Set("Cache-Control", "no-store")
+	values := []string{contentType, strconv.Itoa(len(body)), "no-store"} // Header.Set would allocate for each.
+	header["Content-Type"], header["Content-Length"], header["Cache-Control"] = values[0:1:1], values[1:2:2], values[2:]
 	writer.WriteHeader(status)
 	_, _ = writer.Write(body)
 }

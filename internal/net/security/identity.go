@@ -73,7 +73,7 @@ func GetHTTPCaller(state *tls.ConnectionState) Caller { return Caller{state} }
 func GetGRPCCaller(ctx context.Context) Caller {
 	if remote, found := peer.FromContext(ctx); found {
 		if info, isEncrypted := remote.AuthInfo.(credentials.TLSInfo); isEncrypted {
-			return Caller{&info.State}
+			return Caller{new(info.State)} // A pointer into info would allocate for plaintext calls too.
 		}
 	}
 	return Caller{}
