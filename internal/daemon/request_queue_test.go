@@ -106,3 +106,10 @@ func TestQueueBoundsTheSizeOfWaitingWrites(t *testing.T) {
 		queue.takeRequests(nil)
 	}
 }
+
+func TestReadsKeepAShareOfALongIteration(t *testing.T) {
+	queue := newRequestQueue()
+	queue.addRequests(slices.Repeat([]command.Request{{Command: []byte{1}}, {}}, 4000))
+	requests, _ := queue.takeRequests(nil)
+	require.Len(t, requests, 4000+2000)
+}
