@@ -56,6 +56,29 @@ none failed at a switch, and the longest took 34 ms.
 - The same dump had 16,344 sweeps waiting for connections' mutexes. Overlapping sweeps also counted as silence. They now exclude each other.
 - The shard map on the stream lacked a generation, so the client discarded it and used gRPC, and all tests passed. A test in which gRPC cannot deliver the map exposed it.
 
+## Many clients on few cores
+
+With TLS on a busy machine, gets still failed. `taskset -c 0-3` around the scenario reproduces that. The four cores were shared with other work, at the load average given
+for the machine's 32. One run each, cumulative; a cell has the longest get and the failed ones.
+
+| Change | Load average | Switch | Heal | Restart | Promotion |
+|---|---|---|---|---|---|
+| Before | about 30 | 4.0 s, 932 | 20 s, 2,726 | 6.5 s, 3,117 | Not serving after 14 s |
+| Concurrent identical reports share one attempt | 25 to 140 | 82 ms | 15 ms | No recovery in 100 s | |
+| Instead one report at a time for each node; 32 handshakes for each node; 4 fetches; no dial to the other site during an election | 80 to 100 | 43 ms | 719 ms | 4.1 s, 2,300 | 4.0 s, 4,948 |
+| A timer instead of sweeps for a handshake that has lost its calls | 50 to 70 | 28 ms | 341 ms | 1,077 ms | 4.0 s, 4,110 |
+| The same on 8 shared cores | 50 to 70 | 18 ms | 292 ms | 958 ms | 4.0 s, 1,836 |
+
+The profile of the second row showed a process that only started handshakes: stream dials, gRPC dials for the shard map, key generation and sweeps, and almost no request.
+The limit on computing handshakes let thousands advance together, so all were still unfinished at their timeout.
+
+Sharing one report was wrong, although all tests passed. A node confirms and discards the report of a client without the write role, so such a client would have suppressed
+the evidence of a writer in the same process.
+
+The promotion on few cores is at its roofline. 5,000 clients need 10,000 handshakes, which are 15 CPU seconds, and the scenario allows about 4 s between the loss of the site and the first get
+that must succeed. On 8 cores each node has two processors, of which one computes handshakes: 5,000 take it at least 3.5 s. The rest of a handshake's profile is flat, with X25519,
+ML-KEM and P-256 on top. We rejected dropping ML-KEM, and idle connections to the secondary site, which would double every client's descriptors.
+
 ## What remains
 
 After a promotion, each client needs a handshake with each node. For 5,000 clients that is about 3.5 CPU seconds on every node, so a 2-core node cannot be normal within 1 s unless

@@ -78,3 +78,24 @@ A read could wait behind 32,768 others and then be refused. The queue now limits
 
 That last step has not run with 60 nodes. With 16 nodes on 4 cores that other programs also used, three runs had 10, 8 and 38 suspicions, mostly echo timeouts,
 and a slowest refusal of 0.5 to 4.8 s. Heartbeats still wait for a whole iteration of the loop at both ends. Delivering them between inputs is the next thing to try.
+
+## A window in front of the limiter
+
+With the faster storage engine, `overload --nodes 60 --shards 20000 --workload reference --duration 6s` collapsed on an idle machine, and one run of three left sync.
+The limiter deliberately waits for 1.4 s or more, and the node started every write of that time: three seconds of work or more. A closed loop at the peak also uses all of
+the CPU and causes no suspicion. The difference is the amount of running work, which sets the length of a loop iteration at the leader and at its followers.
+
+The node now makes any load look like a closed loop. It runs the completions of 250 ms, at least 1,024, and the excess waits in the queue in front of the loop. The limiter counts
+both, so it refuses at the same moment as before. A fixed window would let the writes of one blocked peer exclude all others, and would cap the rate on a slow link. So there is none
+during a failover, and it doubles every 100 ms while the ticks are on time.
+
+| Change, cumulative | Machine | Goodput of peak | False suspicions | Unknown outcomes | Slowest refusal | Generator's delay |
+|---|---|---|---|---|---|---|
+| Before | Idle | 32, 22, 54% | 601, 278, 24 | 44,156, 86,094, 8,446 | 7.2, 5.0, 1.2 s | 3.2, 5.2, 2.6 s |
+| The window | Load average 70 to 130 | 78, 61% | 0, 18 | None | 1.9, 0.4 s | 10, 7 s |
+| Four generator processes | Load average 80 | 101% | 0 | None | 128 ms | 0.8 s |
+
+In the second row the cluster still completed about its peak in most seconds. The one generator took twice the planned time, so the rate covered work of the warmup that it did not count.
+The 18 suspicions were two nodes that reported a stall of the disk, which other programs were using.
+
+With the `mixed` workload on 8 nodes, gets fell to a third of their peak and one took 5.8 s: an iteration started thousands of writes and 256 reads. It now starts half as many reads as writes.
