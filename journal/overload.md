@@ -98,4 +98,6 @@ during a failover, and it doubles every 100 ms while the ticks are on time.
 In the second row the cluster still completed about its peak in most seconds. The one generator took twice the planned time, so the rate covered work of the warmup that it did not count.
 The 18 suspicions were two nodes that reported a stall of the disk, which other programs were using.
 
-With the `mixed` workload on 8 nodes, gets fell to a third of their peak and one took 5.8 s: an iteration started thousands of writes and 256 reads. It now starts half as many reads as writes.
+With the `mixed` workload on 8 nodes, gets fell to a third of their peak and one took 5.8 s: an iteration started thousands of writes and 256 reads. Starting more reads alone changed nothing (6.1 s),
+because the four workers finish 128 each in an iteration. With tasks that also grow with the backlog, the longest request took 1.5 s. That run started a read for two writes and served
+nearly all offered gets, so the share is now one for four.

@@ -13,7 +13,7 @@ const (
 	maxQueuedSize       = 256 << 20
 	maxQueuedReadCount  = 1 << 15
 	// maxReadsPerIteration bounds the time that reads add to one iteration of the loop. A write needs several.
-	// An iteration with many writes is long anyway, and takes half as many reads, so that overload does not starve them.
+	// An iteration with many writes is long anyway, and takes a read for four writes, so that overload does not starve them.
 	maxReadsPerIteration = 256
 	// maxIdleCapacity is the number of requests for which an empty requestFIFO keeps memory.
 	maxIdleCapacity = 1 << 16
@@ -67,7 +67,7 @@ func (q *requestQueue) takeRequests(spare []command.Request) (requests []command
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	requests = q.writes.moveFront(spare[:0], q.writes.countStartable())
-	requests = q.reads.moveFront(requests, min(q.reads.countStartable(), max(maxReadsPerIteration, len(requests)/2)))
+	requests = q.reads.moveFront(requests, min(q.reads.countStartable(), max(maxReadsPerIteration, len(requests)/4)))
 	q.isScheduled = false
 	return requests, q.scheduleTakeLocked()
 }

@@ -111,5 +111,5 @@ func TestReadsKeepAShareOfALongIteration(t *testing.T) {
 	queue := newRequestQueue()
 	queue.addRequests(slices.Repeat([]command.Request{{Command: []byte{1}}, {}}, 4000))
 	requests, _ := queue.takeRequests(nil)
-	require.Len(t, requests, 4000+2000)
+	require.Len(t, requests, 4000+1000)
 }

@@ -19,6 +19,8 @@ const (
 	// thread, where writes wait for them.
 	maxTaskReadCount = 128
 	maxTaskReadSize  = 256 << 10
+	// maxBacklogTaskReadCount applies while many gets wait. The size limit of such a task grows in proportion.
+	maxBacklogTaskReadCount = 8 * maxTaskReadCount
 	// maxInlineGetCount is the number of gets in a tick that is not worth waking workers. At higher rates, confirmations
 	// would wait behind the lookups.
 	maxInlineGetCount = 32
@@ -154,8 +156,9 @@ func (p *Partition) submitReadTask(queue env.Queue, t *readTask) {
 }
 
 func (q *readQueue) takeGets(t *readTask) {
-	count := 0
-	for ; count < len(q.gets) && len(t.reads) < maxTaskReadCount; count++ {
+	// A worker finishes one task in each iteration of the loop. With a fixed size, a backlog would outgrow long iterations.
+	count, maxCount := 0, min(max(len(q.gets)/env.GetQueueCount, maxTaskReadCount), maxBacklogTaskReadCount)
+	for ; count < len(q.gets) && len(t.reads) < maxCount; count++ {
 		switch read := q.gets[count]; {
 		case read.checkExpiry():
 		case read.isCostly():
@@ -235,7 +238,7 @@ func (t *readTask) runQueries(reader engine.Reader) {
 			if t.runQuery(reader, read); read.isLookedUp {
 				pendingCount--
 			}
-			if t.size >= maxTaskReadSize || t.err != nil {
+			if t.size >= maxTaskReadSize*max(len(t.reads)/maxTaskReadCount, 1) || t.err != nil {
 				return
 			}
 		}
