@@ -15,14 +15,18 @@ const (
 	// soon replaced is never copied. maxLogRetention bounds the part of a shard that is scattered over the log.
 	logRetentionMargin = 10 * time.Minute
 	maxLogRetention    = time.Hour + logRetentionMargin
+	// The archive counts as being drained for drainHoldDuration after minDrainSize was read in one conditionsInterval.
+	minDrainSize      = 256 << 10
+	drainHoldDuration = 10 * time.Second
 )
 
 // engineState drives the background work of the node and its storage engine.
 type engineState struct {
-	maintainer   engine.Maintainer
-	scheduler    maintenance.Scheduler
-	maintenance  *maintenance.EngineRunner
-	conditionsAt env.Instant
+	maintainer    engine.Maintainer
+	scheduler     maintenance.Scheduler
+	maintenance   *maintenance.EngineRunner
+	conditionsAt  env.Instant
+	drainingUntil env.Instant
 }
 
 func (n *Node) updateEngineConditions() {
@@ -30,9 +34,13 @@ func (n *Node) updateEngineConditions() {
 		return
 	}
 	n.conditionsAt = n.now.Add(conditionsInterval)
+	if n.store.TakeArchiveReadSize() >= minDrainSize {
+		n.drainingUntil = n.now.Add(drainHoldDuration)
+	}
 	n.maintainer.SetConditions(engine.Conditions{
-		Now:          n.environment.GetWallTime(),
-		LogRetention: min(n.settings.HistoryRetention+logRetentionMargin, maxLogRetention),
-		IsSpaceLow:   n.partition.GetStorageHealth().SpaceLevel >= space.LevelLow,
+		Now:               n.environment.GetWallTime(),
+		LogRetention:      min(n.settings.HistoryRetention+logRetentionMargin, maxLogRetention),
+		IsSpaceLow:        n.partition.GetStorageHealth().SpaceLevel >= space.LevelLow,
+		IsDrainingBacklog: n.now < n.drainingUntil,
 	})
 }

@@ -38,6 +38,8 @@ type liveBody struct {
 	reference
 	// order is the index of the body in cleaning.bodies before they were sorted. offset is that in the output.
 	order, offset uint32
+	// container is nil unless the body is a part of that one.
+	container *liveBody
 }
 
 // runCleaning is the job of WorkClean.
@@ -140,21 +142,29 @@ func (c *cleaning) openIterators() (iterators []*iterator) {
 	return iterators
 }
 
-// copyBodies writes c.bodies, and then their locations. It writes a body once, however many records refer to it.
+// copyBodies writes c.bodies, and then their locations. It writes a byte once, however many records refer to it.
 func (c *cleaning) copyBodies(shard base.ShardID) error {
 	slices.SortFunc(c.bodies, func(a, b liveBody) int {
-		return cmp.Or(cmp.Compare(a.address, b.address), cmp.Compare(a.order, b.order))
+		return cmp.Or(cmp.Compare(a.address, b.address), cmp.Compare(b.size, a.size), cmp.Compare(a.order, b.order))
 	})
 	inKeyOrder := make([]*liveBody, len(c.bodies))
 	bodies := slices.CompactFunc(c.bodies, func(a, b liveBody) bool { return a.address == b.address })
+	var outer *liveBody
 	for index := range bodies {
-		inKeyOrder[bodies[index].order] = &bodies[index]
+		if body := &bodies[index]; outer != nil && body.address+address(body.size) <= outer.address+address(outer.size) {
+			body.container, inKeyOrder = outer, append(inKeyOrder, body)
+		} else {
+			outer, inKeyOrder[body.order] = body, body
+		}
 	}
 	for _, body := range inKeyOrder {
 		if body == nil {
 			continue
 		}
-		if err := c.copyBody(shard, body); err != nil {
+		if outer := body.container; outer != nil && !c.unreadable[outer.address] {
+			body.offset = outer.offset + uint32(body.address-outer.address)
+			c.outputs[c.outputs.findExtent(body.address)].valueSize += int64(body.size)
+		} else if err := c.copyBody(shard, body); err != nil {
 			return err
 		}
 	}

@@ -10,9 +10,14 @@ const (
 	// which it is more than that share.
 	maxGarbageShare         = 0.2
 	maxLowSpaceGarbageShare = 0.02
+	// maxDrainingGarbageShare applies during Conditions.IsDrainingBacklog, when the node is busiest.
+	maxDrainingGarbageShare = 1.0 / 3
 	// minYoungLogGarbageShare replaces that for a log segment within Conditions.LogRetention. Its keys and entry headers
 	// count as garbage from the start, and more of its values are about to die.
 	minYoungLogGarbageShare = 0.5
+	// A log segment with a backlog is cleaned after backlogDelayCount times Options.CleanupDelay, which sorts it by shard.
+	// A shorter backlog is never copied, and the scan of a longer one needs the page cache only for its end.
+	backlogDelayCount = 12
 	// Extents with any garbage are cleaned as often as that takes cleanupCopyRate bytes per second. This bounds the time
 	// for which a deleted value stays in a file.
 	cleanupCopyRate = 512 << 10
@@ -42,7 +47,7 @@ type extentTotals struct {
 	size, garbageSize int64
 	// untidyLiveSize is the live size of the value files that have any garbage.
 	untidyLiveSize int64
-	// expiredLogSize is the size of the log segments that are older than Conditions.LogRetention.
+	// expiredLogSize is the size of the log segments that are older than their retention.
 	expiredLogSize int64
 	// hasOverdueLog is set if one of those is twice as old.
 	hasOverdueLog                   bool
@@ -90,7 +95,11 @@ func (p *planner) sumExtents() (totals extentTotals) {
 
 // getLogAge returns the age of a log segment as a multiple of its retention.
 func (p *planner) getLogAge(e *extent) float64 {
-	return float64(e.garbageSince.getAge(p.conditions.getTimestamp())) / float64(max(p.conditions.LogRetention, p.options.CleanupDelay))
+	retention := p.conditions.LogRetention
+	if e.temporarySize > 0 && !p.conditions.IsDrainingBacklog {
+		retention = min(retention, backlogDelayCount*p.options.CleanupDelay)
+	}
+	return float64(e.garbageSince.getAge(p.conditions.getTimestamp())) / float64(max(retention, p.options.CleanupDelay))
 }
 
 // isExtentDue also reports whether the reason is one that grows with the rate of writes.
@@ -102,6 +111,8 @@ func (p *planner) isExtentDue(index int, totals *extentTotals) (isDue, isUrgent 
 	maxShare, minGarbageSize := maxGarbageShare, p.options.getValueFileSize()
 	if p.conditions.IsSpaceLow {
 		maxShare, minGarbageSize = maxLowSpaceGarbageShare, 1
+	} else if p.conditions.IsDrainingBacklog {
+		maxShare = maxDrainingGarbageShare
 	}
 	lacksSpace := totals.garbageSize >= max(minGarbageSize, int64(maxShare*float64(totals.size)))
 	if e.isLogSegment() {

@@ -92,7 +92,7 @@ func (d *database) loadVersion() error {
 			return err
 		}
 	}
-	loaded.countReferences()
+	loaded.countReferences(d.options.Kinds)
 	loaded.retainFiles()
 	d.buffer.publishVersion(loaded, false)
 	d.log.loadSegments(loaded.extents)
@@ -183,7 +183,7 @@ func (j *job) commitEdit(includesSealed bool, edit func(next *version)) error {
 	defer current.releaseReader()
 	next := current.cloneVersion()
 	edit(next)
-	next.countReferences()
+	next.countReferences(d.options.Kinds)
 	next.collectGarbage(d.options.Kinds, d.getConditions().getTimestamp())
 	if err := d.writeManifest(next); err != nil {
 		j.unlistedFiles = nil // It is unknown which manifest a restart will find.

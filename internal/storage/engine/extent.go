@@ -13,12 +13,12 @@ import (
 //
 // In a log segment, and in a value file of a flush, a body is at the offset that its address names. A value file of the
 // cleaner is indexed: it has the bodies of each shard together, in key order, and a table from the shard and the
-// address of each to its offset.
+// address of each to its offset. A body may be a part of another one, as a value is of its archived entry.
 type extent struct {
 	start, end address
 	info       fileInfo
 	file       *storedFile
-	// valueSize is the size of all bodies in a value file.
+	// valueSize is the size of all bodies in a value file, including those that are a part of another one.
 	valueSize int64
 	// index is nil, and indexSection zero, unless the file is indexed.
 	index        *table.Index
@@ -30,24 +30,29 @@ type extent struct {
 	// referencedSize is the size of the bodies that the version's tables refer to. It counts hidden records too, and a
 	// body twice if two records refer to it. So it is an upper bound of what is live.
 	referencedSize int64
+	// temporarySize is the part of referencedSize that comes from the kinds with SeparateTemporary.
+	temporarySize int64
 }
 
 func (e *extent) isLogSegment() bool { return e.info.fileType == fileLogSegment }
 
-// estimateLiveSize returns an upper bound of the size of the bodies that the cleaner would copy.
-func (e *extent) estimateLiveSize() int64 {
+// getBodyCapacity returns an upper bound of the bytes that the bodies occupy.
+func (e *extent) getBodyCapacity() int64 {
 	if e.isLogSegment() {
-		return min(e.referencedSize, e.info.size)
+		return e.info.size
 	}
-	return min(e.referencedSize, e.valueSize)
+	return min(e.valueSize, e.info.size)
 }
 
-// estimateGarbageSize returns about the space that cleaning frees at least.
+// estimateLiveSize returns an upper bound of the size of the bodies that the cleaner would copy.
+func (e *extent) estimateLiveSize() int64 { return min(e.referencedSize, e.getBodyCapacity()) }
+
+// estimateGarbageSize returns about the space that cleaning frees.
 func (e *extent) estimateGarbageSize() int64 {
-	if e.isLogSegment() {
-		return e.info.size - e.estimateLiveSize()
+	if e.isLogSegment() { // Its lasting bodies may all be parts of temporary ones. An error causes at most one cleaning.
+		return e.info.size - min(max(e.temporarySize, e.referencedSize-e.temporarySize), e.info.size)
 	}
-	return e.valueSize - e.estimateLiveSize()
+	return e.getBodyCapacity() - e.estimateLiveSize()
 }
 
 // loadExtent completes an extent that the manifest has given.
@@ -84,4 +89,19 @@ func (l extentList) findExtent(target address) int {
 		return index
 	}
 	return -1
+}
+
+// addReferences counts the sorted references of a table whose Kind has separation.
+func (l extentList) addReferences(references []referenceTotal, separation Separation) {
+	for _, total := range references {
+		for len(l) > 0 && l[0].end <= total.start {
+			l = l[1:]
+		}
+		if len(l) == 0 || l[0].start > total.start {
+			continue
+		}
+		if l[0].referencedSize += total.size; separation == SeparateTemporary {
+			l[0].temporarySize += total.size
+		}
+	}
 }

@@ -56,6 +56,8 @@ type harness struct {
 	// recoverable has the states that a crash may leave.
 	recoverable []contents
 	lastVersion base.Version
+	// unarchived has the logged entries since the last archiveEntries.
+	unarchived [][]byte
 }
 
 func runSeeds(t *testing.T, test func(*harness)) {
@@ -115,12 +117,25 @@ func (h *harness) makeBody(paddingSize int) []byte {
 // putValue stores body, which is the last result of makeBody.
 func (h *harness) putValue(batch WriteBatch, key, body []byte, isLogged bool) (err error) {
 	if isLogged {
-		header := binary.BigEndian.AppendUint64(bytes.Clone(key[1:ShardPrefixSize]), uint64(h.lastVersion))
-		_, err = h.log.Append(append(header, body...))
+		entry := append(binary.BigEndian.AppendUint64(bytes.Clone(key[1:ShardPrefixSize]), uint64(h.lastVersion)), body...)
+		if _, err = h.log.Append(entry); err == nil {
+			h.unarchived = append(h.unarchived, entry)
+		}
 	}
 	batch.SetLogged(key, []byte("header"), body, Origin{h.lastVersion, entryHeaderSize})
 	h.expected[string(key)] = "header" + string(body)
 	return err
+}
+
+// archiveEntries gives each whole entry to a new key of kind 'a', as a checkpoint does for a lagging replica.
+func (h *harness) archiveEntries(batch WriteBatch) {
+	for _, entry := range h.unarchived {
+		version := base.Version(binary.BigEndian.Uint64(entry[4:]))
+		key := makeKey('a', base.ShardID(binary.BigEndian.Uint32(entry)), fmt.Sprintf("q%08d", version))
+		batch.SetLogged(key, []byte("header"), entry, Origin{Version: version})
+		h.expected[string(key)] = "header" + string(entry)
+	}
+	h.unarchived = nil
 }
 
 func (h *harness) deleteRange(batch WriteBatch, deleted KeyRange) {
@@ -152,7 +167,7 @@ func (h *harness) commitRandomBatch() (err error) {
 				return err
 			}
 		}
-		switch choice := h.random.IntN(100); {
+		switch choice := h.random.IntN(102); {
 		case choice < 75:
 			err = h.putValue(batch, key, h.makeBody(h.random.IntN(1+h.random.IntN(1200))), key[0] == 'd' && choice < 60)
 		case choice < 95:
@@ -160,6 +175,9 @@ func (h *harness) commitRandomBatch() (err error) {
 			delete(h.expected, string(key))
 		case choice < 96:
 			h.deleteRange(batch, KeyRange{key, h.drawKey('d')})
+		case choice < 98:
+			h.unarchived = h.unarchived[len(h.unarchived)/2:]
+			h.archiveEntries(batch)
 		default:
 			horizon := max(h.expected[string(horizonKey)], fmt.Sprintf("%08d", h.random.IntN(int(h.lastVersion)+1)))
 			batch.Set(horizonKey, []byte(horizon), nil)
@@ -196,7 +214,7 @@ func (h *harness) runRandomAction() (err error) {
 	case choice < 32:
 		return h.runCheckpoint()
 	case choice < 36:
-		h.conditions.IsSpaceLow = h.random.IntN(8) == 0
+		h.conditions.IsSpaceLow, h.conditions.IsDrainingBacklog = h.random.IntN(8) == 0, h.random.IntN(8) == 0
 		h.advanceTime(time.Duration(h.random.IntN(90)) * time.Second)
 	default:
 		work := Work(h.random.IntN(int(WorkCount)))

@@ -11,9 +11,9 @@ import (
 	"github.com/puvela/twinkv/internal/storage/wal"
 )
 
-// generationCount is the number of flushes for which the position of an entry is remembered. The body of an entry that
-// is applied later than that is written again.
-const generationCount = 3
+// The position of an entry is remembered until the log releases its segment, but at most for maxGenerationCount flushes
+// of later entries. A body that a key refers to only after that is written again.
+const maxGenerationCount = 32
 
 // LoggedEntry locates the data of a log entry in its segment.
 type LoggedEntry struct {
@@ -55,7 +55,7 @@ type logDirectory struct {
 	pending []entryAddress
 
 	// The fields below belong to WorkFlush. generations are ordered from the newest to the oldest.
-	generations [generationCount]entryGeneration
+	generations []entryGeneration
 	spare       []entryAddress
 }
 
@@ -64,6 +64,8 @@ type entryGeneration struct {
 	entries []entryAddress
 	// The entries of shard i are from shardStarts[i] up to but excluding shardStarts[i+1].
 	shardStarts []uint32
+	// lastAddress is that of the entry that was noted last.
+	lastAddress address
 }
 
 func (l *logDirectory) loadSegments(extents extentList) {
@@ -122,11 +124,26 @@ func (l *logDirectory) startGeneration(files *fileSet) (extents extentList, err 
 		}
 		extents[index].file = s.file
 	}
-	oldest := l.generations[generationCount-1]
-	copy(l.generations[1:], l.generations[:])
-	l.generations[0] = oldest
-	l.generations[0].replaceEntries(noted)
+	l.addGeneration(noted, extents)
 	return extents, nil
+}
+
+// addGeneration drops the generations without an entry in extents, and reuses the memory of one.
+func (l *logDirectory) addGeneration(noted []entryAddress, extents extentList) {
+	if len(noted) == 0 {
+		return
+	}
+	var added entryGeneration
+	for last := len(l.generations) - 1; last >= 0; last-- {
+		if last+1 < maxGenerationCount && extents.findExtent(l.generations[last].lastAddress) >= 0 {
+			break
+		}
+		added = l.generations[last]
+		l.generations = slices.Delete(l.generations, last, last+1)
+	}
+	added.replaceEntries(noted)
+	added.lastAddress = noted[len(noted)-1].address
+	l.generations = slices.Insert(l.generations, 0, added)
 }
 
 // replaceEntries is a counting sort by shard. The entries of a shard are almost always in order already.
@@ -156,7 +173,7 @@ func (g *entryGeneration) replaceEntries(noted []entryAddress) {
 
 // findEntry returns the newest address of an entry's data, or zero. A checkpoint logs an unapplied entry again.
 func (l *logDirectory) findEntry(shard base.ShardID, version base.Version) address {
-	for _, g := range &l.generations {
+	for _, g := range l.generations {
 		if int(shard)+1 >= len(g.shardStarts) {
 			continue
 		}

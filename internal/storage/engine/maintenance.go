@@ -52,6 +52,8 @@ type Conditions struct {
 	LogRetention time.Duration
 	// IsSpaceLow makes the engine remove even small amounts of garbage, and soon.
 	IsSpaceLow bool
+	// IsDrainingBacklog says that the keys with SeparateTemporary are being read and deleted. Work on them would be wasted.
+	IsDrainingBacklog bool
 }
 
 func (c Conditions) getTimestamp() timestamp { return timestamp(max(c.Now.UnixMilli(), 1)) }

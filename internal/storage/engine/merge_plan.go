@@ -10,6 +10,8 @@ const (
 	// their space is freed only after such a merge.
 	maxHiddenShare          = 0.5
 	maxSeparatedHiddenShare = 0.2
+	// maxDrainedHiddenShare applies to a backlog that is being drained, whose other records are about to be hidden too.
+	maxDrainedHiddenShare = 0.9
 	// Even without much garbage, a tree is merged as often as that takes cleanupMergeRate bytes per second. This bounds
 	// the time for which a deleted key stays in a file.
 	cleanupMergeRate = 256 << 10
@@ -107,12 +109,18 @@ func (p *planner) planFullMerge(kindIndex int) *mergePlan {
 	if kind.Separation != SeparateNothing {
 		maxShare = maxSeparatedHiddenShare
 	}
+	isBacklog := kind.Separation == SeparateTemporary
+	if isBacklog && p.conditions.IsDrainingBacklog && !p.conditions.IsSpaceLow {
+		maxShare = maxDrainedHiddenShare
+	}
 	if kind.MakeExpiryTest != nil {
 		rate *= expiryRateFactor
 	}
 	excess := float64(totals.hiddenCount)/float64(max(totals.recordCount, 1))/maxShare - 1
 	var debt Debt
 	switch {
+	case excess >= 0 && isBacklog && len(t.runs) > 1 && !p.conditions.IsSpaceLow:
+		debt = minDebt
 	// The number of runs keeps a small tree, whose keys every flush overwrites, from being merged after each one.
 	case excess >= 0 && (len(t.runs) > kind.MergeWidth/2 || p.conditions.IsSpaceLow && len(t.runs) > 1):
 		debt = minDebt + Debt(excess)

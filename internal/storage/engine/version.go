@@ -99,11 +99,11 @@ func (v *version) replaceExtents(added extent) {
 }
 
 // countReferences computes the fields that follow from the tables.
-func (v *version) countReferences() {
+func (v *version) countReferences(kinds []Kind) {
 	v.filteredCount, v.logSize = 0, 0
 	for index := range v.extents {
 		e := &v.extents[index]
-		if e.referencedSize = 0; e.isLogSegment() {
+		if e.referencedSize, e.temporarySize = 0, 0; e.isLogSegment() {
 			v.logSize += e.info.size
 		}
 	}
@@ -111,13 +111,11 @@ func (v *version) countReferences() {
 		if t.sections.filter.Size > 0 {
 			v.filteredCount += t.recordCount
 		}
-		remaining := v.extents
-		for _, total := range t.references {
-			for len(remaining) > 0 && remaining[0].end <= total.start {
-				remaining = remaining[1:]
-			}
-			if len(remaining) > 0 && remaining[0].start <= total.start {
-				remaining[0].referencedSize += total.size
+	}
+	for kindIndex, t := range v.trees {
+		for _, r := range t.runs {
+			for _, stored := range r.tables {
+				v.extents.addReferences(stored.references, kinds[kindIndex].Separation)
 			}
 		}
 	}

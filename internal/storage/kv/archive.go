@@ -11,21 +11,13 @@ import (
 	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
-const (
-	// maxRunSize ends an archive record, so that reading a few entries does not copy many. The engine
-	// reads two such records with one system call.
-	maxRunSize = 15 << 10
-	// maxPointDeleteCount keeps frequent small trims from creating range tombstones, which slow every read.
-	maxPointDeleteCount = 16
-)
+// The archive is an index of the log (journal/archive-by-reference.md). Each entry has a record with its offset, which is
+// the shard's archiveEnd before the record was added, the ID of the preceding entry, and a list that has the entry. The
+// entry's data is the body of that record, so it stays in the log, and shares its bytes with the values that it wrote.
+// A record of cluster version 1 or 2 lists several entries, and its key has the index of the last one.
 
-// archiveRun locates one archive record. The record holds offset, the ID of the preceding entry, and
-// the entries from first to last.
-type archiveRun struct {
-	first, last base.LogIndex
-	// offset is the shard's archiveEnd before the record was added.
-	offset int64
-}
+// maxPointDeleteCount keeps frequent small trims from creating range tombstones, which slow every read.
+const maxPointDeleteCount = 16
 
 // Archive keeps applied entries, which follow previous, for replicas that lag. It skips the entries that
 // are not above ArchiveLast. If there is a gap after ArchiveLast, the archive restarts.
@@ -53,24 +45,23 @@ func (b *Batch) Archive(shard base.ShardID, previous raft.EntryID, entries []raf
 	} else if count := handle.ArchiveLast - previous.Index; count > 0 {
 		previous, entries = entries[count-1].GetID(), entries[count:]
 	}
-	for len(entries) > 0 {
-		count := 0
-		for size := 0; count < len(entries) && size < maxRunSize; count++ {
-			size += len(entries[count].Data) + 1
-		}
-		b.appendRun(handle, previous, entries[:count])
-		previous, entries = entries[count-1].GetID(), entries[count:]
+	for _, entry := range entries {
+		b.archiveEntry(handle, previous, entry)
+		previous = entry.GetID()
 	}
 	return nil
 }
 
-func (b *Batch) appendRun(handle *shardHandle, previous raft.EntryID, entries []raft.Entry) {
-	run := archiveRun{first: previous.Index + 1, last: entries[len(entries)-1].Index, offset: handle.archiveEnd}
-	b.key = appendIndexKey(b.key[:0], kindArchive, handle.Shard, run.last)
-	b.value = raft.AppendEntries(raft.AppendEntryID(codec.AppendUvarint(b.value[:0], run.offset), previous), entries)
-	b.writes.Set(b.key, nil, b.value)
-	handle.uncommittedRuns = append(handle.uncommittedRuns, run)
-	handle.ArchiveLast = run.last
+func (b *Batch) archiveEntry(handle *shardHandle, previous raft.EntryID, entry raft.Entry) {
+	b.key = appendIndexKey(b.key[:0], kindArchive, handle.Shard, entry.Index)
+	b.value = raft.AppendEntries(raft.AppendEntryID(codec.AppendUvarint(b.value[:0], handle.archiveEnd), previous), []raft.Entry{entry})
+	headerSize := len(b.value)
+	if entry.Kind == raft.EntryNormal { // The log locates only those.
+		headerSize -= len(entry.Data)
+	}
+	b.writes.SetLogged(b.key, b.value[:headerSize], b.value[headerSize:], engine.Origin{Version: base.ComputeVersion(entry.Term, entry.Index)})
+	handle.uncommittedOffsets = append(handle.uncommittedOffsets, handle.archiveEnd)
+	handle.ArchiveLast = entry.Index
 	handle.ArchiveSize += int64(len(b.value))
 	handle.archiveEnd += int64(len(b.value))
 }
@@ -78,7 +69,7 @@ func (b *Batch) appendRun(handle *shardHandle, previous raft.EntryID, entries []
 func (b *Batch) discardArchive(handle *shardHandle) {
 	b.deleteIndexRange(kindArchive, handle.Shard, handle.ArchiveFirst, handle.ArchiveLast)
 	handle.ArchiveFirst, handle.ArchiveLast, handle.ArchiveSize, handle.archiveEnd = 0, 0, 0, 0
-	handle.uncommittedRuns = nil
+	handle.uncommittedOffsets = nil
 }
 
 // deleteIndexRange deletes the keys from first to last. It does nothing if first is zero.
@@ -113,7 +104,7 @@ func (b *Batch) TrimArchive(shard base.ShardID, through base.LogIndex) error {
 		b.discardArchive(handle)
 		return nil
 	}
-	offset, err := b.findRunOffset(handle, through+1)
+	offset, err := b.findRecordOffset(handle, through+1)
 	if errors.Is(err, ErrCorrupt) { // The replica that needs this entry cannot use the later ones either.
 		b.discardArchive(handle)
 		return nil
@@ -138,12 +129,10 @@ func (b *Batch) trimNoEffectRecords(handle *shardHandle, through base.LogIndex) 
 	}
 }
 
-// findRunOffset returns the offset of the archive record that holds index.
-func (b *Batch) findRunOffset(handle *shardHandle, index base.LogIndex) (offset int64, err error) {
-	for _, run := range handle.uncommittedRuns {
-		if run.first <= index && index <= run.last {
-			return run.offset, nil
-		}
+// findRecordOffset returns the offset of the archive record that holds index.
+func (b *Batch) findRecordOffset(handle *shardHandle, index base.LogIndex) (offset int64, err error) {
+	if laterCount := int(handle.ArchiveLast - index); laterCount < len(handle.uncommittedOffsets) {
+		return handle.uncommittedOffsets[len(handle.uncommittedOffsets)-1-laterCount], nil
 	}
 	found := false
 	err = scanArchive(b.store.engine, handle.Shard, index, func(_, value []byte) (bool, error) {
@@ -172,20 +161,21 @@ func (s *Store) ReadArchive(shard base.ShardID, from base.LogIndex, maxBytes int
 		return previous, nil, nil
 	}
 	size := 0
+	var listed []raft.Entry
 	err = scanArchive(s.engine, shard, from, func(key, value []byte) (bool, error) {
 		reader := codec.MakeReader(bytes.Clone(value))
 		reader.ReadUvarint()
-		runPrevious, run := raft.ReadEntryID(&reader), raft.ReadEntries(&reader, nil)
-		if reader.Finish() != nil {
+		preceding := raft.ReadEntryID(&reader)
+		if listed = raft.ReadEntries(&reader, listed); reader.Finish() != nil {
 			return false, makeRecordError(key)
 		}
-		if runPrevious.Index >= from+base.LogIndex(len(entries)) {
+		if preceding.Index >= from+base.LogIndex(len(entries)) {
 			return false, nil // A concurrent TrimArchive removed from.
 		}
 		if len(entries) == 0 {
-			previous = runPrevious
+			previous = preceding
 		}
-		for _, entry := range run {
+		for _, entry := range listed {
 			if entry.Index < from {
 				previous = entry.GetID()
 				continue
@@ -197,5 +187,9 @@ func (s *Store) ReadArchive(shard base.ShardID, from base.LogIndex, maxBytes int
 		}
 		return true, nil
 	})
+	s.archiveReadSize.Add(int64(size))
 	return previous, entries, s.damage.observeError(shard, err)
 }
+
+// TakeArchiveReadSize returns the bytes of entry data that ReadArchive has returned since the last call.
+func (s *Store) TakeArchiveReadSize() int64 { return s.archiveReadSize.Swap(0) }

@@ -78,9 +78,9 @@ type shardHandle struct {
 	filters [periodCount]requestFilter // indexed like clock.recordCounts
 	// batch holds uncommitted changes to the shard, if it is not nil.
 	batch *Batch
-	// uncommittedRuns describes the archive records in batch.
-	uncommittedRuns []archiveRun
-	installer       *Installer
+	// uncommittedOffsets are those of the archive records in batch.
+	uncommittedOffsets []int64
+	installer          *Installer
 	// undo is nil except between the steps of an undo.
 	undo   *undoProgress
 	expiry expirySummary
@@ -99,7 +99,7 @@ func (h *shardHandle) getCommitted() shardRecord {
 }
 
 func (h *shardHandle) publishRecord() {
-	h.batch, h.uncommittedRuns = nil, nil
+	h.batch, h.uncommittedOffsets = nil, nil
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.committed = h.shardRecord

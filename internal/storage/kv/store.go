@@ -49,6 +49,8 @@ type Store struct {
 	damage        damageSet
 	// hasVersion3 is set once the cluster version allows the formats of version 3.
 	hasVersion3 atomic.Bool
+	// archiveReadSize is the next result of TakeArchiveReadSize.
+	archiveReadSize atomic.Int64
 
 	shardTable
 }
