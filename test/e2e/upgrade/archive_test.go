@@ -21,7 +21,7 @@ func TestArchiveOfVersion2ServesCatchUp(t *testing.T) {
 	marker := []byte("archived.")
 	_, err := c.ConnectClient().Put(c.Context, marker, bytes.Repeat(marker, 100))
 	require.NoError(t, err)
-	writeRound(t, c.Fixture, lastRound)
+	writeRound(t, c.Fixture, 1)
 	writeCheckpoints := func() {
 		c.runOldCommand("bench", "--workload=unique-records", "--rate=1500", "--value-size=8000", "--duration=4s", "--verify=values")
 	}
@@ -31,9 +31,9 @@ func TestArchiveOfVersion2ServesCatchUp(t *testing.T) {
 	for _, name := range []string{"east-1", "east-2"} {
 		require.Regexp(t, `"archive_bytes": ?\d{7}`, c.RunCommand("inspect", c.getNodePath(name), "--verify", "--output=json"))
 	}
-	c.WaitForStatus(func(status *twinkvv1.Status) bool { return status.UnavailableShardCount > 0 })
 	require.NoError(t, c.newRelease.StartProcesses(c.Context, "east-1", "east-2"))
-	c.WaitForStatus(func(status *twinkvv1.Status) bool { return status.UnavailableShardCount == 0 })
+	c.WaitForStatus(func(status *twinkvv1.Status) bool { return status.Mode == "async" && status.UnavailableShardCount == 0 })
+	writeRound(t, c.Fixture, lastRound)
 	writeCheckpoints() // Each archive now has records of both versions.
 	require.NoError(t, c.Cluster.HealLink(c.Context))
 	c.WaitUntilSettled()
