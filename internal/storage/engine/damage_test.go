@@ -30,7 +30,11 @@ func (h *harness) flipRandomBit() {
 	if info.fileType == fileLogSegment {
 		directory = h.logDirectory
 	}
-	directory.FlipBit(info.getName(), h.random.Int64N(8*info.size))
+	bitIndex := h.random.Int64N(8 * info.size)
+	directory.FlipBit(info.getName(), bitIndex)
+	if info.fileType == fileLogSegment && h.random.IntN(2) == 0 { // The log corrects a single bit.
+		directory.FlipBit(info.getName(), bitIndex^1)
+	}
 }
 
 func TestDamageIsReportedAndEndsWithRepair(t *testing.T) {
