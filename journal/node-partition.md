@@ -40,3 +40,11 @@ reference run was not repeated. Figures are medians.
 
 The alternating runs suggested a slower p50 twice, but one binary varied by a factor of two between runs. Running both clusters at once
 gives them the same disturbances, and showed no difference. They then also share the disk, which can hide a difference in sync cost.
+
+## Packages for repair, checkpoints and disk health
+
+`Partition` had grown to 207 methods, and the repair code was another 20 on `replica`. `node/repair` and `node/checkpoint` now reach replicas through two interfaces each, and
+`node/diskhealth` takes only values. A replica keeps one pointer to its damage, whose two hot methods accept nil, so an intact replica makes no dynamic call.
+The digests of all 1,295 runs of the default simulation tests were equal before and after.
+
+This removed few methods from `Partition` itself. Most of the others are about snapshots, peers, disk verification and requests.

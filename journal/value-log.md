@@ -74,8 +74,3 @@ It found no fault in these:
 - `ENOSPC` in a merge or a cleaning removes its output. In a flush or a manifest it stops the node, and the restart removes unlisted files.
 
 The race detector passes the tests of the engine, the tables, the log and the scheduler.
-
-## Not done
-
-- The archive still copies entries into value files. Retaining segments would avoid that copy, but a catch-up would then read each shard's entries from scattered positions.
-- Checkpoints, repair and history expiry are types of their own, but they stay in package `partition` and use its fields. Only the retention rules and the scheduler are separate packages.
