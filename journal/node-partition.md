@@ -43,8 +43,8 @@ gives them the same disturbances, and showed no difference. They then also share
 
 ## Packages for repair, checkpoints and disk health
 
-`Partition` had grown to 207 methods, and the repair code was another 20 on `replica`. `node/repair` and `node/checkpoint` now reach replicas through two interfaces each, and
+`Partition` had grown to 207 methods, and the repair code was another 18 on `replica`. `node/repair` and `node/checkpoint` now reach replicas through two interfaces each, and
 `node/diskhealth` takes only values. A replica keeps one pointer to its damage, whose two hot methods accept nil, so an intact replica makes no dynamic call.
 The digests of all 1,295 runs of the default simulation tests were equal before and after.
 
-This removed few methods from `Partition` itself. Most of the others are about snapshots, peers, disk verification and requests.
+This left 197 methods on `Partition`, and 150 of 166 on `replica`. Most are about snapshots, peers, disk verification and requests.

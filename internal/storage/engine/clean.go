@@ -150,14 +150,15 @@ func (c *cleaning) copyBodies(shard base.ShardID) error {
 	inKeyOrder := make([]*liveBody, len(c.bodies))
 	bodies := slices.CompactFunc(c.bodies, func(a, b liveBody) bool { return a.address == b.address })
 	var outer *liveBody
+	var parts []*liveBody
 	for index := range bodies {
 		if body := &bodies[index]; outer != nil && body.address+address(body.size) <= outer.address+address(outer.size) {
-			body.container, inKeyOrder = outer, append(inKeyOrder, body)
+			body.container, parts = outer, append(parts, body)
 		} else {
 			outer, inKeyOrder[body.order] = body, body
 		}
 	}
-	for _, body := range inKeyOrder {
+	for _, body := range slices.Concat(inKeyOrder, parts) {
 		if body == nil {
 			continue
 		}
