@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/command"
@@ -38,7 +39,8 @@ func runForgottenVoterSchedule(t *testing.T, drainedSlot int, check func(t *test
 				c.waitForState(2)
 				l.CutPower() // Otherwise it would take the vote of S.
 				c.RunFor(3 * time.Second)
-				c.submitRequest(&twinkvv1.DrainNodeRequest{Name: drained.Spec.Name})
+				// A request through S would be lost when S is cut off.
+				partner.SubmitAdmin(&twinkvv1.DrainNodeRequest{Name: drained.Spec.Name}, func(proto.Message, error) {})
 				defer c.RunAdmin(&twinkvv1.DrainNodeRequest{Name: drained.Spec.Name, Cancel: true})
 				if knowsLearner {
 					healNewVoter := c.Network.Block([]*Process{newVoter}, []*Process{s})
