@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -67,7 +68,13 @@ func (l *largeRemoval) checkResult() {
 	require.Equal(l.t, l.expectedLargeShards, report.Removal.LargeShards)
 	require.Equal(l.t, l.retained, l.scanItems())
 	l.removals.checkExport(l.Cluster, report)
-	summary, err := l.applyTransactions(l.removals[report.Removal.ExportPath], false)
+	// stopReplicasExcept may also stop every replica of another shard.
+	isInLostShard := func(transaction reconcile.Transaction) bool {
+		return transaction.Shard != l.currentShard && !slices.ContainsFunc(l.GetNodes(), func(p *Process) bool {
+			return !p.isHeldDown && p.getShardState(transaction.Shard).Applied.Index > 0
+		})
+	}
+	summary, err := l.applyTransactions(slices.DeleteFunc(slices.Clone(l.removals[report.Removal.ExportPath]), isInLostShard), false)
 	require.NoError(l.t, err)
 	require.Empty(l.t, summary.Conflicts)
 	require.Equal(l.t, l.latest, l.scanItems())
