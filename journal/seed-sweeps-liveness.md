@@ -56,3 +56,4 @@ the promotion. About 4,200 such seeds had 9 failures, all with damage. The first
 | 1 | Product | A partial export skipped a damaged archive, although another store had those entries | It chooses a store again (`TestPartialExportListsEntriesOfDamagedArchiveFromOtherStore`) |
 | 7 | Check | The search for a second equal replica read a damaged node that had missed the promotion | Only serving nodes count |
 | 1 | Check | The expected keys of a salvage came from a leader without the history for an undo, which the target had executed | They then come from the target |
+| 1, in a further sweep | Product | Writes after the listing split a lost range into over 100 parts. The merge joined them, also across keys that the exact listing had excluded, and so the loss had grown | It joins only within the confirmed loss (`TestSalvageAfterManyWritesIntoUnreadableRange`) |

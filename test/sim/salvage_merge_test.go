@@ -265,3 +265,25 @@ func TestSalvageReadsOverwrittenKeysAtStartOfUnreadableRange(t *testing.T) {
 		}
 	})
 }
+
+// Later writes split the listed range into so many parts that the merge joins them, but not across the key that the
+// listing has excluded.
+func TestSalvageAfterManyWritesIntoUnreadableRange(t *testing.T) {
+	runReconcileTest(t, Options{NodeCount: 2}, func(s *reconciledShard) {
+		s.commitTransaction(s.makePut("a0", 0), s.makePut("y0", 0), s.makePut("z0", 0))
+		s.CheckReplicas()
+		for _, p := range s.GetNodes() {
+			stored := p.listStateKeys([]byte{'d'})
+			p.Storage.State.DamageRange(engine.KeyRange{Start: stored[0], End: stored[2]})
+		}
+		s.commitTransaction(s.makePut("b0", 0))
+		losses := findAllLosses(t, s.Cluster)
+		var writes []command.Write
+		for index := range 120 {
+			writes = append(writes, s.makePut(fmt.Sprintf("c%d/0", index), 0))
+		}
+		s.commitTransaction(writes...)
+		salvageAndSettle(t, s.Cluster, losses)
+		require.Len(t, s.readContents(), len(writes)+2)
+	})
+}

@@ -46,6 +46,8 @@ type merger struct {
 	linked, lagging []*SalvageSource
 	// isEstimate omits the values that no command reads.
 	isEstimate bool
+	// confirmed is the Loss of the plan at which MergeReplicas ends, if there is one.
+	confirmed Loss
 
 	state  *partialState
 	batch  *Batch
@@ -71,7 +73,12 @@ func EstimateLoss(target *SalvageSource, sources []*SalvageSource) (Loss, error)
 // sources include target, and none of them IsAdvancing.
 func MergeReplicas(target *SalvageSource, sources []*SalvageSource, planIndex base.LogIndex) (*SalvagePatch, error) {
 	m := &merger{target: target}
-	if err := m.mergeSources(sources, target.Entries[:planIndex-target.GetApplied().Index]); err != nil {
+	pending := target.Entries[:planIndex-target.GetApplied().Index]
+	if len(pending) > 0 {
+		plan, _ := FindSalvagePlan(&pending[len(pending)-1])
+		m.confirmed = plan.Loss
+	}
+	if err := m.mergeSources(sources, pending); err != nil {
 		return nil, err
 	}
 	patch := &SalvagePatch{Base: target.GetApplied(), Loss: m.computeLoss(), unreadable: target.Unreadable}
@@ -264,7 +271,11 @@ func (m *merger) computeLoss() Loss {
 	changed := MergeLosses(m.target.Unreadable, m.state.written)
 	loss := changed.intersectLoss(m.state.unknown).intersectLoss(m.listPossibleRecords()).subtractLoss(allTombstones)
 	if len(loss) > maxExactLossCount {
-		loss = loss.fillSingleKeyGaps()
+		joined := loss.fillSingleKeyGaps()
+		if len(m.confirmed) > 0 { // The listing may have had few enough ranges to be exact.
+			joined = MergeLosses(loss, joined.intersectLoss(m.confirmed))
+		}
+		loss = joined
 	}
 	if m.state.isDiverged {
 		loss = append(loss, undoLoss)
