@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"log/slog"
@@ -342,6 +343,7 @@ func (n *testNode) SubmitFlush(finish func()) {
 }
 
 func (n *testNode) SendBulk(to base.NodeID, payload []byte) {
+	payload = bytes.Clone(payload)
 	c, receiver := n.cluster, n.cluster.nodes[to]
 	isCrossSite := c.topology.FindNode(n.id).Site != c.topology.FindNode(to).Site
 	delay := max(n.pausedUntil.Sub(c.now), 0)

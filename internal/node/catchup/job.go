@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
@@ -28,6 +29,18 @@ type job struct {
 	// waitCount is the number of unfinished tasks on apply queues.
 	waitCount int
 }
+
+// responseBuffers is the memory of one response. Allocating it each time would triple the frequency of garbage
+// collections on a node that also serves writes.
+type responseBuffers struct {
+	archive kv.ArchiveBuffer
+	payload []byte
+}
+
+var responseBufferPool = sync.Pool{New: func() any { return &responseBuffers{} }}
+
+// archiveReader is kv.Store.ReadArchive.
+type archiveReader func(shard base.ShardID, from base.LogIndex, maxBytes int) (raft.EntryID, []raft.Entry, error)
 
 // part says where the data of one pull comes from: an oversized result, else a session, else the archive, else memory.
 type part struct {
@@ -185,8 +198,9 @@ func (s *server) finishWait(owner *peer) {
 	var payload []byte
 	var readSize int
 	var err error
+	buffers := responseBufferPool.Get().(*responseBuffers)
 	env.SubmitFunc(s.environment, owner.getReadQueue(), func() {
-		payload, err = current.readResponse(s.store)
+		payload, err = current.readResponse(s.store, buffers)
 		readSize = len(payload)
 		if err == nil && owner.isRemote {
 			payload = owner.compressor.compressResponse(current.request.id, payload)
@@ -202,6 +216,8 @@ func (s *server) finishWait(owner *peer) {
 		}
 		s.host.SendBulk(owner.node, payload)
 		s.finishJob(owner)
+		buffers.archive.Reset()
+		responseBufferPool.Put(buffers)
 	})
 }
 
@@ -238,28 +254,32 @@ func (s *server) finishJob(owner *peer) {
 }
 
 // readResponse fills the results with data until the size limit is used, and returns the uncompressed payload.
-func (j *job) readResponse(store *kv.Store) ([]byte, error) {
+func (j *job) readResponse(store *kv.Store, buffers *responseBuffers) ([]byte, error) {
+	readArchive := func(shard base.ShardID, from base.LogIndex, maxBytes int) (raft.EntryID, []raft.Entry, error) {
+		return store.ReadArchiveInto(&buffers.archive, shard, from, maxBytes)
+	}
 	usedSize := 0
 	for i := range j.parts {
-		size, err := j.parts[i].readResult(store, &j.results[i], j.request.sizeLimit-usedSize, usedSize == 0)
+		size, err := j.parts[i].readResult(readArchive, &j.results[i], j.request.sizeLimit-usedSize, usedSize == 0)
 		if err != nil {
 			return nil, fmt.Errorf("read catch-up data of shard=%d: %w", j.parts[i].shard, err)
 		}
 		usedSize += size
 	}
-	return appendResults(makeEnvelope(kindResponse, j.request.id, usedSize+responseOverhead+resultOverhead*len(j.parts)), j.results), nil
+	buffers.payload = appendResults(appendEnvelope(buffers.payload[:0], kindResponse, j.request.id), j.results)
+	return buffers.payload, nil
 }
 
 // readResult adds at most freeSize bytes to answer. If the first data of a response does not fit, it becomes an
 // oversized result.
-func (p *part) readResult(store *kv.Store, answer *result, freeSize int, isFirst bool) (size int, err error) {
+func (p *part) readResult(readArchive archiveReader, answer *result, freeSize int, isFirst bool) (size int, err error) {
 	switch {
 	case p.oversized != nil:
 		return p.oversized.readFragment(answer, freeSize), nil
 	case p.session != nil:
 		size, err = p.readChunk(answer, freeSize, isFirst)
 	default:
-		size, err = p.readEntries(store, answer, freeSize, isFirst)
+		size, err = p.readEntries(readArchive, answer, freeSize, isFirst)
 	}
 	if errors.Is(err, kv.ErrCorrupt) { // The store reports the damage to the node. The puller tries something else.
 		*answer = result{kind: resultTrimmed, term: answer.term, commit: answer.commit, retain: answer.retain}
@@ -276,13 +296,13 @@ func (p *part) readResult(store *kv.Store, answer *result, freeSize int, isFirst
 }
 
 // readEntries adds the entries that fit in freeSize. The first entry of a response need not fit.
-func (p *part) readEntries(store *kv.Store, answer *result, freeSize int, isFirst bool) (size int, err error) {
+func (p *part) readEntries(readArchive archiveReader, answer *result, freeSize int, isFirst bool) (size int, err error) {
 	if freeSize <= 0 && p.isArchived {
 		return 0, nil
 	}
 	entries, sliceSize := p.memoryEntries, min(cmp.Or(p.sliceSize, freeSize), freeSize)
 	if p.isArchived {
-		answer.previous, entries, err = store.ReadArchive(p.shard, p.from, sliceSize)
+		answer.previous, entries, err = readArchive(p.shard, p.from, sliceSize)
 		if err != nil {
 			return 0, err
 		}
@@ -297,7 +317,7 @@ func (p *part) readEntries(store *kv.Store, answer *result, freeSize int, isFirs
 		answer.kind, answer.entries = resultEntries, entries[:i+1]
 	}
 	if p.isArchived && p.sliceSize != 0 && answer.nextEpoch == 0 {
-		p.findNextEpoch(store, answer)
+		p.findNextEpoch(readArchive, answer)
 	}
 	answer.remainingSize = max(answer.remainingSize-int64(size), 0)
 	return size, nil

@@ -60,7 +60,7 @@ type Host interface {
 	// GetTopology returns nil before the node is admitted.
 	GetTopology() *topology.Topology
 	IsReachable(base.StoreID) bool
-	// SendBulk sends payload as a wire.KindCatchUp frame on env.LaneBulk.
+	// SendBulk sends a copy of payload as a wire.KindCatchUp frame on env.LaneBulk.
 	SendBulk(to base.NodeID, payload []byte)
 	// GetMemoryEntries returns committed entries, at least one if there is any. They stay valid and
 	// unmodified. It requires FirstIndex <= from <= Commit+1.

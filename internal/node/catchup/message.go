@@ -38,8 +38,11 @@ type envelope struct {
 }
 
 func makeEnvelope(kind messageKind, requestID uint64, bodyCapacity int) []byte {
-	buffer := append(make([]byte, 0, envelopeSize+bodyCapacity), formatVersion, byte(kind))
-	return codec.AppendUint64(buffer, requestID)
+	return appendEnvelope(make([]byte, 0, envelopeSize+bodyCapacity), kind, requestID)
+}
+
+func appendEnvelope(buffer []byte, kind messageKind, requestID uint64) []byte {
+	return codec.AppendUint64(append(buffer, formatVersion, byte(kind)), requestID)
 }
 
 func decodeEnvelope(payload []byte) (envelope, error) {

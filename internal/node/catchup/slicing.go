@@ -6,7 +6,6 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/timing"
-	"github.com/puvela/twinkv/internal/storage/kv"
 )
 
 const (
@@ -82,11 +81,11 @@ func (t *transfer) getPullableSize() int64 {
 }
 
 // findNextEpoch adds the epoch of the entry that follows a slice of the archive, if the source can read that entry.
-func (p *part) findNextEpoch(store *kv.Store, answer *result) {
+func (p *part) findNextEpoch(readArchive archiveReader, answer *result) {
 	index := p.from + base.LogIndex(len(answer.entries))
 	following := p.memoryEntries
 	if len(following) == 0 || following[0].Index != index {
-		_, following, _ = store.ReadArchive(p.shard, index, 1) // The next pull reports an error.
+		_, following, _ = readArchive(p.shard, index, 1) // The next pull reports an error.
 	}
 	if len(following) > 0 {
 		answer.nextEpoch, answer.nextIndex = following[0].Epoch, index

@@ -3,6 +3,7 @@ package partition
 import (
 	"errors"
 	"slices"
+	"sync"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
@@ -17,6 +18,8 @@ import (
 const maxCatchUpBacklogSize = 2 << 20
 
 var errReplicaUnavailable = errors.New("the replica is removed, installing an image, or on a node that is not serving")
+
+var bulkFramePool = sync.Pool{New: func() any { return new(make([]byte, wire.HeaderSize)) }}
 
 // catchUpHost adapts a Partition to catchup.Host.
 type catchUpHost struct{ *Partition }
@@ -45,7 +48,11 @@ func (h catchUpHost) SubmitOrdered(shard base.ShardID, run func() error, finish 
 func (h catchUpHost) SendBulk(to base.NodeID, payload []byte) {
 	if remote := h.findPeer(to); h.isServing && remote != nil && remote.ExchangesMessages {
 		header := h.log.MakeHeader(&h.identity, wire.KindCatchUp)
-		h.environment.SendFrame(to, env.LaneBulk, wire.EncodeFrame(&header, payload))
+		frame := bulkFramePool.Get().(*[]byte)
+		*frame = append((*frame)[:wire.HeaderSize], payload...)
+		wire.PutHeader(*frame, &header)
+		h.environment.SendFrame(to, env.LaneBulk, *frame)
+		bulkFramePool.Put(frame)
 	}
 }
 

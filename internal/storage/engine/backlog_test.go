@@ -90,3 +90,22 @@ func TestOldBacklogIsSortedUnlessItIsDrained(t *testing.T) {
 		require.Equal(t, test.isExpected, len(p.planCleaning().groups) > 0, "%+v", test)
 	}
 }
+
+func TestDeferrableWorkPausesWhileBacklogIsDrained(t *testing.T) {
+	h := startBacklog(t)
+	require.NoError(t, h.runCheckpoint())
+	h.runIdleMinutes(1)
+	conditions := Conditions{Now: h.conditions.Now.Add(time.Minute), LogRetention: time.Hour}
+	h.engine.SetConditions(conditions)
+	require.Positive(t, h.engine.GetDebt(WorkScrub))
+	_, err := h.engine.RunStep(WorkScrub)
+	require.NoError(t, err)
+
+	conditions.IsDrainingBacklog = true
+	h.engine.SetConditions(conditions)
+	require.Zero(t, h.engine.GetDebt(WorkScrub))
+
+	conditions.IsSpaceLow = true
+	h.engine.SetConditions(conditions)
+	require.Positive(t, h.engine.GetDebt(WorkScrub))
+}

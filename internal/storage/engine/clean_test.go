@@ -45,7 +45,7 @@ func TestIdleEngineKeepsOnlyLiveBodies(t *testing.T) {
 			require.NoError(h, err)
 		}
 		require.NoError(h, h.runCheckpoint())
-		h.conditions.IsSpaceLow = false
+		h.conditions.IsSpaceLow, h.conditions.IsDrainingBacklog = false, false
 		h.runIdleMinutes(8)
 
 		expected, actual := map[string]int{}, map[string]int{}

@@ -51,7 +51,7 @@ func TestDamageIsReportedAndEndsWithRepair(t *testing.T) {
 				require.NoError(h, h.engine.Close())
 				require.NoError(h, h.openEngine())
 			}
-			h.conditions.IsSpaceLow = false
+			h.conditions.IsSpaceLow, h.conditions.IsDrainingBacklog = false, false
 			h.runIdleMinutes(3)
 
 			// Without any read, the engine has found every key that is unreadable. All other keys are right.

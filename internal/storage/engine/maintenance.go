@@ -34,6 +34,8 @@ const (
 	MaxDebt Debt = 1
 	// minDebt is that of work that has just become due.
 	minDebt Debt = 0.05
+	// minDrainingDebt is the debt below which deferrable work pauses during Conditions.IsDrainingBacklog.
+	minDrainingDebt Debt = 0.5
 	// idleFlushDelayCount is the number of Options.CleanupDelay after which a change is flushed, however few follow it.
 	idleFlushDelayCount = 2
 )
@@ -114,7 +116,15 @@ type maintenanceState struct {
 
 type planSummary struct {
 	debts [WorkCount]Debt
-	usage Usage
+	// isPaused stops even a job that is running.
+	isPaused [WorkCount]bool
+	usage    Usage
+}
+
+func (s *planSummary) pauseDeferrableWork() {
+	for _, work := range [...]Work{WorkLongMerge, WorkClean, WorkScrub} {
+		s.isPaused[work] = s.debts[work] < minDrainingDebt
+	}
 }
 
 func (d *database) getConditions() Conditions {
@@ -171,6 +181,9 @@ func (d *database) updatePlans() {
 			summary.debts[work] = 0
 		}
 	}
+	if d.conditions.IsDrainingBacklog && !d.conditions.IsSpaceLow && d.files.damagedCount.Load() == 0 {
+		summary.pauseDeferrableWork()
+	}
 	for _, t := range current.trees {
 		summary.usage.FileSize += t.runs.sumTables().size
 		summary.usage.RunCount = max(summary.usage.RunCount, len(t.runs))
@@ -185,7 +198,7 @@ func (d *database) GetUsage() Usage { return d.plans.Load().usage }
 
 func (d *database) GetDebt(work Work) Debt {
 	switch {
-	case d.options.ReadOnly:
+	case d.options.ReadOnly || d.plans.Load().isPaused[work]:
 		return 0
 	case work == WorkFlush:
 		return d.getFlushDebt()

@@ -1,9 +1,9 @@
 package kv
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
@@ -18,6 +18,9 @@ import (
 
 // maxPointDeleteCount keeps frequent small trims from creating range tombstones, which slow every read.
 const maxPointDeleteCount = 16
+
+// maxArchiveBufferGrowth is the size at which the array of an ArchiveBuffer stops doubling.
+const maxArchiveBufferGrowth = 2 << 20
 
 // Archive keeps applied entries, which follow previous, for replicas that lag. It skips the entries that
 // are not above ArchiveLast. If there is a gap after ArchiveLast, the archive restarts.
@@ -157,13 +160,41 @@ func scanArchive(reader engine.Reader, shard base.ShardID, index base.LogIndex, 
 // the entry whose data reaches maxBytes. It returns no entries if from is not archived, or if the shard
 // does not exist. It is safe on any goroutine.
 func (s *Store) ReadArchive(shard base.ShardID, from base.LogIndex, maxBytes int) (previous raft.EntryID, entries []raft.Entry, err error) {
+	return s.ReadArchiveInto(&ArchiveBuffer{}, shard, from, maxBytes)
+}
+
+// ArchiveBuffer is the memory of entries that were read from the archive. The zero value is empty.
+type ArchiveBuffer struct {
+	data    []byte
+	entries []raft.Entry
+}
+
+// Reset invalidates the entries that were read so far.
+func (b *ArchiveBuffer) Reset() {
+	clear(b.entries)
+	b.data, b.entries = b.data[:0], b.entries[:0]
+}
+
+// copyRecord leaves earlier copies in their array when it needs a larger one.
+func (b *ArchiveBuffer) copyRecord(value []byte) []byte {
+	if cap(b.data)-len(b.data) < len(value) {
+		b.data = make([]byte, 0, max(min(2*cap(b.data), maxArchiveBufferGrowth), len(value)))
+	}
+	b.data = append(b.data, value...)
+	return slices.Clip(b.data[len(b.data)-len(value):])
+}
+
+// ReadArchiveInto is ReadArchive with entries that are valid until buffer is reset.
+func (s *Store) ReadArchiveInto(
+	buffer *ArchiveBuffer, shard base.ShardID, from base.LogIndex, maxBytes int,
+) (previous raft.EntryID, entries []raft.Entry, err error) {
 	if state, _ := s.GetShardState(shard); from < max(state.ArchiveFirst, 1) || from > state.ArchiveLast {
 		return previous, nil, nil
 	}
-	size := 0
+	size, firstIndex := 0, len(buffer.entries)
 	var listed []raft.Entry
 	err = scanArchive(s.engine, shard, from, func(key, value []byte) (bool, error) {
-		reader := codec.MakeReader(bytes.Clone(value))
+		reader := codec.MakeReader(buffer.copyRecord(value))
 		reader.ReadUvarint()
 		preceding := raft.ReadEntryID(&reader)
 		if listed = raft.ReadEntries(&reader, listed); reader.Finish() != nil {
@@ -180,7 +211,8 @@ func (s *Store) ReadArchive(shard base.ShardID, from base.LogIndex, maxBytes int
 				previous = entry.GetID()
 				continue
 			}
-			entries = append(entries, entry)
+			buffer.entries = append(buffer.entries, entry)
+			entries = slices.Clip(buffer.entries[firstIndex:])
 			if size += max(len(entry.Data), 1); size >= maxBytes {
 				return false, nil
 			}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/storage/disk"
@@ -61,10 +62,12 @@ func (l *Log) hasLargeBatches() bool {
 	return l.offset > 0 && l.offset >= minUnfilledBatchSize*int64(l.GetLastSequence()+2-l.segments[l.activeIndex].firstSequence)
 }
 
+// getZeros returns a buffer that all logs share and none changes.
+var getZeros = sync.OnceValue(func() []byte { return disk.MakeAlignedBuffer(zeroingSize) })
+
 func writeZeros(file disk.File, start, end int64) error {
-	zeros := disk.MakeAlignedBuffer(int(min(zeroingSize, end-start)))
 	for ; start < end; start += zeroingSize {
-		if err := file.WriteDurably(zeros[:min(zeroingSize, end-start)], start); err != nil {
+		if err := file.WriteDurably(getZeros()[:min(zeroingSize, end-start)], start); err != nil {
 			return err
 		}
 	}
