@@ -126,3 +126,6 @@ Seeds 21 to 40 pass on commit e1118c0, which has the new storage engine. More of
 | async | 21 (10.1), 23 (8.0), 24 (5.6), 27 (2.4), 29 (1.5), 34 (5.9), 37 (9.6), 39 (10.6) |
 | sync-recover | 40 (12.7) |
 | sync again | 22 (22.7), 25 (17.5), 26 (23.1), 28 (25.2), 30 (24.7), 31 (25.4), 32 (19.7), 33 (23.9), 36 (19.2), 38 (16.8) |
+
+The test now waits for async, and repeats the outage if its catch-up ends before the drawn time. Seeds 1 to 20 pass on commit 5f3bff4, with seven repetitions: 11 in async, which
+removed no key, and 9 in sync-recover, which removed 1,340 to 11,828. The same seeds had passed before the wait was added, two of them before the switch.

@@ -106,3 +106,17 @@ allocated each window of request IDs anew, and a node reached 610 MiB for a mill
 served after 38 s before the change and 44 s after it, in single runs on a busy machine. Single runs of 250,000 overwrites took 7.7, 8.3 and 10.7 s.
 
 The two reproductions: the dry run of 600,000 inserts takes 1.9 s, and undoing the deletion of 600 MiB raises a node's peak from 345 to 378 MiB.
+
+### Disk space on the value-log engine
+
+The engine compresses no value, and 2 GiB of inserts took 21 GB at their peak.
+
+| Cause | Size | Change |
+|---|---|---|
+| The load outran the secondary site, so four replicas and a third voter archived a second copy | 9 GiB | The benchmark writes 64 MiB/s, with a higher link setting |
+| Batches of 1 MiB values leave the end of an 8 MiB log segment empty | 18 to 25% of the values | It uses values of 1 MB, of which eight fit: 8% |
+| The join copied the export | 2.7 GiB | It appends to the largest part |
+| An undo wrote each restored value again | 2 GiB on each replica | It stores the address of the undo record's value. Deletes of 2 GiB then served after 2.3 s, instead of 16 to 19 s in three runs |
+
+8 GB now take 35 GB. **Wrong guess:** that losing one primary voter before the load saves a quarter. The others then archive every entry for it. With `max_archive_size` at 256 MiB,
+the state directory of the third voter still grew to 5.4 GiB within 100 s, and two runs of 8 GiB were stopped at 36 GB. The cause of that growth was not examined.
