@@ -287,3 +287,24 @@ func TestSalvageAfterManyWritesIntoUnreadableRange(t *testing.T) {
 		require.Len(t, s.readContents(), len(writes)+2)
 	})
 }
+
+// The deleted key is in no table. Once the delete is applied, nothing distinguishes it from the unreadable ones around it.
+func TestSalvageListsPendingDeleteInUnreadableRange(t *testing.T) {
+	runReconcileTest(t, Options{NodeCount: 2}, func(s *reconciledShard) {
+		s.commitTransaction(s.makePut("a0", 0), s.makePut("b0", 0), s.makePut("z0", 0))
+		s.CheckReplicas()
+		for _, p := range s.GetNodes() {
+			stored := p.listStateKeys([]byte{'d'})
+			p.Storage.State.DamageRange(engine.KeyRange{Start: stored[0], End: stored[2]})
+		}
+		findAllLosses(t, s.Cluster)
+		leader := s.FindLeader(0)
+		s.dropReplicationTo(s.GetNodes()...)
+		s.SubmitAttempt(leader, s.NewWrite(0, command.Command{Writes: []command.Write{{Key: s.makeKey("c0"), Delete: true}}}))
+		s.RunFor(10 * time.Millisecond)
+		losses := leader.FindLosses()
+		s.Network.Filter = nil
+		salvageAndSettle(t, s.Cluster, losses)
+		require.Len(t, s.readContents(), 1)
+	})
+}

@@ -66,7 +66,24 @@ func EstimateLoss(target *SalvageSource, sources []*SalvageSource) (Loss, error)
 	if err := m.mergeSources(sources, target.Entries); err != nil {
 		return nil, err
 	}
-	return m.computeLoss(), nil
+	deleted, err := m.listUnreadableDeletes()
+	m.state.unknown = MergeLosses(m.state.unknown, deleted)
+	return m.computeLoss(), err
+}
+
+// listUnreadableDeletes returns the records that an advancing target will delete within a damaged range before the merge.
+// A survey cannot tell them from the unreadable records of that range.
+func (m *merger) listUnreadableDeletes() (Loss, error) {
+	if !m.target.IsAdvancing {
+		return nil, nil
+	}
+	written := MergeLosses(m.state.written).intersectLoss(m.target.DamagedRanges)
+	records, err := m.state.listRecords(written)
+	var existing Loss
+	for _, record := range records {
+		existing = append(existing, makeSingleKeyRange(record.Key))
+	}
+	return written.subtractLoss(MergeLosses(existing)), err
 }
 
 // MergeReplicas returns the patch that takes target past the SalvagePlan at planIndex, which is among its entries.
