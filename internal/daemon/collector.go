@@ -13,7 +13,7 @@ const (
 	minHeapHeadroom     = 128 << 20
 	heapHeadroomDivisor = 4
 	// A collection occupies a small machine for 100 ms, so the p99 of writes needs them to be many seconds apart. The
-	// unused part of the cache therefore replaces that fraction, up to maxSpareHeadroomFactor times the live size.
+	// unused part of the cache therefore replaces that fraction, up to a total of maxSpareHeadroomFactor times the live size.
 	maxSpareHeadroomFactor = 2
 	// minLiveHeapSize is the runtime's own floor for the heap size that the percentage applies to.
 	minLiveHeapSize = 4 << 20
@@ -38,5 +38,5 @@ func tuneCollector(cacheSize int64) {
 // computeHeapHeadroom never lets a heap below cacheSize grow further than one of that size.
 func computeHeapHeadroom(liveSize, cacheSize int64) int64 {
 	spareSize := cacheSize + cacheSize/heapHeadroomDivisor - liveSize
-	return minHeapHeadroom + max(liveSize/heapHeadroomDivisor, min(spareSize, maxSpareHeadroomFactor*liveSize))
+	return max(minHeapHeadroom+liveSize/heapHeadroomDivisor, min(minHeapHeadroom+spareSize, maxSpareHeadroomFactor*liveSize))
 }

@@ -28,7 +28,7 @@ func TestHeapHeadroomFollowsLiveSize(t *testing.T) {
 
 func TestUnusedCacheBecomesHeapHeadroom(t *testing.T) {
 	const cacheSize = 1 << 30
-	for liveMebibytes, expectedMebibytes := range map[int64]int64{16: 160, 400: 928, 800: 608, 1024: 384, 2048: 640} {
+	for liveMebibytes, expectedMebibytes := range map[int64]int64{16: 132, 400: 800, 800: 608, 1024: 384, 2048: 640} {
 		require.Equal(t, expectedMebibytes<<20, computeHeapHeadroom(liveMebibytes<<20, cacheSize), "liveMebibytes=%d", liveMebibytes)
 	}
 }
