@@ -29,6 +29,9 @@ type Detector struct {
 	// peers is sorted by ID.
 	peers    []*Peer
 	slowness slownessMonitor
+	// overloadStart is the first of the consecutive ticks with isOverloadNearby, or zero. overloadDuration is their span.
+	overloadStart    env.Instant
+	overloadDuration time.Duration
 }
 
 // MakeDetector returns the detector of the process incarnation in site.
@@ -87,6 +90,7 @@ func (d *Detector) UpdateHealth(now env.Instant, p *Peer) (changed membership.He
 
 // UpdateSlowness runs at every tick. It reports whether this node is so slow that it should give up its roles.
 func (d *Detector) UpdateSlowness(now env.Instant) bool {
+	d.measureOverload(now)
 	var sitePeaks []int
 	for _, p := range d.peers {
 		if p.Site == d.site && p.health.Has(membership.Reachable) {
@@ -123,15 +127,19 @@ func (d *Detector) isSilentAlone(now env.Instant, p *Peer) bool {
 		return false
 	}
 	// An overloaded leader also overloads its followers, which pause before they can announce a timeout extension.
-	isOverloaded := func(other *Peer) bool {
-		return other.peakCount == overloadedPeakCount && other.health.Has(membership.Reachable)
-	}
-	if d.slowness.getAnnouncedPeak(now) == overloadedPeakCount || slices.ContainsFunc(d.peers, isOverloaded) {
+	if d.isOverloadNearby(now) {
 		return false
 	}
 	return slices.ContainsFunc(d.peers, func(other *Peer) bool {
 		isWitness := other.Site == p.Site || p.Site == d.site
 		return isWitness && other.confirmation.GetInstant().Sub(heardAt) >= 2*timing.HeartbeatInterval
+	})
+}
+
+// isOverloadNearby reports whether this node or a reachable peer announces overload.
+func (d *Detector) isOverloadNearby(now env.Instant) bool {
+	return d.slowness.getAnnouncedPeak(now) == overloadedPeakCount || slices.ContainsFunc(d.peers, func(p *Peer) bool {
+		return p.peakCount == overloadedPeakCount && p.health.Has(membership.Reachable)
 	})
 }
 

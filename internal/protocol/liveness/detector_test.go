@@ -204,3 +204,18 @@ func TestOverloadDisablesFastDetection(t *testing.T) {
 		require.Zero(t, f.advanceClock(timing.SuspectTimeout), overloadedNode)
 	}
 }
+
+func TestOnlyLastingOverloadExtendsTheDiskTimeout(t *testing.T) {
+	f := newFixture()
+	runTicks := func(duration time.Duration, isSaturated bool) (diskTimeout time.Duration) {
+		for range duration / timing.TickInterval {
+			f.now = f.now.Add(timing.TickInterval)
+			f.ObserveLoad(f.now, isSaturated, false)
+			f.UpdateSlowness(f.now)
+		}
+		return timing.DiskTimeout + f.GetDiskTimeoutExtension()
+	}
+	require.Equal(t, timing.DiskTimeout, runTicks(timing.ApplyTimeout, true))
+	require.Equal(t, timing.ApplyTimeout, runTicks(time.Second, true))
+	require.Equal(t, timing.DiskTimeout, runTicks(timing.SlownessWindow+time.Second, false))
+}
