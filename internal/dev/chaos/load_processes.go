@@ -60,7 +60,9 @@ func (t *trial) runLoadProcesses(processCount int, options workload.Options) []*
 type loadSummary struct {
 	writesPerSecond, readsPerSecond, answersPerSecond float64
 	// offersPerSecond adds the errors to answersPerSecond. It is exact only without a warmup.
-	offersPerSecond                               float64
+	offersPerSecond float64
+	// writeGoodput is set by runSharedLoad.
+	writeGoodput                                  float64
 	errorCount, refusalCount, outcomeUnknownCount int
 	// The durations are the highest of any load. maxRefusalLatency counts from the scheduled time.
 	maxRequestTime, maxRefusalLatency, sendDelayP99 workload.Milliseconds
@@ -82,4 +84,21 @@ func summarizeLoads(reports []*workload.Report) (total loadSummary) {
 		total.sendDelayP99 = max(total.sendDelayP99, report.SendDelayP99)
 	}
 	return total
+}
+
+// computeWriteGoodput returns the writes a second that were acknowledged between the warmup and the end of options. The
+// rate of a Report would omit those that were scheduled earlier, on which an overloaded node spends its next seconds.
+func computeWriteGoodput(reports []*workload.Report, options workload.Options) (writesPerSecond float64) {
+	for _, report := range reports {
+		var startSeconds, endSeconds, writeCount float64
+		for _, interval := range report.Timeline {
+			if interval.EndSeconds < options.Warmup.Seconds()+0.5 {
+				startSeconds = interval.EndSeconds
+			} else if endSeconds < options.Duration.Seconds()-0.5 {
+				endSeconds, writeCount = interval.EndSeconds, writeCount+float64(interval.WriteCount)
+			}
+		}
+		writesPerSecond += writeCount / max(endSeconds-startSeconds, 1)
+	}
+	return writesPerSecond
 }

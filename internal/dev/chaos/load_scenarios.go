@@ -30,7 +30,10 @@ func (t *trial) runSharedLoad(total workload.Options) (checked *load, summary lo
 	t.startCustomLoad(t.options.ConnectionCount, part)
 	reports := t.runLoadProcesses(overloadProcessCount-1, part)
 	checked = t.waitForLoad()
-	return checked, summarizeLoads(append(reports, checked.Report))
+	reports = append(reports, checked.Report)
+	summary = summarizeLoads(reports)
+	summary.writeGoodput = computeWriteGoodput(reports, total)
+	return checked, summary
 }
 
 func runOverload(t *trial) {
@@ -42,9 +45,10 @@ func runOverload(t *trial) {
 	options.Rate, options.Warmup, options.Duration = 1+int(3*peak.answersPerSecond), overloadWarmup, overloadWarmup+t.options.Duration
 	checked, overload := t.runSharedLoad(options)
 	t.waitForRecovery()
-	t.recordFigure("peak_writes_per_second", peak.writesPerSecond)
-	t.recordFigure("overload_writes_per_second", overload.writesPerSecond)
-	t.checkTarget("goodput_loss_percent", 100-100*overload.writesPerSecond/max(1, peak.writesPerSecond), 10)
+	t.recordFigure("peak_writes_per_second", peak.writeGoodput)
+	t.recordFigure("overload_writes_per_second", overload.writeGoodput)
+	t.recordFigure("admitted_writes_per_second", overload.writesPerSecond)
+	t.checkTarget("goodput_loss_percent", 100-100*overload.writeGoodput/max(1, peak.writeGoodput), 10)
 	t.checkRequirement("the excess is refused", overload.refusalCount > 0, "%v", checked.Errors)
 	t.checkTarget("send_delay_p99_ms", float64(overload.sendDelayP99), 1000)
 	t.checkTarget("max_refusal_ms", checked.findSlowestRefusal(overloadWarmup), 100)
