@@ -31,8 +31,8 @@ type handoverCluster struct {
 	movedCount atomic.Uint32
 	// attemptCounts is indexed by NodeID.
 	attemptCounts [6]atomic.Int64
-	// isFirstNodeStopped makes the dials of node 1 fail.
-	isFirstNodeStopped atomic.Bool
+	// The dials of the first stoppedCount nodes fail.
+	stoppedCount atomic.Uint32
 }
 
 func startHandoverCluster(t *testing.T) *handoverCluster {
@@ -59,7 +59,7 @@ func startHandoverCluster(t *testing.T) *handoverCluster {
 	}
 	c.router = router.New(router.Options{
 		Environment: streamdriver.New(func(_ context.Context, node topology.Node) (net.Conn, error) {
-			if node.ID == 1 && c.isFirstNodeStopped.Load() {
+			if uint32(node.ID) <= c.stoppedCount.Load() {
 				return nil, net.ErrClosed
 			}
 			clientEnd, serverEnd := net.Pipe()
@@ -133,10 +133,22 @@ func TestClientAsksTheOtherSiteOnlyAfterALongElection(t *testing.T) {
 	for electionDuration, expected := range map[time.Duration]bool{time.Second: false, 5 * time.Second: true} {
 		synctest.Test(t, func(t *testing.T) {
 			c := startHandoverCluster(t)
-			c.isFirstNodeStopped.Store(true)
+			c.stoppedCount.Store(1)
 			time.AfterFunc(electionDuration, func() { c.movedCount.Store(handoverShardCount) })
 			c.writeAllShards(t, 0)
 			require.Equal(t, expected, c.attemptCounts[4].Load() > 0)
 		})
 	}
+}
+
+func TestLossOfThePrimarySiteCausesFewProbes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startHandoverCluster(t)
+		c.stoppedCount.Store(3)
+		time.AfterFunc(time.Second, func() { c.stoppedCount.Store(0) })
+		start := time.Now()
+		c.writeAllShards(t, 0)
+		require.Less(t, time.Since(start), 2*time.Second)
+		require.Less(t, c.attemptCounts[4].Load()+c.attemptCounts[5].Load(), int64(20), "a probe every 25 ms makes over 40")
+	})
 }

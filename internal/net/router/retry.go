@@ -23,6 +23,9 @@ const (
 	// deadline checks. An election is over before this exceeds maxBackoff.
 	outageDivisor    = 16
 	maxOutageBackoff = timing.ClientMaxOutageBackoff
+	// siteLossBackoff replaces maxBackoff while both primary voters of a shard are suspected. Every client then connects
+	// to the other site, and frequent probes would take the CPU from those handshakes.
+	siteLossBackoff = 4 * timing.TickInterval
 	// Once no shard has served a Call for siteOutageAfter, all shards share one probe in each 1/siteOutageDivisor of that
 	// time, up to maxSiteProbeInterval. The probes at the surviving site are then proportional to the number of clients,
 	// and not to that of their waiting Calls.
@@ -137,6 +140,9 @@ func (r *retryQueues) probeShard(shard base.ShardID, queue *retryQueue) {
 	// The queue outlives an unanswered probe. If it started again at minBackoff, slow answers would cause
 	// more probes, which would slow the answers further.
 	backoffLimit = max(backoffLimit, min((now-queue.createdAt)/outageDivisor, maxOutageBackoff))
+	if r.router.table.Load().suspectsPrimaryVoters(shard) {
+		backoffLimit = max(backoffLimit, siteLossBackoff)
+	}
 	queue.refused, queue.backoff = false, min(2*queue.backoff, backoffLimit)
 	delay := queue.backoff - r.router.options.Environment.DrawDuration(queue.backoff/4)
 	queue.nextProbe = now + delay

@@ -249,7 +249,7 @@ func (r *Router) retryCall(call *Call, source, hint base.NodeID, cause error) {
 		r.retries.leaderlessExpiry.Store(int64(r.getTime() + timing.FailoverInterval))
 	}
 	// A hint that names an unreachable node means that no election has taken place yet.
-	if call.hopCount < maxHopCount && (followedHint || hint == 0) {
+	if call.hopCount < maxHopCount && (followedHint || hint == 0 && !r.table.Load().suspectsPrimaryVoters(call.Request.Shard)) {
 		r.dispatchCall(call, r.getTime())
 	} else {
 		r.retries.addCall(call)

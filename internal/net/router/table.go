@@ -96,6 +96,13 @@ func (t *routingTable) findAvailablePeer(id base.NodeID) *peer {
 	return nil
 }
 
+// suspectsPrimaryVoters reports whether both voters of shard in the primary site are suspected. No election can follow.
+func (t *routingTable) suspectsPrimaryVoters(shard base.ShardID) bool {
+	layout := &t.topology.Layouts[shard]
+	leader, voter := t.findPeer(layout[topology.SlotLeader]), t.findPeer(layout[topology.SlotPrimaryVoter])
+	return leader != nil && voter != nil && leader.suspected.Load() && voter.suspected.Load()
+}
+
 // selectPeer returns the shard's presumed leader or, if that is unavailable, another member or nil.
 func (t *routingTable) selectPeer(shard base.ShardID) *peer {
 	target := base.NodeID(t.targets[shard].Load())
