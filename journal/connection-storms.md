@@ -75,7 +75,19 @@ The limit on computing handshakes let thousands advance together, so all were st
 Sharing one report was wrong, although all tests passed. A node confirms and discards the report of a client without the write role, so such a client would have suppressed
 the evidence of a writer in the same process.
 
-The promotion on few cores is at its roofline. 5,000 clients need 10,000 handshakes, which are 15 CPU seconds, and the scenario allows about 4 s between the loss of the site and the first get
+On all 32 cores, at a load average of 50 to 70, the promotion still depended on luck: in four runs its longest get took 49 ms, 4.0 s with 493 failures, 1.5 s and 283 ms. Counting the process's
+descriptors showed that the 10,000 connections to the secondary site took about 4.7 s, and the promotion comes after about 4.
+
+| Attempt | Result |
+|---|---|
+| 128 handshakes for each node instead of 32 | 3.9 s in one run, within the noise. Not kept |
+| The clients of a process share a refused connect for 2 ms | 4.8 s. We had guessed that redials of the dead site dominate; a profile gave them 7%, handshakes 18%, and most of the rest to probes. Not kept |
+| While both primary voters are suspected, one probe every 200 ms, without further hops | 2.1, 2.9 and 3.1 s at a load average of 34 to 44 |
+
+With that change, three runs had no failed get. The longest took 10, 49 and 44 ms at the switch, 42, 57 and 37 at the heal, 460, 313 and 383 at the restart, and 187, 180 and 212 at the promotion.
+Without TLS, just before that change, they were 16, 29, 312 and 49 ms.
+
+On few cores, the roofline rules out the promotion's target. 5,000 clients need 10,000 handshakes, which are 15 CPU seconds, and the scenario allows about 4 s between the loss of the site and the first get
 that must succeed. On 8 cores each node has two processors, of which one computes handshakes: 5,000 take it at least 3.5 s. The rest of a handshake's profile is flat, with X25519,
 ML-KEM and P-256 on top. We rejected dropping ML-KEM, and idle connections to the secondary site, which would double every client's descriptors.
 
