@@ -58,6 +58,6 @@ the promotion. About 4,200 such seeds had 9 failures, all with damage. The first
 | 1 | Check | The expected keys of a salvage came from a leader without the history for an undo, which the target had executed | They then come from the target |
 | 1, in a further sweep | Product | Writes after the listing split a lost range into over 100 parts. The merge joined them, also across keys that the exact listing had excluded, and so the loss had grown | It joins only within the confirmed loss (`TestSalvageAfterManyWritesIntoUnreadableRange`) |
 | 1, in that sweep | Product | The listing took a key as known that a pending entry deleted. Once applied, the delete was indistinguishable from the unreadable range around it | The listing includes such keys (`TestSalvageListsPendingDeleteInUnreadableRange`). A delete after the listing still needs a new one |
-| 2, in that sweep, **Open** | Product, probably | A new learner was still empty on a current disk. It reports no log, so a consistent promotion takes it as missing and refuses, which the check finds unjustified | None. A node would have to report its empty replicas, and prove that they never had a log |
+| 2, in that sweep | Product | A new learner was still empty on a current disk. It reports no log, so a consistent promotion takes it as missing and refuses, which the check finds unjustified | A node [reports its empty replicas](consistent-point.md#which-refusals-the-simulation-accepts) (`TestEmptyLearnerHoldsNoSyncWrite`). Seed 9301344 had the same cause and passes; these two were not replayed |
 
 The further sweep had about 2,100 seeds.

@@ -237,5 +237,5 @@ No change hides a violation of an invariant.
 | a280a93 | `partly_reverted` only for a write's own lost key | Stricter |
 | 8396d97 | Injected damage is reported again | Sound. The cleaner lists the keys after every failed attempt, and retries after `CleanupDelay` |
 | 8396d97 | The wait includes `ImageSessionTimeout`; tables are selected by name | Sound. The wait concerns only the removal of a file |
-| 85cf562 | One flipped bit in a file | Sound as a fault model: two can destroy the store, which I9 lets a node rebuild. No random test now has an engine that does not open beside an intact log, and an export names such a store but does not use that log |
+| 85cf562 | One flipped bit in a file | Sound as a fault model: two can destroy the store, which I9 lets a node rebuild. No random test now has an engine that does not open beside an intact log. An export has since come to use that log (`TestExportReadsLogOfStoreWithoutAppliedState`) |
 | 033dbbb | Histories are checked without backtracking | Sound. It accepts only after it has constructed a valid order |
