@@ -23,6 +23,7 @@ type Client interface {
 // request is one operation in flight. It is pooled with its callbacks, so an operation allocates nothing.
 type request struct {
 	run            *Run
+	lane           *lane
 	client         Client
 	operationIndex int
 	shard          base.ShardID
@@ -47,13 +48,13 @@ func acquireRequest() *request {
 }
 
 // submitOperation sends the operation with the given sequence number, which was due at scheduled.
-func (r *Run) submitOperation(g *generator, sequence uint64, scheduled time.Duration) {
+func (r *Run) submitOperation(l *lane, g *generator, sequence uint64, scheduled time.Duration) {
 	next := acquireRequest()
-	next.run, next.scheduled, next.operationIndex = r, scheduled, g.chooseOperation()
+	next.run, next.lane, next.scheduled, next.operationIndex = r, l, scheduled, g.chooseOperation()
 	next.client = r.clients[sequence%uint64(len(r.clients))]
 	operation := &g.spec.Operations[next.operationIndex]
 	next.records = g.appendRecords(next.records[:0], operation, history.WriteID(r.firstWriteID+sequence), scheduled)
-	r.inFlight.Add(1)
+	l.inFlight.Add(1)
 	if first := &next.records[0]; first.Kind == history.KindGet {
 		g.buffer = g.dataset.AppendKey(g.buffer[:0], first.Key)
 		first.Call = r.GetElapsed()
@@ -118,7 +119,7 @@ func (q *request) finishWrite(result client.WriteResult, err error) {
 
 // finishRequest queues the operation for the recorder. A failed condition and an absent key are answers, not failures.
 func (q *request) finishRequest(failure error) {
-	run := q.run
+	run, l := q.run, q.lane
 	call, now, generation := q.records[0].Call, run.GetElapsed(), base.Generation(q.client.GetGeneration())
 	for index := range q.records {
 		record := &q.records[index]
@@ -126,23 +127,29 @@ func (q *request) finishRequest(failure error) {
 		run.space.rememberVersion(record)
 	}
 	q.failure = failure
-	run.finished <- q
-	if run.window != nil {
-		<-run.window
-	}
-	run.inFlight.Done()
+	l.finished <- q
+	l.window.finishOperation()
+	l.inFlight.Done()
 }
 
 // recordFinishedRequests passes the queued operations to the recorder.
 func (r *Run) recordFinishedRequests() {
-	for range len(r.finished) {
-		finished := <-r.finished
+	var group [prefetchCount]*request
+	for _, l := range r.lanes {
+		for remainingCount := len(l.finished); remainingCount > 0; remainingCount -= prefetchCount {
+			r.recordRequests(l.takeRequests(group[:min(remainingCount, prefetchCount)]))
+		}
+	}
+}
+
+func (r *Run) recordRequests(requests []*request) {
+	for _, finished := range requests {
 		r.recorder.recordRequest(finished)
 		if !finished.expiresAt.IsZero() {
 			delay := MakeMilliseconds(r.start.Add(finished.records[0].Call).Sub(finished.expiresAt))
 			r.recorder.report.MaxExpiryDelay, finished.expiresAt = max(r.recorder.report.MaxExpiryDelay, delay), time.Time{}
 		}
-		finished.run, finished.client, finished.failure = nil, nil, nil
+		finished.run, finished.lane, finished.client, finished.failure = nil, nil, nil, nil
 		requestPool.Put(finished)
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"runtime"
 	"sync"
 	"time"
 
@@ -86,9 +85,7 @@ type Run struct {
 	space    *keySpace
 	recorder *recorder
 	start    time.Time
-	window   chan struct{} // One element per operation in flight; nil in an open loop.
-	finished chan *request
-	inFlight sync.WaitGroup
+	lanes    []*lane
 	cancel   context.CancelFunc
 	done     chan struct{}
 	report   *Report
@@ -114,7 +111,7 @@ func Start(ctx context.Context, clients []Client, options Options) (*Run, error)
 
 func newRun(clients []Client, options Options) *Run {
 	run := &Run{
-		options: options, clients: clients, finished: make(chan *request, maxFinishedCount), done: make(chan struct{}),
+		options: options, clients: clients, done: make(chan struct{}),
 		firstWriteID: 1, operationLimit: math.MaxUint64,
 	}
 	run.space = newKeySpace(options.Spec, clients[0].GetShardCount())
@@ -127,7 +124,7 @@ func newRun(clients []Client, options Options) *Run {
 
 func (r *Run) startLoad(ctx context.Context) {
 	ctx, r.cancel = context.WithCancel(ctx)
-	r.start = time.Now()
+	r.lanes, r.start = makeLanes(&r.options), time.Now()
 	go r.superviseLoad(ctx)
 }
 
@@ -153,7 +150,6 @@ func (r *Run) superviseLoad(ctx context.Context) {
 	drained := make(chan struct{})
 	go func() {
 		r.runGenerators(ctx)
-		r.inFlight.Wait()
 		close(drained)
 	}()
 	recordingTicks, intervalTicks := time.Tick(recordingInterval), time.Tick(time.Second)
@@ -176,20 +172,18 @@ func (r *Run) superviseLoad(ctx context.Context) {
 }
 
 func (r *Run) runGenerators(ctx context.Context) {
-	generatorCount := min(1+r.options.Rate/generatorRate, baseGeneratorCount+r.options.Rate/floodGeneratorRate, runtime.GOMAXPROCS(0))
-	if r.options.Rate == 0 {
-		generatorCount, r.window = 1+runtime.GOMAXPROCS(0)/8, make(chan struct{}, r.options.Concurrency)
-	}
 	var generators sync.WaitGroup
-	for index := range uint64(generatorCount) {
+	for index, l := range r.lanes {
 		generators.Go(func() {
-			g := newGenerator(r.space, rand.New(rand.NewPCG(r.options.Seed, index)))
-			for sequence := index; sequence < r.operationLimit; sequence += uint64(generatorCount) {
+			defer l.inFlight.Wait()
+			g := newGenerator(r.space, rand.New(rand.NewPCG(r.options.Seed, uint64(index))))
+			for sequence := uint64(index); sequence < r.operationLimit; sequence += uint64(len(r.lanes)) {
+				l.window.admitOperation()
 				scheduled, isDue := r.waitUntilDue(ctx, sequence)
 				if !isDue {
 					return
 				}
-				r.submitOperation(g, sequence, scheduled)
+				r.submitOperation(l, g, sequence, scheduled)
 			}
 		})
 	}
@@ -198,8 +192,7 @@ func (r *Run) runGenerators(ctx context.Context) {
 
 // waitUntilDue blocks until an operation may start, and returns false if the run ends first.
 func (r *Run) waitUntilDue(ctx context.Context, sequence uint64) (scheduled time.Duration, isDue bool) {
-	if r.window != nil {
-		r.window <- struct{}{}
+	if r.options.Rate == 0 {
 		scheduled = r.GetElapsed()
 	} else {
 		scheduled = time.Duration(float64(sequence) * float64(time.Second) / float64(r.options.Rate))
@@ -212,9 +205,6 @@ func (r *Run) waitUntilDue(ctx context.Context, sequence uint64) (scheduled time
 		// An idle Go runtime rounds time.Sleep up to a millisecond, which would count as latency.
 		sleep := unix.NsecToTimespec(int64(min(max(remaining, minPacingSleep), maxPacingSleep)))
 		_ = unix.Nanosleep(&sleep, nil) // The loop repeats an interrupted sleep.
-	}
-	if r.window != nil {
-		<-r.window
 	}
 	return 0, false
 }
