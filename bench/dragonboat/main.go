@@ -5,6 +5,7 @@ package main
 import (
 	"bufio"
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"io"
@@ -13,6 +14,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strconv"
+	"syscall"
 	"time"
 )
 
@@ -28,6 +30,7 @@ var (
 	tick         = flag.Duration("tick", time.Second, "Raft tick and heartbeat interval")
 	directory    = flag.String("dir", "", "directory for the data, which is deleted afterwards")
 	basePort     = flag.Int("port", 26001, "first of three loopback ports")
+	alternative  = flag.String("alternate-with", "", "shell command to run after each measurement, while the hosts are stopped")
 	hostID       = flag.Uint64("host", 0, "run as this host; the parent process sets it")
 )
 
@@ -90,6 +93,9 @@ func runParent() error {
 		} else {
 			fmt.Printf("clients=%d writes_per_second=%.0f cpu_us_per_write=%.1f errors=%d\n", total.ClientCount,
 				float64(total.WriteCount)/duration.Seconds(), float64(total.CPUTime.Microseconds())/float64(total.WriteCount), total.ErrorCount)
+			if err := runAlternative(children); err != nil {
+				return err
+			}
 		}
 		for _, c := range children {
 			if _, err := io.WriteString(c.input, "\n"); err != nil {
@@ -97,6 +103,22 @@ func runParent() error {
 			}
 		}
 	}
+}
+
+// runAlternative gives another benchmark the whole machine, without repeating the five minutes that the hosts take to start.
+func runAlternative(children []*child) error {
+	if *alternative == "" {
+		return nil
+	}
+	sendSignal := func(signal os.Signal) (err error) {
+		for _, c := range children {
+			err = errors.Join(err, c.command.Process.Signal(signal))
+		}
+		return err
+	}
+	command := exec.Command("bash", "-c", *alternative)
+	command.Stdout, command.Stderr = os.Stdout, os.Stderr
+	return errors.Join(sendSignal(syscall.SIGSTOP), command.Run(), sendSignal(syscall.SIGCONT))
 }
 
 func startChild(path string, id int) (*child, error) {
