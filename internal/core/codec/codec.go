@@ -37,7 +37,9 @@ func AppendBytes[T ~[]byte | ~string](buffer []byte, value T) []byte {
 // Reader consumes a buffer. After the first failure every method returns a zero value, so a caller
 // checks GetError once, at the end.
 type Reader struct {
-	data   []byte
+	data []byte
+	// offset is the number of consumed bytes.
+	offset int
 	failed bool
 }
 
@@ -45,7 +47,7 @@ type Reader struct {
 func MakeReader(data []byte) Reader { return Reader{data: data} }
 
 // Fail marks the input as malformed.
-func (r *Reader) Fail() { r.data, r.failed = nil, true }
+func (r *Reader) Fail() { *r = Reader{failed: true} }
 
 // GetError returns ErrMalformed if any read failed.
 func (r *Reader) GetError() error {
@@ -57,23 +59,23 @@ func (r *Reader) GetError() error {
 
 // Finish returns ErrMalformed if any read failed or unread bytes remain.
 func (r *Reader) Finish() error {
-	if len(r.data) > 0 {
+	if r.GetRemaining() > 0 {
 		r.Fail()
 	}
 	return r.GetError()
 }
 
 // GetRemaining returns the number of unread bytes.
-func (r *Reader) GetRemaining() int { return len(r.data) }
+func (r *Reader) GetRemaining() int { return len(r.data) - r.offset }
 
 // ReadFixed returns the next size bytes.
 func (r *Reader) ReadFixed(size int) []byte {
-	if size > len(r.data) {
+	if size > r.GetRemaining() {
 		r.Fail()
 		return nil
 	}
-	value := r.data[:size:size]
-	r.data = r.data[size:]
+	value := r.data[r.offset:][:size:size]
+	r.offset += size
 	return value
 }
 
@@ -98,18 +100,19 @@ func (r *Reader) ReadUint64() uint64 {
 
 // ReadUvarint reads what AppendUvarint wrote.
 func (r *Reader) ReadUvarint() uint64 {
-	if len(r.data) > 1 && r.data[0] < 0x80 { // Most values take one byte.
-		value := r.data[0]
-		r.data = r.data[1:]
-		return uint64(value)
+	var value uint64
+	for offset, shift := r.offset, uint(0); uint(offset) < uint(len(r.data)); offset, shift = offset+1, shift+7 {
+		next := r.data[offset]
+		if shift == 63 && next > 1 {
+			break // The value exceeds 64 bits.
+		}
+		if value |= uint64(next&0x7f) << (shift % 64); next < 0x80 {
+			r.offset = offset + 1
+			return value
+		}
 	}
-	value, size := binary.Uvarint(r.data)
-	if size <= 0 {
-		r.Fail()
-		return 0
-	}
-	r.data = r.data[size:]
-	return value
+	r.Fail()
+	return 0
 }
 
 // ReadBounded is ReadUvarint, but fails for a value above limit.
@@ -126,7 +129,7 @@ func (r *Reader) ReadBounded(limit uint64) uint64 {
 // elements of one byte, so the result is a safe allocation size.
 func (r *Reader) ReadCount() int {
 	count := r.ReadUvarint()
-	if count > uint64(len(r.data)) {
+	if count > uint64(r.GetRemaining()) {
 		r.Fail()
 		return 0
 	}

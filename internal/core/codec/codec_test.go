@@ -1,6 +1,8 @@
 package codec
 
 import (
+	"bytes"
+	"encoding/binary"
 	"math"
 	"testing"
 
@@ -33,4 +35,18 @@ func TestCountIsSafeAllocationSize(t *testing.T) {
 		require.Zero(t, reader.ReadCount())
 		require.ErrorIs(t, reader.GetError(), ErrMalformed)
 	}
+}
+
+func FuzzReadUvarint(f *testing.F) {
+	f.Add([]byte{0x80})
+	f.Add(AppendUvarint(nil, uint64(math.MaxUint64)))
+	f.Add(append(bytes.Repeat([]byte{0xff}, 9), 2))
+	f.Add(append(bytes.Repeat([]byte{0x80}, 10), 0))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		reader := MakeReader(data)
+		expected, size := binary.Uvarint(data)
+		require.Equal(t, expected, reader.ReadUvarint())
+		require.Equal(t, size > 0, reader.GetError() == nil)
+		require.True(t, size <= 0 || reader.GetRemaining() == len(data)-size)
+	})
 }
