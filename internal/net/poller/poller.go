@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -43,6 +44,7 @@ type Poller struct {
 	// These fields belong to the running iteration.
 	events       [maxEventCount]unix.EpollEvent
 	spareFlushes []func()
+	offload      offloadState
 
 	mutex   sync.Mutex // Guards the fields below.
 	sockets map[int32]*Socket
@@ -133,6 +135,7 @@ func (p *Poller) BeginIteration() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.isIterating, p.iterationStart = true, time.Now()
+	p.offload.updateRate(p.iterationStart)
 }
 
 // FlushSockets runs the functions of Socket.ScheduleFlush so far. Call it within an iteration.
@@ -146,19 +149,27 @@ func (p *Poller) runFlushes(isIterating bool) {
 	flushes := p.flushes
 	p.flushes, p.isIterating = p.spareFlushes, isIterating
 	p.mutex.Unlock()
-	for _, flush := range flushes {
-		flush()
+	if p.offload.isActive && len(flushes) > 1 {
+		go callFunctions(slices.Clone(flushes))
+	} else {
+		callFunctions(flushes)
 	}
 	clear(flushes)
 	p.spareFlushes = flushes[:0]
 }
 
+func callFunctions(functions []func()) {
+	for _, function := range functions {
+		function()
+	}
+}
+
 // ReadSockets resumes the readers that have input, and reports whether the timer has expired. It covers the deferred
 // sockets only if includesDeferred is set, or after ArmDeferredSockets. Call it within an iteration.
 func (p *Poller) ReadSockets(includesDeferred bool) (hasTimerExpired bool) {
-	p.dispatchEvents(&p.promptSet, p.events[:], maxInlineCount)
-	if p.hasDeferredInput.Swap(false) || includesDeferred && !p.isDeferredSetArmed.Load() && p.HasDeferredSockets() {
-		p.dispatchEvents(&p.deferredSet, p.events[:], maxInlineCount)
+	p.dispatchEvents(p.takeEvents(&p.promptSet, p.events[:]), maxInlineCount)
+	if p.hasDeferredInput.Swap(false) || p.offload.isDue || includesDeferred && !p.isDeferredSetArmed.Load() && p.HasDeferredSockets() {
+		p.readDeferredSockets()
 	}
 	return p.hasTimerExpired.Swap(false)
 }
@@ -174,9 +185,8 @@ func (p *Poller) ArmDeferredSockets() {
 	}
 }
 
-// dispatchEvents takes the ready events of set into buffer. The first inlineCount may run readers on the calling goroutine.
-func (p *Poller) dispatchEvents(set *descriptor, buffer []unix.EpollEvent, inlineCount int) {
-	var events []unix.EpollEvent
+// takeEvents returns the ready events of set in buffer.
+func (p *Poller) takeEvents(set *descriptor, buffer []unix.EpollEvent) (events []unix.EpollEvent) {
 	_ = set.use(func(fd int) error {
 		count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(fd), uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)), 0, 0, 0)
 		if errno == 0 {
@@ -188,6 +198,11 @@ func (p *Poller) dispatchEvents(set *descriptor, buffer []unix.EpollEvent, inlin
 		p.hasDeferredInput.Store(true)
 		p.Wake()
 	}
+	return events
+}
+
+// dispatchEvents may run the readers of the first inlineCount events on the calling goroutine.
+func (p *Poller) dispatchEvents(events []unix.EpollEvent, inlineCount int) {
 	for index, event := range events {
 		switch int(event.Fd) {
 		case p.wakeSignal.number:

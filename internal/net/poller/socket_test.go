@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -121,4 +122,59 @@ func TestWriteToStalledClientDoesNotBlock(t *testing.T) {
 	server.Reset()
 	_, err = io.ReadAll(client)
 	require.ErrorIs(t, err, syscall.ECONNRESET)
+}
+
+func TestLongBacklogKeepsItsOrder(t *testing.T) {
+	client, server := connectAttached(t, pollertest.Start(t))
+	expected, actual := make([]byte, 32<<20), make([]byte, 32<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(expected)
+	for part := range slices.Chunk(expected, 100_000) {
+		_, err := server.Write(part)
+		require.NoError(t, err)
+	}
+	require.Greater(t, server.GetBacklogSize(), len(expected)/4)
+	_, err := io.ReadFull(client, actual)
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(expected, actual))
+	require.NoError(t, server.WaitForDrain(time.Now().Add(testTimeout)))
+	require.Zero(t, server.GetBacklogSize())
+}
+
+func TestOffloadedSocketsAreReadAndFlushed(t *testing.T) {
+	p, err := poller.New()
+	require.NoError(t, err)
+	t.Cleanup(p.Close)
+	go p.Run(func() {
+		p.BeginIteration()
+		p.ActivateOffload()
+		p.ReadSockets(false)
+		time.Sleep(time.Millisecond) // The readers schedule their flushes meanwhile.
+		p.ArmDeferredSockets()
+		p.FinishIteration()
+	})
+	var group errgroup.Group
+	for range 100 {
+		client, server := connectAttached(t, p)
+		require.NoError(t, server.SetDeferred(true))
+		sendResponse := func() { _, _ = server.Write([]byte{0}) }
+		go server.RunReader(func() {
+			for buffer := []byte{0}; ; {
+				if _, err := server.Read(buffer); err != nil {
+					return
+				}
+				if !server.ScheduleFlush(sendResponse) {
+					sendResponse()
+				}
+			}
+		})
+		group.Go(func() (err error) {
+			for count := 0; count < 50 && err == nil; count++ {
+				if _, err = client.Write([]byte{0}); err == nil {
+					_, err = client.Read([]byte{0})
+				}
+			}
+			return err
+		})
+	}
+	require.NoError(t, group.Wait())
 }

@@ -2,6 +2,7 @@ package poller
 
 import (
 	"os"
+	"slices"
 	"sync"
 	"time"
 	"unsafe"
@@ -13,6 +14,8 @@ const (
 	// maxRetainedBufferSize bounds the capacity that an idle Socket keeps.
 	maxRetainedBufferSize = 512 << 10
 	maxPooledBufferSize   = 4 << 20
+	// maxChunkSize is the size from which a backlog continues in another buffer, so that it is not copied as it grows.
+	maxChunkSize = 256 << 10
 )
 
 // backlogBuffers has the buffers that were drained, up to maxPooledBufferSize each.
@@ -28,7 +31,9 @@ type socketWriter struct {
 	// isCorked defers the system call until Uncork.
 	isCorked bool
 	pending  []byte
-	// drainingSize is the number of bytes that the drain goroutine is writing; zero if there is none.
+	// chunks precede pending. The drain goroutine has yet to take them.
+	chunks [][]byte
+	// drainingSize is that of chunks and of what the drain goroutine is writing; zero if there is none.
 	drainingSize int
 	// drained is closed when the latest drain goroutine has ended.
 	drained          chan struct{}
@@ -58,6 +63,9 @@ func (s *Socket) Write(data []byte) (int, error) {
 		unsent = data[sentSize:]
 	}
 	if w.err == nil && len(unsent) > 0 {
+		if w.drainingSize > 0 && len(w.pending) >= maxChunkSize {
+			w.chunks, w.drainingSize, w.pending = append(w.chunks, w.pending), w.drainingSize+len(w.pending), nil
+		}
 		if w.pending == nil {
 			w.pending = *backlogBuffers.Get().(*[]byte)
 		}
@@ -140,10 +148,16 @@ func (s *Socket) drainBacklog(backlog []byte, start int) {
 		}
 		w.mutex.Lock()
 		if err != nil {
-			w.err, w.pending = err, nil
+			w.err, w.chunks, w.pending = err, nil, nil
 		}
-		backlog, w.pending = w.pending, nil
-		if w.drainingSize = len(backlog); w.drainingSize == 0 {
+		if len(w.chunks) > 0 {
+			w.drainingSize -= len(backlog) - start
+			backlog = w.chunks[0]
+			w.chunks = slices.Delete(w.chunks, 0, 1)
+		} else {
+			backlog, w.drainingSize, w.pending = w.pending, len(w.pending), nil
+		}
+		if w.drainingSize == 0 {
 			close(w.drained)
 			s.closeWriteIfDueLocked()
 		}

@@ -26,12 +26,17 @@ func (p *Poller) runStandby(ctx context.Context) {
 	}
 }
 
-// ResumeDetached is ReadSockets, except that every reader runs on its own goroutine. Call it within an iteration.
-func (p *Poller) ResumeDetached() { p.dispatchDetached(p.events[:]) }
+// ResumeDetached is ReadSockets, except that every reader runs on another goroutine. Call it within an iteration.
+func (p *Poller) ResumeDetached() {
+	if p.offload.isActive {
+		p.readDeferredSockets()
+	}
+	p.dispatchDetached(p.events[:])
+}
 
 func (p *Poller) dispatchDetached(buffer []unix.EpollEvent) {
-	p.dispatchEvents(&p.promptSet, buffer, 0)
-	p.dispatchEvents(&p.deferredSet, buffer, 0)
+	p.dispatchEvents(p.takeEvents(&p.promptSet, buffer), 0)
+	p.dispatchEvents(p.takeEvents(&p.deferredSet, buffer), 0)
 	p.Wake() // It replaces the events of the loop's own descriptors.
 }
 
