@@ -283,6 +283,20 @@ func TestUncommittedEntryOfIdleLeaderDelaysClosure(t *testing.T) {
 	require.EqualValues(t, 1, n.machine.GetProgress().Snapshot.Epoch)
 }
 
+func TestClosurePassVisitsEveryLeadershipInSteps(t *testing.T) {
+	const count = 2*closureStepCount + 1
+	n := startNode(t)
+	require.True(t, n.runRound(t, 1, func() {}))
+	n.replica.Group.StepDown()
+	r := n.machine.leader.round
+	r.leaderships, r.isSettled = slices.Repeat(r.leaderships, count), make([]bool, count)
+	pass := r.beginClosurePass(r.version)
+	for _, expected := range []bool{false, false, true} {
+		require.Equal(t, expected, pass.runStep(r, r.version))
+	}
+	require.Equal(t, slices.Repeat([]uint16{allMembers}, count), pass.incomplete)
+}
+
 func TestLeadershipThatEndsAfterPollIsNotConfirmed(t *testing.T) {
 	n := startNode(t)
 	require.True(t, n.runRound(t, 1, func() {}))

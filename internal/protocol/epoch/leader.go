@@ -21,6 +21,8 @@ type leaderState struct {
 	// closing is the round whose kindClosure is due at closureAt, or nil.
 	closing   *round
 	closureAt env.Instant
+	// closurePass is nil unless that kindClosure is being prepared.
+	closurePass *closurePass
 	// knownLists has the hash of the claims that each node last answered.
 	knownLists map[base.NodeID]uint64
 }
@@ -120,9 +122,9 @@ func (m *Machine) advanceLeader() env.Instant {
 		m.endHold()
 		m.sendMessage(l.round.coordinator, message{kind: kindReport, epoch: l.round.epoch})
 	}
-	if l.closing != nil && m.now >= l.closureAt {
+	if l.closing != nil && m.now >= l.closureAt && m.advanceClosurePass() {
 		isFinished := m.sendClosures(l.closing)
-		l.closureAt = m.now.Add(timing.ClosureDelay)
+		l.closurePass, l.closureAt = nil, m.now.Add(timing.ClosureDelay)
 		if l.closing != l.round {
 			l.closing = l.round
 		} else if isFinished {
@@ -133,9 +135,22 @@ func (m *Machine) advanceLeader() env.Instant {
 		deadline = l.holdDeadline
 	}
 	if l.closing != nil {
-		deadline = min(deadline, l.closureAt)
+		deadline = min(deadline, max(l.closureAt, m.now.Add(time.Microsecond)))
 	}
 	return deadline
+}
+
+// advanceClosurePass reports whether sendClosures can follow.
+func (m *Machine) advanceClosurePass() bool {
+	l := &m.leader
+	if !l.closing.hasClaims {
+		return true
+	}
+	version := m.host.GetReplicaVersion()
+	if l.closurePass == nil {
+		l.closurePass = l.closing.beginClosurePass(version)
+	}
+	return l.closurePass.runStep(l.closing, version)
 }
 
 // sendClosures reports whether the round needs no further kindClosure: all members are complete, or the next round is near.
@@ -143,11 +158,11 @@ func (m *Machine) sendClosures(r *round) (isFinished bool) {
 	if !r.hasClaims {
 		return true
 	}
-	incompleteMembers := r.findIncompleteMembers(m.host.GetReplicaVersion())
+	incompleteMembers := m.leader.closurePass.incomplete
 	for _, member := range r.members {
 		var incomplete Bitmap
 		for index := 0; len(incompleteMembers) > 0 && index < len(member.positions); index++ {
-			if position := member.positions[index]; incompleteMembers[int(position.leadership)]&(1<<position.member) != 0 {
+			if position := member.positions[index]; incompleteMembers[position.leadership]&(1<<position.member) != 0 {
 				incomplete.Add(index)
 			}
 		}

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
-	"github.com/puvela/twinkv/internal/core/invariants"
 )
 
 // round is a node's state of one epoch that it has begun.
@@ -67,30 +66,6 @@ func (r *round) hasLostLeadership() bool {
 		}
 	}
 	return false
-}
-
-// findIncompleteMembers returns, by the index of a leadership, the members that may lack an entry below the epoch. It
-// omits the leaderships without such a member. version is the result of Host.GetReplicaVersion.
-func (r *round) findIncompleteMembers(version uint64) map[int]uint16 {
-	isSteady := r.isConfirmed && r.version == version
-	if !isSteady {
-		clear(r.isSettled)
-	}
-	for index := 0; invariants.Enabled && index < len(r.leaderships); index++ {
-		invariants.Assert(!r.isSettled[index] || r.leaderships[index].findMembersLacking(base.MaxEpoch) == 0,
-			"a settled leadership changed without Replica.ObserveChange")
-	}
-	incomplete := map[int]uint16{}
-	r.visitLeaderships(r.listUnsettledIndexes(), func(index int, led *leadership) {
-		if !r.isConfirmed && !r.hasQuorum(index) {
-			incomplete[index] = allMembers
-		} else if isSteady && led.findMembersLacking(base.MaxEpoch) == 0 {
-			r.isSettled[index], led.replica.isSettled = true, &r.isSettled[index]
-		} else if members := led.findMembersLacking(r.epoch); members != 0 {
-			incomplete[index] = members
-		}
-	})
-	return incomplete
 }
 
 // allMembers is the set of all members of any configuration.
