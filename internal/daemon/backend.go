@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"slices"
 
 	"google.golang.org/grpc"
 
@@ -29,8 +30,9 @@ type backend struct {
 	drain func()
 
 	queue *requestQueue
-	// spare belongs to the node's thread.
-	spare []command.Request
+	// spare and frames belong to the node's thread. frames wait for Advance.
+	spare  []command.Request
+	frames [][]byte
 }
 
 // nodeThread implements admin.Thread.
@@ -68,8 +70,22 @@ func (b *backend) SubmitRequests(requests []command.Request) {
 	}
 }
 
+// ReceiveFrame implements env.Machine. It delays the foreground lane until Advance, so that the frames of one iteration of
+// the loop share a parallel step.
+func (b *backend) ReceiveFrame(lane env.Lane, frame []byte) {
+	if lane == env.LaneForeground {
+		b.frames = append(b.frames, frame)
+	} else {
+		b.Node.ReceiveFrame(lane, frame)
+	}
+}
+
 // Advance implements env.Machine.
 func (b *backend) Advance() env.Instant {
+	if len(b.frames) > 0 {
+		b.ReceiveFrames(b.frames...)
+		b.frames = slices.Delete(b.frames, 0, len(b.frames))
+	}
 	deadline := b.Node.Advance()
 	b.updateQueueLimits()
 	return deadline

@@ -39,7 +39,7 @@ func (p *Process) serveNode(ctx context.Context, machineLoop *loop.Loop, storePa
 		return err
 	}
 	defer monitor.Close()
-	database, err := statedir.OpenEngine(storePath, log, engine.Options{CacheSize: p.Self.CacheSize, Logger: p.Logger})
+	database, err := statedir.OpenEngine(storePath, log, engine.Options{CacheSize: p.Self.CacheSize, RunParallel: chooseFlushRunner(), Logger: p.Logger})
 	if err != nil {
 		return node.ClassifyStorageError(err)
 	}

@@ -3,6 +3,8 @@ package daemon
 import (
 	"os"
 	"runtime"
+
+	"github.com/puvela/twinkv/internal/daemon/loop"
 )
 
 // minProcessorCount is the lowest default GOMAXPROCS of a storage node. A flush, a compaction and a catch-up read can
@@ -26,4 +28,15 @@ func limitProcessorCount() {
 	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > maxProxyProcessorCount {
 		runtime.GOMAXPROCS(maxProxyProcessorCount)
 	}
+}
+
+// minParallelFlushProcessorCount leaves the event loop a processor beside a parallel flush, which takes up to five.
+const minParallelFlushProcessorCount = 8
+
+// chooseFlushRunner returns the engine.Options.RunParallel of a storage node.
+func chooseFlushRunner() func(count int, work func(index int)) {
+	if runtime.GOMAXPROCS(0) < minParallelFlushProcessorCount {
+		return nil
+	}
+	return loop.RunOnGoroutines
 }

@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"github.com/puvela/twinkv/internal/core/base"
-	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/storage/raftlog"
 )
 
@@ -87,7 +86,5 @@ func (n *Node) announceState() {
 	n.agent.ReportNow()
 	frames := n.heldFrames
 	n.heldFrames, n.heldFrameSize = nil, 0
-	for _, frame := range frames {
-		n.ReceiveFrame(env.LaneForeground, frame)
-	}
+	n.ReceiveFrames(frames...)
 }

@@ -86,8 +86,24 @@ type Node struct {
 }
 
 // ReceiveFrame implements env.Machine.
-func (n *Node) ReceiveFrame(_ env.Lane, frame []byte) {
+func (n *Node) ReceiveFrame(_ env.Lane, frame []byte) { n.ReceiveFrames(frame) }
+
+// ReceiveFrames is ReceiveFrame for each of frames, except that their Raft messages can share one parallel step.
+func (n *Node) ReceiveFrames(frames ...[]byte) {
 	n.readClock()
+	for _, frame := range frames {
+		n.decodeFrame(frame)
+	}
+	n.routeQueuedMessages()
+}
+
+func (n *Node) routeQueuedMessages() {
+	if err := n.partition.RouteQueuedMessages(); err != nil {
+		n.logger.Warn("dropped a message", "error", err)
+	}
+}
+
+func (n *Node) decodeFrame(frame []byte) {
 	header, payload, err := wire.DecodeFrame(frame)
 	if err == nil && n.agent.CheckFrame(n.now, &header, n.identity.ClusterID, n.identity.Generation) {
 		err = n.dispatchFrame(&header, payload, frame)
@@ -98,6 +114,9 @@ func (n *Node) ReceiveFrame(_ env.Lane, frame []byte) {
 }
 
 func (n *Node) dispatchFrame(header *wire.Header, payload, frame []byte) error {
+	if header.Kind != wire.KindShardMessages || header.Generation > n.savedIdentity.Generation || header.StateID > n.identity.StateID {
+		n.routeQueuedMessages() // This frame may change the state under which they were accepted.
+	}
 	if header.ClusterID == n.identity.ClusterID && header.Generation > n.savedIdentity.Generation && header.ClusterID != 0 {
 		n.fence(nil)
 	}

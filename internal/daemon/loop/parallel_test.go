@@ -35,6 +35,6 @@ func TestRunParallelIsConcurrent(t *testing.T) {
 func TestChooseParallelism(t *testing.T) {
 	l := newLoop(t)
 	require.Equal(t, 1, l.ChooseParallelism(2*minInputsPerThread-1))
-	require.Equal(t, min(3, runtime.GOMAXPROCS(0)), l.ChooseParallelism(3*minInputsPerThread))
-	require.Equal(t, runtime.GOMAXPROCS(0), l.ChooseParallelism(1<<30))
+	require.Equal(t, 3, l.ChooseParallelism(3*minInputsPerThread))
+	require.Equal(t, maxPartsPerThread*runtime.GOMAXPROCS(0), l.ChooseParallelism(1<<30))
 }

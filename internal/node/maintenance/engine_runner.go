@@ -10,7 +10,7 @@ import (
 const (
 	// engineStepCost is that of engine.Maintainer.RunStep.
 	engineStepCost = 256 << 10
-	// A task runs the steps that are due in taskInterval, because a busy node takes milliseconds to start the next.
+	// A task runs the steps that are due in taskInterval, or in the time that the last one took to return to the node.
 	// With engine.MaxDebt it runs maxStepCount.
 	taskInterval = 4 * time.Millisecond
 	maxStepCount = 32
@@ -55,6 +55,9 @@ type lane struct {
 	pacer  *Pacer
 	// isBusy is set from the submission of the task until the next one may follow.
 	isBusy bool
+	// turnaround is the time from the submission of the last task, at submittedAt, to its Finish.
+	submittedAt env.Instant
+	turnaround  time.Duration
 	// stepCount is the input of Run, and the other two are its results.
 	stepCount int
 	lastStep  engine.Step
@@ -113,7 +116,7 @@ func (r *EngineRunner) Advance(now env.Instant) env.Instant {
 			l.submitSteps(maxStepCount)
 			continue
 		}
-		stepCount := min(max(l.pacer.ComputeCost(taskInterval)/engineStepCost, 1), maxStepCount)
+		stepCount := min(max(l.pacer.ComputeCost(max(taskInterval, l.turnaround))/engineStepCost, 1), maxStepCount)
 		l.pacer.ChargeCost(now, stepCount*engineStepCost)
 		l.submitSteps(stepCount)
 	}
@@ -137,7 +140,7 @@ func (r *EngineRunner) getDebt(work engine.Work) engine.Debt {
 }
 
 func (l *lane) submitSteps(stepCount int) {
-	l.isBusy, l.stepCount = true, stepCount
+	l.isBusy, l.stepCount, l.submittedAt = true, stepCount, l.runner.environment.GetInstant()
 	l.runner.environment.SubmitTask(env.QueueFlush+env.Queue(l.work), l)
 }
 
@@ -152,6 +155,7 @@ func (l *lane) Run() {
 
 // Finish implements env.Task.
 func (l *lane) Finish() {
+	l.turnaround = l.runner.environment.GetInstant().Sub(l.submittedAt)
 	switch {
 	case l.err != nil:
 		l.runner.hooks.Stop(l.err)

@@ -23,6 +23,9 @@ const (
 	// A task of up to maxInlineEntryCount entries and maxInlineApplySize bytes is not worth waking a worker.
 	maxInlineEntryCount = 16
 	maxInlineApplySize  = 32 << 10
+	// The lookups of up to maxLookupEntryCount entries, of up to maxLookupSize bytes, precede their application.
+	maxLookupEntryCount = 128
+	maxLookupSize       = maxApplyBatchSize / 4
 	// updateSizeEstimate stands for the unknown size of an update operation.
 	updateSizeEstimate = 16 << 10
 )
@@ -33,6 +36,9 @@ type applyQueue struct {
 	partition *Partition
 	queue     env.Queue
 	batch     *kv.Batch
+	// sorter and unsorted are the scratch space of sortOperations.
+	sorter   inputSorter
+	unsorted []applyOperation
 	// next collects operations. running belongs to the worker while submittedAt is not zero.
 	next, running *applyTask
 	// deadline is when next must be submitted.
@@ -229,7 +235,30 @@ func (t *applyTask) RunInline(beforeWait func()) {
 	t.queue.batch.SetWaitHook(nil)
 }
 
+// sortOperations orders each long sequence of operations with entries by shard. Those of one shard keep their order.
+func (t *applyTask) sortOperations() {
+	q := t.queue
+	for remaining := t.operations; len(remaining) > maxInlineEntryCount; {
+		var maxShard base.ShardID
+		q.sorter.inputs = q.sorter.inputs[:0]
+		for i := 0; i < len(remaining) && remaining[i].entries != nil; i++ {
+			q.sorter.inputs, maxShard = append(q.sorter.inputs, orderedInput{remaining[i].shard, int32(i)}), max(maxShard, remaining[i].shard)
+		}
+		count := len(q.sorter.inputs)
+		if count > maxInlineEntryCount {
+			q.sorter.sortInputs(maxShard)
+			q.unsorted = append(q.unsorted[:0], remaining[:count]...)
+			for i, input := range q.sorter.inputs {
+				remaining[i] = q.unsorted[input.index]
+			}
+			clear(q.unsorted)
+		}
+		remaining = remaining[max(count, 1):]
+	}
+}
+
 func (t *applyTask) runOperations() error {
+	t.sortOperations()
 	batch, batchSize, prefetchedCount := t.queue.batch, 0, 0
 	for i := range t.operations {
 		if i >= prefetchedCount && t.operations[i].entries != nil {
@@ -255,7 +284,8 @@ func (t *applyTask) runOperations() error {
 			batchSize += max(operation.size, updateSizeEstimate)
 			err = operation.update(batch)
 		}
-		isCommitDue := batchSize > maxApplyBatchSize || operation.run != nil || i == len(t.operations)-1
+		// A commit discards the results of prefetchOperations.
+		isCommitDue := batchSize > maxLookupSize && i+1 >= prefetchedCount || operation.run != nil || i == len(t.operations)-1
 		if err == nil && batchSize > 0 && isCommitDue {
 			batchSize, err = 0, batch.Commit()
 			t.queue.hasProgressed.Store(true)
@@ -270,14 +300,14 @@ func (t *applyTask) runOperations() error {
 	return nil
 }
 
-// prefetchOperations covers the first operationCount operations. It stops once they have prefetchCount entries, and at an
+// prefetchOperations covers the first operationCount operations. It stops once they reach a limit of lookups, and at an
 // operation without entries, which may change a shard through another batch.
 func (t *applyTask) prefetchOperations(operations []applyOperation) (operationCount int) {
-	entryCount := 0
-	for entryCount < prefetchCount && operationCount < len(operations) && operations[operationCount].entries != nil {
+	entryCount, size := 0, 0
+	for entryCount < maxLookupEntryCount && size < maxLookupSize && operationCount < len(operations) && operations[operationCount].entries != nil {
 		operation := &operations[operationCount]
 		t.queue.batch.PlanApply(operation.shard, operation.entries)
-		entryCount += len(operation.entries)
+		entryCount, size = entryCount+len(operation.entries), size+operation.size
 		operationCount++
 	}
 	t.queue.batch.Prefetch()

@@ -14,6 +14,10 @@ const (
 	largeKeyCount = 32
 	// maxIsolatedShardCount keeps a load of large commands on all shards from depending on one worker.
 	maxIsolatedShardCount = 8
+	// From firstGroupedShard on, shardGroupSize adjacent shards share an apply queue, because their keys share the blocks
+	// of new tables. Grouping the lower ones would give a small cluster too few queues.
+	firstGroupedShard = 1024
+	shardGroupSize    = 64
 )
 
 // applyIsolation moves a shard with a large command to the last apply queue, so that the other shards of its usual
@@ -31,6 +35,9 @@ func (p *Partition) getIsolationQueue() *applyQueue { return p.applyQueues[len(p
 func (p *Partition) getApplyQueue(shard base.ShardID) *applyQueue {
 	if slices.Contains(p.isolation.shards, shard) {
 		return p.getIsolationQueue()
+	}
+	if shard >= firstGroupedShard {
+		shard /= shardGroupSize
 	}
 	return p.applyQueues[int(shard)%(len(p.applyQueues)-1)]
 }

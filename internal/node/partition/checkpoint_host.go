@@ -54,7 +54,8 @@ func (r checkpointReplica) GetGroup() *raft.Group          { return &r.group }
 func (r checkpointReplica) ArchiveEntries(maxSize int) int { return r.retainEntries(maxSize) }
 
 func (r checkpointReplica) RewriteRecords() {
-	r.SaveHardState(r.group.GetHardState())
+	// The state is unchanged. SaveHardState would make the next snapshot round visit every replica.
+	r.partition.log.SaveHardState(r.shard, r.group.GetID(), r.group.GetHardState())
 	applied, last := r.group.GetAppliedMeta().EntryID, r.group.GetLastID()
 	if last.Index > applied.Index {
 		r.getStripe().records.SaveEntries(r.shard, applied, r.group.GetUnappliedEntries(last.Index))

@@ -142,6 +142,9 @@ func (c *testCluster) advanceMember(m *testMember) bool {
 			require.NoError(c.t, receiver.ReceiveFrame(&header, payload))
 		}
 	}
+	for _, receiver := range c.members {
+		require.NoError(c.t, receiver.RouteQueuedMessages())
+	}
 	hasRunTask := !m.isDiskPaused && m.driver.RunNextTask()
 	return hasRunTask || len(frames) > 0
 }

@@ -11,7 +11,8 @@ import (
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
-// ReceiveFrame processes a frame of shard messages or of catch-up data. The caller has checked that the sender is
+// ReceiveFrame processes a frame of catch-up data, or queues the Raft messages of a frame. RouteQueuedMessages must follow
+// before any input other than a further frame of shard messages. The caller has checked that the sender is
 // the incarnation that SetPeer describes, and that the frame's state ID is durable here.
 func (p *Partition) ReceiveFrame(header *wire.Header, payload []byte) error {
 	if header.StateID > p.identity.StateID {
@@ -40,18 +41,12 @@ func (p *Partition) ReceiveFrame(header *wire.Header, payload []byte) error {
 // inboundItem is a Raft message that its stripe has not decoded yet. data refers to the frame.
 type inboundItem struct {
 	shard base.ShardID
+	// isLazy is set if no client waits for an item of the frame.
+	isLazy bool
 	// sender is the store that the frame came from.
 	sender base.StoreID
 	data   []byte
 }
-
-// frameResult is a set of facts about the messages of a frame.
-type frameResult uint8
-
-const (
-	frameHasAcknowledgment frameResult = 1 << iota
-	frameHasMalformedMessage
-)
 
 func (p *Partition) receiveShardMessages(sender *peer, payload []byte) error {
 	items, isLazy, err := decodeShardPayload(payload)
@@ -59,14 +54,16 @@ func (p *Partition) receiveShardMessages(sender *peer, payload []byte) error {
 		return err
 	}
 	reader := codec.MakeReader(items)
-	p.serial.isLazyInput = isLazy
 	// Dropping entries is the flow control of a follower that cannot keep up: the leader probes again.
 	acceptsEntries := !p.isBackpressured()
 	for reader.GetRemaining() > 0 {
 		switch kind, shard := itemKind(reader.ReadUint8()), base.ShardID(reader.ReadUvarint()); kind {
 		case itemMessage, itemMessageWithEntries:
 			if data := reader.ReadBytes(); kind == itemMessage || acceptsEntries {
-				p.inbound = append(p.inbound, inboundItem{shard, sender.Store, data})
+				p.inbound = append(p.inbound, inboundItem{shard, isLazy, sender.Store, data})
+				if raft.IsAcknowledgment(data) {
+					sender.acknowledgedAt = p.now
+				}
 			}
 		case itemEpoch:
 			p.routeInboundItems()
@@ -76,16 +73,16 @@ func (p *Partition) receiveShardMessages(sender *peer, payload []byte) error {
 			p.receiveRemovalItem(kind, shard, &reader)
 		}
 	}
-	p.routeInboundItems()
-	p.serial.isLazyInput = false
-	result := p.serial.takeFrameResult()
-	if result&frameHasAcknowledgment != 0 {
-		sender.acknowledgedAt = p.now
-	}
-	if result&frameHasMalformedMessage != 0 {
-		reader.Fail()
-	}
 	return reader.GetError()
+}
+
+// RouteQueuedMessages delivers the messages of all frames since its last call, as one group of inputs.
+func (p *Partition) RouteQueuedMessages() error {
+	p.routeInboundItems()
+	if sender := p.serial.takeMalformedSender(); sender != 0 {
+		return fmt.Errorf("message from store=%s: %w", sender, codec.ErrMalformed)
+	}
+	return nil
 }
 
 func (p *Partition) routeInboundItems() {
@@ -94,7 +91,12 @@ func (p *Partition) routeInboundItems() {
 		getData:    func(item *inboundItem) []byte { return item.data },
 		decode:     func(p *Partition, item *inboundItem) bool { return p.getStripe(item.shard).decodeMessage(item) },
 		isParallel: func(r *replica, _ *inboundItem) bool { return r.canStepInParallel(&r.getStripe().message) },
-		handle:     func(p *Partition, item *inboundItem) { p.routeMessage(item.shard, &p.getStripe(item.shard).message) },
+		handle: func(p *Partition, item *inboundItem) {
+			s := p.getStripe(item.shard)
+			s.isLazyInput = item.isLazy
+			p.routeMessage(item.shard, &s.message)
+			s.isLazyInput = false
+		},
 	})
 	p.inbound = slices.Delete(p.inbound, 0, len(p.inbound))
 }
@@ -105,24 +107,17 @@ func (s *stripe) decodeMessage(item *inboundItem) bool {
 	clear(message.Entries)
 	raft.ReadMessage(&reader, message)
 	if reader.Finish() != nil {
-		s.frameResult |= frameHasMalformedMessage
+		s.malformedSender = item.sender
 		return false
 	}
-	if message.From.GetStore() != item.sender {
-		return false
-	}
-	if message.Type == raft.MessageAppendResponse && !message.Reject {
-		s.frameResult |= frameHasAcknowledgment
-	}
-	return true
+	return message.From.GetStore() == item.sender
 }
 
-// takeFrameResult also drops the stripe's references to the frame.
-func (s *stripe) takeFrameResult() frameResult {
-	result := s.frameResult
-	s.frameResult = 0
+// takeMalformedSender also drops the stripe's references to the frames.
+func (s *stripe) takeMalformedSender() (sender base.StoreID) {
+	sender, s.malformedSender = s.malformedSender, 0
 	clear(s.message.Entries)
-	return result
+	return sender
 }
 
 func (p *Partition) receiveRemovalItem(kind itemKind, shard base.ShardID, reader *codec.Reader) {

@@ -8,7 +8,7 @@ import (
 
 // A parallel step handles a large group of inputs on several threads:
 //
-//  1. The shards are divided among stripes, and each stripe handles the inputs of its shards in order. A stripe changes
+//  1. The inputs are sorted by shard, and each stripe handles those of a range of shards in order. A stripe changes
 //     only its own replicas and buffers. All other state is constant meanwhile, so a state ID, a fence or an epoch
 //     changes only between steps, and for all shards at once.
 //  2. A stripe postpones an input that could change anything else (parallel_rules.go), and every later input of that
@@ -37,7 +37,7 @@ func handleInputs[T any](p *Partition, inputs []T, handler inputHandler[T]) {
 		return
 	}
 	if count := p.environment.ChooseParallelism(len(inputs)); count > 1 && !p.isMerging {
-		runParallelStep(p, inputs, handler, count)
+		runParallelStep(p, inputs, handler, min(count, maxStripeCount))
 	} else {
 		handleSerially(p, inputs, handler)
 	}
@@ -61,11 +61,12 @@ func handleSerially[T any](p *Partition, inputs []T, handler inputHandler[T]) {
 
 func runParallelStep[T any](p *Partition, inputs []T, handler inputHandler[T], stripeCount int) {
 	p.assertSerial()
-	p.activateStripes(stripeCount)
+	maxShard := base.ShardID(len(p.replicas)) // It stands for all higher shards, none of which has a replica.
+	p.sorter.inputs = p.sorter.inputs[:0]
 	for i := range inputs {
-		s := p.getStripe(handler.getShard(&inputs[i]))
-		s.inputIndexes = append(s.inputIndexes, int32(i))
+		p.sorter.inputs = append(p.sorter.inputs, orderedInput{min(handler.getShard(&inputs[i]), maxShard), int32(i)})
 	}
+	p.activateStripes(stripeCount, maxShard)
 	stripes := p.activeStripes
 	p.environment.RunParallel(stripeCount, func(index int) { runStripe(p, stripes[index], inputs, handler) })
 	p.activeStripes, p.isMerging = stripes[:0], true
@@ -85,14 +86,14 @@ func runParallelStep[T any](p *Partition, inputs []T, handler inputHandler[T], s
 
 // runStripe runs concurrently with the other stripes of its step.
 func runStripe[T any](p *Partition, s *stripe, inputs []T, handler inputHandler[T]) {
-	for group := range slices.Chunk(s.inputIndexes, prefetchCount) {
-		s.prefetchSum += p.prefetchShards(len(group), func(i int) base.ShardID { return handler.getShard(&inputs[group[i]]) })
+	for group := range slices.Chunk(s.inputs, prefetchCount) {
+		s.prefetchSum += p.prefetchShards(len(group), func(i int) base.ShardID { return group[i].shard })
 		for i := 0; i < len(group) && handler.getData != nil; i++ {
-			s.prefetchSum += prefetchData(handler.getData(&inputs[group[i]]))
+			s.prefetchSum += prefetchData(handler.getData(&inputs[group[i].index]))
 		}
-		for _, index := range group {
-			input := &inputs[index]
-			switch r := p.findReplicaIncludingRemoved(handler.getShard(input)); {
+		for _, ordered := range group {
+			index, input := ordered.index, &inputs[ordered.index]
+			switch r := p.findReplicaIncludingRemoved(ordered.shard); {
 			case handler.decode != nil && !handler.decode(p, input):
 			case r == nil:
 				s.postponedIndexes = append(s.postponedIndexes, index)

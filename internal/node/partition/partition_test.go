@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -140,7 +141,7 @@ func FuzzReceiveShardMessages(f *testing.F) {
 	f.Add(codec.AppendUint64(append(payload, byte(itemRemoved), 1), base.MakeReplicaID(localStore, 2)))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		m := newTestMember(t, testTopology.Nodes[0])
-		if err := m.ReceiveFrame(&wire.Header{Kind: wire.KindShardMessages, From: senderStore}, data); err != nil {
+		if err := errors.Join(m.ReceiveFrame(&wire.Header{Kind: wire.KindShardMessages, From: senderStore}, data), m.RouteQueuedMessages()); err != nil {
 			require.ErrorIs(t, err, codec.ErrMalformed)
 		}
 		for r := range m.iterateReplicas {

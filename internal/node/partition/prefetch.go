@@ -6,7 +6,7 @@ const (
 	// prefetchCount is the number of inputs whose replicas are loaded together.
 	prefetchCount = 32
 	// maxDirtyCount is the number of replicas that still fit in the processor's cache when they are flushed.
-	maxDirtyCount = 256
+	maxDirtyCount = 64
 	cacheLineSize = 64
 	// maxPrefetchSize is the part of an input's data that is loaded ahead. The processor finds the rest by itself.
 	maxPrefetchSize = 8 * cacheLineSize

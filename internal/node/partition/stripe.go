@@ -1,15 +1,17 @@
 package partition
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/invariants"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/raftlog"
 )
 
-// stripeHashFactor is 2^32 divided by the golden ratio. A remainder would not do: layouts repeat with a short period,
-// so all the shards that a node leads can have the same one.
-const stripeHashFactor = 0x9E3779B1
+// maxStripeCount is the limit of stripeTable.stripeIndexes.
+const maxStripeCount = 1 << 8
 
 // stripe is the mutable state that the replicas on one thread share. See parallel_step.go.
 type stripe struct {
@@ -18,16 +20,17 @@ type stripe struct {
 	watched []watchedReplica
 	// isLazyInput is set while the stripe handles input that no client waits for.
 	isLazyInput bool
-	// frameResult describes the messages of the current frame that the stripe has decoded.
-	frameResult frameResult
+	// malformedSender is the store that sent the last malformed message among the queued ones, or zero.
+	malformedSender base.StoreID
 	// waitingLeaderCount counts the leaders of this tick that await an acknowledgment.
 	waitingLeaderCount int
 	// records receives the log records. That of the serial stripe belongs to the Log.
 	records *raftlog.Buffer[SyncedMessage]
 	// output is nil in the serial stripe, whose output takes effect at once.
 	output *stripeOutput
-	// inputIndexes are the stripe's inputs in the running step. postponedIndexes are those that it has not handled.
-	inputIndexes, postponedIndexes []int32
+	// inputs are the stripe's part of the running step. postponedIndexes are of those that it has not handled.
+	inputs           []orderedInput
+	postponedIndexes []int32
 	// prefetchSum has no meaning. It keeps the loads of prefetch.go.
 	prefetchSum uint64
 	// message is the decoded form of the current inboundItem.
@@ -61,6 +64,9 @@ type stripeTable struct {
 	serial stripe
 	// activeStripes are those of the running parallel step, and otherwise empty. The array keeps their buffers.
 	activeStripes []*stripe
+	// stripeIndexes has the index in activeStripes of each shard with an input. Its last element stands for all higher shards.
+	stripeIndexes []uint8
+	sorter        inputSorter
 	// isMerging is set from the end of a step's parallel part until its buffers are free again.
 	isMerging bool
 }
@@ -69,21 +75,29 @@ func (t *stripeTable) getStripe(shard base.ShardID) *stripe {
 	if len(t.activeStripes) == 0 {
 		return &t.serial
 	}
-	return t.activeStripes[uint64(uint32(shard)*stripeHashFactor)*uint64(len(t.activeStripes))>>32]
+	return t.activeStripes[t.stripeIndexes[min(int(shard), len(t.stripeIndexes)-1)]]
 }
 
 func (r *replica) getStripe() *stripe { return r.partition.getStripe(r.shard) }
 
-// activateStripes divides the shards among count stripes.
-func (t *stripeTable) activateStripes(count int) {
+// activateStripes sorts t.sorter.inputs, and gives each of count stripes a range of shards with an equal share of them.
+// No shard may exceed maxShard.
+func (t *stripeTable) activateStripes(count int, maxShard base.ShardID) {
 	stripes := t.activeStripes[:cap(t.activeStripes)]
 	for len(stripes) < count {
 		stripes = append(stripes, &stripe{records: &raftlog.Buffer[SyncedMessage]{}, output: &stripeOutput{}})
 	}
 	t.activeStripes = stripes[:count:len(stripes)]
-	for _, s := range t.activeStripes {
-		s.isLazyInput, s.output.syncUrgency = t.serial.isLazyInput, urgencyLazy
-		s.inputIndexes, s.postponedIndexes = s.inputIndexes[:0], s.postponedIndexes[:0]
+	t.stripeIndexes = slices.Grow(t.stripeIndexes[:0], int(maxShard)+1)[:maxShard+1]
+	t.sorter.sortInputs(maxShard)
+	remaining := t.sorter.inputs
+	for index, s := range t.activeStripes {
+		end, share := 0, len(remaining)/(count-index)
+		for ; end < share || end > 0 && end < len(remaining) && remaining[end].shard == remaining[end-1].shard; end++ {
+			t.stripeIndexes[remaining[end].shard] = uint8(index)
+		}
+		s.inputs, remaining = remaining[:end], remaining[end:]
+		s.output.syncUrgency, s.postponedIndexes = urgencyLazy, s.postponedIndexes[:0]
 	}
 }
 
@@ -116,7 +130,7 @@ func (p *Partition) mergeStripes(stripes []*stripe) {
 		moveItems(&p.serial.watched, &s.watched)
 		p.serial.waitingLeaderCount += s.waitingLeaderCount
 		s.waitingLeaderCount = 0
-		p.serial.frameResult |= s.takeFrameResult()
+		p.serial.malformedSender = cmp.Or(s.takeMalformedSender(), p.serial.malformedSender)
 	}
 	// A responder may submit a request for any shard, whose earlier output must be merged by then.
 	for _, s := range stripes {

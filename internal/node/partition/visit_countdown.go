@@ -5,7 +5,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/timing"
 )
 
-// A routine leader is one whose last visit found nothing outstanding, and either healthy in sync mode, or protected in async
+// A routine leader is one whose last visit found nothing outstanding, and protected, in sync mode or in async
 // mode with the other site unreachable. A write that all reachable members acknowledge returns it to that state, so another
 // visit would change at most its lag. Instead of joining the watch list, such a leader starts a countdown, and cancels it
 // once the write is complete.
@@ -22,12 +22,15 @@ func (r *replica) updateRoutine(hasTimers bool) {
 	r.setCountdown(false)
 }
 
+// absentMemberStatuses result from an unreachable member if no retry is needed. Its return causes a visit.
+const absentMemberStatuses statusSet = 1<<statusUnderReplicated | 1<<statusUnsettled | 1<<statusThirdVoter
+
 func (r *replica) hasRoutineStatus() bool {
 	l, mode := r.leadership, r.GetStateID().GetMode()
 	if mode == base.ModeAsync {
 		return l.status.has(statusUnconfirmed) && l.status.has(statusLagging) && !l.status.has(statusUnprotected)
 	}
-	return mode == base.ModeSync && l.status == 1<<statusServing && l.lag == shardLag{}
+	return mode == base.ModeSync && l.status&^absentMemberStatuses == 1<<statusServing && l.lag == shardLag{}
 }
 
 // markWriteProgress is markDirty for a new write or an acknowledgment.
@@ -42,7 +45,7 @@ func (r *replica) updateCountdown() {
 	if !l.isRoutine {
 		return
 	}
-	r.setCountdown(len(l.writes) > 0 || r.group.NeedsRetry() || l.lag.isLagging && r.hasCopiedMember())
+	r.setCountdown(len(l.writes) > 0 || r.group.NeedsRetry() || l.status != 1<<statusServing && r.hasCopiedMember())
 	if l.lag.isLagging {
 		r.setLag(shardLag{entryCount: r.getLagEntryCount(), isLagging: true})
 	}

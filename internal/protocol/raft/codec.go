@@ -290,6 +290,11 @@ func AppendMessage(buffer []byte, message *Message) []byte {
 	return buffer
 }
 
+// IsAcknowledgment reports whether encoded starts like a MessageAppendResponse without Reject.
+func IsAcknowledgment(encoded []byte) bool {
+	return len(encoded) > 1 && MessageType(encoded[0]) == MessageAppendResponse && encoded[1]&messageFlagReject == 0
+}
+
 // ReadMessage decodes what AppendMessage wrote. It reuses message.Entries, and each Data aliases the input.
 func ReadMessage(reader *codec.Reader, message *Message) {
 	messageType := MessageType(reader.ReadBounded(uint64(messageTypeCount - 1)))

@@ -2,18 +2,6 @@ package engine
 
 import "github.com/puvela/twinkv/internal/core/invariants"
 
-// DeferredRecord is a key that most batches change, and whose value its owner keeps in memory. The Engine asks for
-// that value only when a flush, OpenView or a scan needs it. Engine.Get may return an earlier one.
-//
-// The Engine does not overlap calls of these methods for one record. They must not use the Engine.
-type DeferredRecord interface {
-	// PublishChange makes the value that the committing batch has produced the current one. It reports whether this is the
-	// first change since TakeChange.
-	PublishChange() (isFirst bool)
-	// TakeChange appends the key and then the current value to buffer. An empty value deletes the key.
-	TakeChange(buffer []byte) (result []byte, keySize int)
-}
-
 // batch implements WriteBatch.
 type batch struct {
 	ChangeList
@@ -55,6 +43,7 @@ func (b *batch) Commit() error {
 	d := b.database
 	err := d.getFailure()
 	if err == nil {
+		b.computeHashes() // Other commits do not wait for this part.
 		d.buffer.commitBatch(b)
 	}
 	b.Reset()

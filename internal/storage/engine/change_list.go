@@ -18,6 +18,8 @@ type change struct {
 	keyStart, recordStart, end uint32
 	// previous is the position of the preceding change of the same key, not counting range deletions.
 	previous uint32
+	// hash is the result of hashKey, or zero before computeHashes.
+	hash uint32
 	// isReplaced is set once a later change has this one as its previous.
 	isReplaced      bool
 	isRangeDeletion bool
@@ -43,6 +45,8 @@ type ChangeList struct {
 	lastByKey      changeIndex
 	rangeDeletions [kindSlotCount][]rangeDeletion
 	indexedCount   int
+	// kindSlots has a bit for the result of getKindSlot of each of those changes.
+	kindSlots uint32
 	// prefetchSum has no meaning. It keeps loads whose only purpose is to fill the processor's cache.
 	prefetchSum uint64
 }
@@ -132,26 +136,32 @@ func (l *ChangeList) appendChanges(source *changeLog, changes []change) {
 	for index := range changes {
 		c := &changes[index]
 		l.changes = append(l.changes, change{
-			prefix: c.prefix, isRangeDeletion: c.isRangeDeletion,
+			prefix: c.prefix, hash: c.hash, isRangeDeletion: c.isRangeDeletion,
 			keyStart: c.keyStart + shift, recordStart: c.recordStart + shift, end: c.end + shift,
 		})
 	}
 }
 
+// computeHashes sets the hash of each change that is not indexed.
+func (l *ChangeList) computeHashes() {
+	for index := l.indexedCount; index < len(l.changes); index++ {
+		if c := &l.changes[index]; c.hash == 0 {
+			c.hash = hashKey(l.getKey(c))
+		}
+	}
+}
+
 // updateIndex makes all changes visible to findInHead.
 func (l *ChangeList) updateIndex() {
+	l.computeHashes()
 	l.lastByKey.reserve(len(l.changes))
 	for l.indexedCount < len(l.changes) {
 		group := l.changes[l.indexedCount:min(l.indexedCount+prefetchCount, len(l.changes))]
-		var hashes [prefetchCount]uint32
 		for i := range group {
-			hashes[i] = hashKey(l.getKey(&group[i]))
-		}
-		for _, hash := range hashes[:len(group)] {
-			l.prefetchSum += uint64(l.lastByKey.getFirstSlot(hash).hash)
+			l.prefetchSum += uint64(l.lastByKey.getFirstSlot(group[i].hash).hash)
 		}
 		for i := range group {
-			l.indexNextChange(hashes[i])
+			l.indexNextChange(group[i].hash)
 		}
 	}
 }
@@ -160,6 +170,7 @@ func (l *ChangeList) indexNextChange(hash uint32) {
 	c := &l.changes[l.indexedCount]
 	l.indexedCount++
 	key, position := l.getKey(c), uint32(l.indexedCount)
+	l.kindSlots |= 1 << getKindSlot(key)
 	if c.isRangeDeletion {
 		deletions := &l.rangeDeletions[getKindSlot(key)]
 		*deletions = append(*deletions, rangeDeletion{c.prefix, computePrefix(l.getRecord(c)), position})
@@ -206,6 +217,6 @@ func (l *ChangeList) GetSize() int { return len(l.data) }
 // Reset removes all changes and keeps the memory.
 func (l *ChangeList) Reset() {
 	l.lastByKey.reset(l.indexedCount)
-	l.changeLog, l.indexedCount = changeLog{l.data[:0], l.changes[:0]}, 0
+	l.changeLog, l.indexedCount, l.kindSlots = changeLog{l.data[:0], l.changes[:0]}, 0, 0
 	clear(l.rangeDeletions[:])
 }

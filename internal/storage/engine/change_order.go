@@ -88,17 +88,20 @@ func (s *itemSorter) sortByPrefix() {
 	}
 }
 
-// listFinalChanges returns, in key order, the changes that no later change replaces. It omits the range deletions. list
+// listFinalChanges returns, in key order, the changes of kind that no later change replaces. It omits the range deletions. list
 // must no longer grow. The result is valid until the next call.
-func (s *itemSorter) listFinalChanges(list *ChangeList) []sortItem {
-	s.items = slices.Grow(s.items[:0], len(list.changes))
+func (s *itemSorter) listFinalChanges(list *ChangeList, kind *Kind) []sortItem {
+	s.items = s.items[:0]
+	if list.kindSlots&(1<<getKindSlot(kind.getRange().Start)) == 0 {
+		return nil
+	}
 	for index := range list.changes {
-		if c := &list.changes[index]; !c.isReplaced && !c.isRangeDeletion {
+		if c := &list.changes[index]; byte(c.prefix>>56) == kind.Prefix && !c.isReplaced && !c.isRangeDeletion {
 			s.items = append(s.items, list.makeItem(index))
 		}
 	}
 	s.sortItems(&list.changeLog)
-	for _, deletion := range slices.Concat(list.rangeDeletions[:]...) {
+	for _, deletion := range list.listRangeDeletions(kind.getRange().Start, len(list.changes)) {
 		covered := list.selectItems(s.items, list.getRange(deletion))
 		for index := range covered {
 			if covered[index].position < deletion.position {

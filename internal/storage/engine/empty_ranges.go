@@ -8,6 +8,7 @@ import (
 // tombstones of all earlier ones. So a scan that has passed many tells the write buffer that their range is empty, and
 // later scans jump over it. The ranges are forgotten after a version without a new one, so commits check them only while
 // scans need them.
+// A Kind with deferred records has none, because those enter a segment after their commit.
 const (
 	minEmptyRangeTombstoneCount = 64
 	maxEmptyRangeCount          = 1024
@@ -24,7 +25,7 @@ func (s *state) skipTombstones(records *iterator, end []byte) {
 			records.advanceKey()
 		}
 	}
-	if count < minEmptyRangeTombstoneCount || records.err != nil || s.database.base != nil {
+	if count < minEmptyRangeTombstoneCount || records.err != nil || s.database.base != nil || s.database.getKind(start).IsDeferred {
 		return
 	}
 	if records.isValid() {

@@ -45,20 +45,8 @@ func TestScansOfDrainingQueueSeeLateInsertions(t *testing.T) {
 	})
 }
 
-// deferredKey is a DeferredRecord with a constant value.
-type deferredKey []byte
-
-func (deferredKey) PublishChange() bool { return true }
-
-func (k deferredKey) TakeChange(buffer []byte) ([]byte, int) {
-	return append(append(buffer, k...), "value"...), len(k)
-}
-
 func TestScanSeesDeferredRecordInEmptyRange(t *testing.T) {
-	h := newHarness(t, 1)
-	require.NoError(t, h.engine.Close())
-	h.options = Options{Kinds: []Kind{{Prefix: 's', IsDeferred: true, MergeWidth: 4}}, BufferSize: 1 << 20}
-	require.NoError(t, h.openEngine())
+	h := newDeferredHarness(t, 1, 1<<20)
 	batch := h.engine.NewWriteBatch()
 	for index := range 2 * minEmptyRangeTombstoneCount {
 		batch.Delete(makeKey('s', 1, fmt.Sprint(index)))
@@ -66,7 +54,7 @@ func TestScanSeesDeferredRecordInEmptyRange(t *testing.T) {
 	require.NoError(t, batch.Commit())
 	h.requireContents(h.engine, contents{}, allTestKeys)
 	key := makeKey('s', 1, "7")
-	batch.DeferRecord(deferredKey(key))
+	batch.DeferRecord(&deferredKey{key: key, next: "value"})
 	require.NoError(t, batch.Commit())
 	h.requireContents(h.engine, contents{string(key): "value"}, allTestKeys)
 }

@@ -2,7 +2,6 @@ package engine
 
 import (
 	"errors"
-	"iter"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/storage/wal"
@@ -87,9 +86,9 @@ type Engine interface {
 	// MarkPossibleKeys sets isPossible[i] unless keys[i] is certainly absent. The keys have one Kind. It does no I/O,
 	// and its cache misses overlap, so it is much cheaper than a Get of each key.
 	MarkPossibleKeys(keys [][]byte, isPossible []bool)
-	// CollectRecords adds the results of GetRecord to records, for the keys that are readable and that only its files
-	// have. Sorted keys share the reads of their blocks.
-	CollectRecords(keys iter.Seq[[]byte], records *ChangeList)
+	// CollectRecords adds the results of GetRecord to records, for the keys that are readable and that the write buffer
+	// does not change. Sorted keys share the reads of their blocks.
+	CollectRecords(keys [][]byte, records *ChangeList)
 	NewWriteBatch() WriteBatch
 	// NewHookedReader returns a reader of the current state whose reads call beforeWait. It bypasses the methods of a
 	// type that embeds the Engine.

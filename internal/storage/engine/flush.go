@@ -1,9 +1,23 @@
 package engine
 
 import (
+	"errors"
 	"runtime"
 	"slices"
 )
+
+// Flushes become parallel once the next segment has startParallelFillRatio at the end of one, which was then unpaced for
+// a third of its time. They stay so down to stopParallelFillRatio.
+const (
+	startParallelFillRatio = 0.75
+	stopParallelFillRatio  = 0.25
+)
+
+// flushScratch is the memory that the flushes of one Kind reuse.
+type flushScratch struct {
+	sorter itemSorter
+	hashes []uint64
+}
 
 func (d *database) RequestFlush() FlushID {
 	id := d.buffer.getLastID()
@@ -59,6 +73,9 @@ func (j *job) runFlush() error {
 	if err := j.endStep(Step{AwaitsLog: true}); err != nil {
 		return err
 	}
+	if err := j.completeSealedSegment(); err != nil {
+		return err
+	}
 	if err := f.writeSegment(); err != nil {
 		return err
 	}
@@ -67,7 +84,7 @@ func (j *job) runFlush() error {
 	return nil
 }
 
-// flush writes one segment of the write buffer: a run for each Kind, and the bodies that the log does not have.
+// flush writes a segment of the write buffer: a run for each of some or all Kinds, and the bodies that the log does not have.
 type flush struct {
 	*job
 	sealed *segment
@@ -87,17 +104,19 @@ func (f *flush) writeSegment() (err error) {
 	if f.logExtents, err = d.log.startGeneration(&d.files); err != nil {
 		return err
 	}
-	items, runs := d.sorter.listFinalChanges(&f.sealed.ChangeList), make([]*run, len(current.trees))
-	for index := range runs {
-		if runs[index], err = f.writeRun(current, index, items); err != nil {
-			return err
+	runs := make([]*run, len(current.trees))
+	if d.wasFlushBehind && d.options.RunParallel != nil {
+		err = f.writeRunsInParallel(current, runs)
+	} else {
+		for index := 0; index < len(runs) && err == nil; index++ {
+			runs[index], err = f.writeRun(current, index)
 		}
 	}
-	for space := range addressSpace(spaceCount) {
-		if err := f.finishValueFile(space); err != nil {
-			return err
-		}
+	if err = f.finishValueFiles(err); err != nil {
+		return err
 	}
+	fillRatio := d.buffer.getFillRatio()
+	d.wasFlushBehind = fillRatio >= startParallelFillRatio || d.wasFlushBehind && fillRatio >= stopParallelFillRatio
 	return f.commitEdit(true, func(next *version) {
 		for index, added := range runs {
 			if added != nil {
@@ -113,10 +132,35 @@ func (f *flush) writeSegment() (err error) {
 	})
 }
 
+// writeRunsInParallel sets each of runs, within one step.
+func (f *flush) writeRunsInParallel(current *version, runs []*run) error {
+	parts, errs := make([]flush, len(runs)), make([]error, len(runs))
+	f.database.options.RunParallel(len(runs), func(index int) {
+		part := &parts[index]
+		*part = flush{sealed: f.sealed, logExtents: f.logExtents}
+		part.job = &job{database: f.database, yield: func(Step) bool { return true }}
+		runs[index], errs[index] = part.writeRun(current, index)
+		errs[index] = part.finishValueFiles(errs[index])
+	})
+	for index := range parts {
+		f.unlistedFiles = append(f.unlistedFiles, parts[index].unlistedFiles...)
+		f.valueExtents = append(f.valueExtents, parts[index].valueExtents...)
+	}
+	return errors.Join(errs...)
+}
+
+// finishValueFiles does nothing after writeErr, and returns the first error.
+func (f *flush) finishValueFiles(writeErr error) error {
+	for space := addressSpace(0); space < spaceCount && writeErr == nil; space++ {
+		writeErr = f.finishValueFile(space)
+	}
+	return writeErr
+}
+
 // writeRun returns nil if the segment has no change of the Kind, or only deletions of absent keys.
-func (f *flush) writeRun(current *version, kindIndex int, allItems []sortItem) (*run, error) {
-	kind := &f.database.options.Kinds[kindIndex]
-	items := f.sealed.selectItems(allItems, kind.getRange())
+func (f *flush) writeRun(current *version, kindIndex int) (*run, error) {
+	kind, scratch := &f.database.options.Kinds[kindIndex], &f.database.flushScratches[kindIndex]
+	items := scratch.sorter.listFinalChanges(&f.sealed.ChangeList, kind)
 	var deleted []KeyRange
 	for _, deletion := range f.sealed.listRangeDeletions(kind.getRange().Start, len(f.sealed.changes)) {
 		deleted = append(deleted, f.sealed.getRange(deletion))
@@ -124,7 +168,7 @@ func (f *flush) writeRun(current *version, kindIndex int, allItems []sortItem) (
 	if len(items) == 0 && len(deleted) == 0 {
 		return nil, nil
 	}
-	writer, err := f.createTable(kind, current, current.trees[kindIndex].runs, int64(len(items)))
+	writer, err := f.createTable(kind, current, current.trees[kindIndex].runs, int64(len(items)), &scratch.hashes)
 	if err != nil {
 		return nil, err
 	}

@@ -76,6 +76,11 @@ func newHarness(t *testing.T, seed uint64) *harness {
 		options:    Options{Kinds: testKinds, BufferSize: 2048 << random.IntN(5), MaxInlineSize: []int{8, 300}[random.IntN(2)]},
 		conditions: Conditions{Now: time.Unix(1e9, 0), LogRetention: 2 * time.Minute}, expected: contents{}, recoverable: []contents{{}},
 	}
+	h.options.RunParallel = func(count int, work func(int)) {
+		for _, index := range random.Perm(count) {
+			work(index)
+		}
+	}
 	require.NoError(t, h.openEngine())
 	t.Cleanup(func() { require.NoError(t, h.engine.Close()) })
 	return h

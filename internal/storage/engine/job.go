@@ -63,7 +63,7 @@ type worker struct {
 	resume func() (Step, bool)
 	stop   func()
 	result error
-	// hashes is the memory of tableWriter.hashes.
+	// hashes is the memory of tableWriter.hashes in a merge.
 	hashes []uint64
 }
 

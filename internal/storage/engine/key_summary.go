@@ -55,8 +55,12 @@ func (s keySummary) mayOverlap(bounds KeyRange, offset int) bool {
 	if offset == 0 || len(bounds.Start) < offset || !bytes.HasPrefix(bounds.End, bounds.Start[:offset]) {
 		return true
 	}
+	return s.mayHaveSuffix(bounds.Start[offset:], bounds.End[offset:])
+}
+
+// mayHaveSuffix returns false only if the table has no suffix from start up to but excluding end.
+func (s keySummary) mayHaveSuffix(start, end []byte) bool {
 	// The first prefix that a suffix from start on can have decides, because the prefixes are in order.
-	start, end := bounds.Start[offset:], bounds.End[offset:]
 	index := sort.Search(len(s), func(index int) bool { return bytes.Compare(s[index], start) > 0 })
 	return index > 0 && bytes.HasPrefix(start, s[index-1]) || index < len(s) && bytes.Compare(s[index], end) < 0
 }

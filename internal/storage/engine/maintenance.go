@@ -95,8 +95,9 @@ type maintenanceState struct {
 	workers [WorkCount]worker
 	// requestedID and flushedID are values of FlushID.
 	requestedID, flushedID atomic.Uint64
-	// sorter belongs to WorkFlush.
-	sorter itemSorter
+	// flushScratches, which is parallel to Options.Kinds, and wasFlushBehind belong to WorkFlush.
+	flushScratches [kindSlotCount]flushScratch
+	wasFlushBehind bool
 	// scrubbedAt is the timestamp of the end of the last scrub, or of the first SetConditions.
 	scrubbedAt atomic.Int64
 	// plans is the result of the last updatePlans.

@@ -35,7 +35,7 @@ func (j *job) mergeNextTable(plan *mergePlan) (isComplete bool, err error) {
 	defer current.releaseReader()
 	kind, runs := &d.options.Kinds[plan.kindIndex], current.trees[plan.kindIndex].runs
 	start, end := plan.locateInputs(runs)
-	writer, err := j.createTable(kind, current, runs[end:], plan.totals.recordCount)
+	writer, err := j.createTable(kind, current, runs[end:], plan.totals.recordCount, &j.worker.hashes)
 	if err != nil {
 		return false, err
 	}
@@ -61,7 +61,7 @@ func (j *job) copyRecords(writer *tableWriter, current *version, inputs runList)
 	d, kind := j.database, writer.kind
 	isExpired := func([]byte) bool { return false }
 	if kind.MakeExpiryTest != nil {
-		isExpired = kind.MakeExpiryTest(&state{database: d, version: current})
+		isExpired = kind.MakeExpiryTest(&sortedReader{state: state{database: d, version: current}})
 	}
 	var records iterator
 	records.openSources(nil, kind, kind.getRange(), nil, inputs)

@@ -63,9 +63,7 @@ func TestEngineEqualsModel(t *testing.T) {
 			switch key, choice := h.drawKey('d'), h.random.IntN(300); {
 			case choice < 20:
 				h.requireRandomReads(h.engine, h.expected, key)
-				isPossible := []bool{false}
-				h.engine.MarkPossibleKeys([][]byte{key}, isPossible)
-				require.True(h, isPossible[0] || h.expected[string(key)] == "")
+				h.requireLookups([][]byte{key, h.drawKey('d'), h.drawKey('d')}[:1+choice%3])
 			case choice < 24:
 				session := h.engine.OpenReadSession(nil)
 				h.requireRandomReads(session, h.expected, key)
@@ -112,4 +110,20 @@ func TestMergesAndCleaningSurviveFullDisk(t *testing.T) {
 	h.runIdleMinutes(6)
 	require.Equal(t, 1, h.engine.GetUsage().RunCount)
 	h.requireContents(h.engine, h.expected, allTestKeys)
+}
+
+// requireLookups checks the results of MarkPossibleKeys and CollectRecords for keys.
+func (h *harness) requireLookups(keys [][]byte) {
+	var collected ChangeList
+	isPossible := make([]bool, len(keys))
+	h.engine.MarkPossibleKeys(keys, isPossible)
+	h.engine.CollectRecords(keys, &collected)
+	for index, key := range keys {
+		require.True(h, isPossible[index] || h.expected[string(key)] == "")
+		expected, err := h.engine.GetRecord(key, nil)
+		require.NoError(h, err)
+		if record, isCollected := collected.FindChange(key); isCollected {
+			require.Equal(h, string(expected), string(record))
+		}
+	}
 }

@@ -27,6 +27,8 @@ type Kind struct {
 	// SummaryOffset, unless it is zero, is the size of a part of the key that a scan does not leave. Each table then
 	// has a keySummary of the other part.
 	SummaryOffset int
+	// IsCompressed suits values that repeat each other, and that no get reads.
+	IsCompressed bool
 	// IsDeferred is set for the kind of every DeferredRecord.
 	IsDeferred bool
 	// MergeWidth is the number of runs of one tier that start a merge. More make writes cheaper and reads costlier.
@@ -77,6 +79,9 @@ type Options struct {
 	MaxInlineSize int
 	// CleanupDelay is how long a small amount of garbage waits for its removal. The default is one minute.
 	CleanupDelay time.Duration
+	// RunParallel, if it is set, calls work for each index below count, in any order or concurrently, and returns after
+	// the last call. A flush that is behind then writes the runs of all Kinds at the same time.
+	RunParallel func(count int, work func(index int))
 	// ReadOnly changes no file. Batches can still be committed, and stay in memory.
 	ReadOnly bool
 	Logger   *slog.Logger

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"iter"
 	"sync"
 )
 
@@ -84,24 +83,6 @@ func (d hookedReader) GetRecord(key, buffer []byte) (Record, error) {
 	return d.getFlushedRecord(rest, key, buffer)
 }
 
-func (d *database) CollectRecords(keys iter.Seq[[]byte], records *ChangeList) {
-	buffers := takeReadBuffers()
-	defer buffers.returnBuffers()
-	var buffered []byte
-	for key := range keys {
-		record, isChanged, rest := d.buffer.findRecord(key, buffered[:0], false)
-		if buffered = record; rest == nil {
-			continue
-		}
-		if !isChanged && d.base == nil {
-			if record, err := rest.trees[d.getKindIndex(key)].runs.findRecord(&buffers.block, key); err == nil && record.Exists() {
-				records.SetRecord(key, record)
-			}
-		}
-		rest.releaseReader()
-	}
-}
-
 func (d hookedReader) ReadValue(key []byte, record Record, buffer []byte) ([]byte, error) {
 	current := d.buffer.acquireVersion()
 	defer current.releaseReader()
@@ -152,7 +133,7 @@ func (d *database) MarkPossibleKeys(keys [][]byte, isPossible []bool) {
 	for start := 0; start < len(keys); start += prefetchCount {
 		end := min(start+prefetchCount, len(keys))
 		rest := d.buffer.markPossibleKeys(keys[start:end], isPossible[start:end])
-		rest.trees[d.getKindIndex(keys[start])].runs.markPossibleKeys(keys[start:end], isPossible[start:end])
+		rest.trees[d.getKindIndex(keys[start])].runs.markPossibleKeys(d.getKind(keys[start]), keys[start:end], isPossible[start:end])
 		rest.releaseReader()
 	}
 }

@@ -49,9 +49,15 @@ type runList []*run
 
 // findRecord returns the record of key, which is valid until the next use of reader.
 func (l runList) findRecord(reader *blockReader, key []byte) (Record, error) {
+	return l.searchRuns(func(int) *blockReader { return reader }, key)
+}
+
+// searchRuns is findRecord with a reader for each index of a run.
+func (l runList) searchRuns(getReader func(runIndex int) *blockReader, key []byte) (Record, error) {
 	hash := hashStoredKey(key)
-	for _, r := range l {
+	for runIndex, r := range l {
 		if t := r.findTable(key); t != nil && t.mayContain(hash) {
+			reader := getReader(runIndex)
 			reader.file.handle = t.file.handle
 			found, err := reader.FindKey(&reader.file, &t.index, key)
 			if err != nil {
@@ -78,17 +84,31 @@ func (l runList) mayContain(key []byte, hash uint64) bool {
 	return false
 }
 
-// markPossibleKeys sets isPossible[i] if mayContain accepts keys[i]. It takes up to prefetchCount keys.
-func (l runList) markPossibleKeys(keys [][]byte, isPossible []bool) {
+// markPossibleKeys sets isPossible[i] if mayContain accepts keys[i]. It takes up to prefetchCount keys. If they have
+// ascending IDs, such as counters or timestamps, the summaries exclude most tables without a cache miss in their filters.
+func (l runList) markPossibleKeys(kind *Kind, keys [][]byte, isPossible []bool) {
 	var hashes [prefetchCount]uint64
 	var tables [prefetchCount]*keyTable
 	var prefetchSum byte
+	lowest, highest := keys[0][kind.SummaryOffset:], keys[0][kind.SummaryOffset:]
 	for index, key := range keys {
 		hashes[index] = hashStoredKey(key)
+		if suffix := key[kind.SummaryOffset:]; bytes.Compare(suffix, lowest) < 0 {
+			lowest = suffix
+		} else {
+			highest = selectHigherKey(highest, suffix)
+		}
 	}
+	var endBuffer [128]byte
+	end := append(append(endBuffer[:0], highest...), 0)
 	for _, r := range l {
+		if kind.SummaryOffset > 0 && !slices.ContainsFunc(r.tables, func(t *keyTable) bool { return t.summary.mayHaveSuffix(lowest, end) }) {
+			continue
+		}
 		for index, key := range keys {
-			tables[index] = r.findTable(key)
+			if tables[index] = nil; !isPossible[index] {
+				tables[index] = r.findTable(key)
+			}
 		}
 		for index, t := range tables[:len(keys)] {
 			if t != nil && t.filter != nil {

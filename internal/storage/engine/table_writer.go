@@ -27,22 +27,24 @@ type tableWriter struct {
 
 	metadata tableMetadata
 	summary  summaryBuilder
-	hashes   []uint64
+	hashes   *[]uint64
 	// referencedSizes lacks lastReferences. Consecutive records often share an extent.
 	referencedSizes map[address]int64
 	lastReferences  referenceTotal
 }
 
-// createTable starts a table of a run that will have about runRecordCount records.
-func (j *job) createTable(kind *Kind, current *version, older runList, runRecordCount int64) (*tableWriter, error) {
+// createTable starts a table of a run that will have about runRecordCount records. It reuses the array of hashes.
+func (j *job) createTable(kind *Kind, current *version, older runList, runRecordCount int64, hashes *[]uint64) (*tableWriter, error) {
 	output, err := j.createFile(fileTable)
 	if err != nil {
 		return nil, err
 	}
+	builder := table.MakeBuilder(output)
+	builder.ShouldCompress, *hashes = kind.IsCompressed, (*hashes)[:0]
 	return &tableWriter{
-		output: output, builder: table.MakeBuilder(output), kind: kind, older: older, referencedSizes: map[address]int64{},
+		output: output, builder: builder, kind: kind, older: older, referencedSizes: map[address]int64{},
 		filterBitCount: chooseFilterBitCount(j.database.options.getFilterBudget(), current.filteredCount, runRecordCount),
-		hashes:         j.worker.hashes[:0],
+		hashes:         hashes,
 	}, nil
 }
 
@@ -75,7 +77,7 @@ func (w *tableWriter) addRecord(key []byte, record Record) {
 	w.builder.AddRecord(key, record)
 	w.metadata.recordCount++
 	if w.kind.HasFilter {
-		w.hashes = append(w.hashes, hash)
+		*w.hashes = append(*w.hashes, hash)
 	}
 	if offset := w.kind.SummaryOffset; offset > 0 && len(key) >= offset {
 		w.summary.addSuffix(key[offset:])
@@ -116,13 +118,12 @@ func (w *tableWriter) finishTable(deletions RangeSet) (*keyTable, error) {
 	encoded, t := m.appendTo(nil), &keyTable{file: w.output.file}
 	t.sections.metadata[0] = w.output.appendSection(encoded)
 	if w.kind.HasFilter {
-		t.filter = hashfilter.MakeFilter(len(w.hashes), w.filterBitCount)
-		for _, hash := range w.hashes {
+		t.filter = hashfilter.MakeFilter(len(*w.hashes), w.filterBitCount)
+		for _, hash := range *w.hashes {
 			t.filter.AddHash(hash)
 		}
 		t.sections.filter = w.output.appendSection(t.filter)
 	}
-	w.output.job.worker.hashes = w.hashes
 	t.sections.metadata[1] = w.output.appendSeparately(encoded)
 	if err := w.output.finishFile(); err != nil {
 		return nil, err

@@ -22,6 +22,8 @@ type segment struct {
 	ChangeList
 	id    FlushID
 	order [kindSlotCount]sortedRuns
+	// deferredRecords lists at least those whose value the segment has yet to receive.
+	deferredRecords []DeferredRecord
 	// readerCount is the number of states that refer to the segment, whose memory is not reused meanwhile.
 	readerCount atomic.Int32
 }
@@ -44,9 +46,8 @@ type writeBuffer struct {
 	// emptyRanges have no key in the current state. hasNewEmptyRange is set if a scan has added one in this version.
 	emptyRanges      RangeSet
 	hasNewEmptyRange bool
-	// deferredRecords have published changes that active does not have yet.
-	deferredRecords []DeferredRecord
-	deferredChange  []byte
+	// deferredChange is scratch space.
+	deferredChange []byte
 	// isGrowing is set during growActiveSegment.
 	isGrowing bool
 }
@@ -74,11 +75,9 @@ func (b *writeBuffer) commitBatch(committed *batch) {
 	active.appendChanges(&committed.changeLog, committed.changes)
 	b.shortenEmptyRanges(len(active.changes) - len(committed.changes))
 	for _, record := range committed.deferred {
-		if record.PublishChange() {
-			b.deferredRecords = append(b.deferredRecords, record)
-		}
+		b.publishRecord(record)
 	}
-	b.indexActiveSegment()
+	b.indexSegments()
 }
 
 // growActiveSegment gives that segment its final capacity, because growing in steps would copy it many times while
@@ -98,32 +97,15 @@ func (b *writeBuffer) growActiveSegment(beforeWait WaitHook) {
 // makeData leaves room for the batch that crosses stallSize, and for the deferred records.
 func (b *writeBuffer) makeData() []byte { return make([]byte, 0, b.stallSize+b.flushSize/16) }
 
-// indexActiveSegment requires the mutex for writing.
-func (b *writeBuffer) indexActiveSegment() {
+// indexSegments requires the mutex for writing.
+func (b *writeBuffer) indexSegments() {
+	b.sealed.updateIndex()
 	b.active.updateIndex()
-	size := len(b.active.data) + changeOverhead*(len(b.active.changes)+len(b.deferredRecords))
+	size := len(b.active.data) + changeOverhead*(len(b.active.changes)+len(b.active.deferredRecords))
 	for index := range b.active.rangeDeletions {
 		size = max(size, len(b.active.rangeDeletions[index])*b.flushSize/maxRangeDeletionCount)
 	}
 	b.activeSize.Store(int64(size))
-}
-
-// storeDeferredRecords requires the mutex for writing. Afterwards the end of active is the end of a batch.
-func (b *writeBuffer) storeDeferredRecords() {
-	firstIndex := len(b.active.changes)
-	for _, record := range b.deferredRecords {
-		var keySize int
-		b.deferredChange, keySize = record.TakeChange(b.deferredChange[:0])
-		if key, value := b.deferredChange[:keySize], b.deferredChange[keySize:]; len(value) > 0 {
-			b.active.setInline(key, value, nil)
-		} else {
-			b.active.Delete(key)
-		}
-	}
-	b.shortenEmptyRanges(firstIndex)
-	clear(b.deferredRecords)
-	b.deferredRecords = b.deferredRecords[:0]
-	b.indexActiveSegment()
 }
 
 // getLastID returns the ID of the newest segment that has or had a change.
@@ -136,12 +118,11 @@ func (b *writeBuffer) getLastID() FlushID {
 	return b.active.id
 }
 
-// sealSegment starts a flush, which publishVersion must end before the next.
+// sealSegment starts a flush, which publishVersion must end before the next. completeSealedSegment must follow.
 func (b *writeBuffer) sealSegment() *segment {
 	next := b.prepareSegment()
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.storeDeferredRecords()
 	next.id = b.active.id + 1
 	b.active, b.sealed = next, b.active
 	b.activeSize.Store(0)

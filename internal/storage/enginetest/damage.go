@@ -90,6 +90,10 @@ func (e *damagedEngine) GetRecord(key, buffer []byte) (engine.Record, error) {
 	return damagedReader{e.Engine, e.damage}.GetRecord(key, buffer)
 }
 
+func (e *damagedEngine) CollectRecords(keys [][]byte, records *engine.ChangeList) {
+	e.Engine.CollectRecords(slices.DeleteFunc(slices.Clone(keys), e.damage.failsGet), records)
+}
+
 func (e *damagedEngine) ScanRecords(start, end []byte, visit func(engine.Cursor) bool) error {
 	return damagedReader{e.Engine, e.damage}.ScanRecords(start, end, visit)
 }

@@ -28,7 +28,11 @@ type Disk struct {
 func NewDisk(random *rand.Rand, kinds []engine.Kind) *Disk {
 	return &Disk{
 		Log: disk.NewMemory(random), Tables: disk.NewMemory(random),
-		Options: engine.Options{Kinds: kinds, BufferSize: smallBufferSize},
+		Options: engine.Options{Kinds: kinds, BufferSize: smallBufferSize, RunParallel: func(count int, work func(int)) {
+			for _, index := range random.Perm(count) {
+				work(index)
+			}
+		}},
 	}
 }
 

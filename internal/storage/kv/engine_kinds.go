@@ -18,7 +18,7 @@ const (
 func ListEngineKinds() []engine.Kind {
 	return []engine.Kind{
 		{Prefix: byte(kindArchive), Separation: engine.SeparateTemporary, MergeWidth: dataMergeWidth},
-		{Prefix: byte(kindChanges), MergeWidth: otherMergeWidth, MakeExpiryTest: makeHistoryExpiryTest},
+		{Prefix: byte(kindChanges), IsCompressed: true, MergeWidth: otherMergeWidth, MakeExpiryTest: makeHistoryExpiryTest},
 		{
 			Prefix: byte(kindData), Separation: engine.SeparateLasting, HasFilter: true, SummaryOffset: keyspacePrefixSize,
 			MergeWidth: dataMergeWidth,
@@ -28,7 +28,7 @@ func ListEngineKinds() []engine.Kind {
 		{Prefix: byte(kindMetadata), MergeWidth: dataMergeWidth},
 		{Prefix: byte(kindNoEffect), HasFilter: true, MergeWidth: otherMergeWidth},
 		{Prefix: byte(kindRequest), HasFilter: true, MergeWidth: otherMergeWidth},
-		{Prefix: byte(kindShard), HasFilter: true, IsDeferred: true, MergeWidth: otherMergeWidth},
+		{Prefix: byte(kindShard), HasFilter: true, IsDeferred: true, IsCompressed: true, MergeWidth: otherMergeWidth},
 		{
 			Prefix: byte(kindUndo), Separation: engine.SeparateLasting, MergeWidth: dataMergeWidth, MakeExpiryTest: makeHistoryExpiryTest,
 			GetLifetime: getUndoLifetime,

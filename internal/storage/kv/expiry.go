@@ -81,13 +81,12 @@ func (c expiryClock) describeExpiry(stored storedExpiry) command.Expiry {
 func (b *Batch) applyExpiration(handle *shardHandle, version base.Version) error {
 	now, deletes := handle.clock.expiry.now, b.command.Writes
 	b.beforeWait.Call()
-	b.store.engine.CollectRecords(func(yield func([]byte) bool) {
-		for _, due := range b.command.DueKeys {
-			if b.key = handle.appendDataKey(b.key[:0], due.Key); !yield(b.key) {
-				return
-			}
-		}
-	}, &b.knownRecords)
+	p := &b.prefetch
+	p.keys, p.keyData = p.keys[:0], p.keyData[:0]
+	for _, due := range b.command.DueKeys {
+		p.addKey(handle, due.Key)
+	}
+	b.store.engine.CollectRecords(p.keys, &b.knownRecords)
 	for _, due := range b.command.DueKeys {
 		header, err := b.readHeader(handle, due.Key)
 		if err != nil {

@@ -28,21 +28,29 @@ type filterBudget struct{ remainingSize atomic.Int64 }
 // requestFilter is a Bloom filter of the request IDs of one period of one shard. It grows by adding
 // layers. A test costs one cache miss per layer.
 type requestFilter struct {
-	lines     hashfilter.Filter // the newest layer
-	freeCount int               // its remaining capacity
-	older     *requestFilter
+	// layers share one array, so a test follows no pointer. Each is filterGrowth times as large as the one before it.
+	layers []byte
+	// newestSize is that of the last layer, which has room for freeCount more hashes.
+	newestSize, freeCount uint32
 	// expectedCount sizes the first layer.
 	expectedCount uint32
 	state         filterState
 	nextRequestID string
 }
 
+// iterateLayers yields the layers from the newest to the oldest.
+func (f *requestFilter) iterateLayers(yield func(hashfilter.Filter) bool) {
+	for end, size := len(f.layers), int(f.newestSize); end > 0 && yield(f.layers[end-size:end]); {
+		end, size = end-size, size/filterGrowth
+	}
+}
+
 func (f *requestFilter) mayContain(hash uint64) bool {
 	if f.state != filterComplete {
 		return true
 	}
-	for layer := f; layer != nil && layer.lines != nil; layer = layer.older {
-		if layer.lines.MayContain(hash) {
+	for layer := range f.iterateLayers {
+		if layer.MayContain(hash) {
 			return true
 		}
 	}
@@ -54,25 +62,25 @@ func (f *requestFilter) add(hash uint64, budget *filterBudget) {
 		return
 	}
 	if f.freeCount == 0 {
-		capacity := max(minFilterCapacity, int(f.expectedCount)*5/4, len(f.lines)*8/hashfilter.PreciseBitCount*filterGrowth)
-		if size := hashfilter.ComputeSize(capacity, hashfilter.PreciseBitCount); budget.remainingSize.Add(-size) < 0 {
+		size := int64(f.newestSize) * filterGrowth
+		if size == 0 {
+			size = hashfilter.ComputeSize(max(minFilterCapacity, int(f.expectedCount)*5/4), hashfilter.PreciseBitCount)
+		}
+		if budget.remainingSize.Add(-size) < 0 {
 			budget.remainingSize.Add(size)
 			f.release(budget)
 			return
 		}
-		if f.lines != nil {
-			f.older = &requestFilter{lines: f.lines, older: f.older}
-		}
-		f.lines, f.freeCount = hashfilter.MakeFilter(capacity, hashfilter.PreciseBitCount), capacity
+		grown := make([]byte, int64(len(f.layers))+size)
+		copy(grown, f.layers)
+		f.layers, f.newestSize, f.freeCount = grown, uint32(size), uint32(size*8/hashfilter.PreciseBitCount)
 	}
-	f.lines.AddHash(hash)
+	hashfilter.Filter(f.layers[len(f.layers)-int(f.newestSize):]).AddHash(hash)
 	f.freeCount--
 }
 
 // release returns the filter's memory to budget and disables it.
 func (f *requestFilter) release(budget *filterBudget) {
-	for layer := f; layer != nil; layer = layer.older {
-		budget.remainingSize.Add(int64(len(layer.lines)))
-	}
+	budget.remainingSize.Add(int64(len(f.layers)))
 	*f = requestFilter{state: filterDisabled}
 }

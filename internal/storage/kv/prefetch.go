@@ -43,8 +43,8 @@ func (b *Batch) PlanApply(shard base.ShardID, entries []raft.Entry) {
 	}
 }
 
-// Prefetch loads what the planned calls of Apply need into the processor's cache, and finds out which of their keys are
-// new. Each step covers all commands, so that the processor waits for their cache misses together. It affects no result,
+// Prefetch loads what the planned calls of Apply need into the processor's cache, and looks up their keys.
+// Each step covers all commands, so that the processor waits for their cache misses together. It affects no result,
 // provided that only b changes the planned shards until its next Commit.
 func (b *Batch) Prefetch() {
 	p := &b.prefetch
@@ -56,13 +56,25 @@ func (b *Batch) Prefetch() {
 	p.loadRequestFilters()
 	p.isPossible = append(p.isPossible[:0], make([]bool, len(p.keys))...)
 	b.store.engine.MarkPossibleKeys(p.keys, p.isPossible)
+	possibleKeys := p.keys[:0]
 	for index, key := range p.keys {
-		if !p.isPossible[index] {
+		if p.isPossible[index] {
+			possibleKeys = append(possibleKeys, key)
+		} else {
 			b.knownRecords.Delete(key)
 		}
 	}
+	if b.beforeWait == nil && len(possibleKeys) > 0 {
+		b.store.engine.CollectRecords(possibleKeys, &b.knownRecords)
+	}
 	clear(p.commands)
 	p.commands = p.commands[:0]
+}
+
+func (p *prefetchState) addKey(handle *shardHandle, userKey []byte) {
+	start := len(p.keyData)
+	p.keyData = handle.appendDataKey(p.keyData, userKey)
+	p.keys = append(p.keys, p.keyData[start:])
 }
 
 // loadLines reads one byte of each cache line of data, and returns their sum.
@@ -96,10 +108,7 @@ func (b *Batch) collectKeys(planned *plannedCommand) {
 	planned.requestHash = xxhash.Sum64(b.command.RequestID)
 	// The key of a condition is usually written too.
 	for index := 0; index < len(b.command.Writes) && len(p.keys) < maxPrefetchKeyCount; index++ {
-		start := len(p.keyData)
-		p.keyData = appendKeyspacePrefix(p.keyData, kindData, planned.handle.Shard, planned.handle.keyspace)
-		p.keyData = append(p.keyData, b.command.Writes[index].Key...)
-		p.keys = append(p.keys, p.keyData[start:])
+		p.addKey(planned.handle, b.command.Writes[index].Key)
 	}
 }
 
@@ -107,8 +116,8 @@ func (p *prefetchState) loadRequestFilters() {
 	var sum byte
 	for _, planned := range p.commands {
 		for index := range planned.handle.filters {
-			if lines := planned.handle.filters[index].lines; lines != nil {
-				sum += lines.LoadLine(planned.requestHash)
+			for layer := range planned.handle.filters[index].iterateLayers {
+				sum += layer.LoadLine(planned.requestHash)
 			}
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
 // ShardState describes the committed state of one shard.
@@ -88,8 +89,7 @@ type shardHandle struct {
 	// committed is written by the shard's goroutine, with mutex held.
 	committed shardRecord
 	mutex     sync.Mutex
-	// hasDeferredChange is set from PublishChange until TakeChange. The engine orders their calls.
-	hasDeferredChange bool
+	engine.DeferredState
 }
 
 func (h *shardHandle) getCommitted() shardRecord {
@@ -98,25 +98,18 @@ func (h *shardHandle) getCommitted() shardRecord {
 	return h.committed
 }
 
-func (h *shardHandle) publishRecord() {
+// PublishChange implements engine.DeferredRecord.
+func (h *shardHandle) PublishChange() {
 	h.batch, h.uncommittedOffsets = nil, nil
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.committed = h.shardRecord
 }
 
-// PublishChange implements engine.DeferredRecord.
-func (h *shardHandle) PublishChange() (isFirst bool) {
-	h.publishRecord()
-	isFirst, h.hasDeferredChange = !h.hasDeferredChange, true
-	return isFirst
-}
-
-// TakeChange implements engine.DeferredRecord.
-func (h *shardHandle) TakeChange(buffer []byte) (result []byte, keySize int) {
+// AppendChange implements engine.DeferredRecord.
+func (h *shardHandle) AppendChange(buffer []byte) (result []byte, keySize int) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.hasDeferredChange = false
 	buffer = appendShardPrefix(buffer, kindShard, h.committed.Shard)
 	if h.committed.exists {
 		buffer = h.committed.appendTo(buffer)

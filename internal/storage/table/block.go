@@ -6,6 +6,8 @@ import (
 	"io"
 	"sort"
 
+	"github.com/klauspost/compress/s2"
+
 	"github.com/puvela/twinkv/internal/core/codec"
 )
 
@@ -18,6 +20,8 @@ type Block struct {
 	index      *Index
 	blockIndex int
 	contents   []byte
+	// spare takes turns with contents while blocks are compressed.
+	spare []byte
 	// records and restarts are the parts of contents. remaining has the records after the current one.
 	records, restarts, remaining []byte
 }
@@ -33,6 +37,9 @@ func (b *Block) LoadBlock(file io.ReaderAt, index *Index, blockIndex int) error 
 		b.ForgetBlock()
 		contents, err := index.blocks[blockIndex].ReadContents(file, b.contents)
 		if err == nil {
+			contents, err = b.decompressContents(contents)
+		}
+		if err == nil {
 			err = b.setContents(contents)
 		}
 		if err != nil {
@@ -42,6 +49,23 @@ func (b *Block) LoadBlock(file io.ReaderAt, index *Index, blockIndex int) error 
 	}
 	b.Key, b.remaining = b.Key[:0], b.records
 	return nil
+}
+
+// decompressContents returns stored unless that is compressed.
+func (b *Block) decompressContents(stored []byte) ([]byte, error) {
+	encoded, isCompressed := bytes.CutSuffix(stored, make([]byte, restartSize))
+	if !isCompressed {
+		return stored, nil
+	}
+	if size, err := s2.DecodedLen(encoded); err != nil || size > maxCompressedBlockSize {
+		return nil, ErrCorrupt
+	}
+	contents, err := s2.Decode(b.spare[:cap(b.spare)], encoded)
+	if err != nil {
+		return nil, ErrCorrupt
+	}
+	b.contents, b.spare = contents, stored
+	return contents, nil
 }
 
 func (b *Block) setContents(contents []byte) error {

@@ -4,11 +4,15 @@
 // key, and the size of the value), that rest, and the value. Every restartInterval-th record is a restart point, which
 // shares nothing, so a search needs to decode only a few records. A block ends with the 16-bit offset of each restart
 // point, their 16-bit count, and a CRC-32C. Blocks need not be adjacent in their file.
+//
+// A compressed block is the S2 encoding of all that without its checksum, followed by a count of zero and a CRC-32C.
 package table
 
 import (
 	"encoding/binary"
 	"math/bits"
+
+	"github.com/klauspost/compress/s2"
 
 	"github.com/puvela/twinkv/internal/core/codec"
 )
@@ -18,6 +22,8 @@ const (
 	blockSize       = 4000
 	restartInterval = 16
 	restartSize     = 2
+	// maxCompressedBlockSize bounds the memory that decoding a block allocates.
+	maxCompressedBlockSize = 1 << 20
 )
 
 // Output is the file of a Builder. Its size must stay below 4 GiB.
@@ -28,12 +34,16 @@ type Output interface {
 
 // Builder writes the blocks of one table.
 type Builder struct {
+	// ShouldCompress applies to the blocks that shrink by a quarter or more.
+	ShouldCompress bool
+
 	output Output
 	index  Index
 	// records and restarts are the parts of the open block, which has recordCount records.
 	records, restarts []byte
 	recordCount       int
 	lastKey           []byte
+	compressed        []byte
 }
 
 // MakeBuilder returns a Builder of an empty table.
@@ -79,9 +89,15 @@ func countSharedBytes(a, b []byte) (count int) {
 
 func (b *Builder) finishBlock() {
 	block := binary.LittleEndian.AppendUint16(append(b.records, b.restarts...), uint16(len(b.restarts)/restartSize))
+	b.records = block[:0]
+	if b.ShouldCompress && len(block) <= maxCompressedBlockSize {
+		if b.compressed = s2.Encode(b.compressed[:cap(b.compressed)], block); len(b.compressed) <= len(block)*3/4 {
+			block = binary.LittleEndian.AppendUint16(b.compressed, 0)
+		}
+	}
 	block = AppendChecksum(block)
 	b.index.blocks = append(b.index.blocks, Section{Offset: uint32(b.output.AppendBytes(block)), Size: uint32(len(block))})
-	b.records, b.restarts, b.recordCount = block[:0], b.restarts[:0], 0
+	b.restarts, b.recordCount = b.restarts[:0], 0
 }
 
 // FinishTable writes the last block. The Builder must not be used afterwards.

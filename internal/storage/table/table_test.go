@@ -27,6 +27,7 @@ func TestTableEqualsMap(t *testing.T) {
 		keys := slices.Sorted(maps.Keys(sizes))
 		var output spacedOutput
 		builder := MakeBuilder(&output)
+		builder.ShouldCompress = rapid.Bool().Draw(t, "ShouldCompress")
 		for _, key := range keys {
 			builder.AddRecord([]byte(key), bytes.Repeat([]byte{key[0]}, sizes[key]))
 		}
@@ -71,7 +72,7 @@ func FuzzSeekKey(f *testing.F) {
 	f.Add([]byte("\x00\x01\x01kv\x00\x00\x01\x00"), []byte("k"))
 	f.Fuzz(func(t *testing.T, contents, key []byte) {
 		var block Block
-		if block.setContents(contents) != nil {
+		if contents, err := block.decompressContents(contents); err != nil || block.setContents(contents) != nil {
 			return
 		}
 		if found, _ := block.SeekKey(key); found {
