@@ -238,6 +238,7 @@ func runFalseVerdictTest(t *testing.T, script func(c *Cluster)) {
 		heal := c.dropCrossSiteFrames()
 		c.waitForState(2)
 		c.RunOperations(5*time.Second, c.NewPut(0, 0))
+		c.RunFor(time.Second) // A returning controller shows state 2 only if its commit index was durable.
 		c.DestroySite(east)
 		c.RunFor(time.Second)
 		heal()
