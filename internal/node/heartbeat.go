@@ -94,6 +94,7 @@ func (n *Node) detectFailures(delay time.Duration) {
 		n.isSlow = isSlow
 		n.logger.Warn("changed the latency state", "slow", isSlow)
 		n.partition.SetSlow(isSlow)
+		n.sendHeartbeats() // A successor that has not heard of the slowness would return the leaderships.
 	}
 
 	if isStalled := n.partition.IsDiskStalled(); isStalled != n.isStallAnnounced {

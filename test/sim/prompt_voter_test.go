@@ -78,8 +78,11 @@ func TestPausedVoterDelaysNoAsyncWrite(t *testing.T) {
 		for _, member := range c.getLeaderConfig().Members {
 			if voter := c.GetProcess(member.ID.GetNode()); member.Voter && voter != c.FindLeader(0) {
 				voter.Pause()
-				// A snapshot round may hold a response.
-				require.Less(t, min(c.measureWriteLatency(), c.measureWriteLatency()), 20*time.Millisecond)
+				pausedAt := c.now
+				// The voter leads other shards, so each of the three attempts of a snapshot round may hold a response.
+				latency := min(c.measureWriteLatency(), c.measureWriteLatency(), c.measureWriteLatency(), c.measureWriteLatency())
+				require.Less(t, latency, 20*time.Millisecond)
+				require.Less(t, c.now-pausedAt, timing.ToleratedPause, "a failover must not explain the latency")
 				voter.Resume()
 				c.RunFor(time.Second)
 			}
