@@ -173,11 +173,12 @@ func (c *Controller) Advance() env.Instant {
 	if c.replica.GetState() != nil {
 		c.applyCommitted()
 	}
+	deadline := c.lastTickAt.Add(timing.TickInterval)
 	if c.isLeading() {
-		c.leader.Advance(c.now, isTick)
+		deadline = min(deadline, c.leader.Advance(c.now, isTick))
 	}
 	c.replica.Flush()
-	return c.lastTickAt.Add(timing.TickInterval)
+	return deadline
 }
 
 func (c *Controller) runTimers() {

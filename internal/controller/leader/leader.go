@@ -117,9 +117,11 @@ func (l *Leader) ObserveApplied(now env.Instant) {
 	l.finishOperation()
 }
 
-// Advance proposes the next change and grants leases. isTick is set once per timing.TickInterval.
-func (l *Leader) Advance(now env.Instant, isTick bool) {
+// Advance proposes the next change and grants leases. isTick is set once per timing.TickInterval. It returns when to
+// call it again, if that is before the next tick.
+func (l *Leader) Advance(now env.Instant, isTick bool) env.Instant {
 	l.now = now
+	l.isDecisionDue = l.isDecisionDue || now >= l.modeMachine.GetNextDecision()
 	if isTick {
 		l.runTimers()
 	}
@@ -134,6 +136,10 @@ func (l *Leader) Advance(now env.Instant, isTick bool) {
 	}
 	l.sendLeaseGrants()
 	l.pollArbiter()
+	if next := l.modeMachine.GetNextDecision(); next > now {
+		return next
+	}
+	return env.Never
 }
 
 // runTimers does the periodic work that needs no change of the replicated state.

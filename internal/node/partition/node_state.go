@@ -61,6 +61,7 @@ func (p *Partition) activateState() {
 			r.markDirty()
 		}
 	}
+	p.applyOldestWrites()
 	p.invalidatePlans()
 }
 

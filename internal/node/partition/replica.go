@@ -189,7 +189,7 @@ func (r *replica) flush() {
 		r.watch()
 	}
 	if !r.isInstalling && r.canApply() {
-		r.applyCommittedEntries()
+		r.applyCommittedEntries(r.group.GetCommitIndex())
 		r.compactLog()
 	}
 	if r.leadership != nil {

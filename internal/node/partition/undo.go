@@ -51,13 +51,13 @@ func (r *replica) isUndoBlocking() bool {
 	return r.undo.isCurrent() && (r.undo.IsHeld || r.undo.isLong)
 }
 
-// applyCommittedEntries queues the committed entries up to an undo whose steps have not run.
-func (r *replica) applyCommittedEntries() {
+// applyCommittedEntries queues the entries up to through, which must be committed. It stops at an undo whose steps have not run.
+func (r *replica) applyCommittedEntries(through base.LogIndex) {
 	if r.undo.isCurrent() && r.undo.isDone {
 		r.undo = nil
 		r.applyEntries(r.describeEntries(r.group.TakeCommitted(1)))
 	}
-	entries := r.group.GetUnappliedEntries(r.group.GetCommitIndex())
+	entries := r.group.GetUnappliedEntries(through)
 	count := slices.IndexFunc(entries, kv.NeedsHistory)
 	if count < 0 || r.group.IsLogOnly() {
 		count = len(entries)

@@ -94,6 +94,8 @@ type Machine struct {
 	isAsyncBlocked bool
 	// waitingFor describes what prevented a mode switch in the last decision.
 	waitingFor string
+	// awaitedExpiry is the expiry of the leases that the last decision waited for, or zero.
+	awaitedExpiry env.Instant
 	// episodeStart and lastImpaired are the first and last decision of the latest episode of impairment.
 	episodeStart, lastImpaired env.Instant
 	// unreachableAt is the last decision at which the secondary site was unreachable, or zero.
@@ -142,6 +144,15 @@ func (m *Machine) RequestLease(now env.Instant, grant Grant) {
 // GetPreparedID returns the state that the members of the node sets should persist as prepared, or zero.
 func (m *Machine) GetPreparedID() base.StateID { return m.preparedID }
 
+// GetNextDecision returns the first instant after the leases that a switch to async waits for, or env.Never. Writes stall
+// until that call of Decide, so it should not wait for a tick.
+func (m *Machine) GetNextDecision() env.Instant {
+	if m.awaitedExpiry == 0 || m.awaitedExpiry == env.Never {
+		return env.Never
+	}
+	return m.awaitedExpiry + 1
+}
+
 // GetWaitingFor describes what the next mode change waits for.
 func (m *Machine) GetWaitingFor() string { return m.waitingFor }
 
@@ -161,6 +172,7 @@ func (m *Machine) Decide(input *Input) (next *State, cause string) {
 	if input.State.ActiveID < m.activeID {
 		invariants.Failf("I5: the applied stateID=%d is below the earlier stateID=%d", input.State.ActiveID, m.activeID)
 	}
+	m.awaitedExpiry = 0
 	if input.State.ActiveID != m.activeID {
 		m.activeID, m.preparedID = input.State.ActiveID, 0
 		m.announcedAt, m.stableSince, m.decayStart = 0, 0, input.Now
@@ -252,7 +264,8 @@ func (m *Machine) decideAsync(input *Input) (*State, string) {
 	if cause == "" {
 		return nil, ""
 	}
-	if now <= m.grantor.GetExpiry(state.ComputeLongestLease(input.Settings.AsyncAfter)) {
+	if expiry := m.grantor.GetExpiry(state.ComputeLongestLease(input.Settings.AsyncAfter)); now <= expiry {
+		m.awaitedExpiry = expiry
 		m.waitingFor = "the secondary site's leases to expire: " + cause
 		return nil, ""
 	}
