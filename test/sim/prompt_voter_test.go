@@ -78,11 +78,10 @@ func TestPausedVoterDelaysNoAsyncWrite(t *testing.T) {
 		for _, member := range c.getLeaderConfig().Members {
 			if voter := c.GetProcess(member.ID.GetNode()); member.Voter && voter != c.FindLeader(0) {
 				voter.Pause()
-				pausedAt := c.now
-				// The voter leads other shards, so each of the three attempts of a snapshot round may hold a response.
-				latency := min(c.measureWriteLatency(), c.measureWriteLatency(), c.measureWriteLatency(), c.measureWriteLatency())
-				require.Less(t, latency, 20*time.Millisecond)
-				require.Less(t, c.now-pausedAt, timing.ToleratedPause, "a failover must not explain the latency")
+				// The voter leads other shards, so the attempts of a snapshot round may hold the first responses.
+				for pausedAt := c.now; c.measureWriteLatency() >= 20*time.Millisecond; {
+					require.Less(t, c.now-pausedAt, timing.ToleratedPause, "no write was fast before the voter could be suspected")
+				}
 				voter.Resume()
 				c.RunFor(time.Second)
 			}

@@ -20,6 +20,13 @@ const (
 // seconds, and each flush syncs several files ahead of the log.
 const logOnlyFlushInterval = 400 * time.Millisecond
 
+// A third voter that resumes receives the entries of its whole suspension at once. Each sweep therefore resumes only
+// 1/resumeSweepCount of those that have waited, and at least minResumeCount. Their leaders promote them no faster.
+const (
+	resumeSweepCount = 64
+	minResumeCount   = 10
+)
+
 // installFlusher lets the images that a node installs in quick succession share one flush of its store. Each
 // flush adds runs to the engine, so one for each small shard would keep it merging.
 type installFlusher struct {
@@ -29,6 +36,9 @@ type installFlusher struct {
 	// hasData is set unless all images of the waiters are log-only. size is their total size.
 	hasData bool
 	size    int64
+	// flushed are the log-only waiters whose flush has ended. A sweep runs resumeCount of them.
+	flushed     []func()
+	resumeCount int
 }
 
 func (f *installFlusher) scheduleWaiter(dueAt env.Instant, finish func()) {
@@ -56,11 +66,25 @@ func (f *installFlusher) submitIfDue(now env.Instant, host Host, sources []*sour
 	if len(f.waiters) == 0 || now < f.dueAt && (!f.hasData || slices.ContainsFunc(sources, isBusy)) {
 		return
 	}
-	waiters := f.waiters
-	*f = installFlusher{submittedAt: now}
+	waiters, hasData := f.waiters, f.hasData
+	f.waiters, f.submittedAt, f.hasData, f.size = nil, now, false, 0
 	host.SubmitFlush(func() {
+		if !hasData {
+			f.flushed = append(f.flushed, waiters...)
+			f.resumeCount = max(minResumeCount, len(f.flushed)/resumeSweepCount)
+			return
+		}
 		for _, finish := range waiters {
 			finish()
 		}
 	})
+}
+
+// resumeThirdVoters runs once in each sweep.
+func (f *installFlusher) resumeThirdVoters() {
+	count := min(f.resumeCount, len(f.flushed))
+	for _, finish := range f.flushed[:count] {
+		finish()
+	}
+	f.flushed = slices.Delete(f.flushed, 0, count)
 }

@@ -187,6 +187,7 @@ func (p *puller) advance(now env.Instant) env.Instant {
 		p.siteShare.advanceTo(now)
 		isInFlight := p.expireRequests(now)
 		p.flusher.submitIfDue(now, p.host, p.sources)
+		p.flusher.resumeThirdVoters()
 		p.sweepTransfers(now)
 		p.admitTransfers(now)
 		p.sendRequests(now, false)
