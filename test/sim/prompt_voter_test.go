@@ -78,10 +78,8 @@ func TestPausedVoterDelaysNoAsyncWrite(t *testing.T) {
 		for _, member := range c.getLeaderConfig().Members {
 			if voter := c.GetProcess(member.ID.GetNode()); member.Voter && voter != c.FindLeader(0) {
 				voter.Pause()
-				// The voter leads other shards, so the attempts of a snapshot round may hold the first responses.
-				for pausedAt := c.now; c.measureWriteLatency() >= 20*time.Millisecond; {
-					require.Less(t, c.now-pausedAt, timing.ToleratedPause, "no write was fast before the voter could be suspected")
-				}
+				// A snapshot round may hold a response.
+				require.Less(t, min(c.measureWriteLatency(), c.measureWriteLatency()), 20*time.Millisecond)
 				voter.Resume()
 				c.RunFor(time.Second)
 			}

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
@@ -14,10 +15,13 @@ import (
 const (
 	// The hedge delay converges to the value that one entry in hedgeRatio exceeds. Each timely entry shortens it by
 	// 1/hedgeDecayCount.
-	hedgeRatio      = 10
-	hedgeDecayCount = 1024
-	minHedgeDelay   = 2 * time.Millisecond
-	maxHedgeDelay   = lazyDelay / 2
+	hedgeRatio        = 10
+	hedgeDecayCount   = 1024
+	minHedgeDelay     = 2 * time.Millisecond
+	maxHedgeDelay     = lazyDelay / 2
+	initialHedgeDelay = 5 * time.Millisecond
+	// With more unfinished writes than maxHedgedWriteCount, hedges would only add to the node's load.
+	maxHedgedWriteCount = 1024
 )
 
 // hedgeQueue has the entries that wait for their prompt voter, in the order of sentAt.
@@ -33,18 +37,27 @@ type promptEntry struct {
 	sentAt  env.Instant
 }
 
-// scheduleHedge follows a MessageAppend of a round. It skips parallel steps, whose load a hedge would only increase.
+// scheduleHedge follows a MessageAppend of a round.
 func (r *replica) scheduleHedge(message *raft.Message) {
-	if len(message.Entries) > 0 && !r.group.IsTwoSiteRuleActive() && r.getStripe().output == nil {
-		p, index := r.partition, message.Index+base.LogIndex(len(message.Entries))
-		p.hedges.entries = append(p.hedges.entries, promptEntry{r, index, message.To, max(p.now, p.round.startAt)})
+	p, index, voter := r.partition, message.Index+base.LogIndex(len(message.Entries)), message.To
+	switch {
+	case len(message.Entries) == 0 || r.group.IsTwoSiteRuleActive() || p.load.GetAcceptedCount() > maxHedgedWriteCount:
+	case r.getStripe().output == nil: // It saves the allocation of a closure.
+		r.queueHedge(index, voter)
+	default:
+		p.runSerially(r.shard, func() { r.queueHedge(index, voter) })
 	}
+}
+
+func (r *replica) queueHedge(index base.LogIndex, voter base.ReplicaID) {
+	p := r.partition
+	p.hedges.entries = append(p.hedges.entries, promptEntry{r, index, voter, max(p.now, p.GetNextRound())})
 }
 
 // sendHedges returns when the next hedge is due.
 func (q *hedgeQueue) sendHedges(now env.Instant) env.Instant {
 	for ; len(q.entries) > 0; q.entries[0], q.entries = (promptEntry{}), q.entries[1:] {
-		entry, delay := q.entries[0], min(max(q.delay, minHedgeDelay), maxHedgeDelay)
+		entry, delay := q.entries[0], min(max(cmp.Or(q.delay, initialHedgeDelay), minHedgeDelay), maxHedgeDelay)
 		switch r := entry.replica; {
 		case r.leadership == nil || r.group.GetCommitIndex() >= entry.index:
 			q.delay = delay - delay/hedgeDecayCount
