@@ -42,7 +42,9 @@ type logComparison struct {
 	// queriedLeader leads queriedTerm, and was asked for its members. The leader of checkedTerm has answered.
 	queriedLeader            base.ReplicaID
 	queriedTerm, checkedTerm base.Term
-	answers                  []preVoteAnswer
+	// hasLeaderMembers is set if that answer named the members, which needs version.V3.
+	hasLeaderMembers bool
+	answers          []preVoteAnswer
 	// candidates has the latest request of each other replica that has named its members.
 	candidates []candidate
 }
@@ -97,14 +99,15 @@ func (r *replica) checkMessage(message *raft.Message) bool {
 		r.partition.snapshots.machine.SkipForgottenEpochs()
 	}
 	sender := candidate{message.From, message.GetEntryID(), cmp.Or(message.Config, r.group.MergeRecentConfigs())}
-	if message.Term != c.checkedTerm {
+	// If the leader has named no members, only its entries reveal those that the disk has forgotten.
+	if message.Term != c.checkedTerm || !c.hasLeaderMembers && !r.partition.disk.IsVerified {
 		r.skipForgottenTerms(message.Term, sender.config)
 	}
 	switch message.Type {
 	case raft.MessagePreVoteResponse:
 		c.recordAnswer(message)
 		if message.From == c.queriedLeader && message.Term == c.queriedTerm {
-			c.checkedTerm = message.Term
+			c.checkedTerm, c.hasLeaderMembers = message.Term, message.Config != nil
 		}
 		return message.Reject || len(r.listAwaited(candidate{message.To, sender.last, r.group.MergeRecentConfigs()})) == 0
 	case raft.MessagePreVote, raft.MessageVote:
