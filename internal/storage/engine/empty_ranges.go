@@ -25,7 +25,8 @@ func (s *state) skipTombstones(records *iterator, end []byte) {
 			records.advanceKey()
 		}
 	}
-	if count < minEmptyRangeTombstoneCount || records.err != nil || s.database.base != nil || s.database.getKind(start).IsDeferred {
+	mayHaveOmittedKeys := records.err != nil || s.database.base != nil || records.options.epoch != 0
+	if count < minEmptyRangeTombstoneCount || mayHaveOmittedKeys || s.database.getKind(start).IsDeferred {
 		return
 	}
 	if records.isValid() {

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"testing"
@@ -57,4 +58,26 @@ func TestScanSeesDeferredRecordInEmptyRange(t *testing.T) {
 	batch.DeferRecord(&deferredKey{key: key, next: "value"})
 	require.NoError(t, batch.Commit())
 	h.requireContents(h.engine, contents{string(key): "value"}, allTestKeys)
+}
+
+func TestScanThatSkipsBlocksReportsNoEmptyRange(t *testing.T) {
+	h := newHarness(t, 1)
+	require.NoError(t, h.engine.Close())
+	getLifetime := func([]byte, Record) Lifetime { return Lifetime{Last: 1} }
+	h.options = Options{Kinds: []Kind{{Prefix: 'd', MergeWidth: 4, GetLifetime: getLifetime}}, BufferSize: 1 << 20}
+	require.NoError(t, h.openEngine())
+	batch := h.engine.NewWriteBatch()
+	for index := range 1000 { // These fill several blocks.
+		require.NoError(t, h.putValue(batch, makeKey('d', 1, fmt.Sprintf("2/%08d", index)), h.makeBody(0), false))
+	}
+	require.NoError(t, errors.Join(batch.Commit(), h.engine.Flush()))
+	for index := range 2 * minEmptyRangeTombstoneCount {
+		batch.Delete(makeKey('d', 1, fmt.Sprintf("2/00000900/%d", index)))
+	}
+	require.NoError(t, batch.Commit())
+	require.NoError(t, h.engine.ScanRecords(allTestKeys.Start, allTestKeys.End, func(cursor Cursor) bool {
+		cursor.SkipOtherEpochs(2)
+		return true
+	}))
+	h.requireContents(h.engine, h.expected, allTestKeys)
 }
