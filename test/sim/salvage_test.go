@@ -176,7 +176,42 @@ func TestSalvageSkipsUndoWithoutHistory(t *testing.T) {
 			losses[0].Plan.Loss.DescribeRanges())
 		leader.SalvageShard(losses[0])()
 		require.Equal(t, removed.Response.Result.Version, u.getVersion(0))
+		require.False(t, u.ReadPlan().Report.Consistent)
 		u.RunFor(repairRoundDuration)
 		u.checkSalvagedShards(west)
+	})
+}
+
+// The undo cannot commit before the plan demotes the lagging partner, so the listing assumes that it fails.
+func TestReportStaysConsistentIfSalvageExecutesUndo(t *testing.T) {
+	t.Parallel()
+	runSerialUnevenScenario(t, Options{CheckpointSize: 8 << 10}, func(u *unevenCluster) {
+		layout := u.GetLayout(u.currentShard)
+		voter := layout[topology.SlotSecondaryVoter]
+		layout[topology.SlotLearner].holdDown()
+		for index := range 200 {
+			u.runOperation(u.NewPut(u.currentShard, index%2))
+		}
+		expected := u.getVersion(0)
+		u.RunFor(5 * time.Second)
+		u.startUnevenReplication(west)
+		u.runOperation(u.NewPut(u.cutShard, 0))
+		u.runOperation(u.NewPut(u.currentShard, 0))
+		u.RunFor(500 * time.Millisecond)
+		evidence := u.DestroySite(east)
+		damageRecords(t, voter, 'a')
+		voter.DamageValue(u.currentShard, 1)
+		u.RestoreSite(west)
+		u.RunFor(time.Second)
+		_, err := u.NewCoordinator(nil).FencePrimary(evidence)
+		require.NoError(t, err)
+		_, err = u.promoteConsistently(failover.PromoteOptions{ConfirmDisksIntact: true})
+		require.NoError(t, err)
+		u.RunFor(repairRoundDuration)
+		loss := voter.FindLosses()[0]
+		require.True(t, loss.Plan.Loss.SkipsUndo())
+		voter.SalvageShard(loss)()
+		require.Equal(t, expected, u.getVersion(0))
+		require.True(t, u.ReadPlan().Report.Consistent)
 	})
 }

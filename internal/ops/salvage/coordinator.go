@@ -184,11 +184,6 @@ func (c *Coordinator) SalvageShards(losses []ShardLoss) error {
 
 // StartSalvage stops all replicas with the plan's entry, whose index it returns, and sends their merged records to one.
 func (c *Coordinator) StartSalvage(loss *ShardLoss) (base.LogIndex, error) {
-	if loss.Plan.Loss.SkipsUndo() {
-		if err := c.RecordSkippedRemoval(loss.Shard); err != nil {
-			return 0, fmt.Errorf("amend the promotion's report: %w", err)
-		}
-	}
 	planID, err := c.Nodes[loss.GetLeader()].ProposeSalvage(loss.Shard, &loss.Plan)
 	if err != nil {
 		return 0, err
@@ -223,6 +218,12 @@ func (c *Coordinator) stagePatch(loss *ShardLoss, planID raft.EntryID) error {
 	}
 	if !loss.Plan.Loss.Covers(patch.Loss) || !loss.Plan.Discardable.Covers(target.DamagedRanges) {
 		return ErrLossGrown
+	}
+	// The plan's loss is an upper bound: an undo that commits only with the plan may have succeeded.
+	if patch.Loss.SkipsUndo() {
+		if err := c.RecordSkippedRemoval(loss.Shard); err != nil {
+			return fmt.Errorf("amend the promotion's report: %w", err)
+		}
 	}
 	return c.Nodes[target.ID.GetNode()].StageSalvage(loss.Shard, patch)
 }
