@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
@@ -45,23 +46,97 @@ func (c *Cluster) CheckExport(site base.SiteID, lost []LostWrite) {
 		}
 	}
 	export := c.repeatExport(plan, sources)
-	isDamaged := slices.ContainsFunc(c.GetSiteNodes(site), func(p *Process) bool { return p.isDamaged })
 	// The only copy of an entry may be a record that damageState has hit. The summary must then name its shard.
 	// Such a shard maps to the export of its intact replicas, whose writes are still required.
 	partialShards := map[base.ShardID]*collectedExport{}
 	for _, failure := range export.Unreadable {
-		if partial, isPartial := errors.AsType[*reconcile.PartialShardError](failure); isPartial && errors.Is(failure, engine.ErrCorrupt) {
+		partial, isPartial := errors.AsType[*reconcile.PartialShardError](failure)
+		namesDamagedDisk := func(p *Process) bool {
+			return p.isDamaged && (isPartial && p.hasHeldShard[partial.Shard] || namesStore(failure, p))
+		}
+		switch {
+		case slices.ContainsFunc(c.GetSiteNodes(site), namesDamagedDisk):
+		case isPartial && errors.Is(failure, engine.ErrCorrupt):
 			partialShards[partial.Shard] = c.collectExport(plan, c.dropDamagedSources(sources, partial.Shard))
+		default:
+			c.Failf("no fault explains %q; summary: %+v", failure, export.Summary)
 		}
 	}
-	if len(export.Unreadable) > len(partialShards) && !isDamaged {
-		c.Failf("export the lost writes: %+v", export.Summary)
+	for _, write := range lost {
+		if c.isExportRequired(site, write) {
+			c.checkLostWriteExported(write, export, partialShards[write.Operation.Shard])
+			c.counts["exported write"]++
+		}
+	}
+	c.checkRetainedWritesOmitted(export, lost)
+	c.counts["export from a compacted log"] += len(export.MergedShards)
+	if len(lost) > 0 && len(export.Unreadable) == 0 {
+		c.checkExportWithoutEngine(plan, site, sources, lost)
+	}
+}
+
+func namesStore(failure error, p *Process) bool {
+	return strings.HasPrefix(failure.Error(), fmt.Sprintf("store %s: ", p))
+}
+
+// isExportRequired is false only if a replica of the shard was on a damaged disk of site, and no intact replica with
+// data holds the entry of lost.
+func (c *Cluster) isExportRequired(site base.SiteID, lost LostWrite) bool {
+	shard, nodes := lost.Operation.Shard, c.GetSiteNodes(site)
+	if !slices.ContainsFunc(nodes, func(p *Process) bool { return p.isDamaged && p.hasHeldShard[shard] }) {
+		return true
+	}
+	isRequired := slices.ContainsFunc(nodes, func(p *Process) bool {
+		image := p.InspectDisk()
+		if p.isDamaged || image.Identity.Generation != lost.Acknowledgment.Generation {
+			return false
+		}
+		group := image.recoverGroup(shard)
+		return group != nil && !group.IsLogOnly() && slices.ContainsFunc(c.appendedAttempts, func(a *Attempt) bool {
+			return a.Operation == lost.Operation && base.ComputeVersion(a.Entry.Term, a.Entry.Index) == lost.Acknowledgment.Result.Version &&
+				image.HoldsEntry(shard, a.Entry)
+		})
+	})
+	c.counts[fmt.Sprintf("lost write beside a damaged disk: required=%t", isRequired)]++
+	return isRequired
+}
+
+// checkExportWithoutEngine repeats a complete export with a copy of one store of site whose applied state does not open.
+// The summary must name that store, and each shard that then lacks a lost write (I14).
+func (c *Cluster) checkExportWithoutEngine(plan *failoverpb.Plan, site base.SiteID, sources []offline.Source, lost []LostWrite) {
+	index := len(lost) % len(c.GetSiteNodes(site)) // The sources of site come first.
+	victim := c.GetSiteNodes(site)[index]
+	if victim.isDamaged || uint32(victim.InspectDisk().Identity.Generation)+1 != plan.Membership.Generation {
+		return
+	}
+	damaged := victim.Storage.State.Clone()
+	damaged.DamageValue([]byte{'m'}) // The record that package kv reads first.
+	sources = slices.Clone(sources)
+	sources[index] = victim.makeSource(makeStorage(damaged))
+	export := c.collectExport(plan, sources)
+	if !slices.ContainsFunc(export.Unreadable, func(failure error) bool { return namesStore(failure, victim) }) {
+		c.Failf("I14: the export does not name the unreadable store of %s; summary: %+v", victim, export.Summary)
+	}
+	withoutVictim := c.collectExport(plan, slices.Delete(sources, index, index+1))
+	partialShards := map[base.ShardID]*collectedExport{}
+	for _, failure := range export.Unreadable {
+		if partial, isPartial := errors.AsType[*reconcile.PartialShardError](failure); isPartial {
+			partialShards[partial.Shard] = withoutVictim
+		}
+	}
+	for _, shard := range export.UncoveredShards {
+		partialShards[shard] = withoutVictim
 	}
 	for _, write := range lost {
-		if !isDamaged {
+		if c.isExportRequired(site, write) {
 			c.checkLostWriteExported(write, export, partialShards[write.Operation.Shard])
 		}
 	}
+	c.checkRetainedWritesOmitted(export, lost)
+	c.counts[fmt.Sprintf("export without an engine: complete=%t", len(partialShards) == 0)]++
+}
+
+func (c *Cluster) checkRetainedWritesOmitted(export *collectedExport, lost []LostWrite) {
 	for _, operation := range c.Operations {
 		isLost := slices.ContainsFunc(lost, func(write LostWrite) bool { return write.Operation == operation })
 		if !operation.IsWrite() || operation.Response == nil || isLost || slices.Contains(export.MergedShards, operation.Shard) {
@@ -74,7 +149,6 @@ func (c *Cluster) CheckExport(site base.SiteID, lost []LostWrite) {
 			}
 		}
 	}
-	c.counts["export from a compacted log"] += len(export.MergedShards)
 }
 
 // holdsLatestDroppedData reports whether p has missed the promotion of its site, and has an entry that the old primary
@@ -117,7 +191,6 @@ func (c *Cluster) checkLostWriteExported(lost LostWrite, export, intact *collect
 			c.Failf("the export lacks %q; summary: %+v", text, export.Summary)
 		}
 	}
-	c.counts["exported write"]++
 }
 
 // hasAppendedDelete reports whether an entry of the generation of response deletes key, at its version or later.
@@ -195,14 +268,17 @@ func (c *Cluster) applyShardExport(plan *failoverpb.Plan, shard base.ShardID, dr
 
 // checkPartialShard fails unless a fault has destroyed a disk that had a replica of the shard, or has damaged a record.
 func (c *Cluster) checkPartialShard(partial *reconcile.PartialShardError) {
-	isRecordDamaged := c.counts["unreadable values"]+c.counts["unreadable key range"] > 0 ||
-		slices.ContainsFunc(c.GetNodes(), func(p *Process) bool { return p.hasUnreadableRecords(partial.Shard, "acdnru") })
-	if errors.Is(partial, engine.ErrCorrupt) && isRecordDamaged {
+	if errors.Is(partial, engine.ErrCorrupt) && c.hasDamagedRecord(partial.Shard) {
 		return
 	}
 	if !slices.ContainsFunc(c.GetNodes(), func(p *Process) bool { return p.isDamaged && p.lastEntries[partial.Shard].Index != 0 }) {
 		c.Failf("I11: every disk of the shard is intact, but %v", partial)
 	}
+}
+
+// hasDamagedRecord also finds a record of shard that a flipped bit has made unreadable.
+func (c *Cluster) hasDamagedRecord(shard base.ShardID) bool {
+	return c.wasShardDamaged(shard) || slices.ContainsFunc(c.GetNodes(), func(p *Process) bool { return p.hasUnreadableRecords(shard, "acdnru") })
 }
 
 // dropDamagedSources returns the sources without unreadable or discarded records of shard, and fails if that is all.

@@ -112,7 +112,7 @@ func (c *Cluster) observeArrivals(r *run) {
 				*arrivals = append(*arrivals, commandArrival{epoch: entry.Epoch})
 			}
 		}
-		*previous = group.GetLastID()
+		*previous, r.process.hasHeldShard[shard] = group.GetLastID(), true
 	}
 	for index := len(*arrivals) - 1; coveredID != 0 && index >= 0 && (*arrivals)[index].coveredID == 0; index-- {
 		(*arrivals)[index].coveredID = coveredID
@@ -209,6 +209,8 @@ func parseShardID(err error) (shard base.ShardID, isFound bool) {
 // bit counts only if it has made a key, a request ID or a history record of such a replica unreadable.
 func (c *Cluster) mayLackHistory(site base.SiteID, shard base.ShardID) bool {
 	isUnreadable := func(p *Process) bool { return p.GetGroup(shard) != nil && p.hasUnreadableRecords(shard, "cdru") }
-	return slices.ContainsFunc(c.GetSiteNodes(site), isUnreadable) ||
-		c.counts["unreadable values"]+c.counts["unreadable key range"]+c.counts["low disk space"] > 0
+	mayHaveDroppedHistory := func(p *Process) bool { return p.hasLackedSpace && p.hasHeldShard[shard] }
+	// A copy has only the history of its source, which may be in either site.
+	return slices.ContainsFunc(c.GetSiteNodes(site), isUnreadable) || c.wasShardDamaged(shard) ||
+		slices.ContainsFunc(c.GetNodes(), mayHaveDroppedHistory)
 }

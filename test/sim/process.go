@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/puvela/twinkv/internal/controller"
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/version"
@@ -67,10 +68,16 @@ type Process struct {
 	isImageStale bool
 	// lastEntries has the end of each log of a storage node after its previous input.
 	lastEntries []raft.EntryID
+	// hasHeldShard is true for each shard of which the node has ever had a log.
+	hasHeldShard []bool
 	// store describes the identity that the process last had.
 	store *storeRecord
 	// isDamaged is set once a fault has changed synced data of the process.
 	isDamaged bool
+	// damagedShards has each shard of which a fault has made a record unreadable, even if that is repaired.
+	damagedShards []base.ShardID
+	// hasLackedSpace is set once fillDisk has hit the process.
+	hasLackedSpace bool
 	// hasFlippedBit is set from a bit flip until Storage is replaced.
 	hasFlippedBit bool
 	// watermark is the host's memory of the log, which a reboot erases.
@@ -86,7 +93,7 @@ type Process struct {
 func newProcess(c *Cluster, spec topology.Node) *Process {
 	p := &Process{Spec: spec, cluster: c, random: rand.New(rand.NewPCG(c.Options.Seed, uint64(spec.ID))), HungQueues: map[env.Queue]bool{}}
 	p.Versions = c.Options.Versions
-	p.lastEntries = make([]raft.EntryID, c.Options.ShardCount)
+	p.lastEntries, p.hasHeldShard = make([]raft.EntryID, c.Options.ShardCount), make([]bool, c.Options.ShardCount)
 	p.replaceStorage(p.makeEmptyStorage())
 	p.watermark = &watermark.Record{}
 	return p

@@ -218,12 +218,15 @@ func (c *Cluster) restoreShards(site base.SiteID) *twinkvv1.PromotionReport {
 
 // confirmImportLoss repeats an import with the token of unconfirmed.
 func (c *Cluster) confirmImportLoss(unconfirmed *failover.UnconfirmedLossError) (*twinkvv1.ShardRecoveryReport, error) {
-	if c.counts["unreadable values"]+c.counts["unreadable key range"]+c.counts["bit flip in the applied state"] == 0 {
-		c.Failf("I11: an import without damaged records lists a loss: %v", unconfirmed.Losses)
+	shards := slices.Sorted(maps.Keys(unconfirmed.Losses))
+	for _, shard := range shards {
+		if !c.hasDamagedRecord(shard) {
+			c.Failf("I11: an import lists a loss in shard=%d, which has no damaged record: %v", shard, unconfirmed.Losses)
+		}
 	}
 	c.StopClients()
 	c.RunFor(attemptTimeout)
-	for _, shard := range slices.Sorted(maps.Keys(unconfirmed.Losses)) {
+	for _, shard := range shards {
 		c.recordFault("salvage by an import", []any{shard, unconfirmed.Losses[shard].DescribeRanges()})
 		c.confirmedLosses = append(c.confirmedLosses, confirmedLoss{shard: shard, Loss: unconfirmed.Losses[shard]})
 	}

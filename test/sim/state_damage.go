@@ -40,6 +40,7 @@ func damageState(c *Cluster) func() {
 	}
 	first := c.Random.IntN(len(keys))
 	keys = keys[first : first+1+c.Random.IntN(min(len(keys)-first, 20))]
+	p.recordDamagedKeys(keys[0], keys[len(keys)-1])
 	if c.DrawChance(0.3) {
 		c.recordFault("unreadable key range", p)
 		p.Storage.State.DamageRange(engine.KeyRange{Start: keys[0], End: engine.MakeSuccessor(keys[len(keys)-1])})
@@ -50,6 +51,18 @@ func damageState(c *Cluster) func() {
 		p.Storage.State.DamageValue(key)
 	}
 	return p.Storage.State.StartScrub
+}
+
+// recordDamagedKeys adds the shards from the engine's key first through last to damagedShards.
+func (p *Process) recordDamagedKeys(first, last []byte) {
+	for shard := binary.BigEndian.Uint32(first[1:]); shard <= binary.BigEndian.Uint32(last[1:]); shard++ {
+		p.damagedShards = append(p.damagedShards, base.ShardID(shard))
+	}
+}
+
+// wasShardDamaged reports whether shard is in the damagedShards of a node.
+func (c *Cluster) wasShardDamaged(shard base.ShardID) bool {
+	return slices.ContainsFunc(c.GetNodes(), func(p *Process) bool { return slices.Contains(p.damagedShards, shard) })
 }
 
 // listStateKeys returns the engine's keys with prefix, up to the first that is unreadable.
@@ -66,12 +79,14 @@ func (p *Process) DamageValue(shard base.ShardID, keyIndex int) {
 	p.cluster.recordFault("unreadable values", p)
 	keys := p.listStateKeys(binary.BigEndian.AppendUint32([]byte{'d'}, uint32(shard)))
 	index := slices.IndexFunc(keys, func(key []byte) bool { return bytes.HasSuffix(key, p.cluster.GetKey(shard, keyIndex)) })
+	p.recordDamagedKeys(keys[index], keys[index])
 	p.Storage.State.DamageValue(keys[index])
 }
 
 func fillDisk(c *Cluster) func() {
 	p := DrawItem(c, c.GetNodes())
 	p.DiskUsage.Level = DrawItem(c, []space.Level{space.LevelLow, space.LevelFull, space.LevelExhausted})
+	p.hasLackedSpace = true
 	c.recordFault("low disk space", []any{p, p.DiskUsage.Level})
 	return func() { p.DiskUsage.Level = space.LevelNormal }
 }
