@@ -151,11 +151,25 @@ func (f *fixture) getPrimaryStatus() *twinkvv1.Status {
 // TestConsistentPromotionAtRandomPoint loses the primary site at a random time of a link outage or of its catch-up.
 func TestConsistentPromotionAtRandomPoint(t *testing.T) {
 	for seed := *firstPromotion; seed < *firstPromotion+*promotionCount; seed++ {
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { runRandomPromotion(t, seed) })
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			fraction := rand.New(rand.NewPCG(seed, 0)).Float64()
+			runPromotionAfterOutage(t, seed, func(f *fixture) (*twinkvv1.Status, time.Duration) { return f.runOutage(fraction) })
+		})
 	}
 }
 
-func runRandomPromotion(t *testing.T, seed uint64) {
+// The secondary site has writes after its last complete snapshot, and cannot tell whether the primary site has left sync.
+func TestConsistentPromotionBeforeSwitchToAsync(t *testing.T) {
+	const delay = 300 * time.Millisecond
+	runPromotionAfterOutage(t, *firstPromotion, func(f *fixture) (*twinkvv1.Status, time.Duration) {
+		require.NoError(t, f.cluster.CutLink(t.Context(), link.Cut{}))
+		time.Sleep(delay)
+		return f.getPrimaryStatus(), delay
+	})
+}
+
+// runPromotionAfterOutage loses the primary site once runOutage has returned the results of fixture.runOutage.
+func runPromotionAfterOutage(t *testing.T, seed uint64, runOutage func(*fixture) (*twinkvv1.Status, time.Duration)) {
 	f, directory := startFixture(t), t.TempDir()
 	f.runCommand("settings", "set", "--link-mbit", *linkMegabits)
 	chains, bothSites := &chainLoad{}, &bothSitesLoad{fixture: f}
@@ -163,7 +177,7 @@ func runRandomPromotion(t *testing.T, seed uint64) {
 	defer stopChains()
 	defer stopClients()
 	time.Sleep(2 * time.Second)
-	status, delay := f.runOutage(rand.New(rand.NewPCG(seed, 0)).Float64())
+	status, delay := runOutage(f)
 	require.NoError(t, f.cluster.KillProcesses(t.Context(), devcluster.SiteEast))
 	stopChains()
 	stopClients()
