@@ -41,5 +41,4 @@ is blocked until the next async state moves a vote. Suspending a removed learner
 
 - Two former voters of one shard that both hear no controller still echo each other, so the removed one can append. Its term is obsolete on a majority, and on the
   secondary voter, without which a consistent promotion refuses.
-- A continued shard also names a member that returned with a log that is no better. The record has only the chosen log.
-- After seed 6043596 the report withdraws its consistency, although the undo was executed. Both errors claim less safety than exists.
+- A continued shard also names a member that returned with a log that is no better. That [stays](fifth-review.md#two-errors-of-the-report), because nothing proves that its disk is current.
