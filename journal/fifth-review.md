@@ -1,7 +1,7 @@
 # A fifth review of changed checks and code
 
-This review is model-labelled, by a reviewer that wrote none of these changes. It covers af52ba6 to a8b171c. It did not read the move of repair and checkpoints
-out of the partition, the simulator's cache of disk images, or the changes to overload control beyond the request queue and the limit on dials.
+This review is model-labelled, by a reviewer that wrote none of these changes. It covers af52ba6 to e368c9d. It did not read the move of repair and checkpoints
+out of the partition, or the changes to overload control beyond the request queue and the limit on dials.
 
 ## Faults of the product
 
@@ -53,3 +53,4 @@ another. This review changed it to apply no transaction to such a shard, and nob
 | No random test had an engine that fails to open beside an intact log | Each complete export of lost writes is repeated with one such store. It must name the store, and each shard that then lacks a write |
 
 In 300 seeds of `TestRandomPromotions`, 1,438 lost writes beside a damaged replica were required, and 572 were still excused. 169 of 182 exports without one engine were complete.
+Seed 9310241 was an error of the new check: the export of an unavailable shard starts with its keys, so a later version of a key stands for an earlier one.

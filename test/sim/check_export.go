@@ -25,8 +25,8 @@ type collectedExport struct {
 	*reconcile.Summary
 	// writes has each one in the format of describeExportedWrite.
 	writes map[string]bool
-	// provenVersions has the version of the last proven write of each key.
-	provenVersions map[string]base.Version
+	// provenVersions has the version of the last proven write of each key, and lastVersions that of any last write.
+	provenVersions, lastVersions map[string]base.Version
 	// files has the lines of each shard.
 	files []bytes.Buffer
 }
@@ -179,12 +179,15 @@ func (p *Process) holdsLatestDroppedData(plan *failoverpb.Plan) bool {
 // checkLostWriteExported requires only what intact has too, unless that is nil.
 func (c *Cluster) checkLostWriteExported(lost LostWrite, export, intact *collectedExport) {
 	result, isMerged := lost.Acknowledgment.Result, slices.Contains(export.MergedShards, lost.Operation.Shard)
-	writes := listEffectiveWrites(lost.Operation.Command, result)
+	writes, versions := listEffectiveWrites(lost.Operation.Command, result), export.provenVersions
+	if slices.Contains(export.UnavailableShards, lost.Operation.Shard) { // Its export starts with all keys, and is unproven.
+		isMerged, versions = true, export.lastVersions
+	}
 	for index, write := range writes {
 		text := describeExportedWrite(&write, result.Version)
 		switch {
 		case result.Status != command.StatusApplied || export.writes[text] || intact != nil && !intact.writes[text]:
-		case isMerged && export.provenVersions[string(write.Key)] > result.Version:
+		case isMerged && versions[string(write.Key)] > result.Version:
 		case isMerged && command.FindLastWrite(writes[index+1:], write.Key) != nil: // That write is required instead.
 		case isMerged && c.hasAppendedDelete(lost.Acknowledgment, write.Key): // A key that neither site has needs no line.
 		default:
@@ -208,13 +211,15 @@ func describeExportedWrite(write *command.Write, version base.Version) string {
 
 func (c *Cluster) collectExport(plan *failoverpb.Plan, sources []offline.Source) *collectedExport {
 	export := &collectedExport{
-		writes: map[string]bool{}, provenVersions: map[string]base.Version{}, files: make([]bytes.Buffer, plan.GetShardCount()),
+		writes: map[string]bool{}, provenVersions: map[string]base.Version{}, lastVersions: map[string]base.Version{},
+		files: make([]bytes.Buffer, plan.GetShardCount()),
 	}
 	writers := map[base.ShardID]*exportfile.Writer{}
 	summary, err := reconcile.ExportWrites(plan, sources, c.newReapplier(plan), func(write *reconcile.Write) error {
 		if export.writes[describeExportedWrite(&write.Write, write.Version)] = true; !write.IsUnproven {
 			export.provenVersions[string(write.Key)] = write.Version
 		}
+		export.lastVersions[string(write.Key)] = write.Version
 		if writers[write.Shard] == nil {
 			writers[write.Shard] = exportfile.NewWriter(&export.files[write.Shard], exportfile.MakeOrigin(plan))
 		}
