@@ -44,6 +44,10 @@ and the first row above was the only weaker rule. Restoring the wait would cover
 `TestRecoveryFromImageBeforeUndoKeepsWritesUntilExported` began to fail after a change of timing. It stops the nodes of one shard, which then also were all replicas of
 another. This review changed it to apply no transaction to such a shard, and nobody else has reviewed that.
 
+Seed 9310582 of `TestRandomPromotions` failed without this review's changes too. The operator truly stated that no client had seen state 2, which lasted 0.2 s. A returning
+controller showed that state, the report was amended (I8), and the rerun of the consistent promotion refused. The harness allowed that only after a false statement.
+It now also allows it if the cluster had a state above the stated one. Nobody else has reviewed that either.
+
 ## Closed gaps
 
 | Gap | Check now |

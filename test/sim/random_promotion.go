@@ -45,6 +45,9 @@ func (c *Cluster) promoteUnderFaults(site base.SiteID, input operatorInput) *twi
 		options.CreateExport, options.HoldWrites = removals.createExport, c.DrawChance(0.5)
 	}
 	var reports []*twinkvv1.PromotionReport
+	// A true statement about the clients is amended too, once a process shows a later state in which none got a response.
+	statedID := evidence.HighestAckedStateID
+	mayBeAmended := input.mayBeFalse || statedID != 0 && statedID < c.GetStateID()
 	isFenced := false
 	for attemptCount := 0; len(reports) < 2; attemptCount++ {
 		c.RunFor(c.DrawDuration(0, 300*time.Millisecond))
@@ -67,7 +70,7 @@ func (c *Cluster) promoteUnderFaults(site base.SiteID, input operatorInput) *twi
 		case errors.Is(err, failover.ErrEvidenceRefused):
 			c.counts["evidence refused"]++
 			evidence, isFenced = failover.FenceOptions{ClusterName: ClusterName}, false
-		case errors.Is(err, failover.ErrInconsistentPlan) && input.mayBeFalse: // An amendment has disproved the verdict.
+		case errors.Is(err, failover.ErrInconsistentPlan) && mayBeAmended:
 			options.CreateExport = nil
 		case errors.Is(err, failover.ErrInconsistent):
 			c.CheckRefusal(site, startedAt, err)
