@@ -39,6 +39,8 @@ and the first row above was the only weaker rule. Restoring the wait would cover
 | An import with a shorter intact log succeeds | Sound. The refusal was a limit of the product, and the keys are still compared |
 | An import's loss needs injected damage | Too lax: damage to any shard sufficed. Narrowed |
 | An interrupted transaction has two or four keys | Sound. The killed step's request may arrive, and all six are required afterwards |
+| A salvage's expected keys come from its target if the leader lacks the history | Sound. That case failed before it compared anything, and the reference is still the undamaged state before the salvage. It trusts the target's undo |
+| `floor-stalled-node` replaces `exhausted-disk-stops-floor` | As strict. The test of the full disk is unchanged, and catches the new mutation |
 | `spec/check` runs in parallel; `test/run` splits packages | The same searches and tests run |
 
 `TestRecoveryFromImageBeforeUndoKeepsWritesUntilExported` began to fail after a change of timing. It stops the nodes of one shard, which then also were all replicas of
