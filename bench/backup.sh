@@ -53,13 +53,13 @@ if ((write_rate > 0)); then
   measure_p99 "beside incremental backups" backup repeated --incremental-from full
   exit
 fi
-time_command backup backup full
+evict_files
+time_command "cold backup" backup full
 time_command "backup verify" backup verify full
-time_command "replica verify" verify
 evict_files
-time_command "uncached backup" backup uncached
-evict_files
-time_command "uncached replica verify" verify
+time_command "cold replica verify" verify
+time_command "warm backup" backup repeated
+time_command "warm replica verify" verify
 "$twinkv" dev down --dir cluster >/dev/null 2>&1
 rm -rf cluster
 start_cluster
