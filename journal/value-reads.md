@@ -1,0 +1,64 @@
+# Reading values from the log and from value files
+
+## Problem
+
+With [the log as the value store](value-log.md), a repair took 2.3 times as long as in 1cd1ebb, `verify` 2.2 times, a backup and a full scan 1.5 times, a rejoin
+1.3 times and a get 1.26 times. The guess for all of them was one uncached `pread` for each value. Profiles found four different causes:
+
+| Operation | Cause |
+|---|---|
+| Backup, `verify` | The benchmark compared a cold store with a warm one. Pebble wrote through the page cache, and the log does not. Even warm, 70% of `verify` is `preadv2` |
+| Repair | Not a read. The controller assigns 32 replicas to a node, which then wait for one flush. Its rate was 14 times the base rate, or about 42 MiB/s under a light load |
+| Full scan | Values were 22% of a node's time. The client sorted each page on one thread for half of the wall time, while the nodes were idle |
+| Gets | Not the engine: a leader made no `preadv2` call in 4 s of that benchmark. See [Read latency](read-latency.md) |
+
+## Roofline
+
+One thread of a C program on the busy development machine, with random reads of 730 bytes from a file of 512 MiB:
+
+| Method | Wall time, µs | CPU, µs |
+|---|---|---|
+| Uncached, one at a time | 85 | 35 |
+| Uncached, after `FADV_WILLNEED` for 256 | 11 | 10 |
+| `O_DIRECT` through AIO, 256 at a time | 13 | 4.7 |
+| Loading everything in units of 32, 128 or 512 KiB, one at a time; for each 4 KiB | 18, 7.9, 4.6 | 7.8, 3.2, 1.9 |
+| Cached, `preadv2` | 1.2 to 2.0 | The same |
+| Cached, from a mapping | 0.15 to 0.44 | The same |
+
+A node with 267 GB has about 930 value files, each with 216 KB of a shard, and 13 GB of log. A scan of random keys changes the file at nearly every value. So a page of
+1,000 keys needed up to 2,000 waits in sequence, half of them for the tables of offsets. Overlapping them is worth a factor of 8.
+
+A cold scan of a store that is all log has a limit that no prefetching removes. Its first shards touch every unit of the log, so the disk works first and the processors afterwards.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A second iterator that starts the loads of the next values, only after a miss | Chosen. It changes no caller, and costs a cached scan nothing |
+| Reading value files ahead once a window is sequential | Chosen. The second iterator was 37% of a cold scan of whole shards, and is now under 5% |
+| Gets and short scans that fail with `ErrNotCached`, and are repeated after the others of their task | Chosen. Four workers had four reads in flight, and can now have 512. Only a test that counts the waits covers it; it was not timed |
+| Reading the log back after each flush, at 16 MiB/s under load and 256 MiB/s when idle | Built, measured below, and removed by the commit "Do not preload the log". It allocates a page for every logged byte on every replica, which is the top kernel cost on small virtual machines. Limited to idle nodes, it would help only a small store |
+| Mapping the files | Not built. A page fault cannot be preempted, so a hung disk would stop the garbage collector, and with it the heartbeats |
+| Direct reads | Not built. At 77,000 a second they are far slower than units for a log that fits in memory, and value files would need 30 MB of buffers for each reader |
+| `verify` from the checksums in the index | Rejected: it would no longer find a damaged value |
+| Guessing that a value follows the previous one in its file, and checking only its CRC | Rejected: values that end with their own CRC all have the same one. It would save a third of a warm scan |
+| Units of 4 KiB for a log above 1 GiB | Tried. With 1.3 GB, a cold scan fell from 187 to 56 MB/s on the busy machine. It is now 32 KiB |
+
+The first prefetcher looked up an offset through the previous value's file, and so cached a valid block of the wrong table. The model test found that only because the
+in-memory file system now reports every sixteenth read as uncached.
+
+## Snapshot scans and queues
+
+`BenchmarkScanAfterOverwrites` reads 500 keys after 3,600 overwrites of each. Single runs on the busy machine, in ms; a current page takes 0.8 to 1.0:
+
+| Change, cumulative | Newest snapshot | Half an hour old | Oldest |
+|---|---|---|---|
+| None | 7.1 | 11.9 | 9.3 |
+| The highest epoch of each table | 2.2 | 12.7 | 9.7 |
+| Exponential search in the write buffer | 2.0 | 11.8 | 8.8 |
+| A range of epochs for each block, in place of the second row | 1.5 | 7.7 | 3.7 |
+
+What remains for an old snapshot is two blocks and one value for each key, where the current page is in the write buffer. One of the blocks has the end of one key's history
+and the start of the next, so its range covers every epoch.
+
+A scan for the head of a queue sorts and passes each new tombstone once, at about 0.25 µs each. The range that it has passed now survives flushes while scans extend it.
