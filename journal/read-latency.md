@@ -46,3 +46,19 @@ sides, the ordinary build went from 2.03, 1.25, 1.31 to 1.58, 1.14, 1.11 ms, alt
 The confirmation is the only stage that is as large as the gap. A leader lease would remove it, but makes linearizability depend on clocks. The follower could answer
 from its connection's goroutine, with an atomic copy of each shard's term. That saves one of the three passes, and at most the 0.15 to 0.2 ms by which the
 confirmation outlasts the lookup. It was not built.
+
+## Polling before the loop sleeps
+
+With [one event loop](event-loop.md) the p50 rose to 1.5 to 1.7 ms. A diagnostic build had these variants, in alternating runs of 6 s. A first round had 298 s of contention
+on the host: 1cd1ebb took 4.3 ms, the last variant 3.8, and the other three printed no result, for a reason that was not recorded. The second run of 1cd1ebb below also had contention.
+
+| Variant | Read p50, ms | Read p99 | Write p50 | Server CPU, µs | Kept |
+|---|---|---|---|---|---|
+| 1cd1ebb | 1.34, 1.50 | 5.6, 8.1 | 5.2, 5.5 | 49, 48 | |
+| Unchanged | 1.85, 1.61 | 82, 37 | 6.6, 6.0 | 36, 33 | |
+| The loop polls for 300 µs, from 10,000 reads a second | 1.41, 1.23 | 24, 20 | 5.7, 5.3 | 35, 39 | Yes, for gets and with four processors |
+| Responses on their own goroutines | 2.10, 1.47 | 27, 58 | 7.2, 6.0 | 38, 40 | No |
+| Polling, and all lookups on the loop | 1.59, 1.61 | 36, 52 | 6.3, 6.0 | 31, 28 | No |
+
+The target is still missed, and the p99 of these short runs is three times that of 1cd1ebb. On the busy development machine both builds stall for about 90 ms in the fifth second.
+The nodes' first garbage collection is a guess; it was not traced.

@@ -162,6 +162,9 @@ func (n *Node) Advance() env.Instant {
 	return min(deadline, n.partition.SendFrames(), n.log.SubmitBatch(n.now), n.partition.SubmitApplyTasks(), n.maintenance.Advance(n.now))
 }
 
+// ShouldBusyPoll implements env.BusyPoller.
+func (n *Node) ShouldBusyPoll() bool { return n.partition.HasFrequentGets() }
+
 // GetNextRound implements env.RoundScheduler.
 func (n *Node) GetNextRound() env.Instant {
 	n.readClock()

@@ -142,6 +142,12 @@ type RoundScheduler interface {
 	GetNextRound() Instant
 }
 
+// BusyPoller is a Machine whose driver may poll for the next input, instead of sleeping.
+type BusyPoller interface {
+	// ShouldBusyPoll reports whether inputs that clients wait for are frequent enough to be worth a whole processor.
+	ShouldBusyPoll() bool
+}
+
 // SubmitFunc submits a task that consists of two functions.
 func SubmitFunc(environment Environment, queue Queue, run, finish func()) {
 	environment.SubmitTask(queue, &funcTask{run: run, finish: finish})

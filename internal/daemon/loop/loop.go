@@ -103,7 +103,7 @@ func (l *Loop) Run(machine env.Machine) error {
 	l.poller.Run(func() {
 		l.machineMutex.Lock()
 		defer l.machineMutex.Unlock()
-		for hasInputs := true; hasInputs && l.context.Err() == nil; hasInputs = l.finishIteration() {
+		for hasInputs := true; hasInputs && l.context.Err() == nil; hasInputs = l.finishIteration() || l.pollForInput() {
 			l.beginIteration()
 			l.readSockets()
 			inputs = l.inbox.takeAll(inputs)

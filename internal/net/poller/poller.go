@@ -174,6 +174,17 @@ func (p *Poller) ReadSockets(includesDeferred bool) (hasTimerExpired bool) {
 	return p.hasTimerExpired.Swap(false)
 }
 
+// HasEvents reports whether ReadSockets has a new event. It does not wait, and consumes none.
+func (p *Poller) HasEvents() (hasEvents bool) {
+	_ = p.promptSet.use(func(fd int) error {
+		request, timeout := unix.PollFd{Fd: int32(fd), Events: unix.POLLIN}, unix.Timespec{}
+		count, _, errno := unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&request)), 1, uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
+		hasEvents = errno == 0 && count > 0
+		return nil
+	})
+	return hasEvents
+}
+
 // HasDeferredSockets reports whether an open Socket is deferred.
 func (p *Poller) HasDeferredSockets() bool { return p.deferredCount.Load() > 0 }
 

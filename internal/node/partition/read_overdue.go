@@ -1,12 +1,18 @@
 package partition
 
+import "github.com/puvela/twinkv/internal/core/command"
+
 // Nearly every read ends within a millisecond, after one exchange with the voter in the leader's site. So a read
 // involves neither the tick nor the other voters until it is overdue, which means that it is unanswered at a tick.
 
 // escalateOverdueReads watches the leaders of the reads that have become overdue, so that the tick expires those reads
 // and repeats lost messages. For an unconfirmed one it starts another round, which reaches all voters.
 func (p *Partition) escalateOverdueReads() {
+	p.reads.recentGetCount = 0
 	for _, read := range p.recentReads {
+		if read.query.Kind == command.QueryGet {
+			p.reads.recentGetCount++
+		}
 		r := read.replica
 		if read.hasEnded() || r.leadership != read.leadership {
 			continue

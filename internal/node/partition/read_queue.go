@@ -26,6 +26,8 @@ const (
 	maxInlineGetCount = 32
 	// maxNonBlockingPassCount covers the reads of a get: a block of keys, a block of value offsets, and the value.
 	maxNonBlockingPassCount = 3
+	// minFrequentGetCount is the number of gets in a tick at 10,000 per second.
+	minFrequentGetCount = 500
 	// largePageSize is the size from which the cost of a read depends on its data.
 	largePageSize = 64 << 10
 	// costlyRestFactor limits large pages to an eighth of one worker's time while the partition serves writes.
@@ -43,6 +45,8 @@ type readQueue struct {
 	getTasks [env.GetQueueCount]readTask
 	// getsTakenAt is when a worker last took some of gets.
 	getsTakenAt env.Instant
+	// recentGetCount is the number of gets between the last two ticks.
+	recentGetCount int
 	// getLoad sheds reads independently of writes.
 	getLoad overload.Limiter
 
@@ -89,6 +93,9 @@ func (q *readQueue) shouldRefuse(now env.Instant) bool {
 	isFull := max(q.getLoad.GetAcceptedCount(), q.costlyLoad.GetAcceptedCount()) >= maxAcceptedReadCount
 	return isFull || q.getLoad.ShouldRefuse(now) || q.costlyLoad.ShouldRefuse(now)
 }
+
+// HasFrequentGets reports whether the last tick had at least minFrequentGetCount gets.
+func (p *Partition) HasFrequentGets() bool { return p.reads.recentGetCount >= minFrequentGetCount }
 
 func (q *readQueue) isIdle() bool {
 	isRunning := func(t *readTask) bool { return t.submittedAt != 0 }
