@@ -90,3 +90,15 @@ Not changed:
 - A node that was paused for over 210 ms sees a gap in the heartbeats of all its peers, and gives each 600 ms for a minute. A failure in that time stalled a
   write for 430 ms in the simulation. The same rule protects nodes that share a busy host, and its removal was not measured there.
 - Until a slow node has handed over, snapshot rounds can hold the responses of all leaders for up to 50 ms and then fail. Afterwards a poll ends without that node.
+
+## Busy machines
+
+| Evidence from the logs of separate machines | Cause | Change |
+|---|---|---|
+| The peers of a silent node suspected it up to 135 ms apart, and the stall was 0.44 s | Probably the extension: a tick that is 60 ms late adds 140 ms, although 310 ms already cover a pause of 200 | The fast timeout omits the first 200 ms of the extension |
+| A third of the peers of a killed node suspected it 170 to 260 ms after the others | A refusal acted at once only between nodes without late heartbeats | Lateness no longer matters after a refusal. The end of a control connection starts a dial, and a refusal a tick |
+
+With 10 nodes on a shared machine, a paused node then stalled writes for 321, 318, 324 and 387 ms, and a killed one in async for 242 ms. On 8 + 8 machines a kill took 0.44 s.
+
+A failure just after a heartbeat still needs 310 ms, an election and a client's backoff, which can exceed 0.35 s. Counting every frame as a sign of life would save 55 ms under load. It was
+not built: single iterations took 280 ms on those machines, and each would then cause a failover.
