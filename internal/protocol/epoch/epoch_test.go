@@ -306,3 +306,16 @@ func TestLeadershipThatEndsAfterPollIsNotConfirmed(t *testing.T) {
 	}))
 	require.False(t, n.replica.IsDurable(2))
 }
+
+// The pass omits a leadership that was settled in its own round.
+func TestStoppedClosurePassDoesNotCloseNextRound(t *testing.T) {
+	n := startNode(t)
+	require.True(t, n.runRound(t, 1, func() {}))
+	l := &n.machine.leader
+	l.closing, l.closurePass = l.round, l.round.beginClosurePass(l.round.version)
+	n.machine.StopRounds()
+	require.NoError(t, n.replica.Group.ProposeNoop())
+	n.replica.ObserveChange()
+	require.True(t, n.runRound(t, 2, func() {}))
+	require.EqualValues(t, 1, n.machine.GetProgress().Snapshot.Epoch, "the entry of epoch 1 is not committed")
+}

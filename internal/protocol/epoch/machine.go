@@ -97,7 +97,8 @@ func (m *Machine) SetIdentity(cluster base.ClusterID, generation base.Generation
 // StopRounds abandons the rounds in progress.
 func (m *Machine) StopRounds() {
 	m.endHold()
-	m.coordinator.phase, m.leader.round, m.leader.closing, m.loopback = phaseIdle, nil, nil, nil
+	m.coordinator.phase, m.loopback = phaseIdle, nil
+	m.leader.round, m.leader.closing, m.leader.closurePass = nil, nil, nil
 }
 
 // GetEpoch returns the epoch that the Host must pass to raft.Group.RaiseEpoch before each message.
