@@ -1,6 +1,6 @@
 # A fifth review of changed checks and code
 
-This review is model-labelled, by a reviewer that wrote none of these changes. It covers af52ba6 to e368c9d. It did not read the move of repair and checkpoints
+This review is model-labelled, by a reviewer that wrote none of these changes. It covers af52ba6 to e368c9d, and f2e4ce1 to f2dea71. It did not read the move of repair and checkpoints
 out of the partition, or the changes to overload control beyond the request queue and the limit on dials.
 
 ## Faults of the product
@@ -9,6 +9,7 @@ Each test failed before its fix.
 
 | Fault | Change | Test |
 |---|---|---|
+| A node that stopped serving between two steps of a closure kept that pass, and closed its next round with it. Members then counted as complete without an entry of the snapshot (I12). It needs over 512 leaderships, which no random test has | `StopRounds` drops the pass | `TestStoppedClosurePassDoesNotCloseNextRound` |
 | At cluster version 2 a leader names no members, but its answer still ended a rebooted replica's check of terms. The release repeats that check, and so covers a voter that an append reveals | An unverified disk keeps checking until a leader has named its members | `TestAppendedVoterIsCheckedIfLeaderNamesNoMembers` |
 | A scan that skipped blocks could record a range as empty, and later scans then omitted its keys. No request reached this: only history skips blocks, and it has no tombstones | Such a scan records no range | `TestScanThatSkipsBlocksReportsNoEmptyRange` |
 | A report withdrew its consistency although the salvage had executed the undo | See below | `TestReportStaysConsistentIfSalvageExecutesUndo` |
@@ -41,6 +42,7 @@ and the first row above was the only weaker rule. Restoring the wait would cover
 | An interrupted transaction has two or four keys | Sound. The killed step's request may arrive, and all six are required afterwards |
 | A salvage's expected keys come from its target if the leader lacks the history | Sound. That case failed before it compared anything, and the reference is still the undamaged state before the salvage. It trusts the target's undo |
 | `floor-stalled-node` replaces `exhausted-disk-stops-floor` | As strict. The test of the full disk is unchanged, and catches the new mutation |
+| `runFalseVerdictTest` waits 1 s before it destroys the site | It hides no violation of I8: a controller without a durable commit index has no evidence of the state, and every node that acknowledged a write has (I5). But it removed the early power loss from four other cases. Restored for those; 60 seeds pass |
 | `spec/check` runs in parallel; `test/run` splits packages | The same searches and tests run |
 
 `TestRecoveryFromImageBeforeUndoKeepsWritesUntilExported` began to fail after a change of timing. It stops the nodes of one shard, which then also were all replicas of

@@ -208,7 +208,9 @@ func TestDisprovedVerdictIsAmended(t *testing.T) {
 		"the export":               (*Cluster).ExportDroppedWrites,
 	} {
 		t.Run(source, func(t *testing.T) {
-			runFalseVerdictTest(t, func(c *Cluster) {
+			// A storage node persists a state before it uses it (I5). A controller knows it only once its commit index is durable.
+			delay := map[string]time.Duration{"the returning controller": time.Second}[source]
+			runFalseVerdictTest(t, delay, func(c *Cluster) {
 				reveal(c)
 				c.RunFor(recordDelay)
 				c.DestroySite(west)
@@ -229,16 +231,17 @@ func TestDisprovedVerdictIsAmended(t *testing.T) {
 	}
 }
 
-func runFalseVerdictTest(t *testing.T, script func(c *Cluster)) {
+// runFalseVerdictTest destroys the primary site delay after its first write in async.
+func runFalseVerdictTest(t *testing.T, delay time.Duration, script func(c *Cluster)) {
 	t.Parallel()
-	runScenario(t, Options{Seed: 1}, func(c *Cluster) {
+	runScenario(t, Options{Seed: *firstSeed}, func(c *Cluster) {
 		c.WaitUntilSettled()
 		c.RunFor(2 * time.Second)
 		evidence := failover.FenceOptions{ClusterName: ClusterName, PrimaryStoppedAt: c.GetWallTime().Add(time.Nanosecond)}
 		heal := c.dropCrossSiteFrames()
 		c.waitForState(2)
 		c.RunOperations(5*time.Second, c.NewPut(0, 0))
-		c.RunFor(time.Second) // A returning controller shows state 2 only if its commit index was durable.
+		c.RunFor(delay)
 		c.DestroySite(east)
 		c.RunFor(time.Second)
 		heal()
@@ -255,7 +258,7 @@ func TestNoDiskRejoinsBeforeExport(t *testing.T) {
 		"confirmation": func(c *Cluster) { c.RunAdmin(&twinkvv1.RejoinRequest{ConfirmDataLoss: ClusterName}) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			runFalseVerdictTest(t, func(c *Cluster) {
+			runFalseVerdictTest(t, 0, func(c *Cluster) {
 				require.NoError(t, c.TryAdmin(&twinkvv1.RejoinRequest{})) // No disk has disproved the verdict yet.
 				c.RestoreSite(east)
 				c.RunFor(10 * time.Second) // A quarantine fails the run, because AllowsRebuilds is not set.
