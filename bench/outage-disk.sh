@@ -4,7 +4,7 @@
 # to the live data, the history and the backlog at the end of the outage. Then the engine stalls, and the load's result.
 #
 # Environment: TWINKV (bin/twinkv), RATE (100000 operations/s), RECORD_COUNT (1000000), SYNC_SECONDS (90; three turnovers of
-# the records), OUTAGE_SECONDS (600; needs 130 GB at the default rate), DEV_FLAGS.
+# the records), OUTAGE_SECONDS (600; needs over 200 GB at the default rate), DEV_FLAGS.
 set -euo pipefail
 readonly twinkv=${TWINKV:-bin/twinkv} rate=${RATE:-100000} record_count=${RECORD_COUNT:-1000000} outage_seconds=${OUTAGE_SECONDS:-600}
 # RECORD_SIZE is the mean size of a key and its value, and PUT_PERCENT the share of the operations that write one.
@@ -12,7 +12,7 @@ readonly HISTORY_SECONDS=10 RECORD_SIZE=730 PUT_PERCENT=64
 directory=$(mktemp --directory)
 export TWINKV_CONFIG=$directory/cluster/client.toml
 run_dev() { "$twinkv" dev "$@" --dir "$directory/cluster"; }
-trap 'jobs -p | xargs --no-run-if-empty kill; run_dev down >/dev/null; rm -rf "$directory"' EXIT
+trap 'jobs -p | xargs --no-run-if-empty kill || true; run_dev down >/dev/null; rm -rf "$directory"' EXIT
 # shellcheck disable=SC2086
 run_dev up --nodes 4 --shards 2000 --history-retention "${HISTORY_SECONDS}s" --recover-after 3s --detach ${DEV_FLAGS:-} >/dev/null 2>&1
 node_pid=$(run_dev list --output json | jq '.[] | select(.name == "east-1") | .pid')

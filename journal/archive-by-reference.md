@@ -60,3 +60,18 @@ rewrites them once the entries are gone.
 
 Latency and CPU time do not rank the two here. The sync phase precedes any flush or archive, and still differs by 7%. In the last run the host withheld 20 s of processor time.
 References were chosen for the bytes and the space.
+
+## Disk space through an outage
+
+`bench/outage-disk.sh` with references, one run each, with 50 s in sync and a cut of 120 s. A ratio divides one primary node's files by the keys and values of its live records, of 10 s of
+history and of the outage's puts, at the offered rate. The target is 1.5 through 10 minutes, which needs more disk than one machine had.
+
+| | 30,000 operations/s, 150,000 records, on a busy machine | 100,000/s, 600,000 records, `--cache-mib 1024` |
+|---|---|---|
+| In sync | 1.2 GB, 4.9 | 4.0 GB, 4.4 |
+| In the outage | 3.5 GB, 1.8 | 12.0 GB, 1.84 |
+| In the catch-up, whose own writes the divisor omits | 4.5 GB, 2.3; it took 53 s | Not in sync when a timeout ended the run, about 85 s after the heal |
+| Engine stalls; failed operations | None; none | Not recorded |
+
+The files grew by 1.35 and 1.43 times the outage's puts. At that slope, 10 minutes would end at 1.45 and 1.52. The ratios in sync were not investigated. These stores are small against
+the log since the last checkpoints, its spare segments and 10 minutes of request IDs.
