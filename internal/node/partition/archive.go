@@ -58,8 +58,8 @@ type archiveLimiter struct {
 // checkpoint's entries are archived, so the archive exceeds the limit by at most that many, and the
 // entries that running transfers have pinned.
 //
-// It spares the archive of a log-only replica. Those entries are not in any applied state here, so they
-// may be the second of only two copies. A repair ends their growth, and a full disk refuses puts.
+// It spares the archive of a log-only or damaged replica. Those entries are not in any intact applied state here, so
+// they may be one of only two copies (I11). A repair ends their growth, and a full disk refuses puts.
 func (a *archiveLimiter) limitSize() {
 	p := a.partition
 	a.limitedAt = p.now
@@ -69,7 +69,7 @@ func (a *archiveLimiter) limitSize() {
 		state, _ := p.store.GetShardState(r.shard)
 		switch {
 		case state.ArchiveFirst == 0:
-		case r.group.IsLogOnly():
+		case r.group.IsLogOnly() || r.damage != nil:
 			sparedSize += state.ArchiveSize
 		default:
 			archives = append(archives, catchup.ArchiveExtent{
