@@ -56,7 +56,8 @@ func (c *Coordinator) planConsistency(
 	if report.Consistent {
 		return nil
 	}
-	if err == nil && facts.mayLackConsent {
+	// Without the consent, syncID is only an upper bound, and no proof of the order need exist for it.
+	if facts.mayLackConsent && (err == nil || errors.Is(err, ErrUnprovenOrder)) {
 		err = errUnknownFloor
 	}
 	if err == nil {

@@ -153,9 +153,9 @@ func (s *epochSurvey) listRemovals(point *consistentPoint, choices []Choice) (re
 			return nil, err
 		case epochs.Pinned >= target: // A leader of cluster version 2 has answered without the floor.
 			return nil, ErrBelowFloor
-		case lacksHistory && point.epoch < s.floorEpoch && errors.Is(point.refusal, ErrMissingSyncWrite):
-			// The history below the floor expires normally. The cause is the missing node that completed the floor.
-			return nil, ErrMissingSyncWrite
+		case lacksHistory && point.epoch < s.floorEpoch:
+			// The history below the floor expires normally. The cause is the unproven fact that has lowered the point.
+			return nil, point.refusal
 		case lacksHistory:
 			return nil, fmt.Errorf("%w: shard=%d lacks the history back to epoch=%d", ErrIncompleteShard, log.Shard, target)
 		}

@@ -18,6 +18,10 @@ func TestExpiredHistoryBelowFloorNamesMissingNode(t *testing.T) {
 	_, err := survey.listRemovals(point, []Choice{{}})
 	require.ErrorIs(t, err, ErrMissingSyncWrite)
 
+	point.refusal = ErrUnprovenOrder
+	_, err = survey.listRemovals(point, []Choice{{}})
+	require.ErrorIs(t, err, ErrUnprovenOrder)
+
 	survey.floorEpoch = point.epoch
 	_, err = survey.listRemovals(point, []Choice{{}})
 	require.ErrorIs(t, err, ErrIncompleteShard)
