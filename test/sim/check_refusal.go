@@ -123,29 +123,25 @@ func (c *Cluster) observeArrivals(r *run) {
 type survivorFacts struct {
 	// asyncID follows the last sync state that a running node has consented to.
 	asyncID base.StateID
-	// hasUnknownDisk is set if a disk is absent, damaged or not proven current.
+	// hasUnknownDisk is set if a disk is absent, replaced, damaged or not proven current.
 	hasUnknownDisk bool
-	// hasUnknownMajority is set if that is true of most members of the newest node set.
+	// hasUnknownMajority is set if that is true of most members of the newest node set that a survivor has stored.
 	hasUnknownMajority bool
 	// hasOrderProof is set if the barrier of asyncID is known, or no command before it has arrived late.
 	hasOrderProof bool
 }
 
-func (p *Process) hasRunSince(startedAt time.Duration) bool {
-	return p.GetNode() != nil && p.run.startedAt < startedAt && !p.run.isPaused
+func (p *Process) hasCurrentDisk(survivors []*Process) bool {
+	return slices.Contains(survivors, p) && !p.isDamaged && p.GetNode().IsDiskVerified()
 }
 
-func (p *Process) hasCurrentDisk(startedAt time.Duration) bool {
-	return p.hasRunSince(startedAt) && !p.isDamaged && p.GetNode().IsDiskVerified()
-}
-
-func (c *Cluster) collectSurvivorFacts(site base.SiteID, startedAt time.Duration) (facts survivorFacts) {
+func (c *Cluster) collectSurvivorFacts(site base.SiteID, survivors []*Process) (facts survivorFacts) {
 	var barrierID base.StateID
 	var arrivals []commandArrival
-	members, unknownCount := c.findNewestNodeSet(site).GetNodes(), 0
+	members, unknownCount := findNewestNodeSet(survivors).GetNodes(), 0
 	for _, p := range c.GetSiteNodes(site) {
-		hasAnswered := p.hasRunSince(startedAt)
-		if !p.hasCurrentDisk(startedAt) {
+		hasAnswered := slices.Contains(survivors, p)
+		if !p.hasCurrentDisk(survivors) {
 			facts.hasUnknownDisk = true
 			if slices.Contains(members, uint32(p.Spec.ID)) {
 				unknownCount++
@@ -159,6 +155,10 @@ func (c *Cluster) collectSurvivorFacts(site base.SiteID, startedAt time.Duration
 			barrierID = max(barrierID, base.StateID(record.CompleteBarrierId))
 		}
 	}
+	// Such a store may have replaced one that voted in the last sync state, or in the sync-recover state before it.
+	facts.hasUnknownDisk = facts.hasUnknownDisk || slices.ContainsFunc(survivors, func(p *Process) bool {
+		return p.store != nil && p.GetNode().GetIdentity().Store.GetStoreSerial() > 1 && p.store.firstStateID+2 >= facts.asyncID
+	})
 	facts.hasUnknownMajority = 2*unknownCount > len(members)
 	facts.hasOrderProof = barrierID == facts.asyncID || !slices.ContainsFunc(arrivals, func(arrival commandArrival) bool {
 		return arrival.epoch < facts.asyncID.GetFirstEpoch() && (arrival.coveredID == 0 || arrival.coveredID > facts.asyncID)
@@ -169,13 +169,14 @@ func (c *Cluster) collectSurvivorFacts(site base.SiteID, startedAt time.Duration
 // CheckRefusal fails the simulation unless the facts justify err, the refusal of a promotion of site that began at
 // startedAt.
 func (c *Cluster) CheckRefusal(site base.SiteID, startedAt time.Duration, err error) {
-	facts, floorEpoch := c.collectSurvivorFacts(site, startedAt), c.getPointRecord(c.generation).floorEpoch
-	shards, asyncEpoch := c.listSurvivingShards(site, startedAt), facts.asyncID.GetFirstEpoch()
-	completeEpoch := c.findCompleteSnapshot(site, startedAt, shards).Epoch
+	survivors := c.listSurvivors(site, startedAt)
+	facts, floorEpoch := c.collectSurvivorFacts(site, survivors), c.getPointRecord(c.generation).floorEpoch
+	shards, asyncEpoch := c.listSurvivingShards(survivors), facts.asyncID.GetFirstEpoch()
+	completeEpoch := findCompleteSnapshot(survivors, shards).Epoch
 	// A forgotten sync state would have a later asyncEpoch.
 	lacksSnapshot := completeEpoch < asyncEpoch || facts.hasUnknownMajority
 	mayLackSyncWrite := facts.hasUnknownMajority ||
-		slices.ContainsFunc(shards, func(shard survivingShard) bool { return shard.mayLackSyncWrite(facts.asyncID, startedAt) })
+		slices.ContainsFunc(shards, func(shard survivingShard) bool { return shard.mayLackSyncWrite(facts.asyncID, survivors) })
 	named, isShardNamed := parseShardID(err)
 	isIncomplete := isShardNamed &&
 		(len(shards[named].holders) == 0 || shards[named].lacksHistory(completeEpoch) && c.mayLackHistory(site, named))

@@ -27,6 +27,8 @@ type storeRecord struct {
 	lostImages []*DiskImage
 	// isDamaged excuses the store from holding its data. isBanned is set if it may take no part at all.
 	isDamaged, isBanned bool
+	// firstStateID is the first state ID that the store has used.
+	firstStateID base.StateID
 	// wasRetiredIntact is set if the controllers retired the store before any fault had damaged it.
 	wasRetiredIntact bool
 	// isUnmounted is set while the store is intact, but the checks cannot read it.
@@ -131,7 +133,7 @@ func (c *Cluster) checkFrame(frame *Frame) {
 // checkNodeState verifies a state ID that a storage node is using.
 func (c *Cluster) checkNodeState(p *Process, store base.StoreID, stateID base.StateID) *storeRecord {
 	if c.stores[store] == nil {
-		c.stores[store] = &storeRecord{promises: map[*run]base.LogSequence{}}
+		c.stores[store] = &storeRecord{firstStateID: stateID, promises: map[*run]base.LogSequence{}}
 	}
 	p.store = c.stores[store]
 	if stateID < p.store.stateID && !p.store.isDamaged {

@@ -156,8 +156,8 @@ func isSamePromotion(earlier, later *twinkvv1.PromotionReport) bool {
 	return proto.Equal(expected, later)
 }
 
-func (c *Cluster) findNewestNodeSet(site base.SiteID) (set *controlpb.NodeSet) {
-	for _, p := range c.GetSiteNodes(site) {
+func findNewestNodeSet(nodes []*Process) (set *controlpb.NodeSet) {
+	for _, p := range nodes {
 		if stored := p.InspectDisk().GetAgentRecord().GetSet(); stored.GetVersion() > set.GetVersion() {
 			set = stored
 		}
@@ -167,7 +167,7 @@ func (c *Cluster) findNewestNodeSet(site base.SiteID) (set *controlpb.NodeSet) {
 
 // hasIntactMajority counts the members of the newest node set that site has stored, which a new node joins late.
 func (c *Cluster) hasIntactMajority(site base.SiteID) bool {
-	set := c.findNewestNodeSet(site)
+	set := findNewestNodeSet(c.GetSiteNodes(site))
 	intact := slices.DeleteFunc(slices.Clone(set.GetNodes()), func(id uint32) bool {
 		p := c.GetProcess(base.NodeID(id))
 		return p.isDamaged || p.isHeldDown || p.InspectDisk().Identity.ClusterID == 0
