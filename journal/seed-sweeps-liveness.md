@@ -61,3 +61,17 @@ the promotion. About 4,200 such seeds had 9 failures, all with damage. The first
 | 2, in that sweep | Product | A new learner was still empty on a current disk. It reports no log, so a consistent promotion takes it as missing and refuses, which the check finds unjustified | A node [reports its empty replicas](consistent-point.md#which-refusals-the-simulation-accepts) (`TestEmptyLearnerHoldsNoSyncWrite`). Seed 9301344 had the same cause and passes; these two were not replayed |
 
 The further sweep had about 2,100 seeds.
+
+# A trimmed archive, and what survivors know: seeds of 04c9db8
+
+Each change was first applied to that commit. The rows without a seed came from comparing each refusal of the product with its check.
+
+| Seed | Fault of | Cause | Change |
+|---|---|---|---|
+| 10005684 | Product (I11) | Both current replicas had found their damage, and then trimmed their full archives. The intact replicas needed those entries, and no replica could supply an image | A damaged replica keeps its archive, like a log-only one (`TestDamagedReplicaKeepsFullArchive`). The seed first passed with a wrong fix, which had only changed the schedule. It was therefore also replayed with the fix limited to that shard and term |
+| None | Harness | Damage can also follow the trim. `TestRandomFaultsWithThirdVoters` then required a write before its own salvage | It uses the availability check of `TestRandomFaults`. That alone would have hidden the fault above, and the seed passes without it |
+| 10005830, 10011661 | Check | The voter held the marker, but not its commit index, and the suspended member was missing. Another leader could have given that member the vote in async and replaced the marker | Only a committed marker counts (`TestUncommittedMarkerDoesNotProveSuspension`) |
+| 10007661, 10009371 | Check | It excluded a store whose retirement no survivor had received, and used a node set that only the missing node had stored | Both come from the survivors. A shard whose last holder has stopped since its response may also lack a sync write |
+| None | Check | A wiped disk no longer counted as missing after its rebuild. But a member without a replica may have passed its vote to that disk | It counts if it was replaced since the last sync-recover state began (`TestReplacedDiskJustifiesRefusalForMemberWithoutReplica`) |
+| None | Product | With most disks unverified in sync-recover, the refusal named the order, and not the disks that an operator can confirm | It names the disks (`TestRefusalNamesDisksThatMayHaveForgottenConsent`) |
+| None | Product | An unproven order lowered the point below the floor, and the refusal named the expired history | It names the order |
