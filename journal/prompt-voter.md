@@ -92,6 +92,7 @@ heap's first growth, and ended after 30 s in a longer run.
 
 **The stall at a cut** was 4.26 and 4.37 s on 8 + 8 machines. The controller decided at the first tick after the leases, up to 50 ms late. Then each node applied 8,000 writes in one task
 for each worker, and answered them together. The decision now has its own deadline, and the oldest eighth of the writes has its own tasks.
+With 10 nodes on four cores of a shared machine, the stall went from 4.16, 4.18 and 4.15 s to 4.00, 4.03 and 3.95 s in alternating runs. Only the second build had profile-guided optimization.
 
 **A second stall of 0.6 to 1.1 s** followed 5 s later in two of three runs. A third voter is suspended until its image is flushed. One host now has all of a leader's, so
 one flush released a backlog of 5 to 8 MB. At those moments the leaders' heaps grew by 20 to 90 MB, and single iterations took 90 to 280 ms. A host now resumes them over 1.6 s.
