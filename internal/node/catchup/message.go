@@ -63,6 +63,8 @@ type request struct {
 	// sourceCount divides repairBytesPerSecond into the rate of this source. See computeSourceCount.
 	sourceCount int
 	pulls       []pull
+	// isFromLogOnlyLearners is not encoded. The source sets it to the result of isFromLogOnlyLearners.
+	isFromLogOnlyLearners bool
 }
 
 // pull is the part of a request that concerns one shard.

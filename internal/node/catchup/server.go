@@ -82,6 +82,7 @@ func (s *server) receiveRequest(from base.NodeID, message envelope) error {
 			nextIndexes: map[base.ShardID]base.LogIndex{}, pins: map[base.ShardID]*archivePin{},
 		})
 	}
+	received.isFromLogOnlyLearners = s.isFromLogOnlyLearners(from, received)
 	sender := s.peers[index]
 	sender.usedAt = s.environment.GetInstant()
 	if len(sender.queue) == maxQueuedRequestCount {

@@ -3,6 +3,7 @@ package catchup
 import (
 	"slices"
 
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/node/maintenance"
@@ -45,14 +46,29 @@ func makeImageRates(sourceCount int) maintenance.Rates {
 	return maintenance.Rates{Min: rate, Loaded: rate, Idle: rate}
 }
 
-// findPacer returns nil if the response to served has no data, like that to a probe or to pulls of log-only images.
+// isFromLogOnlyLearners reports whether every pull of entries in served is for a joining third voter on node from.
+// Leaders pace those additions, and each such replica lacks only the writes since it joined. Delaying its pull would let
+// them accumulate and move to the archive, which is far more expensive to read.
+func (s *server) isFromLogOnlyLearners(from base.NodeID, served *request) bool {
+	return !s.isRemote(from) && !slices.ContainsFunc(served.pulls, func(p pull) bool {
+		view, exists := s.host.GetReplica(p.shard)
+		if p.isImage || !exists || view.Config == nil {
+			return false
+		}
+		member := view.Config.FindNode(from)
+		return member == nil || !member.LogOnly || !member.IsLearner()
+	})
+}
+
+// findPacer returns nil if the response to served has no data, like that to a probe or to pulls of log-only images, or
+// has only entries for log-only learners.
 func (s *server) findPacer(served *request) *sourcePacer {
 	switch {
 	case served.sizeLimit == 0:
 		return nil
 	case slices.ContainsFunc(served.pulls, func(p pull) bool { return p.isImage && !p.isLogOnly }):
 		return &s.imagePacer
-	case slices.ContainsFunc(served.pulls, func(p pull) bool { return !p.isImage }):
+	case !served.isFromLogOnlyLearners && slices.ContainsFunc(served.pulls, func(p pull) bool { return !p.isImage }):
 		return &s.entryPacer
 	default:
 		return nil

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
 func TestSourceDividesItsShareOfRepairRateAmongPullers(t *testing.T) {
@@ -40,4 +41,20 @@ func TestPullerCountsOnlyRecentSources(t *testing.T) {
 	puller := c.nodes[learnerNode].manager.puller
 	require.Equal(t, 3, puller.computeSourceCount(c.now, puller.sources[0]))
 	require.Zero(t, puller.computeSourceCount(c.now.Add(time.Minute), puller.sources[0]))
+}
+
+func TestSourceDoesNotPaceEntriesOfLogOnlyLearner(t *testing.T) {
+	for member, isPaced := range map[raft.Member]bool{{LogOnly: true}: false, {LogOnly: true, Voter: true}: true, {}: true} {
+		c := newTestCluster(t, 1)
+		leader := c.nodes[leaderNode]
+		meta := leader.groups[0].GetAppliedMeta()
+		meta.Config, member.ID = meta.Config.Clone(), makeReplicaID(followerNode)
+		*meta.Config.FindNode(followerNode) = member
+		leader.groups[0] = raft.NewGroup(makeReplicaID(leaderNode), silentRaftHost{}, raft.InitialState{Applied: meta})
+		require.NoError(t, leader.AppendCommitted(0, 3, 0, meta.EntryID, c.makeEntries(meta.EntryID, 3, 128, 32<<10)))
+		leader.manager.server.entryPacer.Rates.Idle = 1
+		c.startCatchUp(followerNode)
+		c.runFor(time.Second)
+		require.Equal(t, isPaced, len(c.nodes[followerNode].finishedShards) == 0, "member=%+v", member)
+	}
 }

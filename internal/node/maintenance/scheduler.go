@@ -54,6 +54,9 @@ func (s *Scheduler) RunTick(now env.Instant, logSize int, isSync bool) {
 // IsLoaded reports whether the node logs writes, as a leader or as a follower.
 func (s *Scheduler) IsLoaded() bool { return s.logRate >= loadedLogRate }
 
+// GetOptionalShare returns the fraction of its optional rate that work gets on a loaded node. It is 1 while writes are punctual.
+func (s *Scheduler) GetOptionalShare() float64 { return s.latency.getShare() }
+
 // NewPacer returns the pacer of work that has optional rates of its own.
 func (s *Scheduler) NewPacer(rates Rates) *Pacer {
 	return &Pacer{Rates: rates, scheduler: s, optional: &bucket{}}

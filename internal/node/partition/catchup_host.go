@@ -118,6 +118,7 @@ func (h catchUpHost) FinishInstall(shard base.ShardID, term base.Term, meta *raf
 	if meta != nil {
 		r.group.InstallImage(term, *meta)
 		r.invalidateRounds()
+		r.invalidateNeighbors()
 		h.repair.FinishRepair(repairReplica{r})
 		h.log.SaveFlushedIndex(shard, meta.Index)
 	}

@@ -23,6 +23,7 @@ type leadership struct {
 	quorumLostAt env.Instant
 	// settledConfig and settledVersion are the inputs for which the plan was last empty, and stays so whatever the
 	// members acknowledge. The shard need not match its layout: a degraded node keeps it from that for a long time.
+	// A plan whose step waits in stepQueue counts as empty until its turn.
 	settledConfig  *raft.Config
 	settledVersion uint32
 	// deferredVersion is the planVersion at which the last plan had a step that was not urgent and had to wait, or zero.

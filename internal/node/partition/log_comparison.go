@@ -78,6 +78,7 @@ func (r *replica) startComparison() {
 func (r *replica) finishComparison() {
 	if r.comparison != nil && r.hasSeenLeaderCommit() {
 		r.comparison = nil
+		r.invalidateNeighbors()
 	}
 }
 
@@ -170,10 +171,7 @@ func (r *replica) checkVoteRequest(request *raft.Message, sender candidate) bool
 func (r *replica) recordCandidate(sender candidate) {
 	c := r.comparison
 	c.candidates = append(slices.DeleteFunc(c.candidates, func(known candidate) bool { return known.id == sender.id }), sender)
-	isUnknown := func(member raft.Member) bool { return r.group.GetConfig().FindMember(member.ID) == nil }
-	if slices.ContainsFunc(sender.config.Members, isUnknown) {
-		r.partition.haveNeighborsChanged = true
-	}
+	r.invalidateNeighbors()
 }
 
 // isExemptFromComparison reports whether the disk is verified, or a forced recovery has chosen the shard's log

@@ -45,7 +45,7 @@ func (r *replica) canDeferUrgentStep(view *membership.View) bool {
 		!slices.ContainsFunc(view.Members, isUnreachableVoter)
 }
 
-// hasSettledPlan reports whether the leader's last plan was empty, and its inputs are unchanged.
+// hasSettledPlan reports whether the leader's last plan was empty or waits in stepQueue, and its inputs are unchanged.
 func (r *replica) hasSettledPlan() bool {
 	l := r.leadership
 	return l.settledConfig == r.group.GetConfig() && l.settledVersion == r.partition.planVersion && !r.hasCopiedMember()
@@ -123,7 +123,7 @@ func (r *replica) reserveStep(step *membership.Step, view *membership.View) bool
 	case step.TransferTo != 0 && p.isCatchingUpLocally(step.TransferTo.GetNode()):
 		return false // The writes of the shard would wait behind the backlog of the node's other shards.
 	case step.Config != nil && slices.ContainsFunc(step.Config.Members, func(m raft.Member) bool { return m.LogOnly }):
-		return p.takeStep(p.getThirdVoterStepCost(), r.getStepLinkSize())
+		return r.reserveThirdVoterStep(view)
 	default:
 		return p.takeStep(1, r.getStepLinkSize())
 	}

@@ -72,6 +72,9 @@ func (p *Partition) SetTopology(current *topology.Topology) {
 	for _, remote := range p.peers {
 		p.updatePeerSite(remote)
 	}
+	for r := range p.iterateReplicas {
+		r.invalidateNeighbors()
+	}
 	p.invalidatePlans()
 }
 

@@ -47,8 +47,7 @@ type Partition struct {
 	// peers is sorted by ID; peersByID is indexed by it.
 	peers     []*peer
 	peersByID []*peer
-	// haveNeighborsChanged is set when CollectNeighbors may have a new result.
-	haveNeighborsChanged bool
+	neighbors neighborTable
 	// restarted lists the replicas that have had a logComparison since the last FinishComparisons.
 	restarted []*replica
 	// heldAppends has the messages that wait for the sync of a configuration entry.

@@ -119,8 +119,7 @@ func (p *Partition) getPeer(id base.NodeID) *peer {
 	}
 	remote := &peer{id: id, deadline: env.Never}
 	p.updatePeerSite(remote)
-	p.peersByID = append(p.peersByID, make([]*peer, max(0, int(id)+1-len(p.peersByID)))...)
-	p.peersByID[id] = remote
+	*getGrownElement(&p.peersByID, int(id)) = remote
 	index, _ := slices.BinarySearchFunc(p.peers, remote, func(a, b *peer) int { return cmp.Compare(a.id, b.id) })
 	p.peers = slices.Insert(p.peers, index, remote)
 	return remote
@@ -140,44 +139,6 @@ func (p *Partition) IteratePeerIDs(yield func(base.NodeID) bool) {
 	for _, remote := range p.peers {
 		if !yield(remote.id) {
 			return
-		}
-	}
-}
-
-// HaveNeighborsChanged reports whether a replica or its configuration has changed since CollectNeighbors.
-func (p *Partition) HaveNeighborsChanged() bool { return p.haveNeighborsChanged }
-
-// CollectNeighbors calls addNeighbor for the other members of every hosted shard, actual and intended. It also
-// updates temporaryCount and the peers' voterCount, which have the same inputs.
-func (p *Partition) CollectNeighbors(addNeighbor func(base.NodeID)) {
-	p.haveNeighborsChanged, p.temporaryCount = false, 0
-	visitNode := func(id base.NodeID) {
-		if id != 0 && id != p.options.Self.ID {
-			addNeighbor(id)
-		}
-	}
-	for _, remote := range p.peers {
-		remote.voterCount = 0
-	}
-	p.collectCoordinatorNeighbors(visitNode)
-	for r := range p.iterateReplicas {
-		for _, member := range r.getMembers() {
-			visitNode(member.ID.GetNode())
-			if remote := p.findPeer(member.ID.GetNode()); remote != nil && member.Voter && r.leadership != nil {
-				remote.voterCount++
-			}
-		}
-		r.visitCandidateMembers(visitNode)
-		for _, id := range r.getLayout() {
-			visitNode(id)
-		}
-		if !r.isAssigned() || r.group.IsLogOnly() {
-			p.temporaryCount++
-		}
-		if r.leadership != nil && r.leadership.needsHost {
-			for _, id := range r.listHosts() {
-				visitNode(id)
-			}
 		}
 	}
 }

@@ -141,13 +141,16 @@ func (r *replica) step(message *raft.Message) {
 	if r.isInstalling && !r.canStepDuringInstall(message) || !r.partition.isServing || !r.checkMessage(message) {
 		return
 	}
-	term := r.group.GetTerm()
+	term, wasLogOnly := r.group.GetTerm(), r.group.IsLogOnly()
 	if message.Type == raft.MessagePreVote {
 		r.observePreVote(message.From)
 	}
 	r.group.RaiseEpoch(r.partition.snapshots.machine.GetEpoch())
 	r.group.Step(message)
 	r.finishComparison()
+	if r.group.IsLogOnly() != wasLogOnly {
+		r.partition.runSerially(r.shard, r.invalidateNeighbors)
+	}
 	if r.group.GetTerm() != term {
 		r.postponeCampaign()
 	} else if message.Type == raft.MessagePreVote {
@@ -184,7 +187,8 @@ func (r *replica) flush() {
 	r.group.Flush()
 	r.updateLeadership()
 	if config := r.group.GetConfig(); config != r.config {
-		r.config, r.partition.haveNeighborsChanged = config, true
+		r.config = config
+		r.invalidateNeighbors()
 		r.invalidateRounds()
 		r.watch()
 	}
@@ -221,7 +225,7 @@ func (r *replica) updateLeadership() {
 		r.partition.leaderCount++
 		r.invalidateRounds()
 		r.partition.snapshots.machine.RaiseEpoch(r.group.GetEpoch())
-		r.partition.haveNeighborsChanged = true
+		r.invalidateNeighbors()
 	}
 }
 

@@ -23,8 +23,6 @@ type replicaTable struct {
 	leaderCount  int
 	// removedSerials keeps a stale leader from creating a removed replica again, without its votes.
 	removedSerials map[base.ShardID]uint32
-	// temporaryCount is the number of replicas that are log-only, or that their layout omits.
-	temporaryCount int
 	// copying lists the log-only replicas that are copying their data.
 	copying []*replica
 	// thirdVoterHosts is nil until a shard needs it in the current topology.
@@ -36,6 +34,8 @@ type replicaTable struct {
 	countdowns []uint8
 	// slowRetries lists the replicas of scheduleSlowRetry, in the order of dueAt.
 	slowRetries []slowRetry
+	// stepQueue lists the leaders that wait for the budget of a step with a log-only member, oldest first.
+	stepQueue []*replica
 	// planVersion increases whenever an input of membership.PlanStep changes for all shards.
 	planVersion uint32
 	// isWatchAllDue makes the next tick visit every replica.
@@ -88,6 +88,7 @@ func (p *Partition) addReplica(shard base.ShardID, id base.ReplicaID, state raft
 	r.group = *raft.NewGroup(id, r, state)
 	r.epochs = p.snapshots.machine.MakeReplica(shard, &r.group)
 	r.invalidateRounds()
+	r.invalidateNeighbors()
 	p.replicas[shard] = r
 	return r
 }
@@ -124,7 +125,8 @@ func (p *Partition) removeReplica(r *replica) {
 	r.group.StepDown()
 	r.endLeadership(command.CodeNotLeader)
 	p.catchUp.Cancel(r.shard)
-	r.isRemoved, p.haveNeighborsChanged = true, true
+	r.isRemoved = true
+	r.invalidateNeighbors()
 	r.invalidateRounds()
 	p.removedSerials[r.shard] = r.group.GetID().GetSerial()
 	p.log.SaveRemoval(r.shard, p.removedSerials[r.shard])
@@ -183,6 +185,7 @@ func (p *Partition) visitWatchedReplicas() {
 		}
 	}
 	p.runSlowRetries()
+	p.resumeQueuedSteps()
 	p.advanceCountdowns(1)
 	p.renewStepBudget()
 	due := p.serial.watched

@@ -28,7 +28,7 @@ func (p *Partition) CollectReport() agent.ShardReport {
 		WriteLatencies:           p.statistics.lastLatencies,
 		UnprotectedCount:         p.statusCounts[statusUnprotected],
 		ThirdVoterCount:          p.statusCounts[statusThirdVoter],
-		TemporaryCount:           p.temporaryCount,
+		TemporaryCount:           p.neighbors.temporaryCount,
 		UnconfirmedCount:         p.statusCounts[statusUnconfirmed],
 		ConditionsVersion:        p.statistics.statusVersion,
 		ArchiveSize:              p.archive.size,

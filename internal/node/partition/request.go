@@ -241,6 +241,7 @@ func (r *replica) endLeadership(readCode command.Code) {
 	}
 	r.setLag(shardLag{})
 	r.leadership = nil
+	r.invalidateNeighbors()
 	p.leaderCount--
 	invariants.Assert(p.leaderCount >= 0, "a leadership ended that was not counted")
 	r.markDirty()

@@ -13,10 +13,12 @@ import (
 )
 
 // Each tick allows one step for a third voter per leadersPerThirdVoterStep leaders, and at least minThirdVoterStepCount.
-// The two steps that all shards take together therefore last about 3.2 s at most, however many shards a node leads.
+// On an idle node, the two steps that all shards take together therefore last about 3.2 s at most. A loaded node allows
+// at most maxLoadedStepCount, and late writes lower that to minThirdVoterStepCount.
 const (
 	leadersPerThirdVoterStep = 32
 	minThirdVoterStepCount   = 21
+	maxLoadedStepCount       = 64
 )
 
 // thirdVoterState is a leader's input to the rules of package membership for a temporary third voter.
@@ -27,6 +29,8 @@ type thirdVoterState struct {
 	hasBareMajority bool
 	// needsHost makes the shard's possible hosts neighbors, so that their health is known.
 	needsHost bool
+	// isStepQueued is set while the leader waits in replicaTable.stepQueue.
+	isStepQueued bool
 }
 
 // trackBareMajority follows updateStatus, and reports whether the leader must be visited again.
@@ -62,14 +66,53 @@ func (r *replica) estimateProtectionLoss() env.Instant {
 
 // getThirdVoterStepCost returns the units of stepBudget that a step with a log-only member consumes.
 func (p *Partition) getThirdVoterStepCost() float64 {
-	return p.getStepsPerTick() / max(minThirdVoterStepCount, float64(p.leaderCount)/leadersPerThirdVoterStep)
+	return p.getStepsPerTick() / p.getThirdVoterStepsPerTick()
+}
+
+func (p *Partition) getThirdVoterStepsPerTick() float64 {
+	stepCount := float64(p.leaderCount) / leadersPerThirdVoterStep
+	if p.scheduler.IsLoaded() {
+		stepCount = min(stepCount, maxLoadedStepCount*p.scheduler.GetOptionalShare())
+	}
+	return max(stepCount, minThirdVoterStepCount)
+}
+
+// reserveThirdVoterStep is reserveStep for a step with a log-only member that is not urgent. If the budget is used up and
+// no acknowledgment can change the plan, the leader is not planned again before its turn in stepQueue.
+func (r *replica) reserveThirdVoterStep(view *membership.View) bool {
+	p, l := r.partition, r.leadership
+	if p.takeStep(p.getThirdVoterStepCost(), r.getStepLinkSize()) {
+		l.isStepQueued = false
+		return true
+	}
+	if areReachableMembersCurrent(view) {
+		l.settledConfig, l.settledVersion = r.group.GetConfig(), p.planVersion
+		if !l.isStepQueued {
+			l.isStepQueued, p.stepQueue = true, append(p.stepQueue, r)
+		}
+	}
+	return false
+}
+
+// resumeQueuedSteps makes as many leaders of stepQueue plan again as this tick has steps for.
+func (p *Partition) resumeQueuedSteps() {
+	for stepCount := p.getThirdVoterStepsPerTick(); stepCount >= 1 && len(p.stepQueue) > 0; {
+		r := p.stepQueue[0]
+		p.stepQueue = dropFront(p.stepQueue, 1)
+		if l := r.leadership; l != nil && l.isStepQueued {
+			l.isStepQueued, l.settledConfig = false, nil
+			r.watch()
+			stepCount--
+		}
+	}
 }
 
 // offerHost sets view.Host if the shard needs one.
 func (r *replica) offerHost(view *membership.View) {
 	needsHost := membership.NeedsHost(view)
 	if needsHost != r.leadership.needsHost {
-		r.leadership.needsHost, r.partition.haveNeighborsChanged = needsHost, true
+		r.leadership.needsHost = needsHost
+		r.invalidateNeighbors()
 	}
 	if needsHost {
 		view.Host = r.chooseHost()
