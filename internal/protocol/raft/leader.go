@@ -23,8 +23,8 @@ type leadership struct {
 	// isReadRequested is set if a read waits for the next Flush.
 	isReadRequested      bool
 	confirmedReadContext uint64
-	// inlinePeers backs peers in a configuration of the usual size, which saves a cache miss.
-	inlinePeers [4]peer
+	// inlinePeers backs peers for the members of a layout and a third voter, which saves a cache miss.
+	inlinePeers [5]peer
 }
 
 func (g *Group) becomeLeader() {

@@ -21,11 +21,14 @@ func (g *Group) PrefetchReferences() (sum uint64) {
 }
 
 // PrefetchMembers follows PrefetchReferences. Only the groups of a new cluster share their configurations.
-func (g *Group) PrefetchMembers() uint64 {
+func (g *Group) PrefetchMembers() (sum uint64) {
 	if members := g.latestConfig.Members; len(members) > 0 {
-		return uint64(members[0].ID) + uint64(members[len(members)-1].ID)
+		sum = uint64(members[0].ID) + uint64(members[len(members)-1].ID)
 	}
-	return 0
+	if peers := g.getPeers(); len(peers) > 0 { // PrefetchReferences omits a third voter, which is the last peer.
+		sum += uint64(peers[len(peers)-1].ID) + uint64(peers[len(peers)-1].retryCount)
+	}
+	return sum
 }
 
 // PrefetchCommitted is PrefetchState for the start of the data that TakeCommitted returns next.
