@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 )
@@ -133,7 +134,7 @@ func (b *writeBuffer) sealSegment() *segment {
 // take 500 ms, so it does not hold the mutex meanwhile.
 func (b *writeBuffer) prepareSegment() *segment {
 	b.mutex.Lock()
-	previous, isBusy := b.flushed, len(b.active.data) > b.flushSize/64
+	previous, isBusy, changeCount := b.flushed, len(b.active.data) > b.flushSize/64, len(b.active.changes)
 	b.flushed = &segment{}
 	b.mutex.Unlock()
 	next := &segment{}
@@ -142,7 +143,8 @@ func (b *writeBuffer) prepareSegment() *segment {
 		next.Reset()
 	}
 	if isBusy && cap(next.data) < b.stallSize {
-		next.data = b.makeData()
+		next.data, next.changes = b.makeData(), slices.Grow(next.changes, changeCount*5/4)
+		next.lastByKey.reserve(changeCount)
 	}
 	return next
 }

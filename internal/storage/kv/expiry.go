@@ -86,6 +86,7 @@ func (b *Batch) applyExpiration(handle *shardHandle, version base.Version) error
 	for _, due := range b.command.DueKeys {
 		p.addKey(handle, due.Key)
 	}
+	b.excludeAbsentKeys() // Its cache misses overlap.
 	b.store.engine.CollectRecords(p.keys, &b.knownRecords)
 	for _, due := range b.command.DueKeys {
 		header, err := b.readHeader(handle, due.Key)

@@ -54,6 +54,16 @@ func (b *Batch) Prefetch() {
 		b.collectKeys(&p.commands[index])
 	}
 	p.loadRequestFilters()
+	if b.excludeAbsentKeys(); b.beforeWait == nil && len(p.keys) > 0 {
+		b.store.engine.CollectRecords(p.keys, &b.knownRecords)
+	}
+	clear(p.commands)
+	p.commands = p.commands[:0]
+}
+
+// excludeAbsentKeys moves the keys that no filter matches from b.prefetch.keys to b.knownRecords.
+func (b *Batch) excludeAbsentKeys() {
+	p := &b.prefetch
 	p.isPossible = append(p.isPossible[:0], make([]bool, len(p.keys))...)
 	b.store.engine.MarkPossibleKeys(p.keys, p.isPossible)
 	possibleKeys := p.keys[:0]
@@ -64,11 +74,7 @@ func (b *Batch) Prefetch() {
 			b.knownRecords.Delete(key)
 		}
 	}
-	if b.beforeWait == nil && len(possibleKeys) > 0 {
-		b.store.engine.CollectRecords(possibleKeys, &b.knownRecords)
-	}
-	clear(p.commands)
-	p.commands = p.commands[:0]
+	p.keys = possibleKeys
 }
 
 func (p *prefetchState) addKey(handle *shardHandle, userKey []byte) {
