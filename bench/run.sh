@@ -53,6 +53,7 @@ jq -c --argjson before "$(<"$directory/before.json")" --argjson after "$(read_co
 	| .errors as $errors | .write_p99_ms_by_minute as $write_p99_ms_by_minute
 	| def per_operation(i): ($after[i] - $before[i]) / $count;
 	{writes_per_second, write_p50_ms, write_p99_ms, write_p999_ms, max_stall_ms, sync_fraction, error_count, wrong_answer_count}
+	+ if .warmup_turnover_count then {warmup_turnover_count} else {} end
 	+ if .reads_per_second > 0 then {reads_per_second, read_p50_ms, read_p99_ms} else {} end
 	+ if .reads_per_second == 0 and (.operations | length) > 1 then .operations | map({key: "\(.keys)_p99_ms", value: .p99_ms}) | from_entries else {} end
 	+ {machine_cpu_us: (per_operation(0) * 1e6 / $hertz), server_cpu_us: (per_operation(1) * 1e6 / $hertz),

@@ -4,14 +4,22 @@
 #   bench/targets.sh                   # all of them
 #   bench/targets.sh reference peak    # some
 #
-# Environment: DURATION (20s), WARMUP (5s, a part of DURATION), and that of run.sh.
+# Environment: DURATION (20s), WARMUP (5s, a part of DURATION), CONCURRENCY (of the peaks), and that of run.sh.
 set -euo pipefail
 run="$(dirname "$0")/run.sh"
 timing=(--duration "${DURATION:-20s}" --warmup "${WARMUP:-5s}")
 
-# Like the peers in this directory, the peak has small values and no link delay.
+# Like the peers in this directory, a peak has no link delay. The first argument is the default number of writes in flight.
 run_peak() {
-	NODES=4 DEV_FLAGS="--rtt 0s ${DEV_FLAGS:-}" "$run" "${timing[@]}" --rate 0 --value-size 256 --concurrency "${CONCURRENCY:-16384}" "$@"
+	NODES=${NODES:-8} GENERATOR_GOGC=400 DEV_FLAGS="--rtt 0s ${DEV_FLAGS:-}" \
+		"$run" "${timing[@]}" --rate 0 --connections 16 --concurrency "${CONCURRENCY:-$1}" "${@:2}"
+}
+
+run_small_peak() { run_peak 65536 --value-size 256 "$@"; }
+
+# Runs a payment workload with one setting and the delay of its updates replaced, so that it reaches its steady state within half a minute.
+run_short_payments() {
+	run_peak 16384 --workload <(sed "s/^$2 = .*/$2 = $3\nupdate_delay_ms = $4/" "$(dirname "$0")/../internal/dev/workload/builtin/$1.toml")
 }
 
 # 60,000 conditional writes/s on six nodes with four cores each.
@@ -25,10 +33,14 @@ measure_target() {
 	reference) "$run" "${timing[@]}" --rate 60000 --connections 2000 ;;
 	unique-60-nodes) "$run" "${timing[@]}" --rate 60000 --connections 2000 --workload unique-records ;;
 	hot-key-60-nodes) "$run" "${timing[@]}" --rate 60000 --connections 2000 --workload hot-key ;;
-	peak) run_peak --workload unique-records ;;
-	peak-200-shards) SHARDS=200 run_peak --workload unique-records ;;
-	peak-tls) DEV_FLAGS="--tls ${DEV_FLAGS:-}" run_peak --workload unique-records ;;
-	put-if-absent | transactions | hot-key | heavy-deletes | payment-lifecycle) run_peak --workload "$1" ;;
+	peak) run_small_peak --workload unique-records ;;
+	peak-200-shards) SHARDS=200 run_small_peak --workload unique-records ;;
+	peak-tls) DEV_FLAGS="--tls ${DEV_FLAGS:-}" run_small_peak --workload unique-records ;;
+	put-if-absent | hot-key | heavy-deletes) run_small_peak --workload "$1" ;;
+	transactions) run_peak 32768 --value-size 256 --workload "$1" ;;
+	payment-lifecycle) run_peak 16384 --workload "$1" ;;
+	payment-expiry) run_short_payments "$1" ttl_ms 8000 3000 ;;
+	payment-retention) DEV_FLAGS="--history-retention 10s ${DEV_FLAGS:-}" run_short_payments "$1" retained_record_count 300000 1000 ;;
 	debits) NODES=8 "$run" "${timing[@]}" --rate 32000 --workload conditional-debits --verify full ;;
 	debits-peak) NODES=8 "$run" "${timing[@]}" --rate 0 --workload conditional-debits --verify full ;;
 	six-nodes) run_six_nodes ;;
