@@ -17,9 +17,10 @@ run_peak() {
 
 run_small_peak() { run_peak 65536 --value-size 256 "$@"; }
 
-# Runs a payment workload with one setting and the delay of its updates replaced, so that it reaches its steady state within half a minute.
-run_short_payments() {
-	run_peak 16384 --workload <(sed "s/^$2 = .*/$2 = $3\nupdate_delay_ms = $4/" "$(dirname "$0")/../internal/dev/workload/builtin/$1.toml")
+# The store is small, so that WARMUP=16s replaces its records three times. Updates come early, while their records exist.
+run_retention() {
+	DEV_FLAGS="--history-retention 10s ${DEV_FLAGS:-}" run_peak 16384 --retained-records 200000 \
+		--workload <(sed '1a update_delay_ms = 1000' "$(dirname "$0")/../internal/dev/workload/builtin/payment-retention.toml")
 }
 
 # 60,000 conditional writes/s on six nodes with four cores each.
@@ -39,8 +40,8 @@ measure_target() {
 	put-if-absent | hot-key | heavy-deletes) run_small_peak --workload "$1" ;;
 	transactions) run_peak 32768 --value-size 256 --workload "$1" ;;
 	payment-lifecycle) run_peak 16384 --workload "$1" ;;
-	payment-expiry) run_short_payments "$1" ttl_ms 8000 3000 ;;
-	payment-retention) DEV_FLAGS="--history-retention 10s ${DEV_FLAGS:-}" run_short_payments "$1" retained_record_count 300000 1000 ;;
+	payment-expiry) run_peak 16384 --workload "$1" --ttl 5s ;;
+	payment-retention) run_retention ;;
 	debits) NODES=8 "$run" "${timing[@]}" --rate 32000 --workload conditional-debits --verify full ;;
 	debits-peak) NODES=8 "$run" "${timing[@]}" --rate 0 --workload conditional-debits --verify full ;;
 	six-nodes) run_six_nodes ;;
