@@ -101,3 +101,28 @@ The 18 suspicions were two nodes that reported a stall of the disk, which other 
 With the `mixed` workload on 8 nodes, gets fell to a third of their peak and one took 5.8 s: an iteration started thousands of writes and 256 reads. Starting more reads alone changed nothing (6.1 s),
 because the four workers finish 128 each in an iteration. With tasks that also grow with the backlog, the longest request took 1.5 s. That run started a read for two writes and served
 nearly all offered gets, so the share is now one for four.
+
+### On an idle machine
+
+The same 60-node command, three runs for each row. No run left sync. The second row's runs were interrupted before the check of their history.
+
+| | Peak, thousand writes/s | Under overload | False suspicions | Unknown outcomes | Slowest refusal after 2 s | Any refusal, from its scheduled time |
+|---|---|---|---|---|---|---|
+| All of the above | 120, 202, 207 | 117, 129, 131 | 5, 0, 9 | None | 256, 107, 75 ms | 3.2, 0.4, 1.3 s |
+| The full disk timeout after 3 s of overload (6779fa6) | 130, 244, 230 | 176, 144, 157; counted as before 128, 108, 124 | 12, 0, 0 | 3,840, 0, 0 | 372, 58, 89 ms | 3.3, 2.9, 2.6 s |
+
+Goodput is now counted by the time of the acknowledgment. The earlier count omitted the backlog of the warmup, although the nodes served it in the measured seconds.
+Both first runs had contention on the host. We have no logs of their suspicions; on the busy machine, all were reports of a stalled disk.
+
+The target is missed. The likely cause, not isolated, is that the peak is a burst on an empty store. In one run on the busy machine the closed loop itself fell from 279,000 to 128,000 writes/s within 7 s,
+while the one disk took 0.6 to 1.2 GB/s. A second closed loop after the overload would tell. The refusals after 3 s are unexplained; a write that has waited in front of the loop can still
+be refused there because the disk is behind.
+
+### Reads and scans
+
+`read-flood` again compares with the peak of reads alone. It served 598,000, 621,000 and 626,000 reads/s against peaks of 567,000, 682,000 and 758,000, so the third run failed.
+No write failed, and their p99 was 40 to 44 ms against 4. A leader refuses only 4% of what it receives, and its profile shows no cost of shedding. The 2,000 mixed operations a second
+share the servers' four cores, which may be the whole gap; we did not measure their share.
+
+One run each on the busy machine: on five cores, 4 callers completed 17.2 ordered scans a second and 400 callers 15.6, with a longest write of 0.11 s. An ordered scan of 380,000 keys
+of 700 bytes on 8 nodes with 20,000 shards took 14.8 s beside 60,000 writes/s, whose p99 was 22 ms, and 1.2 s without them.

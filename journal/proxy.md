@@ -132,3 +132,25 @@ An open loop of 60,000 writes a second for 4 s, with 4 nodes and one proxy, at a
 | p50, p99 in ms | 5, 96 | 10, 119 | 16, 217 | 28, 177 | 823, 1,231 |
 
 At a load average of 70, HTTP reached only 39,000 and 19,000.
+
+## Which part is the limit
+
+gRPC's p99 at 60,000 writes/s was 2.4 to 5 times the Go client's, and HTTP's 1.3 times. But gRPC always ran first, for 2 s, on new processes. With a warm-up through gRPC
+and a longer run, its p99 is 16.5, 15.3 and 13.8 ms, against 16.1, 9.5 and 9.3 for the Go client just before it. HTTP's rose to 20 to 28 ms in the same runs, which we have not explained.
+The target of 1.3 times is missed.
+
+The peak had 2,048 writes in flight, with which even the Go client stayed below twice version 2's gRPC rate. With 4,096 the CPU is gRPC's limit. Medians of three alternating runs of 6779fa6:
+
+| | Writes/s | Version 2 | Servers, us | Generator, us | Busy cores of 32 | us for each write at twice version 2 |
+|---|---|---|---|---|---|---|
+| Go client | 271,000 | 254,000 | 32 | 9 | 11 | |
+| gRPC | 169,000 | 148,000 | 83 | 63 | 25 | 108 |
+| gRPC proxy | 160,000 | 132,000 | 82 | 63 | 23 | 121 |
+| HTTP | 129,000 | 83,000 | 105 | 66 | 22 | 193 |
+| HTTP proxy | 128,000 | 86,000 | 103 | 69 | 22 | 186 |
+
+For gRPC, the write and the caller take 95 of those 108 us, and a server with an empty handler needs 37. Twice the peak is beyond the roofline of this library on one machine.
+HTTP would need 89 to 92% of all cores. It is also held to 2,048 connections, and we did not try more. Much of its gain over version 2 is the generator's.
+
+In a leader's profile, our handlers and the embedded client are 13% with gRPC and 19% with HTTP, with no large part. We removed three allocations: the spare capacity of
+the request body, the separate header values, and a copy of the TLS state in plaintext calls. They were not timed alone.
