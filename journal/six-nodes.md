@@ -19,19 +19,20 @@ The first reading of the profile was that healthy members had fallen into catch-
 
 One run each of the same load with 200 connections, on one shared 32-core machine. Times are CPU seconds of one survivor. The changes were not timed singly, but each has its own row.
 
-| | Before | The first four changes | All five, at a load average of 61 |
-|---|---|---|---|
-| Archive reads, 5 to 30 s after the kill | 1.14 | 0.11 | 0.44 |
-| Visits | 1.75 | 0.69 | 4.01 |
-| `CollectNeighbors` | 0.97 | 0 | 0.03 |
-| The whole loop | 16.4 | 16.2 | 12.6 |
-| `findPeer` on the loop, 25 to 40 s | 0.61 | 0.57 | 0.03 |
-| From the first third voter to the last | 21 s | 14 s | 36 s |
-| Highest p99 of a second meanwhile | 403 ms | 162 ms | 2,429 ms |
-| Failed requests | 0 | 0 | 45,495 |
+| | Before | The first four changes | All five, at a load average of 61 | All five, at 30 to 36 |
+|---|---|---|---|---|
+| Archive reads, 5 to 30 s after the kill | 1.14 | 0.11 | 0.44 | 0.14 |
+| Visits | 1.75 | 0.69 | 4.01 | 0.43 |
+| `CollectNeighbors` | 0.97 | 0 | 0.03 | 0.01 |
+| The whole loop | 16.4 | 16.2 | 12.6 | 15.1 |
+| `findPeer` on the loop, 25 to 40 s | 0.61 | 0.57 | 0.03 | 0.03 |
+| From the first third voter to the last | 21 s | 14 s | 36 s | 17 s |
+| Highest p99 of a second meanwhile | 403 ms | 162 ms | 2,429 ms | 63 ms |
+| Failed requests | 0 | 0 | 45,495 | 0 |
 
 The third run had medians of 50 to 290 ms before the kill, because other programs used the processors. It shows a feedback that remains: a write that takes over 150 ms
 puts its leader on the watch list, so the visits grow when the loop is already behind. The loop's total hardly fell, probably because a loop with spare time runs smaller batches.
+In the fourth run the prefetch took 0.2 s more than in the second, so the inline peers saved about 0.35 s in `findPeer` and the prefetch together.
 
 ## Costs
 
