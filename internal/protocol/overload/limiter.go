@@ -158,6 +158,7 @@ func (l *Limiter) UpdateLimit(now env.Instant, isFailingOver, isStarved bool) {
 		return
 	}
 	l.concurrency.updateSize(now, l.throughput, l.acceptedCount, isFailingOver)
+	l.concurrency.updateBlockedCount(now, l.acceptedCount, l.completedCount, isFailingOver)
 	isFailingOver = isFailingOver && !isStarved
 	isStalled := isFailingOver && l.completedCount == 0
 	if !isStalled {

@@ -26,6 +26,10 @@ type concurrencyWindow struct {
 	// size is zero before the first resize, and NoLimit during a failover.
 	size                   int
 	lastTickAt, lateTickAt env.Instant
+	// blockedCount is the number of running requests that may belong to blocked shards. The window has minWindowSize more.
+	blockedCount int
+	// progressAt is the last update at which a request had completed, or the window had room.
+	progressAt env.Instant
 }
 
 func (w *concurrencyWindow) observeTick(now env.Instant) {
@@ -46,7 +50,19 @@ func (w *concurrencyWindow) updateSize(now env.Instant, throughput float64, runn
 	}
 }
 
+// updateBlockedCount must follow updateSize. The writes of a shard can stay blocked long after a failover, or without one.
+// So all running requests count as blocked during a failover, and after a full window has completed none for rampTime.
+func (w *concurrencyWindow) updateBlockedCount(now env.Instant, runningCount, completedCount int, isFailingOver bool) {
+	w.blockedCount = min(w.blockedCount, runningCount)
+	if completedCount > 0 || runningCount < w.getSize(0) || w.progressAt == 0 {
+		w.progressAt = now
+	}
+	if isFailingOver || now.Sub(w.progressAt) >= rampTime {
+		w.blockedCount, w.progressAt = runningCount, now
+	}
+}
+
 // getSize counts the completions since updateSize, so that a burst on an idle node does not wait for the next one.
 func (w *concurrencyWindow) getSize(recentCompletionCount int) int {
-	return max(w.size, minWindowSize+recentCompletionCount)
+	return max(w.size, w.blockedCount+minWindowSize+recentCompletionCount)
 }

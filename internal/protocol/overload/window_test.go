@@ -17,6 +17,8 @@ type backlogModel struct {
 	tickInterval                                time.Duration
 	isFailingOver                               bool
 	waitingCount, refusedCount, maxRunningCount int
+	// blockedCount of the running requests never complete.
+	blockedCount int
 }
 
 // runTicks offers arrivalCount requests in each tick, and completes up to capacity of them.
@@ -31,7 +33,7 @@ func (m *backlogModel) runTicks(tickCount, arrivalCount, capacity int) {
 			m.waitingCount--
 		}
 		m.maxRunningCount = max(m.maxRunningCount, m.limiter.GetAcceptedCount())
-		for range min(capacity, m.limiter.GetAcceptedCount()) {
+		for range min(capacity, m.limiter.GetAcceptedCount()-m.blockedCount) {
 			m.limiter.CompleteRequest(0, targetQueueDelay)
 		}
 		m.limiter.ObserveBacklog(m.now, Backlog{WaitingCount: m.waitingCount, HasRefused: admittedCount < arrivalCount})
@@ -55,5 +57,35 @@ func TestWindowOpensForRequestsThatDoNotWaitForTheCPU(t *testing.T) {
 		m.runTicks(1, 16*minWindowSize, 0)
 		m.runTicks(10, 0, 0)
 		require.Equal(t, 16*minWindowSize, m.limiter.GetAcceptedCount())
+	}
+}
+
+// The writes of a shard without a usable secondary voter stay accepted long after the failover has ended.
+func TestBlockedRequestsDoNotFillWindow(t *testing.T) {
+	for _, hasFailedPeer := range []bool{true, false} {
+		m := backlogModel{tickInterval: timing.TickInterval, blockedCount: 2 * minWindowSize}
+		m.runTicks(20, 0, 0)
+		m.isFailingOver = hasFailedPeer
+		m.runTicks(1, m.blockedCount, 0)
+		m.runTicks(20, 0, 0)
+		m.isFailingOver = false
+		m.runTicks(100, 10, 500)
+		require.Equal(t, m.blockedCount, m.limiter.GetQueueLength())
+
+		m.tickInterval = lateTickInterval
+		for tick := range 200 {
+			m.runTicks(1, 10, 500)
+			if hasFailedPeer || time.Duration(tick)*lateTickInterval > 2*rampTime {
+				require.Zero(t, m.waitingCount, "hasFailedPeer=%t tick=%d", hasFailedPeer, tick)
+			}
+		}
+		require.Zero(t, m.refusedCount)
+
+		// The window has its usual size again once they have completed.
+		m.blockedCount = 0
+		m.runTicks(20, 0, 500)
+		m.maxRunningCount = 0
+		m.runTicks(100, 1500, 500)
+		require.Less(t, m.maxRunningCount, 2*minWindowSize)
 	}
 }
