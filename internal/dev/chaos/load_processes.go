@@ -65,7 +65,7 @@ type loadSummary struct {
 	writeGoodput                                  float64
 	errorCount, refusalCount, outcomeUnknownCount int
 	// The durations are the highest of any load. maxRefusalLatency counts from the scheduled time.
-	maxRequestTime, maxRefusalLatency, sendDelayP99 workload.Milliseconds
+	maxRequestTime, maxRefusalTime, maxRefusalLatency, sendDelayP99 workload.Milliseconds
 }
 
 func summarizeLoads(reports []*workload.Report) (total loadSummary) {
@@ -80,6 +80,7 @@ func summarizeLoads(reports []*workload.Report) (total loadSummary) {
 		total.refusalCount += refusals.Count
 		total.outcomeUnknownCount += report.OutcomeUnknownCount
 		total.maxRequestTime = max(total.maxRequestTime, report.MaxRequestTime)
+		total.maxRefusalTime = max(total.maxRefusalTime, report.MaxRefusalTime)
 		total.maxRefusalLatency = max(total.maxRefusalLatency, refusals.MaxLatency)
 		total.sendDelayP99 = max(total.sendDelayP99, report.SendDelayP99)
 	}

@@ -3,7 +3,6 @@ package chaos
 import (
 	"time"
 
-	"github.com/puvela/twinkv/internal/dev/history"
 	"github.com/puvela/twinkv/internal/dev/workload"
 )
 
@@ -51,22 +50,14 @@ func runOverload(t *trial) {
 	t.checkTarget("goodput_loss_percent", 100-100*overload.writeGoodput/max(1, peak.writeGoodput), 10)
 	t.checkRequirement("the excess is refused", overload.refusalCount > 0, "%v", checked.Errors)
 	t.checkTarget("send_delay_p99_ms", float64(overload.sendDelayP99), 1000)
-	t.checkTarget("max_refusal_ms", checked.findSlowestRefusal(overloadWarmup), 100)
+	t.checkTarget("max_refusal_ms", float64(overload.maxRefusalTime), 100)
 	// This bound includes the warmup and the generator's send delay.
 	t.checkTarget("max_scheduled_refusal_ms", float64(overload.maxRefusalLatency), 1000)
+	maxRequestTime := max(peak.maxRequestTime, overload.maxRequestTime)
+	t.checkTarget("overload_max_request_ms", float64(maxRequestTime), float64(t.config.Settings.MaxWriteStall.Milliseconds()))
 	t.checkTarget("outcome_unknown_count", float64(overload.outcomeUnknownCount), 0)
 	t.checkTarget("false_suspicion_count", float64(t.countSuspicions()-suspicionCount), 0)
 	t.checkNoModeChange(checked)
-}
-
-// findSlowestRefusal returns the longest time from sending a request after from to its refusal, in milliseconds.
-func (l *load) findSlowestRefusal(from time.Duration) (slowest float64) {
-	for record := range l.recorded.IterateRecords() {
-		if record.Outcome == history.OutcomeNotApplied && record.Call >= from {
-			slowest = max(slowest, 1000*(record.Return-record.Call).Seconds())
-		}
-	}
-	return slowest
 }
 
 func runLinkOverload(t *trial) {

@@ -139,6 +139,9 @@ func (r *recorder) recordFailure(record *history.Record, latency time.Duration, 
 		r.report.OutcomeUnknownCount++
 	} else {
 		r.report.NotAppliedCount++
+		if record.Call >= r.options.Warmup {
+			r.report.MaxRefusalTime = max(r.report.MaxRefusalTime, MakeMilliseconds(record.Return-record.Call))
+		}
 	}
 	code := client.GetCode(failure)
 	summary := r.report.Errors[code]

@@ -70,6 +70,8 @@ type Report struct {
 	CorruptValueCount int `json:"corrupt_value_count"`
 	// MaxRequestTime is the longest time from sending an operation to its end.
 	MaxRequestTime Milliseconds `json:"max_request_ms"`
+	// MaxRefusalTime is the same for the operations that were sent after the warmup and failed as not applied.
+	MaxRefusalTime Milliseconds `json:"max_refusal_ms"`
 
 	// SendDelayP99 is how late the generator sent operations, and ClientCPU the process's CPU time.
 	SendDelayP99 Milliseconds `json:"send_delay_p99_ms"`
