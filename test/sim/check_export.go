@@ -231,6 +231,11 @@ func (c *Cluster) collectExport(plan *failoverpb.Plan, sources []offline.Source)
 	if export.Summary = summary; err != nil {
 		c.Failf("export the lost writes: %v", err)
 	}
+	for _, shard := range summary.UnavailableShards { // checkLostWriteExported requires less of them.
+		if !findAffectedShard(plan.GetReport().GetShards(), shard).GetUnavailable() {
+			c.Failf("the export names shard=%d as unavailable, unlike the report {%v}", shard, plan.GetReport())
+		}
+	}
 	return export
 }
 

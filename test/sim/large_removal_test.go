@@ -27,6 +27,8 @@ type largeRemoval struct {
 	options             failover.PromoteOptions
 	expectedLargeShards []uint32
 	healLink            func()
+	// hasStoppedReplicas is set by stopReplicasExcept.
+	hasStoppedReplicas bool
 }
 
 func (u *unevenCluster) scanItems() []command.Item {
@@ -70,7 +72,7 @@ func (l *largeRemoval) checkResult() {
 	l.removals.checkExport(l.Cluster, report)
 	// stopReplicasExcept may also stop every replica of another shard.
 	isInLostShard := func(transaction reconcile.Transaction) bool {
-		return transaction.Shard != l.currentShard && !slices.ContainsFunc(l.GetNodes(), func(p *Process) bool {
+		return l.hasStoppedReplicas && transaction.Shard != l.currentShard && !slices.ContainsFunc(l.GetNodes(), func(p *Process) bool {
 			return !p.isHeldDown && p.getShardState(transaction.Shard).Applied.Index > 0
 		})
 	}

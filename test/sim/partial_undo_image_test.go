@@ -117,7 +117,7 @@ func TestSecondPromotionCompletesUndoOfImage(t *testing.T) {
 
 // stopReplicasExcept stops the nodes of the large shard other than survivor, and heals the link.
 func (l *largeRemoval) stopReplicasExcept(survivor *Process) {
-	l.AllowsRebuilds, l.HasChangedNodes = true, true
+	l.AllowsRebuilds, l.HasChangedNodes, l.hasStoppedReplicas = true, true, true
 	for _, p := range l.GetNodes() {
 		if p != survivor && p.GetGroup(l.currentShard) != nil {
 			p.holdDown()

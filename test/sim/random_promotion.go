@@ -48,7 +48,7 @@ func (c *Cluster) promoteUnderFaults(site base.SiteID, input operatorInput) *twi
 	// A true statement about the clients is amended too, once a process shows a later state in which none got a response.
 	statedID := evidence.HighestAckedStateID
 	mayBeAmended := input.mayBeFalse || statedID != 0 && statedID < c.GetStateID()
-	isFenced := false
+	isFenced, requiresAmendment := false, false
 	for attemptCount := 0; len(reports) < 2; attemptCount++ {
 		c.RunFor(c.DrawDuration(0, 300*time.Millisecond))
 		var report *twinkvv1.PromotionReport
@@ -71,7 +71,7 @@ func (c *Cluster) promoteUnderFaults(site base.SiteID, input operatorInput) *twi
 			c.counts["evidence refused"]++
 			evidence, isFenced = failover.FenceOptions{ClusterName: ClusterName}, false
 		case errors.Is(err, failover.ErrInconsistentPlan) && mayBeAmended:
-			options.CreateExport = nil
+			options.CreateExport, requiresAmendment = nil, true
 		case errors.Is(err, failover.ErrInconsistent):
 			c.CheckRefusal(site, startedAt, err)
 			options.CreateExport = nil
@@ -89,9 +89,7 @@ func (c *Cluster) promoteUnderFaults(site base.SiteID, input operatorInput) *twi
 			c.Failf("liveness: the promotion does not finish: %v", err)
 		}
 	}
-	if !isSamePromotion(reports[0], reports[1]) {
-		c.Failf("a rerun of the promotion reported {%v} after {%v}", reports[1], reports[0])
-	}
+	c.checkRerunReport(reports[0], reports[1], requiresAmendment)
 	c.RunFor(1100 * time.Millisecond) // The last crash ends.
 	if options.CreateExport != nil {
 		c.counts[fmt.Sprintf("consistent promotion: snapshot=%t, end of sync=%t", reports[0].Snapshot != "", reports[0].ConsistentBeforeStateId != 0)]++
@@ -101,6 +99,16 @@ func (c *Cluster) promoteUnderFaults(site base.SiteID, input operatorInput) *twi
 		c.ResumeWrites()
 	}
 	return reports[0]
+}
+
+// checkRerunReport compares two successive reports. requiresAmendment says that an earlier run refused their plan as inconsistent.
+func (c *Cluster) checkRerunReport(first, rerun *twinkvv1.PromotionReport, requiresAmendment bool) {
+	if !isSamePromotion(first, rerun) {
+		c.Failf("a rerun of the promotion reported {%v} after {%v}", rerun, first)
+	}
+	if requiresAmendment && len(rerun.Amendments) == 0 {
+		c.Failf("a rerun of the consistent promotion was refused, but {%v} has no amendment", rerun)
+	}
 }
 
 // hasUnreadableRemoval reports whether every replica of some large shard in site has a damaged record, or has lost the

@@ -54,6 +54,16 @@ func TestCommandRoundTrip(t *testing.T) {
 	})
 }
 
+func TestDecodeCommandRefusesExpiresAtWithoutTTL(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		invalid, expiry := generateCommand(t), Expiry{ExpiresAt: rapid.Int64Range(1, maxUnixMilli).Draw(t, "expiresAt")}
+		invalid.Writes = append(invalid.Writes, Write{Key: []byte("a"), Expiry: expiry})
+		require.Error(t, DecodeCommand(AppendCommand(nil, &invalid), &Command{}))
+		invalid.Writes[len(invalid.Writes)-1].Expiry.TTL = 1
+		require.NoError(t, DecodeCommand(AppendCommand(nil, &invalid), &Command{}))
+	})
+}
+
 func FuzzDecodeCommand(f *testing.F) {
 	f.Add(AppendUndo(nil, Undo{Target: 48}))
 	f.Add(AppendUndo(nil, Undo{Target: 48, IsHeld: true}))

@@ -55,7 +55,10 @@ func TestResponseRoundTrip(t *testing.T) {
 		}
 		items := expected.Page.Items
 		for index := range items {
-			items[index].Expiry = command.Stamp{WallTime: 1 << 47}.ResolveExpiry(command.Expiry{TTL: rapid.Int64Range(0, 1<<41).Draw(t, "ttl")})
+			items[index].Expiry = command.Expiry{TTL: rapid.Int64Range(0, 1<<41).Draw(t, "ttl")}
+			if items[index].Expiry.IsSet() {
+				items[index].Expiry.ExpiresAt = rapid.Int64Range(0, 1<<47).Draw(t, "expiresAt")
+			}
 		}
 		var decoded command.Response
 		require.NoError(t, decodeResponse(appendResponse(nil, expiryTagBit, &expected)[headerSize:], &decoded))
