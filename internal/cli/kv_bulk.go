@@ -129,6 +129,7 @@ func newKeyImportCommand(globals *globalFlags) *cobra.Command {
 		Use:   "import [FILE]",
 		Short: "Put the keys of a JSON Lines file",
 		Long: "Put the keys of a JSON Lines file, or of stdin, as export and scan -o json print them. They get new versions.\n" +
+			"A key with a ttl lasts that long from the import, even if its expires_at has passed.\n" +
 			"A regular file is checked completely before the first write. An import is not atomic, and safe to repeat.",
 		Example: `  echo '{"key": "a", "value": "1"}' | twinkv import`,
 		Args:    cobra.MaximumNArgs(1),
@@ -189,6 +190,10 @@ func checkRegularFile(command *cobra.Command, input io.Reader) error {
 }
 
 func printImportResult(session *clientSession, summary bulk.Summary, err error) error {
+	if summary.PastExpiryCount > 0 {
+		fmt.Fprintf(session.command.ErrOrStderr(),
+			"%d written keys have an expires_at in the past; each lasts for the ttl of its line\n", summary.PastExpiryCount)
+	}
 	if errors.Is(err, bulk.ErrInvalidInput) {
 		err = attachExitCode(exitUsage, err)
 	}

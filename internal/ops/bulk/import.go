@@ -42,6 +42,8 @@ type Summary struct {
 	ConflictCount  int `json:"conflict_count"`
 	DataSize       int `json:"data_size"`
 	LastLine       int `json:"last_line"`
+	// PastExpiryCount counts the written keys whose expires_at has passed on the local clock. They last for their ttl.
+	PastExpiryCount int `json:"past_expiry_count,omitzero"`
 }
 
 // GetKeyCount returns the number of processed items.
@@ -105,12 +107,23 @@ func (i *importer) commitBatch(ctx context.Context) error {
 	i.summary.WrittenCount += len(i.lines) - len(existing)
 	i.summary.UnchangedCount += len(existing) - len(conflicts)
 	i.summary.ConflictCount += len(conflicts)
+	now := time.Now()
+	i.summary.PastExpiryCount += countPastExpiries(i.lines, now) - countPastExpiries(existing, now)
 	i.summary.DataSize += i.size
 	i.summary.LastLine = i.lines[len(i.lines)-1].Number
 	i.lines, i.size = nil, 0
 	clear(i.keys)
 	i.ReportProgress(i.summary)
 	return nil
+}
+
+func countPastExpiries(lines []Line, now time.Time) (count int) {
+	for _, line := range lines {
+		if !line.ExpiresAt.IsZero() && line.ExpiresAt.Before(now) {
+			count++
+		}
+	}
+	return count
 }
 
 func (i *importer) makePut(line Line) client.Operation {

@@ -87,7 +87,9 @@ func TestCopyIgnoresPastExpiresAt(t *testing.T) {
 	write := client.Write{Key: []byte("long/a"), TTL: time.Hour, ExpiresAt: past}
 	f.commitWrites(f.store, write)
 	for _, lines := range []string{f.RunCommand("export"), f.RunCommand("scan", "long/", "--output=json")} {
-		f.target.RunCommand("import", "--overwrite", writeInputFile(t, lines+`{"key": "short/a", "value": "", "ttl": "2s"}`))
+		result := f.target.TryCommand("import", "--overwrite", writeInputFile(t, lines+`{"key": "short/a", "value": "", "ttl": "2s"}`))
+		require.Zero(t, result.ExitCode, result.Stderr)
+		require.Contains(t, result.Stderr, "1 written keys have an expires_at in the past")
 		f.requireOnlyLongKeys(f.targetStore, map[string]time.Time{"long/a": past})
 		item, err := f.targetStore.Get(f.Context, write.Key)
 		require.NoError(t, err)
