@@ -17,12 +17,7 @@ func TestRemovedLeaderAppendsNothingAfterBarrier(t *testing.T) {
 		s := newPointCluster(t, c, exposeByWrite)
 		c.Network.Block([]*Process{s.leaderB}, c.Processes)
 		s.leaderB.Pause()
-		c.RunFor(5 * time.Second)
-		c.HasChangedNodes = true
-		c.RunAdmin(&twinkvv1.RemoveNodeRequest{Name: s.leaderB.Spec.Name})
-		c.RunFor(10 * time.Second)
-		c.Network.CutLink()
-		s.waitForState(2)
+		s.removeLeaderBAndCutLink()
 		s.exposeA()
 		c.RunFor(timing.BarrierReportTimeout)
 		require.Equal(t, base.StateID(2), c.getPointRecord(c.generation).completeBarrierID)

@@ -110,16 +110,21 @@ func TestBarrierWithRemovedLeader(t *testing.T) {
 	})
 }
 
+// removeLeaderBAndCutLink requires that leaderB is unreachable. It returns in async state 2.
+func (s *pointCluster) removeLeaderBAndCutLink() {
+	s.RunFor(5 * time.Second)
+	s.HasChangedNodes = true
+	s.RunAdmin(&twinkvv1.RemoveNodeRequest{Name: s.leaderB.Spec.Name})
+	s.RunFor(10 * time.Second)
+	s.Network.CutLink()
+	s.waitForState(2)
+}
+
 func TestBarrierAfterReplacementOfRemovedNode(t *testing.T) {
 	runScenario(t, Options{Seed: *firstSeed, ShardCount: 6}, func(c *Cluster) {
 		s := newPointCluster(t, c, exposeByWrite)
 		s.leaderB.CutPower()
-		c.RunFor(5 * time.Second)
-		c.HasChangedNodes = true
-		c.RunAdmin(&twinkvv1.RemoveNodeRequest{Name: s.leaderB.Spec.Name})
-		c.RunFor(10 * time.Second)
-		c.Network.CutLink()
-		s.waitForState(2)
+		s.removeLeaderBAndCutLink()
 		c.RunFor(timing.BarrierReportTimeout)
 		require.Equal(t, base.StateID(2), c.getPointRecord(c.generation).completeBarrierID)
 	})

@@ -266,16 +266,21 @@ func TestSalvageReadsOverwrittenKeysAtStartOfUnreadableRange(t *testing.T) {
 	})
 }
 
+// damageFirstTwoKeys makes the range from the first key to the third unreadable on every node.
+func (s *reconciledShard) damageFirstTwoKeys() {
+	s.CheckReplicas()
+	for _, p := range s.GetNodes() {
+		stored := p.listStateKeys([]byte{'d'})
+		p.Storage.State.DamageRange(engine.KeyRange{Start: stored[0], End: stored[2]})
+	}
+}
+
 // Later writes split the listed range into so many parts that the merge joins them, but not across the key that the
 // listing has excluded.
 func TestSalvageAfterManyWritesIntoUnreadableRange(t *testing.T) {
 	runReconcileTest(t, Options{NodeCount: 2}, func(s *reconciledShard) {
 		s.commitTransaction(s.makePut("a0", 0), s.makePut("y0", 0), s.makePut("z0", 0))
-		s.CheckReplicas()
-		for _, p := range s.GetNodes() {
-			stored := p.listStateKeys([]byte{'d'})
-			p.Storage.State.DamageRange(engine.KeyRange{Start: stored[0], End: stored[2]})
-		}
+		s.damageFirstTwoKeys()
 		s.commitTransaction(s.makePut("b0", 0))
 		losses := findAllLosses(t, s.Cluster)
 		var writes []command.Write
@@ -292,11 +297,7 @@ func TestSalvageAfterManyWritesIntoUnreadableRange(t *testing.T) {
 func TestSalvageListsPendingDeleteInUnreadableRange(t *testing.T) {
 	runReconcileTest(t, Options{NodeCount: 2}, func(s *reconciledShard) {
 		s.commitTransaction(s.makePut("a0", 0), s.makePut("b0", 0), s.makePut("z0", 0))
-		s.CheckReplicas()
-		for _, p := range s.GetNodes() {
-			stored := p.listStateKeys([]byte{'d'})
-			p.Storage.State.DamageRange(engine.KeyRange{Start: stored[0], End: stored[2]})
-		}
+		s.damageFirstTwoKeys()
 		findAllLosses(t, s.Cluster)
 		leader := s.FindLeader(0)
 		s.dropReplicationTo(s.GetNodes()...)

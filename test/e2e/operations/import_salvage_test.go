@@ -33,10 +33,7 @@ func TestImportOfShardWithoutIntactReplica(t *testing.T) {
 	t.Parallel()
 	f := e2e.Start(t, devcluster.Options{NodeCount: 10, ShardCount: 1, CacheSize: 8 << 20})
 	store := f.ConnectClient()
-	visitSalvageItems(t, func(key, value []byte) error {
-		_, err := store.Put(f.Context, key, value)
-		return err
-	})
+	putSalvageItems(t, f, store)
 	values := writeLargeValues(t, f)
 	names, arguments := stopReplicas(t, f)
 	for index, name := range names {

@@ -56,15 +56,19 @@ func damageItems(t *testing.T, f *e2e.Fixture, name string, first, end int) {
 	require.Positive(t, damagedCount)
 }
 
+func putSalvageItems(t *testing.T, f *e2e.Fixture, store *client.Client) {
+	visitSalvageItems(t, func(key, value []byte) error {
+		_, err := store.Put(f.Context, key, value)
+		return err
+	})
+}
+
 // The sites lose different parts of the shard, so no replica is intact and no key is lost.
 func TestSalvageCombinesDamagedFiles(t *testing.T) {
 	t.Parallel()
 	f := e2e.Start(t, devcluster.Options{NodeCount: 4, ShardCount: 1, CacheSize: 8 << 20})
 	store := f.ConnectClient()
-	visitSalvageItems(t, func(key, value []byte) error {
-		_, err := store.Put(f.Context, key, value)
-		return err
-	})
+	putSalvageItems(t, f, store)
 	// The log then releases the segments of the items, so a restart does not replay them.
 	writeLargeValues(t, f)
 	f.RunCommand("verify") // Every replica is current afterwards.
