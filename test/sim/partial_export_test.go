@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/storage/offline"
 )
 
@@ -79,6 +81,39 @@ func TestExportReadsLogOfStoreWithoutAppliedState(t *testing.T) {
 		require.Len(t, export.Unreadable, 1)
 		require.ErrorContains(t, export.Unreadable[0], "only the write-ahead log is readable")
 		require.Len(t, export.ExportedStores, 1)
+	})
+}
+
+// The other disks seem to cover every majority, because one is an old copy. A checkpoint has released the leader's entries,
+// so only its commit index shows that the export is incomplete (I14).
+func TestExportNamesShardWhoseCommittedEntriesAreUnreadable(t *testing.T) {
+	t.Parallel()
+	runScenario(t, Options{Seed: *firstSeed, NodeCount: 2, ShardCount: 2, CheckpointSize: 8 << 10}, func(c *Cluster) {
+		c.WaitUntilSettled()
+		leader, partner := c.GetLayout(0)[0], c.GetLayout(0)[1]
+		c.Network.CutLink()
+		c.waitForState(2)
+		partner.holdDown()
+		earlyDisk := partner.CopyDisk()
+		partner.release()
+		c.RunOperations(time.Minute, c.NewPut(0, 0))
+		for range 200 {
+			c.RunOperations(time.Minute, c.NewPut(1, 0))
+		}
+		c.DestroySite(east)
+		_, err := c.NewCoordinator(nil).FencePrimary(failover.FenceOptions{ClusterName: ClusterName})
+		require.NoError(t, err)
+		_, err = c.NewCoordinator(nil).PromoteSecondary(failover.PromoteOptions{})
+		require.NoError(t, err)
+		damaged := leader.Storage.State.Clone()
+		damaged.DamageValue([]byte{'m'})
+		listFailures := func() []error {
+			sources := []offline.Source{leader.makeSource(makeStorage(damaged)), partner.makeSource(partner.Storage)}
+			return c.collectExport(c.ReadPlan(), sources).Unreadable
+		}
+		require.NotContains(t, errors.Join(listFailures()...).Error(), "shard=0")
+		partner.RestoreDisk(earlyDisk)
+		require.ErrorContains(t, errors.Join(listFailures()...), "shard=0 is exported only in part")
 	})
 }
 

@@ -116,7 +116,8 @@ func ExportWrites(plan *failoverpb.Plan, sources []offline.Source, promoted Prom
 	}
 	summary, affectedShards := &Summary{}, indexAffectedShards(plan)
 	var tasks []*shardTask
-	for shard, logs := range readLogs(plan, sources, summary) {
+	logsByShard, unreadableIndexes := readLogs(plan, sources, summary)
+	for shard, logs := range logsByShard {
 		task := &shardTask{
 			shard: base.ShardID(shard), promoted: promoted, emit: emit, logs: rankStoredLogs(logs),
 			removedVersion: base.Version(affectedShards[shard].GetRemovedVersions().GetLast()), firstVersion: firstVersions[shard],
@@ -131,12 +132,15 @@ func ExportWrites(plan *failoverpb.Plan, sources []offline.Source, promoted Prom
 		}
 		if task.findStart() {
 			tasks = append(tasks, task)
+		} else if task.markUnreadableEnd(task.retained.GetLastID(), unreadableIndexes[task.shard]); task.partial != nil {
+			tasks = append(tasks, task) // It has no step.
 		}
 	}
 	if err := runTasks(tasks, sources); err != nil {
 		return nil, err
 	}
 	for _, task := range tasks {
+		task.markUnreadableEnd(task.cursor.EntryID, unreadableIndexes[task.shard])
 		summary.addTask(task, affectedShards[task.shard] != nil)
 	}
 	return summary, nil
@@ -166,9 +170,13 @@ func (s *Summary) addTask(task *shardTask, isReported bool) {
 	}
 }
 
-// readLogs returns, for each shard, its logs in the stores that the promotion left behind.
-func readLogs(plan *failoverpb.Plan, sources []offline.Source, summary *Summary) [][]*storedLog {
-	logsByShard, sourceIndexes := make([][]*storedLog, plan.GetShardCount()), map[base.StoreID]int{}
+// readLogs returns, for each shard, its logs in the stores that the promotion left behind. unreadableIndexes has the
+// highest commit index of the replicas that have no usable log, because their applied state does not open.
+func readLogs(
+	plan *failoverpb.Plan, sources []offline.Source, summary *Summary,
+) (logsByShard [][]*storedLog, unreadableIndexes map[base.ShardID]base.LogIndex) {
+	logsByShard, unreadableIndexes = make([][]*storedLog, plan.GetShardCount()), map[base.ShardID]base.LogIndex{}
+	sourceIndexes := map[base.StoreID]int{}
 	for index, source := range sources {
 		err := offline.VisitStore(source, func(store *offline.Store) error {
 			identity := &store.Identity
@@ -191,6 +199,8 @@ func readLogs(plan *failoverpb.Plan, sources []offline.Source, summary *Summary)
 				log, err := describeStoredLog(store, index, shard)
 				if failure = errors.Join(failure, err); log != nil {
 					logsByShard[shard] = append(logsByShard[shard], log)
+				} else if store.StateDamage != nil {
+					unreadableIndexes[shard] = max(unreadableIndexes[shard], store.GetLoggedCommitIndex(shard))
 				}
 			}
 			if failure == nil {
@@ -202,5 +212,5 @@ func readLogs(plan *failoverpb.Plan, sources []offline.Source, summary *Summary)
 			summary.Unreadable = append(summary.Unreadable, fmt.Errorf("store %s: %w", source.Name, err))
 		}
 	}
-	return logsByShard
+	return logsByShard, unreadableIndexes
 }

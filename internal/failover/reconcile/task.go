@@ -18,6 +18,9 @@ const initialIndex = 1
 // errMissingStore is the cause of a PartialShardError without damage.
 var errMissingStore = errors.New("these stores have later entries, but not the keys that decide what they wrote; add the other disks")
 
+// errUnreadableEnd is the cause of a PartialShardError if the readable disks seem to be a majority, but one is an old copy.
+var errUnreadableEnd = errors.New("a store whose applied state does not open has committed later entries")
+
 // ErrCommitUnproven is the cause of a PartialShardError for entries that the missing voters may have overwritten. They may
 // then have rejected the retry of such an entry.
 var ErrCommitUnproven = errors.New("these stores lack a majority of the voters, and do not show that the last entries committed; " +
@@ -122,6 +125,14 @@ func (t *shardTask) findStart() bool {
 	}
 	t.chooseStep()
 	return true
+}
+
+// markUnreadableEnd sets t.partial if end, the last entry that is retained or exported, precedes the commit index of an
+// unreadable replica. Summary.UncoveredShards already names a shard without t.isCovered.
+func (t *shardTask) markUnreadableEnd(end raft.EntryID, commitIndex base.LogIndex) {
+	if t.partial == nil && t.isCovered && commitIndex > max(end.Index, initialIndex) {
+		t.partial = &PartialShardError{t.shard, computeVersion(end), errUnreadableEnd}
+	}
 }
 
 // isUnavailable reports whether the shard has yet to continue from some log. Its export cannot know that starting point.

@@ -146,6 +146,11 @@ func (s *Store) Close() { s.closeFiles() }
 // ListShards returns, in ascending order, the shards for which LoadGroup may return a log.
 func (s *Store) ListShards() []base.ShardID { return slices.Sorted(maps.Keys(s.logged)) }
 
+// GetLoggedCommitIndex returns the highest index that the write-ahead log shows to have committed. shard must be in ListShards.
+func (s *Store) GetLoggedCommitIndex(shard base.ShardID) base.LogIndex {
+	return max(s.logged[shard].HardState.Commit, s.logged[shard].FlushedIndex)
+}
+
 // LoadGroup returns the log of shard as the node would recover it, or nil if it has none. It can be
 // called once for each shard, and the group accepts no input.
 func (s *Store) LoadGroup(shard base.ShardID) (*raft.Group, error) {
