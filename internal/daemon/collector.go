@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"time"
 )
 
 // The heap grows by minHeapHeadroom plus a fraction of its live size before the garbage collector runs. Go's default,
@@ -19,17 +20,31 @@ const (
 	minLiveHeapSize = 4 << 20
 )
 
-// startCollectorTuning sets the headroom after every collection, unless the operator has set GOGC.
+// Under a light load the headroom takes minutes to fill, and the process would grow by that much garbage. So an early
+// collection follows an interval that had no collection and at least minEarlyAllocationSize of allocations. The interval
+// is earlyIntervalFactor times the duration of the last one, which keeps them far below the p99 of any latency.
+const (
+	minEarlyInterval       = 5 * time.Second
+	earlyIntervalFactor    = 500
+	minEarlyAllocationSize = 4 << 20
+)
+
+// startCollectorTuning sets the headroom after every collection, and starts the early ones, unless the operator has set GOGC.
 func startCollectorTuning(cacheSize int64) {
 	if os.Getenv("GOGC") == "" {
 		tuneCollector(cacheSize)
+		go runEarlyCollections()
 	}
 }
 
-func tuneCollector(cacheSize int64) {
-	sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+func readRuntimeMetric(name string) int64 {
+	sample := []metrics.Sample{{Name: name}}
 	metrics.Read(sample)
-	liveSize := max(int64(sample[0].Value.Uint64()), minLiveHeapSize)
+	return int64(sample[0].Value.Uint64())
+}
+
+func tuneCollector(cacheSize int64) {
+	liveSize := max(readRuntimeMetric("/gc/heap/live:bytes"), minLiveHeapSize)
 	debug.SetGCPercent(int(100 * computeHeapHeadroom(liveSize, cacheSize) / liveSize))
 	// The cleanup of an unreachable object runs after the next collection.
 	runtime.AddCleanup(new(*int), tuneCollector, cacheSize)
@@ -39,4 +54,27 @@ func tuneCollector(cacheSize int64) {
 func computeHeapHeadroom(liveSize, cacheSize int64) int64 {
 	spareSize := cacheSize + cacheSize/heapHeadroomDivisor - liveSize
 	return max(minHeapHeadroom+liveSize/heapHeadroomDivisor, min(minHeapHeadroom+spareSize, maxSpareHeadroomFactor*liveSize))
+}
+
+// heapCounters are totals since the start of the process.
+type heapCounters struct{ collectionCount, allocatedSize int64 }
+
+func readHeapCounters() heapCounters {
+	return heapCounters{readRuntimeMetric("/gc/cycles/total:gc-cycles"), readRuntimeMetric("/gc/heap/allocs:bytes")}
+}
+
+func runEarlyCollections() {
+	for interval := minEarlyInterval; ; {
+		start := readHeapCounters()
+		time.Sleep(interval)
+		if isEarlyCollectionDue(start, readHeapCounters()) {
+			startedAt := time.Now()
+			runtime.GC()
+			interval = max(minEarlyInterval, earlyIntervalFactor*time.Since(startedAt))
+		}
+	}
+}
+
+func isEarlyCollectionDue(start, end heapCounters) bool {
+	return end.collectionCount == start.collectionCount && end.allocatedSize-start.allocatedSize >= minEarlyAllocationSize
 }

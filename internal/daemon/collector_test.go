@@ -32,3 +32,14 @@ func TestUnusedCacheBecomesHeapHeadroom(t *testing.T) {
 		require.Equal(t, expectedMebibytes<<20, computeHeapHeadroom(liveMebibytes<<20, cacheSize), "liveMebibytes=%d", liveMebibytes)
 	}
 }
+
+func TestEarlyCollectionRequiresUncollectedAllocations(t *testing.T) {
+	start := readHeapCounters()
+	runtime.KeepAlive(make([]byte, minEarlyAllocationSize))
+	runtime.GC()
+	end := readHeapCounters()
+	require.False(t, isEarlyCollectionDue(start, end), "the interval had a collection")
+	require.False(t, isEarlyCollectionDue(end, end), "the process is idle")
+	end.collectionCount = start.collectionCount
+	require.True(t, isEarlyCollectionDue(start, end))
+}
