@@ -3,6 +3,7 @@ package node
 import (
 	"time"
 
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/node/maintenance"
 	"github.com/puvela/twinkv/internal/storage/engine"
@@ -27,6 +28,9 @@ type engineState struct {
 	maintenance   *maintenance.EngineRunner
 	conditionsAt  env.Instant
 	drainingUntil env.Instant
+	// The oldest retained snapshot has been that of oldestEpoch since oldestEpochSince.
+	oldestEpoch      base.Epoch
+	oldestEpochSince env.Instant
 }
 
 func (n *Node) updateEngineConditions() {
@@ -37,9 +41,13 @@ func (n *Node) updateEngineConditions() {
 	if n.store.TakeArchiveReadSize() >= minDrainSize {
 		n.drainingUntil = n.now.Add(drainHoldDuration)
 	}
+	if epoch := n.partition.GetHistoryRetention().GetOldestRetained(); epoch != n.oldestEpoch {
+		n.oldestEpoch, n.oldestEpochSince = epoch, n.now
+	}
 	n.maintainer.SetConditions(engine.Conditions{
 		Now:               n.environment.GetWallTime(),
 		LogRetention:      min(n.settings.HistoryRetention+logRetentionMargin, maxLogRetention),
+		ExpiryAge:         n.settings.HistoryRetention + n.now.Sub(n.oldestEpochSince), // An outage or a backup extends the history.
 		IsSpaceLow:        n.partition.GetStorageHealth().SpaceLevel >= space.LevelLow,
 		IsDrainingBacklog: n.now < n.drainingUntil,
 	})

@@ -52,6 +52,8 @@ type Conditions struct {
 	Now time.Time
 	// LogRetention is how long values should stay in the log, so that those which are soon overwritten are never copied.
 	LogRetention time.Duration
+	// ExpiryAge is about the age from which Kind.MakeExpiryTest accepts a record, or zero if that is unknown.
+	ExpiryAge time.Duration
 	// IsSpaceLow makes the engine remove even small amounts of garbage, and soon.
 	IsSpaceLow bool
 	// IsDrainingBacklog says that the keys with SeparateTemporary are being read and deleted. Work on them would be wasted.

@@ -17,6 +17,9 @@ const (
 	cleanupMergeRate = 256 << 10
 	// expiryRateFactor applies to a Kind with an expiry test, whose garbage is unknown until a merge finds it.
 	expiryRateFactor = 4
+	// Such a Kind is merged at least minExpiryMergeCount times in Conditions.ExpiryAge. The rate alone would never make it
+	// due while it grows faster than that rate.
+	minExpiryMergeCount = 5
 	// lowSpaceRateFactor speeds up the removal of all garbage while disk space is low.
 	lowSpaceRateFactor = 32
 )
@@ -51,6 +54,12 @@ func (p *planner) isCleanupDue(since timestamp, size, rate int64) bool {
 		delay /= lowSpaceRateFactor
 	}
 	return since != 0 && since.getAge(p.conditions.getTimestamp()) >= delay
+}
+
+// isExpiryDue reports whether enough records have expired in a tree whose last full merge began at since.
+func (p *planner) isExpiryDue(since timestamp) bool {
+	delay := max(p.options.CleanupDelay, p.conditions.ExpiryAge/minExpiryMergeCount)
+	return p.conditions.ExpiryAge != 0 && since != 0 && since.getAge(p.conditions.getTimestamp()) >= delay
 }
 
 // planMerge returns the most urgent merge that work may run, or nil. totalSize covers the inputs of all that are due.
@@ -124,7 +133,7 @@ func (p *planner) planFullMerge(kindIndex int) *mergePlan {
 	// The number of runs keeps a small tree, whose keys every flush overwrites, from being merged after each one.
 	case excess >= 0 && (len(t.runs) > kind.MergeWidth/2 || p.conditions.IsSpaceLow && len(t.runs) > 1):
 		debt = minDebt + Debt(excess)
-	case totals.hasDamagedFile || p.isCleanupDue(t.garbageSince, totals.size, rate):
+	case totals.hasDamagedFile || p.isCleanupDue(t.garbageSince, totals.size, rate) || kind.MakeExpiryTest != nil && p.isExpiryDue(t.garbageSince):
 		debt = minDebt
 	default:
 		return nil
