@@ -233,19 +233,24 @@ func TestClusterKeepsAcknowledgedWrites(t *testing.T) {
 // mutation replaces text in a source file below internal/storage.
 type mutation struct{ path, original, replacement string }
 
-func (m mutation) buildBinary(t *testing.T) string {
+// writeOverlay returns the path for the -overlay flag of the go command.
+func (m mutation) writeOverlay(t *testing.T) string {
 	path, err := filepath.Abs(filepath.Join("../../../internal/storage", m.path))
 	require.NoError(t, err)
 	source, err := os.ReadFile(path)
 	require.NoError(t, err)
 	require.Contains(t, string(source), m.original)
-	binaryPath := filepath.Join(t.TempDir(), "twinkv")
-	sourcePath, overlayPath := binaryPath+".go", binaryPath+".json"
+	sourcePath, overlayPath := filepath.Join(t.TempDir(), "source.go"), filepath.Join(t.TempDir(), "overlay.json")
 	require.NoError(t, os.WriteFile(sourcePath, []byte(strings.ReplaceAll(string(source), m.original, m.replacement)), 0o600))
 	overlay, err := json.Marshal(map[string]map[string]string{"Replace": {path: sourcePath}})
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
-	runTool(t, "go", "build", "-overlay", overlayPath, "-o", binaryPath, "github.com/puvela/twinkv/cmd/twinkv")
+	return overlayPath
+}
+
+func (m mutation) buildBinary(t *testing.T) string {
+	binaryPath := filepath.Join(t.TempDir(), "twinkv")
+	runTool(t, "go", "build", "-overlay", m.writeOverlay(t), "-o", binaryPath, "github.com/puvela/twinkv/cmd/twinkv")
 	return binaryPath
 }
 
