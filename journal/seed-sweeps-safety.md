@@ -42,3 +42,10 @@ is blocked until the next async state moves a vote. Suspending a removed learner
 - Two former voters of one shard that both hear no controller still echo each other, so the removed one can append. Its term is obsolete on a majority, and on the
   secondary voter, without which a consistent promotion refuses.
 - A continued shard also names a member that returned with a log that is no better. That [stays](fifth-review.md#two-errors-of-the-report), because nothing proves that its disk is current.
+
+# A store with only a readable log: seed 76 of 02813b2
+
+| Seed | Fault of | Cause | Change |
+|---|---|---|---|
+| 76 (I14) | Product | A checkpoint had released the entries of a store whose applied state did not open. The other disk was rolled back, but seemed to cover every majority, so the export named no shard | It names a shard whose commit index in that log is beyond the export (`TestExportNamesShardWhoseCommittedEntriesAreUnreadable`) |
+| None; found by reading that fix | Product | A stored commit index is only a lower bound. A follower held an acknowledged entry above it, and a later term made its log unusable | The export compares the term and index of that log's last entry (`TestExportNamesShardWhoseLastEntryIsUnreadable`) |

@@ -117,6 +117,36 @@ func TestExportNamesShardWhoseCommittedEntriesAreUnreadable(t *testing.T) {
 	})
 }
 
+// The leader's disk is an old copy. The follower never learned that its last entry had committed, and has since entered a later
+// term, so its log is unusable without the applied state. Only its last entry shows that the export is incomplete (I14).
+func TestExportNamesShardWhoseLastEntryIsUnreadable(t *testing.T) {
+	t.Parallel()
+	runScenario(t, Options{Seed: *firstSeed, NodeCount: 2, ShardCount: 1, CheckpointSize: 8 << 20}, func(c *Cluster) {
+		c.WaitUntilSettled()
+		leader, follower := c.GetLayout(0)[0], c.GetLayout(0)[1]
+		c.Network.CutLink()
+		c.RunOperations(time.Minute, c.NewPut(0, 0))
+		c.RunFor(5 * time.Second)
+		earlyDisk, put := leader.CopyDisk(), c.NewPut(0, 1)
+		term := leader.GetGroup(0).GetLastID().Term
+		c.SubmitAttempt(leader, put)
+		commitCount := c.counts["commit"]
+		c.RunUntil(time.Second, func() bool { return c.counts["commit"] > commitCount })
+		c.crash(follower)
+		c.crash(leader)
+		c.RunFor(time.Second)
+		leader.Start()
+		follower.Start()
+		require.True(t, c.RunUntil(time.Minute, func() bool { return follower.InspectDisk().Log.Replicas[0].HardState.Term > term }))
+		follower.holdDown()
+		c.Promote(c.DestroySite(east))
+		leader.RestoreDisk(earlyDisk)
+		follower.Storage.State.DamageValue([]byte{'m'})
+		export := c.collectExport(c.ReadPlan(), []offline.Source{leader.makeSource(leader.Storage), follower.makeSource(follower.Storage)})
+		require.ErrorContains(t, errors.Join(export.Unreadable...), "shard=0 is exported only in part")
+	})
+}
+
 // The leader's keys and archive are unreadable. The third voter has the entries, but its log starts later.
 func TestPartialExportListsEntriesOfDamagedArchiveFromOtherStore(t *testing.T) {
 	runReconcileTest(t, Options{CheckpointSize: 8 << 10}, func(s *reconciledShard) {

@@ -20,6 +20,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/offline"
 )
 
@@ -116,7 +117,7 @@ func ExportWrites(plan *failoverpb.Plan, sources []offline.Source, promoted Prom
 	}
 	summary, affectedShards := &Summary{}, indexAffectedShards(plan)
 	var tasks []*shardTask
-	logsByShard, unreadableIndexes := readLogs(plan, sources, summary)
+	logsByShard, unreadableEnds := readLogs(plan, sources, summary)
 	for shard, logs := range logsByShard {
 		task := &shardTask{
 			shard: base.ShardID(shard), promoted: promoted, emit: emit, logs: rankStoredLogs(logs),
@@ -132,7 +133,7 @@ func ExportWrites(plan *failoverpb.Plan, sources []offline.Source, promoted Prom
 		}
 		if task.findStart() {
 			tasks = append(tasks, task)
-		} else if task.markUnreadableEnd(task.retained.GetLastID(), unreadableIndexes[task.shard]); task.partial != nil {
+		} else if task.markUnreadableEnd(task.retained.GetLastID(), unreadableEnds[task.shard]); task.partial != nil {
 			tasks = append(tasks, task) // It has no step.
 		}
 	}
@@ -140,7 +141,7 @@ func ExportWrites(plan *failoverpb.Plan, sources []offline.Source, promoted Prom
 		return nil, err
 	}
 	for _, task := range tasks {
-		task.markUnreadableEnd(task.cursor.EntryID, unreadableIndexes[task.shard])
+		task.markUnreadableEnd(task.cursor.EntryID, unreadableEnds[task.shard])
 		summary.addTask(task, affectedShards[task.shard] != nil)
 	}
 	return summary, nil
@@ -170,12 +171,12 @@ func (s *Summary) addTask(task *shardTask, isReported bool) {
 	}
 }
 
-// readLogs returns, for each shard, its logs in the stores that the promotion left behind. unreadableIndexes has the
-// highest commit index of the replicas that have no usable log, because their applied state does not open.
+// readLogs returns, for each shard, its logs in the stores that the promotion left behind. unreadableEnds has the
+// last entries of the replicas that have no usable log, because their applied state does not open.
 func readLogs(
 	plan *failoverpb.Plan, sources []offline.Source, summary *Summary,
-) (logsByShard [][]*storedLog, unreadableIndexes map[base.ShardID]base.LogIndex) {
-	logsByShard, unreadableIndexes = make([][]*storedLog, plan.GetShardCount()), map[base.ShardID]base.LogIndex{}
+) (logsByShard [][]*storedLog, unreadableEnds map[base.ShardID][]raft.EntryID) {
+	logsByShard, unreadableEnds = make([][]*storedLog, plan.GetShardCount()), map[base.ShardID][]raft.EntryID{}
 	sourceIndexes := map[base.StoreID]int{}
 	for index, source := range sources {
 		err := offline.VisitStore(source, func(store *offline.Store) error {
@@ -200,7 +201,7 @@ func readLogs(
 				if failure = errors.Join(failure, err); log != nil {
 					logsByShard[shard] = append(logsByShard[shard], log)
 				} else if store.StateDamage != nil {
-					unreadableIndexes[shard] = max(unreadableIndexes[shard], store.GetLoggedCommitIndex(shard))
+					unreadableEnds[shard] = append(unreadableEnds[shard], store.ComputeLogEndBound(shard))
 				}
 			}
 			if failure == nil {
@@ -212,5 +213,5 @@ func readLogs(
 			summary.Unreadable = append(summary.Unreadable, fmt.Errorf("store %s: %w", source.Name, err))
 		}
 	}
-	return logsByShard, unreadableIndexes
+	return logsByShard, unreadableEnds
 }

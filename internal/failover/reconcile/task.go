@@ -19,7 +19,7 @@ const initialIndex = 1
 var errMissingStore = errors.New("these stores have later entries, but not the keys that decide what they wrote; add the other disks")
 
 // errUnreadableEnd is the cause of a PartialShardError if the readable disks seem to be a majority, but one is an old copy.
-var errUnreadableEnd = errors.New("a store whose applied state does not open has committed later entries")
+var errUnreadableEnd = errors.New("a store whose applied state does not open may have later entries")
 
 // ErrCommitUnproven is the cause of a PartialShardError for entries that the missing voters may have overwritten. They may
 // then have rejected the retry of such an entry.
@@ -127,10 +127,13 @@ func (t *shardTask) findStart() bool {
 	return true
 }
 
-// markUnreadableEnd sets t.partial if end, the last entry that is retained or exported, precedes the commit index of an
-// unreadable replica. Summary.UncoveredShards already names a shard without t.isCovered.
-func (t *shardTask) markUnreadableEnd(end raft.EntryID, commitIndex base.LogIndex) {
-	if t.partial == nil && t.isCovered && commitIndex > max(end.Index, initialIndex) {
+// markUnreadableEnd sets t.partial if end, the last entry that is retained or exported, is behind one of unreadableEnds.
+// The commit index of such a replica is only a lower bound, so any of its entries may have been acknowledged.
+// Summary.UncoveredShards already names a shard without t.isCovered.
+func (t *shardTask) markUnreadableEnd(end raft.EntryID, unreadableEnds []raft.EntryID) {
+	commitIndex := max(t.commitIndex, t.retained.Committed.Index, initialIndex)
+	isLater := func(other raft.EntryID) bool { return other.Index > commitIndex && end.IsBehind(other) }
+	if t.partial == nil && t.isCovered && slices.ContainsFunc(unreadableEnds, isLater) {
 		t.partial = &PartialShardError{t.shard, computeVersion(end), errUnreadableEnd}
 	}
 }

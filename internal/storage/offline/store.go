@@ -146,9 +146,18 @@ func (s *Store) Close() { s.closeFiles() }
 // ListShards returns, in ascending order, the shards for which LoadGroup may return a log.
 func (s *Store) ListShards() []base.ShardID { return slices.Sorted(maps.Keys(s.logged)) }
 
-// GetLoggedCommitIndex returns the highest index that the write-ahead log shows to have committed. shard must be in ListShards.
-func (s *Store) GetLoggedCommitIndex(shard base.ShardID) base.LogIndex {
-	return max(s.logged[shard].HardState.Commit, s.logged[shard].FlushedIndex)
+// ComputeLogEndBound returns, from the write-ahead log alone, an ID that is not behind the last entry of the replica.
+// shard must be in ListShards.
+func (s *Store) ComputeLogEndBound(shard base.ShardID) raft.EntryID {
+	logged := s.logged[shard]
+	last := logged.Previous
+	if len(logged.Entries) > 0 {
+		last = logged.Entries[len(logged.Entries)-1].GetID()
+	}
+	if index := max(logged.HardState.Commit, logged.FlushedIndex); index > last.Index {
+		return raft.EntryID{Index: index, Term: logged.HardState.Term}
+	}
+	return last
 }
 
 // LoadGroup returns the log of shard as the node would recover it, or nil if it has none. It can be
