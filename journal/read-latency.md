@@ -61,4 +61,4 @@ on the host: 1cd1ebb took 4.3 ms, the last variant 3.8, and the other three prin
 | Polling, and all lookups on the loop | 1.59, 1.61 | 36, 52 | 6.3, 6.0 | 31, 28 | No |
 
 The target is still missed, and the p99 of these short runs is three times that of 1cd1ebb. On the busy development machine both builds stall for about 90 ms in the fifth second.
-The nodes' first garbage collection is a guess; it was not traced.
+That is not a garbage collection, and it was absent in one run whose load started 7 s after the cluster. Its cause is unknown.
