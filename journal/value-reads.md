@@ -62,3 +62,53 @@ What remains for an old snapshot is two blocks and one value for each key, where
 and the start of the next, so its range covers every epoch.
 
 A scan for the head of a queue sorts and passes each new tombstone once, at about 0.25 µs each. The range that it has passed now survives flushes while scans extend it.
+
+## Runs on a quiet machine
+
+Alternating, in the order of the runs. The first table is of the build **with** the preload, so its "new store" rows are warm, and part of its repair's log was cached.
+
+| | 1cd1ebb | With the preload |
+|---|---|---|
+| Backup of a new store, s | 1.47, 1.17, 1.23 | 1.35, 1.31, 1.31 |
+| `verify` of it | 0.38, 0.49, 0.46 | 0.53, 0.55, 0.58 |
+| Cold backup | 1.24, 1.44, 1.31 | 1.72, 2.02, 2.20 |
+| Cold `verify` | 0.91, 1.05, 0.92 | 1.54, 1.71, 1.80 |
+| Restore | 6.0, 6.2, 6.2 | 3.3, 3.9, 4.4 |
+| Repair on 8 cores, MB/s | 143, 136, 142 | 144, 148, 137 |
+| Write p99 meanwhile, ms | 132, 114, 143 | 61, 58, 77 |
+| `verify` after that repair, s | 1.9, 1.9, 2.1 | 4.4, 5.0, 4.9 |
+
+The next has no preload. The host had heavy contention in the first run of each, which includes the MB/s rows, and in the third of 1cd1ebb.
+
+| | 1cd1ebb | Current |
+|---|---|---|
+| Scan of 1,000 keys, ms | 75, 31, 56 | 38, 36, 35 |
+| With keys in every flush | 61, 42, 68 | 41, 37, 32 |
+| At a snapshot | 123, 101, 127 | 87, 79, 71 |
+| 902,000 keys | 2,749, 1,946, 2,307 | 1,715, 1,590, 1,308 |
+| The same again | 2,673, 1,580, 2,180 | 1,608, 1,164, 1,374 |
+| `BenchmarkScanScatteredShards`, 1.3 GB: every 16th shard, cold, MB/s | 96, 89, 84 | Value files 332, 358, 335; log 70, 72, 71 |
+| Every shard, cold | 336, 299, 303 | Log 187, 217, 206 |
+| Every shard, warm | 369, 369, 355 | Log 292, 326, 313 |
+
+That run timed out before the other rows for value files. One run on the busy machine gave 274 MB/s cold and 634 warm, against 286 and 351.
+
+## Runs on the busy machine
+
+The load average was about 38, so these show only large differences.
+
+| | 1cd1ebb | 5ab34e4 |
+|---|---|---|
+| Cold backup, s | 1.89, 2.17, 2.23 | 3.04, 4.24, 2.66 |
+| Cold `verify` | 2.21, 2.55, 2.18 | 2.73, 2.97, 2.27 |
+| Warm backup | 1.43, 1.69, 1.57 | 1.33, 1.57, 1.43 |
+| Warm `verify` | 0.39, 0.48, 0.49 | 0.63, 0.78, 0.58 |
+| Rejoin with 400 MB, s | 4.17, 4.17 | 4.16, 3.77 |
+| HTTP scan after 3,600 overwrites: current, ms | | 17.7, 6.3, 6.3 |
+| Newest snapshot; half an hour old; oldest | | 6, 5, 5; 10.1, 8.5, 10.4; 8.5, 6.8, 7.8 |
+| Head of a queue: median; maximum; with a start key | | 6, 6, 5; 117, 119, 83; 2.1, 2.3, 2.1 |
+| `bench/store`, 1 million keys, thousand writes/s | | 277, 323, 309 |
+| 380 million keys | | 172, 182, 188 |
+
+`bench/store` had omitted the apply worker's `Prefetch`, so its rates are not comparable with earlier ones. The ratio is still 56 to 62%. The large store wrote six times the bytes, so an
+unpaced merge ran beside each measurement. At 100 million keys without a merge, one run gave 84%.
