@@ -321,7 +321,7 @@ func TestRandomFaultsWithThirdVoters(t *testing.T) {
 		c.injectFaults(c.listFaults(), 30*time.Second)
 		c.confirmNoPromotion()
 		for shard := range base.ShardID(c.Options.ShardCount) {
-			c.checkAvailability(shard)
+			c.RunOperations(availabilityTimeout, c.NewPut(shard, 0))
 		}
 		c.convergeWithSalvage()
 	}
