@@ -103,7 +103,8 @@ The load average was about 38, so these show only large differences.
 | Cold `verify` | 2.21, 2.55, 2.18 | 2.73, 2.97, 2.27 |
 | Warm backup | 1.43, 1.69, 1.57 | 1.33, 1.57, 1.43 |
 | Warm `verify` | 0.39, 0.48, 0.49 | 0.63, 0.78, 0.58 |
-| Rejoin with 400 MB, s | 4.17, 4.17 | 4.16, 3.77 |
+| Rejoin with 400 MB, s | 4.17, 4.17, 4.16 | 4.16, 3.77, 3.75 |
+| `chaos costly-requests`, one run: p99 over steady beside the transaction, batch, scan and backup | | 0.59, 1.23, 0.93, 2.46 |
 | HTTP scan after 3,600 overwrites: current, ms | | 17.7, 6.3, 6.3 |
 | Newest snapshot; half an hour old; oldest | | 6, 5, 5; 10.1, 8.5, 10.4; 8.5, 6.8, 7.8 |
 | Head of a queue: median; maximum; with a start key | | 6, 6, 5; 117, 119, 83; 2.1, 2.3, 2.1 |
