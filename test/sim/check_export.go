@@ -54,9 +54,11 @@ func (c *Cluster) CheckExport(site base.SiteID, lost []LostWrite) {
 		namesDamagedDisk := func(p *Process) bool {
 			return p.isDamaged && (isPartial && p.hasHeldShard[partial.Shard] || namesStore(failure, p))
 		}
-		switch {
-		case slices.ContainsFunc(c.GetSiteNodes(site), namesDamagedDisk):
-		case isPartial && errors.Is(failure, engine.ErrCorrupt):
+		isCorrupt := isPartial && errors.Is(failure, engine.ErrCorrupt)
+		hasCorruptRecords := func(p *Process) bool { return isCorrupt && !p.isDamaged && p.hasDamagedReplica(partial.Shard) }
+		switch nodes := c.GetSiteNodes(site); {
+		case slices.ContainsFunc(nodes, namesDamagedDisk) && !slices.ContainsFunc(nodes, hasCorruptRecords):
+		case isCorrupt:
 			partialShards[partial.Shard] = c.collectExport(plan, c.dropDamagedSources(sources, partial.Shard))
 		default:
 			c.Failf("no fault explains %q; summary: %+v", failure, export.Summary)
@@ -296,16 +298,21 @@ func (c *Cluster) dropDamagedSources(sources []offline.Source, shard base.ShardI
 	intact := slices.DeleteFunc(slices.Clone(sources), func(source offline.Source) bool {
 		nodes := c.GetNodes()
 		p := nodes[slices.IndexFunc(nodes, func(p *Process) bool { return p.String() == source.Name })]
-		store, err := kv.Open(p.Storage.State.CopyIntactState(), kv.Options{})
-		if err != nil {
-			c.Failf("open the intact copy of %s: %v", p, err)
-		}
-		state, _ := store.GetShardState(shard)
-		return state.Fault == kv.FaultDiscarded || p.hasUnreadableRecords(shard, "acdnru")
+		return p.hasDamagedReplica(shard)
 	})
 	if len(intact) == len(sources) {
 		c.Failf("the export names shard=%d as unreadable, but no replica of it is damaged", shard)
 	}
 	c.counts["partial export"]++
 	return intact
+}
+
+// hasDamagedReplica reports whether p has unreadable or discarded records of shard.
+func (p *Process) hasDamagedReplica(shard base.ShardID) bool {
+	store, err := kv.Open(p.Storage.State.CopyIntactState(), kv.Options{})
+	if err != nil {
+		p.cluster.Failf("open the intact copy of %s: %v", p, err)
+	}
+	state, _ := store.GetShardState(shard)
+	return state.Fault == kv.FaultDiscarded || p.hasUnreadableRecords(shard, "acdnru")
 }
