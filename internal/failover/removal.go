@@ -224,8 +224,23 @@ func recordRemovals(report *twinkvv1.PromotionReport, removals []*shardRemoval, 
 	report.Summary = summarizeVerdict(report)
 }
 
+// listVersionGaps returns the parts of removed that follow one of the ascending ranges, and are in none of them.
+func listVersionGaps(ranges []*twinkvv1.VersionRange, removed *twinkvv1.VersionRange) (gaps []*twinkvv1.VersionRange) {
+	for index, previous := range ranges {
+		gap := &twinkvv1.VersionRange{First: max(previous.Last+1, removed.First), Last: removed.Last}
+		if index+1 < len(ranges) {
+			gap.Last = ranges[index+1].First - 1
+		}
+		if gap.First <= gap.Last {
+			gaps = append(gaps, gap)
+		}
+	}
+	return gaps
+}
+
 // removeVersions ends the retained versions of affected before removed.
 func removeVersions(affected *twinkvv1.AffectedShard, removed *twinkvv1.VersionRange) {
+	affected.RemovedVersionGaps = listVersionGaps(affected.RetainedVersions, removed)
 	isRemoved := func(versions *twinkvv1.VersionRange) bool { return versions.First >= removed.First }
 	ranges := slices.DeleteFunc(affected.RetainedVersions, isRemoved) // The first range starts before every command.
 	last := ranges[len(ranges)-1]

@@ -47,7 +47,8 @@ func isVersionInRanges(version base.Version, ranges ...*twinkvv1.VersionRange) b
 }
 
 func isRemoved(report *twinkvv1.PromotionReport, shard base.ShardID, response *command.Response) bool {
-	return containsVersion(response, findAffectedShard(report.Shards, shard).GetRemovedVersions())
+	affected := findAffectedShard(report.Shards, shard)
+	return containsVersion(response, affected.GetRemovedVersions()) && !containsVersion(response, affected.GetRemovedVersionGaps()...)
 }
 
 // listExposedVersions returns the versions of the committed entries that the response of o reflects.

@@ -833,12 +833,14 @@ type AffectedShard struct {
 	Unavailable bool `protobuf:"varint,6,opt,name=unavailable,proto3" json:"unavailable,omitempty"`
 	// An acknowledged write was retained exactly if its version is in one of these ascending ranges.
 	RetainedVersions []*VersionRange `protobuf:"bytes,7,rep,name=retained_versions,json=retainedVersions,proto3" json:"retained_versions,omitempty"`
-	// The versions of the surviving writes that --consistent removed.
+	// The versions of the surviving writes that --consistent removed, except for removed_version_gaps.
 	RemovedVersions *VersionRange `protobuf:"bytes,8,opt,name=removed_versions,json=removedVersions,proto3" json:"removed_versions,omitempty"`
 	// The records that an import can read from no replica.
-	LostRecords   []string `protobuf:"bytes,9,rep,name=lost_records,json=lostRecords,proto3" json:"lost_records,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LostRecords []string `protobuf:"bytes,9,rep,name=lost_records,json=lostRecords,proto3" json:"lost_records,omitempty"`
+	// The parts of removed_versions in which no write survived. Only `dr reconcile` exports a write with such a version.
+	RemovedVersionGaps []*VersionRange `protobuf:"bytes,10,rep,name=removed_version_gaps,json=removedVersionGaps,proto3" json:"removed_version_gaps,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *AffectedShard) Reset() {
@@ -930,6 +932,13 @@ func (x *AffectedShard) GetRemovedVersions() *VersionRange {
 func (x *AffectedShard) GetLostRecords() []string {
 	if x != nil {
 		return x.LostRecords
+	}
+	return nil
+}
+
+func (x *AffectedShard) GetRemovedVersionGaps() []*VersionRange {
+	if x != nil {
+		return x.RemovedVersionGaps
 	}
 	return nil
 }
@@ -1124,7 +1133,7 @@ const file_api_twinkv_v1_recovery_proto_rawDesc = "" +
 	"\tstate_ids\x18\x04 \x03(\x04R\bstateIds\"8\n" +
 	"\fVersionRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x04R\x04last\"\x83\x04\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\"\xce\x04\n" +
 	"\rAffectedShard\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x127\n" +
 	"\x15last_retained_version\x18\x02 \x01(\x04H\x00R\x13lastRetainedVersion\x88\x01\x01\x129\n" +
@@ -1134,7 +1143,9 @@ const file_api_twinkv_v1_recovery_proto_rawDesc = "" +
 	"\vunavailable\x18\x06 \x01(\bR\vunavailable\x12D\n" +
 	"\x11retained_versions\x18\a \x03(\v2\x17.twinkv.v1.VersionRangeR\x10retainedVersions\x12B\n" +
 	"\x10removed_versions\x18\b \x01(\v2\x17.twinkv.v1.VersionRangeR\x0fremovedVersions\x12!\n" +
-	"\flost_records\x18\t \x03(\tR\vlostRecordsB\x18\n" +
+	"\flost_records\x18\t \x03(\tR\vlostRecords\x12I\n" +
+	"\x14removed_version_gaps\x18\n" +
+	" \x03(\v2\x17.twinkv.v1.VersionRangeR\x12removedVersionGapsB\x18\n" +
 	"\x16_last_retained_versionB\x19\n" +
 	"\x17_last_committed_version\"\x8a\x02\n" +
 	"\x13ShardRecoveryReport\x12\x18\n" +
@@ -1187,12 +1198,13 @@ var file_api_twinkv_v1_recovery_proto_depIdxs = []int32{
 	8,  // 10: twinkv.v1.Amendment.time:type_name -> google.protobuf.Timestamp
 	5,  // 11: twinkv.v1.AffectedShard.retained_versions:type_name -> twinkv.v1.VersionRange
 	5,  // 12: twinkv.v1.AffectedShard.removed_versions:type_name -> twinkv.v1.VersionRange
-	6,  // 13: twinkv.v1.ShardRecoveryReport.shards:type_name -> twinkv.v1.AffectedShard
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	5,  // 13: twinkv.v1.AffectedShard.removed_version_gaps:type_name -> twinkv.v1.VersionRange
+	6,  // 14: twinkv.v1.ShardRecoveryReport.shards:type_name -> twinkv.v1.AffectedShard
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_api_twinkv_v1_recovery_proto_init() }

@@ -203,7 +203,7 @@ func (t *shardTask) exportEntry(entry *raft.Entry, effect kv.Effect) error {
 		return fmt.Errorf("the sum of an addition at index=%d is not stored", entry.Index)
 	}
 	for index := range writes {
-		if err := t.emitWrite(&writes[index]); err != nil {
+		if err := t.emitWrite(writes[index], entry.GetID()); err != nil {
 			return err
 		}
 	}

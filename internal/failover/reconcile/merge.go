@@ -50,7 +50,7 @@ func (r openReplica) exportKeys(kind stepKind) error {
 	if err != nil {
 		return err
 	}
-	r.outputError = difference.visitWrites(r.emitWrite)
+	r.outputError = difference.visitWrites(func(write *Write) error { return r.emitWrite(*write, end.EntryID) })
 	r.cursor, r.copied, r.isMerged = end, nil, true
 	r.trimDiverged()
 	return r.outputError

@@ -322,8 +322,19 @@ func (t *shardTask) getDivergedVersions() (first, last base.Version) {
 	return computeVersion(t.diverged[0].GetID()), computeVersion(t.retained.GetLastID())
 }
 
-// emitWrite completes write with what holds for the whole task, and passes it to the output.
-func (t *shardTask) emitWrite(write *Write) error {
+// computePosition returns the Write.Transaction of the writes that end with the entry id. A shard skips a position that
+// it has passed, so a dropped entry must follow t.removedVersion even if the promoted log ends in a later term. Such an
+// entry gets a position in that term, in which the best log has no entry.
+func (t *shardTask) computePosition(id raft.EntryID) base.Version {
+	if t.removedVersion != 0 && id.Term < t.retained.GetLastID().Term && !t.isRetained(id) {
+		return t.removedVersion + base.Version(id.Index-t.retained.Committed.Index)
+	}
+	return computeVersion(id)
+}
+
+// emitWrite completes write, whose transaction ends with the entry id, and passes it to the output.
+func (t *shardTask) emitWrite(write Write, id raft.EntryID) error {
+	write.Transaction = t.computePosition(id)
 	write.Shard, write.IsUnproven, t.lastTransaction = t.shard, t.partial != nil || t.isUnavailable(), write.Transaction
 	write.FollowsRestore = !t.isUnavailable() && write.Transaction >= t.firstVersion
 	if write.Transaction > t.removedVersion {
@@ -334,7 +345,7 @@ func (t *shardTask) emitWrite(write *Write) error {
 		t.writeCount++
 		t.hasCommittedWrite = t.hasCommittedWrite || write.Committed
 	}
-	t.outputError = t.emit(write)
+	t.outputError = t.emit(&write)
 	return t.outputError
 }
 

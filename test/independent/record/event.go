@@ -124,6 +124,7 @@ type AffectedShard struct {
 	RetainedVersions        []VersionRange `json:"retained_versions"`
 	PossiblyMissingStateIDs []uint64       `json:"possibly_missing_state_ids"`
 	RemovedVersions         *VersionRange  `json:"removed_versions,omitempty"`
+	RemovedVersionGaps      []VersionRange `json:"removed_version_gaps,omitempty"`
 	MissingMembers          []string       `json:"missing_members,omitempty"`
 }
 
@@ -140,7 +141,8 @@ func (s *AffectedShard) RetainsVersion(version uint64) bool {
 
 // RemovesVersion reports whether the report claims that "dr promote --consistent" removed the write with version.
 func (s *AffectedShard) RemovesVersion(version uint64) bool {
-	return s.RemovedVersions != nil && s.RemovedVersions.containsVersion(version)
+	return s.RemovedVersions != nil && s.RemovedVersions.containsVersion(version) &&
+		!slices.ContainsFunc(s.RemovedVersionGaps, func(r VersionRange) bool { return r.containsVersion(version) })
 }
 
 func (r VersionRange) containsVersion(version uint64) bool {
