@@ -15,6 +15,7 @@ import (
 // promotionReport is the part of the output of `dr promote` that the model reads.
 type promotionReport struct {
 	Consistent bool
+	HoldWrites bool `json:"hold_writes"`
 	Shards     []affectedShard
 	Removal    struct {
 		ExportPath string `json:"export_path"`
@@ -85,13 +86,26 @@ func (s *scenario) runDisaster() {
 	s.RunFor(s.DrawDuration(2*time.Second, 4*time.Second)) // No frame of the fenced site is retransmitted after this.
 	o.healLink()
 	s.AllowsRebuilds = true
+	mayKeepHold := s.mayKeepHold(o.primarySite.GetOther())
 	s.promoteSite(p, o, stoppedAt)
+	s.areWritesHeld = s.areWritesHeld || mayKeepHold && p.report.HoldWrites
+	if p.report.HoldWrites != s.areWritesHeld {
+		s.Failf("the report has hold_writes=%t, expected %t", p.report.HoldWrites, s.areWritesHeld)
+	}
 	s.checkPromotion(p, stoppedAt)
 	s.promotion, p.promotedAt, s.historyStartedAt = p, s.GetTime(), s.GetTime()
 }
 
 func (s *scenario) mustReplay(a *account, t *transaction) bool {
 	return slices.ContainsFunc(t.executions, func(e *execution) bool { return s.GetTime() < a.getState().deadlines[e] })
+}
+
+// mayKeepHold reports whether a node of site still holds writes, because the outage began before the result of
+// `dr resume-writes` arrived. A promotion keeps that hold unless a node with newer settings responds.
+func (s *scenario) mayKeepHold(site base.SiteID) bool {
+	return slices.ContainsFunc(s.GetSiteNodes(site), func(p *sim.Process) bool {
+		return p.IsRunning() && p.GetNode().GetSettings().WritesHeld
+	})
 }
 
 // promoteSite follows the runbook from the fence to the promotion.
