@@ -90,6 +90,15 @@ unfinished rewind covers is no longer a duplicate (`TestRestoreInPlaceKeepsUnkno
 A rejection now also leaves a tombstone for each key that it would have written, and a merged transaction with such a key is `possibly_rejected`. A successful write of that key
 has the same effect. Keeping expired request IDs in the old site would need unbounded space, and a conflict after any rejection in the shard would withhold unrelated writes.
 
+### Two seeds of 2e0eee7
+
+| Seed | Fault of | Cause | Change |
+|---|---|---|---|
+| 11000864 (`TestRandomPromotionWithGuard`) | Product (I8) | The promoted log ended in term 3, and the old site then committed another entry of term 2. `removed_versions` is one range, so it included that dropped write | The report lists `removed_version_gaps`. The checks require such a write in the export of the old disks |
+| None; found by reading the users of that range | Product (I14) | The last removed unit has the last version of the promoted log. `apply` took a dropped write below it as already applied, and exited 0 | Its `transaction` now follows the removed versions, and its `version` stays (`TestDroppedWriteOfLowerTermFollowsRemovedWrites`). Ending the range at the last command would not do, because that can be in the later term too |
+| 11008462 | Harness | The link was cut 0.3 ms after `dr resume-writes`. The next promotion kept the hold and reported it, but the model expected writes. No survivor can tell that from a hold that still protects an `apply` | The model reads the hold from the survivors, and compares it with the report |
+| None; found by reading that code | Product | A promotion took the settings of the first node with the newest topology, although another survivor had newer ones | Nodes store the version of their settings, and the newest wins (`TestPromotionUsesNewestSurvivingSettings`) |
+
 ## Real processes
 
 Commit 6af8461, 8 storage nodes and 20,000 shards on one shared AMD EPYC machine, 48 senders, `async_after` of 1.5 s, and a 10 s cut followed by a 130 Mbit/s link setting.

@@ -67,10 +67,12 @@ func (r nodeResponse) getStore() base.StoreID { return base.StoreID(r.State.GetS
 type clusterView struct {
 	// Topology is the newest that any node knows. It has no layouts.
 	*topology.Topology
-	// name, shardCount and settings come from the node that knows Topology.
+	// name and shardCount come from the node that knows Topology.
 	name       string
 	shardCount int
-	settings   topology.Settings
+	// settings have the highest settingsVersion in the generation of Topology.
+	settings        topology.Settings
+	settingsVersion uint64
 	// states has every node of this cluster that answered, whatever its generation, except those in rolledBack.
 	states map[base.NodeID]*failoverpb.NodeState
 	// rolledBack has the nodes whose disks contradict a witness.
@@ -141,9 +143,13 @@ func (v *clusterView) addState(state *failoverpb.NodeState, sentAt time.Time) er
 	id := base.StoreID(state.Store).GetNode()
 	v.states[id], v.clocks[id] = state, alignLease(state.Lease, sentAt)
 	if v.Topology == nil || cmp.Or(cmp.Compare(cluster.Generation, v.Generation),
+		cmp.Compare(state.Membership.SettingsVersion, v.settingsVersion), cmp.Compare(cluster.Version, v.Version)) > 0 {
+		v.settings, v.settingsVersion = controlpb.DecodeSettings(state.Membership.Settings), state.Membership.SettingsVersion
+	}
+	if v.Topology == nil || cmp.Or(cmp.Compare(cluster.Generation, v.Generation),
 		cmp.Compare(cluster.Version, v.Version)) > 0 {
 		v.Topology, v.name = cluster, state.ClusterName
-		v.shardCount, v.settings = int(state.Membership.Topology.GetShardCount()), controlpb.DecodeSettings(state.Membership.Settings)
+		v.shardCount = int(state.Membership.Topology.GetShardCount())
 	}
 	return nil
 }

@@ -73,6 +73,7 @@ func (h *recoveryHost) DescribeNode() *failoverpb.NodeState {
 	}
 	if cluster, shardCount, _ := n.agent.GetMembership(); cluster != nil {
 		state.Membership = failoverpb.EncodeMembership(cluster, shardCount, n.agent.GetSettings())
+		state.Membership.SettingsVersion = n.agent.GetSettingsVersion()
 		if drift.IsRelocated(&n.options.Self, cluster) {
 			state.Relocation = controlpb.EncodeSpec(&n.options.Self)
 		}

@@ -2003,13 +2003,15 @@ func (x *AgentRecord) GetCompleteBarrierId() uint64 {
 
 // MembershipRecord is what a storage node persists of the topology: everything but the layouts.
 type MembershipRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId     uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	Generation    uint32                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
-	Topology      *TopologyUpdate        `protobuf:"bytes,3,opt,name=topology,proto3" json:"topology,omitempty"`
-	Settings      *v1.Settings           `protobuf:"bytes,4,opt,name=settings,proto3" json:"settings,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId  uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Generation uint32                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	Topology   *TopologyUpdate        `protobuf:"bytes,3,opt,name=topology,proto3" json:"topology,omitempty"`
+	Settings   *v1.Settings           `protobuf:"bytes,4,opt,name=settings,proto3" json:"settings,omitempty"`
+	// Orders the settings of one generation. It is zero for those of a promotion plan, and from an older binary.
+	SettingsVersion uint64 `protobuf:"varint,5,opt,name=settings_version,json=settingsVersion,proto3" json:"settings_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *MembershipRecord) Reset() {
@@ -2068,6 +2070,13 @@ func (x *MembershipRecord) GetSettings() *v1.Settings {
 		return x.Settings
 	}
 	return nil
+}
+
+func (x *MembershipRecord) GetSettingsVersion() uint64 {
+	if x != nil {
+		return x.SettingsVersion
+	}
+	return 0
 }
 
 var File_internal_controller_controlpb_control_proto protoreflect.FileDescriptor
@@ -2276,7 +2285,7 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\x16lease_settings_version\x18\x14 \x01(\x04R\x14leaseSettingsVersion\x12-\n" +
 	"\x12controlled_locally\x18\x15 \x01(\bR\x11controlledLocally\x12+\n" +
 	"\x11consented_sync_id\x18\x82\x01 \x01(\x04R\x0fconsentedSyncId\x12/\n" +
-	"\x13complete_barrier_id\x18\x83\x01 \x01(\x04R\x11completeBarrierId\"\xbe\x01\n" +
+	"\x13complete_barrier_id\x18\x83\x01 \x01(\x04R\x11completeBarrierId\"\xe9\x01\n" +
 	"\x10MembershipRecord\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
@@ -2284,7 +2293,8 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"generation\x18\x02 \x01(\rR\n" +
 	"generation\x12:\n" +
 	"\btopology\x18\x03 \x01(\v2\x1e.twinkv.control.TopologyUpdateR\btopology\x12/\n" +
-	"\bsettings\x18\x04 \x01(\v2\x13.twinkv.v1.SettingsR\bsettings*`\n" +
+	"\bsettings\x18\x04 \x01(\v2\x13.twinkv.v1.SettingsR\bsettings\x12)\n" +
+	"\x10settings_version\x18\x05 \x01(\x04R\x0fsettingsVersion*`\n" +
 	"\fBarrierPhase\x12\x1d\n" +
 	"\x19BARRIER_PHASE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12BARRIER_PHASE_HOLD\x10\x01\x12\x19\n" +

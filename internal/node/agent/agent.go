@@ -39,6 +39,8 @@ type Agent struct {
 	settings   topology.Settings
 	// settingsVersion is zero until a leader of this generation has sent settings to this process.
 	settingsVersion uint64
+	// storedSettingsVersion is the controlpb.MembershipRecord.SettingsVersion of settings, also after a restart.
+	storedSettingsVersion uint64
 	// catchUpBudget and protectedRate are the last arguments of Host.SetCatchUpBudget.
 	catchUpBudget, protectedRate int64
 

@@ -151,6 +151,7 @@ func (a *Agent) updateTopology(header *wire.Header, directive *controlpb.Directi
 	membershipChanged := false
 	if directive.Settings != nil && directive.SettingsVersion > a.settingsVersion {
 		a.settings, a.settingsVersion = controlpb.DecodeSettings(directive.Settings), directive.SettingsVersion
+		a.storedSettingsVersion = a.settingsVersion
 		a.host.SetSettings(a.settings)
 		membershipChanged = true
 	}

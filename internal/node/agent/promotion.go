@@ -38,7 +38,7 @@ func (a *Agent) SetPromotion(promotion *Promotion) {
 		a.saveRecord(&controlpb.AgentRecord{Generation: uint32(generation)})
 	}
 	if a.topology == nil || a.topology.Generation < generation {
-		a.settings, a.settingsVersion, a.lastStatus = promotion.Settings, 0, nil
+		a.settings, a.settingsVersion, a.storedSettingsVersion, a.lastStatus = promotion.Settings, 0, 0, nil
 		a.host.SetSettings(a.settings)
 		a.setTopology(promotion.Topology, nil)
 		a.saveMembership()

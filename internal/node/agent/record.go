@@ -84,6 +84,9 @@ func (a *Agent) GetSiteSet() *controlpb.NodeSet { return a.record.Set }
 // GetSettings returns the last known settings.
 func (a *Agent) GetSettings() topology.Settings { return a.settings }
 
+// GetSettingsVersion returns the controlpb.MembershipRecord.SettingsVersion of GetSettings.
+func (a *Agent) GetSettingsVersion() uint64 { return a.storedSettingsVersion }
+
 // loadRecords restores what the node knew before a restart. The write-ahead log checksums both records.
 func (a *Agent) loadRecords() {
 	a.record = &controlpb.AgentRecord{}
@@ -96,6 +99,7 @@ func (a *Agent) loadRecords() {
 			Generation: base.Generation(membership.Generation)}
 		a.topology, _, _ = membership.Topology.ApplyTo(identity) // Only layouts can be malformed, and it has none.
 		a.shardCount, a.settings = int(membership.Topology.ShardCount), controlpb.DecodeSettings(membership.Settings)
+		a.storedSettingsVersion = membership.SettingsVersion
 	}
 }
 
@@ -109,7 +113,7 @@ func (a *Agent) saveMembership() {
 	membership := controlpb.EncodeMembership(a.topology)
 	membership.ShardCount = uint32(a.shardCount)
 	a.host.SaveRecord(membershipRecordKey, controlpb.Marshal(&controlpb.MembershipRecord{
-		ClusterId: uint64(a.topology.ClusterID), Generation: uint32(a.topology.Generation),
+		ClusterId: uint64(a.topology.ClusterID), Generation: uint32(a.topology.Generation), SettingsVersion: a.storedSettingsVersion,
 		Topology: membership, Settings: controlpb.EncodeSettings(a.settings),
 	}), nil)
 }
