@@ -73,5 +73,4 @@ history and of the outage's puts, at the offered rate. The target is 1.5 through
 | In the catch-up, whose own writes the divisor omits | 4.5 GB, 2.3; it took 53 s | Not in sync when a timeout ended the run, about 85 s after the heal |
 | Engine stalls; failed operations | None; none | Not recorded |
 
-The files grew by 1.34 and 1.42 times the outage's puts. At that slope, 10 minutes would end at 1.45 and 1.52. The ratios in sync were not investigated. These stores are small against
-the log since the last checkpoints, its spare segments and 10 minutes of request IDs.
+The files grew by 1.34 and 1.42 times the outage's puts. At that slope, 10 minutes would end at 1.45 and 1.52. [space-accounting.md](space-accounting.md) explains the ratios in sync.

@@ -119,4 +119,4 @@ The engine compresses no value, and 2 GiB of inserts took 21 GB at their peak.
 | An undo wrote each restored value again | 2 GiB on each replica | It stores the address of the undo record's value. Deletes of 2 GiB then served after 2.3 s, instead of 16 to 19 s in three runs |
 
 8 GB now take 35 GB. **Wrong guess:** that losing one primary voter before the load saves a quarter. The others then archive every entry for it. With `max_archive_size` at 256 MiB,
-the state directory of the third voter still grew to 5.4 GiB within 100 s, and two runs of 8 GiB were stopped at 36 GB. The cause of that growth was not examined.
+the state directory of the third voter still grew to 5.4 GiB within 100 s, and two runs of 8 GiB were stopped at 36 GB. [That growth is intended](space-accounting.md#a-third-voter).
