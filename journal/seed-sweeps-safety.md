@@ -51,4 +51,6 @@ is blocked until the next async state moves a vote. Suspending a removed learner
 | None; found by reading that fix | Product | A stored commit index is only a lower bound. A follower held an acknowledged entry above it, and a later term made its log unusable | The export compares the term and index of that log's last entry (`TestExportNamesShardWhoseLastEntryIsUnreadable`) |
 | 18 of 379, with a temporary generator | Check | One disk was rolled back or had a flipped bit, and the other replica had unreadable records. The export named the shard as partial, but the check counted that replica as intact, and required writes from its unreadable records | As without a damaged disk, it requires what the replicas without unreadable records supply |
 
-A sweep of 2e0eee7 had 29 more seeds with the symptom of seed 76. All pass on that commit with the two changes to the product.
+A sweep of 2e0eee7 had at least 48 more seeds with the symptom of seed 76. Those 48 pass on that commit with the two changes to the product.
+Temporary generators favored link cuts, crashes and damage in the old primary site, and repeated each export without the engine of each store in turn.
+Apart from the last row, about 7,200 such seeds had no failure. The 2,900 that ran without the second change did not find its fault either.
