@@ -61,6 +61,29 @@ and [the prompt voter](prompt-voter.md). No write was refused.
 | A dead member is never complete, so each round visited all leaders three times | Three pauses of 8 ms a second | Steps of 512 leaders |
 | A leader with a dead member was visited at each tick after a write | 8% of the loop | It uses the countdown, like a healthy one |
 
+## Alternating runs of debbd88
+
+Thousands of writes a second; server CPU in µs; disk bytes in KB. Both versions have 8 nodes and the current generator. Version 2 has 16,384 writes in flight. The output of the current
+version's third round was truncated, so the ratios use the first two. CPU and bytes include the warm-up.
+
+| Workload | Current | Version 2 |
+|---|---|---|
+| `transactions` | 213, 266; 84, 69; 5.3, 5.4 | 109, 135, 156; 164, 142, 124; 11.1, 9.3, 8.9 |
+| `heavy-deletes`, seconds 28 to 36 | 361, 350; 47, 39; 1.6, 1.5 | 151, 149, 197; 114, 110, 95; 3.0, 3.1, 3.0 |
+| `payment-retention`, after 6.8 to 7.7 turnovers | 128, 123; 97, 88; 5.2, 5.0 | 103, 106, 114; 171, 166, 157; 8.2, 8.2, 8.3 |
+| `payment-lifecycle`, seconds 15 to 22 | 101, 114; 74, 63; 4.5, 4.5 | |
+| `payment-expiry`, the same | 47, 110; 100, 93; 6.0, 6.1 | |
+
+| In this order | First round | Second | Third |
+|---|---|---|---|
+| Dragonboat, with 196,607, 393,214 and 196,607 in flight | 280; 92 | 404; 59 | 340; 71 |
+| `peak` | 478; 43; 1.93 | 442; 42; 1.96 | 548; 36; 1.98 |
+| With 8 processors and 1 GiB of cache for each node, and 81,920 in flight | 463; 43; 1.86 | 451; 44; 1.85 | 497; 39; 1.93, and 104,940 refused as overloaded |
+
+Dragonboat still gains from more writes in flight, so twice its best is at least 808,000, above both rooflines. Version 2 also gains from 8 nodes, which lowers the earlier ratios.
+The payment workloads are slower in their measured seconds than their CPU or written bytes explain: about 11 cores and 0.6 GB/s. The cause is not isolated. Suspects are
+the cleaner's reads, and the device's sustained rate, because `dd` wrote only 4 GB.
+
 ## Not kept
 
 | Idea | Result |
