@@ -1,6 +1,6 @@
 # A sixth review of changed checks and code
 
-This review is model-labelled, by a reviewer that wrote none of these changes. It covers the parts of af52ba6 to 03e7142 that are named below, which the
+This review is model-labelled, by a reviewer that wrote none of these changes. It covers the parts of af52ba6 to ff3847b that are named below, which the
 [fifth](fifth-review.md) did not. Nobody else has reviewed its own changes.
 
 ## Faults of the product
@@ -26,6 +26,9 @@ Those keys still return. Omitting them needs a wall clock, an early expiry is da
 | Polling before the loop sleeps | The inbox is read again after its flag is cleared, so no wake-up is lost |
 | The prompt voter and the hedge | They change only when a message leaves. Lazy frames with a read need cluster version 3 |
 | The queue of third-voter steps, incremental neighbors, the filter tests of an expiration, the history's merge interval | Shared state changes only serially, and a batch's own writes precede its cached absences |
+| The position of a dropped write of a lower term | It lies in the promoted log's last term. A best log with an entry of that term would share all earlier entries with it |
+
+A promotion orders settings by a version that an older binary reports as zero. During an upgrade it therefore prefers an upgraded node's settings, even older ones.
 
 One cost remains: while any reachable peer has been overloaded for longer than `ApplyTimeout`, a hung log disk is reported after that timeout, five times as late as usual.
 
@@ -61,6 +64,8 @@ Not checked: `minOffloadRate`, `minParallelFlushProcessorCount`, `maxCompressedB
 | `CheckRefusal` uses what the survivors know | Sound. A promotion cannot use more, and a refusal for a missing write still needs both an unknown disk and an unproven shard |
 | `TestExportHasWritesOfThirdVoter` waits for the lazy follower | As strict. Only its setup changed |
 | An interrupted transaction has two or four keys | Sound, as the fifth review found |
+| A corrupt replica beside a damaged disk requires only what the intact replicas export | Sound. That rule already held without the damaged disk |
+| The recovery model accepts a hold of writes that a survivor still has | Sound. It now also compares `hold_writes`, and a directed test covers the choice among survivors |
 | `TestPausedVoterDelaysNoAsyncWrite` | Weakened twice, and restored by 32492d4 |
 
 ## Duplicates
