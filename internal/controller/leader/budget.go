@@ -26,11 +26,11 @@ func (l *Leader) computeSiteBudget(site base.SiteID) float64 {
 	return budget.ComputeSpareRate(linkCapacity, l.state.Settings.GetLinkBudget(), foregroundRate, l.estimateLaggingRate(site))
 }
 
-// computeProtectedShare returns the share of the budget of site that its catch-up needs in order to end.
-func (l *Leader) computeProtectedShare(site base.SiteID) float64 {
+// computeProtectedRate returns the part of the budget of site that its catch-up needs in order to end.
+func (l *Leader) computeProtectedRate(site base.SiteID) float64 {
 	foregroundRate := l.sumForegroundRates()[site.GetOther()]
 	linkCapacity := float64(l.state.Settings.LinkBitsPerSecond) / 8
-	return budget.ComputeMinimumRate(linkCapacity, foregroundRate, l.estimateLaggingRate(site)) / l.computeSiteBudget(site)
+	return budget.ComputeMinimumRate(linkCapacity, foregroundRate, l.estimateLaggingRate(site))
 }
 
 // estimateLaggingRate is sumLaggingRate, except that it stays at the recent average between bursts of writes.
@@ -93,6 +93,7 @@ func (l *Leader) divideBudget() {
 	for site := range base.SiteID(base.SiteCount) {
 		var sessions []*session
 		var demands []budget.Demand
+		var totalSize float64
 		for node, s := range l.iterateStorageNodes {
 			if node.Site != site {
 				continue
@@ -107,11 +108,16 @@ func (l *Leader) divideBudget() {
 				demand.RemainingSize, demand.PullDuration = float64(replicaOverhead*(1+load.GetCatchUpCount())), 0
 			}
 			sessions, demands = append(sessions, s), append(demands, demand)
+			if demand.IsUp {
+				totalSize += demand.RemainingSize
+			}
 		}
 		l.sampleLaggingRate(site)
-		protectedShare := l.computeProtectedShare(site)
+		protectedRate := l.computeProtectedRate(site)
 		for i, rate := range budget.DivideRate(l.computeSiteBudget(site), demands) {
-			sessions[i].catchUpBudget, sessions[i].protectedCatchUpRate = max(1, int64(rate)), int64(rate*protectedShare)
+			// A node whose rate is capped because its source is slow still needs its whole part of protectedRate.
+			neededRate := protectedRate * demands[i].RemainingSize / max(totalSize, 1)
+			sessions[i].catchUpBudget, sessions[i].protectedCatchUpRate = max(1, int64(rate)), int64(min(rate, neededRate))
 		}
 	}
 }

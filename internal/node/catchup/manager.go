@@ -136,8 +136,6 @@ type Manager struct {
 	puller     *puller
 	server     *server
 	foreground foregroundMeter
-	// protectedRate is the part of the budget that foreground traffic does not displace.
-	protectedRate int64
 }
 
 // New returns a Manager with the minimum cross-site budget.
@@ -198,12 +196,12 @@ func (m *Manager) SetBudget(bytesPerSecond int64) {
 }
 
 // SetProtectedRate sets the part of the budget that foreground traffic does not displace.
-func (m *Manager) SetProtectedRate(bytesPerSecond int64) { m.protectedRate = bytesPerSecond }
+func (m *Manager) SetProtectedRate(bytesPerSecond int64) { m.puller.protectedRate = bytesPerSecond }
 
 // ObserveForeground takes the size of a foreground frame that has arrived from the other site.
 func (m *Manager) ObserveForeground(now env.Instant, size int) {
 	limiter := &m.puller.remotePacer
-	if excessSize := m.foreground.measureExcess(now, size, limiter.rate-m.protectedRate); excessSize > 0 {
+	if excessSize := m.foreground.measureExcess(now, size, limiter.rate-m.puller.protectedRate); excessSize > 0 {
 		limiter.charge(now, excessSize)
 	}
 }

@@ -97,6 +97,8 @@ type puller struct {
 	inSitePacer      pacer
 	nextRequestID    uint64
 	sweepAt          env.Instant
+	// protectedRate is the part of the budget that foreground traffic does not displace.
+	protectedRate int64
 	// sweepIndex is the position in transfers below which the next sweep continues.
 	sweepIndex    int
 	noticesByNode map[base.NodeID][]base.ShardID

@@ -22,6 +22,7 @@ func (p *puller) receiveResponse(from base.NodeID, response envelope) {
 	if sender.isRemote {
 		p.receivedSize += wireSize
 	}
+	sender.observeResponse(now)
 	sender.progressAt = now
 	index := slices.IndexFunc(sender.requests, func(pending *pendingRequest) bool { return pending.id == response.requestID })
 	if index < 0 {

@@ -36,6 +36,8 @@ type source struct {
 	// progressAt is the last response, or the first request after a pause.
 	progressAt   env.Instant
 	timeoutCount int // Consecutive.
+	// responseInterval is the smoothed time between responses.
+	responseInterval time.Duration
 	// deltaCount is the number of transfers with isDeltaRunning.
 	deltaCount int
 }
@@ -122,16 +124,6 @@ func (p *puller) sendRequests(now env.Instant, isRemote bool) env.Instant {
 		}
 		p.sendRequest(now, best, limiter)
 	}
-}
-
-// computeChunkSize returns the size limit of the next request to target. A small chunk of an image uses only a part
-// of each block that its source reads. Images are offloaded only across a fast link, so theirs can be larger.
-func (p *puller) computeChunkSize(target *source) int {
-	limiter := p.getPacer(target.isRemote)
-	if target.queue[0].offloadNode == 0 {
-		return limiter.getChunkSize()
-	}
-	return max(limiter.getChunkSize(), min(int(limiter.computeSize(maxChunkDuration)), p.inSitePacer.getChunkSize()))
 }
 
 // sendRequest sends either the queue's probes, or pulls from its head until they fill a chunk.

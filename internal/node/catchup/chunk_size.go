@@ -1,0 +1,45 @@
+package catchup
+
+import (
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/env"
+)
+
+const (
+	// intervalSampleCount is the weight of the earlier samples in source.responseInterval.
+	intervalSampleCount = 8
+	// maxBusyChunkDuration of the budget bounds the chunks of a busy source, so that two of them fit in inFlightDuration.
+	maxBusyChunkDuration = inFlightDuration / 2
+)
+
+// computeChunkSize returns the size limit of the next request to target. A small chunk of an image uses only a part
+// of each block that its source reads. Images are offloaded only across a fast link, so theirs can be larger.
+func (p *puller) computeChunkSize(target *source) int {
+	limiter := p.getPacer(target.isRemote)
+	switch {
+	case target.queue[0].offloadNode != 0:
+		return max(limiter.getChunkSize(), min(int(limiter.computeSize(maxChunkDuration)), p.inSitePacer.getChunkSize()))
+	case target.isRemote:
+		return max(limiter.getChunkSize(), p.computeBusyChunkSize(target))
+	default:
+		return limiter.getChunkSize()
+	}
+}
+
+// computeBusyChunkSize returns the size at which target delivers its part of protectedRate. A source answers one request
+// in each iteration of its event loop, so with chunks of a fixed size a busy one would fall behind its own writes.
+func (p *puller) computeBusyChunkSize(target *source) int {
+	sourceCount := max(p.countActiveSources(p.environment.GetInstant(), true), 1)
+	size := int64(float64(p.protectedRate) * target.responseInterval.Seconds() / float64(sourceCount))
+	return int(min(size, p.remotePacer.computeSize(maxBusyChunkDuration), maxChunkSize))
+}
+
+// observeResponse precedes the update of progressAt. Only with further requests waiting does the source set the pace.
+func (s *source) observeResponse(now env.Instant) {
+	var interval time.Duration
+	if len(s.requests) > 1 {
+		interval = min(now.Sub(s.progressAt), inFlightDuration)
+	}
+	s.responseInterval += (interval - s.responseInterval) / intervalSampleCount
+}
