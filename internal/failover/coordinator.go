@@ -142,8 +142,11 @@ func (v *clusterView) addState(state *failoverpb.NodeState, sentAt time.Time) er
 	}
 	id := base.StoreID(state.Store).GetNode()
 	v.states[id], v.clocks[id] = state, alignLease(state.Lease, sentAt)
-	if v.Topology == nil || cmp.Or(cmp.Compare(cluster.Generation, v.Generation),
-		cmp.Compare(state.Membership.SettingsVersion, v.settingsVersion), cmp.Compare(cluster.Version, v.Version)) > 0 {
+	settingsOrder := cmp.Compare(state.Membership.SettingsVersion, v.settingsVersion)
+	if state.Membership.SettingsVersion == 0 || v.settingsVersion == 0 { // A node of cluster version 2 stores none.
+		settingsOrder = 0
+	}
+	if v.Topology == nil || cmp.Or(cmp.Compare(cluster.Generation, v.Generation), settingsOrder, cmp.Compare(cluster.Version, v.Version)) > 0 {
 		v.settings, v.settingsVersion = controlpb.DecodeSettings(state.Membership.Settings), state.Membership.SettingsVersion
 	}
 	if v.Topology == nil || cmp.Or(cmp.Compare(cluster.Generation, v.Generation),

@@ -9,8 +9,8 @@ import (
 const (
 	// intervalSampleCount is the weight of the earlier samples in source.responseInterval.
 	intervalSampleCount = 8
-	// maxBusyChunkDuration of the budget bounds the chunks of a busy source, so that two of them fit in inFlightDuration.
-	maxBusyChunkDuration = inFlightDuration / 2
+	// maxBusyChunkDuration of the budget bounds the chunks of a busy source, so that a second request may wait there.
+	maxBusyChunkDuration = inFlightDuration * 4 / 5
 )
 
 // computeChunkSize returns the size limit of the next request to target. A small chunk of an image uses only a part
@@ -35,11 +35,15 @@ func (p *puller) computeBusyChunkSize(target *source) int {
 	return int(min(size, p.remotePacer.computeSize(maxBusyChunkDuration), maxChunkSize))
 }
 
-// observeResponse precedes the update of progressAt. Only with further requests waiting does the source set the pace.
-func (s *source) observeResponse(now env.Instant) {
+// observeDataResponse ignores the answers to probes, which take their turns in between. Only with further requests
+// waiting does the source set the pace.
+func (s *source) observeDataResponse(now env.Instant) {
 	var interval time.Duration
-	if len(s.requests) > 1 {
-		interval = min(now.Sub(s.progressAt), inFlightDuration)
+	if len(s.requests) > 0 && s.dataAt != 0 {
+		interval = min(now.Sub(s.dataAt), 2*inFlightDuration)
 	}
 	s.responseInterval += (interval - s.responseInterval) / intervalSampleCount
+	if s.dataAt = 0; len(s.requests) > 0 {
+		s.dataAt = now
+	}
 }

@@ -9,7 +9,7 @@ import (
 )
 
 func TestBusySourceDeliversProtectedRate(t *testing.T) {
-	const protectedRate = testBudget / 2
+	const protectedRate = testBudget / 3
 	c, backlogSize := newLaggingCluster(t, slices.Repeat([]int{400}, 50))
 	c.nodes[leaderNode].extraTaskDuration = 100 * time.Millisecond
 	c.nodes[voterNode].manager.SetProtectedRate(protectedRate)

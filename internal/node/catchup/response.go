@@ -22,7 +22,6 @@ func (p *puller) receiveResponse(from base.NodeID, response envelope) {
 	if sender.isRemote {
 		p.receivedSize += wireSize
 	}
-	sender.observeResponse(now)
 	sender.progressAt = now
 	index := slices.IndexFunc(sender.requests, func(pending *pendingRequest) bool { return pending.id == response.requestID })
 	if index < 0 {
@@ -33,6 +32,9 @@ func (p *puller) receiveResponse(from base.NodeID, response envelope) {
 	p.failRequests(now, sender, index)
 	pending := sender.requests[0]
 	sender.requests, sender.timeoutCount = sender.requests[1:], 0
+	if !pending.isProbe {
+		sender.observeDataResponse(now)
+	}
 	p.getPacer(sender.isRemote).settle(now, pending.reservedSize, wireSize)
 	p.siteShare.recordResponse(sender.isRemote, wireSize)
 

@@ -36,8 +36,9 @@ type source struct {
 	// progressAt is the last response, or the first request after a pause.
 	progressAt   env.Instant
 	timeoutCount int // Consecutive.
-	// responseInterval is the smoothed time between responses.
+	// responseInterval is the smoothed time between responses with data. dataAt is the last one, if a request followed it.
 	responseInterval time.Duration
+	dataAt           env.Instant
 	// deltaCount is the number of transfers with isDeltaRunning.
 	deltaCount int
 }
