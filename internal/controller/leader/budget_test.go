@@ -29,3 +29,32 @@ func TestPrimarySiteBudgetIgnoresMomentaryBacklog(t *testing.T) {
 	}
 	require.Greater(t, secondary[0].catchUpBudget, 100*secondary[1].catchUpBudget)
 }
+
+// The pullers receive nothing here, so their rates are capped far below the budget.
+func TestProtectedRateIsTwiceTheWriteRateBetweenBursts(t *testing.T) {
+	const nodeWriteRate = 1 << 20
+	l := startTestTerm(t).leader
+	var primaryCount int
+	computeProtectedRate := func(writeRate float64) (protectedRate int64) {
+		primaryCount = 0
+		for node, s := range l.iterateStorageNodes {
+			s.isAdmitted, s.pullingSince = true, l.now.Add(-laggingRateDelay)
+			s.contact.RecordMessage(l.now)
+			if s.report.Load = (&controlpb.Load{CatchUpRemainingBytes: 1 << 30}); node.Site == l.state.Topology.PrimarySite {
+				s.report.Load = &controlpb.Load{LaggingByteRate: writeRate}
+				primaryCount++
+			}
+		}
+		l.divideBudget()
+		for _, s := range l.iterateStorageNodes {
+			protectedRate += s.protectedCatchUpRate
+		}
+		return protectedRate
+	}
+	for range 100 {
+		computeProtectedRate(nodeWriteRate)
+	}
+	expectedRate := 2 * nodeWriteRate * primaryCount
+	require.InEpsilon(t, expectedRate, computeProtectedRate(nodeWriteRate), 0.01)
+	require.InEpsilon(t, expectedRate, computeProtectedRate(0), 0.15)
+}
