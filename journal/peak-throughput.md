@@ -81,8 +81,45 @@ version's third round was truncated, so the ratios use the first two. CPU and by
 | With 8 processors and 1 GiB of cache for each node, and 81,920 in flight | 463; 43; 1.86 | 451; 44; 1.85 | 497; 39; 1.93, and 104,940 refused as overloaded |
 
 Dragonboat still gains from more writes in flight, so twice its best is at least 808,000, above both rooflines. Version 2 also gains from 8 nodes, which lowers the earlier ratios.
-The payment workloads are slower in their measured seconds than their CPU or written bytes explain: about 11 cores and 0.6 GB/s. The cause is not isolated. Suspects are
-the cleaner's reads, and the device's sustained rate, because `dd` wrote only 4 GB.
+
+## The limit of payment-retention
+
+In those runs the payment workloads used only about 11 cores and 0.6 GB/s. The limit is the device's sustained rate, which the roofline had overestimated, because `dd` wrote only 4 GB.
+Eight threads with direct, durable writes of 2 MiB to new files completed 2,369, 584, 512, 522, 516 and 525 MB/s in six intervals of 5 s: 838 MB/s on average.
+
+`DURATION=60s WARMUP=30s bench/targets.sh payment-retention`, alternating, on the same machine. No operation failed. CPU and bytes for each operation include the warm-up.
+
+| In the order of the runs | df149a4 | Version 2 |
+|---|---|---|
+| Thousand writes/s | 174, 186, 157 | 79, 81, 84 |
+| The same in seconds 20 to 30 | 111, 96, 103 | 100, 116, 95 |
+| Turnovers in the warm-up | 11.6, 11.2, 12.5 | 4.5, 7.1, 6.4 |
+| Server CPU, µs; disk bytes, KB | 84, 80, 85; 4.7, 4.5, 4.9 | 221, 185, 180; 9.4, 9.0, 9.0 |
+| Written MB/s | 764, 792, 792 | 876, 929, 961 |
+| Write p99; read p50, ms | 254, 240, 294; 29, 24, 23 | 985, 1,032, 910; 13, 10, 10 |
+| "Storage engine stalls writes", logged at most every 10 s by a node | 0, 1, 0 | 24, 24, 23 |
+| Most cores stolen in an interval of 5 s | 0.1, 0.1, 0.3 | 3.2 in the warm-up, 0.1, 0 |
+| Files of all nodes at the end, GiB | 29, 32, 32 | 21, 21, 21 |
+
+Every run alternates between a fast and a slow phase, with a period of about 30 s. These are the ranges of the intervals of 5 s in all three runs, from `/proc/diskstats`, `/proc/pressure` and `/proc/stat`:
+
+| | df149a4, seconds 35 to 50 | 55 to 60 | Version 2, 35 to 50 | 55 to 60 |
+|---|---|---|---|---|
+| Thousand writes/s | 165 to 276 | 113 to 129 | 83 to 102 | 46 to 63 |
+| Written MB/s | 923 to 1,161 | 427 to 499 | 896 to 1,234 | 565 to 677 |
+| Read MB/s | 256 to 462 | 108 to 115 | 0 | 0 |
+| Device utilization, % | 100 | 100 | 79 to 92 | 100 |
+| Mean queue length | 32 to 47 | 56 to 73 | 5 to 13 | 24 to 29 |
+| Latency of a device write, ms | 1.8 to 3.9 | 13 to 18 | 0.6 to 2.2 | 13 to 15 |
+| I/O pressure (`some`), % | 30 to 44 | 58 to 62 | 5 to 17 | 36 to 44 |
+| Busy cores | 20 to 23 | 8 to 10 | 23 to 25 | 13 to 17 |
+
+- In the slow phase the device completes fewer requests and bytes from a longer queue, for both versions, at about the rate of the direct writes. We infer that the host throttles it; its policy is unknown.
+- The earlier ratio of 1.2 probably came from a slow phase, as seconds 20 to 30 do here. Measure whole periods. So the new ratio of 2.14 is no evidence for a gain from the history merges of 259e38a, which were not timed alone.
+- There is no memory pressure, and a node's CPU profile is flat: system calls 15 to 17%, `memmove` 5 to 7%, and nothing else above 4%.
+- On a saturated device the ratio follows the bytes for each write, so 2.5 needs about 15% fewer. Version 2 reads only from the page cache, whereas about two goroutines of each current node are in `ReadPayload`.
+  The 7,000 gets a second explain few of those bytes, so we attribute the rest to the cleaner. We did not measure what the reads cost the writes.
+- `payment-lifecycle` and `payment-expiry` were not repeated. Their 7 measured seconds are also shorter than a period.
 
 ## Not kept
 
