@@ -99,6 +99,20 @@ has the same effect. Keeping expired request IDs in the old site would need unbo
 | 11008462 | Harness | The link was cut 0.3 ms after `dr resume-writes`. The next promotion kept the hold and reported it, but the model expected writes. No survivor can tell that from a hold that still protects an `apply` | The model reads the hold from the survivors, and compares it with the report |
 | None; found by reading that code | Product | A promotion took the settings of the first node with the newest topology, although another survivor had newer ones | Nodes store the version of their settings, and the newest wins (`TestPromotionUsesNewestSurvivingSettings`) |
 
+### Copies of a request ID after a salvage
+
+Seed 12010042 of e5167e7 acknowledged the retry of a write whose key a salvage had lost. A restore from 4 to 3 shards copied the request ID to every shard, and the salvage stored
+its loss in only one. A restore to 4 shards then put all copies into the key's shard, where one unrestricted copy suffices for a replay. The model was right, and is unchanged.
+
+| Option | Judgment |
+|---|---|
+| Each copy records its source shard and shard count | Exact, but a new format, and a record grows with each restore |
+| Apply every loss to every record of the backup | A lost range would fail the retries of all shards |
+| Apply a loss to the other copies of the records that it covers | Chosen (`TestRestoreAppliesSalvageToAllRequestCopies`). The restore indexes only the request IDs of salvaged shards |
+
+It does not cover a copy whose record the salvaged shard no longer has, because that has expired or was lost too. A lost range can also fail the retry of a copied
+request ID whose keys are in that range but in another shard.
+
 ## Real processes
 
 Commit 6af8461, 8 storage nodes and 20,000 shards on one shared AMD EPYC machine, 48 senders, `async_after` of 1.5 s, and a 10 s cut followed by a 130 Mbit/s link setting.

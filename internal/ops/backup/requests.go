@@ -46,18 +46,41 @@ func checkRequestCopies(m *Summary, targetCount int) error {
 		ErrTooManyRequestCopies, m.ShardCount, targetCount, m.RequestCount, copyCount, maxCopiesPerRequest)
 }
 
-// restoreRequests imports the request IDs of one shard of the backup. The epochs of the backup's rewinds mean nothing in
-// the target, so their effect on each ID becomes its command.Scope.
+// surveyRequests adds shard to r.losses. It fails like chain.checkRewinds, except with r.AllowPartialTransactions.
+func (r *restorer) surveyRequests(shard int) error {
+	records, err := r.chain.listRequests(shard)
+	if err != nil {
+		return err
+	}
+	r.losses.addShard(shard, records)
+	if r.AllowPartialTransactions {
+		return nil
+	}
+	return checkFinishedRewinds(records, r.Prefix)
+}
+
+// convertRequests returns the request IDs among the records of shard, and the key lists that they refer to. The epochs of
+// the backup's rewinds mean nothing in the target, so their effect on each ID becomes its command.Scope. It modifies records.
+func (r *restorer) convertRequests(shard int, records []command.RequestRecord) ([]command.RequestRecord, []command.Rewind) {
+	rewinds := command.CollectRewinds(records)
+	records = slices.DeleteFunc(records, func(record command.RequestRecord) bool { return record.Rewind != nil })
+	otherLosses := r.losses.restrictScopes(shard, records)
+	for index := range records {
+		records[index].Scope = rewinds.ComputeScope(&records[index], r.Prefix)
+	}
+	return records, slices.Concat(rewinds, otherLosses).SelectKeyLists(records)
+}
+
+// restoreRequests imports the request IDs of one shard of the backup.
 func (r *restorer) restoreRequests(ctx context.Context, shard int) (totals Totals, err error) {
 	records, err := r.chain.listRequests(shard)
 	if err != nil {
 		return totals, err
 	}
-	rewinds, batches, size := command.CollectRewinds(records), [][]*adminpb.Request{}, maxBatchSize
-	records = slices.DeleteFunc(records, func(record command.RequestRecord) bool { return record.Rewind != nil })
+	records, keyLists := r.convertRequests(shard, records)
+	batches, size := [][]*adminpb.Request{}, maxBatchSize
 	for index := range records {
 		record := &records[index]
-		record.Scope = rewinds.ComputeScope(record, r.Prefix)
 		if record.Scope.IsEqual(command.Scope{{Presence: command.PresenceRemoved}}) {
 			continue
 		}
@@ -69,7 +92,7 @@ func (r *restorer) restoreRequests(ctx context.Context, shard int) (totals Total
 		size += record.GetSize() + len(request.Annotation)
 		totals.RequestCount++
 	}
-	for _, list := range rewinds.SelectKeyLists(records) { // They come last, so that they expire last.
+	for _, list := range keyLists { // They come last, so that they expire last.
 		batches = append(batches, encodeRewind(list))
 	}
 	for _, batch := range batches {
