@@ -199,6 +199,10 @@ A full sweep is 20,000 new seeds of each of the ten random tests, and takes abou
 | 33ddf2a | About 199,000 | 34 |
 | 8396d97 | 200,000 | 12 |
 | 0247aa7 | 199,600 | 9 |
+| 6d6312f | 199,970 | 4 |
+| 04c9db8 | 184,400 | 5 |
+| 2e0eee7, the first with stores that fail to open in an export | 199,800 | 50, of which 48 had that cause |
+| 5cb563c | 195,500 | 4 |
 
 | Seeds on 33ddf2a | Fault of | Cause | Change |
 |---|---|---|---|
