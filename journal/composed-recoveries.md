@@ -113,6 +113,15 @@ its loss in only one. A restore to 4 shards then put all copies into the key's s
 It does not cover a copy whose record the salvaged shard no longer has, because that has expired or was lost too. A lost range can also fail the retry of a copied
 request ID whose keys are in that range but in another shard.
 
+### Seed 12002389 of e5167e7
+
+| Fault of | Cause | Change |
+|---|---|---|
+| Product | A restore ended in the last retained epoch of a second promotion. Its imported request IDs have old versions, so the merged export took them for those of a dropped `apply`. The shard had other records of two of them, and refused all 63 writes as `request_repeated` | A record with an old version is exported only from the first slot of its ID, and only up to the epoch of the shard's last `apply` (`TestRetainedImportDoesNotConflictWithMergedExport`) |
+
+A flag in each imported record would be exact, but changes the stored format. Without it, a first-slot import that precedes a dropped `apply` is still exported, and conflicts if a client
+executes it again. A salvage that loses the position of a dropped `apply` also keeps the request IDs of that `apply` out of a merged export.
+
 ## Real processes
 
 Commit 6af8461, 8 storage nodes and 20,000 shards on one shared AMD EPYC machine, 48 senders, `async_after` of 1.5 s, and a 10 s cut followed by a 130 Mbit/s link setting.

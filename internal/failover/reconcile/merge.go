@@ -145,11 +145,12 @@ func (d *keyDifference) visitWrites(visit func(*Write) error) error {
 			return err
 		}
 	}
+	reapplicationEpoch := d.image.FindLastReapplicationEpoch()
 	for request, err := range d.image.IterateRequestsAndRewinds(d.cursor.Epoch, base.MaxEpoch) {
 		if request.IsRewindEnd() {
 			request.RequestRecord = command.MakeRewindEnd(request.Result.Version)
 		}
-		if err == nil && request.Rewind == nil && d.includesRequest(&request.RequestRecord) {
+		if err == nil && request.Rewind == nil && d.includesRequest(&request, reapplicationEpoch) {
 			err = visit(new(makeRequestWrite(&request.RequestRecord, d.template)))
 		}
 		if err != nil {
@@ -159,13 +160,16 @@ func (d *keyDifference) visitWrites(visit func(*Write) error) error {
 	return nil
 }
 
-// includesRequest reports whether request belongs to a successful write after the cursor.
-func (d *keyDifference) includesRequest(request *command.RequestRecord) bool {
+// includesRequest reports whether request belongs to a successful write after the cursor. reapplicationEpoch is that of the
+// last command.Reapplication.
+func (d *keyDifference) includesRequest(request *kv.StoredRequest, reapplicationEpoch base.Epoch) bool {
 	version := request.Result.Version
 	if request.Result.Status != command.StatusApplied || len(request.Scope) > 0 || version == 0 || version > d.template.Transaction {
 		return false
 	}
-	if command.IsRewindRequestID(request.RequestID) { // It makes the transaction a conflict, and is never reapplied.
+	// A restore imports records with old versions too, but a Reapplication writes only the first slot. The request ID of
+	// a rewind makes the transaction a conflict, and is never reapplied.
+	if request.Epoch > reapplicationEpoch || request.IsInLaterSlot || command.IsRewindRequestID(request.RequestID) {
 		return version > computeVersion(d.cursor.EntryID)
 	}
 	return kv.IsWrittenAfter(d.cursor, version, request.Epoch)

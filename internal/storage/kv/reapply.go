@@ -10,6 +10,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
 // reapplicationPeriod precedes every period of a deduplicationClock, so its kindRequest records never expire. Their
@@ -96,9 +97,29 @@ func (r reapplier) performWrites() error {
 }
 
 func (r reapplier) makeRecordKey(key []byte) []byte {
-	prefix := appendPeriodPrefix(nil, r.handle.Shard, r.handle.keyspace, reapplicationPeriod)
+	return appendReapplicationID(appendPeriodPrefix(nil, r.handle.Shard, r.handle.keyspace, reapplicationPeriod), r.promotionCount, key)
+}
+
+func appendReapplicationID(prefix []byte, promotionCount uint32, key []byte) []byte {
 	hash := sha256.Sum256(key)
-	return append(codec.AppendUvarint(prefix, r.promotionCount), hash[:]...)
+	return append(codec.AppendUvarint(prefix, promotionCount), hash[:]...)
+}
+
+// FindLastReapplicationEpoch returns the epoch of the shard's last Reapplication, or zero. If a position record is
+// unreadable, it returns the upper bound base.MaxEpoch.
+func (s *Image) FindLastReapplicationEpoch() (epoch base.Epoch) {
+	for promotionCount := countPromotions(s.record.Applied.Term); promotionCount > 0; promotionCount-- {
+		key := appendReapplicationID(appendPeriodPrefix(nil, s.record.Shard, s.record.keyspace, reapplicationPeriod), promotionCount, nil)
+		err := engine.ScanValues(s.view, key, makePrefixEnd(key), func(_, value []byte) (bool, error) {
+			position, err := decodeRequestRecord(value)
+			epoch = max(epoch, position.epoch)
+			return false, err
+		})
+		if err != nil {
+			return base.MaxEpoch
+		}
+	}
+	return epoch
 }
 
 // loadRecord returns the zero value if there is no record.

@@ -14,6 +14,8 @@ import (
 type StoredRequest struct {
 	command.RequestRecord
 	Period uint32
+	// IsInLaterSlot is set if Period has an earlier record of the same non-empty request ID.
+	IsInLaterSlot bool
 }
 
 // GetRequestPeriods returns the range of the periods whose request IDs are remembered.
@@ -46,7 +48,8 @@ func (s *Image) IterateRequestsAndRewinds(first, end base.Epoch) iter.Seq2[Store
 				}
 				highestEpoch = min(highestEpoch, record.Epoch)
 				if record.Epoch >= first && record.Epoch < end {
-					proceed = yield(StoredRequest{Period: period, RequestRecord: record}, nil)
+					isInLaterSlot := len(record.RequestID) > 0 && len(key)-len(prefix) == paddedSlotIDSize
+					proceed = yield(StoredRequest{Period: period, RequestRecord: record, IsInLaterSlot: isInLaterSlot}, nil)
 				}
 				return proceed, nil
 			})
