@@ -106,12 +106,15 @@ its loss in only one. A restore to 4 shards then put all copies into the key's s
 
 | Option | Judgment |
 |---|---|
-| Each copy records its source shard and shard count | Exact, but a new format, and a record grows with each restore |
 | Apply every loss to every record of the backup | A lost range would fail the retries of all shards |
-| Apply a loss to the other copies of the records that it covers | Chosen (`TestRestoreAppliesSalvageToAllRequestCopies`). The restore indexes only the request IDs of salvaged shards |
+| Apply a loss to the other copies of the records that it covers | Commit 3dd5879, replaced. It still acknowledged the retry if the salvaged shard's copy had expired or was lost too, and a lost range failed the retry of a key in another shard |
+| Each copy records its source shard and shard count | Chosen. `TestRestoreIgnoresRequestCopiesOfOtherShards` has both cases, and both fail on 3dd5879 |
 
-It does not cover a copy whose record the salvaged shard no longer has, because that has expired or was lost too. A lost range can also fail the retry of a copied
-request ID whose keys are in that range but in another shard.
+A retry has its keys, so it ignores each copy with an origin that excludes them, and gets the answer that the backup's cluster would have given. If the key's shard had lost the
+request ID, the retry executes again, as it does there. An origin takes 4 to 8 bytes, and a restore to a multiple of the shard count adds none.
+
+Copies with different origins are no longer duplicates. A restore omits a copy from the shards that its origins exclude, so one execution has at most as many copies as the
+least common multiple of all shard counts, divided by the first count. Seed 12015840 of e5167e7 failed in the same way as 12010042.
 
 ### Seed 12002389 of e5167e7
 

@@ -71,7 +71,7 @@ func FuzzDecodeCommand(f *testing.F) {
 	f.Add(AppendExpiration(nil, Stamp{1, 2}, []DueKey{{[]byte("b"), 3}, {[]byte("a"), 5}}))
 	f.Add(AddStamp(AppendCommand(nil, &Command{Writes: []Write{{Key: []byte("a"), Expiry: Expiry{TTL: 9}}}}), Stamp{1, 2}))
 	f.Add(AppendRestoration(nil, []RequestRecord{
-		{RequestID: []byte("id"), Scope: Scope{{Presence: PresenceRemoved}, {Prefix: []byte("a")}}},
+		{RequestID: []byte("id"), Scope: Scope{{Presence: PresenceRemoved}, {Prefix: []byte("a")}}, Origins: []Origin{{2, 3}, {0, 400}}},
 		{Rewind: &Rewind{Prefix: []byte("a"), First: 1, End: 2, KeptHashes: []uint64{3}}},
 	}))
 	f.Add(AppendReapplication(nil, &Reapplication{Version: 3, ReapplicationRules: ReapplicationRules{Generation: 1, ComparedAt: 2}}))

@@ -1,6 +1,8 @@
 package command
 
 import (
+	"math"
+
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
 )
@@ -23,6 +25,9 @@ const (
 // presenceOfKeyLists replaces the Presence in the encoding of a ScopeRule with list IDs.
 const presenceOfKeyLists = 3
 
+// presenceOfOrigin marks an Origin, which is encoded among the rules of a Scope, with an empty prefix.
+const presenceOfOrigin = 4
+
 // RequestRecord is the first result of a request ID, as a backup holds it, or else a Rewind.
 type RequestRecord struct {
 	RequestID []byte
@@ -34,17 +39,23 @@ type RequestRecord struct {
 	Epoch base.Epoch
 	// Scope is empty unless a restore has imported the record without all keys of its shard.
 	Scope Scope
+	// Origins restricts the record to the keys that belong to all these shards.
+	Origins []Origin
 	// Rewind, unless it is nil, replaces all fields but Epoch. As a record it expires with the request IDs that it
 	// covers, and is copied with them.
 	Rewind *Rewind
 }
 
-// EncodeAnnotation returns the encoding of r.Scope and r.Rewind, which is empty if both are.
+// EncodeAnnotation returns the encoding of r.Origins, r.Scope and r.Rewind, which is empty if all are.
 func (r *RequestRecord) EncodeAnnotation() []byte {
-	if len(r.Scope) == 0 && r.Rewind == nil {
+	if len(r.Origins)+len(r.Scope) == 0 && r.Rewind == nil {
 		return nil
 	}
-	buffer := codec.AppendUvarint(nil, len(r.Scope))
+	buffer := codec.AppendUvarint(nil, len(r.Origins)+len(r.Scope))
+	for _, origin := range r.Origins {
+		buffer = append(codec.AppendBytes(buffer, []byte{}), presenceOfOrigin)
+		buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, origin.Shard), origin.ShardCount)
+	}
 	for _, rule := range r.Scope {
 		if buffer = codec.AppendBytes(buffer, rule.Prefix); rule.hasKeyLists() {
 			buffer = appendHashes(appendHashes(append(buffer, presenceOfKeyLists), rule.UnknownListIDs), rule.RemovedListIDs)
@@ -82,6 +93,14 @@ func appendBounds(buffer []byte, bounds [][]byte) []byte {
 	return buffer
 }
 
+func readOrigin(reader *codec.Reader) Origin {
+	shard, shardCount := reader.ReadUvarint(), reader.ReadUvarint()
+	if shard >= shardCount || shardCount > math.MaxInt32 {
+		reader.Fail()
+	}
+	return Origin{Shard: base.ShardID(shard), ShardCount: int(shardCount)}
+}
+
 // DecodeAnnotation is the inverse of EncodeAnnotation. The prefixes alias data.
 func (r *RequestRecord) DecodeAnnotation(data []byte) error {
 	if len(data) == 0 {
@@ -90,6 +109,10 @@ func (r *RequestRecord) DecodeAnnotation(data []byte) error {
 	reader := codec.MakeReader(data)
 	for range readOperationCount(&reader) {
 		rule := ScopeRule{Prefix: reader.ReadBytes(), Presence: Presence(reader.ReadUint8())}
+		if rule.Presence == presenceOfOrigin {
+			r.Origins = append(r.Origins, readOrigin(&reader))
+			continue
+		}
 		if rule.Presence == presenceOfKeyLists {
 			rule.Presence, rule.UnknownListIDs, rule.RemovedListIDs = PresenceUnknown, readHashes(&reader), readHashes(&reader)
 		} else if rule.Presence > PresenceRemoved {

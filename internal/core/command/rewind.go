@@ -155,6 +155,9 @@ func CollectRewinds(records []RequestRecord) (rewinds Rewinds) {
 
 // ComputePresence returns the Presence in key of the write that record describes.
 func (r Rewinds) ComputePresence(record *RequestRecord, key []byte) Presence {
+	if !record.isFromShardOfKey(key) {
+		return PresenceRemoved
+	}
 	isExempt := func(rewind *Rewind) bool { return rewind.keepsKey(key) }
 	return max(r.evaluateRule(record.Scope.findRule(key), key), r.evaluateEpoch(record.Epoch, key, isExempt))
 }

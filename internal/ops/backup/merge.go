@@ -149,15 +149,8 @@ func (c *chain) listRequests(shard int) (records []command.RequestRecord, err er
 // checkRewinds fails if the snapshot was taken in the middle of a restore or a revert of keys with prefix.
 func (c *chain) checkRewinds(shard int, prefix []byte) error {
 	records, err := c.listRequests(shard)
-	if err != nil {
-		return err
-	}
-	return checkFinishedRewinds(records, prefix)
-}
-
-func checkFinishedRewinds(records []command.RequestRecord, prefix []byte) error {
 	if rewind := command.CollectRewinds(records).FindUnfinished(prefix); rewind != nil {
 		return fmt.Errorf("%w: the snapshot has an unfinished restore or revert of prefix=%.64q", ErrPartialTransactions, rewind.Prefix)
 	}
-	return nil
+	return err
 }

@@ -8,6 +8,7 @@ import (
 	"math/big"
 	"slices"
 
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/server/adminpb"
 )
@@ -46,29 +47,29 @@ func checkRequestCopies(m *Summary, targetCount int) error {
 		ErrTooManyRequestCopies, m.ShardCount, targetCount, m.RequestCount, copyCount, maxCopiesPerRequest)
 }
 
-// surveyRequests adds shard to r.losses. It fails like chain.checkRewinds, except with r.AllowPartialTransactions.
-func (r *restorer) surveyRequests(shard int) error {
-	records, err := r.chain.listRequests(shard)
-	if err != nil {
-		return err
-	}
-	r.losses.addShard(shard, records)
-	if r.AllowPartialTransactions {
-		return nil
-	}
-	return checkFinishedRewinds(records, r.Prefix)
-}
-
-// convertRequests returns the request IDs among the records of shard, and the key lists that they refer to. The epochs of
+// convertRequests returns the request IDs among the records of source, and the key lists that they refer to. The epochs of
 // the backup's rewinds mean nothing in the target, so their effect on each ID becomes its command.Scope. It modifies records.
-func (r *restorer) convertRequests(shard int, records []command.RequestRecord) ([]command.RequestRecord, []command.Rewind) {
+func convertRequests(
+	records []command.RequestRecord, prefix []byte, source command.Origin, targetCount int,
+) ([]command.RequestRecord, []command.Rewind) {
 	rewinds := command.CollectRewinds(records)
 	records = slices.DeleteFunc(records, func(record command.RequestRecord) bool { return record.Rewind != nil })
-	otherLosses := r.losses.restrictScopes(shard, records)
+	mergesShards := targetCount%source.ShardCount != 0 // Otherwise the target shard implies source.
 	for index := range records {
-		records[index].Scope = rewinds.ComputeScope(&records[index], r.Prefix)
+		record := &records[index]
+		record.Scope = rewinds.ComputeScope(record, prefix)
+		if mergesShards && record.Result.Status == command.StatusApplied && !slices.Contains(record.Origins, source) {
+			record.Origins = append(slices.Clip(record.Origins), source)
+		}
 	}
-	return records, slices.Concat(rewinds, otherLosses).SelectKeyLists(records)
+	return records, rewinds.SelectKeyLists(records)
+}
+
+// canShareKey reports whether a key of origins can belong to shard of shardCount.
+func canShareKey(origins []command.Origin, shard, shardCount int) bool {
+	return !slices.ContainsFunc(origins, func(origin command.Origin) bool {
+		return (shard-int(origin.Shard))%computeCommonDivisor(origin.ShardCount, shardCount) != 0
+	})
 }
 
 // restoreRequests imports the request IDs of one shard of the backup.
@@ -77,8 +78,9 @@ func (r *restorer) restoreRequests(ctx context.Context, shard int) (totals Total
 	if err != nil {
 		return totals, err
 	}
-	records, keyLists := r.convertRequests(shard, records)
-	batches, size := [][]*adminpb.Request{}, maxBatchSize
+	source, targetCount := command.Origin{Shard: base.ShardID(shard), ShardCount: r.report.ShardCount}, r.target.GetShardCount()
+	records, keyLists := convertRequests(records, r.Prefix, source, targetCount)
+	batches, size, origins := [][]*adminpb.Request{}, maxBatchSize, map[*adminpb.Request][]command.Origin{}
 	for index := range records {
 		record := &records[index]
 		if record.Scope.IsEqual(command.Scope{{Presence: command.PresenceRemoved}}) {
@@ -88,7 +90,7 @@ func (r *restorer) restoreRequests(ctx context.Context, shard int) (totals Total
 			batches, size = append(batches, nil), 0
 		}
 		request := adminpb.EncodeRequest(*record).Request
-		batches[len(batches)-1] = append(batches[len(batches)-1], request)
+		batches[len(batches)-1], origins[request] = append(batches[len(batches)-1], request), record.Origins
 		size += record.GetSize() + len(request.Annotation)
 		totals.RequestCount++
 	}
@@ -96,8 +98,14 @@ func (r *restorer) restoreRequests(ctx context.Context, shard int) (totals Total
 		batches = append(batches, encodeRewind(list))
 	}
 	for _, batch := range batches {
-		for _, target := range listTargetShards(shard, r.report.ShardCount, r.target.GetShardCount()) {
-			if err := r.nodes.importRequests(ctx, target, r.minTerm, batch); err != nil {
+		for _, target := range listTargetShards(shard, source.ShardCount, targetCount) {
+			selected := slices.DeleteFunc(slices.Clone(batch), func(request *adminpb.Request) bool {
+				return !canShareKey(origins[request], target, targetCount)
+			})
+			if len(selected) == 0 {
+				continue
+			}
+			if err := r.nodes.importRequests(ctx, target, r.minTerm, selected); err != nil {
 				return totals, err
 			}
 		}

@@ -64,7 +64,6 @@ type restorer struct {
 	createdAt time.Time
 	// rewinds is indexed by the target's shard.
 	rewinds []command.Rewind
-	losses  salvageLosses
 
 	keyRecorder
 	report RestoreReport

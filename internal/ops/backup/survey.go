@@ -89,8 +89,8 @@ func (r *restorer) surveyGroup(ctx context.Context, group int) (totals Totals, e
 			}
 			return ctx.Err()
 		})
-		if err == nil {
-			err = r.surveyRequests(shard)
+		if err == nil && !r.AllowPartialTransactions {
+			err = r.chain.checkRewinds(shard, r.Prefix)
 		}
 		if err != nil {
 			return totals, err

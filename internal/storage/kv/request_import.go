@@ -100,7 +100,7 @@ func (b *Batch) importRequests(handle *shardHandle, version base.Version) (comma
 				return false // The end of the restore turns PresenceUnknown into PresenceRemoved for other, but not for imported.
 			default:
 				return other.Fingerprint == imported.Fingerprint && other.Result == imported.Result &&
-					rewinds.ComputeScope(&other, nil).IsEqual(imported.Scope)
+					slices.Equal(other.Origins, imported.Origins) && rewinds.ComputeScope(&other, nil).IsEqual(imported.Scope)
 			}
 		}
 		if !slices.ContainsFunc(existing, isDuplicate) {
