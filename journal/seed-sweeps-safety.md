@@ -54,3 +54,9 @@ is blocked until the next async state moves a vote. Suspending a removed learner
 A sweep of 2e0eee7 had at least 48 more seeds with the symptom of seed 76. Those 48 pass on that commit with the two changes to the product.
 Temporary generators favored link cuts, crashes and damage in the old primary site, and repeated each export without the engine of each store in turn.
 Apart from the last row, about 7,200 such seeds had no failure. The 2,900 that ran without the second change did not find its fault either.
+
+# A flipped bit in the wrong table: seed 12012248 of 3dd5879
+
+| Seed | Fault of | Cause | Change |
+|---|---|---|---|
+| 12012248 | Harness | The bit flip excludes the `i`, `m` and `s` tables, whose damage requires a rebuild (I9), so it does not mark the disk as damaged. It took a table's kind from byte 3 of the file. In a compressed `s` table that was an S2 literal length, 0x65 or `e`. The node correctly detected the flipped bit. The same assumption skipped most compressed `c` tables, and tables whose first value has 128 bytes or more | The kind comes from the manifest (`TestFlipStoredBitSelectsOnlyRequestedKinds`). The check is unchanged |

@@ -10,6 +10,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/storage/bitflip"
+	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/internal/storage/table"
 )
 
@@ -122,4 +123,23 @@ func readTree(reader *codec.Reader) tree {
 		t.runs = append(t.runs, r)
 	}
 	return t
+}
+
+// ReadTableKinds maps the file name of each table in the manifest of directory to the Prefix of its Kind.
+func ReadTableKinds(directory disk.FS, options Options) (map[string]byte, error) {
+	d := newDatabase(options)
+	d.files.directory = directory
+	stored, _, err := d.readManifest()
+	if err != nil {
+		return nil, err
+	}
+	prefixes := map[string]byte{}
+	for index, t := range stored.version.trees {
+		for _, r := range t.runs {
+			for _, listed := range r.tables {
+				prefixes[listed.info.getName()] = options.Kinds[index].Prefix
+			}
+		}
+	}
+	return prefixes, nil
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/puvela/twinkv/internal/storage/disk"
+	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
 type flippedBit struct {
@@ -23,14 +24,16 @@ func (d *Disk) FlipStoredBit(random *rand.Rand, kinds string) bool {
 	}
 	names, err := listed.Tables.ListFiles()
 	assertNoError(err)
+	tableKinds, err := engine.ReadTableKinds(listed.Tables, d.Options)
+	assertNoError(err)
 	for _, index := range random.Perm(len(names)) {
 		if slices.ContainsFunc(d.flippedBits, func(f flippedBit) bool { return f.fileName == names[index] }) {
 			continue // Damage to both copies of a file's index costs the whole store.
 		}
-		data, err := disk.ReadFile(listed.Tables, names[index])
-		assertNoError(err)
-		const kindOffset = 3 // The first key of a table follows three sizes, which are usually short.
-		if strings.HasSuffix(names[index], ".values") || strings.HasSuffix(names[index], ".keys") && strings.IndexByte(kinds, data[kindOffset]) >= 0 {
+		kind, isTable := tableKinds[names[index]]
+		if strings.HasSuffix(names[index], ".values") || isTable && strings.IndexByte(kinds, kind) >= 0 {
+			data, err := disk.ReadFile(listed.Tables, names[index])
+			assertNoError(err)
 			flipped := flippedBit{names[index], random.Int64N(8 * int64(len(data)))}
 			d.Tables.FlipBit(flipped.fileName, flipped.bitIndex)
 			d.flippedBits = append(d.flippedBits, flipped)
