@@ -83,12 +83,13 @@ type shardHandle struct {
 	uncommittedOffsets []int64
 	installer          *Installer
 	// undo is nil except between the steps of an undo.
-	undo   *undoProgress
-	expiry expirySummary
+	undo *undoProgress
 
 	// committed is written by the shard's goroutine, with mutex held.
 	committed shardRecord
-	mutex     sync.Mutex
+	// A field that another goroutine writes must follow mutex, because loadCommands reads all bytes before it.
+	mutex  sync.Mutex
+	expiry expirySummary
 	engine.DeferredState
 }
 
