@@ -93,6 +93,26 @@ The next has no preload. The host had heavy contention in the first run of each,
 
 That run timed out before the other rows for value files. One run on the busy machine gave 274 MB/s cold and 634 warm, against 286 and 351.
 
+The first table's measurements were then repeated without the preload, all on 32 cores. The host withheld one core on average in the first run of 1cd1ebb. Every requirement of the scenarios held.
+
+| | 1cd1ebb | e5167e7 |
+|---|---|---|
+| Cold backup, s | 1.57, 1.80, 1.79 | 1.87, 2.04, 2.07 |
+| Warm backup | 1.33, 1.13, 1.15 | 1.27, 1.27, 1.27 |
+| `backup verify` | 0.37, 0.32, 0.35 | 0.38, 0.38, 0.47 |
+| Cold `verify` | 1.41, 1.32, 1.26 | 1.70, 1.73, 1.68 |
+| Warm `verify` | 0.46, 0.40, 0.35 | 0.57, 0.55, 0.58 |
+| Restore | 5.4, 6.1, 5.9 | 3.8, 3.9, 4.5 |
+| Repair of 1,000 MB, MB/s | 143, 138, 144 | 144, 142, 138 |
+| Write p99 before; meanwhile, ms | 5.9, 4.7, 5.2; 19, 18, 23 | 4.3, 4.2, 4.3; 39, 37, 41 |
+| Longest stall of that scenario, ms | 230, 381, 266 | 154, 177, 148 |
+| `verify` after that repair, s | 1.7, 1.8, 1.7 | 2.7, 3.1, 2.6 |
+| Rejoin with 1,000 MB, s | 6.35, 6.53, 6.55 | 6.08, 6.33, 6.35 |
+| MB on the link, for 2.94 MB of changes | 4.85, 4.86, 4.85 | 5.18, 5.19, 5.08 |
+
+The p99 during a repair was half of 1cd1ebb's with the preload on 8 cores, and is twice as high here. Both the build and the core count differ, and we did not isolate the cause.
+The ratio of the cold backup fell from 1.5 to 1.1 only because 1cd1ebb was slower in these runs.
+
 ## Runs on the busy machine
 
 The load average was about 38, so these show only large differences.
