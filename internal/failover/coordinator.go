@@ -70,9 +70,9 @@ type clusterView struct {
 	// name and shardCount come from the node that knows Topology.
 	name       string
 	shardCount int
-	// settings have the highest settingsVersion in the generation of Topology.
-	settings        topology.Settings
-	settingsVersion uint64
+	// settings are the newest of storedSettings.
+	settings       topology.Settings
+	storedSettings []storedSettings
 	// states has every node of this cluster that answered, whatever its generation, except those in rolledBack.
 	states map[base.NodeID]*failoverpb.NodeState
 	// rolledBack has the nodes whose disks contradict a witness.
@@ -142,18 +142,15 @@ func (v *clusterView) addState(state *failoverpb.NodeState, sentAt time.Time) er
 	}
 	id := base.StoreID(state.Store).GetNode()
 	v.states[id], v.clocks[id] = state, alignLease(state.Lease, sentAt)
-	settingsOrder := cmp.Compare(state.Membership.SettingsVersion, v.settingsVersion)
-	if state.Membership.SettingsVersion == 0 || v.settingsVersion == 0 { // A node of cluster version 2 stores none.
-		settingsOrder = 0
-	}
-	if v.Topology == nil || cmp.Or(cmp.Compare(cluster.Generation, v.Generation), settingsOrder, cmp.Compare(cluster.Version, v.Version)) > 0 {
-		v.settings, v.settingsVersion = controlpb.DecodeSettings(state.Membership.Settings), state.Membership.SettingsVersion
-	}
 	if v.Topology == nil || cmp.Or(cmp.Compare(cluster.Generation, v.Generation),
 		cmp.Compare(cluster.Version, v.Version)) > 0 {
 		v.Topology, v.name = cluster, state.ClusterName
 		v.shardCount = int(state.Membership.Topology.GetShardCount())
 	}
+	v.storedSettings = append(v.storedSettings, storedSettings{
+		controlpb.DecodeSettings(state.Membership.Settings), cluster.Generation, state.Membership.SettingsVersion, cluster.Version,
+	})
+	v.settings = selectNewestSettings(v.storedSettings)
 	return nil
 }
 

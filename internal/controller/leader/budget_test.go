@@ -57,4 +57,7 @@ func TestProtectedRateIsTwiceTheWriteRateBetweenBursts(t *testing.T) {
 	expectedRate := 2 * nodeWriteRate * primaryCount
 	require.InEpsilon(t, expectedRate, computeProtectedRate(nodeWriteRate), 0.01)
 	require.InEpsilon(t, expectedRate, computeProtectedRate(0), 0.15)
+
+	l.state.Settings.LinkBitsPerSecond, l.state.Settings.LinkBudgetPercent = int64(8*4*expectedRate), 1
+	require.InEpsilon(t, expectedRate, l.computeSiteBudget(l.state.Topology.PrimarySite.GetOther()), 0.15)
 }

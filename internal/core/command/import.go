@@ -46,9 +46,12 @@ type RequestRecord struct {
 	Rewind *Rewind
 }
 
+// IsRestricted reports whether a restore has limited r to some keys. An export cannot express that.
+func (r *RequestRecord) IsRestricted() bool { return len(r.Origins)+len(r.Scope) > 0 }
+
 // EncodeAnnotation returns the encoding of r.Origins, r.Scope and r.Rewind, which is empty if all are.
 func (r *RequestRecord) EncodeAnnotation() []byte {
-	if len(r.Origins)+len(r.Scope) == 0 && r.Rewind == nil {
+	if !r.IsRestricted() && r.Rewind == nil {
 		return nil
 	}
 	buffer := codec.AppendUvarint(nil, len(r.Origins)+len(r.Scope))

@@ -164,7 +164,7 @@ func (d *keyDifference) visitWrites(visit func(*Write) error) error {
 // last command.Reapplication.
 func (d *keyDifference) includesRequest(request *kv.StoredRequest, reapplicationEpoch base.Epoch) bool {
 	version := request.Result.Version
-	if request.Result.Status != command.StatusApplied || len(request.Scope) > 0 || version == 0 || version > d.template.Transaction {
+	if request.Result.Status != command.StatusApplied || request.IsRestricted() || version == 0 || version > d.template.Transaction {
 		return false
 	}
 	// A restore imports records with old versions too, but a Reapplication writes only the first slot. The request ID of

@@ -82,7 +82,7 @@ func (u *unitBuilder) listItems(requests []command.RequestRecord) []removalItem 
 		switch writer, found := slices.BinarySearch(u.versions, item.unit); {
 		case request.IsRewindEnd():
 			*request = command.MakeRewindEnd(item.unit)
-		case request.Rewind != nil || len(request.Scope) > 0 || !found && !u.isIndivisible:
+		case request.Rewind != nil || request.IsRestricted() || !found && !u.isIndivisible:
 			continue // A restore has imported the record. Its write may be absent, so only another restore may bring it back.
 		case !u.isIndivisible:
 			item.unit = u.versions[u.findRoot(writer)]

@@ -1,0 +1,30 @@
+package failover
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/topology"
+)
+
+// storedSettings are those of one surviving node.
+type storedSettings struct {
+	settings   topology.Settings
+	generation base.Generation
+	// version is zero on a node of cluster version 2, and directly after a promotion.
+	version, topologyVersion uint64
+}
+
+// selectNewestSettings prefers settings without a version only if their topology is newer.
+func selectNewestSettings(candidates []storedSettings) topology.Settings {
+	newest := slices.MaxFunc(candidates, func(a, b storedSettings) int {
+		return cmp.Or(cmp.Compare(a.generation, b.generation), cmp.Compare(a.version, b.version), cmp.Compare(a.topologyVersion, b.topologyVersion))
+	})
+	for _, candidate := range candidates {
+		if candidate.version == 0 && candidate.generation == newest.generation && candidate.topologyVersion > newest.topologyVersion {
+			newest = candidate
+		}
+	}
+	return newest.settings
+}
