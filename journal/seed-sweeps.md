@@ -203,6 +203,7 @@ A full sweep is 20,000 new seeds of each of the ten random tests, and takes abou
 | 04c9db8 | 184,400 | 5 |
 | 2e0eee7, the first with stores that fail to open in an export | 199,800 | 50, of which 48 had that cause |
 | 5cb563c | 195,500 | 4 |
+| 78ed312 | 183,900 | 1 |
 
 | Seeds on 33ddf2a | Fault of | Cause | Change |
 |---|---|---|---|

@@ -72,3 +72,14 @@ Not checked: `minOffloadRate`, `minParallelFlushProcessorCount`, `maxCompressedB
 
 Of 36 pairs, three were copied test setups, which are now shared. Two radix sorts remain, of shards and of key prefixes. A common one would call a function for each item
 of each pass on the write path; that cost was not measured. The rest are imports, constants, short test openings and generated code.
+
+## The commits after df149a4
+
+A further model-labelled review found the changed tests of 47222a5 and 0fca89b as strict as before.
+
+| Finding | Change |
+|---|---|
+| The order of a promotion's settings was not transitive once some had no version, so stale ones could win | One selection among all replies, with a unit test |
+| By reading, an export dropped the origins of a restored request ID | It omits such records, like those with a scope. There is no directed test |
+| The unit test for the mutation `catch-up-average` did not cover the site's budget | It does |
+| By reading, a merged export omits the request IDs of a dropped `apply` if a salvage has lost its position record | Open; see [composed-recoveries.md](composed-recoveries.md) |
