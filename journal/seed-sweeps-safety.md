@@ -60,3 +60,9 @@ Apart from the last row, about 7,200 such seeds had no failure. The 2,900 that r
 | Seed | Fault of | Cause | Change |
 |---|---|---|---|
 | 12012248 | Harness | The bit flip excludes the `i`, `m` and `s` tables, whose damage requires a rebuild (I9), so it does not mark the disk as damaged. It took a table's kind from byte 3 of the file. In a compressed `s` table that was an S2 literal length, 0x65 or `e`. The node correctly detected the flipped bit. The same assumption skipped most compressed `c` tables, and tables whose first value has 128 bytes or more | The kind comes from the manifest (`TestFlipStoredBitSelectsOnlyRequestedKinds`). The check is unchanged |
+
+# A client's report to rolled-back disks: seed 14005959 of 78ed312
+
+| Seed | Fault of | Cause | Change |
+|---|---|---|---|
+| 14005959 (I8) | Product | Both secondary disks were rolled back from state 3 to 1. Each node computed the ceiling 2 from its disk, and discarded a client's true report of state 3. Nothing then refuted the operator's false statement of state 2 | A node whose disk is not current stores a report up to 99 states above its ceiling, and that report refutes an attested limit even above the coordinator's ceiling (`TestVerdictUsesClientReportAboveRolledBackDisks`). It is stored separately, so a false one does not replace a report within the ceiling, and the node omits it from the evidence while a current disk refutes it |

@@ -30,8 +30,15 @@ func (p *Participant) NoteClientState(report command.StateReport, now time.Time,
 		return
 	}
 	// A node that lags may ignore a true report. The majority that prepared the previous state stores it.
-	ceiling := base.StateID(max(state.ActiveStateId, state.PreparedStateId, state.ControllerStateId)).GetNextAsync()
-	if report.StateID > ceiling || report.StateID <= p.getClientStateID(report.Generation) {
+	// That majority may have been rolled back, so a disk that is not current also stores a report above its ceiling.
+	ceiling := computeReportCeiling(state)
+	plausibleID, unverifiedID := p.getClientStateIDs(report.Generation)
+	switch id := report.StateID; {
+	case id > plausibleID && id <= ceiling:
+		plausibleID = id
+	case !state.DiskCurrent && id > max(ceiling, unverifiedID) && id <= ceiling+maxForgottenStateCount:
+		unverifiedID = id
+	default:
 		done()
 		return
 	}
@@ -39,22 +46,44 @@ func (p *Participant) NoteClientState(report command.StateReport, now time.Time,
 	p.record.ClientStates = slices.DeleteFunc(p.record.ClientStates, func(stored *failoverpb.ClientState) bool {
 		return stored.Generation+1 != state.Generation
 	})
-	p.record.ClientStates = append(p.record.ClientStates, &failoverpb.ClientState{Generation: state.Generation, StateId: uint64(report.StateID)})
+	p.record.ClientStates = append(p.record.ClientStates, &failoverpb.ClientState{Generation: state.Generation, StateId: uint64(plausibleID)})
+	if unverifiedID > plausibleID {
+		p.record.ClientStates = append(p.record.ClientStates, &failoverpb.ClientState{Generation: state.Generation, StateId: uint64(unverifiedID)})
+	}
 	p.saveRecord(done)
 }
 
 // AmendForClientState applies a report about the ended generation that arrived after the plan was chosen. The host
 // calls it when it has entered the next generation.
 func (p *Participant) AmendForClientState(ended base.Generation, now time.Time) {
-	p.AmendReport(ended, p.getClientStateID(ended), clientSource, now)
+	plausibleID, unverifiedID := p.getClientStateIDs(ended)
+	p.AmendReport(ended, plausibleID, clientSource, now)
+	p.AmendReport(ended, unverifiedID, clientSource, now)
 }
 
-// getClientStateID returns the highest state ID that a client has reported for generation, or zero.
-func (p *Participant) getClientStateID(generation base.Generation) base.StateID {
+// computeReportCeiling returns the highest state ID that can have started without the node that state describes.
+func computeReportCeiling(state *failoverpb.NodeState) base.StateID {
+	return base.StateID(max(state.ActiveStateId, state.PreparedStateId, state.ControllerStateId)).GetNextAsync()
+}
+
+// selectClientStateID returns the highest reported state ID that state does not refute, or zero.
+func (p *Participant) selectClientStateID(state *failoverpb.NodeState) base.StateID {
+	plausibleID, unverifiedID := p.getClientStateIDs(base.Generation(state.Generation))
+	if state.DiskCurrent && unverifiedID > computeReportCeiling(state) {
+		return plausibleID
+	}
+	return max(plausibleID, unverifiedID)
+}
+
+// getClientStateIDs returns the highest state IDs that clients have reported for generation, or zero. plausibleID,
+// the generation's first element of ClientStates, was within the node's ceiling. unverifiedID, the second, exceeded it.
+func (p *Participant) getClientStateIDs(generation base.Generation) (plausibleID, unverifiedID base.StateID) {
+	target := &plausibleID
 	for _, stored := range p.record.ClientStates {
 		if stored.Generation == uint32(generation) {
-			return base.StateID(stored.StateId)
+			*target = base.StateID(stored.StateId)
+			target = &unverifiedID
 		}
 	}
-	return 0
+	return plausibleID, unverifiedID
 }

@@ -80,6 +80,8 @@ type stateObservation struct {
 	source string
 	// isFromClient is set if no server vouches for id.
 	isFromClient bool
+	// mayExceedCeiling is set if the node's disk is not current, so that it could not check a client's id.
+	mayExceedCeiling bool
 }
 
 // limitSources each return a limit, nil if their kind of evidence is absent, or an error if it contradicts itself.
@@ -187,6 +189,9 @@ func (e *evidence) computeCeiling() stateBounds {
 func (e *evidence) applyObservations(limit *stateLimit, ceiling base.StateID) error {
 	stated := limit.id
 	for _, observation := range e.observations {
+		if observation.mayExceedCeiling {
+			observation.id = min(observation.id, ceiling)
+		}
 		// The step from sync-recover to sync changes no commit rule, so clients may well have missed it.
 		isEntryIntoSync := observation.id == stated+1 && observation.id.GetMode() == base.ModeSync
 		switch {
@@ -277,6 +282,6 @@ func (e *evidence) addObservations(state *failoverpb.NodeState) {
 			source: "a controller has told node " + state.Name + " of"},
 		stateObservation{
 			id: base.StateID(state.ClientStateId), source: "a client has told node " + state.Name + " that it received",
-			isFromClient: true,
+			isFromClient: true, mayExceedCeiling: !state.DiskCurrent,
 		})
 }

@@ -185,7 +185,7 @@ func (p *Participant) describeNode() *failoverpb.NodeState {
 	if state.Generation != 0 && p.record.CurrentDiskGeneration == state.Generation {
 		state.DiskCurrent = true
 	}
-	state.ClientStateId = uint64(p.getClientStateID(base.Generation(state.Generation)))
+	state.ClientStateId = uint64(p.selectClientStateID(state))
 	state.Promotion = p.findRecord(base.Generation(state.Generation))
 	if p.record.PrimaryObservation.GetGeneration() == state.Generation {
 		state.PrimaryObservation = p.record.PrimaryObservation

@@ -111,3 +111,29 @@ func TestHighestAckedStateIDExceedsRolledBackDisks(t *testing.T) {
 		require.Contains(t, report.PossiblyMissingStateIds, uint64(10))
 	})
 }
+
+// The rolled-back disks have state 1, so only the client's report refutes the stated state ID 2.
+func TestVerdictUsesClientReportAboveRolledBackDisks(t *testing.T) {
+	t.Parallel()
+	for _, outageCount := range []int{1, 3} {
+		runScenario(t, Options{Seed: 1, NodeCount: 2, ShardCount: 1}, func(c *Cluster) {
+			c.WaitUntilSettled()
+			rollBack := c.scheduleRollback(0)
+			for range outageCount {
+				c.cutLinkUntilAsync()()
+				c.WaitUntilSettled()
+			}
+			c.RunOperations(time.Second, c.NewPut(0, 0))
+			c.DestroySite(east)
+			cutPowerOfAll(c.GetControllers())
+			c.RunFor(2 * maxRetransmissionTime)
+			rollBack(west)
+			c.ReportState(west, 1, c.MakeClientEvidence().HighestAckedStateID)
+			_, err := c.NewCoordinator(nil).FencePrimary(failover.FenceOptions{ClusterName: ClusterName, HighestAckedStateID: 2})
+			require.ErrorIs(t, err, failover.ErrEvidenceRefused)
+			require.ErrorContains(t, err, "a client has told")
+			report, _ := c.Promote(noEvidence)
+			require.True(t, report.LaterStatesPossiblyMissing)
+		})
+	}
+}
