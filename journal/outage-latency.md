@@ -75,3 +75,6 @@ A source serves one request of a puller at a time, and each needs an iteration o
 | Only responses with data count for the source's pace | In a unit test, renewed probes took half of a busy source's turns |
 
 After the load ended, three secondary nodes logged eight times that their write buffer was full. Two of 72 did in the 328 GB catch-up. A puller stops at a full buffer, but up to 32 MiB are then still in flight.
+
+A repeat on 5cb563c, at 70% of a peak that was measured on the same store, refused 10% of its operations. The backlog of every node fell steadily, but 15 minutes were not enough.
+The machines had 1.8 of 2 cores busy or withheld. Even in sync they refused writes at that rate, so a closed loop's peak overstates what an open loop can hold.
