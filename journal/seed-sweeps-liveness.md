@@ -75,3 +75,12 @@ Each change was first applied to that commit. The rows without a seed came from 
 | None | Check | A wiped disk no longer counted as missing after its rebuild. But a member without a replica may have passed its vote to that disk | It counts if it was replaced since the last sync-recover state began (`TestReplacedDiskJustifiesRefusalForMemberWithoutReplica`) |
 | None | Product | With most disks unverified in sync-recover, the refusal named the order, and not the disks that an operator can confirm | It names the disks (`TestRefusalNamesDisksThatMayHaveForgottenConsent`) |
 | None | Product | An unproven order lowered the point below the floor, and the refusal named the expired history | It names the order |
+
+# Two seeds of 2664001
+
+Both are open. The descriptions come from the final states only.
+
+| Seed | Final state | Suspect |
+|---|---|---|
+| `TestRandomFaultsWithGuard` 15006223 | With the manual async policy, shard 0 stays blocked. Its secondary voter n5.1 has a new disk, and its learner is current, but the leader of term 2051 has committed nothing and never swaps them | The rules for a change of members before a leader's first commit, or the new ones for making a learner a voter |
+| `TestRandomFaultsWithThirdVoters` 15025047 | n1 keeps a replica of shard 0 as the leader of term 2, although the shard is in term 1035 and none of the replicas that it knows exists any more. The current members commit. The status says that one shard is unprotected | No remaining peer tells that replica of its removal |

@@ -204,6 +204,7 @@ A full sweep is 20,000 new seeds of each of the ten random tests, and takes abou
 | 2e0eee7, the first with stores that fail to open in an export | 199,800 | 50, of which 48 had that cause |
 | 5cb563c | 195,500 | 4 |
 | 78ed312 | 183,900 | 1 |
+| 2664001 | 222,450 | 2, both open |
 
 | Seeds on 33ddf2a | Fault of | Cause | Change |
 |---|---|---|---|
