@@ -25,8 +25,10 @@ const (
 	Negotiated Version = 2
 	// V3 is the first version that a running cluster reaches node by node.
 	V3 Version = 3
+	// V4 records recoveries, and what they dropped, as durable facts.
+	V4 Version = 4
 	// Latest is the highest version that this binary supports.
-	Latest = V3
+	Latest = V4
 )
 
 // ErrUnsupported means that a binary cannot run at a cluster version. It never implies damaged data.
