@@ -29,7 +29,7 @@ type Choice struct {
 
 func makeChoice(ranked []ReplicaLog) Choice {
 	choice := Choice{Log: ranked[0]}
-	if len(ranked) > 1 && !ranked[1].Committed.IsLogOnly {
+	if len(ranked) > 1 && !ranked[1].Committed.IsLogOnly && !choice.Log.HasDroppedEntry(ranked[1].Committed.EntryID) {
 		choice.Partner = ranked[1].ID
 	}
 	for _, log := range ranked { // A longer log has the undo's entry.
@@ -75,6 +75,12 @@ func (c *Choice) ForceGroup(group *raft.Group, cluster *topology.Topology) error
 			config.Members = append(config.Members, raft.Member{ID: id, Site: node.Site, Voter: true})
 		}
 	}
+	log, _ := DescribeLog(c.Log.Shard, group)
+	kind := raft.RecoveryMajorityLoss
+	if PrecedesGeneration(group.GetLastID().Term, cluster.Generation) {
+		kind = raft.RecoveryPromotion
+	}
+	config.Recoveries = log.AppendRecovery(kind, term, cluster.ClusterVersion)
 	var commands [][]byte
 	var annotation []byte
 	if c.Undo.Target != 0 {

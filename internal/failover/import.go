@@ -1,7 +1,6 @@
 package failover
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -199,13 +198,12 @@ func (v *clusterView) groupStoredLogs(stores []StoppedStore) ([][]ReplicaLog, ma
 // rankAcrossRecoveries is RankLogs without the logs that predate a forced recovery of the shard. Their committed
 // entries may have been dropped.
 func rankAcrossRecoveries(logs []ReplicaLog) []ReplicaLog {
-	if len(logs) == 0 {
+	ranked := RankLogs(logs)
+	if len(ranked) == 0 {
 		return nil
 	}
-	getRecoveryNumber := func(log ReplicaLog) uint32 { return log.GetLastID().Term.GetRecoveryNumber() }
-	latest := getRecoveryNumber(slices.MaxFunc(logs, func(a, b ReplicaLog) int { return cmp.Compare(getRecoveryNumber(a), getRecoveryNumber(b)) }))
-	logs = slices.DeleteFunc(logs, func(log ReplicaLog) bool { return getRecoveryNumber(log) < latest })
-	return RankLogs(logs)
+	latest := ranked[0].GetRecoveryNumber()
+	return slices.DeleteFunc(ranked, func(log ReplicaLog) bool { return log.GetRecoveryNumber() < latest })
 }
 
 // chooseImportTarget prefers the node that had the replica, because the shard's layout probably names it.

@@ -13,6 +13,8 @@ import (
 // ImportedShard describes the replica that an import creates.
 type ImportedShard struct {
 	Shard base.ShardID
+	// Log is that of the stopped store.
+	Log *ReplicaLog
 	// Meta is that of the image.
 	Meta raft.ImageMeta
 	// Term is that of the forced configuration, whose only member is the new replica.
@@ -54,7 +56,7 @@ func (p *Participant) importChunk(state *failoverpb.NodeState, chunk *failoverpb
 		}
 		meta := log.computeLatest()
 		p.installers[log.Shard] = p.host.BeginImport(ImportedShard{
-			Shard: log.Shard, Meta: meta, Term: term, MinSerial: meta.Config.NextSerial + 2*serialGap,
+			Shard: log.Shard, Log: log, Meta: meta, Term: term, MinSerial: meta.Config.NextSerial + 2*serialGap,
 		})
 	}
 	installer := p.installers[log.Shard]

@@ -100,7 +100,7 @@ func (l *ReplicaLog) listRetainedVersions() []*twinkvv1.VersionRange {
 		}
 		current.Last = version
 	}
-	return ranges
+	return removeDroppedVersions(ranges, l.ListRecoveries())
 }
 
 // listMembers returns the members of every configuration from the commit index onward, with repetitions.
@@ -120,7 +120,8 @@ func (l *ReplicaLog) listMembers() []raft.Member {
 // The best log has the highest (last term, last index) among those that hold that committed entry. The
 // restriction matters: a log can end in a higher term than a committed entry that it conflicts with.
 //
-// A shard cannot continue from a log-only replica, so those come last. The result is logs, or nil if all are log-only.
+// Logs with a lower recovery number follow the others and supply no commit index, because a forced recovery may have
+// dropped their committed entries. Log-only replicas come last. The result is logs, or nil if all are log-only.
 func RankLogs(logs []ReplicaLog) []ReplicaLog {
 	dataCount := 0
 	for i := range logs {
@@ -132,7 +133,13 @@ func RankLogs(logs []ReplicaLog) []ReplicaLog {
 	if dataCount == 0 {
 		return nil
 	}
-	rankLogsWithData(logs[:dataCount])
+	slices.SortFunc(logs[:dataCount], func(a, b ReplicaLog) int { return cmp.Compare(b.GetRecoveryNumber(), a.GetRecoveryNumber()) })
+	for first, end := 0, 1; end <= dataCount; end++ {
+		if end == dataCount || logs[end].GetRecoveryNumber() != logs[first].GetRecoveryNumber() {
+			rankLogsWithData(logs[first:end])
+			first = end
+		}
+	}
 	return logs
 }
 

@@ -80,6 +80,7 @@ func (i *shardImport) createReplica(done func(error)) {
 	r.SaveHardState(r.group.GetHardState())
 	r.group.ForceConfig(i.Term, &raft.Config{
 		Members: []raft.Member{{ID: id, Site: p.options.Self.Site, Voter: true}}, NextSerial: id.GetSerial() + 1,
+		Recoveries: i.Log.AppendRecovery(raft.RecoveryImport, i.Term, p.topology.ClusterVersion),
 	}, nil, failover.ListPromotionCommands(i.Meta.Term, p.topology)...)
 	p.log.SaveFlushedIndex(i.Shard, i.Meta.Index)
 	r.markDirty()

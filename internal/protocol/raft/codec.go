@@ -21,6 +21,8 @@ const (
 	epochPrefix = "\x80\x00"
 	// logOnlyIndexBit holds IsLogOnly in the index of an encoded ImageMeta, whose stored format has no flags.
 	logOnlyIndexBit = 1 << 63
+	// recoveriesBit is set in the encoded NextSerial of a Config if its Recoveries follow.
+	recoveriesBit = 1 << 32
 )
 
 func readIndex(reader *codec.Reader) base.LogIndex {
@@ -178,7 +180,10 @@ func AppendConfig(buffer []byte, config *Config) []byte {
 		buffer = codec.AppendBool(buffer, member.Voter)
 		buffer = append(buffer, encodeMemberFlags(member))
 	}
-	return codec.AppendUvarint(buffer, config.NextSerial)
+	if len(config.Recoveries) == 0 {
+		return codec.AppendUvarint(buffer, config.NextSerial)
+	}
+	return appendRecoveries(codec.AppendUvarint(buffer, recoveriesBit|uint64(config.NextSerial)), config.Recoveries)
 }
 
 // ReadConfig decodes and validates what AppendConfig wrote. It returns nil for an empty configuration
@@ -200,7 +205,11 @@ func ReadConfig(reader *codec.Reader) *Config {
 		config.Members[i].LogOnly = flags&flagLogOnly != 0
 		config.Members[i].NeedsPartner = flags&flagNeedsPartner != 0
 	}
-	config.NextSerial = uint32(reader.ReadBounded(math.MaxUint32))
+	flaggedSerial := reader.ReadBounded(recoveriesBit | math.MaxUint32)
+	config.NextSerial = uint32(flaggedSerial)
+	if flaggedSerial&recoveriesBit != 0 {
+		config.Recoveries = readRecoveries(reader)
+	}
 	if reader.GetError() != nil || config.Validate() != nil {
 		reader.Fail()
 		return nil

@@ -35,6 +35,9 @@ type Config struct {
 	Members []Member
 	// NextSerial exceeds the serial number of every past and present member.
 	NextSerial uint32
+	// Recoveries are the last forced recoveries of the group, the oldest first. A leader copies them into each configuration
+	// that it appends. They need version.V4.
+	Recoveries []Recovery
 }
 
 // emptyConfig is the configuration of a replica that has not received its first image.
@@ -42,7 +45,7 @@ var emptyConfig = &Config{}
 
 // Clone returns a copy that the caller may modify until it is proposed.
 func (c *Config) Clone() *Config {
-	return &Config{Members: slices.Clone(c.Members), NextSerial: c.NextSerial}
+	return &Config{Members: slices.Clone(c.Members), NextSerial: c.NextSerial, Recoveries: c.Recoveries}
 }
 
 // IsJoint reports whether decisions need a majority of two voter sets.
@@ -156,6 +159,7 @@ func (c *Config) planChange(target *Config) (*Config, error) {
 		}
 	}
 	planned := target.Clone()
+	planned.Recoveries = c.Recoveries
 	for i := range planned.Members {
 		member := &planned.Members[i]
 		member.NeedsPartner = !changesVoters && member.Voter && c.NeedsPartner()

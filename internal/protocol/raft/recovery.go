@@ -1,0 +1,87 @@
+package raft
+
+import (
+	"math"
+	"slices"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/codec"
+)
+
+// maxRecoveryCount bounds Config.Recoveries. It covers every recovery of the current and the previous generation.
+const maxRecoveryCount = 2 * base.RecoveriesPerGeneration
+
+// RecoveryKind is the procedure that called Group.ForceConfig.
+type RecoveryKind uint8
+
+// The kinds of recovery. Their values are stored.
+const (
+	RecoveryPromotion RecoveryKind = iota
+	RecoveryMajorityLoss
+	RecoveryImport
+)
+
+// Recovery is the durable record of one Group.ForceConfig: the log from which the group continued. Every entry of an
+// earlier term that this log lacked was dropped, and later entries reuse its index.
+type Recovery struct {
+	Kind RecoveryKind
+	// Term is that of the forced entry.
+	Term base.Term
+	// Committed is the last entry that was known to be committed.
+	Committed EntryID
+	// TermEnds has the last entry of each term after Committed, in log order.
+	TermEnds []EntryID
+	// Voters are the stores of the voters in the configuration that the forced one replaced.
+	Voters []base.StoreID
+}
+
+// GetLastID returns the entry that precedes the forced one.
+func (r *Recovery) GetLastID() EntryID {
+	if len(r.TermEnds) == 0 {
+		return r.Committed
+	}
+	return r.TermEnds[len(r.TermEnds)-1]
+}
+
+// RetainsEntry reports whether the log had id, which must be an entry that committed in a term below r.Term.
+func (r *Recovery) RetainsEntry(id EntryID) bool {
+	if id.Index <= r.Committed.Index {
+		return id.Term <= r.Committed.Term
+	}
+	return slices.ContainsFunc(r.TermEnds, func(end EntryID) bool { return id.Term == end.Term && id.Index <= end.Index })
+}
+
+// AppendRecovery returns the Recoveries of a forced configuration that replaces c.
+func (c *Config) AppendRecovery(recovery Recovery) []Recovery {
+	return append(slices.Clone(c.Recoveries[max(0, len(c.Recoveries)+1-maxRecoveryCount):]), recovery)
+}
+
+func appendRecoveries(buffer []byte, recoveries []Recovery) []byte {
+	buffer = codec.AppendUvarint(buffer, len(recoveries))
+	for _, recovery := range recoveries {
+		buffer = AppendEntryID(codec.AppendUvarint(append(buffer, byte(recovery.Kind)), recovery.Term), recovery.Committed)
+		buffer = codec.AppendUvarint(buffer, len(recovery.TermEnds))
+		for _, end := range recovery.TermEnds {
+			buffer = AppendEntryID(buffer, end)
+		}
+		buffer = codec.AppendUvarint(buffer, len(recovery.Voters))
+		for _, store := range recovery.Voters {
+			buffer = codec.AppendUvarint(buffer, store)
+		}
+	}
+	return buffer
+}
+
+func readRecoveries(reader *codec.Reader) (recoveries []Recovery) {
+	for range reader.ReadBounded(maxRecoveryCount) {
+		recovery := Recovery{Kind: RecoveryKind(reader.ReadUint8()), Term: base.Term(reader.ReadUvarint()), Committed: ReadEntryID(reader)}
+		for range reader.ReadBounded(uint64(reader.GetRemaining())) {
+			recovery.TermEnds = append(recovery.TermEnds, ReadEntryID(reader))
+		}
+		for range reader.ReadBounded(MaxMemberCount) {
+			recovery.Voters = append(recovery.Voters, base.StoreID(reader.ReadBounded(math.MaxUint32)))
+		}
+		recoveries = append(recoveries, recovery)
+	}
+	return recoveries
+}
