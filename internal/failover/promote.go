@@ -92,7 +92,8 @@ func (c *Coordinator) attemptPromotion(options PromoteOptions) (*twinkvv1.Promot
 	} else {
 		proposal, err = c.chooseProposal(view, options)
 	}
-	if errors.Is(err, ErrNotFenced) && !options.DryRun {
+	lacksFence := errors.Is(err, ErrNotFenced) || errors.Is(err, ErrNoMajority) && findLatestFence(view.listIntact(0, 1)) == nil
+	if lacksFence && !options.DryRun {
 		return c.resumeAfterRejoin(view, options, err)
 	}
 	if err != nil {
@@ -137,11 +138,6 @@ func (c *Coordinator) readPlan(view *clusterView) (*failoverpb.Plan, error) {
 
 func (v *clusterView) listPromoted() []nodeResponse {
 	return slices.DeleteFunc(v.listIntact(0, 1), func(node nodeResponse) bool { return !node.State.Promoted })
-}
-
-// isAwaitingRejoin reports whether the newest generation has only the site that was promoted.
-func (v *clusterView) isAwaitingRejoin() bool {
-	return len(v.listPromoted()) > 0 && len(v.listIntact(v.getSecondarySite())) == 0
 }
 
 func (c *Coordinator) readProposal(view *clusterView) (*failoverpb.Proposal, error) {

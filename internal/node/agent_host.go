@@ -83,6 +83,7 @@ func (n *Node) setTopology(current *topology.Topology) {
 	n.topology = current
 	n.published.topology.Store(current)
 	n.log.RaiseVersion(current.ClusterVersion)
+	n.recovery.NoteTopology(current)
 	n.partition.SetTopology(current)
 	n.peers.setTopology(n.now, current)
 }

@@ -45,6 +45,7 @@ type Request struct {
 	//	*Request_ReadChanges
 	//	*Request_AdvanceUndo
 	//	*Request_Reapply
+	//	*Request_Part
 	Step isRequest_Step `protobuf_oneof:"step"`
 	// Without a step: what other nodes remember, for the node to compare with its own disk.
 	Witnesses     []*controlpb.Witness `protobuf:"bytes,9,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
@@ -220,6 +221,15 @@ func (x *Request) GetReapply() *Reapply {
 	return nil
 }
 
+func (x *Request) GetPart() *RequestPart {
+	if x != nil {
+		if x, ok := x.Step.(*Request_Part); ok {
+			return x.Part
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetWitnesses() []*controlpb.Witness {
 	if x != nil {
 		return x.Witnesses
@@ -296,6 +306,11 @@ type Request_Reapply struct {
 	Reapply *Reapply `protobuf:"bytes,25,opt,name=reapply,proto3,oneof"`
 }
 
+type Request_Part struct {
+	// Stages part of a request that exceeds the size limit of a message. The last part executes that request.
+	Part *RequestPart `protobuf:"bytes,70,opt,name=part,proto3,oneof"`
+}
+
 func (*Request_Fence) isRequest_Step() {}
 
 func (*Request_Prepare) isRequest_Step() {}
@@ -322,6 +337,77 @@ func (*Request_AdvanceUndo) isRequest_Step() {}
 
 func (*Request_Reapply) isRequest_Step() {}
 
+func (*Request_Part) isRequest_Step() {}
+
+type RequestPart struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The checksum and the size of the whole encoded Request.
+	Checksum      uint64 `protobuf:"fixed64,1,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Size          uint64 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	Offset        uint64 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	Data          []byte `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RequestPart) Reset() {
+	*x = RequestPart{}
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RequestPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RequestPart) ProtoMessage() {}
+
+func (x *RequestPart) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RequestPart.ProtoReflect.Descriptor instead.
+func (*RequestPart) Descriptor() ([]byte, []int) {
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RequestPart) GetChecksum() uint64 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
+func (x *RequestPart) GetSize() uint64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *RequestPart) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *RequestPart) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 type Prepare struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ballot        uint64                 `protobuf:"varint,1,opt,name=ballot,proto3" json:"ballot,omitempty"`
@@ -332,7 +418,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[1]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -344,7 +430,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[1]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -357,7 +443,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{1}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Prepare) GetBallot() uint64 {
@@ -388,7 +474,7 @@ type PrimaryObservation struct {
 
 func (x *PrimaryObservation) Reset() {
 	*x = PrimaryObservation{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[2]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -400,7 +486,7 @@ func (x *PrimaryObservation) String() string {
 func (*PrimaryObservation) ProtoMessage() {}
 
 func (x *PrimaryObservation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[2]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -413,7 +499,7 @@ func (x *PrimaryObservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrimaryObservation.ProtoReflect.Descriptor instead.
 func (*PrimaryObservation) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{2}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PrimaryObservation) GetGeneration() uint32 {
@@ -448,13 +534,15 @@ type ImportChunk struct {
 	Last  bool   `protobuf:"varint,4,opt,name=last,proto3" json:"last,omitempty"`
 	// The lowest recovery number that no earlier import of the shard has used.
 	MinRecoveryNumber uint32 `protobuf:"varint,5,opt,name=min_recovery_number,json=minRecoveryNumber,proto3" json:"min_recovery_number,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// As in Choices.
+	MinEpoch      uint64 `protobuf:"varint,6,opt,name=min_epoch,json=minEpoch,proto3" json:"min_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ImportChunk) Reset() {
 	*x = ImportChunk{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[3]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -466,7 +554,7 @@ func (x *ImportChunk) String() string {
 func (*ImportChunk) ProtoMessage() {}
 
 func (x *ImportChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[3]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -479,7 +567,7 @@ func (x *ImportChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportChunk.ProtoReflect.Descriptor instead.
 func (*ImportChunk) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{3}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ImportChunk) GetLog() []byte {
@@ -517,17 +605,25 @@ func (x *ImportChunk) GetMinRecoveryNumber() uint32 {
 	return 0
 }
 
+func (x *ImportChunk) GetMinEpoch() uint64 {
+	if x != nil {
+		return x.MinEpoch
+	}
+	return 0
+}
+
 type Read struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Logs          bool                   `protobuf:"varint,1,opt,name=logs,proto3" json:"logs,omitempty"`
 	Proposal      bool                   `protobuf:"varint,2,opt,name=proposal,proto3" json:"proposal,omitempty"`
+	LogStarts     bool                   `protobuf:"varint,3,opt,name=log_starts,json=logStarts,proto3" json:"log_starts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[4]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -539,7 +635,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[4]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -552,7 +648,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{4}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Read) GetLogs() bool {
@@ -569,6 +665,74 @@ func (x *Read) GetProposal() bool {
 	return false
 }
 
+func (x *Read) GetLogStarts() bool {
+	if x != nil {
+		return x.LogStarts
+	}
+	return false
+}
+
+// LogStart is the entry before the first one that a log-only replica can send.
+type LogStart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogStart) Reset() {
+	*x = LogStart{}
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogStart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogStart) ProtoMessage() {}
+
+func (x *LogStart) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogStart.ProtoReflect.Descriptor instead.
+func (*LogStart) Descriptor() ([]byte, []int) {
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *LogStart) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *LogStart) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *LogStart) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
 type Response struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	State *NodeState             `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
@@ -579,16 +743,19 @@ type Response struct {
 	RolledBack bool          `protobuf:"varint,4,opt,name=rolled_back,json=rolledBack,proto3" json:"rolled_back,omitempty"`
 	Survey     *SurveyResult `protobuf:"bytes,5,opt,name=survey,proto3" json:"survey,omitempty"`
 	// At least one page if the request has a cursor for the node's store.
-	Changes       []*ChangePage  `protobuf:"bytes,6,rep,name=changes,proto3" json:"changes,omitempty"`
-	UndoState     UndoState      `protobuf:"varint,40,opt,name=undo_state,json=undoState,proto3,enum=twinkv.recovery.UndoState" json:"undo_state,omitempty"`
-	Reapplied     *ReapplyResult `protobuf:"bytes,7,opt,name=reapplied,proto3" json:"reapplied,omitempty"`
+	Changes   []*ChangePage  `protobuf:"bytes,6,rep,name=changes,proto3" json:"changes,omitempty"`
+	UndoState UndoState      `protobuf:"varint,40,opt,name=undo_state,json=undoState,proto3,enum=twinkv.recovery.UndoState" json:"undo_state,omitempty"`
+	Reapplied *ReapplyResult `protobuf:"bytes,7,opt,name=reapplied,proto3" json:"reapplied,omitempty"`
+	// Set in the answer to each RequestPart. A binary that lacks that step answers without it.
+	PartReceived  bool        `protobuf:"varint,70,opt,name=part_received,json=partReceived,proto3" json:"part_received,omitempty"`
+	LogStarts     []*LogStart `protobuf:"bytes,71,rep,name=log_starts,json=logStarts,proto3" json:"log_starts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[5]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -600,7 +767,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[5]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -613,7 +780,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{5}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Response) GetState() *NodeState {
@@ -672,6 +839,20 @@ func (x *Response) GetReapplied() *ReapplyResult {
 	return nil
 }
 
+func (x *Response) GetPartReceived() bool {
+	if x != nil {
+		return x.PartReceived
+	}
+	return false
+}
+
+func (x *Response) GetLogStarts() []*LogStart {
+	if x != nil {
+		return x.LogStarts
+	}
+	return nil
+}
+
 type Reapply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Commands      []*ShardCommand        `protobuf:"bytes,1,rep,name=commands,proto3" json:"commands,omitempty"`
@@ -681,7 +862,7 @@ type Reapply struct {
 
 func (x *Reapply) Reset() {
 	*x = Reapply{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[6]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -693,7 +874,7 @@ func (x *Reapply) String() string {
 func (*Reapply) ProtoMessage() {}
 
 func (x *Reapply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[6]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -706,7 +887,7 @@ func (x *Reapply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reapply.ProtoReflect.Descriptor instead.
 func (*Reapply) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{6}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Reapply) GetCommands() []*ShardCommand {
@@ -728,7 +909,7 @@ type ShardCommand struct {
 
 func (x *ShardCommand) Reset() {
 	*x = ShardCommand{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[7]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -740,7 +921,7 @@ func (x *ShardCommand) String() string {
 func (*ShardCommand) ProtoMessage() {}
 
 func (x *ShardCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[7]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -753,7 +934,7 @@ func (x *ShardCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand.ProtoReflect.Descriptor instead.
 func (*ShardCommand) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{7}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ShardCommand) GetShard() uint32 {
@@ -788,7 +969,7 @@ type ReapplyResult struct {
 
 func (x *ReapplyResult) Reset() {
 	*x = ReapplyResult{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[8]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -800,7 +981,7 @@ func (x *ReapplyResult) String() string {
 func (*ReapplyResult) ProtoMessage() {}
 
 func (x *ReapplyResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[8]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -813,7 +994,7 @@ func (x *ReapplyResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReapplyResult.ProtoReflect.Descriptor instead.
 func (*ReapplyResult) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{8}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReapplyResult) GetResults() []*CommandResult {
@@ -846,7 +1027,7 @@ type CommandResult struct {
 
 func (x *CommandResult) Reset() {
 	*x = CommandResult{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[9]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -858,7 +1039,7 @@ func (x *CommandResult) String() string {
 func (*CommandResult) ProtoMessage() {}
 
 func (x *CommandResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[9]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -871,7 +1052,7 @@ func (x *CommandResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandResult.ProtoReflect.Descriptor instead.
 func (*CommandResult) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{9}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CommandResult) GetCode() uint32 {
@@ -933,7 +1114,7 @@ type ListedKey struct {
 
 func (x *ListedKey) Reset() {
 	*x = ListedKey{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[10]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -945,7 +1126,7 @@ func (x *ListedKey) String() string {
 func (*ListedKey) ProtoMessage() {}
 
 func (x *ListedKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[10]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -958,7 +1139,7 @@ func (x *ListedKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedKey.ProtoReflect.Descriptor instead.
 func (*ListedKey) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{10}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListedKey) GetKey() []byte {
@@ -987,7 +1168,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[11]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -999,7 +1180,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[11]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1012,7 +1193,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{11}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Survey) GetMaxSnapshotEpoch() uint64 {
@@ -1045,7 +1226,7 @@ type SurveyResult struct {
 
 func (x *SurveyResult) Reset() {
 	*x = SurveyResult{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[12]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1057,7 +1238,7 @@ func (x *SurveyResult) String() string {
 func (*SurveyResult) ProtoMessage() {}
 
 func (x *SurveyResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[12]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1070,7 +1251,7 @@ func (x *SurveyResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyResult.ProtoReflect.Descriptor instead.
 func (*SurveyResult) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{12}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SurveyResult) GetSnapshot() string {
@@ -1119,7 +1300,7 @@ type EmptyReplica struct {
 
 func (x *EmptyReplica) Reset() {
 	*x = EmptyReplica{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[13]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1131,7 +1312,7 @@ func (x *EmptyReplica) String() string {
 func (*EmptyReplica) ProtoMessage() {}
 
 func (x *EmptyReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[13]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1144,7 +1325,7 @@ func (x *EmptyReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EmptyReplica.ProtoReflect.Descriptor instead.
 func (*EmptyReplica) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{13}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *EmptyReplica) GetShard() uint32 {
@@ -1185,7 +1366,7 @@ type ReplicaEpochs struct {
 
 func (x *ReplicaEpochs) Reset() {
 	*x = ReplicaEpochs{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[14]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1197,7 +1378,7 @@ func (x *ReplicaEpochs) String() string {
 func (*ReplicaEpochs) ProtoMessage() {}
 
 func (x *ReplicaEpochs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[14]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1210,7 +1391,7 @@ func (x *ReplicaEpochs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaEpochs.ProtoReflect.Descriptor instead.
 func (*ReplicaEpochs) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{14}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReplicaEpochs) GetShard() uint32 {
@@ -1313,13 +1494,17 @@ type NodeState struct {
 	// The last sync state that the node has consented to, and the last async state whose barrier it knows to be complete.
 	ConsentedSyncId   uint64 `protobuf:"varint,130,opt,name=consented_sync_id,json=consentedSyncId,proto3" json:"consented_sync_id,omitempty"`
 	CompleteBarrierId uint64 `protobuf:"varint,131,opt,name=complete_barrier_id,json=completeBarrierId,proto3" json:"complete_barrier_id,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Whether a layout of generation has named a node of the site that its promotion fenced.
+	Rejoined bool `protobuf:"varint,170,opt,name=rejoined,proto3" json:"rejoined,omitempty"`
+	// The highest epoch of the node and its replicas.
+	Epoch         uint64 `protobuf:"varint,171,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeState) Reset() {
 	*x = NodeState{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[15]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1331,7 +1516,7 @@ func (x *NodeState) String() string {
 func (*NodeState) ProtoMessage() {}
 
 func (x *NodeState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[15]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1344,7 +1529,7 @@ func (x *NodeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeState.ProtoReflect.Descriptor instead.
 func (*NodeState) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{15}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *NodeState) GetRelocation() *v1.NodeSpec {
@@ -1536,6 +1721,20 @@ func (x *NodeState) GetCompleteBarrierId() uint64 {
 	return 0
 }
 
+func (x *NodeState) GetRejoined() bool {
+	if x != nil {
+		return x.Rejoined
+	}
+	return false
+}
+
+func (x *NodeState) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 // Lease has its timestamps on the wall clock that the node had when it requested the lease.
 type Lease struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1553,7 +1752,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[16]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1565,7 +1764,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[16]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1578,7 +1777,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{16}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Lease) GetStateId() uint64 {
@@ -1630,7 +1829,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[17]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1642,7 +1841,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[17]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1655,7 +1854,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{17}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Proposal) GetBallot() uint64 {
@@ -1694,7 +1893,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[18]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1706,7 +1905,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[18]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1719,7 +1918,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{18}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Plan) GetMembership() *controlpb.MembershipRecord {
@@ -1752,17 +1951,21 @@ func (x *Plan) GetReport() *v1.PromotionReport {
 
 // Choices holds failover.Choice values.
 type Choices struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Logs          []byte                 `protobuf:"bytes,1,opt,name=logs,proto3" json:"logs,omitempty"`
-	Partners      []uint64               `protobuf:"fixed64,2,rep,packed,name=partners,proto3" json:"partners,omitempty"`
-	Undos         []*Undo                `protobuf:"bytes,3,rep,name=undos,proto3" json:"undos,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Logs     []byte                 `protobuf:"bytes,1,opt,name=logs,proto3" json:"logs,omitempty"`
+	Partners []uint64               `protobuf:"fixed64,2,rep,packed,name=partners,proto3" json:"partners,omitempty"`
+	Undos    []*Undo                `protobuf:"bytes,3,rep,name=undos,proto3" json:"undos,omitempty"`
+	// Empty, or parallel to partners: the lowest recovery number that no earlier recovery of the shard has used.
+	MinRecoveryNumbers []uint32 `protobuf:"varint,4,rep,packed,name=min_recovery_numbers,json=minRecoveryNumbers,proto3" json:"min_recovery_numbers,omitempty"`
+	// The lowest epoch of a forced entry. No snapshot that has been published has a higher one.
+	MinEpoch      uint64 `protobuf:"varint,5,opt,name=min_epoch,json=minEpoch,proto3" json:"min_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Choices) Reset() {
 	*x = Choices{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[19]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1774,7 +1977,7 @@ func (x *Choices) String() string {
 func (*Choices) ProtoMessage() {}
 
 func (x *Choices) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[19]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1787,7 +1990,7 @@ func (x *Choices) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Choices.ProtoReflect.Descriptor instead.
 func (*Choices) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{19}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Choices) GetLogs() []byte {
@@ -1811,6 +2014,20 @@ func (x *Choices) GetUndos() []*Undo {
 	return nil
 }
 
+func (x *Choices) GetMinRecoveryNumbers() []uint32 {
+	if x != nil {
+		return x.MinRecoveryNumbers
+	}
+	return nil
+}
+
+func (x *Choices) GetMinEpoch() uint64 {
+	if x != nil {
+		return x.MinEpoch
+	}
+	return 0
+}
+
 // ParticipantRecord is what a node stores besides its Proposal.
 type ParticipantRecord struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -1823,13 +2040,15 @@ type ParticipantRecord struct {
 	// The highest state ID that a client has reported, once for each generation.
 	ClientStates       []*ClientState      `protobuf:"bytes,5,rep,name=client_states,json=clientStates,proto3" json:"client_states,omitempty"`
 	PrimaryObservation *PrimaryObservation `protobuf:"bytes,6,opt,name=primary_observation,json=primaryObservation,proto3" json:"primary_observation,omitempty"`
+	// The last generation for which NodeState.rejoined holds.
+	RejoinedGeneration uint32 `protobuf:"varint,70,opt,name=rejoined_generation,json=rejoinedGeneration,proto3" json:"rejoined_generation,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ParticipantRecord) Reset() {
 	*x = ParticipantRecord{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[20]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1841,7 +2060,7 @@ func (x *ParticipantRecord) String() string {
 func (*ParticipantRecord) ProtoMessage() {}
 
 func (x *ParticipantRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[20]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1854,7 +2073,7 @@ func (x *ParticipantRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantRecord.ProtoReflect.Descriptor instead.
 func (*ParticipantRecord) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{20}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ParticipantRecord) GetFence() *v1.Fence {
@@ -1899,6 +2118,13 @@ func (x *ParticipantRecord) GetPrimaryObservation() *PrimaryObservation {
 	return nil
 }
 
+func (x *ParticipantRecord) GetRejoinedGeneration() uint32 {
+	if x != nil {
+		return x.RejoinedGeneration
+	}
+	return 0
+}
+
 // ClientState is a state ID that a client received in a response of generation.
 type ClientState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1910,7 +2136,7 @@ type ClientState struct {
 
 func (x *ClientState) Reset() {
 	*x = ClientState{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[21]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1922,7 +2148,7 @@ func (x *ClientState) String() string {
 func (*ClientState) ProtoMessage() {}
 
 func (x *ClientState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[21]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1935,7 +2161,7 @@ func (x *ClientState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientState.ProtoReflect.Descriptor instead.
 func (*ClientState) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{21}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ClientState) GetGeneration() uint32 {
@@ -1956,7 +2182,7 @@ var File_internal_failover_failoverpb_failover_proto protoreflect.FileDescriptor
 
 const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\n" +
-	"+internal/failover/failoverpb/failover.proto\x12\x0ftwinkv.recovery\x1a\x19api/twinkv/v1/admin.proto\x1a\x1capi/twinkv/v1/recovery.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a+internal/controller/controlpb/control.proto\x1a-internal/controller/controlpb/promotion.proto\x1a)internal/controller/controlpb/state.proto\x1a*internal/failover/failoverpb/removal.proto\"\xd5\x06\n" +
+	"+internal/failover/failoverpb/failover.proto\x12\x0ftwinkv.recovery\x1a\x19api/twinkv/v1/admin.proto\x1a\x1capi/twinkv/v1/recovery.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a+internal/controller/controlpb/control.proto\x1a-internal/controller/controlpb/promotion.proto\x1a)internal/controller/controlpb/state.proto\x1a*internal/failover/failoverpb/removal.proto\"\x89\a\n" +
 	"\aRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
@@ -1975,9 +2201,15 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\x06survey\x18\x17 \x01(\v2\x17.twinkv.recovery.SurveyH\x00R\x06survey\x12A\n" +
 	"\fread_changes\x18\x18 \x01(\v2\x1c.twinkv.recovery.ReadChangesH\x00R\vreadChanges\x12A\n" +
 	"\fadvance_undo\x18( \x01(\v2\x1c.twinkv.recovery.AdvanceUndoH\x00R\vadvanceUndo\x124\n" +
-	"\areapply\x18\x19 \x01(\v2\x18.twinkv.recovery.ReapplyH\x00R\areapply\x125\n" +
+	"\areapply\x18\x19 \x01(\v2\x18.twinkv.recovery.ReapplyH\x00R\areapply\x122\n" +
+	"\x04part\x18F \x01(\v2\x1c.twinkv.recovery.RequestPartH\x00R\x04part\x125\n" +
 	"\twitnesses\x18\t \x03(\v2\x17.twinkv.control.WitnessR\twitnessesB\x06\n" +
-	"\x04step\"I\n" +
+	"\x04step\"i\n" +
+	"\vRequestPart\x12\x1a\n" +
+	"\bchecksum\x18\x01 \x01(\x06R\bchecksum\x12\x12\n" +
+	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x16\n" +
+	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x12\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"I\n" +
 	"\aPrepare\x12\x16\n" +
 	"\x06ballot\x18\x01 \x01(\x04R\x06ballot\x12&\n" +
 	"\x05fence\x18\x02 \x01(\v2\x10.twinkv.v1.FenceR\x05fence\"\x8a\x01\n" +
@@ -1987,16 +2219,23 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"generation\x12\x19\n" +
 	"\bstate_id\x18\x02 \x01(\x04R\astateId\x129\n" +
 	"\n" +
-	"serving_at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\tservingAt\"\x8d\x01\n" +
+	"serving_at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\tservingAt\"\xaa\x01\n" +
 	"\vImportChunk\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\fR\x03log\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x14\n" +
 	"\x05first\x18\x03 \x01(\bR\x05first\x12\x12\n" +
 	"\x04last\x18\x04 \x01(\bR\x04last\x12.\n" +
-	"\x13min_recovery_number\x18\x05 \x01(\rR\x11minRecoveryNumber\"6\n" +
+	"\x13min_recovery_number\x18\x05 \x01(\rR\x11minRecoveryNumber\x12\x1b\n" +
+	"\tmin_epoch\x18\x06 \x01(\x04R\bminEpoch\"U\n" +
 	"\x04Read\x12\x12\n" +
 	"\x04logs\x18\x01 \x01(\bR\x04logs\x12\x1a\n" +
-	"\bproposal\x18\x02 \x01(\bR\bproposal\"\x8f\x03\n" +
+	"\bproposal\x18\x02 \x01(\bR\bproposal\x12\x1d\n" +
+	"\n" +
+	"log_starts\x18\x03 \x01(\bR\tlogStarts\"J\n" +
+	"\bLogStart\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\xee\x03\n" +
 	"\bResponse\x120\n" +
 	"\x05state\x18\x01 \x01(\v2\x1a.twinkv.recovery.NodeStateR\x05state\x12\x12\n" +
 	"\x04logs\x18\x02 \x01(\fR\x04logs\x125\n" +
@@ -2007,7 +2246,10 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\achanges\x18\x06 \x03(\v2\x1b.twinkv.recovery.ChangePageR\achanges\x129\n" +
 	"\n" +
 	"undo_state\x18( \x01(\x0e2\x1a.twinkv.recovery.UndoStateR\tundoState\x12<\n" +
-	"\treapplied\x18\a \x01(\v2\x1e.twinkv.recovery.ReapplyResultR\treapplied\"D\n" +
+	"\treapplied\x18\a \x01(\v2\x1e.twinkv.recovery.ReapplyResultR\treapplied\x12#\n" +
+	"\rpart_received\x18F \x01(\bR\fpartReceived\x128\n" +
+	"\n" +
+	"log_starts\x18G \x03(\v2\x19.twinkv.recovery.LogStartR\tlogStarts\"D\n" +
 	"\aReapply\x129\n" +
 	"\bcommands\x18\x01 \x03(\v2\x1d.twinkv.recovery.ShardCommandR\bcommands\"W\n" +
 	"\fShardCommand\x12\x14\n" +
@@ -2052,7 +2294,7 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\rhistory_start\x18\x05 \x01(\x04R\fhistoryStart\x12\x1c\n" +
 	"\trecovered\x18\x06 \x01(\x04R\trecovered\x12&\n" +
 	"\x0fhas_lease_proof\x18\x1e \x01(\bR\rhasLeaseProof\x12(\n" +
-	"\x10held_undo_target\x18\x1f \x01(\x04R\x0eheldUndoTarget\"\x8f\t\n" +
+	"\x10held_undo_target\x18\x1f \x01(\x04R\x0eheldUndoTarget\"\xc3\t\n" +
 	"\tNodeState\x123\n" +
 	"\n" +
 	"relocation\x182 \x01(\v2\x13.twinkv.v1.NodeSpecR\n" +
@@ -2088,7 +2330,9 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\x0fremote_state_id\x18= \x01(\x04R\rremoteStateId\x12=\n" +
 	"\tpromotion\x18\x1e \x01(\v2\x1f.twinkv.control.PromotionRecordR\tpromotion\x12+\n" +
 	"\x11consented_sync_id\x18\x82\x01 \x01(\x04R\x0fconsentedSyncId\x12/\n" +
-	"\x13complete_barrier_id\x18\x83\x01 \x01(\x04R\x11completeBarrierId\"\xe8\x01\n" +
+	"\x13complete_barrier_id\x18\x83\x01 \x01(\x04R\x11completeBarrierId\x12\x1b\n" +
+	"\brejoined\x18\xaa\x01 \x01(\bR\brejoined\x12\x15\n" +
+	"\x05epoch\x18\xab\x01 \x01(\x04R\x05epoch\"\xe8\x01\n" +
 	"\x05Lease\x12\x19\n" +
 	"\bstate_id\x18\x01 \x01(\x04R\astateId\x12=\n" +
 	"\frequested_at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\vrequestedAt\x126\n" +
@@ -2108,18 +2352,21 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"membership\x12\x16\n" +
 	"\x06stores\x18\x02 \x03(\rR\x06stores\x122\n" +
 	"\achoices\x18\x03 \x01(\v2\x18.twinkv.recovery.ChoicesR\achoices\x122\n" +
-	"\x06report\x18\x04 \x01(\v2\x1a.twinkv.v1.PromotionReportR\x06report\"f\n" +
+	"\x06report\x18\x04 \x01(\v2\x1a.twinkv.v1.PromotionReportR\x06report\"\xb5\x01\n" +
 	"\aChoices\x12\x12\n" +
 	"\x04logs\x18\x01 \x01(\fR\x04logs\x12\x1a\n" +
 	"\bpartners\x18\x02 \x03(\x06R\bpartners\x12+\n" +
-	"\x05undos\x18\x03 \x03(\v2\x15.twinkv.recovery.UndoR\x05undos\"\xff\x02\n" +
+	"\x05undos\x18\x03 \x03(\v2\x15.twinkv.recovery.UndoR\x05undos\x120\n" +
+	"\x14min_recovery_numbers\x18\x04 \x03(\rR\x12minRecoveryNumbers\x12\x1b\n" +
+	"\tmin_epoch\x18\x05 \x01(\x04R\bminEpoch\"\xb0\x03\n" +
 	"\x11ParticipantRecord\x12&\n" +
 	"\x05fence\x18\x01 \x01(\v2\x10.twinkv.v1.FenceR\x05fence\x12'\n" +
 	"\x0fpromised_ballot\x18\x02 \x01(\x04R\x0epromisedBallot\x121\n" +
 	"\x12admission_state_id\x18\x03 \x01(\x04H\x00R\x10admissionStateId\x88\x01\x01\x126\n" +
 	"\x17current_disk_generation\x18\x04 \x01(\rR\x15currentDiskGeneration\x12A\n" +
 	"\rclient_states\x18\x05 \x03(\v2\x1c.twinkv.recovery.ClientStateR\fclientStates\x12T\n" +
-	"\x13primary_observation\x18\x06 \x01(\v2#.twinkv.recovery.PrimaryObservationR\x12primaryObservationB\x15\n" +
+	"\x13primary_observation\x18\x06 \x01(\v2#.twinkv.recovery.PrimaryObservationR\x12primaryObservation\x12/\n" +
+	"\x13rejoined_generation\x18F \x01(\rR\x12rejoinedGenerationB\x15\n" +
 	"\x13_admission_state_id\"H\n" +
 	"\vClientState\x12\x1e\n" +
 	"\n" +
@@ -2141,96 +2388,100 @@ func file_internal_failover_failoverpb_failover_proto_rawDescGZIP() []byte {
 	return file_internal_failover_failoverpb_failover_proto_rawDescData
 }
 
-var file_internal_failover_failoverpb_failover_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_failover_failoverpb_failover_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_failover_failoverpb_failover_proto_goTypes = []any{
 	(*Request)(nil),                    // 0: twinkv.recovery.Request
-	(*Prepare)(nil),                    // 1: twinkv.recovery.Prepare
-	(*PrimaryObservation)(nil),         // 2: twinkv.recovery.PrimaryObservation
-	(*ImportChunk)(nil),                // 3: twinkv.recovery.ImportChunk
-	(*Read)(nil),                       // 4: twinkv.recovery.Read
-	(*Response)(nil),                   // 5: twinkv.recovery.Response
-	(*Reapply)(nil),                    // 6: twinkv.recovery.Reapply
-	(*ShardCommand)(nil),               // 7: twinkv.recovery.ShardCommand
-	(*ReapplyResult)(nil),              // 8: twinkv.recovery.ReapplyResult
-	(*CommandResult)(nil),              // 9: twinkv.recovery.CommandResult
-	(*ListedKey)(nil),                  // 10: twinkv.recovery.ListedKey
-	(*Survey)(nil),                     // 11: twinkv.recovery.Survey
-	(*SurveyResult)(nil),               // 12: twinkv.recovery.SurveyResult
-	(*EmptyReplica)(nil),               // 13: twinkv.recovery.EmptyReplica
-	(*ReplicaEpochs)(nil),              // 14: twinkv.recovery.ReplicaEpochs
-	(*NodeState)(nil),                  // 15: twinkv.recovery.NodeState
-	(*Lease)(nil),                      // 16: twinkv.recovery.Lease
-	(*Proposal)(nil),                   // 17: twinkv.recovery.Proposal
-	(*Plan)(nil),                       // 18: twinkv.recovery.Plan
-	(*Choices)(nil),                    // 19: twinkv.recovery.Choices
-	(*ParticipantRecord)(nil),          // 20: twinkv.recovery.ParticipantRecord
-	(*ClientState)(nil),                // 21: twinkv.recovery.ClientState
-	(*v1.Fence)(nil),                   // 22: twinkv.v1.Fence
-	(*controlpb.PromotionRecord)(nil),  // 23: twinkv.control.PromotionRecord
-	(*ReadChanges)(nil),                // 24: twinkv.recovery.ReadChanges
-	(*AdvanceUndo)(nil),                // 25: twinkv.recovery.AdvanceUndo
-	(*controlpb.Witness)(nil),          // 26: twinkv.control.Witness
-	(*timestamppb.Timestamp)(nil),      // 27: google.protobuf.Timestamp
-	(*ChangePage)(nil),                 // 28: twinkv.recovery.ChangePage
-	(UndoState)(0),                     // 29: twinkv.recovery.UndoState
-	(*v1.NodeSpec)(nil),                // 30: twinkv.v1.NodeSpec
-	(*controlpb.MembershipRecord)(nil), // 31: twinkv.control.MembershipRecord
-	(*controlpb.NodeSet)(nil),          // 32: twinkv.control.NodeSet
-	(*v1.PromotionReport)(nil),         // 33: twinkv.v1.PromotionReport
-	(*Undo)(nil),                       // 34: twinkv.recovery.Undo
+	(*RequestPart)(nil),                // 1: twinkv.recovery.RequestPart
+	(*Prepare)(nil),                    // 2: twinkv.recovery.Prepare
+	(*PrimaryObservation)(nil),         // 3: twinkv.recovery.PrimaryObservation
+	(*ImportChunk)(nil),                // 4: twinkv.recovery.ImportChunk
+	(*Read)(nil),                       // 5: twinkv.recovery.Read
+	(*LogStart)(nil),                   // 6: twinkv.recovery.LogStart
+	(*Response)(nil),                   // 7: twinkv.recovery.Response
+	(*Reapply)(nil),                    // 8: twinkv.recovery.Reapply
+	(*ShardCommand)(nil),               // 9: twinkv.recovery.ShardCommand
+	(*ReapplyResult)(nil),              // 10: twinkv.recovery.ReapplyResult
+	(*CommandResult)(nil),              // 11: twinkv.recovery.CommandResult
+	(*ListedKey)(nil),                  // 12: twinkv.recovery.ListedKey
+	(*Survey)(nil),                     // 13: twinkv.recovery.Survey
+	(*SurveyResult)(nil),               // 14: twinkv.recovery.SurveyResult
+	(*EmptyReplica)(nil),               // 15: twinkv.recovery.EmptyReplica
+	(*ReplicaEpochs)(nil),              // 16: twinkv.recovery.ReplicaEpochs
+	(*NodeState)(nil),                  // 17: twinkv.recovery.NodeState
+	(*Lease)(nil),                      // 18: twinkv.recovery.Lease
+	(*Proposal)(nil),                   // 19: twinkv.recovery.Proposal
+	(*Plan)(nil),                       // 20: twinkv.recovery.Plan
+	(*Choices)(nil),                    // 21: twinkv.recovery.Choices
+	(*ParticipantRecord)(nil),          // 22: twinkv.recovery.ParticipantRecord
+	(*ClientState)(nil),                // 23: twinkv.recovery.ClientState
+	(*v1.Fence)(nil),                   // 24: twinkv.v1.Fence
+	(*controlpb.PromotionRecord)(nil),  // 25: twinkv.control.PromotionRecord
+	(*ReadChanges)(nil),                // 26: twinkv.recovery.ReadChanges
+	(*AdvanceUndo)(nil),                // 27: twinkv.recovery.AdvanceUndo
+	(*controlpb.Witness)(nil),          // 28: twinkv.control.Witness
+	(*timestamppb.Timestamp)(nil),      // 29: google.protobuf.Timestamp
+	(*ChangePage)(nil),                 // 30: twinkv.recovery.ChangePage
+	(UndoState)(0),                     // 31: twinkv.recovery.UndoState
+	(*v1.NodeSpec)(nil),                // 32: twinkv.v1.NodeSpec
+	(*controlpb.MembershipRecord)(nil), // 33: twinkv.control.MembershipRecord
+	(*controlpb.NodeSet)(nil),          // 34: twinkv.control.NodeSet
+	(*v1.PromotionReport)(nil),         // 35: twinkv.v1.PromotionReport
+	(*Undo)(nil),                       // 36: twinkv.recovery.Undo
 }
 var file_internal_failover_failoverpb_failover_proto_depIdxs = []int32{
-	22, // 0: twinkv.recovery.Request.fence:type_name -> twinkv.v1.Fence
-	1,  // 1: twinkv.recovery.Request.prepare:type_name -> twinkv.recovery.Prepare
-	17, // 2: twinkv.recovery.Request.accept:type_name -> twinkv.recovery.Proposal
-	17, // 3: twinkv.recovery.Request.activate:type_name -> twinkv.recovery.Proposal
-	4,  // 4: twinkv.recovery.Request.read:type_name -> twinkv.recovery.Read
-	19, // 5: twinkv.recovery.Request.force:type_name -> twinkv.recovery.Choices
-	23, // 6: twinkv.recovery.Request.amend:type_name -> twinkv.control.PromotionRecord
-	3,  // 7: twinkv.recovery.Request.import:type_name -> twinkv.recovery.ImportChunk
-	2,  // 8: twinkv.recovery.Request.observe:type_name -> twinkv.recovery.PrimaryObservation
-	11, // 9: twinkv.recovery.Request.survey:type_name -> twinkv.recovery.Survey
-	24, // 10: twinkv.recovery.Request.read_changes:type_name -> twinkv.recovery.ReadChanges
-	25, // 11: twinkv.recovery.Request.advance_undo:type_name -> twinkv.recovery.AdvanceUndo
-	6,  // 12: twinkv.recovery.Request.reapply:type_name -> twinkv.recovery.Reapply
-	26, // 13: twinkv.recovery.Request.witnesses:type_name -> twinkv.control.Witness
-	22, // 14: twinkv.recovery.Prepare.fence:type_name -> twinkv.v1.Fence
-	27, // 15: twinkv.recovery.PrimaryObservation.serving_at:type_name -> google.protobuf.Timestamp
-	15, // 16: twinkv.recovery.Response.state:type_name -> twinkv.recovery.NodeState
-	17, // 17: twinkv.recovery.Response.proposal:type_name -> twinkv.recovery.Proposal
-	12, // 18: twinkv.recovery.Response.survey:type_name -> twinkv.recovery.SurveyResult
-	28, // 19: twinkv.recovery.Response.changes:type_name -> twinkv.recovery.ChangePage
-	29, // 20: twinkv.recovery.Response.undo_state:type_name -> twinkv.recovery.UndoState
-	8,  // 21: twinkv.recovery.Response.reapplied:type_name -> twinkv.recovery.ReapplyResult
-	7,  // 22: twinkv.recovery.Reapply.commands:type_name -> twinkv.recovery.ShardCommand
-	9,  // 23: twinkv.recovery.ReapplyResult.results:type_name -> twinkv.recovery.CommandResult
-	10, // 24: twinkv.recovery.CommandResult.keys:type_name -> twinkv.recovery.ListedKey
-	14, // 25: twinkv.recovery.SurveyResult.replicas:type_name -> twinkv.recovery.ReplicaEpochs
-	13, // 26: twinkv.recovery.SurveyResult.empty_replicas:type_name -> twinkv.recovery.EmptyReplica
-	30, // 27: twinkv.recovery.NodeState.relocation:type_name -> twinkv.v1.NodeSpec
-	16, // 28: twinkv.recovery.NodeState.lease:type_name -> twinkv.recovery.Lease
-	22, // 29: twinkv.recovery.NodeState.fence:type_name -> twinkv.v1.Fence
-	31, // 30: twinkv.recovery.NodeState.membership:type_name -> twinkv.control.MembershipRecord
-	32, // 31: twinkv.recovery.NodeState.site_set:type_name -> twinkv.control.NodeSet
-	26, // 32: twinkv.recovery.NodeState.witnesses:type_name -> twinkv.control.Witness
-	2,  // 33: twinkv.recovery.NodeState.primary_observation:type_name -> twinkv.recovery.PrimaryObservation
-	23, // 34: twinkv.recovery.NodeState.promotion:type_name -> twinkv.control.PromotionRecord
-	27, // 35: twinkv.recovery.Lease.requested_at:type_name -> google.protobuf.Timestamp
-	27, // 36: twinkv.recovery.Lease.deadline:type_name -> google.protobuf.Timestamp
-	31, // 37: twinkv.recovery.Plan.membership:type_name -> twinkv.control.MembershipRecord
-	19, // 38: twinkv.recovery.Plan.choices:type_name -> twinkv.recovery.Choices
-	33, // 39: twinkv.recovery.Plan.report:type_name -> twinkv.v1.PromotionReport
-	34, // 40: twinkv.recovery.Choices.undos:type_name -> twinkv.recovery.Undo
-	22, // 41: twinkv.recovery.ParticipantRecord.fence:type_name -> twinkv.v1.Fence
-	21, // 42: twinkv.recovery.ParticipantRecord.client_states:type_name -> twinkv.recovery.ClientState
-	2,  // 43: twinkv.recovery.ParticipantRecord.primary_observation:type_name -> twinkv.recovery.PrimaryObservation
-	0,  // 44: twinkv.recovery.Recovery.Execute:input_type -> twinkv.recovery.Request
-	5,  // 45: twinkv.recovery.Recovery.Execute:output_type -> twinkv.recovery.Response
-	45, // [45:46] is the sub-list for method output_type
-	44, // [44:45] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	24, // 0: twinkv.recovery.Request.fence:type_name -> twinkv.v1.Fence
+	2,  // 1: twinkv.recovery.Request.prepare:type_name -> twinkv.recovery.Prepare
+	19, // 2: twinkv.recovery.Request.accept:type_name -> twinkv.recovery.Proposal
+	19, // 3: twinkv.recovery.Request.activate:type_name -> twinkv.recovery.Proposal
+	5,  // 4: twinkv.recovery.Request.read:type_name -> twinkv.recovery.Read
+	21, // 5: twinkv.recovery.Request.force:type_name -> twinkv.recovery.Choices
+	25, // 6: twinkv.recovery.Request.amend:type_name -> twinkv.control.PromotionRecord
+	4,  // 7: twinkv.recovery.Request.import:type_name -> twinkv.recovery.ImportChunk
+	3,  // 8: twinkv.recovery.Request.observe:type_name -> twinkv.recovery.PrimaryObservation
+	13, // 9: twinkv.recovery.Request.survey:type_name -> twinkv.recovery.Survey
+	26, // 10: twinkv.recovery.Request.read_changes:type_name -> twinkv.recovery.ReadChanges
+	27, // 11: twinkv.recovery.Request.advance_undo:type_name -> twinkv.recovery.AdvanceUndo
+	8,  // 12: twinkv.recovery.Request.reapply:type_name -> twinkv.recovery.Reapply
+	1,  // 13: twinkv.recovery.Request.part:type_name -> twinkv.recovery.RequestPart
+	28, // 14: twinkv.recovery.Request.witnesses:type_name -> twinkv.control.Witness
+	24, // 15: twinkv.recovery.Prepare.fence:type_name -> twinkv.v1.Fence
+	29, // 16: twinkv.recovery.PrimaryObservation.serving_at:type_name -> google.protobuf.Timestamp
+	17, // 17: twinkv.recovery.Response.state:type_name -> twinkv.recovery.NodeState
+	19, // 18: twinkv.recovery.Response.proposal:type_name -> twinkv.recovery.Proposal
+	14, // 19: twinkv.recovery.Response.survey:type_name -> twinkv.recovery.SurveyResult
+	30, // 20: twinkv.recovery.Response.changes:type_name -> twinkv.recovery.ChangePage
+	31, // 21: twinkv.recovery.Response.undo_state:type_name -> twinkv.recovery.UndoState
+	10, // 22: twinkv.recovery.Response.reapplied:type_name -> twinkv.recovery.ReapplyResult
+	6,  // 23: twinkv.recovery.Response.log_starts:type_name -> twinkv.recovery.LogStart
+	9,  // 24: twinkv.recovery.Reapply.commands:type_name -> twinkv.recovery.ShardCommand
+	11, // 25: twinkv.recovery.ReapplyResult.results:type_name -> twinkv.recovery.CommandResult
+	12, // 26: twinkv.recovery.CommandResult.keys:type_name -> twinkv.recovery.ListedKey
+	16, // 27: twinkv.recovery.SurveyResult.replicas:type_name -> twinkv.recovery.ReplicaEpochs
+	15, // 28: twinkv.recovery.SurveyResult.empty_replicas:type_name -> twinkv.recovery.EmptyReplica
+	32, // 29: twinkv.recovery.NodeState.relocation:type_name -> twinkv.v1.NodeSpec
+	18, // 30: twinkv.recovery.NodeState.lease:type_name -> twinkv.recovery.Lease
+	24, // 31: twinkv.recovery.NodeState.fence:type_name -> twinkv.v1.Fence
+	33, // 32: twinkv.recovery.NodeState.membership:type_name -> twinkv.control.MembershipRecord
+	34, // 33: twinkv.recovery.NodeState.site_set:type_name -> twinkv.control.NodeSet
+	28, // 34: twinkv.recovery.NodeState.witnesses:type_name -> twinkv.control.Witness
+	3,  // 35: twinkv.recovery.NodeState.primary_observation:type_name -> twinkv.recovery.PrimaryObservation
+	25, // 36: twinkv.recovery.NodeState.promotion:type_name -> twinkv.control.PromotionRecord
+	29, // 37: twinkv.recovery.Lease.requested_at:type_name -> google.protobuf.Timestamp
+	29, // 38: twinkv.recovery.Lease.deadline:type_name -> google.protobuf.Timestamp
+	33, // 39: twinkv.recovery.Plan.membership:type_name -> twinkv.control.MembershipRecord
+	21, // 40: twinkv.recovery.Plan.choices:type_name -> twinkv.recovery.Choices
+	35, // 41: twinkv.recovery.Plan.report:type_name -> twinkv.v1.PromotionReport
+	36, // 42: twinkv.recovery.Choices.undos:type_name -> twinkv.recovery.Undo
+	24, // 43: twinkv.recovery.ParticipantRecord.fence:type_name -> twinkv.v1.Fence
+	23, // 44: twinkv.recovery.ParticipantRecord.client_states:type_name -> twinkv.recovery.ClientState
+	3,  // 45: twinkv.recovery.ParticipantRecord.primary_observation:type_name -> twinkv.recovery.PrimaryObservation
+	0,  // 46: twinkv.recovery.Recovery.Execute:input_type -> twinkv.recovery.Request
+	7,  // 47: twinkv.recovery.Recovery.Execute:output_type -> twinkv.recovery.Response
+	47, // [47:48] is the sub-list for method output_type
+	46, // [46:47] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_internal_failover_failoverpb_failover_proto_init() }
@@ -2253,15 +2504,16 @@ func file_internal_failover_failoverpb_failover_proto_init() {
 		(*Request_ReadChanges)(nil),
 		(*Request_AdvanceUndo)(nil),
 		(*Request_Reapply)(nil),
+		(*Request_Part)(nil),
 	}
-	file_internal_failover_failoverpb_failover_proto_msgTypes[20].OneofWrappers = []any{}
+	file_internal_failover_failoverpb_failover_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_failover_failoverpb_failover_proto_rawDesc), len(file_internal_failover_failoverpb_failover_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
