@@ -56,7 +56,7 @@ func newKeyExportCommand(globals *globalFlags) *cobra.Command {
 				return exportKeys(ctx, command, view, *options)
 			}
 			if view.GetSnapshot() == (client.Snapshot{}) {
-				snapshot, err := view.CreateSnapshot(ctx)
+				snapshot, err := retry.CreateSnapshot(ctx, view, bulkRetryTimeout)
 				if err != nil {
 					return fmt.Errorf("take a snapshot (--live needs none): %w; %s", err, secondarySnapshotHint)
 				}
@@ -141,7 +141,7 @@ func newKeyImportCommand(globals *globalFlags) *cobra.Command {
 		ReportProgress: func(summary bulk.Summary) { printProgress(summary.GetKeyCount(), summary.DataSize) },
 		ReportConflict: func(line bulk.Line) {
 			conflictLimiter.Do(func() {
-				fmt.Fprintf(command.ErrOrStderr(), "line %d: key=%.64q has a different value\n", line.Number, line.Key)
+				fmt.Fprintf(command.ErrOrStderr(), "line %d: key=%.64q has a different value or expiry\n", line.Number, line.Key)
 			})
 		},
 	}
@@ -206,7 +206,7 @@ func printImportResult(session *clientSession, summary bulk.Summary, err error) 
 	})
 	if err == nil && summary.ConflictCount > 0 {
 		return attachExitCode(exitConditionFailed,
-			fmt.Errorf("%d keys kept a different value; --overwrite replaces them", summary.ConflictCount))
+			fmt.Errorf("%d keys kept a different value or expiry; --overwrite replaces them", summary.ConflictCount))
 	}
 	return err
 }

@@ -47,11 +47,7 @@ func HoldSnapshot(ctx context.Context, cluster Cluster, snapshot client.Snapshot
 
 // createSnapshot takes a snapshot of all shards.
 func (f *nodeCaller) createSnapshot(ctx context.Context) (base.Snapshot, error) {
-	var snapshot client.Snapshot
-	err := f.options.retryAttempts(ctx, func() (isRetryable bool, err error) {
-		snapshot, err = f.Client.CreateSnapshot(ctx)
-		return retry.IsTransient(err), err
-	})
+	snapshot, err := retry.CreateSnapshot(ctx, f.Client, f.options.RetryTimeout)
 	if err != nil {
 		return base.Snapshot{}, fmt.Errorf("%w: %w", ErrNoSnapshot, err)
 	}

@@ -8,24 +8,25 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/puvela/twinkv/client"
+	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/ops/retry"
 )
 
 const (
-	// A batch ends with the line that reaches either limit.
+	// A batch ends with the line that reaches either limit. Its request also has each key in a condition, and must stay
+	// within client.MaxRequestSize.
 	maxBatchLineCount = 4096
-	maxBatchSize      = 2 << 20
+	maxBatchSize      = 1 << 20
 	// maxBatchGetCount gets fit in one batch whatever their values.
 	maxBatchGetCount = client.MaxBatchResultSize / client.MaxValueSize
 )
 
 // Options configure Import.
 type Options struct {
-	// Overwrite replaces the values of existing keys. Otherwise a different value stays, and is a conflict.
+	// Overwrite replaces the values of existing keys. Otherwise a different value or expiry stays, and is a conflict.
 	Overwrite bool
 	// RetryTimeout is how long one batch may keep failing.
 	RetryTimeout time.Duration
@@ -37,7 +38,7 @@ type Options struct {
 // Summary counts the lines up to LastLine, all of which are processed. After an error, some later ones may be too.
 type Summary struct {
 	WrittenCount int `json:"written_count"`
-	// UnchangedCount counts the keys that already had their value.
+	// UnchangedCount counts the keys that already had their value and their expiry.
 	UnchangedCount int `json:"unchanged_count"`
 	ConflictCount  int `json:"conflict_count"`
 	DataSize       int `json:"data_size"`
@@ -53,7 +54,7 @@ type importer struct {
 	Options
 	target  *client.Client
 	summary Summary
-	// A line's request ID is requestIDPrefix and its number, so a delayed attempt cannot replace a later write.
+	// A line's request ID starts with requestIDPrefix and its number, so a delayed attempt cannot replace a later write.
 	requestIDPrefix string
 
 	// lines are the next batch. They have distinct keys, because the operations of a batch run in any order.
@@ -87,25 +88,26 @@ func (i *importer) commitBatch(ctx context.Context) error {
 	if len(i.lines) == 0 {
 		return nil
 	}
-	var existing, conflicts []Line
-	err := i.runOperations(ctx, i.lines, i.makePut, func(line Line, result client.OperationResult) error {
-		if client.GetCode(result.Err) != client.CodeConditionFailed {
-			return result.Err
-		}
-		existing = append(existing, line)
-		return nil
-	})
-	if err == nil {
-		conflicts, err = i.findConflicts(ctx, existing)
-	}
+	existing, err := i.putLines(ctx, i.lines, nil)
 	if err != nil {
 		return err
 	}
+	conflicts, renewedVersions, err := i.compareLines(ctx, existing)
+	if err != nil {
+		return err
+	}
+	renewals := slices.DeleteFunc(slices.Clone(existing), func(line Line) bool { return renewedVersions[line.Number] == 0 })
+	failedRenewals, err := i.putLines(ctx, renewals, renewedVersions)
+	if err != nil {
+		return err
+	}
+	conflicts = append(conflicts, failedRenewals...)
+	unwrittenCount := len(existing) - len(renewals) + len(failedRenewals)
 	for _, line := range conflicts {
 		i.ReportConflict(line)
 	}
-	i.summary.WrittenCount += len(i.lines) - len(existing)
-	i.summary.UnchangedCount += len(existing) - len(conflicts)
+	i.summary.WrittenCount += len(i.lines) - unwrittenCount
+	i.summary.UnchangedCount += unwrittenCount - len(conflicts)
 	i.summary.ConflictCount += len(conflicts)
 	now := time.Now()
 	i.summary.PastExpiryCount += countPastExpiries(i.lines, now) - countPastExpiries(existing, now)
@@ -126,40 +128,64 @@ func countPastExpiries(lines []Line, now time.Time) (count int) {
 	return count
 }
 
-func (i *importer) makePut(line Line) client.Operation {
-	requestID := strconv.AppendInt([]byte(i.requestIDPrefix), int64(line.Number), 36)
+// putLines returns the lines whose condition has failed. replacedVersions is indexed by Line.Number, and lacks absent keys.
+func (i *importer) putLines(ctx context.Context, lines []Line, replacedVersions map[int]uint64) (rejected []Line, err error) {
+	makePut := func(line Line) client.Operation { return i.makePut(line, replacedVersions[line.Number]) }
+	err = i.runOperations(ctx, lines, makePut, func(line Line, result client.OperationResult) error {
+		if client.GetCode(result.Err) != client.CodeConditionFailed {
+			return result.Err
+		}
+		rejected = append(rejected, line)
+		return nil
+	})
+	return rejected, err
+}
+
+func (i *importer) makePut(line Line, replacedVersion uint64) client.Operation {
+	requestID := fmt.Appendf(nil, "%s%x-%x", i.requestIDPrefix, line.Number, replacedVersion)
 	put := client.NewPut(line.Key, line.Value, client.WithRequestID(requestID))
 	put.Writes[0].TTL, put.Writes[0].ExpiresAt = line.TTL, line.ExpiresAt
 	if !i.Overwrite {
-		client.IfAbsent()(put)
+		client.IfVersion(replacedVersion)(put)
 	}
 	return client.Operation{Transaction: put}
 }
 
-// findConflicts returns those of lines whose key does not have their value.
-func (i *importer) findConflicts(ctx context.Context, lines []Line) (conflicts []Line, err error) {
+// matchesItem compares the value and the expiry. A ttl without an expires_at counts from each import, so it matches
+// every key that expires.
+func (l Line) matchesItem(item client.Item) bool {
+	return bytes.Equal(item.Value, l.Value) && (item.TTL == 0) == (l.TTL == 0) &&
+		(l.ExpiresAt.IsZero() || item.ExpiresAt.Equal(command.MakeExpiry(l.TTL, l.ExpiresAt).GetTime()))
+}
+
+// compareLines returns the lines that their key does not match. For each line without an expires_at whose key matches
+// but would expire before the end of its ttl, renewedVersions has the key's version at Line.Number.
+func (i *importer) compareLines(ctx context.Context, lines []Line) (conflicts []Line, renewedVersions map[int]uint64, err error) {
 	var oversized []Line
+	renewedVersions = map[int]uint64{}
 	makeGet := func(line Line) client.Operation { return client.Operation{GetKey: line.Key} }
 	compareValue := func(line Line, result client.OperationResult) error {
 		switch code := client.GetCode(result.Err); {
 		case code == client.CodeLimitExceeded:
 			oversized = append(oversized, line)
-		case code == client.CodeNotFound, code == "" && !bytes.Equal(result.Item.Value, line.Value):
+		case code == client.CodeNotFound, code == "" && !line.matchesItem(result.Item):
 			conflicts = append(conflicts, line)
+		case code == "" && line.ExpiresAt.IsZero() && result.Item.TTL < line.TTL:
+			renewedVersions[line.Number] = result.Item.Version
 		default:
 			return result.Err
 		}
 		return nil
 	}
 	if err := i.runOperations(ctx, lines, makeGet, compareValue); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for chunk := range slices.Chunk(oversized, maxBatchGetCount) {
 		if err := i.runOperations(ctx, chunk, makeGet, compareValue); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
-	return conflicts, nil
+	return conflicts, renewedVersions, nil
 }
 
 // runOperations runs one operation for each of lines, and passes each result that is not transient to handleResult.

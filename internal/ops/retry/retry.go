@@ -47,6 +47,15 @@ func IsTransient(err error) bool {
 	}
 }
 
+// CreateSnapshot repeats source.CreateSnapshot after transient failures, for up to timeout.
+func CreateSnapshot(ctx context.Context, source *client.Client, timeout time.Duration) (snapshot client.Snapshot, err error) {
+	err = RunAttempts(ctx, timeout, func() (isRetryable bool, err error) {
+		snapshot, err = source.CreateSnapshot(ctx)
+		return IsTransient(err), err
+	})
+	return snapshot, err
+}
+
 // PollUntil calls check at once, and then once per interval until it is done or fails. If ctx ends first, the result is
 // its cause.
 func PollUntil(ctx context.Context, interval time.Duration, check func() (isDone bool, err error)) error {

@@ -1,0 +1,62 @@
+package snapshots_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/dev/devcluster"
+	"github.com/puvela/twinkv/internal/ops/bulk"
+	"github.com/puvela/twinkv/test/e2e"
+)
+
+// startSmallFixture returns a fixture with four nodes, and without a gRPC connection.
+func startSmallFixture(t *testing.T, shardCount int) *fixture {
+	settings := topology.Settings{AsyncAfter: 1500 * time.Millisecond, RecoverAfter: time.Second}
+	f := &fixture{Fixture: e2e.Start(t, devcluster.Options{NodeCount: 4, ShardCount: shardCount, ControllersPerSite: 1, Settings: settings})}
+	f.store = f.ConnectClient()
+	return f
+}
+
+func TestImportComparesExpiryOfEqualValues(t *testing.T) {
+	f := startSmallFixture(t, 2)
+	f.putWithTTL("expiring", time.Hour)
+	f.putWithTTL("permanent", 0)
+	require.Equal(t, 2, e2e.RunJSON[bulk.Summary](f.Fixture, "import", writeInputFile(t, f.RunCommand("export"))).UnchangedCount)
+	for _, line := range []string{
+		`{"key": "expiring", "value": "1"}`,
+		`{"key": "expiring", "value": "1", "ttl": "720h", "expires_at": "2100-01-01T00:00:00Z"}`,
+		`{"key": "permanent", "value": "1", "ttl": "720h"}`,
+	} {
+		f.RequireRefusal(5, "has a different value or expiry", "import", writeInputFile(t, line))
+	}
+	for range 2 {
+		f.RunCommand("import", writeInputFile(t, `{"key": "expiring", "value": "1", "ttl": "720h"}`))
+		item, err := f.store.Get(f.Context, []byte("expiring"))
+		require.NoError(t, err)
+		require.Greater(t, item.TTL, 719*time.Hour)
+	}
+}
+
+func TestImportAcceptsManyLongKeys(t *testing.T) {
+	const keyCount = 5000
+	var lines strings.Builder
+	for index := range keyCount {
+		fmt.Fprintf(&lines, `{"key": "%0600d", "value": ""}`+"\n", index)
+	}
+	f := startSmallFixture(t, 2)
+	require.Equal(t, keyCount, e2e.RunJSON[bulk.Summary](f.Fixture, "import", writeInputFile(t, lines.String())).WrittenCount)
+}
+
+func TestExportRetriesSnapshotWithoutLeaders(t *testing.T) {
+	f := startSmallFixture(t, 2)
+	require.NoError(t, f.Cluster.PauseProcesses(f.Context, "east-1", "east-2"))
+	_, waitForExit := startCommand(f.Fixture, "export", "--timeout=500ms", "--endpoints="+f.FindServer("west-1").GRPCAddress)
+	time.Sleep(3 * time.Second)
+	require.NoError(t, f.Cluster.ResumeProcesses(f.Context, "east-1", "east-2"))
+	require.NoError(t, waitForExit())
+}
