@@ -99,8 +99,9 @@ func makeSwitchoverCondition(site string) waitCondition {
 func newConfirmNoPromotionCommand(globals *globalFlags) *cobra.Command {
 	return &cobra.Command{
 		Use: "confirm-no-promotion CLUSTER_NAME", Short: "Let a restarted primary site serve while the secondary site is unreachable",
-		Long: "After all controllers of the primary site restart, they admit no node until the secondary site reports that it was not\n" +
-			"promoted. Run this only if you know that nobody has run `twinkv dr fence`: otherwise both sites accept writes.",
+		Long: "After most controllers or all storage nodes of the primary site restart, no node is admitted until the secondary site\n" +
+			"reports that it was not promoted. Run this only if you know that nobody has run `twinkv dr fence`: otherwise both sites\n" +
+			"accept writes.",
 		Args: cobra.ExactArgs(1), PostRun: printStatusStep,
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return runOperation(globals, command, func(ctx context.Context, admin twinkvv1.AdminClient) (*twinkvv1.OperationResponse, error) {

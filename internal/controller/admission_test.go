@@ -152,13 +152,15 @@ func TestColdStartIgnoresEmptySecondaryNodes(t *testing.T) {
 	})
 }
 
-func TestRunningVoterKeepsAdmissionOpen(t *testing.T) {
+func TestRunningSiteKeepsAdmissionOpen(t *testing.T) {
 	runScenario(t, sim.Options{}, func(t *testing.T, c *sim.Cluster) {
 		c.Network.CutLink()
-		restartProcesses(slices.Concat(listControllers(c, east)[:2], c.GetSiteNodes(east)), (*sim.Process).Kill)
-		c.RunFor(3 * time.Second)
-		for _, p := range c.GetSiteNodes(east) {
-			require.True(t, isServing(p), p)
+		for index, controller := range listControllers(c, east) {
+			restartProcesses(append(slices.Delete(c.GetSiteNodes(east), index, index+1), controller), (*sim.Process).Kill)
+			c.RunFor(3 * time.Second)
+			for _, p := range c.GetSiteNodes(east) {
+				require.True(t, isServing(p), p)
+			}
 		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/storage/offline"
@@ -137,6 +138,7 @@ func TestExportNamesShardWhoseLastEntryIsUnreadable(t *testing.T) {
 		c.RunFor(time.Second)
 		leader.Start()
 		follower.Start()
+		c.RunAdmin(&twinkvv1.ConfirmNoPromotionRequest{ClusterName: ClusterName})
 		require.True(t, c.RunUntil(time.Minute, func() bool { return follower.InspectDisk().Log.Replicas[0].HardState.Term > term }))
 		follower.holdDown()
 		c.Promote(c.DestroySite(east))

@@ -69,6 +69,15 @@ func (r *Replica) observeGeneration(generation base.Generation) {
 	r.updateLeadership()
 }
 
+// reviewConfirmation runs when another controller has restarted, before any message can pass the confirmation to it. If the
+// voters that kept running are no quorum, the site had no controller leader, and an operator may have replaced it.
+func (r *Replica) reviewConfirmation() {
+	r.isGenerationConfirmed = r.isGenerationConfirmed && makeQuorumRule(r.group.GetConfig())(func(id base.NodeID) bool {
+		other := r.findPeer(id)
+		return id == r.options.Self.ID || other != nil && r.isParticipating(other) && other.last.GenerationConfirmed
+	})
+}
+
 // listFinalEvents returns the audit log of a generation that has ended. An event that is in the Raft log but
 // not applied may have taken effect, so it is included and marked.
 func (r *Replica) listFinalEvents() []*twinkvv1.AuditEvent {

@@ -97,11 +97,11 @@ func (l *Leadership) TakeGrants() []mode.Grant {
 // GetNodeEvidence returns what storage nodes have shown to this process, before and during the term.
 func (l *Leadership) GetNodeEvidence() NodeEvidence { return l.replica.nodeEvidence }
 
-// IsGenerationConfirmed reports whether it is known that no promotion took place while all voters were down.
+// IsGenerationConfirmed reports whether it is known that no promotion took place while most voters were down.
 func (l *Leadership) IsGenerationConfirmed() bool { return l.replica.isGenerationConfirmed }
 
 // ConfirmGeneration records that no promotion has taken place. Heartbeats pass that to the other voters. It is
-// never persisted, because it holds only while some voter runs and would observe a fence.
+// never persisted, because it holds only while a quorum of voters runs and would observe a fence.
 func (l *Leadership) ConfirmGeneration() { l.replica.isGenerationConfirmed = true }
 
 // ComputeRoundTripP99 returns the recent p99 round trip to the controllers of site.

@@ -166,6 +166,9 @@ func (r *Replica) ReceivePeerMessage(header *wire.Header, message *controlpb.Pee
 	// Only a message that names this process was sent after it started.
 	isFresh := base.IncarnationID(message.RecipientIncarnation) == r.incarnation
 	other.recordMessage(r.now, header, message, isFresh)
+	if isRestarted {
+		r.reviewConfirmation()
+	}
 	if !r.IsForeign(header) {
 		r.observeGeneration(header.Generation)
 	}

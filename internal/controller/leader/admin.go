@@ -118,6 +118,7 @@ func (l *Leader) finishOperation() {
 	queue.finishFirst()
 	if _, isConfirmation := done.request.(*twinkvv1.ConfirmNoPromotionRequest); isConfirmation {
 		l.group.ConfirmGeneration()
+		l.hasOperatorConfirmation = true
 	}
 	if placement, isPlacement := done.request.(*twinkvv1.PlaceShardsRequest); isPlacement &&
 		len(placement.LateNodes) == 0 {

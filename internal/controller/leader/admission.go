@@ -15,9 +15,6 @@ import (
 // challenge. The node returns the challenge only if its disk agrees with the witness. Each admission changes
 // the challenge, so a delayed report of an earlier process or disk can never displace the current one.
 
-const coldStartRefusal = "the controllers were all restarted, and wait for a majority of the secondary site's storage nodes " +
-	"to report that no promotion took place; if that site is lost, run `twinkv dr confirm-no-promotion`"
-
 func (l *Leader) getChallenge(record *controlpb.NodeRecord) uint64 {
 	return uint64(l.state.Stored.Generation)<<32 + record.AdmissionCount + 1
 }
@@ -60,7 +57,7 @@ func (l *Leader) evaluateDisk(node *topology.Node, s *session) (refusal, rebuild
 		return l.evaluateEarlierDisk(node, s)
 	case storeSerial != 0 && storeSerial < node.StoreSerial, storeSerial == node.StoreSerial && record.DiskId != 0 && record.DiskId != s.report.DiskId:
 		return "", fmt.Sprintf("the disk with epoch=%d was replaced; the node's current epoch is %d", storeSerial, node.StoreSerial)
-	case !l.group.IsGenerationConfirmed():
+	case !l.isPromotionRuledOut():
 		return coldStartRefusal, ""
 	case l.isReplacement(node, s) && l.isEarlierDiskNeeded(node):
 		return replacementRefusal, ""
@@ -92,23 +89,6 @@ func (l *Leader) addAdmission(node *topology.Node, s *session, directive *contro
 		directive.Witness = s.witness
 	}
 	return false
-}
-
-// tryConfirmGeneration allows admissions once a majority of the other site's node set, on intact disks, has
-// reported no fence. A promotion needs a fence on such a majority.
-func (l *Leader) tryConfirmGeneration() {
-	if l.group.IsGenerationConfirmed() || l.state.IsFenced() {
-		return
-	}
-	set := l.state.Mode.Sets[l.options.Self.Site.GetOther()]
-	isUnfenced := func(id base.NodeID) bool {
-		s, record := l.getSession(id), l.state.FindRecord(id)
-		isIntact := record.DiskId == s.report.DiskId && (s.isAdmitted || s.report.Challenge == l.getChallenge(record))
-		return l.isFresh(s) && !s.report.Fenced && (isIntact || record.AdmissionCount == 0)
-	}
-	if len(set.Nodes) == 0 || set.HasMajority(isUnfenced) {
-		l.group.ConfirmGeneration()
-	}
 }
 
 // decideFence stops this generation for good once any node reports a fence against it.

@@ -87,7 +87,7 @@ func (l *Leader) confirmNoPromotion(clusterName string) (*controlpb.Change, stri
 				node.Name)
 		}
 	}
-	if l.group.IsGenerationConfirmed() {
+	if l.isPromotionRuledOut() {
 		return nil, "the controllers already admit nodes", nil
 	}
 	roles := proto.CloneOf(l.state.Stored.Roles)

@@ -36,7 +36,7 @@ func (l *Leader) collectStatusInput() *clusterstatus.Input {
 		ArbiterHealth: l.describeArbiterHealth(), IsAsyncBlocked: l.modeMachine.IsAsyncBlocked(),
 	}
 	input.IsSyncProvable = l.modeMachine.IsSyncProvable(l.makeModeInput(), input.ArbiterHealth == controlpb.HealthUp)
-	if !l.group.IsGenerationConfirmed() {
+	if !l.isPromotionRuledOut() {
 		input.AdmissionRefusal = coldStartRefusal
 	}
 	if len(l.propagation.pending) == 0 {

@@ -1,0 +1,48 @@
+package leader
+
+import "github.com/puvela/twinkv/internal/core/base"
+
+// A site has stopped if most of its controllers, or all of its storage nodes, were down together. An operator can then have
+// promoted the other site behind a cut link. So the site admits no storage node until that is ruled out.
+
+const coldStartRefusal = "most controllers or all storage nodes of this site were restarted, so it waits for a majority of the " +
+	"secondary site's storage nodes to report that no promotion took place; if that site is lost, run `twinkv dr confirm-no-promotion`"
+
+// isPromotionRuledOut reports whether storage nodes may be admitted.
+func (l *Leader) isPromotionRuledOut() bool {
+	return l.group.IsGenerationConfirmed() && (l.hasOperatorConfirmation || !l.haveAllNodesStopped() || l.isOtherSiteUnfenced())
+}
+
+// haveAllNodesStopped reports whether this site has had admitted storage processes, and none of them still runs.
+func (l *Leader) haveAllNodesStopped() bool {
+	wasAdmitted := false
+	for node, s := range l.iterateStorageNodes {
+		if node.Site != l.options.Self.Site {
+			continue
+		}
+		if l.isFresh(s) && l.hasAdmission(node, s) {
+			return false
+		}
+		wasAdmitted = wasAdmitted || l.state.FindRecord(node.ID).AdmissionCount > 0
+	}
+	return wasAdmitted
+}
+
+// isOtherSiteUnfenced reports whether a majority of the other site's node set, on intact disks, reports no fence. A
+// promotion needs a fence on such a majority.
+func (l *Leader) isOtherSiteUnfenced() bool {
+	set := l.state.Mode.Sets[l.options.Self.Site.GetOther()]
+	return len(set.Nodes) == 0 || set.HasMajority(func(id base.NodeID) bool {
+		s, record := l.getSession(id), l.state.FindRecord(id)
+		isIntact := record.DiskId == s.report.DiskId && (s.isAdmitted || s.report.Challenge == l.getChallenge(record))
+		return l.isFresh(s) && !s.report.Fenced && (isIntact || record.AdmissionCount == 0)
+	})
+}
+
+// tryConfirmGeneration also ends an operator's confirmation once it has started a node, because it covers no later stop.
+func (l *Leader) tryConfirmGeneration() {
+	if !l.group.IsGenerationConfirmed() && !l.state.IsFenced() && l.isOtherSiteUnfenced() {
+		l.group.ConfirmGeneration()
+	}
+	l.hasOperatorConfirmation = l.hasOperatorConfirmation && l.haveAllNodesStopped()
+}
