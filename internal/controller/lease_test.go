@@ -54,6 +54,11 @@ func TestLongLeaseOfUnreachableNodeIsHonoredAndShown(t *testing.T) {
 			require.Negative(t, lease.Remaining)
 			require.True(t, lease.Deadline.Before(c.GetWallTime()))
 		},
+		"expiry after a removal": func(t *testing.T, c *sim.Cluster, holder *sim.Process) {
+			c.HasChangedNodes = true
+			c.RunAdmin(&twinkvv1.RemoveNodeRequest{Name: holder.Spec.Name})
+			require.Greater(t, waitForState(c, 2, 45*time.Second), 30*time.Second)
+		},
 		"expiry": func(t *testing.T, c *sim.Cluster, _ *sim.Process) {
 			require.Greater(t, waitForState(c, 2, 45*time.Second), 30*time.Second)
 		},

@@ -54,7 +54,8 @@ func (l *Leader) pollArbiter() {
 	}
 	generation := uint32(l.state.Topology.Generation)
 	request := &arbiterpb.Request{ClusterId: uint64(l.state.Topology.ClusterID), Generation: generation}
-	if id := l.modeMachine.GetPreparedID(); id.GetMode() == base.ModeAsync {
+	// With the manual policy a record at the arbiter allows no switch, and a canceled maintenance could not withdraw it.
+	if id := l.modeMachine.GetPreparedID(); id.GetMode() == base.ModeAsync && !l.state.Mode.Guard.IsManual {
 		request.StateId = uint64(id)
 	} else {
 		// An arbiter that was unreachable learns of a forced state late, which still corrects a later verdict.

@@ -49,6 +49,6 @@ func (l *Leader) updateLeaseAlarm() {
 	}
 	l.clusterAlarms.Raise(alarmLongLease, fmt.Sprintf(
 		"a switch to async may take up to %s instead of async_after=%s, "+
-			"until the holders of earlier leases answer or are removed: %s",
+			"until the earlier leases expire or their holders answer: %s",
 		l.state.Mode.ComputeLongestLease(asyncAfter), asyncAfter, strings.Join(names, ", ")))
 }

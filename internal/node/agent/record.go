@@ -128,6 +128,11 @@ func (a *Agent) updateRecord(header *wire.Header, directive *controlpb.Directive
 		sender := a.topology.FindNode(header.From.GetNode())
 		next.ControlledLocally = sender != nil && sender.Site == a.options.Self.Site
 	}
+	// A new version of the set withdraws the announcement of an async state that has not started; see mode.Guard.
+	prepared := base.StateID(next.PreparedId)
+	if directive.Set.GetVersion() > next.Set.GetVersion() && prepared.GetMode() == base.ModeAsync && header.StateID < prepared {
+		next.PreparedId = uint64(header.StateID)
+	}
 	next.PreparedId = max(next.PreparedId, directive.PreparedId)
 	next.ConsentedSyncId = max(next.ConsentedSyncId, directive.ProposedSyncId)
 	next.CompleteBarrierId = max(next.CompleteBarrierId, directive.CompleteBarrierId)
@@ -172,7 +177,8 @@ func (a *Agent) shortenLease(record *controlpb.AgentRecord, duration time.Durati
 
 func (a *Agent) saveRecord(next *controlpb.AgentRecord) {
 	if next.Generation == a.record.Generation {
-		invariants.Assert(next.PreparedId >= a.record.PreparedId, "I5: the prepared state ID decreases")
+		isWithdrawn := base.StateID(a.record.PreparedId).GetMode() == base.ModeAsync && next.Set.GetVersion() > a.record.Set.GetVersion()
+		invariants.Assert(next.PreparedId >= a.record.PreparedId || isWithdrawn, "I5: the prepared state ID decreases")
 		invariants.Assert(next.LeaseStateId >= a.record.LeaseStateId, "I5: the state ID of the lease decreases")
 	}
 	a.record = next

@@ -8,6 +8,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/version"
 )
 
 // Guard is the controllers' promise about async states that no majority of a node set has prepared. The zero value
@@ -69,7 +70,7 @@ func (m *Machine) decideGuard(input *Input) *State {
 		return &state
 	}
 	// Unlike in isSetPersisted, a removed node does not count: behind a cut link it has not heard of its removal.
-	if len(state.PreviousGuards) > 0 && state.hasMajorities(m.makeSetVersionTest(&state)) {
+	if len(state.PreviousGuards) > 0 && state.HasMajorities(m.makeSetVersionTest(&state)) {
 		state.PreviousGuards = nil
 		return &state
 	}
@@ -87,7 +88,7 @@ func (m *Machine) makeSetVersionTest(state *State) func(base.NodeID) bool {
 // isPrepared reports whether every promotion would learn of the state id, because it reads a majority of a node set.
 func (m *Machine) isPrepared(state *State, id base.StateID) bool {
 	hasSetVersion := m.makeSetVersionTest(state)
-	return state.hasMajorities(func(node base.NodeID) bool {
+	return state.HasMajorities(func(node base.NodeID) bool {
 		return hasSetVersion(node) && m.reports[node].PreparedID >= id
 	})
 }
@@ -151,6 +152,30 @@ func (m *Machine) announceAsync(input *Input, id base.StateID) (waitingFor strin
 	return waitingFor
 }
 
+// withdrawAnnouncement returns the State that withdraws the announcement of a canceled maintenance, or nil. With the manual
+// policy the cluster does not pass through that async state, so the announcement would prevent every later proof.
+//
+// A node forgets an announcement when a new version of its set arrives from an earlier state. isPrepared counts only nodes
+// with the current version, so the state cannot start on the strength of an announcement that a node may forget.
+func (m *Machine) withdrawAnnouncement(input *Input) *State {
+	state := input.State
+	if input.ClusterVersion < version.V4 || !state.Guard.IsManual || state.ActiveID.GetMode() == base.ModeAsync ||
+		findOperatorCause(&state) != "" {
+		return nil
+	}
+	hasSetVersion := m.makeSetVersionTest(&state)
+	hasAnnouncement := func(node base.NodeID) bool {
+		return hasSetVersion(node) && m.reports[node].PreparedID == state.ActiveID.GetNextAsync()
+	}
+	for site, set := range state.Sets {
+		if slices.ContainsFunc(set.Nodes, hasAnnouncement) {
+			state.Sets[site].Version++
+			return &state
+		}
+	}
+	return nil
+}
+
 // IsAsyncBlocked reports whether only a Guard prevented the switch to async in the last decision.
 func (m *Machine) IsAsyncBlocked() bool { return m.isAsyncBlocked }
 
@@ -162,7 +187,7 @@ func (m *Machine) IsSyncProvable(input *Input, isArbiterUp bool) bool {
 	if state.GetVisibleID().GetMode() != base.ModeSync || state.ForcedID == nextID {
 		return false
 	}
-	if m.preparedID == nextID || m.isAnnounced(input, nextID) || !state.hasMajorities(m.makeSetVersionTest(state)) {
+	if m.preparedID == nextID || m.isAnnounced(input, nextID) || !state.HasMajorities(m.makeSetVersionTest(state)) {
 		return false
 	}
 	return state.Guard.IsManual || isArbiterUp && state.Guard.ArbiterID == input.Arbiter.ID

@@ -1,6 +1,7 @@
 package mode
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -27,8 +28,12 @@ func (s *State) LimitLeases(asyncAfter time.Duration) {
 	}
 }
 
+func (s *State) hasLeaseLimit(node base.NodeID) bool {
+	return slices.ContainsFunc(s.LeaseLimits, func(limit LeaseLimit) bool { return limit.Node == node })
+}
+
 func (s *State) addLeaseLimit(node base.NodeID, duration time.Duration) {
-	if !slices.ContainsFunc(s.LeaseLimits, func(limit LeaseLimit) bool { return limit.Node == node }) {
+	if !s.hasLeaseLimit(node) {
 		s.LeaseLimits = append(slices.Clip(s.LeaseLimits), LeaseLimit{Node: node, Duration: duration})
 	}
 }
@@ -41,6 +46,11 @@ func (s *State) replaceSet(site int, next NodeSet, asyncAfter time.Duration) {
 		}
 	}
 	s.Sets[site] = next
+}
+
+// MayActAsMember reports whether node is in a node set, or has left one and is not known to have stored that.
+func (s *State) MayActAsMember(node base.NodeID) bool {
+	return s.Sets[0].Contains(node) || s.Sets[1].Contains(node) || s.hasLeaseLimit(node)
 }
 
 // ComputeLeaseDuration returns the duration of a new lease for node.
@@ -70,7 +80,12 @@ func (m *Machine) releaseLeaseLimits(input *Input) *State {
 		isReleased := hasReport && report.LeaseSettingsVersion >= input.SettingsVersion && report.SetVersion >= state.Sets[report.Site].Version
 		// Every grant since leaseChangedAt was for at most async_after.
 		isExpired := limit.Duration > input.Settings.AsyncAfter && input.Now.Sub(m.leaseChangedAt) > addDriftMargin(limit.Duration)
-		return isReleased || isExpired || slices.Contains(input.RemovedNodes, limit.Node)
+		// A removed node gets no further lease. But it may not know of its removal, and present its last one to a promotion.
+		if slices.Contains(input.RemovedNodes, limit.Node) {
+			m.removedAt[limit.Node] = cmp.Or(m.removedAt[limit.Node], input.Now)
+			isExpired = isExpired || input.Now.Sub(m.removedAt[limit.Node]) > addDriftMargin(limit.Duration)
+		}
+		return isReleased || isExpired
 	})
 	if len(state.LeaseLimits) == len(input.State.LeaseLimits) {
 		return nil

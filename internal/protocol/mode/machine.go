@@ -108,12 +108,14 @@ type Machine struct {
 	// leaseDuration has been the lease duration since leaseChangedAt.
 	leaseDuration  time.Duration
 	leaseChangedAt env.Instant
+	// removedAt has the first decision that found a node with a LeaseLimit removed.
+	removedAt map[base.NodeID]env.Instant
 }
 
 // NewMachine returns the Machine of a leader in site.
 func NewMachine(now env.Instant, site base.SiteID, shardCount int, grantor *Grantor) *Machine {
 	return &Machine{
-		site: site, grantor: grantor, reports: map[base.NodeID]timedReport{},
+		site: site, grantor: grantor, reports: map[base.NodeID]timedReport{}, removedAt: map[base.NodeID]env.Instant{},
 		markers: markerSet{recovered: make([]bool, shardCount)}, settledAt: now.Add(timing.ReportCollectionTime),
 	}
 }
@@ -191,6 +193,9 @@ func (m *Machine) Decide(input *Input) (next *State, cause string) {
 	next, cause = m.decideSwitch(input)
 	if next == nil {
 		next = m.decideSets(input)
+	}
+	if next == nil {
+		next = m.withdrawAnnouncement(input)
 	}
 	if next == nil {
 		next = m.releaseLeaseLimits(input)
@@ -339,7 +344,7 @@ func (m *Machine) isSecondaryStable(input *Input) bool {
 			isolatedCount++
 		}
 	}
-	return input.State.hasMajorities(isFresh) && connectedCount >= isolatedCount
+	return input.State.HasMajorities(isFresh) && connectedCount >= isolatedCount
 }
 
 // decideSync activates and confirms sync, and lets relapses decay.
@@ -351,7 +356,7 @@ func (m *Machine) decideSync(input *Input) (*State, string) {
 	case state.ActiveID.GetMode() == base.ModeSyncRecover:
 		return m.decideEntryIntoSync(input)
 	case state.ConfirmedID != state.ActiveID:
-		if !state.hasMajorities(func(node base.NodeID) bool { return m.reports[node].StateID >= state.ActiveID }) {
+		if !state.HasMajorities(func(node base.NodeID) bool { return m.reports[node].StateID >= state.ActiveID }) {
 			m.waitingFor = fmt.Sprintf("a majority of the secondary site's storage nodes to persist state %d",
 				state.ActiveID)
 			break
@@ -373,7 +378,7 @@ func (m *Machine) decideEntryIntoSync(input *Input) (*State, string) {
 	hasConsented := func(node base.NodeID) bool { return m.reports[node].ConsentedSyncID >= syncID }
 	switch missingCount := m.markers.countMissing(state.ActiveID); {
 	case state.ProposedSyncID == syncID:
-		if !state.hasMajorities(hasConsented) {
+		if !state.HasMajorities(hasConsented) {
 			m.waitingFor = fmt.Sprintf("a majority of the secondary site's storage nodes to consent to state %d", syncID)
 			return nil, ""
 		}

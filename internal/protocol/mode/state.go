@@ -98,8 +98,8 @@ func (s *State) GetProposedSyncID(clusterVersion version.Version) base.StateID {
 	return s.ProposedSyncID
 }
 
-// hasMajorities reports whether there is a node set, and test holds for a majority of each.
-func (s *State) hasMajorities(test func(base.NodeID) bool) bool {
+// HasMajorities reports whether there is a node set, and test holds for a majority of each.
+func (s *State) HasMajorities(test func(base.NodeID) bool) bool {
 	found := false
 	for _, set := range s.Sets {
 		if len(set.Nodes) > 0 {
