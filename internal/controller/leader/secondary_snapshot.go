@@ -12,6 +12,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/protocol/epoch"
+	"github.com/puvela/twinkv/internal/protocol/mode"
 )
 
 // secondarySnapshot is what the secondary site holds, according to the last reports.
@@ -56,15 +57,15 @@ func (l *Leader) getSecondarySnapshot() *secondarySnapshot {
 	if l.now < cached.validUntil {
 		return cached
 	}
-	progress, storedFloors := make([]epoch.Progress, current.Nodes[len(current.Nodes)-1].ID+1), map[base.NodeID]base.Snapshot{}
+	progress, storedFloors := make([]epoch.Progress, int(current.Nodes[len(current.Nodes)-1].ID)+1), map[base.NodeID]base.Snapshot{}
 	isAwaitingReport := false
 	for node, s := range l.iterateStorageNodes {
 		load := s.report.Load
-		if node.Site == current.PrimarySite {
-			continue
-		}
 		if s.isAdmitted {
 			storedFloors[node.ID] = l.parseSnapshot(load.GetStoredFloor())
+		}
+		if node.Site == current.PrimarySite {
+			continue
 		}
 		// A report says nothing about a shard that a later topology has assigned to its node. Version 2 reports no version.
 		if reported := load.GetSnapshotTopologyVersion(); reported == current.Version || current.ClusterVersion < version.V3 {
@@ -93,7 +94,7 @@ func (l *Leader) getSecondarySnapshot() *secondarySnapshot {
 	return cached
 }
 
-// summarizeFloors proposes the highest floor that any node has stored, and confirms the highest that a majority has.
+// summarizeFloors proposes the highest floor that a secondary node has stored, and confirms the highest that every promotion finds.
 func (l *Leader) summarizeFloors(storedFloors map[base.NodeID]base.Snapshot) (floor floorState) {
 	set := l.state.Mode.Sets[l.state.Topology.PrimarySite.GetOther()]
 	for _, member := range set.Nodes {
@@ -102,11 +103,24 @@ func (l *Leader) summarizeFloors(storedFloors map[base.NodeID]base.Snapshot) (fl
 			floor.proposed = stored
 		}
 		hasStored := func(id base.NodeID) bool { return storedFloors[id].Epoch >= stored.Epoch }
-		if stored.Epoch > floor.confirmedEpoch && set.HasMajority(hasStored) {
+		if stored.Epoch > floor.confirmedEpoch && l.intersectsEveryPromotion(hasStored) {
 			floor.confirmedEpoch = stored.Epoch
 		}
 	}
 	return floor
+}
+
+// intersectsEveryPromotion reports whether every promotion, of either site, has a survivor for which test holds. The primary
+// site can be promoted during a switchover, and after it until half of its nodes have stored that their node set is dropped.
+func (l *Leader) intersectsEveryPromotion(test func(base.NodeID) bool) bool {
+	var primaries mode.NodeSet
+	for node := range l.iterateStorageNodes {
+		if node.Site == l.state.Topology.PrimarySite {
+			primaries.Nodes = append(primaries.Nodes, node.ID)
+		}
+	}
+	isUninformed := func(id base.NodeID) bool { return l.state.Mode.MayActAsMember(id) && !test(id) }
+	return l.state.Mode.HasMajorities(test) && !primaries.HasMajority(isUninformed)
 }
 
 // findNextFloor returns the newest snapshot that a promotion can reach without any one secondary node, or the zero value.
@@ -166,7 +180,11 @@ func (l *Leader) takeFloorChange() bool {
 func (l *Leader) addFloor(node *topology.Node, s *session, directive *controlpb.Directive) {
 	cached := l.getSecondarySnapshot()
 	directive.SecondaryEpoch, directive.ConfirmedFloorEpoch = uint64(cached.retainedEpoch), uint64(cached.floor.confirmedEpoch)
-	if node.Site == l.state.Topology.PrimarySite {
+	// A leader checks the copy in the primary site of its own topology, which must not be the site that the floor describes.
+	if l.state.Stored.Roles.SwitchoverSite != nil && s.report.TopologyVersion < l.state.Topology.Version {
+		directive.ConfirmedFloorEpoch = 0
+	}
+	if node.Site == l.state.Topology.PrimarySite && !l.state.Mode.MayActAsMember(node.ID) {
 		return
 	}
 	if token := cached.floor.proposed.String(); token != s.report.Load.GetStoredFloor() {
