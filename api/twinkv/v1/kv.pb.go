@@ -1480,7 +1480,9 @@ type ShardMap struct {
 	// The storage nodes, by ID.
 	Nodes []*ShardMapNode `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// Four node IDs for each shard: leader, primary voter, secondary voter and learner. Zero means none.
-	Layouts       []uint32 `protobuf:"varint,6,rep,packed,name=layouts,proto3" json:"layouts,omitempty"`
+	Layouts []uint32 `protobuf:"varint,6,rep,packed,name=layouts,proto3" json:"layouts,omitempty"`
+	// The ShardMapNode.site of the primary site. It is set together with nodes and layouts.
+	PrimarySite   uint32 `protobuf:"varint,7,opt,name=primary_site,json=primarySite,proto3" json:"primary_site,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1555,6 +1557,13 @@ func (x *ShardMap) GetLayouts() []uint32 {
 		return x.Layouts
 	}
 	return nil
+}
+
+func (x *ShardMap) GetPrimarySite() uint32 {
+	if x != nil {
+		return x.PrimarySite
+	}
+	return 0
 }
 
 type ShardMapNode struct {
@@ -1761,7 +1770,7 @@ const file_api_twinkv_v1_kv_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x02 \x01(\rR\n" +
 	"generation\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"\xd9\x01\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\xfc\x01\n" +
 	"\bShardMap\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
@@ -1771,7 +1780,8 @@ const file_api_twinkv_v1_kv_proto_rawDesc = "" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12+\n" +
 	"\x12max_write_stall_ms\x18\x04 \x01(\x03R\x0fmaxWriteStallMs\x12-\n" +
 	"\x05nodes\x18\x05 \x03(\v2\x17.twinkv.v1.ShardMapNodeR\x05nodes\x12\x18\n" +
-	"\alayouts\x18\x06 \x03(\rR\alayouts\"\x90\x01\n" +
+	"\alayouts\x18\x06 \x03(\rR\alayouts\x12!\n" +
+	"\fprimary_site\x18\a \x01(\rR\vprimarySite\"\x90\x01\n" +
 	"\fShardMapNode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +

@@ -34,19 +34,26 @@ func (r *Router) observeStateID(source base.NodeID, response *command.Response) 
 	}
 }
 
+// reportState tells each site that may be the secondary one. The shard map may predate a switchover, so within its
+// generation a site counts as primary only if the map says so and the response came from there.
 func (r *Router) reportState(source base.NodeID, response *command.Response) {
 	reporter, isReporter := r.options.Environment.(StateReporter)
 	if !isReporter {
 		return
 	}
 	known := r.GetTopology()
-	primarySite := known.PrimarySite
-	if node := known.FindNode(source); node != nil && response.Generation != known.Generation {
-		primarySite = node.Site
+	sourceSite := known.PrimarySite
+	if node := known.FindNode(source); node != nil {
+		sourceSite = node.Site
 	}
-	targets := slices.DeleteFunc(slices.Clone(known.Nodes), func(node topology.Node) bool {
-		return node.Role != topology.RoleStorage || node.State == topology.NodeRemoved || node.Site == primarySite
-	})
+	sites := []base.SiteID{sourceSite.GetOther()}
+	if sourceSite != known.PrimarySite && response.Generation == known.Generation {
+		sites = append(sites, sourceSite)
+	}
 	report := command.StateReport{ClusterID: known.ClusterID, Generation: response.Generation, StateID: response.StateID}
-	reporter.ReportState(report, targets)
+	for _, site := range sites {
+		reporter.ReportState(report, slices.DeleteFunc(slices.Clone(known.Nodes), func(node topology.Node) bool {
+			return node.Role != topology.RoleStorage || node.State == topology.NodeRemoved || node.Site != site
+		}))
+	}
 }

@@ -10,8 +10,9 @@ import (
 	"github.com/puvela/twinkv/internal/core/topology"
 )
 
-// AddPlacement fills the nodes and layouts of message.
+// AddPlacement fills the primary site, nodes and layouts of message.
 func AddPlacement(message *twinkvv1.ShardMap, source *topology.Topology) {
+	message.PrimarySite = uint32(source.PrimarySite)
 	for _, node := range source.Nodes {
 		if node.Role == topology.RoleStorage && node.State != topology.NodeRemoved {
 			message.Nodes = append(message.Nodes, &twinkvv1.ShardMapNode{
@@ -35,10 +36,11 @@ func DecodeTopology(message *twinkvv1.ShardMap) (*topology.Topology, error) {
 			message.Generation, len(message.Layouts), topology.SlotCount)
 	}
 	result := &topology.Topology{
-		ClusterID:  base.ClusterID(message.ClusterId),
-		Generation: base.Generation(message.Generation),
-		Version:    message.Version,
-		Layouts:    make([]topology.Layout, len(message.Layouts)/topology.SlotCount),
+		ClusterID:   base.ClusterID(message.ClusterId),
+		Generation:  base.Generation(message.Generation),
+		Version:     message.Version,
+		PrimarySite: base.SiteID(message.PrimarySite),
+		Layouts:     make([]topology.Layout, len(message.Layouts)/topology.SlotCount),
 	}
 	var previousID uint32
 	for _, node := range message.Nodes {

@@ -13,6 +13,7 @@ import (
 func makeShardMap() *twinkvv1.ShardMap {
 	message := &twinkvv1.ShardMap{ClusterId: 7, Generation: 1}
 	AddPlacement(message, &topology.Topology{
+		PrimarySite: 1,
 		Nodes: []topology.Node{
 			{ID: 1, Role: topology.RoleStorage, Addresses: topology.Addresses{Peer: "peer", Stream: "stream", GRPC: "grpc"}},
 			{ID: 2, Role: topology.RoleController},
@@ -28,7 +29,7 @@ func TestShardMapHasOnlyWhatClientsNeed(t *testing.T) {
 	decoded, err := DecodeTopology(makeShardMap())
 	require.NoError(t, err)
 	require.Equal(t, &topology.Topology{
-		ClusterID: 7, Generation: 1,
+		ClusterID: 7, Generation: 1, PrimarySite: 1,
 		Nodes: []topology.Node{
 			{ID: 1, Role: topology.RoleStorage, Addresses: topology.Addresses{Stream: "stream", GRPC: "grpc"}},
 			{ID: 4, Role: topology.RoleStorage, Site: 1},
