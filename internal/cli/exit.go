@@ -14,6 +14,7 @@ const (
 	exitNotFound        = 4 // The key is absent.
 	exitConditionFailed = 5 // A condition did not hold and nothing was written.
 	exitOutcomeUnknown  = 6 // The write may have been applied.
+	exitOutputFailed    = 7 // The operation succeeded, and stdout refused its result.
 )
 
 // exitError attaches an exit code to an error.

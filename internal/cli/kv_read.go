@@ -186,7 +186,7 @@ func (p *scanPrinter) printItems(items []client.Item) error {
 	started, precedingCount := p.started, p.itemCount
 	p.started, p.itemCount = true, p.itemCount+len(items)
 	if p.output == outputTable {
-		return p.printResult(p.command, nil, func(rows *table) {
+		return p.writeResult(p.command.OutOrStdout(), nil, func(rows *table) {
 			p.addItemRows(rows, items...)
 		})
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 func parseCommand(t *testing.T, arguments ...string) *cobra.Command {
-	command, flags, err := newRootCommand(systemEnvironment).Find(arguments)
+	command, flags, err := newRootCommand(&globalFlags{output: outputTable, environment: systemEnvironment}).Find(arguments)
 	require.NoError(t, err)
 	require.NoError(t, command.ParseFlags(flags))
 	return command

@@ -40,13 +40,25 @@ func (f *outputFormat) Set(value string) error {
 	return nil
 }
 
-// printResult writes value as JSON with --output=json, and otherwise the table that fillTable builds.
-// value is a protobuf message or anything that encoding/json accepts.
+// printResult is writeResult for work that is done. A failure of stdout does not undo that work, so the command
+// continues to its own outcome, and RunCommand reports outputError afterwards.
 func (g *globalFlags) printResult(command *cobra.Command, value any, fillTable func(*table)) error {
-	if g.output == outputJSON {
-		return printJSON(command.OutOrStdout(), value)
+	var output bytes.Buffer
+	if err := g.writeResult(&output, value, fillTable); err != nil {
+		return err
 	}
-	output := bufio.NewWriter(command.OutOrStdout()) // A tabwriter writes each cell and its padding separately.
+	_, err := output.WriteTo(command.OutOrStdout())
+	g.outputError = cmp.Or(g.outputError, err)
+	return nil
+}
+
+// writeResult writes value as JSON with --output=json, and otherwise the table that fillTable builds.
+// value is a protobuf message or anything that encoding/json accepts.
+func (g *globalFlags) writeResult(writer io.Writer, value any, fillTable func(*table)) error {
+	if g.output == outputJSON {
+		return printJSON(writer, value)
+	}
+	output := bufio.NewWriter(writer) // A tabwriter writes each cell and its padding separately.
 	result := &table{writer: tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)}
 	fillTable(result)
 	return cmp.Or(result.writer.Flush(), output.Flush())

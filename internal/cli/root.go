@@ -23,6 +23,8 @@ type globalFlags struct {
 	dialTimeout time.Duration
 	security    securityFlags
 	environment Environment
+	// outputError is the first failure of stdout in printResult.
+	outputError error
 }
 
 // commandConstructor builds one top-level command.
@@ -42,7 +44,8 @@ func RunCommand(ctx context.Context, arguments []string, stdin io.Reader, stdout
 
 // RunCommand executes one command line in e and returns its exit code.
 func (e Environment) RunCommand(ctx context.Context, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
-	root := newRootCommand(e)
+	globals := &globalFlags{output: outputTable, environment: e}
+	root := newRootCommand(globals)
 	root.SetArgs(arguments)
 	root.SetIn(stdin)
 	root.SetOut(stdout)
@@ -50,6 +53,11 @@ func (e Environment) RunCommand(ctx context.Context, arguments []string, stdin i
 	started := false
 	trackExecution(root, &started)
 	command, err := root.ExecuteContextC(ctx)
+	if globals.outputError != nil && err == nil {
+		err = attachExitCode(exitOutputFailed, fmt.Errorf("the command succeeded, but its result was not printed: %w", globals.outputError))
+	} else if globals.outputError != nil {
+		err = fmt.Errorf("%w\nthe result was not printed: %w", err, globals.outputError)
+	}
 	if err == nil {
 		return exitSuccess
 	}
@@ -61,8 +69,7 @@ func (e Environment) RunCommand(ctx context.Context, arguments []string, stdin i
 	return getExitCode(err)
 }
 
-func newRootCommand(environment Environment) *cobra.Command {
-	globals := &globalFlags{output: outputTable, environment: environment}
+func newRootCommand(globals *globalFlags) *cobra.Command {
 	root := &cobra.Command{
 		Use:           "twinkv",
 		Short:         "A sharded key-value store for exactly two data centers",

@@ -46,7 +46,7 @@ func watchStatus(globals *globalFlags, command *cobra.Command, interval time.Dur
 	err := retry.PollUntil(ctx, interval, func() (bool, error) {
 		current, _, err := globals.fetchStatus(ctx)
 		if err == nil {
-			return false, globals.printResult(command, current, func(t *table) { t.addRow(describeStatus(current)) })
+			return false, globals.writeResult(command.OutOrStdout(), current, func(t *table) { t.addRow(describeStatus(current)) })
 		}
 		if ctx.Err() == nil {
 			command.PrintErrln("twinkv:", err)
