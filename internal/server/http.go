@@ -23,6 +23,7 @@ import (
 )
 
 const (
+	apiPathPrefix = "/v1/"
 	keyPathPrefix = "/v1/kv/"
 	scanPath      = "/v1/scan"
 	snapshotPath  = "/v1/snapshot"

@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/pprof"
+	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -24,12 +25,24 @@ func StartMonitoring(address string, credentials *security.Credentials, gatherer
 	if err != nil {
 		return nil, err
 	}
-	httpServer := newHTTPServer(newMonitoringMux(gatherer, credentials, isReady), logger)
+	httpServer := newHTTPServer(newMonitoringHandler(gatherer, credentials, isReady), logger)
 	go func() { _ = httpServer.Serve(credentials.WrapListener(listener)) }() // It returns once the listener is closed.
 	return func() {
 		_ = httpServer.Close()
 		_ = listener.Close() // Serve may not have started.
 	}, nil
+}
+
+func newMonitoringHandler(gatherer prometheus.Gatherer, credentials *security.Credentials, isReady func() bool) http.Handler {
+	mux := newMonitoringMux(gatherer, credentials, isReady)
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		// The status of an unknown path, 404, would mean an absent key. A ServeMux would redirect some keys.
+		if strings.HasPrefix(request.URL.Path, apiPathPrefix) {
+			writeError(writer, newRefusal(client.CodeUnavailable, "the process is no storage node, or is converting its store"))
+		} else {
+			mux.ServeHTTP(writer, request)
+		}
+	})
 }
 
 func reportHealthy() bool { return true }
