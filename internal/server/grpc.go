@@ -33,6 +33,7 @@ func (f *frontend) newGRPCServer() *grpc.Server {
 	meter := &callMeter{refusals: newRefusalLog(f.logger)}
 	server := grpc.NewServer(
 		grpc.Creds(meteredCredentials{cmp.Or(f.credentials.GetGRPCCredentials(), insecure.NewCredentials()), f.memory}),
+		grpc.ReadBufferSize(0), // See meteredConnection.reader.
 		grpc.MaxRecvMsgSize(maxMessageSize),
 		grpc.MaxHeaderListSize(maxHeaderSize),
 		grpc.MaxConcurrentStreams(f.maxStreamCount),

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bufio"
 	"context"
 	"net"
 	"sync"
@@ -32,6 +33,8 @@ const (
 	slowCallDelay = 20 * time.Millisecond
 	// messagePrefixSize is the compression flag and the length that precede each gRPC message.
 	messagePrefixSize = 5
+	// readBufferSize is the library's default.
+	readBufferSize = 32 << 10
 )
 
 // meteredCredentials meters a connection after its handshake, where the HTTP/2 frames are not encrypted.
@@ -45,7 +48,7 @@ func (m meteredCredentials) ServerHandshake(rawConnection net.Conn) (net.Conn, c
 	if err != nil {
 		return nil, nil, err
 	}
-	return &meteredConnection{Conn: connection, memory: m.memory, streams: makeOpenStreams()}, caller, nil
+	return newMeteredConnection(connection, m.memory), caller, nil
 }
 
 func (m meteredCredentials) Clone() credentials.TransportCredentials {
@@ -55,21 +58,27 @@ func (m meteredCredentials) Clone() credentials.TransportCredentials {
 // meteredConnection fails a read that would exceed the memory limit, which closes the connection.
 type meteredConnection struct {
 	net.Conn
+	// reader replaces the library's read buffer. The library then reads one frame at a time and calls admitCall
+	// before the next, so streams.highestStreamID identifies the call's stream.
+	reader *bufio.Reader
 	memory *semaphore.Weighted
 
 	mutex sync.Mutex
 	// streams finds the DATA frames. Only they are charged, because no request would release the bytes of headers, pings
 	// or window updates while another call keeps receivingCount above zero.
 	streams openStreams
-	// streamedSize is the part of streams.totalSize that the handlers of running client streams have received.
+	// streamedSize is the part of streams.total.receivedSize that the handlers of running client streams have received.
 	streamedSize int64
 	// receivingCount is the number of calls whose request is incomplete, and receivedSize their bytes.
 	receivingCount, receivedSize int64
-	unsentSize                   int64
 	reservedSize                 int64
 	closed                       bool
 	// recentCalls await superviseSlowCalls, which is scheduled while there are any.
 	recentCalls []*meteredCall
+}
+
+func newMeteredConnection(connection net.Conn, memory *semaphore.Weighted) *meteredConnection {
+	return &meteredConnection{Conn: connection, reader: bufio.NewReaderSize(connection, readBufferSize), memory: memory, streams: makeOpenStreams()}
 }
 
 // meteredAddress leads from a call's peer to its connection.
@@ -81,10 +90,10 @@ type meteredAddress struct {
 func (c *meteredConnection) RemoteAddr() net.Addr { return meteredAddress{c.Conn.RemoteAddr(), c} }
 
 func (c *meteredConnection) Read(buffer []byte) (int, error) {
-	size, err := c.Conn.Read(buffer)
+	size, err := c.reader.Read(buffer)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if !c.adjustUsageLocked(0, c.streams.scanReceived(buffer[:size]), 0) {
+	if !c.adjustUsageLocked(0, c.streams.scanReceived(buffer[:size])) {
 		return 0, newMemoryRefusal(int64(size))
 	}
 	return size, err
@@ -95,7 +104,7 @@ func (c *meteredConnection) Write(buffer []byte) (int, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.streams.scanSent(buffer[:size])
-	c.adjustUsageLocked(0, 0, -int64(size))
+	c.adjustUsageLocked(0, 0)
 	return size, err
 }
 
@@ -107,12 +116,24 @@ func (c *meteredConnection) Close() error {
 	return c.Conn.Close()
 }
 
-// adjustUsage adds to the counters, unless the result needs memory that is not free. Clamping the sizes
-// discards the requests that no handler has received, and the HTTP/2 framing of responses.
-func (c *meteredConnection) adjustUsage(receivingCount, receivedSize, unsentSize int64) bool {
+// adjustUsage adds to the counters, unless the result needs memory that is not free. Clamping receivedSize
+// discards the requests that no handler has received.
+func (c *meteredConnection) adjustUsage(receivingCount, receivedSize int64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.adjustUsageLocked(receivingCount, receivedSize, unsentSize)
+	c.adjustUsageLocked(receivingCount, receivedSize)
+}
+
+// reserveResponse charges size bytes until they are sent or their stream ends, and reports whether they fit.
+func (c *meteredConnection) reserveResponse(streamID uint32, size int64) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.streams.adjustSizes(streamID, streamSizes{unsentSize: size})
+	fits := c.streams.total.unsentSize <= maxUnsentSize && c.adjustUsageLocked(0, 0)
+	if !fits {
+		c.streams.adjustSizes(streamID, streamSizes{unsentSize: -size})
+	}
+	return fits
 }
 
 // adjustStreamedSize adds a request that a client stream has delivered, or subtracts all those of one that has ended.
@@ -120,31 +141,32 @@ func (c *meteredConnection) adjustStreamedSize(size int64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.streamedSize += size
-	c.adjustUsageLocked(0, -max(size, 0), 0)
+	c.adjustUsageLocked(0, -max(size, 0))
 }
 
-func (c *meteredConnection) adjustUsageLocked(receivingCount, receivedSize, unsentSize int64) bool {
+func (c *meteredConnection) adjustUsageLocked(receivingCount, receivedSize int64) bool {
 	c.receivingCount += receivingCount
 	receivedSize = min(max(c.receivedSize+receivedSize, 0), c.receivingCount*maxMessageSize)
-	unsentSize = max(c.unsentSize+unsentSize, 0)
 	// Beside a client stream, receivedSize keeps the requests of refused calls, whose streams have ended.
-	bufferedSize := min(receivedSize, c.streams.totalSize-c.streamedSize)
-	increase := max(bufferedSize-unreservedSize, 0) + max(unsentSize-unreservedSize, 0) - c.reservedSize
-	if c.closed || unsentSize > maxUnsentSize || increase > 0 && !c.memory.TryAcquire(increase) {
+	bufferedSize := min(receivedSize, c.streams.total.receivedSize-c.streamedSize)
+	increase := max(bufferedSize-unreservedSize, 0) + max(c.streams.total.unsentSize-unreservedSize, 0) - c.reservedSize
+	if c.closed || increase > 0 && !c.memory.TryAcquire(increase) {
 		return false
 	}
 	if increase < 0 {
 		c.memory.Release(-increase)
 	}
-	c.receivedSize, c.unsentSize, c.reservedSize = receivedSize, unsentSize, c.reservedSize+increase
+	c.receivedSize, c.reservedSize = receivedSize, c.reservedSize+increase
 	return true
 }
 
-// addRecentCall lets the calls of one slowCallDelay share a timer. Nearly all of them reach their handler before it
-// fires, and then need no timer or context callback of their own.
+// addRecentCall counts the call whose headers the library has just read. The calls of one slowCallDelay share a timer.
+// Nearly all of them reach their handler before it fires, and then need no timer or context callback of their own.
 func (c *meteredConnection) addRecentCall(call *meteredCall) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	call.streamID = c.streams.highestStreamID
+	c.adjustUsageLocked(1, 0)
 	if len(c.recentCalls) == 0 {
 		time.AfterFunc(slowCallDelay, c.superviseSlowCalls)
 	}
@@ -175,6 +197,7 @@ type meteredCall struct {
 	cancel     context.CancelFunc
 	meter      *callMeter
 	connection *meteredConnection
+	streamID   uint32
 	// received is set once the call no longer counts in connection.receivingCount, and released once it no longer
 	// counts in meter.callCount.
 	received, released atomic.Bool
@@ -205,7 +228,6 @@ func (m *callMeter) admitCall(ctx context.Context, info *tap.Info) (context.Cont
 	}
 	call := &meteredCall{meter: m, connection: caller.Addr.(meteredAddress).connection}
 	call.Context, call.cancel = context.WithCancel(ctx)
-	call.connection.adjustUsage(1, 0, 0)
 	call.connection.addRecentCall(call)
 	return call, nil
 }
@@ -234,7 +256,7 @@ func (c *meteredCall) releaseCall() {
 
 func (c *meteredCall) finishReceiving(size int64) {
 	if c.received.CompareAndSwap(false, true) {
-		c.connection.adjustUsage(-1, -size, 0)
+		c.connection.adjustUsage(-1, -size)
 	}
 }
 
@@ -253,7 +275,7 @@ func meterUnaryCall(ctx context.Context, request any, _ *grpc.UnaryServerInfo, h
 		return nil, convertCallError(ctx, err)
 	}
 	size := int64(proto.Size(response.(proto.Message)))
-	if call.connection.adjustUsage(0, 0, size) {
+	if call.connection.reserveResponse(call.streamID, size) {
 		return response, nil
 	}
 	switch typed := response.(type) {

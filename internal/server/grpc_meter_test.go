@@ -27,20 +27,21 @@ import (
 func TestIncompleteMessagesAreChargedToMemory(t *testing.T) {
 	const memorySize = 1 << 20
 	clientEnd, serverEnd := net.Pipe()
-	connection := &meteredConnection{Conn: serverEnd, memory: semaphore.NewWeighted(memorySize), streams: makeOpenStreams()}
+	connection := newMeteredConnection(serverEnd, semaphore.NewWeighted(memorySize))
 	go func() {
-		_, _ = clientEnd.Write(appendFrame(makeOpenStream(), http2DataFrameType, 8*memorySize))
+		_, _ = clientEnd.Write(makeOpenStream())
+		_, _ = clientEnd.Write(appendFrame(nil, http2DataFrameType, 8*memorySize))
 	}()
 	_, err := io.CopyN(io.Discard, connection, http2PrefaceSize+2*http2FrameHeaderSize)
 	require.NoError(t, err)
 
 	for range 3 {
-		connection.adjustUsage(1, 0, 0)
+		connection.adjustUsage(1, 0)
 		_, err := io.CopyN(io.Discard, connection, memorySize)
 		require.NoError(t, err)
-		connection.adjustUsage(-1, -memorySize/2, 0)
+		connection.adjustUsage(-1, -memorySize/2)
 	}
-	connection.adjustUsage(1, 0, 0)
+	connection.adjustUsage(1, 0)
 	size, err := io.Copy(io.Discard, connection)
 	require.Equal(t, client.CodeOverloaded, client.GetCode(err))
 	require.Equal(t, int64(memorySize+unreservedSize), size)

@@ -48,17 +48,23 @@ func (s *frameScanner) scanFrames(input []byte, visit func(frame http2Frame, pay
 	}
 }
 
-// openStreams counts the DATA bytes that a server has received on the streams of a connection that are still open. The
-// library holds no bytes of any other stream.
+// openStreams counts the bytes that a server buffers for the streams of a connection that are still open. The library
+// holds no bytes of any other stream.
 type openStreams struct {
 	received, sent  frameScanner
 	highestStreamID uint32
-	sizesByStreamID map[uint32]int64
-	totalSize       int64
+	sizesByStreamID map[uint32]streamSizes
+	total           streamSizes
+}
+
+type streamSizes struct {
+	// receivedSize counts the client's DATA payloads, and unsentSize the part of the response that is not yet in one
+	// of the server's.
+	receivedSize, unsentSize int64
 }
 
 func makeOpenStreams() openStreams {
-	return openStreams{received: frameScanner{remainingSize: http2PrefaceSize}, sizesByStreamID: map[uint32]int64{}}
+	return openStreams{received: frameScanner{remainingSize: http2PrefaceSize}, sizesByStreamID: map[uint32]streamSizes{}}
 }
 
 // scanReceived consumes the client's next bytes, and returns how many are in DATA payloads of open streams.
@@ -67,12 +73,11 @@ func (s *openStreams) scanReceived(input []byte) (dataSize int64) {
 		switch frame.frameType {
 		case http2HeadersFrameType:
 			if frame.streamID > s.highestStreamID {
-				s.highestStreamID, s.sizesByStreamID[frame.streamID] = frame.streamID, 0
+				s.highestStreamID, s.sizesByStreamID[frame.streamID] = frame.streamID, streamSizes{}
 			}
 		case http2DataFrameType:
-			if size, isOpen := s.sizesByStreamID[frame.streamID]; isOpen && payloadSize > 0 {
-				s.sizesByStreamID[frame.streamID] = size + int64(payloadSize)
-				s.totalSize, dataSize = s.totalSize+int64(payloadSize), dataSize+int64(payloadSize)
+			if s.adjustSizes(frame.streamID, streamSizes{receivedSize: int64(payloadSize)}) {
+				dataSize += int64(payloadSize)
 			}
 		case http2ResetFrameType:
 			s.closeStream(frame.streamID)
@@ -83,14 +88,28 @@ func (s *openStreams) scanReceived(input []byte) (dataSize int64) {
 
 // scanSent consumes the server's next bytes. A gRPC server ends a stream with its trailers or a reset.
 func (s *openStreams) scanSent(output []byte) {
-	s.sent.scanFrames(output, func(frame http2Frame, _ int) {
-		if frame.frameType == http2ResetFrameType || frame.frameType == http2HeadersFrameType && frame.flags&http2EndStreamFlag != 0 {
+	s.sent.scanFrames(output, func(frame http2Frame, payloadSize int) {
+		if frame.frameType == http2DataFrameType {
+			s.adjustSizes(frame.streamID, streamSizes{unsentSize: -int64(payloadSize)})
+		} else if frame.frameType == http2ResetFrameType || frame.frameType == http2HeadersFrameType && frame.flags&http2EndStreamFlag != 0 {
 			s.closeStream(frame.streamID)
 		}
 	})
 }
 
+// adjustSizes adds change to a stream, if it is open. unsentSize stops at zero, because only unary responses raise it.
+func (s *openStreams) adjustSizes(streamID uint32, change streamSizes) (isOpen bool) {
+	sizes, isOpen := s.sizesByStreamID[streamID]
+	if isOpen {
+		change.unsentSize = max(change.unsentSize, -sizes.unsentSize)
+		s.sizesByStreamID[streamID] = streamSizes{sizes.receivedSize + change.receivedSize, sizes.unsentSize + change.unsentSize}
+		s.total = streamSizes{s.total.receivedSize + change.receivedSize, s.total.unsentSize + change.unsentSize}
+	}
+	return isOpen
+}
+
 func (s *openStreams) closeStream(streamID uint32) {
-	s.totalSize -= s.sizesByStreamID[streamID]
+	sizes := s.sizesByStreamID[streamID]
+	s.adjustSizes(streamID, streamSizes{-sizes.receivedSize, -sizes.unsentSize})
 	delete(s.sizesByStreamID, streamID)
 }
