@@ -29,8 +29,10 @@ func TestIncompleteMessagesAreChargedToMemory(t *testing.T) {
 	clientEnd, serverEnd := net.Pipe()
 	connection := newMeteredConnection(serverEnd, semaphore.NewWeighted(memorySize))
 	go func() {
-		_, _ = clientEnd.Write(makeOpenStream())
-		_, _ = clientEnd.Write(appendFrame(nil, http2DataFrameType, 8*memorySize))
+		frames := appendFrame(makeOpenStream(), http2DataFrameType, 8*memorySize)
+		payloadOffset := len(frames) - 8*memorySize // A write of its own aligns the payload with the read buffer.
+		_, _ = clientEnd.Write(frames[:payloadOffset])
+		_, _ = clientEnd.Write(frames[payloadOffset:])
 	}()
 	_, err := io.CopyN(io.Discard, connection, http2PrefaceSize+2*http2FrameHeaderSize)
 	require.NoError(t, err)
