@@ -17,11 +17,13 @@ import (
 // storage engine or a stalled disk may never return, and a supervisor restarts only a process that has ended.
 var shutdownTimeout = 10 * time.Second
 
+var readRetryInterval = disk.DefaultReadRetryInterval
+
 // serveFunc opens a machine on a store, runs it until machineLoop stops, and closes it.
 type serveFunc func(ctx context.Context, machineLoop *loop.Loop, storePath string, log disk.FS) error
 
-// runWithRebuild serves the process's store. When serve fails with errRebuild, it moves the store aside and
-// starts again with an empty one.
+// runWithRebuild serves the process's store. When serve fails with errRebuild, or a sector that it needs stays
+// unreadable, it moves the store aside and starts again with an empty one.
 func (p *Process) runWithRebuild(ctx context.Context, errRebuild error, serve serveFunc) error {
 	dataDirectory := p.Self.DataDirectory
 	storePath := filepath.Join(dataDirectory, datadir.StoreDirectory)
@@ -29,7 +31,7 @@ func (p *Process) runWithRebuild(ctx context.Context, errRebuild error, serve se
 		return err
 	}
 	for ctx.Err() == nil {
-		err := p.serveStore(ctx, storePath, serve)
+		err := p.serveWithReadRetries(ctx, storePath, serve)
 		if errors.Is(err, context.Canceled) {
 			return nil
 		}
@@ -38,7 +40,7 @@ func (p *Process) runWithRebuild(ctx context.Context, errRebuild error, serve se
 			p.Cluster.ReverseSites()
 			continue
 		}
-		if !errors.Is(err, errRebuild) {
+		if !errors.Is(err, errRebuild) && !errors.Is(err, disk.ErrReadFailed) {
 			return err
 		}
 		quarantinePath := datadir.MakeQuarantinePath(dataDirectory, time.Now())
@@ -51,6 +53,19 @@ func (p *Process) runWithRebuild(ctx context.Context, errRebuild error, serve se
 		}
 	}
 	return nil
+}
+
+// serveWithReadRetries is serveStore, except that it returns disk.ErrReadFailed only for an unreadable sector.
+func (p *Process) serveWithReadRetries(ctx context.Context, storePath string, serve serveFunc) error {
+	directories := []string{filepath.Join(storePath, datadir.LogDirectory), filepath.Join(storePath, datadir.StateDirectory)}
+	return disk.ReadRetrier{Directories: directories, Interval: readRetryInterval, Logger: p.Logger}.RetryReads(ctx, func() error {
+		err := p.serveStore(ctx, storePath, serve)
+		if errors.Is(err, disk.ErrReadFailed) && errors.Is(err, errStillRunning) {
+			// The result must match no error that causes a retry or a rebuild.
+			return fmt.Errorf("the next start of the process reads the store again: %s", err.Error())
+		}
+		return err
+	})
 }
 
 // errStillRunning means that a task may still use the store, so that it must not be reopened or moved.

@@ -6,10 +6,11 @@
 //
 //	manager.go  A follower stops applying, and pulls an image that is at least as new as its applied index. Its old
 //	            state is deleted only when that image is complete.
-//	local.go    Without a source for an image, it drops unreadable records on which no key depends.
+//	local.go    Without a source for an image, it reads the replica again, and drops unreadable records on which no key
+//	            depends. After a transient read error there are none.
 //	salvage.go  If no replica is intact, it executes a plan whose loss an operator has confirmed.
 //
-// key_range.go then removes the unreadable ranges from the storage engine.
+// key_range.go reads the unreadable ranges again, and removes those that stay unreadable from the storage engine.
 package repair
 
 import (

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"slices"
+	"time"
 
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/storage/engine"
@@ -16,6 +17,44 @@ import (
 // needs exclusive access.
 func (m *Manager) NeedsIdleWorkers() bool { return m.isDiscardDue }
 
+// recheckInterval separates two reads of the unreadable ranges.
+const recheckInterval = 2 * time.Second
+
+// updateDamagedRanges also reads them again at each recheckInterval, because a device may fail only for a time.
+func (m *Manager) updateDamagedRanges(damage kv.Damage) {
+	now := m.host.GetInstant()
+	if len(engine.RangeSet(damage.Ranges).SubtractRanges(m.damagedRanges)) > 0 {
+		m.rangesGrownAt = now
+	}
+	m.damagedRanges = slices.Clone(damage.Ranges)
+	for _, keys := range damage.RecoveredRanges {
+		for _, shard := range m.damagedShards {
+			if d := m.findDamage(shard); d != nil && (kv.IsShardInRange(shard, keys) || m.store.IsArchiveInRange(shard, keys)) {
+				d.cancelPlannedLoss()
+			}
+		}
+	}
+	if len(damage.Ranges) > 0 && now >= m.recheckAt {
+		m.recheckAt = env.Never
+		env.SubmitFallible(m.environment, env.QueueHistory, func() error {
+			m.store.RecheckDamagedRanges()
+			return nil
+		}, func() { m.recheckAt = m.host.GetInstant().Add(recheckInterval) }, m.stop)
+	}
+}
+
+// cancelPlannedLoss follows the recovery of a range, whose records a salvage or a local repair may be about to drop.
+func (d *Damage) cancelPlannedLoss() {
+	if d.patch != nil && len(d.patch.Loss) > 0 && !d.isSalvaging {
+		d.manager.logger.Warn("canceled a salvage, because unreadable records have become readable", "shard", d.shard)
+		d.patch = nil
+		d.replica.MarkDirty()
+	}
+	if d.local.stage == localRepairWaiting || d.local.stage == localRepairPlanned {
+		d.local = localRepair{waitingSince: d.local.waitingSince}
+	}
+}
+
 func (m *Manager) advanceRangeRepairs(ranges []engine.KeyRange) {
 	if m.isDiscarding {
 		return
@@ -27,10 +66,13 @@ func (m *Manager) advanceRangeRepairs(ranges []engine.KeyRange) {
 	}
 }
 
-// requestCopies marks the replicas that need their records in keys as damaged, and reports whether there are any.
+// requestCopies marks the replicas that need their records in keys as damaged, and reports whether there are any. An
+// archive is needed only until keys has been unreadable for localRepairDelay, because no copy would restore it.
 func (m *Manager) requestCopies(keys engine.KeyRange) (isNeeded bool) {
+	isRecent := m.host.GetInstant().Sub(m.rangesGrownAt) < localRepairDelay
 	for r := range m.host.IterateReplicas {
 		d := r.GetDamage()
+		isNeeded = isNeeded || isRecent && m.store.IsArchiveInRange(r.GetShard(), keys)
 		if !kv.IsShardInRange(r.GetShard(), keys) || d != nil && (d.isLossConfirmed(keys) || d.isRangeAuxiliary(keys)) {
 			continue
 		}
@@ -48,9 +90,11 @@ func (d *Damage) hasDamagedRange() bool {
 	return d.manager.isDiscarding || slices.ContainsFunc(d.manager.damagedRanges, isInRange)
 }
 
-func (m *Manager) discardRanges(ranges []engine.KeyRange) {
+func (m *Manager) discardRanges(ranges engine.RangeSet) {
 	m.isDiscarding = true
 	env.SubmitFallible(m.environment, env.QueueApply, func() (err error) {
+		readable := ranges.SubtractRanges(m.store.RecheckDamagedRanges())
+		ranges = ranges.SubtractRanges(readable)
 		for i := 0; i < len(ranges) && err == nil; i++ {
 			err = m.store.DiscardRange(ranges[i])
 		}

@@ -5,14 +5,17 @@ import (
 	"slices"
 	"time"
 
+	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
 
 // A replica whose keys and request IDs are all readable needs no other replica: it can drop its unreadable history or
 // archive, and is then an intact source for the others. A copy is better, because it restores the history, so a local
-// repair starts only after localRepairDelay without one.
+// repair starts only after localRepairDelay without one. After a transient read error it finds nothing to drop, and the
+// replica tries the entry again at which it has stopped.
 
 const (
 	localRepairDelay = 15 * time.Second
@@ -66,24 +69,40 @@ func (d *Damage) advanceLocalRepair(isQueued bool) {
 
 func (d *Damage) searchAuxiliaryDamage() {
 	m, local := d.manager, &d.local
-	if state, _ := m.store.GetShardState(d.shard); state.Fault == kv.FaultApply || !d.canDropAuxiliaryRecords() {
+	if d.isEntryInapplicable() {
 		local.postpone(m.host.GetInstant())
 		return
 	}
 	local.stage = localRepairSearching
-	damagedRanges := m.damagedRanges
 	var found kv.AuxiliaryDamage
 	var refusal error
 	env.SubmitFallible(m.environment, env.QueueHistory, func() error {
-		found, refusal = m.store.FindAuxiliaryDamage(d.shard, damagedRanges)
+		found, refusal = m.store.FindAuxiliaryDamage(d.shard)
 		return nil
 	}, func() {
-		if refusal != nil {
+		if refusal != nil || !d.canFinishLocally(found) {
 			local.postpone(m.host.GetInstant())
 		} else {
 			local.stage, local.found = localRepairPlanned, found
 		}
 	}, m.stop)
+}
+
+// isEntryInapplicable reports whether the replica has stopped at an entry that it cannot apply even if all its records
+// are readable: a salvage plan, or an undo whose history is gone.
+func (d *Damage) isEntryInapplicable() bool {
+	state, _ := d.manager.store.GetShardState(d.shard)
+	return d.hasApplyFailed && slices.ContainsFunc(d.group.GetUnappliedEntries(d.group.GetCommitIndex()), func(entry raft.Entry) bool {
+		undo, _ := command.FindUndo(entry.Data)
+		return entry.Kind == raft.EntrySalvage || kv.NeedsHistory(entry) && undo.Target < state.HistoryStart
+	})
+}
+
+// canFinishLocally reports whether the replica may drop found, and then counts as intact.
+func (d *Damage) canFinishLocally(found kv.AuxiliaryDamage) bool {
+	state, _ := d.manager.store.GetShardState(d.shard)
+	dropsNothing := found == kv.AuxiliaryDamage{} && state.Fault != kv.FaultDiscarded
+	return !d.isEntryInapplicable() && (dropsNothing || d.canDropAuxiliaryRecords())
 }
 
 // canDropAuxiliaryRecords is false while a consistent promotion's undo needs the history, or the replica preserves
@@ -105,7 +124,7 @@ func (d *Damage) discardAuxiliaryDamage() {
 	if d.hasEnded() {
 		return
 	}
-	if d.replica.GetStatus().IsInstalling || d.hasDamagedRange() || !m.host.IsServing() || !d.canDropAuxiliaryRecords() {
+	if d.replica.GetStatus().IsInstalling || d.hasDamagedRange() || !m.host.IsServing() || !d.canFinishLocally(d.local.found) {
 		d.local.postpone(m.host.GetInstant())
 		d.replica.MarkDirty()
 		return
@@ -125,8 +144,8 @@ func (d *Damage) discardAuxiliaryDamage() {
 		}
 		d.replica.MarkDirty()
 		if refusal == nil {
-			m.logger.Warn("dropped unreadable records that no key depends on", "shard", d.shard,
-				"history", found.IncludesHistory, "archive", found.IncludesArchive)
+			m.logger.Warn("repaired a replica whose keys are all readable", "shard", d.shard,
+				"dropped_history", found.IncludesHistory, "dropped_archive", found.IncludesArchive)
 			d.replica.SetDamage(nil)
 			m.counts.RepairedReplicaCount++
 			m.host.InvalidatePlans()

@@ -45,7 +45,11 @@ type Manager struct {
 	damagedShards []base.ShardID
 	// damagedRanges are those of the last kv.Damage. Tasks share the slice, so it is never changed in place.
 	damagedRanges []engine.KeyRange
-	counts        Counts
+	// rangesGrownAt is when damagedRanges last got a new key.
+	rangesGrownAt env.Instant
+	// recheckAt is when damagedRanges are read again, or env.Never while that task runs.
+	recheckAt env.Instant
+	counts    Counts
 	// isDiscardDue is set from the time at which a range can be discarded, and isDiscarding while that task runs.
 	isDiscardDue, isDiscarding bool
 }
@@ -96,7 +100,7 @@ func (m *Manager) AdvanceRepairs() {
 			m.MarkDamaged(r)
 		}
 	}
-	m.damagedRanges = slices.Clone(damage.Ranges)
+	m.updateDamagedRanges(damage)
 	m.advanceRangeRepairs(damage.Ranges)
 	m.damagedShards = slices.DeleteFunc(m.damagedShards, func(shard base.ShardID) bool { return m.findDamage(shard) == nil })
 	shards := m.damagedShards

@@ -6,6 +6,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
 
@@ -18,10 +19,12 @@ func (m *Manager) SurveyReplica(shard base.ShardID, done func(*kv.Survey, error)
 		return
 	}
 	group := r.GetGroup()
-	damagedRanges, firstApplied := m.damagedRanges, group.GetAppliedMeta().EntryID
+	firstApplied := group.GetAppliedMeta().EntryID
+	var damagedRanges engine.RangeSet
 	var unreadable, readable kv.Loss
 	var err error
 	env.SubmitFallible(m.environment, env.QueueHistory, func() error {
+		damagedRanges = m.store.RecheckDamagedRanges()
 		if unreadable, err = m.store.FindUnreadableRecords(shard, damagedRanges); err == nil {
 			readable, err = m.store.FindReadableRecords(shard, damagedRanges)
 		}

@@ -91,7 +91,7 @@ func ReadFile(directory FS, name string) (data []byte, err error) {
 	}
 	data = make([]byte, size)
 	_, err = io.ReadFull(io.NewSectionReader(file, 0, size), data)
-	return data, err
+	return data, ClassifyReadError(err)
 }
 
 // ReplaceFile atomically and durably sets the contents of a file.

@@ -106,8 +106,11 @@ type Engine interface {
 	GetUsage() Usage
 	// Flush makes every batch that was committed before the call durable.
 	Flush() error
-	// TakeDamage does no I/O. It returns each of Damage.Keys once, and Damage.Ranges until their deletion is flushed.
+	// TakeDamage does no I/O. It returns each of Damage.Keys and Damage.RecoveredRanges once, and Damage.Ranges until
+	// their deletion is flushed or RecheckDamagedRanges has read them.
 	TakeDamage() Damage
+	// RecheckDamagedRanges reads the blocks of Damage.Ranges again, and returns the ranges that are still unreadable.
+	RecheckDamagedRanges() RangeSet
 	// ListIntactKeys returns the sorted keys of a range that have a record outside unreadable blocks, even a replaced one.
 	// A scan of the range may fail, but a Get of such a key succeeds unless the key may be in an unreadable block too.
 	ListIntactKeys(searched KeyRange) ([][]byte, error)
@@ -125,6 +128,8 @@ type Damage struct {
 	Keys [][]byte
 	// Ranges have unreadable keys. They are sorted and disjoint.
 	Ranges []KeyRange
+	// RecoveredRanges were in Ranges until RecheckDamagedRanges has read their blocks.
+	RecoveredRanges []KeyRange
 	// FileCount is the number of damaged files since the engine was opened, including those that are gone.
 	FileCount int
 }

@@ -67,6 +67,7 @@ func (f *storedFile) releaseVersion() {
 }
 
 // classifyError makes err match ErrCorrupt if it reports damage, including a sector that the device cannot read.
+// That also matches disk.ErrReadFailed, because a later read may succeed.
 func (f *storedFile) classifyError(err error) error {
 	if err == nil || errors.Is(err, ErrNotCached) || errors.Is(err, ErrCorrupt) {
 		return err
@@ -78,6 +79,9 @@ func (f *storedFile) classifyError(err error) error {
 	if !f.isDamaged.Swap(true) {
 		f.owner.damagedCount.Add(1)
 		f.owner.logger.Error("found a damaged file", "file", f.name, "error", err)
+	}
+	if errors.Is(err, syscall.EIO) {
+		return fmt.Errorf("%w: %s: %w", ErrCorrupt, f.name, disk.ClassifyReadError(err))
 	}
 	return fmt.Errorf("%w: %s: %s", ErrCorrupt, f.name, err.Error())
 }

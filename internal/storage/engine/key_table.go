@@ -122,12 +122,21 @@ func (t *keyTable) mayContain(hash uint64) bool { return t.filter == nil || t.fi
 // classifyBlockError records the damage, if err reports any, of the block that may have key.
 func (t *keyTable) classifyBlockError(key []byte, err error) error {
 	if err = t.file.classifyError(err); errors.Is(err, ErrCorrupt) {
-		blockIndex := t.index.FindBlock(key)
 		t.damageMutex.Lock()
 		defer t.damageMutex.Unlock()
-		t.damagedRanges = t.damagedRanges.AddRanges(KeyRange{t.index.GetBoundary(blockIndex), t.index.GetBoundary(blockIndex + 1)})
+		t.damagedRanges = t.damagedRanges.AddRanges(t.getBlockRange(t.index.FindBlock(key)))
 	}
 	return err
+}
+
+func (t *keyTable) getBlockRange(blockIndex int) KeyRange {
+	return KeyRange{t.index.GetBoundary(blockIndex), t.index.GetBoundary(blockIndex + 1)}
+}
+
+func (t *keyTable) removeDamagedRange(readable KeyRange) {
+	t.damageMutex.Lock()
+	defer t.damageMutex.Unlock()
+	t.damagedRanges = t.damagedRanges.SubtractRanges(RangeSet{readable})
 }
 
 func (t *keyTable) getDamagedRanges() RangeSet {

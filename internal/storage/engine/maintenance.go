@@ -115,6 +115,8 @@ type maintenanceState struct {
 	changedID   FlushID
 	changedAt   timestamp
 	damagedKeys [][]byte
+	// recoveredRanges are the next Damage.RecoveredRanges.
+	recoveredRanges RangeSet
 }
 
 type planSummary struct {

@@ -138,14 +138,50 @@ func (d *database) TakeDamage() (damage Damage) {
 	if damage.FileCount = int(d.files.damagedCount.Load()); damage.FileCount == 0 {
 		return damage
 	}
+	damage.Ranges = d.listDamagedRanges()
+	d.planMutex.Lock()
+	defer d.planMutex.Unlock()
+	damage.Keys, d.damagedKeys = d.damagedKeys, nil
+	damage.RecoveredRanges, d.recoveredRanges = d.recoveredRanges, nil
+	return damage
+}
+
+func (d *database) listDamagedRanges() (damaged RangeSet) {
 	current := d.buffer.acquireVersion()
 	defer current.releaseReader()
 	for _, t := range current.trees {
 		ranges, _ := t.runs.listDamagedRanges()
-		damage.Ranges = RangeSet(damage.Ranges).AddRanges(ranges...)
+		damaged = damaged.AddRanges(ranges...)
 	}
-	d.planMutex.Lock()
-	defer d.planMutex.Unlock()
-	damage.Keys, d.damagedKeys = d.damagedKeys, nil
-	return damage
+	return damaged
+}
+
+func (d *database) RecheckDamagedRanges() RangeSet {
+	current := d.buffer.acquireVersion()
+	defer current.releaseReader()
+	var block table.Block
+	for t := range current.iterateTables {
+		damaged := t.getDamagedRanges()
+		for blockIndex := 0; len(damaged) > 0 && blockIndex < t.index.GetBlockCount(); blockIndex++ {
+			keys := t.getBlockRange(blockIndex)
+			if !damaged.ContainsKey(keys.Start) || t.verifyBlock(&block, blockIndex) != nil {
+				continue
+			}
+			// In this order, a Damage that lacks keys in Ranges is not older than the one with keys in RecoveredRanges.
+			d.planMutex.Lock()
+			d.recoveredRanges = d.recoveredRanges.AddRanges(keys)
+			d.planMutex.Unlock()
+			t.removeDamagedRange(keys)
+		}
+	}
+	return d.listDamagedRanges()
+}
+
+// verifyBlock decodes every record of one block, in the memory of block.
+func (t *keyTable) verifyBlock(block *table.Block, blockIndex int) error {
+	err := block.LoadBlock(t.file.handle, &t.index, blockIndex)
+	for hasRecord := err == nil; hasRecord; {
+		hasRecord, err = block.AdvanceRecord()
+	}
+	return err
 }

@@ -125,6 +125,10 @@ func (e *damagedEngine) TakeDamage() engine.Damage {
 	return found
 }
 
+func (e *damagedEngine) RecheckDamagedRanges() engine.RangeSet {
+	return e.Engine.RecheckDamagedRanges().AddRanges(e.damage.ranges...)
+}
+
 func (e *damagedEngine) NewWriteBatch() engine.WriteBatch {
 	return &repairingBatch{WriteBatch: e.Engine.NewWriteBatch(), engine: e}
 }

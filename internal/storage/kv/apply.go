@@ -152,6 +152,9 @@ func (b *Batch) executeCommand(handle *shardHandle, version base.Version) (comma
 	if err != nil || result.Status != command.StatusApplied {
 		return result, err
 	}
+	if err := b.loadReplacedRecords(handle, b.command.Writes); err != nil {
+		return command.Result{}, err
+	}
 	if err := b.recordTombstones(handle, handle.getCurrentTombstones(deletedKey), b.command.Writes); err != nil {
 		return command.Result{}, err
 	}

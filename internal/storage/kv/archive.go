@@ -8,6 +8,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
@@ -108,6 +109,10 @@ func (b *Batch) TrimArchive(shard base.ShardID, through base.LogIndex) error {
 		return nil
 	}
 	offset, err := b.findRecordOffset(handle, through+1)
+	if errors.Is(err, disk.ErrReadFailed) { // A later call trims the archive, or a repair drops it.
+		_ = b.store.damage.observeError(shard, err)
+		return nil
+	}
 	if errors.Is(err, ErrCorrupt) { // The replica that needs this entry cannot use the later ones either.
 		b.discardArchive(handle)
 		return nil

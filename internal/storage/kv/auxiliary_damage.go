@@ -19,9 +19,10 @@ type AuxiliaryDamage struct {
 	IncludesArchive bool
 }
 
-// FindAuxiliaryDamage reads the whole shard, except for damagedRanges, which are those of Damage. It returns ErrCorrupt
-// if a key or a request ID is unreadable too. It is safe on any goroutine.
-func (s *Store) FindAuxiliaryDamage(shard base.ShardID, damagedRanges []engine.KeyRange) (AuxiliaryDamage, error) {
+// FindAuxiliaryDamage reads the whole shard. It returns ErrCorrupt if a key or a request ID is unreadable too, and the
+// zero value if the device has failed only for a time. It is safe on any goroutine.
+func (s *Store) FindAuxiliaryDamage(shard base.ShardID) (AuxiliaryDamage, error) {
+	damagedRanges := s.RecheckDamagedRanges()
 	loss, err := s.FindUnreadableRecords(shard, damagedRanges)
 	if err != nil {
 		return AuxiliaryDamage{}, err
@@ -48,7 +49,7 @@ func (s *Store) FindAuxiliaryDamage(shard base.ShardID, damagedRanges []engine.K
 }
 
 // DiscardAuxiliaryDamage drops the records that FindAuxiliaryDamage has named, and clears the shard's Fault. With
-// ErrCorrupt it has changed nothing, because the Fault has another cause. No Batch may have uncommitted changes to the
+// ErrCorrupt it has changed nothing, because the shard lacks other records. No Batch may have uncommitted changes to the
 // shard.
 func (s *Store) DiscardAuxiliaryDamage(shard base.ShardID, damage AuxiliaryDamage) error {
 	batch := s.NewBatch()
@@ -56,7 +57,7 @@ func (s *Store) DiscardAuxiliaryDamage(shard base.ShardID, damage AuxiliaryDamag
 	if err != nil {
 		return err
 	}
-	if handle.Fault == FaultApply || len(handle.discarded) > 0 {
+	if len(handle.discarded) > 0 {
 		return handle.checkFault()
 	}
 	if handle.Fault == FaultDiscarded {

@@ -12,15 +12,15 @@ import (
 	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
-// Fault says why a shard refuses to apply entries and to be read. An image or a salvage clears it. A failed
-// read sets no Fault, because the shard's other keys are still current.
+// Fault says why a shard refuses to apply entries and to be read. An image, a salvage or a local repair clears it.
+// A failed read sets no Fault, because the shard's other keys are still current.
 type Fault uint8
 
 const (
 	// FaultNone means that every read returns either the right data or an error.
 	FaultNone Fault = iota
 	// FaultApply means that the entry after Applied needed a record that is unreadable. It is not stored, so a
-	// restart tries the entry again.
+	// restart tries the entry again, as DiscardAuxiliaryDamage does.
 	FaultApply
 	// FaultDiscarded means that DiscardRange has removed records of the shard. It is stored.
 	FaultDiscarded
@@ -53,10 +53,11 @@ func (d *damageSet) observeError(shard base.ShardID, err error) error {
 type Damage struct {
 	// Shards have unreadable records that were found since the previous call. They are sorted.
 	Shards []base.ShardID
-	// Ranges stay unreadable, even for new records, until DiscardRange.
+	// Ranges are unreadable, even for new records, until DiscardRange or a successful RecheckDamagedRanges.
 	Ranges []engine.KeyRange
-	// FileCount is that of engine.Damage.
-	FileCount int
+	// RecoveredRanges and FileCount are those of engine.Damage.
+	RecoveredRanges []engine.KeyRange
+	FileCount       int
 }
 
 // TakeDamage does no I/O. It is safe on any goroutine.
@@ -70,8 +71,15 @@ func (s *Store) TakeDamage() Damage {
 			s.damage.shards[base.ShardID(binary.BigEndian.Uint32(key[1:]))] = true
 		}
 	}
-	return Damage{Shards: slices.Sorted(maps.Keys(s.damage.shards)), Ranges: found.Ranges, FileCount: found.FileCount}
+	return Damage{
+		Shards: slices.Sorted(maps.Keys(s.damage.shards)), Ranges: found.Ranges, RecoveredRanges: found.RecoveredRanges,
+		FileCount: found.FileCount,
+	}
 }
+
+// RecheckDamagedRanges reads Damage.Ranges again, and returns those that are still unreadable. It must precede every
+// decision to drop their records. It is safe on any goroutine.
+func (s *Store) RecheckDamagedRanges() engine.RangeSet { return s.engine.RecheckDamagedRanges() }
 
 func overlapsPrefix(keys engine.KeyRange, prefix []byte) bool {
 	return keys.Overlaps(engine.KeyRange{Start: prefix, End: makePrefixEnd(prefix)})
@@ -86,6 +94,12 @@ func overlapsKeyspace(keys engine.KeyRange, shard base.ShardID, keyspace keyspac
 // IsShardInRange reports whether DiscardRange(keys) can remove keys or deduplication records of shard.
 func IsShardInRange(shard base.ShardID, keys engine.KeyRange) bool {
 	return overlapsKeyspace(keys, shard, 0) || overlapsKeyspace(keys, shard, 1)
+}
+
+// IsArchiveInRange reports whether DiscardRange(keys) would remove archived entries of shard, or records for ReadEffect.
+func (s *Store) IsArchiveInRange(shard base.ShardID, keys engine.KeyRange) bool {
+	return overlapsPrefix(keys, appendShardPrefix(nil, kindArchive, shard)) && s.getCommitted(shard).ArchiveFirst != 0 ||
+		overlapsPrefix(keys, appendShardPrefix(nil, kindNoEffect, shard)) && s.getCommitted(shard).noEffectFirst != 0
 }
 
 // DiscardRange durably removes an unreadable range. A shard that loses keys or deduplication records gets

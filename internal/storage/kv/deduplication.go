@@ -206,7 +206,7 @@ func (b *Batch) extendFilter(handle *shardHandle, filter *requestFilter, period 
 	start, end := append(prefix, filter.nextRequestID...), makePrefixEnd(prefix)
 	filter.state, filter.nextRequestID = filterComplete, ""
 	remainingCount := rebuildStepCount
-	return b.reader.ScanRecords(start, end, func(cursor engine.Cursor) bool {
+	err := b.reader.ScanRecords(start, end, func(cursor engine.Cursor) bool {
 		key := cursor.GetKey()
 		if remainingCount == 0 {
 			filter.state, filter.nextRequestID = filterIncomplete, string(key[len(prefix):])
@@ -216,4 +216,8 @@ func (b *Batch) extendFilter(handle *shardHandle, filter *requestFilter, period 
 		filter.add(xxhash.Sum64(key[len(prefix):]), &b.store.filterBudget)
 		return filter.state != filterDisabled
 	})
+	if err != nil && filter.state != filterDisabled { // The next attempt at the command repeats this step.
+		filter.state, filter.nextRequestID = filterIncomplete, string(start[len(prefix):])
+	}
+	return err
 }

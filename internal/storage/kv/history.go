@@ -8,6 +8,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/version"
+	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
@@ -147,6 +148,20 @@ func visitAllChanges(data []byte, visit func(change)) error {
 	return nil
 }
 
+// loadReplacedRecords must precede the first change of a command with writes. It fails with disk.ErrReadFailed, so that
+// the command is applied later: writeKey would drop the history for a record that may be intact.
+func (b *Batch) loadReplacedRecords(handle *shardHandle, writes []command.Write) error {
+	for index := 0; index < len(writes) && b.needsHistory(handle); index++ {
+		if _, err := b.readHeader(handle, writes[index].Key); errors.Is(err, disk.ErrReadFailed) {
+			return err
+		}
+	}
+	return nil
+}
+
+// needsHistory is false if every readable snapshot contains the entry that is being applied.
+func (b *Batch) needsHistory(handle *shardHandle) bool { return b.epoch >= max(handle.HistoryStart, 1) }
+
 // writeKey performs one write of the entry that is being applied, and records its history.
 func (b *Batch) writeKey(handle *shardHandle, write *command.Write, version base.Version) error {
 	return b.writeExpiringKey(handle, write, version, handle.clock.expiry.computeDeadline(write.Expiry, b.command.Stamp))
@@ -184,11 +199,8 @@ func (b *Batch) storeValue(handle *shardHandle, key []byte, value storedValue) {
 }
 
 func (b *Batch) recordHistory(handle *shardHandle, write *command.Write, version base.Version) error {
-	if b.epoch == 0 {
-		return nil // Every snapshot contains this write.
-	}
-	if b.epoch < handle.HistoryStart {
-		return nil // Every readable snapshot contains this write.
+	if !b.needsHistory(handle) {
+		return nil
 	}
 	stored, err := b.readReplacedRecord(handle, write.Key)
 	if err != nil {

@@ -209,11 +209,13 @@ func (m *merger) loadUnknownRecords(source *SalvageSource, excluded Loss, entrie
 }
 
 // loadUnchangedKeys takes those keys from a lagging source that have not changed since, according to the history of a
-// replica at the target's index.
+// replica that has applied the same commands as the target.
 func (m *merger) loadUnchangedKeys(source *SalvageSource, entries []raft.Entry) error {
 	var unchanged Loss
 	for _, current := range m.linked {
-		if m.getIndex(current) != m.getIndex(m.target) || current.isAboutToLoseHistory() {
+		missing := current.Entries[:m.getIndex(m.target)-m.getIndex(current)]
+		changesKeys := func(entry raft.Entry) bool { return entry.Kind == raft.EntryNormal || entry.Kind == raft.EntrySalvage }
+		if slices.ContainsFunc(missing, changesKeys) || current.isAboutToLoseHistory() {
 			continue
 		}
 		ancestor := source.GetApplied()

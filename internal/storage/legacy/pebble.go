@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
@@ -41,9 +42,11 @@ func RemoveEmptyDatabase(path string) (err error) {
 type Database struct{ db *pebble.DB }
 
 // OpenDatabase changes no file in the directory path.
-func OpenDatabase(path string) (*Database, error) {
+func OpenDatabase(path string) (*Database, error) { return openDatabase(vfs.Default, path) }
+
+func openDatabase(fileSystem vfs.FS, path string) (*Database, error) {
 	db, err := pebble.Open(path, &pebble.Options{
-		FS: checkedFS{vfs.Default}, ReadOnly: true, DisableWAL: true, Logger: quietLogger{pebble.DefaultLogger},
+		FS: checkedFS{fileSystem}, ReadOnly: true, DisableWAL: true, Logger: quietLogger{pebble.DefaultLogger},
 		// The default ends the process. The read that has met the damage returns an error as well.
 		EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}},
 	})
@@ -67,7 +70,7 @@ func classifyError(err error) error {
 	if err == nil || errors.As(err, &errno) && errno != syscall.EIO && errno != syscall.ENOENT {
 		return err
 	}
-	return fmt.Errorf("%w: %w", engine.ErrCorrupt, err)
+	return fmt.Errorf("%w: %w", engine.ErrCorrupt, disk.ClassifyReadError(err))
 }
 
 // Get implements engine.Reader.

@@ -3,14 +3,22 @@ package legacy
 import (
 	"encoding/binary"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/puvela/twinkv/internal/storage/disk"
 )
+
+var testRetrier = disk.ReadRetrier{Logger: slog.New(slog.DiscardHandler)}
 
 // writeDatabase returns the records of a new database with overlapping tables and with blob files.
 func writeDatabase(t *testing.T, path string) map[string]string {
@@ -52,7 +60,7 @@ func TestEachRecordIsVisitedOrUnreadable(t *testing.T) {
 		database, err := OpenDatabase(path)
 		require.NoError(t, err)
 		actual := map[string]string{}
-		unreadable, err := database.VisitReadableRecords(func(key, value []byte) error {
+		unreadable, err := database.VisitReadableRecords(t.Context(), testRetrier, func(key, value []byte) error {
 			actual[string(key)] += string(value) // A second visit makes it differ.
 			return nil
 		})
@@ -67,5 +75,49 @@ func TestEachRecordIsVisitedOrUnreadable(t *testing.T) {
 		require.Greater(t, len(actual), len(expected)*95/100, "seed=%d", seed)
 		require.NoError(t, database.Close())
 		require.NoError(t, os.WriteFile(filePath, intact, 0o600))
+	}
+}
+
+// failingFS fails the next failureCount reads at an offset with EIO.
+type failingFS struct {
+	vfs.FS
+	failureCount *atomic.Int32
+}
+
+func (f failingFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := f.FS.Open(path, options...)
+	return failingFile{file, f.failureCount}, err
+}
+
+type failingFile struct {
+	vfs.File
+	failureCount *atomic.Int32
+}
+
+func (f failingFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	if f.failureCount.Add(-1) >= 0 {
+		return 0, syscall.EIO
+	}
+	return f.File.ReadAt(buffer, offset)
+}
+
+func TestTransientReadErrorDropsNoRecord(t *testing.T) {
+	path := t.TempDir()
+	expected := writeDatabase(t, path)
+	for visitedCount := 1; visitedCount < len(expected)*9/10; visitedCount += 499 {
+		var failureCount atomic.Int32
+		database, err := openDatabase(failingFS{vfs.Default, &failureCount}, path)
+		require.NoError(t, err)
+		actual := map[string]string{}
+		unreadable, err := database.VisitReadableRecords(t.Context(), testRetrier, func(key, value []byte) error {
+			if actual[string(key)] += string(value); len(actual) == visitedCount {
+				failureCount.Store(int32(1 + visitedCount%5))
+			}
+			return nil
+		})
+		require.NoError(t, err)
+		require.Empty(t, unreadable, "visitedCount=%d", visitedCount)
+		require.Equal(t, expected, actual, "visitedCount=%d", visitedCount)
+		require.NoError(t, database.Close())
 	}
 }

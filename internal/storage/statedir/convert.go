@@ -112,7 +112,8 @@ func copyDatabase(ctx context.Context, sourcePath, targetPath string, options en
 	}
 	defer target.Close()
 	batch, copiedSize, progress := target.NewWriteBatch(), 0, rate.Sometimes{Interval: progressInterval}
-	unreadable, err := source.VisitReadableRecords(func(key, value []byte) error {
+	retrier := disk.ReadRetrier{Directories: []string{sourcePath}, Interval: disk.DefaultReadRetryInterval, Logger: options.Logger}
+	unreadable, err := source.VisitReadableRecords(ctx, retrier, func(key, value []byte) error {
 		if kv.SetStoredRecord(batch, key, value); batch.GetSize() < conversionBatchSize {
 			return nil
 		}

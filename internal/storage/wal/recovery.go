@@ -170,7 +170,7 @@ func (l *Log) checkTail(activeData, nextData []byte) ([]tornRange, error) {
 			data = firstBlock
 			clear(data)
 			if _, err := current.file.ReadAt(data, 0); err != nil && !errors.Is(err, io.EOF) {
-				return nil, err
+				return nil, disk.ClassifyReadError(err)
 			}
 		}
 		for offset := torn.start; offset < int64(len(data)); offset += disk.SectorSize {
