@@ -71,6 +71,7 @@ func (f *backupFlags) buildOptions(command *cobra.Command) (backup.Options, erro
 				progress.Phase, progress.FinishedCount, progress.ShardCount, progress.KeyCount, humanize.IBytes(uint64(progress.DataSize)))
 		}
 	}
+	options.ReportWarning = func(err error) { fmt.Fprintln(command.ErrOrStderr(), "Warning:", escapeControls(err.Error())) }
 	return options, nil
 }
 
@@ -186,6 +187,16 @@ func createBackup(
 	defer directory.Close()
 	if errors.Is(statError, fs.ErrNotExist) {
 		defer func() { _ = os.Remove(path) }() // It fails unless the directory is empty.
+	}
+	entries, err := os.ReadDir(path)
+	if err != nil {
+		return nil, err
+	}
+	for _, entry := range entries {
+		// Create sees only files. A list does not search below a backup, and the root of a new volume has lost+found.
+		if entry.IsDir() && entry.Name() != "lost+found" {
+			return nil, fmt.Errorf("%s: the directory is not empty: it holds %q", path, entry.Name())
+		}
 	}
 	source, err := globals.connectBackupCluster(command)
 	if err != nil {

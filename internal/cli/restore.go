@@ -31,6 +31,8 @@ func newRestoreCommand(globals *globalFlags) *cobra.Command {
 		"any version that the last lost cluster returned; the restored versions exceed all of that cluster's")
 	flags.BoolVar(&restore.IsUnrecorded, "no-record", false,
 		"do not record the restore in the backup; another restore of it may then repeat versions")
+	flags.BoolVar(&restore.AllowAsync, "allow-async", false,
+		"raise the versions of a cluster that holds keys although it is not in sync; a promotion before sync lowers them again")
 	prefix := flags.String("prefix", "", "restore only the keys with this prefix")
 	asOf := addAsOfFlag(command, "restore the last snapshot at or before this time")
 	command.RunE = addBackupFlags(command).makeRunner(func(ctx context.Context, paths []string, options backup.Options) error {
@@ -80,6 +82,8 @@ func (g *globalFlags) connectRewoundCluster(command *cobra.Command) (backup.Clus
 // explainRestoreError adds the next step to err.
 func explainRestoreError(err error, options *backup.RestoreOptions, hasStarted bool) error {
 	switch {
+	case errors.Is(err, backup.ErrNotInSync):
+		return fmt.Errorf("%w; no key was changed: wait for sync, or pass --allow-async", err)
 	case hasStarted:
 		return fmt.Errorf("%w; the restore is incomplete: stop the writers of its keys, and run it again with --overwrite", err)
 	case errors.Is(err, backup.ErrNotEmpty):

@@ -34,6 +34,23 @@ func (n *Node) SubmitInTerm(minTerm uint32, request command.Request) {
 	n.partition.SubmitInTerm(minTerm, request)
 }
 
+// FindTermAtRisk reports whether a promotion could drop a higher term of a shard that the node leads.
+func (n *Node) FindTermAtRisk(shard base.ShardID) (term base.Term, isAtRisk bool) {
+	return n.partition.FindTermAtRisk(shard)
+}
+
+// ReadExpiryClock returns a lower bound of the expiry clock of shard, in milliseconds.
+func (n *Node) ReadExpiryClock(shard base.ShardID) int64 {
+	n.readClock()
+	return n.partition.ReadExpiryClock(shard)
+}
+
+// SubmitGuarded starts a write if guard admits it.
+func (n *Node) SubmitGuarded(guard *partition.ChangeGuard, request command.Request) {
+	n.readClock()
+	n.partition.SubmitGuarded(guard, request)
+}
+
 // ReadAtSnapshot calls use with a view of shard that holds snapshot. use must close the view.
 func (n *Node) ReadAtSnapshot(
 	shard base.ShardID, snapshot base.Snapshot, use func(*kv.Image) error, finish func(command.Code),

@@ -107,6 +107,11 @@ func DecodeCommand(data []byte, command *Command) error {
 	case importFormat:
 		command.Imports = readImports(&reader)
 		return reader.Finish()
+	case restoreStepFormat:
+		if command.RestoreEpoch = base.ReadEpoch(&reader); command.RestoreEpoch == 0 {
+			reader.Fail()
+		}
+		fallthrough
 	case restorationFormat:
 		command.Imports, command.IsRestoration = readRecords(&reader, true), true
 		return reader.Finish()

@@ -68,6 +68,7 @@ func FuzzDecodeCommand(f *testing.F) {
 	f.Add(AppendUndo(nil, Undo{Target: 48}))
 	f.Add(AppendUndo(nil, Undo{Target: 48, IsHeld: true}))
 	f.Add(AppendPromotionMarker(nil))
+	f.Add(AppendRestoreStep(nil, 7, []RequestRecord{{RequestID: []byte("id"), IsImported: true}}))
 	f.Add(AppendExpiration(nil, Stamp{1, 2}, []DueKey{{[]byte("b"), 3}, {[]byte("a"), 5}}))
 	f.Add(AddStamp(AppendCommand(nil, &Command{Writes: []Write{{Key: []byte("a"), Expiry: Expiry{TTL: 9}}}}), Stamp{1, 2}))
 	f.Add(AppendRestoration(nil, []RequestRecord{
@@ -83,6 +84,8 @@ func FuzzDecodeCommand(f *testing.F) {
 			switch {
 			case first.IsPromotionMarker:
 				encoded = AppendPromotionMarker(nil)
+			case first.RestoreEpoch != 0:
+				encoded = AppendRestoreStep(nil, first.RestoreEpoch, first.Imports)
 			case first.IsRestoration:
 				encoded = AppendRestoration(nil, first.Imports)
 			case first.Imports != nil:

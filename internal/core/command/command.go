@@ -1,7 +1,11 @@
 // Package command defines the operations on one shard, as clients send them and as logs store them.
 package command
 
-import "github.com/puvela/twinkv/internal/core/base"
+import (
+	"slices"
+
+	"github.com/puvela/twinkv/internal/core/base"
+)
 
 // The limits of one request, in bytes.
 const (
@@ -23,6 +27,10 @@ type Command struct {
 	Imports []RequestRecord
 	// IsRestoration is set if Imports may have a Scope or a Rewind. AppendRestoration encodes such a Command.
 	IsRestoration bool
+	// RestoreEpoch, unless it is zero, is that of the snapshot that the restore of this Command replaces. The shard then
+	// postpones the expiry of its request IDs, and refuses to import one that a client has sent since that snapshot.
+	// AppendRestoreStep encodes such a Command.
+	RestoreEpoch base.Epoch
 	// UndoTo, unless zero, removes the effects of all entries from that epoch on, and the other fields are empty.
 	// AppendUndo encodes such a Command.
 	UndoTo base.Epoch
@@ -36,6 +44,25 @@ type Command struct {
 	// IsExpiration advances the shard's expiry clock and removes DueKeys. All other fields but Stamp are empty.
 	IsExpiration bool
 	DueKeys      []DueKey
+}
+
+// ListDeletedKeys returns the keys that c deletes if it is applied.
+func (c *Command) ListDeletedKeys() (keys [][]byte) {
+	writes := slices.Clip(c.Writes)
+	if c.Reapplication != nil {
+		for _, exported := range c.Reapplication.Writes {
+			writes = append(writes, exported.Write)
+		}
+	}
+	for _, write := range writes {
+		if write.Delete {
+			keys = append(keys, write.Key)
+		}
+	}
+	for _, due := range c.DueKeys {
+		keys = append(keys, due.Key)
+	}
+	return keys
 }
 
 // Condition requires that Key has Version. Version zero requires that Key is absent.
@@ -67,7 +94,8 @@ const (
 	StatusRequestIDReused
 	// StatusApplicable means that a Reapplication with IsDryRun would be applied.
 	StatusApplicable
-	// StatusOutOfOrder means that the shard has not processed Reapplication.After, and nothing was written.
+	// StatusOutOfOrder means that the shard has not processed Reapplication.After, or lacks the Rewind of
+	// Command.RestoreEpoch, and nothing was written.
 	StatusOutOfOrder
 	// StatusDeletesUnknown means that a client may have deleted a key of a Reapplication, and nothing was written.
 	StatusDeletesUnknown

@@ -15,6 +15,9 @@ const importFormat = 2
 // annotation.
 const restorationFormat = 16
 
+// restoreStepFormat replaces restorationFormat in a restore from version.V4 on. Command.RestoreEpoch follows it.
+const restoreStepFormat = 17
+
 // The byte that follows the version of an encoded RequestRecord.
 const (
 	resultApplied = iota
@@ -27,6 +30,9 @@ const presenceOfKeyLists = 3
 
 // presenceOfOrigin marks an Origin, which is encoded among the rules of a Scope, with an empty prefix.
 const presenceOfOrigin = 4
+
+// presenceOfImport marks RequestRecord.IsImported in the same way.
+const presenceOfImport = 5
 
 // RequestRecord is the first result of a request ID, as a backup holds it, or else a Rewind.
 type RequestRecord struct {
@@ -41,6 +47,8 @@ type RequestRecord struct {
 	Scope Scope
 	// Origins restricts the record to the keys that belong to all these shards.
 	Origins []Origin
+	// IsImported is set from version.V4 on if a restore has stored the record, and no client's command.
+	IsImported bool
 	// Rewind, unless it is nil, replaces all fields but Epoch. As a record it expires with the request IDs that it
 	// covers, and is copied with them.
 	Rewind *Rewind
@@ -49,12 +57,16 @@ type RequestRecord struct {
 // IsRestricted reports whether a restore has limited r to some keys. An export cannot express that.
 func (r *RequestRecord) IsRestricted() bool { return len(r.Origins)+len(r.Scope) > 0 }
 
-// EncodeAnnotation returns the encoding of r.Origins, r.Scope and r.Rewind, which is empty if all are.
+// EncodeAnnotation returns the encoding of r.IsImported, r.Origins, r.Scope and r.Rewind, which is empty if all are.
 func (r *RequestRecord) EncodeAnnotation() []byte {
-	if !r.IsRestricted() && r.Rewind == nil {
+	if !r.IsRestricted() && r.Rewind == nil && !r.IsImported {
 		return nil
 	}
-	buffer := codec.AppendUvarint(nil, len(r.Origins)+len(r.Scope))
+	ruleCount := len(r.Origins) + len(r.Scope)
+	buffer := codec.AppendUvarint(nil, ruleCount)
+	if r.IsImported {
+		buffer = append(codec.AppendBytes(codec.AppendUvarint(buffer[:0], ruleCount+1), []byte{}), presenceOfImport)
+	}
 	for _, origin := range r.Origins {
 		buffer = append(codec.AppendBytes(buffer, []byte{}), presenceOfOrigin)
 		buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, origin.Shard), origin.ShardCount)
@@ -112,6 +124,10 @@ func (r *RequestRecord) DecodeAnnotation(data []byte) error {
 	reader := codec.MakeReader(data)
 	for range readOperationCount(&reader) {
 		rule := ScopeRule{Prefix: reader.ReadBytes(), Presence: Presence(reader.ReadUint8())}
+		if rule.Presence == presenceOfImport {
+			r.IsImported = true
+			continue
+		}
 		if rule.Presence == presenceOfOrigin {
 			r.Origins = append(r.Origins, readOrigin(&reader))
 			continue
@@ -146,6 +162,11 @@ func AppendImport(buffer []byte, records []RequestRecord) []byte {
 // AppendRestoration is AppendImport for a Command with IsRestoration. It needs version.V3.
 func AppendRestoration(buffer []byte, records []RequestRecord) []byte {
 	return appendRecords(append(buffer, restorationFormat), records, true)
+}
+
+// AppendRestoreStep is AppendRestoration for a Command with a positive RestoreEpoch. It needs version.V4.
+func AppendRestoreStep(buffer []byte, restoreEpoch base.Epoch, records []RequestRecord) []byte {
+	return appendRecords(codec.AppendUvarint(append(buffer, restoreStepFormat), restoreEpoch), records, true)
 }
 
 func appendRecords(buffer []byte, records []RequestRecord, hasAnnotations bool) []byte {

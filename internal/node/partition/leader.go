@@ -14,6 +14,7 @@ type leadership struct {
 	isRoutine, hasCountdown bool
 	requestQueues
 	thirdVoterState
+	deletionWatch deletionWatch
 
 	// retriedAt starts the wait for the next probe of the members that have not acknowledged.
 	retriedAt env.Instant

@@ -168,6 +168,7 @@ func (r *replica) proposeCommand(data []byte) (base.LogIndex, error) {
 	index, err := r.group.Propose(data, r.partition.proposalTime)
 	if err == nil {
 		r.recordArrival(r.group.GetEpoch())
+		r.leadership.deletionWatch.observeCommand(data)
 	}
 	return index, err
 }

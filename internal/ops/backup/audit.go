@@ -2,11 +2,11 @@ package backup
 
 import (
 	"context"
-	"errors"
 	"fmt"
 )
 
 // runAudited calls run only after the audit log has recorded the start of operation, and then records its end.
+// The operation has its outcome without that second event, so a failure to record it is only a warning.
 func (f *nodeCaller) runAudited(ctx context.Context, operation string, run func() (Totals, error)) error {
 	// The retries outlast the restart of a controller. After ctx has ended, the event still gets one attempt.
 	recordEvent := func(detail string) error {
@@ -26,8 +26,8 @@ func (f *nodeCaller) runAudited(ctx context.Context, operation string, run func(
 	if err != nil {
 		detail = "did not finish " + operation
 	}
-	if auditError := recordEvent(detail); auditError != nil {
-		return errors.Join(err, fmt.Errorf("%s, but the audit log lacks that event: %w", detail, auditError))
+	if auditError := recordEvent(detail); auditError != nil && f.options.ReportWarning != nil {
+		f.options.ReportWarning(fmt.Errorf("%s, but the audit log lacks that event: %w", detail, auditError))
 	}
 	return err
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"time"
 
 	"github.com/puvela/twinkv/internal/server/adminpb"
 	"github.com/puvela/twinkv/internal/storage/disk"
@@ -38,7 +37,10 @@ func Verify(ctx context.Context, backups []*Backup, options Options) (*Summary, 
 	if err != nil {
 		return nil, err
 	}
-	if _, err := computeMinTerm(whole.getNewest().manifest, 0, time.Now()); err != nil {
+	if _, err := computeFloorTerm(whole.getNewest().manifest, 0); err != nil {
+		return nil, err
+	}
+	if err := checkRestoreRecord(whole.backups[0].path); err != nil {
 		return nil, err
 	}
 	_, err = options.runShards(ctx, "verified", whole.getNewest().ShardCount, func(ctx context.Context, shard int) (Totals, error) {

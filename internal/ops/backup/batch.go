@@ -2,102 +2,114 @@ package backup
 
 import (
 	"context"
-	"errors"
 	"slices"
+	"sync"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
-	"github.com/puvela/twinkv/client"
-	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/ops/retry"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/server/adminpb"
 )
 
-// A batch ends with the item that reaches either limit.
 const (
+	// A batch ends with the item that reaches either limit.
 	maxBatchItemCount = adminpb.MaxImportedRequestCount
 	maxBatchSize      = 256 << 10
+	// maxCallsPerBatch bounds the concurrent calls of a batch that spans many shards of a target with another shard count.
+	maxCallsPerBatch = 32
 )
 
-// writeBatch collects one transaction for each tag, and for each key without a tag.
+// writeBatch collects one command for each shard. Each write requires that its key is unchanged since a snapshot.
 type writeBatch struct {
-	options *Options
-	target  *client.Client
+	nodes   *nodeCaller
 	limiter *rate.Limiter
-	// reportCommit and reportConflict are set if the writes have conditions. A write whose condition fails is dropped,
-	// and the others are committed without it.
-	reportCommit   func(*client.Transaction)
-	reportConflict func(key []byte)
+	// snapshotEpoch is zero if the cluster was empty. A write then requires only that its key is absent.
+	snapshotEpoch base.Epoch
+	// handleConflict takes a changed key. Unless it fails, the other writes are committed without that one.
+	handleConflict func(key []byte) error
+	// reportCommit may be nil.
+	reportCommit func(*command.Command)
 
-	transactions    map[string]*client.Transaction
-	itemCount, size int
+	// mutex serializes the calls of handleConflict and reportCommit.
+	mutex            sync.Mutex
+	commands         map[uint32]*command.Command
+	writeCount, size int
 }
 
-// addWrite takes either no condition for any write of b, or one for each.
-func (b *writeBatch) addWrite(ctx context.Context, write client.Write, conditions ...client.Condition) error {
-	if b.transactions == nil {
-		b.transactions = map[string]*client.Transaction{}
+func (b *writeBatch) addWrite(ctx context.Context, write command.Write, replacedVersion base.Version) error {
+	if b.commands == nil {
+		b.commands = map[uint32]*command.Command{}
 	}
-	routingKey := string(topology.GetRoutingKey(write.Key))
-	transaction := b.transactions[routingKey]
-	if transaction == nil {
-		// Every retry has the same request ID, so a delayed attempt cannot overwrite a later write.
-		transaction = &client.Transaction{RequestID: makeRequestID()}
-		b.transactions[routingKey] = transaction
+	shard := b.nodes.Client.ComputeShard(write.Key)
+	pending := b.commands[shard]
+	if pending == nil {
+		pending = &command.Command{}
+		b.commands[shard] = pending
 	}
-	transaction.Writes = append(transaction.Writes, write)
-	transaction.Conditions = append(transaction.Conditions, conditions...)
-	b.itemCount, b.size = b.itemCount+1, b.size+len(write.Key)+len(write.Value)
-	if b.itemCount < maxBatchItemCount && b.size < maxBatchSize {
+	pending.Writes = append(pending.Writes, write)
+	pending.Conditions = append(pending.Conditions, command.Condition{Key: write.Key, Version: replacedVersion})
+	b.writeCount, b.size = b.writeCount+1, b.size+len(write.Key)+len(write.Value)
+	if b.writeCount < maxBatchItemCount && b.size < maxBatchSize {
 		return nil
 	}
 	return b.commit(ctx)
 }
 
 func (b *writeBatch) commit(ctx context.Context) error {
-	var pending []client.Operation
-	for _, transaction := range b.transactions {
-		pending = append(pending, client.Operation{Transaction: transaction})
+	if err := b.limiter.WaitN(ctx, b.size); err != nil {
+		return err
 	}
-	err := b.limiter.WaitN(ctx, b.size)
-	b.transactions, b.itemCount, b.size = nil, 0, 0
-	for err == nil && len(pending) > 0 {
-		err = b.options.retryAttempts(ctx, func() (isRetryable bool, err error) {
-			pending, err = b.runOperations(ctx, pending)
-			return retry.IsTransient(err), err
+	b.writeCount, b.size = 0, 0
+	calls, ctx := errgroup.WithContext(ctx)
+	calls.SetLimit(maxCallsPerBatch)
+	for shard, pending := range b.commands {
+		if len(pending.Writes) == 0 {
+			delete(b.commands, shard)
+			continue
+		}
+		calls.Go(func() (err error) {
+			for err == nil && len(pending.Writes) > 0 {
+				err = b.sendCommand(ctx, int(shard), pending)
+			}
+			return err
 		})
 	}
-	return err
+	return calls.Wait()
 }
 
-// runOperations returns the operations to run again. An error that is not transient takes precedence.
-func (b *writeBatch) runOperations(ctx context.Context, operations []client.Operation) (pending []client.Operation, err error) {
-	results, err := b.target.RunBatch(ctx, operations)
+// sendCommand removes the committed or the conflicting writes from pending.
+func (b *writeBatch) sendCommand(ctx context.Context, shard int, pending *command.Command) error {
+	// Every retry has the same request ID, so it gets the result of the attempt that committed.
+	pending.RequestID = makeRequestID()
+	encoded := command.AppendCommand(make([]byte, 0, command.ComputeEncodedSize(pending)), pending)
+	var response *adminpb.ImportKeysResponse
+	err := b.nodes.callLeader(ctx, shard, func(attempt *nodeAttempt) (err error) {
+		response, err = attempt.client.ImportKeys(attempt.ctx,
+			&adminpb.ImportKeysRequest{Target: attempt.target, Command: encoded, SnapshotEpoch: uint64(b.snapshotEpoch)})
+		return err
+	})
 	if err != nil {
-		return operations, err
+		return err
 	}
-	for index, result := range results {
-		transaction := operations[index].Transaction
-		var failure *client.Error
-		switch {
-		case result.Err == nil:
-			if b.reportCommit != nil {
-				b.reportCommit(transaction)
-			}
-		case retry.IsTransient(result.Err):
-			pending, err = append(pending, operations[index]), result.Err
-		case errors.As(result.Err, &failure) && failure.Code == client.CodeConditionFailed:
-			failedIndex := failure.FailedCondition
-			b.reportConflict(transaction.Writes[failedIndex].Key)
-			transaction.Writes = slices.Delete(transaction.Writes, failedIndex, failedIndex+1)
-			transaction.Conditions = slices.Delete(transaction.Conditions, failedIndex, failedIndex+1)
-			transaction.RequestID = makeRequestID()
-			if len(transaction.Writes) > 0 {
-				pending = append(pending, operations[index])
-			}
-		default:
-			return nil, result.Err
+	b.nodes.observeStateID(response.StateId)
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for _, index := range slices.Backward(response.ConflictIndexes) {
+		if err := b.handleConflict(pending.Writes[index].Key); err != nil {
+			return err
 		}
+		pending.Writes = slices.Delete(pending.Writes, int(index), int(index)+1)
+		pending.Conditions = slices.Delete(pending.Conditions, int(index), int(index)+1)
 	}
-	return pending, err
+	if len(response.ConflictIndexes) > 0 {
+		return nil
+	}
+	if b.reportCommit != nil {
+		b.reportCommit(pending)
+	}
+	// If the shard counts are equal, the next batch has the same target and reuses the arrays.
+	pending.Writes, pending.Conditions = pending.Writes[:0], pending.Conditions[:0]
+	return nil
 }

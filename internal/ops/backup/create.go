@@ -56,7 +56,7 @@ func Create(ctx context.Context, source Cluster, directory disk.FS, previous *Ba
 	}
 	defer nodes.closeConnections()
 	current := nodes.getTopology()
-	m.ClusterID, m.Generation = fmt.Sprintf("%016x", current.ClusterID), uint32(current.Generation)
+	m.ClusterID, m.Generation = formatClusterID(current.ClusterID), uint32(current.Generation)
 	m.ShardCount, m.Shards = len(current.Layouts), make([]shardEntry, len(current.Layouts))
 	if previous != nil {
 		if err := previous.checkSuccessor(&m.Summary); err != nil {

@@ -50,16 +50,19 @@ type nodeCaller struct {
 	// isAuditOptional makes runAudited skip the events that no controller leader can record.
 	isAuditOptional bool
 
-	mutex       sync.Mutex // Guards the fields below.
-	topology    *topology.Topology
-	fetchedAt   time.Time
-	connections map[base.NodeID]*grpc.ClientConn
+	mutex     sync.Mutex // Guards the fields below.
+	topology  *topology.Topology
+	fetchedAt time.Time
+	// connections is indexed by address, because a node may restart at another one.
+	connections map[string]*grpc.ClientConn
 	// failedAt orders the attempts, so that a silent node does not delay each of its shards.
 	failedAt map[base.NodeID]time.Time
 	// leaders has the node that accepted the last callLeader of each shard.
 	leaders map[int]base.NodeID
 	// readSemaphores have maxReadsPerNode units each.
 	readSemaphores map[base.NodeID]*semaphore.Weighted
+	// highestStateID is that of the acknowledged imports.
+	highestStateID uint64
 }
 
 // nodeAttempt is one call to one node.
@@ -77,7 +80,7 @@ type nodeAttempt struct {
 func newNodeCaller(ctx context.Context, cluster Cluster, options Options) (*nodeCaller, error) {
 	f := &nodeCaller{
 		Cluster: cluster, options: options,
-		connections: map[base.NodeID]*grpc.ClientConn{}, failedAt: map[base.NodeID]time.Time{},
+		connections: map[string]*grpc.ClientConn{}, failedAt: map[base.NodeID]time.Time{},
 		leaders: map[int]base.NodeID{}, readSemaphores: map[base.NodeID]*semaphore.Weighted{},
 	}
 	return f, f.refreshTopology(ctx)
@@ -218,6 +221,14 @@ func (f *nodeCaller) getTopology() *topology.Topology {
 	return f.topology
 }
 
+// observeStateID returns the highest of all arguments so far.
+func (f *nodeCaller) observeStateID(stateID uint64) uint64 {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.highestStateID = max(f.highestStateID, stateID)
+	return f.highestStateID
+}
+
 // ErrHistoryExpired reports a snapshot that no available replica of a shard can read any more.
 var ErrHistoryExpired = errors.New("no replica has the history of the snapshot: it is older than history_retention, " +
 	"or low disk space, a salvage or a forced recovery has removed it")
@@ -274,9 +285,12 @@ func (f *nodeCaller) listCandidates(shard int, prefersSecondary bool) (*topology
 func (f *nodeCaller) getConnection(node *topology.Node) (connection *grpc.ClientConn, err error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if connection = f.connections[node.ID]; connection == nil {
+	if f.readSemaphores[node.ID] == nil {
+		f.readSemaphores[node.ID] = semaphore.NewWeighted(maxReadsPerNode)
+	}
+	if connection = f.connections[node.Addresses.GRPC]; connection == nil {
 		if connection, err = f.Dial(node.Addresses.GRPC); err == nil {
-			f.connections[node.ID], f.readSemaphores[node.ID] = connection, semaphore.NewWeighted(maxReadsPerNode)
+			f.connections[node.Addresses.GRPC] = connection
 		}
 	}
 	return connection, err

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"math/big"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
@@ -19,6 +21,9 @@ const (
 	maxCopiesPerRequest = 16
 	smallCopyCount      = 50_000_000
 )
+
+// requestHoldInterval is below half of the 5.5 minutes after which a shard ends a period of its request IDs.
+const requestHoldInterval = 2 * time.Minute
 
 // ErrTooManyRequestCopies refuses a target shard count that would multiply the request IDs excessively.
 var ErrTooManyRequestCopies = errors.New("the request IDs do not fit the target's shard count")
@@ -80,56 +85,87 @@ func (r *restorer) restoreRequests(ctx context.Context, shard int) (totals Total
 	}
 	source, targetCount := command.Origin{Shard: base.ShardID(shard), ShardCount: r.report.ShardCount}, r.target.GetShardCount()
 	records, keyLists := convertRequests(records, r.Prefix, source, targetCount)
-	batches, size, origins := [][]*adminpb.Request{}, maxBatchSize, map[*adminpb.Request][]command.Origin{}
-	for index := range records {
-		record := &records[index]
-		if record.Scope.IsEqual(command.Scope{{Presence: command.PresenceRemoved}}) {
-			continue
-		}
-		if size >= maxBatchSize || len(batches[len(batches)-1]) == maxBatchItemCount {
-			batches, size = append(batches, nil), 0
-		}
-		request := adminpb.EncodeRequest(*record).Request
-		batches[len(batches)-1], origins[request] = append(batches[len(batches)-1], request), record.Origins
-		size += record.GetSize() + len(request.Annotation)
-		totals.RequestCount++
-	}
-	for _, list := range keyLists { // They come last, so that they expire last.
-		batches = append(batches, encodeRewind(list))
-	}
-	for _, batch := range batches {
-		for _, target := range listTargetShards(shard, source.ShardCount, targetCount) {
-			selected := slices.DeleteFunc(slices.Clone(batch), func(request *adminpb.Request) bool {
-				return !canShareKey(origins[request], target, targetCount)
-			})
-			if len(selected) == 0 {
-				continue
-			}
-			if err := r.nodes.importRequests(ctx, target, r.minTerm, selected); err != nil {
+	records = slices.DeleteFunc(records, func(record command.RequestRecord) bool {
+		return record.Scope.IsEqual(command.Scope{{Presence: command.PresenceRemoved}})
+	})
+	for _, target := range listTargetShards(shard, source.ShardCount, targetCount) {
+		for _, batch := range r.makeRequestBatches(records, keyLists, target) {
+			if _, err := r.nodes.importRequests(ctx, target, r.makeImportRequest(batch)); err != nil {
 				return totals, err
 			}
 		}
 	}
-	return totals, nil
+	return Totals{RequestCount: int64(len(records))}, nil
 }
 
-// importRequests commits requests in a shard of the cluster, in a term of at least minTerm.
-func (f *nodeCaller) importRequests(ctx context.Context, shard int, minTerm uint32, requests []*adminpb.Request) error {
-	return f.callLeader(ctx, shard, func(attempt *nodeAttempt) error {
-		_, err := attempt.client.ImportRequests(attempt.ctx,
-			&adminpb.ImportRequestsRequest{Target: attempt.target, MinTerm: minTerm, Requests: requests})
+// makeRequestBatches encodes the records that the shard target needs, and then their key lists, which so expire last.
+func (r *restorer) makeRequestBatches(records []command.RequestRecord, keyLists []command.Rewind, target int) (batches [][]*adminpb.Request) {
+	size, extraKeys := maxBatchSize, r.plans[target].listExtraKeys()
+	for _, record := range records {
+		if !canShareKey(record.Origins, target, len(r.plans)) {
+			continue
+		}
+		record.Scope = extraKeys.ComputeScope(&record, nil)
+		if size >= maxBatchSize || len(batches[len(batches)-1]) == maxBatchItemCount {
+			batches, size = append(batches, nil), 0
+		}
+		request := adminpb.EncodeRequest(record).Request
+		batches[len(batches)-1] = append(batches[len(batches)-1], request)
+		size += record.GetSize() + len(request.Annotation)
+	}
+	for _, list := range keyLists {
+		batches = append(batches, encodeRewinds(list))
+	}
+	return batches
+}
+
+func (r *restorer) makeImportRequest(requests []*adminpb.Request) *adminpb.ImportRequestsRequest {
+	return &adminpb.ImportRequestsRequest{StartEpoch: uint64(r.replaced.Epoch), Requests: requests}
+}
+
+// holdRequests keeps the shards from forgetting request IDs until the call of releaseHold. A shard that misses too many
+// renewals refuses the import of request IDs.
+func (r *restorer) holdRequests(ctx context.Context) (releaseHold func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	options := Options{Concurrency: minPrepareConcurrency}
+	var renewal sync.WaitGroup
+	renewal.Go(func() {
+		for ticks := time.Tick(requestHoldInterval); ctx.Err() == nil; {
+			select {
+			case <-ctx.Done():
+			case <-ticks:
+				_, _ = options.runShards(ctx, "", len(r.plans), func(ctx context.Context, shard int) (Totals, error) {
+					_, _ = r.nodes.importRequests(ctx, shard, r.makeImportRequest(nil))
+					return Totals{}, nil
+				})
+			}
+		}
+	})
+	return func() {
+		cancel()
+		renewal.Wait()
+	}
+}
+
+// importRequests commits request in a shard of the cluster. It sets request.Target.
+func (f *nodeCaller) importRequests(
+	ctx context.Context, shard int, request *adminpb.ImportRequestsRequest,
+) (response *adminpb.ImportRequestsResponse, err error) {
+	err = f.callLeader(ctx, shard, func(attempt *nodeAttempt) (err error) {
+		request.Target = attempt.target
+		response, err = attempt.client.ImportRequests(attempt.ctx, request)
 		return err
 	})
+	f.observeStateID(response.GetStateId())
+	return response, err
 }
 
-// importRewind is importRequests for rewind.
-func (f *nodeCaller) importRewind(ctx context.Context, shard int, minTerm uint32, rewind command.Rewind) error {
-	return f.importRequests(ctx, shard, minTerm, encodeRewind(rewind))
-}
-
-func encodeRewind(rewind command.Rewind) []*adminpb.Request {
-	item := adminpb.EncodeRequest(command.RequestRecord{Result: command.Result{Status: command.StatusApplied}, Rewind: &rewind})
-	return []*adminpb.Request{item.Request}
+func encodeRewinds(rewinds ...command.Rewind) (requests []*adminpb.Request) {
+	for _, rewind := range rewinds {
+		item := adminpb.EncodeRequest(command.RequestRecord{Result: command.Result{Status: command.StatusApplied}, Rewind: &rewind})
+		requests = append(requests, item.Request)
+	}
+	return requests
 }
 
 // makeRequestID returns a new request ID for a write of a restore or a revert.

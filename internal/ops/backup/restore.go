@@ -12,6 +12,8 @@ import (
 	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/ops/retry"
+	"github.com/puvela/twinkv/internal/server/adminpb"
 )
 
 // minPrepareConcurrency is the number of shards that raise their term at once. Each mostly waits for its election.
@@ -35,10 +37,12 @@ type RestoreOptions struct {
 	AsOf *time.Time
 	// Prefix selects the keys.
 	Prefix []byte
-	// KnownVersion is a version that a cluster issued after the backup, or zero. See computeMinTerm.
+	// KnownVersion is a version that a cluster issued after the backup, or zero. See computeFloorTerm.
 	KnownVersion base.Version
 	// IsUnrecorded neither reads nor writes the backup's record of restores. See reserveTerm.
 	IsUnrecorded bool
+	// AllowAsync accepts what would otherwise be refused with ErrNotInSync.
+	AllowAsync bool
 }
 
 // RestoreReport describes the restored snapshot. Its totals count what the restore has read from the backups.
@@ -48,6 +52,8 @@ type RestoreReport struct {
 	Extra KeySample `json:"extra"`
 	// Split has a key of each tag of which the restore changes only some keys.
 	Split KeySample `json:"split"`
+	// HighestStateID is the highest one that a write was acknowledged with.
+	HighestStateID uint64 `json:"highest_state_id,omitzero"`
 }
 
 // restorer is one run of Restore.
@@ -57,13 +63,13 @@ type restorer struct {
 	target  *client.Client
 	nodes   *nodeCaller
 	limiter *rate.Limiter
-	// minTerm is the result of computeMinTerm.
-	minTerm uint32
+	// minTerm and asyncMinTerm are those of adminpb.ImportRequestsRequest. minTerm is zero if the versions stay.
+	minTerm, asyncMinTerm uint32
 	// replaced is the target's snapshot before the first write, and createdAt its local time.
 	replaced  base.Snapshot
 	createdAt time.Time
-	// rewinds is indexed by the target's shard.
-	rewinds []command.Rewind
+	// plans is indexed by the target's shard.
+	plans []shardPlan
 
 	keyRecorder
 	report RestoreReport
@@ -77,11 +83,6 @@ func Restore(ctx context.Context, backups []*Backup, cluster Cluster, options Re
 		return nil, err
 	}
 	r := &restorer{RestoreOptions: options, chain: whole, target: cluster.Client, limiter: options.makeLimiter()}
-	// The newest backup bounds the versions, even if an earlier snapshot is restored.
-	r.minTerm, err = computeMinTerm(whole.getNewest().manifest, options.KnownVersion, time.Now())
-	if err != nil {
-		return nil, err
-	}
 	if options.AsOf != nil {
 		if r.chain, err = whole.selectTime(*options.AsOf); err != nil {
 			return nil, err
@@ -99,32 +100,29 @@ func Restore(ctx context.Context, backups []*Backup, cluster Cluster, options Re
 		return nil, err
 	}
 	r.createdAt = time.Now()
-	if r.Overwrite {
+	if r.comparesTarget() {
 		defer r.nodes.holdHistory(ctx, r.replaced)()
 	}
-	r.rewinds = slices.Repeat([]command.Rewind{{Prefix: r.Prefix, End: r.replaced.Epoch}}, r.target.GetShardCount())
+	r.plans = slices.Repeat([]shardPlan{{rewind: command.Rewind{Prefix: r.Prefix, End: r.replaced.Epoch}}}, r.target.GetShardCount())
+	defer r.holdRequests(ctx)()
 	if err := r.checkPreconditions(ctx); err != nil {
 		return nil, err
 	}
-	if !options.IsUnrecorded {
-		r.minTerm, err = reserveTerm(whole.backups[0].path, r.minTerm)
-		if err != nil {
-			return nil, fmt.Errorf("%w: %w", ErrUnrecordedRestore, err)
-		}
+	if err := r.planVersions(ctx, whole); err != nil {
+		return nil, err
 	}
 	operation := fmt.Sprintf("a restore (overwrite=%t) of %s, snapshot=%q, prefix=%.200q, delete_extra_keys=%t",
 		options.Overwrite, r.report.formatName(), r.report.Snapshot, options.Prefix, options.DeleteExtraKeys)
-	return &r.report, r.nodes.runAudited(ctx, operation, func() (Totals, error) { return r.report.Totals, r.runPhases(ctx) })
+	err = r.nodes.runAudited(ctx, operation, func() (Totals, error) { return r.report.Totals, r.runPhases(ctx) })
+	r.report.HighestStateID = r.nodes.observeStateID(0)
+	return &r.report, err
 }
 
-// checkPreconditions changes nothing in the cluster. It completes r.report and r.rewinds.
+// checkPreconditions changes nothing in the cluster. It completes r.report and r.plans.
 func (r *restorer) checkPreconditions(ctx context.Context) (err error) {
 	if !r.Overwrite {
-		for item, err := range r.target.ScanAll(ctx, r.Prefix) {
-			if err != nil {
-				return fmt.Errorf("check that the cluster is empty: %w", err)
-			}
-			return fmt.Errorf("%w: it holds key=%.64q", ErrNotEmpty, item.Key)
+		if err := r.checkEmpty(ctx, r.Prefix); err != nil {
+			return err
 		}
 	}
 	if r.report.Totals, err = r.runGroups(ctx, "verified", r.surveyGroup); err != nil {
@@ -133,11 +131,26 @@ func (r *restorer) checkPreconditions(ctx context.Context) (err error) {
 	if r.DiscardRequestIDs {
 		r.report.RequestCount = 0
 	}
-	return errors.Join(r.report.Split.checkSplit(r.AllowPartialTransactions), checkRequestCopies(&r.report.Summary, len(r.rewinds)))
+	return errors.Join(r.report.Split.checkSplit(r.AllowPartialTransactions), checkRequestCopies(&r.report.Summary, len(r.plans)))
+}
+
+// checkEmpty returns ErrNotEmpty if the target holds a key with prefix.
+func (r *restorer) checkEmpty(ctx context.Context, prefix []byte) error {
+	return r.retryAttempts(ctx, func() (isRetryable bool, err error) {
+		for item, err := range r.target.ScanAll(ctx, prefix) {
+			if err != nil {
+				return retry.IsTransient(err), fmt.Errorf("check that the cluster is empty: %w", err)
+			}
+			return false, fmt.Errorf("%w: it holds key=%.64q", ErrNotEmpty, item.Key)
+		}
+		return false, nil
+	})
 }
 
 func (r *restorer) runPhases(ctx context.Context) error {
-	// Even a shard that gets no key raises its term: the lost cluster may have written to it after the backup.
+	if err := r.raiseVersions(ctx); err != nil {
+		return err
+	}
 	if err := r.importRewinds(ctx, "prepared", false); err != nil {
 		return err
 	}
@@ -156,11 +169,17 @@ func (r *restorer) runPhases(ctx context.Context) error {
 
 // importRewinds tells every shard of the target that the restore replaces its earlier writes.
 func (r *restorer) importRewinds(ctx context.Context, phase string, isFinished bool) error {
+	return r.importIntoAllShards(ctx, phase, func(shard int) *adminpb.ImportRequestsRequest {
+		return r.makeImportRequest(encodeRewinds(r.plans[shard].listRewinds(isFinished)...))
+	})
+}
+
+func (r *restorer) importIntoAllShards(ctx context.Context, phase string, makeRequest func(shard int) *adminpb.ImportRequestsRequest) error {
 	options := r.Options
 	options.Concurrency = max(r.Concurrency, minPrepareConcurrency)
-	_, err := options.runShards(ctx, phase, len(r.rewinds), func(ctx context.Context, shard int) (Totals, error) {
-		r.rewinds[shard].IsFinished = isFinished
-		return Totals{}, r.nodes.importRewind(ctx, shard, r.minTerm, r.rewinds[shard])
+	_, err := options.runShards(ctx, phase, len(r.plans), func(ctx context.Context, shard int) (Totals, error) {
+		_, err := r.nodes.importRequests(ctx, shard, makeRequest(shard))
+		return Totals{}, err
 	})
 	return err
 }

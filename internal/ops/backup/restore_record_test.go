@@ -22,7 +22,7 @@ func TestRecordedRestoresShareNoVersion(t *testing.T) {
 		var ranges [][2]base.Version
 		for range 3 {
 			clockTerm := rapid.Int64Range(1, 20_000).Draw(t, "seconds") + rapid.Int64Range(0, 3).Draw(t, "shift")*termsPerRecoveryNumber
-			minTerm, err := reserveTerm(directory, uint32(clockTerm))
+			minTerm, err := reserveTerm(directory, uint32(clockTerm), 1)
 			require.NoError(t, err)
 			term := base.MakeRecoveryTerm(rapid.Uint32Range(0, 4).Draw(t, "recoveryEpoch")) + base.Term(minTerm)
 			first, last := base.ComputeVersion(term, 1), base.ComputeVersion(term+electionCount, lastIndex)
@@ -40,7 +40,7 @@ func TestConcurrentRestoresReserveDistinctTerms(t *testing.T) {
 	for index := range terms {
 		restores.Go(func() {
 			var err error
-			terms[index], err = reserveTerm(directory, 1)
+			terms[index], err = reserveTerm(directory, 1, 1)
 			assert.NoError(t, err)
 		})
 	}
@@ -54,6 +54,15 @@ func TestConcurrentRestoresReserveDistinctTerms(t *testing.T) {
 func TestMalformedRestoreRecordIsRefused(t *testing.T) {
 	directory := t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(directory, restoreRecordName), []byte("12\nx"), 0o600))
-	_, err := reserveTerm(directory, 1)
+	_, err := reserveTerm(directory, 1, 1)
 	require.ErrorContains(t, err, `term="x" is not a 32-bit number`)
+}
+
+func TestRestorePassesPromotionsOfRecordedRestoreWithoutTarget(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(directory, restoreRecordName), []byte("\n80000000"), 0o600))
+	term, err := reserveTerm(directory, 80_000_001, 1)
+	require.NoError(t, err)
+	promotedTerm := base.MakeRecoveryTerm(laterPromotionCount*base.RecoveriesPerGeneration) + 80_000_000
+	require.Greater(t, base.ComputeVersion(base.Term(term), 1), base.ComputeVersion(promotedTerm, 1<<39))
 }

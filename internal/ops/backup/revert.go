@@ -7,7 +7,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/server/adminpb"
@@ -37,6 +36,8 @@ type RevertReport struct {
 	Conflicts KeySample `json:"conflicts"`
 	// Split has a key of each shard in which a transaction may have written it together with a reverted key.
 	Split KeySample `json:"split"`
+	// HighestStateID is the highest one that a write was acknowledged with.
+	HighestStateID uint64 `json:"highest_state_id,omitzero"`
 }
 
 // reverter is one run of Revert.
@@ -89,6 +90,7 @@ func Revert(ctx context.Context, cluster Cluster, options RevertOptions) (*Rever
 	return &r.report, r.nodes.runAudited(ctx, operation, func() (Totals, error) {
 		totals, err := r.runPass(ctx, "reverted", false)
 		totals.KeyCount -= r.report.Conflicts.Count
+		r.report.HighestStateID = r.nodes.observeStateID(0)
 		return totals, err
 	})
 }
@@ -102,32 +104,40 @@ func (r *reverter) runPass(ctx context.Context, phase string, isDryRun bool) (To
 func (r *reverter) revertShard(ctx context.Context, shard int) (totals Totals, err error) {
 	hasConflict := false
 	batch := writeBatch{
-		options: &r.Options, target: r.nodes.Client, limiter: r.limiter,
-		reportConflict: func(key []byte) {
+		nodes: r.nodes, limiter: r.limiter, snapshotEpoch: r.current.Epoch,
+		handleConflict: func(key []byte) error {
 			hasConflict = true
 			r.recordKey(&r.report.Conflicts, key)
+			return nil
 		},
-		reportCommit: func(transaction *client.Transaction) {
-			for index, write := range transaction.Writes {
-				r.recordWrite(write, transaction.Conditions[index].Version)
+		reportCommit: func(committed *command.Command) {
+			for index, write := range committed.Writes {
+				r.recordWrite(write, committed.Conditions[index].Version)
 			}
 		},
 	}
-	rewind := command.Rewind{Prefix: r.Prefix, First: r.past.Epoch, End: r.current.Epoch}
-	summary, err := r.nodes.visitItems(ctx, shard, r.createdAt, r.listDifferences, func(item *adminpb.Item) error {
+	importRewind := func(isFinished bool) (*adminpb.ImportRequestsResponse, error) {
+		rewind := command.Rewind{Prefix: r.Prefix, First: r.past.Epoch, End: r.current.Epoch, IsFinished: isFinished}
+		return r.nodes.importRequests(ctx, shard, &adminpb.ImportRequestsRequest{Requests: encodeRewinds(rewind)})
+	}
+	var start *adminpb.ImportRequestsResponse
+	summary, err := r.nodes.visitItems(ctx, shard, r.createdAt, r.listDifferences, func(item *adminpb.Item) (err error) {
 		totals.addItem(item)
-		write := client.Write{Key: item.Key, Value: item.Value, Delete: item.Kind == adminpb.ItemKind_ITEM_KIND_ABSENT}
-		write.TTL, write.ExpiresAt = item.DecodeExpiry().GetTTL(), item.DecodeExpiry().GetTime()
+		write := command.Write{Key: item.Key, Value: item.Value, Delete: item.Kind == adminpb.ItemKind_ITEM_KIND_ABSENT}
 		if r.report.IsDryRun {
-			r.recordWrite(write, item.Version)
+			r.recordWrite(write, base.Version(item.Version))
 			return nil
 		}
-		if totals.KeyCount == 1 {
-			if err := r.nodes.importRewind(ctx, shard, 0, rewind); err != nil {
+		if start == nil {
+			if start, err = importRewind(false); err != nil {
 				return err
 			}
 		}
-		return batch.addWrite(ctx, write, client.Condition{Key: item.Key, Version: item.Version})
+		if write.Expiry = item.DecodeExpiry(); write.Expiry.IsSet() && item.ExpiryClockMs != nil {
+			// The replica's clock is that of the last stamped entry, which may be as old as the value.
+			write.Expiry.TTL = max(write.Expiry.TTL-max(start.ExpiryClockMs-*item.ExpiryClockMs, 0), 1)
+		}
+		return batch.addWrite(ctx, write, base.Version(item.Version))
 	})
 	if err != nil {
 		return totals, err
@@ -142,8 +152,8 @@ func (r *reverter) revertShard(ctx context.Context, shard int) (totals Totals, e
 	if err := batch.commit(ctx); err != nil || r.report.IsDryRun || hasConflict {
 		return totals, err
 	}
-	rewind.IsFinished = true
-	return totals, r.nodes.importRewind(ctx, shard, 0, rewind)
+	_, err = importRewind(true)
+	return totals, err
 }
 
 func (r *reverter) listDifferences(attempt *nodeAttempt) (itemStream, error) {
@@ -153,7 +163,7 @@ func (r *reverter) listDifferences(attempt *nodeAttempt) (itemStream, error) {
 }
 
 // recordWrite counts a write of a key that had replacedVersion.
-func (r *reverter) recordWrite(write client.Write, replacedVersion uint64) {
+func (r *reverter) recordWrite(write command.Write, replacedVersion base.Version) {
 	switch {
 	case write.Delete:
 		r.recordKey(&r.report.Deleted, write.Key)

@@ -29,6 +29,8 @@ type Options struct {
 	RetryTimeout time.Duration
 	// ReportProgress, if not nil, is called after each shard file, on one goroutine at a time.
 	ReportProgress func(Progress)
+	// ReportWarning, if not nil, takes a failure that does not affect the result.
+	ReportWarning func(error)
 }
 
 // Progress counts the finished shards of one phase, such as copied or restored.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/server/adminpb"
@@ -16,9 +17,12 @@ import (
 // A restore compares the backup with the target one group at a time. A group is the shards of both that are congruent
 // modulo the group count, so it has every key of a tag on both sides (see listTargetShards).
 
+// comparesTarget reports whether the target may hold keys.
+func (r *restorer) comparesTarget() bool { return r.Overwrite || len(r.Prefix) > 0 }
+
 // countGroups makes each shard of the backup a group if the target has no keys to compare.
 func (r *restorer) countGroups() int {
-	if !r.Overwrite {
+	if !r.comparesTarget() {
 		return r.report.ShardCount
 	}
 	return computeCommonDivisor(r.report.ShardCount, r.target.GetShardCount())
@@ -40,21 +44,26 @@ func (r *restorer) listSourceShards(group int) []int {
 	return listTargetShards(group, r.countGroups(), r.report.ShardCount)
 }
 
-// visitTargetKeys visits all keys that the target had in group before the restore, without their values.
-func (r *restorer) visitTargetKeys(ctx context.Context, group int, visit func(shard int, item *adminpb.Item)) error {
-	if !r.Overwrite {
-		return nil
-	}
+// visitTargetKeys visits all keys that the target had in group before the restore, without their values. With
+// listsDeletedKeys it visits the recently deleted keys with r.Prefix instead, and sets shardPlan.historyStart.
+func (r *restorer) visitTargetKeys(ctx context.Context, group int, listsDeletedKeys bool, visit func(shard int, item *adminpb.Item)) error {
 	listKeys := func(attempt *nodeAttempt) (itemStream, error) {
-		return attempt.client.ListKeys(attempt.ctx, &adminpb.CopyShardRequest{Target: attempt.target, Snapshot: r.replaced.String()})
+		return attempt.client.ListKeys(attempt.ctx, &adminpb.CopyShardRequest{
+			Target: attempt.target, Snapshot: r.replaced.String(), Prefix: r.Prefix, ListsDeletedKeys: listsDeletedKeys,
+		})
 	}
 	for _, shard := range listTargetShards(group, r.countGroups(), r.target.GetShardCount()) {
-		_, err := r.nodes.visitItems(ctx, shard, r.createdAt, listKeys, func(item *adminpb.Item) error {
-			visit(shard, item)
+		summary, err := r.nodes.visitItems(ctx, shard, r.createdAt, listKeys, func(item *adminpb.Item) error {
+			if (item.Kind == adminpb.ItemKind_ITEM_KIND_ABSENT) == listsDeletedKeys {
+				visit(shard, item)
+			}
 			return nil
 		})
 		if err != nil {
 			return err
+		}
+		if listsDeletedKeys {
+			r.plans[shard].historyStart = base.Epoch(summary.HistoryStartEpoch)
 		}
 	}
 	return nil
@@ -97,16 +106,21 @@ func (r *restorer) surveyGroup(ctx context.Context, group int) (totals Totals, e
 		}
 		totals.add(Totals{RequestCount: all.RequestCount, FileSize: all.FileSize})
 	}
-	err = r.visitTargetKeys(ctx, group, s.addTargetKey)
+	if r.comparesTarget() {
+		err = r.visitTargetKeys(ctx, group, false, s.addTargetKey)
+	}
+	if err == nil && r.Overwrite && !r.DeleteExtraKeys {
+		err = r.visitTargetKeys(ctx, group, true, s.addDeletedKey)
+	}
 	for shard, hashes := range s.keptHashes {
-		r.rewinds[shard].KeptHashes = slices.Sorted(maps.Keys(hashes))
+		r.plans[shard].rewind.KeptHashes = slices.Sorted(maps.Keys(hashes))
 	}
 	return totals, err
 }
 
 func (s groupSurvey) addSourceKey(key []byte) (isRestored bool) {
 	isRestored = bytes.HasPrefix(key, s.Prefix)
-	if s.Overwrite || len(s.Prefix) > 0 {
+	if s.comparesTarget() {
 		s.recordUsage(key, isRestored)
 	}
 	if s.Overwrite && isRestored {
@@ -125,12 +139,21 @@ func (s groupSurvey) addTargetKey(shard int, item *adminpb.Item) {
 	if isExtra {
 		s.recordKey(&s.report.Extra, item.Key)
 	}
-	switch {
-	case !isExtra || s.DeleteExtraKeys:
-	case usage.hasChangedKey:
+	if !isExtra || s.DeleteExtraKeys {
+		return
+	}
+	s.plans[shard].addExtraKey(item.Key)
+	if usage.hasChangedKey {
 		s.keepHash(shard, keyHash)
-	default: // The hash of the tag also covers the keys that its transactions have deleted.
+	} else { // The hash of the tag also covers the keys that its transactions have deleted.
 		s.keepHash(shard, hashTag(item.Key))
+	}
+}
+
+// addDeletedKey keeps the writes of a tag that the restore leaves alone, although the tag may have no key left.
+func (s groupSurvey) addDeletedKey(shard int, item *adminpb.Item) {
+	if tag := hashTag(item.Key); !s.tags[tag].hasChangedKey {
+		s.keepHash(shard, tag)
 	}
 }
 
@@ -141,7 +164,7 @@ func (s groupSurvey) keepHash(shard int, hash uint64) {
 	case len(hashes) < command.MaxOperationCount:
 		hashes[hash] = true
 	case !hashes[hash]:
-		s.rewinds[shard].IsInexact = true
+		s.plans[shard].rewind.IsInexact = true
 	}
 }
 

@@ -1,38 +1,100 @@
 package backup
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/server/adminpb"
 )
 
-// laterPromotionCount is the number of promotions between a backup and the loss of its cluster after which
-// all restored versions are still higher than those of the lost cluster.
-const laterPromotionCount = 3
+const (
+	// laterPromotionCount is the number of promotions between a backup and the loss of its cluster after which
+	// all restored versions are still higher than those of the lost cluster.
+	laterPromotionCount = 3
+	termsPerGeneration  = uint64(base.VersionsPerGeneration/base.VersionsPerTerm) + 1
+	// skippedTermCount passes the versions that a cluster issues through laterPromotionCount promotions.
+	skippedTermCount = (laterPromotionCount + 1) * termsPerGeneration
+	// targetOffsetCount is the number of terms over which the targets of simultaneous restores are spread.
+	targetOffsetCount = 3600
+)
 
-// computeMinTerm returns the Raft term at which a cluster that is restored from m at now continues.
+// ErrNotInSync refuses to raise the versions of a cluster that holds keys, while a promotion could lower them again.
+var ErrNotInSync = errors.New("the backup of another cluster raises the versions of all keys, which needs both sites")
+
+// planVersions sets r.minTerm and r.asyncMinTerm. The newest backup of whole bounds the versions, even if an earlier
+// snapshot is restored.
+func (r *restorer) planVersions(ctx context.Context, whole *chain) error {
+	newest := whole.getNewest().manifest
+	if newest.ClusterID == formatClusterID(r.replaced.Cluster) && newest.Generation <= uint32(r.replaced.Generation) && r.KnownVersion == 0 {
+		return nil // The source cluster itself continues above all its versions.
+	}
+	floorTerm, err := computeFloorTerm(newest, r.KnownVersion)
+	if err != nil {
+		return err
+	}
+	if !r.AllowAsync && r.comparesTarget() {
+		if err := r.checkEmpty(ctx, nil); errors.Is(err, ErrNotEmpty) {
+			r.asyncMinTerm = floorTerm
+		} else if err != nil {
+			return err
+		}
+	}
+	if r.minTerm = computeMinTerm(floorTerm, r.replaced.Cluster, time.Now()); r.IsUnrecorded {
+		return nil
+	}
+	if r.minTerm, err = reserveTerm(whole.backups[0].path, r.minTerm, r.replaced.Cluster); err != nil {
+		return fmt.Errorf("%w: %w", ErrUnrecordedRestore, err)
+	}
+	return nil
+}
+
+// raiseVersions includes the shards that get no key: the lost cluster may have written to them after the backup.
+func (r *restorer) raiseVersions(ctx context.Context) error {
+	if r.minTerm == 0 {
+		return nil
+	}
+	err := r.importIntoAllShards(ctx, "raised the versions of", func(int) *adminpb.ImportRequestsRequest {
+		return &adminpb.ImportRequestsRequest{MinTerm: r.minTerm, AsyncMinTerm: r.asyncMinTerm}
+	})
+	if status.Code(err) == codes.FailedPrecondition {
+		return fmt.Errorf("%w: %w", ErrNotInSync, err)
+	}
+	return err
+}
+
+// computeFloorTerm returns a Raft term whose versions exceed all that the cluster of m has issued.
 //
-// The source cluster kept issuing versions after the backup, and nothing records how many. But they stay within
+// That cluster kept issuing versions after the backup, and nothing records how many. But they stay within
 // base.VersionsPerGeneration for each generation, so skipping whole generations passes them.
 //
-// A cluster may have been restored from another copy of the backup, unknown to reserveTerm. The term therefore also
-// grows with the time of the restore, by one million versions per second, which is more than a shard issues.
-// That offset wraps around after one generation's versions (203 days), so that versions stay below 2^53.
-//
 // knownVersion replaces the versions of m if it is higher, so one version of the last cluster orders the two.
-func computeMinTerm(m *manifest, knownVersion base.Version, now time.Time) (uint32, error) {
+func computeFloorTerm(m *manifest, knownVersion base.Version) (uint32, error) {
 	// A manifest of format version 1 has no versions, and its cluster has never skipped a term.
 	highest := max(knownVersion, base.Version(max(m.Generation, 1)-1)*base.VersionsPerGeneration)
 	for _, entry := range m.Shards {
 		highest = max(highest, base.Version(entry.Version))
 	}
-	const termsPerGeneration = uint64(base.VersionsPerGeneration/base.VersionsPerTerm) + 1
-	term := uint64(highest/base.VersionsPerTerm) + (laterPromotionCount+1)*termsPerGeneration
-	term += uint64(now.Unix()) % termsPerGeneration
-	if term > adminpb.MaxRestoreTerm {
+	term := uint64(highest/base.VersionsPerTerm) + skippedTermCount
+	if term+termsPerGeneration > adminpb.MaxRestoreTerm {
 		return 0, fmt.Errorf("the highest known version=%d leaves no range of unused versions", highest)
 	}
 	return uint32(term), nil
 }
+
+// computeMinTerm returns the Raft term at which target continues if it is restored at now.
+//
+// A cluster may have been restored from another copy of the backup, unknown to reserveTerm. The term therefore
+// grows with the time of the restore, by one million versions per second, which is more than a shard issues. The
+// random ID of target separates restores at the same time. The offset wraps around after one generation's versions
+// (203 days), so that versions stay below 2^53.
+func computeMinTerm(floorTerm uint32, target base.ClusterID, now time.Time) uint32 {
+	return floorTerm + uint32((uint64(now.Unix())+uint64(target)%targetOffsetCount)%termsPerGeneration)
+}
+
+func formatClusterID(id base.ClusterID) string { return fmt.Sprintf("%016x", id) }

@@ -13,6 +13,18 @@ import (
 	"github.com/puvela/twinkv/internal/core/topology"
 )
 
+func drawClusterID(t *rapid.T) base.ClusterID {
+	return base.ClusterID(rapid.Uint64().Draw(t, "clusterID"))
+}
+
+func TestSimultaneousRestoresStartAtDifferentTerms(t *testing.T) {
+	terms := map[uint32]bool{}
+	for target := range base.ClusterID(3600) {
+		terms[computeMinTerm(1, target, time.Unix(1_800_000_000, 0))] = true
+	}
+	require.Len(t, terms, 3600)
+}
+
 func TestRestoredVersionsExceedThoseOfTheLostCluster(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		// Each cluster is restored from a backup of the one before it.
@@ -27,9 +39,9 @@ func TestRestoredVersionsExceedThoseOfTheLostCluster(t *testing.T) {
 				m.Shards = []shardEntry{{Version: uint64(computeVersion((generation-1)*base.RecoveriesPerGeneration, 0, 1))}}
 			}
 			lost := computeVersion((generation+laterPromotionCount)*base.RecoveriesPerGeneration-1, 100_000, 1<<39)
-			var err error
-			term, err = computeMinTerm(m, 0, time.Unix(rapid.Int64Range(0, 1<<33).Draw(t, "now"), 0))
+			floorTerm, err := computeFloorTerm(m, 0)
 			require.NoError(t, err)
+			term = computeMinTerm(floorTerm, drawClusterID(t), time.Unix(rapid.Int64Range(0, 1<<33).Draw(t, "now"), 0))
 			require.Greater(t, computeVersion(0, 0, 1), lost)
 			require.Less(t, lost, base.Version(1<<53))
 		}
@@ -38,16 +50,17 @@ func TestRestoredVersionsExceedThoseOfTheLostCluster(t *testing.T) {
 
 func TestLaterRestoreOfOneBackupHasHigherVersions(t *testing.T) {
 	m, now := &manifest{Summary: Summary{Generation: 1}}, time.Unix(1_800_000_000, 0)
-	earlier, _ := computeMinTerm(m, 0, now)
-	later, _ := computeMinTerm(m, 0, now.Add(time.Hour))
-	require.Equal(t, earlier+3600, later)
+	floorTerm, _ := computeFloorTerm(m, 0)
+	earlier := computeMinTerm(floorTerm, targetOffsetCount-1, now)
+	require.Equal(t, earlier+3600, computeMinTerm(floorTerm, targetOffsetCount-1, now.Add(time.Hour)))
+	require.Greater(t, computeMinTerm(floorTerm, 0, now.Add(time.Hour)), earlier)
 
 	promotedVersion := base.ComputeVersion(base.MakeRecoveryTerm(9*base.RecoveriesPerGeneration)+base.Term(earlier), 1)
-	informed, _ := computeMinTerm(m, promotedVersion, now.Add(-time.Hour))
+	informed, _ := computeFloorTerm(m, promotedVersion)
 	require.Greater(t, base.ComputeVersion(base.Term(informed), 1), promotedVersion+base.VersionsPerGeneration)
 
 	m.Shards = []shardEntry{{Version: 1 << 63}}
-	_, err := computeMinTerm(m, 0, now)
+	_, err := computeFloorTerm(m, 0)
 	require.ErrorContains(t, err, "no range of unused versions")
 }
 
@@ -55,16 +68,14 @@ func TestLaterRestoreOfOneBackupHasHigherVersions(t *testing.T) {
 func TestRestoresOfOneBackupWithinTwelveDaysShareNoVersion(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		const maxElectionCount, maxIndex = 3000, 500_000_000
-		m := &manifest{Summary: Summary{Generation: 1}}
 		computeRange := func(unixSeconds int64) (first, last base.Version) {
-			minTerm, err := computeMinTerm(m, 0, time.Unix(unixSeconds, 0))
-			require.NoError(t, err)
+			minTerm := computeMinTerm(1, drawClusterID(t), time.Unix(unixSeconds, 0))
 			term := base.MakeRecoveryTerm(rapid.Uint32Range(0, 100).Draw(t, "recoveryEpoch")) + base.Term(minTerm)
 			return base.ComputeVersion(term, 1), base.ComputeVersion(term+maxElectionCount, maxIndex)
 		}
 		unixSeconds := rapid.Int64Range(0, 1<<33).Draw(t, "unixSeconds")
 		earlierFirst, earlierLast := computeRange(unixSeconds)
-		laterFirst, laterLast := computeRange(unixSeconds + rapid.Int64Range(3600, 12*24*3600).Draw(t, "intervalSeconds"))
+		laterFirst, laterLast := computeRange(unixSeconds + rapid.Int64Range(2*3600, 12*24*3600).Draw(t, "intervalSeconds"))
 		require.Greater(t, max(earlierFirst, laterFirst), min(earlierLast, laterLast))
 	})
 }

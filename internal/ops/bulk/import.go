@@ -45,6 +45,8 @@ type Summary struct {
 	LastLine       int `json:"last_line"`
 	// PastExpiryCount counts the written keys whose expires_at has passed on the local clock. They last for their ttl.
 	PastExpiryCount int `json:"past_expiry_count,omitzero"`
+	// HighestStateID is at least the highest one that a write was acknowledged with.
+	HighestStateID uint64 `json:"highest_state_id"`
 }
 
 // GetKeyCount returns the number of processed items.
@@ -70,6 +72,7 @@ func Import(ctx context.Context, target *client.Client, input io.Reader, options
 	if err == nil || errors.Is(err, ErrInvalidInput) {
 		err = errors.Join(err, i.commitBatch(ctx))
 	}
+	i.summary.HighestStateID = target.GetHighestStateID()
 	return i.summary, err
 }
 

@@ -76,7 +76,18 @@ func (s *backupService) ListDifferences(request *adminpb.CopyShardRequest, strea
 
 // ListKeys implements adminpb.BackupServer.
 func (s *backupService) ListKeys(request *adminpb.CopyShardRequest, stream exportStream) error {
-	return s.runExport(request, stream, (*shardExport).listKeys)
+	if !request.ListsDeletedKeys {
+		return s.runExport(request, stream, (*shardExport).listKeys)
+	}
+	return s.runExport(request, stream, func(e *shardExport) error {
+		windowStart, err := awaitResult(stream.Context(), s.thread, func(done func(base.Snapshot)) {
+			done(s.node.GetSnapshotCatalog().FindByTime(e.last.GetTime().Add(-kv.DefaultDeduplicationWindow).UnixMilli()))
+		})
+		if err != nil {
+			return err
+		}
+		return e.listDeletedKeys(windowStart.Epoch)
+	})
 }
 
 func (s *backupService) runExport(request *adminpb.CopyShardRequest, stream exportStream, run func(*shardExport) error) error {
@@ -245,6 +256,27 @@ func (e *shardExport) listKeys() error {
 	return nil
 }
 
+// listDeletedKeys takes the epoch of the oldest request that a client may still retry.
+func (e *shardExport) listDeletedKeys(windowStart base.Epoch) error {
+	oldest, err := e.view.FindOldestRequestEpoch()
+	if err != nil || oldest >= e.last.Epoch {
+		return err
+	}
+	historyStart := e.view.GetState().HistoryStart
+	if max(oldest, windowStart) < historyStart {
+		e.summary.HistoryStartEpoch = uint64(historyStart)
+	}
+	for item, err := range e.view.IterateDifferences(max(oldest, historyStart), e.last.Epoch, e.request.Prefix) {
+		if err == nil && item.Version == 0 {
+			err = e.addItem(encodeItem(item))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (e *shardExport) copyRevisions() error {
 	for revision, err := range e.view.IterateRevisions(e.first.Epoch, e.last.Epoch) {
 		if err != nil {
@@ -298,7 +330,7 @@ func (e *shardExport) copyDifferences() error {
 			continue
 		}
 		encoded := encodeItem(past)
-		encoded.Version = uint64(current.Version)
+		encoded.Version, encoded.ExpiryClockMs = uint64(current.Version), new(e.view.GetExpiryClock())
 		if err := e.addItem(encoded); err != nil {
 			return err
 		}

@@ -196,9 +196,11 @@ type CopyShardRequest struct {
 	// For ListDifferences: selects the keys.
 	Prefix []byte `protobuf:"bytes,5,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	// For CopyShard: read at full speed even while the node applies writes.
-	Unthrottled   bool `protobuf:"varint,6,opt,name=unthrottled,proto3" json:"unthrottled,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Unthrottled bool `protobuf:"varint,6,opt,name=unthrottled,proto3" json:"unthrottled,omitempty"`
+	// For ListKeys: list the absent keys that a remembered request may have written instead, with ITEM_KIND_ABSENT.
+	ListsDeletedKeys bool `protobuf:"varint,7,opt,name=lists_deleted_keys,json=listsDeletedKeys,proto3" json:"lists_deleted_keys,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CopyShardRequest) Reset() {
@@ -262,6 +264,13 @@ func (x *CopyShardRequest) GetPrefix() []byte {
 func (x *CopyShardRequest) GetUnthrottled() bool {
 	if x != nil {
 		return x.Unthrottled
+	}
+	return false
+}
+
+func (x *CopyShardRequest) GetListsDeletedKeys() bool {
+	if x != nil {
+		return x.ListsDeletedKeys
 	}
 	return false
 }
@@ -411,8 +420,10 @@ type CopySummary struct {
 	SplitKey []byte `protobuf:"bytes,5,opt,name=split_key,json=splitKey,proto3" json:"split_key,omitempty"`
 	// For ListDifferences: at base_snapshot, a restore or a revert had changed only some of the keys.
 	HasUnfinishedRewind bool `protobuf:"varint,6,opt,name=has_unfinished_rewind,json=hasUnfinishedRewind,proto3" json:"has_unfinished_rewind,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// For lists_deleted_keys: the list lacks the deletes before this epoch, which requests that a client may retry precede.
+	HistoryStartEpoch uint64 `protobuf:"varint,7,opt,name=history_start_epoch,json=historyStartEpoch,proto3" json:"history_start_epoch,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CopySummary) Reset() {
@@ -485,6 +496,13 @@ func (x *CopySummary) GetHasUnfinishedRewind() bool {
 		return x.HasUnfinishedRewind
 	}
 	return false
+}
+
+func (x *CopySummary) GetHistoryStartEpoch() uint64 {
+	if x != nil {
+		return x.HistoryStartEpoch
+	}
+	return 0
 }
 
 type ListSnapshotsResponse struct {
@@ -723,8 +741,10 @@ type Item struct {
 	// The fields of the key's command.Expiry.
 	TtlMs           int64 `protobuf:"varint,7,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
 	ExpiresAtUnixMs int64 `protobuf:"varint,8,opt,name=expires_at_unix_ms,json=expiresAtUnixMs,proto3" json:"expires_at_unix_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// For ListDifferences: the reading of the shard's expiry clock from which ttl_ms counts.
+	ExpiryClockMs *int64 `protobuf:"varint,9,opt,name=expiry_clock_ms,json=expiryClockMs,proto3,oneof" json:"expiry_clock_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Item) Reset() {
@@ -809,6 +829,13 @@ func (x *Item) GetTtlMs() int64 {
 func (x *Item) GetExpiresAtUnixMs() int64 {
 	if x != nil {
 		return x.ExpiresAtUnixMs
+	}
+	return 0
+}
+
+func (x *Item) GetExpiryClockMs() int64 {
+	if x != nil && x.ExpiryClockMs != nil {
+		return *x.ExpiryClockMs
 	}
 	return 0
 }
@@ -925,7 +952,10 @@ type ImportKeysRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Target *ShardTarget           `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
 	// An encoded command.Command without additions. Its request ID makes the call idempotent.
-	Command       []byte `protobuf:"bytes,2,opt,name=command,proto3" json:"command,omitempty"`
+	Command []byte `protobuf:"bytes,2,opt,name=command,proto3" json:"command,omitempty"`
+	// Unless it is zero, the epoch of the snapshot that has the versions of the conditions. Any later write or delete of
+	// such a key is then listed in conflict_indexes, even if the key is absent again.
+	SnapshotEpoch uint64 `protobuf:"varint,3,opt,name=snapshot_epoch,json=snapshotEpoch,proto3" json:"snapshot_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -974,10 +1004,20 @@ func (x *ImportKeysRequest) GetCommand() []byte {
 	return nil
 }
 
+func (x *ImportKeysRequest) GetSnapshotEpoch() uint64 {
+	if x != nil {
+		return x.SnapshotEpoch
+	}
+	return 0
+}
+
 type ImportKeysResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The indexes of the changed conditions, in ascending order. Nothing was written unless it is empty.
+	ConflictIndexes []uint32 `protobuf:"varint,1,rep,packed,name=conflict_indexes,json=conflictIndexes,proto3" json:"conflict_indexes,omitempty"`
+	StateId         uint64   `protobuf:"varint,2,opt,name=state_id,json=stateId,proto3" json:"state_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ImportKeysResponse) Reset() {
@@ -1010,12 +1050,31 @@ func (*ImportKeysResponse) Descriptor() ([]byte, []int) {
 	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{13}
 }
 
+func (x *ImportKeysResponse) GetConflictIndexes() []uint32 {
+	if x != nil {
+		return x.ConflictIndexes
+	}
+	return nil
+}
+
+func (x *ImportKeysResponse) GetStateId() uint64 {
+	if x != nil {
+		return x.StateId
+	}
+	return 0
+}
+
 type ImportRequestsRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Target *ShardTarget           `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
 	// The shard first raises the lower 32 bits of its Raft term to this value, and thereby all later versions.
-	MinTerm       uint32     `protobuf:"varint,2,opt,name=min_term,json=minTerm,proto3" json:"min_term,omitempty"`
-	Requests      []*Request `protobuf:"bytes,3,rep,name=requests,proto3" json:"requests,omitempty"`
+	MinTerm  uint32     `protobuf:"varint,2,opt,name=min_term,json=minTerm,proto3" json:"min_term,omitempty"`
+	Requests []*Request `protobuf:"bytes,3,rep,name=requests,proto3" json:"requests,omitempty"`
+	// Unless it is zero, a leader ignores min_term while a promotion could drop that term. It then answers
+	// FAILED_PRECONDITION if its term is below this value.
+	AsyncMinTerm uint32 `protobuf:"varint,4,opt,name=async_min_term,json=asyncMinTerm,proto3" json:"async_min_term,omitempty"`
+	// The command.Command.RestoreEpoch of a restore, and zero in a revert. It is ignored below cluster version 4.
+	StartEpoch    uint64 `protobuf:"varint,5,opt,name=start_epoch,json=startEpoch,proto3" json:"start_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1071,8 +1130,25 @@ func (x *ImportRequestsRequest) GetRequests() []*Request {
 	return nil
 }
 
+func (x *ImportRequestsRequest) GetAsyncMinTerm() uint32 {
+	if x != nil {
+		return x.AsyncMinTerm
+	}
+	return 0
+}
+
+func (x *ImportRequestsRequest) GetStartEpoch() uint64 {
+	if x != nil {
+		return x.StartEpoch
+	}
+	return 0
+}
+
 type ImportRequestsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	StateId uint64                 `protobuf:"varint,1,opt,name=state_id,json=stateId,proto3" json:"state_id,omitempty"`
+	// The leader's reading of the shard's expiry clock.
+	ExpiryClockMs int64 `protobuf:"varint,2,opt,name=expiry_clock_ms,json=expiryClockMs,proto3" json:"expiry_clock_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1107,6 +1183,20 @@ func (*ImportRequestsResponse) Descriptor() ([]byte, []int) {
 	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{15}
 }
 
+func (x *ImportRequestsResponse) GetStateId() uint64 {
+	if x != nil {
+		return x.StateId
+	}
+	return 0
+}
+
+func (x *ImportRequestsResponse) GetExpiryClockMs() int64 {
+	if x != nil {
+		return x.ExpiryClockMs
+	}
+	return 0
+}
+
 var File_internal_server_adminpb_backup_proto protoreflect.FileDescriptor
 
 const file_internal_server_adminpb_backup_proto_rawDesc = "" +
@@ -1118,13 +1208,14 @@ const file_internal_server_adminpb_backup_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x02 \x01(\rR\n" +
 	"generation\x12\x14\n" +
-	"\x05shard\x18\x03 \x01(\rR\x05shard\"\xc7\x01\n" +
+	"\x05shard\x18\x03 \x01(\rR\x05shard\"\xf5\x01\n" +
 	"\x10CopyShardRequest\x122\n" +
 	"\x06target\x18\x01 \x01(\v2\x1a.twinkv.backup.ShardTargetR\x06target\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\x12#\n" +
 	"\rbase_snapshot\x18\x03 \x01(\tR\fbaseSnapshot\x12\x16\n" +
 	"\x06prefix\x18\x05 \x01(\fR\x06prefix\x12 \n" +
-	"\vunthrottled\x18\x06 \x01(\bR\vunthrottledJ\x04\b\x04\x10\x05\"\xa1\x01\n" +
+	"\vunthrottled\x18\x06 \x01(\bR\vunthrottled\x12,\n" +
+	"\x12lists_deleted_keys\x18\a \x01(\bR\x10listsDeletedKeysJ\x04\b\x04\x10\x05\"\xa1\x01\n" +
 	"\x11CopyShardResponse\x12)\n" +
 	"\x05items\x18\x01 \x03(\v2\x13.twinkv.backup.ItemR\x05items\x124\n" +
 	"\asummary\x18\x02 \x01(\v2\x1a.twinkv.backup.CopySummaryR\asummary\x12+\n" +
@@ -1134,14 +1225,15 @@ const file_internal_server_adminpb_backup_proto_rawDesc = "" +
 	"\tkey_count\x18\x02 \x01(\x03R\bkeyCount\x12#\n" +
 	"\rrequest_count\x18\x03 \x01(\x03R\frequestCount\x12\x1d\n" +
 	"\n" +
-	"data_bytes\x18\x04 \x01(\x03R\tdataBytesJ\x04\b\x05\x10\x06\"\x96\x02\n" +
+	"data_bytes\x18\x04 \x01(\x03R\tdataBytesJ\x04\b\x05\x10\x06\"\xc6\x02\n" +
 	"\vCopySummary\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x124\n" +
 	"\acontent\x18\x02 \x01(\x0e2\x1a.twinkv.backup.CopyContentR\acontent\x122\n" +
 	"\x15oldest_request_period\x18\x03 \x01(\rR\x13oldestRequestPeriod\x122\n" +
 	"\x15newest_request_period\x18\x04 \x01(\rR\x13newestRequestPeriod\x12\x1b\n" +
 	"\tsplit_key\x18\x05 \x01(\fR\bsplitKey\x122\n" +
-	"\x15has_unfinished_rewind\x18\x06 \x01(\bR\x13hasUnfinishedRewind\"5\n" +
+	"\x15has_unfinished_rewind\x18\x06 \x01(\bR\x13hasUnfinishedRewind\x12.\n" +
+	"\x13history_start_epoch\x18\a \x01(\x04R\x11historyStartEpoch\"5\n" +
 	"\x15ListSnapshotsResponse\x12\x1c\n" +
 	"\tsnapshots\x18\x01 \x03(\tR\tsnapshots\"c\n" +
 	"\x12HoldHistoryRequest\x12\x1a\n" +
@@ -1151,7 +1243,7 @@ const file_internal_server_adminpb_backup_proto_rawDesc = "" +
 	"\x13HoldHistoryResponse\"H\n" +
 	"\x12PauseExpiryRequest\x122\n" +
 	"\x06target\x18\x01 \x01(\v2\x1a.twinkv.backup.ShardTargetR\x06target\"\x15\n" +
-	"\x13PauseExpiryResponse\"\x81\x02\n" +
+	"\x13PauseExpiryResponse\"\xc2\x02\n" +
 	"\x04Item\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
@@ -1160,7 +1252,9 @@ const file_internal_server_adminpb_backup_proto_rawDesc = "" +
 	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x12+\n" +
 	"\x04kind\x18\x06 \x01(\x0e2\x17.twinkv.backup.ItemKindR\x04kind\x12\x15\n" +
 	"\x06ttl_ms\x18\a \x01(\x03R\x05ttlMs\x12+\n" +
-	"\x12expires_at_unix_ms\x18\b \x01(\x03R\x0fexpiresAtUnixMs\"\x99\x02\n" +
+	"\x12expires_at_unix_ms\x18\b \x01(\x03R\x0fexpiresAtUnixMs\x12+\n" +
+	"\x0fexpiry_clock_ms\x18\t \x01(\x03H\x00R\rexpiryClockMs\x88\x01\x01B\x12\n" +
+	"\x10_expiry_clock_ms\"\x99\x02\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\x12\x18\n" +
@@ -1172,16 +1266,24 @@ const file_internal_server_adminpb_backup_proto_rawDesc = "" +
 	"\n" +
 	"annotation\x18\b \x01(\fR\n" +
 	"annotationB\x13\n" +
-	"\x11_failed_condition\"a\n" +
+	"\x11_failed_condition\"\x88\x01\n" +
 	"\x11ImportKeysRequest\x122\n" +
 	"\x06target\x18\x01 \x01(\v2\x1a.twinkv.backup.ShardTargetR\x06target\x12\x18\n" +
-	"\acommand\x18\x02 \x01(\fR\acommand\"\x14\n" +
-	"\x12ImportKeysResponse\"\x9a\x01\n" +
+	"\acommand\x18\x02 \x01(\fR\acommand\x12%\n" +
+	"\x0esnapshot_epoch\x18\x03 \x01(\x04R\rsnapshotEpoch\"Z\n" +
+	"\x12ImportKeysResponse\x12)\n" +
+	"\x10conflict_indexes\x18\x01 \x03(\rR\x0fconflictIndexes\x12\x19\n" +
+	"\bstate_id\x18\x02 \x01(\x04R\astateId\"\xe1\x01\n" +
 	"\x15ImportRequestsRequest\x122\n" +
 	"\x06target\x18\x01 \x01(\v2\x1a.twinkv.backup.ShardTargetR\x06target\x12\x19\n" +
 	"\bmin_term\x18\x02 \x01(\rR\aminTerm\x122\n" +
-	"\brequests\x18\x03 \x03(\v2\x16.twinkv.backup.RequestR\brequests\"\x18\n" +
-	"\x16ImportRequestsResponse*W\n" +
+	"\brequests\x18\x03 \x03(\v2\x16.twinkv.backup.RequestR\brequests\x12$\n" +
+	"\x0easync_min_term\x18\x04 \x01(\rR\fasyncMinTerm\x12\x1f\n" +
+	"\vstart_epoch\x18\x05 \x01(\x04R\n" +
+	"startEpoch\"[\n" +
+	"\x16ImportRequestsResponse\x12\x19\n" +
+	"\bstate_id\x18\x01 \x01(\x04R\astateId\x12&\n" +
+	"\x0fexpiry_clock_ms\x18\x02 \x01(\x03R\rexpiryClockMs*W\n" +
 	"\vCopyContent\x12\x15\n" +
 	"\x11COPY_CONTENT_FULL\x10\x00\x12\x15\n" +
 	"\x11COPY_CONTENT_KEYS\x10\x01\x12\x1a\n" +
@@ -1275,6 +1377,7 @@ func file_internal_server_adminpb_backup_proto_init() {
 	if File_internal_server_adminpb_backup_proto != nil {
 		return
 	}
+	file_internal_server_adminpb_backup_proto_msgTypes[10].OneofWrappers = []any{}
 	file_internal_server_adminpb_backup_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -61,9 +61,21 @@ func (s *Image) IterateRequestsAndRewinds(first, end base.Epoch) iter.Seq2[Store
 	}
 }
 
+// FindOldestRequestEpoch returns the lowest epoch of a remembered request ID or command.Rewind, or base.MaxEpoch.
+func (s *Image) FindOldestRequestEpoch() (base.Epoch, error) {
+	oldest := base.MaxEpoch
+	for record, err := range s.IterateRequestsAndRewinds(0, base.MaxEpoch) {
+		if err != nil {
+			return 0, s.damage.observeError(s.record.Shard, err)
+		}
+		oldest = min(oldest, record.Epoch)
+	}
+	return oldest, nil
+}
+
 // importRequests adds b.command.Imports to the current period, so each lasts a whole window from now. It omits those
 // that the shard has, which makes the command idempotent. It stops with StatusConditionFailed at a request that a client
-// has executed again since the start of the restore, because that write is now present twice.
+// has sent again since the start of the restore, because that write is now present twice, or was rejected although present.
 func (b *Batch) importRequests(handle *shardHandle, version base.Version) (command.Result, error) {
 	rewindRecords, _, err := b.listSlots(handle, nil)
 	if err != nil {
@@ -73,14 +85,27 @@ func (b *Batch) importRequests(handle *shardHandle, version base.Version) (comma
 	if len(rewindRecords) > 0 {
 		startVersion = rewindRecords[len(rewindRecords)-1].Result.Version // It exceeds every version in the backup.
 	}
+	restoreEpoch := b.command.RestoreEpoch
+	isRetry := func(other *command.RequestRecord) bool {
+		if restoreEpoch == 0 { // Below version.V4 no record has IsImported.
+			return other.Result.Status == command.StatusApplied && other.Result.Version > startVersion
+		}
+		return other.Epoch >= restoreEpoch && !other.IsImported && other.Rewind == nil
+	}
+	if restoreEpoch != 0 {
+		handle.clock.age = 0 // A restore repeats this within each period, so the shard forgets no retry before it ends.
+	}
+	remembersStart := restoreEpoch == 0 || slices.ContainsFunc(rewinds, func(r *command.Rewind) bool { return r.End == restoreEpoch })
 	for index, imported := range b.command.Imports {
+		if imported.Rewind == nil && !remembersStart {
+			return command.Result{Status: command.StatusOutOfOrder}, nil
+		}
 		existing, freeSlot, err := b.listSlots(handle, imported.RequestID)
 		if err != nil {
 			return command.Result{}, err
 		}
 		if slices.ContainsFunc(existing, func(other command.RequestRecord) bool {
-			return other.Fingerprint == imported.Fingerprint && other.Result.Status == command.StatusApplied &&
-				other.Result.Version > startVersion
+			return other.Fingerprint == imported.Fingerprint && isRetry(&other)
 		}) {
 			return command.Result{Status: command.StatusConditionFailed, FailedCondition: index}, nil
 		}

@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
@@ -31,34 +32,97 @@ func (s *Image) FindUnchangedItems(page []command.Item, epoch base.Epoch) ([]boo
 	return isUnchanged, s.damage.observeError(s.record.Shard, err)
 }
 
+// FindChangedKeys returns those of keys that an entry from the epoch first on has written or deleted, each with whether
+// it exists now. It ignores the values of keys.
+func (s *Image) FindChangedKeys(first base.Epoch, keys map[string]bool) (isPresent map[string]bool, err error) {
+	isPresent = map[string]bool{}
+	current := pastReader{s.view, &s.record, base.MaxEpoch}
+	err = current.scanChanges(first, base.MaxEpoch, func(c change) {
+		if _, isListed := keys[string(c.key)]; isListed {
+			isPresent[string(c.key)] = false
+		}
+	})
+	for _, key := range slices.Sorted(maps.Keys(isPresent)) {
+		if err == nil {
+			var value storedValue
+			value, err = current.getValue([]byte(key))
+			isPresent[key] = value.version != 0
+		}
+	}
+	return isPresent, s.damage.observeError(s.record.Shard, err)
+}
+
+// GetExpiryClock returns the reading, in milliseconds, from which the TTL of each item of s counts.
+func (s *Image) GetExpiryClock() int64 { return s.record.clock.expiry.now }
+
+// tagChanges says on which sides of a prefix the keys with one routing key have changed.
+type tagChanges struct {
+	hasInside  bool
+	outsideKey []byte
+}
+
+// splitFinder is indexed by routing key.
+type splitFinder map[string]tagChanges
+
+// addKey returns a key without prefix once the routing key of key has changes on both sides, and otherwise nil.
+func (f splitFinder) addKey(key, prefix []byte) []byte {
+	tag := string(topology.GetRoutingKey(key))
+	changes := f[tag]
+	if bytes.HasPrefix(key, prefix) {
+		changes.hasInside = true
+	} else {
+		changes.outsideKey = bytes.Clone(key)
+	}
+	if f[tag] = changes; changes.hasInside {
+		return changes.outsideKey
+	}
+	return nil
+}
+
 // FindSplitKey returns a key without prefix that one transaction may have changed together with a key with prefix, in
 // the epochs from first up to but excluding end. It returns nil if there is none.
 //
-// The history has no transactions. But the keys of one share their routing key and their epoch.
+// The history has no transactions. But the keys of one share their routing key and their epoch. A restore or a revert
+// removes or brings back a transaction over many epochs, so all changes that such commands may have made count as one.
 func (s *Image) FindSplitKey(first, end base.Epoch, prefix []byte) (splitKey []byte, err error) {
-	type tagChanges struct {
-		hasInside  bool
-		outsideKey []byte
-	}
 	if len(prefix) == 0 {
 		return nil, nil
 	}
-	changesByTag, epoch := map[string]tagChanges{}, first
+	mayBeRewound, err := s.makeRewindFilter(end)
+	if err != nil {
+		return nil, err
+	}
+	inEpoch, inRewinds, epoch := splitFinder{}, splitFinder{}, first
 	err = pastReader{s.view, &s.record, end}.scanChanges(first, end, func(c change) {
 		if c.epoch != epoch {
-			changesByTag, epoch = map[string]tagChanges{}, c.epoch
+			inEpoch, epoch = splitFinder{}, c.epoch
 		}
-		tag := string(topology.GetRoutingKey(c.key))
-		changes := changesByTag[tag]
-		if bytes.HasPrefix(c.key, prefix) {
-			changes.hasInside = true
-		} else {
-			changes.outsideKey = bytes.Clone(c.key)
+		if splitKey == nil {
+			splitKey = inEpoch.addKey(c.key, prefix)
 		}
-		changesByTag[tag] = changes
-		if splitKey == nil && changes.hasInside {
-			splitKey = changes.outsideKey
+		if splitKey == nil && mayBeRewound(c) {
+			splitKey = inRewinds.addKey(c.key, prefix)
 		}
 	})
 	return splitKey, s.damage.observeError(s.record.Shard, err)
+}
+
+// makeRewindFilter returns a function that reports whether a restore or a revert may have made a change before end. That
+// holds for every change whose command.Rewind the shard may have forgotten.
+func (s *Image) makeRewindFilter(end base.Epoch) (func(change) bool, error) {
+	rewinds, err := s.ListRewinds(end)
+	var forgottenThrough base.Epoch
+	if err == nil && s.record.clock.hasExpiredPeriod() {
+		forgottenThrough, err = s.FindOldestRequestEpoch()
+	}
+	// Only the finished record of an operation bounds its epochs.
+	operations := slices.DeleteFunc(slices.Clone(rewinds), func(rewind *command.Rewind) bool {
+		isEnd := func(other *command.Rewind) bool { return other.IsFinished && other.IsSameOperation(rewind) }
+		return len(rewind.Bounds) > 0 || rewind.IsKeyList() || !rewind.IsFinished && slices.ContainsFunc(rewinds, isEnd)
+	})
+	return func(c change) bool {
+		return c.epoch <= forgottenThrough || slices.ContainsFunc(operations, func(rewind *command.Rewind) bool {
+			return bytes.HasPrefix(c.key, rewind.Prefix) && c.epoch >= rewind.End && (!rewind.IsFinished || c.epoch <= rewind.Epoch)
+		})
+	}, err
 }
