@@ -44,6 +44,9 @@ func addRecoverFlags(command *cobra.Command, globals *globalFlags, options *fail
 		})
 		return err
 	}
+	options.PlaceShards = func(request *twinkvv1.PlaceShardsRequest) (*twinkvv1.OperationResponse, error) {
+		return placeShards(globals, command, request)
+	}
 	return flags
 }
 
@@ -81,10 +84,10 @@ func newRecoverCommand(globals *globalFlags) *cobra.Command {
 			return err
 		}
 		report, err := coordinator.RecoverShards(options)
-		if err != nil {
+		if report == nil {
 			return explainRecoveryError(err)
 		}
-		return globals.printRecoveryReport(command, report)
+		return errors.Join(globals.printRecoveryReport(command, report), explainRecoveryError(err))
 	}
 	return command
 }
@@ -102,9 +105,6 @@ func newImportCommand(globals *globalFlags) *cobra.Command {
 	flags := addRecoverFlags(command, globals, &options.RecoverOptions)
 	addDataLossFlag(command, &options.ConfirmDataLoss, "import shards of which only a minority of the voters was found")
 	command.Flags().StringVar(&options.ConfirmLoss, "confirm-loss", "", "the token of an earlier run whose listed records may be deleted")
-	options.PlaceShards = func(request *twinkvv1.PlaceShardsRequest) (*twinkvv1.OperationResponse, error) {
-		return placeShards(globals, command, request)
-	}
 	command.RunE = func(command *cobra.Command, directories []string) (err error) {
 		if options.Stores, err = readStoppedStores(command, directories); err != nil {
 			return err

@@ -21,10 +21,14 @@ const (
 // and Partner, in a term that is higher than any before. No other log can then win an election.
 type Choice struct {
 	Log ReplicaLog
-	// Partner is the second best survivor with data, or zero.
+	// Partner is the best other survivor with data, or zero.
 	Partner base.ReplicaID
 	// Undo, unless zero, removes the writes that a consistent promotion does not keep.
 	Undo command.Undo
+	// MinRecoveryNumber and MinEpoch are lower bounds for the forced entry. Both are zero in a promotion, whose generation
+	// has its own recovery numbers and snapshots.
+	MinRecoveryNumber uint32
+	MinEpoch          base.Epoch
 }
 
 func makeChoice(ranked []ReplicaLog) Choice {
@@ -52,7 +56,7 @@ func ComputeFirstTerm(generation base.Generation) base.Term {
 // computeTerm keeps the lower 32 bits of the last term, which a restore raises to skip versions.
 func (c *Choice) computeTerm(generation base.Generation) base.Term {
 	last := c.Log.GetLastID().Term
-	return base.MakeRecoveryTerm(max(computeFirstRecoveryNumber(generation), last.GetRecoveryNumber()+1)) + base.Term(uint32(last))
+	return base.MakeRecoveryTerm(max(computeFirstRecoveryNumber(generation), last.GetRecoveryNumber()+1, c.MinRecoveryNumber)) + base.Term(uint32(last))
 }
 
 // IsVoter reports whether id is a voter of the forced configuration.
@@ -65,21 +69,27 @@ func (c *Choice) ForceGroup(group *raft.Group, cluster *topology.Topology) error
 	if group.GetLastID().Term >= term {
 		return nil
 	}
-	if group.GetID() != c.Log.ID || group.GetLastID() != c.Log.GetLastID() {
+	kind := raft.RecoveryMajorityLoss
+	if term.GetRecoveryNumber() == computeFirstRecoveryNumber(cluster.Generation) {
+		kind = raft.RecoveryPromotion
+	}
+	// No fence stops a leader that has lost its majority. The entries that it has appended since the choice are not committed.
+	chosenTerm, _ := group.GetEntryTerm(c.Log.GetLastID().Index)
+	isExtension := kind == raft.RecoveryMajorityLoss && c.Undo.Target == 0 && chosenTerm == c.Log.GetLastID().Term
+	if group.GetID() != c.Log.ID || group.GetLastID() != c.Log.GetLastID() && !isExtension {
 		return fmt.Errorf("shard=%d: replica=%s ends at %+v, expected replica=%s ending at %+v",
 			c.Log.Shard, group.GetID(), group.GetLastID(), c.Log.ID, c.Log.GetLastID())
 	}
 	config := &raft.Config{NextSerial: max(group.GetConfig().NextSerial, c.Partner.GetSerial()) + serialGap}
 	for _, id := range []base.ReplicaID{c.Log.ID, c.Partner} {
 		if node := cluster.FindNode(id.GetNode()); node != nil {
-			config.Members = append(config.Members, raft.Member{ID: id, Site: node.Site, Voter: true})
+			config.Members = append(config.Members, raft.Member{ID: id, Site: node.Site, Voter: true, LogOnly: id == c.Log.ID && group.IsLogOnly()})
 		}
 	}
-	log, _ := DescribeLog(c.Log.Shard, group)
-	kind := raft.RecoveryMajorityLoss
-	if PrecedesGeneration(group.GetLastID().Term, cluster.Generation) {
-		kind = raft.RecoveryPromotion
+	if err := config.Validate(); err != nil {
+		return fmt.Errorf("shard=%d: %w", c.Log.Shard, err)
 	}
+	log, _ := DescribeLog(c.Log.Shard, group)
 	config.Recoveries = log.AppendRecovery(kind, term, cluster.ClusterVersion)
 	var commands [][]byte
 	var annotation []byte
@@ -89,6 +99,7 @@ func (c *Choice) ForceGroup(group *raft.Group, cluster *topology.Topology) error
 			annotation = commands[0] // See kv.HistoryBounds.PendingUndo.
 		}
 	}
+	group.RaiseEpoch(c.MinEpoch)
 	group.ForceConfig(term, config, annotation, append(commands, ListPromotionCommands(group.GetLastID().Term, cluster)...)...)
 	return nil
 }
@@ -138,9 +149,15 @@ func DecodeChoices(message *failoverpb.Choices, shardCount int) ([]*Choice, erro
 	if len(logs) != len(message.GetPartners()) {
 		return nil, fmt.Errorf("log count=%d differs from partner count=%d", len(logs), len(message.GetPartners()))
 	}
+	if base.Epoch(message.GetMinEpoch()) >= base.MaxEpoch {
+		return nil, fmt.Errorf("invalid minimum epoch=%d", message.MinEpoch)
+	}
 	choices := make([]*Choice, shardCount)
 	for i, log := range logs {
-		choices[log.Shard] = &Choice{Log: log, Partner: base.ReplicaID(message.Partners[i])}
+		choices[log.Shard] = &Choice{Log: log, Partner: base.ReplicaID(message.Partners[i]), MinEpoch: base.Epoch(message.MinEpoch)}
+		if i < len(message.MinRecoveryNumbers) {
+			choices[log.Shard].MinRecoveryNumber = message.MinRecoveryNumbers[i]
+		}
 	}
 	for _, undo := range message.GetUndos() {
 		if int(undo.Shard) >= shardCount || choices[undo.Shard] == nil || base.Epoch(undo.Epoch) >= base.MaxEpoch {

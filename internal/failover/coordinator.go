@@ -59,6 +59,7 @@ type nodeResponse struct {
 	Changes   []*failoverpb.ChangePage
 	Reapplied *failoverpb.ReapplyResult
 	UndoState failoverpb.UndoState
+	LogStarts []*failoverpb.LogStart
 }
 
 func (r nodeResponse) getStore() base.StoreID { return base.StoreID(r.State.GetStore()) }
@@ -245,10 +246,10 @@ func (c *Coordinator) runStep(
 	}
 	var succeeded []nodeResponse
 	var failures []error
-	for i, reply := range c.Caller.CallNodes(nodes, request, timing.PromotionStepTimeout) {
+	for i, reply := range c.callInParts(nodes, request) {
 		answered := nodeResponse{nodes[i], reply.Response.GetState(), reply.Response.GetLogs(),
 			reply.Response.GetProposal(), reply.Response.GetSurvey(), reply.Response.GetChanges(),
-			reply.Response.GetReapplied(), reply.Response.GetUndoState()}
+			reply.Response.GetReapplied(), reply.Response.GetUndoState(), reply.Response.GetLogStarts()}
 		if reply.Err == nil && answered.getStore() != targets[i].getStore() {
 			reply.Err = fmt.Errorf("store=%s answered, expected %s", answered.getStore(), targets[i].getStore())
 		}

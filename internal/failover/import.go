@@ -10,14 +10,13 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
 
-// maxPlacedCount bounds the shards in one request to the controller.
-const maxPlacedCount = 1024
-
-// ErrCopiesIncomplete reports shards that were not imported, because a store that was not read may be ahead.
-var ErrCopiesIncomplete = errors.New("the stores and the running nodes are no majority of a shard's voters")
+// ErrCopiesIncomplete reports shards that were not imported, because another replica may be ahead of the best store.
+var ErrCopiesIncomplete = errors.New("the stores and the running nodes are no majority of a shard's voters, " +
+	"without the stores from before its last promotion or recovery, and without a third voter that has later entries")
 
 // ChunkSender delivers one chunk of shard to the node that imports it.
 type ChunkSender func(shard base.ShardID, chunk *failoverpb.ImportChunk) error
@@ -50,8 +49,6 @@ type ImportOptions struct {
 	ConfirmLoss string
 	// SurveyReplica returns the replica of a running node as a source for a salvage, or nil if it has no data.
 	SurveyReplica func(*topology.Node, base.ShardID) (*kv.SalvageSource, error)
-	// PlaceShards sends request to the controller, which refuses a shard that another node is importing.
-	PlaceShards func(request *twinkvv1.PlaceShardsRequest) (*twinkvv1.OperationResponse, error)
 }
 
 // importPlan lists the shards whose best log is in a stopped store.
@@ -77,7 +74,11 @@ func (c *Coordinator) ImportShards(options ImportOptions) (*twinkvv1.ShardRecove
 	if err != nil {
 		return nil, err
 	}
-	plan, err := view.planImport(options, deadNodes, liveLogs)
+	servedNumbers, err := c.readServedNumbers(view, options.RecoverOptions)
+	if err != nil {
+		return nil, err
+	}
+	plan, err := view.planImport(options, deadNodes, liveLogs, servedNumbers)
 	if err != nil {
 		return nil, err
 	}
@@ -91,9 +92,12 @@ func (c *Coordinator) ImportShards(options ImportOptions) (*twinkvv1.ShardRecove
 	if !options.DryRun && len(plan.targets) > 0 {
 		err = c.executeImport(view, plan, options)
 		if _, isUnconfirmed := errors.AsType[*UnconfirmedLossError](err); err != nil && !isUnconfirmed {
-			return nil, err
+			plan.report.Summary += unfinishedSummary
 		}
 	}
+	addEarlierRecoveries(plan.report, view.listRecoveredShards(liveLogs, raft.RecoveryImport, func(voter base.StoreID) bool {
+		return slices.ContainsFunc(options.Stores, func(store StoppedStore) bool { return store.ID == voter })
+	}))
 	if plan.incompleteCount > 0 {
 		err = errors.Join(err, fmt.Errorf("%d shards are left out: %w", plan.incompleteCount, ErrCopiesIncomplete))
 	}
@@ -119,7 +123,7 @@ func (v *clusterView) listImportTargets(deadNodes []string) ([]nodeResponse, err
 }
 
 func (v *clusterView) planImport(
-	options ImportOptions, deadNodes []string, liveLogs [][]ReplicaLog,
+	options ImportOptions, deadNodes []string, liveLogs [][]ReplicaLog, servedNumbers []uint32,
 ) (*importPlan, error) {
 	isConfirmed, confirmationError := v.parseConfirmation(options.ConfirmDataLoss)
 	candidates, targetError := v.listImportTargets(deadNodes)
@@ -143,7 +147,7 @@ func (v *clusterView) planImport(
 		}
 		best := ranked[0]
 		storeIndex, isStored := storeIndexes[best.ID.GetStore()]
-		_, isComplete := findAbsentVoters(best.computeLatest().Config, slices.DeleteFunc(slices.Clone(ranked), isDamaged))
+		isComplete := hasEveryCommittedEntry(ranked, servedNumbers[shard], isDamaged)
 		switch {
 		case len(live) > 0 && canElectLeader(live):
 		case !isStored:
@@ -220,7 +224,7 @@ func (c *Coordinator) executeImport(view *clusterView, plan *importPlan, options
 		return err
 	}
 	recoveryNumbers := map[base.ShardID]uint32{}
-	for logs := range slices.Chunk(plan.logs, maxPlacedCount) {
+	for _, logs := range splitLogs(plan.logs) {
 		response, err := options.PlaceShards(plan.makePlacement(logs...))
 		if err != nil {
 			return fmt.Errorf("place the shards; none is imported yet: %w", err)
@@ -241,8 +245,12 @@ func (c *Coordinator) executeImport(view *clusterView, plan *importPlan, options
 				affected.Shard)
 		}
 	}
+	minEpoch, err := c.readForcedEpoch(view)
+	if err != nil {
+		return err
+	}
 	send := func(shard base.ShardID, chunk *failoverpb.ImportChunk) error {
-		chunk.MinRecoveryNumber = recoveryNumbers[shard]
+		chunk.MinRecoveryNumber, chunk.MinEpoch = recoveryNumbers[shard], uint64(minEpoch)
 		_, err := c.runStep(view, []nodeResponse{plan.targets[shard]},
 			&failoverpb.Request{Step: &failoverpb.Request_Import{Import: chunk}})
 		return err

@@ -21,6 +21,8 @@ type ImportedShard struct {
 	Term base.Term
 	// MinSerial exceeds the serial number of every earlier member.
 	MinSerial uint32
+	// MinEpoch is a lower bound for the forced configuration.
+	MinEpoch base.Epoch
 }
 
 // ShardInstaller stages the image of one ImportedShard.
@@ -32,9 +34,7 @@ type ShardInstaller interface {
 // ComputeImportTerm returns the term in which a shard continues from log, in minRecoveryNumber or a later recovery number. It
 // skips the first epoch of generation, in which the shard may have served from another log.
 func ComputeImportTerm(log *ReplicaLog, generation base.Generation, minRecoveryNumber uint32) (base.Term, error) {
-	term := (&Choice{Log: *log}).computeTerm(generation)
-	recoveryNumber := max(term.GetRecoveryNumber(), computeFirstRecoveryNumber(generation)+1, minRecoveryNumber)
-	term += base.MakeRecoveryTerm(recoveryNumber - term.GetRecoveryNumber())
+	term := (&Choice{Log: *log, MinRecoveryNumber: max(computeFirstRecoveryNumber(generation)+1, minRecoveryNumber)}).computeTerm(generation)
 	return term, checkRecoveryLimit(int(log.Shard), term, generation)
 }
 
@@ -57,6 +57,7 @@ func (p *Participant) importChunk(state *failoverpb.NodeState, chunk *failoverpb
 		meta := log.computeLatest()
 		p.installers[log.Shard] = p.host.BeginImport(ImportedShard{
 			Shard: log.Shard, Log: log, Meta: meta, Term: term, MinSerial: meta.Config.NextSerial + 2*serialGap,
+			MinEpoch: min(base.Epoch(chunk.MinEpoch), base.MaxEpoch-1),
 		})
 	}
 	installer := p.installers[log.Shard]

@@ -19,10 +19,12 @@ type ReplicaLog struct {
 	ID    base.ReplicaID
 	// Committed is the state at the replica's commit index. Its Config is never nil.
 	Committed raft.ImageMeta
-	// Tail holds the entries after Committed, without the data of commands.
+	// Tail holds the entries after Committed, without the data and the times of commands.
 	Tail []raft.Entry
 	// FirstIndex is the first entry that a log-only replica can send to another. It is zero for a replica with data.
 	FirstIndex base.LogIndex
+	// previousTerm is that of the entry before FirstIndex. It is zero until Coordinator.readLogStarts sets it.
+	previousTerm base.Term
 	// MissingUndo is an undo whose entry follows the end of the log, or zero. It may have changed part of the replica's
 	// state, if that is an image from between two of its steps.
 	MissingUndo command.Undo
@@ -40,7 +42,7 @@ func DescribeLog(shard base.ShardID, group *raft.Group) (ReplicaLog, bool) {
 	log := ReplicaLog{Shard: shard, ID: group.GetID(), Committed: group.GetAppliedMeta()}
 	for _, entry := range group.GetEntries(log.Committed.Index+1, group.GetLastID().Index, math.MaxInt) {
 		if entry.Kind == raft.EntryNormal {
-			entry.Data = nil
+			entry.Data, entry.Time = nil, 0
 		}
 		log.Tail = append(log.Tail, entry)
 	}

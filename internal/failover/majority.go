@@ -9,7 +9,6 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
@@ -21,13 +20,19 @@ type RecoverOptions struct {
 	DryRun    bool
 	// RetireNodes sends request to the controller, which then rejects the current disks of those nodes for good.
 	RetireNodes func(request *twinkvv1.RetireNodesRequest) error
+	// PlaceShards sends request to the controller, which refuses to place a shard that another node is importing.
+	PlaceShards func(request *twinkvv1.PlaceShardsRequest) (*twinkvv1.OperationResponse, error)
 }
 
 // RecoverShards forces every shard that has lost its majority. Every storage node must either answer or
-// be named as dead. It can be rerun after a crash, but two runs must not overlap.
+// be named as dead. It can be rerun after a crash, but two runs must not overlap. It returns a report with an error if it
+// may have forced some of the shards.
 func (c *Coordinator) RecoverShards(options RecoverOptions) (*twinkvv1.ShardRecoveryReport, error) {
 	view, deadNodes, logsByShard, err := c.surveyShards(options)
 	if err != nil {
+		return nil, err
+	}
+	if err := c.readLogStarts(view, logsByShard); err != nil {
 		return nil, err
 	}
 	report, choices, err := planRecovery(view, logsByShard)
@@ -44,18 +49,23 @@ func (c *Coordinator) RecoverShards(options RecoverOptions) (*twinkvv1.ShardReco
 		return nil, err
 	}
 	report.DeadNodes, report.DryRun = deadNodes, options.DryRun
-	if options.DryRun || len(report.Shards) == 0 {
-		return report, nil
+	if !options.DryRun && len(report.Shards) > 0 {
+		if err := c.retireDeadNodes(options, report); err != nil {
+			return nil, err
+		}
+		if err = c.forceChoices(view, choices, options, c.describeReason(report)); err != nil {
+			report.Summary += unfinishedSummary
+			err = errors.Join(errors.New("some shards are not forced yet"), err)
+		}
 	}
-	if err := c.retireDeadNodes(options, report); err != nil {
-		return nil, err
-	}
-	if _, err := c.runStep(view, view.listIntact(0, 1),
-		&failoverpb.Request{Step: &failoverpb.Request_Force{Force: addChoices(&failoverpb.Choices{},
-			choices)}}); err != nil {
-		return nil, errors.Join(errors.New("some shards are not forced yet"), err)
-	}
-	return report, nil
+	deadStores := view.listDeadStores(options.DeadNodes, logsByShard)
+	addEarlierRecoveries(report, view.listRecoveredShards(logsByShard, raft.RecoveryMajorityLoss,
+		func(voter base.StoreID) bool { return slices.Contains(deadStores, voter) }))
+	return report, err
+}
+
+func (c *Coordinator) describeReason(report *twinkvv1.ShardRecoveryReport) string {
+	return fmt.Sprintf("%s forced a recovery: %s. %s", c.Operator, report.Verdict, report.Summary)
 }
 
 // surveyShards returns the names of the dead nodes, and the ranked logs of each shard on the others.
@@ -84,8 +94,7 @@ func (c *Coordinator) retireDeadNodes(options RecoverOptions, report *twinkvv1.S
 		return nil
 	}
 	err := options.RetireNodes(&twinkvv1.RetireNodesRequest{
-		Names: report.DeadNodes, ConfirmDataLoss: options.ClusterName,
-		Reason: fmt.Sprintf("%s forced a recovery: %s. %s", c.Operator, report.Verdict, report.Summary),
+		Names: report.DeadNodes, ConfirmDataLoss: options.ClusterName, Reason: c.describeReason(report),
 	})
 	if err != nil {
 		return fmt.Errorf("retire the dead nodes; no shard is forced yet: %w", err)
@@ -143,11 +152,17 @@ func planRecovery(view *clusterView, logsByShard [][]ReplicaLog) (*twinkvv1.Shar
 		if canElectLeader(logs) {
 			continue
 		}
-		choice := makeChoice(logs)
+		choice := makeRecoveryChoice(logs)
+		affected = describeShard(shard, []ReplicaLog{choice.Log})
 		if err := checkRecoveryLimit(shard, choice.computeTerm(view.Generation), view.Generation); err != nil {
 			return nil, nil, err
 		}
 		deadVoters, _ := findDeadVoters(logs)
+		for _, longer := range listLongerLogs(logs) {
+			if choice.Log.GetLastID().IsBehind(longer.GetLastID()) {
+				deadVoters = append(deadVoters, longer.ID.GetNode())
+			}
+		}
 		for _, id := range deadVoters {
 			affected.MissingMembers = append(affected.MissingMembers, view.getNodeName(id))
 		}

@@ -34,6 +34,9 @@ type Host interface {
 	// durable, and no log can change any more.
 	Fence(done func())
 	ListLogs() []ReplicaLog
+	FindHighestEpoch() base.Epoch
+	// ReadLogStarts describes each log-only replica.
+	ReadLogStarts(done func([]*failoverpb.LogStart))
 	// SurveyEpochs and ReadChanges describe the replicas as if their whole logs were applied.
 	SurveyEpochs(request *failoverpb.Survey, done func(*failoverpb.SurveyResult))
 	ReadChanges(request *failoverpb.ReadChanges, done func([]*failoverpb.ChangePage, error))
@@ -68,6 +71,8 @@ type Participant struct {
 	promotion recordReplica
 	// installers has the imports that lack their last chunk.
 	installers map[base.ShardID]ShardInstaller
+	// staged has the parts of an incomplete request, or is nil.
+	staged *failoverpb.RequestPart
 	// queue starts with the running request.
 	queue []queuedRequest
 }
@@ -168,6 +173,12 @@ func (p *Participant) executeNext() {
 		reply := Reply{Err: err}
 		if err == nil {
 			response.State, reply.Response = p.describeNode(), response
+			if next.request.GetRead() != nil {
+				response.State.Epoch = uint64(p.host.FindHighestEpoch())
+			}
+			if next.request.GetImport() != nil { // The record has the log of every imported shard.
+				response.State.Promotion = nil
+			}
 		}
 		next.done(reply)
 		p.queue = slices.Delete(p.queue, 0, 1)
@@ -198,6 +209,10 @@ func (p *Participant) describeNode() *failoverpb.NodeState {
 }
 
 func (p *Participant) executeStep(request *failoverpb.Request, response *failoverpb.Response, done func(error)) {
+	if part := request.GetPart(); part != nil {
+		p.receivePart(part, response, done)
+		return
+	}
 	state := p.describeNode()
 	if state.ClusterId == request.ClusterId && state.Promoted &&
 		request.GetActivate().GetGeneration() == p.proposal.Generation {
@@ -219,8 +234,7 @@ func (p *Participant) executeStep(request *failoverpb.Request, response *failove
 	case *failoverpb.Request_Activate:
 		p.activateProposal(state, step.Activate, done)
 	case *failoverpb.Request_Read:
-		p.fillResponse(step.Read, response)
-		done(nil)
+		p.readNode(step.Read, response, done)
 	case *failoverpb.Request_Survey:
 		p.host.SurveyEpochs(step.Survey, func(result *failoverpb.SurveyResult) {
 			response.Survey = result
@@ -245,6 +259,18 @@ func (p *Participant) executeStep(request *failoverpb.Request, response *failove
 	case *failoverpb.Request_Observe:
 		p.mergeObservation(state, step.Observe, done)
 	}
+}
+
+func (p *Participant) readNode(read *failoverpb.Read, response *failoverpb.Response, done func(error)) {
+	p.fillResponse(read, response)
+	if !read.GetLogStarts() {
+		done(nil)
+		return
+	}
+	p.host.ReadLogStarts(func(starts []*failoverpb.LogStart) {
+		response.LogStarts = starts
+		done(nil)
+	})
 }
 
 func (p *Participant) fillResponse(read *failoverpb.Read, response *failoverpb.Response) {

@@ -1,7 +1,10 @@
 package failover
 
 import (
+	"bytes"
 	"fmt"
+	"maps"
+	"math"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -12,23 +15,36 @@ import (
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 )
 
-// RecordResumedLog notes in record, which may be nil, that a shard continues from log. The report and the export
-// then tell its retained writes from its dropped ones. A log of the new generation concerns neither.
-func RecordResumedLog(record *controlpb.PromotionRecord, log ReplicaLog) {
-	if record == nil || log.GetLastID().Term.GetRecoveryNumber() >= computeFirstRecoveryNumber(base.Generation(record.Report.Generation)) {
+// RecordResumedLogs notes in record, which may be nil, that shards continue from logs. The report and the export then tell
+// their retained writes from their dropped ones. A log of the new generation concerns neither. The record keeps only the
+// last log of each shard.
+func RecordResumedLogs(record *controlpb.PromotionRecord, logs []ReplicaLog) {
+	if record == nil {
 		return
 	}
-	record.ResumedLogs = appendLogs(record.ResumedLogs, []ReplicaLog{log})
-	record.ResumedShardCount++
+	recorded, _ := decodeLogs(record.ResumedLogs, math.MaxInt32) // This function has encoded them.
+	encodedLogs := map[base.ShardID][]byte{}
+	for _, log := range recorded {
+		encodedLogs[log.Shard] = EncodeLogs(log)
+	}
+	for _, log := range logs {
+		encoded := EncodeLogs(log)
+		if PrecedesGeneration(log.GetLastID().Term, base.Generation(record.Report.Generation)) && !bytes.Equal(encodedLogs[log.Shard], encoded) {
+			encodedLogs[log.Shard] = encoded
+			record.ResumedShardCount++
+		}
+	}
+	record.ResumedLogs = nil
+	for _, shard := range slices.Sorted(maps.Keys(encodedLogs)) {
+		record.ResumedLogs = append(record.ResumedLogs, encodedLogs[shard]...)
+	}
 }
 
 // announceResumedLogs gives the promoted nodes the record that the controllers have just committed, so that an
 // export which follows at once does not list the imported writes as dropped.
 func (c *Coordinator) announceResumedLogs(view *clusterView, logs []ReplicaLog) {
 	record := proto.CloneOf(view.mergeRecords())
-	for _, log := range logs {
-		RecordResumedLog(record, log)
-	}
+	RecordResumedLogs(record, logs)
 	// A node that fails here gets the record from the controllers.
 	_, _ = c.runStep(view, view.listPromoted(), &failoverpb.Request{Step: &failoverpb.Request_Amend{Amend: record}})
 }

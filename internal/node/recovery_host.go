@@ -94,7 +94,13 @@ func (h *recoveryHost) Fence(done func()) {
 	n.fence(func() { h.partition.SaveCommitIndexes(done) })
 }
 
+func (h *recoveryHost) FindHighestEpoch() base.Epoch { return h.partition.FindHighestEpoch() }
+
 func (h *recoveryHost) ListLogs() []failover.ReplicaLog { return h.partition.ListLogs() }
+
+func (h *recoveryHost) ReadLogStarts(done func([]*failoverpb.LogStart)) {
+	h.partition.ReadLogStarts(done)
+}
 
 func (h *recoveryHost) SurveyEpochs(request *failoverpb.Survey, done func(*failoverpb.SurveyResult)) {
 	h.partition.SurveyEpochs(request, done)

@@ -11,6 +11,7 @@ import (
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/failoverpb"
 )
 
 // TestRandomOperatorErrors runs RunRandomOperatorErrors for each seed. It takes the flags of TestRandomFaults.
@@ -114,9 +115,12 @@ func TestUnavailableShardIsImportedFromOldPrimary(t *testing.T) {
 		require.NoError(t, err)
 		require.NotNil(t, findAffectedShard(report.Shards, 0))
 		require.Zero(t, c.ReadPlan().Report.UnavailableShardCount) // An export may follow at once.
-		report, err = c.NewCoordinator(nil).ImportShards(options)
+		rerun, err := c.NewCoordinator(func(request *failoverpb.Request) bool {
+			require.Nil(t, request.GetImport())
+			return false
+		}).ImportShards(options)
 		require.NoError(t, err)
-		require.Empty(t, report.Shards)
+		require.Len(t, rerun.Shards, len(report.Shards))
 	}, 0)
 }
 
@@ -172,6 +176,11 @@ func TestRepeatedImportReusesNoVersion(t *testing.T) {
 			}
 			options.Stores = stores
 			_, err := c.NewCoordinator(nil).ImportShards(options)
+			if lastVersion != 0 {
+				require.ErrorIs(t, err, failover.ErrCopiesIncomplete, "the stores lack the writes since the first import")
+				options.ConfirmDataLoss = ClusterName
+				_, err = c.NewCoordinator(nil).ImportShards(options)
+			}
 			require.NoError(t, err)
 			for range 20 {
 				write := c.NewPut(0, 0)

@@ -424,9 +424,12 @@ func TestRecoverShardsWithoutMajority(t *testing.T) {
 				for _, write := range c.findLostWrites(report.Shards, func(response *command.Response) bool { return earlier[response] }) {
 					require.NotNil(t, findAffectedShard(report.Shards, write.Operation.Shard))
 				}
-				rerun, err := c.NewCoordinator(nil).RecoverShards(options)
+				rerun, err := c.NewCoordinator(func(request *failoverpb.Request) bool {
+					require.Nil(t, request.GetForce())
+					return false
+				}).RecoverShards(options)
 				require.NoError(t, err)
-				require.Empty(t, rerun.Shards)
+				require.Len(t, rerun.Shards, len(report.Shards))
 				c.AllowsRebuilds = true
 				c.RestoreSite(east)
 				c.RestoreSite(west)

@@ -148,6 +148,11 @@ func (c *Cluster) MakeRecoverOptions(deadNodes ...string) failover.RecoverOption
 	return failover.RecoverOptions{
 		ClusterName: ClusterName, DeadNodes: deadNodes,
 		RetireNodes: func(request *twinkvv1.RetireNodesRequest) error { return c.TryAdmin(request) },
+		PlaceShards: func(request *twinkvv1.PlaceShardsRequest) (*twinkvv1.OperationResponse, error) {
+			response, err := c.callLeader(request)
+			placed, _ := response.(*twinkvv1.OperationResponse)
+			return placed, err
+		},
 	}
 }
 
@@ -155,11 +160,6 @@ func (c *Cluster) MakeRecoverOptions(deadNodes ...string) failover.RecoverOption
 func (c *Cluster) MakeImportOptions() failover.ImportOptions {
 	options := failover.ImportOptions{
 		RecoverOptions: c.MakeRecoverOptions(),
-		PlaceShards: func(request *twinkvv1.PlaceShardsRequest) (*twinkvv1.OperationResponse, error) {
-			response, err := c.callLeader(request)
-			placed, _ := response.(*twinkvv1.OperationResponse)
-			return placed, err
-		},
 		SurveyReplica: func(node *topology.Node, shard base.ShardID) (*kv.SalvageSource, error) {
 			return salvage.SurveySource(salvageNode{c.GetProcess(node.ID)}, shard)
 		},

@@ -1607,7 +1607,10 @@ type AuditEvent struct {
 	// The operator's identity, or "controller".
 	Actor string `protobuf:"bytes,6,opt,name=actor,proto3" json:"actor,omitempty"`
 	// The cause of a mode change, or the action.
-	Detail        string `protobuf:"bytes,7,opt,name=detail,proto3" json:"detail,omitempty"`
+	Detail string `protobuf:"bytes,7,opt,name=detail,proto3" json:"detail,omitempty"`
+	// Set if the action may drop acknowledged writes: for each storage node, its ID times 65536 plus the lowest disk epoch
+	// that was not retired afterwards.
+	CurrentStores []uint32 `protobuf:"varint,20,rep,packed,name=current_stores,json=currentStores,proto3" json:"current_stores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1689,6 +1692,13 @@ func (x *AuditEvent) GetDetail() string {
 		return x.Detail
 	}
 	return ""
+}
+
+func (x *AuditEvent) GetCurrentStores() []uint32 {
+	if x != nil {
+		return x.CurrentStores
+	}
+	return nil
 }
 
 type ListShardsRequest struct {
@@ -2329,9 +2339,15 @@ type PlaceShardsRequest struct {
 	// The encoded ends of the logs from which shards continue.
 	Logs []byte `protobuf:"bytes,4,opt,name=logs,proto3" json:"logs,omitempty"`
 	// The records whose loss an operator has confirmed, for the audit log. The request then has one shard.
-	LostRecords   []string `protobuf:"bytes,5,rep,name=lost_records,json=lostRecords,proto3" json:"lost_records,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LostRecords []string `protobuf:"bytes,5,rep,name=lost_records,json=lostRecords,proto3" json:"lost_records,omitempty"`
+	// Instead of shards, nodes and logs: the encoded ends of the logs that are forced on the nodes that hold them.
+	ForcedLogs []byte `protobuf:"bytes,6,opt,name=forced_logs,json=forcedLogs,proto3" json:"forced_logs,omitempty"`
+	// With forced_logs: the text of the audit record.
+	Reason string `protobuf:"bytes,7,opt,name=reason,proto3" json:"reason,omitempty"`
+	// Changes nothing. The response has, for each shard, the recovery epoch of its last forced recovery or import.
+	ListServedEpochs bool `protobuf:"varint,8,opt,name=list_served_epochs,json=listServedEpochs,proto3" json:"list_served_epochs,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PlaceShardsRequest) Reset() {
@@ -2397,6 +2413,27 @@ func (x *PlaceShardsRequest) GetLostRecords() []string {
 		return x.LostRecords
 	}
 	return nil
+}
+
+func (x *PlaceShardsRequest) GetForcedLogs() []byte {
+	if x != nil {
+		return x.ForcedLogs
+	}
+	return nil
+}
+
+func (x *PlaceShardsRequest) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *PlaceShardsRequest) GetListServedEpochs() bool {
+	if x != nil {
+		return x.ListServedEpochs
+	}
+	return false
 }
 
 type SetMaintenanceRequest struct {
@@ -3567,7 +3604,7 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\x11GetHistoryRequest\"Y\n" +
 	"\x12GetHistoryResponse\x12-\n" +
 	"\x06events\x18\x01 \x03(\v2\x15.twinkv.v1.AuditEventR\x06events\x12\x14\n" +
-	"\x05stale\x18\x02 \x01(\bR\x05stale\"\xcd\x01\n" +
+	"\x05stale\x18\x02 \x01(\bR\x05stale\"\xf4\x01\n" +
 	"\n" +
 	"AuditEvent\x12.\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x12\n" +
@@ -3578,7 +3615,8 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"generation\x18\x05 \x01(\rR\n" +
 	"generation\x12\x14\n" +
 	"\x05actor\x18\x06 \x01(\tR\x05actor\x12\x16\n" +
-	"\x06detail\x18\a \x01(\tR\x06detail\"-\n" +
+	"\x06detail\x18\a \x01(\tR\x06detail\x12%\n" +
+	"\x0ecurrent_stores\x18\x14 \x03(\rR\rcurrentStores\"-\n" +
 	"\x11ListShardsRequest\x12\x18\n" +
 	"\alagging\x18\x01 \x01(\bR\alagging\"\xc5\x01\n" +
 	"\x12ListShardsResponse\x12.\n" +
@@ -3629,14 +3667,18 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12*\n" +
 	"\x11confirm_data_loss\x18\n" +
-	" \x01(\tR\x0fconfirmDataLoss\"\x98\x01\n" +
+	" \x01(\tR\x0fconfirmDataLoss\"\xff\x01\n" +
 	"\x12PlaceShardsRequest\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\rR\x05nodes\x12\x1d\n" +
 	"\n" +
 	"late_nodes\x18\x03 \x03(\tR\tlateNodes\x12\x12\n" +
 	"\x04logs\x18\x04 \x01(\fR\x04logs\x12!\n" +
-	"\flost_records\x18\x05 \x03(\tR\vlostRecords\"1\n" +
+	"\flost_records\x18\x05 \x03(\tR\vlostRecords\x12\x1f\n" +
+	"\vforced_logs\x18\x06 \x01(\fR\n" +
+	"forcedLogs\x12\x16\n" +
+	"\x06reason\x18\a \x01(\tR\x06reason\x12,\n" +
+	"\x12list_served_epochs\x18\b \x01(\bR\x10listServedEpochs\"1\n" +
 	"\x15SetMaintenanceRequest\x12\x18\n" +
 	"\aenabled\x18\x01 \x01(\bR\aenabled\"6\n" +
 	"\x11ForceAsyncRequest\x12!\n" +

@@ -1,6 +1,7 @@
 package controlpb
 
 import (
+	"slices"
 	"strings"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
@@ -10,9 +11,13 @@ import (
 const (
 	RetirementPrefix = "retired the disks of "
 	SalvagePrefix    = "salvage: confirmed the loss of "
+	ForcePrefix      = "started to force "
+	ImportPrefix     = "started to import "
 )
 
-// IsLossEvent reports whether event records a forced recovery or a salvage, which may drop acknowledged writes.
+// IsLossEvent reports whether event records a forced recovery, an import or a salvage, which may drop acknowledged writes.
 func IsLossEvent(event *twinkvv1.AuditEvent) bool {
-	return strings.HasPrefix(event.Detail, RetirementPrefix) || strings.HasPrefix(event.Detail, SalvagePrefix)
+	return slices.ContainsFunc([]string{RetirementPrefix, SalvagePrefix, ForcePrefix, ImportPrefix}, func(prefix string) bool {
+		return strings.HasPrefix(event.Detail, prefix)
+	})
 }

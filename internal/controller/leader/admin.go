@@ -63,6 +63,11 @@ func (l *Leader) ReceiveAdminRequest(now env.Instant, from base.NodeID, message 
 func (l *Leader) receiveRequest(received *operation) {
 	isSame := func(known *operation) bool { return known.from == received.from && known.id == received.id }
 	queue := &l.operations
+	if placement, _ := received.request.(*twinkvv1.PlaceShardsRequest); placement.GetListServedEpochs() {
+		response := &twinkvv1.OperationResponse{RecoveryEpochs: l.state.Stored.Promotion.ListServedNumbers()}
+		l.sendAdminResponse(received.from, received.id, response, nil)
+		return
+	}
 	switch request := received.request.(type) {
 	case *twinkvv1.GetStatusRequest:
 		l.sendAdminResponse(received.from, received.id, l.buildStatus(), nil)
@@ -99,7 +104,11 @@ func (l *Leader) decideOperation() *controlpb.Change {
 		}
 		next.response = &twinkvv1.OperationResponse{Changed: change != nil, Detail: detail}
 		if change != nil {
-			change.Events = append(change.Events, l.makeEvent(controlpb.EventOperator, next.actor, detail))
+			event := l.makeEvent(controlpb.EventOperator, next.actor, detail)
+			if controlpb.IsLossEvent(event) {
+				event.CurrentStores = l.listCurrentStores(change)
+			}
+			change.Events = append(change.Events, event)
 			return change
 		}
 		next.refusal = err
@@ -122,7 +131,7 @@ func (l *Leader) finishOperation() {
 	}
 	if placement, isPlacement := done.request.(*twinkvv1.PlaceShardsRequest); isPlacement &&
 		len(placement.LateNodes) == 0 {
-		done.response.RecoveryEpochs = l.listImportRecoveryNumbers(placement.Shards)
+		done.response.RecoveryEpochs = l.listReservedNumbers(placement)
 	}
 	l.sendAdminResponse(done.from, done.id, done.response, nil)
 }

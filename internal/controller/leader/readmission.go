@@ -145,6 +145,7 @@ func (l *Leader) grantImports(
 		}
 	}
 	var moves []placement.Move
+	var logs []failover.ReplicaLog
 	next := l.clonePromotionState()
 	for _, shard := range slices.Sorted(maps.Keys(logsByShard)) {
 		ranked := logsByShard[shard]
@@ -162,12 +163,13 @@ func (l *Leader) grantImports(
 			grant = &controlpb.ImportGrant{Store: uint32(node.GetStore())}
 			next.Grants = append(next.Grants, grant)
 		}
-		grant.Shards = append(grant.Shards, uint32(shard))
+		grant.Shards, logs = append(grant.Shards, uint32(shard)), append(logs, ranked[0])
 		moves = append(moves, placement.Move{Shard: shard, Layout: topology.Layout{topology.SlotLeader: node.ID}})
 	}
 	if len(moves) == 0 {
 		return nil, 0
 	}
+	failover.RecordResumedLogs(next.Record, logs)
 	return &controlpb.Change{Layouts: encodeMoves(moves), Promotion: next}, len(moves)
 }
 

@@ -22,6 +22,9 @@ func (l *Leader) placeShards(request *twinkvv1.PlaceShardsRequest) (*controlpb.C
 	if len(request.LateNodes) > 0 {
 		return l.readmitNodes(request.LateNodes)
 	}
+	if len(request.ForcedLogs) > 0 {
+		return l.recordForcedShards(request)
+	}
 	if len(request.Shards) != len(request.Nodes) {
 		return nil, "", status.Errorf(codes.InvalidArgument, "shard count=%d differs from node count=%d",
 			len(request.Shards), len(request.Nodes))
@@ -66,6 +69,7 @@ func (l *Leader) placeShards(request *twinkvv1.PlaceShardsRequest) (*controlpb.C
 			return nil, "", status.Error(codes.FailedPrecondition, err.Error())
 		}
 	}
+	failover.RecordResumedLogs(change.Promotion.Record, logs)
 	if len(moves) > 0 {
 		change.Layouts = encodeMoves(moves)
 	}
@@ -73,39 +77,18 @@ func (l *Leader) placeShards(request *twinkvv1.PlaceShardsRequest) (*controlpb.C
 		_, detail, err := planSalvageEvent(&controlpb.RecordSalvageRequest{Shard: request.Shards[0], Records: request.LostRecords})
 		return change, detail, err
 	}
-	return change, fmt.Sprintf("started to import %d shards from stopped stores", len(request.Shards)), nil
+	return change, fmt.Sprintf(controlpb.ImportPrefix+"%d shards from stopped stores", len(request.Shards)), nil
 }
 
 // recordImport notes in next that target is to import log.
-//
-// An earlier import by another store may have served and then lost all of its replicas. Only this record remembers
-// its recovery number, whose versions must not be used again. A rerun on the same store uses up no epoch.
 func (l *Leader) recordImport(next *controlpb.PromotionState, log *failover.ReplicaLog, target base.StoreID) error {
-	if shardCount := len(l.state.Topology.Layouts); len(next.ImportRecoveryNumbers) == 0 {
-		next.ImportStores, next.ImportRecoveryNumbers = make([]uint32, shardCount), make([]uint32, shardCount)
-	}
-	minRecoveryNumber := next.ImportRecoveryNumbers[log.Shard]
-	if next.ImportStores[log.Shard] != uint32(target) {
-		minRecoveryNumber++
-	}
-	term, err := failover.ComputeImportTerm(log, l.state.Topology.Generation, minRecoveryNumber)
-	if err != nil {
+	if err := l.reserveRecoveryNumber(next, log, target); err != nil {
 		return err
 	}
-	next.ImportStores[log.Shard], next.ImportRecoveryNumbers[log.Shard] = uint32(target), term.GetRecoveryNumber()
 	if index, found := slices.BinarySearch(next.UnimportedShards, uint32(log.Shard)); !found {
 		next.UnimportedShards = slices.Insert(next.UnimportedShards, index, uint32(log.Shard))
 	}
-	failover.RecordResumedLog(next.Record, *log)
 	return nil
-}
-
-// listImportRecoveryNumbers returns the committed recovery numbers of shards, which have all been placed for an import.
-func (l *Leader) listImportRecoveryNumbers(shards []uint32) (recoveryNumbers []uint32) {
-	for _, shard := range shards {
-		recoveryNumbers = append(recoveryNumbers, l.state.Stored.Promotion.ImportRecoveryNumbers[shard])
-	}
-	return recoveryNumbers
 }
 
 // endServedImports removes the shards that have a leader from PromotionState.UnimportedShards.

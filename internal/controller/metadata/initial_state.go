@@ -84,11 +84,14 @@ func (s *Spec) makeState(
 	return state
 }
 
-// CopyHistory adds the scatter width, the store serials and audit, which it may modify, to next, the first state of a
-// later generation. It copies no witness: the promotion has adopted each disk as it was, even a rolled-back one.
+// CopyHistory adds the scatter width, the store serials, the recovery numbers and audit, which it may modify, to next, the
+// first state of a later generation. It copies no witness: the promotion has adopted each disk as it was, even a rolled-back one.
 func (s *State) CopyHistory(next *controlpb.ClusterState, audit []*twinkvv1.AuditEvent) {
 	isLater := func(event *twinkvv1.AuditEvent) bool { return event.Generation >= next.Generation }
 	next.ScatterWidth, next.Audit = s.Stored.ScatterWidth, append(slices.DeleteFunc(audit, isLater), next.Audit...)
+	if numbers := s.Stored.Promotion.ListServedNumbers(); len(numbers) > 0 {
+		next.Promotion = &controlpb.PromotionState{ImportStores: make([]uint32, len(numbers)), ImportRecoveryNumbers: numbers}
+	}
 	for _, record := range next.Nodes {
 		known := s.FindRecord(base.NodeID(record.Node.Spec.Id))
 		if known == nil {

@@ -192,7 +192,15 @@ func (s *State) appendAudit(events []*twinkvv1.AuditEvent) {
 	}
 	audit := append(s.Stored.Audit, events...)
 	slices.SortStableFunc(audit, func(a, b *twinkvv1.AuditEvent) int { return cmp.Compare(a.Generation, b.Generation) })
-	s.Stored.Audit = audit[max(0, len(audit)-maxAuditCount):]
+	trimmedCount := max(0, len(audit)-maxAuditCount)
+	for _, event := range slices.Backward(audit[:trimmedCount]) { // `node purge` depends on the last loss event.
+		if controlpb.IsLossEvent(event) && !slices.ContainsFunc(audit[trimmedCount:], controlpb.IsLossEvent) {
+			trimmedCount--
+			audit[trimmedCount] = event
+			break
+		}
+	}
+	s.Stored.Audit = audit[trimmedCount:]
 }
 
 // GetTopologyUpdate returns what takes a node from baseVersion to the current topology.

@@ -17,8 +17,8 @@ import (
 
 const (
 	maxCallCount = 256
-	// maxCallSize admits a PlaceShardsRequest that names every shard.
-	maxCallSize = 640 << 10
+	// maxCallSize admits a PlaceShardsRequest or a ShardOffer whose logs have a million entries after their commit indexes.
+	maxCallSize = 12 << 20
 )
 
 // adminCall is a request that waits for the controller leader.

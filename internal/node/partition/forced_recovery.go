@@ -1,12 +1,15 @@
 package partition
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/failoverpb"
 )
 
 // SaveCommitIndexes logs the commit index of every replica, so that a restart does not change a verdict. It calls
@@ -45,6 +48,37 @@ func (p *Partition) ListLogs() []failover.ReplicaLog {
 	return logs
 }
 
+// FindHighestEpoch returns the highest epoch of the node and its replicas.
+func (p *Partition) FindHighestEpoch() base.Epoch {
+	highest := max(p.snapshots.machine.GetEpoch(), p.GetSnapshotCatalog().GetNewest().Epoch)
+	for r := range p.iterateReplicas {
+		highest = max(highest, r.group.GetEpoch())
+	}
+	return highest
+}
+
+// ReadLogStarts implements that method of failover.Host. A replica whose archive is unreadable starts in its memory.
+func (p *Partition) ReadLogStarts(done func([]*failoverpb.LogStart)) {
+	var starts []*failoverpb.LogStart
+	var firstIndexes []base.LogIndex
+	for r := range p.iterateReplicas {
+		if r.group.IsLogOnly() {
+			index := r.group.GetFirstIndex() - 1
+			term, _ := r.group.GetEntryTerm(index)
+			starts = append(starts, &failoverpb.LogStart{Shard: uint32(r.shard), Index: uint64(index), Term: uint64(term)})
+			firstIndexes = append(firstIndexes, r.getFirstKeptIndex())
+		}
+	}
+	p.submitStorageTask(env.QueueHistory, func() error {
+		for i, start := range starts {
+			if previous, entries, err := p.store.ReadArchive(base.ShardID(start.Shard), firstIndexes[i], 1); err == nil && len(entries) > 0 {
+				start.Index, start.Term = uint64(previous.Index), uint64(previous.Term)
+			}
+		}
+		return nil
+	}, func() { done(starts) })
+}
+
 // ForceShards forces the chosen replicas of this store, and calls done once that is durable.
 func (p *Partition) ForceShards(choices []*failover.Choice, done func(error)) {
 	p.callAfterInstalls(func() {
@@ -53,24 +87,23 @@ func (p *Partition) ForceShards(choices []*failover.Choice, done func(error)) {
 	})
 }
 
-// forceReplicas forces the chosen replicas of this store.
-func (p *Partition) forceReplicas(choices []*failover.Choice, cluster *topology.Topology) error {
+// forceReplicas forces the chosen replicas of this store. It continues after a failure, and returns the first.
+func (p *Partition) forceReplicas(choices []*failover.Choice, cluster *topology.Topology) (failure error) {
 	for shard, choice := range choices {
 		if choice == nil || choice.Log.ID.GetStore() != p.identity.Store {
 			continue
 		}
 		r := p.findReplica(base.ShardID(shard))
 		if r == nil {
-			return fmt.Errorf("shard=%d: the chosen replica=%s is absent", shard, choice.Log.ID)
+			failure = cmp.Or(failure, fmt.Errorf("shard=%d: the chosen replica=%s is absent", shard, choice.Log.ID))
+			continue
 		}
 		p.catchUp.Cancel(r.shard)
-		if err := choice.ForceGroup(&r.group, cluster); err != nil {
-			return err
-		}
+		failure = cmp.Or(failure, choice.ForceGroup(&r.group, cluster))
 		r.updateLeadership()
 		r.markDirty()
 	}
-	return nil
+	return failure
 }
 
 // ApplyPromotion forces the chosen replicas of this store, and removes those that are no voters of a choice.

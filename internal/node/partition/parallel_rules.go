@@ -62,7 +62,7 @@ func (r *replica) canVisitInParallel() bool {
 		return false
 	case r.group.GetTransferTarget() != 0 || !r.hasSettledPlan() || !r.group.HasReachableQuorum():
 		return false
-	case l.hasReads():
+	case l.hasReads() || !r.isAssigned():
 		return false
 	}
 	for i := range l.writes {

@@ -209,6 +209,7 @@ func (p *Partition) visitWatchedReplicas() {
 
 // visit runs the replica's timers, and reports whether it needs a visit in the next tick.
 func (r *replica) visit() bool {
+	r.inquireAboutRemoval()
 	if r.leadership != nil {
 		hasTimers := r.visitLeader()
 		if r.leadership != nil {
@@ -217,14 +218,8 @@ func (r *replica) visit() bool {
 		return hasTimers
 	}
 	isCampaigning := r.visitFollower()
-	isLogOnly := r.visitLogOnly()
-	if isLogOnly || !r.isAssigned() {
+	if r.visitLogOnly() {
 		r.scheduleSlowRetry()
-	}
-	// A voter that was removed while it was absent campaigns in vain, so it must ask too.
-	if !r.isAssigned() && r.partition.now >= r.inquiryAt {
-		r.inquiryAt = r.partition.now.Add(timing.InquiryInterval)
-		r.inquireAboutRemoval(r.getLayout())
 	}
 	return isCampaigning
 }
@@ -238,8 +233,18 @@ func (p *Partition) isAssigned(shard base.ShardID) bool {
 
 func (r *replica) isAssigned() bool { return r.partition.isAssigned(r.shard) }
 
-func (r *replica) inquireAboutRemoval(layout topology.Layout) {
-	for _, id := range layout {
+// inquireAboutRemoval periodically asks the nodes of a layout that omits the replica. A voter that was removed while it was
+// absent campaigns in vain, and such a leader hears from no member again, so each role asks.
+func (r *replica) inquireAboutRemoval() {
+	if r.isAssigned() {
+		return
+	}
+	r.scheduleSlowRetry()
+	if r.partition.now < r.inquiryAt {
+		return
+	}
+	r.inquiryAt = r.partition.now.Add(timing.InquiryInterval)
+	for _, id := range r.getLayout() {
 		if id != 0 {
 			r.partition.sendRemovalItem(id, itemRemovalInquiry, r.shard, r.group.GetID())
 		}

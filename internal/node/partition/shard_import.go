@@ -78,6 +78,7 @@ func (i *shardImport) createReplica(done func(error)) {
 	id := base.MakeReplicaID(p.identity.Store, max(i.MinSerial, p.removedSerials[i.Shard]+1))
 	r := p.addReplica(i.Shard, id, raft.InitialState{Applied: i.Meta})
 	r.SaveHardState(r.group.GetHardState())
+	r.group.RaiseEpoch(i.MinEpoch)
 	r.group.ForceConfig(i.Term, &raft.Config{
 		Members: []raft.Member{{ID: id, Site: p.options.Self.Site, Voter: true}}, NextSerial: id.GetSerial() + 1,
 		Recoveries: i.Log.AppendRecovery(raft.RecoveryImport, i.Term, p.topology.ClusterVersion),

@@ -14,7 +14,7 @@ type slowRetry struct {
 }
 
 // scheduleSlowRetry queues a replica whose timers are not urgent: a leader that waits only for members that are
-// catching up, or a follower that is log-only or absent from the layout.
+// catching up, a log-only follower, or a replica that is absent from the layout.
 func (r *replica) scheduleSlowRetry() {
 	if p := r.partition; !r.hasSlowRetry {
 		r.hasSlowRetry = true
@@ -30,11 +30,10 @@ func (p *Partition) runSlowRetries() {
 	for count := 0; count < slowRetriesPerTick && len(p.slowRetries) > 0 && p.slowRetries[0].dueAt <= p.now; count++ {
 		r := p.slowRetries[0].replica
 		p.slowRetries[0], p.slowRetries, r.hasSlowRetry = slowRetry{}, p.slowRetries[1:], false
-		switch {
-		case r.isRemoved:
-		case r.leadership == nil:
+		if !r.isRemoved && (r.leadership == nil || !r.isAssigned()) {
 			r.watch()
-		case !r.group.NeedsPromptRetry() && r.group.NeedsRetry():
+		}
+		if r.leadership != nil && !r.group.NeedsPromptRetry() && r.group.NeedsRetry() {
 			r.group.Retry()
 			r.markDirty()
 		}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
@@ -84,13 +85,35 @@ func (c Cluster) checkPurge(identity raftlog.Identity) error {
 		return errors.New("`twinkv dr reconcile` has not exported the writes that the promotion dropped")
 	case generation+1 != c.Status.Generation && generation != c.Status.Generation:
 		return fmt.Errorf("it has generation=%d, whose exports generation %d does not record", generation, c.Status.Generation)
-	case len(c.Events) > 0 && c.Events[0].StateId > uint64(max(identity.StateID, 1)):
+	case c.mayPredateAuditLog(identity):
 		return errors.New("it is older than the audit log")
 	}
 	for _, event := range c.Events {
-		if controlpb.IsLossEvent(event) && event.StateId >= uint64(identity.StateID) {
+		if controlpb.IsLossEvent(event) && (event.StateId >= uint64(identity.StateID) || c.wasRetiredAt(event, identity.Store)) {
 			return fmt.Errorf("it may predate a confirmed loss (%.200s)", event.Detail)
 		}
 	}
 	return nil
+}
+
+// mayPredateAuditLog reports whether events from after the last state of the store may have been trimmed. Controllers of
+// cluster version 3 trim even the last loss event.
+func (c Cluster) mayPredateAuditLog(identity raftlog.Identity) bool {
+	stateID := uint64(max(identity.StateID, 1))
+	return len(c.Events) > 0 && (c.Events[0].StateId > stateID || c.Events[0].StateId == stateID && c.Events[0].Kind != controlpb.EventMode)
+}
+
+// wasRetiredAt reports whether event, or an earlier one, has retired store. The state ID of the store does not show that:
+// a node that was hung adopts the active one before it learns of its retirement.
+func (c Cluster) wasRetiredAt(event *twinkvv1.AuditEvent, store base.StoreID) bool {
+	if len(event.CurrentStores) > 0 {
+		return slices.ContainsFunc(event.CurrentStores, func(current uint32) bool {
+			return base.StoreID(current).GetNode() == store.GetNode() && base.StoreID(current) > store
+		})
+	}
+	// An event of cluster version 3 has only the names of the nodes.
+	names, _, _ := strings.Cut(strings.TrimPrefix(event.Detail, controlpb.RetirementPrefix), ": ")
+	return slices.ContainsFunc(c.Status.Nodes, func(node *twinkvv1.NodeStatus) bool {
+		return node.Id == uint32(store.GetNode()) && slices.Contains(strings.Split(names, ", "), node.Name)
+	})
 }

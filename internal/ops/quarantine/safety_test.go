@@ -11,7 +11,7 @@ import (
 )
 
 func makeHealthyCluster() Cluster {
-	return Cluster{ID: 7, Events: []*twinkvv1.AuditEvent{{StateId: 1}}, Status: &twinkvv1.Status{
+	return Cluster{ID: 7, Events: []*twinkvv1.AuditEvent{{StateId: 1, Kind: controlpb.EventMode}}, Status: &twinkvv1.Status{
 		Mode: "sync", Generation: 3, Promotion: &twinkvv1.PromotionStatus{ExportedStores: []uint32{5}},
 		Nodes: []*twinkvv1.NodeStatus{
 			{Name: "a", Role: controlpb.RoleStorage, Health: controlpb.HealthUp},
@@ -34,6 +34,15 @@ func TestPurgeRefusals(t *testing.T) {
 		"has not exported":     func(_ *Cluster, stored *identity) { stored.Store++ },
 		"generation=1":         func(_ *Cluster, stored *identity) { *stored = identity{} },
 		"older than the audit": func(c *Cluster, _ *identity) { c.Events[0].StateId = 5 },
+		"older than the audit log": func(c *Cluster, _ *identity) {
+			c.Events[0] = &twinkvv1.AuditEvent{StateId: 4, Kind: controlpb.EventNode}
+		},
+		"confirmed loss (started to force": func(c *Cluster, _ *identity) {
+			c.Events = append(c.Events, &twinkvv1.AuditEvent{StateId: 2, Detail: controlpb.ForcePrefix, CurrentStores: []uint32{6}})
+		},
+		"confirmed loss (retired": func(c *Cluster, _ *identity) {
+			c.Events = append(c.Events, &twinkvv1.AuditEvent{StateId: 2, Detail: controlpb.RetirementPrefix + "c, a: reason"})
+		},
 		"confirmed loss": func(c *Cluster, _ *identity) {
 			c.Events = append(c.Events, &twinkvv1.AuditEvent{StateId: 4, Detail: controlpb.RetirementPrefix + "a"})
 		},
@@ -43,6 +52,12 @@ func TestPurgeRefusals(t *testing.T) {
 		applyFault(&cluster, &stored)
 		require.ErrorContains(t, cluster.checkPurge(stored), cause)
 	}
+}
+
+func TestPurgeOfStoreThatSurvivedLoss(t *testing.T) {
+	cluster := makeHealthyCluster()
+	cluster.Events = append(cluster.Events, &twinkvv1.AuditEvent{StateId: 2, Detail: controlpb.ForcePrefix, CurrentStores: []uint32{5}})
+	require.NoError(t, cluster.checkPurge(raftlog.Identity{ClusterID: 7, Generation: 3, Store: 5, StateID: 4}))
 }
 
 func TestRebuildNeedsExactlyItsNodeDown(t *testing.T) {

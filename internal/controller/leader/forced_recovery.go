@@ -1,0 +1,79 @@
+package leader
+
+import (
+	"fmt"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/failover"
+)
+
+// recordForcedShards reserves a recovery number for each log that `dr recover` is about to force.
+func (l *Leader) recordForcedShards(request *twinkvv1.PlaceShardsRequest) (*controlpb.Change, string, error) {
+	logs, err := failover.DecodeLogs(request.ForcedLogs, len(l.state.Topology.Layouts))
+	if err != nil {
+		return nil, "", status.Error(codes.InvalidArgument, err.Error())
+	}
+	next := l.clonePromotionState()
+	for index := range logs {
+		if err := l.reserveRecoveryNumber(next, &logs[index], logs[index].ID.GetStore()); err != nil {
+			return nil, "", status.Error(codes.FailedPrecondition, err.Error())
+		}
+	}
+	return &controlpb.Change{Promotion: next}, fmt.Sprintf(controlpb.ForcePrefix+"%d shards: %.*s", len(logs), maxReasonLength, request.Reason), nil
+}
+
+// reserveRecoveryNumber notes in next that target is to continue a shard from log.
+//
+// An earlier recovery on another store may have served and then lost all of its replicas. Only this record remembers
+// its recovery number, whose versions must not be used again. A rerun on the same store uses up no number.
+func (l *Leader) reserveRecoveryNumber(next *controlpb.PromotionState, log *failover.ReplicaLog, target base.StoreID) error {
+	if shardCount := len(l.state.Topology.Layouts); len(next.ImportRecoveryNumbers) == 0 {
+		next.ImportStores, next.ImportRecoveryNumbers = make([]uint32, shardCount), make([]uint32, shardCount)
+	}
+	minRecoveryNumber := next.ImportRecoveryNumbers[log.Shard]
+	if next.ImportStores[log.Shard] != uint32(target) {
+		minRecoveryNumber++
+	}
+	term, err := failover.ComputeImportTerm(log, l.state.Topology.Generation, minRecoveryNumber)
+	if err == nil {
+		next.ImportStores[log.Shard], next.ImportRecoveryNumbers[log.Shard] = uint32(target), term.GetRecoveryNumber()
+	}
+	return err
+}
+
+// listReservedNumbers returns the committed recovery number of each shard that request has placed or recorded.
+func (l *Leader) listReservedNumbers(request *twinkvv1.PlaceShardsRequest) (recoveryNumbers []uint32) {
+	data := request.ForcedLogs
+	if len(data) == 0 {
+		data = request.Logs
+	}
+	logs, _ := failover.DecodeLogs(data, len(l.state.Topology.Layouts)) // placeShards has decoded them.
+	for _, log := range logs {
+		recoveryNumbers = append(recoveryNumbers, l.state.Stored.Promotion.ImportRecoveryNumbers[log.Shard])
+	}
+	return recoveryNumbers
+}
+
+// listCurrentStores returns the twinkvv1.AuditEvent.CurrentStores of an event in change.
+func (l *Leader) listCurrentStores(change *controlpb.Change) (stores []uint32) {
+	for _, node := range l.state.Topology.Nodes {
+		isChanged := func(record *controlpb.NodeRecord) bool { return record.Node.Spec.Id == uint32(node.ID) }
+		if index := slices.IndexFunc(change.Nodes, isChanged); index >= 0 {
+			node = controlpb.DecodeNode(change.Nodes[index].Node)
+		}
+		if node.State == topology.NodeRemoved {
+			node.StoreSerial++
+		}
+		if node.Role == topology.RoleStorage {
+			stores = append(stores, uint32(node.GetStore()))
+		}
+	}
+	return stores
+}

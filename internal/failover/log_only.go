@@ -1,0 +1,57 @@
+package failover
+
+import (
+	"slices"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/protocol/raft"
+)
+
+// A log-only voter can hold acknowledged entries that no surviving replica with data has. If its entries connect to such a
+// replica, a forced recovery makes it the leader. It then sends them to that replica, and hands over as after any election.
+
+// listLongerLogs returns the log-only ones of the ranked logs that would rank above the first if they had data, best first.
+func listLongerLogs(ranked []ReplicaLog) []ReplicaLog {
+	logs := ranked[:1:1]
+	for _, log := range ranked[1:] {
+		if log.Committed.IsLogOnly && log.GetRecoveryNumber() >= ranked[0].GetRecoveryNumber() && log.GetLastID() != ranked[0].GetLastID() {
+			logs = append(logs, log)
+		}
+	}
+	rankLogsWithData(logs)
+	return logs[:slices.IndexFunc(logs, func(log ReplicaLog) bool { return !log.Committed.IsLogOnly })]
+}
+
+// canExtend reports whether the log-only log l has every entry that other lacks.
+func (l *ReplicaLog) canExtend(other *ReplicaLog) bool {
+	previous := raft.EntryID{Index: l.FirstIndex - 1, Term: l.previousTerm}
+	return previous.Index <= other.Committed.Index || other.HoldsEntry(previous)
+}
+
+// makeRecoveryChoice is makeChoice within a generation, where a log-only replica can be chosen.
+func makeRecoveryChoice(ranked []ReplicaLog) Choice {
+	choice := makeChoice(ranked)
+	for _, log := range listLongerLogs(ranked) {
+		if log.canExtend(&ranked[0]) && log.GetRecoveryNumber() == ranked[0].GetRecoveryNumber() {
+			return Choice{Log: log, Partner: ranked[0].ID}
+		}
+	}
+	return choice
+}
+
+// readLogStarts sets the previousTerm of the log-only logs.
+func (c *Coordinator) readLogStarts(view *clusterView, logsByShard [][]ReplicaLog) error {
+	nodes, err := c.runStep(view, view.listIntact(0, 1),
+		&failoverpb.Request{Step: &failoverpb.Request_Read{Read: &failoverpb.Read{LogStarts: true}}})
+	for _, node := range nodes {
+		for _, start := range node.LogStarts {
+			for index := 0; int(start.Shard) < len(logsByShard) && index < len(logsByShard[start.Shard]); index++ {
+				if log := &logsByShard[start.Shard][index]; log.ID.GetStore() == node.getStore() && log.Committed.IsLogOnly {
+					log.FirstIndex, log.previousTerm = base.LogIndex(start.Index)+1, base.Term(start.Term)
+				}
+			}
+		}
+	}
+	return err
+}
