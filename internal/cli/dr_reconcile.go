@@ -1,9 +1,12 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -45,8 +48,8 @@ func newReconcileCommand(globals *globalFlags) *cobra.Command {
 		if err != nil {
 			return errors.Join(err, output.Abort())
 		}
-		if err := output.Flush(); err != nil {
-			return err
+		if err := cmp.Or(output.Flush(), syncExport(command)); err != nil {
+			return fmt.Errorf("store the export; no disk counts as exported: %w", err)
 		}
 		exportError := reportExport(command.ErrOrStderr(), summary, plan.Report.Generation-1)
 		amendment, err := reconcile.RecordExport(coordinator, plan, summary)
@@ -61,6 +64,30 @@ func newReconcileCommand(globals *globalFlags) *cobra.Command {
 	return command
 }
 
+// outputFile is the part of *os.File that syncExport uses.
+type outputFile interface {
+	Name() string
+	Stat() (fs.FileInfo, error)
+	Sync() error
+}
+
+// syncExport makes stdout and its directory entry durable, if it is a regular file. The disks may be purged afterwards.
+func syncExport(command *cobra.Command) error {
+	file, isFile := command.OutOrStdout().(outputFile)
+	if !isFile {
+		return nil
+	}
+	if info, err := file.Stat(); err != nil || !info.Mode().IsRegular() {
+		fmt.Fprintln(command.ErrOrStderr(), "Stdout is no regular file, so its receiver must store the export durably.")
+		return err
+	}
+	path, err := filepath.EvalSymlinks(file.Name())
+	if err != nil {
+		return err
+	}
+	return cmp.Or(file.Sync(), disk.SyncPath(filepath.Dir(path)))
+}
+
 // reportExport prints what the export covers, and fails if a store that may matter was unreadable, or a write is unproven.
 func reportExport(writer io.Writer, summary *reconcile.Summary, generation uint32) error {
 	fmt.Fprintf(writer, "Exported %d writes in %d shards from %d stores of generation %d.\n", summary.WriteCount, summary.ShardCount, summary.StoreCount, generation)
@@ -72,15 +99,19 @@ func reportExport(writer io.Writer, summary *reconcile.Summary, generation uint3
 		fmt.Fprintf(writer, "Warning: the promoted log of shard %d has versions %d to %d, which the old site may have discarded. "+
 			"A client may have seen such a transaction rejected; check them.\n", diverged.Shard, diverged.First, diverged.Last)
 	}
-	if len(summary.UnavailableShards) > 0 {
-		fmt.Fprintf(writer, "Warning: these shards are unavailable, so all their writes are listed as unproven. "+
-			"Export again once they have resumed or been imported: %s.\n", formatList(summary.UnavailableShards))
+	if len(summary.SupersededShards) > 0 {
+		fmt.Fprintf(writer, "Warning: the export omits the writes that an earlier 'dr recover' or 'dr import' dropped, "+
+			"and their stores do not count as exported. That concerns these shards: %s.\n", formatList(summary.SupersededShards))
 	}
 	if len(summary.MergedShards) > 0 {
 		fmt.Fprintf(writer, "Warning: part of the log is gone for these shards, so each has one transaction with the last write of each key: %s.\n",
 			formatList(summary.MergedShards))
 	}
 	var failures []error
+	if len(summary.UnavailableShards) > 0 {
+		failures = append(failures, fmt.Errorf("these shards are unavailable, so all their writes are listed as unproven; "+
+			"export again once they have resumed or been imported: %s", formatList(summary.UnavailableShards)))
+	}
 	runningCount := 0
 	for _, err := range summary.Unreadable {
 		if errors.Is(err, disk.ErrLocked) {

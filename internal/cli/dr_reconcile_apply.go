@@ -36,6 +36,8 @@ type applyResult struct {
 	AppliedCount int             `json:"applied_count"`
 	SkippedCount int             `json:"skipped_count"`
 	Conflicts    []applyConflict `json:"conflicts"`
+	// HighestStateID counts as that of a client's acknowledgment in the evidence for a later fence.
+	HighestStateID base.StateID `json:"highest_state_id"`
 }
 
 type applyConflict struct {
@@ -115,7 +117,7 @@ func describeApplyOutcome(summary *reconcile.ApplySummary, err error) string {
 }
 
 func printApplySummary(globals *globalFlags, command *cobra.Command, summary *reconcile.ApplySummary, isDryRun bool) error {
-	result := applyResult{isDryRun, summary.AppliedCount, summary.SkippedCount, []applyConflict{}}
+	result := applyResult{isDryRun, summary.AppliedCount, summary.SkippedCount, []applyConflict{}, summary.HighestStateID}
 	for _, conflict := range summary.Conflicts {
 		listed := applyConflict{Shard: conflict.Shard, Transaction: conflict.Version, WriteCount: conflict.WriteCount, Reason: conflict.Reason}
 		if conflict.Key != nil {
@@ -126,6 +128,7 @@ func printApplySummary(globals *globalFlags, command *cobra.Command, summary *re
 	return globals.printResult(command, result, func(t *table) {
 		t.addRow(map[bool]string{false: "Transactions applied:", true: "Would apply:"}[isDryRun], result.AppliedCount)
 		t.addRow("Passed by an earlier attempt:", result.SkippedCount)
+		t.addRow("Highest state ID:", uint64(result.HighestStateID))
 		t.addRow("Conflicts:", len(result.Conflicts))
 		if len(summary.Conflicts) > 0 {
 			t.addRow()

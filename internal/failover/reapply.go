@@ -64,7 +64,8 @@ type Reapplier struct {
 	generation   uint32
 	waitForRetry func(failureCount int) bool
 	// leaders has the last answer of each node about the shards that it leads, or is nil.
-	leaders []nodeResponse
+	leaders        []nodeResponse
+	highestStateID base.StateID
 }
 
 // NewReapplier probes the cluster. After a round without progress, the Reapplier calls waitForRetry with the number of
@@ -133,8 +134,15 @@ func leadsShard(node nodeResponse, shard base.ShardID) bool {
 
 func (r *Reapplier) sendCommands(nodes []nodeResponse, commands []*failoverpb.ShardCommand) ([]nodeResponse, error) {
 	step := &failoverpb.Request_Reapply{Reapply: &failoverpb.Reapply{Commands: commands}}
-	return r.coordinator.runStep(r.view, nodes, &failoverpb.Request{Generation: r.generation, Step: step})
+	answered, err := r.coordinator.runStep(r.view, nodes, &failoverpb.Request{Generation: r.generation, Step: step})
+	for _, node := range answered {
+		r.highestStateID = max(r.highestStateID, base.StateID(node.State.ActiveStateId))
+	}
+	return answered, err
 }
+
+// GetHighestStateID returns an upper bound of the state IDs under which the commands so far were acknowledged.
+func (r *Reapplier) GetHighestStateID() base.StateID { return r.highestStateID }
 
 // sendQueues sends node the commands of the shards that it leads, for as long as it accepts any.
 func (r *Reapplier) sendQueues(node nodeResponse, queues []*ReapplicationQueue) (hasProgress bool, err error) {

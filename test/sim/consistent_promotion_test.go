@@ -184,6 +184,7 @@ func TestExportsAreAppliedOnceAndInOrder(t *testing.T) {
 		} {
 			summary, err := u.applyTransactions(transactions, run.isDryRun)
 			require.NoError(t, err)
+			run.expected.HighestStateID = base.StateID(report.StateId)
 			require.Equal(t, run.expected, *summary)
 			require.Equal(t, run.expectedVersion, u.getVersion(0))
 		}

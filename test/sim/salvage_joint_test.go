@@ -10,10 +10,11 @@ import (
 )
 
 // A learner swap starts while B and L lack a committed entry, which then becomes unreadable on A and S. The joint
-// configuration needs B or L, and both need a snapshot of the salvaged state.
+// configuration needs B or L, and both need a snapshot of the salvaged state. Frequent checkpoints remove the entry from
+// the memory of A and S, from where they could still send it.
 func TestSalvageDuringBlockedJointConfig(t *testing.T) {
 	t.Parallel()
-	runScenario(t, Options{Seed: *firstSeed, NodeCount: 2, ShardCount: 1}, func(c *Cluster) {
+	runScenario(t, Options{Seed: *firstSeed, NodeCount: 2, ShardCount: 1, CheckpointSize: 4 << 10}, func(c *Cluster) {
 		c.WaitUntilSettled()
 		c.RunOperations(time.Minute, c.NewPut(0, 0), c.NewPut(0, 1))
 		c.RunFor(repairRoundDuration)

@@ -36,6 +36,8 @@ type ApplySummary struct {
 	// AppliedCount counts transactions. SkippedCount counts those that an earlier attempt or an import had passed.
 	AppliedCount, SkippedCount int
 	Conflicts                  []Conflict
+	// HighestStateID is the result of failover.Reapplier.GetHighestStateID.
+	HighestStateID base.StateID
 }
 
 // ApplyTransactions puts the exported transactions of the promotion of plan, or of the one before, back. It is safe to
@@ -61,6 +63,7 @@ func ApplyTransactions(
 	if err == nil {
 		err = w.sendCommands()
 	}
+	w.summary.HighestStateID = reapplier.GetHighestStateID()
 	return w.summary, err
 }
 

@@ -35,6 +35,9 @@ func (r openReplica) exportKeys(kind stepKind) error {
 	defer image.Close()
 	r.findSharedVersions(image)
 	end := image.GetMeta()
+	if recoveries := end.Config.Recoveries; r.cursor.Epoch == 0 && len(recoveries) > 0 && recoveries[len(recoveries)-1].GetLastID() == r.cursor.EntryID {
+		r.cursor.Epoch = image.GetState().RecoveredEpoch // The cursor is at shardTask.branch.
+	}
 	template := Write{Transaction: computeVersion(end.EntryID), Committed: true, Rules: command.ReapplicationRules{IsMerged: true}}
 	difference := keyDifference{openReplica: r, image: image, template: template}
 	switch {

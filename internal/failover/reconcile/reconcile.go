@@ -70,7 +70,9 @@ type Summary struct {
 	MergedShards []base.ShardID
 	// Divergences have one element for each shard that retained commands which the old site is not known to have kept.
 	Divergences []Divergence
-	// ExportedStores hold no replica of a shard with a *PartialShardError.
+	// SupersededShards have entries in some store that an earlier forced recovery dropped. The export omits those.
+	SupersededShards []base.ShardID
+	// ExportedStores hold no such entry, and no replica of a shard that is unavailable or has a *PartialShardError.
 	ExportedStores []base.StoreID
 	// HighestStateID is the highest in any store that was read.
 	HighestStateID base.StateID
@@ -117,7 +119,7 @@ func ExportWrites(plan *failoverpb.Plan, sources []offline.Source, promoted Prom
 	}
 	summary, affectedShards := &Summary{}, indexAffectedShards(plan)
 	var tasks []*shardTask
-	logsByShard, unreadableEnds := readLogs(plan, sources, summary)
+	logsByShard, unreadableEnds := readLogs(plan, choices, sources, summary)
 	for shard, logs := range logsByShard {
 		task := &shardTask{
 			shard: base.ShardID(shard), promoted: promoted, emit: emit, logs: rankStoredLogs(logs),
@@ -127,9 +129,13 @@ func ExportWrites(plan *failoverpb.Plan, sources []offline.Source, promoted Prom
 			task.retained = choices[shard].Log
 		}
 		inferBestConfig(task.logs, &task.retained)
-		task.isCovered = coversEveryMajority(task.logs, plan.Stores)
+		task.isCovered = coversEveryMajority(task.logs, &task.retained, plan.Stores)
 		if !task.isCovered && affectedShards[shard] != nil {
 			summary.UncoveredShards = append(summary.UncoveredShards, task.shard)
+		}
+		if stores := task.dropSupersededLogs(); len(stores) > 0 {
+			summary.SupersededShards = append(summary.SupersededShards, task.shard)
+			summary.withholdStores(stores...)
 		}
 		if task.findStart() {
 			tasks = append(tasks, task)
@@ -165,16 +171,22 @@ func (s *Summary) addTask(task *shardTask, isReported bool) {
 	}
 	if task.partial != nil {
 		s.Unreadable = append(s.Unreadable, task.partial)
-		s.ExportedStores = slices.DeleteFunc(s.ExportedStores, func(store base.StoreID) bool {
-			return slices.ContainsFunc(task.logs, func(log *storedLog) bool { return log.ID.GetStore() == store })
-		})
 	}
+	if task.partial != nil || task.isUnavailable() {
+		for _, log := range task.logs {
+			s.withholdStores(log.ID.GetStore())
+		}
+	}
+}
+
+func (s *Summary) withholdStores(stores ...base.StoreID) {
+	s.ExportedStores = slices.DeleteFunc(s.ExportedStores, func(store base.StoreID) bool { return slices.Contains(stores, store) })
 }
 
 // readLogs returns, for each shard, its logs in the stores that the promotion left behind. unreadableEnds has the
 // last entries of the replicas that have no usable log, because their applied state does not open.
 func readLogs(
-	plan *failoverpb.Plan, sources []offline.Source, summary *Summary,
+	plan *failoverpb.Plan, choices []*failover.Choice, sources []offline.Source, summary *Summary,
 ) (logsByShard [][]*storedLog, unreadableEnds map[base.ShardID][]raft.EntryID) {
 	logsByShard, unreadableEnds = make([][]*storedLog, plan.GetShardCount()), map[base.ShardID][]raft.EntryID{}
 	sourceIndexes := map[base.StoreID]int{}
@@ -197,7 +209,7 @@ func readLogs(
 			summary.HighestStateID = max(summary.HighestStateID, identity.StateID)
 			failure := errors.Join(store.LogDamage, store.StateDamage)
 			for _, shard := range store.ListShards() {
-				log, err := describeStoredLog(store, index, shard)
+				log, err := describeStoredLog(store, index, shard, choices[shard])
 				if failure = errors.Join(failure, err); log != nil {
 					logsByShard[shard] = append(logsByShard[shard], log)
 				} else if store.StateDamage != nil {

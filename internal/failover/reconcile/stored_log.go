@@ -20,6 +20,8 @@ type storedLog struct {
 	// sharedIndex is the last entry that is known to be in the best log too. Later entries were never committed, or
 	// another store has them.
 	sharedIndex base.LogIndex
+	// inferredRecovery is the result of inferRecovery, if the log has passed an unrecorded recovery that the promoted one has not.
+	inferredRecovery *raft.Recovery
 }
 
 func (l *storedLog) hasData() bool { return !l.Committed.IsLogOnly }
@@ -37,8 +39,8 @@ func (l *storedLog) getSharedID() raft.EntryID {
 	return l.Tail[l.sharedIndex-l.Committed.Index-1].GetID()
 }
 
-// describeStoredLog returns nil if store has no state of shard.
-func describeStoredLog(store *offline.Store, sourceIndex int, shard base.ShardID) (*storedLog, error) {
+// describeStoredLog returns nil if store has no state of shard. choice is nil for an unavailable shard.
+func describeStoredLog(store *offline.Store, sourceIndex int, shard base.ShardID, choice *failover.Choice) (*storedLog, error) {
 	group, err := store.LoadGroup(shard)
 	if group == nil {
 		return nil, err
@@ -55,6 +57,9 @@ func describeStoredLog(store *offline.Store, sourceIndex int, shard base.ShardID
 		log.firstIndex = min(log.firstIndex, state.ArchiveFirst)
 		// A step that needs a damaged archive reports the error.
 		log.archivePrevious, _, _ = store.State.ReadArchive(shard, state.ArchiveFirst, 1)
+	}
+	if choice != nil && log.GetRecoveryNumber() > choice.Log.GetRecoveryNumber() && !hasRecordAfter(log.ListRecoveries(), choice.Log.GetLastID()) {
+		log.inferredRecovery = openReplica{&shardTask{shard: shard}, log, group, store.State}.inferRecovery(&choice.Log)
 	}
 	return log, nil
 }
@@ -98,21 +103,38 @@ func inferBestConfig(logs []*storedLog, retained *failover.ReplicaLog) {
 	}
 }
 
-// coversEveryMajority reports whether logs, which are ranked, and the promoted stores include a voter of every majority.
-// Otherwise a write may have committed on the other disks alone.
-func coversEveryMajority(logs []*storedLog, promotedStores []uint32) bool {
-	if len(logs) == 0 || !hasConfig(&logs[0].ReplicaLog) {
-		return false
+// listLaterConfigs returns the configurations of log under which an entry after commitIndex may have committed.
+func listLaterConfigs(log *failover.ReplicaLog, commitIndex base.LogIndex) (configs []*raft.Config) {
+	if log.Committed.Index == commitIndex {
+		configs = append(configs, log.Committed.Config)
 	}
-	configs := []*raft.Config{logs[0].Committed.Config}
-	for _, entry := range logs[0].Tail {
-		if entry.Kind == raft.EntryConfig { // The missing voters may have committed it, and have left a joint one.
+	recoveryNumber := log.Committed.Term.GetRecoveryNumber()
+	for _, entry := range log.Tail {
+		if entry.Term.GetRecoveryNumber() != recoveryNumber { // The voters before a forced configuration never commit again.
+			configs, recoveryNumber = nil, entry.Term.GetRecoveryNumber()
+		}
+		// The missing voters may have committed the entry, and have left a joint configuration.
+		if entry.Kind == raft.EntryConfig && entry.Index > commitIndex {
 			config := entry.DecodeConfig()
 			for index := range config.Members {
 				config.Members[index].OutgoingVoter = false
 			}
 			configs = append(configs, config)
 		}
+	}
+	return configs
+}
+
+// coversEveryMajority reports whether logs, which are ranked, and the promoted stores include a voter of every majority.
+// Otherwise a write may have committed on the other disks alone. retained may know later voters than logs do.
+func coversEveryMajority(logs []*storedLog, retained *failover.ReplicaLog, promotedStores []uint32) bool {
+	if len(logs) == 0 || !hasConfig(&logs[0].ReplicaLog) {
+		return false
+	}
+	var configs []*raft.Config
+	latest := listLatestLogs(retained, logs[:1])
+	for _, log := range latest {
+		configs = append(configs, listLaterConfigs(log, max(latest[0].Committed.Index, latest[len(latest)-1].Committed.Index))...)
 	}
 	return !slices.ContainsFunc(configs, func(config *raft.Config) bool {
 		var missingMembers uint16

@@ -67,6 +67,9 @@ type shardTask struct {
 	logs []*storedLog
 	// retained is the promoted log. It is zero if no replica survived.
 	retained failover.ReplicaLog
+	// branch, unless it is zero, is the last entry that the best log is known to share with retained, whose later committed
+	// entries a forced recovery has dropped.
+	branch raft.EntryID
 	// removedVersion is the last one that a consistent promotion removed, or zero.
 	removedVersion base.Version
 	// firstVersion is the element of failover.ListFirstVersions.
@@ -108,6 +111,7 @@ func (t *shardTask) findStart() bool {
 	if len(t.logs) == 0 {
 		return false
 	}
+	t.findBranch()
 	// The leader of a later term had every entry that had committed. No other one has committed since, if an entry of that
 	// term has, or if no voter has seen one commit.
 	last := t.logs[0].GetLastID()
@@ -119,8 +123,11 @@ func (t *shardTask) findStart() bool {
 		t.commitIndex = max(t.commitIndex, log.Committed.Index)
 	}
 	t.cursor, t.diverged = t.retained.Committed, t.retained.Tail
+	if t.branch.Index != 0 {
+		t.cursor, t.diverged = raft.ImageMeta{EntryID: t.branch}, nil
+	}
 	t.cursor.Index = max(t.cursor.Index, initialIndex)
-	for index := range findSharedEntries(t.logs).countSharedEntries(t.retained.Tail) {
+	for index := range findSharedEntries(t.logs).countSharedEntries(t.diverged) {
 		t.advanceCursor(&t.retained.Tail[index])
 	}
 	t.chooseStep()
@@ -143,6 +150,9 @@ func (t *shardTask) isUnavailable() bool { return t.retained.ID == 0 }
 
 // isRetained reports whether the promoted log has the entry id of a log from before the promotion.
 func (t *shardTask) isRetained(id raft.EntryID) bool {
+	if t.branch.Index != 0 {
+		return id.Index <= t.branch.Index
+	}
 	return id.Index <= t.retained.Committed.Index || t.retained.HoldsEntry(id)
 }
 
@@ -314,8 +324,15 @@ func (r openReplica) runStep(kind stepKind) error {
 	}
 }
 
-// getDivergedVersions returns the range of t.diverged, or zeros if that has no command.
+// getDivergedVersions returns the range of the retained entries that the best log may lack, or zeros if that has no command.
 func (t *shardTask) getDivergedVersions() (first, last base.Version) {
+	if t.branch.Index != 0 {
+		last = computeVersion(t.retained.GetLastID())
+		if first = computeVersion(t.branch) + 1; first > last { // See errBranchUnknown.
+			first = 1
+		}
+		return first, last
+	}
 	if !slices.ContainsFunc(t.diverged, func(entry raft.Entry) bool { return entry.Kind == raft.EntryNormal }) {
 		return 0, 0
 	}
@@ -326,6 +343,9 @@ func (t *shardTask) getDivergedVersions() (first, last base.Version) {
 // it has passed, so a dropped entry must follow t.removedVersion even if the promoted log ends in a later term. Such an
 // entry gets a position in that term, in which the best log has no entry.
 func (t *shardTask) computePosition(id raft.EntryID) base.Version {
+	if t.branch.Index != 0 {
+		return max(computeVersion(id), computeVersion(t.retained.GetLastID())+base.Version(id.Index-t.branch.Index))
+	}
 	if t.removedVersion != 0 && id.Term < t.retained.GetLastID().Term && !t.isRetained(id) {
 		return t.removedVersion + base.Version(id.Index-t.retained.Committed.Index)
 	}

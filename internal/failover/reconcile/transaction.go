@@ -2,6 +2,7 @@ package reconcile
 
 import (
 	"iter"
+	"reflect"
 	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
@@ -43,19 +44,14 @@ func (t *Transaction) iteratePieces(yield func(*command.Reapplication, error) bo
 	}
 }
 
-// fitsOneCommand reports whether t is within the limits of a client's transaction.
+// maxCommandSize holds any client's transaction with the versions, expiry times and sums that an export adds. It is within
+// the size limit of a gRPC request.
+const maxCommandSize = command.MaxRequestSize + 240<<10
+
+// fitsOneCommand reports whether t is within the limits of one command.
 func (t *Transaction) fitsOneCommand() bool {
-	size := 0
-	for _, write := range t.Writes {
-		size += len(write.Key) + len(write.Value)
-	}
-	for _, request := range t.Requests {
-		size += request.GetSize()
-	}
-	// The sums of a client's additions, in its values and in its result, do not count toward the size of its request.
-	const maxSumsSize = 32 * command.MaxAdditionCount
-	return t.Pieces == nil && size <= command.MaxRequestSize+command.MaxRequestIDSize+maxSumsSize &&
-		max(len(t.Writes), len(t.Requests)) <= command.MaxOperationCount
+	return t.Pieces == nil && max(len(t.Writes), len(t.Requests)) <= command.MaxOperationCount &&
+		len(command.AppendReapplication(nil, &t.Reapplication)) <= maxCommandSize
 }
 
 // visitParts divides t into commands, which visit may keep. The request IDs follow all writes, so that an interrupted
@@ -123,7 +119,7 @@ func visitWholeTransactions(transactions TransactionSequence, visit func(*Transa
 func mergeTransactions(first, second Transaction) *Transaction {
 	if first.IsUnproven {
 		return &second
-	} else if second.IsUnproven {
+	} else if second.IsUnproven || reflect.DeepEqual(first, second) { // Twice its size may not fit one command.
 		return &first
 	}
 	merged := first

@@ -134,6 +134,7 @@ func (r *replica) applyEntries(committed committedEntries) {
 }
 
 func (p *Partition) queueCommittedEntries(committed *committedEntries) {
+	p.commits.shards = append(p.commits.shards, committed.shard)
 	if committed.undo != nil {
 		p.undos.addUndo(committed.undo)
 		return

@@ -72,6 +72,7 @@ type Partition struct {
 	keyExpiry     keyExpirer
 	verifications []*Verification
 	missedCommits missedCommitState
+	commits       commitRecorder
 	// removalSessions wait for the request for their next page.
 	removalSessions []*removalSession
 	// checkpoint is nil unless one is running.
@@ -93,6 +94,7 @@ func (p *Partition) RunTick(isFailingOver, isStarved bool) {
 	p.repair.AdvanceRepairs()
 	p.advanceCopies()
 	p.requestMissedCommits()
+	p.saveCommitIndexes()
 	p.updateHeldUndoAlarm()
 	p.expireRemovalSessions()
 	p.archive.trimIdleArchives()

@@ -58,7 +58,7 @@ func (id EntryID) IsBehind(other EntryID) bool {
 type HardState struct {
 	Term base.Term
 	Vote base.ReplicaID
-	// Commit is a lower bound on the commit index. A change of Commit alone is never saved.
+	// Commit is a lower bound on the commit index. A Group never saves a change of Commit alone.
 	Commit base.LogIndex
 }
 
