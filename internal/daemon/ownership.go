@@ -23,14 +23,16 @@ func (p *Process) getOwner() datadir.Owner {
 	return datadir.Owner{ClusterName: p.Cluster.Name, IsController: p.Self.Role == topology.RoleController, NodeID: uint16(p.Self.ID)}
 }
 
-// mapWatermark returns the watermark of the data directory. A service manager sets RUNTIME_DIRECTORY.
+// mapWatermark returns the watermark of the process. It is found by the addresses or by the data directory, so it also
+// covers the writes of a predecessor that ran on a copy of that directory. A service manager sets RUNTIME_DIRECTORY.
 func (p *Process) mapWatermark() (*watermark.Record, error) {
 	dataDirectory, err := filepath.Abs(p.Self.DataDirectory)
 	if err != nil {
 		return nil, err
 	}
-	name := fmt.Sprintf("twinkv-%d-%016x%s", os.Geteuid(), xxhash.Sum64String(dataDirectory), watermark.FileSuffix)
-	record, err := watermark.Map(filepath.Join(cmp.Or(os.Getenv("RUNTIME_DIRECTORY"), "/dev/shm"), name))
+	makeName := func(key string) string { return fmt.Sprintf("twinkv-%d-%016x", os.Geteuid(), xxhash.Sum64String(key)) }
+	identity := fmt.Sprintln(p.Cluster.Name, p.Self.ID, p.Self.Addresses.Peer, p.Self.Addresses.GRPC)
+	record, err := watermark.MapShared(cmp.Or(os.Getenv("RUNTIME_DIRECTORY"), "/dev/shm"), makeName(identity), makeName(dataDirectory))
 	if err != nil {
 		return nil, fmt.Errorf("open the watermark in RUNTIME_DIRECTORY: %w", err)
 	}

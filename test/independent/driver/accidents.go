@@ -127,7 +127,7 @@ func (d *driver) rebootOnOldDisk() {
 	d.separateSites(func() {
 		d.waitForAsyncAcknowledgments()
 		d.runDev("disk", "restore", node.Name)
-		d.checkError(os.Remove(string(watermarkPath)))
+		d.checkError(os.Truncate(string(watermarkPath), 0)) // The file has a second name.
 		d.runDev("start", node.Name)
 		d.sleepFor(statusSettleTime)
 	})
