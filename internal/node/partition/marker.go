@@ -52,14 +52,16 @@ func (r *replica) hasPullingRemoteMember() bool {
 }
 
 // isReplicatedEverywhere reports whether index is committed, on a voter in each site, and on every
-// reachable member of the secondary site that the layout calls for.
+// reachable member of the secondary site that the layout calls for. A switchover exchanges the sites before it moves the
+// leaders, so a leader in the secondary site waits for the members of both.
 func (r *replica) isReplicatedEverywhere(index base.LogIndex) bool {
 	if !r.group.HasCommittedInTerm() || min(r.group.GetCommitIndex(), r.group.GetTwoSiteIndex()) < index {
 		return false
 	}
 	for _, member := range r.getMembers() {
 		progress, _ := r.group.GetProgress(member.ID)
-		if member.Site != r.partition.topology.PrimarySite && r.IsReachable(member.ID) && progress.Match < index {
+		isAwaited := member.Site != r.partition.topology.PrimarySite || member.Site != r.partition.options.Self.Site
+		if isAwaited && r.IsReachable(member.ID) && progress.Match < index {
 			return false
 		}
 	}
