@@ -237,6 +237,8 @@ func addShardRows(t *table, shards []*twinkvv1.AffectedShard) {
 		versions, ids := formatVersions(shard), formatList(shard.PossiblyMissingStateIds)
 		if shard.Unavailable {
 			versions = "unavailable"
+		} else if shard.Damaged {
+			versions += " (damaged)"
 		}
 		if len(shard.PossiblyMissingStateIds) == 0 {
 			ids = "any"

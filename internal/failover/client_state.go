@@ -21,7 +21,7 @@ func (p *Participant) NoteClientState(report command.StateReport, now time.Time,
 		return
 	}
 	if state.Generation != uint32(report.Generation) {
-		p.AmendReport(report.Generation, report.StateID, clientSource, now)
+		p.amendForClient(report.Generation, report.StateID, now)
 		if amended := p.describeNode().Promotion; amended != state.Promotion {
 			p.mergeRecord(amended, done)
 		} else {
@@ -57,8 +57,15 @@ func (p *Participant) NoteClientState(report command.StateReport, now time.Time,
 // calls it when it has entered the next generation.
 func (p *Participant) AmendForClientState(ended base.Generation, now time.Time) {
 	plausibleID, unverifiedID := p.getClientStateIDs(ended)
-	p.AmendReport(ended, plausibleID, clientSource, now)
-	p.AmendReport(ended, unverifiedID, clientSource, now)
+	p.amendForClient(ended, plausibleID, now)
+	p.amendForClient(ended, unverifiedID, now)
+}
+
+// amendForClient ignores stateID if the promotion has read the state of every node that can have sent it to a client.
+func (p *Participant) amendForClient(generation base.Generation, stateID base.StateID, now time.Time) {
+	if record := p.describeNode().Promotion; record != nil && !KnowsEveryNodeState(record.Report) {
+		p.AmendReport(generation, stateID, clientSource, now)
+	}
 }
 
 // computeReportCeiling returns the highest state ID that can have started without the node that state describes.

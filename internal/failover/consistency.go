@@ -19,13 +19,8 @@ import (
 // point, and records their removal in choices and report, or else it fails.
 func (c *Coordinator) planConsistency(
 	view *clusterView, survivors []nodeResponse, facts *siteFacts, logsByShard [][]ReplicaLog, choices []Choice,
-	report *twinkvv1.PromotionReport, options PromoteOptions,
+	survey *epochSurvey, syncID base.StateID, report *twinkvv1.PromotionReport, options PromoteOptions,
 ) error {
-	syncID := facts.findLastSyncID(logsByShard, view.ClusterVersion)
-	survey, err := c.surveyEpochs(view, survivors, logsByShard, syncID+1)
-	if err != nil {
-		return err
-	}
 	if err := view.releaseEarlierUndos(survey, choices, options.ConfirmDataLoss); err != nil {
 		return err
 	}

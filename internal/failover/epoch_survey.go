@@ -24,6 +24,8 @@ type epochSurvey struct {
 	equalPartners map[base.ShardID]*failoverpb.ReplicaEpochs
 	// emptyLogs have only the ID of each replica that has never held an entry.
 	emptyLogs map[uint32][]ReplicaLog
+	// hasIntactCopy is set for each shard whose committed entries are all on a survivor without known damage.
+	hasIntactCopy map[uint32]bool
 	// floorEpoch is the highest floor of any survivor. Requests that required both sites have returned entries below it.
 	floorEpoch base.Epoch
 	// findSnapshot returns the newest snapshot up to maxEpoch, or the zero value.
@@ -41,6 +43,7 @@ func (c *Coordinator) surveyEpochs(
 		chosen:        make([]*failoverpb.ReplicaEpochs, len(logsByShard)),
 		equalPartners: map[base.ShardID]*failoverpb.ReplicaEpochs{},
 		emptyLogs:     map[uint32][]ReplicaLog{},
+		hasIntactCopy: map[uint32]bool{},
 	}
 	// The epoch of an abandoned round is no snapshot, so only a catalog can name one.
 	survey.findSnapshot = func(maxEpoch base.Epoch) (newest base.Snapshot, err error) {
@@ -64,6 +67,7 @@ func (c *Coordinator) surveyEpochs(
 		for _, epochs := range node.Survey.GetReplicas() {
 			if int(epochs.Shard) < len(logsByShard) {
 				survey.addReplica(epochs, node.getStore(), logsByShard[epochs.Shard])
+				survey.noteIntactCopy(epochs, node.getStore(), logsByShard[epochs.Shard])
 			}
 		}
 	}
@@ -100,6 +104,26 @@ func (s *epochSurvey) addReplica(epochs *failoverpb.ReplicaEpochs, store base.St
 		s.equalPartners[base.ShardID(epochs.Shard)] = epochs
 	}
 	chosen.Complete, chosen.HasLeaseProof, s.chosen[epochs.Shard] = complete, hasLeaseProof, chosen
+}
+
+// noteIntactCopy takes the arguments of addReplica.
+func (s *epochSurvey) noteIntactCopy(epochs *failoverpb.ReplicaEpochs, store base.StoreID, logs []ReplicaLog) {
+	isComplete := func(log ReplicaLog) bool {
+		return log.ID.GetStore() == store && log.HoldsEntry(logs[0].Committed.EntryID)
+	}
+	if !epochs.Damaged && slices.ContainsFunc(logs, isComplete) {
+		s.hasIntactCopy[epochs.Shard] = true
+	}
+}
+
+// listDamagedShards returns the shards that survive, but not on an intact replica, in ascending order.
+func (s *epochSurvey) listDamagedShards() (shards []base.ShardID) {
+	for _, epochs := range s.chosen {
+		if epochs != nil && !s.hasIntactCopy[epochs.Shard] {
+			shards = append(shards, base.ShardID(epochs.Shard))
+		}
+	}
+	return shards
 }
 
 // findCommandEpochAfter returns the epoch of the tail's first command after index, or base.MaxEpoch.

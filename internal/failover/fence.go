@@ -61,6 +61,9 @@ func (c *Coordinator) FencePrimary(options FenceOptions) (*twinkvv1.Fence, error
 		return nil, err
 	}
 
+	if err := c.reserveRevision(view, secondaries, fence.Revision); err != nil {
+		return nil, err
+	}
 	// A primary node that fails here counts as unreachable: the operator's confirmation covers it.
 	primaries, _ = c.runStep(view, primaries, &failoverpb.Request{Step: &failoverpb.Request_Fence{Fence: fence}})
 	fence = c.makeFence(view, secondaries, options)
@@ -80,9 +83,13 @@ func (c *Coordinator) makeFence(view *clusterView, secondaries []nodeResponse, o
 	previous := findLatestFence(secondaries)
 	fence := &twinkvv1.Fence{
 		ClusterName: view.name, Generation: uint32(view.Generation), FencedSite: view.SiteNames[view.PrimarySite],
-		Revision: previous.GetRevision() + 1, Operator: c.Operator, ConfirmedAt: timestamppb.New(c.GetWallTime()),
+		Revision: findNextRevision(secondaries), Operator: c.Operator, ConfirmedAt: timestamppb.New(c.GetWallTime()),
 		HighestAckedStateId: uint64(options.HighestAckedStateID), PrimaryStateId: previous.GetPrimaryStateId(),
 		SecondaryNodes: listNames(secondaries), MissingNodes: view.listMissing(view.getSecondarySite(), secondaries),
+	}
+	// A fenced node stays fenced, so the proof of an earlier run holds after the primary site is switched off.
+	if previous.GetPrimaryComplete() {
+		fence.PrimaryNodes, fence.PrimaryComplete = previous.PrimaryNodes, true
 	}
 	// A node stays expected once it has answered, so a repeated fence does not weaken the verdict unnoticed.
 	for _, name := range previous.GetSecondaryNodes() {
@@ -110,6 +117,9 @@ func checkPrimaries(fence *twinkvv1.Fence, primaries []nodeResponse) error {
 }
 
 func notePrimaries(fence *twinkvv1.Fence, view *clusterView, primaries []nodeResponse) {
+	if fence.PrimaryComplete {
+		return
+	}
 	fence.PrimaryNodes, fence.PrimaryComplete = listNames(primaries), len(view.listMissing(view.PrimarySite,
 		primaries)) == 0
 	for _, node := range primaries {
@@ -118,6 +128,20 @@ func notePrimaries(fence *twinkvv1.Fence, view *clusterView, primaries []nodeRes
 			fence.PrimaryComplete = false
 		}
 	}
+}
+
+func findNextRevision(nodes []nodeResponse) (revision uint32) {
+	for _, node := range nodes {
+		revision = max(revision, node.State.Fence.GetRevision(), node.State.PrimaryObservation.GetFenceRevision())
+	}
+	return revision + 1
+}
+
+// reserveRevision stores revision on a majority before any node stores a fence with it. A later run thus has a higher
+// revision, even if this one reaches only a node that the later one misses.
+func (c *Coordinator) reserveRevision(view *clusterView, secondaries []nodeResponse, revision uint32) error {
+	observation := &failoverpb.PrimaryObservation{Generation: uint32(view.Generation), FenceRevision: revision}
+	return view.checkMajority(c.runStep(view, secondaries, &failoverpb.Request{Step: &failoverpb.Request_Observe{Observe: observation}}))
 }
 
 // findLatestFence returns the confirmation with the highest revision, or nil.

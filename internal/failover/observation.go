@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"fmt"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -35,11 +36,16 @@ func (c *Coordinator) storeObservation(view *clusterView, probedAt time.Time) {
 	_, _ = c.runStep(view, view.listSurvivors(), request)
 }
 
-// mergeObservation keeps the highest state ID and the latest time of the node's generation.
+// mergeObservation keeps the highest state ID and fence revision, and the latest time, of the node's generation.
 func (p *Participant) mergeObservation(state *failoverpb.NodeState, received *failoverpb.PrimaryObservation, done func(error)) {
 	stored := state.PrimaryObservation
+	if revision := received.GetFenceRevision(); revision != 0 && revision <= stored.GetFenceRevision() {
+		done(fmt.Errorf("revision=%d is not above the reserved revision=%d: another fence is running", revision, stored.FenceRevision))
+		return
+	}
 	merged := &failoverpb.PrimaryObservation{
 		Generation: state.Generation, StateId: max(stored.GetStateId(), received.GetStateId()), ServingAt: stored.GetServingAt(),
+		FenceRevision: max(stored.GetFenceRevision(), received.GetFenceRevision()),
 	}
 	if received.GetServingAt().AsTime().After(merged.ServingAt.AsTime()) {
 		merged.ServingAt = proto.CloneOf(received.ServingAt)

@@ -241,6 +241,12 @@ func (c *Coordinator) buildPlan(
 		return nil, err
 	}
 	facts := collectSiteFacts(view, survivors, bounds)
+	syncID := facts.findLastSyncID(logsByShard, view.ClusterVersion)
+	survey, err := c.surveyEpochs(view, survivors, logsByShard, syncID+1)
+	if err != nil {
+		return nil, err
+	}
+	facts.damagedShards = survey.listDamagedShards()
 	next := &topology.Topology{
 		ClusterID: view.ClusterID, Generation: view.Generation + 1, Version: 1, PrimarySite: facts.site,
 		ClusterVersion: view.ClusterVersion,
@@ -267,7 +273,7 @@ func (c *Coordinator) buildPlan(
 	report.StateId = uint64((bounds.highestUsed + 1).GetNextAsync())
 	report.Operator, report.PlannedAt, report.Fence = c.Operator, timestamppb.New(c.GetWallTime()), fence
 	report.MissingNodes = view.listMissing(facts.site, survivors)
-	if err := c.planConsistency(view, survivors, facts, logsByShard, choices, report, options); err != nil {
+	if err := c.planConsistency(view, survivors, facts, logsByShard, choices, survey, syncID, report, options); err != nil {
 		return nil, err
 	}
 	plan := &failoverpb.Plan{Choices: addChoices(&failoverpb.Choices{}, choices), Report: report}
@@ -306,9 +312,13 @@ func collectSiteFacts(view *clusterView, survivors []nodeResponse, bounds stateB
 			}
 		}
 	}
-	// A removed node counts as missing here, because no survivor knows when its disk was last needed.
 	for _, node := range view.Nodes {
-		if node.Role == topology.RoleStorage && node.Site == facts.site && !containsNode(survivors, node.ID) {
+		switch {
+		case node.Role != topology.RoleStorage || node.Site != facts.site || containsNode(survivors, node.ID):
+		case node.RemovedStateID != 0:
+			facts.completeFrom = max(facts.completeFrom, node.RemovedStateID+2)
+			facts.absentDisks = append(facts.absentDisks, absentDisk{node.ID, node.RemovedStateID})
+		default:
 			facts.completeFrom = noBound
 			facts.absentDisks = append(facts.absentDisks, absentDisk{node.ID, noBound})
 		}

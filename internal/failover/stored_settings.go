@@ -3,6 +3,7 @@ package failover
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
@@ -27,4 +28,16 @@ func selectNewestSettings(candidates []storedSettings) topology.Settings {
 		}
 	}
 	return newest.settings
+}
+
+// selectClockMargin returns the largest margin that may be the current one. Settings without a version have no order, so
+// those that selectNewestSettings has passed over may be the newer ones.
+func selectClockMargin(candidates []storedSettings, current *topology.Topology) time.Duration {
+	margin := selectNewestSettings(candidates).ClockMargin
+	for _, candidate := range candidates {
+		if candidate.version == 0 && candidate.generation == current.Generation && candidate.topologyVersion == current.Version {
+			margin = max(margin, candidate.settings.ClockMargin)
+		}
+	}
+	return margin
 }

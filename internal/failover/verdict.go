@@ -31,6 +31,16 @@ type siteFacts struct {
 	completeFrom base.StateID
 	// absentDisks are those that the site has had, and that did not answer as current.
 	absentDisks []absentDisk
+	// damagedShards is the result of listDamagedShards.
+	damagedShards []base.ShardID
+}
+
+// isDamaged takes the logs of one shard.
+func (f *siteFacts) isDamaged(logs []ReplicaLog) (isDamaged bool) {
+	if len(logs) > 0 {
+		_, isDamaged = slices.BinarySearch(f.damagedShards, logs[0].Shard)
+	}
+	return isDamaged
 }
 
 // assessShard returns the state IDs of the acknowledged writes that the best of the ranked logs may
@@ -51,6 +61,7 @@ type siteFacts struct {
 //     have changed without this site. They are named unless every store of the site answered with a current disk.
 //
 // By the evidence, no write carries a state ID above highestAcked. switchover.go has an exception to group 3.
+// In a damaged shard any write may be unreadable, so every state ID is named.
 func (f *siteFacts) assessShard(logs []ReplicaLog) (ids []base.StateID, missing []base.NodeID) {
 	var marker base.StateID
 	if len(logs) > 0 {
@@ -59,7 +70,7 @@ func (f *siteFacts) assessShard(logs []ReplicaLog) (ids []base.StateID, missing 
 	for id := max(marker, base.InitialStateID); id <= f.highestAcked; id++ {
 		isRetained := id <= marker+1 || id.GetMode() == base.ModeSync && id >= f.completeFrom ||
 			f.isConfinedToSurvivors(id)
-		if !isRetained || len(logs) == 0 || len(missing) > 0 {
+		if !isRetained || len(logs) == 0 || len(missing) > 0 || f.isDamaged(logs) {
 			ids = append(ids, id)
 		}
 	}
@@ -128,6 +139,7 @@ func (f *siteFacts) computeVerdict(
 			continue
 		}
 		affected := describeShard(shard, logs)
+		affected.Damaged = f.isDamaged(logs)
 		for _, id := range ids {
 			affected.PossiblyMissingStateIds = append(affected.PossiblyMissingStateIds, uint64(id))
 			isNamed[id] = true
@@ -153,6 +165,10 @@ func (f *siteFacts) computeVerdict(
 		invariants.Failf("I8: verdict=%s with %d affected shards", report.Verdict, len(report.Shards))
 	}
 	report.Summary = summarizeVerdict(report)
+	if count := len(f.damagedShards); count > 0 {
+		report.Summary += fmt.Sprintf(" %d shards survive only on damaged replicas, so keep the fenced site's disks. "+
+			"`twinkv salvage` lists the unreadable keys.", count)
+	}
 	return report
 }
 

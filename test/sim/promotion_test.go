@@ -139,7 +139,7 @@ func TestFencedSiteMarksItsStatusStale(t *testing.T) {
 // Each fan-out of fence and promote is hit in turn by the death of the command, of one node and of the site.
 func TestPromotionSurvivesCrashAtEveryStep(t *testing.T) {
 	for _, victim := range []string{"command", "node", "site"} {
-		for step := range 8 {
+		for step := range 9 {
 			t.Run(fmt.Sprint(victim, step), func(t *testing.T) {
 				t.Parallel()
 				runScenario(t, Options{Seed: uint64(step)}, func(c *Cluster) {
@@ -164,8 +164,8 @@ func TestPromotionSurvivesCrashAtEveryStep(t *testing.T) {
 					c.RestoreSite(west)
 					_, err := c.NewCoordinator(nil).FencePrimary(evidence)
 					require.NoError(t, err)
-					// From step 4 on, the stored fence proves that a rebooted node's disk is current.
-					options := failover.PromoteOptions{ConfirmDisksIntact: victim != "command" && step < 4}
+					// From step 5 on, the stored fence proves that a rebooted node's disk is current.
+					options := failover.PromoteOptions{ConfirmDisksIntact: victim != "command" && step < 5}
 					report, err := c.NewCoordinator(nil).PromoteSecondary(options)
 					require.NoError(t, err)
 					c.CheckPromotion(report)

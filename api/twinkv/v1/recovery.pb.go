@@ -839,8 +839,10 @@ type AffectedShard struct {
 	LostRecords []string `protobuf:"bytes,9,rep,name=lost_records,json=lostRecords,proto3" json:"lost_records,omitempty"`
 	// The parts of removed_versions in which no write survived. Only `dr reconcile` exports a write with such a version.
 	RemovedVersionGaps []*VersionRange `protobuf:"bytes,10,rep,name=removed_version_gaps,json=removedVersionGaps,proto3" json:"removed_version_gaps,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Set if the retained writes survive only on damaged replicas. A write in retained_versions may then be unreadable.
+	Damaged       bool `protobuf:"varint,70,opt,name=damaged,proto3" json:"damaged,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AffectedShard) Reset() {
@@ -941,6 +943,13 @@ func (x *AffectedShard) GetRemovedVersionGaps() []*VersionRange {
 		return x.RemovedVersionGaps
 	}
 	return nil
+}
+
+func (x *AffectedShard) GetDamaged() bool {
+	if x != nil {
+		return x.Damaged
+	}
+	return false
 }
 
 // ShardRecoveryReport is the result of forcing the shards that have lost their majority.
@@ -1133,7 +1142,7 @@ const file_api_twinkv_v1_recovery_proto_rawDesc = "" +
 	"\tstate_ids\x18\x04 \x03(\x04R\bstateIds\"8\n" +
 	"\fVersionRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x04R\x04last\"\xce\x04\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\"\xe8\x04\n" +
 	"\rAffectedShard\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x127\n" +
 	"\x15last_retained_version\x18\x02 \x01(\x04H\x00R\x13lastRetainedVersion\x88\x01\x01\x129\n" +
@@ -1145,7 +1154,8 @@ const file_api_twinkv_v1_recovery_proto_rawDesc = "" +
 	"\x10removed_versions\x18\b \x01(\v2\x17.twinkv.v1.VersionRangeR\x0fremovedVersions\x12!\n" +
 	"\flost_records\x18\t \x03(\tR\vlostRecords\x12I\n" +
 	"\x14removed_version_gaps\x18\n" +
-	" \x03(\v2\x17.twinkv.v1.VersionRangeR\x12removedVersionGapsB\x18\n" +
+	" \x03(\v2\x17.twinkv.v1.VersionRangeR\x12removedVersionGaps\x12\x18\n" +
+	"\adamaged\x18F \x01(\bR\adamagedB\x18\n" +
 	"\x16_last_retained_versionB\x19\n" +
 	"\x17_last_committed_version\"\x8a\x02\n" +
 	"\x13ShardRecoveryReport\x12\x18\n" +

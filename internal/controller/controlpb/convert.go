@@ -51,7 +51,9 @@ func EncodeSpec(node *topology.Node) *twinkvv1.NodeSpec {
 
 // EncodeNode converts node.
 func EncodeNode(node *topology.Node) *Node {
-	return &Node{Spec: EncodeSpec(node), StoreSerial: uint32(node.StoreSerial), State: uint32(node.State)}
+	return &Node{
+		Spec: EncodeSpec(node), StoreSerial: uint32(node.StoreSerial), State: uint32(node.State), RemovedStateId: uint64(node.RemovedStateID),
+	}
 }
 
 // DecodeNode is the inverse of EncodeNode.
@@ -64,6 +66,7 @@ func DecodeNode(node *Node) topology.Node {
 	return topology.Node{
 		ID: base.NodeID(spec.GetId()), Name: spec.GetName(), Role: role, Site: DecodeSite(spec.GetSite()), Rack: spec.GetRack(),
 		StoreSerial: base.StoreSerial(node.GetStoreSerial()), State: topology.NodeState(node.GetState()),
+		RemovedStateID: base.StateID(node.GetRemovedStateId()),
 		Addresses: topology.Addresses{
 			Peer: spec.GetPeerAddress(), Stream: spec.GetStreamAddress(), GRPC: spec.GetGrpcAddress(), HTTP: spec.GetHttpAddress(),
 			CrossSitePeer: spec.GetCrossSitePeerAddress(), CrossSiteStream: spec.GetCrossSiteStreamAddress(),

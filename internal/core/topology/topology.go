@@ -54,6 +54,8 @@ type Node struct {
 	StoreSerial base.StoreSerial
 	State       NodeState
 	Addresses   Addresses
+	// RemovedStateID is the last state in which a removed storage node can have held a replica. It is zero until that is known.
+	RemovedStateID base.StateID
 }
 
 // GetStore returns the node's current store.

@@ -467,7 +467,9 @@ type PrimaryObservation struct {
 	// The highest state ID that a node or a controller of that site had activated.
 	StateId uint64 `protobuf:"varint,2,opt,name=state_id,json=stateId,proto3" json:"state_id,omitempty"`
 	// The last time that a node of that site was seen to serve, on the clock of the command's machine, or absent.
-	ServingAt     *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=serving_at,json=servingAt,proto3" json:"serving_at,omitempty"`
+	ServingAt *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=serving_at,json=servingAt,proto3" json:"serving_at,omitempty"`
+	// The highest revision that a fence has reserved. A node grants each revision once.
+	FenceRevision uint32 `protobuf:"varint,70,opt,name=fence_revision,json=fenceRevision,proto3" json:"fence_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -521,6 +523,13 @@ func (x *PrimaryObservation) GetServingAt() *timestamppb.Timestamp {
 		return x.ServingAt
 	}
 	return nil
+}
+
+func (x *PrimaryObservation) GetFenceRevision() uint32 {
+	if x != nil {
+		return x.FenceRevision
+	}
+	return 0
 }
 
 // ImportChunk is part of a shard from a stopped store.
@@ -1360,8 +1369,10 @@ type ReplicaEpochs struct {
 	HasLeaseProof bool `protobuf:"varint,30,opt,name=has_lease_proof,json=hasLeaseProof,proto3" json:"has_lease_proof,omitempty"`
 	// The target of a held undo whose release is not in the log, or zero.
 	HeldUndoTarget uint64 `protobuf:"varint,31,opt,name=held_undo_target,json=heldUndoTarget,proto3" json:"held_undo_target,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Whether the replica is known to have unreadable data.
+	Damaged       bool `protobuf:"varint,70,opt,name=damaged,proto3" json:"damaged,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaEpochs) Reset() {
@@ -1448,6 +1459,13 @@ func (x *ReplicaEpochs) GetHeldUndoTarget() uint64 {
 		return x.HeldUndoTarget
 	}
 	return 0
+}
+
+func (x *ReplicaEpochs) GetDamaged() bool {
+	if x != nil {
+		return x.Damaged
+	}
+	return false
 }
 
 type NodeState struct {
@@ -2212,14 +2230,15 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\x04data\x18\x04 \x01(\fR\x04data\"I\n" +
 	"\aPrepare\x12\x16\n" +
 	"\x06ballot\x18\x01 \x01(\x04R\x06ballot\x12&\n" +
-	"\x05fence\x18\x02 \x01(\v2\x10.twinkv.v1.FenceR\x05fence\"\x8a\x01\n" +
+	"\x05fence\x18\x02 \x01(\v2\x10.twinkv.v1.FenceR\x05fence\"\xb1\x01\n" +
 	"\x12PrimaryObservation\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\rR\n" +
 	"generation\x12\x19\n" +
 	"\bstate_id\x18\x02 \x01(\x04R\astateId\x129\n" +
 	"\n" +
-	"serving_at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\tservingAt\"\xaa\x01\n" +
+	"serving_at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\tservingAt\x12%\n" +
+	"\x0efence_revision\x18F \x01(\rR\rfenceRevision\"\xaa\x01\n" +
 	"\vImportChunk\x12\x10\n" +
 	"\x03log\x18\x01 \x01(\fR\x03log\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x14\n" +
@@ -2285,7 +2304,7 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\x0eempty_replicas\x18\x10 \x03(\v2\x1d.twinkv.recovery.EmptyReplicaR\remptyReplicasJ\x04\b\x04\x10\x05\"4\n" +
 	"\fEmptyReplica\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\x04R\x02id\"\x91\x02\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\"\xab\x02\n" +
 	"\rReplicaEpochs\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bcomplete\x18\x02 \x01(\x04R\bcomplete\x12!\n" +
@@ -2294,7 +2313,8 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\rhistory_start\x18\x05 \x01(\x04R\fhistoryStart\x12\x1c\n" +
 	"\trecovered\x18\x06 \x01(\x04R\trecovered\x12&\n" +
 	"\x0fhas_lease_proof\x18\x1e \x01(\bR\rhasLeaseProof\x12(\n" +
-	"\x10held_undo_target\x18\x1f \x01(\x04R\x0eheldUndoTarget\"\xc3\t\n" +
+	"\x10held_undo_target\x18\x1f \x01(\x04R\x0eheldUndoTarget\x12\x18\n" +
+	"\adamaged\x18F \x01(\bR\adamaged\"\xc3\t\n" +
 	"\tNodeState\x123\n" +
 	"\n" +
 	"relocation\x182 \x01(\v2\x13.twinkv.v1.NodeSpecR\n" +

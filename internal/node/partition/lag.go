@@ -18,7 +18,8 @@ type shardLag struct {
 
 // getLagEntryCount returns the number of committed entries that no replica in the other site is known to
 // hold. A replica that has not answered this leader counts as empty, and so does one whose disk was replaced.
-// An unreachable replica may have lost its disk, so it counts only if the shard is reported as unconfirmed.
+// An unreachable replica may have lost its disk, so it counts only if the shard is reported as unconfirmed. The same
+// applies to a damaged one.
 func (r *replica) getLagEntryCount() uint64 {
 	isUnconfirmed := r.leadership.status.has(statusUnconfirmed)
 	var remoteIndex base.LogIndex
@@ -26,7 +27,7 @@ func (r *replica) getLagEntryCount() uint64 {
 		if member.Site == r.partition.options.Self.Site || member.LogOnly || r.isReplaced(member.ID) {
 			continue
 		}
-		if isUnconfirmed || r.IsReachable(member.ID) {
+		if isUnconfirmed || r.IsReachable(member.ID) && !r.isDamaged(member.ID) {
 			progress, _ := r.group.GetProgress(member.ID)
 			remoteIndex = max(remoteIndex, progress.Match)
 		}

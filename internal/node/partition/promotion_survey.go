@@ -32,6 +32,16 @@ func (p *Partition) SurveyEpochs(request *failoverpb.Survey, done func(*failover
 	})
 }
 
+// saveCommittedMembers logs the commit index of a secondary replica if a configuration or a recovery marker has committed
+// since previous. A verdict needs every member from the commit index on, so a restart must not return to earlier ones.
+// Nothing waits for the record: the node's next lease makes it durable.
+func (r *replica) saveCommittedMembers(previous *raft.ImageMeta) {
+	applied := r.group.GetAppliedMeta()
+	if (applied.Config != previous.Config || applied.Marker != previous.Marker) && r.partition.isInSecondarySite() {
+		r.SaveHardState(r.group.GetHardState())
+	}
+}
+
 // listUnappliedEntries returns the entries that follow state, committed or not.
 func (r *replica) listUnappliedEntries(state *kv.ShardState) []raft.Entry {
 	return r.group.GetEntries(max(state.Applied.Index+1, r.group.GetFirstIndex()), r.group.GetLastID().Index, math.MaxInt)
@@ -42,7 +52,7 @@ func (r *replica) describeEpochs(asyncID base.StateID) *failoverpb.ReplicaEpochs
 	epochs := &failoverpb.ReplicaEpochs{
 		Shard: uint32(r.shard), Complete: uint64(r.epochs.GetCompleteEpoch()), LastCommand: uint64(state.GetLastCommandEpoch()),
 		Pinned: uint64(state.PinnedEpoch), HistoryStart: uint64(state.HistoryStart), Recovered: uint64(state.RecoveredEpoch),
-		HasLeaseProof: r.partition.lease.hasLeaseProof(r.shard, asyncID),
+		HasLeaseProof: r.partition.lease.hasLeaseProof(r.shard, asyncID), Damaged: r.damage != nil || state.Fault != kv.FaultNone,
 	}
 	unapplied := r.listUnappliedEntries(&state)
 	epochs.HeldUndoTarget = uint64(failover.FindHeldUndo(unapplied))

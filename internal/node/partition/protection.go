@@ -14,7 +14,7 @@ import (
 func (r *replica) isProtected() bool { return r.group.HasRedundantQuorum(r.isKnownCurrent) }
 
 func (r *replica) isUnderReplicated() bool {
-	return slices.ContainsFunc(r.getMembers(), func(member raft.Member) bool { return !r.isKnownCurrent(member.ID) })
+	return slices.ContainsFunc(r.getMembers(), func(member raft.Member) bool { return !r.isKnownCurrent(member.ID) || r.isDamaged(member.ID) })
 }
 
 // isKnownCurrent excludes a member that has not answered yet, which a new leader presumes to be current, and one
@@ -29,6 +29,23 @@ func (r *replica) reachesRemoteMember() bool {
 	return slices.ContainsFunc(r.getMembers(), func(member raft.Member) bool {
 		return !member.LogOnly && member.Site != r.partition.options.Self.Site && r.IsReachable(member.ID)
 	})
+}
+
+// isDamaged reports whether the member id is known to have unreadable data. It still votes, but is no copy of the shard.
+func (r *replica) isDamaged(id base.ReplicaID) bool {
+	return r.partition.repair.IsDamagedOn(id.GetNode(), r.shard)
+}
+
+// hasIntactMember reports whether test holds for a member in site that has data and no known damage.
+func (r *replica) hasIntactMember(site base.SiteID, test func(base.ReplicaID) bool) bool {
+	return slices.ContainsFunc(r.getMembers(), func(member raft.Member) bool {
+		return member.Site == site && !member.LogOnly && !r.isDamaged(member.ID) && (member.ID == r.group.GetID() || test(member.ID))
+	})
+}
+
+// reachesCopyInEachSite reports whether each site has a reachable member with intact data, however far behind.
+func (r *replica) reachesCopyInEachSite() bool {
+	return r.hasIntactMember(0, r.IsReachable) && r.hasIntactMember(1, r.IsReachable)
 }
 
 func (s statusSet) getCondition() twinkvv1.ShardCondition {

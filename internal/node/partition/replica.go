@@ -193,7 +193,9 @@ func (r *replica) flush() {
 		r.watch()
 	}
 	if !r.isInstalling && r.canApply() {
+		previous := r.group.GetAppliedMeta()
 		r.applyCommittedEntries(r.group.GetCommitIndex())
+		r.saveCommittedMembers(&previous)
 		r.compactLog()
 	}
 	if r.leadership != nil {

@@ -69,7 +69,7 @@ func (r *replica) updateStatus() (isWaiting bool) {
 	r.setStatus(statusUnderReplicated, isServing && r.isUnderReplicated())
 	r.setStatus(statusUnprotected, isServing && !r.isProtected())
 	r.setStatus(statusSingleDisk, l.status.has(statusUnprotected) && r.commitsAlone())
-	r.setStatus(statusUnconfirmed, isServing && !r.reachesRemoteMember())
+	r.setStatus(statusUnconfirmed, isServing && !r.reachesCopyInEachSite())
 	r.setStatus(statusBlocked, hasQuorum && isWaiting && r.isBlocked(now.Sub(l.waitingSince)))
 	r.setStatus(statusLagging, r.explainLag() != "")
 	r.setStatus(statusPulled, r.GetStateID().GetMode() != base.ModeSync && r.hasPullingRemoteMember())
@@ -102,6 +102,8 @@ func (r *replica) explainLag() string {
 			return "the recovery marker is not on every reachable replica"
 		} else if isRecovering {
 			return "the recovery marker is not appended yet"
+		} else if !r.hasIntactMember(r.partition.options.Self.Site.GetOther(), r.isCurrent) {
+			return "the voter in the other site is damaged"
 		}
 		return ""
 	}

@@ -28,7 +28,7 @@ const absentMemberStatuses statusSet = 1<<statusUnderReplicated | 1<<statusUnset
 func (r *replica) hasRoutineStatus() bool {
 	l, mode := r.leadership, r.GetStateID().GetMode()
 	if mode == base.ModeAsync {
-		return l.status.has(statusUnconfirmed) && l.status.has(statusLagging) && !l.status.has(statusUnprotected)
+		return l.status.has(statusUnconfirmed) && l.status.has(statusLagging) && !l.status.has(statusUnprotected) && !r.reachesRemoteMember()
 	}
 	return mode == base.ModeSync && l.status&^absentMemberStatuses == 1<<statusServing && l.lag == shardLag{}
 }
