@@ -66,11 +66,16 @@ type importer struct {
 }
 
 // Import puts the items of input, those of one key in order. It processes all lines that precede an invalid one.
+// After a promotion it processes the remaining lines, and then fails.
 func Import(ctx context.Context, target *client.Client, input io.Reader, options Options) (Summary, error) {
 	i := &importer{Options: options, target: target, requestIDPrefix: rand.Text(), keys: map[string]bool{}}
+	generation := target.GetGeneration()
 	err := VisitLines(input, func(line Line) error { return i.addLine(ctx, line) })
 	if err == nil || errors.Is(err, ErrInvalidInput) {
 		err = errors.Join(err, i.commitBatch(ctx))
+	}
+	if target.GetGeneration() != generation {
+		err = errors.Join(err, errors.New("the cluster was promoted during the import, which may have dropped imported keys: import all lines again"))
 	}
 	i.summary.HighestStateID = target.GetHighestStateID()
 	return i.summary, err

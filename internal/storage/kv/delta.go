@@ -140,7 +140,7 @@ func (h *imageHeader) isRecent(record *chunkRecord) bool {
 		return h.isRecentValue(record.value)
 	case kindRequest:
 		request, _ := decodeRequestRecord(record.value)
-		return h.isRecentPosition(request.result.Version, request.epoch)
+		return request.epoch > h.history.RecoveredEpoch
 	case kindUndo:
 		// RecoveredEpoch itself counts, because it lasts until the first snapshot round after the recovery.
 		return record.getHistoryEpoch() >= h.history.RecoveredEpoch
@@ -151,12 +151,7 @@ func (h *imageHeader) isRecent(record *chunkRecord) bool {
 
 func (h *imageHeader) isRecentValue(stored []byte) bool {
 	value, _ := decodeValue(nil, stored)
-	return h.isRecentPosition(value.version, value.epoch)
-}
-
-func (h *imageHeader) isRecentPosition(version base.Version, epoch base.Epoch) bool {
-	firstVersion := base.ComputeVersion(base.MakeRecoveryTerm(h.id.Term.GetRecoveryNumber()), 0)
-	return version >= firstVersion || epoch > h.history.RecoveredEpoch
+	return value.epoch > h.history.RecoveredEpoch
 }
 
 // getHistoryEpoch returns the epoch by which a valid history record expires, and base.MaxEpoch for any other record.

@@ -3,6 +3,7 @@ package snapshots_test
 import (
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -59,4 +60,17 @@ func TestExportRetriesSnapshotWithoutLeaders(t *testing.T) {
 	time.Sleep(3 * time.Second)
 	require.NoError(t, f.Cluster.ResumeProcesses(f.Context, "east-1", "east-2"))
 	require.NoError(t, waitForExit())
+}
+
+func TestImportFailsAfterPromotion(t *testing.T) {
+	f := startSmallFixture(t, 2)
+	f.cutLinkUntilAsync()
+	// The repeated key ends the first batch.
+	input := strings.NewReader(`{"key": "dropped", "value": ""}` + strings.Repeat("\n"+`{"key": "repeated", "value": ""}`, 2))
+	promoteOnce := sync.OnceFunc(func() { promoteWest(f.Fixture) })
+	options := bulk.Options{RetryTimeout: time.Minute, ReportProgress: func(bulk.Summary) { promoteOnce() }}
+	summary, err := bulk.Import(f.Context, f.store, input, options)
+	require.ErrorContains(t, err, "was promoted")
+	require.Equal(t, 3, summary.LastLine)
+	require.Greater(t, summary.HighestStateID, uint64(2))
 }

@@ -1,0 +1,29 @@
+# A revert overwrote a concurrent delete
+
+Found by a model-run independent test of backups.
+
+## Symptom
+
+A client put a key and deleted it during a revert. The revert then recreated the old value, and exited 0 without a conflict.
+
+## Cause
+
+The write required only that the key was absent, as at the comparison. An absent key has no version.
+
+## Fix
+
+The leader checks its history since the comparison, and every entry that it appends meanwhile, before it appends the write. A condition in the command cannot do that, because the history differs
+between replicas. A revert now writes through the same call and batch as a restore.
+
+## The same mistake elsewhere
+
+A restore with `--overwrite` or `--prefix` had the same gap, and has the same check. A restore into an empty cluster omits it: applications must not use that cluster yet.
+
+## Test
+
+`TestRevertAndRestoreKeepConcurrentDelete` in test/e2e/snapshots.
+
+## Cost
+
+Each batch that creates a key reads the names of all keys that its shard has changed since the start, which is quadratic in the size of a shard. It is not measured. The command fails if the
+leader has lost that history.

@@ -1,0 +1,30 @@
+# Simultaneous restores of two copies repeated versions
+
+Found by a model-run independent test of backups.
+
+## Symptom
+
+Two copies of a backup were restored into two clusters in the same second. A condition with a version of one cluster then held in the other.
+
+## Cause
+
+Without a shared record, the first term depended only on the backup and the time in seconds.
+
+## Fix
+
+The term also gains the target's random cluster ID modulo 3,600. Two such restores start at the same term with a probability of 1 in 3,600, instead of always.
+
+No rule can exclude it: the two commands share nothing, and 2^64 cluster IDs do not fit into disjoint ranges below 2^53. A wider spread would make it rarer, but would give up
+that a restore has higher versions than one that is an hour older. `--known-version` remains the way to be certain.
+
+## The same mistake elsewhere
+
+Restores from one directory are separated by its record.
+
+## Test
+
+`TestSimultaneousRestoresStartAtDifferentTerms` in internal/ops/backup.
+
+## Cost
+
+The calculated certainty that two clusters share no version, after 3,000 elections, starts at two hours between their restores instead of one.
