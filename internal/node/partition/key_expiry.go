@@ -14,7 +14,9 @@ import (
 
 // A node passes over the shards that it leads, and reads from memory whether one needs an expiry step. A step lists the
 // due keys on the shard's apply queue, and then proposes expiration commands. Without a due key, its command only
-// records the time that has passed, which the next leader could not count otherwise.
+// records the time that has passed, which a restarted node could not count otherwise.
+//
+// The pass also notes when each follower has applied the last such record. As the next leader, it counts from then.
 
 const (
 	// A pass takes minExpiryPassTickCount ticks. It slows down to at most maxExpiryPassTickCount if more than
@@ -33,7 +35,7 @@ const (
 	maxExpirationKeyCount = 256
 
 	// The time between two stamped entries is at most that until the shard's next deadline divided by stampIntervalDivisor,
-	// within these bounds. A change of the leader delays the shard's deadlines by up to that time.
+	// within these bounds. A restart of all voters delays the shard's deadlines by up to that time.
 	minStampInterval     = 5 * time.Second
 	maxStampInterval     = 5 * time.Minute
 	stampIntervalDivisor = 4
@@ -73,10 +75,14 @@ func (e *keyExpirer) advanceExpiry() {
 	p := e.partition
 	e.credit = min(e.credit+expiryCreditPerTick, maxExpiryCredit)
 	stepCount := max(minExpiryStepsPerTick, p.leaderCount/maxExpiryPassTickCount+1)
-	for count := 0; p.leaderCount > 0 && stepCount > 0 && count*minExpiryPassTickCount < len(p.replicas); count++ {
+	for count := 0; stepCount > 0 && count*minExpiryPassTickCount < len(p.replicas); count++ {
 		// With fewer shards than ticks, the remaining ticks of the pass find no replica.
 		e.lastShard = (e.lastShard + 1) % max(len(p.replicas), minExpiryPassTickCount)
-		if r := p.findReplica(base.ShardID(e.lastShard)); r != nil && r.leadership != nil && r.maybeStartExpiryStep() {
+		switch r := p.findReplica(base.ShardID(e.lastShard)); {
+		case r == nil:
+		case r.leadership == nil:
+			p.store.PollExpiry(r.shard, 0, p.getMonotonicReading())
+		case r.maybeStartExpiryStep():
 			stepCount--
 		}
 	}
@@ -114,19 +120,23 @@ func (r *replica) maybeStartExpiryStep() (isStarted bool) {
 		}
 		p.keyExpiry.credit += creditCount - max(len(keys)-freeCount, 0)
 		if (len(keys) > 0 || hasDeadline && needsStamp) && r.leadership == l && r.canProposeExpiration() {
-			r.proposeExpirations(keys)
+			r.proposeExpirations(keys, schedule.StartReading)
 		}
 	})
 	return true
 }
 
-// proposeExpirations proposes at least one command.
-func (r *replica) proposeExpirations(keys []command.DueKey) {
+// proposeExpirations proposes at least one command. startReading is that of the kv.ExpirySchedule.
+func (r *replica) proposeExpirations(keys []command.DueKey, startReading int64) {
 	p := r.partition
 	p.readProposalClocks()
 	parts := slices.Collect(slices.Chunk(keys, maxExpirationKeyCount))
 	if len(parts) == 0 {
 		parts = append(parts, nil)
+	}
+	if startReading != 0 {
+		// The next proposal fails likewise.
+		_, _ = r.proposeCommand(command.AppendExpiration(nil, command.Stamp{Monotonic: startReading, WallTime: p.proposalStamp.WallTime}, nil))
 	}
 	for _, part := range parts {
 		index, err := r.proposeCommand(command.AppendExpiration(nil, p.proposalStamp, part))

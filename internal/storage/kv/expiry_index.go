@@ -25,6 +25,9 @@ type expirySummary struct {
 	// earliestDeadline is at most that of the first record. Only the shard's goroutine writes it.
 	earliestDeadline atomic.Int64
 	addedCount       atomic.Int64
+	// PollExpiry first saw observedClock at observedReading. Only its caller uses them.
+	observedClock   expiryClock
+	observedReading int64
 }
 
 func appendExpiryKey(buffer []byte, shard base.ShardID, keyspace keyspaceID, due command.DueKey) []byte {
@@ -92,31 +95,40 @@ func (b *Batch) rebuildExpiryIndex(handle *shardHandle) error {
 type ExpirySchedule struct {
 	// Now is the expiry clock after an entry that the leader would stamp now.
 	Now int64
-	// UncountedTime is the part of Now that the next leader would not count. It is math.MaxInt64 while the clock is
-	// stopped, because no entry of the leader's term has a stamp.
+	// UncountedTime is the part of Now that no entry records. It is math.MaxInt64 while the clock is stopped, because no
+	// entry of the leader's term has a stamp.
 	UncountedTime int64
+	// StartReading is zero unless the clock is stopped. The last stamp was made before that reading, so a leader may give
+	// it to its first stamp. Now assumes that.
+	StartReading int64
 	// EarliestDeadline is a lower bound.
 	EarliestDeadline int64
 	// AddedCount is the number of deadlines that were set since the previous call.
 	AddedCount int
 }
 
-// PollExpiry returns false if no key of shard has a deadline. term and reading are those of the leader. It does no I/O,
-// and is safe on any goroutine.
+// PollExpiry returns false if no key of shard has a deadline. It also does so until the shard has applied an entry of
+// term, which is zero for a follower. reading is the node's command.Stamp.Monotonic. It does no I/O.
+// Calls must not overlap.
 func (s *Store) PollExpiry(shard base.ShardID, term base.Term, reading int64) (schedule ExpirySchedule, hasDeadline bool) {
 	handle := s.findHandle(shard)
 	if handle == nil {
 		return ExpirySchedule{}, false
 	}
-	clock := handle.getCommitted().clock.expiry
+	record, summary := handle.getCommitted(), &handle.expiry
+	clock := record.clock.expiry
+	if clock != summary.observedClock {
+		summary.observedClock, summary.observedReading = clock, reading
+	}
 	schedule = ExpirySchedule{
-		Now: clock.advanceTo(term, reading).now, UncountedTime: math.MaxInt64,
-		EarliestDeadline: handle.expiry.earliestDeadline.Load(), AddedCount: int(handle.expiry.addedCount.Swap(0)),
+		UncountedTime: reading - clock.lastReading, EarliestDeadline: summary.earliestDeadline.Load(), AddedCount: int(summary.addedCount.Swap(0)),
 	}
-	if clock.lastTerm == term {
-		schedule.UncountedTime = schedule.Now - clock.now
+	if clock.lastTerm != term { // Readings are rounded down, in both terms.
+		schedule.UncountedTime, schedule.StartReading = math.MaxInt64, min(summary.observedReading+1, reading)
+		clock = clock.advanceTo(term, schedule.StartReading)
 	}
-	return schedule, clock.isStarted() && schedule.EarliestDeadline != noDeadline
+	schedule.Now = clock.advanceTo(term, reading).now
+	return schedule, record.Applied.Term == term && clock.isStarted() && schedule.EarliestDeadline != noDeadline
 }
 
 // ListDueKeys returns up to limit records of the expiry index with a deadline of at most now, in key order, and whether the
