@@ -21,12 +21,13 @@ func (m *Manager) SurveyReplica(shard base.ShardID, done func(*kv.Survey, error)
 	group := r.GetGroup()
 	firstApplied := group.GetAppliedMeta().EntryID
 	var damagedRanges engine.RangeSet
-	var unreadable, readable kv.Loss
+	var unreadable, readable, expiring kv.Loss
 	var err error
 	env.SubmitFallible(m.environment, env.QueueHistory, func() error {
 		damagedRanges = m.store.RecheckDamagedRanges()
 		if unreadable, err = m.store.FindUnreadableRecords(shard, damagedRanges); err == nil {
 			readable, err = m.store.FindReadableRecords(shard, damagedRanges)
+			expiring = m.store.FindExpiringKeys(shard, unreadable)
 		}
 		return nil
 	}, func() {
@@ -37,7 +38,7 @@ func (m *Manager) SurveyReplica(shard base.ShardID, done func(*kv.Survey, error)
 		state, _ := m.store.GetShardState(shard)
 		survey := m.store.MakeSurvey(shard, group.GetAppliedMeta())
 		survey.Unreadable, survey.Entries = unreadable, slices.Clone(group.GetUnappliedEntries(group.GetLastID().Index))
-		survey.Readable = readable
+		survey.Readable, survey.Expiring = readable, expiring
 		isApplyBlocked := r.GetDamage().BlocksApply() || r.GetStatus().IsCopying
 		survey.IsStopped = isApplyBlocked && state.Applied.EntryID == firstApplied && survey.GetApplied() == firstApplied
 		for _, keys := range damagedRanges {

@@ -120,6 +120,9 @@ func (b *Batch) executeRequest(handle *shardHandle, fingerprint uint64, version 
 	} else if found {
 		return b.repeatRequest(handle, fingerprint, version)
 	}
+	if handle.clock.lost.containsSlot(requestID) {
+		return command.Result{Status: command.StatusPartlyReverted}, nil
+	}
 	result, err := b.executeCommand(handle, version)
 	if err == nil {
 		b.recordRequest(handle, requestID, requestHash, requestRecord{fingerprint: fingerprint, result: result, epoch: b.epoch})

@@ -35,10 +35,14 @@ type deduplicationClock struct {
 	recordCounts [periodCount]uint32
 	// expiry is independent of the other fields. It is stored, copied and compared with them.
 	expiry expiryClock
+	lost   lostRequests
 }
 
-// expiryClockBit is set in the encoded lastTime if the expiry clock follows it, which needs version.V3.
-const expiryClockBit = 1 << 32
+// These bits are set in the encoded lastTime if the expiry clock (version.V3) or the lostRequests (version.V4) follow it.
+const (
+	expiryClockBit  = 1 << 32
+	lostRequestsBit = 1 << 33
+)
 
 func computeStep(windowSeconds uint32) uint32 { return max(1, windowSeconds/20) }
 
@@ -56,10 +60,17 @@ func (c *deduplicationClock) hasExpiredPeriod() bool { return c.period >= 2*peri
 
 func (c *deduplicationClock) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendUvarint(buffer, c.lastTerm)
+	flaggedTime := uint64(c.lastTime)
+	if c.lost.ranges != "" {
+		flaggedTime |= lostRequestsBit
+	}
 	if c.expiry.isStarted() {
-		buffer = c.expiry.appendTo(codec.AppendUvarint(buffer, uint64(c.lastTime)|expiryClockBit))
+		buffer = c.expiry.appendTo(codec.AppendUvarint(buffer, flaggedTime|expiryClockBit))
 	} else {
-		buffer = codec.AppendUvarint(buffer, c.lastTime)
+		buffer = codec.AppendUvarint(buffer, flaggedTime)
+	}
+	if c.lost.ranges != "" {
+		buffer = c.lost.appendTo(buffer)
 	}
 	for _, value := range [...]uint32{c.period, c.age, c.recordCounts[0], c.recordCounts[1], c.recordCounts[2]} {
 		buffer = codec.AppendUvarint(buffer, value)
@@ -73,6 +84,9 @@ func readClock(reader *codec.Reader) deduplicationClock {
 	if c.lastTime = uint32(flaggedTime); flaggedTime&expiryClockBit != 0 {
 		c.expiry = readExpiryClock(reader)
 	}
+	if flaggedTime&lostRequestsBit != 0 {
+		c.lost = readLostRequests(reader)
+	}
 	for _, value := range [...]*uint32{&c.period, &c.age, &c.recordCounts[0], &c.recordCounts[1], &c.recordCounts[2]} {
 		*value = uint32(reader.ReadUvarint())
 	}
@@ -85,6 +99,9 @@ func (b *Batch) advanceClock(handle *shardHandle, entry *raft.Entry) {
 		clock.age += min(entry.Time-clock.lastTime, computeStep(window))
 	}
 	clock.lastTerm, clock.lastTime = entry.Term, entry.Time
+	if entry.Time > clock.lost.endTime || clock.period >= clock.lost.endPeriod {
+		clock.lost = lostRequests{}
+	}
 	if clock.age < computePeriodLength(window) {
 		return
 	}

@@ -125,6 +125,9 @@ func (s *Store) RaiseVersion(clusterVersion version.Version) {
 	if clusterVersion >= version.V3 {
 		s.hasVersion3.Store(true)
 	}
+	if clusterVersion >= version.V4 {
+		s.hasVersion4.Store(true)
+	}
 }
 
 // visitChanges is visitAllChanges for the changes that have a key.

@@ -120,6 +120,9 @@ func (b *Batch) repeatRequest(handle *shardHandle, fingerprint uint64, version b
 	if result, isDecided := command.CollectRewinds(rewinds).DecideRetry(records, fingerprint, b.command.Writes); isDecided {
 		return result, nil
 	}
+	if lost := handle.clock.lost; lost.containsSlot(b.command.RequestID) || lost.containsSlot(makeSlotID(b.command.RequestID, 1)) {
+		return command.Result{Status: command.StatusPartlyReverted}, nil // The record of a later execution may be lost.
+	}
 	result, err := b.executeCommand(handle, version)
 	if err == nil {
 		b.storeSlot(handle, freeSlot, &command.RequestRecord{RequestID: b.command.RequestID, Fingerprint: fingerprint, Result: result})

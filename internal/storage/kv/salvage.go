@@ -126,6 +126,9 @@ func (s *Store) SalvageShard(shard base.ShardID, patch *SalvagePatch) error {
 		batch.restoreRecord(handle, handle.makeEngineKey(record.Key), record.Value)
 	}
 	batch.adoptSalvagedRecord(handle, &patch.result)
+	if s.hasVersion4.Load() {
+		handle.clock.lost = patch.computeLostRequests(s.windowSeconds)
+	}
 	// Which values are unreadable can change with a restart, so the result must be durable before it is copied.
 	return errors.Join(batch.Commit(), s.Flush())
 }

@@ -114,3 +114,33 @@ func listReversalIndexes(entries []raft.Entry) (indexes []base.LogIndex) {
 	}
 	return indexes
 }
+
+// performProvenWrites performs the result of findPerformedWrites for decoded. The result of an addition lacks the expiry
+// that it has inherited, so it returns the counters for which that is unknown.
+func (m *merger) performProvenWrites(decoded *command.Command, writes []command.Write, version base.Version) (unknown Loss, _ error) {
+	for index := range writes {
+		write := &writes[index]
+		written := Loss{makeSingleKeyRange(makeLossKey(kindData, write.Key))}
+		expiry := m.handle.clock.expiry.computeDeadline(write.Expiry, decoded.Stamp)
+		if decoded.Writes[index].Add == nil || write.Expiry.IsSet() {
+			unknown = unknown.subtractLoss(written)
+		} else if previous, err := m.batch.readHeader(m.handle, write.Key); err == nil {
+			expiry = previous.expiry
+		} else if m.mayHaveDeadline(write.Key) {
+			unknown, m.mayExpire[string(write.Key)] = MergeLosses(unknown, written), true
+		}
+		if err := m.batch.writeExpiringKey(m.handle, write, version, expiry); err != nil {
+			return nil, err
+		}
+	}
+	return unknown, nil
+}
+
+// mayHaveDeadline is false if key, whose record is unknown, is certainly permanent or absent.
+func (m *merger) mayHaveDeadline(key []byte) bool {
+	engineKey := m.handle.appendDataKey(nil, key)
+	record, _ := m.state.Engine.GetRecord(engineKey, nil) // An engine without files fails no read.
+	outdated, _ := decodeHeader(engineKey, record)
+	return outdated.expiry.deadline != 0 || m.mayExpire[string(key)] ||
+		slices.ContainsFunc(m.linked, func(source *SalvageSource) bool { return source.Expiring.ContainsKey(key) })
+}

@@ -89,6 +89,9 @@ func MergeStoppedReplicas(shard base.ShardID, stopped []StoppedReplica, running 
 	record := merged.patch.result
 	record.Shard, record.Applied, record.PendingUndo = shard, last, command.Undo{}
 	record.HistoryStart = max(record.HistoryStart, last.Epoch+1)
+	if stopped[0].Store.hasVersion4.Load() {
+		record.clock.lost = merged.patch.computeLostRequests(merged.target.windowSeconds)
+	}
 	merged.header, merged.Loss = Image{record: record, windowSeconds: merged.target.windowSeconds}, merged.patch.Loss
 	return merged, nil
 }
@@ -137,6 +140,7 @@ func (r StoppedReplica) openSource(shard base.ShardID, log *logSuffix) (*Survey,
 	if err := errors.Join(unreadableErr, readableErr); err != nil {
 		return nil, nil, err
 	}
+	survey.Expiring = r.Store.FindExpiringKeys(shard, survey.Unreadable)
 	image, err := r.Store.OpenImage(shard)
 	return survey, image, err
 }

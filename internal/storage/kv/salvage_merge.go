@@ -56,6 +56,8 @@ type merger struct {
 	lastCommandIndex base.LogIndex
 	// reversalIndexes is listReversalIndexes of all entries.
 	reversalIndexes []base.LogIndex
+	// mayExpire has the keys to which a replayed command may have given a deadline.
+	mayExpire map[string]bool
 	// undecidedRequests fail the retries of the commands with an unknown outcome.
 	undecidedRequests []command.RequestRecord
 }
@@ -168,6 +170,7 @@ func (m *merger) openState() error {
 		return err
 	}
 	m.batch, m.handle = store.NewBatch(), store.getHandle(0)
+	m.mayExpire = map[string]bool{}
 	m.adoptRecord(m.linked[0])
 	m.state.unknown = m.listPossibleRecords()
 	return nil

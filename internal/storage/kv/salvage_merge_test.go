@@ -30,6 +30,7 @@ func surveyStore(t *testing.T, store *Store, entries []raft.Entry) *SalvageSourc
 	require.NoError(t, err)
 	survey.Unreadable, err = store.FindUnreadableRecords(0, store.TakeDamage().Ranges)
 	require.NoError(t, err)
+	survey.Expiring = store.FindExpiringKeys(0, survey.Unreadable)
 	return &SalvageSource{Survey: survey, ReplicaReader: image}
 }
 

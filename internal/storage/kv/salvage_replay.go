@@ -1,8 +1,10 @@
 package kv
 
 import (
+	"bytes"
 	"errors"
 	"math"
+	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
@@ -155,13 +157,20 @@ func (m *merger) resolveRefusedCommand(entry *raft.Entry, decoded *command.Comma
 		if err != nil {
 			return err
 		}
-		for index := range writes {
-			if err := m.batch.writeKey(m.handle, &writes[index], base.ComputeVersion(entry.Term, entry.Index)); err != nil {
+		if isProven {
+			if outputs, err = m.performProvenWrites(decoded, writes, base.ComputeVersion(entry.Term, entry.Index)); err != nil {
 				return err
 			}
 		}
-		if isProven {
-			outputs = nil
+	}
+	if decoded.Stamp != (command.Stamp{}) {
+		for _, output := range outputs {
+			key := output.Start[1:]
+			if len(decoded.Writes) == 0 || slices.ContainsFunc(decoded.Writes, func(write command.Write) bool {
+				return write.Expiry.IsSet() && bytes.Equal(write.Key, key)
+			}) {
+				m.mayExpire[string(key)] = true
+			}
 		}
 	}
 	for _, requestID := range requestIDs {

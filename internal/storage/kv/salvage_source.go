@@ -74,6 +74,27 @@ func (s *Store) FindReadableRecords(shard base.ShardID, damagedRanges []engine.K
 	return MergeLosses(readable).subtractLoss(MergeLosses(record.discarded)), nil
 }
 
+// FindExpiringKeys returns the keys within searched that may have a deadline, according to the expiry index of shard. It
+// is safe on any goroutine.
+func (s *Store) FindExpiringKeys(shard base.ShardID, searched Loss) (expiring Loss) {
+	record, searched := s.getCommitted(shard), searched.intersectLoss(allUserKeys)
+	if !record.clock.expiry.isStarted() || len(searched) == 0 {
+		return nil
+	}
+	prefix := appendKeyspacePrefix(nil, kindExpiry, shard, record.keyspace)
+	err := s.engine.ScanRecords(prefix, makePrefixEnd(prefix), func(cursor engine.Cursor) bool {
+		key := cursor.GetKey()
+		if key = makeLossKey(kindData, key[min(len(prefix)+deadlineSize, len(key)):]); searched.containsRecord(key) {
+			expiring = append(expiring, makeSingleKeyRange(key))
+		}
+		return true
+	})
+	if err != nil || record.Fault == FaultDiscarded { // The index may be incomplete.
+		return searched
+	}
+	return MergeLosses(expiring)
+}
+
 // Survey describes one replica of a shard.
 type Survey struct {
 	Unreadable Loss
@@ -81,6 +102,8 @@ type Survey struct {
 	DamagedRanges Loss
 	// Readable is the result of FindReadableRecords, a part of DamagedRanges.
 	Readable Loss
+	// Expiring is the result of FindExpiringKeys for Unreadable.
+	Expiring Loss
 	// IsStopped is set if the replica applies no entries.
 	IsStopped bool
 	// Entries are the log after the applied entry, committed or not.
@@ -123,7 +146,8 @@ func (s *Survey) FindDescendantTerm(earlier raft.EntryID) base.Term {
 func (s *Survey) Encode() []byte {
 	buffer := codec.AppendUvarint(codec.AppendBytes(nil, s.record.appendTo(nil)), s.windowSeconds)
 	buffer = s.Unreadable.appendTerminated(codec.AppendBool(buffer, s.IsStopped))
-	return raft.AppendEntries(s.Readable.appendTerminated(s.DamagedRanges.appendTerminated(buffer)), s.Entries)
+	buffer = raft.AppendEntries(s.Readable.appendTerminated(s.DamagedRanges.appendTerminated(buffer)), s.Entries)
+	return s.Expiring.appendTo(buffer)
 }
 
 // DecodeSurvey returns a Survey that aliases data.
@@ -132,7 +156,7 @@ func DecodeSurvey(data []byte) (*Survey, error) {
 	record, err := decodeShardRecord(0, reader.ReadBytes())
 	survey := &Survey{record: record, windowSeconds: uint32(reader.ReadUvarint()), IsStopped: reader.ReadBool()}
 	survey.Unreadable, survey.DamagedRanges, survey.Readable = readLoss(&reader), readLoss(&reader), readLoss(&reader)
-	survey.Entries = raft.ReadEntries(&reader, nil)
+	survey.Entries, survey.Expiring = raft.ReadEntries(&reader, nil), readLoss(&reader)
 	return survey, errors.Join(err, reader.Finish())
 }
 

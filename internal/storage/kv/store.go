@@ -47,8 +47,8 @@ type Store struct {
 	windowSeconds uint32
 	filterBudget  filterBudget
 	damage        damageSet
-	// hasVersion3 is set once the cluster version allows the formats of version 3.
-	hasVersion3 atomic.Bool
+	// hasVersion3 and hasVersion4 are set once the cluster version allows the formats of that version.
+	hasVersion3, hasVersion4 atomic.Bool
 	// archiveReadSize is the next result of TakeArchiveReadSize.
 	archiveReadSize atomic.Int64
 

@@ -134,6 +134,7 @@ func (s *Store) loadFiles(directory disk.FS, database engine.Engine) (err error)
 		s.StateDamage = fmt.Errorf("only the write-ahead log is readable: open the applied state: %w", s.StateDamage)
 		return s.createLogOnlyState()
 	}
+	s.State.RaiseVersion(contents.Version)
 	if s.LogDamage != nil {
 		return s.adoptAppliedState()
 	}

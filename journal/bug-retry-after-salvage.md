@@ -1,0 +1,19 @@
+# A retry applied twice after a salvage
+
+**Found by** a model-run independent test of the limits that this journal admitted.
+
+**Symptom.** The block with a request ID was damaged on all four replicas. After the salvage, the retry of a debit of 30 from 100 left 40.
+
+**Cause.** The salvage deleted the unreadable records and kept no trace of them, so a lost ID looked like a new one.
+
+**Fix.** The shard's replicated record keeps the lost ranges of IDs until their deduplication window has ended (`kv.lostRequests`). A command with such an
+ID and no record fails as `partly_reverted` with an unknown outcome. The writes of `restore` and `revert` are exempt.
+
+**The same mistake elsewhere.** `dr import` merges damaged replicas without a leader, and now stores the ranges too. So does the second execution after a
+revert, whose own record may be the lost one. A backup does not carry the ranges: one that is taken within those 11 minutes and restored into another cluster
+lacks the lost IDs.
+
+**Test.** kv: `TestRetryOfLostRequestIDFails`.
+
+**Cost.** A new ID in a lost range cannot be told from a retry, so it is refused too, for up to 11 minutes. That can be every ID of the shard. The record
+needs cluster version 4. The window ends by the leader's timestamps, so a forward jump of its wall clock shortens it.
