@@ -27,6 +27,7 @@ const (
 	CodeRequestIDReused Code = "request_id_reused"
 	// CodePartlyReverted means that the write was applied before, and that a restore or a revert may have removed
 	// only a part of it. Nothing was written now. A retry is decided once an unfinished restore or revert has finished.
+	// It also means that a salvage has lost the records of a range of request IDs that includes this one.
 	CodePartlyReverted Code = "partly_reverted"
 	// CodeInvalid means that the request is malformed.
 	CodeInvalid Code = "invalid"

@@ -33,6 +33,7 @@ type Transaction struct {
 	Writes     []Write
 	// RequestID makes a repetition of the same Transaction return the first result without applying it
 	// again, within the deduplication window of 10 minutes. If it is empty, the Client generates one.
+	// A call with a RequestID fails with [CodeUnavailable] if the Client learns of a promotion during it.
 	RequestID []byte
 	// RequireBothSites withholds the acknowledgment until every promotion would keep the Writes. Outside [ModeSync] that
 	// takes up to 2 s, and needs a secondary site that is current in all shards.
@@ -187,6 +188,9 @@ func (c *Client) newWriteCall(transaction *Transaction, callback func(WriteResul
 	call := &writeCall{callback: callback}
 	call.Handler = call
 	call.Request.Shard, call.Request.RequireBothSites = shard, transaction.RequireBothSites || c.requireBothSites
+	if len(transaction.RequestID) > 0 {
+		call.Request.Generation = c.router.GetGeneration()
+	}
 	call.Request.Command = command.AppendCommand(make([]byte, 0, command.ComputeEncodedSize(scratch)), scratch)
 	return &call.Call
 }
@@ -205,7 +209,8 @@ func (c *writeCall) Finish(outcome router.Outcome) {
 		}
 		failure = convertRejection(response)
 		// A committed rejection settles earlier attempts too, unless a promotion can drop it and revive one.
-		mayBeApplied = mayBeApplied && !response.BothSites
+		// A generated request ID has no attempts but those of this call, so the leader sets no MayBeRevived for it.
+		mayBeApplied = mayBeApplied && !response.BothSites || response.MayBeRevived
 	}
 	if mayBeApplied {
 		failure.Outcome = OutcomeUnknown
@@ -228,7 +233,7 @@ func convertRejection(response *command.Response) *Error {
 	} else if result.Status.IsAdditionFailure() {
 		failure = convertAdditionFailure(result)
 	} else if result.Status == command.StatusPartlyReverted {
-		failure = newError(CodePartlyReverted, "the write was sent before, and a restore, a revert or a salvage may have removed a part of it")
+		failure = newError(CodePartlyReverted, "the write may have been sent before, and a restore, a revert or a salvage may have removed its result or a part of it")
 		failure.Outcome = OutcomeUnknown
 	}
 	failure.StateID = uint64(response.StateID)

@@ -18,6 +18,9 @@ type Request struct {
 	RequireBothSites bool
 	// AllowsDeferral lets a Query with RequireBothSites return a Response.Deferral instead of waiting for the floor.
 	AllowsDeferral bool
+	// Generation, unless zero, is the last one that may append Command. It is set if the caller has chosen the request ID:
+	// a later call with that ID may get a rejection, which a promotion can drop.
+	Generation base.Generation
 	// Timeout is capped by the cluster's MaxWriteStall, which is also the meaning of zero.
 	Timeout time.Duration
 	// Tag is returned to Responder, which is called exactly once unless the process stops.
@@ -45,7 +48,8 @@ const (
 	CodeNotLeader
 	// CodeNoMajority refuses a request because a majority of the shard's voters is unreachable.
 	CodeNoMajority
-	// CodeNotServing refuses a request because the node is not admitted or is fenced, or the shard waits for an undo.
+	// CodeNotServing refuses a request because the node is not admitted or is fenced, the shard waits for an undo, or
+	// Request.Generation has ended.
 	CodeNotServing
 	// CodeOverloaded refuses a request because a queue is full.
 	CodeOverloaded
@@ -98,8 +102,11 @@ type Response struct {
 	// BothSites is set when a voter in each site holds the Command, or all that a Query with
 	// RequireBothSites observed.
 	BothSites bool
-	Result    Result
-	Page      Page
+	// MayBeRevived is set on a rejection if the other site may hold an earlier attempt with its request ID, which the
+	// leader's log lacks. A promotion would keep that attempt, and drop the rejection.
+	MayBeRevived bool
+	Result       Result
+	Page         Page
 	// Deferral, unless it is nil, replaces BothSites. It is never modified.
 	Deferral *Deferral
 }

@@ -25,6 +25,7 @@ var (
 	errNotLeader     = errors.New("the node does not lead the shard")
 	errNotServing    = errors.New("the node is not admitted, or is fenced")
 	errOverloaded    = errors.New("the leader is overloaded")
+	errPromoted      = errors.New("a promotion has ended the generation in which the call began; repeat it with the same request ID")
 	errOldGeneration = errors.New("the node belongs to an old generation")
 )
 

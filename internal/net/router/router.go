@@ -136,6 +136,11 @@ func (r *Router) dispatchCall(call *Call, now time.Duration) {
 			r.expireCall(call)
 			return
 		}
+		if last := call.Request.Generation; last != 0 && last < r.GetGeneration() {
+			call.cause = errPromoted
+			r.expireCall(call)
+			return
+		}
 		target := r.selectTarget(call)
 		if target == nil && call.Node != 0 {
 			r.finishCall(call, nil, ErrNodeRefused)

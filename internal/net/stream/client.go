@@ -23,10 +23,10 @@ type Client struct {
 // NewClient returns a Client that queues requests until Run starts.
 func NewClient() *Client { return &Client{writer: newFrameWriter(nil)} }
 
-// SendRequest queues a copy of request and never blocks. It ignores request.Responder, and the two highest bits of its Tag.
+// SendRequest queues a copy of request and never blocks. It ignores request.Responder, and its Tag must have none of optionTagBits.
 func (c *Client) SendRequest(request *command.Request) {
 	tagged := *request
-	tagged.Tag |= expiryTagBit
+	tagged.Tag |= expiryTagBit | uint64(request.Generation)<<generationTagShift&generationTagBits
 	if request.AllowsDeferral {
 		tagged.Tag |= deferralTagBit
 	}

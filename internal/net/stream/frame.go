@@ -50,9 +50,14 @@ const expiryTagBit = 1 << 63
 const (
 	// deferralTagBit is Request.AllowsDeferral. A server that does not know it waits for the floor.
 	deferralTagBit = 1 << 62
-	optionTagBits  = expiryTagBit | deferralTagBit
+	// generationTagBits hold Request.Generation. A client that sets them can decode revivalFlag.
+	generationTagShift = 42
+	generationTagBits  = deferralTagBit - 1<<generationTagShift
+	optionTagBits      = expiryTagBit | deferralTagBit | generationTagBits
 	// deferralFlag replaces the encoded Response.BothSites, and precedes the Deferral.
 	deferralFlag = 2
+	// revivalFlag replaces it for Response.MayBeRevived.
+	revivalFlag = 3
 )
 
 type frameHeader struct {
@@ -121,6 +126,7 @@ func decodeRequest(header frameHeader, payload []byte) (command.Request, error) 
 		Timeout: time.Duration(reader.ReadBounded(math.MaxUint32)) * time.Millisecond,
 	}
 	request.AllowsDeferral = header.tag&deferralTagBit != 0
+	request.Generation = base.Generation(header.tag & generationTagBits >> generationTagShift)
 	if header.kind == kindCommand {
 		request.RequireBothSites = reader.ReadBool()
 		request.Command = reader.ReadFixed(reader.GetRemaining())
@@ -173,6 +179,8 @@ func appendResponse(buffer []byte, tag uint64, response *command.Response) []byt
 	buffer = codec.AppendUvarint(buffer, response.StateID)
 	if deferral := response.Deferral; deferral != nil {
 		buffer = codec.AppendUvarint(codec.AppendUvarint(append(buffer, deferralFlag), deferral.Shard), deferral.Epoch)
+	} else if response.MayBeRevived && tag&generationTagBits != 0 {
+		buffer = append(buffer, revivalFlag)
 	} else {
 		buffer = codec.AppendBool(buffer, response.BothSites)
 	}
@@ -204,10 +212,10 @@ func decodeResponse(payload []byte, response *command.Response) error {
 		TopologyVersion: reader.ReadUvarint(),
 		StateID:         base.StateID(reader.ReadUvarint()),
 	}
-	if flag := reader.ReadBounded(deferralFlag); flag == deferralFlag {
+	if flag := reader.ReadBounded(revivalFlag); flag == deferralFlag {
 		response.Deferral = &command.Deferral{Shard: base.ShardID(reader.ReadBounded(math.MaxUint32)), Epoch: base.ReadEpoch(&reader)}
 	} else {
-		response.BothSites = flag != 0
+		response.BothSites, response.MayBeRevived = flag == 1, flag == revivalFlag
 	}
 	response.Result = command.Result{
 		Status:          command.Status(reader.ReadUint8()),

@@ -19,6 +19,7 @@ func TestRequestRoundTrip(t *testing.T) {
 			Timeout: time.Duration(rapid.Uint32().Draw(t, "timeout")) * time.Millisecond,
 		}
 		expected.AllowsDeferral = expected.Tag&deferralTagBit != 0
+		expected.Generation = base.Generation(expected.Tag & generationTagBits >> generationTagShift)
 		if rapid.Bool().Draw(t, "isWrite") {
 			expected.Command, expected.RequireBothSites = data.Draw(t, "command"), rapid.Bool().Draw(t, "requireBothSites")
 		} else {
@@ -61,10 +62,12 @@ func TestResponseRoundTrip(t *testing.T) {
 			}
 		}
 		var decoded command.Response
-		require.NoError(t, decodeResponse(appendResponse(nil, expiryTagBit, &expected)[headerSize:], &decoded))
+		expected.MayBeRevived = expected.MayBeRevived && !expected.BothSites && expected.Deferral == nil
+		require.NoError(t, decodeResponse(appendResponse(nil, optionTagBits, &expected)[headerSize:], &decoded))
 		require.Equal(t, expected, decoded)
 
 		forOldClient := appendResponse(nil, 1, &expected)
+		expected.MayBeRevived = false
 		for index := range items {
 			items[index].Expiry = command.Expiry{}
 		}

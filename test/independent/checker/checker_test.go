@@ -141,9 +141,14 @@ func TestCorrectRecordsPass(t *testing.T) {
 			f.addWrite([]record.Mutation{{Key: keyA, Delete: true}}, nil, makeFailure(51, record.CodeConnectionFailed, record.OutcomeUnknown, 0), makeAcknowledgment(52, 17, 2))
 			f.export.Generation = 0
 		},
-		"an abandoned attempt that outlives its dropped rejection": func(f *fixture) {
+		"an abandoned attempt that outlives a rejection with an unknown outcome": func(f *fixture) {
 			f.promotion.FencedAt = 54e9
 			f.abandonAndRejectNewWrite(51)
+			f.newWrite.Attempts[1].Outcome = record.OutcomeUnknown
+		},
+		"a new call after a dropped rejection": func(f *fixture) {
+			f.abandonAndRejectNewWrite(44)
+			f.newWrite.Attempts = append(f.newWrite.Attempts, makeAcknowledgment(66, secondGeneration+17, 5))
 		},
 		"a dropped write of a forgotten state": func(f *fixture) { f.reportOnlyStatesAbove(1) },
 		"a dropped write that is applied again": func(f *fixture) {
@@ -173,6 +178,13 @@ type wrongRecord struct {
 func TestWrongRecordsFail(t *testing.T) {
 	runWrongRecords(t, []wrongRecord{
 		{PromiseNotApplied, "an effect after every attempt has expired", func(f *fixture) { f.abandonAndRejectNewWrite(44) }},
+		{PromiseNotApplied, "an abandoned attempt that outlives its dropped rejection", func(f *fixture) {
+			f.promotion.FencedAt = 54e9
+			f.abandonAndRejectNewWrite(51)
+		}},
+		{PromiseNotApplied, "an attempt that a promotion revives", func(f *fixture) {
+			f.unknown.Attempts = append(f.unknown.Attempts, makeFailure(44, record.CodeOutOfBounds, record.OutcomeNotApplied, 0))
+		}},
 		{PromiseStateID, "no state ID", func(f *fixture) { f.syncWrite.Attempts[0].StateID = 0 }},
 		{PromiseStateID, "a state that was not active yet", func(f *fixture) { f.first.Attempts[0] = makeAcknowledgment(0, 10, 2) }},
 		{PromiseStateID, "a decreasing status", func(f *fixture) { f.addStatus(46, 1, 1, "east") }},

@@ -175,6 +175,9 @@ func (c *checker) checkRepetitions(w *write) {
 		if attempt.Code == record.CodeConditionFailed {
 			c.collectFailedCondition(w, attempt)
 		}
+		if attempt.Code != "" {
+			c.checkRejectedWrite(w, attempt)
+		}
 		if first == nil || c.mayForgetResult(w, first, attempt.End) {
 			first = attempt
 			continue
@@ -187,9 +190,6 @@ func (c *checker) checkRepetitions(w *write) {
 		if c.fails(PromiseDeduplication, isEqual && (attempt.Code != "" || attempt.Replayed || attempt.Transport == "http")) {
 			c.addExample(PromiseDeduplication, "write=%d was answered with %+v and then with %+v", w.ID, *first, *attempt)
 		}
-	}
-	if first != nil && first.Code != "" {
-		c.checkRejectedWrite(w, first)
 	}
 }
 
@@ -221,9 +221,9 @@ func (c *checker) mayForgetResult(w *write, attempt *record.Attempt, deadline in
 	return dropping != nil && dropping.Start <= deadline
 }
 
-// checkRejectedWrite checks that w, whose last result is rejection, has an effect only in another history.
+// checkRejectedWrite checks that w has an effect only in another history than rejection, and that no call up to a
+// not-applied rejection has caused it.
 func (c *checker) checkRejectedWrite(w *write, rejection *record.Attempt) {
-	lifetime, _ := c.computeLifetime(w)
 	dropping := c.findPromotionDropping(w, rejection)
 	for _, effect := range w.effects {
 		var isExplained bool
@@ -232,12 +232,13 @@ func (c *checker) checkRejectedWrite(w *write, rejection *record.Attempt) {
 			// The promotion dropped the effect, and a repetition was evaluated again.
 			isExplained = effect.droppedBy.restoration == nil
 		case dropping == nil:
-		case getGeneration(effect.version) < dropping.Generation:
-			// The promotion dropped the rejection, and retained an earlier attempt that had been overwritten.
-			isExplained = effect.droppedBy == nil
+		case rejection.Outcome == record.OutcomeUnknown:
+			isExplained = getGeneration(effect.version) >= dropping.Generation || effect.droppedBy == nil
 		default:
-			// The promotion dropped the rejection while a node was still forwarding an attempt.
-			isExplained = lifetime.End >= dropping.Start
+			// The promotion dropped the rejection, and the client called again although it had seen that.
+			isExplained = getGeneration(effect.version) >= dropping.Generation && slices.ContainsFunc(w.Attempts, func(later record.Attempt) bool {
+				return later.Start >= rejection.End && later.End >= dropping.Start && later.Outcome != record.OutcomeNotApplied
+			})
 		}
 		if c.fails(PromiseNotApplied, isExplained) {
 			c.addExample(PromiseNotApplied, "write=%d has version=%d although it was rejected: %+v", w.ID, effect.version, w.Attempts)
