@@ -12,6 +12,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/protocol/placement"
 )
 
 // recordForcedShards reserves a recovery number for each log that `dr recover` is about to force.
@@ -20,13 +21,27 @@ func (l *Leader) recordForcedShards(request *twinkvv1.PlaceShardsRequest) (*cont
 	if err != nil {
 		return nil, "", status.Error(codes.InvalidArgument, err.Error())
 	}
-	next := l.clonePromotionState()
-	for index := range logs {
-		if err := l.reserveRecoveryNumber(next, &logs[index], logs[index].ID.GetStore()); err != nil {
+	change := &controlpb.Change{Promotion: l.clonePromotionState()}
+	isRunning := func(id base.NodeID) bool {
+		return id != 0 && l.isUp(l.getSession(id)) && !l.state.FindRecord(id).Retired
+	}
+	var moves []placement.Move
+	for _, log := range logs {
+		if err := l.reserveRecoveryNumber(change.Promotion, &log, log.ID.GetStore()); err != nil {
 			return nil, "", status.Error(codes.FailedPrecondition, err.Error())
 		}
+		node := l.state.Topology.FindNode(log.ID.GetNode())
+		if node == nil || node.Role != topology.RoleStorage {
+			return nil, "", status.Errorf(codes.InvalidArgument, "replica=%s of shard=%d is on no storage node", log.ID, log.Shard)
+		}
+		if !slices.ContainsFunc(l.state.Topology.Layouts[log.Shard][:], isRunning) {
+			moves = l.appendPlacement(moves, log.Shard, node)
+		}
 	}
-	return &controlpb.Change{Promotion: next}, fmt.Sprintf(controlpb.ForcePrefix+"%d shards: %.*s", len(logs), maxReasonLength, request.Reason), nil
+	if len(moves) > 0 {
+		change.Layouts = encodeMoves(moves)
+	}
+	return change, fmt.Sprintf(controlpb.ForcePrefix+"%d shards: %.*s", len(logs), maxReasonLength, request.Reason), nil
 }
 
 // reserveRecoveryNumber notes in next that target is to continue a shard from log.

@@ -83,7 +83,7 @@ func (l *Leader) findOffer(node *topology.Node) *shardOffer {
 	return nil
 }
 
-// decideImports ends the grants of finished imports, or grants the shards whose late replicas have all returned.
+// decideImports ends the grants of finished imports, or grants shards once every late node has offered its store.
 func (l *Leader) decideImports() *controlpb.Change {
 	if change := l.endServedImports(); change != nil || !l.lateNodes.isChanged {
 		return change
@@ -91,6 +91,12 @@ func (l *Leader) decideImports() *controlpb.Change {
 	l.lateNodes.isChanged = false
 	if change := l.endFinishedGrants(); change != nil {
 		return change
+	}
+	// An offered log may be that of a replica which was replaced long ago. Only the other late stores can show that.
+	for node := range l.iterateStorageNodes {
+		if l.isLate(node) && l.findOffer(node) == nil {
+			return nil
+		}
 	}
 	change, shardCount := l.grantImports(func(ranked []failover.ReplicaLog) bool {
 		// An absent member may hold acknowledged writes that the others lack.

@@ -46,14 +46,7 @@ func (l *Leader) placeShards(request *twinkvv1.PlaceShardsRequest) (*controlpb.C
 				"shard=%d and node ID=%d: expected a shard and a storage node of the primary site",
 				shard, request.Nodes[index])
 		}
-		// Clients find a shard through its layout, and a repair needs one running node in it.
-		if layout := current.Layouts[shard]; !slices.Contains(layout[:], node.ID) {
-			if leader := current.FindNode(layout[topology.SlotLeader]); leader != nil && leader.Site != node.Site {
-				layout = placement.ExchangeSites(layout) // A switchover has not reached the shard yet.
-			}
-			layout[topology.SlotLeader] = node.ID
-			moves = append(moves, placement.Move{Shard: base.ShardID(shard), Layout: layout})
-		}
+		moves = l.appendPlacement(moves, base.ShardID(shard), node)
 	}
 	logs, err := failover.DecodeLogs(request.Logs, len(current.Layouts))
 	if err == nil && len(logs) != len(request.Shards) {
@@ -78,6 +71,24 @@ func (l *Leader) placeShards(request *twinkvv1.PlaceShardsRequest) (*controlpb.C
 		return change, detail, err
 	}
 	return change, fmt.Sprintf(controlpb.ImportPrefix+"%d shards from stopped stores", len(request.Shards)), nil
+}
+
+// appendPlacement adds node to the layout of shard, unless that names it. Clients find a shard through its layout, and a
+// repair needs one running node in it.
+func (l *Leader) appendPlacement(moves []placement.Move, shard base.ShardID, node *topology.Node) []placement.Move {
+	current := l.state.Topology
+	layout, slot := current.Layouts[shard], topology.SlotLeader
+	if slices.Contains(layout[:], node.ID) {
+		return moves
+	}
+	if leader := current.FindNode(layout[topology.SlotLeader]); leader != nil && leader.Site != current.PrimarySite {
+		layout = placement.ExchangeSites(layout) // A switchover has not reached the shard yet.
+	}
+	if node.Site != current.PrimarySite {
+		slot = topology.SlotSecondaryVoter
+	}
+	layout[slot] = node.ID
+	return append(moves, placement.Move{Shard: shard, Layout: layout})
 }
 
 // recordImport notes in next that target is to import log.
