@@ -236,7 +236,7 @@ func (e *evidence) limitByFencedPrimary() (*stateLimit, error) {
 
 // collectEvidence gathers what fence, survivors and every other node that answered the probe know.
 func (v *clusterView) collectEvidence(fence *twinkvv1.Fence, survivors []nodeResponse) *evidence {
-	e := &evidence{fence: fence, survivors: listStates(survivors), clockMargin: selectClockMargin(v.storedSettings, v.Topology)}
+	e := &evidence{fence: fence, survivors: listStates(survivors), clockMargin: v.selectClockMargin()}
 	e.currentLeases = make([]*failoverpb.Lease, len(survivors))
 	var current []nodeResponse
 	for index, node := range survivors {

@@ -32,10 +32,10 @@ func selectNewestSettings(candidates []storedSettings) topology.Settings {
 
 // selectClockMargin returns the largest margin that may be the current one. Settings without a version have no order, so
 // those that selectNewestSettings has passed over may be the newer ones.
-func selectClockMargin(candidates []storedSettings, current *topology.Topology) time.Duration {
-	margin := selectNewestSettings(candidates).ClockMargin
-	for _, candidate := range candidates {
-		if candidate.version == 0 && candidate.generation == current.Generation && candidate.topologyVersion == current.Version {
+func (v *clusterView) selectClockMargin() time.Duration {
+	margin := v.settings.ClockMargin
+	for _, candidate := range v.storedSettings {
+		if candidate.version == 0 && candidate.generation == v.Generation && candidate.topologyVersion == v.Version {
 			margin = max(margin, candidate.settings.ClockMargin)
 		}
 	}
