@@ -35,7 +35,7 @@ func FuzzDecodePlan(f *testing.F) {
 			return
 		}
 		require.True(t, proto.Equal(original, plan))
-		promotion, err := decodePromotion(plan)
+		promotion, err := decodePromotion(plan, nil)
 		if err != nil {
 			return
 		}

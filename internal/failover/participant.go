@@ -103,10 +103,11 @@ func (p *Participant) FindPromotion(generation base.Generation) (*agent.Promotio
 	if err != nil {
 		return nil, err
 	}
-	return decodePromotion(plan)
+	return decodePromotion(plan, p.proposal)
 }
 
-func decodePromotion(plan *failoverpb.Plan) (*agent.Promotion, error) {
+// decodePromotion takes the plan of stored.
+func decodePromotion(plan *failoverpb.Plan, stored *failoverpb.Proposal) (*agent.Promotion, error) {
 	cluster, err := failoverpb.DecodeTopology(plan.Membership)
 	if err != nil {
 		return nil, fmt.Errorf("decode the plan's topology: %w", err)
@@ -125,7 +126,8 @@ func decodePromotion(plan *failoverpb.Plan) (*agent.Promotion, error) {
 		Topology:      cluster, Settings: controlpb.DecodeSettings(plan.Membership.Settings),
 		StateID: base.StateID(report.StateId), Time: report.PlannedAt.AsTime(),
 		Summary: fmt.Sprintf("%s fenced site %s and %s promoted site %s: %s. %s %s",
-			report.Fence.GetOperator(), report.Fence.GetFencedSite(), report.Operator, report.PromotedSite,
+			attributeOperator(report.Fence.GetOperator(), stored.GetFenceCertificate()), report.Fence.GetFencedSite(),
+			attributeOperator(report.Operator, stored.GetCertificate()), report.PromotedSite,
 			report.Verdict, report.Summary, report.Evidence),
 	}, nil
 }
@@ -289,7 +291,7 @@ func (p *Participant) storeFence(state *failoverpb.NodeState, fence *twinkvv1.Fe
 		return
 	}
 	if state.Fence == nil || fence.Revision > state.Fence.Revision {
-		p.record.Fence = fence
+		p.record.Fence, p.record.FenceCertificate = fence, p.getCallerCertificate()
 	}
 	// The record follows the host's own, so a node that has a confirmation is always fenced.
 	p.host.Fence(func() {
@@ -331,6 +333,7 @@ func (p *Participant) acceptProposal(state *failoverpb.NodeState, proposal *fail
 		done(fmt.Errorf("ballot=%d is not the promised ballot=%d: another promotion is running",
 			proposal.Ballot, p.record.PromisedBallot))
 	} else {
+		proposal = p.addCertificates(proposal)
 		p.proposal = proposal
 		p.host.SaveRecord(proposalKey, controlpb.Marshal(proposal), func() { done(nil) })
 	}
@@ -346,7 +349,8 @@ func (p *Participant) activateProposal(state *failoverpb.NodeState, proposal *fa
 		done(fmt.Errorf("store=%s is not part of the plan", base.StoreID(state.Store)))
 		return
 	}
-	promotion, promotionError := decodePromotion(plan)
+	proposal = p.addCertificates(proposal)
+	promotion, promotionError := decodePromotion(plan, proposal)
 	choices, choicesError := DecodeChoices(plan.Choices, plan.GetShardCount())
 	if err := errors.Join(promotionError, choicesError); err != nil {
 		done(err)

@@ -48,7 +48,9 @@ type Request struct {
 	//	*Request_Part
 	Step isRequest_Step `protobuf_oneof:"step"`
 	// Without a step: what other nodes remember, for the node to compare with its own disk.
-	Witnesses     []*controlpb.Witness `protobuf:"bytes,9,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
+	Witnesses []*controlpb.Witness `protobuf:"bytes,9,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
+	// The name in the caller's verified certificate, or empty without TLS. The receiving node sets it.
+	Certificate   string `protobuf:"bytes,170,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -235,6 +237,13 @@ func (x *Request) GetWitnesses() []*controlpb.Witness {
 		return x.Witnesses
 	}
 	return nil
+}
+
+func (x *Request) GetCertificate() string {
+	if x != nil {
+		return x.Certificate
+	}
+	return ""
 }
 
 type isRequest_Step interface {
@@ -1840,9 +1849,12 @@ type Proposal struct {
 	// The generation that the plan starts.
 	Generation uint32 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	// A Plan, compressed: it grows with the shard count, and every checkpoint writes it again.
-	PackedPlan    []byte `protobuf:"bytes,3,opt,name=packed_plan,json=packedPlan,proto3" json:"packed_plan,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PackedPlan []byte `protobuf:"bytes,3,opt,name=packed_plan,json=packedPlan,proto3" json:"packed_plan,omitempty"`
+	// The Request.certificate with which the node received the proposal, and its fence_certificate at that time.
+	Certificate      string `protobuf:"bytes,170,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	FenceCertificate string `protobuf:"bytes,171,opt,name=fence_certificate,json=fenceCertificate,proto3" json:"fence_certificate,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Proposal) Reset() {
@@ -1894,6 +1906,20 @@ func (x *Proposal) GetPackedPlan() []byte {
 		return x.PackedPlan
 	}
 	return nil
+}
+
+func (x *Proposal) GetCertificate() string {
+	if x != nil {
+		return x.Certificate
+	}
+	return ""
+}
+
+func (x *Proposal) GetFenceCertificate() string {
+	if x != nil {
+		return x.FenceCertificate
+	}
+	return ""
 }
 
 // Plan determines a promotion completely.
@@ -2058,6 +2084,8 @@ type ParticipantRecord struct {
 	// The highest state ID that a client has reported, once for each generation.
 	ClientStates       []*ClientState      `protobuf:"bytes,5,rep,name=client_states,json=clientStates,proto3" json:"client_states,omitempty"`
 	PrimaryObservation *PrimaryObservation `protobuf:"bytes,6,opt,name=primary_observation,json=primaryObservation,proto3" json:"primary_observation,omitempty"`
+	// The Request.certificate with which the node received fence.
+	FenceCertificate string `protobuf:"bytes,171,opt,name=fence_certificate,json=fenceCertificate,proto3" json:"fence_certificate,omitempty"`
 	// The last generation for which NodeState.rejoined holds.
 	RejoinedGeneration uint32 `protobuf:"varint,70,opt,name=rejoined_generation,json=rejoinedGeneration,proto3" json:"rejoined_generation,omitempty"`
 	unknownFields      protoimpl.UnknownFields
@@ -2136,6 +2164,13 @@ func (x *ParticipantRecord) GetPrimaryObservation() *PrimaryObservation {
 	return nil
 }
 
+func (x *ParticipantRecord) GetFenceCertificate() string {
+	if x != nil {
+		return x.FenceCertificate
+	}
+	return ""
+}
+
 func (x *ParticipantRecord) GetRejoinedGeneration() uint32 {
 	if x != nil {
 		return x.RejoinedGeneration
@@ -2200,7 +2235,7 @@ var File_internal_failover_failoverpb_failover_proto protoreflect.FileDescriptor
 
 const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\n" +
-	"+internal/failover/failoverpb/failover.proto\x12\x0ftwinkv.recovery\x1a\x19api/twinkv/v1/admin.proto\x1a\x1capi/twinkv/v1/recovery.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a+internal/controller/controlpb/control.proto\x1a-internal/controller/controlpb/promotion.proto\x1a)internal/controller/controlpb/state.proto\x1a*internal/failover/failoverpb/removal.proto\"\x89\a\n" +
+	"+internal/failover/failoverpb/failover.proto\x12\x0ftwinkv.recovery\x1a\x19api/twinkv/v1/admin.proto\x1a\x1capi/twinkv/v1/recovery.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a+internal/controller/controlpb/control.proto\x1a-internal/controller/controlpb/promotion.proto\x1a)internal/controller/controlpb/state.proto\x1a*internal/failover/failoverpb/removal.proto\"\xac\a\n" +
 	"\aRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
@@ -2221,7 +2256,8 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\fadvance_undo\x18( \x01(\v2\x1c.twinkv.recovery.AdvanceUndoH\x00R\vadvanceUndo\x124\n" +
 	"\areapply\x18\x19 \x01(\v2\x18.twinkv.recovery.ReapplyH\x00R\areapply\x122\n" +
 	"\x04part\x18F \x01(\v2\x1c.twinkv.recovery.RequestPartH\x00R\x04part\x125\n" +
-	"\twitnesses\x18\t \x03(\v2\x17.twinkv.control.WitnessR\twitnessesB\x06\n" +
+	"\twitnesses\x18\t \x03(\v2\x17.twinkv.control.WitnessR\twitnesses\x12!\n" +
+	"\vcertificate\x18\xaa\x01 \x01(\tR\vcertificateB\x06\n" +
 	"\x04step\"i\n" +
 	"\vRequestPart\x12\x1a\n" +
 	"\bchecksum\x18\x01 \x01(\x06R\bchecksum\x12\x12\n" +
@@ -2358,14 +2394,16 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\frequested_at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\vrequestedAt\x126\n" +
 	"\bdeadline\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\bdeadline\x12!\n" +
 	"\fremaining_ns\x18\x04 \x01(\x03R\vremainingNs\x12*\n" +
-	"\x11grantor_offset_ns\x18\x05 \x01(\x03R\x0fgrantorOffsetNs\"c\n" +
+	"\x11grantor_offset_ns\x18\x05 \x01(\x03R\x0fgrantorOffsetNs\"\xb4\x01\n" +
 	"\bProposal\x12\x16\n" +
 	"\x06ballot\x18\x01 \x01(\x04R\x06ballot\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\rR\n" +
 	"generation\x12\x1f\n" +
 	"\vpacked_plan\x18\x03 \x01(\fR\n" +
-	"packedPlan\"\xc8\x01\n" +
+	"packedPlan\x12!\n" +
+	"\vcertificate\x18\xaa\x01 \x01(\tR\vcertificate\x12,\n" +
+	"\x11fence_certificate\x18\xab\x01 \x01(\tR\x10fenceCertificate\"\xc8\x01\n" +
 	"\x04Plan\x12@\n" +
 	"\n" +
 	"membership\x18\x01 \x01(\v2 .twinkv.control.MembershipRecordR\n" +
@@ -2378,14 +2416,15 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\bpartners\x18\x02 \x03(\x06R\bpartners\x12+\n" +
 	"\x05undos\x18\x03 \x03(\v2\x15.twinkv.recovery.UndoR\x05undos\x120\n" +
 	"\x14min_recovery_numbers\x18\x04 \x03(\rR\x12minRecoveryNumbers\x12\x1b\n" +
-	"\tmin_epoch\x18\x05 \x01(\x04R\bminEpoch\"\xb0\x03\n" +
+	"\tmin_epoch\x18\x05 \x01(\x04R\bminEpoch\"\xde\x03\n" +
 	"\x11ParticipantRecord\x12&\n" +
 	"\x05fence\x18\x01 \x01(\v2\x10.twinkv.v1.FenceR\x05fence\x12'\n" +
 	"\x0fpromised_ballot\x18\x02 \x01(\x04R\x0epromisedBallot\x121\n" +
 	"\x12admission_state_id\x18\x03 \x01(\x04H\x00R\x10admissionStateId\x88\x01\x01\x126\n" +
 	"\x17current_disk_generation\x18\x04 \x01(\rR\x15currentDiskGeneration\x12A\n" +
 	"\rclient_states\x18\x05 \x03(\v2\x1c.twinkv.recovery.ClientStateR\fclientStates\x12T\n" +
-	"\x13primary_observation\x18\x06 \x01(\v2#.twinkv.recovery.PrimaryObservationR\x12primaryObservation\x12/\n" +
+	"\x13primary_observation\x18\x06 \x01(\v2#.twinkv.recovery.PrimaryObservationR\x12primaryObservation\x12,\n" +
+	"\x11fence_certificate\x18\xab\x01 \x01(\tR\x10fenceCertificate\x12/\n" +
 	"\x13rejoined_generation\x18F \x01(\rR\x12rejoinedGenerationB\x15\n" +
 	"\x13_admission_state_id\"H\n" +
 	"\vClientState\x12\x1e\n" +

@@ -23,7 +23,7 @@ import (
 // once ctx has ended.
 func NewCoordinator(ctx context.Context, endpoints rpc.Endpoints, operator string) *failover.Coordinator {
 	if endpoints.TLS != nil {
-		operator += " (certificate " + endpoints.TLS().Certificates[0].Leaf.Subject.CommonName + ")"
+		operator = failover.FormatOperator(operator, endpoints.TLS().Certificates[0].Leaf.Subject.CommonName)
 	}
 	coordinator := &failover.Coordinator{Caller: grpcCaller{ctx, endpoints}, Operator: operator, GetWallTime: time.Now}
 	coordinator.CallArbiter = func(address string, request *arbiterpb.Request) (*arbiterpb.State, error) {

@@ -24,13 +24,14 @@ type failoverService struct {
 
 // Execute implements failoverpb.RecoveryServer.
 func (s *failoverService) Execute(ctx context.Context, request *failoverpb.Request) (*failoverpb.Response, error) {
-	// The operator's name in a request is the caller's own statement. This record is authenticated.
+	// The operator's name in a request is the caller's own statement. This name is authenticated.
+	request.Certificate = security.GetGRPCCaller(ctx).GetName()
 	isRead := request.GetRead() != nil || request.GetSurvey() != nil || request.GetReadChanges() != nil
 	if message := request.ProtoReflect(); request.Step != nil && !isRead {
 		caller, _ := peer.FromContext(ctx)
 		s.logger.Info("received a recovery step", "step",
 			message.WhichOneof(message.Descriptor().Oneofs().ByName("step")).Name(),
-			"certificate", security.GetGRPCCaller(ctx).GetName(), "remote_address", caller.Addr.String())
+			"certificate", request.Certificate, "remote_address", caller.Addr.String())
 	}
 	reply, err := awaitResult(ctx, s.thread, func(done func(failover.Reply)) { s.node.SubmitRecovery(request, done) })
 	if err != nil {
