@@ -16,6 +16,8 @@ type leadership struct {
 	thirdVoterState
 	deletionWatch deletionWatch
 
+	// unconfirmedIndex is that of the term's first entry, or zero once each member in the other site is known to hold it.
+	unconfirmedIndex base.LogIndex
 	// retriedAt starts the wait for the next probe of the members that have not acknowledged.
 	retriedAt env.Instant
 	// transferAt is when the last leadership transfer began, or zero.

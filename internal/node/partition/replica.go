@@ -224,6 +224,7 @@ func (r *replica) updateLeadership() {
 		r.partition.assertSerial()
 		r.leadership = &leadership{term: r.group.GetTerm(), retriedAt: r.partition.now}
 		r.timerAt, r.attemptCount = 0, 0
+		r.markTermUnconfirmed()
 		r.partition.leaderCount++
 		r.invalidateRounds()
 		r.partition.snapshots.machine.RaiseEpoch(r.group.GetEpoch())

@@ -134,6 +134,8 @@ func (p *Partition) checkRequest(r *replica, request *command.Request) command.C
 	switch code := p.checkLeader(r); {
 	case code != command.CodeOK:
 		return code
+	case request.Generation != 0 && request.Generation < p.identity.Generation:
+		return command.CodeNotServing
 	case p.settings.WritesHeld && command.IsClientCommand(request.Command):
 		return command.CodeWritesHeld
 	case request.Command == nil && p.reads.shouldRefuse(p.now):

@@ -69,7 +69,7 @@ func (r *replica) acknowledgeWrite(write *pendingWrite) {
 		invariants.Failf("I3: shard=%d: acknowledgment of index=%d has stateID=%d below commitStateID=%d",
 			r.shard, write.index, stateID, commitStateID)
 	}
-	a := acknowledgment{*write, r.makeExposedLog()}
+	a := acknowledgment{*write, r.makeExposedLog(), write.result.Status != command.StatusApplied && r.mayHaveRevivableEntries()}
 	write.responder = nil
 	if output := r.getStripe().output; output != nil {
 		output.acknowledgments = append(output.acknowledgments, a)
@@ -80,14 +80,16 @@ func (r *replica) acknowledgeWrite(write *pendingWrite) {
 
 // acknowledgment is the outcome of an applied write. It is sent within the same input, and so with the same state ID.
 type acknowledgment struct {
-	write   pendingWrite
-	exposed exposedLog
+	write        pendingWrite
+	exposed      exposedLog
+	mayBeRevived bool
 }
 
 func (p *Partition) sendAcknowledgment(a *acknowledgment) {
 	write, response := &a.write, p.makeResponse(command.CodeOK)
 	response.Result = write.result
 	response.BothSites = write.requireBothSites || p.isInSync()
+	response.MayBeRevived = a.mayBeRevived && !response.BothSites
 	p.load.CompleteRequest(write.size, p.now.Sub(write.acceptedAt))
 	if write.requireBothSites && write.responder != nil && !p.isInBothSites(&a.exposed) {
 		p.waitForFloor(&write.waiter, response, a.exposed, 0, true)
