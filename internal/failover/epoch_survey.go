@@ -26,6 +26,8 @@ type epochSurvey struct {
 	emptyLogs map[uint32][]ReplicaLog
 	// hasIntactCopy is set for each shard whose committed entries are all on a survivor without known damage.
 	hasIntactCopy map[uint32]bool
+	// lowestNodeEpoch is a lower bound of the epochs of the chosen replicas' next entries.
+	lowestNodeEpoch base.Epoch
 	// floorEpoch is the highest floor of any survivor. Requests that required both sites have returned entries below it.
 	floorEpoch base.Epoch
 	// findSnapshot returns the newest snapshot up to maxEpoch, or the zero value.
@@ -44,6 +46,8 @@ func (c *Coordinator) surveyEpochs(
 		equalPartners: map[base.ShardID]*failoverpb.ReplicaEpochs{},
 		emptyLogs:     map[uint32][]ReplicaLog{},
 		hasIntactCopy: map[uint32]bool{},
+
+		lowestNodeEpoch: base.MaxEpoch,
 	}
 	// The epoch of an abandoned round is no snapshot, so only a catalog can name one.
 	survey.findSnapshot = func(maxEpoch base.Epoch) (newest base.Snapshot, err error) {
@@ -64,10 +68,14 @@ func (c *Coordinator) surveyEpochs(
 		for _, empty := range node.Survey.GetEmptyReplicas() {
 			survey.emptyLogs[empty.Shard] = append(survey.emptyLogs[empty.Shard], ReplicaLog{ID: base.ReplicaID(empty.Id)})
 		}
+		newest, _ := base.ParseSnapshot(node.Survey.GetSnapshot()) // It is zero without a snapshot.
 		for _, epochs := range node.Survey.GetReplicas() {
 			if int(epochs.Shard) < len(logsByShard) {
 				survey.addReplica(epochs, node.getStore(), logsByShard[epochs.Shard])
 				survey.noteIntactCopy(epochs, node.getStore(), logsByShard[epochs.Shard])
+				if survey.chosen[epochs.Shard] == epochs {
+					survey.lowestNodeEpoch = min(survey.lowestNodeEpoch, newest.Epoch)
+				}
 			}
 		}
 	}

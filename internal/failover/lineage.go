@@ -1,8 +1,6 @@
 package failover
 
 import (
-	"slices"
-
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/version"
@@ -27,9 +25,7 @@ func (l *ReplicaLog) ListRecoveries() []raft.Recovery {
 
 // HasDroppedEntry reports whether a recorded recovery of the log has dropped id, which is committed in some other log.
 func (l *ReplicaLog) HasDroppedEntry(id raft.EntryID) bool {
-	return slices.ContainsFunc(l.ListRecoveries(), func(recovery raft.Recovery) bool {
-		return id.Term.GetRecoveryNumber() < recovery.Term.GetRecoveryNumber() && !recovery.RetainsEntry(id)
-	})
+	return raft.HasDroppedEntry(l.ListRecoveries(), id)
 }
 
 // AppendRecovery returns the raft.Config.Recoveries of a configuration that continues the log in forcedTerm.

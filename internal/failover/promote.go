@@ -276,7 +276,7 @@ func (c *Coordinator) buildPlan(
 	if err := c.planConsistency(view, survivors, facts, logsByShard, choices, survey, syncID, report, options); err != nil {
 		return nil, err
 	}
-	plan := &failoverpb.Plan{Choices: addChoices(&failoverpb.Choices{}, choices), Report: report}
+	plan := &failoverpb.Plan{Choices: addChoices(&failoverpb.Choices{}, choices), Report: report, RetainedSnapshots: survey.findRetainedSnapshots()}
 	for _, node := range survivors {
 		next.FindNode(node.ID).StoreSerial = node.getStore().GetStoreSerial()
 		plan.Stores = append(plan.Stores, node.State.Store)

@@ -98,12 +98,10 @@ const VersionsPerGeneration Version = RecoveriesPerGeneration << 40
 //
 // The index alone is not unique: a forced recovery can revive an entry that a later leader had overwritten
 // with an acknowledged one. Each recovery number also skips 2^40 versions, past those of the dropped entries.
+// A restore raises the term into the same bits, so a version does not tell its recovery number.
 func ComputeVersion(term Term, index LogIndex) Version {
 	return Version(term.GetRecoveryNumber())<<40 + Version(uint32(term))*VersionsPerTerm + Version(index)
 }
-
-// GetRecoveryNumber returns that of the term from which ComputeVersion made v.
-func (v Version) GetRecoveryNumber() uint32 { return uint32(v >> 40) }
 
 // IncarnationID is chosen at random each time a process opens its data directory.
 type IncarnationID uint64

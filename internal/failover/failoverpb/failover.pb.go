@@ -1928,11 +1928,13 @@ type Plan struct {
 	// The new generation, with its layouts.
 	Membership *controlpb.MembershipRecord `protobuf:"bytes,1,opt,name=membership,proto3" json:"membership,omitempty"`
 	// The stores that start the new generation.
-	Stores        []uint32            `protobuf:"varint,2,rep,packed,name=stores,proto3" json:"stores,omitempty"`
-	Choices       *Choices            `protobuf:"bytes,3,opt,name=choices,proto3" json:"choices,omitempty"`
-	Report        *v1.PromotionReport `protobuf:"bytes,4,opt,name=report,proto3" json:"report,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Stores  []uint32            `protobuf:"varint,2,rep,packed,name=stores,proto3" json:"stores,omitempty"`
+	Choices *Choices            `protobuf:"bytes,3,opt,name=choices,proto3" json:"choices,omitempty"`
+	Report  *v1.PromotionReport `protobuf:"bytes,4,opt,name=report,proto3" json:"report,omitempty"`
+	// The snapshots of the fenced generation whose writes the new one has completely.
+	RetainedSnapshots *EpochRange `protobuf:"bytes,20,opt,name=retained_snapshots,json=retainedSnapshots,proto3" json:"retained_snapshots,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Plan) Reset() {
@@ -1993,6 +1995,66 @@ func (x *Plan) GetReport() *v1.PromotionReport {
 	return nil
 }
 
+func (x *Plan) GetRetainedSnapshots() *EpochRange {
+	if x != nil {
+		return x.RetainedSnapshots
+	}
+	return nil
+}
+
+// EpochRange includes both ends.
+type EpochRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Last          uint64                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EpochRange) Reset() {
+	*x = EpochRange{}
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EpochRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EpochRange) ProtoMessage() {}
+
+func (x *EpochRange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EpochRange.ProtoReflect.Descriptor instead.
+func (*EpochRange) Descriptor() ([]byte, []int) {
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *EpochRange) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *EpochRange) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
 // Choices holds failover.Choice values.
 type Choices struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -2009,7 +2071,7 @@ type Choices struct {
 
 func (x *Choices) Reset() {
 	*x = Choices{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[21]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2021,7 +2083,7 @@ func (x *Choices) String() string {
 func (*Choices) ProtoMessage() {}
 
 func (x *Choices) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[21]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2034,7 +2096,7 @@ func (x *Choices) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Choices.ProtoReflect.Descriptor instead.
 func (*Choices) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{21}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Choices) GetLogs() []byte {
@@ -2094,7 +2156,7 @@ type ParticipantRecord struct {
 
 func (x *ParticipantRecord) Reset() {
 	*x = ParticipantRecord{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[22]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2106,7 +2168,7 @@ func (x *ParticipantRecord) String() string {
 func (*ParticipantRecord) ProtoMessage() {}
 
 func (x *ParticipantRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[22]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2119,7 +2181,7 @@ func (x *ParticipantRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantRecord.ProtoReflect.Descriptor instead.
 func (*ParticipantRecord) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{22}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ParticipantRecord) GetFence() *v1.Fence {
@@ -2189,7 +2251,7 @@ type ClientState struct {
 
 func (x *ClientState) Reset() {
 	*x = ClientState{}
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[23]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2201,7 +2263,7 @@ func (x *ClientState) String() string {
 func (*ClientState) ProtoMessage() {}
 
 func (x *ClientState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[23]
+	mi := &file_internal_failover_failoverpb_failover_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2214,7 +2276,7 @@ func (x *ClientState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientState.ProtoReflect.Descriptor instead.
 func (*ClientState) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{23}
+	return file_internal_failover_failoverpb_failover_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ClientState) GetGeneration() uint32 {
@@ -2403,14 +2465,19 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\vpacked_plan\x18\x03 \x01(\fR\n" +
 	"packedPlan\x12!\n" +
 	"\vcertificate\x18\xaa\x01 \x01(\tR\vcertificate\x12,\n" +
-	"\x11fence_certificate\x18\xab\x01 \x01(\tR\x10fenceCertificate\"\xc8\x01\n" +
+	"\x11fence_certificate\x18\xab\x01 \x01(\tR\x10fenceCertificate\"\x94\x02\n" +
 	"\x04Plan\x12@\n" +
 	"\n" +
 	"membership\x18\x01 \x01(\v2 .twinkv.control.MembershipRecordR\n" +
 	"membership\x12\x16\n" +
 	"\x06stores\x18\x02 \x03(\rR\x06stores\x122\n" +
 	"\achoices\x18\x03 \x01(\v2\x18.twinkv.recovery.ChoicesR\achoices\x122\n" +
-	"\x06report\x18\x04 \x01(\v2\x1a.twinkv.v1.PromotionReportR\x06report\"\xb5\x01\n" +
+	"\x06report\x18\x04 \x01(\v2\x1a.twinkv.v1.PromotionReportR\x06report\x12J\n" +
+	"\x12retained_snapshots\x18\x14 \x01(\v2\x1b.twinkv.recovery.EpochRangeR\x11retainedSnapshots\"6\n" +
+	"\n" +
+	"EpochRange\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\"\xb5\x01\n" +
 	"\aChoices\x12\x12\n" +
 	"\x04logs\x18\x01 \x01(\fR\x04logs\x12\x1a\n" +
 	"\bpartners\x18\x02 \x03(\x06R\bpartners\x12+\n" +
@@ -2447,7 +2514,7 @@ func file_internal_failover_failoverpb_failover_proto_rawDescGZIP() []byte {
 	return file_internal_failover_failoverpb_failover_proto_rawDescData
 }
 
-var file_internal_failover_failoverpb_failover_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_internal_failover_failoverpb_failover_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_internal_failover_failoverpb_failover_proto_goTypes = []any{
 	(*Request)(nil),                    // 0: twinkv.recovery.Request
 	(*RequestPart)(nil),                // 1: twinkv.recovery.RequestPart
@@ -2470,46 +2537,47 @@ var file_internal_failover_failoverpb_failover_proto_goTypes = []any{
 	(*Lease)(nil),                      // 18: twinkv.recovery.Lease
 	(*Proposal)(nil),                   // 19: twinkv.recovery.Proposal
 	(*Plan)(nil),                       // 20: twinkv.recovery.Plan
-	(*Choices)(nil),                    // 21: twinkv.recovery.Choices
-	(*ParticipantRecord)(nil),          // 22: twinkv.recovery.ParticipantRecord
-	(*ClientState)(nil),                // 23: twinkv.recovery.ClientState
-	(*v1.Fence)(nil),                   // 24: twinkv.v1.Fence
-	(*controlpb.PromotionRecord)(nil),  // 25: twinkv.control.PromotionRecord
-	(*ReadChanges)(nil),                // 26: twinkv.recovery.ReadChanges
-	(*AdvanceUndo)(nil),                // 27: twinkv.recovery.AdvanceUndo
-	(*controlpb.Witness)(nil),          // 28: twinkv.control.Witness
-	(*timestamppb.Timestamp)(nil),      // 29: google.protobuf.Timestamp
-	(*ChangePage)(nil),                 // 30: twinkv.recovery.ChangePage
-	(UndoState)(0),                     // 31: twinkv.recovery.UndoState
-	(*v1.NodeSpec)(nil),                // 32: twinkv.v1.NodeSpec
-	(*controlpb.MembershipRecord)(nil), // 33: twinkv.control.MembershipRecord
-	(*controlpb.NodeSet)(nil),          // 34: twinkv.control.NodeSet
-	(*v1.PromotionReport)(nil),         // 35: twinkv.v1.PromotionReport
-	(*Undo)(nil),                       // 36: twinkv.recovery.Undo
+	(*EpochRange)(nil),                 // 21: twinkv.recovery.EpochRange
+	(*Choices)(nil),                    // 22: twinkv.recovery.Choices
+	(*ParticipantRecord)(nil),          // 23: twinkv.recovery.ParticipantRecord
+	(*ClientState)(nil),                // 24: twinkv.recovery.ClientState
+	(*v1.Fence)(nil),                   // 25: twinkv.v1.Fence
+	(*controlpb.PromotionRecord)(nil),  // 26: twinkv.control.PromotionRecord
+	(*ReadChanges)(nil),                // 27: twinkv.recovery.ReadChanges
+	(*AdvanceUndo)(nil),                // 28: twinkv.recovery.AdvanceUndo
+	(*controlpb.Witness)(nil),          // 29: twinkv.control.Witness
+	(*timestamppb.Timestamp)(nil),      // 30: google.protobuf.Timestamp
+	(*ChangePage)(nil),                 // 31: twinkv.recovery.ChangePage
+	(UndoState)(0),                     // 32: twinkv.recovery.UndoState
+	(*v1.NodeSpec)(nil),                // 33: twinkv.v1.NodeSpec
+	(*controlpb.MembershipRecord)(nil), // 34: twinkv.control.MembershipRecord
+	(*controlpb.NodeSet)(nil),          // 35: twinkv.control.NodeSet
+	(*v1.PromotionReport)(nil),         // 36: twinkv.v1.PromotionReport
+	(*Undo)(nil),                       // 37: twinkv.recovery.Undo
 }
 var file_internal_failover_failoverpb_failover_proto_depIdxs = []int32{
-	24, // 0: twinkv.recovery.Request.fence:type_name -> twinkv.v1.Fence
+	25, // 0: twinkv.recovery.Request.fence:type_name -> twinkv.v1.Fence
 	2,  // 1: twinkv.recovery.Request.prepare:type_name -> twinkv.recovery.Prepare
 	19, // 2: twinkv.recovery.Request.accept:type_name -> twinkv.recovery.Proposal
 	19, // 3: twinkv.recovery.Request.activate:type_name -> twinkv.recovery.Proposal
 	5,  // 4: twinkv.recovery.Request.read:type_name -> twinkv.recovery.Read
-	21, // 5: twinkv.recovery.Request.force:type_name -> twinkv.recovery.Choices
-	25, // 6: twinkv.recovery.Request.amend:type_name -> twinkv.control.PromotionRecord
+	22, // 5: twinkv.recovery.Request.force:type_name -> twinkv.recovery.Choices
+	26, // 6: twinkv.recovery.Request.amend:type_name -> twinkv.control.PromotionRecord
 	4,  // 7: twinkv.recovery.Request.import:type_name -> twinkv.recovery.ImportChunk
 	3,  // 8: twinkv.recovery.Request.observe:type_name -> twinkv.recovery.PrimaryObservation
 	13, // 9: twinkv.recovery.Request.survey:type_name -> twinkv.recovery.Survey
-	26, // 10: twinkv.recovery.Request.read_changes:type_name -> twinkv.recovery.ReadChanges
-	27, // 11: twinkv.recovery.Request.advance_undo:type_name -> twinkv.recovery.AdvanceUndo
+	27, // 10: twinkv.recovery.Request.read_changes:type_name -> twinkv.recovery.ReadChanges
+	28, // 11: twinkv.recovery.Request.advance_undo:type_name -> twinkv.recovery.AdvanceUndo
 	8,  // 12: twinkv.recovery.Request.reapply:type_name -> twinkv.recovery.Reapply
 	1,  // 13: twinkv.recovery.Request.part:type_name -> twinkv.recovery.RequestPart
-	28, // 14: twinkv.recovery.Request.witnesses:type_name -> twinkv.control.Witness
-	24, // 15: twinkv.recovery.Prepare.fence:type_name -> twinkv.v1.Fence
-	29, // 16: twinkv.recovery.PrimaryObservation.serving_at:type_name -> google.protobuf.Timestamp
+	29, // 14: twinkv.recovery.Request.witnesses:type_name -> twinkv.control.Witness
+	25, // 15: twinkv.recovery.Prepare.fence:type_name -> twinkv.v1.Fence
+	30, // 16: twinkv.recovery.PrimaryObservation.serving_at:type_name -> google.protobuf.Timestamp
 	17, // 17: twinkv.recovery.Response.state:type_name -> twinkv.recovery.NodeState
 	19, // 18: twinkv.recovery.Response.proposal:type_name -> twinkv.recovery.Proposal
 	14, // 19: twinkv.recovery.Response.survey:type_name -> twinkv.recovery.SurveyResult
-	30, // 20: twinkv.recovery.Response.changes:type_name -> twinkv.recovery.ChangePage
-	31, // 21: twinkv.recovery.Response.undo_state:type_name -> twinkv.recovery.UndoState
+	31, // 20: twinkv.recovery.Response.changes:type_name -> twinkv.recovery.ChangePage
+	32, // 21: twinkv.recovery.Response.undo_state:type_name -> twinkv.recovery.UndoState
 	10, // 22: twinkv.recovery.Response.reapplied:type_name -> twinkv.recovery.ReapplyResult
 	6,  // 23: twinkv.recovery.Response.log_starts:type_name -> twinkv.recovery.LogStart
 	9,  // 24: twinkv.recovery.Reapply.commands:type_name -> twinkv.recovery.ShardCommand
@@ -2517,30 +2585,31 @@ var file_internal_failover_failoverpb_failover_proto_depIdxs = []int32{
 	12, // 26: twinkv.recovery.CommandResult.keys:type_name -> twinkv.recovery.ListedKey
 	16, // 27: twinkv.recovery.SurveyResult.replicas:type_name -> twinkv.recovery.ReplicaEpochs
 	15, // 28: twinkv.recovery.SurveyResult.empty_replicas:type_name -> twinkv.recovery.EmptyReplica
-	32, // 29: twinkv.recovery.NodeState.relocation:type_name -> twinkv.v1.NodeSpec
+	33, // 29: twinkv.recovery.NodeState.relocation:type_name -> twinkv.v1.NodeSpec
 	18, // 30: twinkv.recovery.NodeState.lease:type_name -> twinkv.recovery.Lease
-	24, // 31: twinkv.recovery.NodeState.fence:type_name -> twinkv.v1.Fence
-	33, // 32: twinkv.recovery.NodeState.membership:type_name -> twinkv.control.MembershipRecord
-	34, // 33: twinkv.recovery.NodeState.site_set:type_name -> twinkv.control.NodeSet
-	28, // 34: twinkv.recovery.NodeState.witnesses:type_name -> twinkv.control.Witness
+	25, // 31: twinkv.recovery.NodeState.fence:type_name -> twinkv.v1.Fence
+	34, // 32: twinkv.recovery.NodeState.membership:type_name -> twinkv.control.MembershipRecord
+	35, // 33: twinkv.recovery.NodeState.site_set:type_name -> twinkv.control.NodeSet
+	29, // 34: twinkv.recovery.NodeState.witnesses:type_name -> twinkv.control.Witness
 	3,  // 35: twinkv.recovery.NodeState.primary_observation:type_name -> twinkv.recovery.PrimaryObservation
-	25, // 36: twinkv.recovery.NodeState.promotion:type_name -> twinkv.control.PromotionRecord
-	29, // 37: twinkv.recovery.Lease.requested_at:type_name -> google.protobuf.Timestamp
-	29, // 38: twinkv.recovery.Lease.deadline:type_name -> google.protobuf.Timestamp
-	33, // 39: twinkv.recovery.Plan.membership:type_name -> twinkv.control.MembershipRecord
-	21, // 40: twinkv.recovery.Plan.choices:type_name -> twinkv.recovery.Choices
-	35, // 41: twinkv.recovery.Plan.report:type_name -> twinkv.v1.PromotionReport
-	36, // 42: twinkv.recovery.Choices.undos:type_name -> twinkv.recovery.Undo
-	24, // 43: twinkv.recovery.ParticipantRecord.fence:type_name -> twinkv.v1.Fence
-	23, // 44: twinkv.recovery.ParticipantRecord.client_states:type_name -> twinkv.recovery.ClientState
-	3,  // 45: twinkv.recovery.ParticipantRecord.primary_observation:type_name -> twinkv.recovery.PrimaryObservation
-	0,  // 46: twinkv.recovery.Recovery.Execute:input_type -> twinkv.recovery.Request
-	7,  // 47: twinkv.recovery.Recovery.Execute:output_type -> twinkv.recovery.Response
-	47, // [47:48] is the sub-list for method output_type
-	46, // [46:47] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	26, // 36: twinkv.recovery.NodeState.promotion:type_name -> twinkv.control.PromotionRecord
+	30, // 37: twinkv.recovery.Lease.requested_at:type_name -> google.protobuf.Timestamp
+	30, // 38: twinkv.recovery.Lease.deadline:type_name -> google.protobuf.Timestamp
+	34, // 39: twinkv.recovery.Plan.membership:type_name -> twinkv.control.MembershipRecord
+	22, // 40: twinkv.recovery.Plan.choices:type_name -> twinkv.recovery.Choices
+	36, // 41: twinkv.recovery.Plan.report:type_name -> twinkv.v1.PromotionReport
+	21, // 42: twinkv.recovery.Plan.retained_snapshots:type_name -> twinkv.recovery.EpochRange
+	37, // 43: twinkv.recovery.Choices.undos:type_name -> twinkv.recovery.Undo
+	25, // 44: twinkv.recovery.ParticipantRecord.fence:type_name -> twinkv.v1.Fence
+	24, // 45: twinkv.recovery.ParticipantRecord.client_states:type_name -> twinkv.recovery.ClientState
+	3,  // 46: twinkv.recovery.ParticipantRecord.primary_observation:type_name -> twinkv.recovery.PrimaryObservation
+	0,  // 47: twinkv.recovery.Recovery.Execute:input_type -> twinkv.recovery.Request
+	7,  // 48: twinkv.recovery.Recovery.Execute:output_type -> twinkv.recovery.Response
+	48, // [48:49] is the sub-list for method output_type
+	47, // [47:48] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_internal_failover_failoverpb_failover_proto_init() }
@@ -2565,14 +2634,14 @@ func file_internal_failover_failoverpb_failover_proto_init() {
 		(*Request_Reapply)(nil),
 		(*Request_Part)(nil),
 	}
-	file_internal_failover_failoverpb_failover_proto_msgTypes[22].OneofWrappers = []any{}
+	file_internal_failover_failoverpb_failover_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_failover_failoverpb_failover_proto_rawDesc), len(file_internal_failover_failoverpb_failover_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -26,6 +26,8 @@ import (
 const (
 	// responseTimeout is how long a node may be silent before the call moves to another.
 	responseTimeout = 15 * time.Second
+	// Each read of a shard that times out doubles that time up to maxReadTimeout: a node is silent while it sorts changes.
+	maxReadTimeout = 4 * time.Minute
 	// snapshotPropagationTimeout is how long reads of a new snapshot wait for the secondary site to hold it.
 	snapshotPropagationTimeout = 2 * time.Second
 	// maxReadsPerNode is half of the reads that a node runs at once, so that two commands do not wait for each other.
@@ -70,6 +72,7 @@ type nodeAttempt struct {
 	// ctx ends when silenceTimer fires, responseTimeout after the start unless the call resets it.
 	ctx             context.Context
 	silenceTimer    *time.Timer
+	readTimeout     time.Duration
 	client          adminpb.BackupClient
 	target          *adminpb.ShardTarget
 	node            base.NodeID
@@ -111,7 +114,15 @@ func (f *nodeCaller) callLeader(ctx context.Context, shard int, call func(*nodeA
 
 // callReplica is callLeader for a read of a snapshot that was created at createdAt. It tries the secondary site first.
 func (f *nodeCaller) callReplica(ctx context.Context, shard int, createdAt time.Time, read func(*nodeAttempt) error) error {
-	call := func(attempt *nodeAttempt) error { return f.runRead(attempt, read) }
+	timeout := responseTimeout
+	call := func(attempt *nodeAttempt) error {
+		attempt.readTimeout = timeout
+		err := f.runRead(attempt, read)
+		if attempt.ctx.Err() != nil {
+			timeout = min(2*timeout, maxReadTimeout)
+		}
+		return err
+	}
 	for time.Since(createdAt) < snapshotPropagationTimeout {
 		current, candidates := f.listCandidates(shard, true)
 		candidates = slices.DeleteFunc(candidates, func(node *topology.Node) bool {
@@ -146,7 +157,7 @@ func (f *nodeCaller) runRead(attempt *nodeAttempt, read func(*nodeAttempt) error
 	if failedAt.After(queuedAt) {
 		return status.Error(codes.Unavailable, "another call to the node has timed out")
 	}
-	attempt.silenceTimer.Reset(responseTimeout)
+	attempt.silenceTimer.Reset(attempt.readTimeout)
 	return read(attempt)
 }
 
@@ -205,7 +216,7 @@ func (f *nodeCaller) callNode(
 // makeReceiver returns a function that reads stream at the rate of limiter. Only the wait for the node counts as silence.
 func (a *nodeAttempt) makeReceiver(stream itemStream, limiter *rate.Limiter) receiveFunc {
 	return func() (*adminpb.CopyShardResponse, error) {
-		a.silenceTimer.Reset(responseTimeout)
+		a.silenceTimer.Reset(a.readTimeout)
 		response, err := stream.Recv()
 		a.silenceTimer.Stop()
 		if err != nil {

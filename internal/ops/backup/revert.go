@@ -1,14 +1,18 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/ops/retry"
 	"github.com/puvela/twinkv/internal/server/adminpb"
 )
 
@@ -57,19 +61,18 @@ type reverter struct {
 // that did not exist then. A retry of a reverted write then executes again. It is not atomic,
 // and repeating it is harmless.
 func Revert(ctx context.Context, cluster Cluster, options RevertOptions) (*RevertReport, error) {
-	found, err := cluster.Client.FindSnapshot(ctx, options.AsOf)
-	if err != nil {
-		return nil, err
-	}
 	r := &reverter{RevertOptions: options, limiter: options.makeLimiter()}
-	if r.past, err = base.ParseSnapshot(found.String()); err != nil {
-		return nil, err
-	}
+	var err error
 	if r.nodes, err = newNodeCaller(ctx, cluster, options.Options); err != nil {
 		return nil, err
 	}
 	defer r.nodes.closeConnections()
-	releaseHold := r.nodes.holdHistory(ctx, r.past)
+	if r.past, err = r.findSnapshot(ctx); err != nil {
+		return nil, err
+	}
+	held := r.past
+	held.Generation = r.nodes.getTopology().Generation
+	releaseHold := r.nodes.holdHistory(ctx, held)
 	defer releaseHold()
 	if !options.IsDryRun {
 		defer r.nodes.pauseExpiry(ctx)()
@@ -93,6 +96,31 @@ func Revert(ctx context.Context, cluster Cluster, options RevertOptions) (*Rever
 		r.report.HighestStateID = r.nodes.observeStateID(0)
 		return totals, err
 	})
+}
+
+// findSnapshot returns the last snapshot at or before r.AsOf, which may precede the last promotion.
+func (r *reverter) findSnapshot(ctx context.Context) (base.Snapshot, error) {
+	var token atomic.Pointer[string]
+	err := r.retryAttempts(ctx, func() (bool, error) {
+		found, err := r.nodes.Client.FindSnapshot(ctx, r.AsOf)
+		token.Store(new(found.String()))
+		return retry.IsTransient(err), err
+	})
+	if client.GetCode(err) == client.CodeSnapshotExpired {
+		r.nodes.broadcastCall(ctx, func(attempt *nodeAttempt) error {
+			response, err := attempt.client.FindRetainedSnapshot(attempt.ctx,
+				&adminpb.FindRetainedSnapshotRequest{Target: attempt.target, AsOfUnixMs: r.AsOf.UnixMilli()})
+			if response.GetSnapshot() != "" {
+				token.Store(&response.Snapshot)
+			}
+			return err
+		})
+	}
+	found, parseError := base.ParseSnapshot(*token.Load())
+	if parseError != nil || r.AsOf.Sub(found.GetTime()) > client.MaxSnapshotGap {
+		return base.Snapshot{}, cmp.Or(err, parseError)
+	}
+	return found, nil
 }
 
 func (r *reverter) runPass(ctx context.Context, phase string, isDryRun bool) (Totals, error) {

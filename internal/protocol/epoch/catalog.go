@@ -38,6 +38,24 @@ type Catalog struct {
 	records    []record
 	// firstChunk is the number of the chunk that starts with records[0]. Numbers increase across generations.
 	firstChunk int
+	// previous is the last Catalog with snapshots that this one has replaced, or nil.
+	previous *Catalog
+}
+
+func (c *Catalog) replaceWith(next Catalog) {
+	if next.previous = c.previous; len(c.records) > 0 {
+		next.previous = &Catalog{cluster: c.cluster, generation: c.generation, records: c.records}
+	}
+	*c = next
+}
+
+// FindInPreviousGeneration is FindByTime for the generation before the last promotion. It finds nothing after the newest
+// known snapshot, because the node may have missed later ones.
+func (c *Catalog) FindInPreviousGeneration(unixMilli int64) base.Snapshot {
+	if p := c.previous; p != nil && p.cluster == c.cluster && p.generation+1 == c.generation && unixMilli <= p.GetNewest().UnixMilli {
+		return p.FindByTime(unixMilli)
+	}
+	return base.Snapshot{}
 }
 
 func (c *Catalog) makeSnapshot(r record) base.Snapshot {
@@ -160,7 +178,7 @@ func (c *Catalog) loadChunks(storage Records) error {
 		if chunk.cluster == c.cluster && chunk.generation == c.generation {
 			c.records = append(c.records, chunk.records...)
 		} else {
-			*c = chunk
+			c.replaceWith(chunk)
 		}
 	}
 	return nil

@@ -89,7 +89,7 @@ func Open(host Host, records Records, self base.NodeID) (*Machine, error) {
 func (m *Machine) SetIdentity(cluster base.ClusterID, generation base.Generation, incarnation base.IncarnationID) {
 	m.incarnation = incarnation
 	if m.catalog.cluster != cluster || m.catalog.generation != generation {
-		m.catalog = Catalog{cluster: cluster, generation: generation, firstChunk: m.catalog.getNextChunk()}
+		m.catalog.replaceWith(Catalog{cluster: cluster, generation: generation, firstChunk: m.catalog.getNextChunk()})
 		m.StopRounds()
 	}
 }

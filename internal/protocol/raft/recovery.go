@@ -51,6 +51,13 @@ func (r *Recovery) RetainsEntry(id EntryID) bool {
 	return slices.ContainsFunc(r.TermEnds, func(end EntryID) bool { return id.Term == end.Term && id.Index <= end.Index })
 }
 
+// HasDroppedEntry reports whether one of recoveries has dropped id, which is committed in some log.
+func HasDroppedEntry(recoveries []Recovery, id EntryID) bool {
+	return slices.ContainsFunc(recoveries, func(recovery Recovery) bool {
+		return id.Term.GetRecoveryNumber() < recovery.Term.GetRecoveryNumber() && !recovery.RetainsEntry(id)
+	})
+}
+
 // AppendRecovery returns the Recoveries of a forced configuration that replaces c.
 func (c *Config) AppendRecovery(recovery Recovery) []Recovery {
 	return append(slices.Clone(c.Recoveries[max(0, len(c.Recoveries)+1-maxRecoveryCount):]), recovery)

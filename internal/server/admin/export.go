@@ -13,6 +13,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/server/adminpb"
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
@@ -37,9 +38,9 @@ func parseInterval(request *adminpb.CopyShardRequest) (snapshotInterval, error) 
 		return snapshotInterval{last: last}, nil
 	}
 	first, err := base.ParseSnapshot(request.BaseSnapshot)
-	if err != nil || first.Cluster != last.Cluster || first.Generation != last.Generation || first.Epoch >= last.Epoch {
+	if err != nil || first.Cluster != last.Cluster || last.Generation-first.Generation > 1 || first.Epoch >= last.Epoch {
 		return snapshotInterval{}, status.Errorf(codes.InvalidArgument,
-			"base_snapshot=%.80q, expected an earlier snapshot of the generation of snapshot=%s", request.BaseSnapshot, last)
+			"base_snapshot=%.80q, expected an earlier snapshot of the generation of snapshot=%s or the one before", request.BaseSnapshot, last)
 	}
 	return snapshotInterval{first, last}, nil
 }
@@ -72,6 +73,22 @@ func (s *backupService) ListDifferences(request *adminpb.CopyShardRequest, strea
 		return status.Error(codes.InvalidArgument, "base_snapshot is empty, expected a token")
 	}
 	return s.runExport(request, stream, (*shardExport).copyDifferences)
+}
+
+// FindRetainedSnapshot implements adminpb.BackupServer.
+func (s *backupService) FindRetainedSnapshot(
+	ctx context.Context, request *adminpb.FindRetainedSnapshotRequest,
+) (*adminpb.FindRetainedSnapshotResponse, error) {
+	var found base.Snapshot
+	err := s.awaitTarget(ctx, request.Target, func(done func(error)) {
+		var err error
+		found, err = s.node.FindRetainedSnapshot(request.AsOfUnixMs)
+		done(err)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &adminpb.FindRetainedSnapshotResponse{Snapshot: found.String()}, nil
 }
 
 // ListKeys implements adminpb.BackupServer.
@@ -199,7 +216,7 @@ func (e *shardExport) copyShard() (err error) {
 	e.summary.Version = uint64(base.ComputeVersion(state.Applied.Term, state.Applied.Index))
 	firstEpoch := e.first.Epoch
 	switch {
-	case firstEpoch <= state.RecoveredEpoch:
+	case firstEpoch <= state.RecoveredEpoch || e.first.Generation != e.last.Generation:
 		// There is no base, or a forced recovery may have dropped entries that the base has.
 		e.summary.Content, firstEpoch = adminpb.CopyContent_COPY_CONTENT_FULL, 0
 		err = e.copyKeys(0)
@@ -307,7 +324,11 @@ func (e *shardExport) copyRequests(firstEpoch base.Epoch) error {
 }
 
 func (e *shardExport) copyDifferences() error {
-	if e.first.Epoch <= e.view.GetState().RecoveredEpoch {
+	state := e.view.GetState()
+	// FindRetainedSnapshot has checked such a snapshot against the promotion, but not against a later recovery.
+	isRetained := e.first.Generation < e.last.Generation &&
+		state.Applied.Term.GetRecoveryNumber() == failover.ComputeFirstTerm(e.last.Generation).GetRecoveryNumber()
+	if !isRetained && (e.first.Generation < e.last.Generation || e.first.Epoch <= state.RecoveredEpoch) {
 		return kv.ErrHistoryExpired
 	}
 	if err := e.findPartialTransactions(); err != nil {

@@ -550,6 +550,104 @@ func (x *ListSnapshotsResponse) GetSnapshots() []string {
 	return nil
 }
 
+type FindRetainedSnapshotRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Target        *ShardTarget           `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
+	AsOfUnixMs    int64                  `protobuf:"varint,2,opt,name=as_of_unix_ms,json=asOfUnixMs,proto3" json:"as_of_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindRetainedSnapshotRequest) Reset() {
+	*x = FindRetainedSnapshotRequest{}
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindRetainedSnapshotRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindRetainedSnapshotRequest) ProtoMessage() {}
+
+func (x *FindRetainedSnapshotRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindRetainedSnapshotRequest.ProtoReflect.Descriptor instead.
+func (*FindRetainedSnapshotRequest) Descriptor() ([]byte, []int) {
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *FindRetainedSnapshotRequest) GetTarget() *ShardTarget {
+	if x != nil {
+		return x.Target
+	}
+	return nil
+}
+
+func (x *FindRetainedSnapshotRequest) GetAsOfUnixMs() int64 {
+	if x != nil {
+		return x.AsOfUnixMs
+	}
+	return 0
+}
+
+type FindRetainedSnapshotResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The token of the last snapshot at or before that time. It is empty if the promotion may have dropped one of its
+	// writes, or if the node does not know.
+	Snapshot      string `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindRetainedSnapshotResponse) Reset() {
+	*x = FindRetainedSnapshotResponse{}
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindRetainedSnapshotResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindRetainedSnapshotResponse) ProtoMessage() {}
+
+func (x *FindRetainedSnapshotResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindRetainedSnapshotResponse.ProtoReflect.Descriptor instead.
+func (*FindRetainedSnapshotResponse) Descriptor() ([]byte, []int) {
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *FindRetainedSnapshotResponse) GetSnapshot() string {
+	if x != nil {
+		return x.Snapshot
+	}
+	return ""
+}
+
 type HoldHistoryRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Snapshot string                 `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
@@ -563,7 +661,7 @@ type HoldHistoryRequest struct {
 
 func (x *HoldHistoryRequest) Reset() {
 	*x = HoldHistoryRequest{}
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[6]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -575,7 +673,7 @@ func (x *HoldHistoryRequest) String() string {
 func (*HoldHistoryRequest) ProtoMessage() {}
 
 func (x *HoldHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[6]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -588,7 +686,7 @@ func (x *HoldHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldHistoryRequest.ProtoReflect.Descriptor instead.
 func (*HoldHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{6}
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *HoldHistoryRequest) GetSnapshot() string {
@@ -620,7 +718,7 @@ type HoldHistoryResponse struct {
 
 func (x *HoldHistoryResponse) Reset() {
 	*x = HoldHistoryResponse{}
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[7]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -632,7 +730,7 @@ func (x *HoldHistoryResponse) String() string {
 func (*HoldHistoryResponse) ProtoMessage() {}
 
 func (x *HoldHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[7]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -645,7 +743,7 @@ func (x *HoldHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldHistoryResponse.ProtoReflect.Descriptor instead.
 func (*HoldHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{7}
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{9}
 }
 
 type PauseExpiryRequest struct {
@@ -657,7 +755,7 @@ type PauseExpiryRequest struct {
 
 func (x *PauseExpiryRequest) Reset() {
 	*x = PauseExpiryRequest{}
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[8]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -669,7 +767,7 @@ func (x *PauseExpiryRequest) String() string {
 func (*PauseExpiryRequest) ProtoMessage() {}
 
 func (x *PauseExpiryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[8]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -682,7 +780,7 @@ func (x *PauseExpiryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseExpiryRequest.ProtoReflect.Descriptor instead.
 func (*PauseExpiryRequest) Descriptor() ([]byte, []int) {
-	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{8}
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PauseExpiryRequest) GetTarget() *ShardTarget {
@@ -700,7 +798,7 @@ type PauseExpiryResponse struct {
 
 func (x *PauseExpiryResponse) Reset() {
 	*x = PauseExpiryResponse{}
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[9]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -712,7 +810,7 @@ func (x *PauseExpiryResponse) String() string {
 func (*PauseExpiryResponse) ProtoMessage() {}
 
 func (x *PauseExpiryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[9]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -725,7 +823,7 @@ func (x *PauseExpiryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseExpiryResponse.ProtoReflect.Descriptor instead.
 func (*PauseExpiryResponse) Descriptor() ([]byte, []int) {
-	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{9}
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{11}
 }
 
 // Item is a key, or has only request and epoch.
@@ -749,7 +847,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[10]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -761,7 +859,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[10]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -774,7 +872,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{10}
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Item) GetKey() []byte {
@@ -864,7 +962,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[11]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -876,7 +974,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[11]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -889,7 +987,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{11}
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Request) GetId() []byte {
@@ -962,7 +1060,7 @@ type ImportKeysRequest struct {
 
 func (x *ImportKeysRequest) Reset() {
 	*x = ImportKeysRequest{}
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[12]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -974,7 +1072,7 @@ func (x *ImportKeysRequest) String() string {
 func (*ImportKeysRequest) ProtoMessage() {}
 
 func (x *ImportKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[12]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -987,7 +1085,7 @@ func (x *ImportKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportKeysRequest.ProtoReflect.Descriptor instead.
 func (*ImportKeysRequest) Descriptor() ([]byte, []int) {
-	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{12}
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ImportKeysRequest) GetTarget() *ShardTarget {
@@ -1022,7 +1120,7 @@ type ImportKeysResponse struct {
 
 func (x *ImportKeysResponse) Reset() {
 	*x = ImportKeysResponse{}
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[13]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1034,7 +1132,7 @@ func (x *ImportKeysResponse) String() string {
 func (*ImportKeysResponse) ProtoMessage() {}
 
 func (x *ImportKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[13]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1047,7 +1145,7 @@ func (x *ImportKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportKeysResponse.ProtoReflect.Descriptor instead.
 func (*ImportKeysResponse) Descriptor() ([]byte, []int) {
-	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{13}
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ImportKeysResponse) GetConflictIndexes() []uint32 {
@@ -1081,7 +1179,7 @@ type ImportRequestsRequest struct {
 
 func (x *ImportRequestsRequest) Reset() {
 	*x = ImportRequestsRequest{}
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[14]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1093,7 +1191,7 @@ func (x *ImportRequestsRequest) String() string {
 func (*ImportRequestsRequest) ProtoMessage() {}
 
 func (x *ImportRequestsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[14]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1106,7 +1204,7 @@ func (x *ImportRequestsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRequestsRequest.ProtoReflect.Descriptor instead.
 func (*ImportRequestsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{14}
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ImportRequestsRequest) GetTarget() *ShardTarget {
@@ -1155,7 +1253,7 @@ type ImportRequestsResponse struct {
 
 func (x *ImportRequestsResponse) Reset() {
 	*x = ImportRequestsResponse{}
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[15]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1167,7 +1265,7 @@ func (x *ImportRequestsResponse) String() string {
 func (*ImportRequestsResponse) ProtoMessage() {}
 
 func (x *ImportRequestsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_adminpb_backup_proto_msgTypes[15]
+	mi := &file_internal_server_adminpb_backup_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1180,7 +1278,7 @@ func (x *ImportRequestsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRequestsResponse.ProtoReflect.Descriptor instead.
 func (*ImportRequestsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{15}
+	return file_internal_server_adminpb_backup_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ImportRequestsResponse) GetStateId() uint64 {
@@ -1235,7 +1333,13 @@ const file_internal_server_adminpb_backup_proto_rawDesc = "" +
 	"\x15has_unfinished_rewind\x18\x06 \x01(\bR\x13hasUnfinishedRewind\x12.\n" +
 	"\x13history_start_epoch\x18\a \x01(\x04R\x11historyStartEpoch\"5\n" +
 	"\x15ListSnapshotsResponse\x12\x1c\n" +
-	"\tsnapshots\x18\x01 \x03(\tR\tsnapshots\"c\n" +
+	"\tsnapshots\x18\x01 \x03(\tR\tsnapshots\"t\n" +
+	"\x1bFindRetainedSnapshotRequest\x122\n" +
+	"\x06target\x18\x01 \x01(\v2\x1a.twinkv.backup.ShardTargetR\x06target\x12!\n" +
+	"\ras_of_unix_ms\x18\x02 \x01(\x03R\n" +
+	"asOfUnixMs\":\n" +
+	"\x1cFindRetainedSnapshotResponse\x12\x1a\n" +
+	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\"c\n" +
 	"\x12HoldHistoryRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x17\n" +
 	"\ahold_id\x18\x02 \x01(\x06R\x06holdId\x12\x18\n" +
@@ -1291,12 +1395,13 @@ const file_internal_server_adminpb_backup_proto_rawDesc = "" +
 	"\bItemKind\x12\x13\n" +
 	"\x0fITEM_KIND_VALUE\x10\x00\x12\x14\n" +
 	"\x10ITEM_KIND_ABSENT\x10\x01\x12\x17\n" +
-	"\x13ITEM_KIND_UNCHANGED\x10\x022\xb9\x05\n" +
+	"\x13ITEM_KIND_UNCHANGED\x10\x022\xaa\x06\n" +
 	"\x06Backup\x12P\n" +
 	"\tCopyShard\x12\x1f.twinkv.backup.CopyShardRequest\x1a .twinkv.backup.CopyShardResponse0\x01\x12V\n" +
 	"\x0fListDifferences\x12\x1f.twinkv.backup.CopyShardRequest\x1a .twinkv.backup.CopyShardResponse0\x01\x12O\n" +
 	"\bListKeys\x12\x1f.twinkv.backup.CopyShardRequest\x1a .twinkv.backup.CopyShardResponse0\x01\x12V\n" +
-	"\rListSnapshots\x12\x1f.twinkv.backup.CopyShardRequest\x1a$.twinkv.backup.ListSnapshotsResponse\x12T\n" +
+	"\rListSnapshots\x12\x1f.twinkv.backup.CopyShardRequest\x1a$.twinkv.backup.ListSnapshotsResponse\x12o\n" +
+	"\x14FindRetainedSnapshot\x12*.twinkv.backup.FindRetainedSnapshotRequest\x1a+.twinkv.backup.FindRetainedSnapshotResponse\x12T\n" +
 	"\vHoldHistory\x12!.twinkv.backup.HoldHistoryRequest\x1a\".twinkv.backup.HoldHistoryResponse\x12T\n" +
 	"\vPauseExpiry\x12!.twinkv.backup.PauseExpiryRequest\x1a\".twinkv.backup.PauseExpiryResponse\x12Q\n" +
 	"\n" +
@@ -1316,60 +1421,65 @@ func file_internal_server_adminpb_backup_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_server_adminpb_backup_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_server_adminpb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_server_adminpb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_server_adminpb_backup_proto_goTypes = []any{
-	(CopyContent)(0),               // 0: twinkv.backup.CopyContent
-	(ItemKind)(0),                  // 1: twinkv.backup.ItemKind
-	(*ShardTarget)(nil),            // 2: twinkv.backup.ShardTarget
-	(*CopyShardRequest)(nil),       // 3: twinkv.backup.CopyShardRequest
-	(*CopyShardResponse)(nil),      // 4: twinkv.backup.CopyShardResponse
-	(*FilePage)(nil),               // 5: twinkv.backup.FilePage
-	(*CopySummary)(nil),            // 6: twinkv.backup.CopySummary
-	(*ListSnapshotsResponse)(nil),  // 7: twinkv.backup.ListSnapshotsResponse
-	(*HoldHistoryRequest)(nil),     // 8: twinkv.backup.HoldHistoryRequest
-	(*HoldHistoryResponse)(nil),    // 9: twinkv.backup.HoldHistoryResponse
-	(*PauseExpiryRequest)(nil),     // 10: twinkv.backup.PauseExpiryRequest
-	(*PauseExpiryResponse)(nil),    // 11: twinkv.backup.PauseExpiryResponse
-	(*Item)(nil),                   // 12: twinkv.backup.Item
-	(*Request)(nil),                // 13: twinkv.backup.Request
-	(*ImportKeysRequest)(nil),      // 14: twinkv.backup.ImportKeysRequest
-	(*ImportKeysResponse)(nil),     // 15: twinkv.backup.ImportKeysResponse
-	(*ImportRequestsRequest)(nil),  // 16: twinkv.backup.ImportRequestsRequest
-	(*ImportRequestsResponse)(nil), // 17: twinkv.backup.ImportRequestsResponse
+	(CopyContent)(0),                     // 0: twinkv.backup.CopyContent
+	(ItemKind)(0),                        // 1: twinkv.backup.ItemKind
+	(*ShardTarget)(nil),                  // 2: twinkv.backup.ShardTarget
+	(*CopyShardRequest)(nil),             // 3: twinkv.backup.CopyShardRequest
+	(*CopyShardResponse)(nil),            // 4: twinkv.backup.CopyShardResponse
+	(*FilePage)(nil),                     // 5: twinkv.backup.FilePage
+	(*CopySummary)(nil),                  // 6: twinkv.backup.CopySummary
+	(*ListSnapshotsResponse)(nil),        // 7: twinkv.backup.ListSnapshotsResponse
+	(*FindRetainedSnapshotRequest)(nil),  // 8: twinkv.backup.FindRetainedSnapshotRequest
+	(*FindRetainedSnapshotResponse)(nil), // 9: twinkv.backup.FindRetainedSnapshotResponse
+	(*HoldHistoryRequest)(nil),           // 10: twinkv.backup.HoldHistoryRequest
+	(*HoldHistoryResponse)(nil),          // 11: twinkv.backup.HoldHistoryResponse
+	(*PauseExpiryRequest)(nil),           // 12: twinkv.backup.PauseExpiryRequest
+	(*PauseExpiryResponse)(nil),          // 13: twinkv.backup.PauseExpiryResponse
+	(*Item)(nil),                         // 14: twinkv.backup.Item
+	(*Request)(nil),                      // 15: twinkv.backup.Request
+	(*ImportKeysRequest)(nil),            // 16: twinkv.backup.ImportKeysRequest
+	(*ImportKeysResponse)(nil),           // 17: twinkv.backup.ImportKeysResponse
+	(*ImportRequestsRequest)(nil),        // 18: twinkv.backup.ImportRequestsRequest
+	(*ImportRequestsResponse)(nil),       // 19: twinkv.backup.ImportRequestsResponse
 }
 var file_internal_server_adminpb_backup_proto_depIdxs = []int32{
 	2,  // 0: twinkv.backup.CopyShardRequest.target:type_name -> twinkv.backup.ShardTarget
-	12, // 1: twinkv.backup.CopyShardResponse.items:type_name -> twinkv.backup.Item
+	14, // 1: twinkv.backup.CopyShardResponse.items:type_name -> twinkv.backup.Item
 	6,  // 2: twinkv.backup.CopyShardResponse.summary:type_name -> twinkv.backup.CopySummary
 	5,  // 3: twinkv.backup.CopyShardResponse.page:type_name -> twinkv.backup.FilePage
 	0,  // 4: twinkv.backup.CopySummary.content:type_name -> twinkv.backup.CopyContent
-	2,  // 5: twinkv.backup.PauseExpiryRequest.target:type_name -> twinkv.backup.ShardTarget
-	13, // 6: twinkv.backup.Item.request:type_name -> twinkv.backup.Request
-	1,  // 7: twinkv.backup.Item.kind:type_name -> twinkv.backup.ItemKind
-	2,  // 8: twinkv.backup.ImportKeysRequest.target:type_name -> twinkv.backup.ShardTarget
-	2,  // 9: twinkv.backup.ImportRequestsRequest.target:type_name -> twinkv.backup.ShardTarget
-	13, // 10: twinkv.backup.ImportRequestsRequest.requests:type_name -> twinkv.backup.Request
-	3,  // 11: twinkv.backup.Backup.CopyShard:input_type -> twinkv.backup.CopyShardRequest
-	3,  // 12: twinkv.backup.Backup.ListDifferences:input_type -> twinkv.backup.CopyShardRequest
-	3,  // 13: twinkv.backup.Backup.ListKeys:input_type -> twinkv.backup.CopyShardRequest
-	3,  // 14: twinkv.backup.Backup.ListSnapshots:input_type -> twinkv.backup.CopyShardRequest
-	8,  // 15: twinkv.backup.Backup.HoldHistory:input_type -> twinkv.backup.HoldHistoryRequest
-	10, // 16: twinkv.backup.Backup.PauseExpiry:input_type -> twinkv.backup.PauseExpiryRequest
-	14, // 17: twinkv.backup.Backup.ImportKeys:input_type -> twinkv.backup.ImportKeysRequest
-	16, // 18: twinkv.backup.Backup.ImportRequests:input_type -> twinkv.backup.ImportRequestsRequest
-	4,  // 19: twinkv.backup.Backup.CopyShard:output_type -> twinkv.backup.CopyShardResponse
-	4,  // 20: twinkv.backup.Backup.ListDifferences:output_type -> twinkv.backup.CopyShardResponse
-	4,  // 21: twinkv.backup.Backup.ListKeys:output_type -> twinkv.backup.CopyShardResponse
-	7,  // 22: twinkv.backup.Backup.ListSnapshots:output_type -> twinkv.backup.ListSnapshotsResponse
-	9,  // 23: twinkv.backup.Backup.HoldHistory:output_type -> twinkv.backup.HoldHistoryResponse
-	11, // 24: twinkv.backup.Backup.PauseExpiry:output_type -> twinkv.backup.PauseExpiryResponse
-	15, // 25: twinkv.backup.Backup.ImportKeys:output_type -> twinkv.backup.ImportKeysResponse
-	17, // 26: twinkv.backup.Backup.ImportRequests:output_type -> twinkv.backup.ImportRequestsResponse
-	19, // [19:27] is the sub-list for method output_type
-	11, // [11:19] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	2,  // 5: twinkv.backup.FindRetainedSnapshotRequest.target:type_name -> twinkv.backup.ShardTarget
+	2,  // 6: twinkv.backup.PauseExpiryRequest.target:type_name -> twinkv.backup.ShardTarget
+	15, // 7: twinkv.backup.Item.request:type_name -> twinkv.backup.Request
+	1,  // 8: twinkv.backup.Item.kind:type_name -> twinkv.backup.ItemKind
+	2,  // 9: twinkv.backup.ImportKeysRequest.target:type_name -> twinkv.backup.ShardTarget
+	2,  // 10: twinkv.backup.ImportRequestsRequest.target:type_name -> twinkv.backup.ShardTarget
+	15, // 11: twinkv.backup.ImportRequestsRequest.requests:type_name -> twinkv.backup.Request
+	3,  // 12: twinkv.backup.Backup.CopyShard:input_type -> twinkv.backup.CopyShardRequest
+	3,  // 13: twinkv.backup.Backup.ListDifferences:input_type -> twinkv.backup.CopyShardRequest
+	3,  // 14: twinkv.backup.Backup.ListKeys:input_type -> twinkv.backup.CopyShardRequest
+	3,  // 15: twinkv.backup.Backup.ListSnapshots:input_type -> twinkv.backup.CopyShardRequest
+	8,  // 16: twinkv.backup.Backup.FindRetainedSnapshot:input_type -> twinkv.backup.FindRetainedSnapshotRequest
+	10, // 17: twinkv.backup.Backup.HoldHistory:input_type -> twinkv.backup.HoldHistoryRequest
+	12, // 18: twinkv.backup.Backup.PauseExpiry:input_type -> twinkv.backup.PauseExpiryRequest
+	16, // 19: twinkv.backup.Backup.ImportKeys:input_type -> twinkv.backup.ImportKeysRequest
+	18, // 20: twinkv.backup.Backup.ImportRequests:input_type -> twinkv.backup.ImportRequestsRequest
+	4,  // 21: twinkv.backup.Backup.CopyShard:output_type -> twinkv.backup.CopyShardResponse
+	4,  // 22: twinkv.backup.Backup.ListDifferences:output_type -> twinkv.backup.CopyShardResponse
+	4,  // 23: twinkv.backup.Backup.ListKeys:output_type -> twinkv.backup.CopyShardResponse
+	7,  // 24: twinkv.backup.Backup.ListSnapshots:output_type -> twinkv.backup.ListSnapshotsResponse
+	9,  // 25: twinkv.backup.Backup.FindRetainedSnapshot:output_type -> twinkv.backup.FindRetainedSnapshotResponse
+	11, // 26: twinkv.backup.Backup.HoldHistory:output_type -> twinkv.backup.HoldHistoryResponse
+	13, // 27: twinkv.backup.Backup.PauseExpiry:output_type -> twinkv.backup.PauseExpiryResponse
+	17, // 28: twinkv.backup.Backup.ImportKeys:output_type -> twinkv.backup.ImportKeysResponse
+	19, // 29: twinkv.backup.Backup.ImportRequests:output_type -> twinkv.backup.ImportRequestsResponse
+	21, // [21:30] is the sub-list for method output_type
+	12, // [12:21] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_server_adminpb_backup_proto_init() }
@@ -1377,15 +1487,15 @@ func file_internal_server_adminpb_backup_proto_init() {
 	if File_internal_server_adminpb_backup_proto != nil {
 		return
 	}
-	file_internal_server_adminpb_backup_proto_msgTypes[10].OneofWrappers = []any{}
-	file_internal_server_adminpb_backup_proto_msgTypes[11].OneofWrappers = []any{}
+	file_internal_server_adminpb_backup_proto_msgTypes[12].OneofWrappers = []any{}
+	file_internal_server_adminpb_backup_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_server_adminpb_backup_proto_rawDesc), len(file_internal_server_adminpb_backup_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

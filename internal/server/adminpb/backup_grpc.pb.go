@@ -19,14 +19,15 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Backup_CopyShard_FullMethodName       = "/twinkv.backup.Backup/CopyShard"
-	Backup_ListDifferences_FullMethodName = "/twinkv.backup.Backup/ListDifferences"
-	Backup_ListKeys_FullMethodName        = "/twinkv.backup.Backup/ListKeys"
-	Backup_ListSnapshots_FullMethodName   = "/twinkv.backup.Backup/ListSnapshots"
-	Backup_HoldHistory_FullMethodName     = "/twinkv.backup.Backup/HoldHistory"
-	Backup_PauseExpiry_FullMethodName     = "/twinkv.backup.Backup/PauseExpiry"
-	Backup_ImportKeys_FullMethodName      = "/twinkv.backup.Backup/ImportKeys"
-	Backup_ImportRequests_FullMethodName  = "/twinkv.backup.Backup/ImportRequests"
+	Backup_CopyShard_FullMethodName            = "/twinkv.backup.Backup/CopyShard"
+	Backup_ListDifferences_FullMethodName      = "/twinkv.backup.Backup/ListDifferences"
+	Backup_ListKeys_FullMethodName             = "/twinkv.backup.Backup/ListKeys"
+	Backup_ListSnapshots_FullMethodName        = "/twinkv.backup.Backup/ListSnapshots"
+	Backup_FindRetainedSnapshot_FullMethodName = "/twinkv.backup.Backup/FindRetainedSnapshot"
+	Backup_HoldHistory_FullMethodName          = "/twinkv.backup.Backup/HoldHistory"
+	Backup_PauseExpiry_FullMethodName          = "/twinkv.backup.Backup/PauseExpiry"
+	Backup_ImportKeys_FullMethodName           = "/twinkv.backup.Backup/ImportKeys"
+	Backup_ImportRequests_FullMethodName       = "/twinkv.backup.Backup/ImportRequests"
 )
 
 // BackupClient is the client API for Backup service.
@@ -47,6 +48,8 @@ type BackupClient interface {
 	ListKeys(ctx context.Context, in *CopyShardRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[CopyShardResponse], error)
 	// ListSnapshots returns the snapshots after base_snapshot and before snapshot.
 	ListSnapshots(ctx context.Context, in *CopyShardRequest, opts ...grpc.CallOption) (*ListSnapshotsResponse, error)
+	// FindRetainedSnapshot returns a snapshot from before the last promotion that ListDifferences accepts as base_snapshot.
+	FindRetainedSnapshot(ctx context.Context, in *FindRetainedSnapshotRequest, opts ...grpc.CallOption) (*FindRetainedSnapshotResponse, error)
 	// HoldHistory keeps the node's history back to a snapshot for one minute, unless disk space is low.
 	HoldHistory(ctx context.Context, in *HoldHistoryRequest, opts ...grpc.CallOption) (*HoldHistoryResponse, error)
 	// PauseExpiry keeps the node from removing expired keys for ten seconds, which would conflict with a restore or a revert.
@@ -133,6 +136,16 @@ func (c *backupClient) ListSnapshots(ctx context.Context, in *CopyShardRequest, 
 	return out, nil
 }
 
+func (c *backupClient) FindRetainedSnapshot(ctx context.Context, in *FindRetainedSnapshotRequest, opts ...grpc.CallOption) (*FindRetainedSnapshotResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FindRetainedSnapshotResponse)
+	err := c.cc.Invoke(ctx, Backup_FindRetainedSnapshot_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *backupClient) HoldHistory(ctx context.Context, in *HoldHistoryRequest, opts ...grpc.CallOption) (*HoldHistoryResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(HoldHistoryResponse)
@@ -191,6 +204,8 @@ type BackupServer interface {
 	ListKeys(*CopyShardRequest, grpc.ServerStreamingServer[CopyShardResponse]) error
 	// ListSnapshots returns the snapshots after base_snapshot and before snapshot.
 	ListSnapshots(context.Context, *CopyShardRequest) (*ListSnapshotsResponse, error)
+	// FindRetainedSnapshot returns a snapshot from before the last promotion that ListDifferences accepts as base_snapshot.
+	FindRetainedSnapshot(context.Context, *FindRetainedSnapshotRequest) (*FindRetainedSnapshotResponse, error)
 	// HoldHistory keeps the node's history back to a snapshot for one minute, unless disk space is low.
 	HoldHistory(context.Context, *HoldHistoryRequest) (*HoldHistoryResponse, error)
 	// PauseExpiry keeps the node from removing expired keys for ten seconds, which would conflict with a restore or a revert.
@@ -221,6 +236,9 @@ func (UnimplementedBackupServer) ListKeys(*CopyShardRequest, grpc.ServerStreamin
 }
 func (UnimplementedBackupServer) ListSnapshots(context.Context, *CopyShardRequest) (*ListSnapshotsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListSnapshots not implemented")
+}
+func (UnimplementedBackupServer) FindRetainedSnapshot(context.Context, *FindRetainedSnapshotRequest) (*FindRetainedSnapshotResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method FindRetainedSnapshot not implemented")
 }
 func (UnimplementedBackupServer) HoldHistory(context.Context, *HoldHistoryRequest) (*HoldHistoryResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method HoldHistory not implemented")
@@ -302,6 +320,24 @@ func _Backup_ListSnapshots_Handler(srv interface{}, ctx context.Context, dec fun
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(BackupServer).ListSnapshots(ctx, req.(*CopyShardRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Backup_FindRetainedSnapshot_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FindRetainedSnapshotRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupServer).FindRetainedSnapshot(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Backup_FindRetainedSnapshot_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupServer).FindRetainedSnapshot(ctx, req.(*FindRetainedSnapshotRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -388,6 +424,10 @@ var Backup_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListSnapshots",
 			Handler:    _Backup_ListSnapshots_Handler,
+		},
+		{
+			MethodName: "FindRetainedSnapshot",
+			Handler:    _Backup_FindRetainedSnapshot_Handler,
 		},
 		{
 			MethodName: "HoldHistory",

@@ -5,6 +5,9 @@ import (
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
+// minRecoverySkip is below the distance from a dropped version to every version after its recovery.
+const minRecoverySkip = base.VersionsPerGeneration / base.RecoveriesPerGeneration / 2
+
 // listRecoveries returns the recorded recoveries of the applied log, the oldest first.
 func (r *shardRecord) listRecoveries() []raft.Recovery {
 	if r.Applied.Config == nil {

@@ -26,3 +26,15 @@ func TestDeltaOfRestoredShardOmitsUnchangedRecords(t *testing.T) {
 	source := openTestImage(t, 1, setTerms(appendAfterRecovery(shared, nil), restoredTerm))
 	require.Less(t, exchangeDeltas(t, source, openTestImage(t, 1, shared)), recordCount*paymentValueSize/100)
 }
+
+// The dropped entry has a later term, whose versions have the same upper bits as those after the recovery.
+func TestRestoredShardDoesNotDescendFromDroppedEntry(t *testing.T) {
+	shared := setTerms(makePaymentWrites(raft.Entry{}, "shared", false, []int{1}), restoredTerm-2)
+	recovered := appendAfterRecovery(shared, makePaymentWrites(raft.Entry{}, "later", false, []int{2}))
+	for index := len(shared); index < len(recovered); index++ {
+		recovered[index].Term = base.MakeRecoveryTerm(1) + restoredTerm - 2
+	}
+	changed, err := openTestImage(t, 1, recovered).ListChangedKeys(raft.EntryID{Term: restoredTerm, Index: 2}, 1)
+	require.NoError(t, err)
+	require.Equal(t, allUserKeys, changed)
+}

@@ -251,7 +251,7 @@ func (s *Image) ListChangedKeys(earlier raft.EntryID, earlierEpoch base.Epoch) (
 		case len(c.key) > 0:
 			changed = append(changed, makeSingleKeyRange(makeLossKey(kindData, c.key)))
 		case c.epoch != lastEpoch && c.version >= earlierVersion:
-			isDescendant = isDescendant || c.version.GetRecoveryNumber() == earlierVersion.GetRecoveryNumber()
+			isDescendant = isDescendant || c.version-earlierVersion < minRecoverySkip
 		}
 		lastEpoch = c.epoch
 	}
@@ -260,7 +260,7 @@ func (s *Image) ListChangedKeys(earlier raft.EntryID, earlierEpoch base.Epoch) (
 		return true, visitAllChanges(changes, addChange)
 	})
 	err = errors.Join(err, visitAllChanges(record.recentChanges, addChange))
-	if errors.Is(err, ErrCorrupt) || !isDescendant {
+	if errors.Is(err, ErrCorrupt) || !isDescendant || raft.HasDroppedEntry(record.listRecoveries(), earlier) {
 		return allUserKeys, nil
 	}
 	return MergeLosses(changed), err
